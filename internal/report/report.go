@@ -1,0 +1,119 @@
+// Package report defines the counts that a rehearsal seals for each phase.
+package report
+
+import "time"
+
+// Report is a run's result: one Phase for the baseline and for each saved step.
+type Report struct {
+	Run       string  `json:"run"`
+	Seed      uint64  `json:"seed"`
+	Resolvers int64   `json:"resolvers"`
+	Users     int64   `json:"users"`
+	Phases    []Phase `json:"phases"`
+}
+
+// Decision is a phase's standing against the plan's limits.
+type Decision string
+
+// A complete phase of a plan without limits is Go. An incomplete phase is never Go.
+const (
+	Go        Decision = "go"
+	NoGo      Decision = "no-go"
+	Undecided Decision = "undecided"
+)
+
+// Phase accounts for every registered resolver from one step up to the next.
+type Phase struct {
+	Step     string    `json:"step"`
+	From     time.Time `json:"from"`
+	To       time.Time `json:"to"`
+	Complete bool      `json:"complete"`
+	Counts
+	// Causes counts the failing resolvers by cause, and UsersByCause their users.
+	Causes       map[string]int64 `json:"causes"`
+	UsersByCause map[string]int64 `json:"users_by_cause"`
+	// UnknownCauses counts the unknown resolvers by cause.
+	UnknownCauses map[string]int64 `json:"unknown_causes"`
+	// Risks counts the resolvers at risk by cause.
+	Risks map[string]int64 `json:"risks"`
+	// Trusting counts the resolvers that hold each key as an anchor at the phase's end.
+	Trusting map[string]int64 `json:"trusting"`
+	Decision Decision         `json:"decision"`
+	// Limit is present when the plan has limits.
+	Limit *Limit `json:"limit,omitempty"`
+	// Digest covers the phase's per-resolver records. It is empty until the phase is complete.
+	Digest string `json:"digest"`
+
+	// ResponseBytes is the largest DNSKEY response signed for the phase.
+	ResponseBytes int `json:"response_bytes"`
+	// Groups lists the groups that hurt the most users first.
+	Groups []Group `json:"groups"`
+	Sites  []Site  `json:"sites"`
+	// Curve samples the phase from its first second to its last, most densely at the start.
+	Curve []Point `json:"curve"`
+}
+
+// Counts sums the records of some resolvers in one phase.
+type Counts struct {
+	Validates    int64 `json:"validates"`
+	Fails        int64 `json:"fails"`
+	Unknown      int64 `json:"unknown"`
+	NewlyFailing int64 `json:"newly_failing"`
+	FailingAtEnd int64 `json:"failing_at_end"`
+	AtRisk       int64 `json:"at_risk"`
+	UsersFailing int64 `json:"users_failing"`
+	UsersAtRisk  int64 `json:"users_at_risk"`
+	UsersUnknown int64 `json:"users_unknown"`
+	// FellBackToTCP counts the resolvers that asked for the key set over TCP.
+	FellBackToTCP int64 `json:"fell_back_to_tcp"`
+	// SecondsFailing is the sum over the failing resolvers, LongestFailure the most for one.
+	SecondsFailing int64 `json:"seconds_failing"`
+	LongestFailure int64 `json:"longest_failure"`
+}
+
+// Group is one group's part of a phase.
+type Group struct {
+	Name string `json:"name"`
+	Counts
+	Causes map[string]int64 `json:"causes"`
+}
+
+// Limit shows how a phase's decision was reached.
+type Limit struct {
+	At           time.Time `json:"at"`
+	UsersAllowed int64     `json:"users_allowed"`
+	UsersFailing int64     `json:"users_failing"`
+	UsersUnknown int64     `json:"users_unknown"`
+}
+
+// Point is the number failing at one second.
+type Point struct {
+	At        time.Time `json:"at"`
+	Resolvers int64     `json:"resolvers"`
+	Users     int64     `json:"users"`
+}
+
+// Site is the load on one root site during a phase.
+type Site struct {
+	Name string `json:"name"`
+	UDP  Load   `json:"udp"`
+	TCP  Load   `json:"tcp"`
+}
+
+// Load is the demand on one transport of one site.
+type Load struct {
+	// Capacity is the attempts served each second. It is absent for a site without a limit.
+	Capacity *int64 `json:"capacity,omitempty"`
+	// Peak is the attempts in the busiest second that was counted singly. Where no
+	// second was, PeakExact is false and Peak is the busiest day's mean, rounded up.
+	Peak      int64     `json:"peak"`
+	PeakAt    time.Time `json:"peak_at"`
+	PeakExact bool      `json:"peak_exact"`
+	// Busiest holds the attempts in each second from BusiestFrom, a minute or so around an exact peak.
+	Busiest           []int64   `json:"busiest,omitempty"`
+	BusiestFrom       time.Time `json:"busiest_from,omitzero"`
+	Dropped           int64     `json:"dropped"`
+	OverloadedSeconds int64     `json:"overloaded_seconds"`
+	// Daily counts the fetches that began on this site in each 24 hours from the phase's start.
+	Daily []int64 `json:"daily"`
+}

@@ -1,0 +1,83 @@
+package verdict
+
+// Cause says why a resolver fails, is at risk or is unknown.
+type Cause uint8
+
+// Blocks store these numbers, so new causes go at the end.
+const (
+	NoCause Cause = iota
+	NotComputed
+	Opaque
+	Offline
+	LostState
+	MissedSightings
+	ShortOverlap
+	StaleAnchor
+	LateStart
+	UnsupportedAlgorithm
+	ValidationOff
+	ReadOnlyState
+	ClockError
+	SignatureExpired
+	StaleZSK
+	ResponseTooLarge
+	FragmentsLost
+	PacketLoss
+	RootOutage
+	Overload
+	UpstreamDown
+	UpstreamFailing
+	// Causes is the number of causes.
+	Causes
+)
+
+type description struct{ name, meaning, remedy string }
+
+var descriptions = [Causes]description{
+	NotComputed: {"not-computed", "Its result has not arrived.", "Wait for the report to complete."},
+	Opaque: {"opaque", "The behaviours it might have disagree, or none is given.",
+		"Ask the maker how it updates its anchors, or test one against the lab's root."},
+	Offline: {"offline", "It never ran in the phase.", "Check its anchors before it is switched on."},
+	LostState: {"lost-state", "A restart erased the keys it had learned or its hold-down timer.",
+		"Keep its anchor state on storage that survives a restart, or ship the new key in its image."},
+	MissedSightings: {"missed-sightings", "It was away or cut off when it had to see the new key.",
+		"Install the new key by hand, or keep it online for a whole hold-down before the switch."},
+	ShortOverlap: {"short-overlap", "The new key was not published long enough for its hold-down to end.",
+		"Switch later."},
+	StaleAnchor: {"stale-anchor", "Its configured anchors lack the signing key, and it does not learn keys.",
+		"Update its package or add the new key by hand."},
+	LateStart: {"late-start", "It was first switched on with an old image, too late to learn the new key.",
+		"Put the new key in the image before it ships."},
+	UnsupportedAlgorithm: {"unsupported-algorithm", "Its software cannot verify the signing key's algorithm.",
+		"Upgrade its software."},
+	ValidationOff: {"validation-off", "It has no usable anchor left and answers without validating.",
+		"Replace its anchor state with the current key and restart it."},
+	ReadOnlyState: {"read-only-state", "It cannot write its anchor state, so it stops or forgets.",
+		"Make its anchor directory writable and restart it."},
+	ClockError: {"clock-error", "Its clock is outside the signatures' validity period.", "Set its clock."},
+	SignatureExpired: {"signature-expired", "The root served the key set past its signatures' expiry.",
+		"Sign the key set more often, or for longer."},
+	StaleZSK: {"stale-zsk", "Its cached key set and zone data come from different sides of a ZSK roll.",
+		"Lengthen the ZSK overlap."},
+	ResponseTooLarge: {"response-too-large", "The response exceeds its UDP buffer, and TCP does not get through.",
+		"Allow TCP to port 53."},
+	FragmentsLost: {"fragments-lost", "The response is fragmented, and the fragments do not get through.",
+		"Lower its EDNS buffer to 1232 bytes and allow TCP to port 53."},
+	PacketLoss: {"packet-loss", "Every try of a fetch was lost.", "Repair its network path."},
+	RootOutage: {"root-outage", "Every root site that it tried was out of service.", "Let it reach more than one site."},
+	Overload: {"overload", "The root sites that it tried were over capacity.",
+		"Add capacity, shrink the response, or spread the fleet's restarts."},
+	UpstreamDown: {"upstream-down", "Its shared cache was not running.",
+		"Let it fall back to the root, or make the cache redundant."},
+	UpstreamFailing: {"upstream-failing", "Its shared cache could not fetch the key set, or withheld it.",
+		"Repair the cache."},
+}
+
+// String returns the name used in reports and exports. It is empty for NoCause.
+func (c Cause) String() string { return descriptions[c].name }
+
+// Meaning says in one sentence what happened.
+func (c Cause) Meaning() string { return descriptions[c].meaning }
+
+// Remedy says in one sentence what would prevent it.
+func (c Cause) Remedy() string { return descriptions[c].remedy }
