@@ -1,0 +1,108 @@
+// Package cli is the rollcall command line: one file for each command, and a
+// frame that gives them all the same flags, output and exit codes.
+//
+// A command prints its result through app.print, which writes either one JSON
+// document or a view for people. It reports trouble by returning an error, whose
+// kind (see package fault) sets the exit code.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/fault"
+)
+
+// exitInterrupted is what shells report for a command ended by Ctrl-C.
+const exitInterrupted = 130
+
+// An app is one invocation: its global flags and its streams.
+type app struct {
+	data    string
+	cluster string
+	json    bool
+	timeout time.Duration
+
+	stdout, stderr io.Writer
+	// started is set once the arguments are accepted. Any earlier error is a usage error.
+	started bool
+	// printed is set once the result has begun, after which no other JSON document may follow.
+	printed bool
+}
+
+// Main runs the command named by args and returns its exit code.
+func Main(args []string, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// The first Ctrl-C asks for a clean stop, and the second ends the process.
+	context.AfterFunc(ctx, stop)
+
+	a := &app{stdout: stdout, stderr: stderr}
+	root := a.rootCommand()
+	root.SetArgs(args)
+	cmd, err := root.ExecuteContextC(ctx)
+	switch {
+	case err == nil:
+		return 0
+	case ctx.Err() != nil:
+		a.notef("rollcall: interrupted. Whatever was saved is kept.")
+		return exitInterrupted
+	case !a.started:
+		err = usageError(cmd, err)
+	}
+	return a.fail(err)
+}
+
+func usageError(cmd *cobra.Command, err error) error {
+	return fault.BadInputf("%v\nUsage: %s\nSee \"%s --help\".", err, cmd.UseLine(), cmd.CommandPath())
+}
+
+// fail reports err and returns its exit code.
+func (a *app) fail(err error) int {
+	code := fault.ExitCode(err)
+	a.notef("rollcall: %v", err)
+	if a.json && !a.printed {
+		_ = a.printJSON(map[string]any{"error": fault.From(err)}) // The exit code still tells.
+	}
+	return code
+}
+
+// bounded returns a context that ends when --timeout runs out.
+func (a *app) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
+	if a.timeout <= 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, a.timeout)
+}
+
+// print writes a command's result: document under --json, and otherwise what view draws.
+func (a *app) print(document any, view func(*screen)) error {
+	if a.json {
+		return a.printJSON(document)
+	}
+	s := &screen{colour: isTerminal(a.stdout) && os.Getenv("NO_COLOR") == ""}
+	view(s)
+	_, err := io.WriteString(a.stdout, s.out.String())
+	return err
+}
+
+func (a *app) printJSON(document any) error {
+	a.printed = true
+	encoder := json.NewEncoder(a.stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(document)
+}
+
+// notef writes a line of progress or advice to standard error.
+func (a *app) notef(format string, args ...any) {
+	_, _ = fmt.Fprintln(a.stderr, display.SafeLines(fmt.Sprintf(format, args...))) // There is nowhere else to report to.
+}

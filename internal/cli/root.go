@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"runtime/debug"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// version is set by release builds: -ldflags "-X halvard.example/rollcall/internal/cli.version=1.0.0".
+var version string
+
+func init() { cobra.EnableCommandSorting = false }
+
+// addCommands lists every command, in the order of the help page.
+func (a *app) addCommands(root *cobra.Command) {
+	addGroup(root, "Prepare")
+
+	addGroup(root, "Rehearse")
+
+	addGroup(root, "Understand")
+
+	addGroup(root, "Audit")
+
+	addGroup(root, "Compare with real resolvers")
+
+	addGroup(root, "Run a cluster")
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
+
+func (a *app) rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "rollcall",
+		Short: "Rehearse a DNSSEC root key rollover against millions of simulated resolvers",
+		Long: `Rollcall rehearses a DNSSEC root key rollover against millions of simulated resolvers,
+and tells you who would stop validating, at which step, and why.
+
+Exit codes: 0 done; 1 internal error; 2 bad input; 3 refused by a gate, or a rule or
+limit is broken; 4 no quorum, or time ran out.`,
+		Example: `  rollcall init
+  rollcall check plan.yaml
+  rollcall rehearse plan.yaml --population population.yaml --seed 1 --name first
+  rollcall owners first`,
+		Version:       buildVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetOut(a.stdout)
+	root.SetErr(a.stderr)
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.data, "data", ".rollcall", "keep runs in `DIR`, without a cluster")
+	flags.StringVar(&a.cluster, "cluster", "", "use the cluster of this client `FILE` (default $ROLLCALL_CLUSTER)")
+	flags.BoolVar(&a.json, "json", false, "print one JSON document")
+	flags.DurationVar(&a.timeout, "timeout", 0, "wait for a cluster no longer than this, such as 30s")
+	a.addCommands(root)
+	for _, cmd := range root.Commands() {
+		a.frame(cmd)
+	}
+	return root
+}
+
+// frame gives cmd and its subcommands the behaviour that all commands share.
+func (a *app) frame(cmd *cobra.Command) {
+	for _, sub := range cmd.Commands() {
+		a.frame(sub)
+	}
+	run := cmd.RunE
+	if run == nil {
+		// Cobra would answer a mistyped subcommand with the help page and exit code 0.
+		cmd.Args = cobra.NoArgs
+		run = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		a.started = true
+		// An explicit --data asks for embedded mode, whatever the environment says.
+		if a.cluster == "" && !cmd.Flags().Changed("data") {
+			a.cluster = os.Getenv("ROLLCALL_CLUSTER")
+		}
+		return run(cmd, args)
+	}
+}
+
+// arguments accepts the named positional arguments. A name in brackets is optional.
+func arguments(names ...string) cobra.PositionalArgs {
+	return func(_ *cobra.Command, args []string) error {
+		if len(args) > len(names) {
+			return fmt.Errorf("unexpected argument %q", args[len(names)])
+		}
+		if len(args) < len(names) && !strings.HasPrefix(names[len(args)], "[") {
+			return fmt.Errorf("%s is missing", names[len(args)])
+		}
+		return nil
+	}
+}
+
+func buildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return info.Main.Version
+	}
+	return version
+}
