@@ -1,0 +1,117 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+)
+
+// ErrStranger means that a server is not the member of this cluster that the
+// client expected: it belongs to another cluster or holds another role.
+var ErrStranger = errors.New("not the expected member of this cluster")
+
+// An Identity is one member's certificate and key, with the authority it trusts.
+type Identity struct {
+	Peer
+	authority *x509.Certificate
+	roots     *x509.CertPool
+	pair      tls.Certificate
+}
+
+// Files names the three PEM files of an identity.
+type Files struct {
+	CA   string `json:"ca"`
+	Cert string `json:"cert"`
+	Key  string `json:"key"`
+}
+
+func newIdentity(authority *x509.Certificate, pair tls.Certificate) (*Identity, error) {
+	if err := pair.Leaf.CheckSignatureFrom(authority); err != nil {
+		return nil, fmt.Errorf("the certificate was not issued by cluster %s: %w", authority.Subject.CommonName, err)
+	}
+	peer, err := PeerOf(pair.Leaf)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(authority)
+	return &Identity{Peer: peer, authority: authority, roots: roots, pair: pair}, nil
+}
+
+// LoadIdentity reads what [Identity.Save] wrote.
+func LoadIdentity(files Files) (*Identity, error) {
+	pair, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(files.CA)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no PEM certificate", files.CA)
+	}
+	authority, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", files.CA, err)
+	}
+	return newIdentity(authority, pair)
+}
+
+// Save writes the identity. The authority's private key is no part of it.
+func (id *Identity) Save(files Files) error {
+	if err := saveCert(id.authority, files.CA); err != nil {
+		return err
+	}
+	return savePair(id.pair, files.Cert, files.Key)
+}
+
+// Cluster returns the identity of the cluster that id belongs to.
+func (id *Identity) Cluster() string { return id.authority.Subject.CommonName }
+
+// ServerTLS accepts only clients that hold a certificate of this cluster.
+func (id *Identity) ServerTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{id.pair},
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ClientCAs:    id.roots,
+	}
+}
+
+// ClientTLS accepts only servers of this cluster that hold one of the roles,
+// so that a worker cannot pose as a replica.
+func (id *Identity) ClientTLS(serverRoles ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{id.pair},
+		// The standard check ties a certificate to a host name. VerifyConnection
+		// replaces it with one that ties it to the cluster and a role.
+		InsecureSkipVerify: true, //nolint:gosec // See above.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := id.checkServer(state.PeerCertificates[0], serverRoles); err != nil {
+				return fmt.Errorf("%w: %w", ErrStranger, err)
+			}
+			return nil
+		},
+	}
+}
+
+func (id *Identity) checkServer(cert *x509.Certificate, roles []Role) error {
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: id.roots}); err != nil {
+		return err
+	}
+	peer, err := PeerOf(cert)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(roles, peer.Role) {
+		return fmt.Errorf("%s is a %s, not one of %v", peer.Name, peer.Role, roles)
+	}
+	return nil
+}
