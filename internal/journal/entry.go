@@ -1,0 +1,60 @@
+package journal
+
+import "time"
+
+// Kind says what an entry records.
+type Kind string
+
+// The kinds of entry.
+const (
+	KindRegister    Kind = "register"
+	KindBranch      Kind = "branch"
+	KindTarget      Kind = "target"
+	KindStep        Kind = "step"
+	KindSafePoint   Kind = "safe-point"
+	KindReport      Kind = "report"
+	KindAmend       Kind = "amend"
+	KindModelChange Kind = "model-change"
+	KindAlarm       Kind = "alarm"
+)
+
+// Entry is one link of a run's hash chain. It never changes once saved.
+type Entry struct {
+	// Seq counts from 1.
+	Seq  int  `json:"seq"`
+	Kind Kind `json:"kind"`
+	// Step is the step that was saved or reported on. A safe point names the irreversible step it precedes.
+	Step    string    `json:"step"`
+	Actor   string    `json:"actor"`
+	SavedAt time.Time `json:"saved_at"`
+	Note    string    `json:"note"`
+	// Inputs are those of the run when the entry was saved.
+	Inputs
+	// PerformedAt is when a step of an actual rollover was carried out.
+	PerformedAt time.Time `json:"performed_at,omitzero"`
+	// Reason says why an irreversible step was taken without a go, or why an alarm was raised.
+	Reason string `json:"reason,omitempty"`
+	// Seal is the report that was sealed, or that a safe point rests on.
+	Seal *Sealed `json:"seal,omitempty"`
+	// Epoch is that of the coordinator who sealed a report.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Supersedes lists the reports and safe points that an amendment made obsolete.
+	Supersedes []int `json:"supersedes,omitempty"`
+	// Parent and ParentHead name the run, and its last entry, from which a branch was taken.
+	Parent     string `json:"parent,omitempty"`
+	ParentHead string `json:"parent_head,omitempty"`
+	// Actual is set on the first entry of the record of a real rollover.
+	Actual bool `json:"actual,omitempty"`
+	// Hash covers the fields above and the hash of the entry before.
+	Hash string `json:"hash"`
+}
+
+// History is a run's entries in order.
+type History struct {
+	Format  int     `json:"format"`
+	Run     string  `json:"run"`
+	Entries []Entry `json:"entries"`
+	// LastSafePoint is the step that the last safe point still in force precedes, or nil.
+	LastSafePoint *string `json:"last_safe_point"`
+	Head          string  `json:"head"`
+}

@@ -1,0 +1,72 @@
+package service
+
+import (
+	"encoding/json"
+	"time"
+
+	"halvard.example/rollcall/internal/journal"
+)
+
+// RehearseRequest registers a run and sets its target. The cluster then saves
+// the steps up to the target and seals their reports, with or without the client.
+type RehearseRequest struct {
+	// Run defaults to the plan's name.
+	Run        string   `json:"run,omitempty"`
+	Plan       Document `json:"plan"`
+	Population Document `json:"population"`
+	Seed       uint64   `json:"seed"`
+	// Through is the last step to save: "baseline" for none, empty for the whole plan.
+	Through string `json:"through,omitempty"`
+	Note    string `json:"note,omitempty"`
+	// Actual registers the record of a real rollover, and saves no step.
+	Actual bool `json:"actual,omitempty"`
+	// Background lets other runs go first.
+	Background bool `json:"background,omitempty"`
+	// RequestID makes a repeat of this request harmless, whatever happened in between.
+	RequestID string `json:"request_id,omitempty"`
+}
+
+// StepRequest saves one step.
+type StepRequest struct {
+	Run  string `json:"run,omitempty"`
+	Step string `json:"step"`
+	Note string `json:"note,omitempty"`
+	// PerformedAt and Note are required on the record of a real rollover.
+	PerformedAt time.Time `json:"performed_at,omitzero"`
+	// Reason is required there for an irreversible step when the current phase is not a go.
+	Reason string `json:"reason,omitempty"`
+	// Inputs, if given, refuses the step if the run has since been amended to others.
+	Inputs *journal.Inputs `json:"inputs,omitempty"`
+}
+
+// AmendRequest changes a run's inputs. What it leaves out stays as it is.
+type AmendRequest struct {
+	Run        string   `json:"run,omitempty"`
+	Plan       Document `json:"plan,omitempty"`
+	Population Document `json:"population,omitempty"`
+	// NewModel carries a run that another release computed over to this one's model.
+	NewModel bool   `json:"new_model,omitempty"`
+	Note     string `json:"note,omitempty"`
+	// RequestID makes a repeat of this request harmless, whatever happened in between.
+	RequestID string `json:"request_id,omitempty"`
+}
+
+// BranchRequest starts the run Name with the steps that Run saved before the step At.
+type BranchRequest struct {
+	Run  string `json:"run,omitempty"`
+	At   string `json:"at"`
+	Name string `json:"name"`
+	// Plan defaults to that of Run, for a forecast of it.
+	Plan Document `json:"plan,omitempty"`
+	// Rehearse goes on from the shared history as far as Through, or else to the plan's end.
+	Rehearse   bool   `json:"rehearse,omitempty"`
+	Through    string `json:"through,omitempty"`
+	Note       string `json:"note,omitempty"`
+	Background bool   `json:"background,omitempty"`
+	// RequestID makes a repeat of this request harmless, whatever happened in between.
+	RequestID string `json:"request_id,omitempty"`
+}
+
+// Document is a plan or a population in a request. A JSON string holds the text of
+// a YAML file. A JSON object is a plan, or a manifest whose chunks have been uploaded.
+type Document = json.RawMessage

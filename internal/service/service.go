@@ -1,0 +1,94 @@
+// Package service is what operators can ask of Rollcall.
+//
+// Service has two implementations: Local, which stands on a journal replica and
+// serves both the embedded mode and the HTTP API, and the API's client.
+// The functions of this package that take a Service work with either.
+package service
+
+import (
+	"context"
+	"io"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/report"
+)
+
+// Service answers operators. A write returns once it is saved on a majority of replicas
+// and is safe to repeat; Await waits for the reports. Reads are linearizable.
+type Service interface {
+	// Rehearse registers a run, or resumes the one with the same name and inputs.
+	Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error)
+	// Step saves the plan's next step.
+	Step(ctx context.Context, request StepRequest) (journal.Run, error)
+	// Amend changes a run's unsaved steps, its population or its model.
+	Amend(ctx context.Context, request AmendRequest) (journal.Run, error)
+	// Branch starts a run that shares another's history before one step.
+	Branch(ctx context.Context, request BranchRequest) (journal.Run, error)
+
+	// Runs lists every run, oldest first.
+	Runs(ctx context.Context) ([]journal.Run, error)
+	// Run reads one run's state.
+	Run(ctx context.Context, name string) (journal.Run, error)
+	// Watch returns as soon as the run's version is past after, and otherwise within
+	// a fraction of a second with the progress that has been made.
+	Watch(ctx context.Context, name string, after uint64) (Progress, error)
+	// Report returns the baseline and each saved step's phase, complete or not.
+	Report(ctx context.Context, name string) (report.Report, error)
+	// SealedReport returns a phase's report by the hash in its seal, even a superseded one.
+	SealedReport(ctx context.Context, hash string) (report.Phase, error)
+	// Journal returns the run's entries.
+	Journal(ctx context.Context, name string) (journal.History, error)
+	// Blocks returns a sealed phase's verdict blocks in shard order. It is refused
+	// if the phase is not sealed with that digest, as after an amendment.
+	Blocks(ctx context.Context, name, step, digest string) ([][]byte, error)
+
+	// MissingBlobs returns those of the hashes that the journal does not hold.
+	MissingBlobs(ctx context.Context, hashes []string) ([]string, error)
+	// PutBlobs saves inventory chunks, MaxBatchBytes at most.
+	PutBlobs(ctx context.Context, blobs [][]byte) error
+	// Blob reads a plan, a manifest or an inventory chunk by its hash.
+	Blob(ctx context.Context, hash string) ([]byte, error)
+
+	// Status lists the nodes. It needs no quorum.
+	Status(ctx context.Context) (Status, error)
+	// Backup writes a copy of the whole journal.
+	Backup(ctx context.Context, w io.Writer) error
+}
+
+// MaxBatchBytes bounds the blobs of one call to PutBlobs.
+const MaxBatchBytes = 8 << 20
+
+// Progress is a run's state, and how far the computation of its missing reports has come.
+type Progress struct {
+	Run journal.Run `json:"run"`
+	// Fraction runs from 0 to 1. It starts again if the run changes hands or is amended.
+	Fraction float64 `json:"fraction"`
+}
+
+// Status describes the cluster.
+type Status struct {
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is one process of the cluster.
+type Node struct {
+	Name string `json:"name"`
+	// Role is journal, coordinator or worker.
+	Role   string `json:"role"`
+	PID    int    `json:"pid"`
+	Data   string `json:"data"`
+	Up     bool   `json:"up"`
+	Leader bool   `json:"leader"`
+	// Address is where the node listens. A worker has none.
+	Address string `json:"address,omitempty"`
+	// Detail says what is unusual about the node, such as that it is catching up.
+	Detail string `json:"detail,omitempty"`
+}
+
+type actorKey struct{}
+
+// WithActor returns a context whose writes the journal records under the actor's name.
+// The HTTP API takes the name from the client's certificate, whatever the client says.
+func WithActor(ctx context.Context, actor string) context.Context {
+	return context.WithValue(ctx, actorKey{}, actor)
+}

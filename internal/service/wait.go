@@ -1,0 +1,67 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+)
+
+// Patience is how long a command should wait on a cluster for a report that it can do
+// without, once that report has stopped advancing.
+const Patience = 5 * time.Second
+
+// ErrStalled ends a wait that ran out of patience.
+var ErrStalled = fault.Unavailablef("the report is not advancing").
+	WithFix("see whether coordinators and workers are up with `rollcall status`")
+
+// Wait says how to wait for reports.
+type Wait struct {
+	// Patience, unless zero, ends the wait when nothing has advanced for this long.
+	Patience time.Duration
+	// Show, unless nil, is told of the progress several times a second.
+	Show func(Progress)
+}
+
+// Await waits until the run has reached its target and every saved step has its report.
+// It returns the last state that it saw, even with an error.
+func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.Run, error) {
+	last, advanced := Progress{Run: run}, time.Now()
+	for last.Run.Pending() {
+		next, err := s.Watch(ctx, run.Name, last.Run.Version)
+		if err != nil {
+			return last.Run, err
+		}
+		if wait.Show != nil {
+			wait.Show(next)
+		}
+		if next.Run.Head != last.Run.Head || next.Fraction > last.Fraction {
+			advanced = time.Now()
+		} else if wait.Patience > 0 && time.Since(advanced) > wait.Patience {
+			return next.Run, ErrStalled
+		}
+		last = next
+	}
+	return last.Run, last.Run.Stopped()
+}
+
+// StepWhenReady saves a step. If the gate is closed, it waits for the report that is being
+// computed and asks once more. If that report does not come, the gate's refusal stands.
+//
+// It never waits on the record of a real rollover: there the operator must read the report first.
+func StepWhenReady(ctx context.Context, s Service, request StepRequest, wait Wait) (journal.Run, error) {
+	saved, refusal := s.Step(ctx, request)
+	if fault.KindOf(refusal) != fault.Refused {
+		return saved, refusal
+	}
+	run, err := s.Run(ctx, request.Run)
+	if phase, _ := run.Find(request.Step); err != nil || run.Actual || phase > run.Saved+1 {
+		return saved, refusal
+	}
+	if _, err := Await(ctx, s, run, wait); errors.Is(err, ErrStalled) || ctx.Err() != nil {
+		return saved, refusal
+	}
+	return s.Step(ctx, request)
+}
