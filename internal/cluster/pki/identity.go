@@ -11,7 +11,7 @@ import (
 )
 
 // ErrStranger means that a server is not the member of this cluster that the
-// client expected: it belongs to another cluster or holds another role.
+// client expected: it is of another cluster, or has another role or name.
 var ErrStranger = errors.New("not the expected member of this cluster")
 
 // An Identity is one member's certificate and key, with the authority it trusts.
@@ -87,6 +87,15 @@ func (id *Identity) ServerTLS() *tls.Config {
 // ClientTLS accepts only servers of this cluster that hold one of the roles,
 // so that a worker cannot pose as a replica.
 func (id *Identity) ClientTLS(serverRoles ...Role) *tls.Config {
+	return id.clientTLS(func(peer Peer) bool { return slices.Contains(serverRoles, peer.Role) })
+}
+
+// PeerTLS accepts only the one server of this cluster with that name and role.
+func (id *Identity) PeerTLS(server Peer) *tls.Config {
+	return id.clientTLS(func(peer Peer) bool { return peer == server })
+}
+
+func (id *Identity) clientTLS(expected func(Peer) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{id.pair},
@@ -94,7 +103,7 @@ func (id *Identity) ClientTLS(serverRoles ...Role) *tls.Config {
 		// replaces it with one that ties it to the cluster and a role.
 		InsecureSkipVerify: true, //nolint:gosec // See above.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := id.checkServer(state.PeerCertificates[0], serverRoles); err != nil {
+			if err := id.checkServer(state.PeerCertificates[0], expected); err != nil {
 				return fmt.Errorf("%w: %w", ErrStranger, err)
 			}
 			return nil
@@ -102,7 +111,7 @@ func (id *Identity) ClientTLS(serverRoles ...Role) *tls.Config {
 	}
 }
 
-func (id *Identity) checkServer(cert *x509.Certificate, roles []Role) error {
+func (id *Identity) checkServer(cert *x509.Certificate, expected func(Peer) bool) error {
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: id.roots}); err != nil {
 		return err
 	}
@@ -110,8 +119,8 @@ func (id *Identity) checkServer(cert *x509.Certificate, roles []Role) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(roles, peer.Role) {
-		return fmt.Errorf("%s is a %s, not one of %v", peer.Name, peer.Role, roles)
+	if !expected(peer) {
+		return fmt.Errorf("it is the %s %s", peer.Role, peer.Name)
 	}
 	return nil
 }

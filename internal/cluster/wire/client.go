@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -26,27 +27,47 @@ const (
 // server falling silent. Failures of the network are of the unavailable kind.
 type Client struct {
 	transport *http.Transport
+	upgrades  *http.Transport // speaks HTTP/1.1, which alone can hand over a connection
 }
 
 // NewClient presents id, and talks only to servers that hold one of the roles.
 func NewClient(id *pki.Identity, serverRoles ...pki.Role) *Client {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	return &Client{transport: &http.Transport{
-		Protocols:           &protocols,
-		TLSClientConfig:     id.ClientTLS(serverRoles...),
+	return &Client{
+		transport: multiplexed(id.ClientTLS(serverRoles...)),
+		upgrades:  plainTransport(id.ClientTLS(serverRoles...)),
+	}
+}
+
+// PeerClient presents id, and talks only to the given server.
+func PeerClient(id *pki.Identity, server pki.Peer) *http.Client {
+	return &http.Client{Transport: multiplexed(id.PeerTLS(server))}
+}
+
+func plainTransport(config *tls.Config) *http.Transport {
+	return &http.Transport{
+		TLSClientConfig:     config,
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSHandshakeTimeout: connectTimeout,
-		// Without this, a burst of first calls would each pay for a handshake.
-		MaxConnsPerHost:    1,
-		IdleConnTimeout:    idleTimeout / 2,
-		DisableCompression: true,
-		HTTP2:              http2Config(time.Second, 2*time.Second),
-	}}
+		IdleConnTimeout:     idleTimeout / 2,
+		DisableCompression:  true,
+	}
+}
+
+func multiplexed(config *tls.Config) *http.Transport {
+	transport := plainTransport(config)
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP2(true)
+	transport.HTTP2 = http2Config(time.Second, 2*time.Second)
+	// Without this, a burst of first calls would each pay for a handshake.
+	transport.MaxConnsPerHost = 1
+	return transport
 }
 
 // Close hangs up the connections that are not in use.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.transport.CloseIdleConnections()
+	c.upgrades.CloseIdleConnections()
+}
 
 // Stream sends body, which may be nil, to path at address (host:port) and
 // returns the answer as it arrives. The caller closes it.

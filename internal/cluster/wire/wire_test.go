@@ -182,3 +182,42 @@ func TestSilentServerIsNoticedAndReachedAgain(t *testing.T) {
 		calls.Wait()
 	}
 }
+
+func TestUpgradedStreamOutlivesItsDial(t *testing.T) {
+	mux := wire.NewMux()
+	mux.Handle("GET /echo", wire.Allow(pki.Worker), wire.Accept(func(_ context.Context, stream io.ReadWriteCloser) {
+		_, _ = io.Copy(stream, stream)
+	}))
+	cluster := wiretest.New(t)
+	address := cluster.Serve("coordinator-1", pki.Coordinator, mux)
+	if _, err := cluster.Client("ada", pki.Viewer, pki.Coordinator).Upgrade(t.Context(), address, "/echo"); fault.KindOf(err) != fault.Forbidden {
+		t.Errorf("a viewer: got %v, want forbidden", err)
+	}
+
+	dial, cancel := context.WithCancel(t.Context())
+	stream, err := cluster.Client("worker", pki.Worker, pki.Coordinator).Upgrade(dial, address, "/echo")
+	cancel()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	sent, got := bytes.Repeat([]byte("rollcall"), wire.DefaultLimit), make([]byte, 8*wire.DefaultLimit)
+	go func() { _, _ = stream.Write(sent) }()
+	if _, err := io.ReadFull(stream, got); err != nil || !bytes.Equal(got, sent) {
+		t.Errorf("the echo differs: %v", err)
+	}
+}
+
+func TestPeerClientChecksTheName(t *testing.T) {
+	cluster, address := serve(t, wire.Allow(pki.Replica), whoami)
+	for name, stranger := range map[string]bool{"replica-1": false, "replica-2": true} {
+		client := wire.PeerClient(cluster.Identity("replica-3", pki.Replica), pki.Peer{Name: name, Role: pki.Replica})
+		response, err := client.Post("https://"+address, "", nil)
+		if err == nil {
+			response.Body.Close()
+		}
+		if errors.Is(err, pki.ErrStranger) != stranger {
+			t.Errorf("expecting %s: got %v", name, err)
+		}
+	}
+}
