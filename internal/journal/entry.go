@@ -30,6 +30,8 @@ type Entry struct {
 	Note    string    `json:"note"`
 	// Inputs are those of the run when the entry was saved.
 	Inputs
+	// Through is the last step of a new target.
+	Through string `json:"through,omitempty"`
 	// PerformedAt is when a step of an actual rollover was carried out.
 	PerformedAt time.Time `json:"performed_at,omitzero"`
 	// Reason says why an irreversible step was taken without a go, or why an alarm was raised.
@@ -41,6 +43,7 @@ type Entry struct {
 	// Supersedes lists the reports and safe points that an amendment made obsolete.
 	Supersedes []int `json:"supersedes,omitempty"`
 	// Parent and ParentHead name the run, and its last entry, from which a branch was taken.
+	// Parent also marks the steps and reports that the branch shares with it.
 	Parent     string `json:"parent,omitempty"`
 	ParentHead string `json:"parent_head,omitempty"`
 	// Actual is set on the first entry of the record of a real rollover.

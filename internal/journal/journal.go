@@ -18,7 +18,7 @@ import (
 type Journal interface {
 	// Changes waits until some run has changed since version after, and returns those runs.
 	// With after zero it returns at once with the pending runs. It returns no runs after a
-	// second without a change. It may lag behind the latest write, but never goes backwards.
+	// fraction of a second without a change. It may lag, but never goes backwards.
 	Changes(ctx context.Context, after uint64) (Changes, error)
 	// Run reads a run's latest state.
 	Run(ctx context.Context, name string) (Run, error)
@@ -50,7 +50,8 @@ type Claim struct {
 // it has computed: each seal may save the next step, so one write can finish a rehearsal.
 //
 // A seal is passed over if its step is not saved or an amendment has changed its key.
-// The whole offer is refused if the epoch is not the run's.
+// The whole offer is refused if the epoch is not the run's. A report that miscounts, or
+// contradicts one sealed under the same key, stops the run with an alarm.
 type Sealing struct {
 	Run   string `json:"run"`
 	Epoch uint64 `json:"epoch"`
@@ -64,8 +65,8 @@ type Seal struct {
 	Report report.Phase `json:"report"`
 	// CutoffsHash is the Hash of the phase's cut-offs.
 	CutoffsHash string `json:"cutoffs_hash"`
-	// Cutoffs may be left out, and must be if longer than MaxCutoffsBytes. The journal keeps
-	// small ones so that a resolver can be explained while no coordinator is up.
+	// Cutoffs may be left out. The journal keeps those of up to MaxCutoffsBytes,
+	// so that a resolver can be explained while no coordinator is up.
 	Cutoffs []byte `json:"cutoffs,omitempty"`
 }
 

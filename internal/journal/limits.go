@@ -1,13 +1,52 @@
 package journal
 
-// Limits on what the journal takes. Every replica holds all of it in memory.
+import (
+	"cmp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/input"
+)
+
+// Limits on what the journal takes.
 const (
-	// MaxNameBytes bounds the name of a run.
-	MaxNameBytes = 100
+	// MaxNameBytes bounds the name of a run, and a request's id.
+	MaxNameBytes = 200
 	// MaxNoteBytes bounds a note or a reason.
 	MaxNoteBytes = 4000
-	// MaxBlobBytes bounds a plan, a manifest, an inventory chunk or one phase's report.
-	MaxBlobBytes = 16 << 20
+	// MaxBlobBytes bounds a plan, a manifest, or an inventory chunk.
+	MaxBlobBytes = 15 << 20
 	// MaxCutoffsBytes bounds the cut-offs that are kept beside a seal.
 	MaxCutoffsBytes = 32 << 10
 )
+
+// CheckName reports why a run cannot have this name.
+func CheckName(name string) error {
+	first, _ := utf8.DecodeRuneInString(name)
+	awkward := func(r rune) bool { return !unicode.IsPrint(r) || r == '/' || r == '\\' || r == utf8.RuneError }
+	if len(name) > MaxNameBytes || !unicode.In(first, unicode.Letter, unicode.Digit) || strings.ContainsFunc(name, awkward) {
+		return fault.BadInputf("%s cannot name a run", input.Quote(name)).
+			WithFix("start with a letter or digit, and use at most %d bytes of printable text without slashes", MaxNameBytes)
+	}
+	return nil
+}
+
+// CheckNote reports why the journal would not keep this note.
+func CheckNote(note string) error { return checkLength("note", note, MaxNoteBytes) }
+
+func (c Command) checkLimits() error {
+	err := cmp.Or(CheckNote(c.Note), checkLength("request id", c.RequestID, MaxNameBytes))
+	if c.Step != nil {
+		err = cmp.Or(err, checkLength("reason", c.Step.Reason, MaxNoteBytes))
+	}
+	return err
+}
+
+func checkLength(what, text string, limit int) error {
+	if len(text) > limit {
+		return fault.BadInputf("the %s has %d bytes, and the limit is %d", what, len(text), limit).WithFix("shorten it")
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package journal
+
+import (
+	"slices"
+	"time"
+)
+
+// A book is all that the ledger keeps about one run.
+type book struct {
+	Run
+	Entries []Entry `json:"entries"`
+	// Created is the version of the journal just before the run was registered.
+	Created uint64 `json:"created"`
+	// Driver set the target. Steps on the way to it are saved in their name.
+	Driver string `json:"driver"`
+	// Requests holds the ids of the requests that must not be carried out again.
+	Requests []string `json:"requests,omitempty"`
+}
+
+// state returns a copy of the run that later commands will not change.
+func (b *book) state() Run {
+	run := b.Run
+	run.Phases = slices.Clone(run.Phases)
+	return run
+}
+
+// append adds an entry to the hash chain. Replicas' clocks
+// differ, so an entry is never dated before the one it follows.
+func (b *book) append(at time.Time, entry Entry) {
+	entry.Seq, entry.Inputs, entry.SavedAt = len(b.Entries)+1, b.Inputs, at
+	if len(b.Entries) > 0 && at.Before(b.Entries[len(b.Entries)-1].SavedAt) {
+		entry.SavedAt = b.Entries[len(b.Entries)-1].SavedAt
+	}
+	entry.Hash = entry.link(b.Name, b.Head)
+	b.Entries, b.Head = append(b.Entries, entry), entry.Hash
+}
+
+// next returns the phase that the plan's next step would begin.
+func (b *book) next() (phase Phase, ok bool) {
+	if b.Saved+1 == len(b.Phases) {
+		return Phase{}, false
+	}
+	return b.Phases[b.Saved+1], true
+}
+
+// saveStep is the gate, and the only way in which a run moves on. It saves the
+// next step and returns true, unless that is irreversible and a report is missing.
+func (b *book) saveStep(at time.Time, entry Entry) bool {
+	next, _ := b.next()
+	if next.Irreversible && !b.Complete() {
+		return false
+	}
+	b.markSafePoint(at, entry.Actor)
+	entry.Kind, entry.Step = KindStep, next.Step
+	b.append(at, entry)
+	b.Saved++
+	b.Target = max(b.Target, b.Saved)
+	return true
+}
+
+// advance does what follows by itself from a complete report: it
+// saves the next step on the way to the target, or marks a safe point.
+func (b *book) advance(at time.Time, actor string) {
+	if b.Target > b.Saved && b.Complete() {
+		b.saveStep(at, Entry{Actor: b.Driver})
+	}
+	b.markSafePoint(at, actor)
+}
+
+// markSafePoint saves a safe point if the run stands before an
+// irreversible step with a complete report, and has none for that step.
+func (b *book) markSafePoint(at time.Time, actor string) {
+	next, _ := b.next()
+	if last := lastSafePoint(b.Entries); next.Irreversible && b.Complete() && (last == nil || *last != next.Step) {
+		b.append(at, Entry{Kind: KindSafePoint, Step: next.Step, Actor: actor, Seal: b.Phases[b.Saved].Seal})
+	}
+}
+
+// sealPhase saves the report entry for a phase.
+func (b *book) sealPhase(at time.Time, phase int, entry Entry) {
+	entry.Kind, entry.Step = KindReport, b.Phases[phase].Step
+	b.Phases[phase].Seal = entry.Seal
+	b.append(at, entry)
+}
+
+// latest returns the last entry of a kind for a step, or the zero Entry.
+func (b *book) latest(kind Kind, step string) Entry {
+	for _, entry := range slices.Backward(b.Entries) {
+		if entry.Kind == kind && entry.Step == step {
+			return entry
+		}
+	}
+	return Entry{}
+}
+
+// lastSafePoint returns the step of the last safe point that no amendment has superseded.
+func lastSafePoint(entries []Entry) *string {
+	var superseded []int
+	for _, entry := range slices.Backward(entries) {
+		if entry.Kind == KindSafePoint && !slices.Contains(superseded, entry.Seq) {
+			return &entry.Step
+		}
+		superseded = append(superseded, entry.Supersedes...)
+	}
+	return nil
+}

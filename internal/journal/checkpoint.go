@@ -1,0 +1,94 @@
+package journal
+
+import (
+	"encoding/json"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The keys of the records in which a ledger is stored.
+const (
+	formatKey        = "format"
+	runPrefix        = "run/"
+	attachmentPrefix = "attachment/"
+	resultPrefix     = "result/"
+)
+
+// Checkpoint puts every record that has changed since the last Checkpoint or Restore.
+func (l *Ledger) Checkpoint(put func(key string, value []byte)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	put(formatKey, []byte(strconv.Itoa(Format)))
+	for _, key := range slices.Sorted(maps.Keys(l.dirty)) {
+		put(key, l.record(key))
+	}
+	clear(l.dirty)
+}
+
+func (l *Ledger) record(key string) []byte {
+	if hash, ok := strings.CutPrefix(key, attachmentPrefix); ok {
+		return l.attachments[hash]
+	}
+	if phaseKey, ok := strings.CutPrefix(key, resultPrefix); ok {
+		return []byte(l.results[phaseKey])
+	}
+	return pack(mustEncode(l.runs[strings.TrimPrefix(key, runPrefix)]))
+}
+
+// Restore replaces the ledger's state by that of the records.
+func (l *Ledger) Restore(records iter.Seq2[string, []byte]) error {
+	restored := NewLedger()
+	for key, value := range records {
+		if err := restored.restoreRecord(key, value); err != nil {
+			return fmt.Errorf("restoring %s: %w", key, err)
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.version, l.runs, l.attachments, l.results, l.dirty = restored.version, restored.runs, restored.attachments, restored.results, restored.dirty
+	return nil
+}
+
+func (l *Ledger) restoreRecord(key string, value []byte) error {
+	switch kind, name, _ := strings.Cut(key, "/"); {
+	case key == formatKey:
+		format, err := strconv.Atoi(string(value))
+		if format > Format {
+			return newerFormat("the journal", format)
+		}
+		return err
+	case kind+"/" == attachmentPrefix:
+		l.attachments[name] = slices.Clone(value)
+	case kind+"/" == resultPrefix:
+		l.results[name] = string(value)
+	case kind+"/" == runPrefix:
+		return l.restoreRun(name, value)
+	}
+	return nil
+}
+
+func (l *Ledger) restoreRun(name string, packed []byte) error {
+	encoded, err := unpack(packed)
+	if err != nil {
+		return err
+	}
+	b := new(book)
+	if err := json.Unmarshal(encoded, b); err != nil {
+		return err
+	}
+	l.runs[name], l.version = b, max(l.version, b.Version)
+	return nil
+}
+
+// mustEncode is for the ledger's own types, whose every value came out of JSON.
+func mustEncode(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}

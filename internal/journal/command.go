@@ -1,0 +1,144 @@
+package journal
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"halvard.example/rollcall/internal/fault"
+)
+
+// Format is the version of the journal's commands, records and exports.
+const Format = 1
+
+// A Command is one write to a ledger. Exactly one of its actions is set.
+//
+// It carries all that is needed to decide it. The ledger never parses a plan, asks the
+// model or reads a clock, so replicas agree even when they run different releases.
+type Command struct {
+	Format int       `json:"format"`
+	Run    string    `json:"run"`
+	Actor  string    `json:"actor,omitempty"`
+	At     time.Time `json:"at"`
+	Note   string    `json:"note,omitempty"`
+	// RequestID, unless empty, is remembered, and a later command with the same one does nothing.
+	RequestID string `json:"request_id,omitempty"`
+
+	Register *Register `json:"register,omitempty"`
+	Branch   *Branch   `json:"branch,omitempty"`
+	Step     *Step     `json:"step,omitempty"`
+	Amend    *Amend    `json:"amend,omitempty"`
+	Claim    *Claim    `json:"claim,omitempty"`
+	Offer    *Offer    `json:"offer,omitempty"`
+	Alarm    *Alarm    `json:"alarm,omitempty"`
+}
+
+// An Outline is all that the ledger needs to know of a plan and a population.
+type Outline struct {
+	Inputs
+	Resolvers int64 `json:"resolvers"`
+	Users     int64 `json:"users"`
+	// Phases have no seals.
+	Phases []Phase `json:"phases"`
+}
+
+// A Position is the state of a run against which a command was checked.
+// If the run has moved on, the command fails with ErrStale.
+type Position struct {
+	Inputs
+	Saved int `json:"saved"`
+}
+
+// Position returns where the run stands.
+func (r Run) Position() Position { return Position{r.Inputs, r.Saved} }
+
+// ErrStale refuses a command that follows a position which the run has left.
+// The sender may read the run again and decide anew.
+var ErrStale = fault.Refusedf("the run changed while the request was on its way").WithFix("read it and ask again")
+
+// Register creates a run, or resumes the one that has the same name and inputs.
+type Register struct {
+	Outline
+	// Target is the index of the phase to rehearse up to.
+	Target     int  `json:"target"`
+	Actual     bool `json:"actual,omitempty"`
+	Background bool `json:"background,omitempty"`
+}
+
+// Branch registers a run that begins with the first Shared steps of Parent.
+type Branch struct {
+	Register
+	Parent       string `json:"parent"`
+	ParentInputs Inputs `json:"parent_inputs"`
+	Shared       int    `json:"shared"`
+}
+
+// Step saves the step that follows a position.
+type Step struct {
+	ID          string    `json:"id"`
+	After       Position  `json:"after"`
+	PerformedAt time.Time `json:"performed_at,omitzero"`
+	Reason      string    `json:"reason,omitempty"`
+}
+
+// Amend gives a run other inputs.
+type Amend struct {
+	Outline
+	After Position `json:"after"`
+}
+
+// An Offer is a Sealing as it travels in the log.
+type Offer struct {
+	Epoch uint64       `json:"epoch"`
+	Seals []PackedSeal `json:"seals"`
+}
+
+// A PackedSeal holds its report as compressed JSON. The ledger hashes and keeps
+// those bytes as they are, so a seal does not depend on the release that reads it.
+type PackedSeal struct {
+	Phase       int    `json:"phase"`
+	Key         string `json:"key"`
+	Report      []byte `json:"report"`
+	CutoffsHash string `json:"cutoffs_hash"`
+	Cutoffs     []byte `json:"cutoffs,omitempty"`
+}
+
+// Pack returns the sealing in the form that a Command takes.
+func (s Sealing) Pack() (*Offer, error) {
+	offer := &Offer{Epoch: s.Epoch}
+	for _, seal := range s.Seals {
+		encoded, err := json.Marshal(seal.Report)
+		if err != nil {
+			return nil, err
+		}
+		packed := PackedSeal{Phase: seal.Phase, Key: seal.Key, Report: pack(encoded), CutoffsHash: seal.CutoffsHash}
+		if len(seal.Cutoffs) <= MaxCutoffsBytes {
+			packed.Cutoffs = seal.Cutoffs
+		}
+		offer.Seals = append(offer.Seals, packed)
+	}
+	return offer, nil
+}
+
+// Encode returns the bytes that Ledger.Apply takes.
+func (c Command) Encode() ([]byte, error) {
+	c.Format, c.At = Format, c.At.UTC()
+	return json.Marshal(c)
+}
+
+// An Outcome is what Ledger.Apply returns: the run after the command, or why it was refused.
+type Outcome struct {
+	Run Run
+	Err error
+}
+
+// Neither constructor can fail with these options.
+var (
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30))
+)
+
+func pack(data []byte) []byte { return packer.EncodeAll(data, nil) }
+
+func unpack(packed []byte) ([]byte, error) { return unpacker.DecodeAll(packed, nil) }

@@ -1,0 +1,196 @@
+package journal
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/report"
+)
+
+// A Ledger is the journal's state machine. One goroutine applies commands while any may read.
+//
+// Each command is checked in full before anything changes, so a refused one leaves no trace.
+type Ledger struct {
+	mu sync.RWMutex
+	// version counts the commands that changed a run, from 1.
+	version uint64
+	runs    map[string]*book
+	// attachments holds packed reports and small cut-offs by hash. Runs share them.
+	attachments map[string][]byte
+	// results holds a fingerprint of the first report sealed under each key, in any run.
+	results map[string]string
+	// dirty holds the keys of the records that changed since the last checkpoint.
+	dirty map[string]bool
+}
+
+// NewLedger returns a ledger without runs.
+func NewLedger() *Ledger {
+	return &Ledger{
+		version:     1,
+		runs:        map[string]*book{},
+		attachments: map[string][]byte{},
+		results:     map[string]string{},
+		dirty:       map[string]bool{},
+	}
+}
+
+// Apply carries out an encoded Command and returns an Outcome.
+//
+// It panics on a command in a newer format. Passing over one that
+// other replicas carry out would fork the journal.
+func (l *Ledger) Apply(encoded []byte) any {
+	var command Command
+	err := json.Unmarshal(encoded, &command)
+	if command.Format > Format {
+		panic(newerFormat("the journal's log", command.Format))
+	}
+	if err = cmp.Or(err, command.checkLimits()); err != nil {
+		return Outcome{Err: err}
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.apply(command); err != nil {
+		return Outcome{Err: err}
+	}
+	return Outcome{Run: l.runs[command.Run].state()}
+}
+
+func (l *Ledger) apply(c Command) error {
+	b, exists := l.runs[c.Run]
+	switch {
+	case exists && slices.Contains(b.Requests, c.RequestID):
+		return nil
+	case exists && b.Alarm != "":
+		return b.Stopped()
+	case c.Register != nil:
+		return l.register(c)
+	case c.Branch != nil:
+		return l.branch(c)
+	case !exists:
+		return l.noSuchRun(c.Run)
+	case c.Step != nil:
+		return l.step(b, c)
+	case c.Amend != nil:
+		return l.amend(b, c)
+	case c.Claim != nil:
+		return l.claim(b, c)
+	case c.Offer != nil:
+		return l.seal(b, c)
+	case c.Alarm != nil:
+		return l.alarm(b, c)
+	}
+	return errors.New("the command has no action")
+}
+
+// changed records that a command has changed a run.
+func (l *Ledger) changed(b *book, c Command) {
+	l.version++
+	b.Version = l.version
+	if c.RequestID != "" {
+		b.Requests = append(b.Requests, c.RequestID)
+	}
+	l.dirty[runPrefix+b.Name] = true
+}
+
+func (l *Ledger) noSuchRun(name string) error {
+	err := input.Unknown("run", name, slices.Sorted(maps.Keys(l.runs)))
+	err.Kind = fault.NotFound
+	if err.Fix == "" {
+		err.Fix = "list the runs with `rollcall runs`"
+	}
+	return err
+}
+
+func newerFormat(what string, format int) error {
+	return fault.BadInputf("%s has format %d, and this release reads only format %d", what, format, Format).
+		WithFix("use a newer release of Rollcall")
+}
+
+// Run returns a run's state.
+func (l *Ledger) Run(name string) (Run, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	b, ok := l.runs[name]
+	if !ok {
+		return Run{}, l.noSuchRun(name)
+	}
+	return b.state(), nil
+}
+
+// Runs returns every run, oldest first.
+func (l *Ledger) Runs() []Run {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	runs := make([]Run, 0, len(l.runs))
+	for _, b := range slices.SortedFunc(maps.Values(l.runs), func(a, b *book) int { return cmp.Compare(a.Created, b.Created) }) {
+		runs = append(runs, b.state())
+	}
+	return runs
+}
+
+// Changes returns the runs that changed after a version, or the pending runs if that is zero.
+func (l *Ledger) Changes(after uint64) Changes {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	changes := Changes{Version: max(l.version, after)}
+	for _, b := range l.runs {
+		if b.Version > after && (after > 0 || b.Pending()) {
+			changes.Runs = append(changes.Runs, b.state())
+		}
+	}
+	slices.SortFunc(changes.Runs, func(a, b Run) int { return cmp.Compare(a.Version, b.Version) })
+	return changes
+}
+
+// History returns a run's entries.
+func (l *Ledger) History(name string) (History, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	b, ok := l.runs[name]
+	if !ok {
+		return History{}, l.noSuchRun(name)
+	}
+	return History{Format: Format, Run: name, Entries: slices.Clone(b.Entries), LastSafePoint: lastSafePoint(b.Entries), Head: b.Head}, nil
+}
+
+// Served reports whether a run has carried out the request with this id.
+func (l *Ledger) Served(name, requestID string) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	b, ok := l.runs[name]
+	return ok && slices.Contains(b.Requests, requestID)
+}
+
+// Attachment returns a sealed report's JSON, or cut-offs that were kept, by hash.
+func (l *Ledger) Attachment(hash string) ([]byte, error) {
+	l.mu.RLock()
+	packed, ok := l.attachments[hash]
+	l.mu.RUnlock()
+	if !ok {
+		return nil, noSuchBlob(hash)
+	}
+	return unpack(packed)
+}
+
+// Report returns a sealed report by its hash.
+func (l *Ledger) Report(hash string) (phase report.Phase, err error) {
+	encoded, err := l.Attachment(hash)
+	if err != nil {
+		return phase, err
+	}
+	if err := json.Unmarshal(encoded, &phase); err != nil {
+		return phase, fault.BadInputf("%s is not the hash of a report", input.Quote(hash))
+	}
+	return phase, nil
+}
+
+func noSuchBlob(hash string) error {
+	return fault.NotFoundf("the journal holds nothing with the hash %.64q", hash)
+}

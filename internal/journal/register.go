@@ -1,0 +1,161 @@
+package journal
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/fault"
+)
+
+func (l *Ledger) register(c Command) error {
+	request := *c.Register
+	if err := cmp.Or(CheckName(c.Run), request.check()); err != nil {
+		return err
+	}
+	if b, exists := l.runs[c.Run]; exists {
+		return l.resume(b, c, request)
+	}
+	b := l.open(c, request)
+	b.append(c.At, Entry{Kind: KindRegister, Actor: c.Actor, Note: c.Note, Actual: request.Actual})
+	b.aim(c, request.Target)
+	l.changed(b, c)
+	return nil
+}
+
+// check guards the ledger's indexing against a malformed command.
+func (r Register) check() error {
+	if r.Target < 0 || r.Target >= len(r.Phases) || r.Actual && r.Target > 0 {
+		return errors.New("the target is not a phase that can be rehearsed")
+	}
+	return nil
+}
+
+func (l *Ledger) open(c Command, request Register) *book {
+	b := &book{Created: l.version, Run: Run{
+		Name: c.Run, Actual: request.Actual, Background: request.Background, CreatedBy: c.Actor, CreatedAt: c.At,
+	}}
+	b.adopt(request.Outline)
+	l.runs[c.Run] = b
+	return b
+}
+
+// adopt gives the run new inputs. A phase keeps its seal exactly when it keeps its key.
+func (b *book) adopt(outline Outline) {
+	phases := slices.Clone(outline.Phases)
+	for i := range phases {
+		phases[i].Seal = nil
+		if i < len(b.Phases) && b.Phases[i].Key == phases[i].Key {
+			phases[i].Seal = b.Phases[i].Seal
+		}
+	}
+	b.Inputs, b.Resolvers, b.Users, b.Phases = outline.Inputs, outline.Resolvers, outline.Users, phases
+}
+
+// aim moves the target forward and sets off towards it. It reports whether the target moved.
+func (b *book) aim(c Command, target int) bool {
+	if target <= b.Target {
+		return false
+	}
+	b.Target, b.Driver = target, c.Actor
+	b.append(c.At, Entry{Kind: KindTarget, Through: b.Phases[target].Step, Actor: c.Actor, Note: c.Note})
+	b.advance(c.At, c.Actor)
+	return true
+}
+
+func (l *Ledger) resume(b *book, c Command, request Register) error {
+	switch {
+	case b.Inputs != request.Inputs:
+		return fault.Refusedf("run %s already exists with another %s", b.Name, differences(b.Inputs, request.Inputs)).
+			WithFix("choose a new name, or change that run with `rollcall amend`")
+	case b.Actual && request.Target > b.Saved:
+		return fault.Refusedf("run %s is the record of an actual rollover", b.Name).
+			WithFix("save a step with `rollcall step`, or forecast with `rollcall branch`")
+	case request.Actual && !b.Actual:
+		return fault.Refusedf("run %s is a rehearsal, and cannot become the record of an actual rollover", b.Name).
+			WithFix("choose a new name")
+	}
+	promoted := b.Background && !request.Background
+	b.Background = b.Background && request.Background
+	if b.aim(c, request.Target) || promoted {
+		l.changed(b, c)
+	}
+	return nil
+}
+
+// differences names the inputs that differ, as in "plan and seed".
+func differences(a, b Inputs) string {
+	var names []string
+	note := func(name string, differs bool) {
+		if differs {
+			names = append(names, name)
+		}
+	}
+	note("plan", a.Plan != b.Plan)
+	note("population", a.Population != b.Population)
+	note("seed", a.Seed != b.Seed)
+	note("model version", a.Model != b.Model)
+	return strings.Join(names, " and ")
+}
+
+func (l *Ledger) branch(c Command) error {
+	request := *c.Branch
+	if err := cmp.Or(CheckName(c.Run), request.check()); err != nil {
+		return err
+	}
+	parent, ok := l.runs[request.Parent]
+	if !ok {
+		return l.noSuchRun(request.Parent)
+	}
+	if b, exists := l.runs[c.Run]; exists {
+		if b.Parent != parent.Name {
+			return fault.Refusedf("run %s already exists and is no branch of %s", b.Name, parent.Name).WithFix("choose a new name")
+		}
+		return l.resume(b, c, request.Register)
+	}
+	if err := parent.checkBranch(request); err != nil {
+		return err
+	}
+	b := l.open(c, request.Register)
+	b.Parent = parent.Name
+	b.append(c.At, Entry{Kind: KindBranch, Actor: c.Actor, Note: c.Note, Parent: parent.Name, ParentHead: parent.Head})
+	b.inherit(c, parent, request.Shared)
+	b.aim(c, max(request.Target, request.Shared))
+	b.advance(c.At, c.Actor)
+	l.changed(b, c)
+	return nil
+}
+
+func (b *book) checkBranch(request Branch) error {
+	switch {
+	case b.Alarm != "":
+		return b.Stopped()
+	case b.Inputs != request.ParentInputs:
+		return ErrStale
+	case request.Shared > b.Saved:
+		next, _ := b.next()
+		return fault.Refusedf("run %s has not saved the step %s, so a branch cannot share it", b.Name, next.Step).
+			WithFix("branch at %s or earlier", next.Step)
+	}
+	return b.checkKeeps(request.Outline, request.Shared)
+}
+
+// inherit copies the parent's first steps, and the seals whose keys the branch shares.
+// The steps pass the branch's own gate. If that stops one, it waits for its report like any other.
+func (b *book) inherit(c Command, parent *book, shared int) {
+	for i, phase := range parent.Phases[:shared+1] {
+		if i > 0 {
+			step := parent.latest(KindStep, phase.Step)
+			step.Parent = parent.Name
+			if !b.saveStep(c.At, step) {
+				return
+			}
+		}
+		if phase.Seal != nil && phase.Key == b.Phases[i].Key {
+			sealed := parent.latest(KindReport, phase.Step)
+			sealed.Parent = parent.Name
+			b.sealPhase(c.At, i, sealed)
+		}
+	}
+}

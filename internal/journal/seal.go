@@ -1,0 +1,136 @@
+package journal
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+func (l *Ledger) claim(b *book, c Command) error {
+	switch claim := *c.Claim; {
+	case b.Epoch == claim.After+1 && b.Coordinator == claim.Coordinator:
+		return nil
+	case b.Epoch != claim.After:
+		return b.fenced()
+	}
+	b.Epoch, b.Coordinator = b.Epoch+1, c.Claim.Coordinator
+	l.changed(b, c)
+	return nil
+}
+
+// checkEpoch fences off every coordinator but the one who made the last claim.
+func (b *book) checkEpoch(epoch uint64) error {
+	if epoch == 0 || epoch != b.Epoch {
+		return b.fenced()
+	}
+	return nil
+}
+
+func (b *book) fenced() error {
+	return fault.Refusedf("run %s is in epoch %d, led by %q", b.Name, b.Epoch, b.Coordinator)
+}
+
+func (l *Ledger) alarm(b *book, c Command) error {
+	if err := b.checkEpoch(c.Alarm.Epoch); err != nil {
+		return err
+	}
+	l.stop(b, c, c.Alarm.Reason)
+	return nil
+}
+
+func (l *Ledger) stop(b *book, c Command, reason string) {
+	if b.Alarm = fmt.Sprintf("%.*s", MaxNoteBytes, reason); reason == "" {
+		b.Alarm = "no reason was given"
+	}
+	b.append(c.At, Entry{Kind: KindAlarm, Actor: b.Coordinator, Epoch: b.Epoch, Reason: b.Alarm})
+	l.changed(b, c)
+}
+
+func (l *Ledger) seal(b *book, c Command) error {
+	if err := b.checkEpoch(c.Offer.Epoch); err != nil {
+		return err
+	}
+	for _, offered := range c.Offer.Seals {
+		if offered.Phase < 0 || offered.Phase > b.Saved || offered.Key != b.Phases[offered.Phase].Key {
+			continue
+		}
+		// A wrong report would come out wrong again, so it stops the run instead of being refused.
+		if err := l.sealOne(b, c, offered); err != nil {
+			l.stop(b, c, fmt.Sprintf("the report for %s %v", b.Phases[offered.Phase].Step, err))
+			break
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) sealOne(b *book, c Command, offered PackedSeal) error {
+	phase := b.Phases[offered.Phase]
+	counts, hash, err := offered.open()
+	if err != nil {
+		return fmt.Errorf("cannot be read: %w", err)
+	}
+	if err := checkCounts(counts, phase.Step, b.Resolvers); err != nil {
+		return err
+	}
+	result := fmt.Sprintf("digest %s (%d validate, %d fail, %d unknown)", counts.Digest, counts.Validates, counts.Fails, counts.Unknown)
+	if first, known := l.results[phase.Key]; known && first != result {
+		return fmt.Errorf("has %s, but the same inputs gave %s before", result, first)
+	}
+	if phase.Seal != nil {
+		return nil
+	}
+
+	l.results[phase.Key], l.dirty[resultPrefix+phase.Key] = result, true
+	l.attach(hash, offered.Report)
+	if Hash(offered.Cutoffs) == offered.CutoffsHash {
+		l.attach(offered.CutoffsHash, pack(offered.Cutoffs))
+	}
+	sealed := &Sealed{Report: hash, Digest: counts.Digest, Decision: counts.Decision, CutoffsHash: offered.CutoffsHash}
+	b.sealPhase(c.At, offered.Phase, Entry{Actor: b.Coordinator, Epoch: b.Epoch, Seal: sealed})
+	b.advance(c.At, b.Coordinator)
+	l.changed(b, c)
+	return nil
+}
+
+func (l *Ledger) attach(hash string, packed []byte) {
+	if _, held := l.attachments[hash]; !held {
+		l.attachments[hash], l.dirty[attachmentPrefix+hash] = packed, true
+	}
+}
+
+// A tally is the part of a report that the ledger reads. Skipping
+// the curves and the load per site keeps applying a seal quick.
+type tally struct {
+	Step     string `json:"step"`
+	Complete bool   `json:"complete"`
+	report.Counts
+	UnknownCauses map[string]int64 `json:"unknown_causes"`
+	Decision      report.Decision  `json:"decision"`
+	Digest        string           `json:"digest"`
+}
+
+func (s PackedSeal) open() (counts tally, hash string, err error) {
+	encoded, err := unpack(s.Report)
+	if err != nil {
+		return counts, "", err
+	}
+	err = json.Unmarshal(encoded, &counts)
+	return counts, Hash(encoded), err
+}
+
+// checkCounts holds a report to the promise that it accounts for each resolver exactly once.
+func checkCounts(counts tally, step string, resolvers int64) error {
+	switch counted := counts.Validates + counts.Fails + counts.Unknown; {
+	case counts.Step != step:
+		return fmt.Errorf("is labelled %q", counts.Step)
+	case !counts.Complete || counts.Digest == "" || counts.UnknownCauses[verdict.NotComputed.String()] != 0:
+		return errors.New("is not complete")
+	case counted != resolvers || min(counts.Validates, counts.Fails, counts.Unknown) < 0:
+		return fmt.Errorf("counts %d resolvers, and %d are registered", counted, resolvers)
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+package journal
+
+import (
+	"context"
+	"encoding/hex"
+	"io"
+	"time"
+
+	"halvard.example/rollcall/internal/fault"
+)
+
+// A Log replicates commands and applies them to a ledger. A *replica.Node is one.
+type Log interface {
+	// Propose returns what the ledger made of the command, once a majority holds it.
+	Propose(ctx context.Context, command []byte) (any, error)
+	// Barrier returns once the ledger reflects every write that was acknowledged before the call.
+	Barrier(ctx context.Context) error
+	// Changed returns a channel that is closed when the next command has been applied.
+	Changed() <-chan struct{}
+	// PutBlobs returns once a majority holds the blobs.
+	PutBlobs(ctx context.Context, blobs [][]byte) error
+	HasBlob(hash [32]byte) bool
+	Blob(hash [32]byte) ([]byte, error)
+	Backup(ctx context.Context, w io.Writer) error
+}
+
+// LongPoll is how long a watcher is kept waiting for a change. It is short, so that
+// a watcher soon notices a replica that has frozen or lost touch with the others.
+const LongPoll = 250 * time.Millisecond
+
+// A Store is one replica's way into the journal. It implements Journal.
+type Store struct {
+	ledger *Ledger
+	log    Log
+}
+
+// NewStore joins a ledger and the log that applies commands to it.
+func NewStore(ledger *Ledger, log Log) *Store { return &Store{ledger, log} }
+
+// Write dates a command and returns the run as the command left it.
+func (s *Store) Write(ctx context.Context, command Command) (Run, error) {
+	if err := command.checkLimits(); err != nil {
+		return Run{}, err
+	}
+	command.At = time.Now().Truncate(time.Millisecond)
+	encoded, err := command.Encode()
+	if err != nil {
+		return Run{}, fault.BadInputf("the request cannot be saved: %w", err)
+	}
+	applied, err := s.log.Propose(ctx, encoded)
+	if err != nil {
+		return Run{}, err
+	}
+	outcome, ok := applied.(Outcome)
+	if !ok {
+		return Run{}, fault.Unavailablef("the write was saved, but its outcome was lost").WithFix("repeat it")
+	}
+	return outcome.Run, outcome.Err
+}
+
+// Read returns the ledger once it holds every write that was acknowledged before the call.
+func (s *Store) Read(ctx context.Context) (*Ledger, error) {
+	if err := s.log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	return s.ledger, nil
+}
+
+// Run implements Journal.
+func (s *Store) Run(ctx context.Context, name string) (Run, error) {
+	ledger, err := s.Read(ctx)
+	if err != nil {
+		return Run{}, err
+	}
+	return ledger.Run(name)
+}
+
+// Watch returns a run the instant its version is past after, or as it stands after LongPoll.
+func (s *Store) Watch(ctx context.Context, name string, after uint64) (Run, error) {
+	err := s.await(ctx, func() bool {
+		run, err := s.ledger.Run(name)
+		return err == nil && run.Version > after
+	})
+	if err != nil {
+		return Run{}, err
+	}
+	return s.ledger.Run(name)
+}
+
+// Changes implements Journal.
+func (s *Store) Changes(ctx context.Context, after uint64) (Changes, error) {
+	var err error
+	if after == 0 {
+		err = s.log.Barrier(ctx)
+	} else {
+		err = s.await(ctx, func() bool { return s.ledger.Changes(after).Version > after })
+	}
+	if err != nil {
+		return Changes{}, err
+	}
+	return s.ledger.Changes(after), nil
+}
+
+// await waits until ready, for LongPoll at most. A replica that is cut off sees
+// no change either, so before it says that nothing happened it asks the others.
+func (s *Store) await(ctx context.Context, ready func() bool) error {
+	timeout := time.After(LongPoll)
+	for {
+		changed := s.log.Changed()
+		if ready() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return s.log.Barrier(ctx)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Claim implements Journal.
+func (s *Store) Claim(ctx context.Context, claim Claim) (Run, error) {
+	return s.Write(ctx, Command{Run: claim.Run, Claim: &claim})
+}
+
+// Seal implements Journal.
+func (s *Store) Seal(ctx context.Context, sealing Sealing) (Run, error) {
+	offer, err := sealing.Pack()
+	if err != nil {
+		return Run{}, err
+	}
+	return s.Write(ctx, Command{Run: sealing.Run, Offer: offer})
+}
+
+// Alarm implements Journal.
+func (s *Store) Alarm(ctx context.Context, alarm Alarm) (Run, error) {
+	return s.Write(ctx, Command{Run: alarm.Run, Alarm: &alarm})
+}
+
+// Blob implements Journal. What a hash names never changes, so only a miss needs a quorum.
+func (s *Store) Blob(ctx context.Context, hash string) ([]byte, error) {
+	data, err := s.localBlob(hash)
+	if fault.KindOf(err) != fault.NotFound {
+		return data, err
+	}
+	if err := s.log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	return s.localBlob(hash)
+}
+
+func (s *Store) localBlob(hash string) ([]byte, error) {
+	if sum, held := s.holds(hash); held {
+		return s.log.Blob(sum)
+	}
+	return s.ledger.Attachment(hash)
+}
+
+func (s *Store) holds(hash string) (sum [32]byte, held bool) {
+	decoded, err := hex.DecodeString(hash)
+	if err != nil || len(decoded) != len(sum) {
+		return sum, false
+	}
+	return [32]byte(decoded), s.log.HasBlob([32]byte(decoded))
+}
+
+// MissingBlobs returns those of the hashes that this replica does not hold. If it
+// lags, a blob is uploaded twice. What it does hold, a majority holds too.
+func (s *Store) MissingBlobs(hashes []string) []string {
+	missing := []string{}
+	for _, hash := range hashes {
+		if _, held := s.holds(hash); !held {
+			missing = append(missing, hash)
+		}
+	}
+	return missing
+}
+
+// PutBlobs returns once a majority holds the blobs.
+func (s *Store) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	var fresh [][]byte
+	for _, blob := range blobs {
+		if len(blob) > MaxBlobBytes {
+			return fault.BadInputf("a blob has %d bytes, and the limit is %d", len(blob), MaxBlobBytes)
+		}
+		if _, held := s.holds(Hash(blob)); !held {
+			fresh = append(fresh, blob)
+		}
+	}
+	if len(fresh) == 0 {
+		return nil
+	}
+	return s.log.PutBlobs(ctx, fresh)
+}
+
+// Backup writes a copy of the whole journal.
+func (s *Store) Backup(ctx context.Context, w io.Writer) error { return s.log.Backup(ctx, w) }
