@@ -1,0 +1,234 @@
+// Package dispatch decides which shards go to which worker and which results count.
+//
+// A Pool is a state machine without sockets, clocks or goroutines: events and
+// ticks go in, and Actions come out. The same events always give the same actions.
+//
+// A round is a range of shards that must each be counted once. It is held as a
+// tree of pieces. When a piece's holder dies, falls silent or lags, the piece is
+// divided among the others, and whichever finishes first, the holder or all of
+// the parts, settles it. So nothing is ever taken away from a worker that might
+// still answer, and suspecting a healthy one wastes work but loses none.
+//
+// A member may be another coordinator, which relays its range to its own workers
+// through its own Pool and answers with their merged result.
+package dispatch
+
+import (
+	"slices"
+	"time"
+)
+
+// TickEvery is the time that one call of Tick stands for. Time is counted in
+// ticks so that a process which was itself stalled does not blame the others.
+const TickEvery = 50 * time.Millisecond
+
+// Waits, in ticks.
+const (
+	// Silence is how long a member may go unheard before its work is given to others.
+	Silence = 16
+	// regroup is how long the workers of a lost coordinator need to find another.
+	regroup = 5
+	// shun is how long a member that lost a race or failed gets no new work.
+	shun = 200
+	// forget is how long an unused layout is remembered.
+	forget = 1200
+)
+
+// Range is the shards from From up to, not including, To.
+type Range struct{ From, To int }
+
+// Len counts the shards.
+func (r Range) Len() int { return r.To - r.From }
+
+// MemberID names a member for as long as its link lasts. Links deliver in order or break.
+type MemberID uint64
+
+// RoundID names a round.
+type RoundID uint64
+
+// Ticket names one attempt by one member at one range.
+type Ticket uint64
+
+// Result is the answer for a range.
+type Result[R any] interface {
+	// Merge adds the answer for a disjoint range.
+	Merge(R) error
+	// Conflicts reports whether an answer for the same range differs.
+	Conflicts(R) bool
+}
+
+// Assign tells a member to compute a range.
+type Assign struct {
+	Member MemberID
+	Ticket Ticket
+	Round  RoundID
+	Shards Range
+}
+
+// Cancel tells a member that an attempt is no longer needed.
+type Cancel struct {
+	Member MemberID
+	Ticket Ticket
+}
+
+// Done ends a round. Unless Err is set, Parts cover each of its shards exactly once.
+type Done[R any] struct {
+	Round RoundID
+	Parts []R
+	Err   error
+}
+
+// Actions is what the caller must do, in the order of the fields.
+type Actions[R any] struct {
+	Assign []Assign
+	Cancel []Cancel
+	Done   []Done[R]
+}
+
+// Stats counts what a Pool has done beyond the plain path.
+type Stats struct {
+	// Reassigned counts pieces taken over from a dead, silent or failing member, Raced those from a slow one.
+	Reassigned, Raced int
+	// Ignored counts results that came late or twice.
+	Ignored int
+}
+
+type member struct {
+	id      MemberID
+	relay   bool
+	threads int
+	heard   int // tick
+	shunned int // until this tick
+	load    int // shards it is working on
+	gone    bool
+}
+
+// Pool shares rounds among members. It is not safe for concurrent use.
+type Pool[R Result[R]] struct {
+	now      int
+	holdTill int // nothing is placed before this tick
+	members  []*member
+	byID     map[MemberID]*member
+	rounds   []*round[R]
+	pieces   map[Ticket]*piece[R]
+	layouts  map[layoutKey]*layout
+	serial   uint64
+	actions  Actions[R]
+	stats    Stats
+}
+
+// NewPool returns a pool without members.
+func NewPool[R Result[R]]() *Pool[R] {
+	return &Pool[R]{
+		byID:    map[MemberID]*member{},
+		pieces:  map[Ticket]*piece[R]{},
+		layouts: map[layoutKey]*layout{},
+	}
+}
+
+// Actions returns what has been decided since the last call.
+func (p *Pool[R]) Actions() Actions[R] {
+	actions := p.actions
+	p.actions = Actions[R]{}
+	return actions
+}
+
+// Stats returns the totals so far.
+func (p *Pool[R]) Stats() Stats { return p.stats }
+
+// Join adds a worker or, if relay is set, another coordinator.
+func (p *Pool[R]) Join(threads int, relay bool) MemberID {
+	p.serial++
+	m := &member{id: MemberID(p.serial), relay: relay, threads: threads, heard: p.now}
+	p.members = append(p.members, m)
+	p.byID[m.id] = m
+	p.repair()
+	return m.id
+}
+
+// Hear notes a sign of life from a member.
+func (p *Pool[R]) Hear(id MemberID) {
+	if m := p.byID[id]; m != nil {
+		m.heard = p.now
+	}
+}
+
+// Resize sets a member's threads. A relay's change as its workers come and go.
+func (p *Pool[R]) Resize(id MemberID, threads int) {
+	if m := p.byID[id]; m != nil {
+		m.threads = threads
+	}
+}
+
+// Leave removes a member whose link has broken.
+func (p *Pool[R]) Leave(id MemberID) {
+	m := p.byID[id]
+	if m == nil {
+		return
+	}
+	if m.relay && p.live(m) {
+		p.holdTill = p.now + regroup
+	}
+	m.gone = true
+	delete(p.byID, id)
+	p.members = slices.DeleteFunc(p.members, func(other *member) bool { return other == m })
+	p.repair()
+}
+
+// Live reports whether a member can be given work.
+func (p *Pool[R]) Live(id MemberID) bool { return p.live(p.byID[id]) }
+
+// Threads counts the threads of the live members, or only of those that are not relays.
+func (p *Pool[R]) Threads(local bool) int {
+	return sumThreads(p.eligible(local))
+}
+
+// Tick moves time on by TickEvery.
+func (p *Pool[R]) Tick() {
+	p.now++
+	for _, m := range p.members {
+		if m.relay && p.now-m.heard == Silence {
+			p.holdTill = p.now + regroup
+		}
+	}
+	p.repair()
+	for _, r := range slices.Clone(p.rounds) {
+		p.hurry(r)
+	}
+	for key, l := range p.layouts {
+		if p.now-l.used > forget {
+			delete(p.layouts, key)
+		}
+	}
+}
+
+func (p *Pool[R]) live(m *member) bool {
+	return m != nil && !m.gone && m.threads > 0 && p.now-m.heard < Silence
+}
+
+// eligible lists the live members, in the order they joined.
+func (p *Pool[R]) eligible(local bool) []*member {
+	return filter(p.members, func(m *member) bool { return p.live(m) && (!local || !m.relay) })
+}
+
+// preferred is eligible without the shunned members, unless there are no others.
+func (p *Pool[R]) preferred(local bool) []*member {
+	all := p.eligible(local)
+	if good := filter(all, p.trusted); len(good) > 0 {
+		return good
+	}
+	return all
+}
+
+func (p *Pool[R]) trusted(m *member) bool { return p.live(m) && m.shunned <= p.now }
+
+func sumThreads(members []*member) (threads int) {
+	for _, m := range members {
+		threads += m.threads
+	}
+	return threads
+}
+
+func filter[T any](all []T, keep func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !keep(x) })
+}

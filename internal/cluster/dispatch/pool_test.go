@@ -1,0 +1,304 @@
+package dispatch
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// tally stands in for a result: it lists the shards that it counts.
+type tally struct {
+	shards []int
+	wrong  bool
+}
+
+func tallyOf(r Range) *tally {
+	t := &tally{}
+	for shard := r.From; shard < r.To; shard++ {
+		t.shards = append(t.shards, shard)
+	}
+	return t
+}
+
+func (t *tally) Merge(other *tally) error {
+	t.shards, t.wrong = append(t.shards, other.shards...), t.wrong || other.wrong
+	return nil
+}
+
+func (t *tally) Conflicts(other *tally) bool {
+	return t.wrong != other.wrong || len(t.shards) != len(other.shards)
+}
+
+// A world runs a Pool against workers that compute speed shards in each tick.
+type world struct {
+	t        *testing.T
+	pool     *Pool[*tally]
+	workers  []*fakeWorker
+	assigned []Assign
+	done     map[RoundID]Done[*tally]
+}
+
+type fakeWorker struct {
+	id     MemberID
+	speed  float64
+	frozen bool
+	deaf   bool // to cancellations
+	tasks  []fakeTask
+}
+
+type fakeTask struct {
+	Assign
+	left float64
+}
+
+func newWorld(t *testing.T, workers, threads int, speed float64) *world {
+	w := &world{t: t, pool: NewPool[*tally](), done: map[RoundID]Done[*tally]{}}
+	for range workers {
+		w.join(threads, speed, false)
+	}
+	return w
+}
+
+func (w *world) join(threads int, speed float64, relay bool) *fakeWorker {
+	worker := &fakeWorker{id: w.pool.Join(threads, relay), speed: speed}
+	w.workers = append(w.workers, worker)
+	return worker
+}
+
+func (w *world) kill(i int) {
+	w.pool.Leave(w.workers[i].id)
+	w.workers = slices.Delete(w.workers, i, i+1)
+}
+
+func (w *world) deliver() {
+	actions := w.pool.Actions()
+	w.assigned = append(w.assigned, actions.Assign...)
+	for _, worker := range w.workers {
+		for _, a := range actions.Assign {
+			if a.Member == worker.id {
+				worker.tasks = append(worker.tasks, fakeTask{a, float64(a.Shards.Len())})
+			}
+		}
+		worker.tasks = filter(worker.tasks, func(task fakeTask) bool {
+			return worker.deaf || !slices.Contains(actions.Cancel, Cancel{worker.id, task.Ticket})
+		})
+	}
+	for _, done := range actions.Done {
+		if _, twice := w.done[done.Round]; twice {
+			w.t.Fatalf("round %d ended twice", done.Round)
+		}
+		w.done[done.Round] = done
+	}
+}
+
+func (w *world) tick() {
+	w.deliver()
+	for _, worker := range w.workers {
+		if worker.frozen {
+			continue
+		}
+		w.pool.Hear(worker.id)
+		for i := range worker.tasks {
+			task := &worker.tasks[i]
+			if task.left -= worker.speed / float64(len(worker.tasks)); task.left <= 0 {
+				w.pool.Finish(worker.id, task.Ticket, tallyOf(task.Shards))
+			}
+		}
+		worker.tasks = filter(worker.tasks, func(task fakeTask) bool { return task.left > 0 })
+	}
+	w.pool.Tick()
+	w.deliver()
+}
+
+func (w *world) wait(ticks int) {
+	for range ticks {
+		w.tick()
+	}
+}
+
+// await returns the ticks until a round ends, and checks that it counted each shard once.
+func (w *world) await(id RoundID, shards Range) (ticks int) {
+	w.t.Helper()
+	for ; w.done[id].Round == 0; ticks++ {
+		if ticks > 20000 {
+			w.t.Fatalf("round %d never ended", id)
+		}
+		w.tick()
+	}
+	var counted []int
+	for _, part := range w.done[id].Parts {
+		counted = append(counted, part.shards...)
+	}
+	slices.Sort(counted)
+	if err := w.done[id].Err; err != nil || !slices.Equal(counted, tallyOf(shards).shards) {
+		w.t.Fatalf("round %d over %v counted %v, error %v", id, shards, counted, err)
+	}
+	return ticks
+}
+
+var thousand = Range{0, 1000}
+
+func (w *world) start() RoundID { return w.pool.Start(Round{Job: "job", Shards: thousand}) }
+
+// storm runs random rounds under random faults, heals the cluster and requires them all to end.
+func storm(t *testing.T, seed uint64) []Assign {
+	random := rand.New(rand.NewPCG(seed, 0))
+	w := newWorld(t, random.IntN(6), 2, 1)
+	var ids []RoundID
+	var ranges []Range
+	for range 300 {
+		w.tick()
+		switch event, n := random.IntN(30), len(w.workers); {
+		case event == 0:
+			shards := Range{3, 4 + random.IntN(3)*20}
+			ranges = append(ranges, shards)
+			ids = append(ids, w.pool.Start(Round{Job: "job", Shards: shards, Background: random.IntN(3) == 0, Local: random.IntN(3) == 0}))
+		case event == 1:
+			w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0).deaf = random.IntN(2) == 0
+		case event == 2 && n > 0:
+			w.kill(random.IntN(n))
+		case event == 3 && n > 0:
+			w.workers[random.IntN(n)].frozen = random.IntN(2) == 0
+		case event == 4 && n > 0:
+			w.pool.Resize(w.workers[random.IntN(n)].id, random.IntN(4))
+		case event < 8 && len(w.assigned) > 0:
+			a := w.assigned[random.IntN(len(w.assigned))]
+			w.pool.Finish(a.Member, a.Ticket, tallyOf(a.Shards))
+		}
+	}
+	w.join(4, 4, false)
+	for i, id := range ids {
+		w.await(id, ranges[i])
+	}
+	if len(w.pool.pieces) > 0 || slices.ContainsFunc(w.pool.members, func(m *member) bool { return m.load != 0 }) {
+		t.Fatalf("seed %d: work is left on the books after the last round", seed)
+	}
+	return w.assigned
+}
+
+func TestEachShardCountsOnceUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(1000) {
+		if assigned := storm(t, seed); seed < 50 && !slices.Equal(assigned, storm(t, seed)) {
+			t.Fatalf("seed %d does not replay", seed)
+		}
+	}
+}
+
+func TestSplitFollowsThreadsAndSticks(t *testing.T) {
+	w := newWorld(t, 1, 1, 100)
+	w.join(3, 300, false)
+	w.await(w.start(), thousand)
+	w.join(1, 100, false)
+	w.await(w.start(), thousand)
+	for i, a := range w.assigned {
+		if want := []Range{{0, 250}, {250, 1000}}[i%2]; a.Shards != want || a.Member != w.workers[i%2].id {
+			t.Errorf("assignment %d is %+v, want %v on worker %d", i, a, want, i%2)
+		}
+	}
+}
+
+// Eight workers need 40 ticks without a fault, and seven need 6 more for the eighth's share.
+func TestCostOfOneFaultAtTheWorstMoment(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault func(*world)
+		ticks int
+	}{
+		"death":    {func(w *world) { w.kill(3) }, 40 + 7},
+		"freeze":   {func(w *world) { w.workers[3].frozen = true }, 40 + Silence + 7},
+		"slowness": {func(w *world) { w.workers[3].speed = 0.001 }, 40 + patience + 40/4 + 7},
+	} {
+		w := newWorld(t, 8, 4, 3.125)
+		id := w.start()
+		w.wait(39)
+		test.fault(w)
+		if ticks := 39 + w.await(id, thousand); ticks > test.ticks {
+			t.Errorf("%s: took %d ticks, want at most %d", name, ticks, test.ticks)
+		}
+		if ticks := w.await(w.start(), thousand); ticks > 47 {
+			t.Errorf("%s: the next round took %d ticks, so it waited for the same worker again", name, ticks)
+		}
+	}
+}
+
+func TestNobodyIsRacedWhileResultsKeepComing(t *testing.T) {
+	w := newWorld(t, 0, 0, 0)
+	for i := range 1000 {
+		w.join(1, 1/(2+float64(i)/5), false)
+	}
+	w.await(w.start(), thousand)
+	if stats := w.pool.Stats(); stats != (Stats{}) {
+		t.Errorf("a hundredfold spread of finishing times caused %+v", stats)
+	}
+}
+
+func TestRoundWaitsForWorkersAndSpreadsAsTheyReturn(t *testing.T) {
+	w := newWorld(t, 0, 0, 0)
+	id := w.start()
+	w.wait(500)
+	for range 8 {
+		w.join(4, 3.125, false)
+	}
+	if ticks := w.await(id, thousand); ticks > 42 {
+		t.Errorf("took %d ticks; eight workers need 40", ticks)
+	}
+}
+
+func TestLostRelaysWorkersAreAwaited(t *testing.T) {
+	w := newWorld(t, 0, 0, 0)
+	w.join(4, 1, true)
+	w.join(12, 1, false)
+	w.start()
+	w.tick()
+	w.kill(0)
+	w.tick()
+	moved := w.join(4, 1, false)
+	w.wait(regroup)
+	if len(moved.tasks) != 1 {
+		t.Errorf("the worker that moved here has %d tasks, want part of its old coordinator's range", len(moved.tasks))
+	}
+}
+
+func TestDifferentResultsForOneRangeEndTheRound(t *testing.T) {
+	w := newWorld(t, 3, 1, 10)
+	w.workers[0].frozen, w.workers[2].speed = true, 1
+	id := w.pool.Start(Round{Shards: Range{0, 300}})
+	w.wait(Silence + 1)
+	late := w.assigned[0]
+	for _, part := range w.assigned[3:] {
+		w.pool.Finish(part.Member, part.Ticket, tallyOf(part.Shards))
+	}
+	wrong := tallyOf(late.Shards)
+	wrong.wrong = true
+	w.pool.Finish(late.Member, late.Ticket, wrong)
+	w.deliver()
+	if err := w.done[id].Err; !errors.Is(err, ErrConflict) {
+		t.Errorf("got %v, want a conflict", err)
+	}
+}
+
+func TestFailingRangeMovesOnAndThenEndsTheRound(t *testing.T) {
+	w := newWorld(t, 4, 1, 0)
+	id := w.pool.Start(Round{Shards: Range{0, 1}})
+	broken := errors.New("broken")
+	for i := range maxFailures {
+		w.deliver()
+		if a := w.assigned[i]; a.Member == w.workers[i].id {
+			w.pool.Fail(a.Member, a.Ticket, broken)
+		}
+	}
+	w.deliver()
+	if err := w.done[id].Err; !errors.Is(err, broken) {
+		t.Errorf("got %v after %+v", err, w.assigned)
+	}
+}
+
+func TestPollMakesDoWithThoseWhoAnswer(t *testing.T) {
+	w := newWorld(t, 4, 1, 1)
+	w.workers[0].frozen, w.workers[1].speed = true, 0
+	id := w.pool.Start(Round{Shards: Range{0, 1}, Poll: true})
+	w.wait(patience + 2)
+	if done := w.done[id]; done.Err != nil || len(done.Parts) != 2 {
+		t.Errorf("got %+v, want two answers", done)
+	}
+}

@@ -1,0 +1,225 @@
+package dispatch
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrConflict means that one range gave two different results.
+var ErrConflict = errors.New("two different results under one key")
+
+// maxFailures is how many times the same shards may fail before their round does.
+const maxFailures = 3
+
+// Round is work to share out.
+type Round struct {
+	// Job groups rounds. Workers remember a job's earlier rounds, so its later
+	// rounds over the same shards are split the same way.
+	Job    string
+	Shards Range
+	// Background rounds are not raced while others are open, since workers pause them then.
+	Background bool
+	// Local keeps the round from relays. It is set for work that is itself being relayed.
+	Local bool
+	// Poll asks every member about the whole range instead of splitting it,
+	// and makes do with the answers of those who reply in good time.
+	Poll bool
+}
+
+type round[R any] struct {
+	Round
+	id       RoundID
+	root     *piece[R]
+	layout   *layout
+	started  int // tick
+	progress int // tick of the latest result or race
+	longest  int // ticks that the latest result took
+	answered bool
+	races    int
+}
+
+// A piece is settled by its holder's result or by the results of all its parts.
+type piece[R any] struct {
+	share
+	round    *round[R]
+	parent   *piece[R]
+	parts    []*piece[R]
+	ticket   Ticket
+	running  bool // the holder has neither answered nor been cancelled
+	failures int
+	raced    bool
+	settled  bool
+	byHolder bool // its holder settled it
+	absorbed bool // result has been merged into the parent's
+	result   R
+}
+
+// Start opens a round. It stays open, while there are no members too, until Done or Abandon.
+func (p *Pool[R]) Start(spec Round) RoundID {
+	p.serial++
+	r := &round[R]{Round: spec, id: RoundID(p.serial), started: p.now, progress: p.now}
+	r.root = &piece[R]{share: share{shards: spec.Shards}, round: r}
+	p.rounds = append(p.rounds, r)
+	if spec.Poll {
+		p.poll(r)
+	} else {
+		p.place(r)
+	}
+	return r.id
+}
+
+// Abandon closes a round without a Done.
+func (p *Pool[R]) Abandon(id RoundID) {
+	if i := slices.IndexFunc(p.rounds, func(r *round[R]) bool { return r.id == id }); i >= 0 {
+		p.close(p.rounds[i])
+	}
+}
+
+// Finish takes a member's result. One that comes late or twice is only compared with what counts.
+func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
+	pc := p.pieces[ticket]
+	if pc == nil || pc.holder.id != from {
+		p.stats.Ignored++
+		return
+	}
+	pc.stop()
+	r := pc.round
+	if pc.settled {
+		p.stats.Ignored++
+	} else {
+		pc.byHolder = true
+		r.answered, r.progress, r.longest = true, p.now, p.now-r.started
+	}
+	if err := p.settle(pc, result); err != nil {
+		p.end(r, err)
+	} else if r.finished() {
+		p.end(r, nil)
+	}
+}
+
+// Fail takes a member's word that it could not compute its range.
+func (p *Pool[R]) Fail(from MemberID, ticket Ticket, err error) {
+	pc := p.pieces[ticket]
+	if pc == nil || pc.holder.id != from || !pc.stop() {
+		return
+	}
+	pc.holder.shunned = p.now + shun
+	pc.failures++
+	if pc.failures >= maxFailures || errors.Is(err, ErrConflict) {
+		p.end(pc.round, err)
+		return
+	}
+	p.repair()
+}
+
+// settle records a piece's result, and then its parent's if this was the last part.
+func (p *Pool[R]) settle(pc *piece[R], result R) error {
+	if pc.settled {
+		if !pc.absorbed && !pc.round.Poll && pc.result.Conflicts(result) {
+			return fmt.Errorf("shards %d to %d: %w", pc.shards.From, pc.shards.To-1, ErrConflict)
+		}
+		return nil
+	}
+	pc.settled, pc.result = true, result
+	if pc.raced && pc.running {
+		pc.holder.shunned = p.now + shun
+	}
+	pc.walk(p.cancel)
+
+	parent := pc.parent
+	if parent == pc.round.root || !parent.partsSettled() {
+		return nil
+	}
+	sum := parent.parts[0].result
+	for i, part := range parent.parts {
+		part.absorbed = true
+		if i == 0 {
+			continue
+		}
+		if err := sum.Merge(part.result); err != nil {
+			return err
+		}
+	}
+	return p.settle(parent, sum)
+}
+
+// end closes a round and reports it. The last merge is the largest, so it is left to the caller.
+func (p *Pool[R]) end(r *round[R], err error) {
+	done := Done[R]{Round: r.id, Err: err}
+	if err == nil {
+		for _, part := range r.root.parts {
+			if part.settled {
+				done.Parts = append(done.Parts, part.result)
+			}
+		}
+		p.remember(r)
+	}
+	p.close(r)
+	p.actions.Done = append(p.actions.Done, done)
+}
+
+func (p *Pool[R]) close(r *round[R]) {
+	r.root.walk(func(pc *piece[R]) {
+		p.cancel(pc)
+		delete(p.pieces, pc.ticket)
+	})
+	p.rounds = slices.DeleteFunc(p.rounds, func(other *round[R]) bool { return other == r })
+}
+
+// assign adds a part to a piece. Without a holder, the part waits for the next repair.
+func (p *Pool[R]) assign(parent *piece[R], s share) {
+	pc := &piece[R]{share: s, round: parent.round, parent: parent, failures: parent.failures}
+	parent.parts = append(parent.parts, pc)
+	if s.holder == nil {
+		return
+	}
+	p.serial++
+	pc.ticket, pc.running = Ticket(p.serial), true
+	s.holder.load += s.shards.Len()
+	p.pieces[pc.ticket] = pc
+	p.actions.Assign = append(p.actions.Assign, Assign{s.holder.id, pc.ticket, pc.round.id, s.shards})
+}
+
+func (p *Pool[R]) cancel(pc *piece[R]) {
+	if pc.stop() && !pc.holder.gone {
+		p.actions.Cancel = append(p.actions.Cancel, Cancel{pc.holder.id, pc.ticket})
+	}
+}
+
+// stop ends the holder's attempt, and reports whether it was running.
+func (pc *piece[R]) stop() bool {
+	if !pc.running {
+		return false
+	}
+	pc.running = false
+	pc.holder.load -= pc.shards.Len()
+	return true
+}
+
+func (r *round[R]) finished() bool { return r.root.partsSettled() }
+
+func (pc *piece[R]) partsSettled() bool {
+	return len(pc.parts) > 0 && !slices.ContainsFunc(pc.parts, func(part *piece[R]) bool { return !part.settled })
+}
+
+func (pc *piece[R]) walk(visit func(*piece[R])) {
+	visit(pc)
+	for _, part := range pc.parts {
+		part.walk(visit)
+	}
+}
+
+// awaited appends the undivided pieces that the round still needs.
+func (pc *piece[R]) awaited(list []*piece[R]) []*piece[R] {
+	if pc.settled {
+		return list
+	}
+	if len(pc.parts) == 0 {
+		return append(list, pc)
+	}
+	for _, part := range pc.parts {
+		list = part.awaited(list)
+	}
+	return list
+}

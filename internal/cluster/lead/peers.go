@@ -1,0 +1,90 @@
+package lead
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+)
+
+// outOfTouch is how many ticks a coordinator may go without the journal before it gives way.
+// It outlasts an election there, which leaves every coordinator equally stuck.
+const outOfTouch = 60
+
+// Standing is what a coordinator tells its peers about itself.
+type Standing struct {
+	// Able is set when it can reach both the journal and some worker.
+	Able bool
+	// Version is the latest version of the journal that it has seen.
+	Version uint64
+}
+
+type peer struct {
+	Standing
+	name  string
+	heard int // tick
+}
+
+// InTouch reports whether the journal has been answering this coordinator.
+func (m *Machine) InTouch() bool {
+	return m.now-m.touched < outOfTouch && !slices.ContainsFunc(m.runs, func(r *run) bool {
+		return r.writingSince > 0 && m.now-r.writingSince >= outOfTouch
+	})
+}
+
+// Standing returns what to tell the peers, several times a second.
+func (m *Machine) Standing() Standing {
+	return Standing{Able: m.threads > 0 && m.InTouch(), Version: m.version}
+}
+
+// Hear takes the standing of a peer with the same model version.
+func (m *Machine) Hear(name string, standing Standing) {
+	p := m.peer(name)
+	if p == nil {
+		p = &peer{name: name}
+		m.peers = append(m.peers, p)
+	}
+	p.Standing, p.heard = standing, m.now
+}
+
+// Lose notes that a peer's link has broken, which spares the wait for its silence.
+func (m *Machine) Lose(name string) {
+	if p := m.peer(name); p != nil {
+		p.heard = m.now - dispatch.Silence
+		m.decide()
+	}
+}
+
+func (m *Machine) peer(name string) *peer {
+	if i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.name == name }); i >= 0 {
+		return m.peers[i]
+	}
+	return nil
+}
+
+// myTurn reports whether this coordinator should claim a run that it does not lead.
+func (m *Machine) myTurn(r *run) bool {
+	if len(m.peers) < m.peerCount && m.now <= dispatch.Silence {
+		return false // It has only just started, and the leader may be well.
+	}
+	if r.deposed > 0 && m.now-r.seen < truce<<min(r.deposed-1, 6) {
+		return false
+	}
+	able := m.Standing().Able
+	return !slices.ContainsFunc(m.peers, func(p *peer) bool {
+		switch {
+		case m.now-p.heard >= dispatch.Silence, able && !p.Able:
+			return false
+		case p.Version < r.Version && m.now-r.seen >= outOfTouch:
+			return false // Its replica is not telling it about the run.
+		default:
+			return p.name == r.Coordinator || p.Able && !able || rank(r.Name, p.name) > rank(r.Name, m.name)
+		}
+	})
+}
+
+// rank spreads runs over coordinators, and lets each work out alone whose turn it is.
+func rank(run, coordinator string) uint64 {
+	return xxh3.HashStringSeed(coordinator, xxh3.HashString(run))
+}

@@ -1,0 +1,46 @@
+package lead
+
+import (
+	"fmt"
+
+	"halvard.example/rollcall/internal/journal"
+)
+
+// seal offers every unsealed phase in one write, or raises the alarm if what
+// was computed contradicts the journal.
+func (m *Machine) seal(r *run) {
+	m.beginWrite(r)
+	if r.alarm == "" {
+		r.alarm = contradiction(r.Run, r.seals)
+	}
+	if r.alarm != "" {
+		m.actions.Alarm = append(m.actions.Alarm, journal.Alarm{Run: r.Name, Epoch: r.Epoch, Reason: r.alarm})
+		return
+	}
+	sealing := journal.Sealing{Run: r.Name, Epoch: r.Epoch}
+	for i, seal := range r.seals[:min(max(r.Saved, r.Target)+1, len(r.seals))] {
+		if r.Phases[i].Seal != nil {
+			continue
+		}
+		if len(seal.Cutoffs) > journal.MaxCutoffsBytes {
+			seal.Cutoffs = nil
+		}
+		sealing.Seals = append(sealing.Seals, seal)
+	}
+	m.actions.Seal = append(m.actions.Seal, sealing)
+}
+
+func contradiction(state journal.Run, seals []journal.Seal) string {
+	if len(seals) != len(state.Phases) {
+		return fmt.Sprintf("the journal has %d phases, but the plan gives %d", len(state.Phases), len(seals))
+	}
+	for i, phase := range state.Phases {
+		switch seal := seals[i]; {
+		case seal.Key != phase.Key:
+			return fmt.Sprintf("phase %s has key %s in the journal, but its inputs give %s", phase.Step, phase.Key, seal.Key)
+		case phase.Seal != nil && phase.Seal.Digest != seal.Report.Digest:
+			return fmt.Sprintf("phase %s was sealed with digest %s, but now gives %s", phase.Step, phase.Seal.Digest, seal.Report.Digest)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,193 @@
+// Package store keeps data that can be recomputed, such as verdict blocks, on a local disk.
+//
+// Each key has one file of checksummed items, appended in the background and never
+// synced. Whatever is damaged, evicted or could not be written simply reads as absent.
+package store
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	format = 1
+	suffix = ".items"
+	// linger gathers the items of one computation into one write.
+	linger = 250 * time.Millisecond
+	// maxPending bounds the memory that a slow disk can tie up.
+	maxPending = 256 << 20
+)
+
+// Key names a set of items.
+type Key = [32]byte
+
+// Store is safe for concurrent use.
+type Store struct {
+	dir    string
+	budget int64
+	log    *slog.Logger
+
+	mu           sync.Mutex // guards the next three fields
+	pending      map[Key][]byte
+	pendingBytes int
+	closed       bool
+
+	disk  sync.Mutex // guards the files and the fields below; taken before mu
+	files map[string]file
+	total int64
+}
+
+type file struct {
+	size int64
+	used time.Time
+}
+
+// Open creates or reopens a store that will hold at most budget bytes.
+func Open(dir string, budget int64, log *slog.Logger) (*Store, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{dir: dir, budget: budget, log: log, pending: map[Key][]byte{}, files: map[string]file{}}
+	for _, entry := range entries {
+		_, version, ours := strings.Cut(entry.Name(), suffix)
+		if !ours {
+			continue
+		}
+		if n, _ := strconv.Atoi(version); n > format {
+			return nil, fmt.Errorf("%s has format %d, but this release reads only format %d; upgrade, or delete the folder", dir, n, format)
+		}
+		if info, err := entry.Info(); err == nil {
+			s.note(entry.Name(), info.Size(), info.ModTime())
+		}
+	}
+	s.evict()
+	return s, nil
+}
+
+// Put adds an item without waiting for the disk. It replaces an earlier one with the same index.
+func (s *Store) Put(key Key, index int, data []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || s.pendingBytes > maxPending {
+		return
+	}
+	if len(s.pending) == 0 {
+		time.AfterFunc(linger, s.flush)
+	}
+	s.pending[key] = appendItem(s.pending[key], index, data)
+	s.pendingBytes += len(data)
+}
+
+// Read returns a key's intact items by index, including those not yet written.
+func (s *Store) Read(key Key) map[int][]byte {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	items := map[int][]byte{}
+	s.readFile(fileName(key), items)
+	s.mu.Lock()
+	pending := s.pending[key]
+	s.mu.Unlock()
+	readItems(pending, items)
+	return items
+}
+
+// Size returns the bytes on disk.
+func (s *Store) Size() int64 {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	return s.total
+}
+
+// Close writes what is pending. Later items are dropped.
+func (s *Store) Close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	s.flush()
+}
+
+func fileName(key Key) string { return hex.EncodeToString(key[:]) + suffix + strconv.Itoa(format) }
+
+// readFile cuts off a damaged tail, so that what is appended next can be read.
+func (s *Store) readFile(name string, items map[int][]byte) {
+	path := filepath.Join(s.dir, name)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		s.warn("cannot read stored items", err)
+		return
+	}
+	intact := readItems(data, items)
+	if intact < len(data) {
+		s.log.Warn("dropping damaged items; they will be recomputed", "file", path, "bytes", len(data)-intact)
+		s.warn("cannot drop damaged items", os.Truncate(path, int64(intact)))
+	}
+	s.note(name, int64(intact), time.Now())
+}
+
+func (s *Store) flush() {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	s.mu.Lock()
+	pending := s.pending
+	s.pending, s.pendingBytes = map[Key][]byte{}, 0
+	s.mu.Unlock()
+	for key, data := range pending {
+		s.warn("cannot store items; they will be recomputed", s.appendFile(fileName(key), data))
+	}
+	s.evict()
+}
+
+func (s *Store) appendFile(name string, data []byte) error {
+	f, err := os.OpenFile(filepath.Join(s.dir, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	written, err := f.Write(data)
+	s.note(name, s.files[name].size+int64(written), time.Now())
+	return errors.Join(err, f.Close())
+}
+
+func (s *Store) note(name string, size int64, used time.Time) {
+	s.total += size - s.files[name].size
+	s.files[name] = file{size, used}
+}
+
+// evict removes the files that were used longest ago until the rest fit the budget.
+func (s *Store) evict() {
+	if s.total <= s.budget {
+		return
+	}
+	names := slices.SortedFunc(maps.Keys(s.files), func(a, b string) int {
+		return cmp.Or(s.files[a].used.Compare(s.files[b].used), cmp.Compare(a, b))
+	})
+	for _, name := range names {
+		if s.total <= s.budget {
+			return
+		}
+		s.warn("cannot evict stored items", os.Remove(filepath.Join(s.dir, name)))
+		s.total -= s.files[name].size
+		delete(s.files, name)
+	}
+}
+
+func (s *Store) warn(message string, err error) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.log.Warn(message, "error", err)
+	}
+}
