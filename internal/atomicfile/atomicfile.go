@@ -3,6 +3,7 @@
 package atomicfile
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -27,6 +28,15 @@ func Write(path string, data []byte) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return syncFolder(dir)
+}
+
+// WriteJSON is [Write] for v, indented for people to read.
+func WriteJSON(path string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return Write(path, append(data, '\n'))
 }
 
 func syncFolder(dir string) error {

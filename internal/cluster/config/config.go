@@ -8,10 +8,8 @@ package config
 import (
 	"bytes"
 	"encoding/json"
-	"net"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"halvard.example/rollcall/internal/atomicfile"
 	"halvard.example/rollcall/internal/cluster/pki"
@@ -20,28 +18,6 @@ import (
 
 // Version is the format of the cluster files that this release reads and writes.
 const Version = 1
-
-// An Endpoint is a node's name and its host:port.
-type Endpoint struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
-}
-
-// A Layout lists the nodes whose addresses are fixed. Workers come and go, and
-// announce themselves to the coordinators.
-type Layout struct {
-	Replicas     []Endpoint `json:"replicas"`
-	Coordinators []Endpoint `json:"coordinators"`
-}
-
-// Addresses returns the address of each endpoint.
-func Addresses(endpoints []Endpoint) []string {
-	addresses := make([]string, len(endpoints))
-	for i, endpoint := range endpoints {
-		addresses[i] = endpoint.Address
-	}
-	return addresses
-}
 
 // A Member is what a cluster file says: one identity, and the cluster's layout.
 type Member struct {
@@ -67,11 +43,7 @@ func Load(path string) (*Member, error) {
 }
 
 func load(path string) (*Member, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	f, err := parse(data)
+	f, err := read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +51,11 @@ func load(path string) (*Member, error) {
 	return &Member{Identity: id, Layout: f.Layout}, err
 }
 
-func parse(data []byte) (f file, err error) {
+func read(path string) (f file, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return f, err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(&f)
@@ -93,24 +69,6 @@ func parse(data []byte) (f file, err error) {
 	return f, f.Validate()
 }
 
-// Validate checks that the layout can describe a working cluster.
-func (l Layout) Validate() error {
-	if len(l.Replicas) == 0 || len(l.Coordinators) == 0 {
-		return fault.BadInputf("a cluster needs at least one replica and one coordinator")
-	}
-	seen := map[string]bool{}
-	for _, node := range slices.Concat(l.Replicas, l.Coordinators) {
-		if host, port, err := net.SplitHostPort(node.Address); err != nil || host == "" || port == "" {
-			return fault.BadInputf("the address %q of %s is not HOST:PORT", node.Address, node.Name)
-		}
-		if seen[node.Name] || seen[node.Address] {
-			return fault.BadInputf("%s at %s repeats another node's name or address", node.Name, node.Address)
-		}
-		seen[node.Name], seen[node.Address] = true, true
-	}
-	return nil
-}
-
 // Save writes the cluster file at path, and the member's certificates to the
 // folder certs, which is relative to the file. The cluster file appears last
 // and at once.
@@ -119,11 +77,17 @@ func (m *Member) Save(path, certs string) error {
 	if err := m.Identity.Save(resolve(filepath.Dir(path), files)); err != nil {
 		return err
 	}
-	data, err := json.MarshalIndent(file{Version, files, m.Layout}, "", "  ")
+	return atomicfile.WriteJSON(path, file{Version, files, m.Layout})
+}
+
+// SetLayout changes the layout in the cluster file at path.
+func SetLayout(path string, layout Layout) error {
+	f, err := read(path)
 	if err != nil {
-		return err
+		return fault.BadInputf("not a usable cluster file: %w", err).At(path, 0)
 	}
-	return atomicfile.Write(path, append(data, '\n'))
+	f.Layout = layout
+	return atomicfile.WriteJSON(path, f)
 }
 
 func resolve(dir string, files pki.Files) pki.Files {
