@@ -3,7 +3,15 @@
 // All times are whole seconds after the plan's start.
 package root
 
-import "math"
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"halvard.example/rollcall/internal/dnskey"
+	"halvard.example/rollcall/internal/plan"
+)
 
 // Never is later than any moment of a plan, and Always is earlier.
 // Both leave room to add or subtract a duration.
@@ -13,18 +21,27 @@ const (
 )
 
 // MaxKeys is the most key-signing keys that one plan may name.
-const MaxKeys = 32
+const MaxKeys = plan.MaxKeys
 
 // Keys is a set of key-signing keys. Bit i stands for Timeline.Keys[i].
 type Keys uint32
 
 // Key is one key-signing key.
 type Key struct {
-	Name      string
-	Algorithm uint8
+	Name string
+	dnskey.Key
 	// PublishedSince is when a key of the initial set first appeared: Always
 	// for an initial signer, and Never for a key outside the initial set.
 	PublishedSince int64
+}
+
+// ZoneKey is one zone-signing key. It signs the zone's data, never the key set.
+type ZoneKey struct {
+	// Name depends only on the plan's zone, and is never that of a key-signing key.
+	Name string
+	dnskey.Key
+	// Published and Signing are times at the signer. Published contains Signing.
+	Published, Signing Span
 }
 
 // KeySet is one signed version of the root's DNSKEY set.
@@ -48,6 +65,9 @@ type KeySet struct {
 
 // Span is the time from From up to, not including, To.
 type Span struct{ From, To int64 }
+
+// Contains reports whether the moment lies in the span.
+func (s Span) Contains(at int64) bool { return s.From <= at && at < s.To }
 
 // Transport is UDP or TCP.
 type Transport uint8
@@ -86,8 +106,11 @@ type Phase struct {
 
 // Timeline is everything that a resolver can learn about the root during a plan.
 type Timeline struct {
+	Start time.Time
 	// Keys is sorted by name.
 	Keys []Key
+	// ZoneKeys holds those that appear in Sets.
+	ZoneKeys []ZoneKey
 	// InitialSigners is what a resolver's image holds by default.
 	InitialSigners Keys
 	// Sets is sorted by From. It continues the signing cycle backwards from the
@@ -96,6 +119,38 @@ type Timeline struct {
 	// DataTTL is the longest TTL of signed zone data.
 	DataTTL int64
 	Sites   []Site
-	Phases  []Phase
-	End     int64
+	// Phases has the baseline, which is empty if a step is at the very start, and then one for each step.
+	Phases []Phase
+	End    int64
+}
+
+// Names returns the names of the keys, sorted.
+func (t *Timeline) Names(keys Keys) []string {
+	names := []string{}
+	for i, key := range t.Keys {
+		if keys&(1<<i) != 0 {
+			names = append(names, key.Name)
+		}
+	}
+	return names
+}
+
+// Named returns the set of the keys with the given names. It ignores an unknown name.
+func (t *Timeline) Named(names ...string) (keys Keys) {
+	for i, key := range t.Keys {
+		if slices.Contains(names, key.Name) {
+			keys |= 1 << i
+		}
+	}
+	return keys
+}
+
+// SetAt returns the index of the last set to leave the signer by the given moment, or 0 if none has.
+func (t *Timeline) SetAt(at int64) int {
+	return max(sort.Search(len(t.Sets), func(i int) bool { return t.Sets[i].From > at })-1, 0)
+}
+
+// PhaseAt returns the index of the phase that contains the moment. The baseline also takes all before the start.
+func (t *Timeline) PhaseAt(at int64) int {
+	return max(sort.Search(len(t.Phases), func(i int) bool { return t.Phases[i].From > at })-1, 0)
 }
