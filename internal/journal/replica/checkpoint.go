@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// A checkpoint is Raft's snapshot, kept as records on disk rather than as one large value. Taking one
+// writes only the records that have changed. A follower that needs one is sent just its position,
+// and then pulls the records a page at a time, between heartbeats.
+
+const (
+	// checkpointBytes of entries bring on a checkpoint, however few they are.
+	checkpointBytes = 4 << 20
+	// A checkpoint that is being pulled stays in place until the log is this many times its usual length.
+	transferStretch = 16
+	// offerTicks is how long a leader waits for a follower to pull, before it makes a new offer.
+	offerTicks = 20
+	// blobsPerFetch bounds the list of blobs that a Fetch declines.
+	blobsPerFetch = 256
+)
+
+// Fetch asks for the next page of a checkpoint.
+type Fetch struct {
+	Checkpoint uint64
+	From       string   // the first key wanted
+	Held       []string // keys of blobs that need not be sent, in order
+}
+
+// Page answers a Fetch.
+type Page struct {
+	Checkpoint uint64
+	From, Next string // Next is empty on the last page
+	Records    []disk.Record
+}
+
+// download is a checkpoint on its way here. Blobs go straight to disk. State records wait in memory,
+// to replace the old ones in one write.
+type download struct {
+	source *peer
+	offer  *raftpb.Message
+	next   string
+	state  []disk.Record
+}
+
+func offered(m *raftpb.Message) uint64 { return m.GetSnapshot().GetMetadata().GetIndex() }
+
+func (c *Core) checkpointIfDue() {
+	stretch := 1
+	if slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 }) {
+		stretch = transferStretch
+	}
+	entries := int(c.applied - c.store.checkpoint.Index)
+	if entries >= stretch*c.cfg.CheckpointEvery || c.store.appliedBytes >= stretch*checkpointBytes {
+		c.wrote(c.store.saveCheckpoint(c.cfg.Machine, point{c.applied, c.appliedTerm}))
+	}
+}
+
+// tickTransfers withdraws the offers that nobody is pulling. Raft makes a new one if it is still needed,
+// and that also restarts a download which has lost a message.
+func (c *Core) tickTransfers() {
+	for _, p := range c.peers {
+		if p.snapshotDue != 0 && c.ticks >= p.snapshotDue {
+			p.snapshotDue = 0
+			c.raft.ReportSnapshot(p.id, raft.SnapshotFailure)
+		}
+	}
+	if c.download != nil && offered(c.download.offer) <= c.applied {
+		c.download = nil
+	}
+}
+
+func (c *Core) receiveOffer(p *peer, m *raftpb.Message) {
+	if state := c.raft.BasicStatus(); m.GetTerm() < state.GetTerm() || offered(m) <= state.GetCommit() {
+		c.step(m) // Raft declines it.
+		return
+	}
+	if d := c.download; d == nil || d.source != p || offered(d.offer) != offered(m) {
+		c.download = &download{source: p, next: statePrefix}
+	}
+	c.download.offer = m
+	c.fetch()
+}
+
+func (c *Core) fetch() {
+	d := c.download
+	f := &Fetch{Checkpoint: offered(d.offer), From: d.next}
+	c.stopOn(c.cfg.Disk.Scan(max(d.next, blobPrefix), func(key string, _ []byte) bool {
+		f.Held = append(f.Held, key)
+		return len(f.Held) < blobsPerFetch
+	}))
+	c.send(d.source, Message{Fetch: f})
+}
+
+func (c *Core) receiveFetch(p *peer, f *Fetch) {
+	if f.Checkpoint != c.store.checkpoint.Index || f.From < statePrefix {
+		return
+	}
+	if p.snapshotDue != 0 {
+		p.snapshotDue = c.ticks + offerTicks
+	}
+	page, err := readPage(c.cfg.Disk, f, c.cfg.PageBytes)
+	if c.stopOn(err); err == nil {
+		c.send(p, Message{Page: page})
+	}
+}
+
+func readPage(d disk.Disk, f *Fetch, limit int) (*Page, error) {
+	page := &Page{Checkpoint: f.Checkpoint, From: f.From}
+	size := 0
+	return page, d.Scan(f.From, func(key string, value []byte) bool {
+		pastHeld := len(f.Held) == blobsPerFetch && key > f.Held[blobsPerFetch-1]
+		if size >= limit || pastHeld {
+			page.Next = key
+			return false
+		}
+		if _, held := slices.BinarySearch(f.Held, key); !held {
+			page.Records = append(page.Records, disk.Record{Key: key, Value: slices.Clone(value)})
+			size += len(key) + len(value)
+		}
+		return true
+	})
+}
+
+// received returns the records of a page that has travelled.
+// An empty value arrives as nil, which on disk would mean a deletion.
+func (p *Page) received() []disk.Record {
+	records := slices.Clone(p.Records)
+	for i, r := range records {
+		if r.Value == nil {
+			records[i].Value = []byte{}
+		}
+	}
+	return records
+}
+
+func (c *Core) receivePage(p *peer, page *Page) {
+	d := c.download
+	if d == nil || d.source != p || page.Checkpoint != offered(d.offer) || page.From != d.next {
+		return
+	}
+	var state, blobs []disk.Record
+	for _, r := range page.received() {
+		if strings.HasPrefix(r.Key, statePrefix) {
+			state = append(state, r)
+		} else if strings.HasPrefix(r.Key, blobPrefix) {
+			blobs = append(blobs, r)
+		}
+	}
+	if len(blobs) > 0 && !c.wrote(c.cfg.Disk.Write(blobs)) {
+		return
+	}
+	d.state, d.next = append(d.state, state...), page.Next
+	if d.next != "" {
+		c.fetch()
+		return
+	}
+	c.step(d.offer)
+	c.stopOn(c.Flush()) // If Raft still wants the checkpoint, this installs it.
+	c.download = nil
+}
+
+// install makes the finished download this replica's state, and reports whether the disk took it.
+func (c *Core) install(ready raft.Ready) bool {
+	meta := ready.Snapshot.GetMetadata()
+	at := point{meta.GetIndex(), meta.GetTerm()}
+	if !c.wrote(c.store.install(ready.HardState, at, c.download.state)) {
+		return false
+	}
+	c.applied, c.appliedTerm = at.Index, at.Term
+	c.stopOn(restoreMachine(c.cfg.Machine, c.download.state))
+	c.cfg.Log.Info("installed a checkpoint", "from", c.download.source.name, "applied", at.Index)
+	c.failProposals(func(p *proposal) error {
+		if p.sent.term == 0 {
+			return nil
+		}
+		// The checkpoint may include it, and its result is gone.
+		return fault.Unavailablef("journal replica %s fell behind the others", c.cfg.Identity.Name)
+	})
+	return c.failure == nil
+}

@@ -1,0 +1,317 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// CoreConfig holds everything through which a Core touches the world.
+type CoreConfig struct {
+	Identity Identity
+	Disk     disk.Disk
+	Machine  StateMachine
+	// Random draws the boot ID and the election timeouts. It must differ on every start.
+	Random *rand.Rand
+	// Send takes a message for another replica. It must not block or call the Core.
+	Send func(Message)
+	Log  *slog.Logger // optional
+
+	// CheckpointEvery is the number of entries between checkpoints (256).
+	CheckpointEvery int
+	// PageBytes is the size of the pieces in which entries and checkpoints travel (1 MiB).
+	PageBytes int
+}
+
+// Core is one replica's logic. It is not safe for concurrent use.
+// Call Flush after any number of calls to the other methods.
+type Core struct {
+	cfg   CoreConfig
+	id    uint64 // Raft's name for this replica: its place among the members, from 1
+	store *store
+	raft  *raft.RawNode
+
+	boot     uint64
+	caughtUp bool
+	peers    []*peer
+
+	ticks    int
+	timer    electionTimer
+	requests requests
+	download *download
+
+	applied, appliedTerm uint64
+	diskFull             bool  // the last write was refused
+	failure              error // why the replica has stopped for good
+}
+
+// peer is what a replica knows about another one.
+type peer struct {
+	id   uint64
+	name string
+	boot uint64 // 0 until it is heard from
+
+	withheld withheld
+	admitted admitted
+	// snapshotDue is the tick by which the peer must ask for more of a checkpoint. It is 0 if none is on offer.
+	snapshotDue int
+}
+
+// NewCore starts a replica from whatever its disk holds.
+func NewCore(cfg CoreConfig) (*Core, error) {
+	var err error
+	if cfg.Identity, err = cfg.Identity.normal(); err != nil {
+		return nil, err
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 256)
+	cfg.PageBytes = cmp.Or(cfg.PageBytes, 1<<20)
+
+	c := &Core{cfg: cfg, boot: cfg.Random.Uint64() | 1}
+	for i, name := range cfg.Identity.Members {
+		if id := uint64(i + 1); name == cfg.Identity.Name {
+			c.id = id
+		} else {
+			c.peers = append(c.peers, &peer{id: id, name: name})
+		}
+	}
+	if c.store, err = loadStore(cfg.Disk, cfg.Identity, cfg.Machine); err != nil {
+		return nil, err
+	}
+	c.applied, c.appliedTerm = c.store.checkpoint.Index, c.store.checkpoint.Term
+	c.caughtUp = c.alone()
+	c.restartRaft()
+	c.timer.hurry(cfg.Random)
+	c.greetAll()
+	return c, c.Flush()
+}
+
+func (c *Core) alone() bool { return len(c.peers) == 0 }
+
+// restartRaft forgets everything that Raft has not saved, as a crash would. It leaves a follower.
+func (c *Core) restartRaft() {
+	var err error
+	c.raft, err = raft.NewRawNode(&raft.Config{
+		ID:               c.id,
+		Storage:          c.store,
+		Applied:          c.applied,
+		HeartbeatTick:    1,
+		ElectionTick:     quorumCheckTicks,
+		PreVote:          true,
+		CheckQuorum:      true,
+		MaxSizePerMsg:    uint64(c.cfg.PageBytes),
+		MaxInflightMsgs:  256,
+		MaxInflightBytes: 4 * uint64(c.cfg.PageBytes),
+		Logger:           &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	c.stopOn(err)
+	for _, p := range c.peers {
+		p.withheld, p.snapshotDue = withheld{}, 0
+	}
+}
+
+// stopOn ends the replica's work if err is not nil. Flush reports the first such error.
+func (c *Core) stopOn(err error) {
+	if c.failure == nil {
+		c.failure = err
+	}
+}
+
+// Status describes the replica.
+func (c *Core) Status() Status {
+	state := c.raft.BasicStatus()
+	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp}
+	if state.Lead != raft.None {
+		s.Leader = c.cfg.Identity.Members[state.Lead-1]
+	}
+	if c.diskFull {
+		s.DiskError = disk.ErrFull.Error()
+	}
+	return s
+}
+
+// Tick tells the replica that TickInterval has passed.
+func (c *Core) Tick() {
+	c.ticks++
+	if c.ticks%greetingTicks == 0 {
+		c.greetAll()
+	}
+	c.tickElection()
+	c.tickTransfers()
+	c.expireRequests()
+}
+
+// Receive handles a message. The caller vouches for its From field.
+// An error means that the sender is no member of this cluster, or is broken.
+func (c *Core) Receive(m Message) error {
+	from, err := c.cfg.Identity.sender(m)
+	if err != nil {
+		return err
+	}
+	p := c.peer(from)
+	if !c.admit(p, m) {
+		return nil
+	}
+	switch {
+	case m.Raft != nil:
+		return c.receiveRaft(p, m)
+	case m.Forward != nil:
+		return c.receiveForward(p, m.Forward)
+	case m.Fetch != nil:
+		c.receiveFetch(p, m.Fetch)
+	case m.Page != nil:
+		c.receivePage(p, m.Page)
+	}
+	return nil
+}
+
+// sender returns the Raft ID of a message's sender, if the message is meant for this replica.
+func (id Identity) sender(m Message) (uint64, error) {
+	place := slices.Index(id.Members, m.From)
+	switch {
+	case m.Group != id.group():
+		return 0, fmt.Errorf("%q belongs to cluster %q, but %s to %q", m.From, m.Group, id.Name, id.group())
+	case m.To != id.Name:
+		return 0, fmt.Errorf("a message for %q reached %s", m.To, id.Name)
+	case place < 0 || m.From == id.Name:
+		return 0, fmt.Errorf("%q is not a peer of %s", m.From, id.Name)
+	}
+	return uint64(place + 1), nil
+}
+
+func (c *Core) peer(id uint64) *peer {
+	return c.peers[slices.IndexFunc(c.peers, func(p *peer) bool { return p.id == id })]
+}
+
+func (c *Core) receiveRaft(p *peer, envelope Message) error {
+	m := &raftpb.Message{}
+	if err := proto.Unmarshal(envelope.Raft, m); err != nil {
+		return fmt.Errorf("message from %s: %w", p.name, err)
+	}
+	m.From, m.To = new(p.id), new(c.id)
+	c.noteLeadership(m)
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+		c.step(m)
+	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		c.gate(p, m, envelope.Recovering)
+	case raftpb.MsgSnap:
+		c.receiveOffer(p, m)
+	default:
+		return fmt.Errorf("unexpected %s from %s", m.GetType(), p.name)
+	}
+	return nil
+}
+
+// step hands Raft a message. Raft's only errors are for messages that it drops, as the network may.
+func (c *Core) step(m *raftpb.Message) { _ = c.raft.Step(m) }
+
+func (c *Core) send(to *peer, m Message) {
+	m.Group, m.From, m.To = c.cfg.Identity.group(), c.cfg.Identity.Name, to.name
+	m.FromBoot, m.ToBoot, m.Recovering = c.boot, to.boot, !c.caughtUp
+	c.cfg.Send(m)
+}
+
+// Flush saves, sends and applies all that is ready. After an error the Core is of no more use.
+func (c *Core) Flush() error {
+	for c.failure == nil {
+		c.submitRequests()
+		if !c.raft.HasReady() {
+			break
+		}
+		c.handle(c.raft.Ready())
+	}
+	return c.failure
+}
+
+func (c *Core) handle(ready raft.Ready) {
+	// A leader's term is on its disk already, so its followers can write while it does.
+	early := c.raft.BasicStatus().RaftState == raft.StateLeader
+	if early {
+		c.sendRaft(ready.Messages, isFromLeader)
+	}
+	if !c.save(ready) {
+		c.restartRaft()
+		c.abandonUnsaved()
+		return
+	}
+	c.sendRaft(ready.Messages, func(m *raftpb.Message) bool { return !early || !isFromLeader(m) })
+	for _, e := range ready.CommittedEntries {
+		c.apply(e)
+	}
+	c.confirmReads(ready.ReadStates)
+	c.raft.Advance(ready)
+	c.checkpointIfDue()
+}
+
+func (c *Core) sendRaft(messages []*raftpb.Message, wanted func(*raftpb.Message) bool) {
+	for _, m := range messages {
+		if !wanted(m) {
+			continue
+		}
+		to := c.peer(m.GetTo())
+		switch {
+		case m.GetType() == raftpb.MsgSnap:
+			to.snapshotDue = c.ticks + offerTicks
+		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
+			c.timer.backOff(c.cfg.Random)
+		}
+		data, err := proto.Marshal(m)
+		c.stopOn(err)
+		c.send(to, Message{Raft: data})
+	}
+}
+
+// save makes a Ready durable, and reports whether it could.
+func (c *Core) save(ready raft.Ready) bool {
+	if !raft.IsEmptySnap(ready.Snapshot) && !c.install(ready) {
+		return false
+	}
+	if !ready.MustSync {
+		c.store.noteCommit(ready.HardState)
+		return true
+	}
+	return c.wrote(c.store.append(ready.HardState, ready.Entries))
+}
+
+// wrote takes the outcome of a disk write, and reports whether it succeeded.
+func (c *Core) wrote(err error) bool {
+	full := errors.Is(err, disk.ErrFull)
+	switch {
+	case full && !c.diskFull:
+		c.cfg.Log.Error("the journal's disk is full")
+	case err == nil && c.diskFull:
+		c.cfg.Log.Info("the journal's disk has room again")
+	case !full:
+		c.stopOn(err)
+	}
+	c.diskFull = full
+	return err == nil
+}
+
+func (c *Core) apply(e *raftpb.Entry) {
+	c.applied, c.appliedTerm = e.GetIndex(), e.GetTerm()
+	c.store.appliedBytes += len(e.GetData())
+	p, ok := decodeEntry(e.GetData())
+	if !ok {
+		return // Each leader starts with an empty entry.
+	}
+	var result any
+	if p.kind == commandEntry {
+		result = c.cfg.Machine.Apply(p.body)
+	}
+	if p.boot == c.boot {
+		c.finishProposal(p.serial, result)
+	}
+}

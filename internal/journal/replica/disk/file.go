@@ -1,0 +1,249 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	checksumSize = 8
+	// A larger value gets a bucket of its own. bbolt keeps up to four values in a leaf
+	// however large they are, and would rewrite them all whenever one of them changes.
+	largeValue = 2 << 10
+	// reserve is the space that Room keeps free, so that elections go on when proposals are refused.
+	reserve = 1 << 20
+	// amplification covers a blob's second copy in the log, and the tree's own pages.
+	amplification = 3
+)
+
+var (
+	recordsBucket = []byte("records")
+	largeKey      = []byte("value")
+)
+
+// File is a Disk in one bbolt file.
+//
+// bbolt does not notice damage to its data pages. So each value starts with a checksum of itself and
+// its key, and the bucket's sequence number holds the XOR of all checksums, which shows a missing record.
+type File struct {
+	db *bbolt.DB
+}
+
+// Create makes a new file, which appears under its name only once fill has succeeded.
+// It returns an error that matches fs.ErrExist if the name is taken.
+func Create(path string, fill func(Disk) error) error {
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(dir, filepath.Base(path)+".new-*")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(draft.Name()) }()
+	if err := draft.Close(); err != nil {
+		return err
+	}
+	db, err := openBolt(draft.Name(), false)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(fill(&File{db}), db.Close()); err != nil {
+		return err
+	}
+	err = os.Link(draft.Name(), path) // Unlike a rename, this never replaces a file.
+	if err != nil {
+		return err
+	}
+	return syncDir(dir)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Open checks a whole file, and locks it for this process.
+func Open(path string) (*File, error) {
+	var db *bbolt.DB
+	err := guard(func() (err error) {
+		if err := verify(path); err != nil {
+			return err
+		}
+		db, err = openBolt(path, false)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &File{db}, nil
+}
+
+func openBolt(path string, readOnly bool) (*bbolt.DB, error) {
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{
+		Timeout:        time.Millisecond,
+		ReadOnly:       readOnly,
+		NoFreelistSync: true, // A stored list of free pages would have no checksum.
+		FreelistType:   bbolt.FreelistMapType,
+		PageSize:       pageSize,
+	})
+	_, fromSystem := errors.AsType[*fs.PathError](err)
+	switch {
+	case err == nil:
+		return db, nil
+	case errors.Is(err, bolterrors.ErrTimeout):
+		return nil, ErrLocked
+	case outOfSpace(err):
+		return nil, ErrFull
+	case readOnly && !fromSystem:
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	default:
+		return nil, err
+	}
+}
+
+// Close releases the file.
+func (f *File) Close() error { return f.db.Close() }
+
+// Write implements Disk.
+func (f *File) Write(batch []Record) error {
+	var id int
+	err := guard(func() error {
+		return f.db.Update(func(tx *bbolt.Tx) error {
+			id = tx.ID()
+			return store(tx, batch)
+		})
+	})
+	if outOfSpace(err) && !f.holds(id) {
+		return ErrFull
+	}
+	return err
+}
+
+// holds reports whether a transaction may have reached the file although its commit failed.
+func (f *File) holds(id int) bool {
+	newest := id
+	err := f.db.View(func(tx *bbolt.Tx) error {
+		newest = tx.ID()
+		return nil
+	})
+	return err != nil || newest >= id
+}
+
+func outOfSpace(err error) bool {
+	return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
+}
+
+func store(tx *bbolt.Tx, batch []Record) error {
+	bucket, err := tx.CreateBucketIfNotExists(recordsBucket)
+	if err != nil {
+		return err
+	}
+	total := bucket.Sequence()
+	for _, r := range batch {
+		key := []byte(r.Key)
+		removed, err := remove(bucket, key)
+		if err != nil {
+			return err
+		}
+		total ^= removed
+		if r.Value == nil {
+			continue
+		}
+		sum := checksum(key, r.Value)
+		total ^= sum
+		if err := insert(bucket, key, append(binary.BigEndian.AppendUint64(nil, sum), r.Value...)); err != nil {
+			return err
+		}
+	}
+	return bucket.SetSequence(total)
+}
+
+func insert(bucket *bbolt.Bucket, key, stored []byte) error {
+	if len(stored) <= largeValue {
+		return bucket.Put(key, stored)
+	}
+	own, err := bucket.CreateBucket(key)
+	if err != nil {
+		return err
+	}
+	return own.Put(largeKey, stored)
+}
+
+// remove deletes a record and returns its checksum, or 0 if there was none.
+func remove(bucket *bbolt.Bucket, key []byte) (uint64, error) {
+	stored := lookUp(bucket, key)
+	switch {
+	case stored == nil:
+		return 0, nil
+	case len(stored) <= largeValue:
+		return binary.BigEndian.Uint64(stored), bucket.Delete(key)
+	default:
+		return binary.BigEndian.Uint64(stored), bucket.DeleteBucket(key)
+	}
+}
+
+func lookUp(bucket *bbolt.Bucket, key []byte) []byte {
+	if own := bucket.Bucket(key); own != nil {
+		return own.Get(largeKey)
+	}
+	return bucket.Get(key)
+}
+
+func checksum(key, value []byte) uint64 { return xxh3.HashSeed(value, xxh3.Hash(key)) }
+
+// read returns the value and the checksum of a record that must exist.
+func read(bucket *bbolt.Bucket, key []byte) ([]byte, uint64, error) {
+	if stored := lookUp(bucket, key); len(stored) >= checksumSize {
+		sum, value := binary.BigEndian.Uint64(stored), stored[checksumSize:]
+		if sum == checksum(key, value) {
+			return value, sum, nil
+		}
+	}
+	return nil, 0, fmt.Errorf("%w: a record does not match its checksum", ErrDamaged)
+}
+
+// Scan implements Disk.
+func (f *File) Scan(from string, visit func(key string, value []byte) bool) error {
+	return guard(func() error {
+		return f.db.View(func(tx *bbolt.Tx) error {
+			bucket := tx.Bucket(recordsBucket)
+			if bucket == nil {
+				return nil
+			}
+			cursor := bucket.Cursor()
+			for key, _ := cursor.Seek([]byte(from)); key != nil; key, _ = cursor.Next() {
+				value, _, err := read(bucket, key)
+				if err != nil || !visit(string(key), value) {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// Room implements Disk.
+func (f *File) Room(bytes int) error {
+	var space unix.Statfs_t
+	if err := unix.Statfs(f.db.Path(), &space); err != nil {
+		return err
+	}
+	if float64(space.Bavail)*float64(space.Bsize) < float64(reserve+amplification*bytes) {
+		return ErrFull
+	}
+	return nil
+}

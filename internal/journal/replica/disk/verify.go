@@ -1,0 +1,101 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"io"
+	"os"
+	"runtime/debug"
+
+	"go.etcd.io/bbolt"
+)
+
+// The layout of the two pages with which a bbolt file starts.
+const (
+	pageSize   = 4096
+	metaOffset = 16
+	metaSize   = 56 // followed by its FNV-1a hash
+)
+
+// guard turns bbolt's reactions to a damaged file, a panic or a memory fault, into ErrDamaged.
+func guard(use func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", ErrDamaged, cause)
+		}
+	}()
+	return use()
+}
+
+// verify reads the whole file without changing it.
+func verify(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if info.Size() < 2*pageSize {
+		return fmt.Errorf("%w: it is cut short", ErrDamaged)
+	}
+	db, err := openBolt(path, true)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = db.Close() }()
+	if err := verifyHeaders(path); err != nil {
+		return err
+	}
+	return db.View(func(tx *bbolt.Tx) error {
+		if info, err := os.Stat(path); err != nil || info.Size() < tx.Size() {
+			return errors.Join(err, fmt.Errorf("%w: it is cut short", ErrDamaged))
+		}
+		return verifyRecords(tx)
+	})
+}
+
+// verifyHeaders demands that both headers are whole. If the newer one is damaged,
+// bbolt falls back to the older without a word, and so forgets the last write.
+func verifyHeaders(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	for range 2 {
+		page := make([]byte, pageSize)
+		if _, err := io.ReadFull(file, page); err != nil {
+			return err
+		}
+		meta, hash := page[metaOffset:], fnv.New64a()
+		_, _ = hash.Write(meta[:metaSize])
+		if hash.Sum64() != binary.NativeEndian.Uint64(meta[metaSize:]) {
+			return fmt.Errorf("%w: a header does not match its checksum", ErrDamaged)
+		}
+	}
+	return nil
+}
+
+func verifyRecords(tx *bbolt.Tx) error {
+	bucket := tx.Bucket(recordsBucket)
+	if bucket == nil {
+		return fmt.Errorf("%w: it has no records", ErrDamaged)
+	}
+	total := bucket.Sequence()
+	err := bucket.ForEach(func(key, _ []byte) error {
+		_, sum, err := read(bucket, key)
+		total ^= sum
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if total != 0 {
+		return fmt.Errorf("%w: records are missing", ErrDamaged)
+	}
+	if pages := tx.Cursor().Bucket().Stats(); int64(pages.BranchAlloc+pages.LeafAlloc) > tx.Size() {
+		return fmt.Errorf("%w: its pages overlap", ErrDamaged)
+	}
+	return nil
+}

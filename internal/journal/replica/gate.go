@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The start-up rule.
+//
+// An old disk looks like a good one, so every start is suspect: a replica may have forgotten votes and
+// acknowledgements that others still count on. A quorum is therefore a majority of caught-up replicas,
+// or all replicas.
+//
+//  1. Each start draws a boot ID and is recovering. A message for another boot only gets a hello back.
+//  2. A leader or candidate that sees a peer's boot ID change forgets what it has counted.
+//  3. A vote from or to a recovering replica counts only once every replica has granted it.
+//  4. Such an acknowledgement counts only for entries that are committed or that everybody holds,
+//     and such a heartbeat reply confirms no read.
+//  5. A recovering candidate gets no vote in a term that the voter has already reached.
+//  6. A replica is caught up once it has applied a marker entry that holds its boot ID.
+//
+// The marker is newer than anything the replica has forgotten, so a log that holds it outranks every log
+// that a forgotten promise supports. The rule holds while a minority of disks are both bad and not yet
+// caught up. model/startup.pml checks it, and shows what goes wrong under weaker rules.
+
+// greetingTicks is the gap between hellos, which let followers find a peer that has restarted or moved.
+const greetingTicks = 20
+
+// withheld holds a peer's replies until they may count.
+type withheld struct {
+	grant *raftpb.Message // its latest vote or pre-vote for this replica
+
+	term    uint64 // in which the next two were set
+	acked   uint64 // the last entry that it says it holds
+	counted uint64 // the last entry that Raft has been told it holds
+}
+
+func (c *Core) greetAll() {
+	for _, p := range c.peers {
+		c.send(p, Message{})
+	}
+}
+
+// admit applies points 1 and 2, and reports whether the message is for this boot.
+func (c *Core) admit(p *peer, m Message) bool {
+	news := m.FromBoot != p.boot
+	if news {
+		c.peerBooted(p, m.FromBoot)
+	}
+	if news || m.ToBoot != c.boot {
+		c.send(p, Message{})
+	}
+	return m.ToBoot == c.boot
+}
+
+func (c *Core) peerBooted(p *peer, boot uint64) {
+	// Replies that are still queued were meant for the peer's last boot, and must be addressed to it.
+	c.stopOn(c.Flush())
+	restarted := p.boot != 0
+	p.boot, p.admitted = boot, admitted{}
+	state := c.raft.BasicStatus()
+	if restarted && state.RaftState != raft.StateFollower {
+		c.restartRaft()
+	}
+	switch {
+	case restarted && state.Lead == c.id:
+		c.campaign()
+	case state.Lead == raft.None, restarted && state.Lead == p.id:
+		c.forgetLeader()
+		c.timer.hurry(c.cfg.Random)
+	}
+}
+
+// gate passes a vote request or a reply on to Raft, as far as points 3 to 5 allow.
+func (c *Core) gate(p *peer, m *raftpb.Message, senderRecovering bool) {
+	suspect := senderRecovering || !c.caughtUp
+	switch kind := m.GetType(); {
+	case kind == raftpb.MsgVote:
+		if !senderRecovering || m.GetTerm() > c.raft.BasicStatus().GetTerm() {
+			c.step(m)
+		}
+	case m.GetReject():
+		c.step(m)
+	case kind == raftpb.MsgAppResp:
+		c.gateAcknowledgement(p, m, suspect)
+	case kind == raftpb.MsgHeartbeatResp:
+		if suspect {
+			m.Context = nil
+		}
+		c.step(m)
+	default:
+		c.gateGrant(p, m, suspect)
+	}
+}
+
+func (c *Core) gateGrant(p *peer, m *raftpb.Message, suspect bool) {
+	// A pre-vote is for the next term. Raft would count a late one from any earlier attempt.
+	wanted := c.raft.BasicStatus().GetTerm()
+	if m.GetType() == raftpb.MsgPreVoteResp {
+		wanted++
+	}
+	if m.GetTerm() != wanted {
+		return
+	}
+	p.withheld.grant = m
+	if !suspect {
+		c.step(m)
+	}
+	for _, other := range c.peers {
+		if g := other.withheld.grant; g.GetType() != m.GetType() || g.GetTerm() != m.GetTerm() {
+			return
+		}
+	}
+	for _, other := range c.peers {
+		c.step(other.withheld.grant)
+	}
+}
+
+func (c *Core) gateAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
+	state := c.raft.BasicStatus()
+	term := state.GetTerm()
+	if state.RaftState != raft.StateLeader || m.GetTerm() != term {
+		c.step(m)
+		return
+	}
+	for _, other := range c.peers {
+		if other.withheld.term != term {
+			other.withheld = withheld{term: term}
+		}
+	}
+	p.withheld.acked = max(p.withheld.acked, m.GetIndex())
+	if suspect {
+		c.count(p, min(m.GetIndex(), c.harmless()))
+	} else {
+		c.count(p, m.GetIndex())
+	}
+	for _, other := range c.peers {
+		if index := min(other.withheld.acked, c.harmless()); index > other.withheld.counted {
+			c.count(other, index)
+		}
+	}
+}
+
+// harmless is the last entry for which any acknowledgement may count.
+func (c *Core) harmless() uint64 {
+	everybody := c.store.lastIndex()
+	for _, p := range c.peers {
+		everybody = min(everybody, p.withheld.acked)
+	}
+	return max(everybody, c.raft.BasicStatus().GetCommit())
+}
+
+func (c *Core) count(p *peer, index uint64) {
+	p.withheld.counted = max(p.withheld.counted, index)
+	c.step(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: new(p.id), To: new(c.id), Term: new(p.withheld.term), Index: new(index),
+	})
+}
+
+// mark applies point 6. It keeps one marker on its way until the replica has caught up.
+func (c *Core) mark() {
+	if c.caughtUp || c.requests.marking {
+		return
+	}
+	c.requests.marking = true
+	c.enqueue(markerEntry, nil, func(_ any, err error) {
+		c.requests.marking = false
+		if err == nil {
+			c.caughtUp = true
+			c.cfg.Log.Info("the replica has caught up", "applied", c.applied)
+		}
+	})
+}

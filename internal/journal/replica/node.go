@@ -1,0 +1,281 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// FileName is the replica's one file in its data folder.
+const FileName = "journal.db"
+
+const (
+	// inboxSize bounds the work that shares one disk write.
+	inboxSize = 256
+	// blobsInFlight keeps an upload from filling the log faster than other proposals can pass it.
+	blobsInFlight = 64
+)
+
+// Config describes a running replica.
+type Config struct {
+	Identity Identity
+	Dir      string
+	Machine  StateMachine
+	// Addresses holds each member's base URL. The replica announces its own, and believes
+	// what its peers announce, so a replacement can live at a new address.
+	Addresses map[string]string
+	// Client returns a client that only talks to the named peer. A lone replica needs none.
+	Client func(peer string) *http.Client
+	Log    *slog.Logger // optional
+}
+
+// Node runs a Core. It is safe for concurrent use.
+type Node struct {
+	identity Identity
+	log      *slog.Logger
+	file     *disk.File
+	senders  map[string]*sender
+
+	inbox chan func(*Core) // only the goroutine of run touches the Core
+	stop  context.CancelCauseFunc
+	done  chan struct{}
+	err   error // set before done is closed
+
+	mu      sync.Mutex
+	status  Status
+	changed chan struct{}
+}
+
+// Start opens or creates the replica's file, brings the machine up to date with it, and joins the cluster.
+// A lone replica is ready on return. Any other makes requests wait until it has caught up.
+func Start(cfg Config) (*Node, error) {
+	id, err := cfg.Identity.normal()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		identity: id,
+		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		senders:  map[string]*sender{},
+		inbox:    make(chan func(*Core), inboxSize),
+		done:     make(chan struct{}),
+		changed:  make(chan struct{}),
+	}
+	for _, name := range id.Members {
+		if name != id.Name {
+			n.senders[name] = newSender(cfg, name, n.log)
+		}
+	}
+	path := filepath.Join(cfg.Dir, FileName)
+	if n.file, err = openFile(path, id); err != nil {
+		return nil, describe(path, err)
+	}
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // It never fails.
+	core, err := NewCore(CoreConfig{
+		Identity: id, Disk: n.file, Machine: cfg.Machine, Log: n.log,
+		Random: rand.New(rand.NewChaCha8(seed)),
+		Send:   func(m Message) { n.senders[m.To].enqueue(m) },
+	})
+	if err != nil {
+		return nil, errors.Join(describe(path, err), n.file.Close())
+	}
+	n.status = core.Status()
+	ctx, stop := context.WithCancelCause(context.Background())
+	n.stop = stop
+	go n.serve(ctx, core, path)
+	return n, nil
+}
+
+func openFile(path string, id Identity) (*disk.File, error) {
+	file, err := disk.Open(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	err = disk.Create(path, func(d disk.Disk) error { return claim(d, id) })
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return disk.Open(path)
+}
+
+// describe names the file that an error is about, and the way out.
+func describe(path string, err error) error {
+	switch {
+	case errors.Is(err, disk.ErrDamaged):
+		return fault.New(fault.Internal, "%w", err).At(path, 0).
+			WithFix("move the file away: a replica then catches up from its cluster, and a lone journal needs its backup")
+	case errors.Is(err, disk.ErrLocked), errors.Is(err, disk.ErrFull):
+		return fault.Unavailablef("%w", err).At(path, 0)
+	default:
+		return fault.From(err).At(path, 0)
+	}
+}
+
+func (n *Node) serve(ctx context.Context, core *Core, path string) {
+	var senders sync.WaitGroup
+	for _, s := range n.senders {
+		senders.Go(func() { s.run(ctx) })
+	}
+	if err := n.run(ctx, core); !errors.Is(err, context.Canceled) {
+		n.err = describe(path, err)
+		n.log.Error("the replica has stopped", "error", n.err)
+	}
+	n.stop(nil)
+	senders.Wait()
+	n.err = errors.Join(n.err, n.file.Close())
+	close(n.done)
+}
+
+func (n *Node) run(ctx context.Context, core *Core) error {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-ticker.C:
+			core.Tick()
+		case work := <-n.inbox:
+			work(core)
+		}
+		for range len(n.inbox) {
+			(<-n.inbox)(core)
+		}
+		if err := core.Flush(); err != nil {
+			return err
+		}
+		n.publish(core.Status())
+	}
+}
+
+func (n *Node) publish(status Status) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if status == n.status {
+		return
+	}
+	if status.Leader != n.status.Leader && len(n.senders) > 0 {
+		n.log.Info("the journal's leader changed", "leader", status.Leader, "term", status.Term)
+	}
+	n.status = status
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
+
+// Status describes the replica.
+func (n *Node) Status() Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.status
+}
+
+// Changed returns a channel that is closed when an entry has been applied or the status has changed.
+// To miss nothing, take the channel first and look at the state second.
+func (n *Node) Changed() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.changed
+}
+
+// Done is closed when the replica has stopped, through Close or because its disk failed.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// Close stops the replica. It returns the failure that had stopped it already, if any.
+func (n *Node) Close() error {
+	n.stop(nil)
+	<-n.done
+	return n.err
+}
+
+// call runs a request on the Core's goroutine, and waits for its answer.
+func (n *Node) call(ctx context.Context, request func(c *Core, done func(any, error))) (any, error) {
+	type answer struct {
+		value any
+		err   error
+	}
+	answers := make(chan answer, 1)
+	work := func(c *Core) { request(c, func(value any, err error) { answers <- answer{value, err} }) }
+	for inbox := n.inbox; ; {
+		select {
+		case inbox <- work:
+			inbox = nil
+		case a := <-answers:
+			return a.value, a.err
+		case <-ctx.Done():
+			return nil, fault.Unavailablef("the journal did not answer: %w", ctx.Err())
+		case <-n.done:
+			return nil, n.stopped()
+		}
+	}
+}
+
+func (n *Node) stopped() error {
+	return fault.Unavailablef("journal replica %s has stopped", n.identity.Name)
+}
+
+// Propose commits a command and returns the state machine's result. Any replica will do.
+// After an Unavailable error the command may still be applied, but never twice.
+func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
+	return n.call(ctx, func(c *Core, done func(any, error)) { c.Propose(command, done) })
+}
+
+// Barrier returns once the state machine reflects every command that any replica acknowledged before the call.
+func (n *Node) Barrier(ctx context.Context) error {
+	_, err := n.barrier(ctx)
+	return err
+}
+
+// barrier also returns the index of the last applied entry.
+func (n *Node) barrier(ctx context.Context) (uint64, error) {
+	value, err := n.call(ctx, func(c *Core, done func(any, error)) {
+		c.Barrier(func(err error) { done(c.applied, err) })
+	})
+	applied, _ := value.(uint64)
+	return applied, err
+}
+
+// PutBlobs returns once a majority holds each blob under its SHA-256 hash.
+// Every replica holds them by the time it applies a command proposed after that.
+func (n *Node) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(blobsInFlight)
+	for _, blob := range blobs {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			_, err := n.call(ctx, func(c *Core, done func(any, error)) { c.PutBlob(blob, done) })
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// Blob reads a blob from this replica's disk. After ErrNoBlob, a Barrier may bring it.
+func (n *Node) Blob(hash [32]byte) ([]byte, error) {
+	blob, err := ReadBlob(n.file, hash)
+	if err != nil && !errors.Is(err, ErrNoBlob) {
+		return nil, n.unreadable(err)
+	}
+	return blob, err
+}
+
+// unreadable stops a replica whose file could not be read, so that clients turn to another.
+func (n *Node) unreadable(err error) error {
+	n.stop(err)
+	return fault.Unavailablef("journal replica %s has stopped: %w", n.identity.Name, err)
+}

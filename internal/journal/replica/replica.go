@@ -1,0 +1,109 @@
+// Package replica keeps a replicated log for any deterministic state machine.
+//
+// A [Core] is one replica without goroutines, sockets or a clock: ticks, messages and requests go in,
+// and messages, disk writes and results come out. A [Node] runs a Core on a file, a timer and HTTP.
+//
+// Consensus is Raft, as implemented by etcd. Raft trusts a replica's disk, so it can lose a committed
+// entry when a replica returns with an old or empty one. The start-up rule in gate.go closes that hole.
+//
+// The members of a cluster are fixed. To replace one, stop it and start an empty one under its name.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// TickInterval is the time that one call of [Core.Tick] stands for.
+const TickInterval = 50 * time.Millisecond
+
+// MaxCommand is the size limit of a command, and of a blob.
+const MaxCommand = 16 << 20
+
+// Errors that a caller can tell apart with errors.Is.
+var (
+	// ErrLocked means that another process has the data folder open.
+	ErrLocked = disk.ErrLocked
+	// ErrNoBlob means that this replica does not hold a blob, or not yet.
+	ErrNoBlob = errors.New("the journal holds no such blob")
+)
+
+// StateMachine is what the log replicates. Its methods are called from one goroutine,
+// and it must synchronise any readers of its own.
+type StateMachine interface {
+	// Apply carries out a committed command, identically on every replica.
+	// The result goes to whoever proposed the command.
+	Apply(command []byte) any
+	// Checkpoint puts each record that has changed since the last Checkpoint or Restore.
+	// A nil value deletes its record. A value must not be modified afterwards.
+	Checkpoint(put func(key string, value []byte))
+	// Restore replaces the whole state by the given records, which come in key order.
+	Restore(records iter.Seq2[string, []byte]) error
+}
+
+// Identity names a replica. It is stored with the data, and can never change.
+type Identity struct {
+	Cluster string   `json:"cluster"`
+	Name    string   `json:"name"`
+	Members []string `json:"members"` // every replica's name, this one's included
+}
+
+// normal checks an identity and sorts its members.
+func (id Identity) normal() (Identity, error) {
+	members := slices.Compact(slices.Sorted(slices.Values(id.Members)))
+	if len(members) != len(id.Members) || !slices.Contains(members, id.Name) {
+		return id, fault.BadInputf("the replicas %q must be distinct and include %q", id.Members, id.Name)
+	}
+	id.Members = members
+	return id, nil
+}
+
+// group is what replicas must agree on before they talk. It includes the members, who define a majority.
+func (id Identity) group() string {
+	return fmt.Sprintf("%s (%s)", id.Cluster, strings.Join(id.Members, ", "))
+}
+
+// Status is what a replica knows about itself.
+type Status struct {
+	Name      string `json:"name"`
+	Leader    string `json:"leader"` // empty while there is none
+	Term      uint64 `json:"term"`
+	Applied   uint64 `json:"applied"`
+	CaughtUp  bool   `json:"caught_up"`
+	DiskError string `json:"disk_error,omitempty"` // why the last write failed, if it did
+}
+
+// Message passes between replicas. It may be lost, delayed, reordered or repeated.
+// At most one of its last four fields is set; with none it is a hello, which only tells the boot ID.
+type Message struct {
+	Group            string
+	From, To         string
+	FromBoot, ToBoot uint64
+	Recovering       bool // the sender has not caught up since it started
+
+	Raft    []byte
+	Forward *Forward
+	Fetch   *Fetch
+	Page    *Page
+}
+
+// size is roughly the length of the encoded message.
+func (m Message) size() int {
+	size := 128 + len(m.Raft)
+	if m.Forward != nil {
+		size += len(m.Forward.Entry)
+	}
+	if m.Page != nil {
+		for _, r := range m.Page.Records {
+			size += len(r.Key) + len(r.Value)
+		}
+	}
+	return size
+}

@@ -1,0 +1,247 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+const (
+	// resendTicks is the wait before a message that got no answer is sent again.
+	resendTicks = 6
+	// requestTicks is the wait before a request fails, so that its client can try another replica.
+	requestTicks = 60
+)
+
+// requests holds what this replica's clients are waiting for, oldest first.
+type requests struct {
+	serial    uint64
+	proposals []*proposal
+	reads     []*read
+	marking   bool // one of the proposals is a marker
+}
+
+// attempt is the last sending of a request.
+type attempt struct {
+	term uint64 // 0 if there was none
+	tick int
+}
+
+// proposal is an entry on its way into the log.
+//
+// It is applied at most once, without any replicated record of past proposals. Each attempt names a term,
+// and only the leader of that term appends it, once. When an entry of a later term is applied first,
+// the attempt is lost for certain, and only then is another term tried.
+type proposal struct {
+	serial   uint64
+	kind     entryKind
+	data     []byte
+	sent     attempt
+	deadline int
+	done     func(any, error)
+}
+
+// read waits until this replica has applied all that was committed when the read began.
+type read struct {
+	token     []byte
+	sent      attempt
+	confirmed bool
+	index     uint64
+	deadline  int
+	done      func(error)
+}
+
+// Forward carries a proposal to the leader of a term.
+type Forward struct {
+	Term   uint64
+	Oldest uint64 // the sender no longer waits for proposals with a lower serial
+	Entry  []byte
+}
+
+// admitted is a leader's memory of the proposals that a peer has forwarded in this term.
+type admitted struct {
+	term, oldest uint64
+	serials      map[uint64]bool
+}
+
+// Propose appends a command to the log, and calls done once with the state machine's result.
+// After an error the command may still be applied, but never twice. done must not call the Core.
+func (c *Core) Propose(command []byte, done func(any, error)) { c.propose(commandEntry, command, done) }
+
+// PutBlob is like Propose, but stores the bytes under their SHA-256 hash, for ReadBlob.
+func (c *Core) PutBlob(blob []byte, done func(any, error)) { c.propose(blobEntry, blob, done) }
+
+func (c *Core) propose(kind entryKind, body []byte, done func(any, error)) {
+	if len(body) > MaxCommand {
+		done(nil, fault.BadInputf("a journal entry of %d bytes is over the limit of %d MiB", len(body), MaxCommand>>20))
+		return
+	}
+	// Refusing here, before a write fails, keeps the leader in office and reads working.
+	if err := c.cfg.Disk.Room(len(body)); err != nil {
+		done(nil, c.refusal(err))
+		return
+	}
+	c.enqueue(kind, body, done)
+}
+
+func (c *Core) refusal(cause error) error {
+	return fault.Unavailablef("journal replica %s saved nothing: %w", c.cfg.Identity.Name, cause).
+		WithFix("free some space and try again")
+}
+
+func (c *Core) enqueue(kind entryKind, body []byte, done func(any, error)) {
+	r := &c.requests
+	r.serial++
+	data := entry{kind: kind, boot: c.boot, serial: r.serial, body: body}.encode()
+	r.proposals = append(r.proposals, &proposal{
+		serial: r.serial, kind: kind, data: data, deadline: c.ticks + requestTicks, done: done,
+	})
+}
+
+// Barrier calls done once the state machine reflects every command that was acknowledged,
+// by any replica, before this call. done must not call the Core.
+func (c *Core) Barrier(done func(error)) {
+	if c.alone() {
+		done(nil)
+		return
+	}
+	r := &c.requests
+	r.serial++
+	token := entry{boot: c.boot, serial: r.serial}.encode()
+	r.reads = append(r.reads, &read{token: token, deadline: c.ticks + requestTicks, done: done})
+}
+
+// submitRequests sends the leader each request that it may not have.
+func (c *Core) submitRequests() {
+	c.mark()
+	state := c.raft.BasicStatus()
+	if state.Lead == raft.None {
+		if c.alone() && len(c.requests.proposals) > 0 && state.RaftState == raft.StateFollower {
+			c.campaign() // Left until now, so that a process that only reads writes nothing.
+		}
+		return
+	}
+	now := attempt{term: state.GetTerm(), tick: c.ticks}
+	for _, p := range c.requests.proposals {
+		lost := p.sent.term < c.appliedTerm || p.sent.term == 0
+		unanswered := p.sent.term == now.term && state.Lead != c.id && now.tick >= p.sent.tick+resendTicks
+		if (lost || unanswered) && (c.caughtUp || p.kind == markerEntry) {
+			p.sent = now
+			c.submit(state.Lead, p)
+		}
+	}
+	for _, r := range c.requests.reads {
+		if c.caughtUp && !r.confirmed && (r.sent.term != now.term || now.tick >= r.sent.tick+resendTicks) {
+			r.sent = now
+			c.raft.ReadIndex(r.token)
+		}
+	}
+}
+
+func (c *Core) submit(leader uint64, p *proposal) {
+	if leader == c.id {
+		c.stopOn(c.raft.Propose(p.data))
+		return
+	}
+	oldest := c.requests.proposals[0].serial
+	c.send(c.peer(leader), Message{Forward: &Forward{Term: p.sent.term, Oldest: oldest, Entry: p.data}})
+}
+
+func (c *Core) receiveForward(p *peer, f *Forward) error {
+	e, ok := decodeEntry(f.Entry)
+	if !ok || e.boot != p.boot {
+		return fmt.Errorf("%s forwarded an entry that is not its own", p.name)
+	}
+	if state := c.raft.BasicStatus(); state.RaftState != raft.StateLeader || state.GetTerm() != f.Term {
+		return nil
+	}
+	a := &p.admitted
+	if a.term != f.Term {
+		*a = admitted{term: f.Term, serials: map[uint64]bool{}}
+	}
+	a.oldest = max(a.oldest, f.Oldest)
+	maps.DeleteFunc(a.serials, func(serial uint64, _ bool) bool { return serial < a.oldest })
+	if e.serial < a.oldest || a.serials[e.serial] {
+		return nil
+	}
+	a.serials[e.serial] = true
+	return c.raft.Propose(f.Entry)
+}
+
+func (c *Core) finishProposal(serial uint64, result any) {
+	c.requests.proposals = slices.DeleteFunc(c.requests.proposals, func(p *proposal) bool {
+		if p.serial > serial {
+			p.deadline = c.ticks + requestTicks // The queue in front of it is moving.
+		} else if p.serial == serial {
+			p.done(result, nil)
+		}
+		return p.serial == serial
+	})
+}
+
+func (c *Core) confirmReads(confirmations []raft.ReadState) {
+	c.requests.reads = slices.DeleteFunc(c.requests.reads, func(r *read) bool {
+		for _, s := range confirmations {
+			if !r.confirmed && bytes.Equal(s.RequestCtx, r.token) {
+				r.confirmed, r.index = true, s.Index
+			}
+		}
+		ready := r.confirmed && r.index <= c.applied
+		if ready {
+			r.done(nil)
+		}
+		return ready
+	})
+}
+
+// failProposals ends each proposal for which reason gives an error.
+func (c *Core) failProposals(reason func(*proposal) error) {
+	c.requests.proposals = slices.DeleteFunc(c.requests.proposals, func(p *proposal) bool {
+		err := reason(p)
+		if err != nil {
+			p.done(nil, err)
+		}
+		return err != nil
+	})
+}
+
+// abandonUnsaved follows a failed write. In a cluster, the other replicas may yet commit the proposals.
+func (c *Core) abandonUnsaved() {
+	if c.alone() && c.diskFull {
+		c.failProposals(func(*proposal) error { return c.refusal(disk.ErrFull) })
+	}
+}
+
+func (c *Core) expireRequests() {
+	c.failProposals(func(p *proposal) error {
+		if c.ticks < p.deadline || p.kind == markerEntry {
+			return nil
+		}
+		return c.unavailable()
+	})
+	c.requests.reads = slices.DeleteFunc(c.requests.reads, func(r *read) bool {
+		if c.ticks >= r.deadline {
+			r.done(c.unavailable())
+		}
+		return c.ticks >= r.deadline
+	})
+}
+
+func (c *Core) unavailable() error {
+	name := c.cfg.Identity.Name
+	switch {
+	case c.diskFull:
+		return fault.Unavailablef("journal replica %s cannot write: %w", name, disk.ErrFull).WithFix("free some space")
+	case !c.caughtUp:
+		return fault.Unavailablef("journal replica %s has not caught up since it started", name).
+			WithFix("it needs a majority of the replicas that have, or else every replica running")
+	default:
+		return fault.Unavailablef("journal replica %s has no quorum", name)
+	}
+}

@@ -1,0 +1,279 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// formatVersion is that of the records on disk and in backups.
+const formatVersion = 1
+
+// The keys on disk. State and blobs sort last and together: they are what a checkpoint consists of.
+const (
+	identityKey = "0/identity"
+	positionKey = "1/position"
+	logPrefix   = "2/log/"
+	statePrefix = "3/state/"
+	blobPrefix  = "4/blob/"
+)
+
+// keptCheckpoints is how many checkpoints back the log reaches in memory, for followers that lag.
+const keptCheckpoints = 4
+
+func logKey(index uint64) string   { return fmt.Sprintf("%s%016x", logPrefix, index) }
+func blobKey(hash [32]byte) string { return blobPrefix + string(hash[:]) }
+
+type storedIdentity struct {
+	Format int `json:"format"`
+	Identity
+}
+
+// point is a place in the log.
+type point struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+}
+
+// position is Raft's durable state, and the entry up to which the state records are current.
+type position struct {
+	Term       uint64 `json:"term"`
+	Vote       uint64 `json:"vote"`
+	Commit     uint64 `json:"commit"`
+	Checkpoint point  `json:"checkpoint"`
+}
+
+// store is a replica's durable state. Raft reads the copy in memory, which changes only after the disk has.
+type store struct {
+	*raft.MemoryStorage
+	disk   disk.Disk
+	voters *raftpb.ConfState
+
+	hard       *raftpb.HardState
+	checkpoint point
+	earlier    []uint64 // the last few checkpoints
+
+	appliedBytes int               // since the checkpoint
+	unsaved      map[string][]byte // state records of a checkpoint that the disk refused
+}
+
+// jsonRecord encodes a struct of numbers and strings, which cannot fail.
+func jsonRecord(key string, value any) disk.Record {
+	data, _ := json.Marshal(value)
+	return disk.Record{Key: key, Value: data}
+}
+
+func identityRecord(id Identity) disk.Record {
+	return jsonRecord(identityKey, storedIdentity{formatVersion, id})
+}
+
+func positionRecord(hard *raftpb.HardState, checkpoint point) disk.Record {
+	return jsonRecord(positionKey, position{hard.GetTerm(), hard.GetVote(), hard.GetCommit(), checkpoint})
+}
+
+// claim marks an empty disk as this replica's, and refuses anybody else's.
+func claim(d disk.Disk, id Identity) error {
+	data, err := disk.Get(d, identityKey)
+	if err != nil {
+		return err
+	}
+	if data == nil {
+		return d.Write([]disk.Record{identityRecord(id), positionRecord(nil, point{})})
+	}
+	var owner storedIdentity
+	if err := json.Unmarshal(data, &owner); err != nil {
+		return err
+	}
+	if err := checkFormat(owner.Format); err != nil {
+		return err
+	}
+	if owner.group() != id.group() || owner.Name != id.Name {
+		return fault.BadInputf("the journal belongs to replica %q of cluster %q, not to %q of %q",
+			owner.Name, owner.group(), id.Name, id.group()).WithFix("give this replica a data folder of its own")
+	}
+	return nil
+}
+
+func checkFormat(version int) error {
+	if version != formatVersion {
+		return fault.BadInputf("the journal has format %d, and this program reads format %d", version, formatVersion).
+			WithFix("use a newer release")
+	}
+	return nil
+}
+
+// loadStore reads a disk, and restores the machine to the checkpoint on it.
+func loadStore(d disk.Disk, id Identity, machine StateMachine) (*store, error) {
+	if err := claim(d, id); err != nil {
+		return nil, err
+	}
+	data, positionErr := disk.Get(d, positionKey)
+	entries, logErr := loadEntries(d)
+	state, stateErr := disk.List(d, statePrefix)
+	if err := errors.Join(positionErr, logErr, stateErr); err != nil {
+		return nil, err
+	}
+	var at position
+	if err := json.Unmarshal(data, &at); err != nil {
+		return nil, err
+	}
+	s := &store{MemoryStorage: raft.NewMemoryStorage(), disk: d, voters: &raftpb.ConfState{}}
+	for i := range id.Members {
+		s.voters.Voters = append(s.voters.Voters, uint64(i+1))
+	}
+	if err := errors.Join(s.reset(at.Checkpoint), s.Append(entries)); err != nil {
+		return nil, err
+	}
+	if len(id.Members) == 1 {
+		at.Commit = s.lastIndex() // One disk is a majority.
+	}
+	s.hard = &raftpb.HardState{Term: &at.Term, Vote: &at.Vote, Commit: &at.Commit}
+	return s, restoreMachine(machine, state)
+}
+
+func loadEntries(d disk.Disk) ([]*raftpb.Entry, error) {
+	records, err := disk.List(d, logPrefix)
+	entries := make([]*raftpb.Entry, len(records))
+	for i, r := range records {
+		entries[i] = &raftpb.Entry{}
+		err = errors.Join(err, proto.Unmarshal(r.Value, entries[i]))
+	}
+	return entries, err
+}
+
+func restoreMachine(machine StateMachine, state []disk.Record) error {
+	return machine.Restore(func(yield func(string, []byte) bool) {
+		for _, r := range state {
+			if !yield(strings.TrimPrefix(r.Key, statePrefix), r.Value) {
+				return
+			}
+		}
+	})
+}
+
+// reset empties the log in memory, which then continues from a checkpoint.
+func (s *store) reset(checkpoint point) error {
+	s.checkpoint, s.earlier, s.appliedBytes, s.unsaved = checkpoint, nil, 0, map[string][]byte{}
+	return s.ApplySnapshot(&raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{ConfState: s.voters, Index: &checkpoint.Index, Term: &checkpoint.Term},
+	})
+}
+
+// InitialState implements raft.Storage.
+func (s *store) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.hard, s.voters, nil
+}
+
+func (s *store) lastIndex() uint64 {
+	index, _ := s.LastIndex() // Memory does not fail.
+	return index
+}
+
+// orCurrent returns the hard state that a Ready stands for: an empty one means no change.
+func (s *store) orCurrent(hard *raftpb.HardState) *raftpb.HardState {
+	if raft.IsEmptyHardState(hard) {
+		return s.hard
+	}
+	return hard
+}
+
+// noteCommit keeps a new commit index for the next write. It is not worth a write of its own.
+func (s *store) noteCommit(hard *raftpb.HardState) { s.hard = s.orCurrent(hard) }
+
+// append saves entries, which replace any at or after their place.
+//
+// A blob is stored with its entry rather than when that is applied, which saves a write.
+// If the entry is never committed, the blob is merely unused.
+func (s *store) append(hard *raftpb.HardState, entries []*raftpb.Entry) error {
+	hard = s.orCurrent(hard)
+	batch := []disk.Record{positionRecord(hard, s.checkpoint)}
+	for _, e := range entries {
+		data, err := proto.Marshal(e)
+		if err != nil {
+			return err
+		}
+		batch = append(batch, disk.Record{Key: logKey(e.GetIndex()), Value: data})
+		if content, _ := decodeEntry(e.GetData()); content.kind == blobEntry {
+			batch = append(batch, disk.Record{Key: blobKey(sha256.Sum256(content.body)), Value: content.body})
+		}
+	}
+	if len(entries) > 0 {
+		batch = append(batch, dropEntries(entries[len(entries)-1].GetIndex(), s.lastIndex())...)
+	}
+	if err := s.disk.Write(batch); err != nil {
+		return err
+	}
+	s.hard = hard
+	return s.Append(entries)
+}
+
+func dropEntries(after, through uint64) (batch []disk.Record) {
+	for index := after + 1; index <= through; index++ {
+		batch = append(batch, disk.Record{Key: logKey(index)})
+	}
+	return batch
+}
+
+// saveCheckpoint replaces the log up to the machine's last entry by the records that those entries changed.
+func (s *store) saveCheckpoint(machine StateMachine, at point) error {
+	machine.Checkpoint(func(key string, value []byte) { s.unsaved[statePrefix+key] = value })
+	batch := append(dropEntries(s.checkpoint.Index, at.Index), positionRecord(s.hard, at))
+	for _, key := range slices.Sorted(maps.Keys(s.unsaved)) {
+		batch = append(batch, disk.Record{Key: key, Value: s.unsaved[key]})
+	}
+	if err := s.disk.Write(batch); err != nil {
+		return err
+	}
+	clear(s.unsaved)
+	s.checkpoint, s.appliedBytes, s.earlier = at, 0, append(s.earlier, at.Index)
+	if _, err := s.CreateSnapshot(at.Index, s.voters, nil); err != nil || len(s.earlier) <= keptCheckpoints {
+		return err
+	}
+	oldest := s.earlier[0]
+	s.earlier = s.earlier[1:]
+	return s.Compact(oldest)
+}
+
+// install replaces the log and the state records by another replica's checkpoint.
+func (s *store) install(hard *raftpb.HardState, at point, state []disk.Record) error {
+	// Entries that follow the checkpoint are saved later, so they cannot be marked as committed yet.
+	hard = proto.CloneOf(s.orCurrent(hard))
+	hard.Commit = &at.Index
+	batch := append(dropEntries(s.checkpoint.Index, s.lastIndex()), positionRecord(hard, at))
+	err := s.disk.Scan(statePrefix, func(key string, _ []byte) bool {
+		if !strings.HasPrefix(key, statePrefix) {
+			return false
+		}
+		batch = append(batch, disk.Record{Key: key})
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.disk.Write(append(batch, state...)); err != nil {
+		return err
+	}
+	s.hard = hard
+	return s.reset(at)
+}
+
+// ReadBlob returns the blob with the given SHA-256 hash, or ErrNoBlob.
+// It may be called while a Core is using the disk.
+func ReadBlob(d disk.Disk, hash [32]byte) ([]byte, error) {
+	blob, err := disk.Get(d, blobKey(hash))
+	if err == nil && blob == nil {
+		return nil, ErrNoBlob
+	}
+	return blob, err
+}

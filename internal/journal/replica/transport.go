@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// Path is where a replica receives its peers' messages, by POST.
+const Path = "/replica/v1/messages"
+
+const (
+	// queueBytes bounds the messages that wait for one peer. Further ones are lost, as they may be anyway.
+	queueBytes = 8 << 20
+	// maxBatch is the most that a full queue can amount to.
+	maxBatch = 2*queueBytes + MaxCommand
+	// A post is given up after postTimeout, plus the time that its body takes at slowestLink.
+	postTimeout = 2 * time.Second
+	slowestLink = 128 << 10 // bytes per second
+)
+
+// batch is the body of a post.
+type batch struct {
+	Address  string // where the sender listens
+	Messages []Message
+}
+
+// sender posts messages to one peer, in order. Whatever queues up during a post goes into the next.
+type sender struct {
+	peer   string
+	origin string
+	client *http.Client
+	log    *slog.Logger
+	wake   chan struct{}
+
+	mu      sync.Mutex
+	address string
+	queue   []Message
+	queued  int
+}
+
+func newSender(cfg Config, peer string, log *slog.Logger) *sender {
+	return &sender{
+		peer: peer, origin: cfg.Addresses[cfg.Identity.Name], address: cfg.Addresses[peer],
+		client: cfg.Client(peer), log: log, wake: make(chan struct{}, 1),
+	}
+}
+
+func (s *sender) enqueue(m Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.queued < queueBytes {
+		s.queue, s.queued = append(s.queue, m), s.queued+m.size()
+	}
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *sender) take() (address string, messages []Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	messages, s.queue, s.queued = s.queue, nil, 0
+	return s.address, messages
+}
+
+func (s *sender) moveTo(address string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if address != "" && address != s.address {
+		s.log.Info("a replica has moved", "peer", s.peer, "address", address)
+		s.address = address
+	}
+}
+
+func (s *sender) run(ctx context.Context) {
+	defer s.client.CloseIdleConnections()
+	reachable := true
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wake:
+		}
+		address, messages := s.take()
+		if len(messages) == 0 {
+			continue
+		}
+		err := s.post(ctx, address, messages)
+		if err != nil && reachable && ctx.Err() == nil {
+			s.log.Warn("cannot reach a replica", "peer", s.peer, "error", err)
+		}
+		reachable = err == nil
+	}
+}
+
+func (s *sender) post(ctx context.Context, address string, messages []Message) error {
+	var body bytes.Buffer
+	if err := gob.NewEncoder(&body).Encode(batch{s.origin, messages}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, postTimeout+time.Duration(body.Len())*time.Second/slowestLink)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address+Path, &body)
+	if err != nil {
+		return err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusNoContent {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(reason))
+	}
+	return nil
+}
+
+// Handler receives the peers' messages. peerName returns the name in the request's verified replica
+// certificate. That name is taken as the sender, whatever a message says.
+func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		from := peerName(r)
+		if n.senders[from] == nil {
+			http.Error(w, "only the cluster's other replicas may send messages", http.StatusForbidden)
+			return
+		}
+		var b batch
+		if err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, maxBatch)).Decode(&b); err != nil || len(b.Messages) == 0 {
+			http.Error(w, "the body is not a batch of messages", http.StatusBadRequest)
+			return
+		}
+		for i := range b.Messages {
+			b.Messages[i].From = from
+			if _, err := n.identity.sender(b.Messages[i]); err != nil {
+				http.Error(w, err.Error(), http.StatusConflict)
+				return
+			}
+		}
+		n.senders[from].moveTo(b.Address)
+		select {
+		case n.inbox <- func(c *Core) { n.deliver(c, b.Messages) }:
+			w.WriteHeader(http.StatusNoContent)
+		case <-n.done:
+			http.Error(w, n.stopped().Error(), http.StatusServiceUnavailable)
+		case <-r.Context().Done():
+		}
+	})
+}
+
+func (n *Node) deliver(c *Core, messages []Message) {
+	for _, m := range messages {
+		if err := c.Receive(m); err != nil {
+			n.log.Warn("dropped a message", "error", err)
+		}
+	}
+}
