@@ -1,14 +1,116 @@
 // Package profile describes resolver software as settings of the one state machine.
+//
+// The rfc5011 profile is the RFC to the letter. Each way in which a real program
+// departs from it is a named setting, so that users can describe their own.
 package profile
 
 // Profile is how one program treats trust anchors, caches and the network.
-// Durations are seconds.
+// Durations are seconds. Settings describes each field under the name that users give it.
 type Profile struct {
 	Name string
-	// TracksKeys is set for software that implements RFC 5011.
-	TracksKeys bool
-	// EDNS is the default UDP buffer size.
-	EDNS int
-	// Strict is set when, as a cache, it withholds a key set it cannot validate.
-	Strict bool
+
+	// Learning keys.
+	TracksKeys             bool
+	AddHoldDown            int64
+	RemoveHoldDown         int64
+	NeedsTwoSightings      bool
+	PromotesUnverified     bool
+	PromotesAtStart        bool
+	TrustsAllAtFirstStart  bool
+	DropsUnpublishedDS     bool
+	KeepsAbsentPending     bool
+	UnverifiedResetsTimers bool
+	KeepsMissingFor        int64
+	InstallsReseed         bool
+	WhenReadOnly           ReadOnlyRule
+
+	// Revocation.
+	RevocationNeedsOtherSigner bool
+	StaticDropsRevoked         bool
+	WhenAllRevoked             RevokedRule
+	FloodWhenRevoked           int64
+
+	// Probing.
+	ProbeJitterPPB       int64
+	ProbeUsesCappedTTL   bool
+	ProbeIgnoresExpiry   bool
+	ProbeRetry           int64
+	ProbeWhileMissing    int64
+	WakesAtHoldDown      bool
+	FailedProbe          ProbeRule
+	ClientFetchesAreSeen bool
+
+	// Validating and caching.
+	Algorithms         Algorithms
+	MaxTTL             int64
+	BogusTTL           int64
+	RetryWhenFailing   int64
+	SkewPPB            int64
+	MinSkew, MaxSkew   int64
+	SkewAtExpiry       bool
+	Strict             bool
+	NeedsValidUpstream bool
+
+	// Transport.
+	EDNS             int
+	Tries            int
+	TryGap           int64
+	ShrinksOnTimeout bool
+	TCPAfterTimeouts int
+}
+
+// MaxTries is the most tries that one fetch may make.
+const MaxTries = 24
+
+// ReadOnlyRule says what a program does when it cannot write its anchor state.
+type ReadOnlyRule uint8
+
+// A program that Exits or RefusesToStart never starts on a read-only state.
+const (
+	Continues ReadOnlyRule = iota
+	RefusesToStart
+	Exits
+)
+
+// RevokedRule says what a program does once every anchor is revoked.
+type RevokedRule uint8
+
+// StopsValidating is RFC 5011 section 5. StopsAtRestart does so only if no key is pending.
+const (
+	StopsValidating RevokedRule = iota
+	StopsAtRestart
+	StaysBogus
+)
+
+// ProbeRule says what a failed probe does to the cached key set.
+type ProbeRule uint8
+
+// OverwritesCache loses the set to a bogus reply. EvictsCache loses it to a timeout too.
+const (
+	LeavesCache ProbeRule = iota
+	OverwritesCache
+	EvictsCache
+)
+
+// Algorithms is a set of DNSSEC algorithm numbers below 32.
+type Algorithms uint32
+
+// Has reports whether the set holds an algorithm.
+func (a Algorithms) Has(algorithm uint8) bool { return a>>algorithm&1 != 0 }
+
+// Skew returns how far outside a validity period of the given length a signature is still accepted.
+func (p *Profile) Skew(validity int64) (beforeInception, afterExpiry int64) {
+	skew := min(max(validity*p.SkewPPB/1e9, p.MinSkew), p.MaxSkew)
+	if p.SkewAtExpiry {
+		return skew, skew
+	}
+	return skew, 0
+}
+
+// CappedTTL returns how long the program caches a record with the given TTL.
+func (p *Profile) CappedTTL(ttl int64) int64 {
+	if p.MaxTTL > 0 {
+		return min(ttl, p.MaxTTL)
+	}
+	return ttl
 }

@@ -1,0 +1,110 @@
+package anchor
+
+import (
+	"halvard.example/rollcall/internal/profile"
+	"halvard.example/rollcall/internal/root"
+)
+
+// Observe applies RFC 5011's state table to a fetched key set. The set is timely
+// if the resolver's clock lies within its signatures' validity.
+func (s *Store) Observe(set *root.KeySet, timely bool, now int64) (changed bool) {
+	if s.Off {
+		return false
+	}
+	before := s.States
+	if s.profile.PromotesUnverified {
+		s.promote(s.Pending, now)
+	}
+	if timely {
+		s.revoke(set, now)
+	}
+	switch {
+	case s.Off:
+	case timely && s.Verifies(set):
+		s.learn(set.Published, now)
+	case s.profile.UnverifiedResetsTimers:
+		present := s.Pending & set.Published
+		s.stamp(present&^s.older(present, now, s.profile.AddHoldDown), now)
+	}
+	return s.States != before
+}
+
+// DropRevoked is all that a fetched key set can do to static anchors.
+func (s *Store) DropRevoked(set *root.KeySet) (changed bool) {
+	dropped := s.Trusted & set.Revoked & set.Signers
+	if dropped == 0 || !s.profile.StaticDropsRevoked {
+		return false
+	}
+	s.Trusted &^= dropped
+	return true
+}
+
+// revoke is the RevBit event, and the deletion of the trust point (section 5).
+func (s *Store) revoke(set *root.KeySet, now int64) {
+	revoked := set.Revoked & set.Signers
+	if s.profile.RevocationNeedsOtherSigner {
+		if !s.Verifies(set) {
+			return
+		}
+		revoked = set.Revoked
+	}
+	s.forgetPending(revoked)
+	revoked &= s.Trusted
+	if revoked == 0 {
+		return
+	}
+	s.Trusted &^= revoked
+	s.Missing &^= revoked
+	s.Revoked |= revoked
+	s.stamp(revoked, now)
+	s.Off = s.Trusted == 0 && s.profile.WhenAllRevoked == profile.StopsValidating
+}
+
+// learn is the NewKey, AddTime, KeyRem, KeyPres and RemTime events of a verified set.
+func (s *Store) learn(published root.Keys, now int64) {
+	published &= s.supported
+	if s.seeded {
+		s.firstStart(published)
+	}
+
+	if absent := s.Pending &^ published; s.profile.KeepsAbsentPending {
+		s.stamp(absent, now)
+	} else {
+		s.forgetPending(absent)
+	}
+	s.seenTwice |= s.Pending & published
+	s.promote(s.Pending&published, now)
+	added := published &^ (s.Trusted | s.Pending | s.Revoked)
+	s.Pending |= added
+	s.stamp(added, now)
+
+	s.stamp(s.Trusted&^published&^s.Missing, now)
+	s.Missing = s.Trusted &^ published
+	if s.profile.KeepsMissingFor > 0 && s.Trusted != s.Missing {
+		expired := s.older(s.Missing, now, s.profile.KeepsMissingFor)
+		s.Trusted &^= expired
+		s.Missing &^= expired
+	}
+
+	s.Revoked &^= s.older(s.Revoked, now, s.profile.RemoveHoldDown)
+}
+
+func (s *Store) firstStart(published root.Keys) {
+	if s.profile.TrustsAllAtFirstStart {
+		s.Trust(published)
+	}
+	if s.profile.DropsUnpublishedDS {
+		s.Trusted &^= s.digests &^ published
+	}
+	s.Resume()
+}
+
+// promote trusts those of the pending keys whose hold-down has ended.
+func (s *Store) promote(keys root.Keys, now int64) {
+	if s.profile.NeedsTwoSightings {
+		keys &= s.seenTwice
+	}
+	if keys != 0 {
+		s.Trust(s.older(keys, now, s.profile.AddHoldDown))
+	}
+}

@@ -1,0 +1,148 @@
+// Package anchor is the trust-anchor state machine of RFC 5011 section 4.
+//
+// The schedulers skip over fetches that change nothing, and rely on two promises:
+//
+//   - If Observe reports no change, observing the same keys and signers again
+//     reports none either, at any time before NextDeadline.
+//   - All that such an observation may still do is restart a pending key's
+//     hold-down. So only the last of a series needs to be made.
+//
+// Times are seconds as the resolver's own clock counts them.
+package anchor
+
+import (
+	"iter"
+	"math/bits"
+
+	"halvard.example/rollcall/internal/profile"
+	"halvard.example/rollcall/internal/root"
+)
+
+// Store is one resolver's trust point. A key in none of its sets is in state Start or Removed.
+type Store struct {
+	States
+	profile   *profile.Profile
+	supported root.Keys
+	// since holds when each key entered state AddPend, Missing or Revoked.
+	since [root.MaxKeys]int32
+}
+
+// States is the part of a Store that does not hold times. Two of them can be compared.
+type States struct {
+	// Trusted holds the keys in state Valid or Missing.
+	Trusted root.Keys
+	Missing root.Keys
+	Pending root.Keys
+	Revoked root.Keys
+	// seenTwice holds the pending keys with more than one sighting.
+	seenTwice root.Keys
+	// digests holds the configured DS anchors until the first verified set.
+	digests root.Keys
+	// seeded is set from configuration until the first verified set.
+	seeded bool
+	// Off is set once the trust point is deleted, and the resolver no longer validates.
+	Off bool
+}
+
+// Seed replaces the state by configured anchors. Keys of an unsupported algorithm are ignored.
+func (s *Store) Seed(p *profile.Profile, supported, anchors root.Keys, asDS bool) {
+	s.profile, s.supported = p, supported
+	s.States = States{Trusted: anchors & supported, seeded: true}
+	s.Off = s.Trusted == 0
+	if asDS {
+		s.digests = s.Trusted
+	}
+}
+
+// Resume marks the state as one that an earlier run of the program stored.
+func (s *Store) Resume() { s.seeded, s.digests = false, 0 }
+
+// Trust adds keys as if their hold-down had ended.
+func (s *Store) Trust(keys root.Keys) {
+	s.Trusted |= keys & s.supported &^ s.Revoked
+	s.forgetPending(s.Trusted)
+	s.Off = s.Off && s.Trusted == 0
+}
+
+// Hold adds keys that have been pending, and regularly seen, since some earlier time.
+func (s *Store) Hold(keys root.Keys, since int64) {
+	keys &= s.supported &^ s.Trusted
+	s.Pending |= keys
+	s.seenTwice |= keys
+	s.stamp(keys, since)
+}
+
+// Restart reloads the stored state.
+func (s *Store) Restart(now int64) {
+	if s.profile.PromotesAtStart {
+		s.Trust(s.older(s.Pending, now, s.profile.AddHoldDown))
+	}
+	if s.profile.WhenAllRevoked == profile.StopsAtRestart && s.Trusted|s.Pending == 0 {
+		s.Off = true
+	}
+}
+
+// Verifies reports whether a trusted key signs the set. A revoked key vouches only for its own revocation.
+func (s *Store) Verifies(set *root.KeySet) bool {
+	return set.Signers&^set.Revoked&s.Trusted != 0
+}
+
+// HoldDownEnd returns the first time after now at which a pending key's hold-down ends, or root.Never.
+func (s *Store) HoldDownEnd(now int64) int64 {
+	return s.firstAfter(s.Pending, now, s.profile.AddHoldDown)
+}
+
+// NextDeadline returns the first time after now at which any timer runs out, or root.Never.
+func (s *Store) NextDeadline(now int64) int64 {
+	if s.Pending|s.Missing|s.Revoked == 0 {
+		return root.Never
+	}
+	deadline := min(s.HoldDownEnd(now), s.firstAfter(s.Revoked, now, s.profile.RemoveHoldDown))
+	if s.profile.KeepsMissingFor > 0 {
+		deadline = min(deadline, s.firstAfter(s.Missing, now, s.profile.KeepsMissingFor))
+	}
+	return deadline
+}
+
+func (s *Store) firstAfter(keys root.Keys, now, wait int64) int64 {
+	first := root.Never
+	for key := range each(keys) {
+		if end := int64(s.since[key]) + wait; end > now {
+			first = min(first, end)
+		}
+	}
+	return first
+}
+
+// older returns those of the keys that entered their state at least age ago.
+func (s *Store) older(keys root.Keys, now, age int64) root.Keys {
+	var old root.Keys
+	for key := range each(keys) {
+		if now-int64(s.since[key]) >= age {
+			old |= 1 << key
+		}
+	}
+	return old
+}
+
+func (s *Store) stamp(keys root.Keys, now int64) {
+	const longAgo = -1 << 30 // older than any timer, and within 32 bits
+	for key := range each(keys) {
+		s.since[key] = int32(max(now, longAgo))
+	}
+}
+
+func (s *Store) forgetPending(keys root.Keys) {
+	s.Pending &^= keys
+	s.seenTwice &^= keys
+}
+
+func each(keys root.Keys) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for ; keys != 0; keys &= keys - 1 {
+			if !yield(bits.TrailingZeros32(uint32(keys))) {
+				return
+			}
+		}
+	}
+}

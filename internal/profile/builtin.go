@@ -1,0 +1,155 @@
+package profile
+
+import (
+	"slices"
+
+	"github.com/miekg/dns"
+)
+
+const (
+	minute = 60
+	hour   = 60 * minute
+	day    = 24 * hour
+	tenth  = 100_000_000 // in parts per billion
+)
+
+const (
+	rsa     Algorithms = 1<<dns.RSASHA1 | 1<<dns.RSASHA1NSEC3SHA1 | 1<<dns.RSASHA256 | 1<<dns.RSASHA512
+	ecdsa   Algorithms = 1<<dns.ECDSAP256SHA256 | 1<<dns.ECDSAP384SHA384
+	edwards Algorithms = 1<<dns.ED25519 | 1<<dns.ED448
+)
+
+var builtins = []*Profile{rfc5011(), unbound(), bind(), knot(), powerDNS(), dnsmasq(), resolved()}
+
+// Builtin returns the named built-in profile, which callers must not change.
+func Builtin(name string) (*Profile, bool) {
+	i := slices.IndexFunc(builtins, func(p *Profile) bool { return p.Name == name })
+	if i < 0 {
+		return nil, false
+	}
+	return builtins[i], true
+}
+
+// Names lists the built-in profiles.
+func Names() []string {
+	names := make([]string, len(builtins))
+	for i, p := range builtins {
+		names[i] = p.Name
+	}
+	return names
+}
+
+func rfc5011() *Profile {
+	return &Profile{
+		Name:                 "rfc5011",
+		TracksKeys:           true,
+		AddHoldDown:          30 * day,
+		RemoveHoldDown:       30 * day,
+		InstallsReseed:       true,
+		ClientFetchesAreSeen: true,
+		Algorithms:           rsa | ecdsa | edwards,
+		RetryWhenFailing:     15 * minute,
+		EDNS:                 1232,
+		Tries:                3,
+		TryGap:               2,
+	}
+}
+
+func unbound() *Profile {
+	p := rfc5011()
+	p.Name = "unbound"
+	p.NeedsTwoSightings = true
+	p.PromotesUnverified = true
+	p.DropsUnpublishedDS = true
+	p.KeepsMissingFor = 366 * day
+	p.InstallsReseed = false
+	p.WhenReadOnly = Exits
+	p.ProbeJitterPPB = tenth
+	p.ProbeUsesCappedTTL = true
+	p.FailedProbe = EvictsCache
+	p.MaxTTL = day
+	p.BogusTTL = minute
+	p.RetryWhenFailing = 5
+	p.SkewPPB, p.MinSkew, p.MaxSkew, p.SkewAtExpiry = tenth, hour, day, true
+	p.Tries = 5
+	p.ShrinksOnTimeout = true
+	return p
+}
+
+func bind() *Profile {
+	p := rfc5011()
+	p.Name = "bind"
+	p.PromotesAtStart = true
+	p.TrustsAllAtFirstStart = true
+	p.KeepsAbsentPending = true
+	p.UnverifiedResetsTimers = true
+	p.InstallsReseed = false
+	p.WhenReadOnly = RefusesToStart
+	p.StaticDropsRevoked = true
+	p.WhenAllRevoked = StopsAtRestart
+	p.ProbeRetry = hour
+	p.ProbeWhileMissing = hour
+	p.WakesAtHoldDown = true
+	p.FailedProbe = OverwritesCache
+	p.ClientFetchesAreSeen = false
+	p.MaxTTL = 7 * day
+	p.BogusTTL = 30
+	p.RetryWhenFailing = 5
+	p.Tries = 5
+	p.TCPAfterTimeouts = 2
+	return p
+}
+
+func knot() *Profile {
+	p := rfc5011()
+	p.Name = "knot"
+	p.KeepsMissingFor = 120 * day
+	p.InstallsReseed = false
+	p.WhenReadOnly = Exits
+	p.RevocationNeedsOtherSigner = true
+	p.WhenAllRevoked = StaysBogus
+	p.ProbeIgnoresExpiry = true
+	p.ClientFetchesAreSeen = false
+	p.MaxTTL = day
+	p.RetryWhenFailing = minute
+	p.Tries = 5
+	p.TCPAfterTimeouts = 2
+	return p
+}
+
+// static is the base of the programs that do not implement RFC 5011.
+func static(name string) *Profile {
+	p := rfc5011()
+	p.Name = name
+	p.TracksKeys = false
+	p.WhenAllRevoked = StaysBogus
+	p.RetryWhenFailing = minute
+	return p
+}
+
+func powerDNS() *Profile {
+	p := static("powerdns")
+	p.MaxTTL = day
+	p.BogusTTL = hour
+	p.MinSkew, p.MaxSkew = minute, minute
+	p.Tries = 4
+	return p
+}
+
+func dnsmasq() *Profile {
+	p := static("dnsmasq")
+	p.NeedsValidUpstream = true
+	p.Tries = 5
+	return p
+}
+
+func resolved() *Profile {
+	p := static("resolved")
+	p.StaticDropsRevoked = true
+	p.MaxTTL = 2 * hour
+	p.RetryWhenFailing = 10
+	p.SkewPPB, p.MaxSkew, p.SkewAtExpiry = tenth, 70*minute, true
+	p.Tries, p.TryGap = MaxTries, 5
+	p.TCPAfterTimeouts = 3
+	return p
+}
