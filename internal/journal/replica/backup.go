@@ -23,9 +23,10 @@ import (
 type backupHeader struct {
 	Format  int
 	Cluster string
+	Pages   int
 }
 
-const backupPageBytes = 4 << 20
+const blobsPerBackupPage = 64
 
 // Backup writes a copy of the journal that holds everything acknowledged before the call.
 // The replica goes on working meanwhile.
@@ -34,7 +35,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	page, err := committedRecords(n.file, applied)
+	first, blobKeys, err := committedRecords(n.file, applied)
 	if err != nil {
 		return n.unreadable(err)
 	}
@@ -43,42 +44,46 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	encoder := gob.NewEncoder(compressor)
-	if err := encoder.Encode(backupHeader{formatVersion, n.identity.Cluster}); err != nil {
+	pages := slices.Collect(slices.Chunk(blobKeys, blobsPerBackupPage))
+	header := backupHeader{formatVersion, n.identity.Cluster, 1 + len(pages)}
+	if err := errors.Join(encoder.Encode(header), encoder.Encode(Page{Records: first})); err != nil {
 		return err
 	}
-	for {
+	for _, keys := range pages { // Blobs never change, so they can be read at leisure.
+		var page Page
+		for _, key := range keys {
+			blob, err := disk.Get(n.file, key)
+			if err != nil {
+				return n.unreadable(err)
+			}
+			page.Records = append(page.Records, disk.Record{Key: key, Value: blob})
+		}
 		if err := errors.Join(encoder.Encode(page), ctx.Err()); err != nil {
 			return err
 		}
-		if page.Next == "" {
-			return compressor.Close()
-		}
-		// Blobs never change or go away, so they need not be read at the same moment as the rest.
-		if page, err = readPage(n.file, &Fetch{From: page.Next}, backupPageBytes); err != nil {
-			return n.unreadable(err)
-		}
 	}
+	return compressor.Close()
 }
 
-// committedRecords reads all but the blobs at one moment, leaving out entries that may not be committed.
-func committedRecords(d disk.Disk, applied uint64) (*Page, error) {
-	page := &Page{Next: blobPrefix}
+// committedRecords reads a disk at one moment, leaving out entries that may not be committed.
+// Of the blobs it returns only the keys.
+func committedRecords(d disk.Disk, applied uint64) (records []disk.Record, blobKeys []string, err error) {
 	var at position
 	var decodeErr error
-	err := d.Scan(positionKey, func(key string, value []byte) bool {
+	err = d.Scan(positionKey, func(key string, value []byte) bool {
 		switch {
-		case key >= blobPrefix:
-			return false
 		case key == positionKey:
 			decodeErr = json.Unmarshal(value, &at)
 			at.Vote, at.Commit = 0, max(at.Commit, applied)
-			page.Records = append(page.Records, jsonRecord(positionKey, at))
+			records = append(records, jsonRecord(positionKey, at))
 		case key <= logKey(at.Commit), strings.HasPrefix(key, statePrefix):
-			page.Records = append(page.Records, disk.Record{Key: key, Value: slices.Clone(value)})
+			records = append(records, disk.Record{Key: key, Value: slices.Clone(value)})
+		case strings.HasPrefix(key, blobPrefix):
+			blobKeys = append(blobKeys, key)
 		}
 		return true
 	})
-	return page, errors.Join(err, decodeErr)
+	return records, blobKeys, errors.Join(err, decodeErr)
 }
 
 // Restore creates a replica's file in dir from a backup. The identity must name a new cluster:
@@ -125,7 +130,7 @@ func unpack(backup io.Reader, d disk.Disk, id Identity) error {
 	if header.Cluster == id.Cluster {
 		return fault.Refusedf("the backup is of cluster %q itself", id.Cluster).WithFix("restore it into a new cluster")
 	}
-	for more := true; more; {
+	for range header.Pages {
 		var page Page
 		if err := decoder.Decode(&page); err != nil {
 			return badBackup(err)
@@ -133,7 +138,6 @@ func unpack(backup io.Reader, d disk.Disk, id Identity) error {
 		if err := d.Write(page.received()); err != nil {
 			return err
 		}
-		more = page.Next != ""
 	}
 	if _, err := io.Copy(io.Discard, decompressor); err != nil { // The checksum comes last.
 		return badBackup(err)

@@ -308,8 +308,12 @@ func (c *Core) apply(e *raftpb.Entry) {
 		return // Each leader starts with an empty entry.
 	}
 	var result any
-	if p.kind == commandEntry {
+	switch p.kind {
+	case commandEntry:
 		result = c.cfg.Machine.Apply(p.body)
+	case blobEntry:
+		c.store.blobs.add(p.body)
+	case markerEntry: // It matters only to its proposer.
 	}
 	if p.boot == c.boot {
 		c.finishProposal(p.serial, result)

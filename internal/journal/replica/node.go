@@ -47,6 +47,7 @@ type Node struct {
 	identity Identity
 	log      *slog.Logger
 	file     *disk.File
+	blobs    *blobs
 	senders  map[string]*sender
 
 	inbox chan func(*Core) // only the goroutine of run touches the Core
@@ -93,7 +94,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(describe(path, err), n.file.Close())
 	}
-	n.status = core.Status()
+	n.status, n.blobs = core.Status(), core.store.blobs
 	ctx, stop := context.WithCancelCause(context.Background())
 	n.stop = stop
 	go n.serve(ctx, core, path)
@@ -265,13 +266,19 @@ func (n *Node) PutBlobs(ctx context.Context, blobs [][]byte) error {
 	return group.Wait()
 }
 
-// Blob reads a blob from this replica's disk. After ErrNoBlob, a Barrier may bring it.
+// Blob returns this replica's copy of a blob. After ErrNoBlob, a Barrier may bring it.
 func (n *Node) Blob(hash [32]byte) ([]byte, error) {
-	blob, err := ReadBlob(n.file, hash)
+	blob, err := n.blobs.get(hash)
 	if err != nil && !errors.Is(err, ErrNoBlob) {
 		return nil, n.unreadable(err)
 	}
 	return blob, err
+}
+
+// HasBlob reports whether this replica holds a blob, which it only does once the blob is committed.
+func (n *Node) HasBlob(hash [32]byte) bool {
+	_, err := n.Blob(hash)
+	return err == nil
 }
 
 // unreadable stops a replica whose file could not be read, so that clients turn to another.

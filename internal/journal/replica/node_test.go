@@ -124,8 +124,9 @@ func TestANewerFormatIsRefused(t *testing.T) {
 
 func TestADamagedBlobStopsTheReplica(t *testing.T) {
 	c := startCluster(t, "rot", 1)
-	node, blob := c.members[0].node(), randomBlobs(1, 50<<10)[0]
+	node, blob := c.members[0].node(), randomBlobs(1, 5<<20)[0] // large enough for a checkpoint
 	check(t, node.PutBlobs(t.Context(), [][]byte{blob}))
+	c.read(0)
 	path := filepath.Join(c.members[0].dir, replica.FileName)
 	file := must(os.OpenFile(path, os.O_WRONLY, 0))
 	must(file.WriteAt(bytes.ReplaceAll(must(os.ReadFile(path)), blob[:16], make([]byte, 16)), 0))

@@ -74,7 +74,7 @@ type admitted struct {
 // After an error the command may still be applied, but never twice. done must not call the Core.
 func (c *Core) Propose(command []byte, done func(any, error)) { c.propose(commandEntry, command, done) }
 
-// PutBlob is like Propose, but stores the bytes under their SHA-256 hash, for ReadBlob.
+// PutBlob is like Propose, but stores the bytes under their SHA-256 hash, for Blob.
 func (c *Core) PutBlob(blob []byte, done func(any, error)) { c.propose(blobEntry, blob, done) }
 
 func (c *Core) propose(kind entryKind, body []byte, done func(any, error)) {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -58,6 +57,7 @@ type position struct {
 type store struct {
 	*raft.MemoryStorage
 	disk   disk.Disk
+	blobs  *blobs
 	voters *raftpb.ConfState
 
 	hard       *raftpb.HardState
@@ -128,7 +128,7 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine) (*store, error) {
 	if err := json.Unmarshal(data, &at); err != nil {
 		return nil, err
 	}
-	s := &store{MemoryStorage: raft.NewMemoryStorage(), disk: d, voters: &raftpb.ConfState{}}
+	s := &store{MemoryStorage: raft.NewMemoryStorage(), disk: d, blobs: &blobs{disk: d, fresh: map[string][]byte{}}, voters: &raftpb.ConfState{}}
 	for i := range id.Members {
 		s.voters.Voters = append(s.voters.Voters, uint64(i+1))
 	}
@@ -192,9 +192,6 @@ func (s *store) orCurrent(hard *raftpb.HardState) *raftpb.HardState {
 func (s *store) noteCommit(hard *raftpb.HardState) { s.hard = s.orCurrent(hard) }
 
 // append saves entries, which replace any at or after their place.
-//
-// A blob is stored with its entry rather than when that is applied, which saves a write.
-// If the entry is never committed, the blob is merely unused.
 func (s *store) append(hard *raftpb.HardState, entries []*raftpb.Entry) error {
 	hard = s.orCurrent(hard)
 	batch := []disk.Record{positionRecord(hard, s.checkpoint)}
@@ -204,9 +201,6 @@ func (s *store) append(hard *raftpb.HardState, entries []*raftpb.Entry) error {
 			return err
 		}
 		batch = append(batch, disk.Record{Key: logKey(e.GetIndex()), Value: data})
-		if content, _ := decodeEntry(e.GetData()); content.kind == blobEntry {
-			batch = append(batch, disk.Record{Key: blobKey(sha256.Sum256(content.body)), Value: content.body})
-		}
 	}
 	if len(entries) > 0 {
 		batch = append(batch, dropEntries(entries[len(entries)-1].GetIndex(), s.lastIndex())...)
@@ -232,9 +226,10 @@ func (s *store) saveCheckpoint(machine StateMachine, at point) error {
 	for _, key := range slices.Sorted(maps.Keys(s.unsaved)) {
 		batch = append(batch, disk.Record{Key: key, Value: s.unsaved[key]})
 	}
-	if err := s.disk.Write(batch); err != nil {
+	if err := s.disk.Write(append(batch, s.blobs.unsaved()...)); err != nil {
 		return err
 	}
+	s.blobs.saved()
 	clear(s.unsaved)
 	s.checkpoint, s.appliedBytes, s.earlier = at, 0, append(s.earlier, at.Index)
 	if _, err := s.CreateSnapshot(at.Index, s.voters, nil); err != nil || len(s.earlier) <= keptCheckpoints {
@@ -265,15 +260,6 @@ func (s *store) install(hard *raftpb.HardState, at point, state []disk.Record) e
 		return err
 	}
 	s.hard = hard
+	s.blobs.saved() // They came with the checkpoint.
 	return s.reset(at)
-}
-
-// ReadBlob returns the blob with the given SHA-256 hash, or ErrNoBlob.
-// It may be called while a Core is using the disk.
-func ReadBlob(d disk.Disk, hash [32]byte) ([]byte, error) {
-	blob, err := disk.Get(d, blobKey(hash))
-	if err == nil && blob == nil {
-		return nil, ErrNoBlob
-	}
-	return blob, err
 }

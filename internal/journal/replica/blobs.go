@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"sync"
+
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// blobs holds the committed blobs. Any goroutine may read it.
+//
+// A blob's log entry keeps it safe until the next checkpoint moves it to a record of its own. It must not
+// show before it is committed: a client that finds it here would skip an upload that a majority never got.
+type blobs struct {
+	disk disk.Disk
+
+	mu    sync.Mutex
+	fresh map[string][]byte // applied since the checkpoint
+}
+
+func (b *blobs) add(blob []byte) {
+	key := blobKey(sha256.Sum256(blob))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.fresh[key] = blob
+}
+
+func (b *blobs) unsaved() (records []disk.Record) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, key := range slices.Sorted(maps.Keys(b.fresh)) {
+		records = append(records, disk.Record{Key: key, Value: b.fresh[key]})
+	}
+	return records
+}
+
+func (b *blobs) saved() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	clear(b.fresh)
+}
+
+func (b *blobs) get(hash [32]byte) ([]byte, error) {
+	key := blobKey(hash)
+	b.mu.Lock()
+	blob, ok := b.fresh[key]
+	b.mu.Unlock()
+	if ok {
+		return slices.Clone(blob), nil
+	}
+	blob, err := disk.Get(b.disk, key)
+	if err == nil && blob == nil {
+		return nil, ErrNoBlob
+	}
+	return blob, err
+}
+
+// Blob returns the committed blob with the given SHA-256 hash, or ErrNoBlob.
+func (c *Core) Blob(hash [32]byte) ([]byte, error) { return c.store.blobs.get(hash) }
