@@ -67,6 +67,12 @@ type BranchRequest struct {
 	RequestID string `json:"request_id,omitempty"`
 }
 
-// Document is a plan or a population in a request. A JSON string holds the text of
-// a YAML file. A JSON object is a plan, or a manifest whose chunks have been uploaded.
+// Document is a plan or a population in a request. It is one of: a JSON string that holds the
+// text of a YAML file, a File, a plan as JSON, or a manifest whose chunks have been uploaded.
 type Document = json.RawMessage
+
+// File is a Document as it was saved. Its name tells an inventory from YAML, and appears in messages.
+type File struct {
+	Name string `json:"file"`
+	Data []byte `json:"data"`
+}

@@ -49,6 +49,8 @@ type Service interface {
 	// Blob reads a plan, a manifest or an inventory chunk by its hash.
 	Blob(ctx context.Context, hash string) ([]byte, error)
 
+	// Ready returns once a quorum of replicas has answered.
+	Ready(ctx context.Context) error
 	// Status lists the nodes. It needs no quorum.
 	Status(ctx context.Context) (Status, error)
 	// Backup writes a copy of the whole journal.

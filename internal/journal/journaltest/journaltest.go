@@ -1,0 +1,73 @@
+// Package journaltest runs a ledger in memory, without replicas or disks, for tests.
+package journaltest
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"sync"
+
+	"halvard.example/rollcall/internal/journal"
+)
+
+// New returns an empty journal.
+func New() *journal.Store {
+	ledger := journal.NewLedger()
+	return journal.NewStore(ledger, &memoryLog{ledger: ledger, changed: make(chan struct{}), blobs: map[[32]byte][]byte{}})
+}
+
+type memoryLog struct {
+	ledger *journal.Ledger
+
+	mu      sync.Mutex
+	changed chan struct{}
+	blobs   map[[32]byte][]byte
+}
+
+func (m *memoryLog) Propose(ctx context.Context, command []byte) (any, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	outcome := m.ledger.Apply(command)
+	close(m.changed)
+	m.changed = make(chan struct{})
+	return outcome, nil
+}
+
+func (m *memoryLog) Barrier(ctx context.Context) error { return ctx.Err() }
+
+func (m *memoryLog) Changed() <-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.changed
+}
+
+func (m *memoryLog) PutBlobs(_ context.Context, blobs [][]byte) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, blob := range blobs {
+		m.blobs[sha256.Sum256(blob)] = blob
+	}
+	return nil
+}
+
+func (m *memoryLog) HasBlob(hash [32]byte) bool {
+	_, err := m.Blob(hash)
+	return err == nil
+}
+
+func (m *memoryLog) Blob(hash [32]byte) ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if blob, ok := m.blobs[hash]; ok {
+		return blob, nil
+	}
+	return nil, errors.New("no such blob")
+}
+
+func (m *memoryLog) Backup(context.Context, io.Writer) error {
+	return errors.New("a journal in memory has no backup")
+}

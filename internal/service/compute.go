@@ -1,0 +1,18 @@
+package service
+
+import (
+	"context"
+
+	"halvard.example/rollcall/internal/journal"
+)
+
+// Compute is what the service asks of the coordinators: all that can be recomputed.
+// Any coordinator can answer for any run.
+type Compute interface {
+	// Progress says how far the computation of a run's missing reports has come, from 0 to 1.
+	Progress(ctx context.Context, run string) (float64, error)
+	// Blocks returns a phase's verdict blocks in shard order, checked against its sealed digest.
+	Blocks(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([][]byte, error)
+	// Cutoffs returns a phase's cut-offs, checked against their sealed hash.
+	Cutoffs(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error)
+}
