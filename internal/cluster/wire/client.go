@@ -38,6 +38,25 @@ func NewClient(id *pki.Identity, serverRoles ...pki.Role) *Client {
 	}
 }
 
+// A Locator turns the host that a call names into the address to dial.
+type Locator func(host string) (address string, err error)
+
+// Via makes a new client ask locate before each connection, and returns it.
+func (c *Client) Via(locate Locator) *Client {
+	dial := c.transport.DialContext
+	c.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		host, _, err := net.SplitHostPort(address)
+		if err == nil {
+			address, err = locate(host)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return dial(ctx, network, address)
+	}
+	return c
+}
+
 // PeerClient presents id, and talks only to the given server.
 func PeerClient(id *pki.Identity, server pki.Peer) *http.Client {
 	return &http.Client{Transport: multiplexed(id.PeerTLS(server))}
@@ -76,7 +95,7 @@ func (c *Client) Stream(ctx context.Context, method, address, path string, body 
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.transport.RoundTrip(request) //nolint:bodyclose // It is closed as answer.
 	if err != nil {
 		return nil, unreachable(address, err)
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -18,7 +19,7 @@ const (
 
 // Serve answers members of id's cluster on listener until ctx ends. That also
 // ends every request's context, so long waits return at once. It closes listener.
-func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler http.Handler) error {
+func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler http.Handler, log *slog.Logger) error {
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         id.ServerTLS(),
@@ -29,7 +30,7 @@ func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler
 		// A server only frees resources by hanging up, so it is the patient side.
 		HTTP2: http2Config(5*time.Second, 10*time.Second),
 		// What is logged here is failed handshakes and panics in handlers.
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.ServeTLS(listener, "", "") }()
@@ -40,12 +41,13 @@ func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler
 	}
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 	defer cancel()
-	err := server.Shutdown(grace)
-	if err != nil {
-		err = server.Close()
+	if server.Shutdown(grace) != nil {
+		_ = server.Close() // Its only error is the listener's, which is closed already.
 	}
-	<-failed
-	return err
+	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
 }
 
 // http2Config pings a connection that has been quiet, and gives it up if the

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -162,7 +163,7 @@ func TestSilentServerIsNoticedAndReachedAgain(t *testing.T) {
 	mux.Handle("GET /", wire.Allow(pki.Viewer), whoami)
 	id := cluster.Identity("replica-1", pki.Replica)
 	var server sync.WaitGroup
-	server.Go(func() { _ = wire.Serve(t.Context(), listener, id, mux) })
+	server.Go(func() { _ = wire.Serve(t.Context(), listener, id, mux, slog.New(slog.DiscardHandler)) })
 	t.Cleanup(server.Wait)
 
 	client := cluster.Client("ada", pki.Viewer, pki.Replica)

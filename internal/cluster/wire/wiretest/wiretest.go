@@ -3,6 +3,7 @@ package wiretest
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/http"
 	"testing"
@@ -55,7 +56,7 @@ func (c *Cluster) Serve(name string, role pki.Role, handler http.Handler) string
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	done := make(chan error)
-	go func() { done <- wire.Serve(ctx, listener, id, handler) }()
+	go func() { done <- wire.Serve(ctx, listener, id, handler, slog.New(slog.DiscardHandler)) }()
 	c.t.Cleanup(func() {
 		stop()
 		if err := <-done; err != nil {
