@@ -142,6 +142,18 @@ func (k Key) Tag() uint16 {
 	return k.Record(KSK).KeyTag()
 }
 
+// RevokedTags returns the tags that a real key may have once revoked. A digest
+// leaves two, because it does not show whether the bit carries in the checksum.
+func (k Key) RevokedTags() []uint16 {
+	if k.PublicKey == "" {
+		return []uint16{k.Digest.Tag + dns.REVOKE, k.Digest.Tag + dns.REVOKE + 1}
+	}
+	return []uint16{k.Record(Revoked).KeyTag()}
+}
+
+// Name is the name that imports give a key with this tag, unless a plan has one for it.
+func Name(tag uint16) string { return fmt.Sprintf("K%d", tag) }
+
 // Same reports whether k and other are one real key, each given whole or as a digest.
 func (k Key) Same(other Key) bool {
 	switch {
