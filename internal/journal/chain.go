@@ -1,6 +1,10 @@
 package journal
 
 import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/fault"
@@ -16,9 +20,6 @@ func (e Entry) link(run, previous string) string {
 // Verify recomputes the hash chain, and so detects an entry that was edited, removed or moved.
 // Only a head known from elsewhere shows that the whole chain was not written anew: see Holds.
 func (h History) Verify() error {
-	if h.Format > Format {
-		return newerFormat("the export", h.Format)
-	}
 	if len(h.Entries) == 0 {
 		return fault.Refusedf("the journal of run %q has no entries", h.Run)
 	}
@@ -44,4 +45,42 @@ func (h History) Verify() error {
 // Holds reports whether the history passes through a head that was noted earlier.
 func (h History) Holds(head string) bool {
 	return slices.ContainsFunc(h.Entries, func(e Entry) bool { return e.Hash == head })
+}
+
+// ReadHistory reads a history that was exported as JSON, and verifies it.
+// The file may have been indented anew or had its members sorted.
+func ReadHistory(r io.Reader) (History, error) {
+	exported, err := io.ReadAll(r)
+	if err != nil {
+		return History{}, err
+	}
+	var history History
+	err = json.Unmarshal(exported, &history)
+	switch {
+	case history.Format > Format:
+		return history, newerFormat("the export", history.Format)
+	case err != nil:
+		return history, fault.BadInputf("this is not an exported journal: %w", err)
+	case history.Format != Format:
+		return history, fault.BadInputf("this is not an exported journal").WithFix("make one with `rollcall journal RUN --export FILE`")
+	}
+	if err := history.Verify(); err != nil {
+		return history, err
+	}
+	// The hashes cover what was decoded. A reader of the file must not be shown anything else,
+	// such as an added member, or one that the decoder dropped for a later one of the same name.
+	if !maps.Equal(countTokens(exported), countTokens(mustEncode(history))) {
+		return history, fault.Refusedf("the export of run %q has members that were added, removed or repeated", history.Run)
+	}
+	return history, nil
+}
+
+func countTokens(document []byte) map[json.Token]int {
+	counts := map[json.Token]int{}
+	decoder := json.NewDecoder(bytes.NewReader(document))
+	decoder.UseNumber()
+	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+		counts[token]++
+	}
+	return counts
 }

@@ -1,0 +1,105 @@
+package journal_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+)
+
+// rehearsed returns a ledger whose run "r" has reached the end of its plan.
+func rehearsed(t *testing.T) (*journal.Ledger, journal.History) {
+	t.Helper()
+	ledger := journal.NewLedger()
+	o := outline(journal.Inputs{Plan: "publish,revoke!", Population: "p", Model: "1"})
+	apply(ledger, journal.Command{Run: "r", Actor: "ann", Note: "first try", Register: &journal.Register{Outline: o, Target: 2}})
+	run := apply(ledger, journal.Command{Run: "r", Claim: &journal.Claim{Coordinator: "c1"}}).Run
+	if outcome := apply(ledger, offer("r", 1, computed(run))); outcome.Err != nil || outcome.Run.Saved != 2 {
+		t.Fatalf("the rehearsal did not end: %+v", outcome)
+	}
+	history, err := ledger.History("r")
+	if err != nil || history.Verify() != nil {
+		t.Fatal(err, history.Verify())
+	}
+	return ledger, history
+}
+
+func TestVerifyFindsEveryRemovalAndSwap(t *testing.T) {
+	_, history := rehearsed(t)
+	for i := range history.Entries {
+		removed := history
+		removed.Entries = slices.Delete(slices.Clone(history.Entries), i, i+1)
+		for j := range removed.Entries {
+			removed.Entries[j].Seq = j + 1
+		}
+		if removed.Verify() == nil {
+			t.Errorf("entry %d was removed unnoticed", i+1)
+		}
+		for j := range i {
+			swapped := history
+			swapped.Entries = slices.Clone(history.Entries)
+			swapped.Entries[i], swapped.Entries[j] = swapped.Entries[j], swapped.Entries[i]
+			if swapped.Verify() == nil {
+				t.Errorf("entries %d and %d were swapped unnoticed", i+1, j+1)
+			}
+		}
+	}
+}
+
+func TestReadHistoryFindsEveryChangedByte(t *testing.T) {
+	_, history := rehearsed(t)
+	exported, err := json.Marshal(history)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if read, err := journal.ReadHistory(bytes.NewReader(exported)); err != nil || !cmp.Equal(read, history) {
+		t.Fatalf("the export does not read back: %v", err)
+	}
+	for i := range exported {
+		edited := slices.Clone(exported)
+		edited[i] ^= 1
+		if _, err := journal.ReadHistory(bytes.NewReader(edited)); err == nil {
+			t.Errorf("byte %d was changed unnoticed: %s", i, edited[max(0, i-20):min(i+20, len(edited))])
+		}
+	}
+	// A decoder would let the last of two members win, while a person reads the first.
+	doubled := bytes.Replace(exported, []byte(`"actor":"ann"`), []byte(`"actor":"bob","actor":"ann"`), 1)
+	if _, err := journal.ReadHistory(bytes.NewReader(doubled)); err == nil {
+		t.Error("a second actor went unnoticed")
+	}
+}
+
+func TestNewerFormatsAreRefused(t *testing.T) {
+	if err := journal.NewLedger().Restore(maps.All(map[string][]byte{"format": []byte("2")})); err == nil || !strings.Contains(err.Error(), "newer release") {
+		t.Errorf("restoring format 2: %v", err)
+	}
+	if _, err := journal.ReadHistory(strings.NewReader(`{"format": 2, "more": true}`)); err == nil || !strings.Contains(err.Error(), "newer release") {
+		t.Errorf("reading an export of format 2: %v", err)
+	}
+	defer func() {
+		if recover() == nil {
+			t.Error("a command of format 2 was passed over")
+		}
+	}()
+	journal.NewLedger().Apply([]byte(`{"format": 2}`))
+}
+
+func TestLongNoteSavesNothing(t *testing.T) {
+	ledger, history := rehearsed(t)
+	run, _ := ledger.Run("r")
+	amended := run.Inputs
+	amended.Population = "q"
+	outcome := apply(ledger, journal.Command{
+		Run: "r", Note: strings.Repeat("x", journal.MaxNoteBytes+1), Amend: &journal.Amend{Outline: outline(amended), After: run.Position()},
+	})
+	if run, _ = ledger.Run("r"); fault.KindOf(outcome.Err) != fault.BadInput || run.Head != history.Head {
+		t.Errorf("got %v and head %s, want bad input and head %s", outcome.Err, run.Head, history.Head)
+	}
+}
