@@ -8,16 +8,19 @@ package config
 import (
 	"bytes"
 	"encoding/json"
-	"os"
+	"errors"
 	"path/filepath"
 
 	"halvard.example/rollcall/internal/atomicfile"
 	"halvard.example/rollcall/internal/cluster/pki"
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/input"
 )
 
 // Version is the format of the cluster files that this release reads and writes.
 const Version = 1
+
+const maxFileBytes = 1 << 20
 
 // A Member is what a cluster file says: one identity, and the cluster's layout.
 type Member struct {
@@ -35,7 +38,9 @@ type file struct {
 // Load reads the cluster file at path and the certificates it names.
 func Load(path string) (*Member, error) {
 	member, err := load(path)
-	if err != nil {
+	if placed, ok := errors.AsType[*fault.Error](err); ok && placed.File != "" {
+		return nil, err
+	} else if err != nil {
 		return nil, fault.BadInputf("not a usable cluster file: %w", err).At(path, 0).
 			WithFix("name a cluster.json written by `rollcall up` or `rollcall cluster`")
 	}
@@ -52,7 +57,7 @@ func load(path string) (*Member, error) {
 }
 
 func read(path string) (f file, err error) {
-	data, err := os.ReadFile(path)
+	data, err := input.ReadFile(path, maxFileBytes)
 	if err != nil {
 		return f, err
 	}
