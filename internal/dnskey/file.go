@@ -18,11 +18,6 @@ type Entry struct {
 	ValidFrom, ValidUntil time.Time
 }
 
-// ValidAt reports whether the entry may serve as a trust anchor at the given time.
-func (e Entry) ValidAt(at time.Time) bool {
-	return !e.Revoked && !at.Before(e.ValidFrom) && (e.ValidUntil.IsZero() || at.Before(e.ValidUntil))
-}
-
 // Read reads a file with Parse.
 func Read(path string) ([]Entry, error) {
 	data, err := input.ReadFile(path, input.MaxFileBytes)
@@ -50,11 +45,11 @@ func Parse(file string, data []byte) ([]Entry, error) {
 		return nil, fault.BadInputf("the file holds no key-signing key").At(file, 0).
 			WithFix("give DNSKEY records with flags 257, DS records, or an RFC 9718 root-anchors.xml")
 	}
-	return distinct(entries), nil
+	return Distinct(entries), nil
 }
 
-// distinct merges the entries for one key, and prefers the whole key to its digest.
-func distinct(entries []Entry) (merged []Entry) {
+// Distinct merges the entries for one key, and prefers the whole key to its digest.
+func Distinct(entries []Entry) (merged []Entry) {
 	for _, entry := range entries {
 		i := slices.IndexFunc(merged, func(e Entry) bool { return e.Same(entry.Key) })
 		if i < 0 {
@@ -63,6 +58,9 @@ func distinct(entries []Entry) (merged []Entry) {
 		}
 		if entry.PublicKey != "" {
 			merged[i].Key = entry.Key
+		}
+		if !entry.ValidFrom.IsZero() {
+			merged[i].ValidFrom, merged[i].ValidUntil = entry.ValidFrom, entry.ValidUntil
 		}
 		merged[i].Revoked = merged[i].Revoked || entry.Revoked
 	}

@@ -108,6 +108,12 @@ func FromDS(record *dns.DS) (Key, error) {
 // Real reports whether the key stands for an actual key rather than only a shape.
 func (k Key) Real() bool { return k.PublicKey != "" || k.Digest.Hex != "" }
 
+// IsRSA reports whether the key's algorithm is one whose size varies.
+func (k Key) IsRSA() bool {
+	a, _ := lookUp(k.Algorithm)
+	return a.isRSA()
+}
+
 // Record returns the key as a DNSKEY record of the root. Without a public key
 // it holds filler of the right length.
 func (k Key) Record(flags uint16) *dns.DNSKEY {

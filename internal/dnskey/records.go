@@ -59,7 +59,7 @@ func fromRecord(record dns.RR) (entry Entry, ok bool, err error) {
 			return entry, false, nil
 		}
 		if record.Hdr.Name != "." {
-			return entry, false, notRoot(record.Hdr.Name)
+			return entry, false, NotRoot(record.Hdr.Name)
 		}
 		entry.Key, err = FromDNSKEY(record)
 		entry.Revoked = record.Flags&dns.REVOKE != 0
@@ -74,7 +74,8 @@ func fromRecord(record dns.RR) (entry Entry, ok bool, err error) {
 	return entry, false, nil
 }
 
-func notRoot(zone string) *fault.Error {
+// NotRoot reports a file for another zone.
+func NotRoot(zone string) *fault.Error {
 	return fault.BadInputf("this is for the zone %s", input.Quote(zone)).WithFix(`give a file for the root, "."`)
 }
 

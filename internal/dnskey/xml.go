@@ -76,7 +76,7 @@ func parseTrustAnchor(file string, data []byte) (entries []Entry, err error) {
 		return nil, err
 	}
 	if document.Zone.Value != "." {
-		return nil, notRoot(string(document.Zone.Value)).At(file, document.Zone.Line)
+		return nil, NotRoot(string(document.Zone.Value)).At(file, document.Zone.Line)
 	}
 	if len(document.KeyDigests) > maxEntries {
 		return nil, fault.BadInputf("the file is over the limit of %d keys", maxEntries).At(file, 0)

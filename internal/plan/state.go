@@ -43,6 +43,23 @@ func (s State) after(step Step) State {
 	return s
 }
 
+// StepTo returns the actions that turn s into next, as a step without an id or a time.
+func (s State) StepTo(next State) Step {
+	before, after := union(s.Published, s.Revoked), union(next.Published, next.Revoked)
+	step := Step{
+		Publish: union(without(after, before), among(next.Published, s.Revoked)),
+		Revoke:  without(next.Revoked, s.Revoked),
+		Remove:  without(before, after),
+	}
+	if signers := union(next.Signers); !slices.Equal(signers, union(s.after(step).Signers)) {
+		step.Sign = signers
+	}
+	if next.TTL != s.TTL {
+		step.DNSKEYTTL = next.TTL
+	}
+	return step
+}
+
 // impossible returns the reason why step cannot follow s and the action at fault, or nil.
 func (s State) impossible(step Step) (action string, reason *fault.Error) {
 	inSet := union(s.Published, s.Revoked, step.Publish)

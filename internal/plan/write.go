@@ -126,14 +126,11 @@ func (p *Plan) file() planFile {
 			InceptionOffset:   input.FormatDuration(p.Zone.InceptionOffset),
 			MaxTTL:            unlessZero(p.Zone.MaxTTL),
 		},
-		Keys:    map[string]keyFile{},
+		Keys:    keyFiles(p.Keys),
 		Initial: initialFile{Publish: union(p.Initial.Publish), Sign: union(p.Initial.Sign), PublishedSince: map[string]string{}},
 	}
 	for _, series := range p.Zone.ZSK {
 		file.Zone.ZSK = append(file.Zone.ZSK, p.seriesFile(series))
-	}
-	for name, key := range p.Keys {
-		file.Keys[name] = newKeyFile(key)
 	}
 	for name, at := range p.Initial.PublishedSince {
 		file.Initial.PublishedSince[name] = p.Date(at)
@@ -154,6 +151,14 @@ func (p *Plan) file() planFile {
 		}
 	}
 	return file
+}
+
+func keyFiles(keys map[string]dnskey.Key) map[string]keyFile {
+	files := map[string]keyFile{}
+	for name, key := range keys {
+		files[name] = newKeyFile(key)
+	}
+	return files
 }
 
 func newKeyFile(key dnskey.Key) keyFile {
