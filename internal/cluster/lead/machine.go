@@ -51,12 +51,12 @@ type Actions struct {
 // run is a pending run, or one with an action under way.
 type run struct {
 	journal.Run
-	seen         int  // tick at which this version arrived
-	notBefore    int  // tick
-	deposed      int  // times
-	writing      bool // a write is under way
-	writingSince int  // tick of the first write that the journal has not answered, or 0
-	computing    *journal.Inputs
+	seen         int          // tick at which this version arrived
+	notBefore    int          // tick
+	deposed      int          // times
+	writing      bool         // a write is under way
+	writingSince int          // tick of the first write that the journal has not answered, or 0
+	computing    *journal.Run // as it was when the computation began
 	abandoned    bool
 	seals        []journal.Seal // computed for the run's inputs
 	alarm        string         // to be raised
@@ -129,7 +129,7 @@ func (m *Machine) Computed(name string, seals []journal.Seal, err error) {
 	if r == nil || r.computing == nil {
 		return
 	}
-	current := *r.computing == r.Inputs && !r.abandoned
+	current := r.computing.Inputs == r.Inputs && !r.abandoned
 	r.computing, r.abandoned = nil, false
 	switch {
 	case !current:
@@ -163,9 +163,9 @@ func (m *Machine) update(state journal.Run) {
 }
 
 func (m *Machine) decide() {
-	busy := m.underWay()
+	busy, able := m.underWay(), m.Standing().Able
 	m.runs = slices.DeleteFunc(m.runs, func(r *run) bool {
-		m.advance(r, &busy)
+		m.advance(r, &busy, able)
 		// A write's answer can overtake Changes, which must not then bring back an older state.
 		over := !m.wanted(r) && !r.writing && r.computing == nil && r.Version <= m.version
 		if over {
@@ -177,9 +177,9 @@ func (m *Machine) decide() {
 
 func (m *Machine) wanted(r *run) bool { return r.Pending() && r.Model == m.model }
 
-func (m *Machine) advance(r *run, busy *workload) {
+func (m *Machine) advance(r *run, busy *workload, able bool) {
 	mine := m.wanted(r) && r.Coordinator == m.name
-	if r.computing != nil && !r.abandoned && (!mine || *r.computing != r.Inputs) {
+	if r.computing != nil && !r.abandoned && (!mine || r.computing.Inputs != r.Inputs || r.computing.Background != r.Background) {
 		r.abandoned = true
 		m.actions.Abandon = append(m.actions.Abandon, r.Name)
 	}
@@ -192,10 +192,9 @@ func (m *Machine) advance(r *run, busy *workload) {
 	case !busy.admits(r, m.threads):
 	case mine:
 		busy.add(r)
-		inputs := r.Inputs
-		r.computing = &inputs
+		r.computing = new(r.Run)
 		m.actions.Compute = append(m.actions.Compute, r.Run)
-	case m.myTurn(r):
+	case m.myTurn(r, able):
 		busy.add(r)
 		m.beginWrite(r)
 		m.actions.Claim = append(m.actions.Claim, journal.Claim{Run: r.Name, Coordinator: m.name, After: r.Epoch})

@@ -64,14 +64,13 @@ func (m *Machine) peer(name string) *peer {
 }
 
 // myTurn reports whether this coordinator should claim a run that it does not lead.
-func (m *Machine) myTurn(r *run) bool {
+func (m *Machine) myTurn(r *run, able bool) bool {
 	if len(m.peers) < m.peerCount && m.now <= dispatch.Silence {
 		return false // It has only just started, and the leader may be well.
 	}
 	if r.deposed > 0 && m.now-r.seen < truce<<min(r.deposed-1, 6) {
 		return false
 	}
-	able := m.Standing().Able
 	return !slices.ContainsFunc(m.peers, func(p *peer) bool {
 		switch {
 		case m.now-p.heard >= dispatch.Silence, able && !p.Able:

@@ -19,13 +19,9 @@ func (m *Machine) seal(r *run) {
 	}
 	sealing := journal.Sealing{Run: r.Name, Epoch: r.Epoch}
 	for i, seal := range r.seals[:min(max(r.Saved, r.Target)+1, len(r.seals))] {
-		if r.Phases[i].Seal != nil {
-			continue
+		if r.Phases[i].Seal == nil {
+			sealing.Seals = append(sealing.Seals, seal)
 		}
-		if len(seal.Cutoffs) > journal.MaxCutoffsBytes {
-			seal.Cutoffs = nil
-		}
-		sealing.Seals = append(sealing.Seals, seal)
 	}
 	m.actions.Seal = append(m.actions.Seal, sealing)
 }

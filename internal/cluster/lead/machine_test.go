@@ -1,0 +1,251 @@
+package lead
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/report"
+)
+
+const (
+	model     = "test"
+	resolvers = 2_000_000
+	threads   = 32
+)
+
+// A world runs machines against a real ledger. Writes are answered at once and computing takes a fixed time.
+type world struct {
+	t      *testing.T
+	ledger *journal.Ledger
+	nodes  []*node
+	takes  int  // ticks for a computation
+	split  bool // the coordinators cannot hear each other
+}
+
+type node struct {
+	*Machine
+	frozen, noJournal bool
+	threads           int
+	computing         []computation
+}
+
+type computation struct {
+	run  journal.Run
+	left int
+}
+
+func newWorld(t *testing.T, coordinators int) *world {
+	w := &world{t: t, ledger: journal.NewLedger(), takes: 40}
+	for i := range coordinators {
+		w.nodes = append(w.nodes, &node{Machine: New(fmt.Sprint("coordinator-", i), model, coordinators-1), threads: threads})
+	}
+	w.wait(2)
+	return w
+}
+
+func outline(plan string) journal.Outline {
+	return journal.Outline{
+		Inputs: journal.Inputs{Plan: plan, Model: model}, Resolvers: resolvers,
+		Phases: []journal.Phase{{Step: journal.Baseline, Key: "shared"}, {Step: "publish", Key: plan}},
+	}
+}
+
+func sealsOf(run journal.Run) (seals []journal.Seal) {
+	for i, phase := range run.Phases {
+		counts := report.Phase{Step: phase.Step, Complete: true, Digest: "of " + phase.Key, Counts: report.Counts{Validates: resolvers}}
+		seals = append(seals, journal.Seal{Phase: i, Key: phase.Key, Report: counts})
+	}
+	return seals
+}
+
+func (w *world) apply(command journal.Command) (journal.Run, error) {
+	encoded, err := command.Encode()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	outcome := w.ledger.Apply(encoded).(journal.Outcome)
+	return outcome.Run, outcome.Err
+}
+
+func (w *world) must(command journal.Command) {
+	w.t.Helper()
+	if _, err := w.apply(command); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) register(name string, background bool) {
+	w.must(journal.Command{Run: name, Register: &journal.Register{Outline: outline("plan"), Target: 1, Background: background}})
+}
+
+func (w *world) run(name string) journal.Run {
+	run, _ := w.ledger.Run(name)
+	return run
+}
+
+func (w *world) leader(name string) *node {
+	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.name == w.run(name).Coordinator })]
+}
+
+func (w *world) wait(ticks int) {
+	for range ticks {
+		for _, n := range w.nodes {
+			if !n.frozen {
+				w.tick(n)
+			}
+		}
+	}
+}
+
+func (w *world) tick(n *node) {
+	n.Tick(n.threads)
+	for _, other := range w.nodes {
+		if other != n && !other.frozen && !w.split {
+			other.Hear(n.name, n.Standing())
+		}
+	}
+	if !n.noJournal {
+		n.See(w.ledger.Changes(n.Version()))
+	}
+	actions := n.Actions()
+	var going []computation
+	for _, c := range n.computing {
+		if c.left--; c.left > 0 && !slices.Contains(actions.Abandon, c.run.Name) {
+			going = append(going, c)
+		} else {
+			n.Computed(c.run.Name, sealsOf(c.run), nil)
+		}
+	}
+	for _, run := range actions.Compute {
+		going = append(going, computation{run, w.takes})
+	}
+	n.computing = going
+	w.write(n, actions)
+}
+
+func (w *world) write(n *node, actions Actions) {
+	var commands []journal.Command
+	for _, claim := range actions.Claim {
+		commands = append(commands, journal.Command{Run: claim.Run, Claim: &claim})
+	}
+	for _, sealing := range actions.Seal {
+		offer, _ := sealing.Pack()
+		commands = append(commands, journal.Command{Run: sealing.Run, Offer: offer})
+	}
+	for _, alarm := range actions.Alarm {
+		commands = append(commands, journal.Command{Run: alarm.Run, Alarm: &alarm})
+	}
+	for _, command := range commands {
+		if !n.noJournal {
+			state, err := w.apply(command)
+			n.Written(command.Run, state, err)
+		}
+	}
+}
+
+// finish requires a run to be sealed to its end within some ticks and claims.
+func (w *world) finish(name string, ticks int, epoch uint64) {
+	w.t.Helper()
+	w.wait(ticks)
+	if run := w.run(name); run.FirstUnsealed() != len(run.Phases) || run.Epoch != epoch {
+		w.t.Fatalf("after %d ticks, want the run sealed in epoch %d: %+v", ticks, epoch, run)
+	}
+}
+
+func TestRunsAreSpreadAndEachIsClaimedOnce(t *testing.T) {
+	w := newWorld(t, 3)
+	for i := range 9 {
+		w.register(fmt.Sprint("run-", i), false)
+	}
+	leaders := map[*node]bool{}
+	for i := range 9 {
+		w.finish(fmt.Sprint("run-", i), 44, 1)
+		leaders[w.leader(fmt.Sprint("run-", i))] = true
+	}
+	if len(leaders) < 2 || slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.runs) > 0 }) {
+		t.Errorf("%d coordinators led, or one still remembers a finished run", len(leaders))
+	}
+}
+
+func TestAnotherCoordinatorTakesOver(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault func(*node)
+		ticks int
+	}{
+		"frozen":          {func(n *node) { n.frozen = true }, dispatch.Silence},
+		"without workers": {func(n *node) { n.threads = 0 }, 1},
+		"without journal": {func(n *node) { n.noJournal = true }, outOfTouch},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3)
+			w.register("run", false)
+			w.wait(5)
+			old := w.leader("run")
+			test.fault(old)
+			w.finish("run", test.ticks+w.takes+4, 2)
+			head := w.run("run").Head
+			old.frozen = false
+			if w.wait(100); w.run("run").Head != head {
+				t.Error("the old leader wrote to the run")
+			}
+		})
+	}
+}
+
+func TestCoordinatorsWhoCannotHearEachOtherStillFinish(t *testing.T) {
+	w := newWorld(t, 3)
+	w.split, w.takes = true, 300
+	w.wait(dispatch.Silence)
+	w.register("run", false)
+	if w.wait(2000); w.run("run").Pending() {
+		t.Errorf("they are still duelling in epoch %d", w.run("run").Epoch)
+	}
+}
+
+func TestAmendmentRestartsTheComputation(t *testing.T) {
+	w := newWorld(t, 1)
+	w.register("run", false)
+	w.wait(30)
+	w.must(journal.Command{Run: "run", Amend: &journal.Amend{Outline: outline("later"), After: w.run("run").Position()}})
+	w.finish("run", w.takes+4, 1)
+	if digest := w.run("run").Phases[1].Seal.Digest; digest != "of later" {
+		t.Errorf("sealed the digest %q", digest)
+	}
+}
+
+func TestForegroundDoesNotQueueBehindASweep(t *testing.T) {
+	w := newWorld(t, 1)
+	for i := range 100 {
+		w.register(fmt.Sprint("sweep-", i), true)
+	}
+	w.wait(10)
+	if n := len(w.nodes[0].computing); n != minBackground {
+		t.Errorf("%d large background runs are computing at once", n)
+	}
+	w.register("run", false)
+	w.finish("run", w.takes+4, 1)
+	w.finish("sweep-99", 50*(w.takes+4), 1)
+}
+
+func TestConflictStopsTheRun(t *testing.T) {
+	w := newWorld(t, 1)
+	w.register("run", false)
+	w.wait(5)
+	w.nodes[0].Computed("run", nil, dispatch.ErrConflict)
+	if w.wait(100); !strings.Contains(w.run("run").Alarm, "two different results") || w.run("run").FirstUnsealed() != 0 {
+		t.Errorf("got %+v", w.run("run"))
+	}
+}
+
+func TestRunOfAnotherModelIsLeftAlone(t *testing.T) {
+	w := newWorld(t, 1)
+	w.nodes[0].model = "newer"
+	w.register("run", false)
+	if w.wait(100); w.run("run").Epoch != 0 {
+		t.Error("it was claimed")
+	}
+}
