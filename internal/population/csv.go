@@ -151,10 +151,13 @@ func (b *batch) setText(column int, text string) (err *fault.Error) {
 }
 
 func isFlow(column int, text string) bool {
+	if text == "null" && column != fieldOwner {
+		return true
+	}
 	if column == fieldOwner || column == fieldUpstream {
 		// A name may have brackets of its own.
 		name, _, _ := strings.Cut(text, ":")
 		return text[0] == '{' && drawOps[strings.Trim(name, `{ "`)] != opAbsent
 	}
-	return text[0] == '{' || text[0] == '[' || text == "null"
+	return text[0] == '{' || text[0] == '['
 }

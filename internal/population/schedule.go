@@ -1,7 +1,6 @@
 package population
 
 import (
-	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/draw"
@@ -76,23 +75,7 @@ func (d *drawing) outages(b *Behaviour) {
 			}
 		}
 	}
-	if list.count > 1 {
-		slices.SortFunc(outages, func(x, y root.Span) int { return cmp.Compare(x.From, y.From) })
-	}
-	b.Outages = mergeSpans(outages)
-}
-
-// mergeSpans joins, in place, sorted spans that overlap or touch.
-func mergeSpans(spans []root.Span) []root.Span {
-	merged := spans[:0]
-	for _, span := range spans {
-		if last := len(merged) - 1; last >= 0 && span.From <= merged[last].To {
-			merged[last].To = max(merged[last].To, span.To)
-		} else {
-			merged = append(merged, span)
-		}
-	}
-	return merged
+	b.Outages = root.Merge(outages)
 }
 
 // checkEvents refuses a list of schedules that can pass MaxEvents before the plan's end.
