@@ -161,10 +161,10 @@ func (w *chainWalk) chainFromResolver(index int) (length int) {
 		return 0
 	}
 	w.path = append(w.path, index)
-	if len(w.path) <= MaxChain+1 {
+	if len(w.path) <= MaxChain {
 		p.targets(rec, func(_ int, to target) { length = max(length, w.chain(to)) })
 	}
-	if len(w.path)+length > MaxChain+1 {
+	if len(w.path)+length > MaxChain {
 		w.fail(w.path[0], fault.BadInputf("the chain of caches is over the limit of %d", MaxChain).WithFix("look for a forwarding loop"))
 	}
 	w.path = w.path[:len(w.path)-1]

@@ -35,16 +35,21 @@ func (r *reader) readGroups(file string, data []byte) error {
 		r.readProfile(entry)
 	}
 	for _, v := range top.Get("groups").List() {
-		if doc.Err() == nil {
-			r.readGroup(v)
+		g := r.readGroup(v)
+		if err := doc.Err(); err != nil {
+			return err
 		}
+		if err := g.encode(r.encoder); err != nil {
+			return err
+		}
+		r.groups[g.Name] = g
 	}
 	return doc.Err()
 }
 
 var groupFieldNames = append([]string{"name", "count"}, fieldNames...)
 
-func (r *reader) readGroup(v input.Value) {
+func (r *reader) readGroup(v input.Value) *writtenGroup {
 	fields := v.Fields(groupFieldNames...)
 	name, count := fields.Need("name"), fields.Need("count")
 	g := &writtenGroup{Group: Group{Name: name.Text(), Count: int(count.Int())}, file: v.File(), line: v.Line()}
@@ -60,17 +65,21 @@ func (r *reader) readGroup(v input.Value) {
 	if r.generated += g.Count; g.Count > MaxResolvers || r.generated > MaxResolvers {
 		count.Check(tooManyResolvers())
 	}
-	r.encoder.out = nil
 	for f, fieldName := range fieldNames {
 		g.fields[f] = fromYAML(fields.Get(fieldName))
-		if err := r.encoder.cell(f, &g.fields[f]); err != nil {
-			// Check puts the error at the group's line, and the encoder knows a better one.
-			line := err.Line
-			v.Check(err)
-			err.Line = line
+	}
+	return g
+}
+
+func (g *writtenGroup) encode(e *encoder) error {
+	e.out = nil
+	for f := range g.fields {
+		if err := e.cell(f, &g.fields[f]); err != nil {
+			return err.At(g.file, err.Line)
 		}
 	}
-	g.Fields, r.groups[g.Name] = r.encoder.out, g
+	g.Fields = e.out
+	return nil
 }
 
 // checkName refuses a resolver's id or a group's name that could not be typed or printed.
@@ -123,8 +132,11 @@ func (p *writtenProfile) set(name string, v input.Value) {
 		words = append(words, item.Text())
 	}
 	p.Settings[name] = strings.Join(words, " ")
-	_, err := CustomProfile{Name: p.Name, Base: p.Base, Settings: map[string]string{name: p.Settings[name]}}.derive()
-	v.Check(err)
+	alone := CustomProfile{Name: p.Name, Base: p.Base, Settings: map[string]string{name: p.Settings[name]}}
+	if _, err := alone.derive(); err != nil {
+		cause := fault.From(err)
+		v.Failf("%s", strings.TrimPrefix(cause.Message, name+": ")).WithFix("%s", cause.Fix)
+	}
 }
 
 func (c CustomProfile) derive() (*profile.Profile, error) {

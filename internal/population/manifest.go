@@ -21,7 +21,7 @@ const (
 	MaxUsers = 100_000_000_000
 	// MaxEvents bounds one resolver's restarts, and its outages, in one plan.
 	MaxEvents = 200_000
-	// MaxChain is the most caches that may stand between a resolver and the root.
+	// MaxChain bounds the length of a chain of caches.
 	MaxChain = 100
 
 	maxTextBytes = 1024

@@ -143,7 +143,7 @@ func TestBadInputNamesFileLineAndFix(t *testing.T) {
 		`i.csv:2: upstream: forwarding loop: "x" -> "y" -> "x"`:                      rows("id,upstream\nx,y\ny,x\n"),
 		`i.csv:3: upstream: unknown cache "z"`:                                       rows("id,upstream\nx,\ny,z\n"),
 		`i.csv:3: upstream: "x" is opaque`:                                           rows("id,updates,upstream\nx,opaque,\ny,,x\n"),
-		`i.csv:103: upstream: the chain of caches is over the limit`:                 rows(chain),
+		`i.csv:102: upstream: the chain of caches is over the limit`:                 rows(chain),
 		`i.csv:2: unknown field "colour"`:                                            rows("title\nid,colour\nx,red\n"),
 		`i.csv:1: no row of headings`:                                                rows("x,bind\n"),
 		`i.csv:1: there are two columns "tcp"`:                                       rows("id,tcp,TCP\n"),
