@@ -1,0 +1,74 @@
+package lab
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	minute = 60
+	hour   = 60 * minute
+	day    = 24 * hour
+
+	holdDown = 30 * day
+)
+
+// dice is the seeded randomness of one generated scenario.
+type dice struct{ *rand.Rand }
+
+func (d dice) percent(chance int) bool { return d.IntN(100) < chance }
+
+// between draws a whole number of hours.
+func (d dice) between(low, high int64) int64 { return low + d.Int64N((high-low)/hour+1)*hour }
+
+func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }
+
+// calendar keeps a scenario off knife edges.
+//
+// Nobody can know at which hour of the day a real resolver refreshes its keys,
+// so an outcome that depends on that hour tests nothing. Hence no two things
+// happen within the margin of each other, nor within the margin of being one or
+// two hold-downs apart. The rule sees only times, never an outcome.
+type calendar struct {
+	dice
+	margin  int64
+	moments []int64
+}
+
+func (c *calendar) isClear(at int64) bool {
+	return !slices.ContainsFunc(c.moments, func(other int64) bool {
+		gap := max(at-other, other-at)
+		near := func(edge int64) bool { return gap > edge-c.margin && gap < edge+c.margin }
+		return near(0) || near(holdDown) || near(2*holdDown)
+	})
+}
+
+// book draws a clear moment within a range. It gives up if the range is crowded.
+func (c *calendar) book(low, high int64) (at int64, ok bool) {
+	for range 50 {
+		if at = c.between(low, max(low, high)); c.isClear(at) {
+			c.moments = append(c.moments, at)
+			return at, true
+		}
+	}
+	return 0, false
+}
+
+// bookFrom is book for something that must happen: it goes as far past the range as it has to.
+func (c *calendar) bookFrom(low, high int64) int64 {
+	for {
+		if at, ok := c.book(low, high); ok {
+			return at
+		}
+		high += day
+	}
+}
+
+// bookSpan books a beginning and an end, both before the limit.
+func (c *calendar) bookSpan(shortest, longest, limit int64) (from, length int64, ok bool) {
+	if from, ok = c.book(0, limit-shortest); !ok {
+		return 0, 0, false
+	}
+	to, ok := c.book(from+shortest, min(from+longest, limit))
+	return from, to - from, ok
+}

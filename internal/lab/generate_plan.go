@@ -1,0 +1,105 @@
+package lab
+
+import (
+	"fmt"
+	"strings"
+)
+
+// step is one step of a kind of rollover, and the range of days since the one before.
+type step struct {
+	id, action       string
+	soonest, longest int64
+}
+
+// rollovers lists what may follow the publication of K2. Some are unwise on purpose.
+var rollovers = [][]step{
+	{switchToK2, revokeK1, removeK1},
+	{switchToK2, revokeK1, removeK1},
+	{switchToK2, revokeK1, removeK1},
+	{switchToK2, removeK1},
+	{{"sign-with-both", "sign: [K1, K2]", 5, 30}, {"switch", "sign: [K2]", 5, 40}, revokeK1, removeK1},
+	{{"withdraw", "remove: [K2]", 5, 40}, {"republish", "publish: [K2]", 3, 15}, switchToK2, revokeK1},
+	{switchToK2, {"back-out", "sign: [K1]", 3, 20}, {"switch-again", "sign: [K2]", 5, 45}, revokeK1},
+	{{"emergency", "sign: [K2], revoke: [K1]", 10, 65}, removeK1},
+	{{"replace", "revoke: [K2], publish: [K3]", 10, 45}, {"switch", "sign: [K3], remove: [K2]", 15, 60}, revokeK1},
+	{
+		switchToK2, {"publish-next", "publish: [K3], revoke: [K1]", 5, 25},
+		{"switch-next", "sign: [K3], remove: [K1]", 15, 50}, {"revoke-next", "revoke: [K2]", 5, 20},
+	},
+}
+
+var (
+	switchToK2 = step{"switch", "sign: [K2]", 15, 75}
+	revokeK1   = step{"revoke", "revoke: [K1]", 5, 40}
+	removeK1   = step{"remove", "remove: [K1]", 5, 35}
+)
+
+const (
+	rsa2048 = "algorithm: RSASHA256, bits: 2048"
+	rsa3072 = "algorithm: RSASHA256, bits: 3072"
+	ecdsa   = "algorithm: ECDSAP256SHA256"
+)
+
+func (g *generator) plan(name string) string {
+	initial, steps := g.steps()
+	g.resignEvery = pick[int64](g.dice, 5, 7, 10, 10) * day
+	g.validity = g.resignEvery + pick[int64](g.dice, 7, 11, 20)*day
+	oldKey := pick(g.dice, rsa2048, rsa2048, rsa2048, ecdsa)
+	newKey := pick(g.dice, oldKey, oldKey, oldKey, oldKey, rsa3072, ecdsa)
+
+	var text strings.Builder
+	fmt.Fprintf(&text, "name: %s\nstart: 2027-01-01\nend: %s\n", name, duration(g.end))
+	fmt.Fprintf(&text, "zone:\n  dnskey_ttl: %s\n  signature_validity: %s\n  resign_every: %s\n  zsk: {%s%s}\n",
+		duration(g.ttl), duration(g.validity), duration(g.resignEvery), oldKey, g.zskRoll())
+	fmt.Fprintf(&text, "keys:\n  K1: {%s}\n", oldKey)
+	for _, key := range g.keys[1:] {
+		fmt.Fprintf(&text, "  %s: {%s}\n", key, newKey)
+	}
+	fmt.Fprintf(&text, "initial: {%s}\n%ssteps:\n%s", initial, g.rootOutage(), steps)
+	return text.String()
+}
+
+// steps draws a rollover and its dates.
+func (g *generator) steps() (initial, steps string) {
+	rollover, at := pick(g.dice, rollovers...), int64(0)
+	if g.percent(15) {
+		since := g.bookFrom(-45*day, -5*day)
+		initial = fmt.Sprintf("publish: [K1, K2], sign: [K1], published_since: {K2: %s}", duration(since))
+	} else {
+		initial = "publish: [K1], sign: [K1]"
+		rollover = append([]step{{"publish", "publish: [K2]", 3, 12}}, rollover...)
+	}
+	for _, s := range rollover {
+		at = g.bookFrom(at+s.soonest*day, at+s.longest*day)
+		steps += fmt.Sprintf("  - {id: %s, at: %s, %s}\n", s.id, duration(at), s.action)
+	}
+	g.end = g.bookFrom(at+5*day, at+20*day)
+	g.keys = []string{"K1", "K2"}
+	if strings.Contains(steps, "K3") {
+		g.keys = append(g.keys, "K3")
+	}
+	return initial, steps
+}
+
+// zskRoll may add one roll, during which the response is larger.
+func (g *generator) zskRoll() string {
+	if !g.percent(25) {
+		return ""
+	}
+	from, length, ok := g.bookSpan(10*day, 20*day, g.end)
+	if !ok {
+		return ""
+	}
+	return fmt.Sprintf(", rolls: [%s], overlap: %s", duration(from+length/2), duration(length/2))
+}
+
+func (g *generator) rootOutage() string {
+	if !g.percent(5) {
+		return ""
+	}
+	from, length, ok := g.bookSpan(3*day, 6*day, g.end)
+	if !ok {
+		return ""
+	}
+	return fmt.Sprintf("sites:\n  - {name: only, share: 100%%, outages: [{from: %s, for: %s}]}\n", duration(from), duration(length))
+}

@@ -1,0 +1,145 @@
+package lab
+
+import (
+	"fmt"
+	"strings"
+
+	"halvard.example/rollcall/internal/profile"
+)
+
+// group is the text of one resolver's fields.
+type group struct{ strings.Builder }
+
+func (f *group) set(field, format string, args ...any) {
+	fmt.Fprintf(f, "    %s: %s\n", field, fmt.Sprintf(format, args...))
+}
+
+func (f *group) list(field string, items []string) {
+	if len(items) > 0 {
+		f.set(field, "[%s]", strings.Join(items, ", "))
+	}
+}
+
+// population draws the subject and the chain of caches above it.
+func (g *generator) population(software string) string {
+	names := append([]string{"cache", "inner-cache"}[:g.caches], "subject")
+	groups := make([]string, len(names))
+	// The subject goes first, to have the pick of the calendar.
+	for i := g.caches; i >= 0; i-- {
+		var f group
+		fmt.Fprintf(&f, "  - name: %s\n", names[i])
+		f.set("count", "1")
+		if i == g.caches {
+			g.subject(&f, software)
+		} else {
+			g.cache(&f)
+		}
+		if i > 0 {
+			f.set("upstream", "%s", names[i-1])
+		}
+		groups[i] = f.String()
+	}
+	return "groups:\n" + strings.Join(groups, "")
+}
+
+func (g *generator) subject(f *group, software string) {
+	p := g.software(f, software, 12)
+	g.state(f)
+	g.downtime(f)
+	g.clock(f, p)
+	g.network(f)
+	if g.caches > 0 && (software == "unbound" || software == "bind") && g.percent(25) {
+		f.set("forward_first", "true")
+	}
+}
+
+func (g *generator) cache(f *group) {
+	g.software(f, pick(g.dice, "unbound", "unbound", "bind", "bind", "knot", "powerdns"), 35)
+	if g.percent(25) {
+		f.list("offline", g.outages(1, 10*day))
+	}
+}
+
+// software sets the program and its anchors, which are static in a share of those that could be automatic.
+func (g *generator) software(f *group, software string, staticPercent int) *profile.Profile {
+	p, _ := profile.Builtin(software)
+	f.set("software", "%s", software)
+	installPercent := 12
+	if !p.TracksKeys || g.percent(staticPercent) {
+		f.set("updates", "package")
+		installPercent = 55
+	}
+	f.set("anchors", "%s", pick(g.dice, "[K1]", "[K1]", "[K1]", "[K1]", "[K1, K2]"))
+	if p.TracksKeys && g.percent(35) {
+		f.set("anchor_form", "ds")
+	}
+	if !g.percent(installPercent) {
+		return p
+	}
+	if at, ok := g.book(0, g.end); ok {
+		all := strings.Join(g.keys, ", ")
+		f.set("installs", "[{at: %s, anchors: [%s]}]", duration(at), pick(g.dice, all, all, all, "K2"))
+	}
+	return p
+}
+
+func (g *generator) state(f *group) {
+	switch {
+	case g.percent(35):
+		f.set("state", "lost")
+	case g.percent(8):
+		f.set("state", "read-only")
+		if at, ok := g.book(0, g.end); ok && g.percent(80) {
+			f.set("read_only_from", "%s", duration(at))
+		}
+	}
+}
+
+func (g *generator) downtime(f *group) {
+	if g.percent(15) {
+		if at, ok := g.book(0, g.end*2/3); ok {
+			f.set("born", "%s", duration(at))
+		}
+	}
+	f.list("offline", g.outages(pick(g.dice, 0, 0, 1, 1, 2), 60*day))
+	var restarts []string
+	for range g.IntN(4) {
+		if at, ok := g.book(0, g.end); ok {
+			restarts = append(restarts, fmt.Sprintf("{at: %s}", duration(at)))
+		}
+	}
+	f.list("restarts", restarts)
+}
+
+func (g *generator) outages(count int, longest int64) (outages []string) {
+	for range count {
+		if from, length, ok := g.bookSpan(3*day, longest, g.end); ok {
+			outages = append(outages, fmt.Sprintf("{at: %s, for: %s}", duration(from), duration(length)))
+		}
+	}
+	return outages
+}
+
+// clock may set an error. It is either within every signature's validity or outside
+// them all, since in between the outcome depends on the hour of each refresh.
+func (g *generator) clock(f *group, p *profile.Profile) {
+	if !g.percent(20) {
+		return
+	}
+	tolerance, _ := p.Skew(g.validity)
+	harmless := []int64{-30*minute - tolerance*3/4, 20 * minute, 2 * day}
+	fatal := []int64{-g.resignEvery - 4*day, g.validity + 3*day}
+	f.set("clock_offset", "%s", duration(pick(g.dice, append(harmless, fatal...)...)))
+	f.set("clock_drift_ppm", "%d", g.IntN(81)-40)
+}
+
+func (g *generator) network(f *group) {
+	if g.percent(10) {
+		f.set("tcp", "false")
+	}
+	if g.percent(15) {
+		f.set("edns", "4096")
+		// The lab drops fragments at the root, so only on the path of the resolver that asks it.
+		f.set("fragments", "%t", g.caches > 0 || g.percent(50))
+	}
+}

@@ -1,0 +1,146 @@
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/lab/zone"
+	"halvard.example/rollcall/internal/root"
+)
+
+// bench is a trial in progress, inside its sandbox.
+type bench struct {
+	*order
+	network
+	zone      *zone.Zone
+	resolvers []*resolver
+	now       int64
+	// queries counts those that have reached the root in this step.
+	queries int
+	// droppedAt is when the root last left a query unanswered.
+	droppedAt int64
+}
+
+func runTrial(o *order) ([]History, error) {
+	z, err := zone.New(o.Timeline, rootAddresses, o.Keyring)
+	if err != nil {
+		return nil, err
+	}
+	b := &bench{order: o, zone: z, network: network{handlers: map[int]func(){}}, now: root.Always, droppedAt: root.Always}
+	for _, address := range rootAddresses {
+		if err := b.listen(address); err != nil {
+			return nil, fmt.Errorf("serving the root: %w", err)
+		}
+	}
+	for i := range o.Chain {
+		r, err := newResolver(o, i, z)
+		if err != nil {
+			return nil, err
+		}
+		defer r.stop()
+		b.resolvers = append(b.resolvers, r)
+	}
+	stops := newSchedule(&o.Trial)
+	for at := int64(-warmUp); at < o.Timeline.End; at = stops.next(at) {
+		if err := b.step(at); err != nil {
+			return nil, fmt.Errorf("at %s: %w", input.FormatDuration(at), err)
+		}
+	}
+	var histories []History
+	for _, r := range b.resolvers {
+		histories = append(histories, r.history)
+	}
+	return histories, nil
+}
+
+// step brings everything to one moment of the plan, and probes each resolver.
+// The clocks may already be a little past it, if the last step had to wait for timeouts.
+func (b *bench) step(at int64) error {
+	for _, r := range b.resolvers {
+		r.stopIfDue(at)
+		if err := r.protectState(at); err != nil {
+			return err
+		}
+	}
+	b.queries = 0
+	b.moveClocks(max(at, b.now+1))
+	for _, r := range b.resolvers {
+		if err := errors.Join(r.startIfDue(at), b.settle()); err != nil {
+			return err
+		}
+		status, err := b.probe(r)
+		if err != nil {
+			return err
+		}
+		if r.note(at, status) {
+			b.logf("%s: %s", r.Program, status)
+		}
+	}
+	return b.waitOutTimeouts()
+}
+
+// waitOutTimeouts goes second by second while a resolver may be waiting for a reply that the
+// root dropped. In one long step all its timeouts would end at once, and it would never retry.
+func (b *bench) waitOutTimeouts() error {
+	const longestTimeout, longestWait = 12, 120
+	for until := b.now + longestWait; b.now < min(b.droppedAt+longestTimeout, until); {
+		b.moveClocks(b.now + 1)
+		if err := b.settle(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *bench) moveClocks(to int64) {
+	b.now = to
+	for _, r := range b.resolvers {
+		r.clock.move(to)
+	}
+}
+
+// settle serves the root until no resolver can do anything more without a packet or a later time.
+func (b *bench) settle() error {
+	const shortestWait, longestWait, giveUpAfter = 40 * time.Microsecond, 2 * time.Millisecond, 5 * time.Minute
+	began := time.Now()
+	for wait := shortestWait; time.Since(began) < giveUpAfter; {
+		switch {
+		case b.serve(wait):
+			wait = shortestWait
+		case b.allAsleep() && !b.serve(0):
+			return nil
+		default:
+			wait = min(wait+wait/2, longestWait)
+		}
+	}
+	return errors.New("a resolver never came to rest")
+}
+
+// allAsleep reports whether there was an instant at which every thread slept. We look at
+// them one by one, and one could wake another behind our back, but not without running.
+func (b *bench) allAsleep() bool {
+	before := b.processorTime()
+	for _, r := range b.resolvers {
+		if r.process != nil && !r.process.asleep() {
+			return false
+		}
+	}
+	return b.processorTime() == before
+}
+
+func (b *bench) processorTime() (sum int64) {
+	for _, r := range b.resolvers {
+		if r.process != nil {
+			sum += r.process.processorTime()
+		}
+	}
+	return sum
+}
+
+// logf adds a line to the trial's log, which the resolvers write to as well.
+func (b *bench) logf(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "[%s] %s\n", input.FormatDuration(b.now), fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,77 @@
+package rig
+
+import (
+	"github.com/miekg/dns"
+	"golang.org/x/sys/unix"
+
+	"halvard.example/rollcall/internal/lab/zone"
+)
+
+// The client resends and gives up as a stub resolver does, in simulated seconds.
+const (
+	resendEvery = 5
+	patience    = 20
+)
+
+// probe asks a resolver for a signed name.
+func (b *bench) probe(r *resolver) (Status, error) {
+	if r.process == nil {
+		return Off, nil
+	}
+	query := new(dns.Msg).SetQuestion(zone.Probe, dns.TypeA).SetEdns0(dns.DefaultMsgSize, true)
+	query.AuthenticatedData = true
+	reply, err := b.exchange(r, query, unix.SOCK_DGRAM)
+	if reply != nil && reply.Truncated {
+		reply, err = b.exchange(r, query, unix.SOCK_STREAM)
+	}
+	switch {
+	case r.process.exited:
+		return Down, err
+	case reply == nil:
+		return Silent, err
+	case reply.Rcode != dns.RcodeSuccess || len(reply.Answer) == 0:
+		return Error, err
+	case !reply.AuthenticatedData:
+		return Insecure, err
+	}
+	return Secure, err
+}
+
+// exchange returns the resolver's reply, or nil if none comes. Time passes only while it sleeps on the query.
+func (b *bench) exchange(r *resolver, query *dns.Msg, kind int) (*dns.Msg, error) {
+	wire, err := query.Pack()
+	if err != nil {
+		return nil, err
+	}
+	fd, err := open(kind, r.address, unix.Connect)
+	if err != nil {
+		return nil, nil //nolint:nilerr // A refused connection is the resolver's failure, not the rig's.
+	}
+	var reply *dns.Msg
+	receive := func(message []byte) {
+		if m := new(dns.Msg); m.Unpack(message) == nil {
+			reply = m
+		}
+	}
+	if kind == unix.SOCK_STREAM {
+		b.watchStream(fd, receive)
+		sendFramed(fd, wire)
+	} else {
+		b.watch(fd, func() {
+			size, _ := unix.Read(fd, b.buffer[:])
+			receive(b.buffer[:max(size, 0)])
+		})
+	}
+	defer b.close(fd)
+
+	for waited := 0; waited <= patience && !r.process.exited; waited++ {
+		if kind == unix.SOCK_DGRAM && waited%resendEvery == 0 {
+			_, _ = unix.Write(fd, wire) // An error is a refusal, and so a lack of reply.
+		}
+		if err := b.settle(); err != nil || reply != nil {
+			return reply, err
+		}
+		b.moveClocks(b.now + 1)
+	}
+	return reply, nil
+}

@@ -1,0 +1,97 @@
+package rig
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// process is a running program, watched closely enough to tell when it has nothing left to do.
+type process struct {
+	command *exec.Cmd
+	// threads holds each thread's open stat file, the main thread's first.
+	threads []*os.File
+	exited  bool
+}
+
+// startProcess runs the command as an ordinary user, whom file permissions bind.
+func startProcess(command *exec.Cmd) (*process, error) {
+	ordinaryUser := []syscall.SysProcIDMap{{ContainerID: 1000, HostID: 0, Size: 1}}
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: unix.CLONE_NEWUSER, UidMappings: ordinaryUser, GidMappings: ordinaryUser,
+		AmbientCaps: []uintptr{unix.CAP_NET_BIND_SERVICE, unix.CAP_SETPCAP}, // systemd-resolved insists on these.
+		Pdeathsig:   unix.SIGKILL,
+	}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	p := &process{command: command}
+	p.findThreads()
+	return p, nil
+}
+
+func (p *process) kill() {
+	_ = p.command.Process.Kill() // It may have exited already.
+	_ = p.command.Wait()
+	p.forgetThreads()
+}
+
+func (p *process) forgetThreads() {
+	for _, thread := range p.threads {
+		_ = thread.Close()
+	}
+	p.threads = nil
+}
+
+func (p *process) findThreads() {
+	p.forgetThreads()
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", p.command.Process.Pid))
+	for _, path := range paths {
+		if thread, err := os.Open(path); err == nil {
+			p.threads = append(p.threads, thread)
+		}
+	}
+}
+
+// asleep reports whether every thread was waiting when we looked at it.
+func (p *process) asleep() bool {
+	for _, thread := range p.threads {
+		state, count := threadState(thread)
+		if count != len(p.threads) {
+			p.findThreads()
+			return false
+		}
+		p.exited = state == 'Z' && count == 1
+		if state != 'S' && !p.exited {
+			return false
+		}
+	}
+	return true
+}
+
+// threadState reads a thread's state and its process's number of threads. See proc_pid_stat(5).
+func threadState(stat *os.File) (state byte, threads int) {
+	const stateField, threadsField = 0, 17 // counted from the end of the name
+	var buffer [512]byte
+	n, err := unix.Pread(int(stat.Fd()), buffer[:], 0)
+	if err != nil {
+		return 0, 0
+	}
+	fields := bytes.SplitN(buffer[bytes.LastIndexByte(buffer[:n], ')')+2:n], []byte(" "), threadsField+2)
+	threads, _ = strconv.Atoi(string(fields[threadsField]))
+	return fields[stateField][0], threads
+}
+
+// processorTime is the nanoseconds that all its threads have run. See clock_getcpuclockid(3).
+func (p *process) processorTime() int64 {
+	const scheduled = 2
+	var t unix.Timespec
+	_ = unix.ClockGettime(int32(^p.command.Process.Pid<<3|scheduled), &t) // An exited process reads as zero.
+	return t.Nano()
+}

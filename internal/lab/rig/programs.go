@@ -1,0 +1,102 @@
+package rig
+
+import (
+	"embed"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"text/template"
+	"time"
+
+	"github.com/miekg/dns"
+)
+
+// program says how to find and start one resolver.
+type program struct {
+	// path is the executable, and debian its package.
+	path, debian string
+	arguments    string
+	// files maps each file that it reads at every start to a template in config/.
+	files map[string]string
+	// stateFile is where it keeps RFC 5011 state, if it does.
+	stateFile string
+}
+
+// Each program runs in a folder of its own, which holds state/ and cache/.
+var programs = map[string]program{
+	"unbound": {
+		path: "/usr/sbin/unbound", debian: "unbound", arguments: "-d -c unbound.conf",
+		files: map[string]string{"unbound.conf": "unbound.conf", "hints": "hints", "anchors": "anchors"}, stateFile: "unbound.state",
+	},
+	"bind": {
+		path: "/usr/sbin/named", debian: "bind9", arguments: "-g -4 -n 1 -c named.conf",
+		files: map[string]string{"named.conf": "named.conf", "hints": "hints"}, stateFile: "managed-keys.bind",
+	},
+	"knot": {
+		path: "/usr/sbin/kresd", debian: "knot-resolver", arguments: "-n -c kresd.conf .",
+		files: map[string]string{"kresd.conf": "kresd.conf", "anchors": "anchors"}, stateFile: "knot.state",
+	},
+	"powerdns": {
+		path: "/usr/sbin/pdns_recursor", debian: "pdns-recursor", arguments: "--config-dir=.",
+		files: map[string]string{"recursor.conf": "recursor.conf", "recursor.lua": "recursor.lua", "hints": "hints"},
+	},
+	"dnsmasq": {
+		path: "/usr/sbin/dnsmasq", debian: "dnsmasq-base", arguments: "--no-daemon --conf-file=dnsmasq.conf",
+		files: map[string]string{"dnsmasq.conf": "dnsmasq.conf"},
+	},
+	"resolved": {
+		path: "/usr/lib/systemd/systemd-resolved", debian: "systemd-resolved",
+		files: map[string]string{
+			"/run/systemd/resolved.conf.d/lab.conf":    "resolved.conf",
+			"/run/dnssec-trust-anchors.d/lab.positive": "resolved.positive",
+		},
+	},
+}
+
+// Programs lists the software that the rig can run, by the names of its profiles.
+func Programs() []string { return slices.Sorted(maps.Keys(programs)) }
+
+// holdDown is RFC 5011's add hold-down, which all the programs use.
+const holdDown = 30 * day
+
+// settings is what the templates in config/ draw on.
+type settings struct {
+	Address netip.Addr
+	Root    []netip.Addr
+	// Upstream is the cache to forward to, if it is valid.
+	Upstream     netip.Addr
+	ForwardFirst bool
+	EDNS         int
+	Automatic    bool
+	Anchors      []*dns.DNSKEY
+	AsDS         bool
+	// Stored is the RFC 5011 state to start from, and Now the resolver's own time.
+	Stored []storedKey
+	Now    time.Time
+}
+
+// storedKey is a key in a state file.
+type storedKey struct {
+	*dns.DNSKEY
+	Pending bool
+	// Seen is the first sighting, and Due the end of the hold-down.
+	Seen, Due time.Time
+}
+
+//go:embed config
+var configFiles embed.FS
+
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
+	"ds":    func(key *dns.DNSKEY) *dns.DS { return key.ToDS(dns.SHA256) },
+	"stamp": func(t time.Time) string { return t.UTC().Format("20060102150405") },
+}).ParseFS(configFiles, "config/*"))
+
+func (s *settings) render(name string) ([]byte, error) {
+	var text strings.Builder
+	if err := templates.ExecuteTemplate(&text, name, s); err != nil {
+		return nil, fmt.Errorf("writing %s: %w", name, err)
+	}
+	return []byte(text.String()), nil
+}

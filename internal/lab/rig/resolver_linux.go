@@ -1,0 +1,187 @@
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/lab/zone"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/root"
+)
+
+// resolver is one link of the chain: its folder, its clock and, while it runs, its process.
+type resolver struct {
+	*Link
+	program           program
+	order             *order
+	zone              *zone.Zone
+	address, upstream netip.Addr
+	folder            string
+	clock             *clock
+
+	process *process
+	// hasState is set once its state folder has been filled.
+	hasState bool
+	// operatedAt is when it was last brought in line with its schedule.
+	operatedAt int64
+	history    History
+}
+
+// resolverAddress gives each link an address in 127.0.0.0/8.
+func resolverAddress(index int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 0, 2, byte(index + 1)})
+}
+
+func newResolver(o *order, index int, z *zone.Zone) (*resolver, error) {
+	link := &o.Chain[index]
+	r := &resolver{
+		Link: link, program: programs[link.Program], order: o, zone: z,
+		address: resolverAddress(index), folder: fmt.Sprintf("%s/%d", workFolder, index), operatedAt: -warmUp - 1,
+	}
+	if index > 0 {
+		r.upstream = resolverAddress(index - 1)
+	}
+	if err := errors.Join(addAddress(index), os.MkdirAll(r.folder, 0o700)); err != nil {
+		return nil, err
+	}
+	var err error
+	r.clock, err = newClock(r.path("clock"), o.Timeline.Start, link)
+	return r, err
+}
+
+func (r *resolver) path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(r.folder, name)
+}
+
+// stopIfDue switches it off if its schedule says so. It comes before the clock
+// moves, so that a resolver does not see the moment at which it stops.
+func (r *resolver) stopIfDue(now int64) {
+	if !r.shouldRun(now) || r.restartsIn(r.operatedAt, now) {
+		r.stop()
+	}
+	r.operatedAt = now
+}
+
+func (r *resolver) stop() {
+	if r.process != nil {
+		r.process.kill()
+		r.process = nil
+	}
+}
+
+// startIfDue switches it on if its schedule says so. A program
+// that has exited stays down until its next scheduled restart.
+func (r *resolver) startIfDue(now int64) error {
+	if r.process != nil || !r.shouldRun(now) {
+		return nil
+	}
+	s := r.settings(now)
+	for name, template := range r.program.files {
+		if err := r.write(name, template, s); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(r.prepareState(s), r.protectState(now)); err != nil {
+		return err
+	}
+	command := exec.Command(filepath.Join(r.order.Unpacked, r.program.path), strings.Fields(r.program.arguments)...)
+	command.Dir = r.folder
+	command.Env = []string{"LD_PRELOAD=" + shimCopy, "ROLLCALL_CLOCK=" + r.path("clock"), "TZ=UTC"}
+	command.Stdout, command.Stderr = os.Stderr, os.Stderr
+	var err error
+	r.process, err = startProcess(command)
+	return err
+}
+
+func (r *resolver) settings(now int64) *settings {
+	s := &settings{
+		Address: r.address, Root: rootAddresses, Upstream: r.upstream, ForwardFirst: r.ForwardFirst, EDNS: r.EDNS,
+		Automatic: r.Updates == population.Automatic && r.program.stateFile != "",
+		Anchors:   r.zone.Anchors(r.image(now)), AsDS: r.AnchorsAsDS, Now: r.clock.reads(now),
+	}
+	if !r.hasState && (now < 0 || r.State != population.Lost) {
+		s.Stored = r.storedAtStart()
+	}
+	return s
+}
+
+// storedAtStart returns its first state, or nothing if it starts from its image alone.
+func (r *resolver) storedAtStart() []storedKey {
+	var stored []storedKey
+	accepted := r.Anchors
+	learned := r.learned(r.order.Timeline)
+	for _, l := range learned {
+		if l.PendingSince == root.Always {
+			accepted |= l.Key
+		} else if l.Key&r.Anchors == 0 {
+			seen := r.clock.reads(l.PendingSince)
+			stored = append(stored, storedKey{r.zone.Anchors(l.Key)[0], true, seen, seen.Add(holdDown * time.Second)})
+		}
+	}
+	if len(learned) == 0 && !r.HasLearned {
+		return nil
+	}
+	longAgo := r.clock.reads(-holdDown)
+	for _, key := range r.zone.Anchors(accepted) {
+		stored = append(stored, storedKey{key, false, longAgo, longAgo})
+	}
+	return stored
+}
+
+// prepareState fills its disk at the first start, and at every start if it loses its state.
+func (r *resolver) prepareState(s *settings) error {
+	if r.hasState && r.State != population.Lost {
+		return nil
+	}
+	r.hasState = true
+	for _, name := range []string{"state", "cache"} {
+		if err := errors.Join(os.RemoveAll(r.path(name)), os.Mkdir(r.path(name), 0o700)); err != nil {
+			return err
+		}
+	}
+	// BIND makes its own state from its configuration. The others need a copy of the image.
+	if !s.Automatic || r.Program == "bind" && len(s.Stored) == 0 {
+		return nil
+	}
+	return r.write(filepath.Join("state", r.program.stateFile), r.program.stateFile, s)
+}
+
+// protectState makes its state read-only once that is due.
+func (r *resolver) protectState(now int64) error {
+	if r.State != population.ReadOnly || now < r.ReadOnlyFrom || !r.hasState {
+		return nil
+	}
+	return filepath.WalkDir(r.path("state"), func(path string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, os.Chmod(path, 0o500))
+	})
+}
+
+func (r *resolver) write(name, template string, s *settings) error {
+	text, err := s.render(template)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(r.path(name)), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(r.path(name), text, 0o600)
+}
+
+// note records a probe's result, and reports whether it is news.
+func (r *resolver) note(at int64, status Status) bool {
+	if n := len(r.history); at < 0 || n > 0 && r.history[n-1].Status == status {
+		return false
+	}
+	r.history = append(r.history, Change{at, status})
+	return true
+}

@@ -1,0 +1,112 @@
+package rig
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/root"
+)
+
+// warmUp is how long before the start an already running resolver is switched on.
+const warmUp = hour
+
+// schedule chooses the moments at which the clock stops.
+type schedule struct {
+	// events holds the moments still to come at which something is done to the root or a resolver.
+	events []int64
+	coarse int64
+	// alertFor is how long after an event a cached key set may still hide its effect.
+	alertFor   int64
+	alertUntil int64
+}
+
+func newSchedule(t *Trial) *schedule {
+	s := &schedule{coarse: CoarseStep(t.Timeline), events: []int64{t.Timeline.End}}
+	for _, phase := range t.Timeline.Phases {
+		s.events = append(s.events, phase.From, phase.To-1)
+	}
+	for _, set := range t.Timeline.Sets {
+		s.alertFor = max(s.alertFor, set.TTL+FineStep)
+	}
+	for _, site := range t.Timeline.Sites {
+		s.addSpans(slices.Concat(site.Outages[:]...))
+	}
+	for _, link := range t.Chain {
+		s.events = append(s.events, link.Born, link.ReadOnlyFrom)
+		s.events = append(s.events, link.Restarts...)
+		s.addSpans(link.Outages)
+		for _, install := range link.Installs {
+			s.events = append(s.events, install.At)
+		}
+	}
+	slices.Sort(s.events)
+	return s
+}
+
+func (s *schedule) addSpans(spans []root.Span) {
+	for _, span := range spans {
+		s.events = append(s.events, span.From, span.To)
+	}
+}
+
+// next returns the first stop after now.
+func (s *schedule) next(now int64) int64 {
+	for len(s.events) > 0 && s.events[0] <= now {
+		s.events = s.events[1:]
+		s.alertUntil = now + s.alertFor
+	}
+	step := s.coarse
+	if now < s.alertUntil {
+		step = FineStep
+	}
+	onGrid := now + step - (now%step+step)%step
+	if len(s.events) == 0 {
+		return onGrid
+	}
+	return min(onGrid, s.events[0])
+}
+
+func inAny(spans []root.Span, at int64) bool {
+	return slices.ContainsFunc(spans, func(s root.Span) bool { return s.Contains(at) })
+}
+
+// shouldRun reports whether the resolver is switched on at a moment.
+func (l *Link) shouldRun(at int64) bool { return l.Born <= at && !inAny(l.Outages, at) }
+
+// restartsIn reports whether it is restarted after one moment, up to and including another.
+func (l *Link) restartsIn(after, upTo int64) bool {
+	due := func(at int64) bool { return after < at && at <= upTo }
+	return slices.ContainsFunc(l.Restarts, due) ||
+		slices.ContainsFunc(l.Installs, func(i population.Install) bool { return due(i.At) }) ||
+		slices.ContainsFunc(l.Outages, func(s root.Span) bool { return due(s.To) })
+}
+
+// image returns the anchors that its image holds at a moment.
+func (l *Link) image(at int64) root.Keys {
+	anchors := l.Anchors
+	for _, install := range l.Installs {
+		if install.At <= at {
+			anchors = install.Anchors
+		}
+	}
+	return anchors
+}
+
+// learned returns what an automatic resolver that is already running has in its state at the start.
+func (l *Link) learned(timeline *root.Timeline) []population.Learned {
+	if l.HasLearned || l.Born != root.Always {
+		return l.Learned
+	}
+	var learned []population.Learned
+	for i, key := range timeline.Keys {
+		since := key.PublishedSince
+		if since == root.Never || since == root.Always {
+			continue
+		}
+		if since <= -holdDown {
+			since = root.Always
+		}
+		learned = append(learned, population.Learned{Key: 1 << i, PendingSince: since})
+	}
+	return learned
+}

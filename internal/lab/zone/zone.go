@@ -1,0 +1,206 @@
+// Package zone turns a timeline into a real signed root zone, with throwaway
+// keys of the plan's algorithms and sizes, and answers DNS queries from it.
+package zone
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/internal/dnskey"
+	"halvard.example/rollcall/internal/root"
+)
+
+// Probe is a name that resolves only while a resolver accepts the root's keys.
+// Its TTL is so short that no cached answer can hide a failure.
+const Probe = "probe."
+
+// Server is the name of the root's name server.
+const Server = "ns."
+
+const (
+	probeTTL    = 5
+	serverTTL   = 6 * 24 * 3600
+	negativeTTL = 3600
+	// Only the key set's signatures follow the plan. All others outlast it by this margin.
+	dataMargin = 10 * 365 * 24 * 3600
+)
+
+// Zone is the root at every moment of a plan. It is safe for concurrent use.
+type Zone struct {
+	timeline *root.Timeline
+	keys     keys
+	// names lists the owners in canonical order.
+	names []string
+	data  map[rrsetID][]dns.RR
+
+	mu             sync.Mutex
+	signedKeySets  map[int]signed
+	dataSignatures map[signatureID]dns.RR
+}
+
+type rrsetID struct {
+	name   string
+	rrtype uint16
+}
+
+type signatureID struct {
+	rrsetID
+	zsk string
+}
+
+type signed struct{ records, signatures []dns.RR }
+
+// New builds the zone for a root that is served from the given addresses.
+func New(timeline *root.Timeline, addresses []netip.Addr, ring Keyring) (*Zone, error) {
+	keys, err := ring.keysFor(timeline)
+	if err != nil {
+		return nil, err
+	}
+	z := &Zone{
+		timeline: timeline, keys: keys, data: map[rrsetID][]dns.RR{},
+		signedKeySets: map[int]signed{}, dataSignatures: map[signatureID]dns.RR{},
+	}
+	z.addData(addresses)
+	z.addDenials()
+	return z, nil
+}
+
+// Anchors returns the DNSKEY records of some key-signing keys, in the order of their names.
+func (z *Zone) Anchors(keys root.Keys) []*dns.DNSKEY {
+	var records []*dns.DNSKEY
+	for _, name := range z.timeline.Names(keys) {
+		record := z.keys[name].as(dnskey.KSK)
+		record.Hdr.Ttl = uint32(z.timeline.Sets[0].TTL)
+		records = append(records, record)
+	}
+	return records
+}
+
+// Sentinel returns the RFC 8509 name that resolves only if the resolver trusts the key.
+func Sentinel(anchor *dns.DNSKEY) string {
+	return fmt.Sprintf("root-key-sentinel-is-ta-%05d.", anchor.KeyTag())
+}
+
+func header(name string, rrtype uint16, ttl uint32) dns.RR_Header {
+	return dns.RR_Header{Name: name, Rrtype: rrtype, Class: dns.ClassINET, Ttl: ttl}
+}
+
+func (z *Zone) add(rr dns.RR) {
+	id := rrsetID{rr.Header().Name, rr.Header().Rrtype}
+	z.data[id] = append(z.data[id], rr)
+	if !slices.Contains(z.names, id.name) {
+		z.names = append(z.names, id.name)
+	}
+}
+
+func (z *Zone) addData(addresses []netip.Addr) {
+	z.add(&dns.SOA{Hdr: header(".", dns.TypeSOA, negativeTTL), Ns: Server, Mbox: "lab.", Serial: 1, Minttl: negativeTTL})
+	z.add(&dns.NS{Hdr: header(".", dns.TypeNS, serverTTL), Ns: Server})
+	for _, address := range addresses {
+		z.add(addressRecord(Server, address, serverTTL))
+	}
+	example := netip.MustParseAddr("192.0.2.1")
+	z.add(addressRecord(Probe, example, probeTTL))
+	for _, anchor := range z.Anchors(^root.Keys(0)) {
+		z.add(addressRecord(Sentinel(anchor), example, probeTTL))
+	}
+}
+
+func addressRecord(name string, address netip.Addr, ttl uint32) dns.RR {
+	if address.Is4() {
+		return &dns.A{Hdr: header(name, dns.TypeA, ttl), A: address.AsSlice()}
+	}
+	return &dns.AAAA{Hdr: header(name, dns.TypeAAAA, ttl), AAAA: address.AsSlice()}
+}
+
+// addDenials adds the NSEC chain.
+func (z *Zone) addDenials() {
+	slices.SortFunc(z.names, compareNames)
+	for i, name := range z.names {
+		types := []uint16{dns.TypeRRSIG, dns.TypeNSEC}
+		if name == "." {
+			types = append(types, dns.TypeDNSKEY)
+		}
+		for id := range z.data {
+			if id.name == name {
+				types = append(types, id.rrtype)
+			}
+		}
+		slices.Sort(types)
+		next := z.names[(i+1)%len(z.names)]
+		z.add(&dns.NSEC{Hdr: header(name, dns.TypeNSEC, negativeTTL), NextDomain: next, TypeBitMap: types})
+	}
+}
+
+// compareNames gives the canonical order (RFC 4034, section 6.1) of lower-case names.
+func compareNames(a, b string) int {
+	left, right := dns.SplitDomainName(a), dns.SplitDomainName(b)
+	slices.Reverse(left)
+	slices.Reverse(right)
+	return slices.Compare(left, right)
+}
+
+// rrset returns the records of one name and type at a moment of the plan, if there are any.
+func (z *Zone) rrset(id rrsetID, at int64) (signed, error) {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	if id == (rrsetID{".", dns.TypeDNSKEY}) {
+		return z.keySet(z.timeline.SetAt(at))
+	}
+	s := signed{records: z.data[id]}
+	if len(s.records) == 0 {
+		return s, nil
+	}
+	for _, zsk := range z.timeline.SigningZoneKeys(at) {
+		signature, err := z.dataSignature(signatureID{id, zsk.Name})
+		if err != nil {
+			return signed{}, err
+		}
+		s.signatures = append(s.signatures, signature)
+	}
+	return s, nil
+}
+
+func (z *Zone) keySet(index int) (signed, error) {
+	if s, ok := z.signedKeySets[index]; ok {
+		return s, nil
+	}
+	response, err := z.timeline.Response(z.timeline.Sets[index], z.keys)
+	if err != nil {
+		return signed{}, err
+	}
+	var s signed
+	for _, rr := range response.Answer {
+		if rr.Header().Rrtype == dns.TypeRRSIG {
+			s.signatures = append(s.signatures, rr)
+		} else {
+			s.records = append(s.records, rr)
+		}
+	}
+	z.signedKeySets[index] = s
+	return s, nil
+}
+
+func (z *Zone) dataSignature(id signatureID) (dns.RR, error) {
+	if signature, ok := z.dataSignatures[id]; ok {
+		return signature, nil
+	}
+	records, zsk, start := z.data[id.rrsetID], z.keys[id.zsk], z.timeline.Start.Unix()
+	signature := &dns.RRSIG{
+		Hdr:        dns.RR_Header{Ttl: records[0].Header().Ttl},
+		Algorithm:  zsk.record.Algorithm,
+		KeyTag:     zsk.as(dnskey.ZSK).KeyTag(),
+		SignerName: ".",
+		Inception:  uint32(start - dataMargin),
+		Expiration: uint32(start + z.timeline.End + dataMargin),
+	}
+	if err := signature.Sign(zsk.signer, records); err != nil {
+		return nil, err
+	}
+	z.dataSignatures[id] = signature
+	return signature, nil
+}
