@@ -105,8 +105,8 @@ func (d *drawing) behaviour(b *Behaviour) {
 	}
 	b.State = State(d.fieldOr(fieldState, int64(b.State)))
 	b.Born = d.fieldOr(fieldBorn, root.Always)
-	d.restarts(b)
 	d.outages(b)
+	d.restarts(b)
 
 	b.ClockOffset = d.fieldOr(fieldClockOffset, 0)
 	b.ClockDriftPPB = d.fieldOr(fieldClockDrift, 0)

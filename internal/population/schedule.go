@@ -9,69 +9,59 @@ import (
 	"halvard.example/rollcall/internal/root"
 )
 
-// schedule yields the times of one entry of "restarts" or "offline", in order.
-// The n-th time does not depend on how many are taken.
-type schedule struct {
-	// at is the current time, root.Never once there are no more.
-	at             int64
-	n              int64
-	every, meanGap int64
-	gaps           draw.Key
-}
-
-func (d *drawing) schedule(entry place) schedule {
+// appendTimes appends the times of one entry of "restarts" or "offline", in order,
+// up to the plan's end. The n-th time does not depend on where that is.
+func (d *drawing) appendTimes(times []int64, entry place) []int64 {
 	if !d.applies(entry, scheduleShare) {
-		return schedule{at: root.Never}
+		return times
 	}
+	end := d.roster.timeline.End
 	if meanGap := d.number(d.child(entry, scheduleMeanGap), 0); meanGap > 0 {
-		s := schedule{meanGap: meanGap, gaps: draw.Key(entry.key.At(1))}
-		s.advance()
-		return s
+		gaps := draw.Key(entry.key.At(1))
+		for n, at := int64(1), int64(0); ; n++ {
+			if at += max(gaps.Exponential(n, meanGap), 1); at >= end {
+				return times
+			}
+			times = append(times, at)
+		}
 	}
 	if every := d.number(d.child(entry, scheduleEvery), 0); every > 0 {
-		return schedule{at: d.number(d.child(entry, scheduleOffset), 0), every: every}
+		for at := d.number(d.child(entry, scheduleOffset), 0); at < end; at += every {
+			times = append(times, at)
+		}
+	} else if at := d.number(d.child(entry, scheduleAt), root.Never); at < end {
+		times = append(times, at)
 	}
-	return schedule{at: d.number(d.child(entry, scheduleAt), root.Never)}
-}
-
-func (s *schedule) advance() {
-	s.n++
-	switch {
-	case s.meanGap > 0:
-		s.at += max(s.gaps.Exponential(s.n, s.meanGap), 1)
-	case s.every > 0:
-		s.at += s.every
-	default:
-		s.at = root.Never
-	}
+	return times
 }
 
 func (d *drawing) restarts(b *Behaviour) {
 	restarts, list := b.Restarts[:0], d.field(fieldRestarts)
-	first, end := max(b.Born+1, 0), d.roster.timeline.End
 	for i := range int(list.count) {
-		for s := d.schedule(d.child(list, i)); s.at < end; s.advance() {
-			if s.at >= first {
-				restarts = append(restarts, s.at)
-			}
-		}
+		restarts = d.appendTimes(restarts, d.child(list, i))
 	}
 	if list.count > 1 {
 		slices.Sort(restarts)
 		restarts = slices.Compact(restarts)
 	}
+	if first := max(b.Born+1, 0); len(restarts) > 0 && restarts[0] < first {
+		early, _ := slices.BinarySearch(restarts, first)
+		restarts = slices.Delete(restarts, 0, early)
+	}
 	b.Restarts = restarts
 }
 
+// outages comes before restarts, because it borrows that slice for the outages' starts.
 func (d *drawing) outages(b *Behaviour) {
 	outages, list := b.Outages[:0], d.field(fieldOffline)
 	for i := range int(list.count) {
 		entry := d.child(list, i)
-		for s := d.schedule(entry); s.at < d.roster.timeline.End; s.advance() {
+		b.Restarts = d.appendTimes(b.Restarts[:0], entry)
+		for n, at := range b.Restarts {
 			// Negative counters keep each outage's length apart from the entry's other draws.
-			length := d.number(d.at(entry.first+scheduleFor, draw.Key(entry.key.At(-1-s.n))), 0)
-			if length > 0 && s.at+length > 0 {
-				outages = append(outages, root.Span{From: s.at, To: s.at + length})
+			length := d.number(d.at(entry.first+scheduleFor, draw.Key(entry.key.At(int64(-1-n)))), 0)
+			if length > 0 && at+length > 0 {
+				outages = append(outages, root.Span{From: at, To: at + length})
 			}
 		}
 	}
