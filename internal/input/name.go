@@ -1,6 +1,7 @@
 package input
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -22,6 +23,9 @@ var wordBreaks = strings.NewReplacer(" ", "_", "-", "_")
 // Match finds name among the known ones, whatever its letter case and whether
 // its words are joined by spaces, hyphens or underscores.
 func Match(name string, known []string) (match string, ok bool) {
+	if slices.Contains(known, name) {
+		return name, true
+	}
 	folded := fold(name)
 	for _, candidate := range known {
 		if fold(candidate) == folded {

@@ -2,7 +2,8 @@ package input
 
 import (
 	"fmt"
-	"math/big"
+	"math"
+	"math/bits"
 	"regexp"
 	"strconv"
 	"strings"
@@ -14,7 +15,6 @@ import (
 const Whole int64 = 1_000_000_000
 
 var (
-	decimal = regexp.MustCompile(`^([0-9]{1,30}(\.[0-9]{0,30})?|\.[0-9]{1,30})([eE][-+]?[0-9]{1,2})?$`)
 	grouped = regexp.MustCompile(`^[1-9][0-9]{0,2}([,_' \x{a0}\x{202f}][0-9]{3})+(\.0+)?$`)
 	// pointGrouped is a thousand in much of Europe and one elsewhere.
 	pointGrouped = regexp.MustCompile(`^[1-9][0-9]{0,2}\.[0-9]{3}$`)
@@ -94,17 +94,79 @@ func ParseBool(text string) (bool, error) {
 
 // scaleDecimal returns an unsigned decimal times scale, rounded to the nearest.
 // It is not ok if the text is no such number or the product is too large.
+// An inventory calls it millions of times, so it stays within 128-bit integers.
 func scaleDecimal(text string, scale int64) (product int64, exact, ok bool) {
-	if !decimal.MatchString(text) {
-		return 0, false, false
-	}
-	number, ok := new(big.Rat).SetString(text)
+	const mostDigits = 19 // in a uint64
+	mantissa, exponent, ok := splitDecimal(text)
 	if !ok {
 		return 0, false, false
 	}
-	number.Mul(number, big.NewRat(scale, 1))
-	product, err := strconv.ParseInt(number.FloatString(0), 10, 64)
-	return product, number.IsInt(), err == nil
+	exact = true
+	for ; exponent < -mostDigits; exponent++ {
+		mantissa, exact = mantissa/10, exact && mantissa%10 == 0
+	}
+	for ; exponent > 0; exponent-- {
+		if mantissa > math.MaxUint64/10 {
+			return 0, false, false
+		}
+		mantissa *= 10
+	}
+	divisor := uint64(1)
+	for range -exponent {
+		divisor *= 10
+	}
+	high, low := bits.Mul64(mantissa, uint64(scale))
+	if high >= divisor {
+		return 0, false, false
+	}
+	quotient, remainder := bits.Div64(high, low, divisor)
+	if quotient >= math.MaxInt64 {
+		return 0, false, false
+	}
+	if remainder >= divisor-remainder {
+		quotient++
+	}
+	return int64(quotient), exact && remainder == 0, true
+}
+
+// splitDecimal reads "1.25" or "1.5e5" as mantissa times ten to the exponent.
+// It keeps the first 19 significant digits, more than a spreadsheet writes.
+func splitDecimal(text string) (mantissa uint64, exponent int, ok bool) {
+	number, rest := cutNumber(text)
+	if rest != "" {
+		power, err := strconv.ParseInt(rest[1:], 10, 8)
+		if err != nil || (rest[0] != 'e' && rest[0] != 'E') {
+			return 0, 0, false
+		}
+		exponent = int(power)
+	}
+	fraction := false
+	for _, c := range []byte(number) {
+		switch {
+		case c == '.' && fraction:
+			return 0, 0, false
+		case c == '.':
+			fraction = true
+			continue
+		case mantissa < 1e18:
+			mantissa, ok = 10*mantissa+uint64(c-'0'), true
+		default:
+			exponent++
+		}
+		if fraction {
+			exponent--
+		}
+	}
+	return mantissa, exponent, ok
+}
+
+// cutNumber splits text after its leading digits and points.
+func cutNumber(text string) (number, rest string) {
+	i := 0
+	for i < len(text) && (text[i] == '.' || ('0' <= text[i] && text[i] <= '9')) {
+		i++
+	}
+	return text[:i], text[i:]
 }
 
 func cutSign(text string) (rest string, negative bool) {
@@ -117,5 +179,6 @@ func cutSign(text string) (rest string, negative bool) {
 }
 
 func isDigits(text string) bool {
-	return text != "" && strings.Trim(text, "0123456789") == ""
+	number, rest := cutNumber(text)
+	return number != "" && rest == "" && !strings.Contains(number, ".")
 }

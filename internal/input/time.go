@@ -3,6 +3,7 @@ package input
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,17 +21,35 @@ const (
 	MaxDuration = 200 * Year
 )
 
-var (
-	durationTerm = regexp.MustCompile(`^([0-9]+(?:\.[0-9]+)?)\s*([a-z]+)[\s,]*`)
-	unitSeconds  = map[string]int64{
-		"s": 1, "sec": 1, "secs": 1, "second": 1, "seconds": 1,
-		"m": Minute, "min": Minute, "mins": Minute, "minute": Minute, "minutes": Minute,
-		"h": Hour, "hr": Hour, "hrs": Hour, "hour": Hour, "hours": Hour,
-		"d": Day, "day": Day, "days": Day,
-		"w": 7 * Day, "week": 7 * Day, "weeks": 7 * Day,
-		"y": Year, "year": Year, "years": Year,
+// unitSeconds returns the length of a unit, or 0. There are no months, which vary.
+func unitSeconds(unit string) int64 {
+	switch unit {
+	case "s", "sec", "secs", "second", "seconds":
+		return 1
+	case "m", "min", "mins", "minute", "minutes":
+		return Minute
+	case "h", "hr", "hrs", "hour", "hours":
+		return Hour
+	case "d", "day", "days":
+		return Day
+	case "w", "week", "weeks":
+		return 7 * Day
+	case "y", "year", "years":
+		return Year
 	}
-)
+	return 0
+}
+
+// cutTerm splits the first number and its unit from a duration in lower case.
+func cutTerm(text string) (number string, unit int64, rest string) {
+	number, rest = cutNumber(text)
+	rest = strings.TrimLeft(rest, " ")
+	i := 0
+	for i < len(rest) && 'a' <= rest[i] && rest[i] <= 'z' {
+		i++
+	}
+	return number, unitSeconds(rest[:i]), strings.TrimLeft(strings.TrimPrefix(rest[i:], ","), " ")
+}
 
 // ParseDuration reads "90s", "45d12h", "-4d", "1.5h" or "30 days" as whole seconds.
 func ParseDuration(text string) (int64, error) {
@@ -43,19 +62,20 @@ func ParseDuration(text string) (int64, error) {
 	}
 	var total int64
 	for first := true; first || rest != ""; first = false {
-		term := durationTerm.FindStringSubmatch(rest)
-		if term == nil || unitSeconds[term[2]] == 0 {
+		var number string
+		var unit int64
+		number, unit, rest = cutTerm(rest)
+		seconds, exact, ok := scaleDecimal(number, unit)
+		if !ok || unit == 0 {
 			return 0, fault.BadInputf("%s is not a duration", Quote(text)).WithFix("write it like 90s, 48h or 45d12h")
 		}
-		seconds, exact, ok := scaleDecimal(term[1], unitSeconds[term[2]])
-		if !ok || seconds > MaxDuration-total {
+		if seconds > MaxDuration-total {
 			return 0, fault.BadInputf("the duration %s is over the limit of %d years", Quote(text), MaxDuration/Year)
 		}
 		if !exact {
 			return 0, fault.BadInputf("the duration %s is not a whole number of seconds", Quote(text)).WithFix("round it")
 		}
 		total += seconds
-		rest = rest[len(term[0]):]
 	}
 	if negative {
 		return -total, nil
@@ -73,39 +93,56 @@ func FormatDuration(seconds int64) string {
 	}
 	var text []byte
 	for _, unit := range []string{"d", "h", "m", "s"} {
-		if count := seconds / unitSeconds[unit]; count > 0 {
+		if count := seconds / unitSeconds(unit); count > 0 {
 			text = fmt.Appendf(text, "%d%s", count, unit)
 		}
-		seconds %= unitSeconds[unit]
+		seconds %= unitSeconds(unit)
 	}
 	return string(text)
 }
 
-// dateLayouts holds the spellings that cannot be misread, the usual ones first.
-var dateLayouts = func() (layouts []string) {
-	days := []string{
-		"2006-1-2", "2006/1/2", "2006.1.2", "20060102",
-		"2 Jan 2006", "2 January 2006", "2-Jan-2006", "Jan 2, 2006", "January 2, 2006", "Jan 2 2006", "January 2 2006",
-	}
-	for _, day := range days {
-		layouts = append(layouts, day)
-		for _, clock := range []string{"T15:04:05", " 15:04:05", "T15:04", " 15:04", " 3:04:05 PM", " 3:04 PM"} {
-			for _, zone := range []string{"Z07:00", "", " Z07:00", "Z0700", " Z0700", "Z07", " UTC", " GMT"} {
+// dateLayouts holds the spellings that cannot be misread. A failed try is slow,
+// so those that start with the year are filed under the character that follows it.
+var dateLayouts = map[byte][]string{
+	'-': withClocks("2006-1-2"),
+	'/': withClocks("2006/1/2"),
+	'.': withClocks("2006.1.2"),
+	0:   withClocks("2 Jan 2006", "2-Jan-2006", "Jan 2, 2006", "2 January 2006", "January 2, 2006", "Jan 2 2006", "January 2 2006"),
+}
+
+func withClocks(days ...string) []string {
+	layouts := slices.Clone(days)
+	for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", "Z07", " UTC", " GMT"} {
+		for _, clock := range []string{" 15:04:05", "T15:04:05", " 15:04", "T15:04", " 3:04:05 PM", " 3:04 PM"} {
+			for _, day := range days {
 				layouts = append(layouts, day+clock+zone)
 			}
 		}
 	}
 	return layouts
-}()
+}
+
+// afterYear returns the mark that follows a leading year, or 0.
+func afterYear(text string) byte {
+	if len(text) >= len("2006-1-2") && isDigits(text[:4]) && (text[4] == '-' || text[4] == '/' || (text[4] == '.' && strings.Count(text, ".") > 1)) {
+		return text[4]
+	}
+	return 0
+}
 
 var yearLast = regexp.MustCompile(`^[0-9]{1,2}[-/.][0-9]{1,2}[-/.][0-9]{2,4}\b`)
 
 // ParseDate reads a date or a timestamp, to the second. One without a zone is in UTC.
 func ParseDate(text string) (time.Time, error) {
 	upper := strings.ToUpper(strings.TrimSpace(text))
-	for _, layout := range dateLayouts {
+	if len(upper) >= len("2006-01-02T15:04:05Z") && upper[10] == 'T' {
+		if date, err := time.Parse(time.RFC3339, upper); err == nil {
+			return time.Unix(date.Unix(), 0).UTC(), nil
+		}
+	}
+	for _, layout := range dateLayouts[afterYear(upper)] {
 		if date, err := time.Parse(layout, upper); err == nil {
-			return date.UTC().Truncate(time.Second), nil
+			return time.Unix(date.Unix(), 0).UTC(), nil
 		}
 	}
 	if yearLast.MatchString(upper) {
@@ -129,6 +166,11 @@ type Time struct {
 
 // ParseTime reads a date, a timestamp, or a duration after the start.
 func ParseTime(text string) (Time, error) {
+	if afterYear(text) != 0 {
+		if date, err := ParseDate(text); err == nil {
+			return Time{Seconds: date.Unix(), Absolute: true}, nil
+		}
+	}
 	seconds, durationErr := ParseDuration(text)
 	if durationErr == nil {
 		return Time{Seconds: seconds}, nil
