@@ -16,7 +16,7 @@ func init() { cobra.EnableCommandSorting = false }
 
 // addCommands lists every command, in the order of the help page.
 func (a *app) addCommands(root *cobra.Command) {
-	addGroup(root, "Prepare", a.importCommand(), a.checkCommand())
+	addGroup(root, "Prepare", a.initCommand(), a.importCommand(), a.checkCommand())
 
 	addGroup(root, "Rehearse")
 

@@ -30,6 +30,8 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 	refuses(t, readTTL, map[string]string{
 		"name: x\nmax_tll: 1h":          `f.yaml:2: unknown field "max_tll"; did you mean "max_ttl"?`,
 		"colour: red":                   "use one of name, max_ttl",
+		"{max_ttl: 1,000s}":             "a comma between braces",
+		"{max_ttl:1h}":                  "space after the colon",
 		"name: x":                       `f.yaml:1: "max_ttl" is missing`,
 		"\nmax_ttl: 60":                 `f.yaml:2: max_ttl: the duration "60" has no unit`,
 		"max_ttl: 1h\nmax_ttl: 2h":      "f.yaml:2: \"max_ttl\" is given twice",

@@ -178,7 +178,7 @@ func (v Value) Fields(known ...string) Fields {
 	for _, entry := range v.Entries() {
 		name, ok := Match(entry.Name, known)
 		if !ok {
-			entry.Key.Check(Unknown("field", entry.Name, known))
+			entry.Key.Check(unknownField(entry, known))
 			continue
 		}
 		if other, twice := fields.values[name]; twice {
@@ -188,6 +188,20 @@ func (v Value) Fields(known ...string) Fields {
 		fields.values[name] = entry.Value
 	}
 	return fields
+}
+
+// unknownField knows the two slips that YAML reads as a field without a value.
+func unknownField(entry Entry, known []string) *fault.Error {
+	err := Unknown("field", entry.Name, known)
+	switch number, _ := cutNumber(entry.Name); {
+	case entry.Value.Present():
+		return err
+	case number != "":
+		return err.WithFix("a comma between braces ends a value, so write the number or date before it without one")
+	case strings.Contains(entry.Name, ":"):
+		return err.WithFix("put a space after the colon")
+	}
+	return err
 }
 
 // Get returns a field, which may be missing.

@@ -3,6 +3,7 @@ package plan
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 
@@ -35,7 +36,7 @@ func toYAML(value any) ([]byte, error) {
 func restyle(node *yaml.Node, depth int) (holdsMap bool) {
 	if node.Kind == yaml.ScalarNode {
 		// The reader takes every value as text, except for those that mean null.
-		if plain := (yaml.Node{Kind: yaml.ScalarNode, Value: node.Value}); plain.ShortTag() != "!!null" {
+		if node.Value != "~" && !strings.EqualFold(node.Value, "null") {
 			node.Style, node.Tag = 0, ""
 		}
 		return false

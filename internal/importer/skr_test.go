@@ -1,0 +1,159 @@
+package importer
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/internal/check"
+	"halvard.example/rollcall/internal/dnskey"
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/plan"
+)
+
+func ceremonyKey(name byte) (dnskey.Key, ed25519.PrivateKey) {
+	seed := sha256.Sum256([]byte{name})
+	private := ed25519.NewKeyFromSeed(seed[:])
+	return dnskey.Key{Algorithm: dns.ED25519, Bits: 256, PublicKey: base64.StdEncoding.EncodeToString(private[32:])}, private
+}
+
+// response signs a bundle for each slot of ten days, from the given slot on. A slot lists its keys:
+// a digit is a zone-signing key and a letter a key-signing key, with "*" if it signs and "!" if it is revoked.
+func response(t *testing.T, firstSlot int, slots ...string) string {
+	t.Helper()
+	var text strings.Builder
+	text.WriteString(`<KSR domain="."><Response>` + "\n")
+	for i, slot := range slots {
+		from := time.Date(2027, 1, 1+10*(firstSlot+i), 0, 0, 0, 0, time.UTC)
+		until := from.AddDate(0, 0, 21)
+		inception, expiration := from.Format(time.RFC3339), until.Format(time.RFC3339)
+		fmt.Fprintf(&text, "<ResponseBundle><Inception>%s</Inception><Expiration>%s</Expiration>\n", inception, expiration)
+		var rrset []dns.RR
+		for word := range strings.FieldsSeq(slot) {
+			key, _ := ceremonyKey(word[0])
+			record := key.Record(dnskey.KSK)
+			if word[0] <= '9' {
+				record.Flags = dnskey.ZSK
+			} else if word[1:] == "!" {
+				record.Flags = dnskey.Revoked
+			}
+			rrset = append(rrset, record)
+			fmt.Fprintf(&text, "<Key><Flags>%d</Flags><Protocol>3</Protocol><Algorithm>15</Algorithm><PublicKey>%s</PublicKey></Key>\n",
+				record.Flags, key.PublicKey)
+		}
+		for k, word := range strings.Fields(slot) {
+			if len(word) == 1 {
+				continue
+			}
+			_, private := ceremonyKey(word[0])
+			sig := dns.RRSIG{
+				Algorithm: dns.ED25519, OrigTtl: 172800, SignerName: ".", KeyTag: rrset[k].(*dns.DNSKEY).KeyTag(),
+				Inception: uint32(from.Unix()), Expiration: uint32(until.Unix()),
+			}
+			if err := sig.Sign(private, rrset); err != nil {
+				t.Fatal(err)
+			}
+			fmt.Fprintf(&text, "<Signature><Algorithm>15</Algorithm><OriginalTTL>172800</OriginalTTL><KeyTag>%d</KeyTag>"+
+				"<SignatureInception>%s</SignatureInception><SignatureExpiration>%s</SignatureExpiration>"+
+				"<SignatureData>%s</SignatureData></Signature>\n", sig.KeyTag, inception, expiration, sig.Signature)
+		}
+		text.WriteString("</ResponseBundle>\n")
+	}
+	return text.String() + "</Response></KSR>"
+}
+
+// importTexts imports files with the given contents, naming the keys A and B.
+func importTexts(t *testing.T, contents ...string) (*PlanText, error) {
+	t.Helper()
+	var paths []string
+	for i, content := range contents {
+		paths = append(paths, filepath.Join(t.TempDir(), fmt.Sprint(i, ".xml")))
+		if err := os.WriteFile(paths[i], []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a, _ := ceremonyKey('A')
+	b, _ := ceremonyKey('B')
+	return ReadPlanText(paths, PlanOptions{Base: &plan.Plan{Keys: map[string]dnskey.Key{"A": a, "B": b}}})
+}
+
+func TestResponsesBecomeSteps(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		files []string
+		want  []string
+	}{
+		{"a rollover in files out of order, one of them twice", []string{
+			response(t, 3, "1 2 A B*", "2 A! B*", "2 B*"), response(t, 0, "1 A*", "1 A* B", "1 2 A* B"), response(t, 0, "1 A*"),
+		}, []string{
+			"{id: publish, at: 2027-01-11, publish: [B]}", "{id: switch, at: 2027-01-31, sign: [B]}",
+			"{id: revoke, at: 2027-02-10, revoke: [A]}", "{id: remove, at: 2027-02-20, remove: [A]}",
+			"{from: 2027-01-21, at: 2027-01-31, until: 2027-02-10}",
+		}},
+		{"a start in the middle of the revocation", []string{response(t, 0, "1 A! B*", "1 B*", "1 A! B*")},
+			[]string{"{id: revoke, at: 2027-01-01, revoke: [A]}", "{id: revoke-2, at: 2027-01-21, publish: [A], revoke: [A]}"}},
+		{"a standby key in a single bundle", []string{response(t, 0, "1 2 A* B")}, []string{"published_since: {B: 2027-01-01}"}},
+	} {
+		text, err := importTexts(t, c.files...)
+		if err != nil {
+			t.Fatalf("%s: %v", c.name, err)
+		}
+		for _, want := range c.want {
+			if !strings.Contains(text.YAML, want) {
+				t.Errorf("%s: no %s in\n%s", c.name, want, text.YAML)
+			}
+		}
+	}
+}
+
+func TestResponsesThatWillNotDo(t *testing.T) {
+	good := response(t, 0, "1 A*", "1 A* B")
+	for want, files := range map[string][]string{
+		"0.xml:5: the signature by key":       {strings.Replace(good, "<Flags>256", "<Flags>257", 1)},
+		"not those of its bundle":             {strings.Replace(good, "<Inception>2027-01-11", "<Inception>2027-01-12", 1)},
+		"2 keys and 0 signatures":             {response(t, 0, "1 A")},
+		"import only one of them":             {good, response(t, 1, "1 A*")},
+		"nothing is signed from 2027-02-01":   {good, response(t, 9, "1 A* B")},
+		"revoked, which cannot be undone":     {response(t, 0, "1 A* B", "1 A! B*", "1 A B*")},
+		"give the ceremony's signed response": {`<KSR domain="."><Request></Request></KSR>`},
+		"cannot read this XML":                {good[:len(good)/2]},
+		"import the two kinds apart":          {good, ". IN DS 1 8 1 2BB183AF5F22588179A53B0A98631FAD1A292118"},
+	} {
+		if _, err := importTexts(t, files...); fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestThePublicRootsCeremoniesOf2017(t *testing.T) {
+	paths, _ := filepath.Glob("../../../shared/data/ceremony/skr-root-2017-*.xml")
+	if len(paths) == 0 {
+		t.Skip("the public ceremony files are not beside the repository")
+	}
+	text, err := ReadPlanText(paths, PlanOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := check.Plan(text.Plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, r := range result.Responses {
+		got = append(got, fmt.Sprint(input.FormatDate(r.From)[5:], " ", r.Bytes))
+	}
+	want := []string{"01-01 1139", "01-11 864", "03-21 1139", "04-11 864", "06-20 1139", "09-19 1414"}
+	if !result.OK || !slices.Equal(got, want) || !strings.Contains(text.YAML, "{id: publish, at: 2017-07-11, publish: [K20326]}") {
+		t.Errorf("ok is %v and the sizes are %q for\n%s", result.OK, got, text.YAML)
+	}
+}
