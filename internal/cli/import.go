@@ -41,6 +41,7 @@ A private key is refused. The subcommands make inventories of resolvers.`,
 			return a.printPlanText(text, output)
 		},
 	}
+	cmd.AddCommand(a.importStateCommand(), a.importSignalsCommand())
 	cmd.Flags().StringVar(&base, "plan", "", "take the names of keys, and a ceremony's sites and limits, from this `PLAN`")
 	cmd.Flags().StringVar(&at, "at", "", "keep the trust anchors that are valid at this `DATE` (default now)")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -58,13 +59,14 @@ func (inv *Inventory) CSV() []byte {
 type inventoryImport struct {
 	InventoryOptions
 	Inventory
-	// leftOut holds the tags of keys without a name. named is set once any key has one.
-	leftOut map[uint16]bool
-	named   bool
+	// leftOut counts the resolvers that hold each key without a name.
+	leftOut map[uint16]int
+	// named is set once any key has a name.
+	named bool
 }
 
 func newInventoryImport(options InventoryOptions) (*inventoryImport, error) {
-	im := &inventoryImport{InventoryOptions: options, Inventory: Inventory{Notes: []string{}}, leftOut: map[uint16]bool{}}
+	im := &inventoryImport{InventoryOptions: options, Inventory: Inventory{Notes: []string{}}, leftOut: map[uint16]int{}}
 	for tag, name := range options.Names {
 		if _, err := strconv.ParseUint(tag, 10, 16); err != nil {
 			return nil, fault.BadInputf("--key: %s is not a key tag", input.Quote(tag)).WithFix("write it like --key 20326=K1")
@@ -127,10 +129,11 @@ func (im *inventoryImport) add(row Row) {
 // finish notes the keys that were left out, and checks the fields that the user set.
 func (im *inventoryImport) finish() (*Inventory, error) {
 	var tags []string
-	for _, tag := range slices.Sorted(maps.Keys(im.leftOut)) {
+	commonFirst := func(a, b uint16) int { return cmp.Or(cmp.Compare(im.leftOut[b], im.leftOut[a]), cmp.Compare(a, b)) }
+	for _, tag := range slices.SortedFunc(maps.Keys(im.leftOut), commonFirst) {
 		tags = append(tags, strconv.Itoa(int(tag)))
 	}
-	const mostListed = 20
+	const mostListed = 8
 	if len(tags) > mostListed {
 		tags = append(tags[:mostListed], "...")
 	}
@@ -177,4 +180,16 @@ func keyList(names []string) string {
 func jsonText(value any) string {
 	text, _ := json.Marshal(value) // Strings, lists and maps always encode.
 	return string(text)
+}
+
+// meantForInventory names the subcommand that reads a file, or returns nil if none does.
+func meantForInventory(file source) error {
+	firstLine, _, _ := bytes.Cut(file.data, []byte("\n"))
+	if (signals{}).add(strings.Fields(string(firstLine))) == nil {
+		return fault.BadInputf("this is a log of key-tag signals").At(file.path, 0).WithFix("use `rollcall import signals`")
+	}
+	if state, err := parseAnchorFile(string(file.data)); err == nil && state.software != "" {
+		return fault.BadInputf("this is an anchor file of %s", state.software).At(file.path, 0).WithFix("use `rollcall import state`")
+	}
+	return nil
 }

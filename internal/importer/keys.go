@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"maps"
@@ -105,7 +106,7 @@ func (im *planImport) keyFiles(files []source) error {
 	for _, file := range files {
 		entries, err := dnskey.Parse(file.path, file.data)
 		if err != nil {
-			return err
+			return cmp.Or(meantForInventory(file), err)
 		}
 		if bytes.Contains(file.data, []byte(";;state=")) {
 			im.notef("%s also holds a resolver's hold-down state, which `rollcall import state` reads.", file.path)

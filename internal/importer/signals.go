@@ -165,7 +165,7 @@ func (im *inventoryImport) signalledKeys(sources signals) (map[uint16]string, er
 		_, given := im.Names[strconv.Itoa(int(tag))]
 		switch {
 		case !ok || !given && im.Plan == nil && holders[tag]*100 < len(sources):
-			im.leftOut[tag] = true
+			im.leftOut[tag] = holders[tag]
 		case !given && im.keysWithTag(tag) > 1:
 			return nil, fault.BadInputf("the plan has two keys with the tag %d, which a signal cannot tell apart", tag).
 				WithFix("choose one with --key %d=NAME", tag)

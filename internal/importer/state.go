@@ -82,6 +82,8 @@ func splitArgument(argument string) (id, path string) {
 	return cmp.Or(strings.TrimSuffix(name, filepath.Ext(name)), name), argument
 }
 
+var lineBreaks = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 func readAnchorFile(path string) (*anchorFile, error) {
 	const limit = 1 << 20
 	data, err := input.ReadFile(path, limit)
@@ -91,7 +93,7 @@ func readAnchorFile(path string) (*anchorFile, error) {
 	if err := dnskey.RefusePrivate(path, data); err != nil {
 		return nil, err
 	}
-	file, err := parseAnchorFile(string(data))
+	file, err := parseAnchorFile(lineBreaks.Replace(string(data)))
 	if err != nil {
 		cause := fault.From(err)
 		return nil, cause.At(path, cause.Line)
@@ -114,7 +116,7 @@ func (im *inventoryImport) stateRow(id string, file *anchorFile) Row {
 	for _, key := range file.keys {
 		name, ok := im.nameOf(key.Tag(), key.Same)
 		if !ok {
-			im.leftOut[key.Tag()] = true
+			im.leftOut[key.Tag()]++
 		}
 		if !ok || slices.Contains(held, name) {
 			continue

@@ -56,7 +56,7 @@ func (b *binder) checkSchedules(field int, r ref) (err *fault.Error) {
 		b.items(r, func(c *term) {
 			for _, f := range []int{fieldRestarts, fieldOffline} {
 				if err == nil {
-					err = within(fieldNames[f], b.checkSchedules(f, c.first+ref(f-fieldSoftware)))
+					err = within(fieldNames[f], b.checkSchedules(f, c.field(f)))
 				}
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/input"
 )
@@ -48,8 +49,6 @@ func (f *csvFormat) readHeadings(line int) *fault.Error {
 			column, err = columnFor(f.headings[i])
 		}
 		switch {
-		case strings.Contains(f.headings[i], "\r"):
-			return fault.BadInputf("the lines end in a carriage return alone").At("", line).WithFix("save the file as CSV (UTF-8)")
 		case err != nil:
 			return err.At("", line)
 		case column >= 0 && slices.Contains(f.columns, column):
@@ -108,10 +107,10 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 	case filled == 0 || slices.Equal(record, f.headings):
 		return nil
 	case filled > len(f.columns):
-		return fault.BadInputf("the row has %d cells, and there are %d headings", filled, len(f.columns)).
+		return fault.BadInputf("the row has %s, and there are %d headings", display.Plural(filled, "cell"), len(f.columns)).
 			WithFix("put quotes around a cell that holds %q", f.separator)
 	case len(record) < len(f.columns) && slices.Max(f.columns[len(record):]) >= 0:
-		return fault.BadInputf("the row has %d cells, and there are %d headings", len(record), len(f.columns)).
+		return fault.BadInputf("the row has %s, and there are %d headings", display.Plural(len(record), "cell"), len(f.columns)).
 			WithFix("end it with %q for each empty cell, or remove it if it is not a resolver", f.separator)
 	}
 	for i, text := range record[:filled] {
@@ -125,39 +124,15 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 			return err
 		}
 	}
+	if isTotal(to.id) {
+		return fault.BadInputf("%s looks like a row of totals", input.Quote(to.id)).WithFix("remove it, or give the resolver another id")
+	}
 	return to.endRow(line)
 }
 
-// setText is set for a spreadsheet's cell, which is plain text unless it starts with a bracket.
-func (b *batch) setText(column int, text string) (err *fault.Error) {
-	n := node{shape: scalar, text: text}
-	if column < 0 || column >= fieldCount {
-		return b.set(column, &n)
-	}
-	recent := &b.recent[column]
-	if recent.text == text {
-		b.out = append(b.out, b.out[recent.start:recent.end]...)
-		return nil
-	}
-	if isFlow(column, text) {
-		if n, err = b.flow.read(text); err != nil {
-			return within(fieldNames[column], err)
-		}
-	}
-	recent.text, recent.start = text, len(b.out)
-	err = b.set(column, &n)
-	recent.end = len(b.out)
-	return err
-}
-
-func isFlow(column int, text string) bool {
-	if text == "null" && column != fieldOwner {
-		return true
-	}
-	if column == fieldOwner || column == fieldUpstream {
-		// A name may have brackets of its own.
-		name, _, _ := strings.Cut(text, ":")
-		return text[0] == '{' && drawOps[strings.Trim(name, `{ "`)] != opAbsent
-	}
-	return text[0] == '{' || text[0] == '['
+// isTotal spots a spreadsheet's last row, which as a resolver would double the users.
+func isTotal(id string) bool {
+	return slices.ContainsFunc([]string{"total", "totals", "subtotal", "grand total", "sum"}, func(label string) bool {
+		return strings.EqualFold(strings.TrimSuffix(id, ":"), label)
+	})
 }

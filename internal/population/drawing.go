@@ -65,13 +65,16 @@ func (r *Resolver) addBehaviour() *Behaviour {
 	return &r.Behaviours[n]
 }
 
+// field returns a candidate's own value for a resolver's field.
+func (t *term) field(f int) ref { return t.first + ref(f-fieldSoftware) }
+
 // overlay returns a recipe with the fields that a candidate names.
 func (p *program) overlay(base *recipe, candidate *term) recipe {
 	overlaid := *base
 	overlaid[fieldUpdates] = 0
-	for i := range ref(candidate.count) {
-		if p.terms[candidate.first+i].op != opAbsent {
-			overlaid[fieldSoftware+i] = candidate.first + i
+	for f := fieldSoftware; f < fieldCount; f++ {
+		if own := candidate.field(f); p.terms[own].op != opAbsent {
+			overlaid[f] = own
 		}
 	}
 	return overlaid

@@ -91,10 +91,10 @@ func drawGroup(count int, fields string) map[string]drawn {
 	return drawFiles("p.yaml", fmt.Sprintf("groups: [{name: g, count: %d, %s}]", count, fields))
 }
 
-func same(t *testing.T, want, got any, options ...cmp.Option) {
+func same(t *testing.T, want, got any) {
 	t.Helper()
 	byName := cmp.Comparer(func(a, b *profile.Profile) bool { return a.Name == b.Name })
-	if diff := cmp.Diff(want, got, append(options, cmpopts.EquateEmpty(), byName)...); diff != "" {
+	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), byName); diff != "" {
 		t.Fatalf("(-want +got):\n%s", diff)
 	}
 }

@@ -61,16 +61,7 @@ func (e *encoder) value(n *node, k *kind) (err *fault.Error) {
 
 func (e *encoder) scalar(text string, k *kind) *fault.Error {
 	if k.dated {
-		t, err := input.ParseTime(text)
-		if err != nil {
-			return fault.From(err)
-		}
-		if t.Absolute {
-			e.number(opDate, t.Seconds)
-		} else {
-			e.number(opNumber, t.Seconds)
-		}
-		return nil
+		return e.time(text)
 	}
 	if k.parse == nil {
 		return e.name(text, k)
@@ -85,6 +76,20 @@ func (e *encoder) scalar(text string, k *kind) *fault.Error {
 		return fault.BadInputf("%s is out of range", input.Quote(text)).WithFix("use %s to %s", k.format(k.min), k.format(k.max))
 	}
 	e.number(opNumber, number)
+	return nil
+}
+
+func (e *encoder) time(text string) *fault.Error {
+	switch t, err := input.ParseTime(text); {
+	case err != nil && len(text) == 5 && strings.Trim(text, "0123456789") == "":
+		return fault.From(err).WithFix("add s, m, h or d; if this is a spreadsheet's date, format the column as YYYY-MM-DD")
+	case err != nil:
+		return fault.From(err)
+	case t.Absolute:
+		e.number(opDate, t.Seconds)
+	default:
+		e.number(opNumber, t.Seconds)
+	}
 	return nil
 }
 
@@ -119,11 +124,12 @@ func checkText(text string) *fault.Error {
 
 func (e *encoder) list(n *node, k *kind) *fault.Error {
 	items := n.children
-	switch {
-	case n.shape == mapping:
+	switch n.shape {
+	case mapping:
 		items = e.expand(*n)
-	case n.shape == scalar:
+	case scalar:
 		items = e.shortList(n, k)
+	default:
 	}
 	if count := int64(len(items)); count < k.min {
 		return fault.BadInputf("the list is too short").WithFix("write it like %s", k.example)

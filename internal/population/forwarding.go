@@ -27,7 +27,7 @@ func (p *program) targets(rec *recipe, visit func(field int, to target)) {
 		})
 	}
 	each(fieldUpstream, rec[fieldUpstream])
-	p.items(rec[fieldCandidates], func(c *term) { each(fieldCandidates, c.first+fieldUpstream-fieldSoftware) })
+	p.items(rec[fieldCandidates], func(c *term) { each(fieldCandidates, c.field(fieldUpstream)) })
 }
 
 func (p *program) canBeOpaque(rec *recipe) (can bool) {

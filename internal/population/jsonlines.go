@@ -16,23 +16,24 @@ func (jsonLines) start([]byte) (int, *fault.Error) { return 0, nil }
 func (jsonLines) cut(block []byte) int { return bytes.LastIndexByte(block, '\n') + 1 }
 
 func (jsonLines) rows(block []byte, to *batch) *fault.Error {
+	var flow flowReader
 	line := 0
 	for text := range strings.Lines(string(block)) {
 		if line++; strings.TrimSpace(text) == "" {
 			continue
 		}
-		if err := jsonRow(strings.TrimSpace(text), line, to); err != nil {
+		if err := jsonRow(&flow, strings.TrimSpace(text), line, to); err != nil {
 			return err.At("", line)
 		}
 	}
 	return nil
 }
 
-func jsonRow(text string, line int, to *batch) *fault.Error {
+func jsonRow(flow *flowReader, text string, line int, to *batch) *fault.Error {
 	if text[0] != '{' || text[len(text)-1] != '}' {
 		return fault.BadInputf("the line is not one whole JSON object").WithFix(`write each resolver on one line, like {"id": "r1"}`)
 	}
-	object, err := to.flow.read(text)
+	object, err := flow.read(text)
 	if err != nil {
 		return err
 	}
@@ -49,7 +50,12 @@ func jsonRow(text string, line int, to *batch) *fault.Error {
 			return fault.BadInputf("%s is given twice", input.Quote(value.name)).WithFix("remove one")
 		}
 		seen[column] = true
-		if err := to.set(column, value); err != nil {
+		if value.shape == scalar {
+			err = to.setText(column, value.text)
+		} else {
+			err = to.set(column, value)
+		}
+		if err != nil {
 			return err
 		}
 	}

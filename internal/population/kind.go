@@ -97,7 +97,13 @@ func parseFlag(text string) (int64, error) {
 }
 
 func parseDecimal(unit int64) func(string) (int64, error) {
-	return func(text string) (int64, error) { return input.ParseDecimal(text, unit) }
+	return func(text string) (int64, error) {
+		// A comma is a decimal mark unless it could be marking thousands.
+		if whole, fraction, ok := strings.Cut(text, ","); ok && len(fraction) != 3 {
+			text = whole + "." + fraction
+		}
+		return input.ParseDecimal(text, unit)
+	}
 }
 
 func formatDecimal(unit int64) func(int64) string {

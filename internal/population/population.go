@@ -73,8 +73,7 @@ type flaw struct {
 }
 
 func (f *flaw) of(index int, name string) error {
-	f.index, f.name = index, name
-	within(fieldNames[f.field], f.err)
+	f.index, f.name, f.err = index, name, within(fieldNames[f.field], f.err)
 	return f
 }
 

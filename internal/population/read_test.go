@@ -25,7 +25,7 @@ func TestRowsDrawLikeGroups(t *testing.T) {
 	same(t, want, drawFiles("short.csv", headings+`g-1,"[Acme], Inc.","1,200",K1 K2,K1 K2@2026-12-30T10:00:00Z,mean_gap 9d; 1 Feb 2027,`+
 		`"{every: 7d, offset: 1d, for: {uniform: [1h, 2h]}}",at 5d anchors K1 K2 share 100%,FALSE`))
 	same(t, want, drawFiles("rows.jsonl", `{"id": "g-1", "owner": "[Acme]\u002c Inc.", "users": 1200, "anchors": ["K1", "K2"], "#note": {},`+
-		`"learned": ["K1", {"key": "K2", "pending_since": "2026-12-30T10:00:00Z"}], "restarts": [{"mean_gap": "9d"}, {"at": "2027-02-01"}],`+
+		`"learned": ["K1", {"key": "K2", "pending_since": "2026-12-30T10:00:00Z"}], "restarts": "[{mean_gap: 9d}, {at: 2027-02-01}]",`+
 		`"offline": [{"every": "7d", "offset": "1d", "for": {"uniform": ["1h", "2h"]}}], "site": null, "born": "",`+
 		`"installs": {"at": "5d", "anchors": "K1 K2"}, "tcp": false}`))
 }
@@ -35,6 +35,7 @@ func TestSpreadsheetsReadLikeCleanFiles(t *testing.T) {
 	want := must(combine("clean.csv", clean)).Manifest
 	for name, text := range map[string]string{
 		"semicolons": "sep=;\r\nID;Group;Clock Offset;TCP;Born;Loss\r\nb;lab;1m30s;FALSE;1 Feb 2027;0,5%\r\nä;lab;;TRUE;;\r\n",
+		"Macintosh":  strings.ReplaceAll(clean, "\n", "\r"),
 		"tabs":       strings.ReplaceAll(clean, ",", "\t"),
 		"title":      "Resolvers, March,,,,\n,,,,,\n" + clean + ",,,,,\n\n",
 		"spaces":     strings.ReplaceAll(clean, ",", " , "),
@@ -149,6 +150,7 @@ func TestBadInputNamesFileLineAndFix(t *testing.T) {
 		`i.csv:1: there are two columns "tcp"`:                                       rows("id,tcp,TCP\n"),
 		`i.csv:2: id: it is empty`:                                                   rows("id,users\n,4\n"),
 		`i.csv:2: the row has 3 cells, and there are 2 headings`:                     rows("id,anchors\nx,K1,K2\n"),
+		`i.csv:3: "Total" looks like a row of totals`:                                rows("id,users\nx,4\nTotal,4\n"),
 		`i.csv:2: not valid CSV`:                                                     rows("id,owner\nx,\"open\ny,b\n"),
 		`i.csv:2: born: the date "01/02/2027" has its day and month`:                 rows("id,born\nx,01/02/2027\n"),
 		`i.csv:2: owner: "M\xfcller" is not UTF-8 text`:                              rows("id,owner\nx,M\xfcller\n"),

@@ -72,22 +72,23 @@ func (g *generator) profile() string {
 			settings[change[0]] = pick(g, change[1:]...)
 		}
 	}
-	text := "{base: " + pick(g, profile.Names()...)
+	fields := []string{"base: " + pick(g, profile.Names()...)}
 	for _, setting := range profile.Settings() {
 		if value, ok := settings[setting.Name]; ok {
-			text += fmt.Sprintf(", %s: %q", setting.Name, value)
+			fields = append(fields, fmt.Sprintf("%s: %q", setting.Name, value))
 		}
 	}
-	return text + "}"
+	return "{" + strings.Join(fields, ", ") + "}"
 }
 
-func (g *generator) flowFields(fields map[string]string) (text string) {
+func (g *generator) flowFields(fields map[string]string) string {
+	var text strings.Builder
 	for _, name := range population.Fields() {
 		if value, ok := fields[name]; ok {
-			text += ", " + name + ": " + value
+			fmt.Fprintf(&text, ", %s: %s", name, value)
 		}
 	}
-	return text
+	return text.String()
 }
 
 func (g *generator) resolver(opaque bool) map[string]string {
@@ -105,7 +106,7 @@ func (g *generator) resolver(opaque bool) map[string]string {
 
 func (g *generator) behaviour() map[string]string {
 	oneOf := func(options ...string) func() string { return func() string { return pick(g, options...) } }
-	lists := func(most int, next func() string) func() string { return func() string { return g.some(most, next) } }
+	lists := func(next func() string) func() string { return func() string { return g.some(2, next) } }
 	fields := map[string]string{}
 	for _, f := range []struct {
 		name    string
@@ -116,13 +117,13 @@ func (g *generator) behaviour() map[string]string {
 		{"updates", 25, oneOf("automatic", "package", "manual")},
 		{"anchors", 25, g.anchors},
 		{"anchor_form", 15, oneOf("ds", "dnskey")},
-		{"learned", 15, lists(2, g.learned)},
-		{"installs", 25, lists(2, g.install)},
+		{"learned", 15, lists(g.learned)},
+		{"installs", 25, lists(g.install)},
 		{"state", 40, oneOf("kept", "lost", "lost", "read-only")},
 		{"read_only_from", 6, g.drawnTime},
 		{"born", 15, g.drawnTime},
-		{"restarts", 60, lists(2, func() string { return "{" + g.schedule() + "}" })},
-		{"offline", 35, lists(2, func() string { return "{" + g.schedule() + ", for: " + g.length() + "}" })},
+		{"restarts", 60, lists(func() string { return "{" + g.schedule() + "}" })},
+		{"offline", 35, lists(func() string { return "{" + g.schedule() + ", for: " + g.length() + "}" })},
 		{"clock_offset", 15, oneOf("-2h", "90s", "-4d", "12d", "{uniform: [-25d, 25d]}", "{uniform: [-2h, 2h]}")},
 		{"clock_drift_ppm", 12, oneOf("50", "-0.5", "{uniform: [-100000, 100000]}")},
 		{"edns", 25, oneOf("512", "1232", "1400", "4096")},
