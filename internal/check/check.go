@@ -3,6 +3,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -80,13 +81,7 @@ func Plan(p *plan.Plan) (*Result, error) {
 	c.sizes()
 	c.keyTags()
 	slices.SortStableFunc(c.Findings, func(a, b Finding) int {
-		switch {
-		case a.Severity == b.Severity:
-			return a.At.Compare(b.At)
-		case a.Severity == Error:
-			return -1
-		}
-		return 1
+		return cmp.Or(cmp.Compare(a.Severity, b.Severity), a.At.Compare(b.At)) // "error" sorts before "warning"
 	})
 	c.OK = c.Count(Error) == 0
 	return &c.Result, nil

@@ -50,16 +50,17 @@ func TestEveryFormGivesTheSameKey(t *testing.T) {
 
 func TestFilesThatWillNotDo(t *testing.T) {
 	for text, want := range map[string]string{
-		anchorXML(strings.Repeat("00", 32), wholeKeyXML):      "f:3: the digest of key 3613 does not match",
-		anchorXML(digest, wholeKeyXML)[:150]:                  "f:3: cannot read this XML",
-		anchorXML(digest[2:], ""):                             "not 64 hexadecimal digits",
-		"\n\n. IN DNSKEY 257 3 15 " + public[4:] + "\n":       "f:3: this is not a whole ED25519 public key",
-		"example.com. IN DNSKEY 257 3 15 " + public:           `for the zone "example.com."`,
-		". IN DNSKEY 257 3 3 " + public:                       "algorithm 3 is not supported",
-		". IN DNSKEY 256 3 15 " + public:                      "no key-signing key",
-		"\n. IN DS 3613 15 two " + digest:                     "f:2: not a DNS record",
-		"$INCLUDE /etc/hostname":                              "not a DNS record",
-		"Private-key-format: v1.2\nPrivateKey: " + public[4:]: "private key",
+		anchorXML(strings.Repeat("00", 32), wholeKeyXML):           "f:3: the digest of key 3613 does not match",
+		anchorXML(digest, wholeKeyXML)[:150]:                       "f:3: cannot read this XML",
+		anchorXML(digest[2:], ""):                                  "not 64 hexadecimal digits",
+		"\n\n. IN DNSKEY 257 3 15 " + public[4:] + "\n":            "f:3: this is not a whole ED25519 public key",
+		"example.com. IN DNSKEY 257 3 15 " + public:                `for the zone "example.com."`,
+		". IN DNSKEY 257 3 3 " + public:                            "algorithm 3 is not supported",
+		". IN DNSKEY 256 3 15 " + public:                           "no key-signing key",
+		"\n. IN DS 3613 15 two " + digest:                          "f:2: not a DNS record",
+		strings.Repeat("$GENERATE 1-65000 a$ A 192.0.2.1\n", 1000): "over the limit",
+		"$INCLUDE /etc/hostname":                                   "not a DNS record",
+		"Private-key-format: v1.2\nPrivateKey: " + public[4:]:      "private key",
 	} {
 		if _, err := Parse("f", []byte(text)); fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)

@@ -12,8 +12,12 @@ import (
 	"halvard.example/rollcall/internal/input"
 )
 
-// maxEntries is far more keys than any trust anchor file holds.
-const maxEntries = 256
+const (
+	// maxEntries is far more keys than any trust anchor file holds.
+	maxEntries = 256
+	// maxRecords is several whole root zones. A file's size does not bound it, because of $GENERATE.
+	maxRecords = 200_000
+)
 
 // ParseRData reads a key-signing key from the data of a record, the way RData
 // writes it. The record's type is "DNSKEY" or "DS".
@@ -28,15 +32,21 @@ func ParseRData(recordType, rdata string) (Key, error) {
 		WithFix("give what follows the word %s: three numbers, then the key or digest", recordType)
 }
 
+// pasted undoes what mail and web pages do to the white space of a record.
+var pasted = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
+
 // parseRecords reads zone file syntax, and passes over zone-signing keys and other types of record.
 func parseRecords(file string, data []byte) (entries []Entry, err error) {
+	data = []byte(pasted.Replace(string(data)))
 	source := bytes.NewReader(data)
 	parser := dns.NewZoneParser(source, ".", "")
 	parser.SetDefaultTTL(0)
+	records := 0
 	for record, more := parser.Next(); more; record, more = parser.Next() {
 		entry, ok, err := fromRecord(record)
-		if ok && len(entries) == maxEntries {
-			err = fault.BadInputf("the file is over the limit of %d keys", maxEntries)
+		if records++; records > maxRecords || (ok && len(entries) == maxEntries) {
+			err = fault.BadInputf("the file is over the limit of %d records or %d keys", maxRecords, maxEntries).
+				WithFix("keep only the root's own DNSKEY or DS records")
 		}
 		if err != nil {
 			// The parser takes bytes one at a time, so it stands at the end of this record.

@@ -2,8 +2,12 @@ package input
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
+	"regexp"
+	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
 
@@ -55,14 +59,14 @@ func (d *Document) Err() error {
 
 func parse(file string, data []byte) (*yaml.Node, *fault.Error) {
 	var root *yaml.Node
-	decoder := yaml.NewDecoder(Text(bytes.NewReader(data)))
+	decoder := yaml.NewDecoder(Text(bytes.NewReader(joinSurrogates(data))))
 	for {
 		var document yaml.Node
 		switch err := decoder.Decode(&document); {
 		case errors.Is(err, io.EOF):
 			return root, checkSize(file, root)
 		case err != nil:
-			return nil, syntaxError(file, err)
+			return nil, syntaxError(file, data, err)
 		case len(document.Content) == 0 || isNull(document.Content[0]):
 		case root != nil:
 			return nil, fault.BadInputf("the file holds a second document").At(file, document.Line).WithFix("keep one in each file")
@@ -72,13 +76,42 @@ func parse(file string, data []byte) (*yaml.Node, *fault.Error) {
 	}
 }
 
-func syntaxError(file string, err error) *fault.Error {
-	message, line := err.Error(), 0
-	if loadErr, ok := errors.AsType[*yaml.LoadError](err); ok {
+// jsonEscape matches each escape in turn, so that an escaped backslash does not start another.
+var jsonEscape = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\.`)
+
+// joinSurrogates spells out the one thing in JSON that YAML lacks: a character escaped as a UTF-16 pair.
+func joinSurrogates(data []byte) []byte {
+	if !json.Valid(data) {
+		return data
+	}
+	return jsonEscape.ReplaceAllFunc(data, func(escape []byte) []byte {
+		var character string
+		if len(escape) == len(`\n`) || json.Unmarshal([]byte(`"`+string(escape)+`"`), &character) != nil {
+			return escape
+		}
+		return []byte(character)
+	})
+}
+
+func syntaxError(file string, data []byte, cause error) *fault.Error {
+	message, line := cause.Error(), 0
+	if loadErr, ok := errors.AsType[*yaml.LoadError](cause); ok {
 		message, line = loadErr.Message, loadErr.Mark.Line
 	}
-	return fault.BadInputf("not valid YAML or JSON: %s", message).At(file, line).
-		WithFix("check the brackets, quotes and indentation (spaces, not tabs) here and just above, and that the file is saved as UTF-8")
+	err := fault.BadInputf("not valid YAML or JSON: %s", message).At(file, line)
+	lines := strings.Split(string(data), "\n")
+	line = min(line, len(lines))
+	switch near := "\n" + strings.Join(lines[max(line-2, 0):line], "\n"); {
+	case !utf8.Valid(data):
+		return err.WithFix("check that the file is text, saved as UTF-8")
+	case strings.Contains(near, "\u00a0"):
+		return err.WithFix("replace the no-break space on this line or the one above with an ordinary space")
+	case strings.Contains(near, "\n```"):
+		return err.WithFix("remove the Markdown fence")
+	case strings.Contains(near, "\n\t") && !strings.HasPrefix(lines[0], "{"):
+		return err.WithFix("indent with spaces, not tabs")
+	}
+	return err.WithFix("check the brackets, quotes and indentation here and just above")
 }
 
 // checkSize refuses an empty document, and one whose aliases loop or multiply without bound.

@@ -26,12 +26,21 @@ func TestDocumentsAsPeopleSaveThem(t *testing.T) {
 	})
 }
 
+func TestJSONEscapes(t *testing.T) {
+	doc := Load("f.json", []byte(`"\ud83d\udd27 \\ud83d\\udd27 \u00e9\/"`))
+	if got, want := doc.Root().Text(), `🔧 \ud83d\udd27 é/`; got != want {
+		t.Errorf("got %q, %v; want %q", got, doc.Err(), want)
+	}
+}
+
 func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 	refuses(t, readTTL, map[string]string{
 		"name: x\nmax_tll: 1h":          `f.yaml:2: unknown field "max_tll"; did you mean "max_ttl"?`,
 		"colour: red":                   "use one of name, max_ttl",
 		"{max_ttl: 1,000s}":             "a comma between braces",
 		"{max_ttl:1h}":                  "space after the colon",
+		"name:\n\tmax_ttl: 1h":          "not tabs",
+		"name:\u00a0x\nmax_ttl: 1h":     "no-break space",
 		"name: x":                       `f.yaml:1: "max_ttl" is missing`,
 		"\nmax_ttl: 60":                 `f.yaml:2: max_ttl: the duration "60" has no unit`,
 		"max_ttl: 1h\nmax_ttl: 2h":      "f.yaml:2: \"max_ttl\" is given twice",

@@ -32,7 +32,7 @@ func refuses(t *testing.T, parse func(string) (int64, error), cases map[string]s
 func TestDurations(t *testing.T) {
 	accepts(t, ParseDuration, map[string]int64{
 		"90s": 90, "48H": 2 * Day, "45d12h": 45*Day + 12*Hour, "-4d": -4 * Day, "+1w": 7 * Day, "0": 0,
-		"1.5d": 36 * Hour, " 2 days, 3 hours ": 51 * Hour, "010m": 10 * Minute, "1y": Year,
+		"1.5d": 36 * Hour, "2 days, 3 hours": 51 * Hour, "010m": 10 * Minute, "1y": Year,
 	})
 	refuses(t, ParseDuration, map[string]string{
 		"172800": "no unit", "": "not a duration", "3 months": "not a duration", "1d2": "not a duration", "d": "not a duration",

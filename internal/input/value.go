@@ -1,6 +1,7 @@
 package input
 
 import (
+	"fmt"
 	"strings"
 	"time"
 
@@ -43,12 +44,18 @@ func (v Value) File() string { return v.doc.file }
 // Line is where the value is written or, if it is missing, where its parent is.
 func (v Value) Line() int { return v.line }
 
-// Failf records an error at this value. The result is there to take a fix.
-func (v Value) Failf(format string, args ...any) *fault.Error {
+// Failf records an error at this value.
+func (v Value) Failf(format string, args ...any) Failure {
 	err := fault.BadInputf(format, args...)
 	v.Check(err)
-	return err
+	return Failure{err}
 }
+
+// Failure is an error that has been recorded, and can still take a fix.
+type Failure struct{ err *fault.Error }
+
+// WithFix sets the likely fix.
+func (f Failure) WithFix(format string, args ...any) { f.err.Fix = fmt.Sprintf(format, args...) }
 
 // Check records err at this value, unless it is nil or the document already has an error.
 func (v Value) Check(err error) {

@@ -140,11 +140,11 @@ func TestRoundedSharesAreMadeWhole(t *testing.T) {
 }
 
 func TestKeyFilesThatWillNotDo(t *testing.T) {
-	const secret = "c2VjcmV0LXNlY3JldA"
+	const material = "AAAABBBBCCCC"
 	for content, want := range map[string]string{
-		"Private-key-format: v1.3\nAlgorithm: 15 (ED25519)\nPrivateKey: " + secret: "private key",
-		"-----BEGIN EC PRIVATE KEY-----\n" + secret:                                "private key",
-		". " + secret + "\n":                           "not a DNS record",
+		"Private-key-format: v1.3\nAlgorithm: 15 (ED25519)\nPrivateKey: " + material: "private key",
+		"-----BEGIN EC PRIVATE KEY-----\n" + material:                                "private key",
+		". " + material + "\n":                         "not a DNS record",
 		string(must(os.ReadFile("testdata/two.keys"))): "pick exactly one with tag",
 	} {
 		dir := t.TempDir()
@@ -154,7 +154,7 @@ func TestKeyFilesThatWillNotDo(t *testing.T) {
 			}
 		}
 		_, err := Read(filepath.Join(dir, "p.yaml"))
-		if text := fmt.Sprint(err); !strings.Contains(text, "p.yaml:12:") || !strings.Contains(text, want) || strings.Contains(text, secret) {
+		if text := fmt.Sprint(err); !strings.Contains(text, "p.yaml:12:") || !strings.Contains(text, want) || strings.Contains(text, material) {
 			t.Errorf("got %v, want %q and no secret", err, want)
 		}
 	}
@@ -163,6 +163,7 @@ func TestKeyFilesThatWillNotDo(t *testing.T) {
 func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 	const saved = 2 // publish and switch
 	old := must(edited(t, "", ""))
+	_, afterSwitch, _ := strings.Cut(textbook, "  - {id: switch")
 	for _, c := range []struct {
 		old, replacement string
 		want             fault.Kind
@@ -176,7 +177,7 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 		{"sign: [K2]", "sign: [K2], revoke: [K1]", fault.Refused},
 		{"id: switch", "id: swap", fault.Refused},
 		{"  - {id: switch", "  - {id: slipped, at: 59d}\n  - {id: switch", fault.Refused},
-		{textbook[strings.Index(textbook, "  - {id: switch"):], "", fault.Refused},
+		{"  - {id: switch" + afterSwitch, "", fault.Refused},
 		{"start: 2027-01-01", "start: 2027-01-02", fault.Refused},
 		{"48h", "24h", fault.Refused},
 		{"3072", "2048", fault.Refused},

@@ -65,7 +65,7 @@ func checkKind(document input.Value) {
 		switch {
 		case entry.Name == "groups":
 			entry.Key.Failf("this is a population, not a plan").WithFix("give it with --population")
-		case entry.Name == "format" && entry.Value.Int() != formatVersion:
+		case entry.Name == "format" && entry.Value.Int() > formatVersion:
 			entry.Value.Failf("the plan has format %d and this release reads format %d", entry.Value.Int(), formatVersion).
 				WithFix("use a newer release of Rollcall")
 		}
@@ -211,7 +211,7 @@ func limited(value input.Value, most int) []input.Value {
 func label(value input.Value) string {
 	const longest = 100
 	text := value.Text()
-	unprintable := strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) })
+	unprintable := strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) && !unicode.Is(unicode.Join_Control, r) })
 	if text == "" || unprintable || utf8.RuneCountInString(text) > longest {
 		value.Failf("%s will not do as a name", input.Quote(text)).WithFix("use 1 to %d printable characters", longest)
 	}
