@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -243,4 +245,23 @@ func BenchmarkReadInventory(b *testing.B) {
 func BenchmarkDrawInventory(b *testing.B) {
 	headings, rows := unlikeRows(200_000)
 	benchmarkDraws(b, bind(testPlan(), must(combine("a.csv", headings+strings.Join(rows, "")))))
+}
+
+func TestDocsDescribeEveryFieldWithExamplesThatWork(t *testing.T) {
+	pages := string(must(os.ReadFile("../../docs/populations.md"))) + string(must(os.ReadFile("../../docs/inventories.md")))
+	for _, field := range population.Fields() {
+		if !strings.Contains(pages, "`"+field+"`") {
+			t.Errorf("the docs lack the field %s", field)
+		}
+	}
+	files := map[string]string{"yaml": "p.yaml", "csv": "i.csv", "json": "i.jsonl"}
+	examples := regexp.MustCompile("(?s)```(yaml|csv|json)\n(.*?)```").FindAllStringSubmatch(pages, -1)
+	for _, example := range examples {
+		if err := must(combine(files[example[1]], example[2])).Check(testPlan()); err != nil {
+			t.Error(err)
+		}
+	}
+	if len(examples) == 0 {
+		t.Error("the docs have no examples")
+	}
 }
