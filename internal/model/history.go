@@ -1,0 +1,134 @@
+package model
+
+import (
+	"sort"
+
+	"halvard.example/rollcall/internal/root"
+)
+
+// History is everything that a shared cache offered during a plan. Influence flows
+// only downstream, so a cache can be run to the end before any of its clients.
+// A nil History keeps nothing; a complete one is safe for concurrent use.
+type History struct {
+	world    *World
+	upstream Upstream
+	// froms holds the first second of each stretch, apart so that it is quick to search.
+	froms     []int64
+	stretches []stretch
+	latest    Holding
+}
+
+// stretch is a time in which a cache held one copy of the set, or renewed it at a fixed period.
+type stretch struct {
+	held Holding
+	// A series with a period renews from a site, or from the cache's own upstream.
+	series
+	site      uint8
+	inherited bool
+	// until is when anything but the set's signatures and expiry next changes.
+	until int64
+}
+
+// series is a run of fetches that begin from first to last, end lag later, and keep their set for life.
+type series struct{ first, last, period, lag, life int64 }
+
+// note records what the resolver offers from now on, if that has changed.
+func (h *History) note(r *Resolver, now int64) {
+	if h == nil {
+		return
+	}
+	held := r.Offer(now).Holding
+	if len(h.stretches) > 0 && held == h.latest {
+		return
+	}
+	h.world, h.upstream, h.latest = r.env.World, r.env.Upstream, held
+	if !h.continues(held, now) {
+		h.add(now, stretch{held: held})
+	}
+}
+
+// continues extends the last series, if the new holding is its next renewal.
+func (h *History) continues(held Holding, now int64) bool {
+	if len(h.stretches) == 0 {
+		return false
+	}
+	s := &h.stretches[len(h.stretches)-1]
+	if s.period == 0 || now != s.last+s.period+s.lag || held != h.renewal(s, now-s.lag) || !h.alike(held, s.held) {
+		return false
+	}
+	s.last += s.period
+	return true
+}
+
+// repeat records skipped fetches, each of which renewed the set as the one that just ended did.
+func (h *History) repeat(r *Resolver, now int64, got *reply, skipped series) {
+	if h == nil {
+		return
+	}
+	h.note(r, now)
+	if h.latest.Set != noSet {
+		h.add(skipped.first+skipped.lag, stretch{held: h.latest, series: skipped, site: got.site, inherited: got.inherited})
+	}
+}
+
+func (h *History) add(from int64, s stretch) {
+	if last := len(h.froms) - 1; last >= 0 && h.froms[last] == from {
+		h.stretches[last] = s
+		return
+	}
+	h.froms, h.stretches = append(h.froms, from), append(h.stretches, s)
+}
+
+func (h *History) complete() {
+	if h == nil {
+		return
+	}
+	h.froms = append(h.froms, root.Never)
+	until := root.Never
+	for i := len(h.stretches) - 1; i >= 0; i-- {
+		h.stretches[i].until = until
+		if i > 0 && !h.alike(h.stretches[i-1].held, h.stretches[i].held) {
+			until = h.froms[i]
+		}
+	}
+}
+
+func (h *History) alike(a, b Holding) bool {
+	if a.Set == noSet || b.Set == noSet {
+		return a == b
+	}
+	return a.Bogus == b.Bogus && h.world.eraOf[a.Set] == h.world.eraOf[b.Set]
+}
+
+// Offer returns what the cache offered at the end of a second.
+func (h *History) Offer(now int64) Offer {
+	i := sort.Search(len(h.froms), func(i int) bool { return h.froms[i] > now }) - 1
+	s, end := &h.stretches[i], h.froms[i+1]
+	offer := Offer{Holding: s.held, Outlook: Outlook{Until: s.until, Renewal: end, RhythmFrom: root.Never}}
+	if s.period == 0 {
+		return offer
+	}
+	began := min(s.first+(now-h.froms[i])/s.period*s.period, s.last)
+	offer.Holding = h.renewal(s, began)
+	if began < s.last {
+		offer.Renewal = began + s.period + s.lag
+	}
+	if !s.inherited {
+		offer.RhythmFrom, offer.RhythmUntil = h.froms[i], min(end, s.last+s.period+s.lag)
+		offer.LeastLife = s.life - s.period - s.lag
+	}
+	return offer
+}
+
+// renewal returns what a cache holds after the fetch of a series that began at the given time.
+func (h *History) renewal(s *stretch, began int64) Holding {
+	held, ended := s.held, began+s.lag
+	held.Expires = began + s.life
+	if s.inherited {
+		above := h.upstream.Offer(ended)
+		held.Set, held.Expires = above.Set, min(held.Expires, above.Expires)
+	} else {
+		held.Set = h.world.setAt(ended - h.world.Sites[s.site].Propagation)
+	}
+	return held
+}

@@ -1,0 +1,178 @@
+package model
+
+import (
+	"halvard.example/rollcall/internal/anchor"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/profile"
+	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+// life is what happens to a resolver from outside: its birth, restarts, outages and installs.
+type life struct {
+	due Moment
+	// on is set while it should be serving, and crashed when it should be but its daemon is down.
+	on, crashed bool
+	// restart, outage and install index the first of each that is not over.
+	restart, outage, install int32
+	image                    root.Keys
+	starts                   int
+	// planned is the next event of its schedules.
+	planned int64
+	crashAt int64
+	// frozen is the state that a read-only disk holds.
+	frozen *anchor.Store
+}
+
+// live handles whatever is due at the start of a second.
+func (r *Resolver) live(now int64) {
+	if now >= r.life.crashAt {
+		r.halt()
+		r.life.crashed = true
+	}
+	if now >= r.life.planned {
+		r.followSchedules(now)
+	}
+	r.unsettle()
+	r.scheduleLife(now)
+}
+
+func (r *Resolver) followSchedules(now int64) {
+	wasOn := r.life.on
+	restarted := r.advanceSchedules(now)
+	r.freezeIfReadOnly(now)
+	switch {
+	case !r.life.on:
+		r.halt()
+	case !wasOn:
+		r.cache.trouble = verdict.NoCause // it has no clients left to fail until a fetch does
+		if now > r.behaviour.Born {
+			r.missKeys(now)
+		}
+		r.boot(now)
+	case restarted:
+		r.boot(now)
+	}
+}
+
+// advanceSchedules applies every install up to now, sets whether the resolver is on, and plans the next event.
+func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
+	b, l := r.behaviour, &r.life
+	l.planned = root.Never
+	for ; int(l.restart) < len(b.Restarts); l.restart++ {
+		if at := b.Restarts[l.restart]; at > now {
+			l.planned = at
+			break
+		}
+		restarted = true
+	}
+	for ; int(l.install) < len(b.Installs); l.install++ {
+		install := b.Installs[l.install]
+		if install.At > now {
+			l.planned = min(l.planned, install.At)
+			break
+		}
+		r.install(install.Anchors)
+		restarted = true
+	}
+	l.on = now >= b.Born
+	if !l.on {
+		l.planned = min(l.planned, b.Born)
+	}
+	for ; int(l.outage) < len(b.Outages); l.outage++ {
+		if outage := b.Outages[l.outage]; outage.From > now {
+			l.planned = min(l.planned, outage.From)
+			break
+		} else if outage.To > now {
+			l.on, l.planned = false, min(l.planned, outage.To)
+			break
+		}
+	}
+	if b.State == population.ReadOnly && b.ReadOnlyFrom > now {
+		l.planned = min(l.planned, b.ReadOnlyFrom)
+	}
+	return restarted
+}
+
+func (r *Resolver) scheduleLife(now int64) {
+	next := min(r.life.planned, r.life.crashAt)
+	for _, edge := range [...]int64{r.cache.oldDataUntil, r.cache.newDataFrom} {
+		if edge > now {
+			next = min(next, edge)
+		}
+	}
+	r.life.due = At(next, StageLife)
+}
+
+func (r *Resolver) install(anchors root.Keys) {
+	r.life.image = anchors
+	switch {
+	case r.life.starts == 0:
+		r.seed()
+	case r.automatic && r.profile.InstallsReseed:
+		r.store.Trust(anchors)
+		if r.life.frozen != nil {
+			r.life.frozen.Trust(anchors)
+		}
+	}
+}
+
+func (r *Resolver) seed() {
+	supported := r.env.World.supportedKeys(r.profile)
+	r.store.Seed(r.profile, supported, r.life.image, r.behaviour.AnchorsAsDS)
+}
+
+func (r *Resolver) freezeIfReadOnly(now int64) {
+	b := r.behaviour
+	if r.automatic && b.State == population.ReadOnly && now >= b.ReadOnlyFrom && r.life.frozen == nil && r.life.starts > 0 {
+		frozen := r.store
+		r.life.frozen = &frozen
+	}
+}
+
+// halt stops the daemon, which empties its cache.
+func (r *Resolver) halt() {
+	r.abandonFetches()
+	r.cache.empty()
+	r.life.crashAt = root.Never
+}
+
+// boot starts the daemon, or starts it again. It fetches the key set at once.
+func (r *Resolver) boot(now int64) {
+	r.halt()
+	r.life.starts++
+	r.cache.since = now
+	r.freezeIfReadOnly(now)
+	if r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues {
+		r.life.crashed = true
+		return
+	}
+	r.reloadAnchors(now)
+	first := &r.askers[refetch]
+	if r.automatic && !r.store.Off {
+		first = &r.askers[probe]
+	}
+	first.due = r.firstTry(now)
+}
+
+func (r *Resolver) reloadAnchors(now int64) {
+	known := r.store.Trusted | r.store.Pending
+	switch {
+	case !r.automatic || r.behaviour.State == population.Lost:
+		r.seed()
+	case r.life.frozen != nil:
+		r.store = *r.life.frozen
+	}
+	r.blame.forgotten |= known &^ (r.store.Trusted | r.store.Pending)
+	if r.automatic {
+		r.store.Restart(r.clock.elapsed(now))
+	}
+}
+
+// writeState is called whenever the program would save its anchors.
+func (r *Resolver) writeState(now int64) {
+	if r.life.frozen != nil && r.profile.WhenReadOnly == profile.Exits {
+		r.life.crashAt = min(r.life.crashAt, now+1)
+		r.scheduleLife(now)
+	}
+}

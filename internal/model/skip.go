@@ -1,0 +1,180 @@
+package model
+
+import (
+	"halvard.example/rollcall/internal/draw"
+	"halvard.example/rollcall/internal/root"
+)
+
+// Skipping makes the cost of a resolver follow what changes, not how many days pass.
+//
+// While a fetch is under way, everything that it consults narrows asker.calm to the
+// time at which the answer could differ: the site's next key set, an outage, an
+// overloaded second, the upstream cache's next change. If the fetch then changes no
+// anchor, each repeat that ends before that time would do nothing but set the same
+// timers again. So the timers move on by whole periods, and the meter gets the
+// repeats as one series.
+//
+// Any rule that makes a fetch depend on the time must narrow calm too. The engine's
+// tests compare Run with the plain scheduler on random plans to catch one that does not.
+
+// skip passes over repeats of the fetch that just ended, and returns how many.
+func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) (repeats int64) {
+	if r.skipUntil <= now || a.calm <= now {
+		a.calm = 0
+		return 0
+	}
+	r.narrowCalm(a, now, got, c)
+	period, single := c.period, true
+	if got.inherited && c.secure {
+		period, single = r.inheritedCycle(a, now, got, c)
+	}
+	horizon := r.horizon(a, now, c)
+	next, lag := a.due.Second(), now-a.began
+	if period > lag && next+lag < horizon {
+		repeats = (horizon-lag-next-1)/period + 1
+		if !single || r.needsLastFetch(a, got) {
+			repeats--
+		}
+		if r.behaviour.LossPPB < draw.Billion {
+			repeats = min(repeats, a.untilLoss)
+			a.untilLoss -= repeats
+		}
+	}
+	if repeats > 0 {
+		r.moveTimers(a, now, got, c, period, repeats)
+	}
+	r.offerCalm(a, c, period)
+	return repeats
+}
+
+// narrowCalm adds what the resolver's own clock and timers can change.
+func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
+	w := r.env.World
+	a.calm = min(a.calm, r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(now)))-clockRounding)
+	if got.set == noSet {
+		return
+	}
+	if c.secure {
+		if rough, until := root.Within(w.rough, now); rough {
+			a.calm = 0
+		} else {
+			a.calm = min(a.calm, until)
+		}
+	}
+	if r.clock.punctual {
+		return
+	}
+	set, margin := &w.Sets[got.set], int64(0)
+	if c.secure {
+		margin = set.TTL + r.budget()
+	}
+	a.calm = min(a.calm, r.clock.sameUntil(set, now, margin))
+	if got.inherited {
+		sameSet := got.outlook.Renewal
+		if now >= set.From+w.slowest+r.env.staleness() { // no older set is left anywhere
+			sameSet = max(sameSet, w.replacedAt(got.set))
+		}
+		a.calm = min(a.calm, sameSet)
+	}
+}
+
+// inheritedCycle returns the period of a resolver whose TTLs come from its upstream
+// cache, or zero if it has none yet, and whether each period holds a single fetch.
+func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) (period int64, single bool) {
+	held, outlook := &r.cache, &got.outlook
+	ownLife := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
+	// Fetches can go uncounted only if none can be lost, and nobody below needs to know of them.
+	mayNotCount := a.untilLoss > r.env.World.End && r.env.History == nil
+
+	if a.kind == probe {
+		// Each probe sets the cache's timer anew, so the fetches between two probes leave no trace.
+		if mayNotCount && now == a.began && r.askers[refetch].untilLoss > r.env.World.End {
+			return c.period, true
+		}
+		a.calm = min(a.calm, outlook.RhythmUntil)
+		if min(ownLife, outlook.LeastLife) > c.period+r.budget() {
+			return c.period, true
+		}
+		return 0, true
+	}
+
+	a.calm = min(a.calm, outlook.RhythmUntil)
+	if ownLife <= outlook.LeastLife {
+		return c.period, true
+	}
+	if held.expires != got.expires || held.expires <= now {
+		return 0, true
+	}
+	// Two expiries taken from one rhythm lie at the same point of it, so what lay between them repeats.
+	previous, sameRhythm := held.inheritedExpiry, held.inheritedAt >= outlook.RhythmFrom
+	held.inheritedExpiry, held.inheritedAt = held.expires, a.began
+	if single = previous == a.began; sameRhythm && (single || mayNotCount && !r.automatic) {
+		return held.expires - previous, single
+	}
+	return 0, true
+}
+
+// horizon returns the first second that a skipped fetch may not reach.
+func (r *Resolver) horizon(a *asker, now int64, c cycle) int64 {
+	horizon := min(a.calm, r.skipUntil, r.life.due.Second())
+	for kind := range r.askers {
+		switch other := &r.askers[kind]; {
+		case other == a:
+		case other.active || other.due.Second() <= now:
+			return 0
+		case a.kind == probe && other.kind == refetch && c.renews:
+			// Each probe puts the refetch off again.
+		default:
+			horizon = min(horizon, max(other.due.Second(), other.calm))
+		}
+	}
+	return horizon
+}
+
+// needsLastFetch reports whether the last repeat leaves more behind than its timers.
+func (r *Resolver) needsLastFetch(a *asker, got *reply) bool {
+	return r.store.Pending != 0 || r.env.History != nil || got.inherited && a.kind == probe
+}
+
+func (r *Resolver) moveTimers(a *asker, now int64, got *reply, c cycle, period, repeats int64) {
+	first := a.due.Second()
+	last := first + (repeats-1)*period
+	a.due = r.firstTry(last + period)
+	r.cache.inheritedAt = root.Always
+	if !c.renews || got.set == noSet {
+		return
+	}
+	life := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
+	r.env.History.repeat(r, now, got, series{first: first, last: last, period: period, lag: now - a.began, life: life})
+	if a.kind == probe {
+		again := last + period + r.budget() + 1
+		if !got.inherited {
+			again = max(again, last+life)
+		}
+		r.askers[refetch].due = r.firstTry(again)
+	}
+}
+
+// offerCalm leaves in calm how far the other askers may skip past this one's fetches.
+func (r *Resolver) offerCalm(a *asker, c cycle, period int64) {
+	switch {
+	case a.kind == probe && c.renews, period == 0:
+		a.calm = 0
+	case r.behaviour.LossPPB < draw.Billion && a.untilLoss < r.env.World.End && a.due != Never:
+		a.calm = min(a.calm, a.due.Second()+a.untilLoss*period)
+	}
+}
+
+// unsettle withdraws every asker's promise that its next fetch changes nothing.
+func (r *Resolver) unsettle() {
+	for kind := range r.askers {
+		r.askers[kind].calm = 0
+	}
+}
+
+// unsettleOthers is unsettle for a change that a repeat of the asker's own fetch would not make again.
+func (r *Resolver) unsettleOthers(a *asker) {
+	calm := a.calm
+	r.unsettle()
+	a.calm = calm
+}

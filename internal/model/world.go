@@ -1,0 +1,144 @@
+package model
+
+import (
+	"halvard.example/rollcall/internal/draw"
+	"halvard.example/rollcall/internal/profile"
+	"halvard.example/rollcall/internal/root"
+)
+
+const (
+	hour = 3600
+	day  = 24 * hour
+)
+
+// World is a timeline, indexed for the questions that resolvers ask. It is safe for concurrent use.
+type World struct {
+	*root.Timeline
+	// eras groups the sets that differ only in their signatures' dates; eraOf is by set.
+	eras  []era
+	eraOf []int32
+	// setByBlock holds the set in force at the start of each block of time.
+	setByBlock []int32
+	// rough holds the times around a ZSK roll that is too quick for some cache.
+	rough []root.Span
+
+	fastest, slowest int64 // propagation delays
+	longestTTL       int64
+	// Signatures are valid from backdated before they are made until spare after the last site replaces them.
+	backdated, spare int64
+	validity         int64
+}
+
+// era is a run of consecutive sets with the same keys, signers, TTL and size.
+type era struct {
+	root.Span
+	first *root.KeySet
+}
+
+const blockBits = 14
+
+// NewWorld indexes a timeline.
+func NewWorld(t *root.Timeline) *World {
+	w := &World{Timeline: t, fastest: root.Never, spare: root.Never}
+	for _, site := range t.Sites {
+		w.fastest, w.slowest = min(w.fastest, site.Propagation), max(w.slowest, site.Propagation)
+	}
+	first := &t.Sets[0]
+	w.backdated, w.validity = first.From-first.Inception, first.Expiration-first.Inception
+	for i := range t.Sets {
+		set := &t.Sets[i]
+		w.longestTTL = max(w.longestTTL, set.TTL)
+		w.spare = min(w.spare, set.Expiration-min(w.replacedAt(int32(i)), t.End)-w.slowest)
+		w.addToEra(set)
+	}
+	for at := first.From; at < t.End+1<<blockBits; at += 1 << blockBits {
+		w.setByBlock = append(w.setByBlock, int32(t.SetAt(at)))
+	}
+	w.findRoughTimes()
+	return w
+}
+
+func (w *World) addToEra(set *root.KeySet) {
+	last := len(w.eras) - 1
+	if last < 0 || !sameButForDates(w.eras[last].first, set) {
+		if last >= 0 {
+			w.eras[last].To = set.From
+		}
+		w.eras = append(w.eras, era{root.Span{From: set.From, To: root.Never}, set})
+	}
+	w.eraOf = append(w.eraOf, int32(len(w.eras)-1))
+}
+
+func sameButForDates(a, b *root.KeySet) bool {
+	return a.Published == b.Published && a.Revoked == b.Revoked && a.Signers == b.Signers &&
+		a.TTL == b.TTL && a.Bytes == b.Bytes
+}
+
+// findRoughTimes collects the times in which any resolver could hold a set that
+// does not match the zone's data, or fetch one that will not.
+func (w *World) findRoughTimes() {
+	const slowFetches = 2 * hour // more than tries can delay a renewal
+	for i := range w.Sets {
+		set := &w.Sets[i]
+		heldUntil := min(w.replacedAt(int32(i)), w.End) + w.slowest + set.TTL + slowFetches
+		if newData := set.ZoneUntil + w.fastest; newData < heldUntil {
+			w.rough = append(w.rough, root.Span{From: max(set.From, newData-set.TTL-slowFetches), To: heldUntil})
+		}
+		if oldData := set.ZoneSince + w.slowest + w.DataTTL; oldData > set.From {
+			w.rough = append(w.rough, root.Span{From: set.From, To: min(oldData, heldUntil)})
+		}
+	}
+	w.rough = root.Merge(w.rough)
+}
+
+// Lanes returns the number of lanes.
+func (w *World) Lanes() int { return len(w.Sites) * int(root.Transports) }
+
+// Capacity returns the attempts that a lane serves each second.
+func (w *World) Capacity(lane Lane) int64 { return w.Sites[lane.Site()].Capacity[lane.Transport()] }
+
+// setAt returns the last set to leave the signer by the given time.
+func (w *World) setAt(at int64) int32 {
+	block := min(max(at-w.Sets[0].From, 0)>>blockBits, int64(len(w.setByBlock)-1))
+	set := w.setByBlock[block]
+	for w.replacedAt(set) <= at {
+		set++
+	}
+	return set
+}
+
+func (w *World) replacedAt(set int32) int64 {
+	if int(set)+1 == len(w.Sets) {
+		return root.Never
+	}
+	return w.Sets[set+1].From
+}
+
+func (w *World) eraEnd(set int32) int64 { return w.eras[w.eraOf[set]].To }
+
+// pickSite draws a site by share, leaving one out.
+func (w *World) pickSite(key draw.Key, n int64, except int) int {
+	total := int64(draw.Billion)
+	if except >= 0 {
+		total -= w.Sites[except].Share
+	}
+	left := key.Below(n, total)
+	for i := range w.Sites {
+		if i == except {
+			continue
+		}
+		if left -= w.Sites[i].Share; left < 0 {
+			return i
+		}
+	}
+	return (except + 1) % len(w.Sites)
+}
+
+func (w *World) supportedKeys(p *profile.Profile) (keys root.Keys) {
+	for i := range w.Keys {
+		if p.Algorithms.Has(w.Keys[i].Algorithm) {
+			keys |= 1 << i
+		}
+	}
+	return keys
+}
