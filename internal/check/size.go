@@ -1,6 +1,10 @@
 package check
 
-import "time"
+import (
+	"time"
+
+	"halvard.example/rollcall/internal/root"
+)
 
 var (
 	overBuffer = rule{"response-size", Warning, "DNS Flag Day 2020"}
@@ -10,8 +14,6 @@ var (
 const (
 	// CommonBuffer is the largest UDP response that most resolvers accept.
 	CommonBuffer = 1232
-	// UnfragmentedBytes is the UDP payload of a 1,500-byte IPv4 packet.
-	UnfragmentedBytes = 1472
 )
 
 // Response is a period in which the answer to a DNSKEY query keeps one size.
@@ -28,9 +30,9 @@ func (c *checker) sizes() {
 			c.report(overBuffer, p.From, "%s the response has %d bytes, over %d",
 				c.during(p.Span), p.value, CommonBuffer)
 		}
-		if p.value > UnfragmentedBytes {
+		if p.value > root.UnfragmentedBytes {
 			c.report(fragments, p.From, "%s the response has %d bytes. UDP fragments above %d, and many networks drop fragments",
-				c.during(p.Span), p.value, UnfragmentedBytes)
+				c.during(p.Span), p.value, root.UnfragmentedBytes)
 		}
 	}
 }

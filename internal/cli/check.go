@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/input"
 	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/root"
 )
 
 func (a *app) checkCommand() *cobra.Command {
@@ -91,7 +92,7 @@ func showResponses(s *screen, responses []check.Response) {
 			seconds += period.To.Unix() - period.From.Unix()
 		}
 		fit := good("fits in UDP")
-		if size > check.UnfragmentedBytes {
+		if size > root.UnfragmentedBytes {
 			fit = warning("needs TCP or fragments")
 		} else if size > check.CommonBuffer {
 			fit = warning("needs TCP or a large buffer")

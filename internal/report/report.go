@@ -15,7 +15,7 @@ type Report struct {
 // Decision is a phase's standing against the plan's limits.
 type Decision string
 
-// A complete phase of a plan without limits is Go. An incomplete phase is never Go.
+// A phase is Undecided until it is complete, and always if the plan sets no limits.
 const (
 	Go        Decision = "go"
 	NoGo      Decision = "no-go"
@@ -104,16 +104,28 @@ type Site struct {
 type Load struct {
 	// Capacity is the attempts served each second. It is absent for a site without a limit.
 	Capacity *int64 `json:"capacity,omitempty"`
-	// Peak is the attempts in the busiest second that was counted singly. Where no
-	// second was, PeakExact is false and Peak is the busiest day's mean, rounded up.
+	// Threshold is the load above which every second is counted singly. It is at most the capacity.
+	Threshold int64 `json:"threshold"`
+	// Peak is the attempts in the busiest second. If no second passed the
+	// threshold, PeakExact is false and Peak is the busiest day's mean, rounded up.
 	Peak      int64     `json:"peak"`
 	PeakAt    time.Time `json:"peak_at"`
 	PeakExact bool      `json:"peak_exact"`
-	// Busiest holds the attempts in each second from BusiestFrom, a minute or so around an exact peak.
-	Busiest           []int64   `json:"busiest,omitempty"`
-	BusiestFrom       time.Time `json:"busiest_from,omitzero"`
-	Dropped           int64     `json:"dropped"`
-	OverloadedSeconds int64     `json:"overloaded_seconds"`
-	// Daily counts the fetches that began on this site in each 24 hours from the phase's start.
+	// Busiest holds the attempts in each second from BusiestFrom: the seconds above the threshold around an exact peak.
+	Busiest     []int64   `json:"busiest,omitempty"`
+	BusiestFrom time.Time `json:"busiest_from,omitzero"`
+	// Bursts lists the highest stretches above the threshold, in order of time.
+	Bursts            []Burst `json:"bursts,omitempty"`
+	Dropped           int64   `json:"dropped"`
+	OverloadedSeconds int64   `json:"overloaded_seconds"`
+	// Daily holds the attempts in each 24 hours from the phase's start, with each spread over the wait for the next.
 	Daily []int64 `json:"daily"`
+}
+
+// Burst is a stretch in which no quarter of an hour stayed below the threshold.
+type Burst struct {
+	From    time.Time `json:"from"`
+	Seconds int64     `json:"seconds"`
+	Peak    int64     `json:"peak"`
+	Dropped int64     `json:"dropped"`
 }

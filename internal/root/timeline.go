@@ -23,6 +23,9 @@ const (
 // MaxKeys is the most key-signing keys that one plan may name.
 const MaxKeys = plan.MaxKeys
 
+// UnfragmentedBytes is the UDP payload of a 1,500-byte IPv4 packet. A larger response travels in fragments.
+const UnfragmentedBytes = 1472
+
 // Keys is a set of key-signing keys. Bit i stands for Timeline.Keys[i].
 type Keys uint32
 

@@ -81,3 +81,9 @@ func (c Cause) Meaning() string { return descriptions[c].meaning }
 
 // Remedy says in one sentence what would prevent it.
 func (c Cause) Remedy() string { return descriptions[c].remedy }
+
+// IsUnknown reports whether the cause belongs to the verdict Unknown.
+func (c Cause) IsUnknown() bool { return c == NotComputed || c == Opaque || c == Offline }
+
+// IsFailure reports whether the cause belongs to the verdict Fails, or to a risk.
+func (c Cause) IsFailure() bool { return c != NoCause && !c.IsUnknown() }

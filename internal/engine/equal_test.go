@@ -1,0 +1,137 @@
+package engine_test
+
+import (
+	"flag"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/plain"
+	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/root"
+)
+
+var (
+	cases     = flag.Uint64("cases", 30, "random cases to compare with the plain scheduler")
+	firstCase = flag.Uint64("first-case", 1, "seed of the first case")
+)
+
+func TestEqualsPlainScheduler(t *testing.T) {
+	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := populationtest.New(seed)
+			p, pop := c.Load(t)
+			job, err := engine.NewJob(p, pop.Manifest, pop.Chunks, seed)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if compareWithPlain(t, job); t.Failed() {
+				t.Log(c)
+			}
+		})
+	}
+}
+
+func compareWithPlain(t *testing.T, job *engine.Job) {
+	t.Helper()
+	want, err := plain.Rehearse(job.Timeline(), job.Roster())
+	if err != nil {
+		t.Fatal(err)
+	}
+	phases, cutoffs, blocks := rehearse(t, job)
+	for phase := range phases {
+		for shard := range job.Shards() {
+			block := blocks[blockKey{job.PhaseKey(phase), shard}]
+			again, err := job.Block(t.Context(), cutoffs, phase, shard)
+			if err != nil || !cmp.Equal(block, again) {
+				t.Errorf("phase %d, shard %d: the recomputed block differs (%v)", phase, shard, err)
+			}
+			records, err := job.Records(phase, shard, block)
+			if err != nil {
+				t.Fatal(err)
+			}
+			resolvers, _ := job.Roster().Shard(shard)
+			for i, record := range records {
+				if diff := cmp.Diff(want.Records[resolvers.First+i][phase], record); diff != "" {
+					t.Fatalf("%s in phase %d (-plain +engine):\n%s", resolvers.AppendID(nil, i), phase, diff)
+				}
+			}
+		}
+		compareOverloads(t, job.Timeline().Phases[phase].Span, want.Overloads, phases[phase].Sites)
+	}
+}
+
+func compareOverloads(t *testing.T, phase root.Span, overloads []plain.Overload, sites []report.Site) {
+	t.Helper()
+	for lane := range model.Lane(2 * len(sites)) {
+		got := sites[lane.Site()].UDP
+		if lane.Transport() == root.TCP {
+			got = sites[lane.Site()].TCP
+		}
+		var seconds, peak int64
+		for _, o := range overloads {
+			if o.Lane == lane && phase.Contains(o.Second) {
+				seconds, peak = seconds+1, max(peak, o.Attempts)
+			}
+		}
+		if closed := got.Capacity != nil && *got.Capacity == 0; !closed && (got.OverloadedSeconds != seconds || seconds > 0 && got.Peak != peak) {
+			t.Errorf("lane %d: %d overloaded seconds with a peak of %d, want %d and %d", lane, got.OverloadedSeconds, got.Peak, seconds, peak)
+		}
+	}
+}
+
+type blockKey struct {
+	key   engine.Key
+	shard int
+}
+
+// rehearse computes each shard apart, and sends every task and result through its encoding.
+func rehearse(t *testing.T, job *engine.Job) ([]report.Phase, []engine.Cutoffs, map[blockKey][]byte) {
+	t.Helper()
+	var mutex sync.Mutex
+	blocks := map[blockKey][]byte{}
+	options := engine.Options{Threads: 2, Keep: func(key engine.Key, shard int, block []byte) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		blocks[blockKey{key, shard}] = block
+	}}
+	rehearsal := job.Rehearse(0, nil)
+	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
+		var sent engine.Task
+		transmit(t, task, &sent)
+		var total engine.Result
+		for position := sent.Shards().To - 1; position >= 0; position-- {
+			part, err := job.Compute(t.Context(), &sent, engine.Range{From: position, To: position + 1}, options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var received engine.Result
+			transmit(t, part, &received)
+			if err := total.Merge(&received); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := rehearsal.Accept(&total); err != nil {
+			t.Fatal(err)
+		}
+	}
+	phases, cutoffs := rehearsal.Outcome()
+	return phases, cutoffs, blocks
+}
+
+func transmit(t *testing.T, from interface{ MarshalBinary() ([]byte, error) }, to interface{ UnmarshalBinary([]byte) error }) {
+	t.Helper()
+	data, err := from.MarshalBinary()
+	if err == nil {
+		err = to.UnmarshalBinary(data)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}

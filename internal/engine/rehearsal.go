@@ -1,0 +1,172 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+
+	"halvard.example/rollcall/internal/load"
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/root"
+)
+
+// Rehearsal decides, round by round, what must be computed.
+//
+// It starts from the guess that no lane is ever overloaded, and tests the guess
+// with a pass over all resolvers (see package load). Where the guess is wrong, a
+// settlement finds better cut-offs, and the test is repeated. Everything before
+// the first wrong second was right, and that second is right afterwards, so this
+// ends. Verdicts count only from a pass under cut-offs that the test accepts.
+type Rehearsal struct {
+	job        *Job
+	firstPhase int
+	next       *Task
+	err        error
+	rounds     int
+
+	cutoffs load.Cutoffs
+	// suspected is where the bounds have failed so far, and watched where settlements look.
+	suspected, watched load.Spans
+	settlements        int
+	// Under the present cut-offs: judged is the pass with verdicts, and busy the seconds above the thresholds.
+	judged *findings
+	audit  load.Audit
+	busy   load.Busy
+	// kept is set if the workers have stored the judged blocks.
+	kept bool
+}
+
+// Rehearse starts on the phases from firstPhase to the plan's end. It needs the final cut-offs of those before.
+func (j *Job) Rehearse(firstPhase int, earlier []Cutoffs) *Rehearsal {
+	lanes := j.world.Lanes()
+	r := &Rehearsal{job: j, firstPhase: firstPhase, suspected: make(load.Spans, lanes), watched: make(load.Spans, lanes)}
+	if r.cutoffs, r.err = load.DecodeCutoffs(lanes, earlier...); r.err != nil {
+		r.cutoffs = make(load.Cutoffs, lanes)
+	}
+	// A pass for load alone is cheaper, and worth it if its verdicts might be thrown away.
+	const fewShards = 16
+	r.orderPass(load.Survey{Bounds: true}, !j.mayOverload() || j.Shards() <= fewShards, false)
+	return r
+}
+
+// mayOverload reports whether any lane could conceivably be over its capacity.
+func (j *Job) mayOverload() bool {
+	const mostAtOnce = 3 // a probe, a client's fetch and a flood
+	for lane := range model.Lane(j.world.Lanes()) {
+		if capacity := j.world.Capacity(lane); capacity > 0 && capacity < mostAtOnce*int64(j.roster.Len()) {
+			return true
+		}
+	}
+	return false
+}
+
+// Next returns the next round's task, until the outcome is known.
+func (r *Rehearsal) Next() (*Task, bool) { return r.next, r.next != nil }
+
+// Progress returns a rough share of the work done, from 0 to 1.
+func (r *Rehearsal) Progress() float64 {
+	if r.next == nil {
+		return 1
+	}
+	return float64(r.rounds) / float64(r.rounds+2)
+}
+
+func (r *Rehearsal) order(o orders) {
+	o.Cutoffs = r.cutoffs.Encode(root.Span{To: r.job.world.End})
+	r.next = &Task{o}
+}
+
+func (r *Rehearsal) orderPass(survey load.Survey, judge, proven bool) {
+	survey.Daily = judge
+	r.order(orders{Units: r.job.Shards(), Pass: &passOrders{
+		Survey: survey, Judge: judge, FirstPhase: r.firstPhase, Final: proven || !r.job.mayOverload(),
+	}})
+}
+
+// Accept takes the merged result of the task that Next returned.
+func (r *Rehearsal) Accept(result *Result) error {
+	if r.err != nil {
+		return r.err
+	}
+	done, found := &r.next.orders, &result.findings
+	if whole := r.next.Shards(); whole.To > 0 && !slices.Equal(found.Covered, []Range{whole}) {
+		return fmt.Errorf("the result covers positions %v, not %v", found.Covered, whole)
+	}
+	r.rounds++
+	switch {
+	case done.Pass != nil:
+		r.acceptPass(done.Pass, found)
+	case done.Settle != nil:
+		return r.acceptSettlement(found.Settled)
+	default:
+		r.next = nil
+	}
+	return nil
+}
+
+func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
+	layout := r.job.layout
+	if done.Judge {
+		r.judged, r.kept = found, done.Final
+	}
+	r.audit = found.Audit
+	r.busy = r.busy.With(layout.Busy(found.Reading, done.Survey.Counted))
+
+	// The next pass counts whatever the bounds cannot clear, unless this one has.
+	var uncounted load.Spans
+	var mayOverload bool
+	if done.Survey.Bounds {
+		uncounted, mayOverload = layout.Suspects(found.Reading)
+		uncounted = uncounted.From(r.start()).Without(r.suspected)
+		r.suspected = r.suspected.Union(uncounted)
+	}
+	switch wrong := r.wrongSeconds(); {
+	case !uncounted.Empty():
+		r.orderPass(load.Survey{Counted: uncounted}, r.judged == nil && !mayOverload, !mayOverload && len(wrong) == 0)
+	case len(wrong) > 0:
+		r.watched = r.widenWatch(wrong)
+		r.order(orders{Units: 1, Settle: &settleOrders{r.watched}})
+	case r.judged == nil:
+		r.orderPass(load.Survey{}, true, true)
+	case !r.kept:
+		r.order(orders{Units: r.job.Shards(), Keep: true})
+	default:
+		r.next = nil
+	}
+}
+
+func (r *Rehearsal) acceptSettlement(settled []byte) error {
+	fresh, err := load.DecodeCutoffs(len(r.cutoffs), settled)
+	if err != nil {
+		return err
+	}
+	r.cutoffs = r.cutoffs.Replace(r.watched, fresh)
+	r.settlements++
+	r.judged, r.busy = nil, nil
+	r.orderPass(load.Survey{Bounds: true, Counted: r.suspected}, true, false)
+	return nil
+}
+
+// start is the first second that is not sealed already.
+func (r *Rehearsal) start() int64 {
+	if r.firstPhase == r.job.Phases() {
+		return r.job.world.End
+	}
+	return r.job.world.Phases[r.firstPhase].From
+}
+
+// Outcome returns the report and the final cut-offs of each phase from the first. Next must have returned false.
+func (r *Rehearsal) Outcome() (phases []report.Phase, cutoffs []Cutoffs) {
+	j := r.job
+	hashes := make([][32]byte, j.Shards())
+	for k, tally := range r.judged.Tallies {
+		for shard := range hashes {
+			hashes[shard] = r.judged.Hashes[shard][k]
+		}
+		index := r.firstPhase + k
+		phase := j.frames[index].Complete(tally, j.roster.Groups())
+		phase.Digest, phase.Sites = Digest(hashes), r.sites(index)
+		phases, cutoffs = append(phases, phase), append(cutoffs, r.cutoffs.Encode(j.world.Phases[index].Span))
+	}
+	return phases, cutoffs
+}

@@ -1,0 +1,140 @@
+package engine
+
+import (
+	"sync"
+
+	"halvard.example/rollcall/internal/load"
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+// scene is a job under one set of cut-offs. In it, any resolver can be simulated
+// alone, from start to end. It is safe for concurrent use.
+type scene struct {
+	job  *Job
+	gate *load.Gate
+	end  int64
+
+	mutex  sync.RWMutex
+	caches map[int]*sharedCache
+	err    error
+}
+
+// sharedCache is the history of a resolver that others forward to.
+type sharedCache struct {
+	once    sync.Once
+	history model.History
+	depth   int
+}
+
+// mostCaches bounds the histories kept. One that is dropped is computed again.
+const mostCaches = 1 << 14
+
+func (j *Job) newScene(cutoffs load.Cutoffs, end int64) *scene {
+	return &scene{job: j, gate: load.NewGate(cutoffs), end: end, caches: map[int]*sharedCache{}}
+}
+
+// surround prepares the surroundings of a behaviour that adds no load and keeps no account.
+func (s *scene) surround(b *population.Behaviour) model.Surroundings {
+	env := model.Surroundings{World: s.job.world, Network: s.gate}
+	if b.Upstream != population.None {
+		if cache := s.cache(b.Upstream); cache.depth > 0 {
+			env.Upstream, env.Depth = &cache.history, cache.depth
+		}
+	}
+	return env
+}
+
+// cache returns a shared cache's history. Its depth is zero if it cannot be drawn, which failure then reports.
+func (s *scene) cache(index int) *sharedCache {
+	s.mutex.RLock()
+	cache := s.caches[index]
+	s.mutex.RUnlock()
+	if cache == nil {
+		s.mutex.Lock()
+		if len(s.caches) >= mostCaches {
+			clear(s.caches)
+		}
+		if cache = s.caches[index]; cache == nil {
+			cache = &sharedCache{}
+			s.caches[index] = cache
+		}
+		s.mutex.Unlock()
+	}
+	cache.once.Do(func() { s.record(index, cache) })
+	return cache
+}
+
+func (s *scene) record(index int, cache *sharedCache) {
+	drawn, err := s.job.roster.Cache(index)
+	if err != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.err = err
+		return
+	}
+	env := s.surround(&drawn.Behaviours[0])
+	env.History = &cache.history
+	s.play(new(model.Resolver), &env, drawn, 0)
+	cache.depth = env.Depth + 1
+}
+
+// failure returns why the scene's results must not be used, or nil.
+func (s *scene) failure() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.err
+}
+
+func (s *scene) play(r *model.Resolver, env *model.Surroundings, drawn *population.Resolver, behaviour int) {
+	r.Start(env, drawn.Key, &drawn.Behaviours[behaviour])
+	r.Run(s.end)
+	r.Finish(s.end)
+}
+
+// addsLoad reports whether a resolver can ever ask the root. Only the first candidate counts.
+func addsLoad(drawn *population.Resolver) bool {
+	return len(drawn.Behaviours) > 0 && (drawn.Behaviours[0].Upstream == population.None || drawn.Behaviours[0].ForwardFirst)
+}
+
+// player simulates one resolver after another without allocating. Use one for each goroutine.
+type player struct {
+	*scene
+	// network and meter receive the load, unless they are nil.
+	network model.Network
+	meter   model.Meter
+
+	drawn    population.Resolver
+	resolver model.Resolver
+	env      model.Surroundings
+	accounts []model.Account
+}
+
+// playLoad simulates the drawn resolver for its load alone.
+func (p *player) playLoad() {
+	if addsLoad(&p.drawn) {
+		p.playBehaviour(0, nil)
+	}
+}
+
+// judge simulates the drawn resolver, and fills in its record for each phase.
+func (p *player) judge(records []verdict.Record) {
+	behaviours := len(p.drawn.Behaviours)
+	for len(p.accounts) < behaviours {
+		p.accounts = append(p.accounts, model.Account{})
+	}
+	for i := range behaviours {
+		p.playBehaviour(i, &p.accounts[i])
+	}
+	model.Judge(records, p.accounts[:behaviours])
+}
+
+func (p *player) playBehaviour(i int, account *model.Account) {
+	p.env = p.surround(&p.drawn.Behaviours[i])
+	p.env.Account = account
+	if i == 0 && p.meter != nil {
+		p.env.Network, p.env.Meter = p.network, p.meter
+	}
+	p.play(&p.resolver, &p.env, &p.drawn, i)
+}

@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"halvard.example/rollcall/internal/load"
+	"halvard.example/rollcall/internal/report"
+)
+
+// Cutoffs is the stored form of one phase's cut-offs.
+type Cutoffs = []byte
+
+// Task is one round of a rehearsal. It must be computed exactly once for each of its Shards.
+type Task struct{ orders orders }
+
+// orders is a task's content. Exactly one of Pass, Settle and Keep is set.
+type orders struct {
+	Units int
+	// Cutoffs is the best guess at all cut-offs so far.
+	Cutoffs []byte
+	Pass    *passOrders
+	Settle  *settleOrders
+	// Keep tells a worker that Cutoffs are final, and with them the blocks computed from them.
+	Keep bool
+}
+
+// Shards returns the positions for which the task must be computed.
+func (t *Task) Shards() Range { return Range{To: t.orders.Units} }
+
+// MarshalBinary encodes the task for a worker of the same Version.
+func (t *Task) MarshalBinary() ([]byte, error) { return encode(&t.orders) }
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (t *Task) UnmarshalBinary(data []byte) error { return decode(data, &t.orders) }
+
+// Result is a task's answer for some positions.
+type Result struct{ findings findings }
+
+type findings struct {
+	Covered []Range
+	// Hashes holds each shard's block hashes, and Tallies the counts, by phase from the task's first.
+	Hashes  map[int][][32]byte
+	Tallies []*report.Tally
+	Reading load.Reading
+	Audit   load.Audit
+	// Settled holds the cut-offs that a settlement found.
+	Settled []byte
+}
+
+// MarshalBinary encodes the result for a coordinator of the same Version.
+func (r *Result) MarshalBinary() ([]byte, error) {
+	r.findings.Reading.Compact()
+	return encode(&r.findings)
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (r *Result) UnmarshalBinary(data []byte) error { return decode(data, &r.findings) }
+
+// ErrOverlap is returned for an attempt to count a position twice.
+var ErrOverlap = errors.New("two results cover the same shard")
+
+// Merge adds the same task's result for other positions. It uses up the other.
+func (r *Result) Merge(other *Result) error {
+	f, o := &r.findings, &other.findings
+	covered := slices.Concat(f.Covered, o.Covered)
+	slices.SortFunc(covered, func(a, b Range) int { return a.From - b.From })
+	joined := covered[:0]
+	for _, next := range covered {
+		switch last := len(joined) - 1; {
+		case last >= 0 && next.From < joined[last].To:
+			return fmt.Errorf("%w: position %d", ErrOverlap, next.From)
+		case last >= 0 && next.From == joined[last].To:
+			joined[last].To = next.To
+		default:
+			joined = append(joined, next)
+		}
+	}
+	if len(f.Covered) == 0 {
+		*f = *o
+	} else {
+		f.add(o)
+	}
+	f.Covered = joined
+	return nil
+}
+
+func (f *findings) add(other *findings) {
+	maps.Copy(f.Hashes, other.Hashes)
+	for phase, tally := range other.Tallies {
+		f.Tallies[phase].Merge(tally)
+	}
+	f.Reading.Merge(other.Reading)
+	f.Audit.Merge(other.Audit)
+}
+
+// Conflicts reports whether two results for the same positions give different answers.
+func (r *Result) Conflicts(other *Result) bool {
+	f, o := &r.findings, &other.findings
+	return slices.Equal(f.Covered, o.Covered) &&
+		(!maps.EqualFunc(f.Hashes, o.Hashes, slices.Equal) || !reflect.DeepEqual(f.Tallies, o.Tallies) ||
+			!slices.EqualFunc(f.Audit, o.Audit, slices.Equal) || !bytes.Equal(f.Settled, o.Settled))
+}
+
+func encode(value any) ([]byte, error) {
+	var buffer bytes.Buffer
+	err := gob.NewEncoder(&buffer).Encode(value)
+	return buffer.Bytes(), err
+}
+
+func decode(data []byte, value any) error { return gob.NewDecoder(bytes.NewReader(data)).Decode(value) }

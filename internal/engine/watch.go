@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"halvard.example/rollcall/internal/load"
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/root"
+)
+
+// wrongSecond is a second in which a lane's cut-off is missing, needless or misplaced.
+type wrongSecond struct {
+	lane             model.Lane
+	second, attempts int64
+}
+
+// wrongSeconds tests the cut-offs against the last audit and the seconds counted.
+func (r *Rehearsal) wrongSeconds() (wrong []wrongSecond) {
+	for lane := range model.Lane(len(r.cutoffs)) {
+		capacity, cutoffs := r.job.world.Capacity(lane), r.cutoffs[lane]
+		for i, cutoff := range cutoffs {
+			if served, dropped, right := r.audit.Of(lane, i, capacity); !right && int64(cutoff.Second) >= r.start() {
+				wrong = append(wrong, wrongSecond{lane, int64(cutoff.Second), served + dropped})
+			}
+		}
+		for _, busy := range r.busy[lane] {
+			for len(cutoffs) > 0 && cutoffs[0].Second < busy.At {
+				cutoffs = cutoffs[1:]
+			}
+			if capacity > 0 && int64(busy.Attempts) > capacity && (len(cutoffs) == 0 || cutoffs[0].Second != busy.At) {
+				wrong = append(wrong, wrongSecond{lane, int64(busy.At), int64(busy.Attempts)})
+			}
+		}
+	}
+	return wrong
+}
+
+// widenWatch returns where the next settlement must look. Any choice that holds
+// the first wrong second is right; a wider one costs more, and saves rounds.
+func (r *Rehearsal) widenWatch(wrong []wrongSecond) load.Spans {
+	const (
+		firstAftermath = 20 * 60 // in which the dropped come back; it grows with each settlement
+		chronic        = 32      // separate overloads, from which a lane is watched throughout
+		spill          = 4       // a lane feels an overload elsewhere that is a quarter of its capacity
+	)
+	w := r.job.world
+	aftermath := int64(firstAftermath) << min(3*r.settlements, 30)
+	first, wider := w.End, make(load.Spans, w.Lanes())
+	for _, x := range wrong {
+		first = min(first, x.second)
+		span := root.Span{From: x.second, To: min(x.second+aftermath, w.End)}
+		for lane := range model.Lane(w.Lanes()) {
+			if capacity := w.Capacity(lane); lane == x.lane || capacity > 0 && capacity < spill*x.attempts {
+				wider[lane] = extend(wider[lane], span)
+			}
+		}
+	}
+	wider = wider.Union(r.watched)
+	for lane, spans := range wider {
+		if len(spans) >= chronic {
+			wider[lane] = append(spans, r.suspected[lane]...)
+		}
+	}
+	return wider.Union(wider).From(first)
+}
+
+// extend adds a span, and joins it to the last where it can.
+func extend(spans []root.Span, span root.Span) []root.Span {
+	if last := len(spans) - 1; last >= 0 && spans[last].Contains(span.From) {
+		spans[last].To = max(spans[last].To, span.To)
+		return spans
+	}
+	return append(spans, span)
+}

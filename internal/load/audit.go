@@ -1,0 +1,65 @@
+package load
+
+import (
+	"sync/atomic"
+
+	"halvard.example/rollcall/internal/model"
+)
+
+// Audit counts the attempts that met each cut-off. It has three numbers for each, by lane.
+type Audit [][]uint32
+
+const (
+	below = iota
+	equal
+	above
+	outcomes
+)
+
+// Auditor is a Gate that keeps an Audit. It is safe for concurrent use.
+type Auditor struct {
+	gate  *Gate
+	Audit Audit
+}
+
+// NewAuditor starts an empty audit of a gate.
+func NewAuditor(g *Gate) *Auditor {
+	a := &Auditor{gate: g, Audit: make(Audit, len(g.lanes))}
+	for lane := range a.Audit {
+		a.Audit[lane] = make([]uint32, outcomes*len(g.lanes[lane].cutoffs))
+	}
+	return a
+}
+
+// Admit implements model.Network.
+func (a *Auditor) Admit(lane model.Lane, now int64, draw uint32) (model.Admission, int64) {
+	l := &a.gate.lanes[lane]
+	admission, openUntil, at := l.admit(now, draw)
+	if at >= 0 {
+		outcome := above
+		if admission == model.Served {
+			outcome = below
+		} else if draw == l.cutoffs[at].Draw {
+			outcome = equal
+		}
+		atomic.AddUint32(&a.Audit[lane][outcomes*at+outcome], 1)
+	}
+	return admission, openUntil
+}
+
+// Merge adds an audit of other resolvers against the same cut-offs.
+func (a Audit) Merge(other Audit) {
+	for lane, counts := range other {
+		for i, n := range counts {
+			a[lane][i] += n
+		}
+	}
+}
+
+// Of returns what became of the attempts that met a lane's i-th cut-off, and
+// whether it is the one that the lane's capacity calls for.
+func (a Audit) Of(lane model.Lane, i int, capacity int64) (served, dropped int64, right bool) {
+	counts := a[lane][outcomes*i:]
+	served, tied := int64(counts[below]), int64(counts[equal])
+	return served, tied + int64(counts[above]), served <= capacity && served+tied > capacity
+}

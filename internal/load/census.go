@@ -1,0 +1,90 @@
+package load
+
+import (
+	"sort"
+
+	"halvard.example/rollcall/internal/root"
+)
+
+// A census counts every second of some spans. A series still takes two writes for
+// each span: it adds one to its point of its period, and later takes it away.
+const pageBits = 16
+
+func (l *Layout) pages() int { return int(l.world.End>>pageBits) + 1 }
+
+func (m *laneMeter) enrol(pages int, first, period, count int64) {
+	end := first + (count-1)*period + 1
+	write := func(period, second int64, delta int32) {
+		rowsOf(&m.census, period, pages)[second>>pageBits].add(int(second&(1<<pageBits-1)), 1<<pageBits, delta)
+	}
+	i := sort.Search(len(m.counted), func(i int) bool { return m.counted[i].To > first })
+	for ; i < len(m.counted) && m.counted[i].From < end; i++ {
+		span, from := m.counted[i], first
+		if from < span.From {
+			from += (span.From - first + period - 1) / period * period
+		}
+		switch stop := min(end, span.To); {
+		case from >= stop:
+		case from+period >= stop:
+			write(0, from, 1)
+		default:
+			write(period, from, 1)
+			if after := first + count*period; after < span.To {
+				write(period, after, -1)
+			}
+		}
+	}
+}
+
+// Second is the attempts that reached a lane in one second.
+type Second struct{ At, Attempts int32 }
+
+// busySeconds returns the seconds of the spans with more attempts than the threshold.
+func busySeconds(spans []root.Span, census Rows, threshold int64) (busy []Second) {
+	totals, changes := make([]int32, 1<<pageBits), make([]int32, 1<<pageBits)
+	keys := census.inOrder()
+	for _, span := range spans {
+		rings := map[int64][]int32{}
+		for from := span.From; from < span.To; from = (from>>pageBits + 1) << pageBits {
+			page := from >> pageBits
+			low, high := from-page<<pageBits, min(span.To-page<<pageBits, 1<<pageBits)
+			for len(keys) > 0 && int64(keys[0].Stretch) < page {
+				keys = keys[1:]
+			}
+			for _, key := range keys {
+				if int64(key.Stretch) > page {
+					break
+				}
+				if key.Period > 0 && rings[key.Period] == nil {
+					rings[key.Period] = make([]int32, key.Period)
+				}
+			}
+			clear(totals)
+			addPacked(totals, census[RowKey{int32(page), 0}])
+			for period, ring := range rings {
+				clear(changes)
+				addPacked(changes, census[RowKey{int32(page), period}])
+				turn(ring, from%period, changes[low:high], totals[low:high])
+			}
+			for i, attempts := range totals[low:high] {
+				if int64(attempts) > threshold {
+					busy = append(busy, Second{int32(from) + int32(i), attempts})
+				}
+			}
+		}
+	}
+	return busy
+}
+
+// turn adds one period's attempts to the totals. The ring holds the series at each point of the period.
+func turn(ring []int32, point int64, changes, totals []int32) {
+	for len(totals) > 0 {
+		part := ring[point:]
+		part = part[:min(len(part), len(totals))]
+		for i := range part {
+			part[i] += changes[i]
+			totals[i] += part[i]
+		}
+		changes, totals, point = changes[len(part):], totals[len(part):], 0
+	}
+}

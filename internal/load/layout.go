@@ -1,0 +1,74 @@
+package load
+
+import (
+	"math/bits"
+	"slices"
+
+	"halvard.example/rollcall/internal/draw"
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/root"
+)
+
+const day = 24 * 3600
+
+// Layout is how one rehearsal's load is measured. Every meter of it uses the same one.
+type Layout struct {
+	world *model.World
+	lanes []laneLayout
+	// days holds the start of each day, counted from the start of its phase, and then the plan's end.
+	days []int64
+	// dayByBlock holds the day in which each block of time starts.
+	dayByBlock []int32
+}
+
+type laneLayout struct {
+	// threshold is the load above which a second must be counted singly.
+	threshold int64
+	columns   int
+}
+
+const dayBlockBits = 14
+
+// NewLayout chooses the resolution for each lane.
+func NewLayout(w *model.World, resolvers int) *Layout {
+	l := &Layout{world: w}
+	for lane := range model.Lane(w.Lanes()) {
+		l.lanes = append(l.lanes, newLaneLayout(w, lane, int64(resolvers)))
+	}
+	for _, phase := range w.Phases {
+		for at := phase.From; at < phase.To; at += day {
+			l.days = append(l.days, at)
+		}
+	}
+	l.days = append(l.days, w.End, root.Never)
+	for at := int64(0); at <= w.End; at += 1 << dayBlockBits {
+		next, _ := slices.BinarySearch(l.days, at+1)
+		l.dayByBlock = append(l.dayByBlock, int32(next-1))
+	}
+	return l
+}
+
+func newLaneLayout(w *model.World, lane model.Lane, resolvers int64) laneLayout {
+	// A second is notable if it has a thirty-second of a site's resolvers in it, even with capacity to spare.
+	const notableShare, leastNotable = 32, 20
+	home := resolvers * w.Sites[lane.Site()].Share / draw.Billion
+	threshold := max(home/notableShare, leastNotable)
+	if capacity := w.Capacity(lane); capacity > 0 {
+		threshold = min(threshold, capacity)
+	}
+	// With this many columns, an even load fills about an eighth of the threshold.
+	const headroom = 8
+	wanted := headroom * max(home, resolvers/16) / threshold
+	return laneLayout{threshold: threshold, columns: min(max(1<<bits.Len64(uint64(wanted)), leastColumns), mostColumns)}
+}
+
+// Threshold returns the load above which a lane's seconds are counted singly.
+func (l *Layout) Threshold(lane model.Lane) int64 { return l.lanes[lane].threshold }
+
+func (l *Layout) dayOf(second int64) int {
+	i := l.dayByBlock[second>>dayBlockBits]
+	for l.days[i+1] <= second {
+		i++
+	}
+	return int(i)
+}

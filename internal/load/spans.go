@@ -1,0 +1,63 @@
+package load
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/root"
+)
+
+// Spans holds merged spans of time for each lane.
+type Spans [][]root.Span
+
+// Union returns the time that lies in either.
+func (s Spans) Union(other Spans) Spans {
+	union := make(Spans, len(s))
+	for lane := range s {
+		union[lane] = root.Merge(slices.Concat(s[lane], other[lane]))
+	}
+	return union
+}
+
+// Without returns the time that does not lie in the other.
+func (s Spans) Without(other Spans) Spans {
+	left := make(Spans, len(s))
+	for lane, spans := range s {
+		for _, span := range spans {
+			for from := span.From; from < span.To; {
+				inside, until := root.Within(other[lane], from)
+				if !inside {
+					left[lane] = append(left[lane], root.Span{From: from, To: min(until, span.To)})
+				}
+				from = until
+			}
+		}
+	}
+	return left
+}
+
+// Empty reports whether no lane has a span.
+func (s Spans) Empty() bool { return s.Hull().From == root.Never }
+
+// Hull returns the span from the first start to the last end. It is empty if there is no span.
+func (s Spans) Hull() root.Span {
+	hull := root.Span{From: root.Never}
+	for _, spans := range s {
+		if len(spans) > 0 {
+			hull = root.Span{From: min(hull.From, spans[0].From), To: max(hull.To, spans[len(spans)-1].To)}
+		}
+	}
+	return hull
+}
+
+// From returns the part of the spans from a second on.
+func (s Spans) From(second int64) Spans {
+	later := make(Spans, len(s))
+	for lane, spans := range s {
+		for _, span := range spans {
+			if span.To > second {
+				later[lane] = append(later[lane], root.Span{From: max(span.From, second), To: span.To})
+			}
+		}
+	}
+	return later
+}

@@ -1,0 +1,162 @@
+// Package plain is the scheduler that anyone can read: one queue, every event in
+// time order, nothing skipped. It defines the right answer, and the engine must
+// give the same records.
+package plain
+
+import (
+	"container/heap"
+	"slices"
+
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+// Outcome is a whole rehearsal.
+type Outcome struct {
+	// Records is indexed by resolver, then by phase.
+	Records [][]verdict.Record
+	// Overloads lists each second in which a lane had more attempts than it could serve.
+	Overloads []Overload
+	Events    int64
+}
+
+// Overload is one such second.
+type Overload struct {
+	Lane             model.Lane
+	Second, Attempts int64
+}
+
+// actor is one behaviour of one resolver.
+type actor struct {
+	model.Resolver
+	surroundings model.Surroundings
+	due          model.Moment
+	order        int
+	// addsLoad is set for a resolver's first behaviour only.
+	addsLoad bool
+}
+
+type scheduler struct {
+	world   *model.World
+	queue   queue
+	network network
+	outcome Outcome
+}
+
+// Rehearse simulates every resolver of the roster through the whole timeline.
+func Rehearse(timeline *root.Timeline, roster *population.Roster) (*Outcome, error) {
+	resolvers, err := drawAll(roster)
+	if err != nil {
+		return nil, err
+	}
+	s := scheduler{world: model.NewWorld(timeline), network: network{}}
+	accounts := s.start(resolvers)
+	actors := slices.Clone(s.queue)
+
+	for len(s.queue) > 0 && s.queue[0].due.Second() < timeline.End {
+		s.serve(s.queue[0].due)
+	}
+
+	for _, a := range actors {
+		a.Finish(timeline.End)
+	}
+	for _, behaviours := range accounts {
+		records := make([]verdict.Record, len(timeline.Phases))
+		model.Judge(records, behaviours)
+		s.outcome.Records = append(s.outcome.Records, records)
+	}
+	return &s.outcome, nil
+}
+
+func drawAll(roster *population.Roster) ([]population.Resolver, error) {
+	resolvers := make([]population.Resolver, roster.Len())
+	for i := range roster.Shards() {
+		shard, err := roster.Shard(i)
+		if err != nil {
+			return nil, err
+		}
+		for j := range shard.Len() {
+			shard.Draw(j, &resolvers[shard.First+j])
+		}
+	}
+	return resolvers, nil
+}
+
+// start queues an actor for each behaviour, and returns their accounts by resolver.
+func (s *scheduler) start(resolvers []population.Resolver) [][]model.Account {
+	accounts, actors := make([][]model.Account, len(resolvers)), make([][]actor, len(resolvers))
+	for i, r := range resolvers {
+		accounts[i], actors[i] = make([]model.Account, len(r.Behaviours)), make([]actor, len(r.Behaviours))
+	}
+	for i, r := range resolvers {
+		for j := range r.Behaviours {
+			a, b := &actors[i][j], &r.Behaviours[j]
+			a.surroundings = model.Surroundings{World: s.world, Network: s.network, Account: &accounts[i][j]}
+			if b.Upstream != population.None {
+				a.surroundings.Upstream = &actors[b.Upstream][0].Resolver
+			}
+			for above := b.Upstream; above != population.None; above = resolvers[above].Behaviours[0].Upstream {
+				a.surroundings.Depth++
+			}
+			a.Start(&a.surroundings, r.Key, b)
+			a.due, a.order, a.addsLoad = a.Next(), len(s.queue), j == 0
+			heap.Push(&s.queue, a)
+		}
+	}
+	return accounts
+}
+
+// serve handles every event of one moment.
+func (s *scheduler) serve(moment model.Moment) {
+	var due []*actor
+	var attempts []model.Attempt
+	for len(s.queue) > 0 && s.queue[0].due == moment {
+		a, _ := heap.Pop(&s.queue).(*actor)
+		due = append(due, a)
+		if a.addsLoad {
+			attempts = a.Attempts(attempts)
+		}
+	}
+	s.ration(attempts, moment.Second())
+	for _, a := range due {
+		for ; a.due == moment; a.due = a.Next() {
+			a.Step()
+			s.outcome.Events++
+		}
+		heap.Push(&s.queue, a)
+	}
+}
+
+// ration lets each lane serve the attempts with the lowest draws, up to its capacity.
+func (s *scheduler) ration(attempts []model.Attempt, second int64) {
+	clear(s.network)
+	for lane := range model.Lane(s.world.Lanes()) {
+		capacity := s.world.Capacity(lane)
+		if int64(len(attempts)) <= capacity || capacity == 0 {
+			continue
+		}
+		var draws []uint32
+		for _, attempt := range attempts {
+			if attempt.Lane == lane {
+				draws = append(draws, attempt.Draw)
+			}
+		}
+		if int64(len(draws)) > capacity {
+			slices.Sort(draws)
+			s.network[lane] = draws[capacity]
+			s.outcome.Overloads = append(s.outcome.Overloads, Overload{lane, second, int64(len(draws))})
+		}
+	}
+}
+
+// network holds the lowest draw that each overloaded lane drops in the current moment.
+type network map[model.Lane]uint32
+
+func (n network) Admit(lane model.Lane, now int64, draw uint32) (model.Admission, int64) {
+	if cutoff, overloaded := n[lane]; overloaded && draw >= cutoff {
+		return model.Dropped, now
+	}
+	return model.Served, now
+}

@@ -1,0 +1,97 @@
+package story
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+// describe names a behaviour's software, and whatever else could matter to its verdict.
+func (n *narrator) describe() string {
+	b := n.behaviour
+	parts := []string{b.Profile.Name, [...]string{"follows RFC 5011", "updated by package", "updated by hand"}[b.Updates]}
+	add := func(applies bool, format string, args ...any) {
+		if applies {
+			parts = append(parts, fmt.Sprintf(format, args...))
+		}
+	}
+	add(true, "image holds %s", n.keys(b.Anchors))
+	add(b.State == population.Lost, "loses its state on restart")
+	add(b.State == population.ReadOnly, "state is read-only")
+	add(n.upstream != "", "forwards to %s", n.upstream)
+	add(n.upstream != "" && b.ForwardFirst, "falls back to the root")
+	if b.Site != population.None {
+		add(true, "reaches only the site %s", n.World.Sites[b.Site].Name)
+	}
+	add(b.ClockOffset > 0, "clock %s ahead", display.Duration(b.ClockOffset))
+	add(b.ClockOffset < 0, "clock %s behind", display.Duration(-b.ClockOffset))
+	add(b.EDNS != b.Profile.EDNS, "%d-byte buffer", b.EDNS)
+	add(!b.TCP, "no TCP")
+	add(!b.Fragments, "loses fragments")
+	add(b.LossPPB > 0, "%s packet loss", input.FormatShare(b.LossPPB))
+	return strings.Join(parts, ", ")
+}
+
+func (s Setting) summarise(records []verdict.Record) string {
+	last := records[len(records)-1]
+	if first := slices.IndexFunc(records, func(r verdict.Record) bool { return r.Verdict == verdict.Fails }); first >= 0 {
+		var seconds int64
+		for _, r := range records {
+			seconds += r.SecondsFailing
+		}
+		ending := "It is not failing at the end."
+		if last.FailingAtEnd {
+			ending = "It is still failing at the end."
+		}
+		r := records[first]
+		return fmt.Sprintf("It first fails on %s, in phase %s, and fails for %s in all. %s %s",
+			display.Time(s.time(r.FirstFailure)), s.World.Phases[first].Step, display.Duration(seconds), r.Cause.Meaning(), ending)
+	}
+	if last.AtRisk() {
+		return fmt.Sprintf("It is at risk: it validates now, but does not trust %s, which will sign next. %s",
+			s.keys(s.World.Phases[len(records)-1].NextSigners), last.Risk.Meaning())
+	}
+	if i := slices.IndexFunc(records, func(r verdict.Record) bool { return r.Verdict == verdict.Unknown }); i >= 0 {
+		return fmt.Sprintf("No phase shows it failing, but its verdict is unknown in phase %s. %s", s.World.Phases[i].Step, records[i].Cause.Meaning())
+	}
+	return "It validates in every phase."
+}
+
+// remedies lists what would have prevented each kind of trouble, the most concrete first.
+func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record) []string {
+	remedies := []string{}
+	add := func(text string) {
+		if !slices.Contains(remedies, text) {
+			remedies = append(remedies, text)
+		}
+	}
+	var told root.Keys
+	for phase, r := range records {
+		span := s.World.Phases[phase]
+		if set := s.World.Sets[s.World.SetAt(r.FirstFailure)]; lacksKey(r.Cause) && set.Signers&^set.Revoked&^told != 0 {
+			told |= set.Signers
+			add(fmt.Sprintf("It would have been saved by holding %s as an anchor before %s.",
+				s.keys(set.Signers&^set.Revoked), display.Time(s.time(min(r.FirstFailure, span.From)))))
+		}
+		if r.Cause != verdict.NoCause && (r.Cause != verdict.Offline || !drawn.Opaque && phase == len(records)-1) {
+			add(r.Cause.Remedy())
+		}
+	}
+	if last := records[len(records)-1]; last.AtRisk() {
+		add(last.Risk.Remedy())
+	}
+	return remedies
+}
+
+// lacksKey reports whether a cause says why a resolver does not hold the signing key.
+func lacksKey(cause verdict.Cause) bool {
+	return slices.Contains([]verdict.Cause{
+		verdict.LostState, verdict.MissedSightings, verdict.ShortOverlap, verdict.StaleAnchor, verdict.LateStart,
+	}, cause)
+}
