@@ -10,6 +10,7 @@ import (
 	"net/url"
 
 	"halvard.example/rollcall/internal/cluster/wire"
+	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
@@ -103,6 +104,11 @@ func (c *Client) Blocks(ctx context.Context, name, step, digest string) ([][]byt
 		return nil, err
 	}
 	return splitBlobs(joined)
+}
+
+// Explain implements service.Service.
+func (c *Client) Explain(ctx context.Context, name, resolver string) (*engine.Story, error) {
+	return getRun[*engine.Story](ctx, c, name, "/explain?resolver="+url.QueryEscape(resolver))
 }
 
 // MissingBlobs implements service.Service.

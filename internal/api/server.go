@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/pki"
 	"halvard.example/rollcall/internal/cluster/wire"
+	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
@@ -54,6 +55,9 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 	mux.Handle("GET /v1/runs/{run}/blocks", readers, answerBytes(func(r *http.Request) ([]byte, error) {
 		blocks, err := s.Blocks(r.Context(), r.PathValue("run"), r.FormValue("phase"), r.FormValue("digest"))
 		return joinBlobs(blocks), err
+	}))
+	mux.Handle("GET /v1/runs/{run}/explain", readers, answer(func(r *http.Request) (*engine.Story, error) {
+		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))
 	}))
 	mux.Handle("GET /v1/reports/{hash}", readers, answer(func(r *http.Request) (report.Phase, error) {
 		return s.SealedReport(r.Context(), r.PathValue("hash"))

@@ -10,7 +10,6 @@ import (
 
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/report"
 )
 
 // A Ledger is the journal's state machine. One goroutine applies commands while any may read.
@@ -177,18 +176,6 @@ func (l *Ledger) Attachment(hash string) ([]byte, error) {
 		return nil, noSuchBlob(hash)
 	}
 	return unpack(packed)
-}
-
-// Report returns a sealed report by its hash.
-func (l *Ledger) Report(hash string) (phase report.Phase, err error) {
-	encoded, err := l.Attachment(hash)
-	if err != nil {
-		return phase, err
-	}
-	if err := json.Unmarshal(encoded, &phase); err != nil {
-		return phase, fault.BadInputf("%s is not the hash of a report", input.Quote(hash))
-	}
-	return phase, nil
 }
 
 func noSuchBlob(hash string) error {

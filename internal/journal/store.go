@@ -3,10 +3,12 @@ package journal
 import (
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"io"
 	"time"
 
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/report"
 )
 
 // A Log replicates commands and applies them to a ledger. A *replica.Node is one.
@@ -118,6 +120,21 @@ func (s *Store) await(ctx context.Context, ready func() bool) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// Served reports whether a run has carried out the request with this id, as far as this replica knows.
+func (s *Store) Served(name, requestID string) bool { return s.ledger.Served(name, requestID) }
+
+// Report returns a sealed report by its hash.
+func (s *Store) Report(ctx context.Context, hash string) (phase report.Phase, err error) {
+	encoded, err := s.Blob(ctx, hash)
+	if err != nil {
+		return phase, err
+	}
+	if err := json.Unmarshal(encoded, &phase); err != nil || !phase.Complete {
+		return phase, fault.NotFoundf("%s is not the hash of a report", hash)
+	}
+	return phase, nil
 }
 
 // Claim implements Journal.

@@ -9,6 +9,7 @@ import (
 	"context"
 	"io"
 
+	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/report"
 )
@@ -41,10 +42,12 @@ type Service interface {
 	// Blocks returns a sealed phase's verdict blocks in shard order. It is refused
 	// if the phase is not sealed with that digest, as after an amendment.
 	Blocks(ctx context.Context, name, step, digest string) ([][]byte, error)
+	// Explain tells one resolver's story through the phases that are sealed.
+	Explain(ctx context.Context, name, resolver string) (*engine.Story, error)
 
 	// MissingBlobs returns those of the hashes that the journal does not hold.
 	MissingBlobs(ctx context.Context, hashes []string) ([]string, error)
-	// PutBlobs saves inventory chunks, MaxBatchBytes at most.
+	// PutBlobs saves inventory chunks. Upload calls it.
 	PutBlobs(ctx context.Context, blobs [][]byte) error
 	// Blob reads a plan, a manifest or an inventory chunk by its hash.
 	Blob(ctx context.Context, hash string) ([]byte, error)
@@ -56,9 +59,6 @@ type Service interface {
 	// Backup writes a copy of the whole journal.
 	Backup(ctx context.Context, w io.Writer) error
 }
-
-// MaxBatchBytes bounds the blobs of one call to PutBlobs.
-const MaxBatchBytes = 8 << 20
 
 // Progress is a run's state, and how far the computation of its missing reports has come.
 type Progress struct {

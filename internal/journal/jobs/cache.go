@@ -1,0 +1,34 @@
+package jobs
+
+import (
+	"context"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/memo"
+)
+
+// A Cache keeps the jobs that were used last. It is safe for concurrent use.
+type Cache struct {
+	blobs Blobs
+	jobs  *memo.Memo[journal.Inputs, *engine.Job]
+}
+
+// NewCache returns a cache of jobs that are loaded from blobs.
+func NewCache(blobs Blobs) *Cache {
+	const size = 16
+	return &Cache{blobs, memo.New[journal.Inputs, *engine.Job](size)}
+}
+
+// Get is Load, but the job outlives ctx.
+func (c *Cache) Get(ctx context.Context, inputs journal.Inputs) (*engine.Job, error) {
+	return c.jobs.Get(inputs, func() (*engine.Job, error) {
+		lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		detach := context.AfterFunc(ctx, cancel)
+		job, err := Load(lasting, c.blobs, inputs)
+		if !detach() {
+			return nil, ctx.Err()
+		}
+		return job, err
+	})
+}

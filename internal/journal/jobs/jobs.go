@@ -1,0 +1,79 @@
+// Package jobs turns the hashes that the journal holds for a run back into a job for the engine.
+package jobs
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+)
+
+// Blobs reads what the journal holds by hash. Both journal.Journal and service.Service do.
+type Blobs interface {
+	Blob(ctx context.Context, hash string) ([]byte, error)
+}
+
+// Load builds the job for a run's inputs. The job reads inventory chunks under ctx as it needs them.
+// It is refused if another version of the model computed the run.
+func Load(ctx context.Context, blobs Blobs, inputs journal.Inputs) (*engine.Job, error) {
+	if err := CheckModel(inputs); err != nil {
+		return nil, err
+	}
+	p, err := Plan(ctx, blobs, inputs.Plan)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := Manifest(ctx, blobs, inputs.Population)
+	if err != nil {
+		return nil, err
+	}
+	return engine.NewJob(p, manifest, Chunks(ctx, blobs), inputs.Seed)
+}
+
+// Model is the version of this release's model, as the journal records it.
+var Model = fmt.Sprint(engine.Version)
+
+// CheckModel refuses to let this release's verdicts pass for those of another model.
+func CheckModel(inputs journal.Inputs) error {
+	if inputs.Model != Model {
+		return fault.Refusedf("the run was computed by model %s, and this release has model %s", inputs.Model, Model).
+			WithFix("use the release that computed it, or seal new reports beside the old with `rollcall amend RUN --new-model`")
+	}
+	return nil
+}
+
+// Plan reads a plan by its hash.
+func Plan(ctx context.Context, blobs Blobs, hash string) (*plan.Plan, error) {
+	encoded, err := read(ctx, blobs, hash)
+	if err != nil {
+		return nil, err
+	}
+	return plan.Parse("the saved plan", encoded)
+}
+
+// Manifest reads a population's manifest by its hash.
+func Manifest(ctx context.Context, blobs Blobs, hash string) (*population.Manifest, error) {
+	encoded, err := read(ctx, blobs, hash)
+	if err != nil {
+		return nil, err
+	}
+	return population.DecodeManifest(encoded)
+}
+
+// Chunks reads inventory chunks under ctx.
+func Chunks(ctx context.Context, blobs Blobs) population.ChunkSource {
+	return population.ChunkFunc(func(hash [32]byte) ([]byte, error) { return blobs.Blob(ctx, hex.EncodeToString(hash[:])) })
+}
+
+func read(ctx context.Context, blobs Blobs, hash string) ([]byte, error) {
+	data, err := blobs.Blob(ctx, hash)
+	if err == nil && journal.Hash(data) != hash {
+		return nil, fmt.Errorf("the journal's copy of %s is damaged", hash)
+	}
+	return data, err
+}

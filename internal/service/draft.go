@@ -1,0 +1,138 @@
+package service
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+)
+
+// A draft is a plan and a population on their way into the journal.
+// Nothing of it is saved until all of it has been checked.
+type draft struct {
+	plan     *plan.Plan
+	manifest *population.Manifest
+	// posted is set if the population came as a file. It holds the chunks, and knows the lines for messages.
+	posted *population.Population
+}
+
+// readDraft reads a request's documents. Either may be absent.
+func readDraft(planDocument, populationDocument Document) (d draft, err error) {
+	if present(planDocument) {
+		file, _ := asFile(planDocument, "plan")
+		if d.plan, err = plan.Parse(file.Name, file.Data); err != nil {
+			return d, err
+		}
+	}
+	if !present(populationDocument) {
+		return d, nil
+	}
+	file, isFile := asFile(populationDocument, "population.yaml")
+	if !isFile {
+		if d.manifest, err = population.DecodeManifest(file.Data); err != nil {
+			return d, fault.BadInputf("the population is not a manifest: %w", err).WithFix("send the text of a population file as a JSON string")
+		}
+		return d, nil
+	}
+	if d.posted, err = population.Parse(file.Name, file.Data); err == nil {
+		d.manifest = d.posted.Manifest
+	}
+	return d, err
+}
+
+func present(document Document) bool { return len(document) > 0 && string(document) != "null" }
+
+// asFile unwraps a document that is text or a File. Any other is returned as it is.
+// The data is never nil, which a reader might take as a request to open the name.
+func asFile(document Document, name string) (file File, wrapped bool) {
+	var text string
+	if json.Unmarshal(document, &text) == nil {
+		return File{name, append([]byte{}, text...)}, true
+	}
+	decoder := json.NewDecoder(bytes.NewReader(document))
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(&file) == nil && file.Name != "" && file.Data != nil {
+		return file, true
+	}
+	return File{name, document}, false
+}
+
+// over returns the draft with what it lacks taken from a run. It is refused
+// if it would rewrite the history of the run's first steps.
+func (l *Local) over(ctx context.Context, d draft, run journal.Run, steps int) (draft, error) {
+	saved, err := jobs.Plan(ctx, l.store, run.Plan)
+	if err != nil {
+		return d, err
+	}
+	if d.plan == nil {
+		d.plan = saved
+	} else if err := plan.CheckAmendment(saved, d.plan, steps); err != nil {
+		return d, err
+	}
+	if d.manifest == nil {
+		d.manifest, err = jobs.Manifest(ctx, l.store, run.Population)
+	}
+	return d, err
+}
+
+// outline checks the population against the plan, and sums up both for the ledger.
+func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outline, error) {
+	job, err := l.checkedJob(ctx, d, seed)
+	if err != nil {
+		return journal.Outline{}, err
+	}
+	outline := journal.Outline{
+		Inputs:    journal.Inputs{Plan: d.plan.Hash(), Population: journal.Hash(d.manifest.Encode()), Seed: seed, Model: jobs.Model},
+		Resolvers: int64(job.Roster().Len()),
+		Phases:    []journal.Phase{{Step: plan.Baseline}},
+	}
+	for _, step := range d.plan.Steps {
+		outline.Phases = append(outline.Phases, journal.Phase{Step: step.ID, Irreversible: step.Irreversible()})
+	}
+	for i := range outline.Phases {
+		key := job.PhaseKey(i)
+		outline.Phases[i].Key = hex.EncodeToString(key[:])
+	}
+	outline.Users, err = job.Roster().Users()
+	return outline, err
+}
+
+func (l *Local) checkedJob(ctx context.Context, d draft, seed uint64) (*engine.Job, error) {
+	if d.posted != nil {
+		if err := d.posted.Check(d.plan); err != nil {
+			return nil, err
+		}
+		return engine.NewJob(d.plan, d.manifest, d.posted.Chunks, seed)
+	}
+	job, err := engine.NewJob(d.plan, d.manifest, jobs.Chunks(ctx, l.store), seed)
+	if err == nil {
+		err = job.Roster().Verify()
+	}
+	if fault.KindOf(err) == fault.NotFound {
+		return nil, fault.BadInputf("the population needs an inventory chunk that was not uploaded: %w", err)
+	}
+	return job, err
+}
+
+// save puts the draft on a majority, so that a command may name it.
+func (l *Local) save(ctx context.Context, d draft) error {
+	encoded, err := d.plan.MarshalJSON()
+	if err != nil {
+		return fmt.Errorf("encoding the plan: %w", err)
+	}
+	blobs := [][]byte{encoded, d.manifest.Encode()}
+	if d.posted != nil {
+		for _, hash := range d.manifest.ChunkHashes() {
+			blobs = append(blobs, d.posted.Chunks[hash])
+		}
+	}
+	return l.store.PutBlobs(ctx, blobs)
+}

@@ -1,0 +1,123 @@
+package service
+
+import (
+	"context"
+	"io"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/memo"
+	"halvard.example/rollcall/internal/report"
+)
+
+// Config is what a Local stands on.
+type Config struct {
+	Store   *journal.Store
+	Compute Compute
+	// Nodes lists the cluster's nodes.
+	Nodes func(ctx context.Context) ([]Node, error)
+}
+
+// Local is the Service of one journal replica.
+//
+// It parses and checks what operators send, reduces it to an outline for the ledger,
+// and leaves every decision to that. It needs coordinators only for verdict blocks and
+// large cut-offs, so reports and journals stay readable while they are all down.
+type Local struct {
+	store   *journal.Store
+	compute Compute
+	nodes   func(ctx context.Context) ([]Node, error)
+
+	// Each of these is keyed by all that determines its values, so none can go stale.
+	jobs    *jobs.Cache
+	reports *memo.Memo[string, report.Phase]
+	cutoffs *memo.Memo[string, engine.Cutoffs]
+}
+
+// NewLocal returns the service of a replica.
+func NewLocal(config Config) *Local {
+	return &Local{
+		store: config.Store, compute: config.Compute, nodes: config.Nodes,
+		jobs:    jobs.NewCache(config.Store),
+		reports: memo.New[string, report.Phase](256),
+		cutoffs: memo.New[string, engine.Cutoffs](128),
+	}
+}
+
+// Runs implements Service.
+func (l *Local) Runs(ctx context.Context) ([]journal.Run, error) {
+	ledger, err := l.store.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.Runs(), nil
+}
+
+// Run implements Service.
+func (l *Local) Run(ctx context.Context, name string) (journal.Run, error) {
+	return l.store.Run(ctx, name)
+}
+
+// Watch implements Service. It asks a coordinator for the progress
+// while it waits, so that a slow one never holds back the news of a seal.
+func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress, error) {
+	asking, cancel := context.WithTimeout(ctx, journal.LongPoll)
+	defer cancel()
+	answer := make(chan float64, 1)
+	go func() {
+		if fraction, err := l.compute.Progress(asking, name); err == nil {
+			answer <- fraction
+		}
+	}()
+	run, err := l.store.Watch(ctx, name, after)
+	if err != nil {
+		return Progress{}, err
+	}
+	progress := Progress{Run: run}
+	if run.Complete() {
+		progress.Fraction = 1
+	} else if len(answer) > 0 {
+		progress.Fraction = <-answer
+	}
+	return progress, nil
+}
+
+// Journal implements Service.
+func (l *Local) Journal(ctx context.Context, name string) (journal.History, error) {
+	ledger, err := l.store.Read(ctx)
+	if err != nil {
+		return journal.History{}, err
+	}
+	return ledger.History(name)
+}
+
+// MissingBlobs implements Service.
+func (l *Local) MissingBlobs(_ context.Context, hashes []string) ([]string, error) {
+	return l.store.MissingBlobs(hashes), nil
+}
+
+// PutBlobs implements Service.
+func (l *Local) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	return l.store.PutBlobs(ctx, blobs)
+}
+
+// Blob implements Service.
+func (l *Local) Blob(ctx context.Context, hash string) ([]byte, error) {
+	return l.store.Blob(ctx, hash)
+}
+
+// Ready implements Service.
+func (l *Local) Ready(ctx context.Context) error {
+	_, err := l.store.Read(ctx)
+	return err
+}
+
+// Status implements Service.
+func (l *Local) Status(ctx context.Context) (Status, error) {
+	nodes, err := l.nodes(ctx)
+	return Status{Nodes: nodes}, err
+}
+
+// Backup implements Service.
+func (l *Local) Backup(ctx context.Context, w io.Writer) error { return l.store.Backup(ctx, w) }

@@ -1,0 +1,116 @@
+package service
+
+import (
+	"context"
+	"fmt"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/report"
+)
+
+// Report implements Service. The caller must not change the phases' maps and slices.
+func (l *Local) Report(ctx context.Context, name string) (report.Report, error) {
+	run, err := l.store.Run(ctx, name)
+	if err != nil {
+		return report.Report{}, err
+	}
+	result := report.Report{Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users, Phases: make([]report.Phase, run.Saved+1)}
+	for i := range result.Phases {
+		if seal := run.Phases[i].Seal; seal != nil {
+			result.Phases[i], err = l.SealedReport(ctx, seal.Report)
+		} else {
+			result.Phases[i], err = l.blank(ctx, run.Inputs, i)
+		}
+		if err != nil {
+			return report.Report{}, err
+		}
+	}
+	return result, nil
+}
+
+// SealedReport implements Service.
+func (l *Local) SealedReport(ctx context.Context, hash string) (report.Phase, error) {
+	return l.reports.Get(hash, func() (report.Phase, error) { return l.store.Report(ctx, hash) })
+}
+
+// blank counts everybody as not computed, which is true under any version of the model.
+func (l *Local) blank(ctx context.Context, inputs journal.Inputs, phase int) (report.Phase, error) {
+	inputs.Model = jobs.Model
+	job, err := l.jobs.Get(ctx, inputs)
+	if err != nil {
+		return report.Phase{}, err
+	}
+	return job.Blank(phase), nil
+}
+
+// Blocks implements Service.
+func (l *Local) Blocks(ctx context.Context, name, step, digest string) ([][]byte, error) {
+	run, err := l.store.Run(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	phase, err := findPhase(run.Phases, step)
+	if err != nil {
+		return nil, err
+	}
+	if seal := run.Phases[phase].Seal; seal == nil || seal.Digest != digest {
+		return nil, fault.Refusedf("the phase %s of run %s is not sealed with that digest", step, name).
+			WithFix("it may have been amended: ask again")
+	}
+	if err := jobs.CheckModel(run.Inputs); err != nil {
+		return nil, err
+	}
+	return l.compute.Blocks(ctx, run.Inputs, phase, digest)
+}
+
+// Explain implements Service.
+func (l *Local) Explain(ctx context.Context, name, resolver string) (*engine.Story, error) {
+	run, err := l.store.Run(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	job, err := l.jobs.Get(ctx, run.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	cutoffs := make([]engine.Cutoffs, run.FirstUnsealed())
+	if len(cutoffs) == 0 {
+		return nil, fault.Refusedf("run %s has no complete report yet", name).WithFix("wait until `rollcall report` shows one")
+	}
+	for phase := range cutoffs {
+		if cutoffs[phase], err = l.sealedCutoffs(ctx, run, phase); err != nil {
+			return nil, err
+		}
+	}
+	return job.Explain(cutoffs, resolver)
+}
+
+func (l *Local) sealedCutoffs(ctx context.Context, run journal.Run, phase int) (engine.Cutoffs, error) {
+	hash := run.Phases[phase].Seal.CutoffsHash
+	return l.cutoffs.Get(hash, func() (engine.Cutoffs, error) {
+		cutoffs, err := l.store.Blob(ctx, hash)
+		if fault.KindOf(err) == fault.NotFound {
+			cutoffs, err = l.compute.Cutoffs(ctx, run.Inputs, phase, hash)
+		}
+		if err == nil && journal.Hash(cutoffs) != hash {
+			return nil, fmt.Errorf("the cut-offs of phase %s do not match their seal", run.Phases[phase].Step)
+		}
+		return cutoffs, err
+	})
+}
+
+// findPhase returns the index of the phase that a step begins, or suggests the step that was meant.
+func findPhase(phases []journal.Phase, step string) (int, error) {
+	var known []string
+	for i, phase := range phases {
+		if phase.Step == step {
+			return i, nil
+		}
+		known = append(known, phase.Step)
+	}
+	return 0, input.Unknown("step", step, known)
+}

@@ -1,0 +1,153 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+)
+
+// Rehearse implements Service.
+func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
+	d, err := readDraft(request.Plan, request.Population)
+	switch {
+	case err != nil:
+		return journal.Run{}, err
+	case d.plan == nil || d.manifest == nil:
+		return journal.Run{}, fault.BadInputf("a rehearsal needs a plan and a population")
+	case request.Actual && request.Through != "":
+		return journal.Run{}, fault.BadInputf("the record of an actual rollover cannot be rehearsed through a step").
+			WithFix("save each step with `rollcall step` once it is performed")
+	}
+	register := journal.Register{Actual: request.Actual, Background: request.Background}
+	if register.Outline, err = l.outline(ctx, d, request.Seed); err != nil {
+		return journal.Run{}, err
+	}
+	if !request.Actual {
+		if register.Target, err = findTarget(register.Phases, request.Through); err != nil {
+			return journal.Run{}, err
+		}
+	}
+	return l.write(ctx, d, journal.Command{
+		Run: cmp.Or(request.Run, d.plan.Name), Note: request.Note, RequestID: request.RequestID, Register: &register,
+	})
+}
+
+func findTarget(phases []journal.Phase, through string) (int, error) {
+	if through == "" {
+		return len(phases) - 1, nil
+	}
+	return findPhase(phases, through)
+}
+
+// write saves a draft, and then the command that names it.
+func (l *Local) write(ctx context.Context, d draft, command journal.Command) (journal.Run, error) {
+	if err := cmp.Or(journal.CheckName(command.Run), journal.CheckNote(command.Note)); err != nil {
+		return journal.Run{}, err
+	}
+	if err := l.save(ctx, d); err != nil {
+		return journal.Run{}, err
+	}
+	command.Actor = actor(ctx)
+	return l.store.Write(ctx, command)
+}
+
+func actor(ctx context.Context) string {
+	name, _ := ctx.Value(actorKey{}).(string)
+	return name
+}
+
+// follow decides a write on a run's latest state, and decides it anew if another write came first.
+func (l *Local) follow(ctx context.Context, name string, decide func(journal.Run) (journal.Run, error)) (journal.Run, error) {
+	for {
+		run, err := l.store.Run(ctx, name)
+		if err != nil {
+			return run, err
+		}
+		if run, err = decide(run); !errors.Is(err, journal.ErrStale) {
+			return run, err
+		}
+	}
+}
+
+// Step implements Service.
+func (l *Local) Step(ctx context.Context, request StepRequest) (journal.Run, error) {
+	return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
+		if phase, _ := run.Find(request.Step); phase > run.Saved {
+			if request.Inputs != nil && *request.Inputs != run.Inputs {
+				return journal.Run{}, fault.Refusedf("run %s no longer has the inputs that the step names", run.Name).WithFix("read its report again")
+			}
+			// No coordinator of this release would ever seal the step's report.
+			if err := jobs.CheckModel(run.Inputs); err != nil {
+				return journal.Run{}, err
+			}
+		}
+		return l.store.Write(ctx, journal.Command{Run: run.Name, Actor: actor(ctx), Note: request.Note, Step: &journal.Step{
+			ID: request.Step, After: run.Position(), PerformedAt: request.PerformedAt, Reason: request.Reason,
+		}})
+	})
+}
+
+// Amend implements Service.
+func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, error) {
+	changes, err := readDraft(request.Plan, request.Population)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	if changes == (draft{}) && !request.NewModel {
+		return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population or a new model")
+	}
+	return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
+		// A repeat would be checked against steps saved since, and might be refused though it took effect.
+		if l.store.Served(run.Name, request.RequestID) {
+			return l.store.Run(ctx, run.Name)
+		}
+		if err := jobs.CheckModel(run.Inputs); err != nil && !request.NewModel {
+			return journal.Run{}, err
+		}
+		d, err := l.over(ctx, changes, run, run.Saved)
+		if err != nil {
+			return journal.Run{}, err
+		}
+		amend := journal.Amend{After: run.Position()}
+		if amend.Outline, err = l.outline(ctx, d, run.Seed); err != nil {
+			return journal.Run{}, err
+		}
+		return l.write(ctx, d, journal.Command{Run: run.Name, Note: request.Note, RequestID: request.RequestID, Amend: &amend})
+	})
+}
+
+// Branch implements Service. The branch uses this release's model, whichever its parent used.
+func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run, error) {
+	changes, err := readDraft(request.Plan, nil)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	return l.follow(ctx, request.Run, func(parent journal.Run) (journal.Run, error) {
+		if l.store.Served(request.Name, request.RequestID) {
+			return l.store.Run(ctx, request.Name)
+		}
+		shared, err := findPhase(parent.Phases[1:], request.At)
+		if err != nil {
+			return journal.Run{}, err
+		}
+		d, err := l.over(ctx, changes, parent, shared)
+		if err != nil {
+			return journal.Run{}, err
+		}
+		branch := journal.Branch{Parent: parent.Name, ParentInputs: parent.Inputs, Shared: shared}
+		branch.Background = request.Background
+		if branch.Outline, err = l.outline(ctx, d, parent.Seed); err != nil {
+			return journal.Run{}, err
+		}
+		if request.Rehearse || request.Through != "" {
+			if branch.Target, err = findTarget(branch.Phases, request.Through); err != nil {
+				return journal.Run{}, err
+			}
+		}
+		return l.write(ctx, d, journal.Command{Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch})
+	})
+}
