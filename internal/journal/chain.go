@@ -2,8 +2,8 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
-	"io"
 	"maps"
 	"slices"
 
@@ -49,13 +49,9 @@ func (h History) Holds(head string) bool {
 
 // ReadHistory reads a history that was exported as JSON, and verifies it.
 // The file may have been indented anew or had its members sorted.
-func ReadHistory(r io.Reader) (History, error) {
-	exported, err := io.ReadAll(r)
-	if err != nil {
-		return History{}, err
-	}
+func ReadHistory(exported []byte) (History, error) {
 	var history History
-	err = json.Unmarshal(exported, &history)
+	err := json.Unmarshal(exported, &history)
 	switch {
 	case history.Format > Format:
 		return history, newerFormat("the export", history.Format)
@@ -83,4 +79,23 @@ func countTokens(document []byte) map[json.Token]int {
 		counts[token]++
 	}
 	return counts
+}
+
+// Verify checks every run's hash chain, and that each report it names is held unchanged.
+func (l *Ledger) Verify() error {
+	for _, run := range l.Runs() {
+		history, err := l.History(run.Name)
+		if err = cmp.Or(err, history.Verify()); err != nil {
+			return err
+		}
+		for _, entry := range history.Entries {
+			if entry.Kind != KindReport {
+				continue
+			}
+			if sealed, err := l.Attachment(entry.Seal.Report); err != nil || Hash(sealed) != entry.Seal.Report {
+				return fault.Refusedf("the report that entry %d of run %q seals is missing or damaged", entry.Seq, run.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -59,19 +59,19 @@ func TestReadHistoryFindsEveryChangedByte(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if read, err := journal.ReadHistory(bytes.NewReader(exported)); err != nil || !cmp.Equal(read, history) {
+	if read, err := journal.ReadHistory(exported); err != nil || !cmp.Equal(read, history) {
 		t.Fatalf("the export does not read back: %v", err)
 	}
 	for i := range exported {
 		edited := slices.Clone(exported)
 		edited[i] ^= 1
-		if _, err := journal.ReadHistory(bytes.NewReader(edited)); err == nil {
+		if _, err := journal.ReadHistory(edited); err == nil {
 			t.Errorf("byte %d was changed unnoticed: %s", i, edited[max(0, i-20):min(i+20, len(edited))])
 		}
 	}
 	// A decoder would let the last of two members win, while a person reads the first.
 	doubled := bytes.Replace(exported, []byte(`"actor":"ann"`), []byte(`"actor":"bob","actor":"ann"`), 1)
-	if _, err := journal.ReadHistory(bytes.NewReader(doubled)); err == nil {
+	if _, err := journal.ReadHistory(doubled); err == nil {
 		t.Error("a second actor went unnoticed")
 	}
 }
@@ -80,7 +80,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	if err := journal.NewLedger().Restore(maps.All(map[string][]byte{"format": []byte("2")})); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Errorf("restoring format 2: %v", err)
 	}
-	if _, err := journal.ReadHistory(strings.NewReader(`{"format": 2, "more": true}`)); err == nil || !strings.Contains(err.Error(), "newer release") {
+	if _, err := journal.ReadHistory([]byte(`{"format": 2, "more": true}`)); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Errorf("reading an export of format 2: %v", err)
 	}
 	defer func() {
