@@ -12,13 +12,11 @@ package api
 
 import (
 	"net/http"
-	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"halvard.example/rollcall/internal/cluster/wire"
 	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
 )
 
 // answer makes a handler of a function whose result is sent as JSON.
@@ -41,16 +39,6 @@ func answerBytes(ask func(*http.Request) ([]byte, error)) wire.Handler {
 		}
 		return wire.WriteBytes(w, result)
 	}
-}
-
-// number reads a whole number from the query. One that is absent is zero.
-func number(r *http.Request, name string) (uint64, error) {
-	text := r.URL.Query().Get(name)
-	n, err := strconv.ParseUint(text, 10, 63)
-	if err != nil && text != "" {
-		return 0, fault.BadInputf("%s must be a whole number, not %s", name, input.Quote(text))
-	}
-	return n, nil
 }
 
 // joinBlobs writes each blob after its length as a varint.

@@ -29,8 +29,9 @@ func MountJournal(mux *wire.Mux, store *journal.Store) {
 		return err
 	})
 	mux.Handle("GET /internal/journal/changes", coordinators, answer(func(r *http.Request) (journal.Changes, error) {
-		after, err := number(r, "after")
-		if err != nil {
+		q := readQuery(r)
+		after := q.number("after")
+		if err := q.err(); err != nil {
 			return journal.Changes{}, err
 		}
 		return store.Changes(r.Context(), after)

@@ -46,8 +46,9 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 	mux.Handle("GET /v1/runs/{run}/report", readers, answerRun(s.Report))
 	mux.Handle("GET /v1/runs/{run}/journal", readers, answerRun(s.Journal))
 	mux.Handle("GET /v1/runs/{run}/progress", readers, answer(func(r *http.Request) (service.Progress, error) {
-		after, err := number(r, "after")
-		if err != nil {
+		q := readQuery(r)
+		after := q.number("after")
+		if err := q.err(); err != nil {
 			return service.Progress{}, err
 		}
 		return s.Watch(r.Context(), r.PathValue("run"), after)
