@@ -39,3 +39,6 @@ func (m *Memo[K, V]) Get(key K, load func() (V, error)) (value V, err error) {
 	}
 	return e.value, err
 }
+
+// Forget drops the value for a key.
+func (m *Memo[K, V]) Forget(key K) { m.entries.Remove(key) }

@@ -3,7 +3,6 @@ package service
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 
@@ -98,8 +97,7 @@ func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outl
 		outline.Phases = append(outline.Phases, journal.Phase{Step: step.ID, Irreversible: step.Irreversible()})
 	}
 	for i := range outline.Phases {
-		key := job.PhaseKey(i)
-		outline.Phases[i].Key = hex.EncodeToString(key[:])
+		outline.Phases[i].Key = job.PhaseKey(i).String()
 	}
 	outline.Users, err = job.Roster().Users()
 	return outline, err
