@@ -47,6 +47,7 @@ type piece[R any] struct {
 	parts    []*piece[R]
 	ticket   Ticket
 	running  bool // the holder has neither answered nor been cancelled
+	begun    int  // shards, by the holder's word
 	failures int
 	raced    bool
 	settled  bool
@@ -71,9 +72,41 @@ func (p *Pool[R]) Start(spec Round) RoundID {
 
 // Abandon closes a round without a Done.
 func (p *Pool[R]) Abandon(id RoundID) {
-	if i := slices.IndexFunc(p.rounds, func(r *round[R]) bool { return r.id == id }); i >= 0 {
-		p.close(p.rounds[i])
+	if r := p.find(id); r != nil {
+		p.close(r)
 	}
+}
+
+// Advance takes a member's word on how many shards of an attempt it has begun. It affects only Progress.
+func (p *Pool[R]) Advance(from MemberID, ticket Ticket, shards int) {
+	if pc := p.pieces[ticket]; pc != nil && pc.holder.id == from {
+		pc.begun = min(shards, pc.shards.Len())
+	}
+}
+
+// Progress estimates how many of an open round's shards are done.
+func (p *Pool[R]) Progress(id RoundID) int {
+	if r := p.find(id); r != nil {
+		return r.root.progress()
+	}
+	return 0
+}
+
+func (pc *piece[R]) progress() (shards int) {
+	if pc.settled {
+		return pc.shards.Len()
+	}
+	for _, part := range pc.parts {
+		shards += part.progress()
+	}
+	return max(shards, pc.begun)
+}
+
+func (p *Pool[R]) find(id RoundID) *round[R] {
+	if i := slices.IndexFunc(p.rounds, func(r *round[R]) bool { return r.id == id }); i >= 0 {
+		return p.rounds[i]
+	}
+	return nil
 }
 
 // Finish takes a member's result. One that comes late or twice is only compared with what counts.

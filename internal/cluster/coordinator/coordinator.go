@@ -1,0 +1,120 @@
+// Package coordinator leads rehearsals and looks after a share of the workers.
+//
+// The decisions are made by two state machines: lead.Machine says which runs to
+// claim and seal, and dispatch.Pool says who computes what. This package feeds
+// them events under one lock and carries out their actions.
+//
+// Every coordinator also works for each of its peers, as if it were one large
+// worker: it shares the peer's range among its own workers and sends back one
+// merged result. So a leader hears from its own workers and a few peers, however
+// large the cluster is, and the journal hears from no worker at all.
+//
+// A coordinator's folder holds only copies. Losing it costs recomputation.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/lead"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+)
+
+// Config describes a coordinator. Log and Metrics may be nil, and so may Dial without Peers.
+type Config struct {
+	Name    string
+	Dir     string
+	Journal journal.Journal
+	// Peers holds the addresses of the other coordinators.
+	Peers   []string
+	Dial    link.Dialer
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Coordinator is safe for concurrent use.
+type Coordinator struct {
+	config   Config
+	node     link.Node
+	log      *slog.Logger
+	blobs    *blobs
+	jobs     *jobs.Cache
+	outcomes *outcomes
+	metrics  metrics
+	tasks    sync.WaitGroup // what Run has started
+	turns    sync.Map       // from a turn to a channel that closes when it is over
+
+	mu       sync.Mutex // guards the rest
+	machine  *lead.Machine
+	pool     *dispatch.Pool[*link.Answer]
+	members  map[dispatch.MemberID]*member
+	departed map[string]departure // workers, by name
+	rounds   map[dispatch.RoundID]*openRound
+	idle     int // ticks without a round
+	resting  bool
+	leading  map[string]*ledRun
+}
+
+// New opens the coordinator's folder.
+func New(config Config) (*Coordinator, error) {
+	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	outcomes, err := openOutcomes(config.Dir, log)
+	if err != nil {
+		return nil, err
+	}
+	blobs := newBlobs(config.Journal)
+	c := &Coordinator{
+		config:   config,
+		node:     link.Node{Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model},
+		log:      log,
+		blobs:    blobs,
+		jobs:     jobs.NewCache(blobs),
+		outcomes: outcomes,
+		machine:  lead.New(config.Name, jobs.Model, len(config.Peers)),
+		pool:     dispatch.NewPool[*link.Answer](),
+		members:  map[dispatch.MemberID]*member{},
+		departed: map[string]departure{},
+		rounds:   map[dispatch.RoundID]*openRound{},
+		leading:  map[string]*ledRun{},
+	}
+	c.measure(config.Metrics)
+	return c, nil
+}
+
+// Run leads runs and relays for the peers until ctx ends.
+func (c *Coordinator) Run(ctx context.Context) error {
+	defer c.outcomes.disk.Close()
+	defer c.tasks.Wait()
+	c.tasks.Go(func() { c.watch(ctx) })
+	for _, address := range c.config.Peers {
+		c.tasks.Go(func() { c.relayFor(ctx, address) })
+	}
+	ticker := time.NewTicker(dispatch.TickEvery)
+	defer ticker.Stop()
+	for tick := 0; ; tick++ {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			c.tick(ctx, tick)
+		}
+	}
+}
+
+func (c *Coordinator) tick(ctx context.Context, tick int) {
+	c.changePool(func() {
+		c.checkMembers(tick)
+		c.reportProgress()
+		c.pool.Tick()
+	})
+	c.changeMachine(ctx, func() { c.machine.Tick(c.pool.Threads(false)) })
+}

@@ -1,0 +1,235 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/journal/jobs"
+)
+
+const (
+	// remembered is how long a worker that has gone is still listed, as down.
+	remembered = 10 * time.Minute
+	// A coordinator with more than restAbove members lets its workers rest after restAfter ticks without a round.
+	restAbove = 32
+	restAfter = 40
+)
+
+// A member is a worker of this coordinator, or a peer that relays for it.
+type member struct {
+	id     dispatch.MemberID
+	link   *link.Link
+	peer   bool
+	status link.Status
+	silent int // ticks
+}
+
+type departure struct {
+	node link.Node
+	at   time.Time
+}
+
+// ServeWorker gives work to the worker at the other end of a link, until the link or ctx ends.
+func (c *Coordinator) ServeWorker(ctx context.Context, l *link.Link) { c.serve(ctx, l, false) }
+
+// ServePeer is ServeWorker for another coordinator, which passes the work on to its workers.
+func (c *Coordinator) ServePeer(ctx context.Context, l *link.Link) { c.serve(ctx, l, true) }
+
+func (c *Coordinator) serve(ctx context.Context, l *link.Link, peer bool) {
+	defer l.Close()
+	defer context.AfterFunc(ctx, l.Close)()
+	mute := time.AfterFunc(link.DeadTicks*dispatch.TickEvery, l.Close)
+	hello, err := l.Receive()
+	mute.Stop()
+	if err != nil || hello.Status == nil {
+		return
+	}
+	m := &member{link: l, peer: peer}
+	c.changePool(func() { c.join(m, hello.Status) })
+	for err == nil {
+		var message link.Message
+		if message, err = l.Receive(); err == nil {
+			c.receive(ctx, m, message)
+		}
+	}
+	c.changePool(func() { c.leave(m) })
+	if ctx.Err() == nil {
+		c.log.Info("a node has left", "peer", hello.Status.Name, "reason", err)
+	}
+}
+
+func (c *Coordinator) join(m *member, status *link.Status) {
+	if status.Model != jobs.Model {
+		c.log.Warn("a node has another model version and gets no work", "peer", status.Name, "model", status.Model, "want", jobs.Model)
+	}
+	m.id = c.pool.Join(usableThreads(status), m.peer)
+	c.members[m.id] = m
+	c.update(m, status)
+	m.link.Send(link.Message{Rest: c.resting && !m.peer})
+}
+
+func usableThreads(status *link.Status) int {
+	if status.Model != jobs.Model {
+		return 0
+	}
+	return status.Threads
+}
+
+func (c *Coordinator) update(m *member, status *link.Status) {
+	m.status = *status
+	c.pool.Resize(m.id, usableThreads(status))
+	if m.peer && status.Model == jobs.Model {
+		c.machine.Hear(status.Name, status.Standing)
+	}
+}
+
+func (c *Coordinator) leave(m *member) {
+	delete(c.members, m.id)
+	c.pool.Leave(m.id)
+	if !m.peer {
+		c.departed[m.status.Name] = departure{m.status.Node, time.Now()}
+		return
+	}
+	for _, other := range c.members {
+		if other.peer && other.status.Name == m.status.Name {
+			return // It has already dialled again.
+		}
+	}
+	c.machine.Lose(m.status.Name)
+}
+
+func (c *Coordinator) receive(ctx context.Context, m *member, message link.Message) {
+	switch reply := message.Reply; {
+	case message.Status != nil || len(message.Begun) > 0:
+		c.changePool(func() {
+			if message.Status != nil {
+				c.update(m, message.Status)
+			}
+			for ticket, shards := range message.Begun {
+				c.pool.Advance(m.id, ticket, shards)
+			}
+		})
+	case message.Want != "":
+		go c.sendBlob(ctx, m.link, message.Want)
+	case reply == nil:
+	case reply.Conflict:
+		c.changePool(func() {
+			c.pool.Fail(m.id, reply.Ticket, fmt.Errorf("among the workers of %s: %w", m.status.Name, dispatch.ErrConflict))
+		})
+	case reply.Error != "":
+		c.changePool(func() { c.pool.Fail(m.id, reply.Ticket, errors.New(m.status.Name+": "+reply.Error)) })
+	default:
+		c.changePool(func() { c.pool.Finish(m.id, reply.Ticket, &reply.Answer) })
+	}
+}
+
+func (c *Coordinator) sendBlob(ctx context.Context, l *link.Link, hash string) {
+	data, err := c.blobs.Blob(ctx, hash)
+	blob := &link.Blob{Hash: hash, Data: data}
+	if err != nil {
+		blob.Error = err.Error()
+	}
+	l.Send(link.Message{Blob: blob})
+}
+
+// checkMembers sends the heartbeats that are due and notes who has been heard. The lock is held.
+func (c *Coordinator) checkMembers(tick int) {
+	if c.idle++; len(c.rounds) > 0 {
+		c.idle = 0
+	}
+	rest := c.idle > restAfter && len(c.members) > restAbove
+	for _, m := range c.members {
+		resting := rest && !m.peer
+		if rest != c.resting {
+			m.link.Send(link.Message{Rest: resting})
+		}
+		// Adding the id spreads the heartbeats over the ticks.
+		switch own := tick + int(m.id); {
+		case !resting:
+			c.check(m, own, false)
+		case own%link.RestFactor == 0:
+			c.check(m, own/link.RestFactor, true)
+		}
+		if m.silent == 0 || resting && m.silent < dispatch.Silence {
+			c.pool.Hear(m.id)
+		}
+	}
+	c.resting = rest
+	maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return time.Since(d.at) > remembered })
+}
+
+func (c *Coordinator) check(m *member, tick int, resting bool) {
+	if tick%link.BeatTicks == 0 {
+		m.link.Send(link.Message{Rest: resting})
+	}
+	if m.silent++; m.link.Heard() {
+		m.silent = 0
+	}
+	switch m.silent {
+	case dispatch.Silence:
+		c.log.Warn("a node has fallen silent", "peer", m.status.Name)
+	case link.DeadTicks:
+		m.link.Close()
+	}
+}
+
+// Workers lists the workers of the whole cluster, and those that have lately gone, by name.
+func (c *Coordinator) Workers() []link.Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	workers := c.ownWorkers()
+	for _, m := range c.members {
+		if m.peer && m.silent < dispatch.Silence {
+			workers = append(workers, m.status.Workers...)
+		}
+	}
+	return withoutEchoes(workers)
+}
+
+// withoutEchoes lists a worker that has moved or restarted once. Shorter names come first, so worker-10 follows worker-9.
+func withoutEchoes(workers []link.Node) []link.Node {
+	up := map[string]bool{}
+	for _, w := range workers {
+		up[w.Name] = up[w.Name] || w.Up
+	}
+	workers = slices.DeleteFunc(workers, func(w link.Node) bool { return !w.Up && up[w.Name] })
+	slices.SortFunc(workers, func(a, b link.Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.PID, b.PID))
+	})
+	return slices.CompactFunc(workers, func(a, b link.Node) bool { return a.Name == b.Name && (!a.Up || a.PID == b.PID) })
+}
+
+func (c *Coordinator) ownWorkers() (workers []link.Node) {
+	add := func(node link.Node, up bool) {
+		node.Coordinator, node.Up = c.node.Name, up
+		workers = append(workers, node)
+	}
+	for _, m := range c.members {
+		if !m.peer {
+			add(m.status.Node, m.silent < dispatch.Silence)
+		}
+	}
+	for _, d := range c.departed {
+		add(d.node, false)
+	}
+	return workers
+}
+
+// tell sends a message to the workers of this coordinator, to its peers, or to both.
+func (c *Coordinator) tell(message link.Message, workers, peers bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.idle = 0 // Any message ends a rest.
+	for _, m := range c.members {
+		if m.peer && peers || !m.peer && workers {
+			m.link.Send(message)
+		}
+	}
+}

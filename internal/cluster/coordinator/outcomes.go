@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"log/slog"
+	"path/filepath"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"halvard.example/rollcall/internal/cluster/store"
+	"halvard.example/rollcall/internal/journal"
+)
+
+const (
+	outcomeDiskBudget = 512 << 20
+	recentOutcomes    = 128
+)
+
+// outcomes keeps each computed phase's report and cut-offs by its key, sealed or not.
+type outcomes struct {
+	disk   *store.Store
+	recent *lru.Cache[string, journal.Seal]
+}
+
+func openOutcomes(dir string, log *slog.Logger) (*outcomes, error) {
+	disk, err := store.Open(filepath.Join(dir, "outcomes"), outcomeDiskBudget, log)
+	if err != nil {
+		return nil, err
+	}
+	recent, err := lru.New[string, journal.Seal](recentOutcomes)
+	return &outcomes{disk, recent}, err
+}
+
+func (o *outcomes) get(key string) (journal.Seal, bool) {
+	if seal, ok := o.recent.Get(key); ok {
+		return seal, true
+	}
+	var seal journal.Seal
+	err := json.Unmarshal(o.disk.Read(diskKey(key))[0], &seal)
+	if err != nil || seal.Key != key || journal.Hash(seal.Cutoffs) != seal.CutoffsHash {
+		return journal.Seal{}, false
+	}
+	o.recent.Add(key, seal)
+	return seal, true
+}
+
+// put keeps an outcome, and returns it in the form that learn takes.
+func (o *outcomes) put(seal journal.Seal) ([]byte, error) {
+	data, err := json.Marshal(seal)
+	if err == nil {
+		o.recent.Add(seal.Key, seal)
+		o.disk.Put(diskKey(seal.Key), 0, data)
+	}
+	return data, err
+}
+
+// learn keeps a peer's outcome.
+func (o *outcomes) learn(data []byte) {
+	var seal struct{ Key string }
+	if json.Unmarshal(data, &seal) == nil {
+		o.disk.Put(diskKey(seal.Key), 0, data)
+	}
+}
+
+// restore reads a sealed phase back from the journal, which has its cut-offs only if they are small.
+func (o *outcomes) restore(ctx context.Context, j journal.Journal, index int, phase journal.Phase) (journal.Seal, bool) {
+	ctx, cancel := context.WithTimeout(ctx, journalTimeout)
+	defer cancel()
+	seal := journal.Seal{Phase: index, Key: phase.Key, CutoffsHash: phase.Seal.CutoffsHash}
+	report, err := j.Blob(ctx, phase.Seal.Report)
+	if err != nil || json.Unmarshal(report, &seal.Report) != nil {
+		return seal, false
+	}
+	if seal.CutoffsHash != journal.Hash(nil) {
+		if seal.Cutoffs, err = j.Blob(ctx, seal.CutoffsHash); err != nil {
+			return seal, false
+		}
+	}
+	_, err = o.put(seal)
+	return seal, err == nil
+}
+
+func diskKey(key string) store.Key { return sha256.Sum256([]byte(key)) }

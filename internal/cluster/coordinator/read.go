@@ -1,0 +1,133 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"runtime"
+	"time"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/cluster/worker"
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+)
+
+// workerWait is how long a reader waits for a first worker before the coordinator does the work itself.
+const workerWait = 2 * time.Second
+
+// Cutoffs returns a phase's cut-offs, checked against their sealed hash. Lost ones are computed again.
+func (c *Coordinator) Cutoffs(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error) {
+	cutoffs, err := c.cutoffs(ctx, inputs)
+	switch {
+	case err != nil:
+		return nil, err
+	case phase < 0 || phase >= len(cutoffs):
+		return nil, fault.BadInputf("the plan has no phase %d", phase)
+	case journal.Hash(cutoffs[phase]) != hash:
+		return nil, fmt.Errorf("the cut-offs of phase %d do not match their sealed hash %s: %w", phase, hash, dispatch.ErrConflict)
+	}
+	return cutoffs[phase], nil
+}
+
+func (c *Coordinator) cutoffs(ctx context.Context, inputs journal.Inputs) ([]engine.Cutoffs, error) {
+	seals, err := c.seals(ctx, journal.Run{Inputs: inputs}, func(float64) {})
+	return cutoffsOf(seals), err
+}
+
+// Blocks returns a phase's verdict blocks in shard order, checked against its sealed digest.
+// It takes what the workers still have on disk, and has the rest computed again.
+func (c *Coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([][]byte, error) {
+	job, err := c.jobs.Get(ctx, inputs)
+	if err != nil {
+		return nil, err
+	}
+	if phase < 0 || phase >= job.Phases() {
+		return nil, fault.BadInputf("the plan has no phase %d", phase)
+	}
+	c.awaitWorkers(ctx)
+	key := job.PhaseKey(phase)
+	stored, err := c.share(ctx, work{order: link.Order{Collect: &key}, shards: dispatch.Range{To: job.Shards()}})
+	if err != nil {
+		return nil, err
+	}
+	// A stored block may be wrong in spite of its checksum, so the second try trusts none.
+	for _, have := range []map[int][]byte{stored.Blocks, nil} {
+		blocks, err := c.complete(ctx, job, inputs, phase, have)
+		if err != nil || digestOf(blocks) == digest {
+			return blocks, err
+		}
+		c.log.Warn("verdict blocks do not match their seal", "key", key.String(), "stored", len(have))
+	}
+	return nil, fmt.Errorf("the recomputed verdicts of phase %d do not match its sealed digest %s: %w", phase, digest, dispatch.ErrConflict)
+}
+
+// complete lists a phase's blocks, rebuilding those that are not at hand.
+func (c *Coordinator) complete(ctx context.Context, job *engine.Job, inputs journal.Inputs, phase int, have map[int][]byte) ([][]byte, error) {
+	order := link.Rebuild{Phase: phase}
+	for shard := range job.Shards() {
+		if have[shard] == nil {
+			order.Shards = append(order.Shards, shard)
+		}
+	}
+	if len(order.Shards) > 0 {
+		rebuilt, err := c.rebuild(ctx, job, inputs, order)
+		if err != nil {
+			return nil, err
+		}
+		c.metrics.rebuilt.Add(float64(len(order.Shards)))
+		have = withAll(have, rebuilt)
+	}
+	blocks := make([][]byte, job.Shards())
+	for shard := range blocks {
+		blocks[shard] = have[shard]
+	}
+	return blocks, nil
+}
+
+func withAll(a, b map[int][]byte) map[int][]byte {
+	all := make(map[int][]byte, len(a)+len(b))
+	maps.Copy(all, a)
+	maps.Copy(all, b)
+	return all
+}
+
+func (c *Coordinator) rebuild(ctx context.Context, job *engine.Job, inputs journal.Inputs, order link.Rebuild) (_ map[int][]byte, err error) {
+	if order.Cutoffs, err = c.cutoffs(ctx, inputs); err != nil {
+		return nil, err
+	}
+	if c.threads() == 0 {
+		return worker.Rebuild(ctx, job, order, runtime.GOMAXPROCS(0))
+	}
+	defer c.tell(link.Message{Release: &inputs}, true, true)
+	answer, err := c.share(ctx, work{order: link.Order{Inputs: inputs, Rebuild: &order}, shards: dispatch.Range{To: len(order.Shards)}})
+	if err != nil {
+		return nil, err
+	}
+	return answer.Blocks, nil
+}
+
+func digestOf(blocks [][]byte) string {
+	hashes := make([][32]byte, len(blocks))
+	for shard, block := range blocks {
+		hashes[shard] = engine.BlockHash(block)
+	}
+	return engine.Digest(hashes)
+}
+
+func (c *Coordinator) awaitWorkers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, workerWait)
+	defer cancel()
+	for c.threads() == 0 && ctx.Err() == nil {
+		link.Sleep(ctx, 10*time.Millisecond)
+	}
+}
+
+// threads counts the threads of the live workers, the peers' included.
+func (c *Coordinator) threads() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pool.Threads(false)
+}

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/journal"
+)
+
+// roundWeight guesses how much of the remaining work one round is.
+const roundWeight = 0.5
+
+// seals returns the outcome of every phase of a run's plan. It computes only those from
+// the first unknown key on. Of the run, only the Inputs are required.
+// It calls progress with the lock held.
+func (c *Coordinator) seals(ctx context.Context, run journal.Run, progress func(float64)) ([]journal.Seal, error) {
+	job, err := c.jobs.Get(ctx, run.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	leave, err := c.takeTurn(ctx, turn{run.Inputs, run.Background})
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+
+	began := time.Now()
+	seals := c.known(ctx, job, run)
+	reused := len(seals)
+	if reused < job.Phases() {
+		if seals, err = c.rehearse(ctx, job, run, seals, progress); err != nil {
+			return nil, err
+		}
+	}
+	if run.Name != "" {
+		c.metrics.phases.WithLabelValues("reused").Add(float64(reused))
+		c.log.Info("rehearsed", "run", run.Name, "phases_reused", reused, "phases_computed", len(seals)-reused, "took", time.Since(began))
+	}
+	return seals, nil
+}
+
+// known returns the leading phases that need no computing.
+func (c *Coordinator) known(ctx context.Context, job *engine.Job, run journal.Run) (seals []journal.Seal) {
+	for i := range job.Phases() {
+		key := job.PhaseKey(i).String()
+		seal, ok := c.outcomes.get(key)
+		if !ok && i < len(run.Phases) && run.Phases[i].Seal != nil && run.Phases[i].Key == key {
+			seal, ok = c.outcomes.restore(ctx, c.config.Journal, i, run.Phases[i])
+		}
+		if !ok {
+			break
+		}
+		seals = append(seals, seal)
+	}
+	return seals
+}
+
+// rehearse computes the phases that follow the known ones, and appends them.
+func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal.Run, seals []journal.Seal, progress func(float64)) ([]journal.Seal, error) {
+	defer c.tell(link.Message{Release: &run.Inputs}, true, true)
+	rehearsal := job.Rehearse(len(seals), cutoffsOf(seals))
+	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
+		order := link.Order{Inputs: run.Inputs, Background: run.Background, Task: task}
+		shards, before := dispatch.Range(task.Shards()), rehearsal.Progress()
+		answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
+			progress(before + (1-before)*roundWeight*float64(done)/float64(shards.Len()))
+		}})
+		if err != nil {
+			return nil, err
+		}
+		if err := rehearsal.Accept(answer.Result); err != nil {
+			return nil, err
+		}
+	}
+	phases, cutoffs := rehearsal.Outcome()
+	for i, phase := range phases {
+		seal := journal.Seal{
+			Phase: len(seals), Key: job.PhaseKey(len(seals)).String(), Report: phase,
+			Cutoffs: cutoffs[i], CutoffsHash: journal.Hash(cutoffs[i]),
+		}
+		if err := c.keep(seal); err != nil {
+			return nil, err
+		}
+		seals = append(seals, seal)
+	}
+	return seals, nil
+}
+
+// keep stores a fresh outcome here and on the peers, any of which may be asked to continue or explain the run.
+func (c *Coordinator) keep(seal journal.Seal) error {
+	if earlier, ok := c.outcomes.get(seal.Key); ok && earlier.Report.Digest != seal.Report.Digest {
+		return fmt.Errorf("phase %s: %w", seal.Report.Step, dispatch.ErrConflict)
+	}
+	data, err := c.outcomes.put(seal)
+	if err != nil {
+		return err
+	}
+	c.tell(link.Message{Learn: data}, false, true)
+	c.metrics.phases.WithLabelValues("computed").Inc()
+	return nil
+}
+
+func cutoffsOf(seals []journal.Seal) []engine.Cutoffs {
+	cutoffs := make([]engine.Cutoffs, len(seals))
+	for i, seal := range seals {
+		cutoffs[i] = seal.Cutoffs
+	}
+	return cutoffs
+}
+
+// A turn lets one caller compute some inputs while others wait to reuse the outcome.
+// Nobody in the foreground waits for background work.
+type turn struct {
+	journal.Inputs
+	background bool
+}
+
+func (c *Coordinator) takeTurn(ctx context.Context, t turn) (leave func(), err error) {
+	for {
+		over := make(chan struct{})
+		taken, busy := c.turns.LoadOrStore(t, over)
+		if !busy {
+			return func() {
+				c.turns.Delete(t)
+				close(over)
+			}, nil
+		}
+		select {
+		case <-taken.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+
+	"halvard.example/rollcall/internal/cluster/link"
+)
+
+// relayFor offers this coordinator's workers to a peer until ctx ends.
+func (c *Coordinator) relayFor(ctx context.Context, address string) {
+	attendant := link.Attendant{
+		Status: c.status,
+		Do: func(ctx context.Context, assign *link.Assign, begun *atomic.Int64) (*link.Answer, error) {
+			return c.share(ctx, work{assign.Order, assign.Shards, true, func(shards int) { begun.Store(int64(shards)) }})
+		},
+		Other:    c.fromLeader,
+		Patience: link.DeadTicks,
+	}
+	for {
+		l, _, err := c.config.Dial.Reach(ctx, []string{address}, 0, func(err error) {
+			c.log.Warn("cannot reach a peer; still trying", "address", address, "error", err)
+		})
+		if err != nil {
+			return
+		}
+		l.Send(link.Message{Status: c.status()})
+		err = attendant.Attend(ctx, l)
+		if link.Sleep(ctx, journalPause) {
+			c.log.Warn("lost a peer", "address", address, "error", err)
+		}
+	}
+}
+
+func (c *Coordinator) status() *link.Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	status := &link.Status{Node: c.node, Standing: c.machine.Standing(), Workers: c.ownWorkers(), Progress: map[string]float64{}}
+	// Without the journal it could not fetch its workers' inputs.
+	if c.machine.InTouch() {
+		status.Threads = c.pool.Threads(true)
+	}
+	for name, led := range c.leading {
+		status.Progress[name] = led.progress
+	}
+	return status
+}
+
+func (c *Coordinator) fromLeader(m link.Message) {
+	switch {
+	case m.Release != nil:
+		c.tell(m, true, false)
+	case m.Learn != nil:
+		c.outcomes.learn(m.Learn)
+	}
+}

@@ -1,0 +1,112 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+)
+
+// work is an order for a range of shards.
+type work struct {
+	order  link.Order
+	shards dispatch.Range
+	// local keeps it among this coordinator's own workers.
+	local bool
+	// progress, unless nil, hears now and then how many shards are done. It is called with the lock held.
+	progress func(shards int)
+}
+
+type openRound struct {
+	work
+	done chan dispatch.Done[*link.Answer]
+}
+
+// changePool gives the pool an event and sends what it decides.
+func (c *Coordinator) changePool(event func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	event()
+	actions := c.pool.Actions()
+	for _, a := range actions.Assign {
+		assign := &link.Assign{Order: c.rounds[a.Round].order, Ticket: a.Ticket, Shards: a.Shards}
+		c.members[a.Member].link.Send(link.Message{Assign: assign})
+	}
+	for _, cancel := range actions.Cancel {
+		c.members[cancel.Member].link.Send(link.Message{Cancel: cancel.Ticket})
+	}
+	for _, done := range actions.Done {
+		c.rounds[done.Round].done <- done
+		delete(c.rounds, done.Round)
+	}
+}
+
+// share has an order carried out once for each shard, however long it takes to find workers.
+func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
+	began := time.Now()
+	round := &openRound{w, make(chan dispatch.Done[*link.Answer], 1)}
+	var id dispatch.RoundID
+	c.changePool(func() {
+		id = c.pool.Start(dispatch.Round{
+			Job: fmt.Sprint(w.order.Inputs, w.order.Task != nil), Shards: w.shards,
+			Background: w.order.Background, Local: w.local, Poll: w.order.Collect != nil,
+		})
+		c.rounds[id], c.idle = round, 0
+	})
+	select {
+	case done := <-round.done:
+		if done.Err != nil {
+			return nil, done.Err
+		}
+		c.metrics.rounds.Observe(time.Since(began).Seconds())
+		return merge(done.Parts)
+	case <-ctx.Done():
+		c.changePool(func() {
+			c.pool.Abandon(id)
+			delete(c.rounds, id)
+		})
+		return nil, ctx.Err()
+	}
+}
+
+// reportProgress is called with the lock held.
+func (c *Coordinator) reportProgress() {
+	for id, round := range c.rounds {
+		if round.progress != nil {
+			round.progress(c.pool.Progress(id))
+		}
+	}
+}
+
+// mergeAlone is how many answers one goroutine merges. Everybody waits for a round's last merge.
+const mergeAlone = 16
+
+func merge(parts []*link.Answer) (*link.Answer, error) {
+	if len(parts) == 0 {
+		return &link.Answer{}, nil
+	}
+	if len(parts) > mergeAlone {
+		var group errgroup.Group
+		var halves [2]*link.Answer
+		for i, half := range [2][]*link.Answer{parts[:len(parts)/2], parts[len(parts)/2:]} {
+			group.Go(func() (err error) {
+				halves[i], err = merge(half)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		parts = halves[:]
+	}
+	for _, part := range parts[1:] {
+		if err := parts[0].Merge(part); err != nil {
+			return nil, err
+		}
+	}
+	return parts[0], nil
+}

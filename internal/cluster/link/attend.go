@@ -1,0 +1,148 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+)
+
+// Heartbeats, in ticks of dispatch.TickEvery.
+const (
+	// BeatTicks is the gap between heartbeats.
+	BeatTicks = 4
+	// DeadTicks is the silence after which a link is closed even if there is nowhere else to go.
+	DeadTicks = 200
+	// RestFactor slows the heartbeats of a large, idle cluster, which would otherwise keep several cores busy.
+	RestFactor = 5
+)
+
+const beatEvery = BeatTicks * dispatch.TickEvery
+
+// ErrSilent ends a link on which the coordinator has stopped talking.
+var ErrSilent = errors.New("the coordinator has fallen silent")
+
+// Attendant works for a coordinator: it is a worker, or a peer that relays to its own workers.
+type Attendant struct {
+	// Status, unless nil, goes with every heartbeat.
+	Status func() *Status
+	// Do carries out an assignment, and keeps count of the shards it has begun. Calls overlap.
+	Do func(ctx context.Context, assign *Assign, begun *atomic.Int64) (*Answer, error)
+	// Other takes every message but Assign and Cancel, and must not block.
+	Other func(Message)
+	// Patience is how many ticks of silence end the link.
+	Patience int
+}
+
+// Attend serves a link until it ends, and returns why. Assignments are
+// cancelled with it, and may still be winding down when it returns.
+func (a Attendant) Attend(ctx context.Context, l *Link) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s := &session{Attendant: a, link: l, beats: time.NewTicker(beatEvery), attempts: map[dispatch.Ticket]*attempt{}}
+	defer s.beats.Stop()
+	go func() { l.close(s.keepAlive(ctx)) }()
+	for {
+		m, err := l.Receive()
+		if err != nil {
+			return err
+		}
+		s.pace(m.Rest)
+		switch {
+		case m.Assign != nil:
+			s.start(ctx, m.Assign)
+		case m.Cancel != 0:
+			s.end(m.Cancel)
+		default:
+			a.Other(m)
+		}
+	}
+}
+
+type session struct {
+	Attendant
+	link    *Link
+	beats   *time.Ticker
+	resting bool
+
+	mu       sync.Mutex
+	attempts map[dispatch.Ticket]*attempt
+}
+
+type attempt struct {
+	cancel context.CancelFunc
+	begun  atomic.Int64
+}
+
+func (s *session) pace(rest bool) {
+	switch {
+	case rest && !s.resting:
+		s.beats.Reset(RestFactor * beatEvery)
+	case !rest && s.resting:
+		s.beats.Reset(beatEvery)
+	}
+	s.resting = rest
+}
+
+// start sends a finished answer even if it has been cancelled, so that it can be compared with the winner's.
+func (s *session) start(ctx context.Context, assign *Assign) {
+	ctx, cancel := context.WithCancel(ctx)
+	at := &attempt{cancel: cancel}
+	s.mu.Lock()
+	s.attempts[assign.Ticket] = at
+	s.mu.Unlock()
+	go func() {
+		defer s.end(assign.Ticket)
+		reply := &Reply{Ticket: assign.Ticket}
+		switch answer, err := s.Do(ctx, assign, &at.begun); {
+		case err == nil:
+			reply.Answer = *answer
+		case ctx.Err() != nil:
+			return
+		default:
+			reply.Error, reply.Conflict = err.Error(), errors.Is(err, dispatch.ErrConflict)
+		}
+		s.link.Send(Message{Reply: reply})
+	}()
+}
+
+func (s *session) end(ticket dispatch.Ticket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if at := s.attempts[ticket]; at != nil {
+		at.cancel()
+		delete(s.attempts, ticket)
+	}
+}
+
+// keepAlive counts beats rather than reading the clock, so that waking from a stall is not taken for silence.
+func (s *session) keepAlive(ctx context.Context) error {
+	for silent := 0; silent < s.Patience; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.beats.C:
+		}
+		s.link.Send(s.beat())
+		if silent += BeatTicks; s.link.Heard() {
+			silent = 0
+		}
+	}
+	return ErrSilent
+}
+
+func (s *session) beat() Message {
+	m := Message{Begun: map[dispatch.Ticket]int{}}
+	if s.Status != nil {
+		m.Status = s.Status()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ticket, at := range s.attempts {
+		m.Begun[ticket] = int(at.begun.Load())
+	}
+	return m
+}

@@ -1,0 +1,60 @@
+package link
+
+import (
+	"context"
+	"time"
+)
+
+// Bounds on connecting. A frozen coordinator accepts connections but never shakes hands, so
+// the first tries are short. A crowd of workers starting at once needs the longer ones.
+const (
+	firstDialTimeout = 500 * time.Millisecond
+	lastDialTimeout  = 8 * time.Second
+	firstRedialPause = 10 * time.Millisecond
+	lastRedialPause  = 320 * time.Millisecond
+)
+
+// Open connects to one address.
+func (dial Dialer) Open(ctx context.Context, address string, timeout time.Duration) (*Link, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	stream, err := dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return Over(stream), nil
+}
+
+// Reach tries the addresses in turn, beginning with number first, until one
+// answers or ctx ends. It calls failed, once, if none answers for some seconds.
+func (dial Dialer) Reach(ctx context.Context, addresses []string, first int, failed func(error)) (*Link, int, error) {
+	timeout, pause := firstDialTimeout, firstRedialPause
+	complainAt := time.Now().Add(lastDialTimeout)
+	for {
+		for i := range addresses {
+			at := (first + i) % len(addresses)
+			l, err := dial.Open(ctx, addresses[at], timeout)
+			if err == nil {
+				return l, at, nil
+			}
+			if failed != nil && time.Now().After(complainAt) {
+				failed(err)
+				failed = nil
+			}
+		}
+		if !Sleep(ctx, pause) {
+			return nil, 0, ctx.Err()
+		}
+		timeout, pause = min(2*timeout, lastDialTimeout), min(2*pause, lastRedialPause)
+	}
+}
+
+// Sleep waits, and reports whether it did so to the end.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

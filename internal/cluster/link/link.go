@@ -1,0 +1,143 @@
+// Package link carries messages between a coordinator and those who compute for it.
+//
+// A link is one long-lived connection that delivers in order or breaks. Work is
+// pushed down it and results come back up, so a round costs one round trip.
+// Within one process, a link passes pointers and nothing is encoded.
+package link
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+)
+
+// ErrClosed is returned by a link that was closed at this end, or at either end of a Pipe.
+var ErrClosed = errors.New("the link is closed")
+
+// Dialer opens a byte stream to a coordinator. The context bounds only the connecting.
+type Dialer func(ctx context.Context, address string) (io.ReadWriteCloser, error)
+
+// Link is one end of a connection. Only Receive must not be called concurrently.
+type Link struct {
+	in, out *queue
+	heard   *atomic.Bool
+	closed  context.Context
+	close   context.CancelCauseFunc
+}
+
+// Pipe returns the two ends of a link within one process.
+func Pipe() (*Link, *Link) {
+	closed, closeBoth := context.WithCancelCause(context.Background())
+	up, down := newQueue(), newQueue()
+	return &Link{up, down, &up.stirred, closed, closeBoth}, &Link{down, up, &down.stirred, closed, closeBoth}
+}
+
+// Over returns a link that owns a byte stream.
+func Over(stream io.ReadWriteCloser) *Link {
+	l := &Link{in: newQueue(), out: newQueue(), heard: new(atomic.Bool)}
+	l.closed, l.close = context.WithCancelCause(context.Background())
+	context.AfterFunc(l.closed, func() { _ = stream.Close() })
+	go func() { l.close(l.read(stream)) }()
+	go func() { l.close(l.write(stream)) }()
+	return l
+}
+
+// Send never waits, so a frozen peer holds nobody up. A closed link drops the message.
+func (l *Link) Send(m Message) {
+	if l.closed.Err() == nil {
+		l.out.push(m)
+	}
+}
+
+// Receive waits for the next message, or for the link to end.
+func (l *Link) Receive() (Message, error) { return l.in.pop(l.closed) }
+
+// Heard reports whether anything has arrived since the last call, even part of a large message.
+func (l *Link) Heard() bool { return l.heard.Swap(false) }
+
+// Close ends the link. Messages not yet sent are lost.
+func (l *Link) Close() { l.close(ErrClosed) }
+
+func (l *Link) read(stream io.Reader) error {
+	decoder := gob.NewDecoder(noticingReader{stream, l.heard})
+	for {
+		var m Message
+		if err := decoder.Decode(&m); err != nil {
+			return err
+		}
+		l.in.push(m)
+	}
+}
+
+func (l *Link) write(stream io.Writer) error {
+	buffer := bufio.NewWriter(stream)
+	encoder := gob.NewEncoder(buffer)
+	for {
+		m, err := l.out.pop(l.closed)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(encoder.Encode(&m), buffer.Flush()); err != nil {
+			return err
+		}
+	}
+}
+
+type noticingReader struct {
+	io.Reader
+	heard *atomic.Bool
+}
+
+func (r noticingReader) Read(p []byte) (int, error) {
+	defer r.heard.Store(true)
+	return r.Reader.Read(p)
+}
+
+// A queue has no bound of its own: a link that stops draining is soon closed for its silence.
+type queue struct {
+	mu       sync.Mutex
+	messages []Message
+	ready    chan struct{}
+	stirred  atomic.Bool
+}
+
+func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
+
+func (q *queue) push(m Message) {
+	q.mu.Lock()
+	q.messages = append(q.messages, m)
+	q.mu.Unlock()
+	q.stirred.Store(true)
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (q *queue) pop(ctx context.Context) (Message, error) {
+	for {
+		if m, ok := q.take(); ok {
+			return m, nil
+		}
+		select {
+		case <-q.ready:
+		case <-ctx.Done():
+			return Message{}, context.Cause(ctx)
+		}
+	}
+}
+
+func (q *queue) take() (m Message, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.messages) == 0 {
+		return m, false
+	}
+	m, q.messages[0] = q.messages[0], m
+	q.messages = q.messages[1:]
+	return m, true
+}

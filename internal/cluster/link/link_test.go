@@ -1,0 +1,83 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+)
+
+func overStream() (*Link, *Link) {
+	a, b := net.Pipe()
+	return Over(a), Over(b)
+}
+
+func nextReply(t *testing.T, l *Link) *Reply {
+	t.Helper()
+	for {
+		m, err := l.Receive()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m.Reply != nil {
+			return m.Reply
+		}
+	}
+}
+
+// attendant answers ticket 1 with a block, fails ticket 2, and works on any other until it is cancelled.
+var attendant = Attendant{
+	Other:    func(Message) {},
+	Patience: dispatch.Silence,
+	Do: func(ctx context.Context, assign *Assign, _ *atomic.Int64) (*Answer, error) {
+		switch assign.Ticket {
+		case 1:
+			return &Answer{Blocks: map[int][]byte{assign.Shards.From: []byte("block")}}, nil
+		case 2:
+			return nil, dispatch.ErrConflict
+		default:
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+	},
+}
+
+func TestAttendantAnswersUntilTheCoordinatorFallsSilent(t *testing.T) {
+	for name, connect := range map[string]func() (*Link, *Link){"pipe": Pipe, "stream": overStream} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				coordinator, worker := connect()
+				defer coordinator.Close()
+				ended := make(chan error)
+				go func() { ended <- attendant.Attend(t.Context(), worker) }()
+
+				coordinator.Send(Message{Assign: &Assign{Ticket: 3}})
+				coordinator.Send(Message{Cancel: 3})
+				coordinator.Send(Message{Assign: &Assign{Ticket: 1, Shards: dispatch.Range{From: 7, To: 8}}})
+				if reply := nextReply(t, coordinator); reply.Ticket != 1 || string(reply.Answer.Blocks[7]) != "block" {
+					t.Errorf("got %+v, want the block", reply)
+				}
+				coordinator.Send(Message{Assign: &Assign{Ticket: 2}})
+				if reply := nextReply(t, coordinator); reply.Ticket != 2 || !reply.Conflict {
+					t.Errorf("got %+v, want the conflict", reply)
+				}
+
+				for range 100 {
+					coordinator.Send(Message{Rest: true})
+					time.Sleep(RestFactor * beatEvery)
+				}
+				coordinator.Send(Message{})
+				silentFrom := time.Now()
+				err := <-ended
+				if took := time.Since(silentFrom); !errors.Is(err, ErrSilent) || took < 800*time.Millisecond || took > time.Second {
+					t.Errorf("ended with %v after %v of silence", err, took)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package link
+
+import (
+	"bytes"
+	"maps"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/lead"
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/journal"
+)
+
+// Message has one field set, except that a heartbeat may have none, or both Status and Begun.
+type Message struct {
+	// To a coordinator, from a worker or from a peer that relays for it.
+	Status *Status
+	Reply  *Reply
+	Want   string                  // the hash of a plan, manifest or chunk
+	Begun  map[dispatch.Ticket]int // shards of each assignment under way
+
+	// From a coordinator.
+	Rest    bool // until the next message without it, ticks are RestFactor times as long
+	Assign  *Assign
+	Cancel  dispatch.Ticket
+	Blob    *Blob
+	Release *journal.Inputs // their rehearsal is over, so its memory can go
+	Learn   []byte          // to a peer: a journal.Seal, as JSON, that it may reuse
+}
+
+// Status opens every link. A peer repeats it as its heartbeat.
+type Status struct {
+	Node
+	// The rest is a peer's.
+	Standing lead.Standing
+	Workers  []Node
+	Progress map[string]float64 // by run
+}
+
+// Node describes a worker, or a peer and the threads of its workers.
+type Node struct {
+	Name    string `json:"name"`
+	PID     int    `json:"pid"`
+	Data    string `json:"data"`
+	Model   string `json:"model"`
+	Threads int    `json:"threads"`
+	// Coordinator and Up are filled in by the coordinator that looks after a worker.
+	Coordinator string `json:"coordinator"`
+	Up          bool   `json:"up"`
+}
+
+// Order says what to do for some shards. One of Task, Collect and Rebuild is set.
+type Order struct {
+	Inputs     journal.Inputs
+	Background bool
+	// Task is a round of a rehearsal.
+	Task *engine.Task
+	// Collect asks for whichever verdict blocks of a phase are on disk.
+	Collect *engine.Key
+	Rebuild *Rebuild
+}
+
+// Rebuild asks for verdict blocks to be computed again. The assigned range indexes Shards.
+type Rebuild struct {
+	Phase   int
+	Cutoffs []engine.Cutoffs
+	Shards  []int
+}
+
+// Assign hands over part of an order.
+type Assign struct {
+	Order
+	Ticket dispatch.Ticket
+	Shards dispatch.Range
+}
+
+// Reply answers an Assign.
+type Reply struct {
+	Ticket dispatch.Ticket
+	Answer Answer
+	Error  string
+	// Conflict is set if the error is a relay's dispatch.ErrConflict.
+	Conflict bool
+}
+
+// Blob answers a Want.
+type Blob struct {
+	Hash  string
+	Data  []byte
+	Error string
+}
+
+// Answer holds a Task's result, or verdict blocks by shard.
+type Answer struct {
+	Result *engine.Result
+	Blocks map[int][]byte
+}
+
+// Merge adds the answer for other shards.
+func (a *Answer) Merge(other *Answer) error {
+	if a.Blocks == nil {
+		a.Blocks = other.Blocks
+	} else {
+		maps.Copy(a.Blocks, other.Blocks)
+	}
+	if a.Result == nil || other.Result == nil {
+		return nil // The engine refuses a result that lacks shards.
+	}
+	return a.Result.Merge(other.Result)
+}
+
+// Conflicts reports whether an answer for the same shards differs.
+func (a *Answer) Conflicts(other *Answer) bool {
+	if a.Result == nil || other.Result == nil {
+		return a.Result != other.Result || !maps.EqualFunc(a.Blocks, other.Blocks, bytes.Equal)
+	}
+	return a.Result.Conflicts(other.Result)
+}

@@ -1,0 +1,86 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+)
+
+const (
+	// homesick is how often a worker that had to move looks for its own coordinator.
+	homesick = 5 * time.Second
+	// shortestStay keeps a worker that is turned away from redialling in a tight loop.
+	shortestStay = 100 * time.Millisecond
+)
+
+// Run serves the coordinators at these addresses, one at a time, until ctx ends.
+//
+// Each worker has its own order of preference, so the workers spread evenly
+// without being told, and those of a dead coordinator spread over the rest.
+func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) error {
+	if len(addresses) == 0 {
+		return errors.New("a worker needs the address of at least one coordinator")
+	}
+	seed := xxh3.HashString(w.node.Name)
+	addresses = slices.SortedFunc(slices.Values(addresses), func(a, b string) int {
+		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
+	})
+	for next := 0; ; {
+		l, at, err := dial.Reach(ctx, addresses, next, func(err error) {
+			w.log.Warn("cannot reach any coordinator; still trying", "error", err)
+		})
+		if err != nil {
+			return nil // Only the end of ctx stops Reach.
+		}
+		began := time.Now()
+		next = w.stay(ctx, l, addresses, at, dial)
+		link.Sleep(ctx, shortestStay-time.Since(began))
+	}
+}
+
+// stay serves one coordinator, and returns which to try next.
+func (w *Worker) stay(ctx context.Context, l *link.Link, addresses []string, at int, dial link.Dialer) (next int) {
+	visit, leave := context.WithCancel(ctx)
+	defer leave()
+	if at != 0 {
+		go func() {
+			w.awaitHome(visit, addresses[0], dial)
+			leave()
+		}()
+	}
+	patience := dispatch.Silence
+	if len(addresses) == 1 {
+		patience = link.DeadTicks
+	}
+	w.log.Info("serving a coordinator", "address", addresses[at])
+	err := w.serve(visit, l, patience)
+	if visit.Err() != nil {
+		return 0
+	}
+	w.log.Warn("lost the coordinator", "address", addresses[at], "error", err)
+	return at + 1
+}
+
+// awaitHome returns once the worker's first choice answers and moving would cost no work.
+func (w *Worker) awaitHome(ctx context.Context, home string, dial link.Dialer) {
+	for ctx.Err() == nil {
+		served := w.served.Load()
+		idle := func() bool { return w.busy.Load() == 0 && w.served.Load() == served }
+		if !link.Sleep(ctx, homesick) || !idle() {
+			continue
+		}
+		if probe, err := dial.Open(ctx, home, homesick); err == nil {
+			probe.Close()
+			if idle() {
+				return
+			}
+		}
+	}
+}

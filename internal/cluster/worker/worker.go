@@ -1,0 +1,117 @@
+// Package worker computes ranges of shards for a coordinator and keeps their verdict blocks.
+//
+// A worker decides nothing and holds nothing that cannot be recomputed. It dials
+// out, so it need not listen or be listed anywhere.
+package worker
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/cluster/store"
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/memo"
+)
+
+// DefaultDiskBudget bounds a worker's verdict blocks unless its Config says otherwise.
+const DefaultDiskBudget = 1 << 30
+
+// maxJobs is a backstop: a coordinator releases each job as its rehearsal ends.
+const maxJobs = 64
+
+// Config describes a worker. Only Name and Dir are required.
+type Config struct {
+	Name string
+	Dir  string
+	// Threads is how many shards it computes at once; by default, one for each processor.
+	Threads    int
+	DiskBudget int64
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
+}
+
+// Worker serves one coordinator at a time.
+type Worker struct {
+	node   link.Node
+	log    *slog.Logger
+	blocks *store.Store
+	inputs *inputs
+	jobs   *memo.Memo[jobKey, *engine.Job]
+	gate   gate
+	busy   atomic.Int64 // assignments under way
+	served atomic.Int64 // assignments ever begun
+	shards *prometheus.CounterVec
+}
+
+// A background job is kept apart, since it may be paused while it holds the job's locks.
+type jobKey struct {
+	journal.Inputs
+	background bool
+}
+
+// New opens the worker's folder.
+func New(config Config) (*Worker, error) {
+	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	blocks, err := store.Open(filepath.Join(config.Dir, "blocks"), cmp.Or(config.DiskBudget, DefaultDiskBudget), log)
+	if err != nil {
+		return nil, err
+	}
+	w := &Worker{
+		node: link.Node{
+			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model,
+			Threads: cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
+		},
+		log: log, blocks: blocks, inputs: newInputs(), jobs: memo.New[jobKey, *engine.Job](maxJobs),
+	}
+	w.measure(promauto.With(config.Metrics))
+	return w, nil
+}
+
+func (w *Worker) measure(metrics promauto.Factory) {
+	w.shards = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "rollcall_worker_shards_total", Help: "Shards computed, for a round or to rebuild a lost verdict block.",
+	}, []string{"purpose"})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "rollcall_worker_block_bytes", Help: "Verdict blocks on disk.",
+	}, func() float64 { return float64(w.blocks.Size()) })
+}
+
+// Close writes the verdict blocks that are still in memory.
+func (w *Worker) Close() { w.blocks.Close() }
+
+// Serve works for the coordinator at the other end of a link until the link or ctx ends.
+func (w *Worker) Serve(ctx context.Context, l *link.Link) error {
+	return w.serve(ctx, l, link.DeadTicks)
+}
+
+func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
+	l.Send(link.Message{Status: &link.Status{Node: w.node}})
+	w.inputs.use(l)
+	defer w.inputs.use(nil)
+	return link.Attendant{
+		Do:       w.do,
+		Other:    w.receive,
+		Patience: patience,
+	}.Attend(ctx, l)
+}
+
+func (w *Worker) receive(m link.Message) {
+	switch {
+	case m.Blob != nil:
+		w.inputs.deliver(m.Blob)
+	case m.Release != nil:
+		w.jobs.Forget(jobKey{*m.Release, false})
+		w.jobs.Forget(jobKey{*m.Release, true})
+	}
+}
