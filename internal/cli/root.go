@@ -26,7 +26,7 @@ func (a *app) addCommands(root *cobra.Command) {
 
 	addGroup(root, "Compare with real resolvers")
 
-	addGroup(root, "Run a cluster")
+	addGroup(root, "Run a cluster", a.upCommand(), a.statusCommand(), a.clusterCommand(), a.serveCommand(), a.restoreCommand())
 }
 
 func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {

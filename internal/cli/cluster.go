@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/cluster/config"
+	"halvard.example/rollcall/internal/cluster/folder"
+	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/fault"
+)
+
+func (a *app) clusterCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "cluster", Short: "Make certificates and configuration for many machines"}
+	cmd.AddCommand(a.clusterInitCommand(), a.clusterIssueCommand(), a.clusterMoveCommand())
+	return cmd
+}
+
+func (a *app) clusterInitCommand() *cobra.Command {
+	var replicas, coordinators []string
+	cmd := &cobra.Command{
+		Use:   "init DIR",
+		Short: "Create a cluster's identity, and a folder for each member",
+		Long: `Writes DIR/members/NAME for each replica and coordinator, one for all workers to share, an
+operator and a viewer. Copy each folder to its member only. DIR/authority can issue any
+role, so it stays with you.`,
+		Example: `  rollcall cluster init site --replica a:7100,b:7100,c:7100,d:7100,e:7100 --coordinator f:7200,g:7200`,
+		Args:    arguments("DIR"),
+		RunE: func(_ *cobra.Command, args []string) error {
+			home, err := folder.CreateRemote(args[0], replicas, coordinators)
+			if err != nil {
+				return err
+			}
+			return a.printMembers(home)
+		},
+	}
+	cmd.Flags().StringSliceVar(&replicas, "replica", nil, "a replica's `HOST:PORT`; give three or five")
+	cmd.Flags().StringSliceVar(&coordinators, "coordinator", nil, "a coordinator's `HOST:PORT`; give two, or one for each 100 workers")
+	return cmd
+}
+
+func (a *app) clusterIssueCommand() *cobra.Command {
+	var role string
+	cmd := &cobra.Command{
+		Use:   "issue DIR NAME",
+		Short: "Add an operator, a viewer or a worker certificate",
+		Long: `Writes DIR/members/NAME. The journal records an operator's steps under this name.
+DIR is the folder of "rollcall cluster init" or of "rollcall up".`,
+		Example: "  rollcall cluster issue site alice --role operator",
+		Args:    arguments("DIR", "NAME"),
+		RunE: func(_ *cobra.Command, args []string) error {
+			peer := pki.Peer{Name: args[1], Role: pki.Role(role)}
+			if !slices.Contains([]pki.Role{pki.Operator, pki.Viewer, pki.Worker}, peer.Role) {
+				return fault.BadInputf("--role is operator, viewer or worker, not %q", role)
+			}
+			home, err := folder.Open(args[0])
+			if err != nil {
+				return err
+			}
+			if err := home.Enroll(peer); err != nil {
+				return err
+			}
+			return a.printMembers(home, peer.Name)
+		},
+	}
+	cmd.Flags().StringVar(&role, "role", string(pki.Viewer), "operator, viewer or worker")
+	return cmd
+}
+
+func (a *app) clusterMoveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "move DIR NODE HOST:PORT",
+		Short:   "Give a replica or coordinator a new address",
+		Long:    "Rewrites every member's cluster.json, which you then hand out again.",
+		Example: "  rollcall cluster move site replica-3 spare:7100",
+		Args:    arguments("DIR", "NODE", "HOST:PORT"),
+		RunE: func(_ *cobra.Command, args []string) error {
+			home, err := folder.Open(args[0])
+			if err != nil {
+				return err
+			}
+			if err := home.Move(args[1], args[2]); err != nil {
+				return err
+			}
+			return a.printMembers(home)
+		},
+	}
+}
+
+// memberRow describes one member's folder.
+type memberRow struct {
+	Name    string   `json:"name"`
+	Role    pki.Role `json:"role"`
+	Address string   `json:"address,omitempty"`
+	File    string   `json:"file"`
+}
+
+// printMembers lists the named members, or all.
+func (a *app) printMembers(home *folder.Folder, names ...string) (err error) {
+	if len(names) == 0 {
+		if names, err = home.Members(); err != nil {
+			return err
+		}
+	}
+	members := make([]memberRow, len(names))
+	rows := make([][]any, len(names))
+	for i, name := range names {
+		member, err := config.Load(home.MemberFile(name))
+		if err != nil {
+			return err
+		}
+		row := memberRow{Name: name, Role: member.Identity.Role, File: home.MemberFile(name)}
+		if endpoint, ok := member.Find(name); ok {
+			row.Address = endpoint.Address
+		}
+		members[i], rows[i] = row, []any{name, row.Role, row.Address}
+	}
+	return a.print(map[string]any{"cluster": home.Cluster(), "members": members}, func(s *screen) {
+		s.line("Cluster ", strong(home.Cluster()), ". Give each member its own folder from ", filepath.Dir(filepath.Dir(members[0].File)))
+		s.table([]string{"member", "role", "address"}, rows)
+	})
+}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/cluster/config"
+	"halvard.example/rollcall/internal/cluster/embedded"
+	"halvard.example/rollcall/internal/cluster/folder"
+	"halvard.example/rollcall/internal/cluster/node"
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/service"
+)
+
+// withService calls use with the cluster that --cluster names, or else with the
+// one in the --data folder, which must exist. The context ends with --timeout.
+func (a *app) withService(cmd *cobra.Command, use func(context.Context, service.Service) error) error {
+	ctx, cancel := a.bounded(cmd.Context())
+	defer cancel()
+	err := a.connect(ctx, use)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && fault.KindOf(err) == fault.Unavailable {
+		const fix = "whatever was saved is kept, and the command is safe to repeat"
+		if _, explained := errors.AsType[*fault.Error](err); !explained {
+			return fault.Unavailablef("time ran out after %v", a.timeout).WithFix(fix)
+		}
+		return fault.Unavailablef("time ran out after %v: %w", a.timeout, err).WithFix(fix)
+	}
+	return err
+}
+
+// withNewService is withService for a command that may be the first to use its data folder.
+func (a *app) withNewService(cmd *cobra.Command, use func(context.Context, service.Service) error) error {
+	if a.cluster == "" {
+		if _, err := folder.OpenOrCreate(a.data, 1, 1); err != nil {
+			return err
+		}
+	}
+	return a.withService(cmd, use)
+}
+
+func (a *app) connect(ctx context.Context, use func(context.Context, service.Service) error) error {
+	if a.cluster == "" {
+		home, err := folder.Open(a.data)
+		if err != nil {
+			return err
+		}
+		return embedded.With(ctx, home, use)
+	}
+	member, err := config.Load(a.cluster)
+	if err != nil {
+		return err
+	}
+	client := node.Connect(member, nil)
+	defer client.Close()
+	return use(ctx, client)
+}

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/cluster/config"
+	"halvard.example/rollcall/internal/cluster/node"
+	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/cluster/up"
+	"halvard.example/rollcall/internal/fault"
+)
+
+func (a *app) serveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node of a cluster",
+		Long: `Runs one node until it is stopped. --cluster names the node's own file, written by
+"rollcall cluster init", and --data its data folder. It logs JSON lines to standard error.`,
+	}
+	cmd.AddCommand(
+		a.serveRole(pki.Replica, "Keep a replica of the journal, and answer operators", "replica-1"),
+		a.serveRole(pki.Coordinator, "Lead rehearsals, and look after workers", "coordinator-1"),
+		a.serveRole(pki.Worker, "Compute verdicts", "worker"),
+	)
+	return cmd
+}
+
+// serveOptions are the flags of the serve commands.
+type serveOptions struct {
+	listen, name string
+	threads      int
+	diskMiB      int64
+	level        slog.Level
+}
+
+func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
+	var options serveOptions
+	cmd := &cobra.Command{
+		Use:     node.Kind(role),
+		Short:   short,
+		Example: fmt.Sprintf("  rollcall serve %s --cluster %s/cluster.json --data /var/lib/rollcall/%[1]s", node.Kind(role), member),
+		Args:    arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg, err := a.nodeConfig(role, options)
+			if err != nil {
+				return err
+			}
+			return node.Run(cmd.Context(), cfg)
+		},
+	}
+	flags := cmd.Flags()
+	flags.TextVar(&options.level, "log-level", slog.LevelInfo, "log from this `LEVEL` up: debug, info, warn or error")
+	if role != pki.Worker {
+		flags.StringVar(&options.listen, "listen", "", "listen on this `HOST:PORT` (default: the node's address in the cluster file)")
+		return cmd
+	}
+	flags.StringVar(&options.listen, "listen", "", "serve metrics and health checks on this `HOST:PORT` (default: no port)")
+	flags.StringVar(&options.name, "name", "", "the worker's own `NAME` (default: from the host name and data folder)")
+	flags.IntVar(&options.threads, "threads", 0, "compute on this many threads (default: one for each core)")
+	flags.Int64Var(&options.diskMiB, "disk-mib", 0, "keep at most this many MiB of verdict blocks (default 1024)")
+	return cmd
+}
+
+func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, err error) {
+	if options.threads < 0 || options.diskMiB < 0 || options.diskMiB > 1<<40 {
+		return cfg, fault.BadInputf("--threads and --disk-mib must be positive")
+	}
+	if cfg.Member, err = a.nodeMember(role); err != nil {
+		return cfg, err
+	}
+	if cfg.Dir, err = filepath.Abs(a.data); err != nil {
+		return cfg, err
+	}
+	cfg.Name = cfg.Identity.Name
+	if role == pki.Worker {
+		if cfg.Name, err = workerName(options.name, cfg.Dir); err != nil {
+			return cfg, err
+		}
+	}
+	cfg.Threads, cfg.DiskBudget = options.threads, options.diskMiB<<20
+	cfg.Log = slog.New(slog.NewJSONHandler(a.stderr, &slog.HandlerOptions{Level: options.level}))
+	address := options.listen
+	if own, ok := cfg.Find(cfg.Name); ok && role != pki.Worker {
+		address = cmp.Or(address, own.Address)
+	}
+	cfg.Listener, err = nodeListener(address)
+	return cfg, err
+}
+
+// nodeMember reads the --cluster file, which must be that of a node with the given role.
+func (a *app) nodeMember(role pki.Role) (*config.Member, error) {
+	if a.cluster == "" {
+		return nil, fault.BadInputf("a node needs its own cluster file").
+			WithFix("name it with --cluster; `rollcall cluster init` writes one for each node")
+	}
+	member, err := config.Load(a.cluster)
+	if err != nil {
+		return nil, err
+	}
+	id := member.Identity
+	if id.Role != role {
+		return nil, fault.BadInputf("this is the file of the %s %q, not of a %s", id.Role, id.Name, role).At(a.cluster, 0)
+	}
+	if role != pki.Worker && !slices.Contains(member.Peers(), id.Peer) {
+		return nil, fault.BadInputf("the cluster has no %s named %q", role, id.Name).At(a.cluster, 0)
+	}
+	return member, nil
+}
+
+// workerName returns a name that survives restarts, and differs between
+// workers that share a machine.
+func workerName(given, dir string) (string, error) {
+	if given != "" {
+		if err := (pki.Peer{Name: given, Role: pki.Worker}).Validate(); err != nil {
+			return "", fault.BadInputf("--name: %w", err)
+		}
+		return given, nil
+	}
+	host, err := os.Hostname()
+	sum := sha256.Sum256([]byte(dir))
+	return fmt.Sprintf("%s-%x", host, sum[:3]), err
+}
+
+// nodeListener opens address, unless it is empty or `up` has opened the port already.
+func nodeListener(address string) (net.Listener, error) {
+	if listener, err := up.InheritedListener(); listener != nil || err != nil || address == "" {
+		return listener, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fault.BadInputf("%w", err).WithFix("free that port, or choose another address with --listen")
+	}
+	return listener, nil
+}

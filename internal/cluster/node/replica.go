@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/cluster/config"
+	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/cluster/wire"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/service"
+)
+
+// maxRaftBytes bounds one batch of messages between replicas.
+const maxRaftBytes = 64 << 20
+
+type replicaPart struct {
+	log              *replica.Node
+	compute, surveys *wire.Client
+}
+
+func newReplica(f *frame) (part, error) {
+	urls := map[string]string{}
+	for _, peer := range f.Replicas {
+		urls[peer.Name] = "https://" + peer.Address
+	}
+	ledger := journal.NewLedger()
+	log, err := replica.Start(replica.Config{
+		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Addresses: urls, Log: f.Log,
+		Client: func(peer string) *http.Client {
+			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	r := &replicaPart{
+		log:     log,
+		compute: wire.NewClient(f.Identity, pki.Coordinator),
+		surveys: wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
+	}
+	store := journal.NewStore(ledger, log)
+	api.MountJournal(f.mux, store)
+	api.Mount(f.mux, service.NewLocal(service.Config{
+		Store:   store,
+		Compute: api.NewComputeClient(r.compute, config.Addresses(f.Coordinators)),
+		Nodes:   func(ctx context.Context) ([]service.Node, error) { return survey(ctx, r.surveys, f.Layout), nil },
+	}))
+	sender := func(r *http.Request) string { return wire.Caller(r.Context()).Name }
+	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(maxRaftBytes), plain(log.Handler(sender)))
+	r.measure(f.metrics)
+	return r, nil
+}
+
+// replicaIdentity is stored with a replica's data, which no other cluster can then use.
+func replicaIdentity(member *config.Member) replica.Identity {
+	id := replica.Identity{Cluster: member.Identity.Cluster(), Name: member.Identity.Name}
+	for _, peer := range member.Replicas {
+		id.Members = append(id.Members, peer.Name)
+	}
+	return id
+}
+
+func (r *replicaPart) run(ctx context.Context) error {
+	defer r.compute.Close()
+	defer r.surveys.Close()
+	select {
+	case <-ctx.Done():
+	case <-r.log.Done():
+	}
+	return r.log.Close()
+}
+
+func (r *replicaPart) describe(report *selfReport) {
+	status := r.log.Status()
+	report.Leader, report.Term = status.Leader == status.Name, status.Term
+	switch {
+	case status.DiskError != "":
+		report.Detail = "cannot write: " + status.DiskError
+	case !status.CaughtUp:
+		report.Detail = CatchingUp
+	case status.Leader == "":
+		report.Detail = "knows of no leader"
+	}
+}
+
+func (r *replicaPart) measure(metrics prometheus.Registerer) {
+	gauge := func(name, help string, read func(replica.Status) uint64) {
+		options := prometheus.GaugeOpts{Namespace: "rollcall", Subsystem: "journal", Name: name, Help: help}
+		metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(read(r.log.Status())) }))
+	}
+	flag := func(name, help string, holds func(replica.Status) bool) {
+		gauge(name, help, func(s replica.Status) uint64 {
+			if holds(s) {
+				return 1
+			}
+			return 0
+		})
+	}
+	gauge("term", "The Raft term, which rises with each election.", func(s replica.Status) uint64 { return s.Term })
+	gauge("applied_index", "The last log entry that this replica applied.", func(s replica.Status) uint64 { return s.Applied })
+	flag("is_leader", "1 if this replica leads.", func(s replica.Status) bool { return s.Leader == s.Name })
+	flag("has_leader", "1 if this replica knows of a leader.", func(s replica.Status) bool { return s.Leader != "" })
+	flag("caught_up", "1 once this replica may vote and answer.", func(s replica.Status) bool { return s.CaughtUp })
+	flag("disk_failing", "1 if this replica's last write failed.", func(s replica.Status) bool { return s.DiskError != "" })
+}

@@ -1,0 +1,26 @@
+# Read by packaging/build-deb, which sets the variables.
+name: rollcall
+arch: ${ARCH}
+version: ${VERSION}
+section: net
+priority: optional
+maintainer: Rollcall <rollcall@halvard.example>
+description: |
+  Rehearse a DNSSEC root key rollover against millions of simulated resolvers
+  Rollcall tells you which resolvers would stop validating, at which step of a
+  plan, and why. It runs alone or as a cluster. Installing it starts nothing.
+umask: 0o022
+contents:
+  - {src: "${STAGE}/rollcall", dst: /usr/bin/rollcall, expand: true}
+  - {src: "${STAGE}/completion.bash", dst: /usr/share/bash-completion/completions/rollcall, expand: true}
+  - {src: "${STAGE}/completion.zsh", dst: /usr/share/zsh/vendor-completions/_rollcall, expand: true}
+  - {src: "${STAGE}/completion.fish", dst: /usr/share/fish/vendor_completions.d/rollcall.fish, expand: true}
+  - {src: "packaging/systemd/*.service", dst: /usr/lib/systemd/system/}
+  - {src: packaging/systemd/sysusers.conf, dst: /usr/lib/sysusers.d/rollcall.conf}
+  - {src: packaging/systemd/default, dst: /etc/default/rollcall, type: config|noreplace}
+  - {dst: /etc/rollcall, type: dir}
+  - {src: docs, dst: /usr/share/doc/rollcall/docs, type: tree}
+  - {src: examples, dst: /usr/share/rollcall/examples, type: tree}
+scripts:
+  postinstall: packaging/postinstall
+  preremove: packaging/preremove
