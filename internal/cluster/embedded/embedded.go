@@ -44,7 +44,7 @@ func With(ctx context.Context, home *folder.Folder, use func(context.Context, se
 	if err := h.takeOver(); err != nil {
 		return err
 	}
-	client := node.Connect(member, h.locate)
+	client := session{node.Connect(member, h.locate), h}
 	defer client.Close()
 	err = use(context.WithValue(h.ctx, hostKey{}, h), client)
 	if err != nil && ctx.Err() == nil && h.ctx.Err() != nil {
@@ -53,18 +53,27 @@ func With(ctx context.Context, home *folder.Folder, use func(context.Context, se
 	return err
 }
 
+// A session is the client of an embedded command.
+type session struct {
+	*node.Client
+	host *host
+}
+
+// Status lets the nodes that this command has only just started find each other first.
+func (s session) Status(ctx context.Context) (service.Status, error) {
+	if names := s.host.running(); names != nil {
+		return s.AwaitReady(ctx, names)
+	}
+	return s.Client.Status(ctx)
+}
+
 type hostKey struct{}
 
 // Hosting reports whether the command that was given ctx runs the nodes itself.
 // If so, no run advances once it has ended.
 func Hosting(ctx context.Context) bool {
 	h, ok := ctx.Value(hostKey{}).(*host)
-	if !ok {
-		return false
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.lease != nil
+	return ok && h.running() != nil
 }
 
 // operator names the person at the terminal, for the journal to record.
@@ -87,6 +96,14 @@ type host struct {
 	mu    sync.Mutex
 	lease *folder.Lease // nil until this process runs the nodes
 	log   *os.File
+	names []string
+}
+
+// running returns the names of the nodes that this process runs.
+func (h *host) running() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.names
 }
 
 // locate returns a node's current address, having made sure that someone runs it.
@@ -142,6 +159,7 @@ func (h *host) start(layout config.Layout) error {
 		if peer != worker {
 			cfg.Listener = h.lease.Listener(peer.Name)
 		}
+		h.names = append(h.names, peer.Name)
 		h.nodes.Go(func() { h.stop(node.Run(h.ctx, cfg)) })
 	}
 	return nil

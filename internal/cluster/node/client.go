@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/cluster/config"
+	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/pki"
 	"halvard.example/rollcall/internal/cluster/wire"
 	"halvard.example/rollcall/internal/service"
@@ -37,6 +40,29 @@ func Connect(member *config.Member, locate wire.Locator) *Client {
 // Status asks the nodes themselves, so it works even with every replica down.
 func (c *Client) Status(ctx context.Context) (service.Status, error) {
 	return service.Status{Nodes: survey(ctx, c.surveys, c.layout)}, nil
+}
+
+// AwaitReady waits until the named nodes are up and the journal takes writes.
+// It returns the last status that it saw, even with an error.
+func (c *Client) AwaitReady(ctx context.Context, names []string) (service.Status, error) {
+	for pause := 2 * time.Millisecond; ; pause = min(pause+pause/4, 200*time.Millisecond) {
+		status := service.Status{Nodes: survey(ctx, c.surveys, c.layout)}
+		if ready(status, names) {
+			return status, nil
+		}
+		if !link.Sleep(ctx, pause) {
+			return status, context.Cause(ctx)
+		}
+	}
+}
+
+func ready(status service.Status, names []string) bool {
+	sound, led := map[string]bool{}, false
+	for _, n := range status.Nodes {
+		sound[n.Name] = n.Up && n.Detail != catchingUp
+		led = led || n.Leader && n.Role == Kind(pki.Replica)
+	}
+	return led && !slices.ContainsFunc(names, func(name string) bool { return !sound[name] })
 }
 
 // Close hangs up.

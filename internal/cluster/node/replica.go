@@ -20,6 +20,7 @@ const maxRaftBytes = 64 << 20
 
 type replicaPart struct {
 	log              *replica.Node
+	alone            bool
 	compute, surveys *wire.Client
 }
 
@@ -40,6 +41,7 @@ func newReplica(f *frame) (part, error) {
 	}
 	r := &replicaPart{
 		log:     log,
+		alone:   len(f.Replicas) == 1,
 		compute: wire.NewClient(f.Identity, pki.Coordinator),
 		surveys: wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
 	}
@@ -75,14 +77,22 @@ func (r *replicaPart) run(ctx context.Context) error {
 	return r.log.Close()
 }
 
-func (r *replicaPart) describe(report *selfReport) {
+func (r *replicaPart) status() replica.Status {
 	status := r.log.Status()
+	if r.alone {
+		status.Leader = status.Name // It puts its election off until the first write.
+	}
+	return status
+}
+
+func (r *replicaPart) describe(report *selfReport) {
+	status := r.status()
 	report.Leader, report.Term = status.Leader == status.Name, status.Term
 	switch {
 	case status.DiskError != "":
 		report.Detail = "cannot write: " + status.DiskError
 	case !status.CaughtUp:
-		report.Detail = CatchingUp
+		report.Detail = catchingUp
 	case status.Leader == "":
 		report.Detail = "knows of no leader"
 	}
@@ -91,7 +101,7 @@ func (r *replicaPart) describe(report *selfReport) {
 func (r *replicaPart) measure(metrics prometheus.Registerer) {
 	gauge := func(name, help string, read func(replica.Status) uint64) {
 		options := prometheus.GaugeOpts{Namespace: "rollcall", Subsystem: "journal", Name: name, Help: help}
-		metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(read(r.log.Status())) }))
+		metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(read(r.status())) }))
 	}
 	flag := func(name, help string, holds func(replica.Status) bool) {
 		gauge(name, help, func(s replica.Status) uint64 {

@@ -20,7 +20,7 @@ func Restore(ctx context.Context, member *config.Member, dir string, backup io.R
 	client := wire.NewClient(member.Identity, pki.Replica)
 	defer client.Close()
 	others := survey(ctx, client, config.Layout{Replicas: member.Replicas})
-	if i := slices.IndexFunc(others, func(n service.Node) bool { return n.Up && n.Detail != CatchingUp }); i >= 0 {
+	if i := slices.IndexFunc(others, func(n service.Node) bool { return n.Up && n.Detail != catchingUp }); i >= 0 {
 		return fault.Refusedf("%s already has a history of its own", others[i].Name).
 			WithFix("restore into a new cluster; a replica that lost its disk only needs starting, and catches up")
 	}

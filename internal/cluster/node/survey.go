@@ -23,8 +23,8 @@ const (
 	answerWithin = time.Second
 )
 
-// CatchingUp is the detail of a replica that may not yet vote or answer.
-const CatchingUp = "catching up"
+// catchingUp is the detail of a replica that may not yet vote or answer.
+const catchingUp = "catching up"
 
 // A selfReport is what a node says about itself.
 type selfReport struct {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -163,7 +162,6 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 	return nil
 }
 
-// awaitReady waits until every node is up and the journal takes writes.
 func awaitReady(ctx context.Context, home *folder.Folder, children []*child) (service.Status, error) {
 	member, err := config.Load(home.MemberFile(string(pki.Viewer)))
 	if err != nil {
@@ -171,20 +169,9 @@ func awaitReady(ctx context.Context, home *folder.Folder, children []*child) (se
 	}
 	client := node.Connect(member, nil)
 	defer client.Close()
-	for pause := 5 * time.Millisecond; ctx.Err() == nil; pause = min(pause+pause/4, 200*time.Millisecond) {
-		if status, err := client.Status(ctx); err == nil && ready(status, children) {
-			return status, nil
-		}
-		time.Sleep(pause)
+	var names []string
+	for _, c := range children {
+		names = append(names, c.name)
 	}
-	return service.Status{}, context.Cause(ctx)
-}
-
-func ready(status service.Status, children []*child) bool {
-	sound, led := map[string]bool{}, false
-	for _, n := range status.Nodes {
-		sound[n.Name] = n.Up && n.Detail != node.CatchingUp
-		led = led || n.Leader && n.Role == node.Kind(pki.Replica)
-	}
-	return led && !slices.ContainsFunc(children, func(c *child) bool { return !sound[c.name] })
+	return client.AwaitReady(ctx, names)
 }
