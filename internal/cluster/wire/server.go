@@ -14,11 +14,11 @@ import (
 const (
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 5 * time.Minute
-	stopGrace     = 250 * time.Millisecond
 )
 
-// Serve answers members of id's cluster on listener until ctx ends. That also
-// ends every request's context, so long waits return at once. It closes listener.
+// Serve answers members of id's cluster on listener until ctx ends, and closes
+// listener. It then hangs up without draining: every call is safe to repeat, and
+// a caller is served sooner by another node than by one that is stopping.
 func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler http.Handler, log *slog.Logger) error {
 	server := &http.Server{
 		Handler:           handler,
@@ -32,19 +32,8 @@ func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler
 		// What is logged here is failed handshakes and panics in handlers.
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
-	failed := make(chan error, 1)
-	go func() { failed <- server.ServeTLS(listener, "", "") }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
-	defer cancel()
-	if server.Shutdown(grace) != nil {
-		_ = server.Close() // Its only error is the listener's, which is closed already.
-	}
-	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // ServeTLS reports what matters.
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
