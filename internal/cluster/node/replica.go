@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -30,7 +32,7 @@ func newReplica(f *frame) (part, error) {
 		urls[peer.Name] = "https://" + peer.Address
 	}
 	ledger := journal.NewLedger()
-	log, err := replica.Start(replica.Config{
+	log, err := startReplica(replica.Config{
 		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Addresses: urls, Log: f.Log,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
@@ -56,6 +58,16 @@ func newReplica(f *frame) (part, error) {
 	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(maxRaftBytes), plain(log.Handler(sender)))
 	r.measure(f.metrics)
 	return r, nil
+}
+
+// startReplica waits a moment for a predecessor that was killed and still holds the data.
+func startReplica(cfg replica.Config) (*replica.Node, error) {
+	for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		log, err := replica.Start(cfg)
+		if !errors.Is(err, replica.ErrLocked) || time.Now().After(deadline) {
+			return log, err
+		}
+	}
 }
 
 // replicaIdentity is stored with a replica's data, which no other cluster can then use.
