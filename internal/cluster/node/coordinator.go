@@ -62,6 +62,7 @@ func (c coordinatorPart) run(ctx context.Context) error {
 }
 
 func (c coordinatorPart) describe(report *selfReport) {
+	report.Leader = len(c.Leading()) > 0
 	for _, w := range c.Workers() {
 		worker := service.Node{Name: w.Name, Role: Kind(pki.Worker), PID: w.PID, Data: w.Data, Up: w.Up}
 		if w.Model != engine.Version {
