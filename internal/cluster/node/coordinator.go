@@ -12,7 +12,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/pki"
 	"halvard.example/rollcall/internal/cluster/wire"
-	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -65,8 +65,8 @@ func (c coordinatorPart) describe(report *selfReport) {
 	report.Leader = len(c.Leading()) > 0
 	for _, w := range c.Workers() {
 		worker := service.Node{Name: w.Name, Role: Kind(pki.Worker), PID: w.PID, Data: w.Data, Up: w.Up}
-		if w.Model != engine.Version {
-			worker.Detail = fmt.Sprintf("gets no work: it has model %v, not %v", w.Model, engine.Version)
+		if w.Model != jobs.Model {
+			worker.Detail = fmt.Sprintf("gets no work: it has model %v, not %v", w.Model, jobs.Model)
 		}
 		report.Workers = append(report.Workers, worker)
 	}
