@@ -31,6 +31,8 @@ type app struct {
 	cluster string
 	json    bool
 	timeout time.Duration
+	// placeFlags repeats --data or --cluster for the commands that a view suggests.
+	placeFlags []string
 
 	stdout, stderr io.Writer
 	// started is set once the arguments are accepted. Any earlier error is a usage error.

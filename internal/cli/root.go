@@ -18,9 +18,9 @@ func init() { cobra.EnableCommandSorting = false }
 func (a *app) addCommands(root *cobra.Command) {
 	addGroup(root, "Prepare", a.initCommand(), a.importCommand(), a.checkCommand())
 
-	addGroup(root, "Rehearse")
+	addGroup(root, "Rehearse", a.rehearseCommand(), a.stepCommand(), a.amendCommand(), a.branchCommand(), a.sweepCommand(), a.runsCommand())
 
-	addGroup(root, "Understand")
+	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(), a.diffCommand(), a.backoutCommand())
 
 	addGroup(root, "Audit")
 
@@ -81,11 +81,20 @@ func (a *app) frame(cmd *cobra.Command) {
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		a.started = true
-		// An explicit --data asks for embedded mode, whatever the environment says.
-		if a.cluster == "" && !cmd.Flags().Changed("data") {
-			a.cluster = os.Getenv("ROLLCALL_CLUSTER")
-		}
+		a.readEnvironment(cmd)
 		return run(cmd, args)
+	}
+}
+
+// readEnvironment settles where the runs are kept. A flag wins over the environment.
+func (a *app) readEnvironment(cmd *cobra.Command) {
+	switch {
+	case a.cluster != "":
+		a.placeFlags = []string{"--cluster", a.cluster}
+	case cmd.Flags().Changed("data"):
+		a.placeFlags = []string{"--data", a.data}
+	default:
+		a.cluster = os.Getenv("ROLLCALL_CLUSTER")
 	}
 }
 

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/service"
+)
+
+func (a *app) amendCommand() *cobra.Command {
+	var populationFiles []string
+	var request service.AmendRequest
+	var noWait bool
+	cmd := &cobra.Command{
+		Use:   "amend RUN [PLAN]",
+		Short: "Change a run's unsaved steps, or give it a newer population",
+		Long: `Change a run's unsaved steps, the keys they introduce, its end and its limits; or give it a
+newer population, against which the saved steps are replayed.
+
+Reports that the change makes obsolete are computed again, and irreversible steps wait for them.`,
+		Example: `  rollcall amend early later.yaml
+  rollcall amend real --population inventory.csv --note "August's inventory"`,
+		Args:              arguments("RUN", "[PLAN]"),
+		ValidArgsFunction: a.completeRuns(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 1 && len(populationFiles) == 0 && !request.NewModel {
+				return fault.BadInputf("there is nothing to amend").WithFix("name a PLAN, a --population, or both")
+			}
+			request.Run, request.RequestID = args[0], rand.Text()
+			return a.amend(cmd, request, append(args, "")[1], populationFiles, noWait)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringArrayVar(&populationFiles, "population", nil, populationHelp)
+	flags.BoolVar(&request.NewModel, "new-model", false, "carry a run from another release over to this one's model")
+	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
+	flags.BoolVar(&noWait, "no-wait", false, "return once the amendment is saved")
+	return cmd
+}
+
+func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, planFile string, populationFiles []string, noWait bool) error {
+	p, document, err := readOptionalPlan(planFile)
+	if err != nil {
+		return err
+	}
+	request.Plan = document
+	var resolvers *population.Population
+	if len(populationFiles) > 0 {
+		if resolvers, err = population.Read(populationFiles...); err != nil {
+			return err
+		}
+	}
+	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+		if resolvers != nil {
+			if request.Population, err = uploadFor(ctx, svc, request.Run, p, resolvers); err != nil {
+				return err
+			}
+		}
+		run, err := svc.Amend(ctx, request)
+		if err != nil {
+			return err
+		}
+		a.notef("The amendment is saved.")
+		return a.reportIfReady(ctx, svc, run, noWait)
+	})
+}
+
+// readOptionalPlan reads a plan and the document that carries it. Both are nil if no file is named.
+func readOptionalPlan(file string) (*plan.Plan, service.Document, error) {
+	if file == "" {
+		return nil, nil, nil
+	}
+	p, err := plan.Read(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	document, err := json.Marshal(p)
+	return p, document, err
+}
+
+// uploadFor uploads a population for a run, whose own plan applies if p is nil.
+// It checks the population here, where a mistake can be named by file and line.
+func uploadFor(ctx context.Context, svc service.Service, name string, p *plan.Plan, resolvers *population.Population) (service.Document, error) {
+	run, err := svc.Run(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if p == nil {
+		if p, err = jobs.Plan(ctx, svc, run.Plan); err != nil {
+			return nil, err
+		}
+	}
+	if err := resolvers.Check(p); err != nil {
+		return nil, err
+	}
+	return service.Upload(ctx, svc, resolvers)
+}
+
+// reportIfReady prints the report after a write that has succeeded whether or not the report arrives.
+func (a *app) reportIfReady(ctx context.Context, svc service.Service, run journal.Run, noWait bool) (err error) {
+	if !noWait {
+		run, err = a.await(ctx, svc, run, patience(ctx))
+	}
+	if errors.Is(err, service.ErrStalled) {
+		a.notef("But %v.", err)
+	} else if err != nil {
+		return err
+	}
+	_, err = a.printReport(ctx, svc, run, "")
+	return err
+}

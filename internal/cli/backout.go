@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/analysis"
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/service"
+)
+
+func (a *app) backoutCommand() *cobra.Command {
+	query := analysis.BackOutQuery{Examples: 3}
+	cmd := &cobra.Command{
+		Use:   "backout RUN",
+		Short: "Show what a back-out from each safe point would repair, and whom it would break",
+		Long: `Show what a back-out from each safe point would repair, and whom it would break.
+
+It rehearses two branches in place of each irreversible step: one returns to the earlier signers,
+and one does nothing. Then it compares who is failing, resolver by resolver.`,
+		Example: `  rollcall backout first
+  rollcall backout first --before revoke --after 48h`,
+		Args:              arguments("RUN"),
+		ValidArgsFunction: a.completeRuns(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				run, err := a.openRecords(ctx, svc, args[0])
+				if err != nil {
+					return err
+				}
+				results, err := analysis.BackOuts(ctx, svc, run, query)
+				if err != nil {
+					return err
+				}
+				return a.print(map[string]any{"run": run.Name, "back_outs": results}, func(s *screen) { a.drawBackOuts(s, results) })
+			})
+		},
+	}
+	cmd.Flags().StringVar(&query.Before, "before", "", "back out only in place of this `STEP`, irreversible or not")
+	cmd.Flags().Var(parsed(&query.After, parseLength).or("7d"), "after", "compare this `DURATION` after the back-out")
+	return cmd
+}
+
+func (a *app) drawBackOuts(s *screen, results []analysis.BackOut) {
+	if len(results) == 0 {
+		s.textf("The run has not come to a safe point. To try a back-out in place of another step, name it with --before.")
+	}
+	var next []suggestion
+	for _, b := range results {
+		s.heading("Backing out instead of " + b.Before + ", on " + display.Time(b.At))
+		if b.Impossible != "" {
+			s.textf("  There is no way back: %s.", b.Impossible)
+			continue
+		}
+		s.textf("  Signing with %s again, against doing nothing, as of %s:", strings.Join(b.Signers, " and "), display.Time(b.MeasuredAt))
+		s.line("  ", good("repairs "), describeTally(b.Effect.Repaired))
+		s.line("  ", bad("breaks  "), describeTally(b.Effect.Broken))
+		if b.Effect.Changed.Resolvers > 0 {
+			s.line()
+			drawTransitions(s, b.Effect)
+			next = append(next, try("who", "diff", b.HoldRun, b.BackOutRun, "--phase", b.Effect.Step, "--at-end", "--format", "csv"))
+		}
+	}
+	a.suggest(s, next...)
+}

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/analysis"
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/export"
+	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/service"
+)
+
+// transitionsShown is how many kinds of change the terminal shows for each phase.
+const transitionsShown = 4
+
+func (a *app) diffCommand() *cobra.Command {
+	query := analysis.DiffQuery{Examples: 3}
+	var out tableOutput
+	cmd := &cobra.Command{
+		Use:   "diff RUN RUN",
+		Short: "Show who changed verdict between two runs",
+		Long: `Show who changed verdict from the first run to the second, and who was added or retired.
+
+Resolvers are paired by id, and phases by step. Use the same seed in both runs: every resolver
+then keeps its restarts and outages, and each change is the effect of the inputs.`,
+		Example: `  rollcall diff first later
+  rollcall diff first later --phase switch --output changes.csv`,
+		Args:              arguments("RUN", "RUN"),
+		ValidArgsFunction: a.completeRuns(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				before, err := a.openRecords(ctx, svc, args[0])
+				if err != nil {
+					return err
+				}
+				after, err := a.openRecords(ctx, svc, args[1])
+				if err != nil {
+					return err
+				}
+				return a.diff(ctx, before, after, query, out)
+			})
+		},
+	}
+	cmd.Flags().StringVar(&query.Phase, "phase", "", "compare only the phase of this `STEP`")
+	cmd.Flags().BoolVar(&query.AtEnd, "at-end", false, "compare who is failing at each phase's end, and ignore interruptions")
+	out.addFlags(cmd)
+	return cmd
+}
+
+func (a *app) diff(ctx context.Context, before, after *records.Run, query analysis.DiffQuery, out tableOutput) error {
+	if _, err := after.Select(query.Phase); err != nil {
+		return err
+	}
+	var diff *analysis.Diff
+	list := func(w io.Writer, format export.Format) (err error) {
+		query.List = export.NewWriter[analysis.Change](w, format)
+		if diff, err = analysis.Compare(ctx, before, after, query); err != nil {
+			return err
+		}
+		return query.List.Close()
+	}
+	var err error
+	switch {
+	case out.wanted():
+		err = a.writeTable(out, list)
+	case a.json:
+		return a.streamJSON("changes", list, &diff)
+	default:
+		diff, err = analysis.Compare(ctx, before, after, query)
+	}
+	if err != nil || out.replacesView() {
+		return err
+	}
+	return a.print(diff, func(s *screen) {
+		drawDiff(s, diff, before.Seed != after.Seed)
+		a.suggest(s, afterDiff(diff, query)...)
+	})
+}
+
+// streamJSON prints one object: first a list that may not fit in memory, and then the fields of rest.
+func (a *app) streamJSON(name string, list func(io.Writer, export.Format) error, rest any) error {
+	return a.writeTable(tableOutput{}, func(w io.Writer, format export.Format) error {
+		if _, err := fmt.Fprintf(w, "{%q: ", name); err != nil {
+			return err
+		}
+		if err := list(w, format); err != nil {
+			return err
+		}
+		fields, err := json.MarshalIndent(rest, "", "  ")
+		if err == nil {
+			_, err = fmt.Fprintf(w, ",%s\n", fields[1:])
+		}
+		return err
+	})
+}
+
+func describeTally(t analysis.Tally) string {
+	return display.Plural(t.Resolvers, "resolver") + " with " + display.Plural(t.Users, "user")
+}
+
+func drawDiff(s *screen, diff *analysis.Diff, otherSeed bool) {
+	s.line(strong(fmt.Sprintf("From %s to %s", diff.Before, diff.After)))
+	if diff.Added.Resolvers+diff.Retired.Resolvers > 0 {
+		s.textf("Added: %s. Retired: %s.", describeTally(diff.Added), describeTally(diff.Retired))
+	}
+	if otherSeed {
+		s.textf("The seeds differ, so some changes are chance.")
+	}
+	if len(diff.Skipped) > 0 {
+		s.textf("Not complete in both runs, and so not compared: %s.", strings.Join(diff.Skipped, ", "))
+	}
+	var rows [][]any
+	var changed int64
+	for _, p := range diff.Phases {
+		changed += p.Changed.Resolvers
+		rows = append(rows, []any{p.Step, alarming(p.Repaired.Resolvers, good), p.Repaired.Users,
+			alarming(p.Broken.Resolvers, bad), p.Broken.Users, p.Changed.Resolvers - p.Repaired.Resolvers - p.Broken.Resolvers})
+	}
+	if changed == 0 {
+		s.textf("Nobody changed verdict in %s compared.", display.Plural(len(diff.Phases), "phase"))
+		return
+	}
+	s.line()
+	s.table([]string{"phase", ">repaired", ">their users", ">broken", ">their users", ">to or from unknown"}, rows)
+	s.heading("What changed")
+	drawTransitions(s, diff.Phases...)
+}
+
+func drawTransitions(s *screen, phases ...*analysis.PhaseDiff) {
+	standing := func(verdict, cause string) string {
+		if cause == "" {
+			return verdict
+		}
+		return verdict + ": " + cause
+	}
+	var rows [][]any
+	for _, p := range phases {
+		step := p.Step
+		for _, t := range first(p.Transitions, transitionsShown) {
+			rows = append(rows, []any{step, standing(t.Before, t.BeforeCause), standing(t.After, t.AfterCause), t.Resolvers, t.Users})
+			step = ""
+		}
+		if rest := len(p.Transitions) - transitionsShown; rest > 0 {
+			rows = append(rows, []any{"", faint("and " + display.Plural(rest, "smaller change")), "", "", ""})
+		}
+	}
+	s.table([]string{"phase", "before", "after", ">resolvers", ">users"}, rows)
+}
+
+func afterDiff(diff *analysis.Diff, query analysis.DiffQuery) []suggestion {
+	var largest *analysis.Change
+	for _, phase := range diff.Phases {
+		if len(phase.Examples) > 0 && (largest == nil || phase.Examples[0].Users > largest.Users) {
+			largest = &phase.Examples[0]
+		}
+	}
+	var next []suggestion
+	if largest != nil {
+		next = append(next, try("the largest change, before", "explain", diff.Before, largest.ID), try("and after", "explain", diff.After, largest.ID))
+	}
+	if query.List == nil && (largest != nil || diff.Added.Resolvers+diff.Retired.Resolvers > 0) {
+		list := try("every resolver", "diff", diff.Before, diff.After, "--output", "changes.csv")
+		if query.AtEnd {
+			list.words = append(list.words, "--at-end")
+		}
+		next = append(next, list)
+	}
+	return next
+}

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/story"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+// eventsAtEachEnd is how many events a long phase keeps at its start, at its first failure and at its end.
+const eventsAtEachEnd = 4
+
+func (a *app) explainCommand() *cobra.Command {
+	var all bool
+	cmd := &cobra.Command{
+		Use:               "explain RUN RESOLVER",
+		Short:             "Tell one resolver's story, and what would have saved it",
+		Example:           "  rollcall explain first enterprise-17",
+		Args:              arguments("RUN", "RESOLVER"),
+		ValidArgsFunction: a.completeRuns(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				run, err := a.currentRun(ctx, svc, args[0])
+				if err != nil {
+					return err
+				}
+				told, err := svc.Explain(ctx, run.Name, args[1])
+				if err != nil {
+					return err
+				}
+				return a.print(told, func(s *screen) {
+					drawStory(s, told, all)
+					a.suggest(s, afterStory(run.Name, told)...)
+				})
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "show every event of a long timeline, as --json does")
+	return cmd
+}
+
+func drawStory(s *screen, told *story.Story, all bool) {
+	s.line(strong(told.Resolver), fmt.Sprintf(": group %s, owner %s, %s", told.Group, cmp.Or(told.Owner, "not given"), display.Plural(told.Users, "user")))
+	s.textf("%s", told.Summary)
+	s.line()
+	var rows [][]any
+	for _, p := range told.Phases {
+		failingFor := ""
+		if p.FirstFailure != nil {
+			failingFor = display.Duration(p.SecondsFailing)
+		}
+		rows = append(rows, []any{p.Step, verdictCell(p), cmp.Or(p.Cause, p.Risk), failingFor, strings.Join(p.Trusts, " ")})
+	}
+	s.table([]string{"phase", "verdict", "cause", ">failing for", "trusts at its end"}, rows)
+	for i, behaviour := range told.Behaviours {
+		if len(told.Behaviours) == 1 {
+			s.heading("Timeline")
+		} else {
+			s.heading(fmt.Sprintf("Timeline of candidate %d", i+1))
+		}
+		s.textf("  %s", behaviour.Description)
+		s.line()
+		s.table([]string{"UTC", "event"}, timelineRows(behaviour.Events, all))
+	}
+	if len(told.Remedies) > 0 {
+		s.heading("What would have saved it")
+	}
+	for _, remedy := range told.Remedies {
+		s.textf("  %s", remedy)
+	}
+}
+
+func verdictCell(p story.Phase) tinted {
+	switch {
+	case p.Verdict == verdict.Fails.String() && p.FailingAtEnd:
+		return bad(p.Verdict)
+	case p.Verdict == verdict.Fails.String() && p.Risk != "":
+		return warning("fails, recovers, at risk")
+	case p.Verdict == verdict.Fails.String():
+		return warning("fails, recovers")
+	case p.Risk != "":
+		return warning(p.Verdict + ", at risk")
+	case p.Verdict == verdict.Validates.String():
+		return good(p.Verdict)
+	}
+	return faint(p.Verdict)
+}
+
+// timelineRows folds the middle of each long phase, where a resolver that restarts every week repeats itself.
+func timelineRows(events []story.Event, all bool) [][]any {
+	var rows [][]any
+	for len(events) > 0 {
+		length := 1 + slices.IndexFunc(append(slices.Clip(events[1:]), story.Event{Kind: story.Step}), func(e story.Event) bool { return e.Kind == story.Step })
+		phase := events[:length]
+		failure := slices.IndexFunc(phase, func(e story.Event) bool { return e.Kind == story.Failure })
+		folded := 0
+		for i, event := range phase {
+			nearAnEnd := i <= eventsAtEachEnd || i >= length-eventsAtEachEnd
+			nearFailure := i > failure-eventsAtEachEnd && i <= failure+1
+			if !all && length > 4*eventsAtEachEnd && !nearAnEnd && !nearFailure {
+				folded++
+				continue
+			}
+			if folded > 0 {
+				rows, folded = append(rows, []any{"", faint(fmt.Sprintf("(%s, which --all shows)", display.Plural(folded, "more event")))}), 0
+			}
+			rows = append(rows, []any{display.Time(event.At), eventCell(event)})
+		}
+		events = events[length:]
+	}
+	return rows
+}
+
+func eventCell(event story.Event) any {
+	switch event.Kind {
+	case story.Step:
+		return strong(event.Text)
+	case story.Failure:
+		return bad(event.Text)
+	case story.Recovery:
+		return good(event.Text)
+	}
+	return event.Text
+}
+
+func afterStory(run string, told *story.Story) []suggestion {
+	var next []suggestion
+	if len(told.Behaviours) > 0 && told.Behaviours[0].Upstream != "" {
+		next = append(next, try("its shared cache", "explain", run, told.Behaviours[0].Upstream))
+	}
+	if told.Owner != "" && len(told.Remedies) > 0 {
+		next = append(next, try("its owner's other failures", "verdicts", run, "--owner", told.Owner, "--verdict", "fails"))
+	}
+	return next
+}

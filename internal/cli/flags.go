@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"errors"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/input"
+)
+
+// require marks flags that a command cannot do without.
+func require(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}
+
+// offer gives shell completion the values of a flag.
+func offer(cmd *cobra.Command, flag string, values []string) {
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+// A parsedFlag is a flag that one of Rollcall's own parsers reads, so that a bad value is a usage error.
+type parsedFlag[T any] struct {
+	value *T
+	parse func(string) (T, error)
+	text  string
+}
+
+func parsed[T any](value *T, parse func(string) (T, error)) *parsedFlag[T] {
+	return &parsedFlag[T]{value: value, parse: parse}
+}
+
+// repeated is parsed for a flag that adds one value each time it is given.
+func repeated[T any](values *[]T, parse func(string) (T, error)) *parsedFlag[[]T] {
+	return parsed(values, func(text string) ([]T, error) {
+		value, err := parse(text)
+		return append(*values, value), err
+	})
+}
+
+// or gives the flag a default, written as a user would.
+func (f *parsedFlag[T]) or(text string) *parsedFlag[T] {
+	cobra.CheckErr(f.Set(text))
+	return f
+}
+
+func (f *parsedFlag[T]) Set(text string) (err error) {
+	*f.value, err = f.parse(text)
+	f.text = text
+	return err
+}
+
+func (f *parsedFlag[T]) String() string { return f.text }
+func (f *parsedFlag[T]) Type() string   { return "value" }
+
+// parseNatural reads a seed or a count. Unlike the flag package, it does not read 010 as 8.
+func parseNatural[N uint64 | int](text string) (N, error) {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || N(n) < 0 {
+		return 0, errors.New("use a whole number, 0 or more")
+	}
+	return N(n), nil
+}
+
+// parseLength reads a duration that is more than zero, in seconds.
+func parseLength(text string) (int64, error) {
+	seconds, err := input.ParseDuration(text)
+	if err == nil && seconds <= 0 {
+		err = errors.New("use a duration of more than zero")
+	}
+	return seconds, err
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/analysis"
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/export"
+	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/service"
+)
+
+// examplesPerOwner is how many of an owner's resolvers the JSON document names.
+const examplesPerOwner = 5
+
+type ownersOptions struct {
+	analysis.OwnersQuery
+	top     int
+	letters string
+	out     tableOutput
+}
+
+func (a *app) ownersCommand() *cobra.Command {
+	var options ownersOptions
+	cmd := &cobra.Command{
+		Use:   "owners RUN",
+		Short: "Rank the owners of failing and at-risk resolvers, and write to them",
+		Long: `Rank the owners of failing and at-risk resolvers by their users.
+
+Each resolver counts once, under the worst that happens to it: broken (still failing at the end
+of a phase), at risk, or interrupted (it fails and recovers).`,
+		Example: `  rollcall owners first --lasting --top 3
+  rollcall owners first --phase publish --letters outbox
+  rollcall owners first --output owners.csv`,
+		Args:              arguments("RUN"),
+		ValidArgsFunction: a.completeRuns(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !cmd.Flags().Changed("top") && (a.json || options.letters != "" || options.out.wanted()) {
+				options.top = 0
+			}
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				run, err := a.openRecords(ctx, svc, args[0])
+				if err != nil {
+					return err
+				}
+				return a.owners(ctx, run, options)
+			})
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&options.Phase, "phase", "", "look only at the phase of this `STEP`")
+	flags.BoolVar(&options.Lasting, "lasting", false, "leave out the resolvers that are only interrupted")
+	flags.Var(parsed(&options.top, parseNatural[int]).or("10"), "top", "only the first `N` owners; 0, as in files and JSON, is all")
+	flags.StringVar(&options.letters, "letters", "", "write one letter for each owner into this new `DIR`")
+	options.out.addFlags(cmd)
+	return cmd
+}
+
+func (a *app) owners(ctx context.Context, run *records.Run, options ownersOptions) error {
+	options.Examples = examplesPerOwner
+	if options.letters != "" {
+		options.Examples = analysis.All
+	}
+	result, err := analysis.FindOwners(ctx, run, options.OwnersQuery)
+	if err != nil {
+		return err
+	}
+	if options.top > 0 {
+		result.Owners = first(result.Owners, options.top)
+	}
+	if options.letters != "" {
+		if err := analysis.WriteLetters(ctx, options.letters, run, result); err != nil {
+			return err
+		}
+		a.notef("Wrote %s into %s.", display.Plural(len(result.Owners), "letter"), options.letters)
+	}
+	if options.out.wanted() {
+		err := a.writeTable(options.out, func(w io.Writer, format export.Format) error { return export.WriteAll(w, format, result.Rows()) })
+		if err != nil || options.out.replacesView() {
+			return err
+		}
+	}
+	return a.print(result, func(s *screen) {
+		drawOwners(s, result, first(result.Owners, cmp.Or(options.top, 10)))
+		a.suggest(s, afterOwners(result, options)...)
+	})
+}
+
+// first returns at most n items.
+func first[T any](items []T, n int) []T { return items[:min(len(items), n)] }
+
+func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
+	phases := strings.Join(result.Phases, ", ")
+	if result.Count == 0 {
+		s.textf("Run %s has no resolver to list in %s.", result.Run, phases)
+		return
+	}
+	s.line(strong("Run "+result.Run), fmt.Sprintf(": %s of %s, with %s",
+		display.Plural(result.Resolvers, "resolver"), display.Plural(result.Count, "owner"), display.Plural(result.Users, "user")))
+	s.textf("Failing or at risk in %s.", phases)
+	s.line()
+	var rows [][]any
+	causes := map[string]int64{}
+	for i, owner := range shown {
+		rows = append(rows, []any{i + 1, cmp.Or(owner.Name, "(no owner)"), owner.Users, alarming(owner.Broken.Resolvers, bad),
+			alarming(owner.AtRisk.Resolvers, warning), owner.Interrupted.Resolvers, owner.Causes[0].Cause})
+		causes[owner.Causes[0].Cause] += owner.Users
+	}
+	s.table([]string{">", "owner", ">users", ">broken", ">at risk", ">interrupted", "main cause"}, rows)
+	if rest := result.Count - len(shown); rest > 0 {
+		s.line(faint("  and " + display.Plural(rest, "more owner")))
+	}
+	drawRemedies(s, ranked(causes))
+}
+
+func afterOwners(result *analysis.Owners, options ownersOptions) []suggestion {
+	if result.Count == 0 {
+		return nil
+	}
+	worst := result.Owners[0]
+	next := []suggestion{try("the first owner's largest resolver", "explain", result.Run, worst.Findings[0].ID)}
+	if options.letters != "" {
+		return next
+	}
+	letters := try("a letter for each owner", "owners", result.Run, "--letters", "outbox")
+	if options.Phase != "" {
+		letters.words = append(letters.words, "--phase", options.Phase)
+	}
+	if options.Lasting {
+		letters.words = append(letters.words, "--lasting")
+	}
+	return append(next, letters)
+}

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/service"
+)
+
+const populationHelp = "groups (YAML) or an inventory (CSV, JSON Lines); repeat to combine each `FILE`"
+
+func (a *app) rehearseCommand() *cobra.Command {
+	var populationFiles []string
+	var request service.RehearseRequest
+	cmd := &cobra.Command{
+		Use:   "rehearse PLAN --population FILE --seed N",
+		Short: "Take a population through a plan, and report who fails",
+		Long: `Take a population through a plan: save each step, wait for each report, and print them.
+
+The same name and inputs resume a run, and other inputs under that name are refused.
+It exits 3 only if the plan has limits and some phase is not a go.`,
+		Example: `  rollcall rehearse plan.yaml --population population.yaml --seed 1 --name first
+  rollcall rehearse plan.yaml --population population.yaml --seed 1 --name early --through publish
+  rollcall rehearse plan.yaml --population population.yaml --seed 1 --name real --actual`,
+		Args: arguments("PLAN"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.rehearse(cmd, args[0], populationFiles, request)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringArrayVar(&populationFiles, "population", nil, populationHelp)
+	flags.Var(parsed(&request.Seed, parseNatural[uint64]).or("1"), "seed", "the same `N` gives the same verdicts")
+	flags.StringVar(&request.Run, "name", "", "name the `RUN` (default: after the plan)")
+	flags.StringVar(&request.Through, "through", "", "stop after the phase of this `STEP`, or baseline")
+	flags.BoolVar(&request.Actual, "actual", false, "start the record of a real rollover, which advances only by step")
+	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
+	require(cmd, "population")
+	return cmd
+}
+
+func (a *app) rehearse(cmd *cobra.Command, planFile string, populationFiles []string, request service.RehearseRequest) error {
+	if err := cmp.Or(checkOptionalName(request.Run), journal.CheckNote(request.Note)); err != nil {
+		return err
+	}
+	p, resolvers, err := readInputs(planFile, populationFiles)
+	if err != nil {
+		return err
+	}
+	if err := checkPhase(p, request.Through); err != nil {
+		return err
+	}
+	if request.Plan, err = json.Marshal(p); err != nil {
+		return err
+	}
+	return a.withNewService(cmd, func(ctx context.Context, svc service.Service) error {
+		if request.Population, err = service.Upload(ctx, svc, resolvers); err != nil {
+			return err
+		}
+		run, err := register(ctx, svc, request, p.Name)
+		if err != nil {
+			return err
+		}
+		return a.finishRehearsal(ctx, svc, run)
+	})
+}
+
+// finishRehearsal waits for a run to reach its target, prints its report and holds it to the plan's limits.
+func (a *app) finishRehearsal(ctx context.Context, svc service.Service, run journal.Run) error {
+	run, err := a.await(ctx, svc, run, 0)
+	if err != nil {
+		return err
+	}
+	result, err := a.printReport(ctx, svc, run, "")
+	if err != nil {
+		return err
+	}
+	return checkDecisions(result)
+}
+
+// readInputs reads a plan and a population and checks them against each other, so that bad input saves nothing.
+func readInputs(planFile string, populationFiles []string) (*plan.Plan, *population.Population, error) {
+	p, err := plan.Read(planFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	resolvers, err := population.Read(populationFiles...)
+	if err != nil {
+		return nil, nil, err
+	}
+	return p, resolvers, resolvers.Check(p)
+}
+
+func checkOptionalName(run string) error {
+	if run == "" {
+		return nil
+	}
+	return journal.CheckName(run)
+}
+
+// checkPhase accepts the name of one of a plan's phases, or none.
+func checkPhase(p *plan.Plan, name string) error {
+	names := []string{journal.Baseline}
+	for _, step := range p.Steps {
+		names = append(names, step.ID)
+	}
+	if name != "" && !slices.Contains(names, name) {
+		return input.Unknown("step", name, names)
+	}
+	return nil
+}
+
+// register starts or resumes a run. An operator who gave no name, moved a date and asked
+// again finds the plan's name taken, and gets one that is derived from the inputs.
+func register(ctx context.Context, svc service.Service, request service.RehearseRequest, planName string) (journal.Run, error) {
+	request.RequestID = rand.Text()
+	run, err := svc.Rehearse(ctx, request)
+	if request.Run != "" || request.Actual || fault.KindOf(err) != fault.Refused {
+		return run, err
+	}
+	inputs := sha256.Sum256(fmt.Append(nil, request.Seed, string(request.Plan), string(request.Population)))
+	request.Run, request.RequestID = fmt.Sprintf("%s-%x", planName, inputs[:4]), rand.Text()
+	return svc.Rehearse(ctx, request)
+}
+
+// checkDecisions returns a refusal if any phase is not a go against the plan's limits.
+func checkDecisions(result report.Report) error {
+	var breaches []string
+	for _, phase := range result.Phases {
+		if phase.Limit != nil && phase.Decision != report.Go {
+			breaches = append(breaches, fmt.Sprintf("%s is %s", phase.Step, phase.Decision))
+		}
+	}
+	if len(breaches) == 0 {
+		return nil
+	}
+	return fault.Refusedf("the plan's limit is not met: %s", strings.Join(breaches, ", "))
+}

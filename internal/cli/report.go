@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/service"
+)
+
+func (a *app) reportCommand() *cobra.Command {
+	var phase string
+	cmd := &cobra.Command{
+		Use:   "report RUN",
+		Short: "Show who fails in each phase, and why",
+		Long:  "Show who fails in each phase, and why. On a cluster it also works while the run is being computed.",
+		Example: `  rollcall report first
+  rollcall report first --phase switch`,
+		Args:              arguments("RUN"),
+		ValidArgsFunction: a.completeRuns(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				run, err := a.currentRun(ctx, svc, args[0])
+				if err != nil {
+					return err
+				}
+				_, err = a.printReport(ctx, svc, run, phase)
+				return err
+			})
+		},
+	}
+	cmd.Flags().StringVar(&phase, "phase", "", "show only the phase of this `STEP`, with every cause, group and site")
+	return cmd
+}
+
+// printReport prints a run's report, or one phase of it.
+func (a *app) printReport(ctx context.Context, svc service.Service, run journal.Run, step string) (report.Report, error) {
+	result, err := svc.Report(ctx, run.Name)
+	if err != nil {
+		return result, err
+	}
+	if step != "" {
+		number := slices.Index(result.Steps(), step)
+		if number < 0 {
+			return result, input.Unknown("phase", step, result.Steps())
+		}
+		result.Phases = result.Phases[number : number+1]
+	}
+	return result, a.print(result, func(s *screen) {
+		reportView{screen: s, Report: result, detailed: step != ""}.draw()
+		if run.Alarm != "" {
+			s.heading("Alarm")
+			s.textf("  %v", run.Stopped())
+		}
+		a.suggest(s, afterReport(run, result)...)
+	})
+}
+
+func afterReport(run journal.Run, result report.Report) []suggestion {
+	var next []suggestion
+	worst, failing := worstPhase(result.Phases)
+	if failing || result.Phases[len(result.Phases)-1].AtRisk > 0 {
+		next = append(next, try("whom to chase", "owners", run.Name, "--lasting"))
+	}
+	if failing && len(result.Phases) > 1 {
+		next = append(next, try("every cause, group and site", "report", run.Name, "--phase", worst.Step))
+	}
+	if failing {
+		next = append(next, try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails"))
+	}
+	if run.Saved+1 < len(run.Phases) && run.Target <= run.Saved {
+		step := run.Phases[run.Saved+1].Step
+		if run.Actual {
+			return append(next,
+				try("forecast the rest", "branch", run.Name, "--at", step, "--name", run.Name+"-before-"+step, "--rehearse"),
+				try("once it is done", "step", run.Name, step, "--performed", "TIME", "--note", "TEXT"))
+		}
+		return append(next, try("take the next step", "step", run.Name, step))
+	}
+	return append(next, try("what was saved, and by whom", "journal", run.Name))
+}

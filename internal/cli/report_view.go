@@ -1,0 +1,257 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+// How much the overview of a whole run shows. The view of one phase shows everything.
+const (
+	causesInOverview   = 3
+	remediesInOverview = 5
+	groupsInOverview   = 4
+)
+
+// A reportView draws some of a report's phases.
+type reportView struct {
+	*screen
+	report.Report
+	// detailed is set when the operator asked for one phase.
+	detailed bool
+}
+
+func (v reportView) draw() {
+	v.line(strong("Run "+v.Run), fmt.Sprintf(": %s serving %s, seed %d",
+		display.Plural(v.Resolvers, "resolver"), display.Plural(v.Users, "user"), v.Seed))
+	v.headline()
+	v.line()
+	v.counts()
+	v.limits()
+	v.failures()
+	v.risks()
+	if v.detailed {
+		v.details(v.Phases[0])
+	}
+	v.remedies()
+	v.responses()
+	for _, phase := range v.Phases {
+		if v.detailed || underStrain(phase) {
+			v.load(phase)
+		}
+	}
+}
+
+// top returns as many of the items as the view has room for.
+func top[T any](v reportView, items []T, inOverview int) []T {
+	if v.detailed {
+		return items
+	}
+	return first(items, inOverview)
+}
+
+// ranked returns the names of counts, the largest count first.
+func ranked(counts map[string]int64) []string {
+	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
+		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b))
+	})
+}
+
+// listCounts writes "lost-state 1,200, late-start 40".
+func listCounts(counts map[string]int64) string {
+	var parts []string
+	for _, name := range ranked(counts) {
+		parts = append(parts, name+" "+display.Count(counts[name]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// causesByUsers returns a phase's causes of failure, the one that hurts the most users first.
+func causesByUsers(phase report.Phase) []string {
+	causes := ranked(phase.Causes)
+	slices.SortStableFunc(causes, func(a, b string) int { return cmp.Compare(phase.UsersByCause[b], phase.UsersByCause[a]) })
+	return causes
+}
+
+// worstPhase returns the phase that leaves the most additional resolvers
+// failing at its end or, if all recover, in which the most start failing.
+func worstPhase(phases []report.Phase) (worst report.Phase, ok bool) {
+	var before, mostAdded int64
+	for _, phase := range phases {
+		added := max(phase.FailingAtEnd-before, 0)
+		if phase.Fails > 0 && (!ok || cmp.Or(cmp.Compare(added, mostAdded), cmp.Compare(phase.NewlyFailing, worst.NewlyFailing)) > 0) {
+			worst, mostAdded, ok = phase, added, true
+		}
+		before = phase.FailingAtEnd
+	}
+	return worst, ok
+}
+
+func (v reportView) headline() {
+	if i := slices.IndexFunc(v.Phases, func(p report.Phase) bool { return !p.Complete }); i >= 0 {
+		v.textf("Incomplete: the report is still being computed, from %s on.", v.Phases[i].Step)
+		return
+	}
+	worst, failing := worstPhase(v.Phases)
+	last := v.Phases[len(v.Phases)-1]
+	switch {
+	case failing && !v.detailed:
+		v.textf("The worst step is %s: %s newly failing, %s hit (%s), mostly by %s.", worst.Step,
+			display.Plural(worst.NewlyFailing, "resolver"), display.Plural(worst.UsersFailing, "user"),
+			display.Percent(worst.UsersFailing, v.Users), causesByUsers(worst)[0])
+	case !failing:
+		v.textf("No resolver is known to fail.")
+	}
+	if last.AtRisk > 0 {
+		v.textf("At risk when the plan next drops a signer: %s with %s.",
+			display.Plural(last.AtRisk, "resolver"), display.Plural(last.UsersAtRisk, "user"))
+	}
+}
+
+func (v reportView) counts() {
+	var rows [][]any
+	for _, p := range v.Phases {
+		rows = append(rows, []any{p.Step, p.From.Format(time.DateOnly), p.Validates, alarming(p.Fails, bad), p.Unknown,
+			alarming(p.AtRisk, warning), p.UsersFailing, decisionCell(p.Decision, p.Complete)})
+	}
+	v.table([]string{"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users failing", "decision"}, rows)
+}
+
+// alarming tints a count unless it is zero.
+func alarming(n int64, tint func(string) tinted) any {
+	if n == 0 {
+		return n
+	}
+	return tint(display.Count(n))
+}
+
+func decisionCell(decision report.Decision, complete bool) tinted {
+	switch {
+	case !complete:
+		return faint("incomplete")
+	case decision == report.Go:
+		return good(string(decision))
+	case decision == report.NoGo:
+		return bad(string(decision))
+	}
+	return warning(string(decision))
+}
+
+func (v reportView) limits() {
+	var rows [][]any
+	for _, p := range v.Phases {
+		if l := p.Limit; l != nil && p.Complete && (v.detailed || p.Decision != report.Go) {
+			rows = append(rows, []any{p.Step, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.UsersAllowed, decisionCell(p.Decision, true)})
+		}
+	}
+	if len(rows) > 0 {
+		v.heading("Against the plan's limit")
+		v.table([]string{"step", "measured at", ">users failing", ">users unknown", ">users allowed", "decision"}, rows)
+	} else if p := v.Phases[0]; p.Complete && p.Limit == nil && slices.ContainsFunc(v.Phases, func(p report.Phase) bool { return p.Fails > 0 }) {
+		v.line(faint("  The plan sets no limits, so every complete phase is a go."))
+	}
+}
+
+func (v reportView) failures() {
+	var rows [][]any
+	for _, p := range v.Phases {
+		lead := []any{p.Step, p.NewlyFailing, p.FailingAtEnd}
+		causes := causesByUsers(p)
+		shown := causes
+		if len(causes) > causesInOverview+1 {
+			shown = top(v, causes, causesInOverview)
+		}
+		for _, cause := range shown {
+			rows = append(rows, append(lead, cause, p.Causes[cause], p.UsersByCause[cause], mainGroup(p, cause)))
+			lead = []any{"", "", ""}
+		}
+		if rest := causes[len(shown):]; len(rest) > 0 {
+			var resolvers, users int64
+			for _, cause := range rest {
+				resolvers, users = resolvers+p.Causes[cause], users+p.UsersByCause[cause]
+			}
+			rows = append(rows, append(lead, faint(display.Plural(len(rest), "other cause")), resolvers, users, ""))
+		}
+	}
+	if len(rows) > 0 {
+		v.heading("Who fails, and why")
+		v.table([]string{"step", ">new", ">at its end", "cause", ">resolvers", ">users", "mostly in"}, rows)
+	}
+}
+
+// mainGroup names the group with the most resolvers that fail of a cause.
+func mainGroup(phase report.Phase, cause string) string {
+	name, most := "", int64(0)
+	for _, group := range phase.Groups {
+		if group.Causes[cause] > most {
+			name, most = group.Name, group.Causes[cause]
+		}
+	}
+	return name
+}
+
+func (v reportView) risks() {
+	var rows [][]any
+	for _, p := range v.Phases {
+		if p.AtRisk > 0 {
+			rows = append(rows, []any{p.Step, p.AtRisk, p.UsersAtRisk, listCounts(p.Risks)})
+		}
+	}
+	if len(rows) > 0 {
+		v.heading("At risk: validating now, but without the next signing key")
+		v.table([]string{"at the end of", ">resolvers", ">users", "why"}, rows)
+	}
+}
+
+func (v reportView) details(p report.Phase) {
+	var rows [][]any
+	for _, g := range p.Groups {
+		rows = append(rows, []any{g.Name, g.Validates, g.Fails, g.FailingAtEnd, g.Unknown, g.AtRisk, g.UsersFailing})
+	}
+	v.heading("Groups")
+	v.table([]string{"group", ">validates", ">fails", ">at its end", ">unknown", ">at risk", ">users failing"}, rows)
+	v.line()
+	if p.Unknown > 0 {
+		v.textf("  Unknown: %s, with %s.", listCounts(p.UnknownCauses), display.Plural(p.UsersUnknown, "user"))
+	}
+	if p.Complete {
+		v.textf("  Anchors held at %s: %s.", display.Time(p.To), cmp.Or(listCounts(p.Trusting), "none"))
+		v.textf("  Digest: %s", p.Digest)
+	}
+}
+
+// remedies explains the causes that leave resolvers at risk or hurt the most users in any phase.
+func (v reportView) remedies() {
+	weight := map[string]int64{}
+	for _, p := range v.Phases {
+		for cause := range p.Causes {
+			weight[cause] = max(weight[cause], p.UsersByCause[cause])
+		}
+		for cause, resolvers := range p.Risks {
+			weight[cause] = max(weight[cause], resolvers)
+		}
+	}
+	drawRemedies(v.screen, top(v, ranked(weight), remediesInOverview))
+}
+
+func drawRemedies(s *screen, causes []string) {
+	var rows [][]any
+	for _, name := range causes {
+		for cause := range verdict.Causes {
+			if cause.String() == name {
+				rows = append(rows, []any{name, cause.Meaning() + " " + cause.Remedy()})
+			}
+		}
+	}
+	if len(rows) > 0 {
+		s.heading("What would help")
+		s.table([]string{"cause", "meaning and remedy"}, rows)
+	}
+}

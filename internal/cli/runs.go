@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/service"
+)
+
+func (a *app) runsCommand() *cobra.Command {
+	var all bool
+	cmd := &cobra.Command{
+		Use:     "runs",
+		Short:   "List the runs",
+		Example: "  rollcall runs",
+		Args:    arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				runs, err := svc.Runs(ctx)
+				if err != nil {
+					return err
+				}
+				shown := slices.DeleteFunc(append([]journal.Run{}, runs...), func(r journal.Run) bool { return r.Background && !all })
+				return a.print(map[string]any{"runs": shown}, func(s *screen) { drawRuns(s, shown, len(runs)-len(shown)) })
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "include the runs of sweeps")
+	return cmd
+}
+
+func drawRuns(s *screen, runs []journal.Run, hidden int) {
+	var rows [][]any
+	for _, run := range runs {
+		kind := "rehearsal"
+		if run.Actual {
+			kind = "actual rollover"
+		} else if run.Parent != "" {
+			kind = "branch of " + run.Parent
+		}
+		at := fmt.Sprintf("%s (%d/%d)", run.Phases[run.Saved].Step, run.Saved, len(run.Phases)-1)
+		rows = append(rows, []any{run.Name, run.CreatedAt.UTC().Format(time.DateOnly), run.Resolvers, fmt.Sprint(run.Seed), at, runState(run), kind})
+	}
+	if len(rows) > 0 {
+		s.table([]string{"run", "created", ">resolvers", ">seed", "at step", "decision", "kind"}, rows)
+	} else if hidden == 0 {
+		s.textf(`There are no runs yet. Start one with "rollcall rehearse".`)
+	}
+	if hidden > 0 {
+		s.line(faint(fmt.Sprintf("Sweeps made %s, which --all lists.", display.Plural(hidden, "run"))))
+	}
+}
+
+// runState is the worst decision of the phases so far.
+func runState(run journal.Run) tinted {
+	if run.Alarm != "" {
+		return bad("alarm")
+	}
+	worst := report.Go
+	for _, phase := range run.Phases {
+		if phase.Seal != nil {
+			worst = worst.Worse(phase.Seal.Decision)
+		}
+	}
+	return decisionCell(worst, run.Complete())
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+)
+
+func (a *app) stepCommand() *cobra.Command {
+	var request service.StepRequest
+	var noWait bool
+	cmd := &cobra.Command{
+		Use:   "step RUN STEP",
+		Short: "Save the plan's next step, and wait for its report",
+		Long: `Save the plan's next step, and wait for its report.
+
+Repeating a saved step saves nothing new and succeeds. Any other step is refused, and so is
+revoke or destroy while the current phase's report is incomplete. The record of a real rollover
+also needs --performed and --note, and --reason for an irreversible step that is not a go.`,
+		Example: `  rollcall step early switch
+  rollcall step real publish --performed 2027-07-12T14:05:00Z --note "Ceremony 49"`,
+		Args:              arguments("RUN", "STEP"),
+		ValidArgsFunction: a.completeRuns(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			request.Run, request.Step = args[0], args[1]
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				run, err := a.step(ctx, svc, request, noWait)
+				if err != nil {
+					return err
+				}
+				_, err = a.printReport(ctx, svc, run, "")
+				return err
+			})
+		},
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&noWait, "no-wait", false, "return once the step is saved")
+	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
+	flags.Var(parsed(&request.PerformedAt, input.ParseDate), "performed", "the `TIME` at which the step was really carried out")
+	flags.StringVar(&request.Reason, "reason", "", "the `TEXT` that says why an irreversible step goes ahead without a go")
+	return cmd
+}
+
+func (a *app) step(ctx context.Context, svc service.Service, request service.StepRequest, noWait bool) (run journal.Run, err error) {
+	if noWait {
+		run, err = svc.Step(ctx, request)
+	} else {
+		run, err = service.StepWhenReady(ctx, svc, request, service.Wait{Patience: patience(ctx)})
+	}
+	if err != nil {
+		return run, err
+	}
+	a.notef("Step %s is saved.", request.Step)
+	if noWait {
+		return run, nil
+	}
+	return a.await(ctx, svc, run, 0)
+}

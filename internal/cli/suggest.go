@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"halvard.example/rollcall/internal/display"
+)
+
+// A suggestion is a command to try next.
+type suggestion struct {
+	purpose string
+	words   []string
+}
+
+func try(purpose string, words ...string) suggestion { return suggestion{purpose, words} }
+
+// suggest ends a view with commands that can be pasted into a shell as they are.
+func (a *app) suggest(s *screen, suggestions ...suggestion) {
+	if len(suggestions) == 0 {
+		return
+	}
+	s.heading("Next")
+	commands, width := make([]string, len(suggestions)), 0
+	for i, suggestion := range suggestions {
+		words := []string{"rollcall"}
+		for _, word := range append(suggestion.words, a.placeFlags...) {
+			words = append(words, display.Argument(word))
+		}
+		commands[i] = strings.Join(words, " ")
+		width = max(width, len(commands[i]))
+	}
+	for i, command := range commands {
+		if comment := "  # " + suggestions[i].purpose; 2+width+len(comment) <= screenWidth {
+			s.line(fmt.Sprintf("  %-*s", width, command), faint(comment))
+		} else {
+			s.line("  ", command)
+		}
+	}
+}

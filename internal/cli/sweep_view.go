@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/sweep"
+)
+
+func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
+	varied, fixed := splitSettings(outcomes)
+	s.line(strong(display.Plural(len(outcomes), "variant")+" on "+display.Plural(len(runner.Seeds), "seed")), ": figures of the ",
+		cmp.Or(runner.Phase, "worst"), " phase")
+	if len(fixed) > 0 {
+		s.textf("Throughout: %s.", strings.Join(fixed, ", "))
+	}
+	var header []string
+	for _, i := range varied {
+		header = append(header, strings.TrimPrefix(outcomes[0].Settings[i].Name, "groups."))
+	}
+	users, title := func(o *sweep.Outcome) sweep.Spread { return o.UsersFailing }, ">users failing"
+	if allowed := outcomes[0].UsersAllowed; allowed != nil {
+		users, title = func(o *sweep.Outcome) sweep.Spread { return o.UsersAtLimit }, ">users at limit"
+		s.textf("Users at limit are those failing or unknown when the plan's limit is measured.")
+	}
+	header = append(header, ">failing at end", title)
+	if len(runner.Seeds) > 1 {
+		s.textf("Figures are medians, and the spread is that of the users across seeds.")
+		header = append(header, ">spread")
+	}
+	if outcomes[0].UsersAllowed != nil {
+		header = append(header, ">allowed", "decision")
+	}
+	var rows [][]any
+	for _, o := range outcomes {
+		var row []any
+		for _, i := range varied {
+			row = append(row, strings.TrimSuffix(o.Settings[i].Value, ":00Z"))
+		}
+		row = append(row, o.FailingAtEnd.Median, users(o).Median)
+		if len(runner.Seeds) > 1 {
+			row = append(row, display.Count(users(o).Min)+".."+display.Count(users(o).Max))
+		}
+		if o.UsersAllowed != nil {
+			row = append(row, *o.UsersAllowed, outcomeCell(o))
+		}
+		rows = append(rows, row)
+	}
+	s.line()
+	s.table(header, rows)
+}
+
+// splitSettings returns the positions of the settings that differ between outcomes, and the others in words.
+func splitSettings(outcomes []*sweep.Outcome) (varied []int, fixed []string) {
+	for i, setting := range outcomes[0].Settings {
+		if slices.ContainsFunc(outcomes, func(o *sweep.Outcome) bool { return o.Settings[i] != setting }) {
+			varied = append(varied, i)
+		} else {
+			fixed = append(fixed, setting.Name+"="+setting.Value)
+		}
+	}
+	return varied, fixed
+}
+
+func outcomeCell(o *sweep.Outcome) tinted {
+	cell := decisionCell(o.Decision, true)
+	if o.SeedsGo > 0 && o.Decision != report.Go {
+		cell.text += fmt.Sprintf(" on %d/%d", len(o.Runs)-o.SeedsGo, len(o.Runs))
+	}
+	if o.BlockedBy != "" {
+		cell.text += " (" + o.BlockedBy + ")"
+	}
+	return cell
+}
+
+func afterSweep(outcomes []*sweep.Outcome) []suggestion {
+	last := outcomes[len(outcomes)-1].Runs[0].Run
+	if len(outcomes) == 1 {
+		return []suggestion{try("the first seed in full", "report", last)}
+	}
+	return []suggestion{
+		try("the last variant in full", "report", last),
+		try("the first against the last", "diff", outcomes[0].Runs[0].Run, last),
+	}
+}
+
+func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
+	drawOutcomes(s, result.Tried, runner)
+	if result.Earliest == nil {
+		a.drawNothingFound(s, result)
+		return
+	}
+	s.heading(fmt.Sprintf("Earliest %s found: %s", result.Step, display.Time(*result.Earliest)))
+	s.textf("  That is %s. Every phase is a go on %s.", describeShift(result.Earliest.Unix()-result.Planned.Unix()), display.Plural(len(result.Seeds), "seed"))
+	if result.HeldBackBy != "" && result.Earliest.Equal(result.From) {
+		s.textf("  Any earlier date breaks the timing rule %s.", result.HeldBackBy)
+	}
+	if result.Untried > 0 {
+		s.textf("  The search passed over %s, each between two that fail. To try them too, add --exhaustive.", display.Plural(result.Untried, "earlier date"))
+	}
+	if len(result.FailsLater) > 0 {
+		s.textf("  Later is not always safer: %s is not a go. If the date slips, rehearse again.", display.Time(result.FailsLater[0]))
+	}
+	s.textf("  The plan is in %s, and its run is %s.", result.PlanFile, result.Run)
+	next := []suggestion{try("its timing rules", "check", result.PlanFile), try("its report", "report", result.Run)}
+	if result.Original != "" {
+		next = append(next, try("who changes verdict", "diff", result.Original, result.Run))
+	}
+	a.suggest(s, next...)
+}
+
+func (a *app) drawNothingFound(s *screen, result searchResult) {
+	s.heading("No date found for " + result.Step)
+	s.textf("  From %s to %s, %s failed and %s passed over.", display.Time(result.From), display.Time(result.Until),
+		display.Plural(len(result.Tried), "date"), display.Count(result.Untried)+" were")
+	closest := slices.MinFunc(result.Tried, func(a, b *sweep.Outcome) int { return cmp.Compare(a.UsersAtLimit.Max, b.UsersAtLimit.Max) })
+	s.textf("  The closest is %s, with %s at the limit against %s allowed.", closest.Settings[0].Value,
+		display.Plural(closest.UsersAtLimit.Max, "user"), display.Count(*closest.UsersAllowed))
+	run := closest.Runs[0].Run
+	a.suggest(s, try("what stands in the way", "report", run, "--phase", closest.BlockedBy), try("whom to chase", "owners", run, "--lasting"))
+}
+
+func describeShift(seconds int64) string {
+	switch {
+	case seconds > 0:
+		return display.Duration(seconds) + " later than planned"
+	case seconds < 0:
+		return display.Duration(-seconds) + " earlier than planned"
+	}
+	return "the planned date"
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/export"
+	"halvard.example/rollcall/internal/fault"
+)
+
+// tableOutput says where a command's full list goes, and in which format.
+type tableOutput struct {
+	format export.Format
+	file   string
+}
+
+func (o *tableOutput) addFlags(cmd *cobra.Command) {
+	cmd.Flags().Var(parsed(&o.format, export.ParseFormat), "format", "write the full list in this `FORMAT`: csv, jsonl, json or parquet")
+	cmd.Flags().StringVarP(&o.file, "output", "o", "", "write the full list to this `FILE`, whose ending gives the format")
+	offer(cmd, "format", export.Formats)
+}
+
+// wanted reports whether the operator asked for the list.
+func (o tableOutput) wanted() bool { return o.format != "" || o.file != "" }
+
+// replacesView reports whether the list takes up standard output.
+func (o tableOutput) replacesView() bool { return o.format != "" && o.file == "" }
+
+// writeTable calls write with the destination and format that the flags name.
+func (a *app) writeTable(out tableOutput, write func(io.Writer, export.Format) error) error {
+	if out.file != "" {
+		byEnding, _ := export.ParseFormat(strings.TrimPrefix(filepath.Ext(out.file), ".")) // Any other ending gets CSV.
+		return writeFile(out.file, func(w io.Writer) error { return write(w, cmp.Or(out.format, byEnding, export.CSV)) })
+	}
+	format := cmp.Or(out.format, export.CSV)
+	if a.json && out.format == "" {
+		format = export.JSON
+	}
+	a.printed = true
+	switch {
+	case !isTerminal(a.stdout):
+		return write(a.stdout, format)
+	case format == export.Parquet:
+		return fault.BadInputf("Parquet is not for terminals").WithFix("name a file with --output")
+	}
+	return write(safeWriter{a.stdout}, format)
+}
+
+// A safeWriter passes whole lines of an export on to a terminal.
+type safeWriter struct{ terminal io.Writer }
+
+func (s safeWriter) Write(lines []byte) (int, error) {
+	_, err := io.WriteString(s.terminal, display.SafeLines(string(lines)))
+	return len(lines), err
+}
+
+// writeFile writes a file that the operator named. After an error it leaves it empty,
+// so that half an export cannot pass for a whole one.
+func writeFile(path string, write func(io.Writer) error) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return fault.BadInputf("%w", err)
+	}
+	if err = write(file); err != nil {
+		_ = file.Truncate(0) // A pipe or a device has nothing to take back.
+	}
+	return errors.Join(err, file.Close())
+}

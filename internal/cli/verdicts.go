@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/export"
+	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/service"
+)
+
+func (a *app) verdictsCommand() *cobra.Command {
+	var filter export.Filter
+	var out tableOutput
+	cmd := &cobra.Command{
+		Use:   "verdicts RUN",
+		Short: "Export one record for each resolver and phase",
+		Long: `Export one record for each resolver and phase, as CSV unless you ask for another format.
+
+In a phase whose report is incomplete, every resolver is unknown with the cause not-computed.`,
+		Example: `  rollcall verdicts first --phase switch --verdict fails
+  rollcall verdicts first --phase publish --at-risk --format jsonl
+  rollcall verdicts first --output verdicts.parquet`,
+		Args:              arguments("RUN"),
+		ValidArgsFunction: a.completeRuns(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				run, err := a.openRecords(ctx, svc, args[0])
+				if err != nil {
+					return err
+				}
+				selection, err := export.Select(run, filter)
+				if err != nil {
+					return err
+				}
+				return a.writeTable(out, func(w io.Writer, format export.Format) error {
+					return selection.Write(ctx, export.NewWriter[export.Verdict](w, format))
+				})
+			})
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&filter.Phase, "phase", "", "only the phase of this `STEP`, or baseline")
+	flags.StringVar(&filter.Group, "group", "", "only this `GROUP`")
+	flags.StringVar(&filter.Owner, "owner", "", "only this `OWNER`")
+	flags.StringVar(&filter.Verdict, "verdict", "", "only this `VERDICT`: validates, fails or unknown")
+	flags.StringVar(&filter.Cause, "cause", "", "only this `CAUSE` of a verdict or of being at risk")
+	flags.BoolVar(&filter.AtRisk, "at-risk", false, "only the resolvers at risk")
+	out.addFlags(cmd)
+	offer(cmd, "verdict", export.VerdictNames())
+	offer(cmd, "cause", export.CauseNames())
+	return cmd
+}
+
+func (a *app) openRecords(ctx context.Context, svc service.Service, name string) (*records.Run, error) {
+	run, err := a.currentRun(ctx, svc, name)
+	if err != nil {
+		return nil, err
+	}
+	return records.Open(ctx, svc, run)
+}

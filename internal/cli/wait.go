@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/cluster/embedded"
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+)
+
+// patience is how long to wait for a report that the command can do without, once it has stopped advancing.
+// Embedded, it cannot be waiting for a machine that is down, and nobody would compute it afterwards.
+func patience(ctx context.Context) time.Duration {
+	if embedded.Hosting(ctx) {
+		return 0
+	}
+	return service.Patience
+}
+
+// await waits for a run's reports behind a progress bar.
+func (a *app) await(ctx context.Context, svc service.Service, run journal.Run, patience time.Duration) (journal.Run, error) {
+	if !run.Pending() {
+		return run, run.Stopped()
+	}
+	bar := a.startBar(progressLabel(run))
+	defer bar.stop()
+	show := func(p service.Progress) { bar.set(p.Fraction, progressLabel(p.Run)) }
+	return service.Await(ctx, svc, run, service.Wait{Patience: patience, Show: show})
+}
+
+func progressLabel(run journal.Run) string {
+	phases := max(run.Target, run.Saved) + 1
+	return fmt.Sprintf("%s: %d of %s sealed", run.Name, min(run.FirstUnsealed(), phases), display.Plural(phases, "phase"))
+}
+
+// currentRun reads a run for a command that shows it. A cluster's run is shown as it
+// stands. An embedded one advances only while a command runs, so it is finished first.
+func (a *app) currentRun(ctx context.Context, svc service.Service, name string) (journal.Run, error) {
+	run, err := svc.Run(ctx, name)
+	if err != nil || !embedded.Hosting(ctx) || !run.Pending() {
+		return run, err
+	}
+	return a.await(ctx, svc, run, 0)
+}
+
+// completeRuns offers the names of runs to shell completion, for the first n arguments.
+func (a *app) completeRuns(n int) cobra.CompletionFunc {
+	return func(cmd *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+		if len(args) >= n {
+			return nil, cobra.ShellCompDirectiveDefault
+		}
+		var names []string
+		a.readEnvironment(cmd)
+		a.timeout = 2 * time.Second
+		_ = a.withService(cmd, func(ctx context.Context, svc service.Service) error { // Without a journal there is nothing to offer.
+			runs, err := svc.Runs(ctx)
+			for _, run := range runs {
+				names = append(names, run.Name)
+			}
+			return err
+		})
+		return names, cobra.ShellCompDirectiveNoFileComp
+	}
+}

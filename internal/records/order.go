@@ -1,0 +1,54 @@
+package records
+
+import (
+	"context"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// maxInFlight bounds the work that InOrder holds in memory on a machine with many cores.
+const maxInFlight = 16
+
+// A Commit finishes a piece of work that was prepared on another goroutine.
+type Commit func() error
+
+// InOrder calls prepare for 0 to n-1, several at once, and runs the commits
+// that it returns one at a time and in order. It stops at the first error.
+func InOrder(ctx context.Context, n int, prepare func(i int) (Commit, error)) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, maxInFlight))
+	previous := make(chan struct{})
+	close(previous)
+	for i := 0; i < n && running.Err() == nil; i++ {
+		turn, done := previous, make(chan struct{})
+		previous = done
+		group.Go(func() error {
+			commit, err := prepare(i)
+			if err != nil {
+				return err
+			}
+			select {
+			case <-turn:
+			case <-running.Done():
+				return running.Err()
+			}
+			if err := commit(); err != nil {
+				return err
+			}
+			close(done)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// Each calls work for 0 to n-1, several at once. It stops at the first error.
+func Each(ctx context.Context, n int, work func(i int) error) error {
+	return InOrder(ctx, n, func(i int) (Commit, error) {
+		return func() error { return nil }, work(i)
+	})
+}
