@@ -57,5 +57,5 @@ func (b *blobs) get(hash [32]byte) ([]byte, error) {
 	return blob, err
 }
 
-// Blob returns the committed blob with the given SHA-256 hash, or ErrNoBlob.
+// Blob returns the committed blob with the given SHA-256 hash, or ErrNoBlob. Any goroutine may call it.
 func (c *Core) Blob(hash [32]byte) ([]byte, error) { return c.store.blobs.get(hash) }

@@ -38,6 +38,7 @@ type CoreConfig struct {
 // Call Flush after any number of calls to the other methods.
 type Core struct {
 	cfg   CoreConfig
+	group string
 	id    uint64 // Raft's name for this replica: its place among the members, from 1
 	store *store
 	raft  *raft.RawNode
@@ -78,7 +79,7 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 256)
 	cfg.PageBytes = cmp.Or(cfg.PageBytes, 1<<20)
 
-	c := &Core{cfg: cfg, boot: cfg.Random.Uint64() | 1}
+	c := &Core{cfg: cfg, group: cfg.Identity.group(), boot: cfg.Random.Uint64() | 1}
 	for i, name := range cfg.Identity.Members {
 		if id := uint64(i + 1); name == cfg.Identity.Name {
 			c.id = id
@@ -155,7 +156,7 @@ func (c *Core) Tick() {
 // Receive handles a message. The caller vouches for its From field.
 // An error means that the sender is no member of this cluster, or is broken.
 func (c *Core) Receive(m Message) error {
-	from, err := c.cfg.Identity.sender(m)
+	from, err := c.sender(m)
 	if err != nil {
 		return err
 	}
@@ -177,11 +178,13 @@ func (c *Core) Receive(m Message) error {
 }
 
 // sender returns the Raft ID of a message's sender, if the message is meant for this replica.
-func (id Identity) sender(m Message) (uint64, error) {
+// It reads nothing that changes, so any goroutine may call it.
+func (c *Core) sender(m Message) (uint64, error) {
+	id := c.cfg.Identity
 	place := slices.Index(id.Members, m.From)
 	switch {
-	case m.Group != id.group():
-		return 0, fmt.Errorf("%q belongs to cluster %q, but %s to %q", m.From, m.Group, id.Name, id.group())
+	case m.Group != c.group:
+		return 0, fmt.Errorf("%q belongs to cluster %q, but %s to %q", m.From, m.Group, id.Name, c.group)
 	case m.To != id.Name:
 		return 0, fmt.Errorf("a message for %q reached %s", m.To, id.Name)
 	case place < 0 || m.From == id.Name:
@@ -218,7 +221,7 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 func (c *Core) step(m *raftpb.Message) { _ = c.raft.Step(m) }
 
 func (c *Core) send(to *peer, m Message) {
-	m.Group, m.From, m.To = c.cfg.Identity.group(), c.cfg.Identity.Name, to.name
+	m.Group, m.From, m.To = c.group, c.cfg.Identity.Name, to.name
 	m.FromBoot, m.ToBoot, m.Recovering = c.boot, to.boot, !c.caughtUp
 	c.cfg.Send(m)
 }

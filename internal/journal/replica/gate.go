@@ -79,10 +79,10 @@ func (c *Core) gate(p *peer, m *raftpb.Message, senderRecovering bool) {
 		if !senderRecovering || m.GetTerm() > c.raft.BasicStatus().GetTerm() {
 			c.step(m)
 		}
-	case m.GetReject():
-		c.step(m)
 	case kind == raftpb.MsgAppResp:
 		c.gateAcknowledgement(p, m, suspect)
+	case m.GetReject():
+		c.step(m)
 	case kind == raftpb.MsgHeartbeatResp:
 		if suspect {
 			m.Context = nil
@@ -128,10 +128,15 @@ func (c *Core) gateAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
 			other.withheld = withheld{term: term}
 		}
 	}
+	if m.GetReject() {
+		// Raft knows less than acked, so it would take a late rejection for news and resend all that is withheld.
+		if m.GetIndex() > p.withheld.acked {
+			c.step(m)
+		}
+		return
+	}
 	p.withheld.acked = max(p.withheld.acked, m.GetIndex())
-	if suspect {
-		c.count(p, min(m.GetIndex(), c.harmless()))
-	} else {
+	if !suspect || m.GetIndex() <= c.harmless() {
 		c.count(p, m.GetIndex())
 	}
 	for _, other := range c.peers {

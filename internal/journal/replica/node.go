@@ -47,10 +47,10 @@ type Node struct {
 	identity Identity
 	log      *slog.Logger
 	file     *disk.File
-	blobs    *blobs
+	core     *Core
 	senders  map[string]*sender
 
-	inbox chan func(*Core) // only the goroutine of run touches the Core
+	inbox chan func(*Core) // work for the one goroutine that may change the Core
 	stop  context.CancelCauseFunc
 	done  chan struct{}
 	err   error // set before done is closed
@@ -86,7 +86,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // It never fails.
-	core, err := NewCore(CoreConfig{
+	n.core, err = NewCore(CoreConfig{
 		Identity: id, Disk: n.file, Machine: cfg.Machine, Log: n.log,
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Send:   func(m Message) { n.senders[m.To].enqueue(m) },
@@ -94,10 +94,10 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(describe(path, err), n.file.Close())
 	}
-	n.status, n.blobs = core.Status(), core.store.blobs
+	n.status = n.core.Status()
 	ctx, stop := context.WithCancelCause(context.Background())
 	n.stop = stop
-	go n.serve(ctx, core, path)
+	go n.serve(ctx, path)
 	return n, nil
 }
 
@@ -126,12 +126,12 @@ func describe(path string, err error) error {
 	}
 }
 
-func (n *Node) serve(ctx context.Context, core *Core, path string) {
+func (n *Node) serve(ctx context.Context, path string) {
 	var senders sync.WaitGroup
 	for _, s := range n.senders {
 		senders.Go(func() { s.run(ctx) })
 	}
-	if err := n.run(ctx, core); !errors.Is(err, context.Canceled) {
+	if err := n.run(ctx, n.core); !errors.Is(err, context.Canceled) {
 		n.err = describe(path, err)
 		n.log.Error("the replica has stopped", "error", n.err)
 	}
@@ -268,7 +268,7 @@ func (n *Node) PutBlobs(ctx context.Context, blobs [][]byte) error {
 
 // Blob returns this replica's copy of a blob. After ErrNoBlob, a Barrier may bring it.
 func (n *Node) Blob(hash [32]byte) ([]byte, error) {
-	blob, err := n.blobs.get(hash)
+	blob, err := n.core.Blob(hash)
 	if err != nil && !errors.Is(err, ErrNoBlob) {
 		return nil, n.unreadable(err)
 	}

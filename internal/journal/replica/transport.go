@@ -140,7 +140,7 @@ func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 		}
 		for i := range b.Messages {
 			b.Messages[i].From = from
-			if _, err := n.identity.sender(b.Messages[i]); err != nil {
+			if _, err := n.core.sender(b.Messages[i]); err != nil {
 				http.Error(w, err.Error(), http.StatusConflict)
 				return
 			}

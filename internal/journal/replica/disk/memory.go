@@ -20,18 +20,18 @@ func NewMemory() *Memory {
 	return &Memory{records: map[string][]byte{}, capacity: math.MaxInt}
 }
 
-// Clone returns an independent copy, like an image of the disk at this moment.
+// Clone returns an independent copy, without any limit.
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Memory{records: maps.Clone(m.records), size: m.size, capacity: m.capacity}
+	return &Memory{records: maps.Clone(m.records), size: m.size, capacity: math.MaxInt}
 }
 
-// SetCapacity limits the total size of the values.
-func (m *Memory) SetCapacity(bytes int) {
+// Limit leaves this many bytes free.
+func (m *Memory) Limit(free int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.capacity = bytes
+	m.capacity = m.size + min(free, math.MaxInt-m.size)
 }
 
 // Write implements Disk. Like a copy-on-write file, it needs room for the old and the new values.

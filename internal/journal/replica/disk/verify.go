@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/bbolt"
 )
 
-// The layout of the two pages with which a bbolt file starts.
+// The layout of the two pages with which a bbolt file starts. Each begins with its own number.
 const (
 	pageSize   = 4096
 	metaOffset = 16
@@ -63,15 +63,15 @@ func verifyHeaders(path string) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	for range 2 {
+	for number := range uint64(2) {
 		page := make([]byte, pageSize)
 		if _, err := io.ReadFull(file, page); err != nil {
 			return err
 		}
 		meta, hash := page[metaOffset:], fnv.New64a()
 		_, _ = hash.Write(meta[:metaSize])
-		if hash.Sum64() != binary.NativeEndian.Uint64(meta[metaSize:]) {
-			return fmt.Errorf("%w: a header does not match its checksum", ErrDamaged)
+		if binary.NativeEndian.Uint64(page) != number || binary.NativeEndian.Uint64(meta[metaSize:]) != hash.Sum64() {
+			return fmt.Errorf("%w: a header is misplaced or does not match its checksum", ErrDamaged)
 		}
 	}
 	return nil

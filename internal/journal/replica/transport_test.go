@@ -1,0 +1,39 @@
+package replica_test
+
+import (
+	"bytes"
+	"encoding/gob"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"halvard.example/rollcall/internal/journal/replica"
+)
+
+func TestOnlyThisClustersReplicasAreHeard(t *testing.T) {
+	c := newCluster(t, "ours", 3)
+	c.start(0)
+	const ours = "ours (r0, r1, r2)"
+	for _, test := range []struct {
+		name, certificate string
+		message           replica.Message
+		want              int
+	}{
+		{"a peer", "r1", replica.Message{Group: ours, To: "r0"}, http.StatusNoContent},
+		{"the certificate names the sender", "r1", replica.Message{Group: ours, From: "nobody", To: "r0"}, http.StatusNoContent},
+		{"a stranger with a peer's name in the message", "worker", replica.Message{Group: ours, From: "r1", To: "r0"}, http.StatusForbidden},
+		{"the replica's own name", "r0", replica.Message{Group: ours, To: "r0"}, http.StatusForbidden},
+		{"another cluster", "r1", replica.Message{Group: "theirs (r0, r1, r2)", To: "r0"}, http.StatusConflict},
+		{"other members", "r1", replica.Message{Group: "ours (r0, r1)", To: "r0"}, http.StatusConflict},
+		{"another addressee", "r1", replica.Message{Group: ours, To: "r2"}, http.StatusConflict},
+	} {
+		var body bytes.Buffer
+		check(t, gob.NewEncoder(&body).Encode(struct{ Messages []replica.Message }{[]replica.Message{test.message}}))
+		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, replica.Path, &body), httptest.NewRecorder()
+		request.Header.Set("Certificate", test.certificate)
+		c.members[0].ServeHTTP(response, request)
+		if response.Code != test.want {
+			t.Errorf("%s: got %d %q, want %d", test.name, response.Code, response.Body, test.want)
+		}
+	}
+}

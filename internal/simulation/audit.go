@@ -1,0 +1,188 @@
+package simulation
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"reflect"
+	"slices"
+	"strconv"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// Each proposal travels under a label with its number, by which the audit finds it on any disk.
+const (
+	labelMark = "\x00proposal\x00"
+	labelSize = len(labelMark) + 4
+)
+
+// audit sees every disk write, applied command, acknowledgement and read in the cluster.
+// It checks the log here, and hands each command to a runAudit for the promises about runs.
+type audit struct {
+	*world
+	majority  int
+	proposals []*proposal
+	order     []*proposal // as applied by whichever replica was first
+	blobs     [][32]byte  // acknowledged ones
+
+	ledger *journal.Ledger // has applied order, and has never been restarted
+	runs   map[string]*runAudit
+}
+
+type proposal struct {
+	command journal.Command
+	holders uint // a bit for each replica that has written it
+	applied bool
+	outcome journal.Outcome
+}
+
+func newAudit(w *world, replicas int) *audit {
+	return &audit{world: w, majority: replicas/2 + 1, ledger: journal.NewLedger(), runs: map[string]*runAudit{}}
+}
+
+func (a *audit) label(command journal.Command) []byte {
+	encoded, err := command.Encode()
+	if err != nil {
+		a.violate("a command cannot be encoded: %v", err)
+	}
+	labelled := binary.BigEndian.AppendUint32([]byte(labelMark), uint32(len(a.proposals)))
+	a.proposals = append(a.proposals, &proposal{command: command})
+	return append(labelled, encoded...)
+}
+
+func (a *audit) labelled(data []byte) *proposal {
+	return a.proposals[binary.BigEndian.Uint32(data[len(labelMark):])]
+}
+
+func (a *audit) written(place int, batch []disk.Record) {
+	for _, r := range batch {
+		if at := bytes.Index(r.Value, []byte(labelMark)); at >= 0 {
+			a.labelled(r.Value[at:]).holders |= 1 << place
+		}
+	}
+}
+
+// commit takes the next command in the one true order.
+func (a *audit) commit(p *proposal, encoded []byte) {
+	if holders := bits.OnesCount(p.holders); holders < a.majority {
+		a.violate("promise 1: a command took effect when only %d replicas had written it", holders)
+	}
+	if p.applied {
+		a.violate("promise 1: one proposal was applied twice")
+	}
+	p.applied, a.order = true, append(a.order, p)
+	p.outcome, _ = a.ledger.Apply(encoded).(journal.Outcome)
+	a.counts["command"]++
+	if a.runs[p.command.Run] == nil {
+		a.runs[p.command.Run] = &runAudit{audit: a, name: p.command.Run}
+	}
+	a.runs[p.command.Run].review(p.command, p.outcome)
+}
+
+// acknowledged takes an answer that is about to go to a client.
+func (a *audit) acknowledged(labelled []byte) {
+	p := a.labelled(labelled)
+	switch step := p.command.Step; {
+	case !p.applied:
+		a.violate("promise 1: a command was acknowledged when %d replicas had written it", bits.OnesCount(p.holders))
+	case step != nil && p.outcome.Err == nil && !slices.Contains(a.runs[p.command.Run].savedIDs, step.ID):
+		a.violate("promise 1: step %s of %s was acknowledged but is not saved", step.ID, p.command.Run)
+	}
+}
+
+func (a *audit) blobSaved(blob []byte) { a.blobs = append(a.blobs, sha256.Sum256(blob)) }
+
+// beginRead returns the check for the end of a read. Since all replicas apply one order,
+// reads are linearizable if each sees at least what had taken effect anywhere when it began.
+func (a *audit) beginRead(r *replicaNode) (finished func()) {
+	commands, blobs := len(a.order), a.blobs
+	return func() {
+		a.counts["read"]++
+		if r.machine.applied < commands {
+			a.violate("stale read: %s answered after %d commands, when %d had taken effect", r.name, r.machine.applied, commands)
+		}
+		if len(blobs) > 0 {
+			a.checkBlob(r, pick(a.world, blobs))
+		}
+	}
+}
+
+func (a *audit) checkBlob(r *replicaNode, hash [32]byte) {
+	if blob, err := r.core.Blob(hash); err != nil || sha256.Sum256(blob) != hash {
+		a.violate("promise 1: %s lacks an acknowledged blob: %v", r.name, err)
+	}
+}
+
+// compareLedgers demands that restarts and checkpoints have left no trace in any replica's state.
+func (a *audit) compareLedgers(replicas []*replicaNode) {
+	if a.violation != nil {
+		return
+	}
+	for _, r := range replicas {
+		for _, run := range a.ledger.Runs() {
+			want, _ := a.ledger.History(run.Name)
+			got, err := r.machine.ledger.History(run.Name)
+			if err != nil || got.Verify() != nil || got.Head != want.Head {
+				a.violate("promise 1: %s ends with another history of %s", r.name, run.Name)
+			}
+		}
+	}
+}
+
+// machine is a replica's ledger, with a count of the commands in it.
+type machine struct {
+	audit   *audit
+	name    string
+	ledger  *journal.Ledger
+	applied int
+	started bool
+}
+
+const appliedKey = "applied"
+
+func (a *audit) newMachine(name string) *machine {
+	return &machine{audit: a, name: name, ledger: journal.NewLedger()}
+}
+
+// Apply implements replica.StateMachine.
+func (m *machine) Apply(data []byte) any {
+	a, p := m.audit, m.audit.labelled(data)
+	if m.applied == len(a.order) {
+		a.commit(p, data[labelSize:])
+	}
+	outcome, _ := m.ledger.Apply(data[labelSize:]).(journal.Outcome)
+	if a.order[m.applied] != p {
+		a.violate("promise 1: the journal has forked: %s has another command in place %d", m.name, m.applied+1)
+	} else if !reflect.DeepEqual(outcome.Run, p.outcome.Run) || (outcome.Err == nil) != (p.outcome.Err == nil) {
+		a.violate("promise 1: command %d had another outcome on %s", m.applied+1, m.name)
+	}
+	m.applied++
+	return outcome
+}
+
+// Checkpoint implements replica.StateMachine.
+func (m *machine) Checkpoint(put func(string, []byte)) {
+	m.ledger.Checkpoint(put)
+	put(appliedKey, []byte(strconv.Itoa(m.applied)))
+}
+
+// Restore implements replica.StateMachine.
+func (m *machine) Restore(records iter.Seq2[string, []byte]) error {
+	if m.started {
+		m.audit.note("transfer", "%s installs a checkpoint", m.name)
+	}
+	m.applied, m.started = 0, true
+	return m.ledger.Restore(func(yield func(string, []byte) bool) {
+		for key, value := range records {
+			if key == appliedKey {
+				m.applied, _ = strconv.Atoi(string(value))
+			} else if !yield(key, value) {
+				return
+			}
+		}
+	})
+}

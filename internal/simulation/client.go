@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"time"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+)
+
+const callTimeout = time.Second
+
+// client calls the journal from a process, and turns to another replica when one fails it.
+// Requests and answers are lost, repeated and delayed like any message.
+type client struct {
+	*process
+	cluster *cluster
+	place   int // of the replica that it asks
+}
+
+// call runs serve on a replica. Its answer, or else a timeout, reaches done exactly once.
+func call[T any](c *client, serve func(r *replicaNode, answer func(T, error)), done func(T, error)) {
+	r, life, finished := c.cluster.replicas[c.place], c.life, false
+	finish := func(value T, err error) {
+		if finished || c.life != life {
+			return
+		}
+		finished = true
+		if fault.KindOf(err) == fault.Unavailable {
+			c.place = (r.place + 1) % len(c.cluster.replicas)
+		}
+		done(value, err)
+	}
+	c.after(callTimeout, func() { finish(*new(T), fault.Unavailablef("%s did not answer", r.name)) })
+	answer := func(value T, err error) { r.post(c.process, func() { finish(value, err) }) }
+	c.post(r.process, func() { r.use(func() { serve(r, answer) }) })
+}
+
+func (c *client) write(command journal.Command, done func(journal.Run, error)) {
+	call(c, func(r *replicaNode, answer func(journal.Run, error)) {
+		command.At = time.Unix(1_800_000_000, 0).Add(r.stretch(r.now))
+		labelled := c.cluster.audit.label(command)
+		r.core.Propose(labelled, func(applied any, err error) {
+			outcome, _ := applied.(journal.Outcome)
+			if err == nil {
+				c.cluster.audit.acknowledged(labelled)
+				err = outcome.Err
+			}
+			answer(outcome.Run, err)
+		})
+	}, done)
+}
+
+func (c *client) putBlob(blob []byte, done func(any, error)) {
+	call(c, func(r *replicaNode, answer func(any, error)) {
+		r.core.PutBlob(blob, func(_ any, err error) {
+			if err == nil {
+				c.cluster.audit.blobSaved(blob)
+			}
+			answer(nil, err)
+		})
+	}, done)
+}
+
+// read answers with what look finds in the ledger after a barrier.
+func read[T any](r *replicaNode, look func(*journal.Ledger) T, answer func(T, error)) {
+	finished := r.cluster.audit.beginRead(r)
+	r.core.Barrier(func(err error) {
+		if err == nil {
+			finished()
+		}
+		answer(look(r.machine.ledger), err)
+	})
+}
+
+func (c *client) runs(done func([]journal.Run, error)) {
+	call(c, func(r *replicaNode, answer func([]journal.Run, error)) { read(r, (*journal.Ledger).Runs, answer) }, done)
+}
+
+// changes is the long poll of journal.Store.
+func (c *client) changes(after uint64, done func(journal.Changes, error)) {
+	look := func(l *journal.Ledger) journal.Changes { return l.Changes(after) }
+	call(c, func(r *replicaNode, answer func(journal.Changes, error)) {
+		if after == 0 {
+			read(r, look, answer)
+			return
+		}
+		over, seen := false, -1
+		r.watchers = append(r.watchers, func() bool {
+			if over || seen == r.machine.applied {
+				return over
+			}
+			seen = r.machine.applied
+			if changes := look(r.machine.ledger); changes.Version > after {
+				over = true
+				answer(changes, nil)
+			}
+			return over
+		})
+		r.after(journal.LongPoll, func() {
+			if !over {
+				over = true
+				r.use(func() { read(r, look, answer) })
+			}
+		})
+	}, done)
+}

@@ -1,0 +1,217 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/lead"
+	"halvard.example/rollcall/internal/journal"
+)
+
+// coordinator carries out what a lead.Machine and a dispatch.Pool decide.
+type coordinator struct {
+	client
+	lead     *lead.Machine
+	pool     *dispatch.Pool[result]
+	sessions map[dispatch.MemberID]*session
+	rounds   map[dispatch.RoundID]*round
+}
+
+// round is open in the pool, either for a run that this coordinator leads or on behalf of another.
+type round struct {
+	task    task
+	run     string
+	relayed attempt
+	done    func(result, error)
+}
+
+func newCoordinator(cl *cluster, name string) *coordinator {
+	c := &coordinator{client: client{cluster: cl}}
+	c.process = cl.newProcess(name, c.open)
+	return c
+}
+
+func (c *coordinator) open() {
+	c.lead, c.pool = lead.New(c.name, modelVersion, len(c.cluster.coordinators)-1), dispatch.NewPool[result]()
+	c.sessions, c.rounds = map[dispatch.MemberID]*session{}, map[dispatch.RoundID]*round{}
+	c.place = c.random.IntN(len(c.cluster.replicas))
+	c.every(dispatch.TickEvery, func() {
+		c.pool.Tick()
+		c.lead.Tick(c.pool.Threads(false))
+		c.act()
+	})
+	for _, peer := range c.cluster.coordinators {
+		if peer != c {
+			c.dial(peer)
+		}
+	}
+	c.watch()
+}
+
+func (c *coordinator) dial(peer *coordinator) {
+	lost := func(s *session) {
+		c.abandon(func(r *round) bool { return r.relayed.session == s })
+		c.dial(peer)
+	}
+	if !join(c.process, c, peer, lost) {
+		c.after(redialAfter, func() { c.dial(peer) })
+	}
+}
+
+func (c *coordinator) watch() {
+	c.changes(c.lead.Version(), func(changes journal.Changes, err error) {
+		if err == nil {
+			c.lead.See(changes)
+			c.act()
+		}
+		c.watch()
+	})
+}
+
+// act carries out decisions until no more follow.
+func (c *coordinator) act() {
+	for busy := true; busy; {
+		led := c.actOnLead(c.lead.Actions())
+		busy = c.actOnPool(c.pool.Actions()) || led
+	}
+}
+
+// actOnLead reports whether any action may have led to further decisions, and so does actOnPool.
+func (c *coordinator) actOnLead(actions lead.Actions) bool {
+	for _, name := range actions.Abandon {
+		c.abandon(func(r *round) bool { return r.run == name })
+		c.lead.Computed(name, nil, context.Canceled)
+	}
+	for _, run := range actions.Compute {
+		c.rehearse(run, task{run.Inputs, make(result, len(run.Phases))}, rounds)
+	}
+	for _, claim := range actions.Claim {
+		c.record(journal.Command{Run: claim.Run, Claim: &claim})
+	}
+	for _, sealing := range actions.Seal {
+		offer, err := sealing.Pack()
+		if err != nil {
+			c.violate("%s cannot pack its seals: %v", c.name, err)
+		}
+		c.record(journal.Command{Run: sealing.Run, Offer: offer})
+	}
+	for _, alarm := range actions.Alarm {
+		c.violate("promise 2: %s raised an alarm for %s: %s", c.name, alarm.Run, alarm.Reason)
+	}
+	return len(actions.Abandon) > 0
+}
+
+func (c *coordinator) record(command journal.Command) {
+	command.Actor = c.name
+	c.write(command, func(run journal.Run, err error) {
+		c.lead.Written(command.Run, run, err)
+		c.act()
+	})
+}
+
+func (c *coordinator) rehearse(run journal.Run, t task, roundsLeft int) {
+	if roundsLeft == 0 {
+		var seals []journal.Seal
+		for i, phase := range outline(run.Inputs).Phases {
+			seals = append(seals, journal.Seal{Phase: i, Key: phase.Key, Report: t.before[i].report(phase.Step)})
+		}
+		c.lead.Computed(run.Name, seals, nil)
+		return
+	}
+	shards := dispatch.Range{To: shardCount(run.Inputs)}
+	id := c.pool.Start(dispatch.Round{Job: fmt.Sprint(run.Inputs), Shards: shards, Background: run.Background})
+	c.rounds[id] = &round{task: t, run: run.Name, done: func(sum result, err error) {
+		if err != nil {
+			c.lead.Computed(run.Name, nil, err)
+		} else {
+			c.rehearse(run, task{run.Inputs, sum}, roundsLeft-1)
+		}
+	}}
+}
+
+func (c *coordinator) actOnPool(actions dispatch.Actions[result]) bool {
+	for _, a := range actions.Assign {
+		if s, r := c.sessions[a.Member], c.rounds[a.Round]; s != nil && r != nil {
+			s.send(c.process, func() { s.helper.assign(s, a.Ticket, r.task, a.Shards) })
+		}
+	}
+	for _, a := range actions.Cancel {
+		if s := c.sessions[a.Member]; s != nil {
+			c.counts["cancelled"]++
+			s.send(c.process, func() { s.helper.cancel(s, a.Ticket) })
+		}
+	}
+	for _, done := range actions.Done {
+		if r := c.rounds[done.Round]; r != nil {
+			delete(c.rounds, done.Round)
+			sum := make(result, len(r.task.before))
+			for _, part := range done.Parts {
+				_ = sum.Merge(part) // It never fails.
+			}
+			r.done(sum, done.Err)
+		}
+	}
+	return len(actions.Done) > 0
+}
+
+func (c *coordinator) abandon(unwanted func(*round) bool) {
+	for _, id := range slices.Sorted(maps.Keys(c.rounds)) {
+		if unwanted(c.rounds[id]) {
+			c.pool.Abandon(id)
+			delete(c.rounds, id)
+		}
+	}
+}
+
+// What a coordinator does for its helpers.
+
+func (c *coordinator) hear(s *session, threads int, standing *lead.Standing) {
+	if s.member == 0 {
+		s.member = c.pool.Join(threads, standing != nil)
+		c.sessions[s.member] = s
+	}
+	c.pool.Hear(s.member)
+	c.pool.Resize(s.member, threads)
+	if standing != nil {
+		c.lead.Hear(s.host.name, *standing)
+	}
+	c.act()
+}
+
+func (c *coordinator) finish(s *session, ticket dispatch.Ticket, r result, err error) {
+	before := c.pool.Stats().Ignored
+	if err != nil {
+		c.pool.Fail(s.member, ticket, err)
+	} else {
+		c.pool.Finish(s.member, ticket, r)
+	}
+	c.counts["result ignored"] += c.pool.Stats().Ignored - before
+	c.act()
+}
+
+func (c *coordinator) leave(s *session) {
+	delete(c.sessions, s.member)
+	c.pool.Leave(s.member)
+	c.lead.Lose(s.host.name)
+	c.act()
+}
+
+// What a coordinator does as a helper.
+
+func (c *coordinator) beat() (int, *lead.Standing) {
+	return c.pool.Threads(true), new(c.lead.Standing())
+}
+
+func (c *coordinator) assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range) {
+	id := c.pool.Start(dispatch.Round{Job: fmt.Sprint(t.inputs), Shards: shards, Local: true})
+	c.rounds[id] = &round{task: t, relayed: attempt{s, ticket}, done: func(sum result, err error) { s.answer(ticket, sum, err) }}
+	c.act()
+}
+
+func (c *coordinator) cancel(s *session, ticket dispatch.Ticket) {
+	c.abandon(func(r *round) bool { return r.relayed == attempt{s, ticket} })
+	c.act()
+}

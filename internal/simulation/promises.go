@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+)
+
+// runAudit follows one run through its journal entries, and holds each to the promises.
+// What a report must say, and whether it is current, it works out from the entry's inputs.
+type runAudit struct {
+	*audit
+	name string
+
+	hashes    []string // of the entries so far
+	saved     plan
+	savedIDs  []string
+	reported  map[int]string // for each phase, the key of its latest report
+	safePoint string         // the step that the latest safe point guards, and the digest it rests on
+	epoch     uint64
+}
+
+// review looks at what a command has done to the run.
+func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
+	switch kind := fault.KindOf(outcome.Err); {
+	case kind == fault.Refused:
+		r.counts["refused"]++
+	case outcome.Err != nil:
+		r.violate("%s failed a well-formed command: %v", r.name, outcome.Err)
+	case command.Claim != nil && command.Claim.After == r.epoch:
+		r.epoch++
+		r.note("claim", "%s by %s, epoch %d", r.name, command.Claim.Coordinator, r.epoch)
+	}
+	if command.Offer != nil && command.Offer.Epoch != r.epoch {
+		r.counts["deposed seal"]++
+	}
+	history, _ := r.ledger.History(r.name) // A run that does not exist has no entries.
+	known := len(r.hashes)
+	if len(history.Entries) < known || known > 0 && history.Entries[known-1].Hash != r.hashes[known-1] {
+		r.violate("promise 1: the history of %s was rewritten", r.name)
+		return
+	}
+	for _, e := range history.Entries[known:] {
+		r.hashes = append(r.hashes, e.Hash)
+		r.note(string(e.Kind), "%s %s by %s, plan %s", r.name, e.Step, e.Actor, e.Plan)
+		r.reviewEntry(command, e)
+	}
+}
+
+func (r *runAudit) reviewEntry(command journal.Command, e journal.Entry) {
+	p := planOf(e.Inputs)
+	if len(p) < len(r.saved) || !slices.Equal(p[:len(r.saved)], r.saved) {
+		r.violate("promise 1: the plan of %s became %s after the steps %s were saved", r.name, p, r.saved)
+		return
+	}
+	switch e.Kind {
+	case journal.KindStep:
+		r.reviewStep(e)
+	case journal.KindReport:
+		r.reviewReport(command, e)
+	case journal.KindSafePoint:
+		r.safePoint = e.Step + e.Seal.Digest
+	case journal.KindAlarm:
+		r.violate("promises 2 and 3: %s stopped with an alarm: %s", r.name, e.Reason)
+	default:
+	}
+}
+
+func (r *runAudit) reviewStep(e journal.Entry) {
+	p, current := planOf(e.Inputs), len(r.saved)
+	if current == len(p) {
+		r.violate("promise 1: %s saved %s after its last step", r.name, e.Step)
+		return
+	}
+	switch id, irreversible := p.step(current + 1); {
+	case id != e.Step:
+		r.violate("promise 1: %s saved %s when %s was next", r.name, e.Step, id)
+	case !irreversible:
+	case r.reported[current] != phaseKey(e.Inputs, current):
+		r.violate("promise 4: %s saved %s without a complete, current report", r.name, id)
+	case r.safePoint != id+rightReport(e.Inputs, current).Digest:
+		r.violate("promise 4: %s saved %s without a safe point on the current report", r.name, id)
+	}
+	r.saved, r.savedIDs = p[:current+1], append(r.savedIDs, e.Step)
+}
+
+func (r *runAudit) reviewReport(command journal.Command, e journal.Entry) {
+	phase := slices.Index(r.savedIDs, e.Step) + 1 // The baseline is not a step, and comes out as 0.
+	want := rightReport(e.Inputs, phase)
+	got, err := r.ledger.Report(e.Seal.Report)
+	switch {
+	case err != nil || e.Step != want.Step:
+		r.violate("promise 3: %s sealed %s, which is unsaved or unreadable: %v", r.name, e.Step, err)
+	case got.Counts != want.Counts:
+		r.violate("promise 3: %s of %s counts %+v, not %+v", e.Step, r.name, got.Counts, want.Counts)
+	case e.Seal.Digest != want.Digest:
+		r.violate("promise 2: %s of %s has digest %s, not %s", e.Step, r.name, e.Seal.Digest, want.Digest)
+	case command.Offer != nil && command.Offer.Epoch != r.epoch:
+		r.violate("fence: %s sealed %s of %s under epoch %d, in epoch %d", command.Actor, e.Step, r.name, command.Offer.Epoch, r.epoch)
+	}
+	if r.reported == nil {
+		r.reported = map[int]string{}
+	}
+	r.reported[phase] = phaseKey(e.Inputs, phase)
+}

@@ -1,0 +1,135 @@
+package simulation
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+var errPowerCut = errors.New("the power failed during a write")
+
+// replicaNode runs a replica.Core, as replica.Node does.
+type replicaNode struct {
+	*process
+	cluster *cluster
+	members []string
+	place   int
+
+	disk   *disk.Memory
+	images []*disk.Memory // earlier states of the disk, the empty one first
+	bad    bool           // the disk has gone back, and the replica has not caught up since
+	doomed bool           // the power will fail during the next write
+
+	core     *replica.Core
+	machine  *machine
+	status   replica.Status
+	flushing bool
+	watchers []func() bool // each returns true once it has been answered
+}
+
+func newReplicaNode(c *cluster, members []string, place int) *replicaNode {
+	r := &replicaNode{cluster: c, members: members, place: place, disk: disk.NewMemory()}
+	r.images = append(r.images, disk.NewMemory())
+	r.process = c.newProcess(members[place], r.open)
+	return r
+}
+
+func (r *replicaNode) open() {
+	r.machine, r.watchers, r.flushing, r.doomed = r.cluster.audit.newMachine(r.name), nil, false, false
+	var err error
+	r.core, err = replica.NewCore(replica.CoreConfig{
+		Identity: replica.Identity{Cluster: "simulated", Name: r.name, Members: r.members},
+		Disk:     watchedDisk{r.disk, r},
+		Machine:  r.machine,
+		Random:   rand.New(rand.NewPCG(r.random.Uint64(), 0)),
+		Send:     r.send,
+		// Small values, so that checkpoints are often taken and travel in several pages.
+		CheckpointEvery: pick(r.world, []int{2, 8, 32, 256}),
+		PageBytes:       pick(r.world, []int{1 << 10, 8 << 10, 1 << 20}),
+	})
+	if err != nil {
+		r.fail(err)
+		return
+	}
+	r.every(replica.TickInterval, func() { r.use(r.core.Tick) })
+}
+
+// fail crashes the replica for a cause that the schedule brought about. Any other is a violation.
+func (r *replicaNode) fail(err error) {
+	if !errors.Is(err, errPowerCut) && !errors.Is(err, disk.ErrFull) {
+		r.violate("%s stopped: %v", r.name, err)
+	}
+	r.note("stop", "%s: %v", r.name, err)
+	r.cluster.outage(r.process, true, r.span(time.Second))
+}
+
+func (r *replicaNode) send(m replica.Message) {
+	to := r.cluster.replicas[slices.Index(r.members, m.To)]
+	r.post(to.process, func() {
+		to.use(func() {
+			if err := to.core.Receive(m); err != nil {
+				r.violate("%s refused a message: %v", to.name, err)
+			}
+		})
+	})
+}
+
+// use calls the core, and flushes it either at once or after other calls have had the time to join in.
+func (r *replicaNode) use(call func()) {
+	call()
+	if r.chance(70) {
+		r.flush()
+	} else if !r.flushing {
+		r.flushing = true
+		r.after(r.upTo(2*time.Millisecond), func() {
+			r.flushing = false
+			r.flush()
+		})
+	}
+}
+
+func (r *replicaNode) flush() {
+	if err := r.core.Flush(); err != nil {
+		r.fail(err)
+		return
+	}
+	status := r.core.Status()
+	if status.CaughtUp && !r.status.CaughtUp {
+		r.note("caught up", "%s at entry %d", r.name, status.Applied)
+	}
+	if status.Leader == r.name && (r.status.Leader != r.name || r.status.Term != status.Term) {
+		r.note("leader", "%s in term %d", r.name, status.Term)
+	}
+	r.status, r.bad = status, r.bad && !status.CaughtUp
+	r.watchers = slices.DeleteFunc(r.watchers, func(answered func() bool) bool { return answered() })
+}
+
+// watchedDisk tells the audit what is written, and cuts the power just before or after a write.
+type watchedDisk struct {
+	*disk.Memory
+	owner *replicaNode
+}
+
+// Write implements disk.Disk.
+func (d watchedDisk) Write(batch []disk.Record) error {
+	r := d.owner
+	if r.doomed && r.chance(50) {
+		return errPowerCut
+	}
+	if r.chance(3) {
+		r.images = append(r.images, d.Clone())
+	}
+	if err := d.Memory.Write(batch); err != nil {
+		r.counts["write refused"]++
+		return err
+	}
+	r.cluster.audit.written(r.place, batch)
+	if r.doomed {
+		return errPowerCut
+	}
+	return nil
+}

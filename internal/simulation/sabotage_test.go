@@ -1,0 +1,183 @@
+package simulation_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var sabotage = flag.Bool("sabotage", false, "rebuild the simulation with each deliberate bug, and expect it to fail")
+
+// A bug replaces a piece of the product's source. It exists only in an overlay given to the compiler.
+type bug struct {
+	name, file string
+	from, to   string
+	caughtAs   string // a regular expression for the violation
+	// script names a test of the replica package, for a bug that needs a story too rare to draw at random.
+	script string
+}
+
+const lostOrForked = "promise 1|stale read|panic"
+
+var bugs = []bug{
+	{
+		name: "acknowledge before a majority", file: "journal/replica/core.go",
+		from: "	for _, e := range ready.CommittedEntries {",
+		to: `	if early && !c.alone() {
+		for _, e := range ready.Entries {
+			if p, _ := decodeEntry(e.GetData()); p.kind == commandEntry && p.boot == c.boot {
+				c.finishProposal(p.serial, nil)
+			}
+		}
+	}
+	for _, e := range ready.CommittedEntries {`,
+		caughtAs: "promise 1: .* acknowledged",
+	},
+	{
+		name: "commit on the leader's disk alone", file: "journal/replica/core.go",
+		from: "	c.raft.Advance(ready)",
+		to: `	c.raft.Advance(ready)
+	for _, p := range c.peers {
+		if early && c.caughtUp && p.withheld.acked > 0 && len(ready.Entries) > 0 {
+			c.count(p, c.store.lastIndex())
+		}
+	}`,
+		caughtAs: "promise 1: a command took effect when only",
+	},
+	{
+		name: "count a repeated result", file: "cluster/dispatch/round.go",
+		from:     "	if pc.settled {\n		if !pc.absorbed &&",
+		to:       "	if pc.settled {\n		return pc.result.Merge(result)\n	} else if pc.settled {\n		if !pc.absorbed &&",
+		caughtAs: "promises? [23]",
+	},
+	{
+		name: "drop the gate", file: "journal/book.go",
+		from: "if next.Irreversible && !b.Complete() {", to: "if next.Irreversible && false {",
+		caughtAs: "promise 4",
+	},
+	{
+		name: "keep a seal across an amendment", file: "journal/register.go",
+		from: " && b.Phases[i].Key == phases[i].Key {", to: " {",
+		caughtAs: "promise [24]",
+	},
+	{
+		name: "amend from a stale position", file: "journal/amend.go",
+		from: "if request.After != b.Position() {", to: "if false {",
+		caughtAs: "promise 1: the plan",
+	},
+	{
+		name: "drop the epoch fence", file: "journal/seal.go",
+		from: "if epoch == 0 || epoch != b.Epoch {", to: "if false {",
+		caughtAs: "fence",
+	},
+	{
+		name: "let a rolled-back replica vote", file: "journal/replica/gate.go",
+		from: "c.gateGrant(p, m, suspect)", to: "c.gateGrant(p, m, false)",
+		caughtAs: lostOrForked,
+	},
+	{
+		name: "count a rolled-back replica's acknowledgement", file: "journal/replica/gate.go",
+		from: "c.gateAcknowledgement(p, m, suspect)", to: "c.gateAcknowledgement(p, m, false)",
+		script: "DeposedLeaderWrite", caughtAs: "A committed a fork",
+	},
+	{
+		name: "let a rolled-back replica confirm a read", file: "journal/replica/gate.go",
+		from: "m.Context = nil", to: "",
+		script: "DeposedLeaderRead", caughtAs: "A answered without the step",
+	},
+	{
+		name: "take a message for an earlier boot", file: "journal/replica/gate.go",
+		from: "return m.ToBoot == c.boot", to: "return true",
+		caughtAs: lostOrForked,
+	},
+	{
+		name: "keep counting across a peer's restart", file: "journal/replica/gate.go",
+		from: "c.restartRaft()", to: "",
+		caughtAs: lostOrForked,
+	},
+	{
+		name: "elect a rolled-back leader in its old term", file: "journal/replica/gate.go",
+		from: "if !senderRecovering || m", to: "if true || m",
+		script: "CannotWinItsTermAgain", caughtAs: "violation: first",
+	},
+	{
+		name: "catch up without a marker", file: "journal/replica/gate.go",
+		from: "if c.caughtUp || c.requests.marking {", to: "if c.caughtUp = c.caughtUp || c.raft.BasicStatus().Lead != 0; c.caughtUp || c.requests.marking {",
+		caughtAs: lostOrForked,
+	},
+	{
+		name: "read without a barrier", file: "journal/replica/requests.go",
+		from: "ready := r.confirmed && r.index <= c.applied", to: "ready := true",
+		caughtAs: "stale read",
+	},
+	{
+		name: "append a forwarded proposal twice", file: "journal/replica/requests.go",
+		from: "a.serials[e.serial] = true", to: "",
+		caughtAs: "applied twice",
+	},
+	{
+		name: "never offer a checkpoint again", file: "journal/replica/checkpoint.go",
+		from: "c.raft.ReportSnapshot(p.id, raft.SnapshotFailure)", to: "",
+		caughtAs: "no progress",
+	},
+}
+
+// TestTheBugsStillApply notices when a change to the product leaves a bug with nothing to replace.
+func TestTheBugsStillApply(t *testing.T) {
+	for _, b := range bugs {
+		b.overlay(t)
+	}
+}
+
+func TestEachBugIsCaught(t *testing.T) {
+	if !*sabotage {
+		t.Skip("this recompiles the product for each bug; run it with -sabotage")
+	}
+	violation := regexp.MustCompile(`(seed \d+ at|violation:) .*`)
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			target := []string{"-run", "TestSchedules", ".", "-schedules", "1000"}
+			if b.script != "" {
+				target = []string{"-run", b.script, "../journal/replica"}
+			}
+			command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-overlay", b.overlay(t)}, target...)...)
+			output, _ := command.CombinedOutput() // It must fail, and the output says whether for the right reason.
+			found := violation.Find(output)
+			if !regexp.MustCompile(b.caughtAs).Match(found) {
+				t.Fatalf("want a violation like %q, got:\n%s", b.caughtAs, output)
+			}
+			t.Logf("%s", found)
+		})
+	}
+}
+
+// overlay writes the altered source, and returns the file for the go command's -overlay flag.
+func (b bug) overlay(t *testing.T) string {
+	t.Helper()
+	path, err := filepath.Abs(filepath.Join("..", b.file))
+	check(t, err)
+	source, err := os.ReadFile(path)
+	check(t, err)
+	if n := strings.Count(string(source), b.from); n != 1 {
+		t.Fatalf("the bug %q must replace one place in %s, but matches %d; update it in sabotage_test.go", b.name, b.file, n)
+	}
+	dir := t.TempDir()
+	altered, overlay := filepath.Join(dir, "altered.go"), filepath.Join(dir, "overlay.json")
+	check(t, os.WriteFile(altered, []byte(strings.Replace(string(source), b.from, b.to, 1)), 0o600))
+	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {path: altered}})
+	check(t, err)
+	check(t, os.WriteFile(overlay, replacements, 0o600))
+	return overlay
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

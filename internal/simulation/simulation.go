@@ -1,0 +1,124 @@
+// Package simulation runs a whole cluster in one goroutine, on a simulated clock and network,
+// under a schedule of faults that follows from a seed. The same seed replays exactly.
+//
+// The decisions are the product's own: replica.Core, journal.Ledger, lead.Machine and dispatch.Pool.
+// The sockets and goroutines around them are replaced, and so is the model of the resolvers.
+// Operators race steps, amendments and branches meanwhile. Checkers that share no logic with the
+// product watch every command, and once the faults end every run must finish.
+//
+// Only tests use this package.
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// stormTime is how long new faults keep coming.
+	stormTime = 20 * time.Second
+	// settleTime is how long the cluster has, after the last fault has ended, to finish every run.
+	settleTime = 30 * time.Second
+)
+
+// Outcome describes one schedule.
+type Outcome struct {
+	// Violation is the first broken promise, or nil.
+	Violation error
+	// Fingerprint covers the time of every event and all that the trace would show.
+	Fingerprint uint64
+	// Counts says how often each kind of fault and of progress occurred.
+	Counts map[string]int
+	// Settled is the simulated time from the end of the last fault until every run had finished.
+	Settled time.Duration
+}
+
+// Run plays the schedule of a seed. Unless trace is nil, it is told what happens.
+func Run(seed uint64, trace io.Writer) (outcome Outcome) {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxh3.New(), counts: map[string]int{}}
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.violate("panic: %v\n%s", cause, debug.Stack())
+		}
+		outcome.Violation, outcome.Fingerprint, outcome.Counts = w.violation, w.digest.Sum64(), w.counts
+	}()
+
+	c := newCluster(w)
+	c.scheduleFault()
+	w.runUntil(stormTime, nil)
+	w.runUntil(c.calm, nil)
+	w.weather = weather{}
+	w.note("calm", "the faults are over")
+	healed := w.now
+	c.finishing = true
+	if !w.runUntil(healed+settleTime, func() bool { return c.unfinished() == "" }) {
+		w.violate("no progress: %s after the last fault, %s", settleTime, c.unfinished())
+	}
+	c.audit.compareLedgers(c.replicas)
+	return Outcome{Settled: w.now - healed}
+}
+
+// cluster is everybody in one schedule.
+type cluster struct {
+	*world
+	audit        *audit
+	replicas     []*replicaNode
+	coordinators []*coordinator
+	workers      []*worker
+	operators    []*operator
+
+	calm      time.Duration // when the last fault so far will end
+	finishing bool          // operators only drive the runs to their ends
+	serial    int           // makes names unique
+}
+
+func newCluster(w *world) *cluster {
+	c := &cluster{world: w}
+	size := pick(w, []int{1, 3, 3, 3, 3, 3, 5, 5, 5, 5})
+	c.audit = newAudit(w, size)
+	var members []string
+	for i := range size {
+		members = append(members, fmt.Sprint("replica-", i+1))
+	}
+	for i := range size {
+		c.replicas = append(c.replicas, newReplicaNode(c, members, i))
+	}
+	for i := range 1 + w.random.IntN(3) {
+		c.coordinators = append(c.coordinators, newCoordinator(c, fmt.Sprint("coordinator-", i+1)))
+	}
+	for i := range 1 + w.random.IntN(8) {
+		c.workers = append(c.workers, newWorker(c, fmt.Sprint("worker-", i+1)))
+	}
+	for i := range 3 {
+		c.operators = append(c.operators, newOperator(c, fmt.Sprint("operator-", i+1)))
+	}
+	w.note("cluster", "%d replicas, %d coordinators, %d workers", size, len(c.coordinators), len(c.workers))
+	for _, p := range w.processes {
+		p.start()
+	}
+	return c
+}
+
+// unfinished says what is still to be done, if anything.
+func (c *cluster) unfinished() string {
+	for _, r := range c.replicas {
+		if !r.up || !r.core.Status().CaughtUp || r.machine.applied != len(c.audit.order) {
+			return r.name + " has not caught up"
+		}
+	}
+	runs := c.audit.ledger.Runs()
+	for _, run := range runs {
+		if run.Saved < len(run.Phases)-1 || !run.Complete() {
+			return fmt.Sprintf("%s stands at step %d in epoch %d of %s", run.Name, run.Saved, run.Epoch, run.Coordinator)
+		}
+	}
+	if len(runs) == 0 {
+		return "no run is registered"
+	}
+	return ""
+}

@@ -1,0 +1,95 @@
+package simulation_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/simulation"
+)
+
+var (
+	schedules = flag.Int("schedules", 60, "how many schedules to play")
+	firstSeed = flag.Uint64("seed", 1, "the seed of the first schedule")
+	tell      = flag.Bool("story", false, "print what happens in each schedule")
+)
+
+func TestSchedules(t *testing.T) {
+	var (
+		mu      sync.Mutex
+		counts  = map[string]int{}
+		settled []time.Duration
+		slowest uint64
+	)
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+uint64(*schedules) && ctx.Err() == nil; seed++ {
+		group.Go(func() error {
+			var story bytes.Buffer
+			outcome := simulation.Run(seed, &story)
+			mu.Lock()
+			defer mu.Unlock()
+			if *tell {
+				t.Logf("seed %d:\n%s", seed, &story)
+			}
+			if outcome.Violation != nil {
+				return fmt.Errorf("seed %d %w\nreplay it with -run TestSchedules -schedules 1 -story -seed %[1]d", seed, outcome.Violation)
+			}
+			for kind, n := range outcome.Counts {
+				counts[kind] += n
+			}
+			settled = append(settled, outcome.Settled)
+			if outcome.Settled == slices.Max(settled) {
+				slowest = seed
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	slices.Sort(settled)
+	t.Logf("%d schedules settled in a median of %s, at worst %s (seed %d)", len(settled), settled[len(settled)/2], slices.Max(settled), slowest)
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[kind], kind)
+	}
+	if *schedules >= 60 {
+		checkCoverage(t, counts)
+	}
+}
+
+// checkCoverage keeps the schedules from passing because nothing happens in them.
+func checkCoverage(t *testing.T, counts map[string]int) {
+	t.Helper()
+	for _, kind := range []string{
+		"crash", "pause", "cut off", "rollback", "power loss", "write refused", "stop", "transfer", "result ignored",
+		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point",
+	} {
+		if counts[kind] == 0 {
+			t.Errorf("no schedule had any %q", kind)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	seen := map[uint64]bool{}
+	for seed := range uint64(6) {
+		var first, second bytes.Buffer
+		a, b := simulation.Run(*firstSeed+seed, &first), simulation.Run(*firstSeed+seed, &second)
+		if a.Fingerprint != b.Fingerprint || first.String() != second.String() {
+			t.Errorf("seed %d went two ways", *firstSeed+seed)
+		}
+		if seen[a.Fingerprint] {
+			t.Errorf("seed %d repeats an earlier schedule", *firstSeed+seed)
+		}
+		seen[a.Fingerprint] = true
+	}
+}
