@@ -107,7 +107,7 @@ func (c *Core) receiveFetch(p *peer, f *Fetch) {
 	}
 	page, err := readPage(c.cfg.Disk, f, c.cfg.PageBytes)
 	if c.stopOn(err); err == nil {
-		c.send(p, Message{Page: page})
+		c.send(p, Message{Page: page, bulk: true})
 	}
 }
 

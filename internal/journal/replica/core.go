@@ -272,7 +272,7 @@ func (c *Core) sendRaft(messages []*raftpb.Message, wanted func(*raftpb.Message)
 		}
 		data, err := proto.Marshal(m)
 		c.stopOn(err)
-		c.send(to, Message{Raft: data})
+		c.send(to, Message{Raft: data, bulk: m.GetType() == raftpb.MsgApp})
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
@@ -49,6 +51,25 @@ func TestAStarvedFollowerDoesNotUnseatTheLeader(t *testing.T) {
 	s.run("ABC")
 	if after := s.actors["A"].Status(); after != before {
 		t.Errorf("%+v became %+v", before, after)
+	}
+}
+
+func TestAnElectionOutlastsSlowVoters(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.pass(40, "C", "")
+	s.hold = func(m replica.Message) bool { return raftType(m) == raftpb.MsgVoteResp }
+	var arrivals [][]replica.Message // votes take two seconds
+	for tick := 0; s.actors["B"].Status().Leader != "B"; tick++ {
+		if tick == 600 {
+			t.Fatal("B was never elected")
+		}
+		s.pass(1, "B", "BC")
+		arrivals, s.held = append(arrivals, s.held), nil
+		if tick >= 40 {
+			for _, vote := range arrivals[tick-40] {
+				check(t, s.actors["B"].Receive(vote))
+			}
+		}
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	electionTicks = 12
 	// quorumCheckTicks is how long a leader stays without hearing a majority.
 	quorumCheckTicks = 30
+	// mostGraceTicks bounds how much longer a candidate waits for votes that have come too late before.
+	mostGraceTicks = 10 * electionTicks
 )
 
 // electionTimer decides when to campaign. It replaces Raft's own timer, which draws from a global
@@ -26,21 +28,28 @@ type electionTimer struct {
 	silence  int // ticks since it was last set
 	due      int
 	patience int // the least wait; it doubles with each election that brings no leader
+	grace    int // added to a candidate's wait, since each voter has to write to a disk that may be slow
 }
 
 func (t *electionTimer) set(random *rand.Rand, patience int) {
-	*t = electionTimer{patience: patience, due: patience + random.IntN(patience/2+3)}
+	t.silence, t.patience, t.due = 0, patience, patience+random.IntN(patience/2+3)
 }
 
 func (t *electionTimer) hurry(random *rand.Rand)   { t.set(random, 1) }
-func (t *electionTimer) relax(random *rand.Rand)   { t.set(random, electionTicks) }
 func (t *electionTimer) backOff(random *rand.Rand) { t.set(random, min(2*t.patience, electionTicks)) }
+
+// relax follows a sign that there is a leader.
+func (t *electionTimer) relax(random *rand.Rand) {
+	t.set(random, electionTicks)
+	t.grace = 0
+}
 
 func (c *Core) tickElection() {
 	if c.alone() {
 		return
 	}
-	if c.raft.BasicStatus().RaftState == raft.StateLeader {
+	role := c.raft.BasicStatus().RaftState
+	if role == raft.StateLeader {
 		c.raft.Tick()
 		c.timer.relax(c.cfg.Random)
 		return
@@ -49,7 +58,11 @@ func (c *Core) tickElection() {
 	if c.timer.silence == loyaltyTicks {
 		c.forgetLeader()
 	}
-	if c.timer.silence >= c.timer.due {
+	switch {
+	case role != raft.StateCandidate && c.timer.silence >= c.timer.due:
+		c.campaign()
+	case c.timer.silence >= c.timer.due+c.timer.grace:
+		c.timer.grace = min(2*c.timer.grace+1, mostGraceTicks)
 		c.campaign()
 	}
 }

@@ -37,7 +37,7 @@ type Config struct {
 	// Addresses holds each member's base URL. The replica announces its own, and believes
 	// what its peers announce, so a replacement can live at a new address.
 	Addresses map[string]string
-	// Client returns a client that only talks to the named peer. A lone replica needs none.
+	// Client returns a new client that only talks to the named peer. A lone replica needs none.
 	Client func(peer string) *http.Client
 	Log    *slog.Logger // optional
 }
@@ -48,7 +48,7 @@ type Node struct {
 	log      *slog.Logger
 	file     *disk.File
 	core     *Core
-	senders  map[string]*sender
+	routes   map[string]route
 
 	inbox chan func(*Core) // work for the one goroutine that may change the Core
 	stop  context.CancelCauseFunc
@@ -70,14 +70,14 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{
 		identity: id,
 		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		senders:  map[string]*sender{},
+		routes:   map[string]route{},
 		inbox:    make(chan func(*Core), inboxSize),
 		done:     make(chan struct{}),
 		changed:  make(chan struct{}),
 	}
 	for _, name := range id.Members {
 		if name != id.Name {
-			n.senders[name] = newSender(cfg, name, n.log)
+			n.routes[name] = newRoute(cfg, name, n.log)
 		}
 	}
 	path := filepath.Join(cfg.Dir, FileName)
@@ -89,7 +89,7 @@ func Start(cfg Config) (*Node, error) {
 	n.core, err = NewCore(CoreConfig{
 		Identity: id, Disk: n.file, Machine: cfg.Machine, Log: n.log,
 		Random: rand.New(rand.NewChaCha8(seed)),
-		Send:   func(m Message) { n.senders[m.To].enqueue(m) },
+		Send:   func(m Message) { n.routes[m.To].enqueue(m) },
 	})
 	if err != nil {
 		return nil, errors.Join(describe(path, err), n.file.Close())
@@ -128,8 +128,9 @@ func describe(path string, err error) error {
 
 func (n *Node) serve(ctx context.Context, path string) {
 	var senders sync.WaitGroup
-	for _, s := range n.senders {
-		senders.Go(func() { s.run(ctx) })
+	for _, r := range n.routes {
+		senders.Go(func() { r.control.run(ctx) })
+		senders.Go(func() { r.bulk.run(ctx) })
 	}
 	if err := n.run(ctx, n.core); !errors.Is(err, context.Canceled) {
 		n.err = describe(path, err)
@@ -169,7 +170,7 @@ func (n *Node) publish(status Status) {
 	if status == n.status {
 		return
 	}
-	if status.Leader != n.status.Leader && len(n.senders) > 0 {
+	if status.Leader != n.status.Leader && len(n.routes) > 0 {
 		n.log.Info("the journal's leader changed", "leader", status.Leader, "term", status.Term)
 	}
 	n.status = status

@@ -81,7 +81,7 @@ type Status struct {
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.
-// At most one of its last four fields is set; with none it is a hello, which only tells the boot ID.
+// At most one of Raft, Forward, Fetch and Page is set. With none it is a hello, which only tells the boot ID.
 type Message struct {
 	Group            string
 	From, To         string
@@ -92,6 +92,8 @@ type Message struct {
 	Forward *Forward
 	Fetch   *Fetch
 	Page    *Page
+
+	bulk bool // it is of a kind that can be large
 }
 
 // size is roughly the length of the encoded message.

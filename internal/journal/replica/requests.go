@@ -17,6 +17,8 @@ const (
 	resendTicks = 6
 	// requestTicks is the wait before a request fails, so that its client can try another replica.
 	requestTicks = 60
+	// A proposal waits a tick longer, in both cases, for each bytesPerTick of its size.
+	bytesPerTick = 64 << 10
 )
 
 // requests holds what this replica's clients are waiting for, oldest first.
@@ -39,12 +41,17 @@ type attempt struct {
 // and only the leader of that term appends it, once. When an entry of a later term is applied first,
 // the attempt is lost for certain, and only then is another term tried.
 type proposal struct {
-	serial   uint64
-	kind     entryKind
-	data     []byte
-	sent     attempt
-	deadline int
-	done     func(any, error)
+	serial uint64
+	kind   entryKind
+	data   []byte
+	sent   attempt
+	since  int // the tick at which it was made, or at which one ahead of it was last applied
+	done   func(any, error)
+}
+
+// waited counts the ticks from a given one that neither the proposal's size nor the queue ahead explains.
+func (p *proposal) waited(from, now int) int {
+	return now - max(from, p.since) - len(p.data)/bytesPerTick
 }
 
 // read waits until this replica has applied all that was committed when the read began.
@@ -99,9 +106,7 @@ func (c *Core) enqueue(kind entryKind, body []byte, done func(any, error)) {
 	r := &c.requests
 	r.serial++
 	data := entry{kind: kind, boot: c.boot, serial: r.serial, body: body}.encode()
-	r.proposals = append(r.proposals, &proposal{
-		serial: r.serial, kind: kind, data: data, deadline: c.ticks + requestTicks, done: done,
-	})
+	r.proposals = append(r.proposals, &proposal{serial: r.serial, kind: kind, data: data, since: c.ticks, done: done})
 }
 
 // Barrier calls done once the state machine reflects every command that was acknowledged,
@@ -130,7 +135,7 @@ func (c *Core) submitRequests() {
 	now := attempt{term: state.GetTerm(), tick: c.ticks}
 	for _, p := range c.requests.proposals {
 		lost := p.sent.term < c.appliedTerm || p.sent.term == 0
-		unanswered := p.sent.term == now.term && state.Lead != c.id && now.tick >= p.sent.tick+resendTicks
+		unanswered := p.sent.term == now.term && state.Lead != c.id && p.waited(p.sent.tick, now.tick) >= resendTicks
 		if (lost || unanswered) && (c.caughtUp || p.kind == markerEntry) {
 			p.sent = now
 			c.submit(state.Lead, p)
@@ -150,7 +155,7 @@ func (c *Core) submit(leader uint64, p *proposal) {
 		return
 	}
 	oldest := c.requests.proposals[0].serial
-	c.send(c.peer(leader), Message{Forward: &Forward{Term: p.sent.term, Oldest: oldest, Entry: p.data}})
+	c.send(c.peer(leader), Message{Forward: &Forward{Term: p.sent.term, Oldest: oldest, Entry: p.data}, bulk: true})
 }
 
 func (c *Core) receiveForward(p *peer, f *Forward) error {
@@ -177,7 +182,7 @@ func (c *Core) receiveForward(p *peer, f *Forward) error {
 func (c *Core) finishProposal(serial uint64, result any) {
 	c.requests.proposals = slices.DeleteFunc(c.requests.proposals, func(p *proposal) bool {
 		if p.serial > serial {
-			p.deadline = c.ticks + requestTicks // The queue in front of it is moving.
+			p.since = c.ticks
 		} else if p.serial == serial {
 			p.done(result, nil)
 		}
@@ -220,7 +225,7 @@ func (c *Core) abandonUnsaved() {
 
 func (c *Core) expireRequests() {
 	c.failProposals(func(p *proposal) error {
-		if c.ticks < p.deadline || p.kind == markerEntry {
+		if p.waited(p.since, c.ticks) < requestTicks || p.kind == markerEntry {
 			return nil
 		}
 		return c.unavailable()

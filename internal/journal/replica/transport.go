@@ -31,6 +31,23 @@ type batch struct {
 	Messages []Message
 }
 
+// route leads to one peer. Heartbeats, votes and replies have a lane of their own,
+// so that on a slow link an upload is not mistaken for the leader's death.
+type route struct{ control, bulk *sender }
+
+func (r route) enqueue(m Message) {
+	if m.bulk {
+		r.bulk.enqueue(m)
+	} else {
+		r.control.enqueue(m)
+	}
+}
+
+func (r route) moveTo(address string) {
+	r.control.moveTo(address)
+	r.bulk.moveTo(address)
+}
+
 // sender posts messages to one peer, in order. Whatever queues up during a post goes into the next.
 type sender struct {
 	peer   string
@@ -43,6 +60,11 @@ type sender struct {
 	address string
 	queue   []Message
 	queued  int
+}
+
+func newRoute(cfg Config, peer string, log *slog.Logger) route {
+	quiet := slog.New(slog.DiscardHandler) // Both lanes would say the same.
+	return route{control: newSender(cfg, peer, log), bulk: newSender(cfg, peer, quiet)}
 }
 
 func newSender(cfg Config, peer string, log *slog.Logger) *sender {
@@ -129,7 +151,8 @@ func (s *sender) post(ctx context.Context, address string, messages []Message) e
 func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		from := peerName(r)
-		if n.senders[from] == nil {
+		back, known := n.routes[from]
+		if !known {
 			http.Error(w, "only the cluster's other replicas may send messages", http.StatusForbidden)
 			return
 		}
@@ -145,7 +168,7 @@ func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 				return
 			}
 		}
-		n.senders[from].moveTo(b.Address)
+		back.moveTo(b.Address)
 		select {
 		case n.inbox <- func(c *Core) { n.deliver(c, b.Messages) }:
 			w.WriteHeader(http.StatusNoContent)

@@ -2,13 +2,40 @@ package replica_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/gob"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/journal/replica"
 )
+
+// slowLink takes two seconds over any large post, which is more than an election timeout.
+type slowLink struct{ http.RoundTripper }
+
+func (l slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.ContentLength > 1<<20 {
+		time.Sleep(2 * time.Second)
+	}
+	return l.RoundTripper.RoundTrip(r)
+}
+
+func TestAnUploadGetsThroughASlowLink(t *testing.T) {
+	c := newCluster(t, "slow", 3)
+	for i, m := range c.members {
+		cfg := c.config(i)
+		cfg.Client = func(string) *http.Client { return &http.Client{Transport: slowLink{certificate(cfg.Identity.Name)}} }
+		m.machine = &list{}
+		m.running.Store(must(replica.Start(cfg)))
+	}
+	node, blob := c.members[c.leader()].node(), randomBlobs(1, 4<<20)[0]
+	check(t, node.PutBlobs(t.Context(), [][]byte{blob}))
+	if !node.HasBlob(sha256.Sum256(blob)) {
+		t.Error("the blob is missing")
+	}
+}
 
 func TestOnlyThisClustersReplicasAreHeard(t *testing.T) {
 	c := newCluster(t, "ours", 3)
