@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"encoding/json"
+	"errors"
 	"slices"
 
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/report"
 )
 
 // runAudit follows one run through its journal entries, and holds each to the promises.
@@ -88,7 +91,9 @@ func (r *runAudit) reviewStep(e journal.Entry) {
 func (r *runAudit) reviewReport(command journal.Command, e journal.Entry) {
 	phase := slices.Index(r.savedIDs, e.Step) + 1 // The baseline is not a step, and comes out as 0.
 	want := rightReport(e.Inputs, phase)
-	got, err := r.ledger.Report(e.Seal.Report)
+	var got report.Phase
+	encoded, err := r.ledger.Attachment(e.Seal.Report)
+	err = errors.Join(err, json.Unmarshal(encoded, &got))
 	switch {
 	case err != nil || e.Step != want.Step:
 		r.violate("promise 3: %s sealed %s, which is unsaved or unreadable: %v", r.name, e.Step, err)
