@@ -12,6 +12,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -57,7 +58,7 @@ func splitBlobs(joined []byte) ([][]byte, error) {
 		if n <= 1 {
 			return nil, fault.BadInputf("blob %d is empty or cut short", len(blobs)+1)
 		}
-		blobs, joined = append(blobs, blob[:len(blob):len(blob)]), joined[n:]
+		blobs, joined = append(blobs, slices.Clip(blob)), joined[n:]
 	}
 	return blobs, nil
 }

@@ -42,7 +42,7 @@ type peers struct {
 
 func newPeers(client *wire.Client, addresses []string, what, probePath string) *peers {
 	p := &peers{client: client, addresses: addresses, what: what, probePath: probePath}
-	p.preferred.Store(rand.Int64N(int64(max(len(addresses), 1)))) //nolint:gosec // It only spreads the load.
+	p.preferred.Store(rand.Int64N(int64(max(len(addresses), 1)))) // Readers spread over the nodes.
 	return p
 }
 

@@ -77,7 +77,9 @@ func TestCallKeepsTryingUntilANodeRecovers(t *testing.T) {
 }
 
 func TestRefusalIsFinal(t *testing.T) {
-	refusing := func() *fakeNode { return &fakeNode{probe: healthy, call: failing(fault.Refusedf("the gate is closed"))} }
+	refusing := func() *fakeNode {
+		return &fakeNode{probe: healthy, call: failing(fault.Refusedf("the gate is closed"))}
+	}
 	p := serveFakes(t, refusing(), refusing())
 	if _, err := p.call(t.Context(), http.MethodPost, "/call", nil); fault.KindOf(err) != fault.Refused {
 		t.Errorf("got %v, want the refusal", err)

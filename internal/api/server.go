@@ -27,7 +27,9 @@ type (
 
 // Mount serves the public API. Operators may use every route, and viewers those that read a run.
 func Mount(mux *wire.Mux, s service.Service) {
-	mountReads(mux, wire.Allow(pki.Operator, pki.Viewer), s)
+	readers := wire.Allow(pki.Operator, pki.Viewer)
+	mountReads(mux, readers, s)
+	recordRoutes{s}.mount(mux, readers)
 	mountWrites(mux, wire.Allow(pki.Operator).Limit(maxRequestBytes), s)
 }
 

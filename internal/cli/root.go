@@ -22,7 +22,7 @@ func (a *app) addCommands(root *cobra.Command) {
 
 	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(), a.diffCommand(), a.backoutCommand())
 
-	addGroup(root, "Audit")
+	addGroup(root, "Audit", a.journalCommand(), a.backupCommand())
 
 	addGroup(root, "Compare with real resolvers")
 

@@ -70,8 +70,8 @@ func (b *book) superseded(before Run) []int {
 	}
 	if b.Saved+1 < len(before.Phases) && before.Complete() {
 		guarded := before.Phases[b.Saved+1]
-		next, _ := b.next()
-		if guarded.Irreversible && !(b.Complete() && next.Irreversible && next.Step == guarded.Step) {
+		stands := b.Complete() && b.next().Irreversible && b.next().Step == guarded.Step
+		if guarded.Irreversible && !stands {
 			entries = append(entries, b.latest(KindSafePoint, guarded.Step).Seq)
 		}
 	}

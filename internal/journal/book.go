@@ -35,18 +35,18 @@ func (b *book) append(at time.Time, entry Entry) {
 	b.Entries, b.Head = append(b.Entries, entry), entry.Hash
 }
 
-// next returns the phase that the plan's next step would begin.
-func (b *book) next() (phase Phase, ok bool) {
+// next returns the phase that the plan's next step would begin, or the zero Phase after the last.
+func (b *book) next() Phase {
 	if b.Saved+1 == len(b.Phases) {
-		return Phase{}, false
+		return Phase{}
 	}
-	return b.Phases[b.Saved+1], true
+	return b.Phases[b.Saved+1]
 }
 
 // saveStep is the gate, and the only way in which a run moves on. It saves the
 // next step and returns true, unless that is irreversible and a report is missing.
 func (b *book) saveStep(at time.Time, entry Entry) bool {
-	next, _ := b.next()
+	next := b.next()
 	if next.Irreversible && !b.Complete() {
 		return false
 	}
@@ -70,7 +70,7 @@ func (b *book) advance(at time.Time, actor string) {
 // markSafePoint saves a safe point if the run stands before an
 // irreversible step with a complete report, and has none for that step.
 func (b *book) markSafePoint(at time.Time, actor string) {
-	next, _ := b.next()
+	next := b.next()
 	if last := lastSafePoint(b.Entries); next.Irreversible && b.Complete() && (last == nil || *last != next.Step) {
 		b.append(at, Entry{Kind: KindSafePoint, Step: next.Step, Actor: actor, Seal: b.Phases[b.Saved].Seal})
 	}

@@ -134,7 +134,7 @@ func (b *book) checkBranch(request Branch) error {
 	case b.Inputs != request.ParentInputs:
 		return ErrStale
 	case request.Shared > b.Saved:
-		next, _ := b.next()
+		next := b.next()
 		return fault.Refusedf("run %s has not saved the step %s, so a branch cannot share it", b.Name, next.Step).
 			WithFix("branch at %s or earlier", next.Step)
 	}

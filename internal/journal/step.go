@@ -11,7 +11,7 @@ import (
 func (l *Ledger) step(b *book, c Command) error {
 	request := *c.Step
 	phase, known := b.Find(request.ID)
-	switch next, _ := b.next(); {
+	switch next := b.next(); {
 	case known && phase > 0 && phase <= b.Saved:
 		return nil
 	case request.After != b.Position():
@@ -51,7 +51,7 @@ func (b *book) checkRecord(request Step, note string) error {
 			WithFix("say when the step was performed and add a note (--performed and --note)")
 	}
 	current := b.Phases[b.Saved]
-	if next, _ := b.next(); next.Irreversible && b.Complete() && current.Seal.Decision != report.Go && strings.TrimSpace(request.Reason) == "" {
+	if next := b.next(); next.Irreversible && b.Complete() && current.Seal.Decision != report.Go && strings.TrimSpace(request.Reason) == "" {
 		return fault.Refusedf("the step %s is irreversible, and the decision for %s is %s", request.ID, current.Step, current.Seal.Decision).
 			WithFix("to go on all the same, write down why (--reason)")
 	}

@@ -57,7 +57,7 @@ func StepWhenReady(ctx context.Context, s Service, request StepRequest, wait Wai
 		return saved, refusal
 	}
 	run, err := s.Run(ctx, request.Run)
-	if phase, _ := run.Find(request.Step); err != nil || run.Actual || phase > run.Saved+1 {
+	if phase, known := run.Find(request.Step); err != nil || !known || run.Actual || phase > run.Saved+1 {
 		return saved, refusal
 	}
 	if _, err := Await(ctx, s, run, wait); errors.Is(err, ErrStalled) || ctx.Err() != nil {

@@ -1,0 +1,128 @@
+// Package servicetest runs the service in memory, and computes reports only when a test says so.
+package servicetest
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"testing"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/journal/journaltest"
+	"halvard.example/rollcall/internal/service"
+)
+
+// Plan is a short rollover with one irreversible step.
+const Plan = `name: short
+start: 2027-04-01
+end: 120d
+zone:
+  dnskey_ttl: 48h
+  signature_validity: 21d
+  resign_every: 10d
+  zsk: {algorithm: RSASHA256, bits: 2048}
+keys:
+  K1: {algorithm: RSASHA256, bits: 2048}
+  K2: {algorithm: RSASHA256, bits: 2048}
+initial: {publish: [K1], sign: [K1]}
+steps:
+  - {id: publish, at: 10d, publish: [K2]}
+  - {id: switch, at: 60d, sign: [K2]}
+  - {id: revoke, at: 80d, revoke: [K1]}
+`
+
+// Population has 30 resolvers that follow the Plan, and 10 that fail at its switch.
+const Population = `groups:
+  - {name: modern, count: 30, owner: isp, users: 2}
+  - {name: stuck, count: 10, owner: bank, updates: manual}
+`
+
+// Text returns a file's text as a document.
+func Text(text string) service.Document {
+	encoded, _ := json.Marshal(text) // A string always encodes.
+	return encoded
+}
+
+// A Cluster is the service of a lone replica, with a coordinator that waits to be told.
+type Cluster struct {
+	*service.Local
+	Store *journal.Store
+
+	// cutoffs holds those of each phase by the inputs that gave them.
+	cutoffs sync.Map
+}
+
+// New returns a cluster without runs.
+func New() *Cluster {
+	c := &Cluster{Store: journaltest.New()}
+	c.Local = service.NewLocal(service.Config{
+		Store: c.Store, Compute: coordinator{c},
+		Nodes: func(context.Context) ([]service.Node, error) { return nil, nil },
+	})
+	return c
+}
+
+// Compute claims a run, computes all its phases and offers their reports.
+func (c *Cluster) Compute(t testing.TB, name string) journal.Run {
+	t.Helper()
+	run, err := c.compute(t.Context(), name)
+	if err != nil {
+		t.Fatalf("computing %s: %v", name, err)
+	}
+	return run
+}
+
+func (c *Cluster) compute(ctx context.Context, name string) (journal.Run, error) {
+	run, err := c.Store.Run(ctx, name)
+	if err != nil {
+		return run, err
+	}
+	if run, err = c.Store.Claim(ctx, journal.Claim{Run: name, Coordinator: "coordinator-1", After: run.Epoch}); err != nil {
+		return run, err
+	}
+	job, err := jobs.Load(ctx, c.Store, run.Inputs)
+	if err != nil {
+		return run, err
+	}
+	phases, cutoffs, err := job.Run(ctx, engine.Options{Threads: 1})
+	if err != nil {
+		return run, err
+	}
+	c.cutoffs.Store(run.Inputs, cutoffs)
+	sealing := journal.Sealing{Run: name, Epoch: run.Epoch}
+	for i, phase := range phases {
+		sealing.Seals = append(sealing.Seals, journal.Seal{Phase: i, Key: run.Phases[i].Key, Report: phase, CutoffsHash: journal.Hash(cutoffs[i])})
+	}
+	return c.Store.Seal(ctx, sealing)
+}
+
+// coordinator implements service.Compute for the runs that have been computed.
+type coordinator struct{ *Cluster }
+
+func (coordinator) Progress(context.Context, string) (float64, error) { return 0, nil }
+
+func (c coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase int, _ string) ([][]byte, error) {
+	job, err := jobs.Load(ctx, c.Store, inputs)
+	if err != nil {
+		return nil, err
+	}
+	blocks := make([][]byte, job.Shards())
+	for shard := range blocks {
+		if blocks[shard], err = job.Block(ctx, c.kept(inputs), phase, shard); err != nil {
+			return nil, err
+		}
+	}
+	return blocks, nil
+}
+
+func (c coordinator) Cutoffs(_ context.Context, inputs journal.Inputs, phase int, _ string) ([]byte, error) {
+	return c.kept(inputs)[phase], nil
+}
+
+func (c coordinator) kept(inputs journal.Inputs) []engine.Cutoffs {
+	kept, _ := c.cutoffs.Load(inputs)
+	cutoffs, _ := kept.([]engine.Cutoffs)
+	return cutoffs
+}
