@@ -164,6 +164,10 @@ func (c *comparison) standings(ctx context.Context, number int) ([]standing, err
 }
 
 func (c *comparison) comparePhase(ctx context.Context, earlier, later int) (*PhaseDiff, error) {
+	result := &PhaseDiff{Step: c.after.Phases[later].Step, Transitions: []*Transition{}, Examples: []Change{}}
+	if c.before.Population == c.after.Population && c.before.Phases[earlier].Seal.Digest == c.after.Phases[later].Seal.Digest {
+		return result, nil
+	}
 	standings, err := c.standings(ctx, earlier)
 	if err != nil {
 		return nil, err
@@ -172,7 +176,6 @@ func (c *comparison) comparePhase(ctx context.Context, earlier, later int) (*Pha
 	if err != nil {
 		return nil, err
 	}
-	result := &PhaseDiff{Step: phase.Step, Transitions: []*Transition{}, Examples: []Change{}}
 	err = c.collect(ctx, c.after,
 		func(shard int) ([]Change, error) { return c.changes(standings, phase, shard) },
 		func(change Change) { result.add(change, c.Examples) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -112,7 +113,7 @@ func timelineRows(events []story.Event, all bool) [][]any {
 			if folded > 0 {
 				rows, folded = append(rows, []any{"", faint(fmt.Sprintf("(%s, which --all shows)", display.Plural(folded, "more event")))}), 0
 			}
-			rows = append(rows, []any{display.Time(event.At), eventCell(event)})
+			rows = append(rows, []any{event.At.Format(time.DateTime), eventCell(event)})
 		}
 		events = events[length:]
 	}
@@ -133,7 +134,7 @@ func eventCell(event story.Event) any {
 
 func afterStory(run string, told *story.Story) []suggestion {
 	var next []suggestion
-	if len(told.Behaviours) > 0 && told.Behaviours[0].Upstream != "" {
+	if len(told.Remedies) > 0 && len(told.Behaviours) > 0 && told.Behaviours[0].Upstream != "" {
 		next = append(next, try("its shared cache", "explain", run, told.Behaviours[0].Upstream))
 	}
 	if told.Owner != "" && len(told.Remedies) > 0 {

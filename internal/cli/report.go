@@ -67,7 +67,7 @@ func afterReport(run journal.Run, result report.Report) []suggestion {
 		next = append(next, try("whom to chase", "owners", run.Name, "--lasting"))
 	}
 	if failing && len(result.Phases) > 1 {
-		next = append(next, try("every cause, group and site", "report", run.Name, "--phase", worst.Step))
+		next = append(next, try("that phase in full", "report", run.Name, "--phase", worst.Step))
 	}
 	if failing {
 		next = append(next, try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails"))

@@ -2,19 +2,13 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/check"
 	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/verdict"
-)
-
-// A storm is a second with at least stormFloor attempts on one site, and stormFactor times its mean.
-const (
-	stormFloor  = 1000
-	stormFactor = 100
 )
 
 func (v reportView) responses() {
@@ -40,27 +34,14 @@ func (v reportView) responses() {
 
 // underStrain reports whether a phase has a storm or an overloaded site.
 func underStrain(phase report.Phase) bool {
-	seconds := max(int64(phase.To.Sub(phase.From).Seconds()), 1)
-	return slices.ContainsFunc(phase.Sites, func(site report.Site) bool {
-		var fetches int64
-		for _, daily := range site.UDP.Daily {
-			fetches += daily
-		}
-		storm := site.UDP.Peak >= max(stormFloor, stormFactor*fetches/seconds)
-		return storm || site.UDP.Dropped > 0 || site.TCP.Dropped > 0
-	})
+	return slices.ContainsFunc(phase.Sites, func(site report.Site) bool { return len(site.UDP.Bursts)+len(site.TCP.Bursts) > 0 })
 }
 
 func (v reportView) load(phase report.Phase) {
 	if len(phase.Sites) == 0 || !phase.Complete {
 		return
 	}
-	busiest := slices.MaxFunc(phase.Sites, func(a, b report.Site) int { return cmp.Compare(a.UDP.Peak, b.UDP.Peak) })
-	title := "Load on the root in " + phase.Step + ", in attempts a second"
-	if busiest.UDP.PeakExact {
-		title += fmt.Sprintf(" (busiest at %s)", display.Time(busiest.UDP.PeakAt))
-	}
-	v.heading(title)
+	v.heading("Load on the root in " + phase.Step + ", in attempts a second")
 	var rows [][]any
 	for _, site := range phase.Sites {
 		overloaded := any("no")
@@ -72,9 +53,28 @@ func (v reportView) load(phase report.Phase) {
 	}
 	v.table([]string{"site", ">UDP peak", ">capacity", ">TCP peak", ">capacity", ">dropped", "overloaded"}, rows)
 	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return estimated(s.UDP) || estimated(s.TCP) }) {
-		v.line(faint("  ~ is the mean of the busiest day, where no second came near enough to capacity to be counted."))
+		v.line(faint("  ~ is the mean of the busiest day, where no second was busy enough to be counted singly."))
 	}
+	v.bursts(slices.MaxFunc(phase.Sites, func(a, b report.Site) int { return cmp.Compare(a.UDP.Peak+a.TCP.Peak, b.UDP.Peak+b.TCP.Peak) }))
 	v.strainedGroups(phase)
+}
+
+// bursts shows when a site was under strain: in a storm, and often again one TTL later.
+func (v reportView) bursts(site report.Site) {
+	var rows [][]any
+	add := func(transport string, bursts []report.Burst) {
+		highest := slices.SortedStableFunc(slices.Values(bursts), func(a, b report.Burst) int { return cmp.Compare(b.Peak, a.Peak) })
+		for _, b := range top(v, highest, burstsInOverview) {
+			rows = append(rows, []any{b.From.Format(time.DateTime), transport, display.Duration(b.Seconds), b.Peak, alarming(b.Dropped, bad)})
+		}
+	}
+	add("UDP", site.UDP.Bursts)
+	add("TCP", site.TCP.Bursts)
+	if len(rows) > 0 {
+		slices.SortStableFunc(rows, func(a, b []any) int { return cmp.Compare(a[0].(string), b[0].(string)) })
+		v.line()
+		v.table([]string{"burst on " + site.Name, "over", ">lasting", ">peak", ">dropped"}, rows)
+	}
 }
 
 func estimated(load report.Load) bool { return !load.PeakExact && load.Peak > 0 }

@@ -18,6 +18,7 @@ const (
 	causesInOverview   = 3
 	remediesInOverview = 5
 	groupsInOverview   = 4
+	burstsInOverview   = 3
 )
 
 // A reportView draws some of a report's phases.
@@ -103,8 +104,8 @@ func (v reportView) headline() {
 	last := v.Phases[len(v.Phases)-1]
 	switch {
 	case failing && !v.detailed:
-		v.textf("The worst step is %s: %s newly failing, %s hit (%s), mostly by %s.", worst.Step,
-			display.Plural(worst.NewlyFailing, "resolver"), display.Plural(worst.UsersFailing, "user"),
+		v.textf("The worst step is %s, with %s newly failing.", worst.Step, display.Plural(worst.NewlyFailing, "resolver"))
+		v.textf("Failures in that phase reach %s (%s), and the main cause is %s.", display.Plural(worst.UsersFailing, "user"),
 			display.Percent(worst.UsersFailing, v.Users), causesByUsers(worst)[0])
 	case !failing:
 		v.textf("No resolver is known to fail.")
@@ -119,7 +120,7 @@ func (v reportView) counts() {
 	var rows [][]any
 	for _, p := range v.Phases {
 		rows = append(rows, []any{p.Step, p.From.Format(time.DateOnly), p.Validates, alarming(p.Fails, bad), p.Unknown,
-			alarming(p.AtRisk, warning), p.UsersFailing, decisionCell(p.Decision, p.Complete)})
+			alarming(p.AtRisk, warning), p.UsersFailing, phaseDecision(p)})
 	}
 	v.table([]string{"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users failing", "decision"}, rows)
 }
@@ -132,13 +133,21 @@ func alarming(n int64, tint func(string) tinted) any {
 	return tint(display.Count(n))
 }
 
-func decisionCell(decision report.Decision, complete bool) tinted {
+func phaseDecision(phase report.Phase) tinted {
 	switch {
-	case !complete:
+	case !phase.Complete:
 		return faint("incomplete")
-	case decision == report.Go:
+	case phase.Limit == nil:
+		return faint("no limits")
+	}
+	return decisionCell(phase.Decision)
+}
+
+func decisionCell(decision report.Decision) tinted {
+	switch decision {
+	case report.Go:
 		return good(string(decision))
-	case decision == report.NoGo:
+	case report.NoGo:
 		return bad(string(decision))
 	}
 	return warning(string(decision))
@@ -148,14 +157,14 @@ func (v reportView) limits() {
 	var rows [][]any
 	for _, p := range v.Phases {
 		if l := p.Limit; l != nil && p.Complete && (v.detailed || p.Decision != report.Go) {
-			rows = append(rows, []any{p.Step, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.UsersAllowed, decisionCell(p.Decision, true)})
+			rows = append(rows, []any{p.Step, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.UsersAllowed, decisionCell(p.Decision)})
 		}
 	}
 	if len(rows) > 0 {
 		v.heading("Against the plan's limit")
 		v.table([]string{"step", "measured at", ">users failing", ">users unknown", ">users allowed", "decision"}, rows)
 	} else if p := v.Phases[0]; p.Complete && p.Limit == nil && slices.ContainsFunc(v.Phases, func(p report.Phase) bool { return p.Fails > 0 }) {
-		v.line(faint("  The plan sets no limits, so every complete phase is a go."))
+		v.line(faint("  For a go or no-go, give the plan a line such as  limits: {users_failing: 0.5%, after: 72h}"))
 	}
 }
 

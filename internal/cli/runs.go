@@ -63,11 +63,14 @@ func runState(run journal.Run) tinted {
 	if run.Alarm != "" {
 		return bad("alarm")
 	}
+	if !run.Complete() {
+		return faint("incomplete")
+	}
 	worst := report.Go
 	for _, phase := range run.Phases {
 		if phase.Seal != nil {
 			worst = worst.Worse(phase.Seal.Decision)
 		}
 	}
-	return decisionCell(worst, run.Complete())
+	return decisionCell(worst)
 }

@@ -31,8 +31,9 @@ func (a *app) suggest(s *screen, suggestions ...suggestion) {
 		width = max(width, len(commands[i]))
 	}
 	for i, command := range commands {
-		if comment := "  # " + suggestions[i].purpose; 2+width+len(comment) <= screenWidth {
-			s.line(fmt.Sprintf("  %-*s", width, command), faint(comment))
+		comment := "  # " + suggestions[i].purpose
+		if room := screenWidth - len("  "+comment); len(command) <= room {
+			s.line(fmt.Sprintf("  %-*s", min(width, room), command), faint(comment))
 		} else {
 			s.line("  ", command)
 		}

@@ -67,7 +67,7 @@ func splitSettings(outcomes []*sweep.Outcome) (varied []int, fixed []string) {
 }
 
 func outcomeCell(o *sweep.Outcome) tinted {
-	cell := decisionCell(o.Decision, true)
+	cell := decisionCell(o.Decision)
 	if o.SeedsGo > 0 && o.Decision != report.Go {
 		cell.text += fmt.Sprintf(" on %d/%d", len(o.Runs)-o.SeedsGo, len(o.Runs))
 	}

@@ -62,7 +62,7 @@ func (o *Outcome) summarise(step string) {
 		i := slices.IndexFunc(run.Phases, func(p Phase) bool { return p.Decision != report.Go })
 		if i < 0 {
 			o.SeedsGo++
-		} else if i < blocked {
+		} else if i < blocked && run.Phases[i].Limit != nil {
 			blocked, o.BlockedBy = i, run.Phases[i].Step
 		}
 		for _, phase := range run.Phases {
