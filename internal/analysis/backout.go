@@ -68,7 +68,7 @@ func BackOuts(ctx context.Context, svc service.Service, run *records.Run, query 
 func backOutSteps(run *records.Run, only string) ([]int, error) {
 	var steps []int
 	var reached []string
-	planned := run.Schedule.Steps
+	planned := run.Job.Plan().Steps
 	for i, step := range planned[:min(run.Saved+1, len(planned))] {
 		reached = append(reached, step.ID)
 		if step.ID == only || only == "" && step.Irreversible() {
@@ -83,7 +83,7 @@ func backOutSteps(run *records.Run, only string) ([]int, error) {
 }
 
 func tryBackOut(ctx context.Context, svc service.Service, run *records.Run, position int, query BackOutQuery) (BackOut, error) {
-	p := run.Schedule
+	p := run.Job.Plan()
 	planned := p.Steps[position]
 	result := BackOut{Before: planned.ID, At: p.Time(planned.At)}
 	hold := plan.Step{ID: backOutStep, At: planned.At}
@@ -144,7 +144,7 @@ func wayBack(p *plan.Plan, position int, step plan.Step) (back plan.Step, imposs
 // branchInstead rehearses a branch that takes the given step at a position in the plan, and ends a while after it.
 // The name follows from the inputs, so asking again finds the branch already computed.
 func branchInstead(ctx context.Context, svc service.Service, run *records.Run, position int, step plan.Step, after int64, label string) (*records.Run, error) {
-	p := *run.Schedule
+	p := *run.Job.Plan()
 	at := p.Steps[position].ID
 	p.Steps, p.End = append(slices.Clone(p.Steps[:position]), step), step.At+after
 	document, err := json.Marshal(&p)

@@ -59,7 +59,7 @@ func fileName(rank, owners int, owner string) string {
 func Letter(run *records.Run, owner *Owner) ([]byte, error) {
 	var text bytes.Buffer
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	if err := letter.Execute(columns, map[string]any{"Run": run, "Owner": owner, "Plan": run.Schedule}); err != nil {
+	if err := letter.Execute(columns, map[string]any{"Run": run, "Owner": owner, "Plan": run.Job.Plan()}); err != nil {
 		return nil, err
 	}
 	err := columns.Flush()

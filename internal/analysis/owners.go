@@ -187,7 +187,7 @@ func findTroubles(run *records.Run, phases []*records.Phase, number int, lasting
 		finding := Finding{Resolver: run.Describe(shard, i), Trouble: low.trouble, Phase: low.step, cause: low.record.Risk}
 		if low.trouble != AtRisk {
 			finding.cause = low.record.Cause
-			finding.FirstFailure, finding.SecondsFailing = run.Schedule.Time(low.record.FirstFailure), low.record.SecondsFailing
+			finding.FirstFailure, finding.SecondsFailing = run.Job.Plan().Time(low.record.FirstFailure), low.record.SecondsFailing
 		}
 		finding.Cause = finding.cause.String()
 		findings = append(findings, finding)

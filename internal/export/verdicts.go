@@ -178,7 +178,7 @@ func (s *Selection) row(who records.Resolver, step string, record verdict.Record
 		AtRisk: record.AtRisk(), Risk: record.Risk.String(), UsedTCP: record.UsedTCP, Trusts: trusts,
 	}
 	if record.Verdict == verdict.Fails {
-		row.FirstFailure = new(s.run.Schedule.Time(record.FirstFailure))
+		row.FirstFailure = new(s.run.Job.Plan().Time(record.FirstFailure))
 	}
 	return row
 }

@@ -14,7 +14,6 @@ import (
 	"halvard.example/rollcall/internal/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/verdict"
@@ -23,21 +22,15 @@ import (
 // A Run is one run as it stood at one moment.
 type Run struct {
 	journal.Run
-	// Schedule is the plan whose hash is Run.Plan.
-	Schedule *plan.Plan
-	Job      *engine.Job
+	Job *engine.Job
 
 	service service.Service
 }
 
 // Open prepares to read the records of a run.
 func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, error) {
-	schedule, err := jobs.Plan(ctx, svc, run.Plan)
-	if err != nil {
-		return nil, err
-	}
 	job, err := jobs.Load(ctx, svc, run.Inputs)
-	return &Run{Run: run, Schedule: schedule, Job: job, service: svc}, err
+	return &Run{Run: run, Job: job, service: svc}, err
 }
 
 // Steps returns the names of the phases that have begun.
