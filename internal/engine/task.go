@@ -114,3 +114,16 @@ func encode(value any) ([]byte, error) {
 }
 
 func decode(data []byte, value any) error { return gob.NewDecoder(bytes.NewReader(data)).Decode(value) }
+
+// String names the round, for logs.
+func (t *Task) String() string {
+	switch o := &t.orders; {
+	case o.Pass != nil && o.Pass.Judge:
+		return "judge"
+	case o.Pass != nil:
+		return "survey"
+	case o.Settle != nil:
+		return "settle"
+	}
+	return "keep"
+}
