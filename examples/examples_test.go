@@ -1,0 +1,101 @@
+// Package examples_test shows that each shipped example gives the result that it is there for.
+package examples_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/report"
+)
+
+// rehearse returns an example's phases by step.
+func rehearse(t *testing.T, planFile, populationFile string) map[string]report.Phase {
+	t.Helper()
+	p, err := plan.Read(planFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pop, err := population.Read(populationFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	job, err := engine.NewJob(p, pop.Manifest, pop.Chunks, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	phases, _, err := job.Run(t.Context(), engine.Options{Threads: runtime.GOMAXPROCS(0)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	byStep := map[string]report.Phase{}
+	for _, phase := range phases {
+		if counted := phase.Validates + phase.Fails + phase.Unknown; counted != int64(pop.Manifest.Len()) {
+			t.Errorf("phase %s counts %d resolvers of %d", phase.Step, counted, pop.Manifest.Len())
+		}
+		byStep[phase.Step] = phase
+	}
+	return byStep
+}
+
+func expect(t *testing.T, what string, got, least, most int64) {
+	t.Helper()
+	if got < least || got > most {
+		t.Errorf("%s: got %d, want %d to %d", what, got, least, most)
+	}
+}
+
+func TestStormOverloadsTCPAndEchoes(t *testing.T) {
+	phases := rehearse(t, "storm/plan.yaml", "storm/population.yaml")
+	storm, echo := phases["revoke"], phases["review"]
+	expect(t, "failures at the restart", phases["baseline"].Fails, 0, 0)
+	expect(t, "response size", int64(storm.ResponseBytes), 1700, 1700)
+	expect(t, "fell back to TCP", storm.FellBackToTCP, 500_000, 500_000)
+	// Five seconds of first tries and four more of retries, at 16,000 a second.
+	expect(t, "overload failures", storm.Causes["overload"], 500_000-9*16_000, 500_000-5*16_000)
+	expect(t, "longest failure", storm.LongestFailure, 15*60, 2*3600)
+	expect(t, "still failing", storm.FailingAtEnd, 0, 0)
+	expect(t, "peak UDP in the north", storm.Sites[0].UDP.Peak, 49_000, 51_500)
+
+	for i, site := range storm.Sites {
+		again := echo.Sites[i].TCP
+		if site.TCP.Peak <= *site.TCP.Capacity || again.Peak <= *again.Capacity {
+			t.Errorf("%s: TCP peaks of %d and %d stay within its capacity", site.Name, site.TCP.Peak, again.Peak)
+		}
+		if gap := again.Bursts[0].From.Sub(site.TCP.Bursts[0].From); gap != 48*time.Hour {
+			t.Errorf("%s: the echo comes after %v, want a TTL", site.Name, gap)
+		}
+	}
+	expect(t, "failures once the answer fits UDP", phases["remove"].Fails, 0, 0)
+}
+
+func TestAmpleCapacityAbsorbsTheStorm(t *testing.T) {
+	phases := rehearse(t, "storm/plan-ample.yaml", "storm/population.yaml")
+	for step, phase := range phases {
+		expect(t, "failures in "+step, phase.Fails, 0, 0)
+	}
+	for _, step := range []string{"revoke", "review"} {
+		expect(t, "peak TCP in the north in "+step, phases[step].Sites[0].TCP.Peak, 49_000, 51_500)
+	}
+}
+
+func TestTightHoldDownStrandsTheDisturbed(t *testing.T) {
+	phases := rehearse(t, "tight-hold-down/plan.yaml", "tight-hold-down/population.yaml")
+	before, after := phases["publish"], phases["switch"]
+	expect(t, "failing before the switch", before.Fails, 0, 0)
+	expect(t, "at risk", before.AtRisk, 40_000, 40_000)
+	expect(t, "failing at the switch", after.Fails, 40_000, 40_000)
+	for _, cause := range []string{"lost-state", "missed-sightings"} {
+		expect(t, "at risk from "+cause, before.Risks[cause], 20_000, 20_000)
+		expect(t, "failing from "+cause, after.Causes[cause], 20_000, 20_000)
+	}
+}
+
+func TestTwinKeepsItsStateAndSightings(t *testing.T) {
+	for step, phase := range rehearse(t, "tight-hold-down/plan.yaml", "tight-hold-down/population-twin.yaml") {
+		expect(t, "at risk or failing in "+step, phase.AtRisk+phase.Fails, 0, 0)
+	}
+}

@@ -1,0 +1,28 @@
+# While K1 is published as revoked, beside its successor and the next standby key,
+# the answer no longer fits a 1,232-byte buffer and every fetch falls back to TCP.
+name: storm
+start: 2027-01-01
+end: 40d
+
+zone:
+  dnskey_ttl: 48h
+  signature_validity: 21d
+  resign_every: 10d
+  zsk: {algorithm: RSASHA256, bits: 2048}
+
+keys:
+  K1: {algorithm: RSASHA256, bits: 2048}
+  K2: {algorithm: RSASHA256, bits: 2048}
+  K3: {algorithm: RSASHA256, bits: 2048}
+
+initial: {publish: [K1, K2], sign: [K2], published_since: {K1: -1000d}}
+
+sites:
+  - {name: north, share: 50%, udp_per_second: 150000, tcp_per_second: 9000}
+  - {name: south, share: 30%, udp_per_second: 100000, tcp_per_second: 5000}
+  - {name: islands, share: 20%, udp_per_second: 60000, tcp_per_second: 2000}
+
+steps:
+  - {id: revoke, at: 10d, publish: [K3], revoke: [K1]}
+  - {id: review, at: 12d}
+  - {id: remove, at: 14d, remove: [K1]}
