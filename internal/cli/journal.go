@@ -127,15 +127,10 @@ func drawSealedReport(s *screen, phase report.Phase) {
 }
 
 func drawJournal(s *screen, history journal.History) {
-	supersededBy := map[int]int{}
-	for _, entry := range history.Entries {
-		for _, seq := range entry.Supersedes {
-			supersededBy[seq] = entry.Seq
-		}
-	}
+	supersededBy := history.SupersededBy()
 	var rows [][]any
 	for i, entry := range history.Entries {
-		details := entryDetails(entry, history.Entries[max(i-1, 0)])
+		details := entry.Details(history.Entries[max(i-1, 0)])
 		var cell any = details
 		if by, ok := supersededBy[entry.Seq]; ok {
 			cell = faint(fmt.Sprint("superseded by ", by))
@@ -166,29 +161,4 @@ func kindCell(kind journal.Kind) any {
 	default:
 		return kind
 	}
-}
-
-// entryDetails words what the columns leave out. Inputs are named where they differ from the entry before.
-func entryDetails(entry, previous journal.Entry) string {
-	var parts []string
-	add := func(present bool, format string, args ...any) {
-		if present {
-			parts = append(parts, fmt.Sprintf(format, args...))
-		}
-	}
-	first := entry.Seq == 1
-	add(entry.Actual, "actual rollover")
-	add(entry.Parent != "", "from %s", entry.Parent)
-	add(first || entry.Plan != previous.Plan, "plan %.8s", entry.Plan)
-	add(first || entry.Population != previous.Population, "population %.8s", entry.Population)
-	add(first, "seed %d", entry.Seed)
-	add(entry.Model != previous.Model, "model %s", entry.Model)
-	add(entry.Through != "", "through %s", entry.Through)
-	if entry.Kind == journal.KindReport {
-		add(true, "%s, digest %.8s", entry.Seal.Decision, entry.Seal.Digest)
-	}
-	add(!entry.PerformedAt.IsZero(), "performed %s", display.Time(entry.PerformedAt))
-	add(entry.Note != "", "note: %s", entry.Note)
-	add(entry.Reason != "", "reason: %s", entry.Reason)
-	return strings.Join(parts, ", ")
 }

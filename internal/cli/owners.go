@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/export"
 	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -116,7 +117,7 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	if rest := result.Count - len(shown); rest > 0 {
 		s.line(faint("  and " + display.Plural(rest, "more owner")))
 	}
-	drawRemedies(s, ranked(causes))
+	drawRemedies(s, report.Ranked(causes))
 }
 
 func afterOwners(result *analysis.Owners, options ownersOptions) []suggestion {

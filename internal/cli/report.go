@@ -62,7 +62,7 @@ func (a *app) printReport(ctx context.Context, svc service.Service, run journal.
 
 func afterReport(run journal.Run, result report.Report) []suggestion {
 	var next []suggestion
-	worst, failing := worstPhase(result.Phases)
+	worst, failing := result.Worst()
 	if failing || result.Phases[len(result.Phases)-1].AtRisk > 0 {
 		next = append(next, try("whom to chase", "owners", run.Name, "--lasting"))
 	}

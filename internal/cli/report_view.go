@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -58,41 +57,13 @@ func top[T any](v reportView, items []T, inOverview int) []T {
 	return first(items, inOverview)
 }
 
-// ranked returns the names of counts, the largest count first.
-func ranked(counts map[string]int64) []string {
-	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
-		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b))
-	})
-}
-
 // listCounts writes "lost-state 1,200, late-start 40".
 func listCounts(counts map[string]int64) string {
 	var parts []string
-	for _, name := range ranked(counts) {
+	for _, name := range report.Ranked(counts) {
 		parts = append(parts, name+" "+display.Count(counts[name]))
 	}
 	return strings.Join(parts, ", ")
-}
-
-// causesByUsers returns a phase's causes of failure, the one that hurts the most users first.
-func causesByUsers(phase report.Phase) []string {
-	causes := ranked(phase.Causes)
-	slices.SortStableFunc(causes, func(a, b string) int { return cmp.Compare(phase.UsersByCause[b], phase.UsersByCause[a]) })
-	return causes
-}
-
-// worstPhase returns the phase that leaves the most additional resolvers
-// failing at its end or, if all recover, in which the most start failing.
-func worstPhase(phases []report.Phase) (worst report.Phase, ok bool) {
-	var before, mostAdded int64
-	for _, phase := range phases {
-		added := max(phase.FailingAtEnd-before, 0)
-		if phase.Fails > 0 && (!ok || cmp.Or(cmp.Compare(added, mostAdded), cmp.Compare(phase.NewlyFailing, worst.NewlyFailing)) > 0) {
-			worst, mostAdded, ok = phase, added, true
-		}
-		before = phase.FailingAtEnd
-	}
-	return worst, ok
 }
 
 func (v reportView) headline() {
@@ -100,13 +71,13 @@ func (v reportView) headline() {
 		v.textf("Incomplete: the report is still being computed, from %s on.", v.Phases[i].Step)
 		return
 	}
-	worst, failing := worstPhase(v.Phases)
+	worst, failing := v.Worst()
 	last := v.Phases[len(v.Phases)-1]
 	switch {
 	case failing && !v.detailed:
 		v.textf("The worst step is %s, with %s newly failing.", worst.Step, display.Plural(worst.NewlyFailing, "resolver"))
 		v.textf("Failures in that phase reach %s (%s), and the main cause is %s.", display.Plural(worst.UsersFailing, "user"),
-			display.Percent(worst.UsersFailing, v.Users), causesByUsers(worst)[0])
+			display.Percent(worst.UsersFailing, v.Users), worst.CausesByUsers()[0])
 	case !failing:
 		v.textf("No resolver is known to fail.")
 	}
@@ -172,13 +143,13 @@ func (v reportView) failures() {
 	var rows [][]any
 	for _, p := range v.Phases {
 		lead := []any{p.Step, p.NewlyFailing, p.FailingAtEnd}
-		causes := causesByUsers(p)
+		causes := p.CausesByUsers()
 		shown := causes
 		if len(causes) > causesInOverview+1 {
 			shown = top(v, causes, causesInOverview)
 		}
 		for _, cause := range shown {
-			rows = append(rows, append(lead, cause, p.Causes[cause], p.UsersByCause[cause], mainGroup(p, cause)))
+			rows = append(rows, append(lead, cause, p.Causes[cause], p.UsersByCause[cause], p.MainGroup(cause)))
 			lead = []any{"", "", ""}
 		}
 		if rest := causes[len(shown):]; len(rest) > 0 {
@@ -193,17 +164,6 @@ func (v reportView) failures() {
 		v.heading("Who fails, and why")
 		v.table([]string{"step", ">new", ">at its end", "cause", ">resolvers", ">users", "mostly in"}, rows)
 	}
-}
-
-// mainGroup names the group with the most resolvers that fail of a cause.
-func mainGroup(phase report.Phase, cause string) string {
-	name, most := "", int64(0)
-	for _, group := range phase.Groups {
-		if group.Causes[cause] > most {
-			name, most = group.Name, group.Causes[cause]
-		}
-	}
-	return name
 }
 
 func (v reportView) risks() {
@@ -247,17 +207,14 @@ func (v reportView) remedies() {
 			weight[cause] = max(weight[cause], resolvers)
 		}
 	}
-	drawRemedies(v.screen, top(v, ranked(weight), remediesInOverview))
+	drawRemedies(v.screen, top(v, report.Ranked(weight), remediesInOverview))
 }
 
 func drawRemedies(s *screen, causes []string) {
 	var rows [][]any
 	for _, name := range causes {
-		for cause := range verdict.Causes {
-			if cause.String() == name {
-				rows = append(rows, []any{name, cause.Meaning() + " " + cause.Remedy()})
-			}
-		}
+		cause := verdict.CauseNamed(name)
+		rows = append(rows, []any{name, cause.Meaning() + " " + cause.Remedy()})
 	}
 	if len(rows) > 0 {
 		s.heading("What would help")

@@ -10,7 +10,6 @@ import (
 
 	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -39,14 +38,8 @@ func (a *app) runsCommand() *cobra.Command {
 func drawRuns(s *screen, runs []journal.Run, hidden int) {
 	var rows [][]any
 	for _, run := range runs {
-		kind := "rehearsal"
-		if run.Actual {
-			kind = "actual rollover"
-		} else if run.Parent != "" {
-			kind = "branch of " + run.Parent
-		}
 		at := fmt.Sprintf("%s (%d/%d)", run.Phases[run.Saved].Step, run.Saved, len(run.Phases)-1)
-		rows = append(rows, []any{run.Name, run.CreatedAt.UTC().Format(time.DateOnly), run.Resolvers, fmt.Sprint(run.Seed), at, runState(run), kind})
+		rows = append(rows, []any{run.Name, run.CreatedAt.UTC().Format(time.DateOnly), run.Resolvers, fmt.Sprint(run.Seed), at, runState(run), run.Kind()})
 	}
 	if len(rows) > 0 {
 		s.table([]string{"run", "created", ">resolvers", ">seed", "at step", "decision", "kind"}, rows)
@@ -66,11 +59,5 @@ func runState(run journal.Run) tinted {
 	if !run.Complete() {
 		return faint("incomplete")
 	}
-	worst := report.Go
-	for _, phase := range run.Phases {
-		if phase.Seal != nil {
-			worst = worst.Worse(phase.Seal.Decision)
-		}
-	}
-	return decisionCell(worst)
+	return decisionCell(run.Decision())
 }

@@ -73,6 +73,16 @@ var descriptions = [Causes]description{
 		"Repair the cache."},
 }
 
+// CauseNamed returns the cause that String names so, or NoCause.
+func CauseNamed(name string) Cause {
+	for cause := range Causes {
+		if cause.String() == name {
+			return cause
+		}
+	}
+	return NoCause
+}
+
 // String returns the name used in reports and exports. It is empty for NoCause.
 func (c Cause) String() string { return descriptions[c].name }
 

@@ -1,0 +1,67 @@
+package journal
+
+import (
+	"fmt"
+	"strings"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/report"
+)
+
+// Details words the entry's optional fields for people. Inputs are named where they differ from the entry before.
+func (e Entry) Details(previous Entry) string {
+	var parts []string
+	add := func(present bool, format string, args ...any) {
+		if present {
+			parts = append(parts, fmt.Sprintf(format, args...))
+		}
+	}
+	first := e.Seq == 1
+	add(e.Actual, "actual rollover")
+	add(e.Parent != "", "from %s", e.Parent)
+	add(first || e.Plan != previous.Plan, "plan %.8s", e.Plan)
+	add(first || e.Population != previous.Population, "population %.8s", e.Population)
+	add(first, "seed %d", e.Seed)
+	add(e.Model != previous.Model, "model %s", e.Model)
+	add(e.Through != "", "through %s", e.Through)
+	if e.Kind == KindReport {
+		add(true, "%s, digest %.8s", e.Seal.Decision, e.Seal.Digest)
+	}
+	add(!e.PerformedAt.IsZero(), "performed %s", display.Time(e.PerformedAt))
+	add(e.Note != "", "note: %s", e.Note)
+	add(e.Reason != "", "reason: %s", e.Reason)
+	return strings.Join(parts, ", ")
+}
+
+// SupersededBy maps the number of each obsolete entry to that of the amendment which made it so.
+func (h History) SupersededBy() map[int]int {
+	by := map[int]int{}
+	for _, entry := range h.Entries {
+		for _, seq := range entry.Supersedes {
+			by[seq] = entry.Seq
+		}
+	}
+	return by
+}
+
+// Kind says whether the run is a rehearsal, a branch or the record of a real rollover.
+func (r Run) Kind() string {
+	switch {
+	case r.Actual:
+		return "actual rollover"
+	case r.Parent != "":
+		return "branch of " + r.Parent
+	}
+	return "rehearsal"
+}
+
+// Decision returns the least favourable decision of the sealed phases.
+func (r Run) Decision() report.Decision {
+	worst := report.Go
+	for _, phase := range r.Phases {
+		if phase.Seal != nil {
+			worst = worst.Worse(phase.Seal.Decision)
+		}
+	}
+	return worst
+}

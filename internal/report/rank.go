@@ -1,0 +1,46 @@
+package report
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Ranked returns the names of counts, the largest count first.
+func Ranked(counts map[string]int64) []string {
+	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
+		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b))
+	})
+}
+
+// CausesByUsers returns a phase's causes of failure, the one that hurts the most users first.
+func (p Phase) CausesByUsers() []string {
+	causes := Ranked(p.Causes)
+	slices.SortStableFunc(causes, func(a, b string) int { return cmp.Compare(p.UsersByCause[b], p.UsersByCause[a]) })
+	return causes
+}
+
+// Worst returns the phase that leaves the most additional resolvers
+// failing at its end or, if all recover, in which the most start failing.
+func (r Report) Worst() (worst Phase, ok bool) {
+	var before, mostAdded int64
+	for _, phase := range r.Phases {
+		added := max(phase.FailingAtEnd-before, 0)
+		if phase.Fails > 0 && (!ok || cmp.Or(cmp.Compare(added, mostAdded), cmp.Compare(phase.NewlyFailing, worst.NewlyFailing)) > 0) {
+			worst, mostAdded, ok = phase, added, true
+		}
+		before = phase.FailingAtEnd
+	}
+	return worst, ok
+}
+
+// MainGroup names the group with the most resolvers that fail of a cause.
+func (p Phase) MainGroup(cause string) string {
+	name, most := "", int64(0)
+	for _, group := range p.Groups {
+		if group.Causes[cause] > most {
+			name, most = group.Name, group.Causes[cause]
+		}
+	}
+	return name
+}
