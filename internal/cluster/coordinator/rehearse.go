@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -13,6 +14,9 @@ import (
 
 // roundWeight guesses how much of the remaining work one round is.
 const roundWeight = 0.5
+
+// notableRound is how long a round must take to be logged by default.
+const notableRound = 100 * time.Millisecond
 
 // seals returns the outcome of every phase of a run's plan. It computes only those from
 // the first unknown key on. Of the run, only the Inputs are required.
@@ -64,15 +68,7 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal
 	defer c.tell(link.Message{Release: &run.Inputs}, true, true)
 	rehearsal := job.Rehearse(len(seals), cutoffsOf(seals))
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-		order := link.Order{Inputs: run.Inputs, Background: run.Background, Task: task}
-		shards, before := dispatch.Range(task.Shards()), rehearsal.Progress()
-		answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
-			progress(before + (1-before)*roundWeight*float64(done)/float64(shards.Len()))
-		}})
-		if err != nil {
-			return nil, err
-		}
-		if err := rehearsal.Accept(answer.Result); err != nil {
+		if err := c.round(ctx, run, rehearsal, task, progress); err != nil {
 			return nil, err
 		}
 	}
@@ -88,6 +84,25 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal
 		seals = append(seals, seal)
 	}
 	return seals, nil
+}
+
+func (c *Coordinator) round(ctx context.Context, run journal.Run, rehearsal *engine.Rehearsal, task *engine.Task, progress func(float64)) error {
+	order := link.Order{Inputs: run.Inputs, Background: run.Background, Task: task}
+	shards, before, began := dispatch.Range(task.Shards()), rehearsal.Progress(), time.Now()
+	answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
+		progress(before + (1-before)*roundWeight*float64(done)/float64(shards.Len()))
+	}})
+	if err != nil {
+		return err
+	}
+	shared := time.Now()
+	err = rehearsal.Accept(answer.Result)
+	level := slog.LevelDebug
+	if !run.Background && time.Since(began) > notableRound {
+		level = slog.LevelInfo
+	}
+	c.log.Log(ctx, level, "finished a round", "run", run.Name, "task", task.String(), "workers_took", shared.Sub(began), "accepting_took", time.Since(shared))
+	return err
 }
 
 // keep stores a fresh outcome here and on the peers, any of which may be asked to continue or explain the run.

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,8 +51,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	var id dispatch.RoundID
 	c.changePool(func() {
 		id = c.pool.Start(dispatch.Round{
-			Job: fmt.Sprint(w.order.Inputs, w.order.Task != nil), Shards: w.shards,
-			Background: w.order.Background, Local: w.local, Poll: w.order.Collect != nil,
+			Shards: w.shards, Background: w.order.Background, Local: w.local, Poll: w.order.Collect != nil,
 		})
 		c.rounds[id], c.idle = round, 0
 	})

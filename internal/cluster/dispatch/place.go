@@ -15,94 +15,64 @@ const (
 	relayPatience = 3
 )
 
-type layoutKey struct {
-	job    string
-	shards Range
-	local  bool
-}
-
-// A layout is who computed which part of a job's shards in its latest round.
-type layout struct {
-	shares  []share
-	longest int // ticks of the longest round: what a newcomer would need to catch up
-	used    int // tick
-}
-
-type share struct {
-	shards Range
-	holder *member // nil for a root, or while nobody can be found
-	among  int     // threads in the pool when the share was drawn
-}
-
-func (r *round[R]) layoutKey() layoutKey { return layoutKey{r.Job, r.Shards, r.Local} }
-
-// place makes a round's first division, as in the job's last round if there was one.
-func (p *Pool[R]) place(r *round[R]) {
-	members := p.preferred(r.Local)
-	if len(members) == 0 || p.now < p.holdTill {
-		return
-	}
-	r.started, r.progress = p.now, p.now
-	if r.layout = p.layouts[r.layoutKey()]; r.layout == nil {
-		r.layout = &layout{}
-		p.divide(r.root, members)
-		return
-	}
-	for _, s := range r.layout.shares {
-		if !p.trusted(s.holder) {
-			s.holder = nil
-		}
-		p.assign(r.root, s)
-	}
-	p.reassign(r)
-}
-
-func (p *Pool[R]) remember(r *round[R]) {
-	if r.Poll {
-		return
-	}
-	l := r.layout
-	l.shares, l.used, l.longest = r.root.winners(nil), p.now, max(l.longest, r.longest)
-	p.layouts[r.layoutKey()] = l
-}
-
-// winners appends the shares whose results counted.
-func (pc *piece[R]) winners(shares []share) []share {
-	if pc.byHolder {
-		return append(shares, pc.share)
-	}
-	for _, part := range pc.parts {
-		shares = part.winners(shares)
-	}
-	return shares
-}
-
-// divide splits a piece by threads. A result has a large fixed cost, so each member
-// gets one range, and a small piece goes only to as many as it can keep busy.
+// divide splits a piece so that its takers would finish the round together. A result has a
+// large fixed cost, so each gets one range. While the pool stays the same, so does the split
+// of a whole round, and workers can reuse what they remember of the rounds before.
 func (p *Pool[R]) divide(pc *piece[R], members []*member) {
+	backlog := pc.round.backlog()
+	takers := choose(members, backlog, pc.shards.Len())
+	threads, work := sumThreads(takers), pc.shards.Len()
+	for _, m := range takers {
+		work += backlog[m]
+	}
+	from, among := pc.shards.From, p.Threads(pc.round.Local)
+	threadsSoFar, backlogSoFar := 0, 0
+	for _, m := range takers {
+		threadsSoFar, backlogSoFar = threadsSoFar+m.threads, backlogSoFar+backlog[m]
+		to := min(pc.shards.From+(work*threadsSoFar+threads-1)/threads-backlogSoFar, pc.shards.To)
+		if to > from {
+			p.assign(pc, Range{from, to}, m, among)
+			from = to
+		}
+	}
+}
+
+// backlog counts the shards of a round that each member has yet to begin.
+func (r *round[R]) backlog() map[*member]int {
+	backlog := map[*member]int{}
+	r.root.walk(func(pc *piece[R]) {
+		if pc.running {
+			backlog[pc.holder] += pc.shards.Len() - pc.begun
+		}
+	})
+	return backlog
+}
+
+// choose picks the least busy members, and no more than these shards can keep busy.
+func choose(members []*member, backlog map[*member]int, shards int) []*member {
+	few := shards < sumThreads(members)
 	members = slices.Clone(members)
 	slices.SortStableFunc(members, func(a, b *member) int {
-		return cmp.Compare(a.load*b.threads, b.load*a.threads)
-	})
-	threads, count := 0, 0
-	for count < len(members) && threads < pc.shards.Len() {
-		threads += members[count].threads
-		count++
-	}
-	from, before, among := pc.shards.From, 0, p.Threads(pc.round.Local)
-	for _, m := range members[:count] {
-		before += m.threads
-		to := pc.shards.From + (pc.shards.Len()*before+threads-1)/threads
-		if to > from {
-			p.assign(pc, share{Range{from, to}, m, among})
+		order := cmp.Compare(backlog[a]*b.threads, backlog[b]*a.threads)
+		if few {
+			order = cmp.Or(order, cmp.Compare(a.load*b.threads, b.load*a.threads))
 		}
-		from = to
+		return order
+	})
+	threads, work := 0, shards
+	for i, m := range members {
+		// The second test leaves out a member who would still be busy when the others had finished.
+		if threads >= shards || backlog[m]*threads >= work*m.threads {
+			return members[:i]
+		}
+		threads, work = threads+m.threads, work+backlog[m]
 	}
+	return members
 }
 
 func (p *Pool[R]) poll(r *round[R]) {
 	for _, m := range p.eligible(r.Local) {
-		p.assign(r.root, share{shards: r.Shards, holder: m})
+		p.assign(r.root, r.Shards, m, 0)
 	}
 	p.endPoll(r)
 }
@@ -122,8 +92,6 @@ func (p *Pool[R]) repair() {
 		switch {
 		case r.Poll:
 			p.endPoll(r)
-		case r.layout == nil:
-			p.place(r)
 		case p.now >= p.holdTill:
 			p.reassign(r)
 		}
@@ -140,7 +108,11 @@ func (p *Pool[R]) reassign(r *round[R]) {
 			return
 		}
 		p.divide(pc, members)
-		p.stats.Reassigned++
+		if pc == r.root {
+			r.started = p.now
+		} else {
+			p.stats.Reassigned++
+		}
 		r.progress = p.now
 	}
 }
@@ -153,7 +125,7 @@ func (p *Pool[R]) hurry(r *round[R]) {
 			return
 		}
 		p.end(r, nil)
-	case r.layout == nil, p.now < p.holdTill:
+	case p.now < p.holdTill:
 	case r.Background && slices.ContainsFunc(p.rounds, func(other *round[R]) bool { return !other.Background }):
 	default:
 		p.spread(r)
@@ -201,14 +173,10 @@ func (p *Pool[R]) race(r *round[R]) {
 // processors everybody is slow but results keep coming, and a race would only add load.
 func (p *Pool[R]) overdue(pc *piece[R]) bool {
 	r := pc.round
-	wait, pace := blindPatience, r.longest
+	wait := blindPatience
 	if r.answered {
-		wait = patience
+		wait = patience + r.pace/4
 	}
-	if r.layout != nil {
-		pace = max(pace, r.layout.longest)
-	}
-	wait += pace / 4
 	if pc.holder.relay {
 		wait *= relayPatience
 	}

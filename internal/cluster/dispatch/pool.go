@@ -30,8 +30,6 @@ const (
 	regroup = 5
 	// shun is how long a member that lost a race or failed gets no new work.
 	shun = 200
-	// forget is how long an unused layout is remembered.
-	forget = 1200
 )
 
 // Range is the shards from From up to, not including, To.
@@ -111,7 +109,6 @@ type Pool[R Result[R]] struct {
 	byID     map[MemberID]*member
 	rounds   []*round[R]
 	pieces   map[Ticket]*piece[R]
-	layouts  map[layoutKey]*layout
 	serial   uint64
 	actions  Actions[R]
 	stats    Stats
@@ -120,9 +117,8 @@ type Pool[R Result[R]] struct {
 // NewPool returns a pool without members.
 func NewPool[R Result[R]]() *Pool[R] {
 	return &Pool[R]{
-		byID:    map[MemberID]*member{},
-		pieces:  map[Ticket]*piece[R]{},
-		layouts: map[layoutKey]*layout{},
+		byID:   map[MemberID]*member{},
+		pieces: map[Ticket]*piece[R]{},
 	}
 }
 
@@ -194,11 +190,6 @@ func (p *Pool[R]) Tick() {
 	p.repair()
 	for _, r := range slices.Clone(p.rounds) {
 		p.hurry(r)
-	}
-	for key, l := range p.layouts {
-		if p.now-l.used > forget {
-			delete(p.layouts, key)
-		}
 	}
 }
 

@@ -101,6 +101,7 @@ func (w *world) tick() {
 		w.pool.Hear(worker.id)
 		for i := range worker.tasks {
 			task := &worker.tasks[i]
+			w.pool.Advance(worker.id, task.Ticket, task.Shards.Len()-int(task.left))
 			if task.left -= worker.speed / float64(len(worker.tasks)); task.left <= 0 {
 				w.pool.Finish(worker.id, task.Ticket, tallyOf(task.Shards))
 			}
@@ -139,7 +140,7 @@ func (w *world) await(id RoundID, shards Range) (ticks int) {
 
 var thousand = Range{0, 1000}
 
-func (w *world) start() RoundID { return w.pool.Start(Round{Job: "job", Shards: thousand}) }
+func (w *world) start() RoundID { return w.pool.Start(Round{Shards: thousand}) }
 
 // storm runs random rounds under random faults, heals the cluster and requires them all to end.
 func storm(t *testing.T, seed uint64) []Assign {
@@ -153,7 +154,7 @@ func storm(t *testing.T, seed uint64) []Assign {
 		case event == 0:
 			shards := Range{3, 4 + random.IntN(3)*20}
 			ranges = append(ranges, shards)
-			ids = append(ids, w.pool.Start(Round{Job: "job", Shards: shards, Background: random.IntN(3) == 0, Local: random.IntN(3) == 0}))
+			ids = append(ids, w.pool.Start(Round{Shards: shards, Background: random.IntN(3) == 0, Local: random.IntN(3) == 0}))
 		case event == 1:
 			w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0).deaf = random.IntN(2) == 0
 		case event == 2 && n > 0:
@@ -189,7 +190,9 @@ func TestSplitFollowsThreadsAndSticks(t *testing.T) {
 	w := newWorld(t, 1, 1, 100)
 	w.join(3, 300, false)
 	w.await(w.start(), thousand)
-	w.join(1, 100, false)
+	w.pool.Start(Round{Shards: Range{0, 1}, Background: true})
+	w.deliver()
+	w.assigned = w.assigned[:2]
 	w.await(w.start(), thousand)
 	for i, a := range w.assigned {
 		if want := []Range{{0, 250}, {250, 1000}}[i%2]; a.Shards != want || a.Member != w.workers[i%2].id {
@@ -246,16 +249,15 @@ func TestRoundWaitsForWorkersAndSpreadsAsTheyReturn(t *testing.T) {
 
 func TestLostRelaysWorkersAreAwaited(t *testing.T) {
 	w := newWorld(t, 0, 0, 0)
-	w.join(4, 1, true)
-	w.join(12, 1, false)
-	w.start()
+	w.join(4, 12.5, true)
+	w.join(4, 12.5, false)
+	id := w.start()
 	w.tick()
 	w.kill(0)
 	w.tick()
-	moved := w.join(4, 1, false)
-	w.wait(regroup)
-	if len(moved.tasks) != 1 {
-		t.Errorf("the worker that moved here has %d tasks, want part of its old coordinator's range", len(moved.tasks))
+	w.join(4, 12.5, false)
+	if ticks := w.await(id, thousand); ticks > 40+regroup {
+		t.Errorf("took %d ticks; with the worker that moved here, the two need 40", ticks)
 	}
 }
 

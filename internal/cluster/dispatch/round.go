@@ -14,9 +14,6 @@ const maxFailures = 3
 
 // Round is work to share out.
 type Round struct {
-	// Job groups rounds. Workers remember a job's earlier rounds, so its later
-	// rounds over the same shards are split the same way.
-	Job    string
 	Shards Range
 	// Background rounds are not raced while others are open, since workers pause them then.
 	Background bool
@@ -31,17 +28,18 @@ type round[R any] struct {
 	Round
 	id       RoundID
 	root     *piece[R]
-	layout   *layout
 	started  int // tick
 	progress int // tick of the latest result or race
-	longest  int // ticks that the latest result took
+	pace     int // ticks that the latest result took
 	answered bool
 	races    int
 }
 
 // A piece is settled by its holder's result or by the results of all its parts.
 type piece[R any] struct {
-	share
+	shards   Range
+	holder   *member // nil for a root
+	among    int     // threads in the pool when the piece was cut
 	round    *round[R]
 	parent   *piece[R]
 	parts    []*piece[R]
@@ -51,7 +49,6 @@ type piece[R any] struct {
 	failures int
 	raced    bool
 	settled  bool
-	byHolder bool // its holder settled it
 	absorbed bool // result has been merged into the parent's
 	result   R
 }
@@ -60,12 +57,12 @@ type piece[R any] struct {
 func (p *Pool[R]) Start(spec Round) RoundID {
 	p.serial++
 	r := &round[R]{Round: spec, id: RoundID(p.serial), started: p.now, progress: p.now}
-	r.root = &piece[R]{share: share{shards: spec.Shards}, round: r}
+	r.root = &piece[R]{round: r, shards: spec.Shards}
 	p.rounds = append(p.rounds, r)
 	if spec.Poll {
 		p.poll(r)
-	} else {
-		p.place(r)
+	} else if p.now >= p.holdTill {
+		p.reassign(r)
 	}
 	return r.id
 }
@@ -121,8 +118,7 @@ func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
 	if pc.settled {
 		p.stats.Ignored++
 	} else {
-		pc.byHolder = true
-		r.answered, r.progress, r.longest = true, p.now, p.now-r.started
+		r.answered, r.progress, r.pace = true, p.now, p.now-r.started
 	}
 	if err := p.settle(pc, result); err != nil {
 		p.end(r, err)
@@ -186,7 +182,6 @@ func (p *Pool[R]) end(r *round[R], err error) {
 				done.Parts = append(done.Parts, part.result)
 			}
 		}
-		p.remember(r)
 	}
 	p.close(r)
 	p.actions.Done = append(p.actions.Done, done)
@@ -200,18 +195,17 @@ func (p *Pool[R]) close(r *round[R]) {
 	p.rounds = slices.DeleteFunc(p.rounds, func(other *round[R]) bool { return other == r })
 }
 
-// assign adds a part to a piece. Without a holder, the part waits for the next repair.
-func (p *Pool[R]) assign(parent *piece[R], s share) {
-	pc := &piece[R]{share: s, round: parent.round, parent: parent, failures: parent.failures}
-	parent.parts = append(parent.parts, pc)
-	if s.holder == nil {
-		return
-	}
+// assign adds a part to a piece.
+func (p *Pool[R]) assign(parent *piece[R], shards Range, holder *member, among int) {
 	p.serial++
-	pc.ticket, pc.running = Ticket(p.serial), true
-	s.holder.load += s.shards.Len()
+	pc := &piece[R]{
+		round: parent.round, parent: parent, shards: shards, among: among,
+		holder: holder, ticket: Ticket(p.serial), running: true, failures: parent.failures,
+	}
+	parent.parts = append(parent.parts, pc)
+	holder.load += shards.Len()
 	p.pieces[pc.ticket] = pc
-	p.actions.Assign = append(p.actions.Assign, Assign{s.holder.id, pc.ticket, pc.round.id, s.shards})
+	p.actions.Assign = append(p.actions.Assign, Assign{holder.id, pc.ticket, pc.round.id, shards})
 }
 
 func (p *Pool[R]) cancel(pc *piece[R]) {

@@ -15,12 +15,10 @@ import (
 )
 
 func (w *Worker) do(ctx context.Context, assign *link.Assign, begun *atomic.Int64) (*link.Answer, error) {
-	w.served.Add(1)
-	w.busy.Add(1)
-	defer w.busy.Add(-1)
 	if assign.Collect != nil {
 		return &link.Answer{Blocks: w.blocks.Read(*assign.Collect)}, nil
 	}
+	w.engaged.Store(true)
 	if !assign.Background {
 		w.gate.enter()
 		defer w.gate.leave()

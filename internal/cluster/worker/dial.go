@@ -68,17 +68,15 @@ func (w *Worker) stay(ctx context.Context, l *link.Link, addresses []string, at 
 	return at + 1
 }
 
-// awaitHome returns once the worker's first choice answers and moving would cost no work.
+// awaitHome returns once the worker's first choice answers between rehearsals.
 func (w *Worker) awaitHome(ctx context.Context, home string, dial link.Dialer) {
-	for ctx.Err() == nil {
-		served := w.served.Load()
-		idle := func() bool { return w.busy.Load() == 0 && w.served.Load() == served }
-		if !link.Sleep(ctx, homesick) || !idle() {
+	for link.Sleep(ctx, homesick) {
+		if w.engaged.Load() {
 			continue
 		}
 		if probe, err := dial.Open(ctx, home, homesick); err == nil {
 			probe.Close()
-			if idle() {
+			if !w.engaged.Load() {
 				return
 			}
 		}

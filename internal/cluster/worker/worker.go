@@ -49,9 +49,9 @@ type Worker struct {
 	inputs *inputs
 	jobs   *memo.Memo[jobKey, *engine.Job]
 	gate   gate
-	busy   atomic.Int64 // assignments under way
-	served atomic.Int64 // assignments ever begun
-	shards *prometheus.CounterVec
+	// engaged is set from an order to compute until the end of that rehearsal.
+	engaged atomic.Bool
+	shards  *prometheus.CounterVec
 }
 
 // A background job is kept apart, since it may be paused while it holds the job's locks.
@@ -97,6 +97,7 @@ func (w *Worker) Serve(ctx context.Context, l *link.Link) error {
 
 func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
 	l.Send(link.Message{Status: &link.Status{Node: w.node}})
+	w.engaged.Store(false)
 	w.inputs.use(l)
 	defer w.inputs.use(nil)
 	return link.Attendant{
@@ -111,6 +112,7 @@ func (w *Worker) receive(m link.Message) {
 	case m.Blob != nil:
 		w.inputs.deliver(m.Blob)
 	case m.Release != nil:
+		w.engaged.Store(false)
 		w.jobs.Forget(jobKey{*m.Release, false})
 		w.jobs.Forget(jobKey{*m.Release, true})
 	}

@@ -1,0 +1,197 @@
+package coordinator_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"halvard.example/rollcall/internal/cluster/coordinator"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/cluster/worker"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/journaltest"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/service"
+)
+
+// A cluster is real coordinators and workers in one process, joined by byte streams.
+type cluster struct {
+	t       *testing.T
+	ctx     context.Context
+	dir     string
+	store   *journal.Store
+	service *service.Local
+	names   []string // of the coordinators, which are also their addresses
+
+	mu    sync.Mutex
+	nodes map[string]*node
+}
+
+type node struct {
+	*coordinator.Coordinator // nil for a worker
+	ctx                      context.Context
+	stop                     func()
+	metrics                  *prometheus.Registry
+}
+
+func newCluster(t *testing.T, coordinators, workers int) *cluster {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	c := &cluster{t: t, ctx: ctx, dir: t.TempDir(), store: journaltest.New(), nodes: map[string]*node{}}
+	c.service = service.NewLocal(service.Config{Store: c.store})
+	for i := range coordinators {
+		c.names = append(c.names, fmt.Sprint("coordinator-", i))
+	}
+	for _, name := range c.names {
+		c.startCoordinator(name)
+	}
+	for i := range workers {
+		c.startWorker(fmt.Sprint("worker-", i))
+	}
+	c.awaitWorkers(workers)
+	return c
+}
+
+func must[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}
+
+func (c *cluster) start(name string, n *node, run func(context.Context) error) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	n.ctx, n.stop = ctx, func() {
+		cancel()
+		running.Wait()
+	}
+	c.t.Cleanup(n.stop)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes[name] = n
+	running.Go(func() {
+		if err := run(ctx); err != nil {
+			c.t.Error(err)
+		}
+	})
+}
+
+func (c *cluster) node(name string) *node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[name]
+}
+
+func (c *cluster) startCoordinator(name string) {
+	n := &node{metrics: prometheus.NewRegistry()}
+	n.Coordinator = must(coordinator.New(coordinator.Config{
+		Name: name, Dir: filepath.Join(c.dir, name), Journal: c.store, Metrics: n.metrics,
+		Peers: slices.DeleteFunc(slices.Clone(c.names), func(peer string) bool { return peer == name }),
+		Dial:  c.dialer((*coordinator.Coordinator).ServePeer),
+	}))(c.t)
+	c.start(name, n, n.Run)
+}
+
+func (c *cluster) startWorker(name string) {
+	n := &node{metrics: prometheus.NewRegistry()}
+	w := must(worker.New(worker.Config{Name: name, Dir: filepath.Join(c.dir, name), Threads: 1, Metrics: n.metrics}))(c.t)
+	c.start(name, n, func(ctx context.Context) error {
+		defer w.Close()
+		return w.Run(ctx, c.names, c.dialer((*coordinator.Coordinator).ServeWorker))
+	})
+}
+
+func (c *cluster) dialer(serve func(*coordinator.Coordinator, context.Context, *link.Link)) link.Dialer {
+	return func(ctx context.Context, address string) (io.ReadWriteCloser, error) {
+		n := c.node(address)
+		if n == nil || n.ctx.Err() != nil || ctx.Err() != nil {
+			return nil, net.ErrClosed
+		}
+		near, far := net.Pipe()
+		go serve(n.Coordinator, n.ctx, link.Over(far))
+		return near, nil
+	}
+}
+
+// impostor joins the first coordinator as a worker, and leaves it to the test to answer.
+func (c *cluster) impostor(model string) *link.Link {
+	near, far := link.Pipe()
+	c.t.Cleanup(near.Close)
+	go c.node(c.names[0]).ServeWorker(c.ctx, far)
+	near.Send(link.Message{Status: &link.Status{Node: link.Node{Name: "impostor", Model: model, Threads: 1}}})
+	return near
+}
+
+func (c *cluster) nextAssign(l *link.Link) *link.Assign {
+	for {
+		if m := must(l.Receive())(c.t); m.Assign != nil {
+			return m.Assign
+		}
+		l.Send(link.Message{})
+	}
+}
+
+func (c *cluster) until(what string, done func() bool) {
+	c.t.Helper()
+	for !done() {
+		if !link.Sleep(c.ctx, 5*time.Millisecond) {
+			c.t.Fatal("timed out waiting for ", what)
+		}
+	}
+}
+
+// awaitWorkers waits until every running coordinator knows of this many live workers.
+func (c *cluster) awaitWorkers(count int) {
+	c.t.Helper()
+	for _, name := range c.names {
+		n := c.node(name)
+		c.until("the workers", func() bool {
+			return n.ctx.Err() != nil || len(slices.DeleteFunc(n.Workers(), func(w link.Node) bool { return !w.Up })) == count
+		})
+	}
+}
+
+func (c *cluster) submit(name string, p *plan.Plan, pop *population.Population, seed uint64) {
+	c.t.Helper()
+	must(c.service.Rehearse(c.ctx, service.RehearseRequest{
+		Run: name, Seed: seed, Plan: must(json.Marshal(p))(c.t), Population: must(service.Upload(c.ctx, c.service, pop))(c.t),
+	}))(c.t)
+}
+
+func (c *cluster) run(name string) journal.Run { return must(c.store.Run(c.ctx, name))(c.t) }
+
+func (c *cluster) finish(name string) journal.Run {
+	c.t.Helper()
+	c.until("the end of "+name, func() bool { return !c.run(name).Pending() })
+	run := c.run(name)
+	if run.FirstUnsealed() != len(run.Phases) {
+		c.t.Fatalf("the run stopped: %s", run.Alarm)
+	}
+	return run
+}
+
+// metric sums the first coordinator's counters of one name whose label, if they have one, has this value.
+func (c *cluster) metric(name, label string) (sum int) {
+	for _, family := range must(c.node(first).metrics.Gather())(c.t) {
+		for _, m := range family.GetMetric() {
+			if family.GetName() == "rollcall_"+name && (label == "" || m.GetLabel()[0].GetValue() == label) {
+				sum += int(m.GetCounter().GetValue())
+			}
+		}
+	}
+	return sum
+}

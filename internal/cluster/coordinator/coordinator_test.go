@@ -1,0 +1,213 @@
+package coordinator_test
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+const (
+	first      = "coordinator-0"
+	fourShards = `groups:
+  - {name: modern, count: 6000, restarts: [{mean_gap: 30d}]}
+  - {name: forgetful, count: 2000, state: lost, restarts: [{mean_gap: 30d}]}
+`
+)
+
+func parsePlan(t *testing.T, text string) *plan.Plan {
+	return must(plan.Parse("plan.yaml", []byte(text)))(t)
+}
+
+func (c *cluster) submitExample() {
+	c.submit("run", parsePlan(c.t, servicetest.Plan), must(population.Parse("population.yaml", []byte(fourShards)))(c.t), 1)
+}
+
+func digests(run journal.Run) (all []string) {
+	for _, phase := range run.Phases {
+		all = append(all, phase.Seal.Digest)
+	}
+	return all
+}
+
+// finishExample requires the digests that the example has without any cluster.
+func (c *cluster) finishExample() journal.Run {
+	c.t.Helper()
+	const name = "run"
+	run, alone := c.finish(name), servicetest.New()
+	must(alone.Rehearse(c.ctx, service.RehearseRequest{
+		Run: name, Seed: 1, Plan: must(c.store.Blob(c.ctx, run.Plan))(c.t), Population: must(c.store.Blob(c.ctx, run.Population))(c.t),
+	}))(c.t)
+	if got, want := digests(run), digests(alone.Compute(c.t, name)); !slices.Equal(got, want) {
+		c.t.Errorf("the digests are %v, want %v", got, want)
+	}
+	return run
+}
+
+func TestRunWaitsForAWorkerOfItsModel(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	other := c.impostor("another")
+	c.submitExample()
+	c.until("the claim", func() bool { return len(c.node(first).Leading()) == 1 })
+	c.startWorker("late")
+	c.finishExample()
+	other.Close()
+	for m, err := other.Receive(); err == nil; m, err = other.Receive() {
+		if m.Assign != nil {
+			t.Error("a worker of another model was given work")
+		}
+	}
+}
+
+func TestWorkOfAFaultyWorkerIsDoneByOthers(t *testing.T) {
+	for name, fault := range map[string]func(*cluster, *link.Link, *link.Assign){
+		"dead":   func(_ *cluster, l *link.Link, _ *link.Assign) { l.Close() },
+		"frozen": func(*cluster, *link.Link, *link.Assign) {},
+		"failing": func(_ *cluster, l *link.Link, a *link.Assign) {
+			l.Send(link.Message{Reply: &link.Reply{Ticket: a.Ticket, Error: "out of order"}})
+		},
+		"slow": func(c *cluster, l *link.Link, _ *link.Assign) {
+			go func() {
+				for link.Sleep(c.ctx, dispatch.TickEvery) {
+					l.Send(link.Message{})
+				}
+			}()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 2)
+			faulty := c.impostor(jobs.Model)
+			c.awaitWorkers(3)
+			c.submitExample()
+			fault(c, faulty, c.nextAssign(faulty))
+			c.finishExample()
+		})
+	}
+}
+
+func TestRunOutlivesItsCoordinator(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	c.submitExample()
+	c.until("the claim", func() bool { return c.run("run").Coordinator != "" })
+	old := c.run("run").Coordinator
+	c.node(old).stop()
+	c.startWorker("a")
+	c.startWorker("b")
+	if run := c.finishExample(); run.Coordinator == old {
+		t.Errorf("%s is still the leader", old)
+	}
+}
+
+func TestWorkersLeaveADeadCoordinator(t *testing.T) {
+	c := newCluster(t, 2, 6)
+	c.node("coordinator-1").stop()
+	c.until("the move", func() bool {
+		return len(slices.DeleteFunc(c.node(first).Workers(), func(w link.Node) bool { return !w.Up || w.Coordinator != first })) == 6
+	})
+}
+
+func TestOnlyChangedPhasesAreComputed(t *testing.T) {
+	for _, restart := range []string{"none", "with its disk", "without its disk"} {
+		t.Run(restart, func(t *testing.T) {
+			c := newCluster(t, 1, 2)
+			c.submitExample()
+			c.finish("run")
+			if restart != "none" {
+				c.node(first).stop()
+				if restart == "without its disk" {
+					must(0, os.RemoveAll(filepath.Join(c.dir, first)))(t)
+				}
+				c.startCoordinator(first)
+			}
+			before := c.metric("coordinator_phases_total", "computed")
+			longer := must(json.Marshal(parsePlan(t, strings.Replace(servicetest.Plan, "120d", "130d", 1))))(t)
+			must(c.service.Amend(c.ctx, service.AmendRequest{Run: "run", Plan: longer}))(t)
+			c.finishExample()
+			if computed := c.metric("coordinator_phases_total", "computed") - before; computed != 1 {
+				t.Errorf("a later end had %d phases computed", computed)
+			}
+		})
+	}
+}
+
+// readBlocks reads the last phase, and returns how many of its blocks had to be rebuilt.
+func (c *cluster) readBlocks(run journal.Run) int {
+	c.t.Helper()
+	before, phase := c.metric("coordinator_blocks_rebuilt_total", ""), len(run.Phases)-1
+	blocks := must(c.node(first).Blocks(c.ctx, run.Inputs, phase, run.Phases[phase].Seal.Digest))(c.t)
+	job := must(jobs.Load(c.ctx, c.store, run.Inputs))(c.t)
+	records := 0
+	for shard, block := range blocks {
+		records += len(must(job.Records(phase, shard, block))(c.t))
+	}
+	if int64(records) != run.Resolvers {
+		c.t.Errorf("read %d records of %d", records, run.Resolvers)
+	}
+	return c.metric("coordinator_blocks_rebuilt_total", "") - before
+}
+
+func TestBlocksSurviveDamageAndTheirWorkers(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.submitExample()
+	run := c.finish("run")
+	if rebuilt := c.readBlocks(run); rebuilt != 0 {
+		t.Errorf("rebuilt %d blocks that were on disk", rebuilt)
+	}
+
+	c.node("worker-0").stop()
+	c.awaitWorkers(0)
+	for _, path := range must(filepath.Glob(filepath.Join(c.dir, "worker-0", "blocks", "*")))(t) {
+		data := must(os.ReadFile(path))(t)
+		data[len(data)-6] ^= 1
+		must(0, os.WriteFile(path, data, 0o600))(t)
+	}
+	c.startWorker("worker-0")
+	c.awaitWorkers(1)
+	if damaged, again := c.readBlocks(run), c.readBlocks(run); damaged != 1 || again != 0 {
+		t.Errorf("rebuilt %d blocks for one that was damaged, and then %d more", damaged, again)
+	}
+
+	c.node("worker-0").stop()
+	c.awaitWorkers(0)
+	if rebuilt := c.readBlocks(run); rebuilt < 4 {
+		t.Errorf("rebuilt %d blocks with no worker left", rebuilt)
+	}
+}
+
+func TestLostCutoffsAreComputedAgain(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.submitExample()
+	run := c.finish("run")
+	c.node(first).stop()
+	must(0, os.RemoveAll(filepath.Join(c.dir, first)))(t)
+	c.startCoordinator(first)
+	hash := run.Phases[2].Seal.CutoffsHash
+	if cutoffs := must(c.node(first).Cutoffs(c.ctx, run.Inputs, 2, hash))(t); journal.Hash(cutoffs) != hash {
+		t.Error("they differ from the sealed ones")
+	}
+}
+
+func TestNothingIsHandedOutAgainstTheSeal(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.submitExample()
+	run := c.finish("run")
+	if _, err := c.node(first).Blocks(c.ctx, run.Inputs, 0, "another digest"); !errors.Is(err, dispatch.ErrConflict) {
+		t.Errorf("blocks: got %v", err)
+	}
+	if _, err := c.node(first).Cutoffs(c.ctx, run.Inputs, 0, "another hash"); !errors.Is(err, dispatch.ErrConflict) {
+		t.Errorf("cut-offs: got %v", err)
+	}
+}
