@@ -10,7 +10,7 @@ const (
 	// patience is the least time without any result. It covers scheduling noise on a busy machine.
 	patience = 10
 	// blindPatience applies when nobody has answered, so that there is no pace to compare with.
-	blindPatience = 100
+	blindPatience = 60
 	// relayPatience multiplies the wait for a relay, which races its own workers first.
 	relayPatience = 3
 )
@@ -55,7 +55,7 @@ func choose(members []*member, backlog map[*member]int, shards int) []*member {
 	slices.SortStableFunc(members, func(a, b *member) int {
 		order := cmp.Compare(backlog[a]*b.threads, backlog[b]*a.threads)
 		if few {
-			order = cmp.Or(order, cmp.Compare(a.load*b.threads, b.load*a.threads))
+			order = cmp.Or(order, cmp.Compare(a.load*b.threads, b.load*a.threads), cmp.Compare(a.shunned, b.shunned))
 		}
 		return order
 	})
@@ -173,7 +173,7 @@ func (p *Pool[R]) race(r *round[R]) {
 // processors everybody is slow but results keep coming, and a race would only add load.
 func (p *Pool[R]) overdue(pc *piece[R]) bool {
 	r := pc.round
-	wait := blindPatience
+	wait := blindPatience << min(r.races, 16) // A long round is likelier than a second slow member.
 	if r.answered {
 		wait = patience + r.pace/4
 	}
