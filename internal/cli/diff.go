@@ -164,6 +164,9 @@ func afterDiff(diff *analysis.Diff, query analysis.DiffQuery) []suggestion {
 	if largest != nil {
 		next = append(next, try("the largest change, before", "explain", diff.Before, largest.ID), try("and after", "explain", diff.After, largest.ID))
 	}
+	if largest != nil && !query.AtEnd {
+		next = append(next, try("without brief interruptions", "diff", diff.Before, diff.After, "--at-end"))
+	}
 	if query.List == nil && (largest != nil || diff.Added.Resolvers+diff.Retired.Resolvers > 0) {
 		list := try("every resolver", "diff", diff.Before, diff.After, "--output", "changes.csv")
 		if query.AtEnd {

@@ -44,7 +44,7 @@ func (a *app) explainCommand() *cobra.Command {
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&all, "all", false, "show every event of a long timeline, as --json does")
+	cmd.Flags().BoolVar(&all, "all", false, "do not fold the middle of a long phase")
 	return cmd
 }
 

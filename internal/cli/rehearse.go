@@ -12,6 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halvard.example/rollcall/internal/check"
+	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/input"
 	"halvard.example/rollcall/internal/journal"
@@ -65,6 +67,10 @@ func (a *app) rehearse(cmd *cobra.Command, planFile string, populationFiles []st
 	}
 	if request.Plan, err = json.Marshal(p); err != nil {
 		return err
+	}
+	if rules, err := check.Plan(p); err == nil && !rules.OK {
+		a.notef("The plan breaks %s. It is rehearsed all the same; for details, run: rollcall check %s",
+			display.Plural(rules.Count(check.Error), "rule"), display.Argument(planFile))
 	}
 	return a.withNewService(cmd, func(ctx context.Context, svc service.Service) error {
 		if request.Population, err = service.Upload(ctx, svc, resolvers); err != nil {

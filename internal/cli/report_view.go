@@ -81,6 +81,10 @@ func (v reportView) headline() {
 	case !failing:
 		v.textf("No resolver is known to fail.")
 	}
+	if last.Unknown > 0 && !v.detailed {
+		v.textf("Still unknown in %s: %s with %s (%s).", last.Step, display.Plural(last.Unknown, "resolver"),
+			display.Plural(last.UsersUnknown, "user"), strings.Join(report.Ranked(last.UnknownCauses), ", "))
+	}
 	if last.AtRisk > 0 {
 		v.textf("At risk when the plan next drops a signer: %s with %s.",
 			display.Plural(last.AtRisk, "resolver"), display.Plural(last.UsersAtRisk, "user"))

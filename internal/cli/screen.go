@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/jedib0t/go-pretty/v6/table"
@@ -83,7 +84,7 @@ func (s *screen) heading(title string) {
 }
 
 // table writes rows under a header. A title that starts with ">" aligns its
-// column to the right. The last column wraps when the screen is too narrow.
+// column to the right. The widest columns wrap when the screen is too narrow.
 func (s *screen) table(header []string, rows [][]any) {
 	t := table.NewWriter()
 	t.SetStyle(table.Style{Box: table.BoxStyle{PaddingLeft: "  "}})
@@ -110,11 +111,22 @@ func (s *screen) table(header []string, rows [][]any) {
 	for _, row := range rows {
 		t.AppendRow(cells(row))
 	}
-	last, room := len(header)-1, screenWidth-2
-	for _, width := range widths[:last] {
-		room -= width + 2
+	for i, width := range fit(widths) {
+		columns[i].WidthMax, columns[i].WidthMaxEnforcer = width, text.WrapSoft
 	}
-	columns[last].WidthMax, columns[last].WidthMaxEnforcer = max(room, 20), text.WrapSoft
 	t.SetColumnConfigs(columns)
 	s.out.WriteString(t.Render() + "\n")
+}
+
+// fit narrows the widest columns until a table fits the screen. It leaves room for any number or date.
+func fit(widths []int) []int {
+	const padding, narrowest = 2, 20
+	excess := -screenWidth
+	for _, width := range widths {
+		excess += padding + width
+	}
+	for ; excess > 0 && slices.Max(widths) > narrowest; excess-- {
+		widths[slices.Index(widths, slices.Max(widths))]--
+	}
+	return widths
 }

@@ -121,7 +121,11 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 		return err
 	}
 	return a.printSweep(o, outcomes, map[string]any{"seeds": o.runner.Seeds, "variants": outcomes}, func(s *screen) {
-		drawOutcomes(s, outcomes, &o.runner)
+		if len(outcomes) == 1 {
+			drawSeeds(s, outcomes[0])
+		} else {
+			drawOutcomes(s, outcomes, &o.runner)
+		}
 		a.suggest(s, afterSweep(outcomes)...)
 	})
 }

@@ -11,6 +11,34 @@ import (
 	"halvard.example/rollcall/internal/sweep"
 )
 
+// drawSeeds shows how much each phase of a single variant depends on chance.
+func drawSeeds(s *screen, outcome *sweep.Outcome) {
+	s.line(strong("One plan on "+display.Plural(len(outcome.Runs), "seed")), ": medians, and the spread across seeds")
+	if _, fixed := splitSettings([]*sweep.Outcome{outcome}); len(fixed) > 0 {
+		s.textf("With %s.", strings.Join(fixed, ", "))
+	}
+	var rows [][]any
+	for i, phase := range outcome.Runs[0].Phases {
+		resolvers := outcome.Spread(phase.Step, func(p sweep.Phase) int64 { return p.Fails })
+		users := outcome.Spread(phase.Step, func(p sweep.Phase) int64 { return p.UsersFailing })
+		decisions := map[string]int64{}
+		for _, run := range outcome.Runs {
+			decisions[string(run.Phases[i].Decision)]++
+		}
+		decision := any(listCounts(decisions))
+		if phase.Limit == nil {
+			decision = faint("no limits")
+		}
+		rows = append(rows, []any{phase.Step, resolvers.Median, spreadCell(resolvers), users.Median, spreadCell(users), decision})
+	}
+	s.line()
+	s.table([]string{"step", ">fails", ">spread", ">users failing", ">spread", "decisions"}, rows)
+}
+
+func spreadCell(spread sweep.Spread) string {
+	return display.Count(spread.Min) + ".." + display.Count(spread.Max)
+}
+
 func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 	varied, fixed := splitSettings(outcomes)
 	s.line(strong(display.Plural(len(outcomes), "variant")+" on "+display.Plural(len(runner.Seeds), "seed")), ": figures of the ",
@@ -43,7 +71,7 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 		}
 		row = append(row, o.FailingAtEnd.Median, users(o).Median)
 		if len(runner.Seeds) > 1 {
-			row = append(row, display.Count(users(o).Min)+".."+display.Count(users(o).Max))
+			row = append(row, spreadCell(users(o)))
 		}
 		if o.UsersAllowed != nil {
 			row = append(row, *o.UsersAllowed, outcomeCell(o))
@@ -100,7 +128,7 @@ func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
 		s.textf("  Any earlier date breaks the timing rule %s.", result.HeldBackBy)
 	}
 	if result.Untried > 0 {
-		s.textf("  The search passed over %s, each between two that fail. To try them too, add --exhaustive.", display.Plural(result.Untried, "earlier date"))
+		s.textf("  The search passed over %s. To try those too, add --exhaustive.", display.Plural(result.Untried, "earlier date"))
 	}
 	if len(result.FailsLater) > 0 {
 		s.textf("  Later is not always safer: %s is not a go. If the date slips, rehearse again.", display.Time(result.FailsLater[0]))
@@ -115,8 +143,8 @@ func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
 
 func (a *app) drawNothingFound(s *screen, result searchResult) {
 	s.heading("No date found for " + result.Step)
-	s.textf("  From %s to %s, %s failed and %s passed over.", display.Time(result.From), display.Time(result.Until),
-		display.Plural(len(result.Tried), "date"), display.Count(result.Untried)+" were")
+	s.textf("  From %s to %s the search tried %s, and passed over %s.", display.Time(result.From), display.Time(result.Until),
+		display.Plural(len(result.Tried), "date"), display.Count(result.Untried))
 	closest := slices.MinFunc(result.Tried, func(a, b *sweep.Outcome) int { return cmp.Compare(a.UsersAtLimit.Max, b.UsersAtLimit.Max) })
 	s.textf("  The closest is %s, with %s at the limit against %s allowed.", closest.Settings[0].Value,
 		display.Plural(closest.UsersAtLimit.Max, "user"), display.Count(*closest.UsersAllowed))

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,15 +24,25 @@ func patience(ctx context.Context) time.Duration {
 	return service.Patience
 }
 
-// await waits for a run's reports behind a progress bar.
-func (a *app) await(ctx context.Context, svc service.Service, run journal.Run, patience time.Duration) (journal.Run, error) {
+// await waits for a run's reports behind a progress bar. It gives up once they have
+// not advanced for limit. If that is zero it only says so, and waits for as long as it takes.
+func (a *app) await(ctx context.Context, svc service.Service, run journal.Run, limit time.Duration) (journal.Run, error) {
+	waited, err := a.watch(ctx, svc, run, cmp.Or(limit, patience(ctx)))
+	if limit == 0 && errors.Is(err, service.ErrStalled) {
+		a.notef("Still waiting, but %v.", err)
+		return a.watch(ctx, svc, waited, 0)
+	}
+	return waited, err
+}
+
+func (a *app) watch(ctx context.Context, svc service.Service, run journal.Run, limit time.Duration) (journal.Run, error) {
 	if !run.Pending() {
 		return run, run.Stopped()
 	}
 	bar := a.startBar(progressLabel(run))
 	defer bar.stop()
 	show := func(p service.Progress) { bar.set(p.Fraction, progressLabel(p.Run)) }
-	return service.Await(ctx, svc, run, service.Wait{Patience: patience, Show: show})
+	return service.Await(ctx, svc, run, service.Wait{Patience: limit, Show: show})
 }
 
 func progressLabel(run journal.Run) string {

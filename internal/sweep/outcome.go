@@ -69,17 +69,17 @@ func (o *Outcome) summarise(step string) {
 			o.Decision = o.Decision.Worse(phase.Decision)
 		}
 	}
-	o.UsersFailing = o.spread(step, func(p Phase) int64 { return p.UsersFailing })
-	o.FailingAtEnd = o.spread(step, func(p Phase) int64 { return p.FailingAtEnd })
-	o.AtRisk = o.spread(step, func(p Phase) int64 { return p.AtRisk })
+	o.UsersFailing = o.Spread(step, func(p Phase) int64 { return p.UsersFailing })
+	o.FailingAtEnd = o.Spread(step, func(p Phase) int64 { return p.FailingAtEnd })
+	o.AtRisk = o.Spread(step, func(p Phase) int64 { return p.AtRisk })
 	if limit := o.Runs[0].Phases[0].Limit; limit != nil {
 		o.UsersAllowed = &limit.UsersAllowed
-		o.UsersAtLimit = o.spread(step, func(p Phase) int64 { return p.Limit.UsersFailing + p.Limit.UsersUnknown })
+		o.UsersAtLimit = o.Spread(step, func(p Phase) int64 { return p.Limit.UsersFailing + p.Limit.UsersUnknown })
 	}
 }
 
-// spread takes a figure from the given phase of each run, or else from the phase in which it is largest.
-func (o *Outcome) spread(step string, figure func(Phase) int64) Spread {
+// Spread takes a figure from the given phase of each run, or else from the phase in which it is largest.
+func (o *Outcome) Spread(step string, figure func(Phase) int64) Spread {
 	values := make([]int64, len(o.Runs))
 	for i, run := range o.Runs {
 		for _, phase := range run.Phases {
