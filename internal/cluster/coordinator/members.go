@@ -85,8 +85,14 @@ func usableThreads(status *link.Status) int {
 func (c *Coordinator) update(m *member, status *link.Status) {
 	m.status = *status
 	c.pool.Resize(m.id, usableThreads(status))
-	if m.peer && status.Model == jobs.Model {
-		c.machine.Hear(status.Name, status.Standing)
+	c.hear(m)
+}
+
+// hear passes a sign of life on. Any bytes will do: a heartbeat may be stuck behind a large result.
+func (c *Coordinator) hear(m *member) {
+	c.pool.Hear(m.id)
+	if m.peer && m.status.Model == jobs.Model {
+		c.machine.Hear(m.status.Name, m.status.Standing)
 	}
 }
 
@@ -158,7 +164,7 @@ func (c *Coordinator) checkMembers(tick int) {
 			c.check(m, own/link.RestFactor, true)
 		}
 		if m.silent == 0 || resting && m.silent < dispatch.Silence {
-			c.pool.Hear(m.id)
+			c.hear(m)
 		}
 	}
 	c.resting = rest

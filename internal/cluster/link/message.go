@@ -80,6 +80,27 @@ type Reply struct {
 	Error  string
 	// Conflict is set if the error is a relay's dispatch.ErrConflict.
 	Conflict bool
+	// Packed is the Answer's Result while it crosses a byte stream.
+	Packed []byte
+}
+
+// pack encodes a result before it is queued, and unpack decodes it after it has been
+// read. That can take long, and heartbeats must keep flowing meanwhile.
+func (r *Reply) pack() (err error) {
+	if r != nil && r.Answer.Result != nil {
+		r.Packed, err = r.Answer.Result.MarshalBinary()
+		r.Answer.Result = nil
+	}
+	return err
+}
+
+func (r *Reply) unpack() error {
+	if r == nil || r.Packed == nil {
+		return nil
+	}
+	packed := r.Packed
+	r.Packed, r.Answer.Result = nil, new(engine.Result)
+	return r.Answer.Result.UnmarshalBinary(packed)
 }
 
 // Blob answers a Want.
