@@ -200,8 +200,11 @@ func (c *coordinator) leave(s *session) {
 
 // What a coordinator does as a helper.
 
-func (c *coordinator) beat() (int, *lead.Standing) {
-	return c.pool.Threads(true), new(c.lead.Standing())
+func (c *coordinator) beat() (threads int, standing *lead.Standing) {
+	if c.lead.InTouch() {
+		threads = c.pool.Threads(true)
+	}
+	return threads, new(c.lead.Standing())
 }
 
 func (c *coordinator) assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range) {

@@ -1,0 +1,6 @@
+#!/usr/bin/env bash
+# Model-checks the journal's start-up rule, and shows that the simulation catches each deliberate bug.
+set -euo pipefail
+
+internal/journal/replica/model/check.sh
+go test ./internal/simulation -run TestEachBugIsCaught -v -timeout 20m -sabotage

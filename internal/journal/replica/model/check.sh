@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# Model-checks the start-up rule, and shows that each weaker rule fails. Needs spin and gcc.
+#
+#   check.sh        about two minutes and 2 GB
+#   check.sh deep   adds larger bounds; over an hour, and 12 GB
+set -euo pipefail
+model=$(cd "$(dirname "$0")" && pwd)/startup.pml
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+
+# expect holds|fails DEFINITION... searches every state that the definitions allow.
+expect() {
+  local want=$1 got=incomplete
+  shift
+  spin "${@/#/-D}" -a "$model"
+  gcc -O2 -w -DSAFETY -DNOREDUCE -DHC4 -DMEMLIM=16000 -o pan pan.c
+  ./pan -n -m100000 -w27 >out || true
+  if grep -q 'pan:1: assertion violated' out; then
+    got=fails
+  elif grep -q 'errors: 0' out && ! grep -qi 'not completed\|depth too small' out; then
+    got=holds
+  fi
+  printf '%-10s %12s states  %s\n' "$got" "$(awk '/states, stored/ { print $1 }' out)" "$*"
+  [ "$got" = "$want" ]
+}
+
+for weaker in PLAIN_RAFT EMPTY_ONLY ALL_BUT_ONE UNGATED_VOTES UNGATED_ACKS UNGATED_READS NO_MARKER; do
+  expect fails $weaker TERMS=2 RESTARTS=2 SLOW=0
+done
+for weaker in NO_BOOT_CHECK SAME_TERM_AGAIN; do
+  expect fails $weaker TERMS=2 RESTARTS=1 SLOW=1
+done
+
+expect holds TERMS=2 RESTARTS=2 SLOW=0
+expect holds TERMS=2 RESTARTS=1 SLOW=1
+
+if [ "${1-}" = deep ]; then
+  expect holds TERMS=3 RESTARTS=2 SLOW=0
+  expect holds TERMS=3 RESTARTS=1 SLOW=1
+  expect holds TERMS=2 RESTARTS=2 SLOW=1
+fi
