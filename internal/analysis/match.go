@@ -2,59 +2,46 @@ package analysis
 
 import (
 	"bytes"
-	"context"
 
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/records"
 )
 
-const absent = -1
-
-// A matching pairs the resolvers of two populations by id.
-type matching struct {
-	// earlier holds, for each resolver of the later population, its index in the earlier one, or absent.
-	earlier []int32
-	// kept marks the resolvers of the earlier population that the later one has too.
-	kept []bool
+// A place is where a resolver stands in a population. Its shard is nil if the resolver is absent.
+type place struct {
+	shard    *population.Shard
+	position int
 }
 
-func match(ctx context.Context, before, after *population.Roster) (*matching, error) {
-	m := &matching{earlier: make([]int32, after.Len()), kept: make([]bool, before.Len())}
-	return m, records.Each(ctx, after.Shards(), func(shard int) error { return m.matchShard(before, after, shard) })
-}
+func (p place) index() int { return p.shard.First + p.position }
 
-// matchShard looks an id up only when it is not next in line, which it
-// nearly always is: a newer inventory keeps most of the order of the older.
-func (m *matching) matchShard(before, after *population.Roster, number int) error {
-	shard, err := after.Shard(number)
-	if err != nil {
-		return err
-	}
-	var near *population.Shard
+// match finds each resolver of a shard in another population, by id.
+//
+// Populations are sorted, so an id nearly always follows the last one that was found,
+// and a shard's resolvers lie in one or two shards of the other.
+func match(shard *population.Shard, other *population.Roster) ([]place, error) {
+	places := make([]place, shard.Len())
+	var next place
 	var id, expected []byte
-	index := absent
-	for i := range shard.Len() {
+	for i := range places {
 		id, expected = shard.AppendID(id[:0], i), expected[:0]
-		if near != nil && index+1 < near.First+near.Len() {
-			expected = near.AppendID(expected, index+1-near.First)
+		if next.shard != nil && next.position < next.shard.Len() {
+			expected = next.shard.AppendID(expected, next.position)
 		}
-		if bytes.Equal(id, expected) {
-			index++
-		} else {
-			found, ok, err := before.Find(string(id))
+		if !bytes.Equal(id, expected) {
+			index, ok, err := other.Find(string(id))
 			if err != nil {
-				return err
+				return nil, err
 			}
 			if !ok {
-				m.earlier[shard.First+i] = absent
 				continue
 			}
-			index = found
-			if near, err = before.Shard(before.ShardOf(index)); err != nil {
-				return err
+			if next.shard, err = other.Shard(other.ShardOf(index)); err != nil {
+				return nil, err
 			}
+			next.position = index - next.shard.First
 		}
-		m.earlier[shard.First+i], m.kept[index] = int32(index), true
+		places[i] = next
+		next.position++
 	}
-	return nil
+	return places, nil
 }

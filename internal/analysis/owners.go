@@ -171,7 +171,7 @@ func findTroubles(run *records.Run, phases []*records.Phase, number int, lasting
 	}
 	worst := make([]lowPoint, shard.Len())
 	for _, phase := range phases {
-		all, err := phase.Records(number)
+		all, err := phase.Records(shard)
 		if err != nil {
 			return nil, err
 		}

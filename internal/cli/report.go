@@ -64,7 +64,11 @@ func afterReport(run journal.Run, result report.Report) []suggestion {
 	var next []suggestion
 	worst, failing := result.Worst()
 	if failing || result.Phases[len(result.Phases)-1].AtRisk > 0 {
-		next = append(next, try("whom to chase", "owners", run.Name, "--lasting"))
+		owners := try("whom to chase", "owners", run.Name)
+		if slices.ContainsFunc(result.Phases, func(p report.Phase) bool { return p.FailingAtEnd+p.AtRisk > 0 }) {
+			owners.words = append(owners.words, "--lasting")
+		}
+		next = append(next, owners)
 	}
 	if failing && len(result.Phases) > 1 {
 		next = append(next, try("that phase in full", "report", run.Name, "--phase", worst.Step))

@@ -141,7 +141,7 @@ func (s *Selection) rows(phase *records.Phase, first, end int) ([]Verdict, error
 		if err != nil {
 			return nil, err
 		}
-		all, err := phase.Records(number)
+		all, err := phase.Records(shard)
 		if err != nil {
 			return nil, err
 		}

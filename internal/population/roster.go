@@ -41,6 +41,7 @@ type Roster struct {
 	caches   map[int]tableRow
 
 	drawnCaches sync.Map // index to *Resolver
+	loaded      sync.Map // number of an inventory's shard to weak.Pointer[Shard]
 	usersMu     sync.Mutex
 	users       *int64
 }
@@ -208,12 +209,12 @@ func (r *Roster) Find(id string) (index int, ok bool, err error) {
 	if i < 0 {
 		return 0, false, nil
 	}
-	t, err := r.open(chunks[i])
+	s, err := r.Shard(r.generatedShards() + i)
 	if err != nil {
 		return 0, false, err
 	}
-	row, ok := slices.BinarySearch(t.ids, id)
-	return r.generated + i*ShardSize + row, ok, nil
+	row, ok := slices.BinarySearch(s.table.ids, id)
+	return s.First + row, ok, nil
 }
 
 func (r *Roster) findGenerated(id string) (index int, ok bool) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync/atomic"
+	"weak"
 
 	"halvard.example/rollcall/internal/draw"
 )
@@ -21,7 +22,7 @@ type Shard struct {
 	firstGroup int
 }
 
-// Shard returns the i-th shard. For an inventory it loads one chunk.
+// Shard returns the i-th shard. For an inventory it loads one chunk, unless somebody still holds the shard.
 func (r *Roster) Shard(i int) (*Shard, error) {
 	if i < 0 || i >= r.Shards() {
 		return nil, fmt.Errorf("there is no shard %d among %d", i, r.Shards())
@@ -29,7 +30,20 @@ func (r *Roster) Shard(i int) (*Shard, error) {
 	if first := i * ShardSize; first < r.generated {
 		return &Shard{First: first, roster: r, length: min(ShardSize, r.generated-first), firstGroup: r.groupOf(first)}, nil
 	}
-	i -= r.generatedShards()
+	if held, ok := r.loaded.Load(i); ok {
+		if s := held.(weak.Pointer[Shard]).Value(); s != nil {
+			return s, nil
+		}
+	}
+	s, err := r.loadShard(i - r.generatedShards())
+	if err == nil {
+		r.loaded.Store(i, weak.Make(s))
+	}
+	return s, err
+}
+
+// loadShard returns the shard of the inventory's i-th chunk.
+func (r *Roster) loadShard(i int) (*Shard, error) {
 	t, err := r.open(r.manifest.Inventory[i])
 	if err != nil {
 		return nil, err
