@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +22,7 @@ const (
 	probeTimeout = 400 * time.Millisecond
 	// A node that failed is left alone for this long.
 	retryAfter = 50 * time.Millisecond
-	// A call without a deadline is given up when nodes have been failing for this long.
+	// A call without a deadline is given up when no node has been working on it for this long.
 	giveUpAfter = 30 * time.Second
 )
 
@@ -46,12 +48,12 @@ func newPeers(client *wire.Client, addresses []string, what, probePath string) *
 	return p
 }
 
-// A reply is a node's answer, or with suspect set the news that it failed a probe.
-type reply struct {
-	node    int
-	body    []byte
-	err     error
-	suspect bool
+// News is a node's answer to a call, or the outcome of a probe while the call is still with it.
+type news struct {
+	node  int
+	probe bool
+	body  []byte
+	err   error
 }
 
 // An exchange is one call on its way to one or more nodes.
@@ -59,11 +61,18 @@ type exchange struct {
 	*peers
 	method, path string
 	body         []byte
-	replies      chan reply
-	// busy marks the nodes that have the call now, and failed those that had it before.
-	busy, failed []bool
+	news         chan news
+	nodes        []standing
 	// newest is the node that was sent the call last.
 	newest int
+}
+
+// A standing is what an exchange knows of one node.
+type standing struct {
+	// busy is set while the node has the call, and failed once it has had it in vain.
+	busy, failed bool
+	// working is when the node last passed a probe, unless it then said that it cannot answer.
+	working time.Time
 }
 
 // call returns the first answer that is not "unavailable".
@@ -73,109 +82,106 @@ func (p *peers) call(ctx context.Context, method, path string, body []byte) ([]b
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	e := exchange{
-		peers: p, method: method, path: path, body: body, replies: make(chan reply),
-		busy: make([]bool, len(p.addresses)), failed: make([]bool, len(p.addresses)),
-	}
+	e := exchange{peers: p, method: method, path: path, body: body, news: make(chan news), nodes: make([]standing, len(p.addresses))}
 	e.sendFrom(ctx, int(p.preferred.Load()))
 	return e.await(ctx)
 }
 
 func (e *exchange) await(ctx context.Context) ([]byte, error) {
+	const fix = "see which nodes are up with `rollcall status`"
 	_, bounded := ctx.Deadline()
-	var failingSince time.Time
-	failure := errors.New("no answer came in time")
+	began := time.Now()
+	failure := fault.Unavailablef("the cluster did not finish in time").WithFix(fix)
 	for {
+		var n news
 		select {
+		case n = <-e.news:
 		case <-ctx.Done():
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-				e.preferred.Store(int64((e.newest + 1) % len(e.addresses)))
+				e.preferred.Store(int64((e.newest + 1) % len(e.nodes)))
 			}
-			return nil, e.unavailable(failure)
-		case r := <-e.replies:
-			if fault.KindOf(r.err) != fault.Unavailable {
-				e.preferred.Store(int64(r.node))
-				return r.body, r.err
-			}
-			if failure = r.err; failingSince.IsZero() {
-				failingSince = time.Now()
-			} else if !bounded && time.Since(failingSince) > giveUpAfter {
-				return nil, e.unavailable(failure)
-			}
-			e.busy[r.node], e.failed[r.node] = r.suspect, true
-			if r.node == e.newest {
-				e.sendFrom(ctx, r.node+1)
+			return nil, failure
+		}
+		switch {
+		case n.probe && n.err == nil:
+			e.nodes[n.node].working = time.Now()
+		case !n.probe && fault.KindOf(n.err) != fault.Unavailable:
+			e.preferred.Store(int64(n.node))
+			return n.body, n.err
+		default:
+			failure = fault.Unavailablef("no %s could answer: %w", e.what, n.err).WithFix(fix)
+			if e.passOver(ctx, n); !bounded && time.Since(began) > giveUpAfter && e.hopeless() {
+				return nil, failure
 			}
 		}
 	}
 }
 
-func (p *peers) unavailable(cause error) error {
-	return fault.Unavailablef("no %s could answer: %w", p.what, cause).WithFix("see which nodes are up with `rollcall status`")
+// passOver notes a node's failure, and turns to the next if that node was the latest hope.
+func (e *exchange) passOver(ctx context.Context, n news) {
+	if node := &e.nodes[n.node]; !n.probe {
+		node.busy, node.failed = false, true
+		if !errors.Is(n.err, wire.ErrUnreachable) {
+			node.working = time.Time{}
+		}
+	}
+	if n.node == e.newest {
+		e.sendFrom(ctx, n.node+1)
+	}
+}
+
+func (e *exchange) hopeless() bool {
+	return !slices.ContainsFunc(e.nodes, func(node standing) bool { return time.Since(node.working) < giveUpAfter })
 }
 
 // sendFrom sends the call to the first node, from this one on, that does not have it.
 func (e *exchange) sendFrom(ctx context.Context, first int) {
-	for i := range e.addresses {
-		if node := (first + i) % len(e.addresses); !e.busy[node] {
-			e.busy[node], e.newest = true, node
-			go e.attempt(ctx, node, e.failed[node])
+	for i := range e.nodes {
+		if node := (first + i) % len(e.nodes); !e.nodes[node].busy {
+			e.nodes[node].busy, e.newest = true, node
+			go e.attempt(ctx, node, e.nodes[node].failed)
 			return
 		}
 	}
-	// Every node has it. Whichever fails or is suspected next moves the search on.
-	e.newest = first % len(e.addresses)
+	// Every node has it. The next one's failure moves the search on.
+	e.newest = first % len(e.nodes)
 }
 
 func (e *exchange) attempt(ctx context.Context, node int, again bool) {
 	if again && !sleep(ctx, retryAfter) {
 		return
 	}
-	answered := make(chan reply, 1)
-	go func() {
-		body, err := e.client.Bytes(ctx, e.method, e.addresses[node], e.path, e.body)
-		answered <- reply{node: node, body: body, err: err}
-	}()
 	probing, stop := context.WithCancel(ctx)
-	defer stop()
-	suspected := make(chan reply)
-	go e.probe(probing, node, suspected)
-	for {
-		var r reply
-		select {
-		case r = <-answered:
-		case r = <-suspected:
+	go e.probe(probing, node)
+	body, err := e.client.Bytes(ctx, e.method, e.addresses[node], e.path, e.body)
+	stop()
+	e.tell(ctx, news{node: node, body: body, err: err})
+}
+
+func (e *exchange) probe(ctx context.Context, node int) {
+	for sleep(ctx, probeAfter) {
+		bounded, cancel := context.WithTimeout(ctx, probeTimeout)
+		_, err := e.client.Bytes(bounded, http.MethodGet, e.addresses[node], e.probePath, nil)
+		cancel()
+		if err != nil {
+			err = fmt.Errorf("%s is frozen, cut off or without a quorum", e.addresses[node])
 		}
-		if !send(ctx, e.replies, r) || !r.suspect {
-			return
+		if ctx.Err() == nil {
+			e.tell(ctx, news{node: node, probe: true, err: err})
 		}
 	}
 }
 
-// probe reports each time that a node fails to show that it can serve.
-func (p *peers) probe(ctx context.Context, node int, suspected chan<- reply) {
-	for sleep(ctx, probeAfter) {
-		bounded, cancel := context.WithTimeout(ctx, probeTimeout)
-		_, err := p.client.Bytes(bounded, http.MethodGet, p.addresses[node], p.probePath, nil)
-		cancel()
-		if err != nil {
-			send(ctx, suspected, reply{node: node, suspect: true, err: fault.Unavailablef("%s is frozen, cut off or without a quorum", p.addresses[node])})
-		}
+func (e *exchange) tell(ctx context.Context, n news) {
+	select {
+	case e.news <- n:
+	case <-ctx.Done():
 	}
 }
 
 func sleep(ctx context.Context, d time.Duration) (awake bool) {
 	select {
 	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func send(ctx context.Context, to chan<- reply, r reply) (sent bool) {
-	select {
-	case to <- r:
 		return true
 	case <-ctx.Done():
 		return false

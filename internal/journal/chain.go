@@ -66,7 +66,7 @@ func ReadHistory(exported []byte) (History, error) {
 	// The hashes cover what was decoded. A reader of the file must not be shown anything else,
 	// such as an added member, or one that the decoder dropped for a later one of the same name.
 	if !maps.Equal(countTokens(exported), countTokens(mustEncode(history))) {
-		return history, fault.Refusedf("the export of run %q has members that were added, removed or repeated", history.Run)
+		return history, fault.Refusedf("the export of run %q has members that were added, removed, repeated or respelled", history.Run)
 	}
 	return history, nil
 }
