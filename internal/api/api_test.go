@@ -179,3 +179,32 @@ func TestAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedStepIsNotSavedByALateCopy(t *testing.T) {
+	cluster, mux := mounted()
+	ctx := t.Context()
+	must(cluster.Rehearse(ctx, rehearsal("r")))
+	must(cluster.Step(ctx, service.StepRequest{Run: "r", Step: "publish"}))
+	must(cluster.Step(ctx, service.StepRequest{Run: "r", Step: "switch"}))
+
+	// This replica loses touch with its client over the first request, but keeps that.
+	kept := make(chan []byte, 1)
+	network := wiretest.New(t)
+	replica := network.Serve("replica-1", pki.Replica, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && len(kept) == 0 {
+			kept <- must(io.ReadAll(r.Body))
+			panic(http.ErrAbortHandler)
+		}
+		mux.ServeHTTP(w, r)
+	}))
+	operator := api.NewClient(network.Client("ann", pki.Operator, pki.Replica), []string{replica})
+	if _, err := operator.Step(ctx, service.StepRequest{Run: "r", Step: "revoke"}); fault.KindOf(err) != fault.Refused {
+		t.Fatalf("the closed gate gave %v", err)
+	}
+
+	cluster.Compute(t, "r")
+	late := ask(mux, pki.Operator, httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/runs/r/steps", bytes.NewReader(<-kept)))
+	if saved := must(operator.Run(ctx, "r")).Saved; saved != 2 {
+		t.Errorf("the operator was refused, yet the late copy got %d and %d steps are saved", late.Code, saved)
+	}
+}

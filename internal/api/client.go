@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/wire"
 	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
@@ -35,34 +37,59 @@ func getRun[T any](ctx context.Context, c *Client, run, rest string) (result T, 
 	return get[T](ctx, c.replicas, "/v1/runs/"+url.PathEscape(run)+rest)
 }
 
-func (c *Client) postRun(ctx context.Context, run, rest string, request any) (journal.Run, error) {
+// write sends a request that carries the id.
+//
+// A refusal must mean that nothing is saved. But if an earlier copy of the request went to a
+// replica that froze, that one could wake up and save it once the gate has opened. So after
+// more than one copy, the request is withdrawn before its refusal is believed.
+func (c *Client) write(ctx context.Context, path, id string, request any) (journal.Run, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return journal.Run{}, fault.BadInputf("the request cannot be sent: %w", err)
+	}
+	answer, copies, refusal := c.replicas.callCounting(ctx, http.MethodPost, path, body)
+	if copies > 1 && refusal != nil && fault.KindOf(refusal) != fault.Unavailable {
+		if run, err := c.Withdraw(ctx, id); err == nil || fault.KindOf(err) == fault.Unavailable {
+			return run, err
+		}
+	}
+	return decode[journal.Run](answer, refusal)
+}
+
+func (c *Client) writeRun(ctx context.Context, run, rest, id string, request any) (journal.Run, error) {
 	if err := journal.CheckName(run); err != nil {
 		return journal.Run{}, err
 	}
-	return post[journal.Run](ctx, c.replicas, "/v1/runs/"+url.PathEscape(run)+rest, request)
+	return c.write(ctx, "/v1/runs/"+url.PathEscape(run)+rest, id, request)
 }
 
 // Rehearse implements service.Service.
 func (c *Client) Rehearse(ctx context.Context, request service.RehearseRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return post[journal.Run](ctx, c.replicas, "/v1/runs", request)
+	return c.write(ctx, "/v1/runs", request.RequestID, request)
 }
 
 // Step implements service.Service.
 func (c *Client) Step(ctx context.Context, request service.StepRequest) (journal.Run, error) {
-	return c.postRun(ctx, request.Run, "/steps", request)
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return c.writeRun(ctx, request.Run, "/steps", request.RequestID, request)
 }
 
 // Amend implements service.Service.
 func (c *Client) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.postRun(ctx, request.Run, "/amendments", request)
+	return c.writeRun(ctx, request.Run, "/amendments", request.RequestID, request)
 }
 
 // Branch implements service.Service.
 func (c *Client) Branch(ctx context.Context, request service.BranchRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.postRun(ctx, request.Run, "/branches", request)
+	return c.writeRun(ctx, request.Run, "/branches", request.RequestID, request)
+}
+
+// Withdraw implements service.Service.
+func (c *Client) Withdraw(ctx context.Context, requestID string) (journal.Run, error) {
+	return decode[journal.Run](c.replicas.call(ctx, http.MethodPost, "/v1/requests/"+url.PathEscape(requestID)+"/withdrawal", nil))
 }
 
 // Runs implements service.Service.

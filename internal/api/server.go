@@ -80,6 +80,9 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 	mux.Handle("POST /v1/runs/{run}/steps", operators, command(s.Step, func(r *service.StepRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/amendments", operators, command(s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/branches", operators, command(s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
+		return s.Withdraw(r.Context(), r.PathValue("id"))
+	}))
 	mux.Handle("POST /v1/blobs/missing", operators, answer(func(r *http.Request) (list hashList, err error) {
 		if err = wire.ReadJSON(r, &list); err == nil {
 			list.Hashes, err = s.MissingBlobs(r.Context(), list.Hashes)

@@ -13,8 +13,6 @@ type book struct {
 	Created uint64 `json:"created"`
 	// Driver set the target. Steps on the way to it are saved in their name.
 	Driver string `json:"driver"`
-	// Requests holds the ids of the requests that must not be carried out again.
-	Requests []string `json:"requests,omitempty"`
 }
 
 // state returns a copy of the run that later commands will not change.

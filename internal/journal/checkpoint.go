@@ -16,6 +16,7 @@ const (
 	runPrefix        = "run/"
 	attachmentPrefix = "attachment/"
 	resultPrefix     = "result/"
+	requestPrefix    = "request/"
 )
 
 // Checkpoint puts every record that has changed since the last Checkpoint or Restore.
@@ -36,6 +37,9 @@ func (l *Ledger) record(key string) []byte {
 	if phaseKey, ok := strings.CutPrefix(key, resultPrefix); ok {
 		return []byte(l.results[phaseKey])
 	}
+	if id, ok := strings.CutPrefix(key, requestPrefix); ok {
+		return []byte(l.requests[id])
+	}
 	return pack(mustEncode(l.runs[strings.TrimPrefix(key, runPrefix)]))
 }
 
@@ -49,7 +53,8 @@ func (l *Ledger) Restore(records iter.Seq2[string, []byte]) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.version, l.runs, l.attachments, l.results, l.dirty = restored.version, restored.runs, restored.attachments, restored.results, restored.dirty
+	l.version, l.runs, l.attachments = restored.version, restored.runs, restored.attachments
+	l.results, l.requests, l.dirty = restored.results, restored.requests, restored.dirty
 	return nil
 }
 
@@ -65,6 +70,8 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 		l.attachments[name] = slices.Clone(value)
 	case kind+"/" == resultPrefix:
 		l.results[name] = string(value)
+	case kind+"/" == requestPrefix:
+		l.requests[name] = string(value)
 	case kind+"/" == runPrefix:
 		return l.restoreRun(name, value)
 	}

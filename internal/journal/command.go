@@ -32,7 +32,13 @@ type Command struct {
 	Claim    *Claim    `json:"claim,omitempty"`
 	Offer    *Offer    `json:"offer,omitempty"`
 	Alarm    *Alarm    `json:"alarm,omitempty"`
+	// Withdraw makes sure that no command with this RequestID takes effect from now on.
+	// Its outcome is the run if one already has, and otherwise ErrWithdrawn.
+	Withdraw bool `json:"withdraw,omitempty"`
 }
+
+// ErrWithdrawn says that a request has not taken effect and never will.
+var ErrWithdrawn = fault.Refusedf("the request was withdrawn")
 
 // An Outline is all that the ledger needs to know of a plan and a population.
 type Outline struct {

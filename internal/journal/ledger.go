@@ -24,9 +24,14 @@ type Ledger struct {
 	attachments map[string][]byte
 	// results holds a fingerprint of the first report sealed under each key, in any run.
 	results map[string]string
+	// requests holds, by request id, the name of the run that it changed, or withdrawn.
+	requests map[string]string
 	// dirty holds the keys of the records that changed since the last checkpoint.
 	dirty map[string]bool
 }
+
+// withdrawn is no run's name.
+const withdrawn = "/"
 
 // NewLedger returns a ledger without runs.
 func NewLedger() *Ledger {
@@ -35,6 +40,7 @@ func NewLedger() *Ledger {
 		runs:        map[string]*book{},
 		attachments: map[string][]byte{},
 		results:     map[string]string{},
+		requests:    map[string]string{},
 		dirty:       map[string]bool{},
 	}
 }
@@ -55,17 +61,38 @@ func (l *Ledger) Apply(encoded []byte) any {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if run, known := l.requests[command.RequestID]; known {
+		return l.repeat(command, run)
+	}
 	if err := l.apply(command); err != nil {
 		return Outcome{Err: err}
 	}
 	return Outcome{Run: l.runs[command.Run].state()}
 }
 
+// repeat answers a command whose request id is known.
+func (l *Ledger) repeat(c Command, run string) Outcome {
+	switch {
+	case run == withdrawn:
+		return Outcome{Err: ErrWithdrawn}
+	case run != c.Run && !c.Withdraw:
+		return Outcome{Err: fault.BadInputf("the request id was already used for run %s", run).WithFix("give each request a random id")}
+	}
+	return Outcome{Run: l.runs[run].state()}
+}
+
+func (l *Ledger) remember(requestID, run string) {
+	if requestID != "" {
+		l.requests[requestID], l.dirty[requestPrefix+requestID] = run, true
+	}
+}
+
 func (l *Ledger) apply(c Command) error {
 	b, exists := l.runs[c.Run]
 	switch {
-	case exists && slices.Contains(b.Requests, c.RequestID):
-		return nil
+	case c.Withdraw:
+		l.remember(c.RequestID, withdrawn)
+		return ErrWithdrawn
 	case exists && b.Alarm != "":
 		return b.Stopped()
 	case c.Register != nil:
@@ -92,9 +119,7 @@ func (l *Ledger) apply(c Command) error {
 func (l *Ledger) changed(b *book, c Command) {
 	l.version++
 	b.Version = l.version
-	if c.RequestID != "" {
-		b.Requests = append(b.Requests, c.RequestID)
-	}
+	l.remember(c.RequestID, b.Name)
 	l.dirty[runPrefix+b.Name] = true
 }
 
@@ -163,8 +188,8 @@ func (l *Ledger) History(name string) (History, error) {
 func (l *Ledger) Served(name, requestID string) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	b, ok := l.runs[name]
-	return ok && slices.Contains(b.Requests, requestID)
+	run, known := l.requests[requestID]
+	return known && run == name && run != withdrawn
 }
 
 // Attachment returns a sealed report's JSON, or cut-offs that were kept, by hash.

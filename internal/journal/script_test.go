@@ -132,6 +132,8 @@ func build(actor, verb string, seen journal.Run, args arguments) journal.Command
 	case "step":
 		performed, _ := time.Parse(time.DateOnly, args["performed"])
 		return journal.Command{Step: &journal.Step{ID: args["id"], After: seen.Position(), PerformedAt: performed, Reason: args["reason"]}}
+	case "withdraw":
+		return journal.Command{Withdraw: true}
 	case "claim":
 		return journal.Command{Claim: &journal.Claim{Coordinator: actor, After: args.number("after", seen.Epoch)}}
 	case "alarm":

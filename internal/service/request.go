@@ -37,6 +37,8 @@ type StepRequest struct {
 	Reason string `json:"reason,omitempty"`
 	// Inputs, if given, refuses the step if the run has since been amended to others.
 	Inputs *journal.Inputs `json:"inputs,omitempty"`
+	// RequestID lets the request be withdrawn.
+	RequestID string `json:"request_id,omitempty"`
 }
 
 // AmendRequest changes a run's inputs. What it leaves out stays as it is.

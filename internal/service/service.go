@@ -25,6 +25,9 @@ type Service interface {
 	Amend(ctx context.Context, request AmendRequest) (journal.Run, error)
 	// Branch starts a run that shares another's history before one step.
 	Branch(ctx context.Context, request BranchRequest) (journal.Run, error)
+	// Withdraw settles a write whose outcome is unknown. It returns the run if the write took
+	// effect. Otherwise it returns a refusal, and no copy of that write will ever take effect.
+	Withdraw(ctx context.Context, requestID string) (journal.Run, error)
 
 	// Runs lists every run, oldest first.
 	Runs(ctx context.Context) ([]journal.Run, error)

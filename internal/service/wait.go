@@ -63,5 +63,6 @@ func StepWhenReady(ctx context.Context, s Service, request StepRequest, wait Wai
 	if _, err := Await(ctx, s, run, wait); errors.Is(err, ErrStalled) || ctx.Err() != nil {
 		return saved, refusal
 	}
+	request.RequestID = "" // The first may have been withdrawn.
 	return s.Step(ctx, request)
 }

@@ -85,7 +85,7 @@ func (l *Local) Step(ctx context.Context, request StepRequest) (journal.Run, err
 				return journal.Run{}, err
 			}
 		}
-		return l.store.Write(ctx, journal.Command{Run: run.Name, Actor: actor(ctx), Note: request.Note, Step: &journal.Step{
+		return l.store.Write(ctx, journal.Command{Run: run.Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Step: &journal.Step{
 			ID: request.Step, After: run.Position(), PerformedAt: request.PerformedAt, Reason: request.Reason,
 		}})
 	})
@@ -150,4 +150,9 @@ func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run,
 		}
 		return l.write(ctx, d, journal.Command{Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch})
 	})
+}
+
+// Withdraw implements Service.
+func (l *Local) Withdraw(ctx context.Context, requestID string) (journal.Run, error) {
+	return l.store.Write(ctx, journal.Command{RequestID: requestID, Withdraw: true})
 }
