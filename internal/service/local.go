@@ -74,11 +74,12 @@ func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress,
 	if err != nil {
 		return Progress{}, err
 	}
+	const almostDone = 0.99 // Computed is not yet sealed.
 	progress := Progress{Run: run}
 	if run.Complete() {
 		progress.Fraction = 1
 	} else if len(answer) > 0 {
-		progress.Fraction = <-answer
+		progress.Fraction = min(<-answer, almostDone)
 	}
 	return progress, nil
 }

@@ -66,7 +66,7 @@ type Service interface {
 // Progress is a run's state, and how far the computation of its missing reports has come.
 type Progress struct {
 	Run journal.Run `json:"run"`
-	// Fraction runs from 0 to 1. It starts again if the run changes hands or is amended.
+	// Fraction reaches 1 only when the run is complete. It starts again if the run changes hands or is amended.
 	Fraction float64 `json:"fraction"`
 }
 
