@@ -193,14 +193,25 @@ func (o *sweepOptions) keep(ctx context.Context, base *sweep.Base, result *searc
 			return err
 		}
 	}
-	runs, err := o.runner.Service.Runs(ctx)
+	var err error
+	result.Original, err = originalRun(ctx, o.runner.Service, result.Run, base.Hash)
+	return err
+}
+
+// originalRun names the operator's latest run that differs from found only in having the given plan, if there is one.
+func originalRun(ctx context.Context, svc service.Service, found, planHash string) (string, error) {
+	like, err := svc.Run(ctx, found)
+	if err != nil {
+		return "", err
+	}
+	like.Plan = planHash
+	runs, err := svc.Runs(ctx)
 	for _, run := range slices.Backward(runs) {
-		if run.Plan == base.Hash && run.Seed == o.runner.Seeds[0] && !run.Background && run.Name != result.Run {
-			result.Original = run.Name
-			break
+		if run.Inputs == like.Inputs && !run.Background && run.Name != found {
+			return run.Name, nil
 		}
 	}
-	return err
+	return "", err
 }
 
 // unusedName names a file in the working folder that is new, or that already holds text.

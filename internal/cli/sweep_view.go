@@ -74,7 +74,7 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 			row = append(row, spreadCell(users(o)))
 		}
 		if o.UsersAllowed != nil {
-			row = append(row, *o.UsersAllowed, outcomeCell(o))
+			row = append(row, *o.UsersAllowed, outcomeCell(o, runner.Phase))
 		}
 		rows = append(rows, row)
 	}
@@ -94,12 +94,13 @@ func splitSettings(outcomes []*sweep.Outcome) (varied []int, fixed []string) {
 	return varied, fixed
 }
 
-func outcomeCell(o *sweep.Outcome) tinted {
+// outcomeCell gives the decision, on how many of the seeds if not all, and in which phase if not the one shown.
+func outcomeCell(o *sweep.Outcome, shown string) tinted {
 	cell := decisionCell(o.Decision)
 	if o.SeedsGo > 0 && o.Decision != report.Go {
-		cell.text += fmt.Sprintf(" on %d/%d", len(o.Runs)-o.SeedsGo, len(o.Runs))
+		cell.text += fmt.Sprintf(" %d/%d", len(o.Runs)-o.SeedsGo, len(o.Runs))
 	}
-	if o.BlockedBy != "" {
+	if o.BlockedBy != "" && o.BlockedBy != shown {
 		cell.text += " (" + o.BlockedBy + ")"
 	}
 	return cell
@@ -117,7 +118,12 @@ func afterSweep(outcomes []*sweep.Outcome) []suggestion {
 }
 
 func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
-	drawOutcomes(s, result.Tried, runner)
+	const mostRows = 24
+	hidden := max(len(result.Tried)-mostRows, 0)
+	drawOutcomes(s, result.Tried[hidden:], runner)
+	if hidden > 0 {
+		s.line(faint("  and " + display.Plural(hidden, "earlier date") + ", which --output lists"))
+	}
 	if result.Earliest == nil {
 		a.drawNothingFound(s, result)
 		return

@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/embedded"
 	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 )
@@ -41,8 +42,17 @@ func (a *app) watch(ctx context.Context, svc service.Service, run journal.Run, l
 	}
 	bar := a.startBar(progressLabel(run))
 	defer bar.stop()
-	show := func(p service.Progress) { bar.set(p.Fraction, progressLabel(p.Run)) }
-	return service.Await(ctx, svc, run, service.Wait{Patience: limit, Show: show})
+	var heard time.Time
+	show := func(p service.Progress) {
+		heard = time.Now()
+		bar.set(p.Fraction, progressLabel(p.Run))
+	}
+	run, err := service.Await(ctx, svc, run, service.Wait{Patience: limit, Show: show})
+	if err != nil && ctx.Err() != nil && time.Since(heard) < time.Second {
+		// The request that was cut short would blame a journal that has been answering all along.
+		err = fault.Unavailablef("run %s is still being computed", run.Name)
+	}
+	return run, err
 }
 
 func progressLabel(run journal.Run) string {
