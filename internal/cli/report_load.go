@@ -112,6 +112,6 @@ func (v reportView) strainedGroups(phase report.Phase) {
 	}
 	if len(rows) > 0 {
 		v.line()
-		v.table([]string{"group", ">fell back to TCP", ">failed", ">by overload", ">mean failure", ">longest"}, rows)
+		v.table([]string{"group", ">fell back to TCP", ">failed", ">by overload", ">mean failure, any cause", ">longest"}, rows)
 	}
 }

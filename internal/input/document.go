@@ -49,6 +49,9 @@ func Load(file string, data []byte) *Document {
 // Root returns the document's outermost value.
 func (d *Document) Root() Value { return Value{doc: d, line: 1}.child(d.root, "") }
 
+// Tree returns the outermost node, for a caller that edits the file. It is nil if the file did not parse.
+func (d *Document) Tree() *yaml.Node { return d.root }
+
 // Err returns the first error met so far.
 func (d *Document) Err() error {
 	if d.err == nil {
@@ -72,6 +75,7 @@ func parse(file string, data []byte) (*yaml.Node, *fault.Error) {
 			return nil, fault.BadInputf("the file holds a second document").At(file, document.Line).WithFix("keep one in each file")
 		default:
 			root = document.Content[0]
+			root.HeadComment = document.HeadComment
 		}
 	}
 }

@@ -16,13 +16,11 @@ import (
 
 // load returns the outermost node of a file that a reader has already accepted, free of aliases.
 func load(data []byte) (*yaml.Node, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
-		return nil, fault.BadInputf("%w", err)
+	document := input.Load("", data)
+	if err := document.Err(); err != nil {
+		return nil, err
 	}
-	root := clone(document.Content[0])
-	root.HeadComment = document.HeadComment
-	return root, nil
+	return clone(document.Tree()), nil
 }
 
 // clone copies a tree, and spells out its aliases so that an edit changes only one place.
@@ -35,7 +33,27 @@ func clone(node *yaml.Node) *yaml.Node {
 	for i, child := range node.Content {
 		copied.Content[i] = clone(child)
 	}
+	if merged := field(&copied, "<<"); merged != nil {
+		spellOut(&copied, merged)
+	}
 	return &copied
+}
+
+// spellOut replaces a map's merge key by the fields that it brings in.
+func spellOut(node, merged *yaml.Node) {
+	at := slices.Index(node.Content, merged)
+	node.Content = slices.Delete(node.Content, at-1, at+1)
+	sources := []*yaml.Node{merged}
+	if merged.Kind == yaml.SequenceNode {
+		sources = merged.Content
+	}
+	for _, source := range sources {
+		for pair := range slices.Chunk(source.Content, 2) {
+			if field(node, pair[0].Value) == nil {
+				node.Content = append(node.Content, pair...)
+			}
+		}
+	}
 }
 
 func dump(root *yaml.Node) ([]byte, error) {

@@ -35,13 +35,14 @@ func TestValues(t *testing.T) {
 	}
 }
 
-const fleet = `
+const fleet = `---
+---
 groups:
   - name: a.example
     count: 100
     state: &mixed {mix: [{share: 60%, value: kept}, {share: 20%, value: lost}, {share: 20%, value: read-only}]}
     installs: [{at: 20d, anchors: [K1, K2], share: 90%}]
-  - {name: b, count: 5, state: *mixed}
+  - {name: b, <<: {count: 5, state: *mixed}}
 `
 
 func variants(t *testing.T, dates, fields []string, moveLater bool) ([]*Variant, error) {
