@@ -38,7 +38,7 @@ folder carries on with the same runs.`,
 			if cfg.Program, err = os.Executable(); err != nil {
 				return err
 			}
-			cfg.Dir, cfg.Ready = a.data, a.announceCluster
+			cfg.Dir, cfg.Timeout, cfg.Ready = a.data, a.timeout, a.announceCluster
 			cfg.Ended = func(node string, why error) { a.notef("%s ended (%v); starting it again.", node, why) }
 			return up.Run(cmd.Context(), cfg)
 		},

@@ -39,9 +39,12 @@ type Config struct {
 	Workers                int
 	// Program is the rollcall binary.
 	Program string
+	// Timeout, unless zero, bounds the wait for the cluster to be ready.
+	Timeout time.Duration
 	// Ready is called once, when the client files are written. Its error stops the cluster.
 	Ready func(*folder.Folder, service.Status) error
 	// Ended is told of each process that ended and is about to be replaced.
+	// While it blocks, as on a pipe that nobody reads, such news is dropped.
 	Ended func(node string, why error)
 }
 
@@ -132,6 +135,12 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 	starting, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 
+	if cfg.Timeout > 0 {
+		late := fault.Unavailablef("the cluster was not ready after %v", cfg.Timeout).WithFix("see %s", home.Path("logs"))
+		defer time.AfterFunc(cfg.Timeout, func() { giveUp(late) }).Stop()
+	}
+
+	announce := announcer(ctx, cfg.Ended, len(children))
 	table := newTable(home, children)
 	running.Go(func() { table.keepWritten(ctx) })
 	for _, c := range children {
@@ -140,7 +149,7 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 			c.keepAlive(ctx, func(ended error) {
 				table.changed()
 				if ended != nil {
-					cfg.Ended(c.name, ended)
+					announce(c.name, ended)
 				}
 			}, giveUp)
 		})
@@ -160,6 +169,27 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 	}
 	<-ctx.Done()
 	return nil
+}
+
+// announcer returns a function that passes news on to tell, and never blocks.
+func announcer(ctx context.Context, tell func(string, error), backlog int) func(string, error) {
+	news := make(chan func(), backlog)
+	go func() {
+		for {
+			select {
+			case next := <-news:
+				next()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return func(name string, why error) {
+		select {
+		case news <- func() { tell(name, why) }:
+		default:
+		}
+	}
 }
 
 func awaitReady(ctx context.Context, home *folder.Folder, children []*child) (service.Status, error) {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -145,5 +146,29 @@ func TestEmbeddedCommandsShareAFolder(t *testing.T) {
 	}
 	if nodes := ask[service.Status](t, "status", "--data", dir).Nodes; len(nodes) < 2 {
 		t.Errorf("got the nodes %v", nodes)
+	}
+}
+
+func TestEmbeddedCommandOutlivesTheClusterItJoined(t *testing.T) {
+	dir := t.TempDir()
+	// Without workers, the run cannot finish until the command runs the nodes itself.
+	c := startUp(t, dir, "--replicas=1", "--coordinators=1", "--workers=0")
+	guest := start(t, rehearseArgs("--data", dir, "--timeout=2m")...)
+	eventually(t, "the run is registered", func() bool { return start(t, "journal", "first", c.flag).wait() == 0 })
+	c.stop(syscall.SIGTERM)
+	guest.expect(t, 0)
+	expectDigests(t, digests(t, rehearseArgs("--data", t.TempDir())...), "report", "first", "--data", dir)
+}
+
+func TestUpSaysWhyANodeCannotStart(t *testing.T) {
+	dir := t.TempDir()
+	digests(t, rehearseArgs("--data", dir)...)
+	if err := os.WriteFile(filepath.Join(dir, "nodes", "worker-2"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	p := start(t, "up", "--data", dir, "--workers=2", "--timeout=2m")
+	p.expect(t, 1)
+	if got := p.stderr.String(); !strings.Contains(got, "worker-2 keeps stopping") || !strings.Contains(got, "not a directory") {
+		t.Errorf("up said:\n%s", got)
 	}
 }
