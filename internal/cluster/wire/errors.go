@@ -38,9 +38,13 @@ func writeError(w http.ResponseWriter, err error) {
 	_ = json.NewEncoder(w).Encode(errorBody{failure}) // A client that has gone needs no answer.
 }
 
-func readError(status int, body io.Reader) error {
+func readError(status int, body answer) error {
+	data, err := io.ReadAll(io.LimitReader(body, DefaultLimit))
+	if err != nil {
+		return err
+	}
 	var decoded errorBody
-	if json.NewDecoder(io.LimitReader(body, DefaultLimit)).Decode(&decoded) != nil || decoded.Error == nil {
+	if json.Unmarshal(data, &decoded) != nil || decoded.Error == nil {
 		return fault.New(fault.Internal, "the node answered %d %s", status, http.StatusText(status))
 	}
 	return decoded.Error

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/fault"
 )
 
 // DefaultLimit bounds a request's body, in bytes, unless its rule says otherwise.
@@ -61,6 +62,9 @@ func (m *Mux) Handle(pattern string, rule Rule, handler Handler) {
 		case err == nil:
 		case response.started:
 			panic(http.ErrAbortHandler)
+		case r.Context().Err() != nil && fault.KindOf(err) == fault.Internal:
+			// The node is being taken apart under the handler. Another node can answer.
+			writeError(w, fault.Unavailablef("the node is stopping: %w", err))
 		default:
 			writeError(w, err)
 		}

@@ -29,7 +29,7 @@ func (c *Client) Upgrade(ctx context.Context, address, path string) (io.ReadWrit
 		return stream, nil
 	}
 	defer response.Body.Close()
-	return nil, readError(response.StatusCode, response.Body)
+	return nil, readError(response.StatusCode, answer{response.Body, address})
 }
 
 // Accept returns a handler that passes each stream opened by [Client.Upgrade]

@@ -119,13 +119,16 @@ func TestReadJSONIsStrict(t *testing.T) {
 	}
 }
 
-func TestHalfAnAnswerIsAnError(t *testing.T) {
-	cluster, address := serve(t, wire.Allow(pki.Operator), func(w http.ResponseWriter, _ *http.Request) error {
-		return errors.Join(wire.WriteBytes(w, make([]byte, 1<<20)), errors.New("the disk broke"))
-	})
-	_, err := cluster.Client("ada", pki.Operator, pki.Replica).Bytes(t.Context(), http.MethodPost, address, "/", nil)
-	if !errors.Is(err, wire.ErrUnreachable) {
-		t.Errorf("got %v", err)
+func TestHalfAnAnswerIsNoAnswer(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+		cluster, address := serve(t, wire.Allow(pki.Operator), func(w http.ResponseWriter, _ *http.Request) error {
+			w.WriteHeader(status)
+			return errors.Join(wire.WriteBytes(w, []byte(`{"err`)), http.NewResponseController(w).Flush(), errors.New("the power failed"))
+		})
+		_, err := cluster.Client("ada", pki.Operator, pki.Replica).Bytes(t.Context(), http.MethodPost, address, "/", nil)
+		if !errors.Is(err, wire.ErrUnreachable) {
+			t.Errorf("status %d: got %v", status, err)
+		}
 	}
 }
 
