@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,9 +14,6 @@ import (
 	"halvard.example/rollcall/internal/story"
 	"halvard.example/rollcall/internal/verdict"
 )
-
-// eventsAtEachEnd is how many events a long phase keeps at its start, at its first failure and at its end.
-const eventsAtEachEnd = 4
 
 func (a *app) explainCommand() *cobra.Command {
 	var all bool
@@ -95,27 +91,16 @@ func verdictCell(p story.Phase) tinted {
 	return faint(p.Verdict)
 }
 
-// timelineRows folds the middle of each long phase, where a resolver that restarts every week repeats itself.
 func timelineRows(events []story.Event, all bool) [][]any {
 	var rows [][]any
-	for len(events) > 0 {
-		length := 1 + slices.IndexFunc(append(slices.Clip(events[1:]), story.Event{Kind: story.Step}), func(e story.Event) bool { return e.Kind == story.Step })
-		phase := events[:length]
-		failure := slices.IndexFunc(phase, func(e story.Event) bool { return e.Kind == story.Failure })
-		folded := 0
-		for i, event := range phase {
-			nearAnEnd := i <= eventsAtEachEnd || i >= length-eventsAtEachEnd
-			nearFailure := i > failure-eventsAtEachEnd && i <= failure+1
-			if !all && length > 4*eventsAtEachEnd && !nearAnEnd && !nearFailure {
-				folded++
-				continue
-			}
-			if folded > 0 {
-				rows, folded = append(rows, []any{"", faint(fmt.Sprintf("(%s, which --all shows)", display.Plural(folded, "more event")))}), 0
-			}
+	for _, passage := range story.Abridge(events) {
+		if passage.Folded && !all {
+			rows = append(rows, []any{"", faint(fmt.Sprintf("(%s, which --all shows)", display.Plural(len(passage.Events), "more event")))})
+			continue
+		}
+		for _, event := range passage.Events {
 			rows = append(rows, []any{event.At.Format(time.DateTime), eventCell(event)})
 		}
-		events = events[length:]
 	}
 	return rows
 }

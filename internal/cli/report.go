@@ -13,13 +13,14 @@ import (
 )
 
 func (a *app) reportCommand() *cobra.Command {
-	var phase string
+	var phase, html string
 	cmd := &cobra.Command{
 		Use:   "report RUN",
 		Short: "Show who fails in each phase, and why",
 		Long:  "Show who fails in each phase, and why. On a cluster it also works while the run is being computed.",
 		Example: `  rollcall report first
-  rollcall report first --phase switch`,
+  rollcall report first --phase switch
+  rollcall report first --html first.html`,
 		Args:              arguments("RUN"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -28,12 +29,18 @@ func (a *app) reportCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				if cmd.Flags().Changed("html") {
+					if err := a.writeRecord(ctx, svc, run.Name, html); err != nil {
+						return err
+					}
+				}
 				_, err = a.printReport(ctx, svc, run, phase)
 				return err
 			})
 		},
 	}
 	cmd.Flags().StringVar(&phase, "phase", "", "show only the phase of this `STEP`, with every cause, group and site")
+	cmd.Flags().StringVar(&html, "html", "", "also write the whole run, with charts and hashes, to this self-contained `FILE`")
 	return cmd
 }
 

@@ -20,7 +20,8 @@ func (a *app) addCommands(root *cobra.Command) {
 
 	addGroup(root, "Rehearse", a.rehearseCommand(), a.stepCommand(), a.amendCommand(), a.branchCommand(), a.sweepCommand(), a.runsCommand())
 
-	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(), a.diffCommand(), a.backoutCommand())
+	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(), a.diffCommand(), a.backoutCommand(),
+		a.consoleCommand())
 
 	addGroup(root, "Audit", a.journalCommand(), a.backupCommand())
 

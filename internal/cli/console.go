@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/atomicfile"
+	"halvard.example/rollcall/internal/console"
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/service"
+)
+
+func (a *app) consoleCommand() *cobra.Command {
+	var cfg console.Config
+	cmd := &cobra.Command{
+		Use:   "console",
+		Short: "Show the runs in a browser",
+		Long: `Serves a read-only console on this machine's loopback until it is stopped, and prints its
+address. The address holds a new secret each time. Whoever has it, and can reach this machine's
+loopback, can read what your certificate can.`,
+		Example: `  rollcall console
+  rollcall console --cluster demo/viewer.json --port 8053`,
+		Args: arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg.Patience, cfg.Release, cfg.Ready = cmp.Or(a.timeout, service.Patience), buildVersion(), a.announceConsole
+			return a.connect(cmd.Context(), func(ctx context.Context, svc service.Service) error {
+				if err := console.Serve(ctx, svc, cfg); err != nil || cmd.Context().Err() != nil {
+					return err
+				}
+				return context.Cause(ctx) // An embedded node has failed.
+			})
+		},
+	}
+	cmd.Flags().Uint16Var(&cfg.Port, "port", 0, "listen on this `PORT` of 127.0.0.1 (default a free one)")
+	return cmd
+}
+
+func (a *app) announceConsole(address string) error {
+	return a.print(map[string]any{"url": address}, func(s *screen) {
+		s.line(good("The console is ready"), ". Ctrl-C stops it. Open this address, and keep it to yourself:")
+		s.line("  ", address)
+	})
+}
+
+// writeRecord saves a run as one HTML file.
+func (a *app) writeRecord(ctx context.Context, svc service.Service, run, path string) error {
+	html, err := console.Record(ctx, svc, run, buildVersion())
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Write(path, html); err != nil {
+		return fault.BadInputf("cannot write %s: %w", path, err)
+	}
+	a.notef("Wrote %s.", path)
+	return nil
+}

@@ -1,0 +1,130 @@
+// Package console shows runs in a browser: live from [Serve], or as the one file that [Record] writes.
+//
+// Both are drawn from the same templates in web/, with SVG laid out by package
+// chart. A page holds everything it needs, and reads without its script, which
+// adds only details under the pointer and live progress.
+package console
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/analysis"
+	"halvard.example/rollcall/internal/check"
+	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/service"
+)
+
+// examplesPerOwner is how many of an owner's resolvers are named.
+const examplesPerOwner = 3
+
+// A view is one run at one head of its journal. Templates call its methods for what they draw.
+type view struct {
+	Run     journal.Run
+	Report  report.Report
+	History journal.History
+	Plan    *plan.Plan
+	Check   *check.Result
+	// Steps has the baseline and every step of the plan, saved or not.
+	Steps []step
+	// Focus is the one phase in view, or nil for the whole plan.
+	Focus *step
+
+	timeline *root.Timeline
+}
+
+// steadily calls read again if the run moved on meanwhile, so that a page never
+// shows the reports of one moment under the journal head of another.
+func steadily[T any](ctx context.Context, svc service.Service, name string, read func(*view) (T, error)) (result T, err error) {
+	run, err := svc.Run(ctx, name)
+	if err != nil {
+		return result, err
+	}
+	for {
+		v, readErr := load(ctx, svc, run)
+		if readErr == nil {
+			result, readErr = read(v)
+		}
+		head := run.Head
+		if run, err = svc.Run(ctx, name); err != nil {
+			return result, err
+		}
+		if run.Head == head {
+			return result, readErr
+		}
+	}
+}
+
+func load(ctx context.Context, svc service.Service, run journal.Run) (v *view, err error) {
+	v = &view{Run: run}
+	if v.Report, err = svc.Report(ctx, run.Name); err != nil {
+		return nil, err
+	}
+	if v.History, err = svc.Journal(ctx, run.Name); err != nil {
+		return nil, err
+	}
+	if v.Plan, err = jobs.Plan(ctx, svc, run.Plan); err != nil {
+		return nil, err
+	}
+	if v.timeline, err = root.Build(v.Plan); err != nil {
+		return nil, err
+	}
+	if v.Check, err = check.Plan(v.Plan); err != nil {
+		return nil, err
+	}
+	v.Steps = v.steps()
+	return v, nil
+}
+
+// focused returns the view of one phase, or of the whole plan if the name is empty.
+func (v *view) focused(phase string) (*view, error) {
+	if phase == "" {
+		return v, nil
+	}
+	i := slices.IndexFunc(v.Steps, func(s step) bool { return s.Step == phase })
+	if i < 0 {
+		return nil, input.Unknown("phase", phase, v.Report.Steps())
+	}
+	closer := *v
+	closer.Focus = &v.Steps[i]
+	return &closer, nil
+}
+
+// window returns the time in view.
+func (v *view) window() chart.Window {
+	if v.Focus != nil {
+		return v.Focus.window()
+	}
+	return v.period(0, v.Plan.End)
+}
+
+// period returns the time between two seconds of the plan, either of which may lie outside it.
+func (v *view) period(from, to int64) chart.Window {
+	return chart.Window{From: v.Plan.Time(max(from, 0)), To: v.Plan.Time(min(to, v.Plan.End))}
+}
+
+// Computed returns the phases in view whose reports are complete.
+func (v *view) Computed() []step {
+	return slices.DeleteFunc(slices.Clone(v.Steps), func(s step) bool {
+		return !s.Complete || v.Focus != nil && s.Step != v.Focus.Step
+	})
+}
+
+// rankOwners returns nil while no report is complete.
+func rankOwners(ctx context.Context, svc service.Service, run journal.Run, lasting bool) (*analysis.Owners, error) {
+	if run.FirstUnsealed() == 0 {
+		return nil, nil
+	}
+	opened, err := records.Open(ctx, svc, run)
+	if err != nil {
+		return nil, err
+	}
+	return analysis.FindOwners(ctx, opened, analysis.OwnersQuery{Lasting: lasting, Examples: examplesPerOwner})
+}

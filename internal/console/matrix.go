@@ -1,0 +1,126 @@
+package console
+
+import (
+	"math"
+
+	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+const (
+	// roomyColumns is the most phases whose figures fit in a matrix. With more, the shades speak alone.
+	roomyColumns = 10
+	shades       = 5
+)
+
+// A matrix counts resolvers by name and phase.
+type matrix struct {
+	// Class gives the colour of its shades.
+	Class string
+	Steps []step
+	Rows  []matrixRow
+}
+
+type matrixRow struct {
+	Name, Meaning, Remedy string
+	// Most says where the name counts most, in words.
+	Most  string
+	Cells []cell
+}
+
+type cell struct {
+	// Shade runs from 0, for none, up to shades.
+	Shade           int
+	Text, Note, Tip string
+}
+
+// Dense reports whether there are too many phases to write in the cells.
+func (m matrix) Dense() bool { return len(m.Steps) > roomyColumns }
+
+// Failures is the causes of failure, the one that hurts the most users first.
+func (v *view) Failures() matrix {
+	m := v.causeMatrix("bad", func(s step) map[string]int64 { return s.Causes }, func(s step) map[string]int64 { return s.UsersByCause })
+	for _, row := range m.Rows {
+		for i, s := range m.Steps {
+			if s.Causes[row.Name] == 0 {
+				continue
+			}
+			users, c := s.UsersByCause[row.Name], &row.Cells[i]
+			c.Note, c.Tip = chart.Compact(float64(users)), tip(c.Tip, display.Plural(users, "user"))
+			if group := s.MainGroup(row.Name); group != "" {
+				c.Tip = tip(c.Tip, "mostly in "+group)
+			}
+		}
+	}
+	return m
+}
+
+// Risks is the reasons why resolvers lack the next signing key.
+func (v *view) Risks() matrix {
+	risks := func(s step) map[string]int64 { return s.Risks }
+	return v.causeMatrix("warn", risks, risks)
+}
+
+// Unknowns is the reasons why resolvers have no verdict.
+func (v *view) Unknowns() matrix {
+	unknowns := func(s step) map[string]int64 { return s.UnknownCauses }
+	return v.causeMatrix("quiet", unknowns, unknowns)
+}
+
+// Anchors is the resolvers that trust each key at the end of each phase.
+func (v *view) Anchors() matrix {
+	m := v.matrix("accent", v.keysByAge(), func(s step) map[string]int64 { return s.Trusting })
+	for r, row := range m.Rows {
+		m.Rows[r].Meaning = describeKey(v.Plan.Keys[row.Name])
+		for i, s := range m.Steps {
+			row.Cells[i].Note = display.Percent(s.Trusting[row.Name], v.Run.Resolvers)
+		}
+	}
+	return m
+}
+
+// causeMatrix ranks the causes by their highest weight in any phase.
+func (v *view) causeMatrix(class string, counts, weights func(step) map[string]int64) matrix {
+	highest := map[string]int64{}
+	for _, s := range v.Computed() {
+		for cause := range counts(s) {
+			highest[cause] = max(highest[cause], weights(s)[cause])
+		}
+	}
+	m := v.matrix(class, report.Ranked(highest), counts)
+	for i, row := range m.Rows {
+		cause := verdict.CauseNamed(row.Name)
+		m.Rows[i].Meaning, m.Rows[i].Remedy = cause.Meaning(), cause.Remedy()
+	}
+	return m
+}
+
+func (v *view) matrix(class string, names []string, counts func(step) map[string]int64) matrix {
+	m := matrix{Class: class, Steps: v.Computed()}
+	var highest int64
+	for _, s := range m.Steps {
+		for _, n := range counts(s) {
+			highest = max(highest, n)
+		}
+	}
+	for _, name := range names {
+		row := matrixRow{Name: name, Cells: make([]cell, len(m.Steps))}
+		var most int64
+		for i, s := range m.Steps {
+			n := counts(s)[name]
+			if n == 0 {
+				continue
+			}
+			// The root keeps small causes visible beside a large one.
+			shade := math.Ceil(shades * math.Sqrt(float64(n)/float64(highest)))
+			row.Cells[i] = cell{Shade: int(shade), Text: display.Count(n), Tip: tip(name+" in "+s.Step, display.Plural(n, "resolver"))}
+			if n > most {
+				most, row.Most = n, "Up to "+display.Plural(n, "resolver")+", in "+s.Step+"."
+			}
+		}
+		m.Rows = append(m.Rows, row)
+	}
+	return m
+}

@@ -1,0 +1,240 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"mime"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/analysis"
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/memo"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/service"
+)
+
+const (
+	ownersOnPage  = 100
+	matchesOnPage = 100
+	// longestRequest leaves time to compute lost verdict blocks again.
+	longestRequest = 5 * time.Minute
+)
+
+// pages answers the console's requests. It only ever reads.
+type pages struct {
+	Config
+	svc      service.Service
+	plans    *memo.Memo[string, *plan.Plan]
+	rankings *memo.Memo[rankingKey, *analysis.Owners]
+}
+
+type rankingKey struct {
+	head    string
+	lasting bool
+}
+
+func newPages(svc service.Service, cfg Config) *pages {
+	return &pages{cfg, svc, memo.New[string, *plan.Plan](256), memo.New[rankingKey, *analysis.Owners](4)}
+}
+
+// routes keeps every page in one folder, so that their links are relative and need not know the secret.
+func (p *pages) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", p.withQuorum(p.runs))
+	mux.Handle("GET /run", p.aboutRun(p.overview))
+	mux.Handle("GET /owners", p.aboutRun(p.owners))
+	mux.Handle("GET /search", p.aboutRun(p.search))
+	mux.Handle("GET /resolver", p.aboutRun(p.resolver))
+	mux.Handle("GET /journal", p.aboutRun(p.journal))
+	mux.Handle("GET /record", p.withQuorum(p.record))
+	mux.Handle("GET /progress", p.withQuorum(p.progress))
+	mux.Handle("GET /nodes", handler(p.nodes))
+	mux.Handle("GET /", handler(func(context.Context, http.ResponseWriter, url.Values) error {
+		return fault.NotFoundf("there is no such page")
+	}))
+	return mux
+}
+
+// A handler writes nothing if it returns an error, which is then shown as a page.
+type handler func(ctx context.Context, w http.ResponseWriter, query url.Values) error
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), longestRequest)
+	defer cancel()
+	err := h(ctx, w, r.URL.Query())
+	if err == nil {
+		return
+	}
+	trouble := fault.From(err)
+	if err := show(w, trouble.Kind.HTTPStatus(), page{Name: "error", Title: "Error", Refresh: trouble.Kind == fault.Unavailable, Body: trouble}); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+	}
+}
+
+func show(w http.ResponseWriter, status int, p page) error {
+	html, err := render(liveTemplates, p)
+	if err == nil {
+		send(w, status, html)
+	}
+	return err
+}
+
+func send(w http.ResponseWriter, status int, html []byte) {
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.WriteHeader(status)
+	_, _ = w.Write(html) // A browser that has left needs no answer.
+}
+
+// withQuorum gives up early on a cluster that cannot answer, instead of retrying until the request ends.
+func (p *pages) withQuorum(next handler) handler {
+	return func(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+		waiting, cancel := context.WithTimeout(ctx, p.Patience)
+		defer cancel()
+		if err := p.svc.Ready(waiting); err != nil {
+			return err
+		}
+		return next(ctx, w, query)
+	}
+}
+
+func (p *pages) aboutRun(build func(context.Context, *view, url.Values) (page, error)) handler {
+	return p.withQuorum(func(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+		built, err := steadily(ctx, p.svc, query.Get("run"), func(v *view) (page, error) {
+			built, err := build(ctx, v, query)
+			built.Title, built.Run = v.Run.Name, &v.Run
+			return built, err
+		})
+		if err != nil {
+			return err
+		}
+		return show(w, http.StatusOK, built)
+	})
+}
+
+func (p *pages) overview(_ context.Context, v *view, query url.Values) (page, error) {
+	v, err := v.focused(query.Get("phase"))
+	return page{Name: "overview", Body: v}, err
+}
+
+func (p *pages) journal(_ context.Context, v *view, _ url.Values) (page, error) {
+	return page{Name: "journal", Body: v}, nil
+}
+
+func (p *pages) owners(ctx context.Context, v *view, query url.Values) (page, error) {
+	lasting := query.Has("lasting")
+	ranking, err := p.rankings.Get(rankingKey{v.Run.Head, lasting}, func() (*analysis.Owners, error) {
+		return rankOwners(ctx, p.svc, v.Run, lasting)
+	})
+	return page{Name: "owners", Body: ownersView{v, ranking, lasting, ownersOnPage}}, err
+}
+
+func (p *pages) resolver(ctx context.Context, v *view, query url.Values) (page, error) {
+	told, err := p.svc.Explain(ctx, v.Run.Name, query.Get("id"))
+	return page{Name: "resolver", Body: storyView{v, told}}, err
+}
+
+// search goes straight to the story if the text is a resolver's id.
+func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, error) {
+	text := strings.TrimSpace(query.Get("q"))
+	opened, err := records.Open(ctx, p.svc, v.Run)
+	if err != nil {
+		return page{}, err
+	}
+	if _, isID, err := opened.Job.Roster().Find(text); err != nil {
+		return page{}, err
+	} else if isID {
+		return p.resolver(ctx, v, url.Values{"id": {text}})
+	}
+	matches, err := analysis.Search(ctx, opened, text, matchesOnPage)
+	return page{Name: "search", Query: text, Body: matches}, err
+}
+
+func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+	html, err := Record(ctx, p.svc, query.Get("run"), p.Release)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": query.Get("run") + ".html"}))
+	send(w, http.StatusOK, html)
+	return nil
+}
+
+func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+	after, err := strconv.ParseUint(query.Get("after"), 10, 64)
+	if err != nil {
+		return fault.BadInputf("after must be a version of the journal")
+	}
+	progress, err := p.svc.Watch(ctx, query.Get("run"), after)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	return json.NewEncoder(w).Encode(map[string]any{"head": progress.Run.Head, "fraction": progress.Fraction})
+}
+
+type runList struct {
+	Runs []listedRun
+	// Hidden counts the runs of sweeps that are left out.
+	Hidden int
+}
+
+type listedRun struct {
+	journal.Run
+	Standing badge
+	// Track has a badge for each phase, whose text is its tip.
+	Track []badge
+}
+
+func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+	runs, err := p.svc.Runs(ctx)
+	if err != nil {
+		return err
+	}
+	var list runList
+	for _, run := range slices.Backward(runs) {
+		if run.Background && !query.Has("all") {
+			list.Hidden++
+			continue
+		}
+		planned, err := p.plans.Get(run.Plan, func() (*plan.Plan, error) { return jobs.Plan(ctx, p.svc, run.Plan) })
+		if err != nil {
+			return err
+		}
+		list.Runs = append(list.Runs, listedRun{run, runStanding(run, planned), track(run, planned)})
+	}
+	return show(w, http.StatusOK, page{Name: "runs", Title: "Runs", Refresh: true, Body: list})
+}
+
+// A roleList is the nodes of one role.
+type roleList struct {
+	Role  string
+	Up    int
+	Nodes []service.Node
+}
+
+func (p *pages) nodes(ctx context.Context, w http.ResponseWriter, _ url.Values) error {
+	status, err := p.svc.Status(ctx)
+	if err != nil {
+		return err
+	}
+	var roles []*roleList
+	for _, node := range status.Nodes {
+		if len(roles) == 0 || roles[len(roles)-1].Role != node.Role {
+			roles = append(roles, &roleList{Role: node.Role})
+		}
+		role := roles[len(roles)-1]
+		role.Nodes = append(role.Nodes, node)
+		if node.Up {
+			role.Up++
+		}
+	}
+	return show(w, http.StatusOK, page{Name: "nodes", Title: "Nodes", Refresh: true, Body: roles})
+}

@@ -1,0 +1,63 @@
+package console
+
+import (
+	"context"
+	"time"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service"
+)
+
+const (
+	ownersInRecord  = 15
+	storiesInRecord = 3
+)
+
+// A record is every view of one run.
+type record struct {
+	*view
+	// CloseUp is the view of the worst step, or nil if nobody fails.
+	CloseUp *view
+	Owners  ownersView
+	Stories []storyView
+	// Withheld says why there are no owners and stories, if this release cannot work them out.
+	Withheld *fault.Error
+	Release  string
+	Written  time.Time
+}
+
+// Record returns a run as one HTML file that needs nothing else. It names the release that wrote it.
+func Record(ctx context.Context, svc service.Service, name, release string) ([]byte, error) {
+	return steadily(ctx, svc, name, func(v *view) (_ []byte, err error) {
+		r := &record{view: v, Release: release, Written: time.Now().Truncate(time.Second)}
+		if worst := v.Worst(); worst != nil {
+			if r.CloseUp, err = v.focused(worst.Step); err != nil {
+				return nil, err
+			}
+		}
+		if err := jobs.CheckModel(v.Run.Inputs); err != nil {
+			r.Withheld = fault.From(err)
+		} else if err := r.addOwners(ctx, svc); err != nil {
+			return nil, err
+		}
+		return render(recordTemplates, page{Name: "record", Title: name, Body: r})
+	})
+}
+
+// addOwners ranks the owners, and tells the story of the largest resolver of each of the first few.
+func (r *record) addOwners(ctx context.Context, svc service.Service) error {
+	ranking, err := rankOwners(ctx, svc, r.Run, false)
+	r.Owners = ownersView{view: r.view, Ranking: ranking, shown: ownersInRecord}
+	if ranking == nil {
+		return err
+	}
+	for _, owner := range first(ranking.Owners, storiesInRecord) {
+		told, err := svc.Explain(ctx, r.Run.Name, owner.Findings[0].ID)
+		if err != nil {
+			return err
+		}
+		r.Stories = append(r.Stories, storyView{r.view, told})
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package console
+
+import (
+	"crypto/sha256"
+	"embed"
+	"encoding/base64"
+	"html/template"
+	"strings"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/story"
+)
+
+var (
+	//go:embed web/*.html
+	templateFiles embed.FS
+	//go:embed web/console.css
+	styleSheet template.CSS
+	//go:embed web/console.js
+	script template.JS
+)
+
+// Templates are parsed at first use, so that other commands do not pay for them.
+var (
+	liveTemplates   = parse(true)
+	recordTemplates = parse(false)
+)
+
+// A page is what the frame needs to know about its Body, which the template of that Name draws.
+type page struct {
+	Name, Title string
+	// Run is the run that the page is about, if any. The page is drawn again when that run's head moves.
+	Run *journal.Run
+	// Query is the text in the search box.
+	Query string
+	// Refresh has the page drawn again every few seconds.
+	Refresh bool
+	Body    any
+}
+
+// contentPolicy lets a page use its own style sheet and script, and load nothing.
+func contentPolicy() string {
+	hash := func(text string) string {
+		sum := sha256.Sum256([]byte(text))
+		return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
+	}
+	return "default-src 'none'; style-src " + hash(string(styleSheet)) + "; script-src " + hash(string(script)) +
+		"; img-src data:; connect-src 'self'; form-action 'self'; base-uri 'none'"
+}
+
+// parse prepares the templates. Only live pages link to other pages.
+func parse(live bool) func() *template.Template {
+	return sync.OnceValue(func() *template.Template {
+		return template.Must(template.New("").Funcs(template.FuncMap{
+			"live":       func() bool { return live },
+			"policy":     contentPolicy,
+			"styleSheet": func() template.CSS { return styleSheet },
+			"script":     func() template.JS { return script },
+
+			"count":    display.Count[int64],
+			"plural":   display.Plural[int64],
+			"several":  display.Plural[int],
+			"percent":  display.Percent,
+			"share":    input.FormatShare,
+			"duration": display.Duration,
+			"date":     display.Time,
+			"moment":   func(t time.Time) string { return t.UTC().Format(time.DateTime) },
+			"argument": display.Argument,
+			"join":     strings.Join,
+			"abridge":  story.Abridge,
+			"add":      func(a, b int) int { return a + b },
+		}).ParseFS(templateFiles, "web/*.html"))
+	})
+}
+
+// render draws a page. The templates keep users' text from becoming markup,
+// and SafeLines keeps control characters from hiding or reordering it.
+func render(templates func() *template.Template, p page) ([]byte, error) {
+	var out strings.Builder
+	if err := templates().ExecuteTemplate(&out, "frame", p); err != nil {
+		return nil, err
+	}
+	return []byte(display.SafeLines(out.String())), nil
+}

@@ -1,0 +1,63 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/analysis"
+	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/story"
+)
+
+// An ownersView is the top of the ranking of owners. Its Ranking is nil while no report is complete.
+type ownersView struct {
+	*view
+	Ranking *analysis.Owners
+	// Lasting is set if resolvers that recover are left out.
+	Lasting bool
+	shown   int
+}
+
+// Top returns the owners that are listed.
+func (o ownersView) Top() []*analysis.Owner { return first(o.Ranking.Owners, o.shown) }
+
+// Meter shows an owner's users by trouble, on the scale of the first owner's.
+func (o ownersView) Meter(owner *analysis.Owner) *chart.Meter {
+	return chart.NewMeter(o.Ranking.Owners[0].Users).
+		Add("bad", owner.Broken.Users).Add("warn", owner.AtRisk.Users).Add("accent", owner.Interrupted.Users)
+}
+
+// A storyView is one resolver's story in its run.
+type storyView struct {
+	*view
+	Story *story.Story
+}
+
+// Chart draws the resolver's verdicts under the root's keys, and a lane of events for each way in which it may behave.
+func (s storyView) Chart() *chart.Chart {
+	keys := s.keysByAge()
+	lanes := append(slices.Clip(keys), "verdict")
+	for i := range s.Story.Behaviours {
+		if len(s.Story.Behaviours) == 1 {
+			lanes = append(lanes, "events")
+		} else {
+			lanes = append(lanes, fmt.Sprint("no. ", i+1))
+		}
+	}
+	c := s.overTime("The resolver's life beside the keys", lanePixels*len(lanes), chart.Lanes(lanes))
+	s.drawKeys(c, keys)
+	for i, phase := range s.Story.Phases {
+		about := tip(phase.Step, phase.Verdict, cmp.Or(phase.Cause, phase.Risk))
+		c.Span("verdict verdict-"+phase.Verdict, len(keys), s.Steps[i].window(), phase.Verdict, about)
+	}
+	for i, behaviour := range s.Story.Behaviours {
+		for _, event := range behaviour.Events {
+			if event.Kind != story.Step {
+				c.Dot(string(event.Kind), chart.Point{At: event.At, Value: float64(len(keys) + 1 + i), Tip: tip(event.At.Format(time.DateTime), event.Text)})
+			}
+		}
+	}
+	return c
+}

@@ -1,0 +1,177 @@
+package console
+
+import (
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/check"
+	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/report"
+)
+
+// A step is one phase of the plan, with its report as far as there is one.
+type step struct {
+	report.Phase
+	Action       string
+	Irreversible bool
+	Saved        bool
+	Standing     badge
+	// SafePoint is set if the journal holds a safe point before the step.
+	SafePoint bool
+}
+
+func (v *view) steps() []step {
+	steps := make([]step, len(v.timeline.Phases))
+	for i, phase := range v.timeline.Phases {
+		s := step{Action: "before the first step", Saved: i < len(v.Report.Phases), SafePoint: v.hasSafePoint(phase.Step)}
+		s.Standing = phaseStanding(v.Run, v.Plan, i)
+		if s.Saved {
+			s.Phase = v.Report.Phases[i]
+		} else {
+			s.Step, s.From, s.To = phase.Step, v.Plan.Time(phase.From), v.Plan.Time(phase.To)
+		}
+		if i > 0 {
+			s.Action, s.Irreversible = action(v.Plan.Steps[i-1]), v.Plan.Steps[i-1].Irreversible()
+		}
+		steps[i] = s
+	}
+	return steps
+}
+
+func (v *view) hasSafePoint(step string) bool {
+	obsolete := v.History.SupersededBy()
+	return slices.ContainsFunc(v.History.Entries, func(e journal.Entry) bool {
+		return e.Kind == journal.KindSafePoint && e.Step == step && obsolete[e.Seq] == 0
+	})
+}
+
+// action words what a step does: "publish K2; sign with K1, K2".
+func action(s plan.Step) string {
+	var parts []string
+	add := func(verb string, keys []string) {
+		if len(keys) > 0 {
+			parts = append(parts, verb+" "+strings.Join(keys, ", "))
+		}
+	}
+	add("publish", s.Publish)
+	add("sign with", s.Sign)
+	add("revoke", s.Revoke)
+	add("remove", s.Remove)
+	add("destroy", s.Destroy)
+	if s.DNSKEYTTL > 0 {
+		parts = append(parts, "set the TTL to "+display.Duration(s.DNSKEYTTL))
+	}
+	if len(parts) == 0 {
+		return "checkpoint"
+	}
+	return strings.Join(parts, "; ")
+}
+
+func (s step) window() chart.Window { return chart.Window{From: s.From, To: s.To} }
+
+// Seconds is the length of the phase.
+func (s step) Seconds() int64 { return s.To.Unix() - s.From.Unix() }
+
+// A badge is a word with the class that colours it.
+type badge struct{ Class, Text string }
+
+func decisionBadge(decision report.Decision) badge {
+	classes := map[report.Decision]string{report.Go: "good", report.NoGo: "bad", report.Undecided: "warn"}
+	return badge{classes[decision], string(decision)}
+}
+
+// phaseStanding is a phase's decision, or the reason why it has none.
+func phaseStanding(run journal.Run, p *plan.Plan, phase int) badge {
+	seal := run.Phases[phase].Seal
+	switch {
+	case phase > run.Saved:
+		return badge{"planned", "planned"}
+	case seal == nil && run.Alarm != "":
+		return badge{"planned", "stopped"}
+	case seal == nil:
+		return badge{"busy", "computing"}
+	case p.Limits == nil:
+		return badge{"quiet", "no limits"}
+	}
+	return decisionBadge(seal.Decision)
+}
+
+func track(run journal.Run, p *plan.Plan) []badge {
+	badges := make([]badge, len(run.Phases))
+	for i, phase := range run.Phases {
+		standing := phaseStanding(run, p, i)
+		badges[i] = badge{standing.Class, tip(phase.Step, standing.Text)}
+	}
+	return badges
+}
+
+func runStanding(run journal.Run, p *plan.Plan) badge {
+	switch {
+	case run.Alarm != "":
+		return badge{"bad", "alarm"}
+	case run.Pending():
+		return badge{"busy", "computing"}
+	case p.Limits == nil:
+		return badge{"quiet", "no limits"}
+	}
+	return decisionBadge(run.Decision())
+}
+
+// Standing is the least favourable decision so far, or the reason why there is none.
+func (v *view) Standing() badge { return runStanding(v.Run, v.Plan) }
+
+// Deciding returns the first step that has the run's decision, or nil for a go and for a plan without limits.
+func (v *view) Deciding() *step {
+	decision := v.Run.Decision()
+	i := slices.IndexFunc(v.Steps, func(s step) bool { return s.Limit != nil && s.Decision == decision })
+	if i < 0 || decision == report.Go {
+		return nil
+	}
+	return &v.Steps[i]
+}
+
+// Worst returns the phase that does the most harm, or nil if nobody fails.
+func (v *view) Worst() *report.Phase {
+	if worst, ok := v.Report.Worst(); ok {
+		return &worst
+	}
+	return nil
+}
+
+// Verdicts shows how the step's resolvers divide.
+func (s step) Verdicts() *chart.Meter {
+	return chart.NewMeter(s.Validates+s.Fails+s.Unknown).Add("bad", s.Fails).Add("quiet", s.Unknown).Add("good", s.Validates)
+}
+
+// LimitMeter shows a step's users against the limit, on one scale for all steps.
+func (v *view) LimitMeter(s step) *chart.Meter {
+	whole := s.Limit.UsersAllowed + s.Limit.UsersAllowed/4
+	for _, other := range v.Computed() {
+		if other.Limit != nil {
+			whole = max(whole, other.Limit.UsersFailing+other.Limit.UsersUnknown)
+		}
+	}
+	return chart.NewMeter(whole).Add("bad", s.Limit.UsersFailing).Add("quiet", s.Limit.UsersUnknown).Against(s.Limit.UsersAllowed)
+}
+
+// A brokenRule is the first of a rule's findings, since one setting can break a rule at every roll.
+type brokenRule struct {
+	check.Finding
+	Repeats int
+}
+
+// BrokenRules returns the timing rules that the plan breaks, errors first.
+func (v *view) BrokenRules() []brokenRule {
+	var rules []brokenRule
+	for _, finding := range v.Check.Findings {
+		if i := slices.IndexFunc(rules, func(r brokenRule) bool { return r.Rule == finding.Rule }); i >= 0 {
+			rules[i].Repeats++
+		} else {
+			rules = append(rules, brokenRule{Finding: finding})
+		}
+	}
+	return rules
+}

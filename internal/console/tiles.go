@@ -1,0 +1,57 @@
+package console
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/internal/check"
+	"halvard.example/rollcall/internal/display"
+)
+
+// A tile is one headline figure.
+type tile struct{ Class, Label, Value, Note string }
+
+// Tiles returns the highest figures of the phases in view.
+func (v *view) Tiles() []tile {
+	steps := v.Computed()
+	if len(steps) == 0 {
+		return nil
+	}
+	most := func(class, label string, whole int64, count func(step) int64) tile {
+		s := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(count(a), count(b)) })
+		if count(s) == 0 {
+			return tile{"good", label, "0", "none"}
+		}
+		return tile{class, label, display.Count(count(s)), display.Percent(count(s), whole) + " in " + s.Step}
+	}
+	return []tile{
+		most("bad", "Resolvers failing", v.Run.Resolvers, func(s step) int64 { return s.Fails }),
+		most("bad", "Users failing", v.Run.Users, func(s step) int64 { return s.UsersFailing }),
+		most("warn", "Resolvers at risk", v.Run.Resolvers, func(s step) int64 { return s.AtRisk }),
+		most("quiet", "Resolvers unknown", v.Run.Resolvers, func(s step) int64 { return s.Unknown }),
+		sizeTile(steps),
+		v.dropsTile(),
+	}
+}
+
+func sizeTile(steps []step) tile {
+	largest := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(a.ResponseBytes, b.ResponseBytes) }).ResponseBytes
+	t := tile{"good", "Largest response", display.Count(largest), "bytes, within " + display.Count(check.CommonBuffer)}
+	if largest > check.CommonBuffer {
+		t.Class, t.Note = "warn", "bytes, over "+display.Count(check.CommonBuffer)
+	}
+	return t
+}
+
+func (v *view) dropsTile() tile {
+	var dropped, sites int64
+	for _, site := range v.siteLoads() {
+		if n := site.Lanes[0].Dropped + site.Lanes[1].Dropped; n > 0 {
+			dropped, sites = dropped+n, sites+1
+		}
+	}
+	if dropped == 0 {
+		return tile{"good", "Attempts dropped", "0", "no site overloaded"}
+	}
+	return tile{"bad", "Attempts dropped", display.Count(dropped), display.Plural(sites, "site") + " overloaded"}
+}

@@ -1,0 +1,120 @@
+// Adds details under the pointer, and keeps live pages current. Every page reads without it.
+
+/** @typedef {{x: number, y: number, tip: string}} Probe A sample of a curve, placed in percent. */
+/** @typedef {{head: string, fraction: number}} Progress */
+
+const tip = /** @type {HTMLElement} */ (document.getElementById("tip"));
+
+/** @type {WeakMap<SVGElement, Probe[]>} */
+const probesByChart = new WeakMap();
+
+/**
+ * @param {SVGElement} chart
+ * @param {number} x
+ * @returns {Probe | undefined} the nearest sample, unless x is well beyond the curve's end
+ */
+function nearestProbe(chart, x) {
+  /** @type {Probe[]} */
+  const probes = probesByChart.get(chart) ?? JSON.parse(chart.dataset.probes ?? "[]");
+  probesByChart.set(chart, probes);
+  const last = probes.at(-1);
+  if (!last || x > last.x + 3) return undefined;
+  return probes.reduce((best, probe) => (Math.abs(probe.x - x) < Math.abs(best.x - x) ? probe : best));
+}
+
+/**
+ * Draws a cursor through the chart and those that share its time axis.
+ * @param {SVGElement} chart
+ * @param {number} clientX
+ * @returns {string | undefined} what to say about that moment
+ */
+function followPointer(chart, clientX) {
+  const box = chart.getBoundingClientRect();
+  const pointer = (100 * (clientX - box.left)) / box.width;
+  const probe = nearestProbe(chart, pointer);
+  const x = `${probe?.x ?? pointer}%`;
+  for (const line of (chart.closest(".stack, .site") ?? chart).querySelectorAll("line.cursor")) {
+    line.setAttribute("x1", x);
+    line.setAttribute("x2", x);
+    line.classList.add("shown");
+  }
+  const dot = chart.querySelector("circle.cursor");
+  if (probe && dot) {
+    dot.setAttribute("cx", x);
+    dot.setAttribute("cy", `${probe.y}%`);
+    dot.classList.add("shown");
+  }
+  return probe?.tip;
+}
+
+function hideDetails() {
+  tip.hidden = true;
+  for (const cursor of document.querySelectorAll(".cursor.shown")) cursor.classList.remove("shown");
+}
+
+/** @param {PointerEvent} event */
+function showDetails(event) {
+  hideDetails();
+  if (!(event.target instanceof Element)) return;
+  const chart = event.target.closest("svg.chart");
+  const sample = chart instanceof SVGElement ? followPointer(chart, event.clientX) : undefined;
+  const text = event.target.closest("[data-tip]")?.getAttribute("data-tip") ?? sample;
+  if (!text) return;
+  tip.textContent = text;
+  tip.hidden = false;
+  const { clientWidth, clientHeight } = document.documentElement;
+  const left = beside(event.clientX, tip.offsetWidth, clientWidth);
+  const top = beside(event.clientY, tip.offsetHeight, clientHeight);
+  tip.style.translate = `${left}px ${top}px`;
+}
+
+/**
+ * Places something just after the pointer, or before it if there is no room.
+ * @param {number} pointer
+ * @param {number} size
+ * @param {number} room
+ */
+function beside(pointer, size, room) {
+  const gap = 14;
+  return pointer + gap + size < room ? pointer + gap : Math.max(pointer - gap - size, 0);
+}
+
+/**
+ * Replaces the page's content if it has changed. The server has escaped all users' text.
+ * @param {HTMLElement} main
+ */
+async function redraw(main) {
+  const response = await fetch(location.href);
+  const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
+  if (!fresh) throw new Error(`the console answered ${response.status}`);
+  if (!fresh.isEqualNode(main)) main.replaceWith(fresh);
+}
+
+/** @param {HTMLElement} main */
+async function update(main) {
+  const { run, head, version } = main.dataset;
+  if (run === undefined) return redraw(main);
+  const response = await fetch(`progress?${new URLSearchParams({ run, after: version ?? "0" })}`);
+  /** @type {Progress} */
+  const progress = await response.json();
+  if (progress.head !== head) return redraw(main);
+  main.querySelector("progress")?.setAttribute("value", String(progress.fraction));
+}
+
+async function stayCurrent() {
+  const main = document.querySelector("main[data-run], main[data-refresh]");
+  const offline = document.getElementById("offline");
+  if (!(main instanceof HTMLElement) || !offline) return;
+  if (!document.hidden) {
+    offline.hidden = await update(main).then(
+      () => true,
+      () => false,
+    );
+  }
+  setTimeout(stayCurrent, main.querySelector("progress") ? 250 : 2000);
+}
+
+document.addEventListener("pointermove", showDetails);
+document.addEventListener("pointerdown", showDetails);
+document.addEventListener("scroll", hideDetails, true);
+setTimeout(stayCurrent, 250);
