@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +34,7 @@ type cluster struct {
 	store   *journal.Store
 	service *service.Local
 	names   []string // of the coordinators, which are also their addresses
+	dials   atomic.Int64
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -60,6 +63,13 @@ func newCluster(t *testing.T, coordinators, workers int) *cluster {
 	}
 	c.awaitWorkers(workers)
 	return c
+}
+
+// inCluster runs a test on a clock that stands still while anything computes, so that a busy machine cannot upset it.
+func inCluster(t *testing.T, coordinators, workers int, test func(*testing.T, *cluster)) {
+	// The journal's compressor makes its channels on first use, and they must belong to no one test.
+	must(journal.Sealing{Seals: make([]journal.Seal, 1)}.Pack())(t)
+	synctest.Test(t, func(t *testing.T) { test(t, newCluster(t, coordinators, workers)) })
 }
 
 func must[T any](value T, err error) func(*testing.T) T {
@@ -121,6 +131,7 @@ func (c *cluster) dialer(serve func(*coordinator.Coordinator, context.Context, *
 		if n == nil || n.ctx.Err() != nil || ctx.Err() != nil {
 			return nil, net.ErrClosed
 		}
+		c.dials.Add(1)
 		near, far := net.Pipe()
 		go serve(n.Coordinator, n.ctx, link.Over(far))
 		return near, nil
@@ -184,9 +195,9 @@ func (c *cluster) finish(name string) journal.Run {
 	return run
 }
 
-// metric sums the first coordinator's counters of one name whose label, if they have one, has this value.
-func (c *cluster) metric(name, label string) (sum int) {
-	for _, family := range must(c.node(first).metrics.Gather())(c.t) {
+// metric sums a node's counters of one name whose label, if they have one, has this value.
+func (c *cluster) metric(node, name, label string) (sum int) {
+	for _, family := range must(c.node(node).metrics.Gather())(c.t) {
 		for _, m := range family.GetMetric() {
 			if family.GetName() == "rollcall_"+name && (label == "" || m.GetLabel()[0].GetValue() == label) {
 				sum += int(m.GetCounter().GetValue())

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/plan"
@@ -57,18 +59,19 @@ func (c *cluster) finishExample() journal.Run {
 }
 
 func TestRunWaitsForAWorkerOfItsModel(t *testing.T) {
-	c := newCluster(t, 1, 0)
-	other := c.impostor("another")
-	c.submitExample()
-	c.until("the claim", func() bool { return len(c.node(first).Leading()) == 1 })
-	c.startWorker("late")
-	c.finishExample()
-	other.Close()
-	for m, err := other.Receive(); err == nil; m, err = other.Receive() {
-		if m.Assign != nil {
-			t.Error("a worker of another model was given work")
+	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+		other := c.impostor("another")
+		c.submitExample()
+		c.until("the claim", func() bool { return len(c.node(first).Leading()) == 1 })
+		c.startWorker("late")
+		c.finishExample()
+		other.Close()
+		for m, err := other.Receive(); err == nil; m, err = other.Receive() {
+			if m.Assign != nil {
+				t.Error("a worker of another model was given work")
+			}
 		}
-	}
+	})
 }
 
 func TestWorkOfAFaultyWorkerIsDoneByOthers(t *testing.T) {
@@ -87,58 +90,61 @@ func TestWorkOfAFaultyWorkerIsDoneByOthers(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 1, 2)
-			faulty := c.impostor(jobs.Model)
-			c.awaitWorkers(3)
-			c.submitExample()
-			fault(c, faulty, c.nextAssign(faulty))
-			c.finishExample()
+			inCluster(t, 1, 2, func(_ *testing.T, c *cluster) {
+				faulty := c.impostor(jobs.Model)
+				c.awaitWorkers(3)
+				c.submitExample()
+				fault(c, faulty, c.nextAssign(faulty))
+				c.finishExample()
+			})
 		})
 	}
 }
 
 func TestRunOutlivesItsCoordinator(t *testing.T) {
-	c := newCluster(t, 3, 0)
-	c.submitExample()
-	c.until("the claim", func() bool { return c.run("run").Coordinator != "" })
-	old := c.run("run").Coordinator
-	c.node(old).stop()
-	c.startWorker("a")
-	c.startWorker("b")
-	if run := c.finishExample(); run.Coordinator == old {
-		t.Errorf("%s is still the leader", old)
-	}
+	inCluster(t, 3, 0, func(t *testing.T, c *cluster) {
+		c.submitExample()
+		c.until("the claim", func() bool { return c.run("run").Coordinator != "" })
+		old := c.run("run").Coordinator
+		c.node(old).stop()
+		c.startWorker("a")
+		c.startWorker("b")
+		if run := c.finishExample(); run.Coordinator == old {
+			t.Errorf("%s is still the leader", old)
+		}
+	})
 }
 
 func TestWorkersLeaveADeadCoordinator(t *testing.T) {
-	c := newCluster(t, 2, 6)
-	c.node("coordinator-1").stop()
-	c.until("the move", func() bool {
-		return len(slices.DeleteFunc(c.node(first).Workers(), func(w link.Node) bool { return !w.Up || w.Coordinator != first })) == 6
+	inCluster(t, 2, 6, func(_ *testing.T, c *cluster) {
+		c.node("coordinator-1").stop()
+		c.until("the move", func() bool {
+			return len(slices.DeleteFunc(c.node(first).Workers(), func(w link.Node) bool { return !w.Up || w.Coordinator != first })) == 6
+		})
 	})
 }
 
 func TestOnlyChangedPhasesAreComputed(t *testing.T) {
 	for _, restart := range []string{"none", "with its disk", "without its disk"} {
 		t.Run(restart, func(t *testing.T) {
-			c := newCluster(t, 1, 2)
-			c.submitExample()
-			c.finish("run")
-			if restart != "none" {
-				c.node(first).stop()
-				if restart == "without its disk" {
-					must(0, os.RemoveAll(filepath.Join(c.dir, first)))(t)
+			inCluster(t, 1, 2, func(t *testing.T, c *cluster) {
+				c.submitExample()
+				c.finish("run")
+				if restart != "none" {
+					c.node(first).stop()
+					if restart == "without its disk" {
+						must(0, os.RemoveAll(filepath.Join(c.dir, first)))(t)
+					}
+					c.startCoordinator(first)
 				}
-				c.startCoordinator(first)
-			}
-			before := c.metric("coordinator_phases_total", "computed")
-			longer := must(json.Marshal(parsePlan(t, strings.Replace(servicetest.Plan, "120d", "130d", 1))))(t)
-			must(c.service.Amend(c.ctx, service.AmendRequest{Run: "run", Plan: longer}))(t)
-			c.finishExample()
-			if computed := c.metric("coordinator_phases_total", "computed") - before; computed != 1 {
-				t.Errorf("a later end had %d phases computed", computed)
-			}
+				before := c.metric(first, "coordinator_phases_total", "computed")
+				longer := must(json.Marshal(parsePlan(t, strings.Replace(servicetest.Plan, "120d", "130d", 1))))(t)
+				must(c.service.Amend(c.ctx, service.AmendRequest{Run: "run", Plan: longer}))(t)
+				c.finishExample()
+				if computed := c.metric(first, "coordinator_phases_total", "computed") - before; computed != 1 {
+					t.Errorf("a later end had %d phases computed", computed)
+				}
+			})
 		})
 	}
 }
@@ -146,7 +152,7 @@ func TestOnlyChangedPhasesAreComputed(t *testing.T) {
 // readBlocks reads the last phase, and returns how many of its blocks had to be rebuilt.
 func (c *cluster) readBlocks(run journal.Run) int {
 	c.t.Helper()
-	before, phase := c.metric("coordinator_blocks_rebuilt_total", ""), len(run.Phases)-1
+	before, phase := c.metric(first, "coordinator_blocks_rebuilt_total", ""), len(run.Phases)-1
 	blocks := must(c.node(first).Blocks(c.ctx, run.Inputs, phase, run.Phases[phase].Seal.Digest))(c.t)
 	job := must(jobs.Load(c.ctx, c.store, run.Inputs))(c.t)
 	records := 0
@@ -156,58 +162,107 @@ func (c *cluster) readBlocks(run journal.Run) int {
 	if int64(records) != run.Resolvers {
 		c.t.Errorf("read %d records of %d", records, run.Resolvers)
 	}
-	return c.metric("coordinator_blocks_rebuilt_total", "") - before
+	return c.metric(first, "coordinator_blocks_rebuilt_total", "") - before
 }
 
 func TestBlocksSurviveDamageAndTheirWorkers(t *testing.T) {
-	c := newCluster(t, 1, 1)
-	c.submitExample()
-	run := c.finish("run")
-	if rebuilt := c.readBlocks(run); rebuilt != 0 {
-		t.Errorf("rebuilt %d blocks that were on disk", rebuilt)
-	}
+	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.submitExample()
+		run := c.finish("run")
+		if rebuilt := c.readBlocks(run); rebuilt != 0 {
+			t.Errorf("rebuilt %d blocks that were on disk", rebuilt)
+		}
 
-	c.node("worker-0").stop()
-	c.awaitWorkers(0)
-	for _, path := range must(filepath.Glob(filepath.Join(c.dir, "worker-0", "blocks", "*")))(t) {
-		data := must(os.ReadFile(path))(t)
-		data[len(data)-6] ^= 1
-		must(0, os.WriteFile(path, data, 0o600))(t)
-	}
-	c.startWorker("worker-0")
-	c.awaitWorkers(1)
-	if damaged, again := c.readBlocks(run), c.readBlocks(run); damaged != 1 || again != 0 {
-		t.Errorf("rebuilt %d blocks for one that was damaged, and then %d more", damaged, again)
-	}
+		c.node("worker-0").stop()
+		c.awaitWorkers(0)
+		for _, path := range must(filepath.Glob(filepath.Join(c.dir, "worker-0", "blocks", "*")))(t) {
+			data := must(os.ReadFile(path))(t)
+			data[len(data)-6] ^= 1
+			must(0, os.WriteFile(path, data, 0o600))(t)
+		}
+		c.startWorker("worker-0")
+		c.awaitWorkers(1)
+		if damaged, again := c.readBlocks(run), c.readBlocks(run); damaged != 1 || again != 0 {
+			t.Errorf("rebuilt %d blocks for one that was damaged, and then %d more", damaged, again)
+		}
 
-	c.node("worker-0").stop()
-	c.awaitWorkers(0)
-	if rebuilt := c.readBlocks(run); rebuilt < 4 {
-		t.Errorf("rebuilt %d blocks with no worker left", rebuilt)
-	}
+		c.node("worker-0").stop()
+		c.awaitWorkers(0)
+		if rebuilt := c.readBlocks(run); rebuilt < 4 {
+			t.Errorf("rebuilt %d blocks with no worker left", rebuilt)
+		}
+	})
 }
 
 func TestLostCutoffsAreComputedAgain(t *testing.T) {
-	c := newCluster(t, 1, 1)
-	c.submitExample()
-	run := c.finish("run")
-	c.node(first).stop()
-	must(0, os.RemoveAll(filepath.Join(c.dir, first)))(t)
-	c.startCoordinator(first)
-	hash := run.Phases[2].Seal.CutoffsHash
-	if cutoffs := must(c.node(first).Cutoffs(c.ctx, run.Inputs, 2, hash))(t); journal.Hash(cutoffs) != hash {
-		t.Error("they differ from the sealed ones")
-	}
+	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.submitExample()
+		run := c.finish("run")
+		c.node(first).stop()
+		must(0, os.RemoveAll(filepath.Join(c.dir, first)))(t)
+		c.startCoordinator(first)
+		hash := run.Phases[2].Seal.CutoffsHash
+		if cutoffs := must(c.node(first).Cutoffs(c.ctx, run.Inputs, 2, hash))(t); journal.Hash(cutoffs) != hash {
+			t.Error("they differ from the sealed ones")
+		}
+	})
 }
 
 func TestNothingIsHandedOutAgainstTheSeal(t *testing.T) {
-	c := newCluster(t, 1, 1)
-	c.submitExample()
-	run := c.finish("run")
-	if _, err := c.node(first).Blocks(c.ctx, run.Inputs, 0, "another digest"); !errors.Is(err, dispatch.ErrConflict) {
-		t.Errorf("blocks: got %v", err)
-	}
-	if _, err := c.node(first).Cutoffs(c.ctx, run.Inputs, 0, "another hash"); !errors.Is(err, dispatch.ErrConflict) {
-		t.Errorf("cut-offs: got %v", err)
-	}
+	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.submitExample()
+		run := c.finish("run")
+		if _, err := c.node(first).Blocks(c.ctx, run.Inputs, 0, "another digest"); !errors.Is(err, dispatch.ErrConflict) {
+			t.Errorf("blocks: got %v", err)
+		}
+		if _, err := c.node(first).Cutoffs(c.ctx, run.Inputs, 0, "another hash"); !errors.Is(err, dispatch.ErrConflict) {
+			t.Errorf("cut-offs: got %v", err)
+		}
+	})
+}
+
+// A storm takes several rounds. The worker here does the first slowly, and the leader dies in the second.
+func TestSuccessorSkipsTheRoundsItWasHanded(t *testing.T) {
+	inCluster(t, 2, 0, func(t *testing.T, c *cluster) {
+		gated := c.impostor(jobs.Model)
+		go func() {
+			for link.Sleep(c.ctx, dispatch.TickEvery) {
+				gated.Send(link.Message{})
+			}
+		}()
+		c.awaitWorkers(1)
+		time.Sleep(time.Second) // for the coordinators to hear that both are able
+		starved := parsePlan(t, servicetest.Plan+"sites: [{name: only, udp_per_second: 2}]\n")
+		c.submit("run", starved, must(population.Parse("population.yaml", []byte("groups: [{name: all, count: 20, restarts: [{at: 5d}]}]")))(t), 1)
+
+		assign := c.nextAssign(gated)
+		job := must(jobs.Load(c.ctx, c.store, assign.Inputs))(t)
+		result := must(job.Compute(c.ctx, assign.Task, engine.Range(assign.Shards), engine.Options{}))(t)
+		time.Sleep(200 * time.Millisecond)
+		gated.Send(link.Message{Reply: &link.Reply{Ticket: assign.Ticket, Answer: link.Answer{Result: result}}})
+		c.nextAssign(gated)
+		time.Sleep(200 * time.Millisecond)
+
+		c.node(c.run("run").Coordinator).stop()
+		gated.Close()
+		c.startWorker("real")
+		if run := c.finishExample(); c.metric(run.Coordinator, "coordinator_rounds_inherited_total", "") != 1 {
+			t.Error("the first round was computed again")
+		}
+	})
+}
+
+func TestRestingWorkersStayAndAnswerAtOnce(t *testing.T) {
+	inCluster(t, 2, 100, func(t *testing.T, c *cluster) {
+		before := c.dials.Load()
+		time.Sleep(20 * time.Second)
+		began := time.Now()
+		c.submitExample()
+		c.finishExample()
+		took := time.Since(began)
+		time.Sleep(10 * time.Second)
+		if dials := c.dials.Load() - before; dials > 0 || took > dispatch.TickEvery {
+			t.Errorf("the workers dialled %d times more, and the run spent %v waiting", dials, took)
+		}
+	})
 }

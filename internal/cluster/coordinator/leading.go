@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -16,9 +17,11 @@ const (
 	journalPause   = 100 * time.Millisecond
 )
 
+var errDeposed = errors.New("the run is left to another coordinator")
+
 // ledRun is a run that this coordinator is computing.
 type ledRun struct {
-	abandon  context.CancelFunc
+	abandon  context.CancelCauseFunc
 	progress float64
 }
 
@@ -71,7 +74,11 @@ func (c *Coordinator) changeMachine(ctx context.Context, event func()) {
 		return
 	}
 	for _, name := range actions.Abandon {
-		c.leading[name].abandon()
+		if c.machine.Leads(name) {
+			c.leading[name].abandon(nil)
+		} else {
+			c.leading[name].abandon(errDeposed)
+		}
 	}
 	for _, run := range actions.Compute {
 		c.startComputing(ctx, run)
@@ -104,11 +111,12 @@ func startWrite[T any](ctx context.Context, c *Coordinator, run string, write fu
 
 // startComputing is called with the lock held.
 func (c *Coordinator) startComputing(ctx context.Context, run journal.Run) {
-	computing, abandon := context.WithCancel(ctx)
+	computing, abandon := context.WithCancelCause(context.WithoutCancel(ctx))
 	led := &ledRun{abandon: abandon}
 	c.leading[run.Name] = led
 	c.tasks.Go(func() {
-		defer abandon()
+		defer abandon(nil)
+		defer context.AfterFunc(ctx, func() { abandon(errDeposed) })()
 		seals, err := c.seals(computing, run, func(progress float64) { led.progress = max(led.progress, progress) })
 		if err != nil && computing.Err() == nil {
 			c.log.Error("cannot compute a run", "run", run.Name, "error", err)

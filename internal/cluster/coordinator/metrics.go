@@ -9,6 +9,7 @@ type metrics struct {
 	phases        *prometheus.CounterVec
 	rounds        prometheus.Histogram
 	rebuilt       prometheus.Counter
+	inherited     prometheus.Counter
 	journalWrites prometheus.Counter
 }
 
@@ -35,6 +36,7 @@ func (c *Coordinator) measure(registry prometheus.Registerer) {
 	c.metrics = metrics{
 		phases:        factory.NewCounterVec(counter("phases_total", "Phases computed, or reused because their key was known."), []string{"source"}),
 		rebuilt:       factory.NewCounter(counter("blocks_rebuilt_total", "Verdict blocks computed again because no worker had them intact.")),
+		inherited:     factory.NewCounter(counter("rounds_inherited_total", "Rounds skipped because the run's last leader had handed over their result.")),
 		journalWrites: factory.NewCounter(counter("journal_writes_total", "Claims, seals and alarms sent to the journal.")),
 		rounds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "rollcall_coordinator_round_seconds", Help: "Time from sharing out a round to its last result.",

@@ -101,7 +101,7 @@ func (c *Coordinator) rebuild(ctx context.Context, job *engine.Job, inputs journ
 	if c.threads() == 0 {
 		return worker.Rebuild(ctx, job, order, runtime.GOMAXPROCS(0))
 	}
-	defer c.tell(link.Message{Release: &inputs}, true, true)
+	defer c.release(inputs, true)
 	answer, err := c.share(ctx, work{order: link.Order{Inputs: inputs, Rebuild: &order}, shards: dispatch.Range{To: len(order.Shards)}})
 	if err != nil {
 		return nil, err

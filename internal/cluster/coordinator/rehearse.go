@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -15,8 +16,8 @@ import (
 // roundWeight guesses how much of the remaining work one round is.
 const roundWeight = 0.5
 
-// notableRound is how long a round must take to be logged by default.
-const notableRound = 100 * time.Millisecond
+// longRound is how long a round must take to be handed over, and logged by default.
+const longRound = 100 * time.Millisecond
 
 // seals returns the outcome of every phase of a run's plan. It computes only those from
 // the first unknown key on. Of the run, only the Inputs are required.
@@ -65,10 +66,18 @@ func (c *Coordinator) known(ctx context.Context, job *engine.Job, run journal.Ru
 
 // rehearse computes the phases that follow the known ones, and appends them.
 func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal.Run, seals []journal.Seal, progress func(float64)) ([]journal.Seal, error) {
-	defer c.tell(link.Message{Release: &run.Inputs}, true, true)
+	defer func() {
+		if !errors.Is(context.Cause(ctx), errDeposed) { // The new leader has use for what was computed.
+			c.release(run.Inputs, true)
+		}
+	}()
 	rehearsal := job.Rehearse(len(seals), cutoffsOf(seals))
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-		if err := c.round(ctx, run, rehearsal, task, progress); err != nil {
+		result, err := c.round(ctx, run, task, rehearsal.Progress(), progress)
+		if err != nil {
+			return nil, err
+		}
+		if err := rehearsal.Accept(result); err != nil {
 			return nil, err
 		}
 	}
@@ -86,23 +95,34 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal
 	return seals, nil
 }
 
-func (c *Coordinator) round(ctx context.Context, run journal.Run, rehearsal *engine.Rehearsal, task *engine.Task, progress func(float64)) error {
+// round returns a task's result. Before is the rehearsal's progress so far.
+func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.Task, before float64, progress func(float64)) (*engine.Result, error) {
+	if result := c.inherited(run.Inputs, task); result != nil {
+		return result, nil
+	}
 	order := link.Order{Inputs: run.Inputs, Background: run.Background, Task: task}
-	shards, before, began := dispatch.Range(task.Shards()), rehearsal.Progress(), time.Now()
+	shards, began := dispatch.Range(task.Shards()), time.Now()
 	answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
 		progress(before + (1-before)*roundWeight*float64(done)/float64(shards.Len()))
 	}})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	shared := time.Now()
-	err = rehearsal.Accept(answer.Result)
-	level := slog.LevelDebug
-	if !run.Background && time.Since(began) > notableRound {
-		level = slog.LevelInfo
+	if answer.Result == nil {
+		return nil, errors.New("a worker answered a task without a result")
 	}
-	c.log.Log(ctx, level, "finished a round", "run", run.Name, "task", task.String(), "workers_took", shared.Sub(began), "accepting_took", time.Since(shared))
-	return err
+	level, took := slog.LevelDebug, time.Since(began)
+	if !run.Background && took > longRound {
+		level, err = slog.LevelInfo, c.handOver(run, task, answer.Result)
+	}
+	c.log.Log(ctx, level, "finished a round", "run", run.Name, "task", task.String(), "took", took)
+	return answer.Result, err
+}
+
+// release frees the memory of a rehearsal, here or in the whole cluster.
+func (c *Coordinator) release(inputs journal.Inputs, everywhere bool) {
+	c.dropHandovers(inputs)
+	c.tell(link.Message{Release: &inputs}, true, everywhere)
 }
 
 // keep stores a fresh outcome here and on the peers, any of which may be asked to continue or explain the run.

@@ -49,7 +49,9 @@ func (c *Coordinator) status() *link.Status {
 func (c *Coordinator) fromLeader(m link.Message) {
 	switch {
 	case m.Release != nil:
-		c.tell(m, true, false)
+		c.release(*m.Release, false)
+	case m.Handover != nil:
+		c.keepHandover(m.Handover)
 	case m.Learn != nil:
 		c.outcomes.learn(m.Learn)
 	}

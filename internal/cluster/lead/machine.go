@@ -91,6 +91,12 @@ func (m *Machine) Actions() Actions {
 // Version is the journal version after which changes are wanted.
 func (m *Machine) Version() uint64 { return m.version }
 
+// Leads reports whether this coordinator made the latest claim that it knows of on a run in hand.
+func (m *Machine) Leads(run string) bool {
+	r := m.byName[run]
+	return r != nil && r.Coordinator == m.name
+}
+
 // See takes an answer from the journal's Changes, empty or not.
 func (m *Machine) See(changes journal.Changes) {
 	m.version, m.touched = max(m.version, changes.Version), m.now

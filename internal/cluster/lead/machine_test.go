@@ -185,8 +185,12 @@ func TestAnotherCoordinatorTakesOver(t *testing.T) {
 			w.register("run", false)
 			w.wait(5)
 			old := w.leader("run")
+			heir, _ := old.Heir("run")
 			test.fault(old)
 			w.finish("run", test.ticks+w.takes+4, 2)
+			if leader := w.leader("run").name; leader != heir {
+				t.Errorf("%s took over, but the heir was %s", leader, heir)
+			}
 			head := w.run("run").Head
 			old.frozen = false
 			if w.wait(100); w.run("run").Head != head {

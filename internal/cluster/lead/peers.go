@@ -83,6 +83,16 @@ func (m *Machine) myTurn(r *run, able bool) bool {
 	})
 }
 
+// Heir names the peer that would claim a run if this coordinator died now.
+func (m *Machine) Heir(run string) (name string, ok bool) {
+	for _, p := range m.peers {
+		if p.Able && m.now-p.heard < dispatch.Silence && (!ok || rank(run, p.name) > rank(run, name)) {
+			name, ok = p.name, true
+		}
+	}
+	return name, ok
+}
+
 // rank spreads runs over coordinators, and lets each work out alone whose turn it is.
 func rank(run, coordinator string) uint64 {
 	return xxh3.HashStringSeed(coordinator, xxh3.HashString(run))

@@ -19,12 +19,13 @@ type Message struct {
 	Begun  map[dispatch.Ticket]int // shards of each assignment under way
 
 	// From a coordinator.
-	Rest    bool // until the next message without it, ticks are RestFactor times as long
-	Assign  *Assign
-	Cancel  dispatch.Ticket
-	Blob    *Blob
-	Release *journal.Inputs // their rehearsal is over, so its memory can go
-	Learn   []byte          // to a peer: a journal.Seal, as JSON, that it may reuse
+	Rest     bool // until the next message without it, ticks are RestFactor times as long
+	Assign   *Assign
+	Cancel   dispatch.Ticket
+	Blob     *Blob
+	Release  *journal.Inputs // their rehearsal is over, so its memory can go
+	Learn    []byte          // to a peer: a journal.Seal, as JSON, that it may reuse
+	Handover *Handover
 }
 
 // Status opens every link. A peer repeats it as its heartbeat.
@@ -101,6 +102,13 @@ func (r *Reply) unpack() error {
 	packed := r.Packed
 	r.Packed, r.Answer.Result = nil, new(engine.Result)
 	return r.Answer.Result.UnmarshalBinary(packed)
+}
+
+// Handover gives a round's merged result to the peer that would take the run over.
+type Handover struct {
+	Inputs journal.Inputs
+	Task   *engine.Task
+	Result []byte
 }
 
 // Blob answers a Want.
