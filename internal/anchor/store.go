@@ -72,6 +72,9 @@ func (s *Store) Hold(keys root.Keys, since int64) {
 	s.stamp(keys, since)
 }
 
+// MissingSince sets the time from which the keys in state Missing have been so.
+func (s *Store) MissingSince(since int64) { s.stamp(s.Missing, since) }
+
 // Restart reloads the stored state.
 func (s *Store) Restart(now int64) {
 	if s.profile.PromotesAtStart {

@@ -25,7 +25,7 @@ func (a *app) addCommands(root *cobra.Command) {
 
 	addGroup(root, "Audit", a.journalCommand(), a.backupCommand())
 
-	addGroup(root, "Compare with real resolvers")
+	addGroup(root, "Compare with real resolvers", a.labCommand())
 
 	addGroup(root, "Run a cluster", a.upCommand(), a.statusCommand(), a.clusterCommand(), a.serveCommand(), a.restoreCommand())
 }

@@ -47,7 +47,10 @@ func (g *generator) subject(f *group, software string) {
 	g.state(f)
 	g.downtime(f)
 	g.clock(f, p)
-	g.network(f)
+	// systemd-resolved sizes its buffer by the link, and on loopback nothing is too large for it.
+	if software != "resolved" {
+		g.network(f)
+	}
 	if g.caches > 0 && (software == "unbound" || software == "bind") && g.percent(25) {
 		f.set("forward_first", "true")
 	}

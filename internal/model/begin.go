@@ -88,6 +88,9 @@ func (r *Resolver) learnEarlierKeys(set *root.KeySet, fetched, probeCycle int64)
 		}
 	}
 	r.store.Observe(&atBirth, true, born)
+	if born == root.Always {
+		r.store.MissingSince(fetched) // A key that was shipped early has not been waiting for ever.
+	}
 	for i := range keys {
 		key := set.Published &^ atBirth.Published & (1 << i)
 		if seen := keys[i].PublishedSince + r.key.For(purposeAge).Below(-1, probeCycle); key != 0 && seen < fetched {

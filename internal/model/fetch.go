@@ -124,7 +124,7 @@ func (r *Resolver) askRoot(a *asker, moment Moment, got *reply) {
 	} else {
 		a.calm = min(a.calm, w.replacedAt(set)+delay)
 	}
-	switch r.carry(a, w.Sets[set].Bytes) {
+	switch r.carry(a, w.Sets[set].Bytes, r.behaviour.EDNS) {
 	case delivered:
 		*got = reply{set: set, site: uint8(lane.Site()), expires: root.Never}
 	case truncated:
@@ -143,7 +143,7 @@ func (r *Resolver) askUpstream(a *asker, now int64, got *reply) {
 		a.hit(verdict.UpstreamDown)
 	case offer.Set == noSet || offer.Bogus && r.profile.NeedsValidUpstream:
 		a.hit(verdict.UpstreamFailing)
-	case r.carry(a, r.env.World.Sets[offer.Set].Bytes) != undelivered:
+	case r.carry(a, r.env.World.Sets[offer.Set].Bytes, min(r.behaviour.EDNS, int(offer.MaxReply))) != undelivered:
 		*got = reply{set: offer.Set, inherited: true, expires: offer.Expires, outlook: offer.Outlook}
 	}
 }
@@ -190,10 +190,9 @@ const (
 	undelivered
 )
 
-// carry says what the resolver's path does to a response of the given size.
-func (r *Resolver) carry(a *asker, bytes int) delivery {
+// carry says what the resolver's path does to a response of the given size, if UDP takes no more than buffer.
+func (r *Resolver) carry(a *asker, bytes, buffer int) delivery {
 	b := r.behaviour
-	buffer := b.EDNS
 	if a.timeouts > 0 && r.profile.ShrinksOnTimeout {
 		buffer = min(buffer, root.UnfragmentedBytes)
 	}

@@ -124,7 +124,8 @@ func (r *Resolver) seed() {
 
 func (r *Resolver) freezeIfReadOnly(now int64) {
 	b := r.behaviour
-	if r.automatic && b.State == population.ReadOnly && now >= b.ReadOnlyFrom && r.life.frozen == nil && r.life.starts > 0 {
+	writes := r.automatic || r.profile.StaticNeedsWritableState
+	if writes && b.State == population.ReadOnly && now >= b.ReadOnlyFrom && r.life.frozen == nil && r.life.starts > 0 {
 		frozen := r.store
 		r.life.frozen = &frozen
 	}

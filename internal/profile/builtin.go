@@ -50,6 +50,7 @@ func rfc5011() *Profile {
 		Algorithms:           rsa | ecdsa | edwards,
 		RetryWhenFailing:     15 * minute,
 		EDNS:                 1232,
+		MaxReply:             4096,
 		Tries:                3,
 		TryGap:               2,
 	}
@@ -85,6 +86,7 @@ func bind() *Profile {
 	p.UnverifiedResetsTimers = true
 	p.InstallsReseed = false
 	p.WhenReadOnly = RefusesToStart
+	p.StaticNeedsWritableState = true
 	p.StaticDropsRevoked = true
 	p.WhenAllRevoked = StopsAtRestart
 	p.ProbeRetry = hour
@@ -93,6 +95,7 @@ func bind() *Profile {
 	p.FailedProbe = OverwritesCache
 	p.ClientFetchesAreSeen = false
 	p.MaxTTL = 7 * day
+	p.MaxReply = 1232
 	p.BogusTTL = 30
 	p.RetryWhenFailing = 5
 	p.Tries = 5
@@ -112,6 +115,7 @@ func knot() *Profile {
 	p.ClientFetchesAreSeen = false
 	p.MaxTTL = day
 	p.RetryWhenFailing = minute
+	p.MaxReply = 1232
 	p.Tries = 5
 	p.TCPAfterTimeouts = 2
 	return p
@@ -132,6 +136,7 @@ func powerDNS() *Profile {
 	p.MaxTTL = day
 	p.BogusTTL = hour
 	p.MinSkew, p.MaxSkew = minute, minute
+	p.MaxReply = 1232
 	p.Tries = 4
 	return p
 }
@@ -139,6 +144,7 @@ func powerDNS() *Profile {
 func dnsmasq() *Profile {
 	p := static("dnsmasq")
 	p.NeedsValidUpstream = true
+	p.MaxReply = 1232
 	p.Tries = 5
 	return p
 }

@@ -10,19 +10,20 @@ type Profile struct {
 	Name string
 
 	// Learning keys.
-	TracksKeys             bool
-	AddHoldDown            int64
-	RemoveHoldDown         int64
-	NeedsTwoSightings      bool
-	PromotesUnverified     bool
-	PromotesAtStart        bool
-	TrustsAllAtFirstStart  bool
-	DropsUnpublishedDS     bool
-	KeepsAbsentPending     bool
-	UnverifiedResetsTimers bool
-	KeepsMissingFor        int64
-	InstallsReseed         bool
-	WhenReadOnly           ReadOnlyRule
+	TracksKeys               bool
+	AddHoldDown              int64
+	RemoveHoldDown           int64
+	NeedsTwoSightings        bool
+	PromotesUnverified       bool
+	PromotesAtStart          bool
+	TrustsAllAtFirstStart    bool
+	DropsUnpublishedDS       bool
+	KeepsAbsentPending       bool
+	UnverifiedResetsTimers   bool
+	KeepsMissingFor          int64
+	InstallsReseed           bool
+	WhenReadOnly             ReadOnlyRule
+	StaticNeedsWritableState bool
 
 	// Revocation.
 	RevocationNeedsOtherSigner bool
@@ -53,6 +54,7 @@ type Profile struct {
 
 	// Transport.
 	EDNS             int
+	MaxReply         int
 	Tries            int
 	TryGap           int64
 	ShrinksOnTimeout bool

@@ -74,6 +74,8 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.InstallsReseed} }},
 	{"when_read_only", "What it does when it cannot write its state.",
 		func(p *Profile) value { return oneOf(&p.WhenReadOnly, "continues", "refuses-to-start", "exits") }},
+	{"static_needs_writable_state", "when_read_only applies even if its anchors are static.",
+		func(p *Profile) value { return flag{&p.StaticNeedsWritableState} }},
 
 	{"revocation_needs_other_signer", "A revocation counts only in a set that another anchor verifies.",
 		func(p *Profile) value { return flag{&p.RevocationNeedsOtherSigner} }},
@@ -128,6 +130,8 @@ var settings = []Setting{
 
 	{"edns", "Its UDP buffer in bytes.",
 		func(p *Profile) value { return number{&p.EDNS, 512, 65535} }},
+	{"max_reply", "As a cache, the most bytes that it sends over UDP.",
+		func(p *Profile) value { return number{&p.MaxReply, 512, 65535} }},
 	{"tries", "The tries in one fetch.",
 		func(p *Profile) value { return number{&p.Tries, 1, MaxTries} }},
 	{"try_gap", "The wait between tries.",

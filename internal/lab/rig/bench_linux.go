@@ -8,7 +8,6 @@ import (
 
 	"halvard.example/rollcall/internal/input"
 	"halvard.example/rollcall/internal/lab/zone"
-	"halvard.example/rollcall/internal/root"
 )
 
 // bench is a trial in progress, inside its sandbox.
@@ -17,19 +16,20 @@ type bench struct {
 	network
 	zone      *zone.Zone
 	resolvers []*resolver
-	now       int64
-	// queries counts those that have reached the root in this step.
-	queries int
+	// now is the time since the plan's start.
+	now time.Duration
 	// droppedAt is when the root last left a query unanswered.
-	droppedAt int64
+	droppedAt time.Duration
 }
+
+const longAgo = -day * time.Second
 
 func runTrial(o *order) ([]History, error) {
 	z, err := zone.New(o.Timeline, rootAddresses, o.Keyring)
 	if err != nil {
 		return nil, err
 	}
-	b := &bench{order: o, zone: z, network: network{handlers: map[int]func(){}}, now: root.Always, droppedAt: root.Always}
+	b := &bench{order: o, zone: z, network: network{handlers: map[int]func(){}}, now: longAgo, droppedAt: longAgo}
 	for _, address := range rootAddresses {
 		if err := b.listen(address); err != nil {
 			return nil, fmt.Errorf("serving the root: %w", err)
@@ -65,8 +65,7 @@ func (b *bench) step(at int64) error {
 			return err
 		}
 	}
-	b.queries = 0
-	b.moveClocks(max(at, b.now+1))
+	b.moveClocks(max(seconds(at), b.now+time.Second))
 	for _, r := range b.resolvers {
 		if err := errors.Join(r.startIfDue(at), b.settle()); err != nil {
 			return err
@@ -82,12 +81,12 @@ func (b *bench) step(at int64) error {
 	return b.waitOutTimeouts()
 }
 
-// waitOutTimeouts goes second by second while a resolver may be waiting for a reply that the
+// waitOutTimeouts goes from alarm to alarm while a resolver may be waiting for a reply that the
 // root dropped. In one long step all its timeouts would end at once, and it would never retry.
 func (b *bench) waitOutTimeouts() error {
-	const longestTimeout, longestWait = 12, 120
+	const longestTimeout, longestWait = 12 * time.Second, 2 * time.Minute
 	for until := b.now + longestWait; b.now < min(b.droppedAt+longestTimeout, until); {
-		b.moveClocks(b.now + 1)
+		b.moveToNextAlarm(b.droppedAt + longestTimeout)
 		if err := b.settle(); err != nil {
 			return err
 		}
@@ -95,7 +94,22 @@ func (b *bench) waitOutTimeouts() error {
 	return nil
 }
 
-func (b *bench) moveClocks(to int64) {
+// second returns the second of the plan that the clocks are in.
+func (b *bench) second() int64 { return int64(b.now / time.Second) }
+
+// moveToNextAlarm moves the clocks to the first timeout of any resolver, but no further than a limit.
+func (b *bench) moveToNextAlarm(limit time.Duration) {
+	const leastMove = 10 * time.Millisecond
+	wait := limit - b.now
+	for _, r := range b.resolvers {
+		if r.process != nil && !r.process.exited {
+			wait = min(wait, max(r.clock.untilAlarm(), leastMove))
+		}
+	}
+	b.moveClocks(b.now + wait)
+}
+
+func (b *bench) moveClocks(to time.Duration) {
 	b.now = to
 	for _, r := range b.resolvers {
 		r.clock.move(to)
@@ -104,16 +118,17 @@ func (b *bench) moveClocks(to int64) {
 
 // settle serves the root until no resolver can do anything more without a packet or a later time.
 func (b *bench) settle() error {
-	const shortestWait, longestWait, giveUpAfter = 40 * time.Microsecond, 2 * time.Millisecond, 5 * time.Minute
-	began := time.Now()
-	for wait := shortestWait; time.Since(began) < giveUpAfter; {
+	const shortestWait, longestWait, mostWork = 10 * time.Microsecond, 2 * time.Millisecond, 10 * time.Second
+	// The limit is in processor time, which a busy machine does not stretch.
+	for wait, limit := time.Duration(0), b.processorTime()+mostWork; b.processorTime() < limit; {
+		yield()
 		switch {
 		case b.serve(wait):
-			wait = shortestWait
+			wait = 0
 		case b.allAsleep() && !b.serve(0):
 			return nil
 		default:
-			wait = min(wait+wait/2, longestWait)
+			wait = min(wait+wait/2+shortestWait, longestWait)
 		}
 	}
 	return errors.New("a resolver never came to rest")
@@ -131,7 +146,7 @@ func (b *bench) allAsleep() bool {
 	return b.processorTime() == before
 }
 
-func (b *bench) processorTime() (sum int64) {
+func (b *bench) processorTime() (sum time.Duration) {
 	for _, r := range b.resolvers {
 		if r.process != nil {
 			sum += r.process.processorTime()
@@ -142,5 +157,5 @@ func (b *bench) processorTime() (sum int64) {
 
 // logf adds a line to the trial's log, which the resolvers write to as well.
 func (b *bench) logf(format string, args ...any) {
-	fmt.Fprintf(os.Stderr, "[%s] %s\n", input.FormatDuration(b.now), fmt.Sprintf(format, args...))
+	fmt.Fprintf(os.Stderr, "[%s] %s\n", input.FormatDuration(b.second()), fmt.Sprintf(format, args...))
 }

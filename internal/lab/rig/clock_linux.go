@@ -12,14 +12,14 @@ import (
 
 // clockPage matches struct page in shim/clock.c. Times are nanoseconds.
 type clockPage struct {
-	uptime, boot atomic.Int64
-	moves        atomic.Uint32
-	refuseTCP    bool
+	uptime, boot, nextAlarm atomic.Int64
+	moves                   atomic.Uint32
+	refuseTCP               atomic.Bool
 }
 
 const (
 	// uptimeAtStart keeps every uptime positive, warm-up included.
-	uptimeAtStart = 1000 * day
+	uptimeAtStart = 1000 * day * time.Second
 	// lead is added at each move, so that a timer set a whole number of
 	// steps ago is due now and not a few nanoseconds after this step.
 	lead = 5 * time.Microsecond
@@ -48,22 +48,29 @@ func newClock(path string, start time.Time, link *Link) (*clock, error) {
 		return nil, err
 	}
 	page := (*clockPage)(unsafe.Pointer(&memory[0]))
-	page.refuseTCP = !link.TCP
 	return &clock{page, start, link}, nil
 }
 
 // reads returns the date that the resolver believes it to be at a moment of the plan.
-func (c *clock) reads(at int64) time.Time {
-	drift := time.Duration(at * c.link.ClockDriftPPB)
-	return c.start.Add(time.Duration(at+c.link.ClockOffset)*time.Second + drift)
+func (c *clock) reads(at time.Duration) time.Time {
+	drift := at / time.Second * time.Duration(c.link.ClockDriftPPB)
+	return c.start.Add(at + drift).Add(seconds(c.link.ClockOffset))
+}
+
+func seconds(n int64) time.Duration { return time.Duration(n) * time.Second }
+
+// untilAlarm returns the time left until the resolver's next timeout.
+func (c *clock) untilAlarm() time.Duration {
+	return time.Duration(c.page.nextAlarm.Load() - c.page.uptime.Load())
 }
 
 // move sets the clock to a moment of the plan and wakes the thread that rings its alarms.
-func (c *clock) move(to int64) {
-	uptime := time.Duration(uptimeAtStart+to) * time.Second
+func (c *clock) move(to time.Duration) {
+	uptime := uptimeAtStart + to
 	c.page.boot.Store(c.reads(to).Add(-uptime).UnixNano())
 	uptime += time.Duration(c.page.moves.Load()) * lead
 	c.page.uptime.Store(max(int64(uptime), c.page.uptime.Load()))
+	c.page.refuseTCP.Store(!c.link.TCP && to >= 0)
 	c.page.moves.Add(1)
 	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&c.page.moves)), futexWake, math.MaxInt32)
 }

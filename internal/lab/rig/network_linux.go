@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,7 +38,10 @@ func (n *network) close(fd int) {
 // serve handles one readable socket, and reports whether it found one in time.
 func (n *network) serve(wait time.Duration) bool {
 	timeout := unix.NsecToTimespec(int64(wait))
-	if _, err := unix.Ppoll(n.polled, &timeout, nil); err != nil {
+	// A raw call, because for waits this short the Go scheduler's handover costs more than the resolver does.
+	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL,
+		uintptr(unsafe.Pointer(&n.polled[0])), uintptr(len(n.polled)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	if errno != 0 {
 		return true // A signal cut the wait short, so we cannot say that all is quiet.
 	}
 	i := slices.IndexFunc(n.polled, func(p unix.PollFd) bool { return p.Revents != 0 })

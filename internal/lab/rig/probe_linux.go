@@ -1,16 +1,18 @@
 package rig
 
 import (
+	"time"
+
 	"github.com/miekg/dns"
 	"golang.org/x/sys/unix"
 
 	"halvard.example/rollcall/internal/lab/zone"
 )
 
-// The client resends and gives up as a stub resolver does, in simulated seconds.
+// The client resends as a stub resolver does, but outlasts the resolver's own retries. Both are simulated time.
 const (
-	resendEvery = 5
-	patience    = 20
+	resendEvery = 5 * time.Second
+	patience    = 2 * time.Minute
 )
 
 // probe asks a resolver for a signed name.
@@ -64,14 +66,16 @@ func (b *bench) exchange(r *resolver, query *dns.Msg, kind int) (*dns.Msg, error
 	}
 	defer b.close(fd)
 
-	for waited := 0; waited <= patience && !r.process.exited; waited++ {
-		if kind == unix.SOCK_DGRAM && waited%resendEvery == 0 {
-			_, _ = unix.Write(fd, wire) // An error is a refusal, and so a lack of reply.
+	for resendAt, giveUpAt := b.now, b.now+patience; b.now < giveUpAt && !r.process.exited; b.moveToNextAlarm(resendAt) {
+		if b.now >= resendAt {
+			resendAt += resendEvery
+			if kind == unix.SOCK_DGRAM {
+				_, _ = unix.Write(fd, wire) // An error is a refusal, and so a lack of reply.
+			}
 		}
 		if err := b.settle(); err != nil || reply != nil {
 			return reply, err
 		}
-		b.moveClocks(b.now + 1)
 	}
 	return reply, nil
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -75,6 +76,9 @@ func (p *process) asleep() bool {
 	return true
 }
 
+// yield lets the resolvers, which share our processor, run first.
+func yield() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
+
 // threadState reads a thread's state and its process's number of threads. See proc_pid_stat(5).
 func threadState(stat *os.File) (state byte, threads int) {
 	const stateField, threadsField = 0, 17 // counted from the end of the name
@@ -88,10 +92,10 @@ func threadState(stat *os.File) (state byte, threads int) {
 	return fields[stateField][0], threads
 }
 
-// processorTime is the nanoseconds that all its threads have run. See clock_getcpuclockid(3).
-func (p *process) processorTime() int64 {
+// processorTime is how long all its threads have run. See clock_getcpuclockid(3).
+func (p *process) processorTime() time.Duration {
 	const scheduled = 2
 	var t unix.Timespec
 	_ = unix.ClockGettime(int32(^p.command.Process.Pid<<3|scheduled), &t) // An exited process reads as zero.
-	return t.Nano()
+	return time.Duration(t.Nano())
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -98,6 +99,7 @@ func (r *resolver) startIfDue(now int64) error {
 	command.Dir = r.folder
 	command.Env = []string{"LD_PRELOAD=" + shimCopy, "ROLLCALL_CLOCK=" + r.path("clock"), "TZ=UTC"}
 	command.Stdout, command.Stderr = os.Stderr, os.Stderr
+	r.clock.page.nextAlarm.Store(math.MaxInt64)
 	var err error
 	r.process, err = startProcess(command)
 	return err
@@ -105,9 +107,9 @@ func (r *resolver) startIfDue(now int64) error {
 
 func (r *resolver) settings(now int64) *settings {
 	s := &settings{
-		Address: r.address, Root: rootAddresses, Upstream: r.upstream, ForwardFirst: r.ForwardFirst, EDNS: r.EDNS,
+		Address: r.address, Root: rootAddresses, Upstream: r.upstream, ForwardFirst: r.ForwardFirst, EDNS: r.EDNS, TCP: r.TCP,
 		Automatic: r.Updates == population.Automatic && r.program.stateFile != "",
-		Anchors:   r.zone.Anchors(r.image(now)), AsDS: r.AnchorsAsDS, Now: r.clock.reads(now),
+		Anchors:   r.zone.Anchors(r.image(now)), AsDS: r.AnchorsAsDS, Now: r.clock.reads(seconds(now)),
 	}
 	if !r.hasState && (now < 0 || r.State != population.Lost) {
 		s.Stored = r.storedAtStart()
@@ -124,14 +126,14 @@ func (r *resolver) storedAtStart() []storedKey {
 		if l.PendingSince == root.Always {
 			accepted |= l.Key
 		} else if l.Key&r.Anchors == 0 {
-			seen := r.clock.reads(l.PendingSince)
+			seen := r.clock.reads(seconds(l.PendingSince))
 			stored = append(stored, storedKey{r.zone.Anchors(l.Key)[0], true, seen, seen.Add(holdDown * time.Second)})
 		}
 	}
 	if len(learned) == 0 && !r.HasLearned {
 		return nil
 	}
-	longAgo := r.clock.reads(-holdDown)
+	longAgo := r.clock.reads(seconds(-holdDown))
 	for _, key := range r.zone.Anchors(accepted) {
 		stored = append(stored, storedKey{key, false, longAgo, longAgo})
 	}

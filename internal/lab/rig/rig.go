@@ -2,11 +2,13 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,8 +21,17 @@ import (
 //go:embed shim/clock.c
 var shimSource string
 
-// Rig runs trials. It is safe for concurrent use.
+// ErrStopped marks a trial that began and could not be finished.
+var ErrStopped = errors.New("the trial stopped")
+
+// Rig runs trials, each on a processor of its own. It is safe for concurrent use.
 type Rig struct {
+	equipment      Equipment
+	freeProcessors chan int
+}
+
+// Equipment is what every trial needs.
+type Equipment struct {
 	// Unpacked is a folder of unpacked Debian packages, or empty for the installed ones.
 	Unpacked string
 	Keyring  zone.Keyring
@@ -30,17 +41,25 @@ type Rig struct {
 
 // order is what the sandbox is told.
 type order struct {
-	Rig
+	Equipment
 	Trial
+	Processor int
 }
 
 // New builds the clock library. The unpacked folder is one that .ci/install-resolvers has filled, or empty.
 func New(ctx context.Context, unpacked string, keyring zone.Keyring) (*Rig, error) {
-	shim, err := compileShim(ctx)
-	if err == nil && unpacked != "" {
-		unpacked, err = filepath.Abs(unpacked)
+	allowed, err := processors()
+	if err != nil {
+		return nil, err
 	}
-	return &Rig{Unpacked: unpacked, Keyring: keyring, Shim: shim}, err
+	r := &Rig{equipment: Equipment{Keyring: keyring}, freeProcessors: make(chan int, len(allowed))}
+	for _, i := range rand.Perm(len(allowed)) { // Two labs on one machine should not begin on the same.
+		r.freeProcessors <- allowed[i]
+	}
+	if r.equipment.Shim, err = compileShim(ctx); err == nil && unpacked != "" {
+		r.equipment.Unpacked, err = filepath.Abs(unpacked)
+	}
+	return r, err
 }
 
 func compileShim(ctx context.Context) ([]byte, error) {
@@ -62,15 +81,24 @@ func compileShim(ctx context.Context) ([]byte, error) {
 	return os.ReadFile(library)
 }
 
-// Require says how to get a program, if it is missing.
-func (r *Rig) Require(name string) error {
+// Require says how to get a program that the trial needs, if one is missing.
+func (r *Rig) Require(trial Trial) error {
+	for _, link := range trial.Chain {
+		if err := r.require(link.Program); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Rig) require(name string) error {
 	p, ok := programs[name]
 	if !ok {
 		return fault.BadInputf("the lab has no real program for %q", name).
 			WithFix("use one of %s", strings.Join(Programs(), ", "))
 	}
-	if _, err := os.Stat(filepath.Join(r.Unpacked, p.path)); err != nil {
-		return fault.BadInputf("%s is missing: there is no %s", name, filepath.Join(r.Unpacked, p.path)).
+	if _, err := os.Stat(filepath.Join(r.equipment.Unpacked, p.path)); err != nil {
+		return fault.BadInputf("%s is missing: there is no %s", name, filepath.Join(r.equipment.Unpacked, p.path)).
 			WithFix("run `sh .ci/install-resolvers DIR` and pass --programs DIR, which starts no daemon; "+
 				"or install Debian's package %s, which may start one", p.debian)
 	}
@@ -79,29 +107,42 @@ func (r *Rig) Require(name string) error {
 
 // Run returns each link's history, and a log of what the root and the resolvers did.
 func (r *Rig) Run(ctx context.Context, trial Trial) (histories []History, log []byte, err error) {
-	for _, link := range trial.Chain {
-		if err := r.Require(link.Program); err != nil {
-			return nil, nil, err
-		}
+	if err := cmp.Or(r.Require(trial), r.equipment.Keyring.Prepare(trial.Timeline)); err != nil {
+		return nil, nil, err
 	}
-	command, err := sandboxCommand(ctx)
+	// A file, because a pipe would wake this process for every line.
+	logFile, err := os.CreateTemp("", "rollcall-lab")
 	if err != nil {
 		return nil, nil, err
 	}
-	var in, out, errs bytes.Buffer
-	if err := gob.NewEncoder(&in).Encode(order{*r, trial}); err != nil {
-		return nil, nil, err
+	defer os.Remove(logFile.Name())
+	defer logFile.Close()
+	histories, err = r.runInSandbox(ctx, trial, logFile)
+	log, readErr := os.ReadFile(logFile.Name())
+	if _, stopped := errors.AsType[*exec.ExitError](err); stopped {
+		err = fmt.Errorf("%w: %s", ErrStopped, lastLine(string(log)))
 	}
-	command.Stdin, command.Stdout, command.Stderr = &in, &out, &errs
+	return histories, log, cmp.Or(ctx.Err(), err, readErr)
+}
+
+func (r *Rig) runInSandbox(ctx context.Context, trial Trial, log *os.File) (histories []History, err error) {
+	processor := <-r.freeProcessors
+	defer func() { r.freeProcessors <- processor }()
+	var in, out bytes.Buffer
+	if err := gob.NewEncoder(&in).Encode(order{r.equipment, trial, processor}); err != nil {
+		return nil, err
+	}
+	command := sandboxCommand(ctx)
+	command.Stdin, command.Stdout, command.Stderr = &in, &out, log
 	if err := command.Start(); err != nil {
-		return nil, nil, errors.Join(ctx.Err(), fault.Refusedf("cannot isolate the resolvers in namespaces of their own: %v", err).
-			WithFix("run the lab where unprivileged user namespaces are allowed; `unshare -Urnm true` tests that"))
+		return nil, fault.Refusedf("cannot isolate the resolvers in namespaces of their own: %v", err).
+			WithFix("run the lab where unprivileged user namespaces are allowed; `unshare -Urnm true` tests that")
 	}
 	if err := command.Wait(); err != nil {
-		return nil, errs.Bytes(), errors.Join(ctx.Err(), fmt.Errorf("the trial stopped: %s", lastLine(errs.String())))
+		return nil, err
 	}
 	err = gob.NewDecoder(&out).Decode(&histories)
-	return histories, errs.Bytes(), err
+	return histories, err
 }
 
 func lastLine(text string) string {

@@ -37,7 +37,7 @@ func init() {
 }
 
 // sandboxCommand starts this program in new user, network and mount namespaces.
-func sandboxCommand(ctx context.Context) (*exec.Cmd, error) {
+func sandboxCommand(ctx context.Context) *exec.Cmd {
 	command := exec.CommandContext(ctx, "/proc/self/exe")
 	command.Args = []string{sandboxName}
 	command.Env = []string{"GOMAXPROCS=1"}
@@ -47,7 +47,7 @@ func sandboxCommand(ctx context.Context) (*exec.Cmd, error) {
 		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 		Pdeathsig:   unix.SIGKILL,
 	}
-	return command, nil
+	return command
 }
 
 // serveOrder reads an order from standard input and writes the histories to standard output.
@@ -63,7 +63,7 @@ func serveOrder() error {
 	if err := requireIsolation(interfaces); err != nil {
 		return err
 	}
-	if err := errors.Join(mountFolders(&o), prepareLoopback()); err != nil {
+	if err := errors.Join(pin(o.Processor), mountFolders(&o), prepareLoopback()); err != nil {
 		return fmt.Errorf("preparing the sandbox: %w", err)
 	}
 	histories, err := runTrial(&o)
@@ -71,6 +71,26 @@ func serveOrder() error {
 		return err
 	}
 	return gob.NewEncoder(os.Stdout).Encode(histories)
+}
+
+// processors lists those that this program may use.
+func processors() (allowed []int, err error) {
+	var set unix.CPUSet
+	err = unix.SchedGetaffinity(0, &set)
+	for cpu := 0; len(allowed) < set.Count(); cpu++ {
+		if set.IsSet(cpu) {
+			allowed = append(allowed, cpu)
+		}
+	}
+	return allowed, err
+}
+
+// pin keeps this thread and its children on one processor. They only
+// ever take turns, and waking another processor costs more than a turn.
+func pin(processor int) error {
+	var set unix.CPUSet
+	set.Set(processor)
+	return unix.SchedSetaffinity(0, &set)
 }
 
 // requireIsolation passes only a new network namespace, where even loopback is still down.

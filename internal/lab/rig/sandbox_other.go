@@ -9,6 +9,9 @@ import (
 	"halvard.example/rollcall/internal/fault"
 )
 
-func sandboxCommand(context.Context) (*exec.Cmd, error) {
+// sandboxCommand is never reached, because New fails first.
+func sandboxCommand(context.Context) *exec.Cmd { return nil }
+
+func processors() ([]int, error) {
 	return nil, fault.BadInputf("real resolvers run only in Linux network namespaces").WithFix("run the lab on Debian")
 }

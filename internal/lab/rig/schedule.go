@@ -8,6 +8,7 @@ import (
 )
 
 // warmUp is how long before the start an already running resolver is switched on.
+// Its network is flawless until the start, so that it begins with a cached key set.
 const warmUp = hour
 
 // schedule chooses the moments at which the clock stops.

@@ -20,10 +20,6 @@ var rootAddresses = []netip.Addr{
 // largestUnfragmented is what one Ethernet frame carries over IPv4.
 const largestUnfragmented = 1472
 
-// mostQueries is the root's rate limit for one step. Knot, when it cannot get past
-// truncation, asks again without pause or end, and the clock could never move on.
-const mostQueries = 200
-
 // listen serves the root on one of its addresses.
 func (b *bench) listen(address netip.Addr) error {
 	udp, udpErr := open(unix.SOCK_DGRAM, address, unix.Bind)
@@ -65,13 +61,12 @@ func (b *bench) answer(wire []byte, over root.Transport) []byte {
 		return nil
 	}
 	asker := b.resolvers[0]
-	b.queries++
 	site, inService := b.site(asker.Link, over)
 	// An outage spares the probe's name, which stands for all that a resolver has cached below the root.
 	spared := len(query.Question) == 1 && query.Question[0].Qtype != dns.TypeDNSKEY
-	if (inService || spared) && b.queries <= mostQueries {
-		reply, _ := b.zone.Answer(&query, b.now-site.Propagation, over).Pack()
-		if over == root.TCP || asker.Fragments || len(reply) <= largestUnfragmented {
+	if inService || spared {
+		reply, _ := b.zone.Answer(&query, b.second()-site.Propagation, over).Pack()
+		if over == root.TCP || asker.Fragments || b.now < 0 || len(reply) <= largestUnfragmented {
 			b.logf("root: %v over %v, %d bytes", query.Question, over, len(reply))
 			return reply
 		}
@@ -87,6 +82,6 @@ func (b *bench) site(link *Link, over root.Transport) (site root.Site, inService
 	if link.Site != population.None {
 		sites = sites[link.Site : link.Site+1]
 	}
-	i := slices.IndexFunc(sites, func(site root.Site) bool { return !inAny(site.Outages[over], b.now) })
+	i := slices.IndexFunc(sites, func(site root.Site) bool { return !inAny(site.Outages[over], b.second()) })
 	return sites[max(i, 0)], i >= 0
 }

@@ -24,6 +24,21 @@ import (
 // whole scenario, and a device under test must find the same anchor tomorrow.
 type Keyring string
 
+// UserKeyring returns the keyring in the user's cache folder.
+func UserKeyring() (Keyring, error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", fault.BadInputf("there is no folder for throwaway keys: %w", err).WithFix("name one with --keys")
+	}
+	return Keyring(filepath.Join(cache, "rollcall", "lab-keys")), nil
+}
+
+// Prepare makes those of a timeline's keys that the ring lacks.
+func (ring Keyring) Prepare(timeline *root.Timeline) error {
+	_, err := ring.keysFor(timeline)
+	return err
+}
+
 type key struct {
 	record dns.DNSKEY
 	signer crypto.Signer

@@ -40,8 +40,9 @@
 struct page {
 	_Atomic int64_t uptime;
 	_Atomic int64_t boot;
+	_Atomic int64_t next_alarm;
 	_Atomic uint32_t moves;
-	_Bool refuse_tcp;
+	_Atomic uint32_t refuse_tcp;
 };
 
 // Some allocators read the clock before any constructor has run.
@@ -103,6 +104,13 @@ static int same_waiter(const struct alarm *a, const struct alarm *b) {
 	return a->kind == b->kind && a->fd == b->fd;
 }
 
+static void publish_next_alarm(void) {
+	int64_t next = NEVER;
+	for (int i = 0; i < MAX_ALARMS && alarms[i].kind != FREE; i++)
+		if (alarms[i].due < next) next = alarms[i].due;
+	page()->next_alarm = next;
+}
+
 // set_alarm replaces the waiter's alarm. One that is due NEVER is off.
 static void set_alarm(struct alarm a) {
 	pthread_mutex_lock(&alarms_lock);
@@ -110,6 +118,7 @@ static void set_alarm(struct alarm a) {
 	while (alarms[i].kind != FREE && !same_waiter(&alarms[i], &a))
 		if (++i == MAX_ALARMS) abort();
 	alarms[i] = a;
+	publish_next_alarm();
 	pthread_mutex_unlock(&alarms_lock);
 }
 
@@ -134,6 +143,7 @@ static struct alarm take_due(void) {
 		if (alarms[i].due <= page()->uptime) {
 			due = alarms[i];
 			alarms[i].due = NEVER;
+			publish_next_alarm();
 		}
 	}
 	pthread_mutex_unlock(&alarms_lock);

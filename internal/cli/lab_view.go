@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"strings"
+
+	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/lab"
+)
+
+// drawLab shows each disagreement, or with showAll every case, and then the totals.
+func drawLab(s *screen, report *lab.Report, showAll bool) {
+	for _, result := range report.Results {
+		if showAll || !result.Agrees {
+			drawLabResult(s, result)
+		}
+	}
+	s.heading("Model and real programs")
+	var rows [][]any
+	for _, t := range report.Software {
+		share := good
+		if t.Agree < t.Cases {
+			share = bad
+		}
+		rows = append(rows, []any{
+			t.Name, t.Cases, t.Chains, t.RealFails, t.Agree,
+			share(display.Percent(int64(t.Agree), int64(t.Cases))), t.SlowRecoveries, t.Missed,
+		})
+	}
+	s.table([]string{"program", ">tried", ">behind a cache", ">really fail", ">agree", ">share", ">slow recovery", ">missed failure"}, rows)
+}
+
+func drawLabResult(s *screen, result lab.Result) {
+	title := result.Name + ": " + result.Software
+	if len(result.Caches) > 0 {
+		title += ", behind " + strings.Join(result.Caches, " and ")
+	}
+	s.heading(title)
+	if result.Error != "" {
+		s.textf("  %s", result.Error)
+		return
+	}
+	var rows [][]any
+	for _, phase := range result.Phases {
+		rows = append(rows, []any{phase.Step, labAgreement(phase.Difference), labOutcome(phase.Model), labOutcome(phase.Real)})
+		if phase.Model.Cause != "" || phase.Real.Cause != "" {
+			rows = append(rows, []any{"", "", labTiming(phase.Model), labTiming(phase.Real)})
+		}
+	}
+	s.table([]string{"phase", "agree", "model", "real"}, rows)
+	if len(result.Omitted) > 0 {
+		s.textf("  The lab does not reproduce: %s.", strings.Join(result.Omitted, ", "))
+	}
+}
+
+func labAgreement(d lab.Difference) tinted {
+	if d.Agrees() {
+		return good("yes")
+	}
+	return bad("no: " + string(d))
+}
+
+func labOutcome(o lab.Outcome) string {
+	if o.Cause == "" {
+		return o.Verdict
+	}
+	return o.Verdict + " (" + o.Cause + ")"
+}
+
+func labTiming(o lab.Outcome) tinted {
+	switch {
+	case o.Cause == "":
+		return faint("")
+	case o.FailingAtEnd:
+		return faint(display.Time(o.FirstFailure) + " to the end")
+	}
+	return faint(display.Time(o.FirstFailure) + " for " + display.Duration(o.SecondsFailing))
+}

@@ -1,0 +1,198 @@
+package lab
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+// Case is one resolver to try for real. It is the last link of the trial's chain.
+type Case struct {
+	Name string
+	rig.Trial
+	// Model holds the model's records, from the first phase on.
+	Model []verdict.Record
+
+	scenario *Scenario
+}
+
+// Rehearsal is a population under a plan, from which cases can be taken.
+type Rehearsal struct {
+	World  *model.World
+	Roster *population.Roster
+	// Sealed holds a finished run's records: for each phase, a function that returns
+	// a shard's. Without them, each resolver is simulated alone, with no overload.
+	Sealed []func(shard int) ([]verdict.Record, error)
+}
+
+// NewRehearsal draws a population under a plan.
+func NewRehearsal(p *plan.Plan, people *population.Population, seed uint64) (*Rehearsal, error) {
+	if err := people.Check(p); err != nil {
+		return nil, err
+	}
+	timeline, err := root.Build(p)
+	if err != nil {
+		return nil, err
+	}
+	roster, err := population.Bind(people.Manifest, people.Chunks, p, timeline, seed)
+	return &Rehearsal{World: model.NewWorld(timeline), Roster: roster}, err
+}
+
+// Case rehearses the scenario and returns its subject.
+func (s Scenario) Case() (Case, error) {
+	p, err := plan.Parse(s.Name+" plan", []byte(s.Plan))
+	if err != nil {
+		return Case{}, err
+	}
+	people, err := population.Parse(s.Name+".yaml", []byte(s.Population))
+	if err != nil {
+		return Case{}, err
+	}
+	rehearsal, err := NewRehearsal(p, people, 1)
+	if err != nil {
+		return Case{}, err
+	}
+	c, err := rehearsal.Case(SubjectID)
+	c.Name, c.scenario = s.Name, &s
+	return c, err
+}
+
+// Case returns one resolver of the rehearsal.
+func (r *Rehearsal) Case(id string) (Case, error) {
+	index, found, err := r.Roster.Find(id)
+	if err != nil {
+		return Case{}, err
+	}
+	if !found {
+		return Case{}, fault.NotFoundf("there is no resolver %s", input.Quote(id)).
+			WithFix("use an id from the inventory, or GROUP-N for a generated resolver")
+	}
+	shard, records, err := r.shard(r.Roster.ShardOf(index))
+	if err != nil {
+		return Case{}, err
+	}
+	return r.caseAt(shard, records, index-shard.First)
+}
+
+// shard returns a shard and any sealed records, by phase.
+func (r *Rehearsal) shard(number int) (*population.Shard, [][]verdict.Record, error) {
+	records := make([][]verdict.Record, len(r.Sealed))
+	for phase, read := range r.Sealed {
+		var err error
+		if records[phase], err = read(number); err != nil {
+			return nil, nil, err
+		}
+	}
+	shard, err := r.Roster.Shard(number)
+	return shard, records, err
+}
+
+func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i int) (Case, error) {
+	c := Case{Name: string(shard.AppendID(nil, i)), Trial: rig.Trial{Timeline: r.World.Timeline}}
+	subject := new(population.Resolver)
+	shard.Draw(i, subject)
+	chain, err := r.chain(c.Name, subject)
+	if err != nil {
+		return Case{}, err
+	}
+	for _, resolver := range chain {
+		b := resolver.Behaviours[0]
+		c.Chain = append(c.Chain, rig.Link{Program: b.Profile.Name, Behaviour: b})
+	}
+	for _, phase := range sealed {
+		c.Model = append(c.Model, phase[i])
+	}
+	if len(sealed) == 0 {
+		c.Model = predict(r.World, chain)
+	}
+	return c, nil
+}
+
+// chain returns a resolver and the caches above it, from the root down, if the lab can run them all.
+func (r *Rehearsal) chain(id string, resolver *population.Resolver) ([]*population.Resolver, error) {
+	if resolver.Opaque {
+		return nil, fault.BadInputf("%s is opaque, so the lab has no program to run", input.Quote(id)).
+			WithFix("point the device itself at `rollcall lab serve`")
+	}
+	b := &resolver.Behaviours[0]
+	if !slices.Contains(rig.Programs(), b.Profile.Name) {
+		return nil, fault.BadInputf("%s depends on the profile %s, which has no real program", input.Quote(id), b.Profile.Name).
+			WithFix("choose a resolver that runs one of %s", strings.Join(rig.Programs(), ", "))
+	}
+	if b.Upstream == population.None {
+		return []*population.Resolver{resolver}, nil
+	}
+	cache, err := r.Roster.Cache(b.Upstream)
+	if err != nil {
+		return nil, err
+	}
+	above, err := r.chain(id, cache)
+	return append(above, resolver), err
+}
+
+// Sample returns up to count resolvers that the lab can run. If there are more, it
+// prefers those that differ in their group, their programs or their fate.
+func (r *Rehearsal) Sample(count int) ([]Case, error) {
+	const mostShards = 24
+	var cases []Case
+	seen := map[string]bool{}
+	takeAll := r.Roster.Len() <= count
+	for _, number := range spread(r.Roster.Shards(), mostShards) {
+		shard, records, err := r.shard(number)
+		if err != nil {
+			return nil, err
+		}
+		for i := range shard.Len() {
+			c, err := r.caseAt(shard, records, i)
+			if err != nil && fault.KindOf(err) != fault.BadInput {
+				return nil, err
+			}
+			if kind := fmt.Sprint(shard.Group(i), c.kind()); err == nil && (takeAll || !seen[kind]) {
+				cases, seen[kind] = append(cases, c), true
+			}
+		}
+	}
+	if len(cases) == 0 {
+		return nil, fault.BadInputf("the lab found no resolver that it has a real program for").
+			WithFix("set software to one of %s", strings.Join(rig.Programs(), ", "))
+	}
+	var sample []Case
+	for _, i := range spread(len(cases), count) {
+		sample = append(sample, cases[i])
+	}
+	return sample, nil
+}
+
+// kind is equal for cases with the same programs and the same first cause of failure.
+func (c *Case) kind() string {
+	cause := verdict.NoCause
+	if i := slices.IndexFunc(c.Model, func(r verdict.Record) bool { return r.Verdict == verdict.Fails }); i >= 0 {
+		cause = c.Model[i].Cause
+	}
+	return fmt.Sprint(c.programs(), cause)
+}
+
+func (c *Case) programs() (names []string) {
+	for _, link := range c.Chain {
+		names = append(names, link.Program)
+	}
+	return names
+}
+
+// spread returns up to count evenly spaced numbers below total.
+func spread(total, count int) []int {
+	numbers := make([]int, min(total, count))
+	for i := range numbers {
+		numbers[i] = i * total / len(numbers)
+	}
+	return numbers
+}

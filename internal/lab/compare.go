@@ -1,0 +1,184 @@
+package lab
+
+import (
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+// Result sets the model beside the real program for one case.
+type Result struct {
+	Name     string `json:"name"`
+	Software string `json:"software"`
+	// Caches lists the programs that it forwards through, from the root down.
+	Caches []string `json:"caches"`
+	// Agrees is set if every phase does.
+	Agrees bool `json:"agrees"`
+	// Tolerance is the most seconds by which the two may differ on when a failure starts.
+	Tolerance int64   `json:"tolerance_seconds"`
+	Phases    []Phase `json:"phases"`
+	// Omitted names what the model simulated for this resolver and the lab did not reproduce.
+	Omitted []string `json:"omitted,omitempty"`
+	// Error says why the real program could not be taken through the plan. That counts as disagreement.
+	Error string `json:"error,omitempty"`
+}
+
+// Phase is both outcomes of one phase.
+type Phase struct {
+	Step       string     `json:"step"`
+	Model      Outcome    `json:"model"`
+	Real       Outcome    `json:"real"`
+	Difference Difference `json:"difference"`
+}
+
+// Outcome is what the model or the real program did in a phase.
+type Outcome struct {
+	Verdict string `json:"verdict"`
+	// Cause is the model's cause, or what a client of the real program saw first.
+	Cause          string    `json:"cause,omitempty"`
+	FirstFailure   time.Time `json:"first_failure,omitzero"`
+	SecondsFailing int64     `json:"seconds_failing"`
+	FailingAtEnd   bool      `json:"failing_at_end"`
+}
+
+// Difference says how two outcomes differ.
+type Difference string
+
+const (
+	// Same outcomes have one verdict, start failing within the tolerance, and end the phase alike.
+	Same Difference = "none"
+	// SlowRecovery means that both recover at the phase's step, one at once
+	// and the other within the tolerance. It counts as agreement.
+	SlowRecovery Difference = "recovery"
+	// OtherVerdict means that the verdicts differ.
+	OtherVerdict Difference = "verdict"
+	// OtherEnd means that both fail, but only one is still failing at the phase's end.
+	OtherEnd Difference = "end"
+	// OtherStart means that both fail, but start further apart than the tolerance.
+	OtherStart Difference = "start"
+)
+
+// Agrees reports whether the difference is too small to count.
+func (d Difference) Agrees() bool { return d == Same || d == SlowRecovery }
+
+// result describes the case, before any phase is compared.
+func (c *Case) result() Result {
+	programs := c.programs()
+	last := len(programs) - 1
+	return Result{
+		Name: c.Name, Software: programs[last], Caches: programs[:last],
+		Tolerance: c.tolerance(), Phases: []Phase{}, Omitted: c.omitted(),
+	}
+}
+
+func (c *Case) compare(history rig.History) Result {
+	result := c.result()
+	result.Agrees = true
+	bothWereFailing := false
+	for i, model := range c.Model {
+		phase := c.Timeline.Phases[i]
+		actual, seen := observe(history, phase.Span)
+		difference := differ(model, actual, result.Tolerance)
+		if difference == OtherVerdict && bothWereFailing &&
+			overSoon(model, phase.From, result.Tolerance) && overSoon(actual, phase.From, result.Tolerance) {
+			difference = SlowRecovery
+		}
+		bothWereFailing = model.FailingAtEnd && actual.FailingAtEnd
+		result.Agrees = result.Agrees && difference.Agrees()
+		result.Phases = append(result.Phases, Phase{
+			Step: phase.Step, Difference: difference,
+			Model: c.outcome(model, model.Cause.String()), Real: c.outcome(actual, string(seen)),
+		})
+	}
+	return result
+}
+
+// observe gives a real resolver its record for a phase, and says how it first failed.
+func observe(history rig.History, phase root.Span) (record verdict.Record, first rig.Status) {
+	for i, change := range history {
+		from, to := max(change.At, phase.From), phase.To
+		if i+1 < len(history) {
+			to = min(to, history[i+1].At)
+		}
+		switch {
+		case from >= to:
+		case change.Status.Failing():
+			if record.Verdict != verdict.Fails {
+				record.Verdict, record.FirstFailure, first = verdict.Fails, from, change.Status
+			}
+			record.SecondsFailing += to - from
+			record.FailingAtEnd = to == phase.To
+		case change.Status == rig.Secure && record.Verdict == verdict.Unknown:
+			record.Verdict = verdict.Validates
+		}
+	}
+	return record, first
+}
+
+func differ(model, actual verdict.Record, tolerance int64) Difference {
+	switch {
+	case model.Verdict != actual.Verdict:
+		return OtherVerdict
+	case model.Verdict != verdict.Fails:
+		return Same
+	case model.FailingAtEnd != actual.FailingAtEnd:
+		return OtherEnd
+	case max(model.FirstFailure-actual.FirstFailure, actual.FirstFailure-model.FirstFailure) > tolerance:
+		return OtherStart
+	}
+	return Same
+}
+
+// overSoon reports whether a failure from the phase before ends within the tolerance, and no other follows.
+func overSoon(r verdict.Record, phaseFrom, tolerance int64) bool {
+	return r.Verdict == verdict.Validates ||
+		r.Verdict == verdict.Fails && r.FirstFailure == phaseFrom && r.SecondsFailing <= tolerance && !r.FailingAtEnd
+}
+
+func (c *Case) outcome(r verdict.Record, cause string) Outcome {
+	o := Outcome{Verdict: r.Verdict.String()}
+	if r.Verdict == verdict.Fails {
+		o.Cause, o.SecondsFailing, o.FailingAtEnd = cause, r.SecondsFailing, r.FailingAtEnd
+		o.FirstFailure = c.Timeline.Start.Add(time.Duration(r.FirstFailure) * time.Second).UTC()
+	}
+	return o
+}
+
+// tolerance is one refresh interval for each link, since news passes through
+// them in turn, plus the hour for which the lab may not have looked.
+func (c *Case) tolerance() int64 {
+	var ttl int64
+	for _, set := range c.Timeline.Sets {
+		ttl = max(ttl, set.TTL)
+	}
+	tolerance := int64(rig.FineStep)
+	for _, link := range c.Chain {
+		if link.Updates == population.Automatic && link.Profile.TracksKeys {
+			tolerance += max(hour, min(15*day, ttl/2)) // RFC 5011, section 2.3
+		} else {
+			tolerance += link.Profile.CappedTTL(ttl)
+		}
+	}
+	return tolerance
+}
+
+func (c *Case) omitted() (omitted []string) {
+	note := func(what string, applies func(rig.Link) bool) {
+		if slices.ContainsFunc(c.Chain, applies) {
+			omitted = append(omitted, what)
+		}
+	}
+	note("packet loss", func(l rig.Link) bool { return l.LossPPB > 0 })
+	note("strict forwarding", func(l rig.Link) bool { return l.Strict != l.Profile.Strict })
+	note("forward_first", func(l rig.Link) bool { return l.ForwardFirst && l.Program != "unbound" && l.Program != "bind" })
+	note("fragments lost below a cache", func(l rig.Link) bool { return !l.Fragments && l.Upstream != population.None })
+	note("resolved's buffer size", func(l rig.Link) bool { return l.Program == "resolved" && !(l.TCP && l.Fragments) })
+	if slices.ContainsFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.Overload }) {
+		omitted = append(omitted, "overload")
+	}
+	return omitted
+}

@@ -1,0 +1,61 @@
+package zone
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+
+	"github.com/miekg/dns"
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/root"
+)
+
+// Listener is one address, open for both UDP and TCP.
+type Listener struct {
+	udp *net.UDPConn
+	tcp *net.TCPListener
+}
+
+// Listen opens an address. Port zero takes a free one.
+func Listen(address netip.AddrPort) (*Listener, error) {
+	const attempts = 10 // A port that is free for TCP may be taken for UDP.
+	var err error
+	for range attempts {
+		l := new(Listener)
+		if l.tcp, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address)); err != nil {
+			break
+		}
+		if l.udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(l.Address())); err == nil {
+			return l, nil
+		}
+		_ = l.tcp.Close()
+	}
+	return nil, fault.BadInputf("cannot listen on %s: %w", address, err).
+		WithFix("name a free port on one of this machine's addresses; ports below 1024 need privileges")
+}
+
+// Address returns where it listens.
+func (l *Listener) Address() netip.AddrPort { return l.tcp.Addr().(*net.TCPAddr).AddrPort() }
+
+// Close frees the address.
+func (l *Listener) Close() error { return errors.Join(l.udp.Close(), l.tcp.Close()) }
+
+// Serve answers queries until the context ends. The clock says which moment of the plan it is.
+func (z *Zone) Serve(ctx context.Context, l *Listener, clock func() int64) error {
+	handler := func(over root.Transport) dns.HandlerFunc {
+		return func(w dns.ResponseWriter, query *dns.Msg) {
+			_ = w.WriteMsg(z.Answer(query, clock(), over)) // The client may have gone.
+		}
+	}
+	group, running := errgroup.WithContext(ctx)
+	group.Go((&dns.Server{PacketConn: l.udp, Handler: handler(root.UDP), UDPSize: largestDatagram}).ActivateAndServe)
+	group.Go((&dns.Server{Listener: l.tcp, Handler: handler(root.TCP)}).ActivateAndServe)
+	context.AfterFunc(running, func() { _ = l.Close() })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
