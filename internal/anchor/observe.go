@@ -55,6 +55,7 @@ func (s *Store) revoke(set *root.KeySet, now int64) {
 	}
 	s.Trusted &^= revoked
 	s.Missing &^= revoked
+	s.unsaved &^= revoked
 	s.Revoked |= revoked
 	s.stamp(revoked, now)
 	s.Off = s.Trusted == 0 && s.profile.WhenAllRevoked == profile.StopsValidating
@@ -74,12 +75,12 @@ func (s *Store) learn(published root.Keys, now int64) {
 	}
 	s.seenTwice |= s.Pending & published
 	s.promote(s.Pending&published, now)
-	added := published &^ (s.Trusted | s.Pending | s.Revoked)
+	added := published &^ (s.stored() | s.Pending | s.Revoked)
 	s.Pending |= added
 	s.stamp(added, now)
 
-	s.stamp(s.Trusted&^published&^s.Missing, now)
-	s.Missing = s.Trusted &^ published
+	s.stamp(s.stored()&^published&^s.Missing, now)
+	s.Missing = s.stored() &^ published
 	if s.profile.KeepsMissingFor > 0 && s.Trusted != s.Missing {
 		expired := s.older(s.Missing, now, s.profile.KeepsMissingFor)
 		s.Trusted &^= expired
@@ -95,6 +96,9 @@ func (s *Store) firstStart(published root.Keys) {
 	}
 	if s.profile.DropsUnpublishedDS {
 		s.Trusted &^= s.digests &^ published
+	}
+	if s.profile.SavesOnlyPublished {
+		s.unsaved = s.Trusted &^ published
 	}
 	s.Resume()
 }

@@ -38,6 +38,8 @@ type States struct {
 	seenTwice root.Keys
 	// digests holds the configured DS anchors until the first verified set.
 	digests root.Keys
+	// unsaved holds the trusted keys that are not in the stored state. They may be pending there.
+	unsaved root.Keys
 	// seeded is set from configuration until the first verified set.
 	seeded bool
 	// Off is set once the trust point is deleted, and the resolver no longer validates.
@@ -54,13 +56,17 @@ func (s *Store) Seed(p *profile.Profile, supported, anchors root.Keys, asDS bool
 	}
 }
 
+// Seeded reports whether the anchors are still the configured ones, with no set verified yet.
+func (s *Store) Seeded() bool { return s.seeded }
+
 // Resume marks the state as one that an earlier run of the program stored.
 func (s *Store) Resume() { s.seeded, s.digests = false, 0 }
 
 // Trust adds keys as if their hold-down had ended.
 func (s *Store) Trust(keys root.Keys) {
 	s.Trusted |= keys & s.supported &^ s.Revoked
-	s.forgetPending(s.Trusted)
+	s.unsaved &^= keys
+	s.forgetPending(s.stored())
 	s.Off = s.Off && s.Trusted == 0
 }
 
@@ -77,6 +83,7 @@ func (s *Store) MissingSince(since int64) { s.stamp(s.Missing, since) }
 
 // Restart reloads the stored state.
 func (s *Store) Restart(now int64) {
+	s.Trusted, s.unsaved = s.stored(), 0
 	if s.profile.PromotesAtStart {
 		s.Trust(s.older(s.Pending, now, s.profile.AddHoldDown))
 	}
@@ -84,6 +91,9 @@ func (s *Store) Restart(now int64) {
 		s.Off = true
 	}
 }
+
+// stored returns the trusted keys that outlive a restart.
+func (s *Store) stored() root.Keys { return s.Trusted &^ s.unsaved }
 
 // Verifies reports whether a trusted key signs the set. A revoked key vouches only for its own revocation.
 func (s *Store) Verifies(set *root.KeySet) bool {

@@ -22,7 +22,8 @@ type Case struct {
 	// Model holds the model's records, from the first phase on.
 	Model []verdict.Record
 
-	scenario *Scenario
+	modelFailures []root.Span
+	scenario      *Scenario
 }
 
 // Rehearsal is a population under a plan, from which cases can be taken.
@@ -31,7 +32,7 @@ type Rehearsal struct {
 	Roster *population.Roster
 	// Sealed holds a finished run's records: for each phase, a function that returns
 	// a shard's. Without them, each resolver is simulated alone, with no overload.
-	Sealed []func(shard int) ([]verdict.Record, error)
+	Sealed []func(*population.Shard) ([]verdict.Record, error)
 }
 
 // NewRehearsal draws a population under a plan.
@@ -85,15 +86,17 @@ func (r *Rehearsal) Case(id string) (Case, error) {
 
 // shard returns a shard and any sealed records, by phase.
 func (r *Rehearsal) shard(number int) (*population.Shard, [][]verdict.Record, error) {
+	shard, err := r.Roster.Shard(number)
+	if err != nil {
+		return nil, nil, err
+	}
 	records := make([][]verdict.Record, len(r.Sealed))
 	for phase, read := range r.Sealed {
-		var err error
-		if records[phase], err = read(number); err != nil {
+		if records[phase], err = read(shard); err != nil {
 			return nil, nil, err
 		}
 	}
-	shard, err := r.Roster.Shard(number)
-	return shard, records, err
+	return shard, records, nil
 }
 
 func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i int) (Case, error) {
@@ -108,11 +111,12 @@ func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i
 		b := resolver.Behaviours[0]
 		c.Chain = append(c.Chain, rig.Link{Program: b.Profile.Name, Behaviour: b})
 	}
-	for _, phase := range sealed {
-		c.Model = append(c.Model, phase[i])
-	}
-	if len(sealed) == 0 {
-		c.Model = predict(r.World, chain)
+	c.Model, c.modelFailures = predict(r.World, chain)
+	if len(sealed) > 0 {
+		c.Model = nil
+		for _, phase := range sealed {
+			c.Model = append(c.Model, phase[i])
+		}
 	}
 	return c, nil
 }

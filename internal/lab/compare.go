@@ -51,8 +51,8 @@ type Difference string
 const (
 	// Same outcomes have one verdict, start failing within the tolerance, and end the phase alike.
 	Same Difference = "none"
-	// SlowRecovery means that both recover at the phase's step, one at once
-	// and the other within the tolerance. It counts as agreement.
+	// SlowRecovery means that both recover at the phase's step, one at once and the
+	// other within the tolerance, and are the same from then on. It counts as agreement.
 	SlowRecovery Difference = "recovery"
 	// OtherVerdict means that the verdicts differ.
 	OtherVerdict Difference = "verdict"
@@ -78,14 +78,17 @@ func (c *Case) result() Result {
 func (c *Case) compare(history rig.History) Result {
 	result := c.result()
 	result.Agrees = true
-	bothWereFailing := false
+	failures, bothWereFailing := history.Failures(c.Timeline.End), false
 	for i, model := range c.Model {
 		phase := c.Timeline.Phases[i]
 		actual, seen := observe(history, phase.Span)
 		difference := differ(model, actual, result.Tolerance)
-		if difference == OtherVerdict && bothWereFailing &&
-			overSoon(model, phase.From, result.Tolerance) && overSoon(actual, phase.From, result.Tolerance) {
-			difference = SlowRecovery
+		if difference != Same && bothWereFailing {
+			soon := phase.From + result.Tolerance
+			modelLater := afterRecovery(model, c.modelFailures, phase.Span, soon)
+			if differ(modelLater, afterRecovery(actual, failures, phase.Span, soon), result.Tolerance) == Same {
+				difference = SlowRecovery
+			}
 		}
 		bothWereFailing = model.FailingAtEnd && actual.FailingAtEnd
 		result.Agrees = result.Agrees && difference.Agrees()
@@ -133,10 +136,17 @@ func differ(model, actual verdict.Record, tolerance int64) Difference {
 	return Same
 }
 
-// overSoon reports whether a failure from the phase before ends within the tolerance, and no other follows.
-func overSoon(r verdict.Record, phaseFrom, tolerance int64) bool {
-	return r.Verdict == verdict.Validates ||
-		r.Verdict == verdict.Fails && r.FirstFailure == phaseFrom && r.SecondsFailing <= tolerance && !r.FailingAtEnd
+// afterRecovery returns a record without the failure that it inherits from the phase before, if that ends soon.
+func afterRecovery(r verdict.Record, failures []root.Span, phase root.Span, soon int64) verdict.Record {
+	i := slices.IndexFunc(failures, func(s root.Span) bool { return s.Contains(phase.From) })
+	switch {
+	case i < 0 || failures[i].To > soon || failures[i].To >= phase.To:
+	case i+1 < len(failures) && phase.Contains(failures[i+1].From):
+		r.FirstFailure = failures[i+1].From
+	default:
+		r.Verdict = verdict.Validates
+	}
+	return r
 }
 
 func (c *Case) outcome(r verdict.Record, cause string) Outcome {
@@ -176,7 +186,7 @@ func (c *Case) omitted() (omitted []string) {
 	note("strict forwarding", func(l rig.Link) bool { return l.Strict != l.Profile.Strict })
 	note("forward_first", func(l rig.Link) bool { return l.ForwardFirst && l.Program != "unbound" && l.Program != "bind" })
 	note("fragments lost below a cache", func(l rig.Link) bool { return !l.Fragments && l.Upstream != population.None })
-	note("resolved's buffer size", func(l rig.Link) bool { return l.Program == "resolved" && !(l.TCP && l.Fragments) })
+	note("resolved's buffer size", func(l rig.Link) bool { return l.Program == "resolved" && (!l.TCP || !l.Fragments) })
 	if slices.ContainsFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.Overload }) {
 		omitted = append(omitted, "overload")
 	}

@@ -22,7 +22,7 @@ func (f *group) list(field string, items []string) {
 
 // population draws the subject and the chain of caches above it.
 func (g *generator) population(software string) string {
-	names := append([]string{"cache", "inner-cache"}[:g.caches], "subject")
+	names := [][]string{{"subject"}, {"cache", "subject"}, {"cache", "inner-cache", "subject"}}[g.caches]
 	groups := make([]string, len(names))
 	// The subject goes first, to have the pick of the calendar.
 	for i := g.caches; i >= 0; i-- {

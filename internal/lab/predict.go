@@ -7,8 +7,8 @@ import (
 	"halvard.example/rollcall/internal/verdict"
 )
 
-// predict returns the model's records for the last resolver of a chain.
-func predict(world *model.World, chain []*population.Resolver) []verdict.Record {
+// predict returns the model's records for the last resolver of a chain, and the times in which it fails.
+func predict(world *model.World, chain []*population.Resolver) ([]verdict.Record, []root.Span) {
 	var upstream model.Upstream
 	accounts := make([]model.Account, 1)
 	for depth, resolver := range chain {
@@ -26,7 +26,7 @@ func predict(world *model.World, chain []*population.Resolver) []verdict.Record 
 	}
 	records := make([]verdict.Record, len(world.Phases))
 	model.Judge(records, accounts)
-	return records
+	return records, accounts[0].Failures
 }
 
 // quietRoot is a root that nobody else is asking, as the lab's is.

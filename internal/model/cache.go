@@ -96,6 +96,11 @@ func (r *Resolver) observe(a *asker, set *root.KeySet, timely bool, now int64) (
 		return timely && r.store.DropRevoked(set)
 	case a.kind == probe || r.profile.ClientFetchesAreSeen:
 		r.writeState(now)
+		if r.life.frozen != nil && r.profile.LearnsOnlyWhatItWrites {
+			known := *set
+			known.Published &= r.store.Trusted | r.store.Pending
+			return r.store.Observe(&known, timely, r.clock.elapsed(now))
+		}
 		return r.store.Observe(set, timely, r.clock.elapsed(now))
 	}
 	return false
@@ -103,15 +108,18 @@ func (r *Resolver) observe(a *asker, set *root.KeySet, timely bool, now int64) (
 
 func (r *Resolver) concludeProbe(a *asker, now int64, got *reply, trouble verdict.Cause) cycle {
 	first, wasSecure, secure := !r.cache.filled, r.cache.secure(), trouble == verdict.NoCause
-	interval := r.cache.probeRetry
-	if secure {
+	unverified, interval := !secure && got.set != noSet, r.cache.probeRetry
+	switch {
+	case secure:
 		interval = r.refreshInterval(got, now)
-	} else if r.profile.ProbeRetry > 0 {
+	case unverified && r.profile.RetriesOnlySilence:
+		interval = r.probeInterval(r.env.World.Sets[got.set].TTL, root.Never)
+	case r.profile.ProbeRetry > 0:
 		interval = r.profile.ProbeRetry
 	}
 	next := r.nextProbe(a.began, now, interval, first)
 	a.due = r.firstTry(next)
-	if r.store.Off {
+	if r.store.Off || unverified && r.profile.StallsAtFirstStart && r.store.Seeded() {
 		a.due = Never
 	}
 

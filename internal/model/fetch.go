@@ -136,10 +136,14 @@ func (r *Resolver) askRoot(a *asker, moment Moment, got *reply) {
 func (r *Resolver) askUpstream(a *asker, now int64, got *reply) {
 	offer := r.env.Upstream.Offer(now)
 	a.calm = min(a.calm, offer.Until)
+	if (offer.Down || offer.Slow) && r.profile.StaysOnTCP && !r.behaviour.TCP && !r.life.stranded {
+		r.life.stranded = true
+		r.unsettle()
+	}
 	switch {
 	case a.untilLoss == 0:
 		a.hit(verdict.PacketLoss)
-	case offer.Down:
+	case offer.Down || r.life.stranded:
 		a.hit(verdict.UpstreamDown)
 	case offer.Set == noSet || offer.Bogus && r.profile.NeedsValidUpstream:
 		a.hit(verdict.UpstreamFailing)
@@ -204,7 +208,9 @@ func (r *Resolver) carry(a *asker, bytes, buffer int) delivery {
 		return truncated
 	case bytes > buffer:
 		a.hit(verdict.ResponseTooLarge)
-		a.try = r.tries() - 1 // the remaining tries go over TCP, and reach nobody
+		if r.asksRoot(a.try) || !b.ForwardFirst {
+			a.try = r.tries() - 1 // the remaining tries go over TCP, and reach nobody
+		}
 		return undelivered
 	case bytes > root.UnfragmentedBytes && !b.Fragments:
 		a.hit(verdict.FragmentsLost)

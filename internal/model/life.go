@@ -13,6 +13,8 @@ type life struct {
 	due Moment
 	// on is set while it should be serving, and crashed when it should be but its daemon is down.
 	on, crashed bool
+	// stranded is set once it will ask its cache only over TCP, which does not get through.
+	stranded bool
 	// restart, outage and install index the first of each that is not over.
 	restart, outage, install int32
 	image                    root.Keys
@@ -142,6 +144,7 @@ func (r *Resolver) halt() {
 func (r *Resolver) boot(now int64) {
 	r.halt()
 	r.life.starts++
+	r.life.stranded = r.life.stranded && r.behaviour.State != population.Lost
 	r.cache.since = now
 	r.freezeIfReadOnly(now)
 	if r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues {
@@ -159,7 +162,7 @@ func (r *Resolver) boot(now int64) {
 func (r *Resolver) reloadAnchors(now int64) {
 	known := r.store.Trusted | r.store.Pending
 	switch {
-	case !r.automatic || r.behaviour.State == population.Lost:
+	case !r.automatic || r.behaviour.State == population.Lost || r.profile.StatelessUntilVerified && r.store.Seeded():
 		r.seed()
 	case r.life.frozen != nil:
 		r.store = *r.life.frozen

@@ -135,6 +135,7 @@ func (r *Resolver) currentFailure(now int64) verdict.Cause {
 func (r *Resolver) Offer(int64) Offer {
 	held := Holding{Set: noSet, Down: !r.life.on || r.life.crashed, MaxReply: uint16(r.profile.MaxReply)}
 	bogus := r.cache.trouble != verdict.NoCause
+	held.Slow = r.cache.trouble == verdict.RootOutage || r.cache.trouble == verdict.UpstreamDown
 	if r.cache.set != noSet && (!bogus || !r.behaviour.Strict) {
 		held.Set, held.Bogus, held.Expires = r.cache.set, bogus, r.cache.expires
 	}

@@ -55,6 +55,8 @@ type Holding struct {
 	Set int32
 	// Down is set when the cache is not running, and Bogus when it cannot validate the set.
 	Down, Bogus bool
+	// Slow is set when it has no set because its own queries time out, and so its clients' do.
+	Slow bool
 	// MaxReply is the most bytes that the cache sends over UDP.
 	MaxReply uint16
 	// Expires may lie in the past while the cache is fetching the set again.

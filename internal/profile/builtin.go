@@ -81,15 +81,20 @@ func bind() *Profile {
 	p := rfc5011()
 	p.Name = "bind"
 	p.PromotesAtStart = true
+	p.StatelessUntilVerified = true
 	p.TrustsAllAtFirstStart = true
+	p.SavesOnlyPublished = true
 	p.KeepsAbsentPending = true
 	p.UnverifiedResetsTimers = true
 	p.InstallsReseed = false
 	p.WhenReadOnly = RefusesToStart
+	p.LearnsOnlyWhatItWrites = true
 	p.StaticNeedsWritableState = true
 	p.StaticDropsRevoked = true
 	p.WhenAllRevoked = StopsAtRestart
 	p.ProbeRetry = hour
+	p.RetriesOnlySilence = true
+	p.StallsAtFirstStart = true
 	p.ProbeWhileMissing = hour
 	p.WakesAtHoldDown = true
 	p.FailedProbe = OverwritesCache
@@ -118,6 +123,7 @@ func knot() *Profile {
 	p.MaxReply = 1232
 	p.Tries = 5
 	p.TCPAfterTimeouts = 2
+	p.StaysOnTCP = true
 	return p
 }
 
@@ -144,6 +150,7 @@ func powerDNS() *Profile {
 func dnsmasq() *Profile {
 	p := static("dnsmasq")
 	p.NeedsValidUpstream = true
+	p.ShrinksOnTimeout = true
 	p.MaxReply = 1232
 	p.Tries = 5
 	return p
@@ -156,6 +163,6 @@ func resolved() *Profile {
 	p.RetryWhenFailing = 10
 	p.SkewPPB, p.MaxSkew, p.SkewAtExpiry = tenth, 70*minute, true
 	p.Tries, p.TryGap = MaxTries, 5
-	p.TCPAfterTimeouts = 3
+	p.EDNS = 1472
 	return p
 }

@@ -16,13 +16,16 @@ type Profile struct {
 	NeedsTwoSightings        bool
 	PromotesUnverified       bool
 	PromotesAtStart          bool
+	StatelessUntilVerified   bool
 	TrustsAllAtFirstStart    bool
 	DropsUnpublishedDS       bool
+	SavesOnlyPublished       bool
 	KeepsAbsentPending       bool
 	UnverifiedResetsTimers   bool
 	KeepsMissingFor          int64
 	InstallsReseed           bool
 	WhenReadOnly             ReadOnlyRule
+	LearnsOnlyWhatItWrites   bool
 	StaticNeedsWritableState bool
 
 	// Revocation.
@@ -36,6 +39,8 @@ type Profile struct {
 	ProbeUsesCappedTTL   bool
 	ProbeIgnoresExpiry   bool
 	ProbeRetry           int64
+	RetriesOnlySilence   bool
+	StallsAtFirstStart   bool
 	ProbeWhileMissing    int64
 	WakesAtHoldDown      bool
 	FailedProbe          ProbeRule
@@ -59,6 +64,7 @@ type Profile struct {
 	TryGap           int64
 	ShrinksOnTimeout bool
 	TCPAfterTimeouts int
+	StaysOnTCP       bool
 }
 
 // MaxTries is the most tries that one fetch may make.

@@ -106,7 +106,7 @@ func (a algorithms) String() string {
 func (a algorithms) Set(text string) error {
 	all := rsa | ecdsa | edwards
 	*a.field = 0
-	for _, name := range strings.Fields(text) {
+	for name := range strings.FieldsSeq(text) {
 		number := dns.StringToAlgorithm[strings.ToUpper(name)]
 		if parsed, err := strconv.ParseUint(name, 10, 8); err == nil {
 			number = uint8(parsed)

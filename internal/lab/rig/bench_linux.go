@@ -18,6 +18,8 @@ type bench struct {
 	resolvers []*resolver
 	// now is the time since the plan's start.
 	now time.Duration
+	// connections holds the way to close each of the root's TCP connections.
+	connections []func()
 	// droppedAt is when the root last left a query unanswered.
 	droppedAt time.Duration
 }
@@ -70,7 +72,7 @@ func (b *bench) step(at int64) error {
 		if err := errors.Join(r.startIfDue(at), b.settle()); err != nil {
 			return err
 		}
-		status, err := b.probe(r)
+		status, err := b.probeTwiceIfNews(r)
 		if err != nil {
 			return err
 		}
@@ -78,7 +80,11 @@ func (b *bench) step(at int64) error {
 			b.logf("%s: %s", r.Program, status)
 		}
 	}
-	return b.waitOutTimeouts()
+	if err := b.waitOutTimeouts(); err != nil || len(b.connections) == 0 {
+		return err
+	}
+	b.hangUp()
+	return b.settle()
 }
 
 // waitOutTimeouts goes from alarm to alarm while a resolver may be waiting for a reply that the

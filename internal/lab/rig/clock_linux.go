@@ -47,7 +47,7 @@ func newClock(path string, start time.Time, link *Link) (*clock, error) {
 	if err != nil {
 		return nil, err
 	}
-	page := (*clockPage)(unsafe.Pointer(&memory[0]))
+	page := (*clockPage)(unsafe.Pointer(&memory[0])) //nolint:gosec // The mapping has the page's size and is never unmapped.
 	return &clock{page, start, link}, nil
 }
 
@@ -72,5 +72,6 @@ func (c *clock) move(to time.Duration) {
 	c.page.uptime.Store(max(int64(uptime), c.page.uptime.Load()))
 	c.page.refuseTCP.Store(!c.link.TCP && to >= 0)
 	c.page.moves.Add(1)
+	//nolint:gosec // A futex is named by its address.
 	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&c.page.moves)), futexWake, math.MaxInt32)
 }

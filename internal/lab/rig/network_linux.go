@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -21,24 +22,23 @@ type network struct {
 	buffer   [1 << 16]byte
 }
 
-func (n *network) watch(fd int, onReadable func()) {
+// watch calls a function whenever the socket is readable. It returns the way
+// to close the socket, which may be used more than once.
+func (n *network) watch(fd int, onReadable func()) (closeSocket func()) {
 	n.polled = append(n.polled, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 	n.handlers[fd] = onReadable
-}
-
-func (n *network) close(fd int) {
-	if n.handlers[fd] == nil {
-		return
-	}
-	n.polled = slices.DeleteFunc(n.polled, func(p unix.PollFd) bool { return int(p.Fd) == fd })
-	delete(n.handlers, fd)
-	_ = unix.Close(fd)
+	return sync.OnceFunc(func() {
+		n.polled = slices.DeleteFunc(n.polled, func(p unix.PollFd) bool { return int(p.Fd) == fd })
+		delete(n.handlers, fd)
+		_ = unix.Close(fd)
+	})
 }
 
 // serve handles one readable socket, and reports whether it found one in time.
 func (n *network) serve(wait time.Duration) bool {
 	timeout := unix.NsecToTimespec(int64(wait))
 	// A raw call, because for waits this short the Go scheduler's handover costs more than the resolver does.
+	//nolint:gosec // Both pointers are to the structures that ppoll(2) expects.
 	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL,
 		uintptr(unsafe.Pointer(&n.polled[0])), uintptr(len(n.polled)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	if errno != 0 {
@@ -68,14 +68,14 @@ func open(kind int, address netip.Addr, attach func(int, unix.Sockaddr) error) (
 }
 
 // watchStream passes on each DNS message that arrives over a TCP connection, and closes it at its end.
-func (n *network) watchStream(fd int, onMessage func([]byte)) {
+func (n *network) watchStream(fd int, onMessage func([]byte)) (closeSocket func()) {
 	// Both of TCP's ways to save packets wait on the real clock.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 	var received []byte
-	n.watch(fd, func() {
+	closeSocket = n.watch(fd, func() {
 		size, _ := unix.Read(fd, n.buffer[:])
 		if size <= 0 {
-			n.close(fd)
+			closeSocket()
 			return
 		}
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
@@ -89,6 +89,7 @@ func (n *network) watchStream(fd int, onMessage func([]byte)) {
 			received = received[end:]
 		}
 	})
+	return closeSocket
 }
 
 // sendFramed sends a DNS message over TCP. If the peer has gone, the next read finds out.

@@ -9,11 +9,27 @@ import (
 	"halvard.example/rollcall/internal/lab/zone"
 )
 
-// The client resends as a stub resolver does, but outlasts the resolver's own retries. Both are simulated time.
+// The client resends at growing gaps, in simulated time. It must outlast the resolver's own
+// retries, and Unbound can take a quarter of an hour to get past a dead forwarder.
 const (
-	resendEvery = 5 * time.Second
-	patience    = 2 * time.Minute
+	firstResend = 5 * time.Second
+	patience    = 25 * time.Minute
 )
+
+// probeTwiceIfNews gives a resolver that has just begun to give errors a second chance. A step brings
+// its own timers and our query together in one instant, which real traffic would rarely hit.
+func (b *bench) probeTwiceIfNews(r *resolver) (Status, error) {
+	const pause = 10 * time.Second
+	status, err := b.probe(r)
+	if err != nil || status != Error || len(r.history) == 0 || r.history[len(r.history)-1].Status != Secure {
+		return status, err
+	}
+	b.moveClocks(b.now + pause)
+	if err := b.settle(); err != nil {
+		return status, err
+	}
+	return b.probe(r)
+}
 
 // probe asks a resolver for a signed name.
 func (b *bench) probe(r *resolver) (Status, error) {
@@ -56,19 +72,19 @@ func (b *bench) exchange(r *resolver, query *dns.Msg, kind int) (*dns.Msg, error
 		}
 	}
 	if kind == unix.SOCK_STREAM {
-		b.watchStream(fd, receive)
+		defer b.watchStream(fd, receive)()
 		sendFramed(fd, wire)
 	} else {
-		b.watch(fd, func() {
+		defer b.watch(fd, func() {
 			size, _ := unix.Read(fd, b.buffer[:])
 			receive(b.buffer[:max(size, 0)])
-		})
+		})()
 	}
-	defer b.close(fd)
 
-	for resendAt, giveUpAt := b.now, b.now+patience; b.now < giveUpAt && !r.process.exited; b.moveToNextAlarm(resendAt) {
+	began := b.now
+	for resendAt := began; b.now < began+patience && !r.process.exited; b.moveToNextAlarm(min(resendAt, began+patience)) {
 		if b.now >= resendAt {
-			resendAt += resendEvery
+			resendAt += resendAt - began + firstResend
 			if kind == unix.SOCK_DGRAM {
 				_, _ = unix.Write(fd, wire) // An error is a refusal, and so a lack of reply.
 			}

@@ -39,7 +39,9 @@ func startProcess(command *exec.Cmd) (*process, error) {
 
 func (p *process) kill() {
 	_ = p.command.Process.Kill() // It may have exited already.
-	_ = p.command.Wait()
+	if err := p.command.Wait(); p.exited {
+		fmt.Fprintf(os.Stderr, "%s had ended by itself: %v\n", p.command.Path, err)
+	}
 	p.forgetThreads()
 }
 

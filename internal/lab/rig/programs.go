@@ -69,7 +69,6 @@ type settings struct {
 	Upstream     netip.Addr
 	ForwardFirst bool
 	EDNS         int
-	TCP          bool
 	Automatic    bool
 	Anchors      []*dns.DNSKEY
 	AsDS         bool

@@ -107,7 +107,7 @@ func (r *resolver) startIfDue(now int64) error {
 
 func (r *resolver) settings(now int64) *settings {
 	s := &settings{
-		Address: r.address, Root: rootAddresses, Upstream: r.upstream, ForwardFirst: r.ForwardFirst, EDNS: r.EDNS, TCP: r.TCP,
+		Address: r.address, Root: rootAddresses, Upstream: r.upstream, ForwardFirst: r.ForwardFirst, EDNS: r.EDNS,
 		Automatic: r.Updates == population.Automatic && r.program.stateFile != "",
 		Anchors:   r.zone.Anchors(r.image(now)), AsDS: r.AnchorsAsDS, Now: r.clock.reads(seconds(now)),
 	}
@@ -164,7 +164,7 @@ func (r *resolver) protectState(now int64) error {
 		return nil
 	}
 	return filepath.WalkDir(r.path("state"), func(path string, _ fs.DirEntry, err error) error {
-		return errors.Join(err, os.Chmod(path, 0o500))
+		return errors.Join(err, os.Chmod(path, 0o500)) //nolint:gosec // Folders need the execute bit.
 	})
 }
 

@@ -71,7 +71,7 @@ func compileShim(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(folder)
+	defer func() { _ = os.RemoveAll(folder) }()
 	library := filepath.Join(folder, "clock.so")
 	compile := exec.CommandContext(ctx, "cc", "-O2", "-shared", "-fPIC", "-pthread", "-o", library, "-x", "c", "-")
 	compile.Stdin = strings.NewReader(shimSource)
@@ -115,7 +115,7 @@ func (r *Rig) Run(ctx context.Context, trial Trial) (histories []History, log []
 	if err != nil {
 		return nil, nil, err
 	}
-	defer os.Remove(logFile.Name())
+	defer func() { _ = os.Remove(logFile.Name()) }()
 	defer logFile.Close()
 	histories, err = r.runInSandbox(ctx, trial, logFile)
 	log, readErr := os.ReadFile(logFile.Name())

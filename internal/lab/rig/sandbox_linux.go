@@ -106,18 +106,12 @@ func requireIsolation(interfaces []net.Interface) error {
 }
 
 func prepareLoopback() error {
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return err
+	bringUp := func(request *unix.Ifreq) error {
+		request.SetUint16(unix.IFF_UP)
+		return nil
 	}
-	defer unix.Close(fd)
-	up, err := unix.NewIfreq("lo")
-	if err != nil {
-		return err
-	}
-	up.SetUint16(unix.IFF_UP)
 	return errors.Join(
-		unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, up),
+		configure("lo", unix.SIOCSIFFLAGS, bringUp),
 		os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0),
 		// Fast Open would get round the shim's connect, which is how TCP is refused.
 		os.WriteFile("/proc/sys/net/ipv4/tcp_fastopen", []byte("0"), 0),
@@ -126,16 +120,22 @@ func prepareLoopback() error {
 
 // addAddress gives loopback one more address, since BIND and dnsmasq listen only on those that it lists.
 func addAddress(index int) error {
+	return configure(fmt.Sprintf("lo:%d", index), unix.SIOCSIFADDR, func(request *unix.Ifreq) error {
+		return request.SetInet4Addr(resolverAddress(index).AsSlice())
+	})
+}
+
+// configure changes one thing about a network interface. See netdevice(7).
+func configure(name string, operation uint, fill func(*unix.Ifreq) error) error {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return err
+	}
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	defer unix.Close(fd)
-	alias, err := unix.NewIfreq(fmt.Sprintf("lo:%d", index))
-	if err != nil {
-		return err
-	}
-	return errors.Join(alias.SetInet4Addr(resolverAddress(index).AsSlice()), unix.IoctlIfreq(fd, unix.SIOCSIFADDR, alias))
+	return errors.Join(fill(request), unix.IoctlIfreq(fd, operation, request), unix.Close(fd))
 }
 
 func mountFolders(o *order) error {
@@ -151,5 +151,5 @@ func mountFolders(o *order) error {
 	if err := unix.Mount("tmpfs", "/run", "tmpfs", 0, ""); err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(shimCopy, o.Shim, 0o500), os.MkdirAll("/run/systemd/resolve", 0o700))
+	return errors.Join(os.WriteFile(shimCopy, o.Shim, 0o400), os.MkdirAll("/run/systemd/resolve", 0o700))
 }

@@ -11,6 +11,9 @@ import (
 // Its network is flawless until the start, so that it begins with a cached key set.
 const warmUp = hour
 
+// lastLook is how long before a phase ends it is probed for the last time, so that a slow probe ends within it.
+const lastLook = hour / 2
+
 // schedule chooses the moments at which the clock stops.
 type schedule struct {
 	// events holds the moments still to come at which something is done to the root or a resolver.
@@ -22,9 +25,9 @@ type schedule struct {
 }
 
 func newSchedule(t *Trial) *schedule {
-	s := &schedule{coarse: CoarseStep(t.Timeline), events: []int64{t.Timeline.End}}
+	s := &schedule{coarse: coarseStep(t.Timeline), events: []int64{t.Timeline.End}}
 	for _, phase := range t.Timeline.Phases {
-		s.events = append(s.events, phase.From, phase.To-1)
+		s.events = append(s.events, phase.From, phase.To-lastLook)
 	}
 	for _, set := range t.Timeline.Sets {
 		s.alertFor = max(s.alertFor, set.TTL+FineStep)

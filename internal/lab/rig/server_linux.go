@@ -47,11 +47,19 @@ func (b *bench) accept(listener int) {
 	if err != nil {
 		return
 	}
-	b.watchStream(fd, func(query []byte) {
+	b.connections = append(b.connections, b.watchStream(fd, func(query []byte) {
 		if reply := b.answer(query, root.TCP); reply != nil {
 			sendFramed(fd, reply)
 		}
-	})
+	}))
+}
+
+// hangUp closes the root's TCP connections, as any server does once they are idle.
+func (b *bench) hangUp() {
+	for _, hangUp := range b.connections {
+		hangUp()
+	}
+	b.connections = nil
 }
 
 // answer returns the root's reply as it reaches the first resolver of the chain, if it does.

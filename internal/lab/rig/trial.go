@@ -9,6 +9,8 @@
 package rig
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/root"
 )
@@ -57,6 +59,18 @@ type Change struct {
 // History is one resolver's changes of status. The first is at second zero.
 type History []Change
 
+// Failures returns the times in which the resolver was failing, up to the end of its plan.
+func (h History) Failures(end int64) []root.Span {
+	var spans []root.Span
+	for _, change := range slices.Backward(h) {
+		if change.Status.Failing() {
+			spans = append(spans, root.Span{From: change.At, To: end})
+		}
+		end = change.At
+	}
+	return root.Merge(spans)
+}
+
 const (
 	hour = 3600
 	day  = 24 * hour
@@ -65,9 +79,9 @@ const (
 // FineStep is the gap between probes while anything is changing.
 const FineStep = hour
 
-// CoarseStep is the longest gap between probes. It divides the resolvers' usual
+// coarseStep is the longest gap between probes. It divides the resolvers' usual
 // refresh intervals, so that their timers are not late time after time.
-func CoarseStep(timeline *root.Timeline) int64 {
+func coarseStep(timeline *root.Timeline) int64 {
 	for _, set := range timeline.Sets {
 		if set.TTL < day {
 			return FineStep

@@ -157,7 +157,7 @@ func create(path string, algorithm uint8, bits int) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(draft.Name())
+	defer func() { _ = os.Remove(draft.Name()) }()
 	err = json.NewEncoder(draft).Encode(storedKey{record.String(), record.PrivateKeyString(private)})
 	if err := errors.Join(err, draft.Close()); err != nil {
 		return err

@@ -162,6 +162,7 @@ static void *ring_alarms(void *unused) {
 __attribute__((constructor)) static void start_ringing(void) {
 	sigset_t all, old;
 	pthread_t thread;
+	page(); // Not from the thread, because dnsmasq closes every open file as it starts.
 	sigfillset(&all);
 	pthread_sigmask(SIG_SETMASK, &all, &old);
 	if (pthread_create(&thread, NULL, ring_alarms, NULL)) abort();

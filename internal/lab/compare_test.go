@@ -1,0 +1,54 @@
+package lab
+
+import (
+	"slices"
+	"testing"
+
+	"halvard.example/rollcall/internal/lab/rig"
+)
+
+func TestComparison(t *testing.T) {
+	// The model has this Unbound fail from day 60 to day 75.
+	wiped := situation{resolver: "state: lost, restarts: [{at: 45d}]"}
+	backedOut := situation{resolver: "updates: manual", steps: publish + "," + switchOver + ", {id: back-out, at: 70d, sign: [K1]}"}
+	failing := func(edges ...int64) rig.History {
+		history := rig.History{{At: 0, Status: rig.Secure}}
+		for i, at := range edges {
+			history = append(history, rig.Change{At: at, Status: []rig.Status{rig.Error, rig.Secure}[i%2]})
+		}
+		return history
+	}
+	for _, test := range []struct {
+		name      string
+		situation situation
+		actual    rig.History
+		want      []Difference
+		missed    int
+	}{
+		{"the same", wiped, failing(60*day+hour, 75*day), nil, 0},
+		{"never fails", wiped, failing(), []Difference{OtherVerdict}, 0},
+		{"starts days later", wiped, failing(63*day, 75*day), []Difference{OtherStart}, 0},
+		{"fails briefly elsewhere", wiped, failing(20*day, 20*day+hour, 60*day, 75*day), []Difference{OtherVerdict}, 0},
+		{"never recovers", wiped, failing(60 * day), []Difference{OtherEnd, OtherVerdict, OtherVerdict}, 1},
+		{"recovers a minute before the model", backedOut, failing(60*day+hour, 70*day), []Difference{SlowRecovery}, 0},
+		{"fails again after recovering", backedOut, failing(60*day+hour, 70*day, 90*day, 91*day), []Difference{OtherStart}, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := test.situation.caseFor(t, "unbound")
+			result := c.compare(test.actual)
+			var got []Difference
+			for _, phase := range result.Phases {
+				if phase.Difference != Same {
+					got = append(got, phase.Difference)
+				}
+			}
+			if !slices.Equal(got, test.want) {
+				t.Errorf("differences %v, want %v", got, test.want)
+			}
+			agrees := len(test.want) == 0 || test.want[0] == SlowRecovery
+			if tally := summarise([]Result{result}).Software[0]; (tally.Agree == 1) != agrees || tally.Missed != test.missed {
+				t.Errorf("tally %+v, want agreement %t and %d missed", tally, agrees, test.missed)
+			}
+		})
+	}
+}

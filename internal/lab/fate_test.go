@@ -1,0 +1,128 @@
+package lab
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+const planEnd = 130 * day
+
+// fate is what becomes of a resolver in a whole plan.
+type fate struct {
+	failures []root.Span
+	// down is set if the daemon is not running at the end.
+	down bool
+	// unvalidatedFrom is the first phase that it spends answering without validation, if any.
+	unvalidatedFrom int64
+}
+
+var validates = fate{}
+
+func failsFrom(days int64) fate { return validates.andFrom(days) }
+
+func downFrom(days int64) fate {
+	f := failsFrom(days)
+	f.down = true
+	return f
+}
+
+func (f fate) andFrom(days int64) fate {
+	f.failures = append(f.failures, root.Span{From: days * day, To: planEnd})
+	return f
+}
+
+func (f fate) until(days int64) fate {
+	f.failures[len(f.failures)-1].To = days * day
+	return f
+}
+
+func (f fate) unvalidatedBy(days int64) fate {
+	f.unvalidatedFrom = days * day
+	return f
+}
+
+// check allows each moment to be out by the plan's TTL, within which a resolver notices a change.
+func (f fate) check(t *testing.T, got fate) {
+	t.Helper()
+	near := func(want, got int64) bool { return got > want-day && got <= want+2*day }
+	if !slices.EqualFunc(f.failures, got.failures, func(w, g root.Span) bool { return near(w.From, g.From) && near(w.To, g.To) }) ||
+		f.down != got.down || f.unvalidatedFrom > 0 && (got.unvalidatedFrom == 0 || got.unvalidatedFrom > f.unvalidatedFrom) {
+		t.Errorf("it %v; want: it %v", got, f)
+	}
+}
+
+func (f fate) String() string {
+	if len(f.failures) == 0 {
+		return "validates"
+	}
+	var text strings.Builder
+	for _, span := range f.failures {
+		fmt.Fprintf(&text, "fails from %s to %s, ", duration(span.From), duration(span.To))
+	}
+	return text.String() + fmt.Sprintf("down %t, unvalidated from %s", f.down, duration(f.unvalidatedFrom))
+}
+
+func modelFate(c Case) fate {
+	f := fate{failures: c.modelFailures, down: c.Model[len(c.Model)-1].Cause == verdict.ReadOnlyState}
+	if i := slices.IndexFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.ValidationOff }); i >= 0 {
+		f.unvalidatedFrom = c.Model[i].FirstFailure
+	}
+	return f
+}
+
+func realFate(history rig.History) fate {
+	f := fate{down: history[len(history)-1].Status == rig.Down}
+	for _, span := range history.Failures(planEnd) {
+		// A resolver may flap for a few hours as it recovers.
+		if last := len(f.failures) - 1; last >= 0 && span.From-f.failures[last].To < 6*hour {
+			f.failures[last].To = span.To
+		} else {
+			f.failures = append(f.failures, span)
+		}
+	}
+	if i := slices.IndexFunc(history, func(c rig.Change) bool { return c.Status == rig.Insecure }); i >= 0 {
+		f.unvalidatedFrom = history[i].At
+	}
+	return f
+}
+
+var stepPattern = regexp.MustCompile(`\{id: [a-z-]+, at: (\d+)d[^}]*\}`)
+
+func (s situation) caseFor(t *testing.T, software string) Case {
+	t.Helper()
+	steps := stepPattern.FindAllStringSubmatch(cmp.Or(s.steps, baseSteps), -1)
+	dayOf := func(step []string) int { n, _ := strconv.Atoi(step[1]); return n }
+	slices.SortFunc(steps, func(a, b []string) int { return dayOf(a) - dayOf(b) })
+	scenario := Scenario{Name: software, Population: "groups:\n", Plan: `
+name: known
+start: 2027-01-01
+end: 130d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, inception_offset: 0s, zsk: {` + rsa2048 + `}}
+keys: {K1: {` + rsa2048 + `}, K2: {` + rsa2048 + `}}
+initial: {publish: [K1], sign: [K1]}
+steps:
+`}
+	for _, step := range steps {
+		scenario.Plan += "  - " + step[0] + "\n"
+	}
+	fields := "software: " + software
+	if s.cache != "" {
+		scenario.Population += "  - {name: cache, count: 1, " + s.cache + "}\n"
+		fields += ", upstream: cache"
+	}
+	scenario.Population += "  - {name: subject, count: 1, " + fields + ", " + s.resolver + "}\n"
+	c, err := scenario.Case()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}

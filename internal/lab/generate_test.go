@@ -1,0 +1,62 @@
+package lab
+
+import (
+	"slices"
+	"testing"
+
+	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/internal/root"
+)
+
+func generated(t *testing.T, seed uint64, software string, number int) Case {
+	t.Helper()
+	s := Generate(seed, software, number)
+	c, err := s.Case()
+	if err != nil {
+		t.Fatalf("%v\n%s\n%s", err, s.Plan, s.Population)
+	}
+	return c
+}
+
+func TestScenariosFollowTheirSeed(t *testing.T) {
+	if first, again := Generate(1, "knot", 7), Generate(1, "knot", 7); first != again {
+		t.Error("one seed gave two scenarios")
+	}
+	if Generate(1, "knot", 7).Plan == Generate(2, "knot", 7).Plan {
+		t.Error("two seeds gave one plan")
+	}
+}
+
+func TestScenariosKeepOffKnifeEdges(t *testing.T) {
+	for _, software := range rig.Programs() {
+		for number := range 50 {
+			c := generated(t, 1, software, number)
+			moments, ttl := momentsOf(c), c.Timeline.Sets[0].TTL
+			for i, earlier := range moments {
+				for _, later := range moments[i+1:] {
+					if gap := later - earlier; gap <= ttl || gap >= holdDown-ttl && gap <= holdDown+ttl {
+						t.Errorf("%s: things happen at both %s and %s", c.Name, duration(earlier), duration(later))
+					}
+				}
+			}
+		}
+	}
+}
+
+func momentsOf(c Case) []int64 {
+	moments := []int64{c.Timeline.End}
+	for _, phase := range c.Timeline.Phases {
+		moments = append(moments, phase.From)
+	}
+	for _, link := range c.Chain {
+		moments = append(append(moments, link.Born, link.ReadOnlyFrom), link.Restarts...)
+		for _, outage := range link.Outages {
+			moments = append(moments, outage.From, outage.To)
+		}
+		for _, install := range link.Installs {
+			moments = append(moments, install.At)
+		}
+	}
+	slices.Sort(moments)
+	return slices.DeleteFunc(moments, func(at int64) bool { return at == root.Always })
+}

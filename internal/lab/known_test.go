@@ -1,0 +1,132 @@
+package lab
+
+import (
+	"strings"
+	"testing"
+)
+
+// In the base plan K2 is published on day 10 and signs alone from day 60,
+// and K1 is revoked on day 80 and removed on day 120. The plan ends on day 130.
+const (
+	publish    = "{id: publish, at: 10d, publish: [K2]}"
+	switchOver = "{id: switch, at: 60d, sign: [K2]}"
+	retire     = "{id: revoke, at: 80d, revoke: [K1]}, {id: remove, at: 120d, remove: [K1]}"
+	baseSteps  = publish + "," + switchOver + "," + retire
+)
+
+// fates gives the outcome for each program.
+type fates map[string]fate
+
+func three(unbound, bind, knot fate) fates {
+	return fates{"unbound": unbound, "bind": bind, "knot": knot}
+}
+
+func allThree(f fate) fates { return three(f, f, f) }
+
+func allSix(f fate) fates {
+	return fates{"unbound": f, "bind": f, "knot": f, "powerdns": f, "dnsmasq": f, "resolved": f}
+}
+
+// A situation is one resolver under one plan, and what each program is known to do in it.
+type situation struct {
+	name string
+	// steps replaces the base plan's, resolver holds the subject's fields, and cache those of its upstream.
+	steps, resolver, cache string
+	want                   fates
+}
+
+var situations = []situation{
+	{name: "an ordinary rollover", want: allThree(validates)},
+	{name: "restarted on day 25 with its state", resolver: "restarts: [{at: 25d}]", want: allThree(validates)},
+	{
+		name: "state wiped on day 45", resolver: "state: lost, restarts: [{at: 45d}]",
+		want: three(failsFrom(60).until(75), validates, failsFrom(60)),
+	},
+	{
+		name: "state wiped on day 70", resolver: "state: lost, restarts: [{at: 70d}]",
+		steps: baseSteps + ", {id: look, at: 82d}",
+		want:  three(failsFrom(70).unvalidatedBy(82), failsFrom(70), failsFrom(70)),
+	},
+	{
+		name: "off from day 5 to 48", resolver: "offline: [{at: 5d, for: 43d}]",
+		want: three(failsFrom(60).until(78), failsFrom(60), failsFrom(60)),
+	},
+	{name: "off from day 15 to 65", resolver: "offline: [{at: 15d, for: 50d}]", want: three(validates, validates, failsFrom(65))},
+	{name: "off from day 45 to 125", resolver: "offline: [{at: 45d, for: 80d}]", want: allThree(validates)},
+	{name: "static K1", resolver: "updates: manual", want: allSix(failsFrom(60))},
+	{name: "static K1 and K2", resolver: "updates: manual, anchors: [K1, K2]", want: allSix(validates)},
+	{
+		name: "K2 signs from day 35", steps: publish + ", {id: switch, at: 35d, sign: [K2]}," + retire,
+		want: three(failsFrom(35).until(40), failsFrom(35), failsFrom(35)),
+	},
+	{
+		name:  "K2 withdrawn from day 25 to 35",
+		steps: baseSteps + ", {id: withdraw, at: 25d, remove: [K2]}, {id: republish, at: 35d, publish: [K2]}",
+		want:  three(failsFrom(60).until(65), failsFrom(60), failsFrom(60)),
+	},
+	{name: "TCP refused", resolver: "tcp: false", want: three(failsFrom(80).until(120), failsFrom(81).until(120), failsFrom(80).until(120))},
+	{name: "state read-only from the start", resolver: "state: read-only, restarts: [{at: 50d}]", want: allThree(downFrom(0))},
+	{
+		name: "state read-only from day 5", resolver: "state: read-only, read_only_from: 5d, restarts: [{at: 50d}]",
+		want: three(downFrom(5), downFrom(50), downFrom(5)),
+	},
+	{
+		name:  "K1 revoked on day 30, with K2 pending",
+		steps: publish + ", {id: revoke, at: 30d, sign: [K2], revoke: [K1]}, {id: look, at: 32d}",
+		want:  three(failsFrom(30).unvalidatedBy(32), failsFrom(30), failsFrom(30)),
+	},
+	{name: "clock 15 days behind", resolver: "clock_offset: -15d", want: allThree(failsFrom(0))},
+	{name: "clock 2 days ahead", resolver: "clock_offset: 2d", want: allThree(validates)},
+
+	{name: "behind an Unbound stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: unbound, updates: manual", want: pastStuckCache},
+	{name: "behind a BIND stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: bind, updates: manual", want: pastStuckCache},
+	{name: "behind a Knot stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: knot, updates: manual", want: pastStuckCache},
+
+	{
+		name: "first started on day 55 of a switch that is backed out", resolver: "born: 55d",
+		steps: publish + ", {id: switch, at: 50d, sign: [K2]}, {id: back-out, at: 60d, sign: [K1]}, {id: again, at: 110d, sign: [K2]}",
+		want:  three(failsFrom(55).until(60), failsFrom(55).until(60).andFrom(110), failsFrom(55).until(60)),
+	},
+	{
+		name: "first started after the switch, then given K2 by a package", resolver: "born: 65d, installs: [{at: 70d, anchors: [K1, K2]}]",
+		want: three(failsFrom(65), failsFrom(65).until(70), failsFrom(65)),
+	},
+	{
+		name: "shipped with K2's digest early, and restarted", resolver: "anchors: [K1, K2], anchor_form: ds, born: 1d, restarts: [{at: 15d}]",
+		steps: publish + ", {id: switch, at: 25d, sign: [K2]}",
+		want:  three(failsFrom(25).until(40), failsFrom(25), validates),
+	},
+	{
+		name: "static anchors and a read-only state", resolver: "updates: manual, anchors: [K1, K2], state: read-only",
+		want: three(validates, downFrom(0), validates),
+	},
+	{
+		name: "state read-only from day 5, never restarted", resolver: "state: read-only, read_only_from: 5d",
+		want: fates{"bind": failsFrom(60)},
+	},
+	{
+		name: "TCP refused, behind a cache that is off from day 20 to 25", resolver: "tcp: false, anchors: [K1, K2]",
+		steps: publish + "," + switchOver, cache: "software: bind, offline: [{at: 20d, for: 5d}]",
+		want: three(failsFrom(20).until(25), failsFrom(20).until(25), failsFrom(20)),
+	},
+}
+
+// Only dnsmasq forwards without the CD bit, so only it needs its cache to validate.
+var pastStuckCache = fates{"unbound": validates, "bind": validates, "knot": validates, "dnsmasq": failsFrom(60)}
+
+func TestModelInKnownSituations(t *testing.T) {
+	eachSituation(t, func(t *testing.T, c Case, want fate) {
+		want.check(t, modelFate(c))
+	})
+}
+
+func eachSituation(t *testing.T, check func(*testing.T, Case, fate)) {
+	for _, s := range situations {
+		for software, want := range s.want {
+			t.Run(strings.ReplaceAll(s.name, ",", "")+"/"+software, func(t *testing.T) {
+				t.Parallel()
+				check(t, s.caseFor(t, software), want)
+			})
+		}
+	}
+}

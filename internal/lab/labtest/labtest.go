@@ -1,0 +1,35 @@
+// Package labtest gives tests the real resolvers, where there are any.
+package labtest
+
+import (
+	"os"
+	"testing"
+
+	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/internal/lab/zone"
+)
+
+// Programs returns the folder of unpacked resolvers, or nothing if the installed ones are to be used.
+func Programs() string { return os.Getenv("ROLLCALL_LAB_PROGRAMS") }
+
+// Rig returns a rig that has every program. Without one it skips
+// the test, or fails it if ROLLCALL_LAB_REQUIRED is set, as it is in CI.
+func Rig(t *testing.T) *rig.Rig {
+	t.Helper()
+	var everything rig.Trial
+	for _, program := range rig.Programs() {
+		everything.Chain = append(everything.Chain, rig.Link{Program: program})
+	}
+	r, err := rig.New(t.Context(), Programs(), zone.Keyring(t.TempDir()))
+	if err == nil {
+		err = r.Require(everything)
+	}
+	switch {
+	case err == nil:
+	case os.Getenv("ROLLCALL_LAB_REQUIRED") != "":
+		t.Fatalf("the real resolvers are required here: %v", err)
+	default:
+		t.Skipf("this test runs real resolvers; set ROLLCALL_LAB_PROGRAMS to where they are unpacked: %v", err)
+	}
+	return r
+}

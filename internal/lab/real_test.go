@@ -1,0 +1,45 @@
+package lab
+
+import (
+	"runtime"
+	"testing"
+
+	"halvard.example/rollcall/internal/lab/labtest"
+	"halvard.example/rollcall/internal/lab/rig"
+)
+
+func TestRealProgramsInKnownSituations(t *testing.T) {
+	r := labtest.Rig(t)
+	eachSituation(t, func(t *testing.T, c Case, want fate) {
+		histories, _, err := r.Run(t.Context(), c.Trial)
+		if err != nil {
+			t.Fatal(err)
+		}
+		want.check(t, realFate(histories[len(histories)-1]))
+	})
+}
+
+func TestModelAgreesWithRealPrograms(t *testing.T) {
+	const seed, each = 1, 10
+	r := labtest.Rig(t)
+	var cases []Case
+	for _, software := range rig.Programs() {
+		for number := range each {
+			cases = append(cases, generated(t, seed, software, number+1))
+		}
+	}
+	report, err := Run(t.Context(), r, cases, Options{Parallel: runtime.GOMAXPROCS(0)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, result := range report.Results {
+		if !result.Agrees {
+			t.Errorf("disagreement; see it with: rollcall lab --seed %d --scenario %s\n%+v", seed, result.Name, result)
+		}
+	}
+	for _, tally := range report.Software {
+		if tally.RealFails*3 < each || tally.RealFails == each {
+			t.Errorf("%s really failed in %d of %d scenarios, which tests little", tally.Name, tally.RealFails, each)
+		}
+	}
+}
