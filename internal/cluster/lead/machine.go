@@ -21,7 +21,7 @@ import (
 // Waits, in ticks of dispatch.TickEvery.
 const (
 	retryWrite   = 2
-	retryCompute = 20
+	retryFailure = 20
 	// truce is how long a deposed leader leaves the run alone. It doubles each time, so
 	// that two coordinators who cannot hear each other let one of them finish.
 	truce = 40
@@ -51,8 +51,9 @@ type Actions struct {
 // run is a pending run, or one with an action under way.
 type run struct {
 	journal.Run
-	seen         int          // tick at which this version arrived
-	notBefore    int          // tick
+	seen         int // tick at which this version arrived
+	notBefore    int // tick
+	failures     int
 	deposed      int          // times
 	writing      bool         // a write is under way
 	writingSince int          // tick of the first write that the journal has not answered, or 0
@@ -120,11 +121,17 @@ func (m *Machine) Written(name string, state journal.Run, err error) {
 		return
 	}
 	r.writing, r.notBefore = false, m.now+retryWrite
-	if err == nil || fault.KindOf(err) == fault.Refused {
+	switch fault.KindOf(err) {
+	case "":
 		r.writingSince = 0
-	}
-	if err == nil {
 		m.update(state)
+	case fault.Refused:
+		r.writingSince = 0
+	case fault.BadInput, fault.NotFound:
+		// The trouble is this run's, and must not make the coordinator look cut off.
+		r.writingSince = 0
+		m.backOff(r)
+	default:
 	}
 	m.decide()
 }
@@ -144,9 +151,15 @@ func (m *Machine) Computed(name string, seals []journal.Seal, err error) {
 	case errors.Is(err, dispatch.ErrConflict):
 		r.alarm = err.Error()
 	default:
-		r.notBefore = m.now + retryCompute
+		m.backOff(r)
 	}
 	m.decide()
+}
+
+// backOff keeps a run that fails every time from taking up the cluster.
+func (m *Machine) backOff(r *run) {
+	r.notBefore = m.now + retryFailure<<min(r.failures, 5)
+	r.failures++
 }
 
 func (m *Machine) update(state journal.Run) {
@@ -159,7 +172,7 @@ func (m *Machine) update(state journal.Run) {
 		return
 	}
 	if r.Inputs != state.Inputs {
-		r.seals, r.alarm = nil, ""
+		r.seals, r.alarm, r.failures = nil, "", 0
 	}
 	r.notBefore, r.writingSince = 0, 0
 	if r.Coordinator == m.name && state.Coordinator != m.name && state.Pending() {

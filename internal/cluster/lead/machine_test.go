@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/report"
 )
@@ -251,5 +252,24 @@ func TestRunOfAnotherModelIsLeftAlone(t *testing.T) {
 	w.register("run", false)
 	if w.wait(100); w.run("run").Epoch != 0 {
 		t.Error("it was claimed")
+	}
+}
+
+func TestWriteThatIsNoLongerRepeatedIsForgotten(t *testing.T) {
+	m := New("a", model, 0)
+	m.See(journal.Changes{Version: 2, Runs: []journal.Run{{
+		Name: "run", Version: 2, Inputs: outline("plan").Inputs, Phases: outline("plan").Phases, Coordinator: "b",
+	}}})
+	if claims := m.Actions().Claim; len(claims) != 1 {
+		t.Fatalf("claimed %v", claims)
+	}
+	m.Written("run", journal.Run{}, fault.Unavailablef("no quorum"))
+	for range 2 * outOfTouch {
+		m.Hear("b", Standing{Able: true, Version: 2})
+		m.See(journal.Changes{Version: 2})
+		m.Tick(threads)
+	}
+	if !m.InTouch() {
+		t.Error("it still thinks itself cut off, and so offers nobody its workers")
 	}
 }

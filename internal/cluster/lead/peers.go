@@ -29,7 +29,9 @@ type peer struct {
 // InTouch reports whether the journal has been answering this coordinator.
 func (m *Machine) InTouch() bool {
 	return m.now-m.touched < outOfTouch && !slices.ContainsFunc(m.runs, func(r *run) bool {
-		return r.writingSince > 0 && m.now-r.writingSince >= outOfTouch
+		// A write that it has stopped repeating will never be answered, and must not count for ever.
+		trying := r.writing || m.now-r.notBefore < outOfTouch
+		return trying && r.writingSince > 0 && m.now-r.writingSince >= outOfTouch
 	})
 }
 
