@@ -1,0 +1,110 @@
+package clients
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"halvard.example/rollcall/test/faults/record"
+)
+
+// Member is the holder of a cluster file.
+type Member struct {
+	File     string
+	Name     string
+	Replicas []string // addresses
+	TLS      *tls.Config
+	http     *http.Client
+}
+
+// LoadMember reads a cluster file and the certificates that it names.
+func LoadMember(file string) (*Member, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	var fields struct {
+		CA, Cert, Key string
+		Replicas      []struct{ Address string }
+	}
+	if err := json.Unmarshal(text, &fields); err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	beside := func(path string) string {
+		if filepath.IsAbs(path) {
+			return path
+		}
+		return filepath.Join(filepath.Dir(file), path)
+	}
+	certificate, err := tls.LoadX509KeyPair(beside(fields.Cert), beside(fields.Key))
+	if err != nil {
+		return nil, err
+	}
+	authority, err := os.ReadFile(beside(fields.CA))
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority)
+
+	m := &Member{File: file, Name: certificate.Leaf.Subject.CommonName}
+	m.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots, MinVersion: tls.VersionTLS13}
+	m.http = &http.Client{Transport: &http.Transport{TLSClientConfig: m.TLS.Clone(), MaxIdleConnsPerHost: readers}}
+	for _, replica := range fields.Replicas {
+		m.Replicas = append(m.Replicas, replica.Address)
+	}
+	return m, nil
+}
+
+// Get fetches a path from one node. It returns an error unless the answer arrives whole.
+func (m *Member) Get(ctx context.Context, address, path string) (status int, body []byte, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	response, err := m.http.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	return response.StatusCode, body, err
+}
+
+// ask makes a read at one replica, and fills in its answer. Unlike the command it tries no other,
+// so a replica that answers when it should not is found out.
+func (m *Member) ask(ctx context.Context, replica string, call *record.Call, phase string) {
+	path := "/v1/runs/" + url.PathEscape(call.Run) + "/" + string(call.Kind)
+	if call.Kind == record.ReadVerdicts {
+		path += "?format=csv&phase=" + url.QueryEscape(phase)
+	}
+	status, body, err := m.Get(ctx, replica, path)
+	switch {
+	case err != nil:
+		call.Outcome, call.Message = record.Unknown, err.Error()
+	case status == http.StatusOK:
+		call.Message = "from " + replica
+		readAnswer(call, bytes.NewReader(body))
+	default:
+		call.Outcome, call.Message = outcomeOf(status), fmt.Sprintf("from %s: %d %s", replica, status, bytes.TrimSpace(body))
+	}
+}
+
+func outcomeOf(status int) record.Outcome {
+	switch {
+	case status == http.StatusServiceUnavailable:
+		return record.Unknown
+	case status/100 == 4:
+		return record.Refused
+	default:
+		return record.Broken
+	}
+}

@@ -1,0 +1,41 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"flag"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/test/faults/clients"
+)
+
+var (
+	clusterFlag = flag.String("cluster", "", "an operator's file for a cluster that somebody else runs and breaks")
+	seedsFlag   = flag.Int("seeds", 3, "with -cluster, rehearse this many seeds in turn; each needs up to 6 fault-free runs")
+	callFlag    = flag.Duration("call-timeout", 10*time.Second, "with -cluster, the time for one call; the clients' pauses grow with it")
+)
+
+// TestOutside puts the usual load on a cluster whose faults come from outside. They must be over,
+// with every replica back, within -patience of the load's end.
+func TestOutside(t *testing.T) {
+	if *clusterFlag == "" {
+		t.Skip("needs -cluster")
+	}
+	member, err := clients.LoadMember(*clusterFlag)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := newBench(t, "testdata", *seedFlag)
+	load := &clients.Load{Session: b.newSession(*callFlag, member), Seed: *seedFlag, Seeds: seedRange(*seedFlag, *seedsFlag)}
+
+	t.Logf("the load begins at %s", load.Start.UTC().Format(time.StampMilli))
+	ctx, cancel := context.WithTimeout(t.Context(), *durationFlag)
+	defer cancel()
+	load.Run(ctx)
+	t.Log("the load has ended")
+
+	settle(t, load)
+	b.judge(t, load.Session, evidenceDir(t))
+}

@@ -1,0 +1,152 @@
+package record
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Journal is a run's journal as one client saw it.
+type Journal struct {
+	Entries       []Entry `json:"entries"`
+	LastSafePoint string  `json:"last_safe_point"`
+}
+
+// Entry is one entry of a journal.
+type Entry struct {
+	Seq        int    `json:"seq"`
+	Kind       string `json:"kind"`
+	Step       string `json:"step,omitempty"`
+	Actor      string `json:"actor"`
+	Note       string `json:"note,omitempty"`
+	Plan       string `json:"plan"`
+	Population string `json:"population"`
+	Seed       uint64 `json:"seed"`
+	Through    string `json:"through,omitempty"`
+	Parent     string `json:"parent,omitempty"`
+	ParentHead string `json:"parent_head,omitempty"`
+	Epoch      int    `json:"epoch,omitempty"`
+	Supersedes []int  `json:"supersedes,omitempty"`
+	Seal       Seal   `json:"seal,omitzero"`
+	Hash       string `json:"hash"`
+
+	text string // as received, without white space
+}
+
+// Seal is what a report entry or a safe point vouches for.
+type Seal struct {
+	Digest string `json:"digest"`
+}
+
+// UnmarshalJSON keeps the entry's text too, since its hash also covers fields that no check reads.
+func (e *Entry) UnmarshalJSON(data []byte) (err error) {
+	type fields Entry
+	e.text, err = decodeKeepingText(data, (*fields)(e))
+	return err
+}
+
+// link computes the entry's hash as docs/journal.md defines it.
+func (e *Entry) link(run, previous string) string {
+	unhashed := strings.Replace(e.text, `"hash":"`+e.Hash+`"`, `"hash":""`, 1)
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(run+"\n"+previous+"\n"+unhashed)))
+}
+
+// Report is a run's report as one client saw it.
+type Report struct {
+	Resolvers int     `json:"resolvers"`
+	Phases    []Phase `json:"phases"`
+}
+
+// Complete reports whether every phase is complete.
+func (r *Report) Complete() bool {
+	return !slices.ContainsFunc(r.Phases, func(p Phase) bool { return !p.Complete })
+}
+
+// Phase is one phase of a report.
+type Phase struct {
+	Step      string `json:"step"`
+	Complete  bool   `json:"complete"`
+	Validates int    `json:"validates"`
+	Fails     int    `json:"fails"`
+	Unknown   int    `json:"unknown"`
+	Digest    string `json:"digest"`
+
+	whole uint64 // a hash of every field, so that two equal values are equal reports
+}
+
+// UnmarshalJSON also hashes the fields that Phase does not name.
+func (p *Phase) UnmarshalJSON(data []byte) error {
+	type fields Phase
+	text, err := decodeKeepingText(data, (*fields)(p))
+	p.whole = xxh3.HashString(text)
+	return err
+}
+
+func decodeKeepingText(data []byte, into any) (string, error) {
+	var text bytes.Buffer
+	if err := json.Compact(&text, data); err != nil {
+		return "", err
+	}
+	return text.String(), json.Unmarshal(text.Bytes(), into)
+}
+
+// Export sums up the exported verdicts of one phase.
+type Export struct {
+	Rows, Distinct            int // Distinct counts ids
+	Validates, Fails, Unknown int
+	NotComputed               int
+	IDs, Records              uint64 // sums of hashes, the same in any order
+}
+
+// The columns of a CSV export that the checks read.
+const idColumn, verdictColumn, causeColumn, columns = 0, 4, 5, 12
+
+// ReadExport sums up a CSV export.
+func ReadExport(r io.Reader) (*Export, error) {
+	rows := csv.NewReader(r)
+	rows.ReuseRecord, rows.FieldsPerRecord = true, columns
+	if _, err := rows.Read(); err != nil {
+		return nil, fmt.Errorf("reading the header: %w", err)
+	}
+	var export Export
+	var ids []uint64
+	for {
+		row, err := rows.Read()
+		if errors.Is(err, io.EOF) {
+			slices.Sort(ids)
+			export.Distinct = len(slices.Compact(ids))
+			return &export, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, export.add(row))
+	}
+}
+
+func (e *Export) add(row []string) (id uint64) {
+	id = xxh3.HashString(row[idColumn])
+	e.Rows++
+	e.IDs += id
+	e.Records += xxh3.HashString(strings.Join(row, "\x00"))
+	switch row[verdictColumn] {
+	case "validates":
+		e.Validates++
+	case "fails":
+		e.Fails++
+	case "unknown":
+		e.Unknown++
+	}
+	if row[verdictColumn] == "unknown" && row[causeColumn] == "not-computed" {
+		e.NotComputed++
+	}
+	return id
+}

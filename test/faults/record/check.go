@@ -1,0 +1,105 @@
+package record
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Check returns every violation that the calls show. They must end with a read of each run's journal.
+//
+// It works in three stages. All the journals of a run that anybody saw must be prefixes of one chain.
+// That chain is replayed against the rules for steps, seals and the gate, which gives the run's state
+// after each entry. Last, each answer must fit one of those states, in an order that respects real time.
+func Check(calls []*Call, script Script, truth Truth) []Violation {
+	c := &checker{script: script, truth: truth, byNote: map[string]*Call{}, runs: map[string]*history{}}
+	for _, call := range calls {
+		c.gather(call)
+	}
+	for _, call := range calls {
+		c.checkAlone(call)
+	}
+	if len(c.violations) > 0 {
+		return c.violations // without one history, the later stages would only repeat these
+	}
+
+	names := slices.Sorted(maps.Keys(c.runs))
+	for _, name := range names {
+		c.replay(c.runs[name])
+	}
+	if len(c.violations) > 0 {
+		return c.violations
+	}
+
+	for _, call := range calls {
+		c.place(call)
+	}
+	for _, name := range names {
+		c.checkOrder(c.runs[name])
+	}
+	return c.violations
+}
+
+type checker struct {
+	script     Script
+	truth      Truth
+	byNote     map[string]*Call
+	runs       map[string]*history
+	violations []Violation
+}
+
+// history is all that is known about one run.
+type history struct {
+	name      string
+	entries   []Entry     // the longest journal that was seen
+	states    []state     // states[n] holds after n entries
+	sightings []*sighting // what the answers say about it
+}
+
+func (c *checker) broke(promise Promise, format string, args ...any) {
+	c.violations = append(c.violations, Violation{promise, fmt.Sprintf(format, args...)})
+}
+
+func (c *checker) run(name string) *history {
+	if c.runs[name] == nil {
+		c.runs[name] = &history{name: name}
+	}
+	return c.runs[name]
+}
+
+func (c *checker) gather(call *Call) {
+	if call.Note != "" {
+		c.byNote[call.Note] = call
+	}
+	if call.Kind == Branch {
+		c.run(call.Parent)
+	}
+	if h := c.run(call.Run); call.Journal != nil && len(call.Journal.Entries) > len(h.entries) {
+		h.entries = call.Journal.Entries
+	}
+}
+
+// checkAlone checks what must hold of an answer whenever it was given.
+func (c *checker) checkAlone(call *Call) {
+	if call.Outcome == Broken {
+		c.broke(OnlyTime, "%v", call)
+	}
+	if call.Journal != nil {
+		for i, entry := range call.Journal.Entries {
+			if other := c.runs[call.Run].entries[i]; entry.text != other.text {
+				c.broke(OneChain, "%v saw %s, and another client %s", call, entry.text, other.text)
+				break
+			}
+		}
+	}
+	if report := call.Report; report != nil {
+		for _, p := range report.Phases {
+			if sum := p.Validates + p.Fails + p.Unknown; sum != report.Resolvers {
+				c.broke(Counted, "%v counts %d of %d resolvers in %s", call, sum, report.Resolvers, p.Step)
+			}
+		}
+	}
+	if e := call.Export; e != nil && (e.Distinct != e.Rows || e.Validates+e.Fails+e.Unknown != e.Rows) {
+		c.broke(Counted, "%v has %+v", call, *e)
+	}
+}

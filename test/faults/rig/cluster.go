@@ -1,0 +1,224 @@
+//go:build linux
+
+// Package rig runs a cluster of real processes on this machine, and breaks it by a seeded schedule.
+// It sets the cluster up as docs/cluster.md does for many machines. It needs Linux.
+package rig
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halvard.example/rollcall/test/faults/clients"
+)
+
+// Cluster is a running cluster.
+type Cluster struct {
+	Operators []*clients.Member
+
+	binary, dir                     string
+	host                            string
+	replicas, coordinators, workers []*node
+	network                         network
+	relays                          map[*node]net.Listener
+	monitor                         *clients.Member // no cut affects it
+	stopRelays                      context.CancelFunc
+
+	disks    sync.Mutex
+	badDisks []*node // replicas that lost data, and have not been seen to catch up
+
+	mu       sync.Mutex
+	problems []error
+}
+
+var clusters atomic.Int64
+
+// Start starts a cluster in dir, with 2 coordinators and 3 workers. It does not wait until it is ready.
+func Start(binary, dir string, replicas int) (*Cluster, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Cluster{
+		binary: binary, dir: dir, relays: map[*node]net.Listener{}, stopRelays: cancel,
+		network: network{identities: map[string]*tls.Config{}, changed: make(chan struct{})},
+		// With a loopback address of its own, nobody else takes a node's port while the node is down.
+		host: fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()/250%250, os.Getpid()%250, 1+clusters.Add(1)%250),
+	}
+	c.replicas = c.newNodes("replica", "journal", replicas)
+	c.coordinators = c.newNodes("coordinator", "coordinator", 2)
+	c.workers = c.newNodes("worker", "worker", 3)
+	if err := errors.Join(c.reservePorts(), c.makeMembers()); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	for n, listener := range c.relays {
+		go c.network.relay(ctx, listener, n)
+	}
+	start(c.nodes()...)
+	return c, nil
+}
+
+// Stop ends the cluster. Its error tells of nodes that ended by themselves, and of faults that could not be made.
+func (c *Cluster) Stop() error {
+	kill(c.nodes()...)
+	c.stopRelays()
+	for _, listener := range c.relays {
+		c.problem(listener.Close())
+	}
+	return errors.Join(c.problems...)
+}
+
+func (c *Cluster) problem(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil {
+		c.problems = append(c.problems, err)
+	}
+}
+
+func (c *Cluster) nodes() []*node { return slices.Concat(c.replicas, c.coordinators, c.workers) }
+
+func (c *Cluster) site() string { return filepath.Join(c.dir, "site") }
+
+func (c *Cluster) memberFile(name string) string {
+	return filepath.Join(c.site(), "members", name, "cluster.json")
+}
+
+func (c *Cluster) newNodes(title, role string, count int) (nodes []*node) {
+	for i := range count {
+		name := fmt.Sprintf("%s-%d", title, i+1)
+		n := &node{name: name, role: role, data: filepath.Join(c.dir, name), log: filepath.Join(c.dir, name+".log"), problem: c.problem}
+		n.command = []string{c.binary, "serve", role, "--cluster", c.memberFile(name), "--data", n.data}
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+// reservePorts finds two ports for each listening node: one for its relay, and one for itself.
+func (c *Cluster) reservePorts() error {
+	for _, n := range slices.Concat(c.replicas, c.coordinators) {
+		own, err := net.Listen("tcp", net.JoinHostPort(c.host, "0"))
+		if err != nil {
+			return err
+		}
+		defer own.Close() // only when all are chosen, so that they differ
+		relay, err := net.Listen("tcp", net.JoinHostPort(c.host, "0"))
+		if err != nil {
+			return err
+		}
+		c.relays[n], n.listen = relay, own.Addr().String()
+		n.command = append(n.command, "--listen", n.listen)
+	}
+	return nil
+}
+
+// makeMembers gives each node and each operator a certificate of their own, so that cuts can tell them apart.
+func (c *Cluster) makeMembers() error {
+	initialize := []string{"cluster", "init", c.site()}
+	for _, n := range c.nodes() {
+		if relay := c.relays[n]; relay != nil {
+			flag := map[string]string{"journal": "--replica", "coordinator": "--coordinator"}[n.role]
+			initialize = append(initialize, flag, relay.Addr().String())
+		}
+	}
+	commands := [][]string{initialize}
+	for _, n := range c.workers {
+		commands = append(commands, []string{"cluster", "issue", c.site(), n.name, "--role", "worker"})
+	}
+	for _, name := range operatorNames {
+		commands = append(commands, []string{"cluster", "issue", c.site(), name, "--role", "operator"})
+	}
+	for _, args := range commands {
+		if output, err := exec.Command(c.binary, args...).CombinedOutput(); err != nil {
+			return fmt.Errorf("rollcall %v: %w: %s", args, err, output)
+		}
+	}
+
+	for _, name := range slices.Concat(names(c.nodes()), operatorNames, []string{"viewer"}) {
+		member, err := clients.LoadMember(c.memberFile(name))
+		if err != nil {
+			return err
+		}
+		c.network.identities[name] = member.TLS
+		if slices.Contains(operatorNames, name) {
+			c.Operators = append(c.Operators, member)
+		} else if name == "viewer" {
+			c.monitor = member
+		}
+	}
+	return nil
+}
+
+var operatorNames = []string{"operator-a", "operator-b", "operator-c", "operator-d"}
+
+func names(nodes []*node) (list []string) {
+	for _, n := range nodes {
+		list = append(list, n.name)
+	}
+	return list
+}
+
+// NodeStatus is one node in the output of `rollcall status`.
+type NodeStatus struct {
+	Name, Role string
+	PID        int
+	Up, Leader bool
+}
+
+// Status lists the nodes of a cluster, or none if no node answers.
+func Status(ctx context.Context, binary, clusterFile string) []NodeStatus {
+	output, err := exec.CommandContext(ctx, binary, "status", "--json", "--cluster", clusterFile).Output()
+	var status struct{ Nodes []NodeStatus }
+	if err != nil || json.Unmarshal(output, &status) != nil {
+		return nil
+	}
+	return status.Nodes
+}
+
+func (c *Cluster) healthy(ctx context.Context, n *node) bool {
+	ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+	defer cancel()
+	status, _, err := c.monitor.Get(ctx, n.listen, "/healthz")
+	return err == nil && status == http.StatusOK
+}
+
+// AwaitReady waits until every replica has caught up.
+func (c *Cluster) AwaitReady(ctx context.Context) error {
+	for _, n := range c.replicas {
+		for !c.healthy(ctx, n) {
+			if !clients.Sleep(ctx, 50*time.Millisecond) {
+				return fmt.Errorf("%s did not become healthy", n.name)
+			}
+		}
+	}
+	return nil
+}
+
+// tolerated returns how many replicas may be down, and how many disks may be bad.
+func (c *Cluster) tolerated() int { return len(c.replicas) / 2 }
+
+// spoil wipes or rolls back the disks of stopped replicas, as far as the documented assumption allows.
+func (c *Cluster) spoil(ctx context.Context, victims []*node, how func(*node)) (spoiled []*node) {
+	c.disks.Lock()
+	defer c.disks.Unlock()
+	c.badDisks = slices.DeleteFunc(c.badDisks, func(n *node) bool { return c.healthy(ctx, n) })
+	for _, n := range victims {
+		if !slices.Contains(c.badDisks, n) {
+			if len(c.badDisks) == c.tolerated() {
+				continue
+			}
+			c.badDisks = append(c.badDisks, n)
+		}
+		how(n)
+		spoiled = append(spoiled, n)
+	}
+	return spoiled
+}

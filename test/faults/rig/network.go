@@ -1,0 +1,128 @@
+//go:build linux
+
+package rig
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"sync"
+)
+
+// network carries every connection between members, and can hold back what one sends to another.
+//
+// Each listening node has a relay at its published address. Replicas tell each other that address, so
+// a port cannot show who is calling. The relay therefore ends TLS with the node's own certificate,
+// reads the caller's name, and calls the node with the caller's certificate.
+type network struct {
+	identities map[string]*tls.Config // by member; fixed before the first relay starts
+
+	mu      sync.Mutex
+	cuts    []*cut
+	changed chan struct{} // closed when a cut ends
+}
+
+// A cut stops what some members send to some others, whichever of them opened the connection.
+type cut struct {
+	from, to []string
+	resets   bool // break the connection; otherwise deliver late, when the cut ends
+}
+
+// sever adds a cut, and returns the function that ends it.
+func (n *network) sever(c cut) (heal func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cuts = append(n.cuts, &c)
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == &c })
+		close(n.changed)
+		n.changed = make(chan struct{})
+	}
+}
+
+func (n *network) cutBetween(from, to string) (*cut, <-chan struct{}) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, c := range n.cuts {
+		if slices.Contains(c.from, from) && slices.Contains(c.to, to) {
+			return c, n.changed
+		}
+	}
+	return nil, nil
+}
+
+// relay passes connections on to a node until the listener is closed.
+func (n *network) relay(ctx context.Context, listener net.Listener, to *node) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go n.connect(ctx, conn, to)
+	}
+}
+
+func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
+	defer conn.Close()
+	direct, err := new(net.Dialer).DialContext(ctx, "tcp", to.listen)
+	if err != nil {
+		return
+	}
+	defer direct.Close()
+
+	server := n.identities[to.name].Clone()
+	server.ClientAuth, server.ClientCAs = tls.RequireAndVerifyClientCert, server.RootCAs
+	server.NextProtos = []string{"h2", "http/1.1"}
+	caller := tls.Server(conn, server)
+	if caller.HandshakeContext(ctx) != nil {
+		return
+	}
+	agreed := caller.ConnectionState()
+	from := agreed.PeerCertificates[0].Subject.CommonName
+
+	client := n.identities[from].Clone()
+	client.ServerName, _, _ = net.SplitHostPort(to.listen)
+	if agreed.NegotiatedProtocol != "" {
+		client.NextProtos = []string{agreed.NegotiatedProtocol}
+	}
+	callee := tls.Client(direct, client)
+
+	// When one end closes, what it had sent is still delivered, however late.
+	var directions sync.WaitGroup
+	carry := func(dst *tls.Conn, src io.Reader, from, to string) {
+		_, _ = io.Copy(wire{ctx, n, from, to, dst}, src) // any error ends the connection, as its end does
+		_ = dst.NetConn().Close()
+	}
+	directions.Go(func() { carry(callee, caller, from, to.name) })
+	directions.Go(func() { carry(caller, callee, to.name, from) })
+	directions.Wait()
+}
+
+// wire is one direction of a connection.
+type wire struct {
+	ctx      context.Context
+	network  *network
+	from, to string
+	dst      io.Writer
+}
+
+func (w wire) Write(data []byte) (int, error) {
+	for {
+		c, healed := w.network.cutBetween(w.from, w.to)
+		if c == nil {
+			return w.dst.Write(data)
+		}
+		if c.resets {
+			return 0, net.ErrClosed
+		}
+		select {
+		case <-healed:
+		case <-w.ctx.Done():
+			return 0, w.ctx.Err()
+		}
+	}
+}

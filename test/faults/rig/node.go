@@ -1,0 +1,145 @@
+//go:build linux
+
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// node is one `rollcall serve`, across its restarts.
+type node struct {
+	name, role string
+	data       string
+	listen     string // behind its relay; workers have none
+	command    []string
+	log        string
+	problem    func(error)
+
+	busy    sync.Mutex // held by the fault that is acting on it
+	process *os.Process
+	killed  *atomic.Bool
+	ended   chan struct{}
+}
+
+func (n *node) start() {
+	log, err := os.OpenFile(n.log, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		n.problem(err)
+		return
+	}
+	defer log.Close()
+	cmd := exec.Command(n.command[0], n.command[1:]...)
+	cmd.Stderr = log
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	// In the test's own process group, a paused node would get all of it hung up when the test's shell left.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		n.problem(err)
+		return
+	}
+	killed, ended := new(atomic.Bool), make(chan struct{})
+	n.process, n.killed, n.ended = cmd.Process, killed, ended
+	go func() {
+		defer close(ended)
+		_ = cmd.Wait() // the state says more
+		if !killed.Load() {
+			n.problem(fmt.Errorf("%s ended by itself (%v); see %s", n.name, cmd.ProcessState, n.log))
+		}
+	}()
+}
+
+// signal passes over a process that has ended, since start reports that.
+func (n *node) signal(signal syscall.Signal) {
+	if n.process != nil {
+		_ = n.process.Signal(signal)
+	}
+}
+
+// kill ends all the nodes at the same moment.
+func kill(nodes ...*node) {
+	for _, n := range nodes {
+		if n.process != nil {
+			n.killed.Store(true)
+			n.signal(syscall.SIGKILL)
+		}
+	}
+	for _, n := range nodes {
+		if n.process != nil {
+			<-n.ended
+			n.process = nil
+		}
+	}
+}
+
+func start(nodes ...*node) {
+	for _, n := range nodes {
+		n.start()
+	}
+}
+
+// pause returns once all the node's threads have stopped.
+func (n *node) pause() {
+	n.signal(syscall.SIGSTOP)
+	for n.process != nil {
+		err := unix.Waitid(unix.P_PID, n.process.Pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+		if !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
+}
+
+func (n *node) resume() { n.signal(syscall.SIGCONT) }
+
+func (n *node) wipe() { n.problem(os.RemoveAll(n.data)) }
+
+// copyDisk copies a running node's folder as it is at one moment, like a snapshot of a virtual disk.
+func (n *node) copyDisk() {
+	n.pause()
+	defer n.resume()
+	n.problem(errors.Join(os.RemoveAll(n.data+".old"), os.MkdirAll(n.data, 0o700), os.CopyFS(n.data+".old", os.DirFS(n.data))))
+}
+
+// rollBack gives a stopped node the folder that copyDisk saved.
+func (n *node) rollBack() {
+	n.wipe()
+	n.problem(os.Rename(n.data+".old", n.data))
+}
+
+// damageFiles flips bits in every file of the node, or cuts the file short.
+func (n *node) damageFiles(random *rand.Rand) {
+	n.pause()
+	defer n.resume()
+	err := filepath.WalkDir(n.data, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return damage(path, random)
+	})
+	if !errors.Is(err, fs.ErrNotExist) { // a node that has only just started has no folder
+		n.problem(err)
+	}
+}
+
+func damage(path string, random *rand.Rand) error {
+	data, err := os.ReadFile(path)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	if at := random.IntN(len(data)); random.IntN(4) == 0 {
+		data = data[:at]
+	} else {
+		data[at] ^= 1 << random.IntN(8)
+	}
+	return os.WriteFile(path, data, 0o600)
+}

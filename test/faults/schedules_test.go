@@ -1,0 +1,79 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/test/faults/clients"
+	"halvard.example/rollcall/test/faults/rig"
+)
+
+var schedulesFlag = flag.Int("schedules", 2, "run this many fault schedules, -parallel at a time")
+
+func TestSchedules(t *testing.T) {
+	b := newBench(t, "testdata", 1)
+	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			b.runSchedule(t, seed)
+		})
+	}
+}
+
+// runSchedule breaks a cluster under load, heals it, demands progress and checks the record.
+// Odd seeds have five replicas, and even ones three.
+func (b *bench) runSchedule(t *testing.T, seed uint64) {
+	dir := evidenceDir(t)
+	cluster := b.startCluster(t, dir, 3+2*int(seed%2))
+	// All schedules rehearse the same seeds, so they share their fault-free runs.
+	load := &clients.Load{Session: b.newSession(3*time.Second, cluster.Operators...), Seed: seed, Seeds: seedRange(1, 100)}
+
+	storm, calm := context.WithTimeout(t.Context(), *durationFlag)
+	defer calm()
+	var working sync.WaitGroup
+	working.Go(func() { load.Run(storm) })
+	events := cluster.Break(storm, seed, load.Start)
+	working.Wait()
+	for _, event := range events {
+		t.Log(event)
+	}
+
+	settle(t, load)
+	b.judge(t, load.Session, dir)
+}
+
+func (b *bench) startCluster(t *testing.T, dir string, replicas int) *rig.Cluster {
+	t.Helper()
+	cluster, err := rig.Start(b.binary, dir, replicas)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cluster.Stop(); err != nil {
+			t.Error(err)
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), *patienceFlag)
+	defer cancel()
+	if err := cluster.AwaitReady(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return cluster
+}
+
+func settle(t *testing.T, load *clients.Load) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), *patienceFlag)
+	defer cancel()
+	healed := time.Now()
+	if err := load.Settle(ctx); err != nil {
+		t.Error(err)
+	}
+	t.Logf("settled in %.1f s; the load began at %s", time.Since(healed).Seconds(), load.Start.UTC().Format(time.StampMilli))
+}
