@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/fault"
@@ -57,14 +58,34 @@ func (l *Local) Blocks(ctx context.Context, name, step, digest string) ([][]byte
 	if err != nil {
 		return nil, err
 	}
-	if seal := run.Phases[phase].Seal; seal == nil || seal.Digest != digest {
-		return nil, fault.Refusedf("the phase %s of run %s is not sealed with that digest", step, name).
-			WithFix("it may have been amended: ask again")
-	}
-	if err := jobs.CheckModel(run.Inputs); err != nil {
+	inputs, err := l.sealedUnder(ctx, run, phase, digest)
+	if err != nil {
 		return nil, err
 	}
-	return l.compute.Blocks(ctx, run.Inputs, phase, digest)
+	if err := jobs.CheckModel(inputs); err != nil {
+		return nil, err
+	}
+	return l.compute.Blocks(ctx, inputs, phase, digest)
+}
+
+// sealedUnder returns the inputs under which a phase had a digest. A superseded
+// seal counts too, so that an amendment does not break an export that has begun.
+func (l *Local) sealedUnder(ctx context.Context, run journal.Run, phase int, digest string) (journal.Inputs, error) {
+	step := run.Phases[phase].Step
+	if seal := run.Phases[phase].Seal; seal != nil && seal.Digest == digest {
+		return run.Inputs, nil
+	}
+	history, err := l.Journal(ctx, run.Name)
+	if err != nil {
+		return journal.Inputs{}, err
+	}
+	for _, entry := range slices.Backward(history.Entries) {
+		if entry.Kind == journal.KindReport && entry.Step == step && entry.Seal.Digest == digest {
+			return entry.Inputs, nil
+		}
+	}
+	return journal.Inputs{}, fault.Refusedf("the phase %s of run %s was never sealed with that digest", step, run.Name).
+		WithFix("`rollcall report --json` shows its digest")
 }
 
 // Explain implements Service.

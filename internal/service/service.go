@@ -42,8 +42,8 @@ type Service interface {
 	SealedReport(ctx context.Context, hash string) (report.Phase, error)
 	// Journal returns the run's entries.
 	Journal(ctx context.Context, name string) (journal.History, error)
-	// Blocks returns a sealed phase's verdict blocks in shard order. It is refused
-	// if the phase is not sealed with that digest, as after an amendment.
+	// Blocks returns a sealed phase's verdict blocks in shard order. The digest
+	// names the seal, which an amendment may have superseded since.
 	Blocks(ctx context.Context, name, step, digest string) ([][]byte, error)
 	// Explain tells one resolver's story through the phases that are sealed.
 	Explain(ctx context.Context, name, resolver string) (*engine.Story, error)

@@ -127,8 +127,11 @@ func TestNewLimitsDecideAnewAndOldSealsStayReadable(t *testing.T) {
 	c, ctx := atSwitch(t), t.Context()
 	old := must(c.Run(ctx, "r")).Phases[2].Seal
 	must(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(servicetest.Plan + "limits: {users_failing: 1%, after: 72h}\n")}))
-	_, err := c.Blocks(ctx, "r", "switch", old.Digest)
-	wantKind(t, err, fault.Refused, "not sealed")
+	if len(must(c.Blocks(ctx, "r", "switch", old.Digest))) == 0 {
+		t.Error("the superseded seal has no blocks")
+	}
+	_, err := c.Blocks(ctx, "r", "publish", old.Digest+"0")
+	wantKind(t, err, fault.Refused, "never sealed")
 	if got := c.Compute(t, "r").Phases[2].Seal.Decision; got != report.NoGo {
 		t.Errorf("the decision under the new limits is %s", got)
 	}
