@@ -13,6 +13,8 @@ type book struct {
 	Created uint64 `json:"created"`
 	// Driver set the target. Steps on the way to it are saved in their name.
 	Driver string `json:"driver"`
+	// Shared is the number of steps that a branch took from its parent.
+	Shared int `json:"shared,omitempty"`
 }
 
 // state returns a copy of the run that later commands will not change.

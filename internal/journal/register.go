@@ -112,13 +112,16 @@ func (l *Ledger) branch(c Command) error {
 		if b.Parent != parent.Name {
 			return fault.Refusedf("run %s already exists and is no branch of %s", b.Name, parent.Name).WithFix("choose a new name")
 		}
+		if b.Shared != request.Shared {
+			return fault.Refusedf("run %s already exists, and branched from %s at another step", b.Name, parent.Name).WithFix("choose a new name")
+		}
 		return l.resume(b, c, request.Register)
 	}
 	if err := parent.checkBranch(request); err != nil {
 		return err
 	}
 	b := l.open(c, request.Register)
-	b.Parent = parent.Name
+	b.Parent, b.Shared = parent.Name, request.Shared
 	b.append(c.At, Entry{Kind: KindBranch, Actor: c.Actor, Note: c.Note, Parent: parent.Name, ParentHead: parent.Head})
 	b.inherit(c, parent, request.Shared)
 	b.aim(c, max(request.Target, request.Shared))
