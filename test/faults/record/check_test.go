@@ -268,6 +268,9 @@ func TestDoctoredAnswersFail(t *testing.T) {
 		{"two resolvers swap verdicts", Identical, "fault-free export", func(s *story) { s.calls["export"].Export = export("a fails", "b validates", "c validates") }},
 		{"a repeated step is refused", Saved, "at most 0", func(s *story) { s.calls["repeat"].Outcome = Refused }},
 		{"a repeated rehearsal is refused", OnlyTime, "no reason", func(s *story) { s.add("again", Call{Kind: Rehearse, Outcome: Refused}) }},
+		{"a repeated branch is refused", Saved, "at most 0", func(s *story) {
+			s.add("again", Call{Kind: Branch, Run: "twig", Parent: "run", Phase: 1, Outcome: Refused})
+		}},
 		{"a command breaks", OnlyTime, "broken", func(s *story) { s.calls["repeat"].Outcome = Broken }},
 	} {
 		s := honestStory()

@@ -80,9 +80,20 @@ func (c *checker) mayBranch(call *Call, parent state) bool {
 func (c *checker) placeFork(call *Call, branch *history) {
 	parent, head := c.runs[call.Parent], branch.entries[0].ParentHead
 	c.sight(parent, call, OneChain, "does not continue its parent's history", func(n int, s state) bool {
-		inherited := amended(s.inputs, Inputs{Plan: call.Inputs.Plan, Population: Keep})
-		return c.mayBranch(call, s) && parent.entries[n-1].Hash == head && branch.states[1].inputs == inherited
+		return c.mayBranch(call, s) && parent.entries[n-1].Hash == head && branch.states[1].inputs == inherited(call, s)
 	})
+}
+
+// inherited returns the inputs that a branch from this parent would have.
+func inherited(call *Call, parent state) Inputs {
+	return amended(parent.inputs, Inputs{Plan: call.Inputs.Plan, Population: Keep})
+}
+
+// nameTaken reports whether an earlier attempt made the branch, with inputs that its parent no longer gives.
+func (c *checker) nameTaken(call *Call, parent state) bool {
+	branch := c.runs[call.Run]
+	return len(branch.entries) > 0 && c.cause(branch.name, branch.entries[0]).Sent < call.Sent &&
+		branch.states[1].inputs != inherited(call, parent)
 }
 
 func (c *checker) placeRefusal(call *Call) {
@@ -106,7 +117,7 @@ func (c *checker) mayRefuse(call *Call, s state) bool {
 	case Amend:
 		return !c.script.agree(s.inputs.Plan, amended(s.inputs, call.Inputs).Plan, s.saved)
 	case Branch:
-		return !c.mayBranch(call, s)
+		return !c.mayBranch(call, s) || c.nameTaken(call, s)
 	case ReadVerdicts:
 		return call.Phase > s.saved
 	default:
