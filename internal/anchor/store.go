@@ -5,7 +5,7 @@
 //   - If Observe reports no change, observing the same keys and signers again
 //     reports none either, at any time before NextDeadline.
 //   - All that such an observation may still do is restart a pending key's
-//     hold-down. So only the last of a series needs to be made.
+//     hold-down, and only if TimersMove. So at most the last of a series needs to be made.
 //
 // Times are seconds as the resolver's own clock counts them.
 package anchor
@@ -92,6 +92,9 @@ func (s *Store) Restart(now int64) {
 	}
 }
 
+// OutlivesRestart reports whether a restart, whenever it came, would leave the state as it is.
+func (s *Store) OutlivesRestart() bool { return s.Pending|s.unsaved == 0 && !s.seeded }
+
 // stored returns the trusted keys that outlive a restart.
 func (s *Store) stored() root.Keys { return s.Trusted &^ s.unsaved }
 
@@ -103,6 +106,12 @@ func (s *Store) Verifies(set *root.KeySet) bool {
 // HoldDownEnd returns the first time after now at which a pending key's hold-down ends, or root.Never.
 func (s *Store) HoldDownEnd(now int64) int64 {
 	return s.firstAfter(s.Pending, now, s.profile.AddHoldDown)
+}
+
+// TimersMove reports whether an observation that changes no state can still move a hold-down or a probe.
+func (s *Store) TimersMove() bool {
+	p := s.profile
+	return s.Pending != 0 && (p.KeepsAbsentPending || p.UnverifiedResetsTimers || p.WakesAtHoldDown)
 }
 
 // NextDeadline returns the first time after now at which any timer runs out, or root.Never.

@@ -125,38 +125,3 @@ func (c *replayCache) scene(j *Job, cutoffs []Cutoffs) (*scene, error) {
 	}
 	return c.last, nil
 }
-
-type keptBlock struct {
-	key   Key
-	shard int
-	block []byte
-}
-
-// provisionalBlocks holds blocks until the cut-offs behind them are known to be
-// final. Until then they must not be stored under their phase's key.
-type provisionalBlocks struct {
-	mutex   sync.Mutex
-	cutoffs []byte
-	blocks  []keptBlock
-}
-
-func (p *provisionalBlocks) hold(cutoffs []byte, blocks []keptBlock) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !bytes.Equal(p.cutoffs, cutoffs) {
-		p.cutoffs, p.blocks = cutoffs, nil
-	}
-	p.blocks = append(p.blocks, blocks...)
-}
-
-func (p *provisionalBlocks) release(final []byte, keep func(Key, int, []byte)) {
-	p.mutex.Lock()
-	blocks, right := p.blocks, bytes.Equal(p.cutoffs, final)
-	p.cutoffs, p.blocks = nil, nil
-	p.mutex.Unlock()
-	if right && keep != nil {
-		for _, b := range blocks {
-			keep(b.key, b.shard, b.block)
-		}
-	}
-}

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halvard.example/rollcall/internal/load"
-	"halvard.example/rollcall/internal/population"
 )
 
 // Options says how a worker computes. None of it changes a result.
@@ -41,40 +40,53 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 	switch {
 	case o.Pass != nil:
 		found, err = j.pass(ctx, o, cutoffs, positions, options)
-	case o.Settle != nil:
-		found, err = j.settle(ctx, o.Settle, cutoffs, options)
+	case o.RollCall:
+		found, err = j.rollCall(ctx, o, cutoffs, positions, options)
+	case o.Gather != nil:
+		found, err = j.gather(ctx, o, cutoffs, positions, options)
+	case o.Step != nil:
+		found, err = j.step(ctx, o, cutoffs, positions, options)
 	default:
-		j.provisional.release(o.Cutoffs, options.Keep)
+		j.memos.end(o.Cutoffs, options.Keep)
 	}
 	found.Covered = []Range{positions}
 	return &Result{found}, err
 }
 
-// eachShard shares the shards of some positions among threads. Each thread
-// calls start once, for the function that takes its shards and one to call at the end.
-func (j *Job) eachShard(ctx context.Context, positions Range, options Options, start func() (take func(int, *population.Shard), finish func())) error {
+// thread is one goroutine's part in a task.
+type thread interface {
+	take(position int) error
+	findings() findings
+}
+
+// share gives out positions to threads as they become free, and sums what they find.
+func share(ctx context.Context, positions Range, options Options, start func() thread) (findings, error) {
 	group, ctx := errgroup.WithContext(ctx)
+	parts := make([]findings, max(min(options.Threads, positions.To-positions.From), 1))
 	var taken atomic.Int64
-	for range max(min(options.Threads, positions.To-positions.From), 1) {
+	for i := range parts {
 		group.Go(func() error {
-			take, finish := start()
+			t := start()
 			for {
 				position := positions.From + int(taken.Add(1)) - 1
 				if position >= positions.To {
-					finish()
+					parts[i] = t.findings()
 					return nil
 				}
 				if err := options.pause(ctx); err != nil {
 					return err
 				}
-				index := j.shardAt(position)
-				shard, err := j.roster.Shard(index)
-				if err != nil {
+				if err := t.take(position); err != nil {
 					return err
 				}
-				take(index, shard)
 			}
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return findings{}, err
+	}
+	for i := range parts[1:] {
+		parts[0].add(&parts[1+i])
+	}
+	return parts[0], nil
 }

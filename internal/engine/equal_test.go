@@ -31,6 +31,9 @@ func TestEqualsPlainScheduler(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			if seed%2 == 0 {
+				job.SettleInStep()
+			}
 			if compareWithPlain(t, job); t.Failed() {
 				t.Log(c)
 			}

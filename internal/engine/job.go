@@ -34,9 +34,11 @@ type Job struct {
 	keys   []Key
 	// stride spreads a range of positions over the shards.
 	stride int
+	// leastShardsInStep is the smallest job that settles a storm in step.
+	leastShardsInStep int
 
-	provisional provisionalBlocks
-	replay      replayCache
+	memos  memos
+	replay replayCache
 }
 
 // NewJob binds a population to a plan. It is cheap: resolvers are drawn when they are computed.
@@ -49,7 +51,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{plan: p, world: model.NewWorld(timeline), roster: roster, stride: strideFor(roster.Shards())}
+	j := &Job{plan: p, world: model.NewWorld(timeline), roster: roster, stride: strideFor(roster.Shards()), leastShardsInStep: 8}
 	j.layout = load.NewLayout(j.world, roster.Len())
 	if j.keys, err = phaseKeys(p, timeline, m, seed); err != nil {
 		return nil, err

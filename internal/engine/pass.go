@@ -2,7 +2,7 @@ package engine
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/population"
@@ -20,75 +20,98 @@ type passOrders struct {
 	Final bool
 }
 
-func (j *Job) pass(ctx context.Context, o *orders, cutoffs load.Cutoffs, positions Range, options Options) (findings, error) {
-	scene := j.newScene(cutoffs, j.world.End)
-	auditor := load.NewAuditor(scene.gate)
-	var kept []keptBlock
-	var total *findings
-	var mutex sync.Mutex
+// seriesPerResolver is how much of the log a worker keeps, on average. Each series takes 8 bytes.
+const seriesPerResolver = 48
 
-	err := j.eachShard(ctx, positions, options, func() (func(int, *population.Shard), func()) {
-		meter := load.NewMeter(j.layout, o.Pass.Survey)
-		thread := j.newPasser(player{scene: scene, network: auditor, meter: meter}, o.Pass)
-		return thread.take, func() {
-			thread.found.Reading = meter.Reading()
-			mutex.Lock()
-			defer mutex.Unlock()
-			if kept = append(kept, thread.blocks...); total == nil {
-				total = &thread.found
-			} else {
-				total.add(&thread.found)
+func (j *Job) pass(ctx context.Context, o *orders, cutoffs load.Cutoffs, positions Range, options Options) (findings, error) {
+	memo := j.memos.of(j, o.Cutoffs, cutoffs)
+	auditor := load.NewAuditor(memo.scene.gate)
+	tables := load.NewTables(j.layout, o.Pass.Survey)
+	var logRoom atomic.Int64
+	if o.Pass.Survey.Bounds {
+		logRoom.Store(int64(positions.To-positions.From) * population.ShardSize * seriesPerResolver)
+	}
+	found, err := share(ctx, positions, options, func() thread {
+		t := &passer{orders: o.Pass, memo: memo, logRoom: &logRoom, keep: options.Keep != nil, tables: tables, meter: load.NewMeter(tables)}
+		t.player = player{scene: memo.scene, network: auditor, meter: t.meter}
+		if o.Pass.Judge {
+			t.found.Hashes = map[int][][32]byte{}
+			for _, frame := range j.frames[o.Pass.FirstPhase:] {
+				t.found.Tallies = append(t.found.Tallies, report.NewTally(frame))
 			}
 		}
+		return t
 	})
-	if err == nil {
-		err = scene.failure()
-	}
 	if err != nil {
 		return findings{}, err
 	}
-	total.Audit = auditor.Audit
-	if options.Keep != nil && o.Pass.Judge {
-		j.provisional.hold(o.Cutoffs, kept)
-		if o.Pass.Final {
-			j.provisional.release(o.Cutoffs, options.Keep)
-		}
+	if found.Reading = tables.Reading(); o.Pass.Survey.Bounds {
+		found.Audit = auditor.Audit
 	}
-	return *total, nil
+	if o.Pass.Judge && o.Pass.Final {
+		memo.release(options.Keep)
+	}
+	return found, nil
 }
 
 // passer is one thread of a pass.
 type passer struct {
 	player
-	orders *passOrders
-	found  findings
-	blocks []keptBlock
-	sheet  sheet
+	orders  *passOrders
+	memo    *memo
+	tables  *load.Tables
+	meter   *load.Meter
+	logRoom *atomic.Int64
+	keep    bool
+	found   findings
+	sheet   sheet
 }
 
-func (j *Job) newPasser(p player, o *passOrders) *passer {
-	thread := &passer{player: p, orders: o}
-	if o.Judge {
-		thread.found.Hashes = map[int][][32]byte{}
-		for _, frame := range j.frames[o.FirstPhase:] {
-			thread.found.Tallies = append(thread.found.Tallies, report.NewTally(frame))
-		}
+func (t *passer) findings() findings {
+	t.meter.Close()
+	return t.found
+}
+
+func (t *passer) take(position int) error {
+	index := t.job.shardAt(position)
+	kept := t.memo.lock(index)
+	defer kept.Unlock()
+	if kept.log != nil && !t.orders.Judge && !t.orders.Survey.Bounds {
+		t.tables.Enter(kept.log)
+		return nil
 	}
-	return thread
-}
-
-func (t *passer) take(index int, shard *population.Shard) {
-	if !t.orders.Judge {
+	shard, err := t.job.roster.Shard(index)
+	if err != nil {
+		return err
+	}
+	var blocks []keptBlock
+	if t.orders.Judge {
+		blocks = t.judgeShard(index, shard)
+	} else {
 		for i := range shard.Len() {
 			shard.Draw(i, &t.drawn)
 			t.playLoad()
+			t.meter.EndResolver()
 		}
-		return
 	}
+	if err := t.failure(); err != nil {
+		return err
+	}
+	if t.keep && t.orders.Judge {
+		kept.blocks = blocks
+	}
+	if log := t.meter.EndShard(int(t.logRoom.Load())); t.orders.Survey.Bounds {
+		kept.log = log
+		t.logRoom.Add(-int64(log.Len()))
+	}
+	return nil
+}
 
+func (t *passer) judgeShard(index int, shard *population.Shard) (blocks []keptBlock) {
 	j, first := t.job, t.orders.FirstPhase
 	group, parts := -1, make([]*report.GroupTally, len(t.found.Tallies))
 	t.sheet.fill(&t.player, shard, j.Phases(), func(i int, records []verdict.Record) {
+		t.meter.EndResolver()
 		if next := shard.Group(i); next != group {
 			group = next
 			for k, tally := range t.found.Tallies {
@@ -105,6 +128,7 @@ func (t *passer) take(index int, shard *population.Shard) {
 	for phase := first; phase < j.Phases(); phase++ {
 		block := t.sheet.block(j, phase)
 		t.found.Hashes[index] = append(t.found.Hashes[index], BlockHash(block))
-		t.blocks = append(t.blocks, keptBlock{j.keys[phase], index, block})
+		blocks = append(blocks, keptBlock{j.keys[phase], block})
 	}
+	return blocks
 }

@@ -16,11 +16,6 @@ type queue struct {
 	filled uint64
 }
 
-type entry struct {
-	due model.Moment
-	*waiter
-}
-
 func (q *queue) push(e entry) {
 	i := bits.Len64(uint64(e.due ^ q.last))
 	q.buckets[i] = append(q.buckets[i], e)

@@ -22,12 +22,14 @@ type Rehearsal struct {
 	firstPhase int
 	next       *Task
 	err        error
-	rounds     int
+	done       float64
 
 	cutoffs load.Cutoffs
-	// suspected is where the bounds have failed so far, and watched where settlements look.
-	suspected, watched load.Spans
-	settlements        int
+	encoded []byte
+	// suspected is where the bounds have failed so far.
+	suspected   load.Spans
+	last        *settlement
+	settlements int
 	// Under the present cut-offs: judged is the pass with verdicts, and busy the seconds above the thresholds.
 	judged *findings
 	audit  load.Audit
@@ -39,10 +41,11 @@ type Rehearsal struct {
 // Rehearse starts on the phases from firstPhase to the plan's end. It needs the final cut-offs of those before.
 func (j *Job) Rehearse(firstPhase int, earlier []Cutoffs) *Rehearsal {
 	lanes := j.world.Lanes()
-	r := &Rehearsal{job: j, firstPhase: firstPhase, suspected: make(load.Spans, lanes), watched: make(load.Spans, lanes)}
+	r := &Rehearsal{job: j, firstPhase: firstPhase, suspected: make(load.Spans, lanes)}
 	if r.cutoffs, r.err = load.DecodeCutoffs(lanes, earlier...); r.err != nil {
 		r.cutoffs = make(load.Cutoffs, lanes)
 	}
+	r.encoded = r.cutoffs.Encode(root.Span{To: j.world.End})
 	// A pass for load alone is cheaper, and worth it if its verdicts might be thrown away.
 	const fewShards = 16
 	r.orderPass(load.Survey{Bounds: true}, !j.mayOverload() || j.Shards() <= fewShards, false)
@@ -63,16 +66,29 @@ func (j *Job) mayOverload() bool {
 // Next returns the next round's task, until the outcome is known.
 func (r *Rehearsal) Next() (*Task, bool) { return r.next, r.next != nil }
 
-// Progress returns a rough share of the work done, from 0 to 1.
-func (r *Rehearsal) Progress() float64 {
+// Progress returns a rough share of the work done, from 0 to 1, given the share of the next task. It never falls.
+func (r *Rehearsal) Progress(ofNext float64) float64 {
 	if r.next == nil {
 		return 1
 	}
-	return float64(r.rounds) / float64(r.rounds+2)
+	return r.done + (1-r.done)*r.weight()*ofNext
+}
+
+// weight guesses the next task's share of the work that is left.
+func (r *Rehearsal) weight() float64 {
+	switch o := &r.next.orders; {
+	case o.Pass != nil && o.Pass.Judge:
+		return 0.9
+	case o.Pass != nil && o.Pass.Survey.Bounds, o.Gather != nil:
+		return 0.3
+	case o.Step != nil && r.last.steps > 1:
+		return 0.002
+	}
+	return 0.08
 }
 
 func (r *Rehearsal) order(o orders) {
-	o.Cutoffs = r.cutoffs.Encode(root.Span{To: r.job.world.End})
+	o.Cutoffs = r.encoded
 	r.next = &Task{o}
 }
 
@@ -92,12 +108,16 @@ func (r *Rehearsal) Accept(result *Result) error {
 	if whole := r.next.Shards(); whole.To > 0 && !slices.Equal(found.Covered, []Range{whole}) {
 		return fmt.Errorf("the result covers positions %v, not %v", found.Covered, whole)
 	}
-	r.rounds++
+	r.done = r.Progress(1)
 	switch {
 	case done.Pass != nil:
 		r.acceptPass(done.Pass, found)
-	case done.Settle != nil:
-		return r.acceptSettlement(found.Settled)
+	case done.Step != nil:
+		r.acceptStep(done.Step, &found.Step)
+	case done.RollCall:
+		r.acceptRollCall(found.Involved)
+	case done.Gather != nil:
+		return r.acceptGathering(found.Settled)
 	default:
 		r.next = nil
 	}
@@ -109,23 +129,22 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	if done.Judge {
 		r.judged, r.kept = found, done.Final
 	}
-	r.audit = found.Audit
 	r.busy = r.busy.With(layout.Busy(found.Reading, done.Survey.Counted))
 
 	// The next pass counts whatever the bounds cannot clear, unless this one has.
 	var uncounted load.Spans
 	var mayOverload bool
 	if done.Survey.Bounds {
+		r.audit = found.Audit
 		uncounted, mayOverload = layout.Suspects(found.Reading)
-		uncounted = uncounted.From(r.start()).Without(r.suspected)
+		uncounted = uncounted.Clip(root.Span{From: r.start(), To: root.Never}).Without(r.suspected)
 		r.suspected = r.suspected.Union(uncounted)
 	}
 	switch wrong := r.wrongSeconds(); {
 	case !uncounted.Empty():
 		r.orderPass(load.Survey{Counted: uncounted}, r.judged == nil && !mayOverload, !mayOverload && len(wrong) == 0)
 	case len(wrong) > 0:
-		r.watched = r.widenWatch(wrong)
-		r.order(orders{Units: 1, Settle: &settleOrders{r.watched}})
+		r.settle(wrong)
 	case r.judged == nil:
 		r.orderPass(load.Survey{}, true, true)
 	case !r.kept:
@@ -135,16 +154,13 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	}
 }
 
-func (r *Rehearsal) acceptSettlement(settled []byte) error {
-	fresh, err := load.DecodeCutoffs(len(r.cutoffs), settled)
-	if err != nil {
-		return err
-	}
-	r.cutoffs = r.cutoffs.Replace(r.watched, fresh)
+// adopt takes a settlement's cut-offs as the new guess, and orders its test.
+func (r *Rehearsal) adopt(watched load.Spans, settled load.Cutoffs) {
+	r.cutoffs = r.cutoffs.Replace(watched, settled)
+	r.encoded = r.cutoffs.Encode(root.Span{To: r.job.world.End})
 	r.settlements++
 	r.judged, r.busy = nil, nil
 	r.orderPass(load.Survey{Bounds: true, Counted: r.suspected}, true, false)
-	return nil
 }
 
 // start is the first second that is not sealed already.

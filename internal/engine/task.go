@@ -19,13 +19,17 @@ type Cutoffs = []byte
 // Task is one round of a rehearsal. It must be computed exactly once for each of its Shards.
 type Task struct{ orders orders }
 
-// orders is a task's content. Exactly one of Pass, Settle and Keep is set.
+// orders is a task's content. Exactly one of Pass, RollCall, Gather, Step and Keep is set.
 type orders struct {
 	Units int
 	// Cutoffs is the best guess at all cut-offs so far.
 	Cutoffs []byte
 	Pass    *passOrders
-	Settle  *settleOrders
+	// Watched is where a roll call, a gathering or a step looks for better cut-offs.
+	Watched  load.Spans
+	RollCall bool
+	Gather   *gatherOrders
+	Step     *stepOrders
 	// Keep tells a worker that Cutoffs are final, and with them the blocks computed from them.
 	Keep bool
 }
@@ -49,8 +53,11 @@ type findings struct {
 	Tallies []*report.Tally
 	Reading load.Reading
 	Audit   load.Audit
-	// Settled holds the cut-offs that a settlement found.
-	Settled []byte
+	// Involved answers a roll call, by shard.
+	Involved map[int]load.Members
+	// Settled holds the cut-offs that a gathering found, by segment.
+	Settled map[int][]byte
+	Step    stepFindings
 }
 
 // MarshalBinary encodes the result for a coordinator of the same Version.
@@ -91,7 +98,8 @@ func (r *Result) Merge(other *Result) error {
 }
 
 func (f *findings) add(other *findings) {
-	maps.Copy(f.Hashes, other.Hashes)
+	f.Hashes, f.Involved, f.Settled = union(f.Hashes, other.Hashes), union(f.Involved, other.Involved), union(f.Settled, other.Settled)
+	f.Step.add(&other.Step)
 	for phase, tally := range other.Tallies {
 		f.Tallies[phase].Merge(tally)
 	}
@@ -99,12 +107,20 @@ func (f *findings) add(other *findings) {
 	f.Audit.Merge(other.Audit)
 }
 
+func union[V any](a, b map[int]V) map[int]V {
+	if a == nil {
+		return b
+	}
+	maps.Copy(a, b)
+	return a
+}
+
 // Conflicts reports whether two results for the same positions give different answers.
 func (r *Result) Conflicts(other *Result) bool {
 	f, o := &r.findings, &other.findings
 	return slices.Equal(f.Covered, o.Covered) &&
 		(!maps.EqualFunc(f.Hashes, o.Hashes, slices.Equal) || !reflect.DeepEqual(f.Tallies, o.Tallies) ||
-			!slices.EqualFunc(f.Audit, o.Audit, slices.Equal) || !bytes.Equal(f.Settled, o.Settled))
+			!slices.EqualFunc(f.Audit, o.Audit, slices.Equal) || !maps.EqualFunc(f.Settled, o.Settled, bytes.Equal))
 }
 
 func encode(value any) ([]byte, error) {
@@ -122,8 +138,12 @@ func (t *Task) String() string {
 		return "judge"
 	case o.Pass != nil:
 		return "survey"
-	case o.Settle != nil:
-		return "settle"
+	case o.RollCall:
+		return "roll call"
+	case o.Gather != nil:
+		return "gather"
+	case o.Step != nil:
+		return "step"
 	}
 	return "keep"
 }

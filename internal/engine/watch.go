@@ -33,13 +33,13 @@ func (r *Rehearsal) wrongSeconds() (wrong []wrongSecond) {
 	return wrong
 }
 
-// widenWatch returns where the next settlement must look. Any choice that holds
+// chooseWatch returns where the next settlement must look. Any choice that holds
 // the first wrong second is right; a wider one costs more, and saves rounds.
-func (r *Rehearsal) widenWatch(wrong []wrongSecond) load.Spans {
+func (r *Rehearsal) chooseWatch(wrong []wrongSecond) load.Spans {
 	const (
-		firstAftermath = 20 * 60 // in which the dropped come back; it grows with each settlement
-		chronic        = 32      // separate overloads, from which a lane is watched throughout
-		spill          = 4       // a lane feels an overload elsewhere that is a quarter of its capacity
+		firstAftermath = 3600 // in which the dropped come back; it grows with each settlement
+		chronic        = 32   // separate overloads, from which a lane is watched throughout
+		spill          = 2    // a lane feels an overload elsewhere that is half its capacity
 	)
 	w := r.job.world
 	aftermath := int64(firstAftermath) << min(3*r.settlements, 30)
@@ -49,24 +49,15 @@ func (r *Rehearsal) widenWatch(wrong []wrongSecond) load.Spans {
 		span := root.Span{From: x.second, To: min(x.second+aftermath, w.End)}
 		for lane := range model.Lane(w.Lanes()) {
 			if capacity := w.Capacity(lane); lane == x.lane || capacity > 0 && capacity < spill*x.attempts {
-				wider[lane] = extend(wider[lane], span)
+				wider[lane] = load.Extend(wider[lane], span)
 			}
 		}
 	}
-	wider = wider.Union(r.watched)
+	wider = wider.Union(wider)
 	for lane, spans := range wider {
 		if len(spans) >= chronic {
 			wider[lane] = append(spans, r.suspected[lane]...)
 		}
 	}
-	return wider.Union(wider).From(first)
-}
-
-// extend adds a span, and joins it to the last where it can.
-func extend(spans []root.Span, span root.Span) []root.Span {
-	if last := len(spans) - 1; last >= 0 && spans[last].Contains(span.From) {
-		spans[last].To = max(spans[last].To, span.To)
-		return spans
-	}
-	return append(spans, span)
+	return wider.Union(wider).Clip(root.Span{From: first, To: w.End})
 }

@@ -13,8 +13,8 @@ import (
 // columns in each window, and a series counts in one column of every window that
 // it touches. That takes two writes, however long the series is: one where it
 // starts and one after it ends. Single attempts count in the column of their
-// time. No second of a window has more attempts than the sum of each row's
-// fullest column.
+// time. No second has more attempts than that column and the fullest column
+// of each period together.
 const (
 	windowBits   = 18
 	leastColumns = 64
@@ -23,49 +23,63 @@ const (
 
 func (l *Layout) windows() int { return int(l.world.End>>windowBits) + 2 }
 
-func (m *laneMeter) bound(windows int, first, period, count int64) {
-	window, columns := first>>windowBits, m.layout.columns
-	if count == 1 {
-		column := first & (1<<windowBits - 1) * int64(columns) >> windowBits
-		rowsOf(&m.bounds, 0, windows)[window].add(int(column), columns, 1)
+func bound(rows []row, columns int, t Track) {
+	if t.period == 0 {
+		for _, s := range t.series {
+			rows[s.first()>>windowBits].add(int(s.first()&(1<<windowBits-1))*columns>>windowBits, columns, 1)
+		}
 		return
 	}
-	column := int64(uint32(first) % uint32(period))
-	if period > int64(columns) {
-		column = column * int64(columns) / period
+	period, scale := uint32(t.period), min(int64(columns)<<32/t.period, 1<<32)
+	for _, s := range t.series {
+		column := int(int64(uint32(s.first())%period) * scale >> 32)
+		rows[s.first()>>windowBits].add(column, columns, 1)
+		rows[s.last(t.period)>>windowBits+1].add(column, columns, -1)
 	}
-	rows := rowsOf(&m.bounds, period, windows)
-	rows[window].add(int(column), columns, 1)
-	rows[(first+(count-1)*period)>>windowBits+1].add(int(column), columns, -1)
 }
 
-// suspects returns the windows in which some second may be above the lane's threshold.
+// suspects returns the times in which some second may be above the lane's threshold, and the highest bound.
 func (l *Layout) suspects(lane laneLayout, bounds Rows) (spans []root.Span, highest int64) {
-	type running struct {
-		columns []int32
-		fullest int64
-	}
-	periods := map[int64]*running{}
-	keys := bounds.inOrder()
+	running, fullest := map[int64][]int32{}, map[int64]int64{}
+	singles, keys := make([]int32, lane.columns), bounds.inOrder()
+	var periodic int64
 	for window := range int32(l.windows() - 1) {
-		delete(periods, 0) // single attempts do not carry over
+		clear(singles)
 		for ; len(keys) > 0 && keys[0].Stretch == window; keys = keys[1:] {
-			p := periods[keys[0].Period]
-			if p == nil {
-				p = &running{columns: make([]int32, lane.columns)}
-				periods[keys[0].Period] = p
+			period := keys[0].Period
+			if period == 0 {
+				addPacked(singles, bounds[keys[0]])
+				continue
 			}
-			addPacked(p.columns, bounds[keys[0]])
-			p.fullest = int64(slices.Max(p.columns))
+			if running[period] == nil {
+				running[period] = make([]int32, lane.columns)
+			}
+			addPacked(running[period], bounds[keys[0]])
+			periodic -= fullest[period]
+			fullest[period] = int64(slices.Max(running[period]))
+			periodic += fullest[period]
 		}
-		var bound int64
-		for _, p := range periods {
-			bound += p.fullest
-		}
-		if from := int64(window) << windowBits; bound > lane.threshold {
-			spans = append(spans, root.Span{From: from, To: min(from+1<<windowBits, l.world.End)})
-			highest = max(highest, bound)
+		width := int64(1 << windowBits / lane.columns)
+		for column, attempts := range singles {
+			from := int64(window)<<windowBits + int64(column)*width
+			if bound := periodic + int64(attempts); bound > lane.threshold && from < l.world.End {
+				spans, highest = Extend(spans, root.Span{From: from, To: min(from+width, l.world.End)}), max(highest, bound)
+			}
 		}
 	}
-	return root.Merge(spans), highest
+	return closeGaps(spans), highest
+}
+
+// closeGaps joins spans that lie close together. A series costs a census as much for a short span as for a long one.
+func closeGaps(spans []root.Span) []root.Span {
+	const near = 1 << pageBits
+	joined := spans[:0]
+	for _, span := range spans {
+		if last := len(joined) - 1; last >= 0 && span.From-joined[last].To < near {
+			joined[last].To = span.To
+		} else {
+			joined = append(joined, span)
+		}
+	}
+	return joined
 }

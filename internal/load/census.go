@@ -1,10 +1,6 @@
 package load
 
-import (
-	"sort"
-
-	"halvard.example/rollcall/internal/root"
-)
+import "halvard.example/rollcall/internal/root"
 
 // A census counts every second of some spans. A series still takes two writes for
 // each span: it adds one to its point of its period, and later takes it away.
@@ -12,28 +8,16 @@ const pageBits = 16
 
 func (l *Layout) pages() int { return int(l.world.End>>pageBits) + 1 }
 
-func (m *laneMeter) enrol(pages int, first, period, count int64) {
-	end := first + (count-1)*period + 1
-	write := func(period, second int64, delta int32) {
-		rowsOf(&m.census, period, pages)[second>>pageBits].add(int(second&(1<<pageBits-1)), 1<<pageBits, delta)
+func enrol(rows []row, counted []root.Span, t Track) {
+	write := func(second int64, delta int32) {
+		rows[second>>pageBits].add(int(second&(1<<pageBits-1)), 1<<pageBits, delta)
 	}
-	i := sort.Search(len(m.counted), func(i int) bool { return m.counted[i].To > first })
-	for ; i < len(m.counted) && m.counted[i].From < end; i++ {
-		span, from := m.counted[i], first
-		if from < span.From {
-			from += (span.From - first + period - 1) / period * period
+	t.within(counted, func(s series, span root.Span, from int64) {
+		write(from, 1)
+		if after := s.last(t.period) + t.period; t.period > 0 && after < span.To {
+			write(after, -1)
 		}
-		switch stop := min(end, span.To); {
-		case from >= stop:
-		case from+period >= stop:
-			write(0, from, 1)
-		default:
-			write(period, from, 1)
-			if after := first + count*period; after < span.To {
-				write(period, after, -1)
-			}
-		}
-	}
+	})
 }
 
 // Second is the attempts that reached a lane in one second.
@@ -56,7 +40,7 @@ func busySeconds(spans []root.Span, census Rows, threshold int64) (busy []Second
 					break
 				}
 				if key.Period > 0 && rings[key.Period] == nil {
-					rings[key.Period] = make([]int32, key.Period)
+					rings[key.Period] = make([]int32, min(key.Period, span.To-span.From))
 				}
 			}
 			clear(totals)
@@ -64,7 +48,7 @@ func busySeconds(spans []root.Span, census Rows, threshold int64) (busy []Second
 			for period, ring := range rings {
 				clear(changes)
 				addPacked(changes, census[RowKey{int32(page), period}])
-				turn(ring, from%period, changes[low:high], totals[low:high])
+				turn(ring, (from-span.From)%period, changes[low:high], totals[low:high])
 			}
 			for i, attempts := range totals[low:high] {
 				if int64(attempts) > threshold {

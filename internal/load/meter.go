@@ -1,45 +1,33 @@
 package load
 
-import (
-	"slices"
-	"sync"
+import "halvard.example/rollcall/internal/model"
 
-	"halvard.example/rollcall/internal/model"
-	"halvard.example/rollcall/internal/root"
-)
-
-// Survey says what a Meter measures.
-type Survey struct {
-	Bounds, Daily bool
-	// Counted is where every second is counted. It may be nil.
-	Counted Spans
-}
-
-// Meter takes a survey of the attempts of some resolvers. Use one for each goroutine.
+// Meter logs the attempts of one shard's resolvers after another, and enters
+// each log in the tables. Use one for each goroutine.
 type Meter struct {
-	layout         *Layout
-	survey         Survey
-	lanes          []laneMeter
-	windows, pages int
+	tables *Tables
+	lanes  []laneMeter
+	// resolver is the position in its shard of the one whose attempts are coming, and touched the lanes that they used.
+	resolver int
+	touched  []model.Lane
+	// logged counts the series in the tracks. spilled is set if some of the shard's are no longer there.
+	logged  int
+	spilled bool
 }
 
 type laneMeter struct {
-	layout         laneLayout
-	counted        []root.Span
-	bounds, census []periodRows
-	daily          []int64
+	// open is the latest series, which the next attempts may continue.
+	open   struct{ first, period, count, next int64 }
+	tracks []Track
+	daily  []int64
 }
 
-// NewMeter starts a survey.
-func NewMeter(l *Layout, s Survey) *Meter {
-	m := &Meter{layout: l, survey: s, lanes: make([]laneMeter, len(l.lanes)), windows: l.windows(), pages: l.pages()}
-	for lane := range m.lanes {
-		m.lanes[lane].layout = l.lanes[lane]
-		if s.Counted != nil {
-			m.lanes[lane].counted = s.Counted[lane]
-		}
-		if s.Daily {
-			m.lanes[lane].daily = make([]int64, 2*len(l.days))
+// NewMeter returns a meter that fills the tables.
+func NewMeter(t *Tables) *Meter {
+	m := &Meter{tables: t, lanes: make([]laneMeter, len(t.lanes))}
+	if t.survey.Daily {
+		for lane := range m.lanes {
+			m.lanes[lane].daily = make([]int64, 2*len(t.layout.days))
 		}
 	}
 	return m
@@ -47,17 +35,92 @@ func NewMeter(l *Layout, s Survey) *Meter {
 
 // Add implements model.Meter.
 func (m *Meter) Add(lane model.Lane, first, period, count int64) {
+	open := &m.lanes[lane].open
+	if first != open.next || period != open.period {
+		if open.count > 0 {
+			m.closeSeries(lane)
+		} else {
+			m.touched = append(m.touched, lane)
+		}
+		open.first, open.period = first, period
+	}
+	open.count, open.next = open.count+count, first+count*period
+}
+
+// EndResolver ends the attempts of one resolver of the shard.
+func (m *Meter) EndResolver() {
+	for _, lane := range m.touched {
+		m.closeSeries(lane)
+	}
+	m.touched = m.touched[:0]
+	m.resolver++
+	if m.logged > mostLogged {
+		m.measureTracks()
+		m.spilled = true
+	}
+}
+
+// mostLogged bounds a meter's memory when resolvers restart all the time.
+const mostLogged = 1 << 20
+
+func (m *Meter) closeSeries(lane model.Lane) {
 	l := &m.lanes[lane]
-	if m.survey.Bounds {
-		l.bound(m.windows, first, period, count)
-	}
-	if len(l.counted) > 0 {
-		l.enrol(m.pages, first, period, count)
-	}
-	if m.survey.Daily {
+	first, period, count := l.open.first, l.open.period, l.open.count
+	if l.daily != nil {
 		rate := int64(wholeAttempt / uint32(period))
 		m.changeRate(l.daily, first, rate)
-		m.changeRate(l.daily, first+count*period, -rate)
+		m.changeRate(l.daily, l.open.next, -rate)
+	}
+	l.open.period, l.open.count = 0, 0
+	if count == 1 {
+		period = 0
+	}
+	i := 0
+	for i < len(l.tracks) && l.tracks[i].period != period {
+		i++
+	}
+	if i == len(l.tracks) {
+		l.tracks = append(l.tracks, Track{lane: lane, period: period})
+	}
+	for t := &l.tracks[i]; count > 0; first, count = first+longestSeries*period, count-longestSeries {
+		t.series = append(t.series, newSeries(m.resolver, first, min(count, longestSeries)))
+		m.logged++
+	}
+}
+
+// EndShard ends a shard. It returns its log if the log has at most the given number of series.
+func (m *Meter) EndShard(most int) (log Log) {
+	if !m.spilled && m.logged <= most {
+		log = Log{}
+		all := make([]series, 0, m.logged)
+		for lane := range m.lanes {
+			for _, t := range m.lanes[lane].tracks {
+				all = append(all, t.series...)
+				t.series, all = all, all[len(all):]
+				log = append(log, t)
+			}
+		}
+	}
+	m.measureTracks()
+	m.resolver, m.spilled = 0, false
+	return log
+}
+
+func (m *Meter) measureTracks() {
+	for lane := range m.lanes {
+		tracks := m.lanes[lane].tracks
+		m.tables.Enter(tracks)
+		for i := range tracks {
+			tracks[i].series = tracks[i].series[:0]
+		}
+	}
+	m.logged = 0
+}
+
+// Close enters the daily counts in the tables.
+func (m *Meter) Close() {
+	for lane := range m.lanes {
+		m.tables.addDaily(model.Lane(lane), m.lanes[lane].daily)
 	}
 }
 
@@ -67,103 +130,9 @@ const wholeAttempt = 1 << 26
 
 // changeRate keeps two numbers for each day: what the change adds to the rest of it, and to the rate of the next.
 func (m *Meter) changeRate(daily []int64, at, change int64) {
-	if at < m.layout.world.End {
-		i := m.layout.dayOf(at)
-		daily[2*i] += change * (m.layout.days[i+1] - at)
+	if at < m.tables.layout.world.End {
+		i := m.tables.layout.dayOf(at)
+		daily[2*i] += change * (m.tables.layout.days[i+1] - at)
 		daily[2*i+1] += change
 	}
-}
-
-// Reading is what meters measured, by lane. Readings of different resolvers can be merged.
-type Reading []LaneReading
-
-// LaneReading is one lane of a Reading.
-type LaneReading struct {
-	Bounds, Census Rows
-	Daily          []int64
-}
-
-// Reading ends the survey.
-func (m *Meter) Reading() Reading {
-	reading := make(Reading, len(m.lanes))
-	for lane, l := range m.lanes {
-		reading[lane] = LaneReading{Bounds: packAll(l.bounds), Census: packAll(l.census), Daily: l.daily}
-	}
-	return reading
-}
-
-// Merge adds another reading of the same survey.
-func (r Reading) Merge(other Reading) {
-	for lane := range other {
-		r[lane].Bounds = r[lane].Bounds.with(other[lane].Bounds)
-		r[lane].Census = r[lane].Census.with(other[lane].Census)
-		for i, n := range other[lane].Daily {
-			r[lane].Daily[i] += n
-		}
-	}
-}
-
-// Compact makes a merged reading smaller, to send it on.
-func (r Reading) Compact() {
-	r.eachLane(func(lane model.Lane) {
-		r[lane].Bounds.compact(mostColumns)
-		r[lane].Census.compact(1 << pageBits)
-	})
-}
-
-func (r Reading) eachLane(do func(model.Lane)) {
-	var group sync.WaitGroup
-	for lane := range model.Lane(len(r)) {
-		group.Go(func() { do(lane) })
-	}
-	group.Wait()
-}
-
-// Suspects returns the times that the bounds cannot clear, and whether a lane may be over its capacity in them.
-func (l *Layout) Suspects(r Reading) (spans Spans, mayOverload bool) {
-	spans, highest := make(Spans, len(r)), make([]int64, len(r))
-	r.eachLane(func(lane model.Lane) { spans[lane], highest[lane] = l.suspects(l.lanes[lane], r[lane].Bounds) })
-	for lane := range model.Lane(len(r)) {
-		mayOverload = mayOverload || highest[lane] > l.world.Capacity(lane)
-	}
-	return spans, mayOverload
-}
-
-// Busy holds each lane's seconds above its threshold, in order. It may be nil.
-type Busy [][]Second
-
-// Busy returns the busy seconds among those counted.
-func (l *Layout) Busy(r Reading, counted Spans) Busy {
-	busy := make(Busy, len(l.lanes))
-	if !counted.Empty() {
-		r.eachLane(func(lane model.Lane) { busy[lane] = busySeconds(counted[lane], r[lane].Census, l.Threshold(lane)) })
-	}
-	return busy
-}
-
-// With adds the busy seconds of other spans.
-func (b Busy) With(other Busy) Busy {
-	if b == nil {
-		return other
-	}
-	for lane, seconds := range other {
-		if len(seconds) > 0 {
-			b[lane] = append(b[lane], seconds...)
-			slices.SortFunc(b[lane], func(x, y Second) int { return int(x.At - y.At) })
-		}
-	}
-	return b
-}
-
-// Daily returns a lane's attempts in each day of a phase.
-func (l *Layout) Daily(r Reading, lane model.Lane, phase root.Span) []int64 {
-	counts, daily := []int64{}, r[lane].Daily
-	var rate int64
-	for i := 0; l.days[i] < phase.To; i++ {
-		if l.days[i] >= phase.From {
-			counts = append(counts, (daily[2*i]+rate*(l.days[i+1]-l.days[i])+wholeAttempt/2)/wholeAttempt)
-		}
-		rate += daily[2*i+1]
-	}
-	return counts
 }

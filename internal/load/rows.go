@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// row is a vector of counters. It lists its changes until an array would be smaller.
+// row is a vector of counters. It lists its changes for as long as they are few.
 type row struct {
 	changes []uint32 // column<<1, plus one for a decrement
 	dense   []int32
@@ -16,10 +16,14 @@ type row struct {
 func (r *row) add(column, columns int, delta int32) {
 	if r.dense != nil {
 		r.dense[column] += delta
-		return
+	} else {
+		r.list(column, columns, delta)
 	}
+}
+
+func (r *row) list(column, columns int, delta int32) {
 	r.changes = append(r.changes, uint32(column)<<1|uint32(delta)>>31)
-	if len(r.changes) > columns/4 {
+	if len(r.changes) > columns/16 {
 		r.dense = make([]int32, columns)
 		for _, change := range r.changes {
 			r.dense[change>>1] += 1 - 2*int32(change&1)
@@ -57,6 +61,11 @@ func packDense(dense []int32) (packed []byte) {
 func addPacked(dense []int32, parts [][]byte) {
 	for _, packed := range parts {
 		for column := uint64(0); len(packed) > 0; {
+			if step, zigzag := packed[0], packed[1]; step|zigzag < 0x80 { // the usual case, in two bytes
+				column, packed = column+uint64(step), packed[2:]
+				dense[column] += int32(zigzag>>1) ^ -int32(zigzag&1)
+				continue
+			}
 			step, n := binary.Uvarint(packed)
 			value, m := binary.Varint(packed[n:])
 			column, packed = column+step, packed[n+m:]
@@ -104,31 +113,10 @@ func (r Rows) inOrder() []RowKey {
 	})
 }
 
-// periodRows is the rows of one period while a meter fills them.
-type periodRows struct {
-	period int64
-	rows   []row
-}
-
-// rowsOf finds or adds a period's rows. A lane sees only a handful of periods.
-func rowsOf(all *[]periodRows, period int64, stretches int) []row {
-	for i := range *all {
-		if (*all)[i].period == period {
-			return (*all)[i].rows
+func (r Rows) pack(period int64, rows []row) {
+	for stretch := range rows {
+		if part := rows[stretch].pack(); part != nil {
+			r[RowKey{int32(stretch), period}] = [][]byte{part}
 		}
 	}
-	*all = append(*all, periodRows{period, make([]row, stretches)})
-	return (*all)[len(*all)-1].rows
-}
-
-func packAll(all []periodRows) Rows {
-	packed := Rows{}
-	for _, p := range all {
-		for stretch := range p.rows {
-			if part := p.rows[stretch].pack(); part != nil {
-				packed[RowKey{int32(stretch), p.period}] = [][]byte{part}
-			}
-		}
-	}
-	return packed
 }

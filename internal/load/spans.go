@@ -49,15 +49,24 @@ func (s Spans) Hull() root.Span {
 	return hull
 }
 
-// From returns the part of the spans from a second on.
-func (s Spans) From(second int64) Spans {
-	later := make(Spans, len(s))
+// Clip returns the part of the spans that lies within another.
+func (s Spans) Clip(to root.Span) Spans {
+	clipped := make(Spans, len(s))
 	for lane, spans := range s {
 		for _, span := range spans {
-			if span.To > second {
-				later[lane] = append(later[lane], root.Span{From: max(span.From, second), To: span.To})
+			if span.To > to.From && span.From < to.To {
+				clipped[lane] = append(clipped[lane], root.Span{From: max(span.From, to.From), To: min(span.To, to.To)})
 			}
 		}
 	}
-	return later
+	return clipped
+}
+
+// Extend adds a span, and joins it to the last where it starts within it or at its end.
+func Extend(spans []root.Span, span root.Span) []root.Span {
+	if last := len(spans) - 1; last >= 0 && spans[last].From <= span.From && span.From <= spans[last].To {
+		spans[last].To = max(spans[last].To, span.To)
+		return spans
+	}
+	return append(spans, span)
 }

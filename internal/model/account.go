@@ -53,7 +53,15 @@ func (c *Account) note(r *Resolver, now int64) {
 	}
 }
 
-// noteTCP records a fetch that used TCP. The first in each phase must not be skipped.
+// phaseOver returns the end of the current phase, when the resolver's state must be up to date.
+func (c *Account) phaseOver() int64 {
+	if c == nil {
+		return root.Never
+	}
+	return c.phaseEnd
+}
+
+// noteTCP records a fetch that asked the root over TCP. The first in each phase must not be skipped.
 func (c *Account) noteTCP(a *asker) {
 	if c != nil {
 		c.current.UsedTCP = true

@@ -35,6 +35,8 @@ func (c *cache) secure() bool { return c.set != noSet && c.trouble == verdict.No
 // cycle is how an asker goes on for as long as its fetches end as the last one did.
 type cycle struct {
 	period int64
+	// interval is a probe's period before jitter.
+	interval int64
 	// renews is set if each fetch replaces the cached set, and secure if that set is valid.
 	renews, secure bool
 }
@@ -66,14 +68,14 @@ func (r *Resolver) conclude(a *asker, now int64, got *reply) cycle {
 func (r *Resolver) validate(a *asker, now int64, got *reply) verdict.Cause {
 	w := r.env.World
 	if got.set == noSet {
-		a.calm = min(a.calm, w.eraEnd(w.setAt(now)))
+		a.calm = min(a.calm, w.era(w.setAt(now)).keysUntil)
 		r.missKeys(now)
 		return a.trouble
 	}
 	set := &w.Sets[got.set]
 	timely := r.clock.punctual || r.clock.timely(set, now)
-	if r.observe(a, set, timely, now) {
-		r.unsettle()
+	if a.learned = r.observe(a, set, timely, now); a.learned {
+		r.unsettleOthers(a)
 	}
 	switch {
 	case r.store.Off:
@@ -135,7 +137,7 @@ func (r *Resolver) concludeProbe(a *asker, now int64, got *reply, trouble verdic
 		r.cache.inheritedAt = root.Always
 		r.reschedule(refetch, now, again)
 	}
-	return cycle{period: r.meanInterval(interval), renews: renews, secure: secure}
+	return cycle{period: r.meanInterval(interval), interval: interval, renews: renews, secure: secure}
 }
 
 func (r *Resolver) probeDisplaces(got *reply) bool {
@@ -163,7 +165,7 @@ func (r *Resolver) hold(a *asker, now int64, got *reply, trouble verdict.Cause) 
 	case got.set == noSet:
 		return now + r.profile.RetryWhenFailing
 	}
-	return now + max(r.profile.RetryWhenFailing, r.profile.BogusTTL)
+	return max(a.began+max(r.profile.RetryWhenFailing, r.profile.BogusTTL), now+1)
 }
 
 // expiry returns when a received set leaves the cache. A valid one never outlives its signature.
@@ -223,10 +225,17 @@ func (r *Resolver) probedTTL(ttl int64) int64 {
 // a series, and the later ones keep the mean interval, so that a series can be indexed.
 func (r *Resolver) nextProbe(began, now, interval int64, first bool) int64 {
 	gap := r.meanInterval(interval)
-	if first && gap != interval {
-		gap = interval - r.key.For(purposeJitter).Below(began, 2*(interval-gap)+1)
+	if first {
+		gap = r.firstGap(began, interval, gap)
 	}
 	return max(min(began+gap, r.holdDownWake(now)), now+1)
+}
+
+func (r *Resolver) firstGap(began, interval, mean int64) int64 {
+	if interval <= mean {
+		return mean
+	}
+	return interval - r.key.For(purposeJitter).Below(began, 2*(interval-mean)+1)
 }
 
 func (r *Resolver) meanInterval(interval int64) int64 {

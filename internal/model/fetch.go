@@ -37,8 +37,13 @@ type asker struct {
 	active        bool
 	try, timeouts uint8
 	overTCP       bool
-	trouble       verdict.Cause
+	// learned is set if the fetch changed the anchors.
+	learned bool
+	trouble verdict.Cause
 }
+
+// everyTCP holds the bits of reached that stand for TCP.
+const everyTCP = 0xaaaa_aaaa_aaaa_aaaa
 
 // reply is the end of a fetch.
 type reply struct {
@@ -119,10 +124,13 @@ func (r *Resolver) askRoot(a *asker, moment Moment, got *reply) {
 
 	delay := w.Sites[lane.Site()].Propagation
 	set := w.setAt(now - delay)
-	if r.clock.punctual {
-		a.calm = min(a.calm, w.eraEnd(set)+delay)
-	} else {
+	switch {
+	case !r.clock.punctual:
 		a.calm = min(a.calm, w.replacedAt(set)+delay)
+	case r.env.History != nil: // its clients may have other buffers
+		a.calm = min(a.calm, w.era(set).To+delay)
+	default:
+		a.calm = min(a.calm, w.alikeUntil(set, r.behaviour.EDNS)+delay)
 	}
 	switch r.carry(a, w.Sets[set].Bytes, r.behaviour.EDNS) {
 	case delivered:
@@ -135,7 +143,11 @@ func (r *Resolver) askRoot(a *asker, moment Moment, got *reply) {
 
 func (r *Resolver) askUpstream(a *asker, now int64, got *reply) {
 	offer := r.env.Upstream.Offer(now)
-	a.calm = min(a.calm, offer.Until)
+	if b := r.behaviour; b.TCP && (b.Fragments || b.EDNS <= root.UnfragmentedBytes) && r.env.History == nil {
+		a.calm = min(a.calm, offer.KeysUntil) // a response of any size gets through at once
+	} else {
+		a.calm = min(a.calm, offer.Until)
+	}
 	if (offer.Down || offer.Slow) && r.profile.StaysOnTCP && !r.behaviour.TCP && !r.life.stranded {
 		r.life.stranded = true
 		r.unsettle()
@@ -277,7 +289,7 @@ func (r *Resolver) firstTry(second int64) Moment {
 
 // endFetch acts on a reply, passes over its repeats if Run allows it, and counts the load.
 func (r *Resolver) endFetch(a *asker, now int64, got *reply) {
-	if a.overTCP {
+	if a.reached&everyTCP != 0 {
 		r.env.Account.noteTCP(a)
 	}
 	if a.untilLoss--; a.untilLoss < 0 {
@@ -292,20 +304,15 @@ func (r *Resolver) endFetch(a *asker, now int64, got *reply) {
 		detour = r.findDetour(a, now)
 	}
 
-	next := a.due.Second()
-	repeats := r.skip(a, now, got, cycle)
-	if next == a.began+cycle.period {
-		r.count(a, a.began, cycle.period, 1+repeats)
-	} else {
-		r.count(a, a.began, cycle.period, 1)
-		r.count(a, next, cycle.period, repeats)
-	}
+	r.count(a, a.began, cycle.period, 1)
+	r.skip(a, now, got, cycle)
 	r.detour = detour
 	a.rest()
 }
 
 func (a *asker) rest() {
-	a.active, a.overTCP, a.try, a.timeouts, a.reached, a.trouble = false, false, 0, 0, 0, verdict.NoCause
+	a.active, a.overTCP, a.learned = false, false, false
+	a.try, a.timeouts, a.reached, a.trouble = 0, 0, 0, verdict.NoCause
 }
 
 // count gives the meter the attempts of some fetches that all went like the asker's last.

@@ -25,8 +25,8 @@ type stretch struct {
 	series
 	site      uint8
 	inherited bool
-	// until is when anything but the set's signatures and expiry next changes.
-	until int64
+	// until and keysUntil are those of the Outlook.
+	until, keysUntil int64
 }
 
 // series is a run of fetches that begin from first to last, end lag later, and keep their set for life.
@@ -53,11 +53,14 @@ func (h *History) continues(held Holding, now int64) bool {
 		return false
 	}
 	s := &h.stretches[len(h.stretches)-1]
-	if s.period == 0 || now != s.last+s.period+s.lag || held != h.renewal(s, now-s.lag) || !h.alike(held, s.held) {
+	if s.period == 0 || now != s.last+s.period+s.lag || held != h.renewal(s, now-s.lag) {
 		return false
 	}
-	s.last += s.period
-	return true
+	_, sameSize := h.alike(held, s.held)
+	if sameSize {
+		s.last += s.period
+	}
+	return sameSize
 }
 
 // repeat records skipped fetches, each of which renewed the set as the one that just ended did.
@@ -84,27 +87,35 @@ func (h *History) complete() {
 		return
 	}
 	h.froms = append(h.froms, root.Never)
-	until := root.Never
+	until, keysUntil := root.Never, root.Never
 	for i := len(h.stretches) - 1; i >= 0; i-- {
-		h.stretches[i].until = until
-		if i > 0 && !h.alike(h.stretches[i-1].held, h.stretches[i].held) {
+		s := &h.stretches[i]
+		s.until, s.keysUntil = until, keysUntil
+		sameKeys, sameSize := h.alike(h.stretches[max(i-1, 0)].held, s.held)
+		if !sameKeys {
+			keysUntil = h.froms[i]
+		}
+		if !sameSize {
 			until = h.froms[i]
 		}
 	}
 }
 
-func (h *History) alike(a, b Holding) bool {
+// alike reports whether two holdings differ only in dates and size, and whether only in dates.
+func (h *History) alike(a, b Holding) (sameKeys, sameSize bool) {
 	if a.Set == noSet || b.Set == noSet {
-		return a == b
+		return a == b, a == b
 	}
-	return a.Bogus == b.Bogus && h.world.eraOf[a.Set] == h.world.eraOf[b.Set]
+	x, y := h.world.era(a.Set), h.world.era(b.Set)
+	sameKeys = a.Bogus == b.Bogus && x.keysFrom == y.keysFrom
+	return sameKeys, sameKeys && x == y
 }
 
 // Offer returns what the cache offered at the end of a second.
 func (h *History) Offer(now int64) Offer {
 	i := sort.Search(len(h.froms), func(i int) bool { return h.froms[i] > now }) - 1
 	s, end := &h.stretches[i], h.froms[i+1]
-	offer := Offer{Holding: s.held, Outlook: Outlook{Until: s.until, Renewal: end, RhythmFrom: root.Never}}
+	offer := Offer{Holding: s.held, Outlook: Outlook{Until: s.until, KeysUntil: s.keysUntil, Renewal: end, RhythmFrom: root.Never}}
 	if s.period == 0 {
 		return offer
 	}

@@ -19,9 +19,9 @@ type life struct {
 	restart, outage, install int32
 	image                    root.Keys
 	starts                   int
-	// planned is the next event of its schedules.
-	planned int64
-	crashAt int64
+	// planned is the next event of its schedules, and upheaval the next that is not a mere restart.
+	planned, upheaval int64
+	crashAt           int64
 	// frozen is the state that a read-only disk holds.
 	frozen *anchor.Store
 }
@@ -60,18 +60,11 @@ func (r *Resolver) followSchedules(now int64) {
 // advanceSchedules applies every install up to now, sets whether the resolver is on, and plans the next event.
 func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 	b, l := r.behaviour, &r.life
-	l.planned = root.Never
-	for ; int(l.restart) < len(b.Restarts); l.restart++ {
-		if at := b.Restarts[l.restart]; at > now {
-			l.planned = at
-			break
-		}
-		restarted = true
-	}
+	l.upheaval = root.Never
 	for ; int(l.install) < len(b.Installs); l.install++ {
 		install := b.Installs[l.install]
 		if install.At > now {
-			l.planned = min(l.planned, install.At)
+			l.upheaval = min(l.upheaval, install.At)
 			break
 		}
 		r.install(install.Anchors)
@@ -79,21 +72,32 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 	}
 	l.on = now >= b.Born
 	if !l.on {
-		l.planned = min(l.planned, b.Born)
+		l.upheaval = min(l.upheaval, b.Born)
 	}
 	for ; int(l.outage) < len(b.Outages); l.outage++ {
 		if outage := b.Outages[l.outage]; outage.From > now {
-			l.planned = min(l.planned, outage.From)
+			l.upheaval = min(l.upheaval, outage.From)
 			break
 		} else if outage.To > now {
-			l.on, l.planned = false, min(l.planned, outage.To)
+			l.on, l.upheaval = false, min(l.upheaval, outage.To)
 			break
 		}
 	}
 	if b.State == population.ReadOnly && b.ReadOnlyFrom > now {
-		l.planned = min(l.planned, b.ReadOnlyFrom)
+		l.upheaval = min(l.upheaval, b.ReadOnlyFrom)
 	}
+	for ; int(l.restart) < len(b.Restarts) && b.Restarts[l.restart] <= now; l.restart++ {
+		restarted = true
+	}
+	l.planned = min(l.upheaval, r.restartAt(l.restart))
 	return restarted
+}
+
+func (r *Resolver) restartAt(i int32) int64 {
+	if int(i) == len(r.behaviour.Restarts) {
+		return root.Never
+	}
+	return r.behaviour.Restarts[i]
 }
 
 func (r *Resolver) scheduleLife(now int64) {

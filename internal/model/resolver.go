@@ -33,6 +33,8 @@ type Resolver struct {
 	skipUntil int64
 	// waiting is set while the network has not decided on its next attempt.
 	waiting bool
+	// unwatched is set if restarts may be passed over too.
+	unwatched bool
 
 	// failure is why it is failing, or NoCause.
 	failure verdict.Cause
@@ -77,7 +79,7 @@ func (r *Resolver) Step() { r.step(r.Next()) }
 // Run handles every event before the given second, and passes over fetches that change nothing.
 // It returns false if it had to stop at an attempt on which the network is undecided.
 func (r *Resolver) Run(until int64) (reached bool) {
-	r.skipUntil, r.waiting = until, false
+	r.skipUntil, r.waiting, r.unwatched = until, false, true
 	for next := r.Next(); next.Second() < until && !r.waiting; next = r.Next() {
 		r.step(next)
 	}
@@ -88,6 +90,11 @@ func (r *Resolver) Run(until int64) (reached bool) {
 func (r *Resolver) Leap(until int64) {
 	r.skipUntil = until
 	r.Step()
+}
+
+// Shaken reports whether overload has put the resolver off its usual course.
+func (r *Resolver) Shaken() bool {
+	return r.cache.trouble == verdict.Overload || r.askers[probe].trouble == verdict.Overload || r.askers[refetch].trouble == verdict.Overload
 }
 
 // Finish ends the resolver at a second that no event of its own precedes, and completes its results.

@@ -17,40 +17,46 @@ import (
 // Any rule that makes a fetch depend on the time must narrow calm too. The engine's
 // tests compare Run with the plain scheduler on random plans to catch one that does not.
 
-// skip passes over repeats of the fetch that just ended, and returns how many.
-func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) (repeats int64) {
+// skip passes over repeats of the fetch that just ended.
+func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 	if r.skipUntil <= now || a.calm <= now {
 		a.calm = 0
-		return 0
+		return
 	}
 	r.narrowCalm(a, now, got, c)
+	deadline := r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(now))) - clockRounding
+	if r.skipRestarts(a, now, got, c, deadline) || a.learned {
+		a.calm = 0
+		return
+	}
+	a.calm = min(a.calm, deadline)
 	period, single := c.period, true
 	if got.inherited && c.secure {
 		period, single = r.inheritedCycle(a, now, got, c)
 	}
 	horizon := r.horizon(a, now, c)
 	next, lag := a.due.Second(), now-a.began
+	var repeats int64
 	if period > lag && next+lag < horizon {
 		repeats = (horizon-lag-next-1)/period + 1
+		if r.behaviour.LossPPB < draw.Billion {
+			repeats = min(repeats, a.untilLoss)
+		}
 		if !single || r.needsLastFetch(a, got) {
 			repeats--
 		}
-		if r.behaviour.LossPPB < draw.Billion {
-			repeats = min(repeats, a.untilLoss)
-			a.untilLoss -= repeats
-		}
 	}
 	if repeats > 0 {
+		a.untilLoss = max(a.untilLoss-repeats, 0)
+		r.count(a, next, period, repeats)
 		r.moveTimers(a, now, got, c, period, repeats)
 	}
 	r.offerCalm(a, c, period)
-	return repeats
 }
 
-// narrowCalm adds what the resolver's own clock and timers can change.
+// narrowCalm adds what the resolver's own clock and the zone's keys can change.
 func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 	w := r.env.World
-	a.calm = min(a.calm, r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(now)))-clockRounding)
 	if got.set == noSet {
 		return
 	}
@@ -83,12 +89,11 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) (period int64, single bool) {
 	held, outlook := &r.cache, &got.outlook
 	ownLife := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
-	// Fetches can go uncounted only if none can be lost, and nobody below needs to know of them.
-	mayNotCount := a.untilLoss > r.env.World.End && r.env.History == nil
+	mayNotCount := r.mayNotCount()
 
 	if a.kind == probe {
 		// Each probe sets the cache's timer anew, so the fetches between two probes leave no trace.
-		if mayNotCount && now == a.began && r.askers[refetch].untilLoss > r.env.World.End {
+		if mayNotCount && now == a.began {
 			return c.period, true
 		}
 		a.calm = min(a.calm, outlook.RhythmUntil)
@@ -114,6 +119,12 @@ func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) (per
 	return 0, true
 }
 
+// mayNotCount reports whether fetches can be skipped without knowing their
+// number: none can be lost, and nobody below needs to know of them.
+func (r *Resolver) mayNotCount() bool {
+	return min(r.askers[probe].untilLoss, r.askers[refetch].untilLoss) > r.env.World.End && r.env.History == nil
+}
+
 // horizon returns the first second that a skipped fetch may not reach.
 func (r *Resolver) horizon(a *asker, now int64, c cycle) int64 {
 	horizon := min(a.calm, r.skipUntil, r.life.due.Second())
@@ -133,7 +144,7 @@ func (r *Resolver) horizon(a *asker, now int64, c cycle) int64 {
 
 // needsLastFetch reports whether the last repeat leaves more behind than its timers.
 func (r *Resolver) needsLastFetch(a *asker, got *reply) bool {
-	return r.store.Pending != 0 || r.env.History != nil || got.inherited && a.kind == probe
+	return r.store.TimersMove() || r.env.History != nil || got.inherited && a.kind == probe
 }
 
 func (r *Resolver) moveTimers(a *asker, now int64, got *reply, c cycle, period, repeats int64) {

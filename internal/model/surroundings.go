@@ -67,8 +67,8 @@ const noSet = -1
 
 // Outlook says how long an Offer stays the same.
 type Outlook struct {
-	// Until is when anything but the set's signatures and expiry next changes.
-	Until int64
+	// Until is when anything but the set's signatures and expiry next changes. KeysUntil disregards its size too.
+	Until, KeysUntil int64
 	// Renewal is when those next change.
 	Renewal int64
 	// From RhythmFrom up to RhythmUntil the cache renews the set at a fixed

@@ -33,6 +33,8 @@ type World struct {
 type era struct {
 	root.Span
 	first *root.KeySet
+	// keysFrom and keysUntil bound the run of eras around it that differ only in size.
+	keysFrom, keysUntil int64
 }
 
 const blockBits = 14
@@ -54,24 +56,37 @@ func NewWorld(t *root.Timeline) *World {
 	for at := first.From; at < t.End+1<<blockBits; at += 1 << blockBits {
 		w.setByBlock = append(w.setByBlock, int32(t.SetAt(at)))
 	}
+	w.joinEras()
 	w.findRoughTimes()
 	return w
 }
 
 func (w *World) addToEra(set *root.KeySet) {
 	last := len(w.eras) - 1
-	if last < 0 || !sameButForDates(w.eras[last].first, set) {
+	if last < 0 || !sameKeys(w.eras[last].first, set) || w.eras[last].first.Bytes != set.Bytes {
 		if last >= 0 {
 			w.eras[last].To = set.From
 		}
-		w.eras = append(w.eras, era{root.Span{From: set.From, To: root.Never}, set})
+		w.eras = append(w.eras, era{Span: root.Span{From: set.From, To: root.Never}, first: set})
 	}
 	w.eraOf = append(w.eraOf, int32(len(w.eras)-1))
 }
 
-func sameButForDates(a, b *root.KeySet) bool {
-	return a.Published == b.Published && a.Revoked == b.Revoked && a.Signers == b.Signers &&
-		a.TTL == b.TTL && a.Bytes == b.Bytes
+func sameKeys(a, b *root.KeySet) bool {
+	return a.Published == b.Published && a.Revoked == b.Revoked && a.Signers == b.Signers && a.TTL == b.TTL
+}
+
+func (w *World) joinEras() {
+	first := 0
+	for i := range w.eras {
+		if i+1 < len(w.eras) && sameKeys(w.eras[i].first, w.eras[i+1].first) {
+			continue
+		}
+		for k := first; k <= i; k++ {
+			w.eras[k].keysFrom, w.eras[k].keysUntil = w.eras[first].From, w.eras[i].To
+		}
+		first = i + 1
+	}
 }
 
 // findRoughTimes collects the times in which any resolver could hold a set that
@@ -114,7 +129,19 @@ func (w *World) replacedAt(set int32) int64 {
 	return w.Sets[set+1].From
 }
 
-func (w *World) eraEnd(set int32) int64 { return w.eras[w.eraOf[set]].To }
+func (w *World) era(set int32) *era { return &w.eras[w.eraOf[set]] }
+
+// alikeUntil returns when the keys next change, or the size crosses a buffer or the point of fragmenting.
+func (w *World) alikeUntil(set int32, buffer int) int64 {
+	i, bytes := w.eraOf[set], w.Sets[set].Bytes
+	for ; w.eras[i].To < w.eras[i].keysUntil; i++ {
+		next := w.eras[i+1].first.Bytes
+		if next > buffer != (bytes > buffer) || next > root.UnfragmentedBytes != (bytes > root.UnfragmentedBytes) {
+			break
+		}
+	}
+	return w.eras[i].To
+}
 
 // pickSite draws a site by share, leaving one out.
 func (w *World) pickSite(key draw.Key, n int64, except int) int {

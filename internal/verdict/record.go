@@ -26,7 +26,7 @@ type Record struct {
 	FailingAtEnd bool
 	// NewlyFailing is set when it fails in this phase and did not in the one before.
 	NewlyFailing bool
-	// UsedTCP is set when it fell back to TCP for the key set.
+	// UsedTCP is set when it asked the root for the key set over TCP.
 	UsedTCP bool
 	// Trusts holds its anchors at the phase's end.
 	Trusts root.Keys

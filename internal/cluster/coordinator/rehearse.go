@@ -13,9 +13,6 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-// roundWeight guesses how much of the remaining work one round is.
-const roundWeight = 0.5
-
 // longRound is how long a round must take to be handed over, and logged by default.
 const longRound = 100 * time.Millisecond
 
@@ -73,7 +70,8 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal
 	}()
 	rehearsal := job.Rehearse(len(seals), cutoffsOf(seals))
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-		result, err := c.round(ctx, run, task, rehearsal.Progress(), progress)
+		before, after := rehearsal.Progress(0), rehearsal.Progress(1)
+		result, err := c.round(ctx, run, task, func(share float64) { progress(before + (after-before)*share) })
 		if err != nil {
 			return nil, err
 		}
@@ -95,15 +93,15 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal
 	return seals, nil
 }
 
-// round returns a task's result. Before is the rehearsal's progress so far.
-func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.Task, before float64, progress func(float64)) (*engine.Result, error) {
+// round returns a task's result. It tells progress the share of the task that is done.
+func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.Task, progress func(float64)) (*engine.Result, error) {
 	if result := c.inherited(run.Inputs, task); result != nil {
 		return result, nil
 	}
 	order := link.Order{Inputs: run.Inputs, Background: run.Background, Task: task}
 	shards, began := dispatch.Range(task.Shards()), time.Now()
 	answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
-		progress(before + (1-before)*roundWeight*float64(done)/float64(shards.Len()))
+		progress(float64(done) / float64(shards.Len()))
 	}})
 	if err != nil {
 		return nil, err

@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"halvard.example/rollcall/internal/load"
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/root"
+)
+
+// To settle the cut-offs in the watched spans, each resolver runs until its first
+// attempt there, and waits. The waiting ones then go on in order of time, as under
+// the plain scheduler. Outside the spans, the task's cut-offs are taken on trust.
+//
+// There are two ways to keep that order. A storm is huge and brief, so its
+// resolvers stay on their workers and move in step (step.go). A starved site is
+// small and lasts for months, so its resolvers are gathered on one (gather.go).
+
+// waiter is a resolver with all that it needs to go on later.
+type waiter struct {
+	model.Resolver
+	env   model.Surroundings
+	drawn population.Resolver
+}
+
+// entry is a waiter and the moment of the attempt at which it waits.
+type entry struct {
+	due model.Moment
+	*waiter
+}
+
+// watch is the network of a settlement.
+type watch struct {
+	outside *load.Gate
+	spans   load.Spans
+	end     int64
+	// open is the first moment that is not decided. settled holds the decisions before it.
+	open    model.Moment
+	settled model.Network
+}
+
+func newWatch(s *scene, spans load.Spans) *watch {
+	return &watch{outside: s.gate, spans: spans, end: spans.Hull().To}
+}
+
+func (w *watch) Admit(lane model.Lane, now int64, draw uint32) (model.Admission, int64) {
+	watched, until := root.Within(w.spans[lane], now)
+	switch {
+	case !watched:
+		admission, openUntil := w.outside.Admit(lane, now, draw)
+		return admission, min(openUntil, until)
+	case lane.Moment(now) >= w.open:
+		return model.Undecided, now
+	}
+	admission, openUntil := w.settled.Admit(lane, now, draw)
+	return admission, min(openUntil, until, w.open.Second())
+}
+
+// resume runs a waiter to its next undecided attempt, and returns its moment or Never.
+func (w *watch) resume(x *waiter) model.Moment {
+	if x.Run(w.end) {
+		return model.Never
+	}
+	return x.Next()
+}
+
+// enlist runs a shard's resolvers, and shows those that have to wait to keep, which says whether it kept the waiter.
+// If involved is not nil, the others are known not to wait.
+func (w *watch) enlist(s *scene, index int, involved *load.Members, keep func(int, entry) bool) error {
+	if involved != nil && involved.Len() == 0 {
+		return nil
+	}
+	shard, err := s.job.roster.Shard(index)
+	if err != nil {
+		return err
+	}
+	next := new(waiter)
+	for i := range shard.Len() {
+		if involved != nil && !involved.Has(i) {
+			continue
+		}
+		if shard.Draw(i, &next.drawn); !addsLoad(&next.drawn) {
+			continue
+		}
+		first := &next.drawn.Behaviours[0]
+		next.env = s.surround(first)
+		next.env.Network = w
+		next.Start(&next.env, next.drawn.Key, first)
+		if due := w.resume(next); due != model.Never && keep(i, entry{due, next}) {
+			next = new(waiter)
+		}
+	}
+	return s.failure()
+}

@@ -1,0 +1,92 @@
+package load
+
+import (
+	"slices"
+	"sync"
+
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/root"
+)
+
+// Reading is what meters measured, by lane. Readings of different resolvers can be merged.
+type Reading []LaneReading
+
+// LaneReading is one lane of a Reading.
+type LaneReading struct {
+	Bounds, Census Rows
+	Daily          []int64
+}
+
+// Merge adds another reading of the same survey.
+func (r Reading) Merge(other Reading) {
+	for lane := range other {
+		r[lane].Bounds = r[lane].Bounds.with(other[lane].Bounds)
+		r[lane].Census = r[lane].Census.with(other[lane].Census)
+		addEach(r[lane].Daily, other[lane].Daily)
+	}
+}
+
+// Compact makes a merged reading smaller, to send it on.
+func (r Reading) Compact() {
+	r.eachLane(func(lane model.Lane) {
+		r[lane].Bounds.compact(mostColumns)
+		r[lane].Census.compact(1 << pageBits)
+	})
+}
+
+func (r Reading) eachLane(do func(model.Lane)) {
+	var group sync.WaitGroup
+	for lane := range model.Lane(len(r)) {
+		group.Go(func() { do(lane) })
+	}
+	group.Wait()
+}
+
+// Suspects returns the times that the bounds cannot clear, and whether a lane may be over its capacity in them.
+func (l *Layout) Suspects(r Reading) (spans Spans, mayOverload bool) {
+	spans, highest := make(Spans, len(r)), make([]int64, len(r))
+	r.eachLane(func(lane model.Lane) { spans[lane], highest[lane] = l.suspects(l.lanes[lane], r[lane].Bounds) })
+	for lane := range model.Lane(len(r)) {
+		mayOverload = mayOverload || highest[lane] > l.world.Capacity(lane)
+	}
+	return spans, mayOverload
+}
+
+// Busy holds each lane's seconds above its threshold, in order. It may be nil.
+type Busy [][]Second
+
+// Busy returns the busy seconds among those counted.
+func (l *Layout) Busy(r Reading, counted Spans) Busy {
+	busy := make(Busy, len(l.lanes))
+	if !counted.Empty() {
+		r.eachLane(func(lane model.Lane) { busy[lane] = busySeconds(counted[lane], r[lane].Census, l.Threshold(lane)) })
+	}
+	return busy
+}
+
+// With adds the busy seconds of other spans.
+func (b Busy) With(other Busy) Busy {
+	if b == nil {
+		return other
+	}
+	for lane, seconds := range other {
+		if len(seconds) > 0 {
+			b[lane] = append(b[lane], seconds...)
+			slices.SortFunc(b[lane], func(x, y Second) int { return int(x.At - y.At) })
+		}
+	}
+	return b
+}
+
+// Daily returns a lane's attempts in each day of a phase.
+func (l *Layout) Daily(r Reading, lane model.Lane, phase root.Span) []int64 {
+	counts, daily := []int64{}, r[lane].Daily
+	var rate int64
+	for i := 0; l.days[i] < phase.To; i++ {
+		if l.days[i] >= phase.From {
+			counts = append(counts, (daily[2*i]+rate*(l.days[i+1]-l.days[i])+wholeAttempt/2)/wholeAttempt)
+		}
+		rate += daily[2*i+1]
+	}
+	return counts
+}

@@ -1,0 +1,106 @@
+package load
+
+import (
+	"sync"
+
+	"halvard.example/rollcall/internal/model"
+)
+
+// Survey says what to measure.
+type Survey struct {
+	Bounds, Daily bool
+	// Counted is where every second is counted. It may be nil.
+	Counted Spans
+}
+
+// Tables holds a survey while it is taken. It is safe for concurrent use. Attempts
+// come in by the track, so that one table at a time is in the processor's cache.
+type Tables struct {
+	layout *Layout
+	survey Survey
+	lanes  []laneTables
+}
+
+type laneTables struct {
+	mutex    sync.Mutex
+	byPeriod map[int64]*table
+	daily    []int64
+}
+
+// table is the rows of one period on one lane.
+type table struct {
+	mutex          sync.Mutex
+	bounds, census []row
+}
+
+// NewTables starts a survey.
+func NewTables(l *Layout, s Survey) *Tables {
+	t := &Tables{layout: l, survey: s, lanes: make([]laneTables, len(l.lanes))}
+	if s.Counted == nil {
+		t.survey.Counted = make(Spans, len(l.lanes))
+	}
+	for lane := range t.lanes {
+		t.lanes[lane].byPeriod = map[int64]*table{}
+		if s.Daily {
+			t.lanes[lane].daily = make([]int64, 2*len(l.days))
+		}
+	}
+	return t
+}
+
+// Enter adds the attempts of a log to the bounds and the census.
+func (t *Tables) Enter(log Log) {
+	for _, track := range log {
+		counted := t.survey.Counted[track.lane]
+		if len(track.series) == 0 || !t.survey.Bounds && len(counted) == 0 {
+			continue
+		}
+		table := t.table(track)
+		table.mutex.Lock()
+		if t.survey.Bounds {
+			bound(table.bounds, t.layout.lanes[track.lane].columns, track)
+		}
+		enrol(table.census, counted, track)
+		table.mutex.Unlock()
+	}
+}
+
+func (t *Tables) table(track Track) *table {
+	lane := &t.lanes[track.lane]
+	lane.mutex.Lock()
+	defer lane.mutex.Unlock()
+	found := lane.byPeriod[track.period]
+	if found == nil {
+		found = &table{bounds: make([]row, t.layout.windows())}
+		if len(t.survey.Counted[track.lane]) > 0 {
+			found.census = make([]row, t.layout.pages())
+		}
+		lane.byPeriod[track.period] = found
+	}
+	return found
+}
+
+func (t *Tables) addDaily(lane model.Lane, daily []int64) {
+	t.lanes[lane].mutex.Lock()
+	defer t.lanes[lane].mutex.Unlock()
+	addEach(t.lanes[lane].daily, daily)
+}
+
+func addEach(sums, terms []int64) {
+	for i, term := range terms {
+		sums[i] += term
+	}
+}
+
+// Reading ends the survey. Every meter must be closed.
+func (t *Tables) Reading() Reading {
+	r := make(Reading, len(t.lanes))
+	r.eachLane(func(lane model.Lane) {
+		r[lane] = LaneReading{Bounds: Rows{}, Census: Rows{}, Daily: t.lanes[lane].daily}
+		for period, table := range t.lanes[lane].byPeriod {
+			r[lane].Bounds.pack(period, table.bounds)
+			r[lane].Census.pack(period, table.census)
+		}
+	})
+	return r
+}
