@@ -121,7 +121,7 @@ func (c *coordinator) rehearse(run journal.Run, t task, roundsLeft int) {
 		return
 	}
 	shards := dispatch.Range{To: shardCount(run.Inputs)}
-	id := c.pool.Start(dispatch.Round{Shards: shards, Background: run.Background})
+	id := c.pool.Start(dispatch.Round{Job: run.Plan, Shards: shards, Background: run.Background})
 	c.rounds[id] = &round{task: t, run: run.Name, done: func(sum result, err error) {
 		if err != nil {
 			c.lead.Computed(run.Name, nil, err)
@@ -208,7 +208,7 @@ func (c *coordinator) beat() (threads int, standing *lead.Standing) {
 }
 
 func (c *coordinator) assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range) {
-	id := c.pool.Start(dispatch.Round{Shards: shards, Local: true})
+	id := c.pool.Start(dispatch.Round{Job: t.inputs.Plan, Shards: shards, Local: true})
 	c.rounds[id] = &round{task: t, relayed: attempt{s, ticket}, done: func(sum result, err error) { s.answer(ticket, sum, err) }}
 	c.act()
 }

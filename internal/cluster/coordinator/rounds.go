@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,14 @@ type work struct {
 	local bool
 	// progress, unless nil, hears now and then how many shards are done. It is called with the lock held.
 	progress func(shards int)
+}
+
+// job groups the rounds of one rehearsal.
+func (w work) job() string {
+	if w.order.Task == nil {
+		return ""
+	}
+	return fmt.Sprint(w.order.Inputs, w.order.Background)
 }
 
 type openRound struct {
@@ -51,7 +60,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	var id dispatch.RoundID
 	c.changePool(func() {
 		id = c.pool.Start(dispatch.Round{
-			Shards: w.shards, Background: w.order.Background, Local: w.local, Poll: w.order.Collect != nil,
+			Job: w.job(), Shards: w.shards, Background: w.order.Background, Local: w.local, Poll: w.order.Collect != nil,
 		})
 		c.rounds[id], c.idle = round, 0
 	})

@@ -15,45 +15,33 @@ const (
 	relayPatience = 3
 )
 
-// divide splits a piece so that its takers would finish the round together. A result has a
-// large fixed cost, so each gets one range. While the pool stays the same, so does the split
-// of a whole round, and workers can reuse what they remember of the rounds before.
+// divide splits a piece so that its takers end up with shards in proportion to their threads,
+// which also balances the job's later rounds. A result has a large fixed cost, so each gets one range.
 func (p *Pool[R]) divide(pc *piece[R], members []*member) {
-	backlog := pc.round.backlog()
-	takers := choose(members, backlog, pc.shards.Len())
+	held := pc.round.holdings()
+	takers := choose(members, held, pc.shards.Len())
 	threads, work := sumThreads(takers), pc.shards.Len()
 	for _, m := range takers {
-		work += backlog[m]
+		work += held[m]
 	}
 	from, among := pc.shards.From, p.Threads(pc.round.Local)
-	threadsSoFar, backlogSoFar := 0, 0
+	threadsSoFar, heldSoFar := 0, 0
 	for _, m := range takers {
-		threadsSoFar, backlogSoFar = threadsSoFar+m.threads, backlogSoFar+backlog[m]
-		to := min(pc.shards.From+(work*threadsSoFar+threads-1)/threads-backlogSoFar, pc.shards.To)
+		threadsSoFar, heldSoFar = threadsSoFar+m.threads, heldSoFar+held[m]
+		to := min(pc.shards.From+(work*threadsSoFar+threads-1)/threads-heldSoFar, pc.shards.To)
 		if to > from {
-			p.assign(pc, Range{from, to}, m, among)
+			p.assign(pc, share{Range{from, to}, m, among})
 			from = to
 		}
 	}
 }
 
-// backlog counts the shards of a round that each member has yet to begin.
-func (r *round[R]) backlog() map[*member]int {
-	backlog := map[*member]int{}
-	r.root.walk(func(pc *piece[R]) {
-		if pc.running {
-			backlog[pc.holder] += pc.shards.Len() - pc.begun
-		}
-	})
-	return backlog
-}
-
-// choose picks the least busy members, and no more than these shards can keep busy.
-func choose(members []*member, backlog map[*member]int, shards int) []*member {
+// choose picks the members who hold least, and no more than these shards can keep busy.
+func choose(members []*member, held map[*member]int, shards int) []*member {
 	few := shards < sumThreads(members)
 	members = slices.Clone(members)
 	slices.SortStableFunc(members, func(a, b *member) int {
-		order := cmp.Compare(backlog[a]*b.threads, backlog[b]*a.threads)
+		order := cmp.Compare(held[a]*b.threads, held[b]*a.threads)
 		if few {
 			order = cmp.Or(order, cmp.Compare(a.load*b.threads, b.load*a.threads), cmp.Compare(a.shunned, b.shunned))
 		}
@@ -61,18 +49,18 @@ func choose(members []*member, backlog map[*member]int, shards int) []*member {
 	})
 	threads, work := 0, shards
 	for i, m := range members {
-		// The second test leaves out a member who would still be busy when the others had finished.
-		if threads >= shards || backlog[m]*threads >= work*m.threads {
+		// The second test leaves out a member who already holds more than the others will.
+		if threads >= shards || held[m]*threads >= work*m.threads {
 			return members[:i]
 		}
-		threads, work = threads+m.threads, work+backlog[m]
+		threads, work = threads+m.threads, work+held[m]
 	}
 	return members
 }
 
 func (p *Pool[R]) poll(r *round[R]) {
 	for _, m := range p.eligible(r.Local) {
-		p.assign(r.root, r.Shards, m, 0)
+		p.assign(r.root, share{shards: r.Shards, holder: m})
 	}
 	p.endPoll(r)
 }
@@ -175,8 +163,9 @@ func (p *Pool[R]) overdue(pc *piece[R]) bool {
 	r := pc.round
 	wait := blindPatience << min(r.races, 16) // A long round is likelier than a second slow member.
 	if r.answered {
-		wait = patience + r.pace/4
+		wait = patience
 	}
+	wait += max(r.pace, r.catchUp) / 4
 	if pc.holder.relay {
 		wait *= relayPatience
 	}

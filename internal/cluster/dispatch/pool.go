@@ -14,6 +14,7 @@
 package dispatch
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -109,6 +110,7 @@ type Pool[R Result[R]] struct {
 	byID     map[MemberID]*member
 	rounds   []*round[R]
 	pieces   map[Ticket]*piece[R]
+	layouts  map[layoutKey]*layout
 	serial   uint64
 	actions  Actions[R]
 	stats    Stats
@@ -117,8 +119,9 @@ type Pool[R Result[R]] struct {
 // NewPool returns a pool without members.
 func NewPool[R Result[R]]() *Pool[R] {
 	return &Pool[R]{
-		byID:   map[MemberID]*member{},
-		pieces: map[Ticket]*piece[R]{},
+		byID:    map[MemberID]*member{},
+		pieces:  map[Ticket]*piece[R]{},
+		layouts: map[layoutKey]*layout{},
 	}
 }
 
@@ -191,6 +194,7 @@ func (p *Pool[R]) Tick() {
 	for _, r := range slices.Clone(p.rounds) {
 		p.hurry(r)
 	}
+	maps.DeleteFunc(p.layouts, func(_ layoutKey, l *layout) bool { return p.now-l.used > forget })
 }
 
 func (p *Pool[R]) live(m *member) bool {

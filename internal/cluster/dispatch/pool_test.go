@@ -140,7 +140,7 @@ func (w *world) await(id RoundID, shards Range) (ticks int) {
 
 var thousand = Range{0, 1000}
 
-func (w *world) start() RoundID { return w.pool.Start(Round{Shards: thousand}) }
+func (w *world) start() RoundID { return w.pool.Start(Round{Job: "job", Shards: thousand}) }
 
 // storm runs random rounds under random faults, heals the cluster and requires them all to end.
 func storm(t *testing.T, seed uint64) []Assign {
@@ -154,7 +154,7 @@ func storm(t *testing.T, seed uint64) []Assign {
 		case event == 0:
 			shards := Range{3, 4 + random.IntN(3)*20}
 			ranges = append(ranges, shards)
-			ids = append(ids, w.pool.Start(Round{Shards: shards, Background: random.IntN(3) == 0, Local: random.IntN(3) == 0}))
+			ids = append(ids, w.pool.Start(Round{Job: "job", Shards: shards, Background: random.IntN(3) == 0, Local: random.IntN(3) == 0}))
 		case event == 1:
 			w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0).deaf = random.IntN(2) == 0
 		case event == 2 && n > 0:
@@ -190,9 +190,7 @@ func TestSplitFollowsThreadsAndSticks(t *testing.T) {
 	w := newWorld(t, 1, 1, 100)
 	w.join(3, 300, false)
 	w.await(w.start(), thousand)
-	w.pool.Start(Round{Shards: Range{0, 1}, Background: true})
-	w.deliver()
-	w.assigned = w.assigned[:2]
+	w.join(1, 100, false)
 	w.await(w.start(), thousand)
 	for i, a := range w.assigned {
 		if want := []Range{{0, 250}, {250, 1000}}[i%2]; a.Shards != want || a.Member != w.workers[i%2].id {
@@ -258,6 +256,32 @@ func TestLostRelaysWorkersAreAwaited(t *testing.T) {
 	w.join(4, 12.5, false)
 	if ticks := w.await(id, thousand); ticks > 40+regroup {
 		t.Errorf("took %d ticks; with the worker that moved here, the two need 40", ticks)
+	}
+	if ticks := w.await(w.start(), thousand); ticks > 40 {
+		t.Errorf("the next round took %d ticks, so it is lopsided", ticks)
+	}
+}
+
+func TestOnlyADeadWorkersShardsMove(t *testing.T) {
+	w := newWorld(t, 8, 4, 100)
+	holders := func() (ids [1000]MemberID) {
+		w.assigned = nil
+		w.await(w.start(), thousand)
+		for _, a := range w.assigned {
+			for shard := a.Shards.From; shard < a.Shards.To; shard++ {
+				ids[shard] = a.Member
+			}
+		}
+		return ids
+	}
+	before, dead := holders(), w.workers[0].id
+	w.kill(0)
+	after := holders()
+	w.join(4, 100, false)
+	for shard, later := range holders() {
+		if before[shard] != dead && after[shard] != before[shard] || later != after[shard] {
+			t.Fatalf("shard %d went from %d to %d to %d", shard, before[shard], after[shard], later)
+		}
 	}
 }
 

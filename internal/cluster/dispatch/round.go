@@ -14,6 +14,8 @@ const maxFailures = 3
 
 // Round is work to share out.
 type Round struct {
+	// Job, unless empty, groups rounds whose shards should stay with the same members.
+	Job    string
 	Shards Range
 	// Background rounds are not raced while others are open, since workers pause them then.
 	Background bool
@@ -31,15 +33,14 @@ type round[R any] struct {
 	started  int // tick
 	progress int // tick of the latest result or race
 	pace     int // ticks that the latest result took
+	catchUp  int // ticks of the job's longest round so far
 	answered bool
 	races    int
 }
 
 // A piece is settled by its holder's result or by the results of all its parts.
 type piece[R any] struct {
-	shards   Range
-	holder   *member // nil for a root
-	among    int     // threads in the pool when the piece was cut
+	share
 	round    *round[R]
 	parent   *piece[R]
 	parts    []*piece[R]
@@ -49,6 +50,7 @@ type piece[R any] struct {
 	failures int
 	raced    bool
 	settled  bool
+	byHolder bool // it was settled by its holder
 	absorbed bool // result has been merged into the parent's
 	result   R
 }
@@ -57,11 +59,13 @@ type piece[R any] struct {
 func (p *Pool[R]) Start(spec Round) RoundID {
 	p.serial++
 	r := &round[R]{Round: spec, id: RoundID(p.serial), started: p.now, progress: p.now}
-	r.root = &piece[R]{round: r, shards: spec.Shards}
+	r.root = &piece[R]{share: share{shards: spec.Shards}, round: r}
 	p.rounds = append(p.rounds, r)
 	if spec.Poll {
 		p.poll(r)
-	} else if p.now >= p.holdTill {
+		return r.id
+	}
+	if p.recall(r); p.now >= p.holdTill {
 		p.reassign(r)
 	}
 	return r.id
@@ -118,6 +122,7 @@ func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
 	if pc.settled {
 		p.stats.Ignored++
 	} else {
+		pc.byHolder = true
 		r.answered, r.progress, r.pace = true, p.now, p.now-r.started
 	}
 	if err := p.settle(pc, result); err != nil {
@@ -182,6 +187,7 @@ func (p *Pool[R]) end(r *round[R], err error) {
 				done.Parts = append(done.Parts, part.result)
 			}
 		}
+		p.remember(r)
 	}
 	p.close(r)
 	p.actions.Done = append(p.actions.Done, done)
@@ -195,17 +201,18 @@ func (p *Pool[R]) close(r *round[R]) {
 	p.rounds = slices.DeleteFunc(p.rounds, func(other *round[R]) bool { return other == r })
 }
 
-// assign adds a part to a piece.
-func (p *Pool[R]) assign(parent *piece[R], shards Range, holder *member, among int) {
-	p.serial++
-	pc := &piece[R]{
-		round: parent.round, parent: parent, shards: shards, among: among,
-		holder: holder, ticket: Ticket(p.serial), running: true, failures: parent.failures,
-	}
+// assign adds a part to a piece. Without a holder, the part is left for reassign.
+func (p *Pool[R]) assign(parent *piece[R], s share) {
+	pc := &piece[R]{share: s, round: parent.round, parent: parent, failures: parent.failures}
 	parent.parts = append(parent.parts, pc)
-	holder.load += shards.Len()
+	if s.holder == nil {
+		return
+	}
+	p.serial++
+	pc.ticket, pc.running = Ticket(p.serial), true
+	s.holder.load += s.shards.Len()
 	p.pieces[pc.ticket] = pc
-	p.actions.Assign = append(p.actions.Assign, Assign{holder.id, pc.ticket, pc.round.id, shards})
+	p.actions.Assign = append(p.actions.Assign, Assign{s.holder.id, pc.ticket, pc.round.id, s.shards})
 }
 
 func (p *Pool[R]) cancel(pc *piece[R]) {
