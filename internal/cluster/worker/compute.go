@@ -11,7 +11,6 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/journal/jobs"
 )
 
 func (w *Worker) do(ctx context.Context, assign *link.Assign, begun *atomic.Int64) (*link.Answer, error) {
@@ -27,13 +26,13 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, begun *atomic.Int6
 	answer, err := w.compute(ctx, key, assign, begun)
 	if err != nil && ctx.Err() == nil {
 		w.log.Warn("cannot compute shards", "from", assign.Shards.From, "to", assign.Shards.To, "error", err)
-		w.jobs.Forget(key)
+		w.jobs.forget(key)
 	}
 	return answer, err
 }
 
 func (w *Worker) compute(ctx context.Context, key jobKey, assign *link.Assign, begun *atomic.Int64) (*link.Answer, error) {
-	job, err := w.jobs.Get(key, func() (*engine.Job, error) { return jobs.Load(context.WithoutCancel(ctx), w.inputs, key.Inputs) })
+	job, err := w.jobs.get(ctx, key)
 	switch {
 	case err != nil:
 		return nil, err

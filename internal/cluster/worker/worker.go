@@ -18,17 +18,11 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/store"
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/memo"
 )
 
 // DefaultDiskBudget bounds a worker's verdict blocks unless its Config says otherwise.
 const DefaultDiskBudget = 1 << 30
-
-// maxJobs is a backstop: a coordinator releases each job as its rehearsal ends.
-const maxJobs = 64
 
 // Config describes a worker. Only Name and Dir are required.
 type Config struct {
@@ -47,17 +41,11 @@ type Worker struct {
 	log    *slog.Logger
 	blocks *store.Store
 	inputs *inputs
-	jobs   *memo.Memo[jobKey, *engine.Job]
+	jobs   *openJobs
 	gate   gate
 	// engaged is set from an order to compute until the end of that rehearsal.
 	engaged atomic.Bool
 	shards  *prometheus.CounterVec
-}
-
-// A background job is kept apart, since it may be paused while it holds the job's locks.
-type jobKey struct {
-	journal.Inputs
-	background bool
 }
 
 // New opens the worker's folder.
@@ -67,12 +55,13 @@ func New(config Config) (*Worker, error) {
 	if err != nil {
 		return nil, err
 	}
+	in := newInputs()
 	w := &Worker{
 		node: link.Node{
 			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model,
 			Threads: cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
 		},
-		log: log, blocks: blocks, inputs: newInputs(), jobs: memo.New[jobKey, *engine.Job](maxJobs),
+		log: log, blocks: blocks, inputs: in, jobs: newOpenJobs(in),
 	}
 	w.measure(promauto.With(config.Metrics))
 	return w, nil
@@ -113,7 +102,7 @@ func (w *Worker) receive(m link.Message) {
 		w.inputs.deliver(m.Blob)
 	case m.Release != nil:
 		w.engaged.Store(false)
-		w.jobs.Forget(jobKey{*m.Release, false})
-		w.jobs.Forget(jobKey{*m.Release, true})
+		w.jobs.forget(jobKey{*m.Release, false})
+		w.jobs.forget(jobKey{*m.Release, true})
 	}
 }
