@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 
-	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/verdict"
 )
@@ -117,11 +116,11 @@ func (c *replayCache) scene(j *Job, cutoffs []Cutoffs) (*scene, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.last == nil || c.last.failure() != nil || !slices.EqualFunc(c.cutoffs, cutoffs, bytes.Equal) {
-		decoded, err := load.DecodeCutoffs(j.world.Lanes(), cutoffs...)
+		scene, err := j.newScene(j.world.Phases[len(cutoffs)-1].To, cutoffs...)
 		if err != nil {
 			return nil, err
 		}
-		c.cutoffs, c.last = slices.Clone(cutoffs), j.newScene(decoded, j.world.Phases[len(cutoffs)-1].To)
+		c.cutoffs, c.last = slices.Clone(cutoffs), scene
 	}
 	return c.last, nil
 }

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-
-	"halvard.example/rollcall/internal/load"
 )
 
 // Options says how a worker computes. None of it changes a result.
@@ -32,22 +30,24 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 	if positions.From < 0 || positions.From > positions.To || positions.To > o.Units {
 		return nil, fmt.Errorf("positions %v are not among the task's %d", positions, o.Units)
 	}
-	cutoffs, err := load.DecodeCutoffs(j.world.Lanes(), o.Cutoffs)
+	if o.Keep {
+		j.memos.end(o.Cutoffs, options.Keep)
+		return &Result{findings{Covered: []Range{positions}}}, nil
+	}
+	memo, err := j.memos.of(j, o.Cutoffs)
 	if err != nil {
 		return nil, err
 	}
 	var found findings
 	switch {
 	case o.Pass != nil:
-		found, err = j.pass(ctx, o, cutoffs, positions, options)
+		found, err = j.pass(ctx, o, memo, positions, options)
 	case o.RollCall:
-		found, err = j.rollCall(ctx, o, cutoffs, positions, options)
+		found, err = j.rollCall(ctx, o, memo, positions, options)
 	case o.Gather != nil:
-		found, err = j.gather(ctx, o, cutoffs, positions, options)
-	case o.Step != nil:
-		found, err = j.step(ctx, o, cutoffs, positions, options)
+		found, err = j.gather(ctx, o, memo, positions, options)
 	default:
-		j.memos.end(o.Cutoffs, options.Keep)
+		found, err = j.step(ctx, o, memo, positions, options)
 	}
 	found.Covered = []Range{positions}
 	return &Result{found}, err

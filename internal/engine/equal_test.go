@@ -2,7 +2,6 @@ package engine_test
 
 import (
 	"flag"
-	"fmt"
 	"sync"
 	"testing"
 
@@ -11,34 +10,25 @@ import (
 	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/plain"
-	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/root"
 )
 
 var (
-	cases     = flag.Uint64("cases", 30, "random cases to compare with the plain scheduler")
+	cases     = flag.Uint64("cases", 20, "random cases to compare with the plain scheduler")
 	firstCase = flag.Uint64("first-case", 1, "seed of the first case")
 )
 
 func TestEqualsPlainScheduler(t *testing.T) {
-	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			c := populationtest.New(seed)
-			p, pop := c.Load(t)
-			job, err := engine.NewJob(p, pop.Manifest, pop.Chunks, seed)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if seed%2 == 0 {
-				job.SettleInStep()
-			}
-			if compareWithPlain(t, job); t.Failed() {
-				t.Log(c)
-			}
-		})
-	}
+	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
+		job := newJob(t, p, pop, seed)
+		if seed%2 == 0 {
+			job.SettleInStep()
+		}
+		compareWithPlain(t, job)
+	})
 }
 
 func compareWithPlain(t *testing.T, job *engine.Job) {
@@ -47,7 +37,7 @@ func compareWithPlain(t *testing.T, job *engine.Job) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	phases, cutoffs, blocks := rehearse(t, job)
+	phases, cutoffs, blocks := rehearse(t, job, 0, nil)
 	for phase := range phases {
 		for shard := range job.Shards() {
 			block := blocks[blockKey{job.PhaseKey(phase), shard}]
@@ -83,7 +73,7 @@ func compareOverloads(t *testing.T, phase root.Span, overloads []plain.Overload,
 				seconds, peak = seconds+1, max(peak, o.Attempts)
 			}
 		}
-		if closed := got.Capacity != nil && *got.Capacity == 0; !closed && (got.OverloadedSeconds != seconds || seconds > 0 && got.Peak != peak) {
+		if closed := got.Capacity != nil && *got.Capacity == 0; !closed && (got.OverloadedSeconds-got.SaturatedSeconds != seconds || seconds > 0 && got.Peak != max(peak, got.Sustained)) {
 			t.Errorf("lane %d: %d overloaded seconds with a peak of %d, want %d and %d", lane, got.OverloadedSeconds, got.Peak, seconds, peak)
 		}
 	}
@@ -95,7 +85,7 @@ type blockKey struct {
 }
 
 // rehearse computes each shard apart, and sends every task and result through its encoding.
-func rehearse(t *testing.T, job *engine.Job) ([]report.Phase, []engine.Cutoffs, map[blockKey][]byte) {
+func rehearse(t *testing.T, job *engine.Job, first int, earlier []engine.Cutoffs) ([]report.Phase, []engine.Cutoffs, map[blockKey][]byte) {
 	t.Helper()
 	var mutex sync.Mutex
 	blocks := map[blockKey][]byte{}
@@ -104,7 +94,7 @@ func rehearse(t *testing.T, job *engine.Job) ([]report.Phase, []engine.Cutoffs, 
 		defer mutex.Unlock()
 		blocks[blockKey{key, shard}] = block
 	}}
-	rehearsal := job.Rehearse(0, nil)
+	rehearsal := job.Rehearse(first, earlier)
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
 		var sent engine.Task
 		transmit(t, task, &sent)

@@ -9,8 +9,7 @@ import (
 )
 
 // rollCall finds the resolvers that have an attempt in the watched spans.
-func (j *Job) rollCall(ctx context.Context, o *orders, cutoffs load.Cutoffs, positions Range, options Options) (findings, error) {
-	memo := j.memos.of(j, o.Cutoffs, cutoffs)
+func (j *Job) rollCall(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
 	return share(ctx, positions, options, func() thread {
 		return &caller{memo: memo, watch: newWatch(memo.scene, o.Watched), involved: map[int]load.Members{}}
 	})
@@ -54,10 +53,9 @@ type gatherOrders struct {
 // runUp is how long before its segment a gathering starts, so that fetches under way are in their right state.
 const runUp = 3600
 
-func (j *Job) gather(ctx context.Context, o *orders, cutoffs load.Cutoffs, positions Range, options Options) (findings, error) {
-	scene := j.memos.of(j, o.Cutoffs, cutoffs).scene
+func (j *Job) gather(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
 	return share(ctx, positions, options, func() thread {
-		return &gatherer{scene: scene, orders: o, settled: map[int][]byte{}, pause: func() error { return options.pause(ctx) }}
+		return &gatherer{scene: memo.scene, orders: o, settled: map[int][]byte{}, pause: func() error { return options.pause(ctx) }}
 	})
 }
 

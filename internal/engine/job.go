@@ -77,6 +77,13 @@ func (j *Job) Shards() int { return j.roster.Shards() }
 // Phases returns the number of phases, the baseline included.
 func (j *Job) Phases() int { return len(j.frames) }
 
+func (j *Job) phaseStart(phase int) int64 {
+	if phase == j.Phases() {
+		return j.world.End
+	}
+	return j.world.Phases[phase].From
+}
+
 // Blank returns a phase's report with every resolver not computed.
 func (j *Job) Blank(phase int) report.Phase {
 	users, _ := j.roster.Users() // zero if a chunk is out of reach; the phase is undecided either way

@@ -54,13 +54,17 @@ type memos struct {
 	latest *memo
 }
 
-func (m *memos) of(j *Job, encoded []byte, cutoffs load.Cutoffs) *memo {
+func (m *memos) of(j *Job, cutoffs []byte) (*memo, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.latest == nil || !bytes.Equal(m.latest.cutoffs, encoded) || m.latest.scene.failure() != nil {
-		m.latest = &memo{cutoffs: encoded, scene: j.newScene(cutoffs, j.world.End), shards: make([]shardMemo, j.Shards())}
+	if m.latest == nil || !bytes.Equal(m.latest.cutoffs, cutoffs) || m.latest.scene.failure() != nil {
+		scene, err := j.newScene(j.world.End, cutoffs)
+		if err != nil {
+			return nil, err
+		}
+		m.latest = &memo{cutoffs: cutoffs, scene: scene, shards: make([]shardMemo, j.Shards())}
 	}
-	return m.latest
+	return m.latest, nil
 }
 
 // end releases the blocks that were computed under the final cut-offs, and forgets the rest.

@@ -7,6 +7,7 @@ import (
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/root"
 	"halvard.example/rollcall/internal/verdict"
 )
 
@@ -23,8 +24,7 @@ type passOrders struct {
 // seriesPerResolver is how much of the log a worker keeps, on average. Each series takes 8 bytes.
 const seriesPerResolver = 48
 
-func (j *Job) pass(ctx context.Context, o *orders, cutoffs load.Cutoffs, positions Range, options Options) (findings, error) {
-	memo := j.memos.of(j, o.Cutoffs, cutoffs)
+func (j *Job) pass(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
 	auditor := load.NewAuditor(memo.scene.gate)
 	tables := load.NewTables(j.layout, o.Pass.Survey)
 	var logRoom atomic.Int64
@@ -33,7 +33,7 @@ func (j *Job) pass(ctx context.Context, o *orders, cutoffs load.Cutoffs, positio
 	}
 	found, err := share(ctx, positions, options, func() thread {
 		t := &passer{orders: o.Pass, memo: memo, logRoom: &logRoom, keep: options.Keep != nil, tables: tables, meter: load.NewMeter(tables)}
-		t.player = player{scene: memo.scene, network: auditor, meter: t.meter}
+		t.player = player{scene: memo.scene, network: auditor, meter: t.meter, measured: j.measured(o.Pass)}
 		if o.Pass.Judge {
 			t.found.Hashes = map[int][][32]byte{}
 			for _, frame := range j.frames[o.Pass.FirstPhase:] {
@@ -52,6 +52,15 @@ func (j *Job) pass(ctx context.Context, o *orders, cutoffs load.Cutoffs, positio
 		memo.release(options.Keep)
 	}
 	return found, nil
+}
+
+// measured returns the time in which a pass must meter attempts. Through the
+// sealed phases before it, resolvers only catch up on their state.
+func (j *Job) measured(o *passOrders) root.Span {
+	if !o.Judge && !o.Survey.Bounds {
+		return o.Survey.Counted.Hull()
+	}
+	return root.Span{From: max(j.phaseStart(o.FirstPhase)-load.Memory, 0), To: j.world.End}
 }
 
 // passer is one thread of a pass.

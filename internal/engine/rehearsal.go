@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/profile"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/root"
 )
@@ -24,16 +25,17 @@ type Rehearsal struct {
 	err        error
 	done       float64
 
-	cutoffs load.Cutoffs
+	guess   load.Congestion
 	encoded []byte
 	// suspected is where the bounds have failed so far.
 	suspected   load.Spans
 	last        *settlement
 	settlements int
 	// Under the present cut-offs: judged is the pass with verdicts, and busy the seconds above the thresholds.
-	judged *findings
-	audit  load.Audit
-	busy   load.Busy
+	judged     *findings
+	audit      load.Audit
+	busy       load.Busy
+	background []load.Rates
 	// kept is set if the workers have stored the judged blocks.
 	kept bool
 }
@@ -42,10 +44,8 @@ type Rehearsal struct {
 func (j *Job) Rehearse(firstPhase int, earlier []Cutoffs) *Rehearsal {
 	lanes := j.world.Lanes()
 	r := &Rehearsal{job: j, firstPhase: firstPhase, suspected: make(load.Spans, lanes)}
-	if r.cutoffs, r.err = load.DecodeCutoffs(lanes, earlier...); r.err != nil {
-		r.cutoffs = make(load.Cutoffs, lanes)
-	}
-	r.encoded = r.cutoffs.Encode(root.Span{To: j.world.End})
+	r.guess, r.err = load.DecodeCongestion(lanes, earlier...)
+	r.encoded = r.guess.Encode(root.Span{To: j.world.End})
 	// A pass for load alone is cheaper, and worth it if its verdicts might be thrown away.
 	const fewShards = 16
 	r.orderPass(load.Survey{Bounds: true}, !j.mayOverload() || j.Shards() <= fewShards, false)
@@ -54,7 +54,7 @@ func (j *Job) Rehearse(firstPhase int, earlier []Cutoffs) *Rehearsal {
 
 // mayOverload reports whether any lane could conceivably be over its capacity.
 func (j *Job) mayOverload() bool {
-	const mostAtOnce = 3 // a probe, a client's fetch and a flood
+	const mostAtOnce = 3 * profile.MaxTries // every try of a probe, a client's fetch and a flood
 	for lane := range model.Lane(j.world.Lanes()) {
 		if capacity := j.world.Capacity(lane); capacity > 0 && capacity < mostAtOnce*int64(j.roster.Len()) {
 			return true
@@ -126,6 +126,14 @@ func (r *Rehearsal) Accept(result *Result) error {
 
 func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	layout := r.job.layout
+	if done.Survey.Bounds {
+		r.background = layout.Background(found.Reading)
+		if pressure := layout.Pressure(r.guess.Pressure, r.open().From, r.background); !pressure.Equal(r.guess.Pressure) {
+			r.guess.Pressure = pressure
+			r.testGuess(done.Judge)
+			return
+		}
+	}
 	if done.Judge {
 		r.judged, r.kept = found, done.Final
 	}
@@ -137,7 +145,7 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	if done.Survey.Bounds {
 		r.audit = found.Audit
 		uncounted, mayOverload = layout.Suspects(found.Reading)
-		uncounted = uncounted.Clip(root.Span{From: r.start(), To: root.Never}).Without(r.suspected)
+		uncounted = uncounted.Clip(r.open()).Without(r.suspected)
 		r.suspected = r.suspected.Union(uncounted)
 	}
 	switch wrong := r.wrongSeconds(); {
@@ -156,19 +164,20 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 
 // adopt takes a settlement's cut-offs as the new guess, and orders its test.
 func (r *Rehearsal) adopt(watched load.Spans, settled load.Cutoffs) {
-	r.cutoffs = r.cutoffs.Replace(watched, settled)
-	r.encoded = r.cutoffs.Encode(root.Span{To: r.job.world.End})
+	r.guess.Cutoffs = r.guess.Cutoffs.Replace(watched, settled)
 	r.settlements++
-	r.judged, r.busy = nil, nil
-	r.orderPass(load.Survey{Bounds: true, Counted: r.suspected}, true, false)
+	r.testGuess(true)
 }
 
-// start is the first second that is not sealed already.
-func (r *Rehearsal) start() int64 {
-	if r.firstPhase == r.job.Phases() {
-		return r.job.world.End
-	}
-	return r.job.world.Phases[r.firstPhase].From
+func (r *Rehearsal) testGuess(judge bool) {
+	r.encoded = r.guess.Encode(root.Span{To: r.job.world.End})
+	r.judged, r.busy = nil, nil
+	r.orderPass(load.Survey{Bounds: true, Counted: r.suspected}, judge, false)
+}
+
+// open is the time that is not sealed already.
+func (r *Rehearsal) open() root.Span {
+	return root.Span{From: r.job.phaseStart(r.firstPhase), To: root.Never}
 }
 
 // Outcome returns the report and the final cut-offs of each phase from the first. Next must have returned false.
@@ -182,7 +191,7 @@ func (r *Rehearsal) Outcome() (phases []report.Phase, cutoffs []Cutoffs) {
 		index := r.firstPhase + k
 		phase := j.frames[index].Complete(tally, j.roster.Groups())
 		phase.Digest, phase.Sites = Digest(hashes), r.sites(index)
-		phases, cutoffs = append(phases, phase), append(cutoffs, r.cutoffs.Encode(j.world.Phases[index].Span))
+		phases, cutoffs = append(phases, phase), append(cutoffs, r.guess.Encode(j.world.Phases[index].Span))
 	}
 	return phases, cutoffs
 }

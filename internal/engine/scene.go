@@ -6,15 +6,17 @@ import (
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/root"
 	"halvard.example/rollcall/internal/verdict"
 )
 
 // scene is a job under one set of cut-offs. In it, any resolver can be simulated
 // alone, from start to end. It is safe for concurrent use.
 type scene struct {
-	job  *Job
-	gate *load.Gate
-	end  int64
+	job      *Job
+	gate     *load.Gate
+	pressure model.Pressure
+	end      int64
 
 	mutex  sync.RWMutex
 	caches map[int]*sharedCache
@@ -31,13 +33,21 @@ type sharedCache struct {
 // mostCaches bounds the histories kept. One that is dropped is computed again.
 const mostCaches = 1 << 14
 
-func (j *Job) newScene(cutoffs load.Cutoffs, end int64) *scene {
-	return &scene{job: j, gate: load.NewGate(cutoffs), end: end, caches: map[int]*sharedCache{}}
+func (j *Job) newScene(end int64, cutoffs ...Cutoffs) (*scene, error) {
+	congestion, err := load.DecodeCongestion(j.world.Lanes(), cutoffs...)
+	if err != nil {
+		return nil, err
+	}
+	s := &scene{job: j, gate: load.NewGate(congestion.Cutoffs), end: end, caches: map[int]*sharedCache{}}
+	if !congestion.Pressure.None() {
+		s.pressure = congestion.Pressure
+	}
+	return s, nil
 }
 
 // surround prepares the surroundings of a behaviour that adds no load and keeps no account.
 func (s *scene) surround(b *population.Behaviour) model.Surroundings {
-	env := model.Surroundings{World: s.job.world, Network: s.gate}
+	env := model.Surroundings{World: s.job.world, Network: s.gate, Pressure: s.pressure}
 	if b.Upstream != population.None {
 		if cache := s.cache(b.Upstream); cache.depth > 0 {
 			env.Upstream, env.Depth = &cache.history, cache.depth
@@ -76,7 +86,10 @@ func (s *scene) record(index int, cache *sharedCache) {
 	}
 	env := s.surround(&drawn.Behaviours[0])
 	env.History = &cache.history
-	s.play(new(model.Resolver), &env, drawn, 0)
+	var r model.Resolver
+	r.Start(&env, drawn.Key, &drawn.Behaviours[0])
+	r.Run(s.end)
+	r.Finish(s.end)
 	cache.depth = env.Depth + 1
 }
 
@@ -87,12 +100,6 @@ func (s *scene) failure() error {
 	return s.err
 }
 
-func (s *scene) play(r *model.Resolver, env *model.Surroundings, drawn *population.Resolver, behaviour int) {
-	r.Start(env, drawn.Key, &drawn.Behaviours[behaviour])
-	r.Run(s.end)
-	r.Finish(s.end)
-}
-
 // addsLoad reports whether a resolver can ever ask the root. Only the first candidate counts.
 func addsLoad(drawn *population.Resolver) bool {
 	return len(drawn.Behaviours) > 0 && (drawn.Behaviours[0].Upstream == population.None || drawn.Behaviours[0].ForwardFirst)
@@ -101,9 +108,10 @@ func addsLoad(drawn *population.Resolver) bool {
 // player simulates one resolver after another without allocating. Use one for each goroutine.
 type player struct {
 	*scene
-	// network and meter receive the load, unless they are nil.
-	network model.Network
-	meter   model.Meter
+	// network and meter receive the load within the measured span, unless they are nil.
+	network  model.Network
+	meter    model.Meter
+	measured root.Span
 
 	drawn    population.Resolver
 	resolver model.Resolver
@@ -133,8 +141,12 @@ func (p *player) judge(records []verdict.Record) {
 func (p *player) playBehaviour(i int, account *model.Account) {
 	p.env = p.surround(&p.drawn.Behaviours[i])
 	p.env.Account = account
+	r, end := &p.resolver, p.end
+	r.Start(&p.env, p.drawn.Key, &p.drawn.Behaviours[i])
 	if i == 0 && p.meter != nil {
-		p.env.Network, p.env.Meter = p.network, p.meter
+		r.Run(p.measured.From)
+		p.env.Network, p.env.Meter, end = p.network, p.meter, p.measured.To
 	}
-	p.play(&p.resolver, &p.env, &p.drawn, i)
+	r.Run(end)
+	r.Finish(end)
 }

@@ -34,7 +34,7 @@ func (r *Rehearsal) settle(wrong []wrongSecond) {
 	for _, x := range wrong {
 		s.contested = append(s.contested, x.lane.Moment(x.second))
 	}
-	for lane, cutoffs := range r.cutoffs {
+	for lane, cutoffs := range r.guess.Cutoffs {
 		for _, cutoff := range cutoffs {
 			if inside, _ := root.Within(watched[lane], int64(cutoff.Second)); inside {
 				s.contested = append(s.contested, model.Lane(lane).Moment(int64(cutoff.Second)))
@@ -162,7 +162,7 @@ func (r *Rehearsal) acceptGathering(settled map[int][]byte) error {
 	for segment := range parts {
 		parts[segment] = settled[segment]
 	}
-	cutoffs, err := load.DecodeCutoffs(len(r.cutoffs), parts...)
+	cutoffs, err := load.DecodeCutoffs(len(r.guess.Cutoffs), parts...)
 	if err == nil {
 		r.adopt(r.last.watched, cutoffs)
 	}

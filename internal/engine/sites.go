@@ -38,12 +38,18 @@ func (r *Rehearsal) laneLoad(phase int, lane model.Lane) report.Load {
 	}
 
 	busy := r.busy[lane]
-	at := func(s load.Second, second int64) int { return cmp.Compare(int64(s.At), second) }
-	from, _ := slices.BinarySearchFunc(busy, span.From, at)
-	to, _ := slices.BinarySearchFunc(busy, span.To, at)
+	byTime := func(s load.Second, second int64) int { return cmp.Compare(int64(s.At), second) }
+	from, _ := slices.BinarySearchFunc(busy, span.From, byTime)
+	to, _ := slices.BinarySearchFunc(busy, span.To, byTime)
 	if busy = busy[from:to]; len(busy) > 0 {
 		describePeak(&l, frame, busy)
 		describeBursts(&l, frame, busy, capacity)
+	}
+
+	sustained, at := r.background[lane].Highest(span)
+	l.Sustained, l.SaturatedSeconds = sustained, r.guess.Pressure.Seconds(lane, span)
+	if l.OverloadedSeconds += l.SaturatedSeconds; sustained > l.Peak {
+		l.Peak, l.PeakAt, l.PeakExact = sustained, frame.Time(at), false
 	}
 	return l
 }

@@ -62,12 +62,12 @@ type member struct {
 	shaken, moved bool
 }
 
-func (j *Job) step(ctx context.Context, o *orders, cutoffs load.Cutoffs, positions Range, options Options) (findings, error) {
+func (j *Job) step(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
 	settled, err := load.DecodeCutoffs(j.world.Lanes(), o.Step.Settled)
 	if err != nil {
 		return findings{}, err
 	}
-	memo, gate := j.memos.of(j, o.Cutoffs, cutoffs), load.NewGate(settled)
+	gate := load.NewGate(settled)
 	found, err := share(ctx, positions, options, func() thread {
 		return &stepper{memo: memo, orders: o, settled: gate, found: stepFindings{Draws: make([][]uint32, j.world.Lanes())}}
 	})

@@ -13,7 +13,7 @@ import (
 	"halvard.example/rollcall/internal/report"
 )
 
-// Cutoffs is the stored form of one phase's cut-offs.
+// Cutoffs is the stored form of one phase's cut-offs and pressure: a load.Congestion.
 type Cutoffs = []byte
 
 // Task is one round of a rehearsal. It must be computed exactly once for each of its Shards.

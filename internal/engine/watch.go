@@ -14,10 +14,10 @@ type wrongSecond struct {
 
 // wrongSeconds tests the cut-offs against the last audit and the seconds counted.
 func (r *Rehearsal) wrongSeconds() (wrong []wrongSecond) {
-	for lane := range model.Lane(len(r.cutoffs)) {
-		capacity, cutoffs := r.job.world.Capacity(lane), r.cutoffs[lane]
+	for lane := range model.Lane(len(r.guess.Cutoffs)) {
+		capacity, cutoffs := r.job.world.Capacity(lane), r.guess.Cutoffs[lane]
 		for i, cutoff := range cutoffs {
-			if served, dropped, right := r.audit.Of(lane, i, capacity); !right && int64(cutoff.Second) >= r.start() {
+			if served, dropped, right := r.audit.Of(lane, i, capacity); !right && r.open().Contains(int64(cutoff.Second)) {
 				wrong = append(wrong, wrongSecond{lane, int64(cutoff.Second), served + dropped})
 			}
 		}

@@ -7,18 +7,17 @@
 //
 //   - An Audit shows that each cut-off serves exactly the lane's capacity.
 //   - Bounds show that most of the timeline is far below capacity.
-//   - A Census counts the rest second by second.
+//   - A census counts the rest second by second.
+//   - The Background load gives rise to the Pressure that was assumed.
 //
-// A resolver's attempts depend only on earlier cut-offs, so one set passes all three.
+// A resolver's attempts depend only on earlier cut-offs, so one set passes all four.
 package load
 
 import (
 	"encoding/binary"
 	"errors"
-	"math/bits"
 	"slices"
 
-	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/root"
 )
 
@@ -137,59 +136,4 @@ func decodeLane(cutoffs []Cutoff, data []byte) (_ []Cutoff, rest []byte, _ error
 		cutoffs, data = append(cutoffs, Cutoff{second, binary.LittleEndian.Uint32(data[size:])}), data[size+4:]
 	}
 	return cutoffs, data, nil
-}
-
-// Gate is the network that a set of cut-offs describes. It is safe for concurrent use.
-type Gate struct{ lanes []gateLane }
-
-type gateLane struct {
-	cutoffs []Cutoff
-	// byBlock holds the position of the start of each block of 1<<shift seconds.
-	byBlock []int32
-	shift   int
-}
-
-// NewGate indexes cut-offs.
-func NewGate(c Cutoffs) *Gate {
-	g := &Gate{lanes: make([]gateLane, len(c))}
-	for lane, cutoffs := range c {
-		if len(cutoffs) == 0 {
-			continue
-		}
-		last := int64(cutoffs[len(cutoffs)-1].Second)
-		l := gateLane{cutoffs: cutoffs, shift: bits.Len64(uint64(last / int64(len(cutoffs)+256)))}
-		for block, i := int64(0), 0; block <= last>>l.shift+1; block++ {
-			for i < len(cutoffs) && int64(cutoffs[i].Second) < block<<l.shift {
-				i++
-			}
-			l.byBlock = append(l.byBlock, int32(i))
-		}
-		g.lanes[lane] = l
-	}
-	return g
-}
-
-// Admit implements model.Network.
-func (g *Gate) Admit(lane model.Lane, now int64, draw uint32) (model.Admission, int64) {
-	admission, openUntil, _ := g.lanes[lane].admit(now, draw)
-	return admission, openUntil
-}
-
-// admit also returns the position of the second's cut-off, or -1.
-func (l *gateLane) admit(now int64, draw uint32) (_ model.Admission, openUntil int64, at int) {
-	block := now >> l.shift
-	if block+1 >= int64(len(l.byBlock)) {
-		return model.Served, root.Never, -1
-	}
-	from, to := l.byBlock[block], l.byBlock[block+1]
-	next, at := int(from)+position(l.cutoffs[from:to], now), -1
-	if next < len(l.cutoffs) && int64(l.cutoffs[next].Second) == now {
-		if next, at = next+1, next; draw >= l.cutoffs[at].Draw {
-			return model.Dropped, now, at
-		}
-	}
-	if next == len(l.cutoffs) {
-		return model.Served, root.Never, at
-	}
-	return model.Served, int64(l.cutoffs[next].Second), at
 }

@@ -17,9 +17,10 @@ type Meter struct {
 
 type laneMeter struct {
 	// open is the latest series, which the next attempts may continue.
-	open   struct{ first, period, count, next int64 }
-	tracks []Track
-	daily  []int64
+	open       struct{ first, period, count, next int64 }
+	tracks     []Track
+	daily      []int64
+	background Background
 }
 
 // NewMeter returns a meter that fills the tables.
@@ -47,6 +48,16 @@ func (m *Meter) Add(lane model.Lane, first, period, count int64) {
 	open.count, open.next = open.count+count, first+count*period
 }
 
+// AddBackground implements model.Meter.
+func (m *Meter) AddBackground(lane model.Lane, first, period, count int64) {
+	l := &m.lanes[lane]
+	if l.background == nil {
+		l.background = NewBackground(m.tables.layout.world.End)
+	}
+	l.background.Add(first, period, count)
+	m.addDaily(l.daily, first, period, count)
+}
+
 // EndResolver ends the attempts of one resolver of the shard.
 func (m *Meter) EndResolver() {
 	for _, lane := range m.touched {
@@ -66,11 +77,7 @@ const mostLogged = 1 << 20
 func (m *Meter) closeSeries(lane model.Lane) {
 	l := &m.lanes[lane]
 	first, period, count := l.open.first, l.open.period, l.open.count
-	if l.daily != nil {
-		rate := int64(wholeAttempt / uint32(period))
-		m.changeRate(l.daily, first, rate)
-		m.changeRate(l.daily, l.open.next, -rate)
-	}
+	m.addDaily(l.daily, first, period, count)
 	l.open.period, l.open.count = 0, 0
 	if count == 1 {
 		period = 0
@@ -117,16 +124,19 @@ func (m *Meter) measureTracks() {
 	m.logged = 0
 }
 
-// Close enters the daily counts in the tables.
+// Close enters the daily counts and the background load in the tables.
 func (m *Meter) Close() {
 	for lane := range m.lanes {
-		m.tables.addDaily(model.Lane(lane), m.lanes[lane].daily)
+		m.tables.addTotals(model.Lane(lane), m.lanes[lane].daily, m.lanes[lane].background)
 	}
 }
 
-// wholeAttempt is the fixed-point unit of daily counts. An attempt is spread
-// evenly over its period, so that a series is a constant rate.
-const wholeAttempt = 1 << 26
+func (m *Meter) addDaily(daily []int64, first, period, count int64) {
+	if daily != nil {
+		m.changeRate(daily, first, rateOf(period))
+		m.changeRate(daily, first+count*period, -rateOf(period))
+	}
+}
 
 // changeRate keeps two numbers for each day: what the change adds to the rest of it, and to the rate of the next.
 func (m *Meter) changeRate(daily []int64, at, change int64) {

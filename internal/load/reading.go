@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/root"
 )
 
@@ -15,6 +16,8 @@ type Reading []LaneReading
 type LaneReading struct {
 	Bounds, Census Rows
 	Daily          []int64
+	// Background holds packed parts, like a row.
+	Background [][]byte
 }
 
 // Merge adds another reading of the same survey.
@@ -22,6 +25,7 @@ func (r Reading) Merge(other Reading) {
 	for lane := range other {
 		r[lane].Bounds = r[lane].Bounds.with(other[lane].Bounds)
 		r[lane].Census = r[lane].Census.with(other[lane].Census)
+		r[lane].Background = append(r[lane].Background, other[lane].Background...)
 		addEach(r[lane].Daily, other[lane].Daily)
 	}
 }
@@ -31,6 +35,11 @@ func (r Reading) Compact() {
 	r.eachLane(func(lane model.Lane) {
 		r[lane].Bounds.compact(mostColumns)
 		r[lane].Census.compact(1 << pageBits)
+		if parts := r[lane].Background; len(parts) > manyParts {
+			sum := NewBackground(plan.MaxLength)
+			addPacked(sum, parts)
+			r[lane].Background = [][]byte{packDense(sum)}
+		}
 	})
 }
 

@@ -46,7 +46,7 @@ func (r *row) pack() (packed []byte) {
 	return packed
 }
 
-func packDense(dense []int32) (packed []byte) {
+func packDense[T int32 | int64](dense []T) (packed []byte) {
 	previous := 0
 	for column, value := range dense {
 		if value != 0 {
@@ -58,18 +58,18 @@ func packDense(dense []int32) (packed []byte) {
 }
 
 // addPacked adds packed rows to an array.
-func addPacked(dense []int32, parts [][]byte) {
+func addPacked[T int32 | int64](dense []T, parts [][]byte) {
 	for _, packed := range parts {
 		for column := uint64(0); len(packed) > 0; {
 			if step, zigzag := packed[0], packed[1]; step|zigzag < 0x80 { // the usual case, in two bytes
 				column, packed = column+uint64(step), packed[2:]
-				dense[column] += int32(zigzag>>1) ^ -int32(zigzag&1)
+				dense[column] += T(zigzag>>1) ^ -T(zigzag&1)
 				continue
 			}
 			step, n := binary.Uvarint(packed)
 			value, m := binary.Varint(packed[n:])
 			column, packed = column+step, packed[n+m:]
-			dense[column] += int32(value)
+			dense[column] += T(value)
 		}
 	}
 }
@@ -93,12 +93,14 @@ func (r Rows) with(other Rows) Rows {
 	return r
 }
 
+// manyParts is how many parts of a row are worth summing before they are sent.
+const manyParts = 8
+
 // compact sums the parts of each row that has many.
 func (r Rows) compact(columns int) {
-	const many = 8
 	dense := make([]int32, columns)
 	for key, parts := range r {
-		if len(parts) > many {
+		if len(parts) > manyParts {
 			clear(dense)
 			addPacked(dense, parts)
 			r[key] = [][]byte{packDense(dense)}

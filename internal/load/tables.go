@@ -8,6 +8,7 @@ import (
 
 // Survey says what to measure.
 type Survey struct {
+	// Bounds includes the background load.
 	Bounds, Daily bool
 	// Counted is where every second is counted. It may be nil.
 	Counted Spans
@@ -22,9 +23,10 @@ type Tables struct {
 }
 
 type laneTables struct {
-	mutex    sync.Mutex
-	byPeriod map[int64]*table
-	daily    []int64
+	mutex      sync.Mutex
+	byPeriod   map[int64]*table
+	daily      []int64
+	background Background
 }
 
 // table is the rows of one period on one lane.
@@ -80,10 +82,16 @@ func (t *Tables) table(track Track) *table {
 	return found
 }
 
-func (t *Tables) addDaily(lane model.Lane, daily []int64) {
-	t.lanes[lane].mutex.Lock()
-	defer t.lanes[lane].mutex.Unlock()
-	addEach(t.lanes[lane].daily, daily)
+func (t *Tables) addTotals(lane model.Lane, daily []int64, background Background) {
+	l := &t.lanes[lane]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	addEach(l.daily, daily)
+	if l.background == nil {
+		l.background = background
+	} else {
+		addEach(l.background, background)
+	}
 }
 
 func addEach(sums, terms []int64) {
@@ -97,6 +105,9 @@ func (t *Tables) Reading() Reading {
 	r := make(Reading, len(t.lanes))
 	r.eachLane(func(lane model.Lane) {
 		r[lane] = LaneReading{Bounds: Rows{}, Census: Rows{}, Daily: t.lanes[lane].daily}
+		if t.survey.Bounds {
+			r[lane].Background = [][]byte{packDense(t.lanes[lane].background)}
+		}
 		for period, table := range t.lanes[lane].byPeriod {
 			r[lane].Bounds.pack(period, table.bounds)
 			r[lane].Census.pack(period, table.census)

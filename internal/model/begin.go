@@ -72,6 +72,7 @@ func (r *Resolver) warmUp() {
 			a.due = r.firstTry(ages.Below(2+int64(kind), max(a.due.Second()-first.began, 1)))
 		}
 	}
+	first.background = r.inBackground(first)
 	first.rest()
 	r.unsettle()
 }

@@ -39,6 +39,8 @@ type cycle struct {
 	interval int64
 	// renews is set if each fetch replaces the cached set, and secure if that set is valid.
 	renews, secure bool
+	// contended is set if the last fetch was not background load.
+	contended bool
 }
 
 // conclude acts on the end of a fetch, and sets the timers.
@@ -252,7 +254,7 @@ func (r *Resolver) holdDownWake(now int64) int64 {
 // reschedule moves an asker's timer, unless it has a fetch under way or starting in this second.
 func (r *Resolver) reschedule(kind askerKind, now, at int64) {
 	if a := &r.askers[kind]; !a.active && a.due.Second() > now {
-		a.due, a.calm = r.firstTry(at), 0
+		a.due, a.calm, a.background = r.firstTry(at), 0, r.inBackground(a)
 	}
 }
 

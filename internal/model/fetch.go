@@ -37,6 +37,8 @@ type asker struct {
 	active        bool
 	try, timeouts uint8
 	overTCP       bool
+	// background is set if the fetch under way, or the next, is background load (see Pressure).
+	background bool
 	// learned is set if the fetch changed the anchors.
 	learned bool
 	trouble verdict.Cause
@@ -69,10 +71,10 @@ func (r *Resolver) Attempts(attempts []Attempt) []Attempt {
 		return attempts
 	}
 	for kind := range r.askers {
-		if a := &r.askers[kind]; a.due == next {
+		if a := &r.askers[kind]; a.due == next && !a.background {
 			lane := r.lane(a)
 			if obstacle, _ := r.obstacle(a, lane, next.Second()); obstacle == verdict.NoCause {
-				attempts = append(attempts, Attempt{lane, r.lottery(a, next)})
+				attempts = append(attempts, Attempt{lane, r.lottery(purposeLottery, a, next)})
 			}
 		}
 	}
@@ -173,7 +175,16 @@ func (r *Resolver) obstacle(a *asker, lane Lane, now int64) (verdict.Cause, int6
 	if out {
 		return verdict.RootOutage, until
 	}
-	return verdict.NoCause, until
+	if r.env.Pressure == nil || a.background {
+		return verdict.NoCause, until
+	}
+	switch spared, sparedUntil := r.env.Pressure.Spared(lane, now); {
+	case spared == AllSpared:
+		return verdict.NoCause, min(until, sparedUntil)
+	case r.lottery(purposeShedding, a, lane.Moment(now)) >= spared:
+		return verdict.Overload, now
+	}
+	return verdict.NoCause, now
 }
 
 func (r *Resolver) admit(a *asker, lane Lane, moment Moment) Admission {
@@ -183,19 +194,22 @@ func (r *Resolver) admit(a *asker, lane Lane, moment Moment) Admission {
 	case 0:
 		return Dropped
 	}
-	admission, openUntil := r.env.Network.Admit(lane, moment.Second(), r.lottery(a, moment))
+	if a.background {
+		return Served
+	}
+	admission, openUntil := r.env.Network.Admit(lane, moment.Second(), r.lottery(purposeLottery, a, moment))
 	switch admission {
 	case Served:
 		a.calm = min(a.calm, openUntil)
 	case Dropped:
-		a.calm = 0
+		a.calm, r.shaken = 0, true
 	case Undecided:
 	}
 	return admission
 }
 
-func (r *Resolver) lottery(a *asker, moment Moment) uint32 {
-	return uint32(r.key.For(purposeLottery).At(int64(moment)*int64(askerKinds)+int64(a.kind)) >> 32)
+func (r *Resolver) lottery(purpose draw.Purpose, a *asker, moment Moment) uint32 {
+	return uint32(r.key.For(purpose).At(int64(moment)*int64(askerKinds)+int64(a.kind)) >> 32)
 }
 
 type delivery uint8
@@ -298,16 +312,31 @@ func (r *Resolver) endFetch(a *asker, now int64, got *reply) {
 			a.calm = 0
 		}
 	}
+	r.shaken = r.shaken && got.set == noSet && a.trouble == verdict.Overload
 	cycle := r.conclude(a, now, got)
 	detour := r.detour
 	if a.trouble == verdict.RootOutage && got.set == noSet {
 		detour = r.findDetour(a, now)
 	}
 
-	r.count(a, a.began, cycle.period, 1)
+	r.count(a, a.background, a.began, cycle.period, 1)
+	cycle.contended = !a.background
+	if a.background = r.inBackground(a); !cycle.contended && !a.background {
+		a.calm = 0 // it never asked the network, which its repeats will
+	}
 	r.skip(a, now, got, cycle)
 	r.detour = detour
 	a.rest()
+}
+
+// inBackground reports whether an asker's next fetch is background load.
+func (r *Resolver) inBackground(a *asker) bool {
+	switch r.cache.trouble {
+	case verdict.NoCause, verdict.Overload, verdict.RootOutage, verdict.PacketLoss, verdict.UpstreamDown, verdict.UpstreamFailing:
+		return a.kind == flood
+	default:
+		return true
+	}
 }
 
 func (a *asker) rest() {
@@ -316,7 +345,7 @@ func (a *asker) rest() {
 }
 
 // count gives the meter the attempts of some fetches that all went like the asker's last.
-func (r *Resolver) count(a *asker, began, period, fetches int64) {
+func (r *Resolver) count(a *asker, background bool, began, period, fetches int64) {
 	if r.env.Meter == nil || fetches == 0 {
 		return
 	}
@@ -324,18 +353,25 @@ func (r *Resolver) count(a *asker, began, period, fetches int64) {
 		bit := bits.TrailingZeros64(reached)
 		try := uint8(bit / 2)
 		lane := LaneOf(r.site(try), root.Transport(bit%2))
-		r.env.Meter.Add(lane, began+int64(try)*r.profile.TryGap, period, fetches)
+		if first := began + int64(try)*r.profile.TryGap; background {
+			r.env.Meter.AddBackground(lane, first, period, fetches)
+		} else {
+			r.env.Meter.Add(lane, first, period, fetches)
+		}
 	}
 }
+
+// abandonedPeriod is the time over which the load of an unfinished fetch is spread.
+const abandonedPeriod = 60
 
 func (r *Resolver) abandonFetches() {
 	for kind := range r.askers {
 		a := &r.askers[kind]
 		if a.active {
-			r.count(a, a.began, 1, 1)
+			r.count(a, a.background, a.began, abandonedPeriod, 1)
 			a.rest()
 		}
-		a.due, a.calm = Never, 0
+		a.due, a.calm, a.background = Never, 0, false
 	}
 }
 

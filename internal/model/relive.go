@@ -21,7 +21,8 @@ func (r *Resolver) skipRestarts(a *asker, now int64, got *reply, c cycle, deadli
 		horizon, longestLife = min(horizon, deadline), root.Never
 	}
 
-	l, counts := &r.life, !got.inherited
+	l := &r.life
+	counts := !got.inherited && (r.env.Meter != nil || !r.mayNotCount())
 	if counts && !r.countLife(a, c, 0, a.due.Second(), l.planned) {
 		return false
 	}
@@ -49,7 +50,7 @@ func (r *Resolver) livesRepeat(a *asker, now int64, got *reply, c cycle) bool {
 		return false
 	case r.behaviour.State == population.ReadOnly || l.due.Second() != l.planned || r.askers[flood].due != Never:
 		return false
-	case got.inherited && !r.mayNotCount():
+	case got.inherited && !r.mayNotCount(), !got.inherited && !c.contended:
 		return false
 	case !r.automatic:
 		return true
@@ -75,7 +76,7 @@ func (r *Resolver) countLife(a *asker, c cycle, start, second, end int64) bool {
 		return false
 	}
 	a.untilLoss -= first + later
-	r.count(a, start, c.period, first)
-	r.count(a, second, c.period, later)
+	r.count(a, false, start, c.period, first)
+	r.count(a, a.background, second, c.period, later)
 	return true
 }

@@ -35,6 +35,7 @@ type Resolver struct {
 	waiting bool
 	// unwatched is set if restarts may be passed over too.
 	unwatched bool
+	shaken    bool
 
 	// failure is why it is failing, or NoCause.
 	failure verdict.Cause
@@ -43,11 +44,12 @@ type Resolver struct {
 }
 
 var (
-	purposeSite    = draw.NewPurpose("root site")
-	purposeAge     = draw.NewPurpose("cache age")
-	purposeJitter  = draw.NewPurpose("probe jitter")
-	purposeLoss    = draw.NewPurpose("packet loss")
-	purposeLottery = draw.NewPurpose("overload")
+	purposeSite     = draw.NewPurpose("root site")
+	purposeAge      = draw.NewPurpose("cache age")
+	purposeJitter   = draw.NewPurpose("probe jitter")
+	purposeLoss     = draw.NewPurpose("packet loss")
+	purposeShedding = draw.NewPurpose("pressure")
+	purposeLottery  = draw.NewPurpose("overload")
 )
 
 // Start puts the resolver at the start of the plan. It keeps both pointers.
@@ -92,10 +94,8 @@ func (r *Resolver) Leap(until int64) {
 	r.Step()
 }
 
-// Shaken reports whether overload has put the resolver off its usual course.
-func (r *Resolver) Shaken() bool {
-	return r.cache.trouble == verdict.Overload || r.askers[probe].trouble == verdict.Overload || r.askers[refetch].trouble == verdict.Overload
-}
+// Shaken reports whether a cut-off has dropped one of its attempts since it last got an answer.
+func (r *Resolver) Shaken() bool { return r.shaken }
 
 // Finish ends the resolver at a second that no event of its own precedes, and completes its results.
 func (r *Resolver) Finish(end int64) {

@@ -48,7 +48,7 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 	}
 	if repeats > 0 {
 		a.untilLoss = max(a.untilLoss-repeats, 0)
-		r.count(a, next, period, repeats)
+		r.count(a, a.background, next, period, repeats)
 		r.moveTimers(a, now, got, c, period, repeats)
 	}
 	r.offerCalm(a, c, period)

@@ -1,9 +1,12 @@
 package model
 
+import "math"
+
 // Surroundings is what a resolver can see of the rest of the rehearsal, and where its results go.
 type Surroundings struct {
-	World   *World
-	Network Network
+	World    *World
+	Network  Network
+	Pressure Pressure
 	// Upstream is its shared cache, and Depth the number of caches above it.
 	Upstream Upstream
 	Depth    int
@@ -31,10 +34,25 @@ const (
 	Undecided
 )
 
-// Meter counts the attempts that reach the root.
+// Pressure is the effect of background load: the fetches of resolvers that go on
+// failing whatever the root answers, and floods. These can number billions, and
+// their own fate changes nothing. So they are a steady rate, not single attempts.
+// While that rate is over a lane's capacity, the lane sheds the same share of
+// everybody else's attempts as it must of theirs.
+type Pressure interface {
+	// Spared returns the share of attempts that a lane does not shed, of AllSpared, and until when that holds.
+	Spared(lane Lane, now int64) (share uint32, until int64)
+}
+
+// AllSpared is the share spared by a lane that is not under pressure.
+const AllSpared = math.MaxUint32
+
+// Meter counts the attempts that reach the root and are not shed.
 type Meter interface {
 	// Add counts attempts at first, first+period and so on.
 	Add(lane Lane, first, period, count int64)
+	// AddBackground does the same for background load.
+	AddBackground(lane Lane, first, period, count int64)
 }
 
 // Upstream is a shared cache: a live Resolver, or the History of one.

@@ -39,10 +39,11 @@ type actor struct {
 }
 
 type scheduler struct {
-	world   *model.World
-	queue   queue
-	network network
-	outcome Outcome
+	world    *model.World
+	queue    queue
+	network  network
+	pressure *pressure
+	outcome  Outcome
 }
 
 // Rehearse simulates every resolver of the roster through the whole timeline.
@@ -52,6 +53,7 @@ func Rehearse(timeline *root.Timeline, roster *population.Roster) (*Outcome, err
 		return nil, err
 	}
 	s := scheduler{world: model.NewWorld(timeline), network: network{}}
+	s.pressure = newPressure(s.world)
 	accounts := s.start(resolvers)
 	actors := slices.Clone(s.queue)
 
@@ -93,12 +95,15 @@ func (s *scheduler) start(resolvers []population.Resolver) [][]model.Account {
 	for i, r := range resolvers {
 		for j := range r.Behaviours {
 			a, b := &actors[i][j], &r.Behaviours[j]
-			a.surroundings = model.Surroundings{World: s.world, Network: s.network, Account: &accounts[i][j]}
+			a.surroundings = model.Surroundings{World: s.world, Network: s.network, Pressure: s.pressure, Account: &accounts[i][j]}
 			if b.Upstream != population.None {
 				a.surroundings.Upstream = &actors[b.Upstream][0].Resolver
 			}
 			for above := b.Upstream; above != population.None; above = resolvers[above].Behaviours[0].Upstream {
 				a.surroundings.Depth++
+			}
+			if j == 0 {
+				a.surroundings.Meter = s.pressure
 			}
 			a.Start(&a.surroundings, r.Key, b)
 			a.due, a.order, a.addsLoad = a.Next(), len(s.queue), j == 0

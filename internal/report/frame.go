@@ -66,7 +66,7 @@ func (f *Frame) empty() Phase {
 		Step: f.phase.Step, From: f.Time(f.phase.From), To: f.Time(f.phase.To), Decision: Undecided,
 		Causes: map[string]int64{}, UsersByCause: map[string]int64{}, UnknownCauses: map[string]int64{},
 		Risks: map[string]int64{}, Trusting: map[string]int64{},
-		Groups: []Group{}, Sites: []Site{}, Curve: []Point{},
+		Durations: map[string]Duration{}, Groups: []Group{}, Sites: []Site{}, Curve: []Point{},
 	}
 	first := f.timeline.SetAt(min(f.phase.From, f.phase.To-1))
 	for _, set := range f.timeline.Sets[first : f.timeline.SetAt(f.phase.To-1)+1] {
@@ -80,7 +80,12 @@ func (f *Frame) Complete(t *Tally, groupNames []string) Phase {
 	p := f.empty()
 	p.Complete = true
 	for index, part := range t.Groups {
-		group := Group{Name: groupNames[index], Counts: part.Counts, Causes: map[string]int64{}}
+		group := Group{Name: groupNames[index], Counts: part.Counts, Causes: map[string]int64{}, Durations: map[string]Duration{}}
+		for i, duration := range part.Durations {
+			if cause := verdict.Cause(i).String(); duration.Seconds > 0 {
+				group.Durations[cause], p.Durations[cause] = duration, p.Durations[cause].plus(duration)
+			}
+		}
 		name(group.Causes, part.Causes[:], verdict.Cause.IsFailure)
 		name(p.Causes, part.Causes[:], verdict.Cause.IsFailure)
 		name(p.UnknownCauses, part.Causes[:], verdict.Cause.IsUnknown)

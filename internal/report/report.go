@@ -32,6 +32,8 @@ type Phase struct {
 	// Causes counts the failing resolvers by cause, and UsersByCause their users.
 	Causes       map[string]int64 `json:"causes"`
 	UsersByCause map[string]int64 `json:"users_by_cause"`
+	// Durations says how long they fail, by the cause of their first failure.
+	Durations map[string]Duration `json:"durations"`
 	// UnknownCauses counts the unknown resolvers by cause.
 	UnknownCauses map[string]int64 `json:"unknown_causes"`
 	// Risks counts the resolvers at risk by cause.
@@ -64,7 +66,7 @@ type Counts struct {
 	UsersFailing int64 `json:"users_failing"`
 	UsersAtRisk  int64 `json:"users_at_risk"`
 	UsersUnknown int64 `json:"users_unknown"`
-	// FellBackToTCP counts the resolvers that asked for the key set over TCP.
+	// FellBackToTCP counts the resolvers that asked the root for the key set over TCP.
 	FellBackToTCP int64 `json:"fell_back_to_tcp"`
 	// SecondsFailing is the sum over the failing resolvers, LongestFailure the most for one.
 	SecondsFailing int64 `json:"seconds_failing"`
@@ -75,7 +77,18 @@ type Counts struct {
 type Group struct {
 	Name string `json:"name"`
 	Counts
-	Causes map[string]int64 `json:"causes"`
+	Causes    map[string]int64    `json:"causes"`
+	Durations map[string]Duration `json:"durations"`
+}
+
+// Duration is the seconds that some resolvers spend failing: in all, and the most for one.
+type Duration struct {
+	Seconds int64 `json:"seconds"`
+	Longest int64 `json:"longest"`
+}
+
+func (d Duration) plus(other Duration) Duration {
+	return Duration{d.Seconds + other.Seconds, max(d.Longest, other.Longest)}
 }
 
 // Limit shows how a phase's decision was reached.
@@ -106,8 +119,8 @@ type Load struct {
 	Capacity *int64 `json:"capacity,omitempty"`
 	// Threshold is the load above which every second is counted singly. It is at most the capacity.
 	Threshold int64 `json:"threshold"`
-	// Peak is the attempts in the busiest second. If no second passed the
-	// threshold, PeakExact is false and Peak is the busiest day's mean, rounded up.
+	// Peak is the attempts in the busiest second, without the background load. If no second passed the
+	// threshold, PeakExact is false and Peak is the busiest day's mean, or Sustained if that is more.
 	Peak      int64     `json:"peak"`
 	PeakAt    time.Time `json:"peak_at"`
 	PeakExact bool      `json:"peak_exact"`
@@ -118,6 +131,11 @@ type Load struct {
 	Bursts            []Burst `json:"bursts,omitempty"`
 	Dropped           int64   `json:"dropped"`
 	OverloadedSeconds int64   `json:"overloaded_seconds"`
+	// Sustained is the highest rate of background load: floods, and the retries of resolvers that fail
+	// whatever the root answers. SaturatedSeconds is how long it kept the lane over capacity.
+	// OverloadedSeconds includes that time, and Dropped leaves out the attempts shed in it.
+	Sustained        int64 `json:"sustained"`
+	SaturatedSeconds int64 `json:"saturated_seconds"`
 	// Daily holds the attempts in each 24 hours from the phase's start, with each spread over the wait for the next.
 	Daily []int64 `json:"daily"`
 }

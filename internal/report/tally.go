@@ -22,7 +22,8 @@ type Tally struct {
 // GroupTally is one group's part of a Tally.
 type GroupTally struct {
 	Counts
-	Causes [verdict.Causes]int64
+	Causes    [verdict.Causes]int64
+	Durations [verdict.Causes]Duration
 }
 
 // NewTally returns an empty tally of a phase.
@@ -62,6 +63,7 @@ func (t *Tally) Add(group *GroupTally, r *verdict.Record, users int64) {
 		group.UsersUnknown += users
 	case verdict.Fails:
 		t.UsersByCause[r.Cause] += users
+		group.Durations[r.Cause] = group.Durations[r.Cause].plus(Duration{r.SecondsFailing, r.SecondsFailing})
 		group.Fails++
 		group.UsersFailing += users
 		group.NewlyFailing += count(r.NewlyFailing)
@@ -99,6 +101,9 @@ func (t *Tally) Merge(other *Tally) {
 		sum := t.Group(group)
 		sum.add(part.Counts)
 		addEach(sum.Causes[:], part.Causes[:])
+		for cause, duration := range part.Durations {
+			sum.Durations[cause] = sum.Durations[cause].plus(duration)
+		}
 	}
 	addEach(t.UsersByCause[:], other.UsersByCause[:])
 	addEach(t.Risks[:], other.Risks[:])
