@@ -141,7 +141,7 @@ func TestEachBugIsCaught(t *testing.T) {
 	violation := regexp.MustCompile(`(seed \d+ at|violation:) .*`)
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
-			target := []string{"-run", "TestSchedules", ".", "-schedules", "1000"}
+			target := []string{"-run", "TestSchedules", ".", "-schedules", "1000", "-look-for", b.caughtAs}
 			if b.script != "" {
 				target = []string{"-run", b.script, "../journal/replica"}
 			}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ var (
 	schedules = flag.Int("schedules", 60, "how many schedules to play")
 	firstSeed = flag.Uint64("seed", 1, "the seed of the first schedule")
 	tell      = flag.Bool("story", false, "print what happens in each schedule")
+	lookFor   = flag.String("look-for", "", "a regular expression: pass over other violations, when one bug causes several kinds")
 )
 
 func TestSchedules(t *testing.T) {
@@ -29,6 +31,7 @@ func TestSchedules(t *testing.T) {
 		settled []time.Duration
 		slowest uint64
 	)
+	wanted := regexp.MustCompile(*lookFor)
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+uint64(*schedules) && ctx.Err() == nil; seed++ {
@@ -40,7 +43,7 @@ func TestSchedules(t *testing.T) {
 			if *tell {
 				t.Logf("seed %d:\n%s", seed, &story)
 			}
-			if outcome.Violation != nil {
+			if outcome.Violation != nil && wanted.MatchString(outcome.Violation.Error()) {
 				return fmt.Errorf("seed %d %w\nreplay it with -run TestSchedules -schedules 1 -story -seed %[1]d", seed, outcome.Violation)
 			}
 			for kind, n := range outcome.Counts {

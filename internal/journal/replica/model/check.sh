@@ -2,7 +2,7 @@
 # Model-checks the start-up rule, and shows that each weaker rule fails. Needs spin and gcc.
 #
 #   check.sh        about two minutes and 2 GB
-#   check.sh deep   adds larger bounds; over an hour, and 12 GB
+#   check.sh deep   adds larger bounds; about 40 minutes and 10 GB
 set -euo pipefail
 model=$(cd "$(dirname "$0")" && pwd)/startup.pml
 work=$(mktemp -d)
