@@ -54,6 +54,7 @@ type Core struct {
 
 	applied, appliedTerm uint64
 	diskFull             bool  // the last write was refused
+	cramped              bool  // at the last look, the disk had too little room to take proposals
 	failure              error // why the replica has stopped for good
 }
 
@@ -136,7 +137,7 @@ func (c *Core) Status() Status {
 	if state.Lead != raft.None {
 		s.Leader = c.cfg.Identity.Members[state.Lead-1]
 	}
-	if c.diskFull {
+	if c.diskFull || c.cramped {
 		s.DiskError = disk.ErrFull.Error()
 	}
 	return s
@@ -147,6 +148,7 @@ func (c *Core) Tick() {
 	c.ticks++
 	if c.ticks%greetingTicks == 0 {
 		c.greetAll()
+		c.cramped = c.cfg.Disk.Room(1) != nil
 	}
 	c.tickElection()
 	c.tickTransfers()

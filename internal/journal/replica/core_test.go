@@ -126,7 +126,13 @@ func TestWhenEveryDiskIsFullWritesAreRefusedAndReadsGoOn(t *testing.T) {
 	if read := s.read("C", "ABC"); !errors.Is(refused.err, disk.ErrFull) || !read.ok {
 		t.Errorf("the write has %+v and the read %+v", refused, read)
 	}
+	if s.actors["C"].Status().DiskError == "" {
+		t.Error("C does not report its full disk")
+	}
 	s.heal("before")
+	if s.actors["C"].Status().DiskError != "" {
+		t.Error("C still reports a full disk")
+	}
 	s.save("B", "after", "ABC")
 }
 

@@ -58,7 +58,7 @@ func TestAReplicaResumesWhenItsFileSystemHasRoomAgain(t *testing.T) {
 	c.leader()
 	empty := fill()
 	node := c.members[0].node()
-	for i := 0; node.Status().DiskError == ""; i++ {
+	for i := 0; i < 20 || node.Status().DiskError == ""; i++ { // more than the file's own free pages
 		c.propose(1, fmt.Sprint(i, strings.Repeat(".", 50<<10)))
 	}
 	c.propose(2, "the others carry on")

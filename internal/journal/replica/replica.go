@@ -77,7 +77,7 @@ type Status struct {
 	Term      uint64 `json:"term"`
 	Applied   uint64 `json:"applied"`
 	CaughtUp  bool   `json:"caught_up"`
-	DiskError string `json:"disk_error,omitempty"` // why the last write failed, if it did
+	DiskError string `json:"disk_error,omitempty"` // why it cannot write, if it cannot
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.

@@ -90,7 +90,8 @@ func (c *Core) propose(kind entryKind, body []byte, done func(any, error)) {
 		return
 	}
 	// Refusing here, before a write fails, keeps the leader in office and reads working.
-	if err := c.cfg.Disk.Room(len(body)); err != nil {
+	err := c.cfg.Disk.Room(len(body))
+	if c.cramped = err != nil; c.cramped {
 		done(nil, c.refusal(err))
 		return
 	}
