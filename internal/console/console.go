@@ -23,7 +23,7 @@ import (
 )
 
 // examplesPerOwner is how many of an owner's resolvers are named.
-const examplesPerOwner = 3
+const examplesPerOwner = 2
 
 // A view is one run at one head of its journal. Templates call its methods for what they draw.
 type view struct {

@@ -72,8 +72,11 @@ func (l *lane) add(s step, load report.Load) {
 		from := s.From.Add(time.Duration(i) * day)
 		length := max(min(day, s.To.Sub(from)), time.Second)
 		mean := float64(attempts) / length.Seconds()
-		l.days = append(l.days, chart.Point{At: from.Add(length / 2), Value: mean,
-			Tip: tip(display.Time(from), chart.Compact(mean)+" a second on average")})
+		about := tip(display.Time(from), chart.Compact(mean)+" a second on average")
+		// A point just inside each end draws the day as a level, and is the nearest one all day.
+		for _, at := range []time.Time{from.Add(length / 100), from.Add(length - length/100)} {
+			l.days = append(l.days, chart.Point{At: at, Value: mean, Tip: about})
+		}
 	}
 }
 

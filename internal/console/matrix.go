@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// roomyColumns is the most phases whose figures fit in a matrix. With more, the shades speak alone.
-	roomyColumns = 10
-	shades       = 5
+	// roomyPhases is the most phases whose names and figures fit side by side.
+	roomyPhases = 10
+	shades      = 5
 )
 
 // A matrix counts resolvers by name and phase.
@@ -37,7 +37,7 @@ type cell struct {
 }
 
 // Dense reports whether there are too many phases to write in the cells.
-func (m matrix) Dense() bool { return len(m.Steps) > roomyColumns }
+func (m matrix) Dense() bool { return len(m.Steps) > roomyPhases }
 
 // Failures is the causes of failure, the one that hurts the most users first.
 func (v *view) Failures() matrix {
@@ -48,13 +48,20 @@ func (v *view) Failures() matrix {
 				continue
 			}
 			users, c := s.UsersByCause[row.Name], &row.Cells[i]
-			c.Note, c.Tip = chart.Compact(float64(users)), tip(c.Tip, display.Plural(users, "user"))
+			c.Note, c.Tip = compactUsers(users), tip(c.Tip, display.Plural(users, "user"))
 			if group := s.MainGroup(row.Name); group != "" {
 				c.Tip = tip(c.Tip, "mostly in "+group)
 			}
 		}
 	}
 	return m
+}
+
+func compactUsers(users int64) string {
+	if users == 1 {
+		return "1 user"
+	}
+	return chart.Compact(float64(users)) + " users"
 }
 
 // Risks is the reasons why resolvers lack the next signing key.

@@ -90,7 +90,7 @@ func show(w http.ResponseWriter, status int, p page) error {
 func send(w http.ResponseWriter, status int, html []byte) {
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.WriteHeader(status)
-	_, _ = w.Write(html) // A browser that has left needs no answer.
+	_, _ = w.Write(html) //nolint:gosec // The templates have escaped it. A browser that has left needs no answer.
 }
 
 // withQuorum gives up early on a cluster that cannot answer, instead of retrying until the request ends.

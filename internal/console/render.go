@@ -16,13 +16,24 @@ import (
 )
 
 var (
-	//go:embed web/*.html
-	templateFiles embed.FS
-	//go:embed web/console.css
-	styleSheet template.CSS
+	//go:embed web/*.html web/style/*.css
+	files embed.FS
 	//go:embed web/console.js
 	script template.JS
 )
+
+// styleSheet joins the files of web/style. Later rules win.
+var styleSheet = sync.OnceValue(func() template.CSS {
+	var sheet []byte
+	for _, name := range []string{"theme", "page", "panels", "tables", "charts", "media"} {
+		part, err := files.ReadFile("web/style/" + name + ".css")
+		if err != nil {
+			panic(err)
+		}
+		sheet = append(sheet, part...)
+	}
+	return template.CSS(sheet) //nolint:gosec // It is the program's own text.
+})
 
 // Templates are parsed at first use, so that other commands do not pay for them.
 var (
@@ -48,7 +59,7 @@ func contentPolicy() string {
 		sum := sha256.Sum256([]byte(text))
 		return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
 	}
-	return "default-src 'none'; style-src " + hash(string(styleSheet)) + "; script-src " + hash(string(script)) +
+	return "default-src 'none'; style-src " + hash(string(styleSheet())) + "; script-src " + hash(string(script)) +
 		"; img-src data:; connect-src 'self'; form-action 'self'; base-uri 'none'"
 }
 
@@ -58,7 +69,7 @@ func parse(live bool) func() *template.Template {
 		return template.Must(template.New("").Funcs(template.FuncMap{
 			"live":       func() bool { return live },
 			"policy":     contentPolicy,
-			"styleSheet": func() template.CSS { return styleSheet },
+			"styleSheet": styleSheet,
 			"script":     func() template.JS { return script },
 
 			"count":    display.Count[int64],
@@ -73,7 +84,7 @@ func parse(live bool) func() *template.Template {
 			"join":     strings.Join,
 			"abridge":  story.Abridge,
 			"add":      func(a, b int) int { return a + b },
-		}).ParseFS(templateFiles, "web/*.html"))
+		}).ParseFS(files, "web/*.html"))
 	})
 }
 

@@ -12,6 +12,9 @@ import (
 	"halvard.example/rollcall/internal/report"
 )
 
+// checkpoint is the action of a step that changes nothing.
+const checkpoint = "checkpoint"
+
 // A step is one phase of the plan, with its report as far as there is one.
 type step struct {
 	report.Phase
@@ -65,7 +68,7 @@ func action(s plan.Step) string {
 		parts = append(parts, "set the TTL to "+display.Duration(s.DNSKEYTTL))
 	}
 	if len(parts) == 0 {
-		return "checkpoint"
+		return checkpoint
 	}
 	return strings.Join(parts, "; ")
 }
@@ -116,6 +119,8 @@ func runStanding(run journal.Run, p *plan.Plan) badge {
 		return badge{"busy", "computing"}
 	case p.Limits == nil:
 		return badge{"quiet", "no limits"}
+	case run.Decision() == report.Go && run.FirstUnsealed() < len(run.Phases):
+		return badge{"good", "go so far"}
 	}
 	return decisionBadge(run.Decision())
 }

@@ -22,7 +22,11 @@ func (v *view) Tiles() []tile {
 		if count(s) == 0 {
 			return tile{"good", label, "0", "none"}
 		}
-		return tile{class, label, display.Count(count(s)), display.Percent(count(s), whole) + " in " + s.Step}
+		note := display.Percent(count(s), whole)
+		if len(steps) > 1 {
+			note += " at worst,"
+		}
+		return tile{class, label, display.Count(count(s)), note + " in " + s.Step}
 	}
 	return []tile{
 		most("bad", "Resolvers failing", v.Run.Resolvers, func(s step) int64 { return s.Fails }),

@@ -38,10 +38,20 @@ func (v *view) Flags() chart.Flags {
 		} else if s.Irreversible {
 			lines = append(lines, "Irreversible. It needs a safe point first.")
 		}
-		flags = append(flags, chart.Flag{Class: s.class(), Label: s.Step, X: window.X(s.From), Tip: tip(lines...)})
+		flag := chart.Flag{Class: s.class(), Label: s.Step, X: window.X(s.From), Tip: tip(lines...)}
+		if v.minor(s) {
+			flag.Class, flag.Label = flag.Class+" minor", ""
+		}
+		flags = append(flags, flag)
 	}
 	return chart.Raise(flags)
 }
+
+// Crowded reports whether the plan has too many steps to name them all at once.
+func (v *view) Crowded() bool { return len(v.Steps) > roomyPhases }
+
+// minor reports whether a step should leave the room to those that change something.
+func (v *view) minor(s step) bool { return v.Crowded() && v.Focus == nil && s.Action == checkpoint }
 
 func (s step) class() string {
 	class := "step"
@@ -61,7 +71,9 @@ func (s step) class() string {
 func (v *view) overTime(title string, height int, scale chart.Scale) *chart.Chart {
 	c := chart.New(title, height, v.window(), scale, timeTicks)
 	for _, s := range v.Steps[1:] {
-		c.Mark(s.class(), s.From)
+		if !v.minor(s) {
+			c.Mark(s.class(), s.From)
+		}
 	}
 	return c
 }
@@ -203,6 +215,11 @@ func (v *view) failuresChart(m measure, least int64) *chart.Chart {
 		}
 	}
 	c.Curve(m.noun+"s", chart.Thin(points, 800))
+	if v.Focus != nil {
+		for _, point := range points {
+			c.Dot("sample "+m.noun+"s", point)
+		}
+	}
 	return c
 }
 
@@ -223,7 +240,8 @@ func (v *view) SizeChart() *chart.Chart {
 		}
 		about := tip(display.Plural(response.Bytes, "byte"), fit, between(period))
 		if response.Bytes > check.CommonBuffer {
-			c.Bar("size over", period, 0, float64(response.Bytes), about)
+			c.Bar("size too-large", period, 0, check.CommonBuffer, about)
+			c.Bar("size excess", period, check.CommonBuffer, float64(response.Bytes), about)
 		} else {
 			c.Bar("size", period, 0, float64(response.Bytes), about)
 		}

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// narrowestPlot is the least width in pixels that the style sheet gives a plot with labels.
-	narrowestPlot = 640
+	// narrowestPlot is a width in pixels. The style sheet hides the labels of a narrower plot.
+	narrowestPlot = 720
 	letterPixels  = 6.6
 	rowPixels     = 20
 	mostRows      = 4
@@ -39,6 +39,9 @@ func Raise(flags []Flag) Flags {
 	highest := 0
 	for i := len(flags) - 1; i >= 0; i-- {
 		flag := &flags[i]
+		if flag.Label == "" {
+			continue
+		}
 		flag.Label = shorten(flag.Label, longest)
 		room := extent{flag.X, flag.X + textWidth(flag.Label)}
 		if flag.Leftwards = room.right > 101; flag.Leftwards {

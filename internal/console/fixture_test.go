@@ -1,0 +1,148 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+// limited is a plan whose switch breaks 10 of the 70 users of servicetest.Population.
+const limited = servicetest.Plan + "limits: {users_failing: 5%, after: 72h}\n"
+
+var stepless, _, _ = strings.Cut(servicetest.Plan, "steps:")
+
+// serve starts a console for the length of a test, and returns its address.
+func serve(t *testing.T, svc service.Service) string {
+	t.Helper()
+	address, ended := make(chan string), make(chan error, 1)
+	cfg := Config{Patience: time.Minute, Release: "test", Ready: func(a string) error { address <- a; return nil }}
+	go func() { ended <- Serve(t.Context(), svc, cfg) }()
+	select {
+	case a := <-address:
+		t.Cleanup(func() {
+			if err := <-ended; err != nil {
+				t.Error(err)
+			}
+		})
+		return a
+	case err := <-ended:
+		t.Fatal(err)
+		return ""
+	}
+}
+
+func register(t *testing.T, c *servicetest.Cluster, request service.RehearseRequest, plan, population string) {
+	t.Helper()
+	request.Plan, request.Population = servicetest.Text(plan), servicetest.Text(population)
+	if _, err := c.Rehearse(service.WithActor(t.Context(), "ada"), request); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func rehearse(t *testing.T, c *servicetest.Cluster, name, plan, population string) journal.Run {
+	t.Helper()
+	register(t, c, service.RehearseRequest{Run: name, Seed: 4711}, plan, population)
+	return c.Compute(t, name)
+}
+
+// crowded is the most steps that a plan may have, on 13 sites, after an empty baseline.
+func crowded() string {
+	var plan strings.Builder
+	plan.WriteString(stepless + "limits: {users_failing: 5%, after: 72h}\nsites:\n  - {name: a-root, share: 16%}\n")
+	for site := 'b'; site <= 'm'; site++ {
+		fmt.Fprintf(&plan, "  - {name: %c-root, share: 7%%, udp_per_second: 1000}\n", site)
+	}
+	plan.WriteString("steps:\n")
+	actions := map[int]string{0: ", publish: [K2]", 40: ", sign: [K2]", 41: ", revoke: [K1]", 42: ", remove: [K1]", 63: ", destroy: [K1]"}
+	for i := range 64 {
+		fmt.Fprintf(&plan, "  - {id: ceremony-number-%d, at: %dd%s}\n", i, i, actions[i])
+	}
+	return plan.String()
+}
+
+// A site of the storm serves two attempts a second, and its whole fleet restarts at once.
+const (
+	stormPlan       = servicetest.Plan + "sites: [{name: islands, share: 100%, udp_per_second: 2, tcp_per_second: 2}]\n"
+	stormPopulation = "groups: [{name: fleet, count: 60, owner: maker, restarts: {at: 90d}}]\n"
+)
+
+// link returns a page's address below the console's, from pairs of parameters and values.
+func link(page string, pairs ...string) string {
+	query := url.Values{}
+	for i := 0; i+1 < len(pairs); i += 2 {
+		query.Set(pairs[i], pairs[i+1])
+	}
+	return page + "?" + query.Encode()
+}
+
+type answer struct {
+	status int
+	header http.Header
+	body   string
+}
+
+func ask(t *testing.T, method, address, host string) answer {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, address, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Host = host
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return answer{response.StatusCode, response.Header, string(body)}
+}
+
+func demand(t *testing.T, where, text string, wanted ...string) {
+	t.Helper()
+	for _, want := range wanted {
+		if !strings.Contains(text, want) {
+			t.Errorf("%s lacks %q", where, want)
+		}
+	}
+}
+
+// A stagedService lets a test put words in the cluster's mouth.
+type stagedService struct {
+	service.Service
+	ready        error
+	nodes        []service.Node
+	fraction     float64
+	beforeReport func()
+}
+
+func (s stagedService) Ready(context.Context) error { return s.ready }
+
+func (s stagedService) Status(context.Context) (service.Status, error) {
+	return service.Status{Nodes: s.nodes}, nil
+}
+
+func (s stagedService) Watch(ctx context.Context, name string, after uint64) (service.Progress, error) {
+	progress, err := s.Service.Watch(ctx, name, after)
+	progress.Fraction = s.fraction
+	return progress, err
+}
+
+func (s stagedService) Report(ctx context.Context, name string) (report.Report, error) {
+	if s.beforeReport != nil {
+		s.beforeReport()
+	}
+	return s.Service.Report(ctx, name)
+}
