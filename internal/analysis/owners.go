@@ -15,13 +15,15 @@ import (
 // Trouble says how badly a resolver fares. The constants run from least to worst.
 type Trouble uint8
 
-// Interrupted fails and recovers within a phase. Broken is still failing at a phase's end.
+// Broken is still failing at a phase's end, or fails for longOutage within one. Interrupted recovers sooner.
 const (
 	noTrouble Trouble = iota
 	Interrupted
 	AtRisk
 	Broken
 )
+
+const longOutage = 24 * 60 * 60
 
 func (t Trouble) String() string { return [...]string{"none", "interrupted", "at-risk", "broken"}[t] }
 
@@ -151,7 +153,7 @@ type lowPoint struct {
 func (l *lowPoint) see(step string, record verdict.Record) {
 	trouble := noTrouble
 	switch {
-	case record.Verdict == verdict.Fails && record.FailingAtEnd:
+	case record.Verdict == verdict.Fails && (record.FailingAtEnd || record.SecondsFailing >= longOutage):
 		trouble = Broken
 	case record.AtRisk():
 		trouble = AtRisk

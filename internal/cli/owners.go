@@ -34,8 +34,8 @@ func (a *app) ownersCommand() *cobra.Command {
 		Short: "Rank the owners of failing and at-risk resolvers, and write to them",
 		Long: `Rank the owners of failing and at-risk resolvers by their users.
 
-Each resolver counts once, under the worst that happens to it: broken (still failing at the end
-of a phase), at risk, or interrupted (it fails and recovers).`,
+Each resolver counts once, under the worst that happens to it: broken (failing for a day or more
+in a phase, or at its end), at risk, or interrupted (it fails and recovers sooner).`,
 		Example: `  rollcall owners first --lasting --top 3
   rollcall owners first --phase publish --letters outbox
   rollcall owners first --output owners.csv`,

@@ -124,7 +124,9 @@ func (l *Ledger) changed(b *book, c Command) {
 }
 
 func (l *Ledger) noSuchRun(name string) error {
-	err := input.Unknown("run", name, slices.Sorted(maps.Keys(l.runs)))
+	// A sweep's runs would bury the ones that people named.
+	named := slices.DeleteFunc(slices.Sorted(maps.Keys(l.runs)), func(run string) bool { return l.runs[run].Background })
+	err := input.Unknown("run", name, named)
 	err.Kind = fault.NotFound
 	if err.Fix == "" {
 		err.Fix = "list the runs with `rollcall runs`"

@@ -4,6 +4,7 @@ package story
 import (
 	"time"
 
+	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/verdict"
@@ -87,21 +88,23 @@ func Tell(setting Setting, index int) (*Story, error) {
 	}
 
 	accounts := make([]model.Account, len(drawn.Behaviours))
+	var lessons []string
 	for k := range drawn.Behaviours {
 		n := narrator{Setting: setting, behaviour: &drawn.Behaviours[k]}
 		if n.behaviour.Upstream != population.None {
-			if n.upstream, err = setting.Roster.ID(n.behaviour.Upstream); err != nil {
+			if n.cache, err = setting.replayCache(n.behaviour.Upstream); err != nil {
 				return nil, err
 			}
 		}
-		s.Behaviours = append(s.Behaviours, Behaviour{Description: n.describe(), Upstream: n.upstream, Events: n.narrate(drawn.Key, &accounts[k])})
+		s.Behaviours = append(s.Behaviours, Behaviour{Description: n.describe(), Upstream: n.cache.id, Events: n.narrate(drawn.Key, &accounts[k])})
+		lessons = appendNew(lessons, n.lessons...)
 	}
 	records := make([]verdict.Record, setting.Phases)
 	model.Judge(records, accounts)
 	for phase, record := range records {
 		s.Phases = append(s.Phases, setting.phase(phase, record))
 	}
-	s.Summary, s.Remedies = setting.summarise(records), setting.remedies(&drawn, records)
+	s.Summary, s.Remedies = setting.summarise(records), appendNew(setting.remedies(&drawn, records), lessons...)
 	return s, nil
 }
 
@@ -118,3 +121,5 @@ func (s Setting) phase(index int, r verdict.Record) Phase {
 }
 
 func (s Setting) time(second int64) time.Time { return time.Unix(s.World.Start.Unix()+second, 0).UTC() }
+
+func (s Setting) date(second int64) string { return display.Time(s.time(second)) }

@@ -24,13 +24,14 @@ func (n *narrator) describe() string {
 	add(true, "image holds %s", n.keys(b.Anchors))
 	add(b.State == population.Lost, "loses its state on restart")
 	add(b.State == population.ReadOnly, "state is read-only")
-	add(n.upstream != "", "forwards to %s", n.upstream)
-	add(n.upstream != "" && b.ForwardFirst, "falls back to the root")
+	add(n.cache.id != "", "forwards to %s", n.cache.id)
+	add(n.cache.id != "" && b.ForwardFirst, "falls back to the root")
 	if b.Site != population.None {
 		add(true, "reaches only the site %s", n.World.Sites[b.Site].Name)
 	}
 	add(b.ClockOffset > 0, "clock %s ahead", display.Duration(b.ClockOffset))
 	add(b.ClockOffset < 0, "clock %s behind", display.Duration(-b.ClockOffset))
+	add(b.ClockDriftPPB != 0, "clock drifts")
 	add(b.EDNS != b.Profile.EDNS, "%d-byte buffer", b.EDNS)
 	add(!b.TCP, "no TCP")
 	add(!b.Fragments, "loses fragments")
@@ -45,13 +46,13 @@ func (s Setting) summarise(records []verdict.Record) string {
 		for _, r := range records {
 			seconds += r.SecondsFailing
 		}
-		ending := "It is not failing at the end."
+		ending := "It is no longer failing at the end."
 		if last.FailingAtEnd {
 			ending = "It is still failing at the end."
 		}
 		r := records[first]
 		return fmt.Sprintf("It first fails on %s, in phase %s, and fails for %s in all. %s %s",
-			display.Time(s.time(r.FirstFailure)), s.World.Phases[first].Step, display.Duration(seconds), r.Cause.Meaning(), ending)
+			s.date(r.FirstFailure), s.World.Phases[first].Step, display.Duration(seconds), r.Cause.Meaning(), ending)
 	}
 	if last.AtRisk() {
 		return fmt.Sprintf("It is at risk: it validates now, but does not trust %s, which will sign next. %s",
@@ -66,27 +67,34 @@ func (s Setting) summarise(records []verdict.Record) string {
 // remedies lists what would have prevented each kind of trouble, the most concrete first.
 func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record) []string {
 	remedies := []string{}
-	add := func(text string) {
-		if !slices.Contains(remedies, text) {
-			remedies = append(remedies, text)
-		}
-	}
+	add := func(text string) { remedies = appendNew(remedies, text) }
 	var told root.Keys
 	for phase, r := range records {
 		span := s.World.Phases[phase]
 		if set := s.World.Sets[s.World.SetAt(r.FirstFailure)]; lacksKey(r.Cause) && set.Signers&^set.Revoked&^told != 0 {
 			told |= set.Signers
-			add(fmt.Sprintf("It would have been saved by holding %s as an anchor before %s.",
-				s.keys(set.Signers&^set.Revoked), display.Time(s.time(min(r.FirstFailure, span.From)))))
+			add(fmt.Sprintf("Give it %s as an anchor before %s.",
+				s.keys(set.Signers&^set.Revoked), s.date(span.From)))
 		}
 		if r.Cause != verdict.NoCause && (r.Cause != verdict.Offline || !drawn.Opaque && phase == len(records)-1) {
 			add(r.Cause.Remedy())
 		}
 	}
 	if last := records[len(records)-1]; last.AtRisk() {
+		add(fmt.Sprintf("Give it %s as an anchor before the switch.", s.keys(s.World.Phases[len(records)-1].NextSigners)))
 		add(last.Risk.Remedy())
 	}
 	return remedies
+}
+
+// appendNew appends those of the texts that say something new.
+func appendNew(list []string, texts ...string) []string {
+	for _, text := range texts {
+		if text != "" && !slices.Contains(list, text) {
+			list = append(list, text)
+		}
+	}
+	return list
 }
 
 // lacksKey reports whether a cause says why a resolver does not hold the signing key.
