@@ -1,0 +1,188 @@
+package examples_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+// smallPlan serves 864 bytes, then 1,139 from publish, and 1,425 from revoke.
+const smallPlan = `
+start: 2027-01-01
+end: 140d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+sites:
+  - {name: good, share: 100%}
+  - {name: slow, share: 0%, propagation: 6h}
+  - {name: down, share: 0%, outages: [{from: 20d, for: 5d}]}
+  - {name: no-tcp, share: 0%, outages: [{from: 100d, for: 10d, transport: tcp}]}
+  - {name: tiny, share: 0%, udp_per_second: 1}
+steps:
+  - {id: publish, at: 10d, publish: [K2]}
+  - {id: switch, at: 60d, sign: [K2]}
+  - {id: revoke, at: 100d, revoke: [K1]}
+limits: {users_failing: 10%, after: 72h}
+`
+
+// caches are the upstreams that a case may name.
+const caches = `
+  - {name: resting, count: 1, users: 0, restarts: [{at: 0d}], offline: [{at: 20d, for: 5d}]}
+  - {name: passing, count: 1, users: 0, updates: manual, forwarding: pass}
+  - {name: strict, count: 1, users: 0, updates: manual, forwarding: strict, restarts: [{at: 60d}]}
+  - {name: middle, count: 1, users: 0, upstream: strict}
+`
+
+// Each case is worked out from RFC 5011: a probe every day, a hold-down of 30 days, a TTL of
+// two days, and three tries in six seconds. It gives the phases baseline, publish, switch and
+// revoke as "ok", "risk", or a cause with "@" before its first moment, where that is not drawn.
+var fieldCases = []struct{ why, fields, want string }{
+	{"nothing disturbs it", "state: kept", "ok ok ok ok"},
+	{"restarts with state do no harm", "restarts: [{every: 1d}]", "ok ok ok ok"},
+
+	{"born with a day to spare", "born: 29d", "offline ok ok ok"},
+	{"its hold-down ends in the second of the switch", "born: 30d", "offline risk late-start@61d validation-off@100d"},
+	{"born after the switch", "born: 70d", "offline offline late-start@70d validation-off@100d"},
+	{"born with the new key", "born: 70d, anchors: [K1, K2]", "offline offline ok ok"},
+	{"born after the end", "born: 300d", "offline offline offline offline"},
+	{"no anchor at all", "anchors: []", "validation-off@0s validation-off@10d validation-off@60d validation-off@100d"},
+
+	{"a learned key needs no sighting", "learned: [K1, K2], offline: [{at: 5d, for: 54d}]", "ok ok ok ok"},
+	{"lost state forgets it", "learned: [K1, K2], state: lost, restarts: [{at: 50d}]", "ok risk lost-state@61d validation-off@100d"},
+	{"so does read-only state", "state: read-only, restarts: [{at: 50d}]", "ok risk read-only-state@61d validation-off@100d"},
+	{"but not until it restarts", "state: read-only", "ok ok ok ok"},
+
+	{"nobody edits it", "updates: manual, restarts: [{at: 59d}]", "ok risk stale-anchor@61d stale-anchor@100d"},
+	{"installed in time", "updates: package, installs: [{at: 59d, anchors: [K1, K2]}]", "ok ok ok ok"},
+	{"installed late", "updates: package, installs: [{at: 70d, anchors: [K1, K2]}]", "ok risk stale-anchor ok"},
+	{"an install drops the old key early", "updates: package, installs: [{at: 50d, anchors: [K2]}]", "ok stale-anchor@50d ok ok"},
+	{"lost state falls back on the new image", "state: lost, installs: [{at: 20d, anchors: [K1, K2]}], restarts: [{at: 59d}]", "ok ok ok ok"},
+
+	{"a sighting on each side of the hold-down is enough", "offline: [{at: 15d, for: 40d}]", "ok ok ok ok"},
+	{"its first sighting is a day late", "offline: [{at: 9d, for: 22d}]", "ok risk missed-sightings@61d validation-off@100d"},
+	{"its last sighting comes after the switch", "offline: [{at: 15d, for: 46d}]", "ok ok missed-sightings@61d validation-off@100d"},
+	{"away for a whole phase", "offline: [{at: 59d, for: 42d}]", "ok ok offline ok"},
+
+	{"behind by less than the inception offset", "clock_offset: -30m, restarts: [{at: 20d}]", "ok ok ok ok"},
+	{"behind by more, just after a signing", "clock_offset: -2h, restarts: [{at: 20d}]", "ok clock-error@20d ok ok"},
+	{"ahead by less than the 11 days left at a signing", "clock_offset: 10d", "ok ok ok ok"},
+	{"ahead by more than the validity", "clock_offset: 30d", "clock-error@0s clock-error@10d clock-error@60d clock-error@100d"},
+	{"drift passes an hour on day 42", "clock_drift_ppm: -1000, restarts: [{every: 10d}]", "ok clock-error@50d clock-error@60d clock-error@100d"},
+
+	{"the revoked set needs TCP", "tcp: false, restarts: [{at: 100d}]", "ok ok ok response-too-large@100d6s"},
+	{"it just fits", "tcp: false, edns: 1425", "ok ok ok ok"},
+	{"it is a byte too large", "tcp: false, edns: 1424", "ok ok ok response-too-large"},
+	{"a small buffer with TCP", "edns: 512", "ok ok ok ok"},
+	{"1,425 bytes are not fragmented", "edns: 4096, fragments: false", "ok ok ok ok"},
+	{"every packet is lost", "loss: 100%, restarts: [{at: 0d}]", "packet-loss@6s packet-loss@10d packet-loss@60d packet-loss@100d"},
+
+	{"it inherits the TTL of its cache's fetch on day 19", "upstream: resting", "ok upstream-down@21d6s ok ok"},
+	{"forward-first outlives its cache", "upstream: resting, forward_first: true", "ok ok ok ok"},
+	{"a cache passes on what it cannot validate", "upstream: passing", "ok ok ok ok"},
+	{"a strict cache does not", "upstream: strict", "ok ok upstream-failing upstream-failing@100d"},
+	{"nor to the clients of its clients", "upstream: middle", "ok ok upstream-failing upstream-failing@100d"},
+	{"forward-first gets round it", "upstream: strict, forward_first: true", "ok ok ok ok"},
+
+	{"a prompt site serves the switch at once", "site: good, updates: manual, restarts: [{at: 60d}]", "ok risk stale-anchor@60d stale-anchor@100d"},
+	{"a slow site still serves the old set", "site: slow, updates: manual, restarts: [{at: 60d}]", "ok risk stale-anchor@62d stale-anchor@100d"},
+	{"its only site is out", "site: down, restarts: [{at: 21d}]", "ok root-outage@21d6s ok ok"},
+	{"its only site has no TCP", "site: no-tcp, restarts: [{at: 101d}]", "ok ok ok root-outage@101d6s"},
+
+	{"nothing is known of it", "updates: opaque", "opaque opaque opaque opaque"},
+	{"its candidates agree", "updates: opaque, candidates: [{updates: automatic}, {updates: manual, anchors: [K1, K2]}]", "ok ok ok ok"},
+	{"they part at the switch", "updates: opaque, candidates: [{updates: automatic}, {updates: manual}]", "ok risk opaque opaque"},
+	{"both fail, and the first gives the cause", "updates: opaque, candidates: [{updates: manual}, {born: 0d, state: lost, restarts: [{at: 50d}]}]",
+		"ok risk stale-anchor stale-anchor@100d"},
+}
+
+// rehearseSmall takes some groups through smallPlan, and returns the first resolver's records beside the report.
+func rehearseSmall(t *testing.T, groups string) (phases []report.Phase, first []verdict.Record) {
+	t.Helper()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	p, err := plan.Parse("plan.yaml", []byte(smallPlan))
+	check(err)
+	pop, err := population.Parse("population.yaml", []byte("groups:\n"+groups))
+	check(err)
+	job, err := engine.NewJob(p, pop.Manifest, pop.Chunks, 1)
+	check(err)
+	phases, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	check(err)
+	for phase := range phases {
+		block, err := job.Block(t.Context(), cutoffs, phase, 0)
+		check(err)
+		records, err := job.Records(phase, 0, block)
+		check(err)
+		first = append(first, records[0])
+	}
+	return phases, first
+}
+
+func TestEachFieldOnItsOwn(t *testing.T) {
+	for _, c := range fieldCases {
+		t.Run(c.why, func(t *testing.T) {
+			_, records := rehearseSmall(t, "  - {name: case, count: 1, "+c.fields+"}"+caches)
+			for phase, want := range strings.Fields(c.want) {
+				r := records[phase]
+				got := r.Cause.String()
+				switch {
+				case r.Verdict == verdict.Validates && r.AtRisk():
+					got = "risk"
+				case r.Verdict == verdict.Validates:
+					got = "ok"
+				case strings.Contains(want, "@"):
+					got += "@" + input.FormatDuration(r.FirstFailure)
+				}
+				if got != want {
+					t.Errorf("{%s} in phase %d: got %s, want %s", c.fields, phase, got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestASiteServesNoMoreThanItsCapacity(t *testing.T) {
+	// One a second: each of the three tries serves one of the five, and the other two retry after 15 minutes.
+	phases, _ := rehearseSmall(t, "  - {name: herd, count: 5, site: tiny, born: 20d}")
+	publish := phases[1]
+	expect(t, "overloaded", publish.Causes["overload"], 2, 2)
+	expect(t, "failing at the end", publish.FailingAtEnd, 0, 0)
+	expect(t, "peak", publish.Sites[4].UDP.Peak, 5, 5)
+}
+
+func TestTheLimitCountsUsersAtOneMoment(t *testing.T) {
+	// Of 100 users, 10 may be failing 72 hours after the switch.
+	for _, c := range []struct {
+		failing, unknown int
+		repaired         string
+		want             report.Decision
+	}{
+		{10, 0, "90d", report.Go},
+		{11, 0, "90d", report.NoGo},
+		{11, 0, "63d", report.Go},
+		{11, 0, "63d1s", report.NoGo},
+		{6, 4, "90d", report.Go},
+		{6, 5, "90d", report.Undecided},
+		{11, 5, "90d", report.NoGo},
+	} {
+		phases, _ := rehearseSmall(t, fmt.Sprintf(`
+  - {name: stuck, count: 1, users: %d, updates: manual, installs: [{at: %s, anchors: [K2]}]}
+  - {name: unknown, count: 1, users: %d, updates: opaque}
+  - {name: rest, count: 1, users: %d}`, c.failing, c.repaired, c.unknown, 100-c.failing-c.unknown))
+		if got := phases[2].Decision; got != c.want {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
