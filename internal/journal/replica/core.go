@@ -148,7 +148,7 @@ func (c *Core) Tick() {
 	c.ticks++
 	if c.ticks%greetingTicks == 0 {
 		c.greetAll()
-		c.cramped = c.cfg.Disk.Room(1) != nil
+		c.noteRoom(c.cfg.Disk.Room(1))
 	}
 	c.tickElection()
 	c.tickTransfers()
@@ -303,6 +303,14 @@ func (c *Core) wrote(err error) bool {
 	}
 	c.diskFull = full
 	return err == nil
+}
+
+// noteRoom takes the disk's answer to whether it has room.
+func (c *Core) noteRoom(err error) {
+	if err != nil && !c.cramped {
+		c.cfg.Log.Error("the journal refuses writes", "error", err)
+	}
+	c.cramped = err != nil
 }
 
 func (c *Core) apply(e *raftpb.Entry) {

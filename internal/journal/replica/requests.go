@@ -91,7 +91,7 @@ func (c *Core) propose(kind entryKind, body []byte, done func(any, error)) {
 	}
 	// Refusing here, before a write fails, keeps the leader in office and reads working.
 	err := c.cfg.Disk.Room(len(body))
-	if c.cramped = err != nil; c.cramped {
+	if c.noteRoom(err); err != nil {
 		done(nil, c.refusal(err))
 		return
 	}
