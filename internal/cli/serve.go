@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/config"
 	"halvard.example/rollcall/internal/cluster/node"
 	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/cluster/up"
 	"halvard.example/rollcall/internal/fault"
 )
@@ -36,10 +37,10 @@ func (a *app) serveCommand() *cobra.Command {
 
 // serveOptions are the flags of the serve commands.
 type serveOptions struct {
-	listen, name string
-	threads      int
-	diskMiB      int64
-	level        slog.Level
+	listen, name, turns string
+	threads             int
+	diskMiB             int64
+	level               slog.Level
 }
 
 func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
@@ -65,6 +66,7 @@ func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 	}
 	flags.StringVar(&options.listen, "listen", "", "serve metrics and health checks on this `HOST:PORT` (default: no port)")
 	flags.StringVar(&options.name, "name", "", "the worker's own `NAME` (default: from the host name and data folder)")
+	flags.StringVar(&options.turns, "turns", "", "take turns with the workers that share this `FILE`, which \"up\" makes")
 	flags.IntVar(&options.threads, "threads", 0, "compute on this many threads (default: one for each core)")
 	flags.Int64Var(&options.diskMiB, "disk-mib", 0, "keep at most this many MiB of verdict blocks (default 1024)")
 	return cmd
@@ -84,6 +86,11 @@ func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, 
 	if role == pki.Worker {
 		if cfg.Name, err = workerName(options.name, cfg.Dir); err != nil {
 			return cfg, err
+		}
+	}
+	if options.turns != "" {
+		if cfg.Turns, err = turns.Open(options.turns); err != nil {
+			return cfg, fault.BadInputf("--turns: %w", err)
 		}
 	}
 	cfg.Threads, cfg.DiskBudget = options.threads, options.diskMiB<<20

@@ -22,6 +22,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/config"
 	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/cluster/wire"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/service"
@@ -41,6 +42,8 @@ type Config struct {
 	// Threads and DiskBudget, in bytes, are for workers. Zero asks for the default.
 	Threads    int
 	DiskBudget int64
+	// Turns, unless nil, is shared by the workers of a crowded machine.
+	Turns *turns.Pool
 }
 
 // Kind returns the word that commands use for a node of the given role.

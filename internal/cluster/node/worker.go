@@ -16,7 +16,7 @@ type workerPart struct {
 
 func newWorker(f *frame) (part, error) {
 	w, err := worker.New(worker.Config{
-		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Log: f.Log, Metrics: f.metrics,
+		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns, Log: f.Log, Metrics: f.metrics,
 	})
 	return workerPart{w, config.Addresses(f.Coordinators), dialCoordinator(f.Identity, workerPath)}, err
 }

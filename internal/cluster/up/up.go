@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/folder"
 	"halvard.example/rollcall/internal/cluster/node"
 	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/service"
@@ -26,6 +27,12 @@ const (
 	DefaultReplicas     = 5
 	DefaultCoordinators = 2
 	DefaultWorkers      = 4
+)
+
+// With more than crowd workers to a core, only turnsPerCore of them compute at once.
+const (
+	crowd        = 4
+	turnsPerCore = 2
 )
 
 // leasePatience is how long to wait for a predecessor that is still stopping.
@@ -114,11 +121,19 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 		}
 		children = append(children, c)
 	}
+	// Rounding up leaves no core idle when the workers do not divide them.
+	cores := runtime.GOMAXPROCS(0)
+	threads := (cores + cfg.Workers - 1) / max(cfg.Workers, 1)
+	shared := []string{"--threads", strconv.Itoa(threads)}
+	if cfg.Workers > crowd*cores {
+		if err := turns.Create(lease.Path("turns"), turnsPerCore*cores); err != nil {
+			return nil, err
+		}
+		shared = append(shared, "--turns", lease.Path("turns"))
+	}
 	for i := range cfg.Workers {
 		name := folder.NodeName(pki.Worker, i+1)
-		// Rounding up leaves no core idle when the workers do not divide them.
-		threads := (runtime.GOMAXPROCS(0) + cfg.Workers - 1) / cfg.Workers
-		c := newChild(name, pki.Worker, string(pki.Worker), "--name", name, "--threads", strconv.Itoa(threads))
+		c := newChild(name, pki.Worker, string(pki.Worker), append([]string{"--name", name}, shared...)...)
 		// The spare thread answers the coordinator while the others compute.
 		c.env = []string{"GOMAXPROCS=" + strconv.Itoa(threads+1)}
 		children = append(children, c)

@@ -18,6 +18,14 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, begun *atomic.Int6
 		return &link.Answer{Blocks: w.blocks.Read(*assign.Collect)}, nil
 	}
 	w.engaged.Store(true)
+	// The turn comes before the gate, or it could wait for background work that the gate has paused.
+	if w.turns != nil {
+		release, err := w.turns.Take(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	if !assign.Background {
 		w.gate.enter()
 		defer w.gate.leave()

@@ -18,6 +18,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/store"
+	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/journal/jobs"
 )
 
@@ -31,8 +32,10 @@ type Config struct {
 	// Threads is how many shards it computes at once; by default, one for each processor.
 	Threads    int
 	DiskBudget int64
-	Log        *slog.Logger
-	Metrics    prometheus.Registerer
+	// Turns, unless nil, is shared with the other workers of a crowded machine.
+	Turns   *turns.Pool
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Worker serves one coordinator at a time.
@@ -42,6 +45,7 @@ type Worker struct {
 	blocks *store.Store
 	inputs *inputs
 	jobs   *openJobs
+	turns  *turns.Pool
 	gate   gate
 	// engaged is set from an order to compute until the end of that rehearsal.
 	engaged atomic.Bool
@@ -61,7 +65,7 @@ func New(config Config) (*Worker, error) {
 			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model,
 			Threads: cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
 		},
-		log: log, blocks: blocks, inputs: in, jobs: newOpenJobs(in),
+		log: log, turns: config.Turns, blocks: blocks, inputs: in, jobs: newOpenJobs(in),
 	}
 	w.measure(promauto.With(config.Metrics))
 	return w, nil
