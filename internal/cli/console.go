@@ -3,12 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"io"
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/atomicfile"
 	"halvard.example/rollcall/internal/console"
-	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -50,8 +49,12 @@ func (a *app) writeRecord(ctx context.Context, svc service.Service, run, path st
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Write(path, html); err != nil {
-		return fault.BadInputf("cannot write %s: %w", path, err)
+	write := func(w io.Writer) error {
+		_, err := w.Write(html)
+		return err
+	}
+	if err := writeFile(path, write); err != nil {
+		return err
 	}
 	a.notef("Wrote %s.", path)
 	return nil

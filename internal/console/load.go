@@ -31,7 +31,7 @@ type siteLoad struct {
 	Lanes [2]lane
 }
 
-// A lane is one transport of one site. Its Load has the sums, and the peak of the busiest phase.
+// A lane is one transport of one site. Its Load combines the phases in view.
 type lane struct {
 	Site, Transport string
 	report.Load
@@ -60,12 +60,14 @@ func (v *view) siteLoads() []siteLoad {
 }
 
 func (l *lane) add(s step, load report.Load) {
-	sum := l.Load
-	if load.Peak >= sum.Peak {
-		l.Load = load
+	if load.Peak >= l.Peak {
+		l.Peak, l.PeakExact = load.Peak, load.PeakExact
 	}
-	l.Dropped, l.OverloadedSeconds = sum.Dropped+load.Dropped, sum.OverloadedSeconds+load.OverloadedSeconds
-	l.Bursts = slices.Concat(sum.Bursts, load.Bursts)
+	if highestOf(load.Busiest) > highestOf(l.Busiest) {
+		l.Busiest, l.BusiestFrom = load.Busiest, load.BusiestFrom
+	}
+	l.Capacity, l.Bursts = load.Capacity, append(l.Bursts, load.Bursts...)
+	l.Dropped, l.OverloadedSeconds = l.Dropped+load.Dropped, l.OverloadedSeconds+load.OverloadedSeconds
 
 	const day = 24 * time.Hour
 	for i, attempts := range load.Daily {
@@ -79,6 +81,8 @@ func (l *lane) add(s step, load report.Load) {
 		}
 	}
 }
+
+func highestOf(seconds []int64) int64 { return slices.Max(append([]int64{0}, seconds...)) }
 
 // Limit returns the capacity, or 0 if there is none.
 func (l lane) Limit() int64 {
@@ -149,7 +153,7 @@ func storms(lanes []*lane) []lane {
 func stormChart(l lane) *chart.Chart {
 	second := func(i int) time.Time { return l.BusiestFrom.Add(time.Duration(i) * time.Second) }
 	c := chart.New("The busiest seconds of "+l.Transport+" at "+l.Site, 120, chart.Window{From: second(0), To: second(len(l.Busiest))},
-		chart.Linear(float64(max(l.Peak, l.Limit()))), 3)
+		chart.Linear(float64(max(highestOf(l.Busiest), l.Limit()))), 3)
 	for i, attempts := range l.Busiest {
 		within := attempts
 		if l.Capacity != nil {

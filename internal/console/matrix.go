@@ -48,7 +48,8 @@ func (v *view) Failures() matrix {
 				continue
 			}
 			users, c := s.UsersByCause[row.Name], &row.Cells[i]
-			c.Note, c.Tip = compactUsers(users), tip(c.Tip, display.Plural(users, "user"))
+			c.Note, c.Tip = compactUsers(users), tip(c.Tip, display.Plural(users, "user"),
+				"failing for up to "+display.Duration(s.Durations[row.Name].Longest))
 			if group := s.MainGroup(row.Name); group != "" {
 				c.Tip = tip(c.Tip, "mostly in "+group)
 			}

@@ -153,7 +153,7 @@ func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, er
 	} else if isID {
 		return p.resolver(ctx, v, url.Values{"id": {text}})
 	}
-	matches, err := analysis.Search(ctx, opened, text, matchesOnPage)
+	matches, err := analysis.Search(ctx, opened, analysis.SearchQuery{Text: text, Owner: query.Get("owner")}, matchesOnPage)
 	return page{Name: "search", Query: text, Body: matches}, err
 }
 

@@ -24,9 +24,9 @@ func (v *view) Tiles() []tile {
 		}
 		note := display.Percent(count(s), whole)
 		if len(steps) > 1 {
-			note += " at worst,"
+			note += ", highest in " + s.Step
 		}
-		return tile{class, label, display.Count(count(s)), note + " in " + s.Step}
+		return tile{class, label, display.Count(count(s)), note}
 	}
 	return []tile{
 		most("bad", "Resolvers failing", v.Run.Resolvers, func(s step) int64 { return s.Fails }),
@@ -34,7 +34,7 @@ func (v *view) Tiles() []tile {
 		most("warn", "Resolvers at risk", v.Run.Resolvers, func(s step) int64 { return s.AtRisk }),
 		most("quiet", "Resolvers unknown", v.Run.Resolvers, func(s step) int64 { return s.Unknown }),
 		sizeTile(steps),
-		v.dropsTile(),
+		v.overloadTile(),
 	}
 }
 
@@ -47,15 +47,17 @@ func sizeTile(steps []step) tile {
 	return t
 }
 
-func (v *view) dropsTile() tile {
-	var dropped, sites int64
-	for _, site := range v.siteLoads() {
-		if n := site.Lanes[0].Dropped + site.Lanes[1].Dropped; n > 0 {
-			dropped, sites = dropped+n, sites+1
+func (v *view) overloadTile() tile {
+	sites := v.siteLoads()
+	var overloaded, longest int64
+	for _, site := range sites {
+		if seconds := max(site.Lanes[0].OverloadedSeconds, site.Lanes[1].OverloadedSeconds); seconds > 0 {
+			overloaded, longest = overloaded+1, max(longest, seconds)
 		}
 	}
-	if dropped == 0 {
-		return tile{"good", "Attempts dropped", "0", "no site overloaded"}
+	t := tile{"good", "Sites overloaded", display.Count(overloaded) + " of " + display.Count(len(sites)), "all within capacity"}
+	if overloaded > 0 {
+		t.Class, t.Note = "bad", "for up to "+display.Duration(longest)
 	}
-	return tile{"bad", "Attempts dropped", display.Count(dropped), display.Plural(sites, "site") + " overloaded"}
+	return t
 }

@@ -91,7 +91,7 @@ func (v *view) KeyChart() *chart.Chart {
 	c := v.overTime("The keys over time", lanePixels*(len(keys)+1), chart.Lanes(append(slices.Clip(keys), "ZSK")))
 	v.drawKeys(c, keys)
 	for _, key := range v.timeline.ZoneKeys {
-		// They are translucent, so the lane is darker where two are published.
+		// They are translucent, so the shade is stronger where two are published.
 		published, signing := v.period(key.Published.From, key.Published.To), v.period(key.Signing.From, key.Signing.To)
 		lines := []string{"Zone-signing key", describeKey(key.Key), "published " + between(published)}
 		if signing.From.Before(signing.To) {
