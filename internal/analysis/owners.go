@@ -5,7 +5,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/records"
@@ -54,6 +58,8 @@ type Owners struct {
 	Tally
 	// Owners has those with the most users first.
 	Owners []*Owner `json:"owners"`
+	// LookAlikes pairs the names that differ only in case, spacing or punctuation, and may be one owner.
+	LookAlikes [][2]string `json:"look_alikes,omitempty"`
 }
 
 // An Owner is one owner's troubles. Each resolver counts once, under its worst.
@@ -231,5 +237,20 @@ func rank(byName map[string]*Owner) *Owners {
 		slices.SortStableFunc(owner.Causes, func(a, b *OwnerCause) int { return largestFirst(a.Tally, b.Tally) })
 		slices.SortStableFunc(owner.Findings, func(a, b Finding) int { return cmp.Compare(b.Users, a.Users) })
 	}
+	result.LookAlikes = lookAlikes(result.Owners)
 	return result
+}
+
+func lookAlikes(owners []*Owner) (pairs [][2]string) {
+	seen := map[string]string{}
+	for _, owner := range owners {
+		words := strings.FieldsFunc(strings.ToLower(norm.NFKC.String(owner.Name)), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
+		plain := strings.Join(words, " ")
+		if other, ok := seen[plain]; ok {
+			pairs = append(pairs, [2]string{other, owner.Name})
+		} else {
+			seen[plain] = owner.Name
+		}
+	}
+	return pairs
 }

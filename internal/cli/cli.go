@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -59,6 +60,8 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		a.notef("rollcall: interrupted. Whatever was saved is kept.")
 		return exitInterrupted
 	case !a.started:
+		// The flags are read only as far as the first mistake.
+		a.json = a.json || slices.Contains(args, "--json")
 		err = usageError(cmd, err)
 	}
 	return a.fail(err)

@@ -117,6 +117,9 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	if rest := result.Count - len(shown); rest > 0 {
 		s.line(faint("  and " + display.Plural(rest, "more owner")))
 	}
+	for _, pair := range first(result.LookAlikes, len(shown)) {
+		s.textf("  %q and %q are counted apart. If they are one owner, spell them alike.", pair[0], pair[1])
+	}
 	drawRemedies(s, report.Ranked(causes))
 }
 

@@ -17,8 +17,7 @@ func (v reportView) responses() {
 	for _, p := range v.Phases {
 		largest = max(largest, p.ResponseBytes)
 		if p.ResponseBytes > check.CommonBuffer || p.FellBackToTCP > 0 {
-			tooLarge := p.Causes[verdict.ResponseTooLarge.String()] + p.Causes[verdict.FragmentsLost.String()]
-			rows = append(rows, []any{p.Step, p.ResponseBytes, p.FellBackToTCP, tooLarge})
+			rows = append(rows, []any{p.Step, p.ResponseBytes, p.FellBackToTCP, failedOnSize(p.Causes)})
 		}
 	}
 	if largest == 0 {
@@ -32,9 +31,15 @@ func (v reportView) responses() {
 	v.table([]string{"step", ">largest, in bytes", ">fell back to TCP", ">failed on size"}, rows)
 }
 
+func failedOnSize(causes map[string]int64) int64 {
+	return causes[verdict.ResponseTooLarge.String()] + causes[verdict.FragmentsLost.String()]
+}
+
 // underStrain reports whether a phase has a storm or an overloaded site.
 func underStrain(phase report.Phase) bool {
-	return slices.ContainsFunc(phase.Sites, func(site report.Site) bool { return len(site.UDP.Bursts)+len(site.TCP.Bursts) > 0 })
+	return slices.ContainsFunc(phase.Sites, func(site report.Site) bool {
+		return len(site.UDP.Bursts)+len(site.TCP.Bursts) > 0 || site.UDP.SaturatedSeconds+site.TCP.SaturatedSeconds > 0
+	})
 }
 
 func (v reportView) load(phase report.Phase) {
@@ -44,19 +49,38 @@ func (v reportView) load(phase report.Phase) {
 	v.heading("Load on the root in " + phase.Step + ", in attempts a second")
 	var rows [][]any
 	for _, site := range phase.Sites {
-		overloaded := any("no")
-		if seconds := max(site.UDP.OverloadedSeconds, site.TCP.OverloadedSeconds); seconds > 0 {
-			overloaded = bad(display.Duration(seconds))
-		}
 		rows = append(rows, []any{site.Name, peakCell(site.UDP), capacityCell(site.UDP), peakCell(site.TCP), capacityCell(site.TCP),
-			site.UDP.Dropped + site.TCP.Dropped, overloaded})
+			site.UDP.Dropped + site.TCP.Dropped, overloadCell(max(site.UDP.OverloadedSeconds, site.TCP.OverloadedSeconds))})
 	}
 	v.table([]string{"site", ">UDP peak", ">capacity", ">TCP peak", ">capacity", ">dropped", "overloaded"}, rows)
 	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return estimated(s.UDP) || estimated(s.TCP) }) {
-		v.line(faint("  ~ is the mean of the busiest day, where no second was busy enough to be counted singly."))
+		v.line(faint("  ~ is a mean rate, where no single second was counted above it."))
 	}
+	v.steadyLoad(phase.Sites)
 	v.bursts(slices.MaxFunc(phase.Sites, func(a, b report.Site) int { return cmp.Compare(a.UDP.Peak+a.TCP.Peak, b.UDP.Peak+b.TCP.Peak) }))
 	v.strainedGroups(phase)
+}
+
+// steadyLoad shows the retries of failing resolvers and any floods, which peaks and bursts leave out.
+func (v reportView) steadyLoad(sites []report.Site) {
+	var rows [][]any
+	for _, site := range sites {
+		saturated := max(site.UDP.SaturatedSeconds, site.TCP.SaturatedSeconds)
+		if saturated > 0 || site.UDP.Sustained+site.TCP.Sustained > 0 {
+			rows = append(rows, []any{site.Name, site.UDP.Sustained, site.TCP.Sustained, overloadCell(saturated)})
+		}
+	}
+	if len(rows) > 0 {
+		v.line()
+		v.table([]string{"steady retries and floods at", ">UDP", ">TCP", "overloaded by them"}, rows)
+	}
+}
+
+func overloadCell(seconds int64) any {
+	if seconds == 0 {
+		return "no"
+	}
+	return bad(display.Duration(seconds))
 }
 
 // bursts shows when a site was under strain: in a storm, and often again one TTL later.
@@ -96,22 +120,25 @@ func capacityCell(load report.Load) any {
 	return *load.Capacity
 }
 
-// strainedGroups shows who fell back to TCP, who failed and for how long.
+// strainedGroups shows who fell back to TCP, who could not, and whom overload failed for how long.
 func (v reportView) strainedGroups(phase report.Phase) {
 	overload := verdict.Overload.String()
 	groups := slices.DeleteFunc(slices.Clone(phase.Groups), func(g report.Group) bool {
-		return g.FellBackToTCP == 0 && g.Causes[overload] == 0
+		return g.FellBackToTCP+g.Causes[overload]+failedOnSize(g.Causes) == 0
 	})
 	slices.SortStableFunc(groups, func(a, b report.Group) int {
 		return cmp.Or(cmp.Compare(b.Causes[overload], a.Causes[overload]), cmp.Compare(b.FellBackToTCP, a.FellBackToTCP))
 	})
 	var rows [][]any
 	for _, g := range top(v, groups, groupsInOverview) {
-		rows = append(rows, []any{g.Name, g.FellBackToTCP, g.Fails, alarming(g.Causes[overload], bad),
-			display.Duration(g.SecondsFailing / max(g.Fails, 1)), display.Duration(g.LongestFailure)})
+		mean, longest := "", ""
+		if failed := g.Causes[overload]; failed > 0 {
+			mean, longest = display.Duration(g.Durations[overload].Seconds/failed), display.Duration(g.Durations[overload].Longest)
+		}
+		rows = append(rows, []any{g.Name, g.FellBackToTCP, failedOnSize(g.Causes), alarming(g.Causes[overload], bad), mean, longest})
 	}
 	if len(rows) > 0 {
 		v.line()
-		v.table([]string{"group", ">fell back to TCP", ">failed", ">by overload", ">mean failure, any cause", ">longest"}, rows)
+		v.table([]string{"group", ">fell back to TCP", ">failed on size", ">failed by overload", ">for, on average", ">at most"}, rows)
 	}
 }

@@ -135,11 +135,14 @@ func (v reportView) limits() {
 			rows = append(rows, []any{p.Step, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.UsersAllowed, decisionCell(p.Decision)})
 		}
 	}
-	if len(rows) > 0 {
+	switch p := v.Phases[0]; {
+	case len(rows) > 0:
 		v.heading("Against the plan's limit")
 		v.table([]string{"step", "measured at", ">users failing", ">users unknown", ">users allowed", "decision"}, rows)
-	} else if p := v.Phases[0]; p.Complete && p.Limit == nil && slices.ContainsFunc(v.Phases, func(p report.Phase) bool { return p.Fails > 0 }) {
-		v.line(faint("  For a go or no-go, give the plan a line such as  limits: {users_failing: 0.5%, after: 72h}"))
+	case p.Complete && p.Limit == nil:
+		v.line(faint("  Every phase is undecided until the plan has  limits: {users_failing: 0.5%, after: 72h}"))
+	case p.Complete:
+		v.line(faint("  A go allows " + display.Plural(p.Limit.UsersAllowed, "user") + " to be failing or unknown when the limit is measured."))
 	}
 }
 
@@ -153,7 +156,8 @@ func (v reportView) failures() {
 			shown = top(v, causes, causesInOverview)
 		}
 		for _, cause := range shown {
-			rows = append(rows, append(lead, cause, p.Causes[cause], p.UsersByCause[cause], p.MainGroup(cause)))
+			rows = append(rows, append(lead, cause, p.Causes[cause], p.UsersByCause[cause],
+				display.Duration(p.Durations[cause].Seconds/p.Causes[cause]), p.MainGroup(cause)))
 			lead = []any{"", "", ""}
 		}
 		if rest := causes[len(shown):]; len(rest) > 0 {
@@ -161,12 +165,12 @@ func (v reportView) failures() {
 			for _, cause := range rest {
 				resolvers, users = resolvers+p.Causes[cause], users+p.UsersByCause[cause]
 			}
-			rows = append(rows, append(lead, faint(display.Plural(len(rest), "other cause")), resolvers, users, ""))
+			rows = append(rows, append(lead, faint(display.Plural(len(rest), "other cause")), resolvers, users, "", ""))
 		}
 	}
 	if len(rows) > 0 {
 		v.heading("Who fails, and why")
-		v.table([]string{"step", ">new", ">at its end", "cause", ">resolvers", ">users", "mostly in"}, rows)
+		v.table([]string{"step", ">new", ">at its end", "cause", ">resolvers", ">users", ">mean time", "mostly in"}, rows)
 	}
 }
 

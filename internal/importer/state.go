@@ -76,7 +76,7 @@ func splitArgument(argument string) (id, path string) {
 		}
 	}
 	name := filepath.Base(argument)
-	if folder := filepath.Base(filepath.Dir(argument)); slices.Contains(stockNames, name) && strings.Trim(folder, "./") != "" {
+	if folder := filepath.Base(filepath.Dir(argument)); slices.Contains(stockNames, strings.ToLower(name)) && strings.Trim(folder, "./") != "" {
 		return folder, argument
 	}
 	return cmp.Or(strings.TrimSuffix(name, filepath.Ext(name)), name), argument
@@ -98,7 +98,7 @@ func readAnchorFile(path string) (*anchorFile, error) {
 		cause := fault.From(err)
 		return nil, cause.At(path, cause.Line)
 	}
-	if file.software == "" && filepath.Ext(path) == ".keys" {
+	if file.software == "" && strings.EqualFold(filepath.Ext(path), ".keys") {
 		file.software = "knot"
 	}
 	return file, nil

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -94,8 +95,14 @@ func (r *reader) read(source Source) error {
 	if err != nil {
 		return input.Unreadable(source.Name, err)
 	}
+	if jsonInventory.Match(data) {
+		return fault.BadInputf("this looks like an inventory, which is not read from one JSON document").At(source.Name, 1).
+			WithFix("put each resolver's object on a line of its own, in a file whose name ends in .jsonl")
+	}
 	return r.readGroups(source.Name, data)
 }
+
+var jsonInventory = regexp.MustCompile(`^\s*(\[\s*\{|\{\s*"id")`)
 
 // finish writes the manifest and the chunks.
 func (r *reader) finish() error {

@@ -161,6 +161,7 @@ func TestBadInputNamesFileLineAndFix(t *testing.T) {
 		`i.csv: the inventory has no rows`:                                           rows("id,users\n"),
 		`i.jsonl:3: the line is not one whole JSON object`:                           lines("{\"id\": \"x\"}\n\n{\"id\": \"y\", \"us"),
 		`i.jsonl:1: "ID" is given twice`:                                             lines(`{"id": "x", "ID": "y"}`),
+		`i.json:1: this looks like an inventory`:                                     {"i.json", `[{"id": "x"}]`},
 		`i.jsonl:1: expected fewer levels of brackets`:                               lines(`{"id": ` + strings.Repeat("[", 100) + "}"),
 	} {
 		pop, err := combine(files...)
