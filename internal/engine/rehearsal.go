@@ -28,8 +28,11 @@ type Rehearsal struct {
 	guess   load.Congestion
 	encoded []byte
 	// suspected is where the bounds have failed so far.
-	suspected   load.Spans
+	suspected load.Spans
+	// last is the latest settlement, unsettled the work for those after it, and better what they have found.
 	last        *settlement
+	unsettled   [][]wrongSecond
+	better      load.Cutoffs
 	settlements int
 	// Under the present cut-offs: judged is the pass with verdicts, and busy the seconds above the thresholds.
 	judged     *findings
@@ -160,13 +163,6 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	default:
 		r.next = nil
 	}
-}
-
-// adopt takes a settlement's cut-offs as the new guess, and orders its test.
-func (r *Rehearsal) adopt(watched load.Spans, settled load.Cutoffs) {
-	r.guess.Cutoffs = r.guess.Cutoffs.Replace(watched, settled)
-	r.settlements++
-	r.testGuess(true)
 }
 
 func (r *Rehearsal) testGuess(judge bool) {

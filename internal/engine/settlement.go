@@ -16,27 +16,47 @@ const (
 	mostCutoffBytes  = 64 << 10
 )
 
-// settlement leads the rounds that find better cut-offs. It need not find the right ones: the next pass tests them.
+// patientSettlements is how many settlements may take short cuts. The later ones gather everything in one place.
+const patientSettlements = 4
+
+// settlement leads the rounds that find better cut-offs for some wrong seconds.
+// It need not find the right ones: the next pass tests them.
 type settlement struct {
 	*rationer
 	wrong []wrongSecond
-	// contested holds the moments still to come at which a lane was overloaded under the old cut-offs.
+	// contested holds the moments at which a lane was overloaded under the old cut-offs.
 	contested []model.Moment
 	steps     int
-	// split is set if a gathering may cut time into segments.
-	split bool
 }
 
-// settle orders a settlement's first round.
+// settle orders the settlements that the wrong seconds call for. Starved lanes and storms are taken apart.
 func (r *Rehearsal) settle(wrong []wrongSecond) {
-	watched := r.chooseWatch(wrong)
-	s := &settlement{rationer: newRationer(r.job.world, watched), wrong: wrong, split: r.last == nil || 2*len(wrong) <= len(r.last.wrong)}
+	perLane := make([]int, r.job.world.Lanes())
+	for _, x := range wrong {
+		perLane[x.lane]++
+	}
+	var starved, stormy []wrongSecond
+	for _, x := range wrong {
+		if perLane[x.lane] > mostKnownMoments || r.settlements >= patientSettlements {
+			starved = append(starved, x)
+		} else {
+			stormy = append(stormy, x)
+		}
+	}
+	r.better, r.unsettled = r.guess.Cutoffs, slices.DeleteFunc([][]wrongSecond{starved, stormy}, func(w []wrongSecond) bool { return len(w) == 0 })
+	r.beginSettlement()
+}
+
+func (r *Rehearsal) beginSettlement() {
+	wrong, tired := r.unsettled[0], r.last != nil && r.last.steps >= mostSteps
+	s := &settlement{rationer: newRationer(r.job.world, r.chooseWatch(wrong)), wrong: wrong}
+	r.last, r.unsettled = s, r.unsettled[1:]
 	for _, x := range wrong {
 		s.contested = append(s.contested, x.lane.Moment(x.second))
 	}
 	for lane, cutoffs := range r.guess.Cutoffs {
 		for _, cutoff := range cutoffs {
-			if inside, _ := root.Within(watched[lane], int64(cutoff.Second)); inside {
+			if inside, _ := root.Within(s.watched[lane], int64(cutoff.Second)); inside && len(s.contested) <= mostSteps {
 				s.contested = append(s.contested, model.Lane(lane).Moment(int64(cutoff.Second)))
 			}
 		}
@@ -44,13 +64,24 @@ func (r *Rehearsal) settle(wrong []wrongSecond) {
 	slices.Sort(s.contested)
 	s.contested = slices.Compact(s.contested)
 
-	brief := len(s.contested) <= mostKnownMoments && len(r.encoded) <= mostCutoffBytes && (r.last == nil || r.last.steps < mostSteps)
-	r.last = s
-	if brief && r.job.Shards() >= r.job.leastShardsInStep {
+	// Every step carries all cut-offs, so many of them make each one slow.
+	brief := len(s.contested) <= mostKnownMoments && len(r.encoded) <= mostCutoffBytes
+	if brief && !tired && r.job.Shards() >= r.job.leastShardsInStep {
 		r.orderStep(s.contested[0], false)
 	} else {
-		r.order(orders{Units: r.job.Shards(), Watched: watched, RollCall: true})
+		r.order(orders{Units: r.job.Shards(), Watched: s.watched, RollCall: true})
 	}
+}
+
+// adopt takes what a settlement found. After the last, it orders the test of the new guess.
+func (r *Rehearsal) adopt(watched load.Spans, settled load.Cutoffs) {
+	if r.better = r.better.Replace(watched, settled); len(r.unsettled) > 0 {
+		r.beginSettlement()
+		return
+	}
+	r.guess.Cutoffs = r.better
+	r.settlements++
+	r.testGuess(true)
 }
 
 func (r *Rehearsal) orderStep(open model.Moment, forecast bool) {
@@ -128,33 +159,43 @@ func (s *settlement) nextContested(open model.Moment, found *stepFindings) model
 	return next
 }
 
-// acceptRollCall cuts the watched time into segments with about the same number of wrong seconds.
 func (r *Rehearsal) acceptRollCall(involved map[int]load.Members) {
-	// Each segment starts every resolver anew, which costs about as much as this many attempts.
-	const attemptsPerStart, mostSegments = 20, 64
-	s := r.last
-	var resolvers, attempts int64
+	var resolvers int
 	byShard := make([]load.Members, r.job.Shards())
 	for shard, members := range involved {
-		byShard[shard] = members
-		resolvers += int64(members.Len())
-	}
-	for _, x := range s.wrong {
-		attempts += x.attempts
-	}
-	count := 1
-	if s.split {
-		count = int(min(max(attempts/(attemptsPerStart*resolvers+1), 1), mostSegments))
+		byShard[shard], resolvers = members, resolvers+members.Len()
 	}
 	var segments []root.Span
-	rest := s.watched.Hull()
-	for i := 1; i < count; i++ {
-		if cut := s.contested[i*len(s.contested)/count].Second(); cut > rest.From+runUp {
+	rest := r.last.watched.Hull()
+	for _, cut := range r.chooseCuts(resolvers) {
+		if cut > rest.From+runUp {
 			segments, rest.From = append(segments, root.Span{From: rest.From, To: cut}), cut
 		}
 	}
 	segments = append(segments, rest)
-	r.order(orders{Units: len(segments), Watched: s.watched, Gather: &gatherOrders{byShard, segments}})
+	r.order(orders{Units: len(segments), Watched: r.last.watched, Gather: &gatherOrders{byShard, segments}})
+}
+
+// chooseCuts returns where a gathering's segments start. The first attempt
+// shares the work evenly. Later ones cut only after a lull, where that attempt was right.
+func (r *Rehearsal) chooseCuts(resolvers int) (cuts []int64) {
+	const mostSegments, lull = 32, 2 * 24 * 3600
+	if r.settlements >= patientSettlements {
+		return nil
+	}
+	seconds := make([]int64, len(r.last.wrong))
+	for i, x := range r.last.wrong {
+		seconds[i] = x.second
+	}
+	slices.Sort(seconds)
+	// Each segment starts every resolver anew, so it must have enough to do.
+	least := max(len(seconds)/mostSegments, resolvers/2, 1)
+	for i := least; i < len(seconds); i++ {
+		if r.settlements == 0 || seconds[i]-seconds[i-1] > lull {
+			cuts, i = append(cuts, seconds[i]), i+least
+		}
+	}
+	return cuts
 }
 
 func (r *Rehearsal) acceptGathering(settled map[int][]byte) error {
