@@ -92,7 +92,7 @@ func (r *Rehearsal) weight() float64 {
 
 func (r *Rehearsal) order(o orders) {
 	o.Cutoffs = r.encoded
-	r.next = &Task{o}
+	r.next = newTask(o)
 }
 
 func (r *Rehearsal) orderPass(survey load.Survey, judge, proven bool) {

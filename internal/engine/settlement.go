@@ -93,7 +93,7 @@ func (r *Rehearsal) orderStep(open model.Moment, forecast bool) {
 
 // acceptStep decides the open moment, and picks the next at which a lane may be overloaded.
 func (r *Rehearsal) acceptStep(done *stepOrders, found *stepFindings) {
-	s, stirred := r.last, found.Stirring
+	s, stirred := r.last, found.Stirring > 0
 	for lane, draws := range found.Draws {
 		if !done.Forecast && s.decide(model.Lane(lane), done.Open.Second(), draws) {
 			stirred = true

@@ -20,8 +20,8 @@ type stepOrders struct {
 type stepFindings struct {
 	// Draws holds each lane's attempts at the open moment. The sure losers may be left out.
 	Draws [][]uint32
-	// Stirring is set if a shaken resolver has an attempt there, and NextShaken is the first later one, or zero.
-	Stirring   bool
+	// Stirring counts the shaken resolvers with an attempt there, and NextShaken is the first later one, or zero.
+	Stirring   int64
 	NextShaken model.Moment
 	Forecast   map[model.Moment]int64
 }
@@ -30,7 +30,7 @@ func (f *stepFindings) add(other *stepFindings) {
 	for lane, draws := range other.Draws {
 		f.Draws[lane] = append(f.Draws[lane], draws...)
 	}
-	f.Stirring = f.Stirring || other.Stirring
+	f.Stirring += other.Stirring
 	f.noteShaken(other.NextShaken)
 	for moment, n := range other.Forecast {
 		f.expect(moment, n)
@@ -142,7 +142,9 @@ func (s *stepper) report(m *member) {
 		for _, attempt := range s.attempts {
 			s.found.Draws[attempt.Lane] = append(s.found.Draws[attempt.Lane], attempt.Draw)
 		}
-		s.found.Stirring = s.found.Stirring || m.shaken
+		if m.shaken {
+			s.found.Stirring++
+		}
 	case m.shaken:
 		s.found.noteShaken(m.due)
 	case m.moved && s.orders.Step.Forecast:

@@ -2,12 +2,12 @@ package engine
 
 import (
 	"bytes"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/report"
@@ -17,7 +17,15 @@ import (
 type Cutoffs = []byte
 
 // Task is one round of a rehearsal. It must be computed exactly once for each of its Shards.
-type Task struct{ orders orders }
+type Task struct {
+	orders orders
+	// encoded is kept because one task goes to many workers.
+	encoded func() ([]byte, error)
+}
+
+func newTask(o orders) *Task {
+	return &Task{orders: o, encoded: sync.OnceValues(func() ([]byte, error) { return encode(nil, &o) })}
+}
 
 // orders is a task's content. Exactly one of Pass, RollCall, Gather, Step and Keep is set.
 type orders struct {
@@ -37,12 +45,6 @@ type orders struct {
 // Shards returns the positions for which the task must be computed.
 func (t *Task) Shards() Range { return Range{To: t.orders.Units} }
 
-// MarshalBinary encodes the task for a worker of the same Version.
-func (t *Task) MarshalBinary() ([]byte, error) { return encode(&t.orders) }
-
-// UnmarshalBinary reads what MarshalBinary wrote.
-func (t *Task) UnmarshalBinary(data []byte) error { return decode(data, &t.orders) }
-
 // Result is a task's answer for some positions.
 type Result struct{ findings findings }
 
@@ -59,15 +61,6 @@ type findings struct {
 	Settled map[int][]byte
 	Step    stepFindings
 }
-
-// MarshalBinary encodes the result for a coordinator of the same Version.
-func (r *Result) MarshalBinary() ([]byte, error) {
-	r.findings.Reading.Compact()
-	return encode(&r.findings)
-}
-
-// UnmarshalBinary reads what MarshalBinary wrote.
-func (r *Result) UnmarshalBinary(data []byte) error { return decode(data, &r.findings) }
 
 // ErrOverlap is returned for an attempt to count a position twice.
 var ErrOverlap = errors.New("two results cover the same shard")
@@ -122,14 +115,6 @@ func (r *Result) Conflicts(other *Result) bool {
 		(!maps.EqualFunc(f.Hashes, o.Hashes, slices.Equal) || !reflect.DeepEqual(f.Tallies, o.Tallies) ||
 			!slices.EqualFunc(f.Audit, o.Audit, slices.Equal) || !maps.EqualFunc(f.Settled, o.Settled, bytes.Equal))
 }
-
-func encode(value any) ([]byte, error) {
-	var buffer bytes.Buffer
-	err := gob.NewEncoder(&buffer).Encode(value)
-	return buffer.Bytes(), err
-}
-
-func decode(data []byte, value any) error { return gob.NewDecoder(bytes.NewReader(data)).Decode(value) }
 
 // String names the round, for logs.
 func (t *Task) String() string {

@@ -39,7 +39,7 @@ func (r *Rehearsal) chooseWatch(wrong []wrongSecond) load.Spans {
 	const (
 		firstAftermath = 3600 // in which the dropped come back; it grows with each settlement
 		chronic        = 32   // separate overloads, from which a lane is watched throughout
-		spill          = 2    // a lane feels an overload elsewhere that is half its capacity
+		spill          = 2    // a lane feels an overload elsewhere that is half its capacity, but UDP seldom feels TCP's
 	)
 	w := r.job.world
 	aftermath := int64(firstAftermath) << min(3*r.settlements, 30)
@@ -48,7 +48,7 @@ func (r *Rehearsal) chooseWatch(wrong []wrongSecond) load.Spans {
 		first = min(first, x.second)
 		span := root.Span{From: x.second, To: min(x.second+aftermath, w.End)}
 		for lane := range model.Lane(w.Lanes()) {
-			if capacity := w.Capacity(lane); lane == x.lane || capacity > 0 && capacity < spill*x.attempts {
+			if capacity := w.Capacity(lane); lane == x.lane || capacity > 0 && capacity < spill*x.attempts && lane.Transport() >= x.lane.Transport() {
 				wider[lane] = load.Extend(wider[lane], span)
 			}
 		}

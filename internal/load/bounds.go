@@ -8,7 +8,7 @@ import (
 
 // Bounds prove a lane's load low without counting its seconds.
 //
-// Time is cut into windows of about three days. Two series of one period can
+// Time is cut into windows of about six days. Two series of one period can
 // meet only if they are at the same point of it, so each period has a row of
 // columns in each window, and a series counts in one column of every window that
 // it touches. That takes two writes, however long the series is: one where it
@@ -16,7 +16,7 @@ import (
 // time. No second has more attempts than that column and the fullest column
 // of each period together.
 const (
-	windowBits   = 18
+	windowBits   = 19
 	leastColumns = 64
 	mostColumns  = 1 << 13
 )
