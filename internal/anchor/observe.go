@@ -87,6 +87,10 @@ func (s *Store) learn(published root.Keys, now int64) {
 		s.Missing &^= expired
 	}
 
+	if s.profile.UnrevokedRestartsTimer {
+		s.unrevoked = s.Revoked & published
+		s.stamp(s.unrevoked, now)
+	}
 	s.Revoked &^= s.older(s.Revoked, now, s.profile.RemoveHoldDown)
 }
 

@@ -4,7 +4,7 @@
 //
 //   - If Observe reports no change, observing the same keys and signers again
 //     reports none either, at any time before NextDeadline.
-//   - All that such an observation may still do is restart a pending key's
+//   - All that such an observation may still do is restart a pending or revoked key's
 //     hold-down, and only if TimersMove. So at most the last of a series needs to be made.
 //
 // Times are seconds as the resolver's own clock counts them.
@@ -25,6 +25,8 @@ type Store struct {
 	supported root.Keys
 	// since holds when each key entered state AddPend, Missing or Revoked.
 	since [root.MaxKeys]int32
+	// unrevoked holds the revoked keys whose timer the last verified set started again.
+	unrevoked root.Keys
 }
 
 // States is the part of a Store that does not hold times. Two of them can be compared.
@@ -111,7 +113,7 @@ func (s *Store) HoldDownEnd(now int64) int64 {
 // TimersMove reports whether an observation that changes no state can still move a hold-down or a probe.
 func (s *Store) TimersMove() bool {
 	p := s.profile
-	return s.Pending != 0 && (p.KeepsAbsentPending || p.UnverifiedResetsTimers || p.WakesAtHoldDown)
+	return s.unrevoked != 0 || s.Pending != 0 && (p.KeepsAbsentPending || p.UnverifiedResetsTimers || p.WakesAtHoldDown)
 }
 
 // NextDeadline returns the first time after now at which any timer runs out, or root.Never.

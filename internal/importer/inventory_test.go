@@ -99,6 +99,8 @@ func TestAnchorFiles(t *testing.T) {
 			strings.ReplaceAll(unboundOld, "OLD", "OTHER"), state("unbound", "new old")},
 		"unbound that has not noticed": {unboundTop + unboundOld,
 			importer.Row{"software": "unbound", "updates": "opaque", "candidates": eitherCandidate, "anchors": "old", "learned": "old"}},
+		"unbound with a stale signature": {unboundTop + ". RRSIG DNSKEY 15 0 3600 20090101000000 20080101000000 1 . $OLDKEY\n" +
+			unboundOld + strings.ReplaceAll(unboundOld, "OLD", "NEW"), state("unbound", "new old")},
 		"unbound with all revoked": {"; autotrust trust anchor file\n;;REVOKED\n",
 			importer.Row{"software": "unbound", "updates": "automatic", "anchors": "none", "learned": "none"}},
 		"bind in hold-down":     {bindZoneTop + bindOld + bindNew + "\t\t; trust pending: Sun\n", state("bind", inHoldDown)},

@@ -71,7 +71,7 @@ func parseUnbound(text string) (*anchorFile, error) {
 	file := &anchorFile{software: "unbound", updates: "automatic", stored: true, saved: unixTime(unboundQueried.FindStringSubmatch(text))}
 	file.blank = !strings.Contains(text, ";;REVOKED")
 	for i, line := range strings.Split(text, "\n") {
-		if line = strings.TrimSpace(line); line == "" || line[0] == ';' {
+		if line = strings.TrimSpace(line); line == "" || line[0] == ';' || slices.Contains(strings.Fields(line), "RRSIG") {
 			continue
 		}
 		file.blank = false

@@ -51,7 +51,8 @@ func (r *Resolver) diagnose(wanted root.Keys, era int, by int64) verdict.Cause {
 	switch published := w.publishedSince(wanted, era); {
 	case by-published < r.profile.AddHoldDown:
 		return verdict.ShortOverlap
-	case r.blame.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly:
+	case r.blame.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly,
+		r.life.frozen != nil && r.profile.LearnsOnlyWhatItWrites:
 		return verdict.ReadOnlyState
 	case r.blame.forgotten&wanted != 0:
 		return verdict.LostState

@@ -63,6 +63,7 @@ func unbound() *Profile {
 	p.PromotesUnverified = true
 	p.DropsUnpublishedDS = true
 	p.KeepsMissingFor = 366 * day
+	p.UnrevokedRestartsTimer = true
 	p.InstallsReseed = false
 	p.WhenReadOnly = Exits
 	p.ProbeJitterPPB = tenth

@@ -30,6 +30,7 @@ type Profile struct {
 
 	// Revocation.
 	RevocationNeedsOtherSigner bool
+	UnrevokedRestartsTimer     bool
 	StaticDropsRevoked         bool
 	WhenAllRevoked             RevokedRule
 	FloodWhenRevoked           int64

@@ -85,6 +85,8 @@ var settings = []Setting{
 
 	{"revocation_needs_other_signer", "A revocation counts only in a set that another anchor verifies.",
 		func(p *Profile) value { return flag{&p.RevocationNeedsOtherSigner} }},
+	{"unrevoked_restarts_timer", "A revoked key seen again without its revoke bit starts its remove hold-down again.",
+		func(p *Profile) value { return flag{&p.UnrevokedRestartsTimer} }},
 	{"static_drops_revoked", "A static anchor is dropped, until the next restart, when it is seen revoked.",
 		func(p *Profile) value { return flag{&p.StaticDropsRevoked} }},
 	{"when_all_revoked", "What it does once every tracked anchor is revoked.",
