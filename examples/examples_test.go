@@ -19,6 +19,11 @@ func rehearse(t *testing.T, planFile, populationFile string) map[string]report.P
 	if err != nil {
 		t.Fatal(err)
 	}
+	return rehearsePlan(t, p, populationFile)
+}
+
+func rehearsePlan(t *testing.T, p *plan.Plan, populationFile string) map[string]report.Phase {
+	t.Helper()
 	pop, err := population.Read(populationFile)
 	if err != nil {
 		t.Fatal(err)
