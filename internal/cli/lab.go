@@ -71,7 +71,7 @@ With no plan and no run, it generates hard scenarios of its own.`,
 	}
 	cmd.MarkFlagsMutuallyExclusive("run", "population")
 	cmd.MarkFlagsMutuallyExclusive("run", "seed")
-	cmd.AddCommand(a.labServeCommand(&f))
+	cmd.AddCommand(a.labServeCommand(&f), a.labStormCommand(&f))
 	return cmd
 }
 

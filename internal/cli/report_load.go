@@ -49,7 +49,7 @@ func (v reportView) load(phase report.Phase) {
 	v.heading("Load on the root in " + phase.Step + ", in attempts a second")
 	var rows [][]any
 	for _, site := range phase.Sites {
-		rows = append(rows, []any{site.Name, peakCell(site.UDP), capacityCell(site.UDP), peakCell(site.TCP), capacityCell(site.TCP),
+		rows = append(rows, []any{site.Name, peakCell(site.UDP), capacityCell(site.UDP.Capacity), peakCell(site.TCP), capacityCell(site.TCP.Capacity),
 			site.UDP.Dropped + site.TCP.Dropped, overloadCell(max(site.UDP.OverloadedSeconds, site.TCP.OverloadedSeconds))})
 	}
 	v.table([]string{"site", ">UDP peak", ">capacity", ">TCP peak", ">capacity", ">dropped", "overloaded"}, rows)
@@ -113,11 +113,11 @@ func peakCell(load report.Load) any {
 	return load.Peak
 }
 
-func capacityCell(load report.Load) any {
-	if load.Capacity == nil {
+func capacityCell(capacity *int64) any {
+	if capacity == nil {
 		return "no limit"
 	}
-	return *load.Capacity
+	return *capacity
 }
 
 // strainedGroups shows who fell back to TCP, who could not, and whom overload failed for how long.

@@ -24,12 +24,18 @@ func Rig(t *testing.T) *rig.Rig {
 	if err == nil {
 		err = r.Require(everything)
 	}
+	Need(t, err)
+	return r
+}
+
+// Need skips the test if looking for a real program gave an error, or fails it where they are required.
+func Need(t *testing.T, err error) {
+	t.Helper()
 	switch {
 	case err == nil:
 	case os.Getenv("ROLLCALL_LAB_REQUIRED") != "":
-		t.Fatalf("the real resolvers are required here: %v", err)
+		t.Fatalf("the real programs are required here: %v", err)
 	default:
-		t.Skipf("this test runs real resolvers; set ROLLCALL_LAB_PROGRAMS to where they are unpacked: %v", err)
+		t.Skipf("this test runs real programs; set ROLLCALL_LAB_PROGRAMS to where they are unpacked: %v", err)
 	}
-	return r
 }
