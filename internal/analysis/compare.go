@@ -58,8 +58,11 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 			c.diff.Skipped = append(c.diff.Skipped, step)
 			continue
 		}
-		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{Step: step, Transitions: []*Transition{}, Examples: []Change{}})
-		if c.before.Population == c.after.Population && c.before.Phases[earlier].Seal.Digest == c.after.Phases[later].Seal.Digest {
+		was, is := c.before.Phases[earlier].Seal, c.after.Phases[later].Seal
+		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{
+			Step: step, DecisionBefore: was.Decision, DecisionAfter: is.Decision, Transitions: []*Transition{}, Examples: []Change{},
+		})
+		if c.before.Population == c.after.Population && was.Digest == is.Digest {
 			continue
 		}
 		var pair phasePair

@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/export"
 	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/report"
 )
 
 // The kinds of change. Changed is any change to or from unknown.
@@ -42,7 +43,11 @@ type Diff struct {
 
 // A PhaseDiff counts the resolvers of both runs whose verdict differs in one phase.
 type PhaseDiff struct {
-	Step        string        `json:"step"`
+	Step string `json:"step"`
+	// DecisionBefore and DecisionAfter are the phase's standing against each plan's limits.
+	DecisionBefore report.Decision `json:"decision_before"`
+	DecisionAfter  report.Decision `json:"decision_after"`
+
 	Changed     Tally         `json:"changed"`
 	Repaired    Tally         `json:"repaired"`
 	Broken      Tally         `json:"broken"`

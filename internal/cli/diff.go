@@ -118,6 +118,9 @@ func drawDiff(s *screen, diff *analysis.Diff, otherSeed bool) {
 	var rows [][]any
 	var changed int64
 	for _, p := range diff.Phases {
+		if p.DecisionBefore != p.DecisionAfter {
+			s.line("The decision on "+p.Step+" changes from ", decisionCell(p.DecisionBefore), " to ", decisionCell(p.DecisionAfter), ".")
+		}
 		changed += p.Changed.Resolvers
 		rows = append(rows, []any{p.Step, alarming(p.Repaired.Resolvers, good), p.Repaired.Users,
 			alarming(p.Broken.Resolvers, bad), p.Broken.Users, p.Changed.Resolvers - p.Repaired.Resolvers - p.Broken.Resolvers})

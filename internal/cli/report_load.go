@@ -35,6 +35,23 @@ func failedOnSize(causes map[string]int64) int64 {
 	return causes[verdict.ResponseTooLarge.String()] + causes[verdict.FragmentsLost.String()]
 }
 
+// phasesWithLoad returns the phases whose load is worth its room. Where no site has a capacity, only the highest peak is.
+func (v reportView) phasesWithLoad() []report.Phase {
+	if v.detailed {
+		return v.Phases
+	}
+	phases := slices.DeleteFunc(slices.Clone(v.Phases), func(p report.Phase) bool { return !underStrain(p) })
+	limited := func(site report.Site) bool { return site.UDP.Capacity != nil || site.TCP.Capacity != nil }
+	if len(phases) == 0 || slices.ContainsFunc(phases[0].Sites, limited) {
+		return phases
+	}
+	return []report.Phase{slices.MaxFunc(phases, func(a, b report.Phase) int { return byPeak(busiestSite(a), busiestSite(b)) })}
+}
+
+func busiestSite(phase report.Phase) report.Site { return slices.MaxFunc(phase.Sites, byPeak) }
+
+func byPeak(a, b report.Site) int { return cmp.Compare(a.UDP.Peak+a.TCP.Peak, b.UDP.Peak+b.TCP.Peak) }
+
 // underStrain reports whether a phase has a storm or an overloaded site.
 func underStrain(phase report.Phase) bool {
 	return slices.ContainsFunc(phase.Sites, func(site report.Site) bool {
@@ -57,7 +74,7 @@ func (v reportView) load(phase report.Phase) {
 		v.line(faint("  ~ is a mean rate, where no single second was counted above it."))
 	}
 	v.steadyLoad(phase.Sites)
-	v.bursts(slices.MaxFunc(phase.Sites, func(a, b report.Site) int { return cmp.Compare(a.UDP.Peak+a.TCP.Peak, b.UDP.Peak+b.TCP.Peak) }))
+	v.bursts(busiestSite(phase))
 	v.strainedGroups(phase)
 }
 

@@ -42,10 +42,8 @@ func (v reportView) draw() {
 	}
 	v.remedies()
 	v.responses()
-	for _, phase := range v.Phases {
-		if v.detailed || underStrain(phase) {
-			v.load(phase)
-		}
+	for _, phase := range v.phasesWithLoad() {
+		v.load(phase)
 	}
 }
 

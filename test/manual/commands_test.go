@@ -67,7 +67,7 @@ func TestEveryCommandIsWellFormed(t *testing.T) {
 // A command may be refused only because a plan's limit is not met.
 const prologue = `set -e
 trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
-checked() { "$@" 2>stderr || { [ $? = 3 ] && grep -q 'limit is not met' stderr; } || { cat stderr; false; }; }
+checked() { "$@" >/dev/null 2>stderr || { [ $? = 3 ] && grep -q 'limit is not met' stderr; } || { cat stderr; false; }; }
 `
 
 // TestPagesRun runs a page's commands in order. Its archive in testdata holds
@@ -78,14 +78,19 @@ func TestPagesRun(t *testing.T) {
 		if errors.Is(err, fs.ErrNotExist) {
 			t.Skip("the page has no scene")
 		}
-		dir := t.TempDir()
 		if err != nil {
 			t.Fatal(err)
 		}
+		for _, tool := range []string{"curl", "jq"} {
+			if _, err := exec.LookPath(tool); err != nil && strings.Contains(strings.Join(p.commands(), " "), tool+" ") {
+				t.Skip(err)
+			}
+		}
+		dir := t.TempDir()
 		if err := errors.Join(txtar.Write(scene, dir), os.CopyFS(dir+"/examples", os.DirFS(repository+"/examples"))); err != nil {
 			t.Fatal(err)
 		}
-		script := prologue + string(scene.Comment) + "set -v\n"
+		script := prologue + "{\n" + string(scene.Comment) + ":; } >/dev/null\nset -v\n"
 		for _, text := range slices.DeleteFunc(p.commands(), elsewhere.MatchString) {
 			if strings.HasPrefix(text, "rollcall ") && !strings.HasSuffix(text, "&") {
 				text = "checked " + text
