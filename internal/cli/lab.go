@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/input"
 	"halvard.example/rollcall/internal/lab"
@@ -95,9 +96,10 @@ func (a *app) runLab(cmd *cobra.Command, args []string, f *labFlags) error {
 	if err != nil {
 		return err
 	}
+	a.notef("Trying %s for real.", display.Plural(len(cases), "resolver"))
 	var done atomic.Int64
 	f.options.Done = func() {
-		if n := int(done.Add(1)); n%100 == 0 {
+		if n := int(done.Add(1)); n%max(len(cases)/10, 5) == 0 {
 			a.notef("Tried %d of %d.", n, len(cases))
 		}
 	}

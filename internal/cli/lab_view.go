@@ -47,8 +47,8 @@ func drawLabResult(s *screen, result lab.Result) {
 		}
 	}
 	s.table([]string{"phase", "agree", "model", "real"}, rows)
-	if len(result.Omitted) > 0 {
-		s.textf("  The lab does not reproduce: %s.", strings.Join(result.Omitted, ", "))
+	for _, caveat := range result.Caveats {
+		s.textf("  %s", caveat)
 	}
 }
 

@@ -21,8 +21,8 @@ type Result struct {
 	// Tolerance is the most seconds by which the two may differ on when a failure starts.
 	Tolerance int64   `json:"tolerance_seconds"`
 	Phases    []Phase `json:"phases"`
-	// Omitted names what the model simulated for this resolver and the lab did not reproduce.
-	Omitted []string `json:"omitted,omitempty"`
+	// Caveats says where the lab and the model are known not to be doing the same thing for this resolver.
+	Caveats []string `json:"caveats,omitempty"`
 	// Error says why the real program could not be taken through the plan. That counts as disagreement.
 	Error string `json:"error,omitempty"`
 }
@@ -71,7 +71,7 @@ func (c *Case) result() Result {
 	last := len(programs) - 1
 	return Result{
 		Name: c.Name, Software: programs[last], Caches: programs[:last],
-		Tolerance: c.tolerance(), Phases: []Phase{}, Omitted: c.omitted(),
+		Tolerance: c.tolerance(), Phases: []Phase{}, Caveats: c.caveats(),
 	}
 }
 
@@ -176,19 +176,3 @@ func (c *Case) tolerance() int64 {
 	return tolerance
 }
 
-func (c *Case) omitted() (omitted []string) {
-	note := func(what string, applies func(rig.Link) bool) {
-		if slices.ContainsFunc(c.Chain, applies) {
-			omitted = append(omitted, what)
-		}
-	}
-	note("packet loss", func(l rig.Link) bool { return l.LossPPB > 0 })
-	note("strict forwarding", func(l rig.Link) bool { return l.Strict != l.Profile.Strict })
-	note("forward_first", func(l rig.Link) bool { return l.ForwardFirst && l.Program != "unbound" && l.Program != "bind" })
-	note("fragments lost below a cache", func(l rig.Link) bool { return !l.Fragments && l.Upstream != population.None })
-	note("resolved's buffer size", func(l rig.Link) bool { return l.Program == "resolved" && (!l.TCP || !l.Fragments) })
-	if slices.ContainsFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.Overload }) {
-		omitted = append(omitted, "overload")
-	}
-	return omitted
-}

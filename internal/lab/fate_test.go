@@ -50,12 +50,16 @@ func (f fate) unvalidatedBy(days int64) fate {
 	return f
 }
 
-// check allows each moment to be out by the plan's TTL, within which a resolver notices a change.
+// matches allows each moment to be out by the plan's TTL, within which a resolver notices a change.
+func (f fate) matches(got fate) bool {
+	near := func(want, got int64) bool { return got > want-day && got <= want+2*day }
+	return slices.EqualFunc(f.failures, got.failures, func(w, g root.Span) bool { return near(w.From, g.From) && near(w.To, g.To) }) &&
+		f.down == got.down && (f.unvalidatedFrom == 0) == (got.unvalidatedFrom == 0) && got.unvalidatedFrom <= f.unvalidatedFrom
+}
+
 func (f fate) check(t *testing.T, got fate) {
 	t.Helper()
-	near := func(want, got int64) bool { return got > want-day && got <= want+2*day }
-	if !slices.EqualFunc(f.failures, got.failures, func(w, g root.Span) bool { return near(w.From, g.From) && near(w.To, g.To) }) ||
-		f.down != got.down || f.unvalidatedFrom > 0 && (got.unvalidatedFrom == 0 || got.unvalidatedFrom > f.unvalidatedFrom) {
+	if !f.matches(got) {
 		t.Errorf("it %v; want: it %v", got, f)
 	}
 }
@@ -106,8 +110,8 @@ func (s situation) caseFor(t *testing.T, software string) Case {
 name: known
 start: 2027-01-01
 end: 130d
-zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, inception_offset: 0s, zsk: {` + rsa2048 + `}}
-keys: {K1: {` + rsa2048 + `}, K2: {` + rsa2048 + `}}
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: ` + cmp.Or(s.resignEvery, "10d") + `, inception_offset: 0s, zsk: {` + rsa2048 + `}}
+keys: {K1: {` + rsa2048 + `}, K2: {` + cmp.Or(s.newKey, rsa2048) + `}}
 initial: {publish: [K1], sign: [K1]}
 steps:
 `}

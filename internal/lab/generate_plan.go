@@ -17,6 +17,7 @@ var rollovers = [][]step{
 	{switchToK2, revokeK1, removeK1},
 	{switchToK2, revokeK1, removeK1},
 	{switchToK2, removeK1},
+	{{"shorten", "dnskey_ttl: 6h", 5, 20}, {"switch", "sign: [K2]", 5, 50}, revokeK1},
 	{{"sign-with-both", "sign: [K1, K2]", 5, 30}, {"switch", "sign: [K2]", 5, 40}, revokeK1, removeK1},
 	{{"withdraw", "remove: [K2]", 5, 40}, {"republish", "publish: [K2]", 3, 15}, switchToK2, revokeK1},
 	{switchToK2, {"back-out", "sign: [K1]", 3, 20}, {"switch-again", "sign: [K2]", 5, 45}, revokeK1},

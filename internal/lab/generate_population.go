@@ -57,7 +57,11 @@ func (g *generator) subject(f *group, software string) {
 }
 
 func (g *generator) cache(f *group) {
-	g.software(f, pick(g.dice, "unbound", "unbound", "bind", "bind", "knot", "powerdns"), 35)
+	g.software(f, pick(g.dice, "unbound", "unbound", "bind", "bind", "knot", "knot", "powerdns"), 35)
+	if g.percent(20) {
+		f.set("state", "lost")
+	}
+	f.list("restarts", g.restarts(g.IntN(2)))
 	if g.percent(25) {
 		f.list("offline", g.outages(1, 10*day))
 	}
@@ -105,13 +109,16 @@ func (g *generator) downtime(f *group) {
 		}
 	}
 	f.list("offline", g.outages(pick(g.dice, 0, 0, 1, 1, 2), 60*day))
-	var restarts []string
-	for range g.IntN(4) {
+	f.list("restarts", g.restarts(g.IntN(4)))
+}
+
+func (g *generator) restarts(count int) (restarts []string) {
+	for range count {
 		if at, ok := g.book(0, g.end); ok {
 			restarts = append(restarts, fmt.Sprintf("{at: %s}", duration(at)))
 		}
 	}
-	f.list("restarts", restarts)
+	return restarts
 }
 
 func (g *generator) outages(count int, longest int64) (outages []string) {

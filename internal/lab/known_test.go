@@ -30,9 +30,11 @@ func allSix(f fate) fates {
 // A situation is one resolver under one plan, and what each program is known to do in it.
 type situation struct {
 	name string
-	// steps replaces the base plan's, resolver holds the subject's fields, and cache those of its upstream.
-	steps, resolver, cache string
-	want                   fates
+	// resolver holds the subject's fields, and cache those of its upstream.
+	resolver, cache string
+	// These replace parts of the base plan.
+	steps, newKey, resignEvery string
+	want                       fates
 }
 
 var situations = []situation{
@@ -64,7 +66,7 @@ var situations = []situation{
 		steps: baseSteps + ", {id: withdraw, at: 25d, remove: [K2]}, {id: republish, at: 35d, publish: [K2]}",
 		want:  three(failsFrom(60).until(65), failsFrom(60), failsFrom(60)),
 	},
-	{name: "TCP refused", resolver: "tcp: false", want: three(failsFrom(80).until(120), failsFrom(81).until(120), failsFrom(80).until(120))},
+	{name: "TCP refused", resolver: "tcp: false", want: three(tooLarge, failsFrom(81).until(120), tooLarge)},
 	{name: "state read-only from the start", resolver: "state: read-only, restarts: [{at: 50d}]", want: allThree(downFrom(0))},
 	{
 		name: "state read-only from day 5", resolver: "state: read-only, read_only_from: 5d, restarts: [{at: 50d}]",
@@ -89,7 +91,7 @@ var situations = []situation{
 	},
 	{
 		name: "first started after the switch, then given K2 by a package", resolver: "born: 65d, installs: [{at: 70d, anchors: [K1, K2]}]",
-		want: three(failsFrom(65), failsFrom(65).until(70), failsFrom(65)),
+		want: three(failsFrom(65).unvalidatedBy(120), failsFrom(65).until(70), failsFrom(65)),
 	},
 	{
 		name: "shipped with K2's digest early, and restarted", resolver: "anchors: [K1, K2], anchor_form: ds, born: 1d, restarts: [{at: 15d}]",
@@ -109,10 +111,56 @@ var situations = []situation{
 		steps: publish + "," + switchOver, cache: "software: bind, offline: [{at: 20d, for: 5d}]",
 		want: three(failsFrom(20).until(25), failsFrom(20).until(25), failsFrom(20)),
 	},
+	{name: "K2 signs from day 43", steps: publish + ", {id: switch, at: 43d, sign: [K2]}", want: allThree(validates)},
+	{
+		name: "K2 signs from day 38, and it is restarted on day 50", resolver: "restarts: [{at: 50d}]",
+		steps: publish + ", {id: switch, at: 38d, sign: [K2]}", want: three(failsFrom(38).until(40), failsFrom(38), failsFrom(38)),
+	},
+	{
+		name: "stuck on K1, then given K2 by a package", resolver: "offline: [{at: 5d, for: 60d}], installs: [{at: 70d, anchors: [K1, K2]}]",
+		steps: publish + "," + switchOver, want: allThree(failsFrom(65)),
+	},
+	{
+		name: "stuck on K1, and restarted after its revocation", resolver: "offline: [{at: 5d, for: 60d}], restarts: [{at: 90d}]",
+		want: three(failsFrom(65).unvalidatedBy(120), failsFrom(65).unvalidatedBy(120), failsFrom(65)),
+	},
+	{
+		name: "sees K2 withdrawn, and is off until after the switch", resolver: "offline: [{at: 30d, for: 40d}]",
+		steps: publish + ", {id: withdraw, at: 25d, remove: [K2]}, {id: republish, at: 35d, publish: [K2]}," + switchOver,
+		want:  three(failsFrom(70), validates, failsFrom(70)),
+	},
+	{
+		name: "sees K2 once, and is off until after the switch", resolver: "offline: [{at: 5d, for: 10d}, {at: 15d2h, for: 50d}]",
+		steps: publish + "," + switchOver, want: three(failsFrom(65), validates, failsFrom(65)),
+	},
+	{
+		name: "clock 12 hours behind signatures that are always new", resolver: "anchors: [K1, K2], clock_offset: -12h", resignEvery: "6h",
+		want: fates{"unbound": validates, "bind": failsFrom(0), "knot": failsFrom(0), "powerdns": failsFrom(0), "dnsmasq": failsFrom(0), "resolved": failsFrom(0)},
+	},
+	{name: "TCP refused, static anchors", resolver: "tcp: false, anchors: [K1, K2]", want: fates{"powerdns": tooLarge, "dnsmasq": tooLarge}},
+	{
+		name: "fragments lost", resolver: "anchors: [K1, K2], edns: 4096, fragments: false", newKey: rsa3072,
+		want: fates{"unbound": validates, "bind": validates, "knot": validates, "dnsmasq": validates, "powerdns": tooLarge, "resolved": tooLarge},
+	},
+	{name: "a large buffer and no TCP, behind Unbound", resolver: largeBuffer, cache: "software: unbound", want: fates{"unbound": validates}},
+	{name: "a large buffer and no TCP, behind BIND", resolver: largeBuffer, cache: "software: bind", want: fates{"bind": tooLarge}},
+	{name: "a large buffer and no TCP, behind Knot", resolver: largeBuffer, cache: "software: knot", want: fates{"bind": tooLarge}},
+	{
+		name: "a large buffer and no TCP, behind PowerDNS", resolver: largeBuffer, cache: "software: powerdns, anchors: [K1, K2]",
+		want: fates{"bind": tooLarge},
+	},
+	{name: "behind a PowerDNS stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: powerdns", want: fates{"bind": validates}},
 }
 
+const largeBuffer = "edns: 4096, tcp: false"
+
+// tooLarge is the fate of a resolver that cannot fetch the key set while it holds the revoked key.
+var tooLarge = failsFrom(80).until(120)
+
 // Only dnsmasq forwards without the CD bit, so only it needs its cache to validate.
-var pastStuckCache = fates{"unbound": validates, "bind": validates, "knot": validates, "dnsmasq": failsFrom(60)}
+var pastStuckCache = fates{
+	"unbound": validates, "bind": validates, "knot": validates, "powerdns": validates, "resolved": validates, "dnsmasq": failsFrom(60),
+}
 
 func TestModelInKnownSituations(t *testing.T) {
 	eachSituation(t, func(t *testing.T, c Case, want fate) {

@@ -85,7 +85,9 @@ func (r *Resolver) learnEarlierKeys(set *root.KeySet, fetched, probeCycle int64)
 	keys, born := r.env.World.Keys, r.behaviour.Born
 	atBirth := *set
 	for i := range keys {
-		if keys[i].PublishedSince > born {
+		// An image of unknown age is taken to be no older than the published keys that it holds.
+		inImage := born == root.Always && r.store.Trusted&(1<<i) != 0
+		if keys[i].PublishedSince > born && !inImage {
 			atBirth.Published &^= 1 << i
 		}
 	}

@@ -159,11 +159,16 @@ func (r *Resolver) askUpstream(a *asker, now int64, got *reply) {
 		a.hit(verdict.PacketLoss)
 	case offer.Down || r.life.stranded:
 		a.hit(verdict.UpstreamDown)
-	case offer.Set == noSet || offer.Bogus && r.profile.NeedsValidUpstream:
+	case offer.Set == noSet || offer.Bogus && !r.disablesChecking():
 		a.hit(verdict.UpstreamFailing)
 	case r.carry(a, r.env.World.Sets[offer.Set].Bytes, min(r.behaviour.EDNS, int(offer.MaxReply))) != undelivered:
 		*got = reply{set: offer.Set, inherited: true, expires: offer.Expires, outlook: offer.Outlook}
 	}
+}
+
+// disablesChecking reports whether it forwards with the CD bit, and so gets a set that its cache cannot validate.
+func (r *Resolver) disablesChecking() bool {
+	return !r.profile.NeedsValidUpstream && (!r.store.Off || !r.profile.DropsCDWhenOff)
 }
 
 // obstacle returns what keeps an attempt from reaching its lane, and until when that stays so.

@@ -74,6 +74,7 @@ func unbound() *Profile {
 	p.RetryWhenFailing = 5
 	p.SkewPPB, p.MinSkew, p.MaxSkew, p.SkewAtExpiry = tenth, hour, day, true
 	p.Tries = 5
+	p.DropsCDWhenOff = true
 	p.ShrinksOnTimeout = true
 	return p
 }

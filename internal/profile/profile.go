@@ -57,6 +57,7 @@ type Profile struct {
 	SkewAtExpiry       bool
 	Strict             bool
 	NeedsValidUpstream bool
+	DropsCDWhenOff     bool
 
 	// Transport.
 	EDNS             int

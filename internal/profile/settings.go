@@ -139,6 +139,8 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.Strict} }},
 	{"needs_valid_upstream", "It forwards without the CD bit, so a failing cache answers it with errors.",
 		func(p *Profile) value { return flag{&p.NeedsValidUpstream} }},
+	{"drops_cd_when_off", "It forwards without the CD bit once it has stopped validating.",
+		func(p *Profile) value { return flag{&p.DropsCDWhenOff} }},
 
 	{"edns", "Its UDP buffer in bytes.",
 		func(p *Profile) value { return number{&p.EDNS, 512, 65535} }},

@@ -12,7 +12,7 @@ import (
 	"halvard.example/rollcall/internal/root"
 )
 
-// rootAddresses are the root's addresses. They all serve the same.
+// rootAddresses all serve the same. There are several because Knot, if its TCP is refused, gives up for good on a lone one.
 var rootAddresses = []netip.Addr{
 	netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("127.0.1.2"), netip.MustParseAddr("127.0.1.3"),
 }
