@@ -13,12 +13,12 @@ import (
 	"halvard.example/rollcall/internal/verdict"
 )
 
-// smallPlan serves 864 bytes, then 1,139 from publish, and 1,425 from revoke.
+// smallPlan serves 864 bytes, then 1,139 from publish, 1,425 from revoke, and 1,700 from standby.
 const smallPlan = `
 start: 2027-01-01
 end: 140d
 zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
-keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}, K3: {algorithm: RSASHA256}}
 initial: {publish: [K1], sign: [K1]}
 sites:
   - {name: good, share: 100%}
@@ -30,6 +30,7 @@ steps:
   - {id: publish, at: 10d, publish: [K2]}
   - {id: switch, at: 60d, sign: [K2]}
   - {id: revoke, at: 100d, revoke: [K1]}
+  - {id: standby, at: 130d, publish: [K3]}
 limits: {users_failing: 10%, after: 72h}
 `
 
@@ -42,8 +43,8 @@ const caches = `
 `
 
 // Each case is worked out from RFC 5011: a probe every day, a hold-down of 30 days, a TTL of
-// two days, and three tries in six seconds. It gives the phases baseline, publish, switch and
-// revoke as "ok", "risk", or a cause with "@" before its first moment, where that is not drawn.
+// two days, and three tries in six seconds. It gives the phases baseline, publish, switch, revoke and
+// perhaps standby as "ok", "risk", or a cause with "@" before its first moment, where that is not drawn.
 var fieldCases = []struct{ why, fields, want string }{
 	{"nothing disturbs it", "state: kept", "ok ok ok ok"},
 	{"restarts with state do no harm", "restarts: [{every: 1d}]", "ok ok ok ok"},
@@ -81,7 +82,8 @@ var fieldCases = []struct{ why, fields, want string }{
 	{"it just fits", "tcp: false, edns: 1425", "ok ok ok ok"},
 	{"it is a byte too large", "tcp: false, edns: 1424", "ok ok ok response-too-large"},
 	{"a small buffer with TCP", "edns: 512", "ok ok ok ok"},
-	{"1,425 bytes are not fragmented", "edns: 4096, fragments: false", "ok ok ok ok"},
+	{"only the largest set is fragmented", "edns: 4096, fragments: false", "ok ok ok ok fragments-lost"},
+	{"a modest buffer takes it over TCP instead", "edns: 1232, fragments: false", "ok ok ok ok ok"},
 	{"every packet is lost", "loss: 100%, restarts: [{at: 0d}]", "packet-loss@6s packet-loss@10d packet-loss@60d packet-loss@100d"},
 
 	{"it inherits the TTL of its cache's fetch on day 19", "upstream: resting", "ok upstream-down@21d6s ok ok"},

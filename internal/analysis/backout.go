@@ -153,7 +153,7 @@ func branchInstead(ctx context.Context, svc service.Service, run *records.Run, p
 	}
 	inputs := sha256.Sum256(fmt.Append(document, run.Name, run.Inputs))
 	branch, err := svc.Branch(ctx, service.BranchRequest{
-		Run: run.Name, At: at, Name: fmt.Sprintf("%s-%x", label, inputs[:5]), Plan: document, Rehearse: true,
+		Run: run.Name, At: at, Name: fmt.Sprintf("%s-%x", label, inputs[:5]), Plan: document, Rehearse: true, Background: true,
 	})
 	if err != nil {
 		return nil, err

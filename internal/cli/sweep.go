@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"halvard.example/rollcall/internal/export"
 	"halvard.example/rollcall/internal/fault"
@@ -71,6 +72,7 @@ func (o *sweepOptions) addFlags(cmd *cobra.Command) {
 	flags.SortFlags = false
 	flags.StringArrayVar(&o.populationFiles, "population", nil, populationHelp)
 	flags.Var(parsed(&o.runner.Seeds, sweep.ParseSeeds).or("1"), "seeds", "the `SEEDS`, such as 1..5 or 1,7,42")
+	flags.AddFlag(&pflag.Flag{Name: "seed", Value: flags.Lookup("seeds").Value, Hidden: true}) // as rehearse spells it
 	flags.Var(repeated(&o.grid.Dates, sweep.ParseAxis), "at", "try these dates for a step: `STEP=VALUES`")
 	flags.Var(repeated(&o.grid.Fields, sweep.ParseAxis), "vary", "try these values for a field: `PATH=VALUES`")
 	flags.BoolVar(&o.grid.MoveLater, "move-later", false, "move the later steps and the end along (the default in a search)")
