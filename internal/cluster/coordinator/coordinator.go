@@ -101,21 +101,26 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	}
 	ticker := time.NewTicker(dispatch.TickEvery)
 	defer ticker.Stop()
+	var pace pacer
 	for tick := 0; ; tick++ {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			c.tick(ctx, tick)
+			c.tick(ctx, tick, pace.counts(time.Now()))
 		}
 	}
 }
 
-func (c *Coordinator) tick(ctx context.Context, tick int) {
+func (c *Coordinator) tick(ctx context.Context, tick int, counts bool) {
 	c.changePool(func() {
-		c.checkMembers(tick)
+		c.checkMembers(tick, counts)
 		c.reportProgress()
-		c.pool.Tick()
+		if counts {
+			c.pool.Tick()
+		}
 	})
-	c.changeMachine(ctx, func() { c.machine.Tick(c.pool.Threads(false)) })
+	if counts {
+		c.changeMachine(ctx, func() { c.machine.Tick(c.pool.Threads(false)) })
+	}
 }

@@ -17,8 +17,8 @@ import (
 const (
 	// remembered is how long a worker that has gone is still listed, as down.
 	remembered = 10 * time.Minute
-	// A coordinator with more than restAbove members lets its workers rest after restAfter ticks without a round.
-	restAbove = 32
+	// A coordinator with more than crowd members lets its workers rest after restAfter ticks without a round.
+	crowd     = 32
 	restAfter = 40
 )
 
@@ -72,7 +72,7 @@ func (c *Coordinator) join(m *member, status *link.Status) {
 	m.id = c.pool.Join(usableThreads(status), m.peer)
 	c.members[m.id] = m
 	c.update(m, status)
-	m.link.Send(link.Message{Rest: c.resting && !m.peer})
+	m.link.Send(c.heartbeat(m))
 }
 
 func usableThreads(status *link.Status) int {
@@ -145,40 +145,44 @@ func (c *Coordinator) sendBlob(ctx context.Context, l *link.Link, hash string) {
 	l.Send(link.Message{Blob: blob})
 }
 
-// checkMembers sends the heartbeats that are due and notes who has been heard. The lock is held.
-func (c *Coordinator) checkMembers(tick int) {
+// checkMembers sends the heartbeats that are due and notes who has been heard.
+// Silence grows only in a tick that counts. The lock is held.
+func (c *Coordinator) checkMembers(tick int, counts bool) {
 	if c.idle++; len(c.rounds) > 0 {
 		c.idle = 0
 	}
-	rest := c.idle > restAfter && len(c.members) > restAbove
+	wasResting := c.resting
+	c.resting = c.idle > restAfter && c.crowded()
 	for _, m := range c.members {
-		resting := rest && !m.peer
-		if rest != c.resting {
-			m.link.Send(link.Message{Rest: resting})
+		beat, slower := c.heartbeat(m), 1
+		if beat.Rest {
+			slower = link.RestFactor
 		}
-		// Adding the id spreads the heartbeats over the ticks.
-		switch own := tick + int(m.id); {
-		case !resting:
-			c.check(m, own, false)
-		case own%link.RestFactor == 0:
-			c.check(m, own/link.RestFactor, true)
+		own := tick + int(m.id) // spreads the members over the ticks
+		if own%(slower*link.BeatTicks) == 0 || c.resting != wasResting {
+			m.link.Send(beat)
 		}
-		if m.silent == 0 || resting && m.silent < dispatch.Silence {
+		if m.link.Heard() {
+			m.silent = 0
+			c.hear(m)
+		} else if counts && own%slower == 0 {
+			c.missed(m)
+		}
+		if beat.Rest && m.silent < dispatch.Silence {
 			c.hear(m)
 		}
 	}
-	c.resting = rest
 	maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return time.Since(d.at) > remembered })
 }
 
-func (c *Coordinator) check(m *member, tick int, resting bool) {
-	if tick%link.BeatTicks == 0 {
-		m.link.Send(link.Message{Rest: resting})
-	}
-	if m.silent++; m.link.Heard() {
-		m.silent = 0
-	}
-	switch m.silent {
+func (c *Coordinator) crowded() bool { return len(c.members) > crowd }
+
+func (c *Coordinator) heartbeat(m *member) link.Message {
+	return link.Message{Rest: c.resting && !m.peer, Crowded: c.crowded()}
+}
+
+func (c *Coordinator) missed(m *member) {
+	switch m.silent++; m.silent {
 	case dispatch.Silence:
 		c.log.Warn("a node has fallen silent", "peer", m.status.Name)
 	case link.DeadTicks:

@@ -51,6 +51,9 @@ func (a Attendant) Attend(ctx context.Context, l *Link) error {
 			return err
 		}
 		s.pace(m.Rest)
+		if m.Crowded {
+			s.crowded.Store(true)
+		}
 		switch {
 		case m.Assign != nil:
 			s.start(ctx, m.Assign)
@@ -67,6 +70,7 @@ type session struct {
 	link    *Link
 	beats   *time.Ticker
 	resting bool
+	crowded atomic.Bool
 
 	mu       sync.Mutex
 	attempts map[dispatch.Ticket]*attempt
@@ -120,7 +124,7 @@ func (s *session) end(ticket dispatch.Ticket) {
 
 // keepAlive counts beats rather than reading the clock, so that waking from a stall is not taken for silence.
 func (s *session) keepAlive(ctx context.Context) error {
-	for silent := 0; silent < s.Patience; {
+	for silent := 0; silent < s.Patience || s.crowded.Load() && silent < DeadTicks; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

@@ -32,10 +32,13 @@ func (dial Dialer) Reach(ctx context.Context, addresses []string, first int, fai
 	complainAt := time.Now().Add(lastDialTimeout)
 	for {
 		for i := range addresses {
-			at := (first + i) % len(addresses)
+			at, began := (first+i)%len(addresses), time.Now()
 			l, err := dial.Open(ctx, addresses[at], timeout)
 			if err == nil {
 				return l, at, nil
+			}
+			if time.Since(began) >= timeout {
+				timeout = min(2*timeout, lastDialTimeout)
 			}
 			if failed != nil && time.Now().After(complainAt) {
 				failed(err)
@@ -45,7 +48,7 @@ func (dial Dialer) Reach(ctx context.Context, addresses []string, first int, fai
 		if !Sleep(ctx, pause) {
 			return nil, 0, ctx.Err()
 		}
-		timeout, pause = min(2*timeout, lastDialTimeout), min(2*pause, lastRedialPause)
+		pause = min(2*pause, lastRedialPause)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-// Message has one field set, except that a heartbeat may have none, or both Status and Begun.
+// Message has one field set, except for heartbeats: Status and Begun going up, Rest and Crowded going down.
 type Message struct {
 	// To a coordinator, from a worker or from a peer that relays for it.
 	Status *Status
@@ -19,7 +19,10 @@ type Message struct {
 	Begun  map[dispatch.Ticket]int // shards of each assignment under way
 
 	// From a coordinator.
-	Rest     bool // until the next message without it, ticks are RestFactor times as long
+	Rest bool // until the next message without it, ticks are RestFactor times as long
+	// Crowded asks for the utmost patience from now on. A crowd that leaves a busy
+	// coordinator all at once overloads the next one with handshakes.
+	Crowded  bool
 	Assign   *Assign
 	Cancel   dispatch.Ticket
 	Blob     *Blob

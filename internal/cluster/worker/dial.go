@@ -16,6 +16,8 @@ import (
 const (
 	// homesick is how often a worker that had to move looks for its own coordinator.
 	homesick = 5 * time.Second
+	// settled is how long a stay must last to show that its coordinator was well.
+	settled = 3 * time.Second
 	// shortestStay keeps a worker that is turned away from redialling in a tight loop.
 	shortestStay = 100 * time.Millisecond
 )
@@ -32,7 +34,7 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 	addresses = slices.SortedFunc(slices.Values(addresses), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
 	})
-	for next := 0; ; {
+	for next, patience := 0, dispatch.Silence; ; {
 		l, at, err := dial.Reach(ctx, addresses, next, func(err error) {
 			w.log.Warn("cannot reach any coordinator; still trying", "error", err)
 		})
@@ -40,13 +42,19 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 			return nil // Only the end of ctx stops Reach.
 		}
 		began := time.Now()
-		next = w.stay(ctx, l, addresses, at, dial)
+		next, err = w.stay(ctx, l, addresses, at, dial, patience)
+		// One coordinator after another falling silent means that they are busy, not dead.
+		if errors.Is(err, link.ErrSilent) && time.Since(began) < settled {
+			patience = min(2*patience, link.DeadTicks)
+		} else {
+			patience = dispatch.Silence
+		}
 		link.Sleep(ctx, shortestStay-time.Since(began))
 	}
 }
 
-// stay serves one coordinator, and returns which to try next.
-func (w *Worker) stay(ctx context.Context, l *link.Link, addresses []string, at int, dial link.Dialer) (next int) {
+// stay serves one coordinator, and returns which to try next and why.
+func (w *Worker) stay(ctx context.Context, l *link.Link, addresses []string, at int, dial link.Dialer, patience int) (next int, err error) {
 	visit, leave := context.WithCancel(ctx)
 	defer leave()
 	if at != 0 {
@@ -55,17 +63,16 @@ func (w *Worker) stay(ctx context.Context, l *link.Link, addresses []string, at 
 			leave()
 		}()
 	}
-	patience := dispatch.Silence
 	if len(addresses) == 1 {
 		patience = link.DeadTicks
 	}
 	w.log.Info("serving a coordinator", "address", addresses[at])
-	err := w.serve(visit, l, patience)
+	err = w.serve(visit, l, patience)
 	if visit.Err() != nil {
-		return 0
+		return 0, nil
 	}
 	w.log.Warn("lost the coordinator", "address", addresses[at], "error", err)
-	return at + 1
+	return at + 1, err
 }
 
 // awaitHome returns once the worker's first choice answers between rehearsals.

@@ -1,0 +1,28 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+)
+
+func TestTimeSlowsAfterAStallAndRecovers(t *testing.T) {
+	var p pacer
+	now := time.Unix(0, 0)
+	counted := func(ticks int) (n int) {
+		for range ticks {
+			if now = now.Add(dispatch.TickEvery); p.counts(now) {
+				n++
+			}
+		}
+		return n
+	}
+	before := counted(20)
+	now = now.Add(time.Minute)
+	stalled := counted(20)
+	counted(160)
+	if later := counted(20); before != 20 || stalled > 4 || later != 20 {
+		t.Errorf("of 20 ticks, %d counted before a stall, %d just after and %d ten seconds later", before, stalled, later)
+	}
+}
