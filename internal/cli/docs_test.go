@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -85,8 +86,10 @@ func writeFlags(page *strings.Builder, flags *pflag.FlagSet) {
 	}
 	flags.VisitAll(func(f *pflag.Flag) {
 		value, usage := pflag.UnquoteUsage(f)
-		switch f.DefValue {
-		case "", "0", "0s", "false", "[]":
+		switch {
+		case slices.Contains([]string{"", "0", "0s", "false", "[]"}, f.DefValue):
+		case f.Name == "parallel" && value == "int": // lab's, which would differ between machines
+			usage += " (default: by the number of cores)"
 		default:
 			usage += fmt.Sprintf(" (default: `%s`)", f.DefValue)
 		}
