@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -60,9 +61,9 @@ With no plan and no run, it generates hard scenarios of its own.`,
 	flags.StringSliceVar(&f.scenarios, "scenario", nil, "generate only these `NAMES`, such as knot-17")
 	flags.IntVar(&f.count, "count", 10, "scenarios for each program, or resolvers in the sample")
 	flags.Uint64Var(&f.seed, "seed", 1, "seed of the scenarios, or of the population")
-	flags.StringVar(&f.programs, "programs", os.Getenv("ROLLCALL_LAB_PROGRAMS"),
+	flags.StringVar(&f.programs, "programs", "",
 		"use the packages unpacked in `DIR`, not installed ones (default $ROLLCALL_LAB_PROGRAMS)")
-	flags.IntVar(&f.options.Parallel, "parallel", runtime.GOMAXPROCS(0), "resolvers to try at once")
+	flags.IntVar(&f.options.Parallel, "parallel", 0, "resolvers to try at once (default: one for each core)")
 	flags.StringVar(&f.options.Keep, "keep", "", "save each resolver's log, and a scenario's files, in `DIR`")
 	cmd.PersistentFlags().StringVar(&f.keys, "keys", "", "keep the throwaway keys in `DIR` (default: in your cache folder)")
 	for _, generating := range []string{"software", "scenario"} {
@@ -75,6 +76,8 @@ With no plan and no run, it generates hard scenarios of its own.`,
 	cmd.AddCommand(a.labServeCommand(&f), a.labStormCommand(&f))
 	return cmd
 }
+
+func (f *labFlags) unpacked() string { return cmp.Or(f.programs, os.Getenv("ROLLCALL_LAB_PROGRAMS")) }
 
 func (f *labFlags) keyring() (zone.Keyring, error) {
 	if f.keys == "" {
@@ -92,7 +95,8 @@ func (a *app) runLab(cmd *cobra.Command, args []string, f *labFlags) error {
 	if err != nil {
 		return err
 	}
-	bench, err := rig.New(cmd.Context(), f.programs, keyring)
+	f.options.Parallel = cmp.Or(f.options.Parallel, runtime.GOMAXPROCS(0))
+	bench, err := rig.New(cmd.Context(), f.unpacked(), keyring)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -56,7 +55,7 @@ seconds as real queries, and prints the model's prediction beside what happened.
 	flags.StringVar(&options.Site, "site", "", "take the storm at this `SITE` (default: the worst)")
 	flags.IntVar(&options.Seconds, "seconds", 15, "replay at most this many seconds")
 	flags.IntVar(&options.Processes, "processes", 1, "let NSD answer with this many processes")
-	flags.StringVar(&f.programs, "programs", os.Getenv("ROLLCALL_LAB_PROGRAMS"),
+	flags.StringVar(&f.programs, "programs", "",
 		"use the NSD unpacked in `DIR`, not an installed one (default $ROLLCALL_LAB_PROGRAMS)")
 	cmd.MarkFlagsMutuallyExclusive("run", "population")
 	cmd.MarkFlagsMutuallyExclusive("run", "seed")
@@ -73,7 +72,7 @@ func (f *labFlags) prepareStorm(args []string, options *storm.Options) (err erro
 	case options.Processes < 1 || options.Processes > storm.MaxProcesses:
 		return fault.BadInputf("--processes is %d", options.Processes).WithFix("use 1 to %d", storm.MaxProcesses)
 	}
-	if options.Program, err = storm.FindProgram(f.programs); err != nil {
+	if options.Program, err = storm.FindProgram(f.unpacked()); err != nil {
 		return err
 	}
 	options.Keyring, err = f.keyring()
@@ -161,7 +160,7 @@ func drawReplay(s *screen, r *storm.Result) {
 	s.line()
 	s.textf("  %s UDP answers were truncated, and sent their client to TCP.", display.Count(total.Truncated))
 	if r.GeneratorLimited {
-		s.textf("  The load generator was a limit, so these answers do not show what the server can do. "+
+		s.textf("  The load generator was a limit, so the replay was not the whole storm. "+
 			"It left %s unsent. Try an idle machine with more cores, or a smaller --site.",
 			display.Plural(total.UDP.Unsent+total.TCP.Unsent, "attempt"))
 	}
