@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 
@@ -86,10 +85,8 @@ func writeFlags(page *strings.Builder, flags *pflag.FlagSet) {
 	}
 	flags.VisitAll(func(f *pflag.Flag) {
 		value, usage := pflag.UnquoteUsage(f)
-		switch {
-		case slices.Contains([]string{"", "0", "0s", "false", "[]"}, f.DefValue):
-		case f.Name == "parallel" && value == "int": // lab's, which would differ between machines
-			usage += " (default: by the number of cores)"
+		switch f.DefValue {
+		case "", "0", "0s", "false", "[]":
 		default:
 			usage += fmt.Sprintf(" (default: `%s`)", f.DefValue)
 		}
