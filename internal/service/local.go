@@ -66,6 +66,7 @@ func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress,
 	defer cancel()
 	answer := make(chan float64, 1)
 	go func() {
+		defer close(answer)
 		if fraction, err := l.compute.Progress(asking, name); err == nil {
 			answer <- fraction
 		}
@@ -78,7 +79,7 @@ func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress,
 	progress := Progress{Run: run}
 	if run.Complete() {
 		progress.Fraction = 1
-	} else if len(answer) > 0 {
+	} else if len(answer) > 0 || after == 0 { // A first look has no earlier fraction to go on showing.
 		progress.Fraction = min(<-answer, almostDone)
 	}
 	return progress, nil
