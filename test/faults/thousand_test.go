@@ -45,10 +45,16 @@ func TestManyWorkers(t *testing.T) {
 		done <- operator.Command(ctx, record.Call{Kind: record.Rehearse, Run: run, Phase: last, Inputs: record.Inputs{Seed: *seedFlag}})
 	}()
 	random := rand.New(rand.NewPCG(*seedFlag, 0))
+	leadersKilled := 0
 	for kill := range killsPerRehearsal {
 		// Each kill comes later in the work than the last, which begins again after it.
 		fraction := awaitFraction(ctx, t, member, run, (float64(kill)+0.2+0.8*random.Float64())/(killsPerRehearsal+1))
-		t.Logf("%.1f s: at %.0f%%, killed %v", time.Since(session.Start).Seconds(), 100*fraction, b.killCoordinators(ctx, t, member, random))
+		killed, leaders := b.killCoordinators(ctx, t, member, random)
+		t.Logf("%.1f s: at %.0f%%, killed %v, of which %d led", time.Since(session.Start).Seconds(), 100*fraction, killed, leaders)
+		leadersKilled += leaders
+	}
+	if leadersKilled == 0 {
+		t.Error("no coordinator was killed while it led")
 	}
 	if answer := <-done; answer.Outcome != record.Done || len(answer.Report.Phases) != last+1 {
 		t.Fatalf("the rehearsal did not reach its end: %v", answer)
@@ -116,15 +122,18 @@ func awaitFraction(ctx context.Context, t *testing.T, member *clients.Member, ru
 }
 
 // killCoordinators kills the one that leads, and a third of the others, which pass results on to it.
-func (b *bench) killCoordinators(ctx context.Context, t *testing.T, member *clients.Member, random *rand.Rand) (killed []string) {
+func (b *bench) killCoordinators(ctx context.Context, t *testing.T, member *clients.Member, random *rand.Rand) (killed []string, leaders int) {
 	t.Helper()
 	for _, node := range rig.Status(ctx, b.binary, member.File) {
 		if node.Role == "coordinator" && node.Up && node.PID > 0 && (node.Leader || random.IntN(3) == 0) {
 			if err := syscall.Kill(node.PID, syscall.SIGKILL); err != nil {
 				t.Error(err)
 			}
-			killed = append(killed, fmt.Sprintf("%s (leader: %t)", node.Name, node.Leader))
+			killed = append(killed, node.Name)
+			if node.Leader {
+				leaders++
+			}
 		}
 	}
-	return killed
+	return killed, leaders
 }
