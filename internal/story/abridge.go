@@ -15,7 +15,10 @@ type Passage struct {
 func Abridge(events []Event) []Passage {
 	var passages []Passage
 	for len(events) > 0 {
-		length := 1 + slices.IndexFunc(append(slices.Clip(events[1:]), Event{Kind: Step}), func(e Event) bool { return e.Kind == Step })
+		length := 1
+		for length < len(events) && events[length].Kind != Step {
+			length++
+		}
 		phase := events[:length]
 		failure := slices.IndexFunc(phase, func(e Event) bool { return e.Kind == Failure })
 		for i, event := range phase {

@@ -98,6 +98,33 @@ func TestARestlessResolverKeepsItsFailureAndItsRecovery(t *testing.T) {
 	}
 }
 
+// Both resolvers trust K2 at the switch, and lose it ten days later.
+func TestTheRemedyHoldsForAKeyThatIsLostAfterTheSwitch(t *testing.T) {
+	for _, c := range []struct{ fields, remedy, remedied string }{
+		{
+			"state: lost, restarts: [{at: 70d}]",
+			"Put K2 in its image before 2027-03-02.",
+			"state: lost, restarts: [{at: 70d}], installs: [{at: 59d, anchors: [K1, K2]}]",
+		},
+		{
+			"updates: package, anchors: [K1, K2], installs: [{at: 70d, anchors: [K1]}]",
+			"Put K2 in the image that is installed on 2027-03-12.",
+			"updates: package, anchors: [K1, K2], installs: [{at: 70d, anchors: [K1, K2]}]",
+		},
+	} {
+		tell := func(fields string) *story.Story {
+			group := "groups: [{name: one, count: 1, " + fields + "}]"
+			return textbook(t, must(population.Parse("one.yaml", []byte(group)))(t))[0]
+		}
+		if got := tell(c.fields).Remedies; len(got) == 0 || got[0] != c.remedy {
+			t.Errorf("with %s the remedies are %q, want %q first", c.fields, got, c.remedy)
+		}
+		if got := tell(c.remedied).Summary; got != "It validates in every phase." {
+			t.Errorf("with %s: %s", c.remedied, got)
+		}
+	}
+}
+
 func TestStoriesAgreeWithTheRecords(t *testing.T) {
 	for seed := range uint64(6) {
 		p, pop := populationtest.New(seed).Load(t)

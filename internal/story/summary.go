@@ -8,7 +8,6 @@ import (
 	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/input"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
 	"halvard.example/rollcall/internal/verdict"
 )
 
@@ -62,44 +61,4 @@ func (s Setting) summarise(records []verdict.Record) string {
 		return fmt.Sprintf("No phase shows it failing, but its verdict is unknown in phase %s. %s", s.World.Phases[i].Step, records[i].Cause.Meaning())
 	}
 	return "It validates in every phase."
-}
-
-// remedies lists what would have prevented each kind of trouble, the most concrete first.
-func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record) []string {
-	remedies := []string{}
-	add := func(text string) { remedies = appendNew(remedies, text) }
-	var told root.Keys
-	for phase, r := range records {
-		span := s.World.Phases[phase]
-		if set := s.World.Sets[s.World.SetAt(r.FirstFailure)]; lacksKey(r.Cause) && set.Signers&^set.Revoked&^told != 0 {
-			told |= set.Signers
-			add(fmt.Sprintf("Give it %s as an anchor before %s.",
-				s.keys(set.Signers&^set.Revoked), s.date(span.From)))
-		}
-		if r.Cause != verdict.NoCause && (r.Cause != verdict.Offline || !drawn.Opaque && phase == len(records)-1) {
-			add(r.Cause.Remedy())
-		}
-	}
-	if last := records[len(records)-1]; last.AtRisk() {
-		add(fmt.Sprintf("Give it %s as an anchor before the switch.", s.keys(s.World.Phases[len(records)-1].NextSigners)))
-		add(last.Risk.Remedy())
-	}
-	return remedies
-}
-
-// appendNew appends those of the texts that say something new.
-func appendNew(list []string, texts ...string) []string {
-	for _, text := range texts {
-		if text != "" && !slices.Contains(list, text) {
-			list = append(list, text)
-		}
-	}
-	return list
-}
-
-// lacksKey reports whether a cause says why a resolver does not hold the signing key.
-func lacksKey(cause verdict.Cause) bool {
-	return slices.Contains([]verdict.Cause{
-		verdict.LostState, verdict.MissedSightings, verdict.ShortOverlap, verdict.StaleAnchor, verdict.LateStart,
-	}, cause)
 }
