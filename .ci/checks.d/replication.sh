@@ -3,4 +3,4 @@
 set -euo pipefail
 
 internal/journal/replica/model/check.sh
-go test ./internal/simulation -run TestEachBugIsCaught -v -timeout 20m -sabotage
+go test ./test/simulation -run TestEachBugIsCaught -v -timeout 20m -sabotage

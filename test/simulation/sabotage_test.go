@@ -143,7 +143,7 @@ func TestEachBugIsCaught(t *testing.T) {
 		t.Run(b.name, func(t *testing.T) {
 			target := []string{"-run", "TestSchedules", ".", "-schedules", "1000", "-look-for", b.caughtAs}
 			if b.script != "" {
-				target = []string{"-run", b.script, "../journal/replica"}
+				target = []string{"-run", b.script, "../../internal/journal/replica"}
 			}
 			command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-overlay", b.overlay(t)}, target...)...)
 			output, _ := command.CombinedOutput() // It must fail, and the output says whether for the right reason.
@@ -159,7 +159,7 @@ func TestEachBugIsCaught(t *testing.T) {
 // overlay writes the altered source, and returns the file for the go command's -overlay flag.
 func (b bug) overlay(t *testing.T) string {
 	t.Helper()
-	path, err := filepath.Abs(filepath.Join("..", b.file))
+	path, err := filepath.Abs(filepath.Join("../../internal", b.file))
 	check(t, err)
 	source, err := os.ReadFile(path)
 	check(t, err)

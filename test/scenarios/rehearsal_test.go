@@ -1,4 +1,4 @@
-package scenario_test
+package scenarios_test
 
 import (
 	"fmt"

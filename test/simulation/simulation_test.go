@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halvard.example/rollcall/internal/simulation"
+	"halvard.example/rollcall/test/simulation"
 )
 
 var (

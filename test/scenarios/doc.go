@@ -1,4 +1,4 @@
-// Package scenario holds no code, only tests that tell stories from the field.
+// Package scenarios holds no code, only tests that tell stories from the field.
 //
 // The transcripts in testdata/anchors feed key sets to the trust-anchor state
 // machine at exact instants. The other folders hold tiny rehearsals:
@@ -10,4 +10,4 @@
 // What a story expects comes from its source and never from the model, so there
 // is no flag that rewrites it. The expectations are model-labelled readings of
 // those sources. docs/limits.md lists the stories that cannot be told.
-package scenario
+package scenarios
