@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/records"
 	"halvard.example/rollcall/internal/verdict"
@@ -84,7 +85,7 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 
 // collect finds the changes in each shard of a run, and counts and lists them in order.
 func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*population.Shard) ([]Change, error)) error {
-	return records.InOrder(ctx, run.Job.Shards(), func(number int) (records.Commit, error) {
+	return parallel.InOrder(ctx, run.Job.Shards(), func(number int) (parallel.Commit, error) {
 		shard, err := run.Job.Roster().Shard(number)
 		if err != nil {
 			return nil, err

@@ -15,6 +15,7 @@ import (
 
 	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/records"
 )
 
@@ -34,7 +35,7 @@ func WriteLetters(ctx context.Context, dir string, run *records.Run, owners *Own
 	if files, err := os.ReadDir(dir); err != nil || len(files) > 0 {
 		return fault.BadInputf("%s is not an empty folder", dir).WithFix("name a new one, so that old letters do not mix with these")
 	}
-	return records.Each(ctx, len(owners.Owners), func(i int) error {
+	return parallel.Each(ctx, len(owners.Owners), func(i int) error {
 		owner := owners.Owners[i]
 		text, err := Letter(run, owner)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/records"
 	"halvard.example/rollcall/internal/verdict"
 )
@@ -103,7 +104,7 @@ func FindOwners(ctx context.Context, run *records.Run, query OwnersQuery) (*Owne
 		return nil, err
 	}
 	byName := map[string]*Owner{}
-	err = records.InOrder(ctx, run.Job.Shards(), func(shard int) (records.Commit, error) {
+	err = parallel.InOrder(ctx, run.Job.Shards(), func(shard int) (parallel.Commit, error) {
 		findings, err := findTroubles(run, phases, shard, query.Lasting)
 		return func() error {
 			for _, finding := range findings {

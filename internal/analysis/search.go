@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/records"
 )
 
@@ -38,7 +39,7 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, n int) (*M
 	}
 	result := &Matches{Run: run.Name, SearchQuery: query}
 	var byTrouble [Broken + 1][]Finding
-	err = records.InOrder(ctx, run.Job.Shards(), func(shard int) (records.Commit, error) {
+	err = parallel.InOrder(ctx, run.Job.Shards(), func(shard int) (parallel.Commit, error) {
 		findings, err := searchShard(run, phases, shard, query)
 		return func() error {
 			for _, f := range findings {

@@ -20,6 +20,7 @@ import (
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/records"
@@ -199,7 +200,7 @@ func (f *labFlags) generatedCases(ctx context.Context) ([]lab.Case, error) {
 		}
 	}
 	cases := make([]lab.Case, len(names))
-	err := records.Each(ctx, len(names), func(i int) (err error) {
+	err := parallel.Each(ctx, len(names), func(i int) (err error) {
 		software, digits, _ := strings.Cut(strings.ToLower(names[i]), "-")
 		if !slices.Contains(rig.Programs(), software) {
 			return input.Unknown("program", software, rig.Programs())

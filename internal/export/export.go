@@ -9,7 +9,7 @@ import (
 	"io"
 
 	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 // Format names a file format.
@@ -47,7 +47,7 @@ type Row interface {
 type Writer[T Row] interface {
 	// Prepare formats a batch, and may be called from many goroutines at once.
 	// The commit writes the batch. Commits must run one at a time.
-	Prepare(rows []T) (records.Commit, error)
+	Prepare(rows []T) (parallel.Commit, error)
 	// Close completes the table. It does not close the destination.
 	Close() error
 }

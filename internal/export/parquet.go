@@ -5,7 +5,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
-	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 // A parquetWriter makes one row group of each batch.
@@ -17,7 +17,7 @@ func newParquetWriter[T Row](w io.Writer) parquetWriter[T] {
 	return parquetWriter[T]{parquet.NewGenericWriter[T](w, parquet.Compression(&parquet.Zstd))}
 }
 
-func (p parquetWriter[T]) Prepare(rows []T) (records.Commit, error) {
+func (p parquetWriter[T]) Prepare(rows []T) (parallel.Commit, error) {
 	columns := parquet.NewGenericBuffer[T]()
 	if _, err := columns.Write(rows); err != nil {
 		return nil, err

@@ -7,7 +7,7 @@ import (
 	"io"
 	"strings"
 
-	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 // A textWriter writes a format whose batches can be encoded apart and then joined.
@@ -20,7 +20,7 @@ type textWriter[T Row] struct {
 	opened           bool
 }
 
-func (t *textWriter[T]) Prepare(rows []T) (records.Commit, error) {
+func (t *textWriter[T]) Prepare(rows []T) (parallel.Commit, error) {
 	if len(rows) == 0 {
 		return func() error { return nil }, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/records"
 	"halvard.example/rollcall/internal/root"
@@ -118,7 +119,7 @@ func (s *Selection) Write(ctx context.Context, table Writer[Verdict]) error {
 		if err != nil {
 			return err
 		}
-		err = records.InOrder(ctx, batches, func(batch int) (records.Commit, error) {
+		err = parallel.InOrder(ctx, batches, func(batch int) (parallel.Commit, error) {
 			rows, err := s.rows(phase, batch*shardsPerBatch, min((batch+1)*shardsPerBatch, shards))
 			if err != nil {
 				return nil, err

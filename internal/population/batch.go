@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 // batch encodes the rows of one block into one string.
@@ -138,7 +139,7 @@ func mergeBatches(batches [][]row) []row {
 		return i
 	}
 	merged := make([]row, total)
-	everyCore(ranges, func(r int) {
+	parallel.For(ranges, func(r int) {
 		start := 0
 		for _, rows := range batches {
 			start += boundary(rows, r)

@@ -12,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 // Source is one file of a population. Its name's extension gives its format.
@@ -139,7 +140,7 @@ func (r *reader) packRows(groupNames []string) error {
 	rows := mergeBatches(r.batches)
 	r.batches, r.rows = nil, make([]origin, len(rows))
 	caches := make([][]row, (len(rows)+ShardSize-1)/ShardSize)
-	err := inParallel(len(caches), func(shard int) error {
+	err := parallel.Try(len(caches), func(shard int) error {
 		for i := shard * ShardSize; i < min((shard+1)*ShardSize, len(rows)); i++ {
 			if err := r.checkID(rows, i); err != nil {
 				return err
@@ -181,7 +182,7 @@ func (r *reader) store(rows []row, groupNames []string) []Chunk {
 	}
 	shards := slices.Collect(slices.Chunk(rows, ShardSize))
 	chunks, stored := make([]Chunk, len(shards)), make([][]byte, len(shards))
-	everyCore(len(shards), func(i int) { chunks[i], stored[i] = pack(shards[i], groupNames) })
+	parallel.For(len(shards), func(i int) { chunks[i], stored[i] = pack(shards[i], groupNames) })
 	for i, c := range chunks {
 		r.Chunks[c.Hash] = stored[i]
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/profile"
 	"halvard.example/rollcall/internal/root"
@@ -106,7 +107,7 @@ func (r *Roster) prepare() error {
 	if err := r.bindGroups(); err != nil {
 		return err
 	}
-	if err := inParallel(len(tables), func(i int) error { return r.bind(tables[i]) }); err != nil {
+	if err := parallel.Try(len(tables), func(i int) error { return r.bind(tables[i]) }); err != nil {
 		return err
 	}
 	return r.checkForwarding(slices.Sorted(maps.Keys(r.caches)))
@@ -131,7 +132,7 @@ func (r *Roster) loadProfiles() error {
 
 func (r *Roster) openCaches() ([]*table, error) {
 	tables := make([]*table, len(r.manifest.Caches))
-	err := inParallel(len(tables), func(i int) (err error) {
+	err := parallel.Try(len(tables), func(i int) (err error) {
 		tables[i], err = r.open(r.manifest.Caches[i])
 		return err
 	})
@@ -169,7 +170,7 @@ func (r *Roster) bindGroups() error {
 
 // Verify loads every chunk, and returns the first error that any Shard would.
 func (r *Roster) Verify() error {
-	return inParallel(len(r.manifest.Inventory), func(i int) error {
+	return parallel.Try(len(r.manifest.Inventory), func(i int) error {
 		_, err := r.Shard(r.generatedShards() + i)
 		return err
 	})

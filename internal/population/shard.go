@@ -7,6 +7,7 @@ import (
 	"weak"
 
 	"halvard.example/rollcall/internal/draw"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 // Shard is up to ShardSize resolvers with consecutive indexes. Its methods take
@@ -154,7 +155,7 @@ func (r *Roster) Users() (int64, error) {
 			total.Add(*c.Users)
 		}
 	}
-	err := inParallel(len(drawn), func(i int) error {
+	err := parallel.Try(len(drawn), func(i int) error {
 		users, err := r.drawUsers(drawn[i])
 		total.Add(users)
 		return err

@@ -1,4 +1,5 @@
-package population
+// Package parallel runs the turns of a loop on all cores, with results that do not depend on timing.
+package parallel
 
 import (
 	"cmp"
@@ -7,8 +8,8 @@ import (
 	"sync/atomic"
 )
 
-// everyCore calls do for 0 to n-1, on all cores.
-func everyCore(n int, do func(i int)) {
+// For calls do for 0 to n-1, on all cores.
+func For(n int, do func(i int)) {
 	var next atomic.Int64
 	var workers sync.WaitGroup
 	for range min(n, runtime.GOMAXPROCS(0)) {
@@ -21,10 +22,10 @@ func everyCore(n int, do func(i int)) {
 	workers.Wait()
 }
 
-// inParallel is everyCore for work that can fail. Of several errors it returns
+// Try is For for work that can fail. Of several errors it returns
 // the one with the lowest number, so that a message does not depend on timing.
-func inParallel(n int, do func(i int) error) error {
+func Try(n int, do func(i int) error) error {
 	errs := make([]error, n)
-	everyCore(n, func(i int) { errs[i] = do(i) })
+	For(n, func(i int) { errs[i] = do(i) })
 	return cmp.Or(errs...)
 }
