@@ -11,16 +11,10 @@ import (
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"go.yaml.in/yaml/v4"
 
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // validate checks YAML the way an editor does: as the JSON that it stands for.
 func validate(t *testing.T, schema, text []byte) error {
@@ -30,15 +24,15 @@ func validate(t *testing.T, schema, text []byte) error {
 		t.Fatal(err)
 	}
 	compiler := jsonschema.NewCompiler()
-	if err := compiler.AddResource("schema.json", must(jsonschema.UnmarshalJSON(bytes.NewReader(schema)))); err != nil {
+	if err := compiler.AddResource("schema.json", must.Have(jsonschema.UnmarshalJSON(bytes.NewReader(schema)))); err != nil {
 		t.Fatal(err)
 	}
-	return compiler.MustCompile("schema.json").Validate(must(jsonschema.UnmarshalJSON(bytes.NewReader(must(json.Marshal(document))))))
+	return compiler.MustCompile("schema.json").Validate(must.Have(jsonschema.UnmarshalJSON(bytes.NewReader(must.Have(json.Marshal(document))))))
 }
 
 func shipped(t *testing.T, name string) []string {
 	t.Helper()
-	paths := must(filepath.Glob("../examples/*/" + name + "*.yaml"))
+	paths := must.Have(filepath.Glob("../examples/*/" + name + "*.yaml"))
 	if len(paths) == 0 {
 		t.Fatalf("no example has a %s", name)
 	}
@@ -47,8 +41,8 @@ func shipped(t *testing.T, name string) []string {
 
 func TestShippedPlansFitTheSchemaAsWrittenAndAsStored(t *testing.T) {
 	for _, path := range append(shipped(t, "plan"), "../internal/plan/testdata/every-field.yaml") {
-		p := must(plan.Read(path))
-		for _, text := range [][]byte{must(os.ReadFile(path)), must(json.Marshal(p)), must(p.YAML())} {
+		p := must.Have(plan.Read(path))
+		for _, text := range [][]byte{must.Have(os.ReadFile(path)), must.Have(json.Marshal(p)), must.Have(p.YAML())} {
 			if err := validate(t, Plan, text); err != nil {
 				t.Errorf("%s: %v", path, err)
 			}
@@ -58,7 +52,7 @@ func TestShippedPlansFitTheSchemaAsWrittenAndAsStored(t *testing.T) {
 
 func TestShippedPopulationsFitTheSchema(t *testing.T) {
 	for _, path := range shipped(t, "population") {
-		if err := validate(t, Population, must(os.ReadFile(path))); err != nil {
+		if err := validate(t, Population, must.Have(os.ReadFile(path))); err != nil {
 			t.Errorf("%s: %v", path, err)
 		}
 	}
@@ -84,7 +78,7 @@ func TestSchemasCatchMistakes(t *testing.T) {
 		{Population, "population", "value: lost", "value: wiped"},
 		{Population, "population", "{software: bind, updates: automatic}", "{software: bind, users: 2}"},
 	} {
-		text := strings.Replace(string(must(os.ReadFile("../examples/halvard/"+c.file+".yaml"))), c.right, c.wrong, 1)
+		text := strings.Replace(string(must.Have(os.ReadFile("../examples/halvard/"+c.file+".yaml"))), c.right, c.wrong, 1)
 		if validate(t, c.schema, []byte(text)) == nil {
 			t.Errorf("the %s schema accepts %q", c.file, c.wrong)
 		}

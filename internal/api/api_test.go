@@ -17,16 +17,10 @@ import (
 	"halvard.example/rollcall/internal/cluster/wire/wiretest"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func mounted() (*servicetest.Cluster, *wire.Mux) {
 	cluster, mux := servicetest.New(), wire.NewMux()
@@ -74,27 +68,27 @@ func TestClientsOverTLS(t *testing.T) {
 	operator := api.NewClient(network.Client("ann", pki.Operator, pki.Replica), replicas)
 	coordinator := api.NewJournalClient(network.Client("coordinator-2", pki.Coordinator, pki.Replica), replicas)
 
-	run := must(operator.Rehearse(service.WithActor(ctx, "somebody-else"), rehearsal(name)))
-	if pending := must(coordinator.Changes(ctx, 0)).Runs; len(pending) != 1 || pending[0].CreatedBy != "ann" {
+	run := must.Have(operator.Rehearse(service.WithActor(ctx, "somebody-else"), rehearsal(name)))
+	if pending := must.Have(coordinator.Changes(ctx, 0)).Runs; len(pending) != 1 || pending[0].CreatedBy != "ann" {
 		t.Errorf("the pending runs are %+v, want ann's", pending)
 	}
 	if _, err := coordinator.Claim(ctx, journal.Claim{Run: name, Coordinator: "coordinator-1"}); fault.KindOf(err) != fault.Forbidden {
 		t.Errorf("a claim in another's name gave %v", err)
 	}
-	epoch := must(coordinator.Claim(ctx, journal.Claim{Run: name, Coordinator: "coordinator-2"})).Epoch
+	epoch := must.Have(coordinator.Claim(ctx, journal.Claim{Run: name, Coordinator: "coordinator-2"})).Epoch
 	cluster.Compute(t, name)
 	if _, err := coordinator.Seal(ctx, journal.Sealing{Run: name, Epoch: epoch}); fault.KindOf(err) != fault.Refused {
 		t.Errorf("a deposed coordinator's seal gave %v", err)
 	}
 
-	run = must(service.Await(ctx, operator, run, service.Wait{}))
-	if phases := must(operator.Report(ctx, name)).Phases; len(phases) != 3 || phases[2].Fails != 10 {
+	run = must.Have(service.Await(ctx, operator, run, service.Wait{}))
+	if phases := must.Have(operator.Report(ctx, name)).Phases; len(phases) != 3 || phases[2].Fails != 10 {
 		t.Errorf("the report has the phases %+v", phases)
 	}
-	if blocks := must(operator.Blocks(ctx, name, "switch", run.Phases[2].Seal.Digest)); len(blocks) == 0 {
+	if blocks := must.Have(operator.Blocks(ctx, name, "switch", run.Phases[2].Seal.Digest)); len(blocks) == 0 {
 		t.Error("no verdict blocks")
 	}
-	if err := must(operator.Journal(ctx, name)).Verify(); err != nil {
+	if err := must.Have(operator.Journal(ctx, name)).Verify(); err != nil {
 		t.Error(err)
 	}
 	if _, err := operator.Run(ctx, "other"); fault.KindOf(err) != fault.NotFound {
@@ -109,9 +103,9 @@ func form(t *testing.T, fields map[string]string) *http.Request {
 	writer := multipart.NewWriter(&body)
 	for name, value := range fields {
 		if name, file, isFile := strings.Cut(name, "=@"); isFile {
-			must(io.WriteString(must(writer.CreateFormFile(name, file)), value))
+			must.Have(io.WriteString(must.Have(writer.CreateFormFile(name, file)), value))
 		} else {
-			must(io.WriteString(must(writer.CreateFormField(name)), value))
+			must.Have(io.WriteString(must.Have(writer.CreateFormField(name)), value))
 		}
 	}
 	if err := writer.Close(); err != nil {
@@ -183,16 +177,16 @@ func TestAnswers(t *testing.T) {
 func TestRefusedStepIsNotSavedByALateCopy(t *testing.T) {
 	cluster, mux := mounted()
 	ctx := t.Context()
-	must(cluster.Rehearse(ctx, rehearsal("r")))
-	must(cluster.Step(ctx, service.StepRequest{Run: "r", Step: "publish"}))
-	must(cluster.Step(ctx, service.StepRequest{Run: "r", Step: "switch"}))
+	must.Have(cluster.Rehearse(ctx, rehearsal("r")))
+	must.Have(cluster.Step(ctx, service.StepRequest{Run: "r", Step: "publish"}))
+	must.Have(cluster.Step(ctx, service.StepRequest{Run: "r", Step: "switch"}))
 
 	// This replica loses touch with its client over the first request, but keeps that.
 	kept := make(chan []byte, 1)
 	network := wiretest.New(t)
 	replica := network.Serve("replica-1", pki.Replica, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost && len(kept) == 0 {
-			kept <- must(io.ReadAll(r.Body))
+			kept <- must.Have(io.ReadAll(r.Body))
 			panic(http.ErrAbortHandler)
 		}
 		mux.ServeHTTP(w, r)
@@ -204,7 +198,7 @@ func TestRefusedStepIsNotSavedByALateCopy(t *testing.T) {
 
 	cluster.Compute(t, "r")
 	late := ask(mux, pki.Operator, httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/runs/r/steps", bytes.NewReader(<-kept)))
-	if saved := must(operator.Run(ctx, "r")).Saved; saved != 2 {
+	if saved := must.Have(operator.Run(ctx, "r")).Saved; saved != 2 {
 		t.Errorf("the operator was refused, yet the late copy got %d and %d steps are saved", late.Code, saved)
 	}
 }

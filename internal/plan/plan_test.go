@@ -12,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/must"
 )
 
 const textbook = `name: textbook
@@ -44,16 +45,9 @@ func edited(t *testing.T, old, replacement string) (*Plan, error) {
 	return Parse("p.yaml", []byte(strings.Replace(textbook, old, replacement, 1)))
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func TestEveryFieldSurvivesBothWrittenForms(t *testing.T) {
-	p := must(Read("testdata/every-field.yaml"))
-	for _, text := range [][]byte{must(json.Marshal(p)), must(p.YAML())} {
+	p := must.Have(Read("testdata/every-field.yaml"))
+	for _, text := range [][]byte{must.Have(json.Marshal(p)), must.Have(p.YAML())} {
 		again, err := Parse("again", text)
 		if err != nil {
 			t.Fatalf("%v in\n%s", err, text)
@@ -68,11 +62,11 @@ func TestEveryFieldSurvivesBothWrittenForms(t *testing.T) {
 }
 
 func TestHashFollowsMeaningNotSpelling(t *testing.T) {
-	hash := must(edited(t, "", "")).Hash()
-	if must(edited(t, "at: 10d, publish: [K2]", "Publish: K2, at: 2027-01-11")).Hash() != hash {
+	hash := must.Have(edited(t, "", "")).Hash()
+	if must.Have(edited(t, "at: 10d, publish: [K2]", "Publish: K2, at: 2027-01-11")).Hash() != hash {
 		t.Error("another spelling changed the hash")
 	}
-	if must(edited(t, "at: 10d", "at: 10d1s")).Hash() == hash {
+	if must.Have(edited(t, "at: 10d", "at: 10d1s")).Hash() == hash {
 		t.Error("another time kept the hash")
 	}
 }
@@ -133,7 +127,7 @@ func manyKeys(count int) (text string) {
 }
 
 func TestRoundedSharesAreMadeWhole(t *testing.T) {
-	p := must(edited(t, "steps:", "sites: [{name: a, share: 33%}, {name: b, share: 33%}, {name: c, share: 33%}]\nsteps:"))
+	p := must.Have(edited(t, "steps:", "sites: [{name: a, share: 33%}, {name: b, share: 33%}, {name: c, share: 33%}]\nsteps:"))
 	if total := p.Sites[0].Share + p.Sites[1].Share + p.Sites[2].Share; total != input.Whole || p.Sites[0].Share != input.Whole/3 {
 		t.Errorf("got %+v", p.Sites)
 	}
@@ -144,8 +138,8 @@ func TestKeyFilesThatWillNotDo(t *testing.T) {
 	for content, want := range map[string]string{
 		"Private-key-format: v1.3\nAlgorithm: 15 (ED25519)\nPrivateKey: " + material: "private key",
 		"-----BEGIN EC PRIVATE KEY-----\n" + material:                                "private key",
-		". " + material + "\n":                         "not a DNS record",
-		string(must(os.ReadFile("testdata/two.keys"))): "pick exactly one with tag",
+		". " + material + "\n":                              "not a DNS record",
+		string(must.Have(os.ReadFile("testdata/two.keys"))): "pick exactly one with tag",
 	} {
 		dir := t.TempDir()
 		for name, text := range map[string]string{"k": content, "p.yaml": strings.Replace(textbook, "{algorithm: ED25519}", "{file: k}", 1)} {
@@ -162,7 +156,7 @@ func TestKeyFilesThatWillNotDo(t *testing.T) {
 
 func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 	const saved = 2 // publish and switch
-	old := must(edited(t, "", ""))
+	old := must.Have(edited(t, "", ""))
 	_, afterSwitch, _ := strings.Cut(textbook, "  - {id: switch")
 	for _, c := range []struct {
 		old, replacement string
@@ -185,11 +179,11 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 		{"publish: [K1]", "publish: [K1, K3], published_since: {K3: -1d}", fault.Refused},
 		{"steps:", "sites: [{name: root, propagation: 1s}]\nsteps:", fault.Refused},
 	} {
-		if err := CheckAmendment(old, must(edited(t, c.old, c.replacement)), saved); fault.KindOf(err) != c.want {
+		if err := CheckAmendment(old, must.Have(edited(t, c.old, c.replacement)), saved); fault.KindOf(err) != c.want {
 			t.Errorf("%q: got %v, want kind %q", c.replacement, err, c.want)
 		}
 	}
-	early := must(old.Validated())
+	early := must.Have(old.Validated())
 	early.Steps[saved].At = early.Steps[saved-1].At
 	if CheckAmendment(old, early, saved) == nil {
 		t.Error("an unsaved step moved onto the last saved one")
@@ -197,7 +191,7 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 }
 
 func TestStepToUndoesStates(t *testing.T) {
-	p := must(Read("testdata/every-field.yaml"))
+	p := must.Have(Read("testdata/every-field.yaml"))
 	states := p.States()
 	for i, want := range p.Steps {
 		want.ID, want.At, want.Destroy = "", 0, nil
@@ -209,7 +203,7 @@ func TestStepToUndoesStates(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(textbook))
-	f.Add(must(json.Marshal(must(Read("testdata/every-field.yaml")))))
+	f.Add(must.Have(json.Marshal(must.Have(Read("testdata/every-field.yaml")))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p, err := Parse("p.yaml", data)
 		if err != nil {
@@ -218,7 +212,7 @@ func FuzzParse(f *testing.F) {
 			}
 			return
 		}
-		for _, text := range [][]byte{p.canonical(), must(p.YAML())} {
+		for _, text := range [][]byte{p.canonical(), must.Have(p.YAML())} {
 			if again, err := Parse("again", text); err != nil || again.Hash() != p.Hash() {
 				t.Fatalf("%s does not read back: %v", text, err)
 			}

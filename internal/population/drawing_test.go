@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -35,14 +36,7 @@ sites: [{name: north}, {name: south}]
 steps: [{id: publish, at: 10d, publish: [K2]}]
 `
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func testPlan() *plan.Plan { return must(plan.Parse("plan.yaml", []byte(planText))) }
+func testPlan() *plan.Plan { return must.Have(plan.Parse("plan.yaml", []byte(planText))) }
 
 // combine reads pairs of a file's name and its text.
 func combine(files ...string) (*population.Population, error) {
@@ -54,8 +48,8 @@ func combine(files ...string) (*population.Population, error) {
 }
 
 func bind(p *plan.Plan, pop *population.Population) *population.Roster {
-	m := must(population.DecodeManifest(pop.Manifest.Encode()))
-	return must(population.Bind(m, pop.Chunks, p, must(root.Build(p)), 7))
+	m := must.Have(population.DecodeManifest(pop.Manifest.Encode()))
+	return must.Have(population.Bind(m, pop.Chunks, p, must.Have(root.Build(p)), 7))
 }
 
 // drawn is a resolver with its upstreams by id, so that two populations can be compared.
@@ -68,13 +62,13 @@ type drawn struct {
 func drawAll(r *population.Roster) map[string]drawn {
 	all := map[string]drawn{}
 	for n := range r.Shards() {
-		shard := must(r.Shard(n))
+		shard := must.Have(r.Shard(n))
 		for i := range shard.Len() {
 			d := drawn{Owner: shard.Owner(i)}
 			shard.Draw(i, &d.Resolver)
 			for j := range d.Behaviours {
 				if b := &d.Behaviours[j]; b.Upstream != population.None {
-					d.Upstreams, b.Upstream = append(d.Upstreams, must(r.ID(b.Upstream))), 0
+					d.Upstreams, b.Upstream = append(d.Upstreams, must.Have(r.ID(b.Upstream))), 0
 				}
 			}
 			all[string(shard.AppendID(nil, i))] = d
@@ -84,7 +78,7 @@ func drawAll(r *population.Roster) map[string]drawn {
 }
 
 func drawFiles(files ...string) map[string]drawn {
-	return drawAll(bind(testPlan(), must(combine(files...))))
+	return drawAll(bind(testPlan(), must.Have(combine(files...))))
 }
 
 func drawGroup(count int, fields string) map[string]drawn {
@@ -243,7 +237,7 @@ func TestDrawsDependOnlyOnTheResolver(t *testing.T) {
 
 	longer := testPlan()
 	longer.End, longer.Steps[0].At = 300*day, 70*day
-	after := drawAll(bind(longer, must(combine("p.yaml", "groups:\n"+homes+", loss: {uniform: [0%, 1%]}}\n  - {name: a, count: 7}\n"+caches))))
+	after := drawAll(bind(longer, must.Have(combine("p.yaml", "groups:\n"+homes+", loss: {uniform: [0%, 1%]}}\n  - {name: a, count: 7}\n"+caches))))
 	for id, want := range before {
 		b := &after[id].Behaviours[0]
 		b.LossPPB = 0
@@ -261,12 +255,12 @@ func TestRandomPopulationsKeepTheResolversPromises(t *testing.T) {
 		var users int64
 		index := 0
 		for n := range roster.Shards() {
-			shard := must(roster.Shard(n))
+			shard := must.Have(roster.Shard(n))
 			for i := range shard.Len() {
 				var fresh population.Resolver
 				shard.Draw(i, &fresh)
 				shard.Draw(i, &reused)
-				if fmt.Sprint(fresh) != fmt.Sprint(reused) || fmt.Sprint(fresh) != fmt.Sprint(*must(roster.Cache(index))) {
+				if fmt.Sprint(fresh) != fmt.Sprint(reused) || fmt.Sprint(fresh) != fmt.Sprint(*must.Have(roster.Cache(index))) {
 					t.Fatalf("seed %d: resolver %d is drawn in more than one way", seed, index)
 				}
 				found, ok, err := roster.Find(string(shard.AppendID(nil, i)))
@@ -281,7 +275,7 @@ func TestRandomPopulationsKeepTheResolversPromises(t *testing.T) {
 				users, index = users+fresh.Users, index+1
 			}
 		}
-		same(t, []int64{int64(index), users}, []int64{int64(roster.Len()), must(roster.Users())})
+		same(t, []int64{int64(index), users}, []int64{int64(roster.Len()), must.Have(roster.Users())})
 	}
 }
 
@@ -296,16 +290,16 @@ func brokenPromise(roster *population.Roster, p *plan.Plan, b *population.Behavi
 			return "outages are out of order"
 		}
 	}
-	if b.Upstream != population.None && must(roster.Cache(b.Upstream)).Opaque {
+	if b.Upstream != population.None && must.Have(roster.Cache(b.Upstream)).Opaque {
 		return "the upstream is opaque"
 	}
 	return ""
 }
 
 func halvard(count string) (*plan.Plan, *population.Population) {
-	text := string(must(input.ReadFile("../../examples/halvard/population.yaml", input.MaxFileBytes)))
+	text := string(must.Have(input.ReadFile("../../examples/halvard/population.yaml", input.MaxFileBytes)))
 	text = strings.ReplaceAll(text, "000\n", count+"\n")
-	return must(plan.Read("../../examples/halvard/plan.yaml")), must(population.Parse("population.yaml", []byte(text)))
+	return must.Have(plan.Read("../../examples/halvard/plan.yaml")), must.Have(population.Parse("population.yaml", []byte(text)))
 }
 
 func TestDrawDoesNotAllocate(t *testing.T) {
@@ -313,7 +307,7 @@ func TestDrawDoesNotAllocate(t *testing.T) {
 	same(t, []int{2_000_000, 1000}, []int{roster.Len(), roster.Shards()})
 	var r population.Resolver
 	for n := 0; n < roster.Shards(); n += 30 {
-		shard := must(roster.Shard(n))
+		shard := must.Have(roster.Shard(n))
 		if allocations := testing.AllocsPerRun(1, func() {
 			for i := range shard.Len() {
 				shard.Draw(i, &r)
@@ -329,7 +323,7 @@ func benchmarkDraws(b *testing.B, roster *population.Roster) {
 	var r population.Resolver
 	resolvers, restarts := 0, 0
 	for n := 0; b.Loop(); n = (n + 37) % roster.Shards() {
-		shard := must(roster.Shard(n))
+		shard := must.Have(roster.Shard(n))
 		for i := range shard.Len() {
 			shard.Draw(i, &r)
 			for j := range r.Behaviours {
@@ -346,8 +340,8 @@ func BenchmarkDrawGroups(b *testing.B) { benchmarkDraws(b, bind(halvard("000")))
 
 func BenchmarkBind20Million(b *testing.B) {
 	p, pop := halvard("0000")
-	timeline := must(root.Build(p))
+	timeline := must.Have(root.Build(p))
 	for b.Loop() {
-		must(must(population.Bind(pop.Manifest, nil, p, timeline, 1)).Users())
+		must.Have(must.Have(population.Bind(pop.Manifest, nil, p, timeline, 1)).Users())
 	}
 }

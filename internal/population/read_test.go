@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/root"
@@ -34,7 +35,7 @@ func TestRowsDrawLikeGroups(t *testing.T) {
 
 func TestSpreadsheetsReadLikeCleanFiles(t *testing.T) {
 	const clean = "id,group,clock_offset,tcp,born,loss\nb,lab,90s,false,2027-02-01,0.5%\nä,lab,,true,,\n"
-	want := must(combine("clean.csv", clean)).Manifest
+	want := must.Have(combine("clean.csv", clean)).Manifest
 	for name, text := range map[string]string{
 		"semicolons": "sep=;\r\nID;Group;Clock Offset;TCP;Born;Loss\r\nb;lab;1m30s;FALSE;1 Feb 2027;0,5%\r\nä;lab;;TRUE;;\r\n",
 		"Macintosh":  strings.ReplaceAll(clean, "\n", "\r"),
@@ -42,10 +43,10 @@ func TestSpreadsheetsReadLikeCleanFiles(t *testing.T) {
 		"title":      "Resolvers, March,,,,\n,,,,,\n" + clean + ",,,,,\n\n",
 		"spaces":     strings.ReplaceAll(clean, ",", " , "),
 		"UTF-8 mark": "\ufeff" + clean,
-		"UTF-16":     must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)),
+		"UTF-16":     must.Have(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)),
 		"reordered":  "loss,born,# note,tcp,clock_offset,group,id,\n,,\"two\nlines\",yes,,lab,ä,\n0.005,2027/02/01,,no,90s,lab,b",
 	} {
-		t.Run(name, func(t *testing.T) { same(t, want, must(combine("saved.CSV", text)).Manifest) })
+		t.Run(name, func(t *testing.T) { same(t, want, must.Have(combine("saved.CSV", text)).Manifest) })
 	}
 }
 
@@ -80,28 +81,28 @@ func unlikeRows(count int) (headings string, rows []string) {
 func TestLargeInventory(t *testing.T) {
 	const count = 30_000 // several blocks
 	headings, rows := unlikeRows(count)
-	pop := must(combine("a.csv", headings+strings.Join(rows, "")))
+	pop := must.Have(combine("a.csv", headings+strings.Join(rows, "")))
 
 	slices.Reverse(rows)
-	split := must(combine("a.csv", headings+strings.Join(rows[:100], ""), "b.csv", headings+strings.Join(rows[100:], "")))
+	split := must.Have(combine("a.csv", headings+strings.Join(rows[:100], ""), "b.csv", headings+strings.Join(rows[100:], "")))
 	same(t, pop.Manifest, split.Manifest)
 
 	loads := 0
 	counted := population.ChunkFunc(func(hash [32]byte) ([]byte, error) { loads++; return pop.Chunks.Chunk(hash) })
-	roster := must(population.Bind(pop.Manifest, counted, testPlan(), must(root.Build(testPlan())), 1))
-	shard := must(roster.Shard(7))
+	roster := must.Have(population.Bind(pop.Manifest, counted, testPlan(), must.Have(root.Build(testPlan())), 1))
+	shard := must.Have(roster.Shard(7))
 	var r population.Resolver
 	for i := range shard.Len() {
 		if shard.Draw(i, &r); r.Behaviours[0].Upstream != population.None {
-			must(roster.Cache(r.Behaviours[0].Upstream))
+			must.Have(roster.Cache(r.Behaviours[0].Upstream))
 		}
 	}
-	must(roster.Users())
+	must.Have(roster.Users())
 	same(t, []int{count, count / population.ShardSize, 2}, []int{roster.Len(), roster.Shards(), loads})
 	same(t, count, len(drawAll(roster)))
 
 	rows[count-5] = strings.Replace(rows[count-5], ",K1,", ",K7,", 1)
-	err := must(combine("a.csv", headings+strings.Join(rows, ""))).Check(testPlan())
+	err := must.Have(combine("a.csv", headings+strings.Join(rows, ""))).Check(testPlan())
 	same(t, 2+2*(count-5), fault.From(err).Line)
 }
 
@@ -179,7 +180,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "use a newer release") {
 		t.Errorf("manifest: %v", err)
 	}
-	pop := must(combine("i.csv", "id\nx\n"))
+	pop := must.Have(combine("i.csv", "id\nx\n"))
 	replaceChunk(pop, append([]byte{2}, "different"...))
 	if err := pop.Check(testPlan()); err == nil || !strings.Contains(err.Error(), "use a newer release") {
 		t.Errorf("chunk: %v", err)
@@ -192,7 +193,7 @@ func replaceChunk(pop *population.Population, stored []byte) {
 }
 
 func TestChunkThatDoesNotMatchItsHashIsRefused(t *testing.T) {
-	pop := must(combine("i.csv", "id,users\nx,5\n"))
+	pop := must.Have(combine("i.csv", "id,users\nx,5\n"))
 	pop.Chunks[pop.Manifest.Inventory[0].Hash][9] ^= 1
 	if err := pop.Check(testPlan()); err == nil || !strings.Contains(err.Error(), "does not match its hash") {
 		t.Errorf("got %v", err)
@@ -202,7 +203,7 @@ func TestChunkThatDoesNotMatchItsHashIsRefused(t *testing.T) {
 // Workers draw whatever a server accepted, so bytes that pass Check must never panic there.
 func TestAlteredBytesAreRefusedOrDrawable(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	encoder, decoder := must(zstd.NewWriter(nil)), must(zstd.NewReader(nil))
+	encoder, decoder := must.Have(zstd.NewWriter(nil)), must.Have(zstd.NewReader(nil))
 	defer decoder.Close()
 	alter := func(data []byte) []byte {
 		data = slices.Clone(data)
@@ -212,9 +213,9 @@ func TestAlteredBytesAreRefusedOrDrawable(t *testing.T) {
 	refused := 0
 	for seed := range uint64(40) {
 		p, original := populationtest.New(seed).Load(t)
-		raw := must(decoder.DecodeAll(original.Chunks[original.Manifest.Inventory[0].Hash][1:], nil))
+		raw := must.Have(decoder.DecodeAll(original.Chunks[original.Manifest.Inventory[0].Hash][1:], nil))
 		for range 50 {
-			pop := &population.Population{Manifest: must(population.DecodeManifest(original.Manifest.Encode())), Chunks: original.Chunks}
+			pop := &population.Population{Manifest: must.Have(population.DecodeManifest(original.Manifest.Encode())), Chunks: original.Chunks}
 			if g := &pop.Manifest.Groups[random.IntN(len(pop.Manifest.Groups))]; len(g.Fields) > 0 {
 				g.Fields = alter(g.Fields)
 			} else {
@@ -237,7 +238,7 @@ func BenchmarkReadInventory(b *testing.B) {
 	source := population.Source{Name: "a.csv", Data: []byte(headings + strings.Join(rows, ""))}
 	b.SetBytes(int64(len(source.Data)))
 	for b.Loop() {
-		if err := must(population.Combine(source)).Check(testPlan()); err != nil {
+		if err := must.Have(population.Combine(source)).Check(testPlan()); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -245,11 +246,11 @@ func BenchmarkReadInventory(b *testing.B) {
 
 func BenchmarkDrawInventory(b *testing.B) {
 	headings, rows := unlikeRows(200_000)
-	benchmarkDraws(b, bind(testPlan(), must(combine("a.csv", headings+strings.Join(rows, "")))))
+	benchmarkDraws(b, bind(testPlan(), must.Have(combine("a.csv", headings+strings.Join(rows, "")))))
 }
 
 func TestDocsDescribeEveryFieldWithExamplesThatWork(t *testing.T) {
-	pages := string(must(os.ReadFile("../../docs/populations.md"))) + string(must(os.ReadFile("../../docs/inventories.md")))
+	pages := string(must.Have(os.ReadFile("../../docs/populations.md"))) + string(must.Have(os.ReadFile("../../docs/inventories.md")))
 	for _, field := range population.Fields() {
 		if !strings.Contains(pages, "`"+field+"`") {
 			t.Errorf("the docs lack the field %s", field)
@@ -258,7 +259,7 @@ func TestDocsDescribeEveryFieldWithExamplesThatWork(t *testing.T) {
 	files := map[string]string{"yaml": "p.yaml", "csv": "i.csv", "json": "i.jsonl"}
 	examples := regexp.MustCompile("(?s)```(yaml|csv|json)\n(.*?)```").FindAllStringSubmatch(pages, -1)
 	for _, example := range examples {
-		if err := must(combine(files[example[1]], example[2])).Check(testPlan()); err != nil {
+		if err := must.Have(combine(files[example[1]], example[2])).Check(testPlan()); err != nil {
 			t.Error(err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/dnskey"
 	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/plan"
 )
 
@@ -19,15 +20,8 @@ const day = input.Day
 
 const rsa = "{algorithm: RSASHA256}"
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func parse(zsk, rest string) *plan.Plan {
-	return must(plan.Parse("test", fmt.Appendf(nil, `
+	return must.Have(plan.Parse("test", fmt.Appendf(nil, `
 start: 2027-01-01
 end: 200d
 zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: %s}
@@ -36,7 +30,7 @@ keys: {A: {algorithm: 8}, B: {algorithm: 8}, C: {algorithm: 13}, D: {algorithm: 
 }
 
 func build(zsk, steps string) *Timeline {
-	return must(Build(parse(zsk, "initial: {publish: A, sign: A}\nsteps: ["+steps+"]")))
+	return must.Have(Build(parse(zsk, "initial: {publish: A, sign: A}\nsteps: ["+steps+"]")))
 }
 
 func (t *Timeline) on(days int64) KeySet { return t.Sets[t.SetAt(days*day)] }
@@ -62,7 +56,7 @@ type realKey struct {
 func (r realKeys) PublicKey(name string, planned dnskey.Key) (string, error) {
 	for r[name].private == nil {
 		record := planned.Record(dnskey.KSK)
-		private := must(record.Generate(planned.Bits))
+		private := must.Have(record.Generate(planned.Bits))
 		key := dnskey.Key{Algorithm: planned.Algorithm, PublicKey: record.PublicKey}
 		if key.Tag() != 0 && key.RevokedTags()[0] != 0 { // miekg/dns will not sign with tag 0
 			r[name] = realKey{record.PublicKey, private.(crypto.Signer)}
@@ -78,7 +72,7 @@ func (r realKeys) Sign(name string, _ dnskey.Key, sig *dns.RRSIG, rrset []dns.RR
 func TestRealKeysGiveThePredictedSizeAndValidSignatures(t *testing.T) {
 	timeline := build("{algorithm: 13}", "{id: all, at: 10d, publish: [C, D, E, F], sign: [C, D, E, F], revoke: A}")
 	set := timeline.on(10)
-	wire := must(must(timeline.Response(set, realKeys{})).Pack())
+	wire := must.Have(must.Have(timeline.Response(set, realKeys{})).Pack())
 	if len(wire) != set.Bytes {
 		t.Errorf("the real response has %d bytes, the timeline says %d", len(wire), set.Bytes)
 	}
@@ -114,7 +108,7 @@ func TestOnlyTheCycleAndChangesSignTheSet(t *testing.T) {
 }
 
 func TestBeforeTheStart(t *testing.T) {
-	timeline := must(Build(parse(rsa, `
+	timeline := must.Have(Build(parse(rsa, `
 initial: {publish: [A, B], sign: A, published_since: {B: -1d}}
 sites: [{name: far, propagation: 9d, outages: [{from: 3d, for: 1d, transport: tcp}, {from: 1d, for: 2d}]}]`)))
 	if first := timeline.Sets[0]; first.From != -20*day || timeline.on(-2).Published != 1 || timeline.on(-1).Published != 3 {
@@ -182,10 +176,10 @@ func TestThePastDoesNotDependOnLaterStepsOrTheEnd(t *testing.T) {
 		zsk := fmt.Sprintf("{algorithm: 8, first_roll: %dd, roll_every: %dd, overlap: %dh}", random.IntN(60)-30, 9+random.IntN(40), random.IntN(300))
 		p := parse(zsk, "initial: {publish: A, sign: A}")
 		randomSteps(random, p)
-		whole := must(Build(p))
+		whole := must.Have(Build(p))
 		for i := len(p.Steps) - 1; i > 0; i-- {
 			p.Steps, p.End = p.Steps[:i], p.Steps[i].At
-			if diff := cmp.Diff(whole.Sets[:whole.SetAt(p.End-1)+1], must(Build(p)).Sets); diff != "" {
+			if diff := cmp.Diff(whole.Sets[:whole.SetAt(p.End-1)+1], must.Have(Build(p)).Sets); diff != "" {
 				t.Fatalf("%s cut before step %d: %s", zsk, i, diff)
 			}
 		}
@@ -193,8 +187,8 @@ func TestThePastDoesNotDependOnLaterStepsOrTheEnd(t *testing.T) {
 }
 
 func BenchmarkBuild(b *testing.B) {
-	p := must(plan.Read("../../examples/halvard/plan.yaml"))
+	p := must.Have(plan.Read("../../examples/halvard/plan.yaml"))
 	for b.Loop() {
-		must(Build(p))
+		must.Have(Build(p))
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
@@ -24,13 +25,6 @@ var (
 	text        = servicetest.Text
 	laterRevoke = strings.Replace(servicetest.Plan, "at: 80d", "at: 90d", 1)
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func wantKind(t *testing.T, err error, kind fault.Kind, words string) {
 	t.Helper()
@@ -47,7 +41,7 @@ func request(name, plan, through string) service.RehearseRequest {
 func atSwitch(t *testing.T) *servicetest.Cluster {
 	t.Helper()
 	c := servicetest.New()
-	must(c.Rehearse(t.Context(), request("r", servicetest.Plan, "switch")))
+	must.Have(c.Rehearse(t.Context(), request("r", servicetest.Plan, "switch")))
 	c.Compute(t, "r")
 	return c
 }
@@ -61,13 +55,13 @@ func completeness(r report.Report) (complete []bool) {
 
 func TestReportAccountsForEverybodyBeforeAndAfterTheSeal(t *testing.T) {
 	c, ctx := servicetest.New(), t.Context()
-	must(c.Rehearse(ctx, request("", servicetest.Plan, "")))
-	partial := must(c.Report(ctx, "short"))
+	must.Have(c.Rehearse(ctx, request("", servicetest.Plan, "")))
+	partial := must.Have(c.Report(ctx, "short"))
 	if p := partial.Phases[0]; len(partial.Phases) != 1 || p.Complete || p.Unknown != 40 || p.Validates != 0 || p.Decision == report.Go {
 		t.Errorf("before the seal: %+v", partial)
 	}
 	c.Compute(t, "short")
-	whole := must(c.Report(ctx, "short"))
+	whole := must.Have(c.Report(ctx, "short"))
 	if p := whole.Phases[2]; len(whole.Phases) != 4 || whole.Resolvers != 40 || whole.Users != 70 || p.Validates != 30 || p.Fails != 10 {
 		t.Errorf("after the seal: %+v", whole)
 	}
@@ -96,7 +90,7 @@ func TestBadInputSavesNothing(t *testing.T) {
 			test.spoil(&spoiled)
 			_, err := c.Rehearse(t.Context(), spoiled)
 			wantKind(t, err, fault.BadInput, test.words)
-			if runs := must(c.Runs(t.Context())); len(runs) > 0 {
+			if runs := must.Have(c.Runs(t.Context())); len(runs) > 0 {
 				t.Errorf("saved %v", runs)
 			}
 		})
@@ -105,19 +99,19 @@ func TestBadInputSavesNothing(t *testing.T) {
 
 func TestAmendedAndBranchedRunsEqualFreshOnes(t *testing.T) {
 	c, ctx := atSwitch(t), t.Context()
-	must(c.Branch(ctx, service.BranchRequest{Run: "r", At: "revoke", Name: "branch", Plan: text(laterRevoke)}))
-	must(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(laterRevoke)}))
-	must(c.Rehearse(ctx, request("fresh", laterRevoke, "")))
+	must.Have(c.Branch(ctx, service.BranchRequest{Run: "r", At: "revoke", Name: "branch", Plan: text(laterRevoke)}))
+	must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(laterRevoke)}))
+	must.Have(c.Rehearse(ctx, request("fresh", laterRevoke, "")))
 	c.Compute(t, "fresh")
 	for _, name := range []string{"r", "branch"} {
-		if got := completeness(must(c.Report(ctx, name))); !slices.Equal(got, []bool{true, true, false}) {
+		if got := completeness(must.Have(c.Report(ctx, name))); !slices.Equal(got, []bool{true, true, false}) {
 			t.Errorf("%s: complete phases %v, want all but the one that grew", name, got)
 		}
 		_, err := c.Step(ctx, service.StepRequest{Run: name, Step: "revoke"})
 		wantKind(t, err, fault.Refused, "not complete")
-		must(c.Rehearse(ctx, request(name, laterRevoke, "")))
+		must.Have(c.Rehearse(ctx, request(name, laterRevoke, "")))
 		c.Compute(t, name)
-		if diff := cmp.Diff(must(c.Report(ctx, "fresh")).Phases, must(c.Report(ctx, name)).Phases); diff != "" {
+		if diff := cmp.Diff(must.Have(c.Report(ctx, "fresh")).Phases, must.Have(c.Report(ctx, name)).Phases); diff != "" {
 			t.Errorf("%s differs from a fresh run:\n%s", name, diff)
 		}
 	}
@@ -125,9 +119,9 @@ func TestAmendedAndBranchedRunsEqualFreshOnes(t *testing.T) {
 
 func TestNewLimitsDecideAnewAndOldSealsStayReadable(t *testing.T) {
 	c, ctx := atSwitch(t), t.Context()
-	old := must(c.Run(ctx, "r")).Phases[2].Seal
-	must(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(servicetest.Plan + "limits: {users_failing: 1%, after: 72h}\n")}))
-	if len(must(c.Blocks(ctx, "r", "switch", old.Digest))) == 0 {
+	old := must.Have(c.Run(ctx, "r")).Phases[2].Seal
+	must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(servicetest.Plan + "limits: {users_failing: 1%, after: 72h}\n")}))
+	if len(must.Have(c.Blocks(ctx, "r", "switch", old.Digest))) == 0 {
 		t.Error("the superseded seal has no blocks")
 	}
 	_, err := c.Blocks(ctx, "r", "publish", old.Digest+"0")
@@ -135,7 +129,7 @@ func TestNewLimitsDecideAnewAndOldSealsStayReadable(t *testing.T) {
 	if got := c.Compute(t, "r").Phases[2].Seal.Decision; got != report.NoGo {
 		t.Errorf("the decision under the new limits is %s", got)
 	}
-	if got := must(c.SealedReport(ctx, old.Report)).Decision; got != old.Decision || got == report.NoGo {
+	if got := must.Have(c.SealedReport(ctx, old.Report)).Decision; got != old.Decision || got == report.NoGo {
 		t.Errorf("the superseded decision reads %s", got)
 	}
 }
@@ -143,11 +137,11 @@ func TestNewLimitsDecideAnewAndOldSealsStayReadable(t *testing.T) {
 func TestRepeatedAmendmentSucceedsAfterTheRunMovedOn(t *testing.T) {
 	c, ctx := atSwitch(t), t.Context()
 	first := service.AmendRequest{Run: "r", Plan: text(laterRevoke), RequestID: "first"}
-	must(c.Amend(ctx, first))
-	must(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(servicetest.Plan)}))
+	must.Have(c.Amend(ctx, first))
+	must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(servicetest.Plan)}))
 	c.Compute(t, "r")
-	head := must(c.Step(ctx, service.StepRequest{Run: "r", Step: "revoke"})).Head
-	if again := must(c.Amend(ctx, first)); again.Head != head {
+	head := must.Have(c.Step(ctx, service.StepRequest{Run: "r", Step: "revoke"})).Head
+	if again := must.Have(c.Amend(ctx, first)); again.Head != head {
 		t.Error("the repeat saved something")
 	}
 	first.RequestID = "second"
@@ -171,8 +165,8 @@ func TestStepAndAmendmentNeverBothWin(t *testing.T) {
 
 func TestStepThatNamesOtherInputsIsRefused(t *testing.T) {
 	c, ctx := atSwitch(t), t.Context()
-	read := must(c.Run(ctx, "r")).Inputs
-	must(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(laterRevoke)}))
+	read := must.Have(c.Run(ctx, "r")).Inputs
+	must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(laterRevoke)}))
 	c.Compute(t, "r")
 	_, err := c.Step(ctx, service.StepRequest{Run: "r", Step: "revoke", Inputs: &read})
 	wantKind(t, err, fault.Refused, "no longer has the inputs")
@@ -180,25 +174,25 @@ func TestStepThatNamesOtherInputsIsRefused(t *testing.T) {
 
 func TestStepWhenReady(t *testing.T) {
 	c, ctx := atSwitch(t), t.Context()
-	must(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(laterRevoke)}))
+	must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(laterRevoke)}))
 	revoke := service.StepRequest{Run: "r", Step: "revoke"}
 	_, err := service.StepWhenReady(ctx, c, revoke, service.Wait{Patience: 1})
 	wantKind(t, err, fault.Refused, "not complete")
 
 	computeMeanwhile := service.Wait{Show: func(service.Progress) { c.Compute(t, "r") }}
-	if run := must(service.StepWhenReady(ctx, c, revoke, computeMeanwhile)); run.Saved != 3 {
+	if run := must.Have(service.StepWhenReady(ctx, c, revoke, computeMeanwhile)); run.Saved != 3 {
 		t.Errorf("%d steps are saved", run.Saved)
 	}
 }
 
 func TestRunOfAnotherModel(t *testing.T) {
 	c, ctx := atSwitch(t), t.Context()
-	r := must(c.Run(ctx, "r"))
+	r := must.Have(c.Run(ctx, "r"))
 	outline := journal.Outline{Inputs: r.Inputs, Resolvers: r.Resolvers, Phases: r.Phases}
 	outline.Model = "earlier"
-	must(c.Store.Write(ctx, journal.Command{Run: "old", Register: &journal.Register{Outline: outline}}))
+	must.Have(c.Store.Write(ctx, journal.Command{Run: "old", Register: &journal.Register{Outline: outline}}))
 
-	must(c.Report(ctx, "old"))
+	must.Have(c.Report(ctx, "old"))
 	_, err := c.Step(ctx, service.StepRequest{Run: "old", Step: "publish"})
 	wantKind(t, err, fault.Refused, "--new-model")
 	_, err = c.Explain(ctx, "old", "stuck-1")
@@ -206,15 +200,15 @@ func TestRunOfAnotherModel(t *testing.T) {
 	_, err = c.Amend(ctx, service.AmendRequest{Run: "old", Plan: text(laterRevoke)})
 	wantKind(t, err, fault.Refused, "--new-model")
 
-	must(c.Amend(ctx, service.AmendRequest{Run: "old", NewModel: true}))
-	if entries := must(c.Journal(ctx, "old")).Entries; entries[1].Kind != journal.KindModelChange || entries[1].Model != r.Model {
+	must.Have(c.Amend(ctx, service.AmendRequest{Run: "old", NewModel: true}))
+	if entries := must.Have(c.Journal(ctx, "old")).Entries; entries[1].Kind != journal.KindModelChange || entries[1].Model != r.Model {
 		t.Errorf("the entries are %+v", entries)
 	}
 }
 
 func TestExplain(t *testing.T) {
 	c := atSwitch(t)
-	if story := must(json.Marshal(must(c.Explain(t.Context(), "r", "stuck-1")))); !strings.Contains(string(story), "stale-anchor") {
+	if story := must.Have(json.Marshal(must.Have(c.Explain(t.Context(), "r", "stuck-1")))); !strings.Contains(string(story), "stale-anchor") {
 		t.Errorf("the story lacks its cause: %s", story)
 	}
 }
@@ -235,18 +229,18 @@ func TestInventoryIsUploadedOnceAndBeforeItsRun(t *testing.T) {
 	for i := range 5000 {
 		rows = append(rows, fmt.Sprintf("r%d,3", i))
 	}
-	inventory := must(population.Parse("inventory.csv", []byte(strings.Join(rows, "\n"))))
+	inventory := must.Have(population.Parse("inventory.csv", []byte(strings.Join(rows, "\n"))))
 	c, ctx := &counting{Service: servicetest.New()}, t.Context()
 	rehearse := service.RehearseRequest{Plan: text(servicetest.Plan), Population: inventory.Manifest.Encode()}
 	_, err := c.Rehearse(ctx, rehearse)
 	wantKind(t, err, fault.BadInput, "not uploaded")
 
-	must(service.Upload(ctx, c, inventory))
-	rehearse.Population = must(service.Upload(ctx, c, inventory))
+	must.Have(service.Upload(ctx, c, inventory))
+	rehearse.Population = must.Have(service.Upload(ctx, c, inventory))
 	if got, want := c.chunks.Load(), int64(len(inventory.Chunks)); got != want {
 		t.Errorf("%d chunks were uploaded, want %d", got, want)
 	}
-	if run := must(c.Rehearse(ctx, rehearse)); run.Resolvers != 5000 || run.Users != 15000 {
+	if run := must.Have(c.Rehearse(ctx, rehearse)); run.Resolvers != 5000 || run.Users != 15000 {
 		t.Errorf("registered %d resolvers and %d users", run.Resolvers, run.Users)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -24,43 +25,33 @@ var update = flag.Bool("update", false, "rewrite testdata/stories.txt")
 // tellAll rehearses a plan, and returns every resolver's story and the records of each phase.
 func tellAll(t *testing.T, p *plan.Plan, pop *population.Population) (stories []*story.Story, records [][]verdict.Record) {
 	t.Helper()
-	job := must(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))(t)
+	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
 	_, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	for index := range job.Roster().Len() {
-		stories = append(stories, must(job.Explain(cutoffs, must(job.Roster().ID(index))(t)))(t))
+		stories = append(stories, must.Have(job.Explain(cutoffs, must.Have(job.Roster().ID(index)))))
 	}
 	records = make([][]verdict.Record, job.Phases())
 	for phase := range records {
 		for shard := range job.Shards() {
-			block := must(job.Block(t.Context(), cutoffs, phase, shard))(t)
-			records[phase] = append(records[phase], must(job.Records(phase, shard, block))(t)...)
+			block := must.Have(job.Block(t.Context(), cutoffs, phase, shard))
+			records[phase] = append(records[phase], must.Have(job.Records(phase, shard, block))...)
 		}
 	}
 	return stories, records
 }
 
-func must[T any](value T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-		return value
-	}
-}
-
 func textbook(t *testing.T, pop *population.Population) []*story.Story {
 	t.Helper()
-	stories, _ := tellAll(t, must(plan.Read("../../examples/textbook/plan.yaml"))(t), pop)
+	stories, _ := tellAll(t, must.Have(plan.Read("../../examples/textbook/plan.yaml")), pop)
 	return stories
 }
 
 func TestStoriesReadAsWritten(t *testing.T) {
 	var got strings.Builder
-	for _, s := range textbook(t, must(population.Read("testdata/population.yaml"))(t)) {
+	for _, s := range textbook(t, must.Have(population.Read("testdata/population.yaml"))) {
 		fmt.Fprintf(&got, "== %s\n%s\n", s.Resolver, s.Summary)
 		for _, behaviour := range s.Behaviours {
 			fmt.Fprintf(&got, "-- %s\n", behaviour.Description)
@@ -80,14 +71,14 @@ func TestStoriesReadAsWritten(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if diff := cmp.Diff(string(must(os.ReadFile(golden))(t)), got.String()); diff != "" {
+	if diff := cmp.Diff(string(must.Have(os.ReadFile(golden))), got.String()); diff != "" {
 		t.Errorf("the stories have changed; if they are right, run this test with -update\n%s", diff)
 	}
 }
 
 func TestARestlessResolverKeepsItsFailureAndItsRecovery(t *testing.T) {
 	const restless = `groups: [{name: restless, count: 1, state: lost, restarts: [{every: 1h}], installs: [{at: 99d, anchors: [K2]}]}]`
-	events := textbook(t, must(population.Parse("restless.yaml", []byte(restless)))(t))[0].Behaviours[0].Events
+	events := textbook(t, must.Have(population.Parse("restless.yaml", []byte(restless))))[0].Behaviours[0].Events
 	if len(events) > 100 {
 		t.Errorf("4,800 restarts took %d events to tell", len(events))
 	}
@@ -114,7 +105,7 @@ func TestTheRemedyHoldsForAKeyThatIsLostAfterTheSwitch(t *testing.T) {
 	} {
 		tell := func(fields string) *story.Story {
 			group := "groups: [{name: one, count: 1, " + fields + "}]"
-			return textbook(t, must(population.Parse("one.yaml", []byte(group)))(t))[0]
+			return textbook(t, must.Have(population.Parse("one.yaml", []byte(group))))[0]
 		}
 		if got := tell(c.fields).Remedies; len(got) == 0 || got[0] != c.remedy {
 			t.Errorf("with %s the remedies are %q, want %q first", c.fields, got, c.remedy)

@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/root"
@@ -64,7 +65,7 @@ func testRehearsal(t *testing.T, archive *txtar.Archive) {
 		t.Fatal(err)
 	}
 	for seed := uint64(1); seed <= seeds && !t.Failed(); seed++ {
-		o := rehearse(t, must(engine.NewJob(p, people.Manifest, people.Chunks, seed)))
+		o := rehearse(t, must.Have(engine.NewJob(p, people.Manifest, people.Chunks, seed)))
 		for _, complaint := range o.check(string(files["want"])) {
 			t.Errorf("seed %d: %s", seed, complaint)
 		}
@@ -79,7 +80,7 @@ func withUsualFields(t *testing.T, own []byte) []byte {
 			t.Fatal(err)
 		}
 	}
-	return must(yaml.Marshal(fields))
+	return must.Have(yaml.Marshal(fields))
 }
 
 // cell names one record of a rehearsal.
@@ -97,10 +98,10 @@ func rehearse(t *testing.T, job *engine.Job) outcome {
 		t.Fatal(err)
 	}
 	o := outcome{job.Timeline(), map[cell]verdict.Record{}}
-	shard := must(job.Roster().Shard(0))
+	shard := must.Have(job.Roster().Shard(0))
 	for number, phase := range o.timeline.Phases {
-		block := must(job.Block(t.Context(), cutoffs, number, 0))
-		for i, record := range must(job.Records(number, 0, block)) {
+		block := must.Have(job.Block(t.Context(), cutoffs, number, 0))
+		for i, record := range must.Have(job.Records(number, 0, block)) {
 			o.records[cell{job.Roster().Groups()[shard.Group(i)], phase.Step}] = record
 		}
 	}
@@ -169,7 +170,7 @@ func (o outcome) holds(claim []string, r verdict.Record) bool {
 
 func within(at int64, span string) bool {
 	earliest, latest, _ := strings.Cut(span, "..")
-	return must(input.ParseDuration(earliest)) <= at && at <= must(input.ParseDuration(latest))
+	return must.Have(input.ParseDuration(earliest)) <= at && at <= must.Have(input.ParseDuration(latest))
 }
 
 func (o outcome) describe(r verdict.Record) string {

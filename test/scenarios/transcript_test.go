@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/anchor"
 	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/profile"
 	"halvard.example/rollcall/internal/root"
 )
@@ -41,22 +42,14 @@ func TestTranscripts(t *testing.T) {
 
 func eachArchive(t *testing.T, pattern string, test func(*testing.T, *txtar.Archive)) {
 	t.Helper()
-	paths := must(filepath.Glob(pattern))
+	paths := must.Have(filepath.Glob(pattern))
 	if len(paths) == 0 {
 		t.Fatalf("nothing matches %s", pattern)
 	}
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
-		t.Run(name, func(t *testing.T) { test(t, must(txtar.ParseFile(path))) })
+		t.Run(name, func(t *testing.T) { test(t, must.Have(txtar.ParseFile(path))) })
 	}
-}
-
-// must stops at a mistake in a story's own text.
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func play(t *testing.T, script string) string {
@@ -74,7 +67,7 @@ func play(t *testing.T, script string) string {
 		if words := strings.Fields(command); words[0] == "start" {
 			r.start(t, words[1], words[2:])
 		} else {
-			transcript.WriteString("  " + r.perform(t, must(input.ParseDuration(words[0])), words[1], words[2:]) + "\n")
+			transcript.WriteString("  " + r.perform(t, must.Have(input.ParseDuration(words[0])), words[1], words[2:]) + "\n")
 		}
 	}
 	return transcript.String()

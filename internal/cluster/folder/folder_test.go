@@ -16,18 +16,12 @@ import (
 	"halvard.example/rollcall/internal/cluster/folder"
 	"halvard.example/rollcall/internal/cluster/pki"
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func remote(t *testing.T) *folder.Folder {
 	t.Helper()
-	return must(folder.CreateRemote(t.TempDir(), []string{"a.example:7100", "b.example:7100", "192.0.2.3:7100"}, []string{"d.example:7200"}))
+	return must.Have(folder.CreateRemote(t.TempDir(), []string{"a.example:7100", "b.example:7100", "192.0.2.3:7100"}, []string{"d.example:7200"}))
 }
 
 func TestOpenCreatesNothing(t *testing.T) {
@@ -44,7 +38,7 @@ func TestRacingFirstCommandsShareOneIdentity(t *testing.T) {
 	dir, clusters := t.TempDir(), make([]string, 8)
 	var racers sync.WaitGroup
 	for i := range clusters {
-		racers.Go(func() { clusters[i] = must(folder.OpenOrCreate(dir, 1, 1)).Cluster() })
+		racers.Go(func() { clusters[i] = must.Have(folder.OpenOrCreate(dir, 1, 1)).Cluster() })
 	}
 	racers.Wait()
 	if distinct := slices.Compact(clusters); len(distinct) != 1 {
@@ -53,42 +47,42 @@ func TestRacingFirstCommandsShareOneIdentity(t *testing.T) {
 }
 
 func TestOneLeaseAtATime(t *testing.T) {
-	home := must(folder.OpenOrCreate(t.TempDir(), 1, 1))
-	first := must(home.Lease())
+	home := must.Have(folder.OpenOrCreate(t.TempDir(), 1, 1))
+	first := must.Have(home.Lease())
 	if _, err := home.Lease(); !errors.Is(err, folder.ErrInUse) {
 		t.Errorf("a second lease: got %v", err)
 	}
 	first.Close()
-	must(home.Lease()).Close()
+	must.Have(home.Lease()).Close()
 	if _, err := remote(t).Lease(); fault.KindOf(err) != fault.BadInput {
 		t.Errorf("a lease on other machines' nodes: got %v", err)
 	}
 }
 
 func TestTakenPortIsReplacedInEveryFile(t *testing.T) {
-	home := must(folder.OpenOrCreate(t.TempDir(), 3, 1))
-	first := must(home.Lease())
-	before := must(first.Listen(0))
+	home := must.Have(folder.OpenOrCreate(t.TempDir(), 3, 1))
+	first := must.Have(home.Lease())
+	before := must.Have(first.Listen(0))
 	if err := errors.Join(home.EnrollAll(), home.WriteClientFiles()); err != nil {
 		t.Fatal(err)
 	}
-	squatter := must(first.Listener("replica-2").File())
+	squatter := must.Have(first.Listener("replica-2").File())
 	defer squatter.Close()
 	first.Close()
 
-	second := must(home.Lease())
+	second := must.Have(home.Lease())
 	defer second.Close()
-	after := must(second.Listen(2))
+	after := must.Have(second.Listen(2))
 	if after.Replicas[1] == before.Replicas[1] || len(after.Coordinators) != 2 {
 		t.Errorf("the layout went from %v to %v", before, after)
 	}
 	for _, address := range config.Addresses(slices.Concat(after.Replicas, after.Coordinators)) {
-		if !must(net.ResolveTCPAddr("tcp", address)).IP.IsLoopback() {
+		if !must.Have(net.ResolveTCPAddr("tcp", address)).IP.IsLoopback() {
 			t.Errorf("%s is not on loopback", address)
 		}
 	}
-	for _, name := range must(home.Members()) {
-		if got := must(config.Load(home.MemberFile(name))).Layout; !got.Equal(after) {
+	for _, name := range must.Have(home.Members()) {
+		if got := must.Have(config.Load(home.MemberFile(name))).Layout; !got.Equal(after) {
 			t.Errorf("%s still has %v", name, got)
 		}
 	}
@@ -99,8 +93,8 @@ func TestTakenPortIsReplacedInEveryFile(t *testing.T) {
 
 func TestMemberFolderIsPortableAndLacksTheAuthority(t *testing.T) {
 	home := remote(t)
-	secret := must(os.ReadFile(home.Path("authority", "ca-key.pem")))
-	names := must(home.Members())
+	secret := must.Have(os.ReadFile(home.Path("authority", "ca-key.pem")))
+	names := must.Have(home.Members())
 	if want := []string{"coordinator-1", "operator", "replica-1", "replica-2", "replica-3", "viewer", "worker"}; !slices.Equal(names, want) {
 		t.Errorf("got the members %v", names)
 	}
@@ -109,11 +103,11 @@ func TestMemberFolderIsPortableAndLacksTheAuthority(t *testing.T) {
 		if err := os.Rename(home.Path("members", name), elsewhere); err != nil {
 			t.Fatal(err)
 		}
-		if id := must(config.Load(filepath.Join(elsewhere, "cluster.json"))).Identity; id.Name != name || !strings.HasPrefix(name, string(id.Role)) {
+		if id := must.Have(config.Load(filepath.Join(elsewhere, "cluster.json"))).Identity; id.Name != name || !strings.HasPrefix(name, string(id.Role)) {
 			t.Errorf("%s holds the certificate of %v", name, id.Peer)
 		}
-		for _, file := range must(os.ReadDir(elsewhere)) {
-			if bytes.Contains(must(os.ReadFile(filepath.Join(elsewhere, file.Name()))), secret) {
+		for _, file := range must.Have(os.ReadDir(elsewhere)) {
+			if bytes.Contains(must.Have(os.ReadFile(filepath.Join(elsewhere, file.Name()))), secret) {
 				t.Errorf("%s/%s holds the authority's key", name, file.Name())
 			}
 		}
@@ -125,8 +119,8 @@ func TestMoveTellsEveryMember(t *testing.T) {
 	if err := errors.Join(home.Enroll(pki.Peer{Name: "ada", Role: pki.Viewer}), home.Move("replica-2", "spare.example:7100")); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range must(home.Members()) {
-		if got := must(config.Load(home.MemberFile(name))).Replicas[1].Address; got != "spare.example:7100" {
+	for _, name := range must.Have(home.Members()) {
+		if got := must.Have(config.Load(home.MemberFile(name))).Replicas[1].Address; got != "spare.example:7100" {
 			t.Errorf("%s looks for replica-2 at %s", name, got)
 		}
 	}
@@ -161,7 +155,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	home := remote(t)
 	member := home.MemberFile("viewer")
 	for _, path := range []string{member, home.Path("layout.json")} {
-		newer := bytes.Replace(must(os.ReadFile(path)), []byte(`"version": 1`), []byte(`"version": 2, "novelty": true`), 1)
+		newer := bytes.Replace(must.Have(os.ReadFile(path)), []byte(`"version": 1`), []byte(`"version": 2, "novelty": true`), 1)
 		if err := os.WriteFile(path, newer, 0o600); err != nil {
 			t.Fatal(err)
 		}

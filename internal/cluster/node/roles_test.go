@@ -16,14 +16,8 @@ import (
 	"halvard.example/rollcall/internal/cluster/wire"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // policy says who may use which routes. It is written apart from the routes, so
 // that a new route fails the test until someone has decided who it is for.
@@ -59,9 +53,9 @@ func rolesFor(pattern string) []pki.Role {
 // startNodes runs one node of each role, each with a port, until the test ends.
 func startNodes(t *testing.T) (*folder.Folder, []*frame) {
 	t.Helper()
-	home := must(folder.OpenOrCreate(t.TempDir(), 1, 2))
-	lease := must(home.Lease())
-	must(lease.Listen(0))
+	home := must.Have(folder.OpenOrCreate(t.TempDir(), 1, 2))
+	lease := must.Have(home.Lease())
+	must.Have(lease.Listen(0))
 	var frames []*frame
 	var running sync.WaitGroup
 	t.Cleanup(func() {
@@ -74,8 +68,8 @@ func startNodes(t *testing.T) (*folder.Folder, []*frame) {
 		"coordinator-1": {Name: "coordinator-1", Role: pki.Coordinator},
 		"coordinator-2": {Name: "worker-1", Role: pki.Worker},
 	} {
-		f := must(assemble(Config{
-			Member: must(home.Admit(peer)), Name: peer.Name, Dir: home.Data(peer.Name),
+		f := must.Have(assemble(Config{
+			Member: must.Have(home.Admit(peer)), Name: peer.Name, Dir: home.Data(peer.Name),
 			Listener: lease.Listener(port), Log: slog.New(slog.DiscardHandler),
 		}))
 		frames = append(frames, f)
@@ -90,7 +84,7 @@ func startNodes(t *testing.T) (*folder.Folder, []*frame) {
 
 func clientOf(t *testing.T, home *folder.Folder, role pki.Role) *wire.Client {
 	t.Helper()
-	client := wire.NewClient(must(home.Admit(pki.Peer{Name: "tester", Role: role})).Identity, pki.Roles()...)
+	client := wire.NewClient(must.Have(home.Admit(pki.Peer{Name: "tester", Role: role})).Identity, pki.Roles()...)
 	t.Cleanup(client.Close)
 	return client
 }
@@ -124,7 +118,7 @@ func TestNodesReportHealthAndMetrics(t *testing.T) {
 		if _, err := viewer.Bytes(t.Context(), http.MethodGet, f.address(), "/healthz", nil); err != nil {
 			t.Errorf("%s is not healthy: %v", f.Name, err)
 		}
-		metrics := string(must(viewer.Bytes(t.Context(), http.MethodGet, f.address(), "/metrics", nil)))
+		metrics := string(must.Have(viewer.Bytes(t.Context(), http.MethodGet, f.address(), "/metrics", nil)))
 		if prefix := "\nrollcall_" + Kind(f.Identity.Role) + "_"; !strings.Contains(metrics, prefix) {
 			t.Errorf("%s has no metric %q", f.Name, prefix)
 		}
@@ -136,7 +130,7 @@ func TestReplicaRefusesAnotherClustersData(t *testing.T) {
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	run := func() error {
-		member := must(must(folder.OpenOrCreate(t.TempDir(), 1, 1)).Admit(pki.Peer{Name: "replica-1", Role: pki.Replica}))
+		member := must.Have(must.Have(folder.OpenOrCreate(t.TempDir(), 1, 1)).Admit(pki.Peer{Name: "replica-1", Role: pki.Replica}))
 		return Run(stopped, Config{Member: member, Name: "replica-1", Dir: dir, Log: slog.New(slog.DiscardHandler)})
 	}
 	if err := run(); err != nil {

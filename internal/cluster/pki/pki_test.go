@@ -8,14 +8,8 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func filesIn(dir string) pki.Files {
 	return pki.Files{CA: filepath.Join(dir, "ca.pem"), Cert: filepath.Join(dir, "cert.pem"), Key: filepath.Join(dir, "key.pem")}
@@ -24,19 +18,19 @@ func filesIn(dir string) pki.Files {
 var ada = pki.Peer{Name: "ada", Role: pki.Operator}
 
 func TestIdentitySurvivesTheDiskAndStaysPrivate(t *testing.T) {
-	first, dir := must(pki.NewAuthority()), t.TempDir()
+	first, dir := must.Have(pki.NewAuthority()), t.TempDir()
 	if err := first.Save(dir); err != nil {
 		t.Fatal(err)
 	}
 	files := filesIn(t.TempDir())
-	if err := must(must(pki.LoadAuthority(dir)).Issue(ada)).Save(files); err != nil {
+	if err := must.Have(must.Have(pki.LoadAuthority(dir)).Issue(ada)).Save(files); err != nil {
 		t.Fatal(err)
 	}
-	if id := must(pki.LoadIdentity(files)); id.Peer != ada || id.Cluster() != first.Cluster() {
+	if id := must.Have(pki.LoadIdentity(files)); id.Peer != ada || id.Cluster() != first.Cluster() {
 		t.Errorf("got %v of %s, want %v of %s", id.Peer, id.Cluster(), ada, first.Cluster())
 	}
 	for _, key := range []string{files.Key, filepath.Join(dir, "ca-key.pem")} {
-		if mode := must(os.Stat(key)).Mode().Perm(); mode != 0o600 {
+		if mode := must.Have(os.Stat(key)).Mode().Perm(); mode != 0o600 {
 			t.Errorf("%s has mode %v", key, mode)
 		}
 	}
@@ -45,7 +39,7 @@ func TestIdentitySurvivesTheDiskAndStaysPrivate(t *testing.T) {
 func TestFilesOfTwoClustersDoNotMix(t *testing.T) {
 	ours, theirs := filesIn(t.TempDir()), filesIn(t.TempDir())
 	for _, files := range []pki.Files{ours, theirs} {
-		if err := must(must(pki.NewAuthority()).Issue(ada)).Save(files); err != nil {
+		if err := must.Have(must.Have(pki.NewAuthority()).Issue(ada)).Save(files); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -56,7 +50,7 @@ func TestFilesOfTwoClustersDoNotMix(t *testing.T) {
 }
 
 func TestCertificateHoldsOnAWrongClock(t *testing.T) {
-	server := must(must(pki.NewAuthority()).Issue(pki.Peer{Name: "replica-1", Role: pki.Replica}, "r1.example")).ServerTLS()
+	server := must.Have(must.Have(pki.NewAuthority()).Issue(pki.Peer{Name: "replica-1", Role: pki.Replica}, "r1.example")).ServerTLS()
 	for _, years := range []int{-15, 0, 15} {
 		options := x509.VerifyOptions{Roots: server.ClientCAs, DNSName: "r1.example", CurrentTime: time.Now().AddDate(years, 0, 0)}
 		if _, err := server.Certificates[0].Leaf.Verify(options); err != nil {
@@ -66,14 +60,14 @@ func TestCertificateHoldsOnAWrongClock(t *testing.T) {
 }
 
 func TestPeopleCannotServe(t *testing.T) {
-	server := must(must(pki.NewAuthority()).Issue(ada)).ServerTLS()
+	server := must.Have(must.Have(pki.NewAuthority()).Issue(ada)).ServerTLS()
 	if _, err := server.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: server.ClientCAs}); err == nil {
 		t.Error("an operator's certificate passes as a server's")
 	}
 }
 
 func TestOddNamesAndRolesAreRefused(t *testing.T) {
-	authority := must(pki.NewAuthority())
+	authority := must.Have(pki.NewAuthority())
 	for _, peer := range []pki.Peer{
 		{Name: "", Role: pki.Viewer}, {Name: "../ada", Role: pki.Viewer}, {Name: "ada\n", Role: pki.Viewer}, {Name: "ada", Role: "root"},
 	} {

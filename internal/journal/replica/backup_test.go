@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/must"
 )
 
 func (c *cluster) backup(i int) []byte {
@@ -83,7 +84,7 @@ func TestADamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 		}
 	}
 	err := replica.Restore(bytes.NewReader(backup[:len(backup)-1]), dir, identity("new", 0, 1))
-	if left := must(os.ReadDir(dir)); err == nil || len(left) > 0 {
+	if left := must.Have(os.ReadDir(dir)); err == nil || len(left) > 0 {
 		t.Errorf("a restore that was cut short gave %v and left %v", err, left)
 	}
 }

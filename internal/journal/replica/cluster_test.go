@@ -14,6 +14,7 @@ import (
 
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/must"
 )
 
 // list is a state machine that appends each new command, and answers with the command's place, from 1.
@@ -222,7 +223,7 @@ func randomBlobs(count, size int) [][]byte {
 	blobs := make([][]byte, count)
 	for i := range blobs {
 		blobs[i] = make([]byte, size)
-		must(source.Read(blobs[i]))
+		must.Have(source.Read(blobs[i]))
 	}
 	return blobs
 }
@@ -232,11 +233,4 @@ func check(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
+	"halvard.example/rollcall/internal/must"
 )
 
 func TestAProposalLostWithItsLeaderIsSavedWithinASecond(t *testing.T) {
@@ -80,7 +81,7 @@ func TestCheckpointsBoundTheLogAndReachAnEmptyReplica(t *testing.T) {
 		want = append(want, fmt.Sprint("command ", i))
 		s.save("A", want[i], "ABC")
 	}
-	if log := must(disk.List(s.actors["B"].disk, "2/log/")); len(log) > 8 {
+	if log := must.Have(disk.List(s.actors["B"].disk, "2/log/")); len(log) > 8 {
 		t.Errorf("%d entries are on disk", len(log))
 	}
 	s.boot("C", disk.NewMemory())
@@ -109,7 +110,7 @@ func TestAnOldDiskIsNotSentTheBlobsItHas(t *testing.T) {
 		return false
 	}
 	s.run("ABC")
-	have, want := must(disk.List(s.actors["C"].disk, "4/blob/")), must(disk.List(s.actors["A"].disk, "4/blob/"))
+	have, want := must.Have(disk.List(s.actors["C"].disk, "4/blob/")), must.Have(disk.List(s.actors["A"].disk, "4/blob/"))
 	if len(have) < len(want) || sent < 90 || sent > 110 {
 		t.Errorf("%d records were sent, and C has %d of %d blobs", sent, len(have), len(want))
 	}

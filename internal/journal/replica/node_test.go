@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
+	"halvard.example/rollcall/internal/must"
 )
 
 func TestALoneReplicaKeepsItsStateAndReadsWithoutWriting(t *testing.T) {
@@ -26,10 +27,10 @@ func TestALoneReplicaKeepsItsStateAndReadsWithoutWriting(t *testing.T) {
 	want := c.read(0)
 	c.stop(0)
 	path := filepath.Join(c.members[0].dir, replica.FileName)
-	before := must(os.ReadFile(path))
+	before := must.Have(os.ReadFile(path))
 	c.start(0)
 	c.expect(0, want)
-	if !bytes.Equal(before, must(os.ReadFile(path))) {
+	if !bytes.Equal(before, must.Have(os.ReadFile(path))) {
 		t.Error("starting and reading changed the file")
 	}
 	if got := c.propose(0, "one more"); got != 301 {
@@ -128,8 +129,8 @@ func TestADamagedBlobStopsTheReplica(t *testing.T) {
 	check(t, node.PutBlobs(t.Context(), [][]byte{blob}))
 	c.read(0)
 	path := filepath.Join(c.members[0].dir, replica.FileName)
-	file := must(os.OpenFile(path, os.O_WRONLY, 0))
-	must(file.WriteAt(bytes.ReplaceAll(must(os.ReadFile(path)), blob[:16], make([]byte, 16)), 0))
+	file := must.Have(os.OpenFile(path, os.O_WRONLY, 0))
+	must.Have(file.WriteAt(bytes.ReplaceAll(must.Have(os.ReadFile(path)), blob[:16], make([]byte, 16)), 0))
 	check(t, file.Close())
 
 	if _, err := node.Blob(sha256.Sum256(blob)); !errors.Is(err, disk.ErrDamaged) {

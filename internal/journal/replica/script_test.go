@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
+	"halvard.example/rollcall/internal/must"
 )
 
 // script drives Cores named A, B, C and so on by hand. Time passes only for the replicas that
@@ -44,7 +45,7 @@ func newScript(t *testing.T, names string) *script {
 
 func (s *script) boot(name string, d *disk.Memory) {
 	a := &actor{disk: d, machine: &list{}}
-	a.Core = must(replica.NewCore(replica.CoreConfig{
+	a.Core = must.Have(replica.NewCore(replica.CoreConfig{
 		Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members},
 		Disk:     d, Machine: a.machine, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
 		Send: func(m replica.Message) { s.flying = append(s.flying, m) },

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/must"
 )
 
 // slowLink takes two seconds over any large post, which is more than an election timeout.
@@ -28,7 +29,7 @@ func TestAnUploadGetsThroughASlowLink(t *testing.T) {
 		cfg := c.config(i)
 		cfg.Client = func(string) *http.Client { return &http.Client{Transport: slowLink{certificate(cfg.Identity.Name)}} }
 		m.machine = &list{}
-		m.running.Store(must(replica.Start(cfg)))
+		m.running.Store(must.Have(replica.Start(cfg)))
 	}
 	node, blob := c.members[c.leader()].node(), randomBlobs(1, 4<<20)[0]
 	check(t, node.PutBlobs(t.Context(), [][]byte{blob}))
