@@ -99,7 +99,7 @@ func (r *Rehearsal) acceptStep(done *stepOrders, found *stepFindings) {
 			stirred = true
 		}
 	}
-	next := model.Never
+	var next model.Moment
 	switch {
 	case stirred:
 		next = s.watchedAfter(done.Open)
