@@ -108,13 +108,18 @@ var fieldCases = []struct{ why, fields, want string }{
 // rehearseSmall takes some groups through smallPlan, and returns the first resolver's records beside the report.
 func rehearseSmall(t *testing.T, groups string) (phases []report.Phase, first []verdict.Record) {
 	t.Helper()
+	return rehearseText(t, smallPlan, groups)
+}
+
+func rehearseText(t *testing.T, planText, groups string) (phases []report.Phase, first []verdict.Record) {
+	t.Helper()
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	p, err := plan.Parse("plan.yaml", []byte(smallPlan))
+	p, err := plan.Parse("plan.yaml", []byte(planText))
 	check(err)
 	pop, err := population.Parse("population.yaml", []byte("groups:\n"+groups))
 	check(err)
@@ -185,6 +190,28 @@ func TestTheLimitCountsUsersAtOneMoment(t *testing.T) {
   - {name: rest, count: 1, users: %d}`, c.failing, c.repaired, c.unknown, 100-c.failing-c.unknown))
 		if got := phases[2].Decision; got != c.want {
 			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
+func TestAnOutageBeforeTheStartDelaysTheHoldDown(t *testing.T) {
+	const standbyPlan = `
+start: 2027-01-01
+end: 60d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -10d}}
+steps: [{id: switch, at: 24d, sign: [K2]}]
+`
+	for outage, want := range map[string]verdict.Cause{
+		"at: -17d, for: 30d": verdict.MissedSightings, // still off at the start
+		"at: -17d, for: 15d": verdict.MissedSightings, // back just before it
+		"at: -7d, for: 20d":  verdict.NoCause,         // it saw K2 before it left
+		"at: -17d, for: 5d":  verdict.NoCause,
+	} {
+		_, records := rehearseText(t, standbyPlan, "  - {name: case, count: 1, offline: [{"+outage+"}]}")
+		if got := records[1].Cause; got != want {
+			t.Errorf("offline %s: the switch gives %q, want %q", outage, got, want)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/plain"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/root"
 )
@@ -29,6 +30,14 @@ func TestEqualsPlainScheduler(t *testing.T) {
 		}
 		compareWithPlain(t, job)
 	})
+}
+
+// These cases once found a fetch that was skipped wrongly.
+func TestEqualsPlainSchedulerWhereItOnceDidNot(t *testing.T) {
+	for _, seed := range []uint64{167, 441, 510} {
+		p, pop := populationtest.New(seed).Load(t)
+		compareWithPlain(t, newJob(t, p, pop, seed))
+	}
 }
 
 func compareWithPlain(t *testing.T, job *engine.Job) {

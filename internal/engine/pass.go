@@ -112,6 +112,9 @@ func (t *passer) take(position int) error {
 	if log := t.meter.EndShard(int(t.logRoom.Load())); t.orders.Survey.Bounds {
 		kept.log = log
 		t.logRoom.Add(-int64(log.Len()))
+		if log == nil {
+			t.found.Unlogged++
+		}
 	}
 	return nil
 }

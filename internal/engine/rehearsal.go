@@ -153,7 +153,9 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	}
 	switch wrong := r.wrongSeconds(); {
 	case !uncounted.Empty():
-		r.orderPass(load.Survey{Counted: uncounted}, r.judged == nil && !mayOverload, !mayOverload && len(wrong) == 0)
+		// Counting from the workers' logs is cheap. Without them, it may as well bring verdicts.
+		judge := r.judged == nil && (!mayOverload || found.Unlogged > r.job.Shards()/4)
+		r.orderPass(load.Survey{Counted: uncounted}, judge, !mayOverload && len(wrong) == 0)
 	case len(wrong) > 0:
 		r.settle(wrong)
 	case r.judged == nil:

@@ -30,9 +30,12 @@ func eachCase(t *testing.T, check func(t *testing.T, p *plan.Plan, pop *populati
 			t.Parallel()
 			c := populationtest.New(seed)
 			p, pop := c.Load(t)
-			if check(t, p, pop, seed); t.Failed() {
-				t.Log(c)
-			}
+			t.Cleanup(func() {
+				if t.Failed() {
+					t.Log(c)
+				}
+			})
+			check(t, p, pop, seed)
 		})
 	}
 }

@@ -60,6 +60,7 @@ type member struct {
 	entry
 	// shaken is set while overload has it off its course, and moved if that ever happened.
 	shaken, moved bool
+	hasTCP        bool
 }
 
 func (j *Job) step(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
@@ -100,19 +101,16 @@ func (s *stepper) take(position int) error {
 	}
 	t := kept.troupe
 	t.network.open, t.network.settled = open, s.settled
-	left := t.members[:0]
-	for _, m := range t.members {
+	for i := range t.members {
+		m := &t.members[i]
 		if m.due < open {
 			m.due, m.shaken = t.network.resume(m.waiter), m.Shaken()
 			m.moved = m.moved || m.shaken
 		}
-		if m.due != model.Never {
-			s.report(&m)
-			left = append(left, m)
+		if m.due == open || m.moved && m.due != model.Never {
+			s.report(m)
 		}
 	}
-	clear(t.members[len(left):])
-	t.members = left
 	return nil
 }
 
@@ -126,7 +124,7 @@ func (s *stepper) enlist(index int, kept *shardMemo) error {
 	t := &troupe{network: newWatch(s.memo.scene, s.orders.Watched)}
 	t.network.open, t.network.settled = s.orders.Step.Open, s.settled
 	err := t.network.enlist(s.memo.scene, index, involved, func(_ int, e entry) bool {
-		t.members = append(t.members, member{entry: e, shaken: e.Shaken()})
+		t.members = append(t.members, member{entry: e, shaken: e.Shaken(), moved: e.Shaken(), hasTCP: e.drawn.Behaviours[0].TCP})
 		return true
 	})
 	if err == nil {
@@ -147,9 +145,9 @@ func (s *stepper) report(m *member) {
 		}
 	case m.shaken:
 		s.found.noteShaken(m.due)
-	case m.moved && s.orders.Step.Forecast:
+	case s.orders.Step.Forecast:
 		s.found.expect(m.due, 1)
-		if m.due.Stage() == model.StageUDP && m.drawn.Behaviours[0].TCP {
+		if m.due.Stage() == model.StageUDP && m.hasTCP {
 			s.found.expect(model.At(m.due.Second(), model.StageTCP), 1)
 		}
 	}

@@ -55,6 +55,8 @@ type findings struct {
 	Tallies []*report.Tally
 	Reading load.Reading
 	Audit   load.Audit
+	// Unlogged counts the shards whose attempts were too many to keep.
+	Unlogged int
 	// Involved answers a roll call, by shard.
 	Involved map[int]load.Members
 	// Settled holds the cut-offs that a gathering found, by segment.
@@ -92,6 +94,7 @@ func (r *Result) Merge(other *Result) error {
 
 func (f *findings) add(other *findings) {
 	f.Hashes, f.Involved, f.Settled = union(f.Hashes, other.Hashes), union(f.Involved, other.Involved), union(f.Settled, other.Settled)
+	f.Unlogged += other.Unlogged
 	f.Step.add(&other.Step)
 	for phase, tally := range other.Tallies {
 		f.Tallies[phase].Merge(tally)

@@ -38,6 +38,7 @@ func (r *Rehearsal) wrongSeconds() (wrong []wrongSecond) {
 func (r *Rehearsal) chooseWatch(wrong []wrongSecond) load.Spans {
 	const (
 		firstAftermath = 3600 // in which the dropped come back; it grows with each settlement
+		echoing        = 3    // separate overloads, from which the time between them is watched too
 		chronic        = 32   // separate overloads, from which a lane is watched throughout
 		spill          = 2    // a lane feels an overload elsewhere that is half its capacity, but UDP seldom feels TCP's
 	)
@@ -55,6 +56,9 @@ func (r *Rehearsal) chooseWatch(wrong []wrongSecond) load.Spans {
 	}
 	wider = wider.Union(wider)
 	for lane, spans := range wider {
+		if len(spans) >= echoing && len(spans) < chronic {
+			wider[lane] = []root.Span{{From: spans[0].From, To: min(spans[len(spans)-1].To+spans[1].From-spans[0].From, w.End)}}
+		}
 		if len(spans) >= chronic {
 			wider[lane] = append(spans, r.suspected[lane]...)
 		}

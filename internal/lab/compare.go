@@ -175,4 +175,3 @@ func (c *Case) tolerance() int64 {
 	}
 	return tolerance
 }
-

@@ -53,6 +53,13 @@ func (r *Resolver) warmUp() {
 	}
 	fetched := -1 - ages.Below(0, cycle)
 	set := w.setAt(fetched - w.Sites[r.home].Propagation)
+	if !r.life.on {
+		// It has seen nothing since it went off, and has no cache to fill.
+		if away := r.behaviour.Outages[r.life.outage].From; r.automatic && !r.behaviour.HasLearned {
+			r.learnBeforeOutage(w.Sets[set], away-1-ages.Below(0, cycle), probeCycle)
+		}
+		return
+	}
 	if r.automatic && !r.behaviour.HasLearned {
 		r.learnEarlierKeys(&w.Sets[set], fetched, probeCycle)
 	}
@@ -77,6 +84,19 @@ func (r *Resolver) warmUp() {
 	r.unsettle()
 }
 
+// learnBeforeOutage gives the store what it knew at its last fetch, which may lie before the timeline's first set.
+func (r *Resolver) learnBeforeOutage(set root.KeySet, fetched, probeCycle int64) {
+	for i, key := range r.env.World.Keys {
+		if key.PublishedSince > fetched {
+			set.Published &^= 1 << i
+		}
+	}
+	if fetched >= r.behaviour.Born {
+		r.learnEarlierKeys(&set, fetched, probeCycle)
+		r.store.Observe(&set, true, fetched)
+	}
+}
+
 // learnEarlierKeys gives the store what it would have learned before its last fetch.
 func (r *Resolver) learnEarlierKeys(set *root.KeySet, fetched, probeCycle int64) {
 	if !r.store.Verifies(set) {
@@ -97,7 +117,11 @@ func (r *Resolver) learnEarlierKeys(set *root.KeySet, fetched, probeCycle int64)
 	}
 	for i := range keys {
 		key := set.Published &^ atBirth.Published & (1 << i)
-		if seen := keys[i].PublishedSince + r.key.For(purposeAge).Below(-1, probeCycle); key != 0 && seen < fetched {
+		seen := keys[i].PublishedSince + r.key.For(purposeAge).Below(-1, probeCycle)
+		if away, back := root.Within(r.behaviour.Outages, seen); away && key != 0 {
+			seen, r.blame.missed = back, r.blame.missed|key
+		}
+		if key != 0 && seen < fetched {
 			r.store.Hold(key, seen)
 		}
 	}

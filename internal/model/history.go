@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math/bits"
 	"sort"
 
 	"halvard.example/rollcall/internal/root"
@@ -16,6 +17,9 @@ type History struct {
 	froms     []int64
 	stretches []stretch
 	latest    Holding
+	// byBlock holds the stretch in which each block of 1<<shift seconds starts.
+	byBlock []int32
+	shift   int
 }
 
 // stretch is a time in which a cache held one copy of the set, or renewed it at a fixed period.
@@ -87,6 +91,7 @@ func (h *History) complete() {
 		return
 	}
 	h.froms = append(h.froms, root.Never)
+	h.index()
 	until, keysUntil := root.Never, root.Never
 	for i := len(h.stretches) - 1; i >= 0; i-- {
 		s := &h.stretches[i]
@@ -101,6 +106,26 @@ func (h *History) complete() {
 	}
 }
 
+func (h *History) index() {
+	h.shift = bits.Len64(uint64(h.world.End / int64(len(h.stretches))))
+	for at, i := int64(0), int32(0); at <= h.world.End; at += 1 << h.shift {
+		for h.froms[i+1] <= at {
+			i++
+		}
+		h.byBlock = append(h.byBlock, i)
+	}
+}
+
+// stretchAt returns the index of the stretch that holds a second of the plan.
+func (h *History) stretchAt(now int64) int {
+	block := int(now >> h.shift)
+	first, last := int(h.byBlock[block]), len(h.stretches)-1
+	if block+1 < len(h.byBlock) {
+		last = int(h.byBlock[block+1])
+	}
+	return first + sort.Search(last-first, func(i int) bool { return h.froms[first+i+1] > now })
+}
+
 // alike reports whether two holdings differ only in dates and size, and whether only in dates.
 func (h *History) alike(a, b Holding) (sameKeys, sameSize bool) {
 	if a.Set == noSet || b.Set == noSet {
@@ -113,7 +138,7 @@ func (h *History) alike(a, b Holding) (sameKeys, sameSize bool) {
 
 // Offer returns what the cache offered at the end of a second.
 func (h *History) Offer(now int64) Offer {
-	i := sort.Search(len(h.froms), func(i int) bool { return h.froms[i] > now }) - 1
+	i := h.stretchAt(now)
 	s, end := &h.stretches[i], h.froms[i+1]
 	offer := Offer{Holding: s.held, Outlook: Outlook{Until: s.until, KeysUntil: s.keysUntil, Renewal: end, RhythmFrom: root.Never}}
 	if s.period == 0 {

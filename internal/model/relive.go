@@ -44,7 +44,7 @@ func (r *Resolver) skipRestarts(a *asker, now int64, got *reply, c cycle, deadli
 // livesRepeat reports whether every fetch after a restart would go as this one
 // did, and would leave nothing behind that the next restart keeps.
 func (r *Resolver) livesRepeat(a *asker, now int64, got *reply, c cycle) bool {
-	l := &r.life
+	l, fresh := &r.life, a.began == r.cache.since // only a first fetch shows how a fresh image fares
 	switch {
 	case !r.unwatched || r.env.History != nil || !c.renews || now != a.began || got.set == noSet:
 		return false
@@ -53,11 +53,11 @@ func (r *Resolver) livesRepeat(a *asker, now int64, got *reply, c cycle) bool {
 	case got.inherited && !r.mayNotCount(), !got.inherited && !c.contended:
 		return false
 	case !r.automatic:
-		return true
+		return fresh || r.store.Trusted == l.image // or a restart would bring a dropped anchor back
 	case a.kind != probe || !c.secure || r.store.Off || r.askers[refetch].active || r.askers[refetch].due.Second() <= now:
 		return false
 	case r.behaviour.State == population.Lost:
-		return a.began == r.cache.since // only a first fetch shows how a fresh image fares
+		return fresh && r.profile.AddHoldDown > 0
 	}
 	return !a.learned && r.store.OutlivesRestart()
 }

@@ -32,6 +32,10 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 	a.calm = min(a.calm, deadline)
 	period, single := c.period, true
 	if got.inherited && c.secure {
+		if got.outlook.RhythmFrom == root.Never && !r.automatic && now == a.began && r.mayNotCount() {
+			r.followExpiries(a, r.horizon(a, now, c), got)
+			return
+		}
 		period, single = r.inheritedCycle(a, now, got, c)
 	}
 	horizon := r.horizon(a, now, c)
@@ -82,6 +86,21 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 		}
 		a.calm = min(a.calm, sameSet)
 	}
+}
+
+// followExpiries moves a forwarder's timer from one expiry to the next, where its cache keeps no rhythm.
+func (r *Resolver) followExpiries(a *asker, horizon int64, got *reply) {
+	if next, life := a.due.Second(), r.profile.CappedTTL(r.env.World.Sets[got.set].TTL); r.clock.punctual {
+		for next < horizon {
+			offer := r.env.Upstream.Offer(next)
+			if offer.RhythmFrom != root.Never {
+				break
+			}
+			next = max(min(next+life, offer.Expires), next+1)
+		}
+		a.due = r.firstTry(next)
+	}
+	a.calm = 0
 }
 
 // inheritedCycle returns the period of a resolver whose TTLs come from its upstream

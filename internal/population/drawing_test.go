@@ -144,7 +144,7 @@ func TestFields(t *testing.T) {
 		},
 		"born: 40d, restarts: [{every: 40d}]": func(b *behaviour) { b.Born, b.Restarts = 40*day, []int64{80 * day} },
 		"offline: [{every: 60d, offset: -1h, for: 2h}, {at: 1h, for: 1h}, {at: 5d, for: 0s}, {at: -9d, for: 1d}]": func(b *behaviour) {
-			b.Outages = []root.Span{{From: -hour, To: 2 * hour}, {From: 60*day - hour, To: 60*day + hour}}
+			b.Outages = []root.Span{{From: -9 * day, To: -8 * day}, {From: -hour, To: 2 * hour}, {From: 60*day - hour, To: 60*day + hour}}
 		},
 	} {
 		t.Run(fields, func(t *testing.T) {
@@ -286,7 +286,7 @@ func brokenPromise(roster *population.Roster, p *plan.Plan, b *population.Behavi
 		}
 	}
 	for i, s := range b.Outages {
-		if s.To <= max(s.From, 0) || s.From >= p.End || i > 0 && s.From <= b.Outages[i-1].To {
+		if s.To <= s.From || s.From >= p.End || i > 0 && s.From <= b.Outages[i-1].To {
 			return "outages are out of order"
 		}
 	}

@@ -38,7 +38,7 @@ type Behaviour struct {
 	Born int64
 	// Restarts is sorted, distinct, and within the plan.
 	Restarts []int64
-	// Outages is sorted. Its spans are not empty and do not touch; the first may begin before the start.
+	// Outages is sorted. Its spans are not empty and do not touch; some may lie before the start.
 	Outages []root.Span
 
 	ClockOffset int64

@@ -60,7 +60,7 @@ func (d *drawing) outages(b *Behaviour) {
 		for n, at := range b.Restarts {
 			// Negative counters keep each outage's length apart from the entry's other draws.
 			length := d.number(d.at(entry.first+scheduleFor, draw.Key(entry.key.At(int64(-1-n)))), 0)
-			if length > 0 && at+length > 0 {
+			if length > 0 {
 				outages = append(outages, root.Span{From: at, To: at + length})
 			}
 		}
