@@ -36,7 +36,11 @@ Reports that the change makes obsolete are computed again, and irreversible step
 				return fault.BadInputf("there is nothing to amend").WithFix("name a PLAN, a --population, or both")
 			}
 			request.Run, request.RequestID = args[0], rand.Text()
-			return a.amend(cmd, request, append(args, "")[1], populationFiles, noWait)
+			planFile := ""
+			if len(args) > 1 {
+				planFile = args[1]
+			}
+			return a.amend(cmd, request, planFile, populationFiles, noWait)
 		},
 	}
 	flags := cmd.Flags()

@@ -118,7 +118,7 @@ func showFindings(s *screen, findings []check.Finding) {
 		group := byRule[rule]
 		s.line()
 		s.line(bySeverity(group[0].Severity, string(group[0].Severity)), " ", strong(rule), " ", faint("("+group[0].Source+")"))
-		for _, finding := range group[:min(len(group), mostPerRule)] {
+		for _, finding := range display.First(group, mostPerRule) {
 			s.textf("  %s: %s", finding.Step, finding.Message)
 			if finding.Earliest != nil {
 				s.line("    earliest ", strong(display.Time(*finding.Earliest)), ", planned ", display.Time(finding.At))

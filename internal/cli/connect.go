@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/folder"
 	"halvard.example/rollcall/internal/cluster/node"
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/records"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -55,4 +56,23 @@ func (a *app) connect(ctx context.Context, use func(context.Context, service.Ser
 	client := node.Connect(member, nil)
 	defer client.Close()
 	return use(ctx, client)
+}
+
+// withRecords is withService for a command that reads one run's records.
+func (a *app) withRecords(cmd *cobra.Command, name string, use func(context.Context, *records.Run) error) error {
+	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+		run, err := a.openRecords(ctx, svc, name)
+		if err != nil {
+			return err
+		}
+		return use(ctx, run)
+	})
+}
+
+func (a *app) openRecords(ctx context.Context, svc service.Service, name string) (*records.Run, error) {
+	run, err := a.currentRun(ctx, svc, name)
+	if err != nil {
+		return nil, err
+	}
+	return records.Open(ctx, svc, run)
 }

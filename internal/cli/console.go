@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -49,11 +48,7 @@ func (a *app) writeRecord(ctx context.Context, svc service.Service, run, path st
 	if err != nil {
 		return err
 	}
-	write := func(w io.Writer) error {
-		_, err := w.Write(html)
-		return err
-	}
-	if err := writeFile(path, write); err != nil {
+	if err := writeBytes(path, html); err != nil {
 		return err
 	}
 	a.notef("Wrote %s.", path)

@@ -145,7 +145,7 @@ func drawTransitions(s *screen, phases ...*analysis.PhaseDiff) {
 	var rows [][]any
 	for _, p := range phases {
 		step := p.Step
-		for _, t := range first(p.Transitions, transitionsShown) {
+		for _, t := range display.First(p.Transitions, transitionsShown) {
 			rows = append(rows, []any{step, standing(t.Before, t.BeforeCause), standing(t.After, t.AfterCause), t.Resolvers, t.Users})
 			step = ""
 		}

@@ -1,14 +1,11 @@
 package cli
 
 import (
-	"errors"
-	"io"
-	"io/fs"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/input"
@@ -38,7 +35,7 @@ A private key is refused. The subcommands make inventories of resolvers.`,
 			if err != nil {
 				return err
 			}
-			return a.printPlanText(text, output)
+			return a.printImported(imported{text, []byte(text.YAML), text.Notes, "Wrote "}, output)
 		},
 	}
 	cmd.AddCommand(a.importStateCommand(), a.importSignalsCommand())
@@ -61,39 +58,30 @@ func planOptions(base, at string) (options importer.PlanOptions, err error) {
 	return options, err
 }
 
-func (a *app) printPlanText(text *importer.PlanText, output string) error {
-	for _, note := range text.Notes {
-		a.notef("%s", note)
+// An imported is the result of an import.
+type imported struct {
+	// document is printed under --json, and file is what the operator keeps.
+	document any
+	file     []byte
+	notes    []string
+	// wrote says what the file holds, up to its name.
+	wrote string
+}
+
+// printImported writes the file to output or, if that is empty, to standard output.
+func (a *app) printImported(result imported, output string) error {
+	for _, note := range result.notes {
+		a.notef("%s", display.Safe(note))
 	}
 	if output != "" {
-		if err := createFile(output, []byte(text.YAML)); err != nil {
+		if err := createFile(output, result.file); err != nil {
 			return err
 		}
-		return a.print(text, func(s *screen) { s.line("Wrote ", output) })
+		return a.print(result.document, func(s *screen) { s.line(result.wrote, output) })
 	}
 	if a.json {
-		return a.printJSON(text)
+		return a.printJSON(result.document)
 	}
-	_, err := io.WriteString(a.stdout, text.YAML)
+	_, err := a.stdout.Write(result.file)
 	return err
-}
-
-// createFile writes a file that people will edit, so it never replaces one.
-func createFile(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644) //nolint:gosec // Plans are public.
-	if errors.Is(err, fs.ErrExist) {
-		return alreadyExists(path)
-	}
-	if err != nil {
-		return fault.BadInputf("%w", err).WithFix("check that the folder exists and can be written")
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
-}
-
-func alreadyExists(path string) error {
-	return fault.BadInputf("the file already exists, and is left as it is").At(path, 0).WithFix("move it away, or write somewhere else")
 }

@@ -67,7 +67,8 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 		if err != nil {
 			return err
 		}
-		return a.printInventory(inventory, output)
+		wrote := "Wrote " + display.Plural(len(inventory.Rows), "resolver") + " to "
+		return a.printImported(imported{inventory, inventory.CSV(), inventory.Notes, wrote}, output)
 	}
 	cmd.Flags().StringVar(&planPath, "plan", "", "name keys as this `PLAN` does, and leave out those that it does not have")
 	cmd.Flags().StringToStringVar(&options.Names, "key", nil, "name a key by its tag, as `TAG=NAME`; may be repeated")
@@ -86,21 +87,4 @@ func fieldSettings(settings []string) (map[string]string, error) {
 		fields[name] = value
 	}
 	return fields, nil
-}
-
-func (a *app) printInventory(inventory *importer.Inventory, output string) error {
-	for _, note := range inventory.Notes {
-		a.notef("%s", display.Safe(note))
-	}
-	if output != "" {
-		if err := createFile(output, inventory.CSV()); err != nil {
-			return err
-		}
-		return a.print(inventory, func(s *screen) { s.line("Wrote ", display.Plural(len(inventory.Rows), "resolver"), " to ", output) })
-	}
-	if a.json {
-		return a.printJSON(inventory)
-	}
-	_, err := a.stdout.Write(inventory.CSV())
-	return err
 }

@@ -78,8 +78,3 @@ func writeStarter(dir string) (written []string, err error) {
 	}
 	return written, nil
 }
-
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -135,7 +136,7 @@ func drawJournal(s *screen, history journal.History) {
 		if by, ok := supersededBy[entry.Seq]; ok {
 			cell = faint(fmt.Sprint("superseded by ", by))
 		}
-		rows = append(rows, []any{entry.Seq, entry.SavedAt.Format("2006-01-02 15:04:05"), kindCell(entry.Kind), entry.Step, entry.Actor, cell})
+		rows = append(rows, []any{entry.Seq, entry.SavedAt.Format(time.DateTime), kindCell(entry.Kind), entry.Step, entry.Actor, cell})
 	}
 	s.heading("Journal of " + history.Run)
 	s.table([]string{">seq", "saved (UTC)", "kind", "step", "actor", "details"}, rows)

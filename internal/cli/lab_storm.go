@@ -11,8 +11,6 @@ import (
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/lab/storm"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -80,15 +78,11 @@ func (f *labFlags) prepareStorm(args []string, options *storm.Options) (err erro
 }
 
 func (f *labFlags) stormOfPlan(path string) (storm.Inputs, error) {
-	p, err := plan.Read(path)
+	p, resolvers, err := readInputs(path, f.populations)
 	if err != nil {
 		return storm.Inputs{}, err
 	}
-	people, err := population.Read(f.populations...)
-	if err != nil {
-		return storm.Inputs{}, err
-	}
-	return storm.Inputs{Plan: p, Manifest: people.Manifest, Chunks: people.Chunks, Seed: f.seed}, people.Check(p)
+	return storm.Inputs{Plan: p, Manifest: resolvers.Manifest, Chunks: resolvers.Chunks, Seed: f.seed}, nil
 }
 
 func stormOfRun(ctx context.Context, svc service.Service, name string) (inputs storm.Inputs, err error) {

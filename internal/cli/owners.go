@@ -4,17 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/analysis"
 	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/export"
 	"halvard.example/rollcall/internal/records"
 	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/service"
 )
 
 // examplesPerOwner is how many of an owner's resolvers the JSON document names.
@@ -45,11 +42,7 @@ in a phase, or at its end), at risk, or interrupted (it fails and recovers soone
 			if !cmd.Flags().Changed("top") && (a.json || options.letters != "" || options.out.wanted()) {
 				options.top = 0
 			}
-			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				run, err := a.openRecords(ctx, svc, args[0])
-				if err != nil {
-					return err
-				}
+			return a.withRecords(cmd, args[0], func(ctx context.Context, run *records.Run) error {
 				return a.owners(ctx, run, options)
 			})
 		},
@@ -73,7 +66,7 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 		return err
 	}
 	if options.top > 0 {
-		result.Owners = first(result.Owners, options.top)
+		result.Owners = display.First(result.Owners, options.top)
 	}
 	if options.letters != "" {
 		if err := analysis.WriteLetters(ctx, options.letters, run, result); err != nil {
@@ -81,20 +74,11 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 		}
 		a.notef("Wrote %s into %s.", display.Plural(len(result.Owners), "letter"), options.letters)
 	}
-	if options.out.wanted() {
-		err := a.writeTable(options.out, func(w io.Writer, format export.Format) error { return export.WriteAll(w, format, result.Rows()) })
-		if err != nil || options.out.replacesView() {
-			return err
-		}
-	}
-	return a.print(result, func(s *screen) {
-		drawOwners(s, result, first(result.Owners, cmp.Or(options.top, 10)))
+	return printWithRows(a, options.out, result.Rows, result, func(s *screen) {
+		drawOwners(s, result, display.First(result.Owners, cmp.Or(options.top, 10)))
 		a.suggest(s, afterOwners(result, options)...)
 	})
 }
-
-// first returns at most n items.
-func first[T any](items []T, n int) []T { return items[:min(len(items), n)] }
 
 func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	phases := strings.Join(result.Phases, ", ")
@@ -117,7 +101,7 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	if rest := result.Count - len(shown); rest > 0 {
 		s.line(faint("  and " + display.Plural(rest, "more owner")))
 	}
-	for _, pair := range first(result.LookAlikes, len(shown)) {
+	for _, pair := range display.First(result.LookAlikes, len(shown)) {
 		s.textf("  %q and %q are counted apart. If they are one owner, spell them alike.", pair[0], pair[1])
 	}
 	drawRemedies(s, report.Ranked(causes))

@@ -119,10 +119,7 @@ func checkOptionalName(run string) error {
 
 // checkPhase accepts the name of one of a plan's phases, or none.
 func checkPhase(p *plan.Plan, name string) error {
-	names := []string{journal.Baseline}
-	for _, step := range p.Steps {
-		names = append(names, step.ID)
-	}
+	names := append([]string{plan.Baseline}, p.StepIDs()...)
 	if name != "" && !slices.Contains(names, name) {
 		return input.Unknown("step", name, names)
 	}

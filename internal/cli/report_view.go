@@ -52,7 +52,7 @@ func top[T any](v reportView, items []T, inOverview int) []T {
 	if v.detailed {
 		return items
 	}
-	return first(items, inOverview)
+	return display.First(items, inOverview)
 }
 
 // listCounts writes "lost-state 1,200, late-start 40".

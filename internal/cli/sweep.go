@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"halvard.example/rollcall/internal/export"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/service"
@@ -133,13 +131,7 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 }
 
 func (a *app) printSweep(o *sweepOptions, outcomes []*sweep.Outcome, document any, view func(*screen)) error {
-	if o.out.wanted() {
-		err := a.writeTable(o.out, func(w io.Writer, format export.Format) error { return export.WriteAll(w, format, sweep.Rows(outcomes)) })
-		if err != nil || o.out.replacesView() {
-			return err
-		}
-	}
-	return a.print(document, view)
+	return printWithRows(a, o.out, func() []sweep.Row { return sweep.Rows(outcomes) }, document, view)
 }
 
 // A searchResult is what a search found, and where the plan was written.
@@ -186,7 +178,7 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 func (o *sweepOptions) keep(ctx context.Context, base *sweep.Base, result *searchResult) error {
 	text := result.Variant.File
 	result.PlanFile = cmp.Or(o.write, unusedName(o.planFile, *result.Earliest, text))
-	if err := writeFile(result.PlanFile, func(w io.Writer) error { _, err := w.Write(text); return err }); err != nil {
+	if err := writeBytes(result.PlanFile, text); err != nil {
 		return err
 	}
 	if o.name != "" {

@@ -2,9 +2,7 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -53,23 +51,23 @@ func (a *app) writeTable(out tableOutput, write func(io.Writer, export.Format) e
 	return write(safeWriter{a.stdout}, format)
 }
 
+// printWithRows writes the rows if the operator asked for the list, and prints the result unless they replace it.
+func printWithRows[T export.Row](a *app, out tableOutput, rows func() []T, document any, view func(*screen)) error {
+	if out.wanted() {
+		err := a.writeTable(out, func(w io.Writer, format export.Format) error {
+			return export.WriteAll(w, format, rows())
+		})
+		if err != nil || out.replacesView() {
+			return err
+		}
+	}
+	return a.print(document, view)
+}
+
 // A safeWriter passes whole lines of an export on to a terminal.
 type safeWriter struct{ terminal io.Writer }
 
 func (s safeWriter) Write(lines []byte) (int, error) {
 	_, err := io.WriteString(s.terminal, display.SafeLines(string(lines)))
 	return len(lines), err
-}
-
-// writeFile writes a file that the operator named. After an error it leaves it empty,
-// so that half an export cannot pass for a whole one.
-func writeFile(path string, write func(io.Writer) error) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return fault.BadInputf("%w", err)
-	}
-	if err = write(file); err != nil {
-		_ = file.Truncate(0) // A pipe or a device has nothing to take back.
-	}
-	return errors.Join(err, file.Close())
 }

@@ -8,7 +8,6 @@ import (
 
 	"halvard.example/rollcall/internal/export"
 	"halvard.example/rollcall/internal/records"
-	"halvard.example/rollcall/internal/service"
 )
 
 func (a *app) verdictsCommand() *cobra.Command {
@@ -26,11 +25,7 @@ In a phase whose report is incomplete, every resolver is unknown with the cause 
 		Args:              arguments("RUN"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				run, err := a.openRecords(ctx, svc, args[0])
-				if err != nil {
-					return err
-				}
+			return a.withRecords(cmd, args[0], func(ctx context.Context, run *records.Run) error {
 				selection, err := export.Select(run, filter)
 				if err != nil {
 					return err
@@ -52,12 +47,4 @@ In a phase whose report is incomplete, every resolver is unknown with the cause 
 	offer(cmd, "verdict", export.VerdictNames())
 	offer(cmd, "cause", export.CauseNames())
 	return cmd
-}
-
-func (a *app) openRecords(ctx context.Context, svc service.Service, name string) (*records.Run, error) {
-	run, err := a.currentRun(ctx, svc, name)
-	if err != nil {
-		return nil, err
-	}
-	return records.Open(ctx, svc, run)
 }

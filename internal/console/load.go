@@ -111,7 +111,7 @@ func (v *view) Load() loadPanel {
 	}
 	panel.Storms, panel.AllBursts = storms(lanes), len(panel.Bursts)
 	slices.SortStableFunc(panel.Bursts, func(a, b burst) int { return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak)) })
-	panel.Bursts = first(panel.Bursts, burstsShown)
+	panel.Bursts = display.First(panel.Bursts, burstsShown)
 	slices.SortStableFunc(panel.Bursts, func(a, b burst) int { return a.From.Compare(b.From) })
 	return panel
 }
@@ -143,7 +143,7 @@ func storms(lanes []*lane) []lane {
 		}
 	}
 	slices.SortStableFunc(busy, func(a, b lane) int { return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak)) })
-	busy = first(busy, stormsShown)
+	busy = display.First(busy, stormsShown)
 	for i := range busy {
 		busy[i].Chart = stormChart(busy[i])
 	}
@@ -169,5 +169,3 @@ func stormChart(l lane) *chart.Chart {
 	}
 	return c
 }
-
-func first[T any](items []T, n int) []T { return items[:min(len(items), n)] }

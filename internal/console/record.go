@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
@@ -52,7 +53,7 @@ func (r *record) addOwners(ctx context.Context, svc service.Service) error {
 	if ranking == nil {
 		return err
 	}
-	for _, owner := range first(ranking.Owners, storiesInRecord) {
+	for _, owner := range display.First(ranking.Owners, storiesInRecord) {
 		told, err := svc.Explain(ctx, r.Run.Name, owner.Findings[0].ID)
 		if err != nil {
 			return err

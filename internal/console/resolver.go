@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/analysis"
 	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/story"
 )
 
@@ -21,7 +22,7 @@ type ownersView struct {
 }
 
 // Top returns the owners that are listed.
-func (o ownersView) Top() []*analysis.Owner { return first(o.Ranking.Owners, o.shown) }
+func (o ownersView) Top() []*analysis.Owner { return display.First(o.Ranking.Owners, o.shown) }
 
 // Meter shows an owner's users by trouble, on the scale of the first owner's.
 func (o ownersView) Meter(owner *analysis.Owner) *chart.Meter {

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
+
+	"halvard.example/rollcall/internal/input"
 )
 
 var english = message.NewPrinter(language.English)
@@ -52,7 +54,7 @@ func Duration(seconds int64) string {
 	units := []struct {
 		name string
 		size int64
-	}{{"d", 86400}, {"h", 3600}, {"m", 60}, {"s", 1}}
+	}{{"d", input.Day}, {"h", input.Hour}, {"m", input.Minute}, {"s", 1}}
 	for i, unit := range units[:3] {
 		if seconds < unit.size {
 			continue
@@ -71,6 +73,9 @@ func Time(t time.Time) string {
 	text := strings.TrimSuffix(t.UTC().Format(time.DateTime), ":00")
 	return strings.TrimSuffix(text, " 00:00")
 }
+
+// First returns as many of the items as there is room for.
+func First[T any](items []T, room int) []T { return items[:min(len(items), room)] }
 
 // Safe makes users' text fit for one line of a terminal: it spells out
 // control characters, line breaks and direction overrides as escapes.

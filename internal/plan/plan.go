@@ -132,6 +132,15 @@ func (p *Plan) StepIndex(id string) int {
 	return slices.IndexFunc(p.Steps, func(s Step) bool { return s.ID == id })
 }
 
+// StepIDs returns the ids of the steps, in order.
+func (p *Plan) StepIDs() []string {
+	ids := make([]string, len(p.Steps))
+	for i, step := range p.Steps {
+		ids[i] = step.ID
+	}
+	return ids
+}
+
 // KeyNames returns the names of the keys, sorted.
 func (p *Plan) KeyNames() []string { return slices.Sorted(maps.Keys(p.Keys)) }
 
