@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/input"
 	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/records"
 	"halvard.example/rollcall/internal/verdict"
@@ -28,7 +29,7 @@ const (
 	Broken
 )
 
-const longOutage = 24 * 60 * 60
+const longOutage = input.Day
 
 func (t Trouble) String() string { return [...]string{"none", "interrupted", "at-risk", "broken"}[t] }
 

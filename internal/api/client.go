@@ -29,12 +29,14 @@ func NewClient(client *wire.Client, replicas []string) *Client {
 	return &Client{newPeers(client, replicas, "journal replica", "/v1/ready")}
 }
 
+func runPath(run string) string { return "/v1/runs/" + url.PathEscape(run) }
+
 // getRun reads something about one run.
 func getRun[T any](ctx context.Context, c *Client, run, rest string) (result T, err error) {
 	if err := journal.CheckName(run); err != nil {
 		return result, err
 	}
-	return get[T](ctx, c.replicas, "/v1/runs/"+url.PathEscape(run)+rest)
+	return get[T](ctx, c.replicas, runPath(run)+rest)
 }
 
 // write sends a request that carries the id.
@@ -60,7 +62,7 @@ func (c *Client) writeRun(ctx context.Context, run, rest, id string, request any
 	if err := journal.CheckName(run); err != nil {
 		return journal.Run{}, err
 	}
-	return c.write(ctx, "/v1/runs/"+url.PathEscape(run)+rest, id, request)
+	return c.write(ctx, runPath(run)+rest, id, request)
 }
 
 // Rehearse implements service.Service.
@@ -126,7 +128,7 @@ func (c *Client) Journal(ctx context.Context, name string) (journal.History, err
 // Blocks implements service.Service.
 func (c *Client) Blocks(ctx context.Context, name, step, digest string) ([][]byte, error) {
 	query := url.Values{"phase": {step}, "digest": {digest}}
-	joined, err := c.replicas.call(ctx, http.MethodGet, "/v1/runs/"+url.PathEscape(name)+"/blocks?"+query.Encode(), nil)
+	joined, err := c.replicas.call(ctx, http.MethodGet, runPath(name)+"/blocks?"+query.Encode(), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -11,10 +11,8 @@ var (
 	fragments  = rule{"fragmentation", Warning, "RFC 9715"}
 )
 
-const (
-	// CommonBuffer is the largest UDP response that most resolvers accept.
-	CommonBuffer = 1232
-)
+// CommonBuffer is the largest UDP response that most resolvers accept.
+const CommonBuffer = 1232
 
 // Response is a period in which the answer to a DNSKEY query keeps one size.
 type Response struct {

@@ -105,9 +105,6 @@ func (v Value) Share() int64 { return Read(v, ParseShare) }
 // Int reads the value with ParseInt.
 func (v Value) Int() int64 { return Read(v, ParseInt) }
 
-// Bool reads the value with ParseBool.
-func (v Value) Bool() bool { return Read(v, ParseBool) }
-
 // OneOf returns the choice that the value matches.
 func (v Value) OneOf(choices ...string) string {
 	choice, ok := Match(v.Text(), choices)

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/report"
 )
 
 // Baseline names the phase before the first step.
-const Baseline = "baseline"
+const Baseline = plan.Baseline
 
 // Inputs is everything that determines a run's verdicts.
 type Inputs struct {

@@ -192,10 +192,12 @@ func (n *narrator) until(s model.Snapshot) string {
 
 func (s Setting) keys(keys root.Keys) string {
 	names := s.World.Names(keys)
-	if last := len(names) - 1; last > 0 {
-		return strings.Join(names[:last], ", ") + " and " + names[last]
-	} else if last == 0 {
+	switch last := len(names) - 1; last {
+	case -1:
+		return "no key"
+	case 0:
 		return names[0]
+	default:
+		return strings.Join(names[:last], ", ") + " and " + names[last]
 	}
-	return "no key"
 }

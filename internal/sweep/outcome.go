@@ -46,8 +46,8 @@ type Phase struct {
 	Decision report.Decision `json:"decision"`
 }
 
-// digest drops the curves and loads, of which a thousand reports hold too many.
-func digest(r report.Report) Rehearsal {
+// mainFigures drops the curves and loads, of which a thousand reports hold too many.
+func mainFigures(r report.Report) Rehearsal {
 	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed}
 	for _, p := range r.Phases {
 		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision})

@@ -114,5 +114,5 @@ func (r *Runner) rehearse(ctx context.Context, v *Variant, seed uint64, name str
 		return Rehearsal{}, err
 	}
 	result, err := r.Service.Report(ctx, run.Name)
-	return digest(result), err
+	return mainFigures(result), err
 }
