@@ -21,7 +21,7 @@ func (s *Store) Observe(set *root.KeySet, timely bool, now int64) (changed bool)
 	switch {
 	case s.Off:
 	case timely && s.Verifies(set):
-		s.learn(set.Published, now)
+		s.learn(set, now)
 	case s.profile.UnverifiedResetsTimers:
 		present := s.Pending & set.Published
 		s.stamp(present&^s.older(present, now, s.profile.AddHoldDown), now)
@@ -59,11 +59,23 @@ func (s *Store) revoke(set *root.KeySet, now int64) {
 	s.Revoked |= revoked
 	s.stamp(revoked, now)
 	s.Off = s.Trusted == 0 && s.profile.WhenAllRevoked == profile.StopsValidating
+	if s.profile.RevocationResetsPending {
+		s.dropVouchers(revoked, now)
+	}
+}
+
+// dropVouchers abandons each unfinished hold-down that only revoked keys vouch for (section 2.2).
+func (s *Store) dropVouchers(revoked root.Keys, now int64) {
+	for key := range each(s.Pending &^ s.older(s.Pending, now, s.profile.AddHoldDown)) {
+		if s.vouchers[key] &^= revoked; s.vouchers[key] == 0 {
+			s.forgetPending(1 << key)
+		}
+	}
 }
 
 // learn is the NewKey, AddTime, KeyRem, KeyPres and RemTime events of a verified set.
-func (s *Store) learn(published root.Keys, now int64) {
-	published &= s.supported
+func (s *Store) learn(set *root.KeySet, now int64) {
+	published := set.Published & s.supported
 	if s.seeded {
 		s.firstStart(published)
 	}
@@ -75,9 +87,9 @@ func (s *Store) learn(published root.Keys, now int64) {
 	}
 	s.seenTwice |= s.Pending & published
 	s.promote(s.Pending&published, now)
-	added := published &^ (s.stored() | s.Pending | s.Revoked)
-	s.Pending |= added
-	s.stamp(added, now)
+	if added := published &^ (s.stored() | s.Pending | s.Revoked); added != 0 {
+		s.startHoldDown(added, set.Signers&s.Trusted, set.TTL, now)
+	}
 
 	s.stamp(s.stored()&^published&^s.Missing, now)
 	s.Missing = s.stored() &^ published

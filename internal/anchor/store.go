@@ -25,6 +25,8 @@ type Store struct {
 	supported root.Keys
 	// since holds when each key entered state AddPend, Missing or Revoked.
 	since [root.MaxKeys]int32
+	// vouchers holds, for each pending key, the anchors that verified the set in which it was first seen.
+	vouchers [root.MaxKeys]root.Keys
 	// unrevoked holds the revoked keys whose timer the last verified set started again.
 	unrevoked root.Keys
 }
@@ -72,12 +74,20 @@ func (s *Store) Trust(keys root.Keys) {
 	s.Off = s.Off && s.Trusted == 0
 }
 
-// Hold adds keys that have been pending, and regularly seen, since some earlier time.
-func (s *Store) Hold(keys root.Keys, since int64) {
+// Hold adds keys that have been pending since some earlier time, and regularly seen in a set like the given one.
+func (s *Store) Hold(keys root.Keys, set *root.KeySet, since int64) {
 	keys &= s.supported &^ s.Trusted
-	s.Pending |= keys
 	s.seenTwice |= keys
-	s.stamp(keys, since)
+	s.startHoldDown(keys, set.Signers, set.TTL, since)
+}
+
+// startHoldDown makes keys pending. A hold-down that the TTL lengthens is kept as one that starts later.
+func (s *Store) startHoldDown(keys, vouchers root.Keys, ttl, now int64) {
+	s.Pending |= keys
+	s.stamp(keys, now+s.profile.HoldDown(ttl)-s.profile.AddHoldDown)
+	for key := range each(keys) {
+		s.vouchers[key] = vouchers
+	}
 }
 
 // MissingSince sets the time from which the keys in state Missing have been so.

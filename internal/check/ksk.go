@@ -63,15 +63,20 @@ func (c *checker) oldest(keys []string, step int) (oldest string, since int64) {
 }
 
 // publishedSince returns when the key's hold-down began, as of the given step.
-// A removal restarts a hold-down that is still running, but a key that was trusted stays so.
+// A key that was trusted stays so. A hold-down that is still running restarts if the key is
+// removed, or if every key that signed its first set is revoked (RFC 5011 section 2.2).
 func (c *checker) publishedSince(key string, step int) int64 {
 	since := c.timeline.Keys[slices.Index(c.plan.KeyNames(), key)].PublishedSince
-	for _, s := range c.plan.Steps[:step+1] {
+	vouchers := c.timeline.InitialSigners
+	for i, s := range c.plan.Steps[:step+1] {
+		vouchers &^= c.timeline.Named(s.Revoke...) | c.timeline.Named(key)
+		running := since != root.Never && s.At < since+c.trustWait(since)
 		switch {
-		case slices.Contains(s.Publish, key):
-			since = min(since, s.At)
-		case slices.Contains(s.Remove, key) && s.At < since+c.trustWait(since):
+		case running && slices.Contains(s.Remove, key):
 			since = root.Never
+		case since == root.Never && slices.Contains(s.Publish, key),
+			running && vouchers == 0 && len(s.Revoke) > 0 && i < step:
+			since, vouchers = s.At, c.timeline.Named(c.states[i+1].Signers...)
 		}
 	}
 	return since

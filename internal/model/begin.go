@@ -37,7 +37,7 @@ func (r *Resolver) loadLearned() {
 		if learned.PendingSince == root.Always {
 			r.store.Trust(learned.Key)
 		} else {
-			r.store.Hold(learned.Key, r.clock.elapsed(learned.PendingSince))
+			r.store.Hold(learned.Key, &r.env.World.Sets[0], r.clock.elapsed(learned.PendingSince))
 		}
 	}
 }
@@ -122,7 +122,7 @@ func (r *Resolver) learnEarlierKeys(set *root.KeySet, fetched, probeCycle int64)
 			seen, r.blame.missed = back, r.blame.missed|key
 		}
 		if key != 0 && seen < fetched {
-			r.store.Hold(key, seen)
+			r.store.Hold(key, set, seen)
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (r *Resolver) diagnose(wanted root.Keys, era int, by int64) verdict.Cause {
 		return verdict.StaleAnchor
 	}
 	switch published := w.publishedSince(wanted, era); {
-	case by-published < r.profile.AddHoldDown:
+	case by-published < r.profile.HoldDown(w.Sets[w.setAt(max(published, -1))].TTL):
 		return verdict.ShortOverlap
 	case r.blame.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly,
 		r.life.frozen != nil && r.profile.LearnsOnlyWhatItWrites:

@@ -15,6 +15,8 @@ type life struct {
 	on, crashed bool
 	// stranded is set once it will ask its cache only over TCP, which does not get through.
 	stranded bool
+	// unreadable is set while the zone's data is signed only with algorithms that it lacks.
+	unreadable bool
 	// restart, outage and install index the first of each that is not over.
 	restart, outage, install int32
 	image                    root.Keys
@@ -60,7 +62,7 @@ func (r *Resolver) followSchedules(now int64) {
 // advanceSchedules applies every install up to now, sets whether the resolver is on, and plans the next event.
 func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 	b, l := r.behaviour, &r.life
-	l.upheaval = root.Never
+	l.unreadable, l.upheaval = r.env.World.unreadable(r.profile, now)
 	for ; int(l.install) < len(b.Installs); l.install++ {
 		install := b.Installs[l.install]
 		if install.At > now {
@@ -146,6 +148,7 @@ func (r *Resolver) halt() {
 
 // boot starts the daemon, or starts it again. It fetches the key set at once.
 func (r *Resolver) boot(now int64) {
+	r.noteFruitlessLife()
 	r.halt()
 	r.life.starts++
 	r.life.stranded = r.life.stranded && r.behaviour.State != population.Lost
@@ -161,6 +164,16 @@ func (r *Resolver) boot(now int64) {
 		first = &r.askers[probe]
 	}
 	first.due = r.firstTry(now)
+}
+
+// noteFruitlessLife fails a daemon that is restarted while its first fetch is still going wrong.
+// Otherwise one that is restarted again and again within its retry budget would never fail.
+func (r *Resolver) noteFruitlessLife() {
+	for kind := range r.askers {
+		if trouble := r.askers[kind].trouble; trouble != verdict.NoCause && !r.cache.filled {
+			r.cache.trouble = trouble
+		}
+	}
 }
 
 func (r *Resolver) reloadAnchors(now int64) {

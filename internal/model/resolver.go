@@ -132,6 +132,8 @@ func (r *Resolver) currentFailure(now int64) verdict.Cause {
 		return verdict.ValidationOff
 	case r.cache.trouble != verdict.NoCause:
 		return r.cache.trouble
+	case r.life.unreadable:
+		return verdict.UnsupportedAlgorithm
 	case now < r.cache.oldDataUntil || now >= r.cache.newDataFrom:
 		return verdict.StaleZSK
 	}

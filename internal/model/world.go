@@ -21,6 +21,8 @@ type World struct {
 	setByBlock []int32
 	// rough holds the times around a ZSK roll that is too quick for some cache.
 	rough []root.Span
+	// zoneAlgorithms holds those of all the zone-signing keys.
+	zoneAlgorithms profile.Algorithms
 
 	fastest, slowest int64 // propagation delays
 	longestTTL       int64
@@ -55,6 +57,9 @@ func NewWorld(t *root.Timeline) *World {
 	}
 	for at := first.From; at < t.End+1<<blockBits; at += 1 << blockBits {
 		w.setByBlock = append(w.setByBlock, int32(t.SetAt(at)))
+	}
+	for _, key := range t.ZoneKeys {
+		w.zoneAlgorithms |= 1 << key.Algorithm
 	}
 	w.joinEras()
 	w.findRoughTimes()
@@ -168,4 +173,23 @@ func (w *World) supportedKeys(p *profile.Profile) (keys root.Keys) {
 		}
 	}
 	return keys
+}
+
+// unreadable reports whether the zone's data is signed only with algorithms that a program lacks, and when that may change.
+func (w *World) unreadable(p *profile.Profile, now int64) (unreadable bool, until int64) {
+	if w.zoneAlgorithms&^p.Algorithms == 0 {
+		return false, root.Never
+	}
+	unreadable, until = true, root.Never
+	for i := range w.ZoneKeys {
+		key := &w.ZoneKeys[i]
+		switch from, to := key.Signing.From+w.fastest, key.Signing.To+w.fastest; {
+		case !p.Algorithms.Has(key.Algorithm):
+		case now < from:
+			until = min(until, from)
+		case now < to:
+			unreadable, until = false, min(until, to)
+		}
+	}
+	return unreadable, until
 }

@@ -40,8 +40,16 @@ func Names() []string {
 }
 
 func rfc5011() *Profile {
+	p := common("rfc5011")
+	p.HoldDownCoversTTL = true
+	p.RevocationResetsPending = true
+	return p
+}
+
+// common is the RFC without two rules that none of the real programs follows.
+func common(name string) *Profile {
 	return &Profile{
-		Name:                 "rfc5011",
+		Name:                 name,
 		TracksKeys:           true,
 		AddHoldDown:          30 * day,
 		RemoveHoldDown:       30 * day,
@@ -57,8 +65,7 @@ func rfc5011() *Profile {
 }
 
 func unbound() *Profile {
-	p := rfc5011()
-	p.Name = "unbound"
+	p := common("unbound")
 	p.NeedsTwoSightings = true
 	p.PromotesUnverified = true
 	p.DropsUnpublishedDS = true
@@ -80,8 +87,7 @@ func unbound() *Profile {
 }
 
 func bind() *Profile {
-	p := rfc5011()
-	p.Name = "bind"
+	p := common("bind")
 	p.PromotesAtStart = true
 	p.StatelessUntilVerified = true
 	p.TrustsAllAtFirstStart = true
@@ -111,8 +117,7 @@ func bind() *Profile {
 }
 
 func knot() *Profile {
-	p := rfc5011()
-	p.Name = "knot"
+	p := common("knot")
 	p.KeepsMissingFor = 120 * day
 	p.InstallsReseed = false
 	p.WhenReadOnly = Exits
@@ -131,8 +136,7 @@ func knot() *Profile {
 
 // static is the base of the programs that do not implement RFC 5011.
 func static(name string) *Profile {
-	p := rfc5011()
-	p.Name = name
+	p := common(name)
 	p.TracksKeys = false
 	p.WhenAllRevoked = StaysBogus
 	p.RetryWhenFailing = minute

@@ -12,6 +12,7 @@ type Profile struct {
 	// Learning keys.
 	TracksKeys               bool
 	AddHoldDown              int64
+	HoldDownCoversTTL        bool
 	RemoveHoldDown           int64
 	NeedsTwoSightings        bool
 	PromotesUnverified       bool
@@ -30,6 +31,7 @@ type Profile struct {
 
 	// Revocation.
 	RevocationNeedsOtherSigner bool
+	RevocationResetsPending    bool
 	UnrevokedRestartsTimer     bool
 	StaticDropsRevoked         bool
 	WhenAllRevoked             RevokedRule
@@ -115,6 +117,14 @@ func (p *Profile) Skew(validity int64) (beforeInception, afterExpiry int64) {
 		return skew, skew
 	}
 	return skew, 0
+}
+
+// HoldDown returns the add hold-down of a key first seen in a set with the given TTL (RFC 5011 section 2.4.1).
+func (p *Profile) HoldDown(ttl int64) int64 {
+	if p.HoldDownCoversTTL {
+		return max(p.AddHoldDown, ttl)
+	}
+	return p.AddHoldDown
 }
 
 // CappedTTL returns how long the program caches a record with the given TTL.

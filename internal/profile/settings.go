@@ -52,6 +52,8 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.TracksKeys} }},
 	{"add_hold_down", "How long a new key stays pending.",
 		func(p *Profile) value { return duration{&p.AddHoldDown, 0, 10 * year} }},
+	{"hold_down_covers_ttl", "A new key stays pending for the key set's TTL, if that is longer.",
+		func(p *Profile) value { return flag{&p.HoldDownCoversTTL} }},
 	{"remove_hold_down", "How long a revoked key is remembered.",
 		func(p *Profile) value { return duration{&p.RemoveHoldDown, 0, 10 * year} }},
 	{"needs_two_sightings", "A pending key must have been seen twice.",
@@ -85,6 +87,8 @@ var settings = []Setting{
 
 	{"revocation_needs_other_signer", "A revocation counts only in a set that another anchor verifies.",
 		func(p *Profile) value { return flag{&p.RevocationNeedsOtherSigner} }},
+	{"revocation_resets_pending", "An unfinished hold-down is abandoned once every anchor that first vouched for the key is revoked.",
+		func(p *Profile) value { return flag{&p.RevocationResetsPending} }},
 	{"unrevoked_restarts_timer", "A revoked key seen again without its revoke bit starts its remove hold-down again.",
 		func(p *Profile) value { return flag{&p.UnrevokedRestartsTimer} }},
 	{"static_drops_revoked", "A static anchor is dropped, until the next restart, when it is seen revoked.",

@@ -48,7 +48,7 @@ var descriptions = [Causes]description{
 		"Update its package or add the new key by hand."},
 	LateStart: {"late-start", "It was first switched on with an old image, too late to learn the new key.",
 		"Put the new key in the image before it ships."},
-	UnsupportedAlgorithm: {"unsupported-algorithm", "Its software cannot verify the signing key's algorithm.",
+	UnsupportedAlgorithm: {"unsupported-algorithm", "Its software cannot verify the algorithm that signs the key set or the zone's data.",
 		"Upgrade its software."},
 	ValidationOff: {"validation-off", "It has no usable anchor left and answers without validating.",
 		"Replace its anchor state with the current key and restart it."},

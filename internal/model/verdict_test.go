@@ -1,0 +1,95 @@
+package model_test
+
+import (
+	"fmt"
+	"testing"
+
+	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/plain"
+	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/verdict"
+)
+
+const (
+	day = 24 * 3600
+
+	planText = `
+start: 2027-01-01
+end: 100d
+zone: {dnskey_ttl: %s, signature_validity: 200d, resign_every: 10d, zsk: %s}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}, C: {algorithm: RSASHA256}}
+initial: {publish: [A, B], sign: [A], published_since: {B: -200d}}
+steps: [%s]
+`
+	populationText = `
+profiles: {rsa-only: {algorithms: [RSASHA256]}}
+groups: [{name: one, count: 1, %s}]
+`
+
+	rsa     = "{algorithm: RSASHA256}"
+	toECDSA = "[{algorithm: RSASHA256, until: 50d}, {algorithm: ECDSAP256SHA256, from: 20d}]"
+	andBack = "[{algorithm: RSASHA256, until: 50d}, {algorithm: ECDSAP256SHA256, from: 20d}, {algorithm: RSASHA256, from: 70d}]"
+	publish = "{id: publish, at: 10d, publish: [C]}, "
+	revoke  = "{id: revoke, at: 30d, sign: [B], revoke: [A]}, "
+	// A restart makes the resolver fetch at once, so no case depends on a drawn cache age.
+	atOnce = "restarts: [{at: 10d}, {at: 30d}, {at: 50d}]"
+)
+
+// Both schedulers drive this package, so their equality says nothing of these answers. They follow from the RFCs.
+func TestTheLastPhase(t *testing.T) {
+	validates := verdict.Record{Verdict: verdict.Validates}
+	fails := func(cause verdict.Cause, from, until int64) verdict.Record {
+		return verdict.Record{Verdict: verdict.Fails, Cause: cause, FirstFailure: from, SecondsFailing: until - from}
+	}
+	for _, c := range []struct {
+		name, ttl, zsk, steps, fields string
+		want                          verdict.Record
+	}{
+		{"a TTL over 30 days lengthens the hold-down", "60d", rsa, publish + "{id: switch, at: 50d, sign: [C]}", atOnce,
+			fails(verdict.ShortOverlap, 50*day, 100*day)},
+		{"to that TTL", "30d12h", rsa, publish + "{id: switch, at: 50d, sign: [C]}", atOnce, validates},
+		{"but not in Unbound", "60d", rsa, publish + "{id: switch, at: 50d, sign: [C]}", atOnce + ", software: unbound", validates},
+
+		{"revoking the key that vouched restarts a hold-down", "2d", rsa, publish + revoke + "{id: switch, at: 50d, sign: [C]}", atOnce,
+			fails(verdict.ShortOverlap, 50*day, 100*day)},
+		{"which then runs its course", "2d", rsa, publish + revoke + "{id: switch, at: 61d, sign: [C]}", atOnce, validates},
+		{"unless another vouched too", "2d", rsa,
+			"{id: publish, at: 10d, publish: [C], sign: [A, B]}, " + revoke + "{id: switch, at: 50d, sign: [C]}", atOnce, validates},
+
+		{"zone data in an algorithm that it lacks", "2d", toECDSA, "{id: look, at: 10d}", "software: rsa-only",
+			fails(verdict.UnsupportedAlgorithm, 50*day, 100*day)},
+		{"until its own signs again", "2d", andBack, "{id: look, at: 10d}", "software: rsa-only, restarts: [{every: 3d}]",
+			fails(verdict.UnsupportedAlgorithm, 50*day, 70*day)},
+		{"zone data in an algorithm that it has", "2d", toECDSA, "{id: look, at: 10d}", "software: rfc5011", validates},
+
+		{"restarts within the retry budget hide no failure", "2d", rsa, "{id: look, at: 99d}",
+			"software: resolved, loss: 100%, restarts: [{every: 1m}]", fails(verdict.PacketLoss, 99*day, 100*day)},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			p := must(plan.Parse("plan.yaml", fmt.Appendf(nil, planText, c.ttl, c.zsk, c.steps)))
+			people := must(population.Parse("population.yaml", fmt.Appendf(nil, populationText, c.fields)))
+			job := must(engine.NewJob(p, people.Manifest, people.Chunks, 1))
+			_, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			last := job.Phases() - 1
+			got := must(job.Records(last, 0, must(job.Block(t.Context(), cutoffs, last, 0))))[0]
+			if slow := must(plain.Rehearse(job.Timeline(), job.Roster())).Records[0][last]; got != slow {
+				t.Errorf("the engine gives %+v, the plain scheduler %+v", got, slow)
+			}
+			got = verdict.Record{Verdict: got.Verdict, Cause: got.Cause, FirstFailure: got.FirstFailure, SecondsFailing: got.SecondsFailing}
+			if got != c.want {
+				t.Errorf("got %+v, want %+v", got, c.want)
+			}
+		})
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
