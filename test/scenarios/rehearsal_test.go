@@ -43,7 +43,7 @@ const seeds = 8
 //	bind          publish  at-risk lost-state
 //	box           switch   unknown opaque
 //
-// A star stands for every phase, or for any cause.
+// A star stands for every phase, and a bar separates causes of which either will do.
 // Every group must be named, and must validate in each phase for which no line says otherwise.
 func TestRehearsals(t *testing.T) {
 	for _, folder := range []string{"suites", "departures", "incidents"} {
@@ -154,7 +154,7 @@ func (o outcome) holds(claim []string, r verdict.Record) bool {
 	case "at-risk":
 		return r.Risk.String() == claim[1]
 	}
-	holds := r.Verdict.String() == claim[0] && (claim[1] == "*" || r.Cause.String() == claim[1])
+	holds := r.Verdict.String() == claim[0] && slices.Contains(strings.Split(claim[1], "|"), r.Cause.String())
 	for clause := range slices.Chunk(claim[2:], 2) {
 		switch {
 		case clause[0] == "from":
