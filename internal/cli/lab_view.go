@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/display"
@@ -27,6 +28,10 @@ func drawLab(s *screen, report *lab.Report, showAll bool) {
 		})
 	}
 	s.table([]string{"program", ">tried", ">behind a cache", ">really fail", ">agree", ">share", ">slow recovery", ">missed failure"}, rows)
+	if slices.ContainsFunc(report.Results, func(r lab.Result) bool { return !r.Agrees }) {
+		s.line()
+		s.textf("To see what the root and the resolvers did, add --keep DIR.")
+	}
 }
 
 func drawLabResult(s *screen, result lab.Result) {

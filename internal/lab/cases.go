@@ -26,6 +26,9 @@ type Case struct {
 	scenario      *Scenario
 }
 
+// mostStarts keeps a case to a few minutes.
+const mostStarts = 5000
+
 // Rehearsal is a population under a plan, from which cases can be taken.
 type Rehearsal struct {
 	World  *model.World
@@ -131,6 +134,10 @@ func (r *Rehearsal) chain(id string, resolver *population.Resolver) ([]*populati
 	if !slices.Contains(rig.Programs(), b.Profile.Name) {
 		return nil, fault.BadInputf("%s depends on the profile %s, which has no real program", input.Quote(id), b.Profile.Name).
 			WithFix("choose a resolver that runs one of %s", strings.Join(rig.Programs(), ", "))
+	}
+	if starts := len(b.Restarts) + len(b.Outages); starts > mostStarts {
+		return nil, fault.BadInputf("%s depends on a resolver that starts %d times, and the lab takes %d", input.Quote(id), starts, mostStarts).
+			WithFix("shorten the plan, or restart it less often")
 	}
 	if b.Upstream == population.None {
 		return []*population.Resolver{resolver}, nil

@@ -31,8 +31,6 @@
 #define SECOND 1000000000LL
 #define MILLISECOND 1000000LL
 #define NEVER INT64_MAX
-// Later than any uptime and earlier than any date, so it tells the two kinds of deadline apart.
-#define YEAR_2001 (1000000000LL * SECOND)
 #define MAX_ALARMS 128
 #define CLOSED_PORT 9
 
@@ -65,9 +63,10 @@ static int64_t nanoseconds(const struct timespec *t) {
 	return t->tv_sec >= NEVER / SECOND ? NEVER : t->tv_sec * SECOND + t->tv_nsec;
 }
 
+// A deadline is by whichever clock it is nearer to.
 static int64_t as_uptime(const struct timespec *deadline) {
 	int64_t t = nanoseconds(deadline);
-	return t > YEAR_2001 ? t - page()->boot : t;
+	return t != NEVER && llabs(t - date()) < llabs(t - uptime()) ? t - page()->boot : t;
 }
 
 int clock_gettime(clockid_t id, struct timespec *out) {

@@ -1,0 +1,60 @@
+# Making the model agree with real resolvers
+
+**Problem.** The profiles began as a reading of each program's source. Only running the programs could show what that
+reading had missed.
+
+**Method.** Tune on seeds 1 to 7, turn each disagreement into a rule or a repair of the lab, and then run a fresh seed
+once. The held-out figures are in [docs/lab.md](../docs/lab.md). To reach rare cases sooner, some tuning runs used a
+private variant of the generator in which every chance was at least 35%.
+
+| Seed | Generator | Scenarios | Disagreed |
+|---|---|---|---|
+| 1 | ordinary | 240 | 3 |
+| 2 | ordinary | 570 | 4 |
+| 3 | raised chances | 780 | 10 |
+| 4 | raised chances | 1,440 | 11 |
+| 5 | ordinary | 1,800 | 0 |
+| 6 | raised chances, and dnsmasq as a cache | 1,760 | 19 |
+| 7 | raised chances | 1,860 | 2 |
+
+## Rules found
+
+| Setting | What the real program did |
+|---|---|
+| `saves_only_published` | BIND trusts a key that was shipped early only in memory. A restart during its hold-down loses it. |
+| `stalls_at_first_start` | A new BIND that cannot verify its first reply asks once more and never again. After a back-out it validates, learns nothing, and fails at the second switch. |
+| `stateless_until_verified` | Until then BIND has no state, so a package update does rescue it. |
+| `retries_only_silence` | After an unverified reply BIND waits a whole refresh interval, not an hour. |
+| `learns_only_what_it_writes` | BIND keeps running on a read-only disk, but no key becomes pending. |
+| `static_needs_writable_state` | BIND refuses to start on a read-only folder even with static anchors. |
+| `max_reply` | Caches truncate at their own limit, whatever buffer the client offers. |
+| `stays_on_tcp` | Knot without TCP never returns to a cache that once timed out. |
+| `drops_cd_when_off` | Unbound stops setting CD once it has no anchor, so a failing cache above it starts to matter. |
+
+dnsmasq also gained `shrinks_on_timeout`, and systemd-resolved lost its fall-back to TCP. Two disagreements were the
+model's own: a resolver that was already running had been missing an early-shipped key "for ever" and dropped it at
+once, and it did not count as stored a published key that its image held.
+
+The first four BIND rules were traced in `lib/dns/zone.c`, and `stays_on_tcp` in `lib/selection.c`. The others rest on
+experiments alone.
+
+**Random scenarios were not enough.** No generated scenario showed BIND's stall, although it makes the model say
+`validates` for a resolver that fails for good. It turned up in a log that was being read for another reason, and a
+scenario written for it failed at once. More such rules may remain.
+
+## What was left out, and why
+
+- **dnsmasq as a cache.** It was in the chain in 16 of seed 6's 19 disagreements. Some are the model's (dnsmasq hands
+  on its client's CD bit), and the rest look like the lab's (one process, blocked by a client's TCP connection). It was
+  taken out of the generator after these results were seen, and is listed as a limit.
+- **Clocks that are wrong for only part of each signing cycle.** At five days behind, model and programs agreed. At an
+  hour or twelve behind, the outcome depends on whether a refresh falls in the gap, and they often did not.
+- **Unbound after a long root outage, with fragments lost.** In one scenario its timeout stayed at two minutes, it never
+  shrank its buffer, and it failed for nine days where the model validates. The model has no back-off state.
+- **`stays_on_tcp` errs towards failure.** Behind two caches, Knot was stranded in some runs and not in others.
+
+## Deciding what "observed" means
+
+A hand-kept list would go stale. Instead a test changes each setting in turn and asks whether the model would then
+contradict a known situation, and CI confirms those situations against the real programs. This marks fewer settings
+than were seen in passing: `keeps_missing_for` matched in a 460-day run, but no kept situation is that long.
