@@ -61,17 +61,21 @@ func runTrial(o *order) ([]History, error) {
 // step brings everything to one moment of the plan, and probes each resolver.
 // The clocks may already be a little past it, if the last step had to wait for timeouts.
 func (b *bench) step(at int64) error {
+	if err := b.stopAtHoldDowns(seconds(at)); err != nil {
+		return err
+	}
 	for _, r := range b.resolvers {
 		r.stopIfDue(at)
 		if err := r.protectState(at); err != nil {
 			return err
 		}
 	}
-	b.moveClocks(max(seconds(at), b.now+time.Second))
+	b.moveClocks(max(seconds(at), b.now))
 	for _, r := range b.resolvers {
 		if err := errors.Join(r.startIfDue(at), b.settle()); err != nil {
 			return err
 		}
+		b.noteHoldDown(r)
 		status, err := b.probeTwiceIfNews(r)
 		if err != nil {
 			return err

@@ -21,8 +21,8 @@ const (
 	// uptimeAtStart keeps every uptime positive, warm-up included.
 	uptimeAtStart = 1000 * day * time.Second
 	// lead is added at each move, so that a timer set a whole number of
-	// steps ago is due now and not a few nanoseconds after this step.
-	lead = 5 * time.Microsecond
+	// steps ago is due now and not a few clock readings after this step.
+	lead = 50 * time.Microsecond
 
 	futexWake = 1
 )
@@ -58,6 +58,14 @@ func (c *clock) reads(at time.Duration) time.Time {
 }
 
 func seconds(n int64) time.Duration { return time.Duration(n) * time.Second }
+
+// date returns exactly what the resolver would read now.
+func (c *clock) date() time.Time { return time.Unix(0, c.page.boot.Load()+c.page.uptime.Load()) }
+
+// until returns how much true time passes before the clock shows a date.
+func (c *clock) until(date time.Time) time.Duration {
+	return time.Duration(float64(date.Sub(c.date())) / (1 + float64(c.link.ClockDriftPPB)/1e9))
+}
 
 // untilAlarm returns the time left until the resolver's next timeout.
 func (c *clock) untilAlarm() time.Duration {

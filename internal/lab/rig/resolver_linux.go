@@ -32,7 +32,9 @@ type resolver struct {
 	hasState bool
 	// operatedAt is when it was last brought in line with its schedule.
 	operatedAt int64
-	history    History
+	// holdDownEnds holds the dates at which its hold-downs may end, in order.
+	holdDownEnds []time.Time
+	history      History
 }
 
 // resolverAddress gives each link an address in 127.0.0.0/8.

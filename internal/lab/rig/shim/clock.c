@@ -76,6 +76,7 @@ int clock_gettime(clockid_t id, struct timespec *out) {
 }
 
 int gettimeofday(struct timeval *out, void *zone) {
+	page()->uptime += 1000; // Unbound does not count a reply that took less than a microsecond.
 	int64_t t = date();
 	*out = (struct timeval){t / SECOND, t % SECOND / 1000};
 	return 0;
