@@ -143,7 +143,9 @@ func wayBack(p *plan.Plan, position int, step plan.Step) (back plan.Step, imposs
 
 // branchInstead rehearses a branch that takes the given step at a position in the plan, and ends a while after it.
 // The name follows from the inputs, so asking again finds the branch already computed.
-func branchInstead(ctx context.Context, svc service.Service, run *records.Run, position int, step plan.Step, after int64, label string) (*records.Run, error) {
+func branchInstead(
+	ctx context.Context, svc service.Service, run *records.Run, position int, step plan.Step, after int64, label string,
+) (*records.Run, error) {
 	p := *run.Job.Plan()
 	at := p.Steps[position].ID
 	p.Steps, p.End = append(slices.Clone(p.Steps[:position]), step), step.At+after

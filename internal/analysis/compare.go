@@ -61,7 +61,8 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 		}
 		was, is := c.before.Phases[earlier].Seal, c.after.Phases[later].Seal
 		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{
-			Step: step, DecisionBefore: was.Decision, DecisionAfter: is.Decision, Transitions: []*Transition{}, Examples: []Change{},
+			Step: step, DecisionBefore: was.Decision, DecisionAfter: is.Decision,
+			Transitions: []*Transition{}, Examples: []Change{},
 		})
 		if c.before.Population == c.after.Population && was.Digest == is.Digest {
 			continue
@@ -133,7 +134,9 @@ func (c *comparison) changedOrAdded(shard *population.Shard) (changes []Change, 
 	return changes, nil
 }
 
-func (c *comparison) appendChanged(changes []Change, pair phasePair, shard *population.Shard, earlier []place) ([]Change, error) {
+func (c *comparison) appendChanged(
+	changes []Change, pair phasePair, shard *population.Shard, earlier []place,
+) ([]Change, error) {
 	after, err := pair.after.Records(shard)
 	if err != nil {
 		return nil, err

@@ -33,7 +33,8 @@ func WriteLetters(ctx context.Context, dir string, run *records.Run, owners *Own
 		return fault.BadInputf("%w", err)
 	}
 	if files, err := os.ReadDir(dir); err != nil || len(files) > 0 {
-		return fault.BadInputf("%s is not an empty folder", dir).WithFix("name a new one, so that old letters do not mix with these")
+		return fault.BadInputf("%s is not an empty folder", dir).
+			WithFix("name a new one, so that old letters do not mix with these")
 	}
 	return parallel.Each(ctx, len(owners.Owners), func(i int) error {
 		owner := owners.Owners[i]
@@ -96,5 +97,6 @@ func (OwnerRow) Header() []string {
 
 // AppendCells implements export.Row.
 func (r OwnerRow) AppendCells(cells []string) []string {
-	return append(cells, fmt.Sprint(r.Rank), r.Owner, fmt.Sprint(r.OwnerUsers), r.Cause, fmt.Sprint(r.Resolvers), fmt.Sprint(r.Users), r.Remedy)
+	return append(cells, fmt.Sprint(r.Rank), r.Owner, fmt.Sprint(r.OwnerUsers),
+		r.Cause, fmt.Sprint(r.Resolvers), fmt.Sprint(r.Users), r.Remedy)
 }

@@ -218,7 +218,9 @@ func (o *Owner) add(finding Finding, examples int) {
 	at := slices.IndexFunc(o.Causes, func(c *OwnerCause) bool { return c.Cause == finding.Cause })
 	if at < 0 {
 		at = len(o.Causes)
-		o.Causes = append(o.Causes, &OwnerCause{Cause: finding.Cause, Meaning: finding.cause.Meaning(), Remedy: finding.cause.Remedy()})
+		o.Causes = append(o.Causes, &OwnerCause{
+			Cause: finding.Cause, Meaning: finding.cause.Meaning(), Remedy: finding.cause.Remedy(),
+		})
 	}
 	o.Causes[at].add(finding.Users)
 	if examples == All {
@@ -246,7 +248,9 @@ func rank(byName map[string]*Owner) *Owners {
 func lookAlikes(owners []*Owner) (pairs [][2]string) {
 	seen := map[string]string{}
 	for _, owner := range owners {
-		words := strings.FieldsFunc(strings.ToLower(norm.NFKC.String(owner.Name)), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
+		words := strings.FieldsFunc(strings.ToLower(norm.NFKC.String(owner.Name)), func(r rune) bool {
+			return unicode.IsSpace(r) || unicode.IsPunct(r)
+		})
 		plain := strings.Join(words, " ")
 		if other, ok := seen[plain]; ok {
 			pairs = append(pairs, [2]string{other, owner.Name})

@@ -91,7 +91,8 @@ func (c *Client) Branch(ctx context.Context, request service.BranchRequest) (jou
 
 // Withdraw implements service.Service.
 func (c *Client) Withdraw(ctx context.Context, requestID string) (journal.Run, error) {
-	return decode[journal.Run](c.replicas.call(ctx, http.MethodPost, "/v1/requests/"+url.PathEscape(requestID)+"/withdrawal", nil))
+	path := "/v1/requests/" + url.PathEscape(requestID) + "/withdrawal"
+	return decode[journal.Run](c.replicas.call(ctx, http.MethodPost, path, nil))
 }
 
 // Runs implements service.Service.
@@ -174,7 +175,8 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	if err := c.Ready(ctx); err != nil {
 		return err
 	}
-	backup, err := c.replicas.client.Stream(ctx, http.MethodGet, c.replicas.addresses[c.replicas.preferred.Load()], "/v1/backup", nil)
+	address := c.replicas.addresses[c.replicas.preferred.Load()]
+	backup, err := c.replicas.client.Stream(ctx, http.MethodGet, address, "/v1/backup", nil)
 	if err != nil {
 		return err
 	}

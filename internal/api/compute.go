@@ -26,10 +26,11 @@ func MountCompute(mux *wire.Mux, compute service.Compute) {
 	mux.Handle("GET /internal/compute/progress/{run}", replicas, answer(func(r *http.Request) (float64, error) {
 		return compute.Progress(r.Context(), r.PathValue("run"))
 	}))
-	mux.Handle("POST /internal/compute/blocks", replicas, answerPhase(func(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([]byte, error) {
+	joinedBlocks := func(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([]byte, error) {
 		blocks, err := compute.Blocks(ctx, inputs, phase, digest)
 		return joinBlobs(blocks), err
-	}))
+	}
+	mux.Handle("POST /internal/compute/blocks", replicas, answerPhase(joinedBlocks))
 	mux.Handle("POST /internal/compute/cutoffs", replicas, answerPhase(compute.Cutoffs))
 }
 

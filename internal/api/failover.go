@@ -90,7 +90,9 @@ func (p *peers) callCounting(ctx context.Context, method, path string, body []by
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	e := exchange{peers: p, method: method, path: path, body: body, news: make(chan news), nodes: make([]standing, len(p.addresses))}
+	e := exchange{
+		peers: p, method: method, path: path, body: body, news: make(chan news), nodes: make([]standing, len(p.addresses)),
+	}
 	e.sendFrom(ctx, int(p.preferred.Load()))
 	answer, err = e.await(ctx)
 	return answer, e.copies, err

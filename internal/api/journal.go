@@ -42,15 +42,17 @@ func MountJournal(mux *wire.Mux, store *journal.Store) {
 	mux.Handle("GET /internal/journal/blobs/{hash}", coordinators, answerBytes(func(r *http.Request) ([]byte, error) {
 		return store.Blob(r.Context(), r.PathValue("hash"))
 	}))
-	mux.Handle("POST /internal/journal/claim", coordinators, write(func(ctx context.Context, claim journal.Claim) (journal.Run, error) {
+	claim := func(ctx context.Context, claim journal.Claim) (journal.Run, error) {
 		if caller := wire.Caller(ctx).Name; claim.Coordinator != caller {
 			return journal.Run{}, fault.New(fault.Forbidden, "%s cannot claim a run for %q", caller, claim.Coordinator)
 		}
 		return store.Claim(ctx, claim)
-	}))
-	mux.Handle("POST /internal/journal/seal", coordinators.Limit(maxOfferBytes), write(func(ctx context.Context, r offerRequest) (journal.Run, error) {
+	}
+	seal := func(ctx context.Context, r offerRequest) (journal.Run, error) {
 		return store.Write(ctx, journal.Command{Run: r.Run, Offer: &r.Offer})
-	}))
+	}
+	mux.Handle("POST /internal/journal/claim", coordinators, write(claim))
+	mux.Handle("POST /internal/journal/seal", coordinators.Limit(maxOfferBytes), write(seal))
 	mux.Handle("POST /internal/journal/alarm", coordinators, write(store.Alarm))
 }
 

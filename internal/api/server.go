@@ -78,8 +78,10 @@ func answerRun[T any](ask func(ctx context.Context, run string) (T, error)) wire
 func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 	mux.Handle("POST /v1/runs", operators, command(s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/steps", operators, command(s.Step, func(r *service.StepRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/amendments", operators, command(s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/branches", operators, command(s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/amendments", operators,
+		command(s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/branches", operators,
+		command(s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
 		return s.Withdraw(r.Context(), r.PathValue("id"))
 	}))

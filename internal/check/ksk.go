@@ -36,8 +36,8 @@ func (c *checker) switches() {
 			continue
 		}
 		if len(remaining) == 0 {
-			c.report(noAnchorLeft, step.At, "Only revoked keys sign the set, so resolvers that see it delete their trust point "+
-				"and stop validating. Sign with a trusted key first")
+			c.report(noAnchorLeft, step.At, "Only revoked keys sign the set, so resolvers that see it "+
+				"delete their trust point and stop validating. Sign with a trusted key first")
 			continue
 		}
 		key, since := c.oldest(remaining, i)
@@ -45,7 +45,8 @@ func (c *checker) switches() {
 			continue
 		}
 		published := gap{key, since, step.At, "Resolvers must trust %s when it has been published for %s"}
-		c.require(prePublication, published, c.trustWait(since), "for propagation, the add hold-down and a probe before and after it")
+		c.require(prePublication, published, c.trustWait(since),
+			"for propagation, the add hold-down and a probe before and after it")
 		c.require(replayAdd, published, c.replayWait(since)+c.addHoldDown(since),
 			"to outlast an attacker who replays the previous key set until its signature expires")
 	}

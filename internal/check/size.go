@@ -29,7 +29,8 @@ func (c *checker) sizes() {
 				c.during(p.Span), p.value, CommonBuffer)
 		}
 		if p.value > root.UnfragmentedBytes {
-			c.report(fragments, p.From, "%s the response has %d bytes. UDP fragments above %d, and many networks drop fragments",
+			c.report(fragments, p.From,
+				"%s the response has %d bytes. UDP fragments above %d, and many networks drop fragments",
 				c.during(p.Span), p.value, root.UnfragmentedBytes)
 		}
 	}

@@ -38,8 +38,9 @@ func (c *checker) keyTags() {
 			if len(a.tags)+len(b.tags) > 2 {
 				verb = "may share"
 			}
-			c.report(tagCollision, max(a.appears, b.appears), "%s and %s %s the key tag %d. Software and key-tag signals that go by "+
-				"the tag will confuse them, so generate another key", a.label, b.label, verb, a.tags[shared])
+			c.report(tagCollision, max(a.appears, b.appears), "%s and %s %s the key tag %d. "+
+				"Software and key-tag signals that go by the tag will confuse them, so generate another key",
+				a.label, b.label, verb, a.tags[shared])
 		}
 	}
 }

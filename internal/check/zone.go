@@ -27,15 +27,17 @@ func (c *checker) zoneKeyRolls() {
 		if at := old.Signing.To; whole.Contains(at) {
 			next := earliest(c.timeline.SigningZoneKeys(at), func(k root.ZoneKey) int64 { return k.Published.From })
 			if since := next.Published.From; since != root.Always {
-				c.require(zskPrePublication, gap{next.Name, since, at, "%s takes over the zone's data %s after it is published"},
-					c.plan.Propagation()+c.cachedTTL(since-1), "for propagation and the key set's TTL, so give a longer overlap")
+				published := gap{next.Name, since, at, "%s takes over the zone's data %s after it is published"}
+				c.require(zskPrePublication, published, c.plan.Propagation()+c.cachedTTL(since-1),
+					"for propagation and the key set's TTL, so give a longer overlap")
 			}
 		}
 		if at := old.Published.To; whole.Contains(at) {
 			next := earliest(c.timeline.PublishedZoneKeys(at), func(k root.ZoneKey) int64 { return k.Signing.From })
 			if since := next.Signing.From; since != root.Always {
-				c.require(zskRemoval, gap{old.Name, since, at, "%s is removed %s after the next key begins to sign"},
-					c.plan.Propagation()+c.plan.Zone.MaxTTL, "for propagation and the longest TTL of zone data, so give a longer overlap")
+				retired := gap{old.Name, since, at, "%s is removed %s after the next key begins to sign"}
+				c.require(zskRemoval, retired, c.plan.Propagation()+c.plan.Zone.MaxTTL,
+					"for propagation and the longest TTL of zone data, so give a longer overlap")
 			}
 		}
 	}
@@ -119,10 +121,12 @@ func (c *checker) signatures() {
 	enough := input.FormatDuration(c.plan.Zone.ResignEvery + c.plan.Propagation() + longestTTL)
 	switch {
 	case lapse != root.Never:
-		c.report(signatureLapse, lapse, "From %s the root serves a key set whose signature has expired, so nobody can validate it. "+
-			"Raise signature_validity to %s, or sign more often", c.plan.Date(lapse), enough)
+		c.report(signatureLapse, lapse,
+			"From %s the root serves a key set whose signature has expired, so nobody can validate it. "+
+				"Raise signature_validity to %s, or sign more often", c.plan.Date(lapse), enough)
 	case thin != root.Never:
-		c.report(signatureMargin, thin, "At %s a signature expires while its key set may still be cached, so those caches refetch together. "+
-			"Raise signature_validity to %s, or sign more often", c.plan.Date(thin), enough)
+		c.report(signatureMargin, thin,
+			"At %s a signature expires while its key set may still be cached, so those caches refetch together. "+
+				"Raise signature_validity to %s, or sign more often", c.plan.Date(thin), enough)
 	}
 }

@@ -51,7 +51,9 @@ Reports that the change makes obsolete are computed again, and irreversible step
 	return cmd
 }
 
-func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, planFile string, populationFiles []string, noWait bool) error {
+func (a *app) amend(
+	cmd *cobra.Command, request service.AmendRequest, planFile string, populationFiles []string, noWait bool,
+) error {
 	p, document, err := readOptionalPlan(planFile)
 	if err != nil {
 		return err
@@ -93,7 +95,9 @@ func readOptionalPlan(file string) (*plan.Plan, service.Document, error) {
 
 // uploadFor uploads a population for a run, whose own plan applies if p is nil.
 // It checks the population here, where a mistake can be named by file and line.
-func uploadFor(ctx context.Context, svc service.Service, name string, p *plan.Plan, resolvers *population.Population) (service.Document, error) {
+func uploadFor(
+	ctx context.Context, svc service.Service, name string, p *plan.Plan, resolvers *population.Population,
+) (service.Document, error) {
 	run, err := svc.Run(ctx, name)
 	if err != nil {
 		return nil, err

@@ -34,7 +34,9 @@ and one does nothing. Then it compares who is failing, resolver by resolver.`,
 				if err != nil {
 					return err
 				}
-				return a.print(map[string]any{"run": run.Name, "back_outs": results}, func(s *screen) { a.drawBackOuts(s, results) })
+				return a.print(map[string]any{"run": run.Name, "back_outs": results}, func(s *screen) {
+					a.drawBackOuts(s, results)
+				})
 			})
 		},
 	}
@@ -54,13 +56,15 @@ func (a *app) drawBackOuts(s *screen, results []analysis.BackOut) {
 			s.textf("  There is no way back: %s.", b.Impossible)
 			continue
 		}
-		s.textf("  Signing with %s again, against doing nothing, as of %s:", strings.Join(b.Signers, " and "), display.Time(b.MeasuredAt))
+		s.textf("  Signing with %s again, against doing nothing, as of %s:",
+			strings.Join(b.Signers, " and "), display.Time(b.MeasuredAt))
 		s.line("  ", good("repairs "), describeTally(b.Effect.Repaired))
 		s.line("  ", bad("breaks  "), describeTally(b.Effect.Broken))
 		if b.Effect.Changed.Resolvers > 0 {
 			s.line()
 			drawTransitions(s, b.Effect)
-			next = append(next, try("who", "diff", b.HoldRun, b.BackOutRun, "--phase", b.Effect.Step, "--at-end", "--format", "csv"))
+			next = append(next,
+				try("who", "diff", b.HoldRun, b.BackOutRun, "--phase", b.Effect.Step, "--at-end", "--format", "csv"))
 		}
 	}
 	a.suggest(s, next...)

@@ -72,7 +72,9 @@ func showWaits(s *screen, waits []check.Wait) {
 		if short := w.NeededSeconds - w.PlannedSeconds; short > 0 {
 			margin = bySeverity(w.Severity, input.FormatDuration(short)+" short")
 		}
-		rows = append(rows, []any{w.Step, w.Key, w.Rule, input.FormatDuration(w.NeededSeconds), input.FormatDuration(w.PlannedSeconds), margin})
+		rows = append(rows, []any{
+			w.Step, w.Key, w.Rule, input.FormatDuration(w.NeededSeconds), input.FormatDuration(w.PlannedSeconds), margin,
+		})
 	}
 	if len(rows) > 0 {
 		s.heading("Waits")

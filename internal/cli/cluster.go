@@ -37,7 +37,8 @@ role, so it stays with you.`,
 		},
 	}
 	cmd.Flags().StringSliceVar(&replicas, "replica", nil, "a replica's `HOST:PORT`; give three or five")
-	cmd.Flags().StringSliceVar(&coordinators, "coordinator", nil, "a coordinator's `HOST:PORT`; give two, or one for each 100 workers")
+	cmd.Flags().StringSliceVar(&coordinators, "coordinator", nil,
+		"a coordinator's `HOST:PORT`; give two, or one for each 100 workers")
 	return cmd
 }
 
@@ -118,7 +119,8 @@ func (a *app) printMembers(home *folder.Folder, names ...string) (err error) {
 		members[i], rows[i] = row, []any{name, row.Role, row.Address}
 	}
 	return a.print(map[string]any{"cluster": home.Cluster(), "members": members}, func(s *screen) {
-		s.line("Cluster ", strong(home.Cluster()), ". Give each member its own folder from ", filepath.Dir(filepath.Dir(members[0].File)))
+		s.line("Cluster ", strong(home.Cluster()), ". Give each member its own folder from ",
+			filepath.Dir(filepath.Dir(members[0].File)))
 		s.table([]string{"member", "role", "address"}, rows)
 	})
 }

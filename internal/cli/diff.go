@@ -119,7 +119,8 @@ func drawDiff(s *screen, diff *analysis.Diff, otherSeed bool) {
 	var changed int64
 	for _, p := range diff.Phases {
 		if p.DecisionBefore != p.DecisionAfter {
-			s.line("The decision on "+p.Step+" changes from ", decisionCell(p.DecisionBefore), " to ", decisionCell(p.DecisionAfter), ".")
+			s.line("The decision on "+p.Step+" changes from ", decisionCell(p.DecisionBefore),
+				" to ", decisionCell(p.DecisionAfter), ".")
 		}
 		changed += p.Changed.Resolvers
 		rows = append(rows, []any{p.Step, alarming(p.Repaired.Resolvers, good), p.Repaired.Users,
@@ -146,7 +147,9 @@ func drawTransitions(s *screen, phases ...*analysis.PhaseDiff) {
 	for _, p := range phases {
 		step := p.Step
 		for _, t := range display.First(p.Transitions, transitionsShown) {
-			rows = append(rows, []any{step, standing(t.Before, t.BeforeCause), standing(t.After, t.AfterCause), t.Resolvers, t.Users})
+			rows = append(rows, []any{
+				step, standing(t.Before, t.BeforeCause), standing(t.After, t.AfterCause), t.Resolvers, t.Users,
+			})
 			step = ""
 		}
 		if rest := len(p.Transitions) - transitionsShown; rest > 0 {
@@ -165,7 +168,8 @@ func afterDiff(diff *analysis.Diff, query analysis.DiffQuery) []suggestion {
 	}
 	var next []suggestion
 	if largest != nil {
-		next = append(next, try("the largest change, before", "explain", diff.Before, largest.ID), try("and after", "explain", diff.After, largest.ID))
+		next = append(next, try("the largest change, before", "explain", diff.Before, largest.ID),
+			try("and after", "explain", diff.After, largest.ID))
 	}
 	if largest != nil && !query.AtEnd {
 		next = append(next, try("without brief interruptions", "diff", diff.Before, diff.After, "--at-end"))

@@ -45,7 +45,8 @@ func (a *app) explainCommand() *cobra.Command {
 }
 
 func drawStory(s *screen, told *story.Story, all bool) {
-	s.line(strong(told.Resolver), fmt.Sprintf(": group %s, owner %s, %s", told.Group, cmp.Or(told.Owner, "not given"), display.Plural(told.Users, "user")))
+	s.line(strong(told.Resolver), fmt.Sprintf(": group %s, owner %s, %s",
+		told.Group, cmp.Or(told.Owner, "not given"), display.Plural(told.Users, "user")))
 	s.textf("%s", told.Summary)
 	s.line()
 	var rows [][]any
@@ -95,7 +96,9 @@ func timelineRows(events []story.Event, all bool) [][]any {
 	var rows [][]any
 	for _, passage := range story.Abridge(events) {
 		if passage.Folded && !all {
-			rows = append(rows, []any{"", faint(fmt.Sprintf("(%s, which --all shows)", display.Plural(len(passage.Events), "more event")))})
+			rows = append(rows, []any{
+				"", faint(fmt.Sprintf("(%s, which --all shows)", display.Plural(len(passage.Events), "more event"))),
+			})
 			continue
 		}
 		for _, event := range passage.Events {

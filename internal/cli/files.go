@@ -47,7 +47,8 @@ func createFile(path string, data []byte) error {
 }
 
 func alreadyExists(path string) error {
-	return fault.BadInputf("the file already exists, and is left as it is").At(path, 0).WithFix("move it away, or write somewhere else")
+	return fault.BadInputf("the file already exists, and is left as it is").At(path, 0).
+		WithFix("move it away, or write somewhere else")
 }
 
 func exists(path string) bool {

@@ -82,7 +82,8 @@ func fieldSettings(settings []string) (map[string]string, error) {
 	for _, setting := range settings {
 		name, value, ok := strings.Cut(setting, "=")
 		if !ok {
-			return nil, fault.BadInputf("--set: %s has no value", input.Quote(setting)).WithFix("write it like --set owner=Campus")
+			return nil, fault.BadInputf("--set: %s has no value", input.Quote(setting)).
+				WithFix("write it like --set owner=Campus")
 		}
 		fields[name] = value
 	}

@@ -107,7 +107,8 @@ func checkHead(history journal.History, head string) error {
 
 func (a *app) showSealedReport(ctx context.Context, svc service.Service, history journal.History, seq int) error {
 	if seq < 1 || seq > len(history.Entries) || history.Entries[seq-1].Seal == nil {
-		return fault.BadInputf("run %s has no report in entry %d", history.Run, seq).WithFix("list the entries without --report")
+		return fault.BadInputf("run %s has no report in entry %d", history.Run, seq).
+			WithFix("list the entries without --report")
 	}
 	phase, err := svc.SealedReport(ctx, history.Entries[seq-1].Seal.Report)
 	if err != nil {
@@ -136,7 +137,9 @@ func drawJournal(s *screen, history journal.History) {
 		if by, ok := supersededBy[entry.Seq]; ok {
 			cell = faint(fmt.Sprint("superseded by ", by))
 		}
-		rows = append(rows, []any{entry.Seq, entry.SavedAt.Format(time.DateTime), kindCell(entry.Kind), entry.Step, entry.Actor, cell})
+		rows = append(rows, []any{
+			entry.Seq, entry.SavedAt.Format(time.DateTime), kindCell(entry.Kind), entry.Step, entry.Actor, cell,
+		})
 	}
 	s.heading("Journal of " + history.Run)
 	s.table([]string{">seq", "saved (UTC)", "kind", "step", "actor", "details"}, rows)

@@ -50,7 +50,8 @@ in a phase, or at its end), at risk, or interrupted (it fails and recovers soone
 	flags := cmd.Flags()
 	flags.StringVar(&options.Phase, "phase", "", "look only at the phase of this `STEP`")
 	flags.BoolVar(&options.Lasting, "lasting", false, "leave out the resolvers that are only interrupted")
-	flags.Var(parsed(&options.top, parseNatural[int]).or("10"), "top", "only the first `N` owners; 0, as in files and JSON, is all")
+	flags.Var(parsed(&options.top, parseNatural[int]).or("10"), "top",
+		"only the first `N` owners; 0, as in files and JSON, is all")
 	flags.StringVar(&options.letters, "letters", "", "write one letter for each owner into this new `DIR`")
 	options.out.addFlags(cmd)
 	return cmd
@@ -87,7 +88,8 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 		return
 	}
 	s.line(strong("Run "+result.Run), fmt.Sprintf(": %s of %s, with %s",
-		display.Plural(result.Resolvers, "resolver"), display.Plural(result.Count, "owner"), display.Plural(result.Users, "user")))
+		display.Plural(result.Resolvers, "resolver"), display.Plural(result.Count, "owner"),
+		display.Plural(result.Users, "user")))
 	s.textf("Failing or at risk in %s.", phases)
 	s.line()
 	var rows [][]any

@@ -25,7 +25,8 @@ func (v reportView) responses() {
 	}
 	v.heading("Response size")
 	if len(rows) == 0 {
-		v.textf("  At most %s bytes, which fits the common buffer of %s.", display.Count(largest), display.Count(check.CommonBuffer))
+		v.textf("  At most %s bytes, which fits the common buffer of %s.",
+			display.Count(largest), display.Count(check.CommonBuffer))
 		return
 	}
 	v.table([]string{"step", ">largest, in bytes", ">fell back to TCP", ">failed on size"}, rows)
@@ -66,7 +67,8 @@ func (v reportView) load(phase report.Phase) {
 	v.heading("Load on the root in " + phase.Step + ", in attempts a second")
 	var rows [][]any
 	for _, site := range phase.Sites {
-		rows = append(rows, []any{site.Name, peakCell(site.UDP), capacityCell(site.UDP.Capacity), peakCell(site.TCP), capacityCell(site.TCP.Capacity),
+		rows = append(rows, []any{site.Name, peakCell(site.UDP), capacityCell(site.UDP.Capacity),
+			peakCell(site.TCP), capacityCell(site.TCP.Capacity),
 			site.UDP.Dropped + site.TCP.Dropped, overloadCell(max(site.UDP.OverloadedSeconds, site.TCP.OverloadedSeconds))})
 	}
 	v.table([]string{"site", ">UDP peak", ">capacity", ">TCP peak", ">capacity", ">dropped", "overloaded"}, rows)
@@ -104,9 +106,13 @@ func overloadCell(seconds int64) any {
 func (v reportView) bursts(site report.Site) {
 	var rows [][]any
 	add := func(transport string, bursts []report.Burst) {
-		highest := slices.SortedStableFunc(slices.Values(bursts), func(a, b report.Burst) int { return cmp.Compare(b.Peak, a.Peak) })
+		highest := slices.SortedStableFunc(slices.Values(bursts), func(a, b report.Burst) int {
+			return cmp.Compare(b.Peak, a.Peak)
+		})
 		for _, b := range top(v, highest, burstsInOverview) {
-			rows = append(rows, []any{b.From.Format(time.DateTime), transport, display.Duration(b.Seconds), b.Peak, alarming(b.Dropped, bad)})
+			rows = append(rows, []any{
+				b.From.Format(time.DateTime), transport, display.Duration(b.Seconds), b.Peak, alarming(b.Dropped, bad),
+			})
 		}
 	}
 	add("UDP", site.UDP.Bursts)
@@ -152,10 +158,14 @@ func (v reportView) strainedGroups(phase report.Phase) {
 		if failed := g.Causes[overload]; failed > 0 {
 			mean, longest = display.Duration(g.Durations[overload].Seconds/failed), display.Duration(g.Durations[overload].Longest)
 		}
-		rows = append(rows, []any{g.Name, g.FellBackToTCP, failedOnSize(g.Causes), alarming(g.Causes[overload], bad), mean, longest})
+		rows = append(rows, []any{
+			g.Name, g.FellBackToTCP, failedOnSize(g.Causes), alarming(g.Causes[overload], bad), mean, longest,
+		})
 	}
 	if len(rows) > 0 {
 		v.line()
-		v.table([]string{"group", ">fell back to TCP", ">failed on size", ">failed by overload", ">for, on average", ">at most"}, rows)
+		v.table([]string{
+			"group", ">fell back to TCP", ">failed on size", ">failed by overload", ">for, on average", ">at most",
+		}, rows)
 	}
 }

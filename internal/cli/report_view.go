@@ -130,7 +130,9 @@ func (v reportView) limits() {
 	var rows [][]any
 	for _, p := range v.Phases {
 		if l := p.Limit; l != nil && p.Complete && (v.detailed || p.Decision != report.Go) {
-			rows = append(rows, []any{p.Step, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.UsersAllowed, decisionCell(p.Decision)})
+			rows = append(rows, []any{
+				p.Step, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.UsersAllowed, decisionCell(p.Decision),
+			})
 		}
 	}
 	switch p := v.Phases[0]; {
@@ -140,7 +142,8 @@ func (v reportView) limits() {
 	case p.Complete && p.Limit == nil:
 		v.line(faint("  Every phase is undecided until the plan has  limits: {users_failing: 0.5%, after: 72h}"))
 	case p.Complete:
-		v.line(faint("  A go allows " + display.Plural(p.Limit.UsersAllowed, "user") + " to be failing or unknown when the limit is measured."))
+		allowed := display.Plural(p.Limit.UsersAllowed, "user")
+		v.line(faint("  A go allows " + allowed + " to be failing or unknown when the limit is measured."))
 	}
 }
 

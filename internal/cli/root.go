@@ -18,11 +18,10 @@ func init() { cobra.EnableCommandSorting = false }
 func (a *app) addCommands(root *cobra.Command) {
 	addGroup(root, "Prepare", a.initCommand(), a.importCommand(), a.checkCommand())
 
-	addGroup(root, "Rehearse", a.rehearseCommand(), a.stepCommand(), a.amendCommand(), a.branchCommand(), a.sweepCommand(), a.runsCommand())
-
-	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(), a.diffCommand(), a.backoutCommand(),
-		a.consoleCommand())
-
+	addGroup(root, "Rehearse",
+		a.rehearseCommand(), a.stepCommand(), a.amendCommand(), a.branchCommand(), a.sweepCommand(), a.runsCommand())
+	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(),
+		a.diffCommand(), a.backoutCommand(), a.consoleCommand())
 	addGroup(root, "Audit", a.journalCommand(), a.backupCommand())
 
 	addGroup(root, "Compare with real resolvers", a.labCommand())

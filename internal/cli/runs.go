@@ -26,7 +26,9 @@ func (a *app) runsCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				shown := slices.DeleteFunc(append([]journal.Run{}, runs...), func(r journal.Run) bool { return r.Background && !all })
+				shown := slices.DeleteFunc(append([]journal.Run{}, runs...), func(r journal.Run) bool {
+					return r.Background && !all
+				})
 				return a.print(map[string]any{"runs": shown}, func(s *screen) { drawRuns(s, shown, len(runs)-len(shown)) })
 			})
 		},
@@ -39,7 +41,10 @@ func drawRuns(s *screen, runs []journal.Run, hidden int) {
 	var rows [][]any
 	for _, run := range runs {
 		at := fmt.Sprintf("%s (%d/%d)", run.Phases[run.Saved].Step, run.Saved, len(run.Phases)-1)
-		rows = append(rows, []any{run.Name, run.CreatedAt.UTC().Format(time.DateOnly), run.Resolvers, fmt.Sprint(run.Seed), at, runState(run), run.Kind()})
+		rows = append(rows, []any{
+			run.Name, run.CreatedAt.UTC().Format(time.DateOnly), run.Resolvers,
+			fmt.Sprint(run.Seed), at, runState(run), run.Kind(),
+		})
 	}
 	if len(rows) > 0 {
 		s.table([]string{"run", "created", ">resolvers", ">seed", "at step", "decision", "kind"}, rows)

@@ -46,10 +46,11 @@ type serveOptions struct {
 func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 	var options serveOptions
 	cmd := &cobra.Command{
-		Use:     node.Kind(role),
-		Short:   short,
-		Example: fmt.Sprintf("  rollcall serve %s --cluster %s/cluster.json --data /var/lib/rollcall/%[1]s", node.Kind(role), member),
-		Args:    arguments(),
+		Use:   node.Kind(role),
+		Short: short,
+		Example: fmt.Sprintf("  rollcall serve %s --cluster %s/cluster.json --data /var/lib/rollcall/%[1]s",
+			node.Kind(role), member),
+		Args: arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg, err := a.nodeConfig(role, options)
 			if err != nil {
@@ -61,7 +62,8 @@ func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 	flags := cmd.Flags()
 	flags.TextVar(&options.level, "log-level", slog.LevelInfo, "log from this `LEVEL` up: debug, info, warn or error")
 	if role != pki.Worker {
-		flags.StringVar(&options.listen, "listen", "", "listen on this `HOST:PORT` (default: the node's address in the cluster file)")
+		flags.StringVar(&options.listen, "listen", "",
+			"listen on this `HOST:PORT` (default: the node's address in the cluster file)")
 		return cmd
 	}
 	flags.StringVar(&options.listen, "listen", "", "serve metrics and health checks on this `HOST:PORT` (default: no port)")

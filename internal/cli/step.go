@@ -45,7 +45,9 @@ also needs --performed and --note, and --reason for an irreversible step that is
 	return cmd
 }
 
-func (a *app) step(ctx context.Context, svc service.Service, request service.StepRequest, noWait bool) (run journal.Run, err error) {
+func (a *app) step(
+	ctx context.Context, svc service.Service, request service.StepRequest, noWait bool,
+) (run journal.Run, err error) {
 	if noWait {
 		run, err = svc.Step(ctx, request)
 	} else {

@@ -29,7 +29,9 @@ func drawSeeds(s *screen, outcome *sweep.Outcome) {
 		if phase.Limit == nil {
 			decision = faint("no limits")
 		}
-		rows = append(rows, []any{phase.Step, resolvers.Median, spreadCell(resolvers), users.Median, spreadCell(users), decision})
+		rows = append(rows, []any{
+			phase.Step, resolvers.Median, spreadCell(resolvers), users.Median, spreadCell(users), decision,
+		})
 	}
 	s.line()
 	s.table([]string{"step", ">fails", ">spread", ">users failing", ">spread", "decisions"}, rows)
@@ -41,8 +43,8 @@ func spreadCell(spread sweep.Spread) string {
 
 func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 	varied, fixed := splitSettings(outcomes)
-	s.line(strong(display.Plural(len(outcomes), "variant")+" on "+display.Plural(len(runner.Seeds), "seed")), ": figures of the ",
-		cmp.Or(runner.Phase, "worst"), " phase")
+	s.line(strong(display.Plural(len(outcomes), "variant")+" on "+display.Plural(len(runner.Seeds), "seed")),
+		": figures of the ", cmp.Or(runner.Phase, "worst"), " phase")
 	if len(fixed) > 0 {
 		s.textf("Throughout: %s.", strings.Join(fixed, ", "))
 	}
@@ -129,15 +131,18 @@ func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
 		return
 	}
 	s.heading(fmt.Sprintf("Earliest %s found: %s", result.Step, display.Time(*result.Earliest)))
-	s.textf("  That is %s. Every phase is a go on %s.", describeShift(result.Earliest.Unix()-result.Planned.Unix()), display.Plural(len(result.Seeds), "seed"))
+	s.textf("  That is %s. Every phase is a go on %s.",
+		describeShift(result.Earliest.Unix()-result.Planned.Unix()), display.Plural(len(result.Seeds), "seed"))
 	if result.HeldBackBy != "" && result.Earliest.Equal(result.From) {
 		s.textf("  Any earlier date breaks the timing rule %s.", result.HeldBackBy)
 	}
 	if result.Untried > 0 {
-		s.textf("  The search passed over %s. To try those too, add --exhaustive.", display.Plural(result.Untried, "earlier date"))
+		s.textf("  The search passed over %s. To try those too, add --exhaustive.",
+			display.Plural(result.Untried, "earlier date"))
 	}
 	if len(result.FailsLater) > 0 {
-		s.textf("  Later is not always safer: %s is not a go. If the date slips, rehearse again.", display.Time(result.FailsLater[0]))
+		s.textf("  Later is not always safer: %s is not a go. If the date slips, rehearse again.",
+			display.Time(result.FailsLater[0]))
 	}
 	s.textf("  The plan is in %s, and its run is %s.", result.PlanFile, result.Run)
 	next := []suggestion{try("its timing rules", "check", result.PlanFile), try("its report", "report", result.Run)}
@@ -151,11 +156,14 @@ func (a *app) drawNothingFound(s *screen, result searchResult) {
 	s.heading("No date found for " + result.Step)
 	s.textf("  From %s to %s the search tried %s, and passed over %s.", display.Time(result.From), display.Time(result.Until),
 		display.Plural(len(result.Tried), "date"), display.Count(result.Untried))
-	closest := slices.MinFunc(result.Tried, func(a, b *sweep.Outcome) int { return cmp.Compare(a.UsersAtLimit.Max, b.UsersAtLimit.Max) })
+	closest := slices.MinFunc(result.Tried, func(a, b *sweep.Outcome) int {
+		return cmp.Compare(a.UsersAtLimit.Max, b.UsersAtLimit.Max)
+	})
 	s.textf("  The closest is %s, with %s at the limit against %s allowed.", closest.Settings[0].Value,
 		display.Plural(closest.UsersAtLimit.Max, "user"), display.Count(*closest.UsersAllowed))
 	run := closest.Runs[0].Run
-	a.suggest(s, try("what stands in the way", "report", run, "--phase", closest.BlockedBy), try("whom to chase", "owners", run, "--lasting"))
+	a.suggest(s, try("what stands in the way", "report", run, "--phase", closest.BlockedBy),
+		try("whom to chase", "owners", run, "--lasting"))
 }
 
 func describeShift(seconds int64) string {

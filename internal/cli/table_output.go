@@ -20,7 +20,8 @@ type tableOutput struct {
 }
 
 func (o *tableOutput) addFlags(cmd *cobra.Command) {
-	cmd.Flags().Var(parsed(&o.format, export.ParseFormat), "format", "write the full list in this `FORMAT`: csv, jsonl, json or parquet")
+	cmd.Flags().Var(parsed(&o.format, export.ParseFormat), "format",
+		"write the full list in this `FORMAT`: csv, jsonl, json or parquet")
 	cmd.Flags().StringVarP(&o.file, "output", "o", "", "write the full list to this `FILE`, whose ending gives the format")
 	offer(cmd, "format", export.Formats)
 }

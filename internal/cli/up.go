@@ -45,7 +45,8 @@ folder carries on with the same runs.`,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&cfg.Replicas, "replicas", up.DefaultReplicas, "journal replicas; a folder keeps the number it began with")
-	flags.IntVar(&cfg.Coordinators, "coordinators", up.DefaultCoordinators, "coordinators; a folder keeps its number unless told")
+	flags.IntVar(&cfg.Coordinators, "coordinators", up.DefaultCoordinators,
+		"coordinators; a folder keeps its number unless told")
 	flags.IntVar(&cfg.Workers, "workers", up.DefaultWorkers, "workers, which share this machine's cores")
 	return cmd
 }
@@ -53,7 +54,8 @@ folder carries on with the same runs.`,
 func (a *app) announceCluster(home *folder.Folder, status service.Status) error {
 	operator, viewer := home.ClientFile(pki.Operator), home.ClientFile(pki.Viewer)
 	return a.print(map[string]any{"cluster": operator, "viewer": viewer, "nodes": status.Nodes}, func(s *screen) {
-		s.line(good("The cluster is ready"), " with ", display.Plural(len(status.Nodes), "node"), ". Ctrl-C stops it. To use it:")
+		s.line(good("The cluster is ready"), " with ", display.Plural(len(status.Nodes), "node"),
+			". Ctrl-C stops it. To use it:")
 		s.line("  export ROLLCALL_CLUSTER=", display.Argument(operator))
 	})
 }

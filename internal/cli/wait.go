@@ -79,7 +79,8 @@ func (a *app) completeRuns(n int) cobra.CompletionFunc {
 		var names []string
 		a.readEnvironment(cmd)
 		a.timeout = 2 * time.Second
-		_ = a.withService(cmd, func(ctx context.Context, svc service.Service) error { // Without a journal there is nothing to offer.
+		// Without a journal there is nothing to offer.
+		_ = a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 			runs, err := svc.Runs(ctx)
 			for _, run := range runs {
 				names = append(names, run.Name)

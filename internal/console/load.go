@@ -50,7 +50,9 @@ func (v *view) siteLoads() []siteLoad {
 	for _, s := range v.Computed() {
 		for i, site := range s.Sites {
 			if i == len(sites) {
-				sites = append(sites, siteLoad{site.Name, [2]lane{{Site: site.Name, Transport: "UDP"}, {Site: site.Name, Transport: "TCP"}}})
+				sites = append(sites, siteLoad{
+					site.Name, [2]lane{{Site: site.Name, Transport: "UDP"}, {Site: site.Name, Transport: "TCP"}},
+				})
 			}
 			sites[i].Lanes[0].add(s, site.UDP)
 			sites[i].Lanes[1].add(s, site.TCP)
@@ -110,7 +112,9 @@ func (v *view) Load() loadPanel {
 		}
 	}
 	panel.Storms, panel.AllBursts = storms(lanes), len(panel.Bursts)
-	slices.SortStableFunc(panel.Bursts, func(a, b burst) int { return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak)) })
+	slices.SortStableFunc(panel.Bursts, func(a, b burst) int {
+		return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak))
+	})
 	panel.Bursts = display.First(panel.Bursts, burstsShown)
 	slices.SortStableFunc(panel.Bursts, func(a, b burst) int { return a.From.Compare(b.From) })
 	return panel
@@ -129,7 +133,8 @@ func (v *view) laneChart(l *lane, scale chart.Scale) *chart.Chart {
 			class = "burst bad"
 		}
 		c.Spike(class, chart.Point{At: b.From, Value: float64(b.Peak), Tip: tip("Burst at "+b.From.Format(time.DateTime),
-			"peak "+display.Count(b.Peak)+" a second", "lasting "+display.Duration(b.Seconds), display.Count(b.Dropped)+" dropped")})
+			"peak "+display.Count(b.Peak)+" a second", "lasting "+display.Duration(b.Seconds),
+			display.Count(b.Dropped)+" dropped")})
 	}
 	return c
 }
@@ -142,7 +147,9 @@ func storms(lanes []*lane) []lane {
 			busy = append(busy, *l)
 		}
 	}
-	slices.SortStableFunc(busy, func(a, b lane) int { return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak)) })
+	slices.SortStableFunc(busy, func(a, b lane) int {
+		return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak))
+	})
 	busy = display.First(busy, stormsShown)
 	for i := range busy {
 		busy[i].Chart = stormChart(busy[i])
@@ -152,15 +159,17 @@ func storms(lanes []*lane) []lane {
 
 func stormChart(l lane) *chart.Chart {
 	second := func(i int) time.Time { return l.BusiestFrom.Add(time.Duration(i) * time.Second) }
-	c := chart.New("The busiest seconds of "+l.Transport+" at "+l.Site, 120, chart.Window{From: second(0), To: second(len(l.Busiest))},
-		chart.Linear(float64(max(highestOf(l.Busiest), l.Limit()))), 3)
+	window := chart.Window{From: second(0), To: second(len(l.Busiest))}
+	scale := chart.Linear(float64(max(highestOf(l.Busiest), l.Limit())))
+	c := chart.New("The busiest seconds of "+l.Transport+" at "+l.Site, 120, window, scale, 3)
 	for i, attempts := range l.Busiest {
 		within := attempts
 		if l.Capacity != nil {
 			within = min(attempts, *l.Capacity)
 		}
 		period := chart.Window{From: second(i), To: second(i + 1)}
-		about := tip(second(i).Format(time.DateTime), display.Plural(attempts, "attempt"), display.Count(attempts-within)+" over capacity")
+		about := tip(second(i).Format(time.DateTime), display.Plural(attempts, "attempt"),
+			display.Count(attempts-within)+" over capacity")
 		c.Bar("second", period, 0, float64(within), about)
 		c.Bar("second over", period, float64(within), float64(attempts), about)
 	}

@@ -41,7 +41,8 @@ func (m matrix) Dense() bool { return len(m.Steps) > roomyPhases }
 
 // Failures is the causes of failure, the one that hurts the most users first.
 func (v *view) Failures() matrix {
-	m := v.causeMatrix("bad", func(s step) map[string]int64 { return s.Causes }, func(s step) map[string]int64 { return s.UsersByCause })
+	resolvers := func(s step) map[string]int64 { return s.Causes }
+	m := v.causeMatrix("bad", resolvers, func(s step) map[string]int64 { return s.UsersByCause })
 	for _, row := range m.Rows {
 		for i, s := range m.Steps {
 			if s.Causes[row.Name] == 0 {
@@ -123,7 +124,9 @@ func (v *view) matrix(class string, names []string, counts func(step) map[string
 			}
 			// The root keeps small causes visible beside a large one.
 			shade := math.Ceil(shades * math.Sqrt(float64(n)/float64(highest)))
-			row.Cells[i] = cell{Shade: int(shade), Text: display.Count(n), Tip: tip(name+" in "+s.Step, display.Plural(n, "resolver"))}
+			row.Cells[i] = cell{
+				Shade: int(shade), Text: display.Count(n), Tip: tip(name+" in "+s.Step, display.Plural(n, "resolver")),
+			}
 			if n > most {
 				most, row.Most = n, "Up to "+display.Plural(n, "resolver")+", in "+s.Step+"."
 			}

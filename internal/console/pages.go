@@ -74,7 +74,8 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	trouble := fault.From(err)
-	if err := show(w, trouble.Kind.HTTPStatus(), page{Name: "error", Title: "Error", Refresh: trouble.Kind == fault.Unavailable, Body: trouble}); err != nil {
+	notice := page{Name: "error", Title: "Error", Refresh: trouble.Kind == fault.Unavailable, Body: trouble}
+	if err := show(w, trouble.Kind.HTTPStatus(), notice); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
 }
@@ -162,7 +163,8 @@ func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Val
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": query.Get("run") + ".html"}))
+	w.Header().Set("Content-Disposition",
+		mime.FormatMediaType("attachment", map[string]string{"filename": query.Get("run") + ".html"}))
 	send(w, http.StatusOK, html)
 	return nil
 }

@@ -56,7 +56,9 @@ func (s storyView) Chart() *chart.Chart {
 	for i, behaviour := range s.Story.Behaviours {
 		for _, event := range behaviour.Events {
 			if event.Kind != story.Step {
-				c.Dot(string(event.Kind), chart.Point{At: event.At, Value: float64(len(keys) + 1 + i), Tip: tip(event.At.Format(time.DateTime), event.Text)})
+				c.Dot(string(event.Kind), chart.Point{
+					At: event.At, Value: float64(len(keys) + 1 + i), Tip: tip(event.At.Format(time.DateTime), event.Text),
+				})
 			}
 		}
 	}

@@ -159,7 +159,8 @@ func (v *view) LimitMeter(s step) *chart.Meter {
 			whole = max(whole, other.Limit.UsersFailing+other.Limit.UsersUnknown)
 		}
 	}
-	return chart.NewMeter(whole).Add("bad", s.Limit.UsersFailing).Add("quiet", s.Limit.UsersUnknown).Against(s.Limit.UsersAllowed)
+	return chart.NewMeter(whole).
+		Add("bad", s.Limit.UsersFailing).Add("quiet", s.Limit.UsersUnknown).Against(s.Limit.UsersAllowed)
 }
 
 // A brokenRule is the first of a rule's findings, since one setting can break a rule at every roll.

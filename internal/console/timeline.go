@@ -177,7 +177,9 @@ func (m measure) words(n int64) string {
 
 // UsersChart shows the users failing, and the moments at which the limit is measured.
 func (v *view) UsersChart() *chart.Chart {
-	users := measure{"user", v.Run.Users, func(s step) int64 { return s.UsersFailing }, func(p report.Point) int64 { return p.Users }}
+	users := measure{
+		"user", v.Run.Users, func(s step) int64 { return s.UsersFailing }, func(p report.Point) int64 { return p.Users },
+	}
 	limited := slices.DeleteFunc(v.Computed(), func(s step) bool { return s.Limit == nil })
 	if len(limited) == 0 {
 		return v.failuresChart(users, 0)

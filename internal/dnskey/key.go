@@ -46,7 +46,8 @@ func New(number uint8, bits int) (Key, error) {
 	case a.isRSA() && bits == 0:
 		bits = defaultRSABits
 	case a.isRSA() && (bits < minRSABits || bits > maxRSABits):
-		return Key{}, fault.BadInputf("an RSA key cannot have %d bits", bits).WithFix("give a size from %d to %d", minRSABits, maxRSABits)
+		return Key{}, fault.BadInputf("an RSA key cannot have %d bits", bits).
+			WithFix("give a size from %d to %d", minRSABits, maxRSABits)
 	case a.isRSA():
 	case bits == 0 || (bits <= a.bits && bits >= a.bits-8): // Edwards curves also go by their field sizes, 255 and 448
 		bits = a.bits

@@ -142,7 +142,8 @@ func (im *inventoryImport) finish() (*Inventory, error) {
 			WithFix("say which is which, like --key %s=%s", tags[0], im.anyKeyName())
 	}
 	if len(tags) > 0 {
-		im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.", strings.Join(tags, ", "))
+		im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.",
+			strings.Join(tags, ", "))
 	}
 	return &im.Inventory, im.checkFields()
 }
@@ -189,7 +190,8 @@ func meantForInventory(file source) error {
 		return fault.BadInputf("this is a log of key-tag signals").At(file.path, 0).WithFix("use `rollcall import signals`")
 	}
 	if state, err := parseAnchorFile(string(file.data)); err == nil && state.software != "" {
-		return fault.BadInputf("this is an anchor file of %s", state.software).At(file.path, 0).WithFix("use `rollcall import state`")
+		return fault.BadInputf("this is an anchor file of %s", state.software).At(file.path, 0).
+			WithFix("use `rollcall import state`")
 	}
 	return nil
 }

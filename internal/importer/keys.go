@@ -130,9 +130,11 @@ func (im *planImport) addEntry(entry dnskey.Entry) {
 	case entry.Revoked:
 		im.notef("Left out key %d, which is revoked.", entry.Tag())
 	case im.At.Before(entry.ValidFrom):
-		im.notef("Left out key %d, which is valid only from %s. Use --at for another date.", entry.Tag(), input.FormatDate(entry.ValidFrom))
+		im.notef("Left out key %d, which is valid only from %s. Use --at for another date.",
+			entry.Tag(), input.FormatDate(entry.ValidFrom))
 	case !entry.ValidUntil.IsZero() && !im.At.Before(entry.ValidUntil):
-		im.notef("Left out key %d, which expired on %s. Use --at for another date.", entry.Tag(), input.FormatDate(entry.ValidUntil))
+		im.notef("Left out key %d, which expired on %s. Use --at for another date.",
+			entry.Tag(), input.FormatDate(entry.ValidUntil))
 	default:
 		name := im.name(entry.Key)
 		if entry.PublicKey == "" && entry.IsRSA() {

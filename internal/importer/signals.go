@@ -32,7 +32,8 @@ type signals map[string][]sighting
 // with a candidate for each. It validates only while both would.
 func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	if _, given := options.Fields["updates"]; given {
-		return nil, fault.BadInputf("a signal does not show how a resolver updates").WithFix("leave out updates, and edit the rows that you know")
+		return nil, fault.BadInputf("a signal does not show how a resolver updates").
+			WithFix("leave out updates, and edit the rows that you know")
 	}
 	im, err := newInventoryImport(options)
 	if err != nil {
@@ -57,7 +58,8 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	for _, anchors := range slices.Sorted(maps.Keys(counts)) {
 		im.notef("%s with %s.", display.Plural(counts[anchors], "source"), anchors)
 	}
-	im.notef("Each is opaque: it may follow RFC 5011 or be stuck. One that lacks the new key is at risk before the switch and unknown after it.")
+	im.notef("Each is opaque: it may follow RFC 5011 or be stuck. " +
+		"One that lacks the new key is at risk before the switch and unknown after it.")
 	return im.finish()
 }
 
@@ -111,7 +113,8 @@ func (s signals) add(words []string) *fault.Error {
 	}
 	tags, ok := parseTags(words[2])
 	if !ok {
-		return fault.BadInputf("%s is not a list of key tags", input.Quote(words[2])).WithFix("write it like 19036,20326 or _ta-4a5c-4f66")
+		return fault.BadInputf("%s is not a list of key tags", input.Quote(words[2])).
+			WithFix("write it like 19036,20326 or _ta-4a5c-4f66")
 	}
 	const mostSets = 1000
 	seen := s[source]
@@ -119,9 +122,11 @@ func (s signals) add(words []string) *fault.Error {
 	case i >= 0:
 		seen[i].first, seen[i].last = min(seen[i].first, day), max(seen[i].last, day)
 	case len(seen) == mostSets:
-		return fault.BadInputf("%s signals over %d different sets of keys", input.Quote(source), mostSets).WithFix("remove its lines")
+		return fault.BadInputf("%s signals over %d different sets of keys", input.Quote(source), mostSets).
+			WithFix("remove its lines")
 	case len(s) >= population.MaxResolvers:
-		return fault.BadInputf("the signals are over the limit of %d sources", population.MaxResolvers).WithFix("import fewer days")
+		return fault.BadInputf("the signals are over the limit of %d sources", population.MaxResolvers).
+			WithFix("import fewer days")
 	default:
 		s[strings.Clone(source)] = append(seen, sighting{tags, day, day})
 	}
@@ -209,6 +214,8 @@ func (im *inventoryImport) signalRow(source string, seen []sighting, names map[u
 
 // current drops the sets that a source had left behind by the day on which it first signalled its latest ones.
 func current(seen []sighting) []sighting {
-	latest := slices.MaxFunc(seen, func(a, b sighting) int { return cmp.Or(cmp.Compare(a.last, b.last), cmp.Compare(b.first, a.first)) })
+	latest := slices.MaxFunc(seen, func(a, b sighting) int {
+		return cmp.Or(cmp.Compare(a.last, b.last), cmp.Compare(b.first, a.first))
+	})
 	return slices.DeleteFunc(seen, func(one sighting) bool { return one.last < latest.last && one.last <= latest.first })
 }

@@ -85,8 +85,8 @@ func readBundles(files []source) (bundles []bundle, err error) {
 	for i, next := range bundles[1:] {
 		switch last := bundles[i]; {
 		case next.inception == last.inception:
-			return nil, fault.BadInputf("%s has a different key set for %s", last.file, unixDate(next.inception)).At(next.file, next.line).
-				WithFix("a ceremony signs alternatives: import only one of them")
+			return nil, fault.BadInputf("%s has a different key set for %s", last.file, unixDate(next.inception)).
+				At(next.file, next.line).WithFix("a ceremony signs alternatives: import only one of them")
 		case next.inception > last.expiration:
 			return nil, fault.BadInputf("nothing is signed from %s to %s", unixDate(last.expiration), unixDate(next.inception)).
 				At(next.file, next.line).WithFix("add the response that follows %s", last.file)
@@ -156,7 +156,8 @@ func (b *bundle) verify(x bundleXML) error {
 }
 
 func (b *bundle) damaged(line int, format string, args ...any) error {
-	return fault.BadInputf(format, args...).At(b.file, line).WithFix("the file is damaged or edited, so get it again from the ceremony's record")
+	return fault.BadInputf(format, args...).At(b.file, line).
+		WithFix("the file is damaged or edited, so get it again from the ceremony's record")
 }
 
 func (s signatureXML) record() *dns.RRSIG {

@@ -21,8 +21,10 @@ func (im *planImport) ceremonies(files []source) error {
 		Name:  "ceremony-" + time.Unix(first.inception, 0).UTC().Format(time.DateOnly),
 		Start: time.Unix(first.inception, 0),
 		End:   last.expiration - first.inception,
-		Zone:  plan.Zone{DNSKEYTTL: first.ttl, SignatureValidity: first.expiration - first.inception, ResignEvery: usualGap(bundles)},
-		Keys:  im.keys,
+		Zone: plan.Zone{
+			DNSKEYTTL: first.ttl, SignatureValidity: first.expiration - first.inception, ResignEvery: usualGap(bundles),
+		},
+		Keys: im.keys,
 	}
 	p.Zone.ZSK = newSlots(bundles, p).series()
 	p.Initial = im.initial(first)
@@ -35,7 +37,8 @@ func (im *planImport) ceremonies(files []source) error {
 	if im.text.Plan, err = p.Validated(); err != nil {
 		return fault.BadInputf("the responses do not make a possible plan: %w", err).At(first.file, 0)
 	}
-	im.notef("Verified the signatures of %d key sets against the keys in them. Compare the key tags with your own record.", len(bundles))
+	im.notef("Verified the signatures of %d key sets against the keys in them. Compare the key tags with your own record.",
+		len(bundles))
 	im.notef("A response does not say when a zone-signing key begins to sign, so check each roll's `at`.")
 	text, err := im.text.Plan.YAML()
 	im.text.YAML = string(text)
@@ -94,7 +97,8 @@ func (im *planImport) initial(first bundle) plan.Initial {
 	for _, name := range state.Published {
 		if !slices.Contains(state.Signers, name) {
 			initial.PublishedSince[name] = 0
-			im.notef("%s is already in the first key set, so it counts as published only from then. Correct published_since if you know better.", name)
+			im.notef("%s is already in the first key set, so it counts as published only from then. "+
+				"Correct published_since if you know better.", name)
 		}
 	}
 	return initial

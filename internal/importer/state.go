@@ -66,7 +66,9 @@ func ReadStates(arguments []string, options InventoryOptions) (*Inventory, error
 	return im.finish()
 }
 
-var stockNames = []string{"root.key", "root.keys", "root.ds", "managed-keys.bind", "bind.keys", "named.conf", "trust-anchors.conf", "dnsmasq.conf"}
+var stockNames = []string{
+	"root.key", "root.keys", "root.ds", "managed-keys.bind", "bind.keys", "named.conf", "trust-anchors.conf", "dnsmasq.conf",
+}
 
 // splitArgument names a resolver after its file or, if the file has its usual name, after its folder.
 func splitArgument(argument string) (id, path string) {
@@ -76,7 +78,8 @@ func splitArgument(argument string) (id, path string) {
 		}
 	}
 	name := filepath.Base(argument)
-	if folder := filepath.Base(filepath.Dir(argument)); slices.Contains(stockNames, strings.ToLower(name)) && strings.Trim(folder, "./") != "" {
+	folder := filepath.Base(filepath.Dir(argument))
+	if slices.Contains(stockNames, strings.ToLower(name)) && strings.Trim(folder, "./") != "" {
 		return folder, argument
 	}
 	return cmp.Or(strings.TrimSuffix(name, filepath.Ext(name)), name), argument
@@ -107,7 +110,8 @@ func readAnchorFile(path string) (*anchorFile, error) {
 func (im *inventoryImport) stateRow(id string, file *anchorFile) Row {
 	row := Row{"id": id, "software": file.software, "updates": file.updates}
 	if file.blank {
-		im.notef("%s has no key for the root, so it is opaque. It may not validate, or may have a static key in its configuration.", id)
+		im.notef("%s has no key for the root, so it is opaque. "+
+			"It may not validate, or may have a static key in its configuration.", id)
 		row["updates"] = "opaque"
 		return row
 	}
@@ -137,7 +141,8 @@ func (im *inventoryImport) stateRow(id string, file *anchorFile) Row {
 		row["anchors"], row["learned"] = keyList(im.image(trusted)), learnedList(trusted, pending)
 	}
 	if doubt := im.doubt(file, held); doubt != "" && im.Fields["updates"] == "" {
-		im.notef("%s %s, so it is opaque: it may follow RFC 5011 or be stuck. If you know which, use --set updates=automatic or manual.", id, doubt)
+		im.notef("%s %s, so it is opaque: it may follow RFC 5011 or be stuck. "+
+			"If you know which, use --set updates=automatic or manual.", id, doubt)
 		row["updates"], row["candidates"] = "opaque", eitherWay
 	}
 	return row
@@ -148,7 +153,9 @@ func (im *inventoryImport) image(trusted []string) []string {
 	if im.Plan == nil {
 		return trusted
 	}
-	signers := slices.DeleteFunc(slices.Clone(trusted), func(name string) bool { return !slices.Contains(im.Plan.Initial.Sign, name) })
+	signers := slices.DeleteFunc(slices.Clone(trusted), func(name string) bool {
+		return !slices.Contains(im.Plan.Initial.Sign, name)
+	})
 	if len(signers) == 0 {
 		return trusted
 	}

@@ -95,7 +95,8 @@ func parseBINDConfiguration(text string) (*anchorFile, error) {
 	file := &anchorFile{software: "bind", updates: "automatic", blank: true}
 	for _, block := range bindBlock.FindAllStringSubmatchIndex(text, -1) {
 		if block[6] == block[7] {
-			return nil, fault.BadInputf("the statement has no closing brace").At("", lineOf(text, block[0])).WithFix("copy the whole file again")
+			return nil, fault.BadInputf("the statement has no closing brace").At("", lineOf(text, block[0])).
+				WithFix("copy the whole file again")
 		}
 		offset := block[4]
 		for entry := range strings.SplitAfterSeq(text[block[4]:block[5]], ";") {

@@ -68,7 +68,9 @@ func unixTime(match []string) time.Time {
 
 func parseUnbound(text string) (*anchorFile, error) {
 	const addPending, valid, missing = "1", "2", "3"
-	file := &anchorFile{software: "unbound", updates: "automatic", stored: true, saved: unixTime(unboundQueried.FindStringSubmatch(text))}
+	file := &anchorFile{
+		software: "unbound", updates: "automatic", stored: true, saved: unixTime(unboundQueried.FindStringSubmatch(text)),
+	}
 	file.blank = !strings.Contains(text, ";;REVOKED")
 	for i, line := range strings.Split(text, "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == ';' || slices.Contains(strings.Fields(line), "RRSIG") {

@@ -72,7 +72,8 @@ func parse(file string, data []byte) (*yaml.Node, *fault.Error) {
 			return nil, syntaxError(file, data, err)
 		case len(document.Content) == 0 || isNull(document.Content[0]):
 		case root != nil:
-			return nil, fault.BadInputf("the file holds a second document").At(file, document.Line).WithFix("keep one in each file")
+			return nil, fault.BadInputf("the file holds a second document").At(file, document.Line).
+				WithFix("keep one in each file")
 		default:
 			root = document.Content[0]
 			root.HeadComment = document.HeadComment

@@ -34,7 +34,8 @@ func ParseShare(text string) (int64, error) {
 	case ok && share <= Whole:
 		return share, nil
 	case ok && !percent && share <= 100*Whole:
-		return 0, fault.BadInputf("the share %s is more than the whole", Quote(text)).WithFix("write %s%% for a percentage", number)
+		return 0, fault.BadInputf("the share %s is more than the whole", Quote(text)).
+			WithFix("write %s%% for a percentage", number)
 	}
 	return 0, fault.BadInputf("%s is not a share from 0%% to 100%%", Quote(text)).WithFix("write it like 0.5%%")
 }

@@ -107,7 +107,8 @@ var dateLayouts = map[byte][]string{
 	'-': withClocks("2006-1-2"),
 	'/': withClocks("2006/1/2"),
 	'.': withClocks("2006.1.2"),
-	0:   withClocks("2 Jan 2006", "2-Jan-2006", "Jan 2, 2006", "2 January 2006", "January 2, 2006", "Jan 2 2006", "January 2 2006"),
+	0: withClocks("2 Jan 2006", "2-Jan-2006", "Jan 2, 2006", "2 January 2006",
+		"January 2, 2006", "Jan 2 2006", "January 2 2006"),
 }
 
 func withClocks(days ...string) []string {
@@ -124,7 +125,8 @@ func withClocks(days ...string) []string {
 
 // afterYear returns the mark that follows a leading year, or 0.
 func afterYear(text string) byte {
-	if len(text) >= len("2006-1-2") && isDigits(text[:4]) && (text[4] == '-' || text[4] == '/' || (text[4] == '.' && strings.Count(text, ".") > 1)) {
+	if len(text) >= len("2006-1-2") && isDigits(text[:4]) &&
+		(text[4] == '-' || text[4] == '/' || (text[4] == '.' && strings.Count(text, ".") > 1)) {
 		return text[4]
 	}
 	return 0
@@ -146,10 +148,11 @@ func ParseDate(text string) (time.Time, error) {
 		}
 	}
 	if yearLast.MatchString(upper) {
-		return time.Time{}, fault.BadInputf("the date %s has its day and month in an order that varies by country", Quote(text)).
-			WithFix("write it as YYYY-MM-DD")
+		err := fault.BadInputf("the date %s has its day and month in an order that varies by country", Quote(text))
+		return time.Time{}, err.WithFix("write it as YYYY-MM-DD")
 	}
-	return time.Time{}, fault.BadInputf("%s is not a date", Quote(text)).WithFix("write it like 2027-07-12 or 2027-07-12T16:00:00Z")
+	return time.Time{}, fault.BadInputf("%s is not a date", Quote(text)).
+		WithFix("write it like 2027-07-12 or 2027-07-12T16:00:00Z")
 }
 
 // FormatDate writes a date alone for midnight in UTC, and an RFC 3339 timestamp otherwise.

@@ -26,7 +26,8 @@ func (h History) Verify() error {
 	previous := ""
 	for i, entry := range h.Entries {
 		if entry.Seq != i+1 {
-			return fault.Refusedf("entry %d of run %q is missing or out of order: entry %d stands in its place", i+1, h.Run, entry.Seq)
+			return fault.Refusedf("entry %d of run %q is missing or out of order: entry %d stands in its place",
+				i+1, h.Run, entry.Seq)
 		}
 		if entry.Hash != entry.link(h.Run, previous) {
 			return fault.Refusedf("entry %d of run %q does not match its hash", entry.Seq, h.Run)
@@ -34,7 +35,8 @@ func (h History) Verify() error {
 		previous = entry.Hash
 	}
 	if previous != h.Head {
-		return fault.Refusedf("entry %d of run %q is not its head: later entries are missing, or the head was changed", len(h.Entries), h.Run)
+		return fault.Refusedf("entry %d of run %q is not its head: later entries are missing, or the head was changed",
+			len(h.Entries), h.Run)
 	}
 	if last := lastSafePoint(h.Entries); (last == nil) != (h.LastSafePoint == nil) || last != nil && *last != *h.LastSafePoint {
 		return fault.Refusedf("the last safe point of run %q is not the one in its entries", h.Run)
@@ -58,7 +60,8 @@ func ReadHistory(exported []byte) (History, error) {
 	case err != nil:
 		return history, fault.BadInputf("this is not an exported journal: %w", err)
 	case history.Format != Format:
-		return history, fault.BadInputf("this is not an exported journal").WithFix("make one with `rollcall journal RUN --export FILE`")
+		return history, fault.BadInputf("this is not an exported journal").
+			WithFix("make one with `rollcall journal RUN --export FILE`")
 	}
 	if err := history.Verify(); err != nil {
 		return history, err
@@ -66,7 +69,8 @@ func ReadHistory(exported []byte) (History, error) {
 	// The hashes cover what was decoded. A reader of the file must not be shown anything else,
 	// such as an added member, or one that the decoder dropped for a later one of the same name.
 	if !maps.Equal(countTokens(exported), countTokens(mustEncode(history))) {
-		return history, fault.Refusedf("the export of run %q has members that were added, removed, repeated or respelled", history.Run)
+		return history, fault.Refusedf("the export of run %q has members that were added, removed, repeated or respelled",
+			history.Run)
 	}
 	return history, nil
 }

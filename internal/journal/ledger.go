@@ -76,7 +76,8 @@ func (l *Ledger) repeat(c Command, run string) Outcome {
 	case run == withdrawn:
 		return Outcome{Err: ErrWithdrawn}
 	case run != c.Run && !c.Withdraw:
-		return Outcome{Err: fault.BadInputf("the request id was already used for run %s", run).WithFix("give each request a random id")}
+		return Outcome{Err: fault.BadInputf("the request id was already used for run %s", run).
+			WithFix("give each request a random id")}
 	}
 	return Outcome{Run: l.runs[run].state()}
 }
@@ -183,7 +184,9 @@ func (l *Ledger) History(name string) (History, error) {
 	if !ok {
 		return History{}, l.noSuchRun(name)
 	}
-	return History{Format: Format, Run: name, Entries: slices.Clone(b.Entries), LastSafePoint: lastSafePoint(b.Entries), Head: b.Head}, nil
+	return History{
+		Format: Format, Run: name, Entries: slices.Clone(b.Entries), LastSafePoint: lastSafePoint(b.Entries), Head: b.Head,
+	}, nil
 }
 
 // Served reports whether a run has carried out the request with this id.

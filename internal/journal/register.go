@@ -110,10 +110,12 @@ func (l *Ledger) branch(c Command) error {
 	}
 	if b, exists := l.runs[c.Run]; exists {
 		if b.Parent != parent.Name {
-			return fault.Refusedf("run %s already exists and is no branch of %s", b.Name, parent.Name).WithFix("choose a new name")
+			return fault.Refusedf("run %s already exists and is no branch of %s", b.Name, parent.Name).
+				WithFix("choose a new name")
 		}
 		if b.Shared != request.Shared {
-			return fault.Refusedf("run %s already exists, and branched from %s at another step", b.Name, parent.Name).WithFix("choose a new name")
+			return fault.Refusedf("run %s already exists, and branched from %s at another step", b.Name, parent.Name).
+				WithFix("choose a new name")
 		}
 		return l.resume(b, c, request.Register)
 	}

@@ -76,7 +76,8 @@ func (l *Ledger) sealOne(b *book, c Command, offered PackedSeal) error {
 	if err := checkCounts(counts, phase.Step, b.Resolvers); err != nil {
 		return err
 	}
-	result := fmt.Sprintf("digest %s (%d validate, %d fail, %d unknown)", counts.Digest, counts.Validates, counts.Fails, counts.Unknown)
+	result := fmt.Sprintf("digest %s (%d validate, %d fail, %d unknown)",
+		counts.Digest, counts.Validates, counts.Fails, counts.Unknown)
 	if first, known := l.results[phase.Key]; known && first != result {
 		return fmt.Errorf("has %s, but the same inputs gave %s before", result, first)
 	}

@@ -23,7 +23,8 @@ func (l *Ledger) step(b *book, c Command) error {
 		return err
 	}
 	if !b.saveStep(c.At, Entry{Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason}) {
-		return fault.Refusedf("the step %s is irreversible, and the report for %s is not complete", request.ID, b.Phases[b.Saved].Step).
+		return fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
+			request.ID, b.Phases[b.Saved].Step).
 			WithFix("wait until `rollcall report` shows it complete, and ask again")
 	}
 	l.changed(b, c)
@@ -51,8 +52,10 @@ func (b *book) checkRecord(request Step, note string) error {
 			WithFix("say when the step was performed and add a note (--performed and --note)")
 	}
 	current := b.Phases[b.Saved]
-	if next := b.next(); next.Irreversible && b.Complete() && current.Seal.Decision != report.Go && strings.TrimSpace(request.Reason) == "" {
-		return fault.Refusedf("the step %s is irreversible, and the decision for %s is %s", request.ID, current.Step, current.Seal.Decision).
+	needsReason := b.next().Irreversible && b.Complete() && current.Seal.Decision != report.Go
+	if needsReason && strings.TrimSpace(request.Reason) == "" {
+		return fault.Refusedf("the step %s is irreversible, and the decision for %s is %s",
+			request.ID, current.Step, current.Seal.Decision).
 			WithFix("to go on all the same, write down why (--reason)")
 	}
 	return nil

@@ -99,7 +99,8 @@ func (r *reader) initial(fields input.Fields) {
 	since := map[string]int64{}
 	for _, entry := range initial.Get("published_since").Entries() {
 		if len(without(r.keyList(entry.Key), r.Initial.Publish)) > 0 {
-			entry.Key.Failf("key %s is not published at the start", entry.Name).WithFix("add it to publish, or leave it out here")
+			entry.Key.Failf("key %s is not published at the start", entry.Name).
+				WithFix("add it to publish, or leave it out here")
 		}
 		if entry.Value.Present() {
 			since[entry.Name] = r.time(entry.Value)
@@ -179,7 +180,8 @@ func (r *reader) limits(fields input.Fields) {
 func (r *reader) time(value input.Value) int64 {
 	at := value.Time().After(r.Start)
 	if max(at, -at) > input.MaxDuration {
-		value.Failf("%s is more than %d years from the start", value.Text(), input.MaxDuration/input.Year).WithFix("check the year")
+		value.Failf("%s is more than %d years from the start", value.Text(), input.MaxDuration/input.Year).
+			WithFix("check the year")
 	}
 	return at
 }
@@ -211,7 +213,9 @@ func limited(value input.Value, most int) []input.Value {
 func label(value input.Value) string {
 	const longest = 100
 	text := value.Text()
-	unprintable := strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) && !unicode.Is(unicode.Join_Control, r) })
+	unprintable := strings.ContainsFunc(text, func(r rune) bool {
+		return !unicode.IsGraphic(r) && !unicode.Is(unicode.Join_Control, r)
+	})
 	if text == "" || unprintable || utf8.RuneCountInString(text) > longest {
 		value.Failf("%s will not do as a name", input.Quote(text)).WithFix("use 1 to %d printable characters", longest)
 	}

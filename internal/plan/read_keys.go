@@ -15,14 +15,16 @@ import (
 func (r *reader) keys(fields input.Fields) {
 	entries := fields.Need("keys").Entries()
 	if len(entries) > MaxKeys {
-		entries[MaxKeys].Key.Failf("%d keys are over the limit of %d", len(entries), MaxKeys).WithFix("drop those that no step uses")
+		entries[MaxKeys].Key.Failf("%d keys are over the limit of %d", len(entries), MaxKeys).
+			WithFix("drop those that no step uses")
 		return
 	}
 	r.Keys = map[string]dnskey.Key{}
 	for _, entry := range entries {
 		// Inventories and exports list keys in one cell.
 		if strings.ContainsFunc(label(entry.Key), func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' }) {
-			entry.Key.Failf("the name %s has a space, comma or semicolon", input.Quote(entry.Name)).WithFix("use a name like KSK-2024")
+			entry.Key.Failf("the name %s has a space, comma or semicolon", input.Quote(entry.Name)).
+				WithFix("use a name like KSK-2024")
 		}
 		key := r.key(entry.Value)
 		if twin, ok := r.NameOf(key); ok {
@@ -45,7 +47,9 @@ func (p *Plan) NameOf(key dnskey.Key) (name string, ok bool) {
 func (r *reader) key(value input.Value) dnskey.Key {
 	fields := value.Fields("algorithm", "bits", "file", "tag", "dnskey", "ds")
 	bits := int(fields.Get("bits").Int())
-	sources := slices.DeleteFunc([]string{"file", "dnskey", "ds"}, func(name string) bool { return !fields.Get(name).Present() })
+	sources := slices.DeleteFunc([]string{"file", "dnskey", "ds"}, func(name string) bool {
+		return !fields.Get(name).Present()
+	})
 	if tag := fields.Get("tag"); tag.Present() && !fields.Get("file").Present() {
 		tag.Failf("a tag only picks one key from a file").WithFix("add file, or leave out tag")
 	}
@@ -108,7 +112,8 @@ func (r *reader) keyFromFile(file, tag input.Value) (dnskey.Key, error) {
 		return dnskey.Key{}, fault.BadInputf("%s holds the keys with tags %s", path, strings.Join(tags, ", ")).
 			WithFix("pick exactly one with tag, such as {file: %s, tag: %s}", file.Text(), tags[0])
 	case !entries[0].ValidUntil.IsZero() && !entries[0].ValidUntil.After(r.Start):
-		return dnskey.Key{}, fault.BadInputf("%s says that this key expired on %s, before the plan starts", path, input.FormatDate(entries[0].ValidUntil)).
+		return dnskey.Key{}, fault.BadInputf("%s says that this key expired on %s, before the plan starts",
+			path, input.FormatDate(entries[0].ValidUntil)).
 			WithFix("pick a key that is still valid")
 	}
 	return entries[0].Key, nil

@@ -22,7 +22,8 @@ func (r *reader) zone(fields input.Fields) {
 		r.Zone.ZSK = append(r.Zone.ZSK, r.series(value))
 	}
 	if gap := r.firstUnsigned(); gap < r.End {
-		zone.Get("zsk").Failf("no zone-signing key signs at %s", r.Date(gap)).WithFix("let the series' from and until cover the whole plan")
+		zone.Get("zsk").Failf("no zone-signing key signs at %s", r.Date(gap)).
+			WithFix("let the series' from and until cover the whole plan")
 	}
 	if sets := r.keySets(); sets > MaxKeySets {
 		zone.Get("resign_every").Failf("the plan would sign about %d key sets, over the limit of %d", sets, MaxKeySets).
@@ -52,7 +53,8 @@ func (r *reader) series(value input.Value) Series {
 			series.FirstRoll = r.time(first)
 		}
 		if series.Overlap > 2*series.RollEvery {
-			fields.Get("overlap").Failf("%s is more than twice roll_every", input.FormatDuration(series.Overlap)).WithFix("give a shorter one")
+			fields.Get("overlap").Failf("%s is more than twice roll_every", input.FormatDuration(series.Overlap)).
+				WithFix("give a shorter one")
 		}
 	case first.Present():
 		rolls = first

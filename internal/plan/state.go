@@ -85,11 +85,13 @@ func (s State) impossible(step Step) (action string, reason *fault.Error) {
 		{"destroy", among(step.Destroy, signing), "still signs the key set, as even a revoked key does", "remove it first"},
 	} {
 		if len(rule.culprits) > 0 {
-			return rule.action, fault.BadInputf("in step %q, key %s %s", step.ID, rule.culprits[0], rule.problem).WithFix("%s", rule.fix)
+			return rule.action, fault.BadInputf("in step %q, key %s %s", step.ID, rule.culprits[0], rule.problem).
+				WithFix("%s", rule.fix)
 		}
 	}
 	if len(signing) == 0 {
-		return "remove", fault.BadInputf("step %q leaves no key to sign the set", step.ID).WithFix("sign with another key first")
+		return "remove", fault.BadInputf("step %q leaves no key to sign the set", step.ID).
+			WithFix("sign with another key first")
 	}
 	return "", nil
 }

@@ -126,8 +126,10 @@ func (p *Plan) file() planFile {
 			InceptionOffset:   input.FormatDuration(p.Zone.InceptionOffset),
 			MaxTTL:            unlessZero(p.Zone.MaxTTL),
 		},
-		Keys:    keyFiles(p.Keys),
-		Initial: initialFile{Publish: union(p.Initial.Publish), Sign: union(p.Initial.Sign), PublishedSince: map[string]string{}},
+		Keys: keyFiles(p.Keys),
+		Initial: initialFile{
+			Publish: union(p.Initial.Publish), Sign: union(p.Initial.Sign), PublishedSince: map[string]string{},
+		},
 	}
 	for _, series := range p.Zone.ZSK {
 		file.Zone.ZSK = append(file.Zone.ZSK, p.seriesFile(series))
@@ -197,7 +199,9 @@ func (p *Plan) siteFile(site Site) siteFile {
 		UDPPerSecond: site.UDPPerSecond, TCPPerSecond: site.TCPPerSecond, Propagation: unlessZero(site.Propagation),
 	}
 	for _, o := range site.Outages {
-		file.Outages = append(file.Outages, outageFile{From: p.Date(o.From), For: input.FormatDuration(o.For), Transport: o.Transport})
+		file.Outages = append(file.Outages, outageFile{
+			From: p.Date(o.From), For: input.FormatDuration(o.For), Transport: o.Transport,
+		})
 	}
 	return file
 }

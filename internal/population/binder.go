@@ -121,7 +121,8 @@ func (b *binder) date(unix int64) term {
 	}
 	seconds := unix - b.roster.start
 	if seconds < -input.MaxDuration || seconds > input.MaxDuration {
-		b.err = fault.BadInputf("a date is over %d years from the plan's start", input.MaxDuration/input.Year).WithFix("check the year")
+		b.err = fault.BadInputf("a date is over %d years from the plan's start", input.MaxDuration/input.Year).
+			WithFix("check the year")
 	}
 	return term{op: opNumber, value: seconds}
 }
@@ -239,7 +240,8 @@ func (b *binder) zipf(t term) int64 {
 	case among.op == opNumber:
 		shape.size = among.value
 	case b.count == 0:
-		b.err = fault.BadInputf("zipf: a total can be shared out only in a generated group").WithFix("give this resolver's own users")
+		b.err = fault.BadInputf("zipf: a total can be shared out only in a generated group").
+			WithFix("give this resolver's own users")
 	}
 	if b.stopped() {
 		return 0

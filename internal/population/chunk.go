@@ -74,7 +74,9 @@ func pack(rows []row, groupNames []string) (Chunk, []byte) {
 	}
 	p.raw = out
 	stored := slices.Clone(compressor().EncodeAll(out, []byte{Format}))
-	return Chunk{Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows), Users: p.columns[fieldUsers].users()}, stored
+	return Chunk{
+		Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows), Users: p.columns[fieldUsers].users(),
+	}, stored
 }
 
 func (p *packer) fillColumns(rows []row) {

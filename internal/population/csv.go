@@ -52,7 +52,8 @@ func (f *csvFormat) readHeadings(line int) *fault.Error {
 		case err != nil:
 			return err.At("", line)
 		case column >= 0 && slices.Contains(f.columns, column):
-			return fault.BadInputf("there are two columns %s", input.Quote(columnNames[column])).At("", line).WithFix("remove one")
+			return fault.BadInputf("there are two columns %s", input.Quote(columnNames[column])).At("", line).
+				WithFix("remove one")
 		}
 		f.columns = append(f.columns, column)
 	}
@@ -110,7 +111,8 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 		return fault.BadInputf("the row has %s, and there are %d headings", display.Plural(filled, "cell"), len(f.columns)).
 			WithFix("put quotes around a cell that holds %q", f.separator)
 	case len(record) < len(f.columns) && slices.Max(f.columns[len(record):]) >= 0:
-		return fault.BadInputf("the row has %s, and there are %d headings", display.Plural(len(record), "cell"), len(f.columns)).
+		return fault.BadInputf("the row has %s, and there are %d headings",
+			display.Plural(len(record), "cell"), len(f.columns)).
 			WithFix("end it with %q for each empty cell, or remove it if it is not a resolver", f.separator)
 	}
 	for i, text := range record[:filled] {
@@ -118,14 +120,16 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 			continue
 		}
 		if f.columns[i] == columnUnnamed {
-			return fault.BadInputf("%s is in a column without a heading", input.Quote(text)).WithFix("name the column, or # to have it ignored")
+			return fault.BadInputf("%s is in a column without a heading", input.Quote(text)).
+				WithFix("name the column, or # to have it ignored")
 		}
 		if err := to.setText(f.columns[i], text); err != nil {
 			return err
 		}
 	}
 	if isTotal(to.id) {
-		return fault.BadInputf("%s looks like a row of totals", input.Quote(to.id)).WithFix("remove it, or give the resolver another id")
+		return fault.BadInputf("%s looks like a row of totals", input.Quote(to.id)).
+			WithFix("remove it, or give the resolver another id")
 	}
 	return to.endRow(line)
 }

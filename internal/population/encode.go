@@ -49,7 +49,8 @@ func (e *encoder) value(n *node, k *kind) (err *fault.Error) {
 	case n.shape == mapping && len(n.children) == 1:
 		err = input.Unknown("draw", n.children[0].name, drawsOf(k))
 	case n.shape != scalar:
-		err = fault.BadInputf("expected a single value").WithFix("to vary it, use a draw such as {mix: [{share: 5%%, value: ...}, ...]}")
+		err = fault.BadInputf("expected a single value").
+			WithFix("to vary it, use a draw such as {mix: [{share: 5%%, value: ...}, ...]}")
 	default:
 		err = e.scalar(n.text, k)
 	}
@@ -73,7 +74,8 @@ func (e *encoder) scalar(text string, k *kind) *fault.Error {
 	case err != nil:
 		return fault.From(err)
 	case number < k.min || number > k.max:
-		return fault.BadInputf("%s is out of range", input.Quote(text)).WithFix("use %s to %s", k.format(k.min), k.format(k.max))
+		return fault.BadInputf("%s is out of range", input.Quote(text)).
+			WithFix("use %s to %s", k.format(k.min), k.format(k.max))
 	}
 	e.number(opNumber, number)
 	return nil
@@ -115,7 +117,8 @@ func (e *encoder) forwardsTo(name string) {
 func checkText(text string) *fault.Error {
 	switch {
 	case len(text) > maxTextBytes:
-		return fault.BadInputf("%s is over the limit of %d bytes", input.Quote(text), maxTextBytes).WithFix("look for a missing quote")
+		return fault.BadInputf("%s is over the limit of %d bytes", input.Quote(text), maxTextBytes).
+			WithFix("look for a missing quote")
 	case !utf8.ValidString(text):
 		return fault.BadInputf("%s is not UTF-8 text", input.Quote(text)).WithFix("save the file as UTF-8")
 	}
@@ -134,7 +137,8 @@ func (e *encoder) list(n *node, k *kind) *fault.Error {
 	if count := int64(len(items)); count < k.min {
 		return fault.BadInputf("the list is too short").WithFix("write it like %s", k.example)
 	} else if count > k.max {
-		return fault.BadInputf("the list has %d items, and the limit is %d", count, k.max).WithFix("write it like %s", k.example)
+		return fault.BadInputf("the list has %d items, and the limit is %d", count, k.max).
+			WithFix("write it like %s", k.example)
 	}
 	e.number(opList, int64(len(items)))
 	for i := range items {
@@ -230,12 +234,14 @@ func (e *encoder) draw(n *node, k *kind) *fault.Error {
 	case k.draws[opMix] == nil:
 		return fault.BadInputf("this value cannot be drawn").WithFix("give one value")
 	case k.draws[o] == nil:
-		return fault.BadInputf("this value cannot be drawn with %s", arguments.name).WithFix("use %s", strings.Join(drawsOf(k), " or "))
+		return fault.BadInputf("this value cannot be drawn with %s", arguments.name).
+			WithFix("use %s", strings.Join(drawsOf(k), " or "))
 	case len(n.children) > 1:
 		return fault.BadInputf("%s stands beside %s", input.Quote(n.children[1].name), arguments.name).
 			At("", n.children[1].line).WithFix("write it like {%s: %s}", arguments.name, k.draws[o].example)
 	case arguments.shape == null:
-		return fault.BadInputf("%s is empty", arguments.name).WithFix("write it like {%[1]s: %s}", arguments.name, k.draws[o].example)
+		return fault.BadInputf("%s is empty", arguments.name).
+			WithFix("write it like {%[1]s: %s}", arguments.name, k.draws[o].example)
 	}
 	e.out = append(e.out, byte(o))
 	return within(arguments.name, e.value(arguments, k.draws[o]))

@@ -157,7 +157,8 @@ func (w *chainWalk) chainFromResolver(index int) (length int) {
 		for _, step := range append(w.path[start:], index) {
 			names = append(names, input.Quote(w.nameOf(step)))
 		}
-		w.fail(index, fault.BadInputf("forwarding loop: %s", strings.Join(names, " -> ")).WithFix("let one of them ask the root"))
+		w.fail(index, fault.BadInputf("forwarding loop: %s", strings.Join(names, " -> ")).
+			WithFix("let one of them ask the root"))
 		return 0
 	}
 	w.path = append(w.path, index)
@@ -165,7 +166,8 @@ func (w *chainWalk) chainFromResolver(index int) (length int) {
 		p.targets(rec, func(_ int, to target) { length = max(length, w.chain(to)) })
 	}
 	if len(w.path)+length > MaxChain {
-		w.fail(w.path[0], fault.BadInputf("the chain of caches is over the limit of %d", MaxChain).WithFix("look for a forwarding loop"))
+		w.fail(w.path[0], fault.BadInputf("the chain of caches is over the limit of %d", MaxChain).
+			WithFix("look for a forwarding loop"))
 	}
 	w.path = w.path[:len(w.path)-1]
 	return length + 1

@@ -57,7 +57,8 @@ func (r *reader) readGroup(v input.Value) *writtenGroup {
 		name.Check(err)
 	}
 	if other := r.groups[g.Name]; other != nil {
-		name.Failf("there is already a group %s", input.Quote(g.Name)).WithFix("rename this one or the one at %s:%d", other.file, other.line)
+		name.Failf("there is already a group %s", input.Quote(g.Name)).
+			WithFix("rename this one or the one at %s:%d", other.file, other.line)
 	}
 	if g.Count < 0 {
 		count.Failf("%d is negative", g.Count).WithFix("give the number of resolvers")
@@ -88,7 +89,8 @@ func checkName(name string) *fault.Error {
 	case name == "":
 		return fault.BadInputf("it is empty").WithFix("give each one its own")
 	case strings.ContainsFunc(name, unicode.IsControl):
-		return fault.BadInputf("%s holds a control character", input.Quote(name)).WithFix("remove it, or look for a missing quote")
+		return fault.BadInputf("%s holds a control character", input.Quote(name)).
+			WithFix("remove it, or look for a missing quote")
 	}
 	return checkText(name)
 }

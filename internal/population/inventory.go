@@ -122,7 +122,8 @@ func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore in
 			end = f.cut(block)
 		}
 		if end == 0 && len(block) >= blockBytes {
-			return fault.BadInputf("a row is over the limit of %d MiB", blockBytes>>20).At("", lines+1).WithFix("look for a stray quote")
+			return fault.BadInputf("a row is over the limit of %d MiB", blockBytes>>20).At("", lines+1).
+				WithFix("look for a stray quote")
 		}
 		if !visit(block[:end], lines) || last {
 			return nil

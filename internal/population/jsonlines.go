@@ -31,7 +31,8 @@ func (jsonLines) rows(block []byte, to *batch) *fault.Error {
 
 func jsonRow(flow *flowReader, text string, line int, to *batch) *fault.Error {
 	if text[0] != '{' || text[len(text)-1] != '}' {
-		return fault.BadInputf("the line is not one whole JSON object").WithFix(`write each resolver on one line, like {"id": "r1"}`)
+		return fault.BadInputf("the line is not one whole JSON object").
+			WithFix(`write each resolver on one line, like {"id": "r1"}`)
 	}
 	object, err := flow.read(text)
 	if err != nil {

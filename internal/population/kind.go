@@ -44,7 +44,9 @@ func indexOf(word string, known []string) int {
 
 // mixable lets a mix stand in for a value of k.
 func mixable(k *kind) *kind {
-	branch := &kind{example: "{share: 5%, value: ...}", fields: []field{{"share", plainShare, required}, {"value", k, optional}}}
+	branch := &kind{
+		example: "{share: 5%, value: ...}", fields: []field{{"share", plainShare, required}, {"value", k, optional}},
+	}
 	k.draws[opMix] = &kind{item: branch, min: 1, max: maxItems, example: "[{share: 95%, value: ...}, {share: 5%, value: ...}]"}
 	return k
 }
@@ -52,7 +54,9 @@ func mixable(k *kind) *kind {
 // skewable lets a zipf draw stand in for a value of k.
 func skewable(k *kind, among, total field) *kind {
 	exponent := &kind{parse: parseDecimal(draw.Billion), format: formatDecimal(draw.Billion), max: 10 * draw.Billion}
-	k.draws[opZipf] = &kind{example: "{among: ..., exponent: 1.1}", fields: []field{among, total, {"exponent", exponent, required}}}
+	k.draws[opZipf] = &kind{
+		example: "{among: ..., exponent: 1.1}", fields: []field{among, total, {"exponent", exponent, required}},
+	}
 	return k
 }
 

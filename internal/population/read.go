@@ -126,7 +126,8 @@ func (r *reader) finish() error {
 	}
 	switch last := r.files[len(r.files)-1]; {
 	case len(names) == 0:
-		return fault.BadInputf("the population has no resolvers").At(last, 0).WithFix("add a group with a name and a count, or a row")
+		return fault.BadInputf("the population has no resolvers").At(last, 0).
+			WithFix("add a group with a name and a count, or a row")
 	case len(names) > MaxGroups:
 		return fault.BadInputf("the population has %d groups, and the limit is %d", len(names), MaxGroups).At(last, 0).
 			WithFix("put what tells resolvers apart in their id or owner")

@@ -154,7 +154,9 @@ var (
 )
 
 func newResolverFields() [fieldCount]field {
-	among := field{"among", &kind{parse: input.ParseInt, format: formatDecimal(1), min: 1, max: MaxResolvers, names: groupNames}, required}
+	among := field{
+		"among", &kind{parse: input.ParseInt, format: formatDecimal(1), min: 1, max: MaxResolvers, names: groupNames}, required,
+	}
 	users := skewable(integers.between(0, MaxUsers), field{among.name, among.kind, alternative},
 		field{"total", &kind{parse: input.ParseInt, format: formatDecimal(1), max: MaxUsers}, alternative})
 	upstream := skewable(mixable(&kind{names: cacheNames}), field{"among", cacheGroup, required}, field{})

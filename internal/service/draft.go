@@ -37,7 +37,8 @@ func readDraft(planDocument, populationDocument Document) (d draft, err error) {
 	file, isFile := asFile(populationDocument, "population.yaml")
 	if !isFile {
 		if d.manifest, err = population.DecodeManifest(file.Data); err != nil {
-			return d, fault.BadInputf("the population is not a manifest: %w", err).WithFix("send the text of a population file as a JSON string")
+			return d, fault.BadInputf("the population is not a manifest: %w", err).
+				WithFix("send the text of a population file as a JSON string")
 		}
 		return d, nil
 	}
@@ -89,7 +90,9 @@ func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outl
 		return journal.Outline{}, err
 	}
 	outline := journal.Outline{
-		Inputs:    journal.Inputs{Plan: d.plan.Hash(), Population: journal.Hash(d.manifest.Encode()), Seed: seed, Model: jobs.Model},
+		Inputs: journal.Inputs{
+			Plan: d.plan.Hash(), Population: journal.Hash(d.manifest.Encode()), Seed: seed, Model: jobs.Model,
+		},
 		Resolvers: int64(job.Roster().Len()),
 		Phases:    []journal.Phase{{Step: plan.Baseline}},
 	}

@@ -19,7 +19,9 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 	if err != nil {
 		return report.Report{}, err
 	}
-	result := report.Report{Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users, Phases: make([]report.Phase, run.Saved+1)}
+	result := report.Report{
+		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users, Phases: make([]report.Phase, run.Saved+1),
+	}
 	for i := range result.Phases {
 		if seal := run.Phases[i].Seal; seal != nil {
 			result.Phases[i], err = l.SealedReport(ctx, seal.Report)

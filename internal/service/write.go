@@ -78,16 +78,18 @@ func (l *Local) Step(ctx context.Context, request StepRequest) (journal.Run, err
 	return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
 		if phase, _ := run.Find(request.Step); phase > run.Saved {
 			if request.Inputs != nil && *request.Inputs != run.Inputs {
-				return journal.Run{}, fault.Refusedf("run %s no longer has the inputs that the step names", run.Name).WithFix("read its report again")
+				return journal.Run{}, fault.Refusedf("run %s no longer has the inputs that the step names", run.Name).
+					WithFix("read its report again")
 			}
 			// No coordinator of this release would ever seal the step's report.
 			if err := jobs.CheckModel(run.Inputs); err != nil {
 				return journal.Run{}, err
 			}
 		}
-		return l.store.Write(ctx, journal.Command{Run: run.Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Step: &journal.Step{
-			ID: request.Step, After: run.Position(), PerformedAt: request.PerformedAt, Reason: request.Reason,
-		}})
+		step := journal.Step{ID: request.Step, After: run.Position(), PerformedAt: request.PerformedAt, Reason: request.Reason}
+		return l.store.Write(ctx, journal.Command{
+			Run: run.Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Step: &step,
+		})
 	})
 }
 
@@ -148,7 +150,9 @@ func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run,
 				return journal.Run{}, err
 			}
 		}
-		return l.write(ctx, d, journal.Command{Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch})
+		return l.write(ctx, d, journal.Command{
+			Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch,
+		})
 	})
 }
 

@@ -96,7 +96,9 @@ func Tell(setting Setting, index int) (*Story, error) {
 				return nil, err
 			}
 		}
-		s.Behaviours = append(s.Behaviours, Behaviour{Description: n.describe(), Upstream: n.cache.id, Events: n.narrate(drawn.Key, &accounts[k])})
+		s.Behaviours = append(s.Behaviours, Behaviour{
+			Description: n.describe(), Upstream: n.cache.id, Events: n.narrate(drawn.Key, &accounts[k]),
+		})
 		lessons = appendNew(lessons, n.lessons...)
 	}
 	records := make([]verdict.Record, setting.Phases)

@@ -58,7 +58,8 @@ func (s Setting) summarise(records []verdict.Record) string {
 			s.keys(s.World.Phases[len(records)-1].NextSigners), last.Risk.Meaning())
 	}
 	if i := slices.IndexFunc(records, func(r verdict.Record) bool { return r.Verdict == verdict.Unknown }); i >= 0 {
-		return fmt.Sprintf("No phase shows it failing, but its verdict is unknown in phase %s. %s", s.World.Phases[i].Step, records[i].Cause.Meaning())
+		return fmt.Sprintf("No phase shows it failing, but its verdict is unknown in phase %s. %s",
+			s.World.Phases[i].Step, records[i].Cause.Meaning())
 	}
 	return "It validates in every phase."
 }

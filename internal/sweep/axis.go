@@ -22,7 +22,8 @@ func ParseAxis(text string) (Axis, error) {
 	name, list, ok := strings.Cut(text, "=")
 	axis := Axis{Name: strings.TrimSpace(name)}
 	if !ok || axis.Name == "" {
-		return axis, fault.BadInputf("%s is not NAME=VALUES", input.Quote(text)).WithFix("write it like switch=+0d..+90d/30d or zone.dnskey_ttl=24h,48h")
+		return axis, fault.BadInputf("%s is not NAME=VALUES", input.Quote(text)).
+			WithFix("write it like switch=+0d..+90d/30d or zone.dnskey_ttl=24h,48h")
 	}
 	var err error
 	axis.Values, err = expandList(list)
@@ -144,5 +145,6 @@ func parseUnix(text string) (int64, error) {
 }
 
 func tooMany() error {
-	return fault.BadInputf("a sweep has at most %d rehearsals", MaxRehearsals).WithFix("use a longer stride, or fewer values or seeds")
+	return fault.BadInputf("a sweep has at most %d rehearsals", MaxRehearsals).
+		WithFix("use a longer stride, or fewer values or seeds")
 }

@@ -116,8 +116,10 @@ func Rows(outcomes []*Outcome) []Row {
 	for _, outcome := range outcomes {
 		for _, run := range outcome.Runs {
 			for _, p := range run.Phases {
-				rows = append(rows, Row{outcome.Settings, run.Seed, run.Run, p.Step, p.Validates, p.Fails, p.Unknown, p.NewlyFailing,
-					p.FailingAtEnd, p.AtRisk, p.UsersFailing, p.UsersAtRisk, p.UsersUnknown, string(p.Decision)})
+				rows = append(rows, Row{
+					outcome.Settings, run.Seed, run.Run, p.Step, p.Validates, p.Fails, p.Unknown, p.NewlyFailing,
+					p.FailingAtEnd, p.AtRisk, p.UsersFailing, p.UsersAtRisk, p.UsersUnknown, string(p.Decision),
+				})
 			}
 		}
 	}

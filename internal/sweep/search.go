@@ -79,9 +79,11 @@ func (b *Base) NewSearch(goal Goal, grid Grid) (*Search, error) {
 	s := &Search{Goal: goal, base: b, grid: grid, planned: variants[0]}
 	switch {
 	case len(variants) > 1:
-		return nil, fault.BadInputf("a search varies only the date of %s", goal.Step).WithFix("give each --at and --vary a single value")
+		return nil, fault.BadInputf("a search varies only the date of %s", goal.Step).
+			WithFix("give each --at and --vary a single value")
 	case s.planned.Plan.Limits == nil:
-		return nil, fault.BadInputf("the plan has no limits to stay within").WithFix("add them, or give --vary limits.users_failing=0.5%%")
+		return nil, fault.BadInputf("the plan has no limits to stay within").
+			WithFix("add them, or give --vary limits.users_failing=0.5%%")
 	}
 	if err := s.setRange(); err != nil {
 		return nil, err
@@ -119,7 +121,8 @@ func (s *Search) setRange() error {
 	from, until = max(from, low), min(until, high)
 	s.first = from + ((planned-from)%s.Stride+s.Stride)%s.Stride
 	if s.first > until {
-		return fault.BadInputf("there is no date to try").WithFix("%s can move between %s and %s", s.Step, p.Date(low), p.Date(high))
+		return fault.BadInputf("there is no date to try").
+			WithFix("%s can move between %s and %s", s.Step, p.Date(low), p.Date(high))
 	}
 	s.count = int((until-s.first)/s.Stride) + 1
 	return nil
@@ -137,7 +140,8 @@ func (s *Search) skipBrokenRules() error {
 		return err
 	}
 	for _, finding := range result.Findings {
-		if finding.Severity != check.Error || finding.Step != s.Step || finding.Earliest == nil || !finding.Earliest.After(s.date(0)) {
+		if finding.Severity != check.Error || finding.Step != s.Step ||
+			finding.Earliest == nil || !finding.Earliest.After(s.date(0)) {
 			continue
 		}
 		skipped := (finding.Earliest.Unix() - s.date(0).Unix() + s.Stride - 1) / s.Stride

@@ -101,7 +101,9 @@ func (r *Runner) rehearse(ctx context.Context, v *Variant, seed uint64, name str
 	if err != nil {
 		return Rehearsal{}, err
 	}
-	request := service.RehearseRequest{Run: name, Plan: document, Population: r.uploaded[v.Population], Seed: seed, Note: describe(v.Settings)}
+	request := service.RehearseRequest{
+		Run: name, Plan: document, Population: r.uploaded[v.Population], Seed: seed, Note: describe(v.Settings),
+	}
 	if name == "" {
 		inputs := sha256.Sum256(fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, engine.Version))
 		request.Run, request.Background = fmt.Sprintf("sweep-%x", inputs[:6]), true

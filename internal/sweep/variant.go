@@ -80,7 +80,8 @@ func inlineKeys(root *yaml.Node, p *plan.Plan) error {
 	if err != nil {
 		return err
 	}
-	if keys := field(root, "keys"); slices.ContainsFunc(keys.Content, func(key *yaml.Node) bool { return field(key, "file") != nil }) {
+	namesFile := func(key *yaml.Node) bool { return field(key, "file") != nil }
+	if keys := field(root, "keys"); slices.ContainsFunc(keys.Content, namesFile) {
 		keys.Content = field(canonical, "keys").Content
 	}
 	return nil

@@ -103,7 +103,8 @@ func (a *audit) beginRead(r *replicaNode) (finished func()) {
 	return func() {
 		a.counts["read"]++
 		if r.machine.applied < commands {
-			a.violate("stale read: %s answered after %d commands, when %d had taken effect", r.name, r.machine.applied, commands)
+			a.violate("stale read: %s answered after %d commands, when %d had taken effect",
+				r.name, r.machine.applied, commands)
 		}
 		if len(blobs) > 0 {
 			a.checkBlob(r, pick(a.world, blobs))

@@ -209,7 +209,9 @@ func (c *coordinator) beat() (threads int, standing *lead.Standing) {
 
 func (c *coordinator) assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range) {
 	id := c.pool.Start(dispatch.Round{Job: t.inputs.Plan, Shards: shards, Local: true})
-	c.rounds[id] = &round{task: t, relayed: attempt{s, ticket}, done: func(sum result, err error) { s.answer(ticket, sum, err) }}
+	c.rounds[id] = &round{
+		task: t, relayed: attempt{s, ticket}, done: func(sum result, err error) { s.answer(ticket, sum, err) },
+	}
 	c.act()
 }
 

@@ -120,7 +120,9 @@ func (o *operator) branch(run journal.Run) {
 	in, shared := run.Inputs, o.random.IntN(run.Saved+2) // perhaps one more than is saved
 	shared = min(shared, len(planOf(in))-1)
 	in.Plan = o.rewrite(planOf(in), shared).String()
-	request := journal.Branch{Register: journal.Register{Outline: outline(in)}, Parent: run.Name, ParentInputs: run.Inputs, Shared: shared}
+	request := journal.Branch{
+		Register: journal.Register{Outline: outline(in)}, Parent: run.Name, ParentInputs: run.Inputs, Shared: shared,
+	}
 	o.submit(journal.Command{Run: o.unique("run"), Branch: &request})
 }
 

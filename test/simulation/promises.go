@@ -102,7 +102,8 @@ func (r *runAudit) reviewReport(command journal.Command, e journal.Entry) {
 	case e.Seal.Digest != want.Digest:
 		r.violate("promise 2: %s of %s has digest %s, not %s", e.Step, r.name, e.Seal.Digest, want.Digest)
 	case command.Offer != nil && command.Offer.Epoch != r.epoch:
-		r.violate("fence: %s sealed %s of %s under epoch %d, in epoch %d", command.Actor, e.Step, r.name, command.Offer.Epoch, r.epoch)
+		r.violate("fence: %s sealed %s of %s under epoch %d, in epoch %d",
+			command.Actor, e.Step, r.name, command.Offer.Epoch, r.epoch)
 	}
 	if r.reported == nil {
 		r.reported = map[int]string{}

@@ -94,7 +94,9 @@ func (c *Chart) Curve(class string, points []Point) {
 		c.probes = append(c.probes, probe{x, y, point.Tip})
 	}
 	left, right := c.Window.X(points[0].At).rounded(), c.Window.X(points[len(points)-1].At).rounded()
-	c.Curves = append(c.Curves, Curve{class, "M" + path.String(), fmt.Sprintf("M %g,100%s %g,100 Z", left, path.String(), right)})
+	c.Curves = append(c.Curves, Curve{
+		class, "M" + path.String(), fmt.Sprintf("M %g,100%s %g,100 Z", left, path.String(), right),
+	})
 }
 
 // Bar fills the part of a period that is in view, from one value up to another.

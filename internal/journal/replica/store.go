@@ -128,7 +128,10 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine) (*store, error) {
 	if err := json.Unmarshal(data, &at); err != nil {
 		return nil, err
 	}
-	s := &store{MemoryStorage: raft.NewMemoryStorage(), disk: d, blobs: &blobs{disk: d, fresh: map[string][]byte{}}, voters: &raftpb.ConfState{}}
+	s := &store{
+		MemoryStorage: raft.NewMemoryStorage(), disk: d, blobs: &blobs{disk: d, fresh: map[string][]byte{}},
+		voters: &raftpb.ConfState{},
+	}
 	for i := range id.Members {
 		s.voters.Voters = append(s.voters.Voters, uint64(i+1))
 	}

@@ -24,7 +24,8 @@ func (g *generator) plan() string {
 	state := keyState{published: []string{"K1"}, signers: []string{"K1"}, fresh: slices.Clone(g.keys[1:])}
 	if g.chance(25) {
 		state.publish()
-		fmt.Fprintf(&text, "initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -%dd}}\n", pick(g, 1, 20, 29, 31, 90))
+		fmt.Fprintf(&text, "initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -%dd}}\n",
+			pick(g, 1, 20, 29, 31, 90))
 	} else {
 		text.WriteString("initial: {publish: [K1], sign: [K1]}\n")
 	}
@@ -38,7 +39,8 @@ func (g *generator) plan() string {
 		fmt.Fprintf(&text, "  - %s\n", g.site(g.sites[i]))
 	}
 	if g.chance(40) {
-		fmt.Fprintf(&text, "limits: {users_failing: %s, after: %s}\n", pick(g, "0.5%", "20%", "70%"), pick(g, "1h", "72h", "20d"))
+		fmt.Fprintf(&text, "limits: {users_failing: %s, after: %s}\n",
+			pick(g, "0.5%", "20%", "70%"), pick(g, "1h", "72h", "20d"))
 	}
 	return text.String()
 }
@@ -53,7 +55,8 @@ func (g *generator) keyShape() string {
 func (g *generator) zone() string {
 	signing := pick(g, "21d, resign_every: 10d", "21d, resign_every: 10d", "14d, resign_every: 7d",
 		"3d, resign_every: 1d", "4d, resign_every: 100h")
-	rolls := pick(g, "", "", ", first_roll: 3d, roll_every: 30d, overlap: 10d", ", roll_every: 9d, overlap: 3h", ", rolls: [4d], overlap: 1d")
+	rolls := pick(g, "", "", ", first_roll: 3d, roll_every: 30d, overlap: 10d",
+		", roll_every: 9d, overlap: 3h", ", rolls: [4d], overlap: 1d")
 	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s%s%s, zsk: {algorithm: RSASHA256, bits: %d%s}}",
 		input.FormatDuration(g.ttl), signing,
 		g.maybe(20, "inception_offset", pick(g, "0s", "1d")), g.maybe(20, "max_ttl", pick(g, "1h", "6d")),

@@ -98,7 +98,9 @@ func (g *generator) resolver(opaque bool) map[string]string {
 	if opaque {
 		fields["updates"] = "opaque"
 		if g.chance(85) {
-			fields["candidates"] = g.some(3, func() string { return "{" + strings.TrimPrefix(g.flowFields(g.behaviour()), ", ") + "}" })
+			fields["candidates"] = g.some(3, func() string {
+				return "{" + strings.TrimPrefix(g.flowFields(g.behaviour()), ", ") + "}"
+			})
 		}
 	}
 	return fields
@@ -147,7 +149,8 @@ func (g *generator) mixed(value func() string) string {
 		return value()
 	}
 	share := 1 + g.IntN(99)
-	return fmt.Sprintf("{mix: [{share: %d%%, value: %s}, {share: %d%%, value: %s}]}", share, g.mixed(value), 100-share, pick(g, "null", value()))
+	return fmt.Sprintf("{mix: [{share: %d%%, value: %s}, {share: %d%%, value: %s}]}",
+		share, g.mixed(value), 100-share, pick(g, "null", value()))
 }
 
 func (g *generator) anchors() string {
@@ -173,7 +176,8 @@ func (g *generator) drawnTime() string {
 
 func (g *generator) schedule() string {
 	gap := pick(g, "5h", "1d", "7d", "29d", "31d", input.FormatDuration(max(g.ttl, 2*hour)), "{uniform: [1d, 40d]}")
-	return pick(g, "at: "+g.drawnTime(), "at: "+g.time(), "every: "+gap+g.maybe(70, "offset", g.drawnTime()), "mean_gap: "+gap) +
+	return pick(g, "at: "+g.drawnTime(), "at: "+g.time(),
+		"every: "+gap+g.maybe(70, "offset", g.drawnTime()), "mean_gap: "+gap) +
 		g.maybe(25, "share", g.share())
 }
 

@@ -93,7 +93,9 @@ func (c *Cluster) compute(ctx context.Context, name string) (journal.Run, error)
 	c.cutoffs.Store(run.Inputs, cutoffs)
 	sealing := journal.Sealing{Run: name, Epoch: run.Epoch}
 	for i, phase := range phases {
-		sealing.Seals = append(sealing.Seals, journal.Seal{Phase: i, Key: run.Phases[i].Key, Report: phase, CutoffsHash: journal.Hash(cutoffs[i])})
+		sealing.Seals = append(sealing.Seals, journal.Seal{
+			Phase: i, Key: run.Phases[i].Key, Report: phase, CutoffsHash: journal.Hash(cutoffs[i]),
+		})
 	}
 	return c.Store.Seal(ctx, sealing)
 }
