@@ -53,16 +53,16 @@ type Coordinator struct {
 	tasks    sync.WaitGroup // what Run has started
 	turns    sync.Map       // from a turn to a channel that closes when it is over
 
-	mu        sync.Mutex // guards the rest
-	machine   *lead.Machine
-	pool      *dispatch.Pool[*link.Answer]
-	members   map[dispatch.MemberID]*member
-	departed  map[string]departure // workers, by name
-	rounds    map[dispatch.RoundID]*openRound
-	idle      int // ticks without a round
-	resting   bool
-	leading   map[string]*ledRun
-	handovers []*link.Handover // oldest first
+	mu       sync.Mutex // guards the rest
+	machine  *lead.Machine
+	pool     *dispatch.Pool[*link.Answer]
+	members  map[dispatch.MemberID]*member
+	departed map[string]departure // workers, by name
+	rounds   map[dispatch.RoundID]*openRound
+	idle     int // ticks without a round
+	resting  bool
+	leading  map[string]*ledRun
+	legacies []legacy // oldest first
 }
 
 // New opens the coordinator's folder.

@@ -221,7 +221,7 @@ func TestNothingIsHandedOutAgainstTheSeal(t *testing.T) {
 	})
 }
 
-// A storm takes several rounds. The worker here does the first slowly, and the leader dies in the second.
+// A storm takes several rounds. The worker here does the first, and the leader dies in the second.
 func TestSuccessorSkipsTheRoundsItWasHanded(t *testing.T) {
 	inCluster(t, 2, 0, func(t *testing.T, c *cluster) {
 		gated := c.impostor(jobs.Model)
@@ -238,7 +238,6 @@ func TestSuccessorSkipsTheRoundsItWasHanded(t *testing.T) {
 		assign := c.nextAssign(gated)
 		job := must(jobs.Load(c.ctx, c.store, assign.Inputs))(t)
 		result := must(job.Compute(c.ctx, assign.Task, engine.Range(assign.Shards), engine.Options{}))(t)
-		time.Sleep(200 * time.Millisecond)
 		gated.Send(link.Message{Reply: &link.Reply{Ticket: assign.Ticket, Answer: link.Answer{Result: result}}})
 		c.nextAssign(gated)
 		time.Sleep(200 * time.Millisecond)

@@ -1,8 +1,7 @@
 package coordinator
 
 import (
-	"bytes"
-	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"halvard.example/rollcall/internal/cluster/link"
@@ -10,73 +9,79 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-// A leader hands the result of each long round to the peer that would succeed it, so that its
-// death costs one round and not the whole rehearsal. A result depends only on the inputs and
-// the task, so the successor simply starts from the beginning and skips what it was handed.
+// A leader hands each round's result to the peer that would succeed it, so that its death
+// costs one round and not the whole rehearsal. A rehearsal's next task follows from the
+// results before it, so a successor that accepts the same results arrives at the same place.
 const (
-	maxHandovers     = 32
-	maxHandoverBytes = 16 << 20
+	maxLegacies    = 16
+	maxLegacyBytes = 64 << 20
 )
 
-// handOver must come before the result is accepted, which may use it up.
-func (c *Coordinator) handOver(run journal.Run, task *engine.Task, result *engine.Result) (err error) {
-	heir := c.heir(run.Name)
-	if heir == nil {
-		return nil
-	}
-	h := &link.Handover{Inputs: run.Inputs, Task: task}
-	if h.Result, err = result.MarshalBinary(); err == nil && len(h.Result) <= maxHandoverBytes {
-		heir.Send(link.Message{Handover: h})
-	}
-	return err
+// A testament is the leader's side of one rehearsal's handovers.
+type testament struct {
+	next  link.Handover
+	heir  *link.Link // nil once there is nobody or no room
+	bytes int
 }
 
-func (c *Coordinator) heir(run string) *link.Link {
+// newTestament names no heir for background work, for which nobody is waiting.
+func (c *Coordinator) newTestament(run journal.Run, firstPhase int) *testament {
+	t := &testament{next: link.Handover{Inputs: run.Inputs, FirstPhase: firstPhase, Rehearsal: rand.Uint64()}}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	name, ok := c.machine.Heir(run)
+	name, ok := c.machine.Heir(run.Name)
 	for _, m := range c.members {
-		if ok && m.peer && m.status.Name == name {
-			return m.link
+		if ok && !run.Background && m.peer && m.status.Name == name {
+			t.heir = m.link
 		}
 	}
+	return t
+}
+
+// add must come before the result is accepted, which may use it up.
+func (t *testament) add(result *engine.Result) (err error) {
+	if t.heir == nil {
+		return nil
+	}
+	h := t.next
+	if h.Result, err = result.MarshalBinary(); err != nil {
+		return err
+	}
+	if t.bytes += len(h.Result); t.bytes > maxLegacyBytes {
+		t.heir = nil
+		return nil
+	}
+	t.heir.Send(link.Message{Handover: &h})
+	t.next.Round++
 	return nil
 }
+
+// A legacy is the heir's side: the first rounds of one leader's rehearsal, without a gap.
+type legacy []*link.Handover
 
 func (c *Coordinator) keepHandover(h *link.Handover) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.handovers) == maxHandovers {
-		c.handovers = slices.Delete(c.handovers, 0, 1)
+	if h.Round == 0 {
+		c.legacies = append(c.legacies[max(len(c.legacies)-maxLegacies+1, 0):], legacy{h})
+		return
 	}
-	c.handovers = append(c.handovers, h)
-}
-
-// dropHandovers forgets the rounds of a rehearsal that has ended.
-func (c *Coordinator) dropHandovers(inputs journal.Inputs) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.handovers = slices.DeleteFunc(c.handovers, func(h *link.Handover) bool { return h.Inputs == inputs })
-}
-
-// inherited returns the result that an earlier leader found for a task, or nil.
-func (c *Coordinator) inherited(inputs journal.Inputs, task *engine.Task) *engine.Result {
-	c.mu.Lock()
-	handovers := slices.Clone(c.handovers)
-	c.mu.Unlock()
-	for _, h := range handovers {
-		result := new(engine.Result)
-		if h.Inputs == inputs && sameTask(h.Task, task) && result.UnmarshalBinary(h.Result) == nil {
-			c.metrics.inherited.Inc()
-			return result
+	for i, l := range c.legacies {
+		if l[0].Rehearsal == h.Rehearsal && len(l) == h.Round {
+			c.legacies[i] = append(l, h)
 		}
 	}
-	return nil
 }
 
-// sameTask encodes both here, since two processes may encode one task differently.
-func sameTask(a, b *engine.Task) bool {
-	encodedA, errA := a.MarshalBinary()
-	encodedB, errB := b.MarshalBinary()
-	return errors.Join(errA, errB) == nil && bytes.Equal(encodedA, encodedB)
+// takeLegacy forgets what was handed over for some inputs, and returns the longest that began at firstPhase.
+func (c *Coordinator) takeLegacy(inputs journal.Inputs, firstPhase int) (longest legacy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.legacies = slices.DeleteFunc(c.legacies, func(l legacy) bool {
+		if l[0].Inputs == inputs && l[0].FirstPhase == firstPhase && len(l) > len(longest) {
+			longest = l
+		}
+		return l[0].Inputs == inputs
+	})
+	return longest
 }

@@ -13,7 +13,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-// longRound is how long a round must take to be handed over, and logged by default.
+// longRound is how long a round must take to be logged by default.
 const longRound = 100 * time.Millisecond
 
 // seals returns the outcome of every phase of a run's plan. It computes only those from
@@ -69,15 +69,8 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal
 		}
 	}()
 	rehearsal := job.Rehearse(len(seals), cutoffsOf(seals))
-	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-		before, after := rehearsal.Progress(0), rehearsal.Progress(1)
-		result, err := c.round(ctx, run, task, func(share float64) { progress(before + (after-before)*share) })
-		if err != nil {
-			return nil, err
-		}
-		if err := rehearsal.Accept(result); err != nil {
-			return nil, err
-		}
+	if err := c.drive(ctx, run, rehearsal, len(seals), progress); err != nil {
+		return nil, err
 	}
 	phases, cutoffs := rehearsal.Outcome()
 	for i, phase := range phases {
@@ -93,11 +86,33 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal
 	return seals, nil
 }
 
+// drive takes a rehearsal through its rounds, beginning with those that an earlier leader handed over.
+func (c *Coordinator) drive(ctx context.Context, run journal.Run, rehearsal *engine.Rehearsal, firstPhase int, progress func(float64)) (err error) {
+	inherited, testament := c.takeLegacy(run.Inputs, firstPhase), c.newTestament(run, firstPhase)
+	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
+		result := new(engine.Result)
+		if len(inherited) > 0 {
+			err, inherited = result.UnmarshalBinary(inherited[0].Result), inherited[1:]
+			c.metrics.inherited.Inc()
+		} else {
+			before, after := rehearsal.Progress(0), rehearsal.Progress(1)
+			result, err = c.round(ctx, run, task, func(share float64) { progress(before + (after-before)*share) })
+		}
+		if err != nil {
+			return err
+		}
+		if err := testament.add(result); err != nil {
+			return err
+		}
+		if err := rehearsal.Accept(result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // round returns a task's result. It tells progress the share of the task that is done.
 func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.Task, progress func(float64)) (*engine.Result, error) {
-	if result := c.inherited(run.Inputs, task); result != nil {
-		return result, nil
-	}
 	order := link.Order{Inputs: run.Inputs, Background: run.Background, Task: task}
 	shards, began := dispatch.Range(task.Shards()), time.Now()
 	answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
@@ -111,15 +126,15 @@ func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.T
 	}
 	level, took := slog.LevelDebug, time.Since(began)
 	if !run.Background && took > longRound {
-		level, err = slog.LevelInfo, c.handOver(run, task, answer.Result)
+		level = slog.LevelInfo
 	}
 	c.log.Log(ctx, level, "finished a round", "run", run.Name, "task", task.String(), "took", took)
-	return answer.Result, err
+	return answer.Result, nil
 }
 
 // release frees the memory of a rehearsal, here or in the whole cluster.
 func (c *Coordinator) release(inputs journal.Inputs, everywhere bool) {
-	c.dropHandovers(inputs)
+	c.takeLegacy(inputs, 0)
 	c.tell(link.Message{Release: &inputs}, true, everywhere)
 }
 

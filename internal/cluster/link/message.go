@@ -109,9 +109,12 @@ func (r *Reply) unpack() error {
 
 // Handover gives a round's merged result to the peer that would take the run over.
 type Handover struct {
-	Inputs journal.Inputs
-	Task   *engine.Task
-	Result []byte
+	Inputs     journal.Inputs
+	FirstPhase int
+	// Rehearsal is drawn at random, to tell one leader's series of rounds from another's.
+	Rehearsal uint64
+	Round     int
+	Result    []byte
 }
 
 // Blob answers a Want.
