@@ -30,6 +30,6 @@ Eight workers needed about 52 CPU-seconds for the same run, so a worker's fixed 
 
 ## What went wrong
 
-- **A storm of redials.** At first a worker left any coordinator that was silent for 0.8 s. With another 1,000 workers running on the same machine, coordinators missed heartbeats, their workers left, and the TLS handshakes starved the next coordinator. One run took 89 s, the next did not finish, and the logs held 104,763 lost links. Now a crowd waits 10 s, a worker grows more patient with each silent coordinator, and a coordinator whose own ticks are late suspects others more slowly. With a second such cluster running again, three runs took 20 to 33 s, with 117 lost links and no change of leader.
+- **A storm of redials.** At first a worker left any coordinator that was silent for 0.8 s. With another 1,000 workers running on the same machine, coordinators missed heartbeats, their workers left, and the TLS handshakes starved the next coordinator. One run took 89 s, the next did not finish, and the logs held 104,763 lost links. Now a crowd waits 10 s, a worker grows more patient with each silent coordinator, and a coordinator whose own ticks are late suspects others more slowly. With a second such cluster running again, three runs took 20 to 33 s, with 117 lost links and no change of leader. Those runs, and the table, also include "Let a crowd of workers on one machine take turns" (209e728), so how much each change did is not known.
 - **Idle heartbeats.** Five a second each way kept 4.3 cores busy for 1,000 idle workers. A large idle cluster now beats once a second.
 - **Large results.** Results were planned at 1 MB, but the first engine's reached 92 MB. Encoding one held a link for 0.7 s, nearly the silence limit, so results are now encoded and decoded apart from the heartbeats.
