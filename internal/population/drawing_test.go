@@ -308,7 +308,9 @@ func TestDrawDoesNotAllocate(t *testing.T) {
 	var r population.Resolver
 	for n := 0; n < roster.Shards(); n += 30 {
 		shard := must.Have(roster.Shard(n))
-		if allocations := testing.AllocsPerRun(1, func() {
+		// The count includes the runtime's own goroutines. Draws are the same in each run, so
+		// even one allocation of theirs shows in the mean, and a stray one rounds away.
+		if allocations := testing.AllocsPerRun(10, func() {
 			for i := range shard.Len() {
 				shard.Draw(i, &r)
 			}
