@@ -16,8 +16,8 @@ the check catches a starved generator, but a busy machine still lowers what the 
 
 **Wrong guesses.**
 
-- I first blamed the generator in a replay only for attempts that it did not send. Then a second had 5,101 connections
+- A replay first blamed the generator only for attempts that it did not send. Then a second had 5,101 connections
   made and 429 answered while NSD was half idle. Losses now count against the generator when the server has time to spare.
-- I asked the kernel for a free port and handed it to NSD. In two of four starts on a machine with thousands of
+- The first version asked the kernel for a free port and handed it to NSD. In two of four starts on a machine with thousands of
   connections, NSD found it taken. The port now comes from below the range of outgoing connections, and no
   query is sent before NSD logs that it has started.

@@ -33,7 +33,7 @@ public root's three ceremony responses for 2017 import to a plan whose response 
 ## Mistakes
 
 - The first value parsers used regular expressions, `big.Rat` and one list of some 540 date layouts ("Add error
-  kinds and readers for hand-written values"). That suits a plan, but an inventory calls them about 20 million
+  kinds and readers for hand-written values", fc1eecb). That suits a plan, but an inventory calls them about 20 million
   times. Rewritten, a duration takes 90 ns and a timestamp 100 ns (`go test ./internal/input -bench ParseTime`).
   The old ones were not timed.
 - A limit on file size did not bound a zone file. With 2,000 `$GENERATE` lines, about 60 KB took 118 s to import. The

@@ -1,0 +1,42 @@
+# Design journal
+
+One file for each key decision: the problem, the options with their figures, the choice, and the wrong guesses.
+A figure is that of its day. [The manual](../docs) describes the product as it is.
+
+| The model and its speed | Decides |
+|---|---|
+| [timers](timers.md) | How a resolver's quiet stretches are stepped over |
+| [overload-proof](overload-proof.md) | How most of a plan is shown to be free of overload |
+| [overload-settlement](overload-settlement.md) | How the overloaded seconds are settled |
+| [background-load](background-load.md) | How steady retries and floods are counted |
+| [speed](speed.md) | Where the time of a rehearsal goes |
+| [timeline](timeline.md) | How responses are sized without keys |
+
+| Inputs and answers | Decides |
+|---|---|
+| [inventories](inventories.md) | How two million rows are read, stored and drawn |
+| [key-tag-signals](key-tag-signals.md) | What a key-tag signal is taken to prove |
+| [comparing-runs](comparing-runs.md) | How `diff` pairs resolvers without holding them |
+| [earliest-date](earliest-date.md) | How to search dates when later is not always safer |
+
+| The replicated journal | Decides |
+|---|---|
+| [start-up-rule](start-up-rule.md) | How a saved step survives a replica with an old or empty disk |
+| [checkpoints](checkpoints.md) | How the log is bounded, and damage noticed |
+| [steps-saved-by-the-ledger](steps-saved-by-the-ledger.md) | Who saves a rehearsal's steps |
+| [waiting-at-the-gate](waiting-at-the-gate.md) | Whether `step` waits for a missing report |
+| [retrying-writes](retrying-writes.md) | How a client gets past a frozen replica without saving twice |
+
+| The cluster | Decides |
+|---|---|
+| [embedded-mode](embedded-mode.md) | How a command runs without a cluster |
+| [coordinator-tier](coordinator-tier.md) | Whether there is one coordinator or a tier |
+| [cost-of-a-fault](cost-of-a-fault.md) | How little a lost worker or coordinator can cost |
+| [crowded-workers](crowded-workers.md) | How a thousand workers share one machine |
+| [fault-simulation](fault-simulation.md) | How faults are simulated so that a seed replays them |
+
+| Real programs | Decides |
+|---|---|
+| [lab-clock](lab-clock.md) | How real resolvers live through months in a second |
+| [lab-rules](lab-rules.md) | Which rules the model learned from real resolvers |
+| [storm-replay](storm-replay.md) | How a server's limit is told from the load generator's |
