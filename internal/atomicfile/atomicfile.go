@@ -27,7 +27,7 @@ func Write(path string, data []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return syncFolder(dir)
+	return SyncFolder(dir)
 }
 
 // WriteJSON is [Write] for v, indented for people to read.
@@ -39,7 +39,8 @@ func WriteJSON(path string, v any) error {
 	return Write(path, append(data, '\n'))
 }
 
-func syncFolder(dir string) error {
+// SyncFolder makes the names in a folder survive a loss of power.
+func SyncFolder(dir string) error {
 	folder, err := os.Open(dir)
 	if err != nil {
 		return err

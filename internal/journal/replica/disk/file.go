@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/sys/unix"
+
+	"halvard.example/rollcall/internal/atomicfile"
 )
 
 const (
@@ -65,15 +67,7 @@ func Create(path string, fill func(Disk) error) error {
 	if err != nil {
 		return err
 	}
-	return syncDir(dir)
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return atomicfile.SyncFolder(dir)
 }
 
 // Open checks a whole file, and locks it for this process.
