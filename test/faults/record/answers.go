@@ -26,6 +26,7 @@ type Entry struct {
 	Kind       string `json:"kind"`
 	Step       string `json:"step,omitempty"`
 	Actor      string `json:"actor"`
+	SavedAt    string `json:"saved_at"`
 	Note       string `json:"note,omitempty"`
 	Plan       string `json:"plan"`
 	Population string `json:"population"`

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // Check returns every violation that the calls show. They must end with a read of each run's journal.
@@ -51,9 +52,10 @@ type checker struct {
 // history is all that is known about one run.
 type history struct {
 	name      string
-	entries   []Entry     // the longest journal that was seen
-	states    []state     // states[n] holds after n entries
-	sightings []*sighting // what the answers say about it
+	known     time.Duration // when a client first learned that the run exists
+	entries   []Entry       // the longest journal that was seen
+	states    []state       // states[n] holds after n entries
+	sightings []*sighting   // what the answers say about it
 }
 
 func (c *checker) broke(promise Promise, format string, args ...any) {
@@ -62,7 +64,7 @@ func (c *checker) broke(promise Promise, format string, args ...any) {
 
 func (c *checker) run(name string) *history {
 	if c.runs[name] == nil {
-		c.runs[name] = &history{name: name}
+		c.runs[name] = &history{name: name, known: never}
 	}
 	return c.runs[name]
 }
@@ -74,7 +76,11 @@ func (c *checker) gather(call *Call) {
 	if call.Kind == Branch {
 		c.run(call.Parent)
 	}
-	if h := c.run(call.Run); call.Journal != nil && len(call.Journal.Entries) > len(h.entries) {
+	h := c.run(call.Run)
+	if call.Outcome == Done {
+		h.known = min(h.known, call.Answered)
+	}
+	if call.Journal != nil && len(call.Journal.Entries) > len(h.entries) {
 		h.entries = call.Journal.Entries
 	}
 }

@@ -169,6 +169,10 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.delay("revoke", "repeat")
 			s.calls["revoke"].Outcome = Unknown
 		},
+		"a branch is saved long after its client gave up": func(s *story) {
+			s.delay("branch", "repeat")
+			s.calls["branch"].Outcome = Unknown
+		},
 		"a step whose client gave up is never saved": func(s *story) {
 			s.calls["revoke"].Outcome = Unknown
 			s.drop(9, 9)
@@ -245,8 +249,13 @@ func TestDoctoredAnswersFail(t *testing.T) {
 		{"a report is stale", Saved, "at most 6", func(s *story) { s.delay("partial", "complete") }},
 		{"a refusal is stale", Saved, "at most 6", func(s *story) { s.delay("too soon", "complete") }},
 		{"a run vanishes", Saved, "at most 0", func(s *story) { s.delay("missing", "switch") }},
-		{"a step is seen before it is sent", Saved, "Porcupine", func(s *story) {
+		{"a step is seen before it is sent", Saved, "at most 8", func(s *story) {
 			s.calls["last journal"].Sent, s.calls["last journal"].Answered = s.calls["export"].Sent, s.calls["export"].Answered
+		}},
+		{"a branch is seen before its parent got that far", Saved, "at least 9", func(s *story) {
+			s.delay("branch", "switch")
+			s.calls["branch"].Outcome = Unknown
+			s.delay("twig's journal", "repeat")
 		}},
 		{"history forks", OneChain, "another client", func(s *story) {
 			s.entry(4).Epoch++

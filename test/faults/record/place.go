@@ -1,15 +1,20 @@
 package record
 
-import "slices"
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const never = time.Duration(math.MaxInt64)
 
 // A sighting says that at some moment of a call, a run's journal had one of these lengths.
 type sighting struct {
 	call    *Call
-	lengths []int // rising
-	saves   bool  // the call itself saved the entry that gave the journal its one length
+	end     time.Duration // the last moment at which it can have been true
+	lengths []int         // rising
+	saves   bool          // the call itself saved the entry that gave the journal its one length
 }
-
-func (s *sighting) longest() int { return s.lengths[len(s.lengths)-1] }
 
 // place turns a call into sightings. An answer that fits no state of its run is a violation.
 func (c *checker) place(call *Call) {
@@ -17,7 +22,7 @@ func (c *checker) place(call *Call) {
 	own := slices.IndexFunc(h.entries, func(e Entry) bool { return c.cause(h.name, e) == call })
 	switch {
 	case own >= 0:
-		h.sightings = append(h.sightings, &sighting{call: call, lengths: []int{own + 1}, saves: true})
+		h.sightings = append(h.sightings, &sighting{call: call, end: c.end(call), lengths: []int{own + 1}, saves: true})
 		if call.Kind == Branch {
 			c.placeFork(call, h)
 		}
@@ -56,7 +61,20 @@ func (c *checker) sight(h *history, call *Call, promise Promise, problem string,
 		c.broke(promise, "%v %s", call, problem)
 		return
 	}
-	h.sightings = append(h.sightings, &sighting{call: call, lengths: lengths})
+	h.sightings = append(h.sightings, &sighting{call: call, end: c.end(call), lengths: lengths})
+}
+
+// end returns the last moment at which a call can have taken effect. A request whose client
+// gave up may still be on its way, but not a branch that somebody has seen.
+func (c *checker) end(call *Call) time.Duration {
+	switch {
+	case call.Outcome != Unknown:
+		return call.Answered
+	case call.Kind == Branch:
+		return max(call.Sent, c.runs[call.Run].known)
+	default:
+		return never
+	}
 }
 
 // alreadyDone reports whether a write may succeed without saving anything.
