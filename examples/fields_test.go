@@ -215,3 +215,13 @@ steps: [{id: switch, at: 24d, sign: [K2]}]
 		}
 	}
 }
+
+func TestTheOrderOfCandidatesCannotGiveAGo(t *testing.T) {
+	const mended, stuck = "{updates: package, installs: [{at: 62d12h, anchors: [K2]}]}", "{updates: manual}"
+	for candidates, want := range map[string]report.Decision{mended + ", " + stuck: report.Undecided, stuck + ", " + mended: report.NoGo} {
+		phases, _ := rehearseSmall(t, "  - {name: case, count: 1, updates: opaque, candidates: ["+candidates+"]}")
+		if got := phases[2].Decision; got != want {
+			t.Errorf("candidates %s: the switch is %s, want %s", candidates, got, want)
+		}
+	}
+}

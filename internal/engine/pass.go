@@ -2,9 +2,11 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/load"
+	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/root"
@@ -133,7 +135,7 @@ func (t *passer) judgeShard(index int, shard *population.Shard) (blocks []keptBl
 		for k, tally := range t.found.Tallies {
 			record := &records[first+k]
 			if tally.Add(parts[k], record, t.drawn.Users); record.Verdict == verdict.Fails {
-				tally.AddFailures(j.frames[first+k], t.accounts[0].Failures, t.drawn.Users)
+				t.addFailures(tally, j.frames[first+k])
 			}
 		}
 	})
@@ -143,4 +145,14 @@ func (t *passer) judgeShard(index int, shard *population.Shard) (blocks []keptBl
 		blocks = append(blocks, keptBlock{j.keys[phase], block})
 	}
 	return blocks
+}
+
+// addFailures puts a failing resolver on the curve by its first behaviour. If only
+// another candidate fails at the limit's moment, its users must not count as safe.
+func (t *passer) addFailures(tally *report.Tally, frame *report.Frame) {
+	accounts := t.accounts[:len(t.drawn.Behaviours)]
+	tally.AddFailures(frame, accounts[0].Failures, t.drawn.Users)
+	if len(accounts) > 1 && slices.IndexFunc(accounts, func(a model.Account) bool { return frame.FailsAtLimit(a.Failures) }) > 0 {
+		tally.UsersInDoubt += t.drawn.Users
+	}
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/model"
@@ -18,9 +19,10 @@ type scene struct {
 	pressure model.Pressure
 	end      int64
 
-	mutex  sync.RWMutex
-	caches map[int]*sharedCache
-	err    error
+	mutex     sync.RWMutex
+	caches    map[int]*sharedCache
+	stretches atomic.Int64
+	err       error
 }
 
 // sharedCache is the history of a resolver that others forward to.
@@ -30,8 +32,8 @@ type sharedCache struct {
 	depth   int
 }
 
-// mostCaches bounds the histories kept. One that is dropped is computed again.
-const mostCaches = 1 << 14
+// mostStretches bounds the histories kept to about 400 MB. One that is dropped is computed again.
+const mostStretches = 1 << 22
 
 func (j *Job) newScene(end int64, cutoffs ...Cutoffs) (*scene, error) {
 	congestion, err := load.DecodeCongestion(j.world.Lanes(), cutoffs...)
@@ -63,8 +65,9 @@ func (s *scene) cache(index int) *sharedCache {
 	s.mutex.RUnlock()
 	if cache == nil {
 		s.mutex.Lock()
-		if len(s.caches) >= mostCaches {
+		if s.stretches.Load() > mostStretches {
 			clear(s.caches)
+			s.stretches.Store(0)
 		}
 		if cache = s.caches[index]; cache == nil {
 			cache = &sharedCache{}
@@ -91,6 +94,7 @@ func (s *scene) record(index int, cache *sharedCache) {
 	r.Run(s.end)
 	r.Finish(s.end)
 	cache.depth = env.Depth + 1
+	s.stretches.Add(int64(cache.history.Len()))
 }
 
 // failure returns why the scene's results must not be used, or nil.

@@ -1,6 +1,10 @@
 package load
 
-import "halvard.example/rollcall/internal/root"
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/root"
+)
 
 // A census counts every second of some spans. A series still takes two writes for
 // each span: it adds one to its point of its period, and later takes it away.
@@ -24,7 +28,7 @@ func enrol(rows []row, counted []root.Span, t Track) {
 type Second struct{ At, Attempts int32 }
 
 // busySeconds returns the seconds of the spans with more attempts than the threshold.
-func busySeconds(spans []root.Span, census Rows, threshold int64) (busy []Second) {
+func busySeconds(spans []root.Span, census Rows, threshold, capacity int64) (busy []Second) {
 	totals, changes := make([]int32, 1<<pageBits), make([]int32, 1<<pageBits)
 	keys := census.inOrder()
 	for _, span := range spans {
@@ -50,14 +54,26 @@ func busySeconds(spans []root.Span, census Rows, threshold int64) (busy []Second
 				addPacked(changes, census[RowKey{int32(page), period}])
 				turn(ring, (from-span.From)%period, changes[low:high], totals[low:high])
 			}
+			before := len(busy)
 			for i, attempts := range totals[low:high] {
 				if int64(attempts) > threshold {
 					busy = append(busy, Second{int32(from) + int32(i), attempts})
 				}
 			}
+			busy = busy[:before+len(thin(busy[before:], capacity))]
 		}
 	}
 	return busy
+}
+
+// thin keeps only the peak and the overloads of a page that is busy much of the time.
+func thin(page []Second, capacity int64) []Second {
+	const mostBusy = 1 << pageBits / 16
+	if len(page) <= mostBusy {
+		return page
+	}
+	peak := slices.MaxFunc(page, func(a, b Second) int { return int(a.Attempts - b.Attempts) })
+	return slices.DeleteFunc(page, func(s Second) bool { return s != peak && (int64(s.Attempts) <= capacity || capacity == 0) })
 }
 
 // turn adds one period's attempts to the totals. The ring holds the series at each point of the period.

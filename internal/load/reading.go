@@ -68,7 +68,9 @@ type Busy [][]Second
 func (l *Layout) Busy(r Reading, counted Spans) Busy {
 	busy := make(Busy, len(l.lanes))
 	if !counted.Empty() {
-		r.eachLane(func(lane model.Lane) { busy[lane] = busySeconds(counted[lane], r[lane].Census, l.Threshold(lane)) })
+		r.eachLane(func(lane model.Lane) {
+			busy[lane] = busySeconds(counted[lane], r[lane].Census, l.Threshold(lane), l.world.Capacity(lane))
+		})
 	}
 	return busy
 }

@@ -136,6 +136,9 @@ func (h *History) alike(a, b Holding) (sameKeys, sameSize bool) {
 	return sameKeys, sameKeys && x == y
 }
 
+// Len returns the number of stretches, each of which takes about 100 bytes.
+func (h *History) Len() int { return len(h.stretches) }
+
 // Offer returns what the cache offered at the end of a second.
 func (h *History) Offer(now int64) Offer {
 	i := h.stretchAt(now)

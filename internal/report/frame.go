@@ -50,6 +50,12 @@ func (f *Frame) sampleFrom(second int64) int {
 	return i
 }
 
+// FailsAtLimit reports whether one of the failures covers the moment at which the plan's limit is tested.
+func (f *Frame) FailsAtLimit(failures []root.Span) bool {
+	inside, _ := root.Within(failures, f.limitAt)
+	return inside
+}
+
 // Time returns the date of a second of the plan.
 func (f *Frame) Time(second int64) time.Time { return f.plan.Time(second) }
 
@@ -108,7 +114,7 @@ func (f *Frame) Complete(t *Tally, groupNames []string) Phase {
 		p.Curve = append(p.Curve, point)
 	}
 	if f.plan.Limits != nil {
-		f.decide(&p, t.Users)
+		f.decide(&p, t)
 	}
 	return p
 }
@@ -129,11 +135,11 @@ func byHarm(a, b Group) int {
 		cmp.Compare(b.UsersUnknown, a.UsersUnknown), cmp.Compare(a.Name, b.Name))
 }
 
-func (f *Frame) decide(p *Phase, users int64) {
-	high, low := bits.Mul64(uint64(users), uint64(f.plan.Limits.UsersFailingPPB))
+func (f *Frame) decide(p *Phase, t *Tally) {
+	high, low := bits.Mul64(uint64(t.Users), uint64(f.plan.Limits.UsersFailingPPB))
 	allowed, _ := bits.Div64(high, low, uint64(input.Whole))
 	point := p.Curve[f.sampleFrom(f.limitAt)]
-	p.Limit = &Limit{At: point.At, UsersAllowed: int64(allowed), UsersFailing: point.Users, UsersUnknown: p.UsersUnknown}
+	p.Limit = &Limit{At: point.At, UsersAllowed: int64(allowed), UsersFailing: point.Users, UsersUnknown: p.UsersUnknown + t.UsersInDoubt}
 	switch {
 	case p.Limit.UsersFailing > p.Limit.UsersAllowed:
 		p.Decision = NoGo

@@ -15,6 +15,8 @@ type Tally struct {
 	UsersByCause, Risks [verdict.Causes]int64
 	Trusting            [root.MaxKeys]int64
 	Users               int64
+	// UsersInDoubt holds those of opaque resolvers that fail, but of whose candidates only some do at the limit's moment.
+	UsersInDoubt int64
 	// Resolvers and FailingUsers hold the change in the number failing at each sample of the phase.
 	Resolvers, FailingUsers []int64
 }
@@ -111,6 +113,7 @@ func (t *Tally) Merge(other *Tally) {
 	addEach(t.Resolvers, other.Resolvers)
 	addEach(t.FailingUsers, other.FailingUsers)
 	t.Users += other.Users
+	t.UsersInDoubt += other.UsersInDoubt
 }
 
 func addEach(sums, terms []int64) {
