@@ -103,9 +103,9 @@ func (r *Resolver) observe(a *asker, set *root.KeySet, timely bool, now int64) (
 		if r.life.frozen != nil && r.profile.LearnsOnlyWhatItWrites {
 			known := *set
 			known.Published &= r.store.Trusted | r.store.Pending
-			return r.store.Observe(&known, timely, r.clock.elapsed(now))
+			return r.store.Observe(&known, timely, r.clock.elapsed(a.began))
 		}
-		return r.store.Observe(set, timely, r.clock.elapsed(now))
+		return r.store.Observe(set, timely, r.clock.elapsed(a.began))
 	}
 	return false
 }
@@ -230,7 +230,7 @@ func (r *Resolver) nextProbe(began, now, interval int64, first bool) int64 {
 	if first {
 		gap = r.firstGap(began, interval, gap)
 	}
-	return max(min(began+gap, r.holdDownWake(now)), now+1)
+	return max(min(began+gap, r.holdDownWake(began)), now+1)
 }
 
 func (r *Resolver) firstGap(began, interval, mean int64) int64 {

@@ -24,7 +24,7 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 		return
 	}
 	r.narrowCalm(a, now, got, c)
-	deadline := r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(now))) - clockRounding
+	deadline := r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(a.began))) - clockRounding
 	if r.skipRestarts(a, now, got, c, deadline) || a.learned {
 		a.calm = 0
 		return
