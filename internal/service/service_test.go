@@ -3,6 +3,7 @@ package service_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -182,6 +183,33 @@ func TestStepWhenReady(t *testing.T) {
 	computeMeanwhile := service.Wait{Show: func(service.Progress) { c.Compute(t, "r") }}
 	if run := must.Have(service.StepWhenReady(ctx, c, revoke, computeMeanwhile)); run.Saved != 3 {
 		t.Errorf("%d steps are saved", run.Saved)
+	}
+}
+
+// longRound is a cluster whose report shows no progress, and is done once somebody has asked about the nodes.
+type longRound struct {
+	service.Service
+	worker service.Node
+	finish func()
+}
+
+func (l longRound) Status(context.Context) (service.Status, error) {
+	l.finish()
+	return service.Status{Nodes: []service.Node{{Role: "coordinator", Up: true, Leader: true}, l.worker}}, nil
+}
+
+func TestALongRoundIsNoStall(t *testing.T) {
+	for worker, want := range map[service.Node]error{
+		{Role: "worker", Up: true}:                         nil,
+		{Role: "worker"}:                                   service.ErrStalled,
+		{Role: "worker", Up: true, Detail: "gets no work"}: service.ErrStalled,
+	} {
+		c, ctx := atSwitch(t), t.Context()
+		run := must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(laterRevoke)}))
+		cluster := longRound{c, worker, func() { c.Compute(t, "r") }}
+		if _, err := service.Await(ctx, cluster, run, service.Wait{Patience: 1}); !errors.Is(err, want) {
+			t.Errorf("with %+v: got %v, want %v", worker, err, want)
+		}
 	}
 }
 

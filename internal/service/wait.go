@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/fault"
@@ -19,7 +20,7 @@ var ErrStalled = fault.Unavailablef("the report is not advancing").
 
 // Wait says how to wait for reports.
 type Wait struct {
-	// Patience, unless zero, ends the wait when nothing has advanced for this long.
+	// Patience, unless zero, ends the wait when nothing has advanced for this long and nobody is computing.
 	Patience time.Duration
 	// Show, unless nil, is told of the progress several times a second.
 	Show func(Progress)
@@ -40,11 +41,23 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 		if next.Run.Head != last.Run.Head || next.Fraction > last.Fraction {
 			advanced = time.Now()
 		} else if wait.Patience > 0 && time.Since(advanced) > wait.Patience {
-			return next.Run, ErrStalled
+			if !computing(ctx, s) {
+				return next.Run, ErrStalled
+			}
+			advanced = time.Now()
 		}
 		last = next
 	}
 	return last.Run, last.Run.Stopped()
+}
+
+// computing reports whether a coordinator is leading a run and some worker can take work.
+// Settling a starved site is one long piece of work, which shows no progress until it ends.
+func computing(ctx context.Context, s Service) bool {
+	status, err := s.Status(ctx)
+	leads := func(n Node) bool { return n.Role == "coordinator" && n.Up && n.Leader }
+	works := func(n Node) bool { return n.Role == "worker" && n.Up && n.Detail == "" }
+	return err == nil && slices.ContainsFunc(status.Nodes, leads) && slices.ContainsFunc(status.Nodes, works)
 }
 
 // StepWhenReady saves a step. If the gate is closed, it waits for the report that is being
