@@ -143,7 +143,7 @@ func (r *Resolver) currentFailure(now int64) verdict.Cause {
 // Offer returns what the resolver would answer as a shared cache.
 func (r *Resolver) Offer(int64) Offer {
 	held := Holding{Set: noSet, Down: !r.life.on || r.life.crashed, MaxReply: uint16(r.profile.MaxReply)}
-	bogus := r.cache.trouble != verdict.NoCause
+	bogus := r.cache.trouble != verdict.NoCause || r.life.unreadable
 	held.Slow = r.cache.trouble == verdict.RootOutage || r.cache.trouble == verdict.UpstreamDown
 	if r.cache.set != noSet && (!bogus || !r.behaviour.Strict) {
 		held.Set, held.Bogus, held.Expires = r.cache.set, bogus, r.cache.expires

@@ -24,7 +24,9 @@ steps: [%s]
 `
 	populationText = `
 profiles: {rsa-only: {algorithms: [RSASHA256]}}
-groups: [{name: one, count: 1, %s}]
+groups:
+  - {name: one, count: 1, %s}
+  - {name: rsa-cache, count: 1, software: rsa-only, restarts: [{at: 0d}]}
 `
 
 	rsa     = "{algorithm: RSASHA256}"
@@ -61,6 +63,8 @@ func TestTheLastPhase(t *testing.T) {
 			fails(verdict.UnsupportedAlgorithm, 50*day, 100*day)},
 		{"until its own signs again", "2d", andBack, "{id: look, at: 10d}", "software: rsa-only, restarts: [{every: 3d}]",
 			fails(verdict.UnsupportedAlgorithm, 50*day, 70*day)},
+		{"a client that needs such a cache to validate", "2d", toECDSA, "{id: look, at: 60d}", "software: dnsmasq, upstream: rsa-cache",
+			fails(verdict.UpstreamFailing, 60*day, 100*day)},
 		{"zone data in an algorithm that it has", "2d", toECDSA, "{id: look, at: 10d}", "software: rfc5011", validates},
 
 		{"restarts within the retry budget hide no failure", "2d", rsa, "{id: look, at: 99d}",
