@@ -69,6 +69,7 @@ func (r *Resolver) conclude(a *asker, now int64, got *reply) cycle {
 // validate shows a reply to the anchors, and returns why it cannot be used, if it cannot.
 func (r *Resolver) validate(a *asker, now int64, got *reply) verdict.Cause {
 	w := r.env.World
+	a.calm = min(a.calm, r.life.zoneChange)
 	if got.set == noSet {
 		a.calm = min(a.calm, w.era(w.setAt(now)).keysUntil)
 		r.missKeys(now)

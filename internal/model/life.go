@@ -16,7 +16,9 @@ type life struct {
 	// stranded is set once it will ask its cache only over TCP, which does not get through.
 	stranded bool
 	// unreadable is set while the zone's data is signed only with algorithms that it lacks.
+	// That may change at zoneChange.
 	unreadable bool
+	zoneChange int64
 	// restart, outage and install index the first of each that is not over.
 	restart, outage, install int32
 	image                    root.Keys
@@ -62,7 +64,7 @@ func (r *Resolver) followSchedules(now int64) {
 // advanceSchedules applies every install up to now, sets whether the resolver is on, and plans the next event.
 func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 	b, l := r.behaviour, &r.life
-	l.unreadable, l.upheaval = r.env.World.unreadable(r.profile, now)
+	l.upheaval = root.Never
 	for ; int(l.install) < len(b.Installs); l.install++ {
 		install := b.Installs[l.install]
 		if install.At > now {
@@ -103,7 +105,10 @@ func (r *Resolver) restartAt(i int32) int64 {
 }
 
 func (r *Resolver) scheduleLife(now int64) {
-	next := min(r.life.planned, r.life.crashAt)
+	if max(now, 0) >= r.life.zoneChange {
+		r.life.unreadable, r.life.zoneChange = r.env.World.unreadable(r.profile, max(now, 0))
+	}
+	next := min(r.life.planned, r.life.crashAt, r.life.zoneChange)
 	for _, edge := range [...]int64{r.cache.oldDataUntil, r.cache.newDataFrom} {
 		if edge > now {
 			next = min(next, edge)

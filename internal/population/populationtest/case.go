@@ -27,7 +27,7 @@ func New(seed uint64) Case { return Sized(seed, 40) }
 // Sized returns a case of about that many resolvers. Over population.ShardSize, the groups span shards.
 // The inventory is always a shard of its own.
 func Sized(seed uint64, resolvers int) Case {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 5011)), resolvers: resolvers}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 5011)), resolvers: resolvers, rsaGap: seed%5 == 4}
 	return Case{Plan: g.plan(), Groups: g.groups(), Inventory: g.inventory()}
 }
 
@@ -72,6 +72,8 @@ func (c Case) Write(tb testing.TB) []string {
 type generator struct {
 	*rand.Rand
 	resolvers int
+	// rsaGap is set if no RSA key signs the zone's data for a while, and the custom profiles know only RSA.
+	rsaGap bool
 
 	end, ttl int64
 	// moments are the times around which things happen.

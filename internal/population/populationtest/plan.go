@@ -57,7 +57,11 @@ func (g *generator) zone() string {
 		"3d, resign_every: 1d", "4d, resign_every: 100h")
 	rolls := pick(g, "", "", ", first_roll: 3d, roll_every: 30d, overlap: 10d",
 		", roll_every: 9d, overlap: 3h", ", rolls: [4d], overlap: 1d")
-	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s%s%s, zsk: {algorithm: RSASHA256, bits: %d%s}}",
+	zsk := "{algorithm: RSASHA256, bits: %d%s}"
+	if g.rsaGap {
+		zsk = "[{algorithm: RSASHA256, bits: %d%s, until: 6d}, {algorithm: ED25519, from: 3d}, {algorithm: RSASHA256, from: 17d}]"
+	}
+	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s%s%s, zsk: "+zsk+"}",
 		input.FormatDuration(g.ttl), signing,
 		g.maybe(20, "inception_offset", pick(g, "0s", "1d")), g.maybe(20, "max_ttl", pick(g, "1h", "6d")),
 		pick(g, 1024, 2048, 2048), rolls)

@@ -72,6 +72,9 @@ func (g *generator) profile() string {
 			settings[change[0]] = pick(g, change[1:]...)
 		}
 	}
+	if g.rsaGap {
+		settings["algorithms"] = "RSASHA256"
+	}
 	fields := []string{"base: " + pick(g, profile.Names()...)}
 	for _, setting := range profile.Settings() {
 		if value, ok := settings[setting.Name]; ok {
