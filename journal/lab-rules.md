@@ -22,7 +22,7 @@ private variant of the generator in which every chance was at least 35%.
 | Setting | What the real program did |
 |---|---|
 | `saves_only_published` | BIND trusts a key that was shipped early only in memory. A restart during its hold-down loses it. |
-| `stalls_at_first_start` | A new BIND that cannot verify its first reply asks once more and never again. After a back-out it validates, learns nothing, and fails at the second switch. |
+| `stalls_without_state` | A new BIND that cannot verify its first reply asks once more and never again. After a back-out it validates, learns nothing, and fails at the second switch. |
 | `stateless_until_verified` | Until then BIND has no state, so a package update does rescue it. |
 | `retries_only_silence` | After an unverified reply BIND waits a whole refresh interval, not an hour. |
 | `learns_only_what_it_writes` | BIND keeps running on a read-only disk, but no key becomes pending. |

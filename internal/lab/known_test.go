@@ -107,6 +107,11 @@ var situations = []situation{
 		want: fates{"bind": failsFrom(60)},
 	},
 	{
+		name: "state read-only from day 20, and an early switch that is backed out", resolver: "state: read-only, read_only_from: 20d",
+		steps: publish + ", {id: switch, at: 25d, sign: [K2]}, {id: back-out, at: 30d, sign: [K1]}, {id: again, at: 90d, sign: [K2]}",
+		want:  fates{"bind": failsFrom(25).until(30).andFrom(90)},
+	},
+	{
 		name: "TCP refused, behind a cache that is off from day 20 to 25", resolver: "tcp: false, anchors: [K1, K2]",
 		steps: publish + "," + switchOver, cache: "software: bind, offline: [{at: 20d, for: 5d}]",
 		want: three(failsFrom(20).until(25), failsFrom(20).until(25), failsFrom(20)),

@@ -124,7 +124,7 @@ func (r *Resolver) concludeProbe(a *asker, now int64, got *reply, trouble verdic
 	}
 	next := r.nextProbe(a.began, now, interval, first)
 	a.due = r.firstTry(next)
-	if r.store.Off || unverified && r.profile.StallsAtFirstStart && r.store.Seeded() {
+	if r.store.Off || unverified && r.profile.StallsWithoutState && (r.store.Seeded() || r.life.frozen != nil) {
 		a.due = Never
 	}
 

@@ -102,7 +102,7 @@ func bind() *Profile {
 	p.WhenAllRevoked = StopsAtRestart
 	p.ProbeRetry = hour
 	p.RetriesOnlySilence = true
-	p.StallsAtFirstStart = true
+	p.StallsWithoutState = true
 	p.ProbeWhileMissing = hour
 	p.WakesAtHoldDown = true
 	p.FailedProbe = OverwritesCache

@@ -43,7 +43,7 @@ type Profile struct {
 	ProbeIgnoresExpiry   bool
 	ProbeRetry           int64
 	RetriesOnlySilence   bool
-	StallsAtFirstStart   bool
+	StallsWithoutState   bool
 	ProbeWhileMissing    int64
 	WakesAtHoldDown      bool
 	FailedProbe          ProbeRule

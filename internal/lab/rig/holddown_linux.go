@@ -8,10 +8,10 @@ import "time"
 
 // noteHoldDown remembers when a hold-down that began in this step would end, by the resolver's own clock.
 func (b *bench) noteHoldDown(r *resolver) {
-	const endOfSecond = 990 * time.Millisecond
+	const justInTime = 990 * time.Millisecond
 	set := b.Timeline.Sets[b.Timeline.SetAt(b.second())]
 	if r.process != nil && r.Profile.WakesAtHoldDown && set.Revoked != 0 {
-		r.holdDownEnds = append(r.holdDownEnds, r.clock.date().Truncate(time.Second).Add(seconds(holdDown)+endOfSecond))
+		r.holdDownEnds = append(r.holdDownEnds, r.clock.date().Truncate(time.Second).Add(seconds(holdDown)+justInTime))
 	}
 }
 
