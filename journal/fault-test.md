@@ -1,0 +1,54 @@
+# The fault test on real processes
+
+The promises had to be checked by something that shares no assumption with the code. So `test/faults` was written from the documents, and uses only the binary and the HTTP API.
+
+## Cutting the network
+
+| Option | Why, or why not |
+|---|---|
+| Network namespaces | They need privileges that a test run may lack. Not built. |
+| A relay for each pair of nodes | A replica announces one address to all its peers, so they would leave their own relays. Not built. |
+| A relay for each node, which ends TLS | Chosen. The caller's certificate says who is calling. It can also hold an answer back after the request has arrived. |
+
+## Ordering the calls
+
+Coordinators write to the journal too, so a model of only the clients' calls would have to guess their writes. Instead the longest journal that anybody saw is replayed first. Each answer then becomes the set of journal lengths that it fits, and Porcupine has only to find an order in which the length never falls.
+
+## What it found in the product
+
+| Seen | Cause |
+|---|---|
+| `verdicts` exited 3 in many of the first schedules | An amendment superseded the seal during the export. Superseded blocks are now served. |
+| A branch at another step, under a name that was taken, was acknowledged (found while trying the commands) | The ledger compared only the inputs. |
+| 1,000 workers did not finish in 7 minutes | The livelock of [crowded workers](crowded-workers.md), which was fixed separately. |
+| Progress read 0 for most of a run | A first request did not wait for the coordinator. |
+
+None of these lost a step or changed a verdict.
+
+## Where the test was wrong
+
+- It expected a repeated `branch` to succeed after the parent's population had changed. That would pass off an old forecast as new ("Expect a repeated branch to be refused once its parent is amended", 18d2781).
+- It let a timed-out branch be saved late, but not fork late. One of ten 70-second schedules showed it.
+- Porcupine timed out once. The pruned search could place a read before the write that it saw, and then tried the subsets of every other open call. Both were corrected in "Correct two false alarms in the fault test's order check", db34bf2.
+- A paused node shared the test's process group, and a node was hung up when the test's shell left.
+- `examples/tight-hold-down` ends on 1,000 workers before a kill can be aimed, so that test uses `examples/halvard`.
+
+## Can it fail?
+
+Bugs from the simulation's list were compiled into the binary with `-overlay`, and given to `-binary`.
+
+| Bug | Schedules that failed |
+|---|---|
+| Drop the gate | 3 of 3 |
+| Read without a barrier | 3 of 3 |
+| Keep a seal across an amendment | 2 of 3 |
+| Commit on the leader's disk alone | 19 of 20 |
+| Let a rolled-back replica vote | 4 of 20 |
+| Count a repeated result | 0 of 20 |
+| Drop the epoch fence | 0 of 20 |
+
+Only the simulation catches the last two. From outside, a deposed coordinator's seal shows only if it follows its successor's in the same run, since both have the same digest. Why the repeated result went unseen was not established; rounds this small may seldom be raced.
+
+## Result
+
+At db34bf2, 200 schedules made 104,322 calls and showed no violation, in 4 min 37 s on a busy 32-core machine. Once healed, a cluster finished all its runs and a new one in 1.7 s at the median, and 5.9 s at worst. Ten schedules of 70 seconds showed none either.
