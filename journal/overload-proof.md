@@ -1,0 +1,34 @@
+# Proving most seconds free of overload
+
+## Problem
+
+A verdict is right only if no site dropped an attempt that the engine took to be served. The example has 63 million
+seconds, ten lanes (a site and a transport) and some 2 billion attempts, spread over up to 1,000 workers.
+
+## Options
+
+| Option | Figures |
+|---|---|
+| Count each second | 630 million counters for each worker, and a visit to every attempt. Not built. |
+| Each shard bounds its own peak, and the peaks are summed | At least 1 from each of 1,000 shards, against a capacity of 300. Not built. |
+| Count by the minute | Retries of 80 a second make 4,800 a minute, against 300. Not built. |
+| Count series by their point in their period, in windows of days; then count the doubtful spans exactly | Two writes for a series of any length. About 170 KB from a worker with one shard. |
+
+## Choice
+
+The last. It makes the settlement a mere guess: whatever produced the cut-offs, a pass accepts them only if each serves
+exactly its lane's capacity and no other second is over. So the settlement is free to take short cuts, and a mistake in
+it costs a round, not an answer.
+
+## Failures and wrong guesses
+
+All figures are for the example, in core-seconds on a busy 32-core machine.
+
+- At first the exact count simulated everyone again: 28, and 26 more after the settlement (07c0383). Workers now keep a
+  log of their series, 8 bytes each, and the same count takes under 1 (258a050).
+- We expected the bounds to be nearly free. They took 38 of 204, in cache misses. Entering a shard's series table by table
+  only moved the cost to page faults, since each of 32 threads had its own tables: 77 in all and 2.8 GB. Tables shared by
+  the threads gave 61 and 1.4 GB.
+- The exact peak of a quiet lane would need every second. A report gives it only above a threshold, and says so.
+- Keeping every second above that threshold filled 4 GB with a one-second TTL. A page that is busy throughout now keeps
+  only its peak and its overloads.
