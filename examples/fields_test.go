@@ -194,7 +194,7 @@ func TestTheLimitCountsUsersAtOneMoment(t *testing.T) {
 	}
 }
 
-func TestAnOutageBeforeTheStartDelaysTheHoldDown(t *testing.T) {
+func TestWhatHappenedBeforeTheStartCounts(t *testing.T) {
 	const standbyPlan = `
 start: 2027-01-01
 end: 60d
@@ -203,15 +203,24 @@ keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
 initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -10d}}
 steps: [{id: switch, at: 24d, sign: [K2]}]
 `
-	for outage, want := range map[string]verdict.Cause{
-		"at: -17d, for: 30d": verdict.MissedSightings, // still off at the start
-		"at: -17d, for: 15d": verdict.MissedSightings, // back just before it
-		"at: -7d, for: 20d":  verdict.NoCause,         // it saw K2 before it left
-		"at: -17d, for: 5d":  verdict.NoCause,
+	for fields, want := range map[string]verdict.Cause{
+		"offline: [{at: -17d, for: 30d}]": verdict.MissedSightings, // still off at the start
+		"offline: [{at: -17d, for: 15d}]": verdict.MissedSightings, // back just before it
+		"offline: [{at: -7d, for: 20d}]":  verdict.NoCause,         // it saw K2 before it left
+		"offline: [{at: -17d, for: 5d}]":  verdict.NoCause,
+
+		"state: lost, restarts: [{at: -1d}]":  verdict.LostState,
+		"state: lost, restarts: [{at: -20d}]": verdict.NoCause,
+		"state: kept, restarts: [{at: -1d}]":  verdict.NoCause,
+
+		"state: read-only, read_only_from: -100d, restarts: [{at: 1d}]":  verdict.ReadOnlyState,
+		"state: read-only, read_only_from: -100d, restarts: [{at: -1d}]": verdict.ReadOnlyState,
+		"state: read-only, read_only_from: -5d, restarts: [{at: 1d}]":    verdict.NoCause, // the timer was saved
+		"state: read-only, read_only_from: -100d":                        verdict.NoCause, // it never restarts
 	} {
-		_, records := rehearseText(t, standbyPlan, "  - {name: case, count: 1, offline: [{"+outage+"}]}")
+		_, records := rehearseText(t, standbyPlan, "  - {name: case, count: 1, "+fields+"}")
 		if got := records[1].Cause; got != want {
-			t.Errorf("offline %s: the switch gives %q, want %q", outage, got, want)
+			t.Errorf("%s: the switch gives %q, want %q", fields, got, want)
 		}
 	}
 }

@@ -55,13 +55,13 @@ func (r *Resolver) warmUp() {
 	set := w.setAt(fetched - w.Sites[r.home].Propagation)
 	if !r.life.on {
 		// It has seen nothing since it went off, and has no cache to fill.
-		if away := r.behaviour.Outages[r.life.outage].From; r.automatic && !r.behaviour.HasLearned {
-			r.learnBeforeOutage(w.Sets[set], away-1-ages.Below(0, cycle), probeCycle)
-		}
-		return
+		fetched += r.behaviour.Outages[r.life.outage].From
 	}
 	if r.automatic && !r.behaviour.HasLearned {
-		r.learnEarlierKeys(&w.Sets[set], fetched, probeCycle)
+		r.recall(w.Sets[set], fetched, probeCycle)
+	}
+	if !r.life.on {
+		return
 	}
 
 	first.began = fetched
@@ -82,47 +82,4 @@ func (r *Resolver) warmUp() {
 	first.background = r.inBackground(first)
 	first.rest()
 	r.unsettle()
-}
-
-// learnBeforeOutage gives the store what it knew at its last fetch, which may lie before the timeline's first set.
-func (r *Resolver) learnBeforeOutage(set root.KeySet, fetched, probeCycle int64) {
-	for i, key := range r.env.World.Keys {
-		if key.PublishedSince > fetched {
-			set.Published &^= 1 << i
-		}
-	}
-	if fetched >= r.behaviour.Born {
-		r.learnEarlierKeys(&set, fetched, probeCycle)
-		r.store.Observe(&set, true, fetched)
-	}
-}
-
-// learnEarlierKeys gives the store what it would have learned before its last fetch.
-func (r *Resolver) learnEarlierKeys(set *root.KeySet, fetched, probeCycle int64) {
-	if !r.store.Verifies(set) {
-		return
-	}
-	keys, born := r.env.World.Keys, r.behaviour.Born
-	atBirth := *set
-	for i := range keys {
-		// An image of unknown age is taken to be no older than the published keys that it holds.
-		inImage := born == root.Always && r.store.Trusted&(1<<i) != 0
-		if keys[i].PublishedSince > born && !inImage {
-			atBirth.Published &^= 1 << i
-		}
-	}
-	r.store.Observe(&atBirth, true, born)
-	if born == root.Always {
-		r.store.MissingSince(fetched) // A key that was shipped early has not been waiting for ever.
-	}
-	for i := range keys {
-		key := set.Published &^ atBirth.Published & (1 << i)
-		seen := keys[i].PublishedSince + r.key.For(purposeAge).Below(-1, probeCycle)
-		if away, back := root.Within(r.behaviour.Outages, seen); away && key != 0 {
-			seen, r.blame.missed = back, r.blame.missed|key
-		}
-		if key != 0 && seen < fetched {
-			r.store.Hold(key, set, seen)
-		}
-	}
 }

@@ -1,10 +1,7 @@
 package model
 
 import (
-	"math/bits"
-
 	"halvard.example/rollcall/internal/draw"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/root"
 	"halvard.example/rollcall/internal/verdict"
 )
@@ -56,29 +53,6 @@ type reply struct {
 	inherited bool
 	expires   int64
 	outlook   Outlook
-}
-
-// Attempt is one query that is about to reach the root.
-type Attempt struct {
-	Lane Lane
-	Draw uint32
-}
-
-// Attempts appends the attempts that the resolver makes at its next moment.
-func (r *Resolver) Attempts(attempts []Attempt) []Attempt {
-	next := r.Next()
-	if stage := next.Stage(); stage != StageUDP && stage != StageTCP {
-		return attempts
-	}
-	for kind := range r.askers {
-		if a := &r.askers[kind]; a.due == next && !a.background {
-			lane := r.lane(a)
-			if obstacle, _ := r.obstacle(a, lane, next.Second()); obstacle == verdict.NoCause {
-				attempts = append(attempts, Attempt{lane, r.lottery(purposeLottery, a, next)})
-			}
-		}
-	}
-	return attempts
 }
 
 // ask handles an asker's event: a try, or the end of its retry budget.
@@ -171,85 +145,6 @@ func (r *Resolver) disablesChecking() bool {
 	return !r.profile.NeedsValidUpstream && (!r.store.Off || !r.profile.DropsCDWhenOff)
 }
 
-// obstacle returns what keeps an attempt from reaching its lane, and until when that stays so.
-func (r *Resolver) obstacle(a *asker, lane Lane, now int64) (verdict.Cause, int64) {
-	if a.untilLoss == 0 {
-		return verdict.PacketLoss, root.Never
-	}
-	out, until := root.Within(r.env.World.Sites[lane.Site()].Outages[lane.Transport()], now)
-	if out {
-		return verdict.RootOutage, until
-	}
-	if r.env.Pressure == nil || a.background {
-		return verdict.NoCause, until
-	}
-	switch spared, sparedUntil := r.env.Pressure.Spared(lane, now); {
-	case spared == AllSpared:
-		return verdict.NoCause, min(until, sparedUntil)
-	case r.lottery(purposeShedding, a, lane.Moment(now)) >= spared:
-		return verdict.Overload, now
-	}
-	return verdict.NoCause, now
-}
-
-func (r *Resolver) admit(a *asker, lane Lane, moment Moment) Admission {
-	switch r.env.World.Capacity(lane) {
-	case root.Unlimited:
-		return Served
-	case 0:
-		return Dropped
-	}
-	if a.background {
-		return Served
-	}
-	admission, openUntil := r.env.Network.Admit(lane, moment.Second(), r.lottery(purposeLottery, a, moment))
-	switch admission {
-	case Served:
-		a.calm = min(a.calm, openUntil)
-	case Dropped:
-		a.calm, r.shaken = 0, true
-	case Undecided:
-	}
-	return admission
-}
-
-func (r *Resolver) lottery(purpose draw.Purpose, a *asker, moment Moment) uint32 {
-	return uint32(r.key.For(purpose).At(int64(moment)*int64(askerKinds)+int64(a.kind)) >> 32)
-}
-
-type delivery uint8
-
-const (
-	delivered delivery = iota
-	truncated
-	undelivered
-)
-
-// carry says what the resolver's path does to a response of the given size, if UDP takes no more than buffer.
-func (r *Resolver) carry(a *asker, bytes, buffer int) delivery {
-	b := r.behaviour
-	if a.timeouts > 0 && r.profile.ShrinksOnTimeout {
-		buffer = min(buffer, root.UnfragmentedBytes)
-	}
-	switch {
-	case a.overTCP:
-		return delivered
-	case bytes > buffer && b.TCP:
-		a.overTCP = true
-		return truncated
-	case bytes > buffer:
-		a.hit(verdict.ResponseTooLarge)
-		if r.asksRoot(a.try) || !b.ForwardFirst {
-			a.try = r.tries() - 1 // the remaining tries go over TCP, and reach nobody
-		}
-		return undelivered
-	case bytes > root.UnfragmentedBytes && !b.Fragments:
-		a.hit(verdict.FragmentsLost)
-		return undelivered
-	}
-	return delivered
-}
-
 // hit records why a try failed. Trouble on the resolver's own path outweighs trouble at the root.
 func (a *asker) hit(cause verdict.Cause) {
 	a.timeouts++
@@ -334,36 +229,9 @@ func (r *Resolver) endFetch(a *asker, now int64, got *reply) {
 	a.rest()
 }
 
-// inBackground reports whether an asker's next fetch is background load.
-func (r *Resolver) inBackground(a *asker) bool {
-	switch r.cache.trouble {
-	case verdict.NoCause, verdict.Overload, verdict.RootOutage, verdict.PacketLoss, verdict.UpstreamDown, verdict.UpstreamFailing:
-		return a.kind == flood
-	default:
-		return true
-	}
-}
-
 func (a *asker) rest() {
 	a.active, a.overTCP, a.learned = false, false, false
 	a.try, a.timeouts, a.reached, a.trouble = 0, 0, 0, verdict.NoCause
-}
-
-// count gives the meter the attempts of some fetches that all went like the asker's last.
-func (r *Resolver) count(a *asker, background bool, began, period, fetches int64) {
-	if r.env.Meter == nil || fetches == 0 {
-		return
-	}
-	for reached := a.reached; reached != 0; reached &= reached - 1 {
-		bit := bits.TrailingZeros64(reached)
-		try := uint8(bit / 2)
-		lane := LaneOf(r.site(try), root.Transport(bit%2))
-		if first := began + int64(try)*r.profile.TryGap; background {
-			r.env.Meter.AddBackground(lane, first, period, fetches)
-		} else {
-			r.env.Meter.Add(lane, first, period, fetches)
-		}
-	}
 }
 
 // abandonedPeriod is the time over which the load of an unfinished fetch is spread.
@@ -378,76 +246,4 @@ func (r *Resolver) abandonFetches() {
 		}
 		a.due, a.calm, a.background = Never, 0, false
 	}
-}
-
-// drawNextLoss picks the asker's next fetch that loses every try. A fetch that
-// loses fewer is only a few seconds late, which the model leaves out.
-func (r *Resolver) drawNextLoss(a *asker) {
-	loss := r.behaviour.LossPPB
-	allLost := loss
-	for try := 1; try < r.profile.Tries && allLost > 0; try++ {
-		allLost = allLost * loss / draw.Billion
-	}
-	if allLost == 0 {
-		a.untilLoss = root.Never
-		return
-	}
-	a.losses++
-	a.untilLoss = r.key.For(purposeLoss).Geometric(int64(a.losses)*int64(askerKinds)+int64(a.kind), allLost)
-}
-
-func (r *Resolver) pickSites() {
-	w, key := r.env.World, r.key.For(purposeSite)
-	home := r.behaviour.Site
-	if home == population.None {
-		home = w.pickSite(key, 0, population.None)
-	}
-	r.home, r.detour = uint8(home), uint8(w.pickSite(key, 1, home))
-}
-
-func (r *Resolver) lane(a *asker) Lane {
-	if a.overTCP {
-		return LaneOf(r.site(a.try), root.TCP)
-	}
-	return LaneOf(r.site(a.try), root.UDP)
-}
-
-// site returns where a try goes: home, then each other site in turn from the detour.
-func (r *Resolver) site(try uint8) int {
-	if r.env.Upstream != nil {
-		try--
-	}
-	if try == 0 || r.behaviour.Site != population.None {
-		return int(r.home)
-	}
-	sites := len(r.env.World.Sites)
-	turn := int(try) % sites
-	if turn == 0 {
-		return int(r.home)
-	}
-	site := int(r.detour)
-	for ; turn > 1; turn-- {
-		if site = (site + 1) % sites; site == int(r.home) {
-			site = (site + 1) % sites
-		}
-	}
-	return site
-}
-
-// findDetour returns a site that is in service, for a resolver whose tries met only outages.
-func (r *Resolver) findDetour(a *asker, now int64) uint8 {
-	sites := r.env.World.Sites
-	for i := range sites {
-		site := (int(r.detour) + i) % len(sites)
-		udpOut, udpUntil := root.Within(sites[site].Outages[root.UDP], now)
-		tcpOut, tcpUntil := root.Within(sites[site].Outages[root.TCP], now)
-		a.calm = min(a.calm, udpUntil, tcpUntil)
-		if site != int(r.home) && !udpOut && (!tcpOut || !a.overTCP) {
-			if site != int(r.detour) {
-				r.unsettle()
-			}
-			return uint8(site)
-		}
-	}
-	return r.detour
 }

@@ -140,7 +140,7 @@ func TestFields(t *testing.T) {
 			b.Anchors, b.Installs = k1|k2, []population.Install{{At: 2 * day, Anchors: k1}, {At: 9 * day, Anchors: k2}}
 		},
 		"restarts: [{at: 50d}, {every: 30d, offset: -10d}, {at: 1d}, {at: 100d}]": func(b *behaviour) {
-			b.Restarts = []int64{day, 20 * day, 50 * day, 80 * day}
+			b.Restarts = []int64{-10 * day, day, 20 * day, 50 * day, 80 * day}
 		},
 		"born: 40d, restarts: [{every: 40d}]": func(b *behaviour) { b.Born, b.Restarts = 40*day, []int64{80 * day} },
 		"offline: [{every: 60d, offset: -1h, for: 2h}, {at: 1h, for: 1h}, {at: 5d, for: 0s}, {at: -9d, for: 1d}]": func(b *behaviour) {
@@ -281,7 +281,7 @@ func TestRandomPopulationsKeepTheResolversPromises(t *testing.T) {
 
 func brokenPromise(roster *population.Roster, p *plan.Plan, b *population.Behaviour) string {
 	for i, at := range b.Restarts {
-		if at < 0 || at >= p.End || at <= b.Born || i > 0 && at <= b.Restarts[i-1] {
+		if at >= p.End || at <= b.Born || i > 0 && at <= b.Restarts[i-1] {
 			return "restarts are out of order"
 		}
 	}

@@ -36,7 +36,7 @@ type Behaviour struct {
 	ReadOnlyFrom int64
 	// Born is the first start, or root.Always for a resolver that is already running.
 	Born int64
-	// Restarts is sorted, distinct, and within the plan.
+	// Restarts is sorted, distinct, after Born and before the end. Some may lie before the start.
 	Restarts []int64
 	// Outages is sorted. Its spans are not empty and do not touch; some may lie before the start.
 	Outages []root.Span

@@ -44,7 +44,7 @@ func (d *drawing) restarts(b *Behaviour) {
 		slices.Sort(restarts)
 		restarts = slices.Compact(restarts)
 	}
-	if first := max(b.Born+1, 0); len(restarts) > 0 && restarts[0] < first {
+	if first := b.Born + 1; len(restarts) > 0 && restarts[0] < first {
 		early, _ := slices.BinarySearch(restarts, first)
 		restarts = slices.Delete(restarts, 0, early)
 	}
