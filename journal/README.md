@@ -34,6 +34,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [cost-of-a-fault](cost-of-a-fault.md) | How little a lost worker or coordinator can cost |
 | [crowded-workers](crowded-workers.md) | How a thousand workers share one machine |
 | [fault-simulation](fault-simulation.md) | How faults are simulated so that a seed replays them |
+| [fault-test](fault-test.md) | How real processes are broken, and their answers checked from outside |
 
 | Real programs | Decides |
 |---|---|
