@@ -3,8 +3,8 @@
 **Problem.** The profiles began as a reading of each program's source. Only running the programs could show what that
 reading had missed.
 
-**Method.** Tune on seeds 1 to 7, turn each disagreement into a rule or a repair of the lab, and then run a fresh seed
-once. The held-out figures are in [docs/lab.md](../docs/lab.md). To reach rare cases sooner, some tuning runs used a
+**Method.** Tune on seeds 1 to 7, turn each disagreement into a rule or a repair of the lab, and then run a fresh seed.
+The held-out figures are in [docs/lab.md](../docs/lab.md). To reach rare cases sooner, some tuning runs used a
 private variant of the generator in which every chance was at least 35%.
 
 | Seed | Generator | Scenarios | Disagreed |
@@ -17,12 +17,31 @@ private variant of the generator in which every chance was at least 35%.
 | 6 | raised chances, and dnsmasq as a cache | 1,760 | 19 |
 | 7 | raised chances | 1,860 | 2 |
 
+## The held-out runs
+
+There were three, each of 3,900 scenarios, because the first two had missed failures. A seed that led to a repair no
+longer counts as held out.
+
+| Seed | Disagreed | Missed failures | What followed |
+|---|---|---|---|
+| 2027 | 10 | 4 | Two faults of the lab's clock, below. Nine of the ten then agreed. |
+| 2028 | 4 | 1 | `bind-414`: BIND's stall also happens on a read-only disk, so the rule was widened. |
+| 2029 | 1 | 0 | Nothing. |
+
+- **A reply that takes no time** (`unbound-333`, `-410`, `-677`, `-801`, `bind-948`, `knot-791`, and probably
+  `powerdns-266`, which did not repeat). After its cache had been off, an Unbound went on failing now and then for
+  weeks. It stopped once each reading of the clock took a microsecond. One scenario of seed 4 had shown much the same
+  after a root outage. It was put down to Unbound's own back-off, which was probably wrong.
+- **A late wake** (`bind-153`, `bind-935`). When a revoked key's removal and a new key's hold-down end together and
+  the lab's step came after that second, BIND logged "del not exact" and stopped refreshing. The lab now stops in that
+  second. A real BIND that is held up at that moment would presumably do the same, and the model does not have that.
+
 ## Rules found
 
 | Setting | What the real program did |
 |---|---|
 | `saves_only_published` | BIND trusts a key that was shipped early only in memory. A restart during its hold-down loses it. |
-| `stalls_without_state` | A new BIND that cannot verify its first reply asks once more and never again. After a back-out it validates, learns nothing, and fails at the second switch. |
+| `stalls_without_state` | A new BIND that cannot verify its first reply asks once more and never again. After a back-out it validates, learns nothing, and fails at the second switch. So does one on a read-only disk. |
 | `stateless_until_verified` | Until then BIND has no state, so a package update does rescue it. |
 | `retries_only_silence` | After an unverified reply BIND waits a whole refresh interval, not an hour. |
 | `learns_only_what_it_writes` | BIND keeps running on a read-only disk, but no key becomes pending. |
@@ -49,8 +68,6 @@ scenario written for it failed at once. More such rules may remain.
   taken out of the generator after these results were seen, and is listed as a limit.
 - **Clocks that are wrong for only part of each signing cycle.** At five days behind, model and programs agreed. At an
   hour or twelve behind, the outcome depends on whether a refresh falls in the gap, and they often did not.
-- **Unbound after a long root outage, with fragments lost.** In one scenario its timeout stayed at two minutes, it never
-  shrank its buffer, and it failed for nine days where the model validates. The model has no back-off state.
 - **`stays_on_tcp` errs towards failure.** Behind two caches, Knot was stranded in some runs and not in others.
 
 ## Deciding what "observed" means
