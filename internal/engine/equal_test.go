@@ -26,7 +26,7 @@ func TestEqualsPlainScheduler(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
 		job := newJob(t, p, pop, seed)
 		if seed%2 == 0 {
-			job.SettleInStep()
+			job.TreatAsLarge()
 		}
 		compareWithPlain(t, job)
 	})

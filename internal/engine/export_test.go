@@ -1,4 +1,4 @@
 package engine
 
-// SettleInStep makes even a small job settle brief overloads as a large one does.
-func (j *Job) SettleInStep() { j.leastShardsInStep = 1 }
+// TreatAsLarge makes even a small job take a sample and settle storms in step.
+func (j *Job) TreatAsLarge() { j.large = 1 }

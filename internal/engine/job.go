@@ -34,8 +34,8 @@ type Job struct {
 	keys   []Key
 	// stride spreads a range of positions over the shards.
 	stride int
-	// leastShardsInStep is the smallest job that settles a storm in step.
-	leastShardsInStep int
+	// large is the number of shards from which extra rounds are worth it to save work.
+	large int
 
 	memos  memos
 	replay replayCache
@@ -51,7 +51,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{plan: p, world: model.NewWorld(timeline), roster: roster, stride: strideFor(roster.Shards()), leastShardsInStep: 8}
+	j := &Job{plan: p, world: model.NewWorld(timeline), roster: roster, stride: strideFor(roster.Shards()), large: 8}
 	j.layout = load.NewLayout(j.world, roster.Len())
 	if j.keys, err = phaseKeys(p, timeline, m, seed); err != nil {
 		return nil, err

@@ -19,6 +19,8 @@ type passOrders struct {
 	// Judge asks for the records of the phases from FirstPhase on. Without it, only load is measured.
 	Judge      bool
 	FirstPhase int
+	// Sample asks for the load of one resolver in sampleOneIn, and nothing else.
+	Sample bool
 	// Final is set if the cut-offs are known to be right.
 	Final bool
 }
@@ -30,7 +32,7 @@ func (j *Job) pass(ctx context.Context, o *orders, memo *memo, positions Range, 
 	auditor := load.NewAuditor(memo.scene.gate)
 	tables := load.NewTables(j.layout, o.Pass.Survey)
 	var logRoom atomic.Int64
-	if o.Pass.Survey.Bounds {
+	if o.Pass.Survey.Bounds && !o.Pass.Sample {
 		logRoom.Store(int64(positions.To-positions.From) * population.ShardSize * seriesPerResolver)
 	}
 	found, err := share(ctx, positions, options, func() thread {
@@ -87,7 +89,7 @@ func (t *passer) take(position int) error {
 	index := t.job.shardAt(position)
 	kept := t.memo.lock(index)
 	defer kept.Unlock()
-	if kept.log != nil && !t.orders.Judge && !t.orders.Survey.Bounds {
+	if kept.log != nil && !t.orders.Judge && !t.orders.Survey.Bounds && !t.orders.Sample {
 		t.tables.Enter(kept.log)
 		return nil
 	}
@@ -100,8 +102,10 @@ func (t *passer) take(position int) error {
 		blocks = t.judgeShard(index, shard)
 	} else {
 		for i := range shard.Len() {
-			shard.Draw(i, &t.drawn)
-			t.playLoad()
+			if !t.orders.Sample || i%sampleOneIn == 0 {
+				shard.Draw(i, &t.drawn)
+				t.playLoad()
+			}
 			t.meter.EndResolver()
 		}
 	}
@@ -111,7 +115,7 @@ func (t *passer) take(position int) error {
 	if t.keep && t.orders.Judge {
 		kept.blocks = blocks
 	}
-	if log := t.meter.EndShard(int(t.logRoom.Load())); t.orders.Survey.Bounds {
+	if log := t.meter.EndShard(int(t.logRoom.Load())); t.orders.Survey.Bounds && !t.orders.Sample {
 		kept.log = log
 		t.logRoom.Add(-int64(log.Len()))
 		if log == nil {

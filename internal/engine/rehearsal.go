@@ -13,7 +13,7 @@ import (
 
 // Rehearsal decides, round by round, what must be computed.
 //
-// It starts from the guess that no lane is ever overloaded, and tests the guess
+// It starts from a guess at the overloaded seconds (see sample.go), and tests it
 // with a pass over all resolvers (see package load). Where the guess is wrong, a
 // settlement finds better cut-offs, and the test is repeated. Everything before
 // the first wrong second was right, and that second is right afterwards, so this
@@ -34,6 +34,8 @@ type Rehearsal struct {
 	unsettled   [][]wrongSecond
 	better      load.Cutoffs
 	settlements int
+	// tested is set once any guess has been.
+	tested bool
 	// Under the present cut-offs: judged is the pass with verdicts, and busy the seconds above the thresholds.
 	judged     *findings
 	audit      load.Audit
@@ -49,21 +51,25 @@ func (j *Job) Rehearse(firstPhase int, earlier []Cutoffs) *Rehearsal {
 	r := &Rehearsal{job: j, firstPhase: firstPhase, suspected: make(load.Spans, lanes)}
 	r.guess, r.err = load.DecodeCongestion(lanes, earlier...)
 	r.encoded = r.guess.Encode(root.Span{To: j.world.End})
-	// A pass for load alone is cheaper, and worth it if its verdicts might be thrown away.
-	const fewShards = 16
-	r.orderPass(load.Survey{Bounds: true}, !j.mayOverload() || j.Shards() <= fewShards, false)
+	r.orderFirst()
 	return r
+}
+
+// smallestCapacity leaves out the lanes that serve nobody, since they need no cut-offs.
+func (j *Job) smallestCapacity() int64 {
+	smallest := root.Unlimited
+	for lane := range model.Lane(j.world.Lanes()) {
+		if capacity := j.world.Capacity(lane); capacity > 0 {
+			smallest = min(smallest, capacity)
+		}
+	}
+	return smallest
 }
 
 // mayOverload reports whether any lane could conceivably be over its capacity.
 func (j *Job) mayOverload() bool {
 	const mostAtOnce = 3 * profile.MaxTries // every try of a probe, a client's fetch and a flood
-	for lane := range model.Lane(j.world.Lanes()) {
-		if capacity := j.world.Capacity(lane); capacity > 0 && capacity < mostAtOnce*int64(j.roster.Len()) {
-			return true
-		}
-	}
-	return false
+	return j.smallestCapacity() < mostAtOnce*int64(j.roster.Len())
 }
 
 // Next returns the next round's task, until the outcome is known.
@@ -80,6 +86,8 @@ func (r *Rehearsal) Progress(ofNext float64) float64 {
 // weight guesses the next task's share of the work that is left.
 func (r *Rehearsal) weight() float64 {
 	switch o := &r.next.orders; {
+	case o.Pass != nil && o.Pass.Sample:
+		return 0.03
 	case o.Pass != nil && o.Pass.Judge:
 		return 0.9
 	case o.Pass != nil && o.Pass.Survey.Bounds, o.Gather != nil:
@@ -113,6 +121,8 @@ func (r *Rehearsal) Accept(result *Result) error {
 	}
 	r.done = r.Progress(1)
 	switch {
+	case done.Pass != nil && done.Pass.Sample:
+		r.acceptSample(done.Pass, found)
 	case done.Pass != nil:
 		r.acceptPass(done.Pass, found)
 	case done.Step != nil:
@@ -130,6 +140,7 @@ func (r *Rehearsal) Accept(result *Result) error {
 func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	layout := r.job.layout
 	if done.Survey.Bounds {
+		r.tested = true
 		r.background = layout.Background(found.Reading)
 		if pressure := layout.Pressure(r.guess.Pressure, r.open().From, r.background); !pressure.Equal(r.guess.Pressure) {
 			r.guess.Pressure = pressure

@@ -66,7 +66,7 @@ func (r *Rehearsal) beginSettlement() {
 
 	// Every step carries all cut-offs, so many of them make each one slow.
 	brief := len(s.contested) <= mostKnownMoments && len(r.encoded) <= mostCutoffBytes
-	if brief && !tired && r.job.Shards() >= r.job.leastShardsInStep {
+	if brief && !tired && r.job.Shards() >= r.job.large {
 		r.orderStep(s.contested[0], false)
 	} else {
 		r.order(orders{Units: r.job.Shards(), Watched: s.watched, RollCall: true})
@@ -80,7 +80,9 @@ func (r *Rehearsal) adopt(watched load.Spans, settled load.Cutoffs) {
 		return
 	}
 	r.guess.Cutoffs = r.better
-	r.settlements++
+	if r.tested {
+		r.settlements++
+	}
 	r.testGuess(true)
 }
 

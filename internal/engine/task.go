@@ -122,6 +122,8 @@ func (r *Result) Conflicts(other *Result) bool {
 // String names the round, for logs.
 func (t *Task) String() string {
 	switch o := &t.orders; {
+	case o.Pass != nil && o.Pass.Sample:
+		return "sample"
 	case o.Pass != nil && o.Pass.Judge:
 		return "judge"
 	case o.Pass != nil:

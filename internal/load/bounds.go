@@ -56,18 +56,25 @@ func (l *Layout) suspects(lane laneLayout, bounds Rows) (spans []root.Span, high
 			}
 			addPacked(running[period], bounds[keys[0]])
 			periodic -= fullest[period]
-			fullest[period] = int64(slices.Max(running[period]))
+			fullest[period] = lane.signal(slices.Max(running[period]))
 			periodic += fullest[period]
 		}
 		width := int64(1 << windowBits / lane.columns)
 		for column, attempts := range singles {
 			from := int64(window)<<windowBits + int64(column)*width
-			if bound := periodic + int64(attempts); bound > lane.threshold && from < l.world.End {
+			if bound := periodic + lane.signal(attempts); bound > lane.threshold && from < l.world.End {
 				spans, highest = Extend(spans, root.Span{From: from, To: min(from+width, l.world.End)}), max(highest, bound)
 			}
 		}
 	}
 	return closeGaps(spans), highest
+}
+
+func (l laneLayout) signal(attempts int32) int64 {
+	if attempts <= l.noise {
+		return 0
+	}
+	return int64(attempts)
 }
 
 // closeGaps joins spans that lie close together. A series costs a census as much for a short span as for a long one.

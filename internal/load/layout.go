@@ -25,6 +25,8 @@ type laneLayout struct {
 	// threshold is the load above which a second must be counted singly.
 	threshold int64
 	columns   int
+	// noise is the most in a column that counts as nothing. It is zero except for a sample.
+	noise int32
 }
 
 const dayBlockBits = 14
@@ -60,6 +62,18 @@ func newLaneLayout(w *model.World, lane model.Lane, resolvers int64) laneLayout 
 	const headroom = 8
 	wanted := headroom * max(home, resolvers/16) / threshold
 	return laneLayout{threshold: threshold, columns: min(max(1<<bits.Len64(uint64(wanted)), leastColumns), mostColumns)}
+}
+
+// Sampled returns the layout by which to read a survey of one resolver in so many.
+// Its busy seconds are those that would half fill a lane. It proves nothing.
+func (l *Layout) Sampled(oneIn int64) *Layout {
+	sampled := *l
+	sampled.lanes = slices.Clone(l.lanes)
+	for lane := range model.Lane(len(l.lanes)) {
+		threshold := l.world.Capacity(lane) / (2 * oneIn)
+		sampled.lanes[lane].threshold, sampled.lanes[lane].noise = max(threshold, 1), int32(min(threshold, 1<<30))
+	}
+	return &sampled
 }
 
 // Threshold returns the load above which a lane's seconds are counted singly.
