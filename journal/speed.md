@@ -16,18 +16,23 @@ Core-seconds for the example in one process, on a busy machine; single runs, whi
 | Take the retries of failing resolvers out of the bounds | 2decbfc | 55 |
 | Halve a storm's rounds, and double the windows | 082141c | 45 to 52 |
 | Build with a CPU profile | c9fba3b | a tenth less |
+| Guess the storm from one resolver in 16, instead of surveying everyone | b001b89 | a tenth less |
 
-The profile is now flat: no function has 4% of it. What remains is structure. A plan with a storm simulates everyone twice,
-once to find the overload (16) and once under the settled cut-offs (27), and the storm's resolvers a third time (8).
+The profile is now flat: no function has 4% of it. What remains is structure. A plan with a storm simulates everyone nearly twice:
+up to the storm, to settle it, and then under the settled cut-offs.
+
+The sample gains little on the example (69 to 60 with all 32 threads busy), because without the survey's logs the settlement
+must simulate everyone to find who waits. It gains more where there is no storm: 64 steps went from 112 to 85, and daily
+restarts from 270 to about 170. Counting the sample's spikes ahead of need cost more than it saved, and was taken out.
 
 ## Designs not taken
 
-These are estimates from the figures above.
+These are estimates, from before the sample: a survey of 16, a settlement of 8 and a verdict pass of 27.
 
 | Design | Would give | Why not |
 |---|---|---|
 | Judge in the first pass, then redo only the resolvers that the storm touched | 44 instead of 50 | Each must be simulated twice more, to take its old counts out. |
-| Find storms from a sixteenth of the shards | 43 instead of 50 | Without logs, the settlement must simulate everyone to find who waits. |
+| Settle the storm within the verdict pass | 35 instead of 50 | The waiting resolvers would carry their records, and no block could be finished before the storm is. |
 | Keep each resolver's state at each step, so that an amended plan starts there | The unchanged phases for nothing | About 1 GB for each step, to save at most 12. Resolvers are replayed through those phases without meters instead. |
 
 ## Wrong guesses
