@@ -22,8 +22,8 @@ The profile is now flat: no function has 4% of it. What remains is structure. A 
 up to the storm, to settle it, and then under the settled cut-offs.
 
 The sample gains little on the example (69 to 60 with all 32 threads busy), because without the survey's logs the settlement
-must simulate everyone to find who waits. It gains more where there is no storm: 64 steps went from 112 to 85, and daily
-restarts from 270 to about 170. Counting the sample's spikes ahead of need cost more than it saved, and was taken out.
+must simulate everyone to find who waits. It gains more where there is no storm: 64 steps went from 112 to 85.
+Counting the sample's spikes ahead of need cost more than it saved, and was taken out.
 
 ## Designs not taken
 
