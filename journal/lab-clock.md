@@ -7,7 +7,7 @@ machine that is busy with other work.
 
 | Option | Result |
 |---|---|
-| libfaketime, with real timeouts and a wait for 2.5 ms of quiet | Not built. The project's earlier field notes measured about 20 s a scenario. It also needs two stub libraries, so it needs a compiler anyway, and its timeouts run on real time, which load can trip. |
+| libfaketime, with real timeouts and a wait for 2.5 ms of quiet | Not built. Trials made before the lab existed took about 20 s a scenario. It also needs two stub libraries, so it needs a compiler anyway, and its timeouts run on real time, which load can trip. |
 | A clock library of our own, on a page shared with the lab | Built. The 130-day base plan took 1.0 s for Unbound and Knot and 1.3 s for BIND. |
 | The same, with each trial pinned to one processor | Chosen. On three scenarios, processor time fell from 4.2 to 2.4 s, from 1.1 to 0.7 s and from 1.0 to 0.6 s. The lab and the resolver only ever take turns, so waking a second processor was pure cost. |
 
@@ -30,7 +30,7 @@ scenarios agreed in all of them while the machine's load average passed 1,900.
 
 ## Knot with TCP refused
 
-The field notes left this case uncertain: Knot had stayed stuck after the key set shrank again.
+Trials made before the lab existed left this case uncertain: Knot had stayed stuck after the key set shrank again.
 
 Here it first never came to rest, and sent 230,000 DNSKEY queries in under 40 s. Each truncated reply triggers an
 RFC 8145 query, which needs the key set. A rate limit at the root got through it, at 12 s for the scenario ("Run real
@@ -38,6 +38,6 @@ resolvers against a plan's signed root on a stepped clock", 2588e19). That lost,
 cache, where the root cannot limit it. Unloading the module gave the same outcome in 0.8 s: it fails from day 80 to
 day 120.
 
-The number of root addresses explains the notes. With three, four of four runs recovered on day 120. With one, four of
+The number of root addresses explains those trials. With three, four of four runs recovered on day 120. With one, four of
 four stayed stuck, one of them across a restart. Knot counts a refused connection as a timeout, keeps that count in its
 disk cache, and uses TCP for a server whose timeout has grown large (`lib/selection.c`).

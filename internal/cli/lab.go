@@ -57,7 +57,8 @@ With no plan and no run, it generates hard scenarios of its own.`,
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.populations, "population", nil, "take resolvers from this `FILE` through PLAN; may be repeated")
 	flags.StringVar(&f.run, "run", "", "take resolvers from this finished `RUN`")
-	flags.StringArrayVar(&f.resolvers, "resolver", nil, "try the resolver with this `ID`; may be repeated (default: a varied sample)")
+	flags.StringArrayVar(&f.resolvers, "resolver", nil,
+		"try the resolver with this `ID`; may be repeated (default: a varied sample)")
 	flags.StringSliceVar(&f.software, "software", rig.Programs(), "generate scenarios for these `PROGRAMS`")
 	flags.StringSliceVar(&f.scenarios, "scenario", nil, "generate only these `NAMES`, such as knot-17")
 	flags.IntVar(&f.count, "count", 10, "scenarios for each program, or resolvers in the sample")
@@ -142,11 +143,11 @@ func (f *labFlags) casesOfPlan(path string) ([]lab.Case, error) {
 	if err != nil {
 		return nil, err
 	}
-	people, err := population.Read(f.populations...)
+	resolvers, err := population.Read(f.populations...)
 	if err != nil {
 		return nil, err
 	}
-	rehearsal, err := lab.NewRehearsal(p, people, f.seed)
+	rehearsal, err := lab.NewRehearsal(p, resolvers, f.seed)
 	if err != nil {
 		return nil, err
 	}

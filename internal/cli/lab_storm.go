@@ -122,16 +122,22 @@ func drawCapacity(s *screen, r *storm.Result) {
 		}
 		return []any{transport, c.PerSecond, wholePercent(c.ServerBusy), limit}
 	}
-	s.table([]string{"over", ">answers a second", ">server busy", "the limit was"}, [][]any{row("UDP", r.UDP), row("TCP", r.TCP)})
+	s.table([]string{
+		"over", ">answers a second", ">server busy", "the limit was",
+	}, [][]any{row("UDP", r.UDP), row("TCP", r.TCP)})
 	s.line()
 	s.line("  sites:")
-	s.line(fmt.Sprintf("    - {name: %s, udp_per_second: %d, tcp_per_second: %d}", strconv.Quote(r.Site), r.UDP.PerSecond, r.TCP.PerSecond))
+	s.line(fmt.Sprintf("    - {name: %s, udp_per_second: %d, tcp_per_second: %d}",
+		strconv.Quote(r.Site), r.UDP.PerSecond, r.TCP.PerSecond))
 }
 
 func drawPredictions(s *screen, r *storm.Result) {
 	s.heading("The model's prediction for the whole phase")
 	row := func(label string, p storm.Prediction) []any {
-		return []any{label, capacityCell(p.UDPPerSecond), capacityCell(p.TCPPerSecond), alarming(p.Dropped, bad), alarming(p.Overloaded, bad)}
+		return []any{
+			label, capacityCell(p.UDPPerSecond), capacityCell(p.TCPPerSecond),
+			alarming(p.Dropped, bad), alarming(p.Overloaded, bad),
+		}
 	}
 	s.table([]string{"capacity", ">UDP", ">TCP", ">dropped here", ">failing by overload, at all sites"},
 		[][]any{row("as planned", r.AsPlanned), row("as measured", r.AsMeasured)})
@@ -141,7 +147,8 @@ func drawReplay(s *screen, r *storm.Result) {
 	s.heading("The replay: attempts, the answers that the model predicts, and what really happened")
 	row := func(label any, second storm.Second) []any {
 		udp, tcp := second.UDP, second.TCP
-		return []any{label, udp.Attempts, udp.Predicted, udp.Sent, udp.Answered, tcp.Attempts, tcp.Predicted, tcp.Sent, tcp.Answered,
+		return []any{label, udp.Attempts, udp.Predicted, udp.Sent, udp.Answered,
+			tcp.Attempts, tcp.Predicted, tcp.Sent, tcp.Answered,
 			wholePercent(second.ServerBusy)}
 	}
 	var rows [][]any

@@ -27,7 +27,9 @@ func drawLab(s *screen, report *lab.Report, showAll bool) {
 			share(display.Percent(int64(t.Agree), int64(t.Cases))), t.SlowRecoveries, t.Missed,
 		})
 	}
-	s.table([]string{"program", ">tried", ">behind a cache", ">really fail", ">agree", ">share", ">slow recovery", ">missed failure"}, rows)
+	s.table([]string{
+		"program", ">tried", ">behind a cache", ">really fail", ">agree", ">share", ">slow recovery", ">missed failure",
+	}, rows)
 	if slices.ContainsFunc(report.Results, func(r lab.Result) bool { return !r.Agrees }) {
 		s.line()
 		s.textf("To see what the root and the resolvers did, add --keep DIR.")

@@ -136,7 +136,8 @@ func (r *Rehearsal) chain(id string, resolver *population.Resolver) ([]*populati
 			WithFix("choose a resolver that runs one of %s", strings.Join(rig.Programs(), ", "))
 	}
 	if starts := len(b.Restarts) + len(b.Outages); starts > mostStarts {
-		return nil, fault.BadInputf("%s depends on a resolver that starts %d times, and the lab takes %d", input.Quote(id), starts, mostStarts).
+		return nil, fault.BadInputf("%s depends on a resolver that starts %d times, and the lab takes %d",
+			input.Quote(id), starts, mostStarts).
 			WithFix("shorten the plan, or restart it less often")
 	}
 	if b.Upstream == population.None {

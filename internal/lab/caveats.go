@@ -14,7 +14,10 @@ var linkCaveats = []struct {
 	applies func(rig.Link) bool
 }{
 	{"The lab loses no packets at random.", func(l rig.Link) bool { return l.LossPPB > 0 }},
-	{"The lab leaves each cache's forwarding as its software has it.", func(l rig.Link) bool { return l.Strict != l.Profile.Strict }},
+	{
+		"The lab leaves each cache's forwarding as its software has it.",
+		func(l rig.Link) bool { return l.Strict != l.Profile.Strict },
+	},
 	{"Only Unbound and BIND can forward first.", func(l rig.Link) bool {
 		return l.ForwardFirst && l.Program != "unbound" && l.Program != "bind"
 	}},
@@ -33,11 +36,16 @@ func (c *Case) caveats() (caveats []string) {
 		}
 	}
 	caches := c.Chain[:len(c.Chain)-1]
-	if slices.ContainsFunc(caches, func(cache rig.Link) bool { return cache.Program == "dnsmasq" || cache.Program == "resolved" }) {
-		caveats = append(caveats, "Neither the lab nor the model is dependable with dnsmasq or systemd-resolved as a shared cache.")
+	if slices.ContainsFunc(caches, func(cache rig.Link) bool {
+		return cache.Program == "dnsmasq" ||
+			cache.Program == "resolved"
+	}) {
+		caveats = append(caveats,
+			"Neither the lab nor the model is dependable with dnsmasq or systemd-resolved as a shared cache.")
 	}
 	if slices.ContainsFunc(caches, func(cache rig.Link) bool { return len(cache.Outages) > 0 }) {
-		caveats = append(caveats, "While its cache is off, it really answers nothing. The model counts that only once its key set expires.")
+		caveats = append(caveats,
+			"While its cache is off, it really answers nothing. The model counts that only once its key set expires.")
 	}
 	if slices.ContainsFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.Overload }) {
 		caveats = append(caveats, "The lab's root is never overloaded.")

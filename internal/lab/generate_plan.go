@@ -102,5 +102,6 @@ func (g *generator) rootOutage() string {
 	if !ok {
 		return ""
 	}
-	return fmt.Sprintf("sites:\n  - {name: only, share: 100%%, outages: [{from: %s, for: %s}]}\n", duration(from), duration(length))
+	return fmt.Sprintf("sites:\n  - {name: only, share: 100%%, outages: [{from: %s, for: %s}]}\n",
+		duration(from), duration(length))
 }

@@ -43,7 +43,8 @@ func newClock(path string, start time.Time, link *Link) (*clock, error) {
 		return nil, err
 	}
 	defer file.Close()
-	memory, err := unix.Mmap(int(file.Fd()), 0, int(unsafe.Sizeof(clockPage{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err := unix.Mmap(int(file.Fd()), 0, int(unsafe.Sizeof(clockPage{})),
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,8 @@ type program struct {
 var programs = map[string]program{
 	"unbound": {
 		path: "/usr/sbin/unbound", debian: "unbound", arguments: "-d -c unbound.conf",
-		files: map[string]string{"unbound.conf": "unbound.conf", "hints": "hints", "anchors": "anchors"}, stateFile: "unbound.state",
+		files:     map[string]string{"unbound.conf": "unbound.conf", "hints": "hints", "anchors": "anchors"},
+		stateFile: "unbound.state",
 	},
 	"bind": {
 		path: "/usr/sbin/named", debian: "bind9", arguments: "-g -4 -n 1 -c named.conf",
