@@ -6,13 +6,9 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
-
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/plain"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
 )
 
 const usualWorkers = 8
@@ -31,12 +27,18 @@ func (b *bench) waits(ctx context.Context, name string, in inputs) error {
 
 // twentyMillion multiplies every count and capacity by ten.
 func (b *bench) twentyMillion(ctx context.Context) error {
-	planFile, planErr := b.rewrite(halvard.plan, `(per_second: \d+)`, "${1}0")
-	populationFile, err := b.rewrite(halvard.population, `(count: \d+)`, "${1}0")
-	if err := errors.Join(planErr, err); err != nil {
+	in, err := b.resized("", "0")
+	if err != nil {
 		return err
 	}
-	return b.waits(ctx, "twenty-million", inputs{planFile, populationFile})
+	return b.waits(ctx, "twenty-million", in)
+}
+
+// resized returns the example with other last digits in every count and capacity.
+func (b *bench) resized(digits, replacement string) (inputs, error) {
+	planFile, planErr := b.rewrite(halvard.plan, `(per_second: \d+)`+digits, "${1}"+replacement)
+	populationFile, err := b.rewrite(halvard.population, `(count: \d+)`+digits, "${1}"+replacement)
+	return inputs{planFile, populationFile}, errors.Join(planErr, err)
 }
 
 func (b *bench) twoCores(ctx context.Context) error {
@@ -55,41 +57,6 @@ func (b *bench) twoCores(ctx context.Context) error {
 	})
 	show("two-cores, embedded", times, gibibytes(peak))
 	return err
-}
-
-// plain times both schedulers on one core, on a slice that the plain one can
-// finish: every resolver of the example through its first ten days.
-func (b *bench) plain(ctx context.Context) error {
-	p, planErr := plan.Read(halvard.plan)
-	pop, err := population.Read(halvard.population)
-	if err := errors.Join(planErr, err); err != nil {
-		return err
-	}
-	whole := *p
-	p.Steps, p.End = nil, 10*24*3600
-	var perDay [3]time.Duration
-	for i, scheduler := range []struct {
-		plan *plan.Plan
-		run  func(*engine.Job) error
-	}{
-		{p, func(j *engine.Job) error { _, err := plain.Rehearse(j.Timeline(), j.Roster()); return err }},
-		{p, func(j *engine.Job) error { _, _, err := j.Run(ctx, engine.Options{Threads: 1}); return err }},
-		{&whole, func(j *engine.Job) error { _, _, err := j.Run(ctx, engine.Options{Threads: 1}); return err }},
-	} {
-		job, err := engine.NewJob(scheduler.plan, pop.Manifest, pop.Chunks, uint64(b.seed))
-		began := time.Now()
-		if err == nil {
-			err = scheduler.run(job)
-		}
-		if err != nil {
-			return err
-		}
-		perDay[i] = time.Since(began) / time.Duration(scheduler.plan.End/(24*3600))
-	}
-	fmt.Printf("one core, for each simulated day: plain %v; engine %v on that slice (%.0f times), %v on the whole plan (%.0f times)\n",
-		perDay[0].Round(time.Millisecond), perDay[1].Round(time.Millisecond), float64(perDay[0])/float64(perDay[1]),
-		perDay[2].Round(time.Millisecond), float64(perDay[0])/float64(perDay[2]))
-	return nil
 }
 
 // amend moves revoke by a day in a run that has saved the step before, and asks for the rest.
@@ -136,7 +103,8 @@ func (b *bench) sweepRate(ctx context.Context) error {
 		}
 		memory, err := t.memory(ctx)
 		disk, diskErr := exec.CommandContext(ctx, "du", "-sh", b.scratch).Output()
-		show(fmt.Sprint("sweep of ", b.sweep), []time.Duration{took}, fmt.Sprintf("%.0f an hour", float64(b.sweep+b.runs)/took.Hours()), memory, fmt.Sprintf("disk %.4s", disk))
+		size, _, _ := strings.Cut(string(disk), "\t")
+		show(fmt.Sprint("sweep of ", b.sweep), []time.Duration{took}, fmt.Sprintf("%.0f an hour", float64(b.sweep)/took.Hours()), memory, "disk "+size)
 		show("  a rehearsal alone", alone)
 		show("  a rehearsal meanwhile", meanwhile)
 		return errors.Join(err, diskErr)
