@@ -36,10 +36,8 @@ func (c *Case) caveats() (caveats []string) {
 		}
 	}
 	caches := c.Chain[:len(c.Chain)-1]
-	if slices.ContainsFunc(caches, func(cache rig.Link) bool {
-		return cache.Program == "dnsmasq" ||
-			cache.Program == "resolved"
-	}) {
+	undependable := func(cache rig.Link) bool { return cache.Program == "dnsmasq" || cache.Program == "resolved" }
+	if slices.ContainsFunc(caches, undependable) {
 		caveats = append(caveats,
 			"Neither the lab nor the model is dependable with dnsmasq or systemd-resolved as a shared cache.")
 	}
