@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 
-	"halvard.example/rollcall/internal/draw"
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/root"
@@ -12,9 +11,12 @@ import (
 // Limits on moving in step. Past them, a gathering is quicker.
 const (
 	mostKnownMoments = 1000
-	mostSteps        = 4000
-	mostCutoffBytes  = 64 << 10
+	mostSteps        = 12000
+	mostCutoffBytes  = 256 << 10
 )
+
+// shortLull is the longest wait for a shaken resolver that needs no forecast of the others.
+const shortLull = 30
 
 // patientSettlements is how many settlements may take short cuts. The later ones gather everything in one place.
 const patientSettlements = 4
@@ -31,20 +33,25 @@ type settlement struct {
 
 // settle orders the settlements that the wrong seconds call for. Starved lanes and storms are taken apart.
 func (r *Rehearsal) settle(wrong []wrongSecond) {
-	perLane := make([]int, r.job.world.Lanes())
-	for _, x := range wrong {
-		perLane[x.lane]++
-	}
-	var starved, stormy []wrongSecond
+	perLane := countByLane(wrong)
+	var chronic, stormy []wrongSecond
 	for _, x := range wrong {
 		if perLane[x.lane] > mostKnownMoments || r.settlements >= patientSettlements {
-			starved = append(starved, x)
+			chronic = append(chronic, x)
 		} else {
 			stormy = append(stormy, x)
 		}
 	}
-	r.better, r.unsettled = r.guess.Cutoffs, slices.DeleteFunc([][]wrongSecond{starved, stormy}, func(w []wrongSecond) bool { return len(w) == 0 })
+	r.better, r.unsettled = r.guess.Cutoffs, slices.DeleteFunc([][]wrongSecond{chronic, stormy}, func(w []wrongSecond) bool { return len(w) == 0 })
 	r.beginSettlement()
+}
+
+func countByLane(wrong []wrongSecond) map[model.Lane]int {
+	counts := map[model.Lane]int{}
+	for _, x := range wrong {
+		counts[x.lane]++
+	}
+	return counts
 }
 
 func (r *Rehearsal) beginSettlement() {
@@ -65,7 +72,8 @@ func (r *Rehearsal) beginSettlement() {
 	s.contested = slices.Compact(s.contested)
 
 	// Every step carries all cut-offs, so many of them make each one slow.
-	brief := len(s.contested) <= mostKnownMoments && len(r.encoded) <= mostCutoffBytes
+	starved := countByLane(wrong)[wrong[0].lane] > mostKnownMoments
+	brief := !starved && len(s.contested) <= mostSteps/3 && len(r.encoded) <= mostCutoffBytes
 	if brief && !tired && r.job.Shards() >= r.job.large {
 		r.orderStep(s.contested[0], false)
 	} else {
@@ -105,7 +113,7 @@ func (r *Rehearsal) acceptStep(done *stepOrders, found *stepFindings) {
 	switch {
 	case stirred:
 		next = s.watchedAfter(done.Open)
-	case found.NextShaken != 0 || done.Forecast:
+	case done.Forecast || found.NextShaken != 0 && found.NextShaken.Second() < done.Open.Second()+shortLull:
 		next = s.nextContested(done.Open, found)
 	default:
 		r.orderStep(done.Open, true)
@@ -118,11 +126,10 @@ func (r *Rehearsal) acceptStep(done *stepOrders, found *stepFindings) {
 	r.adopt(s.watched.Clip(root.Span{To: next.Second()}), s.cutoffs)
 }
 
-// crowded reports whether so many attempts at a moment, shared among the sites, would half fill one.
+// crowded reports whether so many attempts at a moment would half fill a lane, if they all went there.
 func (s *settlement) crowded(moment model.Moment, attempts int64) bool {
 	for lane := range model.Lane(s.world.Lanes()) {
-		expected := attempts * s.world.Sites[lane.Site()].Share / draw.Billion
-		if capacity := s.world.Capacity(lane); lane.Moment(moment.Second()) == moment && capacity > 0 && expected > capacity/2 {
+		if capacity := s.world.Capacity(lane); lane.Moment(moment.Second()) == moment && capacity > 0 && attempts > capacity/2 {
 			return true
 		}
 	}
