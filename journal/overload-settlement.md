@@ -38,3 +38,5 @@ That is right if overload leaves no lasting mark. The test that follows finds ou
   hold-down. Timing it from the first try (8d070c5) cut the second gathering from 6.2 s to 0.3 s.
 - An echoing storm's later waves lay outside the hour that was watched, and each took a settlement of its own: the run was
   stopped after 40 s. Watching the time between echoes gave 20 s, in 2,400 rounds.
+- That was one seed. On two others a wave was still missed, and its repair fell to a gathering that had not ended after
+  a minute. Asking for a forecast before every long jump, and stepping through more, gave 12 to 20 s on those three.

@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/wire"
 	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 const (
@@ -160,7 +161,7 @@ func (e *exchange) sendFrom(ctx context.Context, first int) {
 }
 
 func (e *exchange) attempt(ctx context.Context, node int, again bool) {
-	if again && !sleep(ctx, retryAfter) {
+	if again && !parallel.Sleep(ctx, retryAfter) {
 		return
 	}
 	probing, stop := context.WithCancel(ctx)
@@ -171,7 +172,7 @@ func (e *exchange) attempt(ctx context.Context, node int, again bool) {
 }
 
 func (e *exchange) probe(ctx context.Context, node int) {
-	for sleep(ctx, probeAfter) {
+	for parallel.Sleep(ctx, probeAfter) {
 		bounded, cancel := context.WithTimeout(ctx, probeTimeout)
 		_, err := e.client.Bytes(bounded, http.MethodGet, e.addresses[node], e.probePath, nil)
 		cancel()
@@ -188,15 +189,6 @@ func (e *exchange) tell(ctx context.Context, n news) {
 	select {
 	case e.news <- n:
 	case <-ctx.Done():
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) (awake bool) {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

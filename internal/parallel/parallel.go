@@ -1,4 +1,5 @@
-// Package parallel runs the turns of a loop on all cores, with results that do not depend on timing.
+// Package parallel runs the turns of a loop on all cores, with results that do not depend on timing,
+// and lets a goroutine pause until it is cancelled.
 package parallel
 
 import (

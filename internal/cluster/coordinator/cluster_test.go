@@ -21,6 +21,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/journaltest"
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
@@ -159,7 +160,7 @@ func (c *cluster) nextAssign(l *link.Link) *link.Assign {
 func (c *cluster) until(what string, done func() bool) {
 	c.t.Helper()
 	for !done() {
-		if !link.Sleep(c.ctx, 5*time.Millisecond) {
+		if !parallel.Sleep(c.ctx, 5*time.Millisecond) {
 			c.t.Fatal("timed out waiting for ", what)
 		}
 	}

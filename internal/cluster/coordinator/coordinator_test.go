@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
@@ -83,7 +84,7 @@ func TestWorkOfAFaultyWorkerIsDoneByOthers(t *testing.T) {
 		},
 		"slow": func(c *cluster, l *link.Link, _ *link.Assign) {
 			go func() {
-				for link.Sleep(c.ctx, dispatch.TickEvery) {
+				for parallel.Sleep(c.ctx, dispatch.TickEvery) {
 					l.Send(link.Message{})
 				}
 			}()
@@ -226,7 +227,7 @@ func TestSuccessorSkipsTheRoundsItWasHanded(t *testing.T) {
 	inCluster(t, 2, 0, func(t *testing.T, c *cluster) {
 		gated := c.impostor(jobs.Model)
 		go func() {
-			for link.Sleep(c.ctx, dispatch.TickEvery) {
+			for parallel.Sleep(c.ctx, dispatch.TickEvery) {
 				gated.Send(link.Message{})
 			}
 		}()

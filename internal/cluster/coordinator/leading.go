@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 const (
@@ -57,7 +57,7 @@ func (c *Coordinator) watch(ctx context.Context) {
 				c.machine.See(changes)
 				version = c.machine.Version()
 			})
-		} else if link.Sleep(ctx, journalPause) && inTouch {
+		} else if parallel.Sleep(ctx, journalPause) && inTouch {
 			c.log.Warn("cannot reach the journal; still trying", "error", err)
 		}
 		inTouch = err == nil

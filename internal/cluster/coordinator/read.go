@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 // workerWait is how long a reader waits for a first worker before the coordinator does the work itself.
@@ -121,7 +122,7 @@ func (c *Coordinator) awaitWorkers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, workerWait)
 	defer cancel()
 	for c.threads() == 0 && ctx.Err() == nil {
-		link.Sleep(ctx, 10*time.Millisecond)
+		parallel.Sleep(ctx, 10*time.Millisecond)
 	}
 }
 

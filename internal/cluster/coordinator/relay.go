@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 // relayFor offers this coordinator's workers to a peer until ctx ends.
@@ -26,7 +27,7 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 		}
 		l.Send(link.Message{Status: c.status()})
 		err = attendant.Attend(ctx, l)
-		if link.Sleep(ctx, journalPause) {
+		if parallel.Sleep(ctx, journalPause) {
 			c.log.Warn("lost a peer", "address", address, "error", err)
 		}
 	}

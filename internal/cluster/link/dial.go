@@ -3,6 +3,8 @@ package link
 import (
 	"context"
 	"time"
+
+	"halvard.example/rollcall/internal/parallel"
 )
 
 // Bounds on connecting. A frozen coordinator accepts connections but never shakes hands, so
@@ -45,19 +47,9 @@ func (dial Dialer) Reach(ctx context.Context, addresses []string, first int, fai
 				failed = nil
 			}
 		}
-		if !Sleep(ctx, pause) {
+		if !parallel.Sleep(ctx, pause) {
 			return nil, 0, ctx.Err()
 		}
 		pause = min(2*pause, lastRedialPause)
-	}
-}
-
-// Sleep waits, and reports whether it did so to the end.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -2,7 +2,7 @@
 //
 // A link is one long-lived connection that delivers in order or breaks. Work is
 // pushed down it and results come back up, so a round costs one round trip.
-// Within one process, a link passes pointers and nothing is encoded.
+// Tests join two ends with a Pipe, which passes pointers and encodes nothing.
 package link
 
 import (

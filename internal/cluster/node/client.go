@@ -7,9 +7,9 @@ import (
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/cluster/config"
-	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/pki"
 	"halvard.example/rollcall/internal/cluster/wire"
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -50,7 +50,7 @@ func (c *Client) AwaitReady(ctx context.Context, names []string) (service.Status
 		if ready(status, names) {
 			return status, nil
 		}
-		if !link.Sleep(ctx, pause) {
+		if !parallel.Sleep(ctx, pause) {
 			return status, context.Cause(ctx)
 		}
 	}

@@ -22,7 +22,7 @@ import (
 	"unsafe"
 
 	"halvard.example/rollcall/internal/atomicfile"
-	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 const (
@@ -76,7 +76,7 @@ func (p *Pool) Take(ctx context.Context) (release func(), err error) {
 				return hold(&p.slots[i], now+int64(term)), nil
 			}
 		}
-		if !link.Sleep(ctx, pause/2+rand.N(pause)) {
+		if !parallel.Sleep(ctx, pause/2+rand.N(pause)) {
 			return nil, ctx.Err()
 		}
 	}
@@ -86,7 +86,7 @@ func (p *Pool) Take(ctx context.Context) (release func(), err error) {
 func hold(slot *atomic.Int64, until int64) (release func()) {
 	held, release := context.WithCancel(context.Background())
 	go func() {
-		for link.Sleep(held, term/4) {
+		for parallel.Sleep(held, term/4) {
 			next := time.Now().Add(term).UnixNano()
 			if !slot.CompareAndSwap(until, next) {
 				return

@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 func (w *Worker) do(ctx context.Context, assign *link.Assign, begun *atomic.Int64) (*link.Answer, error) {
@@ -121,6 +122,6 @@ func (g *gate) leave() { time.AfterFunc(gateLinger, func() { g.foreground.Add(-1
 
 func (g *gate) wait(ctx context.Context) {
 	for g.foreground.Load() > 0 && ctx.Err() == nil {
-		link.Sleep(ctx, gateLinger/4)
+		parallel.Sleep(ctx, gateLinger/4)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/parallel"
 )
 
 const (
@@ -49,7 +50,7 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 		} else {
 			patience = dispatch.Silence
 		}
-		link.Sleep(ctx, shortestStay-time.Since(began))
+		parallel.Sleep(ctx, shortestStay-time.Since(began))
 	}
 }
 
@@ -77,7 +78,7 @@ func (w *Worker) stay(ctx context.Context, l *link.Link, addresses []string, at 
 
 // awaitHome returns once the worker's first choice answers between rehearsals.
 func (w *Worker) awaitHome(ctx context.Context, home string, dial link.Dialer) {
-	for link.Sleep(ctx, homesick) {
+	for parallel.Sleep(ctx, homesick) {
 		if w.engaged.Load() {
 			continue
 		}
