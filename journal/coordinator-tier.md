@@ -24,9 +24,45 @@ The last phase's digest was compared for two seeds, and was the same in both and
 
 ## The choice
 
-The tier. On one machine the waits cannot be told apart, because the workers use up the cores either way. But a lone coordinator needs 17 CPU-seconds or more for a run that should take 5 s, and the tier asks a sixth of that from any one machine. It costs a third more in total, and a second hop in each round. These runs say nothing about real networks.
+The tier. On one machine the waits cannot be told apart, because the workers use up the cores either way. But a lone coordinator needs 17 CPU-seconds or more for a run that should take 5 s, and the tier asks a sixth of that from any one machine. It costs a third more in total, and a second hop in each round. The runs on separate machines, below, bear the choice out.
 
 Eight workers needed about 52 CPU-seconds for the same run, so a worker's fixed cost is about 0.11 s.
+
+## On separate machines
+
+Virtual machines with AMD EPYC processors and 4 GiB a core: one core for each worker, four for each coordinator, two for each of 5 replicas. To reach 1,000, sixteen of the workers ran on the machines of the replicas, the coordinators and the client. Traffic went through tunnels that run on the machines' own cores, with round trips of about 2 ms, so the network was slower than a real one. Processors vary: for equal shares, 200 workers used 8.4 to 12.8 CPU-seconds.
+
+The wait runs from `rollcall rehearse` to its exit, with a seed that the cluster had not seen. "20 million" is the example with every count and site capacity times ten. Every run that finished had the digests of an embedded run.
+
+Rows marked * are at "Keep the runtime's own allocations out of the test of draws" (dc0adcb), and the rest at "Order the architecture's layers, and check the format of every folder" (4cc9bb1). Both come before the engine began with a sample.
+
+| Workers | Coordinators | 2 million | 20 million |
+|---|---|---|---|
+| 4* | 2 | | 144.5, 153.2, 142.4 s |
+| 32* | 2 | | 26.9, 24.6, 22.8 s |
+| 200* | 1 | 3.1, 2.6, 2.7 s | 10.3, 9.6, 9.0 s |
+| 200* | 2 | 3.5, 3.3, 3.2, 3.3 s | 9.8, 9.8, 9.3 s |
+| 200 | 10 | 1.8, 1.5, 1.6 s | 6.0, 6.1, 6.4 s |
+| 1,000 | 1 | 11.1, 8.0, 8.9 s | over 40 s, three times |
+| 1,000 | 10 | 2.6, 2.1, 2.2, 2.1, 2.2 s | 5.5, 3.8, 3.7 s |
+| 1,000 | 10, the leader and then its successor killed in each run | 2.7, 2.7, 2.9, 3.1, 2.9 s | |
+
+The runs on 4 workers used three clusters at once. They shared the coordinators' and replicas' machines with each other and with two of the runs on 32.
+
+| With 1,000 workers | 1 coordinator | 10 coordinators |
+|---|---|---|
+| Busiest machine's CPU, mean over a 2-million run | 69 to 72% | 36 to 43% |
+| The same, in its busiest quarter of a second | 97% | 86% |
+| Peak memory of a coordinator, 2 million | 1,300 MB | 316 MB |
+| Peak memory of a coordinator, 20 million | 11,956 MB, with runs overlapping | 694 MB |
+
+- **One coordinator cannot carry 1,000 workers.** At 20 million its first run took 56 s, and the next had begun before it ended. It took workers for silent 4,292 times and lost 939 links.
+- **Two coordinators are no quicker than one** for 200 workers: half the results pay for a second hop. Ten are. One for each 100 workers is enough for 5 s, but not the quickest.
+- **Efficiency misses 70% at 200 workers.** By the medians, against 4 workers, it is 74% at 32, and at 200 it is 29% with two coordinators and 47% with ten. A worker sends 2.6 MB in each of two passes, nearly all of it load bounds, and still 1.4 MB for a fifth of the shards. About 70 storm rounds take 2 s or more, since every draw travels to the leader. Each round waits for the slowest processor.
+- **Four workers only just hold 20 million.** The one that was watched peaked at 3.3 GB of its 4 GiB.
+- **Workers that arrive just after a run begins are poorly used.** One more run on 32 workers was waiting while its coordinators started, and computed for 38 s, not 24. Shares are cut again only when the pool doubles, which is the likely cause.
+
+After the kills, each run had every step and report saved once, and in the one that was exported every phase listed each id once.
 
 ## What went wrong
 
