@@ -33,5 +33,8 @@ func (b *bench) stopAtHoldDowns(limit time.Duration) error {
 		if err := b.settle(); err != nil {
 			return err
 		}
+		if err := b.waitOutTimeouts(); err != nil {
+			return err
+		}
 	}
 }
