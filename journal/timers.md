@@ -34,7 +34,7 @@ took these, for one resolver of the example on one core:
 - The first 30 random cases all agreed, and 4 of the next 700 did not. A skipped series of probes could end on the one that
   loses every try, after the cache's timer had been put off for it. Mended in 258a050.
 - One of the next 1,200 disagreed: a static resolver that had dropped a revoked anchor kept it dropped through skipped
-  restarts. Mended in d2ef7ca. Thirty cases in CI would have found neither, so those seeds are now a test of their own.
+  restarts. Mended in d2ef7ca. Thirty cases in CI would have found neither, so each is now a test of its own.
 - Equality with the plain scheduler says nothing about the state machine that both share. Reading it found a false go:
   an outage before the start did not delay the hold-down of a standby key (d2ef7ca).
 - Packet loss by the try would put single attempts all through every series. The model keeps only the fetch that loses

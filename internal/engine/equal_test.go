@@ -9,10 +9,10 @@ import (
 
 	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/plain"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/root"
 )
@@ -32,11 +32,20 @@ func TestEqualsPlainScheduler(t *testing.T) {
 	})
 }
 
-// These cases once found a fetch that was skipped wrongly.
-func TestEqualsPlainSchedulerWhereItOnceDidNot(t *testing.T) {
-	for _, seed := range []uint64{167, 441, 510} {
-		p, pop := populationtest.New(seed).Load(t)
-		compareWithPlain(t, newJob(t, p, pop, seed))
+// Random cases meet these only once in hundreds.
+func TestEqualsPlainSchedulerInRareCases(t *testing.T) {
+	p := must.Have(plan.Read("../../examples/textbook/plan.yaml"))
+	for name, groups := range map[string]string{
+		"a forwarder's series of probes ends on one that is lost": `
+  - {name: cache, count: 1, software: unbound}
+  - {name: lossy, count: 300, upstream: cache, software: brief, loss: 50%}
+profiles: {brief: {base: rfc5011, probe_uses_capped_ttl: true, max_ttl: 12h}}`,
+		"a restart brings a dropped anchor back before an outage": `
+  - {name: static, count: 20, software: bind, updates: manual, anchors: [K1, K2], restarts: [{at: 150d}], offline: [{at: 160d, for: 90d}]}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			compareWithPlain(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte("groups:"+groups))), 1))
+		})
 	}
 }
 

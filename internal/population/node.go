@@ -71,7 +71,7 @@ type flowReader struct {
 	open, closed []node
 }
 
-const maxNesting = 32
+const maxNesting = 64
 
 // read returns a node that is valid until the next call.
 func (r *flowReader) read(text string) (node, *fault.Error) {
