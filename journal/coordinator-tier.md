@@ -64,6 +64,18 @@ The runs on 4 workers used three clusters at once. They shared the coordinators'
 
 After the kills, each run had every step and report saved once, and in the one that was exported every phase listed each id once.
 
+### With the sample
+
+The smaller clusters were measured again at "Name the test for a cache that the lab cannot depend on" (a89d236), where the engine begins with a sample. The 1,000 machines were not. As before, the runs on 4 and 32 workers shared the coordinators' and replicas' machines.
+
+| Workers | Coordinators | 2 million | 20 million | Efficiency |
+|---|---|---|---|---|
+| 4 | 2 | | 90.4, 95.9, 95.9 s | |
+| 32 | 10 | | 18.5, 17.0, 15.5 s | 71% |
+| 200 | 10 | 1.7, 1.5, 1.5 s | 6.0, 5.8, 5.5 s | 33% |
+
+The wait fell by a third on 4 workers and hardly at all on 200, where computing is the smaller part. The watched worker of the four peaked at 2.8 GiB.
+
 ## What went wrong
 
 - **A storm of redials.** At first a worker left any coordinator that was silent for 0.8 s. With another 1,000 workers running on the same machine, coordinators missed heartbeats, their workers left, and the TLS handshakes starved the next coordinator. One run took 89 s, the next did not finish, and the logs held 104,763 lost links. Now a crowd waits 10 s, a worker grows more patient with each silent coordinator, and a coordinator whose own ticks are late suspects others more slowly. With a second such cluster running again, three runs took 20 to 33 s, with 117 lost links and no change of leader. Those runs, and the table, also include "Let a crowd of workers on one machine take turns" (209e728), so how much each change did is not known.
