@@ -234,3 +234,17 @@ func TestTheOrderOfCandidatesCannotGiveAGo(t *testing.T) {
 		}
 	}
 }
+
+func TestRandomRestartsReachBackBeforeTheStart(t *testing.T) {
+	const longPublished = `
+start: 2027-01-01
+end: 10d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
+steps: [{id: switch, at: 2d, sign: [K2]}]
+`
+	phases, _ := rehearseText(t, longPublished, "  - {name: case, count: 10000, state: lost, restarts: [{mean_gap: 30d}]}")
+	// All fail who restart in the 30 days before the switch or the 8 after: 1 - e^(-38/30) of them.
+	expect(t, "failing at the switch", phases[1].Fails, 7000, 7400)
+}

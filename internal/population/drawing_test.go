@@ -203,7 +203,9 @@ func TestDistributions(t *testing.T) {
 	near(t, "highest offset", share(func(_ drawn, b *behaviour) bool { return b.ClockOffset == 2 }), 0.25, 0.012)
 	near(t, "born within a sigma", share(func(_ drawn, b *behaviour) bool { return b.Born < 2718-365*day }), 0.841, 0.012)
 	near(t, "restarting", share(func(_ drawn, b *behaviour) bool { return len(b.Restarts) > 0 }), 0.4, 0.012)
-	near(t, "restarts", mean(func(_ drawn, b *behaviour) int { return len(b.Restarts) }), 4, 0.15)
+	near(t, "restarts", mean(func(_ drawn, b *behaviour) int {
+		return len(slices.DeleteFunc(slices.Clone(b.Restarts), func(at int64) bool { return at < 0 }))
+	}), 4, 0.15)
 	near(t, "outages of equal length", share(func(_ drawn, b *behaviour) bool { return b.Outages[1].To-50*day == b.Outages[0].To }), 0.5, 0.015)
 }
 

@@ -35,10 +35,20 @@ func (d *drawing) appendTimes(times []int64, entry place) []int64 {
 	return times
 }
 
+// appendEarlierTime appends the last time before the start of an entry with a mean gap,
+// which is as far back as the next lies ahead. What a resolver has learned can date from then.
+func (d *drawing) appendEarlierTime(times []int64, entry place) []int64 {
+	if meanGap := d.number(d.child(entry, scheduleMeanGap), 0); meanGap > 0 && d.applies(entry, scheduleShare) {
+		return append(times, -1-draw.Key(entry.key.At(1)).Exponential(0, meanGap))
+	}
+	return times
+}
+
 func (d *drawing) restarts(b *Behaviour) {
 	restarts, list := b.Restarts[:0], d.field(fieldRestarts)
 	for i := range int(list.count) {
-		restarts = d.appendTimes(restarts, d.child(list, i))
+		entry := d.child(list, i)
+		restarts = d.appendTimes(d.appendEarlierTime(restarts, entry), entry)
 	}
 	if list.count > 1 {
 		slices.Sort(restarts)
