@@ -37,8 +37,7 @@ func measurements() []measurement {
 	all := []measurement{
 		{"halvard", func(b *bench, ctx context.Context) error { return b.waits(ctx, "halvard", halvard) }},
 		{"two-cores", (*bench).twoCores},
-		{"plain-days", (*bench).plainDays},
-		{"plain-sample", (*bench).plainSample},
+		{"plain", (*bench).plain},
 		{"twenty-million", (*bench).twentyMillion},
 		{"faults", (*bench).faults},
 		{"amend", (*bench).amend},
@@ -60,7 +59,7 @@ func main() {
 	flag.StringVar(&b.binary, "binary", "bin/rollcall", "the binary to measure")
 	flag.IntVar(&b.runs, "runs", 3, "runs of each case")
 	flag.IntVar(&b.sweep, "sweep", 1000, "rehearsals in the sweep, a multiple of 10")
-	flag.Int64Var(&b.days, "days", 2, "days of the plan in plain-days")
+	flag.Int64Var(&b.days, "days", 10, "days of the plan that the plain scheduler runs")
 	flag.Parse()
 	if err := b.measure(flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "bench:", err)

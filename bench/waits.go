@@ -27,18 +27,12 @@ func (b *bench) waits(ctx context.Context, name string, in inputs) error {
 
 // twentyMillion multiplies every count and capacity by ten.
 func (b *bench) twentyMillion(ctx context.Context) error {
-	in, err := b.resized("", "0")
-	if err != nil {
+	planFile, planErr := b.rewrite(halvard.plan, `(per_second: \d+)`, "${1}0")
+	populationFile, err := b.rewrite(halvard.population, `(count: \d+)`, "${1}0")
+	if err := errors.Join(planErr, err); err != nil {
 		return err
 	}
-	return b.waits(ctx, "twenty-million", in)
-}
-
-// resized returns the example with other last digits in every count and capacity.
-func (b *bench) resized(digits, replacement string) (inputs, error) {
-	planFile, planErr := b.rewrite(halvard.plan, `(per_second: \d+)`+digits, "${1}"+replacement)
-	populationFile, err := b.rewrite(halvard.population, `(count: \d+)`+digits, "${1}"+replacement)
-	return inputs{planFile, populationFile}, errors.Join(planErr, err)
+	return b.waits(ctx, "twenty-million", inputs{planFile, populationFile})
 }
 
 func (b *bench) twoCores(ctx context.Context) error {
