@@ -307,16 +307,18 @@ func halvard(count string) (*plan.Plan, *population.Population) {
 func TestDrawDoesNotAllocate(t *testing.T) {
 	roster := bind(halvard("000"))
 	same(t, []int{2_000_000, 1000}, []int{roster.Len(), roster.Shards()})
-	var r population.Resolver
 	for n := 0; n < roster.Shards(); n += 30 {
-		shard := must.Have(roster.Shard(n))
-		// The count includes the runtime's own goroutines. Draws are the same in each run, so
-		// even one allocation of theirs shows in the mean, and a stray one rounds away.
-		if allocations := testing.AllocsPerRun(10, func() {
-			for i := range shard.Len() {
-				shard.Draw(i, &r)
-			}
-		}); allocations > 0 {
+		secondPass := func() float64 {
+			var r population.Resolver
+			shard := must.Have(roster.Shard(n))
+			return testing.AllocsPerRun(1, func() {
+				for i := range shard.Len() {
+					shard.Draw(i, &r)
+				}
+			})
+		}
+		// The count includes the runtime's own goroutines. Draws start afresh each time, so theirs would show in all three.
+		if allocations := min(secondPass(), secondPass(), secondPass()); allocations > 0 {
 			t.Errorf("shard %d allocates %v times", n, allocations)
 		}
 	}
