@@ -130,7 +130,7 @@ func rehearseText(t *testing.T, planText, groups string) (phases []report.Phase,
 	for phase := range phases {
 		block, err := job.Block(t.Context(), cutoffs, phase, 0)
 		check(err)
-		records, err := job.Records(phase, 0, block)
+		records, err := job.Records(0, block)
 		check(err)
 		first = append(first, records[0])
 	}

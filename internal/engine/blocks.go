@@ -92,7 +92,7 @@ func (j *Job) Block(ctx context.Context, cutoffs []Cutoffs, phase, shard int) ([
 }
 
 // Records decodes a shard's block. A nil block gives records that are not computed.
-func (j *Job) Records(_, shard int, block []byte) ([]verdict.Record, error) {
+func (j *Job) Records(shard int, block []byte) ([]verdict.Record, error) {
 	resolvers, err := j.roster.Shard(shard)
 	if err != nil {
 		return nil, err

@@ -63,7 +63,7 @@ func compareWithPlain(t *testing.T, job *engine.Job) {
 			if err != nil || !cmp.Equal(block, again) {
 				t.Errorf("phase %d, shard %d: the recomputed block differs (%v)", phase, shard, err)
 			}
-			records, err := job.Records(phase, shard, block)
+			records, err := job.Records(shard, block)
 			if err != nil {
 				t.Fatal(err)
 			}

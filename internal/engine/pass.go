@@ -25,6 +25,9 @@ type passOrders struct {
 	Final bool
 }
 
+// logs reports whether workers keep the attempts of the pass, for later questions.
+func (o *passOrders) logs() bool { return o.Survey.Bounds && !o.Sample }
+
 // seriesPerResolver is how much of the log a worker keeps, on average. Each series takes 8 bytes.
 const seriesPerResolver = 48
 
@@ -32,7 +35,7 @@ func (j *Job) pass(ctx context.Context, o *orders, memo *memo, positions Range, 
 	auditor := load.NewAuditor(memo.scene.gate)
 	tables := load.NewTables(j.layout, o.Pass.Survey)
 	var logRoom atomic.Int64
-	if o.Pass.Survey.Bounds && !o.Pass.Sample {
+	if o.Pass.logs() {
 		logRoom.Store(int64(positions.To-positions.From) * population.ShardSize * seriesPerResolver)
 	}
 	found, err := share(ctx, positions, options, func() thread {
@@ -115,7 +118,7 @@ func (t *passer) take(position int) error {
 	if t.keep && t.orders.Judge {
 		kept.blocks = blocks
 	}
-	if log := t.meter.EndShard(int(t.logRoom.Load())); t.orders.Survey.Bounds && !t.orders.Sample {
+	if log := t.meter.EndShard(int(t.logRoom.Load())); t.orders.logs() {
 		kept.log = log
 		t.logRoom.Add(-int64(log.Len()))
 		if log == nil {

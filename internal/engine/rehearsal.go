@@ -34,8 +34,6 @@ type Rehearsal struct {
 	unsettled   [][]wrongSecond
 	better      load.Cutoffs
 	settlements int
-	// tested is set once any guess has been.
-	tested bool
 	// Under the present cut-offs: judged is the pass with verdicts, and busy the seconds above the thresholds.
 	judged     *findings
 	audit      load.Audit
@@ -140,7 +138,6 @@ func (r *Rehearsal) Accept(result *Result) error {
 func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	layout := r.job.layout
 	if done.Survey.Bounds {
-		r.tested = true
 		r.background = layout.Background(found.Reading)
 		if pressure := layout.Pressure(r.guess.Pressure, r.open().From, r.background); !pressure.Equal(r.guess.Pressure) {
 			r.guess.Pressure = pressure

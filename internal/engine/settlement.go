@@ -88,7 +88,7 @@ func (r *Rehearsal) adopt(watched load.Spans, settled load.Cutoffs) {
 		return
 	}
 	r.guess.Cutoffs = r.better
-	if r.tested {
+	if r.background != nil { // a settlement of the sample's guess, before any test, does not count
 		r.settlements++
 	}
 	r.testGuess(true)

@@ -54,7 +54,7 @@ func (r *Rehearsal) chooseWatch(wrong []wrongSecond) load.Spans {
 			}
 		}
 	}
-	wider = wider.Union(wider)
+	wider.Merge()
 	for lane, spans := range wider {
 		if len(spans) >= echoing && len(spans) < chronic {
 			wider[lane] = []root.Span{{From: spans[0].From, To: min(spans[len(spans)-1].To+spans[1].From-spans[0].From, w.End)}}
@@ -63,5 +63,6 @@ func (r *Rehearsal) chooseWatch(wrong []wrongSecond) load.Spans {
 			wider[lane] = append(spans, r.suspected[lane]...)
 		}
 	}
-	return wider.Union(wider).Clip(root.Span{From: first, To: w.End})
+	wider.Merge()
+	return wider.Clip(root.Span{From: first, To: w.End})
 }

@@ -2,9 +2,9 @@ package load
 
 import (
 	"slices"
-	"sync"
 
 	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/root"
 )
@@ -44,11 +44,7 @@ func (r Reading) Compact() {
 }
 
 func (r Reading) eachLane(do func(model.Lane)) {
-	var group sync.WaitGroup
-	for lane := range model.Lane(len(r)) {
-		group.Go(func() { do(lane) })
-	}
-	group.Wait()
+	parallel.For(len(r), func(lane int) { do(model.Lane(lane)) })
 }
 
 // Suspects returns the times that the bounds cannot clear, and whether a lane may be over its capacity in them.

@@ -9,12 +9,20 @@ import (
 // Spans holds merged spans of time for each lane.
 type Spans [][]root.Span
 
+// Merge sorts each lane's spans and joins those that touch, in place.
+func (s Spans) Merge() {
+	for lane := range s {
+		s[lane] = root.Merge(s[lane])
+	}
+}
+
 // Union returns the time that lies in either.
 func (s Spans) Union(other Spans) Spans {
 	union := make(Spans, len(s))
 	for lane := range s {
-		union[lane] = root.Merge(slices.Concat(s[lane], other[lane]))
+		union[lane] = slices.Concat(s[lane], other[lane])
 	}
+	union.Merge()
 	return union
 }
 

@@ -79,7 +79,7 @@ func TestTheLastPhase(t *testing.T) {
 				t.Fatal(err)
 			}
 			last := job.Phases() - 1
-			got := must(job.Records(last, 0, must(job.Block(t.Context(), cutoffs, last, 0))))[0]
+			got := must(job.Records(0, must(job.Block(t.Context(), cutoffs, last, 0))))[0]
 			if slow := must(plain.Rehearse(job.Timeline(), job.Roster())).Records[0][last]; got != slow {
 				t.Errorf("the engine gives %+v, the plain scheduler %+v", got, slow)
 			}

@@ -86,7 +86,7 @@ func (r *Run) Phase(ctx context.Context, number int) (*Phase, error) {
 // Records returns one record for each resolver of a shard.
 func (p *Phase) Records(shard *population.Shard) ([]verdict.Record, error) {
 	number := p.run.Job.Roster().ShardOf(shard.First)
-	return p.run.Job.Records(p.number, number, p.blocks[number])
+	return p.run.Job.Records(number, p.blocks[number])
 }
 
 // A Resolver is what the population says about one resolver, whatever the phase.

@@ -37,7 +37,7 @@ func tellAll(t *testing.T, p *plan.Plan, pop *population.Population) (stories []
 	for phase := range records {
 		for shard := range job.Shards() {
 			block := must.Have(job.Block(t.Context(), cutoffs, phase, shard))
-			records[phase] = append(records[phase], must.Have(job.Records(phase, shard, block))...)
+			records[phase] = append(records[phase], must.Have(job.Records(shard, block))...)
 		}
 	}
 	return stories, records

@@ -101,7 +101,7 @@ func rehearse(t *testing.T, job *engine.Job) outcome {
 	shard := must.Have(job.Roster().Shard(0))
 	for number, phase := range o.timeline.Phases {
 		block := must.Have(job.Block(t.Context(), cutoffs, number, 0))
-		for i, record := range must.Have(job.Records(number, 0, block)) {
+		for i, record := range must.Have(job.Records(0, block)) {
 			o.records[cell{job.Roster().Groups()[shard.Group(i)], phase.Step}] = record
 		}
 	}

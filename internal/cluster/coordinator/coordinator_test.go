@@ -158,7 +158,7 @@ func (c *cluster) readBlocks(run journal.Run) int {
 	job := must(jobs.Load(c.ctx, c.store, run.Inputs))(c.t)
 	records := 0
 	for shard, block := range blocks {
-		records += len(must(job.Records(phase, shard, block))(c.t))
+		records += len(must(job.Records(shard, block))(c.t))
 	}
 	if int64(records) != run.Resolvers {
 		c.t.Errorf("read %d records of %d", records, run.Resolvers)

@@ -46,7 +46,7 @@ func (c *cluster) differences(run journal.Run, job *engine.Job, want *plain.Outc
 	for phase, sealed := range run.Phases {
 		resolver := 0
 		for shard, block := range must(c.node(first).Blocks(c.ctx, run.Inputs, phase, sealed.Seal.Digest))(c.t) {
-			for _, got := range must(job.Records(phase, shard, block))(c.t) {
+			for _, got := range must(job.Records(shard, block))(c.t) {
 				if want := want.Records[resolver][phase]; got != want {
 					return fmt.Sprintf("resolver %d in phase %d (-plain +cluster):\n%s", resolver, phase, cmp.Diff(want, got))
 				}
