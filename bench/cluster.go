@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,123 +8,97 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
+	"slices"
 	"syscall"
 	"time"
 
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/service"
 )
 
-const casesFolder = "bench/cases"
+// size is the nodes of a cluster, apart from its five replicas.
+type size struct{ coordinators, workers int }
 
-// inputs is a plan and a population.
-type inputs struct{ plan, population string }
+var usualSize = size{coordinators: 2, workers: 8}
 
-func inFolder(folder string) inputs {
-	return inputs{folder + "/plan.yaml", folder + "/population.yaml"}
-}
-
-var halvard = inFolder("examples/halvard")
-
-// target is where commands go: a running cluster.
-type target struct {
+// cluster is where commands go: the processes of one `rollcall up`.
+type cluster struct {
 	*bench
-	flags []string
+	size size
+	data string
+	stop func() error
 }
 
-// withCluster runs five replicas, two coordinators and some workers for as long as use does.
-func (b *bench) withCluster(ctx context.Context, workers int, use func(*target) error) error {
-	data := filepath.Join(b.scratch, "cluster")
-	up := exec.CommandContext(ctx, b.binary, "up", "--data", data, "--replicas", "5", "--coordinators", "2", "--workers", strconv.Itoa(workers))
+// withCluster runs a cluster for as long as use does.
+func (b *bench) withCluster(ctx context.Context, s size, use func(*cluster) error) error {
+	c := &cluster{bench: b, size: s, data: filepath.Join(b.scratch, "cluster")}
+	err := c.start(ctx)
+	if err == nil {
+		err = use(c)
+	}
+	return errors.Join(err, c.stop())
+}
+
+// start sets stop, even if it fails.
+func (c *cluster) start(ctx context.Context) error {
+	const startUp, grace = time.Minute, 10 * time.Second
+	running, end := context.WithCancel(ctx)
+	up := exec.CommandContext(running, c.binary, "up", "--data", c.data, "--replicas", "5",
+		"--coordinators", fmt.Sprint(c.size.coordinators), "--workers", fmt.Sprint(c.size.workers))
+	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
+	up.WaitDelay = grace // Then it is killed, and its nodes die with it.
+	c.stop = func() error {
+		end()
+		_ = up.Wait() // It only says that the process was asked to end.
+		return os.RemoveAll(c.data)
+	}
 	if err := up.Start(); err != nil {
 		return err
 	}
-	file := filepath.Join(data, "cluster.json")
-	err := await(file)
-	if err == nil {
-		err = use(&target{bench: b, flags: []string{"--cluster", file}})
-	}
-	return errors.Join(err, up.Process.Signal(syscall.SIGTERM), up.Wait(), os.RemoveAll(data))
-}
-
-func await(file string) (err error) {
-	for range 600 {
-		if _, err = os.Stat(file); err == nil {
-			break
+	for deadline := time.Now().Add(startUp); time.Now().Before(deadline) && parallel.Sleep(ctx, 50*time.Millisecond); {
+		if _, err := os.Stat(c.clientFile()); err == nil {
+			return nil
 		}
-		time.Sleep(100 * time.Millisecond)
 	}
-	return err
+	return fmt.Errorf("the cluster was not ready after %v", startUp)
 }
 
-// command runs one command, and returns its output and how long it took.
-func (t *target) command(ctx context.Context, args ...string) ([]byte, time.Duration, error) {
-	cmd := exec.CommandContext(ctx, t.binary, append(args, t.flags...)...)
-	var stdout, stderr bytes.Buffer
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	began := time.Now()
-	if err := cmd.Run(); err != nil {
-		return nil, 0, fmt.Errorf("%v: %w: %s", args, err, &stderr)
+func (c *cluster) clientFile() string { return filepath.Join(c.data, "cluster.json") }
+
+func (c *cluster) command(ctx context.Context, limit time.Duration, args ...string) (finished, error) {
+	return execute(ctx, limit, c.binary, slices.Concat(args, []string{"--cluster", c.clientFile()})...)
+}
+
+func (c *cluster) timed(ctx context.Context, args ...string) (time.Duration, error) {
+	done, err := c.command(ctx, c.limit, args...)
+	return done.took, err
+}
+
+func (c *cluster) rehearse(ctx context.Context, in inputs) (time.Duration, error) {
+	return c.timed(ctx, c.newRehearsal(in).args()...)
+}
+
+// orAfresh makes a figure of a wait that was given up. It replaces the cluster, which would go on computing.
+func (c *cluster) orAfresh(ctx context.Context, took time.Duration, err error) (time.Duration, error) {
+	if !errors.Is(err, errOverLimit) {
+		return took, err
 	}
-	return stdout.Bytes(), time.Since(began), nil
+	return overLimit, errors.Join(c.stop(), c.start(ctx))
 }
 
-func (t *target) timed(ctx context.Context, args ...string) (time.Duration, error) {
-	_, took, err := t.command(ctx, args...)
-	return took, err
+func (c *cluster) rehearsals(ctx context.Context, in inputs) ([]time.Duration, error) {
+	return c.repeat(func() (time.Duration, error) {
+		took, err := c.rehearse(ctx, in)
+		return c.orAfresh(ctx, took, err)
+	})
 }
 
-// rehearsal returns the arguments of a rehearsal with a new seed, and its name.
-func (b *bench) rehearsal(in inputs) (args []string, name string) {
-	b.seed++
-	name = fmt.Sprint("run-", b.seed)
-	return []string{"rehearse", in.plan, "--population", in.population, "--seed", fmt.Sprint(b.seed), "--name", name, "--json"}, name
-}
-
-func (t *target) rehearse(ctx context.Context, in inputs) (time.Duration, error) {
-	args, _ := t.rehearsal(in)
-	return t.timed(ctx, args...)
-}
-
-func (t *target) rehearsals(ctx context.Context, in inputs) ([]time.Duration, error) {
-	return t.repeat(func() (time.Duration, error) { return t.rehearse(ctx, in) })
-}
-
-func (t *target) nodes(ctx context.Context) ([]service.Node, error) {
-	output, _, err := t.command(ctx, "status", "--json")
+func (c *cluster) nodes(ctx context.Context) ([]service.Node, error) {
+	done, err := c.command(ctx, c.limit, "status", "--json")
 	if err != nil {
 		return nil, err
 	}
 	var status struct{ Nodes []service.Node }
-	err = json.Unmarshal(output, &status)
+	err = json.Unmarshal(done.output, &status)
 	return status.Nodes, err
-}
-
-var highWaterMark = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
-
-// memory returns the sum of the nodes' peak memory.
-func (t *target) memory(ctx context.Context) (string, error) {
-	nodes, err := t.nodes(ctx)
-	var total int64
-	for _, node := range nodes {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID)) // Only Linux tells.
-		if match := highWaterMark.FindSubmatch(status); match != nil {
-			kilobytes, _ := strconv.ParseInt(string(match[1]), 10, 64)
-			total += kilobytes
-		}
-	}
-	return gibibytes(total), err
-}
-
-func gibibytes(kilobytes int64) string { return fmt.Sprintf("%.2f GiB", float64(kilobytes)/(1<<20)) }
-
-// rewrite copies a file to the scratch folder, with each match of a pattern replaced.
-func (b *bench) rewrite(file, pattern, replacement string) (string, error) {
-	text, err := os.ReadFile(file)
-	if err != nil {
-		return "", err
-	}
-	copied := filepath.Join(b.scratch, filepath.Base(file))
-	return copied, os.WriteFile(copied, regexp.MustCompile(pattern).ReplaceAll(text, []byte(replacement)), 0o600)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -45,61 +49,77 @@ func coordinator(n service.Node) bool { return n.Role == "coordinator" && n.Lead
 
 func journalLeader(n service.Node) bool { return !worker(n) && n.Role != "coordinator" && n.Leader }
 
-// faults strikes at several moments of a rehearsal, and shows the wait for each.
+var faults = []fault{
+	{"worker crashes", worker, 1, crash}, {"worker freezes", worker, 1, freeze},
+	{"coordinator crashes", coordinator, 1, crash}, {"coordinator freezes", coordinator, 1, freeze},
+	{"journal leader crashes", journalLeader, 1, crash}, {"journal leader freezes", journalLeader, 1, freeze},
+	{"2 of 16 workers lost", worker, 2, freeze}, {"worker at a tenth of its speed", worker, 1, crawl},
+}
+
+// errTooLate means that the rehearsal was over, or the victim gone, before the fault could strike.
+var errTooLate = errors.New("too late to strike")
+
+// faults strikes at evenly spaced moments of a rehearsal, and shows the wait for each.
 func (b *bench) faults(ctx context.Context) error {
-	const workers = 16
-	return b.withCluster(ctx, workers, func(t *target) error {
-		usual, err := t.rehearsals(ctx, halvard)
+	return b.withCluster(ctx, size{coordinators: 2, workers: 16}, func(c *cluster) error {
+		usual, err := b.repeat(func() (time.Duration, error) { return c.rehearse(ctx, halvard) })
 		if err != nil {
 			return err
 		}
-		show("no fault, 16 workers", usual)
-		for _, f := range []fault{
-			{"worker crashes", worker, 1, crash}, {"worker freezes", worker, 1, freeze},
-			{"coordinator crashes", coordinator, 1, crash}, {"coordinator freezes", coordinator, 1, freeze},
-			{"journal leader crashes", journalLeader, 1, crash}, {"journal leader freezes", journalLeader, 1, freeze},
-			{"2 of 16 workers lost", worker, 2, freeze}, {"worker at a tenth of its speed", worker, 1, crawl},
-		} {
-			var times []time.Duration
-			for _, percent := range []int{10, 35, 60, 80} {
-				took, err := t.rehearseUnder(ctx, f, median(usual)*time.Duration(percent)/100)
-				if err != nil {
-					return fmt.Errorf("%s at %d%%: %w", f.name, percent, err)
-				}
-				times = append(times, took)
+		b.show("no fault", usual)
+		for _, f := range faults {
+			if err := c.showFault(ctx, f, median(usual)); err != nil {
+				return fmt.Errorf("%s: %w", f.name, err)
 			}
-			show(f.name, times, fmt.Sprintf("%.2f s extra at worst", (slices.Max(times)-median(usual)).Seconds()))
 		}
 		return nil
 	})
 }
 
-func (t *target) rehearseUnder(ctx context.Context, f fault, after time.Duration) (time.Duration, error) {
-	const recovery = 3 * time.Second
-	running, finish := context.WithCancel(ctx)
-	struck := make(chan error, 1)
-	time.AfterFunc(after, func() { struck <- t.strike(running, f) })
-	took, err := t.rehearse(ctx, halvard)
-	finish()
-	defer time.Sleep(recovery)
-	return took, errors.Join(err, <-struck)
+func (c *cluster) showFault(ctx context.Context, f fault, usual time.Duration) error {
+	var times []time.Duration
+	var notes []string
+	for i := range c.strikes {
+		percent := (2*i + 1) * 50 / c.strikes
+		took, err := c.rehearseUnder(ctx, f, usual*time.Duration(percent)/100)
+		if took, err = c.orAfresh(ctx, took, err); errors.Is(err, errTooLate) {
+			notes = append(notes, fmt.Sprintf("no strike at %d%%", percent))
+		} else if err != nil {
+			return err
+		}
+		times = append(times, took)
+	}
+	c.show(f.name, times, notes...)
+	return nil
 }
 
-func (t *target) strike(ctx context.Context, f fault) error {
-	nodes, err := t.nodes(ctx)
-	if err != nil {
+func (c *cluster) rehearseUnder(ctx context.Context, f fault, after time.Duration) (time.Duration, error) {
+	const recovery = 2 * time.Second
+	r := c.newRehearsal(halvard)
+	running, finish := context.WithCancel(ctx)
+	struck := make(chan error, 1)
+	time.AfterFunc(after, func() { struck <- c.strike(running, f, int(r.seed)) })
+	took, err := c.timed(ctx, r.args()...)
+	finish()
+	strikeErr := <-struck
+	parallel.Sleep(ctx, recovery)
+	return took, cmp.Or(err, strikeErr)
+}
+
+// strike takes its victims in turn, since a worker that has just been slow gets no work for a while.
+func (c *cluster) strike(ctx context.Context, f fault, turn int) error {
+	nodes, err := c.nodes(ctx)
+	if err != nil && ctx.Err() == nil {
 		return err
 	}
+	// A coordinator stops leading just before the command ends.
 	nodes = slices.DeleteFunc(nodes, func(n service.Node) bool { return !n.Up || !f.victims(n) })
-	if len(nodes) < f.most {
-		return errors.New("no such node is up")
+	if ctx.Err() != nil || len(nodes) < f.most {
+		return errTooLate
 	}
-	results := make(chan error)
-	for _, node := range nodes[:f.most] {
-		go func() { results <- f.strike(ctx, node.PID) }()
+	var group errgroup.Group
+	for i := range f.most {
+		group.Go(func() error { return f.strike(ctx, nodes[(turn*f.most+i)%len(nodes)].PID) })
 	}
-	for range f.most {
-		err = errors.Join(err, <-results)
-	}
-	return err
+	return group.Wait()
 }

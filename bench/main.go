@@ -1,4 +1,4 @@
-// Bench measures how long operators wait. Run it from the repository's root:
+// Bench measures how long operators wait. Run it on Linux, from the repository's root:
 //
 //	go build -o bin/rollcall ./cmd/rollcall && go run ./bench [flags] [CASE...]
 //
@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -22,8 +23,9 @@ import (
 type bench struct {
 	binary  string
 	runs    int
+	limit   time.Duration
 	sweep   int
-	days    int64
+	strikes int
 	scratch string
 	seed    int64
 }
@@ -34,32 +36,30 @@ type measurement struct {
 }
 
 func measurements() []measurement {
-	all := []measurement{
-		{"halvard", func(b *bench, ctx context.Context) error { return b.waits(ctx, "halvard", halvard) }},
+	all := []measurement{waitsOf("halvard", halvard)}
+	cases, _ := os.ReadDir(casesFolder) // Outside the repository's root, every measurement says what is missing.
+	for _, c := range cases {
+		all = append(all, waitsOf(c.Name(), inFolder(casesFolder+"/"+c.Name())))
+	}
+	return append(all, []measurement{
 		{"two-cores", (*bench).twoCores},
-		{"plain", (*bench).plain},
 		{"twenty-million", (*bench).twentyMillion},
+		{"crowd", (*bench).crowd},
 		{"faults", (*bench).faults},
 		{"amend", (*bench).amend},
 		{"readers", (*bench).readers},
 		{"inventory", (*bench).inventory},
 		{"sweep", (*bench).sweepRate},
-	}
-	cases, _ := os.ReadDir(casesFolder) // Outside the repository's root, every measurement says what is missing.
-	for _, c := range cases {
-		all = append(all, measurement{c.Name(), func(b *bench, ctx context.Context) error {
-			return b.waits(ctx, c.Name(), inFolder(casesFolder+"/"+c.Name()))
-		}})
-	}
-	return all
+	}...)
 }
 
 func main() {
 	b := bench{seed: time.Now().UnixMilli()}
 	flag.StringVar(&b.binary, "binary", "bin/rollcall", "the binary to measure")
 	flag.IntVar(&b.runs, "runs", 3, "runs of each case")
+	flag.DurationVar(&b.limit, "limit", 5*time.Minute, "give up on a wait after this long, and go on")
 	flag.IntVar(&b.sweep, "sweep", 1000, "rehearsals in the sweep, a multiple of 10")
-	flag.Int64Var(&b.days, "days", 10, "days of the plan that the plain scheduler runs")
+	flag.IntVar(&b.strikes, "strikes", 8, "moments at which each fault strikes")
 	flag.Parse()
 	if err := b.measure(flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "bench:", err)
@@ -67,54 +67,48 @@ func main() {
 	}
 }
 
+// measure goes on after a case that fails, since the others may have taken long to reach.
 func (b *bench) measure(names []string) (err error) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	if b.runs < 1 || b.strikes < 1 || b.sweep < sweepDates || b.sweep%sweepDates != 0 {
+		return fmt.Errorf("-runs and -strikes must be positive, and -sweep a multiple of %d", sweepDates)
+	}
+	chosen, err := choose(names)
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if b.scratch, err = os.MkdirTemp("", "rollcall-bench"); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(b.scratch)) }()
+	for _, m := range chosen {
+		switch failure := m.run(b, ctx); {
+		case ctx.Err() != nil:
+			return errors.Join(ctx.Err(), os.RemoveAll(b.scratch))
+		case errors.Is(failure, errOverLimit):
+			b.show(m.name, []time.Duration{overLimit})
+		case failure != nil:
+			err = errors.Join(err, fmt.Errorf("%s: %w", m.name, failure))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(b.scratch))
+}
 
+func choose(names []string) (chosen []measurement, _ error) {
 	all := measurements()
+	if len(names) == 0 {
+		return all, nil
+	}
 	var known []string
 	for _, m := range all {
 		known = append(known, m.name)
 	}
-	if len(names) == 0 {
-		names = known
-	}
 	for _, name := range names {
 		i := slices.Index(known, name)
 		if i < 0 {
-			return fmt.Errorf("no case %q; there are %s", name, strings.Join(known, ", "))
+			return nil, fmt.Errorf("no case %q; there are %s", name, strings.Join(known, ", "))
 		}
-		if err := all[i].run(b, ctx); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
+		chosen = append(chosen, all[i])
 	}
-	return nil
-}
-
-// repeat times something once for each run.
-func (b *bench) repeat(once func() (time.Duration, error)) (times []time.Duration, _ error) {
-	for range b.runs {
-		took, err := once()
-		if err != nil {
-			return nil, err
-		}
-		times = append(times, took)
-	}
-	return times, nil
-}
-
-func show(what string, times []time.Duration, notes ...string) {
-	var figures []string
-	for _, took := range times {
-		figures = append(figures, fmt.Sprintf("%.2f s", took.Seconds()))
-	}
-	fmt.Printf("%-30s %s\n", what, strings.Join(append(figures, notes...), ", "))
-}
-
-func median(times []time.Duration) time.Duration {
-	return slices.Sorted(slices.Values(times))[len(times)/2]
+	return chosen, nil
 }

@@ -16,67 +16,79 @@ import (
 
 // readers times whole commands, process start included, from 20 operators at once.
 func (b *bench) readers(ctx context.Context) error {
-	const operators, each = 20, 25
 	groups := []string{"enterprise", "home-router", "container", "appliance", "set-top-box"}
-	return b.withCluster(ctx, usualWorkers, func(t *target) error {
-		args, name := t.rehearsal(halvard)
-		if _, err := t.timed(ctx, args...); err != nil {
-			return err
-		}
-		for _, command := range []string{"explain", "report"} {
-			times := make([]time.Duration, operators*each)
-			var group errgroup.Group
-			group.SetLimit(operators)
-			for i := range times {
-				args := []string{command, name}
-				if command == "explain" {
-					args = append(args, fmt.Sprint(groups[i%len(groups)], "-", 1+i*211))
-				}
-				group.Go(func() (err error) { times[i], err = t.timed(ctx, args...); return err })
-			}
-			if err := group.Wait(); err != nil {
+	return b.withCluster(ctx, usualSize, func(c *cluster) error {
+		for range b.runs {
+			r := b.newRehearsal(halvard)
+			if _, err := c.timed(ctx, r.args()...); err != nil {
 				return err
 			}
-			slices.Sort(times)
-			show(command+", 20 readers", nil, fmt.Sprintf("median %d ms, 99th percentile %d ms, worst %d ms",
-				median(times).Milliseconds(), times[len(times)*99/100].Milliseconds(), slices.Max(times).Milliseconds()))
+			explain := func(i int) []string {
+				return []string{"explain", r.name, fmt.Sprint(groups[i%len(groups)], "-", 1+i*151)}
+			}
+			report := func(int) []string { return []string{"report", r.name} }
+			if err := errors.Join(c.showReads(ctx, explain), c.showReads(ctx, report)); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
 }
 
-// inventory times 2 million rows of which no two are alike: saving them, rehearsing them, and exporting a phase.
+func (c *cluster) showReads(ctx context.Context, command func(i int) []string) error {
+	const operators, each = 20, 25
+	times := make([]time.Duration, operators*each)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(operators)
+	for i := range times {
+		group.Go(func() (err error) { times[i], err = c.timed(ctx, command(i)...); return err })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	slices.Sort(times)
+	c.show(command(0)[0], nil, fmt.Sprintf("median %d ms, 99th percentile %d ms, worst %d ms",
+		median(times).Milliseconds(), times[len(times)*99/100].Milliseconds(), slices.Max(times).Milliseconds()))
+	return nil
+}
+
+// inventory times 2 million rows of which no two are alike: saving them, exporting a phase, and rehearsing them.
 func (b *bench) inventory(ctx context.Context) error {
 	in := inputs{halvard.plan, filepath.Join(b.scratch, "inventory.csv")}
-	return b.withCluster(ctx, usualWorkers, func(t *target) error {
-		small, name := t.rehearsal(inputs{halvard.plan, "examples/textbook/population.yaml"})
-		if _, err := t.timed(ctx, small...); err != nil {
+	return b.withCluster(ctx, usualSize, func(c *cluster) error {
+		r := b.newRehearsal(inputs{halvard.plan, "examples/textbook/population.yaml"})
+		if _, err := c.timed(ctx, r.args()...); err != nil {
 			return err
 		}
-		imports, err := t.repeat(func() (time.Duration, error) {
-			if err := writeInventory(in.population, uint64(b.seed)); err != nil {
-				return 0, err
-			}
-			b.seed++
-			took, err := t.timed(ctx, "amend", name, "--population", in.population, "--no-wait")
-			_, waitErr := t.timed(ctx, "step", name, "destroy") // Repeating the last step waits for its report.
-			return took, errors.Join(err, waitErr)
-		})
+		imports, err := b.repeat(func() (time.Duration, error) { return c.importInto(ctx, r.name, in.population) })
 		if err != nil {
 			return err
 		}
-		show("importing an inventory", imports)
-		rehearsals, err := t.rehearsals(ctx, in)
-		show("reading and rehearsing it", rehearsals)
+		b.show("importing an inventory", imports)
 		for _, format := range []string{"csv", "jsonl", "parquet"} {
-			exports, exportErr := t.repeat(func() (time.Duration, error) {
-				return t.timed(ctx, "verdicts", name, "--phase", "switch", "--format", format, "--output", filepath.Join(b.scratch, "export"))
+			exports, err := b.repeat(func() (time.Duration, error) {
+				return c.timed(ctx, "verdicts", r.name, "--phase", "switch", "--format", format, "--output", filepath.Join(b.scratch, "export"))
 			})
-			show("exporting a phase as "+format, exports)
-			err = errors.Join(err, exportErr)
+			if err != nil {
+				return err
+			}
+			b.show("exporting a phase as "+format, exports)
 		}
-		return err
+		return c.showWaits(ctx, "reading and rehearsing it", in)
 	})
+}
+
+// importInto times the saving of a new inventory, and returns once the run's reports are of that inventory.
+func (c *cluster) importInto(ctx context.Context, run, file string) (time.Duration, error) {
+	c.seed++
+	if err := writeInventory(file, uint64(c.seed)); err != nil {
+		return 0, err
+	}
+	took, err := c.timed(ctx, "amend", run, "--population", file, "--no-wait")
+	if err == nil {
+		_, err = c.timed(ctx, "step", run, "destroy") // Repeating the last step waits for its report.
+	}
+	return took, err
 }
 
 func writeInventory(path string, seed uint64) error {

@@ -2,27 +2,39 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"os/exec"
 	"path/filepath"
-	"strings"
+	"slices"
 	"syscall"
 	"time"
 )
 
-const usualWorkers = 8
+func waitsOf(name string, in inputs) measurement {
+	return measurement{name, func(b *bench, ctx context.Context) error { return b.waits(ctx, name, in) }}
+}
 
 func (b *bench) waits(ctx context.Context, name string, in inputs) error {
-	return b.withCluster(ctx, usualWorkers, func(t *target) error {
-		times, err := t.rehearsals(ctx, in)
-		if err != nil {
-			return err
-		}
-		memory, err := t.memory(ctx)
-		show(name, times, memory)
+	return b.withCluster(ctx, usualSize, func(c *cluster) error { return c.showWaits(ctx, name, in) })
+}
+
+func (c *cluster) showWaits(ctx context.Context, name string, in inputs) error {
+	before, err := c.usage(ctx)
+	if err != nil {
 		return err
-	})
+	}
+	times, err := c.rehearsals(ctx, in)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(times, overLimit) { // What it used went with the cluster.
+		c.show(name, times)
+		return nil
+	}
+	used, err := c.usage(ctx)
+	c.show(name, times, used.memory(), fmt.Sprintf("%.0f core-seconds each", (used.busy-before.busy).Seconds()/float64(c.runs)))
+	return err
 }
 
 // twentyMillion multiplies every count and capacity by ten.
@@ -35,72 +47,64 @@ func (b *bench) twentyMillion(ctx context.Context) error {
 	return b.waits(ctx, "twenty-million", inputs{planFile, populationFile})
 }
 
+func (b *bench) embedded(r rehearsal) []string {
+	return r.args("--data", filepath.Join(b.scratch, "embedded"))
+}
+
 func (b *bench) twoCores(ctx context.Context) error {
-	var peak int64
+	var most usage
 	times, err := b.repeat(func() (time.Duration, error) {
-		args, _ := b.rehearsal(halvard)
-		cmd := exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", "0,1", b.binary, "--data", filepath.Join(b.scratch, "embedded")}, args...)...)
-		began := time.Now()
-		if err := cmd.Run(); err != nil {
+		args := append([]string{"--cpu-list", "0,1", b.binary}, b.embedded(b.newRehearsal(halvard))...)
+		done, err := execute(ctx, b.limit, "taskset", args...)
+		if err != nil {
 			return 0, err
 		}
-		if usage, ok := cmd.ProcessState.SysUsage().(*syscall.Rusage); ok {
-			peak = max(peak, usage.Maxrss)
+		if used, ok := done.ProcessState.SysUsage().(*syscall.Rusage); ok {
+			most.kilobytes = max(most.kilobytes, used.Maxrss)
 		}
-		return time.Since(began), nil
+		return done.took, nil
 	})
-	show("two-cores, embedded", times, gibibytes(peak))
+	if err == nil {
+		b.show("two-cores", times, most.memory())
+	}
 	return err
 }
 
-// amend moves revoke by a day in a run that has saved the step before, and asks for the rest.
-func (b *bench) amend(ctx context.Context) error {
-	moved, err := b.rewrite(halvard.plan, `2028-10-10T`, "2028-10-11T")
-	if err != nil {
-		return err
-	}
-	return b.withCluster(ctx, usualWorkers, func(t *target) error {
-		times, err := t.repeat(func() (time.Duration, error) {
-			args, name := t.rehearsal(halvard)
-			if _, err := t.timed(ctx, append(args, "--through", "review")...); err != nil {
-				return 0, err
-			}
-			amending, amendErr := t.timed(ctx, "amend", name, moved)
-			args[1] = moved
-			finishing, err := t.timed(ctx, args...)
-			return amending + finishing, errors.Join(amendErr, err)
+// crowd gives the example to 1,000 worker processes, and checks the last run's digests against embedded mode.
+func (b *bench) crowd(ctx context.Context) error {
+	var last rehearsal
+	var crowded finished
+	err := b.withCluster(ctx, size{coordinators: 10, workers: 1000}, func(c *cluster) error {
+		times, err := b.repeat(func() (time.Duration, error) {
+			var err error
+			last = b.newRehearsal(halvard)
+			crowded, err = c.command(ctx, b.limit, last.args()...)
+			return crowded.took, err
 		})
-		show("moving revoke", times)
-		return err
-	})
-}
-
-// sweepRate runs ten switch dates with many seeds, and rehearses in the foreground meanwhile.
-func (b *bench) sweepRate(ctx context.Context) error {
-	return b.withCluster(ctx, usualWorkers, func(t *target) error {
-		alone, err := t.rehearsals(ctx, halvard)
 		if err != nil {
 			return err
 		}
-		var took time.Duration
-		ended := make(chan error, 1)
-		go func() {
-			var err error
-			took, err = t.timed(ctx, "sweep", halvard.plan, "--population", halvard.population, "--json",
-				"--at", "switch=-90d..+0d/10d", "--seeds", fmt.Sprint("1..", b.sweep/10))
-			ended <- err
-		}()
-		time.Sleep(2 * median(alone))
-		meanwhile, err := t.rehearsals(ctx, halvard)
-		if err := errors.Join(err, <-ended); err != nil {
-			return err
-		}
-		memory, err := t.memory(ctx)
-		disk, diskErr := exec.CommandContext(ctx, "du", "-sh", b.scratch).Output()
-		size, _, _ := strings.Cut(string(disk), "\t")
-		show(fmt.Sprint("sweep of ", b.sweep), []time.Duration{took}, fmt.Sprintf("%.0f an hour", float64(b.sweep)/took.Hours()), memory, "disk "+size)
-		show("  a rehearsal alone", alone)
-		show("  a rehearsal meanwhile", meanwhile)
-		return errors.Join(err, diskErr)
+		used, err := c.usage(ctx)
+		b.show("crowd", times, used.memory())
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	alone, err := execute(ctx, b.limit, b.binary, b.embedded(last)...)
+	if err != nil {
+		return err
+	}
+	return sameDigests(crowded.output, alone.output)
+}
+
+func sameDigests(report, other []byte) error {
+	var a, b struct{ Phases []struct{ Digest string } }
+	if err := errors.Join(json.Unmarshal(report, &a), json.Unmarshal(other, &b)); err != nil {
+		return err
+	}
+	if len(a.Phases) == 0 || a.Phases[0].Digest == "" || !slices.Equal(a.Phases, b.Phases) {
+		return fmt.Errorf("the digests are %v, and embedded %v", a.Phases, b.Phases)
+	}
+	return nil
 }
