@@ -54,6 +54,8 @@ func (f *stepFindings) expect(moment model.Moment, attempts int64) {
 type troupe struct {
 	network *watch
 	members []member
+	// earliest is the first member's moment, and nextShaken the first shaken one's. Until then a step passes the troupe by.
+	earliest, nextShaken model.Moment
 }
 
 type member struct {
@@ -61,6 +63,9 @@ type member struct {
 	// shaken is set while overload has it off its course, and moved if that ever happened.
 	shaken, moved bool
 	hasTCP        bool
+	// only is its attempt at that moment, if alone is set. It saves touching the waiter.
+	alone bool
+	only  model.Attempt
 }
 
 func (j *Job) step(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
@@ -101,11 +106,25 @@ func (s *stepper) take(position int) error {
 	}
 	t := kept.troupe
 	t.network.open, t.network.settled = open, s.settled
+	if t.earliest > open && !s.orders.Step.Forecast {
+		if t.nextShaken != model.Never {
+			s.found.noteShaken(t.nextShaken)
+		}
+		return nil
+	}
+	t.earliest, t.nextShaken = model.Never, model.Never
 	for i := range t.members {
 		m := &t.members[i]
 		if m.due < open {
 			m.due, m.shaken = t.network.resume(m.waiter), m.Shaken()
 			m.moved = m.moved || m.shaken
+			s.attempts = m.Attempts(s.attempts[:0])
+			if m.alone = len(s.attempts) == 1; m.alone {
+				m.only = s.attempts[0]
+			}
+		}
+		if t.earliest = min(t.earliest, m.due); m.shaken {
+			t.nextShaken = min(t.nextShaken, m.due)
 		}
 		if m.due == open || m.moved && m.due != model.Never {
 			s.report(m)
@@ -136,7 +155,9 @@ func (s *stepper) enlist(index int, kept *shardMemo) error {
 func (s *stepper) report(m *member) {
 	switch {
 	case m.due == s.orders.Step.Open:
-		s.attempts = m.Attempts(s.attempts[:0])
+		if s.attempts = append(s.attempts[:0], m.only); !m.alone {
+			s.attempts = m.Attempts(s.attempts[:0])
+		}
 		for _, attempt := range s.attempts {
 			s.found.Draws[attempt.Lane] = append(s.found.Draws[attempt.Lane], attempt.Draw)
 		}
