@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/load"
 )
 
 // Options says how a worker computes. None of it changes a result.
@@ -49,8 +51,17 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 	default:
 		found, err = j.step(ctx, o, memo, positions, options)
 	}
+	j.layoutOf(o.Pass).Allow(found.Reading, float64(positions.To-positions.From)/float64(o.Units))
 	found.Covered = []Range{positions}
 	return &Result{found}, err
+}
+
+// layoutOf returns the layout by which a round's reading will be read.
+func (j *Job) layoutOf(pass *passOrders) *load.Layout {
+	if pass != nil && pass.Sample {
+		return j.layout.Sampled(sampleOneIn)
+	}
+	return j.layout
 }
 
 // thread is one goroutine's part in a task.

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"iter"
 	"slices"
 
 	"halvard.example/rollcall/internal/root"
@@ -38,31 +39,57 @@ func bound(rows []row, columns int, t Track) {
 	}
 }
 
-// suspects returns the times in which some second may be above the lane's threshold, and the highest bound.
-func (l *Layout) suspects(lane laneLayout, bounds Rows) (spans []root.Span, highest int64) {
-	running, fullest := map[int64][]int32{}, map[int64]int64{}
-	singles, keys := make([]int32, lane.columns), bounds.inOrder()
-	var periodic int64
-	for window := range int32(l.windows() - 1) {
-		clear(singles)
-		for ; len(keys) > 0 && keys[0].Stretch == window; keys = keys[1:] {
-			period := keys[0].Period
-			if period == 0 {
-				addPacked(singles, bounds[keys[0]])
-				continue
+// window is the columns of one window.
+type window struct {
+	index   int32
+	singles []int32
+	// running holds the columns of each period, and fullest the most in any of them.
+	running map[int64][]int32
+	fullest map[int64]int32
+	// changed names the rows that the window has.
+	changed []RowKey
+}
+
+// windows unpacks one window after another into the same place.
+func (r *LaneReading) windows() iter.Seq[*window] {
+	return func(yield func(*window) bool) {
+		w := &window{singles: make([]int32, r.Columns), running: map[int64][]int32{}, fullest: map[int64]int32{}}
+		for keys := r.Bounds.inOrder(); int(w.index) < len(r.Levels); w.index++ {
+			clear(w.singles)
+			for w.changed = w.changed[:0]; len(keys) > 0 && keys[0].Stretch == w.index; keys = keys[1:] {
+				w.add(keys[0], r.Bounds[keys[0]])
 			}
-			if running[period] == nil {
-				running[period] = make([]int32, lane.columns)
+			if !yield(w) {
+				return
 			}
-			addPacked(running[period], bounds[keys[0]])
-			periodic -= fullest[period]
-			fullest[period] = lane.signal(slices.Max(running[period]))
-			periodic += fullest[period]
 		}
-		width := int64(1 << windowBits / lane.columns)
-		for column, attempts := range singles {
-			from := int64(window)<<windowBits + int64(column)*width
-			if bound := periodic + lane.signal(attempts); bound > lane.threshold && from < l.world.End {
+	}
+}
+
+func (w *window) add(key RowKey, parts [][]byte) {
+	w.changed = append(w.changed, key)
+	if key.Period == 0 {
+		addPacked(w.singles, parts)
+		return
+	}
+	if w.running[key.Period] == nil {
+		w.running[key.Period] = make([]int32, len(w.singles))
+	}
+	addPacked(w.running[key.Period], parts)
+	w.fullest[key.Period] = slices.Max(w.running[key.Period])
+}
+
+// suspects returns the times in which some second may be above the lane's threshold, and the highest bound.
+func (l *Layout) suspects(lane laneLayout, r *LaneReading) (spans []root.Span, highest int64) {
+	for w := range r.windows() {
+		throughout := lane.signal(int32(r.Levels[w.index]))
+		for _, fullest := range w.fullest {
+			throughout += lane.signal(fullest)
+		}
+		width := int64(1 << windowBits / len(w.singles))
+		for column, attempts := range w.singles {
+			from := int64(w.index)<<windowBits + int64(column)*width
+			if bound := throughout + lane.signal(attempts); bound > lane.threshold && from < l.world.End {
 				spans, highest = Extend(spans, root.Span{From: from, To: min(from+width, l.world.End)}), max(highest, bound)
 			}
 		}

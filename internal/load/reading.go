@@ -15,7 +15,12 @@ type Reading []LaneReading
 // LaneReading is one lane of a Reading.
 type LaneReading struct {
 	Bounds, Census Rows
-	Daily          []int64
+	// Columns is the length of a row of Bounds.
+	Columns int
+	// Levels holds each window's bound on the attempts that are no longer in Bounds, and Allowance the most that it may be.
+	Levels    []int64
+	Allowance float64
+	Daily     []int64
 	// Background holds packed parts, like a row.
 	Background [][]byte
 }
@@ -26,6 +31,8 @@ func (r Reading) Merge(other Reading) {
 		r[lane].Bounds = r[lane].Bounds.with(other[lane].Bounds)
 		r[lane].Census = r[lane].Census.with(other[lane].Census)
 		r[lane].Background = append(r[lane].Background, other[lane].Background...)
+		r[lane].Allowance += other[lane].Allowance
+		addEach(r[lane].Levels, other[lane].Levels)
 		addEach(r[lane].Daily, other[lane].Daily)
 	}
 }
@@ -33,7 +40,8 @@ func (r Reading) Merge(other Reading) {
 // Compact makes a merged reading smaller, to send it on.
 func (r Reading) Compact() {
 	r.eachLane(func(lane model.Lane) {
-		r[lane].Bounds.compact(mostColumns)
+		r[lane].level()
+		r[lane].Bounds.compact(r[lane].Columns)
 		r[lane].Census.compact(1 << pageBits)
 		if parts := r[lane].Background; len(parts) > manyParts {
 			sum := NewBackground(plan.MaxLength)
@@ -50,7 +58,7 @@ func (r Reading) eachLane(do func(model.Lane)) {
 // Suspects returns the times that the bounds cannot clear, and whether a lane may be over its capacity in them.
 func (l *Layout) Suspects(r Reading) (spans Spans, mayOverload bool) {
 	spans, highest := make(Spans, len(r)), make([]int64, len(r))
-	r.eachLane(func(lane model.Lane) { spans[lane], highest[lane] = l.suspects(l.lanes[lane], r[lane].Bounds) })
+	r.eachLane(func(lane model.Lane) { spans[lane], highest[lane] = l.suspects(l.lanes[lane], &r[lane]) })
 	for lane := range model.Lane(len(r)) {
 		mayOverload = mayOverload || highest[lane] > l.world.Capacity(lane)
 	}

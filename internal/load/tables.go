@@ -106,6 +106,7 @@ func (t *Tables) Reading() Reading {
 	r.eachLane(func(lane model.Lane) {
 		r[lane] = LaneReading{Bounds: Rows{}, Census: Rows{}, Daily: t.lanes[lane].daily}
 		if t.survey.Bounds {
+			r[lane].Columns, r[lane].Levels = t.layout.lanes[lane].columns, make([]int64, t.layout.windows()-1)
 			r[lane].Background = [][]byte{packDense(t.lanes[lane].background)}
 		}
 		for period, table := range t.lanes[lane].byPeriod {
