@@ -44,7 +44,7 @@ func TestStateTableOfRFC5011(t *testing.T) {
 	}{
 		{"NewKey", []sighting{{0, signedByA}}, States{Trusted: a, Pending: b}},
 		{"an unverified set adds nothing", []sighting{{0, onlyA}, {1, signedByB}}, States{Trusted: a}},
-		{"the hold-down is 30 days", []sighting{{0, signedByA}, {29, signedByA}}, States{Trusted: a, Pending: b, seenTwice: b}},
+		{"the hold-down is 30 days", []sighting{{0, signedByA}, {29, signedByA}}, States{Trusted: a, Pending: b}},
 		{"AddTime", learned, States{Trusted: a | b}},
 		{"AddTime needs a verified set", []sighting{{0, signedByA}, {30, signedByB}}, States{Trusted: a, Pending: b}},
 		{"KeyRem of a pending key", []sighting{{0, signedByA}, {1, onlyA}, {30, signedByA}}, States{Trusted: a, Pending: b}},
@@ -91,7 +91,7 @@ func TestASetThatChangedNothingChangesNothingBeforeTheDeadline(t *testing.T) {
 			set := root.KeySet{Published: someKeys()}
 			set.Revoked = someKeys() &^ set.Published
 			set.Signers = someKeys()&set.Published | set.Revoked
-			if s.Observe(&set, true, now) {
+			if s.Observe(&set, true, now) && !s.Settled(&set, true, now) {
 				continue
 			}
 			if repeat := *s; repeat.Observe(&set, true, min(s.NextDeadline(now)-1, now+500*day)) {

@@ -29,6 +29,12 @@ func (s *Store) Observe(set *root.KeySet, timely bool, now int64) (changed bool)
 	return s.States != before
 }
 
+// Settled reports whether observing the set once more would leave the store as it is.
+func (s *Store) Settled(set *root.KeySet, timely bool, now int64) bool {
+	again := *s
+	return !again.Observe(set, timely, now) && again == *s
+}
+
 // DropRevoked is all that a fetched key set can do to static anchors.
 func (s *Store) DropRevoked(set *root.KeySet) (changed bool) {
 	dropped := s.Trusted & set.Revoked & set.Signers
@@ -85,7 +91,9 @@ func (s *Store) learn(set *root.KeySet, now int64) {
 	} else {
 		s.forgetPending(absent)
 	}
-	s.seenTwice |= s.Pending & published
+	if s.profile.NeedsTwoSightings {
+		s.seenTwice |= s.Pending & published
+	}
 	s.promote(s.Pending&published, now)
 	if added := published &^ (s.stored() | s.Pending | s.Revoked); added != 0 {
 		s.startHoldDown(added, set.Signers&s.Trusted, set.TTL, now)

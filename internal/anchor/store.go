@@ -2,7 +2,7 @@
 //
 // The schedulers skip over fetches that change nothing, and rely on two promises:
 //
-//   - If Observe reports no change, observing the same keys and signers again
+//   - If Observe reports no change, or the store is Settled, observing the same keys and signers again
 //     reports none either, at any time before NextDeadline.
 //   - All that such an observation may still do is restart a pending or revoked key's
 //     hold-down, and only if TimersMove. So at most the last of a series needs to be made.
@@ -38,7 +38,7 @@ type States struct {
 	Missing root.Keys
 	Pending root.Keys
 	Revoked root.Keys
-	// seenTwice holds the pending keys with more than one sighting.
+	// seenTwice holds the pending keys with more than one sighting, if the program needs two.
 	seenTwice root.Keys
 	// digests holds the configured DS anchors until the first verified set.
 	digests root.Keys

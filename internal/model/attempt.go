@@ -92,14 +92,37 @@ func (r *Resolver) count(a *asker, background bool, began, period, fetches int64
 	if r.env.Meter == nil || fetches == 0 {
 		return
 	}
+	if a.reached == truncatedAtOnce && (began != a.began || fetches > 1) {
+		r.meter(background, LaneOf(int(r.home), root.UDP), began, period, fetches)
+		r.countTruncated(background, began, period, fetches)
+		return
+	}
 	for reached := a.reached; reached != 0; reached &= reached - 1 {
 		bit := bits.TrailingZeros64(reached)
 		try := uint8(bit / 2)
-		lane := LaneOf(r.site(try), root.Transport(bit%2))
-		if first := began + int64(try)*r.profile.TryGap; background {
-			r.env.Meter.AddBackground(lane, first, period, fetches)
-		} else {
-			r.env.Meter.Add(lane, first, period, fetches)
+		r.meter(background, LaneOf(r.site(try), root.Transport(bit%2)), began+int64(try)*r.profile.TryGap, period, fetches)
+	}
+}
+
+// countTruncated counts the TCP attempts of a series of fetches, in which the size of the set may change.
+func (r *Resolver) countTruncated(background bool, first, period, fetches int64) {
+	for fetches > 0 {
+		truncated, until := r.truncates(first)
+		alike := fetches
+		if first+(fetches-1)*period >= until {
+			alike = (until-first-1)/period + 1
 		}
+		if truncated {
+			r.meter(background, LaneOf(int(r.home), root.TCP), first, period, alike)
+		}
+		first, fetches = first+alike*period, fetches-alike
+	}
+}
+
+func (r *Resolver) meter(background bool, lane Lane, first, period, attempts int64) {
+	if background {
+		r.env.Meter.AddBackground(lane, first, period, attempts)
+	} else {
+		r.env.Meter.Add(lane, first, period, attempts)
 	}
 }

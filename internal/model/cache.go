@@ -77,8 +77,9 @@ func (r *Resolver) validate(a *asker, now int64, got *reply) verdict.Cause {
 	}
 	set := &w.Sets[got.set]
 	timely := r.clock.punctual || r.clock.timely(set, now)
-	if a.learned = r.observe(a, set, timely, now); a.learned {
+	if r.observe(a, set, timely, now) {
 		r.unsettleOthers(a)
+		a.learned = r.automatic && (r.life.frozen != nil || !r.store.Settled(set, timely, r.clock.elapsed(a.began)))
 	}
 	switch {
 	case r.store.Off:

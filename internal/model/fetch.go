@@ -36,13 +36,17 @@ type asker struct {
 	overTCP       bool
 	// background is set if the fetch under way, or the next, is background load (see Pressure).
 	background bool
-	// learned is set if the fetch changed the anchors.
+	// learned is set if the fetch changed the anchors, and a repeat of it would change them further.
 	learned bool
 	trouble verdict.Cause
 }
 
-// everyTCP holds the bits of reached that stand for TCP.
-const everyTCP = 0xaaaa_aaaa_aaaa_aaaa
+const (
+	// everyTCP holds the bits of reached that stand for TCP.
+	everyTCP = 0xaaaa_aaaa_aaaa_aaaa
+	// truncatedAtOnce is the reached of a fetch whose first try went on over TCP, and was its only one.
+	truncatedAtOnce = 0b11
+)
 
 // reply is the end of a fetch.
 type reply struct {
@@ -80,47 +84,65 @@ func (r *Resolver) ask(a *asker, moment Moment) {
 }
 
 func (r *Resolver) askRoot(a *asker, moment Moment, got *reply) {
-	w, now, lane := r.env.World, moment.Second(), r.lane(a)
-	obstacle, until := r.obstacle(a, lane, now)
-	a.calm = min(a.calm, until)
-	if obstacle != verdict.NoCause {
-		a.hit(obstacle)
+	w, lane := r.env.World, r.lane(a)
+	served := r.isServed(a, lane, moment)
+	if r.waiting || !served && !a.overTCP {
 		return
 	}
-	admission := r.admit(a, lane, moment)
-	if admission == Undecided {
-		r.waiting = true
-		return
-	}
-	a.reached |= 1 << (2*a.try + uint8(lane.Transport()))
-	if admission == Dropped {
-		a.hit(verdict.Overload)
-		return
-	}
-
 	delay := w.Sites[lane.Site()].Propagation
-	set := w.setAt(now - delay)
-	switch {
-	case !r.clock.punctual:
-		a.calm = min(a.calm, w.replacedAt(set)+delay)
-	case r.env.History != nil: // its clients may have other buffers
-		a.calm = min(a.calm, w.era(set).To+delay)
-	default:
-		a.calm = min(a.calm, w.alikeUntil(set, r.behaviour.EDNS)+delay)
+	set := w.setAt(moment.Second() - delay)
+	a.calm = min(a.calm, r.sameAnswerUntil(a, set, served)+delay)
+	if !served {
+		return
 	}
 	switch r.carry(a, w.Sets[set].Bytes, r.behaviour.EDNS) {
 	case delivered:
 		*got = reply{set: set, site: uint8(lane.Site()), expires: root.Never}
 	case truncated:
-		a.due = At(now, StageTCP)
+		a.due = At(moment.Second(), StageTCP)
 	case undelivered:
 	}
 }
 
+// isServed makes an attempt, and reports whether the root answers it.
+func (r *Resolver) isServed(a *asker, lane Lane, moment Moment) bool {
+	obstacle, until := r.obstacle(a, lane, moment.Second())
+	a.calm = min(a.calm, until)
+	if obstacle != verdict.NoCause {
+		a.hit(obstacle)
+		return false
+	}
+	admission := r.admit(a, lane, moment)
+	if admission == Undecided {
+		r.waiting = true
+		return false
+	}
+	a.reached |= 1 << (2*a.try + uint8(lane.Transport()))
+	if admission == Dropped {
+		a.hit(verdict.Overload)
+	}
+	return admission == Served
+}
+
+// sameAnswerUntil returns when the signer makes the first set with which an attempt could go differently.
+func (r *Resolver) sameAnswerUntil(a *asker, set int32, served bool) int64 {
+	w := r.env.World
+	switch {
+	case !r.clock.punctual:
+		return w.replacedAt(set)
+	case r.env.History != nil: // its clients may have other buffers
+		return w.era(set).To
+	case served && a.try == 0 && w.Sets[set].Bytes > r.behaviour.EDNS && r.takesAnySize():
+		// This fetch tries both transports, so it shows that a smaller or larger set would get through too.
+		return w.era(set).keysUntil
+	}
+	return w.alikeUntil(set, r.behaviour.EDNS)
+}
+
 func (r *Resolver) askUpstream(a *asker, now int64, got *reply) {
 	offer := r.env.Upstream.Offer(now)
-	if b := r.behaviour; b.TCP && (b.Fragments || b.EDNS <= root.UnfragmentedBytes) && r.env.History == nil {
-		a.calm = min(a.calm, offer.KeysUntil) // a response of any size gets through at once
+	if r.takesAnySize() && r.env.History == nil {
+		a.calm = min(a.calm, offer.KeysUntil)
 	} else {
 		a.calm = min(a.calm, offer.Until)
 	}

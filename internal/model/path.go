@@ -40,6 +40,20 @@ func (r *Resolver) carry(a *asker, bytes, buffer int) delivery {
 	return delivered
 }
 
+// takesAnySize reports whether a response of any size gets through in the second in which it is asked for.
+func (r *Resolver) takesAnySize() bool {
+	b := r.behaviour
+	return b.TCP && (b.Fragments || b.EDNS <= root.UnfragmentedBytes)
+}
+
+// truncates reports whether the home site's answer is too large for the resolver's buffer, and until when that stays so.
+func (r *Resolver) truncates(now int64) (truncated bool, until int64) {
+	w := r.env.World
+	delay := w.Sites[r.home].Propagation
+	set := w.setAt(now - delay)
+	return w.Sets[set].Bytes > r.behaviour.EDNS, w.alikeUntil(set, r.behaviour.EDNS) + delay
+}
+
 func (r *Resolver) pickSites() {
 	w, key := r.env.World, r.key.For(purposeSite)
 	home := r.behaviour.Site
