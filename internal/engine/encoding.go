@@ -32,25 +32,33 @@ const (
 // MarshalBinary encodes the result.
 func (r *Result) MarshalBinary() ([]byte, error) {
 	f := &r.findings
-	if f.Step.Draws == nil {
+	if f.Step == nil {
 		f.Reading.Compact()
 		return encode([]byte{generalForm}, f)
 	}
-	numbers := []int64{int64(len(f.Covered)), int64(len(f.Step.Forecast)), int64(len(f.Step.Draws)), int64(f.Step.NextShaken), f.Step.Stirring}
+	step := f.Step
+	data := appendNumbers([]byte{stepForm}, int64(len(f.Covered)), int64(len(step.Served)), int64(len(step.Expected)), int64(len(step.Trees)), step.Until)
 	for _, covered := range f.Covered {
-		numbers = append(numbers, int64(covered.From), int64(covered.To))
+		data = appendNumbers(data, int64(covered.From), int64(covered.To))
 	}
-	for moment, attempts := range f.Step.Forecast {
-		numbers = append(numbers, int64(moment), attempts)
+	data = appendNumbers(appendNumbers(data, step.Served...), step.Dropped...)
+	for _, v := range step.Expected {
+		data = appendNumbers(data, int64(v.Second), int64(v.Lane))
 	}
-	data, err := binary.Append([]byte{stepForm}, binary.LittleEndian, numbers)
-	for _, draws := range f.Step.Draws {
-		data = binary.LittleEndian.AppendUint64(data, uint64(len(draws)))
-		for _, draw := range draws {
-			data = binary.LittleEndian.AppendUint32(data, draw)
-		}
+	data = slices.Grow(data, nodeBytes*len(step.Trees))
+	for _, n := range step.Trees {
+		data = append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(data, n.Draw), n.Cell), n.Served, n.Dropped)
 	}
-	return data, err
+	return data, nil
+}
+
+const nodeBytes = 8
+
+func appendNumbers(data []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		data = binary.AppendUvarint(data, uint64(n))
+	}
+	return data
 }
 
 var errDamagedResult = errors.New("damaged result")
@@ -63,47 +71,51 @@ func (r *Result) UnmarshalBinary(data []byte) error {
 	if data[0] == generalForm {
 		return decode(data[1:], &r.findings)
 	}
-	f, in := &r.findings, fixedReader{rest: data[1:]}
-	ranges, forecasts, lanes := in.count(), in.count(), in.count()
-	f.Step.NextShaken, f.Step.Stirring = model.Moment(in.number()), in.number()
+	f, in := &r.findings, numberReader{rest: data[1:]}
+	ranges, cells, visits, nodes := in.count(), in.count(), in.count(), in.count()
+	f.Step = &stepFindings{Until: in.number(), Trees: make(forest, nodes)}
 	for range ranges {
 		f.Covered = append(f.Covered, Range{int(in.number()), int(in.number())})
 	}
-	for range forecasts {
-		f.Step.expect(model.Moment(in.number()), in.number())
+	f.Step.Served, f.Step.Dropped = in.numbers(cells), in.numbers(cells)
+	for range visits {
+		f.Step.Expected = append(f.Step.Expected, visit{int32(in.number()), model.Lane(in.number())})
 	}
-	f.Step.Draws = make([][]uint32, lanes)
-	for lane := range f.Step.Draws {
-		draws := make([]uint32, in.count())
-		for i := range draws {
-			draws[i] = binary.LittleEndian.Uint32(in.take(4))
-		}
-		f.Step.Draws[lane] = draws
+	if in.damaged || int64(len(in.rest)) != nodeBytes*nodes {
+		return errDamagedResult
 	}
-	return in.err
+	for i := range f.Step.Trees {
+		n := in.rest[nodeBytes*i:]
+		f.Step.Trees[i] = node{binary.LittleEndian.Uint32(n), binary.LittleEndian.Uint16(n[4:]), n[6], n[7]}
+	}
+	return nil
 }
 
-// fixedReader reads little-endian numbers. Past the end it gives zeros, and sets err.
-type fixedReader struct {
-	rest []byte
-	err  error
+// numberReader reads what appendNumbers wrote. Past the end it gives zeros, and sets damaged.
+type numberReader struct {
+	rest    []byte
+	damaged bool
 }
 
-func (in *fixedReader) take(size int) (taken []byte) {
-	if len(in.rest) < size {
-		in.rest, in.err = make([]byte, size), errDamagedResult
+func (in *numberReader) number() int64 {
+	n, size := binary.Uvarint(in.rest)
+	in.rest, in.damaged = in.rest[max(size, 0):], in.damaged || size <= 0
+	return int64(n)
+}
+
+func (in *numberReader) numbers(count int64) []int64 {
+	numbers := make([]int64, count)
+	for i := range numbers {
+		numbers[i] = in.number()
 	}
-	taken, in.rest = in.rest[:size], in.rest[size:]
-	return taken
+	return numbers
 }
-
-func (in *fixedReader) number() int64 { return int64(binary.LittleEndian.Uint64(in.take(8))) }
 
 // count reads the number of things that follow, each of which takes a byte at least.
-func (in *fixedReader) count() int64 {
+func (in *numberReader) count() int64 {
 	n := in.number()
 	if n < 0 || n > int64(len(in.rest)) {
-		n, in.err = 0, errDamagedResult
+		n, in.damaged = 0, true
 	}
 	return n
 }

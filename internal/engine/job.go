@@ -36,6 +36,8 @@ type Job struct {
 	stride int
 	// large is the number of shards from which extra rounds are worth it to save work.
 	large int
+	// mostTrees is about how many trees a step may send to the leader.
+	mostTrees int64
 
 	memos  memos
 	replay replayCache
@@ -51,7 +53,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{plan: p, world: model.NewWorld(timeline), roster: roster, stride: strideFor(roster.Shards()), large: 8}
+	j := &Job{plan: p, world: model.NewWorld(timeline), roster: roster, stride: strideFor(roster.Shards()), large: 8, mostTrees: 1 << 17}
 	j.layout = load.NewLayout(j.world, roster.Len())
 	if j.keys, err = phaseKeys(p, timeline, m, seed); err != nil {
 		return nil, err

@@ -124,7 +124,7 @@ func (r *Rehearsal) Accept(result *Result) error {
 	case done.Pass != nil:
 		r.acceptPass(done.Pass, found)
 	case done.Step != nil:
-		r.acceptStep(done.Step, &found.Step)
+		r.acceptStep(done.Step, found.Step)
 	case done.RollCall:
 		r.acceptRollCall(found.Involved)
 	case done.Gather != nil:

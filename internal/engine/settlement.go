@@ -5,18 +5,9 @@ import (
 
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/root"
 )
-
-// Limits on moving in step. Past them, a gathering is quicker.
-const (
-	mostKnownMoments = 1000
-	mostSteps        = 12000
-	mostCutoffBytes  = 256 << 10
-)
-
-// shortLull is the longest wait for a shaken resolver that needs no forecast of the others.
-const shortLull = 30
 
 // patientSettlements is how many settlements may take short cuts. The later ones gather everything in one place.
 const patientSettlements = 4
@@ -26,17 +17,19 @@ const patientSettlements = 4
 type settlement struct {
 	*rationer
 	wrong []wrongSecond
-	// contested holds the moments at which a lane was overloaded under the old cut-offs.
-	contested []model.Moment
+	// contested holds the seconds in which a lane was overloaded under the old cut-offs.
+	contested []int64
 	steps     int
+	// deviations is how far the bands of the open window reach.
+	deviations int64
 }
 
 // settle orders the settlements that the wrong seconds call for. Starved lanes and storms are taken apart.
 func (r *Rehearsal) settle(wrong []wrongSecond) {
-	perLane := countByLane(wrong)
+	starved := starvedLanes(wrong)
 	var chronic, stormy []wrongSecond
 	for _, x := range wrong {
-		if perLane[x.lane] > mostKnownMoments || r.settlements >= patientSettlements {
+		if starved[x.lane] || r.settlements >= patientSettlements {
 			chronic = append(chronic, x)
 		} else {
 			stormy = append(stormy, x)
@@ -46,12 +39,23 @@ func (r *Rehearsal) settle(wrong []wrongSecond) {
 	r.beginSettlement()
 }
 
-func countByLane(wrong []wrongSecond) map[model.Lane]int {
-	counts := map[model.Lane]int{}
+// starvedLanes returns those whose wrong seconds are too scattered to be worth a window each.
+func starvedLanes(wrong []wrongSecond) map[model.Lane]bool {
+	const fewWindows, crowd = 100, 500
+	var lanes [2 * plan.MaxSites]struct{ windows, attempts, until int64 }
 	for _, x := range wrong {
-		counts[x.lane]++
+		l := &lanes[x.lane]
+		if l.attempts += x.attempts; x.second >= l.until || x.second < l.until-windowLength {
+			l.windows, l.until = l.windows+1, x.second+windowLength
+		}
 	}
-	return counts
+	starved := map[model.Lane]bool{}
+	for lane, l := range lanes {
+		if l.windows > fewWindows && l.attempts < crowd*l.windows || l.windows > mostSteps/4 {
+			starved[model.Lane(lane)] = true
+		}
+	}
+	return starved
 }
 
 func (r *Rehearsal) beginSettlement() {
@@ -59,12 +63,12 @@ func (r *Rehearsal) beginSettlement() {
 	s := &settlement{rationer: newRationer(r.job.world, r.chooseWatch(wrong)), wrong: wrong}
 	r.last, r.unsettled = s, r.unsettled[1:]
 	for _, x := range wrong {
-		s.contested = append(s.contested, x.lane.Moment(x.second))
+		s.contested = append(s.contested, x.second)
 	}
 	for lane, cutoffs := range r.guess.Cutoffs {
 		for _, cutoff := range cutoffs {
-			if inside, _ := root.Within(s.watched[lane], int64(cutoff.Second)); inside && len(s.contested) <= mostSteps {
-				s.contested = append(s.contested, model.Lane(lane).Moment(int64(cutoff.Second)))
+			if inside, _ := root.Within(s.watched[lane], int64(cutoff.Second)); inside {
+				s.contested = append(s.contested, int64(cutoff.Second))
 			}
 		}
 	}
@@ -72,10 +76,10 @@ func (r *Rehearsal) beginSettlement() {
 	s.contested = slices.Compact(s.contested)
 
 	// Every step carries all cut-offs, so many of them make each one slow.
-	starved := countByLane(wrong)[wrong[0].lane] > mostKnownMoments
-	brief := !starved && len(s.contested) <= mostSteps/3 && len(r.encoded) <= mostCutoffBytes
+	const mostCutoffBytes = 256 << 10
+	brief := len(starvedLanes(wrong)) == 0 && len(r.encoded) <= mostCutoffBytes && r.settlements < patientSettlements
 	if brief && !tired && r.job.Shards() >= r.job.large {
-		r.orderStep(s.contested[0], false)
+		r.openWindow(s.contested[0])
 	} else {
 		r.order(orders{Units: r.job.Shards(), Watched: s.watched, RollCall: true})
 	}
@@ -92,80 +96,6 @@ func (r *Rehearsal) adopt(watched load.Spans, settled load.Cutoffs) {
 		r.settlements++
 	}
 	r.testGuess(true)
-}
-
-func (r *Rehearsal) orderStep(open model.Moment, forecast bool) {
-	s := r.last
-	s.steps++
-	step := &stepOrders{Open: open, Settled: s.cutoffs.Encode(root.Span{To: root.Never}), Forecast: forecast}
-	r.order(orders{Units: r.job.Shards(), Watched: s.watched, Step: step})
-}
-
-// acceptStep decides the open moment, and picks the next at which a lane may be overloaded.
-func (r *Rehearsal) acceptStep(done *stepOrders, found *stepFindings) {
-	s, stirred := r.last, found.Stirring > 0
-	for lane, draws := range found.Draws {
-		if !done.Forecast && s.decide(model.Lane(lane), done.Open.Second(), draws) {
-			stirred = true
-		}
-	}
-	var next model.Moment
-	switch {
-	case stirred:
-		next = s.watchedAfter(done.Open)
-	case done.Forecast || found.NextShaken != 0 && found.NextShaken.Second() < done.Open.Second()+shortLull:
-		next = s.nextContested(done.Open, found)
-	default:
-		r.orderStep(done.Open, true)
-		return
-	}
-	if next != model.Never && s.steps < mostSteps {
-		r.orderStep(next, false)
-		return
-	}
-	r.adopt(s.watched.Clip(root.Span{To: next.Second()}), s.cutoffs)
-}
-
-// crowded reports whether so many attempts at a moment would half fill a lane, if they all went there.
-func (s *settlement) crowded(moment model.Moment, attempts int64) bool {
-	for lane := range model.Lane(s.world.Lanes()) {
-		if capacity := s.world.Capacity(lane); lane.Moment(moment.Second()) == moment && capacity > 0 && attempts > capacity/2 {
-			return true
-		}
-	}
-	return false
-}
-
-// watchedAfter returns the first later moment at which any lane is watched.
-func (s *settlement) watchedAfter(moment model.Moment) model.Moment {
-	next := model.Never
-	for lane := range model.Lane(len(s.watched)) {
-		second := moment.Second()
-		if lane.Moment(second) <= moment {
-			second++
-		}
-		if inside, until := root.Within(s.watched[lane], second); !inside {
-			second = until
-		}
-		next = min(next, lane.Moment(second))
-	}
-	return next
-}
-
-func (s *settlement) nextContested(open model.Moment, found *stepFindings) model.Moment {
-	next := model.Never
-	if i, _ := slices.BinarySearch(s.contested, open+1); i < len(s.contested) {
-		next = s.contested[i]
-	}
-	if found.NextShaken != 0 {
-		next = min(next, found.NextShaken)
-	}
-	for moment, attempts := range found.Forecast {
-		if moment < next && s.crowded(moment, attempts) {
-			next = moment
-		}
-	}
-	return next
 }
 
 func (r *Rehearsal) acceptRollCall(involved map[int]load.Members) {

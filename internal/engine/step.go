@@ -6,66 +6,59 @@ import (
 
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/root"
 )
 
-// stepOrders asks every waiter to go on to one moment, and for the draws there.
+// stepOrders asks every waiter to go on to one moment, and to look ahead from there.
 type stepOrders struct {
 	Open model.Moment
 	// Settled holds every cut-off in the watched spans before Open.
 	Settled []byte
-	// Forecast asks when the resolvers that overload has moved come next.
+	// Window is how far to look, and OneIn there how closely.
+	Window window
+	// Forecast asks only when the resolvers that overload has moved come next.
 	Forecast bool
 }
 
 type stepFindings struct {
-	// Draws holds each lane's attempts at the open moment. The sure losers may be left out.
-	Draws [][]uint32
-	// Stirring counts the shaken resolvers with an attempt there, and NextShaken is the first later one, or zero.
-	Stirring   int64
-	NextShaken model.Moment
-	Forecast   map[model.Moment]int64
+	// Until is where the window had to end.
+	Until int64
+	// Served and Dropped count, by cell, the attempts that have a sure fate and are in no tree.
+	Served, Dropped []int64
+	Trees           forest
+	// Expected answers a forecast, with one element for each attempt.
+	Expected []visit
+}
+
+// visit is a lane in one second.
+type visit struct {
+	Second int32
+	Lane   model.Lane
 }
 
 func (f *stepFindings) add(other *stepFindings) {
-	for lane, draws := range other.Draws {
-		f.Draws[lane] = append(f.Draws[lane], draws...)
+	f.Until = min(f.Until, other.Until)
+	for cell := range other.Served {
+		f.Served[cell] += other.Served[cell]
+		f.Dropped[cell] += other.Dropped[cell]
 	}
-	f.Stirring += other.Stirring
-	f.noteShaken(other.NextShaken)
-	for moment, n := range other.Forecast {
-		f.expect(moment, n)
-	}
-}
-
-func (f *stepFindings) noteShaken(due model.Moment) {
-	if due != 0 && (f.NextShaken == 0 || due < f.NextShaken) {
-		f.NextShaken = due
-	}
-}
-
-func (f *stepFindings) expect(moment model.Moment, attempts int64) {
-	if f.Forecast == nil {
-		f.Forecast = map[model.Moment]int64{}
-	}
-	f.Forecast[moment] += attempts
+	f.Trees, f.Expected = append(f.Trees, other.Trees...), append(f.Expected, other.Expected...)
 }
 
 // troupe is one shard's waiters between two steps.
 type troupe struct {
 	network *watch
 	members []member
-	// earliest is the first member's moment, and nextShaken the first shaken one's. Until then a step passes the troupe by.
-	earliest, nextShaken model.Moment
 }
 
+// member holds what a step needs to know of a waiter without touching it.
 type member struct {
 	entry
-	// shaken is set while overload has it off its course, and moved if that ever happened.
-	shaken, moved bool
-	hasTCP        bool
-	// only is its attempt at that moment, if alone is set. It saves touching the waiter.
-	alone bool
-	only  model.Attempt
+	// ticket decides in which samples it is.
+	ticket uint32
+	// lane is where it waits. moved is set once the settlement has dropped one of its attempts.
+	lane          model.Lane
+	moved, hasTCP bool
 }
 
 func (j *Job) step(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
@@ -73,61 +66,46 @@ func (j *Job) step(ctx context.Context, o *orders, memo *memo, positions Range, 
 	if err != nil {
 		return findings{}, err
 	}
-	gate := load.NewGate(settled)
-	found, err := share(ctx, positions, options, func() thread {
-		return &stepper{memo: memo, orders: o, settled: gate, found: stepFindings{Draws: make([][]uint32, j.world.Lanes())}}
-	})
-	for lane, draws := range found.Step.Draws {
-		if cutoff, overloaded := load.CutoffOf(draws, j.world.Capacity(model.Lane(lane))); overloaded {
-			found.Step.Draws[lane] = slices.DeleteFunc(draws, func(draw uint32) bool { return draw > cutoff })
+	gate, w := load.NewGate(settled), &o.Step.Window
+	return share(ctx, positions, options, func() thread {
+		s := &stepper{memo: memo, orders: o, settled: gate, found: stepFindings{Until: w.To}}
+		if !o.Step.Forecast {
+			s.found.Served, s.found.Dropped = make([]int64, w.cells()), make([]int64, w.cells())
 		}
-	}
-	return found, err
+		s.scout = scout{window: w, found: &s.found}
+		return s
+	})
 }
 
 type stepper struct {
-	memo     *memo
-	orders   *orders
-	settled  *load.Gate
-	attempts []model.Attempt
-	found    stepFindings
+	memo    *memo
+	orders  *orders
+	settled *load.Gate
+	scout   scout
+	found   stepFindings
 }
 
-func (s *stepper) findings() findings { return findings{Step: s.found} }
+func (s *stepper) findings() findings { return findings{Step: &s.found} }
 
 func (s *stepper) take(position int) error {
-	index, open := s.memo.scene.job.shardAt(position), s.orders.Step.Open
+	index, step := s.memo.scene.job.shardAt(position), s.orders.Step
 	kept := s.memo.lock(index)
 	defer kept.Unlock()
-	if t := kept.troupe; t == nil || t.network.open > open || !slices.EqualFunc(t.network.spans, s.orders.Watched, slices.Equal) {
+	if t := kept.troupe; t == nil || t.network.open > step.Open || !slices.EqualFunc(t.network.spans, s.orders.Watched, slices.Equal) {
 		if err := s.enlist(index, kept); err != nil {
 			return err
 		}
 	}
 	t := kept.troupe
-	t.network.open, t.network.settled = open, s.settled
-	if t.earliest > open && !s.orders.Step.Forecast {
-		if t.nextShaken != model.Never {
-			s.found.noteShaken(t.nextShaken)
-		}
-		return nil
-	}
-	t.earliest, t.nextShaken = model.Never, model.Never
+	t.network.open, t.network.settled = step.Open, s.settled
 	for i := range t.members {
 		m := &t.members[i]
-		if m.due < open {
-			m.due, m.shaken = t.network.resume(m.waiter), m.Shaken()
-			m.moved = m.moved || m.shaken
-			s.attempts = m.Attempts(s.attempts[:0])
-			if m.alone = len(s.attempts) == 1; m.alone {
-				m.only = s.attempts[0]
-			}
+		if m.due < step.Open {
+			m.due = t.network.resume(m.waiter)
+			m.note(t.network)
 		}
-		if t.earliest = min(t.earliest, m.due); m.shaken {
-			t.nextShaken = min(t.nextShaken, m.due)
-		}
-		if m.due == open || m.moved && m.due != model.Never {
-			s.report(m)
+		if m.due.Second() < step.Window.To {
+			s.lookAhead(t.network, m)
 		}
 	}
 	return nil
@@ -143,7 +121,9 @@ func (s *stepper) enlist(index int, kept *shardMemo) error {
 	t := &troupe{network: newWatch(s.memo.scene, s.orders.Watched)}
 	t.network.open, t.network.settled = s.orders.Step.Open, s.settled
 	err := t.network.enlist(s.memo.scene, index, involved, func(_ int, e entry) bool {
-		t.members = append(t.members, member{entry: e, shaken: e.Shaken(), moved: e.Shaken(), hasTCP: e.drawn.Behaviours[0].TCP})
+		m := member{entry: e, ticket: uint32(e.drawn.Key), hasTCP: e.drawn.Behaviours[0].TCP}
+		m.note(t.network)
+		t.members = append(t.members, m)
 		return true
 	})
 	if err == nil {
@@ -152,24 +132,24 @@ func (s *stepper) enlist(index int, kept *shardMemo) error {
 	return err
 }
 
-func (s *stepper) report(m *member) {
+// note takes what the network saw when the waiter was last resumed.
+func (m *member) note(network *watch) {
+	m.lane, m.moved = network.stoppedAt, m.moved || network.dropped
+}
+
+func (s *stepper) lookAhead(network *watch, m *member) {
+	step := s.orders.Step
+	sampled := uint64(m.ticket)*uint64(step.Window.OneIn) < 1<<32
 	switch {
-	case m.due == s.orders.Step.Open:
-		if s.attempts = append(s.attempts[:0], m.only); !m.alone {
-			s.attempts = m.Attempts(s.attempts[:0])
+	case step.Forecast && sampled && m.moved:
+		second := int32(m.due.Second())
+		s.found.Expected = append(s.found.Expected, visit{second, m.lane})
+		if tcp := model.LaneOf(m.lane.Site(), root.TCP); m.hasTCP && m.lane != tcp {
+			s.found.Expected = append(s.found.Expected, visit{second, tcp})
 		}
-		for _, attempt := range s.attempts {
-			s.found.Draws[attempt.Lane] = append(s.found.Draws[attempt.Lane], attempt.Draw)
-		}
-		if m.shaken {
-			s.found.Stirring++
-		}
-	case m.shaken:
-		s.found.noteShaken(m.due)
-	case s.orders.Step.Forecast:
-		s.found.expect(m.due, 1)
-		if m.due.Stage() == model.StageUDP && m.hasTCP {
-			s.found.expect(model.At(m.due.Second(), model.StageTCP), 1)
-		}
+	case !step.Forecast && (sampled || step.Window.Bands != nil):
+		network.ahead = &s.scout
+		s.scout.explore(m.waiter, sampled)
+		network.ahead = nil
 	}
 }

@@ -61,7 +61,7 @@ type findings struct {
 	Involved map[int]load.Members
 	// Settled holds the cut-offs that a gathering found, by segment.
 	Settled map[int][]byte
-	Step    stepFindings
+	Step    *stepFindings
 }
 
 // ErrOverlap is returned for an attempt to count a position twice.
@@ -95,7 +95,9 @@ func (r *Result) Merge(other *Result) error {
 func (f *findings) add(other *findings) {
 	f.Hashes, f.Involved, f.Settled = union(f.Hashes, other.Hashes), union(f.Involved, other.Involved), union(f.Settled, other.Settled)
 	f.Unlogged += other.Unlogged
-	f.Step.add(&other.Step)
+	if other.Step != nil {
+		f.Step.add(other.Step)
+	}
 	for phase, tally := range other.Tallies {
 		f.Tallies[phase].Merge(tally)
 	}

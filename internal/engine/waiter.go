@@ -36,6 +36,11 @@ type watch struct {
 	// open is the first moment that is not decided. settled holds the decisions before it.
 	open    model.Moment
 	settled model.Network
+	// ahead answers from open on, for a copy of a waiter. Without it, the waiter stops there.
+	ahead model.Network
+	// Of the waiter that was last resumed: where it stopped, and whether a decision dropped one of its attempts.
+	stoppedAt model.Lane
+	dropped   bool
 }
 
 func newWatch(s *scene, spans load.Spans) *watch {
@@ -48,16 +53,20 @@ func (w *watch) Admit(lane model.Lane, now int64, draw uint32) (model.Admission,
 	case !watched:
 		admission, openUntil := w.outside.Admit(lane, now, draw)
 		return admission, min(openUntil, until)
-	case lane.Moment(now) >= w.open:
-		return model.Undecided, now
+	case lane.Moment(now) < w.open:
+		admission, openUntil := w.settled.Admit(lane, now, draw)
+		w.dropped = w.dropped || admission == model.Dropped
+		return admission, min(openUntil, until, w.open.Second())
+	case w.ahead != nil:
+		return w.ahead.Admit(lane, now, draw)
 	}
-	admission, openUntil := w.settled.Admit(lane, now, draw)
-	return admission, min(openUntil, until, w.open.Second())
+	w.stoppedAt = lane
+	return model.Undecided, now
 }
 
 // resume runs a waiter to its next undecided attempt, and returns its moment or Never.
 func (w *watch) resume(x *waiter) model.Moment {
-	if x.Run(w.end) {
+	if w.dropped = false; x.Run(w.end) {
 		return model.Never
 	}
 	return x.Next()

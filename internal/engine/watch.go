@@ -56,11 +56,11 @@ func (r *Rehearsal) chooseWatch(wrong []wrongSecond) load.Spans {
 	}
 	wider.Merge()
 	for lane, spans := range wider {
-		if len(spans) >= echoing && len(spans) < chronic {
+		if len(spans) >= echoing {
 			wider[lane] = []root.Span{{From: spans[0].From, To: min(spans[len(spans)-1].To+spans[1].From-spans[0].From, w.End)}}
 		}
 		if len(spans) >= chronic {
-			wider[lane] = append(spans, r.suspected[lane]...)
+			wider[lane] = append(wider[lane], r.suspected[lane]...)
 		}
 	}
 	wider.Merge()
