@@ -79,6 +79,7 @@ func (r *Resolver) ask(a *asker, moment Moment) {
 	case got.set != noSet:
 		r.endFetch(a, now, &got)
 	case a.due == moment && !r.waiting:
+		r.skipTries(a)
 		r.tryAgain(a)
 	}
 }

@@ -20,6 +20,8 @@ type History struct {
 	// byBlock holds the stretch in which each block of 1<<shift seconds starts.
 	byBlock []int32
 	shift   int
+	// renewals is nil, or lists every change of expiry (see listRenewals).
+	renewals []renewal
 }
 
 // stretch is a time in which a cache held one copy of the set, or renewed it at a fixed period.
@@ -104,6 +106,7 @@ func (h *History) complete() {
 			until = h.froms[i]
 		}
 	}
+	h.listRenewals()
 }
 
 func (h *History) index() {
@@ -136,8 +139,8 @@ func (h *History) alike(a, b Holding) (sameKeys, sameSize bool) {
 	return sameKeys, sameKeys && x == y
 }
 
-// Len returns the number of stretches, each of which takes about 100 bytes.
-func (h *History) Len() int { return len(h.stretches) }
+// Len returns its size, in units of about 100 bytes.
+func (h *History) Len() int { return len(h.stretches) + len(h.renewals)/12 }
 
 // Offer returns what the cache offered at the end of a second.
 func (h *History) Offer(now int64) Offer {

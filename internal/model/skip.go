@@ -3,6 +3,7 @@ package model
 import (
 	"halvard.example/rollcall/internal/draw"
 	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/verdict"
 )
 
 // Skipping makes the cost of a resolver follow what changes, not how many days pass.
@@ -32,8 +33,7 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 	a.calm = min(a.calm, deadline)
 	period, single := c.period, true
 	if got.inherited && c.secure {
-		if got.outlook.RhythmFrom == root.Never && !r.automatic && now == a.began && r.mayNotCount() {
-			r.followExpiries(a, r.horizon(a, now, c), got)
+		if r.followExpiries(a, now, got, c) {
 			return
 		}
 		period, single = r.inheritedCycle(a, now, got, c)
@@ -56,6 +56,15 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 		r.moveTimers(a, now, got, c, period, repeats)
 	}
 	r.offerCalm(a, c, period)
+}
+
+// skipTries passes over the remaining tries of a fetch, if none of them could get an answer or add load.
+func (r *Resolver) skipTries(a *asker) {
+	last := r.tries() - 1
+	hopeless := a.untilLoss == 0 || a.try == 0 && !r.behaviour.ForwardFirst && (a.trouble == verdict.UpstreamDown || a.trouble == verdict.UpstreamFailing)
+	if hopeless && a.began+int64(last)*r.profile.TryGap < min(a.calm, r.skipUntil) {
+		a.try = last
+	}
 }
 
 // narrowCalm adds what the resolver's own clock and the zone's keys can change.
@@ -88,19 +97,16 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 	}
 }
 
-// followExpiries moves a forwarder's timer from one expiry to the next, where its cache keeps no rhythm.
-func (r *Resolver) followExpiries(a *asker, horizon int64, got *reply) {
-	if next, life := a.due.Second(), r.profile.CappedTTL(r.env.World.Sets[got.set].TTL); r.clock.punctual {
-		for next < horizon {
-			offer := r.env.Upstream.Offer(next)
-			if offer.RhythmFrom != root.Never {
-				break
-			}
-			next = max(min(next+life, offer.Expires), next+1)
-		}
-		a.due = r.firstTry(next)
+// followExpiries moves a forwarder's timer from one expiry to the next, if the fetches between leave no trace.
+func (r *Resolver) followExpiries(a *asker, now int64, got *reply, c cycle) bool {
+	cache, recorded := r.env.Upstream.(*History)
+	if !recorded || a.kind != refetch || now != a.began || !r.mayNotCount() || r.store.TimersMove() {
+		return false
 	}
-	a.calm = 0
+	life := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
+	a.due = r.firstTry(cache.follow(a.due.Second(), r.horizon(a, now, c), life))
+	r.cache.inheritedAt = root.Always
+	return true
 }
 
 // inheritedCycle returns the period of a resolver whose TTLs come from its upstream
