@@ -104,8 +104,12 @@ func (s *Store) Restart(now int64) {
 	}
 }
 
-// OutlivesRestart reports whether a restart, whenever it came, would leave the state as it is.
-func (s *Store) OutlivesRestart() bool { return s.Pending|s.unsaved == 0 && !s.seeded }
+// OutlivesRestart reports whether a restart, from now until NextDeadline, would leave the state as it is.
+func (s *Store) OutlivesRestart(now int64) bool {
+	restarted := *s
+	restarted.Restart(now)
+	return restarted.States == s.States
+}
 
 // stored returns the trusted keys that outlive a restart.
 func (s *Store) stored() root.Keys { return s.Trusted &^ s.unsaved }

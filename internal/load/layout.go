@@ -78,11 +78,3 @@ func (l *Layout) Sampled(oneIn int64) *Layout {
 
 // Threshold returns the load above which a lane's seconds are counted singly.
 func (l *Layout) Threshold(lane model.Lane) int64 { return l.lanes[lane].threshold }
-
-func (l *Layout) dayOf(second int64) int {
-	i := l.dayByBlock[second>>dayBlockBits]
-	for l.days[i+1] <= second {
-		i++
-	}
-	return int(i)
-}

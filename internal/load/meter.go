@@ -1,6 +1,10 @@
 package load
 
-import "halvard.example/rollcall/internal/model"
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/model"
+)
 
 // Meter logs the attempts of one shard's resolvers after another, and enters
 // each log in the tables. Use one for each goroutine.
@@ -19,16 +23,19 @@ type laneMeter struct {
 	// open is the latest series, which the next attempts may continue.
 	open       struct{ first, period, count, next int64 }
 	tracks     []Track
-	daily      []int64
-	background Background
+	daily      dailyMeter
+	// background waits here, so that only the tables need an array for it.
+	background []backgroundSeries
 }
+
+type backgroundSeries struct{ first, period, count int64 }
 
 // NewMeter returns a meter that fills the tables.
 func NewMeter(t *Tables) *Meter {
 	m := &Meter{tables: t, lanes: make([]laneMeter, len(t.lanes))}
 	if t.survey.Daily {
 		for lane := range m.lanes {
-			m.lanes[lane].daily = make([]int64, 2*len(t.layout.days))
+			m.lanes[lane].daily = make(dailyMeter, len(t.layout.days))
 		}
 	}
 	return m
@@ -48,14 +55,37 @@ func (m *Meter) Add(lane model.Lane, first, period, count int64) {
 	open.count, open.next = open.count+count, first+count*period
 }
 
+// AddEach implements model.Meter.
+func (m *Meter) AddEach(lane model.Lane, times model.Times, period int64) {
+	listed, daily := times.Listed(), m.lanes[lane].daily
+	if times.Count > 1 {
+		for _, first := range listed {
+			daily.addRegular(m.tables.layout, int64(first), times.Gap, times.Count, period)
+			m.log(lane, int64(first), times.Gap, times.Count)
+		}
+		return
+	}
+	daily.addEach(m.tables.layout, listed, period)
+	t := m.track(lane, 0)
+	all, atZero := slices.Grow(t.series, len(listed)), newSeries(m.resolver, 0, 1)
+	for _, at := range listed {
+		all = append(all, atZero+series(at))
+	}
+	t.series, m.logged = all, m.logged+len(listed)
+}
+
 // AddBackground implements model.Meter.
 func (m *Meter) AddBackground(lane model.Lane, first, period, count int64) {
+	const mostWaiting = 256
 	l := &m.lanes[lane]
-	if l.background == nil {
-		l.background = NewBackground(m.tables.layout.world.End)
+	l.daily.add(m.tables.layout, first, period, count)
+	if !m.tables.survey.Bounds {
+		return
 	}
-	l.background.Add(first, period, count)
-	m.addDaily(l.daily, first, period, count)
+	if l.background = append(l.background, backgroundSeries{first, period, count}); len(l.background) == mostWaiting {
+		m.tables.addBackground(lane, l.background)
+		l.background = l.background[:0]
+	}
 }
 
 // EndResolver ends the attempts of one resolver of the shard.
@@ -77,22 +107,30 @@ const mostLogged = 1 << 20
 func (m *Meter) closeSeries(lane model.Lane) {
 	l := &m.lanes[lane]
 	first, period, count := l.open.first, l.open.period, l.open.count
-	m.addDaily(l.daily, first, period, count)
+	l.daily.add(m.tables.layout, first, period, count)
 	l.open.period, l.open.count = 0, 0
+	m.log(lane, first, period, count)
+}
+
+func (m *Meter) log(lane model.Lane, first, period, count int64) {
 	if count == 1 {
 		period = 0
 	}
-	i := 0
-	for i < len(l.tracks) && l.tracks[i].period != period {
-		i++
-	}
-	if i == len(l.tracks) {
-		l.tracks = append(l.tracks, Track{lane: lane, period: period})
-	}
-	for t := &l.tracks[i]; count > 0; first, count = first+longestSeries*period, count-longestSeries {
+	for t := m.track(lane, period); count > 0; first, count = first+longestSeries*period, count-longestSeries {
 		t.series = append(t.series, newSeries(m.resolver, first, min(count, longestSeries)))
 		m.logged++
 	}
+}
+
+func (m *Meter) track(lane model.Lane, period int64) *Track {
+	l := &m.lanes[lane]
+	for i := range l.tracks {
+		if l.tracks[i].period == period {
+			return &l.tracks[i]
+		}
+	}
+	l.tracks = append(l.tracks, Track{lane: lane, period: period})
+	return &l.tracks[len(l.tracks)-1]
 }
 
 // EndShard ends a shard. It returns its log if the log has at most the given number of series.
@@ -127,22 +165,8 @@ func (m *Meter) measureTracks() {
 // Close enters the daily counts and the background load in the tables.
 func (m *Meter) Close() {
 	for lane := range m.lanes {
-		m.tables.addTotals(model.Lane(lane), m.lanes[lane].daily, m.lanes[lane].background)
-	}
-}
-
-func (m *Meter) addDaily(daily []int64, first, period, count int64) {
-	if daily != nil {
-		m.changeRate(daily, first, rateOf(period))
-		m.changeRate(daily, first+count*period, -rateOf(period))
-	}
-}
-
-// changeRate keeps two numbers for each day: what the change adds to the rest of it, and to the rate of the next.
-func (m *Meter) changeRate(daily []int64, at, change int64) {
-	if at < m.tables.layout.world.End {
-		i := m.tables.layout.dayOf(at)
-		daily[2*i] += change * (m.tables.layout.days[i+1] - at)
-		daily[2*i+1] += change
+		l := &m.lanes[lane]
+		m.tables.addBackground(model.Lane(lane), l.background)
+		m.tables.addDaily(model.Lane(lane), l.daily)
 	}
 }

@@ -82,15 +82,22 @@ func (t *Tables) table(track Track) *table {
 	return found
 }
 
-func (t *Tables) addTotals(lane model.Lane, daily []int64, background Background) {
+func (t *Tables) addDaily(lane model.Lane, daily dailyMeter) {
 	l := &t.lanes[lane]
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	addEach(l.daily, daily)
-	if l.background == nil {
-		l.background = background
-	} else {
-		addEach(l.background, background)
+	daily.addTo(t.layout, l.daily)
+}
+
+func (t *Tables) addBackground(lane model.Lane, all []backgroundSeries) {
+	l := &t.lanes[lane]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.background == nil && len(all) > 0 {
+		l.background = NewBackground(t.layout.world.End)
+	}
+	for _, s := range all {
+		l.background.Add(s.first, s.period, s.count)
 	}
 }
 

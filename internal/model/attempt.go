@@ -98,10 +98,16 @@ func (r *Resolver) count(a *asker, background bool, began, period, fetches int64
 		return
 	}
 	for reached := a.reached; reached != 0; reached &= reached - 1 {
-		bit := bits.TrailingZeros64(reached)
-		try := uint8(bit / 2)
-		r.meter(background, LaneOf(r.site(try), root.Transport(bit%2)), began+int64(try)*r.profile.TryGap, period, fetches)
+		lane, delay := r.firstAttempt(reached)
+		r.meter(background, lane, began+delay, period, fetches)
 	}
+}
+
+// firstAttempt returns where the first of some attempts went, and how long after the start of its fetch.
+func (r *Resolver) firstAttempt(reached uint64) (lane Lane, delay int64) {
+	bit := bits.TrailingZeros64(reached)
+	try := uint8(bit / 2)
+	return LaneOf(r.site(try), root.Transport(bit%2)), int64(try) * r.profile.TryGap
 }
 
 // countTruncated counts the TCP attempts of a series of fetches, in which the size of the set may change.

@@ -98,7 +98,7 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 }
 
 func (r *Resolver) restartAt(i int32) int64 {
-	if int(i) == len(r.behaviour.Restarts) {
+	if int(i) >= len(r.behaviour.Restarts) {
 		return root.Never
 	}
 	return r.behaviour.Restarts[i]

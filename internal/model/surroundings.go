@@ -51,7 +51,9 @@ const AllSpared = math.MaxUint32
 type Meter interface {
 	// Add counts attempts at first, first+period and so on.
 	Add(lane Lane, first, period, count int64)
-	// AddBackground does the same for background load.
+	// AddEach is Add with a count of one, for each of the times.
+	AddEach(lane Lane, times Times, period int64)
+	// AddBackground is Add for background load.
 	AddBackground(lane Lane, first, period, count int64)
 }
 

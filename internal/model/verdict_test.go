@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/plain"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
@@ -71,16 +72,16 @@ func TestTheLastPhase(t *testing.T) {
 			"software: resolved, loss: 100%, restarts: [{every: 1m}]", fails(verdict.PacketLoss, 99*day, 100*day)},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			p := must(plan.Parse("plan.yaml", fmt.Appendf(nil, planText, c.ttl, c.zsk, c.steps)))
-			people := must(population.Parse("population.yaml", fmt.Appendf(nil, populationText, c.fields)))
-			job := must(engine.NewJob(p, people.Manifest, people.Chunks, 1))
+			p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, planText, c.ttl, c.zsk, c.steps)))
+			people := must.Have(population.Parse("population.yaml", fmt.Appendf(nil, populationText, c.fields)))
+			job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
 			_, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
 			if err != nil {
 				t.Fatal(err)
 			}
 			last := job.Phases() - 1
-			got := must(job.Records(0, must(job.Block(t.Context(), cutoffs, last, 0))))[0]
-			if slow := must(plain.Rehearse(job.Timeline(), job.Roster())).Records[0][last]; got != slow {
+			got := must.Have(job.Records(0, must.Have(job.Block(t.Context(), cutoffs, last, 0))))[0]
+			if slow := must.Have(plain.Rehearse(job.Timeline(), job.Roster())).Records[0][last]; got != slow {
 				t.Errorf("the engine gives %+v, the plain scheduler %+v", got, slow)
 			}
 			got = verdict.Record{Verdict: got.Verdict, Cause: got.Cause, FirstFailure: got.FirstFailure, SecondsFailing: got.SecondsFailing}
@@ -89,11 +90,4 @@ func TestTheLastPhase(t *testing.T) {
 			}
 		})
 	}
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

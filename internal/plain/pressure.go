@@ -27,6 +27,8 @@ func newPressure(w *model.World) *pressure {
 
 func (p *pressure) Add(model.Lane, int64, int64, int64) {}
 
+func (p *pressure) AddEach(model.Lane, model.Times, int64) {}
+
 func (p *pressure) AddBackground(lane model.Lane, first, period, count int64) {
 	p.lanes[lane].changes.Add(first, period, count)
 }

@@ -48,10 +48,9 @@ func (d *drawing) restarts(b *Behaviour) {
 	restarts, list := b.Restarts[:0], d.field(fieldRestarts)
 	for i := range int(list.count) {
 		entry := d.child(list, i)
-		restarts = d.appendTimes(d.appendEarlierTime(restarts, entry), entry)
+		restarts = mergeTimes(d.appendTimes(d.appendEarlierTime(restarts, entry), entry), len(restarts))
 	}
 	if list.count > 1 {
-		slices.Sort(restarts)
 		restarts = slices.Compact(restarts)
 	}
 	if first := b.Born + 1; len(restarts) > 0 && restarts[0] < first {
@@ -59,6 +58,25 @@ func (d *drawing) restarts(b *Behaviour) {
 		restarts = slices.Delete(restarts, 0, early)
 	}
 	b.Restarts = restarts
+}
+
+// mergeTimes sorts times whose parts before and from split are each in order.
+func mergeTimes(times []int64, split int) []int64 {
+	n := len(times)
+	if split == 0 || split == n {
+		return times
+	}
+	times = append(times, times[split:]...)
+	first, second := times[:split], times[n:]
+	for len(second) > 0 {
+		last := second[len(second)-1]
+		for len(first) > 0 && first[len(first)-1] > last {
+			times[len(first)+len(second)-1], first = first[len(first)-1], first[:len(first)-1]
+		}
+		second = second[:len(second)-1]
+		times[len(first)+len(second)] = last
+	}
+	return times[:n]
 }
 
 // outages comes before restarts, because it borrows that slice for the outages' starts.

@@ -1,0 +1,219 @@
+package model
+
+import "halvard.example/rollcall/internal/root"
+
+// lives passes over one life after another.
+type lives struct {
+	r *Resolver
+	// a is the asker that fetches first, cycle how it goes on, and lag how long any fetch takes.
+	a *asker
+	cycle
+	lag int64
+	// No life may reach the horizon, or last for longest.
+	horizon, longest int64
+	// repeats is set if a fetches again. refetchGap is the period of the refetches beside it, or zero.
+	repeats    bool
+	refetchGap int64
+	// brief is the longest life that is sure to have only its first fetch.
+	brief int64
+	// counts is set if the meter or a coming loss needs the number of fetches.
+	counts bool
+	// singles holds fetches of a that belong to no series, until the meter gets them.
+	singles Times
+	// sameKeysUntil is how long an outage misses no more keys than the last did.
+	sameKeysUntil int64
+}
+
+// skipRest takes the pattern of the present life, and passes over what is left of it.
+func (s *lives) skipRest(got *reply) bool {
+	r, a := s.r, s.a
+	s.counts = !got.inherited && (r.env.Meter != nil || s.lag > 0 || !r.mayNotCount())
+	s.repeats, s.brief = a.due != Never, s.longest-1
+	if s.repeats {
+		s.brief = min(s.brief, 2*s.period-max(s.interval, s.period))
+	}
+	nextRefetch := root.Never
+	if a.kind == probe && !s.renews {
+		nextRefetch = r.askers[refetch].due.Second()
+		s.refetchGap = nextRefetch - a.began
+		s.brief = min(s.brief, s.refetchGap)
+	}
+	return !s.counts || s.count(0, a.due.Second(), nextRefetch, r.life.planned)
+}
+
+// skipToUpheaval passes over lives that begin with a restart. It reports whether it reached another kind of event.
+func (s *lives) skipToUpheaval() bool {
+	r, l := s.r, &s.r.life
+	for l.planned < l.upheaval {
+		start, end := l.planned, min(r.restartAt(l.restart+1), l.upheaval)
+		if end-start == r.restartAt(l.restart+2)-end && s.skipRegular(start, end-start) {
+			continue
+		}
+		if !s.skip(start, end) {
+			return false
+		}
+		l.planned, l.restart = end, l.restart+1
+	}
+	return true
+}
+
+// skipRegular passes over a run of brief lives of one length, and meters their fetches as one series.
+func (s *lives) skipRegular(start, length int64) bool {
+	r, a, l := s.r, s.a, &s.r.life
+	// Each gap costs the meter a table, so only the usual ones get a series.
+	if length > s.brief || length <= s.lag || length != s.period && day%length != 0 {
+		return false
+	}
+	end := min(s.horizon, l.upheaval)
+	if a.reached == truncatedAtOnce {
+		_, until := r.truncates(start)
+		end = min(end, until)
+	}
+	var n int64
+	for _, next := range r.behaviour.Restarts[l.restart+1:] {
+		if next != start+(n+1)*length || next >= end || n == a.untilLoss {
+			break
+		}
+		n++
+	}
+	if n < 2 {
+		return false
+	}
+	if s.counts {
+		a.untilLoss -= n
+		run := Times{Count: n, Gap: length}
+		run.add(start)
+		s.meter(&run)
+	}
+	l.planned, l.restart = start+n*length, l.restart+int32(n)
+	return true
+}
+
+// skipOutage passes over an outage that is due, and the life after it.
+func (s *lives) skipOutage() bool {
+	r, b, l := s.r, s.r.behaviour, &s.r.life
+	if int(l.outage) == len(b.Outages) || b.Outages[l.outage].From != l.planned {
+		return false
+	}
+	back := b.Outages[l.outage].To
+	installs := int(l.install) < len(b.Installs) && b.Installs[l.install].At <= back
+	if back >= s.horizon || installs {
+		return false
+	}
+	before := *l
+	if r.advanceSchedules(back); !s.skip(back, l.planned) {
+		*l = before
+		return false
+	}
+	if w := r.env.World; back >= s.sameKeysUntil {
+		r.missKeys(back)
+		s.sameKeysUntil = w.era(w.setAt(back)).keysUntil
+	}
+	return true
+}
+
+// skip passes over one whole life, if it may.
+func (s *lives) skip(start, end int64) bool {
+	switch length := end - start; {
+	case end >= s.horizon || length >= s.longest || length <= s.lag:
+		return false
+	case !s.counts:
+		return true
+	case length <= s.brief && s.a.untilLoss > 0:
+		if s.a.untilLoss--; s.singles.add(start) {
+			s.flush()
+		}
+		return true
+	}
+	again, nextRefetch := root.Never, root.Never
+	if s.repeats {
+		again = start + s.r.firstGap(start, s.interval, s.period)
+	}
+	if s.refetchGap > 0 {
+		nextRefetch = start + s.refetchGap
+	}
+	return s.count(start, again, nextRefetch, end)
+}
+
+// count counts the fetches of a life: one at its start, unless that is zero, and the two series.
+// It refuses a life in which a fetch would be lost, or cut short by the end.
+func (s *lives) count(start, again, nextRefetch, end int64) bool {
+	r, a, other := s.r, s.a, &s.r.askers[refetch]
+	first := min(start, 1)
+	later, whole := s.fetches(again, s.period, end)
+	refetches, wholeToo := s.fetches(nextRefetch, s.refetchGap, end)
+	if !whole || !wholeToo || first+later > a.untilLoss || refetches > other.untilLoss {
+		return false
+	}
+	a.untilLoss -= first + later
+	if refetches > 0 {
+		other.untilLoss -= refetches
+		r.count(a, other.background, nextRefetch, s.refetchGap, refetches)
+	}
+	switch {
+	case r.env.Meter == nil:
+	case first > 0 && again == start+s.period && !a.background:
+		s.add(false, start, 1+later)
+	default:
+		s.add(false, start, first)
+		s.add(a.background, again, later)
+	}
+	return true
+}
+
+// fetches returns the length of a series that stops at end, and whether its last fetch is over by then.
+func (s *lives) fetches(first, period, end int64) (n int64, whole bool) {
+	if first >= end {
+		return 0, true
+	}
+	if first+period < end {
+		n = (end - first - 1) / period
+	}
+	return n + 1, first+n*period+s.lag < end
+}
+
+// add meters a series of a's fetches.
+func (s *lives) add(background bool, first, fetches int64) {
+	switch {
+	case fetches == 0:
+	case fetches > 1 || background:
+		s.r.count(s.a, background, first, s.period, fetches)
+	case s.singles.add(first):
+		s.flush()
+	}
+}
+
+func (s *lives) flush() {
+	s.meter(&s.singles)
+	s.singles.length = 0
+}
+
+// meter is Resolver.count for fetches that are not background load, at any times.
+func (s *lives) meter(began *Times) {
+	r, meter := s.r, s.r.env.Meter
+	switch {
+	case meter == nil || began.length == 0:
+	case s.a.reached == truncatedAtOnce:
+		meter.AddEach(LaneOf(int(r.home), root.UDP), *began, s.period)
+		meter.AddEach(LaneOf(int(r.home), root.TCP), s.truncated(began), s.period)
+	default:
+		for reached := s.a.reached; reached != 0; reached &= reached - 1 {
+			lane, delay := r.firstAttempt(reached)
+			meter.AddEach(lane, began.after(delay), s.period)
+		}
+	}
+}
+
+// truncated returns those of the times, which must be in order, at which a fetch goes on over TCP.
+func (s *lives) truncated(began *Times) Times {
+	some, truncates, until := Times{Count: began.Count, Gap: began.Gap}, false, root.Always
+	for _, at := range began.Listed() {
+		if int64(at) >= until {
+			truncates, until = s.r.truncates(int64(at))
+		}
+		if truncates {
+			some.add(int64(at))
+		}
+	}
+	return some
+}
