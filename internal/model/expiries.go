@@ -34,26 +34,28 @@ func (h *History) follow(next, horizon, life int64) int64 {
 
 // followStretch takes at least one step. Where the cache keeps a rhythm, it takes whole cycles at once.
 func (h *History) followStretch(next, horizon, life int64) int64 {
-	offer := h.Offer(next)
-	if next >= offer.RhythmUntil {
-		return fetchAfter(next, life, offer.Expires)
-	}
-	end := min(horizon, offer.RhythmUntil)
-	if life <= offer.LeastLife {
+	i := h.stretchAt(next)
+	s := &h.stretches[i]
+	end := min(horizon, h.froms[i+1], s.last+s.period+s.lag)
+	switch {
+	case s.period == 0:
+		return fetchAfter(next, life, s.held.Expires)
+	case s.inherited || next >= end:
+		return fetchAfter(next, life, h.Offer(next).Expires)
+	case life <= s.leastLife():
 		return next + max((end-next)/life, 1)*life
 	}
 	// Two expiries taken from one rhythm lie at the same point of it, so what lay between them repeats.
-	for expiry := root.Never; ; offer = h.Offer(next) {
-		if next = fetchAfter(next, life, offer.Expires); next == offer.Expires && next < end {
-			if cycle := next - expiry; cycle > 0 {
-				return next + (end-next)/cycle*cycle
+	for previous := root.Never; next < end; {
+		expires := s.latest(next) + s.life
+		if next = fetchAfter(next, life, expires); next == expires && next < end {
+			if cycle := next - previous; cycle > 0 {
+				next += (end - next) / cycle * cycle
 			}
-			expiry = next
-		}
-		if next >= end {
-			return next
+			previous = next
 		}
 	}
+	return next
 }
 
 func (h *History) followRenewals(next, horizon, life int64) int64 {
@@ -90,9 +92,7 @@ func (h *History) listRenewals() {
 	const leastMeanGap = hour / 2
 	count := int64(len(h.stretches))
 	for i := range h.stretches {
-		if s := &h.stretches[i]; s.period > 0 {
-			count += (s.last - s.first) / s.period
-		}
+		count += h.stretches[i].fetches()
 	}
 	if h.upstream == nil || count > h.world.End/leastMeanGap {
 		return

@@ -12,7 +12,7 @@ import (
 // A nil History keeps nothing; a complete one is safe for concurrent use.
 type History struct {
 	world    *World
-	upstream Upstream
+	upstream *History
 	// froms holds the first second of each stretch, apart so that it is quick to search.
 	froms     []int64
 	stretches []stretch
@@ -36,7 +36,31 @@ type stretch struct {
 }
 
 // series is a run of fetches that begin from first to last, end lag later, and keep their set for life.
-type series struct{ first, last, period, lag, life int64 }
+type series struct {
+	first, last, period, lag, life int64
+	// refetches is set if they are a forwarder's probes, between which it also fetches whenever its copy expires.
+	refetches bool
+}
+
+// latest returns when the last fetch to have ended by now began.
+func (s *series) latest(now int64) int64 {
+	return min(s.first+(now-s.first-s.lag)/s.period*s.period, s.last)
+}
+
+// leastLife is what remains of a set's life when the next fetch replaces it.
+func (s *series) leastLife() int64 { return s.life - s.period - s.lag }
+
+// fetches returns about how many fetches follow the first.
+func (s *series) fetches() int64 {
+	switch span := s.last - s.first; {
+	case s.period == 0:
+		return 0
+	case s.refetches:
+		return span/s.period + span/s.life
+	default:
+		return span / s.period
+	}
+}
 
 // note records what the resolver offers from now on, if that has changed.
 func (h *History) note(r *Resolver, now int64) {
@@ -47,7 +71,8 @@ func (h *History) note(r *Resolver, now int64) {
 	if len(h.stretches) > 0 && held == h.latest {
 		return
 	}
-	h.world, h.upstream, h.latest = r.env.World, r.env.Upstream, held
+	h.world, h.latest = r.env.World, held
+	h.upstream, _ = r.env.Upstream.(*History)
 	if !h.continues(held, now) {
 		h.add(now, stretch{held: held})
 	}
@@ -59,7 +84,7 @@ func (h *History) continues(held Holding, now int64) bool {
 		return false
 	}
 	s := &h.stretches[len(h.stretches)-1]
-	if s.period == 0 || now != s.last+s.period+s.lag || held != h.renewal(s, now-s.lag) {
+	if s.period == 0 || s.refetches || now != s.last+s.period+s.lag || held != h.renewal(s, now-s.lag) {
 		return false
 	}
 	_, sameSize := h.alike(held, s.held)
@@ -150,16 +175,31 @@ func (h *History) Offer(now int64) Offer {
 	if s.period == 0 {
 		return offer
 	}
-	began := min(s.first+(now-h.froms[i])/s.period*s.period, s.last)
-	offer.Holding = h.renewal(s, began)
+	began := s.latest(now)
 	if began < s.last {
 		offer.Renewal = began + s.period + s.lag
 	}
+	if s.refetches {
+		offer.Holding = h.refetched(s, began, now)
+		offer.Renewal = min(offer.Renewal, max(offer.Expires, now+1))
+		return offer
+	}
+	offer.Holding = h.renewal(s, began)
 	if !s.inherited {
 		offer.RhythmFrom, offer.RhythmUntil = h.froms[i], min(end, s.last+s.period+s.lag)
-		offer.LeastLife = s.life - s.period - s.lag
+		offer.LeastLife = s.leastLife()
 	}
 	return offer
+}
+
+// refetched returns what a forwarding cache holds, if its last probe began at the given time.
+func (h *History) refetched(s *stretch, probed, now int64) Holding {
+	for began := h.upstream.follow(probed, now-s.life+1, s.life); ; {
+		held := h.renewal(s, began)
+		if began = fetchAfter(began, s.life, held.Expires); began > now {
+			return held
+		}
+	}
 }
 
 // renewal returns what a cache holds after the fetch of a series that began at the given time.

@@ -118,7 +118,7 @@ func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) (per
 
 	if a.kind == probe {
 		// Each probe sets the cache's timer anew, so the fetches between two probes leave no trace.
-		if mayNotCount && now == a.began {
+		if mayNotCount && now == a.began || r.historyImpliesRefetches(a, now, c) {
 			return c.period, true
 		}
 		a.calm = min(a.calm, outlook.RhythmUntil)
@@ -146,8 +146,16 @@ func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) (per
 
 // mayNotCount reports whether fetches can be skipped without knowing their
 // number: none can be lost, and nobody below needs to know of them.
-func (r *Resolver) mayNotCount() bool {
-	return min(r.askers[probe].untilLoss, r.askers[refetch].untilLoss) > r.env.World.End && r.env.History == nil
+func (r *Resolver) mayNotCount() bool { return r.lossless() && r.env.History == nil }
+
+func (r *Resolver) lossless() bool {
+	return min(r.askers[probe].untilLoss, r.askers[refetch].untilLoss) > r.env.World.End
+}
+
+// historyImpliesRefetches reports whether a forwarding cache may record only its probes, from the one that just ended.
+func (r *Resolver) historyImpliesRefetches(a *asker, now int64, c cycle) bool {
+	const deepest = 2 // working out an offer takes several from the cache above
+	return r.env.History != nil && r.env.Depth <= deepest && r.lossless() && now == a.began && a.due.Second() == now+c.period
 }
 
 // horizon returns the first second that a skipped fetch may not reach.
@@ -173,15 +181,19 @@ func (r *Resolver) needsLastFetch(a *asker, got *reply) bool {
 }
 
 func (r *Resolver) moveTimers(a *asker, now int64, got *reply, c cycle, period, repeats int64) {
-	first := a.due.Second()
-	last := first + (repeats-1)*period
+	skipped := series{first: a.due.Second(), period: period, lag: now - a.began}
+	last := skipped.first + (repeats-1)*period
+	if a.kind == probe && got.inherited && c.secure && r.historyImpliesRefetches(a, now, c) {
+		skipped.first, skipped.refetches = now, true
+	}
 	a.due = r.firstTry(last + period)
 	r.cache.inheritedAt = root.Always
 	if !c.renews || got.set == noSet {
 		return
 	}
 	life := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
-	r.env.History.repeat(r, now, got, series{first: first, last: last, period: period, lag: now - a.began, life: life})
+	skipped.last, skipped.life = last, life
+	r.env.History.repeat(r, now, got, skipped)
 	if a.kind == probe {
 		again := last + period + r.budget() + 1
 		if !got.inherited {
