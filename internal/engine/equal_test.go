@@ -40,6 +40,10 @@ func TestEqualsPlainSchedulerInRareCases(t *testing.T) {
   - {name: cache, count: 1, software: unbound}
   - {name: lossy, count: 300, upstream: cache, software: brief, loss: 50%}
 profiles: {brief: {base: rfc5011, probe_uses_capped_ttl: true, max_ttl: 12h}}`,
+		"a forwarder's copy expires within the longer gap after its first probe": `
+  - {name: cache, count: 1, software: bind}
+  - {name: lossy, count: 40, upstream: cache, software: jittery, loss: 50%, restarts: [{mean_gap: 10d}]}
+profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
 		"a restart brings a dropped anchor back before an outage": `
   - {name: static, count: 20, software: bind, updates: manual, anchors: [K1, K2], restarts: [{at: 150d}], offline: [{at: 160d, for: 90d}]}`,
 	} {

@@ -122,7 +122,8 @@ func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) (per
 			return c.period, true
 		}
 		a.calm = min(a.calm, outlook.RhythmUntil)
-		if min(ownLife, outlook.LeastLife) > c.period+r.budget() {
+		longestGap := max(c.period, a.due.Second()-a.began) // the first of a series is jittered
+		if min(ownLife, outlook.LeastLife) > longestGap+r.budget() {
 			return c.period, true
 		}
 		return 0, true
