@@ -10,13 +10,26 @@ import (
 	"halvard.example/rollcall/internal/load"
 )
 
-// Options says how a worker computes. None of it changes a result.
+// Options says how a worker computes. None of it changes what is found for a position.
 type Options struct {
 	Threads int
 	// Keep receives each verdict block once it is final, from any goroutine. It may be nil.
 	Keep func(key Key, shard int, block []byte)
 	// Yield is called between pieces of work, and may block. It may be nil.
 	Yield func()
+	// Begin is asked before each position, and may refuse all from some point on, once it has
+	// granted the first. The result then covers only those before. It may be nil.
+	Begin func(position int) bool
+}
+
+func (o Options) grants(position int) bool { return o.Begin == nil || o.Begin(position) }
+
+// granted returns the positions without those that are refused.
+func (o Options) granted(positions Range) Range {
+	for positions.To > positions.From && !o.grants(positions.To-1) {
+		positions.To--
+	}
+	return positions
 }
 
 func (o Options) pause(ctx context.Context) error {
@@ -34,7 +47,7 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 	}
 	if o.Keep {
 		j.memos.end(o.Cutoffs, options.Keep)
-		return &Result{findings{Covered: []Range{positions}}}, nil
+		return &Result{findings{Covered: []Range{options.granted(positions)}}}, nil
 	}
 	memo, err := j.memos.of(j, o.Cutoffs)
 	if err != nil {
@@ -51,6 +64,7 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 	default:
 		found, err = j.step(ctx, o, memo, positions, options)
 	}
+	positions = options.granted(positions)
 	j.layoutOf(o.Pass).Allow(found.Reading, float64(positions.To-positions.From)/float64(o.Units))
 	found.Covered = []Range{positions}
 	return &Result{found}, err
@@ -80,7 +94,7 @@ func share(ctx context.Context, positions Range, options Options, start func() t
 			t := start()
 			for {
 				position := positions.From + int(taken.Add(1)) - 1
-				if position >= positions.To {
+				if position >= positions.To || !options.grants(position) {
 					parts[i] = t.findings()
 					return nil
 				}

@@ -122,7 +122,8 @@ func rehearse(t *testing.T, job *engine.Job, first int, earlier []engine.Cutoffs
 		transmit(t, task, &sent)
 		var total engine.Result
 		for position := sent.Shards().To - 1; position >= 0; position-- {
-			part, err := job.Compute(t.Context(), &sent, engine.Range{From: position, To: position + 1}, options)
+			options.Begin = func(next int) bool { return next == position } // as if the rest had been ceded
+			part, err := job.Compute(t.Context(), &sent, engine.Range{From: position, To: min(position+2, sent.Shards().To)}, options)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -64,6 +64,14 @@ type findings struct {
 	Step    *stepFindings
 }
 
+// Positions counts the positions that the result covers.
+func (r *Result) Positions() (n int) {
+	for _, covered := range r.findings.Covered {
+		n += covered.To - covered.From
+	}
+	return n
+}
+
 // ErrOverlap is returned for an attempt to count a position twice.
 var ErrOverlap = errors.New("two results cover the same shard")
 

@@ -122,6 +122,8 @@ func (c *Coordinator) receive(ctx context.Context, m *member, message link.Messa
 				c.pool.Advance(m.id, ticket, shards)
 			}
 		})
+	case message.Ceded != nil:
+		c.changePool(func() { c.pool.Ceded(m.id, message.Ceded.Ticket, message.Ceded.Shards) })
 	case message.Want != "":
 		go c.sendBlob(ctx, m.link, message.Want)
 	case reply == nil:

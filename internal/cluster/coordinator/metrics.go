@@ -47,5 +47,6 @@ func (c *Coordinator) measure(registry prometheus.Registerer) {
 	gauge("runs_computing", "Runs that this coordinator is computing.", func() int { return len(c.leading) })
 	total("ranges_reassigned_total", "Ranges taken over from a dead, silent or failing node.", func() int { return c.pool.Stats().Reassigned })
 	total("ranges_raced_total", "Ranges of a slow node that others were given too.", func() int { return c.pool.Stats().Raced })
+	total("ranges_ceded_total", "Ranges that a busy worker passed on to an idle one.", func() int { return c.pool.Stats().Ceded })
 	total("results_ignored_total", "Results that came late or twice.", func() int { return c.pool.Stats().Ignored })
 }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"sync/atomic"
 
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/parallel"
@@ -12,8 +11,8 @@ import (
 func (c *Coordinator) relayFor(ctx context.Context, address string) {
 	attendant := link.Attendant{
 		Status: c.status,
-		Do: func(ctx context.Context, assign *link.Assign, begun *atomic.Int64) (*link.Answer, error) {
-			return c.share(ctx, work{assign.Order, assign.Shards, true, func(shards int) { begun.Store(int64(shards)) }})
+		Do: func(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
+			return c.share(ctx, work{assign.Order, assign.Shards, true, attempt.Report})
 		},
 		Other:    c.fromLeader,
 		Patience: link.DeadTicks,

@@ -44,6 +44,9 @@ func (c *Coordinator) changePool(event func()) {
 		assign := &link.Assign{Order: c.rounds[a.Round].order, Ticket: a.Ticket, Shards: a.Shards}
 		c.members[a.Member].link.Send(link.Message{Assign: assign})
 	}
+	for _, ask := range actions.Ask {
+		c.members[ask.Member].link.Send(link.Message{Ask: ask.Ticket})
+	}
 	for _, cancel := range actions.Cancel {
 		c.members[cancel.Member].link.Send(link.Message{Cancel: cancel.Ticket})
 	}

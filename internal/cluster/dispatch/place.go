@@ -118,6 +118,7 @@ func (p *Pool[R]) hurry(r *round[R]) {
 	default:
 		p.spread(r)
 		p.race(r)
+		p.help(r)
 	}
 }
 
@@ -144,7 +145,7 @@ func (p *Pool[R]) race(r *round[R]) {
 	if len(overdue) == 0 {
 		return
 	}
-	idle := filter(p.eligible(r.Local), func(m *member) bool { return m.load == 0 && p.trusted(m) })
+	idle := p.idle(r.Local)
 	if len(idle) == 0 {
 		return
 	}

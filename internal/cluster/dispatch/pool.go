@@ -8,6 +8,7 @@
 // divided among the others, and whichever finishes first, the holder or all of
 // the parts, settles it. So nothing is ever taken away from a worker that might
 // still answer, and suspecting a healthy one wastes work but loses none.
+// A holder may also cede the end of its piece to an idle worker: see help.go.
 //
 // A member may be another coordinator, which relays its range to its own workers
 // through its own Pool and answers with their merged result.
@@ -80,6 +81,7 @@ type Done[R any] struct {
 // Actions is what the caller must do, in the order of the fields.
 type Actions[R any] struct {
 	Assign []Assign
+	Ask    []Ask
 	Cancel []Cancel
 	Done   []Done[R]
 }
@@ -88,6 +90,8 @@ type Actions[R any] struct {
 type Stats struct {
 	// Reassigned counts pieces taken over from a dead, silent or failing member, Raced those from a slow one.
 	Reassigned, Raced int
+	// Ceded counts the ranges that a busy worker passed on to an idle one.
+	Ceded int
 	// Ignored counts results that came late or twice.
 	Ignored int
 }
@@ -213,6 +217,11 @@ func (p *Pool[R]) preferred(local bool) []*member {
 		return good
 	}
 	return all
+}
+
+// idle lists the trusted members that have nothing to do.
+func (p *Pool[R]) idle(local bool) []*member {
+	return filter(p.eligible(local), func(m *member) bool { return m.load == 0 && p.trusted(m) })
 }
 
 func (p *Pool[R]) trusted(m *member) bool { return p.live(m) && m.shunned <= p.now }

@@ -44,12 +44,14 @@ type fakeWorker struct {
 	speed  float64
 	frozen bool
 	deaf   bool // to cancellations
+	shares bool // cedes shards when asked
 	tasks  []fakeTask
 }
 
 type fakeTask struct {
 	Assign
-	left float64
+	left  float64
+	asked bool
 }
 
 func newWorld(t *testing.T, workers, threads int, speed float64) *world {
@@ -77,8 +79,11 @@ func (w *world) deliver() {
 	for _, worker := range w.workers {
 		for _, a := range actions.Assign {
 			if a.Member == worker.id {
-				worker.tasks = append(worker.tasks, fakeTask{a, float64(a.Shards.Len())})
+				worker.tasks = append(worker.tasks, fakeTask{Assign: a, left: float64(a.Shards.Len())})
 			}
+		}
+		for i, task := range worker.tasks {
+			worker.tasks[i].asked = task.asked || slices.Contains(actions.Ask, Ask{worker.id, task.Ticket})
 		}
 		worker.tasks = filter(worker.tasks, func(task fakeTask) bool {
 			return worker.deaf || !slices.Contains(actions.Cancel, Cancel{worker.id, task.Ticket})
@@ -101,6 +106,9 @@ func (w *world) tick() {
 		w.pool.Hear(worker.id)
 		for i := range worker.tasks {
 			task := &worker.tasks[i]
+			if task.asked && worker.shares {
+				w.cede(task)
+			}
 			w.pool.Advance(worker.id, task.Ticket, task.Shards.Len()-int(task.left))
 			if task.left -= worker.speed / float64(len(worker.tasks)); task.left <= 0 {
 				w.pool.Finish(worker.id, task.Ticket, tallyOf(task.Shards))
@@ -110,6 +118,17 @@ func (w *world) tick() {
 	}
 	w.pool.Tick()
 	w.deliver()
+}
+
+func (w *world) cede(task *fakeTask) {
+	shards := max(int(task.left)-1, 0) / 2
+	task.Shards.To, task.left, task.asked = task.Shards.To-shards, task.left-float64(shards), false
+	for i, a := range w.assigned {
+		if a.Ticket == task.Ticket {
+			w.assigned[i].Shards = task.Shards
+		}
+	}
+	w.pool.Ceded(task.Member, task.Ticket, shards)
 }
 
 func (w *world) wait(ticks int) {
@@ -156,7 +175,8 @@ func storm(t *testing.T, seed uint64) []Assign {
 			ranges = append(ranges, shards)
 			ids = append(ids, w.pool.Start(Round{Job: "job", Shards: shards, Background: random.IntN(3) == 0, Local: random.IntN(3) == 0}))
 		case event == 1:
-			w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0).deaf = random.IntN(2) == 0
+			worker := w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0)
+			worker.deaf, worker.shares = random.IntN(2) == 0, seed%2 == 0
 		case event == 2 && n > 0:
 			w.kill(random.IntN(n))
 		case event == 3 && n > 0:
@@ -242,6 +262,33 @@ func TestRoundWaitsForWorkersAndSpreadsAsTheyReturn(t *testing.T) {
 	}
 	if ticks := w.await(id, thousand); ticks > 42 {
 		t.Errorf("took %d ticks; eight workers need 40", ticks)
+	}
+}
+
+func TestIdleWorkersHelpBusyOnes(t *testing.T) {
+	w := newWorld(t, 4, 1, 4)
+	id := w.start()
+	w.workers[0].speed = 2
+	w.wait(10)
+	w.join(1, 4, false)
+	for _, worker := range w.workers {
+		worker.shares = true
+	}
+	if ticks := 10 + w.await(id, thousand); ticks > 66 {
+		t.Errorf("took %d ticks; an even cut needs 58, and the slow worker alone 125", ticks)
+	}
+	if stats := w.pool.Stats(); stats.Ceded == 0 || stats.Raced > 0 {
+		t.Errorf("got %+v, want shards ceded and none computed twice", stats)
+	}
+
+	// In a shorter round, a shard that moved would have to catch up.
+	before := w.pool.Stats()
+	for _, worker := range w.workers {
+		worker.speed *= 3
+	}
+	w.workers[1].speed = 8
+	if w.await(w.start(), thousand); w.pool.Stats() != before {
+		t.Errorf("a short round went from %+v to %+v", before, w.pool.Stats())
 	}
 }
 

@@ -49,6 +49,8 @@ type piece[R any] struct {
 	begun    int  // shards, by the holder's word
 	failures int
 	raced    bool
+	asked    bool // to cede shards, and has not answered
+	firm     bool // it would cede none
 	settled  bool
 	byHolder bool // it was settled by its holder
 	absorbed bool // result has been merged into the parent's
@@ -129,6 +131,8 @@ func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
 		p.end(r, err)
 	} else if r.finished() {
 		p.end(r, nil)
+	} else {
+		p.help(r)
 	}
 }
 

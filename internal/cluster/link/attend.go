@@ -29,9 +29,9 @@ var ErrSilent = errors.New("the coordinator has fallen silent")
 type Attendant struct {
 	// Status, unless nil, goes with every heartbeat.
 	Status func() *Status
-	// Do carries out an assignment, and keeps count of the shards it has begun. Calls overlap.
-	Do func(ctx context.Context, assign *Assign, begun *atomic.Int64) (*Answer, error)
-	// Other takes every message but Assign and Cancel, and must not block.
+	// Do carries out an assignment, and tells the attempt of the shards it begins. Calls overlap.
+	Do func(ctx context.Context, assign *Assign, attempt *Attempt) (*Answer, error)
+	// Other takes every message but Assign, Ask and Cancel, and must not block.
 	Other func(Message)
 	// Patience is how many ticks of silence end the link.
 	Patience int
@@ -42,7 +42,7 @@ type Attendant struct {
 func (a Attendant) Attend(ctx context.Context, l *Link) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &session{Attendant: a, link: l, beats: time.NewTicker(beatEvery), attempts: map[dispatch.Ticket]*attempt{}}
+	s := &session{Attendant: a, link: l, beats: time.NewTicker(beatEvery), attempts: map[dispatch.Ticket]*Attempt{}}
 	defer s.beats.Stop()
 	go func() { l.close(s.keepAlive(ctx)) }()
 	for {
@@ -57,6 +57,8 @@ func (a Attendant) Attend(ctx context.Context, l *Link) error {
 		switch {
 		case m.Assign != nil:
 			s.start(ctx, m.Assign)
+		case m.Ask != 0:
+			s.cede(m.Ask)
 		case m.Cancel != 0:
 			s.end(m.Cancel)
 		default:
@@ -73,12 +75,7 @@ type session struct {
 	crowded atomic.Bool
 
 	mu       sync.Mutex
-	attempts map[dispatch.Ticket]*attempt
-}
-
-type attempt struct {
-	cancel context.CancelFunc
-	begun  atomic.Int64
+	attempts map[dispatch.Ticket]*Attempt
 }
 
 func (s *session) pace(rest bool) {
@@ -94,14 +91,14 @@ func (s *session) pace(rest bool) {
 // start sends a finished answer even if it has been cancelled, so that it can be compared with the winner's.
 func (s *session) start(ctx context.Context, assign *Assign) {
 	ctx, cancel := context.WithCancel(ctx)
-	at := &attempt{cancel: cancel}
+	at := &Attempt{cancel: cancel, started: time.Now(), shards: assign.Shards}
 	s.mu.Lock()
 	s.attempts[assign.Ticket] = at
 	s.mu.Unlock()
 	go func() {
 		defer s.end(assign.Ticket)
 		reply := &Reply{Ticket: assign.Ticket}
-		switch answer, err := s.Do(ctx, assign, &at.begun); {
+		switch answer, err := s.Do(ctx, assign, at); {
 		case err == nil:
 			reply.Answer = *answer
 		case ctx.Err() != nil:
@@ -111,6 +108,14 @@ func (s *session) start(ctx context.Context, assign *Assign) {
 		}
 		s.link.Send(Message{Reply: reply})
 	}()
+}
+
+func (s *session) cede(ticket dispatch.Ticket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if at := s.attempts[ticket]; at != nil {
+		at.cede(func(shards int) { s.link.Send(Message{Ceded: &Ceded{ticket, shards}}) })
+	}
 }
 
 func (s *session) end(ticket dispatch.Ticket) {
@@ -146,7 +151,7 @@ func (s *session) beat() Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ticket, at := range s.attempts {
-		m.Begun[ticket] = int(at.begun.Load())
+		m.Begun[ticket] = at.progress()
 	}
 	return m
 }

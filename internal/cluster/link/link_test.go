@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,7 +33,7 @@ func nextReply(t *testing.T, l *Link) *Reply {
 var attendant = Attendant{
 	Other:    func(Message) {},
 	Patience: dispatch.Silence,
-	Do: func(ctx context.Context, assign *Assign, _ *atomic.Int64) (*Answer, error) {
+	Do: func(ctx context.Context, assign *Assign, _ *Attempt) (*Answer, error) {
 		switch assign.Ticket {
 		case 1:
 			return &Answer{Blocks: map[int][]byte{assign.Shards.From: []byte("block")}}, nil

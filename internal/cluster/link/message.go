@@ -15,6 +15,7 @@ type Message struct {
 	// To a coordinator, from a worker or from a peer that relays for it.
 	Status *Status
 	Reply  *Reply
+	Ceded  *Ceded
 	Want   string                  // the hash of a plan, manifest or chunk
 	Begun  map[dispatch.Ticket]int // shards of each assignment under way
 
@@ -24,6 +25,7 @@ type Message struct {
 	// coordinator all at once overloads the next one with handshakes.
 	Crowded  bool
 	Assign   *Assign
+	Ask      dispatch.Ticket // to cede some shards
 	Cancel   dispatch.Ticket
 	Blob     *Blob
 	Release  *journal.Inputs // their rehearsal is over, so its memory can go
@@ -75,6 +77,12 @@ type Assign struct {
 	Order
 	Ticket dispatch.Ticket
 	Shards dispatch.Range
+}
+
+// Ceded answers an Ask. The Reply will leave out so many shards at the end of the assigned range.
+type Ceded struct {
+	Ticket dispatch.Ticket
+	Shards int
 }
 
 // Reply answers an Assign.

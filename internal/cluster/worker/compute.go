@@ -14,7 +14,7 @@ import (
 	"halvard.example/rollcall/internal/parallel"
 )
 
-func (w *Worker) do(ctx context.Context, assign *link.Assign, begun *atomic.Int64) (*link.Answer, error) {
+func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	if assign.Collect != nil {
 		return &link.Answer{Blocks: w.blocks.Read(*assign.Collect)}, nil
 	}
@@ -32,7 +32,7 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, begun *atomic.Int6
 		defer w.gate.leave()
 	}
 	key := jobKey{assign.Inputs, assign.Background}
-	answer, err := w.compute(ctx, key, assign, begun)
+	answer, err := w.compute(ctx, key, assign, attempt)
 	if err != nil && ctx.Err() == nil {
 		w.log.Warn("cannot compute shards", "from", assign.Shards.From, "to", assign.Shards.To, "error", err)
 		w.jobs.forget(key)
@@ -40,13 +40,13 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, begun *atomic.Int6
 	return answer, err
 }
 
-func (w *Worker) compute(ctx context.Context, key jobKey, assign *link.Assign, begun *atomic.Int64) (*link.Answer, error) {
+func (w *Worker) compute(ctx context.Context, key jobKey, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	job, err := w.jobs.get(ctx, key)
 	switch {
 	case err != nil:
 		return nil, err
 	case assign.Task != nil:
-		return w.round(ctx, job, assign, begun)
+		return w.round(ctx, job, assign, attempt)
 	case assign.Rebuild != nil:
 		return w.rebuild(ctx, job, assign)
 	default:
@@ -55,22 +55,18 @@ func (w *Worker) compute(ctx context.Context, key jobKey, assign *link.Assign, b
 }
 
 // round keeps no blocks for background work: a sweep would evict the ones that people read.
-func (w *Worker) round(ctx context.Context, job *engine.Job, assign *link.Assign, begun *atomic.Int64) (*link.Answer, error) {
-	options := engine.Options{Threads: w.node.Threads}
-	options.Yield = func() {
-		if assign.Background {
-			w.gate.wait(ctx)
-		}
-		begun.Add(1)
-	}
-	if !assign.Background {
+func (w *Worker) round(ctx context.Context, job *engine.Job, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
+	options := engine.Options{Threads: w.node.Threads, Begin: attempt.Begin}
+	if assign.Background {
+		options.Yield = func() { w.gate.wait(ctx) }
+	} else {
 		options.Keep = func(key engine.Key, shard int, block []byte) { w.blocks.Put(key, shard, block) }
 	}
 	result, err := job.Compute(ctx, assign.Task, engine.Range(assign.Shards), options)
 	if err != nil {
 		return nil, err
 	}
-	w.shards.WithLabelValues("round").Add(float64(assign.Shards.Len()))
+	w.shards.WithLabelValues("round").Add(float64(result.Positions()))
 	return &link.Answer{Result: result}, nil
 }
 

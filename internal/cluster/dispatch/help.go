@@ -1,0 +1,69 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A processor's speed varies by half from one minute to the next, so no cut of a long round
+// is even. Idle workers therefore take over shards that a busy one has not begun. Unlike
+// a race, that computes nothing twice, but the holder must agree to it first.
+
+// leastHelped is the age, in ticks, below which a round is not worth another result.
+const leastHelped = 4
+
+// Ask asks a member to cede some of the shards that it has not begun. It is answered by Ceded.
+type Ask struct {
+	Member MemberID
+	Ticket Ticket
+}
+
+// help asks one busy worker for each idle one, starting with those who have most left.
+// It waits until the round is its job's longest, because a shard that moves loses what its worker knew.
+func (p *Pool[R]) help(r *round[R]) {
+	if r.Background || r.Poll || p.now-r.started < max(r.catchUp, leastHelped) {
+		return
+	}
+	idle := len(p.idle(true))
+	if idle == 0 {
+		return
+	}
+	busy := filter(r.root.awaited(nil), func(pc *piece[R]) bool {
+		return p.underWay(pc) && !pc.holder.relay && pc.begun > 0 && !pc.firm
+	})
+	unasked := filter(busy, func(pc *piece[R]) bool { return !pc.asked })
+	slices.SortStableFunc(unasked, func(a, b *piece[R]) int {
+		return cmp.Compare((b.shards.Len()-b.begun)*a.holder.threads, (a.shards.Len()-a.begun)*b.holder.threads)
+	})
+	unpromised := max(idle-(len(busy)-len(unasked)), 0)
+	for _, pc := range unasked[:min(unpromised, len(unasked))] {
+		pc.asked = true
+		p.actions.Ask = append(p.actions.Ask, Ask{pc.holder.id, pc.ticket})
+	}
+}
+
+// Ceded takes a member's word that its result will leave out so many shards at the end of its range.
+func (p *Pool[R]) Ceded(from MemberID, ticket Ticket, shards int) {
+	pc := p.pieces[ticket]
+	if pc == nil || pc.holder.id != from {
+		return
+	}
+	pc.asked, pc.firm = false, shards == 0
+	switch {
+	case shards == 0:
+	case !pc.running || len(pc.parts) > 0:
+		// Others have been given the whole piece meanwhile, and a result for less cannot settle it.
+		p.cancel(pc)
+		delete(p.pieces, ticket)
+	default:
+		rest := share{Range{pc.shards.To - shards, pc.shards.To}, pc.holder, pc.among}
+		if idle := p.idle(true); len(idle) > 0 {
+			rest.holder = idle[0]
+		}
+		pc.shards.To -= shards
+		pc.holder.load -= shards
+		p.assign(pc.parent, rest)
+		p.stats.Ceded++
+	}
+	p.help(pc.round)
+}
