@@ -73,7 +73,7 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 // layoutOf returns the layout by which a round's reading will be read.
 func (j *Job) layoutOf(pass *passOrders) *load.Layout {
 	if pass != nil && pass.Sample {
-		return j.layout.Sampled(sampleOneIn)
+		return j.layout.Sampled(j.sampleOneIn())
 	}
 	return j.layout
 }

@@ -17,7 +17,8 @@ type memo struct {
 
 type shardMemo struct {
 	sync.Mutex
-	log load.Log
+	// log is the attempts of all its resolvers, and sampled those of the sample.
+	log, sampled load.Log
 	// blocks wait here until their cut-offs are known to be final. Until then they must not be stored under a key.
 	blocks []keptBlock
 	troupe *troupe

@@ -26,7 +26,7 @@ type passOrders struct {
 }
 
 // logs reports whether workers keep the attempts of the pass, for later questions.
-func (o *passOrders) logs() bool { return o.Survey.Bounds && !o.Sample }
+func (o *passOrders) logs() bool { return o.Survey.Bounds }
 
 // seriesPerResolver is how much of the log a worker keeps, on average. Each series takes 8 bytes.
 const seriesPerResolver = 48
@@ -92,8 +92,12 @@ func (t *passer) take(position int) error {
 	index := t.job.shardAt(position)
 	kept := t.memo.lock(index)
 	defer kept.Unlock()
-	if kept.log != nil && !t.orders.Judge && !t.orders.Survey.Bounds && !t.orders.Sample {
-		t.tables.Enter(kept.log)
+	log := &kept.log
+	if t.orders.Sample {
+		log = &kept.sampled
+	}
+	if *log != nil && !t.orders.Judge && !t.orders.Survey.Bounds {
+		t.tables.Enter(*log)
 		return nil
 	}
 	shard, err := t.job.roster.Shard(index)
@@ -104,8 +108,9 @@ func (t *passer) take(position int) error {
 	if t.orders.Judge {
 		blocks = t.judgeShard(index, shard)
 	} else {
+		oneIn := int(t.job.sampleOneIn())
 		for i := range shard.Len() {
-			if !t.orders.Sample || i%sampleOneIn == 0 {
+			if !t.orders.Sample || i%oneIn == 0 {
 				shard.Draw(i, &t.drawn)
 				t.playLoad()
 			}
@@ -118,10 +123,10 @@ func (t *passer) take(position int) error {
 	if t.keep && t.orders.Judge {
 		kept.blocks = blocks
 	}
-	if log := t.meter.EndShard(int(t.logRoom.Load())); t.orders.logs() {
-		kept.log = log
-		t.logRoom.Add(-int64(log.Len()))
-		if log == nil {
+	if ended := t.meter.EndShard(int(t.logRoom.Load())); t.orders.logs() {
+		*log = ended
+		t.logRoom.Add(-int64(ended.Len()))
+		if ended == nil {
 			t.found.Unlogged++
 		}
 	}

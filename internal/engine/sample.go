@@ -10,10 +10,16 @@ import (
 // A sample of the resolvers shows a storm, or that there is none, for a small part
 // of the cost of a pass. It only makes the first guess. No verdict and no figure comes from it.
 const (
-	sampleOneIn = 16
+	leastOneIn = 16
 	// leastSampledCapacity is the smallest whose overload stands out from a sample's noise.
-	leastSampledCapacity = 12 * sampleOneIn
+	leastSampledCapacity = 12 * leastOneIn
 )
+
+// sampleOneIn thins the sample of a large population, as far as the smallest capacity allows.
+func (j *Job) sampleOneIn() int64 {
+	const enoughResolvers, enoughCapacity = 125_000, 18
+	return max(min(int64(j.roster.Len())/enoughResolvers, j.smallestCapacity()/enoughCapacity), leastOneIn)
+}
 
 // orderFirst orders a rehearsal's first round.
 func (r *Rehearsal) orderFirst() {
@@ -33,7 +39,12 @@ func (r *Rehearsal) orderSample(survey load.Survey) {
 }
 
 func (r *Rehearsal) acceptSample(done *passOrders, found *findings) {
-	layout, everything := r.job.layout.Sampled(sampleOneIn), load.Survey{Bounds: true}
+	oneIn := r.job.sampleOneIn()
+	if done.Survey.Bounds && found.Reading.Series()*oneIn > int64(r.job.roster.Len())*seriesPerResolver*3/4 {
+		// The workers may have no room for their logs, and then counting later would take another whole pass.
+		r.suspected = r.job.layout.Foresee(found.Reading, oneIn).Clip(r.open())
+	}
+	layout, everything := r.job.layout.Sampled(oneIn), load.Survey{Bounds: true, Counted: r.suspected}
 	if done.Survey.Bounds {
 		spikes, _ := layout.Suspects(found.Reading)
 		switch spikes = spikes.Clip(r.open()); {
@@ -51,7 +62,7 @@ func (r *Rehearsal) acceptSample(done *passOrders, found *findings) {
 	for lane, seconds := range layout.Busy(found.Reading, done.Survey.Counted) {
 		for _, second := range seconds {
 			if r.job.world.Capacity(model.Lane(lane)) > 0 {
-				likely = append(likely, wrongSecond{model.Lane(lane), int64(second.At), int64(second.Attempts) * sampleOneIn})
+				likely = append(likely, wrongSecond{model.Lane(lane), int64(second.At), int64(second.Attempts) * oneIn})
 			}
 		}
 	}
@@ -69,7 +80,7 @@ func (r *Rehearsal) maySaturate(background []load.Rates) bool {
 	open.To = r.job.world.End
 	for lane, rates := range background {
 		attempts, _ := rates.Highest(open)
-		if capacity := r.job.world.Capacity(model.Lane(lane)); capacity > 0 && attempts*sampleOneIn > capacity-capacity/10 {
+		if capacity := r.job.world.Capacity(model.Lane(lane)); capacity > 0 && attempts*r.job.sampleOneIn() > capacity-capacity/10 {
 			return true
 		}
 	}

@@ -24,7 +24,9 @@ type Layout struct {
 type laneLayout struct {
 	// threshold is the load above which a second must be counted singly.
 	threshold int64
-	columns   int
+	// notable is the threshold too, except that a sample must also show where the whole would pass it.
+	notable int64
+	columns int
 	// noise is the most in a column that counts as nothing. It is zero except for a sample.
 	noise int32
 }
@@ -61,7 +63,7 @@ func newLaneLayout(w *model.World, lane model.Lane, resolvers int64) laneLayout 
 	// With this many columns, an even load fills about an eighth of the threshold.
 	const headroom = 8
 	wanted := headroom * max(home, resolvers/16) / threshold
-	return laneLayout{threshold: threshold, columns: min(max(1<<bits.Len64(uint64(wanted)), leastColumns), mostColumns)}
+	return laneLayout{threshold: threshold, notable: threshold, columns: min(max(1<<bits.Len64(uint64(wanted)), leastColumns), mostColumns)}
 }
 
 // Sampled returns the layout by which to read a survey of one resolver in so many.
@@ -72,6 +74,7 @@ func (l *Layout) Sampled(oneIn int64) *Layout {
 	for lane := range model.Lane(len(l.lanes)) {
 		threshold := l.world.Capacity(lane) / (2 * oneIn)
 		sampled.lanes[lane].threshold, sampled.lanes[lane].noise = max(threshold, 1), int32(min(threshold, 1<<30))
+		sampled.lanes[lane].notable = min(threshold, l.lanes[lane].threshold/oneIn)
 	}
 	return &sampled
 }

@@ -18,7 +18,7 @@ const (
 // Allow lets Compact level the quiet windows of a reading, which is of a share of all resolvers.
 func (l *Layout) Allow(r Reading, share float64) {
 	for lane := range r {
-		r[lane].Allowance = allowedShare * share * float64(l.lanes[lane].threshold)
+		r[lane].Allowance = allowedShare * share * float64(l.lanes[lane].notable)
 	}
 }
 

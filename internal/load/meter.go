@@ -21,9 +21,9 @@ type Meter struct {
 
 type laneMeter struct {
 	// open is the latest series, which the next attempts may continue.
-	open       struct{ first, period, count, next int64 }
-	tracks     []Track
-	daily      dailyMeter
+	open   struct{ first, period, count, next int64 }
+	tracks []Track
+	daily  dailyMeter
 	// background waits here, so that only the tables need an array for it.
 	background []backgroundSeries
 }

@@ -21,6 +21,8 @@ type LaneReading struct {
 	Levels    []int64
 	Allowance float64
 	Daily     []int64
+	// Series is how many went into the bounds.
+	Series int64
 	// Background holds packed parts, like a row.
 	Background [][]byte
 }
@@ -31,6 +33,7 @@ func (r Reading) Merge(other Reading) {
 		r[lane].Bounds = r[lane].Bounds.with(other[lane].Bounds)
 		r[lane].Census = r[lane].Census.with(other[lane].Census)
 		r[lane].Background = append(r[lane].Background, other[lane].Background...)
+		r[lane].Series += other[lane].Series
 		r[lane].Allowance += other[lane].Allowance
 		addEach(r[lane].Levels, other[lane].Levels)
 		addEach(r[lane].Daily, other[lane].Daily)

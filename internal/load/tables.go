@@ -33,6 +33,7 @@ type laneTables struct {
 type table struct {
 	mutex          sync.Mutex
 	bounds, census []row
+	series         int64
 }
 
 // NewTables starts a survey.
@@ -61,6 +62,7 @@ func (t *Tables) Enter(log Log) {
 		table.mutex.Lock()
 		if t.survey.Bounds {
 			bound(table.bounds, t.layout.lanes[track.lane].columns, track)
+			table.series += int64(len(track.series))
 		}
 		enrol(table.census, counted, track)
 		table.mutex.Unlock()
@@ -117,6 +119,7 @@ func (t *Tables) Reading() Reading {
 			r[lane].Background = [][]byte{packDense(t.lanes[lane].background)}
 		}
 		for period, table := range t.lanes[lane].byPeriod {
+			r[lane].Series += table.series
 			r[lane].Bounds.pack(period, table.bounds)
 			r[lane].Census.pack(period, table.census)
 		}

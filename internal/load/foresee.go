@@ -1,0 +1,49 @@
+package load
+
+import (
+	"math/bits"
+
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/root"
+)
+
+// Series returns how many series went into the bounds.
+func (r Reading) Series() (n int64) {
+	for lane := range r {
+		n += r[lane].Series
+	}
+	return n
+}
+
+// Foresee returns the times that the bounds of all resolvers will probably not clear, from those of one in so many.
+// They are whole pages of the census.
+func (l *Layout) Foresee(sample Reading, oneIn int64) Spans {
+	spans := make(Spans, len(sample))
+	sample.eachLane(func(lane model.Lane) {
+		doubtful := l.lanes[lane].threshold * 5 / 8 / oneIn
+		for w := range sample[lane].windows() {
+			throughout := sample[lane].Levels[w.index]
+			for _, fullest := range w.fullest {
+				throughout += beyondNoise(fullest)
+			}
+			width := int64(1 << windowBits / len(w.singles))
+			for column, attempts := range w.singles {
+				from := (int64(w.index)<<windowBits + int64(column)*width) >> pageBits << pageBits
+				if throughout+int64(attempts) > doubtful && throughout+beyondNoise(attempts) > doubtful && from < l.world.End {
+					spans[lane] = Extend(spans[lane], root.Span{From: from, To: min(from+1<<pageBits, l.world.End)})
+				}
+			}
+		}
+	})
+	return spans
+}
+
+// beyondNoise takes two standard deviations from a sample's count, since the highest of many is high by chance.
+func beyondNoise(count int32) int64 {
+	n := int64(count)
+	deviation := int64(1) << ((bits.Len64(uint64(n)) + 1) / 2)
+	for deviation*deviation > n {
+		deviation = (deviation + n/deviation) / 2
+	}
+	return max(n-2*deviation, 0)
+}
