@@ -20,9 +20,6 @@ const (
 func (p *Pool[R]) divide(pc *piece[R], members []*member) {
 	held := pc.round.holdings()
 	takers := choose(members, held, pc.shards.Len())
-	if pc.round.whole() {
-		takers = []*member{slices.MinFunc(members, func(a, b *member) int { return cmp.Compare(a.load*b.threads, b.load*a.threads) })}
-	}
 	threads, work := sumThreads(takers), pc.shards.Len()
 	for _, m := range takers {
 		work += held[m]
@@ -38,9 +35,6 @@ func (p *Pool[R]) divide(pc *piece[R], members []*member) {
 		}
 	}
 }
-
-// whole reports whether one member should take the whole round, which saves sending and merging a result from each.
-func (r *round[R]) whole() bool { return r.Background }
 
 // choose picks the members who hold least, and no more than these shards can keep busy.
 func choose(members []*member, held map[*member]int, shards int) []*member {
@@ -120,7 +114,7 @@ func (p *Pool[R]) hurry(r *round[R]) {
 		}
 		p.end(r, nil)
 	case p.now < p.holdTill:
-	case r.whole():
+	case r.Background && slices.ContainsFunc(p.rounds, func(other *round[R]) bool { return !other.Background }):
 	default:
 		p.spread(r)
 		p.race(r)

@@ -30,7 +30,7 @@ const (
 // Limits on the runs that one coordinator computes at once. The others wait their turn.
 const (
 	maxForeground = 8
-	minBackground = 8
+	minBackground = 2
 	maxBackground = 32
 	// backlogPerThread is how many resolvers of background work keep one thread busy.
 	backlogPerThread = 8000
