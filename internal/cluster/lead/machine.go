@@ -56,6 +56,7 @@ type run struct {
 	failures     int
 	deposed      int          // times
 	writing      bool         // a write is under way
+	writtenOver  uint64       // the run's version when that write began
 	writingSince int          // tick of the first write that the journal has not answered, or 0
 	computing    *journal.Run // as it was when the computation began
 	abandoned    bool
@@ -125,6 +126,9 @@ func (m *Machine) Written(name string, state journal.Run, err error) {
 	case "":
 		r.writingSince = 0
 		m.update(state)
+		if state.Version > r.writtenOver { // Changes may have brought this version first.
+			r.notBefore = 0
+		}
 	case fault.Refused:
 		r.writingSince = 0
 	case fault.BadInput, fault.NotFound:
@@ -221,7 +225,7 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 }
 
 func (m *Machine) beginWrite(r *run) {
-	r.writing, r.writingSince = true, cmp.Or(r.writingSince, m.now)
+	r.writing, r.writtenOver, r.writingSince = true, r.Version, cmp.Or(r.writingSince, m.now)
 }
 
 // workload sums the runs that are being claimed or computed.

@@ -273,3 +273,17 @@ func TestWriteThatIsNoLongerRepeatedIsForgotten(t *testing.T) {
 		t.Error("it still thinks itself cut off, and so offers nobody its workers")
 	}
 }
+
+func TestComputingBeginsAtOnceWhenChangesOvertakeTheClaim(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.nodes[0]
+	w.register("run", false)
+	n.See(w.ledger.Changes(n.Version()))
+	claim := n.Actions().Claim[0]
+	state, err := w.apply(journal.Command{Run: claim.Run, Claim: &claim})
+	n.See(w.ledger.Changes(n.Version()))
+	n.Written(claim.Run, state, err)
+	if actions := n.Actions(); len(actions.Compute) != 1 {
+		t.Errorf("got %+v, want the run computed without waiting for a tick", actions)
+	}
+}
