@@ -67,7 +67,7 @@ func (r *Rehearsal) acceptSample(done *passOrders, found *findings) {
 		}
 	}
 	overloaded := slices.ContainsFunc(likely, func(x wrongSecond) bool { return x.attempts > r.job.world.Capacity(x.lane)*3/2 })
-	if !overloaded || len(starvedLanes(likely)) > 0 {
+	if !overloaded || len(starvedSites(likely)) > 0 {
 		r.orderPass(everything, !overloaded, false)
 		return
 	}

@@ -9,14 +9,15 @@ import (
 	"halvard.example/rollcall/internal/root"
 )
 
-// patientSettlements is how many settlements may take short cuts. The later ones gather everything in one place.
+// patientSettlements is how many settlements may take short cuts. The later ones gather everything.
 const patientSettlements = 4
 
 // settlement leads the rounds that find better cut-offs for some wrong seconds.
 // It need not find the right ones: the next pass tests them.
 type settlement struct {
-	*rationer
-	wrong []wrongSecond
+	watched load.Spans
+	// cutoffs holds what the steps have decided so far.
+	cutoffs load.Cutoffs
 	// contested holds the seconds in which a lane was overloaded under the old cut-offs.
 	contested []int64
 	steps     int
@@ -26,10 +27,10 @@ type settlement struct {
 
 // settle orders the settlements that the wrong seconds call for. Starved lanes and storms are taken apart.
 func (r *Rehearsal) settle(wrong []wrongSecond) {
-	starved := starvedLanes(wrong)
+	starved := starvedSites(wrong)
 	var chronic, stormy []wrongSecond
 	for _, x := range wrong {
-		if starved[x.lane] || r.settlements >= patientSettlements {
+		if starved[x.lane.Site()] || r.settlements >= patientSettlements {
 			chronic = append(chronic, x)
 		} else {
 			stormy = append(stormy, x)
@@ -39,8 +40,8 @@ func (r *Rehearsal) settle(wrong []wrongSecond) {
 	r.beginSettlement()
 }
 
-// starvedLanes returns those whose wrong seconds are too scattered to be worth a window each.
-func starvedLanes(wrong []wrongSecond) map[model.Lane]bool {
+// starvedSites returns those with a lane whose wrong seconds are too scattered to be worth a window each.
+func starvedSites(wrong []wrongSecond) map[int]bool {
 	const fewWindows, crowd = 100, 500
 	var lanes [2 * plan.MaxSites]struct{ windows, attempts, until int64 }
 	for _, x := range wrong {
@@ -49,10 +50,10 @@ func starvedLanes(wrong []wrongSecond) map[model.Lane]bool {
 			l.windows, l.until = l.windows+1, x.second+windowLength
 		}
 	}
-	starved := map[model.Lane]bool{}
+	starved := map[int]bool{}
 	for lane, l := range lanes {
 		if l.windows > fewWindows && l.attempts < crowd*l.windows || l.windows > mostSteps/4 {
-			starved[model.Lane(lane)] = true
+			starved[model.Lane(lane).Site()] = true
 		}
 	}
 	return starved
@@ -60,7 +61,7 @@ func starvedLanes(wrong []wrongSecond) map[model.Lane]bool {
 
 func (r *Rehearsal) beginSettlement() {
 	wrong, tired := r.unsettled[0], r.last != nil && r.last.steps >= mostSteps
-	s := &settlement{rationer: newRationer(r.job.world, r.chooseWatch(wrong)), wrong: wrong}
+	s := &settlement{watched: r.chooseWatch(wrong), cutoffs: make(load.Cutoffs, len(r.better))}
 	r.last, r.unsettled = s, r.unsettled[1:]
 	for _, x := range wrong {
 		s.contested = append(s.contested, x.second)
@@ -77,7 +78,7 @@ func (r *Rehearsal) beginSettlement() {
 
 	// Every step carries all cut-offs, so many of them make each one slow.
 	const mostCutoffBytes = 256 << 10
-	brief := len(starvedLanes(wrong)) == 0 && len(r.encoded) <= mostCutoffBytes && r.settlements < patientSettlements
+	brief := len(starvedSites(wrong)) == 0 && len(r.encoded) <= mostCutoffBytes && r.settlements < patientSettlements
 	if brief && !tired && r.job.Shards() >= r.job.large {
 		r.openWindow(s.contested[0])
 	} else {
@@ -99,50 +100,15 @@ func (r *Rehearsal) adopt(watched load.Spans, settled load.Cutoffs) {
 }
 
 func (r *Rehearsal) acceptRollCall(involved map[int]load.Members) {
-	var resolvers int
 	byShard := make([]load.Members, r.job.Shards())
 	for shard, members := range involved {
-		byShard[shard], resolvers = members, resolvers+members.Len()
+		byShard[shard] = members
 	}
-	var segments []root.Span
-	rest := r.last.watched.Hull()
-	for _, cut := range r.chooseCuts(resolvers) {
-		if cut > rest.From+runUp {
-			segments, rest.From = append(segments, root.Span{From: rest.From, To: cut}), cut
-		}
-	}
-	segments = append(segments, rest)
-	r.order(orders{Units: len(segments), Watched: r.last.watched, Gather: &gatherOrders{byShard, segments}})
+	r.order(orders{Units: 1, Watched: r.last.watched, Gather: &gatherOrders{byShard}})
 }
 
-// chooseCuts returns where a gathering's segments start. The first attempt
-// shares the work evenly. Later ones cut only after a lull, where that attempt was right.
-func (r *Rehearsal) chooseCuts(resolvers int) (cuts []int64) {
-	const mostSegments, lull = 32, 2 * 24 * 3600
-	if r.settlements >= patientSettlements {
-		return nil
-	}
-	seconds := make([]int64, len(r.last.wrong))
-	for i, x := range r.last.wrong {
-		seconds[i] = x.second
-	}
-	slices.Sort(seconds)
-	// Each segment starts every resolver anew, so it must have enough to do.
-	least := max(len(seconds)/mostSegments, resolvers/2, 1)
-	for i := least; i < len(seconds); i++ {
-		if r.settlements == 0 || seconds[i]-seconds[i-1] > lull {
-			cuts, i = append(cuts, seconds[i]), i+least
-		}
-	}
-	return cuts
-}
-
-func (r *Rehearsal) acceptGathering(settled map[int][]byte) error {
-	parts := make([][]byte, len(settled))
-	for segment := range parts {
-		parts[segment] = settled[segment]
-	}
-	cutoffs, err := load.DecodeCutoffs(len(r.guess.Cutoffs), parts...)
+func (r *Rehearsal) acceptGathering(settled []byte) error {
+	cutoffs, err := load.DecodeCutoffs(len(r.guess.Cutoffs), settled)
 	if err == nil {
 		r.adopt(r.last.watched, cutoffs)
 	}

@@ -57,7 +57,7 @@ func (r *Rehearsal) orderStep(open model.Moment, forecast bool, w *window) {
 func (r *Rehearsal) acceptStep(done *stepOrders, found *stepFindings) {
 	s, w := r.last, done.Window
 	if done.Forecast {
-		r.openWindow(s.firstCrowd(&w, found.Expected))
+		r.openWindow(r.firstCrowd(&w, found.Expected))
 		return
 	}
 	w.To = found.Until
@@ -86,13 +86,13 @@ func (s *settlement) overloadedSince(second int64) bool {
 }
 
 // firstCrowd returns the first second in which the expected attempts fill a good part of a watched lane, or the window's end.
-func (s *settlement) firstCrowd(w *window, expected []visit) int64 {
+func (r *Rehearsal) firstCrowd(w *window, expected []visit) int64 {
 	const goodPart = 3
 	first, attempts := w.To, map[visit]int64{}
 	for _, v := range expected {
 		if second := int64(v.Second); second < first {
 			attempts[v] += w.OneIn
-			if watched, _ := root.Within(s.watched[v.Lane], second); watched && goodPart*attempts[v] > s.world.Capacity(v.Lane) {
+			if watched, _ := root.Within(r.last.watched[v.Lane], second); watched && goodPart*attempts[v] > r.job.world.Capacity(v.Lane) {
 				first = second
 			}
 		}

@@ -59,8 +59,8 @@ type findings struct {
 	Unlogged int
 	// Involved answers a roll call, by shard.
 	Involved map[int]load.Members
-	// Settled holds the cut-offs that a gathering found, by segment.
-	Settled map[int][]byte
+	// Settled holds the cut-offs that a gathering found.
+	Settled []byte
 	Step    *stepFindings
 }
 
@@ -101,7 +101,7 @@ func (r *Result) Merge(other *Result) error {
 }
 
 func (f *findings) add(other *findings) {
-	f.Hashes, f.Involved, f.Settled = union(f.Hashes, other.Hashes), union(f.Involved, other.Involved), union(f.Settled, other.Settled)
+	f.Hashes, f.Involved = union(f.Hashes, other.Hashes), union(f.Involved, other.Involved)
 	f.Unlogged += other.Unlogged
 	if other.Step != nil {
 		f.Step.add(other.Step)
@@ -126,7 +126,7 @@ func (r *Result) Conflicts(other *Result) bool {
 	f, o := &r.findings, &other.findings
 	return slices.Equal(f.Covered, o.Covered) &&
 		(!maps.EqualFunc(f.Hashes, o.Hashes, slices.Equal) || !reflect.DeepEqual(f.Tallies, o.Tallies) ||
-			!slices.EqualFunc(f.Audit, o.Audit, slices.Equal) || !maps.EqualFunc(f.Settled, o.Settled, bytes.Equal))
+			!slices.EqualFunc(f.Audit, o.Audit, slices.Equal) || !bytes.Equal(f.Settled, o.Settled))
 }
 
 // String names the round, for logs.

@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"iter"
+	"math/bits"
+
+	"halvard.example/rollcall/internal/load"
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/root"
+)
+
+// diary holds the attempts that resolvers mean to make on the watched lanes in one
+// stretch of time, and marks the moments that have too many.
+type diary struct {
+	world   *model.World
+	watched load.Spans
+	// longest is the most seconds that a stretch should have.
+	longest int64
+	stretch root.Span
+	// pages holds each lane's seconds.
+	pages    [][]page
+	bookings []booking
+	// crowded has a bit for each transport in each second.
+	crowded []uint64
+}
+
+// page is one second of a lane. Its bookings are a chain that starts at last.
+type page struct{ last, bookings int32 }
+
+// booking is one attempt in one edition of a guest's draft.
+type booking struct{ guest, edition, previous int32 }
+
+func newDiary(w *model.World, watched load.Spans) diary {
+	const mostPages = 1 << 21
+	var lanes int64
+	for _, spans := range watched {
+		lanes += min(int64(len(spans)), 1)
+	}
+	return diary{world: w, watched: watched, longest: mostPages / max(lanes, 1), pages: make([][]page, w.Lanes())}
+}
+
+// begin empties the diary for another stretch.
+func (d *diary) begin(stretch root.Span) {
+	seconds := int(stretch.To - stretch.From)
+	d.stretch, d.bookings, d.crowded = stretch, d.bookings[:0], emptied(d.crowded, seconds*int(root.Transports)/64+1)
+	for lane, spans := range d.watched {
+		if inside, until := root.Within(spans, stretch.From); inside || until < stretch.To {
+			d.pages[lane] = emptied(d.pages[lane], seconds)
+		} else {
+			d.pages[lane] = d.pages[lane][:0]
+		}
+	}
+}
+
+func emptied[T any](s []T, length int) []T { return append(s[:0], make([]T, length)...) }
+
+// enter books the attempts that lie in the stretch, from a moment on.
+func (d *diary) enter(notes []note, open model.Moment) {
+	for i := range notes {
+		n := &notes[i]
+		for second, left := n.first, n.count; left > 0 && second < d.stretch.To; second, left = second+n.period, left-1 {
+			if len(d.pages[n.lane]) > 0 && n.lane.Moment(second) >= open {
+				d.book(n.booking, n.lane, second-d.stretch.From)
+			}
+		}
+	}
+}
+
+func (d *diary) book(b booking, lane model.Lane, offset int64) {
+	p := &d.pages[lane][offset]
+	b.previous, p.last = p.last, int32(len(d.bookings))
+	d.bookings = append(d.bookings, b)
+	if p.bookings++; int64(p.bookings) > d.world.Capacity(lane) {
+		bit := offset*int64(root.Transports) + int64(lane.Transport())
+		d.crowded[bit/64] |= 1 << (bit % 64)
+	}
+}
+
+// crowds yields, in order, the moments at which some lane has more bookings than capacity. Later ones may be added meanwhile.
+func (d *diary) crowds(yield func(transport root.Transport, second int64) bool) {
+	for word := range d.crowded {
+		for d.crowded[word] != 0 {
+			bit := word*64 + bits.TrailingZeros64(d.crowded[word])
+			d.crowded[word] &= d.crowded[word] - 1
+			if !yield(root.Transport(bit%int(root.Transports)), d.stretch.From+int64(bit/int(root.Transports))) {
+				return
+			}
+		}
+	}
+}
+
+// overbooked yields the bookings of a lane in one second, if they are more than it can serve.
+func (d *diary) overbooked(lane model.Lane, second int64) iter.Seq[booking] {
+	return func(yield func(booking) bool) {
+		if len(d.pages[lane]) == 0 {
+			return
+		}
+		p := d.pages[lane][second-d.stretch.From]
+		if int64(p.bookings) <= d.world.Capacity(lane) {
+			return
+		}
+		for ; p.bookings > 0 && yield(d.bookings[p.last]); p.bookings-- {
+			p.last = d.bookings[p.last].previous
+		}
+	}
+}

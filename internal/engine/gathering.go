@@ -1,0 +1,163 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+
+	"halvard.example/rollcall/internal/load"
+	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/root"
+)
+
+// gathering settles the watched spans in one place, a stretch of time after another.
+//
+// Even at a starved site, few attempts meet another. So a copy of each resolver runs
+// through the stretch as if it were always served, skipping as it likes, and books
+// its attempts in a diary. The resolver itself is woken only for a second that
+// is overbooked. If it is dropped there, it books the rest of the stretch again.
+type gathering struct {
+	world   *model.World
+	watched load.Spans
+	diary   diary
+	guests  []guest
+	// clerks take the guests in turn, each on its own thread.
+	clerks  []*clerk
+	cutoffs load.Cutoffs
+
+	woken    []int32
+	attempts []model.Attempt
+	draws    []uint32
+}
+
+// A stretch should hold so many bookings for each guest. A longer one makes each drop dearer, and a shorter one each guest.
+const (
+	bookingsPerGuest = 16
+	shortestStretch  = 64
+)
+
+func newGathering(s *scene, watched load.Spans, threads int) *gathering {
+	w := s.job.world
+	g := &gathering{world: w, watched: watched, diary: newDiary(w, watched), cutoffs: make(load.Cutoffs, w.Lanes())}
+	for range max(threads, 1) {
+		c := &clerk{network: newWatch(s, watched)}
+		c.network.settled = g
+		g.clerks = append(g.clerks, c)
+	}
+	return g
+}
+
+func (g *gathering) invite(x *waiter) {
+	c := g.clerks[len(g.guests)%len(g.clerks)]
+	x.env.Network = c.network
+	g.guests = append(g.guests, guest{waiter: x, clerk: c, index: int32(len(g.guests))})
+}
+
+// Admit implements model.Network. A guest that is dropped goes on at once, so only the latest cut-off matters.
+func (g *gathering) Admit(lane model.Lane, now int64, draw uint32) (model.Admission, int64) {
+	cutoffs := g.cutoffs[lane]
+	if last := len(cutoffs) - 1; last >= 0 && int64(cutoffs[last].Second) == now && draw >= cutoffs[last].Draw {
+		return model.Dropped, now
+	}
+	return model.Served, root.Never
+}
+
+// settle finds the cut-offs.
+func (g *gathering) settle(pause func() error) error {
+	length, wanted := int64(shortestStretch), bookingsPerGuest*int64(len(g.guests))
+	for rest := g.watched.Hull(); rest.From < rest.To; {
+		if err := pause(); err != nil {
+			return err
+		}
+		stretch := root.Span{From: rest.From, To: min(rest.From+length, rest.To)}
+		booked := g.draftAll(stretch, 16*wanted)
+		if booked > 16*wanted && length > shortestStretch {
+			length = shortestStretch
+			continue
+		}
+		g.ration(stretch)
+		if booked > 2*wanted {
+			length = max(length/2, shortestStretch)
+		} else if booked < wanted {
+			length = min(2*length, g.diary.longest)
+		}
+		rest = g.watched.Clip(root.Span{From: stretch.To, To: rest.To}).Hull()
+	}
+	return nil
+}
+
+// draftAll has the clerks note every guest's attempts, and counts them.
+// In a stretch that can be made shorter, a clerk gives up once it has too many.
+func (g *gathering) draftAll(stretch root.Span, most int64) (attempts int64) {
+	var threads sync.WaitGroup
+	for first, c := range g.clerks {
+		threads.Go(func() {
+			c.begin(stretch.From)
+			for i := first; i < len(g.guests) && (c.attempts <= most || stretch.To-stretch.From <= shortestStretch); i += len(g.clerks) {
+				g.guests[i].draft(stretch.To)
+			}
+		})
+	}
+	threads.Wait()
+	for _, c := range g.clerks {
+		attempts += c.attempts
+	}
+	return attempts
+}
+
+// ration finds the cut-offs of a stretch that has been drafted.
+func (g *gathering) ration(stretch root.Span) {
+	g.diary.begin(stretch)
+	for _, c := range g.clerks {
+		g.diary.enter(c.notes, model.At(stretch.From, model.StageLife))
+	}
+	for transport, second := range g.diary.crowds {
+		g.woken = g.woken[:0]
+		for site := range g.world.Sites {
+			g.decide(model.LaneOf(site, transport), second)
+		}
+		slices.Sort(g.woken)
+		g.rebook(slices.Compact(g.woken), model.LaneOf(0, transport).Moment(second)+1)
+	}
+	for i := range g.guests {
+		g.guests[i].arrived = true
+	}
+}
+
+// decide wakes the guests of a lane if they are too many, and finds its cut-off.
+func (g *gathering) decide(lane model.Lane, second int64) {
+	capacity, first := g.world.Capacity(lane), len(g.woken)
+	for b := range g.diary.overbooked(lane, second) {
+		if b.edition == g.guests[b.guest].edition {
+			g.woken = append(g.woken, b.guest)
+		}
+	}
+	if watched, _ := root.Within(g.watched[lane], second); !watched || int64(len(g.woken)-first) <= capacity {
+		g.woken = g.woken[:first]
+		return
+	}
+	g.woken = g.woken[:first+len(slices.Compact(g.woken[first:]))] // a guest may have two attempts
+	g.attempts, g.draws = g.attempts[:0], g.draws[:0]
+	for _, i := range g.woken[first:] {
+		g.guests[i].wake(lane.Moment(second))
+		g.attempts = g.guests[i].Attempts(g.attempts)
+	}
+	for _, attempt := range g.attempts {
+		if attempt.Lane == lane {
+			g.draws = append(g.draws, attempt.Draw)
+		}
+	}
+	if cutoff, overloaded := load.CutoffOf(g.draws, capacity); overloaded {
+		g.cutoffs[lane] = append(g.cutoffs[lane], load.Cutoff{Second: int32(second), Draw: cutoff})
+	}
+}
+
+// rebook moves guests past a moment that has just been decided. Those that it drops book again.
+func (g *gathering) rebook(guests []int32, open model.Moment) {
+	for _, i := range guests {
+		if x := &g.guests[i]; x.wake(open) {
+			x.clerk.begin(open.Second())
+			x.draft(g.diary.stretch.To)
+			g.diary.enter(x.clerk.notes, open)
+		}
+	}
+}

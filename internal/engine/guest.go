@@ -1,0 +1,75 @@
+package engine
+
+import "halvard.example/rollcall/internal/model"
+
+// guest is a waiter at a gathering.
+type guest struct {
+	*waiter
+	clerk *clerk
+	// edition counts its drafts. The bookings of all but the last are void.
+	index, edition int32
+	// ahead is the resolver at the end of the stretch, as last drafted. arrived is set once that has come true.
+	arrived bool
+	ahead   model.Resolver
+}
+
+// draft runs a copy of the guest to a second as if it were always served, and has its clerk note the attempts.
+func (x *guest) draft(until int64) {
+	if x.arrived {
+		x.Resolver, x.arrived = x.ahead, false
+	}
+	c := x.clerk
+	x.edition++
+	c.booker, c.network.open = booking{guest: x.index, edition: x.edition}, model.At(until, model.StageLife)
+	x.env.Meter = c
+	x.CopyTo(&x.ahead)
+	x.ahead.Run(until)
+	x.ahead.CopyTo(&c.spare)
+	c.spare.Finish(until) // a fetch is metered only when it ends
+	x.env.Meter = nil
+}
+
+// wake runs the guest itself up to a moment, and reports whether it was dropped on the way.
+func (x *guest) wake(open model.Moment) (dropped bool) {
+	network := x.clerk.network
+	network.open, network.dropped = open, false
+	x.Run(open.Second() + 1)
+	return network.dropped
+}
+
+// clerk is the network and the meter of some guests.
+type clerk struct {
+	network *watch
+	booker  booking
+	// notes holds the series on the watched lanes that reach the second from, and attempts their sum.
+	from     int64
+	notes    []note
+	attempts int64
+	spare    model.Resolver
+}
+
+// note is a series of one guest's attempts.
+type note struct {
+	booking
+	lane                 model.Lane
+	first, period, count int64
+}
+
+func (c *clerk) begin(from int64) { c.from, c.notes, c.attempts = from, c.notes[:0], 0 }
+
+// Add implements model.Meter.
+func (c *clerk) Add(lane model.Lane, first, period, count int64) {
+	if len(c.network.spans[lane]) > 0 && first+(count-1)*period >= c.from {
+		c.notes, c.attempts = append(c.notes, note{c.booker, lane, first, period, count}), c.attempts+count
+	}
+}
+
+// AddEach implements model.Meter.
+func (c *clerk) AddEach(lane model.Lane, times model.Times, period int64) {
+	for at := range times.All() {
+		c.Add(lane, at, period, 1)
+	}
+}
+
+// AddBackground implements model.Meter. Background load takes no part in a lottery.
+func (*clerk) AddBackground(model.Lane, int64, int64, int64) {}
