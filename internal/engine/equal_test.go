@@ -107,7 +107,7 @@ type blockKey struct {
 }
 
 // rehearse computes each shard apart, and sends every task and result through its encoding.
-func rehearse(t *testing.T, job *engine.Job, first int, earlier []engine.Cutoffs) ([]report.Phase, []engine.Cutoffs, map[blockKey][]byte) {
+func rehearse(t *testing.T, job *engine.Job, first int, earlier []engine.Cutoffs, beforeRound ...func()) ([]report.Phase, []engine.Cutoffs, map[blockKey][]byte) {
 	t.Helper()
 	var mutex sync.Mutex
 	blocks := map[blockKey][]byte{}
@@ -118,6 +118,9 @@ func rehearse(t *testing.T, job *engine.Job, first int, earlier []engine.Cutoffs
 	}}
 	rehearsal := job.Rehearse(first, earlier)
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
+		for _, do := range beforeRound {
+			do()
+		}
 		var sent engine.Task
 		transmit(t, task, &sent)
 		var total engine.Result

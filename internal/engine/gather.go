@@ -11,12 +11,13 @@ import (
 // rollCall finds the resolvers that have an attempt in the watched spans.
 func (j *Job) rollCall(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
 	return share(ctx, positions, options, func() thread {
-		return &caller{memo: memo, watch: newWatch(memo.scene, o.Watched), involved: map[int]load.Members{}}
+		return &caller{memo: memo, orders: o, watch: newWatch(memo.scene, o.Watched), involved: map[int]load.Members{}}
 	})
 }
 
 type caller struct {
 	memo     *memo
+	orders   *orders
 	watch    *watch
 	involved map[int]load.Members
 }
@@ -31,7 +32,7 @@ func (c *caller) take(position int) (err error) {
 	if kept.log != nil {
 		involved = kept.log.Involved(c.watch.spans)
 	} else {
-		err = c.watch.enlist(c.memo.scene, index, nil, func(i int, _ entry) bool { involved.Add(i); return false })
+		err = c.watch.enlist(c.memo.scene, c.orders, index, nil, func(i int, _ entry) bool { involved.Add(i); return false })
 	}
 	if involved.Len() > 0 {
 		c.involved[index] = involved
@@ -51,7 +52,7 @@ func (j *Job) gather(ctx context.Context, o *orders, memo *memo, positions Range
 	}
 	g, door := newGathering(memo.scene, o.Watched, options.Threads), newWatch(memo.scene, o.Watched)
 	for index, involved := range o.Gather.Involved {
-		err := door.enlist(memo.scene, index, &involved, func(_ int, e entry) bool { g.invite(e.waiter); return true })
+		err := door.enlist(memo.scene, o, index, &involved, func(_ int, e entry) bool { g.invite(e.waiter); return true })
 		if err = cmp.Or(err, options.pause(ctx)); err != nil {
 			return findings{}, err
 		}

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/load"
 )
@@ -49,10 +50,34 @@ func (m *memo) release(keep func(Key, int, []byte)) {
 	}
 }
 
-// memos holds the memo of the latest cut-offs.
+// memos holds the memos of the latest cut-offs and the latest division.
 type memos struct {
-	mutex  sync.Mutex
-	latest *memo
+	mutex    sync.Mutex
+	latest   *memo
+	division atomic.Pointer[divisionMemo]
+}
+
+// divisionOf returns the memo for half a pass. A pass that no division holds for forgets it.
+func (m *memos) divisionOf(o *orders) *divisionMemo {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch known := m.division.Load(); {
+	case o.Division == Key{}:
+		m.division.Store(nil)
+	case o.Pass.Half == wholePass:
+		return nil
+	case known == nil || known.key != o.Division:
+		m.division.Store(&divisionMemo{key: o.Division, watched: o.Watched, shards: make([]atomic.Pointer[halfJudged], o.Units)})
+	}
+	return m.division.Load()
+}
+
+// firstHalf returns what a first half left of a shard, if that holds for the orders, or nil.
+func (m *memos) firstHalf(o *orders, shard int) *halfJudged {
+	if d := m.division.Load(); d != nil && d.key == o.Division {
+		return d.shards[shard].Load()
+	}
+	return nil
 }
 
 func (m *memos) of(j *Job, cutoffs []byte) (*memo, error) {
@@ -73,6 +98,7 @@ func (m *memos) end(final []byte, keep func(Key, int, []byte)) {
 	m.mutex.Lock()
 	latest := m.latest
 	m.latest = nil
+	m.division.Store(nil)
 	m.mutex.Unlock()
 	if latest != nil && bytes.Equal(latest.cutoffs, final) {
 		latest.release(keep)

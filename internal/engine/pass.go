@@ -19,6 +19,7 @@ type passOrders struct {
 	// Judge asks for the records of the phases from FirstPhase on. Without it, only load is measured.
 	Judge      bool
 	FirstPhase int
+	Half       half
 	// Sample asks for the load of one resolver in sampleOneIn, and nothing else.
 	Sample bool
 	// Final is set if the cut-offs are known to be right.
@@ -34,13 +35,14 @@ const seriesPerResolver = 48
 func (j *Job) pass(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
 	auditor := load.NewAuditor(memo.scene.gate)
 	tables := load.NewTables(j.layout, o.Pass.Survey)
+	division := j.memos.divisionOf(o)
 	var logRoom atomic.Int64
 	if o.Pass.logs() {
 		logRoom.Store(int64(positions.To-positions.From) * population.ShardSize * seriesPerResolver)
 	}
 	found, err := share(ctx, positions, options, func() thread {
 		t := &passer{orders: o.Pass, memo: memo, logRoom: &logRoom, keep: options.Keep != nil, tables: tables, meter: load.NewMeter(tables)}
-		t.player = player{scene: memo.scene, network: auditor, meter: t.meter, measured: j.measured(o.Pass)}
+		t.player = player{scene: memo.scene, network: auditor, meter: t.meter, measured: j.measured(o.Pass), half: o.Pass.Half, division: division}
 		if o.Pass.Judge {
 			t.found.Hashes = map[int][][32]byte{}
 			for _, frame := range j.frames[o.Pass.FirstPhase:] {
@@ -104,40 +106,62 @@ func (t *passer) take(position int) error {
 	if err != nil {
 		return err
 	}
-	var blocks []keptBlock
-	if t.orders.Judge {
-		blocks = t.judgeShard(index, shard)
-	} else {
-		oneIn := int(t.job.sampleOneIn())
-		for i := range shard.Len() {
-			if !t.orders.Sample || i%oneIn == 0 {
-				shard.Draw(i, &t.drawn)
-				t.playLoad()
-			}
-			t.meter.EndResolver()
-		}
-	}
-	if err := t.failure(); err != nil {
+	switch {
+	case t.half == firstHalf:
+		kept.log, kept.blocks = nil, nil // new cut-offs are coming
+		_, err = t.judgeUntouched(index, shard, &t.player, t.witness(shard))
 		return err
+	case t.half == secondHalf:
+		return t.judgeTouched(index, shard, kept)
+	case t.orders.Judge:
+		t.sheet.fill(&t.player, shard, t.job.Phases(), t.witness(shard))
+		t.file(index, kept, t.sheet.blocks(t.job, t.orders.FirstPhase))
+	default:
+		t.survey(shard)
 	}
-	if t.keep && t.orders.Judge {
-		kept.blocks = blocks
-	}
-	if ended := t.meter.EndShard(int(t.logRoom.Load())); t.orders.logs() {
+	if ended := t.endShard(); t.orders.logs() {
 		*log = ended
-		t.logRoom.Add(-int64(ended.Len()))
-		if ended == nil {
-			t.found.Unlogged++
-		}
 	}
-	return nil
+	return t.failure()
 }
 
-func (t *passer) judgeShard(index int, shard *population.Shard) (blocks []keptBlock) {
-	j, first := t.job, t.orders.FirstPhase
-	group, parts := -1, make([]*report.GroupTally, len(t.found.Tallies))
-	t.sheet.fill(&t.player, shard, j.Phases(), func(i int, records []verdict.Record) {
+func (t *passer) survey(shard *population.Shard) {
+	oneIn := int(t.job.sampleOneIn())
+	for i := range shard.Len() {
+		if !t.orders.Sample || i%oneIn == 0 {
+			shard.Draw(i, &t.drawn)
+			t.playLoad()
+		}
 		t.meter.EndResolver()
+	}
+}
+
+// endShard returns the shard's log, if the pass keeps logs and has room for it.
+func (t *passer) endShard() load.Log {
+	log := t.meter.EndShard(int(t.logRoom.Load()))
+	if t.logRoom.Add(-int64(log.Len())); log == nil && t.orders.logs() {
+		t.found.Unlogged++
+	}
+	return log
+}
+
+// file notes the hashes of a shard's finished blocks, which then wait for their cut-offs to be final.
+func (t *passer) file(index int, kept *shardMemo, blocks []keptBlock) {
+	for _, b := range blocks {
+		t.found.Hashes[index] = append(t.found.Hashes[index], BlockHash(b.block))
+	}
+	if t.keep && t.failure() == nil {
+		kept.blocks = blocks
+	}
+}
+
+// witness returns one that ends each resolver's attempts, and tallies its records.
+func (t *passer) witness(shard *population.Shard) witness {
+	first, group, parts := t.orders.FirstPhase, -1, make([]*report.GroupTally, len(t.found.Tallies))
+	return func(i int, records []verdict.Record) {
+		if t.meter.EndResolver(); records == nil {
+			return
+		}
 		if next := shard.Group(i); next != group {
 			group = next
 			for k, tally := range t.found.Tallies {
@@ -147,16 +171,10 @@ func (t *passer) judgeShard(index int, shard *population.Shard) (blocks []keptBl
 		for k, tally := range t.found.Tallies {
 			record := &records[first+k]
 			if tally.Add(parts[k], record, t.drawn.Users); record.Verdict == verdict.Fails {
-				t.addFailures(tally, j.frames[first+k])
+				t.addFailures(tally, t.job.frames[first+k])
 			}
 		}
-	})
-	for phase := first; phase < j.Phases(); phase++ {
-		block := t.sheet.block(j, phase)
-		t.found.Hashes[index] = append(t.found.Hashes[index], BlockHash(block))
-		blocks = append(blocks, keptBlock{j.keys[phase], block})
 	}
-	return blocks
 }
 
 // addFailures puts a failing resolver on the curve by its first behaviour. If only

@@ -34,6 +34,8 @@ type Rehearsal struct {
 	unsettled   [][]wrongSecond
 	better      load.Cutoffs
 	settlements int
+	// division is the first half of a pass that holds under the guess, or nil.
+	division *division
 	// Under the present cut-offs: judged is the pass with verdicts, and busy the seconds above the thresholds.
 	judged     *findings
 	audit      load.Audit
@@ -86,6 +88,8 @@ func (r *Rehearsal) weight() float64 {
 	switch o := &r.next.orders; {
 	case o.Pass != nil && o.Pass.Sample:
 		return 0.03
+	case o.Pass != nil && o.Pass.Half != wholePass:
+		return 0.65
 	case o.Pass != nil && o.Pass.Judge:
 		return 0.9
 	case o.Pass != nil && o.Pass.Survey.Bounds, o.Gather != nil:
@@ -98,11 +102,16 @@ func (r *Rehearsal) weight() float64 {
 
 func (r *Rehearsal) order(o orders) {
 	o.Cutoffs = r.encoded
+	if d := r.division; d != nil && o.Watched.Without(d.watched).Empty() {
+		o.Division = d.key
+	}
 	r.next = newTask(o)
 }
 
 func (r *Rehearsal) orderPass(survey load.Survey, judge, proven bool) {
-	survey.Daily = judge
+	if survey.Daily = judge; survey.Counted == nil {
+		survey.Counted = make(load.Spans, len(r.suspected))
+	}
 	r.order(orders{Units: r.job.Shards(), Pass: &passOrders{
 		Survey: survey, Judge: judge, FirstPhase: r.firstPhase, Final: proven || !r.job.mayOverload(),
 	}})
@@ -121,6 +130,8 @@ func (r *Rehearsal) Accept(result *Result) error {
 	switch {
 	case done.Pass != nil && done.Pass.Sample:
 		r.acceptSample(done.Pass, found)
+	case done.Pass != nil && done.Pass.Half != wholePass:
+		r.acceptHalf(done.Pass, found)
 	case done.Pass != nil:
 		r.acceptPass(done.Pass, found)
 	case done.Step != nil:
@@ -156,7 +167,7 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	if done.Survey.Bounds {
 		r.audit = found.Audit
 		uncounted, mayOverload = layout.Suspects(found.Reading)
-		uncounted = uncounted.Clip(r.open()).Without(r.suspected)
+		uncounted = uncounted.Clip(r.open()).Without(done.Survey.Counted)
 		r.suspected = r.suspected.Union(uncounted)
 	}
 	switch wrong := r.wrongSeconds(); {
@@ -178,6 +189,11 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 func (r *Rehearsal) testGuess(judge bool) {
 	r.encoded = r.guess.Encode(root.Span{To: r.job.world.End})
 	r.judged, r.busy = nil, nil
+	if d := r.division; d != nil && d.key == r.divisionKey(d.watched) {
+		r.orderHalf(secondHalf)
+		return
+	}
+	r.division = nil
 	r.orderPass(load.Survey{Bounds: true, Counted: r.suspected}, judge, false)
 }
 

@@ -3,6 +3,7 @@ package engine_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -50,6 +51,26 @@ func TestStartingAtALaterPhaseGivesTheSameReports(t *testing.T) {
 		}
 		if !cmp.Equal(cutoffs[first:], later) {
 			t.Error("the cut-offs differ")
+		}
+	})
+}
+
+// Given the right cut-offs to start with, a small job takes one whole pass.
+func TestTheWayToTheCutoffsLeavesNoMarkOnTheReports(t *testing.T) {
+	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
+		job := newJob(t, p, pop, seed)
+		if seed%2 == 0 {
+			job.TreatAsLarge()
+		}
+		random, round := rand.New(rand.NewPCG(seed, 0)), 0
+		got, cutoffs, _ := rehearse(t, job, 0, nil, func() {
+			if round++; random.IntN(round) < 2 {
+				job.Forget()
+			}
+		})
+		want, _, _ := rehearse(t, newJob(t, p, pop, seed), 0, cutoffs)
+		if diff := cmp.Diff(want, got); diff != "" {
+			t.Errorf("-one pass +many rounds:\n%s", diff)
 		}
 	})
 }

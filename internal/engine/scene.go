@@ -7,8 +7,6 @@ import (
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
-	"halvard.example/rollcall/internal/verdict"
 )
 
 // scene is a job under one set of cut-offs. In it, any resolver can be simulated
@@ -82,9 +80,7 @@ func (s *scene) cache(index int) *sharedCache {
 func (s *scene) record(index int, cache *sharedCache) {
 	drawn, err := s.job.roster.Cache(index)
 	if err != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.err = err
+		s.fail(err)
 		return
 	}
 	env := s.surround(&drawn.Behaviours[0])
@@ -97,6 +93,12 @@ func (s *scene) record(index int, cache *sharedCache) {
 	s.stretches.Add(int64(cache.history.Len()))
 }
 
+func (s *scene) fail(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.err = err
+}
+
 // failure returns why the scene's results must not be used, or nil.
 func (s *scene) failure() error {
 	s.mutex.RLock()
@@ -107,50 +109,4 @@ func (s *scene) failure() error {
 // addsLoad reports whether a resolver can ever ask the root. Only the first candidate counts.
 func addsLoad(drawn *population.Resolver) bool {
 	return len(drawn.Behaviours) > 0 && (drawn.Behaviours[0].Upstream == population.None || drawn.Behaviours[0].ForwardFirst)
-}
-
-// player simulates one resolver after another without allocating. Use one for each goroutine.
-type player struct {
-	*scene
-	// network and meter receive the load within the measured span, unless they are nil.
-	network  model.Network
-	meter    model.Meter
-	measured root.Span
-
-	drawn    population.Resolver
-	resolver model.Resolver
-	env      model.Surroundings
-	accounts []model.Account
-}
-
-// playLoad simulates the drawn resolver for its load alone.
-func (p *player) playLoad() {
-	if addsLoad(&p.drawn) {
-		p.playBehaviour(0, nil)
-	}
-}
-
-// judge simulates the drawn resolver, and fills in its record for each phase.
-func (p *player) judge(records []verdict.Record) {
-	behaviours := len(p.drawn.Behaviours)
-	for len(p.accounts) < behaviours {
-		p.accounts = append(p.accounts, model.Account{})
-	}
-	for i := range behaviours {
-		p.playBehaviour(i, &p.accounts[i])
-	}
-	model.Judge(records, p.accounts[:behaviours])
-}
-
-func (p *player) playBehaviour(i int, account *model.Account) {
-	p.env = p.surround(&p.drawn.Behaviours[i])
-	p.env.Account = account
-	r, end := &p.resolver, p.end
-	r.Start(&p.env, p.drawn.Key, &p.drawn.Behaviours[i])
-	if i == 0 && p.meter != nil {
-		r.Run(p.measured.From)
-		p.env.Network, p.env.Meter, end = p.network, p.meter, p.measured.To
-	}
-	r.Run(end)
-	r.Finish(end)
 }

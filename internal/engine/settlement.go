@@ -37,7 +37,7 @@ func (r *Rehearsal) settle(wrong []wrongSecond) {
 		}
 	}
 	r.better, r.unsettled = r.guess.Cutoffs, slices.DeleteFunc([][]wrongSecond{chronic, stormy}, func(w []wrongSecond) bool { return len(w) == 0 })
-	r.beginSettlement()
+	r.divide(wrong)
 }
 
 // starvedSites returns those with a lane whose wrong seconds are too scattered to be worth a window each.

@@ -120,7 +120,7 @@ func (s *stepper) enlist(index int, kept *shardMemo) error {
 	kept.log, kept.blocks, kept.troupe = nil, nil, nil // new cut-offs are coming, and the waiters need the room
 	t := &troupe{network: newWatch(s.memo.scene, s.orders.Watched)}
 	t.network.open, t.network.settled = s.orders.Step.Open, s.settled
-	err := t.network.enlist(s.memo.scene, index, involved, func(_ int, e entry) bool {
+	err := t.network.enlist(s.memo.scene, s.orders, index, involved, func(_ int, e entry) bool {
 		m := member{entry: e, ticket: uint32(e.drawn.Key), hasTCP: e.drawn.Behaviours[0].TCP}
 		m.note(t.network)
 		t.members = append(t.members, m)

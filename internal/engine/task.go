@@ -33,8 +33,10 @@ type orders struct {
 	// Cutoffs is the best guess at all cut-offs so far.
 	Cutoffs []byte
 	Pass    *passOrders
-	// Watched is where a roll call, a gathering or a step looks for better cut-offs.
-	Watched  load.Spans
+	// Watched is where a roll call, a gathering or a step looks for better cut-offs, or what divides a pass.
+	Watched load.Spans
+	// Division names a first half that holds under Cutoffs, and watched all of Watched. It may be zero.
+	Division Key
 	RollCall bool
 	Gather   *gatherOrders
 	Step     *stepOrders
@@ -134,6 +136,10 @@ func (t *Task) String() string {
 	switch o := &t.orders; {
 	case o.Pass != nil && o.Pass.Sample:
 		return "sample"
+	case o.Pass != nil && o.Pass.Half == firstHalf:
+		return "judge the untouched"
+	case o.Pass != nil && o.Pass.Half == secondHalf:
+		return "judge the touched"
 	case o.Pass != nil && o.Pass.Judge:
 		return "judge"
 	case o.Pass != nil:

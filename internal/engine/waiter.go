@@ -74,7 +74,11 @@ func (w *watch) resume(x *waiter) model.Moment {
 
 // enlist runs a shard's resolvers, and shows those that have to wait to keep, which says whether it kept the waiter.
 // If involved is not nil, the others are known not to wait.
-func (w *watch) enlist(s *scene, index int, involved *load.Members, keep func(int, entry) bool) error {
+func (w *watch) enlist(s *scene, o *orders, index int, involved *load.Members, keep func(int, entry) bool) error {
+	half := s.job.memos.firstHalf(o, index)
+	if involved == nil && half != nil {
+		involved = &half.touched
+	}
 	if involved != nil && involved.Len() == 0 {
 		return nil
 	}
@@ -93,7 +97,11 @@ func (w *watch) enlist(s *scene, index int, involved *load.Members, keep func(in
 		first := &next.drawn.Behaviours[0]
 		next.env = s.surround(first)
 		next.env.Network = w
-		next.Start(&next.env, next.drawn.Key, first)
+		if state := half.state(i); len(state) > 0 {
+			next.Restore(&next.env, next.drawn.Key, first, state)
+		} else {
+			next.Start(&next.env, next.drawn.Key, first)
+		}
 		if due := w.resume(next); due != model.Never && keep(i, entry{due, next}) {
 			next = new(waiter)
 		}

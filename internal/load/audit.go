@@ -56,6 +56,20 @@ func (a Audit) Merge(other Audit) {
 	}
 }
 
+// Moved returns an audit of one set of cut-offs as that of another. No attempt may have met one that is not in both.
+func (a Audit) Moved(from, to Cutoffs) Audit {
+	moved := make(Audit, len(a))
+	for lane, cutoffs := range to {
+		moved[lane] = make([]uint32, outcomes*len(cutoffs))
+		for i, cutoff := range from[lane] {
+			if counts := [outcomes]uint32(a[lane][outcomes*i:]); counts != [outcomes]uint32{} {
+				copy(moved[lane][outcomes*position(cutoffs, int64(cutoff.Second)):], counts[:])
+			}
+		}
+	}
+	return moved
+}
+
 // Of returns what became of the attempts that met a lane's i-th cut-off, and
 // whether it is the one that the lane's capacity calls for.
 func (a Audit) Of(lane model.Lane, i int, capacity int64) (served, dropped int64, right bool) {

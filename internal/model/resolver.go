@@ -54,11 +54,7 @@ var (
 
 // Start puts the resolver at the start of the plan. It keeps both pointers.
 func (r *Resolver) Start(env *Surroundings, key draw.Key, b *population.Behaviour) {
-	*r = Resolver{
-		env: env, behaviour: b, profile: b.Profile, key: key,
-		automatic: b.Updates == population.Automatic && b.Profile.TracksKeys,
-		clock:     newClock(b, env),
-	}
+	r.identify(env, key, b)
 	r.pickSites()
 	for kind := range r.askers {
 		r.askers[kind] = asker{kind: askerKind(kind), due: Never}
@@ -68,6 +64,14 @@ func (r *Resolver) Start(env *Surroundings, key draw.Key, b *population.Behaviou
 	r.failure = r.currentFailure(0)
 	env.Account.open(r)
 	env.History.note(r, root.Always)
+}
+
+func (r *Resolver) identify(env *Surroundings, key draw.Key, b *population.Behaviour) {
+	*r = Resolver{
+		env: env, behaviour: b, profile: b.Profile, key: key,
+		automatic: b.Updates == population.Automatic && b.Profile.TracksKeys,
+		clock:     newClock(b, env),
+	}
 }
 
 // Next returns the moment of the resolver's next event.
