@@ -66,7 +66,8 @@ func (r *Rehearsal) divide(wrong []wrongSecond) {
 
 func (r *Rehearsal) orderHalf(which half) {
 	r.order(orders{Units: r.job.Shards(), Watched: r.division.watched, Pass: &passOrders{
-		Survey: load.Survey{Bounds: true, Daily: true, Counted: r.division.counted}, Judge: true, FirstPhase: r.firstPhase, Half: which,
+		Survey: load.Survey{Bounds: true, Daily: true, Counted: r.division.counted, Columns: r.columns},
+		Judge:  true, FirstPhase: r.firstPhase, Half: which,
 	}})
 }
 

@@ -97,8 +97,10 @@ func (t *passer) take(position int) error {
 	log := &kept.log
 	if t.orders.Sample {
 		log = &kept.sampled
+	} else {
+		kept.sampled = nil
 	}
-	if *log != nil && !t.orders.Judge && !t.orders.Survey.Bounds {
+	if *log != nil && !t.orders.Judge && t.orders.Survey.FitsLog() {
 		t.tables.Enter(*log)
 		return nil
 	}
@@ -128,9 +130,12 @@ func (t *passer) take(position int) error {
 func (t *passer) survey(shard *population.Shard) {
 	oneIn := int(t.job.sampleOneIn())
 	for i := range shard.Len() {
-		if !t.orders.Sample || i%oneIn == 0 {
+		if !t.orders.Sample {
 			shard.Draw(i, &t.drawn)
 			t.playLoad()
+		} else if i%oneIn == 0 {
+			shard.Draw(i, &t.drawn)
+			t.playSample()
 		}
 		t.meter.EndResolver()
 	}

@@ -27,8 +27,9 @@ type Rehearsal struct {
 
 	guess   load.Congestion
 	encoded []byte
-	// suspected is where the bounds have failed so far.
+	// suspected is where the bounds have failed so far, or are expected to. columns is set if they must be finer than usual.
 	suspected load.Spans
+	columns   []int
 	// last is the latest settlement, unsettled the work for those after it, and better what they have found.
 	last        *settlement
 	unsettled   [][]wrongSecond
@@ -109,7 +110,7 @@ func (r *Rehearsal) order(o orders) {
 }
 
 func (r *Rehearsal) orderPass(survey load.Survey, judge, proven bool) {
-	if survey.Daily = judge; survey.Counted == nil {
+	if survey.Daily, survey.Columns = judge, r.columns; survey.Counted == nil {
 		survey.Counted = make(load.Spans, len(r.suspected))
 	}
 	r.order(orders{Units: r.job.Shards(), Pass: &passOrders{

@@ -8,7 +8,8 @@ import (
 )
 
 // A sample of the resolvers shows a storm, or that there is none, for a small part
-// of the cost of a pass. It only makes the first guess. No verdict and no figure comes from it.
+// of the cost of a pass, and how finely that pass must measure. It only makes the
+// first guess. No verdict and no figure comes from it.
 const (
 	leastOneIn = 16
 	// leastSampledCapacity is the smallest whose overload stands out from a sample's noise.
@@ -23,9 +24,9 @@ func (j *Job) sampleOneIn() int64 {
 
 // orderFirst orders a rehearsal's first round.
 func (r *Rehearsal) orderFirst() {
-	j, everything := r.job, load.Survey{Bounds: true}
+	j, everything := r.job, r.everything()
 	switch {
-	case !j.mayOverload() || j.Shards() < j.large:
+	case j.Shards() < j.large:
 		r.orderPass(everything, true, false)
 	case j.smallestCapacity() < leastSampledCapacity:
 		r.orderPass(everything, false, false) // its verdicts would probably be thrown away
@@ -38,28 +39,57 @@ func (r *Rehearsal) orderSample(survey load.Survey) {
 	r.order(orders{Units: r.job.Shards(), Pass: &passOrders{Survey: survey, FirstPhase: r.firstPhase, Sample: true}})
 }
 
-func (r *Rehearsal) acceptSample(done *passOrders, found *findings) {
-	oneIn := r.job.sampleOneIn()
-	if done.Survey.Bounds && found.Reading.Series()*oneIn > int64(r.job.roster.Len())*seriesPerResolver*3/4 {
-		// The workers may have no room for their logs, and then counting later would take another whole pass.
-		r.suspected = r.job.layout.Foresee(found.Reading, oneIn).Clip(r.open())
+// playSample keeps an account, which nobody reads, so that series end where they will in a pass with verdicts.
+func (p *player) playSample() {
+	if len(p.accounts) == 0 {
+		p.accounts = append(p.accounts, model.Account{})
 	}
-	layout, everything := r.job.layout.Sampled(oneIn), load.Survey{Bounds: true, Counted: r.suspected}
-	if done.Survey.Bounds {
-		spikes, _ := layout.Suspects(found.Reading)
-		switch spikes = spikes.Clip(r.open()); {
-		case r.maySaturate(layout.Background(found.Reading)):
-			r.orderPass(everything, false, false) // only a whole pass can tell the pressure
-		case spikes.Empty():
-			r.orderPass(everything, true, false)
-		default:
-			r.orderSample(load.Survey{Counted: spikes})
-		}
-		return
+	if addsLoad(&p.drawn) {
+		p.playBehaviour(0, &p.accounts[0])
 	}
+}
 
+func (r *Rehearsal) acceptSample(done *passOrders, found *findings) {
+	if done.Survey.Bounds {
+		r.acceptSampledBounds(found.Reading)
+	} else {
+		r.acceptSampledSpikes(found.Reading, done.Survey.Counted)
+	}
+}
+
+// everything is the survey that tests a guess.
+func (r *Rehearsal) everything() load.Survey { return load.Survey{Bounds: true, Counted: r.suspected} }
+
+func (r *Rehearsal) acceptSampledBounds(sample load.Reading) {
+	j, oneIn := r.job, r.job.sampleOneIn()
+	layout := j.layout.Sampled(oneIn)
+	// If the workers have no room for their logs, any doubt that a pass leaves will cost another whole pass.
+	crowded, refined := sample.Series()*oneIn > int64(j.roster.Len())*seriesPerResolver*3/4, r.columns != nil
+	if crowded && !refined {
+		r.columns = j.layout.Refine(sample, oneIn)
+	}
+	switch {
+	case r.maySaturate(layout.Background(sample)):
+		r.orderPass(r.everything(), false, false) // only a whole pass can tell the pressure
+		return
+	case r.columns != nil && !refined:
+		r.orderSample(load.Survey{Bounds: true, NoBackground: true, Columns: r.columns})
+		return
+	case crowded:
+		r.suspected = j.layout.Foresee(sample, oneIn).Clip(r.open())
+	}
+	spikes, _ := layout.Suspects(sample)
+	if spikes = spikes.Clip(r.open()); spikes.Empty() {
+		r.orderPass(r.everything(), true, false)
+	} else {
+		r.orderSample(load.Survey{Counted: spikes})
+	}
+}
+
+func (r *Rehearsal) acceptSampledSpikes(sample load.Reading, spikes load.Spans) {
+	oneIn := r.job.sampleOneIn()
 	var likely []wrongSecond
-	for lane, seconds := range layout.Busy(found.Reading, done.Survey.Counted) {
+	for lane, seconds := range r.job.layout.Sampled(oneIn).Busy(sample, spikes) {
 		for _, second := range seconds {
 			if r.job.world.Capacity(model.Lane(lane)) > 0 {
 				likely = append(likely, wrongSecond{model.Lane(lane), int64(second.At), int64(second.Attempts) * oneIn})
@@ -68,7 +98,7 @@ func (r *Rehearsal) acceptSample(done *passOrders, found *findings) {
 	}
 	overloaded := slices.ContainsFunc(likely, func(x wrongSecond) bool { return x.attempts > r.job.world.Capacity(x.lane)*3/2 })
 	if !overloaded || len(starvedSites(likely)) > 0 {
-		r.orderPass(everything, !overloaded, false)
+		r.orderPass(r.everything(), !overloaded, false)
 		return
 	}
 	r.settle(likely)

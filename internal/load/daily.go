@@ -19,26 +19,26 @@ func (d dailyMeter) add(l *Layout, first, period, count int64) {
 	}
 }
 
-func (d dailyMeter) addEach(l *Layout, times []int32, period int64) {
+func (d dailyMeter) addEach(l *Layout, times []int32, period, count int64) {
 	if d == nil {
 		return
 	}
 	rate := rateOf(period)
 	for _, at := range times {
-		first, after := int64(at), int64(at)+period
+		first, after := int64(at), int64(at)+count*period
 		d[l.dayOf(first)].add(first, rate)
 		d[l.dayOf(after)].add(after, -rate)
 	}
 }
 
-// addRegular is addEach for count times that lie a gap apart.
-func (d dailyMeter) addRegular(l *Layout, first, gap, count, period int64) {
-	switch {
-	case gap == period:
-		d.add(l, first, period, count)
-	case d != nil:
-		d.stair(l, first, gap, count, rateOf(period))
-		d.stair(l, first+period, gap, count, -rateOf(period))
+// addRegular is addEach for series whose gap is not the period over which each attempt is spread.
+func (d dailyMeter) addRegular(l *Layout, times []int32, gap, count, period int64) {
+	if d == nil {
+		return
+	}
+	for _, first := range times {
+		d.stair(l, int64(first), gap, count, rateOf(period))
+		d.stair(l, int64(first)+period, gap, count, -rateOf(period))
 	}
 }
 

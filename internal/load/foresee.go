@@ -15,6 +15,44 @@ func (r Reading) Series() (n int64) {
 	return n
 }
 
+// Refine returns the columns that the bounds need to clear an even load, from those of one resolver in so many.
+// It returns nil if the sample's own will do.
+func (l *Layout) Refine(sample Reading, oneIn int64) []int {
+	const finest, headroom = 1 << 15, 4
+	columns := make([]int, len(sample))
+	sample.eachLane(func(lane model.Lane) {
+		var highest int64
+		for w := range sample[lane].windows() {
+			highest = max(highest, w.spreadable())
+		}
+		wanted := headroom * oneIn * highest / l.lanes[lane].threshold
+		columns[lane] = max(min(1<<bits.Len64(uint64(wanted)), finest), sample[lane].Columns)
+	})
+	for lane := range sample {
+		if columns[lane] > sample[lane].Columns {
+			return columns
+		}
+	}
+	return nil
+}
+
+// spreadable returns the part of a window's count that more columns would thin out.
+func (w *window) spreadable() int64 {
+	sum := func(columns []int32) (n int64) {
+		for _, count := range columns {
+			n += int64(count)
+		}
+		return n
+	}
+	total := sum(w.singles)
+	for period, columns := range w.running {
+		if period > int64(len(columns)) {
+			total += sum(columns)
+		}
+	}
+	return total
+}
+
 // Foresee returns the times that the bounds of all resolvers will probably not clear, from those of one in so many.
 // They are whole pages of the census.
 func (l *Layout) Foresee(sample Reading, oneIn int64) Spans {

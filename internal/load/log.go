@@ -28,6 +28,7 @@ const (
 	longestSeries                      = 1<<countBits - 1
 
 	_ uint = 1<<resolverBits - population.ShardSize // a position must fit
+	_ uint = longestSeries - population.MaxEvents   // and so must a regular run of restarts
 )
 
 func newSeries(resolver int, first, count int64) series {

@@ -57,17 +57,17 @@ func (m *Meter) Add(lane model.Lane, first, period, count int64) {
 
 // AddEach implements model.Meter.
 func (m *Meter) AddEach(lane model.Lane, times model.Times, period int64) {
-	listed, daily := times.Listed(), m.lanes[lane].daily
-	if times.Count > 1 {
-		for _, first := range listed {
-			daily.addRegular(m.tables.layout, int64(first), times.Gap, times.Count, period)
-			m.log(lane, int64(first), times.Gap, times.Count)
-		}
-		return
+	listed, daily, gap := times.Listed(), m.lanes[lane].daily, times.Gap
+	if times.Count == 1 || gap == period {
+		daily.addEach(m.tables.layout, listed, period, times.Count)
+	} else {
+		daily.addRegular(m.tables.layout, listed, gap, times.Count, period)
 	}
-	daily.addEach(m.tables.layout, listed, period)
-	t := m.track(lane, 0)
-	all, atZero := slices.Grow(t.series, len(listed)), newSeries(m.resolver, 0, 1)
+	if times.Count == 1 {
+		gap = 0
+	}
+	t := m.track(lane, gap)
+	all, atZero := slices.Grow(t.series, len(listed)), newSeries(m.resolver, 0, times.Count)
 	for _, at := range listed {
 		all = append(all, atZero+series(at))
 	}
@@ -79,7 +79,7 @@ func (m *Meter) AddBackground(lane model.Lane, first, period, count int64) {
 	const mostWaiting = 256
 	l := &m.lanes[lane]
 	l.daily.add(m.tables.layout, first, period, count)
-	if !m.tables.survey.Bounds {
+	if !m.tables.survey.background() {
 		return
 	}
 	if l.background = append(l.background, backgroundSeries{first, period, count}); len(l.background) == mostWaiting {
@@ -109,10 +109,6 @@ func (m *Meter) closeSeries(lane model.Lane) {
 	first, period, count := l.open.first, l.open.period, l.open.count
 	l.daily.add(m.tables.layout, first, period, count)
 	l.open.period, l.open.count = 0, 0
-	m.log(lane, first, period, count)
-}
-
-func (m *Meter) log(lane model.Lane, first, period, count int64) {
 	if count == 1 {
 		period = 0
 	}

@@ -8,11 +8,18 @@ import (
 
 // Survey says what to measure.
 type Survey struct {
-	// Bounds includes the background load.
-	Bounds, Daily bool
+	// Bounds includes the background load, unless NoBackground is set.
+	Bounds, NoBackground, Daily bool
 	// Counted is where every second is counted. It may be nil.
 	Counted Spans
+	// Columns is each lane's columns in the bounds. If it is nil, they are the layout's.
+	Columns []int
 }
+
+// FitsLog reports whether a log holds all that the survey measures.
+func (s *Survey) FitsLog() bool { return !s.Daily && !s.background() }
+
+func (s *Survey) background() bool { return s.Bounds && !s.NoBackground }
 
 // Tables holds a survey while it is taken. It is safe for concurrent use. Attempts
 // come in by the track, so that one table at a time is in the processor's cache.
@@ -23,6 +30,7 @@ type Tables struct {
 }
 
 type laneTables struct {
+	columns    int
 	mutex      sync.Mutex
 	byPeriod   map[int64]*table
 	daily      []int64
@@ -43,7 +51,10 @@ func NewTables(l *Layout, s Survey) *Tables {
 		t.survey.Counted = make(Spans, len(l.lanes))
 	}
 	for lane := range t.lanes {
-		t.lanes[lane].byPeriod = map[int64]*table{}
+		t.lanes[lane].byPeriod, t.lanes[lane].columns = map[int64]*table{}, l.lanes[lane].columns
+		if s.Columns != nil {
+			t.lanes[lane].columns = s.Columns[lane]
+		}
 		if s.Daily {
 			t.lanes[lane].daily = make([]int64, 2*len(l.days))
 		}
@@ -61,7 +72,7 @@ func (t *Tables) Enter(log Log) {
 		table := t.table(track)
 		table.mutex.Lock()
 		if t.survey.Bounds {
-			bound(table.bounds, t.layout.lanes[track.lane].columns, track)
+			bound(table.bounds, t.lanes[track.lane].columns, track)
 			table.series += int64(len(track.series))
 		}
 		enrol(table.census, counted, track)
@@ -115,7 +126,7 @@ func (t *Tables) Reading() Reading {
 	r.eachLane(func(lane model.Lane) {
 		r[lane] = LaneReading{Bounds: Rows{}, Census: Rows{}, Daily: t.lanes[lane].daily}
 		if t.survey.Bounds {
-			r[lane].Columns, r[lane].Levels = t.layout.lanes[lane].columns, make([]int64, t.layout.windows()-1)
+			r[lane].Columns, r[lane].Levels = t.lanes[lane].columns, make([]int64, t.layout.windows()-1)
 			r[lane].Background = [][]byte{packDense(t.lanes[lane].background)}
 		}
 		for period, table := range t.lanes[lane].byPeriod {

@@ -18,8 +18,11 @@ type lives struct {
 	brief int64
 	// counts is set if the meter or a coming loss needs the number of fetches.
 	counts bool
-	// singles holds fetches of a that belong to no series, until the meter gets them.
-	singles Times
+	// Until the meter gets them, singles holds a's lone fetches, and runs its short series of one length.
+	singles, runs Times
+	// Each of those fetches made the attempts in reached, which holds until sameSizeUntil.
+	reached       uint64
+	sameSizeUntil int64
 	// sameKeysUntil is how long an outage misses no more keys than the last did.
 	sameKeysUntil int64
 }
@@ -64,11 +67,8 @@ func (s *lives) skipRegular(start, length int64) bool {
 	if length > s.brief || length <= s.lag || length != s.period && day%length != 0 {
 		return false
 	}
-	end := min(s.horizon, l.upheaval)
-	if a.reached == truncatedAtOnce {
-		_, until := r.truncates(start)
-		end = min(end, until)
-	}
+	s.reach(start)
+	end := min(s.horizon, l.upheaval, s.sameSizeUntil)
 	var n int64
 	for _, next := range r.behaviour.Restarts[l.restart+1:] {
 		if next != start+(n+1)*length || next >= end || n == a.untilLoss {
@@ -120,9 +120,8 @@ func (s *lives) skip(start, end int64) bool {
 	case !s.counts:
 		return true
 	case length <= s.brief && s.a.untilLoss > 0:
-		if s.a.untilLoss--; s.singles.add(start) {
-			s.flush()
-		}
+		s.a.untilLoss--
+		s.addSingle(start)
 		return true
 	}
 	again, nextRefetch := root.Never, root.Never
@@ -153,6 +152,7 @@ func (s *lives) count(start, again, nextRefetch, end int64) bool {
 	switch {
 	case r.env.Meter == nil:
 	case first > 0 && again == start+s.period && !a.background:
+		s.reach(start)
 		s.add(false, start, 1+later)
 	default:
 		s.add(false, start, first)
@@ -167,53 +167,66 @@ func (s *lives) fetches(first, period, end int64) (n int64, whole bool) {
 		return 0, true
 	}
 	if first+period < end {
-		n = (end - first - 1) / period
+		n = int64(uint32(end-first-1) / uint32(period))
 	}
 	return n + 1, first+n*period+s.lag < end
 }
 
 // add meters a series of a's fetches.
 func (s *lives) add(background bool, first, fetches int64) {
+	const longestBatched = 4
 	switch {
 	case fetches == 0:
-	case fetches > 1 || background:
+	case fetches == 1 && !background:
+		s.addSingle(first)
+	case background || fetches > longestBatched || first+fetches*s.period > s.sameSizeUntil,
+		fetches != s.runs.Count && s.runs.length > 0:
 		s.r.count(s.a, background, first, s.period, fetches)
-	case s.singles.add(first):
+	default:
+		if s.runs.Count, s.runs.Gap = fetches, s.period; s.runs.add(first) {
+			s.meter(&s.runs)
+		}
+	}
+}
+
+func (s *lives) addSingle(at int64) {
+	if s.reach(at); s.singles.add(at) {
+		s.meter(&s.singles)
+	}
+}
+
+// reach prepares the batches for a fetch that may find a set of another size.
+func (s *lives) reach(now int64) {
+	if now >= s.sameSizeUntil {
 		s.flush()
+		s.reached, s.sameSizeUntil = s.r.reachedAt(s.a, now)
 	}
 }
 
 func (s *lives) flush() {
 	s.meter(&s.singles)
-	s.singles.length = 0
+	s.meter(&s.runs)
 }
 
-// meter is Resolver.count for fetches that are not background load, at any times.
+// meter is Resolver.count for a batch of fetches that are not background load. It empties the batch.
 func (s *lives) meter(began *Times) {
-	r, meter := s.r, s.r.env.Meter
-	switch {
-	case meter == nil || began.length == 0:
-	case s.a.reached == truncatedAtOnce:
-		meter.AddEach(LaneOf(int(r.home), root.UDP), *began, s.period)
-		meter.AddEach(LaneOf(int(r.home), root.TCP), s.truncated(began), s.period)
-	default:
-		for reached := s.a.reached; reached != 0; reached &= reached - 1 {
-			lane, delay := r.firstAttempt(reached)
+	if meter := s.r.env.Meter; meter != nil && began.length > 0 {
+		for reached := s.reached; reached != 0; reached &= reached - 1 {
+			lane, delay := s.r.firstAttempt(reached)
 			meter.AddEach(lane, began.after(delay), s.period)
 		}
 	}
+	began.length = 0
 }
 
-// truncated returns those of the times, which must be in order, at which a fetch goes on over TCP.
-func (s *lives) truncated(began *Times) Times {
-	some, truncates, until := Times{Count: began.Count, Gap: began.Gap}, false, root.Always
-	for _, at := range began.Listed() {
-		if int64(at) >= until {
-			truncates, until = s.r.truncates(int64(at))
-		}
-		if truncates {
-			some.add(int64(at))
-		}
+// reachedAt returns the attempts that a repeat of the asker's fetch would make at some time, and until when that holds.
+func (r *Resolver) reachedAt(a *asker, now int64) (reached uint64, until int64) {
+	if a.reached != truncatedAtOnce {
+		return a.reached, root.Never
 	}
-	return some
+	truncated, until := r.truncates(now)
+	if truncated {
+		return truncatedAtOnce, until
+	}
+	return truncatedAtOnce &^ everyTCP, until
 }
