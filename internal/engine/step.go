@@ -121,7 +121,7 @@ func (s *stepper) enlist(index int, kept *shardMemo) error {
 	t := &troupe{network: newWatch(s.memo.scene, s.orders.Watched)}
 	t.network.open, t.network.settled = s.orders.Step.Open, s.settled
 	err := t.network.enlist(s.memo.scene, s.orders, index, involved, func(_ int, e entry) bool {
-		m := member{entry: e, ticket: uint32(e.drawn.Key), hasTCP: e.drawn.Behaviours[0].TCP}
+		m := member{entry: e, ticket: uint32(e.key), hasTCP: e.behaviour.TCP}
 		m.note(t.network)
 		t.members = append(t.members, m)
 		return true

@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"slices"
+
+	"halvard.example/rollcall/internal/draw"
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/population"
@@ -18,8 +21,15 @@ import (
 // waiter is a resolver with all that it needs to go on later.
 type waiter struct {
 	model.Resolver
-	env   model.Surroundings
-	drawn population.Resolver
+	env       model.Surroundings
+	behaviour population.Behaviour
+	key       draw.Key
+}
+
+// detach gives the waiter its own copy of what it shares with the draw, which is about to be reused.
+func (x *waiter) detach() {
+	b := &x.behaviour
+	b.Learned, b.Installs, b.Restarts, b.Outages = slices.Clone(b.Learned), slices.Clone(b.Installs), slices.Clone(b.Restarts), slices.Clone(b.Outages)
 }
 
 // entry is a waiter and the moment of the attempt at which it waits.
@@ -86,23 +96,26 @@ func (w *watch) enlist(s *scene, o *orders, index int, involved *load.Members, k
 	if err != nil {
 		return err
 	}
+	var drawn population.Resolver
 	next := new(waiter)
 	for i := range shard.Len() {
 		if involved != nil && !involved.Has(i) {
 			continue
 		}
-		if shard.Draw(i, &next.drawn); !addsLoad(&next.drawn) {
+		if shard.Draw(i, &drawn); !addsLoad(&drawn) {
 			continue
 		}
-		first := &next.drawn.Behaviours[0]
+		first := &next.behaviour
+		*first, next.key = drawn.Behaviours[0], drawn.Key
 		next.env = s.surround(first)
 		next.env.Network = w
 		if state := half.state(i); len(state) > 0 {
-			next.Restore(&next.env, next.drawn.Key, first, state)
+			next.Restore(&next.env, next.key, first, state)
 		} else {
-			next.Start(&next.env, next.drawn.Key, first)
+			next.Start(&next.env, next.key, first)
 		}
 		if due := w.resume(next); due != model.Never && keep(i, entry{due, next}) {
+			next.detach()
 			next = new(waiter)
 		}
 	}
