@@ -1,7 +1,6 @@
 package model
 
 import (
-	"halvard.example/rollcall/internal/draw"
 	"halvard.example/rollcall/internal/root"
 	"halvard.example/rollcall/internal/verdict"
 )
@@ -231,7 +230,7 @@ func (r *Resolver) endFetch(a *asker, now int64, got *reply) {
 	}
 	if a.untilLoss--; a.untilLoss < 0 {
 		r.drawNextLoss(a)
-		if r.behaviour.LossPPB < draw.Billion {
+		if a.untilLoss > 0 {
 			a.calm = 0
 		}
 	}

@@ -26,6 +26,11 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 	}
 	r.narrowCalm(a, now, got, c)
 	deadline := r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(a.began))) - clockRounding
+	if a.trouble == verdict.PacketLoss && r.behaviour.LossPPB < draw.Billion {
+		a.calm = min(a.calm, deadline)
+		r.skipLosses(a, now, c)
+		return
+	}
 	if r.skipRestarts(a, now, got, c, deadline) || a.learned {
 		a.calm = 0
 		return
@@ -56,6 +61,16 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 		r.moveTimers(a, now, got, c, period, repeats)
 	}
 	r.offerCalm(a, c, period)
+}
+
+// skipLosses passes over a run of fetches that lose every try, as the last did. Each takes a draw.
+func (r *Resolver) skipLosses(a *asker, now int64, c cycle) {
+	next, lag := a.due.Second(), now-a.began
+	horizon := r.horizon(a, now, c) - lag - c.period // the last fetch may meet a hold-down's end
+	for ; a.untilLoss == 0 && c.period > lag && next < horizon; next += c.period {
+		r.drawNextLoss(a)
+	}
+	a.due, a.calm = r.firstTry(next), 0
 }
 
 // skipTries passes over the remaining tries of a fetch, if none of them could get an answer or add load.
