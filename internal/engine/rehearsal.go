@@ -103,7 +103,7 @@ func (r *Rehearsal) weight() float64 {
 
 func (r *Rehearsal) order(o orders) {
 	o.Cutoffs = r.encoded
-	if d := r.division; d != nil && o.Watched.Without(d.watched).Empty() {
+	if d := r.division; d != nil && o.Watched.NotWithin(d.watched).Empty() {
 		o.Division = d.key
 	}
 	r.next = newTask(o)
@@ -160,7 +160,7 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	if done.Judge {
 		r.judged, r.kept = found, done.Final
 	}
-	r.busy = r.busy.With(layout.Busy(found.Reading, done.Survey.Counted))
+	r.busy = r.busy.With(layout.Busy(found.Reading, done.Survey.Counted), done.Survey.Counted)
 
 	// The next pass counts whatever the bounds cannot clear, unless this one has.
 	var uncounted load.Spans
@@ -168,7 +168,7 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	if done.Survey.Bounds {
 		r.audit = found.Audit
 		uncounted, mayOverload = layout.Suspects(found.Reading)
-		uncounted = uncounted.Clip(r.open()).Without(done.Survey.Counted)
+		uncounted = uncounted.Clip(r.open()).NotWithin(done.Survey.Counted)
 		r.suspected = r.suspected.Union(uncounted)
 	}
 	switch wrong := r.wrongSeconds(); {

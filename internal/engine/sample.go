@@ -75,14 +75,25 @@ func (r *Rehearsal) acceptSampledBounds(sample load.Reading) {
 	case r.columns != nil && !refined:
 		r.orderSample(load.Survey{Bounds: true, NoBackground: true, Columns: r.columns})
 		return
-	case crowded:
-		r.suspected = j.layout.Foresee(sample, oneIn).Clip(r.open())
 	}
+	r.countAhead(sample, crowded)
 	spikes, _ := layout.Suspects(sample)
 	if spikes = spikes.Clip(r.open()); spikes.Empty() {
 		r.orderPass(r.everything(), true, false)
 	} else {
 		r.orderSample(load.Survey{Counted: spikes})
+	}
+}
+
+// countAhead has the first pass count the seconds that its bounds will probably not clear.
+// With logs that only saves a round, so it is done only where it costs next to nothing.
+func (r *Rehearsal) countAhead(sample load.Reading, crowded bool) {
+	const narrow, wide, cheap = 15 * 60, 6 * 3600, 24 * 3600
+	layout, oneIn := r.job.layout, r.job.sampleOneIn()
+	if crowded {
+		r.suspected = layout.Foresee(sample, oneIn, wide).Clip(r.open())
+	} else if foreseen := layout.Foresee(sample, oneIn, narrow).Clip(r.open()); foreseen.Seconds() <= cheap {
+		r.suspected = foreseen
 	}
 }
 

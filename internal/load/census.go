@@ -3,6 +3,7 @@ package load
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/root"
 )
 
@@ -28,7 +29,7 @@ func enrol(rows []row, counted []root.Span, t Track) {
 type Second struct{ At, Attempts int32 }
 
 // busySeconds returns the seconds of the spans with more attempts than the threshold.
-func busySeconds(spans []root.Span, census Rows, threshold, capacity int64) (busy []Second) {
+func (l *Layout) busySeconds(lane model.Lane, spans []root.Span, census Rows) (busy []Second) {
 	totals, changes := make([]int32, 1<<pageBits), make([]int32, 1<<pageBits)
 	keys := census.inOrder()
 	for _, span := range spans {
@@ -54,14 +55,24 @@ func busySeconds(spans []root.Span, census Rows, threshold, capacity int64) (bus
 				addPacked(changes, census[RowKey{int32(page), period}])
 				turn(ring, (from-span.From)%period, changes[low:high], totals[low:high])
 			}
-			before := len(busy)
-			for i, attempts := range totals[low:high] {
-				if int64(attempts) > threshold {
-					busy = append(busy, Second{int32(from) + int32(i), attempts})
-				}
-			}
-			busy = busy[:before+len(thin(busy[before:], capacity))]
+			busy = l.appendBusy(busy, lane, from, totals[low:high])
 		}
+	}
+	return busy
+}
+
+// appendBusy appends the busy seconds among those of one page. Each phase is
+// thinned apart, so that its report does not depend on the phases around it.
+func (l *Layout) appendBusy(busy []Second, lane model.Lane, from int64, totals []int32) []Second {
+	threshold := l.Threshold(lane)
+	for _, phase := range l.world.Phases {
+		before := len(busy)
+		for at := max(from, phase.From); at < min(from+int64(len(totals)), phase.To); at++ {
+			if attempts := totals[at-from]; int64(attempts) > threshold {
+				busy = append(busy, Second{int32(at), attempts})
+			}
+		}
+		busy = busy[:before+len(thin(busy[before:], l.world.Capacity(lane)))]
 	}
 	return busy
 }

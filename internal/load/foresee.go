@@ -54,8 +54,8 @@ func (w *window) spreadable() int64 {
 }
 
 // Foresee returns the times that the bounds of all resolvers will probably not clear, from those of one in so many.
-// They are whole pages of the census.
-func (l *Layout) Foresee(sample Reading, oneIn int64) Spans {
+// Each is widened by a margin.
+func (l *Layout) Foresee(sample Reading, oneIn, margin int64) Spans {
 	spans := make(Spans, len(sample))
 	sample.eachLane(func(lane model.Lane) {
 		doubtful := l.lanes[lane].threshold * 5 / 8 / oneIn
@@ -66,12 +66,13 @@ func (l *Layout) Foresee(sample Reading, oneIn int64) Spans {
 			}
 			width := int64(1 << windowBits / len(w.singles))
 			for column, attempts := range w.singles {
-				from := (int64(w.index)<<windowBits + int64(column)*width) >> pageBits << pageBits
+				from := int64(w.index)<<windowBits + int64(column)*width
 				if throughout+int64(attempts) > doubtful && throughout+beyondNoise(attempts) > doubtful && from < l.world.End {
-					spans[lane] = Extend(spans[lane], root.Span{From: from, To: min(from+1<<pageBits, l.world.End)})
+					spans[lane] = Extend(spans[lane], root.Span{From: max(from-margin, 0), To: min(from+width+margin, l.world.End)})
 				}
 			}
 		}
+		spans[lane] = closeGaps(spans[lane])
 	})
 	return spans
 }

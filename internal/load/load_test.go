@@ -131,3 +131,37 @@ func TestCongestionIsStoredByPhase(t *testing.T) {
 		t.Error("truncated bytes were accepted")
 	}
 }
+
+func TestABatchMeasuresTheSameAsItsAttempts(t *testing.T) {
+	l, end := layout()
+	whole, phase := load.Spans{{{To: end}}, nil}, root.Span{From: 9 * 86400, To: end}
+	measure := func(add func(*load.Meter)) (daily []int64, busy load.Busy) {
+		tables := load.NewTables(l, load.Survey{Daily: true, Counted: whole})
+		meter := load.NewMeter(tables)
+		for range capacity + 1 { // so that every second with an attempt is busy
+			add(meter)
+			meter.EndResolver()
+		}
+		meter.EndShard(0)
+		meter.Close()
+		return l.Daily(tables.Reading(), 0, phase), l.Busy(tables.Reading(), whole)
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 30 {
+		periods := []int64{600, 3600, 41040, 86400}
+		gap, period := periods[random.IntN(4)], periods[random.IntN(4)]
+		times := model.Times{Count: 1 + random.Int64N(2)*random.Int64N(end/2/gap), Gap: gap}
+		for range 1 + random.IntN(5) {
+			times.Add(random.Int64N(end / 2))
+		}
+		wantDaily, wantBusy := measure(func(m *load.Meter) {
+			for at := range times.All() {
+				m.Add(0, at, period, 1)
+			}
+		})
+		daily, busy := measure(func(m *load.Meter) { m.AddEach(0, times, period) })
+		if !cmp.Equal(wantDaily, daily) || !cmp.Equal(wantBusy, busy) {
+			t.Fatalf("%+v, spread over %d: daily %v, want %v; %d busy seconds, want %d", times, period, daily, wantDaily, len(busy[0]), len(wantBusy[0]))
+		}
+	}
+}

@@ -76,20 +76,24 @@ func (l *Layout) Busy(r Reading, counted Spans) Busy {
 	busy := make(Busy, len(l.lanes))
 	if !counted.Empty() {
 		r.eachLane(func(lane model.Lane) {
-			busy[lane] = busySeconds(counted[lane], r[lane].Census, l.Threshold(lane), l.world.Capacity(lane))
+			busy[lane] = l.busySeconds(lane, counted[lane], r[lane].Census)
 		})
 	}
 	return busy
 }
 
-// With adds the busy seconds of other spans.
-func (b Busy) With(other Busy) Busy {
+// With adds the busy seconds of a later census, in place of any that it has counted again.
+func (b Busy) With(other Busy, counted Spans) Busy {
 	if b == nil {
 		return other
 	}
-	for lane, seconds := range other {
-		if len(seconds) > 0 {
-			b[lane] = append(b[lane], seconds...)
+	for lane, spans := range counted {
+		if len(spans) > 0 {
+			b[lane] = slices.DeleteFunc(b[lane], func(s Second) bool {
+				again, _ := root.Within(spans, int64(s.At))
+				return again
+			})
+			b[lane] = append(b[lane], other[lane]...)
 			slices.SortFunc(b[lane], func(x, y Second) int { return int(x.At - y.At) })
 		}
 	}

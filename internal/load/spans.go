@@ -26,21 +26,27 @@ func (s Spans) Union(other Spans) Spans {
 	return union
 }
 
-// Without returns the time that does not lie in the other.
-func (s Spans) Without(other Spans) Spans {
+// NotWithin returns the spans that do not lie wholly in the other.
+func (s Spans) NotWithin(other Spans) Spans {
 	left := make(Spans, len(s))
 	for lane, spans := range s {
 		for _, span := range spans {
-			for from := span.From; from < span.To; {
-				inside, until := root.Within(other[lane], from)
-				if !inside {
-					left[lane] = append(left[lane], root.Span{From: from, To: min(until, span.To)})
-				}
-				from = until
+			if inside, until := root.Within(other[lane], span.From); !inside || until < span.To {
+				left[lane] = append(left[lane], span)
 			}
 		}
 	}
 	return left
+}
+
+// Seconds returns the length of all the spans together.
+func (s Spans) Seconds() (seconds int64) {
+	for _, spans := range s {
+		for _, span := range spans {
+			seconds += span.To - span.From
+		}
+	}
+	return seconds
 }
 
 // Empty reports whether no lane has a span.

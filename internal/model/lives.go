@@ -82,7 +82,7 @@ func (s *lives) skipRegular(start, length int64) bool {
 	if s.counts {
 		a.untilLoss -= n
 		run := Times{Count: n, Gap: length}
-		run.add(start)
+		run.Add(start)
 		s.meter(&run)
 	}
 	l.planned, l.restart = start+n*length, l.restart+int32(n)
@@ -183,14 +183,14 @@ func (s *lives) add(background bool, first, fetches int64) {
 		fetches != s.runs.Count && s.runs.length > 0:
 		s.r.count(s.a, background, first, s.period, fetches)
 	default:
-		if s.runs.Count, s.runs.Gap = fetches, s.period; s.runs.add(first) {
+		if s.runs.Count, s.runs.Gap = fetches, s.period; s.runs.Add(first) {
 			s.meter(&s.runs)
 		}
 	}
 }
 
 func (s *lives) addSingle(at int64) {
-	if s.reach(at); s.singles.add(at) {
+	if s.reach(at); s.singles.Add(at) {
 		s.meter(&s.singles)
 	}
 }

@@ -26,8 +26,8 @@ func (t *Times) All() iter.Seq[int64] {
 	}
 }
 
-// add lists a second, and reports whether the batch is now full.
-func (t *Times) add(second int64) (full bool) {
+// Add lists a second, and reports whether the batch is now full.
+func (t *Times) Add(second int64) (full bool) {
 	t.at[t.length] = int32(second)
 	t.length++
 	return int(t.length) == len(t.at)
