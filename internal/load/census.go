@@ -1,9 +1,11 @@
 package load
 
 import (
+	"iter"
 	"slices"
 
 	"halvard.example/rollcall/internal/model"
+	"halvard.example/rollcall/internal/parallel"
 	"halvard.example/rollcall/internal/root"
 )
 
@@ -29,36 +31,76 @@ func enrol(rows []row, counted []root.Span, t Track) {
 type Second struct{ At, Attempts int32 }
 
 // busySeconds returns the seconds of the spans with more attempts than the threshold.
-func (l *Layout) busySeconds(lane model.Lane, spans []root.Span, census Rows) (busy []Second) {
-	totals, changes := make([]int32, 1<<pageBits), make([]int32, 1<<pageBits)
+func (l *Layout) busySeconds(lane model.Lane, spans []root.Span, census Rows) []Second {
+	// A long span is read in parts, side by side. Each must first go through the series that start before it.
+	const mostParts, leastPages = 8, 16
+	var readers []censusReader
 	keys := census.inOrder()
 	for _, span := range spans {
-		rings := map[int64][]int32{}
-		for from := span.From; from < span.To; from = (from>>pageBits + 1) << pageBits {
-			page := from >> pageBits
-			low, high := from-page<<pageBits, min(span.To-page<<pageBits, 1<<pageBits)
-			for len(keys) > 0 && int64(keys[0].Stretch) < page {
-				keys = keys[1:]
-			}
-			for _, key := range keys {
-				if int64(key.Stretch) > page {
-					break
-				}
-				if key.Period > 0 && rings[key.Period] == nil {
-					rings[key.Period] = make([]int32, min(key.Period, span.To-span.From))
-				}
-			}
-			clear(totals)
-			addPacked(totals, census[RowKey{int32(page), 0}])
-			for period, ring := range rings {
-				clear(changes)
-				addPacked(changes, census[RowKey{int32(page), period}])
-				turn(ring, (from-span.From)%period, changes[low:high], totals[low:high])
-			}
-			busy = l.appendBusy(busy, lane, from, totals[low:high])
+		pages := max((span.To-span.From)>>pageBits/mostParts+1, leastPages)
+		for from := span.From; from < span.To; from = readers[len(readers)-1].part.To {
+			part := root.Span{From: from, To: min((from>>pageBits+pages)<<pageBits, span.To)}
+			readers = append(readers, censusReader{census: census, keys: keys, span: span, part: part})
 		}
 	}
-	return busy
+	busy := make([][]Second, len(readers))
+	parallel.For(len(readers), func(i int) {
+		for from, totals := range readers[i].pages() {
+			busy[i] = l.appendBusy(busy[i], lane, from, totals)
+		}
+	})
+	return slices.Concat(busy...)
+}
+
+// censusReader adds up the attempts in each second of one part of a span.
+type censusReader struct {
+	census     Rows
+	keys       []RowKey
+	span, part root.Span
+}
+
+// pages yields the first second of each page's share of the part, and the attempts from there on.
+func (c censusReader) pages() iter.Seq2[int64, []int32] {
+	return func(yield func(int64, []int32) bool) {
+		rings := c.rings()
+		totals, changes := make([]int32, 1<<pageBits), make([]int32, 1<<pageBits)
+		for from := c.part.From; from < c.part.To; from = (from>>pageBits + 1) << pageBits {
+			page := from >> pageBits
+			low, high := from-page<<pageBits, min(c.part.To-page<<pageBits, 1<<pageBits)
+			clear(totals)
+			addPacked(totals, c.census[RowKey{int32(page), 0}])
+			for period, ring := range rings {
+				clear(changes)
+				addPacked(changes, c.census[RowKey{int32(page), period}])
+				turn(ring, (from-c.span.From)%period, changes[low:high], totals[low:high])
+			}
+			if !yield(from, totals[low:high]) {
+				return
+			}
+		}
+	}
+}
+
+// rings returns, for each period that the part needs, the series at each of its points when the part begins.
+func (c censusReader) rings() map[int64][]int32 {
+	rings := map[int64][]int32{}
+	for _, key := range c.keys {
+		start := int64(key.Stretch) << pageBits
+		if key.Period == 0 || start+1<<pageBits <= c.span.From || start >= c.part.To {
+			continue
+		}
+		if rings[key.Period] == nil {
+			rings[key.Period] = make([]int32, min(key.Period, c.span.To-c.span.From))
+		}
+		if ring := rings[key.Period]; start+1<<pageBits <= c.part.From {
+			for column, change := range unpacked(c.census[key]) {
+				if since := start + column - c.span.From; since >= 0 {
+					ring[since%key.Period] += change
+				}
+			}
+		}
+	}
+	return rings
 }
 
 // appendBusy appends the busy seconds among those of one page. Each phase is

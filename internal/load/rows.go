@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 )
@@ -70,6 +71,21 @@ func addPacked[T int32 | int64](dense []T, parts [][]byte) {
 			value, m := binary.Varint(packed[n:])
 			column, packed = column+step, packed[n+m:]
 			dense[column] += T(value)
+		}
+	}
+}
+
+// unpacked yields the columns and values of packed rows.
+func unpacked(parts [][]byte) iter.Seq2[int64, int32] {
+	return func(yield func(int64, int32) bool) {
+		for _, packed := range parts {
+			for column := uint64(0); len(packed) > 0; {
+				step, n := binary.Uvarint(packed)
+				value, m := binary.Varint(packed[n:])
+				if column, packed = column+step, packed[n+m:]; !yield(int64(column), int32(value)) {
+					return
+				}
+			}
 		}
 	}
 }
