@@ -13,8 +13,6 @@ import (
 // Options says how a worker computes. None of it changes what is found for a position.
 type Options struct {
 	Threads int
-	// Checkpoints may be nil.
-	Checkpoints *Checkpoints
 	// Keep receives each verdict block once it is final, from any goroutine. It may be nil.
 	Keep func(key Key, shard int, block []byte)
 	// Yield is called between pieces of work, and may block. It may be nil.

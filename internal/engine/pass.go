@@ -43,7 +43,6 @@ func (j *Job) pass(ctx context.Context, o *orders, memo *memo, positions Range, 
 	found, err := share(ctx, positions, options, func() thread {
 		t := &passer{orders: o.Pass, memo: memo, logRoom: &logRoom, keep: options.Keep != nil, tables: tables, meter: load.NewMeter(tables)}
 		t.player = player{scene: memo.scene, network: auditor, meter: t.meter, measured: j.measured(o.Pass), half: o.Pass.Half, division: division}
-		t.task, t.saved = o, options.Checkpoints
 		if o.Pass.Judge {
 			t.found.Hashes = map[int][][32]byte{}
 			for _, frame := range j.frames[o.Pass.FirstPhase:] {
@@ -77,8 +76,6 @@ func (j *Job) measured(o *passOrders) root.Span {
 type passer struct {
 	player
 	orders  *passOrders
-	task    *orders
-	saved   *Checkpoints
 	memo    *memo
 	tables  *load.Tables
 	meter   *load.Meter
@@ -111,8 +108,6 @@ func (t *passer) take(position int) error {
 	if err != nil {
 		return err
 	}
-	t.checkpoints = t.saved.open(t.job, t.task, index)
-	defer t.saved.close(t.checkpoints)
 	switch {
 	case t.half == firstHalf:
 		kept.log, kept.blocks = nil, nil // new cut-offs are coming

@@ -18,8 +18,7 @@ type player struct {
 	half     half
 	division *divisionMemo
 	// paused is the state of a first behaviour at the fence. The first half appends it, and the second starts from it.
-	paused      []byte
-	checkpoints *checkpointer
+	paused []byte
 
 	drawn    population.Resolver
 	resolver model.Resolver
@@ -62,8 +61,6 @@ func (p *player) playBehaviour(i int, account *model.Account) (ended bool) {
 	resumed := i == 0 && p.half == secondHalf && len(p.paused) > 0
 	if resumed {
 		r.Restore(&p.env, p.drawn.Key, b, p.paused)
-	} else if state := p.checkpoints.state(i); len(state) > 0 {
-		r.Restore(&p.env, p.drawn.Key, b, state)
 	} else {
 		r.Start(&p.env, p.drawn.Key, b)
 	}
@@ -76,7 +73,6 @@ func (p *player) playBehaviour(i int, account *model.Account) (ended bool) {
 		p.fence = fence{p.env.Network, p.division.watched}
 		p.env.Network = &p.fence
 	}
-	p.checkpoints.save(r, i)
 	if ended = r.Run(end); ended {
 		r.Finish(end)
 	} else if i == 0 {

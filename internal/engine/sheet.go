@@ -76,9 +76,6 @@ func (s *sheet) complete(p *player, shard *population.Shard, first *halfJudged, 
 // judge enters one resolver's records and returns them, or enters blanks and returns nil.
 func (s *sheet) judge(p *player, shard *population.Shard, i int) (records []verdict.Record) {
 	shard.Draw(i, &p.drawn)
-	if p.checkpoints != nil {
-		p.checkpoints.resolver = i
-	}
 	if p.judge(s.row) {
 		records = s.row
 	} else {

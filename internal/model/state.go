@@ -96,6 +96,3 @@ func (e *Ending) exchange(t *tape.Tape) {
 	tape.Numbers(t, &e.FirstFailure, &e.SecondsFailing)
 	t.Flags(&e.FailingAtEnd, &e.NewlyFailing, &e.UsedTCP, &e.serving)
 }
-
-// Unsettle forgets what the resolver knows of the plan's future, so that it can go on under another.
-func (r *Resolver) Unsettle() { r.unsettle() }
