@@ -15,58 +15,130 @@ type renewal struct{ at, expires int32 }
 
 func fetchAfter(now, life, expires int64) int64 { return max(min(now+life, expires), now+1) }
 
-// follow returns the first fetch from horizon on, of a forwarder that fetches at
-// next and keeps a set for at most life. The cache must offer a set all that time.
-func (h *History) follow(next, horizon, life int64) int64 {
-	switch {
-	case next >= horizon:
-		return next
-	case h.renewals != nil:
-		return h.followRenewals(next, horizon, life)
-	case h.upstream != nil && horizon-next > 2*life:
-		next = max(next, h.bottleneck(horizon, life))
-	}
-	for next < horizon {
-		next = h.followStretch(next, horizon, life)
-	}
-	return next
+// chain is a forwarder's refetches from a cache that offers a set throughout.
+type chain struct {
+	cache *History
+	// life is the longest that the forwarder keeps a set, and next is its next refetch.
+	life, next int64
+	// left counts the refetches before one that is lost. It is only kept exact if that is within reach.
+	left int64
+	// ahead is what remains of the cache's list of renewals, once it has been looked at.
+	ahead []renewal
 }
 
-// followStretch takes at least one step. Where the cache keeps a rhythm, it takes whole cycles at once.
-func (h *History) followStretch(next, horizon, life int64) int64 {
-	i := h.stretchAt(next)
+// follow passes over the refetches before the horizon, or before one that is lost.
+func (c *chain) follow(horizon int64) {
+	h := c.cache
+	if h.renewals != nil {
+		for c.next < horizon && c.left > 0 {
+			c.fetch(c.listedExpiry(c.next))
+		}
+		return
+	}
+	if h.upstream != nil && c.left > h.world.End && horizon-c.next > 2*c.life {
+		c.next = max(c.next, h.bottleneck(horizon, c.life))
+	}
+	for c.next < horizon && c.left > 0 {
+		c.followStretch(horizon)
+	}
+}
+
+// listedExpiry returns when the copy that the cache offers at a time expires. Times must not go back.
+func (c *chain) listedExpiry(now int64) int64 {
+	if all := c.cache.renewals; c.ahead == nil {
+		c.ahead = all[sort.Search(len(all), func(i int) bool { return int64(all[i].at) > now })-1:]
+	}
+	for int64(c.ahead[1].at) <= now {
+		c.ahead = c.ahead[1:]
+	}
+	return int64(c.ahead[0].expires)
+}
+
+func (c *chain) fetch(expires int64) {
+	c.next, c.left = fetchAfter(c.next, c.life, expires), c.left-1
+}
+
+// repeat takes as many cycles of a length and a number of refetches as fit in some time, and returns their total length.
+func (c *chain) repeat(length, fetches, within int64) int64 {
+	cycles := within / length
+	if cycles*fetches > c.left {
+		cycles = c.left / fetches
+	}
+	c.next, c.left = c.next+cycles*length, c.left-cycles*fetches
+	return cycles * length
+}
+
+// followStretch passes over at least one refetch. Where the cache keeps a rhythm, it takes whole cycles at once.
+func (c *chain) followStretch(horizon int64) {
+	h := c.cache
+	i := h.stretchAt(c.next)
 	s := &h.stretches[i]
 	end := min(horizon, h.froms[i+1], s.last+s.period+s.lag)
 	switch {
 	case s.period == 0:
-		return fetchAfter(next, life, s.held.Expires)
-	case s.inherited || next >= end:
-		return fetchAfter(next, life, h.Offer(next).Expires)
-	case life <= s.leastLife():
-		return next + max((end-next)/life, 1)*life
+		c.fetch(s.held.Expires)
+	case s.inherited || c.next >= end:
+		c.fetch(h.Offer(c.next).Expires)
+	case c.life <= s.leastLife():
+		c.repeat(c.life, 1, max(end-c.next, c.life))
+	default:
+		c.followRhythm(&s.series, end)
 	}
-	// Two expiries taken from one rhythm lie at the same point of it, so what lay between them repeats.
-	for previous := root.Never; next < end; {
-		expires := s.latest(next) + s.life
-		if next = fetchAfter(next, life, expires); next == expires && next < end {
-			if cycle := next - previous; cycle > 0 {
-				next += (end - next) / cycle * cycle
-			}
-			previous = next
-		}
-	}
-	return next
 }
 
-func (h *History) followRenewals(next, horizon, life int64) int64 {
-	ahead := h.renewals[sort.Search(len(h.renewals), func(i int) bool { return int64(h.renewals[i].at) > next })-1:]
-	for i := 0; next < horizon; {
-		for int64(ahead[i+1].at) <= next {
-			i++
+// followRhythm uses that two expiries lie at the same point of a rhythm, so what lay between them repeats.
+func (c *chain) followRhythm(s *series, end int64) {
+	previous, left := root.Never, c.left
+	for c.next < end && c.left > 0 {
+		expires := s.latest(c.next) + s.life
+		if c.fetch(expires); c.next != expires || c.next >= end {
+			continue
 		}
-		next = fetchAfter(next, life, int64(ahead[i].expires))
+		if previous < c.next {
+			c.repeat(c.next-previous, left-c.left, end-c.next)
+		}
+		previous, left = c.next, c.left
 	}
-	return next
+}
+
+// followProbes passes over the probes from first on and before end, each of which sets the refetch's timer
+// anew, and over the refetches between them. It stops at a lost refetch, and returns the next probe.
+func (c *chain) followProbes(first, end int64, probes cycle, budget int64) int64 {
+	// mark is an earlier probe under the cache's present rhythm.
+	var mark struct{ at, next, left, rhythmUntil int64 }
+	at := first
+	for ; at < end; at += probes.period {
+		if c.follow(at); c.next <= at && c.left == 0 {
+			break
+		}
+		rhythm := c.probe(at, probes, budget)
+		switch {
+		case at >= mark.rhythmUntil:
+			mark.at, mark.next, mark.left, mark.rhythmUntil = at, c.next, c.left, rhythm.RhythmUntil
+		case (at-mark.at)%rhythm.Period == 0:
+			if c.next-mark.next == at-mark.at {
+				at += c.repeat(at-mark.at, mark.left-c.left, min(end, mark.rhythmUntil)-1-at)
+			}
+			mark.at, mark.next, mark.left = at, c.next, c.left
+		}
+	}
+	return at
+}
+
+// probe does to the chain what concludeProbe does to the refetch's timer.
+func (c *chain) probe(now int64, probes cycle, budget int64) Outlook {
+	var offer Offer
+	if c.cache.renewals != nil {
+		offer.Expires = c.listedExpiry(now)
+	} else {
+		offer = c.cache.Offer(now)
+	}
+	if c.next == now { // the refetch goes ahead, and has the last word
+		c.fetch(offer.Expires)
+	} else if c.next = fetchAfter(now, c.life, offer.Expires); c.next-now >= probes.interval {
+		c.next = max(c.next, now+probes.period+budget+1)
+	}
+	return offer.Outlook
 }
 
 // bottleneck returns a second shortly before horizon in which every forwarder

@@ -29,6 +29,8 @@ groups:
   - {name: low, count: 12, software: %[2]s, upstream: middle}
   - {name: near, count: 12, software: %[2]s, upstream: top}
   - {name: far, count: 24, software: %[2]s, upstream: low}
+  - {name: patchy, count: 12, software: %[2]s, upstream: top, loss: {uniform: [20%%, 50%%]}}
+  - {name: patchy-below, count: 12, software: %[2]s, upstream: middle, loss: {uniform: [20%%, 50%%]}}
   - {name: lossy, count: 2, software: %[2]s, upstream: middle, loss: {uniform: [70%%, 90%%]}}
 `
 	anySoftware = `{mix: [{share: 30%, value: unbound}, {share: 30%, value: bind}, {share: 20%, value: dnsmasq}, {share: 20%, value: brief}]}`

@@ -187,16 +187,17 @@ func (h *History) Offer(now int64) Offer {
 	offer.Holding = h.renewal(s, began)
 	if !s.inherited {
 		offer.RhythmFrom, offer.RhythmUntil = h.froms[i], min(end, s.last+s.period+s.lag)
-		offer.LeastLife = s.leastLife()
+		offer.Period, offer.LeastLife = s.period, s.leastLife()
 	}
 	return offer
 }
 
 // refetched returns what a forwarding cache holds, if its last probe began at the given time.
 func (h *History) refetched(s *stretch, probed, now int64) Holding {
-	for began := h.upstream.follow(probed, now-s.life+1, s.life); ; {
-		held := h.renewal(s, began)
-		if began = fetchAfter(began, s.life, held.Expires); began > now {
+	refetches := chain{cache: h.upstream, life: s.life, next: probed, left: root.Never}
+	for refetches.follow(now - s.life + 1); ; {
+		held := h.renewal(s, refetches.next)
+		if refetches.fetch(held.Expires); refetches.next > now {
 			return held
 		}
 	}

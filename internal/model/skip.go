@@ -112,15 +112,32 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 	}
 }
 
-// followExpiries moves a forwarder's timer from one expiry to the next, if the fetches between leave no trace.
+// followExpiries passes over a forwarder's fetches by following them through its cache's history, if it can.
 func (r *Resolver) followExpiries(a *asker, now int64, got *reply, c cycle) bool {
 	cache, recorded := r.env.Upstream.(*History)
-	if !recorded || a.kind != refetch || now != a.began || !r.mayNotCount() || r.store.TimersMove() {
+	switch {
+	case !recorded || now != a.began || r.env.History != nil:
 		return false
+	case a.kind == probe && r.lossless(), a.kind == refetch && r.store.TimersMove():
+		return false // the first need not be followed, and the second needs its last fetch
 	}
+	client, horizon := &r.askers[refetch], r.horizon(a, now, c)
 	life := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
-	a.due = r.firstTry(cache.follow(a.due.Second(), r.horizon(a, now, c), life))
+	refetches := chain{cache: cache, life: life, next: client.due.Second(), left: client.untilLoss}
+	if first := a.due.Second(); a.kind == refetch {
+		refetches.follow(horizon)
+	} else if first < horizon {
+		end := min(horizon, first+min(a.untilLoss, horizon)*c.period) - c.period // the last may move the anchors' timers
+		next := refetches.followProbes(first, end, c, r.budget())
+		a.due, a.untilLoss = r.firstTry(next), a.untilLoss-(next-first)/c.period
+	}
+	if !client.active || client == a {
+		client.due, client.untilLoss = r.firstTry(refetches.next), refetches.left
+	}
 	r.cache.inheritedAt = root.Always
+	if a.kind == probe || !r.lossless() {
+		a.calm = 0
+	}
 	return true
 }
 

@@ -92,6 +92,6 @@ type Outlook struct {
 	// Renewal is when those next change.
 	Renewal int64
 	// From RhythmFrom up to RhythmUntil the cache renews the set at a fixed
-	// period, and at least LeastLife remains of its TTL.
-	RhythmFrom, RhythmUntil, LeastLife int64
+	// Period, and at least LeastLife remains of its TTL.
+	RhythmFrom, RhythmUntil, Period, LeastLife int64
 }
