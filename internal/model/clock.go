@@ -15,15 +15,20 @@ type clock struct {
 	// punctual is set when every signature that the resolver can ever receive
 	// is valid by this clock, with more than a TTL to spare.
 	punctual bool
+	// steady is set if it is punctual, or so far off that no such signature is valid. Then a new one changes nothing.
+	steady bool
 }
 
 func newClock(b *population.Behaviour, env *Surroundings) clock {
 	w := env.World
 	c := clock{offset: b.ClockOffset, driftPPB: b.ClockDriftPPB}
 	c.early, c.late = b.Profile.Skew(w.validity)
-	first, last := c.offset, c.date(w.End)-w.End
-	c.punctual = min(first, last) >= -w.backdated-c.early &&
-		max(first, last)+w.longestTTL+env.staleness() < w.spare
+	drifted := c.date(w.End) - w.End
+	least, most := min(c.offset, drifted), max(c.offset, drifted)
+	spare := w.spare - env.staleness()
+	c.punctual = least >= -w.backdated-c.early && most+w.longestTTL < spare
+	farOff := most < spare-w.validity-c.early || least > w.validity-w.backdated+c.late
+	c.steady = c.punctual || farOff && w.longestTTL < spare
 	return c
 }
 

@@ -128,7 +128,7 @@ func (r *Resolver) isServed(a *asker, lane Lane, moment Moment) bool {
 func (r *Resolver) sameAnswerUntil(a *asker, set int32, served bool) int64 {
 	w := r.env.World
 	switch {
-	case !r.clock.punctual:
+	case !r.clock.steady:
 		return w.replacedAt(set)
 	case r.env.History != nil: // its clients may have other buffers
 		return w.era(set).To

@@ -31,6 +31,7 @@ groups:
   - {name: far, count: 24, software: %[2]s, upstream: low}
   - {name: patchy, count: 12, software: %[2]s, upstream: top, loss: {uniform: [20%%, 50%%]}}
   - {name: patchy-below, count: 12, software: %[2]s, upstream: middle, loss: {uniform: [20%%, 50%%]}}
+  - {name: wrong-clock, count: 8, software: %[2]s, upstream: middle, clock_offset: {uniform: [-30d, 30d]}}
   - {name: lossy, count: 2, software: %[2]s, upstream: middle, loss: {uniform: [70%%, 90%%]}}
 `
 	anySoftware = `{mix: [{share: 30%, value: unbound}, {share: 30%, value: bind}, {share: 20%, value: dnsmasq}, {share: 20%, value: brief}]}`

@@ -192,6 +192,21 @@ func (h *History) Offer(now int64) Offer {
 	return offer
 }
 
+// sameSetUntil returns a time before which the cache offers only the given set, from now on.
+func (h *History) sameSetUntil(now int64, set int32) int64 {
+	offer, i := h.Offer(now), h.stretchAt(now)
+	switch s := &h.stretches[i]; {
+	case offer.Set != set:
+		return now
+	case s.period == 0:
+		return offer.Renewal
+	case s.inherited:
+		return max(offer.Renewal, min(h.froms[i+1], h.upstream.sameSetUntil(now, set)))
+	default:
+		return max(offer.Renewal, min(h.froms[i+1], h.world.replacedAt(set)+h.world.Sites[s.site].Propagation))
+	}
+}
+
 // refetched returns what a forwarding cache holds, if its last probe began at the given time.
 func (h *History) refetched(s *stretch, probed, now int64) Holding {
 	refetches := chain{cache: h.upstream, life: s.life, next: probed, left: root.Never}

@@ -95,7 +95,7 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 			a.calm = min(a.calm, until)
 		}
 	}
-	if r.clock.punctual {
+	if r.clock.steady {
 		return
 	}
 	set, margin := &w.Sets[got.set], int64(0)
@@ -105,6 +105,9 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 	a.calm = min(a.calm, r.clock.sameUntil(set, now, margin))
 	if got.inherited {
 		sameSet := got.outlook.Renewal
+		if cache, recorded := r.env.Upstream.(*History); recorded {
+			sameSet = cache.sameSetUntil(now, got.set)
+		}
 		if now >= set.From+w.slowest+r.env.staleness() { // no older set is left anywhere
 			sameSet = max(sameSet, w.replacedAt(got.set))
 		}
