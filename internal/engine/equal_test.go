@@ -44,6 +44,13 @@ profiles: {brief: {base: rfc5011, probe_uses_capped_ttl: true, max_ttl: 12h}}`,
   - {name: cache, count: 1, software: bind}
   - {name: lossy, count: 40, upstream: cache, software: jittery, loss: 50%, restarts: [{mean_gap: 10d}]}
 profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
+		"a forwarder's refetch keeps falling in the second of its probe": `
+  - {name: cache, count: 1, software: hourly, offline: [{at: 20h, for: 5h}, {at: 9d30m, for: 1d}]}
+  - {name: in-step, count: 1, software: hourly, upstream: cache, restarts: [{at: 1d}]}
+profiles: {hourly: {base: rfc5011, probe_uses_capped_ttl: true, max_ttl: 1h, retry_when_failing: 3594s}}`,
+		"a forwarder that stops validating no longer gets a bogus set": `
+  - {name: cache, count: 1, software: dnsmasq, forwarding: pass, offline: [{at: 120d, for: 1h}]}
+  - {name: stops, count: 1, software: unbound, state: lost, upstream: cache, restarts: [{at: 70d}, {at: 120d}]}`,
 		"a restart brings a dropped anchor back before an outage": `
   - {name: static, count: 20, software: bind, updates: manual, anchors: [K1, K2], restarts: [{at: 150d}], offline: [{at: 160d, for: 90d}]}`,
 	} {

@@ -79,7 +79,8 @@ func (r *Resolver) validate(a *asker, now int64, got *reply) verdict.Cause {
 	timely := r.clock.punctual || r.clock.timely(set, now)
 	if r.observe(a, set, timely, now) {
 		r.unsettleOthers(a)
-		a.learned = r.automatic && (r.life.frozen != nil || !r.store.Settled(set, timely, r.clock.elapsed(a.began)))
+		// One that has stopped validating may ask its cache differently.
+		a.learned = r.automatic && (r.store.Off || r.life.frozen != nil || !r.store.Settled(set, timely, r.clock.elapsed(a.began)))
 	}
 	switch {
 	case r.store.Off:

@@ -26,6 +26,8 @@ type chain struct {
 	ahead []renewal
 }
 
+func (c *chain) lossless() bool { return c.left > c.cache.world.End }
+
 // follow passes over the refetches before the horizon, or before one that is lost.
 func (c *chain) follow(horizon int64) {
 	h := c.cache
@@ -35,7 +37,7 @@ func (c *chain) follow(horizon int64) {
 		}
 		return
 	}
-	if h.upstream != nil && c.left > h.world.End && horizon-c.next > 2*c.life {
+	if h.upstream != nil && c.lossless() && horizon-c.next > 2*c.life {
 		c.next = max(c.next, h.bottleneck(horizon, c.life))
 	}
 	for c.next < horizon && c.left > 0 {
@@ -101,9 +103,31 @@ func (c *chain) followRhythm(s *series, end int64) {
 	}
 }
 
+// probing is a series of probes, each of which may take as long as the budget.
+type probing struct {
+	cycle
+	budget int64
+}
+
+// putOff returns where a probe moves a refetch that would be due at the given time, as concludeProbe does.
+func (p probing) putOff(now, due int64) int64 {
+	if due-now >= p.interval {
+		return max(due, now+p.period+p.budget+1)
+	}
+	return due
+}
+
 // followProbes passes over the probes from first on and before end, each of which sets the refetch's timer
 // anew, and over the refetches between them. It stops at a lost refetch, and returns the next probe.
-func (c *chain) followProbes(first, end int64, probes cycle, budget int64) int64 {
+func (c *chain) followProbes(first, end int64, probes probing) int64 {
+	if first < end && c.lossless() {
+		// Only the last probe matters, unless it matters whether a refetch fell in its second.
+		last := end - 1 - (end-1-first)%probes.period
+		if due := fetchAfter(last, c.life, c.cache.Offer(last).Expires); probes.putOff(last, due) == due {
+			c.next = due
+			return last + probes.period
+		}
+	}
 	// mark is an earlier probe under the cache's present rhythm.
 	var mark struct{ at, next, left, rhythmUntil int64 }
 	at := first
@@ -111,7 +135,7 @@ func (c *chain) followProbes(first, end int64, probes cycle, budget int64) int64
 		if c.follow(at); c.next <= at && c.left == 0 {
 			break
 		}
-		rhythm := c.probe(at, probes, budget)
+		rhythm := c.probe(at, probes)
 		switch {
 		case at >= mark.rhythmUntil:
 			mark.at, mark.next, mark.left, mark.rhythmUntil = at, c.next, c.left, rhythm.RhythmUntil
@@ -125,8 +149,8 @@ func (c *chain) followProbes(first, end int64, probes cycle, budget int64) int64
 	return at
 }
 
-// probe does to the chain what concludeProbe does to the refetch's timer.
-func (c *chain) probe(now int64, probes cycle, budget int64) Outlook {
+// probe passes over one probe, and returns what the cache promised it.
+func (c *chain) probe(now int64, probes probing) Outlook {
 	var offer Offer
 	if c.cache.renewals != nil {
 		offer.Expires = c.listedExpiry(now)
@@ -135,8 +159,8 @@ func (c *chain) probe(now int64, probes cycle, budget int64) Outlook {
 	}
 	if c.next == now { // the refetch goes ahead, and has the last word
 		c.fetch(offer.Expires)
-	} else if c.next = fetchAfter(now, c.life, offer.Expires); c.next-now >= probes.interval {
-		c.next = max(c.next, now+probes.period+budget+1)
+	} else {
+		c.next = probes.putOff(now, fetchAfter(now, c.life, offer.Expires))
 	}
 	return offer.Outlook
 }

@@ -35,7 +35,7 @@ type asker struct {
 	overTCP       bool
 	// background is set if the fetch under way, or the next, is background load (see Pressure).
 	background bool
-	// learned is set if the fetch changed the anchors, and a repeat of it would change them further.
+	// learned is set if the fetch changed the anchors, and a repeat of it could still go differently.
 	learned bool
 	trouble verdict.Cause
 }

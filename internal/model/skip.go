@@ -36,12 +36,12 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 		return
 	}
 	a.calm = min(a.calm, deadline)
-	period, single := c.period, true
+	period := c.period
 	if got.inherited && c.secure {
 		if r.followExpiries(a, now, got, c) {
 			return
 		}
-		period, single = r.inheritedCycle(a, now, got, c)
+		period = r.inheritedCycle(a, now, got, c)
 	}
 	horizon := r.horizon(a, now, c)
 	next, lag := a.due.Second(), now-a.began
@@ -51,7 +51,7 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 		if r.behaviour.LossPPB < draw.Billion {
 			repeats = min(repeats, a.untilLoss)
 		}
-		if !single || r.needsLastFetch(a, got) {
+		if r.needsLastFetch(a, got) {
 			repeats--
 		}
 	}
@@ -115,69 +115,35 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 	}
 }
 
-// followExpiries passes over a forwarder's fetches by following them through its cache's history, if it can.
-func (r *Resolver) followExpiries(a *asker, now int64, got *reply, c cycle) bool {
-	cache, recorded := r.env.Upstream.(*History)
-	switch {
-	case !recorded || now != a.began || r.env.History != nil:
-		return false
-	case a.kind == probe && r.lossless(), a.kind == refetch && r.store.TimersMove():
-		return false // the first need not be followed, and the second needs its last fetch
-	}
-	client, horizon := &r.askers[refetch], r.horizon(a, now, c)
-	life := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
-	refetches := chain{cache: cache, life: life, next: client.due.Second(), left: client.untilLoss}
-	if first := a.due.Second(); a.kind == refetch {
-		refetches.follow(horizon)
-	} else if first < horizon {
-		end := min(horizon, first+min(a.untilLoss, horizon)*c.period) - c.period // the last may move the anchors' timers
-		next := refetches.followProbes(first, end, c, r.budget())
-		a.due, a.untilLoss = r.firstTry(next), a.untilLoss-(next-first)/c.period
-	}
-	if !client.active || client == a {
-		client.due, client.untilLoss = r.firstTry(refetches.next), refetches.left
-	}
-	r.cache.inheritedAt = root.Always
-	if a.kind == probe || !r.lossless() {
-		a.calm = 0
-	}
-	return true
-}
-
 // inheritedCycle returns the period of a resolver whose TTLs come from its upstream
-// cache, or zero if it has none yet, and whether each period holds a single fetch.
-func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) (period int64, single bool) {
+// cache, or zero if it has none yet.
+func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) int64 {
 	held, outlook := &r.cache, &got.outlook
 	ownLife := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
-	mayNotCount := r.mayNotCount()
 
 	if a.kind == probe {
-		// Each probe sets the cache's timer anew, so the fetches between two probes leave no trace.
-		if mayNotCount && now == a.began || r.historyImpliesRefetches(a, now, c) {
-			return c.period, true
-		}
 		a.calm = min(a.calm, outlook.RhythmUntil)
 		longestGap := max(c.period, a.due.Second()-a.began) // the first of a series is jittered
 		if min(ownLife, outlook.LeastLife) > longestGap+r.budget() {
-			return c.period, true
+			return c.period
 		}
-		return 0, true
+		return 0
 	}
 
 	a.calm = min(a.calm, outlook.RhythmUntil)
 	if ownLife <= outlook.LeastLife {
-		return c.period, true
+		return c.period
 	}
 	if held.expires != got.expires || held.expires <= now {
-		return 0, true
+		return 0
 	}
-	// Two expiries taken from one rhythm lie at the same point of it, so what lay between them repeats.
+	// Two expiries in a row that are taken from one rhythm lie at the same point of it.
 	previous, sameRhythm := held.inheritedExpiry, held.inheritedAt >= outlook.RhythmFrom
 	held.inheritedExpiry, held.inheritedAt = held.expires, a.began
-	if single = previous == a.began; sameRhythm && (single || mayNotCount && !r.automatic) {
-		return held.expires - previous, single
+	if sameRhythm && previous == a.began {
+		return held.expires - previous
 	}
-	return 0, true
+	return 0
 }
 
 // mayNotCount reports whether fetches can be skipped without knowing their
@@ -186,12 +152,6 @@ func (r *Resolver) mayNotCount() bool { return r.lossless() && r.env.History == 
 
 func (r *Resolver) lossless() bool {
 	return min(r.askers[probe].untilLoss, r.askers[refetch].untilLoss) > r.env.World.End
-}
-
-// historyImpliesRefetches reports whether a forwarding cache may record only its probes, from the one that just ended.
-func (r *Resolver) historyImpliesRefetches(a *asker, now int64, c cycle) bool {
-	const deepest = 2 // working out an offer takes several from the cache above
-	return r.env.History != nil && r.env.Depth <= deepest && r.lossless() && now == a.began && a.due.Second() == now+c.period
 }
 
 // horizon returns the first second that a skipped fetch may not reach.
@@ -217,19 +177,15 @@ func (r *Resolver) needsLastFetch(a *asker, got *reply) bool {
 }
 
 func (r *Resolver) moveTimers(a *asker, now int64, got *reply, c cycle, period, repeats int64) {
-	skipped := series{first: a.due.Second(), period: period, lag: now - a.began}
-	last := skipped.first + (repeats-1)*period
-	if a.kind == probe && got.inherited && c.secure && r.historyImpliesRefetches(a, now, c) {
-		skipped.first, skipped.refetches = now, true
-	}
+	first := a.due.Second()
+	last := first + (repeats-1)*period
 	a.due = r.firstTry(last + period)
 	r.cache.inheritedAt = root.Always
 	if !c.renews || got.set == noSet {
 		return
 	}
 	life := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
-	skipped.last, skipped.life = last, life
-	r.env.History.repeat(r, now, got, skipped)
+	r.env.History.repeat(r, now, got, series{first: first, last: last, period: period, lag: now - a.began, life: life})
 	if a.kind == probe {
 		again := last + period + r.budget() + 1
 		if !got.inherited {
