@@ -18,10 +18,13 @@ type Ask struct {
 	Ticket Ticket
 }
 
+// movable reports whether a round has become its job's longest. Until then, a
+// shard that moved would lose more in what its worker knew than the round could gain.
+func (p *Pool[R]) movable(r *round[R]) bool { return p.now-r.started >= max(r.catchUp, leastHelped) }
+
 // help asks one busy worker for each idle one, starting with those who have most left.
-// It waits until the round is its job's longest, because a shard that moves loses what its worker knew.
 func (p *Pool[R]) help(r *round[R]) {
-	if r.Background || r.Poll || p.now-r.started < max(r.catchUp, leastHelped) {
+	if r.Background || r.Poll || !p.movable(r) {
 		return
 	}
 	idle := len(p.idle(true))
@@ -53,8 +56,7 @@ func (p *Pool[R]) Ceded(from MemberID, ticket Ticket, shards int) {
 	case shards == 0:
 	case !pc.running || len(pc.parts) > 0:
 		// Others have been given the whole piece meanwhile, and a result for less cannot settle it.
-		p.cancel(pc)
-		delete(p.pieces, ticket)
+		p.withdraw(pc)
 	default:
 		rest := share{Range{pc.shards.To - shards, pc.shards.To}, pc.holder, pc.among}
 		if idle := p.idle(true); len(idle) > 0 {

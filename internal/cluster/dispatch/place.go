@@ -116,10 +116,31 @@ func (p *Pool[R]) hurry(r *round[R]) {
 	case p.now < p.holdTill:
 	case r.Background && slices.ContainsFunc(p.rounds, func(other *round[R]) bool { return !other.Background }):
 	default:
+		p.recut(r)
 		p.spread(r)
 		p.race(r)
 		p.help(r)
 	}
+}
+
+// recut starts a round afresh if, with the workers who have joined since it was cut, that is
+// a fifth quicker than carrying on. They may be under any relay, and only a relay's own can help it.
+func (p *Pool[R]) recut(r *round[R]) {
+	if r.answered || !p.movable(r) {
+		return
+	}
+	among := 0
+	for _, pc := range r.root.awaited(nil) {
+		among = max(among, pc.among)
+	}
+	members, left := p.preferred(r.Local), r.Shards.Len()-r.root.progress()
+	if among == 0 || among >= r.Shards.Len() || 4*left*sumThreads(members) < 5*r.Shards.Len()*among {
+		return
+	}
+	r.root.walk(p.withdraw)
+	r.root.parts = nil
+	p.divide(r.root, members)
+	r.started, r.progress = p.now, p.now
 }
 
 // spread starts pieces afresh when the pool has doubled since they were

@@ -292,6 +292,19 @@ func TestIdleWorkersHelpBusyOnes(t *testing.T) {
 	}
 }
 
+func TestWorkersThatJoinARelayEarlyAreUsed(t *testing.T) {
+	w := newWorld(t, 0, 0, 0)
+	w.join(10, 5, true)
+	growing := w.join(2, 1, true)
+	id := w.start()
+	w.wait(5)
+	w.pool.Resize(growing.id, 10)
+	growing.speed = 5
+	if ticks := 5 + w.await(id, thousand); ticks > 108 {
+		t.Errorf("took %d ticks; an even cut needs 100, and the first cut 167", ticks)
+	}
+}
+
 func TestLostRelaysWorkersAreAwaited(t *testing.T) {
 	w := newWorld(t, 0, 0, 0)
 	w.join(4, 12.5, true)

@@ -198,11 +198,14 @@ func (p *Pool[R]) end(r *round[R], err error) {
 }
 
 func (p *Pool[R]) close(r *round[R]) {
-	r.root.walk(func(pc *piece[R]) {
-		p.cancel(pc)
-		delete(p.pieces, pc.ticket)
-	})
+	r.root.walk(p.withdraw)
 	p.rounds = slices.DeleteFunc(p.rounds, func(other *round[R]) bool { return other == r })
+}
+
+// withdraw cancels an attempt, and will ignore its result.
+func (p *Pool[R]) withdraw(pc *piece[R]) {
+	p.cancel(pc)
+	delete(p.pieces, pc.ticket)
 }
 
 // assign adds a part to a piece. Without a holder, the part is left for reassign.
