@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -66,10 +67,14 @@ func newCluster(t *testing.T, coordinators, workers int) *cluster {
 	return c
 }
 
+// bubbleThreads, unless zero, limits the threads of inCluster.
+var bubbleThreads int
+
 // inCluster runs a test on a clock that stands still while anything computes, so that a busy machine cannot upset it.
 func inCluster(t *testing.T, coordinators, workers int, test func(*testing.T, *cluster)) {
 	// The journal's compressor makes its channels on first use, and they must belong to no one test.
 	must(journal.Sealing{Seals: make([]journal.Seal, 1)}.Pack())(t)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(bubbleThreads))
 	synctest.Test(t, func(t *testing.T) { test(t, newCluster(t, coordinators, workers)) })
 }
 
