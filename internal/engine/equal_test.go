@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/plain"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/root"
 )
@@ -44,18 +45,25 @@ profiles: {brief: {base: rfc5011, probe_uses_capped_ttl: true, max_ttl: 12h}}`,
   - {name: cache, count: 1, software: bind}
   - {name: lossy, count: 40, upstream: cache, software: jittery, loss: 50%, restarts: [{mean_gap: 10d}]}
 profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
-		"a forwarder's refetch keeps falling in the second of its probe": `
-  - {name: cache, count: 1, software: hourly, offline: [{at: 20h, for: 5h}, {at: 9d30m, for: 1d}]}
-  - {name: in-step, count: 1, software: hourly, upstream: cache, restarts: [{at: 1d}]}
-profiles: {hourly: {base: rfc5011, probe_uses_capped_ttl: true, max_ttl: 1h, retry_when_failing: 3594s}}`,
-		"a forwarder that stops validating no longer gets a bogus set": `
-  - {name: cache, count: 1, software: dnsmasq, forwarding: pass, offline: [{at: 120d, for: 1h}]}
-  - {name: stops, count: 1, software: unbound, state: lost, upstream: cache, restarts: [{at: 70d}, {at: 120d}]}`,
 		"a restart brings a dropped anchor back before an outage": `
   - {name: static, count: 20, software: bind, updates: manual, anchors: [K1, K2], restarts: [{at: 150d}], offline: [{at: 160d, for: 90d}]}`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			compareWithPlain(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte("groups:"+groups))), 1))
+		})
+	}
+}
+
+// These need a coincidence that is hard to arrange by hand.
+func TestEqualsPlainSchedulerInRandomCasesThatOnceDiffered(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a forwarder's refetch falls in the second of a skipped probe": 8245,
+		"a forwarder that stops validating no longer gets a bogus set": 118124,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, pop := populationtest.New(seed).Load(t)
+			compareWithPlain(t, newJob(t, p, pop, seed))
 		})
 	}
 }
