@@ -64,15 +64,17 @@ func (r *Rehearsal) acceptSampledBounds(sample load.Reading) {
 	j, oneIn := r.job, r.job.sampleOneIn()
 	layout := j.layout.Sampled(oneIn)
 	// If the workers have no room for their logs, any doubt that a pass leaves will cost another whole pass.
-	crowded, refined := sample.Series()*oneIn > int64(j.roster.Len())*seriesPerResolver*3/4, r.columns != nil
-	if crowded && !refined {
-		r.columns = j.layout.Refine(sample, oneIn)
+	crowded, refined := sample.Series()*oneIn > int64(j.roster.Len())*seriesPerResolver*3/4, false
+	if crowded {
+		if finer := j.layout.Refine(sample, oneIn); finer != nil {
+			r.columns, refined = finer, true
+		}
 	}
 	switch {
 	case r.maySaturate(layout.Background(sample)):
 		r.orderPass(r.everything(), false, false) // only a whole pass can tell the pressure
 		return
-	case r.columns != nil && !refined:
+	case refined:
 		r.orderSample(load.Survey{Bounds: true, NoBackground: true, Columns: r.columns})
 		return
 	}

@@ -15,11 +15,11 @@ func (r Reading) Series() (n int64) {
 	return n
 }
 
-// Refine returns the columns that the bounds need to clear an even load, from those of one resolver in so many.
-// It returns nil if the sample's own will do.
+// Refine returns the columns that the bounds need, from those of one resolver in so many.
+// It returns nil if the sample's own will do, or can get no finer.
 func (l *Layout) Refine(sample Reading, oneIn int64) []int {
-	const finest, headroom = 1 << 15, 4
-	columns := make([]int, len(sample))
+	const finest, headroom, longDoubt = 1 << 15, 4, 30 * day
+	columns, foreseen := make([]int, len(sample)), l.Foresee(sample, oneIn, 0)
 	sample.eachLane(func(lane model.Lane) {
 		var highest int64
 		for w := range sample[lane].windows() {
@@ -27,6 +27,9 @@ func (l *Layout) Refine(sample Reading, oneIn int64) []int {
 		}
 		wanted := headroom * oneIn * highest / l.lanes[lane].threshold
 		columns[lane] = max(min(1<<bits.Len64(uint64(wanted)), finest), sample[lane].Columns)
+		if columns[lane] == sample[lane].Columns && foreseen[lane:lane+1].Seconds() > longDoubt {
+			columns[lane] = finest // The load comes in daily waves, which may be wider than such a column.
+		}
 	})
 	for lane := range sample {
 		if columns[lane] > sample[lane].Columns {

@@ -97,7 +97,12 @@ func (r *Resolver) count(a *asker, background bool, began, period, fetches int64
 		r.countTruncated(background, began, period, fetches)
 		return
 	}
-	for reached := a.reached; reached != 0; reached &= reached - 1 {
+	r.countAttempts(a.reached, background, began, period, fetches)
+}
+
+// countAttempts counts fetches that each made the same attempts.
+func (r *Resolver) countAttempts(reached uint64, background bool, began, period, fetches int64) {
+	for ; reached != 0; reached &= reached - 1 {
 		lane, delay := r.firstAttempt(reached)
 		r.meter(background, lane, began+delay, period, fetches)
 	}

@@ -1,6 +1,9 @@
 package model
 
-import "halvard.example/rollcall/internal/root"
+import (
+	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/verdict"
+)
 
 // lives passes over one life after another.
 type lives struct {
@@ -90,20 +93,27 @@ func (s *lives) skipRegular(start, length int64) bool {
 }
 
 // skipOutage passes over an outage that is due, and the life after it.
-func (s *lives) skipOutage() bool {
+func (s *lives) skipOutage(now int64) bool {
 	r, b, l := s.r, s.r.behaviour, &s.r.life
 	if int(l.outage) == len(b.Outages) || b.Outages[l.outage].From != l.planned {
 		return false
 	}
 	back := b.Outages[l.outage].To
 	installs := int(l.install) < len(b.Installs) && b.Installs[l.install].At <= back
-	if back >= s.horizon || installs {
-		return false
+	failure := r.currentFailure(now)
+	if back >= s.horizon || installs || failure != verdict.NoCause && s.lag > 0 {
+		return false // In the last case, it fails again only once its first fetch has.
 	}
 	before := *l
 	if r.advanceSchedules(back); !s.skip(back, l.planned) {
 		*l = before
 		return false
+	}
+	if account := r.env.Account; account != nil && failure != verdict.NoCause {
+		r.failure = failure
+		account.note(r, now)
+		account.credit(before.planned)
+		account.since = back
 	}
 	if w := r.env.World; back >= s.sameKeysUntil {
 		r.missKeys(back)
@@ -179,9 +189,10 @@ func (s *lives) add(background bool, first, fetches int64) {
 	case fetches == 0:
 	case fetches == 1 && !background:
 		s.addSingle(first)
-	case background || fetches > longestBatched || first+fetches*s.period > s.sameSizeUntil,
-		fetches != s.runs.Count && s.runs.length > 0:
+	case first+fetches*s.period > s.sameSizeUntil:
 		s.r.count(s.a, background, first, s.period, fetches)
+	case background || fetches > longestBatched || fetches != s.runs.Count && s.runs.length > 0:
+		s.r.countAttempts(s.reached, background, first, s.period, fetches)
 	default:
 		if s.runs.Count, s.runs.Gap = fetches, s.period; s.runs.Add(first) {
 			s.meter(&s.runs)

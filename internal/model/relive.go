@@ -4,7 +4,6 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/profile"
 	"halvard.example/rollcall/internal/root"
-	"halvard.example/rollcall/internal/verdict"
 )
 
 // A life of the daemon runs from a start to the next restart or outage. While the
@@ -32,11 +31,13 @@ func (r *Resolver) skipRestarts(a *asker, now int64, got *reply, c cycle, deadli
 	if r.life.planned >= horizon {
 		return false
 	}
-	lives := lives{r: r, a: a, cycle: c, lag: now - a.began, horizon: horizon, longest: longest, singles: Times{Count: 1}}
+	var lives lives // A literal would be built apart and copied.
+	lives.r, lives.a, lives.cycle, lives.singles.Count = r, a, c, 1
+	lives.lag, lives.horizon, lives.longest = now-a.began, horizon, longest
 	if !lives.skipRest(got) {
 		return false
 	}
-	for lives.skipToUpheaval() && r.currentFailure(now) == verdict.NoCause && lives.skipOutage() {
+	for lives.skipToUpheaval() && lives.skipOutage(now) {
 	}
 	lives.flush()
 	r.askers[probe].due, r.askers[refetch].due = Never, Never

@@ -7,7 +7,7 @@ type Times struct {
 	// Each listed second stands for Count of them, Gap apart.
 	Count, Gap int64
 	length     int32
-	at         [59]int32
+	at         [35]int32
 }
 
 // Listed returns the listed seconds.
