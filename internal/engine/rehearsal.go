@@ -150,10 +150,10 @@ func (r *Rehearsal) Accept(result *Result) error {
 func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 	layout := r.job.layout
 	if done.Survey.Bounds {
+		first := r.background == nil
 		r.background = layout.Background(found.Reading)
 		if pressure := layout.Pressure(r.guess.Pressure, r.open().From, r.background); !pressure.Equal(r.guess.Pressure) {
-			r.guess.Pressure = pressure
-			r.testGuess(done.Judge)
+			r.tryPressure(pressure, first && !done.Judge, done.Judge)
 			return
 		}
 	}
@@ -184,6 +184,17 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 		r.order(orders{Units: r.job.Shards(), Keep: true})
 	default:
 		r.next = nil
+	}
+}
+
+// tryPressure changes the guess. Pressure hardly changes the background load that causes it,
+// so the first one found is probably right, and the search for storms can start afresh under it.
+func (r *Rehearsal) tryPressure(pressure load.Pressure, afresh, judge bool) {
+	if r.guess.Pressure = pressure; afresh {
+		r.encoded = r.guess.Encode(root.Span{To: r.job.world.End})
+		r.orderFirst()
+	} else {
+		r.testGuess(judge)
 	}
 }
 

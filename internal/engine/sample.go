@@ -71,7 +71,7 @@ func (r *Rehearsal) acceptSampledBounds(sample load.Reading) {
 		}
 	}
 	switch {
-	case r.maySaturate(layout.Background(sample)):
+	case r.background == nil && r.maySaturate(layout.Background(sample)):
 		r.orderPass(r.everything(), false, false) // only a whole pass can tell the pressure
 		return
 	case refined:
