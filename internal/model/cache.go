@@ -33,13 +33,14 @@ func (c *cache) empty() {
 func (c *cache) secure() bool { return c.set != noSet && c.trouble == verdict.NoCause }
 
 // cycle is how an asker goes on for as long as its fetches end as the last one did.
-// With no more than four fields, the compiler keeps it in registers.
 type cycle struct {
 	period int64
 	// interval is a probe's period before jitter.
 	interval int64
 	// renews is set if each fetch replaces the cached set, and secure if that set is valid.
 	renews, secure bool
+	// contended is set if the last fetch was not background load.
+	contended bool
 }
 
 // conclude acts on the end of a fetch, and sets the timers.

@@ -54,8 +54,6 @@ type reply struct {
 	// site is where the set came from, unless it is inherited from a cache.
 	site      uint8
 	inherited bool
-	// contended is set if the fetch was not background load.
-	contended bool
 	expires   int64
 	outlook   Outlook
 }
@@ -244,8 +242,8 @@ func (r *Resolver) endFetch(a *asker, now int64, got *reply) {
 	}
 
 	r.count(a, a.background, a.began, cycle.period, 1)
-	got.contended = !a.background
-	if a.background = r.inBackground(a); !got.contended && !a.background {
+	cycle.contended = !a.background
+	if a.background = r.inBackground(a); !cycle.contended && !a.background {
 		a.calm = 0 // it never asked the network, which its repeats will
 	}
 	r.skip(a, now, got, cycle)

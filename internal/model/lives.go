@@ -101,7 +101,7 @@ func (s *lives) skipOutage(now int64) bool {
 	back := b.Outages[l.outage].To
 	installs := int(l.install) < len(b.Installs) && b.Installs[l.install].At <= back
 	failure := r.currentFailure(now)
-	if back >= min(s.horizon, r.env.Account.phaseOver()) || installs || failure != verdict.NoCause && s.lag > 0 {
+	if back >= s.horizon || installs || failure != verdict.NoCause && s.lag > 0 {
 		return false // In the last case, it fails again only once its first fetch has.
 	}
 	before := *l

@@ -16,10 +16,7 @@ import (
 //
 // deadline is when the first of the anchors' timers runs out.
 func (r *Resolver) skipRestarts(a *asker, now int64, got *reply, c cycle, deadline int64) bool {
-	horizon := min(a.calm, r.skipUntil)
-	if r.automatic && r.forgets() || now > a.began {
-		horizon = min(horizon, r.env.Account.phaseOver()) // its anchors at that moment depend on the life
-	}
+	horizon := min(a.calm, r.skipUntil, r.env.Account.phaseOver())
 	if r.life.planned >= min(horizon, deadline) || !r.fetchRepeats(a, now, got, c) || !r.anchorsRepeat(a, got, c) {
 		return false
 	}
@@ -54,7 +51,7 @@ func (r *Resolver) fetchRepeats(a *asker, now int64, got *reply, c cycle) bool {
 	switch {
 	case !r.unwatched || r.env.History != nil || l.due.Second() != l.planned || r.askers[flood].due != Never:
 		return false
-	case got.inherited && (lag > 0 || !r.mayNotCount()), !got.inherited && !got.contended:
+	case got.inherited && (lag > 0 || !r.mayNotCount()), !got.inherited && !c.contended:
 		return false
 	case got.set == noSet && !a.background:
 		return false // the trouble is not its own, and may send it to another site
