@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"halvard.example/rollcall/internal/draw"
 	"halvard.example/rollcall/internal/load"
+	"halvard.example/rollcall/internal/model"
 	"halvard.example/rollcall/internal/root"
 )
 
@@ -18,7 +20,8 @@ import (
 //   - The second half takes those others up from there, as the settlement does.
 //
 // The sum of the halves is a whole pass. While further settlements keep within the
-// same spans, only the second half is repeated.
+// same spans, only the second half is repeated. Where a few small lanes are
+// likely to need that, the very first pass is divided.
 
 // half says which part of a pass to compute.
 type half uint8
@@ -37,10 +40,11 @@ type division struct {
 	found            *findings
 }
 
-// divisionKey is the hash of all that decides a first half, which the watched cut-offs do not.
+// divisionKey is the hash of all that decides a first half, which the watched cut-offs and pressure do not.
 func (r *Rehearsal) divisionKey(watched load.Spans) Key {
 	outside, hash := r.guess, sha256.New()
 	outside.Cutoffs = outside.Cutoffs.Replace(watched, make(load.Cutoffs, len(watched)))
+	outside.Pressure = outside.Pressure.Outside(watched, r.job.world.End)
 	_, _ = fmt.Fprintln(hash, r.firstPhase, watched, sha256.Sum256(outside.Encode(root.Span{To: root.Never})))
 	return Key(hash.Sum(nil))
 }
@@ -60,6 +64,30 @@ func (r *Rehearsal) divide(wrong []wrongSecond) {
 	for _, wrong := range r.unsettled {
 		watched = watched.Union(r.chooseWatch(wrong))
 	}
+	r.orderDivision(watched)
+}
+
+// smallLanes returns all the open time of the lanes whose overload a sample would not show.
+// It returns none if their sites have most of the resolvers, since little would be left for a first half.
+func (r *Rehearsal) smallLanes() load.Spans {
+	w := r.job.world
+	small, shares := make(load.Spans, w.Lanes()), int64(0)
+	for i, site := range w.Sites {
+		var share int64
+		for transport := range root.Transports {
+			if lane := model.LaneOf(i, transport); w.Capacity(lane) > 0 && w.Capacity(lane) < leastSampledCapacity {
+				small[lane], share = []root.Span{{From: r.open().From, To: w.End}}, site.Share
+			}
+		}
+		shares += share
+	}
+	if shares > draw.Billion/2 || r.open().From == w.End {
+		clear(small)
+	}
+	return small
+}
+
+func (r *Rehearsal) orderDivision(watched load.Spans) {
 	r.division = &division{key: r.divisionKey(watched), watched: watched, counted: r.suspected, cutoffs: r.guess.Cutoffs}
 	r.orderHalf(firstHalf)
 }
@@ -73,8 +101,11 @@ func (r *Rehearsal) orderHalf(which half) {
 
 func (r *Rehearsal) acceptHalf(done *passOrders, found *findings) {
 	if done.Half == firstHalf {
-		r.division.found = found
-		r.beginSettlement()
+		if r.division.found = found; len(r.unsettled) > 0 {
+			r.beginSettlement()
+		} else {
+			r.orderHalf(secondHalf)
+		}
 		return
 	}
 	first := *r.division.found

@@ -1,8 +1,10 @@
 package engine
 
 import (
-	"cmp"
 	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/root"
@@ -50,13 +52,25 @@ func (j *Job) gather(ctx context.Context, o *orders, memo *memo, positions Range
 	if positions.From == positions.To {
 		return findings{}, nil
 	}
-	g, door := newGathering(memo.scene, o.Watched, options.Threads), newWatch(memo.scene, o.Watched)
+	g := newGathering(memo.scene, o.Watched, options.Threads)
+	shards := make([][]*waiter, len(o.Gather.Involved))
+	var group errgroup.Group
+	group.SetLimit(max(options.Threads, 1))
 	for index, involved := range o.Gather.Involved {
-		err := door.enlist(memo.scene, o, index, &involved, func(_ int, e entry) bool { g.invite(e.waiter); return true })
-		if err = cmp.Or(err, options.pause(ctx)); err != nil {
-			return findings{}, err
-		}
+		group.Go(func() error {
+			if err := options.pause(ctx); err != nil {
+				return err
+			}
+			return newWatch(memo.scene, o.Watched).enlist(memo.scene, o, index, &involved, func(_ int, e entry) bool {
+				shards[index] = append(shards[index], e.waiter)
+				return true
+			})
+		})
 	}
+	if err := group.Wait(); err != nil {
+		return findings{}, err
+	}
+	g.invite(slices.Concat(shards...))
 	err := g.settle(func() error { return options.pause(ctx) })
 	return findings{Settled: g.cutoffs.Encode(root.Span{To: root.Never})}, err
 }

@@ -46,10 +46,12 @@ func newGathering(s *scene, watched load.Spans, threads int) *gathering {
 	return g
 }
 
-func (g *gathering) invite(x *waiter) {
-	c := g.clerks[len(g.guests)%len(g.clerks)]
-	x.env.Network = c.network
-	g.guests = append(g.guests, guest{waiter: x, clerk: c, index: int32(len(g.guests))})
+func (g *gathering) invite(waiters []*waiter) {
+	g.guests = make([]guest, len(waiters))
+	for i, x := range waiters {
+		c := g.clerks[i%len(g.clerks)]
+		x.env.Network, g.guests[i] = c.network, guest{waiter: x, clerk: c, index: int32(i)}
+	}
 }
 
 // Admit implements model.Network. A guest that is dropped goes on at once, so only the latest cut-off matters.

@@ -17,8 +17,27 @@ import (
 
 // fence is a network that stops a resolver at its first watched attempt.
 type fence struct {
-	outside model.Network
-	watched load.Spans
+	outside  model.Network
+	pressure model.Pressure
+	watched  load.Spans
+}
+
+// enclose puts the fence between a resolver and the root.
+func (f *fence) enclose(env *model.Surroundings, watched load.Spans) {
+	*f = fence{env.Network, env.Pressure, watched}
+	if env.Network = f; env.Pressure != nil {
+		env.Pressure = f
+	}
+}
+
+// Spared sheds no watched attempt, so that where a resolver stops does not depend on the pressure there.
+func (f *fence) Spared(lane model.Lane, now int64) (share uint32, until int64) {
+	watched, until := root.Within(f.watched[lane], now)
+	if watched {
+		return model.AllSpared, until
+	}
+	share, sparedUntil := f.pressure.Spared(lane, now)
+	return share, min(sparedUntil, until)
 }
 
 func (f *fence) Admit(lane model.Lane, now int64, draw uint32) (model.Admission, int64) {
@@ -76,7 +95,7 @@ func (d *divisionMemo) touchesCache(s *scene, index int) bool {
 	touched := d.touchesCache(s, b.Upstream)
 	if !touched && addsLoad(drawn) {
 		env := s.surround(b)
-		env.Network = &fence{s.gate, d.watched}
+		new(fence).enclose(&env, d.watched)
 		var r model.Resolver
 		r.Start(&env, drawn.Key, b)
 		touched = !r.Run(d.watched.Hull().To)

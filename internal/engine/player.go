@@ -70,8 +70,7 @@ func (p *player) playBehaviour(i int, account *model.Account) (ended bool) {
 		p.env.Network, p.env.Meter, end = p.network, p.meter, p.measured.To
 	}
 	if p.half == firstHalf {
-		p.fence = fence{p.env.Network, p.division.watched}
-		p.env.Network = &p.fence
+		p.fence.enclose(&p.env, p.division.watched)
 	}
 	if ended = r.Run(end); ended {
 		r.Finish(end)

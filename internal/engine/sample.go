@@ -28,6 +28,8 @@ func (r *Rehearsal) orderFirst() {
 	switch {
 	case j.Shards() < j.large:
 		r.orderPass(everything, true, false)
+	case !r.smallLanes().Empty():
+		r.orderDivision(r.smallLanes())
 	case j.smallestCapacity() < leastSampledCapacity:
 		r.orderPass(everything, false, false) // its verdicts would probably be thrown away
 	default:

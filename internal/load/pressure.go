@@ -127,6 +127,17 @@ func (p Pressure) Seconds(lane model.Lane, span root.Span) (seconds int64) {
 	return seconds
 }
 
+// Outside leaves out the changes that hold only in the spans, which are those in a span that runs to the end.
+func (p Pressure) Outside(spans Spans, end int64) Pressure {
+	outside := slices.Clone(p)
+	for lane, s := range spans {
+		if last := len(s) - 1; last >= 0 && s[last].To >= end {
+			outside[lane] = p[lane][:position(p[lane], s[last].From)]
+		}
+	}
+	return outside
+}
+
 // None reports whether no lane is ever under pressure.
 func (p Pressure) None() bool {
 	return !slices.ContainsFunc(p, func(changes []Cutoff) bool { return len(changes) > 0 })
