@@ -80,3 +80,39 @@ func TestAttendantAnswersUntilTheCoordinatorFallsSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestAttendantCedesOnlyShardsThatItHasNotBegun(t *testing.T) {
+	const eachShard = 30 * time.Millisecond
+	for askedAt, want := range map[int]int{2: 9, 15: 3, 18: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			worker := attendant
+			worker.Do = func(_ context.Context, assign *Assign, attempt *Attempt) (*Answer, error) {
+				answer := &Answer{Blocks: map[int][]byte{}}
+				for shard := assign.Shards.From; attempt.Begin(shard); shard++ {
+					answer.Blocks[shard] = nil
+					time.Sleep(eachShard)
+				}
+				return answer, nil
+			}
+			near, far := Pipe()
+			defer near.Close()
+			go func() { _ = worker.Attend(t.Context(), far) }()
+			near.Send(Message{Assign: &Assign{Ticket: 1, Shards: dispatch.Range{From: 100, To: 120}}})
+			time.Sleep(time.Duration(askedAt)*eachShard - eachShard/2)
+			near.Send(Message{Ask: 1})
+			var m Message
+			for m.Ceded == nil && m.Reply == nil {
+				var err error
+				if m, err = near.Receive(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if m.Ceded == nil || m.Ceded.Shards != want {
+				t.Fatalf("asked during shard %d of 20, it answered %+v; want %d ceded", askedAt, m.Ceded, want)
+			}
+			if done := len(nextReply(t, near).Answer.Blocks); done != 20-want {
+				t.Errorf("it ceded %d of 20 shards, and did %d", want, done)
+			}
+		})
+	}
+}
