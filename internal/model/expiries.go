@@ -33,7 +33,8 @@ func (c *chain) follow(horizon int64) {
 	h := c.cache
 	if h.renewals != nil {
 		for c.next < horizon && c.left > 0 {
-			c.fetch(c.listedExpiry(c.next))
+			expires := c.listedExpiry(c.next)
+			c.fetchBefore(min(horizon, int64(c.ahead[1].at)), expires)
 		}
 		return
 	}
@@ -60,6 +61,15 @@ func (c *chain) fetch(expires int64) {
 	c.next, c.left = fetchAfter(c.next, c.life, expires), c.left-1
 }
 
+// fetchBefore is fetch, but takes all the refetches before a time if the copy on offer has expired: one each second.
+func (c *chain) fetchBefore(until, expires int64) {
+	if expires > c.next {
+		c.fetch(expires)
+	} else {
+		c.repeat(1, 1, max(until-c.next, 1))
+	}
+}
+
 // repeat takes as many cycles of a length and a number of refetches as fit in some time, and returns their total length.
 func (c *chain) repeat(length, fetches, within int64) int64 {
 	cycles := within / length
@@ -78,9 +88,10 @@ func (c *chain) followStretch(horizon int64) {
 	end := min(horizon, h.froms[i+1], s.last+s.period+s.lag)
 	switch {
 	case s.period == 0:
-		c.fetch(s.held.Expires)
+		c.fetchBefore(min(horizon, h.froms[i+1]), s.held.Expires)
 	case s.inherited || c.next >= end:
-		c.fetch(h.Offer(c.next).Expires)
+		offer := h.Offer(c.next)
+		c.fetchBefore(min(horizon, offer.Renewal), offer.Expires)
 	case c.life <= s.leastLife():
 		c.repeat(c.life, 1, max(end-c.next, c.life))
 	default:

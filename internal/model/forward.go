@@ -2,6 +2,8 @@ package model
 
 import "halvard.example/rollcall/internal/root"
 
+// A forwarder takes its TTLs from its cache, so its fetches have no period of their own. These are its ways to skip them.
+
 // followExpiries passes over a forwarder's fetches by following them through its cache's history, if it can.
 func (r *Resolver) followExpiries(a *asker, now int64, got *reply, c cycle) bool {
 	cache, recorded := r.env.Upstream.(*History)
@@ -49,4 +51,34 @@ func (r *Resolver) followProbes(a *asker, got *reply, c cycle, refetches *chain,
 		refetches.follow(next)
 		r.env.History.repeat(r, a.began, got, series{first: a.began, last: next - c.period, period: c.period, life: refetches.life, refetches: true})
 	}
+}
+
+// inheritedCycle returns the period of a forwarder whose expiries cannot be followed, or zero if it has none yet.
+func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) int64 {
+	held, outlook := &r.cache, &got.outlook
+	ownLife := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
+
+	if a.kind == probe {
+		a.calm = min(a.calm, outlook.RhythmUntil)
+		longestGap := max(c.period, a.due.Second()-a.began) // the first of a series is jittered
+		if min(ownLife, outlook.LeastLife) > longestGap+r.budget() {
+			return c.period
+		}
+		return 0
+	}
+
+	a.calm = min(a.calm, outlook.RhythmUntil)
+	if ownLife <= outlook.LeastLife {
+		return c.period
+	}
+	if held.expires != got.expires || held.expires <= now {
+		return 0
+	}
+	// Two expiries in a row that are taken from one rhythm lie at the same point of it.
+	previous, sameRhythm := held.inheritedExpiry, held.inheritedAt >= outlook.RhythmFrom
+	held.inheritedExpiry, held.inheritedAt = held.expires, a.began
+	if sameRhythm && previous == a.began {
+		return held.expires - previous
+	}
+	return 0
 }

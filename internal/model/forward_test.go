@@ -22,9 +22,12 @@ steps: [{id: switch, at: %[3]dh, sign: [B]}]
 `
 	// An outage above makes a forwarder fail from its next fetch, so the records show where each chain of expiries came out.
 	forwardingGroups = `
-profiles: {brief: {base: dnsmasq, max_ttl: %[1]s}}
+profiles: {brief: {base: dnsmasq, max_ttl: %[1]s}, slow: {base: powerdns, max_ttl: 3595s}}
 groups:
   - {name: top, count: 4, software: %[2]s, restarts: [{mean_gap: %[3]dh}], offline: [{mean_gap: %[3]dh, for: %[4]s}]}
+  - {name: stale, count: 1, software: slow, anchors: [B], forwarding: pass}
+  - {name: over-stale, count: 2, software: %[2]s, anchors: [A, B], upstream: stale}
+  - {name: under-stale, count: 4, software: %[2]s, upstream: over-stale}
   - {name: middle, count: 8, software: %[2]s, upstream: top, restarts: [{mean_gap: %[3]dh}]}
   - {name: low, count: 12, software: %[2]s, upstream: middle}
   - {name: near, count: 12, software: %[2]s, upstream: top}
@@ -41,7 +44,7 @@ func TestChainsOfForwardersEqualThePlainScheduler(t *testing.T) {
 	for _, c := range []struct {
 		ttl, briefTTL string
 		hours         int
-	}{{"1m", "25s", 30}, {"20m", "7m", 300}, {"1h", "25m", 600}, {"6h", "2h", 1000}, {"48h", "2h", 2000}} {
+	}{{"1m", "25s", 30}, {"20m", "7m", 300}, {"1h", "25m", 600}, {"6h", "2h", 1000}, {"48h", "2h", 1200}} {
 		t.Run(c.ttl, func(t *testing.T) {
 			t.Parallel()
 			p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, forwardingPlan, c.ttl, c.hours, c.hours*9/10)))

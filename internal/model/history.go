@@ -180,8 +180,8 @@ func (h *History) Offer(now int64) Offer {
 		offer.Renewal = began + s.period + s.lag
 	}
 	if s.refetches {
-		offer.Holding = h.refetched(s, began, now)
-		offer.Renewal = min(offer.Renewal, max(offer.Expires, now+1))
+		held, until := h.refetched(s, began, now)
+		offer.Holding, offer.Renewal = held, min(offer.Renewal, until)
 		return offer
 	}
 	offer.Holding = h.renewal(s, began)
@@ -207,15 +207,19 @@ func (h *History) sameSetUntil(now int64, set int32) int64 {
 	}
 }
 
-// refetched returns what a forwarding cache holds, if its last probe began at the given time.
-func (h *History) refetched(s *stretch, probed, now int64) Holding {
+// refetched returns what a forwarding cache holds if its last probe began at the given time, and until when refetches leave that so.
+func (h *History) refetched(s *stretch, probed, now int64) (held Holding, until int64) {
 	refetches := chain{cache: h.upstream, life: s.life, next: probed, left: root.Never}
-	for refetches.follow(now - s.life + 1); ; {
-		held := h.renewal(s, refetches.next)
-		if refetches.fetch(held.Expires); refetches.next > now {
-			return held
-		}
+	refetches.follow(now - s.life + 1)
+	var above Offer
+	for held = s.held; refetches.next <= now; refetches.fetchBefore(min(now, above.Renewal), held.Expires) {
+		above = h.upstream.Offer(refetches.next)
+		held.Set, held.Expires = above.Set, min(refetches.next+s.life, above.Expires)
 	}
+	if held.Expires <= now {
+		return held, above.Renewal
+	}
+	return held, held.Expires
 }
 
 // renewal returns what a cache holds after the fetch of a series that began at the given time.

@@ -36,13 +36,16 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 		return
 	}
 	a.calm = min(a.calm, deadline)
-	period := c.period
-	if got.inherited && c.secure {
-		if r.followExpiries(a, now, got, c) {
-			return
-		}
-		period = r.inheritedCycle(a, now, got, c)
+	switch {
+	case !got.inherited || !c.secure:
+		r.skipSeries(a, now, got, c, c.period)
+	case !r.followExpiries(a, now, got, c):
+		r.skipSeries(a, now, got, c, r.inheritedCycle(a, now, got, c))
 	}
+}
+
+// skipSeries passes over repeats at a fixed period, unless that is zero.
+func (r *Resolver) skipSeries(a *asker, now int64, got *reply, c cycle, period int64) {
 	horizon := r.horizon(a, now, c)
 	next, lag := a.due.Second(), now-a.began
 	var repeats int64
@@ -76,8 +79,8 @@ func (r *Resolver) skipLosses(a *asker, now int64, c cycle) {
 // skipTries passes over the remaining tries of a fetch, if none of them could get an answer or add load.
 func (r *Resolver) skipTries(a *asker) {
 	last := r.tries() - 1
-	hopeless := a.untilLoss == 0 || a.try == 0 && !r.behaviour.ForwardFirst && (a.trouble == verdict.UpstreamDown || a.trouble == verdict.UpstreamFailing)
-	if hopeless && a.began+int64(last)*r.profile.TryGap < min(a.calm, r.skipUntil) {
+	noCache := a.try == 0 && !r.behaviour.ForwardFirst && (a.trouble == verdict.UpstreamDown || a.trouble == verdict.UpstreamFailing)
+	if (noCache || a.untilLoss == 0) && a.began+int64(last)*r.profile.TryGap < min(a.calm, r.skipUntil) {
 		a.try = last
 	}
 }
@@ -113,37 +116,6 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 		}
 		a.calm = min(a.calm, sameSet)
 	}
-}
-
-// inheritedCycle returns the period of a resolver whose TTLs come from its upstream
-// cache, or zero if it has none yet.
-func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) int64 {
-	held, outlook := &r.cache, &got.outlook
-	ownLife := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
-
-	if a.kind == probe {
-		a.calm = min(a.calm, outlook.RhythmUntil)
-		longestGap := max(c.period, a.due.Second()-a.began) // the first of a series is jittered
-		if min(ownLife, outlook.LeastLife) > longestGap+r.budget() {
-			return c.period
-		}
-		return 0
-	}
-
-	a.calm = min(a.calm, outlook.RhythmUntil)
-	if ownLife <= outlook.LeastLife {
-		return c.period
-	}
-	if held.expires != got.expires || held.expires <= now {
-		return 0
-	}
-	// Two expiries in a row that are taken from one rhythm lie at the same point of it.
-	previous, sameRhythm := held.inheritedExpiry, held.inheritedAt >= outlook.RhythmFrom
-	held.inheritedExpiry, held.inheritedAt = held.expires, a.began
-	if sameRhythm && previous == a.began {
-		return held.expires - previous
-	}
-	return 0
 }
 
 // mayNotCount reports whether fetches can be skipped without knowing their
