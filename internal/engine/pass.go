@@ -22,14 +22,12 @@ type passOrders struct {
 	Half       half
 	// Sample asks for the load of one resolver in sampleOneIn, and nothing else.
 	Sample bool
-	// Gauge asks for the background load of the resolvers that add some even without pressure, and nothing else.
-	Gauge bool
 	// Final is set if the cut-offs are known to be right.
 	Final bool
 }
 
 // logs reports whether workers keep the attempts of the pass, for later questions.
-func (o *passOrders) logs() bool { return o.Survey.Bounds && !o.Gauge }
+func (o *passOrders) logs() bool { return o.Survey.Bounds }
 
 // seriesPerResolver is how much of the log a worker keeps, on average. Each series takes 8 bytes.
 const seriesPerResolver = 48
@@ -132,14 +130,10 @@ func (t *passer) take(position int) error {
 func (t *passer) survey(shard *population.Shard) {
 	oneIn := int(t.job.sampleOneIn())
 	for i := range shard.Len() {
-		switch {
-		case t.orders.Gauge:
-			shard.Draw(i, &t.drawn)
-			t.playGauge()
-		case !t.orders.Sample:
+		if !t.orders.Sample {
 			shard.Draw(i, &t.drawn)
 			t.playLoad()
-		case i%oneIn == 0:
+		} else if i%oneIn == 0 {
 			shard.Draw(i, &t.drawn)
 			t.playSample()
 		}

@@ -35,7 +35,6 @@ type Rehearsal struct {
 	unsettled   [][]wrongSecond
 	better      load.Cutoffs
 	settlements int
-	gauges      int
 	// division is the first half of a pass that holds under the guess, or nil.
 	division *division
 	// Under the present cut-offs: judged is the pass with verdicts, and busy the seconds above the thresholds.
@@ -132,8 +131,6 @@ func (r *Rehearsal) Accept(result *Result) error {
 	switch {
 	case done.Pass != nil && done.Pass.Sample:
 		r.acceptSample(done.Pass, found)
-	case done.Pass != nil && done.Pass.Gauge:
-		r.acceptGauge(found.Reading)
 	case done.Pass != nil && done.Pass.Half != wholePass:
 		r.acceptHalf(done.Pass, found)
 	case done.Pass != nil:
@@ -156,11 +153,7 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 		first := r.background == nil
 		r.background = layout.Background(found.Reading)
 		if pressure := layout.Pressure(r.guess.Pressure, r.open().From, r.background); !pressure.Equal(r.guess.Pressure) {
-			if r.guess.Pressure = pressure; first && !done.Judge {
-				r.orderGauge()
-			} else {
-				r.testGuess(done.Judge)
-			}
+			r.tryPressure(pressure, first && !done.Judge, done.Judge)
 			return
 		}
 	}
@@ -191,6 +184,17 @@ func (r *Rehearsal) acceptPass(done *passOrders, found *findings) {
 		r.order(orders{Units: r.job.Shards(), Keep: true})
 	default:
 		r.next = nil
+	}
+}
+
+// tryPressure changes the guess. Pressure hardly changes the background load that causes it,
+// so the first one found is probably right, and the search for storms can start afresh under it.
+func (r *Rehearsal) tryPressure(pressure load.Pressure, afresh, judge bool) {
+	if r.guess.Pressure = pressure; afresh {
+		r.encoded = r.guess.Encode(root.Span{To: r.job.world.End})
+		r.orderFirst()
+	} else {
+		r.testGuess(judge)
 	}
 }
 

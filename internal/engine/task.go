@@ -136,8 +136,6 @@ func (t *Task) String() string {
 	switch o := &t.orders; {
 	case o.Pass != nil && o.Pass.Sample:
 		return "sample"
-	case o.Pass != nil && o.Pass.Gauge:
-		return "gauge"
 	case o.Pass != nil && o.Pass.Half == firstHalf:
 		return "judge the untouched"
 	case o.Pass != nil && o.Pass.Half == secondHalf:
