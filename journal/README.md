@@ -10,6 +10,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [overload-settlement](overload-settlement.md) | How the overloaded seconds are settled |
 | [background-load](background-load.md) | How steady retries and floods are counted |
 | [speed](speed.md) | Where the time of a rehearsal goes |
+| [amending](amending.md) | Whether a moved date starts from a checkpoint |
 | [timeline](timeline.md) | How responses are sized without keys |
 
 | Inputs and answers | Decides |

@@ -27,6 +27,19 @@ seldom moves it, so a guess at it holds after one or two more passes.
 
 It also took the fastest series out of the bounds, which made them tighter for everyone.
 
+## Finding the pressure
+
+A pass under pressure is costly, because each attempt of a healthy resolver has its own draw. So the number of such passes matters.
+Core-seconds in one process, single runs on a busy machine.
+
+| Design | The example, switching 20 days after publication | `stranded` with UDP saturated for 440 days, at a tenth of its size |
+|---|---|---|
+| Survey everyone until the pressure repeats | 155 | 78 |
+| Trust the first pressure found, and take a new sample under it (f68529c) | 116 | The same |
+| First mend the guess with only the resolvers that fail anyway (06ea1c2) | Not finished; it adds a pass | 66 |
+
+The second was kept. Where UDP is saturated for months, one pass is already too slow, and the third does not change that.
+
 ## What it costs
 
 Background load below capacity takes nothing from single attempts. If each kind alone is at 80% of capacity, the lottery
