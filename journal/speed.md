@@ -47,6 +47,6 @@ and [smaller results](overload-proof.md). [Checkpoints](amending.md) lost.
 - We estimated 10 core-seconds a pass before writing the model. The first verdict pass took 74.
 - We expected the storm to be the hard part of the example. It is a sixth of the time.
 - The example hid the worst case. A plan that strands most resolvers did not finish at all: see [background load](background-load.md).
-- We expected the divided pass to save a third by itself. The touched were a quarter of the resolvers but over half of the work before the storm.
+- We expected the divided pass to save a third by itself. The touched were a quarter of the resolvers but two fifths of the work before the storm.
 - Dividing it kept the logs alive through the settlement, and the peak memory of the example rose by half until the waiters were made smaller.
-- Twenty small edits of the example, such as a nightly restart or signatures that last three days, found seven inputs far slower than any benchmark case.
+- Twenty small edits of the example, such as a nightly restart or signatures that last three days, found six that had not ended after 25 s on 12 threads.
