@@ -84,7 +84,8 @@ func (d *divisionMemo) touchesCache(s *scene, index int) bool {
 		return false
 	}
 	if known, ok := d.touchedCaches.Load(index); ok {
-		return known == true
+		touched, _ := known.(bool)
+		return touched
 	}
 	drawn, err := s.job.roster.Cache(index)
 	if err != nil {
