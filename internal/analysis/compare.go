@@ -52,6 +52,7 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var fromBefore, fromAfter []int
 	for _, later := range numbers {
 		step := c.after.Phases[later].Step
 		earlier := slices.Index(c.before.Steps(), step)
@@ -64,24 +65,28 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 			Step: step, DecisionBefore: was.Decision, DecisionAfter: is.Decision,
 			Transitions: []*Transition{}, Examples: []Change{},
 		})
-		if c.before.Population == c.after.Population && was.Digest == is.Digest {
-			continue
+		if c.before.Population != c.after.Population || was.Digest != is.Digest {
+			fromBefore, fromAfter = append(fromBefore, earlier), append(fromAfter, later)
 		}
-		var pair phasePair
-		if pair.before, err = c.before.Phase(ctx, earlier); err != nil {
-			return err
-		}
-		if pair.after, err = c.after.Phase(ctx, later); err != nil {
-			return err
-		}
-		c.phases = append(c.phases, pair)
 	}
 	for _, step := range c.before.Steps() {
 		if c.Phase == "" && !slices.Contains(c.after.Steps(), step) {
 			c.diff.Skipped = append(c.diff.Skipped, step)
 		}
 	}
-	return nil
+	return c.fetch(ctx, fromBefore, fromAfter)
+}
+
+func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) error {
+	before, err := c.before.Fetch(ctx, fromBefore)
+	if err != nil {
+		return err
+	}
+	after, err := c.after.Fetch(ctx, fromAfter)
+	for i := range after {
+		c.phases = append(c.phases, phasePair{before[i], after[i]})
+	}
+	return err
 }
 
 // collect finds the changes in each shard of a run, and counts and lists them in order.

@@ -134,21 +134,11 @@ func completePhases(ctx context.Context, run *records.Run, step string) ([]*reco
 	if err != nil {
 		return nil, err
 	}
-	var phases []*records.Phase
-	for _, number := range numbers {
-		if !run.Sealed(number) {
-			continue
-		}
-		phase, err := run.Phase(ctx, number)
-		if err != nil {
-			return nil, err
-		}
-		phases = append(phases, phase)
-	}
-	if len(phases) == 0 {
+	numbers = slices.DeleteFunc(numbers, func(number int) bool { return !run.Sealed(number) })
+	if len(numbers) == 0 {
 		return nil, fault.Unavailablef("the report of run %s is still being computed", run.Name)
 	}
-	return phases, nil
+	return run.Fetch(ctx, numbers)
 }
 
 // A lowPoint is the worst record of a resolver so far.

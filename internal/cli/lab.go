@@ -168,11 +168,11 @@ func (f *labFlags) casesOfRun(ctx context.Context, svc service.Service) ([]lab.C
 		if !run.Sealed(number) {
 			return nil, fault.Refusedf("the report for %s is not complete yet", step).WithFix("wait for it, then ask again")
 		}
-		phase, err := run.Phase(ctx, number)
+		phases, err := run.Fetch(ctx, []int{number})
 		if err != nil {
 			return nil, err
 		}
-		rehearsal.Sealed = append(rehearsal.Sealed, phase.Records)
+		rehearsal.Sealed = append(rehearsal.Sealed, phases[0].Records)
 	}
 	return f.choose(rehearsal)
 }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -112,25 +113,30 @@ func CauseNames() []string {
 
 // Write writes the selected records, phase by phase in the population's order, and closes the table.
 func (s *Selection) Write(ctx context.Context, table Writer[Verdict]) error {
-	shards := s.run.Job.Shards()
-	batches := (shards + shardsPerBatch - 1) / shardsPerBatch
-	for _, number := range s.phases {
-		phase, err := s.run.Phase(ctx, number)
+	for numbers := range slices.Chunk(s.phases, records.PhasesAtOnce) {
+		phases, err := s.run.Fetch(ctx, numbers)
 		if err != nil {
 			return err
 		}
-		err = parallel.InOrder(ctx, batches, func(batch int) (parallel.Commit, error) {
-			rows, err := s.rows(phase, batch*shardsPerBatch, min((batch+1)*shardsPerBatch, shards))
-			if err != nil {
-				return nil, err
+		for _, phase := range phases {
+			if err := s.writePhase(ctx, table, phase); err != nil {
+				return err
 			}
-			return table.Prepare(rows)
-		})
-		if err != nil {
-			return err
 		}
 	}
 	return table.Close()
+}
+
+func (s *Selection) writePhase(ctx context.Context, table Writer[Verdict], phase *records.Phase) error {
+	shards := s.run.Job.Shards()
+	batches := (shards + shardsPerBatch - 1) / shardsPerBatch
+	return parallel.InOrder(ctx, batches, func(batch int) (parallel.Commit, error) {
+		rows, err := s.rows(phase, batch*shardsPerBatch, min((batch+1)*shardsPerBatch, shards))
+		if err != nil {
+			return nil, err
+		}
+		return table.Prepare(rows)
+	})
 }
 
 // rows spells out the selected records of the shards from first up to end.
@@ -146,7 +152,7 @@ func (s *Selection) rows(phase *records.Phase, first, end int) ([]Verdict, error
 		if err != nil {
 			return nil, err
 		}
-		if rows == nil {
+		if everybody := s.filter == (Filter{Phase: s.filter.Phase}); everybody && rows == nil {
 			rows = make([]Verdict, 0, len(all)*(end-first))
 		}
 		for i, record := range all {

@@ -9,6 +9,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/input"
@@ -71,8 +73,24 @@ type Phase struct {
 	blocks [][]byte
 }
 
-// Phase fetches the records of a phase. Those of an incomplete phase are all not-computed.
-func (r *Run) Phase(ctx context.Context, number int) (*Phase, error) {
+// PhasesAtOnce is how many phases are fetched side by side. Each passes through three nodes, one after the other.
+const PhasesAtOnce = 6
+
+// Fetch returns the records of some phases. Those of an incomplete phase are all not-computed.
+func (r *Run) Fetch(ctx context.Context, numbers []int) ([]*Phase, error) {
+	phases := make([]*Phase, len(numbers))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(PhasesAtOnce)
+	for i, number := range numbers {
+		group.Go(func() (err error) {
+			phases[i], err = r.fetch(ctx, number)
+			return err
+		})
+	}
+	return phases, group.Wait()
+}
+
+func (r *Run) fetch(ctx context.Context, number int) (*Phase, error) {
 	phase := &Phase{Step: r.Phases[number].Step, run: r, number: number}
 	if !r.Sealed(number) {
 		phase.blocks = make([][]byte, r.Job.Shards())
