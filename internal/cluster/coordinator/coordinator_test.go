@@ -195,6 +195,25 @@ func TestBlocksSurviveDamageAndTheirWorkers(t *testing.T) {
 	})
 }
 
+func TestOnlyABranchKeepsItsBlocksInTheBackground(t *testing.T) {
+	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		p, resolvers := parsePlan(t, servicetest.Plan), must(population.Parse("population.yaml", []byte(fourShards)))(t)
+		must(c.service.Rehearse(c.ctx, service.RehearseRequest{
+			Run: "swept", Plan: must(json.Marshal(p))(t), Population: must(service.Upload(c.ctx, c.service, resolvers))(t), Background: true,
+		}))(t)
+		if rebuilt := c.readBlocks(c.finish("swept")); rebuilt < 4 {
+			t.Errorf("rebuilt only %d blocks of a sweep's run", rebuilt)
+		}
+		p.End++
+		must(c.service.Branch(c.ctx, service.BranchRequest{
+			Run: "swept", At: p.Steps[0].ID, Name: "branch", Plan: must(json.Marshal(p))(t), Rehearse: true, Background: true,
+		}))(t)
+		if rebuilt := c.readBlocks(c.finish("branch")); rebuilt != 0 {
+			t.Errorf("rebuilt %d blocks of a branch", rebuilt)
+		}
+	})
+}
+
 func TestLostCutoffsAreComputedAgain(t *testing.T) {
 	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
 		c.submitExample()

@@ -113,7 +113,8 @@ func (c *Coordinator) drive(ctx context.Context, run journal.Run, rehearsal *eng
 
 // round returns a task's result. It tells progress the share of the task that is done.
 func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.Task, progress func(float64)) (*engine.Result, error) {
-	order := link.Order{Inputs: run.Inputs, Background: run.Background, Task: task}
+	// A branch in the background is a back-out's, whose records are compared as soon as it is sealed.
+	order := link.Order{Inputs: run.Inputs, Background: run.Background, Keep: run.Parent != "", Task: task}
 	shards, began := dispatch.Range(task.Shards()), time.Now()
 	answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
 		progress(float64(done) / float64(shards.Len()))

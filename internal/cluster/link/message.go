@@ -58,6 +58,8 @@ type Node struct {
 type Order struct {
 	Inputs     journal.Inputs
 	Background bool
+	// Keep asks for the verdict blocks even of background work.
+	Keep bool
 	// Task is a round of a rehearsal.
 	Task *engine.Task
 	// Collect asks for whichever verdict blocks of a phase are on disk.

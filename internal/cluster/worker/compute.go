@@ -54,12 +54,13 @@ func (w *Worker) compute(ctx context.Context, key jobKey, assign *link.Assign, a
 	}
 }
 
-// round keeps no blocks for background work: a sweep would evict the ones that people read.
+// round keeps no blocks for a sweep, which would evict the ones that people read.
 func (w *Worker) round(ctx context.Context, job *engine.Job, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	options := engine.Options{Threads: w.node.Threads, Begin: attempt.Begin}
 	if assign.Background {
 		options.Yield = func() { w.gate.wait(ctx) }
-	} else {
+	}
+	if !assign.Background || assign.Keep {
 		options.Keep = func(key engine.Key, shard int, block []byte) { w.blocks.Put(key, shard, block) }
 	}
 	result, err := job.Compute(ctx, assign.Task, engine.Range(assign.Shards), options)
