@@ -49,6 +49,7 @@ func measurements() []measurement {
 		{"amend", (*bench).amend},
 		{"readers", (*bench).readers},
 		{"inventory", (*bench).inventory},
+		{"commands", (*bench).commands},
 		{"sweep", (*bench).sweepRate},
 	}...)
 }
