@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,11 +28,11 @@ func (c *cluster) showCommands(ctx context.Context, folder string) error {
 	if _, err := c.timed(ctx, other.args()...); err != nil {
 		return err
 	}
-	backup := filepath.Join(c.scratch, "backup")
+	backup, export := filepath.Join(c.scratch, "backup"), filepath.Join(c.scratch, "at-risk.csv")
 	var figures []string
 	for _, args := range [][]string{
 		{"check", run.plan}, run.args(), {"runs"}, {"status"}, {"journal", run.name}, {"backup", backup},
-		{"owners", run.name}, {"diff", run.name, other.name}, {"verdicts", run.name, "--at-risk"}, {"backout", run.name},
+		{"owners", run.name}, {"diff", run.name, other.name}, {"verdicts", run.name, "--at-risk", "--output", export}, {"backout", run.name},
 	} {
 		took, err := c.timed(ctx, args...)
 		if err != nil {
@@ -41,5 +42,5 @@ func (c *cluster) showCommands(ctx context.Context, folder string) error {
 		figures = append(figures, fmt.Sprintf("%s %.2f", args[0], took.Seconds()))
 	}
 	c.show(filepath.Base(folder), nil, strings.Join(figures, ", ")+" s")
-	return os.Remove(backup)
+	return errors.Join(os.Remove(backup), os.Remove(export))
 }

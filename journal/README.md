@@ -33,6 +33,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [embedded-mode](embedded-mode.md) | How a command runs without a cluster |
 | [coordinator-tier](coordinator-tier.md) | Whether there is one coordinator or a tier |
 | [cost-of-a-fault](cost-of-a-fault.md) | How little a lost worker or coordinator can cost |
+| [sweeps](sweeps.md) | How a sweep's rehearsals share the workers |
 | [crowded-workers](crowded-workers.md) | How a thousand workers share one machine |
 | [fault-simulation](fault-simulation.md) | How faults are simulated so that a seed replays them |
 | [fault-test](fault-test.md) | How real processes are broken, and their answers checked from outside |

@@ -1,0 +1,42 @@
+# How a sweep's rehearsals share the workers
+
+**Problem.** A sweep should make 2,000 rehearsals of the example an hour on 32 cores, which allows 58 core-seconds for each.
+It made 1,529 to 1,806, and had never been run at its full length of 1,000.
+
+## Does anything grow with the count?
+
+We swept ten dates and 100 seeds with the example cut to 2,000 resolvers, so that all but the simulation would show.
+
+| | After 10 s | After 20 s | At the end, 29.5 s |
+|---|---|---|---|
+| Rehearsals | 352 | 696 | 1,000 |
+| `runs --all` | 0.07 s | 0.10 s | 0.10 s |
+| The largest replica's memory | 97 MiB | 125 MiB | 149 MiB |
+| Disk, all nodes | 132 MiB | 242 MiB | About 340 MiB |
+
+The rate is steady, and the whole cluster spent 0.24 core-seconds on each rehearsal. Workers store nothing. A coordinator stores
+90 KiB for each, within its budget of 512 MiB. Only the journal grows for good, by 32 KiB a run on each replica, since it keeps every seal.
+
+## Options
+
+`go run ./bench -runs 1 -sweep 30 sweep`, at 4070ab4 on 32 AMD EPYC cores, with the four designs in turn, three times.
+
+| Design | Rehearsals an hour | Cores busy | Memory | A rehearsal meanwhile |
+|---|---|---|---|---|
+| Four in flight, each on all eight workers, date by date | 1,744, 2,054, 2,291 | 29.4 to 29.8 | 7.0 to 7.2 GiB | 2.6, 2.5, 2.0 s |
+| The same, seed by seed (two loops swapped; not committed) | 1,842, 2,018, 2,128 | 29.6 to 29.7 | 7.1 to 7.4 GiB | 2.6, 2.5, 2.3 s |
+| Eight in flight (two constants; not committed) | 1,762, 2,191, 2,268 | 29.8 to 30.1 | 13 to 15 GiB | 3.4, 4.3, 2.6 s |
+| Each whole on one worker, 16 in flight (77abd46) | 1,815, 2,181, 2,261 | 27.1 to 28.5 | 19 to 20 GiB | 2.5, 2.0, 2.3 s |
+
+The machine's own speed drifted by more than any design differs from another.
+
+**Choice.** The first stays. It is as fast, needs the least memory, and suits any number of workers and any size of population.
+The target was reached by making each rehearsal cheaper: see [speed](speed.md).
+
+## Wrong guesses
+
+- **That cores stood idle between rounds.** Four rehearsals in flight already keep 29 of the 32 busy.
+- **That splitting and merging results was costly.** A rehearsal whole on one worker used up to a tenth less processor time,
+  and lost that again in idle cores. A longer sweep might gain a few percent from it, for nearly three times the memory.
+- **That the order mattered.** Seed by seed, the rehearsals that share a phase run at once, and each computes it. But a reused phase
+  saves little, because resolvers are still replayed through it: see [amending](amending.md).
