@@ -51,9 +51,10 @@ type troupe struct {
 	members []member
 }
 
-// member holds what a step needs to know of a waiter without touching it.
+// member holds what a step needs to know of a waiter without waking it.
 type member struct {
-	entry
+	*sleeper
+	due model.Moment
 	// ticket decides in which samples it is.
 	ticket uint32
 	// lane is where it waits. moved is set once the settlement has dropped one of its attempts.
@@ -82,7 +83,10 @@ type stepper struct {
 	orders  *orders
 	settled *load.Gate
 	scout   scout
-	found   stepFindings
+	// awake is the one waiter that is not a sleeper, and saved is room for its state.
+	awake waiter
+	saved []byte
+	found stepFindings
 }
 
 func (s *stepper) findings() findings { return findings{Step: &s.found} }
@@ -100,12 +104,14 @@ func (s *stepper) take(position int) error {
 	t.network.open, t.network.settled = step.Open, s.settled
 	for i := range t.members {
 		m := &t.members[i]
-		if m.due < step.Open {
-			m.due = t.network.resume(m.waiter)
-			m.note(t.network)
+		woken := m.due < step.Open
+		if woken {
+			s.wake(t.network, m)
+			m.due = t.network.resume(&s.awake)
+			s.rest(t.network, m, &s.awake)
 		}
 		if m.due.Second() < step.Window.To {
-			s.lookAhead(t.network, m)
+			s.lookAhead(t.network, m, woken)
 		}
 	}
 	return nil
@@ -121,10 +127,10 @@ func (s *stepper) enlist(index int, kept *shardMemo) error {
 	t := &troupe{network: newWatch(s.memo.scene, s.orders.Watched)}
 	t.network.open, t.network.settled = s.orders.Step.Open, s.settled
 	err := t.network.enlist(s.memo.scene, s.orders, index, involved, func(_ int, e entry) bool {
-		m := member{entry: e, ticket: uint32(e.key), hasTCP: e.behaviour.TCP}
-		m.note(t.network)
+		m := member{sleeper: &sleeper{behaviour: e.behaviour, key: e.key}, due: e.due, ticket: uint32(e.key), hasTCP: e.behaviour.TCP}
+		s.rest(t.network, &m, e.waiter)
 		t.members = append(t.members, m)
-		return true
+		return false
 	})
 	if err == nil {
 		kept.troupe = t
@@ -132,12 +138,25 @@ func (s *stepper) enlist(index int, kept *shardMemo) error {
 	return err
 }
 
-// note takes what the network saw when the waiter was last resumed.
-func (m *member) note(network *watch) {
-	m.lane, m.moved = network.stoppedAt, m.moved || network.dropped
+func (s *stepper) wake(network *watch, m *member) {
+	x := &s.awake
+	x.env = s.memo.scene.surround(&m.behaviour)
+	x.env.Network = network
+	x.Restore(&x.env, m.key, &m.behaviour, m.state)
 }
 
-func (s *stepper) lookAhead(network *watch, m *member) {
+// rest notes what became of a waiter that has just been resumed.
+func (s *stepper) rest(network *watch, m *member, x *waiter) {
+	m.lane, m.moved = network.stoppedAt, m.moved || network.dropped
+	if m.due == model.Never {
+		m.sleeper = nil
+		return
+	}
+	s.saved = x.Save(s.saved[:0])
+	m.state = append(m.state[:0], s.saved...)
+}
+
+func (s *stepper) lookAhead(network *watch, m *member, woken bool) {
 	step := s.orders.Step
 	sampled := uint64(m.ticket)*uint64(step.Window.OneIn) < 1<<32
 	switch {
@@ -148,8 +167,11 @@ func (s *stepper) lookAhead(network *watch, m *member) {
 			s.found.Expected = append(s.found.Expected, visit{second, tcp})
 		}
 	case !step.Forecast && (sampled || step.Window.Bands != nil):
+		if !woken {
+			s.wake(network, m)
+		}
 		network.ahead = &s.scout
-		s.scout.explore(m.waiter, sampled)
+		s.scout.explore(&s.awake.Resolver, sampled)
 		network.ahead = nil
 	}
 }

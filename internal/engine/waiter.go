@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/draw"
 	"halvard.example/rollcall/internal/load"
 	"halvard.example/rollcall/internal/model"
@@ -26,10 +24,11 @@ type waiter struct {
 	key       draw.Key
 }
 
-// detach gives the waiter its own copy of what it shares with the draw, which is about to be reused.
-func (x *waiter) detach() {
-	b := &x.behaviour
-	b.Learned, b.Installs, b.Restarts, b.Outages = slices.Clone(b.Learned), slices.Clone(b.Installs), slices.Clone(b.Restarts), slices.Clone(b.Outages)
+// sleeper is a waiter in less than half the room.
+type sleeper struct {
+	behaviour population.Behaviour
+	key       draw.Key
+	state     []byte
 }
 
 // entry is a waiter and the moment of the attempt at which it waits.
@@ -114,8 +113,11 @@ func (w *watch) enlist(s *scene, o *orders, index int, involved *load.Members, k
 		} else {
 			next.Start(&next.env, next.key, first)
 		}
-		if due := w.resume(next); due != model.Never && keep(i, entry{due, next}) {
-			next.detach()
+		due := w.resume(next)
+		if due == model.Never {
+			continue
+		}
+		if next.Detach(w.end); keep(i, entry{due, next}) {
 			next = new(waiter)
 		}
 	}
