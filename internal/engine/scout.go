@@ -35,7 +35,7 @@ type scout struct {
 	*window
 	found *stepFindings
 	// copies holds a resolver for each depth of a tree.
-	copies [largestTree + 1]*model.Resolver
+	copies [largestTree + 2]*model.Resolver
 	// inTree is set once the waiter has met an attempt in a band. It then stops at every attempt, which met describes.
 	inTree bool
 	met    node
@@ -70,15 +70,16 @@ func (s *scout) copy(r *model.Resolver, depth int) *model.Resolver {
 }
 
 // explore counts a waiter's sure attempts, and adds its tree if it has one and is in the sample.
-// It uses the waiter up. A tree that is too large shortens the window for everybody.
-func (s *scout) explore(r *model.Resolver, sampled bool) {
+// A tree that is too large shortens the window for everybody.
+func (s *scout) explore(x *waiter, sampled bool) {
 	s.inTree, s.fate = false, model.Undecided
+	r := s.copy(&x.Resolver, 0)
 	if r.Run(s.To) || !sampled {
 		return
 	}
 	s.inTree = true
 	for first, start := s.met, len(s.found.Trees); r.Next().Second() < s.found.Until; {
-		if s.met = first; s.grow(s.copy(r, 0), 0, start+largestTree) {
+		if s.met = first; s.grow(s.copy(r, 1), 1, start+largestTree) {
 			return
 		}
 		s.found.Trees, s.found.Until = s.found.Trees[:start], s.From+(s.found.Until-s.From)/2

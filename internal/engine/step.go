@@ -53,13 +53,16 @@ type troupe struct {
 
 // member holds what a step needs to know of a waiter without waking it.
 type member struct {
-	*sleeper
-	due model.Moment
+	// It is kept as a sleeper at first, and whole once it has been moved on often enough to be worth the room.
+	sleeper *sleeper
+	whole   *waiter
+	due     model.Moment
 	// ticket decides in which samples it is.
 	ticket uint32
 	// lane is where it waits. moved is set once the settlement has dropped one of its attempts.
 	lane          model.Lane
 	moved, hasTCP bool
+	rests         uint8
 }
 
 func (j *Job) step(ctx context.Context, o *orders, memo *memo, positions Range, options Options) (findings, error) {
@@ -83,8 +86,8 @@ type stepper struct {
 	orders  *orders
 	settled *load.Gate
 	scout   scout
-	// awake is the one waiter that is not a sleeper, and saved is room for its state.
-	awake waiter
+	// spare is where a sleeper wakes, and saved is room for its state.
+	spare waiter
 	saved []byte
 	found stepFindings
 }
@@ -104,14 +107,23 @@ func (s *stepper) take(position int) error {
 	t.network.open, t.network.settled = step.Open, s.settled
 	for i := range t.members {
 		m := &t.members[i]
-		woken := m.due < step.Open
-		if woken {
-			s.wake(t.network, m)
-			m.due = t.network.resume(&s.awake)
-			s.rest(t.network, m, &s.awake)
+		var x *waiter
+		if m.due < step.Open {
+			x = s.wake(t.network, m)
+			m.due = t.network.resume(x)
+			s.rest(t.network, m, x)
 		}
-		if m.due.Second() < step.Window.To {
-			s.lookAhead(t.network, m, woken)
+		switch sampled := uint64(m.ticket)*uint64(step.Window.OneIn) < 1<<32; {
+		case m.due.Second() >= step.Window.To:
+		case step.Forecast && sampled && m.moved:
+			s.forecast(m)
+		case !step.Forecast && (sampled || step.Window.Bands != nil):
+			if x == nil {
+				x = s.wake(t.network, m)
+			}
+			t.network.ahead = &s.scout
+			s.scout.explore(x, sampled)
+			t.network.ahead = nil
 		}
 	}
 	return nil
@@ -138,40 +150,40 @@ func (s *stepper) enlist(index int, kept *shardMemo) error {
 	return err
 }
 
-func (s *stepper) wake(network *watch, m *member) {
-	x := &s.awake
-	x.env = s.memo.scene.surround(&m.behaviour)
+func (s *stepper) wake(network *watch, m *member) *waiter {
+	const restsAsSleeper = 3
+	if m.whole != nil {
+		return m.whole
+	}
+	x, asleep := &s.spare, m.sleeper
+	behaviour := &asleep.behaviour
+	if m.rests >= restsAsSleeper {
+		x = &waiter{behaviour: *behaviour}
+		m.whole, m.sleeper, behaviour = x, nil, &x.behaviour
+	}
+	x.env = s.memo.scene.surround(behaviour)
 	x.env.Network = network
-	x.Restore(&x.env, m.key, &m.behaviour, m.state)
+	x.Restore(&x.env, asleep.key, behaviour, asleep.state)
+	return x
 }
 
 // rest notes what became of a waiter that has just been resumed.
 func (s *stepper) rest(network *watch, m *member, x *waiter) {
 	m.lane, m.moved = network.stoppedAt, m.moved || network.dropped
 	if m.due == model.Never {
-		m.sleeper = nil
-		return
+		m.sleeper, m.whole = nil, nil
+	} else if m.sleeper != nil {
+		s.saved = x.Save(s.saved[:0])
+		m.sleeper.state = append(m.sleeper.state[:0], s.saved...)
+		m.rests++
 	}
-	s.saved = x.Save(s.saved[:0])
-	m.state = append(m.state[:0], s.saved...)
 }
 
-func (s *stepper) lookAhead(network *watch, m *member, woken bool) {
-	step := s.orders.Step
-	sampled := uint64(m.ticket)*uint64(step.Window.OneIn) < 1<<32
-	switch {
-	case step.Forecast && sampled && m.moved:
-		second := int32(m.due.Second())
-		s.found.Expected = append(s.found.Expected, visit{second, m.lane})
-		if tcp := model.LaneOf(m.lane.Site(), root.TCP); m.hasTCP && m.lane != tcp {
-			s.found.Expected = append(s.found.Expected, visit{second, tcp})
-		}
-	case !step.Forecast && (sampled || step.Window.Bands != nil):
-		if !woken {
-			s.wake(network, m)
-		}
-		network.ahead = &s.scout
-		s.scout.explore(&s.awake.Resolver, sampled)
-		network.ahead = nil
+// forecast adds a waiter's next attempt, and the one over TCP that may follow it.
+func (s *stepper) forecast(m *member) {
+	second := int32(m.due.Second())
+	s.found.Expected = append(s.found.Expected, visit{second, m.lane})
+	if tcp := model.LaneOf(m.lane.Site(), root.TCP); m.hasTCP && m.lane != tcp {
+		s.found.Expected = append(s.found.Expected, visit{second, tcp})
 	}
 }
