@@ -66,7 +66,7 @@ func (c *clock) timely(set *root.KeySet, now int64) bool {
 }
 
 // sameUntil returns until when the clock judges a set's signatures as it does now.
-// In the last margin before their expiry, it promises nothing.
+// In the last margin before their expiry, or before the end of its tolerance, it promises nothing.
 func (c *clock) sameUntil(set *root.KeySet, now, margin int64) int64 {
 	until := root.Never
 	if expired := set.Expiration + c.late + 1; now < expired {
@@ -77,7 +77,11 @@ func (c *clock) sameUntil(set *root.KeySet, now, margin int64) int64 {
 		return until
 	}
 	edge := set.Expiration + c.late + 1
-	if margin > 0 {
+	switch {
+	case margin == 0:
+	case date > set.Expiration: // within its tolerance, where probes are at their most frequent
+		edge = set.Expiration + c.late - margin
+	default:
 		edge = set.Expiration - margin
 	}
 	if valid := set.Inception - c.early; date < valid {

@@ -10,13 +10,13 @@ func (r *Resolver) followExpiries(a *asker, now int64, got *reply, c cycle) bool
 	switch {
 	case !recorded || now != a.began:
 		return false
-	case a.kind == refetch && (r.store.TimersMove() || r.env.History != nil):
+	case a.kind == refetch && (r.profile.ClientFetchesAreSeen && r.store.TimersMove() || r.env.History != nil):
 		return false // it needs its last fetch
 	case r.env.History != nil && !r.mayRecordProbesOnly(a, c):
 		return false
 	}
-	client, horizon := &r.askers[refetch], r.horizon(a, now, c)
-	if a.due.Second() < horizon {
+	client := &r.askers[refetch]
+	if horizon := r.horizon(a, client, now); a.due.Second() < horizon {
 		life := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
 		refetches := chain{cache: cache, life: life, next: client.due.Second(), left: client.untilLoss}
 		if a.kind == refetch {
@@ -24,7 +24,7 @@ func (r *Resolver) followExpiries(a *asker, now int64, got *reply, c cycle) bool
 		} else {
 			r.followProbes(a, got, c, &refetches, horizon)
 		}
-		client.due, client.untilLoss = r.firstTry(refetches.next), refetches.left
+		client.due, client.untilLoss, client.background = r.firstTry(refetches.next), refetches.left, false
 	}
 	r.cache.inheritedAt = root.Always
 	if a.kind == probe || !r.lossless() {

@@ -46,7 +46,11 @@ func (r *Resolver) skip(a *asker, now int64, got *reply, c cycle) {
 
 // skipSeries passes over repeats at a fixed period, unless that is zero.
 func (r *Resolver) skipSeries(a *asker, now int64, got *reply, c cycle, period int64) {
-	horizon := r.horizon(a, now, c)
+	var putOff *asker
+	if client := &r.askers[refetch]; a.kind == probe && c.renews && client.due.Second() > now {
+		putOff = client
+	}
+	horizon := r.horizon(a, putOff, now)
 	next, lag := a.due.Second(), now-a.began
 	var repeats int64
 	if period > lag && next+lag < horizon {
@@ -69,7 +73,7 @@ func (r *Resolver) skipSeries(a *asker, now int64, got *reply, c cycle, period i
 // skipLosses passes over a run of fetches that lose every try, as the last did. Each takes a draw.
 func (r *Resolver) skipLosses(a *asker, now int64, c cycle) {
 	next, lag := a.due.Second(), now-a.began
-	horizon := r.horizon(a, now, c) - lag - c.period // the last fetch may meet a hold-down's end
+	horizon := r.horizon(a, nil, now) - lag - c.period // the last fetch may meet a hold-down's end
 	for ; a.untilLoss == 0 && c.period > lag && next < horizon; next += c.period {
 		r.drawNextLoss(a)
 	}
@@ -126,16 +130,14 @@ func (r *Resolver) lossless() bool {
 	return min(r.askers[probe].untilLoss, r.askers[refetch].untilLoss) > r.env.World.End
 }
 
-// horizon returns the first second that a skipped fetch may not reach.
-func (r *Resolver) horizon(a *asker, now int64, c cycle) int64 {
+// horizon returns the first second that a skipped fetch may not reach. It leaves out an idle asker that the skip moves too.
+func (r *Resolver) horizon(a, moved *asker, now int64) int64 {
 	horizon := min(a.calm, r.skipUntil, r.life.due.Second())
 	for kind := range r.askers {
 		switch other := &r.askers[kind]; {
-		case other == a:
+		case other == a, other == moved && !other.active:
 		case other.active || other.due.Second() <= now:
 			return 0
-		case a.kind == probe && other.kind == refetch && c.renews:
-			// Each probe puts the refetch off again.
 		default:
 			horizon = min(horizon, max(other.due.Second(), other.calm))
 		}
