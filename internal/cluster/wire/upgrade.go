@@ -8,7 +8,10 @@ import (
 	"halvard.example/rollcall/internal/fault"
 )
 
-const upgradeProtocol = "rollcall"
+const (
+	upgradeProtocol = "rollcall"
+	switching       = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n\r\n"
+)
 
 // Upgrade turns a GET of path into a two-way byte stream, whose other end is
 // [Accept]. The context bounds only the connecting. The stream has no pings:
@@ -39,17 +42,16 @@ func Accept(serve func(context.Context, io.ReadWriteCloser)) Handler {
 		if r.Header.Get("Upgrade") != upgradeProtocol {
 			return fault.BadInputf("%s is a stream between nodes, not a request", r.URL.Path)
 		}
-		w.Header().Set("Connection", "Upgrade")
-		w.Header().Set("Upgrade", upgradeProtocol)
-		w.WriteHeader(http.StatusSwitchingProtocols)
-		// The client sends nothing until it has this answer, so no byte is left
-		// in the server's read buffer.
+		// The answer comes after the hijack. Until then the server is reading
+		// ahead, and would swallow the first byte of a quick client.
 		conn, _, err := http.NewResponseController(w).Hijack()
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
-		serve(r.Context(), conn)
+		if _, err := io.WriteString(conn, switching); err == nil {
+			serve(r.Context(), conn)
+		}
 		return nil
 	}
 }

@@ -225,3 +225,31 @@ func TestPeerClientChecksTheName(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeKeepsTheFirstByteOfAQuickClient(t *testing.T) {
+	mux := wire.NewMux()
+	mux.Handle("GET /echo", wire.Allow(pki.Worker), wire.Accept(func(_ context.Context, stream io.ReadWriteCloser) {
+		_, _ = io.Copy(stream, stream)
+	}))
+	cluster := wiretest.New(t)
+	address, client := cluster.Serve("coordinator-1", pki.Coordinator, mux), cluster.Client("worker", pki.Worker, pki.Coordinator)
+	var crowd sync.WaitGroup
+	for range 16 {
+		crowd.Go(func() {
+			for range 30 {
+				stream, err := client.Upgrade(t.Context(), address, "/echo")
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				first := make([]byte, 1)
+				_, _ = io.WriteString(stream, "ab")
+				if _, err := io.ReadFull(stream, first); err != nil || string(first) != "a" {
+					t.Errorf("the echo of \"ab\" begins with %q (%v)", first, err)
+				}
+				stream.Close()
+			}
+		})
+	}
+	crowd.Wait()
+}
