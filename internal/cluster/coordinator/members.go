@@ -84,6 +84,7 @@ func usableThreads(status *link.Status) int {
 
 func (c *Coordinator) update(m *member, status *link.Status) {
 	m.status = *status
+	c.pool.Hold(m.id, status.Held)
 	c.pool.Resize(m.id, usableThreads(status))
 	c.hear(m)
 }

@@ -89,6 +89,7 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal
 // drive takes a rehearsal through its rounds, beginning with those that an earlier leader handed over.
 func (c *Coordinator) drive(ctx context.Context, run journal.Run, rehearsal *engine.Rehearsal, firstPhase int, progress func(float64)) (err error) {
 	inherited, testament := c.takeLegacy(run.Inputs, firstPhase), c.newTestament(run, firstPhase)
+	resumed := len(inherited) > 0
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
 		result := new(engine.Result)
 		if len(inherited) > 0 {
@@ -96,7 +97,8 @@ func (c *Coordinator) drive(ctx context.Context, run journal.Run, rehearsal *eng
 			c.metrics.inherited.Inc()
 		} else {
 			before, after := rehearsal.Progress(0), rehearsal.Progress(1)
-			result, err = c.round(ctx, run, task, func(share float64) { progress(before + (after-before)*share) })
+			result, err = c.round(ctx, run, task, resumed, func(share float64) { progress(before + (after-before)*share) })
+			resumed = false
 		}
 		if err != nil {
 			return err
@@ -112,11 +114,11 @@ func (c *Coordinator) drive(ctx context.Context, run journal.Run, rehearsal *eng
 }
 
 // round returns a task's result. It tells progress the share of the task that is done.
-func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.Task, progress func(float64)) (*engine.Result, error) {
+func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.Task, resumed bool, progress func(float64)) (*engine.Result, error) {
 	// A branch in the background is a back-out's, whose records are compared as soon as it is sealed.
 	order := link.Order{Inputs: run.Inputs, Background: run.Background, Keep: run.Parent != "", Task: task}
 	shards, began := dispatch.Range(task.Shards()), time.Now()
-	answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
+	answer, err := c.share(ctx, work{order: order, shards: shards, resumed: resumed, progress: func(done int) {
 		progress(float64(done) / float64(shards.Len()))
 	}})
 	if err != nil {

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,16 +16,10 @@ type work struct {
 	shards dispatch.Range
 	// local keeps it among this coordinator's own workers.
 	local bool
+	// resumed is set for the first round after those that were inherited.
+	resumed bool
 	// progress, unless nil, hears now and then how many shards are done. It is called with the lock held.
 	progress func(shards int)
-}
-
-// job groups the rounds of one rehearsal.
-func (w work) job() string {
-	if w.order.Task == nil {
-		return ""
-	}
-	return fmt.Sprint(w.order.Inputs, w.order.Background)
 }
 
 type openRound struct {
@@ -63,7 +56,8 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	var id dispatch.RoundID
 	c.changePool(func() {
 		id = c.pool.Start(dispatch.Round{
-			Job: w.job(), Shards: w.shards, Background: w.order.Background, Local: w.local, Poll: w.order.Collect != nil,
+			Job: w.order.Job(), Shards: w.shards, Background: w.order.Background,
+			Local: w.local, Resumed: w.resumed, Poll: w.order.Collect != nil,
 		})
 		c.rounds[id], c.idle = round, 0
 	})

@@ -6,9 +6,10 @@ const forget = 1200
 // A layout is who computed which of a job's shards in its latest round. Workers keep what they
 // learn about a shard, so moving one costs as much as the job's longest round, however short the next.
 type layout struct {
-	shares  []share
-	longest int // ticks
-	used    int // tick
+	shares     []share
+	longest    int // ticks
+	used       int // tick
+	background bool
 }
 
 type layoutKey struct {
@@ -42,7 +43,7 @@ func (p *Pool[R]) recall(r *round[R]) {
 
 func (p *Pool[R]) remember(r *round[R]) {
 	if r.Job != "" && !r.Poll {
-		p.layouts[r.layoutKey()] = &layout{shares: r.root.shares(nil), longest: max(r.catchUp, r.pace), used: p.now}
+		p.layouts[r.layoutKey()] = &layout{shares: r.root.shares(nil), longest: max(r.catchUp, r.pace), used: p.now, background: r.Background}
 	}
 }
 

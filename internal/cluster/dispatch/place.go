@@ -87,6 +87,10 @@ func (p *Pool[R]) repair() {
 }
 
 func (p *Pool[R]) reassign(r *round[R]) {
+	if r.Resumed && p.now-r.started < reunion {
+		p.reunite(r)
+		return
+	}
 	for _, pc := range r.root.awaited(nil) {
 		if p.underWay(pc) {
 			continue

@@ -104,6 +104,7 @@ type member struct {
 	shunned int // until this tick
 	load    int // shards it is working on
 	gone    bool
+	held    Holdings
 }
 
 // Pool shares rounds among members. It is not safe for concurrent use.

@@ -173,10 +173,11 @@ func storm(t *testing.T, seed uint64) []Assign {
 		case event == 0:
 			shards := Range{3, 4 + random.IntN(3)*20}
 			ranges = append(ranges, shards)
-			ids = append(ids, w.pool.Start(Round{Job: "job", Shards: shards, Background: random.IntN(3) == 0, Local: random.IntN(3) == 0}))
+			ids = append(ids, w.pool.Start(Round{Job: "job", Shards: shards, Background: random.IntN(3) == 0, Local: random.IntN(3) == 0, Resumed: len(ids)%3 == 1}))
 		case event == 1:
 			worker := w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0)
 			worker.deaf, worker.shares = random.IntN(2) == 0, seed%2 == 0
+			w.pool.Hold(worker.id, Holdings{"job": {{3 + 7*n, 13 + 7*n}}})
 		case event == 2 && n > 0:
 			w.kill(random.IntN(n))
 		case event == 3 && n > 0:
@@ -319,6 +320,29 @@ func TestLostRelaysWorkersAreAwaited(t *testing.T) {
 	}
 	if ticks := w.await(w.start(), thousand); ticks > 40 {
 		t.Errorf("the next round took %d ticks, so it is lopsided", ticks)
+	}
+}
+
+func TestNewLeaderLeavesShardsWithThoseWhoRememberThem(t *testing.T) {
+	w := newWorld(t, 2, 1, 100)
+	relayed := Range{200, 600}
+	w.await(w.pool.Start(Round{Job: "job", Shards: relayed, Local: true}), relayed)
+	want := map[Range]MemberID{{200, 400}: w.workers[0].id, {400, 600}: w.workers[1].id}
+	join := func(held Range, relay bool) {
+		want[held] = w.join(1, 100, relay).id
+		w.pool.Hold(want[held], Holdings{"job": {held}, "another": {thousand}})
+	}
+	join(Range{600, 900}, true)
+	w.assigned = nil
+	id := w.pool.Start(Round{Job: "job", Shards: thousand, Resumed: true})
+	w.wait(regroup)
+	join(Range{0, 200}, false) // from the old leader; another of its workers never comes
+	w.await(id, thousand)
+	w.await(w.start(), thousand)
+	for _, a := range w.assigned {
+		if a.Shards.From < 900 && want[a.Shards] != a.Member {
+			t.Errorf("%+v, though the shards were held like this: %v", a, want)
+		}
 	}
 }
 

@@ -21,6 +21,8 @@ type Round struct {
 	Background bool
 	// Local keeps the round from relays. It is set for work that is itself being relayed.
 	Local bool
+	// Resumed is set for a new leader's first round, when the old one has done the earlier ones.
+	Resumed bool
 	// Poll asks every member about the whole range instead of splitting it,
 	// and makes do with the answers of those who reply in good time.
 	Poll bool

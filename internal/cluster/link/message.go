@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -36,6 +37,7 @@ type Message struct {
 // Status opens every link. A peer repeats it as its heartbeat.
 type Status struct {
 	Node
+	Held dispatch.Holdings
 	// The rest is a peer's.
 	Standing lead.Standing
 	Workers  []Node
@@ -65,6 +67,14 @@ type Order struct {
 	// Collect asks for whichever verdict blocks of a phase are on disk.
 	Collect *engine.Key
 	Rebuild *Rebuild
+}
+
+// Job groups the rounds of one rehearsal. It is empty for other orders.
+func (o Order) Job() string {
+	if o.Task == nil {
+		return ""
+	}
+	return fmt.Sprint(o.Inputs, o.Background)
 }
 
 // Rebuild asks for verdict blocks to be computed again. The assigned range indexes Shards.

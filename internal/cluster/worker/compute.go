@@ -67,6 +67,7 @@ func (w *Worker) round(ctx context.Context, job *engine.Job, assign *link.Assign
 	if err != nil {
 		return nil, err
 	}
+	w.jobs.hold(assign, result.Positions())
 	w.shards.WithLabelValues("round").Add(float64(result.Positions()))
 	return &link.Answer{Result: result}, nil
 }

@@ -89,7 +89,7 @@ func (w *Worker) Serve(ctx context.Context, l *link.Link) error {
 }
 
 func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
-	l.Send(link.Message{Status: &link.Status{Node: w.node}})
+	l.Send(link.Message{Status: &link.Status{Node: w.node, Held: w.jobs.holdings()}})
 	w.engaged.Store(false)
 	w.inputs.use(l)
 	defer w.inputs.use(nil)
