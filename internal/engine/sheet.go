@@ -42,7 +42,8 @@ func (s *sheet) fill(p *player, shard *population.Shard, phases int, see witness
 		s.scratch = shard.AppendID(s.scratch[:0], i)
 		s.names = appendField(s.names, s.scratch)
 		s.names = appendField(s.names, groups[shard.Group(i)])
-		s.names = appendField(s.names, shard.Owner(i))
+		s.scratch = shard.AppendOwner(s.scratch[:0], i, p.drawn.Key)
+		s.names = appendField(s.names, s.scratch)
 		s.names = binary.AppendVarint(s.names, p.drawn.Users)
 	}
 	s.identity = sha256.Sum256(s.names)

@@ -44,9 +44,13 @@ func (d dailyMeter) addRegular(l *Layout, times []int32, gap, count, period int6
 
 // stair makes the same change count times, a day's worth at once.
 func (d dailyMeter) stair(l *Layout, at, gap, count, change int64) {
-	for count > 0 {
-		i := l.dayOf(at)
-		n := min((l.days[i+1]-at-1)/gap+1, count)
+	for i := l.dayOf(at); count > 0; i++ {
+		n, left := int64(1), l.days[i+1]-at
+		if left <= 0 {
+			continue
+		} else if left > gap {
+			n = min((left-1)/gap+1, count)
+		}
 		d[i].add(at, n*change)
 		d[i].moment += change * gap * (n * (n - 1) / 2)
 		at, count = at+n*gap, count-n

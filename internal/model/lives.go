@@ -1,6 +1,7 @@
 package model
 
 import (
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/root"
 	"halvard.example/rollcall/internal/verdict"
 )
@@ -63,33 +64,48 @@ func (s *lives) skipToUpheaval() bool {
 	return true
 }
 
-// skipRegular passes over a run of brief lives of one length, and meters their fetches as one series.
+// skipRegular passes over a run of lives of one length, and meters their first fetches as one series.
 func (s *lives) skipRegular(start, length int64) bool {
-	r, a, l := s.r, s.a, &s.r.life
+	r, l := s.r, &s.r.life
 	// Each gap costs the meter a table, so only the usual ones get a series.
-	if length > s.brief || length <= s.lag || length != s.period && day%length != 0 {
+	if length >= s.longest || length <= s.lag || length != s.period && day%length != 0 {
 		return false
 	}
 	s.reach(start)
-	end := min(s.horizon, l.upheaval, s.sameSizeUntil)
-	var n int64
+	end, n := min(s.horizon, l.upheaval, s.sameSizeUntil), int64(0)
+	most := min(s.a.untilLoss, population.MaxEvents)
 	for _, next := range r.behaviour.Restarts[l.restart+1:] {
-		if next != start+(n+1)*length || next >= end || n == a.untilLoss {
+		if next != start+(n+1)*length || next >= end || n == most {
+			break
+		}
+		if s.counts && length > s.brief && !s.countAfterFirst(next-length, next) {
 			break
 		}
 		n++
 	}
-	if n < 2 {
+	if n == 0 {
 		return false
 	}
+	l.planned, l.restart = start+n*length, l.restart+int32(n)
 	if s.counts {
-		a.untilLoss -= n
+		if length <= s.brief {
+			s.a.untilLoss -= n
+		}
 		run := Times{Count: n, Gap: length}
 		run.Add(start)
 		s.meter(&run)
 	}
-	l.planned, l.restart = start+n*length, l.restart+int32(n)
 	return true
+}
+
+// countAfterFirst counts a life, but leaves its first fetch for the caller to meter.
+func (s *lives) countAfterFirst(start, end int64) bool {
+	s.a.untilLoss--
+	counted := s.count(0, s.again(start), s.nextRefetch(start), end)
+	if !counted {
+		s.a.untilLoss++
+	}
+	return counted
 }
 
 // skipOutage passes over an outage that is due, and the life after it.
@@ -134,14 +150,22 @@ func (s *lives) skip(start, end int64) bool {
 		s.addSingle(start)
 		return true
 	}
-	again, nextRefetch := root.Never, root.Never
-	if s.repeats {
-		again = start + s.r.firstGap(start, s.interval, s.period)
+	return s.count(start, s.again(start), s.nextRefetch(start), end)
+}
+
+// again returns when a fetches for the second time in a life.
+func (s *lives) again(start int64) int64 {
+	if !s.repeats {
+		return root.Never
 	}
-	if s.refetchGap > 0 {
-		nextRefetch = start + s.refetchGap
+	return start + s.r.firstGap(start, s.interval, s.period)
+}
+
+func (s *lives) nextRefetch(start int64) int64 {
+	if s.refetchGap == 0 {
+		return root.Never
 	}
-	return s.count(start, again, nextRefetch, end)
+	return start + s.refetchGap
 }
 
 // count counts the fetches of a life: one at its start, unless that is zero, and the two series.
@@ -165,7 +189,9 @@ func (s *lives) count(start, again, nextRefetch, end int64) bool {
 		s.reach(start)
 		s.add(false, start, 1+later)
 	default:
-		s.add(false, start, first)
+		if first > 0 {
+			s.addSingle(start)
+		}
 		s.add(a.background, again, later)
 	}
 	return true

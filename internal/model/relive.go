@@ -37,7 +37,8 @@ func (r *Resolver) skipRestarts(a *asker, now int64, got *reply, c cycle, deadli
 	if !lives.skipRest(got) {
 		return false
 	}
-	for lives.skipToUpheaval() && lives.skipOutage(now) {
+	for more := true; more; {
+		more = lives.skipToUpheaval() && lives.skipOutage(now)
 	}
 	lives.flush()
 	r.askers[probe].due, r.askers[refetch].due = Never, Never

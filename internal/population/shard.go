@@ -66,7 +66,7 @@ func (s *Shard) Len() int { return s.length }
 
 // Draw fills r with a resolver, reusing r's slices.
 func (s *Shard) Draw(i int, r *Resolver) {
-	d := s.drawing(i)
+	d := s.drawing(i, s.key(i))
 	d.resolver(r)
 }
 
@@ -96,31 +96,39 @@ func appendNumbered(buf []byte, name string, n int64) []byte {
 
 // Users returns the number of a resolver's users.
 func (s *Shard) Users(i int) int64 {
-	d := s.drawing(i)
+	d := s.drawing(i, s.key(i))
 	return d.users()
 }
 
 // Owner returns a resolver's owner, which may be empty.
 func (s *Shard) Owner(i int) string {
-	d := s.drawing(i)
+	var buf [64]byte
+	return string(s.AppendOwner(buf[:0], i, s.key(i)))
+}
+
+// AppendOwner appends the owner of a resolver whose Key is at hand.
+func (s *Shard) AppendOwner(buf []byte, i int, key draw.Key) []byte {
+	d := s.drawing(i, key)
 	switch v := d.field(fieldOwner); v.op {
 	case opNumber:
-		return d.texts[v.value]
+		return append(buf, d.texts[v.value]...)
 	case opZipf:
-		var buf [64]byte
-		name := s.roster.groupNames[s.Group(i)] + "-owner"
 		if among := d.child(v, zipfAmong); among.op == opGroup {
-			name = s.roster.groupNames[among.value]
+			return appendNumbered(buf, s.roster.groupNames[among.value], d.number(v, 0))
 		}
-		return string(appendNumbered(buf[:0], name, d.number(v, 0)))
+		return appendNumbered(append(buf, s.roster.groupNames[s.Group(i)]...), "-owner", d.number(v, 0))
 	default:
-		return ""
+		return buf
 	}
 }
 
-func (s *Shard) drawing(i int) drawing {
+func (s *Shard) key(i int) draw.Key {
 	var buf [128]byte
-	d := drawing{roster: s.roster, key: draw.NewKey(s.roster.seed, s.AppendID(buf[:0], i))}
+	return draw.NewKey(s.roster.seed, s.AppendID(buf[:0], i))
+}
+
+func (s *Shard) drawing(i int, key draw.Key) drawing {
+	d := drawing{roster: s.roster, key: key}
 	if s.table != nil {
 		d.program, d.recipe = s.table.program, &s.table.recipes[i]
 		return d
