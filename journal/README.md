@@ -11,6 +11,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [background-load](background-load.md) | How steady retries and floods are counted |
 | [speed](speed.md) | Where the time of a rehearsal goes |
 | [amending](amending.md) | Whether a moved date starts from a checkpoint |
+| [restarts](restarts.md) | How frequent restarts are skipped, and measured in one pass |
 | [timeline](timeline.md) | How responses are sized without keys |
 
 | Inputs and answers | Decides |
