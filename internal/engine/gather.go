@@ -53,7 +53,7 @@ func (j *Job) gather(ctx context.Context, o *orders, memo *memo, positions Range
 		return findings{}, nil
 	}
 	g := newGathering(memo.scene, o.Watched, options.Threads)
-	shards := make([][]*waiter, len(o.Gather.Involved))
+	shards := make([][]entry, len(o.Gather.Involved))
 	var group errgroup.Group
 	group.SetLimit(max(options.Threads, 1))
 	for index, involved := range o.Gather.Involved {
@@ -62,7 +62,7 @@ func (j *Job) gather(ctx context.Context, o *orders, memo *memo, positions Range
 				return err
 			}
 			return newWatch(memo.scene, o.Watched).enlist(memo.scene, o, index, &involved, func(_ int, e entry) bool {
-				shards[index] = append(shards[index], e.waiter)
+				shards[index] = append(shards[index], e)
 				return true
 			})
 		})

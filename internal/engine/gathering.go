@@ -46,11 +46,11 @@ func newGathering(s *scene, watched load.Spans, threads int) *gathering {
 	return g
 }
 
-func (g *gathering) invite(waiters []*waiter) {
+func (g *gathering) invite(waiters []entry) {
 	g.guests = make([]guest, len(waiters))
 	for i, x := range waiters {
 		c := g.clerks[i%len(g.clerks)]
-		x.env.Network, g.guests[i] = c.network, guest{waiter: x, clerk: c, index: int32(i)}
+		x.env.Network, g.guests[i] = c.network, guest{entry: x, clerk: c, index: int32(i)}
 	}
 }
 
@@ -121,7 +121,7 @@ func (g *gathering) ration(stretch root.Span) {
 		g.rebook(slices.Compact(g.woken), model.LaneOf(0, transport).Moment(second)+1)
 	}
 	for i := range g.guests {
-		g.guests[i].arrived = true
+		g.guests[i].arrived = g.guests[i].due.Second() < stretch.To
 	}
 }
 

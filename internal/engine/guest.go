@@ -4,7 +4,8 @@ import "halvard.example/rollcall/internal/model"
 
 // guest is a waiter at a gathering.
 type guest struct {
-	*waiter
+	// entry has the moment before which the guest is known to make no watched attempt.
+	entry
 	clerk *clerk
 	// edition counts its drafts. The bookings of all but the last are void.
 	index, edition int32
@@ -15,18 +16,24 @@ type guest struct {
 
 // draft runs a copy of the guest to a second as if it were always served, and has its clerk note the attempts.
 func (x *guest) draft(until int64) {
+	if x.due.Second() >= until {
+		return
+	}
 	if x.arrived {
 		x.Resolver, x.arrived = x.ahead, false
 	}
-	c := x.clerk
+	c, noted := x.clerk, x.clerk.attempts
 	x.edition++
 	c.booker, c.network.open = booking{guest: x.index, edition: x.edition}, model.At(until, model.StageLife)
 	x.env.Meter = c
 	x.CopyTo(&x.ahead)
 	x.ahead.Run(until)
 	x.ahead.CopyTo(&c.spare)
-	c.spare.Finish(until) // a fetch is metered only when it ends
-	x.env.Meter = nil
+	c.spare.Finish(until)                       // a fetch is metered only when it ends
+	if x.env.Meter = nil; c.attempts == noted { // Many come only once, with a storm.
+		x.Resolver = x.ahead
+		x.due = c.network.resume(x.waiter)
+	}
 }
 
 // wake runs the guest itself up to a moment, and reports whether it was dropped on the way.

@@ -30,10 +30,9 @@ type Rehearsal struct {
 	// suspected is where the bounds have failed so far, or are expected to. columns is set if they must be finer than usual.
 	suspected load.Spans
 	columns   []int
-	// last is the latest settlement, unsettled the work for those after it, and better what they have found.
+	// last is the latest settlement, and unsettled the work for those after it.
 	last        *settlement
 	unsettled   [][]wrongSecond
-	better      load.Cutoffs
 	settlements int
 	// division is the first half of a pass that holds under the guess, or nil.
 	division *division

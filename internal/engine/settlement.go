@@ -25,7 +25,8 @@ type settlement struct {
 	deviations int64
 }
 
-// settle orders the settlements that the wrong seconds call for. Starved lanes and storms are taken apart.
+// settle orders the settlements that the wrong seconds call for. Starved sites and storms are taken apart.
+// Storms come first, because they move more of a starved site's resolvers than it does of theirs.
 func (r *Rehearsal) settle(wrong []wrongSecond) {
 	starved := starvedSites(wrong)
 	var chronic, stormy []wrongSecond
@@ -36,7 +37,7 @@ func (r *Rehearsal) settle(wrong []wrongSecond) {
 			stormy = append(stormy, x)
 		}
 	}
-	r.better, r.unsettled = r.guess.Cutoffs, slices.DeleteFunc([][]wrongSecond{chronic, stormy}, func(w []wrongSecond) bool { return len(w) == 0 })
+	r.unsettled = slices.DeleteFunc([][]wrongSecond{stormy, chronic}, func(w []wrongSecond) bool { return len(w) == 0 })
 	r.divide(wrong)
 }
 
@@ -61,7 +62,7 @@ func starvedSites(wrong []wrongSecond) map[int]bool {
 
 func (r *Rehearsal) beginSettlement() {
 	wrong, tired := r.unsettled[0], r.last != nil && r.last.steps >= mostSteps
-	s := &settlement{watched: r.chooseWatch(wrong), cutoffs: make(load.Cutoffs, len(r.better))}
+	s := &settlement{watched: r.chooseWatch(wrong), cutoffs: make(load.Cutoffs, len(r.guess.Cutoffs))}
 	r.last, r.unsettled = s, r.unsettled[1:]
 	for _, x := range wrong {
 		s.contested = append(s.contested, x.second)
@@ -88,11 +89,11 @@ func (r *Rehearsal) beginSettlement() {
 
 // adopt takes what a settlement found. After the last, it orders the test of the new guess.
 func (r *Rehearsal) adopt(watched load.Spans, settled load.Cutoffs) {
-	if r.better = r.better.Replace(watched, settled); len(r.unsettled) > 0 {
+	if r.guess.Cutoffs = r.guess.Cutoffs.Replace(watched, settled); len(r.unsettled) > 0 {
+		r.encoded = r.guess.Encode(root.Span{To: r.job.world.End})
 		r.beginSettlement()
 		return
 	}
-	r.guess.Cutoffs = r.better
 	if r.background != nil { // a settlement of the sample's guess, before any test, does not count
 		r.settlements++
 	}
