@@ -13,8 +13,8 @@ import (
 // the plain scheduler. Outside the spans, the task's cut-offs are taken on trust.
 //
 // There are two ways to keep that order. A storm is huge and brief, so its
-// resolvers stay on their workers and move in step (step.go). A starved site is
-// small and lasts for months, so its resolvers are gathered on one (gather.go).
+// resolvers stay on their workers and move in step (window.go). A starved site is
+// small and lasts for months, so its resolvers are gathered on one (gathering.go).
 
 // waiter is a resolver with all that it needs to go on later.
 type waiter struct {

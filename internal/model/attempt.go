@@ -67,7 +67,7 @@ func (r *Resolver) admit(a *asker, lane Lane, moment Moment) Admission {
 	case Served:
 		a.calm = min(a.calm, openUntil)
 	case Dropped:
-		a.calm, r.shaken = 0, true
+		a.calm = 0
 	case Undecided:
 	}
 	return admission

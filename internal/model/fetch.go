@@ -234,7 +234,6 @@ func (r *Resolver) endFetch(a *asker, now int64, got *reply) {
 			a.calm = 0
 		}
 	}
-	r.shaken = r.shaken && got.set == noSet && a.trouble == verdict.Overload
 	cycle := r.conclude(a, now, got)
 	detour := r.detour
 	if a.trouble == verdict.RootOutage && got.set == noSet {

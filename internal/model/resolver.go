@@ -35,7 +35,6 @@ type Resolver struct {
 	waiting bool
 	// unwatched is set if restarts may be passed over too.
 	unwatched bool
-	shaken    bool
 
 	// failure is why it is failing, or NoCause.
 	failure verdict.Cause
@@ -97,9 +96,6 @@ func (r *Resolver) Leap(until int64) {
 	r.skipUntil = until
 	r.Step()
 }
-
-// Shaken reports whether a cut-off has dropped one of its attempts since it last got an answer.
-func (r *Resolver) Shaken() bool { return r.shaken }
 
 // Finish ends the resolver at a second that no event of its own precedes, and completes its results.
 func (r *Resolver) Finish(end int64) {

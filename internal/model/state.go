@@ -34,7 +34,6 @@ func (r *Resolver) exchange(t *tape.Tape) {
 	tape.Numbers(t, &r.home, &r.detour)
 	tape.Numbers(t, &r.failure, &r.blame.untrusted)
 	tape.Numbers(t, &r.blame.forgotten, &r.blame.missed)
-	t.Flags(&r.shaken)
 	if r.env.Account != nil {
 		r.env.Account.exchange(t)
 	}
