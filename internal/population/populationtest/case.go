@@ -75,7 +75,8 @@ type generator struct {
 	// rsaGap is set if no RSA key signs the zone's data for a while, and the custom profiles know only RSA.
 	rsaGap bool
 
-	end, ttl int64
+	// tick is zero unless the case is brief.
+	end, ttl, tick int64
 	// moments are the times around which things happen.
 	moments     []int64
 	keys, sites []string
@@ -96,6 +97,9 @@ func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
 
 // moment returns a time that is often at, or a timer's length from, another one.
 func (g *generator) moment() int64 {
+	if g.tick > 0 {
+		return g.briefMoment()
+	}
 	if len(g.moments) == 0 || g.chance(30) {
 		g.moments = append(g.moments, g.Int64N(g.end))
 	}

@@ -75,6 +75,10 @@ func (g *generator) profile() string {
 	if g.rsaGap {
 		settings["algorithms"] = "RSASHA256"
 	}
+	return g.profileOf(settings)
+}
+
+func (g *generator) profileOf(settings map[string]string) string {
 	fields := []string{"base: " + pick(g, profile.Names()...)}
 	for _, setting := range profile.Settings() {
 		if value, ok := settings[setting.Name]; ok {
@@ -110,37 +114,51 @@ func (g *generator) resolver(opaque bool) map[string]string {
 }
 
 func (g *generator) behaviour() map[string]string {
-	oneOf := func(options ...string) func() string { return func() string { return pick(g, options...) } }
-	lists := func(next func() string) func() string { return func() string { return g.some(2, next) } }
-	fields := map[string]string{}
-	for _, f := range []struct {
-		name    string
-		percent int
-		value   func() string
-	}{
-		{"software", 80, oneOf(g.software...)},
-		{"updates", 25, oneOf("automatic", "package", "manual")},
+	return g.fieldsOf(100, []field{
+		{"software", 80, g.oneOf(g.software...)},
+		{"updates", 25, g.oneOf("automatic", "package", "manual")},
 		{"anchors", 25, g.anchors},
-		{"anchor_form", 15, oneOf("ds", "dnskey")},
-		{"learned", 15, lists(g.learned)},
-		{"installs", 25, lists(g.install)},
-		{"state", 40, oneOf("kept", "lost", "lost", "read-only")},
+		{"anchor_form", 15, g.oneOf("ds", "dnskey")},
+		{"learned", 15, g.lists(g.learned)},
+		{"installs", 25, g.lists(g.install)},
+		{"state", 40, g.oneOf("kept", "lost", "lost", "read-only")},
 		{"read_only_from", 6, g.drawnTime},
 		{"born", 15, g.drawnTime},
-		{"restarts", 60, lists(func() string { return "{" + g.schedule() + "}" })},
-		{"offline", 35, lists(func() string { return "{" + g.schedule() + ", for: " + g.length() + "}" })},
-		{"clock_offset", 15, oneOf("-2h", "90s", "-4d", "12d", "{uniform: [-25d, 25d]}", "{uniform: [-2h, 2h]}")},
-		{"clock_drift_ppm", 12, oneOf("50", "-0.5", "{uniform: [-100000, 100000]}")},
-		{"edns", 25, oneOf("512", "1232", "1400", "4096")},
-		{"tcp", 20, oneOf("false", "true")},
-		{"fragments", 20, oneOf("false", "true")},
-		{"loss", 25, oneOf("0.2%", "10%", "60%", "100%", "{uniform: [0%, 50%]}")},
+		{"restarts", 60, g.lists(func() string { return "{" + g.schedule() + "}" })},
+		{"offline", 35, g.lists(func() string { return "{" + g.schedule() + ", for: " + g.length() + "}" })},
+		{"clock_offset", 15, g.oneOf("-2h", "90s", "-4d", "12d", "{uniform: [-25d, 25d]}", "{uniform: [-2h, 2h]}")},
+		{"clock_drift_ppm", 12, g.oneOf("50", "-0.5", "{uniform: [-100000, 100000]}")},
+		{"edns", 25, g.oneOf("512", "1232", "1400", "4096")},
+		{"tcp", 20, g.oneOf("false", "true")},
+		{"fragments", 20, g.oneOf("false", "true")},
+		{"loss", 25, g.oneOf("0.2%", "10%", "60%", "100%", "{uniform: [0%, 50%]}")},
 		{"upstream", 45, g.upstream},
-		{"site", 20, oneOf(g.sites...)},
-		{"forward_first", 25, oneOf("true", "false")},
-		{"forwarding", 25, oneOf("pass", "strict")},
-	} {
-		if g.chance(f.percent) {
+		{"site", 20, g.oneOf(g.sites...)},
+		{"forward_first", 25, g.oneOf("true", "false")},
+		{"forwarding", 25, g.oneOf("pass", "strict")},
+	})
+}
+
+// field is one that a behaviour has with some chance.
+type field struct {
+	name    string
+	percent int
+	value   func() string
+}
+
+func (g *generator) oneOf(options ...string) func() string {
+	return func() string { return pick(g, options...) }
+}
+
+func (g *generator) lists(next func() string) func() string {
+	return func() string { return g.some(2, next) }
+}
+
+// fieldsOf draws from a table whose chances are scaled by a percentage.
+func (g *generator) fieldsOf(scale int, table []field) map[string]string {
+	fields := map[string]string{}
+	for _, f := range table {
+		if g.chance(f.percent * scale / 100) {
 			fields[f.name] = g.mixed(f.value)
 		}
 	}
