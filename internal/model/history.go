@@ -47,6 +47,9 @@ func (s *series) latest(now int64) int64 {
 	return min(s.first+(now-s.first-s.lag)/s.period*s.period, s.last)
 }
 
+// runsOut reports whether the refetches of a series stop being implied, because a real probe has followed it.
+func (s *series) runsOut(now int64) bool { return s.refetches && now >= s.last+s.period }
+
 // leastLife is what remains of a set's life when the next fetch replaces it.
 func (s *series) leastLife() int64 { return s.life - s.period - s.lag }
 
@@ -68,7 +71,7 @@ func (h *History) note(r *Resolver, now int64) {
 		return
 	}
 	held := r.Offer(now).Holding
-	if len(h.stretches) > 0 && held == h.latest {
+	if last := len(h.stretches) - 1; last >= 0 && held == h.latest && !h.stretches[last].runsOut(now) {
 		return
 	}
 	h.world, h.latest = r.env.World, held
