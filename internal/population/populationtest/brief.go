@@ -10,6 +10,9 @@ import (
 	"halvard.example/rollcall/internal/profile"
 )
 
+// Crowd is the size from which a brief case has capacities large enough for the engine to take a sample.
+const Crowd = 6000
+
 // Brief returns a case whose whole rollover takes days, with timers to match. Even the plain
 // scheduler takes thousands of its resolvers a second. Nearly all durations are multiples of
 // one tick, so that unrelated timers meet, and chains of forwarders are up to five deep.
@@ -17,6 +20,9 @@ func Brief(seed uint64, resolvers int) Case {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 8145)), resolvers: resolvers, rsaGap: seed%16 == 15}
 	g.tick = pick(g, 10*minute, 30*minute, hour, hour, 3*hour, 1001)
 	g.ttl, g.end = g.ticks(1, 2, 3, 4, 6, 8, 12, 24), g.ticks(60, 120, 240)
+	if resolvers >= Crowd {
+		g.end = g.ticks(60)
+	}
 	return Case{Plan: g.briefPlan(), Groups: g.briefGroups(), Inventory: "id,users\nrow0,1\n"}
 }
 
@@ -80,7 +86,12 @@ func (g *generator) briefZone() string {
 }
 
 func (g *generator) briefSite(name string) string {
-	capacity := func() string { return fmt.Sprint(pick(g, 0, 1, 3, 10, 10, 20, 20, 40, 40) * (1 + g.resolvers/800)) }
+	capacity := func() string {
+		if g.resolvers >= Crowd {
+			return fmt.Sprint(pick(g, 192, 200, 250, 400))
+		}
+		return fmt.Sprint(pick(g, 0, 1, 3, 10, 10, 20, 20, 40, 40) * (1 + g.resolvers/3000))
+	}
 	outage := func() string {
 		return fmt.Sprintf("{from: %s, for: %s%s}", g.time(), pick(g, "1s", "5s", g.span(1, 2, 10)), g.maybe(40, "transport", pick(g, "udp", "tcp")))
 	}
@@ -131,7 +142,11 @@ func (g *generator) briefProfile() string {
 			settings[setting.Name] = value
 		}
 	}
-	settings["add_hold_down"], settings["retry_when_failing"] = g.span(2, 5, 12, 30), pick(g, "7m", g.span(1, 1, 2, 5))
+	quick := "7m"
+	if g.end <= 2*day {
+		quick = "1m" // enough to put a small lane under pressure
+	}
+	settings["add_hold_down"], settings["retry_when_failing"] = g.span(2, 5, 12, 30), pick(g, quick, g.span(1, 1, 2, 5))
 	settings["flood_when_revoked"] = pick(g, "0s", "0s", "0s", g.span(1, 2))
 	for _, change := range [][]string{
 		{"max_ttl", g.span(1, 2, 3, 5, 6, 12)}, {"remove_hold_down", g.span(2, 12)}, {"keeps_missing_for", g.span(3, 20)},
