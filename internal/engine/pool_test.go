@@ -26,7 +26,7 @@ var poolCases = flag.Uint64("pool-cases", 4, "brief cases to compute on a pool o
 const mostRounds = 300
 
 // A worker's memos may be missing, stale or left by work that was thrown away. None of that may reach an answer.
-func TestAnUnreliablePoolEqualsPlainScheduler(t *testing.T) {
+func TestAnUnreliablePoolChangesNoAnswer(t *testing.T) {
 	for seed := *firstCase; seed < *firstCase+*poolCases; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
