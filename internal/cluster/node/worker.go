@@ -15,6 +15,7 @@ type workerPart struct {
 }
 
 func newWorker(f *frame) (part, error) {
+	limitMemory()
 	w, err := worker.New(worker.Config{
 		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns, Log: f.Log, Metrics: f.metrics,
 	})
