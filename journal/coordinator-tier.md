@@ -76,8 +76,51 @@ The smaller clusters were measured again at "Name the test for a cache that the 
 
 The wait fell by a third on 4 workers and hardly at all on 200, where computing is the smaller part. The watched worker of the four peaked at 2.8 GiB.
 
+## Where the wait went on 200 workers
+
+Every worker and coordinator logged its rounds, at 20 million with ten coordinators. That day's machines took 8.2 s at a29053f, where those above had taken 5.8.
+
+| Part of one run | Seconds |
+|---|---|
+| The storm's 70 short rounds, with up to 1.2 MB from each coordinator | 2.8 |
+| Computing the two long rounds, on the mean worker | 2.6 |
+| Waiting in them for the slowest worker | 0.9 |
+| Sending and merging the bounds of the verdict pass | 0.7 |
+| The sample's two rounds | 0.8 |
+| The last two rounds, the command and the journal | 0.4 |
+
+[The settlement](overload-settlement.md) now takes about eight rounds. Two designs were built for the rest, and both stay:
+
+- **Levels** (c9dd839): [a quiet window of the bounds is one number](overload-proof.md#quiet-windows).
+- **Ceding** (05be0b2): an idle worker is given half of the shards that a busy one has not begun.
+
+Each was then switched off in turn, on the same 200 machines, alternately, with four seeds. The first run of each was on new processes.
+
+| At about 1b9782f | Waits | Mean |
+|---|---|---|
+| Both | 3.85, 3.58, 2.95, 2.84 s | 3.30 s |
+| Without levels | 4.30, 3.67, 3.75, 3.32 s | 3.76 s |
+| Without ceding | 4.19, 3.77, 3.64, 3.25 s | 3.71 s |
+| Ceding only with 250 ms of work left, not 100 | 3.64, 3.28, 3.21, 2.91 s | 3.26 s |
+
+Ceding cut the long round from 1.96 and 1.75 s to 1.35 and 1.26 s, for about 90 more results. Later rounds pay a little for those.
+
+| Not taken | Why |
+|---|---|
+| Shares cut by each worker's speed in the last run | Speed does not last: one machine took 1.46, 0.86, 0.85 and 0.92 s for equal shares. Worked out from the logs of five pairs of runs, such a cut would have been slower than an even one in four. Not built. |
+| Ceding between coordinators | A coordinator's range is contiguous, and its end belongs to one worker. Instead, a young round is cut again when the pool has grown by a quarter (1b9782f). That is tested, but was not timed. |
+| Collecting garbage at five times the live heap, not twice | 4% quicker for twice the memory, in eight runs on each of four 8-core machines. |
+| Half as many threads again for each worker of `up` | No difference, in the same runs. |
+
+Two causes remain that no scheduling removes. The virtual machines slow each other: a share of 100,000 resolvers took 1.0 s with 40 workers running, and
+1.9 s with 200 (the second was of a larger population, which explains a small part). And each worker computes the history of every shared cache that its forwarders use, an eighth of its pass.
+
+The traces showed two faults as well. A run often waited 100 ms after its claim, because the journal's news had overtaken the answer (4ebc221).
+And the worker with the most memory of four reached 3.4 GiB of its 3.9, so a worker now collects garbage sooner near its machine's size.
+
 ## What went wrong
 
 - **A storm of redials.** At first a worker left any coordinator that was silent for 0.8 s. With another 1,000 workers running on the same machine, coordinators missed heartbeats, their workers left, and the TLS handshakes starved the next coordinator. One run took 89 s, the next did not finish, and the logs held 104,763 lost links. Now a crowd waits 10 s, a worker grows more patient with each silent coordinator, and a coordinator whose own ticks are late suspects others more slowly. With a second such cluster running again, three runs took 20 to 33 s, with 117 lost links and no change of leader. Those runs, and the table, also include "Let a crowd of workers on one machine take turns" (209e728), so how much each change did is not known.
+- **A crash under the race detector.** The coordinator's tests died in ThreadSanitizer in two runs of three. All timers of a `synctest` bubble share one context there (Go issue 78156). Under `-race` the bubbles now have one thread, and three runs of three passed.
 - **Idle heartbeats.** Five a second each way kept 4.3 cores busy for 1,000 idle workers. A large idle cluster now beats once a second.
 - **Large results.** Results were planned at 1 MB, but the first engine's reached 92 MB. Encoding one held a link for 0.7 s, nearly the silence limit, so results are now encoded and decoded apart from the heartbeats.

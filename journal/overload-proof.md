@@ -20,6 +20,16 @@ The last. It makes the settlement a mere guess: whatever produced the cut-offs, 
 exactly its lane's capacity and no other second is over. So the settlement is free to take short cuts, and a mistake in
 it costs a round, not an answer.
 
+## Quiet windows
+
+The columns were 94% of a result: 2.9 MB from a worker with 100,000 of 20 million resolvers, and hardly less for a smaller share.
+Now each result is allowed its share of half the threshold, and a window that stays within that travels as one number (c9dd839).
+The same result is 0.7 MB. What remains is mostly the two smallest TCP lanes, where a worker's allowance is below the noise of its
+fullest columns. Its coordinator, with twenty times the allowance, levels those: 1.5 MB reach the leader instead of 7.
+
+The other way was to send coarse bounds and ask again where they fail. It was not built: it costs a round, and the worker can
+tell by itself which windows might fail. [The tier's journal](coordinator-tier.md#where-the-wait-went-on-200-workers) has the waits.
+
 ## Failures and wrong guesses
 
 All figures are for the example, in core-seconds on a busy 32-core machine.

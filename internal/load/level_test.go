@@ -12,6 +12,31 @@ import (
 	"halvard.example/rollcall/internal/root"
 )
 
+// meterCrowds meters scattered series, and some that start together. It counts them one by one too.
+func meterCrowds(l *load.Layout, end int64, random *rand.Rand, crowds []int64, bySecond map[int64]int) load.Reading {
+	tables := load.NewTables(l, load.Survey{Bounds: true})
+	meter := load.NewMeter(tables)
+	add := func(first, period, count int64) {
+		count = min(count, (end-1-first)/period+1)
+		meter.Add(0, first, period, count)
+		meter.EndResolver()
+		for i := range count {
+			bySecond[first+i*period]++
+		}
+	}
+	for range 300 {
+		add(random.Int64N(end), []int64{41040, 86400}[random.IntN(2)], 1+random.Int64N(60))
+	}
+	for _, crowd := range crowds {
+		for range random.IntN(1 << (4 + random.IntN(4))) {
+			add(crowd, 86400, 1+random.Int64N(1<<random.IntN(5)))
+		}
+	}
+	meter.EndShard(0)
+	meter.Close()
+	return tables.Reading()
+}
+
 // Four workers level their readings, and so do two relays above them.
 func TestLevelsHideNoBusySecond(t *testing.T) {
 	const threshold, workers = 120, 4
@@ -31,27 +56,7 @@ steps: [{id: look, at: 9d}]
 		crowds := []int64{random.Int64N(end), random.Int64N(end), random.Int64N(end)}
 		var readings []load.Reading
 		for range workers {
-			tables := load.NewTables(l, load.Survey{Bounds: true})
-			meter := load.NewMeter(tables)
-			add := func(first, period, count int64) {
-				count = min(count, (end-1-first)/period+1)
-				meter.Add(0, first, period, count)
-				meter.EndResolver()
-				for i := range count {
-					bySecond[first+i*period]++
-				}
-			}
-			for range 300 {
-				add(random.Int64N(end), []int64{41040, 86400}[random.IntN(2)], 1+random.Int64N(60))
-			}
-			for _, crowd := range crowds {
-				for range random.IntN(1 << (4 + random.IntN(4))) {
-					add(crowd, 86400, 1+random.Int64N(1<<random.IntN(5)))
-				}
-			}
-			meter.EndShard(0)
-			meter.Close()
-			reading := tables.Reading()
+			reading := meterCrowds(l, end, random, crowds, bySecond)
 			l.Allow(reading, 1.0/workers)
 			reading.Compact()
 			readings = append(readings, reading)
