@@ -34,7 +34,7 @@ Who keeps which shards changed twice:
 
 The second design, "Hand each long round's result to the leader's successor", passed its test and did nothing. It compared the tasks' encoded bytes, and gob numbers its types differently in each process; the test ran in one. The logs of real processes showed the successor computing the first round again.
 
-Once workers kept most of a rehearsal's work between rounds, replaying was not enough. A frozen leader made a run of about 2 s take up to 6.1, on a busy machine. Its successor cut the job afresh, so every shard moved and was simulated again. Now workers and relays say which ranges they computed last, and the successor keeps those for them for half a second (c0bb63d). In a trace of a freeze during the storm, the next round ended 0.95 s later and no shard was repeated.
+Once workers kept most of a rehearsal's work between rounds, replaying was not enough. A frozen leader made a run of about 2 s take up to 6.1, on a busy machine. Its successor cut the job afresh, so every shard moved and was simulated again. Now workers and relays say which ranges they computed last, and the successor keeps those for them for half a second (c0bb63d). In a trace of a freeze during the storm, the next round ended 0.95 s later and no shard was repeated. With more than two coordinators, the old leader's own workers scatter, and their shards are still computed again.
 
 The same traces showed workers being turned away by the successor, and trying the frozen leader again. The HTTP server could swallow the first byte of an upgraded stream (18a4a67).
 
