@@ -121,7 +121,11 @@ func (c *coordinator) rehearse(run journal.Run, t task, roundsLeft int) {
 		return
 	}
 	shards := dispatch.Range{To: shardCount(run.Inputs)}
-	id := c.pool.Start(dispatch.Round{Job: run.Plan, Shards: shards, Background: run.Background})
+	resumed := run.Epoch > 1 && roundsLeft == rounds // as if it had inherited some before these
+	if resumed {
+		c.counts["round resumed"]++
+	}
+	id := c.pool.Start(dispatch.Round{Job: run.Plan, Shards: shards, Background: run.Background, Resumed: resumed})
 	c.rounds[id] = &round{task: t, run: run.Name, done: func(sum result, err error) {
 		if err != nil {
 			c.lead.Computed(run.Name, nil, err)
@@ -135,6 +139,11 @@ func (c *coordinator) actOnPool(actions dispatch.Actions[result]) bool {
 	for _, a := range actions.Assign {
 		if s, r := c.sessions[a.Member], c.rounds[a.Round]; s != nil && r != nil {
 			s.send(c.process, func() { s.helper.assign(s, a.Ticket, r.task, a.Shards) })
+		}
+	}
+	for _, a := range actions.Ask {
+		if s := c.sessions[a.Member]; s != nil {
+			s.send(c.process, func() { s.helper.(*worker).cede(s, a.Ticket) })
 		}
 	}
 	for _, a := range actions.Cancel {
@@ -167,15 +176,30 @@ func (c *coordinator) abandon(unwanted func(*round) bool) {
 
 // What a coordinator does for its helpers.
 
-func (c *coordinator) hear(s *session, threads int, standing *lead.Standing) {
+func (c *coordinator) hear(s *session, news heartbeat) {
 	if s.member == 0 {
-		s.member = c.pool.Join(threads, standing != nil)
+		s.member = c.pool.Join(news.threads, news.standing != nil)
 		c.sessions[s.member] = s
 	}
 	c.pool.Hear(s.member)
-	c.pool.Resize(s.member, threads)
-	if standing != nil {
-		c.lead.Hear(s.host.name, *standing)
+	c.pool.Hold(s.member, news.held)
+	c.pool.Resize(s.member, news.threads)
+	for ticket, shards := range news.begun {
+		c.pool.Advance(s.member, ticket, shards)
+	}
+	if news.standing != nil {
+		c.lead.Hear(s.host.name, *news.standing)
+	}
+	c.act()
+}
+
+func (c *coordinator) ceded(s *session, ticket dispatch.Ticket, shards int) {
+	before := c.pool.Stats().Ceded
+	c.pool.Ceded(s.member, ticket, shards)
+	if c.pool.Stats().Ceded > before {
+		c.counts["range ceded"]++
+	} else if shards > 0 {
+		c.counts["ceded too late"]++
 	}
 	c.act()
 }
@@ -200,11 +224,12 @@ func (c *coordinator) leave(s *session) {
 
 // What a coordinator does as a helper.
 
-func (c *coordinator) beat() (threads int, standing *lead.Standing) {
+func (c *coordinator) beat(*session) heartbeat {
+	news := heartbeat{held: c.pool.Relayed(), standing: new(c.lead.Standing())}
 	if c.lead.InTouch() {
-		threads = c.pool.Threads(true)
+		news.threads = c.pool.Threads(true)
 	}
-	return threads, new(c.lead.Standing())
+	return news
 }
 
 func (c *coordinator) assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range) {

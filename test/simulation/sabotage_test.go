@@ -56,6 +56,16 @@ var bugs = []bug{
 		caughtAs: "promises? [23]",
 	},
 	{
+		name: "count a result that leaves out ceded shards", file: "cluster/dispatch/help.go",
+		from: "		p.withdraw(pc)\n", to: "",
+		caughtAs: "promises? [23]",
+	},
+	{
+		name: "resume a round with a gap between its workers' shards", file: "cluster/dispatch/resume.go",
+		from: "			p.leaveOpen(pc, Range{rest.From, s.shards.From})\n", to: "",
+		caughtAs: "promises? [23]",
+	},
+	{
 		name: "drop the gate", file: "journal/book.go",
 		from: "if next.Irreversible && !b.Complete() {", to: "if next.Irreversible && false {",
 		caughtAs: "promise 4",

@@ -74,7 +74,7 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 	t.Helper()
 	for _, kind := range []string{
 		"crash", "pause", "cut off", "rollback", "power loss", "write refused", "stop", "transfer", "result ignored",
-		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point",
+		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point", "range ceded", "round resumed",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no schedule had any %q", kind)

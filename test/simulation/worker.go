@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"maps"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -18,8 +19,15 @@ const (
 type helper interface {
 	assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range)
 	cancel(s *session, ticket dispatch.Ticket)
-	// beat says how many threads it has, and for a coordinator how it stands.
-	beat() (threads int, standing *lead.Standing)
+	beat(s *session) heartbeat
+}
+
+type heartbeat struct {
+	threads int
+	held    dispatch.Holdings
+	// begun is a worker's, and standing a coordinator's.
+	begun    map[dispatch.Ticket]int
+	standing *lead.Standing
 }
 
 // session is a helper's link to a coordinator.
@@ -41,8 +49,8 @@ func join(host *process, h helper, boss *coordinator, lost func(*session)) bool 
 	var beat func()
 	beat = func() {
 		if !s.broken {
-			threads, standing := h.beat()
-			s.send(host, func() { boss.hear(s, threads, standing) })
+			news := h.beat(s)
+			s.send(host, func() { boss.hear(s, news) })
 			host.after(beatEvery, beat)
 		}
 	}
@@ -61,7 +69,19 @@ type worker struct {
 	cluster   *cluster
 	threads   int
 	slowUntil time.Duration
-	cancelled map[attempt]bool
+	working   map[attempt]*assignment
+	held      dispatch.Holdings
+}
+
+// assignment is an attempt under way. Its shards shrink when some are ceded.
+type assignment struct {
+	shards          dispatch.Range
+	began, perShard time.Duration
+	cancelled       bool
+}
+
+func (a *assignment) begun(now time.Duration) int {
+	return min(int((now-a.began)/a.perShard)+1, a.shards.Len())
 }
 
 type attempt struct {
@@ -72,7 +92,7 @@ type attempt struct {
 func newWorker(c *cluster, name string) *worker {
 	w := &worker{cluster: c, threads: 1 + c.random.IntN(3)}
 	w.process = c.newProcess(name, func() {
-		w.cancelled = map[attempt]bool{}
+		w.working, w.held = map[attempt]*assignment{}, dispatch.Holdings{}
 		w.dial()
 	})
 	return w
@@ -84,24 +104,50 @@ func (w *worker) dial() {
 	}
 }
 
-func (w *worker) beat() (int, *lead.Standing) { return w.threads, nil }
+func (w *worker) beat(s *session) heartbeat {
+	begun := map[dispatch.Ticket]int{}
+	for at, a := range w.working {
+		if at.session == s {
+			begun[at.ticket] = a.begun(w.now)
+		}
+	}
+	return heartbeat{threads: w.threads, held: maps.Clone(w.held), begun: begun}
+}
 
 func (w *worker) assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range) {
 	work := shardTime * time.Duration(shards.Len()) / time.Duration(w.threads)
 	if w.now < w.slowUntil {
 		work = min(40*work, work+w.slowUntil-w.now)
 	}
-	w.after(work/2+w.upTo(work), func() {
+	work = work/2 + w.upTo(work)
+	a := &assignment{shards: shards, began: w.now, perShard: work / time.Duration(shards.Len())}
+	w.working[attempt{s, ticket}] = a
+	w.after(work, func() {
+		delete(w.working, attempt{s, ticket})
+		w.held[t.inputs.Plan] = []dispatch.Range{a.shards}
 		switch {
-		case w.cancelled[attempt{s, ticket}] && w.chance(50):
+		case a.cancelled && w.chance(50):
 		case !w.cluster.finishing && w.chance(1):
 			s.answer(ticket, nil, errors.New("out of memory"))
 		default:
 			for again := true; again; again = w.chance(5) {
-				s.answer(ticket, t.compute(shards), nil)
+				s.answer(ticket, t.compute(a.shards), nil)
 			}
 		}
 	})
 }
 
-func (w *worker) cancel(s *session, ticket dispatch.Ticket) { w.cancelled[attempt{s, ticket}] = true }
+func (w *worker) cancel(s *session, ticket dispatch.Ticket) {
+	if a := w.working[attempt{s, ticket}]; a != nil {
+		a.cancelled = true
+	}
+}
+
+// cede gives up any number of the shards that it has not begun, even of a cancelled attempt.
+func (w *worker) cede(s *session, ticket dispatch.Ticket) {
+	if a := w.working[attempt{s, ticket}]; a != nil {
+		shards := w.random.IntN(a.shards.Len() - a.begun(w.now) + 1)
+		a.shards.To -= shards
+		s.send(w.process, func() { s.boss.ceded(s, ticket, shards) })
+	}
+}
