@@ -33,7 +33,7 @@ func TestManyWorkers(t *testing.T) {
 		t.Skip("needs -workers")
 	}
 	b, dir := newBench(t, "../../examples/halvard", *seedFlag), evidenceDir(t)
-	member := b.up(t, dir, *workersFlag)
+	member := b.up(t, dir, max(2, *workersFlag/100), *workersFlag)
 	session := b.newSession(*patienceFlag, member)
 	operator, last := session.Client("operator", 0), b.files.Script.Last()
 	ctx, cancel := context.WithTimeout(t.Context(), 10**patienceFlag)
@@ -72,12 +72,12 @@ func TestManyWorkers(t *testing.T) {
 	b.judge(t, session, dir)
 }
 
-// up starts a cluster with a coordinator for each 100 workers, and waits until it is ready.
-func (b *bench) up(t *testing.T, dir string, workers int) *clients.Member {
+// up starts a cluster with `rollcall up`, and waits until it is ready.
+func (b *bench) up(t *testing.T, dir string, coordinators, workers int) *clients.Member {
 	t.Helper()
 	data := filepath.Join(dir, "cluster")
 	cmd := exec.Command(b.binary, "up", "--data", data, "--replicas", "5",
-		"--coordinators", strconv.Itoa(max(2, workers/100)), "--workers", strconv.Itoa(workers))
+		"--coordinators", strconv.Itoa(coordinators), "--workers", strconv.Itoa(workers))
 	cmd.Stderr = t.Output()
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	if err := cmd.Start(); err != nil {

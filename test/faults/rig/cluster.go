@@ -168,9 +168,9 @@ func names(nodes []*node) (list []string) {
 
 // NodeStatus is one node in the output of `rollcall status`.
 type NodeStatus struct {
-	Name, Role string
-	PID        int
-	Up, Leader bool
+	Name, Role, Address string
+	PID                 int
+	Up, Leader          bool
 }
 
 // Status lists the nodes of a cluster, or none if no node answers.
