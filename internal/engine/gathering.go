@@ -76,13 +76,16 @@ func (g *gathering) settle(pause func() error) error {
 			length = shortestStretch
 			continue
 		}
-		g.ration(stretch)
-		if booked > 2*wanted {
+		reached := g.ration(stretch, booked+wanted/2)
+		switch {
+		case reached < stretch.To:
+			length = max(length/8, shortestStretch)
+		case booked > 2*wanted:
 			length = max(length/2, shortestStretch)
-		} else if booked < wanted {
+		case booked < wanted && int64(len(g.diary.bookings)) < booked+wanted/8:
 			length = min(2*length, g.diary.longest)
 		}
-		rest = g.watched.Clip(root.Span{From: stretch.To, To: rest.To}).Hull()
+		rest = g.watched.Clip(root.Span{From: reached, To: rest.To}).Hull()
 	}
 	return nil
 }
@@ -106,14 +109,18 @@ func (g *gathering) draftAll(stretch root.Span, most int64) (attempts int64) {
 	return attempts
 }
 
-// ration finds the cut-offs of a stretch that has been drafted.
-func (g *gathering) ration(stretch root.Span) {
+// ration finds the cut-offs of a stretch that has been drafted, and returns how far it got.
+// It stops early if the dropped take the diary past so many bookings, since a shorter stretch is then cheaper.
+func (g *gathering) ration(stretch root.Span, most int64) (reached int64) {
 	g.diary.begin(stretch)
 	for _, c := range g.clerks {
 		g.diary.enter(c.notes, model.At(stretch.From, model.StageLife))
 	}
 	for transport, second := range g.diary.crowds {
-		g.woken = g.woken[:0]
+		if second >= reached && int64(len(g.diary.bookings)) > most && reached > stretch.From+shortestStretch {
+			return second
+		}
+		g.woken, reached = g.woken[:0], second+1
 		for site := range g.world.Sites {
 			g.decide(model.LaneOf(site, transport), second)
 		}
@@ -123,6 +130,7 @@ func (g *gathering) ration(stretch root.Span) {
 	for i := range g.guests {
 		g.guests[i].arrived = g.guests[i].due.Second() < stretch.To
 	}
+	return stretch.To
 }
 
 // decide wakes the guests of a lane if they are too many, and finds its cut-off.

@@ -43,7 +43,8 @@ func (r *Rehearsal) settle(wrong []wrongSecond) {
 
 // starvedSites returns those with a lane whose wrong seconds are too scattered to be worth a window each.
 func starvedSites(wrong []wrongSecond) map[int]bool {
-	const fewWindows, crowd = 100, 500
+	// A window takes about as long as gathering so many attempts. A few are cheaper than starting every resolver in one place.
+	const fewWindows, crowd = 100, 10_000
 	var lanes [2 * plan.MaxSites]struct{ windows, attempts, until int64 }
 	for _, x := range wrong {
 		l := &lanes[x.lane]
