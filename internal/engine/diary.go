@@ -71,7 +71,14 @@ func (d *diary) book(b booking, lane model.Lane, offset int64) {
 	b.previous, p.last = p.last, int32(len(d.bookings))
 	d.bookings = append(d.bookings, b)
 	if p.bookings++; int64(p.bookings) > d.world.Capacity(lane) {
-		bit := offset*int64(root.Transports) + int64(lane.Transport())
+		d.mark(lane.Moment(d.stretch.From + offset))
+	}
+}
+
+// mark makes a moment at the root count as crowded, if it lies in the stretch.
+func (d *diary) mark(moment model.Moment) {
+	if d.stretch.Contains(moment.Second()) {
+		bit := (moment.Second()-d.stretch.From)*int64(root.Transports) + int64(moment.Stage()-model.StageUDP)
 		d.crowded[bit/64] |= 1 << (bit % 64)
 	}
 }
@@ -89,16 +96,13 @@ func (d *diary) crowds(yield func(transport root.Transport, second int64) bool) 
 	}
 }
 
-// overbooked yields the bookings of a lane in one second, if they are more than it can serve.
-func (d *diary) overbooked(lane model.Lane, second int64) iter.Seq[booking] {
+// booked yields the bookings of a lane in one second.
+func (d *diary) booked(lane model.Lane, second int64) iter.Seq[booking] {
 	return func(yield func(booking) bool) {
 		if len(d.pages[lane]) == 0 {
 			return
 		}
 		p := d.pages[lane][second-d.stretch.From]
-		if int64(p.bookings) <= d.world.Capacity(lane) {
-			return
-		}
 		for ; p.bookings > 0 && yield(d.bookings[p.last]); p.bookings-- {
 			p.last = d.bookings[p.last].previous
 		}

@@ -14,7 +14,7 @@ import (
 // Even at a starved site, few attempts meet another. So a copy of each resolver runs
 // through the stretch as if it were always served, skipping as it likes, and books
 // its attempts in a diary. The resolver itself is woken only for a second that
-// is overbooked. If it is dropped there, it books the rest of the stretch again.
+// is overbooked. If it is dropped there, it must book again.
 type gathering struct {
 	world   *model.World
 	watched load.Spans
@@ -133,16 +133,16 @@ func (g *gathering) ration(stretch root.Span, most int64) (reached int64) {
 	return stretch.To
 }
 
-// decide wakes the guests of a lane if they are too many, and finds its cut-off.
+// decide wakes the guests of a lane if they are too many, and finds its cut-off. It always wakes those that are retrying.
 func (g *gathering) decide(lane model.Lane, second int64) {
 	capacity, first := g.world.Capacity(lane), len(g.woken)
-	for b := range g.diary.overbooked(lane, second) {
+	for b := range g.diary.booked(lane, second) {
 		if b.edition == g.guests[b.guest].edition {
 			g.woken = append(g.woken, b.guest)
 		}
 	}
 	if watched, _ := root.Within(g.watched[lane], second); !watched || int64(len(g.woken)-first) <= capacity {
-		g.woken = g.woken[:first]
+		g.woken = g.woken[:first+len(slices.DeleteFunc(g.woken[first:], func(i int32) bool { return !g.guests[i].retrying }))]
 		return
 	}
 	g.woken = g.woken[:first+len(slices.Compact(g.woken[first:]))] // a guest may have two attempts
@@ -161,13 +161,18 @@ func (g *gathering) decide(lane model.Lane, second int64) {
 	}
 }
 
-// rebook moves guests past a moment that has just been decided. Those that it drops book again.
+// rebook moves guests past a moment that has just been decided. Those that it drops book their next try,
+// and the rest of the stretch once they are served.
 func (g *gathering) rebook(guests []int32, open model.Moment) {
 	for _, i := range guests {
-		if x := &g.guests[i]; x.wake(open) {
-			x.clerk.begin(open.Second())
+		x := &g.guests[i]
+		x.clerk.begin(open.Second())
+		if x.wake(open) {
+			x.retry()
+			g.diary.mark(x.due)
+		} else if x.retrying {
 			x.draft(g.diary.stretch.To)
-			g.diary.enter(x.clerk.notes, open)
 		}
+		g.diary.enter(x.clerk.notes, open)
 	}
 }

@@ -11,7 +11,9 @@ type guest struct {
 	index, edition int32
 	// ahead is the resolver at the end of the stretch, as last drafted. arrived is set once that has come true.
 	arrived bool
-	ahead   model.Resolver
+	// retrying is set from a drop until it is served. It then has no draft, and books one moment at a time.
+	retrying bool
+	ahead    model.Resolver
 }
 
 // draft runs a copy of the guest to a second as if it were always served, and has its clerk note the attempts.
@@ -23,9 +25,8 @@ func (x *guest) draft(until int64) {
 		x.Resolver, x.arrived = x.ahead, false
 	}
 	c, noted := x.clerk, x.clerk.attempts
-	x.edition++
-	c.booker, c.network.open = booking{guest: x.index, edition: x.edition}, model.At(until, model.StageLife)
-	x.env.Meter = c
+	x.revise()
+	x.retrying, x.env.Meter, c.network.open = false, c, model.At(until, model.StageLife)
 	x.CopyTo(&x.ahead)
 	x.ahead.Run(until)
 	x.ahead.CopyTo(&c.spare)
@@ -34,6 +35,24 @@ func (x *guest) draft(until int64) {
 		x.Resolver = x.ahead
 		x.due = c.network.resume(x.waiter)
 	}
+}
+
+// retry runs a guest that has just been dropped to its next attempt, and has its clerk note that.
+func (x *guest) retry() {
+	c := x.clerk
+	x.revise()
+	if x.retrying, x.due = true, c.network.resume(x.waiter); x.due != model.Never {
+		var room [4]model.Attempt
+		for _, attempt := range x.Attempts(room[:0]) {
+			c.Add(attempt.Lane, x.due.Second(), 1, 1)
+		}
+	}
+}
+
+// revise makes the guest's bookings void.
+func (x *guest) revise() {
+	x.edition++
+	x.clerk.booker = booking{guest: x.index, edition: x.edition}
 }
 
 // wake runs the guest itself up to a moment, and reports whether it was dropped on the way.
