@@ -45,10 +45,6 @@ profiles: {brief: {base: rfc5011, probe_uses_capped_ttl: true, max_ttl: 12h}}`,
   - {name: cache, count: 1, software: bind}
   - {name: lossy, count: 40, upstream: cache, software: jittery, loss: 50%, restarts: [{mean_gap: 10d}]}
 profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
-		"a forwarding cache's skipped probes all get the same copy, before its own cache goes down": `
-  - {name: top, count: 1, software: dnsmasq, restarts: [{at: 1d}], offline: [{at: 2d, for: 3d}]}
-  - {name: hourly, count: 1, software: bind, anchors: [K1, K2], upstream: top, restarts: [{at: 1d1m}]}
-  - {name: edge, count: 1, software: dnsmasq, upstream: hourly, restarts: [{at: 1d2m}]}`,
 		"a restart brings a dropped anchor back before an outage": `
   - {name: static, count: 20, software: bind, updates: manual, anchors: [K1, K2], restarts: [{at: 150d}], offline: [{at: 160d, for: 90d}]}`,
 	} {

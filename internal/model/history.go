@@ -47,9 +47,6 @@ func (s *series) latest(now int64) int64 {
 	return min(s.first+(now-s.first-s.lag)/s.period*s.period, s.last)
 }
 
-// runsOut reports whether the refetches of a series stop being implied, because a real probe has followed it.
-func (s *series) runsOut(now int64) bool { return s.refetches && now >= s.last+s.period }
-
 // leastLife is what remains of a set's life when the next fetch replaces it.
 func (s *series) leastLife() int64 { return s.life - s.period - s.lag }
 
@@ -64,6 +61,10 @@ func (s *series) fetches() int64 {
 		return span / s.period
 	}
 }
+
+// runsOut reports whether a real fetch has followed a series from another cache. It
+// may bring the copy that the series began with, since that cache's expiry can move back.
+func (s *stretch) runsOut(now int64) bool { return s.inherited && now >= s.last+s.period+s.lag }
 
 // note records what the resolver offers from now on, if that has changed.
 func (h *History) note(r *Resolver, now int64) {
