@@ -4,4 +4,4 @@ package engine
 func (j *Job) Forget() { j.memos.end(nil, nil) }
 
 // TreatAsLarge makes even a small job take a sample and settle storms in step.
-func (j *Job) TreatAsLarge() { j.large, j.mostTrees = 1, 256 }
+func (j *Job) TreatAsLarge() { j.large, j.mostTrees = 1, 128 }

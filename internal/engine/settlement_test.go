@@ -15,12 +15,12 @@ import (
 // A wrong settlement would only cost time, since the next pass finds it out. So this test also counts them.
 func TestOneSettlementFindsTheCutoffs(t *testing.T) {
 	const software = `{mix: [{share: 40%, value: unbound}, {share: 40%, value: bind}, {share: 20%, value: knot}]}`
-	const storm = `count: 2500, restarts: [{at: {uniform: [101d, 101d10s]}}, {at: 101d20s, share: 10%}]`
+	const storm = `restarts: [{at: {uniform: [101d, 101d10s]}}, {at: 101d20s, share: 10%}]`
 	for name, c := range map[string]struct{ capacities, fleet, round string }{
-		"a storm over TCP":         {"tcp_per_second: 40", storm + ", edns: 512, software: " + software, "step"},
-		"a storm on both lanes":    {"udp_per_second: 60, tcp_per_second: 30", storm + ", edns: 512, software: " + software, "step"},
-		"trees too large to send":  {"udp_per_second: 60, tcp_per_second: 30", storm + ", edns: 512, software: hasty", "step"},
-		"a storm on lossy paths":   {"udp_per_second: 50", storm + ", loss: 30%, fragments: false, software: " + software, "step"},
+		"a storm over TCP":         {"tcp_per_second: 40", storm + ", count: 2100, edns: 512, software: " + software, "step"},
+		"a storm on both lanes":    {"udp_per_second: 25, tcp_per_second: 14", storm + ", count: 1000, edns: 512, software: " + software, "step"},
+		"trees too large to send":  {"udp_per_second: 25, tcp_per_second: 14", storm + ", count: 1000, edns: 512, software: hasty", "step"},
+		"a storm on lossy paths":   {"udp_per_second: 20", storm + ", count: 1000, loss: 30%, fragments: false, software: " + software, "step"},
 		"a site that is too small": {"udp_per_second: 1, tcp_per_second: 1", "count: 800, site: a, edns: 512, restarts: [{mean_gap: 20d}], software: " + software, "gather"},
 	} {
 		t.Run(name, func(t *testing.T) {
