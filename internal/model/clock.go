@@ -3,6 +3,7 @@ package model
 import (
 	"halvard.example/rollcall/internal/draw"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/profile"
 	"halvard.example/rollcall/internal/root"
 )
 
@@ -13,7 +14,7 @@ type clock struct {
 	// early and late are the program's tolerances before inception and after expiry.
 	early, late int64
 	// punctual is set when every signature that the resolver can ever receive
-	// is valid by this clock, with more than a TTL to spare.
+	// is valid by this clock, with more to spare than it looks ahead.
 	punctual bool
 	// steady is set if it is punctual, or so far off that no such signature is valid. Then a new one changes nothing.
 	steady bool
@@ -26,10 +27,18 @@ func newClock(b *population.Behaviour, env *Surroundings) clock {
 	drifted := c.date(w.End) - w.End
 	least, most := min(c.offset, drifted), max(c.offset, drifted)
 	spare := w.spare - env.staleness()
-	c.punctual = least >= -w.backdated-c.early && most+w.longestTTL < spare
+	c.punctual = least >= -w.backdated-c.early && most+lookAhead(b.Profile, w.longestTTL) < spare
 	farOff := most < spare-w.validity-c.early || least > w.validity-w.backdated+c.late
 	c.steady = c.punctual || farOff && w.longestTTL < spare
 	return c
+}
+
+// lookAhead returns how much of a signature's life must remain for it to shorten none of a program's timers.
+func lookAhead(p *profile.Profile, ttl int64) int64 {
+	if p.TracksKeys && !p.ProbeIgnoresExpiry && !p.ProbeUsesCappedTTL {
+		return ttl
+	}
+	return p.CappedTTL(ttl)
 }
 
 // staleness bounds how long after the last site replaced a set the resolver may still receive it.

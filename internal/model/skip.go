@@ -96,7 +96,7 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 		return
 	}
 	if c.secure {
-		if rough, until := root.Within(w.rough, now); rough {
+		if rough, until := root.Within(r.roughTimes(), now); rough {
 			a.calm = 0
 		} else {
 			a.calm = min(a.calm, until)
@@ -120,6 +120,13 @@ func (r *Resolver) narrowCalm(a *asker, now int64, got *reply, c cycle) {
 		}
 		a.calm = min(a.calm, sameSet)
 	}
+}
+
+func (r *Resolver) roughTimes() []root.Span {
+	if r.env.Upstream == nil && r.profile.CappedTTL(root.Never) <= day {
+		return r.env.World.roughWithinDay
+	}
+	return r.env.World.rough
 }
 
 // mayNotCount reports whether fetches can be skipped without knowing their

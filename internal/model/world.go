@@ -20,7 +20,8 @@ type World struct {
 	// setByBlock holds the set in force at the start of each block of time.
 	setByBlock []int32
 	// rough holds the times around a ZSK roll that is too quick for some cache.
-	rough []root.Span
+	// roughWithinDay holds those of them that matter to one that asks the root, and keeps nothing for over a day.
+	rough, roughWithinDay []root.Span
 	// zoneAlgorithms holds those of all the zone-signing keys.
 	zoneAlgorithms profile.Algorithms
 
@@ -62,7 +63,7 @@ func NewWorld(t *root.Timeline) *World {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}
 	w.joinEras()
-	w.findRoughTimes()
+	w.rough, w.roughWithinDay = w.findRoughTimes(root.Never), w.findRoughTimes(day)
 	return w
 }
 
@@ -94,21 +95,22 @@ func (w *World) joinEras() {
 	}
 }
 
-// findRoughTimes collects the times in which any resolver could hold a set that
-// does not match the zone's data, or fetch one that will not.
-func (w *World) findRoughTimes() {
+// findRoughTimes returns the times in which a resolver with the given longest TTL could
+// hold a set that does not match the zone's data, or fetch one that will not.
+func (w *World) findRoughTimes(maxTTL int64) (rough []root.Span) {
 	const slowFetches = 2 * hour // more than tries can delay a renewal
 	for i := range w.Sets {
 		set := &w.Sets[i]
-		heldUntil := min(w.replacedAt(int32(i)), w.End) + w.slowest + set.TTL + slowFetches
+		life := min(set.TTL, maxTTL) + slowFetches
+		heldUntil := min(w.replacedAt(int32(i)), w.End) + w.slowest + life
 		if newData := set.ZoneUntil + w.fastest; newData < heldUntil {
-			w.rough = append(w.rough, root.Span{From: max(set.From, newData-set.TTL-slowFetches), To: heldUntil})
+			rough = append(rough, root.Span{From: max(set.From, newData-life), To: heldUntil})
 		}
-		if oldData := set.ZoneSince + w.slowest + w.DataTTL; oldData > set.From {
-			w.rough = append(w.rough, root.Span{From: set.From, To: min(oldData, heldUntil)})
+		if oldData := set.ZoneSince + w.slowest + min(w.DataTTL, maxTTL); oldData > set.From {
+			rough = append(rough, root.Span{From: set.From, To: min(oldData, heldUntil)})
 		}
 	}
-	w.rough = root.Merge(w.rough)
+	return root.Merge(rough)
 }
 
 // Lanes returns the number of lanes.
