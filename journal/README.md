@@ -6,6 +6,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | The model and its speed | Decides |
 |---|---|
 | [timers](timers.md) | How a resolver's quiet stretches are stepped over |
+| [forwarders](forwarders.md) | How fetches that follow a cache's expiries are stepped over |
 | [overload-proof](overload-proof.md) | How most of a plan is shown to be free of overload |
 | [overload-settlement](overload-settlement.md) | How the overloaded seconds are settled |
 | [background-load](background-load.md) | How steady retries and floods are counted |

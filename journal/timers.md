@@ -29,6 +29,27 @@ took these, for one resolver of the example on one core:
 | home-router: 41 restarts, behind a cache | 26 µs | 8.6 µs |
 | enterprise: 12 restarts | 7.9 µs | 7.6 µs |
 
+## Fewer steps
+
+The profile of a pass over the example was flat, so we counted steps by group, and read single resolvers' traces for why each
+skip ended. A healthy resolver took about 40 steps for its fetches. A third of them were spent where a ZSK roll took the response
+over its buffer or back, and six on a second fetch after each change of anchors. Counts are for one resolver in 20, times 20.
+
+| Change | Commit | Million steps |
+|---|---|---|
+| Before | a29053f | 122 |
+| A fetch that used TCP skips on through changes of size, and a store that a second look would not change needs no second fetch | e2e930a | 89 |
+| Follow forwarders' expiries, and pass over tries that cannot be answered | b9b354e | 77 |
+| Skip more kinds of lives | 73b9d97 | 68 |
+| Skip lives through a phase's end, and keep a fetch's cycle in registers | da78feb, taken out in 7a99538 | 65 |
+
+The time fell less than the steps, from about 19 to 13 core-seconds in the model alone, because the steps that went were the cheapest.
+The last row saved 4%, too little for one more rule. We found no way to make the step itself much cheaper: no line has 2% of it.
+
+Short signatures and quick ZSK rolls stopped everyone's skips if they could matter to anyone. Judging them by each program's longest
+TTL (fdf618b) took the example with 3-day signatures from 2,088 to 1,016 million steps, and with a ZSK roll every 14 days from 949
+to 418. Programs that keep the whole TTL, and forwarders, still take a step or more for each signature or day there.
+
 ## Failures and wrong guesses
 
 - The first 30 random cases all agreed, and 4 of the next 700 did not. A skipped series of probes could end on the one that
@@ -39,6 +60,4 @@ took these, for one resolver of the example on one core:
   an outage before the start did not delay the hold-down of a standby key (d2ef7ca).
 - Packet loss by the try would put single attempts all through every series. The model keeps only the fetch that loses
   every try, found by a geometric draw.
-- A forwarder's fetches follow its cache's expiries. They repeat when the cache renews at a fixed period, and not when the
-  cache is itself a forwarder. Following them without the state machine took only a quarter off (41 to 31 core-seconds
-  for 200,000 resolvers), and that case is still slow.
+- A forwarder's fetches follow its cache's expiries, and have no period of their own: see [forwarders](forwarders.md).
