@@ -29,28 +29,39 @@ var (
 // Each resolver is taken alone, under made-up congestion, so a case costs little and a difference names its cause.
 func TestSkippingChangesNoAttemptRecordOrOffer(t *testing.T) {
 	for seed := *firstCase; seed < *firstCase+*briefCases; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			c := populationtest.Brief(seed, 240)
-			p, pop := c.Load(t)
-			timeline := must.Have(root.Build(p))
-			roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
-			b := bench{t: t, world: model.NewWorld(timeline), random: rand.New(rand.NewPCG(seed, 0)), roster: roster, caches: map[int]*twinCache{}}
-			b.congest()
-			defer func() {
-				if t.Failed() {
-					t.Log(c.Plan)
-				}
-			}()
-			for index := range roster.Shards() {
-				shard := must.Have(roster.Shard(index))
-				for i := range shard.Len() {
-					var drawn population.Resolver
-					shard.Draw(i, &drawn)
-					b.compare(string(shard.AppendID(nil, i)), drawn.Key, &drawn.Behaviours[0])
-				}
-			}
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareSkips(t, seed) })
+	}
+}
+
+func TestSkippingInCasesThatOnceDiffered(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a forwarding cache's next real probe brings the copy that it had": 4359,
+		"the expiry of the cache above moves back, and forward again":      37773,
+	} {
+		t.Run(name, func(t *testing.T) { compareSkips(t, seed) })
+	}
+}
+
+func compareSkips(t *testing.T, seed uint64) {
+	t.Parallel()
+	c := populationtest.Brief(seed, 240)
+	p, pop := c.Load(t)
+	timeline := must.Have(root.Build(p))
+	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
+	b := bench{t: t, world: model.NewWorld(timeline), random: rand.New(rand.NewPCG(seed, 0)), roster: roster, caches: map[int]*twinCache{}}
+	b.congest()
+	defer func() {
+		if t.Failed() {
+			t.Log(c.Plan)
+		}
+	}()
+	for index := range roster.Shards() {
+		shard := must.Have(roster.Shard(index))
+		for i := range shard.Len() {
+			var drawn population.Resolver
+			shard.Draw(i, &drawn)
+			b.compare(string(shard.AppendID(nil, i)), drawn.Key, &drawn.Behaviours[0])
+		}
 	}
 }
 
