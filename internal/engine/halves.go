@@ -145,7 +145,8 @@ func (t *passer) judgeTouched(index int, shard *population.Shard, kept *shardMem
 	}
 	t.file(index, kept, blocks)
 	if log := t.endShard(); log != nil && first.log != nil {
-		kept.log = append(log, first.log...)
+		log = append(log, first.log...)
+		kept.log = log
 	}
 	return t.failure()
 }

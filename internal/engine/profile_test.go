@@ -1,31 +1,29 @@
 package engine_test
 
 import (
-	"errors"
 	"runtime"
 	"testing"
 
 	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/must"
 	"halvard.example/rollcall/internal/plan"
 	"halvard.example/rollcall/internal/population"
 )
 
-// BenchmarkHalvard is the source of the compiler's profile. After a large change to the model, run:
+// BenchmarkRehearsals is the source of the compiler's profile. After a large change to the model, run:
 //
-//	go test -trimpath -run '^$' -bench Halvard -benchtime 1x -cpuprofile cmd/rollcall/default.pgo ./internal/engine
-func BenchmarkHalvard(b *testing.B) {
-	p, planErr := plan.Read("../../examples/halvard/plan.yaml")
-	pop, err := population.Read("../../examples/halvard/population.yaml")
-	if err := errors.Join(planErr, err); err != nil {
-		b.Fatal(err)
-	}
-	for b.Loop() {
-		job, err := engine.NewJob(p, pop.Manifest, pop.Chunks, 1)
-		if err == nil {
-			_, _, err = job.Run(b.Context(), engine.Options{Threads: runtime.GOMAXPROCS(0)})
-		}
-		if err != nil {
-			b.Fatal(err)
-		}
+//	go test -trimpath -run '^$' -bench Rehearsals -benchtime 1x -cpuprofile cmd/rollcall/default.pgo ./internal/engine
+func BenchmarkRehearsals(b *testing.B) {
+	for _, folder := range []string{"examples/halvard", "bench/cases/daily-restarts", "bench/cases/giant-caches", "bench/cases/starved-spill"} {
+		p := must.Have(plan.Read("../../" + folder + "/plan.yaml"))
+		pop := must.Have(population.Read("../../" + folder + "/population.yaml"))
+		b.Run(p.Name, func(b *testing.B) {
+			for b.Loop() {
+				job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
+				if _, _, err := job.Run(b.Context(), engine.Options{Threads: runtime.GOMAXPROCS(0)}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }
