@@ -54,6 +54,8 @@ func (r *Resolver) fetchRepeats(a *asker, now int64, got *reply, c cycle) bool {
 		return false
 	case got.inherited && (lag > 0 || !r.mayNotCount()), !got.inherited && !c.contended:
 		return false
+	case l.stranded && r.behaviour.State == population.Lost && !r.isFresh(a):
+		return false // a restart makes it try its cache again
 	case got.set == noSet && !a.background:
 		return false // the trouble is not its own, and may send it to another site
 	case a.kind != probe:
