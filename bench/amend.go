@@ -27,7 +27,7 @@ var moves = []move{
 
 // amend moves revoke by a day, and waits for all the reports.
 func (b *bench) amend(ctx context.Context) error {
-	edited, err := b.rewrite(halvard.plan, `2028-10-10T`, "2028-10-11T")
+	edited, err := b.rewrite(halvard.plan, edit{`2028-10-10T`, "2028-10-11T"})
 	if err != nil {
 		return err
 	}

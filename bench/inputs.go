@@ -35,12 +35,19 @@ func (r rehearsal) args(more ...string) []string {
 	return append([]string{"rehearse", r.plan, "--population", r.population, "--seed", fmt.Sprint(r.seed), "--name", r.name, "--json"}, more...)
 }
 
-// rewrite copies a file to the scratch folder, with each match of a pattern replaced.
-func (b *bench) rewrite(file, pattern, replacement string) (string, error) {
+// An edit replaces each match of a pattern. Its zero value changes nothing.
+type edit struct{ pattern, replacement string }
+
+// rewrite makes an edited copy of a file in the scratch folder.
+func (b *bench) rewrite(file string, e edit) (string, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return "", err
 	}
+	pattern := regexp.MustCompile(e.pattern)
+	if !pattern.Match(text) {
+		return "", fmt.Errorf("%s no longer has %s", file, e.pattern)
+	}
 	copied := filepath.Join(b.scratch, filepath.Base(file))
-	return copied, os.WriteFile(copied, regexp.MustCompile(pattern).ReplaceAll(text, []byte(replacement)), 0o600)
+	return copied, os.WriteFile(copied, pattern.ReplaceAll(text, []byte(e.replacement)), 0o600)
 }

@@ -42,8 +42,9 @@ func measurements() []measurement {
 		all = append(all, waitsOf(c.Name(), inFolder(casesFolder+"/"+c.Name())))
 	}
 	return append(all, []measurement{
+		{"variations", (*bench).variations},
 		{"two-cores", (*bench).twoCores},
-		{"twenty-million", (*bench).twentyMillion},
+		{twentyMillion.name, twentyMillion.measure},
 		{"crowd", (*bench).crowd},
 		{"faults", (*bench).faults},
 		{"amend", (*bench).amend},

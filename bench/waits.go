@@ -37,16 +37,6 @@ func (c *cluster) showWaits(ctx context.Context, name string, in inputs) error {
 	return err
 }
 
-// twentyMillion multiplies every count and capacity by ten.
-func (b *bench) twentyMillion(ctx context.Context) error {
-	planFile, planErr := b.rewrite(halvard.plan, `(per_second: \d+)`, "${1}0")
-	populationFile, err := b.rewrite(halvard.population, `(count: \d+)`, "${1}0")
-	if err := errors.Join(planErr, err); err != nil {
-		return err
-	}
-	return b.waits(ctx, "twenty-million", inputs{planFile, populationFile})
-}
-
 func (b *bench) embedded(r rehearsal) []string {
 	return r.args("--data", filepath.Join(b.scratch, "embedded"))
 }
