@@ -40,6 +40,8 @@ Whole rehearsals then took 42 core-seconds for `giant-caches`, 87 for `lossy-for
 - Three were new. A fetch that turns validation off changes how the next one asks (bfb99fb). A cache's history ran on past its
   skip when the next real fetch brought the same copy (b51c245), and again when the expiry above moved back (d8e5585).
   The general random cases missed the last two; cases made of chains of forwarders found them.
+- A run of 396,000 such cases found two more. The rules took no offered set to be over an hour past its expiry, which a cache with a
+  long retry breaks: clients now skip nothing there. And a restart frees a stranded forwarder that loses its state (28e80a5).
 - Three regression cases written by hand passed on the faulty code, and were dropped. Try each on the old code first.
 - Working out offers on demand was quadratic under a cache that offers an expired copy (e622e4c).
 - `minute-ttl` first had the sites of `giant-caches`, and took 1,967 core-seconds in ten rounds. With ten times the capacity it

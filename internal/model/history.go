@@ -66,6 +66,18 @@ func (s *series) fetches() int64 {
 // may bring the copy that the series began with, since that cache's expiry can move back.
 func (s *stretch) runsOut(now int64) bool { return s.inherited && now >= s.last+s.period+s.lag }
 
+// overdue reports whether the cache goes on offering a copy for over an hour after its expiry, as one
+// with a long retry can. Clients skip nothing there, since their rules take a set to be fresher (see staleness).
+func (s *stretch) overdue(end int64) bool {
+	switch {
+	case s.period == 0:
+		return s.held.Set != noSet && end-s.held.Expires > hour
+	case s.inherited:
+		return s.held.Bogus && s.period > hour
+	}
+	return s.period-s.life > hour
+}
+
 // note records what the resolver offers from now on, if that has changed.
 func (h *History) note(r *Resolver, now int64) {
 	if h == nil {
@@ -128,6 +140,9 @@ func (h *History) complete() {
 		s := &h.stretches[i]
 		s.until, s.keysUntil = until, keysUntil
 		sameKeys, sameSize := h.alike(h.stretches[max(i-1, 0)].held, s.held)
+		if s.overdue(min(h.froms[i+1], h.world.End)) {
+			s.until, s.keysUntil, sameKeys, sameSize = 0, 0, false, false
+		}
 		if !sameKeys {
 			keysUntil = h.froms[i]
 		}

@@ -35,8 +35,11 @@ func TestSkippingChangesNoAttemptRecordOrOffer(t *testing.T) {
 
 func TestSkippingInCasesThatOnceDiffered(t *testing.T) {
 	for name, seed := range map[string]uint64{
-		"a forwarding cache's next real probe brings the copy that it had": 4359,
-		"the expiry of the cache above moves back, and forward again":      37773,
+		"a forwarding cache's next real probe brings the copy that it had":        4359,
+		"the expiry of the cache above moves back, and forward again":             37773,
+		"a restart frees a stranded forwarder":                                    1109602,
+		"a cache offers an expired copy for hours, to a clock that is far behind": 2107697,
+		"a cache offers an expired copy for hours, across a ZSK roll":             2109012,
 	} {
 		t.Run(name, func(t *testing.T) { compareSkips(t, seed) })
 	}
