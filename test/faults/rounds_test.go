@@ -32,55 +32,68 @@ func TestEveryRound(t *testing.T) {
 	b, dir := newBench(t, *everyRoundFlag, *seedFlag), evidenceDir(t)
 	member := b.up(t, dir, 3, 16)
 	session, seed := b.newSession(*patienceFlag, member), *seedFlag
-	for _, latest := range []time.Duration{20 * time.Millisecond, 400 * time.Millisecond} {
-		for _, role := range []string{"worker", "coordinator"} {
-			for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
-				s := striker{member: member, random: rand.New(rand.NewPCG(seed, 0)), role: role, signal: signal, latest: latest}
-				run, began := fmt.Sprint(session.Prefix, "-", seed), time.Now()
-				strikes := s.rehearse(t, session.Client("operator", 0), run, seed)
-				t.Logf("%d times a %s %v within %v of a round's start: %.1f s, with long rounds %s",
-					strikes, role, signal, latest, time.Since(began).Seconds(), longRounds(t, dir, run))
-				seed++
+	rehearse := func(s striker) (strikes int) {
+		s.member, s.random = member, rand.New(rand.NewPCG(seed, 0))
+		run, began := fmt.Sprint(session.Prefix, "-", seed), time.Now()
+		strikes = s.rehearse(t, session.Client("operator", 0), run, seed)
+		t.Logf("a %s %v %d times, from round %d on, within %v: %.1f s, with long rounds %s",
+			s.role, s.signal, strikes, s.spared+1, s.latest, time.Since(began).Seconds(), longRounds(t, dir, run))
+		seed++
+		return strikes
+	}
+	const early, late, mostStrikes = 20 * time.Millisecond, 400 * time.Millisecond, 20
+	for _, latest := range []time.Duration{early, late} {
+		for _, s := range []striker{
+			{role: "worker", signal: syscall.SIGKILL}, {role: "worker", signal: syscall.SIGSTOP}, {role: "coordinator", signal: syscall.SIGKILL},
+		} {
+			if s.latest, s.most = latest, mostStrikes; rehearse(s) < 2 {
+				t.Error("the rehearsal ended too soon; use a larger population")
 			}
+		}
+	}
+	// A deposed leader holds back for twice as long each time, so each freeze of one gets a rehearsal of its own.
+	for spared := range mostStrikes {
+		if rehearse(striker{role: "coordinator", signal: syscall.SIGSTOP, latest: early, spared: spared, most: 1}) == 0 {
+			break
 		}
 	}
 	b.judge(t, session, dir)
 }
 
-// striker harms a worker, or the leading coordinator, soon after each round begins.
+// striker harms a worker, or the leading coordinator, soon after a round begins.
 type striker struct {
-	member *clients.Member
-	random *rand.Rand
 	role   string
 	signal syscall.Signal
 	latest time.Duration
+	// It lets some rounds pass first, and then strikes so many times at most.
+	spared, most int
+
+	member *clients.Member
+	random *rand.Rand
 }
 
-// rehearse runs a whole plan under faults, and exports the phase that the most rounds have touched.
+// rehearse runs a whole plan under faults, and exports its last phase.
 func (s *striker) rehearse(t *testing.T, operator clients.Client, run string, seed uint64) (strikes int) {
 	t.Helper()
-	const fewestStrikes, mostStrikes = 2, 20
 	ctx, cancel := context.WithTimeout(t.Context(), 3**patienceFlag)
 	defer cancel()
 	running, finish := context.WithCancel(ctx)
-	last := operator.Files.Script.Last()
-	var answer *record.Call
-	done := make(chan struct{})
+	last, done := operator.Files.Script.Last(), make(chan *record.Call, 1)
 	go func() {
-		defer close(done)
 		defer finish()
-		answer = operator.Command(ctx, record.Call{Kind: record.Rehearse, Run: run, Phase: last, Inputs: record.Inputs{Seed: seed}})
+		done <- operator.Command(ctx, record.Call{Kind: record.Rehearse, Run: run, Phase: last, Inputs: record.Inputs{Seed: seed}})
 	}()
-	for running.Err() == nil && strikes < mostStrikes {
+	leader := s.awaitLeader(running, 0)
+	for range s.spared {
+		s.awaitRound(running, leader)
+	}
+	for running.Err() == nil && strikes < s.most {
 		if s.strike(running) {
 			strikes++
 		}
 	}
-	if <-done; answer.Outcome != record.Done || len(answer.Report.Phases) != last+1 {
+	if answer := <-done; answer.Outcome != record.Done || len(answer.Report.Phases) != last+1 {
 		t.Fatalf("the rehearsal did not reach its end: %v", answer)
-	}
-	if strikes < fewestStrikes {
-		t.Errorf("%s ended after %d faults; use a larger population", run, strikes)
 	}
 	if err := operator.Audit(ctx, run, last); err != nil {
 		t.Error(err)
@@ -88,7 +101,7 @@ func (s *striker) rehearse(t *testing.T, operator clients.Client, run string, se
 	return strikes
 }
 
-// strike makes one fault, if a coordinator leads, and returns once another round has ended.
+// strike makes one fault, if a coordinator leads, and returns once the round has ended.
 func (s *striker) strike(ctx context.Context) (struck bool) {
 	clients.Sleep(ctx, s.latest/4+time.Duration(s.random.Int64N(int64(s.latest*3/4))))
 	nodes := s.nodes(ctx)
@@ -101,20 +114,38 @@ func (s *striker) strike(ctx context.Context) (struck bool) {
 		workers := slices.DeleteFunc(nodes, func(n rig.NodeStatus) bool { return n.Role != s.role || !n.Up })
 		victim = workers[s.random.IntN(len(workers))]
 	}
-	rounds := s.rounds(ctx, leader)
 	if victim.PID <= 0 || syscall.Kill(victim.PID, s.signal) != nil {
 		return false
 	}
 	// A frozen node wakes in a later round, with results and orders that are out of date.
 	defer func() { _ = syscall.Kill(victim.PID, syscall.SIGCONT) }() // it may be dead
-	for s.role == "coordinator" && (!ok || leader.PID == victim.PID) && clients.Sleep(ctx, 5*time.Millisecond) {
-		if leader, ok = leaderOf(slices.DeleteFunc(s.nodes(ctx), func(n rig.NodeStatus) bool { return n.PID == victim.PID })); ok {
-			rounds = s.rounds(ctx, leader)
+	if victim == leader {
+		leader = s.awaitLeader(ctx, victim.PID)
+	}
+	s.awaitRound(ctx, leader)
+	return true
+}
+
+func (s *striker) awaitLeader(ctx context.Context, exceptPID int) rig.NodeStatus {
+	for {
+		leader, ok := leaderOf(s.nodes(ctx))
+		if ok && leader.PID != exceptPID || !clients.Sleep(ctx, 5*time.Millisecond) {
+			return leader
 		}
 	}
-	for s.rounds(ctx, leader) == rounds && clients.Sleep(ctx, 2*time.Millisecond) {
+}
+
+var roundMetrics = regexp.MustCompile(`(?m)^rollcall_coordinator_(round_seconds_count|runs_computing) \d+`)
+
+// awaitRound waits until a coordinator ends a round, or stops leading.
+func (s *striker) awaitRound(ctx context.Context, leader rig.NodeStatus) {
+	read := func() []string {
+		_, body, _ := s.member.Get(ctx, leader.Address, "/metrics") // no answer ends the wait too
+		return roundMetrics.FindAllString(string(body), -1)
 	}
-	return true
+	for before := read(); slices.Contains(before, "rollcall_coordinator_runs_computing 1") && slices.Equal(before, read()); {
+		clients.Sleep(ctx, 2*time.Millisecond)
+	}
 }
 
 func leaderOf(nodes []rig.NodeStatus) (leader rig.NodeStatus, ok bool) {
@@ -133,14 +164,6 @@ func (s *striker) nodes(ctx context.Context) []rig.NodeStatus {
 		return nil
 	}
 	return status.Nodes
-}
-
-var roundsMetric = regexp.MustCompile(`rollcall_coordinator_round_seconds_count \d+`)
-
-// rounds returns a line that changes whenever the coordinator ends a round.
-func (s *striker) rounds(ctx context.Context, coordinator rig.NodeStatus) string {
-	_, body, _ := s.member.Get(ctx, coordinator.Address, "/metrics") // no answer is a change too
-	return string(roundsMetric.Find(body))
 }
 
 // longRounds lists the rounds of a run that its leaders have logged, to show which ones a test has reached.
