@@ -41,22 +41,22 @@ func TestEveryRound(t *testing.T) {
 		seed++
 		return strikes
 	}
-	const early, late, mostStrikes = 20 * time.Millisecond, 400 * time.Millisecond, 20
-	for _, latest := range []time.Duration{early, late} {
-		for _, s := range []striker{
-			{role: "worker", signal: syscall.SIGKILL}, {role: "worker", signal: syscall.SIGSTOP}, {role: "coordinator", signal: syscall.SIGKILL},
-		} {
-			if s.latest, s.most = latest, mostStrikes; rehearse(s) < 2 {
+	const early, late, mostRounds = 20 * time.Millisecond, 400 * time.Millisecond, 12
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+		for _, latest := range []time.Duration{early, late} {
+			if rehearse(striker{role: "worker", signal: signal, latest: latest, most: 2 * mostRounds}) < 2 {
 				t.Error("the rehearsal ended too soon; use a larger population")
 			}
 		}
-	}
-	// A deposed leader holds back for twice as long each time, so each freeze of one gets a rehearsal of its own.
-	for spared := range mostStrikes {
-		if rehearse(striker{role: "coordinator", signal: syscall.SIGSTOP, latest: early, spared: spared, most: 1}) == 0 {
-			break
+		// A run that loses one leader after another starts afresh, and the faults would
+		// never get past its first rounds. So each round gets a rehearsal of its own.
+		for spared := range mostRounds {
+			if rehearse(striker{role: "coordinator", signal: signal, latest: early, spared: spared, most: 1}) == 0 {
+				break
+			}
 		}
 	}
+	rehearse(striker{role: "coordinator", signal: syscall.SIGKILL, latest: late, most: mostRounds})
 	b.judge(t, session, dir)
 }
 

@@ -78,6 +78,8 @@ type assignment struct {
 	shards          dispatch.Range
 	began, perShard time.Duration
 	cancelled       bool
+	// tell is nil, or the word on ceded shards that has yet to be sent.
+	tell func()
 }
 
 func (a *assignment) begun(now time.Duration) int {
@@ -124,6 +126,9 @@ func (w *worker) assign(s *session, ticket dispatch.Ticket, t task, shards dispa
 	w.working[attempt{s, ticket}] = a
 	w.after(work, func() {
 		delete(w.working, attempt{s, ticket})
+		if a.tell != nil {
+			a.tell()
+		}
 		w.held[t.inputs.Plan] = []dispatch.Range{a.shards}
 		switch {
 		case a.cancelled && w.chance(50):
@@ -143,11 +148,18 @@ func (w *worker) cancel(s *session, ticket dispatch.Ticket) {
 	}
 }
 
-// cede gives up any number of the shards that it has not begun, even of a cancelled attempt.
+// cede gives up any number of the shards that it has not begun, even of a cancelled
+// attempt. It may say so only just before its result, when others have long been racing it.
 func (w *worker) cede(s *session, ticket dispatch.Ticket) {
 	if a := w.working[attempt{s, ticket}]; a != nil {
 		shards := w.random.IntN(a.shards.Len() - a.begun(w.now) + 1)
 		a.shards.To -= shards
-		s.send(w.process, func() { s.boss.ceded(s, ticket, shards) })
+		a.tell = func() {
+			a.tell = nil
+			s.send(w.process, func() { s.boss.ceded(s, ticket, shards) })
+		}
+		if w.chance(50) {
+			a.tell()
+		}
 	}
 }
