@@ -103,8 +103,9 @@ func (c *chain) followStretch(horizon int64) {
 func (c *chain) followRhythm(s *series, end int64) {
 	previous, left := root.Never, c.left
 	for c.next < end && c.left > 0 {
-		expires := s.latest(c.next) + s.life
-		if c.fetch(expires); c.next != expires || c.next >= end {
+		began := s.latest(c.next)
+		expires := began + s.life
+		if c.fetchBefore(min(end, began+s.period+s.lag), expires); c.next != expires || c.next >= end {
 			continue
 		}
 		if previous < c.next {
