@@ -76,7 +76,8 @@ func (r *Resolver) validate(a *asker, now int64, got *reply) verdict.Cause {
 		return a.trouble
 	}
 	set := &w.Sets[got.set]
-	timely := r.clock.punctual || r.clock.timely(set, now)
+	// A cache may keep a bogus set for any time, so even a punctual clock checks what it hands on.
+	timely := r.clock.punctual && !got.inherited || r.clock.timely(set, now)
 	if r.observe(a, set, timely, now) {
 		r.unsettleOthers(a)
 		// One that has stopped validating may ask its cache differently.

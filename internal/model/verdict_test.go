@@ -74,20 +74,46 @@ func TestTheLastPhase(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, planText, c.ttl, c.zsk, c.steps)))
 			people := must.Have(population.Parse("population.yaml", fmt.Appendf(nil, populationText, c.fields)))
-			job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
-			_, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
-			if err != nil {
-				t.Fatal(err)
-			}
-			last := job.Phases() - 1
-			got := must.Have(job.Records(0, must.Have(job.Block(t.Context(), cutoffs, last, 0))))[0]
-			if slow := must.Have(plain.Rehearse(job.Timeline(), job.Roster())).Records[0][last]; got != slow {
-				t.Errorf("the engine gives %+v, the plain scheduler %+v", got, slow)
-			}
+			got := lastRecord(t, must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1)))
 			got = verdict.Record{Verdict: got.Verdict, Cause: got.Cause, FirstFailure: got.FirstFailure, SecondsFailing: got.SecondsFailing}
 			if got != c.want {
 				t.Errorf("got %+v, want %+v", got, c.want)
 			}
 		})
 	}
+}
+
+func TestAForwarderRejectsASetThatItsCacheKeptPastItsSignature(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2027-01-01
+end: 3d
+zone: {dnskey_ttl: 1h, signature_validity: 2d, resign_every: 1d, inception_offset: 0s, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: look, at: 1d}]`)))
+	people := must.Have(population.Parse("population.yaml", []byte(`
+profiles: {patient: {bogus_ttl: 30d}}
+groups:
+  - {name: client, count: 1, updates: manual, upstream: hoarder}
+  - {name: hoarder, count: 1, software: patient, updates: manual, anchors: [B], forwarding: pass, restarts: [{at: 1h}]}`)))
+	job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
+	got := lastRecord(t, job)
+	if got.Cause != verdict.SignatureExpired || got.FirstFailure != 2*day+1 {
+		t.Errorf("got %+v, want it to fail a second after the first signature expires", got)
+	}
+}
+
+// lastRecord returns the first resolver's record of the last phase, on which both schedulers must agree.
+func lastRecord(t *testing.T, job *engine.Job) verdict.Record {
+	t.Helper()
+	_, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	last := job.Phases() - 1
+	got := must.Have(job.Records(0, must.Have(job.Block(t.Context(), cutoffs, last, 0))))[0]
+	if slow := must.Have(plain.Rehearse(job.Timeline(), job.Roster())).Records[0][last]; got != slow {
+		t.Errorf("the engine gives %+v, the plain scheduler %+v", got, slow)
+	}
+	return got
 }
