@@ -118,6 +118,24 @@ Two causes remain that no scheduling removes. The virtual machines slow each oth
 The traces showed two faults as well. A run often waited 100 ms after its claim, because the journal's news had overtaken the answer (4ebc221).
 And the worker with the most memory of four reached 3.4 GiB of its 3.9, so a worker now collects garbage sooner near its machine's size.
 
+## Against the first commit
+
+Commit b6dcd78 and the first end-to-end rehearsal, cdd7655, took turns with three seeds, on machines as above (AMD EPYC, family 26).
+Each run of b6dcd78 had the digests of an embedded run in every phase. The first in each row was on new processes.
+
+| Case | b6dcd78 | Efficiency | Workers' CPU for one run | cdd7655 |
+|---|---|---|---|---|
+| 20 million on 4 | 72.7, 62.9, 72.1 s | | 245 s | Stopped at 140 s, three times |
+| On 32 | 13.8, 13.1, 18.8 s | 65% | 346 s | The same |
+| On 200 | 4.0, 4.9, 3.7 s | 36% | About 400 s | Stopped at 60 s, three times |
+| The example on 200 | 1.6, 1.6, 1.1 s | | | 25.4, 26.4, 33.7 s |
+
+- **The target of 70% is missed at both sizes.** Every wait at 20 million is shorter than at a89d236 but for the third on 32, and the efficiency there fell from 71%. By CPU alone, 32 workers could reach 71% and 200 about 60%.
+- The CPU is a third of the processes' whole use, idle time included. For 200 it is an estimate: 460 s covers a run of the example too. The kernel's part was 7% on 4 workers and 21% on 32, where a few machines spent as long in it as in the engine. Why was not looked into.
+- With ten coordinators, 32 workers are groups of up to nine, and some are alone. Ceding works only within a group.
+- The runs on 4 and 32 workers overlapped, and shared the coordinators' and replicas' machines. The old commit's four workers were other machines, and two of its runs overlapped the new one's.
+- On 32 workers the old commit stalled. Its coordinators took each other for silent, and the two workers that were looked at had computed for only 19 s.
+
 ## What went wrong
 
 - **A storm of redials.** At first a worker left any coordinator that was silent for 0.8 s. With another 1,000 workers running on the same machine, coordinators missed heartbeats, their workers left, and the TLS handshakes starved the next coordinator. One run took 89 s, the next did not finish, and the logs held 104,763 lost links. Now a crowd waits 10 s, a worker grows more patient with each silent coordinator, and a coordinator whose own ticks are late suspects others more slowly. With a second such cluster running again, three runs took 20 to 33 s, with 117 lost links and no change of leader. Those runs, and the table, also include "Let a crowd of workers on one machine take turns" (209e728), so how much each change did is not known.
