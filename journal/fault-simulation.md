@@ -29,8 +29,8 @@ Seeds 20,001 to 30,000 at "Document how work is shared" (f8f0f54): no violation,
 
 Every run had finished a median of 0.48 simulated seconds after the last fault, and at worst 3.1.
 
-Of the 17 deliberate bugs, random schedules catch 14, each within the first 100 seeds. The other three need a scripted
-story.
+There were 17 deliberate bugs then. Random schedules caught 14, each within the first 100 seeds, and the other three
+needed a scripted story. There are now [19](../docs/simulation.md#deliberate-bugs).
 
 ## What it found
 
