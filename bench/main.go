@@ -44,7 +44,7 @@ func measurements() []measurement {
 	return append(all, []measurement{
 		{"variations", (*bench).variations},
 		{"two-cores", (*bench).twoCores},
-		{twentyMillion.name, twentyMillion.measure},
+		{"twenty-million", (*bench).twentyMillion},
 		{"crowd", (*bench).crowd},
 		{"faults", (*bench).faults},
 		{"amend", (*bench).amend},

@@ -34,7 +34,7 @@ var variations = []variation{
 	{name: "nightly-storm", population: edit{storm, "{every: 1d, offset: {uniform: [3h, 3h1m]}}"}},
 }
 
-func (v variation) measure(b *bench, ctx context.Context) error {
+func (b *bench) variation(ctx context.Context, v variation) error {
 	planFile, planErr := b.rewrite(halvard.plan, v.plan)
 	populationFile, err := b.rewrite(halvard.population, v.population)
 	if err := errors.Join(planErr, err); err != nil {
@@ -43,11 +43,13 @@ func (v variation) measure(b *bench, ctx context.Context) error {
 	return b.waits(ctx, v.name, inputs{planFile, populationFile})
 }
 
-var twentyMillion = variation{"twenty-million", edit{`per_second: \d+`, "${0}0"}, edit{`count: \d+`, "${0}0"}}
+func (b *bench) twentyMillion(ctx context.Context) error {
+	return b.variation(ctx, variation{"twenty-million", edit{`per_second: \d+`, "${0}0"}, edit{`count: \d+`, "${0}0"}})
+}
 
 func (b *bench) variations(ctx context.Context) (err error) {
 	for _, v := range variations {
-		err = errors.Join(err, v.measure(b, ctx))
+		err = errors.Join(err, b.variation(ctx, v))
 	}
 	return err
 }
