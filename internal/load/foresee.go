@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math"
 	"math/bits"
 
 	"halvard.example/rollcall/internal/model"
@@ -82,10 +83,5 @@ func (l *Layout) Foresee(sample Reading, oneIn, margin int64) Spans {
 
 // beyondNoise takes two standard deviations from a sample's count, since the highest of many is high by chance.
 func beyondNoise(count int32) int64 {
-	n := int64(count)
-	deviation := int64(1) << ((bits.Len64(uint64(n)) + 1) / 2)
-	for deviation*deviation > n {
-		deviation = (deviation + n/deviation) / 2
-	}
-	return max(n-2*deviation, 0)
+	return max(int64(count)-2*int64(math.Sqrt(float64(count))), 0)
 }
