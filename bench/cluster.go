@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"halvard.example/rollcall/internal/parallel"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/service"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halvard.example/rollcall/internal/parallel"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/service"
 )
 

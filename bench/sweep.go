@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halvard.example/rollcall/internal/parallel"
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 const sweepDates = 10

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 )
 
 // rehearse returns an example's phases by step.

@@ -5,12 +5,12 @@ import (
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 // smallPlan serves 864 bytes, then 1,139 from publish, 1,425 from revoke, and 1,700 from standby.

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 var drawCharts = flag.Bool("draw-charts", false, "draw the charts of docs/root-2018.md again")

@@ -11,9 +11,9 @@ import (
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"go.yaml.in/yaml/v4"
 
-	"halvard.example/rollcall/internal/must"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 )
 
 // validate checks YAML the way an editor does: as the JSON that it stands for.
@@ -40,7 +40,7 @@ func shipped(t *testing.T, name string) []string {
 }
 
 func TestShippedPlansFitTheSchemaAsWrittenAndAsStored(t *testing.T) {
-	for _, path := range append(shipped(t, "plan"), "../internal/plan/testdata/every-field.yaml") {
+	for _, path := range append(shipped(t, "plan"), "../plan/testdata/every-field.yaml") {
 		p := must.Have(plan.Read(path))
 		for _, text := range [][]byte{must.Have(os.ReadFile(path)), must.Have(json.Marshal(p)), must.Have(p.YAML())} {
 			if err := validate(t, Plan, text); err != nil {

@@ -15,10 +15,10 @@ import (
 	"os"
 	"time"
 
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/plain"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 )
 
 const day = 24 * 60 * 60
@@ -49,7 +49,7 @@ func compare(days int64, seed uint64) error {
 	began := time.Now()
 	_, _, engineErr := job.Run(context.Background(), engine.Options{Threads: 1})
 	fast := time.Since(began)
-	_, err = plain.Rehearse(job.Timeline(), job.Roster())
+	_, err = reference.Rehearse(job.Timeline(), job.Roster())
 	slow := time.Since(began) - fast
 	if err := errors.Join(engineErr, err); err != nil {
 		return err

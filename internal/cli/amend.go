@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 )
 
 func (a *app) amendCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/analysis"
-	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/analysis"
 )
 
 func (a *app) backoutCommand() *cobra.Command {

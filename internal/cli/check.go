@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/check"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
 func (a *app) checkCommand() *cobra.Command {
@@ -94,7 +94,7 @@ func showResponses(s *screen, responses []check.Response) {
 			seconds += period.To.Unix() - period.From.Unix()
 		}
 		fit := good("fits in UDP")
-		if size > root.UnfragmentedBytes {
+		if size > keyset.UnfragmentedBytes {
 			fit = warning("needs TCP or fragments")
 		} else if size > check.CommonBuffer {
 			fit = warning("needs TCP or a large buffer")

@@ -19,8 +19,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 // exitInterrupted is what shells report for a command ended by Ctrl-C.

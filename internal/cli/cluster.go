@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/cluster/config"
-	"halvard.example/rollcall/internal/cluster/folder"
-	"halvard.example/rollcall/internal/cluster/pki"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 func (a *app) clusterCommand() *cobra.Command {

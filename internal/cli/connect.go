@@ -6,13 +6,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/cluster/config"
-	"halvard.example/rollcall/internal/cluster/embedded"
-	"halvard.example/rollcall/internal/cluster/folder"
-	"halvard.example/rollcall/internal/cluster/node"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/deploy/embedded"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/records"
 )
 
 // withService calls use with the cluster that --cluster names, or else with the

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/analysis"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/export"
-	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/analysis"
+	"halvard.example/rollcall/internal/service/export"
+	"halvard.example/rollcall/internal/service/records"
 )
 
 // transitionsShown is how many kinds of change the terminal shows for each phase.

@@ -8,10 +8,8 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
-	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/verdict"
 )
 
 var updateDocs = flag.Bool("update-docs", false, "rewrite the generated parts of the manual")
@@ -43,55 +41,4 @@ func TestDocsListEveryCause(t *testing.T) {
 		fmt.Fprintf(&page, "| `%s` | %s | %s |\n", cause, cause.Meaning(), cause.Remedy())
 	}
 	checkGenerated(t, "causes.md", page.String())
-}
-
-func TestDocsListEveryCommand(t *testing.T) {
-	root := new(app).rootCommand()
-	var page strings.Builder
-	page.WriteString("\n## Flags of every command\n")
-	writeFlags(&page, root.PersistentFlags())
-	page.WriteString("\n## Commands\n\n| Command | Does |\n|---|---|\n")
-	for _, cmd := range root.Commands() {
-		fmt.Fprintf(&page, "| [`%s`](#%[1]s) | %s |\n", cmd.Name(), cmd.Short)
-	}
-	for _, cmd := range root.Commands() {
-		writeCommand(&page, cmd)
-	}
-	checkGenerated(t, "commands.md", page.String())
-}
-
-func writeCommand(page *strings.Builder, cmd *cobra.Command) {
-	if cmd.Hidden {
-		return
-	}
-	description := cmd.Long
-	if description == "" {
-		description = cmd.Short + "."
-	}
-	fmt.Fprintf(page, "\n### %s\n\n`%s %s`\n\n%s\n",
-		strings.TrimPrefix(cmd.CommandPath(), "rollcall "), cmd.Parent().CommandPath(), cmd.Use, description)
-	writeFlags(page, cmd.LocalFlags())
-	if cmd.Example != "" {
-		fmt.Fprintf(page, "\n```text%s\n```\n", strings.ReplaceAll("\n"+cmd.Example, "\n  ", "\n"))
-	}
-	for _, sub := range cmd.Commands() {
-		writeCommand(page, sub)
-	}
-}
-
-func writeFlags(page *strings.Builder, flags *pflag.FlagSet) {
-	if flags.HasAvailableFlags() {
-		page.WriteString("\n| Flag | Meaning |\n|---|---|\n")
-	}
-	flags.VisitAll(func(f *pflag.Flag) {
-		value, usage := pflag.UnquoteUsage(f)
-		switch f.DefValue {
-		case "", "0", "0s", "false", "[]":
-		default:
-			usage += fmt.Sprintf(" (default: `%s`)", f.DefValue)
-		}
-		if !f.Hidden {
-			fmt.Fprintf(page, "| `%s` | %s |\n", strings.TrimSpace("--"+f.Name+" "+value), strings.ReplaceAll(usage, "|", `\|`))
-		}
-	})
 }

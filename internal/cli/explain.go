@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/story"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/internal/sim/story"
+	"halvard.example/rollcall/verdict"
 )
 
 func (a *app) explainCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 // writeFile writes a file that the operator named. After an error it leaves it empty,

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/input"
 )
 
 // require marks flags that a command cannot do without.

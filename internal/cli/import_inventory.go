@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/plan"
 )
 
 func (a *app) importStateCommand() *cobra.Command {

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/atomicfile"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/report"
 )
 
 // maxExportBytes bounds an exported journal. An entry takes about one kilobyte.

@@ -13,18 +13,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/lab"
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/lab/zone"
-	"halvard.example/rollcall/internal/model"
-	"halvard.example/rollcall/internal/parallel"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/records"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 )
 
 // mostLabCases bounds --count. A case takes a second or two.
@@ -163,7 +163,7 @@ func (f *labFlags) casesOfRun(ctx context.Context, svc service.Service) ([]lab.C
 	if err != nil {
 		return nil, err
 	}
-	rehearsal := &lab.Rehearsal{World: model.NewWorld(run.Job.Timeline()), Roster: run.Job.Roster()}
+	rehearsal := &lab.Rehearsal{World: resolver.NewWorld(run.Job.Timeline()), Roster: run.Job.Roster()}
 	for number, step := range run.Steps() {
 		if !run.Sealed(number) {
 			return nil, fault.Refusedf("the report for %s is not complete yet", step).WithFix("wait for it, then ask again")

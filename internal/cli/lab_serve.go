@@ -8,12 +8,12 @@ import (
 	"github.com/miekg/dns"
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/lab/zone"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
 // servedRoot is what a device needs to know about `lab serve`.
@@ -78,12 +78,12 @@ func parseServedAddress(text string) (netip.AddrPort, error) {
 }
 
 // timelineFromNow reads a plan and moves it so that one of its steps or times is now.
-func timelineFromNow(path, at string) (*root.Timeline, error) {
+func timelineFromNow(path, at string) (*keyset.Timeline, error) {
 	p, err := plan.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	timeline, err := root.Build(p)
+	timeline, err := keyset.Build(p)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func timelineFromNow(path, at string) (*root.Timeline, error) {
 	return timeline, err
 }
 
-func momentOf(timeline *root.Timeline, text string) (int64, error) {
+func momentOf(timeline *keyset.Timeline, text string) (int64, error) {
 	for _, phase := range timeline.Phases {
 		if phase.Step == text {
 			return phase.From, nil
@@ -106,7 +106,7 @@ func momentOf(timeline *root.Timeline, text string) (int64, error) {
 		WithFix("give a step's id, a date within the plan, or a duration below %s", input.FormatDuration(timeline.End))
 }
 
-func (a *app) serveRoot(cmd *cobra.Command, f *labFlags, timeline *root.Timeline, address netip.AddrPort) error {
+func (a *app) serveRoot(cmd *cobra.Command, f *labFlags, timeline *keyset.Timeline, address netip.AddrPort) error {
 	keyring, err := f.keyring()
 	if err != nil {
 		return err
@@ -128,7 +128,7 @@ func (a *app) serveRoot(cmd *cobra.Command, f *labFlags, timeline *root.Timeline
 	return z.Serve(cmd.Context(), listener, now)
 }
 
-func describeRoot(z *zone.Zone, timeline *root.Timeline, address netip.AddrPort, now int64) servedRoot {
+func describeRoot(z *zone.Zone, timeline *keyset.Timeline, address netip.AddrPort, now int64) servedRoot {
 	served := servedRoot{Address: address.String(), Start: timeline.Start, Probe: zone.Probe}
 	set := timeline.Sets[timeline.SetAt(now)]
 	for i, key := range timeline.Keys {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/lab/storm"
 	"halvard.example/rollcall/internal/service"

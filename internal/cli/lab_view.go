@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/lab"
 )
 

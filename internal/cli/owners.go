@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/analysis"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/records"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/service/analysis"
+	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/report"
 )
 
 // examplesPerOwner is how many of an owner's resolvers the JSON document names.

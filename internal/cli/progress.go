@@ -7,7 +7,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/base/display"
 )
 
 // A progressBar shows work on standard error if that is a terminal, and is erased when it stops.

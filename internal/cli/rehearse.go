@@ -12,15 +12,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/check"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 )
 
 const populationHelp = "groups (YAML) or an inventory (CSV, JSON Lines); repeat to combine each `FILE`"

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/report"
 )
 
 func (a *app) reportCommand() *cobra.Command {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/check"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 func (v reportView) responses() {

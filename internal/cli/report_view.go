@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 // How much the overview of a whole run shows. The view of one phase shows everything.

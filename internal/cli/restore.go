@@ -7,16 +7,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/cluster/config"
-	"halvard.example/rollcall/internal/cluster/folder"
-	"halvard.example/rollcall/internal/cluster/node"
-	"halvard.example/rollcall/internal/cluster/pki"
-	"halvard.example/rollcall/internal/cluster/up"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
+	"halvard.example/rollcall/internal/deploy/up"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 func (a *app) restoreCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/jedib0t/go-pretty/v6/text"
 	"golang.org/x/term"
 
-	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/base/display"
 )
 
 // screenWidth is the number of columns that every view fits.

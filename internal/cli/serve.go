@@ -12,12 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/cluster/config"
-	"halvard.example/rollcall/internal/cluster/node"
-	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/cluster/turns"
-	"halvard.example/rollcall/internal/cluster/up"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/deploy/node"
+	"halvard.example/rollcall/internal/deploy/up"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 func (a *app) serveCommand() *cobra.Command {

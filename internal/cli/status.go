@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/cluster/node"
-	"halvard.example/rollcall/internal/cluster/pki"
-	"halvard.example/rollcall/internal/cluster/up"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/node"
+	"halvard.example/rollcall/internal/deploy/up"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 // workersShown is how many healthy workers the table lists one by one.

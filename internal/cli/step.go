@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 )

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/internal/base/display"
 )
 
 // A suggestion is a command to try next.

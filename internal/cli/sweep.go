@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/sweep"
+	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/plan"
 )
 
 type sweepOptions struct {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/sweep"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/report"
 )
 
 // drawSeeds shows how much each phase of a single variant depends on chance.

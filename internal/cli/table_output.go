@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/export"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/service/export"
 )
 
 // tableOutput says where a command's full list goes, and in which format.

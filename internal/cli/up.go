@@ -5,12 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/cluster/folder"
-	"halvard.example/rollcall/internal/cluster/pki"
-	"halvard.example/rollcall/internal/cluster/up"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/up"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 func (a *app) upCommand() *cobra.Command {

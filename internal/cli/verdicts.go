@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/export"
-	"halvard.example/rollcall/internal/records"
+	"halvard.example/rollcall/internal/service/export"
+	"halvard.example/rollcall/internal/service/records"
 )
 
 func (a *app) verdictsCommand() *cobra.Command {

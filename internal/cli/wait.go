@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/cluster/embedded"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 )

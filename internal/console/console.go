@@ -9,17 +9,17 @@ import (
 	"context"
 	"slices"
 
-	"halvard.example/rollcall/internal/analysis"
-	"halvard.example/rollcall/internal/check"
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/records"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/root"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/analysis"
+	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // examplesPerOwner is how many of an owner's resolvers are named.
@@ -37,7 +37,7 @@ type view struct {
 	// Focus is the one phase in view, or nil for the whole plan.
 	Focus *step
 
-	timeline *root.Timeline
+	timeline *keyset.Timeline
 }
 
 // steadily calls read again if the run moved on meanwhile, so that a page never
@@ -73,7 +73,7 @@ func load(ctx context.Context, svc service.Service, run journal.Run) (v *view, e
 	if v.Plan, err = jobs.Plan(ctx, svc, run.Plan); err != nil {
 		return nil, err
 	}
-	if v.timeline, err = root.Build(v.Plan); err != nil {
+	if v.timeline, err = keyset.Build(v.Plan); err != nil {
 		return nil, err
 	}
 	if v.Check, err = check.Plan(v.Plan); err != nil {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/report"
 )
 
 // limited is a plan whose switch breaks 10 of the 70 users of servicetest.Population.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/report"
 )
 
 const (

@@ -3,10 +3,10 @@ package console
 import (
 	"math"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 const (

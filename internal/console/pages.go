@@ -11,14 +11,14 @@ import (
 	"strings"
 	"time"
 
-	"halvard.example/rollcall/internal/analysis"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/memo"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/records"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/analysis"
+	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/plan"
 )
 
 const (

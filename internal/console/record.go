@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 )

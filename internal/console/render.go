@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/story"
+	"halvard.example/rollcall/internal/sim/story"
 )
 
 var (

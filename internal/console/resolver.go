@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/analysis"
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/story"
+	"halvard.example/rollcall/internal/service/analysis"
+	"halvard.example/rollcall/internal/sim/story"
 )
 
 // An ownersView is the top of the ranking of owners. Its Ranking is nil while no report is complete.

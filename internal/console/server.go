@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/service"
 )
 

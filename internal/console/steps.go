@@ -4,12 +4,12 @@ import (
 	"slices"
 	"strings"
 
-	"halvard.example/rollcall/internal/check"
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/display"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // checkpoint is the action of a step that changes nothing.

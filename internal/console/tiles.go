@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"halvard.example/rollcall/internal/check"
-	"halvard.example/rollcall/internal/display"
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/internal/base/display"
 )
 
 // A tile is one headline figure.

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"halvard.example/rollcall/internal/check"
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
 )
 
 // The charts in this file stand one above the other, and share their time axis.
@@ -235,7 +235,7 @@ func (v *view) SizeChart() *chart.Chart {
 	for _, response := range v.Check.Responses {
 		period := chart.Window{From: response.From, To: response.To}
 		fit := "fits in UDP"
-		if response.Bytes > root.UnfragmentedBytes {
+		if response.Bytes > keyset.UnfragmentedBytes {
 			fit = "needs TCP or fragments"
 		} else if response.Bytes > check.CommonBuffer {
 			fit = "needs TCP or a large buffer"

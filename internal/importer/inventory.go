@@ -11,11 +11,11 @@ import (
 	"strconv"
 	"strings"
 
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 )
 
 // InventoryOptions says how resolvers' files become rows.

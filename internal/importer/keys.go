@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/plan"
 )
 
 // PlanOptions says how key and ceremony files become part of a plan.

@@ -9,11 +9,11 @@ import (
 	"strconv"
 	"strings"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/population"
 )
 
 // sighting is one set of key tags from one source, with the first and last day on which it was signalled.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 )
 
 // ceremonyXML is a key signing request (KSR) or its signed key response (SKR). Both have the element KSR outermost.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/plan"
 )
 
 // ceremonies makes the plan that a sequence of signed key responses carries out.

@@ -14,11 +14,11 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halvard.example/rollcall/internal/check"
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/plan"
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/plan"
 )
 
 func ceremonyKey(name byte) (dnskey.Key, ed25519.PrivateKey) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 var (

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 var (

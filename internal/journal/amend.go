@@ -3,7 +3,7 @@ package journal
 import (
 	"slices"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 // amend takes effect only at the position against which it was checked, so

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 // link returns the entry's hash: the SHA-256 of the run's name, the previous

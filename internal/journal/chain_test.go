@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/report"
 )
 
 const resolvers = 10

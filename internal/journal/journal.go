@@ -11,7 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/report"
 )
 
 // Journal is the journal as a coordinator sees it. Every call is safe to repeat.

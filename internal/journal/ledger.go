@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 )
 
 // A Ledger is the journal's state machine. One goroutine applies commands while any may read.

@@ -6,8 +6,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 )
 
 // Limits on what the journal takes.

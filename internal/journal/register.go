@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 func (l *Ledger) register(c Command) error {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // Baseline names the phase before the first step.

@@ -13,9 +13,9 @@ import (
 
 	gocmp "github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/report"
 )
 
 var rewrite = flag.Bool("rewrite", false, "write the actual output into the scripts")

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 func (l *Ledger) claim(b *book, c Command) error {

@@ -3,9 +3,9 @@ package journal
 import (
 	"strings"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/report"
 )
 
 func (l *Ledger) step(b *book, c Command) error {

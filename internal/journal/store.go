@@ -7,8 +7,8 @@ import (
 	"io"
 	"time"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/report"
 )
 
 // A Log replicates commands and applies them to a ledger. A *replica.Node is one.

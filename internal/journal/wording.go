@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"halvard.example/rollcall/internal/display"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/report"
 )
 
 // Details words the entry's optional fields for people. Inputs are named where they differ from the entry before.

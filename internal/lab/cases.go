@@ -5,14 +5,14 @@ import (
 	"slices"
 	"strings"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/lab/rig"
-	"halvard.example/rollcall/internal/model"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
 )
 
 // Case is one resolver to try for real. It is the last link of the trial's chain.
@@ -22,7 +22,7 @@ type Case struct {
 	// Model holds the model's records, from the first phase on.
 	Model []verdict.Record
 
-	modelFailures []root.Span
+	modelFailures []keyset.Span
 	scenario      *Scenario
 }
 
@@ -31,7 +31,7 @@ const mostStarts = 5000
 
 // Rehearsal is a population under a plan, from which cases can be taken.
 type Rehearsal struct {
-	World  *model.World
+	World  *resolver.World
 	Roster *population.Roster
 	// Sealed holds a finished run's records: for each phase, a function that returns
 	// a shard's. Without them, each resolver is simulated alone, with no overload.
@@ -43,12 +43,12 @@ func NewRehearsal(p *plan.Plan, people *population.Population, seed uint64) (*Re
 	if err := people.Check(p); err != nil {
 		return nil, err
 	}
-	timeline, err := root.Build(p)
+	timeline, err := keyset.Build(p)
 	if err != nil {
 		return nil, err
 	}
 	roster, err := population.Bind(people.Manifest, people.Chunks, p, timeline, seed)
-	return &Rehearsal{World: model.NewWorld(timeline), Roster: roster}, err
+	return &Rehearsal{World: resolver.NewWorld(timeline), Roster: roster}, err
 }
 
 // Case rehearses the scenario and returns its subject.

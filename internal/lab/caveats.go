@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/lab/rig"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
 )
 
 // linkCaveats lists what the lab cannot reproduce about a resolver or a cache above it.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/lab/rig"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
 )
 
 // Result sets the model beside the real program for one case.
@@ -101,7 +101,7 @@ func (c *Case) compare(history rig.History) Result {
 }
 
 // observe gives a real resolver its record for a phase, and says how it first failed.
-func observe(history rig.History, phase root.Span) (record verdict.Record, first rig.Status) {
+func observe(history rig.History, phase keyset.Span) (record verdict.Record, first rig.Status) {
 	for i, change := range history {
 		from, to := max(change.At, phase.From), phase.To
 		if i+1 < len(history) {
@@ -137,8 +137,8 @@ func differ(model, actual verdict.Record, tolerance int64) Difference {
 }
 
 // afterRecovery returns a record without the failure that it inherits from the phase before, if that ends soon.
-func afterRecovery(r verdict.Record, failures []root.Span, phase root.Span, soon int64) verdict.Record {
-	i := slices.IndexFunc(failures, func(s root.Span) bool { return s.Contains(phase.From) })
+func afterRecovery(r verdict.Record, failures []keyset.Span, phase keyset.Span, soon int64) verdict.Record {
+	i := slices.IndexFunc(failures, func(s keyset.Span) bool { return s.Contains(phase.From) })
 	switch {
 	case i < 0 || failures[i].To > soon || failures[i].To >= phase.To:
 	case i+1 < len(failures) && phase.Contains(failures[i+1].From):

@@ -10,15 +10,15 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/lab/rig"
-	"halvard.example/rollcall/internal/root"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
 )
 
 const planEnd = 130 * day
 
 // fate is what becomes of a resolver in a whole plan.
 type fate struct {
-	failures []root.Span
+	failures []keyset.Span
 	// down is set if the daemon is not running at the end.
 	down bool
 	// unvalidatedFrom is the first phase that it spends answering without validation, if any.
@@ -36,7 +36,7 @@ func downFrom(days int64) fate {
 }
 
 func (f fate) andFrom(days int64) fate {
-	f.failures = append(f.failures, root.Span{From: days * day, To: planEnd})
+	f.failures = append(f.failures, keyset.Span{From: days * day, To: planEnd})
 	return f
 }
 
@@ -53,7 +53,7 @@ func (f fate) unvalidatedBy(days int64) fate {
 // matches allows each moment to be out by the plan's TTL, within which a resolver notices a change.
 func (f fate) matches(got fate) bool {
 	near := func(want, got int64) bool { return got > want-day && got <= want+2*day }
-	return slices.EqualFunc(f.failures, got.failures, func(w, g root.Span) bool { return near(w.From, g.From) && near(w.To, g.To) }) &&
+	return slices.EqualFunc(f.failures, got.failures, func(w, g keyset.Span) bool { return near(w.From, g.From) && near(w.To, g.To) }) &&
 		f.down == got.down && (f.unvalidatedFrom == 0) == (got.unvalidatedFrom == 0) && got.unvalidatedFrom <= f.unvalidatedFrom
 }
 

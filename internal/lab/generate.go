@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/input"
 )
 
 // Scenario is a generated plan and population, as the text of their files.

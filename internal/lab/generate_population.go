@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"halvard.example/rollcall/internal/profile"
+	"halvard.example/rollcall/profile"
 )
 
 // group is the text of one resolver's fields.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/lab/rig"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
 )
 
 func generated(t *testing.T, seed uint64, software string, number int) Case {
@@ -58,5 +58,5 @@ func momentsOf(c Case) []int64 {
 		}
 	}
 	slices.Sort(moments)
-	return slices.DeleteFunc(moments, func(at int64) bool { return at == root.Always })
+	return slices.DeleteFunc(moments, func(at int64) bool { return at == keyset.Always })
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/model"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/profile"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
 )
 
 var updateDocs = flag.Bool("update-docs", false, "rewrite the table in docs/profiles.md")
@@ -118,6 +118,6 @@ func (f fact) holdsWith(p *profile.Profile) bool {
 		}
 		chain = append(chain, &population.Resolver{Behaviours: []population.Behaviour{b}})
 	}
-	f.Model, f.modelFailures = predict(model.NewWorld(f.Timeline), chain)
+	f.Model, f.modelFailures = predict(resolver.NewWorld(f.Timeline), chain)
 	return f.want.matches(modelFate(f.Case))
 }

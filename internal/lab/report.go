@@ -3,7 +3,7 @@ package lab
 import (
 	"slices"
 
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/verdict"
 )
 
 // Report is the outcome of a lab run.

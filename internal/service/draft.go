@@ -6,12 +6,12 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 )
 
 // A draft is a plan and a population on their way into the journal.

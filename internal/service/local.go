@@ -4,11 +4,11 @@ import (
 	"context"
 	"io"
 
-	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/memo"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/report"
 )
 
 // Config is what a Local stands on.

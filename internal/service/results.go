@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/report"
 )
 
 // Report implements Service. The caller must not change the phases' maps and slices.

@@ -9,9 +9,9 @@ import (
 	"context"
 	"io"
 
-	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/report"
 )
 
 // Service answers operators. A write returns once it is saved on a majority of replicas

@@ -13,13 +13,13 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/must"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/report"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 )
 
 var (

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/population"
 )
 
 // Upload saves those of a population's inventory chunks that the

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 )

@@ -9,13 +9,13 @@ import (
 	"github.com/rogpeppe/go-internal/txtar"
 	"go.yaml.in/yaml/v4"
 
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/must"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
 )
 
 // usualPlan supplies each top-level field that a story's plan leaves out.
@@ -87,7 +87,7 @@ func withUsualFields(t *testing.T, own []byte) []byte {
 type cell struct{ group, phase string }
 
 type outcome struct {
-	timeline *root.Timeline
+	timeline *keyset.Timeline
 	records  map[cell]verdict.Record
 }
 

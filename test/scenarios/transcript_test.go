@@ -9,11 +9,11 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/rogpeppe/go-internal/txtar"
 
-	"halvard.example/rollcall/internal/anchor"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/must"
-	"halvard.example/rollcall/internal/profile"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/rfc5011"
 )
 
 // TestTranscripts plays each section of each file in testdata/anchors. These are the commands:
@@ -75,7 +75,7 @@ func play(t *testing.T, script string) string {
 
 // resolver is a trust point with no cache, clock or network around it.
 type resolver struct {
-	anchor.Store
+	rfc5011.Store
 	profile *profile.Profile
 }
 
@@ -85,7 +85,7 @@ func (r *resolver) start(t *testing.T, software string, words []string) {
 	if !ok {
 		t.Fatalf("no profile %s", software)
 	}
-	var anchors root.Keys
+	var anchors keyset.Keys
 	for _, word := range words {
 		if word != "ds" && word != "stored" {
 			anchors |= keyNamed(word)
@@ -135,7 +135,7 @@ func (r *resolver) describe(outcome string, now int64) string {
 	add("pending", keyNames(r.Pending))
 	add("revoked", keyNames(r.Revoked))
 	var timers []string
-	for at := r.NextDeadline(now); at != root.Never; at = r.NextDeadline(at) {
+	for at := r.NextDeadline(now); at != keyset.Never; at = r.NextDeadline(at) {
 		timers = append(timers, input.FormatDuration(at))
 	}
 	add("timers", timers)
@@ -143,10 +143,10 @@ func (r *resolver) describe(outcome string, now int64) string {
 }
 
 // parseSet reads the notation {Ar,B}/Ar,B.
-func parseSet(text string) *root.KeySet {
+func parseSet(text string) *keyset.KeySet {
 	members, signers, _ := strings.Cut(strings.TrimPrefix(text, "{"), "}/")
 	isComma := func(r rune) bool { return r == ',' }
-	var set root.KeySet
+	var set keyset.KeySet
 	for name := range strings.FieldsFuncSeq(members, isComma) {
 		if strings.HasSuffix(name, "r") {
 			set.Revoked |= keyNamed(name)
@@ -160,9 +160,9 @@ func parseSet(text string) *root.KeySet {
 	return &set
 }
 
-func keyNamed(name string) root.Keys { return 1 << (name[0] - 'A') }
+func keyNamed(name string) keyset.Keys { return 1 << (name[0] - 'A') }
 
-func keyNames(keys root.Keys) (names []string) {
+func keyNames(keys keyset.Keys) (names []string) {
 	for letter := 'A'; letter <= 'Z'; letter++ {
 		if keys&keyNamed(string(letter)) != 0 {
 			names = append(names, string(letter))

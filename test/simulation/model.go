@@ -9,7 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/report"
 )
 
 // A stand-in for the model of the resolvers, with the same shape and none of the cost. A verdict is a hash

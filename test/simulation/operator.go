@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 )
 

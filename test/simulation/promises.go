@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/report"
 )
 
 // runAudit follows one run through its journal entries, and holds each to the promises.

@@ -20,10 +20,10 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/cli"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
-	"halvard.example/rollcall/internal/must"
 )
 
 // run names the one run in each release's journal. It stands before its last step.

@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"halvard.example/rollcall/internal/cluster/folder"
-	"halvard.example/rollcall/internal/cluster/pki"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal/replica"
-	"halvard.example/rollcall/internal/must"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 var newRelease = flag.String("release", "", "write today's stored data as the release of this name")

@@ -17,15 +17,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/coordinator"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/journaltest"
-	"halvard.example/rollcall/internal/parallel"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 )
 
 // A cluster is real coordinators and workers in one process, joined by byte streams.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/plain"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/population/populationtest"
 )
 
 var cases = flag.Uint64("cases", 8, "random cases to compare with the plain scheduler")
@@ -32,7 +32,7 @@ func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 		for _, c := range clusters {
 			c.submit(name, p, pop, seed)
 		}
-		want := must(plain.Rehearse(job.Timeline(), job.Roster()))(t)
+		want := must(reference.Rehearse(job.Timeline(), job.Roster()))(t)
 		for i, c := range clusters {
 			if diff := c.differences(c.finish(name), job, want); diff != "" {
 				t.Fatalf("seed %d, cluster %d: %s\n%s", seed, i, diff, example)
@@ -42,7 +42,7 @@ func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 }
 
 // differences describes the first record that is not the plain scheduler's.
-func (c *cluster) differences(run journal.Run, job *engine.Job, want *plain.Outcome) string {
+func (c *cluster) differences(run journal.Run, job *engine.Job, want *reference.Outcome) string {
 	for phase, sealed := range run.Phases {
 		resolver := 0
 		for shard, block := range must(c.node(first).Blocks(c.ctx, run.Inputs, phase, sealed.Seal.Digest))(c.t) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/cluster/link"
-	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // A leader hands each round's result to the peer that would succeed it, so that its death

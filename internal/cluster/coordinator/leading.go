@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/parallel"
 )
 
 const (

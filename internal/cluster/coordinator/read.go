@@ -7,13 +7,13 @@ import (
 	"runtime"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/parallel"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // workerWait is how long a reader waits for a first worker before the coordinator does the work itself.

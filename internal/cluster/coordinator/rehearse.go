@@ -9,8 +9,8 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
-	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // longRound is how long a round must take to be logged by default.

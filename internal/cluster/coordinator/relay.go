@@ -3,8 +3,8 @@ package coordinator
 import (
 	"context"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
-	"halvard.example/rollcall/internal/parallel"
 )
 
 // relayFor offers this coordinator's workers to a peer until ctx ends.

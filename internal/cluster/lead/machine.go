@@ -13,8 +13,8 @@ import (
 	"errors"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/cluster/dispatch"
-	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
 )
 

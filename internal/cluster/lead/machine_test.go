@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/cluster/dispatch"
-	"halvard.example/rollcall/internal/fault"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/report"
 )
 
 const (

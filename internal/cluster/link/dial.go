@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"halvard.example/rollcall/internal/parallel"
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // Bounds on connecting. A frozen coordinator accepts connections but never shakes hands, so

@@ -7,8 +7,8 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
-	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // Message has one field set, except for heartbeats: Status and Begun going up, Rest and Crowded going down.

@@ -21,8 +21,8 @@ import (
 	"time"
 	"unsafe"
 
-	"halvard.example/rollcall/internal/atomicfile"
-	"halvard.example/rollcall/internal/parallel"
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
-	"halvard.example/rollcall/internal/engine"
-	"halvard.example/rollcall/internal/parallel"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
-	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/memo"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // A coordinator releases each job as its rehearsal ends. These bound the memory when it could not.

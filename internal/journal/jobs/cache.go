@@ -3,9 +3,9 @@ package jobs
 import (
 	"context"
 
-	"halvard.example/rollcall/internal/engine"
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/memo"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // A Cache keeps the jobs that were used last. It is safe for concurrent use.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"testing"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/replica"
-	"halvard.example/rollcall/internal/must"
 )
 
 func (c *cluster) backup(i int) []byte {

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/replica"
-	"halvard.example/rollcall/internal/must"
 )
 
 // list is a state machine that appends each new command, and answers with the command's place, from 1.

@@ -11,10 +11,10 @@ import (
 	"sync"
 	"testing"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
-	"halvard.example/rollcall/internal/must"
 )
 
 func TestALoneReplicaKeepsItsStateAndReadsWithoutWriting(t *testing.T) {

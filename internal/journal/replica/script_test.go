@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
-	"halvard.example/rollcall/internal/must"
 )
 
 // script drives Cores named A, B, C and so on by hand. Time passes only for the replicas that

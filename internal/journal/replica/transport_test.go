@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/replica"
-	"halvard.example/rollcall/internal/must"
 )
 
 // slowLink takes two seconds over any large post, which is more than an election timeout.

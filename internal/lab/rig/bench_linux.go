@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"halvard.example/rollcall/internal/input"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/lab/zone"
 )
 

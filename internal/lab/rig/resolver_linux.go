@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/lab/zone"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
 )
 
 // resolver is one link of the chain: its folder, its clock and, while it runs, its process.
@@ -125,7 +125,7 @@ func (r *resolver) storedAtStart() []storedKey {
 	accepted := r.Anchors
 	learned := r.learned(r.order.Timeline)
 	for _, l := range learned {
-		if l.PendingSince == root.Always {
+		if l.PendingSince == keyset.Always {
 			accepted |= l.Key
 		} else if l.Key&r.Anchors == 0 {
 			seen := r.clock.reads(seconds(l.PendingSince))

@@ -14,7 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/lab/zone"
 )
 

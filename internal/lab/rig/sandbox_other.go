@@ -6,7 +6,7 @@ import (
 	"context"
 	"os/exec"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 // sandboxCommand is never reached, because New fails first.

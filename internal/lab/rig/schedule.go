@@ -3,8 +3,8 @@ package rig
 import (
 	"slices"
 
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
 )
 
 // warmUp is how long before the start an already running resolver is switched on.
@@ -47,7 +47,7 @@ func newSchedule(t *Trial) *schedule {
 	return s
 }
 
-func (s *schedule) addSpans(spans []root.Span) {
+func (s *schedule) addSpans(spans []keyset.Span) {
 	for _, span := range spans {
 		s.events = append(s.events, span.From, span.To)
 	}
@@ -70,8 +70,8 @@ func (s *schedule) next(now int64) int64 {
 	return min(onGrid, s.events[0])
 }
 
-func inAny(spans []root.Span, at int64) bool {
-	return slices.ContainsFunc(spans, func(s root.Span) bool { return s.Contains(at) })
+func inAny(spans []keyset.Span, at int64) bool {
+	return slices.ContainsFunc(spans, func(s keyset.Span) bool { return s.Contains(at) })
 }
 
 // shouldRun reports whether the resolver is switched on at a moment.
@@ -82,11 +82,11 @@ func (l *Link) restartsIn(after, upTo int64) bool {
 	due := func(at int64) bool { return after < at && at <= upTo }
 	return slices.ContainsFunc(l.Restarts, due) ||
 		slices.ContainsFunc(l.Installs, func(i population.Install) bool { return due(i.At) }) ||
-		slices.ContainsFunc(l.Outages, func(s root.Span) bool { return due(s.To) })
+		slices.ContainsFunc(l.Outages, func(s keyset.Span) bool { return due(s.To) })
 }
 
 // image returns the anchors that its image holds at a moment.
-func (l *Link) image(at int64) root.Keys {
+func (l *Link) image(at int64) keyset.Keys {
 	anchors := l.Anchors
 	for _, install := range l.Installs {
 		if install.At <= at {
@@ -97,18 +97,18 @@ func (l *Link) image(at int64) root.Keys {
 }
 
 // learned returns what an automatic resolver that is already running has in its state at the start.
-func (l *Link) learned(timeline *root.Timeline) []population.Learned {
-	if l.HasLearned || l.Born != root.Always {
+func (l *Link) learned(timeline *keyset.Timeline) []population.Learned {
+	if l.HasLearned || l.Born != keyset.Always {
 		return l.Learned
 	}
 	var learned []population.Learned
 	for i, key := range timeline.Keys {
 		since := key.PublishedSince
-		if since == root.Never || since == root.Always {
+		if since == keyset.Never || since == keyset.Always {
 			continue
 		}
 		if since <= -holdDown {
-			since = root.Always
+			since = keyset.Always
 		}
 		learned = append(learned, population.Learned{Key: 1 << i, PendingSince: since})
 	}

@@ -4,16 +4,16 @@ import (
 	"slices"
 	"testing"
 
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
 )
 
 func TestScheduleStopsAtEventsAndLooksCloselyAfterThem(t *testing.T) {
 	const step, restart, end = 10*day + 7, 20*day + 11, 40 * day
 	s := newSchedule(&Trial{
-		Timeline: &root.Timeline{
-			Sets:   []root.KeySet{{TTL: 2 * day}},
-			Phases: []root.Phase{{Span: root.Span{From: 0, To: step}}, {Span: root.Span{From: step, To: end}}},
+		Timeline: &keyset.Timeline{
+			Sets:   []keyset.KeySet{{TTL: 2 * day}},
+			Phases: []keyset.Phase{{Span: keyset.Span{From: 0, To: step}}, {Span: keyset.Span{From: step, To: end}}},
 			End:    end,
 		},
 		Chain: []Link{{Behaviour: population.Behaviour{Restarts: []int64{restart}}}},

@@ -8,8 +8,8 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sys/unix"
 
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
 )
 
 // rootAddresses all serve the same. There are several because Knot, if its TCP is refused, gives up for good on a lone one.
@@ -37,7 +37,7 @@ func (b *bench) serveDatagram(fd int) {
 	if err != nil {
 		return
 	}
-	if reply := b.answer(b.buffer[:size], root.UDP); reply != nil {
+	if reply := b.answer(b.buffer[:size], keyset.UDP); reply != nil {
 		_ = unix.Sendto(fd, reply, 0, client) // The client may have stopped listening.
 	}
 }
@@ -48,7 +48,7 @@ func (b *bench) accept(listener int) {
 		return
 	}
 	b.connections = append(b.connections, b.watchStream(fd, func(query []byte) {
-		if reply := b.answer(query, root.TCP); reply != nil {
+		if reply := b.answer(query, keyset.TCP); reply != nil {
 			sendFramed(fd, reply)
 		}
 	}))
@@ -63,7 +63,7 @@ func (b *bench) hangUp() {
 }
 
 // answer returns the root's reply as it reaches the first resolver of the chain, if it does.
-func (b *bench) answer(wire []byte, over root.Transport) []byte {
+func (b *bench) answer(wire []byte, over keyset.Transport) []byte {
 	var query dns.Msg
 	if query.Unpack(wire) != nil {
 		return nil
@@ -74,7 +74,7 @@ func (b *bench) answer(wire []byte, over root.Transport) []byte {
 	spared := len(query.Question) == 1 && query.Question[0].Qtype != dns.TypeDNSKEY
 	if inService || spared {
 		reply, _ := b.zone.Answer(&query, b.second()-site.Propagation, over).Pack()
-		if over == root.TCP || asker.Fragments || b.now < 0 || len(reply) <= largestUnfragmented {
+		if over == keyset.TCP || asker.Fragments || b.now < 0 || len(reply) <= largestUnfragmented {
 			b.logf("root: %v over %v, %d bytes", query.Question, over, len(reply))
 			return reply
 		}
@@ -85,11 +85,11 @@ func (b *bench) answer(wire []byte, over root.Transport) []byte {
 }
 
 // site returns the first of the sites that the resolver may use, preferring one in service.
-func (b *bench) site(link *Link, over root.Transport) (site root.Site, inService bool) {
+func (b *bench) site(link *Link, over keyset.Transport) (site keyset.Site, inService bool) {
 	sites := b.Timeline.Sites
 	if link.Site != population.None {
 		sites = sites[link.Site : link.Site+1]
 	}
-	i := slices.IndexFunc(sites, func(site root.Site) bool { return !inAny(site.Outages[over], b.second()) })
+	i := slices.IndexFunc(sites, func(site keyset.Site) bool { return !inAny(site.Outages[over], b.second()) })
 	return sites[max(i, 0)], i >= 0
 }

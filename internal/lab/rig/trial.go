@@ -11,13 +11,13 @@ package rig
 import (
 	"slices"
 
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
 )
 
 // Trial is one run of real resolvers through a whole plan.
 type Trial struct {
-	Timeline *root.Timeline
+	Timeline *keyset.Timeline
 	// Chain lists resolvers that each forward to the one before. The first asks the root.
 	Chain []Link
 }
@@ -60,15 +60,15 @@ type Change struct {
 type History []Change
 
 // Failures returns the times in which the resolver was failing, up to the end of its plan.
-func (h History) Failures(end int64) []root.Span {
-	var spans []root.Span
+func (h History) Failures(end int64) []keyset.Span {
+	var spans []keyset.Span
 	for _, change := range slices.Backward(h) {
 		if change.Status.Failing() {
-			spans = append(spans, root.Span{From: change.At, To: end})
+			spans = append(spans, keyset.Span{From: change.At, To: end})
 		}
 		end = change.At
 	}
-	return root.Merge(spans)
+	return keyset.Merge(spans)
 }
 
 const (
@@ -81,7 +81,7 @@ const FineStep = hour
 
 // coarseStep is the longest gap between probes. It divides the resolvers' usual
 // refresh intervals, so that their timers are not late time after time.
-func coarseStep(timeline *root.Timeline) int64 {
+func coarseStep(timeline *keyset.Timeline) int64 {
 	for _, set := range timeline.Sets {
 		if set.TTL < day {
 			return FineStep

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/input"
-	"halvard.example/rollcall/internal/report"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/report"
 )
 
 // place is one site in one phase.

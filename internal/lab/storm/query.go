@@ -11,7 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halvard.example/rollcall/internal/check"
+	"halvard.example/rollcall/check"
 )
 
 // The queries are packed once and the answers are never parsed, because

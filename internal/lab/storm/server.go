@@ -18,9 +18,9 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/lab/zone"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
 )
 
 // Program is a copy of NSD.
@@ -65,7 +65,7 @@ type server struct {
 	stop    func()
 }
 
-func start(ctx context.Context, o Options, timeline *root.Timeline, now int64) (*server, error) {
+func start(ctx context.Context, o Options, timeline *keyset.Timeline, now int64) (*server, error) {
 	z, err := zone.New(timeline, []netip.Addr{loopback}, o.Keyring)
 	if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func freeAddress() (address netip.AddrPort, err error) {
 // zoneFile holds the signed records at the root's apex, and its server's address.
 func zoneFile(z *zone.Zone, now int64) (text []byte) {
 	for _, rrtype := range []uint16{dns.TypeSOA, dns.TypeNS, dns.TypeDNSKEY} {
-		answer := z.Answer(new(dns.Msg).SetQuestion(".", rrtype).SetEdns0(largeBuffer, true), now, root.TCP)
+		answer := z.Answer(new(dns.Msg).SetQuestion(".", rrtype).SetEdns0(largeBuffer, true), now, keyset.TCP)
 		for _, rr := range slices.Concat(answer.Answer, answer.Extra) {
 			if rr.Header().Rrtype != dns.TypeOPT {
 				text = fmt.Appendln(text, rr)

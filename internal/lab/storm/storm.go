@@ -13,13 +13,13 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/lab/zone"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/root"
-	"halvard.example/rollcall/internal/verdict"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 // Limits on one trial.
@@ -134,7 +134,7 @@ func Run(ctx context.Context, in Inputs, o Options) (*Result, error) {
 	return r, nil
 }
 
-func (in Inputs) rehearse(ctx context.Context) (*root.Timeline, []report.Phase, error) {
+func (in Inputs) rehearse(ctx context.Context) (*keyset.Timeline, []report.Phase, error) {
 	job, err := engine.NewJob(in.Plan, in.Manifest, in.Chunks, in.Seed)
 	if err != nil {
 		return nil, nil, err

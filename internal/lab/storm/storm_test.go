@@ -11,13 +11,13 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/fault"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/lab/labtest"
 	"halvard.example/rollcall/internal/lab/zone"
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/report"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 )
 
 const (
@@ -56,7 +56,7 @@ func withRealServer(t *testing.T) Options {
 // startServer serves the revocation.
 func startServer(t *testing.T, o Options) (*server, error) {
 	t.Helper()
-	timeline, err := root.Build(fleet(t).Plan)
+	timeline, err := keyset.Build(fleet(t).Plan)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
 )
 
 // largestDatagram is the most that the root sends over UDP, whatever buffer a client offers.
@@ -13,7 +13,7 @@ const largestDatagram = 4096
 
 // Answer replies to a query as the root does at a moment of the plan.
 // A reply that overflows the client's UDP buffer comes back empty and truncated.
-func (z *Zone) Answer(query *dns.Msg, at int64, over root.Transport) *dns.Msg {
+func (z *Zone) Answer(query *dns.Msg, at int64, over keyset.Transport) *dns.Msg {
 	r := reply{zone: z, at: at, Msg: new(dns.Msg).SetReply(query)}
 	r.Compress = true
 	buffer := dns.MinMsgSize
@@ -28,7 +28,7 @@ func (z *Zone) Answer(query *dns.Msg, at int64, over root.Transport) *dns.Msg {
 	}
 	r.Authoritative = true
 	r.lookUp(rrsetID{dns.CanonicalName(query.Question[0].Name), query.Question[0].Qtype})
-	if over == root.UDP && r.size() > buffer {
+	if over == keyset.UDP && r.size() > buffer {
 		r.Truncated = true
 		r.Answer, r.Ns = nil, nil
 		r.Extra = slices.DeleteFunc(r.Extra, func(rr dns.RR) bool { return rr.Header().Rrtype != dns.TypeOPT })

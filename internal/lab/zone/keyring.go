@@ -15,9 +15,9 @@ import (
 	"github.com/miekg/dns"
 	"github.com/zeebo/xxh3"
 
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/keyset"
 )
 
 // Keyring is a folder of throwaway keys. Making an RSA key takes longer than a
@@ -34,7 +34,7 @@ func UserKeyring() (Keyring, error) {
 }
 
 // Prepare makes those of a timeline's keys that the ring lacks.
-func (ring Keyring) Prepare(timeline *root.Timeline) error {
+func (ring Keyring) Prepare(timeline *keyset.Timeline) error {
 	_, err := ring.keysFor(timeline)
 	return err
 }
@@ -62,7 +62,7 @@ func (k keys) Sign(name string, _ dnskey.Key, sig *dns.RRSIG, rrset []dns.RR) er
 	return sig.Sign(k[name].signer, rrset)
 }
 
-func (ring Keyring) keysFor(timeline *root.Timeline) (keys, error) {
+func (ring Keyring) keysFor(timeline *keyset.Timeline) (keys, error) {
 	planned := map[string]dnskey.Key{}
 	for _, k := range timeline.Keys {
 		planned[k.Name] = k.Key

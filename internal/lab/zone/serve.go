@@ -9,8 +9,8 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
-	"halvard.example/rollcall/internal/fault"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/keyset"
 )
 
 // Listener is one address, open for both UDP and TCP.
@@ -45,14 +45,14 @@ func (l *Listener) Close() error { return errors.Join(l.udp.Close(), l.tcp.Close
 
 // Serve answers queries until the context ends. The clock says which moment of the plan it is.
 func (z *Zone) Serve(ctx context.Context, l *Listener, clock func() int64) error {
-	handler := func(over root.Transport) dns.HandlerFunc {
+	handler := func(over keyset.Transport) dns.HandlerFunc {
 		return func(w dns.ResponseWriter, query *dns.Msg) {
 			_ = w.WriteMsg(z.Answer(query, clock(), over)) // The client may have gone.
 		}
 	}
 	group, running := errgroup.WithContext(ctx)
-	group.Go((&dns.Server{PacketConn: l.udp, Handler: handler(root.UDP), UDPSize: largestDatagram}).ActivateAndServe)
-	group.Go((&dns.Server{Listener: l.tcp, Handler: handler(root.TCP)}).ActivateAndServe)
+	group.Go((&dns.Server{PacketConn: l.udp, Handler: handler(keyset.UDP), UDPSize: largestDatagram}).ActivateAndServe)
+	group.Go((&dns.Server{Listener: l.tcp, Handler: handler(keyset.TCP)}).ActivateAndServe)
 	context.AfterFunc(running, func() { _ = l.Close() })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

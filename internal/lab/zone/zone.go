@@ -10,8 +10,8 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halvard.example/rollcall/internal/dnskey"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/keyset"
 )
 
 // Probe is a name that resolves only while a resolver accepts the root's keys.
@@ -31,7 +31,7 @@ const (
 
 // Zone is the root at every moment of a plan. It is safe for concurrent use.
 type Zone struct {
-	timeline *root.Timeline
+	timeline *keyset.Timeline
 	keys     keys
 	// names lists the owners in canonical order.
 	names []string
@@ -55,7 +55,7 @@ type signatureID struct {
 type signed struct{ records, signatures []dns.RR }
 
 // New builds the zone for a root that is served from the given addresses.
-func New(timeline *root.Timeline, addresses []netip.Addr, ring Keyring) (*Zone, error) {
+func New(timeline *keyset.Timeline, addresses []netip.Addr, ring Keyring) (*Zone, error) {
 	keys, err := ring.keysFor(timeline)
 	if err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ func New(timeline *root.Timeline, addresses []netip.Addr, ring Keyring) (*Zone, 
 }
 
 // Anchors returns the DNSKEY records of some key-signing keys, in the order of their names.
-func (z *Zone) Anchors(keys root.Keys) []*dns.DNSKEY {
+func (z *Zone) Anchors(keys keyset.Keys) []*dns.DNSKEY {
 	var records []*dns.DNSKEY
 	for _, name := range z.timeline.Names(keys) {
 		record := z.keys[name].as(dnskey.KSK)
@@ -105,7 +105,7 @@ func (z *Zone) addData(addresses []netip.Addr) {
 	}
 	example := netip.MustParseAddr("192.0.2.1")
 	z.add(addressRecord(Probe, example, probeTTL))
-	for _, anchor := range z.Anchors(^root.Keys(0)) {
+	for _, anchor := range z.Anchors(^keyset.Keys(0)) {
 		z.add(addressRecord(Sentinel(anchor), example, probeTTL))
 	}
 }

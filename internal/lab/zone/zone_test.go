@@ -8,8 +8,8 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halvard.example/rollcall/internal/plan"
-	"halvard.example/rollcall/internal/root"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
 const day = 24 * 3600
@@ -22,7 +22,7 @@ func textbook(t *testing.T, ring Keyring) *Zone {
 	if err != nil {
 		t.Fatal(err)
 	}
-	timeline, err := root.Build(p)
+	timeline, err := keyset.Build(p)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,7 +62,7 @@ func TestEverySetValidatesWithItsSignersAlone(t *testing.T) {
 	z := textbook(t, Keyring(t.TempDir()))
 	for _, set := range z.timeline.Sets {
 		now := z.timeline.Start.Add(time.Duration(set.From) * time.Second)
-		keySet := z.Answer(query(".", dns.TypeDNSKEY, 512), set.From, root.TCP)
+		keySet := z.Answer(query(".", dns.TypeDNSKEY, 512), set.From, keyset.TCP)
 		if wire, _ := keySet.Pack(); len(wire) != set.Bytes {
 			t.Errorf("on %v the response has %d bytes, and the model thinks %d", now, len(wire), set.Bytes)
 		}
@@ -73,7 +73,7 @@ func TestEverySetValidatesWithItsSignersAlone(t *testing.T) {
 				t.Errorf("on %v, verifying with %s gives %t", now, key.Name, got)
 			}
 		}
-		probe := z.Answer(query("PRObe.", dns.TypeA, 1232), set.From, root.UDP).Answer
+		probe := z.Answer(query("PRObe.", dns.TypeA, 1232), set.From, keyset.UDP).Answer
 		if !verifies(keys, only[*dns.A](probe), only[*dns.RRSIG](probe), now) {
 			t.Errorf("on %v the probe's name does not verify", now)
 		}
@@ -83,12 +83,12 @@ func TestEverySetValidatesWithItsSignersAlone(t *testing.T) {
 func TestDenialCoversTheName(t *testing.T) {
 	z := textbook(t, Keyring(t.TempDir()))
 	for name, owner := range map[string]string{"com.": ".", "org.": Server, "below.probe.": Probe} {
-		reply := z.Answer(query(name, dns.TypeA, 1232), 0, root.UDP)
+		reply := z.Answer(query(name, dns.TypeA, 1232), 0, keyset.UDP)
 		if proof := only[*dns.NSEC](reply.Ns); reply.Rcode != dns.RcodeNameError || proof[0].Header().Name != owner {
 			t.Errorf("%s should be denied by the record of %s:\n%v", name, owner, reply)
 		}
 	}
-	if reply := z.Answer(query(Probe, dns.TypeTXT, 1232), 0, root.UDP); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
+	if reply := z.Answer(query(Probe, dns.TypeTXT, 1232), 0, keyset.UDP); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
 		t.Errorf("a missing type should give an empty answer:\n%v", reply)
 	}
 }

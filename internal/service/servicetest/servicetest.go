@@ -7,11 +7,11 @@ import (
 	"sync"
 	"testing"
 
-	"halvard.example/rollcall/internal/engine"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/journal/journaltest"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // Plan is a short rollover with one irreversible step.

@@ -14,7 +14,7 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/sys/unix"
 
-	"halvard.example/rollcall/internal/atomicfile"
+	"halvard.example/rollcall/internal/base/atomicfile"
 )
 
 const (

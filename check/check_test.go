@@ -1,0 +1,132 @@
+package check
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/plan"
+)
+
+// The keys are small enough that only the tests of size meet its rules.
+const base = `
+start: 2027-01-01
+end: 200d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: 15}}
+keys: {A: {algorithm: 15}, B: {algorithm: 15}, C: {algorithm: 13}}
+initial: {publish: A, sign: A}
+sites: [{name: near}, {name: far, propagation: 20m}]
+`
+
+// judge checks the base plan with the given steps, after replacing each old text by the one that follows it.
+func judge(t *testing.T, steps string, edits ...string) (*plan.Plan, *Result) {
+	t.Helper()
+	p, err := plan.Parse("test", []byte(strings.NewReplacer(edits...).Replace(base)+"steps: ["+steps+"]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := Plan(p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p, result
+}
+
+// summary words each finding as "severity rule step", followed by the earliest time if there is one.
+func summary(p *plan.Plan, result *Result) (lines []string) {
+	for _, f := range result.Findings {
+		line := fmt.Sprint(f.Severity, " ", f.Rule, " ", f.Step)
+		if f.Earliest != nil {
+			line += " " + input.FormatDuration(f.Earliest.Unix()-p.Start.Unix())
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func TestRules(t *testing.T) {
+	const (
+		publish = "{id: publish, at: 10d, publish: B}, "
+		revoke  = publish + "{id: switch, at: 70d, sign: B}, {id: revoke, at: 100d, revoke: A}, "
+		zsk     = "zsk: {algorithm: 15}"
+	)
+	for _, c := range []struct {
+		name, steps string
+		edits, want []string
+	}{
+		{"a patient rollover", revoke + "{id: remove, at: 130d, remove: A}", nil, nil},
+		{"32 days plus propagation is enough for the RFC", publish + "{id: switch, at: 42d20m, sign: B}", nil,
+			[]string{"warning replay-safe-add switch 63d"}},
+		{"a second less is not", publish + "{id: switch, at: 42d19m59s, sign: B}", nil,
+			[]string{"error ksk-pre-publication switch 42d20m", "warning replay-safe-add switch 63d"}},
+		{"the draft's example", publish + "{id: switch, at: 46d, sign: B}", []string{"48h", "1d", "21d", "10d", "every: 10d", "every: 5d"},
+			[]string{"warning replay-safe-add switch 51d"}},
+		{"a TTL that was just lowered is still cached", "{id: publish, at: 10d, publish: B, dnskey_ttl: 1h}, {id: switch, at: 40d, sign: B}", nil,
+			[]string{"error ksk-pre-publication switch 41d1h20m", "warning replay-safe-add switch 63d"}},
+		{"a new key may sign beside the old at once", "{id: both, at: 10d, publish: B, sign: [A, B]}, {id: revoke, at: 40d, revoke: A}", nil,
+			[]string{"error ksk-pre-publication revoke 42d20m", "warning replay-safe-add revoke 63d"}},
+		{"a removal restarts the hold-down", publish + "{id: out, at: 20d, remove: B}, {id: in, at: 50d, publish: B}, {id: switch, at: 80d, sign: B}", nil,
+			[]string{"error ksk-pre-publication switch 82d20m", "warning replay-safe-add switch 103d"}},
+		{"so does revoking the key that vouched for it",
+			"{id: publish, at: 10d, publish: C}, {id: revoke, at: 30d, sign: B, revoke: A}, {id: switch, at: 45d, sign: C}",
+			[]string{"publish: A", "publish: [A, B], published_since: {B: -52d}", "C: {algorithm: 13}", "C: {algorithm: 15}"},
+			[]string{"error ksk-pre-publication switch 62d20m", "warning replay-safe-add switch 83d"}},
+		{"a missing key is still trusted", publish + "{id: switch, at: 70d, sign: B, remove: A}, {id: back, at: 71d, publish: A, sign: A}", nil, nil},
+		{"a standby key", "{id: switch, at: 1d, sign: B}", []string{"publish: A", "publish: [A, B], published_since: {B: -52d}"}, nil},
+		{"a hasty removal", revoke + "{id: remove, at: 101d, remove: A}", nil,
+			[]string{"error ksk-removal remove 101d20m", "warning replay-safe-removal remove 123d", "warning remove-hold-down remove 130d"}},
+		{"no revocation", publish + "{id: switch, at: 70d, sign: B, remove: A}", nil, []string{"warning never-revoked switch"}},
+		{"revoking the only signer", publish + "{id: revoke, at: 70d, revoke: A}", nil, []string{"error trust-point-deletion revoke"}},
+		{"a short overlap", "", []string{zsk, "max_ttl: 6d, zsk: {algorithm: 15, rolls: [50d], overlap: 2d}"},
+			[]string{"error zsk-pre-publication baseline 50d20m", "error zsk-removal baseline 56d20m"}},
+		{"a short double signature", "", []string{zsk, "zsk: [{algorithm: 15, until: 51d}, {algorithm: 15, from: 50d}]"},
+			[]string{"error zsk-pre-publication baseline 52d20m", "error zsk-removal baseline 52d20m"}},
+		{"an idle algorithm", "{id: publish, at: 10d, publish: C}", nil, []string{"error algorithm-not-signing publish"}},
+		{"an algorithm for the key set alone", "{id: publish, at: 10d, publish: C, sign: [A, C]}", nil, []string{"warning algorithm-partly-signing publish"}},
+		{"a whole new algorithm", "{id: publish, at: 10d, publish: C, sign: [A, C]}", []string{zsk, "zsk: [{algorithm: 15}, {algorithm: 13, from: 10d}]"}, nil},
+		{"signatures that lapse at the far site", "", []string{"21d", "10d"}, []string{"error signature-lapse baseline"}},
+		{"signatures that expire in caches", "", []string{"21d", "11d"}, []string{"warning signature-margin baseline"}},
+		{"large responses", "{id: publish, at: 10d, publish: B}, {id: both, at: 20d, sign: [A, B]}",
+			[]string{"15}}", "8, bits: 4096}}", "15}", "8}"},
+			[]string{"warning response-size publish", "warning response-size both", "warning fragmentation both"}},
+	} {
+		p, result := judge(t, c.steps, c.edits...)
+		got := summary(p, result)
+		if wantOK := len(c.want) == 0 || strings.HasPrefix(c.want[0], "warning"); !slices.Equal(got, c.want) || result.OK != wantOK {
+			t.Errorf("%s: ok is %v\n got %q\nwant %q", c.name, result.OK, got, c.want)
+		}
+	}
+}
+
+// keyWhere searches made-up Ed25519 keys.
+func keyWhere(salt string, matches func(dnskey.Key) bool) dnskey.Key {
+	for i := 0; ; i++ {
+		raw := sha256.Sum256(fmt.Append(nil, salt, i))
+		if key := (dnskey.Key{Algorithm: dns.ED25519, PublicKey: base64.StdEncoding.EncodeToString(raw[:])}); matches(key) {
+			return key
+		}
+	}
+}
+
+func TestKeyTagCollisions(t *testing.T) {
+	const steps = "{id: publish, at: 10d, publish: B}, {id: switch, at: 70d, sign: B}, {id: revoke, at: 100d, revoke: A}"
+	a := keyWhere("a", func(dnskey.Key) bool { return true })
+	for tag, want := range map[uint16]string{
+		a.Tag():            "warning key-tag-collision publish",
+		a.RevokedTags()[0]: "warning key-tag-collision revoke",
+		a.Tag() + 1:        "",
+	} {
+		b := keyWhere("b", func(key dnskey.Key) bool { return key.Tag() == tag })
+		p, result := judge(t, steps, "A: {algorithm: 15}", "A: {dnskey: "+a.RData()+"}", "B: {algorithm: 15}", "B: {dnskey: "+b.RData()+"}")
+		if got := append(summary(p, result), ""); got[0] != want {
+			t.Errorf("tag %d beside %d: got %q, want %q", tag, a.Tag(), got, want)
+		}
+	}
+}

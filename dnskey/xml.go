@@ -1,0 +1,121 @@
+package dnskey
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// DecodeXML reads a document, already in UTF-8 whatever it declares, into v.
+func DecodeXML(file string, data []byte, v any) error {
+	decoder := xml.NewDecoder(bytes.NewReader(data))
+	decoder.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil }
+	err := decoder.Decode(v)
+	if err == nil {
+		return nil
+	}
+	line, _ := decoder.InputPos()
+	cause := err.Error()
+	if syntax, ok := errors.AsType[*xml.SyntaxError](err); ok {
+		cause = syntax.Msg
+	}
+	return fault.BadInputf("cannot read this XML: %s", input.Quote(cause)).At(file, line).
+		WithFix("check that the file is whole and unedited")
+}
+
+// Element is an XML element with the line on which it starts.
+type Element[T any] struct {
+	Value T
+	Line  int
+}
+
+// UnmarshalXML implements xml.Unmarshaler.
+func (e *Element[T]) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	e.Line, _ = decoder.InputPos()
+	return decoder.DecodeElement(&e.Value, &start)
+}
+
+// Packed is the text of an XML element, such as base64, without any white space.
+type Packed string
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Packed) UnmarshalText(text []byte) error {
+	*p = Packed(strings.Join(strings.Fields(string(text)), ""))
+	return nil
+}
+
+// trustAnchor is the document of RFC 9718 section 2.
+type trustAnchor struct {
+	XMLName    xml.Name `xml:"TrustAnchor"`
+	Zone       Element[Packed]
+	KeyDigests []Element[keyDigest] `xml:"KeyDigest"`
+}
+
+type keyDigest struct {
+	ValidFrom  string `xml:"validFrom,attr"`
+	ValidUntil string `xml:"validUntil,attr"`
+	KeyTag     uint16
+	Algorithm  uint8
+	DigestType uint8
+	Digest     Packed
+	PublicKey  Packed
+	Flags      uint16
+}
+
+func parseTrustAnchor(file string, data []byte) (entries []Entry, err error) {
+	var document trustAnchor
+	if err := DecodeXML(file, data, &document); err != nil {
+		return nil, err
+	}
+	if document.Zone.Value != "." {
+		return nil, NotRoot(string(document.Zone.Value)).At(file, document.Zone.Line)
+	}
+	if len(document.KeyDigests) > maxEntries {
+		return nil, fault.BadInputf("the file is over the limit of %d keys", maxEntries).At(file, 0)
+	}
+	for _, element := range document.KeyDigests {
+		entry, err := element.Value.entry()
+		if err != nil {
+			return nil, fault.From(err).At(file, element.Line)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func (d keyDigest) entry() (entry Entry, err error) {
+	if entry.ValidFrom, err = optionalDate(d.ValidFrom); err != nil {
+		return entry, err
+	}
+	if entry.ValidUntil, err = optionalDate(d.ValidUntil); err != nil {
+		return entry, err
+	}
+	digest, err := FromDS(&dns.DS{KeyTag: d.KeyTag, Algorithm: d.Algorithm, DigestType: d.DigestType, Digest: string(d.Digest)})
+	if err != nil || d.PublicKey == "" {
+		entry.Key = digest
+		return entry, err
+	}
+	if entry.Key, err = FromDNSKEY(&dns.DNSKEY{Algorithm: d.Algorithm, PublicKey: string(d.PublicKey)}); err != nil {
+		return entry, err
+	}
+	if d.Flags != KSK || !entry.Same(digest) {
+		return entry, fault.BadInputf("the digest of key %d does not match its public key and flags", d.KeyTag).
+			WithFix("do not trust this file; fetch it again from its publisher")
+	}
+	return entry, nil
+}
+
+func optionalDate(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	return input.ParseDate(text)
+}

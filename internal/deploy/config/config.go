@@ -1,0 +1,105 @@
+// Package config reads and writes cluster files.
+//
+// A cluster file tells one member who it is and where the others are. Clients
+// and nodes use the same format; the certificate it names decides the role.
+// Paths are relative to the file, so a folder can be copied to another machine.
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"path/filepath"
+
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// Version is the format of the cluster files that this release reads and writes.
+const Version = 1
+
+const maxFileBytes = 1 << 20
+
+// A Member is what a cluster file says: one identity, and the cluster's layout.
+type Member struct {
+	Identity *pki.Identity
+	Layout
+}
+
+// file is the JSON form of a Member.
+type file struct {
+	Version int `json:"version"`
+	pki.Files
+	Layout
+}
+
+// Load reads the cluster file at path and the certificates it names.
+func Load(path string) (*Member, error) {
+	member, err := load(path)
+	if placed, ok := errors.AsType[*fault.Error](err); ok && placed.File != "" {
+		return nil, err
+	} else if err != nil {
+		return nil, fault.BadInputf("not a usable cluster file: %w", err).At(path, 0).
+			WithFix("name a cluster.json written by `rollcall up` or `rollcall cluster`")
+	}
+	return member, nil
+}
+
+func load(path string) (*Member, error) {
+	f, err := read(path)
+	if err != nil {
+		return nil, err
+	}
+	id, err := pki.LoadIdentity(resolve(filepath.Dir(path), f.Files))
+	return &Member{Identity: id, Layout: f.Layout}, err
+}
+
+func read(path string) (f file, err error) {
+	data, err := input.ReadFile(path, maxFileBytes)
+	if err != nil {
+		return f, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(&f)
+	// A newer format is the likeliest reason for a field that is not known.
+	if f.Version > Version || err == nil && f.Version != Version {
+		return f, fault.BadInputf("it has format version %d, and this release reads version %d", f.Version, Version)
+	}
+	if err != nil {
+		return f, err
+	}
+	return f, f.Validate()
+}
+
+// Save writes the cluster file at path, and the member's certificates to the
+// folder certs, which is relative to the file. The cluster file appears last
+// and at once.
+func (m *Member) Save(path, certs string) error {
+	files := resolve(certs, pki.Files{CA: "ca.pem", Cert: "cert.pem", Key: "key.pem"})
+	if err := m.Identity.Save(resolve(filepath.Dir(path), files)); err != nil {
+		return err
+	}
+	return atomicfile.WriteJSON(path, file{Version, files, m.Layout})
+}
+
+// SetLayout changes the layout in the cluster file at path.
+func SetLayout(path string, layout Layout) error {
+	f, err := read(path)
+	if err != nil {
+		return fault.BadInputf("not a usable cluster file: %w", err).At(path, 0)
+	}
+	f.Layout = layout
+	return atomicfile.WriteJSON(path, f)
+}
+
+func resolve(dir string, files pki.Files) pki.Files {
+	for _, path := range []*string{&files.CA, &files.Cert, &files.Key} {
+		if !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
+		}
+	}
+	return files
+}

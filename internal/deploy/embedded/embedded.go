@@ -1,0 +1,176 @@
+// Package embedded gives a command a cluster without anyone having to start one.
+//
+// The command is always an ordinary client of the cluster in its data folder.
+// If no process is running that cluster's nodes, the command runs them itself,
+// on loopback. So a second command simply joins the first, or joins `up`. If
+// the process it joined ends, it takes the nodes over at its next call, and the
+// journal carries on as it would after any restart.
+package embedded
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/user"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// With calls use with the service of a local folder. Afterwards it stops the
+// nodes it ran; a run that is unfinished goes on when the folder is next used.
+func With(ctx context.Context, home *folder.Folder, use func(context.Context, service.Service) error) error {
+	member, err := home.Admit(operator())
+	if err != nil {
+		return err
+	}
+	// Ports may change when the nodes change hands, so the client dials names.
+	for i, replica := range member.Replicas {
+		member.Replicas[i].Address = replica.Name
+	}
+	for i, coordinator := range member.Coordinators {
+		member.Coordinators[i].Address = coordinator.Name
+	}
+
+	h := &host{home: home}
+	h.ctx, h.stop = context.WithCancelCause(ctx)
+	defer h.close()
+	if err := h.takeOver(); err != nil {
+		return err
+	}
+	client := session{node.Connect(member, h.locate), h}
+	defer client.Close()
+	err = use(context.WithValue(h.ctx, hostKey{}, h), client)
+	if err != nil && ctx.Err() == nil && h.ctx.Err() != nil {
+		return context.Cause(h.ctx) // A node's failure explains the command's.
+	}
+	return err
+}
+
+// A session is the client of an embedded command.
+type session struct {
+	*node.Client
+	host *host
+}
+
+// Status lets the nodes that this command has only just started find each other first.
+func (s session) Status(ctx context.Context) (service.Status, error) {
+	if names := s.host.running(); names != nil {
+		return s.AwaitReady(ctx, names)
+	}
+	return s.Client.Status(ctx)
+}
+
+type hostKey struct{}
+
+// Hosting reports whether the command that was given ctx runs the nodes itself.
+// If so, no run advances once it has ended.
+func Hosting(ctx context.Context) bool {
+	h, ok := ctx.Value(hostKey{}).(*host)
+	return ok && h.running() != nil
+}
+
+// operator names the person at the terminal, for the journal to record.
+func operator() pki.Peer {
+	if account, err := user.Current(); err == nil {
+		if peer := (pki.Peer{Name: account.Username, Role: pki.Operator}); peer.Validate() == nil {
+			return peer
+		}
+	}
+	return pki.Peer{Name: string(pki.Operator), Role: pki.Operator}
+}
+
+// A host runs a folder's nodes in this process when no other process does.
+type host struct {
+	home  *folder.Folder
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	nodes sync.WaitGroup
+
+	mu    sync.Mutex
+	lease *folder.Lease // nil until this process runs the nodes
+	log   *os.File
+	names []string
+}
+
+// running returns the names of the nodes that this process runs.
+func (h *host) running() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.names
+}
+
+// locate returns a node's current address, having made sure that someone runs it.
+func (h *host) locate(name string) (string, error) {
+	if err := h.takeOver(); err != nil {
+		h.stop(err)
+		return "", err
+	}
+	layout, err := h.home.Layout()
+	if err != nil {
+		return "", err
+	}
+	endpoint, ok := layout.Find(name)
+	if !ok {
+		return "", fault.Unavailablef("the cluster no longer has %s", name)
+	}
+	return endpoint.Address, nil
+}
+
+// takeOver starts the nodes, unless this process or another has done so.
+func (h *host) takeOver() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.lease != nil || h.ctx.Err() != nil {
+		return h.ctx.Err()
+	}
+	lease, err := h.home.Lease()
+	if errors.Is(err, folder.ErrInUse) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	h.lease = lease
+	layout, err := lease.Listen(0)
+	if err != nil {
+		return err
+	}
+	if h.log, err = lease.OpenLog("embedded"); err != nil {
+		return err
+	}
+	return h.start(layout)
+}
+
+func (h *host) start(layout config.Layout) error {
+	log := slog.New(slog.NewJSONHandler(h.log, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	worker := pki.Peer{Name: folder.NodeName(pki.Worker, 1), Role: pki.Worker}
+	for _, peer := range append(layout.Peers(), worker) {
+		member, err := h.home.Admit(peer)
+		if err != nil {
+			return err
+		}
+		cfg := node.Config{Member: member, Name: peer.Name, Dir: h.home.Data(peer.Name), Log: log}
+		if peer != worker {
+			cfg.Listener = h.lease.Listener(peer.Name)
+		}
+		h.names = append(h.names, peer.Name)
+		h.nodes.Go(func() { h.stop(node.Run(h.ctx, cfg)) })
+	}
+	return nil
+}
+
+func (h *host) close() {
+	h.stop(nil)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.nodes.Wait()
+	if h.lease != nil {
+		_, _ = h.log.Close(), h.lease.Close() // Nothing is left to write.
+	}
+}

@@ -1,0 +1,181 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// clientFiles are the cluster files at the top of a folder that `up` runs.
+var clientFiles = map[pki.Role]string{pki.Operator: "cluster.json", pki.Viewer: "viewer.json"}
+
+// CreateRemote makes dir the folder of a new cluster whose replicas and
+// coordinators listen at the given addresses, and enrolls every member.
+func CreateRemote(dir string, replicas, coordinators []string) (*Folder, error) {
+	layout := config.Layout{Replicas: placed(pki.Replica, replicas), Coordinators: placed(pki.Coordinator, coordinators)}
+	if err := layout.Validate(); err != nil {
+		return nil, err
+	}
+	if err := create(dir, state{Remote: true, Layout: layout}); errors.Is(err, fs.ErrExist) {
+		return nil, fault.BadInputf("%s already holds a cluster", dir).WithFix("choose a new folder")
+	} else if err != nil {
+		return nil, err
+	}
+	f, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return f, f.EnrollAll()
+}
+
+func placed(role pki.Role, addresses []string) []config.Endpoint {
+	nodes := unplaced(role, len(addresses))
+	for i, address := range addresses {
+		nodes[i].Address = address
+	}
+	return nodes
+}
+
+// MemberFile returns the path of a member's cluster file.
+func (f *Folder) MemberFile(name string) string { return f.Path("members", name, "cluster.json") }
+
+// Members lists the names of the enrolled members.
+func (f *Folder) Members() ([]string, error) {
+	paths, err := fs.Glob(os.DirFS(f.Path("members")), "*/cluster.json")
+	for i, path := range paths {
+		paths[i] = filepath.Dir(path)
+	}
+	return paths, err
+}
+
+// Admit returns a member whose certificate exists only in memory.
+func (f *Folder) Admit(peer pki.Peer) (*config.Member, error) {
+	layout, err := f.Layout()
+	if err != nil {
+		return nil, err
+	}
+	var hosts []string
+	if node, ok := layout.Find(peer.Name); ok {
+		host, _, _ := net.SplitHostPort(node.Address)
+		hosts = append(hosts, host)
+	}
+	id, err := f.authority.Issue(peer, hosts...)
+	return &config.Member{Identity: id, Layout: layout}, err
+}
+
+// Enroll issues a certificate to a new member and writes its cluster file.
+func (f *Folder) Enroll(peer pki.Peer) error {
+	if err := peer.Validate(); err != nil {
+		return fault.BadInputf("%w", err)
+	}
+	if f.enrolled(peer.Name) {
+		return fault.BadInputf("%s is a member already", peer.Name).WithFix("use %s, or choose another name", f.MemberFile(peer.Name))
+	}
+	return f.issue(peer)
+}
+
+// EnrollAll enrolls the usual members that are missing: each replica and
+// coordinator, one worker for all workers to share, an operator and a viewer.
+func (f *Folder) EnrollAll() error {
+	layout, err := f.Layout()
+	if err != nil {
+		return err
+	}
+	peers := layout.Peers()
+	for _, role := range []pki.Role{pki.Worker, pki.Operator, pki.Viewer} {
+		peers = append(peers, pki.Peer{Name: string(role), Role: role})
+	}
+	for _, peer := range peers {
+		if f.enrolled(peer.Name) {
+			continue
+		}
+		if err := f.issue(peer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Folder) enrolled(name string) bool {
+	_, err := os.Stat(f.MemberFile(name))
+	return err == nil
+}
+
+func (f *Folder) issue(peer pki.Peer) error {
+	member, err := f.Admit(peer)
+	if err != nil {
+		return err
+	}
+	return member.Save(f.MemberFile(peer.Name), ".")
+}
+
+// WriteClientFiles puts cluster.json and viewer.json at the top of the folder.
+// Scripts wait for cluster.json, so it comes last.
+func (f *Folder) WriteClientFiles() error {
+	for _, role := range []pki.Role{pki.Viewer, pki.Operator} {
+		member, err := config.Load(f.MemberFile(string(role)))
+		if err != nil {
+			return err
+		}
+		if err := member.Save(f.ClientFile(role), filepath.Join("members", string(role))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ClientFile returns where [Folder.WriteClientFiles] puts the operator's or the viewer's file.
+func (f *Folder) ClientFile(role pki.Role) string { return f.Path(clientFiles[role]) }
+
+// Move gives a replica or coordinator of a remote cluster a new address.
+func (f *Folder) Move(name, address string) error {
+	s, err := f.readState()
+	if err != nil {
+		return err
+	}
+	if !s.Remote {
+		return fault.BadInputf("%s is a local cluster, which chooses its own ports", f.dir)
+	}
+	peers := s.Peers()
+	i := slices.IndexFunc(peers, func(peer pki.Peer) bool { return peer.Name == name })
+	if i < 0 {
+		return fault.NotFoundf("the cluster has no replica or coordinator named %q", name)
+	}
+	node, _ := s.Find(name)
+	node.Address = address
+	if err := s.Validate(); err != nil {
+		return err
+	}
+	if err := f.publish(s); err != nil {
+		return err
+	}
+	return f.issue(peers[i]) // Its certificate lists its host.
+}
+
+// publish records a new layout in every member's file, and withdraws the
+// client files, which are out of date. The folder's own record comes last, so
+// that an interrupted change is made again.
+func (f *Folder) publish(s state) error {
+	for _, name := range clientFiles {
+		if err := os.Remove(f.Path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	names, err := f.Members()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := config.SetLayout(f.MemberFile(name), s.Layout); err != nil {
+			return err
+		}
+	}
+	return f.writeState(s)
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/api"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+// A Client is a person's connection to a cluster. It implements service.Service.
+type Client struct {
+	*api.Client
+	layout config.Layout
+	// Requests go to replicas only; a survey also reaches coordinators.
+	requests, surveys *wire.Client
+}
+
+// Connect returns a client that acts as member. It dials the addresses in
+// member's layout or, unless locate is nil, what locate makes of them.
+func Connect(member *config.Member, locate wire.Locator) *Client {
+	c := &Client{
+		layout:   member.Layout,
+		requests: wire.NewClient(member.Identity, pki.Replica),
+		surveys:  wire.NewClient(member.Identity, pki.Replica, pki.Coordinator),
+	}
+	if locate != nil {
+		c.requests.Via(locate)
+		c.surveys.Via(locate)
+	}
+	c.Client = api.NewClient(c.requests, config.Addresses(member.Replicas))
+	return c
+}
+
+// Status asks the nodes themselves, so it works even with every replica down.
+func (c *Client) Status(ctx context.Context) (service.Status, error) {
+	return service.Status{Nodes: survey(ctx, c.surveys, c.layout)}, nil
+}
+
+// AwaitReady waits until the named nodes are up and the journal takes writes.
+// It returns the last status that it saw, even with an error.
+func (c *Client) AwaitReady(ctx context.Context, names []string) (service.Status, error) {
+	for pause := 2 * time.Millisecond; ; pause = min(pause+pause/4, 200*time.Millisecond) {
+		status := service.Status{Nodes: survey(ctx, c.surveys, c.layout)}
+		if ready(status, names) {
+			return status, nil
+		}
+		if !parallel.Sleep(ctx, pause) {
+			return status, context.Cause(ctx)
+		}
+	}
+}
+
+func ready(status service.Status, names []string) bool {
+	sound, led := map[string]bool{}, false
+	for _, n := range status.Nodes {
+		sound[n.Name] = n.Up && n.Detail != catchingUp
+		led = led || n.Leader && n.Role == Kind(pki.Replica)
+	}
+	return led && !slices.ContainsFunc(names, func(name string) bool { return !sound[name] })
+}
+
+// Close hangs up.
+func (c *Client) Close() {
+	c.requests.Close()
+	c.surveys.Close()
+}

@@ -1,0 +1,153 @@
+// Package node wires the parts of Rollcall into running nodes, and connects
+// clients to them. The certificate decides what a node is:
+//
+//	replica      keeps the journal, and serves operators and coordinators
+//	coordinator  leads runs, and serves workers, its peers and replicas
+//	worker       dials the coordinators, and needs no port of its own
+//
+// A node runs the same way in its own process and inside an embedded command.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/cluster/turns"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+// Config describes one node.
+type Config struct {
+	*config.Member
+	// Name is the certificate's name, except for workers, which may share one.
+	Name string
+	// Dir is the node's data folder.
+	Dir string
+	// Listener is the node's port. A worker may do without one.
+	Listener net.Listener
+	Log      *slog.Logger
+
+	// Threads and DiskBudget, in bytes, are for workers. Zero asks for the default.
+	Threads    int
+	DiskBudget int64
+	// Turns, unless nil, is shared by the workers of a crowded machine.
+	Turns *turns.Pool
+}
+
+// Kind returns the word that commands use for a node of the given role.
+func Kind(role pki.Role) string {
+	if role == pki.Replica {
+		return "journal"
+	}
+	return string(role)
+}
+
+// A part is what one role adds to the frame that all nodes share.
+type part interface {
+	// run works until ctx ends or the part fails, and then releases everything.
+	run(ctx context.Context) error
+	// describe completes what the node says about itself.
+	describe(*selfReport)
+}
+
+// A frame is what all nodes share.
+type frame struct {
+	Config
+	mux     *wire.Mux
+	metrics *prometheus.Registry
+	part    part
+}
+
+// Run runs a node until ctx ends. It returns an error only if the node fails.
+func Run(ctx context.Context, cfg Config) error {
+	f, err := assemble(cfg)
+	if err != nil {
+		return err
+	}
+	return f.run(ctx)
+}
+
+func assemble(cfg Config) (f *frame, err error) {
+	cfg.Log = cfg.Log.With("node", cfg.Name)
+	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry()}
+	f.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	switch cfg.Identity.Role {
+	case pki.Replica:
+		f.part, err = newReplica(f)
+	case pki.Coordinator:
+		f.part, err = newCoordinator(f)
+	case pki.Worker:
+		f.part, err = newWorker(f)
+	default:
+		err = fault.BadInputf("the role %s cannot run a node", cfg.Identity.Role)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.mountMonitoring()
+	return f, nil
+}
+
+func (f *frame) run(stop context.Context) error {
+	f.Log.Info("started", "cluster", f.Identity.Cluster(), "data", f.Dir, "address", f.address())
+	group, ctx := errgroup.WithContext(stop)
+	group.Go(func() error { return f.part.run(ctx) })
+	if f.Listener != nil {
+		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, f.mux, f.Log) })
+	}
+	if err := group.Wait(); stop.Err() == nil {
+		return err
+	}
+	f.Log.Info("stopped")
+	return nil
+}
+
+func (f *frame) address() string {
+	if f.Listener == nil {
+		return ""
+	}
+	return f.Listener.Addr().String()
+}
+
+func (f *frame) mountMonitoring() {
+	people := wire.Allow(pki.Operator, pki.Viewer)
+	f.mux.Handle("GET /metrics", people, plain(promhttp.HandlerFor(f.metrics, promhttp.HandlerOpts{})))
+	f.mux.Handle("GET /healthz", people, func(w http.ResponseWriter, _ *http.Request) error {
+		report := f.report()
+		if report.Detail != "" {
+			return fault.Unavailablef("%s: %s", f.Name, report.Detail)
+		}
+		return wire.WriteJSON(w, report.Node)
+	})
+	f.mux.Handle("GET "+selfPath, wire.Allow(pki.Operator, pki.Viewer, pki.Replica), func(w http.ResponseWriter, _ *http.Request) error {
+		return wire.WriteJSON(w, f.report())
+	})
+}
+
+func (f *frame) report() selfReport {
+	report := selfReport{Node: service.Node{
+		Name: f.Name, Role: Kind(f.Identity.Role), PID: os.Getpid(), Data: f.Dir, Up: true, Address: f.address(),
+	}}
+	f.part.describe(&report)
+	return report
+}
+
+// plain adapts a handler that writes its own errors.
+func plain(handler http.Handler) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		handler.ServeHTTP(w, r)
+		return nil
+	}
+}

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/api"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+// maxRaftBytes bounds one batch of messages between replicas.
+const maxRaftBytes = 64 << 20
+
+type replicaPart struct {
+	log              *replica.Node
+	alone            bool
+	compute, surveys *wire.Client
+}
+
+func newReplica(f *frame) (part, error) {
+	urls := map[string]string{}
+	for _, peer := range f.Replicas {
+		urls[peer.Name] = "https://" + peer.Address
+	}
+	ledger := journal.NewLedger()
+	log, err := startReplica(replica.Config{
+		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Addresses: urls, Log: f.Log,
+		Client: func(peer string) *http.Client {
+			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	r := &replicaPart{
+		log:     log,
+		alone:   len(f.Replicas) == 1,
+		compute: wire.NewClient(f.Identity, pki.Coordinator),
+		surveys: wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
+	}
+	store := journal.NewStore(ledger, log)
+	api.MountJournal(f.mux, store)
+	api.Mount(f.mux, service.NewLocal(service.Config{
+		Store:   store,
+		Compute: api.NewComputeClient(r.compute, config.Addresses(f.Coordinators)),
+		Nodes:   func(ctx context.Context) ([]service.Node, error) { return survey(ctx, r.surveys, f.Layout), nil },
+	}))
+	sender := func(r *http.Request) string { return wire.Caller(r.Context()).Name }
+	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(maxRaftBytes), plain(log.Handler(sender)))
+	r.measure(f.metrics)
+	return r, nil
+}
+
+// startReplica waits a moment for a predecessor that was killed and still holds the data.
+func startReplica(cfg replica.Config) (*replica.Node, error) {
+	for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		log, err := replica.Start(cfg)
+		if !errors.Is(err, replica.ErrLocked) || time.Now().After(deadline) {
+			return log, err
+		}
+	}
+}
+
+// replicaIdentity is stored with a replica's data, which no other cluster can then use.
+func replicaIdentity(member *config.Member) replica.Identity {
+	id := replica.Identity{Cluster: member.Identity.Cluster(), Name: member.Identity.Name}
+	for _, peer := range member.Replicas {
+		id.Members = append(id.Members, peer.Name)
+	}
+	return id
+}
+
+func (r *replicaPart) run(ctx context.Context) error {
+	defer r.compute.Close()
+	defer r.surveys.Close()
+	select {
+	case <-ctx.Done():
+	case <-r.log.Done():
+	}
+	return r.log.Close()
+}
+
+func (r *replicaPart) status() replica.Status {
+	status := r.log.Status()
+	if r.alone {
+		status.Leader = status.Name // It puts its election off until the first write.
+	}
+	return status
+}
+
+func (r *replicaPart) describe(report *selfReport) {
+	status := r.status()
+	report.Leader, report.Term = status.Leader == status.Name, status.Term
+	switch {
+	case status.DiskError != "":
+		report.Detail = "cannot write: " + status.DiskError
+	case !status.CaughtUp:
+		report.Detail = catchingUp
+	case status.Leader == "":
+		report.Detail = "knows of no leader"
+	}
+}
+
+func (r *replicaPart) measure(metrics prometheus.Registerer) {
+	gauge := func(name, help string, read func(replica.Status) uint64) {
+		options := prometheus.GaugeOpts{Namespace: "rollcall", Subsystem: "journal", Name: name, Help: help}
+		metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(read(r.status())) }))
+	}
+	flag := func(name, help string, holds func(replica.Status) bool) {
+		gauge(name, help, func(s replica.Status) uint64 {
+			if holds(s) {
+				return 1
+			}
+			return 0
+		})
+	}
+	gauge("term", "The Raft term, which rises with each election.", func(s replica.Status) uint64 { return s.Term })
+	gauge("applied_index", "The last log entry that this replica applied.", func(s replica.Status) uint64 { return s.Applied })
+	flag("is_leader", "1 if this replica leads.", func(s replica.Status) bool { return s.Leader == s.Name })
+	flag("has_leader", "1 if this replica knows of a leader.", func(s replica.Status) bool { return s.Leader != "" })
+	flag("caught_up", "1 once this replica may vote and answer.", func(s replica.Status) bool { return s.CaughtUp })
+	flag("disk_failing", "1 if this replica's last write failed.", func(s replica.Status) bool { return s.DiskError != "" })
+}

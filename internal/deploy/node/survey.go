@@ -1,0 +1,102 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+const (
+	selfPath = "/v1/node"
+
+	// answerWithin is how long a node may take to count as up.
+	answerWithin = time.Second
+)
+
+// catchingUp is the detail of a replica that may not yet vote or answer.
+const catchingUp = "catching up"
+
+// A selfReport is what a node says about itself.
+type selfReport struct {
+	service.Node
+	// Term is a replica's Raft term.
+	Term uint64 `json:"term,omitempty"`
+	// Workers are those that a coordinator knows of.
+	Workers []service.Node `json:"workers,omitempty"`
+}
+
+// survey asks every replica and coordinator directly and at once, so it needs
+// no quorum and takes no longer than answerWithin.
+func survey(ctx context.Context, client *wire.Client, layout config.Layout) []service.Node {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	peers := layout.Peers()
+	reports := make([]selfReport, len(peers))
+	var asking sync.WaitGroup
+	for i, peer := range peers {
+		endpoint, _ := layout.Find(peer.Name)
+		asking.Go(func() { reports[i] = ask(ctx, client, peer, endpoint.Address) })
+	}
+	asking.Wait()
+	return combine(reports, len(layout.Replicas))
+}
+
+func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string) selfReport {
+	var report selfReport
+	err := client.JSON(ctx, http.MethodGet, address, selfPath, nil, &report)
+	down := service.Node{Name: peer.Name, Role: Kind(peer.Role), Address: address}
+	switch {
+	case errors.Is(err, pki.ErrStranger):
+		down.Detail = "another cluster answers at its address"
+	case errors.Is(err, wire.ErrUnreachable):
+		down.Detail = "no answer"
+	case err != nil:
+		down.Detail = err.Error()
+	case report.Name != peer.Name:
+		down.Detail = report.Name + " answers at its address"
+	default:
+		return report
+	}
+	return selfReport{Node: down}
+}
+
+// combine settles what the nodes disagree on. A replica that leads an old term,
+// or only a minority, has been deposed though it may not know yet. A worker is
+// up if any coordinator hears from it.
+func combine(reports []selfReport, replicas int) []service.Node {
+	var latest uint64
+	answering := 0
+	for _, report := range reports[:replicas] {
+		latest = max(latest, report.Term)
+		if report.Up {
+			answering++
+		}
+	}
+	var nodes []service.Node
+	workers := map[string]service.Node{}
+	for i, report := range reports {
+		if i < replicas && (report.Term < latest || answering <= replicas/2) {
+			report.Leader = false
+		}
+		nodes = append(nodes, report.Node)
+		for _, worker := range report.Workers {
+			if !workers[worker.Name].Up {
+				workers[worker.Name] = worker
+			}
+		}
+	}
+	// Shorter names first puts worker-9 before worker-10.
+	return append(nodes, slices.SortedFunc(maps.Values(workers), func(a, b service.Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})...)
+}

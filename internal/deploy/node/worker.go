@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/cluster/worker"
+	"halvard.example/rollcall/internal/deploy/config"
+)
+
+type workerPart struct {
+	*worker.Worker
+	coordinators []string
+	dial         link.Dialer
+}
+
+func newWorker(f *frame) (part, error) {
+	limitMemory()
+	w, err := worker.New(worker.Config{
+		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns, Log: f.Log, Metrics: f.metrics,
+	})
+	return workerPart{w, config.Addresses(f.Coordinators), dialCoordinator(f.Identity, workerPath)}, err
+}
+
+func (w workerPart) run(ctx context.Context) error {
+	defer w.Close()
+	return w.Run(ctx, w.coordinators, w.dial)
+}
+
+// describe adds nothing: whether a worker is of use is for its coordinator to say.
+func (workerPart) describe(*selfReport) {}

@@ -1,0 +1,139 @@
+package up
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"halvard.example/rollcall/internal/deploy/folder"
+)
+
+const (
+	// stopGrace is how long a node may take to stop before it is killed.
+	stopGrace = 3 * time.Second
+
+	// A node that gives up by itself sooner than steadyAfter is restarted after
+	// a pause that doubles from firstPause to longestPause.
+	steadyAfter  = 5 * time.Second
+	firstPause   = 50 * time.Millisecond
+	longestPause = 2 * time.Second
+
+	// listenerVariable tells a child which of its files is its open port.
+	listenerVariable = "ROLLCALL_LISTENER_FD"
+)
+
+// InheritedListener returns the port that `up` opened for this process, or nil.
+//
+// `up` keeps each port open for as long as it runs, so no other program can
+// take it while the node restarts, and callers queue rather than being refused.
+func InheritedListener() (net.Listener, error) {
+	fd, err := strconv.ParseUint(os.Getenv(listenerVariable), 10, 16)
+	if err != nil {
+		return nil, nil
+	}
+	file := os.NewFile(uintptr(fd), "listener")
+	defer file.Close()
+	return net.FileListener(file)
+}
+
+// A child is one node, and whichever process currently runs it.
+type child struct {
+	name, role string
+	command    []string
+	env        []string
+	port       *os.File // nil for a worker
+	home       *folder.Folder
+	pid        atomic.Int64 // zero between processes
+}
+
+// keepAlive runs the node until ctx ends. It calls changed after each start and
+// end of a process, and hopeless when restarting has stopped helping.
+func (c *child) keepAlive(ctx context.Context, changed func(ended error), hopeless func(error)) {
+	var pause time.Duration
+	for {
+		began := time.Now()
+		err := c.runOnce(ctx, func() { changed(nil) })
+		if ctx.Err() != nil {
+			return
+		}
+		changed(err)
+		if killed(err) || time.Since(began) > steadyAfter {
+			pause = 0
+			continue
+		}
+		if pause = min(max(2*pause, firstPause), longestPause); pause == longestPause {
+			hopeless(fmt.Errorf("%s keeps stopping (%w): %s", c.name, err, lastLine(c.home.LogPath(c.name))))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+var errStopped = errors.New("it was asked to stop")
+
+// runOnce runs one process to its end, and says why it ended.
+func (c *child) runOnce(ctx context.Context, started func()) error {
+	cmd := exec.CommandContext(ctx, c.command[0], c.command[1:]...)
+	cmd.Env = append(os.Environ(), c.env...)
+	cmd.SysProcAttr = dieWithParent()
+	if c.port != nil {
+		cmd.ExtraFiles = []*os.File{c.port}
+		cmd.Env = append(cmd.Env, listenerVariable+"=3")
+	}
+	cmd.WaitDelay = stopGrace
+	cmd.Cancel = func() error {
+		// A paused process hears SIGTERM only once it runs again.
+		return errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Process.Signal(syscall.SIGCONT))
+	}
+	if err := c.start(cmd); err != nil {
+		return err
+	}
+	c.pid.Store(int64(cmd.Process.Pid))
+	defer c.pid.Store(0)
+	started()
+	if err := cmd.Wait(); err != nil {
+		return err
+	}
+	return errStopped
+}
+
+func (c *child) start(cmd *exec.Cmd) error {
+	// A full disk must not keep a node down for want of a log.
+	if log, err := c.home.OpenLog(c.name); err == nil {
+		defer log.Close()
+		cmd.Stdout, cmd.Stderr = log, log
+	}
+	return cmd.Start()
+}
+
+// killed reports whether a process was ended from outside.
+func killed(err error) bool {
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	return ok && !exit.Exited() || errors.Is(err, errStopped)
+}
+
+// lastLine returns the last words of a log, or where to look for them.
+func lastLine(path string) string {
+	const window = 2000
+	file, err := os.Open(path)
+	if err != nil {
+		return "it has no log"
+	}
+	defer file.Close()
+	_, _ = file.Seek(-window, io.SeekEnd) // A shorter log is read from its start.
+	tail, _ := io.ReadAll(file)
+	text := strings.TrimSpace(string(tail))
+	return text[strings.LastIndexByte(text, '\n')+1:] + " (see " + path + ")"
+}

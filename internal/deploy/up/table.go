@@ -1,0 +1,89 @@
+package up
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/service"
+)
+
+const tableFile = "processes.json"
+
+// A table tells `status` which process runs each node. A frozen node cannot
+// say so itself, and that is when an operator most needs its process id.
+type table struct {
+	path     string
+	children []*child
+	home     *folder.Folder
+	dirty    chan struct{}
+}
+
+// processes is the content of the table's file.
+type processes struct {
+	Supervisor int            `json:"supervisor"`
+	Nodes      []service.Node `json:"nodes"`
+}
+
+func newTable(home *folder.Folder, children []*child) *table {
+	return &table{path: home.Path(tableFile), children: children, home: home, dirty: make(chan struct{}, 1)}
+}
+
+func (t *table) changed() {
+	select {
+	case t.dirty <- struct{}{}:
+	default:
+	}
+}
+
+// keepWritten writes the table after each change, and removes it at the end.
+// The table is only a help, so a failure to write it stops nothing.
+func (t *table) keepWritten(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			_ = os.Remove(t.path)
+			return
+		case <-t.dirty:
+		}
+		content := processes{Supervisor: os.Getpid()}
+		for _, c := range t.children {
+			content.Nodes = append(content.Nodes, service.Node{Name: c.name, Role: c.role, PID: int(c.pid.Load()), Data: t.home.Data(c.name)})
+		}
+		if atomicfile.WriteJSON(t.path, content) != nil {
+			_ = os.Remove(t.path) // No table is better than an old one.
+		}
+		time.Sleep(10 * time.Millisecond) // Gather the changes of a mass start.
+	}
+}
+
+// Complete adds to status what an `up` that is running in dir knows about the
+// nodes that gave no answer.
+func Complete(status service.Status, dir string) service.Status {
+	var known processes
+	data, err := os.ReadFile(filepath.Join(dir, tableFile))
+	if err != nil || json.Unmarshal(data, &known) != nil || !alive(known.Supervisor) {
+		return status
+	}
+	for _, process := range known.Nodes {
+		i := slices.IndexFunc(status.Nodes, func(n service.Node) bool { return n.Name == process.Name })
+		if i < 0 {
+			process.Detail = "no coordinator has heard from it"
+			status.Nodes = append(status.Nodes, process)
+		} else if n := &status.Nodes[i]; !n.Up {
+			n.PID, n.Data = process.PID, process.Data
+		}
+	}
+	return status
+}
+
+func alive(pid int) bool {
+	return pid > 0 && !errors.Is(syscall.Kill(pid, 0), syscall.ESRCH)
+}

@@ -1,0 +1,222 @@
+// Package up runs a cluster on this machine, each node in its own process, and
+// restarts the nodes that die.
+package up
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/cluster/turns"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// The size of a cluster unless told otherwise. Five replicas go on working
+// while one is down and another restarts; three do not.
+const (
+	DefaultReplicas     = 5
+	DefaultCoordinators = 2
+	DefaultWorkers      = 4
+)
+
+// With more than crowd workers to a core, only turnsPerCore of them compute at once.
+const (
+	crowd        = 4
+	turnsPerCore = 2
+)
+
+// leasePatience is how long to wait for a predecessor that is still stopping.
+const leasePatience = stopGrace + 2*time.Second
+
+// Config describes the cluster to run.
+type Config struct {
+	Dir string
+	// Replicas and Coordinators may be zero, for as many as the folder had before.
+	Replicas, Coordinators int
+	Workers                int
+	// Program is the rollcall binary.
+	Program string
+	// Timeout, unless zero, bounds the wait for the cluster to be ready.
+	Timeout time.Duration
+	// Ready is called once, when the client files are written. Its error stops the cluster.
+	Ready func(*folder.Folder, service.Status) error
+	// Ended is told of each process that ended and is about to be replaced.
+	// While it blocks, as on a pipe that nobody reads, such news is dropped.
+	Ended func(node string, why error)
+}
+
+// Run runs the cluster until ctx ends, and returns once every node has stopped.
+func Run(ctx context.Context, cfg Config) error {
+	lease, err := acquire(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	defer lease.Close()
+	layout, err := lease.Listen(cfg.Coordinators)
+	if err != nil {
+		return err
+	}
+	if err := lease.EnrollAll(); err != nil {
+		return err
+	}
+	children, err := plan(cfg, lease, layout)
+	if err != nil {
+		return err
+	}
+	return supervise(ctx, cfg, lease.Folder, children)
+}
+
+// acquire opens the folder and takes its lease.
+func acquire(ctx context.Context, cfg Config) (*folder.Lease, error) {
+	replicas, coordinators := cmp.Or(cfg.Replicas, DefaultReplicas), cmp.Or(cfg.Coordinators, DefaultCoordinators)
+	if err := config.CheckSize(replicas, coordinators); err != nil {
+		return nil, err
+	}
+	if cfg.Workers < 0 || cfg.Workers > config.MaxWorkers {
+		return nil, fault.BadInputf("a cluster has 0 to %d workers, not %d", config.MaxWorkers, cfg.Workers)
+	}
+	home, err := folder.OpenOrCreate(cfg.Dir, replicas, coordinators)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := home.Layout()
+	if err != nil {
+		return nil, err
+	}
+	// New, empty replicas could outvote the ones that hold the history.
+	if had := len(layout.Replicas); cfg.Replicas != 0 && cfg.Replicas != had {
+		return nil, fault.BadInputf("the journal in %s has %s, not %d", cfg.Dir, display.Plural(had, "replica"), cfg.Replicas).
+			WithFix("leave --replicas out, or move it to a new folder with `rollcall backup` and `rollcall restore`")
+	}
+	for deadline := time.Now().Add(leasePatience); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if lease, err := home.Lease(); !errors.Is(err, folder.ErrInUse) {
+			return lease, err
+		}
+	}
+	return nil, fault.Refusedf("%s: %w", cfg.Dir, folder.ErrInUse).WithFix("use it with --data, or stop it first")
+}
+
+// plan lists the processes to run.
+func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, error) {
+	newChild := func(name string, role pki.Role, member string, args ...string) *child {
+		command := []string{cfg.Program, "serve", node.Kind(role), "--cluster", lease.MemberFile(member), "--data", lease.Data(name)}
+		return &child{name: name, role: node.Kind(role), command: append(command, args...), home: lease.Folder}
+	}
+	var children []*child
+	for _, peer := range layout.Peers() {
+		c := newChild(peer.Name, peer.Role, peer.Name)
+		var err error
+		if c.port, err = lease.Listener(peer.Name).File(); err != nil {
+			return nil, err
+		}
+		children = append(children, c)
+	}
+	// Rounding up leaves no core idle when the workers do not divide them.
+	cores := runtime.GOMAXPROCS(0)
+	threads := (cores + cfg.Workers - 1) / max(cfg.Workers, 1)
+	shared := []string{"--threads", strconv.Itoa(threads)}
+	if cfg.Workers > crowd*cores {
+		if err := turns.Create(lease.Path("turns"), turnsPerCore*cores); err != nil {
+			return nil, err
+		}
+		shared = append(shared, "--turns", lease.Path("turns"))
+	}
+	for i := range cfg.Workers {
+		name := folder.NodeName(pki.Worker, i+1)
+		c := newChild(name, pki.Worker, string(pki.Worker), append([]string{"--name", name}, shared...)...)
+		// The spare thread answers the coordinator while the others compute.
+		c.env = []string{"GOMAXPROCS=" + strconv.Itoa(threads+1)}
+		children = append(children, c)
+	}
+	return children, nil
+}
+
+func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []*child) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	// Only while starting is a node that cannot run a reason to give up.
+	starting, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+
+	if cfg.Timeout > 0 {
+		late := fault.Unavailablef("the cluster was not ready after %v", cfg.Timeout).WithFix("see %s", home.Path("logs"))
+		defer time.AfterFunc(cfg.Timeout, func() { giveUp(late) }).Stop()
+	}
+
+	announce := announcer(ctx, cfg.Ended, len(children))
+	table := newTable(home, children)
+	running.Go(func() { table.keepWritten(ctx) })
+	for _, c := range children {
+		running.Go(func() {
+			defer c.port.Close()
+			c.keepAlive(ctx, func(ended error) {
+				table.changed()
+				if ended != nil {
+					announce(c.name, ended)
+				}
+			}, giveUp)
+		})
+	}
+
+	status, err := awaitReady(starting, home, children)
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := home.WriteClientFiles(); err != nil {
+		return err
+	}
+	if err := cfg.Ready(home, status); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// announcer returns a function that passes news on to tell, and never blocks.
+func announcer(ctx context.Context, tell func(string, error), backlog int) func(string, error) {
+	news := make(chan func(), backlog)
+	go func() {
+		for {
+			select {
+			case next := <-news:
+				next()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return func(name string, why error) {
+		select {
+		case news <- func() { tell(name, why) }:
+		default:
+		}
+	}
+}
+
+func awaitReady(ctx context.Context, home *folder.Folder, children []*child) (service.Status, error) {
+	member, err := config.Load(home.MemberFile(string(pki.Viewer)))
+	if err != nil {
+		return service.Status{}, err
+	}
+	client := node.Connect(member, nil)
+	defer client.Close()
+	var names []string
+	for _, c := range children {
+		names = append(names, c.name)
+	}
+	return client.AwaitReady(ctx, names)
+}

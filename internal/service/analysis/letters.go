@@ -1,0 +1,102 @@
+package analysis
+
+import (
+	"bytes"
+	"context"
+	_ "embed" // for the letter's template
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"text/template"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/service/records"
+)
+
+//go:embed letter.txt
+var letterText string
+
+var letter = template.Must(template.New("letter").Funcs(template.FuncMap{
+	"safe": display.Safe, "count": display.Count[int64], "plural": display.Plural[int64], "time": display.Time,
+}).Parse(letterText))
+
+// WriteLetters writes one text file for each owner into dir, which must be new
+// or empty: letters left from an earlier run could be sent out by mistake.
+func WriteLetters(ctx context.Context, dir string, run *records.Run, owners *Owners) error {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return fault.BadInputf("%w", err)
+	}
+	if files, err := os.ReadDir(dir); err != nil || len(files) > 0 {
+		return fault.BadInputf("%s is not an empty folder", dir).
+			WithFix("name a new one, so that old letters do not mix with these")
+	}
+	return parallel.Each(ctx, len(owners.Owners), func(i int) error {
+		owner := owners.Owners[i]
+		text, err := Letter(run, owner)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(dir, fileName(i+1, len(owners.Owners), owner.Name)), text, 0o600)
+	})
+}
+
+var unsafeInFileName = regexp.MustCompile(`[^\p{L}\p{N}]+`)
+
+// fileName starts with the rank, which sorts the letters and keeps apart owners whose names reduce to the same.
+func fileName(rank, owners int, owner string) string {
+	name := strings.Trim(unsafeInFileName.ReplaceAllString(fmt.Sprintf("%.50s", owner), "-"), "-")
+	if name == "" {
+		name = "unnamed"
+	}
+	return fmt.Sprintf("%0*d-%s.txt", len(strconv.Itoa(owners)), rank, name)
+}
+
+// Letter tells an owner which of their resolvers are in trouble, and what to do. It names no other owner.
+func Letter(run *records.Run, owner *Owner) ([]byte, error) {
+	var text bytes.Buffer
+	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	if err := letter.Execute(columns, map[string]any{"Run": run, "Owner": owner, "Plan": run.Job.Plan()}); err != nil {
+		return nil, err
+	}
+	err := columns.Flush()
+	return text.Bytes(), err
+}
+
+// An OwnerRow is one line of the ranking as a table: one owner and one cause.
+type OwnerRow struct {
+	Rank       int64  `json:"rank" parquet:"rank"`
+	Owner      string `json:"owner" parquet:"owner"`
+	OwnerUsers int64  `json:"owner_users" parquet:"owner_users"`
+	Cause      string `json:"cause" parquet:"cause,dict"`
+	Resolvers  int64  `json:"resolvers" parquet:"resolvers"`
+	Users      int64  `json:"users" parquet:"users"`
+	Remedy     string `json:"remedy" parquet:"remedy,dict"`
+}
+
+// Rows returns the ranking as a table.
+func (o *Owners) Rows() []OwnerRow {
+	var rows []OwnerRow
+	for i, owner := range o.Owners {
+		for _, c := range owner.Causes {
+			rows = append(rows, OwnerRow{int64(i + 1), owner.Name, owner.Users, c.Cause, c.Resolvers, c.Users, c.Remedy})
+		}
+	}
+	return rows
+}
+
+// Header implements export.Row.
+func (OwnerRow) Header() []string {
+	return []string{"rank", "owner", "owner_users", "cause", "resolvers", "users", "remedy"}
+}
+
+// AppendCells implements export.Row.
+func (r OwnerRow) AppendCells(cells []string) []string {
+	return append(cells, fmt.Sprint(r.Rank), r.Owner, fmt.Sprint(r.OwnerUsers),
+		r.Cause, fmt.Sprint(r.Resolvers), fmt.Sprint(r.Users), r.Remedy)
+}

@@ -1,0 +1,64 @@
+// Package api carries the journal's and the service's interfaces over HTTP.
+//
+// Each interface has a function that mounts its routes and a client that implements it:
+//
+//	service.Service   Mount          Client          operators and viewers to replicas
+//	journal.Journal   MountJournal   JournalClient   coordinators to replicas
+//	service.Compute   MountCompute   ComputeClient   replicas to coordinators
+//
+// Only the first is a public interface, documented in docs/api.md. Any node of
+// the right role can answer any call, so a client turns to another when one fails.
+package api
+
+import (
+	"net/http"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+// answer makes a handler of a function whose result is sent as JSON.
+func answer[T any](ask func(*http.Request) (T, error)) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		result, err := ask(r)
+		if err != nil {
+			return err
+		}
+		return wire.WriteJSON(w, result)
+	}
+}
+
+// answerBytes makes a handler of a function whose result is sent as it is.
+func answerBytes(ask func(*http.Request) ([]byte, error)) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		result, err := ask(r)
+		if err != nil {
+			return err
+		}
+		return wire.WriteBytes(w, result)
+	}
+}
+
+// joinBlobs writes each blob after its length as a varint.
+func joinBlobs(blobs [][]byte) []byte {
+	var joined []byte
+	for _, blob := range blobs {
+		joined = protowire.AppendBytes(joined, blob)
+	}
+	return joined
+}
+
+func splitBlobs(joined []byte) ([][]byte, error) {
+	var blobs [][]byte
+	for len(joined) > 0 {
+		blob, n := protowire.ConsumeBytes(joined)
+		if n <= 1 {
+			return nil, fault.BadInputf("blob %d is empty or cut short", len(blobs)+1)
+		}
+		blobs, joined = append(blobs, slices.Clip(blob)), joined[n:]
+	}
+	return blobs, nil
+}

@@ -1,0 +1,186 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/transport/wire"
+	"halvard.example/rollcall/report"
+)
+
+// A Client is an operator's way to a cluster. It implements service.Service.
+//
+// It repeats a call until a replica answers or the context ends. Each write
+// gets a request id first, so that a repeat cannot undo what others did since.
+type Client struct{ replicas *peers }
+
+// NewClient calls the replicas at the given host:port addresses.
+func NewClient(client *wire.Client, replicas []string) *Client {
+	return &Client{newPeers(client, replicas, "journal replica", "/v1/ready")}
+}
+
+func runPath(run string) string { return "/v1/runs/" + url.PathEscape(run) }
+
+// getRun reads something about one run.
+func getRun[T any](ctx context.Context, c *Client, run, rest string) (result T, err error) {
+	if err := journal.CheckName(run); err != nil {
+		return result, err
+	}
+	return get[T](ctx, c.replicas, runPath(run)+rest)
+}
+
+// write sends a request that carries the id.
+//
+// A refusal must mean that nothing is saved. But if an earlier copy of the request went to a
+// replica that froze, that one could wake up and save it once the gate has opened. So after
+// more than one copy, the request is withdrawn before its refusal is believed.
+func (c *Client) write(ctx context.Context, path, id string, request any) (journal.Run, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return journal.Run{}, fault.BadInputf("the request cannot be sent: %w", err)
+	}
+	answer, copies, refusal := c.replicas.callCounting(ctx, http.MethodPost, path, body)
+	if copies > 1 && refusal != nil && fault.KindOf(refusal) != fault.Unavailable {
+		if run, err := c.Withdraw(ctx, id); err == nil || fault.KindOf(err) == fault.Unavailable {
+			return run, err
+		}
+	}
+	return decode[journal.Run](answer, refusal)
+}
+
+func (c *Client) writeRun(ctx context.Context, run, rest, id string, request any) (journal.Run, error) {
+	if err := journal.CheckName(run); err != nil {
+		return journal.Run{}, err
+	}
+	return c.write(ctx, runPath(run)+rest, id, request)
+}
+
+// Rehearse implements service.Service.
+func (c *Client) Rehearse(ctx context.Context, request service.RehearseRequest) (journal.Run, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return c.write(ctx, "/v1/runs", request.RequestID, request)
+}
+
+// Step implements service.Service.
+func (c *Client) Step(ctx context.Context, request service.StepRequest) (journal.Run, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return c.writeRun(ctx, request.Run, "/steps", request.RequestID, request)
+}
+
+// Amend implements service.Service.
+func (c *Client) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return c.writeRun(ctx, request.Run, "/amendments", request.RequestID, request)
+}
+
+// Branch implements service.Service.
+func (c *Client) Branch(ctx context.Context, request service.BranchRequest) (journal.Run, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return c.writeRun(ctx, request.Run, "/branches", request.RequestID, request)
+}
+
+// Withdraw implements service.Service.
+func (c *Client) Withdraw(ctx context.Context, requestID string) (journal.Run, error) {
+	path := "/v1/requests/" + url.PathEscape(requestID) + "/withdrawal"
+	return decode[journal.Run](c.replicas.call(ctx, http.MethodPost, path, nil))
+}
+
+// Runs implements service.Service.
+func (c *Client) Runs(ctx context.Context) ([]journal.Run, error) {
+	list, err := get[runList](ctx, c.replicas, "/v1/runs")
+	return list.Runs, err
+}
+
+// Run implements service.Service.
+func (c *Client) Run(ctx context.Context, name string) (journal.Run, error) {
+	return getRun[journal.Run](ctx, c, name, "")
+}
+
+// Watch implements service.Service.
+func (c *Client) Watch(ctx context.Context, name string, after uint64) (service.Progress, error) {
+	return getRun[service.Progress](ctx, c, name, fmt.Sprint("/progress?after=", after))
+}
+
+// Report implements service.Service.
+func (c *Client) Report(ctx context.Context, name string) (report.Report, error) {
+	return getRun[report.Report](ctx, c, name, "/report")
+}
+
+// SealedReport implements service.Service.
+func (c *Client) SealedReport(ctx context.Context, hash string) (report.Phase, error) {
+	return get[report.Phase](ctx, c.replicas, "/v1/reports/"+url.PathEscape(hash))
+}
+
+// Journal implements service.Service.
+func (c *Client) Journal(ctx context.Context, name string) (journal.History, error) {
+	return getRun[journal.History](ctx, c, name, "/journal")
+}
+
+// Blocks implements service.Service.
+func (c *Client) Blocks(ctx context.Context, name, step, digest string) ([][]byte, error) {
+	query := url.Values{"phase": {step}, "digest": {digest}}
+	joined, err := c.replicas.call(ctx, http.MethodGet, runPath(name)+"/blocks?"+query.Encode(), nil)
+	if err != nil {
+		return nil, err
+	}
+	return splitBlobs(joined)
+}
+
+// Explain implements service.Service.
+func (c *Client) Explain(ctx context.Context, name, resolver string) (*engine.Story, error) {
+	return getRun[*engine.Story](ctx, c, name, "/explain?resolver="+url.QueryEscape(resolver))
+}
+
+// MissingBlobs implements service.Service.
+func (c *Client) MissingBlobs(ctx context.Context, hashes []string) ([]string, error) {
+	list, err := post[hashList](ctx, c.replicas, "/v1/blobs/missing", hashList{hashes})
+	return list.Hashes, err
+}
+
+// PutBlobs implements service.Service.
+func (c *Client) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	_, err := c.replicas.call(ctx, http.MethodPost, "/v1/blobs", joinBlobs(blobs))
+	return err
+}
+
+// Blob implements service.Service.
+func (c *Client) Blob(ctx context.Context, hash string) ([]byte, error) {
+	return c.replicas.call(ctx, http.MethodGet, "/v1/blobs/"+url.PathEscape(hash), nil)
+}
+
+// Ready implements service.Service.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := c.replicas.call(ctx, http.MethodGet, "/v1/ready", nil)
+	return err
+}
+
+// Status implements service.Service.
+func (c *Client) Status(ctx context.Context) (service.Status, error) {
+	return get[service.Status](ctx, c.replicas, "/v1/status")
+}
+
+// Backup implements service.Service. It finds a replica that can serve, but
+// cannot turn to another once part of the backup has been written.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	if err := c.Ready(ctx); err != nil {
+		return err
+	}
+	address := c.replicas.addresses[c.replicas.preferred.Load()]
+	backup, err := c.replicas.client.Stream(ctx, http.MethodGet, address, "/v1/backup", nil)
+	if err != nil {
+		return err
+	}
+	defer backup.Close()
+	_, err = io.Copy(w, backup)
+	return err
+}

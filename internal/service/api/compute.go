@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+// phaseRequest names something that was sealed for one phase, with the hash that it must have.
+type phaseRequest struct {
+	Inputs journal.Inputs `json:"inputs"`
+	Phase  int            `json:"phase"`
+	Hash   string         `json:"hash"`
+}
+
+// MountCompute serves a coordinator's results to replicas.
+func MountCompute(mux *wire.Mux, compute service.Compute) {
+	replicas := wire.Allow(pki.Replica)
+	mux.Handle("GET /internal/compute/ready", replicas, func(http.ResponseWriter, *http.Request) error { return nil })
+	mux.Handle("GET /internal/compute/progress/{run}", replicas, answer(func(r *http.Request) (float64, error) {
+		return compute.Progress(r.Context(), r.PathValue("run"))
+	}))
+	joinedBlocks := func(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([]byte, error) {
+		blocks, err := compute.Blocks(ctx, inputs, phase, digest)
+		return joinBlobs(blocks), err
+	}
+	mux.Handle("POST /internal/compute/blocks", replicas, answerPhase(joinedBlocks))
+	mux.Handle("POST /internal/compute/cutoffs", replicas, answerPhase(compute.Cutoffs))
+}
+
+func answerPhase(ask func(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error)) wire.Handler {
+	return answerBytes(func(r *http.Request) ([]byte, error) {
+		var request phaseRequest
+		if err := wire.ReadJSON(r, &request); err != nil {
+			return nil, err
+		}
+		return ask(r.Context(), request.Inputs, request.Phase, request.Hash)
+	})
+}
+
+// A ComputeClient is a replica's way to the coordinators. It implements service.Compute.
+type ComputeClient struct{ coordinators *peers }
+
+// NewComputeClient calls the coordinators at the given host:port addresses.
+func NewComputeClient(client *wire.Client, coordinators []string) *ComputeClient {
+	return &ComputeClient{newPeers(client, coordinators, "coordinator", "/internal/compute/ready")}
+}
+
+// Progress implements service.Compute.
+func (c *ComputeClient) Progress(ctx context.Context, run string) (float64, error) {
+	return get[float64](ctx, c.coordinators, "/internal/compute/progress/"+url.PathEscape(run))
+}
+
+// Blocks implements service.Compute.
+func (c *ComputeClient) Blocks(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([][]byte, error) {
+	joined, err := c.ask(ctx, "/internal/compute/blocks", phaseRequest{inputs, phase, digest})
+	if err != nil {
+		return nil, err
+	}
+	return splitBlobs(joined)
+}
+
+// Cutoffs implements service.Compute.
+func (c *ComputeClient) Cutoffs(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error) {
+	return c.ask(ctx, "/internal/compute/cutoffs", phaseRequest{inputs, phase, hash})
+}
+
+func (c *ComputeClient) ask(ctx context.Context, path string, request phaseRequest) ([]byte, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	return c.coordinators.call(ctx, http.MethodPost, path, body)
+}

@@ -1,0 +1,215 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+const (
+	// A call that has had no answer for probeAfter is joined by a probe of the same node.
+	// If that takes longer than probeTimeout, the call is also sent to the next node.
+	probeAfter   = 300 * time.Millisecond
+	probeTimeout = 400 * time.Millisecond
+	// A node that failed is left alone for this long.
+	retryAfter = 50 * time.Millisecond
+	// A call without a deadline is given up when no node has been working on it for this long.
+	giveUpAfter = 30 * time.Second
+)
+
+// peers calls whichever of several equal nodes answers. Every call must be safe to repeat.
+//
+// A node that is frozen or cut off looks like one that is busy with a large request.
+// Sending every slow call twice would double the work on just the largest ones,
+// so a probe tells the two apart: only a node that fails it is passed over.
+type peers struct {
+	client    *wire.Client
+	addresses []string
+	// what names the nodes in messages.
+	what string
+	// probePath is answered at once by a node that can serve.
+	probePath string
+	// preferred indexes the node that is asked first.
+	preferred atomic.Int64
+}
+
+func newPeers(client *wire.Client, addresses []string, what, probePath string) *peers {
+	p := &peers{client: client, addresses: addresses, what: what, probePath: probePath}
+	p.preferred.Store(rand.Int64N(int64(max(len(addresses), 1)))) // Readers spread over the nodes.
+	return p
+}
+
+// News is a node's answer to a call, or the outcome of a probe while the call is still with it.
+type news struct {
+	node  int
+	probe bool
+	body  []byte
+	err   error
+}
+
+// An exchange is one call on its way to one or more nodes.
+type exchange struct {
+	*peers
+	method, path string
+	body         []byte
+	news         chan news
+	nodes        []standing
+	// newest is the node that was sent the call last.
+	newest int
+	// copies counts the times that the call was sent.
+	copies int
+}
+
+// A standing is what an exchange knows of one node.
+type standing struct {
+	// busy is set while the node has the call, and failed once it has had it in vain.
+	busy, failed bool
+	// working is when the node last passed a probe, unless it then said that it cannot answer.
+	working time.Time
+}
+
+// call returns the first answer that is not "unavailable".
+func (p *peers) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	answer, _, err := p.callCounting(ctx, method, path, body)
+	return answer, err
+}
+
+// callCounting also says how many copies of the call were sent.
+func (p *peers) callCounting(ctx context.Context, method, path string, body []byte) (answer []byte, copies int, err error) {
+	if len(p.addresses) == 0 {
+		return nil, 0, fault.Unavailablef("the cluster has no %s", p.what)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	e := exchange{
+		peers: p, method: method, path: path, body: body, news: make(chan news), nodes: make([]standing, len(p.addresses)),
+	}
+	e.sendFrom(ctx, int(p.preferred.Load()))
+	answer, err = e.await(ctx)
+	return answer, e.copies, err
+}
+
+func (e *exchange) await(ctx context.Context) ([]byte, error) {
+	const fix = "see which nodes are up with `rollcall status`"
+	_, bounded := ctx.Deadline()
+	began := time.Now()
+	failure := fault.Unavailablef("the cluster did not finish in time").WithFix(fix)
+	for {
+		var n news
+		select {
+		case n = <-e.news:
+		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				e.preferred.Store(int64((e.newest + 1) % len(e.nodes)))
+			}
+			return nil, failure
+		}
+		switch {
+		case n.probe && n.err == nil:
+			e.nodes[n.node].working = time.Now()
+		case !n.probe && fault.KindOf(n.err) != fault.Unavailable:
+			e.preferred.Store(int64(n.node))
+			return n.body, n.err
+		default:
+			failure = fault.Unavailablef("no %s could answer: %w", e.what, n.err).WithFix(fix)
+			if e.passOver(ctx, n); !bounded && time.Since(began) > giveUpAfter && e.hopeless() {
+				return nil, failure
+			}
+		}
+	}
+}
+
+// passOver notes a node's failure, and turns to the next if that node was the latest hope.
+func (e *exchange) passOver(ctx context.Context, n news) {
+	if node := &e.nodes[n.node]; !n.probe {
+		node.busy, node.failed = false, true
+		if !errors.Is(n.err, wire.ErrUnreachable) {
+			node.working = time.Time{}
+		}
+	}
+	if n.node == e.newest {
+		e.sendFrom(ctx, n.node+1)
+	}
+}
+
+func (e *exchange) hopeless() bool {
+	return !slices.ContainsFunc(e.nodes, func(node standing) bool { return time.Since(node.working) < giveUpAfter })
+}
+
+// sendFrom sends the call to the first node, from this one on, that does not have it.
+func (e *exchange) sendFrom(ctx context.Context, first int) {
+	for i := range e.nodes {
+		if node := (first + i) % len(e.nodes); !e.nodes[node].busy {
+			e.nodes[node].busy, e.newest = true, node
+			e.copies++
+			go e.attempt(ctx, node, e.nodes[node].failed)
+			return
+		}
+	}
+	// Every node has it. The next one's failure moves the search on.
+	e.newest = first % len(e.nodes)
+}
+
+func (e *exchange) attempt(ctx context.Context, node int, again bool) {
+	if again && !parallel.Sleep(ctx, retryAfter) {
+		return
+	}
+	probing, stop := context.WithCancel(ctx)
+	go e.probe(probing, node)
+	body, err := e.client.Bytes(ctx, e.method, e.addresses[node], e.path, e.body)
+	stop()
+	e.tell(ctx, news{node: node, body: body, err: err})
+}
+
+func (e *exchange) probe(ctx context.Context, node int) {
+	for parallel.Sleep(ctx, probeAfter) {
+		bounded, cancel := context.WithTimeout(ctx, probeTimeout)
+		_, err := e.client.Bytes(bounded, http.MethodGet, e.addresses[node], e.probePath, nil)
+		cancel()
+		if err != nil {
+			err = fmt.Errorf("%s is frozen, cut off or without a quorum", e.addresses[node])
+		}
+		if ctx.Err() == nil {
+			e.tell(ctx, news{node: node, probe: true, err: err})
+		}
+	}
+}
+
+func (e *exchange) tell(ctx context.Context, n news) {
+	select {
+	case e.news <- n:
+	case <-ctx.Done():
+	}
+}
+
+// get reads a JSON answer.
+func get[T any](ctx context.Context, p *peers, path string) (T, error) {
+	return decode[T](p.call(ctx, http.MethodGet, path, nil))
+}
+
+// post sends JSON and reads a JSON answer.
+func post[T any](ctx context.Context, p *peers, path string, request any) (result T, err error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return result, fault.BadInputf("the request cannot be sent: %w", err)
+	}
+	return decode[T](p.call(ctx, http.MethodPost, path, body))
+}
+
+func decode[T any](body []byte, failure error) (result T, err error) {
+	if failure != nil {
+		return result, failure
+	}
+	err = json.Unmarshal(body, &result)
+	return result, err
+}

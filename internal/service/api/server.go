@@ -1,0 +1,124 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+	"halvard.example/rollcall/report"
+)
+
+// maxRequestBytes bounds a request that carries a plan, a population or blobs.
+const maxRequestBytes = 32 << 20
+
+// runList and hashList wrap lists, so that every JSON body is an object.
+type (
+	runList struct {
+		Runs []journal.Run `json:"runs"`
+	}
+	hashList struct {
+		Hashes []string `json:"hashes"`
+	}
+)
+
+// Mount serves the public API. Operators may use every route, and viewers those that read a run.
+func Mount(mux *wire.Mux, s service.Service) {
+	readers := wire.Allow(pki.Operator, pki.Viewer)
+	mountReads(mux, readers, s)
+	recordRoutes{s}.mount(mux, readers)
+	mountWrites(mux, wire.Allow(pki.Operator).Limit(maxRequestBytes), s)
+}
+
+func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
+	mux.Handle("GET /v1/ready", readers, answer(func(r *http.Request) (map[string]bool, error) {
+		return map[string]bool{"ready": true}, s.Ready(r.Context())
+	}))
+	mux.Handle("GET /v1/status", readers, answer(func(r *http.Request) (service.Status, error) {
+		return s.Status(r.Context())
+	}))
+	mux.Handle("GET /v1/runs", readers, answer(func(r *http.Request) (runList, error) {
+		runs, err := s.Runs(r.Context())
+		return runList{runs}, err
+	}))
+	mux.Handle("GET /v1/runs/{run}", readers, answerRun(s.Run))
+	mux.Handle("GET /v1/runs/{run}/report", readers, answerRun(s.Report))
+	mux.Handle("GET /v1/runs/{run}/journal", readers, answerRun(s.Journal))
+	mux.Handle("GET /v1/runs/{run}/progress", readers, answer(func(r *http.Request) (service.Progress, error) {
+		q := readQuery(r)
+		after := q.number("after")
+		if err := q.err(); err != nil {
+			return service.Progress{}, err
+		}
+		return s.Watch(r.Context(), r.PathValue("run"), after)
+	}))
+	mux.Handle("GET /v1/runs/{run}/blocks", readers, answerBytes(func(r *http.Request) ([]byte, error) {
+		blocks, err := s.Blocks(r.Context(), r.PathValue("run"), r.FormValue("phase"), r.FormValue("digest"))
+		return joinBlobs(blocks), err
+	}))
+	mux.Handle("GET /v1/runs/{run}/explain", readers, answer(func(r *http.Request) (*engine.Story, error) {
+		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))
+	}))
+	mux.Handle("GET /v1/reports/{hash}", readers, answer(func(r *http.Request) (report.Phase, error) {
+		return s.SealedReport(r.Context(), r.PathValue("hash"))
+	}))
+	mux.Handle("GET /v1/blobs/{hash}", readers, answerBytes(func(r *http.Request) ([]byte, error) {
+		return s.Blob(r.Context(), r.PathValue("hash"))
+	}))
+}
+
+// answerRun makes a handler of a question about the run in the path.
+func answerRun[T any](ask func(ctx context.Context, run string) (T, error)) wire.Handler {
+	return answer(func(r *http.Request) (T, error) { return ask(r.Context(), r.PathValue("run")) })
+}
+
+func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
+	mux.Handle("POST /v1/runs", operators, command(s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/steps", operators, command(s.Step, func(r *service.StepRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/amendments", operators,
+		command(s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/branches", operators,
+		command(s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
+		return s.Withdraw(r.Context(), r.PathValue("id"))
+	}))
+	mux.Handle("POST /v1/blobs/missing", operators, answer(func(r *http.Request) (list hashList, err error) {
+		if err = wire.ReadJSON(r, &list); err == nil {
+			list.Hashes, err = s.MissingBlobs(r.Context(), list.Hashes)
+		}
+		return list, err
+	}))
+	mux.Handle("POST /v1/blobs", operators, func(_ http.ResponseWriter, r *http.Request) error {
+		joined, err := wire.ReadBytes(r)
+		if err != nil {
+			return err
+		}
+		blobs, err := splitBlobs(joined)
+		if err != nil {
+			return err
+		}
+		return s.PutBlobs(r.Context(), blobs)
+	})
+	mux.Handle("GET /v1/backup", operators, func(w http.ResponseWriter, r *http.Request) error {
+		w.Header().Set("Content-Type", "application/octet-stream")
+		return s.Backup(r.Context(), w)
+	})
+}
+
+// command makes a handler of an operator's write. The run's name
+// comes from the path if it is there, and the actor from the certificate.
+func command[Request any](save func(context.Context, Request) (journal.Run, error), run func(*Request) *string) wire.Handler {
+	return answer(func(r *http.Request) (journal.Run, error) {
+		var request Request
+		if err := readRequest(r, &request); err != nil {
+			return journal.Run{}, err
+		}
+		if name := r.PathValue("run"); name != "" {
+			*run(&request) = name
+		}
+		return save(service.WithActor(r.Context(), wire.Caller(r.Context()).Name), request)
+	})
+}

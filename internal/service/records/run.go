@@ -1,0 +1,137 @@
+// Package records reads a run's per-resolver records, shard by shard.
+//
+// A run of 2 million resolvers is a few megabytes of verdict blocks for each
+// phase, but hundreds once ids and owners are spelled out. So readers hold the
+// blocks, and spell out only the few shards that are in flight.
+package records
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// A Run is one run as it stood at one moment.
+type Run struct {
+	journal.Run
+	Job *engine.Job
+
+	service service.Service
+}
+
+// Open prepares to read the records of a run.
+func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, error) {
+	job, err := jobs.Load(ctx, svc, run.Inputs)
+	return &Run{Run: run, Job: job, service: svc}, err
+}
+
+// Steps returns the names of the phases that have begun.
+func (r *Run) Steps() []string {
+	var steps []string
+	for _, phase := range r.Phases[:r.Saved+1] {
+		steps = append(steps, phase.Step)
+	}
+	return steps
+}
+
+// Sealed reports whether a phase's records have been computed.
+func (r *Run) Sealed(phase int) bool { return r.Phases[phase].Seal != nil }
+
+// Select returns the numbers of the phase with the given name, or of all phases if it is empty.
+func (r *Run) Select(step string) ([]int, error) {
+	var phases []int
+	for i, name := range r.Steps() {
+		if step == "" || step == name {
+			phases = append(phases, i)
+		}
+	}
+	if _, planned := r.Find(step); planned && len(phases) == 0 {
+		return nil, fault.BadInputf("run %s has not reached the step %s", r.Name, step).
+			WithFix("its last phase so far is %s", r.Phases[r.Saved].Step)
+	}
+	if len(phases) == 0 {
+		return nil, input.Unknown("phase", step, r.Steps())
+	}
+	return phases, nil
+}
+
+// A Phase holds one phase's records. It is safe for concurrent use.
+type Phase struct {
+	Step   string
+	run    *Run
+	number int
+	blocks [][]byte
+}
+
+// PhasesAtOnce is how many phases are fetched side by side. Each passes through three nodes, one after the other.
+const PhasesAtOnce = 6
+
+// Fetch returns the records of some phases. Those of an incomplete phase are all not-computed.
+func (r *Run) Fetch(ctx context.Context, numbers []int) ([]*Phase, error) {
+	phases := make([]*Phase, len(numbers))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(PhasesAtOnce)
+	for i, number := range numbers {
+		group.Go(func() (err error) {
+			phases[i], err = r.fetch(ctx, number)
+			return err
+		})
+	}
+	return phases, group.Wait()
+}
+
+func (r *Run) fetch(ctx context.Context, number int) (*Phase, error) {
+	phase := &Phase{Step: r.Phases[number].Step, run: r, number: number}
+	if !r.Sealed(number) {
+		phase.blocks = make([][]byte, r.Job.Shards())
+		return phase, nil
+	}
+	var err error
+	phase.blocks, err = r.service.Blocks(ctx, r.Name, phase.Step, r.Phases[number].Seal.Digest)
+	return phase, err
+}
+
+// Records returns one record for each resolver of a shard.
+func (p *Phase) Records(shard *population.Shard) ([]verdict.Record, error) {
+	number := p.run.Job.Roster().ShardOf(shard.First)
+	return p.run.Job.Records(number, p.blocks[number])
+}
+
+// A Resolver is what the population says about one resolver, whatever the phase.
+type Resolver struct {
+	ID    string `json:"resolver" parquet:"resolver"`
+	Group string `json:"group" parquet:"group,dict"`
+	Owner string `json:"owner" parquet:"owner,dict"`
+	Users int64  `json:"users" parquet:"users"`
+}
+
+// Describe returns the i-th resolver of one of the run's shards.
+func (r *Run) Describe(shard *population.Shard, i int) Resolver {
+	var id [64]byte
+	return Resolver{
+		ID:    string(shard.AppendID(id[:0], i)),
+		Group: r.Job.Roster().Groups()[shard.Group(i)],
+		Owner: shard.Owner(i),
+		Users: shard.Users(i),
+	}
+}
+
+// Group returns the number of the group with the given name.
+func (r *Run) Group(name string) (int, error) {
+	groups := r.Job.Roster().Groups()
+	number := slices.Index(groups, name)
+	if number < 0 {
+		return 0, input.Unknown("group", name, groups)
+	}
+	return number, nil
+}

@@ -1,0 +1,149 @@
+package sweep
+
+import (
+	"fmt"
+	"slices"
+
+	"halvard.example/rollcall/report"
+)
+
+// An Outcome is what became of one variant, across the seeds.
+type Outcome struct {
+	Settings []Setting `json:"settings"`
+	// Decision is the worst of any phase and seed, and SeedsGo counts the seeds on which every phase is a go.
+	Decision report.Decision `json:"decision"`
+	SeedsGo  int             `json:"seeds_go"`
+	// BlockedBy is the earliest phase that is not a go on some seed.
+	BlockedBy    string `json:"blocked_by,omitempty"`
+	UsersFailing Spread `json:"users_failing"`
+	FailingAtEnd Spread `json:"failing_at_end"`
+	AtRisk       Spread `json:"at_risk"`
+	// UsersAtLimit counts the users that are failing or unknown when the plan's limit is measured.
+	UsersAtLimit Spread      `json:"users_at_limit,omitzero"`
+	UsersAllowed *int64      `json:"users_allowed,omitempty"`
+	Runs         []Rehearsal `json:"runs"`
+}
+
+// A Spread is the range of one figure across the seeds. Of two middle values, Median is the larger.
+type Spread struct {
+	Min    int64 `json:"min"`
+	Median int64 `json:"median"`
+	Max    int64 `json:"max"`
+}
+
+// A Rehearsal is the main figures of one run.
+type Rehearsal struct {
+	Run    string  `json:"run"`
+	Seed   uint64  `json:"seed"`
+	Phases []Phase `json:"phases"`
+}
+
+// A Phase is the main figures of one phase.
+type Phase struct {
+	Step string `json:"step"`
+	report.Counts
+	Limit    *report.Limit   `json:"limit,omitempty"`
+	Decision report.Decision `json:"decision"`
+}
+
+// mainFigures drops the curves and loads, of which a thousand reports hold too many.
+func mainFigures(r report.Report) Rehearsal {
+	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed}
+	for _, p := range r.Phases {
+		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision})
+	}
+	return rehearsal
+}
+
+func (o *Outcome) summarise(step string) {
+	o.Decision = report.Go
+	blocked := len(o.Runs[0].Phases)
+	for _, run := range o.Runs {
+		i := slices.IndexFunc(run.Phases, func(p Phase) bool { return p.Decision != report.Go })
+		if i < 0 {
+			o.SeedsGo++
+		} else if i < blocked && run.Phases[i].Limit != nil {
+			blocked, o.BlockedBy = i, run.Phases[i].Step
+		}
+		for _, phase := range run.Phases {
+			o.Decision = o.Decision.Worse(phase.Decision)
+		}
+	}
+	o.UsersFailing = o.Spread(step, func(p Phase) int64 { return p.UsersFailing })
+	o.FailingAtEnd = o.Spread(step, func(p Phase) int64 { return p.FailingAtEnd })
+	o.AtRisk = o.Spread(step, func(p Phase) int64 { return p.AtRisk })
+	if limit := o.Runs[0].Phases[0].Limit; limit != nil {
+		o.UsersAllowed = &limit.UsersAllowed
+		o.UsersAtLimit = o.Spread(step, func(p Phase) int64 { return p.Limit.UsersFailing + p.Limit.UsersUnknown })
+	}
+}
+
+// Spread takes a figure from the given phase of each run, or else from the phase in which it is largest.
+func (o *Outcome) Spread(step string, figure func(Phase) int64) Spread {
+	values := make([]int64, len(o.Runs))
+	for i, run := range o.Runs {
+		for _, phase := range run.Phases {
+			if step == "" || step == phase.Step {
+				values[i] = max(values[i], figure(phase))
+			}
+		}
+	}
+	slices.Sort(values)
+	return Spread{values[0], values[len(values)/2], values[len(values)-1]}
+}
+
+// A Row is one phase of one rehearsal, as a line of a table.
+type Row struct {
+	Settings     []Setting `json:"settings" parquet:"settings,list"`
+	Seed         uint64    `json:"seed" parquet:"seed"`
+	Run          string    `json:"run" parquet:"run"`
+	Phase        string    `json:"phase" parquet:"phase"`
+	Validates    int64     `json:"validates" parquet:"validates"`
+	Fails        int64     `json:"fails" parquet:"fails"`
+	Unknown      int64     `json:"unknown" parquet:"unknown"`
+	NewlyFailing int64     `json:"newly_failing" parquet:"newly_failing"`
+	FailingAtEnd int64     `json:"failing_at_end" parquet:"failing_at_end"`
+	AtRisk       int64     `json:"at_risk" parquet:"at_risk"`
+	UsersFailing int64     `json:"users_failing" parquet:"users_failing"`
+	UsersAtRisk  int64     `json:"users_at_risk" parquet:"users_at_risk"`
+	UsersUnknown int64     `json:"users_unknown" parquet:"users_unknown"`
+	Decision     string    `json:"decision" parquet:"decision"`
+}
+
+// Rows returns every phase of every rehearsal.
+func Rows(outcomes []*Outcome) []Row {
+	var rows []Row
+	for _, outcome := range outcomes {
+		for _, run := range outcome.Runs {
+			for _, p := range run.Phases {
+				rows = append(rows, Row{
+					outcome.Settings, run.Seed, run.Run, p.Step, p.Validates, p.Fails, p.Unknown, p.NewlyFailing,
+					p.FailingAtEnd, p.AtRisk, p.UsersFailing, p.UsersAtRisk, p.UsersUnknown, string(p.Decision),
+				})
+			}
+		}
+	}
+	return rows
+}
+
+// Header implements export.Row. Each axis has a column.
+func (r Row) Header() []string {
+	var header []string
+	for _, s := range r.Settings {
+		header = append(header, s.Name)
+	}
+	return append(header, "seed", "run", "phase", "validates", "fails", "unknown", "newly_failing",
+		"failing_at_end", "at_risk", "users_failing", "users_at_risk", "users_unknown", "decision")
+}
+
+// AppendCells implements export.Row.
+func (r Row) AppendCells(cells []string) []string {
+	for _, s := range r.Settings {
+		cells = append(cells, s.Value)
+	}
+	for _, value := range []any{r.Seed, r.Run, r.Phase, r.Validates, r.Fails, r.Unknown, r.NewlyFailing,
+		r.FailingAtEnd, r.AtRisk, r.UsersFailing, r.UsersAtRisk, r.UsersUnknown, r.Decision} {
+		cells = append(cells, fmt.Sprint(value))
+	}
+	return cells
+}

@@ -1,0 +1,251 @@
+package sweep
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// coarseProbes is how many dates the first pass of a search spreads over its range.
+const coarseProbes = 16
+
+// laterProbes are the strides past an answer at which a search looks whether the limit holds on.
+var laterProbes = []int{1, 7, 30}
+
+// Goal asks for the earliest date of one step at which every phase is a go on every seed.
+type Goal struct {
+	Step string
+	// From and Until bound the dates, each as a time or a shift. By default they run
+	// from the step before to two years after the planned date.
+	From, Until string
+	// Stride is the seconds between dates. The planned date is always one of them, if in range.
+	Stride int64
+	// Exhaustive tries every date in order, instead of narrowing down.
+	Exhaustive bool
+}
+
+// A Search is a Goal whose range has been checked.
+type Search struct {
+	Goal
+	base *Base
+	grid Grid
+	// planned is the variant in which the step has not moved.
+	planned *Variant
+	// first is the earliest of count dates.
+	first int64
+	count int
+	// heldBack is the timing rule that keeps the search from starting earlier.
+	heldBack string
+}
+
+// Found is the result of a search.
+//
+// A later date is not always better: it may fall on a ZSK roll or an outage, or find more stale
+// devices switched on. So Found says which dates were tried, and claims nothing about the others.
+type Found struct {
+	Step    string    `json:"step"`
+	Planned time.Time `json:"planned"`
+	From    time.Time `json:"from"`
+	Until   time.Time `json:"until"`
+	// HeldBackBy is the timing rule that every date before From would break.
+	HeldBackBy string `json:"held_back_by,omitempty"`
+	// Earliest is nil if none of the dates that were tried stays within the limits.
+	Earliest *time.Time `json:"earliest"`
+	// Run is the rehearsal of that date with the first seed.
+	Run string `json:"run,omitempty"`
+	// Untried counts the dates before Earliest, or in the whole range, that were passed over.
+	Untried int `json:"untried"`
+	// FailsLater lists the dates after Earliest that were tried and are not a go.
+	FailsLater []time.Time `json:"fails_later"`
+	// Tried has one outcome for each date that was tried, in order of date.
+	Tried []*Outcome `json:"variants"`
+
+	Variant *Variant `json:"-"`
+}
+
+// NewSearch checks a goal. Each axis of the grid must have a single value, which applies throughout.
+func (b *Base) NewSearch(goal Goal, grid Grid) (*Search, error) {
+	variants, err := b.Variants(grid, 1)
+	if err != nil {
+		return nil, err
+	}
+	s := &Search{Goal: goal, base: b, grid: grid, planned: variants[0]}
+	switch {
+	case len(variants) > 1:
+		return nil, fault.BadInputf("a search varies only the date of %s", goal.Step).
+			WithFix("give each --at and --vary a single value")
+	case s.planned.Plan.Limits == nil:
+		return nil, fault.BadInputf("the plan has no limits to stay within").
+			WithFix("add them, or give --vary limits.users_failing=0.5%%")
+	}
+	if err := s.setRange(); err != nil {
+		return nil, err
+	}
+	return s, s.skipBrokenRules()
+}
+
+func (s *Search) setRange() error {
+	p := s.planned.Plan
+	i, err := findStep(p, s.Step)
+	if err != nil {
+		return err
+	}
+	planned := p.Steps[i].At
+	low, high := int64(0), p.End-1
+	if i > 0 {
+		low = p.Steps[i-1].At + 1
+	}
+	if s.grid.MoveLater {
+		high = planned + plan.MaxLength - p.End
+	} else if i+1 < len(p.Steps) {
+		high = p.Steps[i+1].At - 1
+	}
+	from, until := low, planned+2*input.Year
+	if s.From != "" {
+		if from, err = resolve(p, planned, s.From); err != nil {
+			return err
+		}
+	}
+	if s.Until != "" {
+		if until, err = resolve(p, planned, s.Until); err != nil {
+			return err
+		}
+	}
+	from, until = max(from, low), min(until, high)
+	s.first = from + ((planned-from)%s.Stride+s.Stride)%s.Stride
+	if s.first > until {
+		return fault.BadInputf("there is no date to try").
+			WithFix("%s can move between %s and %s", s.Step, p.Date(low), p.Date(high))
+	}
+	s.count = int((until-s.first)/s.Stride) + 1
+	return nil
+}
+
+// skipBrokenRules starts the range at the first date that keeps the RFCs' waits before the step.
+// A population in which nobody happens to need a wait is no reason to recommend breaking it.
+func (s *Search) skipBrokenRules() error {
+	v, err := s.variant(0)
+	if err != nil {
+		return err
+	}
+	result, err := check.Plan(v.Plan)
+	if err != nil {
+		return err
+	}
+	for _, finding := range result.Findings {
+		if finding.Severity != check.Error || finding.Step != s.Step ||
+			finding.Earliest == nil || !finding.Earliest.After(s.date(0)) {
+			continue
+		}
+		skipped := (finding.Earliest.Unix() - s.date(0).Unix() + s.Stride - 1) / s.Stride
+		s.first, s.count, s.heldBack = s.first+skipped*s.Stride, s.count-int(skipped), finding.Rule
+		if s.count <= 0 {
+			return fault.Refusedf("every date in the range breaks the rule %s", finding.Rule).
+				WithFix("search until %s or later", input.FormatDate(*finding.Earliest))
+		}
+	}
+	return nil
+}
+
+func (s *Search) date(i int) time.Time { return s.planned.Plan.Time(s.first + int64(i)*s.Stride) }
+
+func (s *Search) variant(i int) (*Variant, error) {
+	grid := s.grid
+	grid.Dates = append([]Axis{{s.Step, []string{input.FormatDate(s.date(i))}}}, grid.Dates...)
+	variants, err := s.base.Variants(grid, 1)
+	if err != nil {
+		return nil, err
+	}
+	return variants[0], nil
+}
+
+// Plan returns the plan in which the step has not moved.
+func (s *Search) Plan() *plan.Plan { return s.planned.Plan }
+
+// Run carries out the search. It gives up without an error when the rehearsals of one sweep are spent.
+func (s *Search) Run(ctx context.Context, runner *Runner) (*Found, error) {
+	tried := map[int]*Outcome{}
+	passes := func(i int) (bool, error) {
+		if tried[i] == nil && (len(tried)+1)*len(runner.Seeds) <= MaxRehearsals {
+			v, err := s.variant(i)
+			if err != nil {
+				return false, err
+			}
+			outcomes, err := runner.Run(ctx, []*Variant{v})
+			if err != nil {
+				return false, err
+			}
+			tried[i] = outcomes[0]
+		}
+		return tried[i] != nil && tried[i].Decision == report.Go, nil
+	}
+	probes := coarseProbes
+	if s.Exhaustive {
+		probes = s.count
+	}
+	best, err := earliest(s.count, probes, passes)
+	for _, ahead := range laterProbes {
+		if err == nil && best+ahead < s.count {
+			_, err = passes(best + ahead)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.found(best, tried)
+}
+
+// earliest looks for the first of count dates that passes, and returns count if it finds none.
+//
+// Halving the whole range would miss a window in its middle, since the last date may fail too.
+// So it walks the range in the given number of probes, and halves only the gap before the first pass.
+func earliest(count, probes int, passes func(int) (bool, error)) (int, error) {
+	failed, passed := -1, count
+	stride := max((count-1+probes-2)/max(probes-1, 1), 1)
+	for passed-failed > 1 {
+		next := (failed + passed) / 2
+		if passed == count {
+			next = min((failed+stride)/stride*stride, count-1)
+		}
+		ok, err := passes(next)
+		switch {
+		case err != nil:
+			return count, err
+		case ok:
+			passed = next
+		default:
+			failed = next
+		}
+	}
+	return passed, nil
+}
+
+func (s *Search) found(best int, tried map[int]*Outcome) (*Found, error) {
+	p := s.planned.Plan
+	found := &Found{
+		Step: s.Step, Planned: p.Time(p.Steps[p.StepIndex(s.Step)].At), From: s.date(0), Until: s.date(s.count - 1),
+		HeldBackBy: s.heldBack, Untried: best, FailsLater: []time.Time{},
+	}
+	for _, i := range slices.Sorted(maps.Keys(tried)) {
+		found.Tried = append(found.Tried, tried[i])
+		if i < best {
+			found.Untried--
+		} else if tried[i].Decision != report.Go {
+			found.FailsLater = append(found.FailsLater, s.date(i))
+		}
+	}
+	if best == s.count {
+		return found, nil
+	}
+	var err error
+	found.Earliest, found.Run = new(s.date(best)), tried[best].Runs[0].Run
+	found.Variant, err = s.variant(best)
+	return found, err
+}

@@ -1,0 +1,120 @@
+// Package sweep rehearses many variants and seeds of one plan, and searches for
+// the earliest schedule that stays within the plan's limits.
+//
+// A sweep keeps no state of its own. Each rehearsal is an ordinary run at
+// background priority whose name follows from its inputs, so a sweep that is
+// repeated, widened or was interrupted finds its earlier work in the journal.
+package sweep
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/population"
+)
+
+// MaxRehearsals bounds one sweep or search.
+const MaxRehearsals = 1000
+
+// A Runner rehearses variants. Its methods are for one goroutine at a time.
+type Runner struct {
+	Service service.Service
+	Seeds   []uint64
+	// InFlight is how many rehearsals are submitted at once.
+	InFlight int
+	// Phase is the phase whose figures are summed up. Empty means the worst one for each figure.
+	Phase string
+	// Progress, unless nil, is told of each rehearsal that ends, and of how many have been asked for so far.
+	Progress func(done, asked int)
+
+	uploaded map[*population.Population]service.Document
+
+	mu          sync.Mutex // guards the counts, and orders the calls of Progress
+	done, asked int
+}
+
+// Run rehearses every variant with every seed, and returns one Outcome for each variant.
+func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, error) {
+	if r.asked += len(variants) * len(r.Seeds); r.asked > MaxRehearsals {
+		return nil, tooMany()
+	}
+	outcomes := make([]*Outcome, len(variants))
+	for i, v := range variants {
+		outcomes[i] = &Outcome{Settings: v.Settings, Runs: make([]Rehearsal, len(r.Seeds))}
+		if err := r.upload(ctx, v.Population); err != nil {
+			return nil, err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(r.InFlight, 1))
+	for i, v := range variants {
+		for j, seed := range r.Seeds {
+			group.Go(func() (err error) {
+				outcomes[i].Runs[j], err = r.rehearse(ctx, v, seed, "")
+				r.count()
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, outcome := range outcomes {
+		outcome.summarise(r.Phase)
+	}
+	return outcomes, nil
+}
+
+// Keep rehearses a variant that Run has seen with the first seed, under a name of the operator's choosing.
+func (r *Runner) Keep(ctx context.Context, v *Variant, name string) error {
+	_, err := r.rehearse(ctx, v, r.Seeds[0], name)
+	return err
+}
+
+func (r *Runner) upload(ctx context.Context, resolvers *population.Population) (err error) {
+	if r.uploaded == nil {
+		r.uploaded = map[*population.Population]service.Document{}
+	}
+	if r.uploaded[resolvers] == nil {
+		r.uploaded[resolvers], err = service.Upload(ctx, r.Service, resolvers)
+	}
+	return err
+}
+
+func (r *Runner) count() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.done++; r.Progress != nil {
+		r.Progress(r.done, r.asked)
+	}
+}
+
+func (r *Runner) rehearse(ctx context.Context, v *Variant, seed uint64, name string) (Rehearsal, error) {
+	document, err := json.Marshal(v.Plan)
+	if err != nil {
+		return Rehearsal{}, err
+	}
+	request := service.RehearseRequest{
+		Run: name, Plan: document, Population: r.uploaded[v.Population], Seed: seed, Note: describe(v.Settings),
+	}
+	if name == "" {
+		inputs := sha256.Sum256(fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, engine.Version))
+		request.Run, request.Background = fmt.Sprintf("sweep-%x", inputs[:6]), true
+	}
+	run, err := r.Service.Rehearse(ctx, request)
+	if err == nil {
+		_, err = service.Await(ctx, r.Service, run, service.Wait{})
+	}
+	if err != nil {
+		return Rehearsal{}, err
+	}
+	result, err := r.Service.Report(ctx, run.Name)
+	return mainFigures(result), err
+}

@@ -1,0 +1,153 @@
+package sweep
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+)
+
+// A Setting is the value that one axis has in a variant.
+type Setting struct {
+	Name  string `json:"name" parquet:"name"`
+	Value string `json:"value" parquet:"value"`
+}
+
+// A Variant is one plan and population to rehearse.
+type Variant struct {
+	Settings []Setting
+	Plan     *plan.Plan
+	// File is the plan as YAML: the operator's own file, with the changes made.
+	File       []byte
+	Population *population.Population
+}
+
+// Base is the operator's files, from which variants are made.
+type Base struct {
+	// Hash is that of the plan as it was given.
+	Hash string
+
+	plan    *yaml.Node
+	sources []population.Source
+	// populations holds each variant of the population by its settings, since an inventory is slow to read.
+	populations map[string]*population.Population
+}
+
+// ReadBase reads a plan and a population, and checks them as they are.
+func ReadBase(planFile string, populationFiles []string) (*Base, error) {
+	p, err := plan.Read(planFile)
+	if err != nil {
+		return nil, err
+	}
+	resolvers, err := population.Read(populationFiles...)
+	if err != nil {
+		return nil, err
+	}
+	if err := resolvers.Check(p); err != nil {
+		return nil, err
+	}
+	b := &Base{Hash: p.Hash(), populations: map[string]*population.Population{describe(nil): resolvers}}
+	for _, file := range populationFiles {
+		b.sources = append(b.sources, population.Source{Name: file})
+	}
+	if b.plan, err = loadFile(planFile); err != nil {
+		return nil, err
+	}
+	return b, inlineKeys(b.plan, p)
+}
+
+func loadFile(path string) (*yaml.Node, error) {
+	data, err := input.ReadFile(path, input.MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	return load(data)
+}
+
+// inlineKeys replaces the names of key files by the keys, so that a variant can be saved in any folder.
+func inlineKeys(root *yaml.Node, p *plan.Plan) error {
+	data, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	canonical, err := load(data)
+	if err != nil {
+		return err
+	}
+	namesFile := func(key *yaml.Node) bool { return field(key, "file") != nil }
+	if keys := field(root, "keys"); slices.ContainsFunc(keys.Content, namesFile) {
+		keys.Content = field(canonical, "keys").Content
+	}
+	return nil
+}
+
+// Grid says which variants to make: one for each combination of values.
+type Grid struct {
+	// Dates moves steps. A value is a time as in a plan, or a shift such as +30d.
+	Dates []Axis
+	// Fields sets fields of the plan or, under groups and profiles, of the population.
+	Fields []Axis
+	// MoveLater moves the later steps and the plan's end along with a step.
+	MoveLater bool
+}
+
+// Variants makes and checks every variant of a grid, to be rehearsed with the given number of seeds.
+func (b *Base) Variants(grid Grid, seeds int) ([]*Variant, error) {
+	combinations := [][]Setting{{}}
+	for _, axis := range slices.Concat(grid.Dates, grid.Fields) {
+		if len(combinations)*len(axis.Values)*seeds > MaxRehearsals {
+			return nil, tooMany()
+		}
+		if slices.ContainsFunc(combinations[0], func(s Setting) bool { return s.Name == axis.Name }) {
+			return nil, fault.BadInputf("%s is varied twice", axis.Name).WithFix("list all its values in one place")
+		}
+		var longer [][]Setting
+		for _, settings := range combinations {
+			for _, value := range axis.Values {
+				longer = append(longer, append(slices.Clip(settings), Setting{axis.Name, value}))
+			}
+		}
+		combinations = longer
+	}
+	variants := make([]*Variant, len(combinations))
+	for i, settings := range combinations {
+		var err error
+		if variants[i], err = b.variant(settings[:len(grid.Dates)], settings[len(grid.Dates):], grid.MoveLater); err != nil {
+			return nil, err
+		}
+	}
+	return variants, nil
+}
+
+func (b *Base) variant(dates, fields []Setting, moveLater bool) (*Variant, error) {
+	v := &Variant{Settings: append(append([]Setting{}, dates...), fields...)}
+	ofPlan := slices.DeleteFunc(slices.Clone(fields), Setting.ofPopulation)
+	ofPopulation := slices.DeleteFunc(slices.Clone(fields), func(s Setting) bool { return !s.ofPopulation() })
+	err := v.editPlan(clone(b.plan), v.Settings[:len(dates)], ofPlan, moveLater)
+	if err == nil {
+		v.Population, err = b.population(ofPopulation, v.Plan)
+	}
+	if err != nil {
+		// The line is one of the edited file, which the operator has never seen.
+		return nil, fault.BadInputf("with %s: %w", describe(slices.Concat(dates, fields)), fault.From(err).At("", 0))
+	}
+	return v, nil
+}
+
+func (s Setting) ofPopulation() bool {
+	return strings.HasPrefix(s.Name, "groups.") || strings.HasPrefix(s.Name, "profiles.")
+}
+
+func describe(settings []Setting) string {
+	var parts []string
+	for _, s := range settings {
+		parts = append(parts, s.Name+"="+s.Value)
+	}
+	return strings.Join(parts, " ")
+}

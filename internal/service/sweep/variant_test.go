@@ -1,0 +1,137 @@
+package sweep
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/population"
+)
+
+func TestValues(t *testing.T) {
+	for list, want := range map[string]string{
+		"1..3,7,2":                       "1 2 3 7",
+		"1%..2%/0.5%":                    "1% 1.5% 2%",
+		"-7d..+7d/7d":                    "-7d +0s +7d",
+		"0d..+2d":                        "+0s +1d +2d",
+		"24h..72h/24h":                   "1d 2d 3d",
+		"2028-07-01..2028-07-20/14d":     "2028-07-01 2028-07-15",
+		"2028-07-01T16:00:00Z, bind , 3": "2028-07-01T16:00:00Z bind 3",
+	} {
+		values, err := expandList(list)
+		if got := strings.Join(values, " "); err != nil || got != want {
+			t.Errorf("%s gives %q with the error %v, want %q", list, got, err, want)
+		}
+	}
+	for _, list := range []string{"", "1,,2", "5..1", "1..5/0", "1d..5%", "1..1001", "0s..200d/1s", "-9e18..9e18"} {
+		if _, err := expandList(list); fault.KindOf(err) != fault.BadInput {
+			t.Errorf("%q gives the error %v", list, err)
+		}
+	}
+}
+
+const fleet = `---
+---
+groups:
+  - name: a.example
+    count: 100
+    state: &mixed {mix: [{share: 60%, value: kept}, {share: 20%, value: lost}, {share: 20%, value: read-only}]}
+    installs: [{at: 20d, anchors: [K1, K2], share: 90%}]
+  - {name: b, <<: {count: 5, state: *mixed}}
+`
+
+func variants(t *testing.T, dates, fields []string, moveLater bool) ([]*Variant, error) {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "population.yaml")
+	if err := os.WriteFile(file, []byte(fleet), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	base, err := ReadBase("../../../examples/textbook/plan.yaml", []string{file})
+	if err != nil {
+		t.Fatal(err)
+	}
+	axes := func(texts []string) (axes []Axis) {
+		for _, text := range texts {
+			axis, err := ParseAxis(text)
+			if err != nil {
+				t.Fatal(err)
+			}
+			axes = append(axes, axis)
+		}
+		return axes
+	}
+	return base.Variants(Grid{axes(dates), axes(fields), moveLater}, 1)
+}
+
+func TestDates(t *testing.T) {
+	for _, c := range []struct {
+		dates     []string
+		moveLater bool
+		wantDays  []int64
+	}{
+		{[]string{"switch=+10d"}, false, []int64{10, 70, 100, 140, 180, 200}},
+		{[]string{"switch=+50d"}, true, []int64{10, 110, 150, 190, 230, 250}},
+		{[]string{"switch=50d"}, true, []int64{10, 50, 90, 130, 170, 190}},
+		{[]string{"remove=-1d", "switch=2027-03-12"}, true, []int64{10, 70, 110, 149, 189, 209}},
+	} {
+		made, err := variants(t, c.dates, nil, c.moveLater)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var days []int64
+		for _, step := range made[0].Plan.Steps {
+			days = append(days, step.At/input.Day)
+		}
+		if diff := cmp.Diff(c.wantDays, append(days, made[0].Plan.End/input.Day)); diff != "" {
+			t.Errorf("%v: %s", c.dates, diff)
+		}
+	}
+}
+
+func TestAVariantEqualsTheFileEditedByHand(t *testing.T) {
+	made, err := variants(t, nil, []string{"zone.dnskey_ttl=24h,12h", "groups.a.example.state.lost=60%",
+		"groups.a.example.installs.share=50%", "groups.b.count=7", "limits.users_failing=1%"}, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p := made[1].Plan; p.Zone.DNSKEYTTL != 12*input.Hour || p.Zone.MaxTTL != 12*input.Hour || p.Limits.UsersFailingPPB != input.Whole/100 {
+		t.Errorf("the second plan has %+v and %+v", p.Zone, p.Limits)
+	}
+	byHand, err := population.Parse("population.yaml", []byte(`
+groups:
+  - name: a.example
+    count: 100
+    state: {mix: [{share: 30%, value: kept}, {share: 60%, value: lost}, {share: 10%, value: read-only}]}
+    installs: [{at: 20d, anchors: [K1, K2], share: 50%}]
+  - name: b
+    count: 7
+    state: {mix: [{share: 60%, value: kept}, {share: 20%, value: lost}, {share: 20%, value: read-only}]}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if diff := cmp.Diff(string(byHand.Manifest.Encode()), string(made[0].Population.Manifest.Encode())); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestBadVariantsAreNamed(t *testing.T) {
+	for _, c := range []struct{ date, field, want string }{
+		{"switch=+0d,+50d", "name=x", "with switch=+50d name=x: switch would not come before revoke; add --move-later"},
+		{"swich=+1d", "name=x", `"switch"`},
+		{"switch=+1d", "zone.dnskey_tll=1h", `"dnskey_ttl"`},
+		{"switch=+1d", "groups.c.count=1", `"c"`},
+		{"switch=+1d", "groups.b.count.lost=1%", "has no part"},
+		{"switch=+0d..+39d", "groups.b.count=1..26", "at most 1000 rehearsals"},
+	} {
+		_, err := variants(t, []string{c.date}, []string{c.field}, false)
+		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s and %s give the error %v", c.date, c.field, err)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package engine_test
+
+import (
+	"flag"
+	"sync"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/population/populationtest"
+	"halvard.example/rollcall/report"
+)
+
+var (
+	cases     = flag.Uint64("cases", 20, "random cases to compare with the plain scheduler")
+	firstCase = flag.Uint64("first-case", 1, "seed of the first case")
+)
+
+func TestEqualsPlainScheduler(t *testing.T) {
+	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
+		job := newJob(t, p, pop, seed)
+		if seed%2 == 0 {
+			job.TreatAsLarge()
+		}
+		compareWithPlain(t, job)
+	})
+}
+
+// Random cases meet these only once in hundreds.
+func TestEqualsPlainSchedulerInRareCases(t *testing.T) {
+	p := must.Have(plan.Read("../../../examples/textbook/plan.yaml"))
+	for name, groups := range map[string]string{
+		"a forwarder's series of probes ends on one that is lost": `
+  - {name: cache, count: 1, software: unbound}
+  - {name: lossy, count: 300, upstream: cache, software: brief, loss: 50%}
+profiles: {brief: {base: rfc5011, probe_uses_capped_ttl: true, max_ttl: 12h}}`,
+		"a forwarder's copy expires within the longer gap after its first probe": `
+  - {name: cache, count: 1, software: bind}
+  - {name: lossy, count: 40, upstream: cache, software: jittery, loss: 50%, restarts: [{mean_gap: 10d}]}
+profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
+		"a restart brings a dropped anchor back before an outage": `
+  - {name: static, count: 20, software: bind, updates: manual, anchors: [K1, K2], restarts: [{at: 150d}], offline: [{at: 160d, for: 90d}]}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			compareWithPlain(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte("groups:"+groups))), 1))
+		})
+	}
+}
+
+// These need a coincidence that is hard to arrange by hand.
+func TestEqualsPlainSchedulerInRandomCasesThatOnceDiffered(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a forwarder's refetch falls in the second of a skipped probe": 8245,
+		"a forwarder that stops validating no longer gets a bogus set": 118124,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, pop := populationtest.New(seed).Load(t)
+			compareWithPlain(t, newJob(t, p, pop, seed))
+		})
+	}
+}
+
+func compareWithPlain(t *testing.T, job *engine.Job) {
+	t.Helper()
+	want, err := reference.Rehearse(job.Timeline(), job.Roster())
+	if err != nil {
+		t.Fatal(err)
+	}
+	phases, cutoffs, blocks := rehearse(t, job, 0, nil)
+	for phase := range phases {
+		for shard := range job.Shards() {
+			block := blocks[blockKey{job.PhaseKey(phase), shard}]
+			again, err := job.Block(t.Context(), cutoffs, phase, shard)
+			if err != nil || !cmp.Equal(block, again) {
+				t.Errorf("phase %d, shard %d: the recomputed block differs (%v)", phase, shard, err)
+			}
+			records, err := job.Records(shard, block)
+			if err != nil {
+				t.Fatal(err)
+			}
+			resolvers, _ := job.Roster().Shard(shard)
+			for i, record := range records {
+				if diff := cmp.Diff(want.Records[resolvers.First+i][phase], record); diff != "" {
+					t.Fatalf("%s in phase %d (-plain +engine):\n%s", resolvers.AppendID(nil, i), phase, diff)
+				}
+			}
+		}
+		compareOverloads(t, job.Timeline().Phases[phase].Span, want.Overloads, phases[phase].Sites)
+	}
+}
+
+func compareOverloads(t *testing.T, phase keyset.Span, overloads []reference.Overload, sites []report.Site) {
+	t.Helper()
+	for lane := range resolver.Lane(2 * len(sites)) {
+		got := sites[lane.Site()].UDP
+		if lane.Transport() == keyset.TCP {
+			got = sites[lane.Site()].TCP
+		}
+		var seconds, peak int64
+		for _, o := range overloads {
+			if o.Lane == lane && phase.Contains(o.Second) {
+				seconds, peak = seconds+1, max(peak, o.Attempts)
+			}
+		}
+		if closed := got.Capacity != nil && *got.Capacity == 0; !closed && (got.OverloadedSeconds-got.SaturatedSeconds != seconds || seconds > 0 && got.Peak != max(peak, got.Sustained)) {
+			t.Errorf("lane %d: %d overloaded seconds with a peak of %d, want %d and %d", lane, got.OverloadedSeconds, got.Peak, seconds, peak)
+		}
+	}
+}
+
+type blockKey struct {
+	key   engine.Key
+	shard int
+}
+
+// rehearse computes each shard apart, and sends every task and result through its encoding.
+func rehearse(t *testing.T, job *engine.Job, first int, earlier []engine.Cutoffs, beforeRound ...func()) ([]report.Phase, []engine.Cutoffs, map[blockKey][]byte) {
+	t.Helper()
+	var mutex sync.Mutex
+	blocks := map[blockKey][]byte{}
+	options := engine.Options{Threads: 2, Keep: func(key engine.Key, shard int, block []byte) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		blocks[blockKey{key, shard}] = block
+	}}
+	rehearsal := job.Rehearse(first, earlier)
+	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
+		for _, do := range beforeRound {
+			do()
+		}
+		var sent engine.Task
+		transmit(t, task, &sent)
+		var total engine.Result
+		for position := sent.Shards().To - 1; position >= 0; position-- {
+			options.Begin = func(next int) bool { return next == position } // as if the rest had been ceded
+			part, err := job.Compute(t.Context(), &sent, engine.Range{From: position, To: min(position+2, sent.Shards().To)}, options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var received engine.Result
+			transmit(t, part, &received)
+			if err := total.Merge(&received); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := rehearsal.Accept(&total); err != nil {
+			t.Fatal(err)
+		}
+	}
+	phases, cutoffs := rehearsal.Outcome()
+	return phases, cutoffs, blocks
+}
+
+func transmit(t *testing.T, from interface{ MarshalBinary() ([]byte, error) }, to interface{ UnmarshalBinary([]byte) error }) {
+	t.Helper()
+	data, err := from.MarshalBinary()
+	if err == nil {
+		err = to.UnmarshalBinary(data)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}

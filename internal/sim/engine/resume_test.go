@@ -1,0 +1,122 @@
+package engine_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/population/populationtest"
+)
+
+func newJob(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) *engine.Job {
+	t.Helper()
+	job, err := engine.NewJob(p, pop.Manifest, pop.Chunks, seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return job
+}
+
+func eachCase(t *testing.T, check func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64)) {
+	t.Helper()
+	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := populationtest.New(seed)
+			p, pop := c.Load(t)
+			t.Cleanup(func() {
+				if t.Failed() {
+					t.Log(c)
+				}
+			})
+			check(t, p, pop, seed)
+		})
+	}
+}
+
+func TestStartingAtALaterPhaseGivesTheSameReports(t *testing.T) {
+	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
+		want, cutoffs, _ := rehearse(t, newJob(t, p, pop, seed), 0, nil)
+		first := len(want) / 2
+		got, later, _ := rehearse(t, newJob(t, p, pop, seed), first, cutoffs[:first])
+		if diff := cmp.Diff(want[first:], got); diff != "" {
+			t.Errorf("from phase %d (-whole +later):\n%s", first, diff)
+		}
+		if !cmp.Equal(cutoffs[first:], later) {
+			t.Error("the cut-offs differ")
+		}
+	})
+}
+
+// Given the right cut-offs to start with, a small job takes one whole pass.
+func TestTheWayToTheCutoffsLeavesNoMarkOnTheReports(t *testing.T) {
+	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
+		job := newJob(t, p, pop, seed)
+		if seed%2 == 0 {
+			job.TreatAsLarge()
+		}
+		random, round := rand.New(rand.NewPCG(seed, 0)), 0
+		got, cutoffs, _ := rehearse(t, job, 0, nil, func() {
+			if round++; random.IntN(round) < 2 {
+				job.Forget()
+			}
+		})
+		want, _, _ := rehearse(t, newJob(t, p, pop, seed), 0, cutoffs)
+		if diff := cmp.Diff(want, got); diff != "" {
+			t.Errorf("-one pass +many rounds:\n%s", diff)
+		}
+	})
+}
+
+// A phase's key lets another plan reuse its result, so nothing outside the key may reach the result.
+func TestEqualKeysMeanEqualResults(t *testing.T) {
+	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
+		moved := *p
+		moved.Steps, moved.End = slices.Clone(p.Steps), p.End+40_000
+		if last := len(p.Steps) - 1; last >= 0 {
+			moved.Steps[last].At += 30_000
+		}
+		before, after := newJob(t, p, pop, seed), newJob(t, &moved, pop, seed)
+		old, oldCutoffs, _ := rehearse(t, before, 0, nil)
+		fresh, freshCutoffs, _ := rehearse(t, after, 0, nil)
+		for phase := range old {
+			shared := before.PhaseKey(phase) == after.PhaseKey(phase)
+			if shared != (phase < len(old)-2) {
+				t.Errorf("phase %d of %d: same key is %t after moving the last step", phase, len(old), shared)
+			}
+			if shared && (old[phase].Digest != fresh[phase].Digest || !cmp.Equal(oldCutoffs[phase], freshCutoffs[phase])) {
+				t.Errorf("phase %d has one key and two results", phase)
+			}
+		}
+	})
+}
+
+func TestEachShardCountsOnce(t *testing.T) {
+	p, pop := populationtest.New(1).Load(t)
+	job := newJob(t, p, pop, 1)
+	rehearsal := job.Rehearse(0, nil)
+	task, _ := rehearsal.Next()
+	firstShard := func() *engine.Result {
+		result, err := job.Compute(t.Context(), task, engine.Range{To: 1}, engine.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result
+	}
+	if firstShard().Conflicts(firstShard()) {
+		t.Error("a repeated result conflicts with itself")
+	}
+	if err := firstShard().Merge(firstShard()); !errors.Is(err, engine.ErrOverlap) {
+		t.Errorf("merging a shard twice gave %v", err)
+	}
+	if err := rehearsal.Accept(firstShard()); job.Shards() < 2 || err == nil {
+		t.Errorf("one shard of %d was accepted as the whole", job.Shards())
+	}
+}

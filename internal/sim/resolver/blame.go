@@ -1,0 +1,81 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// blame is what a resolver's past says about why it lacks a key.
+type blame struct {
+	// forgotten holds the keys that a restart erased, and missed those published while it could not see them.
+	forgotten, missed keyset.Keys
+	// untrusted is the cause found when it last ceased to trust the signers. It stands until it does again.
+	untrusted verdict.Cause
+}
+
+func (r *Resolver) missKeys(now int64) {
+	w := r.env.World
+	r.blame.missed |= w.Sets[w.setAt(now)].Published &^ r.store.Trusted
+}
+
+// blameUntrusted returns why the resolver trusts none of a set's signers.
+func (r *Resolver) blameUntrusted(set int32) verdict.Cause {
+	if r.blame.untrusted == verdict.NoCause {
+		// Go back to the step that left it behind.
+		w, held := r.env.World, r.store.Trusted|r.store.Revoked|r.life.image
+		at := int(w.eraOf[set])
+		for at > 0 && signers(w.eras[at-1].first)&held == 0 {
+			at--
+		}
+		r.blame.untrusted = r.diagnose(signers(w.eras[at].first), at, w.eras[at].From)
+		if at == 0 && r.blame.untrusted != verdict.UnsupportedAlgorithm {
+			r.blame.untrusted = verdict.StaleAnchor
+		}
+	}
+	return r.blame.untrusted
+}
+
+func signers(set *keyset.KeySet) keyset.Keys { return set.Signers &^ set.Revoked }
+
+// diagnose returns why the resolver trusts none of the wanted keys, which an era publishes, by the given time.
+func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause {
+	w := r.env.World
+	wanted &= w.supportedKeys(r.profile)
+	switch {
+	case wanted == 0:
+		return verdict.UnsupportedAlgorithm
+	case !r.automatic:
+		return verdict.StaleAnchor
+	}
+	switch published := w.publishedSince(wanted, era); {
+	case by-published < r.profile.HoldDown(w.Sets[w.setAt(max(published, -1))].TTL):
+		return verdict.ShortOverlap
+	case r.blame.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly,
+		r.life.frozen != nil && r.profile.LearnsOnlyWhatItWrites:
+		return verdict.ReadOnlyState
+	case r.blame.forgotten&wanted != 0:
+		return verdict.LostState
+	case r.behaviour.Born > published:
+		return verdict.LateStart
+	case r.blame.missed&wanted != 0:
+		return verdict.MissedSightings
+	}
+	return verdict.ShortOverlap
+}
+
+// publishedSince returns since when one of the keys has been in the set without a break, as of an era.
+func (w *World) publishedSince(keys keyset.Keys, era int) int64 {
+	for ; era > 0; era-- {
+		if keys &= w.eras[era-1].first.Published; keys == 0 {
+			return w.eras[era].From
+		}
+	}
+	since := w.eras[0].From
+	for i := range w.Keys {
+		if keys&(1<<i) != 0 {
+			since = min(since, w.Keys[i].PublishedSince)
+		}
+	}
+	return since
+}

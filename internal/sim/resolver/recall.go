@@ -1,0 +1,92 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+)
+
+// recall gives an automatic resolver what it would have learned, and kept, before the plan's start.
+func (r *Resolver) recall(set keyset.KeySet, fetched, probeCycle int64) {
+	b, since := r.behaviour, r.behaviour.Born
+	if b.State == population.Lost {
+		since = r.lastStart()
+	}
+	if b.State == population.ReadOnly && b.ReadOnlyFrom > keyset.Always && b.ReadOnlyFrom < 0 {
+		r.learnUntil(set, since, min(b.ReadOnlyFrom, fetched), probeCycle)
+		r.freezeIfReadOnly(0)
+		if r.profile.LearnsOnlyWhatItWrites {
+			return
+		}
+		if restarted := r.lastStart(); restarted > b.ReadOnlyFrom {
+			since = restarted
+		}
+	}
+	if since > b.Born {
+		r.blame.forgotten |= r.publishedBy(set, since).Published &^ r.store.Trusted
+	}
+	if r.life.on {
+		r.learnEarlierKeys(&set, since, fetched, probeCycle)
+	} else {
+		r.learnUntil(set, since, fetched, probeCycle)
+	}
+}
+
+// lastStart returns the daemon's last start before the plan's.
+func (r *Resolver) lastStart() int64 {
+	b, last := r.behaviour, r.behaviour.Born
+	if r.life.restart > 0 {
+		last = max(last, b.Restarts[r.life.restart-1])
+	}
+	if r.life.outage > 0 {
+		last = max(last, b.Outages[r.life.outage-1].To)
+	}
+	return last
+}
+
+// learnUntil includes the last fetch, which may lie before the timeline's first set.
+func (r *Resolver) learnUntil(set keyset.KeySet, born, fetched, probeCycle int64) {
+	if set = r.publishedBy(set, fetched); fetched >= born {
+		r.learnEarlierKeys(&set, born, fetched, probeCycle)
+		r.store.Observe(&set, true, fetched)
+	}
+}
+
+// publishedBy returns an initial set as it was at an earlier time.
+func (r *Resolver) publishedBy(set keyset.KeySet, at int64) keyset.KeySet {
+	for i := range r.env.World.Keys {
+		if r.env.World.Keys[i].PublishedSince > at {
+			set.Published &^= 1 << i
+		}
+	}
+	return set
+}
+
+// learnEarlierKeys gives the store what it would have learned from a fresh start at born until before a fetch.
+func (r *Resolver) learnEarlierKeys(set *keyset.KeySet, born, fetched, probeCycle int64) {
+	if !r.store.Verifies(set) {
+		return
+	}
+	keys := r.env.World.Keys
+	atBirth := *set
+	for i := range keys {
+		// An image of unknown age is taken to be no older than the published keys that it holds.
+		inImage := born == keyset.Always && r.store.Trusted&(1<<i) != 0
+		if keys[i].PublishedSince > born && !inImage {
+			atBirth.Published &^= 1 << i
+		}
+	}
+	r.store.Observe(&atBirth, true, born)
+	if born == keyset.Always {
+		r.store.MissingSince(fetched) // A key that was shipped early has not been waiting for ever.
+	}
+	for i := range keys {
+		key := set.Published &^ atBirth.Published & (1 << i)
+		seen := keys[i].PublishedSince + r.key.For(purposeAge).Below(-1, probeCycle)
+		if away, back := keyset.Within(r.behaviour.Outages, seen); away && key != 0 {
+			seen, r.blame.missed = back, r.blame.missed|key
+		}
+		if key != 0 && seen < fetched {
+			r.store.Hold(key, set, seen)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+// Package story tells what happened to one resolver, and what would have saved it.
+package story
+
+import (
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// Story is one resolver's timeline.
+type Story struct {
+	Resolver string `json:"resolver"`
+	Group    string `json:"group"`
+	Owner    string `json:"owner"`
+	Users    int64  `json:"users"`
+	// Summary says in a sentence or two how it fared.
+	Summary string `json:"summary"`
+	// Remedies say what its owner or the root's operator must do.
+	Remedies []string `json:"remedies"`
+	Phases   []Phase  `json:"phases"`
+	// Behaviours has one element, or one for each candidate of an opaque resolver.
+	Behaviours []Behaviour `json:"behaviours"`
+}
+
+// Phase is the resolver's record of one phase.
+type Phase struct {
+	Step           string     `json:"step"`
+	Verdict        string     `json:"verdict"`
+	Cause          string     `json:"cause,omitempty"`
+	Risk           string     `json:"risk,omitempty"`
+	FirstFailure   *time.Time `json:"first_failure,omitempty"`
+	SecondsFailing int64      `json:"seconds_failing"`
+	FailingAtEnd   bool       `json:"failing_at_end"`
+	Trusts         []string   `json:"trusts"`
+}
+
+// Behaviour is the timeline of one way in which the resolver may behave.
+type Behaviour struct {
+	// Description names its software, how it updates its anchors, and anything unusual about it.
+	Description string `json:"description"`
+	// Upstream is the id of its shared cache, if it has one.
+	Upstream string  `json:"upstream,omitempty"`
+	Events   []Event `json:"events"`
+}
+
+// Event is one line of a timeline.
+type Event struct {
+	At   time.Time `json:"at"`
+	Kind Kind      `json:"kind"`
+	Text string    `json:"text"`
+}
+
+// Kind sorts events for display.
+type Kind string
+
+// Step is the root's doing, and the others are the resolver's.
+const (
+	Step     Kind = "step"
+	Power    Kind = "power"
+	Anchors  Kind = "anchors"
+	Failure  Kind = "failure"
+	Recovery Kind = "recovery"
+)
+
+// Setting is a rehearsal whose first Phases are final.
+type Setting struct {
+	World    *resolver.World
+	Roster   *population.Roster
+	Phases   int
+	Surround func(*population.Behaviour) resolver.Surroundings
+}
+
+// Tell replays the resolver at an index of the roster.
+func Tell(setting Setting, index int) (*Story, error) {
+	shard, err := setting.Roster.Shard(setting.Roster.ShardOf(index))
+	if err != nil {
+		return nil, err
+	}
+	var drawn population.Resolver
+	i := index - shard.First
+	shard.Draw(i, &drawn)
+	s := &Story{
+		Resolver: string(shard.AppendID(nil, i)), Group: setting.Roster.Groups()[shard.Group(i)],
+		Owner: shard.Owner(i), Users: drawn.Users, Behaviours: []Behaviour{},
+	}
+
+	accounts := make([]resolver.Account, len(drawn.Behaviours))
+	var lessons []string
+	for k := range drawn.Behaviours {
+		n := narrator{Setting: setting, behaviour: &drawn.Behaviours[k]}
+		if n.behaviour.Upstream != population.None {
+			if n.cache, err = setting.replayCache(n.behaviour.Upstream); err != nil {
+				return nil, err
+			}
+		}
+		s.Behaviours = append(s.Behaviours, Behaviour{
+			Description: n.describe(), Upstream: n.cache.id, Events: n.narrate(drawn.Key, &accounts[k]),
+		})
+		lessons = appendNew(lessons, n.lessons...)
+	}
+	records := make([]verdict.Record, setting.Phases)
+	resolver.Judge(records, accounts)
+	for phase, record := range records {
+		s.Phases = append(s.Phases, setting.phase(phase, record))
+	}
+	s.Summary, s.Remedies = setting.summarise(records), appendNew(setting.remedies(&drawn, records), lessons...)
+	return s, nil
+}
+
+func (s Setting) phase(index int, r verdict.Record) Phase {
+	p := Phase{
+		Step: s.World.Phases[index].Step, Verdict: r.Verdict.String(), Cause: r.Cause.String(), Risk: r.Risk.String(),
+		SecondsFailing: r.SecondsFailing, FailingAtEnd: r.FailingAtEnd, Trusts: s.World.Names(r.Trusts),
+	}
+	if r.Verdict == verdict.Fails {
+		first := s.time(r.FirstFailure)
+		p.FirstFailure = &first
+	}
+	return p
+}
+
+func (s Setting) time(second int64) time.Time { return time.Unix(s.World.Start.Unix()+second, 0).UTC() }
+
+func (s Setting) date(second int64) string { return display.Time(s.time(second)) }

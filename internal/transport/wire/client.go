@@ -1,0 +1,153 @@
+package wire
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+
+	// maxResponse bounds an answer that is read into memory.
+	maxResponse = 1 << 30
+)
+
+// A Client calls the nodes of one cluster. It keeps one connection to each and
+// is safe for concurrent use. A call has no deadline but its context's: it may
+// wait long on a live server, and fails within about three seconds of the
+// server falling silent. Failures of the network are of the unavailable kind.
+type Client struct {
+	transport *http.Transport
+	upgrades  *http.Transport // speaks HTTP/1.1, which alone can hand over a connection
+}
+
+// NewClient presents id, and talks only to servers that hold one of the roles.
+func NewClient(id *pki.Identity, serverRoles ...pki.Role) *Client {
+	return &Client{
+		transport: multiplexed(id.ClientTLS(serverRoles...)),
+		upgrades:  plainTransport(id.ClientTLS(serverRoles...)),
+	}
+}
+
+// A Locator turns the host that a call names into the address to dial.
+type Locator func(host string) (address string, err error)
+
+// Via makes a new client ask locate before each connection, and returns it.
+func (c *Client) Via(locate Locator) *Client {
+	dial := c.transport.DialContext
+	c.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		host, _, err := net.SplitHostPort(address)
+		if err == nil {
+			address, err = locate(host)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return dial(ctx, network, address)
+	}
+	return c
+}
+
+// PeerClient presents id, and talks only to the given server.
+func PeerClient(id *pki.Identity, server pki.Peer) *http.Client {
+	return &http.Client{Transport: multiplexed(id.PeerTLS(server))}
+}
+
+func plainTransport(config *tls.Config) *http.Transport {
+	return &http.Transport{
+		TLSClientConfig:     config,
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSHandshakeTimeout: connectTimeout,
+		IdleConnTimeout:     idleTimeout / 2,
+		DisableCompression:  true,
+	}
+}
+
+func multiplexed(config *tls.Config) *http.Transport {
+	transport := plainTransport(config)
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP2(true)
+	transport.HTTP2 = http2Config(time.Second, 2*time.Second)
+	// Without this, a burst of first calls would each pay for a handshake.
+	transport.MaxConnsPerHost = 1
+	return transport
+}
+
+// Close hangs up the connections that are not in use.
+func (c *Client) Close() {
+	c.transport.CloseIdleConnections()
+	c.upgrades.CloseIdleConnections()
+}
+
+// Stream sends body, which may be nil, to path at address (host:port) and
+// returns the answer as it arrives. The caller closes it.
+func (c *Client) Stream(ctx context.Context, method, address, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.transport.RoundTrip(request) //nolint:bodyclose // It is closed as answer.
+	if err != nil {
+		return nil, unreachable(address, err)
+	}
+	answer := answer{response.Body, address}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		defer answer.Close()
+		return nil, readError(response.StatusCode, answer)
+	}
+	return answer, nil
+}
+
+// Bytes sends body and returns the whole answer.
+func (c *Client) Bytes(ctx context.Context, method, address, path string, body []byte) ([]byte, error) {
+	answer, err := c.Stream(ctx, method, address, path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	var data bytes.Buffer
+	_, err = data.ReadFrom(http.MaxBytesReader(nil, answer, maxResponse))
+	return data.Bytes(), err
+}
+
+// JSON sends in and decodes the answer into out. Either may be nil.
+func (c *Client) JSON(ctx context.Context, method, address, path string, in, out any) error {
+	var body []byte
+	if in != nil {
+		var err error
+		if body, err = json.Marshal(in); err != nil {
+			return err
+		}
+	}
+	data, err := c.Bytes(ctx, method, address, path, body)
+	if err != nil || out == nil {
+		return err
+	}
+	if err := json.Unmarshal(data, out); err != nil {
+		return fmt.Errorf("reading the answer to %s %s: %w", method, path, err)
+	}
+	return nil
+}
+
+// answer reports a response that breaks off as a failure of the network.
+type answer struct {
+	io.ReadCloser
+	address string
+}
+
+func (a answer) Read(buffer []byte) (int, error) {
+	n, err := a.ReadCloser.Read(buffer)
+	if err != nil && err != io.EOF { //nolint:errorlint // Readers return io.EOF unwrapped.
+		err = unreachable(a.address, err)
+	}
+	return n, err
+}

@@ -1,0 +1,51 @@
+package wire
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// ErrUnreachable marks a call that got no whole answer. The server may or may
+// not have acted on it.
+var ErrUnreachable = errors.New("no answer")
+
+// errorBody is the body of every response that reports a failure.
+type errorBody struct {
+	Error *fault.Error `json:"error"`
+}
+
+func unreachable(address string, cause error) error {
+	return fault.Unavailablef("%w from %s: %w", ErrUnreachable, address, cause)
+}
+
+func forbidden(format string, args ...any) error {
+	return fault.New(fault.Forbidden, format, args...)
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	failure := fault.From(err)
+	status := failure.Kind.HTTPStatus()
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		failure = fault.BadInputf("the request is larger than the limit of %d bytes", tooLarge.Limit)
+		status = http.StatusRequestEntityTooLarge
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(errorBody{failure}) // A client that has gone needs no answer.
+}
+
+func readError(status int, body answer) error {
+	data, err := io.ReadAll(io.LimitReader(body, DefaultLimit))
+	if err != nil {
+		return err
+	}
+	var decoded errorBody
+	if json.Unmarshal(data, &decoded) != nil || decoded.Error == nil {
+		return fault.New(fault.Internal, "the node answered %d %s", status, http.StatusText(status))
+	}
+	return decoded.Error
+}

@@ -1,0 +1,138 @@
+// Package wire is the HTTP plumbing between the members of a cluster.
+//
+// Every connection is mutual TLS. A [Mux] serves a route only to the roles its
+// [Rule] lists, and bounds the request's size. A handler's error crosses the
+// network with its fault kind, so a caller treats a remote failure exactly as
+// it would a local one. Rollcall's own clients speak HTTP/2, whose pings expose
+// a frozen or unplugged peer within seconds; curl may use either version.
+package wire
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// DefaultLimit bounds a request's body, in bytes, unless its rule says otherwise.
+const DefaultLimit = 1 << 20
+
+// A Rule says who may use a route. The zero Rule admits nobody.
+type Rule struct {
+	Roles    []pki.Role
+	MaxBytes int64
+}
+
+// Allow admits the given roles.
+func Allow(roles ...pki.Role) Rule { return Rule{Roles: roles, MaxBytes: DefaultLimit} }
+
+// Limit returns the rule with another bound on the request's body.
+func (r Rule) Limit(maxBytes int64) Rule {
+	r.MaxBytes = maxBytes
+	return r
+}
+
+// A Handler answers one request. If it fails before writing, the client gets
+// the error. If it fails later, the response is cut off, so that the client
+// cannot mistake part of an answer for the whole.
+type Handler func(w http.ResponseWriter, r *http.Request) error
+
+// A Mux routes requests to handlers, each behind its rule.
+type Mux struct {
+	routes   *http.ServeMux
+	patterns []string
+}
+
+// NewMux returns a Mux without routes.
+func NewMux() *Mux { return &Mux{routes: http.NewServeMux()} }
+
+// Handle adds a route. The pattern is that of [http.ServeMux], such as
+// "POST /v1/runs/{run}/steps".
+func (m *Mux) Handle(pattern string, rule Rule, handler Handler) {
+	m.patterns = append(m.patterns, pattern)
+	m.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		response := &response{ResponseWriter: w}
+		err := rule.admit(w, r)
+		if err == nil {
+			err = handler(response, r)
+		}
+		switch {
+		case err == nil:
+		case response.started:
+			panic(http.ErrAbortHandler)
+		case r.Context().Err() != nil && fault.KindOf(err) == fault.Internal:
+			// The node is being taken apart under the handler. Another node can answer.
+			writeError(w, fault.Unavailablef("the node is stopping: %w", err))
+		default:
+			writeError(w, err)
+		}
+	})
+}
+
+// Patterns lists the routes, so that a test can try each with every role.
+func (m *Mux) Patterns() []string { return slices.Clone(m.patterns) }
+
+// ServeHTTP implements [http.Handler]. The caller is whoever the connection's
+// verified certificate names or, without one, whoever [WithCaller] named.
+func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
+		peer, err := pki.PeerOf(r.TLS.VerifiedChains[0][0])
+		if err != nil {
+			writeError(w, forbidden("%v", err))
+			return
+		}
+		r = r.WithContext(WithCaller(r.Context(), peer))
+	}
+	m.routes.ServeHTTP(w, r)
+}
+
+func (r Rule) admit(w http.ResponseWriter, request *http.Request) error {
+	if caller := Caller(request.Context()); !slices.Contains(r.Roles, caller.Role) {
+		return forbidden("%q has the role %s, but %s is only for %v", caller.Name, caller.Role, request.Pattern, r.Roles)
+	}
+	if request.ContentLength > r.MaxBytes {
+		return &http.MaxBytesError{Limit: r.MaxBytes}
+	}
+	request.Body = http.MaxBytesReader(w, request.Body, r.MaxBytes)
+	return nil
+}
+
+type callerKey struct{}
+
+// WithCaller names the caller of a call that does not cross the network.
+func WithCaller(ctx context.Context, caller pki.Peer) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+// Caller returns who made the request that ctx belongs to.
+func Caller(ctx context.Context) pki.Peer {
+	caller, _ := ctx.Value(callerKey{}).(pki.Peer)
+	return caller
+}
+
+// response remembers whether the answer has begun.
+type response struct {
+	http.ResponseWriter
+	started bool
+}
+
+func (r *response) WriteHeader(status int) {
+	r.started = true
+	r.ResponseWriter.WriteHeader(status)
+}
+
+func (r *response) Write(data []byte) (int, error) {
+	r.started = true
+	return r.ResponseWriter.Write(data)
+}
+
+// FlushError serves [http.ResponseController.Flush].
+func (r *response) FlushError() error {
+	r.started = true
+	return http.NewResponseController(r.ResponseWriter).Flush()
+}
+
+// Unwrap serves the rest of [http.ResponseController].
+func (r *response) Unwrap() http.ResponseWriter { return r.ResponseWriter }

@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+const (
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 5 * time.Minute
+)
+
+// Serve answers members of id's cluster on listener until ctx ends, and closes
+// listener. It then hangs up without draining: every call is safe to repeat, and
+// a caller is served sooner by another node than by one that is stopping.
+func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler http.Handler, log *slog.Logger) error {
+	server := &http.Server{
+		Handler:           handler,
+		TLSConfig:         id.ServerTLS(),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    64 << 10,
+		// A server only frees resources by hanging up, so it is the patient side.
+		HTTP2: http2Config(5*time.Second, 10*time.Second),
+		// What is logged here is failed handshakes and panics in handlers.
+		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // ServeTLS reports what matters.
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// http2Config pings a connection that has been quiet, and gives it up if the
+// answer takes longer than patience. The frames and windows are large enough
+// for a megabyte result to cross in one round trip.
+func http2Config(quiet, patience time.Duration) *http.HTTP2Config {
+	return &http.HTTP2Config{
+		SendPingTimeout:               quiet,
+		PingTimeout:                   patience,
+		WriteByteTimeout:              quiet + patience,
+		MaxConcurrentStreams:          2000,
+		MaxReadFrameSize:              256 << 10,
+		MaxReceiveBufferPerStream:     2 << 20,
+		MaxReceiveBufferPerConnection: 4<<20 - 1,
+	}
+}

@@ -1,0 +1,163 @@
+package keyset
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/plan"
+)
+
+// Build returns the timeline of a plan. It generates no keys, so it is quick and always gives the same answer.
+//
+// What the root serves up to any moment does not depend on later steps or on the plan's end.
+func Build(p *plan.Plan) (*Timeline, error) {
+	p, err := p.Validated()
+	if err != nil {
+		return nil, err
+	}
+	t := &Timeline{Start: p.Start, Keys: keys(p), DataTTL: p.Zone.MaxTTL, Sites: sites(p), End: p.End}
+	t.InitialSigners = t.Named(p.Initial.Sign...)
+	states := p.States()
+	t.Phases = t.phases(p, states)
+
+	cycles := (p.Lookback() + p.Zone.ResignEvery - 1) / p.Zone.ResignEvery
+	served := Span{From: -cycles * p.Zone.ResignEvery, To: p.End}
+	t.ZoneKeys = zoneKeys(p.Zone.ZSK, served)
+	if err := t.sign(p.Zone, states, served); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+func keys(p *plan.Plan) (keys []Key) {
+	for _, name := range p.KeyNames() {
+		key := Key{Name: name, Key: p.Keys[name], PublishedSince: Never}
+		if since, standby := p.Initial.PublishedSince[name]; standby {
+			key.PublishedSince = since
+		} else if slices.Contains(p.Initial.Sign, name) {
+			key.PublishedSince = Always
+		}
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func sites(p *plan.Plan) (sites []Site) {
+	for _, s := range p.Sites {
+		sites = append(sites, Site{
+			Name: s.Name, Share: s.Share, Propagation: s.Propagation,
+			Capacity: [Transports]int64{UDP: valueOr(s.UDPPerSecond, Unlimited), TCP: valueOr(s.TCPPerSecond, Unlimited)},
+			Outages:  [Transports][]Span{UDP: outages(s, "udp"), TCP: outages(s, "tcp")},
+		})
+	}
+	return sites
+}
+
+func outages(site plan.Site, transport string) (spans []Span) {
+	for _, outage := range site.Outages {
+		if outage.Transport == "" || outage.Transport == transport {
+			spans = append(spans, Span{From: outage.From, To: outage.From + outage.For})
+		}
+	}
+	return Merge(spans)
+}
+
+// Merge sorts spans and joins those that overlap or touch, in place.
+func Merge(spans []Span) []Span {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	merged := spans[:0]
+	for _, span := range spans {
+		if last := len(merged) - 1; last >= 0 && span.From <= merged[last].To {
+			merged[last].To = max(merged[last].To, span.To)
+		} else {
+			merged = append(merged, span)
+		}
+	}
+	return merged
+}
+
+func (t *Timeline) phases(p *plan.Plan, states []plan.State) []Phase {
+	phases := []Phase{{Step: plan.Baseline, Span: Span{To: p.End}}}
+	for i, step := range p.Steps {
+		phases[i].To = step.At
+		phases = append(phases, Phase{Step: step.ID, Span: Span{From: step.At, To: p.End}})
+	}
+	// A revoked key's signature validates nothing, so its removal drops no signer.
+	var remaining Keys
+	for i := len(phases) - 2; i >= 0; i-- {
+		now, next := t.Named(states[i].Signers...), t.Named(states[i+1].Signers...)
+		if now&^next != 0 {
+			remaining = next
+		}
+		if remaining&^t.Named(states[i].Published...) == 0 {
+			phases[i].NextSigners = remaining
+		}
+	}
+	return phases
+}
+
+// sign makes a set at each turn of the signing cycle and at each change.
+func (t *Timeline) sign(zone plan.Zone, states []plan.State, served Span) error {
+	var last KeySet
+	var lastZoneKeys []ZoneKey
+	var bytes int
+	for _, at := range t.moments(zone, served) {
+		zoneKeys := t.PublishedZoneKeys(at)
+		content := t.content(at, states[t.PhaseAt(at)], zoneKeys)
+		changed := content != last || !slices.Equal(zoneKeys, lastZoneKeys)
+		if !changed && at%zone.ResignEvery != 0 {
+			continue
+		}
+		set := content
+		set.From, set.Inception, set.Expiration = at, at-zone.InceptionOffset, at+zone.SignatureValidity
+		if changed {
+			var err error
+			if bytes, err = t.size(set); err != nil {
+				return err
+			}
+		}
+		set.Bytes = bytes
+		t.Sets = append(t.Sets, set)
+		last, lastZoneKeys = content, zoneKeys
+	}
+	return nil
+}
+
+// moments returns, in order, every moment at which the set may be signed.
+func (t *Timeline) moments(zone plan.Zone, served Span) (moments []int64) {
+	for at := served.From; at < served.To; at += zone.ResignEvery {
+		moments = append(moments, at)
+	}
+	for _, phase := range t.Phases {
+		moments = append(moments, phase.From)
+	}
+	for _, key := range t.Keys {
+		moments = append(moments, key.PublishedSince)
+	}
+	for _, key := range t.ZoneKeys {
+		moments = append(moments, key.Published.From, key.Published.To)
+	}
+	moments = slices.DeleteFunc(moments, func(at int64) bool { return !served.Contains(at) })
+	slices.Sort(moments)
+	return slices.Compact(moments)
+}
+
+// content returns the set at the given moment, without its times and size.
+func (t *Timeline) content(at int64, state plan.State, zoneKeys []ZoneKey) KeySet {
+	set := KeySet{
+		Published: t.Named(state.Published...), Revoked: t.Named(state.Revoked...),
+		TTL: state.TTL, ZoneSince: Never, ZoneUntil: Always,
+	}
+	set.Signers = t.Named(state.Signers...) | set.Revoked
+	for i, key := range t.Keys {
+		if at < 0 && at < key.PublishedSince {
+			set.Published &^= 1 << i
+		}
+	}
+	for _, key := range zoneKeys {
+		set.ZoneSince, set.ZoneUntil = min(set.ZoneSince, key.Signing.From), max(set.ZoneUntil, key.Signing.To)
+	}
+	return set
+}
+
+func valueOr(value *int64, otherwise int64) int64 { return *cmp.Or(value, &otherwise) }

@@ -1,0 +1,51 @@
+package plan
+
+import (
+	"reflect"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// CheckAmendment refuses a plan that would rewrite the history of one whose first savedSteps steps are saved.
+//
+// The name, the end, the limits, the unsaved steps and the keys that only they use
+// may change. The unsaved steps stay after the saved ones because a valid plan is in order.
+func CheckAmendment(old, amended *Plan, savedSteps int) error {
+	amended, err := amended.Validated()
+	if err != nil {
+		return err
+	}
+	if savedSteps < 0 || savedSteps > len(old.Steps) {
+		return fault.BadInputf("a plan of %d steps cannot have %d saved", len(old.Steps), savedSteps)
+	}
+	before, after := old.file(), amended.file()
+	for _, part := range []struct {
+		name string
+		same bool
+	}{
+		{"start", before.Start == after.Start},
+		{"zone", reflect.DeepEqual(before.Zone, after.Zone)},
+		{"initial", reflect.DeepEqual(before.Initial, after.Initial)},
+		{"sites", reflect.DeepEqual(before.Sites, after.Sites)},
+	} {
+		if !part.same {
+			return fault.Refusedf("the new plan changes %q, on which the past depends", part.name).
+				WithFix("put it back, or rehearse the new plan under another name")
+		}
+	}
+	used := old.Initial.Publish
+	for i, step := range old.Steps[:savedSteps] {
+		if i >= len(after.Steps) || !reflect.DeepEqual(before.Steps[i], after.Steps[i]) {
+			return fault.Refusedf("the new plan changes step %q, which is already saved", step.ID).
+				WithFix("keep it as step %d, and undo it with a later step or branch at it", i+1)
+		}
+		used = union(used, step.Publish, step.Destroy)
+	}
+	for _, name := range used {
+		if old.Keys[name] != amended.Keys[name] {
+			return fault.Refusedf("the new plan changes key %s, which is already in use", name).
+				WithFix("put it back, and give the new key another name")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+// Package plan reads, validates and writes rollover plans.
+//
+// A plan that could not be carried out, such as one that signs with a destroyed
+// key, is bad input. One that is merely unwise is valid: package check judges it.
+//
+// Times are whole seconds after the plan's start, durations are seconds, and
+// shares are parts per billion.
+package plan
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// Limits on one plan.
+const (
+	MaxLength  = 6*input.Year + 2*input.Day // six calendar years
+	MaxSteps   = 64
+	MaxKeys    = 32
+	MaxSites   = 64
+	MaxOutages = 1000 // for each site
+	MaxSeries  = 16
+	MaxRolls   = 1000 // listed for each series
+	MaxKeySets = 20_000
+)
+
+// Baseline names the phase before the first step.
+const Baseline = "baseline"
+
+// Plan is a schedule of changes to the root's key-signing keys.
+type Plan struct {
+	Name    string
+	Start   time.Time
+	End     int64
+	Zone    Zone
+	Keys    map[string]dnskey.Key
+	Initial Initial
+	// Sites has at least one element.
+	Sites []Site
+	// Steps is in strict order of time, from 0 up to but not including End.
+	Steps []Step
+	// Limits is nil if the plan sets none.
+	Limits *Limits
+}
+
+// Zone says how the key set is signed.
+type Zone struct {
+	DNSKEYTTL int64
+	// A signature is valid from InceptionOffset before it is made until SignatureValidity after.
+	SignatureValidity, InceptionOffset int64
+	ResignEvery                        int64
+	// MaxTTL is the longest TTL of signed zone data.
+	MaxTTL int64
+	ZSK    []Series
+}
+
+// Series is a succession of zone-signing keys of one algorithm and size.
+//
+// It is published and signs from From up to Until. Where one series ends just
+// as another begins, the change is a roll like any other, with overlap.
+type Series struct {
+	Algorithm uint8
+	Bits      int
+	// From and Until are nil for a series without that bound.
+	From, Until *int64
+	// FirstRoll and RollEvery give endless rolls, unless RollEvery is 0.
+	FirstRoll, RollEvery int64
+	// Rolls gives exact rolls instead, in order.
+	Rolls   []Roll
+	Overlap int64
+}
+
+// Roll is the moment At which the next zone-signing key takes over.
+// Both keys are published from From up to Until.
+type Roll struct{ At, From, Until int64 }
+
+// Initial is the key set at the start.
+type Initial struct {
+	Publish, Sign []string
+	// PublishedSince has a time for each key that is published but does not sign.
+	PublishedSince map[string]int64
+}
+
+// Site is one place that serves the root.
+type Site struct {
+	Name string
+	// Share is the part of the resolvers that call this site home. The shares add up to input.Whole.
+	Share int64
+	// UDPPerSecond and TCPPerSecond are nil where there is no limit.
+	UDPPerSecond, TCPPerSecond *int64
+	Propagation                int64
+	Outages                    []Outage
+}
+
+// Outage is a time in which a site does not answer.
+type Outage struct {
+	From, For int64
+	// Transport is "udp", "tcp", or empty for both.
+	Transport string
+}
+
+// Step is one change. Its actions apply in the order of the fields, and each list is sorted.
+type Step struct {
+	ID      string
+	At      int64
+	Publish []string
+	// Sign is the whole new list of signers, or empty for no change.
+	Sign                    []string
+	Revoke, Remove, Destroy []string
+	// DNSKEYTTL is the new TTL, or 0 for no change.
+	DNSKEYTTL int64
+}
+
+// Irreversible reports whether no later step can undo this one.
+func (s Step) Irreversible() bool { return len(s.Revoke) > 0 || len(s.Destroy) > 0 }
+
+// Limits is breached if more than UsersFailingPPB of all users are failing at After past a step.
+type Limits struct{ UsersFailingPPB, After int64 }
+
+// Time returns the date of a moment of the plan.
+func (p *Plan) Time(at int64) time.Time { return time.Unix(p.Start.Unix()+at, 0).UTC() }
+
+// Date writes a moment of the plan the way a plan file would.
+func (p *Plan) Date(at int64) string { return input.FormatDate(p.Time(at)) }
+
+// StepIndex returns the position of the step with the given id, or -1.
+func (p *Plan) StepIndex(id string) int {
+	return slices.IndexFunc(p.Steps, func(s Step) bool { return s.ID == id })
+}
+
+// StepIDs returns the ids of the steps, in order.
+func (p *Plan) StepIDs() []string {
+	ids := make([]string, len(p.Steps))
+	for i, step := range p.Steps {
+		ids[i] = step.ID
+	}
+	return ids
+}
+
+// KeyNames returns the names of the keys, sorted.
+func (p *Plan) KeyNames() []string { return slices.Sorted(maps.Keys(p.Keys)) }
+
+// Propagation is the delay of the slowest site.
+func (p *Plan) Propagation() (slowest int64) {
+	for _, site := range p.Sites {
+		slowest = max(slowest, site.Propagation)
+	}
+	return slowest
+}
+
+// Lookback is how long before the start the root served what a cache may still hold.
+func (p *Plan) Lookback() int64 { return max(p.Zone.DNSKEYTTL, p.Zone.MaxTTL) + p.Propagation() }

@@ -1,0 +1,83 @@
+package plan
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+)
+
+func (r *reader) sites(fields input.Fields) {
+	var unshared []int
+	for i, value := range limited(fields.Get("sites"), MaxSites) {
+		site := value.Fields("name", "share", "udp_per_second", "tcp_per_second", "propagation", "outages")
+		name := label(site.Need("name"))
+		if slices.ContainsFunc(r.Sites, func(s Site) bool { return s.Name == name }) {
+			site.Get("name").Failf("two sites are called %q", name).WithFix("give each its own name")
+		}
+		if !site.Get("share").Present() {
+			unshared = append(unshared, i)
+		}
+		r.Sites = append(r.Sites, Site{
+			Name:         name,
+			Share:        site.Get("share").Share(),
+			UDPPerSecond: capacity(site.Get("udp_per_second")),
+			TCPPerSecond: capacity(site.Get("tcp_per_second")),
+			Propagation:  length(site.Get("propagation"), 0, 0),
+			Outages:      r.outages(site.Get("outages")),
+		})
+	}
+	if len(r.Sites) == 0 {
+		r.Sites = []Site{{Name: "root", Share: input.Whole}}
+	}
+	r.balanceShares(fields.Get("sites"), unshared)
+}
+
+// balanceShares divides what is left among the sites without a share, then makes the sum exact.
+func (r *reader) balanceShares(sites input.Value, unshared []int) {
+	// Shares are rounded when written, as in three times 33%.
+	const tolerance = input.Whole / 100
+	left := max(input.Whole-r.totalShare(), 0)
+	for _, i := range unshared {
+		r.Sites[i].Share = left / int64(len(unshared))
+	}
+	total := r.totalShare()
+	if total < input.Whole-tolerance || total > input.Whole+tolerance {
+		sites.Failf("the shares add up to %s", input.FormatShare(total)).WithFix("make them add up to 100%%")
+		return
+	}
+	var sum, given int64
+	for i := range r.Sites {
+		sum += r.Sites[i].Share
+		r.Sites[i].Share = sum*input.Whole/total - given
+		given += r.Sites[i].Share
+	}
+}
+
+func (r *reader) totalShare() (total int64) {
+	for _, site := range r.Sites {
+		total += site.Share
+	}
+	return total
+}
+
+func capacity(value input.Value) *int64 {
+	if !value.Present() {
+		return nil
+	}
+	if value.Int() < 0 {
+		value.Failf("a capacity cannot be negative").WithFix("leave it out for no limit")
+	}
+	return new(value.Int())
+}
+
+func (r *reader) outages(value input.Value) (outages []Outage) {
+	for _, item := range limited(value, MaxOutages) {
+		fields := item.Fields("from", "for", "transport")
+		outage := Outage{From: r.time(fields.Need("from")), For: length(fields.Need("for"), 1, 0)}
+		if transport := fields.Get("transport").OneOf("udp", "tcp", "both"); transport != "both" {
+			outage.Transport = transport
+		}
+		outages = append(outages, outage)
+	}
+	return outages
+}

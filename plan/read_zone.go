@@ -1,0 +1,131 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+)
+
+func (r *reader) zone(fields input.Fields) {
+	zone := fields.Need("zone").Fields("dnskey_ttl", "signature_validity", "resign_every", "inception_offset", "max_ttl", "zsk")
+	ttl := length(zone.Need("dnskey_ttl"), 1, 0)
+	r.Zone = Zone{
+		DNSKEYTTL:         ttl,
+		SignatureValidity: length(zone.Need("signature_validity"), 1, 0),
+		ResignEvery:       length(zone.Need("resign_every"), 1, 0),
+		InceptionOffset:   length(zone.Get("inception_offset"), 0, defaultInceptionOffset),
+		MaxTTL:            length(zone.Get("max_ttl"), 1, ttl),
+	}
+	for _, value := range limited(zone.Need("zsk"), MaxSeries) {
+		r.Zone.ZSK = append(r.Zone.ZSK, r.series(value))
+	}
+	if gap := r.firstUnsigned(); gap < r.End {
+		zone.Get("zsk").Failf("no zone-signing key signs at %s", r.Date(gap)).
+			WithFix("let the series' from and until cover the whole plan")
+	}
+	if sets := r.keySets(); sets > MaxKeySets {
+		zone.Get("resign_every").Failf("the plan would sign about %d key sets, over the limit of %d", sets, MaxKeySets).
+			WithFix("sign or roll less often")
+	}
+}
+
+func (r *reader) series(value input.Value) Series {
+	fields := value.Fields("algorithm", "bits", "from", "until", "first_roll", "roll_every", "rolls", "overlap")
+	key := shape(fields)
+	series := Series{
+		Algorithm: key.Algorithm, Bits: key.Bits,
+		From: r.optionalTime(fields.Get("from")), Until: r.optionalTime(fields.Get("until")),
+		RollEvery: length(fields.Get("roll_every"), 1, 0),
+		Overlap:   length(fields.Get("overlap"), 0, defaultOverlap),
+	}
+	if from, until := series.bounds(); until <= from {
+		fields.Get("until").Failf("the series ends before it begins").WithFix("give a time after from")
+	}
+	first, rolls := fields.Get("first_roll"), fields.Get("rolls")
+	switch {
+	case rolls.Present() && (first.Present() || series.RollEvery > 0):
+		rolls.Failf("the series has both exact and regular rolls").WithFix("keep either rolls, or first_roll and roll_every")
+	case series.RollEvery > 0:
+		series.FirstRoll = *cmp.Or(series.From, new(int64)) + series.RollEvery
+		if first.Present() {
+			series.FirstRoll = r.time(first)
+		}
+		if series.Overlap > 2*series.RollEvery {
+			fields.Get("overlap").Failf("%s is more than twice roll_every", input.FormatDuration(series.Overlap)).
+				WithFix("give a shorter one")
+		}
+	case first.Present():
+		rolls = first
+	}
+	for _, item := range limited(rolls, MaxRolls) {
+		series.Rolls = append(series.Rolls, r.roll(item, series))
+	}
+	return series
+}
+
+// roll reads the next of a series' exact rolls: a time, or {at, from, until} with its own overlap.
+func (r *reader) roll(value input.Value, series Series) Roll {
+	var roll Roll
+	if value.IsMap() {
+		fields := value.Fields("at", "from", "until")
+		roll = series.RollAt(r.time(fields.Need("at")))
+		roll.From = *cmp.Or(r.optionalTime(fields.Get("from")), &roll.From)
+		roll.Until = *cmp.Or(r.optionalTime(fields.Get("until")), &roll.Until)
+	} else {
+		roll = series.RollAt(r.time(value))
+	}
+	switch from, until := series.bounds(); {
+	case roll.From > roll.At || roll.Until < roll.At:
+		value.Failf("a key would sign while it is not published").WithFix("put at between from and until")
+	case roll.At <= from || roll.At >= until:
+		value.Failf("%s is outside the series", r.Date(roll.At)).WithFix("put it between the series' from and until")
+	case len(series.Rolls) > 0 && roll.At <= series.Rolls[len(series.Rolls)-1].At:
+		value.Failf("%s is not after the roll before it", r.Date(roll.At)).WithFix("list the rolls in order of time")
+	}
+	return roll
+}
+
+func (r *reader) optionalTime(value input.Value) *int64 {
+	if !value.Present() {
+		return nil
+	}
+	return new(r.time(value))
+}
+
+// RollAt returns a roll with the series' own overlap.
+func (s Series) RollAt(at int64) Roll {
+	return Roll{At: at, From: at - s.Overlap, Until: at + s.Overlap}
+}
+
+func (s Series) bounds() (from, until int64) {
+	return *cmp.Or(s.From, new(int64(math.MinInt64))), *cmp.Or(s.Until, new(int64(math.MaxInt64)))
+}
+
+// firstUnsigned returns the first moment from the start on that no series covers.
+func (r *reader) firstUnsigned() (at int64) {
+	for {
+		i := slices.IndexFunc(r.Zone.ZSK, func(s Series) bool {
+			from, until := s.bounds()
+			return from <= at && at < until
+		})
+		if i < 0 {
+			return at
+		}
+		_, at = r.Zone.ZSK[i].bounds()
+	}
+}
+
+// keySets estimates how often the key set is signed, leaving out the few steps.
+func (r *reader) keySets() int64 {
+	span := r.Lookback() + r.End
+	sets := span / max(r.Zone.ResignEvery, 1)
+	for _, series := range r.Zone.ZSK {
+		sets += 2 * int64(len(series.Rolls))
+		if series.RollEvery > 0 {
+			sets += 2 * max(r.End-series.FirstRoll, 0) / series.RollEvery
+		}
+	}
+	return sets
+}

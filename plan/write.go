@@ -1,0 +1,214 @@
+package plan
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// formatVersion is the version of the stored form of a plan.
+const formatVersion = 1
+
+// MarshalJSON writes the canonical form, which is itself a plan file and names no other file.
+func (p *Plan) MarshalJSON() ([]byte, error) { return p.canonical(), nil }
+
+// UnmarshalJSON reads and validates a plan with Parse.
+func (p *Plan) UnmarshalJSON(data []byte) error {
+	parsed, err := Parse("plan", data)
+	if err == nil {
+		*p = *parsed
+	}
+	return err
+}
+
+// Hash is the SHA-256 of the canonical form, in hexadecimal. It does not depend on how the file spelled the plan.
+func (p *Plan) Hash() string {
+	sum := sha256.Sum256(p.canonical())
+	return hex.EncodeToString(sum[:])
+}
+
+func (p *Plan) canonical() []byte {
+	data, err := json.Marshal(p.file())
+	if err != nil {
+		panic(err) // a planFile holds only strings and integers
+	}
+	return data
+}
+
+// planFile and its parts are a plan as it is written.
+type planFile struct {
+	Format  int                `json:"format"`
+	Name    string             `json:"name,omitempty"`
+	Start   string             `json:"start"`
+	End     string             `json:"end"`
+	Zone    zoneFile           `json:"zone"`
+	Keys    map[string]keyFile `json:"keys"`
+	Initial initialFile        `json:"initial"`
+	Sites   []siteFile         `json:"sites,omitempty"`
+	Steps   []stepFile         `json:"steps,omitempty"`
+	Limits  map[string]string  `json:"limits,omitempty"`
+}
+
+type zoneFile struct {
+	DNSKEYTTL         string       `json:"dnskey_ttl"`
+	SignatureValidity string       `json:"signature_validity"`
+	ResignEvery       string       `json:"resign_every"`
+	InceptionOffset   string       `json:"inception_offset"`
+	MaxTTL            string       `json:"max_ttl,omitempty"`
+	ZSK               []seriesFile `json:"zsk"`
+}
+
+type seriesFile struct {
+	keyFile
+	From      string     `json:"from,omitempty"`
+	Until     string     `json:"until,omitempty"`
+	FirstRoll string     `json:"first_roll,omitempty"`
+	RollEvery string     `json:"roll_every,omitempty"`
+	Overlap   string     `json:"overlap"`
+	Rolls     []rollFile `json:"rolls,omitempty"`
+}
+
+type rollFile struct {
+	From  string `json:"from"`
+	At    string `json:"at"`
+	Until string `json:"until"`
+}
+
+type keyFile struct {
+	Algorithm string `json:"algorithm"`
+	Bits      int    `json:"bits,omitempty"`
+	DNSKEY    string `json:"dnskey,omitempty"`
+	DS        string `json:"ds,omitempty"`
+}
+
+type initialFile struct {
+	Publish        []string          `json:"publish"`
+	Sign           []string          `json:"sign"`
+	PublishedSince map[string]string `json:"published_since,omitempty"`
+}
+
+type siteFile struct {
+	Name         string       `json:"name"`
+	Share        string       `json:"share"`
+	UDPPerSecond *int64       `json:"udp_per_second,omitempty"`
+	TCPPerSecond *int64       `json:"tcp_per_second,omitempty"`
+	Propagation  string       `json:"propagation,omitempty"`
+	Outages      []outageFile `json:"outages,omitempty"`
+}
+
+type outageFile struct {
+	From      string `json:"from"`
+	For       string `json:"for"`
+	Transport string `json:"transport,omitempty"`
+}
+
+type stepFile struct {
+	ID        string   `json:"id"`
+	At        string   `json:"at"`
+	Publish   []string `json:"publish,omitempty"`
+	Sign      []string `json:"sign,omitempty"`
+	Revoke    []string `json:"revoke,omitempty"`
+	Remove    []string `json:"remove,omitempty"`
+	Destroy   []string `json:"destroy,omitempty"`
+	DNSKEYTTL string   `json:"dnskey_ttl,omitempty"`
+}
+
+func (p *Plan) file() planFile {
+	file := planFile{
+		Format: formatVersion, Name: p.Name, Start: p.Date(0), End: p.Date(p.End),
+		Zone: zoneFile{
+			DNSKEYTTL:         input.FormatDuration(p.Zone.DNSKEYTTL),
+			SignatureValidity: input.FormatDuration(p.Zone.SignatureValidity),
+			ResignEvery:       input.FormatDuration(p.Zone.ResignEvery),
+			InceptionOffset:   input.FormatDuration(p.Zone.InceptionOffset),
+			MaxTTL:            unlessZero(p.Zone.MaxTTL),
+		},
+		Keys: keyFiles(p.Keys),
+		Initial: initialFile{
+			Publish: union(p.Initial.Publish), Sign: union(p.Initial.Sign), PublishedSince: map[string]string{},
+		},
+	}
+	for _, series := range p.Zone.ZSK {
+		file.Zone.ZSK = append(file.Zone.ZSK, p.seriesFile(series))
+	}
+	for name, at := range p.Initial.PublishedSince {
+		file.Initial.PublishedSince[name] = p.Date(at)
+	}
+	for _, site := range p.Sites {
+		file.Sites = append(file.Sites, p.siteFile(site))
+	}
+	for _, s := range p.Steps {
+		file.Steps = append(file.Steps, stepFile{
+			ID: s.ID, At: p.Date(s.At), Publish: union(s.Publish), Sign: union(s.Sign),
+			Revoke: union(s.Revoke), Remove: union(s.Remove), Destroy: union(s.Destroy), DNSKEYTTL: unlessZero(s.DNSKEYTTL),
+		})
+	}
+	if p.Limits != nil {
+		file.Limits = map[string]string{
+			"users_failing": input.FormatShare(p.Limits.UsersFailingPPB),
+			"after":         input.FormatDuration(p.Limits.After),
+		}
+	}
+	return file
+}
+
+func keyFiles(keys map[string]dnskey.Key) map[string]keyFile {
+	files := map[string]keyFile{}
+	for name, key := range keys {
+		files[name] = newKeyFile(key)
+	}
+	return files
+}
+
+func newKeyFile(key dnskey.Key) keyFile {
+	file := keyFile{Algorithm: dnskey.AlgorithmName(key.Algorithm), Bits: key.Bits}
+	if key.PublicKey != "" {
+		file.DNSKEY = key.RData()
+	} else if key.Real() {
+		file.DS = key.RData()
+	}
+	return file
+}
+
+func (p *Plan) seriesFile(series Series) seriesFile {
+	file := seriesFile{
+		keyFile: newKeyFile(dnskey.Key{Algorithm: series.Algorithm, Bits: series.Bits}),
+		Overlap: input.FormatDuration(series.Overlap),
+	}
+	if series.From != nil {
+		file.From = p.Date(*series.From)
+	}
+	if series.Until != nil {
+		file.Until = p.Date(*series.Until)
+	}
+	if series.RollEvery != 0 {
+		file.FirstRoll, file.RollEvery = p.Date(series.FirstRoll), input.FormatDuration(series.RollEvery)
+	}
+	for _, roll := range series.Rolls {
+		file.Rolls = append(file.Rolls, rollFile{From: p.Date(roll.From), At: p.Date(roll.At), Until: p.Date(roll.Until)})
+	}
+	return file
+}
+
+func (p *Plan) siteFile(site Site) siteFile {
+	file := siteFile{
+		Name: site.Name, Share: input.FormatShare(site.Share),
+		UDPPerSecond: site.UDPPerSecond, TCPPerSecond: site.TCPPerSecond, Propagation: unlessZero(site.Propagation),
+	}
+	for _, o := range site.Outages {
+		file.Outages = append(file.Outages, outageFile{
+			From: p.Date(o.From), For: input.FormatDuration(o.For), Transport: o.Transport,
+		})
+	}
+	return file
+}
+
+func unlessZero(seconds int64) string {
+	if seconds == 0 {
+		return ""
+	}
+	return input.FormatDuration(seconds)
+}

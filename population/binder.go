@@ -1,0 +1,253 @@
+package population
+
+import (
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+)
+
+// binder turns encoded values into a program for one plan. The bytes may have
+// crossed a network, so it accepts only what their kinds allow.
+type binder struct {
+	*program
+	roster *Roster
+	// count is the size of the generated group being bound, and zero in an inventory.
+	count  int64
+	shapes map[zipfShape]int64
+
+	in  cursor
+	err *fault.Error
+	// culprit is the name that err is about, if any.
+	culprit string
+}
+
+func newBinder(r *Roster) *binder {
+	return &binder{program: &program{terms: make([]term, 1)}, roster: r, shapes: map[zipfShape]int64{}}
+}
+
+// cell binds one field's value.
+func (b *binder) cell(field int, encoded string) (ref, *flaw) {
+	b.in = cursor{rest: encoded}
+	r := b.reserve(1)
+	t := b.value(resolverFields[field].kind, 0)
+	b.terms[r] = t
+	switch {
+	case b.err != nil:
+		return 0, &flaw{field: field, culprit: b.culprit, err: b.err}
+	case b.in.damaged || b.in.rest != "":
+		return 0, &flaw{field: field, err: damaged()}
+	}
+	if err := b.checkSchedules(field, r); err != nil {
+		return 0, &flaw{field: field, err: err}
+	}
+	return r, nil
+}
+
+func (b *binder) checkSchedules(field int, r ref) (err *fault.Error) {
+	switch {
+	case !b.roster.planned:
+	case field == fieldRestarts || field == fieldOffline:
+		return b.checkEvents(r, b.roster.timeline.End)
+	case field == fieldCandidates:
+		b.items(r, func(c *term) {
+			for _, f := range []int{fieldRestarts, fieldOffline} {
+				if err == nil {
+					err = within(fieldNames[f], b.checkSchedules(f, c.field(f)))
+				}
+			}
+		})
+	}
+	return err
+}
+
+func (b *binder) reserve(count int) ref {
+	first := len(b.terms)
+	b.terms = append(b.terms, make([]term, count)...)
+	return ref(first)
+}
+
+func (b *binder) stopped() bool { return b.err != nil || b.in.damaged }
+
+func (b *binder) value(k *kind, depth int) term {
+	const maxDepth = 128
+	o := op(b.in.byte())
+	switch {
+	case b.stopped() || depth > maxDepth || o >= ops || k == nil && o != opAbsent:
+	case o <= opNull:
+		return term{op: o}
+	case o == opNumber && (k.parse != nil || k.dated):
+		if n := b.in.number(); n >= k.min && n <= k.max {
+			return term{op: opNumber, value: n}
+		}
+	case o == opDate && k.dated:
+		return b.date(b.in.number())
+	case o == opName && k.names != noNames:
+		return b.name(b.in.text(), k.names)
+	case o == opList && k.item != nil:
+		if count := b.in.upTo(int(k.max)); int64(count) >= k.min {
+			return b.children(o, count, k, depth)
+		}
+	case o == opRecord && k.fields != nil:
+		if b.in.number() == int64(len(k.fields)) {
+			return b.children(o, len(k.fields), k, depth)
+		}
+	case k.draws[o] != nil:
+		return b.draw(o, k, depth)
+	}
+	b.in.damaged = true
+	return term{}
+}
+
+func (b *binder) children(o op, count int, k *kind, depth int) term {
+	first := b.reserve(count)
+	for i := 0; i < count && !b.stopped(); i++ {
+		childKind := k.item
+		if o == opRecord {
+			childKind = k.fields[i].kind
+		}
+		child := b.value(childKind, depth+1) // before indexing, since this grows terms
+		b.terms[first+ref(i)] = child
+	}
+	return term{op: o, first: first, count: uint16(count)}
+}
+
+func (b *binder) date(unix int64) term {
+	if !b.roster.planned {
+		return term{op: opNumber}
+	}
+	seconds := unix - b.roster.start
+	if seconds < -input.MaxDuration || seconds > input.MaxDuration {
+		b.err = fault.BadInputf("a date is over %d years from the plan's start", input.MaxDuration/input.Year).
+			WithFix("check the year")
+	}
+	return term{op: opNumber, value: seconds}
+}
+
+func (b *binder) name(name string, space namespace) term {
+	r := b.roster
+	var i int
+	switch {
+	case space == freeText:
+		i, b.texts = len(b.texts), append(b.texts, name)
+	case space == softwareNames:
+		i = b.lookUp("software", name, r.software)
+	case space == groupNames:
+		return term{op: opGroup, value: int64(b.group(name))}
+	case space == cacheNames:
+		return b.cache(name)
+	case !r.planned:
+	case space == keyNames:
+		i = 1 << b.lookUp("key", name, r.keyNames)
+	case space == siteNames:
+		i = b.lookUp("site", name, r.siteNames)
+	}
+	return term{op: opNumber, value: int64(i)}
+}
+
+func (b *binder) lookUp(what, name string, known []string) int {
+	i := indexOf(name, known)
+	if i < 0 {
+		b.err, b.culprit = input.Unknown(what, name, known), name
+	}
+	return max(i, 0)
+}
+
+func (b *binder) group(name string) int {
+	i, ok := slices.BinarySearch(b.roster.groupNames, name)
+	if !ok {
+		b.err, b.culprit = input.Unknown("group", name, b.roster.groupNames), name
+	}
+	return i
+}
+
+// cache looks up an upstream. If a name is both, a row means the resolver and a group means the group.
+func (b *binder) cache(name string) term {
+	r := b.roster
+	index, isResolver := r.cacheIDs[name]
+	if !isResolver {
+		index, isResolver = r.findGenerated(name)
+	}
+	if !isResolver || b.count > 0 {
+		if group, ok := slices.BinarySearch(r.groupNames, name); ok {
+			return term{op: opGroup, value: int64(group)}
+		}
+	}
+	if !isResolver {
+		b.err, b.culprit = input.Unknown("cache", name, r.groupNames), name
+		if !strings.HasSuffix(b.err.Fix, "?") {
+			b.err.Fix = "name a group or a resolver's id, and give its file with --population"
+		}
+	}
+	return term{op: opNumber, value: int64(index)}
+}
+
+func (b *binder) draw(o op, k *kind, depth int) term {
+	t := b.value(k.draws[o], depth+1)
+	if b.in.damaged = b.in.damaged || t.op != opList && t.op != opRecord; b.stopped() {
+		return term{}
+	}
+	t.op = o
+	switch o {
+	case opMix:
+		t.value = b.mixTotal(t)
+	case opUniform:
+		b.checkBounds(b.terms[t.first+uniformLow], b.terms[t.first+uniformHigh], k)
+	case opLognormal:
+		t.value, b.ranges = int64(len(b.ranges)), append(b.ranges, keyset.Span{From: k.min, To: k.max})
+	default:
+		t.value = b.zipf(t)
+	}
+	return t
+}
+
+func (b *binder) mixTotal(mix term) (total int64) {
+	for _, branch := range b.terms[mix.first:][:mix.count] {
+		if branch.op != opRecord {
+			b.err = fault.BadInputf("mix: an item is empty").WithFix("write it like {share: 5%%, value: null}")
+			return 0
+		}
+		total += b.terms[branch.first+branchShare].value
+	}
+	// Three shares of 33.33% stand for the whole.
+	const tolerance = draw.Billion / 10_000
+	if total < draw.Billion-tolerance || total > draw.Billion+tolerance {
+		b.err = fault.BadInputf("mix: the shares add up to %s", input.FormatShare(total)).
+			WithFix("make them add up to 100%%; an item with value: null takes the default")
+	}
+	return total
+}
+
+func (b *binder) checkBounds(low, high term, k *kind) {
+	switch {
+	case low.op <= opNull || high.op <= opNull:
+		b.err = fault.BadInputf("uniform: a bound is empty").WithFix("write it like [LOW, HIGH]")
+	case low.op == opNumber && high.op == opNumber && low.value > high.value && (b.roster.planned || !k.dated):
+		b.err = fault.BadInputf("uniform: the first bound is above the second").WithFix("write it like [LOW, HIGH]")
+	}
+}
+
+func (b *binder) zipf(t term) int64 {
+	shape := zipfShape{size: b.count, exponent: b.terms[t.first+zipfExponent].value}
+	switch among, total := b.terms[t.first+zipfAmong], b.terms[t.first+zipfTotal]; {
+	case (among.op > opNull) == (total.op > opNull):
+		b.in.damaged = true
+	case among.op == opGroup:
+		shape.size = b.roster.groups[among.value].size
+	case among.op == opNumber:
+		shape.size = among.value
+	case b.count == 0:
+		b.err = fault.BadInputf("zipf: a total can be shared out only in a generated group").
+			WithFix("give this resolver's own users")
+	}
+	if b.stopped() {
+		return 0
+	}
+	if _, known := b.shapes[shape]; !known {
+		b.shapes[shape], b.zipfs = int64(len(b.zipfs)), append(b.zipfs, newZipf(shape))
+	}
+	return b.shapes[shape]
+}

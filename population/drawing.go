@@ -1,0 +1,193 @@
+package population
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/keyset"
+)
+
+// purposes addresses each field's draws by its name.
+var purposes = func() (purposes [fieldCount]draw.Purpose) {
+	for i, name := range fieldNames {
+		purposes[i] = draw.NewPurpose("population." + name)
+	}
+	return purposes
+}()
+
+// drawing is one resolver being drawn.
+type drawing struct {
+	*program
+	roster *Roster
+	recipe *recipe
+	key    draw.Key
+	// rank is the N of a generated resolver's id.
+	rank int64
+}
+
+func (d *drawing) field(f int) place {
+	r := d.recipe[f]
+	if t := &d.terms[r]; t.op <= opNumber {
+		return place{term: t}
+	}
+	return d.at(r, d.key.For(purposes[f]))
+}
+
+func (d *drawing) fieldOr(f int, otherwise int64) int64 {
+	if d.recipe[f] == 0 {
+		return otherwise
+	}
+	return d.number(d.field(f), otherwise)
+}
+
+func (d *drawing) resolver(r *Resolver) {
+	r.Key, r.Users, r.Opaque = d.key, d.users(), d.fieldOr(fieldUpdates, 0) == opaque
+	r.Behaviours = r.Behaviours[:0]
+	if !r.Opaque {
+		d.behaviour(r.addBehaviour())
+		return
+	}
+	candidates := d.field(fieldCandidates)
+	for i := range int(candidates.count) {
+		if c := d.child(candidates, i); c.given() {
+			overlaid := d.overlay(d.recipe, c.term)
+			as := drawing{program: d.program, roster: d.roster, recipe: &overlaid, key: d.key}
+			as.behaviour(r.addBehaviour())
+		}
+	}
+}
+
+// addBehaviour lengthens Behaviours, keeping the slices of an earlier draw for reuse.
+func (r *Resolver) addBehaviour() *Behaviour {
+	n := len(r.Behaviours)
+	r.Behaviours = slices.Grow(r.Behaviours, 1)[:n+1]
+	return &r.Behaviours[n]
+}
+
+// field returns a candidate's own value for a resolver's field.
+func (t *term) field(f int) ref { return t.first + ref(f-fieldSoftware) }
+
+// overlay returns a recipe with the fields that a candidate names.
+func (p *program) overlay(base *recipe, candidate *term) recipe {
+	overlaid := *base
+	overlaid[fieldUpdates] = 0
+	for f := fieldSoftware; f < fieldCount; f++ {
+		if own := candidate.field(f); p.terms[own].op != opAbsent {
+			overlaid[f] = own
+		}
+	}
+	return overlaid
+}
+
+func (d *drawing) users() int64 {
+	v := d.field(fieldUsers)
+	if v.op == opZipf {
+		if total := d.child(v, zipfTotal); total.given() {
+			return d.zipfs[v.value].portion(d.rank, total.value)
+		}
+	}
+	return d.number(v, 1)
+}
+
+func (d *drawing) behaviour(b *Behaviour) {
+	b.Profile = d.roster.profiles[d.fieldOr(fieldSoftware, 0)]
+	b.Updates = Updates(d.fieldOr(fieldUpdates, int64(Automatic)))
+	if b.Updates == Automatic && !b.Profile.TracksKeys {
+		b.Updates = Package
+	}
+	b.Anchors = d.keys(d.field(fieldAnchors), d.roster.timeline.InitialSigners)
+	b.AnchorsAsDS = d.fieldOr(fieldAnchorForm, 0) == 1
+	d.learned(b)
+	d.installs(b)
+
+	b.ReadOnlyFrom = d.fieldOr(fieldReadOnlyFrom, keyset.Always)
+	b.State = Kept
+	if b.ReadOnlyFrom != keyset.Always {
+		b.State = ReadOnly
+	}
+	b.State = State(d.fieldOr(fieldState, int64(b.State)))
+	b.Born = d.fieldOr(fieldBorn, keyset.Always)
+	d.outages(b)
+	d.restarts(b)
+
+	b.ClockOffset = d.fieldOr(fieldClockOffset, 0)
+	b.ClockDriftPPB = d.fieldOr(fieldClockDrift, 0)
+	b.EDNS = int(d.fieldOr(fieldEDNS, int64(b.Profile.EDNS)))
+	b.TCP = d.fieldOr(fieldTCP, 1) == 1
+	b.Fragments = d.fieldOr(fieldFragments, 1) == 1
+	b.LossPPB = d.fieldOr(fieldLoss, 0)
+
+	b.Upstream = d.upstream()
+	b.Site = int(d.fieldOr(fieldSite, None))
+	b.ForwardFirst = d.fieldOr(fieldForwardFirst, 0) == 1
+	forwarding := d.fieldOr(fieldForwarding, None)
+	b.Strict = forwarding == 1 || forwarding == None && b.Profile.Strict
+}
+
+func (d *drawing) keys(list place, otherwise keyset.Keys) (keys keyset.Keys) {
+	if !list.given() {
+		return otherwise
+	}
+	for i := range int(list.count) {
+		keys |= keyset.Keys(d.child(list, i).value)
+	}
+	return keys
+}
+
+func (d *drawing) learned(b *Behaviour) {
+	list := d.field(fieldLearned)
+	b.Learned, b.HasLearned = b.Learned[:0], list.given()
+	var seen keyset.Keys
+	for i := range int(list.count) {
+		entry := d.child(list, i)
+		if !entry.given() {
+			continue
+		}
+		if key := keyset.Keys(d.child(entry, learnedKey).value); key&^seen != 0 {
+			seen |= key
+			b.Learned = append(b.Learned, Learned{key, d.number(d.child(entry, learnedPendingSince), keyset.Always)})
+		}
+	}
+}
+
+// installs also applies those before the plan's start to the image.
+func (d *drawing) installs(b *Behaviour) {
+	b.Installs = b.Installs[:0]
+	list, imaged := d.field(fieldInstalls), keyset.Always
+	for i := range int(list.count) {
+		entry := d.child(list, i)
+		if !d.applies(entry, installShare) {
+			continue
+		}
+		at := d.number(d.child(entry, installAt), keyset.Never)
+		anchors := d.keys(d.child(entry, installAnchors), d.roster.timeline.InitialSigners)
+		if at >= 0 && at < d.roster.timeline.End {
+			b.Installs = append(b.Installs, Install{at, anchors})
+		} else if at < 0 && at >= imaged {
+			imaged, b.Anchors = at, anchors
+		}
+	}
+	if len(b.Installs) > 1 {
+		slices.SortStableFunc(b.Installs, func(x, y Install) int { return cmp.Compare(x.At, y.At) })
+	}
+}
+
+// applies reports whether the resolver is within an entry's share.
+func (d *drawing) applies(entry place, share int) bool {
+	return entry.given() && entry.key.Chance(0, d.number(d.child(entry, share), draw.Billion))
+}
+
+func (d *drawing) upstream() int {
+	switch v := d.field(fieldUpstream); v.op {
+	case opNumber:
+		return int(v.value)
+	case opGroup:
+		caches := &d.roster.groups[v.value]
+		return caches.member(v.key.Below(0, caches.size))
+	case opZipf:
+		return d.roster.groups[d.child(v, zipfAmong).value].member(d.number(v, 0) - 1)
+	default:
+		return None
+	}
+}

@@ -1,0 +1,180 @@
+package population
+
+import (
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// target is something to forward to: the resolver at an index, or any member of a group.
+type target struct {
+	isGroup bool
+	value   int
+}
+
+// targets calls visit with everything that a recipe, or one of its candidates, can forward to.
+func (p *program) targets(rec *recipe, visit func(field int, to target)) {
+	each := func(field int, r ref) {
+		p.options(r, func(t *term) {
+			if t.op == opZipf {
+				t = &p.terms[t.first+zipfAmong]
+			}
+			if t.op > opNull {
+				visit(field, target{t.op == opGroup, int(t.value)})
+			}
+		})
+	}
+	each(fieldUpstream, rec[fieldUpstream])
+	p.items(rec[fieldCandidates], func(c *term) { each(fieldCandidates, c.field(fieldUpstream)) })
+}
+
+func (p *program) canBeOpaque(rec *recipe) (can bool) {
+	p.options(rec[fieldUpdates], func(t *term) { can = can || t.value == opaque })
+	return can
+}
+
+// recipeOf returns the recipe of a generated resolver or a cache, and the index of the first resolver that has it.
+func (r *Roster) recipeOf(index int) (p *program, rec *recipe, first int) {
+	if index >= r.generated {
+		cache := r.caches[index]
+		return cache.program, &cache.recipes[cache.i], index
+	}
+	g := &r.groups[r.groupOf(index)]
+	return r.program, &g.recipe, g.first
+}
+
+// nameOf returns a cache's id, or a generated resolver's group.
+func (r *Roster) nameOf(index int) string {
+	if cache, ok := r.caches[index]; ok {
+		return cache.ids[cache.i]
+	}
+	return r.groupNames[r.groupOf(index)]
+}
+
+// checkRecipe refuses fields that contradict each other or the resolvers that they name.
+func (r *Roster) checkRecipe(p *program, rec *recipe) (found *flaw) {
+	if rec[fieldUpstream] == 0 && rec[fieldCandidates] == 0 {
+		return nil
+	}
+	if p.terms[rec[fieldCandidates]].count > 0 && p.terms[rec[fieldUpdates]].op != opMix && !p.canBeOpaque(rec) {
+		return &flaw{field: fieldCandidates,
+			err: fault.BadInputf("only an opaque resolver has them").WithFix("set updates to opaque, or remove them")}
+	}
+	p.targets(rec, func(field int, to target) {
+		if name, err := r.checkTarget(to); err != nil && found == nil {
+			found = &flaw{field: field, culprit: name, err: err}
+		}
+	})
+	return found
+}
+
+func (r *Roster) checkTarget(to target) (name string, err *fault.Error) {
+	if to.isGroup {
+		g := &r.groups[to.value]
+		if int64(g.count+len(g.rows)) != g.size {
+			return "", damaged()
+		}
+		if !g.opaque {
+			return "", nil
+		}
+		name = r.groupNames[to.value]
+	} else {
+		if p, rec, _ := r.recipeOf(to.value); !p.canBeOpaque(rec) {
+			return "", nil
+		}
+		name = r.nameOf(to.value)
+	}
+	return name, fault.BadInputf("%s is opaque, and an opaque resolver cannot be another's upstream", input.Quote(name)).
+		WithFix("say how it updates, or forward to another")
+}
+
+// checkForwarding checks every generated group and the caches at the given indexes. No other row can be part of a loop.
+func (r *Roster) checkForwarding(caches []int) error {
+	var starts []int
+	for i := range r.groups {
+		g := &r.groups[i]
+		if g.count > 0 {
+			starts, g.opaque = append(starts, g.first), r.program.canBeOpaque(&g.recipe)
+		}
+		for _, index := range g.rows {
+			p, rec, _ := r.recipeOf(index)
+			g.opaque = g.opaque || p.canBeOpaque(rec)
+		}
+	}
+	starts = append(starts, caches...)
+	for _, index := range starts {
+		p, rec, _ := r.recipeOf(index)
+		if flaw := r.checkRecipe(p, rec); flaw != nil {
+			return flaw.of(index, r.nameOf(index))
+		}
+	}
+	w := chainWalk{Roster: r, lengths: make(map[target]int, len(starts))}
+	for _, index := range starts {
+		if w.chain(target{value: index}); w.err != nil {
+			return w.err
+		}
+	}
+	return nil
+}
+
+// chainWalk follows upstreams depth first.
+type chainWalk struct {
+	*Roster
+	// lengths holds the longest chain from each finished target to the root, itself included.
+	lengths map[target]int
+	path    []int
+	err     error
+}
+
+func (w *chainWalk) chain(from target) (length int) {
+	if length, done := w.lengths[from]; done || w.err != nil {
+		return length
+	}
+	if from.isGroup {
+		g := &w.groups[from.value]
+		if g.count > 0 {
+			length = w.chain(target{value: g.first})
+		}
+		for _, index := range g.rows {
+			length = max(length, w.chain(target{value: index}))
+		}
+	} else {
+		length = w.chainFromResolver(from.value)
+	}
+	w.lengths[from] = length
+	return length
+}
+
+func (w *chainWalk) chainFromResolver(index int) (length int) {
+	p, rec, first := w.recipeOf(index)
+	if first != index {
+		return w.chain(target{value: first})
+	}
+	if start := slices.Index(w.path, index); start >= 0 {
+		var names []string
+		for _, step := range append(w.path[start:], index) {
+			names = append(names, input.Quote(w.nameOf(step)))
+		}
+		w.fail(index, fault.BadInputf("forwarding loop: %s", strings.Join(names, " -> ")).
+			WithFix("let one of them ask the root"))
+		return 0
+	}
+	w.path = append(w.path, index)
+	if len(w.path) <= MaxChain {
+		p.targets(rec, func(_ int, to target) { length = max(length, w.chain(to)) })
+	}
+	if len(w.path)+length > MaxChain {
+		w.fail(w.path[0], fault.BadInputf("the chain of caches is over the limit of %d", MaxChain).
+			WithFix("look for a forwarding loop"))
+	}
+	w.path = w.path[:len(w.path)-1]
+	return length + 1
+}
+
+func (w *chainWalk) fail(index int, err *fault.Error) {
+	if w.err == nil {
+		w.err = (&flaw{field: fieldUpstream, err: err}).of(index, w.nameOf(index))
+	}
+}

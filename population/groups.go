@@ -1,0 +1,157 @@
+package population
+
+import (
+	"maps"
+	"strings"
+	"unicode"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/profile"
+)
+
+const defaultSoftware = "rfc5011"
+
+// writtenGroup is a generated group with its place in a file.
+type writtenGroup struct {
+	Group
+	file   string
+	line   int
+	fields [fieldCount]node
+}
+
+// writtenProfile is a custom profile with its place in a file.
+type writtenProfile struct {
+	CustomProfile
+	file string
+	line int
+}
+
+// readGroups reads a YAML or JSON file of groups and profiles.
+func (r *reader) readGroups(file string, data []byte) error {
+	doc := input.Load(file, data)
+	top := doc.Root().Fields("groups", "profiles")
+	for _, entry := range top.Get("profiles").Entries() {
+		r.readProfile(entry)
+	}
+	for _, v := range top.Get("groups").List() {
+		g := r.readGroup(v)
+		if err := doc.Err(); err != nil {
+			return err
+		}
+		if err := g.encode(r.encoder); err != nil {
+			return err
+		}
+		r.groups[g.Name] = g
+	}
+	return doc.Err()
+}
+
+var groupFieldNames = append([]string{"name", "count"}, fieldNames...)
+
+func (r *reader) readGroup(v input.Value) *writtenGroup {
+	fields := v.Fields(groupFieldNames...)
+	name, count := fields.Need("name"), fields.Need("count")
+	g := &writtenGroup{Group: Group{Name: name.Text(), Count: int(count.Int())}, file: v.File(), line: v.Line()}
+	if err := checkName(g.Name); err != nil {
+		name.Check(err)
+	}
+	if other := r.groups[g.Name]; other != nil {
+		name.Failf("there is already a group %s", input.Quote(g.Name)).
+			WithFix("rename this one or the one at %s:%d", other.file, other.line)
+	}
+	if g.Count < 0 {
+		count.Failf("%d is negative", g.Count).WithFix("give the number of resolvers")
+	}
+	if r.generated += g.Count; g.Count > MaxResolvers || r.generated > MaxResolvers {
+		count.Check(tooManyResolvers())
+	}
+	for f, fieldName := range fieldNames {
+		g.fields[f] = fromYAML(fields.Get(fieldName))
+	}
+	return g
+}
+
+func (g *writtenGroup) encode(e *encoder) error {
+	e.out = nil
+	for f := range g.fields {
+		if err := e.cell(f, &g.fields[f]); err != nil {
+			return err.At(g.file, err.Line)
+		}
+	}
+	g.Fields = e.out
+	return nil
+}
+
+// checkName refuses a resolver's id or a group's name that could not be typed or printed.
+func checkName(name string) *fault.Error {
+	switch {
+	case name == "":
+		return fault.BadInputf("it is empty").WithFix("give each one its own")
+	case strings.ContainsFunc(name, unicode.IsControl):
+		return fault.BadInputf("%s holds a control character", input.Quote(name)).
+			WithFix("remove it, or look for a missing quote")
+	}
+	return checkText(name)
+}
+
+func (r *reader) readProfile(entry input.Entry) {
+	p := &writtenProfile{CustomProfile{Name: entry.Name, Settings: map[string]string{}}, entry.Key.File(), entry.Key.Line()}
+	if _, taken := input.Match(p.Name, profile.Names()); taken {
+		entry.Key.Failf("%s is built in", input.Quote(p.Name)).WithFix("choose another name, and give this one as its base")
+	}
+	known := append([]string{"base"}, settingNames()...)
+	fields := entry.Value.Fields(known...)
+	p.Base = defaultSoftware
+	if base := fields.Get("base"); base.Present() {
+		r.inherit(p, base)
+	}
+	for _, name := range known[1:] {
+		if v := fields.Get(name); v.Present() {
+			p.set(name, v)
+		}
+	}
+	if other := r.profiles[p.Name]; other != nil && (other.Base != p.Base || !maps.Equal(other.Settings, p.Settings)) {
+		entry.Key.Failf("there is already another profile %s", input.Quote(p.Name)).
+			WithFix("rename this one or the one at %s:%d", other.file, other.line)
+	}
+	r.profiles[p.Name] = p
+}
+
+// inherit starts p from a built-in profile, or from a custom one above it in the same file.
+func (r *reader) inherit(p *writtenProfile, base input.Value) {
+	if custom := r.profiles[base.Text()]; custom != nil && custom.file == p.file {
+		p.Base, p.Settings = custom.Base, maps.Clone(custom.Settings)
+		return
+	}
+	p.Base = base.OneOf(profile.Names()...)
+}
+
+// set adds one setting and tries it at once, so that an error has its line.
+func (p *writtenProfile) set(name string, v input.Value) {
+	var words []string
+	for _, item := range v.List() {
+		words = append(words, item.Text())
+	}
+	p.Settings[name] = strings.Join(words, " ")
+	alone := CustomProfile{Name: p.Name, Base: p.Base, Settings: map[string]string{name: p.Settings[name]}}
+	if _, err := alone.derive(); err != nil {
+		cause := fault.From(err)
+		v.Failf("%s", strings.TrimPrefix(cause.Message, name+": ")).WithFix("%s", cause.Fix)
+	}
+}
+
+func (c CustomProfile) derive() (*profile.Profile, error) {
+	base, ok := profile.Builtin(c.Base)
+	if !ok {
+		return nil, input.Unknown("base", c.Base, profile.Names())
+	}
+	return profile.Derive(c.Name, base, c.Settings)
+}
+
+func settingNames() (names []string) {
+	for _, setting := range profile.Settings() {
+		names = append(names, setting.Name)
+	}
+	return names
+}

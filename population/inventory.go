@@ -1,0 +1,171 @@
+package population
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// DefaultGroup is the group of a row that names none.
+const DefaultGroup = "inventory"
+
+// blockBytes is how much of an inventory one core reads at a time, and the limit on one row.
+const blockBytes = 1 << 20
+
+// row is one resolver of an inventory.
+type row struct {
+	id, group string
+	// cells is what encoder.cell wrote for its fields.
+	cells string
+	origin
+	// number is its position among all rows, by id.
+	number int32
+}
+
+// An inventory has these columns beside the fields of a resolver.
+const (
+	columnID = fieldCount + iota
+	columnGroup
+	columnCount
+	columnIgnored = -1
+)
+
+var columnNames = append(slices.Clone(fieldNames), "id", "group")
+
+// columnFor returns the column that a heading names. One that starts with # is the user's own.
+func columnFor(heading string) (int, *fault.Error) {
+	if strings.HasPrefix(heading, "#") {
+		return columnIgnored, nil
+	}
+	column := indexOf(heading, columnNames)
+	if column < 0 {
+		err := input.Unknown("field", heading, columnNames)
+		return 0, err.WithFix("%s", cmp.Or(err.Fix, "remove it, or start its name with # to have it ignored"))
+	}
+	return column, nil
+}
+
+// format is a way of writing an inventory.
+type format interface {
+	// start reads the top of the first block, and returns how many of its bytes come before the rows.
+	start(block []byte) (int, *fault.Error)
+	// cut returns the length of the whole rows at the start of a block.
+	cut(block []byte) int
+	// rows adds a block's rows to a batch. The line of an error counts from the block's first.
+	rows(block []byte, to *batch) *fault.Error
+}
+
+// readInventory cuts a file into blocks of whole rows, and encodes those on all cores.
+func (r *reader) readInventory(content io.Reader, f format) error {
+	file := len(r.files) - 1
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	g := gathering{reader: r}
+	readErr := eachBlock(input.Text(content), f, func(block []byte, linesBefore int) bool {
+		workers.Go(func() error {
+			b := newBatch(origin{int32(file), int32(linesBefore)}, len(block))
+			err := f.rows(block, b)
+			if err != nil {
+				err.Line += linesBefore
+			}
+			g.add(b.sorted(), b.upstreams, err)
+			return nil
+		})
+		return !g.failed()
+	})
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	if err := cmp.Or(g.err, readErr); err != nil {
+		return err.At(r.files[file], err.Line)
+	}
+	if g.rows == 0 {
+		return fault.BadInputf("the inventory has no rows").At(r.files[file], 0).WithFix("add one for each resolver")
+	}
+	return nil
+}
+
+// eachBlock calls visit with each block of whole rows until it returns false.
+func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore int) bool) *fault.Error {
+	var rest []byte
+	macintosh := false // a spreadsheet's "CSV (Macintosh)" ends lines with a carriage return alone
+	for lines, first := 0, true; ; first = false {
+		block := append(make([]byte, 0, len(rest)+blockBytes), rest...)
+		n, err := io.ReadFull(text, block[len(rest):cap(block)])
+		last := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+		if block = block[:len(rest)+n]; err != nil && !last {
+			return input.Unreadable("", err)
+		}
+		if macintosh = macintosh || first && !bytes.Contains(block, newline); macintosh {
+			block = bytes.ReplaceAll(block, []byte{'\r'}, newline)
+		}
+		if first {
+			heading, err := f.start(block)
+			if err != nil {
+				return err
+			}
+			lines, block = bytes.Count(block[:heading], newline), block[heading:]
+		}
+		end := len(block)
+		if !last {
+			end = f.cut(block)
+		}
+		if end == 0 && len(block) >= blockBytes {
+			return fault.BadInputf("a row is over the limit of %d MiB", blockBytes>>20).At("", lines+1).
+				WithFix("look for a stray quote")
+		}
+		if !visit(block[:end], lines) || last {
+			return nil
+		}
+		lines, rest = lines+bytes.Count(block[:end], newline), block[end:]
+	}
+}
+
+var newline = []byte{'\n'}
+
+// gathering collects the batches of one file as they finish.
+type gathering struct {
+	mu     sync.Mutex
+	reader *reader
+	rows   int
+	// err is the error on the earliest line.
+	err *fault.Error
+}
+
+func (g *gathering) add(rows []row, upstreams map[string]bool, err *fault.Error) {
+	counts := map[string]int{}
+	for _, row := range rows {
+		counts[row.group]++
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r := g.reader
+	r.batches, r.rowTotal, g.rows = append(r.batches, rows), r.rowTotal+len(rows), g.rows+len(rows)
+	for group, count := range counts {
+		r.rowCounts[strings.Clone(group)] += count
+	}
+	maps.Copy(r.encoder.upstreams, upstreams)
+	if err == nil && r.rowTotal > MaxResolvers {
+		err = tooManyResolvers()
+	}
+	if err != nil && (g.err == nil || err.Line < g.err.Line) {
+		g.err = err
+	}
+}
+
+func (g *gathering) failed() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.err != nil
+}

@@ -1,0 +1,138 @@
+package populationtest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/input"
+)
+
+func (g *generator) plan() string {
+	g.ttl = pick(g, 10*minute, hour, 6*hour, day, 2*day, 2*day, 2*day, 5*day)
+	g.end = pick(g, 6*day, 45*day, 100*day, 160*day)
+	if g.ttl < hour {
+		g.end = min(g.end, 45*day) // keeps the plain scheduler quick
+	}
+	g.keys = []string{"K1", "K2", "K3"}[:2+g.IntN(2)]
+
+	var text strings.Builder
+	fmt.Fprintf(&text, "name: random\nstart: 2027-01-01\nend: %s\nzone: %s\nkeys:\n", input.FormatDuration(g.end), g.zone())
+	for _, key := range g.keys {
+		fmt.Fprintf(&text, "  %s: {%s}\n", key, g.keyShape())
+	}
+	state := keyState{published: []string{"K1"}, signers: []string{"K1"}, fresh: slices.Clone(g.keys[1:])}
+	if g.chance(25) {
+		state.publish()
+		fmt.Fprintf(&text, "initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -%dd}}\n",
+			pick(g, 1, 20, 29, 31, 90))
+	} else {
+		text.WriteString("initial: {publish: [K1], sign: [K1]}\n")
+	}
+	text.WriteString("steps:\n")
+	for i, at := range g.stepTimes() {
+		fmt.Fprintf(&text, "  - {id: step%d, at: %s%s}\n", i+1, input.FormatDuration(at), g.step(&state))
+	}
+	text.WriteString("sites:\n")
+	for i := range 1 + g.IntN(3) {
+		g.sites = append(g.sites, fmt.Sprintf("site%d", i+1))
+		fmt.Fprintf(&text, "  - %s\n", g.site(g.sites[i]))
+	}
+	if g.chance(40) {
+		fmt.Fprintf(&text, "limits: {users_failing: %s, after: %s}\n",
+			pick(g, "0.5%", "20%", "70%"), pick(g, "1h", "72h", "20d"))
+	}
+	return text.String()
+}
+
+func (g *generator) keyShape() string {
+	if g.chance(25) {
+		return pick(g, "algorithm: ECDSAP256SHA256", "algorithm: ED25519", "algorithm: RSASHA256, bits: 4096")
+	}
+	return "algorithm: RSASHA256, bits: 2048"
+}
+
+func (g *generator) zone() string {
+	signing := pick(g, "21d, resign_every: 10d", "21d, resign_every: 10d", "14d, resign_every: 7d",
+		"3d, resign_every: 1d", "4d, resign_every: 100h")
+	rolls := pick(g, "", "", ", first_roll: 3d, roll_every: 30d, overlap: 10d",
+		", roll_every: 9d, overlap: 3h", ", rolls: [4d], overlap: 1d")
+	zsk := "{algorithm: RSASHA256, bits: %d%s}"
+	if g.rsaGap {
+		zsk = "[{algorithm: RSASHA256, bits: %d%s, until: 6d}, {algorithm: ED25519, from: 3d}, {algorithm: RSASHA256, from: 17d}]"
+	}
+	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s%s%s, zsk: "+zsk+"}",
+		input.FormatDuration(g.ttl), signing,
+		g.maybe(20, "inception_offset", pick(g, "0s", "1d")), g.maybe(20, "max_ttl", pick(g, "1h", "6d")),
+		pick(g, 1024, 2048, 2048), rolls)
+}
+
+func (g *generator) stepTimes() (times []int64) {
+	for range 2 + g.IntN(6) {
+		times = append(times, g.Int64N(g.end))
+	}
+	slices.Sort(times)
+	if g.chance(50) {
+		// Leave about a hold-down after an early first step, so that some learn a key and some just fail to.
+		times[0] = min(times[0], g.Int64N(3*day))
+		if gap := times[0] + 30*day + g.Int64N(3*g.ttl) - times[1]; gap > 0 && times[1]+gap < g.end {
+			for i := range times[1:] {
+				times[i+1] = min(times[i+1]+gap, g.end-1)
+			}
+		}
+	}
+	times = slices.Compact(times)
+	g.moments = append(g.moments, times...)
+	return times
+}
+
+// keyState is what a plan has done with its keys so far.
+type keyState struct{ fresh, published, signers, revoked, removed []string }
+
+func (s *keyState) publish() string { return move(&s.fresh, &s.published, s.fresh[0]) }
+
+func move(from, to *[]string, key string) string {
+	*from, *to = slices.DeleteFunc(slices.Clone(*from), func(k string) bool { return k == key }), append(*to, key)
+	return list(key)
+}
+
+// step returns the actions of a legal step, most often the next one of a rollover.
+func (g *generator) step(s *keyState) string {
+	newest := s.published[len(s.published)-1]
+	idle := slices.DeleteFunc(slices.Clone(s.published), func(k string) bool { return slices.Contains(s.signers, k) })
+	switch {
+	case g.chance(8):
+		return g.maybe(60, "dnskey_ttl", input.FormatDuration(pick(g, max(g.ttl/4, 10*minute), 3*g.ttl)))
+	case len(s.revoked) > 0 && g.chance(70):
+		return ", remove: " + move(&s.revoked, &s.removed, s.revoked[0])
+	case len(s.published) == 1 && len(s.fresh) > 0:
+		return ", publish: " + s.publish()
+	case len(idle) > 0 && g.chance(10):
+		return ", remove: " + move(&s.published, &s.fresh, pick(g, idle...))
+	case len(s.published) > 1 && g.chance(15):
+		s.signers = slices.Clone(pick(g, s.published, s.published[:1]))
+		return ", sign: " + list(s.signers...)
+	case !slices.Equal(s.signers, []string{newest}):
+		s.signers = []string{newest}
+		if g.chance(15) && s.published[0] != newest {
+			return ", sign: " + list(newest) + ", revoke: " + move(&s.published, &s.revoked, s.published[0])
+		}
+		return ", sign: " + list(newest)
+	case len(idle) > 0:
+		return ", revoke: " + move(&s.published, &s.revoked, idle[0])
+	case len(s.removed) > 0:
+		return ", destroy: " + move(&s.removed, new([]string), s.removed[0])
+	}
+	return ""
+}
+
+func (g *generator) site(name string) string {
+	// Capacities grow slowly with the population, so that both bursts and steady load can exceed them.
+	capacity := func() string { return fmt.Sprint(pick(g, 0, 1, 1, 1, 2, 2, 3, 10) * (1 + g.resolvers/500)) }
+	outage := func() string {
+		return fmt.Sprintf("{from: %s, for: %s%s}", g.time(), pick(g, "1s", "5s", "20m", "9h", "4d"),
+			g.maybe(40, "transport", pick(g, "udp", "tcp")))
+	}
+	return "{name: " + name + g.maybe(45, "udp_per_second", capacity()) + g.maybe(45, "tcp_per_second", capacity()) +
+		g.maybe(60, "propagation", pick(g, "1s", "1m", "3h", "2d")) + g.maybe(35, "outages", g.some(3, outage)) + "}"
+}

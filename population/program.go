@@ -1,0 +1,140 @@
+package population
+
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/keyset"
+)
+
+// program holds values bound to a plan, ready to draw from.
+type program struct {
+	// terms[0] is absent, so the zero ref is a field that was not written.
+	terms []term
+	// Terms refer to these by position.
+	texts  []string
+	zipfs  []*zipf
+	ranges []keyset.Span
+}
+
+// term is one value. The children of a list, record or draw lie side by side from first.
+type term struct {
+	op    op
+	count uint16
+	first ref
+	value int64
+}
+
+// ref is the position of a term.
+type ref int32
+
+// recipe says how to draw each field of a resolver.
+type recipe [fieldCount]ref
+
+// place is a term with the key that addresses its draws. Each child has a key of
+// its own, made from its position alone, so no value shifts the draws of another.
+type place struct {
+	*term
+	key draw.Key
+}
+
+func (p place) given() bool { return p.op > opNull }
+
+// at follows any mixes at r down to the value that they choose.
+func (p *program) at(r ref, key draw.Key) place {
+	t := &p.terms[r]
+	for t.op == opMix {
+		left, branch := key.Below(0, t.value), t.first
+		for ; ; branch++ {
+			if left -= p.terms[p.terms[branch].first+branchShare].value; left < 0 {
+				break
+			}
+		}
+		t, key = &p.terms[p.terms[branch].first+branchValue], draw.Key(key.At(1))
+	}
+	return place{t, key}
+}
+
+// child returns the i-th item of a list, field of a record or argument of a draw.
+func (p *program) child(parent place, i int) place {
+	r := parent.first + ref(i)
+	if t := &p.terms[r]; t.op <= opNumber {
+		return place{term: t}
+	}
+	return p.at(r, draw.Key(parent.key.At(int64(i+2))))
+}
+
+// number draws a number, or returns otherwise if there is none.
+func (p *program) number(v place, otherwise int64) int64 {
+	if v.op == opNumber {
+		return v.value
+	}
+	return p.drawNumber(v, otherwise)
+}
+
+func (p *program) drawNumber(v place, otherwise int64) int64 {
+	switch v.op {
+	case opUniform:
+		low, high := p.child(v, uniformLow), p.child(v, uniformHigh)
+		if low.given() && high.given() {
+			a, b := p.number(low, 0), p.number(high, 0)
+			return min(a, b) + v.key.Below(0, max(a, b)-min(a, b)+1)
+		}
+	case opLognormal:
+		if median := p.child(v, lognormalMedian); median.given() {
+			sigma := draw.FromBillionths(p.number(p.child(v, lognormalSigma), 0))
+			n := v.key.Lognormal(0, p.number(median, 0), sigma) + p.number(p.child(v, lognormalPlus), 0)
+			return min(max(n, p.ranges[v.value].From), p.ranges[v.value].To)
+		}
+	case opZipf:
+		return p.zipfs[v.value].pick(v.key)
+	}
+	return otherwise
+}
+
+// options calls visit with each value that the mixes at r, if any, can choose.
+func (p *program) options(r ref, visit func(*term)) {
+	t := &p.terms[r]
+	if t.op != opMix {
+		visit(t)
+		return
+	}
+	for branch := t.first; branch < t.first+ref(t.count); branch++ {
+		if fields := p.terms[branch].first; p.terms[fields+branchShare].value > 0 {
+			p.options(fields+branchValue, visit)
+		}
+	}
+}
+
+// items calls visit with each record that the list at r can hold.
+func (p *program) items(r ref, visit func(*term)) {
+	p.options(r, func(list *term) {
+		for i := range ref(list.count) {
+			p.options(list.first+i, func(item *term) {
+				if item.op == opRecord {
+					visit(item)
+				}
+			})
+		}
+	})
+}
+
+// least returns about the lowest number that r gives, or otherwise if it gives none.
+// For a lognormal that is three sigmas down.
+func (p *program) least(r ref, otherwise int64) int64 {
+	least := keyset.Never
+	p.options(r, func(t *term) {
+		switch t.op {
+		case opNumber:
+			least = min(least, t.value)
+		case opUniform:
+			least = min(least, p.least(t.first+uniformLow, otherwise), p.least(t.first+uniformHigh, otherwise))
+		case opLognormal:
+			const threeLog2E = 4328 * draw.One / 1000
+			spread := draw.FromBillionths(p.least(t.first+lognormalSigma, 0)).Mul(threeLog2E)
+			n := draw.Scale(p.least(t.first+lognormalMedian, 0), -spread) + p.least(t.first+lognormalPlus, 0)
+			least = min(least, max(n, p.ranges[t.value].From))
+		default:
+			least = min(least, otherwise)
+		}
+	})
+	return least
+}

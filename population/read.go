@@ -1,0 +1,191 @@
+package population
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
+)
+
+// Source is one file of a population. Its name's extension gives its format.
+type Source struct {
+	Name string
+	// Data is the file's content. If it is nil, the file is read from the disk.
+	Data []byte
+}
+
+// Read combines files of groups and inventories, and checks all that needs no plan.
+func Read(paths ...string) (*Population, error) {
+	sources := make([]Source, len(paths))
+	for i, path := range paths {
+		sources[i].Name = path
+	}
+	return Combine(sources...)
+}
+
+// Parse is Read for one file in memory.
+func Parse(name string, data []byte) (*Population, error) {
+	return Combine(Source{Name: name, Data: append([]byte{}, data...)})
+}
+
+// Combine is Read for files that may be in memory.
+func Combine(sources ...Source) (*Population, error) {
+	if len(sources) == 0 {
+		return nil, fault.BadInputf("no population is given").WithFix("name a file with --population")
+	}
+	r := &reader{
+		Population: Population{Manifest: &Manifest{Format: Format}, Chunks: Chunks{}, groups: map[string]*writtenGroup{}},
+		profiles:   map[string]*writtenProfile{},
+		encoder:    newEncoder(),
+		rowCounts:  map[string]int{},
+	}
+	for _, source := range sources {
+		if err := r.read(source); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.finish(); err != nil {
+		return nil, err
+	}
+	p := r.Population // a copy lets the rows' text be collected
+	if err := p.checkAlone(); err != nil {
+		return nil, err
+	}
+	return &p, nil
+}
+
+// reader gathers files into a Population.
+type reader struct {
+	Population
+	profiles map[string]*writtenProfile
+	encoder  *encoder
+	// batches holds the inventories' rows, each batch sorted by id, and rowCounts counts them by group.
+	batches   [][]row
+	rowCounts map[string]int
+	rowTotal  int
+}
+
+func (r *reader) read(source Source) error {
+	r.files = append(r.files, source.Name)
+	var content io.Reader = bytes.NewReader(source.Data)
+	if source.Data == nil {
+		file, err := os.Open(source.Name)
+		if err != nil {
+			return input.Unreadable(source.Name, err)
+		}
+		defer file.Close()
+		content = file
+	}
+	switch strings.ToLower(filepath.Ext(source.Name)) {
+	case ".csv", ".tsv", ".txt":
+		return r.readInventory(content, &csvFormat{})
+	case ".jsonl", ".ndjson":
+		return r.readInventory(content, jsonLines{})
+	case ".xlsx", ".xls", ".ods", ".numbers":
+		return fault.BadInputf("a workbook cannot be read").At(source.Name, 0).WithFix("save the sheet as CSV (UTF-8)")
+	}
+	data, err := io.ReadAll(io.LimitReader(content, input.MaxFileBytes+1))
+	if err != nil {
+		return input.Unreadable(source.Name, err)
+	}
+	if jsonInventory.Match(data) {
+		return fault.BadInputf("this looks like an inventory, which is not read from one JSON document").At(source.Name, 1).
+			WithFix("put each resolver's object on a line of its own, in a file whose name ends in .jsonl")
+	}
+	return r.readGroups(source.Name, data)
+}
+
+var jsonInventory = regexp.MustCompile(`^\s*(\[\s*\{|\{\s*"id")`)
+
+// finish writes the manifest and the chunks.
+func (r *reader) finish() error {
+	m := r.Manifest
+	for _, name := range slices.Sorted(maps.Keys(r.profiles)) {
+		m.Profiles = append(m.Profiles, r.profiles[name].CustomProfile)
+	}
+	groups := map[string]Group{}
+	for name, g := range r.groups {
+		if g.Count > 0 {
+			groups[name] = g.Group
+		}
+	}
+	for name, rows := range r.rowCounts {
+		groups[name] = Group{Name: name, Count: groups[name].Count, Fields: groups[name].Fields, Rows: rows}
+	}
+	names := slices.Sorted(maps.Keys(groups))
+	for _, name := range names {
+		m.Groups = append(m.Groups, groups[name])
+	}
+	switch last := r.files[len(r.files)-1]; {
+	case len(names) == 0:
+		return fault.BadInputf("the population has no resolvers").At(last, 0).
+			WithFix("add a group with a name and a count, or a row")
+	case len(names) > MaxGroups:
+		return fault.BadInputf("the population has %d groups, and the limit is %d", len(names), MaxGroups).At(last, 0).
+			WithFix("put what tells resolvers apart in their id or owner")
+	case m.Len() > MaxResolvers:
+		return tooManyResolvers().At(last, 0)
+	}
+	return r.packRows(names)
+}
+
+func (r *reader) packRows(groupNames []string) error {
+	rows := mergeBatches(r.batches)
+	r.batches, r.rows = nil, make([]origin, len(rows))
+	caches := make([][]row, (len(rows)+ShardSize-1)/ShardSize)
+	err := parallel.Try(len(caches), func(shard int) error {
+		for i := shard * ShardSize; i < min((shard+1)*ShardSize, len(rows)); i++ {
+			if err := r.checkID(rows, i); err != nil {
+				return err
+			}
+			rows[i].number, r.rows[i] = int32(i), rows[i].origin
+			if r.encoder.upstreams[rows[i].id] || r.encoder.upstreams[rows[i].group] {
+				caches[shard] = append(caches[shard], rows[i])
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.Manifest.Inventory = r.store(rows, groupNames)
+	r.Manifest.Caches = r.store(slices.Concat(caches...), groupNames)
+	return nil
+}
+
+// checkID refuses the i-th of the sorted rows if its id is taken.
+func (r *reader) checkID(rows []row, i int) error {
+	id, at := rows[i].id, rows[i].origin
+	if i > 0 && rows[i-1].id == id {
+		other := rows[i-1].origin
+		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.file], int(at.line)).
+			WithFix("remove or rename this row or the one at %s:%d", r.files[other.file], other.line)
+	}
+	name, n := splitID(id)
+	if g := r.groups[name]; g != nil && n <= g.Count {
+		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.file], int(at.line)).
+			WithFix("rename this row, or the group at %s:%d that generates the same id", g.file, g.line)
+	}
+	return nil
+}
+
+func (r *reader) store(rows []row, groupNames []string) []Chunk {
+	if len(rows) == 0 {
+		return nil
+	}
+	shards := slices.Collect(slices.Chunk(rows, ShardSize))
+	chunks, stored := make([]Chunk, len(shards)), make([][]byte, len(shards))
+	parallel.For(len(shards), func(i int) { chunks[i], stored[i] = pack(shards[i], groupNames) })
+	for i, c := range chunks {
+		r.Chunks[c.Hash] = stored[i]
+	}
+	return chunks
+}

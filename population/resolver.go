@@ -1,0 +1,99 @@
+package population
+
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
+)
+
+// Resolver is one registered resolver with every value drawn.
+// Times are whole seconds after the plan's start.
+type Resolver struct {
+	// Key addresses the resolver's own draws. It depends only on the seed and the id.
+	Key   draw.Key
+	Users int64
+	// Opaque is set when the behaviours are only candidates.
+	Opaque bool
+	// Behaviours has one element, or one for each candidate of an opaque resolver.
+	Behaviours []Behaviour
+}
+
+// Behaviour is everything that the model needs to simulate a resolver.
+type Behaviour struct {
+	Profile *profile.Profile
+	Updates Updates
+	// Anchors is what the image holds at the start.
+	Anchors keyset.Keys
+	// AnchorsAsDS is set when the image holds digests instead of whole keys.
+	AnchorsAsDS bool
+	// Learned is the stored state at the start. It counts only if HasLearned is set.
+	Learned    []Learned
+	HasLearned bool
+	// Installs is sorted by time.
+	Installs []Install
+	State    State
+	// ReadOnlyFrom is when a ReadOnly state stops being writable, by default root.Always.
+	ReadOnlyFrom int64
+	// Born is the first start, or root.Always for a resolver that is already running.
+	Born int64
+	// Restarts is sorted, distinct, after Born and before the end. Some may lie before the start.
+	Restarts []int64
+	// Outages is sorted. Its spans are not empty and do not touch; some may lie before the start.
+	Outages []keyset.Span
+
+	ClockOffset int64
+	// ClockDriftPPB is the error that the clock gains, in parts per billion.
+	ClockDriftPPB int64
+
+	// EDNS is the UDP buffer size, the software's own unless the population names one.
+	EDNS           int
+	TCP, Fragments bool
+	// LossPPB is the share of exchanges lost, in parts per billion.
+	LossPPB int64
+
+	// Upstream is the index of the resolver's shared cache, or None.
+	Upstream int
+	// Site is the index of its only root site, or None.
+	Site         int
+	ForwardFirst bool
+	// Strict is set for a cache that withholds a key set it cannot validate.
+	// It is the software's own choice unless the population names one.
+	Strict bool
+}
+
+// None is the Upstream or Site of a resolver that has none.
+const None = -1
+
+// Updates says how a resolver's anchors change.
+type Updates uint8
+
+// Automatic follows RFC 5011. Package and Manual change only by installs.
+const (
+	Automatic Updates = iota
+	Package
+	Manual
+)
+
+// State says what happens to learned keys.
+type State uint8
+
+// Kept survives a restart, Lost returns to the image, and ReadOnly cannot be written.
+const (
+	Kept State = iota
+	Lost
+	ReadOnly
+)
+
+// Learned is a key in the stored state at the start.
+type Learned struct {
+	// Key has one member.
+	Key keyset.Keys
+	// PendingSince is the first sighting of a key in hold-down, or root.Always for an accepted key.
+	PendingSince int64
+}
+
+// Install replaces the image's anchors and restarts the resolver.
+type Install struct {
+	At      int64
+	Anchors keyset.Keys
+}

@@ -1,0 +1,278 @@
+package population
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/profile"
+)
+
+// Roster is a population under one plan and seed. It is safe for concurrent use.
+//
+// Resolvers are numbered from zero: first the generated ones, by group and N,
+// and then the inventory's rows, by id.
+type Roster struct {
+	manifest *Manifest
+	chunks   ChunkSource
+	seed     uint64
+
+	// planned is false while Read checks what needs no plan.
+	planned  bool
+	start    int64
+	timeline *keyset.Timeline
+
+	// Names are in the order of what they name.
+	keyNames, siteNames, software, groupNames []string
+	profiles                                  []*profile.Profile
+	groups                                    []group
+	// program holds the recipes of groups.
+	program          *program
+	generated, total int
+
+	// The inventory's rows that are somebody's upstream, by id and by index.
+	cacheIDs map[string]int
+	caches   map[int]tableRow
+
+	drawnCaches sync.Map // index to *Resolver
+	loaded      sync.Map // number of an inventory's shard to weak.Pointer[Shard]
+	usersMu     sync.Mutex
+	users       *int64
+}
+
+type group struct {
+	// The generated resolvers have count indexes from first.
+	first, count int
+	recipe       recipe
+	// size counts rows too. If the group is somebody's upstream, rows has their indexes.
+	size int64
+	rows []int
+	// opaque is set if any of its generated resolvers or caches can be opaque.
+	opaque bool
+}
+
+// member returns the index of the group's i-th resolver.
+func (g *group) member(i int64) int {
+	if i < int64(g.count) {
+		return g.first + int(i)
+	}
+	return g.rows[int(i)-g.count]
+}
+
+type tableRow struct {
+	*table
+	i int
+}
+
+// Bind prepares a population for drawing. Of an inventory it loads only the shared caches,
+// so an error in another row shows at its Shard, or at Verify.
+func Bind(m *Manifest, chunks ChunkSource, p *plan.Plan, t *keyset.Timeline, seed uint64) (*Roster, error) {
+	r := &Roster{manifest: m, chunks: chunks, seed: seed, planned: true, start: p.Start.Unix(), timeline: t}
+	for _, key := range t.Keys {
+		r.keyNames = append(r.keyNames, key.Name)
+	}
+	for _, site := range t.Sites {
+		r.siteNames = append(r.siteNames, site.Name)
+	}
+	if err := r.prepare(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Roster) prepare() error {
+	if err := r.manifest.check(); err != nil {
+		return err
+	}
+	if err := r.loadProfiles(); err != nil {
+		return err
+	}
+	for _, g := range r.manifest.Groups {
+		r.groupNames = append(r.groupNames, g.Name)
+		r.groups = append(r.groups, group{first: r.generated, count: g.Count, size: int64(g.Count + g.Rows)})
+		r.generated += g.Count
+	}
+	r.total = r.manifest.Len()
+	tables, err := r.openCaches()
+	if err != nil {
+		return err
+	}
+	if err := r.bindGroups(); err != nil {
+		return err
+	}
+	if err := parallel.Try(len(tables), func(i int) error { return r.bind(tables[i]) }); err != nil {
+		return err
+	}
+	return r.checkForwarding(slices.Sorted(maps.Keys(r.caches)))
+}
+
+// loadProfiles puts the default software first.
+func (r *Roster) loadProfiles() error {
+	for _, name := range append([]string{defaultSoftware}, profile.Names()...) {
+		if p, _ := profile.Builtin(name); !slices.Contains(r.software, name) {
+			r.software, r.profiles = append(r.software, name), append(r.profiles, p)
+		}
+	}
+	for _, custom := range r.manifest.Profiles {
+		p, err := custom.derive()
+		if err != nil {
+			return err
+		}
+		r.software, r.profiles = append(r.software, custom.Name), append(r.profiles, p)
+	}
+	return nil
+}
+
+func (r *Roster) openCaches() ([]*table, error) {
+	tables := make([]*table, len(r.manifest.Caches))
+	err := parallel.Try(len(tables), func(i int) (err error) {
+		tables[i], err = r.open(r.manifest.Caches[i])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.cacheIDs, r.caches = make(map[string]int, len(tables)*ShardSize), make(map[int]tableRow, len(tables)*ShardSize)
+	for _, t := range tables {
+		for i, id := range t.ids {
+			index, g := r.generated+int(t.numbers[i]), &r.groups[t.groups[i]]
+			r.cacheIDs[id], r.caches[index], g.rows = index, tableRow{t, i}, append(g.rows, index)
+		}
+	}
+	return tables, nil
+}
+
+func (r *Roster) bindGroups() error {
+	b := newBinder(r)
+	r.program = b.program
+	for i, g := range r.manifest.Groups {
+		b.count = int64(g.Count)
+		for f, value := range cells(string(g.Fields)) {
+			if f >= fieldCount || g.Count == 0 {
+				return damaged()
+			}
+			bound, flaw := b.cell(f, value)
+			if flaw != nil {
+				return flaw.of(r.groups[i].first, g.Name)
+			}
+			r.groups[i].recipe[f] = bound
+		}
+	}
+	return nil
+}
+
+// Verify loads every chunk, and returns the first error that any Shard would.
+func (r *Roster) Verify() error {
+	return parallel.Try(len(r.manifest.Inventory), func(i int) error {
+		_, err := r.Shard(r.generatedShards() + i)
+		return err
+	})
+}
+
+// Len returns the number of resolvers.
+func (r *Roster) Len() int { return r.total }
+
+// Groups returns the groups' names in order. The caller must not change them.
+func (r *Roster) Groups() []string { return r.groupNames }
+
+// Shards returns the number of shards, which depends only on the population.
+func (r *Roster) Shards() int { return r.generatedShards() + len(r.manifest.Inventory) }
+
+func (r *Roster) generatedShards() int { return (r.generated + ShardSize - 1) / ShardSize }
+
+// ShardOf returns the shard that holds the resolver at an index.
+func (r *Roster) ShardOf(index int) int {
+	if index < r.generated {
+		return index / ShardSize
+	}
+	return r.generatedShards() + (index-r.generated)/ShardSize
+}
+
+// groupOf returns the group of a generated resolver.
+func (r *Roster) groupOf(index int) int {
+	return sort.Search(len(r.groups), func(g int) bool { return r.groups[g].first > index }) - 1
+}
+
+// Find returns the index of the resolver with an id. It may have to load one chunk.
+func (r *Roster) Find(id string) (index int, ok bool, err error) {
+	if index, ok := r.findGenerated(id); ok {
+		return index, true, nil
+	}
+	chunks := r.manifest.Inventory
+	i := sort.Search(len(chunks), func(i int) bool { return chunks[i].FirstID > id }) - 1
+	if i < 0 {
+		return 0, false, nil
+	}
+	s, err := r.Shard(r.generatedShards() + i)
+	if err != nil {
+		return 0, false, err
+	}
+	row, ok := slices.BinarySearch(s.table.ids, id)
+	return s.First + row, ok, nil
+}
+
+func (r *Roster) findGenerated(id string) (index int, ok bool) {
+	name, n := splitID(id)
+	if g, ok := slices.BinarySearch(r.groupNames, name); ok && n >= 1 && n <= r.groups[g].count {
+		return r.groups[g].first + n - 1, true
+	}
+	return 0, false
+}
+
+// splitID takes GROUP-N apart. N is zero if the id is not of that form.
+func splitID(id string) (group string, n int) {
+	dash := strings.LastIndexByte(id, '-')
+	if digits := id[dash+1:]; dash > 0 && digits != "" && digits[0] >= '1' && digits[0] <= '9' {
+		if n, err := strconv.Atoi(digits); err == nil {
+			return id[:dash], n
+		}
+	}
+	return "", 0
+}
+
+// ID returns the id of the resolver at an index. Unless that is generated or a cache, it loads one chunk.
+func (r *Roster) ID(index int) (string, error) {
+	s, i, err := r.shardWith(index)
+	if err != nil {
+		return "", err
+	}
+	return string(s.AppendID(nil, i)), nil
+}
+
+// Cache returns the resolver at an index that is somebody's Upstream. It is drawn
+// once and shared, so the caller must not change it.
+func (r *Roster) Cache(index int) (*Resolver, error) {
+	if drawn, ok := r.drawnCaches.Load(index); ok {
+		return drawn.(*Resolver), nil
+	}
+	s, i, err := r.shardWith(index)
+	if err != nil {
+		return nil, err
+	}
+	resolver := new(Resolver)
+	s.Draw(i, resolver)
+	r.drawnCaches.Store(index, resolver)
+	return resolver, nil
+}
+
+// shardWith returns a shard and a position in it that stand for the resolver at an index.
+func (r *Roster) shardWith(index int) (*Shard, int, error) {
+	if cache, ok := r.caches[index]; ok {
+		return &Shard{roster: r, table: cache.table}, cache.i, nil
+	}
+	if index < 0 || index >= r.total {
+		return nil, 0, fmt.Errorf("there is no resolver %d among %d", index, r.total)
+	}
+	s, err := r.Shard(r.ShardOf(index))
+	if err != nil {
+		return nil, 0, err
+	}
+	return s, index - s.First, nil
+}

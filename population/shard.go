@@ -1,0 +1,202 @@
+package population
+
+import (
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"weak"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/parallel"
+)
+
+// Shard is up to ShardSize resolvers with consecutive indexes. Its methods take
+// a position from zero to Len, and are safe for concurrent use.
+type Shard struct {
+	// First is the index of the resolver at position zero.
+	First int
+
+	roster *Roster
+	length int
+	// table holds an inventory's rows. Without one, the resolvers are generated, from firstGroup on.
+	table      *table
+	firstGroup int
+}
+
+// Shard returns the i-th shard. For an inventory it loads one chunk, unless somebody still holds the shard.
+func (r *Roster) Shard(i int) (*Shard, error) {
+	if i < 0 || i >= r.Shards() {
+		return nil, fmt.Errorf("there is no shard %d among %d", i, r.Shards())
+	}
+	if first := i * ShardSize; first < r.generated {
+		return &Shard{First: first, roster: r, length: min(ShardSize, r.generated-first), firstGroup: r.groupOf(first)}, nil
+	}
+	if held, ok := r.loaded.Load(i); ok {
+		if s := held.(weak.Pointer[Shard]).Value(); s != nil {
+			return s, nil
+		}
+	}
+	s, err := r.loadShard(i - r.generatedShards())
+	if err == nil {
+		r.loaded.Store(i, weak.Make(s))
+	}
+	return s, err
+}
+
+// loadShard returns the shard of the inventory's i-th chunk.
+func (r *Roster) loadShard(i int) (*Shard, error) {
+	t, err := r.open(r.manifest.Inventory[i])
+	if err != nil {
+		return nil, err
+	}
+	if err := r.bind(t); err != nil {
+		return nil, err
+	}
+	s := &Shard{First: r.generated + i*ShardSize, roster: r, length: len(t.ids), table: t}
+	for row := range t.recipes {
+		if flaw := r.checkRecipe(t.program, &t.recipes[row]); flaw != nil {
+			return nil, flaw.of(s.First+row, t.ids[row])
+		}
+	}
+	return s, nil
+}
+
+// Len returns the number of resolvers.
+func (s *Shard) Len() int { return s.length }
+
+// Draw fills r with a resolver, reusing r's slices.
+func (s *Shard) Draw(i int, r *Resolver) {
+	d := s.drawing(i, s.key(i))
+	d.resolver(r)
+}
+
+// Group returns the position of a resolver's group in Roster.Groups.
+func (s *Shard) Group(i int) int {
+	if s.table != nil {
+		return int(s.table.groups[i])
+	}
+	if g := &s.roster.groups[s.firstGroup]; s.First+i < g.first+g.count {
+		return s.firstGroup
+	}
+	return s.roster.groupOf(s.First + i)
+}
+
+// AppendID appends a resolver's id.
+func (s *Shard) AppendID(buf []byte, i int) []byte {
+	if s.table != nil {
+		return append(buf, s.table.ids[i]...)
+	}
+	g := s.Group(i)
+	return appendNumbered(buf, s.roster.groupNames[g], int64(s.First+i-s.roster.groups[g].first+1))
+}
+
+func appendNumbered(buf []byte, name string, n int64) []byte {
+	return strconv.AppendInt(append(append(buf, name...), '-'), n, 10)
+}
+
+// Users returns the number of a resolver's users.
+func (s *Shard) Users(i int) int64 {
+	d := s.drawing(i, s.key(i))
+	return d.users()
+}
+
+// Owner returns a resolver's owner, which may be empty.
+func (s *Shard) Owner(i int) string {
+	var buf [64]byte
+	return string(s.AppendOwner(buf[:0], i, s.key(i)))
+}
+
+// AppendOwner appends the owner of a resolver whose Key is at hand.
+func (s *Shard) AppendOwner(buf []byte, i int, key draw.Key) []byte {
+	d := s.drawing(i, key)
+	switch v := d.field(fieldOwner); v.op {
+	case opNumber:
+		return append(buf, d.texts[v.value]...)
+	case opZipf:
+		if among := d.child(v, zipfAmong); among.op == opGroup {
+			return appendNumbered(buf, s.roster.groupNames[among.value], d.number(v, 0))
+		}
+		return appendNumbered(append(buf, s.roster.groupNames[s.Group(i)]...), "-owner", d.number(v, 0))
+	default:
+		return buf
+	}
+}
+
+func (s *Shard) key(i int) draw.Key {
+	var buf [128]byte
+	return draw.NewKey(s.roster.seed, s.AppendID(buf[:0], i))
+}
+
+func (s *Shard) drawing(i int, key draw.Key) drawing {
+	d := drawing{roster: s.roster, key: key}
+	if s.table != nil {
+		d.program, d.recipe = s.table.program, &s.table.recipes[i]
+		return d
+	}
+	g := &s.roster.groups[s.Group(i)]
+	d.program, d.recipe, d.rank = s.roster.program, &g.recipe, int64(s.First+i-g.first+1)
+	return d
+}
+
+// Users returns the total of everybody's users. It draws only those that depend on the seed, and only once.
+func (r *Roster) Users() (int64, error) {
+	r.usersMu.Lock()
+	defer r.usersMu.Unlock()
+	if r.users != nil {
+		return *r.users, nil
+	}
+	var total atomic.Int64
+	var drawn []span
+	for _, g := range r.groups {
+		if users, fixed := r.fixedUsers(&g); fixed {
+			total.Add(users)
+			continue
+		}
+		for first, end := g.first, g.first+g.count; first < end; first = drawn[len(drawn)-1].end {
+			drawn = append(drawn, span{first, min(end, first-first%ShardSize+ShardSize)})
+		}
+	}
+	for i, c := range r.manifest.Inventory {
+		if first := r.generated + i*ShardSize; c.Users == nil {
+			drawn = append(drawn, span{first, first + c.Rows})
+		} else {
+			total.Add(*c.Users)
+		}
+	}
+	err := parallel.Try(len(drawn), func(i int) error {
+		users, err := r.drawUsers(drawn[i])
+		total.Add(users)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	r.users = new(total.Load())
+	return *r.users, nil
+}
+
+// span is a run of indexes within one shard.
+type span struct{ first, end int }
+
+func (r *Roster) drawUsers(indexes span) (total int64, err error) {
+	s, err := r.Shard(r.ShardOf(indexes.first))
+	for index := indexes.first; err == nil && index < indexes.end; index++ {
+		total += s.Users(index - s.First)
+	}
+	return total, err
+}
+
+// fixedUsers returns the users of a group's generated resolvers, if every seed gives the same.
+func (r *Roster) fixedUsers(g *group) (users int64, fixed bool) {
+	switch t := r.program.terms[g.recipe[fieldUsers]]; t.op {
+	case opAbsent:
+		return int64(g.count), true
+	case opNumber:
+		return int64(g.count) * t.value, true
+	case opZipf:
+		total := r.program.terms[t.first+zipfTotal]
+		return total.value, total.op == opNumber
+	default:
+		return 0, false
+	}
+}

@@ -1,0 +1,163 @@
+package profile
+
+import (
+	"maps"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// Setting is one field of a profile, as users name it.
+type Setting struct {
+	Name, Description string
+	field             func(*Profile) value
+}
+
+// Value returns the setting's value in a profile, as users write it.
+func (s Setting) Value(p *Profile) string { return s.field(p).String() }
+
+// Settings lists everything that a custom profile can change.
+func Settings() []Setting { return settings }
+
+// Derive returns a copy of base with some settings changed. Lists are separated by spaces.
+func Derive(name string, base *Profile, changes map[string]string) (*Profile, error) {
+	derived := *base
+	derived.Name = name
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		i := slices.IndexFunc(settings, func(s Setting) bool { return s.Name == key })
+		if i < 0 {
+			return nil, input.Unknown("setting", key, settingNames())
+		}
+		if err := settings[i].field(&derived).Set(changes[key]); err != nil {
+			cause := fault.From(err)
+			return nil, fault.BadInputf("%s: %s", key, cause.Message).WithFix("%s", cause.Fix)
+		}
+	}
+	return &derived, nil
+}
+
+func settingNames() []string {
+	names := make([]string, len(settings))
+	for i, s := range settings {
+		names[i] = s.Name
+	}
+	return names
+}
+
+const year = 366 * day
+
+var settings = []Setting{
+	{"tracks_keys", "It can follow RFC 5011.",
+		func(p *Profile) value { return flag{&p.TracksKeys} }},
+	{"add_hold_down", "How long a new key stays pending.",
+		func(p *Profile) value { return duration{&p.AddHoldDown, 0, 10 * year} }},
+	{"hold_down_covers_ttl", "A new key stays pending for the key set's TTL, if that is longer.",
+		func(p *Profile) value { return flag{&p.HoldDownCoversTTL} }},
+	{"remove_hold_down", "How long a revoked key is remembered.",
+		func(p *Profile) value { return duration{&p.RemoveHoldDown, 0, 10 * year} }},
+	{"needs_two_sightings", "A pending key must have been seen twice.",
+		func(p *Profile) value { return flag{&p.NeedsTwoSightings} }},
+	{"promotes_unverified", "A pending key whose hold-down has ended is trusted before the reply is verified.",
+		func(p *Profile) value { return flag{&p.PromotesUnverified} }},
+	{"promotes_at_start", "A restart trusts a pending key whose hold-down has ended.",
+		func(p *Profile) value { return flag{&p.PromotesAtStart} }},
+	{"stateless_until_verified", "It stores nothing before its first verified set, so until then each start reads its configuration.",
+		func(p *Profile) value { return flag{&p.StatelessUntilVerified} }},
+	{"trusts_all_at_first_start", "With no stored state, every key in the first verified set is trusted at once.",
+		func(p *Profile) value { return flag{&p.TrustsAllAtFirstStart} }},
+	{"drops_unpublished_ds", "A configured DS whose key is not in the first verified set is discarded.",
+		func(p *Profile) value { return flag{&p.DropsUnpublishedDS} }},
+	{"saves_only_published", "A configured key that is not in the first verified set is trusted only until the next restart, unless it is learned by then.",
+		func(p *Profile) value { return flag{&p.SavesOnlyPublished} }},
+	{"keeps_absent_pending", "A pending key absent from a verified set is kept, and its hold-down starts again.",
+		func(p *Profile) value { return flag{&p.KeepsAbsentPending} }},
+	{"unverified_resets_timers", "A pending key in an unverified set starts its unfinished hold-down again.",
+		func(p *Profile) value { return flag{&p.UnverifiedResetsTimers} }},
+	{"keeps_missing_for", "How long an unpublished key stays trusted; 0s is for ever.",
+		func(p *Profile) value { return duration{&p.KeepsMissingFor, 0, 10 * year} }},
+	{"installs_reseed", "Newly installed anchors join the stored state instead of being ignored.",
+		func(p *Profile) value { return flag{&p.InstallsReseed} }},
+	{"when_read_only", "What it does when it cannot write its state.",
+		func(p *Profile) value { return oneOf(&p.WhenReadOnly, "continues", "refuses-to-start", "exits") }},
+	{"learns_only_what_it_writes", "While it runs on a read-only state, no new key becomes pending.",
+		func(p *Profile) value { return flag{&p.LearnsOnlyWhatItWrites} }},
+	{"static_needs_writable_state", "when_read_only applies even if its anchors are static.",
+		func(p *Profile) value { return flag{&p.StaticNeedsWritableState} }},
+
+	{"revocation_needs_other_signer", "A revocation counts only in a set that another anchor verifies.",
+		func(p *Profile) value { return flag{&p.RevocationNeedsOtherSigner} }},
+	{"revocation_resets_pending", "An unfinished hold-down is abandoned once every anchor that first vouched for the key is revoked.",
+		func(p *Profile) value { return flag{&p.RevocationResetsPending} }},
+	{"unrevoked_restarts_timer", "A revoked key seen again without its revoke bit starts its remove hold-down again.",
+		func(p *Profile) value { return flag{&p.UnrevokedRestartsTimer} }},
+	{"static_drops_revoked", "A static anchor is dropped, until the next restart, when it is seen revoked.",
+		func(p *Profile) value { return flag{&p.StaticDropsRevoked} }},
+	{"when_all_revoked", "What it does once every tracked anchor is revoked.",
+		func(p *Profile) value {
+			return oneOf(&p.WhenAllRevoked, "stops-validating", "stops-at-restart", "stays-bogus")
+		}},
+	{"flood_when_revoked", "The gap between extra key queries while a revoked key is published; 0s is none.",
+		func(p *Profile) value { return duration{&p.FloodWhenRevoked, 0, year} }},
+
+	{"probe_jitter", "The most by which a probe interval is shortened at random.",
+		func(p *Profile) value { return share{&p.ProbeJitterPPB, 5 * tenth} }},
+	{"probe_uses_capped_ttl", "Probe intervals follow the TTL after max_ttl, not the original.",
+		func(p *Profile) value { return flag{&p.ProbeUsesCappedTTL} }},
+	{"probe_ignores_expiry", "Probe intervals do not shrink as the signature nears its expiry.",
+		func(p *Profile) value { return flag{&p.ProbeIgnoresExpiry} }},
+	{"probe_retry", "The wait after a failed probe; 0s is RFC 5011's retry time.",
+		func(p *Profile) value { return duration{&p.ProbeRetry, 0, year} }},
+	{"retries_only_silence", "After a reply that it cannot verify, it waits the usual probe interval instead.",
+		func(p *Profile) value { return flag{&p.RetriesOnlySilence} }},
+	{"stalls_without_state", "While it has no state, or cannot write it, a reply that it cannot verify stops its probes until the next restart.",
+		func(p *Profile) value { return flag{&p.StallsWithoutState} }},
+	{"probe_while_missing", "The probe interval while a trusted key is unpublished; 0s is the usual one.",
+		func(p *Profile) value { return duration{&p.ProbeWhileMissing, 0, year} }},
+	{"wakes_at_hold_down", "It also probes at the moment when a hold-down ends.",
+		func(p *Profile) value { return flag{&p.WakesAtHoldDown} }},
+	{"failed_probe", "What a failed probe does to the cached key set.",
+		func(p *Profile) value {
+			return oneOf(&p.FailedProbe, "leaves-cache", "overwrites-cache", "evicts-cache")
+		}},
+	{"client_fetches_are_seen", "A fetch for a client counts as a sighting, like a probe.",
+		func(p *Profile) value { return flag{&p.ClientFetchesAreSeen} }},
+
+	{"algorithms", "The signature algorithms that it can verify.",
+		func(p *Profile) value { return algorithms{&p.Algorithms} }},
+	{"max_ttl", "The longest that it caches anything; 0s is no cap.",
+		func(p *Profile) value { return duration{&p.MaxTTL, 0, year} }},
+	{"retry_when_failing", "The wait before it fetches again while failing.",
+		func(p *Profile) value { return duration{&p.RetryWhenFailing, 1, year} }},
+	{"bogus_ttl", "The wait after a bogus reply, if longer than retry_when_failing.",
+		func(p *Profile) value { return duration{&p.BogusTTL, 0, year} }},
+	{"skew", "The clock error that it tolerates, as a share of the signature's validity.",
+		func(p *Profile) value { return share{&p.SkewPPB, 10 * tenth} }},
+	{"min_skew", "The least clock error that it tolerates.",
+		func(p *Profile) value { return duration{&p.MinSkew, 0, year} }},
+	{"max_skew", "The most clock error that it tolerates.",
+		func(p *Profile) value { return duration{&p.MaxSkew, 0, year} }},
+	{"skew_at_expiry", "The tolerance applies after expiry as well as before inception.",
+		func(p *Profile) value { return flag{&p.SkewAtExpiry} }},
+	{"strict", "As a cache, it withholds a key set that it cannot validate.",
+		func(p *Profile) value { return flag{&p.Strict} }},
+	{"needs_valid_upstream", "It forwards without the CD bit, so a failing cache answers it with errors.",
+		func(p *Profile) value { return flag{&p.NeedsValidUpstream} }},
+	{"drops_cd_when_off", "It forwards without the CD bit once it has stopped validating.",
+		func(p *Profile) value { return flag{&p.DropsCDWhenOff} }},
+
+	{"edns", "Its UDP buffer in bytes.",
+		func(p *Profile) value { return number{&p.EDNS, 512, 65535} }},
+	{"max_reply", "As a cache, the most bytes that it sends over UDP.",
+		func(p *Profile) value { return number{&p.MaxReply, 512, 65535} }},
+	{"tries", "The tries in one fetch.",
+		func(p *Profile) value { return number{&p.Tries, 1, MaxTries} }},
+	{"try_gap", "The wait between tries.",
+		func(p *Profile) value { return duration{&p.TryGap, 1, minute} }},
+	{"shrinks_on_timeout", "After a timeout it asks for a response small enough not to fragment.",
+		func(p *Profile) value { return flag{&p.ShrinksOnTimeout} }},
+	{"tcp_after_timeouts", "The UDP timeouts after which it tries TCP; 0 is never.",
+		func(p *Profile) value { return number{&p.TCPAfterTimeouts, 0, MaxTries} }},
+	{"stays_on_tcp", "Once its cache has left it without a reply, it asks only over TCP until it gets an answer or loses its state.",
+		func(p *Profile) value { return flag{&p.StaysOnTCP} }},
+}

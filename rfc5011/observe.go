@@ -1,0 +1,138 @@
+package rfc5011
+
+import (
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
+)
+
+// Observe applies RFC 5011's state table to a fetched key set. The set is timely
+// if the resolver's clock lies within its signatures' validity.
+func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) (changed bool) {
+	if s.Off {
+		return false
+	}
+	before := s.States
+	if s.profile.PromotesUnverified {
+		s.promote(s.Pending, now)
+	}
+	if timely {
+		s.revoke(set, now)
+	}
+	switch {
+	case s.Off:
+	case timely && s.Verifies(set):
+		s.learn(set, now)
+	case s.profile.UnverifiedResetsTimers:
+		present := s.Pending & set.Published
+		s.stamp(present&^s.older(present, now, s.profile.AddHoldDown), now)
+	}
+	return s.States != before
+}
+
+// Settled reports whether observing the set once more would leave the store as it is.
+func (s *Store) Settled(set *keyset.KeySet, timely bool, now int64) bool {
+	again := *s
+	return !again.Observe(set, timely, now) && again == *s
+}
+
+// DropRevoked is all that a fetched key set can do to static anchors.
+func (s *Store) DropRevoked(set *keyset.KeySet) (changed bool) {
+	dropped := s.Trusted & set.Revoked & set.Signers
+	if dropped == 0 || !s.profile.StaticDropsRevoked {
+		return false
+	}
+	s.Trusted &^= dropped
+	return true
+}
+
+// revoke is the RevBit event, and the deletion of the trust point (section 5).
+func (s *Store) revoke(set *keyset.KeySet, now int64) {
+	revoked := set.Revoked & set.Signers
+	if s.profile.RevocationNeedsOtherSigner {
+		if !s.Verifies(set) {
+			return
+		}
+		revoked = set.Revoked
+	}
+	s.forgetPending(revoked)
+	revoked &= s.Trusted
+	if revoked == 0 {
+		return
+	}
+	s.Trusted &^= revoked
+	s.Missing &^= revoked
+	s.unsaved &^= revoked
+	s.Revoked |= revoked
+	s.stamp(revoked, now)
+	s.Off = s.Trusted == 0 && s.profile.WhenAllRevoked == profile.StopsValidating
+	if s.profile.RevocationResetsPending {
+		s.dropVouchers(revoked, now)
+	}
+}
+
+// dropVouchers abandons each unfinished hold-down that only revoked keys vouch for (section 2.2).
+func (s *Store) dropVouchers(revoked keyset.Keys, now int64) {
+	for key := range each(s.Pending &^ s.older(s.Pending, now, s.profile.AddHoldDown)) {
+		if s.vouchers[key] &^= revoked; s.vouchers[key] == 0 {
+			s.forgetPending(1 << key)
+		}
+	}
+}
+
+// learn is the NewKey, AddTime, KeyRem, KeyPres and RemTime events of a verified set.
+func (s *Store) learn(set *keyset.KeySet, now int64) {
+	published := set.Published & s.supported
+	if s.seeded {
+		s.firstStart(published)
+	}
+
+	if absent := s.Pending &^ published; s.profile.KeepsAbsentPending {
+		s.stamp(absent, now)
+	} else {
+		s.forgetPending(absent)
+	}
+	if s.profile.NeedsTwoSightings {
+		s.seenTwice |= s.Pending & published
+	}
+	s.promote(s.Pending&published, now)
+	if added := published &^ (s.stored() | s.Pending | s.Revoked); added != 0 {
+		s.startHoldDown(added, set.Signers&s.Trusted, set.TTL, now)
+	}
+
+	s.stamp(s.stored()&^published&^s.Missing, now)
+	s.Missing = s.stored() &^ published
+	if s.profile.KeepsMissingFor > 0 && s.Trusted != s.Missing {
+		expired := s.older(s.Missing, now, s.profile.KeepsMissingFor)
+		s.Trusted &^= expired
+		s.Missing &^= expired
+	}
+
+	if s.profile.UnrevokedRestartsTimer {
+		s.unrevoked = s.Revoked & published
+		s.stamp(s.unrevoked, now)
+	}
+	s.Revoked &^= s.older(s.Revoked, now, s.profile.RemoveHoldDown)
+}
+
+func (s *Store) firstStart(published keyset.Keys) {
+	if s.profile.TrustsAllAtFirstStart {
+		s.Trust(published)
+	}
+	if s.profile.DropsUnpublishedDS {
+		s.Trusted &^= s.digests &^ published
+	}
+	if s.profile.SavesOnlyPublished {
+		s.unsaved = s.Trusted &^ published
+	}
+	s.Resume()
+}
+
+// promote trusts those of the pending keys whose hold-down has ended.
+func (s *Store) promote(keys keyset.Keys, now int64) {
+	if s.profile.NeedsTwoSightings {
+		keys &= s.seenTwice
+	}
+	if keys != 0 {
+		s.Trust(s.older(keys, now, s.profile.AddHoldDown))
+	}
+}

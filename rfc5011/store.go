@@ -1,0 +1,186 @@
+// Package rfc5011 is the trust-anchor state machine of RFC 5011 section 4.
+//
+// The schedulers skip over fetches that change nothing, and rely on two promises:
+//
+//   - If Observe reports no change, or the store is Settled, observing the same keys and signers again
+//     reports none either, at any time before NextDeadline.
+//   - All that such an observation may still do is restart a pending or revoked key's
+//     hold-down, and only if TimersMove. So at most the last of a series needs to be made.
+//
+// Times are seconds as the resolver's own clock counts them.
+package rfc5011
+
+import (
+	"iter"
+	"math/bits"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
+)
+
+// Store is one resolver's trust point. A key in none of its sets is in state Start or Removed.
+type Store struct {
+	States
+	profile   *profile.Profile
+	supported keyset.Keys
+	// since holds when each key entered state AddPend, Missing or Revoked.
+	since [keyset.MaxKeys]int32
+	// vouchers holds, for each pending key, the anchors that verified the set in which it was first seen.
+	vouchers [keyset.MaxKeys]keyset.Keys
+	// unrevoked holds the revoked keys whose timer the last verified set started again.
+	unrevoked keyset.Keys
+}
+
+// States is the part of a Store that does not hold times. Two of them can be compared.
+type States struct {
+	// Trusted holds the keys in state Valid or Missing.
+	Trusted keyset.Keys
+	Missing keyset.Keys
+	Pending keyset.Keys
+	Revoked keyset.Keys
+	// seenTwice holds the pending keys with more than one sighting, if the program needs two.
+	seenTwice keyset.Keys
+	// digests holds the configured DS anchors until the first verified set.
+	digests keyset.Keys
+	// unsaved holds the trusted keys that are not in the stored state. They may be pending there.
+	unsaved keyset.Keys
+	// seeded is set from configuration until the first verified set.
+	seeded bool
+	// Off is set once the trust point is deleted, and the resolver no longer validates.
+	Off bool
+}
+
+// Seed replaces the state by configured anchors. Keys of an unsupported algorithm are ignored.
+func (s *Store) Seed(p *profile.Profile, supported, anchors keyset.Keys, asDS bool) {
+	s.profile, s.supported = p, supported
+	s.States = States{Trusted: anchors & supported, seeded: true}
+	s.Off = s.Trusted == 0
+	if asDS {
+		s.digests = s.Trusted
+	}
+}
+
+// Seeded reports whether the anchors are still the configured ones, with no set verified yet.
+func (s *Store) Seeded() bool { return s.seeded }
+
+// Resume marks the state as one that an earlier run of the program stored.
+func (s *Store) Resume() { s.seeded, s.digests = false, 0 }
+
+// Trust adds keys as if their hold-down had ended.
+func (s *Store) Trust(keys keyset.Keys) {
+	s.Trusted |= keys & s.supported &^ s.Revoked
+	s.unsaved &^= keys
+	s.forgetPending(s.stored())
+	s.Off = s.Off && s.Trusted == 0
+}
+
+// Hold adds keys that have been pending since some earlier time, and regularly seen in a set like the given one.
+func (s *Store) Hold(keys keyset.Keys, set *keyset.KeySet, since int64) {
+	keys &= s.supported &^ s.Trusted
+	s.seenTwice |= keys
+	s.startHoldDown(keys, set.Signers, set.TTL, since)
+}
+
+// startHoldDown makes keys pending. A hold-down that the TTL lengthens is kept as one that starts later.
+func (s *Store) startHoldDown(keys, vouchers keyset.Keys, ttl, now int64) {
+	s.Pending |= keys
+	s.stamp(keys, now+s.profile.HoldDown(ttl)-s.profile.AddHoldDown)
+	for key := range each(keys) {
+		s.vouchers[key] = vouchers
+	}
+}
+
+// MissingSince sets the time from which the keys in state Missing have been so.
+func (s *Store) MissingSince(since int64) { s.stamp(s.Missing, since) }
+
+// Restart reloads the stored state.
+func (s *Store) Restart(now int64) {
+	s.Trusted, s.unsaved = s.stored(), 0
+	if s.profile.PromotesAtStart {
+		s.Trust(s.older(s.Pending, now, s.profile.AddHoldDown))
+	}
+	if s.profile.WhenAllRevoked == profile.StopsAtRestart && s.Trusted|s.Pending == 0 {
+		s.Off = true
+	}
+}
+
+// OutlivesRestart reports whether a restart, from now until NextDeadline, would leave the state as it is.
+func (s *Store) OutlivesRestart(now int64) bool {
+	restarted := *s
+	restarted.Restart(now)
+	return restarted.States == s.States
+}
+
+// stored returns the trusted keys that outlive a restart.
+func (s *Store) stored() keyset.Keys { return s.Trusted &^ s.unsaved }
+
+// Verifies reports whether a trusted key signs the set. A revoked key vouches only for its own revocation.
+func (s *Store) Verifies(set *keyset.KeySet) bool {
+	return set.Signers&^set.Revoked&s.Trusted != 0
+}
+
+// HoldDownEnd returns the first time after now at which a pending key's hold-down ends, or root.Never.
+func (s *Store) HoldDownEnd(now int64) int64 {
+	return s.firstAfter(s.Pending, now, s.profile.AddHoldDown)
+}
+
+// TimersMove reports whether an observation that changes no state can still move a hold-down or a probe.
+func (s *Store) TimersMove() bool {
+	p := s.profile
+	return s.unrevoked != 0 || s.Pending != 0 && (p.KeepsAbsentPending || p.UnverifiedResetsTimers || p.WakesAtHoldDown)
+}
+
+// NextDeadline returns the first time after now at which any timer runs out, or root.Never.
+func (s *Store) NextDeadline(now int64) int64 {
+	if s.Pending|s.Missing|s.Revoked == 0 {
+		return keyset.Never
+	}
+	deadline := min(s.HoldDownEnd(now), s.firstAfter(s.Revoked, now, s.profile.RemoveHoldDown))
+	if s.profile.KeepsMissingFor > 0 {
+		deadline = min(deadline, s.firstAfter(s.Missing, now, s.profile.KeepsMissingFor))
+	}
+	return deadline
+}
+
+func (s *Store) firstAfter(keys keyset.Keys, now, wait int64) int64 {
+	first := keyset.Never
+	for key := range each(keys) {
+		if end := int64(s.since[key]) + wait; end > now {
+			first = min(first, end)
+		}
+	}
+	return first
+}
+
+// older returns those of the keys that entered their state at least age ago.
+func (s *Store) older(keys keyset.Keys, now, age int64) keyset.Keys {
+	var old keyset.Keys
+	for key := range each(keys) {
+		if now-int64(s.since[key]) >= age {
+			old |= 1 << key
+		}
+	}
+	return old
+}
+
+func (s *Store) stamp(keys keyset.Keys, now int64) {
+	const longAgo = -1 << 30 // older than any timer, and within 32 bits
+	for key := range each(keys) {
+		s.since[key] = int32(max(now, longAgo))
+	}
+}
+
+func (s *Store) forgetPending(keys keyset.Keys) {
+	s.Pending &^= keys
+	s.seenTwice &^= keys
+}
+
+func each(keys keyset.Keys) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for ; keys != 0; keys &= keys - 1 {
+			if !yield(bits.TrailingZeros32(uint32(keys))) {
+				return
+			}
+		}
+	}
+}

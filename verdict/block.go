@@ -1,0 +1,162 @@
+package verdict
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// A block holds one shard's records for one phase:
+//
+//	format | heading | names of the trusted keys | records
+//
+// Its bytes depend only on what the records say, so its hash can stand for them.
+// That is why it names keys, whose bits shift when an amendment adds one.
+const blockFormat = 1
+
+const (
+	verdictBits  = 0b11
+	failingAtEnd = 1 << (iota + 1)
+	newlyFailing
+	usedTCP
+	atRisk
+)
+
+// AppendBlock appends a block. The heading identifies the phase and the resolvers.
+func AppendBlock(block, heading []byte, keys []keyset.Key, records []Record) []byte {
+	var named keyset.Keys
+	for i := range records {
+		named |= records[i].Trusts
+	}
+	block = appendText(append(block, blockFormat), heading)
+	block = append(block, byte(bits.OnesCount32(uint32(named))))
+	for i := range keys {
+		if named&(1<<i) != 0 {
+			block = appendText(block, []byte(keys[i].Name))
+		}
+	}
+	for i := range records {
+		block = appendRecord(block, &records[i], named)
+	}
+	return block
+}
+
+func appendText(block, text []byte) []byte {
+	return append(binary.AppendUvarint(block, uint64(len(text))), text...)
+}
+
+func appendRecord(block []byte, r *Record, named keyset.Keys) []byte {
+	flags := byte(r.Verdict) | flag(r.FailingAtEnd, failingAtEnd) | flag(r.NewlyFailing, newlyFailing) |
+		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk)
+	block = binary.AppendUvarint(append(block, flags), uint64(squeeze(r.Trusts, named)))
+	if r.AtRisk() {
+		block = append(block, byte(r.Risk))
+	}
+	if r.Verdict != Validates {
+		block = append(block, byte(r.Cause))
+	}
+	if r.Verdict == Fails {
+		block = binary.AppendUvarint(block, uint64(r.FirstFailure))
+		block = binary.AppendUvarint(block, uint64(r.SecondsFailing))
+	}
+	return block
+}
+
+func flag(set bool, bit byte) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// squeeze renumbers keys by their position among the named ones.
+func squeeze(keys, named keyset.Keys) (squeezed keyset.Keys) {
+	if named&(named+1) == 0 {
+		return keys
+	}
+	for ; keys != 0; keys &= keys - 1 {
+		squeezed |= 1 << bits.OnesCount32(uint32(named&(keys&-keys-1)))
+	}
+	return squeezed
+}
+
+// ErrDamaged is returned for bytes that are not a block of the expected records.
+var ErrDamaged = errors.New("damaged verdict block")
+
+// ReadBlock fills records from a block that holds exactly that many.
+func ReadBlock(block []byte, keys []keyset.Key, records []Record) error {
+	in := blockReader{rest: block}
+	if in.number() != blockFormat {
+		return ErrDamaged
+	}
+	in.text()
+	named := make([]keyset.Keys, min(in.number(), keyset.MaxKeys))
+	for i := range named {
+		name := string(in.text())
+		bit := slices.IndexFunc(keys, func(k keyset.Key) bool { return k.Name == name })
+		if bit < 0 {
+			return ErrDamaged
+		}
+		named[i] = 1 << bit
+	}
+	for i := range records {
+		records[i] = in.record(named)
+	}
+	if in.damaged || len(in.rest) > 0 {
+		return ErrDamaged
+	}
+	return nil
+}
+
+type blockReader struct {
+	rest    []byte
+	damaged bool
+}
+
+func (in *blockReader) record(named []keyset.Keys) Record {
+	flags, trusts := in.number(), in.number()
+	r := Record{
+		Verdict:      Verdict(flags & verdictBits),
+		FailingAtEnd: flags&failingAtEnd != 0, NewlyFailing: flags&newlyFailing != 0, UsedTCP: flags&usedTCP != 0,
+	}
+	for i, key := range named {
+		if trusts&(1<<i) != 0 {
+			r.Trusts |= key
+		}
+	}
+	if flags&atRisk != 0 {
+		r.Risk = Cause(in.number())
+	}
+	if r.Verdict != Validates {
+		r.Cause = Cause(in.number())
+	}
+	if r.Verdict == Fails {
+		r.FirstFailure, r.SecondsFailing = int64(in.number()), int64(in.number())
+	}
+	in.damaged = in.damaged || r.Verdict > Fails || r.Cause >= Causes || r.Risk >= Causes
+	return r
+}
+
+func (in *blockReader) number() uint64 {
+	n, size := binary.Uvarint(in.rest)
+	if size <= 0 {
+		in.damaged = true
+		return 0
+	}
+	in.rest = in.rest[size:]
+	return n
+}
+
+func (in *blockReader) text() []byte {
+	size := in.number()
+	if size > uint64(len(in.rest)) {
+		in.damaged = true
+		return nil
+	}
+	text := in.rest[:size]
+	in.rest = in.rest[size:]
+	return text
+}

@@ -1,0 +1,53 @@
+package verdict_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+func keys(names ...string) (keys []keyset.Key) {
+	for _, name := range names {
+		keys = append(keys, keyset.Key{Name: name})
+	}
+	return keys
+}
+
+func records(old, next keyset.Keys) []verdict.Record {
+	return []verdict.Record{
+		{Verdict: verdict.Validates, Trusts: old | next, UsedTCP: true},
+		{Verdict: verdict.Validates, Trusts: old, Risk: verdict.LostState},
+		{Verdict: verdict.Fails, Cause: verdict.Overload, Trusts: next, FirstFailure: 1 << 27, SecondsFailing: 906, FailingAtEnd: true, NewlyFailing: true},
+		{Cause: verdict.Opaque},
+	}
+}
+
+func TestABlockDoesNotChangeWhenAnAmendmentAddsAKey(t *testing.T) {
+	before := verdict.AppendBlock(nil, []byte("heading"), keys("B", "D"), records(0b01, 0b10))
+	amended := keys("A", "B", "C", "D")
+	if after := verdict.AppendBlock(nil, []byte("heading"), amended, records(0b0010, 0b1000)); !bytes.Equal(before, after) {
+		t.Errorf("%x became %x", before, after)
+	}
+	got := make([]verdict.Record, 4)
+	if err := verdict.ReadBlock(before, amended, got); err != nil {
+		t.Fatal(err)
+	}
+	if diff := cmp.Diff(records(0b0010, 0b1000), got); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestABlockOfAnotherLengthIsDamaged(t *testing.T) {
+	block := verdict.AppendBlock(nil, nil, keys("B", "D"), records(1, 2))
+	for length := range len(block) + 2 {
+		err := verdict.ReadBlock(append(block, 0)[:length], keys("B", "D"), make([]verdict.Record, 4))
+		if errors.Is(err, verdict.ErrDamaged) != (length != len(block)) {
+			t.Errorf("%d bytes of %d: %v", length, len(block), err)
+		}
+	}
+}
