@@ -31,8 +31,8 @@ func (c *cluster) showCommands(ctx context.Context, folder string) error {
 	backup, export := filepath.Join(c.scratch, "backup"), filepath.Join(c.scratch, "at-risk.csv")
 	var figures []string
 	for _, args := range [][]string{
-		{"check", run.plan}, run.args(), {"runs"}, {"status"}, {"journal", run.name}, {"backup", backup},
-		{"owners", run.name}, {"diff", run.name, other.name}, {"verdicts", run.name, "--at-risk", "--output", export}, {"backout", run.name},
+		{"check", run.plan}, run.args(), {"runs"}, {"status"}, {"journal", run.name}, {"backup", backup, "--force"},
+		{"owners", run.name}, {"diff", run.name, other.name}, {"verdicts", run.name, "--at-risk", "--output", export, "--force"}, {"backout", run.name},
 	} {
 		took, err := c.timed(ctx, args...)
 		if err != nil {

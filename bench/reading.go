@@ -67,7 +67,7 @@ func (b *bench) inventory(ctx context.Context) error {
 		b.show("importing an inventory", imports)
 		for _, format := range []string{"csv", "jsonl", "parquet"} {
 			exports, err := b.repeat(func() (time.Duration, error) {
-				return c.timed(ctx, "verdicts", r.name, "--phase", "switch", "--format", format, "--output", filepath.Join(b.scratch, "export"))
+				return c.timed(ctx, "verdicts", r.name, "--phase", "switch", "--format", format, "--force", "--output", filepath.Join(b.scratch, "export"))
 			})
 			if err != nil {
 				return err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -22,7 +21,7 @@ func (a *app) backupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Copy the whole journal to a file, or verify such a copy",
 		Long: `Copies every run with its plans, populations and sealed reports, while the cluster goes on working.
-The copy is verified before it replaces FILE. "rollcall restore" starts a new cluster from it.`,
+The copy is verified before it is written. "rollcall restore" starts a new cluster from it.`,
 		Example: `  rollcall backup journal.backup
   rollcall backup journal.backup --verify`,
 		Args: arguments("FILE"),
@@ -30,12 +29,16 @@ The copy is verified before it replaces FILE. "rollcall restore" starts a new cl
 			if verify {
 				return a.verifyBackup(args[0])
 			}
+			if err := a.output.CheckFile(args[0]); err != nil {
+				return err
+			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 				return a.takeBackup(ctx, svc, args[0])
 			})
 		},
 	}
 	cmd.Flags().BoolVar(&verify, "verify", false, "check FILE and every hash chain in it, without a cluster")
+	writesFiles(cmd)
 	return cmd
 }
 
@@ -48,8 +51,8 @@ func (a *app) takeBackup(ctx context.Context, svc service.Service, path string) 
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Write(path, backup.Bytes()); err != nil {
-		return fault.BadInputf("cannot write %s: %w", path, err)
+	if err := a.writePrivate(path, backup.Bytes()); err != nil {
+		return err
 	}
 	return a.printBackup(path, runs)
 }

@@ -21,6 +21,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/output"
 )
 
 // exitInterrupted is what shells report for a command ended by Ctrl-C.
@@ -36,6 +37,8 @@ type app struct {
 	placeFlags []string
 
 	stdout, stderr io.Writer
+	// output writes every file and folder that the operator names.
+	output output.Guard
 	// started is set once the arguments are accepted. Any earlier error is a usage error.
 	started bool
 	// printed is set once the result has begun, after which no other JSON document may follow.

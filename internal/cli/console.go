@@ -48,7 +48,7 @@ func (a *app) writeRecord(ctx context.Context, svc service.Service, run, path st
 	if err != nil {
 		return err
 	}
-	if err := writeBytes(path, html); err != nil {
+	if err := a.writeBytes(path, html); err != nil {
 		return err
 	}
 	a.notef("Wrote %s.", path)

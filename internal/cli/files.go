@@ -1,54 +1,80 @@
 package cli
 
 import (
-	"errors"
 	"io"
-	"io/fs"
 	"os"
 
-	"halvard.example/rollcall/internal/base/fault"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"halvard.example/rollcall/internal/base/output"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/journal/replica"
 )
 
-// writeFile writes a file that the operator named. After an error it leaves it empty,
-// so that half an export cannot pass for a whole one.
-func writeFile(path string, write func(io.Writer) error) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return fault.BadInputf("%w", err)
+// The annotations of the flags that name outputs.
+const (
+	fileAnnotation   = "output-file"
+	folderAnnotation = "output-folder"
+)
+
+// writesFiles gives a command --force, and has the files that these flags name checked before it starts.
+func writesFiles(cmd *cobra.Command, flags ...string) {
+	if cmd.Flags().Lookup("force") == nil {
+		cmd.Flags().Bool("force", false, "replace an output that already exists")
 	}
-	if err = write(file); err != nil {
-		_ = file.Truncate(0) // A pipe or a device has nothing to take back.
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.Flags().SetAnnotation(flag, fileAnnotation, nil))
 	}
-	return errors.Join(err, file.Close())
+}
+
+// writesFolder is writesFiles for a folder whose files match the patterns of own: see [output.Guard.Folder].
+func writesFolder(cmd *cobra.Command, flag string, own []string) {
+	writesFiles(cmd)
+	cobra.CheckErr(cmd.Flags().SetAnnotation(flag, folderAnnotation, own))
+}
+
+// checkOutputs sets the rules for a command's outputs, and refuses any that would break them.
+func (a *app) checkOutputs(cmd *cobra.Command) (err error) {
+	force, _ := cmd.Flags().GetBool("force") // A command that writes nothing has no such flag.
+	a.output = output.Guard{Force: force, IsData: isDataFolder}
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		path := flag.Value.String()
+		if err != nil || path == "" {
+			return
+		}
+		if own, ok := flag.Annotations[folderAnnotation]; ok {
+			err = a.output.CheckFolder(path, own)
+		} else if _, ok := flag.Annotations[fileAnnotation]; ok {
+			err = a.output.CheckFile(path)
+		}
+	})
+	return err
+}
+
+// isDataFolder recognises the folder of any cluster or replica, whether or not --data names it.
+func isDataFolder(dir string) bool {
+	return folder.Exists(dir) && exists(dir+"/authority") || exists(dir+"/"+replica.FileName)
+}
+
+// writeFile writes a file that the operator named.
+func (a *app) writeFile(path string, write func(io.Writer) error) error {
+	return a.output.File(path, 0o666, write)
 }
 
 // writeBytes is writeFile for contents that are already whole.
-func writeBytes(path string, data []byte) error {
-	return writeFile(path, func(w io.Writer) error {
+func (a *app) writeBytes(path string, data []byte) error { return a.writeFile(path, contents(data)) }
+
+// writePrivate is writeBytes for a file that only its owner may read.
+func (a *app) writePrivate(path string, data []byte) error {
+	return a.output.File(path, 0o600, contents(data))
+}
+
+func contents(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
 		_, err := w.Write(data)
 		return err
-	})
-}
-
-// createFile writes a file that people will edit, so it never replaces one.
-func createFile(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644) //nolint:gosec // Plans are public.
-	if errors.Is(err, fs.ErrExist) {
-		return alreadyExists(path)
 	}
-	if err != nil {
-		return fault.BadInputf("%w", err).WithFix("check that the folder exists and can be written")
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
-}
-
-func alreadyExists(path string) error {
-	return fault.BadInputf("the file already exists, and is left as it is").At(path, 0).
-		WithFix("move it away, or write somewhere else")
 }
 
 func exists(path string) bool {

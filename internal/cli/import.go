@@ -42,6 +42,7 @@ A private key is refused. The subcommands make inventories of resolvers.`,
 	cmd.Flags().StringVar(&base, "plan", "", "take the names of keys, and a ceremony's sites and limits, from this `PLAN`")
 	cmd.Flags().StringVar(&at, "at", "", "keep the trust anchors that are valid at this `DATE` (default now)")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")
+	writesFiles(cmd, "output")
 	return cmd
 }
 
@@ -74,7 +75,7 @@ func (a *app) printImported(result imported, output string) error {
 		a.notef("%s", display.Safe(note))
 	}
 	if output != "" {
-		if err := createFile(output, result.file); err != nil {
+		if err := a.writeBytes(output, result.file); err != nil {
 			return err
 		}
 		return a.print(result.document, func(s *screen) { s.line(result.wrote, output) })

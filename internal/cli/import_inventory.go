@@ -74,6 +74,7 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 	cmd.Flags().StringToStringVar(&options.Names, "key", nil, "name a key by its tag, as `TAG=NAME`; may be repeated")
 	cmd.Flags().StringArrayVar(&fields, "set", nil, "give every row a field, as `FIELD=VALUE`; may be repeated")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")
+	writesFiles(cmd, "output")
 	return cmd
 }
 

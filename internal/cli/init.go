@@ -2,13 +2,11 @@ package cli
 
 import (
 	_ "embed"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/schema"
 )
 
@@ -20,10 +18,10 @@ var (
 )
 
 func (a *app) initCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "init [DIR]",
 		Short:   "Write a commented plan and population to start from",
-		Long:    "Write a commented plan and population, and their JSON Schemas for editors. No file is ever replaced.",
+		Long:    "Write a commented plan and population, and their JSON Schemas for editors.",
 		Example: "  rollcall init\n  rollcall init rollover-2030",
 		Args:    arguments("[DIR]"),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -31,7 +29,7 @@ func (a *app) initCommand() *cobra.Command {
 			if len(args) > 0 {
 				dir = args[0]
 			}
-			files, err := writeStarter(dir)
+			files, err := a.writeStarter(dir)
 			if err != nil {
 				return err
 			}
@@ -46,11 +44,13 @@ func (a *app) initCommand() *cobra.Command {
 			})
 		},
 	}
+	writesFiles(cmd)
+	return cmd
 }
 
 // writeStarter returns the files that it wrote, the plan and the population first.
-// It writes nothing if either of those exists, and keeps a schema that does.
-func writeStarter(dir string) (written []string, err error) {
+// Without --force, it writes nothing if either of those exists, and keeps a schema that does.
+func (a *app) writeStarter(dir string) (written []string, err error) {
 	files := []struct {
 		name string
 		data []byte
@@ -59,19 +59,16 @@ func writeStarter(dir string) (written []string, err error) {
 		{"plan.schema.json", schema.Plan}, {"population.schema.json", schema.Population},
 	}
 	for _, file := range files[:2] {
-		if path := filepath.Join(dir, file.name); exists(path) {
-			return nil, alreadyExists(path)
+		if err := a.output.CheckFile(filepath.Join(dir, file.name)); err != nil {
+			return nil, err
 		}
-	}
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return nil, fault.BadInputf("%w", err).WithFix("name a folder that you can write to")
 	}
 	for i, file := range files {
 		path := filepath.Join(dir, file.name)
-		if i >= 2 && exists(path) {
+		if i >= 2 && exists(path) && !a.output.Force {
 			continue
 		}
-		if err := createFile(path, file.data); err != nil {
+		if err := a.writeBytes(path, file.data); err != nil {
 			return nil, err
 		}
 		written = append(written, path)

@@ -2,13 +2,13 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -55,6 +55,7 @@ To rule out that the whole record was written anew, give --head a head that you 
 	flags.StringVar(&options.verify, "verify", "", "check an exported `FILE` against its hash chain")
 	flags.StringVar(&options.head, "head", "", "require that the chain passes through this `HASH`")
 	flags.IntVar(&options.report, "report", 0, "print the report sealed by entry `N`, even a superseded one")
+	writesFiles(cmd, "export")
 	cmd.MarkFlagsMutuallyExclusive("export", "verify", "report")
 	return cmd
 }
@@ -71,8 +72,12 @@ func (a *app) showJournal(ctx context.Context, svc service.Service, run string, 
 		return a.showSealedReport(ctx, svc, history, options.report)
 	}
 	if options.export != "" {
-		if err := atomicfile.WriteJSON(options.export, history); err != nil {
-			return fault.BadInputf("cannot write %s: %w", options.export, err)
+		exported, err := json.MarshalIndent(history, "", "  ")
+		if err != nil {
+			return err
+		}
+		if err := a.writePrivate(options.export, append(exported, '\n')); err != nil {
+			return err
 		}
 	}
 	return a.print(history, func(s *screen) { drawJournal(s, history) })

@@ -53,6 +53,7 @@ in a phase, or at its end), at risk, or interrupted (it fails and recovers soone
 	flags.Var(parsed(&options.top, parseNatural[int]).or("10"), "top",
 		"only the first `N` owners; 0, as in files and JSON, is all")
 	flags.StringVar(&options.letters, "letters", "", "write one letter for each owner into this new `DIR`")
+	writesFolder(cmd, "letters", analysis.LetterFiles)
 	options.out.addFlags(cmd)
 	return cmd
 }
@@ -70,7 +71,8 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 		result.Owners = display.First(result.Owners, options.top)
 	}
 	if options.letters != "" {
-		if err := analysis.WriteLetters(ctx, options.letters, run, result); err != nil {
+		write := func(dir string) error { return analysis.WriteLetters(ctx, dir, run, result) }
+		if err := a.output.Folder(options.letters, analysis.LetterFiles, write); err != nil {
 			return err
 		}
 		a.notef("Wrote %s into %s.", display.Plural(len(result.Owners), "letter"), options.letters)

@@ -41,6 +41,7 @@ func (a *app) reportCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&phase, "phase", "", "show only the phase of this `STEP`, with every cause, group and site")
 	cmd.Flags().StringVar(&html, "html", "", "also write the whole run, with charts and hashes, to this self-contained `FILE`")
+	writesFiles(cmd, "html")
 	return cmd
 }
 

@@ -82,6 +82,9 @@ func (a *app) frame(cmd *cobra.Command) {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		a.started = true
 		a.readEnvironment(cmd)
+		if err := a.checkOutputs(cmd); err != nil {
+			return err
+		}
 		return run(cmd, args)
 	}
 }

@@ -84,6 +84,7 @@ func (o *sweepOptions) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&o.goal.Exhaustive, "exhaustive", false, "try every date in order, instead of narrowing down")
 	flags.StringVar(&o.write, "write", "", "write the plan that is found to this `FILE`")
 	flags.StringVar(&o.name, "name", "", "keep its rehearsal as this `RUN`")
+	writesFiles(cmd, "write")
 	require(cmd, "population")
 }
 
@@ -160,7 +161,7 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 		if result.Found, err = search.Run(ctx, &o.runner); err != nil || result.Earliest == nil {
 			return err
 		}
-		return o.keep(ctx, base, &result)
+		return a.keepFound(ctx, o, base, &result)
 	})
 	if err != nil {
 		return err
@@ -174,12 +175,14 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 	return nil
 }
 
-// keep writes the plan that a search found, names its run, and looks for a run to compare it with.
-func (o *sweepOptions) keep(ctx context.Context, base *sweep.Base, result *searchResult) error {
+// keepFound writes the plan that a search found, names its run, and looks for a run to compare it with.
+func (a *app) keepFound(ctx context.Context, o *sweepOptions, base *sweep.Base, result *searchResult) error {
 	text := result.Variant.File
 	result.PlanFile = cmp.Or(o.write, unusedName(o.planFile, *result.Earliest, text))
-	if err := writeBytes(result.PlanFile, text); err != nil {
-		return err
+	if o.write != "" || !exists(result.PlanFile) {
+		if err := a.writeBytes(result.PlanFile, text); err != nil {
+			return err
+		}
 	}
 	if o.name != "" {
 		result.Run = o.name

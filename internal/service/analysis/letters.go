@@ -14,7 +14,6 @@ import (
 	"text/template"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/service/records"
 )
@@ -26,16 +25,11 @@ var letter = template.Must(template.New("letter").Funcs(template.FuncMap{
 	"safe": display.Safe, "count": display.Count[int64], "plural": display.Plural[int64], "time": display.Time,
 }).Parse(letterText))
 
-// WriteLetters writes one text file for each owner into dir, which must be new
-// or empty: letters left from an earlier run could be sent out by mistake.
+// LetterFiles matches the names of the files that WriteLetters writes.
+var LetterFiles = []string{"[0-9]*-*.txt"}
+
+// WriteLetters writes one text file for each owner into the folder dir.
 func WriteLetters(ctx context.Context, dir string, run *records.Run, owners *Owners) error {
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return fault.BadInputf("%w", err)
-	}
-	if files, err := os.ReadDir(dir); err != nil || len(files) > 0 {
-		return fault.BadInputf("%s is not an empty folder", dir).
-			WithFix("name a new one, so that old letters do not mix with these")
-	}
 	return parallel.Each(ctx, len(owners.Owners), func(i int) error {
 		owner := owners.Owners[i]
 		text, err := Letter(run, owner)

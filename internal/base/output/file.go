@@ -1,0 +1,121 @@
+package output
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// CheckFile returns the refusal that File would, so that a command can give it before any long work.
+func (g Guard) CheckFile(path string) error {
+	if isStream(path) {
+		return nil
+	}
+	_, err := g.locateFile(path)
+	return err
+}
+
+func (g Guard) locateFile(path string) (string, error) {
+	target, err := g.locate(path)
+	if err != nil {
+		return "", err
+	}
+	info, err := os.Stat(target)
+	switch {
+	case err == nil && !info.Mode().IsRegular(), os.IsPathSeparator(path[len(path)-1]):
+		return "", fault.BadInputf("this is a folder or a device").At(path, 0).WithFix("name a file")
+	case exists(target) && !g.Force:
+		return "", alreadyExists(path)
+	}
+	return target, nil
+}
+
+// File puts at path all that write gives it, or nothing. Missing folders are created.
+// A new file gets perm, less the umask; a replaced one is no more open than it was.
+// A pipe, a terminal or standard output is written to as it is.
+func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) error {
+	if isStream(path) {
+		return stream(path, write)
+	}
+	target, err := g.locateFile(path)
+	if err != nil {
+		return err
+	}
+	if old, err := os.Stat(target); err == nil {
+		perm &= old.Mode()
+	}
+	dir := filepath.Dir(target)
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return cannotWrite(path, err)
+	}
+	draft, err := os.OpenFile(draftIn(dir), os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
+	if err != nil {
+		return cannotWrite(path, err)
+	}
+	defer os.Remove(draft.Name()) //nolint:errcheck // After a rename it is gone.
+	defer draft.Close()
+	if err := write(namedWriter{draft, path}); err != nil {
+		return err
+	}
+	if err := errors.Join(draft.Sync(), draft.Close()); err != nil {
+		return cannotWrite(path, err)
+	}
+	if err := g.publish(draft.Name(), target); errors.Is(err, fs.ErrExist) {
+		return alreadyExists(path)
+	} else if err != nil {
+		return cannotWrite(path, err)
+	}
+	return atomicfile.SyncFolder(dir)
+}
+
+// publish gives a draft its name. Unlike a rename, a link never replaces a file that
+// appeared meanwhile; but some file systems, such as a memory stick's, have no links.
+func (g Guard) publish(draft, target string) error {
+	if !g.Force {
+		if err := os.Link(draft, target); err == nil || exists(target) {
+			return err
+		}
+	}
+	return os.Rename(draft, target)
+}
+
+func isStream(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil {
+		return false
+	}
+	stdout, _ := os.Stdout.Stat() // Without it, nothing is the same file.
+	return info.Mode()&(fs.ModeCharDevice|fs.ModeNamedPipe) != 0 || os.SameFile(info, stdout)
+}
+
+func stream(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return cannotWrite(path, err)
+	}
+	return errors.Join(write(namedWriter{file, path}), file.Close())
+}
+
+// A namedWriter reports a failed write under the output's name.
+type namedWriter struct {
+	file *os.File
+	path string
+}
+
+func (w namedWriter) Write(data []byte) (int, error) {
+	n, err := w.file.Write(data)
+	if err != nil {
+		return n, cannotWrite(w.path, err)
+	}
+	return n, nil
+}
+
+func alreadyExists(path string) error {
+	return fault.BadInputf("the file already exists, and is left as it is").At(path, 0).
+		WithFix("write somewhere else, or replace it with --force")
+}
