@@ -138,6 +138,10 @@ func (t *Timeline) Names(keys Keys) []string {
 	return names
 }
 
+// OtherKey stands for any anchor that matches no key of the plan. It is the bit after those of Keys,
+// so no set holds it and Names leaves it out. A plan of MaxKeys keys has none.
+func (t *Timeline) OtherKey() Keys { return 1 << len(t.Keys) }
+
 // Named returns the set of the keys with the given names. It ignores an unknown name.
 func (t *Timeline) Named(names ...string) (keys Keys) {
 	for i, key := range t.Keys {

@@ -75,6 +75,9 @@ func isFlow(column int, text string) bool {
 	if text == "null" && column != fieldOwner {
 		return true
 	}
+	if column == fieldUpstream && text[0] == '[' && strings.HasSuffix(text, "]") && strings.ContainsAny(text, `,"`) {
+		return true
+	}
 	if column == fieldOwner || column == fieldUpstream {
 		// A name may have brackets of its own.
 		name, _, _ := strings.Cut(text, ":")

@@ -86,14 +86,14 @@ func (b *binder) value(k *kind, depth int) term {
 	case o == opDate && k.dated:
 		return b.date(b.in.number())
 	case o == opName && k.names != noNames:
-		return b.name(b.in.text(), k.names)
+		return b.name(b.in.text(), k)
 	case o == opList && k.item != nil:
 		if count := b.in.upTo(int(k.max)); int64(count) >= k.min {
 			return b.children(o, count, k, depth)
 		}
 	case o == opRecord && k.fields != nil:
-		if b.in.number() == int64(len(k.fields)) {
-			return b.children(o, len(k.fields), k, depth)
+		if count := b.in.upTo(len(k.fields)); count >= len(k.fields)-k.added {
+			return b.children(o, count, k, depth)
 		}
 	case k.draws[o] != nil:
 		return b.draw(o, k, depth)
@@ -103,7 +103,7 @@ func (b *binder) value(k *kind, depth int) term {
 }
 
 func (b *binder) children(o op, count int, k *kind, depth int) term {
-	first := b.reserve(count)
+	first := b.reserve(max(count, len(k.fields))) // a field that is not stored is absent
 	for i := 0; i < count && !b.stopped(); i++ {
 		childKind := k.item
 		if o == opRecord {
@@ -127,8 +127,8 @@ func (b *binder) date(unix int64) term {
 	return term{op: opNumber, value: seconds}
 }
 
-func (b *binder) name(name string, space namespace) term {
-	r := b.roster
+func (b *binder) name(name string, k *kind) term {
+	r, space := b.roster, k.names
 	var i int
 	switch {
 	case space == freeText:
@@ -137,11 +137,13 @@ func (b *binder) name(name string, space namespace) term {
 		i = b.lookUp("software", name, r.software)
 	case space == groupNames:
 		return term{op: opGroup, value: int64(b.group(name))}
+	case space == cacheNames && k.single:
+		return b.caches(name)
 	case space == cacheNames:
 		return b.cache(name)
 	case !r.planned:
 	case space == keyNames:
-		i = 1 << b.lookUp("key", name, r.keyNames)
+		i = int(b.key(name))
 	case space == siteNames:
 		i = b.lookUp("site", name, r.siteNames)
 	}
@@ -156,6 +158,36 @@ func (b *binder) lookUp(what, name string, known []string) int {
 	return max(i, 0)
 }
 
+// key looks up an anchor. A key that the plan itself calls OtherKey comes first.
+func (b *binder) key(name string) keyset.Keys {
+	r := b.roster
+	if other := r.timeline.OtherKey(); other != 0 && strings.EqualFold(name, OtherKey) && indexOf(name, r.keyNames) < 0 {
+		return other
+	}
+	return 1 << b.lookUp("key", name, r.keyNames)
+}
+
+// caches looks up text that is one upstream's name or, failing that, the names of several.
+func (b *binder) caches(text string) term {
+	whole, words := b.cache(text), cacheWords(text)
+	if b.err == nil || len(words) == 0 {
+		return whole
+	}
+	if _, known := b.findCache(words[0]); !known {
+		return whole
+	}
+	if b.err, b.culprit = nil, ""; len(words) > MaxUpstreams {
+		b.err = fault.BadInputf("the list has %d items, and the limit is %d", len(words), MaxUpstreams).
+			WithFix("keep those that it tries first")
+		return term{}
+	}
+	first := b.reserve(len(words))
+	for i, word := range words {
+		b.terms[first+ref(i)] = b.cache(word)
+	}
+	return term{op: opList, first: first, count: uint16(len(words))}
+}
+
 func (b *binder) group(name string) int {
 	i, ok := slices.BinarySearch(b.roster.groupNames, name)
 	if !ok {
@@ -164,8 +196,20 @@ func (b *binder) group(name string) int {
 	return i
 }
 
-// cache looks up an upstream. If a name is both, a row means the resolver and a group means the group.
+// cache looks up an upstream.
 func (b *binder) cache(name string) term {
+	t, known := b.findCache(name)
+	if !known {
+		b.err, b.culprit = input.Unknown("cache", name, b.roster.groupNames), name
+		if !strings.HasSuffix(b.err.Fix, "?") {
+			b.err.Fix = "name a group or a resolver's id, and give its file with --population"
+		}
+	}
+	return t
+}
+
+// findCache finds a resolver or a group. If a name is both, a row means the resolver and a group means the group.
+func (b *binder) findCache(name string) (t term, known bool) {
 	r := b.roster
 	index, isResolver := r.cacheIDs[name]
 	if !isResolver {
@@ -173,16 +217,10 @@ func (b *binder) cache(name string) term {
 	}
 	if !isResolver || b.count > 0 {
 		if group, ok := slices.BinarySearch(r.groupNames, name); ok {
-			return term{op: opGroup, value: int64(group)}
+			return term{op: opGroup, value: int64(group)}, true
 		}
 	}
-	if !isResolver {
-		b.err, b.culprit = input.Unknown("cache", name, r.groupNames), name
-		if !strings.HasSuffix(b.err.Fix, "?") {
-			b.err.Fix = "name a group or a resolver's id, and give its file with --population"
-		}
-	}
-	return term{op: opNumber, value: int64(index)}
+	return term{op: opNumber, value: int64(index)}, isResolver
 }
 
 func (b *binder) draw(o op, k *kind, depth int) term {

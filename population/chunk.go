@@ -16,6 +16,7 @@ import (
 //	the id, group and row number of each row
 //	for each field, its distinct values and then which of them each row has
 //
+// The columns from fieldObservedAt on are left out if they and all after them are empty.
 // Most columns have few distinct values, and each is bound only once.
 
 const maxChunkBytes = 256 << 20
@@ -63,7 +64,11 @@ func pack(rows []row, groupNames []string) (Chunk, []byte) {
 		out = binary.AppendVarint(binary.AppendVarint(out, int64(group)), int64(int(r.number)-previous))
 		previous = int(r.number)
 	}
-	for _, c := range p.columns {
+	columns := p.columns[:]
+	for len(columns) > fieldObservedAt && len(columns[len(columns)-1].values) == 0 {
+		columns = columns[:len(columns)-1]
+	}
+	for _, c := range columns {
 		out = binary.AppendVarint(out, int64(len(c.values)))
 		for _, value := range c.values {
 			out = appendText(out, value)
@@ -167,7 +172,7 @@ func (r *Roster) bind(t *table) error {
 	b.terms = slices.Grow(b.terms, len(t.columns)/4)
 	t.program, t.recipes = b.program, make([]recipe, len(t.ids))
 	refs := make([]ref, 0, len(t.ids)+1)
-	for f := range fieldCount {
+	for f := 0; f < fieldObservedAt || f < fieldCount && in.rest != ""; f++ {
 		count := in.upTo(len(t.ids))
 		values := in
 		for range count {

@@ -99,7 +99,11 @@ func (d *drawing) behaviour(b *Behaviour) {
 	b.Anchors = d.keys(d.field(fieldAnchors), d.roster.timeline.InitialSigners)
 	b.AnchorsAsDS = d.fieldOr(fieldAnchorForm, 0) == 1
 	d.learned(b)
+	b.ObservedAt = d.fieldOr(fieldObservedAt, 0)
 	d.installs(b)
+	b.AnchorRefresh = d.anchorRefresh()
+	b.RepairAfter = d.fieldOr(fieldRepairAfter, 0)
+	b.Validation = Validation(d.fieldOr(fieldValidation, int64(Enforcing)))
 
 	b.ReadOnlyFrom = d.fieldOr(fieldReadOnlyFrom, keyset.Always)
 	b.State = Kept
@@ -112,13 +116,17 @@ func (d *drawing) behaviour(b *Behaviour) {
 	d.restarts(b)
 
 	b.ClockOffset = d.fieldOr(fieldClockOffset, 0)
+	b.ClockSetAfter = d.fieldOr(fieldClockSetAfter, 0)
 	b.ClockDriftPPB = d.fieldOr(fieldClockDrift, 0)
 	b.EDNS = int(d.fieldOr(fieldEDNS, int64(b.Profile.EDNS)))
 	b.TCP = d.fieldOr(fieldTCP, 1) == 1
 	b.Fragments = d.fieldOr(fieldFragments, 1) == 1
 	b.LossPPB = d.fieldOr(fieldLoss, 0)
 
-	b.Upstream = d.upstream()
+	d.upstreams(b)
+	if b.Upstream = None; len(b.Upstreams) > 0 {
+		b.Upstream = b.Upstreams[0]
+	}
 	b.Site = int(d.fieldOr(fieldSite, None))
 	b.ForwardFirst = d.fieldOr(fieldForwardFirst, 0) == 1
 	forwarding := d.fieldOr(fieldForwarding, None)
@@ -178,16 +186,51 @@ func (d *drawing) applies(entry place, share int) bool {
 	return entry.given() && entry.key.Chance(0, d.number(d.child(entry, share), draw.Billion))
 }
 
-func (d *drawing) upstream() int {
-	switch v := d.field(fieldUpstream); v.op {
-	case opNumber:
-		return int(v.value)
-	case opGroup:
-		caches := &d.roster.groups[v.value]
-		return caches.member(v.key.Below(0, caches.size))
-	case opZipf:
-		return d.roster.groups[d.child(v, zipfAmong).value].member(d.number(v, 0) - 1)
-	default:
-		return None
+func (d *drawing) anchorRefresh() AnchorRefresh {
+	v := d.field(fieldAnchorRefresh)
+	if !v.given() {
+		return AnchorRefresh{}
 	}
+	return AnchorRefresh{AtStart: d.number(d.child(v, refreshAtStart), 0) == 1, Every: d.number(d.child(v, refreshEvery), 0)}
+}
+
+// upstreams draws a list's first item as if it stood alone, so adding a second cache keeps everybody's first.
+func (d *drawing) upstreams(b *Behaviour) {
+	b.Upstreams = b.Upstreams[:0]
+	v := d.field(fieldUpstream)
+	if v.op != opList {
+		b.Upstreams = d.appendUpstream(b.Upstreams, v)
+		return
+	}
+	for i := range int(v.count) {
+		key := v.key
+		if i > 0 {
+			key = draw.Key(key.At(int64(-i)))
+		}
+		b.Upstreams = d.appendUpstream(b.Upstreams, d.at(v.first+ref(i), key))
+	}
+}
+
+// appendUpstream adds a cache that is not yet taken: the one drawn, or else the next in its group, if there is one.
+func (d *drawing) appendUpstream(taken []int, v place) []int {
+	var caches *group
+	var drawn int64
+	switch v.op {
+	case opNumber:
+		caches = &group{first: int(v.value), count: 1, size: 1}
+	case opGroup:
+		caches = &d.roster.groups[v.value]
+		drawn = v.key.Below(0, caches.size)
+	case opZipf:
+		caches, drawn = &d.roster.groups[d.child(v, zipfAmong).value], d.number(v, 0)-1
+	default:
+		return taken
+	}
+	for range len(taken) + 1 {
+		if cache := caches.member(drawn); !slices.Contains(taken, cache) {
+			return append(taken, cache)
+		}
+		drawn = (drawn + 1) % caches.size
+	}
+	return taken
 }

@@ -67,9 +67,11 @@ func drawAll(r *population.Roster) map[string]drawn {
 			d := drawn{Owner: shard.Owner(i)}
 			shard.Draw(i, &d.Resolver)
 			for j := range d.Behaviours {
-				if b := &d.Behaviours[j]; b.Upstream != population.None {
-					d.Upstreams, b.Upstream = append(d.Upstreams, must.Have(r.ID(b.Upstream))), 0
+				b := &d.Behaviours[j]
+				for _, index := range b.Upstreams {
+					d.Upstreams = append(d.Upstreams, must.Have(r.ID(index)))
 				}
+				b.Upstreams, b.Upstream = nil, population.None
 			}
 			all[string(shard.AppendID(nil, i))] = d
 		}
@@ -113,23 +115,33 @@ func defaults() population.Behaviour {
 func TestFields(t *testing.T) {
 	type behaviour = population.Behaviour
 	for fields, change := range map[string]func(*behaviour){
-		"owner: x":                  func(*behaviour) {},
-		"state: null":               func(*behaviour) {},
-		"updates: Manual":           func(b *behaviour) { b.Updates = population.Manual },
-		"anchors: []":               func(b *behaviour) { b.Anchors = 0 },
-		"anchors: K2":               func(b *behaviour) { b.Anchors = k2 },
-		"anchor_form: ds":           func(b *behaviour) { b.AnchorsAsDS = true },
-		"learned: []":               func(b *behaviour) { b.HasLearned = true },
-		"state: read-only":          func(b *behaviour) { b.State = population.ReadOnly },
-		"read_only_from: 3d":        func(b *behaviour) { b.State, b.ReadOnlyFrom = population.ReadOnly, 3*day },
-		"born: 2027-01-03":          func(b *behaviour) { b.Born = 2 * day },
-		"clock_offset: -4d":         func(b *behaviour) { b.ClockOffset = -4 * day },
-		"clock_drift_ppm: -1.5":     func(b *behaviour) { b.ClockDriftPPB = -1500 },
-		"edns: 4096, loss: 0.2%":    func(b *behaviour) { b.EDNS, b.LossPPB = 4096, 2_000_000 },
-		"tcp: no, fragments: false": func(b *behaviour) { b.TCP, b.Fragments = false, false },
-		"site: south":               func(b *behaviour) { b.Site = 1 },
-		"forward_first: true":       func(b *behaviour) { b.ForwardFirst = true },
-		"forwarding: strict":        func(b *behaviour) { b.Strict = true },
+		"owner: x":                    func(*behaviour) {},
+		"state: null":                 func(*behaviour) {},
+		"updates: Manual":             func(b *behaviour) { b.Updates = population.Manual },
+		"anchors: []":                 func(b *behaviour) { b.Anchors = 0 },
+		"anchors: K2":                 func(b *behaviour) { b.Anchors = k2 },
+		"anchor_form: ds":             func(b *behaviour) { b.AnchorsAsDS = true },
+		"learned: []":                 func(b *behaviour) { b.HasLearned = true },
+		"state: read-only":            func(b *behaviour) { b.State = population.ReadOnly },
+		"read_only_from: 3d":          func(b *behaviour) { b.State, b.ReadOnlyFrom = population.ReadOnly, 3*day },
+		"born: 2027-01-03":            func(b *behaviour) { b.Born = 2 * day },
+		"clock_offset: -4d":           func(b *behaviour) { b.ClockOffset = -4 * day },
+		"clock_drift_ppm: -1.5":       func(b *behaviour) { b.ClockDriftPPB = -1500 },
+		"edns: 4096, loss: 0.2%":      func(b *behaviour) { b.EDNS, b.LossPPB = 4096, 2_000_000 },
+		"tcp: no, fragments: false":   func(b *behaviour) { b.TCP, b.Fragments = false, false },
+		"site: south":                 func(b *behaviour) { b.Site = 1 },
+		"forward_first: true":         func(b *behaviour) { b.ForwardFirst = true },
+		"forwarding: strict":          func(b *behaviour) { b.Strict = true },
+		"anchors: [K1, other]":        func(b *behaviour) { b.Anchors = k1 | k2<<1 },
+		"observed_at: 2026-12-30":     func(b *behaviour) { b.ObservedAt = -2 * day },
+		"repair_after: 3h":            func(b *behaviour) { b.RepairAfter = 3 * hour },
+		"validation: off":             func(b *behaviour) { b.Validation = population.Off },
+		"clock_set_after: 1h":         func(b *behaviour) { b.ClockSetAfter = hour },
+		"anchor_refresh: none":        func(*behaviour) {},
+		"anchor_refresh: {every: 1d}": func(b *behaviour) { b.AnchorRefresh.Every = day },
+		"anchor_refresh: at_start every 1d": func(b *behaviour) {
+			b.AnchorRefresh = population.AnchorRefresh{AtStart: true, Every: day}
+		},
 		"software: dnsmasq, edns: 512, forwarding: pass": func(b *behaviour) {
 			b.Profile, b.Updates, b.EDNS, b.Strict = builtin("dnsmasq"), population.Package, 512, false
 		},
@@ -292,8 +304,15 @@ func brokenPromise(roster *population.Roster, p *plan.Plan, b *population.Behavi
 			return "outages are out of order"
 		}
 	}
-	if b.Upstream != population.None && must.Have(roster.Cache(b.Upstream)).Opaque {
-		return "the upstream is opaque"
+	for i, index := range b.Upstreams {
+		if slices.Contains(b.Upstreams[:i], index) {
+			return "it has one cache twice"
+		}
+		for _, above := range must.Have(roster.Cache(index)).Behaviours {
+			if must.Have(roster.Depth(&above)) >= must.Have(roster.Depth(b)) {
+				return "it is no deeper than its cache"
+			}
+		}
 	}
 	return ""
 }

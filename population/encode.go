@@ -42,7 +42,7 @@ func (e *encoder) value(n *node, k *kind) (err *fault.Error) {
 		e.out = append(e.out, byte(opNull))
 	case n.shape == mapping && len(n.children) > 0 && drawOps[n.children[0].name] != opAbsent:
 		err = e.draw(n, k)
-	case k.item != nil:
+	case k.item != nil && (!k.single || n.shape == sequence):
 		err = e.list(n, k)
 	case k.fields != nil:
 		err = e.record(n, k)
@@ -103,6 +103,9 @@ func (e *encoder) name(text string, k *kind) *fault.Error {
 	}
 	if k.names == cacheNames || k == cacheGroup {
 		e.forwardsTo(text)
+		for _, word := range cacheWords(text) {
+			e.forwardsTo(word)
+		}
 	}
 	e.out = appendText(append(e.out, byte(opName)), text)
 	return nil
@@ -163,8 +166,12 @@ func (e *encoder) record(n *node, k *kind) *fault.Error {
 	if err := checkNeeds(k, values[:]); err != nil {
 		return err
 	}
-	e.number(opRecord, int64(len(k.fields)))
-	for i, f := range k.fields {
+	count := len(k.fields)
+	for count > len(k.fields)-k.added && values[count-1] == nil {
+		count--
+	}
+	e.number(opRecord, int64(count))
+	for i, f := range k.fields[:count] {
 		if values[i] == nil {
 			e.out = append(e.out, byte(opAbsent))
 		} else if err := e.value(values[i], f.kind); err != nil {

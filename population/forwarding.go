@@ -16,13 +16,19 @@ type target struct {
 
 // targets calls visit with everything that a recipe, or one of its candidates, can forward to.
 func (p *program) targets(rec *recipe, visit func(field int, to target)) {
-	each := func(field int, r ref) {
+	var each func(field int, r ref)
+	each = func(field int, r ref) {
 		p.options(r, func(t *term) {
-			if t.op == opZipf {
-				t = &p.terms[t.first+zipfAmong]
-			}
-			if t.op > opNull {
+			switch t.op {
+			case opList:
+				for i := range ref(t.count) {
+					each(field, t.first+i)
+				}
+			case opZipf:
+				each(field, t.first+zipfAmong)
+			case opGroup, opNumber:
 				visit(field, target{t.op == opGroup, int(t.value)})
+			default:
 			}
 		})
 	}
@@ -63,44 +69,19 @@ func (r *Roster) checkRecipe(p *program, rec *recipe) (found *flaw) {
 			err: fault.BadInputf("only an opaque resolver has them").WithFix("set updates to opaque, or remove them")}
 	}
 	p.targets(rec, func(field int, to target) {
-		if name, err := r.checkTarget(to); err != nil && found == nil {
-			found = &flaw{field: field, culprit: name, err: err}
+		if to.isGroup && !r.groups[to.value].whole() {
+			found = &flaw{field: field, err: damaged()}
 		}
 	})
 	return found
 }
 
-func (r *Roster) checkTarget(to target) (name string, err *fault.Error) {
-	if to.isGroup {
-		g := &r.groups[to.value]
-		if int64(g.count+len(g.rows)) != g.size {
-			return "", damaged()
-		}
-		if !g.opaque {
-			return "", nil
-		}
-		name = r.groupNames[to.value]
-	} else {
-		if p, rec, _ := r.recipeOf(to.value); !p.canBeOpaque(rec) {
-			return "", nil
-		}
-		name = r.nameOf(to.value)
-	}
-	return name, fault.BadInputf("%s is opaque, and an opaque resolver cannot be another's upstream", input.Quote(name)).
-		WithFix("say how it updates, or forward to another")
-}
-
 // checkForwarding checks every generated group and the caches at the given indexes. No other row can be part of a loop.
 func (r *Roster) checkForwarding(caches []int) error {
 	var starts []int
-	for i := range r.groups {
-		g := &r.groups[i]
+	for _, g := range r.groups {
 		if g.count > 0 {
-			starts, g.opaque = append(starts, g.first), r.program.canBeOpaque(&g.recipe)
-		}
-		for _, index := range g.rows {
-			p, rec, _ := r.recipeOf(index)
-			g.opaque = g.opaque || p.canBeOpaque(rec)
+			starts = append(starts, g.first)
 		}
 	}
 	starts = append(starts, caches...)

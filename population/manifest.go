@@ -17,6 +17,7 @@ const (
 	MaxResolvers  = 50_000_000
 	MaxGroups     = 100_000
 	MaxCandidates = 16
+	MaxUpstreams  = 4
 	// MaxUsers bounds one resolver's users and a zipf total, so that no sum overflows.
 	MaxUsers = 100_000_000_000
 	// MaxEvents bounds one resolver's restarts, and its outages, in one plan.

@@ -22,19 +22,25 @@ type Resolver struct {
 type Behaviour struct {
 	Profile *profile.Profile
 	Updates Updates
-	// Anchors is what the image holds at the start.
+	// Anchors is what the image holds at the start. Like every set of anchors, it may include Timeline.OtherKey.
 	Anchors keyset.Keys
 	// AnchorsAsDS is set when the image holds digests instead of whole keys.
 	AnchorsAsDS bool
 	// Learned is the stored state at the start. It counts only if HasLearned is set.
 	Learned    []Learned
 	HasLearned bool
+	// ObservedAt is when Learned, or Anchors if nothing is learned, was observed.
+	ObservedAt int64
 	// Installs is sorted by time.
-	Installs []Install
-	State    State
-	// ReadOnlyFrom is when a ReadOnly state stops being writable, by default root.Always.
+	Installs      []Install
+	AnchorRefresh AnchorRefresh
+	// RepairAfter is how long it fails for want of a key before its owner steps in. Zero is never.
+	RepairAfter int64
+	Validation  Validation
+	State       State
+	// ReadOnlyFrom is when a ReadOnly state stops being writable, by default keyset.Always.
 	ReadOnlyFrom int64
-	// Born is the first start, or root.Always for a resolver that is already running.
+	// Born is the first start, or keyset.Always for a resolver that is already running.
 	Born int64
 	// Restarts is sorted, distinct, after Born and before the end. Some may lie before the start.
 	Restarts []int64
@@ -42,6 +48,8 @@ type Behaviour struct {
 	Outages []keyset.Span
 
 	ClockOffset int64
+	// ClockSetAfter is how long ClockOffset holds after each start. Zero is for ever.
+	ClockSetAfter int64
 	// ClockDriftPPB is the error that the clock gains, in parts per billion.
 	ClockDriftPPB int64
 
@@ -51,7 +59,9 @@ type Behaviour struct {
 	// LossPPB is the share of exchanges lost, in parts per billion.
 	LossPPB int64
 
-	// Upstream is the index of the resolver's shared cache, or None.
+	// Upstreams holds the indexes of up to MaxUpstreams distinct shared caches, in the order written.
+	Upstreams []int
+	// Upstream is the first of Upstreams, or None.
 	Upstream int
 	// Site is the index of its only root site, or None.
 	Site         int
@@ -74,6 +84,25 @@ const (
 	Manual
 )
 
+// AnchorRefresh says when a helper such as unbound-anchor runs. The zero value is never.
+type AnchorRefresh struct {
+	AtStart bool
+	Every   int64
+}
+
+// Validation says what a resolver does with an answer that it cannot validate.
+type Validation uint8
+
+// Enforcing gives an error, Permissive answers unvalidated, and Off never tries.
+const (
+	Enforcing Validation = iota
+	Permissive
+	Off
+)
+
+// OtherKey is how a population names an anchor that matches no key of the plan.
+const OtherKey = "other"
+
 // State says what happens to learned keys.
 type State uint8
 
@@ -88,7 +117,7 @@ const (
 type Learned struct {
 	// Key has one member.
 	Key keyset.Keys
-	// PendingSince is the first sighting of a key in hold-down, or root.Always for an accepted key.
+	// PendingSince is the first sighting of a key in hold-down, or keyset.Always for an accepted key.
 	PendingSince int64
 }
 

@@ -41,7 +41,7 @@ type Roster struct {
 	cacheIDs map[string]int
 	caches   map[int]tableRow
 
-	drawnCaches sync.Map // index to *Resolver
+	drawnCaches sync.Map // index to *drawnCache
 	loaded      sync.Map // number of an inventory's shard to weak.Pointer[Shard]
 	usersMu     sync.Mutex
 	users       *int64
@@ -54,9 +54,10 @@ type group struct {
 	// size counts rows too. If the group is somebody's upstream, rows has their indexes.
 	size int64
 	rows []int
-	// opaque is set if any of its generated resolvers or caches can be opaque.
-	opaque bool
 }
+
+// whole reports whether every member is at hand, as those of a group of caches must be.
+func (g *group) whole() bool { return int64(g.count+len(g.rows)) == g.size }
 
 // member returns the index of the group's i-th resolver.
 func (g *group) member(i int64) int {
@@ -246,20 +247,54 @@ func (r *Roster) ID(index int) (string, error) {
 	return string(s.AppendID(nil, i)), nil
 }
 
-// Cache returns the resolver at an index that is somebody's Upstream. It is drawn
-// once and shared, so the caller must not change it.
+// drawnCache is a resolver that is somebody's upstream, with the greatest Depth of its behaviours.
+type drawnCache struct {
+	Resolver
+	depth int
+}
+
+// Cache returns the resolver at an index that is among somebody's Upstreams. It may be opaque,
+// and then have no behaviours. It is drawn once and shared, so the caller must not change it.
 func (r *Roster) Cache(index int) (*Resolver, error) {
+	cache, err := r.cache(index)
+	if err != nil {
+		return nil, err
+	}
+	return &cache.Resolver, nil
+}
+
+// Depth returns the length of the longest chain of caches above a behaviour, through any of their
+// candidates. A cache is less deep than all its clients, so going by depth reaches it first.
+func (r *Roster) Depth(b *Behaviour) (depth int, err error) {
+	for _, index := range b.Upstreams {
+		cache, err := r.cache(index)
+		if err != nil {
+			return 0, err
+		}
+		depth = max(depth, cache.depth+1)
+	}
+	return depth, nil
+}
+
+func (r *Roster) cache(index int) (*drawnCache, error) {
 	if drawn, ok := r.drawnCaches.Load(index); ok {
-		return drawn.(*Resolver), nil
+		return drawn.(*drawnCache), nil
 	}
 	s, i, err := r.shardWith(index)
 	if err != nil {
 		return nil, err
 	}
-	resolver := new(Resolver)
-	s.Draw(i, resolver)
-	r.drawnCaches.Store(index, resolver)
-	return resolver, nil
+	cache := new(drawnCache)
+	s.Draw(i, &cache.Resolver)
+	for k := range cache.Behaviours {
+		depth, err := r.Depth(&cache.Behaviours[k])
+		if err != nil {
+			return nil, err
+		}
+		cache.depth = max(cache.depth, depth)
+	}
+	r.drawnCaches.Store(index, cache)
+	return cache, nil
 }
 
 // shardWith returns a shard and a position in it that stand for the resolver at an index.

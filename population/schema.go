@@ -55,8 +55,11 @@ type kind struct {
 
 	// item is set for a list, which has from min to max of them.
 	item *kind
-	// fields is set for a record.
+	// single is set where one value need not be a list, and is not stored as one.
+	single bool
+	// fields is set for a record. The last few, which format 1 lacked at first, are stored only when given.
 	fields []field
+	added  int
 	// example shows a list or record in a message.
 	example string
 
@@ -104,6 +107,11 @@ const (
 	fieldSite
 	fieldForwardFirst
 	fieldForwarding
+	fieldObservedAt // from here on, a chunk or candidate stores a field only if it or a later one is given
+	fieldAnchorRefresh
+	fieldRepairAfter
+	fieldValidation
+	fieldClockSetAfter
 	fieldCount
 )
 
@@ -113,6 +121,7 @@ const (
 
 	installAt, installAnchors, installShare        = 0, 1, 2
 	learnedKey, learnedPendingSince                = 0, 1
+	refreshEvery, refreshAtStart                   = 0, 1
 	branchShare, branchValue                       = 0, 1
 	uniformLow, uniformHigh                        = 0, 1
 	lognormalMedian, lognormalSigma, lognormalPlus = 0, 1, 2
@@ -147,7 +156,8 @@ var (
 		field{"at", times, required}, field{"anchors", keySets, required}, field{"share", shares, optional})
 	learnedEntry = recordOf("K2 or {key: K2, pending_since: -9d}",
 		field{"key", keys, required}, field{"pending_since", times, optional})
-	candidate = recordOf("{software: bind, updates: automatic}")
+	anchorRefresh = recordOf("{at_start: true, every: 1d}", field{"every", gaps, optional}, field{"at_start", flags, optional})
+	candidate     = recordOf("{software: bind, updates: automatic}")
 
 	resolverFields = newResolverFields()
 	fieldNames     = namesOf(resolverFields[:])
@@ -159,7 +169,10 @@ func newResolverFields() [fieldCount]field {
 	}
 	users := skewable(integers.between(0, MaxUsers), field{among.name, among.kind, alternative},
 		field{"total", &kind{parse: input.ParseInt, format: formatDecimal(1), max: MaxUsers}, alternative})
-	upstream := skewable(mixable(&kind{names: cacheNames}), field{"among", cacheGroup, required}, field{})
+	cache := skewable(mixable(&kind{names: cacheNames}), field{"among", cacheGroup, required}, field{})
+	upstream := skewable(
+		mixable(&kind{names: cacheNames, item: cache, single: true, max: MaxUpstreams, example: "[caches, spare-caches]"}),
+		field{"among", cacheGroup, required}, field{})
 	drift := newScale(parseDecimal(1000), formatDecimal(1000), draw.Billion/2)
 
 	fields := [fieldCount]field{
@@ -187,9 +200,15 @@ func newResolverFields() [fieldCount]field {
 		fieldSite:         {name: "site", kind: mixable(&kind{names: siteNames})},
 		fieldForwardFirst: {name: "forward_first", kind: flags},
 		fieldForwarding:   {name: "forwarding", kind: choice("pass", "strict")},
+
+		fieldObservedAt:    {name: "observed_at", kind: times},
+		fieldAnchorRefresh: {name: "anchor_refresh", kind: anchorRefresh},
+		fieldRepairAfter:   {name: "repair_after", kind: gaps},
+		fieldValidation:    {name: "validation", kind: choice("enforcing", "permissive", "off")},
+		fieldClockSetAfter: {name: "clock_set_after", kind: gaps},
 	}
 	fields[fieldCandidates].kind.max = MaxCandidates
-	candidate.fields = slices.Clone(fields[fieldSoftware:])
+	candidate.fields, candidate.added = slices.Clone(fields[fieldSoftware:]), fieldCount-fieldObservedAt
 	candidate.fields[fieldUpdates-fieldSoftware].kind = choice("automatic", "package", "manual")
 	return fields
 }

@@ -7,7 +7,9 @@ import "strings"
 //	K1 K2                                a list of keys
 //	K1 K2@2027-07-12                     learned keys, the second one pending
 //	at 10d for 2h; every 7d for 10m      a list of schedules
-//	none                                 an empty list
+//	at_start every 1d                    when anchors are refreshed
+//	cache-a cache-b                      several upstreams
+//	none                                 an empty list, or no refresh
 
 // expand returns a list that holds only n.
 func (e *encoder) expand(n node) []node {
@@ -39,16 +41,36 @@ func (e *encoder) shortRecord(n *node, k *kind) []node {
 		e.add(n, "pending_since", since)
 		return e.spare[first:]
 	}
+	if k == anchorRefresh && strings.EqualFold(n.text, "none") {
+		return nil
+	}
 	name, start, end := k.fields[0].name, 0, 0
 	for word := range strings.SplitSeq(n.text, " ") {
 		if next := strings.ToLower(strings.TrimSuffix(word, ":")); k.position(next) >= 0 {
-			e.add(n, name, n.text[start:end])
+			e.addField(n, name, n.text[start:end])
 			name, start = next, end+len(word)
 		}
 		end += len(word) + 1
 	}
-	e.add(n, name, n.text[start:])
+	e.addField(n, name, n.text[start:])
 	return e.spare[first:]
+}
+
+// addField lets "at_start" alone mean that it is true.
+func (e *encoder) addField(parent *node, name, text string) {
+	if name == "at_start" && strings.Trim(text, " ,") == "" {
+		text = "true"
+	}
+	e.add(parent, name, text)
+}
+
+// cacheWords splits text that may name several upstreams, and returns nil for one word.
+// An id may hold spaces of its own, so only the binder can tell which is meant.
+func cacheWords(text string) []string {
+	if !strings.ContainsAny(text, " ,;") {
+		return nil
+	}
+	return strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || r == ',' || r == ';' })
 }
 
 func (e *encoder) add(parent *node, name, text string) {
