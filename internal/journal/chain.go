@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"maps"
+	"errors"
 	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"halvard.example/rollcall/internal/base/fault"
 )
@@ -66,23 +68,24 @@ func ReadHistory(exported []byte) (History, error) {
 	if err := history.Verify(); err != nil {
 		return history, err
 	}
-	// The hashes cover what was decoded. A reader of the file must not be shown anything else,
-	// such as an added member, or one that the decoder dropped for a later one of the same name.
-	if !maps.Equal(countTokens(exported), countTokens(mustEncode(history))) {
-		return history, fault.Refusedf("the export of run %q has members that were added, removed, repeated or respelled",
-			history.Run)
+	if err := checkMembers(exported, history); err != nil {
+		return history, fault.Refusedf("the export of run %q was edited: %w", history.Run, err)
 	}
 	return history, nil
 }
 
-func countTokens(document []byte) map[json.Token]int {
-	counts := map[json.Token]int{}
-	decoder := json.NewDecoder(bytes.NewReader(document))
-	decoder.UseNumber()
-	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
-		counts[token]++
+// checkMembers demands that a document says just what was decoded from it. The hashes cover
+// only that, so another reader must not be shown more, such as the first of two members of one name.
+func checkMembers(document []byte, decoded History) error {
+	got, want := jsontext.Value(slices.Clone(document)), jsontext.Value(mustEncode(decoded))
+	wholeNumbers := jsontext.CanonicalizeRawInts(false) // A seed has more digits than a float.
+	if err := cmp.Or(got.Canonicalize(wholeNumbers), want.Canonicalize(wholeNumbers)); err != nil {
+		return err
 	}
-	return counts
+	if !bytes.Equal(got, want) {
+		return errors.New("it has members that were added, removed or respelled")
+	}
+	return nil
 }
 
 // Verify checks every run's hash chain, and that each report it names is held unchanged.

@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -73,6 +74,25 @@ func TestReadHistoryFindsEveryChangedByte(t *testing.T) {
 	doubled := bytes.Replace(exported, []byte(`"actor":"ann"`), []byte(`"actor":"bob","actor":"ann"`), 1)
 	if _, err := journal.ReadHistory(doubled); err == nil {
 		t.Error("a second actor went unnoticed")
+	}
+}
+
+// Each edit decodes to the same entries, and the first two also keep the count of every token.
+func TestReadHistoryRefusesRepeatedAndUnknownMembers(t *testing.T) {
+	_, history := rehearsed(t)
+	exported := string(must.Have(json.Marshal(history)))
+	without := strings.Replace(exported, `"note":"",`, "", 1)
+	for name, edited := range map[string]string{
+		"a note repeated":      strings.Replace(without, `"note":"first try"`, `"note":"","note":"first try"`, 1),
+		"a note moved outside": strings.Replace(without, `{`, `{"note":"",`, 1),
+		"a null after a note":  strings.Replace(without, `"note":"first try"`, `"note":"first try","note":null`, 1),
+		"an unknown member":    strings.Replace(exported, `"seq":2`, `"seq":2,"approved":true`, 1),
+		"another letter case":  strings.Replace(exported, `"actor"`, `"Actor"`, 1),
+		"a note removed":       without,
+	} {
+		if _, err := journal.ReadHistory([]byte(edited)); fault.KindOf(err) != fault.Refused {
+			t.Errorf("%s: got %v, want a refusal", name, err)
+		}
 	}
 }
 
