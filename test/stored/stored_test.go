@@ -1,9 +1,9 @@
 // Package stored_test opens what earlier releases wrote.
 //
-// Each folder of testdata/releases was written by one release, and is never edited or written again.
-// A release that changes a stored format or the model adds its own:
+// Each folder of testdata/releases and each archive of testdata/folders was written by one release,
+// and is never edited or written again. A release that changes a stored format or the model adds an archive:
 //
-//	go test ./test/stored -run Write -release NAME
+//	go test ./test/stored -run Write -release NAME -binary PATH
 //
 // The tests demand nothing of today's verdicts, so they hold across a change of the model.
 package stored_test
@@ -51,11 +51,12 @@ func eachRelease(t *testing.T, test func(*testing.T, release)) {
 	}
 }
 
-// rollcall runs a command on a data folder, and returns its output.
+// rollcall runs a command on a data folder, and returns its output. A write may end in a no-go.
 func rollcall(t *testing.T, data string, args ...string) []byte {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
-	if code := cli.Main(append(args, "--data", data), &stdout, &stderr); code != 0 {
+	code := cli.Main(append(args, "--data", data), &stdout, &stderr)
+	if noGo := code == 3 && stdout.Len() > 0 && (args[0] == "step" || args[0] == "amend"); code != 0 && !noGo {
 		t.Fatalf("rollcall %s exits with %d: %s", strings.Join(args, " "), code, &stderr)
 	}
 	return stdout.Bytes()

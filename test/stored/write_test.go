@@ -1,46 +1,65 @@
 package stored_test
 
 import (
-	"encoding/json"
+	"archive/zip"
+	"errors"
 	"flag"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
-	"halvard.example/rollcall/internal/deploy/folder"
-	"halvard.example/rollcall/internal/journal/replica"
-	"halvard.example/rollcall/internal/transport/pki"
 )
 
-var newRelease = flag.String("release", "", "write today's stored data as the release of this name")
+var (
+	newRelease = flag.String("release", "", "write the stored data of the release of this name")
+	binary     = flag.String("binary", "rollcall", "that release's program")
+)
 
 func TestWriteANewRelease(t *testing.T) {
 	if *newRelease == "" {
-		t.Skip("this adds to testdata; run it with -release NAME")
+		t.Skip("this adds to testdata; run it with -release NAME -binary PATH")
 	}
-	r, data := release(filepath.Join("testdata/releases", *newRelease)), filepath.Join(t.TempDir(), "data")
-	check(t, os.Mkdir(string(r), 0o750))
-	save := func(file string, content []byte) { check(t, os.WriteFile(r.path(file), content, 0o600)) }
+	dir := t.TempDir()
+	released := func(line string) []byte {
+		cmd := exec.Command(*binary, append(strings.Fields(line), "--data", filepath.Join(dir, dataFolder))...)
+		cmd.Dir = "testdata/inputs"
+		output, err := cmd.Output()
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 3 && len(output) > 0 {
+			return output // A no-go is a result.
+		}
+		check(t, err)
+		return output
+	}
 
 	// The amendment supersedes the first reports, and the last step saved leads to a safe point.
-	const inputs = "testdata/inputs/"
-	rollcall(t, data, "rehearse", inputs+"plan.yaml", "--population", inputs+"inventory.csv",
-		"--name", run, "--through", "publish", "--note", "Première")
-	rollcall(t, data, "amend", run, "--population", inputs+"inventory.csv", "--population", inputs+"groups.yaml")
-	// Repeats of a step change nothing, but bring on a checkpoint. So the file has both that and a log.
+	released("rehearse plan.yaml --population inventory.csv --name amended --through publish --note Première")
+	released("amend amended --population inventory.csv --population groups.yaml")
+	released("step amended switch")
+	released("branch amended --at switch --plan later.yaml --name branch --through switch")
+	// Repeats of a step change nothing, but bring on a checkpoint. So the replica's file has both that and a log.
 	for range 256 {
-		rollcall(t, data, "step", run, "publish", "--no-wait")
+		released("step amended switch --no-wait")
 	}
-	rollcall(t, data, "step", run, "switch")
+	released("rehearse plan.yaml --population inventory.csv --name real --actual")
+	released("step real publish --performed 2027-01-11T14:05:00Z --note Ceremony-1")
+	released("step real switch --performed 2027-03-02T09:00:00Z --note Ceremony-2")
+	// This one overloads a site, so it has cut-offs.
+	released("rehearse plan.yaml --population storm.yaml --name storm --through switch --seed 18446744073709551615")
+	released("sweep plan.yaml --population inventory.csv --seeds 2..3")
 
-	rollcall(t, data, "backup", r.path(backupFile))
-	rollcall(t, data, "journal", run, "--export", r.path(exportFile))
-	save(reportFile, rollcall(t, data, "report", run, "--json"))
-	save(verdictsFile, rollcall(t, data, "verdicts", run, "--phase", "baseline"))
+	released("backup " + filepath.Join(dir, backupFile))
+	for _, name := range runNames(t, released("runs --all --json")) {
+		shown := release(filepath.Join(dir, shownFolder, name))
+		check(t, os.MkdirAll(string(shown), 0o750))
+		released("journal " + name + " --export " + shown.path(exportFile))
+		check(t, os.WriteFile(shown.path(reportFile), released("report "+name+" --json"), 0o600))
+		check(t, os.WriteFile(shown.path(verdictsFile), released("verdicts "+name+" --phase baseline"), 0o600))
+	}
 
-	// The rest of the data folder is private keys, and copies that can be computed again.
-	home, name := must.Have(folder.Open(data)), folder.NodeName(pki.Replica, 1)
-	save(replica.FileName, must.Have(os.ReadFile(filepath.Join(home.Data(name), replica.FileName))))
-	save(identityFile, must.Have(json.Marshal(replica.Identity{Cluster: home.Cluster(), Name: name, Members: []string{name}})))
+	file := must.Have(os.OpenFile(filepath.Join(archives, *newRelease+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600))
+	archive := zip.NewWriter(file)
+	check(t, errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close(), file.Close()))
 }
