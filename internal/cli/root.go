@@ -19,7 +19,8 @@ func (a *app) addCommands(root *cobra.Command) {
 	addGroup(root, "Prepare", a.initCommand(), a.importCommand(), a.checkCommand())
 
 	addGroup(root, "Rehearse",
-		a.rehearseCommand(), a.stepCommand(), a.amendCommand(), a.branchCommand(), a.sweepCommand(), a.runsCommand())
+		a.rehearseCommand(), a.stepCommand(), a.amendCommand(), a.branchCommand(), a.sweepCommand(), a.runsCommand(),
+		a.cancelCommand(), a.deleteCommand())
 	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(),
 		a.diffCommand(), a.backoutCommand(), a.consoleCommand())
 	addGroup(root, "Audit", a.journalCommand(), a.backupCommand())

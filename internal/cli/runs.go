@@ -14,7 +14,7 @@ import (
 )
 
 func (a *app) runsCommand() *cobra.Command {
-	var all bool
+	var all, deleted bool
 	cmd := &cobra.Command{
 		Use:     "runs",
 		Short:   "List the runs",
@@ -22,6 +22,9 @@ func (a *app) runsCommand() *cobra.Command {
 		Args:    arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				if deleted {
+					return a.listDeletions(ctx, svc)
+				}
 				runs, err := svc.Runs(ctx)
 				if err != nil {
 					return err
@@ -34,6 +37,7 @@ func (a *app) runsCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "include the runs of sweeps")
+	cmd.Flags().BoolVar(&deleted, "deleted", false, "list instead what was deleted, and by whom")
 	return cmd
 }
 
@@ -60,6 +64,9 @@ func drawRuns(s *screen, runs []journal.Run, hidden int) {
 func runState(run journal.Run) tinted {
 	if run.Alarm != "" {
 		return bad("alarm")
+	}
+	if run.Halted != "" {
+		return warning("stopped")
 	}
 	if !run.Complete() {
 		return faint("incomplete")

@@ -58,7 +58,7 @@ func ReadHistory(exported []byte) (History, error) {
 	err := json.Unmarshal(exported, &history)
 	switch {
 	case history.Format > Format:
-		return history, newerFormat("the export", history.Format)
+		return history, newerFormat("the export", history.Format, Format)
 	case err != nil:
 		return history, fault.BadInputf("this is not an exported journal: %w", err)
 	case history.Format != Format:

@@ -17,30 +17,41 @@ const (
 	attachmentPrefix = "attachment/"
 	resultPrefix     = "result/"
 	requestPrefix    = "request/"
+	deletionPrefix   = "deletion/"
 )
 
 // Checkpoint puts every record that has changed since the last Checkpoint or Restore.
 func (l *Ledger) Checkpoint(put func(key string, value []byte)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	put(formatKey, []byte(strconv.Itoa(Format)))
+	put(formatKey, []byte(strconv.Itoa(l.format)))
 	for _, key := range slices.Sorted(maps.Keys(l.dirty)) {
 		put(key, l.record(key))
 	}
 	clear(l.dirty)
 }
 
+// record returns nil for what has been deleted.
 func (l *Ledger) record(key string) []byte {
 	if hash, ok := strings.CutPrefix(key, attachmentPrefix); ok {
 		return l.attachments[hash]
 	}
 	if phaseKey, ok := strings.CutPrefix(key, resultPrefix); ok {
-		return []byte(l.results[phaseKey])
+		if result, held := l.results[phaseKey]; held {
+			return []byte(result)
+		}
+		return nil
 	}
 	if id, ok := strings.CutPrefix(key, requestPrefix); ok {
 		return []byte(l.requests[id])
 	}
-	return pack(mustEncode(l.runs[strings.TrimPrefix(key, runPrefix)]))
+	if strings.HasPrefix(key, deletionPrefix) {
+		return mustEncode(l.deletions[slices.IndexFunc(l.deletions, func(d Deletion) bool { return d.key() == key })])
+	}
+	if b := l.runs[strings.TrimPrefix(key, runPrefix)]; b != nil {
+		return pack(mustEncode(b))
+	}
+	return nil
 }
 
 // Restore replaces the ledger's state by that of the records.
@@ -55,6 +66,7 @@ func (l *Ledger) Restore(records iter.Seq2[string, []byte]) error {
 	defer l.mu.Unlock()
 	l.version, l.runs, l.attachments = restored.version, restored.runs, restored.attachments
 	l.results, l.requests, l.dirty = restored.results, restored.requests, restored.dirty
+	l.deletions, l.format = restored.deletions, restored.format
 	return nil
 }
 
@@ -62,9 +74,14 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 	switch kind, name, _ := strings.Cut(key, "/"); {
 	case key == formatKey:
 		format, err := strconv.Atoi(string(value))
-		if format > Format {
-			return newerFormat("the journal", format)
+		if l.format = format; format > CommandFormat {
+			return newerFormat("the journal", format, CommandFormat)
 		}
+		return err
+	case kind+"/" == deletionPrefix:
+		var deletion Deletion
+		err := json.Unmarshal(value, &deletion)
+		l.deletions, l.version = append(l.deletions, deletion), max(l.version, deletion.Version)
 		return err
 	case kind+"/" == attachmentPrefix:
 		l.attachments[name] = slices.Clone(value)

@@ -9,8 +9,13 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 )
 
-// Format is the version of the journal's commands, records and exports.
+// Format is the version of the journal's exports.
 const Format = 1
+
+// CommandFormat is the version of the commands that this release writes, and of the records
+// of a ledger that has applied one. It must rise whenever an earlier release would apply a
+// command differently: replicas then hold such commands back until they can all read them.
+const CommandFormat = 2
 
 // A Command is one write to a ledger. Exactly one of its actions is set.
 //
@@ -25,6 +30,10 @@ type Command struct {
 	// RequestID, unless empty, is remembered, and a later command with the same one does nothing.
 	RequestID string `json:"request_id,omitempty"`
 
+	// Deletions is how many there had been when the blobs that the command names were found
+	// in the journal. After any more, the command fails with ErrStale.
+	Deletions *int `json:"deletions,omitempty"`
+
 	Register *Register `json:"register,omitempty"`
 	Branch   *Branch   `json:"branch,omitempty"`
 	Step     *Step     `json:"step,omitempty"`
@@ -32,6 +41,10 @@ type Command struct {
 	Claim    *Claim    `json:"claim,omitempty"`
 	Offer    *Offer    `json:"offer,omitempty"`
 	Alarm    *Alarm    `json:"alarm,omitempty"`
+	Halt     *Halt     `json:"halt,omitempty"`
+	Delete   *Delete   `json:"delete,omitempty"`
+	// Cancel stops the run's computation until an operator next asks for its reports.
+	Cancel bool `json:"cancel,omitempty"`
 	// Withdraw makes sure that no command with this RequestID takes effect from now on.
 	// Its outcome is the run if one already has, and otherwise ErrWithdrawn.
 	Withdraw bool `json:"withdraw,omitempty"`
@@ -70,6 +83,8 @@ type Register struct {
 	Target     int  `json:"target"`
 	Actual     bool `json:"actual,omitempty"`
 	Background bool `json:"background,omitempty"`
+	// Sweep names the sweep that a background run is part of.
+	Sweep string `json:"sweep,omitempty"`
 }
 
 // Branch registers a run that begins with the first Shared steps of Parent.
@@ -129,7 +144,7 @@ func (s Sealing) Pack() (*Offer, error) {
 
 // Encode returns the bytes that Ledger.Apply takes.
 func (c Command) Encode() ([]byte, error) {
-	c.Format, c.At = Format, c.At.UTC()
+	c.Format, c.At = CommandFormat, c.At.UTC()
 	return json.Marshal(c)
 }
 
@@ -137,6 +152,18 @@ func (c Command) Encode() ([]byte, error) {
 type Outcome struct {
 	Run Run
 	Err error
+	// unused holds the hashes of the blobs that a deletion has left without a run.
+	unused []string
+}
+
+// UnusedBlobs tells the log which blobs to drop.
+func (o Outcome) UnusedBlobs() (sums [][32]byte) {
+	for _, hash := range o.unused {
+		if sum, ok := parseHash(hash); ok {
+			sums = append(sums, sum)
+		}
+	}
+	return sums
 }
 
 // Neither constructor can fail with these options.

@@ -16,6 +16,9 @@ const (
 	KindAmend       Kind = "amend"
 	KindModelChange Kind = "model-change"
 	KindAlarm       Kind = "alarm"
+	KindCancel      Kind = "cancel"
+	KindHalt        Kind = "halt"
+	KindResume      Kind = "resume"
 )
 
 // Entry is one link of a run's hash chain. It never changes once saved.

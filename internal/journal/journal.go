@@ -30,6 +30,8 @@ type Journal interface {
 	Seal(ctx context.Context, sealing Sealing) (Run, error)
 	// Alarm stops a run.
 	Alarm(ctx context.Context, alarm Alarm) (Run, error)
+	// Halt stops a run's computation until an operator next asks for it.
+	Halt(ctx context.Context, halt Halt) (Run, error)
 }
 
 // Changes lists the runs that changed up to a version of the journal, in the order they changed.
@@ -81,4 +83,12 @@ type Alarm struct {
 func Hash(data []byte) string {
 	sum := sha256.Sum256(data)
 	return hex.EncodeToString(sum[:])
+}
+
+func parseHash(hash string) (sum [32]byte, ok bool) {
+	decoded, err := hex.DecodeString(hash)
+	if err != nil || len(decoded) != len(sum) {
+		return sum, false
+	}
+	return [32]byte(decoded), true
 }

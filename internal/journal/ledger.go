@@ -26,6 +26,10 @@ type Ledger struct {
 	results map[string]string
 	// requests holds, by request id, the name of the run that it changed, or withdrawn.
 	requests map[string]string
+	// deletions is in order of time.
+	deletions []Deletion
+	// format is that of the newest kind of command applied so far.
+	format int
 	// dirty holds the keys of the records that changed since the last checkpoint.
 	dirty map[string]bool
 }
@@ -37,6 +41,7 @@ const withdrawn = "/"
 func NewLedger() *Ledger {
 	return &Ledger{
 		version:     1,
+		format:      1,
 		runs:        map[string]*book{},
 		attachments: map[string][]byte{},
 		results:     map[string]string{},
@@ -52,8 +57,8 @@ func NewLedger() *Ledger {
 func (l *Ledger) Apply(encoded []byte) any {
 	var command Command
 	err := json.Unmarshal(encoded, &command)
-	if command.Format > Format {
-		panic(newerFormat("the journal's log", command.Format))
+	if command.Format > CommandFormat {
+		panic(newerFormat("the journal's log", command.Format, CommandFormat))
 	}
 	if err = cmp.Or(err, command.checkLimits()); err != nil {
 		return Outcome{Err: err}
@@ -61,13 +66,30 @@ func (l *Ledger) Apply(encoded []byte) any {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.format = max(l.format, command.Format)
 	if run, known := l.requests[command.RequestID]; known {
 		return l.repeat(command, run)
 	}
-	if err := l.apply(command); err != nil {
+	var unused []string
+	if command.Delete != nil {
+		unused, err = l.delete(command)
+	} else {
+		err = l.apply(command)
+	}
+	if err != nil {
 		return Outcome{Err: err}
 	}
-	return Outcome{Run: l.runs[command.Run].state()}
+	l.wake(command)
+	return Outcome{Run: l.stateOf(command.Run), unused: unused}
+}
+
+// stateOf returns a run that exists, or has existed.
+func (l *Ledger) stateOf(name string) Run {
+	if b, ok := l.runs[name]; ok {
+		return b.state()
+	}
+	deletion, _ := l.lastDeletion(name)
+	return deletion.run(name)
 }
 
 // repeat answers a command whose request id is known.
@@ -79,7 +101,7 @@ func (l *Ledger) repeat(c Command, run string) Outcome {
 		return Outcome{Err: fault.BadInputf("the request id was already used for run %s", run).
 			WithFix("give each request a random id")}
 	}
-	return Outcome{Run: l.runs[run].state()}
+	return Outcome{Run: l.stateOf(run)}
 }
 
 func (l *Ledger) remember(requestID, run string) {
@@ -94,8 +116,13 @@ func (l *Ledger) apply(c Command) error {
 	case c.Withdraw:
 		l.remember(c.RequestID, withdrawn)
 		return ErrWithdrawn
-	case exists && b.Alarm != "":
+	case exists && c.Cancel:
+		l.cancel(b, c)
+		return nil
+	case exists && (b.Alarm != "" || b.Halted != "" && c.fromCoordinator()):
 		return b.Stopped()
+	case c.Deletions != nil && *c.Deletions != len(l.deletions):
+		return ErrStale
 	case c.Register != nil:
 		return l.register(c)
 	case c.Branch != nil:
@@ -112,6 +139,8 @@ func (l *Ledger) apply(c Command) error {
 		return l.seal(b, c)
 	case c.Alarm != nil:
 		return l.alarm(b, c)
+	case c.Halt != nil:
+		return l.halt(b, c)
 	}
 	return errors.New("the command has no action")
 }
@@ -125,6 +154,9 @@ func (l *Ledger) changed(b *book, c Command) {
 }
 
 func (l *Ledger) noSuchRun(name string) error {
+	if deletion, ok := l.lastDeletion(name); ok {
+		return deletion.notFound(name)
+	}
 	// A sweep's runs would bury the ones that people named.
 	named := slices.DeleteFunc(slices.Sorted(maps.Keys(l.runs)), func(run string) bool { return l.runs[run].Background })
 	err := input.Unknown("run", name, named)
@@ -135,8 +167,8 @@ func (l *Ledger) noSuchRun(name string) error {
 	return err
 }
 
-func newerFormat(what string, format int) error {
-	return fault.BadInputf("%s has format %d, and this release reads only format %d", what, format, Format).
+func newerFormat(what string, format, known int) error {
+	return fault.BadInputf("%s has format %d, and this release reads only format %d", what, format, known).
 		WithFix("use a newer release of Rollcall")
 }
 
@@ -166,13 +198,13 @@ func (l *Ledger) Runs() []Run {
 func (l *Ledger) Changes(after uint64) Changes {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	changes := Changes{Version: max(l.version, after)}
+	changes := Changes{Version: max(l.version, after), Runs: l.deletedSince(after)}
 	for _, b := range l.runs {
 		if b.Version > after && (after > 0 || b.Pending()) {
 			changes.Runs = append(changes.Runs, b.state())
 		}
 	}
-	slices.SortFunc(changes.Runs, func(a, b Run) int { return cmp.Compare(a.Version, b.Version) })
+	slices.SortStableFunc(changes.Runs, func(a, b Run) int { return cmp.Compare(a.Version, b.Version) })
 	return changes
 }
 

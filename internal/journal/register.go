@@ -35,10 +35,21 @@ func (r Register) check() error {
 func (l *Ledger) open(c Command, request Register) *book {
 	b := &book{Created: l.version, Run: Run{
 		Name: c.Run, Actual: request.Actual, Background: request.Background, CreatedBy: c.Actor, CreatedAt: c.At,
+		Epoch: l.firstEpoch(c.Run),
 	}}
+	b.join(request.Sweep)
 	b.adopt(request.Outline)
 	l.runs[c.Run] = b
 	return b
+}
+
+// join makes a background run part of a sweep, and reports whether it was not yet.
+func (b *book) join(sweep string) bool {
+	joins := b.Background && sweep != "" && !slices.Contains(b.Sweeps, sweep)
+	if joins {
+		b.Sweeps = append(slices.Clip(b.Sweeps), sweep)
+	}
+	return joins
 }
 
 // adopt gives the run new inputs. A phase keeps its seal exactly when it keeps its key.
@@ -78,7 +89,7 @@ func (l *Ledger) resume(b *book, c Command, request Register) error {
 	}
 	promoted := b.Background && !request.Background
 	b.Background = b.Background && request.Background
-	if b.aim(c, request.Target) || promoted {
+	if joined := b.join(request.Sweep); b.aim(c, request.Target) || promoted || joined {
 		l.changed(b, c)
 	}
 	return nil

@@ -38,6 +38,8 @@ type Run struct {
 	Actual bool `json:"actual"`
 	// Background runs, such as a sweep's, give way to the others.
 	Background bool `json:"background"`
+	// Sweeps names those that a background run is part of.
+	Sweeps []string `json:"sweeps,omitempty"`
 	// Parent is the run from which this one branched.
 	Parent    string    `json:"parent,omitempty"`
 	CreatedBy string    `json:"created_by"`
@@ -47,6 +49,10 @@ type Run struct {
 	Coordinator string `json:"coordinator,omitempty"`
 	// Alarm says why the run has stopped for good.
 	Alarm string `json:"alarm,omitempty"`
+	// Halted says why its computation has stopped, until an operator next asks for its reports.
+	Halted string `json:"halted,omitempty"`
+	// Deleted is set in the news of a run's deletion, which has only a name and a version besides.
+	Deleted bool `json:"deleted,omitempty"`
 	// Head is the hash of the run's last entry.
 	Head string `json:"head"`
 	// Version is the version of the journal at which the run last changed.
@@ -90,13 +96,20 @@ func (r Run) FirstUnsealed() int {
 func (r Run) Complete() bool { return r.FirstUnsealed() > r.Saved }
 
 // Pending reports whether the run is waiting for a coordinator to seal a report.
-func (r Run) Pending() bool { return r.Alarm == "" && !r.Complete() }
+func (r Run) Pending() bool { return r.Alarm == "" && r.Halted == "" && !r.Deleted && !r.Complete() }
 
-// Stopped returns the refusal that an alarm gives to every write, or nil if there is no alarm.
+// Stopped says why the run's missing reports will not come, or returns nil.
 func (r Run) Stopped() error {
-	if r.Alarm == "" {
-		return nil
+	switch {
+	case r.Alarm != "":
+		return fault.Refusedf("run %s was stopped by an alarm: %s", r.Name, r.Alarm).
+			WithFix("check the workers' hardware and releases, and rehearse under a new name; " +
+				"if that stops too, the earlier result is in doubt, so `rollcall delete` the runs that sealed it")
+	case r.Halted != "":
+		return fault.Refusedf("run %s has stopped: %s", r.Name, r.Halted).
+			WithFix("what was saved is kept, and `rollcall rehearse`, `step` or `amend` resumes it")
+	case r.Deleted:
+		return fault.NotFoundf("run %s was deleted", r.Name)
 	}
-	return fault.Refusedf("run %s was stopped by an alarm: %s", r.Name, r.Alarm).
-		WithFix("check the workers' hardware and releases, then rehearse under a new name")
+	return nil
 }

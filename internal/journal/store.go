@@ -2,9 +2,10 @@ package journal
 
 import (
 	"context"
-	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -81,7 +82,7 @@ func (s *Store) Run(ctx context.Context, name string) (Run, error) {
 func (s *Store) Watch(ctx context.Context, name string, after uint64) (Run, error) {
 	err := s.await(ctx, func() bool {
 		run, err := s.ledger.Run(name)
-		return err == nil && run.Version > after
+		return err != nil || run.Version > after
 	})
 	if err != nil {
 		return Run{}, err
@@ -91,22 +92,19 @@ func (s *Store) Watch(ctx context.Context, name string, after uint64) (Run, erro
 
 // Changes implements Journal.
 func (s *Store) Changes(ctx context.Context, after uint64) (Changes, error) {
-	var err error
-	if after == 0 {
-		err = s.log.Barrier(ctx)
-	} else {
-		err = s.await(ctx, func() bool { return s.ledger.Changes(after).Version > after })
-	}
-	if err != nil {
+	if err := s.await(ctx, func() bool { return s.ledger.Changes(after).Version > after }); err != nil {
 		return Changes{}, err
 	}
 	return s.ledger.Changes(after), nil
 }
 
-// await waits until ready, for LongPoll at most. A replica that is cut off sees
-// no change either, so before it says that nothing happened it asks the others.
+// await waits until ready, for LongPoll at most, and then for every write that was
+// acknowledged before the call. Whatever this replica sees meanwhile may be from an old disk.
 func (s *Store) await(ctx context.Context, ready func() bool) error {
 	timeout := time.After(LongPoll)
+	if err := s.log.Barrier(ctx); err != nil {
+		return err
+	}
 	for {
 		changed := s.log.Changed()
 		if ready() {
@@ -115,7 +113,7 @@ func (s *Store) await(ctx context.Context, ready func() bool) error {
 		select {
 		case <-changed:
 		case <-timeout:
-			return s.log.Barrier(ctx)
+			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -156,7 +154,13 @@ func (s *Store) Alarm(ctx context.Context, alarm Alarm) (Run, error) {
 	return s.Write(ctx, Command{Run: alarm.Run, Alarm: &alarm})
 }
 
+// Halt implements Journal.
+func (s *Store) Halt(ctx context.Context, halt Halt) (Run, error) {
+	return s.Write(ctx, Command{Run: halt.Run, Halt: &halt})
+}
+
 // Blob implements Journal. What a hash names never changes, so only a miss needs a quorum.
+// The public routes ask for one first, so that they never show what was deleted.
 func (s *Store) Blob(ctx context.Context, hash string) ([]byte, error) {
 	data, err := s.localBlob(hash)
 	if fault.KindOf(err) != fault.NotFound {
@@ -176,27 +180,33 @@ func (s *Store) localBlob(hash string) ([]byte, error) {
 }
 
 func (s *Store) holds(hash string) (sum [32]byte, held bool) {
-	decoded, err := hex.DecodeString(hash)
-	if err != nil || len(decoded) != len(sum) {
-		return sum, false
-	}
-	return [32]byte(decoded), s.log.HasBlob([32]byte(decoded))
+	sum, ok := parseHash(hash)
+	return sum, ok && s.log.HasBlob(sum)
 }
 
-// MissingBlobs returns those of the hashes that this replica does not hold. If it
-// lags, a blob is uploaded twice. What it does hold, a majority holds too.
-func (s *Store) MissingBlobs(hashes []string) []string {
+// MissingBlobs returns those of the hashes that the journal does not hold.
+func (s *Store) MissingBlobs(ctx context.Context, hashes []string) ([]string, error) {
+	if err := s.log.Barrier(ctx); err != nil {
+		return nil, err
+	}
 	missing := []string{}
 	for _, hash := range hashes {
 		if _, held := s.holds(hash); !held {
 			missing = append(missing, hash)
 		}
 	}
-	return missing
+	return missing, nil
 }
 
 // PutBlobs returns once a majority holds the blobs.
 func (s *Store) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	if err := s.log.Barrier(ctx); err != nil {
+		return err
+	}
+	return s.putMissing(ctx, blobs)
+}
+
+func (s *Store) putMissing(ctx context.Context, blobs [][]byte) error {
 	var fresh [][]byte
 	for _, blob := range blobs {
 		if len(blob) > MaxBlobBytes {
@@ -210,6 +220,25 @@ func (s *Store) PutBlobs(ctx context.Context, blobs [][]byte) error {
 		return nil
 	}
 	return s.log.PutBlobs(ctx, fresh)
+}
+
+// WriteWith is Write for a command that needs blobs: some that come with it, and some that
+// were uploaded before. It takes effect only if no deletion has dropped any of them.
+func (s *Store) WriteWith(ctx context.Context, command Command, blobs [][]byte, uploaded [][32]byte) (Run, error) {
+	for {
+		deletions := len(s.ledger.Deletions())
+		command.Deletions = &deletions
+		if err := s.putMissing(ctx, blobs); err != nil {
+			return Run{}, err
+		}
+		if slices.ContainsFunc(uploaded, func(sum [32]byte) bool { return !s.log.HasBlob(sum) }) {
+			return Run{}, fault.BadInputf("an inventory chunk was deleted while the request was on its way").WithFix("repeat it")
+		}
+		run, err := s.Write(ctx, command)
+		if !errors.Is(err, ErrStale) || len(s.ledger.Deletions()) == deletions {
+			return run, err
+		}
+	}
 }
 
 // Backup writes a copy of the whole journal.

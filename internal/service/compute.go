@@ -10,9 +10,12 @@ import (
 // Any coordinator can answer for any run.
 type Compute interface {
 	// Progress says how far the computation of a run's missing reports has come, from 0 to 1.
+	// It also tells them that somebody is waiting for the run.
 	Progress(ctx context.Context, run string) (float64, error)
 	// Blocks returns a phase's verdict blocks in shard order, checked against its sealed digest.
 	Blocks(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([][]byte, error)
 	// Cutoffs returns a phase's cut-offs, checked against their sealed hash.
 	Cutoffs(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error)
+	// Discard removes what the coordinators and workers keep under some phases' keys.
+	Discard(ctx context.Context, keys []string) error
 }

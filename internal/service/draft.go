@@ -123,11 +123,11 @@ func (l *Local) checkedJob(ctx context.Context, d draft, seed uint64) (*engine.J
 	return job, err
 }
 
-// save puts the draft on a majority, so that a command may name it.
-func (l *Local) save(ctx context.Context, d draft) error {
+// blobs returns what must be on a majority before a command may name the draft.
+func (d draft) blobs() ([][]byte, error) {
 	encoded, err := d.plan.MarshalJSON()
 	if err != nil {
-		return fmt.Errorf("encoding the plan: %w", err)
+		return nil, fmt.Errorf("encoding the plan: %w", err)
 	}
 	blobs := [][]byte{encoded, d.manifest.Encode()}
 	if d.posted != nil {
@@ -135,5 +135,5 @@ func (l *Local) save(ctx context.Context, d draft) error {
 			blobs = append(blobs, d.posted.Chunks[hash])
 		}
 	}
-	return l.store.PutBlobs(ctx, blobs)
+	return blobs, nil
 }

@@ -95,8 +95,8 @@ func (l *Local) Journal(ctx context.Context, name string) (journal.History, erro
 }
 
 // MissingBlobs implements Service.
-func (l *Local) MissingBlobs(_ context.Context, hashes []string) ([]string, error) {
-	return l.store.MissingBlobs(hashes), nil
+func (l *Local) MissingBlobs(ctx context.Context, hashes []string) ([]string, error) {
+	return l.store.MissingBlobs(ctx, hashes)
 }
 
 // PutBlobs implements Service.
@@ -106,6 +106,9 @@ func (l *Local) PutBlobs(ctx context.Context, blobs [][]byte) error {
 
 // Blob implements Service.
 func (l *Local) Blob(ctx context.Context, hash string) ([]byte, error) {
+	if err := l.Ready(ctx); err != nil {
+		return nil, err
+	}
 	return l.store.Blob(ctx, hash)
 }
 

@@ -22,6 +22,8 @@ type RehearseRequest struct {
 	Actual bool `json:"actual,omitempty"`
 	// Background lets other runs go first.
 	Background bool `json:"background,omitempty"`
+	// Sweep names the sweep that a background run is part of, by which it can be cancelled and deleted.
+	Sweep string `json:"sweep,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 }
@@ -65,6 +67,7 @@ type BranchRequest struct {
 	Through    string `json:"through,omitempty"`
 	Note       string `json:"note,omitempty"`
 	Background bool   `json:"background,omitempty"`
+	Sweep      string `json:"sweep,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 }

@@ -25,12 +25,18 @@ type Service interface {
 	Amend(ctx context.Context, request AmendRequest) (journal.Run, error)
 	// Branch starts a run that shares another's history before one step.
 	Branch(ctx context.Context, request BranchRequest) (journal.Run, error)
+	// Cancel stops a run's computation. What was saved stays, and the next write to the run resumes it.
+	Cancel(ctx context.Context, request RunRequest) (journal.Run, error)
+	// Delete removes a rehearsal or a sweep, with the background runs that were made from it.
+	Delete(ctx context.Context, request RunRequest) (journal.Run, error)
 	// Withdraw settles a write whose outcome is unknown. It returns the run if the write took
 	// effect. Otherwise it returns a refusal, and no copy of that write will ever take effect.
 	Withdraw(ctx context.Context, requestID string) (journal.Run, error)
 
 	// Runs lists every run, oldest first.
 	Runs(ctx context.Context) ([]journal.Run, error)
+	// Deletions lists the notes that deleted runs have left, oldest first.
+	Deletions(ctx context.Context) ([]journal.Deletion, error)
 	// Run reads one run's state.
 	Run(ctx context.Context, name string) (journal.Run, error)
 	// Watch returns as soon as the run's version is past after, and otherwise within

@@ -22,7 +22,7 @@ func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.
 		return journal.Run{}, fault.BadInputf("the record of an actual rollover cannot be rehearsed through a step").
 			WithFix("save each step with `rollcall step` once it is performed")
 	}
-	register := journal.Register{Actual: request.Actual, Background: request.Background}
+	register := journal.Register{Actual: request.Actual, Background: request.Background, Sweep: request.Sweep}
 	if register.Outline, err = l.outline(ctx, d, request.Seed); err != nil {
 		return journal.Run{}, err
 	}
@@ -48,11 +48,12 @@ func (l *Local) write(ctx context.Context, d draft, command journal.Command) (jo
 	if err := cmp.Or(journal.CheckName(command.Run), journal.CheckNote(command.Note)); err != nil {
 		return journal.Run{}, err
 	}
-	if err := l.save(ctx, d); err != nil {
+	blobs, err := d.blobs()
+	if err != nil {
 		return journal.Run{}, err
 	}
 	command.Actor = actor(ctx)
-	return l.store.Write(ctx, command)
+	return l.store.WriteWith(ctx, command, blobs, d.manifest.ChunkHashes())
 }
 
 func actor(ctx context.Context) string {
@@ -141,7 +142,7 @@ func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run,
 			return journal.Run{}, err
 		}
 		branch := journal.Branch{Parent: parent.Name, ParentInputs: parent.Inputs, Shared: shared}
-		branch.Background = request.Background
+		branch.Background, branch.Sweep = request.Background, request.Sweep
 		if branch.Outline, err = l.outline(ctx, d, parent.Seed); err != nil {
 			return journal.Run{}, err
 		}

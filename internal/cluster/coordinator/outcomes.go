@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 const (
@@ -54,6 +55,13 @@ func (o *outcomes) put(seal journal.Seal) ([]byte, error) {
 		o.disk.Put(diskKey(seal.Key), 0, data)
 	}
 	return data, err
+}
+
+func (o *outcomes) discard(keys []engine.Key) {
+	for _, key := range keys {
+		o.recent.Remove(key.String())
+		o.disk.Remove(diskKey(key.String()))
+	}
 }
 
 // learn keeps a peer's outcome.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"runtime"
@@ -63,6 +64,24 @@ func (c *Coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase i
 		c.log.Warn("verdict blocks do not match their seal", "key", key.String(), "stored", len(have))
 	}
 	return nil, fmt.Errorf("the recomputed verdicts of phase %d do not match its sealed digest %s: %w", phase, digest, dispatch.ErrConflict)
+}
+
+// Discard removes what the coordinators and workers keep under some phases' keys.
+// A node that is down keeps its copies until its disk budget evicts them.
+func (c *Coordinator) Discard(ctx context.Context, keys []string) error {
+	var order link.Order
+	for _, key := range keys {
+		if sum, err := hex.DecodeString(key); err == nil && len(sum) == len(engine.Key{}) {
+			order.Discard = append(order.Discard, engine.Key(sum))
+		}
+	}
+	if order.Discard == nil {
+		return nil
+	}
+	c.outcomes.discard(order.Discard)
+	c.awaitWorkers(ctx)
+	_, err := c.share(ctx, work{order: order, shards: dispatch.Range{To: 1}})
+	return err
 }
 
 // complete lists a phase's blocks, rebuilding those that are not at hand.

@@ -51,13 +51,14 @@ func (c *Coordinator) changePool(event func()) {
 
 // share has an order carried out once for each shard, however long it takes to find workers.
 func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
+	c.outcomes.discard(w.order.Discard)
 	began := time.Now()
 	round := &openRound{w, make(chan dispatch.Done[*link.Answer], 1)}
 	var id dispatch.RoundID
 	c.changePool(func() {
 		id = c.pool.Start(dispatch.Round{
 			Job: w.order.Job(), Shards: w.shards, Background: w.order.Background,
-			Local: w.local, Resumed: w.resumed, Poll: w.order.Collect != nil,
+			Local: w.local, Resumed: w.resumed, Poll: w.order.Collect != nil || w.order.Discard != nil,
 		})
 		c.rounds[id], c.idle = round, 0
 	})

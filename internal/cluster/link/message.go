@@ -56,7 +56,7 @@ type Node struct {
 	Up          bool   `json:"up"`
 }
 
-// Order says what to do for some shards. One of Task, Collect and Rebuild is set.
+// Order says what to do for some shards. One of Task, Collect, Discard and Rebuild is set.
 type Order struct {
 	Inputs     journal.Inputs
 	Background bool
@@ -66,6 +66,8 @@ type Order struct {
 	Task *engine.Task
 	// Collect asks for whichever verdict blocks of a phase are on disk.
 	Collect *engine.Key
+	// Discard asks for whatever is kept of some phases to be removed.
+	Discard []engine.Key
 	Rebuild *Rebuild
 }
 

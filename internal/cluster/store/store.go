@@ -107,6 +107,16 @@ func (s *Store) Read(key Key) map[int][]byte {
 	return items
 }
 
+// Remove drops all the items of a key.
+func (s *Store) Remove(key Key) {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	s.mu.Lock()
+	delete(s.pending, key)
+	s.mu.Unlock()
+	s.removeFile(fileName(key))
+}
+
 // Size returns the bytes on disk.
 func (s *Store) Size() int64 {
 	s.disk.Lock()
@@ -180,10 +190,14 @@ func (s *Store) evict() {
 		if s.total <= s.budget {
 			return
 		}
-		s.warn("cannot evict stored items", os.Remove(filepath.Join(s.dir, name)))
-		s.total -= s.files[name].size
-		delete(s.files, name)
+		s.removeFile(name)
 	}
+}
+
+func (s *Store) removeFile(name string) {
+	s.warn("cannot remove stored items", os.Remove(filepath.Join(s.dir, name)))
+	s.total -= s.files[name].size
+	delete(s.files, name)
 }
 
 func (s *Store) warn(message string, err error) {

@@ -18,6 +18,12 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Atte
 	if assign.Collect != nil {
 		return &link.Answer{Blocks: w.blocks.Read(*assign.Collect)}, nil
 	}
+	if assign.Discard != nil {
+		for _, key := range assign.Discard {
+			w.blocks.Remove(key)
+		}
+		return &link.Answer{}, nil
+	}
 	w.engaged.Store(true)
 	// The turn comes before the gate, or it could wait for background work that the gate has paused.
 	if w.turns != nil {

@@ -33,7 +33,7 @@ func newReplica(f *frame) (part, error) {
 	}
 	ledger := journal.NewLedger()
 	log, err := startReplica(replica.Config{
-		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Addresses: urls, Log: f.Log,
+		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat, Addresses: urls, Log: f.Log,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 		},
@@ -107,6 +107,8 @@ func (r *replicaPart) describe(report *selfReport) {
 		report.Detail = catchingUp
 	case status.Leader == "":
 		report.Detail = "knows of no leader"
+	case status.Older != "":
+		report.Detail = "leaves writes to " + status.Older + ", which runs an older release"
 	}
 }
 

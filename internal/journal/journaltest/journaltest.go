@@ -32,6 +32,9 @@ func (m *memoryLog) Propose(ctx context.Context, command []byte) (any, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	outcome := m.ledger.Apply(command)
+	for _, sum := range outcome.(journal.Outcome).UnusedBlobs() {
+		delete(m.blobs, sum)
+	}
 	close(m.changed)
 	m.changed = make(chan struct{})
 	return outcome, nil

@@ -49,12 +49,15 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	if err := errors.Join(encoder.Encode(header), encoder.Encode(Page{Records: first})); err != nil {
 		return err
 	}
-	for _, keys := range pages { // Blobs never change, so they can be read at leisure.
+	for _, keys := range pages { // Blobs never change, so unless one is dropped they can be read at leisure.
 		var page Page
 		for _, key := range keys {
 			blob, err := disk.Get(n.file, key)
 			if err != nil {
 				return n.unreadable(err)
+			}
+			if blob == nil {
+				return fault.Unavailablef("a run was deleted during the backup").WithFix("repeat it")
 			}
 			page.Records = append(page.Records, disk.Record{Key: key, Value: blob})
 		}

@@ -17,7 +17,7 @@ type blobs struct {
 	disk disk.Disk
 
 	mu    sync.Mutex
-	fresh map[string][]byte // applied since the checkpoint
+	fresh map[string][]byte // applied since the checkpoint; nil for one that was dropped
 }
 
 func (b *blobs) add(blob []byte) {
@@ -25,6 +25,20 @@ func (b *blobs) add(blob []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.fresh[key] = blob
+}
+
+// dropAfter applies a command and drops the blobs that it leaves unused, which it reports.
+// Whoever has seen the command's effect finds those blobs gone.
+func (b *blobs) dropAfter(apply func() any) (result any, dropped bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	result = apply()
+	if d, ok := result.(Dropper); ok {
+		for _, hash := range d.UnusedBlobs() {
+			b.fresh[blobKey(hash)], dropped = nil, true
+		}
+	}
+	return result, dropped
 }
 
 func (b *blobs) unsaved() (records []disk.Record) {
@@ -47,10 +61,10 @@ func (b *blobs) get(hash [32]byte) ([]byte, error) {
 	b.mu.Lock()
 	blob, ok := b.fresh[key]
 	b.mu.Unlock()
-	if ok {
-		return slices.Clone(blob), nil
+	var err error
+	if blob = slices.Clone(blob); !ok {
+		blob, err = disk.Get(b.disk, key)
 	}
-	blob, err := disk.Get(b.disk, key)
 	if err == nil && blob == nil {
 		return nil, ErrNoBlob
 	}

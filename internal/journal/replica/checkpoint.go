@@ -38,15 +38,17 @@ type Page struct {
 	Checkpoint uint64
 	From, Next string // Next is empty on the last page
 	Records    []disk.Record
+	Dropped    []string // the keys among Held that the checkpoint no longer has
 }
 
 // download is a checkpoint on its way here. Blobs go straight to disk. State records wait in memory,
 // to replace the old ones in one write.
 type download struct {
-	source *peer
-	offer  *raftpb.Message
-	next   string
-	state  []disk.Record
+	source  *peer
+	offer   *raftpb.Message
+	next    string
+	state   []disk.Record
+	dropped []disk.Record // deletions of blobs
 }
 
 func offered(m *raftpb.Message) uint64 { return m.GetSnapshot().GetMetadata().GetIndex() }
@@ -113,19 +115,25 @@ func (c *Core) receiveFetch(p *peer, f *Fetch) {
 
 func readPage(d disk.Disk, f *Fetch, limit int) (*Page, error) {
 	page := &Page{Checkpoint: f.Checkpoint, From: f.From}
-	size := 0
-	return page, d.Scan(f.From, func(key string, value []byte) bool {
+	size, found := 0, map[string]bool{}
+	err := d.Scan(f.From, func(key string, value []byte) bool {
 		pastHeld := len(f.Held) == blobsPerFetch && key > f.Held[blobsPerFetch-1]
 		if size >= limit || pastHeld {
 			page.Next = key
 			return false
 		}
-		if _, held := slices.BinarySearch(f.Held, key); !held {
+		if _, found[key] = slices.BinarySearch(f.Held, key); !found[key] {
 			page.Records = append(page.Records, disk.Record{Key: key, Value: slices.Clone(value)})
 			size += len(key) + len(value)
 		}
 		return true
 	})
+	for _, key := range f.Held {
+		if !found[key] && (page.Next == "" || key < page.Next) {
+			page.Dropped = append(page.Dropped, key)
+		}
+	}
+	return page, err
 }
 
 // received returns the records of a page that has travelled.
@@ -156,6 +164,9 @@ func (c *Core) receivePage(p *peer, page *Page) {
 	if len(blobs) > 0 && !c.wrote(c.cfg.Disk.Write(blobs)) {
 		return
 	}
+	for _, key := range page.Dropped {
+		d.dropped = append(d.dropped, disk.Record{Key: key})
+	}
 	d.state, d.next = append(d.state, state...), page.Next
 	if d.next != "" {
 		c.fetch()
@@ -170,7 +181,7 @@ func (c *Core) receivePage(p *peer, page *Page) {
 func (c *Core) install(ready raft.Ready) bool {
 	meta := ready.Snapshot.GetMetadata()
 	at := point{meta.GetIndex(), meta.GetTerm()}
-	if !c.wrote(c.store.install(ready.HardState, at, c.download.state)) {
+	if !c.wrote(c.store.install(ready.HardState, at, slices.Concat(c.download.state, c.download.dropped))) {
 		return false
 	}
 	c.applied, c.appliedTerm = at.Index, at.Term

@@ -22,6 +22,8 @@ type CoreConfig struct {
 	Identity Identity
 	Disk     disk.Disk
 	Machine  StateMachine
+	// Format is that of the commands that this replica proposes, and the newest that it can apply.
+	Format int
 	// Random draws the boot ID and the election timeouts. It must differ on every start.
 	Random *rand.Rand
 	// Send takes a message for another replica. It must not block or call the Core.
@@ -63,6 +65,8 @@ type peer struct {
 	id   uint64
 	name string
 	boot uint64 // 0 until it is heard from
+
+	format, heard int // as of its last message, and the tick of that
 
 	withheld withheld
 	admitted admitted
@@ -133,7 +137,7 @@ func (c *Core) stopOn(err error) {
 // Status describes the replica.
 func (c *Core) Status() Status {
 	state := c.raft.BasicStatus()
-	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp}
+	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp, Older: c.olderPeer()}
 	if state.Lead != raft.None {
 		s.Leader = c.cfg.Identity.Members[state.Lead-1]
 	}
@@ -163,6 +167,7 @@ func (c *Core) Receive(m Message) error {
 		return err
 	}
 	p := c.peer(from)
+	p.format, p.heard = m.Format, c.ticks
 	if !c.admit(p, m) {
 		return nil
 	}
@@ -223,7 +228,7 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 func (c *Core) step(m *raftpb.Message) { _ = c.raft.Step(m) }
 
 func (c *Core) send(to *peer, m Message) {
-	m.Group, m.From, m.To = c.group, c.cfg.Identity.Name, to.name
+	m.Group, m.From, m.To, m.Format = c.group, c.cfg.Identity.Name, to.name, c.cfg.Format
 	m.FromBoot, m.ToBoot, m.Recovering = c.boot, to.boot, !c.caughtUp
 	c.cfg.Send(m)
 }
@@ -323,7 +328,10 @@ func (c *Core) apply(e *raftpb.Entry) {
 	var result any
 	switch p.kind {
 	case commandEntry:
-		result = c.cfg.Machine.Apply(p.body)
+		var dropped bool
+		if result, dropped = c.store.blobs.dropAfter(func() any { return c.cfg.Machine.Apply(p.body) }); dropped {
+			c.store.appliedBytes += checkpointBytes // The next checkpoint frees the disk, so it should come soon.
+		}
 	case blobEntry:
 		c.store.blobs.add(p.body)
 	case markerEntry: // It matters only to its proposer.

@@ -34,6 +34,8 @@ type Config struct {
 	Identity Identity
 	Dir      string
 	Machine  StateMachine
+	// Format is as in CoreConfig.
+	Format int
 	// Addresses holds each member's base URL. The replica announces its own, and believes
 	// what its peers announce, so a replacement can live at a new address.
 	Addresses map[string]string
@@ -87,7 +89,7 @@ func Start(cfg Config) (*Node, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // It never fails.
 	n.core, err = NewCore(CoreConfig{
-		Identity: id, Disk: n.file, Machine: cfg.Machine, Log: n.log,
+		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, Log: n.log,
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Send:   func(m Message) { n.routes[m.To].enqueue(m) },
 	})

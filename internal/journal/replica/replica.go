@@ -48,6 +48,9 @@ type StateMachine interface {
 	Restore(records iter.Seq2[string, []byte]) error
 }
 
+// A Dropper is a result of Apply that names blobs which are no longer needed.
+type Dropper interface{ UnusedBlobs() [][32]byte }
+
 // Identity names a replica. It is stored with the data, and can never change.
 type Identity struct {
 	Cluster string   `json:"cluster"`
@@ -78,6 +81,8 @@ type Status struct {
 	Applied   uint64 `json:"applied"`
 	CaughtUp  bool   `json:"caught_up"`
 	DiskError string `json:"disk_error,omitempty"` // why it cannot write, if it cannot
+	// Older names a peer that runs an earlier release. While there is one, this replica takes no commands.
+	Older string `json:"older,omitempty"`
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.
@@ -87,6 +92,7 @@ type Message struct {
 	From, To         string
 	FromBoot, ToBoot uint64
 	Recovering       bool // the sender has not caught up since it started
+	Format           int  // of the newest commands that the sender can apply
 
 	Raft    []byte
 	Forward *Forward

@@ -126,6 +126,7 @@ func (c *Core) Barrier(done func(error)) {
 // submitRequests sends the leader each request that it may not have.
 func (c *Core) submitRequests() {
 	c.mark()
+	c.declineForOlderPeer()
 	state := c.raft.BasicStatus()
 	if state.Lead == raft.None {
 		if c.alone() && len(c.requests.proposals) > 0 && state.RaftState == raft.StateFollower {

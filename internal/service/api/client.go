@@ -89,6 +89,24 @@ func (c *Client) Branch(ctx context.Context, request service.BranchRequest) (jou
 	return c.writeRun(ctx, request.Run, "/branches", request.RequestID, request)
 }
 
+// Cancel implements service.Service.
+func (c *Client) Cancel(ctx context.Context, request service.RunRequest) (journal.Run, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return c.writeRun(ctx, request.Run, "/cancellation", request.RequestID, request)
+}
+
+// Delete implements service.Service.
+func (c *Client) Delete(ctx context.Context, request service.RunRequest) (journal.Run, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return c.writeRun(ctx, request.Run, "/deletion", request.RequestID, request)
+}
+
+// Deletions implements service.Service.
+func (c *Client) Deletions(ctx context.Context) ([]journal.Deletion, error) {
+	list, err := get[deletionList](ctx, c.replicas, "/v1/deletions")
+	return list.Deletions, err
+}
+
 // Withdraw implements service.Service.
 func (c *Client) Withdraw(ctx context.Context, requestID string) (journal.Run, error) {
 	path := "/v1/requests/" + url.PathEscape(requestID) + "/withdrawal"

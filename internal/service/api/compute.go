@@ -32,6 +32,12 @@ func MountCompute(mux *wire.Mux, compute service.Compute) {
 	}
 	mux.Handle("POST /internal/compute/blocks", replicas, answerPhase(joinedBlocks))
 	mux.Handle("POST /internal/compute/cutoffs", replicas, answerPhase(compute.Cutoffs))
+	mux.Handle("POST /internal/compute/discard", replicas.Limit(maxRequestBytes), answer(func(r *http.Request) (keys hashList, err error) {
+		if err = wire.ReadJSON(r, &keys); err == nil {
+			err = compute.Discard(r.Context(), keys.Hashes)
+		}
+		return hashList{}, err
+	}))
 }
 
 func answerPhase(ask func(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error)) wire.Handler {
@@ -69,6 +75,12 @@ func (c *ComputeClient) Blocks(ctx context.Context, inputs journal.Inputs, phase
 // Cutoffs implements service.Compute.
 func (c *ComputeClient) Cutoffs(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error) {
 	return c.ask(ctx, "/internal/compute/cutoffs", phaseRequest{inputs, phase, hash})
+}
+
+// Discard implements service.Compute.
+func (c *ComputeClient) Discard(ctx context.Context, keys []string) error {
+	_, err := post[hashList](ctx, c.coordinators, "/internal/compute/discard", hashList{keys})
+	return err
 }
 
 func (c *ComputeClient) ask(ctx context.Context, path string, request phaseRequest) ([]byte, error) {

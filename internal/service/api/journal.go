@@ -54,6 +54,7 @@ func MountJournal(mux *wire.Mux, store *journal.Store) {
 	mux.Handle("POST /internal/journal/claim", coordinators, write(claim))
 	mux.Handle("POST /internal/journal/seal", coordinators.Limit(maxOfferBytes), write(seal))
 	mux.Handle("POST /internal/journal/alarm", coordinators, write(store.Alarm))
+	mux.Handle("POST /internal/journal/halt", coordinators, write(store.Halt))
 }
 
 // write makes a handler of a function that takes the request's JSON.
@@ -107,4 +108,9 @@ func (c *JournalClient) Seal(ctx context.Context, sealing journal.Sealing) (jour
 // Alarm implements journal.Journal.
 func (c *JournalClient) Alarm(ctx context.Context, alarm journal.Alarm) (journal.Run, error) {
 	return post[journal.Run](ctx, c.replicas, "/internal/journal/alarm", alarm)
+}
+
+// Halt implements journal.Journal.
+func (c *JournalClient) Halt(ctx context.Context, halt journal.Halt) (journal.Run, error) {
+	return post[journal.Run](ctx, c.replicas, "/internal/journal/halt", halt)
 }

@@ -15,10 +15,13 @@ import (
 // maxRequestBytes bounds a request that carries a plan, a population or blobs.
 const maxRequestBytes = 32 << 20
 
-// runList and hashList wrap lists, so that every JSON body is an object.
+// These wrap lists, so that every JSON body is an object.
 type (
 	runList struct {
 		Runs []journal.Run `json:"runs"`
+	}
+	deletionList struct {
+		Deletions []journal.Deletion `json:"deletions"`
 	}
 	hashList struct {
 		Hashes []string `json:"hashes"`
@@ -44,6 +47,10 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		runs, err := s.Runs(r.Context())
 		return runList{runs}, err
 	}))
+	mux.Handle("GET /v1/deletions", readers, answer(func(r *http.Request) (deletionList, error) {
+		deletions, err := s.Deletions(r.Context())
+		return deletionList{deletions}, err
+	}))
 	mux.Handle("GET /v1/runs/{run}", readers, answerRun(s.Run))
 	mux.Handle("GET /v1/runs/{run}/report", readers, answerRun(s.Report))
 	mux.Handle("GET /v1/runs/{run}/journal", readers, answerRun(s.Journal))
@@ -63,6 +70,9 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))
 	}))
 	mux.Handle("GET /v1/reports/{hash}", readers, answer(func(r *http.Request) (report.Phase, error) {
+		if _, err := s.Blob(r.Context(), r.PathValue("hash")); err != nil { // Reports are cached, and its run may have been deleted.
+			return report.Phase{}, err
+		}
 		return s.SealedReport(r.Context(), r.PathValue("hash"))
 	}))
 	mux.Handle("GET /v1/blobs/{hash}", readers, answerBytes(func(r *http.Request) ([]byte, error) {
@@ -82,6 +92,9 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		command(s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/branches", operators,
 		command(s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
+	named := func(r *service.RunRequest) *string { return &r.Run }
+	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(s.Cancel, named))
+	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(s.Delete, named))
 	mux.Handle("POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
 		return s.Withdraw(r.Context(), r.PathValue("id"))
 	}))

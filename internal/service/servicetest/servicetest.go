@@ -105,6 +105,8 @@ type coordinator struct{ *Cluster }
 
 func (coordinator) Progress(context.Context, string) (float64, error) { return 0, nil }
 
+func (coordinator) Discard(context.Context, []string) error { return nil }
+
 func (c coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase int, _ string) ([][]byte, error) {
 	job, err := jobs.Load(ctx, c.Store, inputs)
 	if err != nil {

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+)
+
+func (a *app) cancelCommand() *cobra.Command {
+	return a.runRequestCommand(a.cancel, &cobra.Command{
+		Use:   "cancel RUN",
+		Short: "Stop computing a run or a sweep",
+		Long: `Stop computing a run or a sweep. What was saved stays, and rehearse, step or amend resumes it.
+
+Ctrl-C only stops the waiting: a cluster goes on with the run when it has nothing better to do.`,
+		Example: "  rollcall cancel first",
+	})
+}
+
+func (a *app) deleteCommand() *cobra.Command {
+	return a.runRequestCommand(a.delete, &cobra.Command{
+		Use:   "delete RUN",
+		Short: "Remove a rehearsal or a sweep, and free its disk space",
+		Long: `Remove a rehearsal or a sweep, and free its disk space. The name "` + service.AllSweeps + `" stands for all sweeps.
+
+Its back-outs go with it, and the branches that people named stay. A note of who deleted it is
+kept, which "rollcall runs --deleted" shows. The record of a real rollover is never deleted.`,
+		Example: `  rollcall delete first --note "The population was out of date"`,
+	})
+}
+
+func (a *app) runRequestCommand(do func(context.Context, service.Service, service.RunRequest) error, cmd *cobra.Command) *cobra.Command {
+	var request service.RunRequest
+	cmd.Args, cmd.ValidArgsFunction = arguments("RUN"), a.completeRuns(1)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		request.Run, request.RequestID = args[0], rand.Text()
+		return a.withService(cmd, func(ctx context.Context, svc service.Service) error { return do(ctx, svc, request) })
+	}
+	cmd.Flags().StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
+	return cmd
+}
+
+func (a *app) cancel(ctx context.Context, svc service.Service, request service.RunRequest) error {
+	run, err := svc.Cancel(ctx, request)
+	if err != nil {
+		return err
+	}
+	return a.print(run, func(s *screen) {
+		if run.Name == request.Run && run.Complete() {
+			s.textf("Run %s has all its reports, so there is nothing to cancel.", run.Name)
+		} else {
+			s.textf("Nothing of %s is being computed now. What was saved is kept.", request.Run)
+		}
+	})
+}
+
+func (a *app) delete(ctx context.Context, svc service.Service, request service.RunRequest) error {
+	if _, err := svc.Delete(ctx, request); err != nil {
+		return err
+	}
+	deletions, err := svc.Deletions(ctx)
+	if err != nil {
+		return err
+	}
+	own := deletions[slices.IndexFunc(deletions, func(d journal.Deletion) bool { return d.RequestID == request.RequestID })]
+	return a.print(own, func(s *screen) { s.textf("Deleted %s: %s.", own.Name, display.Plural(len(own.Runs), "run")) })
+}
+
+func (a *app) listDeletions(ctx context.Context, svc service.Service) error {
+	deletions, err := svc.Deletions(ctx)
+	if err != nil {
+		return err
+	}
+	return a.print(map[string]any{"deletions": deletions}, func(s *screen) {
+		var rows [][]any
+		for _, d := range deletions {
+			rows = append(rows, []any{d.Name, len(d.Runs), display.Time(d.DeletedAt), d.Actor, d.Note})
+		}
+		if len(rows) == 0 {
+			s.textf("Nothing has been deleted.")
+			return
+		}
+		s.table([]string{"name", ">runs", "deleted", "by", "note"}, rows)
+	})
+}

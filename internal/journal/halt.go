@@ -1,0 +1,47 @@
+package journal
+
+import "fmt"
+
+// Halt stops the computation of a run that fails again and again. Unlike an Alarm it
+// casts no doubt on any result, so the run goes on when an operator next asks for it.
+type Halt struct {
+	Run string `json:"run"`
+	// Version is that of the run as its leader knew it. A later one makes the halt void.
+	Version uint64 `json:"version"`
+	Reason  string `json:"reason"`
+}
+
+// cancel halts a run at an operator's wish. A run with nothing to compute is left as it is.
+func (l *Ledger) cancel(b *book, c Command) {
+	if b.Pending() {
+		b.Halted = "it was cancelled by " + c.Actor
+		b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})
+		l.changed(b, c)
+	}
+	l.remember(c.RequestID, b.Name) // A late repeat must not cancel what was resumed since.
+}
+
+func (l *Ledger) halt(b *book, c Command) error {
+	if c.Halt.Version != b.Version {
+		return ErrStale
+	}
+	b.Halted = fmt.Sprintf("its computation failed: %.*s", MaxNoteBytes, c.Halt.Reason)
+	b.append(c.At, Entry{Kind: KindHalt, Actor: b.Coordinator, Epoch: b.Epoch, Reason: b.Halted})
+	l.changed(b, c)
+	return nil
+}
+
+// fromCoordinator reports whether a command is one of those that a halted run refuses.
+func (c Command) fromCoordinator() bool {
+	return c.Claim != nil || c.Offer != nil || c.Alarm != nil || c.Halt != nil
+}
+
+// wake lets a halted run go on, after a command that asks for its reports.
+func (l *Ledger) wake(c Command) {
+	asks := c.Register != nil || c.Branch != nil || c.Step != nil || c.Amend != nil
+	if b := l.runs[c.Run]; asks && b.Halted != "" {
+		b.Halted = ""
+		b.append(c.At, Entry{Kind: KindResume, Actor: c.Actor})
+		l.changed(b, c)
+	}
+}

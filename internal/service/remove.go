@@ -1,0 +1,176 @@
+package service
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+)
+
+// RunRequest asks for a run or a sweep to be cancelled or deleted.
+type RunRequest struct {
+	Run  string `json:"run,omitempty"`
+	Note string `json:"note,omitempty"`
+	// RequestID makes a repeat of this request harmless, whatever happened in between.
+	RequestID string `json:"request_id,omitempty"`
+}
+
+// AllSweeps stands for every background run, unless a run or a sweep has that name.
+const AllSweeps = "sweeps"
+
+// discardTimeout bounds the wait for coordinators and workers to remove their copies.
+const discardTimeout = time.Second
+
+// family returns the run or the sweep's runs that a name stands for, and the background branches of those.
+func family(ledger *journal.Ledger, name string) (members, others []journal.Run, err error) {
+	runs := ledger.Runs()
+	for _, named := range []func(journal.Run) bool{
+		func(r journal.Run) bool { return r.Name == name },
+		func(r journal.Run) bool { return r.Background && slices.Contains(r.Sweeps, name) },
+		func(r journal.Run) bool { return r.Background && name == AllSweeps },
+	} {
+		if !slices.ContainsFunc(runs, named) {
+			continue
+		}
+		in := map[string]bool{}
+		for _, run := range runs { // A parent comes before its branches.
+			if in[run.Name] = named(run) || run.Background && in[run.Parent]; in[run.Name] {
+				members = append(members, run)
+			} else {
+				others = append(others, run)
+			}
+		}
+		return members, others, nil
+	}
+	if _, err = ledger.Run(name); err == nil {
+		return family(ledger, name) // It has just been registered.
+	}
+	return nil, nil, err
+}
+
+// Cancel implements Service. For a sweep it returns the first of its runs.
+func (l *Local) Cancel(ctx context.Context, request RunRequest) (journal.Run, error) {
+	ledger, err := l.store.Read(ctx)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	members, _, err := family(ledger, request.Run)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	cancel := func(run, requestID string) (journal.Run, error) {
+		return l.store.Write(ctx, journal.Command{Run: run, Actor: actor(ctx), Note: request.Note, RequestID: requestID, Cancel: true})
+	}
+	if l.store.Served(members[0].Name, request.RequestID) {
+		return members[0], nil
+	}
+	var group errgroup.Group
+	for _, run := range members[1:] {
+		if run.Pending() {
+			group.Go(func() error {
+				_, err := cancel(run.Name, "")
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return journal.Run{}, err
+	}
+	return cancel(members[0].Name, request.RequestID)
+}
+
+// Delete implements Service.
+func (l *Local) Delete(ctx context.Context, request RunRequest) (journal.Run, error) {
+	for {
+		ledger, err := l.store.Read(ctx)
+		if err != nil {
+			return journal.Run{}, err
+		}
+		members, others, err := family(ledger, request.Run)
+		if l.store.Served(request.Run, request.RequestID) {
+			return journal.Run{Name: request.Run, Deleted: true}, nil
+		} else if err != nil {
+			return journal.Run{}, err
+		}
+		deletion, err := l.deletionOf(ctx, ledger, members)
+		if err != nil {
+			return journal.Run{}, err
+		}
+		run, err := l.store.Write(ctx, journal.Command{
+			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Delete: deletion,
+		})
+		if err == nil {
+			l.discard(ctx, members, others)
+		}
+		if !errors.Is(err, journal.ErrStale) {
+			return run, err
+		}
+	}
+}
+
+// deletionOf finds the inventory chunks that only these runs need.
+func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, runs []journal.Run) (*journal.Delete, error) {
+	deletion := new(journal.Delete)
+	for _, run := range runs {
+		deletion.Runs = append(deletion.Runs, run.Name)
+	}
+	theirs, others := ledger.Populations(deletion.Runs)
+	unused, err := l.chunksOf(ctx, theirs)
+	if err != nil || len(unused) == 0 {
+		return deletion, err
+	}
+	kept, err := l.chunksOf(ctx, others)
+	maps.DeleteFunc(unused, func(hash string, _ bool) bool { return kept[hash] })
+	deletion.Chunks, deletion.Kept = slices.Sorted(maps.Keys(unused)), others
+	return deletion, err
+}
+
+func (l *Local) chunksOf(ctx context.Context, populations []string) (map[string]bool, error) {
+	chunks := map[string]bool{}
+	for _, hash := range populations {
+		manifest, err := jobs.Manifest(ctx, l.store, hash)
+		if err != nil {
+			return nil, err
+		}
+		for _, sum := range manifest.ChunkHashes() {
+			chunks[hex.EncodeToString(sum[:])] = true
+		}
+	}
+	return chunks, nil
+}
+
+// discard has the reports and verdict blocks removed that only the deleted runs could use.
+func (l *Local) discard(ctx context.Context, deleted, others []journal.Run) {
+	keys := map[string]bool{}
+	for _, run := range deleted {
+		for _, phase := range run.Phases {
+			keys[phase.Key] = true
+		}
+	}
+	for _, run := range others {
+		for _, phase := range run.Phases {
+			if run.Alarm == "" {
+				delete(keys, phase.Key)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, discardTimeout)
+	defer cancel()
+	_ = l.compute.Discard(ctx, slices.Sorted(maps.Keys(keys))) // What stays is evicted in time, under a disk budget.
+}
+
+// Deletions implements Service.
+func (l *Local) Deletions(ctx context.Context) ([]journal.Deletion, error) {
+	ledger, err := l.store.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return append([]journal.Deletion{}, ledger.Deletions()...), nil
+}
