@@ -9,7 +9,7 @@ import (
 
 // Build returns the timeline of a plan. It generates no keys, so it is quick and always gives the same answer.
 //
-// What the root serves up to any moment does not depend on later steps or on the plan's end.
+// What the root serves up to any moment does not depend on later steps or faults, or on the plan's end.
 func Build(p *plan.Plan) (*Timeline, error) {
 	p, err := p.Validated()
 	if err != nil {
@@ -22,7 +22,7 @@ func Build(p *plan.Plan) (*Timeline, error) {
 
 	cycles := (p.Lookback() + p.Zone.ResignEvery - 1) / p.Zone.ResignEvery
 	served := Span{From: -cycles * p.Zone.ResignEvery, To: p.End}
-	t.ZoneKeys = zoneKeys(p.Zone.ZSK, served)
+	t.ZoneKeys = zoneKeys(p.Zone, served)
 	if err := t.sign(p.Zone, states, served); err != nil {
 		return nil, err
 	}
@@ -40,26 +40,6 @@ func keys(p *plan.Plan) (keys []Key) {
 		keys = append(keys, key)
 	}
 	return keys
-}
-
-func sites(p *plan.Plan) (sites []Site) {
-	for _, s := range p.Sites {
-		sites = append(sites, Site{
-			Name: s.Name, Share: s.Share, Propagation: s.Propagation,
-			Capacity: [Transports]int64{UDP: valueOr(s.UDPPerSecond, Unlimited), TCP: valueOr(s.TCPPerSecond, Unlimited)},
-			Outages:  [Transports][]Span{UDP: outages(s, "udp"), TCP: outages(s, "tcp")},
-		})
-	}
-	return sites
-}
-
-func outages(site plan.Site, transport string) (spans []Span) {
-	for _, outage := range site.Outages {
-		if outage.Transport == "" || outage.Transport == transport {
-			spans = append(spans, Span{From: outage.From, To: outage.From + outage.For})
-		}
-	}
-	return Merge(spans)
 }
 
 // Merge sorts spans and joins those that overlap or touch, in place.
@@ -96,16 +76,41 @@ func (t *Timeline) phases(p *plan.Plan, states []plan.State) []Phase {
 	return phases
 }
 
-// sign makes a set at each turn of the signing cycle and at each change.
+// faults returns the merged times of one kind of fault.
+func faults(zone plan.Zone, kind string) (spans []Span) {
+	for _, fault := range zone.Faults {
+		if fault.Kind == kind {
+			spans = append(spans, Span{From: fault.From, To: fault.From + fault.For})
+		}
+	}
+	return Merge(spans)
+}
+
+// resumed returns when the signer does what is due at a moment: then, or at the end of the stop that it falls in.
+func resumed(stopped []Span, at int64) int64 {
+	if inside, until := Within(stopped, at); inside {
+		return until
+	}
+	return at
+}
+
+// sign makes a set at each turn of the signing cycle and at each change. A signer that has been stopped catches up at once.
 func (t *Timeline) sign(zone plan.Zone, states []plan.State, served Span) error {
 	var last KeySet
 	var lastZoneKeys []ZoneKey
 	var bytes int
+	stopped, bad, due := faults(zone, plan.SignerStopped), faults(zone, plan.BadSignatures), false
 	for _, at := range t.moments(zone, served) {
+		if due = due || at%zone.ResignEvery == 0; resumed(stopped, at) > at {
+			continue
+		}
 		zoneKeys := t.PublishedZoneKeys(at)
 		content := t.content(at, states[t.PhaseAt(at)], zoneKeys)
+		if wrong, _ := Within(bad, at); wrong {
+			content.Signers, content.BadSigners = 0, content.Signers
+		}
 		changed := content != last || !slices.Equal(zoneKeys, lastZoneKeys)
-		if !changed && at%zone.ResignEvery != 0 {
+		if !changed && !due {
 			continue
 		}
 		set := content
@@ -118,7 +123,7 @@ func (t *Timeline) sign(zone plan.Zone, states []plan.State, served Span) error 
 		}
 		set.Bytes = bytes
 		t.Sets = append(t.Sets, set)
-		last, lastZoneKeys = content, zoneKeys
+		last, lastZoneKeys, due = content, zoneKeys, false
 	}
 	return nil
 }
@@ -136,6 +141,9 @@ func (t *Timeline) moments(zone plan.Zone, served Span) (moments []int64) {
 	}
 	for _, key := range t.ZoneKeys {
 		moments = append(moments, key.Published.From, key.Published.To)
+	}
+	for _, fault := range zone.Faults {
+		moments = append(moments, fault.From, fault.From+fault.For)
 	}
 	moments = slices.DeleteFunc(moments, func(at int64) bool { return !served.Contains(at) })
 	slices.Sort(moments)

@@ -43,7 +43,11 @@ func (t *Timeline) Response(set KeySet, ring Keyring) (*dns.Msg, error) {
 			continue
 		}
 		sig := t.signature(set, records[i])
-		if err := ring.Sign(m.name, m.key, sig, rrset); err != nil {
+		signed := rrset
+		if set.BadSigners != 0 {
+			signed = rrset[1:] // a sound signature, but of another set
+		}
+		if err := ring.Sign(m.name, m.key, sig, signed); err != nil {
 			return nil, fmt.Errorf("signing with %s: %w", m.name, err)
 		}
 		msg.Answer = append(msg.Answer, sig)
@@ -68,7 +72,8 @@ func (t *Timeline) members(set KeySet) (members []member) {
 		case set.Revoked&bit != 0:
 			members = append(members, member{name: key.Name, key: key.Key, flags: dnskey.Revoked, signs: true})
 		case set.Published&bit != 0:
-			members = append(members, member{name: key.Name, key: key.Key, flags: dnskey.KSK, signs: set.Signers&bit != 0})
+			signs := (set.Signers|set.BadSigners)&bit != 0
+			members = append(members, member{name: key.Name, key: key.Key, flags: dnskey.KSK, signs: signs})
 		}
 	}
 	return members

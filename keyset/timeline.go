@@ -4,7 +4,6 @@
 package keyset
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -16,8 +15,8 @@ import (
 // Never is later than any moment of a plan, and Always is earlier.
 // Both leave room to add or subtract a duration.
 const (
-	Never  int64 = math.MaxInt64 / 4
-	Always int64 = -Never
+	Never  = plan.Never
+	Always = plan.Always
 )
 
 // MaxKeys is the most key-signing keys that one plan may name.
@@ -54,7 +53,8 @@ type KeySet struct {
 	// Published holds the keys present without the revoke bit, Revoked those present with it.
 	Published, Revoked Keys
 	// Signers holds every key that signs the set, the revoked ones included.
-	Signers Keys
+	// While the signer makes bad signatures it is empty, and BadSigners holds those keys instead.
+	Signers, BadSigners Keys
 	// Inception and Expiration bound the signatures, both inclusive.
 	Inception, Expiration int64
 	TTL                   int64
@@ -62,7 +62,7 @@ type KeySet struct {
 	Bytes int
 	// ZoneSince and ZoneUntil bound the time in which the zone's data carries a
 	// signature by one of this set's zone-signing keys. They are Always and
-	// Never when no other key signs before or after.
+	// Never when no other key signs before or after. Timeline.ZoneSigned tells algorithms apart.
 	ZoneSince, ZoneUntil int64
 }
 
@@ -71,31 +71,6 @@ type Span struct{ From, To int64 }
 
 // Contains reports whether the moment lies in the span.
 func (s Span) Contains(at int64) bool { return s.From <= at && at < s.To }
-
-// Transport is UDP or TCP.
-type Transport uint8
-
-// The transports, in the order in which each second serves them.
-const (
-	UDP Transport = iota
-	TCP
-	Transports
-)
-
-// Site is one place that serves the root.
-type Site struct {
-	Name string
-	// Share is the part of the resolvers that call this site home, in parts per billion.
-	Share int64
-	// Capacity is the attempts served each second, or Unlimited.
-	Capacity    [Transports]int64
-	Propagation int64
-	// Outages are sorted and do not touch.
-	Outages [Transports][]Span
-}
-
-// Unlimited is the capacity of a site that states none.
-const Unlimited int64 = math.MaxInt64
 
 // Phase is the time from one step up to the next.
 type Phase struct {

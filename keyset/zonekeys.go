@@ -24,16 +24,17 @@ func (t *Timeline) SigningZoneKeys(at int64) []ZoneKey {
 }
 
 // zoneKeys returns the keys of every series that are published at some moment of served.
-func zoneKeys(all []plan.Series, served Span) (keys []ZoneKey) {
-	for s, series := range all {
-		rolls := rollsOf(series, all, served.To)
+func zoneKeys(zone plan.Zone, served Span) (keys []ZoneKey) {
+	stopped := faults(zone, plan.SignerStopped)
+	for s, series := range zone.ZSK {
+		rolls := zone.RollsOf(series, served.To)
 		for i, in := range rolls[:len(rolls)-1] {
 			out := rolls[i+1]
 			key := ZoneKey{
 				Name:      fmt.Sprintf("ZSK %d.%d", s+1, i+1),
 				Key:       dnskey.Key{Algorithm: series.Algorithm, Bits: series.Bits},
-				Published: Span{From: in.From, To: out.Until},
-				Signing:   Span{From: in.At, To: out.At},
+				Published: Span{From: resumed(stopped, in.From), To: resumed(stopped, out.Until)},
+				Signing:   Span{From: resumed(stopped, in.At), To: resumed(stopped, out.At)},
 			}
 			if key.Published.From < served.To && key.Published.To > served.From {
 				keys = append(keys, key)
@@ -43,40 +44,18 @@ func zoneKeys(all []plan.Series, served Span) (keys []ZoneKey) {
 	return keys
 }
 
-// rollsOf returns the rolls of a series between two that stand for its beginning and its end.
-// Endless rolls stop at the first whose new key is not published before the plan's end.
-func rollsOf(series plan.Series, all []plan.Series, end int64) []plan.Roll {
-	first, last := boundaries(series, all)
-	rolls := append([]plan.Roll{first}, series.Rolls...)
-	for at := series.FirstRoll; series.RollEvery > 0 && at < last.At; at += series.RollEvery {
-		if at <= valueOr(series.From, Always) {
-			continue
-		}
-		rolls = append(rolls, series.RollAt(at))
-		if at-series.Overlap >= end {
-			break
+// ZoneSigned returns the time in which the zone's data carries a signature by one of a set's zone-signing keys,
+// for a program that verifies only some algorithms: each is rolled by itself (RFC 7583 section 5), and one
+// good path is enough (RFC 6840 section 5.11). If it can use none of the keys, no roll concerns it.
+func (t *Timeline) ZoneSigned(set *KeySet, verifies func(algorithm uint8) bool) Span {
+	signed := Span{From: Never, To: Always}
+	for i := range t.ZoneKeys {
+		if key := &t.ZoneKeys[i]; key.Published.Contains(set.From) && verifies(key.Algorithm) {
+			signed = Span{From: min(signed.From, key.Signing.From), To: max(signed.To, key.Signing.To)}
 		}
 	}
-	return append(rolls, last)
-}
-
-// boundaries returns how a series begins and ends: with overlap where it meets another, and otherwise at once.
-func boundaries(series plan.Series, all []plan.Series) (first, last plan.Roll) {
-	from, until := valueOr(series.From, Always), valueOr(series.Until, Never)
-	// Caches hold sets from before the start, so the oldest series reaches back to them.
-	if !slices.ContainsFunc(all, func(other plan.Series) bool {
-		return valueOr(other.From, Always) < from && valueOr(other.Until, Never) >= from
-	}) && from <= 0 {
-		from = Always
+	if signed.From == Never {
+		return Span{From: Always, To: Never}
 	}
-	first, last = plan.Roll{At: from, From: from}, plan.Roll{At: until, Until: until}
-	for _, other := range all {
-		if valueOr(other.Until, Never) == from {
-			first = series.RollAt(from)
-		}
-		if valueOr(other.From, Always) == until {
-			last = series.RollAt(until)
-		}
-	}
-	return first, last
+	return signed
 }

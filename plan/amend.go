@@ -2,14 +2,15 @@ package plan
 
 import (
 	"reflect"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
 )
 
 // CheckAmendment refuses a plan that would rewrite the history of one whose first savedSteps steps are saved.
 //
-// The name, the end, the limits, the unsaved steps and the keys that only they use
-// may change. The unsaved steps stay after the saved ones because a valid plan is in order.
+// The name, the end, the limits, the unsaved steps, the keys that only they use, and what
+// the zone and the sites do from the last saved step on may change. The unsaved steps stay after the saved ones because a valid plan is in order.
 func CheckAmendment(old, amended *Plan, savedSteps int) error {
 	amended, err := amended.Validated()
 	if err != nil {
@@ -19,19 +20,28 @@ func CheckAmendment(old, amended *Plan, savedSteps int) error {
 		return fault.BadInputf("a plan of %d steps cannot have %d saved", len(old.Steps), savedSteps)
 	}
 	before, after := old.file(), amended.file()
+	var present int64
+	if savedSteps > 0 {
+		present = old.Steps[savedSteps-1].At
+	}
 	for _, part := range []struct {
-		name string
-		same bool
+		name, or string
+		same     bool
 	}{
-		{"start", before.Start == after.Start},
-		{"zone", reflect.DeepEqual(before.Zone, after.Zone)},
-		{"initial", reflect.DeepEqual(before.Initial, after.Initial)},
-		{"sites", reflect.DeepEqual(before.Sites, after.Sites)},
+		{"start", "", before.Start == after.Start},
+		{"zone", "add faults or change rolls", slices.Equal(old.zoneBefore(present), amended.zoneBefore(present))},
+		{"initial", "", reflect.DeepEqual(before.Initial, after.Initial)},
+		{"sites", "add outages, frozen or changes", slices.Equal(old.sitesBefore(present), amended.sitesBefore(present))},
 	} {
-		if !part.same {
-			return fault.Refusedf("the new plan changes %q, on which the past depends", part.name).
-				WithFix("put it back, or rehearse the new plan under another name")
+		if part.same {
+			continue
 		}
+		refusal := fault.Refusedf("the new plan changes %q, on which the past depends", part.name)
+		if part.or != "" {
+			return refusal.WithFix("put it back and %s only from %s on, or rehearse the new plan under another name",
+				part.or, old.Date(present))
+		}
+		return refusal.WithFix("put it back, or rehearse the new plan under another name")
 	}
 	used := old.Initial.Publish
 	for i, step := range old.Steps[:savedSteps] {

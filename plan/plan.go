@@ -22,7 +22,7 @@ const (
 	MaxSteps   = 64
 	MaxKeys    = 32
 	MaxSites   = 64
-	MaxOutages = 1000 // for each site
+	MaxOutages = 1000 // and freezes and changes, for each site; and faults
 	MaxSeries  = 16
 	MaxRolls   = 1000 // listed for each series
 	MaxKeySets = 20_000
@@ -56,7 +56,25 @@ type Zone struct {
 	// MaxTTL is the longest TTL of signed zone data.
 	MaxTTL int64
 	ZSK    []Series
+	Faults []Fault `json:",omitempty"`
 }
+
+// Period is a time that begins at From and lasts For.
+type Period struct{ From, For int64 }
+
+// Fault is a period in which the signer goes wrong.
+type Fault struct {
+	Period
+	// Kind is SignerStopped or BadSignatures.
+	Kind string
+}
+
+// While the signer is stopped nothing is signed anew, and a step takes effect only when it resumes.
+// While its signatures are bad, the key set is served with signatures that no key verifies.
+const (
+	SignerStopped = "signer-stopped"
+	BadSignatures = "bad-signatures"
+)
 
 // Series is a succession of zone-signing keys of one algorithm and size.
 //
@@ -94,6 +112,16 @@ type Site struct {
 	UDPPerSecond, TCPPerSecond *int64
 	Propagation                int64
 	Outages                    []Outage
+	// Frozen holds the periods in which it goes on serving what it had.
+	Frozen []Period `json:",omitempty"`
+	// Changes is in strict order of time.
+	Changes []Change `json:",omitempty"`
+}
+
+// Change gives a site new capacities from At on. One that is nil stays as it was.
+type Change struct {
+	At                         int64
+	UDPPerSecond, TCPPerSecond *int64
 }
 
 // Outage is a time in which a site does not answer.
@@ -153,4 +181,15 @@ func (p *Plan) Propagation() (slowest int64) {
 }
 
 // Lookback is how long before the start the root served what a cache may still hold.
-func (p *Plan) Lookback() int64 { return max(p.Zone.DNSKEYTTL, p.Zone.MaxTTL) + p.Propagation() }
+func (p *Plan) Lookback() int64 {
+	var stuckSince int64
+	for _, fault := range p.Zone.Faults {
+		stuckSince = min(stuckSince, fault.From)
+	}
+	for _, site := range p.Sites {
+		for _, frozen := range site.Frozen {
+			stuckSince = min(stuckSince, frozen.From)
+		}
+	}
+	return max(p.Zone.DNSKEYTTL, p.Zone.MaxTTL) + p.Propagation() - stuckSince
+}

@@ -167,6 +167,14 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 		{"name: textbook", "name: later", ""},
 		{"ED25519", "ED448", ""},
 		{"  - {id: revoke", "  - {id: back, at: 61d, sign: [K1]}\n  - {id: again, at: 62d, sign: [K2]}\n  - {id: revoke", ""},
+		{"steps:", "sites: [{name: root, outages: [{from: 60d, for: 1d}], frozen: [{from: 61d, for: 1d}]}]\nsteps:", ""},
+		{"steps:", "sites: [{name: root, changes: [{at: 60d, udp_per_second: 1}]}]\nsteps:", ""},
+		{"resign_every: 10d", "resign_every: 10d\n  faults: [{from: 60d, for: 1d, kind: bad-signatures}]", ""},
+		{"zsk: {", "zsk: {rolls: [70d], overlap: 10d, ", ""},
+		{"zsk: {", "zsk: {rolls: [70d], overlap: 11d, ", fault.Refused},
+		{"resign_every: 10d", "resign_every: 10d\n  faults: [{from: 59d, for: 2d, kind: signer-stopped}]", fault.Refused},
+		{"steps:", "sites: [{name: root, changes: [{at: 59d, udp_per_second: 1}]}]\nsteps:", fault.Refused},
+		{"steps:", "sites: [{name: root, frozen: [{from: 59d, for: 2d}]}]\nsteps:", fault.Refused},
 		{"at: 60d", "at: 61d", fault.Refused},
 		{"sign: [K2]", "sign: [K2], revoke: [K1]", fault.Refused},
 		{"id: switch", "id: swap", fault.Refused},
@@ -187,6 +195,19 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 	early.Steps[saved].At = early.Steps[saved-1].At
 	if CheckAmendment(old, early, saved) == nil {
 		t.Error("an unsaved step moved onto the last saved one")
+	}
+}
+
+func TestHowLongAnOutageWillLastIsNotPast(t *testing.T) {
+	outage := func(length string) *Plan {
+		return must.Have(edited(t, "steps:", "sites: [{name: root, outages: [{from: 5d, for: "+length+"}]}]\nsteps:"))
+	}
+	short, long := outage("2d"), outage("3d")
+	if short.HashBefore(7*input.Day) != long.HashBefore(7*input.Day) {
+		t.Error("the hashes differ while both outages go on")
+	}
+	if short.HashBefore(7*input.Day+1) == long.HashBefore(7*input.Day+1) {
+		t.Error("the hashes agree after one has ended")
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 func (r *reader) sites(fields input.Fields) {
 	var unshared []int
 	for i, value := range limited(fields.Get("sites"), MaxSites) {
-		site := value.Fields("name", "share", "udp_per_second", "tcp_per_second", "propagation", "outages")
+		site := value.Fields("name", "share", "udp_per_second", "tcp_per_second", "propagation", "outages", "frozen", "changes")
 		name := label(site.Need("name"))
 		if slices.ContainsFunc(r.Sites, func(s Site) bool { return s.Name == name }) {
 			site.Get("name").Failf("two sites are called %q", name).WithFix("give each its own name")
@@ -24,6 +24,8 @@ func (r *reader) sites(fields input.Fields) {
 			TCPPerSecond: capacity(site.Get("tcp_per_second")),
 			Propagation:  length(site.Get("propagation"), 0, 0),
 			Outages:      r.outages(site.Get("outages")),
+			Frozen:       r.frozen(site.Get("frozen")),
+			Changes:      r.changes(site.Get("changes")),
 		})
 	}
 	if len(r.Sites) == 0 {
@@ -73,11 +75,38 @@ func capacity(value input.Value) *int64 {
 func (r *reader) outages(value input.Value) (outages []Outage) {
 	for _, item := range limited(value, MaxOutages) {
 		fields := item.Fields("from", "for", "transport")
-		outage := Outage{From: r.time(fields.Need("from")), For: length(fields.Need("for"), 1, 0)}
+		period := r.period(fields)
+		outage := Outage{From: period.From, For: period.For}
 		if transport := fields.Get("transport").OneOf("udp", "tcp", "both"); transport != "both" {
 			outage.Transport = transport
 		}
 		outages = append(outages, outage)
 	}
 	return outages
+}
+
+func (r *reader) period(fields input.Fields) Period {
+	return Period{From: r.time(fields.Need("from")), For: length(fields.Need("for"), 1, 0)}
+}
+
+func (r *reader) frozen(value input.Value) (periods []Period) {
+	for _, item := range limited(value, MaxOutages) {
+		periods = append(periods, r.period(item.Fields("from", "for")))
+	}
+	return periods
+}
+
+func (r *reader) changes(value input.Value) (changes []Change) {
+	for i, item := range limited(value, MaxOutages) {
+		fields := item.Fields("at", "udp_per_second", "tcp_per_second")
+		change := Change{r.time(fields.Need("at")), capacity(fields.Get("udp_per_second")), capacity(fields.Get("tcp_per_second"))}
+		if change.UDPPerSecond == nil && change.TCPPerSecond == nil {
+			item.Failf("the change gives no capacity").WithFix("add udp_per_second or tcp_per_second")
+		}
+		if i > 0 && change.At <= changes[i-1].At {
+			item.Failf("%s is not after the change before it", r.Date(change.At)).WithFix("list the changes in order of time")
+		}
+		changes = append(changes, change)
+	}
+	return changes
 }

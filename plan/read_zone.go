@@ -2,14 +2,14 @@ package plan
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
 )
 
 func (r *reader) zone(fields input.Fields) {
-	zone := fields.Need("zone").Fields("dnskey_ttl", "signature_validity", "resign_every", "inception_offset", "max_ttl", "zsk")
+	zone := fields.Need("zone").Fields(
+		"dnskey_ttl", "signature_validity", "resign_every", "inception_offset", "max_ttl", "zsk", "faults")
 	ttl := length(zone.Need("dnskey_ttl"), 1, 0)
 	r.Zone = Zone{
 		DNSKEYTTL:         ttl,
@@ -20,6 +20,10 @@ func (r *reader) zone(fields input.Fields) {
 	}
 	for _, value := range limited(zone.Need("zsk"), MaxSeries) {
 		r.Zone.ZSK = append(r.Zone.ZSK, r.series(value))
+	}
+	for _, value := range limited(zone.Get("faults"), MaxOutages) {
+		fault := value.Fields("from", "for", "kind")
+		r.Zone.Faults = append(r.Zone.Faults, Fault{r.period(fault), fault.Need("kind").OneOf(SignerStopped, BadSignatures)})
 	}
 	if gap := r.firstUnsigned(); gap < r.End {
 		zone.Get("zsk").Failf("no zone-signing key signs at %s", r.Date(gap)).
@@ -92,15 +96,6 @@ func (r *reader) optionalTime(value input.Value) *int64 {
 		return nil
 	}
 	return new(r.time(value))
-}
-
-// RollAt returns a roll with the series' own overlap.
-func (s Series) RollAt(at int64) Roll {
-	return Roll{At: at, From: at - s.Overlap, Until: at + s.Overlap}
-}
-
-func (s Series) bounds() (from, until int64) {
-	return *cmp.Or(s.From, new(int64(math.MinInt64))), *cmp.Or(s.Until, new(int64(math.MaxInt64)))
 }
 
 // firstUnsigned returns the first moment from the start on that no series covers.

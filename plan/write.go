@@ -59,6 +59,7 @@ type zoneFile struct {
 	InceptionOffset   string       `json:"inception_offset"`
 	MaxTTL            string       `json:"max_ttl,omitempty"`
 	ZSK               []seriesFile `json:"zsk"`
+	Faults            []periodFile `json:"faults,omitempty"`
 }
 
 type seriesFile struct {
@@ -96,13 +97,23 @@ type siteFile struct {
 	UDPPerSecond *int64       `json:"udp_per_second,omitempty"`
 	TCPPerSecond *int64       `json:"tcp_per_second,omitempty"`
 	Propagation  string       `json:"propagation,omitempty"`
-	Outages      []outageFile `json:"outages,omitempty"`
+	Outages      []periodFile `json:"outages,omitempty"`
+	Frozen       []periodFile `json:"frozen,omitempty"`
+	Changes      []changeFile `json:"changes,omitempty"`
 }
 
-type outageFile struct {
+// periodFile is an outage, a freeze or a fault.
+type periodFile struct {
 	From      string `json:"from"`
 	For       string `json:"for"`
 	Transport string `json:"transport,omitempty"`
+	Kind      string `json:"kind,omitempty"`
+}
+
+type changeFile struct {
+	At           string `json:"at"`
+	UDPPerSecond *int64 `json:"udp_per_second,omitempty"`
+	TCPPerSecond *int64 `json:"tcp_per_second,omitempty"`
 }
 
 type stepFile struct {
@@ -133,6 +144,9 @@ func (p *Plan) file() planFile {
 	}
 	for _, series := range p.Zone.ZSK {
 		file.Zone.ZSK = append(file.Zone.ZSK, p.seriesFile(series))
+	}
+	for _, f := range p.Zone.Faults {
+		file.Zone.Faults = append(file.Zone.Faults, periodFile{From: p.Date(f.From), For: input.FormatDuration(f.For), Kind: f.Kind})
 	}
 	for name, at := range p.Initial.PublishedSince {
 		file.Initial.PublishedSince[name] = p.Date(at)
@@ -199,9 +213,15 @@ func (p *Plan) siteFile(site Site) siteFile {
 		UDPPerSecond: site.UDPPerSecond, TCPPerSecond: site.TCPPerSecond, Propagation: unlessZero(site.Propagation),
 	}
 	for _, o := range site.Outages {
-		file.Outages = append(file.Outages, outageFile{
+		file.Outages = append(file.Outages, periodFile{
 			From: p.Date(o.From), For: input.FormatDuration(o.For), Transport: o.Transport,
 		})
+	}
+	for _, f := range site.Frozen {
+		file.Frozen = append(file.Frozen, periodFile{From: p.Date(f.From), For: input.FormatDuration(f.For)})
+	}
+	for _, c := range site.Changes {
+		file.Changes = append(file.Changes, changeFile{p.Date(c.At), c.UDPPerSecond, c.TCPPerSecond})
 	}
 	return file
 }

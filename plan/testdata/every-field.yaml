@@ -7,6 +7,7 @@ zone:
   resign_every: 10d
   inception_offset: 0s
   max_ttl: 6d
+  faults: [{from: 300d, for: 15d, kind: signer-stopped}, {from: 350d, for: 3h, kind: bad-signatures}]
   zsk:
     - {algorithm: RSASHA256, bits: 1024, until: 100d, overlap: 7d, rolls: [20d, {at: 60d, from: 49d, until: 70d}]}
     - {algorithm: 8, bits: 2048, from: 100d, first_roll: 150d, roll_every: 91d}
@@ -19,7 +20,7 @@ initial: {publish: [K2, K1], sign: [K1], published_since: {K2: -60d}}
 sites:
   - {name: a, share: 50%, udp_per_second: 100, tcp_per_second: 0, propagation: 1m}
   - {name: b, outages: [{from: 5d, for: 2d}, {from: 7d, for: 1h, transport: tcp}]}
-  - {name: c}
+  - {name: c, frozen: [{from: 20d, for: 3d}], changes: [{at: 9d, udp_per_second: 5}, {at: 10d, tcp_per_second: 0}]}
 steps:
   - {id: shorten, at: 0s, dnskey_ttl: 1h}
   - {id: switch, at: 2027-03-01, sign: [K2], publish: [K3]}

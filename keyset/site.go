@@ -1,0 +1,102 @@
+package keyset
+
+import (
+	"math"
+	"sort"
+
+	"halvard.example/rollcall/plan"
+)
+
+// Transport is UDP or TCP.
+type Transport uint8
+
+// The transports, in the order in which each second serves them.
+const (
+	UDP Transport = iota
+	TCP
+	Transports
+)
+
+// Site is one place that serves the root.
+type Site struct {
+	Name string
+	// Share is the part of the resolvers that call this site home, in parts per billion.
+	Share int64
+	// Capacity is the attempts served each second, or Unlimited, until the first of Changes, which are sorted.
+	Capacity    [Transports]int64
+	Changes     [Transports][]Change
+	Propagation int64
+	// Outages, and the times in which the site is Frozen, are sorted and do not touch.
+	Outages [Transports][]Span
+	Frozen  []Span
+}
+
+// Change is a site's capacity for one transport from a moment on.
+type Change struct{ At, Capacity int64 }
+
+// Unlimited is the capacity of a site that states none.
+const Unlimited int64 = math.MaxInt64
+
+// CapacityAt returns the attempts that the site serves in a second, and until when that stays so.
+func (s *Site) CapacityAt(transport Transport, at int64) (capacity, until int64) {
+	changes := s.Changes[transport]
+	next := sort.Search(len(changes), func(i int) bool { return changes[i].At > at })
+	capacity, until = s.Capacity[transport], Never
+	if next > 0 {
+		capacity = changes[next-1].Capacity
+	}
+	if next < len(changes) {
+		until = changes[next].At
+	}
+	return capacity, until
+}
+
+// Served returns the index of the set that a site serves at a moment, and a time until which it goes on serving it.
+// A frozen site keeps the set of the second before it froze.
+func (t *Timeline) Served(site int, at int64) (set int, until int64) {
+	s := &t.Sites[site]
+	next := sort.Search(len(s.Frozen), func(i int) bool { return s.Frozen[i].To > at })
+	if until = Never; next < len(s.Frozen) {
+		frozen := s.Frozen[next]
+		if frozen.Contains(at) {
+			return t.SetAt(frozen.From - 1 - s.Propagation), frozen.To
+		}
+		until = frozen.From
+	}
+	if set = t.SetAt(at - s.Propagation); set+1 < len(t.Sets) {
+		until = min(until, t.Sets[set+1].From+s.Propagation)
+	}
+	return set, until
+}
+
+func sites(p *plan.Plan) (sites []Site) {
+	for _, s := range p.Sites {
+		site := Site{
+			Name: s.Name, Share: s.Share, Propagation: s.Propagation,
+			Capacity: [Transports]int64{UDP: valueOr(s.UDPPerSecond, Unlimited), TCP: valueOr(s.TCPPerSecond, Unlimited)},
+			Outages:  [Transports][]Span{UDP: outages(s, "udp"), TCP: outages(s, "tcp")},
+		}
+		for _, frozen := range s.Frozen {
+			site.Frozen = append(site.Frozen, Span{From: frozen.From, To: frozen.From + frozen.For})
+		}
+		site.Frozen = Merge(site.Frozen)
+		for _, change := range s.Changes {
+			for transport, capacity := range [Transports]*int64{UDP: change.UDPPerSecond, TCP: change.TCPPerSecond} {
+				if capacity != nil {
+					site.Changes[transport] = append(site.Changes[transport], Change{At: change.At, Capacity: *capacity})
+				}
+			}
+		}
+		sites = append(sites, site)
+	}
+	return sites
+}
+
+func outages(site plan.Site, transport string) (spans []Span) {
+	for _, outage := range site.Outages {
+		if outage.Transport == "" || outage.Transport == transport {
+			spans = append(spans, Span{From: outage.From, To: outage.From + outage.For})
+		}
+	}
+	return Merge(spans)
+}
