@@ -10,6 +10,9 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
+// maxDepth bounds the nesting of a stored value.
+const maxDepth = 128
+
 // binder turns encoded values into a program for one plan. The bytes may have
 // crossed a network, so it accepts only what their kinds allow.
 type binder struct {
@@ -73,7 +76,6 @@ func (b *binder) reserve(count int) ref {
 func (b *binder) stopped() bool { return b.err != nil || b.in.damaged }
 
 func (b *binder) value(k *kind, depth int) term {
-	const maxDepth = 128
 	o := op(b.in.byte())
 	switch {
 	case b.stopped() || depth > maxDepth || o >= ops || k == nil && o != opAbsent:

@@ -176,8 +176,12 @@ func (d *drawing) installs(b *Behaviour) {
 			imaged, b.Anchors = at, anchors
 		}
 	}
-	if len(b.Installs) > 1 {
-		slices.SortStableFunc(b.Installs, func(x, y Install) int { return cmp.Compare(x.At, y.At) })
+	sortInstalls(b.Installs)
+}
+
+func sortInstalls(installs []Install) {
+	if len(installs) > 1 {
+		slices.SortStableFunc(installs, func(x, y Install) int { return cmp.Compare(x.At, y.At) })
 	}
 }
 

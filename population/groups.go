@@ -27,10 +27,10 @@ type writtenProfile struct {
 	line int
 }
 
-// readGroups reads a YAML or JSON file of groups and profiles.
+// readGroups reads a YAML or JSON file of groups, profiles and mends.
 func (r *reader) readGroups(file string, data []byte) error {
 	doc := input.Load(file, data)
-	top := doc.Root().Fields("groups", "profiles")
+	top := doc.Root().Fields("groups", "profiles", "mends")
 	for _, entry := range top.Get("profiles").Entries() {
 		r.readProfile(entry)
 	}
@@ -43,6 +43,9 @@ func (r *reader) readGroups(file string, data []byte) error {
 			return err
 		}
 		r.groups[g.Name] = g
+	}
+	for _, v := range top.Get("mends").List() {
+		r.readMend(v)
 	}
 	return doc.Err()
 }

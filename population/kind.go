@@ -3,6 +3,7 @@ package population
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -22,7 +23,8 @@ func recordOf(example string, fields ...field) *kind {
 
 // choice is one of a few words, numbered from zero.
 func choice(words ...string) *kind {
-	return mixable(&kind{max: int64(len(words) - 1), parse: func(text string) (int64, error) {
+	format := func(i int64) string { return words[min(max(i, 0), int64(len(words)-1))] }
+	return mixable(&kind{max: int64(len(words) - 1), format: format, parse: func(text string) (int64, error) {
 		i := indexOf(text, words)
 		if i < 0 {
 			return 0, input.Unknown("value", text, words)
@@ -99,6 +101,8 @@ func parseFlag(text string) (int64, error) {
 	}
 	return 0, err
 }
+
+func formatFlag(set int64) string { return strconv.FormatBool(set == 1) }
 
 func parseDecimal(unit int64) func(string) (int64, error) {
 	return func(text string) (int64, error) {

@@ -42,6 +42,8 @@ type Manifest struct {
 	// Caches holds a copy of each row that is somebody's upstream,
 	// so that a shard needs no other shard's chunk.
 	Caches []Chunk `json:"caches,omitempty"`
+	// Mends alone keeps the order in which it was written, since a later one wins.
+	Mends []Mend `json:"mends,omitempty"`
 }
 
 // CustomProfile is software that the population defines.

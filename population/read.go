@@ -41,12 +41,7 @@ func Combine(sources ...Source) (*Population, error) {
 	if len(sources) == 0 {
 		return nil, fault.BadInputf("no population is given").WithFix("name a file with --population")
 	}
-	r := &reader{
-		Population: Population{Manifest: &Manifest{Format: Format}, Chunks: Chunks{}, groups: map[string]*writtenGroup{}},
-		profiles:   map[string]*writtenProfile{},
-		encoder:    newEncoder(),
-		rowCounts:  map[string]int{},
-	}
+	r := newReader()
 	for _, source := range sources {
 		if err := r.read(source); err != nil {
 			return nil, err
@@ -71,6 +66,15 @@ type reader struct {
 	batches   [][]row
 	rowCounts map[string]int
 	rowTotal  int
+}
+
+func newReader() *reader {
+	return &reader{
+		Population: Population{Manifest: &Manifest{Format: Format}, Chunks: Chunks{}, groups: map[string]*writtenGroup{}},
+		profiles:   map[string]*writtenProfile{},
+		encoder:    newEncoder(),
+		rowCounts:  map[string]int{},
+	}
 }
 
 func (r *reader) read(source Source) error {

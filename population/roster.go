@@ -33,8 +33,9 @@ type Roster struct {
 	keyNames, siteNames, software, groupNames []string
 	profiles                                  []*profile.Profile
 	groups                                    []group
-	// program holds the recipes of groups.
+	// program holds the recipes of groups and mends.
 	program          *program
+	mends            []boundMend
 	generated, total int
 
 	// The inventory's rows that are somebody's upstream, by id and by index.
@@ -166,7 +167,7 @@ func (r *Roster) bindGroups() error {
 			r.groups[i].recipe[f] = bound
 		}
 	}
-	return nil
+	return r.bindMends(b)
 }
 
 // Verify loads every chunk, and returns the first error that any Shard would.

@@ -140,7 +140,7 @@ var (
 	shares     = newScale(input.ParseShare, input.FormatShare, draw.Billion).between(0, draw.Billion)
 	times      = newTime()
 	gaps       = durations.between(1, input.MaxDuration)
-	flags      = mixable(&kind{parse: parseFlag, max: 1})
+	flags      = mixable(&kind{parse: parseFlag, format: formatFlag, max: 1})
 	keys       = mixable(&kind{names: keyNames})
 	cacheGroup = &kind{names: groupNames}
 	keySets    = listOf(keys, "[K1, K2]")

@@ -68,6 +68,9 @@ func (s *Shard) Len() int { return s.length }
 func (s *Shard) Draw(i int, r *Resolver) {
 	d := s.drawing(i, s.key(i))
 	d.resolver(r)
+	if len(s.roster.mends) > 0 {
+		s.mend(i, r)
+	}
 }
 
 // Group returns the position of a resolver's group in Roster.Groups.

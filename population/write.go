@@ -1,0 +1,259 @@
+package population
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/parallel"
+)
+
+// YAML writes all but the inventory's rows as a file of groups. It is empty if there is nothing else.
+func (m *Manifest) YAML() ([]byte, error) {
+	var profiles, groups, mends bytes.Buffer
+	for _, p := range m.Profiles {
+		fmt.Fprintf(&profiles, "  %s:\n    base: %s\n", quoteIfNeeded(p.Name), p.Base)
+		for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
+			fmt.Fprintf(&profiles, "    %s: %s\n", name, quoteIfNeeded(p.Settings[name]))
+		}
+	}
+	for _, g := range m.Groups {
+		if g.Count == 0 {
+			continue
+		}
+		fmt.Fprintf(&groups, "  - name: %s\n    count: %d\n", quoteIfNeeded(g.Name), g.Count)
+		if err := writeFields(&groups, "    ", g.Fields); err != nil {
+			return nil, err
+		}
+	}
+	for _, mend := range m.Mends {
+		mends.WriteString("  - owners:\n")
+		for _, owner := range mend.Owners {
+			fmt.Fprintf(&mends, "      - %s\n", quoteIfNeeded(owner))
+		}
+		if err := writeFields(&mends, "    ", mend.Fields); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Concat(section("profiles", &profiles), section("groups", &groups), section("mends", &mends)), nil
+}
+
+func section(name string, body *bytes.Buffer) []byte {
+	if body.Len() == 0 {
+		return nil
+	}
+	return append([]byte(name+":\n"), body.Bytes()...)
+}
+
+func writeFields(out *bytes.Buffer, indent string, encoded []byte) error {
+	fields, err := decodeCells(encoded)
+	for _, f := range fields {
+		fmt.Fprintf(out, "%s%s: %s\n", indent, f.name, f.flow())
+	}
+	return err
+}
+
+// WithYAML returns the manifest with what an edited copy of its YAML says, and its own inventory.
+// If it has an inventory, the copy must keep the names of the groups.
+func (m *Manifest) WithYAML(data []byte) (*Manifest, error) {
+	r := newReader()
+	if err := r.read(Source{Name: "population.yaml", Data: data}); err != nil {
+		return nil, err
+	}
+	for _, g := range m.Groups {
+		if g.Rows > 0 {
+			r.rowCounts[g.Name] = g.Rows
+		}
+	}
+	if err := r.finish(); err != nil {
+		return nil, err
+	}
+	r.Manifest.Inventory, r.Manifest.Caches = m.Inventory, m.Caches
+	return r.Manifest, nil
+}
+
+// Files writes a population as population.yaml, population.csv, or both if neither can hold it all.
+// Where an inventory is all there is, the mends are written into its rows.
+func (r *Roster) Files(ctx context.Context) (files []Source, err error) {
+	mends := r.manifest.Mends
+	if r.generated > 0 || len(r.manifest.Profiles) > 0 {
+		files, mends = []Source{{Name: "population.yaml"}}, nil
+		if files[0].Data, err = r.manifest.YAML(); err != nil {
+			return nil, err
+		}
+	}
+	if len(r.manifest.Inventory) == 0 {
+		return files, nil
+	}
+	rows, err := r.writeInventory(ctx, mends)
+	return append(files, Source{Name: "population.csv", Data: rows}), err
+}
+
+// A writtenColumn is one field of a chunk's rows, as the text of their cells. It is nil if they are all empty.
+type writtenColumn []string
+
+func (r *Roster) writeInventory(ctx context.Context, mends []Mend) ([]byte, error) {
+	chunks := make([][]writtenColumn, len(r.manifest.Inventory))
+	err := parallel.Each(ctx, len(chunks), func(i int) (err error) {
+		chunks[i], err = r.writeChunk(r.generatedShards()+i, mends)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	used := []int{columnID, columnGroup}
+	for f := range fieldCount {
+		if slices.ContainsFunc(chunks, func(columns []writtenColumn) bool { return columns[f] != nil }) {
+			used = append(used, f)
+		}
+	}
+	var out bytes.Buffer
+	table, cells := csv.NewWriter(&out), make([]string, len(used))
+	for i, f := range used {
+		cells[i] = columnNames[f]
+	}
+	_ = table.Write(cells) // A buffer takes everything.
+	for _, columns := range chunks {
+		for row := range columns[columnID] {
+			for i, f := range used {
+				if cells[i] = ""; columns[f] != nil {
+					cells[i] = columns[f][row]
+				}
+			}
+			_ = table.Write(cells)
+		}
+	}
+	table.Flush()
+	return out.Bytes(), table.Error()
+}
+
+func (r *Roster) writeChunk(number int, mends []Mend) ([]writtenColumn, error) {
+	s, err := r.Shard(number)
+	if err != nil {
+		return nil, err
+	}
+	values, err := decodeColumns(s.table)
+	if err != nil {
+		return nil, err
+	}
+	for m, mend := range mends {
+		fields, err := decodeCells(mend.Fields)
+		if err != nil {
+			return nil, err
+		}
+		for i := range values {
+			if r.mends[m].owners[s.Contact(i)] {
+				mendRow(&values[i], fields)
+			}
+		}
+	}
+	columns := make([]writtenColumn, columnCount)
+	columns[columnID] = s.table.ids
+	texts := map[*node]string{}
+	for i, row := range values {
+		columns[columnGroup] = append(columns[columnGroup], r.groupNames[s.Group(i)])
+		for f, value := range row {
+			if value == nil {
+				continue
+			}
+			if columns[f] == nil {
+				columns[f] = make(writtenColumn, len(values))
+			}
+			if _, known := texts[value]; !known {
+				texts[value] = cellText(value)
+			}
+			columns[f][i] = texts[value]
+		}
+	}
+	return columns, nil
+}
+
+// decodeColumns returns each row's values. Rows with the same value share its node.
+func decodeColumns(t *table) ([][fieldCount]*node, error) {
+	rows, in := make([][fieldCount]*node, len(t.ids)), cursor{rest: t.columns}
+	for f := 0; f < fieldCount && in.rest != ""; f++ {
+		values := []*node{nil}
+		for range in.upTo(len(rows)) {
+			value, err := decodeCell(f, in.text())
+			if err != nil {
+				return nil, err
+			}
+			values = append(values, &value)
+		}
+		for i := 0; i < len(rows) && len(values) > 1; i++ {
+			rows[i][f] = values[in.upTo(len(values)-1)]
+		}
+	}
+	return rows, nil
+}
+
+// cellText writes a name as it is, a list of names with spaces between them, and all else in brackets.
+func cellText(n *node) string {
+	var words []string
+	for _, item := range n.children {
+		if item.shape == scalar && plainWord.MatchString(item.text) && item.text != "none" {
+			words = append(words, item.text)
+		}
+	}
+	switch {
+	case n.shape == scalar:
+		return n.text
+	case n.name != fieldNames[fieldUpstream] && n.shape == sequence && len(words) > 0 && len(words) == len(n.children):
+		return strings.Join(words, " ")
+	}
+	return n.flow()
+}
+
+// mendRow gives a row a mend's fields, and gives them to those of its candidates that have their own.
+func mendRow(row *[fieldCount]*node, fields []node) {
+	for _, field := range fields {
+		f := slices.Index(fieldNames, field.name)
+		row[f] = new(mendValue(row[f], field))
+		if row[fieldCandidates] != nil {
+			row[fieldCandidates] = new(mendWithin(*row[fieldCandidates], field))
+		}
+	}
+}
+
+func mendWithin(n, field node) node {
+	if n.name == field.name {
+		return mendValue(&n, field)
+	}
+	if n.name == fieldNames[fieldInstalls] { // Its anchors are not the image's.
+		return n
+	}
+	n.children = slices.Clone(n.children)
+	for i, child := range n.children {
+		n.children[i] = mendWithin(child, field)
+	}
+	return n
+}
+
+// mendValue adds installs to a list of them, or to each list of a mix. Any other value is replaced.
+func mendValue(own *node, field node) node {
+	if own == nil || own.shape == null || field.name != fieldNames[fieldInstalls] || field.shape != sequence {
+		return field
+	}
+	return addItems(*own, field.children)
+}
+
+func addItems(list node, items []node) node {
+	if list.shape != mapping {
+		return node{shape: sequence, name: list.name, children: slices.Concat(list.children, items)}
+	}
+	mix := list.children[0]
+	mix.children = slices.Clone(mix.children)
+	for i, branch := range mix.children {
+		value := node{name: "value"}
+		if len(branch.children) > branchValue {
+			value = branch.children[branchValue]
+		}
+		mix.children[i].children = []node{branch.children[branchShare], addItems(value, items)}
+	}
+	list.children = []node{mix}
+	return list
+}

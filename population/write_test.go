@@ -1,0 +1,71 @@
+package population_test
+
+import (
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/population/populationtest"
+)
+
+func TestWrittenFilesReadBackAsTheSamePopulation(t *testing.T) {
+	for seed := range uint64(60) {
+		p, original := populationtest.New(seed).Load(t)
+		again := must.Have(population.Combine(must.Have(bind(p, original).Files(t.Context()))...))
+		same(t, original.Manifest, again.Manifest)
+		same(t, original.Manifest, must.Have(original.Manifest.WithYAML(must.Have(original.Manifest.YAML()))))
+	}
+}
+
+func TestAwkwardNamesSurviveWriting(t *testing.T) {
+	original := must.Have(combine("p.yaml", `
+profiles: {"my: own": {base: bind, algorithms: [RSASHA256, ED25519], max_ttl: 1h}}
+groups: [{name: "null", count: 1, owner: "# a, [b]", software: "my: own", anchors: []}]
+mends: [{owners: ["- x", "~"], tcp: true}]`,
+		"i.csv", "id,owner,anchors,installs\n\"a,\"\"b\",[x] y,none,at 2027-02-01T10:00:00Z anchors K1 K2\n"))
+	same(t, original.Manifest, must.Have(population.Combine(must.Have(bind(testPlan(), original).Files(t.Context()))...)).Manifest)
+}
+
+func TestAMendReachesOnlyItsOwnersResolvers(t *testing.T) {
+	const rows = `id,group,owner,tcp,updates,candidates,installs
+own,,bank,false,,,at 30d anchors K1
+mixed,,bank,false,,,"{mix: [{share: 100%, value: [{at: 30d, anchors: [K1]}]}, {share: 0%}]}"
+opaque,,bank,,opaque,"[{tcp: false, installs: [{at: 30d, anchors: [K1]}]}]",
+nobodys,boxes,,false,,,at 30d anchors K1
+other,boxes,isp,false,,,at 30d anchors K1
+`
+	mended := must.Have(combine("i.csv", rows, "m.yaml", "mends: [{owners: [boxes, bank], tcp: true, installs: [{at: 20d, anchors: [K1, K2]}]}]"))
+	same(t, mended.Manifest, must.Have(must.Have(combine("i.csv", rows)).Manifest.Mended(
+		[]string{"bank", "boxes"}, map[string]string{"tcp": "true", "installs": "[{at: 20d, anchors: [K1, K2]}]"})))
+
+	roster := bind(testPlan(), mended)
+	all := drawAll(roster)
+	for id, d := range all {
+		installs := []population.Install{{At: 20 * day, Anchors: k1 | k2}, {At: 30 * day, Anchors: k1}}
+		if id == "other" {
+			installs = installs[1:]
+		}
+		same(t, []any{id, id != "other", installs}, []any{id, d.Behaviours[0].TCP, d.Behaviours[0].Installs})
+	}
+	files := must.Have(roster.Files(t.Context()))
+	same(t, 1, len(files))
+	same(t, all, drawFiles(files[0].Name, string(files[0].Data)))
+}
+
+func TestBadMendsAreRefused(t *testing.T) {
+	for mend, want := range map[string]string{
+		"{tcp: true}":                    "owners",
+		"{owners: [a], users: 0}":        "users",
+		"{owners: [a], tcp: perhaps}":    "tcp",
+		"{owners: [a], anchors: [K999]}": "K999",
+	} {
+		p, err := combine("p.yaml", "groups: [{name: g, count: 1}]\nmends: ["+mend+"]")
+		if err == nil {
+			err = p.Check(testPlan())
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want a message about %s", mend, err, want)
+		}
+	}
+}
