@@ -169,7 +169,7 @@ func TestASiteServesNoMoreThanItsCapacity(t *testing.T) {
 	expect(t, "peak", publish.Sites[4].UDP.Peak, 5, 5)
 }
 
-func TestTheLimitCountsUsersAtOneMoment(t *testing.T) {
+func TestTheLimitCountsUsersOnceTheGraceIsOver(t *testing.T) {
 	// Of 100 users, 10 may be failing 72 hours after the switch.
 	for _, c := range []struct {
 		failing, unknown int
@@ -179,7 +179,8 @@ func TestTheLimitCountsUsersAtOneMoment(t *testing.T) {
 		{10, 0, "90d", report.Go},
 		{11, 0, "90d", report.NoGo},
 		{11, 0, "63d", report.Go},
-		{11, 0, "63d1s", report.NoGo},
+		{11, 0, "63d54s", report.Go}, // 9.9 users in that minute
+		{11, 0, "63d55s", report.NoGo},
 		{6, 4, "90d", report.Go},
 		{6, 5, "90d", report.Undecided},
 		{11, 5, "90d", report.NoGo},
@@ -227,7 +228,7 @@ steps: [{id: switch, at: 24d, sign: [K2]}]
 
 func TestTheOrderOfCandidatesCannotGiveAGo(t *testing.T) {
 	const mended, stuck = "{updates: package, installs: [{at: 62d12h, anchors: [K2]}]}", "{updates: manual}"
-	for candidates, want := range map[string]report.Decision{mended + ", " + stuck: report.Undecided, stuck + ", " + mended: report.NoGo} {
+	for candidates, want := range map[string]report.Decision{mended + ", " + stuck: report.Undecided, stuck + ", " + mended: report.Undecided} {
 		phases, _ := rehearseSmall(t, "  - {name: case, count: 1, updates: opaque, candidates: ["+candidates+"]}")
 		if got := phases[2].Decision; got != want {
 			t.Errorf("candidates %s: the switch is %s, want %s", candidates, got, want)

@@ -146,9 +146,6 @@ type Step struct {
 // Irreversible reports whether no later step can undo this one.
 func (s Step) Irreversible() bool { return len(s.Revoke) > 0 || len(s.Destroy) > 0 }
 
-// Limits is breached if more than UsersFailingPPB of all users are failing at After past a step.
-type Limits struct{ UsersFailingPPB, After int64 }
-
 // Time returns the date of a moment of the plan.
 func (p *Plan) Time(at int64) time.Time { return time.Unix(p.Start.Unix()+at, 0).UTC() }
 

@@ -15,7 +15,6 @@ const (
 	defaultName            = "rollover"
 	defaultInceptionOffset = input.Hour
 	defaultOverlap         = 10 * input.Day
-	defaultLimitAfter      = 72 * input.Hour
 )
 
 // Read reads and validates a plan file. It inlines the key files that the plan names, which are relative to it.
@@ -165,16 +164,6 @@ func (r *reader) stepTime(value input.Value) int64 {
 			WithFix("list the steps in order of time, and merge those that happen together")
 	}
 	return at
-}
-
-func (r *reader) limits(fields input.Fields) {
-	if value := fields.Get("limits"); value.Present() {
-		limits := value.Fields("users_failing", "after")
-		r.Limits = &Limits{
-			UsersFailingPPB: limits.Need("users_failing").Share(),
-			After:           length(limits.Get("after"), 0, defaultLimitAfter),
-		}
-	}
 }
 
 func (r *reader) time(value input.Value) int64 {

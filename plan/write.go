@@ -49,7 +49,7 @@ type planFile struct {
 	Initial initialFile        `json:"initial"`
 	Sites   []siteFile         `json:"sites,omitempty"`
 	Steps   []stepFile         `json:"steps,omitempty"`
-	Limits  map[string]string  `json:"limits,omitempty"`
+	Limits  *limitsFile        `json:"limits,omitempty"`
 }
 
 type zoneFile struct {
@@ -160,12 +160,7 @@ func (p *Plan) file() planFile {
 			Revoke: union(s.Revoke), Remove: union(s.Remove), Destroy: union(s.Destroy), DNSKEYTTL: unlessZero(s.DNSKEYTTL),
 		})
 	}
-	if p.Limits != nil {
-		file.Limits = map[string]string{
-			"users_failing": input.FormatShare(p.Limits.UsersFailingPPB),
-			"after":         input.FormatDuration(p.Limits.After),
-		}
-	}
+	file.Limits = p.Limits.file()
 	return file
 }
 

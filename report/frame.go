@@ -2,58 +2,65 @@ package report
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/check"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
 
-const (
-	curvePoints = 48
-	// MaxGroups is the most groups that a phase lists.
-	MaxGroups = 50
-)
+// MaxGroups is the most groups that a phase lists.
+const MaxGroups = 50
 
 // Frame is what is known of a phase's report before any resolver is simulated.
 type Frame struct {
 	plan     *plan.Plan
 	timeline *keyset.Timeline
 	phase    keyset.Phase
-	// samples holds the seconds of the curve, among them limitAt.
-	samples []int64
-	limitAt int64
+	// origin is the start of the clock minute in which the phase begins.
+	origin int64
+
+	limits      *plan.Limits
+	graceEnd    int64
+	excepted    [verdict.Causes]bool
+	checkErrors []string
 }
 
-// NewFrame returns the frame of one phase.
-func NewFrame(p *plan.Plan, t *keyset.Timeline, phase int) *Frame {
-	f := &Frame{plan: p, timeline: t, phase: t.Phases[phase]}
-	from, length := f.phase.From, max(f.phase.To-f.phase.From-1, 0)
-	for i := range int64(curvePoints + 1) {
-		f.samples = append(f.samples, from+length*i*i/(curvePoints*curvePoints))
+// NewFrames returns the frame of each phase of a plan, given its timeline.
+func NewFrames(p *plan.Plan, t *keyset.Timeline) ([]*Frame, error) {
+	checked, err := check.Plan(p)
+	if err != nil {
+		return nil, err
 	}
-	if p.Limits != nil {
-		f.limitAt = from + min(p.Limits.After, length)
-		f.samples = append(f.samples, f.limitAt)
+	frames := make([]*Frame, len(t.Phases))
+	for i, phase := range t.Phases {
+		f := &Frame{plan: p, timeline: t, phase: phase, limits: p.Limits, graceEnd: p.GraceEnd(i)}
+		f.origin = phase.From - int64(p.Time(phase.From).Second())
+		for cause := range verdict.Causes {
+			f.excepted[cause] = p.Limits != nil && slices.Contains(p.Limits.Except, cause.String())
+		}
+		for _, finding := range checked.Findings {
+			if finding.Severity == check.Error && finding.Step == phase.Step && !slices.Contains(f.checkErrors, finding.Rule) {
+				f.checkErrors = append(f.checkErrors, finding.Rule)
+			}
+		}
+		frames[i] = f
 	}
-	slices.Sort(f.samples)
-	f.samples = slices.Compact(f.samples)
-	return f
+	return frames, nil
 }
 
-// sampleFrom returns the index of the first sample at or after a second.
-func (f *Frame) sampleFrom(second int64) int {
-	i, _ := slices.BinarySearch(f.samples, second)
-	return i
-}
+// CheckErrors names the rules of package check that the plan breaks in the phase.
+// Unlike all else that decides the phase, they may depend on any later step.
+func (f *Frame) CheckErrors() []string { return f.checkErrors }
 
-// FailsAtLimit reports whether one of the failures covers the moment at which the plan's limit is tested.
-func (f *Frame) FailsAtLimit(failures []keyset.Span) bool {
-	inside, _ := keyset.Within(failures, f.limitAt)
-	return inside
+func (f *Frame) minuteOf(second int64) int64 { return (second - f.origin) / input.Minute }
+
+// minuteStart returns the first second of one of the phase's minutes. The first and the last may be short.
+func (f *Frame) minuteStart(minute int64) int64 {
+	return min(max(f.origin+minute*input.Minute, f.phase.From), f.phase.To)
 }
 
 // Time returns the date of a second of the plan.
@@ -69,7 +76,7 @@ func (f *Frame) Blank(resolvers, users int64) Phase {
 
 func (f *Frame) empty() Phase {
 	p := Phase{
-		Step: f.phase.Step, From: f.Time(f.phase.From), To: f.Time(f.phase.To), Decision: Undecided,
+		Step: f.phase.Step, From: f.Time(f.phase.From), To: f.Time(f.phase.To), Decision: Undecided, CheckErrors: f.checkErrors,
 		Causes: map[string]int64{}, UsersByCause: map[string]int64{}, UnknownCauses: map[string]int64{},
 		Risks: map[string]int64{}, Trusting: map[string]int64{},
 		Durations: map[string]Duration{}, Groups: []Group{}, Sites: []Site{}, Curve: []Point{},
@@ -107,14 +114,8 @@ func (f *Frame) Complete(t *Tally, groupNames []string) Phase {
 			p.Trusting[key.Name] = t.Trusting[i]
 		}
 	}
-
-	var point Point
-	for i, second := range f.samples {
-		point = Point{f.Time(second), point.Resolvers + t.Resolvers[i], point.Users + t.FailingUsers[i]}
-		p.Curve = append(p.Curve, point)
-	}
-	if f.plan.Limits != nil {
-		f.decide(&p, t)
+	if t.Users <= MaxUsers {
+		f.judge(&p, t)
 	}
 	return p
 }
@@ -133,17 +134,4 @@ func byHarm(a, b Group) int {
 		cmp.Compare(b.UsersFailing, a.UsersFailing), cmp.Compare(b.Fails, a.Fails),
 		cmp.Compare(b.UsersAtRisk, a.UsersAtRisk), cmp.Compare(b.AtRisk, a.AtRisk),
 		cmp.Compare(b.UsersUnknown, a.UsersUnknown), cmp.Compare(a.Name, b.Name))
-}
-
-func (f *Frame) decide(p *Phase, t *Tally) {
-	high, low := bits.Mul64(uint64(t.Users), uint64(f.plan.Limits.UsersFailingPPB))
-	allowed, _ := bits.Div64(high, low, uint64(input.Whole))
-	point := p.Curve[f.sampleFrom(f.limitAt)]
-	p.Limit = &Limit{At: point.At, UsersAllowed: int64(allowed), UsersFailing: point.Users, UsersUnknown: p.UsersUnknown + t.UsersInDoubt}
-	switch {
-	case p.Limit.UsersFailing > p.Limit.UsersAllowed:
-		p.Decision = NoGo
-	case p.Limit.UsersFailing+p.Limit.UsersUnknown <= p.Limit.UsersAllowed:
-		p.Decision = Go
-	}
 }

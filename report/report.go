@@ -5,17 +5,34 @@ import "time"
 
 // Report is a run's result: one Phase for the baseline and for each saved step.
 type Report struct {
-	Run       string  `json:"run"`
-	Seed      uint64  `json:"seed"`
-	Resolvers int64   `json:"resolvers"`
-	Users     int64   `json:"users"`
-	Phases    []Phase `json:"phases"`
+	Run       string `json:"run"`
+	Seed      uint64 `json:"seed"`
+	Resolvers int64  `json:"resolvers"`
+	Users     int64  `json:"users"`
+	// Decision is the worst of the phases', and Reason says why in one sentence. Decide sets both.
+	Decision Decision `json:"decision"`
+	Reason   string   `json:"reason"`
+	// Amendments lists the changes to the run that made a go easier to get, oldest first.
+	Amendments []Amendment `json:"amendments,omitempty"`
+	Phases     []Phase     `json:"phases"`
+	// Forecast holds the phases of the steps that the record of a real rollover has yet to take.
+	Forecast []Phase `json:"forecast,omitempty"`
+}
+
+// Amendment is a change to a run that loosened its limits, or dropped resolvers or users.
+type Amendment struct {
+	At    time.Time `json:"at"`
+	Actor string    `json:"actor"`
+	// Changes has a phrase for each, such as "raised the limit users_failing from 0.5% to 20%".
+	Changes []string `json:"changes"`
+	Reason  string   `json:"reason,omitempty"`
 }
 
 // Decision is a phase's standing against the plan's limits.
 type Decision string
 
-// A phase is Undecided until it is complete, and always if the plan sets no limits.
+// A phase is NoGo if it breaks a Rule. It is Undecided if unknown users could make it break one, if the
+// plan breaks a rule of package check in it or sets no limits, and until it is complete. Otherwise it is Go.
 const (
 	Go        Decision = "go"
 	NoGo      Decision = "no-go"
@@ -43,6 +60,8 @@ type Phase struct {
 	Decision Decision         `json:"decision"`
 	// Limit is present when the plan has limits.
 	Limit *Limit `json:"limit,omitempty"`
+	// CheckErrors names the rules of package check that the plan breaks in the phase.
+	CheckErrors []string `json:"check_errors,omitempty"`
 	// Digest covers the phase's per-resolver records. It is empty until the phase is complete.
 	Digest string `json:"digest"`
 
@@ -51,7 +70,7 @@ type Phase struct {
 	// Groups lists the groups that hurt the most users first.
 	Groups []Group `json:"groups"`
 	Sites  []Site  `json:"sites"`
-	// Curve samples the phase from its first second to its last, most densely at the start.
+	// Curve holds the worst minute of each part of the phase, most densely at the start. It includes excepted causes.
 	Curve []Point `json:"curve"`
 }
 
@@ -91,15 +110,7 @@ func (d Duration) plus(other Duration) Duration {
 	return Duration{d.Seconds + other.Seconds, max(d.Longest, other.Longest)}
 }
 
-// Limit shows how a phase's decision was reached.
-type Limit struct {
-	At           time.Time `json:"at"`
-	UsersAllowed int64     `json:"users_allowed"`
-	UsersFailing int64     `json:"users_failing"`
-	UsersUnknown int64     `json:"users_unknown"`
-}
-
-// Point is the number failing at one second.
+// Point is the mean number failing in the minute from At, rounded up.
 type Point struct {
 	At        time.Time `json:"at"`
 	Resolvers int64     `json:"resolvers"`

@@ -2,23 +2,22 @@ package report
 
 import (
 	"math/bits"
-	"sort"
 
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
 
 // Tally sums the records of some resolvers in one phase. Tallies of different resolvers can be merged.
+// The zero value is empty.
 type Tally struct {
 	// Groups is keyed by position in the roster's groups.
 	Groups              map[int]*GroupTally
 	UsersByCause, Risks [verdict.Causes]int64
 	Trusting            [keyset.MaxKeys]int64
 	Users               int64
-	// UsersInDoubt holds those of opaque resolvers that fail, but of whose candidates only some do at the limit's moment.
-	UsersInDoubt int64
-	// Resolvers and FailingUsers hold the change in the number failing at each sample of the phase.
-	Resolvers, FailingUsers []int64
+
+	usersOffline int64
+	changes      changes
 }
 
 // GroupTally is one group's part of a Tally.
@@ -28,23 +27,23 @@ type GroupTally struct {
 	Durations [verdict.Causes]Duration
 }
 
-// NewTally returns an empty tally of a phase.
-func NewTally(frame *Frame) *Tally {
-	n := len(frame.samples) + 1
-	return &Tally{Groups: map[int]*GroupTally{}, Resolvers: make([]int64, n), FailingUsers: make([]int64, n)}
-}
-
 // Group returns a group's part, for Add.
 func (t *Tally) Group(group int) *GroupTally {
 	part := t.Groups[group]
 	if part == nil {
+		if t.Groups == nil {
+			t.Groups = map[int]*GroupTally{}
+		}
 		part = &GroupTally{}
 		t.Groups[group] = part
 	}
 	return part
 }
 
-// Add counts one resolver's record.
+// Add counts one resolver's record. When it fails, or might, is for AddFailures, AddDoubts and AddCandidates.
+//
+// One that was offline for the whole phase is in doubt throughout, and needs none of those:
+// its users never failed, but nothing shows that it would have served them.
 func (t *Tally) Add(group *GroupTally, r *verdict.Record, users int64) {
 	t.Users += users
 	for keys := r.Trusts; keys != 0; keys &= keys - 1 {
@@ -63,6 +62,7 @@ func (t *Tally) Add(group *GroupTally, r *verdict.Record, users int64) {
 	case verdict.Unknown:
 		group.Unknown++
 		group.UsersUnknown += users
+		t.usersOffline += users * count(r.Cause == verdict.Offline)
 	case verdict.Fails:
 		t.UsersByCause[r.Cause] += users
 		group.Durations[r.Cause] = group.Durations[r.Cause].plus(Duration{r.SecondsFailing, r.SecondsFailing})
@@ -82,21 +82,6 @@ func count(yes bool) int64 {
 	return 0
 }
 
-// AddFailures puts a failing resolver on the phase's curve. The spans are in order, and may reach beyond the phase.
-func (t *Tally) AddFailures(frame *Frame, failures []keyset.Span, users int64) {
-	first := sort.Search(len(failures), func(i int) bool { return failures[i].To > frame.phase.From })
-	for _, span := range failures[first:] {
-		if span.From >= frame.phase.To {
-			break
-		}
-		from, to := frame.sampleFrom(span.From), frame.sampleFrom(span.To)
-		t.Resolvers[from]++
-		t.Resolvers[to]--
-		t.FailingUsers[from] += users
-		t.FailingUsers[to] -= users
-	}
-}
-
 // Merge adds another tally of the same phase.
 func (t *Tally) Merge(other *Tally) {
 	for group, part := range other.Groups {
@@ -110,10 +95,9 @@ func (t *Tally) Merge(other *Tally) {
 	addEach(t.UsersByCause[:], other.UsersByCause[:])
 	addEach(t.Risks[:], other.Risks[:])
 	addEach(t.Trusting[:], other.Trusting[:])
-	addEach(t.Resolvers, other.Resolvers)
-	addEach(t.FailingUsers, other.FailingUsers)
 	t.Users += other.Users
-	t.UsersInDoubt += other.UsersInDoubt
+	t.usersOffline += other.usersOffline
+	t.changes.merge(other.changes)
 }
 
 func addEach(sums, terms []int64) {
@@ -122,17 +106,18 @@ func addEach(sums, terms []int64) {
 	}
 }
 
+// sums returns the counts that add up, which is all but LongestFailure.
+func (c *Counts) sums() [11]*int64 {
+	return [...]*int64{
+		&c.Validates, &c.Fails, &c.Unknown, &c.NewlyFailing, &c.FailingAtEnd, &c.AtRisk,
+		&c.UsersFailing, &c.UsersAtRisk, &c.UsersUnknown, &c.FellBackToTCP, &c.SecondsFailing,
+	}
+}
+
 func (c *Counts) add(other Counts) {
-	c.Validates += other.Validates
-	c.Fails += other.Fails
-	c.Unknown += other.Unknown
-	c.NewlyFailing += other.NewlyFailing
-	c.FailingAtEnd += other.FailingAtEnd
-	c.AtRisk += other.AtRisk
-	c.UsersFailing += other.UsersFailing
-	c.UsersAtRisk += other.UsersAtRisk
-	c.UsersUnknown += other.UsersUnknown
-	c.FellBackToTCP += other.FellBackToTCP
-	c.SecondsFailing += other.SecondsFailing
+	terms := other.sums()
+	for i, sum := range c.sums() {
+		*sum += *terms[i]
+	}
 	c.LongestFailure = max(c.LongestFailure, other.LongestFailure)
 }

@@ -26,7 +26,7 @@ func predict(world *resolver.World, chain []*population.Resolver) ([]verdict.Rec
 	}
 	records := make([]verdict.Record, len(world.Phases))
 	resolver.Judge(records, accounts)
-	return records, accounts[0].Failures
+	return records, verdict.Spans(accounts[0].Failures)
 }
 
 // quietRoot is a root that nobody else is asking, as the lab's is.

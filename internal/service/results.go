@@ -32,6 +32,7 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 			return report.Report{}, err
 		}
 	}
+	result.Decide()
 	return result, nil
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 // Version names the model. It must change whenever the same inputs could give other records.
-const Version = 1
+const Version = 2
 
 // Job is a plan, a population and a seed, ready to compute. It is safe for concurrent use.
 type Job struct {
@@ -55,11 +55,11 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	}
 	j := &Job{plan: p, world: resolver.NewWorld(timeline), roster: roster, stride: strideFor(roster.Shards()), large: 8, mostTrees: 1 << 17}
 	j.layout = load.NewLayout(j.world, roster.Len())
-	if j.keys, err = phaseKeys(p, timeline, m, seed); err != nil {
+	if j.frames, err = report.NewFrames(p, timeline); err != nil {
 		return nil, err
 	}
-	for phase := range timeline.Phases {
-		j.frames = append(j.frames, report.NewFrame(p, timeline, phase))
+	if j.keys, err = phaseKeys(p, timeline, j.frames, m, seed); err != nil {
+		return nil, err
 	}
 	return j, nil
 }
@@ -119,10 +119,10 @@ type Key [sha256.Size]byte
 
 func (k Key) String() string { return hex.EncodeToString(k[:]) }
 
-// PhaseKey returns a phase's key. Of the later steps, only the next signers reach it.
+// PhaseKey returns a phase's key. Of the later steps, only the next signers and the errors of package check reach it.
 func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
 
-func phaseKeys(p *plan.Plan, t *keyset.Timeline, m *population.Manifest, seed uint64) ([]Key, error) {
+func phaseKeys(p *plan.Plan, t *keyset.Timeline, frames []*report.Frame, m *population.Manifest, seed uint64) ([]Key, error) {
 	common, err := json.Marshal([]any{Version, m.Hash(), seed, p.Start.Unix(), p.Zone, p.Sites, p.Initial, p.Limits})
 	if err != nil {
 		return nil, err
@@ -147,7 +147,7 @@ func phaseKeys(p *plan.Plan, t *keyset.Timeline, m *population.Manifest, seed ui
 			return nil, err
 		}
 		previous = sha256.Sum256(slices.Concat(previous[:], own))
-		ending, err := json.Marshal([]any{previous, phase.To, t.Names(phase.NextSigners)})
+		ending, err := json.Marshal([]any{previous, phase.To, t.Names(phase.NextSigners), frames[i].CheckErrors()})
 		if err != nil {
 			return nil, err
 		}

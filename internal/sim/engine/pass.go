@@ -2,11 +2,9 @@ package engine
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
@@ -45,8 +43,8 @@ func (j *Job) pass(ctx context.Context, o *orders, memo *memo, positions Range, 
 		t.player = player{scene: memo.scene, network: auditor, meter: t.meter, measured: j.measured(o.Pass), half: o.Pass.Half, division: division}
 		if o.Pass.Judge {
 			t.found.Hashes = map[int][][32]byte{}
-			for _, frame := range j.frames[o.Pass.FirstPhase:] {
-				t.found.Tallies = append(t.found.Tallies, report.NewTally(frame))
+			for range j.frames[o.Pass.FirstPhase:] {
+				t.found.Tallies = append(t.found.Tallies, new(report.Tally))
 			}
 		}
 		return t
@@ -83,6 +81,8 @@ type passer struct {
 	keep    bool
 	found   findings
 	sheet   sheet
+	// failures holds those of each behaviour of the resolver that was judged last.
+	failures [][]verdict.Failure
 }
 
 func (t *passer) findings() findings {
@@ -173,21 +173,15 @@ func (t *passer) witness(shard *population.Shard) witness {
 				parts[k] = tally.Group(group)
 			}
 		}
+		t.failures = t.failures[:0]
+		for i := range t.drawn.Behaviours {
+			t.failures = append(t.failures, t.accounts[i].Failures)
+		}
 		for k, tally := range t.found.Tallies {
 			record := &records[first+k]
-			if tally.Add(parts[k], record, t.drawn.Users); record.Verdict == verdict.Fails {
-				t.addFailures(tally, t.job.frames[first+k])
+			if tally.Add(parts[k], record, t.drawn.Users); record.Verdict == verdict.Fails || record.Cause == verdict.Opaque {
+				tally.AddCandidates(t.job.frames[first+k], t.failures, t.drawn.Users)
 			}
 		}
-	}
-}
-
-// addFailures puts a failing resolver on the curve by its first behaviour. If only
-// another candidate fails at the limit's moment, its users must not count as safe.
-func (t *passer) addFailures(tally *report.Tally, frame *report.Frame) {
-	accounts := t.accounts[:len(t.drawn.Behaviours)]
-	tally.AddFailures(frame, accounts[0].Failures, t.drawn.Users)
-	if len(accounts) > 1 && slices.IndexFunc(accounts, func(a resolver.Account) bool { return frame.FailsAtLimit(a.Failures) }) > 0 {
-		tally.UsersInDoubt += t.drawn.Users
 	}
 }

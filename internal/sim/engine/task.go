@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"sync"
 
@@ -127,7 +126,7 @@ func union[V any](a, b map[int]V) map[int]V {
 func (r *Result) Conflicts(other *Result) bool {
 	f, o := &r.findings, &other.findings
 	return slices.Equal(f.Covered, o.Covered) &&
-		(!maps.EqualFunc(f.Hashes, o.Hashes, slices.Equal) || !reflect.DeepEqual(f.Tallies, o.Tallies) ||
+		(!maps.EqualFunc(f.Hashes, o.Hashes, slices.Equal) || !slices.EqualFunc(f.Tallies, o.Tallies, (*report.Tally).Equal) ||
 			!slices.EqualFunc(f.Audit, o.Audit, slices.Equal) || !bytes.Equal(f.Settled, o.Settled))
 }
 

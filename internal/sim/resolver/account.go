@@ -18,7 +18,7 @@ type Account struct {
 	// Records has one element for each phase that has ended.
 	Records []Ending
 	// Failures holds the times in which it was failing, in order.
-	Failures []keyset.Span
+	Failures []verdict.Failure
 
 	current  Ending
 	phaseEnd int64
@@ -78,10 +78,10 @@ func (c *Account) credit(until int64) {
 			record.Verdict, record.Cause, record.FirstFailure = verdict.Fails, c.failure, c.since
 		}
 		record.SecondsFailing += until - c.since
-		if last := len(c.Failures) - 1; last >= 0 && c.Failures[last].To == c.since {
+		if last := len(c.Failures) - 1; last >= 0 && c.Failures[last].To == c.since && c.Failures[last].Cause == c.failure {
 			c.Failures[last].To = until
 		} else {
-			c.Failures = append(c.Failures, keyset.Span{From: c.since, To: until})
+			c.Failures = append(c.Failures, verdict.Failure{Span: keyset.Span{From: c.since, To: until}, Cause: c.failure})
 		}
 	case c.on && record.Verdict == verdict.Unknown:
 		record.Verdict = verdict.Validates

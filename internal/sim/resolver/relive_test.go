@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/population/populationtest"
+	"halvard.example/rollcall/verdict"
 )
 
 var restlessCases = flag.Uint64("restless-cases", 12, "random cases in which resolvers restart all the time")
@@ -84,7 +85,7 @@ func runInTwoParts(r *resolver.Resolver, end int64) {
 // outcome is a resolver's records, with its attempts as a sum of hashes. It implements model.Meter.
 type outcome struct {
 	Records              []resolver.Ending
-	Failures             []keyset.Span
+	Failures             []verdict.Failure
 	Attempts, Background uint64
 }
 

@@ -81,6 +81,7 @@ func (c *Account) exchange(t *tape.Tape) {
 	tape.Length(t, &c.Failures)
 	for i := range c.Failures {
 		tape.Numbers(t, &c.Failures[i].From, &c.Failures[i].To)
+		tape.Numbers(t, &c.Failures[i].Cause)
 	}
 	c.current.exchange(t)
 	tape.Numbers(t, &c.phaseEnd, &c.since)

@@ -1,0 +1,133 @@
+package report
+
+import (
+	"math"
+	"math/big"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+// MaxUsers is the most users whose seconds in a minute can be added up. A phase with more stays undecided.
+const MaxUsers = math.MaxInt64 / (2 * input.Minute)
+
+// A reading is the part of a phase that comes nearest to breaking one rule, or breaks it by the most.
+type reading struct {
+	rule Rule
+	// level is the failing share that holds throughout the span. It is lowest in the stretch.
+	level   mean
+	span    keyset.Span
+	stretch stretch
+}
+
+// raise keeps the earlier of two readings with the same level, and the longer if they begin together.
+func (r *reading) raise(other *reading) {
+	if order := other.level.compare(r.level); r.rule == "" || order > 0 || order == 0 && other.span.From <= r.span.From {
+		*r = *other
+	}
+}
+
+// A gauge takes a reading for each rule from a phase's stretches, as they pass in order.
+type gauge struct {
+	frame                  *Frame
+	peak, sustained, atEnd reading
+	// rising holds the levels that have held without a break up to now, each from its span's start.
+	rising []reading
+}
+
+func (g *gauge) pass(s *stretch, level mean) {
+	f := g.frame
+	if g.peak.rule == "" || level.compare(g.peak.level) > 0 {
+		g.peak = reading{RulePeak, level, keyset.Span{From: s.From, To: f.minuteStart(f.minuteOf(s.From) + 1)}, *s}
+	}
+	if s.To > f.graceEnd {
+		g.hold(s, level)
+	}
+	if s.To == f.phase.To {
+		g.atEnd = reading{RuleLastMinute, level, keyset.Span{From: f.minuteStart(f.minuteOf(s.To - 1)), To: s.To}, *s}
+		g.fallTo(mean{0, 1}, s.To)
+	}
+}
+
+// hold follows the level outside the grace. A minute in which the grace ends counts for the seconds after it.
+func (g *gauge) hold(s *stretch, level mean) {
+	from := max(s.From, g.frame.graceEnd)
+	g.rising = append(g.rising, reading{RuleSustained, level, keyset.Span{From: g.fallTo(level, from)}, *s})
+}
+
+// fallTo ends the levels that are at least as high as a new one, and returns since when the new one has held.
+func (g *gauge) fallTo(level mean, now int64) (since int64) {
+	since = now
+	for last := len(g.rising) - 1; last >= 0 && g.rising[last].level.compare(level) >= 0; last-- {
+		ended := &g.rising[last]
+		if ended.span.To = now; now-ended.span.From > g.frame.limits.For {
+			g.sustained.raise(ended)
+		}
+		since, g.rising = ended.span.From, g.rising[:last]
+	}
+	return since
+}
+
+// tightest returns the reading with the least margin, and that margin in users. It is negative if the rule is broken.
+func (g *gauge) tightest(users int64) (reading, *big.Rat) {
+	margin := func(r reading) *big.Rat {
+		return new(big.Rat).Sub(shareOf(users, g.frame.allowedPPB(r.rule)), r.level.exactly())
+	}
+	taken := slices.DeleteFunc([]reading{g.sustained, g.atEnd, g.peak}, func(r reading) bool { return r.rule == "" })
+	least := slices.MinFunc(taken, func(a, b reading) int { return margin(a).Cmp(margin(b)) })
+	return least, margin(least)
+}
+
+func (f *Frame) allowedPPB(rule Rule) int64 {
+	if rule == RulePeak {
+		return f.limits.Peak()
+	}
+	return f.limits.UsersFailingPPB
+}
+
+func shareOf(users, ppb int64) *big.Rat {
+	share := big.NewRat(ppb, input.Whole)
+	return share.Mul(share, big.NewRat(users, 1))
+}
+
+func roundedDown(r *big.Rat) int64 { return new(big.Int).Div(r.Num(), r.Denom()).Int64() }
+
+// judge draws the phase's curve, and decides it if the plan has limits.
+func (f *Frame) judge(p *Phase, t *Tally) {
+	known, possible, curve := gauge{frame: f}, gauge{frame: f}, newCurve(f)
+	for s := range f.stretches(t) {
+		curve.pass(&s)
+		if f.limits != nil {
+			known.pass(&s, s.known())
+			possible.pass(&s, s.possible())
+		}
+	}
+	p.Curve = curve.points(known.peak)
+	if f.limits == nil {
+		return
+	}
+	if f.phase.From == f.phase.To { // the baseline of a plan whose first step is at its start
+		known.peak = reading{RulePeak, mean{0, 1}, f.phase.Span, stretch{seconds: 1}}
+		possible.peak = known.peak
+	}
+
+	decisive, margin := known.tightest(t.Users)
+	blamed := verdict.Cause.IsFailure
+	if margin.Sign() < 0 {
+		p.Decision = NoGo
+	} else if decisive, margin = possible.tightest(t.Users); margin.Sign() < 0 {
+		blamed = verdict.Cause.IsUnknown
+	} else if len(f.checkErrors) == 0 {
+		p.Decision = Go
+	}
+	failing := decisive.stretch.known().roundedUp()
+	p.Limit = &Limit{
+		Rule: decisive.rule, At: f.Time(decisive.span.From), Seconds: decisive.span.To - decisive.span.From,
+		UsersFailing: failing, UsersUnknown: decisive.stretch.possible().roundedUp() - failing,
+		Cause: f.mainCause(t, decisive.stretch.From, blamed).String(), Margin: roundedDown(margin),
+		UsersAllowed: roundedDown(shareOf(t.Users, f.limits.UsersFailingPPB)), PeakAllowed: roundedDown(shareOf(t.Users, f.limits.Peak())),
+		WorstAt: f.Time(known.peak.span.From), WorstUsers: known.peak.level.roundedUp(), Except: f.limits.Except,
+	}
+}

@@ -1,0 +1,97 @@
+package report
+
+import (
+	"slices"
+	"sort"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+// doubt is the cause under which a tally keeps the times in which somebody might be failing.
+const doubt = verdict.Opaque
+
+// AddFailures counts the times in which one resolver is known to fail.
+// They are in order, do not overlap, and may reach beyond the phase.
+func (t *Tally) AddFailures(frame *Frame, failures []verdict.Failure, users int64) {
+	for _, failure := range frame.during(failures) {
+		t.addSpan(frame, failure.Span, failure.Cause, users)
+	}
+}
+
+// AddDoubts counts the times in which one resolver might be failing. They can leave a phase undecided,
+// and never make it no-go. They overlap neither each other nor its failures, and may reach beyond the phase.
+func (t *Tally) AddDoubts(frame *Frame, spans []keyset.Span, users int64) {
+	for _, span := range spans {
+		t.addSpan(frame, span, doubt, users)
+	}
+}
+
+// AddCandidates counts one resolver by the failures of each behaviour that it might have.
+// It is known to fail while all of them do, with the first one's cause, and is in doubt while only some do.
+// Without a candidate it is in doubt throughout.
+func (t *Tally) AddCandidates(frame *Frame, candidates [][]verdict.Failure, users int64) {
+	switch len(candidates) {
+	case 0:
+		t.addSpan(frame, frame.phase.Span, doubt, users)
+	case 1:
+		t.AddFailures(frame, candidates[0], users)
+	default:
+		t.addDisagreeing(frame, candidates, users)
+	}
+}
+
+func (t *Tally) addDisagreeing(frame *Frame, candidates [][]verdict.Failure, users int64) {
+	var room [8][]verdict.Failure
+	ahead := append(room[:0], candidates...)
+	for i := range ahead {
+		ahead[i] = frame.during(ahead[i])
+	}
+	// In each span, no candidate starts or stops failing.
+	for span := frame.phase.Span; span.From < span.To; span = (keyset.Span{From: span.To, To: frame.phase.To}) {
+		failing, counted := 0, 0
+		for i := range ahead {
+			for len(ahead[i]) > 0 && ahead[i][0].To <= span.From {
+				ahead[i] = ahead[i][1:]
+			}
+			switch {
+			case len(ahead[i]) == 0:
+			case ahead[i][0].From > span.From:
+				span.To = min(span.To, ahead[i][0].From)
+			default:
+				span.To, failing = min(span.To, ahead[i][0].To), failing+1
+				counted += int(count(!frame.excepted[ahead[i][0].Cause]))
+			}
+		}
+		if failing == len(ahead) && (counted == failing || counted == 0) {
+			t.addSpan(frame, span, ahead[0][0].Cause, users)
+		} else if counted > 0 {
+			t.addSpan(frame, span, doubt, users)
+		}
+	}
+}
+
+// during returns the failures that reach into the phase.
+func (f *Frame) during(failures []verdict.Failure) []verdict.Failure {
+	failures = failures[sort.Search(len(failures), func(i int) bool { return failures[i].To > f.phase.From }):]
+	if later := slices.IndexFunc(failures, func(x verdict.Failure) bool { return x.From >= f.phase.To }); later >= 0 {
+		return failures[:later]
+	}
+	return failures
+}
+
+func (t *Tally) addSpan(frame *Frame, span keyset.Span, cause verdict.Cause, users int64) {
+	from, to := max(span.From, frame.phase.From), min(span.To, frame.phase.To)
+	if from >= to {
+		return
+	}
+	t.addChange(frame, from, cause, headcount{1, users})
+	if to < frame.phase.To {
+		t.addChange(frame, to, cause, headcount{-1, -users})
+	}
+}
+
+func (t *Tally) addChange(frame *Frame, at int64, cause verdict.Cause, by headcount) {
+	minute := frame.minuteOf(at)
+	t.changes.add(minute, cause, shift{by, by.times(frame.minuteStart(minute+1) - at)})
+}

@@ -1,0 +1,67 @@
+package report
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Rule names one of the three ways in which a phase can be no-go.
+type Rule string
+
+const (
+	// RulePeak is broken by a failing share over the plan's peak in any minute.
+	RulePeak Rule = "peak"
+	// RuleSustained is broken by one over users_failing outside a grace, for longer in a row than the plan allows.
+	RuleSustained Rule = "sustained"
+	// RuleLastMinute is broken by one over users_failing in the phase's last minute.
+	RuleLastMinute Rule = "last-minute"
+)
+
+// Limit shows how a phase's decision was reached. Users are a minute's failing share of all users, rounded up.
+type Limit struct {
+	// Rule is the one that is broken by the most users, or comes nearest to it.
+	// It is empty in a report that was sealed under the earlier rule: see Phase.EarlierRule.
+	Rule Rule `json:"rule"`
+	// At and Seconds give the time that Rule was decided on.
+	At      time.Time `json:"at"`
+	Seconds int64     `json:"seconds"`
+	// UsersFailing are known to fail in the lowest minute of that time, and UsersUnknown might as well.
+	UsersFailing int64 `json:"users_failing"`
+	UsersUnknown int64 `json:"users_unknown"`
+	// Cause is what most of the failing fail of, or, if the unknown leave the phase undecided, why most of those are unknown.
+	Cause string `json:"cause"`
+	// UsersAllowed is what the plan's users_failing allows, and PeakAllowed what its peak does, rounded down.
+	UsersAllowed int64 `json:"users_allowed"`
+	PeakAllowed  int64 `json:"peak_allowed"`
+	// Margin is how many more users could fail throughout the phase before a rule might be broken.
+	// It is negative if one is, or if unknown users could break one.
+	Margin int64 `json:"margin"`
+	// WorstAt is the start of the first minute with the highest failing share, and WorstUsers that share.
+	WorstAt    time.Time `json:"worst_at"`
+	WorstUsers int64     `json:"worst_users"`
+	// Except names the causes that these figures leave out.
+	Except []string `json:"except,omitempty"`
+}
+
+// Allowed returns the users that Rule allows to fail.
+func (l Limit) Allowed() int64 {
+	if l.Rule == RulePeak {
+		return l.PeakAllowed
+	}
+	return l.UsersAllowed
+}
+
+// EarlierRule reports whether the phase was sealed when limits were looked at in one second only, Limit.At.
+// Its Limit then has no more than that, UsersAllowed, UsersFailing and UsersUnknown.
+func (p Phase) EarlierRule() bool { return p.Limit != nil && p.Limit.Rule == "" }
+
+// MarshalJSON leaves out what the earlier rule did not measure, so that nobody reads it as zero.
+func (l Limit) MarshalJSON() ([]byte, error) {
+	type everyField Limit
+	if l.Rule != "" {
+		return json.Marshal(everyField(l))
+	}
+	return json.Marshal(map[string]any{
+		"earlier_rule": true, "at": l.At, "users_allowed": l.UsersAllowed, "users_failing": l.UsersFailing, "users_unknown": l.UsersUnknown,
+	})
+}

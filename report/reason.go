@@ -1,0 +1,95 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/verdict"
+)
+
+// Reason says in one sentence why the phase has its decision: which rule
+// was broken, when, by how many users and of which cause, or the margin of a go.
+func (p Phase) Reason() string {
+	l := p.Limit
+	switch {
+	case !p.Complete:
+		return fmt.Sprintf("The report for %s is not complete.", p.Step)
+	case l == nil:
+		return "The plan has no limits."
+	case p.EarlierRule():
+		return fmt.Sprintf("In %s, judged under the earlier rule at %s only, %s failing and %s unknown, where the limit allows %s.",
+			p.Step, display.Time(l.At), usersAre(l.UsersFailing), display.Count(l.UsersUnknown), display.Count(l.UsersAllowed))
+	case p.Decision == NoGo:
+		return fmt.Sprintf("In %s, %s failing %s, mainly of %s, where %s.", p.Step, usersAre(l.UsersFailing), l.when(), l.Cause, l.allowance())
+	case l.Margin < 0:
+		return fmt.Sprintf("In %s, %s unknown (%s) and %s failing %s, where %s.",
+			p.Step, usersAre(l.UsersUnknown), unknownBecause(l.Cause), display.Count(l.UsersFailing), l.when(), l.allowance())
+	case len(p.CheckErrors) > 0:
+		return fmt.Sprintf("In %s the plan breaks %s, as `rollcall check` shows.", p.Step, strings.Join(p.CheckErrors, " and "))
+	case l.UsersFailing+l.UsersUnknown == 0:
+		return fmt.Sprintf("The margin in %s is %s: %s, and none of that is used.", p.Step, display.Plural(l.Margin, "user"), l.allowance())
+	}
+	return fmt.Sprintf("The margin in %s is %s: %s failing or unknown %s, where %s.",
+		p.Step, display.Plural(l.Margin, "user"), usersAre(l.UsersFailing+l.UsersUnknown), l.when(), l.allowance())
+}
+
+func usersAre(n int64) string {
+	if n == 1 {
+		return "1 user is"
+	}
+	return display.Count(n) + " users are"
+}
+
+func unknownBecause(cause string) string {
+	if cause == verdict.Offline.String() {
+		return "mainly offline"
+	}
+	return "the population leaves it open"
+}
+
+func (l Limit) when() string {
+	switch l.Rule {
+	case RuleSustained:
+		return fmt.Sprintf("for %s from %s, outside a grace", display.Duration(l.Seconds), display.Time(l.At))
+	case RuleLastMinute:
+		return "in the phase's last minute, " + display.Time(l.At)
+	default:
+		return "in the minute from " + display.Time(l.At)
+	}
+}
+
+func (l Limit) allowance() string {
+	limit := "users_failing"
+	if l.Rule == RulePeak {
+		limit = "peak"
+	}
+	text := fmt.Sprintf("%s allows %s", limit, display.Count(l.Allowed()))
+	if len(l.Except) > 0 {
+		text += " (not counting " + strings.Join(l.Except, ", ") + ")"
+	}
+	return text
+}
+
+// Decisive returns the phase that stands for them all: the first with the worst decision or,
+// if all are go, the one with the least margin. There must be at least one phase.
+func Decisive(phases []Phase) Phase {
+	return slices.MinFunc(phases, func(a, b Phase) int {
+		switch {
+		case a.Decision != b.Decision && a.Decision.Worse(b.Decision) == a.Decision:
+			return -1
+		case a.Decision != b.Decision:
+			return 1
+		case a.Decision == Go && a.Limit != nil && b.Limit != nil:
+			return int(a.Limit.Margin - b.Limit.Margin)
+		}
+		return 0
+	})
+}
+
+// Decide sets the report's Decision and Reason from its phases.
+func (r *Report) Decide() {
+	decisive := Decisive(r.Phases)
+	r.Decision, r.Reason = decisive.Decision, decisive.Reason()
+}

@@ -1,0 +1,21 @@
+package verdict
+
+import "halvard.example/rollcall/keyset"
+
+// Failure is a time in which a resolver fails of one cause.
+type Failure struct {
+	keyset.Span
+	Cause Cause
+}
+
+// Spans returns the times of failures that are in order, whatever their causes. No two of them touch.
+func Spans(failures []Failure) (spans []keyset.Span) {
+	for _, failure := range failures {
+		if last := len(spans) - 1; last >= 0 && spans[last].To == failure.From {
+			spans[last].To = failure.To
+		} else {
+			spans = append(spans, failure.Span)
+		}
+	}
+	return spans
+}
