@@ -16,7 +16,7 @@ const (
 var Exceptable = []string{
 	"offline", "lost-state", "missed-sightings", "short-overlap", "stale-anchor", "late-start", "unsupported-algorithm",
 	"validation-off", "read-only-state", "clock-error", "signature-expired", "stale-zsk", "response-too-large",
-	"fragments-lost", "packet-loss", "root-outage", "overload", "upstream-down", "upstream-failing",
+	"fragments-lost", "packet-loss", "root-outage", "overload", "upstream-down", "upstream-failing", "bad-signatures",
 }
 
 // Limits bounds the share of all users that may be failing in a minute. Package report applies it.

@@ -62,6 +62,7 @@ func (d *drawing) resolver(r *Resolver) {
 func (r *Resolver) addBehaviour() *Behaviour {
 	n := len(r.Behaviours)
 	r.Behaviours = slices.Grow(r.Behaviours, 1)[:n+1]
+	r.Behaviours[n].Users = r.Users
 	return &r.Behaviours[n]
 }
 
@@ -92,6 +93,9 @@ func (d *drawing) users() int64 {
 
 func (d *drawing) behaviour(b *Behaviour) {
 	b.Profile = d.roster.profiles[d.fieldOr(fieldSoftware, 0)]
+	if maxTTL := d.fieldOr(fieldMaxTTL, b.Profile.MaxTTL); maxTTL != b.Profile.MaxTTL {
+		b.Profile = d.roster.capped(b.Profile, maxTTL)
+	}
 	b.Updates = Updates(d.fieldOr(fieldUpdates, int64(Automatic)))
 	if b.Updates == Automatic && !b.Profile.TracksKeys {
 		b.Updates = Package

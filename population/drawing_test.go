@@ -108,8 +108,15 @@ func builtin(name string) *profile.Profile {
 }
 
 func defaults() population.Behaviour {
-	return population.Behaviour{Profile: builtin("rfc5011"), Anchors: k1, ReadOnlyFrom: keyset.Always, Born: keyset.Always,
+	return population.Behaviour{Profile: builtin("rfc5011"), Users: 1, Anchors: k1, ReadOnlyFrom: keyset.Always, Born: keyset.Always,
 		EDNS: 1232, TCP: true, Fragments: true, Upstream: population.None, Site: population.None, Strict: builtin("rfc5011").Strict}
+}
+
+func TestAResolverMayHaveItsOwnTTLCap(t *testing.T) {
+	rows := drawFiles("i.csv", "id,software,max_ttl\na,unbound,1h\nb,unbound,0s\nc,unbound,\n")
+	for id, want := range map[string]int64{"a": hour, "b": 0, "c": day} {
+		same(t, want, rows[id].Behaviours[0].Profile.MaxTTL)
+	}
 }
 
 func TestFields(t *testing.T) {

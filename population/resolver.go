@@ -20,7 +20,10 @@ type Resolver struct {
 
 // Behaviour is everything that the model needs to simulate a resolver.
 type Behaviour struct {
+	// Profile is its software's, with the resolver's own max_ttl if it has one.
 	Profile *profile.Profile
+	// Users is the resolver's, whose queries it answers.
+	Users   int64
 	Updates Updates
 	// Anchors is what the image holds at the start. Like every set of anchors, it may include Timeline.OtherKey.
 	Anchors keyset.Keys

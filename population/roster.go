@@ -42,10 +42,11 @@ type Roster struct {
 	cacheIDs map[string]int
 	caches   map[int]tableRow
 
-	drawnCaches sync.Map // index to *drawnCache
-	loaded      sync.Map // number of an inventory's shard to weak.Pointer[Shard]
-	usersMu     sync.Mutex
-	users       *int64
+	drawnCaches    sync.Map  // index to *drawnCache
+	cappedProfiles *sync.Map // cappedProfile to *profile.Profile
+	loaded         sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
+	usersMu        sync.Mutex
+	users          *int64
 }
 
 type group struct {
@@ -101,7 +102,7 @@ func (r *Roster) prepare() error {
 		r.groups = append(r.groups, group{first: r.generated, count: g.Count, size: int64(g.Count + g.Rows)})
 		r.generated += g.Count
 	}
-	r.total = r.manifest.Len()
+	r.total, r.cappedProfiles = r.manifest.Len(), new(sync.Map)
 	tables, err := r.openCaches()
 	if err != nil {
 		return err
@@ -130,6 +131,22 @@ func (r *Roster) loadProfiles() error {
 		r.software, r.profiles = append(r.software, custom.Name), append(r.profiles, p)
 	}
 	return nil
+}
+
+type cappedProfile struct {
+	base   *profile.Profile
+	maxTTL int64
+}
+
+// capped returns a profile with another MaxTTL, and the same copy each time.
+func (r *Roster) capped(base *profile.Profile, maxTTL int64) *profile.Profile {
+	found, ok := r.cappedProfiles.Load(cappedProfile{base, maxTTL})
+	if !ok {
+		p := *base
+		p.MaxTTL = maxTTL
+		found, _ = r.cappedProfiles.LoadOrStore(cappedProfile{base, maxTTL}, &p)
+	}
+	return found.(*profile.Profile)
 }
 
 func (r *Roster) openCaches() ([]*table, error) {

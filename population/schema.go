@@ -112,6 +112,7 @@ const (
 	fieldRepairAfter
 	fieldValidation
 	fieldClockSetAfter
+	fieldMaxTTL
 	fieldCount
 )
 
@@ -173,6 +174,8 @@ func newResolverFields() [fieldCount]field {
 	upstream := skewable(
 		mixable(&kind{names: cacheNames, item: cache, single: true, max: MaxUpstreams, example: "[caches, spare-caches]"}),
 		field{"among", cacheGroup, required}, field{})
+	// Each cap makes a profile of its own, so there must be only as many as are written.
+	ttlCap := mixable(&kind{parse: input.ParseDuration, format: input.FormatDuration, max: input.MaxDuration})
 	drift := newScale(parseDecimal(1000), formatDecimal(1000), draw.Billion/2)
 
 	fields := [fieldCount]field{
@@ -206,6 +209,7 @@ func newResolverFields() [fieldCount]field {
 		fieldRepairAfter:   {name: "repair_after", kind: gaps},
 		fieldValidation:    {name: "validation", kind: choice("enforcing", "permissive", "off")},
 		fieldClockSetAfter: {name: "clock_set_after", kind: gaps},
+		fieldMaxTTL:        {name: "max_ttl", kind: ttlCap},
 	}
 	fields[fieldCandidates].kind.max = MaxCandidates
 	candidate.fields, candidate.added = slices.Clone(fields[fieldSoftware:]), fieldCount-fieldObservedAt

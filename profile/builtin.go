@@ -4,13 +4,17 @@ import (
 	"slices"
 
 	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/internal/base/input"
 )
 
 const (
-	minute = 60
-	hour   = 60 * minute
-	day    = 24 * hour
-	tenth  = 100_000_000 // in parts per billion
+	minute, hour, day = input.Minute, input.Hour, input.Day
+
+	tenth = 100_000_000 // in parts per billion
+
+	// userQueryGap is an assumption, not a measurement: each user asks for an uncached name every five minutes.
+	userQueryGap = 5 * minute
 )
 
 const (
@@ -19,7 +23,7 @@ const (
 	edwards Algorithms = 1<<dns.ED25519 | 1<<dns.ED448
 )
 
-var builtins = []*Profile{rfc5011(), unbound(), bind(), knot(), powerDNS(), dnsmasq(), resolved()}
+var builtins = []*Profile{rfc5011(), unbound(), unbound118(), bind(), knot(), powerDNS(), dnsmasq(), resolved()}
 
 // Builtin returns the named built-in profile, which callers must not change.
 func Builtin(name string) (*Profile, bool) {
@@ -43,10 +47,11 @@ func rfc5011() *Profile {
 	p := common("rfc5011")
 	p.HoldDownCoversTTL = true
 	p.RevocationResetsPending = true
+	p.RemoveHoldDownWhileAbsent = true
 	return p
 }
 
-// common is the RFC without two rules that none of the real programs follows.
+// common is the RFC without three rules that none of the real programs follows.
 func common(name string) *Profile {
 	return &Profile{
 		Name:                 name,
@@ -60,6 +65,7 @@ func common(name string) *Profile {
 		EDNS:                 1232,
 		MaxReply:             4096,
 		Tries:                3,
+		TriesWhenBogus:       1,
 		TryGap:               2,
 	}
 }
@@ -81,8 +87,19 @@ func unbound() *Profile {
 	p.RetryWhenFailing = 5
 	p.SkewPPB, p.MinSkew, p.MaxSkew, p.SkewAtExpiry = tenth, hour, day, true
 	p.Tries = 5
+	p.TriesWhenBogus = 5
+	p.IgnoresRevokedDS = true
 	p.DropsCDWhenOff = true
+	p.ShunsUpstreamFor = 15 * minute
 	p.ShrinksOnTimeout = true
+	return p
+}
+
+// unbound118 is Unbound from 1.18.0 on, whose max-udp-size is smaller.
+func unbound118() *Profile {
+	p := unbound()
+	p.Name = "unbound-1.18"
+	p.MaxReply = 1232
 	return p
 }
 
@@ -112,6 +129,7 @@ func bind() *Profile {
 	p.BogusTTL = 30
 	p.RetryWhenFailing = 5
 	p.Tries = 5
+	p.TriesWhenBogus = 13
 	p.TCPAfterTimeouts = 2
 	return p
 }
@@ -123,6 +141,7 @@ func knot() *Profile {
 	p.WhenReadOnly = Exits
 	p.RevocationNeedsOtherSigner = true
 	p.WhenAllRevoked = StaysBogus
+	p.ProbeUsesStoredTTL = true
 	p.ProbeIgnoresExpiry = true
 	p.ClientFetchesAreSeen = false
 	p.MaxTTL = day
@@ -131,6 +150,8 @@ func knot() *Profile {
 	p.Tries = 5
 	p.TCPAfterTimeouts = 2
 	p.StaysOnTCP = true
+	p.TriesWhenBogus = 5
+	p.UserQueryGap = userQueryGap
 	return p
 }
 
@@ -147,6 +168,7 @@ func powerDNS() *Profile {
 	p := static("powerdns")
 	p.MaxTTL = day
 	p.BogusTTL = hour
+	p.UserQueryGap = userQueryGap
 	p.MinSkew, p.MaxSkew = minute, minute
 	p.MaxReply = 1232
 	p.Tries = 4
@@ -156,6 +178,8 @@ func powerDNS() *Profile {
 func dnsmasq() *Profile {
 	p := static("dnsmasq")
 	p.NeedsValidUpstream = true
+	p.TakesFirstError = true
+	p.UserQueryGap = userQueryGap
 	p.ShrinksOnTimeout = true
 	p.MaxReply = 1232
 	p.Tries = 5
@@ -165,6 +189,7 @@ func dnsmasq() *Profile {
 func resolved() *Profile {
 	p := static("resolved")
 	p.StaticDropsRevoked = true
+	p.Algorithms &^= 1 << dns.ED448
 	p.MaxTTL = 2 * hour
 	p.RetryWhenFailing = 10
 	p.SkewPPB, p.MaxSkew, p.SkewAtExpiry = tenth, 70*minute, true

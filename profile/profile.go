@@ -10,27 +10,29 @@ type Profile struct {
 	Name string
 
 	// Learning keys.
-	TracksKeys               bool
-	AddHoldDown              int64
-	HoldDownCoversTTL        bool
-	RemoveHoldDown           int64
-	NeedsTwoSightings        bool
-	PromotesUnverified       bool
-	PromotesAtStart          bool
-	StatelessUntilVerified   bool
-	TrustsAllAtFirstStart    bool
-	DropsUnpublishedDS       bool
-	SavesOnlyPublished       bool
-	KeepsAbsentPending       bool
-	UnverifiedResetsTimers   bool
-	KeepsMissingFor          int64
-	InstallsReseed           bool
-	WhenReadOnly             ReadOnlyRule
-	LearnsOnlyWhatItWrites   bool
-	StaticNeedsWritableState bool
+	TracksKeys                bool
+	AddHoldDown               int64
+	HoldDownCoversTTL         bool
+	RemoveHoldDown            int64
+	RemoveHoldDownWhileAbsent bool
+	NeedsTwoSightings         bool
+	PromotesUnverified        bool
+	PromotesAtStart           bool
+	StatelessUntilVerified    bool
+	TrustsAllAtFirstStart     bool
+	DropsUnpublishedDS        bool
+	SavesOnlyPublished        bool
+	KeepsAbsentPending        bool
+	UnverifiedResetsTimers    bool
+	KeepsMissingFor           int64
+	InstallsReseed            bool
+	WhenReadOnly              ReadOnlyRule
+	LearnsOnlyWhatItWrites    bool
+	StaticNeedsWritableState  bool
 
 	// Revocation.
 	RevocationNeedsOtherSigner bool
+	IgnoresRevokedDS           bool
 	RevocationResetsPending    bool
 	UnrevokedRestartsTimer     bool
 	StaticDropsRevoked         bool
@@ -40,6 +42,7 @@ type Profile struct {
 	// Probing.
 	ProbeJitterPPB       int64
 	ProbeUsesCappedTTL   bool
+	ProbeUsesStoredTTL   bool
 	ProbeIgnoresExpiry   bool
 	ProbeRetry           int64
 	RetriesOnlySilence   bool
@@ -50,21 +53,27 @@ type Profile struct {
 	ClientFetchesAreSeen bool
 
 	// Validating and caching.
-	Algorithms         Algorithms
-	MaxTTL             int64
-	BogusTTL           int64
-	RetryWhenFailing   int64
-	SkewPPB            int64
-	MinSkew, MaxSkew   int64
-	SkewAtExpiry       bool
-	Strict             bool
-	NeedsValidUpstream bool
-	DropsCDWhenOff     bool
+	Algorithms          Algorithms
+	MaxTTL              int64
+	BogusTTL            int64
+	RetryWhenFailing    int64
+	UserQueryGap        int64
+	SkewPPB             int64
+	MinSkew, MaxSkew    int64
+	SkewAtExpiry        bool
+	WaitsForClock       bool
+	NeedsEveryAlgorithm bool
+	Strict              bool
+	NeedsValidUpstream  bool
+	DropsCDWhenOff      bool
+	TakesFirstError     bool
+	ShunsUpstreamFor    int64
 
 	// Transport.
 	EDNS             int
 	MaxReply         int
 	Tries            int
+	TriesWhenBogus   int
 	TryGap           int64
 	ShrinksOnTimeout bool
 	TCPAfterTimeouts int

@@ -27,6 +27,7 @@ const (
 	Overload
 	UpstreamDown
 	UpstreamFailing
+	BadSignatures
 	// Causes is the number of causes.
 	Causes
 )
@@ -35,7 +36,7 @@ type description struct{ name, meaning, remedy string }
 
 var descriptions = [Causes]description{
 	NotComputed: {"not-computed", "Its result has not arrived.", "Wait for the report to complete."},
-	Opaque: {"opaque", "The behaviours it might have disagree, or none is given.",
+	Opaque: {"opaque", "What is known of it, or of a cache that it depends on, leaves its verdict open.",
 		"Ask the maker how it updates its anchors, or test one against the lab's root."},
 	Offline: {"offline", "It never ran in the phase.", "Check its anchors before it is switched on."},
 	LostState: {"lost-state", "A restart erased the keys it had learned or its hold-down timer.",
@@ -50,8 +51,8 @@ var descriptions = [Causes]description{
 		"Put the new key in the image before it ships."},
 	UnsupportedAlgorithm: {"unsupported-algorithm", "Its software cannot verify the algorithm that signs the key set or the zone's data.",
 		"Upgrade its software."},
-	ValidationOff: {"validation-off", "It has no usable anchor left and answers without validating.",
-		"Replace its anchor state with the current key and restart it."},
+	ValidationOff: {"validation-off", "It answers without validating, because it is set to or has no usable anchor left.",
+		"Make it enforce validation with the current key as its anchor, and upgrade software that cannot verify that key."},
 	ReadOnlyState: {"read-only-state", "It cannot write its anchor state, so it stops or forgets.",
 		"Make its anchor directory writable and restart it."},
 	ClockError: {"clock-error", "Its clock is outside the signatures' validity period.", "Set its clock."},
@@ -67,10 +68,12 @@ var descriptions = [Causes]description{
 	RootOutage: {"root-outage", "Every root site that it tried was out of service.", "Let it reach more than one site."},
 	Overload: {"overload", "The root sites that it tried were over capacity.",
 		"Add capacity, shrink the response, or spread the fleet's restarts."},
-	UpstreamDown: {"upstream-down", "Its shared cache was not running.",
+	UpstreamDown: {"upstream-down", "None of its shared caches was running.",
 		"Let it fall back to the root, or make the cache redundant."},
 	UpstreamFailing: {"upstream-failing", "Its shared cache could not fetch the key set, or withheld it.",
 		"Repair the cache."},
+	BadSignatures: {"bad-signatures", "The root served the key set with signatures that no key verifies.",
+		"Verify each key set before it leaves the signer."},
 }
 
 // CauseNamed returns the cause that String names so, or NoCause.
