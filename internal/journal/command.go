@@ -156,14 +156,14 @@ type Outcome struct {
 	unused []string
 }
 
-// UnusedBlobs tells the log which blobs to drop.
-func (o Outcome) UnusedBlobs() (sums [][32]byte) {
+// Freed implements replica.Freeing.
+func (o Outcome) Freed() (blobs [][32]byte, freed bool) {
 	for _, hash := range o.unused {
 		if sum, ok := parseHash(hash); ok {
-			sums = append(sums, sum)
+			blobs = append(blobs, sum)
 		}
 	}
-	return sums
+	return blobs, o.Run.Deleted
 }
 
 // Neither constructor can fail with these options.

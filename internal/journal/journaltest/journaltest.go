@@ -32,7 +32,8 @@ func (m *memoryLog) Propose(ctx context.Context, command []byte) (any, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	outcome := m.ledger.Apply(command)
-	for _, sum := range outcome.(journal.Outcome).UnusedBlobs() {
+	unused, _ := outcome.(journal.Outcome).Freed()
+	for _, sum := range unused {
 		delete(m.blobs, sum)
 	}
 	close(m.changed)

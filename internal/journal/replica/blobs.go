@@ -27,18 +27,20 @@ func (b *blobs) add(blob []byte) {
 	b.fresh[key] = blob
 }
 
-// dropAfter applies a command and drops the blobs that it leaves unused, which it reports.
+// dropAfter applies a command and drops the blobs that it leaves unused.
 // Whoever has seen the command's effect finds those blobs gone.
-func (b *blobs) dropAfter(apply func() any) (result any, dropped bool) {
+func (b *blobs) dropAfter(apply func() any) (result any, freed bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	result = apply()
-	if d, ok := result.(Dropper); ok {
-		for _, hash := range d.UnusedBlobs() {
-			b.fresh[blobKey(hash)], dropped = nil, true
-		}
+	var unused [][32]byte
+	if f, ok := result.(Freeing); ok {
+		unused, freed = f.Freed()
 	}
-	return result, dropped
+	for _, hash := range unused {
+		b.fresh[blobKey(hash)] = nil
+	}
+	return result, freed
 }
 
 func (b *blobs) unsaved() (records []disk.Record) {

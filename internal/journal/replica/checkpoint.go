@@ -59,8 +59,11 @@ func (c *Core) checkpointIfDue() {
 		stretch = transferStretch
 	}
 	entries := int(c.applied - c.store.checkpoint.Index)
-	if entries >= stretch*c.cfg.CheckpointEvery || c.store.appliedBytes >= stretch*checkpointBytes {
-		c.wrote(c.store.saveCheckpoint(c.cfg.Machine, point{c.applied, c.appliedTerm}))
+	due := entries >= stretch*c.cfg.CheckpointEvery || c.store.appliedBytes >= stretch*checkpointBytes ||
+		c.store.freed && stretch == 1 && entries > 0
+	if due && c.wrote(c.store.saveCheckpoint(c.cfg.Machine, point{c.applied, c.appliedTerm})) && c.store.freed {
+		c.store.freed = false
+		c.stopOn(c.cfg.Disk.Shrink())
 	}
 }
 
@@ -185,6 +188,7 @@ func (c *Core) install(ready raft.Ready) bool {
 		return false
 	}
 	c.applied, c.appliedTerm = at.Index, at.Term
+	c.stopOn(c.cfg.Disk.Shrink())
 	c.stopOn(restoreMachine(c.cfg.Machine, c.download.state))
 	c.cfg.Log.Info("installed a checkpoint", "from", c.download.source.name, "applied", at.Index)
 	c.failProposals(func(p *proposal) error {

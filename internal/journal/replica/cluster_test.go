@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,9 @@ func (l *list) Apply(command []byte) any {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.applied++
+	if hashes, ok := strings.CutPrefix(string(command), "drop "); ok {
+		return dropping(hashes)
+	}
 	if place := slices.Index(l.commands, string(command)); place >= 0 {
 		return place + 1
 	}

@@ -328,9 +328,9 @@ func (c *Core) apply(e *raftpb.Entry) {
 	var result any
 	switch p.kind {
 	case commandEntry:
-		var dropped bool
-		if result, dropped = c.store.blobs.dropAfter(func() any { return c.cfg.Machine.Apply(p.body) }); dropped {
-			c.store.appliedBytes += checkpointBytes // The next checkpoint frees the disk, so it should come soon.
+		var freed bool
+		if result, freed = c.store.blobs.dropAfter(func() any { return c.cfg.Machine.Apply(p.body) }); freed {
+			c.store.freed = true
 		}
 	case blobEntry:
 		c.store.blobs.add(p.body)

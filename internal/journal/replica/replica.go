@@ -48,8 +48,11 @@ type StateMachine interface {
 	Restore(records iter.Seq2[string, []byte]) error
 }
 
-// A Dropper is a result of Apply that names blobs which are no longer needed.
-type Dropper interface{ UnusedBlobs() [][32]byte }
+// Freeing may be implemented by a result of Apply, to have the disk space of deleted data given back.
+type Freeing interface {
+	// Freed reports whether the command deleted anything, and names the blobs that are no longer needed.
+	Freed() (blobs [][32]byte, freed bool)
+}
 
 // Identity names a replica. It is stored with the data, and can never change.
 type Identity struct {

@@ -64,6 +64,7 @@ type store struct {
 	checkpoint point
 	earlier    []uint64 // the last few checkpoints
 
+	freed        bool              // something was deleted since the checkpoint
 	appliedBytes int               // since the checkpoint
 	unsaved      map[string][]byte // state records of a checkpoint that the disk refused
 }

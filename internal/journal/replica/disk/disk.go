@@ -29,6 +29,8 @@ type Disk interface {
 	Scan(from string, visit func(key string, value []byte) bool) error
 	// Room returns ErrFull unless a write of about this many bytes would leave some space.
 	Room(bytes int) error
+	// Shrink gives the space of deleted records back, if that is worth it. It must not overlap a Write.
+	Shrink() error
 }
 
 // Get returns a copy of the value under key, or nil if there is none.

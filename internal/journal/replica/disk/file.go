@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -38,7 +39,10 @@ var (
 // bbolt does not notice damage to its data pages. So each value starts with a checksum of itself and
 // its key, and the bucket's sequence number holds the XOR of all checksums, which shows a missing record.
 type File struct {
-	db *bbolt.DB
+	path string
+	// replacing keeps readers off db while Shrink replaces it. The goroutine that writes need not take it.
+	replacing sync.RWMutex
+	db        *bbolt.DB
 }
 
 // Create makes a new file, which appears under its name only once fill has succeeded.
@@ -60,7 +64,7 @@ func Create(path string, fill func(Disk) error) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(fill(&File{db}), db.Close()); err != nil {
+	if err := errors.Join(fill(&File{path: draft.Name(), db: db}), db.Close()); err != nil {
 		return err
 	}
 	err = os.Link(draft.Name(), path) // Unlike a rename, this never replaces a file.
@@ -83,7 +87,7 @@ func Open(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{db}, nil
+	return &File{path: path, db: db}, nil
 }
 
 func openBolt(path string, readOnly bool) (*bbolt.DB, error) {
@@ -212,6 +216,8 @@ func read(bucket *bbolt.Bucket, key []byte) ([]byte, uint64, error) {
 
 // Scan implements Disk.
 func (f *File) Scan(from string, visit func(key string, value []byte) bool) error {
+	f.replacing.RLock()
+	defer f.replacing.RUnlock()
 	return guard(func() error {
 		return f.db.View(func(tx *bbolt.Tx) error {
 			bucket := tx.Bucket(recordsBucket)
@@ -233,7 +239,7 @@ func (f *File) Scan(from string, visit func(key string, value []byte) bool) erro
 // Room implements Disk.
 func (f *File) Room(bytes int) error {
 	var space unix.Statfs_t
-	if err := unix.Statfs(f.db.Path(), &space); err != nil {
+	if err := unix.Statfs(f.path, &space); err != nil {
 		return err
 	}
 	if float64(space.Bavail)*float64(space.Bsize) < float64(reserve+amplification*bytes) {

@@ -77,3 +77,6 @@ func (m *Memory) Room(bytes int) error {
 	}
 	return nil
 }
+
+// Shrink implements Disk.
+func (*Memory) Shrink() error { return nil }

@@ -1,0 +1,108 @@
+package service_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/population"
+)
+
+func shortRehearsal(name string) service.RehearseRequest {
+	return service.RehearseRequest{Run: name, Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population)}
+}
+
+func TestCancelHoldsUntilTheRunIsAskedForAgain(t *testing.T) {
+	c, ctx := servicetest.New(), service.WithActor(t.Context(), "ann")
+	must.Have(c.Rehearse(ctx, shortRehearsal("run")))
+	cancel := service.RunRequest{Run: "run", RequestID: "once"}
+	run := must.Have(c.Cancel(ctx, cancel))
+	if _, err := service.Await(ctx, c, run, service.Wait{}); fault.KindOf(err) != fault.Refused || !strings.Contains(err.Error(), "cancelled by ann") {
+		t.Errorf("waiting for it: %v", err)
+	}
+	if _, err := c.Store.Claim(ctx, journal.Claim{Run: "run", Coordinator: "c"}); err == nil {
+		t.Error("a coordinator claimed it")
+	}
+	must.Have(c.Rehearse(ctx, shortRehearsal("run")))
+	if !must.Have(c.Cancel(ctx, cancel)).Pending() {
+		t.Error("a late copy of the request cancelled it again")
+	}
+	if run := c.Compute(t, "run"); !run.Complete() || must.Have(c.Cancel(ctx, service.RunRequest{Run: "run"})).Head != run.Head {
+		t.Error("it did not finish, or cancelling changed a finished run")
+	}
+}
+
+func TestDeleteFreesOnlyWhatNoOtherRunNeeds(t *testing.T) {
+	c, ctx := servicetest.New(), service.WithActor(t.Context(), "ann")
+	inventory := must.Have(population.Parse("inventory.csv", []byte("id\na\nb\n")))
+	var runs []journal.Run
+	for seed := range uint64(2) {
+		request := shortRehearsal(fmt.Sprint("run-", seed))
+		request.Seed, request.Population = seed, must.Have(service.Upload(ctx, c, inventory))
+		runs = append(runs, c.Compute(t, must.Have(c.Rehearse(ctx, request)).Name))
+	}
+	shared := []string{runs[0].Plan, runs[0].Population, fmt.Sprintf("%x", inventory.Manifest.ChunkHashes()[0])}
+
+	first := service.RunRequest{Run: "run-0", RequestID: "once"}
+	must.Have(c.Delete(ctx, first))
+	if missing := must.Have(c.MissingBlobs(ctx, shared)); len(missing) > 0 {
+		t.Errorf("the other run lost %v", missing)
+	}
+	must.Have(c.Explain(ctx, "run-1", "a"))
+	if _, err := c.Report(ctx, "run-0"); fault.KindOf(err) != fault.NotFound || !strings.Contains(err.Error(), "deleted by ann") {
+		t.Errorf("its report: %v", err)
+	}
+
+	must.Have(c.Delete(ctx, service.RunRequest{Run: "run-1"}))
+	for _, hash := range append(shared, runs[1].Phases[2].Seal.Report) {
+		if _, err := c.Blob(ctx, hash); fault.KindOf(err) != fault.NotFound {
+			t.Errorf("blob %.8s: %v", hash, err)
+		}
+	}
+
+	again := must.Have(c.Rehearse(ctx, shortRehearsal("run-0")))
+	must.Have(c.Delete(ctx, first))
+	if _, err := c.Run(ctx, "run-0"); err != nil || again.Epoch <= runs[0].Epoch {
+		t.Errorf("the new run of that name has epoch %d, and after a late copy of the request: %v", again.Epoch, err)
+	}
+}
+
+func TestASweepIsCancelledAndDeletedAsOne(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	for name, sweep := range map[string]string{"a": "dates", "b": "dates", "adopted": "dates", "c": "seeds"} {
+		request := shortRehearsal(name)
+		request.Background, request.Sweep = true, sweep
+		must.Have(c.Rehearse(ctx, request))
+	}
+	must.Have(c.Rehearse(ctx, shortRehearsal("adopted")))
+	pending := func() (names []string) {
+		for _, run := range must.Have(c.Runs(ctx)) {
+			names = append(names, fmt.Sprint(run.Name, " ", run.Pending()))
+		}
+		slices.Sort(names)
+		return names
+	}
+	must.Have(c.Cancel(ctx, service.RunRequest{Run: "dates"}))
+	if got, want := pending(), []string{"a false", "adopted true", "b false", "c true"}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	must.Have(c.Delete(ctx, service.RunRequest{Run: "dates"}))
+	if got, want := pending(), []string{"adopted true", "c true"}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestTheRecordOfARealRolloverIsNeverDeleted(t *testing.T) {
+	c, request := servicetest.New(), shortRehearsal("real")
+	request.Actual = true
+	must.Have(c.Rehearse(t.Context(), request))
+	if _, err := c.Delete(t.Context(), service.RunRequest{Run: "real"}); fault.KindOf(err) != fault.Refused {
+		t.Errorf("got %v", err)
+	}
+}
