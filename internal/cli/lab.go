@@ -22,7 +22,6 @@ import (
 	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/records"
-	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 )
@@ -32,7 +31,7 @@ const mostLabCases = 10_000
 
 type labFlags struct {
 	populations, resolvers, software, scenarios []string
-	run, programs, keys                         string
+	run, programs, keys, keep                   string
 	count                                       int
 	seed                                        uint64
 	options                                     lab.Options
@@ -66,7 +65,8 @@ With no plan and no run, it generates hard scenarios of its own.`,
 	flags.StringVar(&f.programs, "programs", "",
 		"use the packages unpacked in `DIR`, not installed ones (default $ROLLCALL_LAB_PROGRAMS)")
 	flags.IntVar(&f.options.Parallel, "parallel", 0, "resolvers to try at once (default: one for each core)")
-	flags.StringVar(&f.options.Keep, "keep", "", "save each resolver's log, and a scenario's files, in `DIR`")
+	flags.StringVar(&f.keep, "keep", "", "save each resolver's log, and a scenario's files, in `DIR`")
+	writesFolder(cmd, "keep", lab.KeptFiles)
 	cmd.PersistentFlags().StringVar(&f.keys, "keys", "", "keep the throwaway keys in `DIR` (default: in your cache folder)")
 	for _, generating := range []string{"software", "scenario"} {
 		for _, choosing := range []string{"population", "run", "resolver"} {
@@ -109,7 +109,17 @@ func (a *app) runLab(cmd *cobra.Command, args []string, f *labFlags) error {
 			a.notef("Tried %d of %d.", n, len(cases))
 		}
 	}
-	report, err := lab.Run(cmd.Context(), bench, cases, f.options)
+	var report *lab.Report
+	run := func(keep string) (err error) {
+		f.options.Keep = keep
+		report, err = lab.Run(cmd.Context(), bench, cases, f.options)
+		return err
+	}
+	if f.keep == "" {
+		err = run("")
+	} else {
+		err = a.output.Folder(f.keep, lab.KeptFiles, run)
+	}
 	if err != nil {
 		return err
 	}
@@ -163,7 +173,7 @@ func (f *labFlags) casesOfRun(ctx context.Context, svc service.Service) ([]lab.C
 	if err != nil {
 		return nil, err
 	}
-	rehearsal := &lab.Rehearsal{World: resolver.NewWorld(run.Job.Timeline()), Roster: run.Job.Roster()}
+	rehearsal := &lab.Rehearsal{Timeline: run.Job.Timeline(), Roster: run.Job.Roster()}
 	for number, step := range run.Steps() {
 		if !run.Sealed(number) {
 			return nil, fault.Refusedf("the report for %s is not complete yet", step).WithFix("wait for it, then ask again")

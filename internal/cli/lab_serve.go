@@ -129,7 +129,7 @@ func (a *app) serveRoot(cmd *cobra.Command, f *labFlags, timeline *keyset.Timeli
 }
 
 func describeRoot(z *zone.Zone, timeline *keyset.Timeline, address netip.AddrPort, now int64) servedRoot {
-	served := servedRoot{Address: address.String(), Start: timeline.Start, Probe: zone.Probe}
+	served := servedRoot{Address: address.String(), Start: timeline.Start, Probe: zone.Probe(0)}
 	set := timeline.Sets[timeline.SetAt(now)]
 	for i, key := range timeline.Keys {
 		record := z.Anchors(1 << i)[0]

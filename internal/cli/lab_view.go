@@ -70,6 +70,9 @@ func labOutcome(o lab.Outcome) string {
 	if o.Cause == "" {
 		return o.Verdict
 	}
+	if o.CauseAtEnd != "" && o.CauseAtEnd != o.Cause {
+		return o.Verdict + " (" + o.Cause + ", then " + o.CauseAtEnd + ")"
+	}
 	return o.Verdict + " (" + o.Cause + ")"
 }
 

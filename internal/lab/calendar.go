@@ -3,14 +3,17 @@ package lab
 import (
 	"math/rand/v2"
 	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/rfc5011"
 )
 
 const (
-	minute = 60
-	hour   = 60 * minute
-	day    = 24 * hour
+	minute = input.Minute
+	hour   = input.Hour
+	day    = input.Day
 
-	holdDown = 30 * day
+	holdDown = rfc5011.HoldDown
 )
 
 // dice is the seeded randomness of one generated scenario.
@@ -62,6 +65,12 @@ func (c *calendar) bookFrom(low, high int64) int64 {
 		}
 		high += day
 	}
+}
+
+// extend books the end of something brief that begins at a booked moment.
+func (c *calendar) extend(from, length int64) int64 {
+	c.moments = append(c.moments, from+length)
+	return from + length
 }
 
 // bookSpan books a beginning and an end, both before the limit.

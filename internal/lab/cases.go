@@ -8,14 +8,13 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/lab/rig"
-	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
-// Case is one resolver to try for real. It is the last link of the trial's chain.
+// Case is one resolver to try for real. It is the trial's last link, and the others are the caches above it.
 type Case struct {
 	Name string
 	rig.Trial
@@ -31,11 +30,13 @@ const mostStarts = 5000
 
 // Rehearsal is a population under a plan, from which cases can be taken.
 type Rehearsal struct {
-	World  *resolver.World
-	Roster *population.Roster
+	Timeline *keyset.Timeline
+	Roster   *population.Roster
 	// Sealed holds a finished run's records: for each phase, a function that returns
 	// a shard's. Without them, each resolver is simulated alone, with no overload.
 	Sealed []func(*population.Shard) ([]verdict.Record, error)
+
+	model *model
 }
 
 // NewRehearsal draws a population under a plan.
@@ -48,7 +49,7 @@ func NewRehearsal(p *plan.Plan, people *population.Population, seed uint64) (*Re
 		return nil, err
 	}
 	roster, err := population.Bind(people.Manifest, people.Chunks, p, timeline, seed)
-	return &Rehearsal{World: resolver.NewWorld(timeline), Roster: roster}, err
+	return &Rehearsal{Timeline: timeline, Roster: roster}, err
 }
 
 // Case rehearses the scenario and returns its subject.
@@ -103,18 +104,16 @@ func (r *Rehearsal) shard(number int) (*population.Shard, [][]verdict.Record, er
 }
 
 func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i int) (Case, error) {
-	c := Case{Name: string(shard.AppendID(nil, i)), Trial: rig.Trial{Timeline: r.World.Timeline}}
+	c := Case{Name: string(shard.AppendID(nil, i)), Trial: rig.Trial{Timeline: r.Timeline}}
 	subject := new(population.Resolver)
 	shard.Draw(i, subject)
-	chain, err := r.chain(c.Name, subject)
-	if err != nil {
+	if err := r.addLinks(&c, subject, map[int]int{}); err != nil {
 		return Case{}, err
 	}
-	for _, resolver := range chain {
-		b := resolver.Behaviours[0]
-		c.Chain = append(c.Chain, rig.Link{Program: b.Profile.Name, Behaviour: b})
+	if r.model == nil {
+		r.model = newModel(r.Timeline)
 	}
-	c.Model, c.modelFailures = predict(r.World, chain)
+	c.Model, c.modelFailures = r.model.predict(c.Links)
 	if len(sealed) > 0 {
 		c.Model = nil
 		for _, phase := range sealed {
@@ -124,31 +123,51 @@ func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i
 	return c, nil
 }
 
-// chain returns a resolver and the caches above it, from the root down, if the lab can run them all.
-func (r *Rehearsal) chain(id string, resolver *population.Resolver) ([]*population.Resolver, error) {
+// addLinks adds the caches above a resolver to a case, and then the resolver.
+// Positions maps each cache that is already there from its index in the roster.
+func (r *Rehearsal) addLinks(c *Case, resolver *population.Resolver, positions map[int]int) error {
+	if err := checkRunnable(c.Name, resolver); err != nil {
+		return err
+	}
+	link := rig.Link{Program: resolver.Behaviours[0].Profile.Name, Key: resolver.Key, Behaviour: resolver.Behaviours[0]}
+	link.Upstreams = slices.Clone(link.Upstreams)
+	for i, index := range link.Upstreams {
+		if _, added := positions[index]; !added {
+			cache, err := r.Roster.Cache(index)
+			if err != nil {
+				return err
+			}
+			if err := r.addLinks(c, cache, positions); err != nil {
+				return err
+			}
+			positions[index] = len(c.Links) - 1
+		}
+		link.Upstreams[i] = positions[index]
+	}
+	if c.Links = append(c.Links, link); len(c.Links) > rig.MostLinks {
+		return fault.BadInputf("%s depends on more than the %d caches that the lab takes", input.Quote(c.Name), rig.MostLinks-1).
+			WithFix("choose one of its caches instead")
+	}
+	return nil
+}
+
+// checkRunnable says why the lab cannot run a resolver on which the one with this id depends, if it cannot.
+func checkRunnable(id string, resolver *population.Resolver) error {
 	if resolver.Opaque {
-		return nil, fault.BadInputf("%s is opaque, so the lab has no program to run", input.Quote(id)).
+		return fault.BadInputf("%s is opaque, so the lab has no program to run", input.Quote(id)).
 			WithFix("point the device itself at `rollcall lab serve`")
 	}
 	b := &resolver.Behaviours[0]
 	if !slices.Contains(rig.Programs(), b.Profile.Name) {
-		return nil, fault.BadInputf("%s depends on the profile %s, which has no real program", input.Quote(id), b.Profile.Name).
+		return fault.BadInputf("%s depends on the profile %s, which has no real program", input.Quote(id), b.Profile.Name).
 			WithFix("choose a resolver that runs one of %s", strings.Join(rig.Programs(), ", "))
 	}
 	if starts := len(b.Restarts) + len(b.Outages); starts > mostStarts {
-		return nil, fault.BadInputf("%s depends on a resolver that starts %d times, and the lab takes %d",
+		return fault.BadInputf("%s depends on a resolver that starts %d times, and the lab takes %d",
 			input.Quote(id), starts, mostStarts).
 			WithFix("shorten the plan, or restart it less often")
 	}
-	if b.Upstream == population.None {
-		return []*population.Resolver{resolver}, nil
-	}
-	cache, err := r.Roster.Cache(b.Upstream)
-	if err != nil {
-		return nil, err
-	}
-	above, err := r.chain(id, cache)
-	return append(above, resolver), err
+	return nil
 }
 
 // Sample returns up to count resolvers that the lab can run. If there are more, it
@@ -194,7 +213,7 @@ func (c *Case) kind() string {
 }
 
 func (c *Case) programs() (names []string) {
-	for _, link := range c.Chain {
+	for _, link := range c.Links {
 		names = append(names, link.Program)
 	}
 	return names

@@ -18,11 +18,18 @@ var linkCaveats = []struct {
 		"The lab leaves each cache's forwarding as its software has it.",
 		func(l rig.Link) bool { return l.Strict != l.Profile.Strict },
 	},
+	{"The lab runs no helper that refreshes anchors, and no owner repairs anything.", func(l rig.Link) bool {
+		return l.AnchorRefresh != population.AnchorRefresh{} || l.RepairAfter > 0
+	}},
+	{"The lab takes its anchors as observed at the start.", func(l rig.Link) bool { return l.ObservedAt != 0 }},
+	{"Only Unbound can be permissive.", func(l rig.Link) bool {
+		return l.Validation == population.Permissive && l.Program != "unbound"
+	}},
 	{"Only Unbound and BIND can forward first.", func(l rig.Link) bool {
 		return l.ForwardFirst && l.Program != "unbound" && l.Program != "bind"
 	}},
 	{"The lab loses fragments only between the root and the resolver that asks it.", func(l rig.Link) bool {
-		return !l.Fragments && l.Upstream != population.None
+		return !l.Fragments && len(l.Upstreams) > 0
 	}},
 	{"Over loopback, systemd-resolved uses a larger buffer than it would elsewhere.", func(l rig.Link) bool {
 		return l.Program == "resolved" && (!l.TCP || !l.Fragments)
@@ -31,19 +38,12 @@ var linkCaveats = []struct {
 
 func (c *Case) caveats() (caveats []string) {
 	for _, caveat := range linkCaveats {
-		if slices.ContainsFunc(c.Chain, caveat.applies) {
+		if slices.ContainsFunc(c.Links, caveat.applies) {
 			caveats = append(caveats, caveat.text)
 		}
 	}
-	caches := c.Chain[:len(c.Chain)-1]
-	undependable := func(cache rig.Link) bool { return cache.Program == "dnsmasq" || cache.Program == "resolved" }
-	if slices.ContainsFunc(caches, undependable) {
-		caveats = append(caveats,
-			"Neither the lab nor the model is dependable with dnsmasq or systemd-resolved as a shared cache.")
-	}
-	if slices.ContainsFunc(caches, func(cache rig.Link) bool { return len(cache.Outages) > 0 }) {
-		caveats = append(caveats,
-			"While its cache is off, it really answers nothing. The model counts that only once its key set expires.")
+	if slices.ContainsFunc(c.Links[:len(c.Links)-1], func(cache rig.Link) bool { return cache.Program == "resolved" }) {
+		caveats = append(caveats, "Neither the lab nor the model is dependable with systemd-resolved as a shared cache.")
 	}
 	if slices.ContainsFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.Overload }) {
 		caveats = append(caveats, "The lab's root is never overloaded.")

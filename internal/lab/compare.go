@@ -7,6 +7,7 @@ import (
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -43,6 +44,8 @@ type Outcome struct {
 	FirstFailure   time.Time `json:"first_failure,omitzero"`
 	SecondsFailing int64     `json:"seconds_failing"`
 	FailingAtEnd   bool      `json:"failing_at_end"`
+	// CauseAtEnd is like Cause, for the phase's last second.
+	CauseAtEnd string `json:"cause_at_end,omitempty"`
 }
 
 // Difference says how two outcomes differ.
@@ -58,6 +61,10 @@ const (
 	OtherVerdict Difference = "verdict"
 	// OtherEnd means that both fail, but only one is still failing at the phase's end.
 	OtherEnd Difference = "end"
+	// OtherManner means that both fail, but only one of them by answering without validation.
+	OtherManner Difference = "manner"
+	// OtherLength means that both fail, but for lengths of time that the tolerance cannot account for.
+	OtherLength Difference = "length"
 	// OtherStart means that both fail, but start further apart than the tolerance.
 	OtherStart Difference = "start"
 )
@@ -79,6 +86,7 @@ func (c *Case) compare(history rig.History) Result {
 	result := c.result()
 	result.Agrees = true
 	failures, bothWereFailing := history.Failures(c.Timeline.End), false
+	endCauses := c.causesAtEnds()
 	for i, model := range c.Model {
 		phase := c.Timeline.Phases[i]
 		actual, seen := observe(history, phase.Span)
@@ -90,14 +98,38 @@ func (c *Case) compare(history rig.History) Result {
 				difference = SlowRecovery
 			}
 		}
+		if difference.Agrees() && model.FailingAtEnd &&
+			(endCauses[i] == verdict.ValidationOff) != (history.At(phase.To-1) == rig.Insecure) {
+			difference = OtherManner
+		}
 		bothWereFailing = model.FailingAtEnd && actual.FailingAtEnd
 		result.Agrees = result.Agrees && difference.Agrees()
 		result.Phases = append(result.Phases, Phase{
 			Step: phase.Step, Difference: difference,
-			Model: c.outcome(model, model.Cause.String()), Real: c.outcome(actual, string(seen)),
+			Model: c.outcome(model, model.Cause.String(), endCauses[i].String()),
+			Real:  c.outcome(actual, string(seen), string(history.At(phase.To-1))),
 		})
 	}
 	return result
+}
+
+// causesAtEnds returns why the model has the case failing in the last second of each phase, if it does.
+// A record has the cause of a phase's first failure, so each last second is made a phase of its own.
+func (c *Case) causesAtEnds() []verdict.Cause {
+	split := *c.Timeline
+	split.Phases = nil
+	for _, phase := range c.Timeline.Phases {
+		last := phase
+		phase.To = max(phase.From, phase.To-1)
+		last.From = phase.To
+		split.Phases = append(split.Phases, phase, last)
+	}
+	records, _ := newModel(&split).predict(c.Links)
+	causes := make([]verdict.Cause, len(c.Timeline.Phases))
+	for i := range causes {
+		causes[i] = records[2*i+1].Cause
+	}
+	return causes
 }
 
 // observe gives a real resolver its record for a phase, and says how it first failed.
@@ -123,6 +155,7 @@ func observe(history rig.History, phase keyset.Span) (record verdict.Record, fir
 }
 
 func differ(model, actual verdict.Record, tolerance int64) Difference {
+	const edges = 4 // of two failures in one phase, each of which may be out by the tolerance
 	switch {
 	case model.Verdict != actual.Verdict:
 		return OtherVerdict
@@ -132,6 +165,8 @@ func differ(model, actual verdict.Record, tolerance int64) Difference {
 		return OtherEnd
 	case max(model.FirstFailure-actual.FirstFailure, actual.FirstFailure-model.FirstFailure) > tolerance:
 		return OtherStart
+	case max(model.SecondsFailing-actual.SecondsFailing, actual.SecondsFailing-model.SecondsFailing) > edges*tolerance:
+		return OtherLength
 	}
 	return Same
 }
@@ -149,29 +184,35 @@ func afterRecovery(r verdict.Record, failures []keyset.Span, phase keyset.Span, 
 	return r
 }
 
-func (c *Case) outcome(r verdict.Record, cause string) Outcome {
+func (c *Case) outcome(r verdict.Record, cause, lastCause string) Outcome {
 	o := Outcome{Verdict: r.Verdict.String()}
 	if r.Verdict == verdict.Fails {
 		o.Cause, o.SecondsFailing, o.FailingAtEnd = cause, r.SecondsFailing, r.FailingAtEnd
 		o.FirstFailure = c.Timeline.Start.Add(time.Duration(r.FirstFailure) * time.Second).UTC()
+		if r.FailingAtEnd {
+			o.CauseAtEnd = lastCause
+		}
 	}
 	return o
 }
 
-// tolerance is one refresh interval for each link, since news passes through
-// them in turn, plus the hour for which the lab may not have looked.
+// tolerance is one refresh interval for each link on the slowest way down, since
+// news passes through them in turn, plus the hour for which the lab may not have looked.
 func (c *Case) tolerance() int64 {
 	var ttl int64
 	for _, set := range c.Timeline.Sets {
 		ttl = max(ttl, set.TTL)
 	}
-	tolerance := int64(rig.FineStep)
-	for _, link := range c.Chain {
+	delays := make([]int64, len(c.Links))
+	for i, link := range c.Links {
+		for _, cache := range link.Upstreams {
+			delays[i] = max(delays[i], delays[cache])
+		}
 		if link.Updates == population.Automatic && link.Profile.TracksKeys {
-			tolerance += max(hour, min(15*day, ttl/2)) // RFC 5011, section 2.3
+			delays[i] += rfc5011.QueryInterval(ttl, keyset.Never)
 		} else {
-			tolerance += link.Profile.CappedTTL(ttl)
+			delays[i] += link.Profile.CappedTTL(ttl)
 		}
 	}
-	return tolerance
+	return delays[len(delays)-1] + rig.FineStep
 }

@@ -11,6 +11,8 @@ func TestComparison(t *testing.T) {
 	// The model has this Unbound fail from day 60 to day 75.
 	wiped := situation{resolver: "state: lost, restarts: [{at: 45d}]"}
 	backedOut := situation{resolver: "updates: manual", steps: publish + "," + switchOver + ", {id: back-out, at: 70d, sign: [K1]}"}
+	// It has this one bogus from day 70, and answering without validation once K1 is revoked.
+	stranded := situation{resolver: "state: lost, restarts: [{at: 70d}]"}
 	failing := func(edges ...int64) rig.History {
 		history := rig.History{{At: 0, Status: rig.Secure}}
 		for i, at := range edges {
@@ -28,6 +30,8 @@ func TestComparison(t *testing.T) {
 		{"the same", wiped, failing(60*day+hour, 75*day), nil, 0},
 		{"never fails", wiped, failing(), []Difference{OtherVerdict}, 0},
 		{"starts days later", wiped, failing(63*day, 75*day), []Difference{OtherStart}, 0},
+		{"recovers for most of the time", wiped, failing(60*day+hour, 62*day, 74*day, 75*day), []Difference{OtherLength}, 0},
+		{"stays bogus where the model stops validating", stranded, failing(70 * day), []Difference{OtherManner, OtherManner}, 0},
 		{"fails briefly elsewhere", wiped, failing(20*day, 20*day+hour, 60*day, 75*day), []Difference{OtherVerdict}, 0},
 		{"never recovers", wiped, failing(60 * day), []Difference{OtherEnd, OtherVerdict, OtherVerdict}, 1},
 		{"recovers a minute before the model", backedOut, failing(60*day+hour, 70*day), []Difference{SlowRecovery}, 0},

@@ -24,24 +24,48 @@ const SubjectID = "subject-1"
 func Generate(seed uint64, software string, number int) Scenario {
 	name := fmt.Sprintf("%s-%d", software, number)
 	d := dice{rand.New(rand.NewPCG(seed, xxh3.HashString(name)))}
-	g := &generator{ttl: pick[int64](d, 12*hour, day, 2*day, 2*day, 2*day)}
+	g := &generator{ttl: pick[int64](d, 12*hour, day, 2*day, 2*day, 2*day), pinned: d.percent(40)}
 	if d.percent(25) {
-		g.caches = pick(d, 1, 1, 1, 2)
+		g.newTTL = pick[int64](d, 2*hour, 6*hour, 12*hour, day, 2*day, 4*day)
 	}
-	// News takes up to a TTL to reach a resolver. A cache can hold it back for half as long again.
-	g.calendar = calendar{dice: d, margin: g.ttl + int64(g.caches)*g.ttl/2 + 6*hour, moments: []int64{0}}
+	if d.percent(35) {
+		g.caches = pick(d, networks...)
+	}
+	if d.percent(4) {
+		g.lag = pick[int64](d, hour, 6*hour, day)
+	}
+	// News takes up to a TTL to reach a resolver. Each cache on the way can hold it back for half as long again.
+	ttl := max(g.ttl, g.newTTL)
+	g.calendar = calendar{dice: d, margin: g.lag + ttl + int64(len(g.caches))*ttl/2 + 6*hour, moments: []int64{0}}
 	return Scenario{Name: name, Plan: g.plan(name), Population: g.population(software)}
+}
+
+// networks lists the ways to put caches above the subject: their names, in tiers from the root down.
+// Each resolver forwards to all of the tier above it.
+var networks = [][][]string{
+	{{"cache"}}, {{"cache"}}, {{"cache"}}, {{"cache"}},
+	{{"cache"}, {"inner-cache"}}, {{"cache"}, {"inner-cache"}},
+	{{"cache", "other-cache"}}, {{"cache", "other-cache"}}, {{"cache", "other-cache"}},
+	{{"cache", "other-cache"}, {"inner-cache"}},
 }
 
 // generator holds what a scenario's plan and population must agree on.
 type generator struct {
 	calendar
-	ttl    int64
-	caches int
+	// The key set's TTL changes to newTTL, unless that is zero.
+	ttl, newTTL int64
+	caches      [][]string
+	// lag is how far one of two root sites is behind the other, if it is.
+	lag int64
+	// pinned is set if a resolver can reach only one of the sites.
+	pinned bool
 
 	// The plan sets these.
 	end, validity, resignEvery int64
-	keys                       []string
+	keys, sites                []string
+	stepTimes                  []int64
+	// expires is set if signatures may run out, at a moment that a wrong clock would move.
+	expires bool
 }
 
 func duration(seconds int64) string { return input.FormatDuration(seconds) }

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -17,7 +18,7 @@ var rollovers = [][]step{
 	{switchToK2, revokeK1, removeK1},
 	{switchToK2, revokeK1, removeK1},
 	{switchToK2, removeK1},
-	{{"shorten", "dnskey_ttl: 6h", 5, 20}, {"switch", "sign: [K2]", 5, 50}, revokeK1},
+	{{"withdraw", "remove: [K2]", 5, 28}, republishAtOnce, {"switch", "sign: [K2]", 5, 45}, revokeK1},
 	{{"sign-with-both", "sign: [K1, K2]", 5, 30}, {"switch", "sign: [K2]", 5, 40}, revokeK1, removeK1},
 	{{"withdraw", "remove: [K2]", 5, 40}, {"republish", "publish: [K2]", 3, 15}, switchToK2, revokeK1},
 	{switchToK2, {"back-out", "sign: [K1]", 3, 20}, {"switch-again", "sign: [K2]", 5, 45}, revokeK1},
@@ -33,6 +34,8 @@ var (
 	switchToK2 = step{"switch", "sign: [K2]", 15, 75}
 	revokeK1   = step{"revoke", "revoke: [K1]", 5, 40}
 	removeK1   = step{"remove", "remove: [K1]", 5, 35}
+	// republishAtOnce follows within a day or so, where no cache could hide that.
+	republishAtOnce = step{"republish-at-once", "publish: [K2]", 3, 5}
 )
 
 const (
@@ -48,15 +51,17 @@ func (g *generator) plan(name string) string {
 	oldKey := pick(g.dice, rsa2048, rsa2048, rsa2048, ecdsa)
 	newKey := pick(g.dice, oldKey, oldKey, oldKey, oldKey, rsa3072, ecdsa)
 
+	trouble := g.rootTrouble()
+
 	var text strings.Builder
 	fmt.Fprintf(&text, "name: %s\nstart: 2027-01-01\nend: %s\n", name, duration(g.end))
-	fmt.Fprintf(&text, "zone:\n  dnskey_ttl: %s\n  signature_validity: %s\n  resign_every: %s\n  zsk: {%s%s}\n",
-		duration(g.ttl), duration(g.validity), duration(g.resignEvery), oldKey, g.zskRoll())
+	fmt.Fprintf(&text, "zone:\n  dnskey_ttl: %s\n  signature_validity: %s\n  resign_every: %s\n  zsk: {%s%s}%s\n",
+		duration(g.ttl), duration(g.validity), duration(g.resignEvery), oldKey, trouble.zsk, trouble.zone)
 	fmt.Fprintf(&text, "keys:\n  K1: {%s}\n", oldKey)
 	for _, key := range g.keys[1:] {
 		fmt.Fprintf(&text, "  %s: {%s}\n", key, newKey)
 	}
-	fmt.Fprintf(&text, "initial: {%s}\n%ssteps:\n%s", initial, g.rootOutage(), steps)
+	fmt.Fprintf(&text, "initial: {%s}\n%ssteps:\n%s", initial, trouble.sites, steps)
 	return text.String()
 }
 
@@ -70,8 +75,18 @@ func (g *generator) steps() (initial, steps string) {
 		initial = "publish: [K1], sign: [K1]"
 		rollover = append([]step{{"publish", "publish: [K2]", 3, 12}}, rollover...)
 	}
-	for _, s := range rollover {
-		at = g.bookFrom(at+s.soonest*day, at+s.longest*day)
+	if g.newTTL > 0 {
+		change := step{"change-ttl", "dnskey_ttl: " + duration(g.newTTL), 3, 10}
+		rollover = slices.Insert(slices.Clone(rollover), g.IntN(min(len(rollover), 3)), change)
+	}
+	for i, s := range rollover {
+		if s == republishAtOnce && rollover[i-1].id == "withdraw" && len(g.caches) == 0 {
+			// No program that drops a pending key waits more than 12 hours between two looks at it.
+			at = g.extend(at, g.between(14*hour, 30*hour))
+		} else {
+			at = g.bookFrom(at+s.soonest*day, at+s.longest*day)
+		}
+		g.stepTimes = append(g.stepTimes, at)
 		steps += fmt.Sprintf("  - {id: %s, at: %s, %s}\n", s.id, duration(at), s.action)
 	}
 	g.end = g.bookFrom(at+5*day, at+20*day)
@@ -80,28 +95,4 @@ func (g *generator) steps() (initial, steps string) {
 		g.keys = append(g.keys, "K3")
 	}
 	return initial, steps
-}
-
-// zskRoll may add one roll, during which the response is larger.
-func (g *generator) zskRoll() string {
-	if !g.percent(25) {
-		return ""
-	}
-	from, length, ok := g.bookSpan(10*day, 20*day, g.end)
-	if !ok {
-		return ""
-	}
-	return fmt.Sprintf(", rolls: [%s], overlap: %s", duration(from+length/2), duration(length/2))
-}
-
-func (g *generator) rootOutage() string {
-	if !g.percent(5) {
-		return ""
-	}
-	from, length, ok := g.bookSpan(3*day, 6*day, g.end)
-	if !ok {
-		return ""
-	}
-	return fmt.Sprintf("sites:\n  - {name: only, share: 100%%, outages: [{from: %s, for: %s}]}\n",
-		duration(from), duration(length))
 }

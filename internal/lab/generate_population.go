@@ -2,6 +2,7 @@ package lab
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/profile"
@@ -20,25 +21,34 @@ func (f *group) list(field string, items []string) {
 	}
 }
 
-// population draws the subject and the chain of caches above it.
+// population draws the subject and the caches above it.
 func (g *generator) population(software string) string {
-	names := [][]string{{"subject"}, {"cache", "subject"}, {"cache", "inner-cache", "subject"}}[g.caches]
-	groups := make([]string, len(names))
+	var groups []string
+	tiers := append(slices.Clone(g.caches), []string{"subject"})
 	// The subject goes first, to have the pick of the calendar.
-	for i := g.caches; i >= 0; i-- {
-		var f group
-		fmt.Fprintf(&f, "  - name: %s\n", names[i])
-		f.set("count", "1")
-		if i == g.caches {
-			g.subject(&f, software)
-		} else {
-			g.cache(&f)
+	for i, tier := range slices.Backward(tiers) {
+		var shared []string
+		if len(tier) > 1 {
+			shared = g.cacheOutages(30) // This takes out the whole tier.
 		}
-		if i > 0 {
-			f.set("upstream", "%s", names[i-1])
+		for _, name := range slices.Backward(tier) {
+			var f group
+			fmt.Fprintf(&f, "  - name: %s\n", name)
+			f.set("count", "1")
+			if name == "subject" {
+				g.subject(&f, software)
+			} else {
+				g.cache(&f, shared)
+			}
+			if i > 0 {
+				f.list("upstream", tiers[i-1])
+			} else if g.pinned && len(g.sites) > 0 {
+				f.set("site", "%s", pick(g.dice, g.sites...))
+			}
+			groups = append(groups, f.String())
 		}
-		groups[i] = f.String()
 	}
+	slices.Reverse(groups)
 	return "groups:\n" + strings.Join(groups, "")
 }
 
@@ -51,20 +61,33 @@ func (g *generator) subject(f *group, software string) {
 	if software != "resolved" {
 		g.network(f)
 	}
-	if g.caches > 0 && (software == "unbound" || software == "bind") && g.percent(25) {
+	if len(g.caches) > 0 && (software == "unbound" || software == "bind") && g.percent(25) {
 		f.set("forward_first", "true")
 	}
 }
 
-func (g *generator) cache(f *group) {
-	g.software(f, pick(g.dice, "unbound", "unbound", "bind", "bind", "knot", "knot", "powerdns"), 35)
+func (g *generator) cache(f *group, shared []string) {
+	g.software(f, pick(g.dice, "unbound", "unbound", "bind", "bind", "knot", "knot", "powerdns", "dnsmasq"), 35)
 	if g.percent(20) {
 		f.set("state", "lost")
 	}
 	f.list("restarts", g.restarts(g.IntN(2)))
-	if g.percent(25) {
-		f.list("offline", g.outages(1, 10*day))
+	f.list("offline", append(g.cacheOutages(25), shared...))
+}
+
+// cacheOutages may draw one, of minutes, hours or days.
+func (g *generator) cacheOutages(chance int) []string {
+	switch {
+	case !g.percent(chance):
+		return nil
+	case g.percent(40):
+		return g.outages(1, 10*day)
 	}
+	length := pick[int64](g.dice, 2*minute, 10*minute, hour, 6*hour)
+	if at, ok := g.book(0, g.end); ok {
+		return []string{fmt.Sprintf("{at: %s, for: %s}", duration(at), duration(length))}
+	}
+	return nil
 }
 
 // software sets the program and its anchors, which are static in a share of those that could be automatic.
@@ -76,9 +99,19 @@ func (g *generator) software(f *group, software string, staticPercent int) *prof
 		f.set("updates", "package")
 		installPercent = 55
 	}
-	f.set("anchors", "%s", pick(g.dice, "[K1]", "[K1]", "[K1]", "[K1]", "[K1, K2]"))
+	if g.percent(4) {
+		f.set("anchors", "%s", pick(g.dice, "[K1, other]", "[K1, other]", "[other]"))
+	} else {
+		f.set("anchors", "%s", pick(g.dice, "[K1]", "[K1]", "[K1]", "[K1]", "[K1, K2]"))
+	}
 	if p.TracksKeys && g.percent(35) {
 		f.set("anchor_form", "ds")
+	}
+	switch {
+	case g.percent(3):
+		f.set("validation", "off")
+	case software == "unbound" && g.percent(6):
+		f.set("validation", "permissive")
 	}
 	if !g.percent(installPercent) {
 		return p
@@ -133,12 +166,17 @@ func (g *generator) outages(count int, longest int64) (outages []string) {
 // clock may set an error. It is either within every signature's validity or outside
 // them all, since in between the outcome depends on the hour of each refresh.
 func (g *generator) clock(f *group, p *profile.Profile) {
-	if !g.percent(20) {
+	if g.expires || !g.percent(20) {
 		return
 	}
 	tolerance, _ := p.Skew(g.validity)
 	harmless := []int64{-30*minute - tolerance*3/4, 20 * minute, 2 * day}
 	fatal := []int64{-g.resignEvery - 4*day, g.validity + 3*day}
+	if g.percent(20) { // It has no battery, and gets the time after each start.
+		f.set("clock_offset", "-200d")
+		f.set("clock_set_after", "%s", pick(g.dice, "5m", "1h", "3h"))
+		return
+	}
 	f.set("clock_offset", "%s", duration(pick(g.dice, append(harmless, fatal...)...)))
 	f.set("clock_drift_ppm", "%d", g.IntN(81)-40)
 }
@@ -149,7 +187,7 @@ func (g *generator) network(f *group) {
 	}
 	if g.percent(15) {
 		f.set("edns", "4096")
-		// The lab drops fragments at the root, so only on the path of the resolver that asks it.
-		f.set("fragments", "%t", g.caches > 0 || g.percent(50))
+		// The lab drops fragments at the root, so only on the path of a resolver that asks it.
+		f.set("fragments", "%t", len(g.caches) > 0 || g.percent(50))
 	}
 }

@@ -46,17 +46,21 @@ func TestScenariosKeepOffKnifeEdges(t *testing.T) {
 func momentsOf(c Case) []int64 {
 	moments := []int64{c.Timeline.End}
 	for _, phase := range c.Timeline.Phases {
-		moments = append(moments, phase.From)
+		if phase.Step != republishAtOnce.id {
+			moments = append(moments, phase.From)
+		}
 	}
-	for _, link := range c.Chain {
+	for _, link := range c.Links {
 		moments = append(append(moments, link.Born, link.ReadOnlyFrom), link.Restarts...)
 		for _, outage := range link.Outages {
-			moments = append(moments, outage.From, outage.To)
+			if moments = append(moments, outage.From); outage.To-outage.From >= day {
+				moments = append(moments, outage.To)
+			}
 		}
 		for _, install := range link.Installs {
 			moments = append(moments, install.At)
 		}
 	}
 	slices.Sort(moments)
-	return slices.DeleteFunc(moments, func(at int64) bool { return at == keyset.Always })
+	return slices.DeleteFunc(slices.Compact(moments), func(at int64) bool { return at == keyset.Always })
 }

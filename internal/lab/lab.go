@@ -7,6 +7,7 @@ package lab
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/url"
 	"os"
@@ -21,11 +22,14 @@ import (
 type Options struct {
 	// Parallel is how many cases run at once.
 	Parallel int
-	// Keep names a folder for each case's log and generated files.
+	// Keep names an empty folder for the KeptFiles.
 	Keep string
 	// Done, if set, is called after each case, from any goroutine.
 	Done func()
 }
+
+// KeptFiles holds the patterns of the files that Run puts in the folder Keep.
+var KeptFiles = []string{"*.lab/log.txt", "*.lab/observed.json", "*.lab/plan.yaml", "*.lab/population.yaml"}
 
 // Run takes each case through the real programs.
 func Run(ctx context.Context, r *rig.Rig, cases []Case, options Options) (*Report, error) {
@@ -52,7 +56,7 @@ func Run(ctx context.Context, r *rig.Rig, cases []Case, options Options) (*Repor
 			if options.Done != nil {
 				options.Done()
 			}
-			return c.keep(options.Keep, log)
+			return c.keep(options.Keep, histories, log)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -62,16 +66,20 @@ func Run(ctx context.Context, r *rig.Rig, cases []Case, options Options) (*Repor
 }
 
 // keep saves what is needed to look into a case, or to rehearse it again.
-func (c *Case) keep(parent string, log []byte) error {
+func (c *Case) keep(parent string, histories []rig.History, log []byte) error {
 	if parent == "" {
 		return nil
 	}
 	folder := filepath.Join(parent, url.QueryEscape(c.Name)+".lab")
-	files := map[string][]byte{"log.txt": log}
+	observed, err := json.Marshal(histories)
+	if err != nil {
+		return err
+	}
+	files := map[string][]byte{"log.txt": log, "observed.json": observed}
 	if c.scenario != nil {
 		files["plan.yaml"], files["population.yaml"] = []byte(c.scenario.Plan), []byte(c.scenario.Population)
 	}
-	err := os.MkdirAll(folder, 0o750)
+	err = os.MkdirAll(folder, 0o750)
 	for name, data := range files {
 		err = errors.Join(err, os.WriteFile(filepath.Join(folder, name), data, 0o600))
 	}

@@ -1,14 +1,23 @@
 package lab
 
 import (
+	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
-// predict returns the model's records for the last resolver of a chain, and the times in which it fails.
-func predict(world *resolver.World, chain []*population.Resolver) ([]verdict.Record, []keyset.Span) {
+// model is the simulator, set up for one timeline.
+type model struct{ world *resolver.World }
+
+func newModel(timeline *keyset.Timeline) *model { return &model{resolver.NewWorld(timeline)} }
+
+// predict returns the model's records for the last link, and the times in which it fails.
+func (m *model) predict(links []rig.Link) ([]verdict.Record, []keyset.Span) {
+	world, chain := m.world, links[len(links)-1:]
+	for len(chain[0].Upstreams) > 0 {
+		chain = append([]rig.Link{links[chain[0].Upstreams[0]]}, chain...)
+	}
 	var upstream resolver.Upstream
 	accounts := make([]resolver.Account, 1)
 	for depth, member := range chain {
@@ -20,7 +29,7 @@ func predict(world *resolver.World, chain []*population.Resolver) ([]verdict.Rec
 			env.Account = &accounts[0]
 		}
 		var r resolver.Resolver
-		r.Start(env, member.Key, &member.Behaviours[0])
+		r.Start(env, member.Key, &member.Behaviour)
 		r.Run(world.End)
 		r.Finish(world.End)
 	}

@@ -10,8 +10,6 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/sim/resolver"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
 )
 
@@ -107,17 +105,15 @@ func (f fact) holdsWith(p *profile.Profile) bool {
 	if !slices.Contains(f.programs(), p.Name) {
 		return false
 	}
-	var chain []*population.Resolver
-	for _, link := range f.Chain {
-		b := link.Behaviour
-		if link.Program == p.Name {
+	links := slices.Clone(f.Links)
+	for i := range links {
+		if b := &links[i]; b.Program == p.Name {
 			if b.EDNS == b.Profile.EDNS {
 				b.EDNS = p.EDNS
 			}
 			b.Profile, b.Strict = p, p.Strict
 		}
-		chain = append(chain, &population.Resolver{Behaviours: []population.Behaviour{b}})
 	}
-	f.Model, f.modelFailures = predict(resolver.NewWorld(f.Timeline), chain)
+	f.Model, f.modelFailures = newModel(f.Timeline).predict(links)
 	return f.want.matches(modelFate(f.Case))
 }

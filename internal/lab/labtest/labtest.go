@@ -18,7 +18,7 @@ func Rig(t *testing.T) *rig.Rig {
 	t.Helper()
 	var everything rig.Trial
 	for _, program := range rig.Programs() {
-		everything.Chain = append(everything.Chain, rig.Link{Program: program})
+		everything.Links = append(everything.Links, rig.Link{Program: program})
 	}
 	r, err := rig.New(t.Context(), Programs(), zone.Keyring(t.TempDir()))
 	if err == nil {

@@ -16,28 +16,28 @@ type bench struct {
 	network
 	zone      *zone.Zone
 	resolvers []*resolver
-	// now is the time since the plan's start.
-	now time.Duration
+	// now is the time since the plan's start, and nextEvent when something is next done to the root or a resolver.
+	now, nextEvent time.Duration
 	// connections holds the way to close each of the root's TCP connections.
 	connections []func()
 	// droppedAt is when the root last left a query unanswered.
 	droppedAt time.Duration
 }
 
-const longAgo = -day * time.Second
+const longAgo = -24 * time.Hour
 
 func runTrial(o *order) ([]History, error) {
-	z, err := zone.New(o.Timeline, rootAddresses, o.Keyring)
+	z, err := zone.New(o.Timeline, rootAddresses(o.Timeline), o.Keyring)
 	if err != nil {
 		return nil, err
 	}
 	b := &bench{order: o, zone: z, network: network{handlers: map[int]func(){}}, now: longAgo, droppedAt: longAgo}
-	for _, address := range rootAddresses {
-		if err := b.listen(address); err != nil {
+	for server, address := range rootAddresses(o.Timeline) {
+		if err := b.listen(server, address); err != nil {
 			return nil, fmt.Errorf("serving the root: %w", err)
 		}
 	}
-	for i := range o.Chain {
+	for i := range o.Links {
 		r, err := newResolver(o, i, z)
 		if err != nil {
 			return nil, err
@@ -46,7 +46,8 @@ func runTrial(o *order) ([]History, error) {
 		b.resolvers = append(b.resolvers, r)
 	}
 	stops := newSchedule(&o.Trial)
-	for at := int64(-warmUp); at < o.Timeline.End; at = stops.next(at) {
+	for at := -warmUp; at < o.Timeline.End; at = stops.next(at) {
+		b.nextEvent = seconds(min(stops.nextEvent(at), o.Timeline.End))
 		if err := b.step(at); err != nil {
 			return nil, fmt.Errorf("at %s: %w", input.FormatDuration(at), err)
 		}
@@ -76,12 +77,12 @@ func (b *bench) step(at int64) error {
 			return err
 		}
 		b.noteHoldDown(r)
-		status, err := b.probeTwiceIfNews(r)
+		status, err := b.examine(r)
 		if err != nil {
 			return err
 		}
 		if r.note(at, status) {
-			b.logf("%s: %s", r.Program, status)
+			b.logf("%s at %s: %s", r.Program, r.address, status)
 		}
 	}
 	if err := b.waitOutTimeouts(); err != nil || len(b.connections) == 0 {

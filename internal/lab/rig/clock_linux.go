@@ -19,7 +19,7 @@ type clockPage struct {
 
 const (
 	// uptimeAtStart keeps every uptime positive, warm-up included.
-	uptimeAtStart = 1000 * day * time.Second
+	uptimeAtStart = time.Duration(1000*day) * time.Second
 	// lead is added at each move, so that a timer set a whole number of
 	// steps ago is due now and not a few clock readings after this step.
 	lead = 50 * time.Microsecond
@@ -55,7 +55,7 @@ func newClock(path string, start time.Time, link *Link) (*clock, error) {
 // reads returns the date that the resolver believes it to be at a moment of the plan.
 func (c *clock) reads(at time.Duration) time.Time {
 	drift := at / time.Second * time.Duration(c.link.ClockDriftPPB)
-	return c.start.Add(at + drift).Add(seconds(c.link.ClockOffset))
+	return c.start.Add(at + drift).Add(seconds(c.link.clockOffset(int64(at / time.Second))))
 }
 
 func seconds(n int64) time.Duration { return time.Duration(n) * time.Second }

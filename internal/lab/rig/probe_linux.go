@@ -6,27 +6,40 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sys/unix"
 
-	"halvard.example/rollcall/internal/lab/zone"
+	"halvard.example/rollcall/keyset"
 )
 
 // The client resends at growing gaps, in simulated time. It must outlast the resolver's own
-// retries, and Unbound can take a quarter of an hour to get past a dead forwarder.
+// retries, and Unbound can take a quarter of an hour to get past a dead forwarder. But it gives
+// up when the next event is due, so that waiting cannot carry it over a short outage.
 const (
-	firstResend = 5 * time.Second
-	patience    = 25 * time.Minute
+	firstResend   = 5 * time.Second
+	leastPatience = 10 * time.Second
+	patience      = 25 * time.Minute
 )
 
-// probeTwiceIfNews gives a resolver that has just begun to give errors a second chance. A step brings
-// its own timers and our query together in one instant, which real traffic would rarely hit.
-func (b *bench) probeTwiceIfNews(r *resolver) (Status, error) {
-	const pause = 10 * time.Second
+// examine returns a resolver's status, and asks again where one query might mislead.
+func (b *bench) examine(r *resolver) (Status, error) {
 	status, err := b.probe(r)
-	if err != nil || status != Error || len(r.history) == 0 || r.history[len(r.history)-1].Status != Secure {
-		return status, err
+	switch was := r.history.At(keyset.Never); {
+	case err != nil:
+	case was.answers() && status == Error:
+		// A step brings its own timers and our query together in one instant, which real traffic would rarely hit.
+		return b.probeAfter(10*time.Second, r)
+	case was == Error && b.hasChoice(r.Link):
+		// It may fail only those queries that go to one of its servers, so it must show that it has recovered.
+		const queries, pause = 16, 30 * time.Second
+		for i := 0; i < queries && err == nil && status.answers() && b.now+pause < b.nextEvent; i++ {
+			status, err = b.probeAfter(pause, r)
+		}
 	}
+	return status, err
+}
+
+func (b *bench) probeAfter(pause time.Duration, r *resolver) (Status, error) {
 	b.moveClocks(b.now + pause)
 	if err := b.settle(); err != nil {
-		return status, err
+		return Error, err
 	}
 	return b.probe(r)
 }
@@ -36,7 +49,7 @@ func (b *bench) probe(r *resolver) (Status, error) {
 	if r.process == nil {
 		return Off, nil
 	}
-	query := new(dns.Msg).SetQuestion(zone.Probe, dns.TypeA).SetEdns0(dns.DefaultMsgSize, true)
+	query := new(dns.Msg).SetQuestion(r.probeName, dns.TypeA).SetEdns0(dns.DefaultMsgSize, true)
 	query.AuthenticatedData = true
 	reply, err := b.exchange(r, query, unix.SOCK_DGRAM)
 	if reply != nil && reply.Truncated {
@@ -82,7 +95,13 @@ func (b *bench) exchange(r *resolver, query *dns.Msg, kind int) (*dns.Msg, error
 	}
 
 	began := b.now
-	for resendAt := began; b.now < began+patience && !r.process.exited; b.moveToNextAlarm(min(resendAt, began+patience)) {
+	giveUp := began + min(max(b.nextEvent-began, leastPatience), patience)
+	defer func() {
+		if waited := b.now - began; waited > firstResend {
+			b.logf("%s at %s kept its client waiting for %s", r.Program, r.address, waited.Round(time.Second))
+		}
+	}()
+	for resendAt := began; b.now < giveUp && !r.process.exited; b.moveToNextAlarm(min(resendAt, giveUp)) {
 		if b.now >= resendAt {
 			resendAt += resendAt - began + firstResend
 			if kind == unix.SOCK_DGRAM {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -16,29 +17,31 @@ import (
 // process is a running program, watched closely enough to tell when it has nothing left to do.
 type process struct {
 	command *exec.Cmd
+	// forks is set if it may have children, which have one thread each.
+	forks bool
 	// threads holds each thread's open stat file, the main thread's first.
 	threads []*os.File
 	exited  bool
 }
 
 // startProcess runs the command as an ordinary user, whom file permissions bind.
-func startProcess(command *exec.Cmd) (*process, error) {
+func startProcess(command *exec.Cmd, forks bool) (*process, error) {
 	ordinaryUser := []syscall.SysProcIDMap{{ContainerID: 1000, HostID: 0, Size: 1}}
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER, UidMappings: ordinaryUser, GidMappings: ordinaryUser,
 		AmbientCaps: []uintptr{unix.CAP_NET_BIND_SERVICE, unix.CAP_SETPCAP}, // systemd-resolved insists on these.
-		Pdeathsig:   unix.SIGKILL,
+		Pdeathsig:   unix.SIGKILL, Setpgid: true,
 	}
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
-	p := &process{command: command}
+	p := &process{command: command, forks: forks}
 	p.findThreads()
 	return p, nil
 }
 
 func (p *process) kill() {
-	_ = p.command.Process.Kill() // It may have exited already.
+	_ = unix.Kill(-p.command.Process.Pid, unix.SIGKILL) // Its children too. It may have exited already.
 	if err := p.command.Wait(); p.exited {
 		fmt.Fprintf(os.Stderr, "%s had ended by itself: %v\n", p.command.Path, err)
 	}
@@ -75,7 +78,30 @@ func (p *process) asleep() bool {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(p.children(), isAwake)
+}
+
+func (p *process) children() (ids []int) {
+	if !p.forks {
+		return nil
+	}
+	list, _ := os.ReadFile(fmt.Sprintf("/proc/%[1]d/task/%[1]d/children", p.command.Process.Pid)) // Empty once it has exited.
+	for field := range bytes.FieldsSeq(list) {
+		id, _ := strconv.Atoi(string(field))
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// isAwake reports whether a process with one thread is doing anything but waiting.
+func isAwake(id int) bool {
+	stat, err := os.Open(fmt.Sprintf("/proc/%d/stat", id))
+	if err != nil {
+		return true // It has just ended, which its parent has yet to notice.
+	}
+	defer stat.Close()
+	state, _ := threadState(stat)
+	return state != 'S' && state != 'Z'
 }
 
 // yield lets the resolvers, which share our processor, run first.
@@ -94,10 +120,13 @@ func threadState(stat *os.File) (state byte, threads int) {
 	return fields[stateField][0], threads
 }
 
-// processorTime is how long all its threads have run. See clock_getcpuclockid(3).
-func (p *process) processorTime() time.Duration {
+// processorTime is how long all its threads and children have run. See clock_getcpuclockid(3).
+func (p *process) processorTime() (sum time.Duration) {
 	const scheduled = 2
-	var t unix.Timespec
-	_ = unix.ClockGettime(int32(^p.command.Process.Pid<<3|scheduled), &t) // An exited process reads as zero.
-	return time.Duration(t.Nano())
+	for _, id := range append(p.children(), p.command.Process.Pid) {
+		var t unix.Timespec
+		_ = unix.ClockGettime(int32(^id<<3|scheduled), &t) // An exited process reads as zero.
+		sum += time.Duration(t.Nano())
+	}
+	return sum
 }

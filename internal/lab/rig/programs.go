@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/rfc5011"
 )
 
 // program says how to find and start one resolver.
@@ -22,6 +24,8 @@ type program struct {
 	files map[string]string
 	// stateFile is where it keeps RFC 5011 state, if it does.
 	stateFile string
+	// forks is set if it serves each TCP connection from a new process.
+	forks bool
 }
 
 // Each program runs in a folder of its own, which holds state/ and cache/.
@@ -44,8 +48,8 @@ var programs = map[string]program{
 		files: map[string]string{"recursor.conf": "recursor.conf", "recursor.lua": "recursor.lua", "hints": "hints"},
 	},
 	"dnsmasq": {
-		path: "/usr/sbin/dnsmasq", debian: "dnsmasq-base", arguments: "--no-daemon --conf-file=dnsmasq.conf",
-		files: map[string]string{"dnsmasq.conf": "dnsmasq.conf"},
+		path: "/usr/sbin/dnsmasq", debian: "dnsmasq-base", arguments: "--keep-in-foreground --conf-file=dnsmasq.conf",
+		files: map[string]string{"dnsmasq.conf": "dnsmasq.conf"}, forks: true,
 	},
 	"resolved": {
 		path: "/usr/lib/systemd/systemd-resolved", debian: "systemd-resolved",
@@ -60,19 +64,21 @@ var programs = map[string]program{
 func Programs() []string { return slices.Sorted(maps.Keys(programs)) }
 
 // holdDown is RFC 5011's add hold-down, which all the programs use.
-const holdDown = 30 * day
+const holdDown = rfc5011.HoldDown
 
 // settings is what the templates in config/ draw on.
 type settings struct {
 	Address netip.Addr
 	Root    []netip.Addr
-	// Upstream is the cache to forward to, if it is valid.
-	Upstream     netip.Addr
-	ForwardFirst bool
-	EDNS         int
-	Automatic    bool
-	Anchors      []*dns.DNSKEY
-	AsDS         bool
+	// Upstreams holds the caches to forward to. Servers is the same, or else one
+	// address at each root site, for a program that can do nothing but forward.
+	Upstreams, Servers    []netip.Addr
+	ForwardFirst          bool
+	EDNS                  int
+	Validates, Permissive bool
+	Automatic             bool
+	Anchors               []*dns.DNSKEY
+	AsDS                  bool
 	// Stored is the RFC 5011 state to start from, and Now the resolver's own time.
 	Stored []storedKey
 	Now    time.Time

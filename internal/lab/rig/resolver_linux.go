@@ -17,15 +17,17 @@ import (
 	"halvard.example/rollcall/population"
 )
 
-// resolver is one link of the chain: its folder, its clock and, while it runs, its process.
+// resolver is one link of the trial: its folder, its clock and, while it runs, its process.
 type resolver struct {
 	*Link
-	program           program
-	order             *order
-	zone              *zone.Zone
-	address, upstream netip.Addr
-	folder            string
-	clock             *clock
+	program program
+	order   *order
+	zone    *zone.Zone
+	address netip.Addr
+	// probeName is the name that its client asks for.
+	probeName string
+	folder    string
+	clock     *clock
 
 	process *process
 	// hasState is set once its state folder has been filled.
@@ -43,13 +45,11 @@ func resolverAddress(index int) netip.Addr {
 }
 
 func newResolver(o *order, index int, z *zone.Zone) (*resolver, error) {
-	link := &o.Chain[index]
+	link := &o.Links[index]
 	r := &resolver{
 		Link: link, program: programs[link.Program], order: o, zone: z,
 		address: resolverAddress(index), folder: fmt.Sprintf("%s/%d", workFolder, index), operatedAt: -warmUp - 1,
-	}
-	if index > 0 {
-		r.upstream = resolverAddress(index - 1)
+		probeName: zone.Probe(index),
 	}
 	if err := errors.Join(addAddress(index), os.MkdirAll(r.folder, 0o700)); err != nil {
 		return nil, err
@@ -69,7 +69,7 @@ func (r *resolver) path(name string) string {
 // stopIfDue switches it off if its schedule says so. It comes before the clock
 // moves, so that a resolver does not see the moment at which it stops.
 func (r *resolver) stopIfDue(now int64) {
-	if !r.shouldRun(now) || r.restartsIn(r.operatedAt, now) {
+	if !r.shouldRun(now) || r.startsIn(r.operatedAt, now) {
 		r.stop()
 	}
 	r.operatedAt = now
@@ -103,15 +103,22 @@ func (r *resolver) startIfDue(now int64) error {
 	command.Stdout, command.Stderr = os.Stderr, os.Stderr
 	r.clock.page.nextAlarm.Store(math.MaxInt64)
 	var err error
-	r.process, err = startProcess(command)
+	r.process, err = startProcess(command, r.program.forks)
 	return err
 }
 
 func (r *resolver) settings(now int64) *settings {
 	s := &settings{
-		Address: r.address, Root: rootAddresses, Upstream: r.upstream, ForwardFirst: r.ForwardFirst, EDNS: r.EDNS,
+		Address: r.address, Root: rootAddresses(r.order.Timeline), ForwardFirst: r.ForwardFirst, EDNS: r.EDNS,
+		Validates: r.Validation != population.Off, Permissive: r.Validation == population.Permissive,
 		Automatic: r.Updates == population.Automatic && r.program.stateFile != "",
 		Anchors:   r.zone.Anchors(r.image(now)), AsDS: r.AnchorsAsDS, Now: r.clock.reads(seconds(now)),
+	}
+	for _, index := range r.Upstreams {
+		s.Upstreams = append(s.Upstreams, resolverAddress(index))
+	}
+	if s.Servers = s.Upstreams; len(s.Servers) == 0 {
+		s.Servers = s.Root[:min(len(s.Root), len(r.order.Timeline.Sites))]
 	}
 	if !r.hasState && (now < 0 || r.State != population.Lost) {
 		s.Stored = r.storedAtStart()
@@ -129,7 +136,7 @@ func (r *resolver) storedAtStart() []storedKey {
 			accepted |= l.Key
 		} else if l.Key&r.Anchors == 0 {
 			seen := r.clock.reads(seconds(l.PendingSince))
-			stored = append(stored, storedKey{r.zone.Anchors(l.Key)[0], true, seen, seen.Add(holdDown * time.Second)})
+			stored = append(stored, storedKey{r.zone.Anchors(l.Key)[0], true, seen, seen.Add(seconds(holdDown))})
 		}
 	}
 	if len(learned) == 0 && !r.HasLearned {

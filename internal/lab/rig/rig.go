@@ -83,7 +83,7 @@ func compileShim(ctx context.Context) ([]byte, error) {
 
 // Require says how to get a program that the trial needs, if one is missing.
 func (r *Rig) Require(trial Trial) error {
-	for _, link := range trial.Chain {
+	for _, link := range trial.Links {
 		if err := r.require(link.Program); err != nil {
 			return err
 		}

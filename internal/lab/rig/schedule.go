@@ -29,18 +29,22 @@ func newSchedule(t *Trial) *schedule {
 	for _, phase := range t.Timeline.Phases {
 		s.events = append(s.events, phase.From, phase.To-lastLook)
 	}
-	for _, set := range t.Timeline.Sets {
+	for i, set := range t.Timeline.Sets {
 		s.alertFor = max(s.alertFor, set.TTL+FineStep)
+		if before := t.Timeline.Sets[max(i-1, 0)]; before.BadSigners != set.BadSigners {
+			s.events = append(s.events, set.From)
+		} else if before.Expiration < set.From {
+			s.events = append(s.events, before.Expiration+1, set.From)
+		}
 	}
 	for _, site := range t.Timeline.Sites {
-		s.addSpans(slices.Concat(site.Outages[:]...))
+		s.addSpans(slices.Concat(site.Outages[keyset.UDP], site.Outages[keyset.TCP], site.Frozen))
 	}
-	for _, link := range t.Chain {
-		s.events = append(s.events, link.Born, link.ReadOnlyFrom)
-		s.events = append(s.events, link.Restarts...)
+	for _, link := range t.Links {
+		s.events = append(s.events, link.ReadOnlyFrom)
 		s.addSpans(link.Outages)
-		for _, install := range link.Installs {
-			s.events = append(s.events, install.At)
+		for _, start := range link.starts() {
+			s.events = append(s.events, start, start+link.ClockSetAfter)
 		}
 	}
 	slices.Sort(s.events)
@@ -63,11 +67,15 @@ func (s *schedule) next(now int64) int64 {
 	if now < s.alertUntil {
 		step = FineStep
 	}
-	onGrid := now + step - (now%step+step)%step
-	if len(s.events) == 0 {
-		return onGrid
+	return min(now+step-(now%step+step)%step, s.nextEvent(now))
+}
+
+// nextEvent returns the first moment after now at which something is done to the root or a resolver.
+func (s *schedule) nextEvent(now int64) int64 {
+	if i, _ := slices.BinarySearch(s.events, now+1); i < len(s.events) {
+		return s.events[i]
 	}
-	return min(onGrid, s.events[0])
+	return keyset.Never
 }
 
 func inAny(spans []keyset.Span, at int64) bool {
@@ -77,12 +85,29 @@ func inAny(spans []keyset.Span, at int64) bool {
 // shouldRun reports whether the resolver is switched on at a moment.
 func (l *Link) shouldRun(at int64) bool { return l.Born <= at && !inAny(l.Outages, at) }
 
-// restartsIn reports whether it is restarted after one moment, up to and including another.
-func (l *Link) restartsIn(after, upTo int64) bool {
-	due := func(at int64) bool { return after < at && at <= upTo }
-	return slices.ContainsFunc(l.Restarts, due) ||
-		slices.ContainsFunc(l.Installs, func(i population.Install) bool { return due(i.At) }) ||
-		slices.ContainsFunc(l.Outages, func(s keyset.Span) bool { return due(s.To) })
+// starts returns the moments at which it is switched on or restarted, in no order.
+func (l *Link) starts() []int64 {
+	starts := append([]int64{l.Born}, l.Restarts...)
+	for _, install := range l.Installs {
+		starts = append(starts, install.At)
+	}
+	for _, outage := range l.Outages {
+		starts = append(starts, outage.To)
+	}
+	return starts
+}
+
+// startsIn reports whether it is started after one moment, up to and including another.
+func (l *Link) startsIn(after, upTo int64) bool {
+	return slices.ContainsFunc(l.starts(), func(at int64) bool { return after < at && at <= upTo })
+}
+
+// clockOffset returns by how much its clock is set wrong at a moment.
+func (l *Link) clockOffset(at int64) int64 {
+	if l.ClockSetAfter > 0 && !l.startsIn(at-l.ClockSetAfter, at) {
+		return 0
+	}
+	return l.ClockOffset
 }
 
 // image returns the anchors that its image holds at a moment.

@@ -16,10 +16,10 @@ func TestScheduleStopsAtEventsAndLooksCloselyAfterThem(t *testing.T) {
 			Phases: []keyset.Phase{{Span: keyset.Span{From: 0, To: step}}, {Span: keyset.Span{From: step, To: end}}},
 			End:    end,
 		},
-		Chain: []Link{{Behaviour: population.Behaviour{Restarts: []int64{restart}}}},
+		Links: []Link{{Behaviour: population.Behaviour{Restarts: []int64{restart}}}},
 	})
 	var stops []int64
-	for at := int64(-warmUp); at < end; at = s.next(at) {
+	for at := -warmUp; at < end; at = s.next(at) {
 		stops = append(stops, at)
 	}
 	for _, event := range []int64{0, step - lastLook, step, restart, end - lastLook} {
@@ -28,7 +28,7 @@ func TestScheduleStopsAtEventsAndLooksCloselyAfterThem(t *testing.T) {
 		}
 	}
 	for i, at := range stops[:len(stops)-1] {
-		longest := int64(3 * hour)
+		longest := 3 * hour
 		if at >= step && at <= step+2*day || at >= restart && at <= restart+2*day {
 			longest = FineStep
 		}
@@ -36,7 +36,7 @@ func TestScheduleStopsAtEventsAndLooksCloselyAfterThem(t *testing.T) {
 			t.Errorf("the step from second %d takes %d seconds", at, gap)
 		}
 	}
-	if len(stops) > end/hour/2 {
+	if int64(len(stops)) > end/hour/2 {
 		t.Errorf("%d stops are hardly fewer than one an hour", len(stops))
 	}
 }

@@ -11,6 +11,9 @@ package rig
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 )
@@ -18,15 +21,28 @@ import (
 // Trial is one run of real resolvers through a whole plan.
 type Trial struct {
 	Timeline *keyset.Timeline
-	// Chain lists resolvers that each forward to the one before. The first asks the root.
-	Chain []Link
+	// Links lists up to MostLinks resolvers, each after the caches to which it forwards.
+	Links []Link
 }
 
-// Link is one resolver. Of its behaviour the rig reproduces all but random packet loss.
+// MostLinks is the most resolvers that one trial may have. Each is asked for a name of its own.
+const MostLinks = zone.Probes
+
+// Link is one resolver. Its Upstreams are positions in the trial's Links.
 type Link struct {
 	// Program is one of Programs.
 	Program string
+	// Key addresses the model's draws for it. The real program makes its own.
+	Key draw.Key
 	population.Behaviour
+}
+
+// hasChoice reports whether a link, or a cache above it, can choose among caches or root sites.
+func (t *Trial) hasChoice(l *Link) bool {
+	if len(l.Upstreams) == 0 {
+		return l.Site == population.None && len(t.Timeline.Sites) > 1
+	}
+	return len(l.Upstreams) > 1 || t.hasChoice(&t.Links[l.Upstreams[0]])
 }
 
 // Status is what a client gets from a resolver.
@@ -50,14 +66,26 @@ const (
 // Failing reports whether a resolver that should be serving validated answers is not.
 func (s Status) Failing() bool { return s != Off && s != Secure }
 
+func (s Status) answers() bool { return s == Secure || s == Insecure }
+
 // Change is the first probe that found a new status, in seconds after the plan's start.
 type Change struct {
-	At     int64
-	Status Status
+	At     int64  `json:"at"`
+	Status Status `json:"status"`
 }
 
 // History is one resolver's changes of status. The first is at second zero.
 type History []Change
+
+// At returns the status at a moment.
+func (h History) At(moment int64) (status Status) {
+	for _, change := range h {
+		if change.At <= moment {
+			status = change.Status
+		}
+	}
+	return status
+}
 
 // Failures returns the times in which the resolver was failing, up to the end of its plan.
 func (h History) Failures(end int64) []keyset.Span {
@@ -72,8 +100,8 @@ func (h History) Failures(end int64) []keyset.Span {
 }
 
 const (
-	hour = 3600
-	day  = 24 * hour
+	hour = input.Hour
+	day  = input.Day
 )
 
 // FineStep is the gap between probes while anything is changing.

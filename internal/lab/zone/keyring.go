@@ -51,7 +51,10 @@ func (k key) as(flags uint16) *dns.DNSKEY {
 	return &record
 }
 
-// keys stands in for a plan's keys, by their names. It is a root.Keyring.
+// otherKey names the anchor that matches no key of the plan. It sorts last, and no plan can use it.
+const otherKey = "~ other"
+
+// keys stands in for a plan's keys, by their names. It is a keyset.Keyring.
 type keys map[string]key
 
 func (k keys) PublicKey(name string, _ dnskey.Key) (string, error) {
@@ -63,7 +66,7 @@ func (k keys) Sign(name string, _ dnskey.Key, sig *dns.RRSIG, rrset []dns.RR) er
 }
 
 func (ring Keyring) keysFor(timeline *keyset.Timeline) (keys, error) {
-	planned := map[string]dnskey.Key{}
+	planned := map[string]dnskey.Key{otherKey: {Algorithm: dns.ECDSAP256SHA256, Bits: 256}}
 	for _, k := range timeline.Keys {
 		planned[k.Name] = k.Key
 	}

@@ -14,9 +14,17 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// Probe is a name that resolves only while a resolver accepts the root's keys.
-// Its TTL is so short that no cached answer can hide a failure.
-const Probe = "probe."
+// Probes is the number of names that Probe gives.
+const Probes = 24
+
+// Probe returns a name that resolves only while a resolver accepts the root's keys. Its TTL is so short
+// that no cached answer can hide a failure, as long as a cache and its client are asked for different ones.
+func Probe(number int) string {
+	if number == 0 {
+		return "probe."
+	}
+	return fmt.Sprintf("probe-%d.", number)
+}
 
 // Server is the name of the root's name server.
 const Server = "ns."
@@ -72,7 +80,11 @@ func New(timeline *keyset.Timeline, addresses []netip.Addr, ring Keyring) (*Zone
 // Anchors returns the DNSKEY records of some key-signing keys, in the order of their names.
 func (z *Zone) Anchors(keys keyset.Keys) []*dns.DNSKEY {
 	var records []*dns.DNSKEY
-	for _, name := range z.timeline.Names(keys) {
+	names := z.timeline.Names(keys)
+	if keys&z.timeline.OtherKey() != 0 {
+		names = append(names, otherKey)
+	}
+	for _, name := range names {
 		record := z.keys[name].as(dnskey.KSK)
 		record.Hdr.Ttl = uint32(z.timeline.Sets[0].TTL)
 		records = append(records, record)
@@ -104,8 +116,10 @@ func (z *Zone) addData(addresses []netip.Addr) {
 		z.add(addressRecord(Server, address, serverTTL))
 	}
 	example := netip.MustParseAddr("192.0.2.1")
-	z.add(addressRecord(Probe, example, probeTTL))
-	for _, anchor := range z.Anchors(^keyset.Keys(0)) {
+	for number := range Probes {
+		z.add(addressRecord(Probe(number), example, probeTTL))
+	}
+	for _, anchor := range z.Anchors(z.timeline.OtherKey() - 1) {
 		z.add(addressRecord(Sentinel(anchor), example, probeTTL))
 	}
 }

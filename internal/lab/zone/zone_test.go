@@ -82,13 +82,13 @@ func TestEverySetValidatesWithItsSignersAlone(t *testing.T) {
 
 func TestDenialCoversTheName(t *testing.T) {
 	z := textbook(t, Keyring(t.TempDir()))
-	for name, owner := range map[string]string{"com.": ".", "org.": Server, "below.probe.": Probe} {
+	for name, owner := range map[string]string{"com.": ".", "org.": Server, "below.probe.": Probe(0)} {
 		reply := z.Answer(query(name, dns.TypeA, 1232), 0, keyset.UDP)
 		if proof := only[*dns.NSEC](reply.Ns); reply.Rcode != dns.RcodeNameError || proof[0].Header().Name != owner {
 			t.Errorf("%s should be denied by the record of %s:\n%v", name, owner, reply)
 		}
 	}
-	if reply := z.Answer(query(Probe, dns.TypeTXT, 1232), 0, keyset.UDP); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
+	if reply := z.Answer(query(Probe(0), dns.TypeTXT, 1232), 0, keyset.UDP); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
 		t.Errorf("a missing type should give an empty answer:\n%v", reply)
 	}
 }

@@ -1,0 +1,91 @@
+package lab
+
+import (
+	"fmt"
+	"slices"
+)
+
+// trouble is the text that a plan gains in its ZSK, its zone and its sites.
+type trouble struct{ zsk, zone, sites string }
+
+// rootTrouble draws at most one thing that changes the root's answers between the plan's steps.
+func (g *generator) rootTrouble() trouble {
+	switch chance := g.IntN(100); {
+	case g.lag > 0:
+		return g.twoSites("propagation: " + duration(g.lag))
+	case chance < 5:
+		if outage, ok := g.period(3*day, 6*day); ok {
+			return trouble{sites: fmt.Sprintf("sites: [{name: only, share: 100%%, outages: [{%s}]}]\n", outage)}
+		}
+	case chance < 8:
+		if outage, ok := g.period(3*day, 20*day); ok {
+			return g.twoSites(fmt.Sprintf("outages: [{%s}]", outage))
+		}
+	case chance < 10:
+		g.pinned = false // The steps would reach it at times that the calendar knows nothing of.
+		return g.twoSites("propagation: " + duration(g.validity+5*day))
+	case chance < 15:
+		if freeze, ok := g.standstill(g.pinned); ok {
+			return g.twoSites(fmt.Sprintf("frozen: [{%s}]", freeze))
+		}
+	case chance < 18:
+		if stop, ok := g.standstill(true); ok {
+			return trouble{zone: fmt.Sprintf("\n  faults: [{%s, kind: signer-stopped}]", stop)}
+		}
+	case chance < 21:
+		if fault, ok := g.period(3*day, 6*day); ok {
+			return trouble{zone: fmt.Sprintf("\n  faults: [{%s, kind: bad-signatures}]", fault)}
+		}
+	case chance < 45:
+		return trouble{zsk: g.zskRoll()}
+	}
+	return trouble{}
+}
+
+func (g *generator) twoSites(second string) trouble {
+	g.sites = []string{"sound", "troubled", "troubled"}
+	return trouble{sites: fmt.Sprintf("sites: [{name: sound, share: 50%%}, {name: troubled, share: 50%%, %s}]\n", second)}
+}
+
+func (g *generator) period(shortest, longest int64) (fields string, ok bool) {
+	from, length, ok := g.bookSpan(shortest, longest, g.end)
+	return periodFields(from, length), ok
+}
+
+func periodFields(from, length int64) string {
+	return fmt.Sprintf("from: %s, for: %s", duration(from), duration(length))
+}
+
+// standstill draws a period in which the key set is not renewed, and books the moment at which its signatures
+// run out. It may hold back a step only if everyone is held back, since nobody can know which site a resolver asks.
+func (g *generator) standstill(overSteps bool) (fields string, ok bool) {
+	booked := len(g.moments)
+	for range 20 {
+		g.moments = g.moments[:booked]
+		from, length, ok := g.bookSpan(g.validity/2, 2*g.validity, g.end)
+		if !ok || !overSteps && slices.ContainsFunc(g.stepTimes, func(at int64) bool { return from < at && at < from+length }) {
+			continue
+		}
+		signed := (from - 1) / g.resignEvery * g.resignEvery
+		for _, at := range g.stepTimes {
+			if at < from {
+				signed = max(signed, at)
+			}
+		}
+		if expiry := signed + g.validity; g.isClear(expiry) {
+			g.moments, g.expires = append(g.moments, expiry), true
+			return periodFields(from, length), true
+		}
+	}
+	g.moments = g.moments[:booked]
+	return "", false
+}
+
+// zskRoll draws one ZSK roll, during which the response is larger.
+func (g *generator) zskRoll() string {
+	from, length, ok := g.bookSpan(10*day, 20*day, g.end)
+	if !ok {
+		return ""
+	}
+	return fmt.Sprintf(", rolls: [%s], overlap: %s", duration(from+length/2), duration(length/2))
+}
