@@ -73,12 +73,14 @@ func Plan(p *plan.Plan) (*Result, error) {
 		return nil, err
 	}
 	c := &checker{plan: p, timeline: timeline, states: p.States(), Result: Result{Findings: []Finding{}, Waits: []Wait{}}}
+	c.standing = c.standings()
 	c.switches()
 	c.retirements()
 	c.zoneKeyRolls()
 	c.algorithms()
 	c.signatures()
 	c.sizes()
+	c.keySizes()
 	c.keyTags()
 	slices.SortStableFunc(c.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.Severity, b.Severity), a.At.Compare(b.At)) // "error" sorts before "warning"
@@ -93,6 +95,8 @@ type checker struct {
 	timeline *keyset.Timeline
 	// states has one element for each phase, so states[i] comes just before step i.
 	states []plan.State
+	// standing has each key's at the end of each phase.
+	standing [][]standing
 }
 
 // A rule has a name that scripts can rely on, and the source that findings cite.
@@ -133,11 +137,14 @@ func (c *checker) require(r rule, g gap, needed int64, purpose string) {
 func (c *checker) stepAt(at int64) string { return c.timeline.Phases[c.timeline.PhaseAt(at)].Step }
 
 // cachedTTL is the longest TTL among the key sets that a cache may hold at the given moment.
-func (c *checker) cachedTTL(at int64) int64 {
-	current := c.timeline.PhaseAt(at)
+func (c *checker) cachedTTL(at int64) int64 { return c.longestTTL(at, at) }
+
+// longestTTL is cachedTTL for any moment from one to another.
+func (c *checker) longestTTL(from, to int64) int64 {
+	current := c.timeline.PhaseAt(to)
 	longest := c.states[current].TTL
 	for i, phase := range c.timeline.Phases[:current] {
-		if ttl := c.states[i].TTL; phase.To+ttl > at {
+		if ttl := c.states[i].TTL; phase.To+ttl > from {
 			longest = max(longest, ttl)
 		}
 	}

@@ -57,6 +57,10 @@ func TestRules(t *testing.T) {
 		revoke  = publish + "{id: switch, at: 70d, sign: B}, {id: revoke, at: 100d, revoke: A}, "
 		zsk     = "zsk: {algorithm: 15}"
 	)
+	oneAlgorithm := []string{"C: {algorithm: 13}", "C: {algorithm: 15}"}
+	twoAlgorithms := func(series string) []string {
+		return []string{"publish: A, sign: A", "publish: [A, C], sign: [A, C]", zsk, "zsk: [" + series + ", {algorithm: 13}]"}
+	}
 	for _, c := range []struct {
 		name, steps string
 		edits, want []string
@@ -77,7 +81,7 @@ func TestRules(t *testing.T) {
 		{"so does revoking the key that vouched for it",
 			"{id: publish, at: 10d, publish: C}, {id: revoke, at: 30d, sign: B, revoke: A}, {id: switch, at: 45d, sign: C}",
 			[]string{"publish: A", "publish: [A, B], published_since: {B: -52d}", "C: {algorithm: 13}", "C: {algorithm: 15}"},
-			[]string{"error ksk-pre-publication switch 62d20m", "warning replay-safe-add switch 83d"}},
+			[]string{"error ksk-pre-publication switch 62d20m", "warning revoke-before-dead revoke 32d20m", "warning replay-safe-add switch 83d"}},
 		{"a missing key is still trusted", publish + "{id: switch, at: 70d, sign: B, remove: A}, {id: back, at: 71d, publish: A, sign: A}", nil, nil},
 		{"a standby key", "{id: switch, at: 1d, sign: B}", []string{"publish: A", "publish: [A, B], published_since: {B: -52d}"}, nil},
 		{"a hasty removal", revoke + "{id: remove, at: 101d, remove: A}", nil,
@@ -96,11 +100,50 @@ func TestRules(t *testing.T) {
 		{"large responses", "{id: publish, at: 10d, publish: B}, {id: both, at: 20d, sign: [A, B]}",
 			[]string{"15}}", "8, bits: 4096}}", "15}", "8}"},
 			[]string{"warning response-size publish", "warning response-size both", "warning fragmentation both"}},
+		// The probes are 15 days apart, not 20, and the hold-down is the TTL: 10d + 20m + 15d + 40d + 15d.
+		{"a long TTL", publish + "{id: switch, at: 80d, sign: B}", []string{"48h", "40d", "21d", "60d"},
+			[]string{"error ksk-pre-publication switch 80d20m", "warning replay-safe-add switch 140d"}},
+		// 10d + 20m + 1d + 50d + 15d.
+		{"a TTL raised before every resolver has seen the key", publish + "{id: raise, at: 10d1h, dnskey_ttl: 50d}, {id: switch, at: 57d, sign: B}",
+			[]string{"21d", "90d"}, []string{"error ksk-pre-publication switch 76d20m", "warning replay-safe-add switch 152d"}},
+		{"a signer in its own hold-down vouches for nothing",
+			"{id: both, at: 10d, publish: B, sign: [A, B]}, {id: third, at: 40d, publish: C}, {id: revoke, at: 65d, revoke: A}, " +
+				"{id: switch, at: 95d, sign: C}", oneAlgorithm, []string{"error ksk-pre-publication switch 97d20m", "warning replay-safe-add switch 118d"}},
+		// B is trusted from 42d20m, and C 32d20m after that.
+		{"a hold-down waits for a trusted signer", publish + "{id: third, at: 20d, publish: C, sign: B}, {id: switch, at: 60d, sign: C}", oneAlgorithm,
+			[]string{"error ksk-pre-publication third 42d20m", "error ksk-pre-publication switch 74d40m",
+				"warning replay-safe-add third 63d", "warning replay-safe-add switch 95d20m"}},
+		{"a revocation while caches hold the old signature", publish + "{id: switch, at: 70d, sign: B}, {id: revoke, at: 72d, revoke: A}", nil,
+			[]string{"warning revoke-before-dead revoke 72d20m"}},
+		{"double signatures need no such wait", "{id: both, at: 10d, publish: B, sign: [A, B]}, {id: revoke, at: 70d, revoke: A}", nil, nil},
+		{"each algorithm waits for its own key", publish + "{id: switch, at: 15d, sign: [B, C]}", twoAlgorithms("{algorithm: 15}"),
+			[]string{"error ksk-pre-publication switch 42d20m", "warning replay-safe-add switch 63d"}},
+		{"a revoked key does not sign for its algorithm", publish + "{id: revoke, at: 80d, revoke: A}", twoAlgorithms("{algorithm: 15}"),
+			[]string{"error algorithm-not-signing revoke"}},
+		{"nor does it announce it", "{id: revoke, at: 80d, revoke: A}", twoAlgorithms("{algorithm: 15, until: 80d}"), nil},
+		{"each algorithm rolls its own zone key", "", twoAlgorithms("{algorithm: 15, rolls: [50d], overlap: 1h}"),
+			[]string{"error zsk-pre-publication baseline 51d23h20m", "error zsk-removal baseline 52d20m"}},
+		{"small RSASHA512 keys", "", []string{"15}}", "10, bits: 1023}}", "A: {algorithm: 15}", "A: {algorithm: 10, bits: 512}"},
+			[]string{"error key-size baseline", "error key-size baseline"}},
+		{"1,414 bytes", "{id: publish, at: 10d, publish: [B, C]}", []string{"15}", "8}", "13}", "8}"},
+			[]string{"warning response-size publish", "warning fragmentation publish"}},
 	} {
 		p, result := judge(t, c.steps, c.edits...)
 		got := summary(p, result)
 		if wantOK := len(c.want) == 0 || strings.HasPrefix(c.want[0], "warning"); !slices.Equal(got, c.want) || result.OK != wantOK {
 			t.Errorf("%s: ok is %v\n got %q\nwant %q", c.name, result.OK, got, c.want)
+		}
+	}
+}
+
+func TestZoneKeyFindingsCiteTheirMethod(t *testing.T) {
+	for zsk, want := range map[string]string{
+		"{algorithm: 15, rolls: [50d], overlap: 1d}":                "RFC 7583 section 3.2.1",
+		"[{algorithm: 15, until: 51d}, {algorithm: 15, from: 50d}]": "RFC 7583 section 3.2.2",
+	} {
+		_, result := judge(t, "", "zsk: {algorithm: 15}", "zsk: "+zsk)
+		if f := result.Findings; len(f) != 2 || f[0].Source != want || f[1].Source != want {
+			t.Errorf("%s: got %v, want two findings from %s", zsk, f, want)
 		}
 	}
 }

@@ -3,16 +3,22 @@ package check
 import (
 	"time"
 
-	"halvard.example/rollcall/keyset"
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/dnskey"
 )
 
 var (
 	overBuffer = rule{"response-size", Warning, "DNS Flag Day 2020"}
 	fragments  = rule{"fragmentation", Warning, "RFC 9715"}
+	smallKey   = rule{"key-size", Error, "RFC 5702 section 2.2"}
 )
 
 // CommonBuffer is the largest UDP response that most resolvers accept.
 const CommonBuffer = 1232
+
+// recommendedUDP is the largest UDP response that RFC 9715 recommends, which leaves room for tunnels.
+const recommendedUDP = 1400
 
 // Response is a period in which the answer to a DNSKEY query keeps one size.
 type Response struct {
@@ -28,10 +34,26 @@ func (c *checker) sizes() {
 			c.report(overBuffer, p.From, "%s the response has %d bytes, over %d",
 				c.during(p.Span), p.value, CommonBuffer)
 		}
-		if p.value > keyset.UnfragmentedBytes {
+		if p.value > recommendedUDP {
 			c.report(fragments, p.From,
-				"%s the response has %d bytes. UDP fragments above %d, and many networks drop fragments",
-				c.during(p.Span), p.value, keyset.UnfragmentedBytes)
+				"%s the response has %d bytes. Above %d, UDP may be fragmented, and many networks drop fragments",
+				c.during(p.Span), p.value, recommendedUDP)
 		}
+	}
+}
+
+// keySizes checks the one algorithm that forbids sizes which the other RSA algorithms allow.
+func (c *checker) keySizes() {
+	judge := func(name string, key dnskey.Key, at int64) {
+		const leastBits = 1024
+		if key.Algorithm == dns.RSASHA512 && key.Bits < leastBits {
+			c.report(smallKey, max(at, 0), "%s has %d bits, and an RSASHA512 key needs at least %d", name, key.Bits, leastBits)
+		}
+	}
+	for k, key := range c.timeline.Keys {
+		judge(key.Name, key.Key, c.firstPublished(k))
+	}
+	for _, key := range c.timeline.ZoneKeys {
+		judge(key.Name, key.Key, key.Published.From)
 	}
 }

@@ -22,7 +22,7 @@ func (c *checker) keyTags() {
 		if !key.Real() {
 			continue
 		}
-		published := c.firstSet(func(set keyset.KeySet) bool { return set.Published&(1<<i) != 0 })
+		published := c.firstPublished(i)
 		revoked := c.firstSet(func(set keyset.KeySet) bool { return set.Revoked&(1<<i) != 0 })
 		forms = append(forms,
 			form{key.Name, key.Name, []uint16{key.Tag()}, published},
@@ -43,6 +43,10 @@ func (c *checker) keyTags() {
 				a.label, b.label, verb, a.tags[shared])
 		}
 	}
+}
+
+func (c *checker) firstPublished(k int) int64 {
+	return c.firstSet(func(set keyset.KeySet) bool { return set.Published&(1<<k) != 0 })
 }
 
 // firstSet returns when the first matching set is served, or 0 if there is none.

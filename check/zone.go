@@ -25,30 +25,45 @@ func (c *checker) zoneKeyRolls() {
 	whole := keyset.Span{To: c.plan.End}
 	for _, old := range c.timeline.ZoneKeys {
 		if at := old.Signing.To; whole.Contains(at) {
-			next := earliest(c.timeline.SigningZoneKeys(at), func(k keyset.ZoneKey) int64 { return k.Published.From })
+			next := successor(old, c.timeline.SigningZoneKeys(at), func(k keyset.ZoneKey) int64 { return k.Published.From })
 			if since := next.Published.From; since != keyset.Always {
 				published := gap{next.Name, since, at, "%s takes over the zone's data %s after it is published"}
-				c.require(zskPrePublication, published, c.plan.Propagation()+c.cachedTTL(since-1),
+				c.require(byMethod(zskPrePublication, old, next), published, c.plan.Propagation()+c.cachedTTL(since-1),
 					"for propagation and the key set's TTL, so give a longer overlap")
 			}
 		}
 		if at := old.Published.To; whole.Contains(at) {
-			next := earliest(c.timeline.PublishedZoneKeys(at), func(k keyset.ZoneKey) int64 { return k.Signing.From })
+			next := successor(old, c.timeline.PublishedZoneKeys(at), func(k keyset.ZoneKey) int64 { return k.Signing.From })
 			if since := next.Signing.From; since != keyset.Always {
 				retired := gap{old.Name, since, at, "%s is removed %s after the next key begins to sign"}
-				c.require(zskRemoval, retired, c.plan.Propagation()+c.plan.Zone.MaxTTL,
+				c.require(byMethod(zskRemoval, old, next), retired, c.plan.Propagation()+c.plan.Zone.MaxTTL,
 					"for propagation and the longest TTL of zone data, so give a longer overlap")
 			}
 		}
 	}
 }
 
-func earliest(keys []keyset.ZoneKey, when func(keyset.ZoneKey) int64) keyset.ZoneKey {
+// byMethod cites the double-signature method where the next key signs, beside the old one, from its publication.
+func byMethod(r rule, old, next keyset.ZoneKey) rule {
+	if next.Signing.From == next.Published.From && next.Signing.From < old.Signing.To {
+		r.source = "RFC 7583 section 3.2.2"
+	}
+	return r
+}
+
+// successor returns the earliest of the keys that remain. Each algorithm that
+// remains has a rollover of its own (RFC 7583 section 5), so then only its keys count.
+func successor(old keyset.ZoneKey, keys []keyset.ZoneKey, when func(keyset.ZoneKey) int64) keyset.ZoneKey {
+	unlike := func(key keyset.ZoneKey) bool { return key.Algorithm != old.Algorithm }
+	if alike := slices.DeleteFunc(slices.Clone(keys), unlike); len(alike) > 0 {
+		keys = alike
+	}
 	return slices.MinFunc(keys, func(a, b keyset.ZoneKey) int { return cmp.Compare(when(a), when(b)) })
 }
 
-// use says what one algorithm does at one moment.
-type use struct{ hasKSK, hasZSK, signsSet, signsData bool }
+// use says what one algorithm does at one moment. A revoked key neither announces
+// its algorithm (RFC 6781 section 4.1.4.2) nor validates the set (RFC 5011 section 2.1).
+type use struct{ hasKSK, hasRevoked, hasZSK, signsSet, signsData bool }
 
 func (c *checker) algorithms() {
 	algorithms := map[uint8]bool{}
@@ -59,20 +74,21 @@ func (c *checker) algorithms() {
 		algorithms[key.Algorithm] = true
 	}
 	for _, algorithm := range slices.Sorted(maps.Keys(algorithms)) {
-		for _, p := range periods(c.timeline, func(at int64) use { return c.use(algorithm, at) }) {
-			c.judgeUse(dnskey.AlgorithmName(algorithm), p)
+		for _, p := range periods(c.timeline, func(at int64) misuse { return c.use(algorithm, at).misuse() }) {
+			if p.value != (misuse{}) {
+				c.report(p.value.rule, p.From, p.value.message, c.during(p.Span), dnskey.AlgorithmName(algorithm))
+			}
 		}
 	}
 }
 
 func (c *checker) use(algorithm uint8, at int64) (u use) {
 	set := c.timeline.Sets[c.timeline.SetAt(at)]
-	for i, key := range c.timeline.Keys {
-		if key.Algorithm == algorithm {
-			u.hasKSK = u.hasKSK || (set.Published|set.Revoked)&(1<<i) != 0
-			u.signsSet = u.signsSet || set.Signers&(1<<i) != 0
-		}
+	keys, signers := c.ofAlgorithm(algorithm), set.Signers&^set.Revoked
+	if signers == 0 {
+		return u // The graver trust-point-deletion says it all.
 	}
+	u.hasKSK, u.hasRevoked, u.signsSet = set.Published&keys != 0, set.Revoked&keys != 0, signers&keys != 0
 	for _, key := range c.timeline.PublishedZoneKeys(at) {
 		if key.Algorithm == algorithm {
 			u.hasZSK = true
@@ -82,22 +98,29 @@ func (c *checker) use(algorithm uint8, at int64) (u use) {
 	return u
 }
 
-// judgeUse only warns of an algorithm that signs something, because validators accept any one valid path.
-func (c *checker) judgeUse(name string, p period[use]) {
-	switch u, during := p.value, c.during(p.Span); {
+// A misuse is a broken rule, and a message with a verb for the time and one for the algorithm.
+type misuse struct {
+	rule
+	message string
+}
+
+// misuse only warns of an algorithm that signs something, because validators accept any one valid path.
+func (u use) misuse() misuse {
+	switch {
 	case u.hasKSK && !u.signsSet:
-		c.report(algorithmIdle, p.From, "%s an %s key-signing key is published, but that algorithm does not sign the key set. "+
-			"Sign with it for as long as it is published", during, name)
-	case u.hasZSK && !u.hasKSK && !u.signsData:
-		c.report(algorithmIdle, p.From, "%s an %s zone-signing key is published, but that algorithm signs nothing. "+
-			"Let the two series overlap, so that both sign", during, name)
-	case u.signsSet && !u.signsData:
-		c.report(algorithmPartial, p.From, "%s %s signs the key set but not the zone's data, which strict validators refuse. "+
-			"Let a zone-signing key of that algorithm sign for the same time", during, name)
-	case u.signsData && !u.signsSet:
-		c.report(algorithmPartial, p.From, "%s %s signs the zone's data but not the key set, which strict validators refuse. "+
-			"Let a key-signing key of that algorithm sign for the same time", during, name)
+		return misuse{algorithmIdle, "%s an %s key-signing key is published, but that algorithm does not sign the key set. " +
+			"Sign with it for as long as it is published: a revoked key's signature does not count"}
+	case u.hasZSK && !u.hasKSK && !u.hasRevoked && !u.signsData:
+		return misuse{algorithmIdle, "%s an %s zone-signing key is published, but that algorithm signs nothing. " +
+			"Let the two series overlap, so that both sign"}
+	case (u.signsSet || u.hasZSK) && !u.signsData:
+		return misuse{algorithmPartial, "%s %s signs the key set but not the zone's data, which strict validators refuse. " +
+			"Let a zone-signing key of that algorithm sign for the same time"}
+	case u.signsData && !u.signsSet && !u.hasRevoked:
+		return misuse{algorithmPartial, "%s %s signs the zone's data but not the key set, which strict validators refuse. " +
+			"Let a key-signing key of that algorithm sign for the same time"}
 	}
+	return misuse{}
 }
 
 // signatures reports the first set that is served or cached past its expiry. One setting cures them all.

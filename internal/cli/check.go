@@ -111,15 +111,16 @@ func showFindings(s *screen, findings []check.Finding) {
 	var rules []string
 	byRule := map[string][]check.Finding{}
 	for _, finding := range findings {
-		if byRule[finding.Rule] == nil {
-			rules = append(rules, finding.Rule)
+		rule := finding.Rule + finding.Source
+		if byRule[rule] == nil {
+			rules = append(rules, rule)
 		}
-		byRule[finding.Rule] = append(byRule[finding.Rule], finding)
+		byRule[rule] = append(byRule[rule], finding)
 	}
 	for _, rule := range rules {
 		group := byRule[rule]
 		s.line()
-		s.line(bySeverity(group[0].Severity, string(group[0].Severity)), " ", strong(rule), " ", faint("("+group[0].Source+")"))
+		s.line(bySeverity(group[0].Severity, string(group[0].Severity)), " ", strong(group[0].Rule), " ", faint("("+group[0].Source+")"))
 		for _, finding := range display.First(group, mostPerRule) {
 			s.textf("  %s: %s", finding.Step, finding.Message)
 			if finding.Earliest != nil {
