@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -88,14 +89,14 @@ var ErrDamaged = errors.New("damaged verdict block")
 
 // ReadBlock fills records from a block that holds exactly that many.
 func ReadBlock(block []byte, keys []keyset.Key, records []Record) error {
-	in := blockReader{rest: block}
-	if in.number() != blockFormat {
+	in := varint.Reader[[]byte]{Rest: block}
+	if in.Uint() != blockFormat {
 		return ErrDamaged
 	}
-	in.text()
-	named := make([]keyset.Keys, min(in.number(), keyset.MaxKeys))
+	in.Take(int64(in.Uint()))
+	named := make([]keyset.Keys, min(in.Uint(), keyset.MaxKeys))
 	for i := range named {
-		name := string(in.text())
+		name := string(in.Take(int64(in.Uint())))
 		bit := slices.IndexFunc(keys, func(k keyset.Key) bool { return k.Name == name })
 		if bit < 0 {
 			return ErrDamaged
@@ -103,21 +104,16 @@ func ReadBlock(block []byte, keys []keyset.Key, records []Record) error {
 		named[i] = 1 << bit
 	}
 	for i := range records {
-		records[i] = in.record(named)
+		records[i] = readRecord(&in, named)
 	}
-	if in.damaged || len(in.rest) > 0 {
+	if !in.Done() {
 		return ErrDamaged
 	}
 	return nil
 }
 
-type blockReader struct {
-	rest    []byte
-	damaged bool
-}
-
-func (in *blockReader) record(named []keyset.Keys) Record {
-	flags, trusts := in.number(), in.number()
+func readRecord(in *varint.Reader[[]byte], named []keyset.Keys) Record {
+	flags, trusts := in.Uint(), in.Uint()
 	r := Record{
 		Verdict:      Verdict(flags & verdictBits),
 		FailingAtEnd: flags&failingAtEnd != 0, NewlyFailing: flags&newlyFailing != 0, UsedTCP: flags&usedTCP != 0,
@@ -128,35 +124,14 @@ func (in *blockReader) record(named []keyset.Keys) Record {
 		}
 	}
 	if flags&atRisk != 0 {
-		r.Risk = Cause(in.number())
+		r.Risk = Cause(in.Uint())
 	}
 	if r.Verdict != Validates {
-		r.Cause = Cause(in.number())
+		r.Cause = Cause(in.Uint())
 	}
 	if r.Verdict == Fails {
-		r.FirstFailure, r.SecondsFailing = int64(in.number()), int64(in.number())
+		r.FirstFailure, r.SecondsFailing = int64(in.Uint()), int64(in.Uint())
 	}
-	in.damaged = in.damaged || r.Verdict > Fails || r.Cause >= Causes || r.Risk >= Causes
+	in.Damaged = in.Damaged || r.Verdict > Fails || r.Cause >= Causes || r.Risk >= Causes
 	return r
-}
-
-func (in *blockReader) number() uint64 {
-	n, size := binary.Uvarint(in.rest)
-	if size <= 0 {
-		in.damaged = true
-		return 0
-	}
-	in.rest = in.rest[size:]
-	return n
-}
-
-func (in *blockReader) text() []byte {
-	size := in.number()
-	if size > uint64(len(in.rest)) {
-		in.damaged = true
-		return nil
-	}
-	text := in.rest[:size]
-	in.rest = in.rest[size:]
-	return text
 }
