@@ -51,7 +51,8 @@ func TestStateTableOfRFC5011(t *testing.T) {
 		{"KeyRem of a valid key", append(learned, sighting{31, onlyB}), States{Trusted: a | b, Missing: a}},
 		{"KeyPres", append(learned, sighting{31, onlyB}, sighting{32, signedByA}), States{Trusted: a | b}},
 		{"RevBit", append(learned, sighting{31, aRevoked}), States{Trusted: b, Revoked: a}},
-		{"RemTime", append(learned, sighting{31, aRevoked}, sighting{61, onlyB}), States{Trusted: b}},
+		{"RemTime", append(learned, sighting{31, aRevoked}, sighting{40, onlyB}, sighting{70, onlyB}), States{Trusted: b}},
+		{"RemTime counts from the absence", append(learned, sighting{31, aRevoked}, sighting{99, aRevoked}), States{Trusted: b, Revoked: a}},
 		{"trust point deletion", []sighting{{0, onlyA}, {1, aRevoked}}, States{Revoked: a, Off: true}},
 	} {
 		s := storeOf("rfc5011", a)
@@ -61,6 +62,32 @@ func TestStateTableOfRFC5011(t *testing.T) {
 		if s.States != test.want {
 			t.Errorf("%s: got %+v, want %+v", test.name, s.States, test.want)
 		}
+	}
+}
+
+func TestUnboundKeepsADSWhoseKeyIsRevoked(t *testing.T) {
+	s := storeOf("unbound", a)
+	s.Seed(s.profile, all, a, true)
+	if s.Observe(&aRevoked, true, 0); s.Off || s.Trusted != a || s.Verifies(&aRevoked) {
+		t.Errorf("it should stay bogus, but has %+v", s.States)
+	}
+}
+
+func TestKnotStoresEachKeyWithTheTTLThatItCameWith(t *testing.T) {
+	const hour, configured = 3600, 2 * day
+	s := storeOf("knot", a)
+	for i, step := range []struct {
+		set       keyset.KeySet
+		ttl, want int64
+	}{{onlyA, 2 * hour, configured}, {signedByA, 2 * day, day}, {signedByA, 2 * hour, day}, {onlyA, day, configured}, {signedByA, 2 * hour, 2 * hour}} {
+		step.set.TTL = step.ttl
+		if s.Observe(&step.set, true, int64(i)); s.StoredTTL(configured) != step.want {
+			t.Errorf("set %d: the shortest TTL is %d, want %d", i, s.StoredTTL(configured), step.want)
+		}
+	}
+	s.Seed(s.profile, all, a, true)
+	if s.Observe(&keyset.KeySet{Published: a, Signers: a, TTL: 2 * day}, true, 0); s.StoredTTL(configured) != day {
+		t.Errorf("a DS is replaced by a key with the TTL %d, want the cap of a day", s.StoredTTL(configured))
 	}
 }
 

@@ -35,7 +35,7 @@ func (s *Store) Settled(set *keyset.KeySet, timely bool, now int64) bool {
 	return !again.Observe(set, timely, now) && again == *s
 }
 
-// DropRevoked is all that a fetched key set can do to static anchors.
+// DropRevoked is all that a fetched key set can do to static anchors (static_drops_revoked).
 func (s *Store) DropRevoked(set *keyset.KeySet) (changed bool) {
 	dropped := s.Trusted & set.Revoked & set.Signers
 	if dropped == 0 || !s.profile.StaticDropsRevoked {
@@ -45,7 +45,7 @@ func (s *Store) DropRevoked(set *keyset.KeySet) (changed bool) {
 	return true
 }
 
-// revoke is the RevBit event, and the deletion of the trust point (section 5).
+// revoke is the RevBit event (section 2.1), and the deletion of the trust point (section 5).
 func (s *Store) revoke(set *keyset.KeySet, now int64) {
 	revoked := set.Revoked & set.Signers
 	if s.profile.RevocationNeedsOtherSigner {
@@ -56,6 +56,9 @@ func (s *Store) revoke(set *keyset.KeySet, now int64) {
 	}
 	s.forgetPending(revoked)
 	revoked &= s.Trusted
+	if s.profile.IgnoresRevokedDS {
+		revoked &^= s.digests // the revoke bit changes the key's digest
+	}
 	if revoked == 0 {
 		return
 	}
@@ -79,11 +82,11 @@ func (s *Store) dropVouchers(revoked keyset.Keys, now int64) {
 	}
 }
 
-// learn is the NewKey, AddTime, KeyRem, KeyPres and RemTime events of a verified set.
+// learn is the NewKey, AddTime, KeyRem and KeyPres events of a verified set (section 4.1).
 func (s *Store) learn(set *keyset.KeySet, now int64) {
 	published := set.Published & s.supported
 	if s.seeded {
-		s.firstStart(published)
+		s.firstStart(published, set.TTL)
 	}
 
 	if absent := s.Pending &^ published; s.profile.KeepsAbsentPending {
@@ -106,15 +109,36 @@ func (s *Store) learn(set *keyset.KeySet, now int64) {
 		s.Trusted &^= expired
 		s.Missing &^= expired
 	}
-
-	if s.profile.UnrevokedRestartsTimer {
-		s.unrevoked = s.Revoked & published
-		s.stamp(s.unrevoked, now)
-	}
-	s.Revoked &^= s.older(s.Revoked, now, s.profile.RemoveHoldDown)
+	s.remove(set, now)
 }
 
-func (s *Store) firstStart(published keyset.Keys) {
+// remove is the RemTime event: a revoked key has been absent for the remove hold-down (sections 2.4.2 and 4.1).
+// The real programs count from the revocation instead.
+func (s *Store) remove(set *keyset.KeySet, now int64) {
+	if s.profile.UnrevokedRestartsTimer {
+		s.unrevoked = s.Revoked & set.Published
+		s.stamp(s.unrevoked, now)
+	}
+	if s.profile.RemoveHoldDownWhileAbsent {
+		absent := s.Revoked &^ (set.Published | set.Revoked)
+		s.stamp(absent&^s.withdrawn, now)
+		s.withdrawn = absent
+	}
+	s.Revoked &^= s.older(s.awaitingRemoval(), now, s.profile.RemoveHoldDown)
+	s.withdrawn &= s.Revoked
+}
+
+// awaitingRemoval returns the keys whose remove hold-down is running.
+func (s *Store) awaitingRemoval() keyset.Keys {
+	if s.profile.RemoveHoldDownWhileAbsent {
+		return s.withdrawn
+	}
+	return s.Revoked
+}
+
+// firstStart turns configured anchors into state, at the first verified set.
+func (s *Store) firstStart(published keyset.Keys, ttl int64) {
+	s.storeTTL(s.digests&published, ttl)
 	if s.profile.TrustsAllAtFirstStart {
 		s.Trust(published)
 	}

@@ -11,9 +11,12 @@
 package rfc5011
 
 import (
+	"cmp"
 	"iter"
+	"math"
 	"math/bits"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
@@ -27,6 +30,8 @@ type Store struct {
 	since [keyset.MaxKeys]int32
 	// vouchers holds, for each pending key, the anchors that verified the set in which it was first seen.
 	vouchers [keyset.MaxKeys]keyset.Keys
+	// ttlMinutes holds the TTL with which each key was stored, if the program probes by it. It is zero for a configured key.
+	ttlMinutes [keyset.MaxKeys]uint16
 	// unrevoked holds the revoked keys whose timer the last verified set started again.
 	unrevoked keyset.Keys
 }
@@ -40,6 +45,8 @@ type States struct {
 	Revoked keyset.Keys
 	// seenTwice holds the pending keys with more than one sighting, if the program needs two.
 	seenTwice keyset.Keys
+	// withdrawn holds the revoked keys that the last verified set lacked, if the remove hold-down waits for that.
+	withdrawn keyset.Keys
 	// digests holds the configured DS anchors until the first verified set.
 	digests keyset.Keys
 	// unsaved holds the trusted keys that are not in the stored state. They may be pending there.
@@ -52,8 +59,7 @@ type States struct {
 
 // Seed replaces the state by configured anchors. Keys of an unsupported algorithm are ignored.
 func (s *Store) Seed(p *profile.Profile, supported, anchors keyset.Keys, asDS bool) {
-	s.profile, s.supported = p, supported
-	s.States = States{Trusted: anchors & supported, seeded: true}
+	*s = Store{profile: p, supported: supported, States: States{Trusted: anchors & supported, seeded: true}}
 	s.Off = s.Trusted == 0
 	if asDS {
 		s.digests = s.Trusted
@@ -66,7 +72,7 @@ func (s *Store) Seeded() bool { return s.seeded }
 // Resume marks the state as one that an earlier run of the program stored.
 func (s *Store) Resume() { s.seeded, s.digests = false, 0 }
 
-// Trust adds keys as if their hold-down had ended.
+// Trust adds keys as if their hold-down had ended (the AddTime event).
 func (s *Store) Trust(keys keyset.Keys) {
 	s.Trusted |= keys & s.supported &^ s.Revoked
 	s.unsaved &^= keys
@@ -81,19 +87,40 @@ func (s *Store) Hold(keys keyset.Keys, set *keyset.KeySet, since int64) {
 	s.startHoldDown(keys, set.Signers, set.TTL, since)
 }
 
-// startHoldDown makes keys pending. A hold-down that the TTL lengthens is kept as one that starts later.
+// startHoldDown makes keys pending (sections 2.2 and 2.4.1). A hold-down that the TTL lengthens is kept as one that starts later.
 func (s *Store) startHoldDown(keys, vouchers keyset.Keys, ttl, now int64) {
 	s.Pending |= keys
 	s.stamp(keys, now+s.profile.HoldDown(ttl)-s.profile.AddHoldDown)
 	for key := range each(keys) {
 		s.vouchers[key] = vouchers
 	}
+	s.storeTTL(keys, ttl)
+}
+
+// storeTTL notes the TTL of the set from which keys are taken (probe_uses_stored_ttl).
+func (s *Store) storeTTL(keys keyset.Keys, ttl int64) {
+	if !s.profile.ProbeUsesStoredTTL {
+		return
+	}
+	minutes := (s.profile.CappedTTL(ttl) + input.Minute - 1) / input.Minute
+	for key := range each(keys) {
+		s.ttlMinutes[key] = uint16(min(minutes, math.MaxUint16)) // 45 days, beyond which no interval grows
+	}
+}
+
+// StoredTTL returns the shortest TTL stored with any key, given that with which the configured ones were written.
+func (s *Store) StoredTTL(configured int64) int64 {
+	shortest := keyset.Never
+	for key := range each(s.Trusted | s.Pending | s.Revoked) {
+		shortest = min(shortest, cmp.Or(int64(s.ttlMinutes[key])*input.Minute, configured))
+	}
+	return shortest
 }
 
 // MissingSince sets the time from which the keys in state Missing have been so.
 func (s *Store) MissingSince(since int64) { s.stamp(s.Missing, since) }
 
-// Restart reloads the stored state.
+// Restart reloads the stored state (promotes_at_start, when_all_revoked).
 func (s *Store) Restart(now int64) {
 	s.Trusted, s.unsaved = s.stored(), 0
 	if s.profile.PromotesAtStart {
@@ -114,12 +141,12 @@ func (s *Store) OutlivesRestart(now int64) bool {
 // stored returns the trusted keys that outlive a restart.
 func (s *Store) stored() keyset.Keys { return s.Trusted &^ s.unsaved }
 
-// Verifies reports whether a trusted key signs the set. A revoked key vouches only for its own revocation.
+// Verifies reports whether a trusted key signs the set. A revoked key vouches only for its own revocation (section 2.1).
 func (s *Store) Verifies(set *keyset.KeySet) bool {
 	return set.Signers&^set.Revoked&s.Trusted != 0
 }
 
-// HoldDownEnd returns the first time after now at which a pending key's hold-down ends, or root.Never.
+// HoldDownEnd returns the first time after now at which a pending key's hold-down ends, or keyset.Never.
 func (s *Store) HoldDownEnd(now int64) int64 {
 	return s.firstAfter(s.Pending, now, s.profile.AddHoldDown)
 }
@@ -130,12 +157,12 @@ func (s *Store) TimersMove() bool {
 	return s.unrevoked != 0 || s.Pending != 0 && (p.KeepsAbsentPending || p.UnverifiedResetsTimers || p.WakesAtHoldDown)
 }
 
-// NextDeadline returns the first time after now at which any timer runs out, or root.Never.
+// NextDeadline returns the first time after now at which any timer runs out, or keyset.Never.
 func (s *Store) NextDeadline(now int64) int64 {
 	if s.Pending|s.Missing|s.Revoked == 0 {
 		return keyset.Never
 	}
-	deadline := min(s.HoldDownEnd(now), s.firstAfter(s.Revoked, now, s.profile.RemoveHoldDown))
+	deadline := min(s.HoldDownEnd(now), s.firstAfter(s.awaitingRemoval(), now, s.profile.RemoveHoldDown))
 	if s.profile.KeepsMissingFor > 0 {
 		deadline = min(deadline, s.firstAfter(s.Missing, now, s.profile.KeepsMissingFor))
 	}
