@@ -116,7 +116,7 @@ func afterOwners(result *analysis.Owners, options ownersOptions) []suggestion {
 		return nil
 	}
 	worst := result.Owners[0]
-	next := []suggestion{try("the first owner's largest resolver", "explain", result.Run, worst.Findings[0].ID)}
+	next := []suggestion{try("typical of the first owner", "explain", result.Run, worst.Typical.ID)}
 	if options.letters != "" {
 		return next
 	}

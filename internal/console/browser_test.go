@@ -17,7 +17,7 @@ import (
 	"halvard.example/rollcall/internal/service/servicetest"
 )
 
-// A tab is a page of headless Chromium. Anything that it logs, such as a breach of the content policy, fails the test.
+// A tab is a page of headless Chromium. Anything that it logs but an error page's status, such as a breach of the content policy, fails the test.
 type tab struct {
 	t   *testing.T
 	ctx context.Context
@@ -57,7 +57,9 @@ func openTab(browser context.Context, t *testing.T) (tab, func()) {
 			if err != nil {
 				return
 			}
-			t.Errorf("the browser logged: %v", message)
+			if text := fmt.Sprint(message); !strings.Contains(text, "Failed to load resource: the server responded") {
+				t.Errorf("the browser logged: %v", text)
+			}
 		}
 	}()
 	return b, func() { stop(); <-drained }
@@ -126,6 +128,10 @@ func TestInBrowser(t *testing.T) {
 		"record without script":    recordWithoutScript,
 		"text stays text":          textStaysText,
 		"everything fits":          everythingFits,
+		"sites":                    sitesSayWhatIsKnown,
+		"search by pages":          searchByPages,
+		"a typical resolver":       typicalResolver,
+		"a story that fails":       storyThatFails,
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, closeTab := openTab(browser, t)
@@ -215,31 +221,4 @@ func textStaysText(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	b.openRecord(cluster, markup)
 	demand(t, "the tip", b.hover(".matrix .shade-5", 0.5), "stale-anchor in "+markup)
 	inspect("the record", closer, closer+`\u202e`)
-}
-
-func everythingFits(t *testing.T, b tab, cluster *servicetest.Cluster) {
-	rehearse(t, cluster, "crowded", crowded(), servicetest.Population)
-	rehearse(t, cluster, "storm", stormPlan, stormPopulation)
-	rehearse(t, cluster, "one-step", stepless+"steps: [{id: publish, at: 10d, publish: [K2]}]\n", servicetest.Population)
-	const faults = `{
-		const faults = [], root = document.documentElement;
-		if (root.scrollWidth > root.clientWidth) faults.push("the page is wider than the window");
-		for (const plot of document.querySelectorAll(".plot")) {
-			const labels = [...plot.querySelectorAll(".flag text, .time")].filter(e => e.textContent && e.getBoundingClientRect().width);
-			labels.forEach((label, i) => labels.slice(0, i).forEach(other => {
-				const a = label.getBoundingClientRect(), b = other.getBoundingClientRect();
-				if (a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom) faults.push(label.textContent + " covers " + other.textContent);
-			}));
-		}
-		faults;
-	}`
-	for _, name := range []string{"crowded", "storm", "one-step"} {
-		b.openRecord(cluster, name)
-		for _, width := range []int64{360, 900, 1400} {
-			b.do(chromedp.EmulateViewport(width, 900))
-			for _, fault := range run(b, chromedp.Evaluate[[]string](faults)) {
-				t.Errorf("%s at %d pixels: %s", name, width, fault)
-			}
-		}
-	}
 }

@@ -22,9 +22,6 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// examplesPerOwner is how many of an owner's resolvers are named.
-const examplesPerOwner = 2
-
 // A view is one run at one head of its journal. Templates call its methods for what they draw.
 type view struct {
 	Run     journal.Run
@@ -126,5 +123,5 @@ func rankOwners(ctx context.Context, svc service.Service, run journal.Run, lasti
 	if err != nil {
 		return nil, err
 	}
-	return analysis.FindOwners(ctx, opened, analysis.OwnersQuery{Lasting: lasting, Examples: examplesPerOwner})
+	return analysis.FindOwners(ctx, opened, analysis.OwnersQuery{Lasting: lasting})
 }

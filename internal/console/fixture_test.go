@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/sim/story"
 	"halvard.example/rollcall/report"
 )
 
@@ -24,8 +25,13 @@ var stepless, _, _ = strings.Cut(servicetest.Plan, "steps:")
 // serve starts a console for the length of a test, and returns its address.
 func serve(t *testing.T, svc service.Service) string {
 	t.Helper()
+	return serveWithPatience(t, svc, time.Minute)
+}
+
+func serveWithPatience(t *testing.T, svc service.Service, patience time.Duration) string {
+	t.Helper()
 	address, ended := make(chan string), make(chan error, 1)
-	cfg := Config{Patience: time.Minute, Release: "test", Ready: func(a string) error { address <- a; return nil }}
+	cfg := Config{Patience: patience, Release: "test", Ready: func(a string) error { address <- a; return nil }}
 	go func() { ended <- Serve(t.Context(), svc, cfg) }()
 	select {
 	case a := <-address:
@@ -126,6 +132,17 @@ type stagedService struct {
 	nodes        []service.Node
 	fraction     float64
 	beforeReport func()
+	// beforeExplain, unless nil, may fail the request.
+	beforeExplain func(context.Context) error
+}
+
+func (s stagedService) Explain(ctx context.Context, name, resolver string) (*story.Story, error) {
+	if s.beforeExplain != nil {
+		if err := s.beforeExplain(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return s.Service.Explain(ctx, name, resolver)
 }
 
 func (s stagedService) Ready(context.Context) error { return s.ready }
@@ -146,3 +163,5 @@ func (s stagedService) Report(ctx context.Context, name string) (report.Report, 
 	}
 	return s.Service.Report(ctx, name)
 }
+
+var oneCoordinator = []service.Node{{Role: "coordinator", Up: true}}

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"mime"
@@ -13,6 +14,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
@@ -22,10 +24,10 @@ import (
 )
 
 const (
-	ownersOnPage  = 100
-	matchesOnPage = 100
 	// longestRequest leaves time to compute lost verdict blocks again.
 	longestRequest = 5 * time.Minute
+	// storyPatience is how many times Config.Patience the replay of one resolver may take.
+	storyPatience = 3
 )
 
 // pages answers the console's requests. It only ever reads.
@@ -94,16 +96,42 @@ func send(w http.ResponseWriter, status int, html []byte) {
 	_, _ = w.Write(html) //nolint:gosec // The templates have escaped it. A browser that has left needs no answer.
 }
 
-// withQuorum gives up early on a cluster that cannot answer, instead of retrying until the request ends.
+// withQuorum gives up on a cluster that cannot answer, or no longer can, instead of retrying until the request ends.
 func (p *pages) withQuorum(next handler) handler {
 	return func(ctx context.Context, w http.ResponseWriter, query url.Values) error {
-		waiting, cancel := context.WithTimeout(ctx, p.Patience)
-		defer cancel()
-		if err := p.svc.Ready(waiting); err != nil {
+		if err := p.ready(ctx); err != nil {
 			return err
 		}
-		return next(ctx, w, query)
+		ctx, giveUp := context.WithCancelCause(ctx)
+		defer giveUp(nil)
+		go func() {
+			for parallel.Sleep(ctx, p.Patience); ctx.Err() == nil; parallel.Sleep(ctx, p.Patience) {
+				if err := cmp.Or(p.ready(ctx), p.coordinating(ctx)); err != nil {
+					giveUp(err)
+				}
+			}
+		}()
+		err := next(ctx, w, query)
+		if err != nil && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return err
 	}
+}
+
+func (p *pages) ready(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, p.Patience)
+	defer cancel()
+	return p.svc.Ready(ctx)
+}
+
+// coordinating returns an error if no coordinator is up, so that nobody can fetch records.
+func (p *pages) coordinating(ctx context.Context) error {
+	status, err := p.svc.Status(ctx)
+	if err != nil || slices.ContainsFunc(status.Nodes, func(n service.Node) bool { return n.Role == "coordinator" && n.Up }) {
+		return err
+	}
+	return fault.Unavailablef("no coordinator is up")
 }
 
 func (p *pages) aboutRun(build func(context.Context, *view, url.Values) (page, error)) handler {
@@ -131,14 +159,23 @@ func (p *pages) journal(_ context.Context, v *view, _ url.Values) (page, error) 
 
 func (p *pages) owners(ctx context.Context, v *view, query url.Values) (page, error) {
 	lasting := query.Has("lasting")
+	place, err := readPager(query)
+	if err != nil {
+		return page{}, err
+	}
 	ranking, err := p.rankings.Get(rankingKey{v.Run.Head, lasting}, func() (*analysis.Owners, error) {
 		return rankOwners(ctx, p.svc, v.Run, lasting)
 	})
-	return page{Name: "owners", Body: ownersView{v, ranking, lasting, ownersOnPage}}, err
+	return page{Name: "owners", Body: v.owners(ranking, lasting, place)}, err
 }
 
 func (p *pages) resolver(ctx context.Context, v *view, query url.Values) (page, error) {
+	ctx, cancel := context.WithTimeout(ctx, storyPatience*p.Patience)
+	defer cancel()
 	told, err := p.svc.Explain(ctx, v.Run.Name, query.Get("id"))
+	if err != nil && ctx.Err() != nil {
+		err = fault.Unavailablef("the resolver's story did not arrive within %v: %w", storyPatience*p.Patience, err)
+	}
 	return page{Name: "resolver", Body: storyView{v, told}}, err
 }
 
@@ -154,8 +191,17 @@ func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, er
 	} else if isID {
 		return p.resolver(ctx, v, url.Values{"id": {text}})
 	}
-	matches, err := analysis.Search(ctx, opened, analysis.SearchQuery{Text: text, Owner: query.Get("owner")}, matchesOnPage)
-	return page{Name: "search", Query: text, Body: matches}, err
+	place, err := readPager(query)
+	if err != nil {
+		return page{}, err
+	}
+	asked := analysis.SearchQuery{Text: text, Owner: query.Get("owner")}
+	matches, err := analysis.Search(ctx, opened, asked, place.Skipped, place.size)
+	if err != nil {
+		return page{}, err
+	}
+	place.Total = matches.Resolvers
+	return page{Name: "search", Query: text, Body: searchView{matches, place}}, nil
 }
 
 func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Values) error {

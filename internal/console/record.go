@@ -46,15 +46,15 @@ func Record(ctx context.Context, svc service.Service, name, release string) ([]b
 	})
 }
 
-// addOwners ranks the owners, and tells the story of the largest resolver of each of the first few.
+// addOwners ranks the owners, and tells the story of a typical resolver of each of the first few.
 func (r *record) addOwners(ctx context.Context, svc service.Service) error {
 	ranking, err := rankOwners(ctx, svc, r.Run, false)
-	r.Owners = ownersView{view: r.view, Ranking: ranking, shown: ownersInRecord}
+	r.Owners = r.owners(ranking, false, pager{size: ownersInRecord})
 	if ranking == nil {
 		return err
 	}
 	for _, owner := range display.First(ranking.Owners, storiesInRecord) {
-		told, err := svc.Explain(ctx, r.Run.Name, owner.Findings[0].ID)
+		told, err := svc.Explain(ctx, r.Run.Name, owner.Typical.ID)
 		if err != nil {
 			return err
 		}

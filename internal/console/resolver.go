@@ -6,28 +6,42 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/service/analysis"
 	"halvard.example/rollcall/internal/sim/story"
 )
 
-// An ownersView is the top of the ranking of owners. Its Ranking is nil while no report is complete.
+// An ownersView is one page of the ranking of owners. Its Ranking is nil while no report is complete.
 type ownersView struct {
 	*view
 	Ranking *analysis.Owners
 	// Lasting is set if resolvers that recover are left out.
 	Lasting bool
-	shown   int
+	Page    pager
 }
 
-// Top returns the owners that are listed.
-func (o ownersView) Top() []*analysis.Owner { return display.First(o.Ranking.Owners, o.shown) }
+func (v *view) owners(ranking *analysis.Owners, lasting bool, page pager) ownersView {
+	if ranking != nil {
+		page.Total = int64(ranking.Count)
+	}
+	return ownersView{v, ranking, lasting, page}
+}
+
+// Listed returns the owners on the page.
+func (o ownersView) Listed() []*analysis.Owner {
+	return o.Ranking.Owners[min(o.Page.Skipped, o.Ranking.Count):o.Page.Last()]
+}
 
 // Meter shows an owner's users by trouble, on the scale of the first owner's.
 func (o ownersView) Meter(owner *analysis.Owner) *chart.Meter {
 	return chart.NewMeter(o.Ranking.Owners[0].Users).
 		Add("bad", owner.Broken.Users).Add("warn", owner.AtRisk.Users).Add("accent", owner.Interrupted.Users)
+}
+
+// A searchView is one page of the resolvers that a search found.
+type searchView struct {
+	*analysis.Matches
+	Page pager
 }
 
 // A storyView is one resolver's story in its run.

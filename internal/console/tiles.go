@@ -47,17 +47,28 @@ func sizeTile(steps []step) tile {
 	return t
 }
 
+// overloadTile is green only if every site has a capacity to be within.
 func (v *view) overloadTile() tile {
 	sites := v.siteLoads()
-	var overloaded, longest int64
+	var overloaded, longest, unlimited int64
 	for _, site := range sites {
-		if seconds := max(site.Lanes[0].OverloadedSeconds, site.Lanes[1].OverloadedSeconds); seconds > 0 {
+		udp, tcp := site.Lanes[0], site.Lanes[1]
+		if seconds := max(udp.OverloadedSeconds, tcp.OverloadedSeconds); seconds > 0 {
 			overloaded, longest = overloaded+1, max(longest, seconds)
+		}
+		if udp.Capacity == nil || tcp.Capacity == nil {
+			unlimited++
 		}
 	}
 	t := tile{"good", "Sites overloaded", display.Count(overloaded) + " of " + display.Count(len(sites)), "all within capacity"}
-	if overloaded > 0 {
+	switch {
+	case overloaded > 0:
 		t.Class, t.Note = "bad", "for up to "+display.Duration(longest)
+	case unlimited > 0:
+		t.Class, t.Note = "quiet", "no capacity is set for UDP or TCP at "+display.Plural(unlimited, "site")
 	}
 	return t
 }
+
+// Long reports whether the value needs smaller type to stay on one line.
+func (t tile) Long() bool { return len(t.Value) > len("9,999,999") }

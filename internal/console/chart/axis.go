@@ -12,6 +12,9 @@ type Tick struct {
 	Label string
 }
 
+// Pixels is the width to which a label on the time axis is fitted. Its type is smaller than a flag's.
+func (t Tick) Pixels() float64 { return math.Round(0.9 * labelPixels(t.Label)) }
+
 // A Window is the time from From up to To.
 type Window struct{ From, To time.Time }
 

@@ -1,14 +1,17 @@
 package chart
 
 import (
+	"math"
 	"slices"
-	"unicode/utf8"
+	"strings"
+
+	"golang.org/x/text/width"
 )
 
 const (
 	// narrowestPlot is a width in pixels. The style sheet hides the labels of a narrower plot.
 	narrowestPlot = 720
-	letterPixels  = 6.6
+	letterPixels  = 7
 	rowPixels     = 20
 	mostRows      = 4
 )
@@ -21,6 +24,9 @@ type Flag struct {
 	Y         int
 	Leftwards bool
 }
+
+// Pixels is the width to which the label is fitted, so that no font can make it cover another.
+func (f Flag) Pixels() float64 { return math.Round(labelPixels(f.Label)) }
 
 // Flags is a strip of flags whose labels do not overlap.
 type Flags struct {
@@ -64,9 +70,25 @@ func Raise(flags []Flag) Flags {
 	return Flags{Flags: flags, Height: foot + 8, Foot: foot}
 }
 
-// textWidth is about the most room that a label and its margins take.
+// textWidth is the room that a label and its margins take.
 func textWidth(label string) Percent {
-	return Percent(100 * (letterPixels*float64(utf8.RuneCountInString(label)) + 12) / narrowestPlot)
+	return Percent(100 * (labelPixels(label) + 12) / narrowestPlot)
+}
+
+func labelPixels(label string) (pixels float64) {
+	for _, letter := range label {
+		switch kind := width.LookupRune(letter).Kind(); {
+		case kind == width.EastAsianWide || kind == width.EastAsianFullwidth:
+			pixels += 1.8 * letterPixels
+		case strings.ContainsRune("mwMW", letter):
+			pixels += 1.5 * letterPixels
+		case strings.ContainsRune("fijlrt-.: ", letter):
+			pixels += 0.65 * letterPixels
+		default:
+			pixels += letterPixels
+		}
+	}
+	return pixels
 }
 
 func shorten(text string, longest int) string {

@@ -75,6 +75,10 @@ type Owner struct {
 	Causes      []*OwnerCause `json:"causes"`
 	// Findings has the resolvers with the most users first.
 	Findings []Finding `json:"findings"`
+	// Typical stands for the owner's worst trouble: it has its main cause, and lasts about the median time.
+	Typical Finding `json:"typical"`
+
+	finder typicalFinder
 }
 
 // An OwnerCause counts an owner's resolvers with one cause.
@@ -197,6 +201,7 @@ func findTroubles(run *records.Run, phases []*records.Phase, number int, lasting
 
 func (o *Owner) add(finding Finding, examples int) {
 	o.Tally.add(finding.Users)
+	o.finder.see(finding)
 	switch finding.Trouble {
 	case Broken:
 		o.Broken.add(finding.Users)
@@ -228,6 +233,7 @@ func rank(byName map[string]*Owner) *Owners {
 	for _, owner := range result.Owners {
 		result.Resolvers += owner.Resolvers
 		result.Users += owner.Users
+		owner.Typical, owner.finder = owner.finder.typical(), typicalFinder{}
 		slices.SortStableFunc(owner.Causes, func(a, b *OwnerCause) int { return largestFirst(a.Tally, b.Tally) })
 		slices.SortStableFunc(owner.Findings, func(a, b Finding) int { return cmp.Compare(b.Users, a.Users) })
 	}

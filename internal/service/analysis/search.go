@@ -1,7 +1,9 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -21,38 +23,56 @@ func (q SearchQuery) matches(r records.Resolver) bool {
 	return (q.Owner == "" || r.Owner == q.Owner) && (contains(r.ID) || contains(r.Group) || contains(r.Owner))
 }
 
+// closeness is 2 if the text is the whole name of a resolver's owner, 1 if it is that of its group, and otherwise 0.
+func (q SearchQuery) closeness(f *Finding) int {
+	if q.Text == "" {
+		return 0
+	}
+	return slices.IndexFunc([]string{f.Group, f.Owner}, func(name string) bool { return strings.EqualFold(name, q.Text) }) + 1
+}
+
+// first sorts findings, and returns up to n of them. Equal ones keep the population's order.
+func (q SearchQuery) first(findings []Finding, n int) []Finding {
+	slices.SortStableFunc(findings, func(a, b Finding) int {
+		return cmp.Or(cmp.Compare(q.closeness(&b), q.closeness(&a)), cmp.Compare(b.Trouble, a.Trouble), cmp.Compare(b.Users, a.Users))
+	})
+	return findings[:min(len(findings), n)]
+}
+
 // Matches lists the resolvers that a search found.
 type Matches struct {
 	Run string `json:"run"`
 	SearchQuery
 	// Tally counts them all.
 	Tally
-	// Findings has the worst troubles first, and among equals the most users.
+	// Findings has whole names first, then the worst troubles, and among equals the most users.
 	Findings []Finding `json:"findings"`
 }
 
-// Search counts the resolvers that match a query, and lists the first n.
-func Search(ctx context.Context, run *records.Run, query SearchQuery, n int) (*Matches, error) {
+// Search counts the resolvers that match a query, and lists n of them after skipping some.
+func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n int) (*Matches, error) {
 	phases, err := completePhases(ctx, run, "")
 	if err != nil {
 		return nil, err
 	}
-	result := &Matches{Run: run.Name, SearchQuery: query}
-	var byTrouble [Broken + 1][]Finding
+	result, wanted := &Matches{Run: run.Name, SearchQuery: query}, skip+n
+	var kept []Finding
 	err = parallel.InOrder(ctx, run.Job.Shards(), func(shard int) (parallel.Commit, error) {
 		findings, err := searchShard(run, phases, shard, query)
+		var all Tally
+		for _, f := range findings {
+			all.add(f.Users)
+		}
+		findings = query.first(findings, wanted)
 		return func() error {
-			for _, f := range findings {
-				result.add(f.Users)
-				byTrouble[f.Trouble] = keepTop(byTrouble[f.Trouble], f, n, func(f Finding) int64 { return f.Users })
+			result.Resolvers, result.Users = result.Resolvers+all.Resolvers, result.Users+all.Users
+			if kept = append(kept, findings...); len(kept)/2 > wanted {
+				kept = query.first(kept, wanted)
 			}
 			return nil
 		}, err
 	})
-	for _, trouble := range []Trouble{Broken, AtRisk, Interrupted, noTrouble} {
-		top := byTrouble[trouble]
-		result.Findings = append(result.Findings, top[:min(len(top), n-len(result.Findings))]...)
-	}
+	result.Findings = query.first(kept, wanted)[min(skip, len(kept)):]
 	return result, err
 }
 

@@ -1,0 +1,85 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+// texts returns the text of each element that a selector finds.
+func (b tab) texts(selector string) []string {
+	b.t.Helper()
+	return run(b, chromedp.Evaluate[[]string]("[...document.querySelectorAll(`"+selector+"`)].map(e => e.textContent.trim())"))
+}
+
+func sitesSayWhatIsKnown(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "unlimited", limited, servicetest.Population)
+	rehearse(t, cluster, "ample", strings.ReplaceAll(stormPlan, "second: 2", "second: 999"), stormPopulation)
+	rehearse(t, cluster, "storm", stormPlan, stormPopulation)
+	address := serve(t, cluster)
+	for name, want := range map[string][2]string{
+		"unlimited": {"quiet", "no capacity is set"}, "ample": {"good", "all within capacity"}, "storm": {"bad", "for up to"},
+	} {
+		b.do(chromedp.Navigate(address + link("run", "run", name)))
+		demand(t, name, strings.Join(b.texts(".tiles > :last-child."+want[0]), ""), want[1])
+		if headings := b.texts("thead th"); slices.Contains(headings, "Over") || name == "storm" && !slices.Contains(headings, "Transport") {
+			t.Errorf("%s has the headings %q", name, headings)
+		}
+	}
+}
+
+func searchByPages(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, `groups:
+  - {name: large, count: 150, owner: bank-of-the-north, users: 50, updates: manual}
+  - {name: small, count: 2, owner: Bank}`)
+	b.do(chromedp.Navigate(serve(t, cluster) + "search?run=first&q=bank"))
+	first := b.texts("tbody th")
+	b.follow(chromedp.Click(chromedp.CSS("a[rel=next]")))
+	second := b.texts("tbody th")
+	if got, want := slices.Concat(first[:3], first[99:], second[:1], second[51:]),
+		[]string{"small-1", "small-2", "large-1", "large-98", "large-99", "large-150"}; !slices.Equal(got, want) {
+		t.Errorf("the pages begin and end with %q, want %q", got, want)
+	}
+	demand(t, "the last page", strings.Join(b.texts("h2 + p, .pager"), "|")+"|", "101 to 152 of 152", "|Previous|")
+}
+
+// The owner's largest resolver is out for an hour, and of the broken ones the largest is mended after two days.
+func typicalResolver(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, `groups:
+  - {name: barely, count: 1, owner: bank, users: 900, updates: manual, restarts: {at: 60d}, installs: {at: 60d1h, anchors: [K2]}}
+  - {name: briefly, count: 1, owner: bank, users: 20, updates: manual, installs: {at: 64d, anchors: [K2]}}
+  - {name: stuck, count: 5, owner: bank, updates: manual}`)
+	b.do(chromedp.Navigate(serve(t, cluster) + "owners?run=first"))
+	if got := b.texts(".ids a"); !slices.Equal(got, []string{"stuck-1"}) {
+		t.Errorf("the example is %q, want stuck-1", got)
+	}
+}
+
+func storyThatFails(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, servicetest.Population)
+	for want, failure := range map[string]func(context.Context) error{
+		"the disk is on fire": func(context.Context) error { return errors.New("the disk is on fire") },
+		"No answer yet":       func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		mended, mend := context.WithCancel(t.Context())
+		staged := stagedService{Service: cluster, beforeExplain: func(ctx context.Context) error {
+			if mended.Err() != nil {
+				return nil
+			}
+			return failure(ctx)
+		}, nodes: oneCoordinator}
+		b.do(chromedp.Navigate(serveWithPatience(t, staged, 500*time.Millisecond) + "resolver?run=first&id=stuck-1"))
+		demand(t, "the failed story", b.text(), want)
+		run(b, chromedp.Evaluate[bool](`!!document.querySelector("main").toggleAttribute("data-refresh", false)`))
+		mend()
+		b.follow(chromedp.Click(chromedp.CSS("#retry")))
+		demand(t, "the second try", b.text(), "It starts failing")
+	}
+}
