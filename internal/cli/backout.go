@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/analysis"
 )
@@ -15,13 +16,14 @@ func (a *app) backoutCommand() *cobra.Command {
 	query := analysis.BackOutQuery{Examples: 3}
 	cmd := &cobra.Command{
 		Use:   "backout RUN",
-		Short: "Show what a back-out from each safe point would repair, and whom it would break",
-		Long: `Show what a back-out from each safe point would repair, and whom it would break.
+		Short: "Show what a back-out would repair, and whom it would break",
+		Long: `Show what a back-out from each safe point, or at any moment, would repair, and whom it would break.
 
-It rehearses two branches in place of each irreversible step: one returns to the earlier signers,
+It rehearses two plans in place of each irreversible step: one returns to the earlier signers,
 and one does nothing. Then it compares who is failing, resolver by resolver.`,
 		Example: `  rollcall backout first
-  rollcall backout first --before revoke --after 48h`,
+  rollcall backout first --before revoke --after 48h
+  rollcall backout first --at 2028-07-13T09:00:00Z`,
 		Args:              arguments("RUN"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -41,17 +43,26 @@ and one does nothing. Then it compares who is failing, resolver by resolver.`,
 		},
 	}
 	cmd.Flags().StringVar(&query.Before, "before", "", "back out only in place of this `STEP`, irreversible or not")
+	cmd.Flags().Var(parsed(&query.At, func(text string) (*input.Time, error) {
+		at, err := input.ParseTime(text)
+		return &at, err
+	}), "at", "back out only at this `TIME`, a date or a duration after the plan's start")
+	cmd.MarkFlagsMutuallyExclusive("at", "before")
 	cmd.Flags().Var(parsed(&query.After, parseLength).or("7d"), "after", "compare this `DURATION` after the back-out")
 	return cmd
 }
 
 func (a *app) drawBackOuts(s *screen, results []analysis.BackOut) {
 	if len(results) == 0 {
-		s.textf("The run has not come to a safe point. To try a back-out in place of another step, name it with --before.")
+		s.textf("The run has not come to a safe point. To try a back-out at another moment, name it with --at.")
 	}
 	var next []suggestion
 	for _, b := range results {
-		s.heading("Backing out instead of " + b.Before + ", on " + display.Time(b.At))
+		if b.Before == "" {
+			s.heading("Backing out on " + display.Time(b.At))
+		} else {
+			s.heading("Backing out instead of " + b.Before + ", on " + display.Time(b.At))
+		}
 		if b.Impossible != "" {
 			s.textf("  There is no way back: %s.", b.Impossible)
 			continue

@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -16,13 +19,17 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
-// backOutStep is the id of the step that both of a back-out's branches take instead of the irreversible one.
+// backOutStep is the id of the step that both of a back-out's rehearsals end with.
 const backOutStep = "back-out"
+
+const backOutsAtOnce = 2
 
 // BackOutQuery says which back-outs to try.
 type BackOutQuery struct {
 	// Before is the only step to back out before. Empty means each irreversible step that the run has come to.
 	Before string
+	// At, unless nil, is the only moment to back out at. The steps before it are taken, saved or not.
+	At *input.Time
 	// After is the seconds from the back-out to the moment at which resolvers are compared.
 	After int64
 	// Examples is how many resolvers to name.
@@ -32,8 +39,9 @@ type BackOutQuery struct {
 // A BackOut is the effect of returning to the earlier signers instead of taking a step.
 //
 // It is measured against holding, which is to take no step at all: only then is
-// every difference the back-out's own doing. Both are branches of the run.
+// every difference the back-out's own doing. Both are rehearsals with the run's earlier steps.
 type BackOut struct {
+	// Before is the first step that is not taken. It is empty for a back-out after the last.
 	Before string    `json:"before"`
 	At     time.Time `json:"at"`
 	// Impossible, if not empty, says why there is no way back. The other fields are then empty.
@@ -47,46 +55,55 @@ type BackOut struct {
 	Effect *PhaseDiff `json:"effect,omitempty"`
 }
 
-// BackOuts tries a back-out from each safe point of a run. It adds two branches for each, and leaves the run as it is.
+// BackOuts tries a back-out at each moment that the query asks for. It adds two runs for each, and leaves the run as it is.
 func BackOuts(ctx context.Context, svc service.Service, run *records.Run, query BackOutQuery) ([]BackOut, error) {
-	steps, err := backOutSteps(run, query.Before)
+	moments, err := query.moments(run)
 	if err != nil {
 		return nil, err
 	}
-	results := []BackOut{}
-	for _, step := range steps {
-		result, err := tryBackOut(ctx, svc, run, step, query)
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, result)
+	results := make([]BackOut, len(moments))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(backOutsAtOnce)
+	for i, at := range moments {
+		group.Go(func() (err error) {
+			results[i], err = tryBackOut(ctx, svc, run, at, query)
+			return err
+		})
 	}
-	return results, nil
+	return results, group.Wait()
 }
 
-// backOutSteps returns the positions in the plan of the steps to back out before.
-func backOutSteps(run *records.Run, only string) ([]int, error) {
-	var steps []int
+func (q BackOutQuery) moments(run *records.Run) (moments []int64, err error) {
+	p := run.Job.Plan()
+	if q.At != nil {
+		at := q.At.After(p.Start)
+		if at < 0 || at > p.End {
+			return nil, fault.BadInputf("%s is outside the plan", q.At).WithFix("use a time from %s to %s", p.Date(0), p.Date(p.End))
+		}
+		return []int64{at}, nil
+	}
 	var reached []string
-	planned := run.Job.Plan().Steps
-	for i, step := range planned[:min(run.Saved+1, len(planned))] {
+	for _, step := range p.Steps[:min(run.Saved+1, len(p.Steps))] {
 		reached = append(reached, step.ID)
-		if step.ID == only || only == "" && step.Irreversible() {
-			steps = append(steps, i)
+		if step.ID == q.Before || q.Before == "" && step.Irreversible() {
+			moments = append(moments, step.At)
 		}
 	}
-	if only != "" && len(steps) == 0 {
-		return nil, fault.BadInputf("%s is not a step that run %s has come to", input.Quote(only), run.Name).
+	if q.Before != "" && len(moments) == 0 {
+		return nil, fault.BadInputf("%s is not a step that run %s has come to", input.Quote(q.Before), run.Name).
 			WithFix("use one of %s", strings.Join(reached, ", "))
 	}
-	return steps, nil
+	return moments, nil
 }
 
-func tryBackOut(ctx context.Context, svc service.Service, run *records.Run, position int, query BackOutQuery) (BackOut, error) {
+func tryBackOut(ctx context.Context, svc service.Service, run *records.Run, at int64, query BackOutQuery) (BackOut, error) {
 	p := run.Job.Plan()
-	planned := p.Steps[position]
-	result := BackOut{Before: planned.ID, At: p.Time(planned.At)}
-	hold := plan.Step{ID: backOutStep, At: planned.At}
+	result := BackOut{At: p.Time(at)}
+	position := sort.Search(len(p.Steps), func(i int) bool { return p.Steps[i].At >= at })
+	if position < len(p.Steps) {
+		result.Before = p.Steps[position].ID
+	}
+	hold := plan.Step{ID: backOutStep, At: at}
 	for p.StepIndex(hold.ID) >= 0 {
 		hold.ID += "-again"
 	}
@@ -95,19 +112,24 @@ func tryBackOut(ctx context.Context, svc service.Service, run *records.Run, posi
 		result.Impossible = impossible
 		return result, nil
 	}
-	held, err := branchInstead(ctx, svc, run, position, hold, query.After, "hold")
-	if err != nil {
-		return result, err
-	}
-	backedOut, err := branchInstead(ctx, svc, run, position, back, query.After, "back-out")
-	if err != nil {
+	var held, backedOut *records.Run
+	var both errgroup.Group
+	both.Go(func() (err error) {
+		held, err = rehearseInstead(ctx, svc, run, position, hold, query.After, "hold")
+		return err
+	})
+	both.Go(func() (err error) {
+		backedOut, err = rehearseInstead(ctx, svc, run, position, back, query.After, "back-out")
+		return err
+	})
+	if err := both.Wait(); err != nil {
 		return result, err
 	}
 	diff, err := Compare(ctx, held, backedOut, DiffQuery{Phase: hold.ID, AtEnd: true, Examples: query.Examples})
 	if err != nil {
 		return result, err
 	}
-	result.Signers, result.MeasuredAt = back.Sign, p.Time(planned.At+query.After)
+	result.Signers, result.MeasuredAt = back.Sign, p.Time(at+query.After)
 	result.HoldRun, result.BackOutRun, result.Effect = held.Name, backedOut.Name, diff.Phases[0]
 	return result, nil
 }
@@ -141,27 +163,30 @@ func wayBack(p *plan.Plan, position int, step plan.Step) (back plan.Step, imposs
 	return step, ""
 }
 
-// branchInstead rehearses a branch that takes the given step at a position in the plan, and ends a while after it.
-// The name follows from the inputs, so asking again finds the branch already computed.
-func branchInstead(
+// rehearseInstead rehearses the run's plan with the given step at a position, and an end a while after it.
+// The name follows from the inputs, so asking again finds it already computed.
+func rehearseInstead(
 	ctx context.Context, svc service.Service, run *records.Run, position int, step plan.Step, after int64, label string,
 ) (*records.Run, error) {
 	p := *run.Job.Plan()
-	at := p.Steps[position].ID
 	p.Steps, p.End = append(slices.Clone(p.Steps[:position]), step), step.At+after
 	document, err := json.Marshal(&p)
 	if err != nil {
 		return nil, err
 	}
+	manifest, err := svc.Blob(ctx, run.Population)
+	if err != nil {
+		return nil, err
+	}
 	inputs := sha256.Sum256(fmt.Append(document, run.Name, run.Inputs))
-	branch, err := svc.Branch(ctx, service.BranchRequest{
-		Run: run.Name, At: at, Name: fmt.Sprintf("%s-%x", label, inputs[:5]), Plan: document, Rehearse: true, Background: true,
+	rehearsal, err := svc.Rehearse(ctx, service.RehearseRequest{
+		Run: fmt.Sprintf("%s-%x", label, inputs[:5]), Plan: document, Population: manifest, Seed: run.Seed, Background: true,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if branch, err = service.Await(ctx, svc, branch, service.Wait{}); err != nil {
+	if rehearsal, err = service.Await(ctx, svc, rehearsal, service.Wait{}); err != nil {
 		return nil, err
 	}
-	return records.Open(ctx, svc, branch)
+	return records.Open(ctx, svc, rehearsal)
 }
