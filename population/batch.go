@@ -75,7 +75,7 @@ func isFlow(column int, text string) bool {
 	if text == "null" && column != fieldOwner {
 		return true
 	}
-	if column == fieldUpstream && text[0] == '[' && strings.HasSuffix(text, "]") && strings.ContainsAny(text, `,"`) {
+	if column == fieldUpstream && text[0] == '[' && strings.HasSuffix(text, "]") && strings.ContainsAny(text, `,"{`) {
 		return true
 	}
 	if column == fieldOwner || column == fieldUpstream {

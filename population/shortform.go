@@ -65,9 +65,11 @@ func (e *encoder) addField(parent *node, name, text string) {
 }
 
 // cacheWords splits text that may name several upstreams, and returns nil for one word.
-// An id may hold spaces of its own, so only the binder can tell which is meant.
+// An id may hold spaces or brackets of its own, so only the binder can tell which is meant.
 func cacheWords(text string) []string {
-	if !strings.ContainsAny(text, " ,;") {
+	if strings.LastIndexByte(text, '[') == 0 && strings.IndexByte(text, ']') == len(text)-1 {
+		text = text[1 : len(text)-1]
+	} else if !strings.ContainsAny(text, " ,;") {
 		return nil
 	}
 	return strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || r == ',' || r == ';' })
