@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -141,8 +143,11 @@ func (f *File) holds(id int) bool {
 	return err != nil || newest >= id
 }
 
+// outOfSpace goes by the error's text, which is all that bbolt keeps of a failure to grow the file.
 func outOfSpace(err error) bool {
-	return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
+	return err != nil && slices.ContainsFunc([]unix.Errno{unix.ENOSPC, unix.EDQUOT, unix.EFBIG}, func(cause unix.Errno) bool {
+		return strings.HasSuffix(err.Error(), cause.Error())
+	})
 }
 
 func store(tx *bbolt.Tx, batch []Record) error {

@@ -12,6 +12,8 @@ import (
 	"reflect"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
@@ -79,6 +81,24 @@ func TestCreateLeavesNoHalfFileAndReplacesNone(t *testing.T) {
 	if got, _ := contents(path); len(names) != 1 || !reflect.DeepEqual(got, want) {
 		t.Errorf("the folder holds %v", names)
 	}
+}
+
+// A limit on the size of files fails the very call that a full disk does.
+func TestAFileThatCannotGrowIsFullAndStaysUsable(t *testing.T) {
+	path, _ := filledFile(t)
+	file, err := disk.Open(path)
+	check(t, err)
+	defer file.Close()
+	batch := []disk.Record{{Key: "large", Value: make([]byte, 16<<20)}}
+	var usual unix.Rlimit
+	check(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
+	check(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 8 << 20, Max: usual.Max}))
+	err = file.Write(batch)
+	check(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &usual))
+	if !errors.Is(err, disk.ErrFull) {
+		t.Errorf("got %v", err)
+	}
+	check(t, file.Write(batch))
 }
 
 // Damage is harmless where it hits unused space. Anywhere else it must be reported, and nothing else will do.
