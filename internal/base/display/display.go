@@ -91,6 +91,9 @@ func Safe(text string) string {
 	return b.String()
 }
 
+// IsCommand reports whether a terminal would obey the character. Tabs and line feeds do no harm.
+func IsCommand(r rune) bool { return unicode.IsControl(r) && r != '\t' && r != '\n' }
+
 // SafeLines is Safe for a message whose line breaks are meant.
 func SafeLines(text string) string {
 	lines := strings.Split(text, "\n")

@@ -10,6 +10,9 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/parquet-go/parquet-go"
+
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 )
 
 var sample = []Verdict{
@@ -63,6 +66,43 @@ func TestNoCellOfACSVIsAFormula(t *testing.T) {
 				t.Errorf("%s is %q for %q", rows[0][column], cell, text)
 			}
 		}
+	}
+}
+
+func TestNoCellOfACSVCommandsATerminal(t *testing.T) {
+	var out bytes.Buffer
+	check(t, WriteAll(&out, CSV, []Verdict{{Owner: "a\x1b[2J\u009b\r"}}))
+	if want := `a\x1b[2J\u009b\r`; !strings.Contains(out.String(), want) {
+		t.Errorf("got %q, want %s in it", out.String(), want)
+	}
+}
+
+func TestParquetJoinsSmallBatches(t *testing.T) {
+	const rows = 40_000 // More than a file can have row groups.
+	var out bytes.Buffer
+	table := NewWriter[Verdict](&out, Parquet)
+	for i := range int64(rows) {
+		commit, err := table.Prepare([]Verdict{{Users: i}})
+		check(t, err)
+		check(t, commit())
+	}
+	check(t, table.Close())
+	got, err := parquet.Read[Verdict](bytes.NewReader(out.Bytes()), int64(out.Len()))
+	check(t, err)
+	for i := range rows {
+		if got[i].Users != int64(i) {
+			t.Fatalf("row %d is row %d", i, got[i].Users)
+		}
+	}
+}
+
+func TestTheLargestRunFitsInOneParquetFile(t *testing.T) {
+	rows := 0
+	for group := range parquet.MaxRowGroups {
+		rows += groupRows(group)
+	}
+	if most := population.MaxResolvers * (plan.MaxSteps + 1); rows < most {
+		t.Errorf("a file holds %d rows of %d", rows, most)
 	}
 }
 

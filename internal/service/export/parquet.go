@@ -2,37 +2,90 @@ package export
 
 import (
 	"io"
+	"runtime"
 
 	"github.com/parquet-go/parquet-go"
 
 	"halvard.example/rollcall/internal/base/parallel"
 )
 
-// A parquetWriter makes one row group of each batch.
+// A parquetWriter gathers batches into row groups, and compresses several of those at once.
 type parquetWriter[T Row] struct {
 	file *parquet.GenericWriter[T]
+	// gathered holds the batches of the next row group, which have this many rows.
+	gathered [][]T
+	rows     int
+	// started counts the row groups so far, and queue holds those that are not written yet, in order.
+	started int
+	queue   []chan parallel.Commit
 }
 
-func newParquetWriter[T Row](w io.Writer) parquetWriter[T] {
-	return parquetWriter[T]{parquet.NewGenericWriter[T](w, parquet.Compression(&parquet.Zstd))}
+// groupRows is the least number of rows in the n-th row group. A file has room for only
+// 32,767 groups, so they grow, while small ones at first keep all cores busy with little memory.
+func groupRows(n int) int { return 16_000 * (1 + n/1000) }
+
+func newParquetWriter[T Row](w io.Writer) *parquetWriter[T] {
+	return &parquetWriter[T]{file: parquet.NewGenericWriter[T](w, parquet.Compression(&parquet.Zstd))}
 }
 
-func (p parquetWriter[T]) Prepare(rows []T) (parallel.Commit, error) {
+func (p *parquetWriter[T]) Prepare(rows []T) (parallel.Commit, error) {
+	return func() error {
+		p.gathered, p.rows = append(p.gathered, rows), p.rows+len(rows)
+		if p.rows < groupRows(p.started) {
+			return nil
+		}
+		p.startGroup()
+		return p.writeGroups(max(runtime.GOMAXPROCS(0)*groupRows(0)/groupRows(p.started), 1))
+	}, nil
+}
+
+func (p *parquetWriter[T]) startGroup() {
+	group, batches, done := p.file.BeginRowGroup(), p.gathered, make(chan parallel.Commit, 1)
+	p.gathered, p.rows, p.started, p.queue = nil, 0, p.started+1, append(p.queue, done)
+	go func() {
+		err := fillGroup(group, batches)
+		done <- func() error {
+			if err == nil {
+				_, err = group.Commit()
+			}
+			return err
+		}
+	}()
+}
+
+func fillGroup[T Row](group *parquet.ConcurrentRowGroupWriter, batches [][]T) error {
 	columns := parquet.NewGenericBuffer[T]()
-	if _, err := columns.Write(rows); err != nil {
-		return nil, err
+	for _, rows := range batches {
+		if _, err := columns.Write(rows); err != nil {
+			return err
+		}
 	}
-	group := p.file.BeginRowGroup()
 	reader := columns.Rows()
 	defer reader.Close()
 	if _, err := parquet.CopyRows(group, reader); err != nil {
-		return nil, err
-	}
-	commit := func() error {
-		_, err := group.Commit()
 		return err
 	}
-	return commit, group.Flush()
+	return group.Flush()
 }
 
-func (p parquetWriter[T]) Close() error { return p.file.Close() }
+// writeGroups writes the oldest row groups, until no more than the given number are left.
+func (p *parquetWriter[T]) writeGroups(left int) error {
+	for len(p.queue) > left {
+		commit := <-p.queue[0]
+		p.queue = p.queue[1:]
+		if err := commit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *parquetWriter[T]) Close() error {
+	if p.rows > 0 {
+		p.startGroup()
+	}
+	if err := p.writeGroups(0); err != nil {
+		return err
+	}
+	return p.file.Close()
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/parallel"
 )
 
@@ -73,9 +74,14 @@ func encodeCSV[T Row](out *bytes.Buffer, rows []T) error {
 }
 
 // inert keeps a spreadsheet from running cells as formulas, by the leading
-// apostrophe that spreadsheets themselves use to mark text.
+// apostrophe that spreadsheets themselves use to mark text. For the sake of a
+// terminal at the end of a pipe, it also spells out control characters.
 func inert(cells []string) []string {
 	for i, cell := range cells {
+		if strings.ContainsFunc(cell, display.IsCommand) {
+			cell = display.SafeLines(cell)
+			cells[i] = cell
+		}
 		if text := strings.TrimLeft(cell, " "); text != "" && strings.IndexByte("=+-@\t\r\n", text[0]) >= 0 {
 			cells[i] = "'" + cell
 		}

@@ -15,7 +15,7 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// shardsPerBatch makes batches large enough for Parquet's row groups to compress well.
+// shardsPerBatch makes a full batch one row group of Parquet.
 const shardsPerBatch = 8
 
 // A Verdict is one resolver's record for one phase.
