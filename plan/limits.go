@@ -64,12 +64,12 @@ func (r *reader) limits(fields input.Fields) {
 	}
 	limits := value.Fields("users_failing", "after", "peak", "for", "except")
 	r.Limits = &Limits{
-		UsersFailingPPB: limits.Need("users_failing").Share(),
+		UsersFailingPPB: input.Read(limits.Need("users_failing"), input.ParseLimit),
 		After:           length(limits.Get("after"), 0, defaultGrace),
 		For:             length(limits.Get("for"), 0, 0),
 	}
 	if peak := limits.Get("peak"); peak.Present() {
-		r.Limits.PeakPPB = new(peak.Share())
+		r.Limits.PeakPPB = new(input.Read(peak, input.ParseLimit))
 	}
 	for _, cause := range limits.Get("except").List() {
 		r.Limits.Except = union(r.Limits.Except, []string{cause.OneOf(Exceptable...)})

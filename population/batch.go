@@ -92,6 +92,9 @@ func (b *batch) endRow(line int) *fault.Error {
 	if err := cmp.Or(within("id", checkName(id)), within("group", checkName(group))); err != nil {
 		return err
 	}
+	if err := checkStray(id); err != nil {
+		return err
+	}
 	end := int32(len(b.out))
 	b.out, b.id, b.group = append(append(b.out, id...), group...), "", ""
 	b.bounds = append(b.bounds, rowBounds{end, end + int32(len(id)), int32(len(b.out)), b.before.line + int32(line)})

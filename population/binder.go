@@ -34,14 +34,14 @@ func newBinder(r *Roster) *binder {
 
 // cell binds one field's value.
 func (b *binder) cell(field int, encoded string) (ref, *flaw) {
-	b.in = cursor{rest: encoded}
+	b.in = cursorAt(encoded)
 	r := b.reserve(1)
 	t := b.value(resolverFields[field].kind, 0)
 	b.terms[r] = t
 	switch {
 	case b.err != nil:
 		return 0, &flaw{field: field, culprit: b.culprit, err: b.err}
-	case b.in.damaged || b.in.rest != "":
+	case !b.in.Done():
 		return 0, &flaw{field: field, err: damaged()}
 	}
 	if err := b.checkSchedules(field, r); err != nil {
@@ -73,20 +73,20 @@ func (b *binder) reserve(count int) ref {
 	return ref(first)
 }
 
-func (b *binder) stopped() bool { return b.err != nil || b.in.damaged }
+func (b *binder) stopped() bool { return b.err != nil || b.in.Damaged }
 
 func (b *binder) value(k *kind, depth int) term {
-	o := op(b.in.byte())
+	o := op(b.in.Byte())
 	switch {
 	case b.stopped() || depth > maxDepth || o >= ops || k == nil && o != opAbsent:
 	case o <= opNull:
 		return term{op: o}
 	case o == opNumber && (k.parse != nil || k.dated):
-		if n := b.in.number(); n >= k.min && n <= k.max {
+		if n := b.in.Int(); n >= k.min && n <= k.max {
 			return term{op: opNumber, value: n}
 		}
 	case o == opDate && k.dated:
-		return b.date(b.in.number())
+		return b.date(b.in.Int())
 	case o == opName && k.names != noNames:
 		return b.name(b.in.text(), k)
 	case o == opList && k.item != nil:
@@ -100,7 +100,7 @@ func (b *binder) value(k *kind, depth int) term {
 	case k.draws[o] != nil:
 		return b.draw(o, k, depth)
 	}
-	b.in.damaged = true
+	b.in.Damaged = true
 	return term{}
 }
 
@@ -227,7 +227,7 @@ func (b *binder) findCache(name string) (t term, known bool) {
 
 func (b *binder) draw(o op, k *kind, depth int) term {
 	t := b.value(k.draws[o], depth+1)
-	if b.in.damaged = b.in.damaged || t.op != opList && t.op != opRecord; b.stopped() {
+	if b.in.Damaged = b.in.Damaged || t.op != opList && t.op != opRecord; b.stopped() {
 		return term{}
 	}
 	t.op = o
@@ -274,7 +274,7 @@ func (b *binder) zipf(t term) int64 {
 	shape := zipfShape{size: b.count, exponent: b.terms[t.first+zipfExponent].value}
 	switch among, total := b.terms[t.first+zipfAmong], b.terms[t.first+zipfTotal]; {
 	case (among.op > opNull) == (total.op > opNull):
-		b.in.damaged = true
+		b.in.Damaged = true
 	case among.op == opGroup:
 		shape.size = b.roster.groups[among.value].size
 	case among.op == opNumber:

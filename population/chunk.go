@@ -112,11 +112,11 @@ func (c *column) users() *int64 {
 			total++
 			continue
 		}
-		value := cursor{rest: c.values[pick-1]}
-		if op(value.byte()) != opNumber {
+		value := cursorAt(c.values[pick-1])
+		if op(value.Byte()) != opNumber {
 			return nil
 		}
-		total += value.number()
+		total += value.Int()
 	}
 	return &total
 }
@@ -147,11 +147,12 @@ func (r *Roster) open(c Chunk) (*table, error) {
 		return nil, newerFormat(int(stored[0]))
 	}
 	raw, err := decompressor().DecodeAll(stored[1:], nil)
-	in := cursor{rest: string(raw), damaged: err != nil}
+	in := cursorAt(string(raw))
+	in.Damaged = err != nil
 	t := &table{ids: make([]string, c.Rows), groups: make([]int32, c.Rows), numbers: make([]int32, c.Rows)}
 	for i := range t.ids {
 		t.ids[i] = in.text()
-		in.damaged = in.damaged || i > 0 && t.ids[i-1] >= t.ids[i]
+		in.Damaged = in.Damaged || i > 0 && t.ids[i-1] >= t.ids[i]
 	}
 	number := 0
 	for i := range t.ids {
@@ -159,20 +160,20 @@ func (r *Roster) open(c Chunk) (*table, error) {
 		number += in.upTo(r.total - r.generated - 1 - number)
 		t.numbers[i] = int32(number)
 	}
-	if in.damaged || t.ids[0] != c.FirstID {
+	if in.Damaged || t.ids[0] != c.FirstID {
 		return nil, damaged()
 	}
-	t.columns = in.rest
+	t.columns = in.Rest
 	return t, nil
 }
 
 // bind gives each row of an open chunk its recipe.
 func (r *Roster) bind(t *table) error {
-	b, in := newBinder(r), cursor{rest: t.columns}
+	b, in := newBinder(r), cursorAt(t.columns)
 	b.terms = slices.Grow(b.terms, len(t.columns)/4)
 	t.program, t.recipes = b.program, make([]recipe, len(t.ids))
 	refs := make([]ref, 0, len(t.ids)+1)
-	for f := 0; f < fieldObservedAt || f < fieldCount && in.rest != ""; f++ {
+	for f := 0; f < fieldObservedAt || f < fieldCount && in.Rest != ""; f++ {
 		count := in.upTo(len(t.ids))
 		values := in
 		for range count {
@@ -192,7 +193,7 @@ func (r *Roster) bind(t *table) error {
 			t.recipes[i][f] = refs[pick]
 		}
 	}
-	if in.damaged || in.rest != "" {
+	if !in.Done() {
 		return damaged()
 	}
 	return nil

@@ -18,6 +18,8 @@ type csvFormat struct {
 	separator rune
 	headings  []string
 	columns   []int
+	// id is the position of that column, and width the cells that a row needs to reach the last one that is read.
+	id, width int
 }
 
 // columnUnnamed has no heading, and so must stay empty.
@@ -26,20 +28,53 @@ const columnUnnamed = -2
 // start looks for the headings, which may come after a title.
 func (f *csvFormat) start(block []byte) (int, *fault.Error) {
 	const mostTitleLines = 20
-	end, line := 0, 0
+	var titles [][]byte
+	end := 0
 	for text := range bytes.Lines(block) {
-		if end, line = end+len(text), line+1; line > mostTitleLines {
+		if end += len(text); len(titles) == mostTitleLines {
 			break
 		}
 		for _, f.separator = range ",;\t|" {
 			f.headings, _ = f.newReader(text).Read()
-			if slices.ContainsFunc(f.headings, func(h string) bool { return strings.EqualFold(strings.TrimSpace(h), "id") }) {
-				return end, f.readHeadings(line)
+			if f.id = slices.IndexFunc(f.headings, isIDHeading); f.id < 0 {
+				continue
 			}
+			if err := f.readHeadings(len(titles) + 1); err != nil {
+				return 0, err
+			}
+			return end, f.checkTitles(titles)
 		}
+		titles = append(titles, text)
 	}
 	return 0, fault.BadInputf(`no row of headings with a column "id"`).At("", 1).
 		WithFix("start the file with a row such as id,group,software,anchors, and save it as UTF-8")
+}
+
+// byteOrderMark starts each of several files that were joined.
+const byteOrderMark = "\ufeff"
+
+func isIDHeading(cell string) bool {
+	return strings.EqualFold(strings.TrimSpace(strings.TrimPrefix(cell, byteOrderMark)), "id")
+}
+
+// checkTitles refuses a resolver above the headings, where sorting a whole sheet leaves some.
+func (f *csvFormat) checkTitles(titles [][]byte) *fault.Error {
+	for i, text := range titles {
+		b := newBatch(origin{}, 0)
+		if f.rows(text, b) != nil || len(b.bounds) == 0 {
+			continue
+		}
+		r := b.sorted()[0]
+		resolver := !strings.Contains(r.id, " ") && strings.ContainsAny(r.id, "0123456789.")
+		for field := range cells(r.cells) {
+			resolver = resolver || field != fieldOwner || !strings.Contains(r.id, " ")
+		}
+		if resolver {
+			return fault.BadInputf("%s looks like a resolver, but is above the headings", input.Quote(r.id)).At("", i+1).
+				WithFix("move the headings to the top, or remove this line if it is a title")
+		}
+	}
+	return nil
 }
 
 func (f *csvFormat) readHeadings(line int) *fault.Error {
@@ -55,7 +90,9 @@ func (f *csvFormat) readHeadings(line int) *fault.Error {
 			return fault.BadInputf("there are two columns %s", input.Quote(columnNames[column])).At("", line).
 				WithFix("remove one")
 		}
-		f.columns = append(f.columns, column)
+		if f.columns = append(f.columns, column); column >= 0 {
+			f.width = i + 1
+		}
 	}
 	return nil
 }
@@ -90,6 +127,10 @@ func (f *csvFormat) rows(block []byte, to *batch) *fault.Error {
 				WithFix("put quotes around the whole cell, and double each quote inside it")
 		}
 		line, _ := r.FieldPos(0)
+		if f.swallowsRows(record) {
+			return fault.BadInputf("a quoted cell holds what look like further rows").At("", line).
+				WithFix("remove the stray quote on this line, or the line breaks in the cell")
+		}
 		if err := f.row(record, line, to); err != nil {
 			return err.At("", line)
 		}
@@ -105,12 +146,14 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 		filled--
 	}
 	switch {
-	case filled == 0 || slices.Equal(record, f.headings):
+	case filled == 0:
 		return nil
+	case f.id < filled && (isIDHeading(record[f.id]) || f.isHeading(record[f.id]) && slices.ContainsFunc(record, isIDHeading)):
+		return f.checkRepeatedHeadings(record[:filled])
 	case filled > len(f.columns):
 		return fault.BadInputf("the row has %s, and there are %d headings", display.Plural(filled, "cell"), len(f.columns)).
 			WithFix("put quotes around a cell that holds %q", f.separator)
-	case len(record) < len(f.columns) && slices.Max(f.columns[len(record):]) >= 0:
+	case len(record) < f.width:
 		return fault.BadInputf("the row has %s, and there are %d headings",
 			display.Plural(len(record), "cell"), len(f.columns)).
 			WithFix("end it with %q for each empty cell, or remove it if it is not a resolver", f.separator)
@@ -127,16 +170,37 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 			return err
 		}
 	}
-	if isTotal(to.id) {
-		return fault.BadInputf("%s looks like a row of totals", input.Quote(to.id)).
-			WithFix("remove it, or give the resolver another id")
-	}
 	return to.endRow(line)
 }
 
-// isTotal spots a spreadsheet's last row, which as a resolver would double the users.
-func isTotal(id string) bool {
-	return slices.ContainsFunc([]string{"total", "totals", "subtotal", "grand total", "sum"}, func(label string) bool {
-		return strings.EqualFold(strings.TrimSuffix(id, ":"), label)
-	})
+func (f *csvFormat) isHeading(cell string) bool {
+	return slices.ContainsFunc(f.headings, func(h string) bool { return strings.EqualFold(h, strings.TrimPrefix(cell, byteOrderMark)) })
+}
+
+// checkRepeatedHeadings lets files be joined, if they have the same columns.
+func (f *csvFormat) checkRepeatedHeadings(record []string) *fault.Error {
+	same := len(record) >= f.width && len(record) <= len(f.columns)
+	for i := 0; same && i < len(record); i++ {
+		heading := strings.TrimPrefix(record[i], byteOrderMark)
+		column, err := columnFor(heading)
+		same = heading == f.headings[i] || err == nil && column == f.columns[i]
+	}
+	if !same {
+		return fault.BadInputf("these headings differ from the first ones").WithFix("give each table as a file of its own")
+	}
+	return nil
+}
+
+// swallowsRows reports whether a record that spans lines would be several whole rows without its quotes.
+func (f *csvFormat) swallowsRows(record []string) bool {
+	if !slices.ContainsFunc(record, func(cell string) bool { return strings.IndexByte(cell, '\n') >= 0 }) {
+		return false
+	}
+	separator, whole := string(f.separator), 0
+	for line := range strings.Lines(strings.Join(record, separator)) {
+		if strings.Count(line, separator)+1 >= max(f.width, 2) {
+			whole++
+		}
+	}
+	return whole > 1
 }

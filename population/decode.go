@@ -26,9 +26,9 @@ func decodeCells(encoded []byte) (fields []node, err error) {
 
 // decodeCell returns a value that encodes to the given bytes again. It is named after its field.
 func decodeCell(field int, encoded string) (node, error) {
-	in := cursor{rest: encoded}
+	in := cursorAt(encoded)
 	n, _ := decodeValue(&in, resolverFields[field].kind, 0)
-	if in.damaged || in.rest != "" {
+	if !in.Done() {
 		return n, damaged()
 	}
 	n.name = fieldNames[field]
@@ -36,14 +36,14 @@ func decodeCell(field int, encoded string) (node, error) {
 }
 
 func decodeValue(in *cursor, k *kind, depth int) (n node, written bool) {
-	switch o := op(in.byte()); {
+	switch o := op(in.Byte()); {
 	case o <= opNull:
 		return node{}, o == opNull
-	case in.damaged || o >= ops || k == nil || depth > maxDepth:
+	case in.Damaged || o >= ops || k == nil || depth > maxDepth:
 	case o == opNumber && k.format != nil:
-		return node{shape: scalar, text: k.format(in.number())}, true
+		return node{shape: scalar, text: k.format(in.Int())}, true
 	case o == opDate:
-		return node{shape: scalar, text: input.FormatDate(time.Unix(in.number(), 0).UTC())}, true
+		return node{shape: scalar, text: input.FormatDate(time.Unix(in.Int(), 0).UTC())}, true
 	case o == opName:
 		return node{shape: scalar, text: in.text()}, true
 	case o == opList:
@@ -71,7 +71,7 @@ func decodeValue(in *cursor, k *kind, depth int) (n node, written bool) {
 		}
 		return node{shape: mapping, children: []node{arguments}}, true
 	}
-	in.damaged = true
+	in.Damaged = true
 	return node{}, false
 }
 

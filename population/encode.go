@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 )
@@ -124,6 +125,8 @@ func checkText(text string) *fault.Error {
 			WithFix("look for a missing quote")
 	case !utf8.ValidString(text):
 		return fault.BadInputf("%s is not UTF-8 text", input.Quote(text)).WithFix("save the file as UTF-8")
+	case strings.ContainsFunc(text, display.IsCommand):
+		return fault.BadInputf("%s holds a control character", input.Quote(text)).WithFix("remove it")
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package population
 
 import (
 	"maps"
+	"regexp"
 	"strings"
 	"unicode"
 
@@ -137,19 +138,29 @@ func (p *writtenProfile) set(name string, v input.Value) {
 		words = append(words, item.Text())
 	}
 	p.Settings[name] = strings.Join(words, " ")
-	alone := CustomProfile{Name: p.Name, Base: p.Base, Settings: map[string]string{name: p.Settings[name]}}
-	if _, err := alone.derive(); err != nil {
+	if _, err := p.deriveWith(map[string]string{name: p.Settings[name]}); err != nil {
 		cause := fault.From(err)
 		v.Failf("%s", strings.TrimPrefix(cause.Message, name+": ")).WithFix("%s", cause.Fix)
 	}
 }
 
+// minutes matches the unit m. Stored settings may have it where a file no longer may, as in "3M".
+var minutes = regexp.MustCompile(`(?i)([0-9.] *)m([^a-z]|$)`)
+
 func (c CustomProfile) derive() (*profile.Profile, error) {
+	settings := map[string]string{}
+	for name, text := range c.Settings {
+		settings[name] = minutes.ReplaceAllString(text, "${1}min$2")
+	}
+	return c.deriveWith(settings)
+}
+
+func (c CustomProfile) deriveWith(settings map[string]string) (*profile.Profile, error) {
 	base, ok := profile.Builtin(c.Base)
 	if !ok {
 		return nil, input.Unknown("base", c.Base, profile.Names())
 	}
-	return profile.Derive(c.Name, base, c.Settings)
+	return profile.Derive(c.Name, base, settings)
 }
 
 func settingNames() (names []string) {

@@ -71,7 +71,7 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	file := len(r.files) - 1
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	g := gathering{reader: r}
+	g, batchesBefore := gathering{reader: r}, len(r.batches)
 	readErr := eachBlock(input.Text(content), f, func(block []byte, linesBefore int) bool {
 		workers.Go(func() error {
 			b := newBatch(origin{int32(file), int32(linesBefore)}, len(block))
@@ -93,13 +93,15 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	if g.rows == 0 {
 		return fault.BadInputf("the inventory has no rows").At(r.files[file], 0).WithFix("add one for each resolver")
 	}
+	if err := cmp.Or(checkLastRow(r.batches[batchesBefore:]), checkCaptions(r.batches[batchesBefore:])); err != nil {
+		return err.At(r.files[file], err.Line)
+	}
 	return nil
 }
 
 // eachBlock calls visit with each block of whole rows until it returns false.
 func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore int) bool) *fault.Error {
 	var rest []byte
-	macintosh := false // a spreadsheet's "CSV (Macintosh)" ends lines with a carriage return alone
 	for lines, first := 0, true; ; first = false {
 		block := append(make([]byte, 0, len(rest)+blockBytes), rest...)
 		n, err := io.ReadFull(text, block[len(rest):cap(block)])
@@ -107,9 +109,7 @@ func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore in
 		if block = block[:len(rest)+n]; err != nil && !last {
 			return input.Unreadable("", err)
 		}
-		if macintosh = macintosh || first && !bytes.Contains(block, newline); macintosh {
-			block = bytes.ReplaceAll(block, []byte{'\r'}, newline)
-		}
+		replaceLoneReturns(block)
 		if first {
 			heading, err := f.start(block)
 			if err != nil {
@@ -133,6 +133,21 @@ func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore in
 }
 
 var newline = []byte{'\n'}
+
+// replaceLoneReturns makes a line feed of each carriage return that has none after it, as in "CSV (Macintosh)".
+// One in the last byte is left for the next block.
+func replaceLoneReturns(block []byte) {
+	for {
+		i := bytes.IndexByte(block, '\r')
+		if i < 0 || i == len(block)-1 {
+			return
+		}
+		if block[i+1] != '\n' {
+			block[i] = '\n'
+		}
+		block = block[i+1:]
+	}
+}
 
 // gathering collects the batches of one file as they finish.
 type gathering struct {

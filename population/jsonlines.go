@@ -22,7 +22,7 @@ func (jsonLines) rows(block []byte, to *batch) *fault.Error {
 		if line++; strings.TrimSpace(text) == "" {
 			continue
 		}
-		if err := jsonRow(&flow, strings.TrimSpace(text), line, to); err != nil {
+		if err := jsonRow(&flow, strings.TrimSpace(strings.TrimPrefix(text, byteOrderMark)), line, to); err != nil {
 			return err.At("", line)
 		}
 	}
@@ -30,7 +30,7 @@ func (jsonLines) rows(block []byte, to *batch) *fault.Error {
 }
 
 func jsonRow(flow *flowReader, text string, line int, to *batch) *fault.Error {
-	if text[0] != '{' || text[len(text)-1] != '}' {
+	if !strings.HasPrefix(text, "{") || !strings.HasSuffix(text, "}") {
 		return fault.BadInputf("the line is not one whole JSON object").
 			WithFix(`write each resolver on one line, like {"id": "r1"}`)
 	}

@@ -138,7 +138,7 @@ var (
 
 	durations  = newScale(input.ParseDuration, input.FormatDuration, input.MaxDuration)
 	integers   = newScale(input.ParseInt, formatDecimal(1), MaxUsers)
-	shares     = newScale(input.ParseShare, input.FormatShare, draw.Billion).between(0, draw.Billion)
+	shares     = newScale(input.ParseChance, input.FormatShare, draw.Billion).between(0, draw.Billion)
 	times      = newTime()
 	gaps       = durations.between(1, input.MaxDuration)
 	flags      = mixable(&kind{parse: parseFlag, format: formatFlag, max: 1})

@@ -174,8 +174,8 @@ func (r *Roster) writeChunk(number int, mends []Mend) ([]writtenColumn, error) {
 
 // decodeColumns returns each row's values. Rows with the same value share its node.
 func decodeColumns(t *table) ([][fieldCount]*node, error) {
-	rows, in := make([][fieldCount]*node, len(t.ids)), cursor{rest: t.columns}
-	for f := 0; f < fieldCount && in.rest != ""; f++ {
+	rows, in := make([][fieldCount]*node, len(t.ids)), cursorAt(t.columns)
+	for f := 0; f < fieldCount && in.Rest != ""; f++ {
 		values := []*node{nil}
 		for range in.upTo(len(rows)) {
 			value, err := decodeCell(f, in.text())

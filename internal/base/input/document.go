@@ -18,6 +18,8 @@ import (
 const (
 	maxNodes = 4_000_000
 	maxDepth = 64
+	// bytesPerNode makes a long text count as many values, since each alias of it is read anew.
+	bytesPerNode = 32
 )
 
 // Document is a YAML or JSON file being read.
@@ -67,7 +69,10 @@ func parse(file string, data []byte) (*yaml.Node, *fault.Error) {
 		var document yaml.Node
 		switch err := decoder.Decode(&document); {
 		case errors.Is(err, io.EOF):
-			return root, checkSize(file, root)
+			if err := checkSize(file, root); err != nil {
+				return nil, err
+			}
+			return root, nil
 		case err != nil:
 			return nil, syntaxError(file, data, err)
 		case len(document.Content) == 0 || isNull(document.Content[0]):
@@ -127,7 +132,7 @@ func checkSize(file string, root *yaml.Node) *fault.Error {
 	nodes := 0
 	var fits func(node *yaml.Node, depth int) bool
 	fits = func(node *yaml.Node, depth int) bool {
-		nodes++
+		nodes += 1 + len(resolve(node).Value)/bytesPerNode
 		ok := nodes <= maxNodes && depth <= maxDepth
 		for _, child := range resolve(node).Content {
 			ok = ok && fits(child, depth+1)

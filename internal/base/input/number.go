@@ -40,6 +40,22 @@ func ParseShare(text string) (int64, error) {
 	return 0, fault.BadInputf("%s is not a share from 0%% to 100%%", Quote(text)).WithFix("write it like 0.5%%")
 }
 
+// ParseChance is ParseShare for a share that no sum checks. It refuses a bare 1, which could be 1% or 100%.
+func ParseChance(text string) (int64, error) { return parseBareUpTo(text, Whole-1) }
+
+// ParseLimit is ParseShare for a limit on harm. It refuses a bare number over 0.01,
+// since a forgotten % would then loosen the limit until nothing breaks it.
+func ParseLimit(text string) (int64, error) { return parseBareUpTo(text, Whole/100) }
+
+func parseBareUpTo(text string, most int64) (int64, error) {
+	share, err := ParseShare(text)
+	if err == nil && share > most && !strings.Contains(text, "%") {
+		return 0, fault.BadInputf("the share %s could be a percentage or a fraction", Quote(text)).
+			WithFix("write %s%% or %s", strings.TrimSpace(text), FormatShare(share))
+	}
+	return share, err
+}
+
 // FormatShare writes parts per billion the way ParseShare reads them, such as "0.5%".
 func FormatShare(share int64) string {
 	const percent = Whole / 100

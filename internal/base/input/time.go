@@ -1,6 +1,7 @@
 package input
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -40,31 +41,48 @@ func unitSeconds(unit string) int64 {
 	return 0
 }
 
-// cutTerm splits the first number and its unit from a duration in lower case.
-func cutTerm(text string) (number string, unit int64, rest string) {
+// mayBeMonths reports whether a unit, after a term in the previous one, could stand
+// for months: M does in ISO 8601 and many tools, and so does the m of "1y6m".
+func mayBeMonths(unit string, previous int64) bool {
+	switch strings.ToLower(unit) {
+	case "m":
+		return previous == Year || unit == "M" && previous == 0
+	case "mo", "mon", "month", "months":
+		return true
+	}
+	return false
+}
+
+var errMonths = errors.New("there are no months, since they vary")
+
+// cutTerm splits the first number and its unit from a duration.
+func cutTerm(text string) (number, unit, rest string) {
 	number, rest = cutNumber(text)
 	rest = strings.TrimLeft(rest, " ")
 	i := 0
-	for i < len(rest) && 'a' <= rest[i] && rest[i] <= 'z' {
+	for i < len(rest) && 'a' <= rest[i]|' ' && rest[i]|' ' <= 'z' {
 		i++
 	}
-	return number, unitSeconds(rest[:i]), strings.TrimLeft(strings.TrimPrefix(rest[i:], ","), " ")
+	return number, rest[:i], strings.TrimLeft(strings.TrimPrefix(rest[i:], ","), " ")
 }
 
 // ParseDuration reads "90s", "45d12h", "-4d", "1.5h" or "30 days" as whole seconds.
 func ParseDuration(text string) (int64, error) {
-	rest, negative := cutSign(strings.ToLower(strings.TrimSpace(text)))
+	rest, negative := cutSign(strings.TrimSpace(text))
 	if rest == "0" {
 		return 0, nil
 	}
 	if isDigits(rest) {
 		return 0, fault.BadInputf("the duration %s has no unit", Quote(text)).WithFix("add s, m, h or d")
 	}
-	var total int64
+	var total, unit int64
 	for first := true; first || rest != ""; first = false {
-		var number string
-		var unit int64
-		number, unit, rest = cutTerm(rest)
+		var number, name string
+		if number, name, rest = cutTerm(rest); number != "" && mayBeMonths(name, unit) {
+			return 0, fault.BadInputf("the duration %s may mean months, and %w", Quote(text), errMonths).
+				WithFix("write days like 90d, or minutes like 3m")
+		}
+		unit = unitSeconds(strings.ToLower(name))
 		seconds, exact, ok := scaleDecimal(number, unit)
 		if !ok || unit == 0 {
 			return 0, fault.BadInputf("%s is not a duration", Quote(text)).WithFix("write it like 90s, 48h or 45d12h")
@@ -184,7 +202,7 @@ func ParseTime(text string) (Time, error) {
 		return Time{Seconds: date.Unix(), Absolute: true}, nil
 	case yearLast.MatchString(text):
 		return Time{}, err
-	case isDigits(text):
+	case isDigits(text), errors.Is(durationErr, errMonths):
 		return Time{}, durationErr
 	}
 	return Time{}, fault.BadInputf("%s is not a time", Quote(text)).
