@@ -66,8 +66,11 @@ func (r *Result) Count(severity Severity) (count int) {
 	return count
 }
 
-// Plan applies every rule.
+// Plan applies every rule to the plan as it is meant to go. The faults of
+// the signer and of sites are there to be rehearsed, and break no rule.
 func Plan(p *plan.Plan) (*Result, error) {
+	intended := *p
+	intended.Zone.Faults, p = nil, &intended
 	timeline, err := keyset.Build(p)
 	if err != nil {
 		return nil, err

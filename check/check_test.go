@@ -125,6 +125,9 @@ func TestRules(t *testing.T) {
 			[]string{"error zsk-pre-publication baseline 51d23h20m", "error zsk-removal baseline 52d20m"}},
 		{"small RSASHA512 keys", "", []string{"15}}", "10, bits: 1023}}", "A: {algorithm: 15}", "A: {algorithm: 10, bits: 512}"},
 			[]string{"error key-size baseline", "error key-size baseline"}},
+		{"a rehearsed fault breaks no rule", publish + "{id: switch, at: 70d, sign: B}", []string{
+			zsk, zsk + ", faults: [{from: 5d, for: 40d, kind: signer-stopped}, {from: 80d, for: 1d, kind: bad-signatures}]",
+			"name: near", "name: near, frozen: [{from: 90d, for: 30d}]"}, nil},
 		{"1,414 bytes", "{id: publish, at: 10d, publish: [B, C]}", []string{"15}", "8}", "13}", "8}"},
 			[]string{"warning response-size publish", "warning fragmentation publish"}},
 	} {
