@@ -105,13 +105,13 @@ func (r *Rehearsal) shard(number int) (*population.Shard, [][]verdict.Record, er
 
 func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i int) (Case, error) {
 	c := Case{Name: string(shard.AppendID(nil, i)), Trial: rig.Trial{Timeline: r.Timeline}}
+	if r.model == nil {
+		r.model = newModel(r.Timeline)
+	}
 	subject := new(population.Resolver)
 	shard.Draw(i, subject)
 	if err := r.addLinks(&c, subject, map[int]int{}); err != nil {
 		return Case{}, err
-	}
-	if r.model == nil {
-		r.model = newModel(r.Timeline)
 	}
 	c.Model, c.modelFailures = r.model.predict(c.Links)
 	if len(sealed) > 0 {
@@ -130,6 +130,7 @@ func (r *Rehearsal) addLinks(c *Case, resolver *population.Resolver, positions m
 		return err
 	}
 	link := rig.Link{Program: resolver.Behaviours[0].Profile.Name, Key: resolver.Key, Behaviour: resolver.Behaviours[0]}
+	link.Home = r.model.home(link)
 	link.Upstreams = slices.Clone(link.Upstreams)
 	for i, index := range link.Upstreams {
 		if _, added := positions[index]; !added {

@@ -44,7 +44,8 @@ func (g *generator) rootTrouble() trouble {
 
 func (g *generator) twoSites(second string) trouble {
 	g.sites = []string{"sound", "troubled", "troubled"}
-	return trouble{sites: fmt.Sprintf("sites: [{name: sound, share: 50%%}, {name: troubled, share: 50%%, %s}]\n", second)}
+	shares := pick(g.dice, [2]string{"99.999%", "0.001%"}, [2]string{"0.001%", "99.999%"}, [2]string{"0.001%", "99.999%"})
+	return trouble{sites: fmt.Sprintf("sites: [{name: sound, share: %s}, {name: troubled, share: %s, %s}]\n", shares[0], shares[1], second)}
 }
 
 func (g *generator) period(shortest, longest int64) (fields string, ok bool) {

@@ -38,6 +38,17 @@ func (m *model) predict(links []rig.Link) ([]verdict.Record, []keyset.Span) {
 	return records, verdict.Spans(accounts[0].Failures)
 }
 
+// home returns the root site that the model has a link ask first.
+func (m *model) home(_ rig.Link) int {
+	home := 0
+	for i, site := range m.world.Sites {
+		if site.Share > m.world.Sites[home].Share {
+			home = i
+		}
+	}
+	return home
+}
+
 // quietRoot is a root that nobody else is asking, as the lab's is.
 type quietRoot struct{}
 

@@ -1,6 +1,8 @@
 package lab
 
 import (
+	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 
@@ -17,6 +19,29 @@ func TestRealProgramsInKnownSituations(t *testing.T) {
 		}
 		want.check(t, realFate(histories[len(histories)-1]))
 	})
+}
+
+// Two PowerDNS caches stand above an Unbound, and the top one restarts in the second in which a timer of
+// the other is due. If that timer met the closed port, the inner cache would shun the top one for a minute.
+func TestARestartTakesNoTime(t *testing.T) {
+	read := func(name string) string {
+		text, err := os.ReadFile(filepath.Join("testdata", "restarted-cache", name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	c, err := Scenario{Name: "unbound-306", Plan: read("plan.yaml"), Population: read("population.yaml")}.Case()
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := Run(t.Context(), labtest.Rig(t), []Case{c}, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result := report.Results[0]; !result.Agrees || result.Phases[0].Real.Verdict != "validates" {
+		t.Errorf("%+v", result)
+	}
 }
 
 func TestModelAgreesWithRealPrograms(t *testing.T) {

@@ -71,12 +71,10 @@ func (b *bench) step(at int64) error {
 			return err
 		}
 	}
-	b.moveClocks(max(seconds(at), b.now))
+	if err := b.arrive(at); err != nil {
+		return err
+	}
 	for _, r := range b.resolvers {
-		if err := errors.Join(r.startIfDue(at), b.settle()); err != nil {
-			return err
-		}
-		b.noteHoldDown(r)
 		status, err := b.examine(r)
 		if err != nil {
 			return err
@@ -90,6 +88,25 @@ func (b *bench) step(at int64) error {
 	}
 	b.hangUp()
 	return b.settle()
+}
+
+// arrive moves the clocks to a step and starts what is due. A restart takes no time, so a cache is up again
+// before the clocks of its clients move. Else one of their timers could meet the closed port, and shun it for a minute.
+func (b *bench) arrive(at int64) error {
+	b.now = max(seconds(at), b.now)
+	for _, r := range b.resolvers {
+		r.clock.move(b.now)
+		if r.process == nil && r.shouldRun(at) {
+			if err := errors.Join(r.start(at), b.settle()); err != nil {
+				return err
+			}
+		}
+	}
+	err := b.settle()
+	for _, r := range b.resolvers {
+		b.noteHoldDown(r)
+	}
+	return err
 }
 
 // waitOutTimeouts goes from alarm to alarm while a resolver may be waiting for a reply that the

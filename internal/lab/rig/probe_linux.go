@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"slices"
 	"time"
 
 	"github.com/miekg/dns"
@@ -20,9 +21,16 @@ const (
 
 // examine returns a resolver's status, and asks again where one query might mislead.
 func (b *bench) examine(r *resolver) (Status, error) {
+	began, wasCutOff := b.now, r.cutOff
+	r.cutOff = r.process != nil && len(r.Upstreams) > 0 &&
+		!slices.ContainsFunc(r.Upstreams, func(cache int) bool { return b.resolvers[cache].process != nil })
 	status, err := b.probe(r)
 	switch was := r.history.At(keyset.Never); {
 	case err != nil:
+	case r.cutOff && !wasCutOff && status.answers() && b.now > began+leastPatience:
+		// Every client waits while it finds out that its caches are gone. Later it
+		// is slow only because it forgets that between our queries, which are so few.
+		return Silent, nil
 	case was.answers() && status == Error:
 		// A step brings its own timers and our query together in one instant, which real traffic would rarely hit.
 		return b.probeAfter(10*time.Second, r)

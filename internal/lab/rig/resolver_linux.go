@@ -30,6 +30,8 @@ type resolver struct {
 	clock     *clock
 
 	process *process
+	// cutOff is set if all its caches were off when this process was last probed.
+	cutOff bool
 	// hasState is set once its state folder has been filled.
 	hasState bool
 	// operatedAt is when it was last brought in line with its schedule.
@@ -78,16 +80,12 @@ func (r *resolver) stopIfDue(now int64) {
 func (r *resolver) stop() {
 	if r.process != nil {
 		r.process.kill()
-		r.process = nil
+		r.process, r.cutOff = nil, false
 	}
 }
 
-// startIfDue switches it on if its schedule says so. A program
-// that has exited stays down until its next scheduled restart.
-func (r *resolver) startIfDue(now int64) error {
-	if r.process != nil || !r.shouldRun(now) {
-		return nil
-	}
+// start switches it on. A program that exits stays down until its next scheduled restart.
+func (r *resolver) start(now int64) error {
 	s := r.settings(now)
 	for name, template := range r.program.files {
 		if err := r.write(name, template, s); err != nil {

@@ -12,11 +12,11 @@ import (
 	"halvard.example/rollcall/population"
 )
 
-// rootAddresses returns the addresses of the root's servers, which the sites take in turn. There are
-// two for each site, and at least three, because Knot gives up for good on a lone one if its TCP is refused.
+// rootAddresses returns the addresses of the root's servers: two for each site, and one more.
+// Knot would give up for good on a lone one if its TCP were refused.
 func rootAddresses(timeline *keyset.Timeline) []netip.Addr {
-	const fewest, most = 3, 13
-	addresses := make([]netip.Addr, min(max(2*len(timeline.Sites), fewest), most))
+	const most = 13
+	addresses := make([]netip.Addr, min(2*len(timeline.Sites)+1, most))
 	for i := range addresses {
 		addresses[i] = netip.AddrFrom4([4]byte{127, 0, 1, byte(i + 1)})
 	}
@@ -104,11 +104,14 @@ func (b *bench) answer(wire []byte, p path) []byte {
 }
 
 // site returns the site that a query reaches. A resolver that has only one finds it at every address.
+// For others the sites take the addresses in turn. All are equally near, so a program that keeps
+// to one server keeps to the first or the last, and those two are its home.
 func (b *bench) site(p path) int {
 	if p.asker.Site != population.None {
 		return p.asker.Site
 	}
-	return p.server % len(b.Timeline.Sites)
+	last := len(rootAddresses(b.Timeline)) - 1
+	return (p.asker.Home + p.server%last) % len(b.Timeline.Sites)
 }
 
 // zoneDate returns when the signer had the zone that a site is serving.

@@ -34,6 +34,8 @@ type Link struct {
 	Program string
 	// Key addresses the model's draws for it. The real program makes its own.
 	Key draw.Key
+	// Home is the root site that it asks first.
+	Home int
 	population.Behaviour
 }
 
