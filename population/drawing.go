@@ -26,7 +26,24 @@ type drawing struct {
 	rank int64
 }
 
+// field and fieldOr are small enough to be inlined, so a field that is not written costs no call.
 func (d *drawing) field(f int) place {
+	if d.recipe[f] == 0 {
+		return place{term: &absent}
+	}
+	return d.writtenField(f)
+}
+
+func (d *drawing) fieldOr(f int, otherwise int64) int64 {
+	if d.recipe[f] == 0 {
+		return otherwise
+	}
+	return d.writtenNumber(f, otherwise)
+}
+
+var absent term
+
+func (d *drawing) writtenField(f int) place {
 	r := d.recipe[f]
 	if t := &d.terms[r]; t.op <= opNumber {
 		return place{term: t}
@@ -34,12 +51,7 @@ func (d *drawing) field(f int) place {
 	return d.at(r, d.key.For(purposes[f]))
 }
 
-func (d *drawing) fieldOr(f int, otherwise int64) int64 {
-	if d.recipe[f] == 0 {
-		return otherwise
-	}
-	return d.number(d.field(f), otherwise)
-}
+func (d *drawing) writtenNumber(f int, otherwise int64) int64 { return d.number(d.writtenField(f), otherwise) }
 
 func (d *drawing) resolver(r *Resolver) {
 	r.Key, r.Users, r.Opaque = d.key, d.users(), d.fieldOr(fieldUpdates, 0) == opaque
