@@ -18,6 +18,8 @@ const (
 	MaxGroups     = 100_000
 	MaxCandidates = 16
 	MaxUpstreams  = 4
+	// MaxGroupPhases bounds the groups times the phases, since each pair is counted in memory.
+	MaxGroupPhases = 2_000_000
 	// MaxUsers bounds one resolver's users and a zipf total, so that no sum overflows.
 	MaxUsers = 100_000_000_000
 	// MaxEvents bounds one resolver's restarts, and its outages, in one plan.
@@ -164,6 +166,11 @@ func damaged() *fault.Error {
 func tooManyResolvers() *fault.Error {
 	return fault.BadInputf("the population is over the limit of %d million resolvers", MaxResolvers/1_000_000).
 		WithFix("rehearse it in parts")
+}
+
+func tooManyGroups(groups, phases int) *fault.Error {
+	return fault.BadInputf("the population has %d groups, and the limit for %d phases is %d", groups, phases, MaxGroupPhases/phases).
+		WithFix("put what tells resolvers apart in their id or owner")
 }
 
 // ChunkSource returns a chunk's stored bytes. It must be safe for concurrent use.

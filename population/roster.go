@@ -188,7 +188,11 @@ func (r *Roster) bindGroups() error {
 }
 
 // Verify loads every chunk, and returns the first error that any Shard would.
+// It also refuses more than MaxGroupPhases, which Bind does not, so that saved runs stay open.
 func (r *Roster) Verify() error {
+	if r.planned && len(r.groups)*len(r.timeline.Phases) > MaxGroupPhases {
+		return tooManyGroups(len(r.groups), len(r.timeline.Phases))
+	}
 	return parallel.Try(len(r.manifest.Inventory), func(i int) error {
 		_, err := r.Shard(r.generatedShards() + i)
 		return err

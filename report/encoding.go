@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
@@ -23,7 +24,14 @@ func (t *Tally) MarshalBinary() ([]byte, error) {
 	write(new(int64(len(t.Groups))))
 	for _, group := range slices.Sorted(maps.Keys(t.Groups)) {
 		write(new(int64(group)))
-		t.Groups[group].eachTotal(write)
+		part := t.Groups[group]
+		part.eachTotal(write)
+		write(new(int64(len(part.causes))))
+		for _, c := range part.causes {
+			for _, n := range [...]int64{int64(c.cause), c.resolvers, c.duration.Seconds, c.duration.Longest} {
+				data = binary.AppendVarint(data, n)
+			}
+		}
 	}
 	var previous int64
 	for minute, c := range t.changes.all() {
@@ -39,19 +47,19 @@ var errDamagedTally = errors.New("damaged tally")
 
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (t *Tally) UnmarshalBinary(data []byte) error {
-	damaged := false
-	next := func() int64 {
-		n, size := binary.Varint(data)
-		data, damaged = data[max(size, 0):], damaged || size <= 0
-		return n
-	}
+	in := varint.Reader[[]byte]{Rest: data}
+	next := in.Int
 	read := func(n *int64) { *n = next() }
 	*t = Tally{}
 	t.eachTotal(read)
-	for groups := next(); groups > 0 && !damaged; groups-- {
-		t.Group(int(next())).eachTotal(read)
+	for groups := next(); groups > 0 && !in.Damaged; groups-- {
+		part := t.Group(int(next()))
+		part.eachTotal(read)
+		for range in.UpTo(next(), int(verdict.Causes)) {
+			part.addCause(causeTally{verdict.Cause(in.UpTo(next(), int(verdict.Causes)-1)), next(), Duration{next(), next()}})
+		}
 	}
-	for minute := int64(0); len(data) > 0 && !damaged; {
+	for minute := int64(0); len(in.Rest) > 0 && !in.Damaged; {
 		place := next()
 		if minute += place / causeSlots; place < 0 || place%causeSlots >= int64(verdict.Causes) || minute > plan.MaxLength/input.Minute {
 			return errDamagedTally
@@ -60,7 +68,7 @@ func (t *Tally) UnmarshalBinary(data []byte) error {
 		by := shift{headcount{next(), next()}, headcount{next(), next()}}
 		*page = append(*page, change{by, uint16(minute % pageMinutes), verdict.Cause(place % causeSlots)})
 	}
-	if damaged {
+	if in.Damaged {
 		return errDamagedTally
 	}
 	return nil
@@ -84,11 +92,6 @@ func (g *GroupTally) eachTotal(visit func(*int64)) {
 		visit(sum)
 	}
 	visit(&g.LongestFailure)
-	visitAll(visit, g.Causes[:])
-	for i := range g.Durations {
-		visit(&g.Durations[i].Seconds)
-		visit(&g.Durations[i].Longest)
-	}
 }
 
 func visitAll(visit func(*int64), lists ...[]int64) {

@@ -94,19 +94,23 @@ func (f *Frame) Complete(t *Tally, groupNames []string) Phase {
 	p.Complete = true
 	for index, part := range t.Groups {
 		group := Group{Name: groupNames[index], Counts: part.Counts, Causes: map[string]int64{}, Durations: map[string]Duration{}}
-		for i, duration := range part.Durations {
-			if cause := verdict.Cause(i).String(); duration.Seconds > 0 {
-				group.Durations[cause], p.Durations[cause] = duration, p.Durations[cause].plus(duration)
+		for _, c := range part.causes {
+			cause := c.cause.String()
+			if c.duration.Seconds > 0 {
+				group.Durations[cause], p.Durations[cause] = c.duration, p.Durations[cause].plus(c.duration)
+			}
+			if c.cause.IsFailure() {
+				group.Causes[cause], p.Causes[cause] = c.resolvers, p.Causes[cause]+c.resolvers
+			}
+			if c.cause.IsUnknown() {
+				p.UnknownCauses[cause] += c.resolvers
 			}
 		}
-		name(group.Causes, part.Causes[:], verdict.Cause.IsFailure)
-		name(p.Causes, part.Causes[:], verdict.Cause.IsFailure)
-		name(p.UnknownCauses, part.Causes[:], verdict.Cause.IsUnknown)
 		p.add(part.Counts)
 		p.Groups = append(p.Groups, group)
 	}
 	slices.SortFunc(p.Groups, byHarm)
-	p.Groups = p.Groups[:min(len(p.Groups), MaxGroups)]
+	p.Groups = slices.Clone(p.Groups[:min(len(p.Groups), MaxGroups)]) // A copy lets the rest be collected.
 	name(p.UsersByCause, t.UsersByCause[:], verdict.Cause.IsFailure)
 	name(p.Risks, t.Risks[:], verdict.Cause.IsFailure)
 	for i, key := range f.timeline.Keys {

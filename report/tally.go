@@ -2,6 +2,7 @@ package report
 
 import (
 	"math/bits"
+	"slices"
 
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -23,8 +24,26 @@ type Tally struct {
 // GroupTally is one group's part of a Tally.
 type GroupTally struct {
 	Counts
-	Causes    [verdict.Causes]int64
-	Durations [verdict.Causes]Duration
+	// causes holds, in order, only those that occur: there may be very many groups, and most have one or none.
+	causes []causeTally
+}
+
+type causeTally struct {
+	cause     verdict.Cause
+	resolvers int64
+	duration  Duration
+}
+
+func (g *GroupTally) addCause(c causeTally) {
+	i := 0
+	for i < len(g.causes) && g.causes[i].cause < c.cause {
+		i++
+	}
+	if i == len(g.causes) || g.causes[i].cause != c.cause {
+		g.causes = slices.Insert(g.causes, i, causeTally{cause: c.cause})
+	}
+	sum := &g.causes[i]
+	sum.resolvers, sum.duration = sum.resolvers+c.resolvers, sum.duration.plus(c.duration)
 }
 
 // Group returns a group's part, for Add.
@@ -49,7 +68,6 @@ func (t *Tally) Add(group *GroupTally, r *verdict.Record, users int64) {
 	for keys := r.Trusts; keys != 0; keys &= keys - 1 {
 		t.Trusting[bits.TrailingZeros32(uint32(keys))]++
 	}
-	group.Causes[r.Cause]++
 	group.FellBackToTCP += count(r.UsedTCP)
 	if r.AtRisk() {
 		t.Risks[r.Risk]++
@@ -60,12 +78,13 @@ func (t *Tally) Add(group *GroupTally, r *verdict.Record, users int64) {
 	case verdict.Validates:
 		group.Validates++
 	case verdict.Unknown:
+		group.addCause(causeTally{cause: r.Cause, resolvers: 1})
 		group.Unknown++
 		group.UsersUnknown += users
 		t.usersOffline += users * count(r.Cause == verdict.Offline)
 	case verdict.Fails:
 		t.UsersByCause[r.Cause] += users
-		group.Durations[r.Cause] = group.Durations[r.Cause].plus(Duration{r.SecondsFailing, r.SecondsFailing})
+		group.addCause(causeTally{r.Cause, 1, Duration{r.SecondsFailing, r.SecondsFailing}})
 		group.Fails++
 		group.UsersFailing += users
 		group.NewlyFailing += count(r.NewlyFailing)
@@ -87,9 +106,8 @@ func (t *Tally) Merge(other *Tally) {
 	for group, part := range other.Groups {
 		sum := t.Group(group)
 		sum.add(part.Counts)
-		addEach(sum.Causes[:], part.Causes[:])
-		for cause, duration := range part.Durations {
-			sum.Durations[cause] = sum.Durations[cause].plus(duration)
+		for _, c := range part.causes {
+			sum.addCause(c)
 		}
 	}
 	addEach(t.UsersByCause[:], other.UsersByCause[:])
