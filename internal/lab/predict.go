@@ -39,7 +39,10 @@ func (m *model) predict(links []rig.Link) ([]verdict.Record, []keyset.Span) {
 }
 
 // home returns the root site that the model has a link ask first.
-func (m *model) home(_ rig.Link) int {
+func (m *model) home(link rig.Link) int {
+	if link.Site >= 0 {
+		return link.Site
+	}
 	home := 0
 	for i, site := range m.world.Sites {
 		if site.Share > m.world.Sites[home].Share {

@@ -3,6 +3,7 @@ package rig
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"time"
 
@@ -20,6 +21,8 @@ type bench struct {
 	now, nextEvent time.Duration
 	// connections holds the way to close each of the root's TCP connections.
 	connections []func()
+	// heldBack holds the way to send each of the root's replies that wait until all is quiet.
+	heldBack []func()
 	// droppedAt is when the root last left a query unanswered.
 	droppedAt time.Duration
 }
@@ -27,13 +30,13 @@ type bench struct {
 const longAgo = -24 * time.Hour
 
 func runTrial(o *order) ([]History, error) {
-	z, err := zone.New(o.Timeline, rootAddresses(o.Timeline), o.Keyring)
+	z, err := zone.New(o.Timeline, rootAddresses, o.Keyring)
 	if err != nil {
 		return nil, err
 	}
 	b := &bench{order: o, zone: z, network: network{handlers: map[int]func(){}}, now: longAgo, droppedAt: longAgo}
-	for server, address := range rootAddresses(o.Timeline) {
-		if err := b.listen(server, address); err != nil {
+	for _, address := range rootAddresses {
+		if err := b.listen(address); err != nil {
 			return nil, fmt.Errorf("serving the root: %w", err)
 		}
 	}
@@ -66,6 +69,7 @@ func (b *bench) step(at int64) error {
 		return err
 	}
 	for _, r := range b.resolvers {
+		r.homeAddress = netip.Addr{}
 		r.stopIfDue(at)
 		if err := r.protectState(at); err != nil {
 			return err
@@ -154,7 +158,11 @@ func (b *bench) settle() error {
 		case b.serve(wait):
 			wait = 0
 		case b.allAsleep() && !b.serve(0):
-			return nil
+			if len(b.heldBack) == 0 {
+				return nil
+			}
+			b.heldBack[0]()
+			b.heldBack = b.heldBack[1:]
 		default:
 			wait = min(wait+wait/2+shortestWait, longestWait)
 		}

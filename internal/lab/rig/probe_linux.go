@@ -6,8 +6,6 @@ import (
 
 	"github.com/miekg/dns"
 	"golang.org/x/sys/unix"
-
-	"halvard.example/rollcall/keyset"
 )
 
 // The client resends at growing gaps, in simulated time. It must outlast the resolver's own
@@ -25,31 +23,20 @@ func (b *bench) examine(r *resolver) (Status, error) {
 	r.cutOff = r.process != nil && len(r.Upstreams) > 0 &&
 		!slices.ContainsFunc(r.Upstreams, func(cache int) bool { return b.resolvers[cache].process != nil })
 	status, err := b.probe(r)
-	switch was := r.history.At(keyset.Never); {
+	switch {
 	case err != nil:
 	case r.cutOff && !wasCutOff && status.answers() && b.now > began+leastPatience:
 		// Every client waits while it finds out that its caches are gone. Later it
 		// is slow only because it forgets that between our queries, which are so few.
 		return Silent, nil
-	case was.answers() && status == Error:
+	case r.status().answers() && status == Error:
 		// A step brings its own timers and our query together in one instant, which real traffic would rarely hit.
-		return b.probeAfter(10*time.Second, r)
-	case was == Error && b.hasChoice(r.Link):
-		// It may fail only those queries that go to one of its servers, so it must show that it has recovered.
-		const queries, pause = 16, 30 * time.Second
-		for i := 0; i < queries && err == nil && status.answers() && b.now+pause < b.nextEvent; i++ {
-			status, err = b.probeAfter(pause, r)
+		b.moveClocks(b.now + 10*time.Second)
+		if err = b.settle(); err == nil {
+			return b.probe(r)
 		}
 	}
 	return status, err
-}
-
-func (b *bench) probeAfter(pause time.Duration, r *resolver) (Status, error) {
-	b.moveClocks(b.now + pause)
-	if err := b.settle(); err != nil {
-		return Error, err
-	}
-	return b.probe(r)
 }
 
 // probe asks a resolver for a signed name.

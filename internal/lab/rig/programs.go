@@ -12,6 +12,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -96,8 +97,9 @@ type storedKey struct {
 var configFiles embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
-	"ds":    func(key *dns.DNSKEY) *dns.DS { return key.ToDS(dns.SHA256) },
-	"stamp": func(t time.Time) string { return t.UTC().Format("20060102150405") },
+	"ds":     func(key *dns.DNSKEY) *dns.DS { return key.ToDS(dns.SHA256) },
+	"server": zone.Server,
+	"stamp":  func(t time.Time) string { return t.UTC().Format("20060102150405") },
 }).ParseFS(configFiles, "config/*"))
 
 func (s *settings) render(name string) ([]byte, error) {

@@ -32,6 +32,8 @@ type resolver struct {
 	process *process
 	// cutOff is set if all its caches were off when this process was last probed.
 	cutOff bool
+	// homeAddress is the root's address at which it first asked for the key set in this step, if it has.
+	homeAddress netip.Addr
 	// hasState is set once its state folder has been filled.
 	hasState bool
 	// operatedAt is when it was last brought in line with its schedule.
@@ -107,7 +109,7 @@ func (r *resolver) start(now int64) error {
 
 func (r *resolver) settings(now int64) *settings {
 	s := &settings{
-		Address: r.address, Root: rootAddresses(r.order.Timeline), ForwardFirst: r.ForwardFirst, EDNS: r.EDNS,
+		Address: r.address, Root: rootAddresses, ForwardFirst: r.ForwardFirst, EDNS: r.EDNS,
 		Validates: r.Validation != population.Off, Permissive: r.Validation == population.Permissive,
 		Automatic: r.Updates == population.Automatic && r.program.stateFile != "",
 		Anchors:   r.zone.Anchors(r.image(now)), AsDS: r.AnchorsAsDS, Now: r.clock.reads(seconds(now)),
@@ -185,6 +187,8 @@ func (r *resolver) write(name, template string, s *settings) error {
 	}
 	return os.WriteFile(r.path(name), text, 0o600)
 }
+
+func (r *resolver) status() Status { return r.history.At(keyset.Never) }
 
 // note records a probe's result, and reports whether it is news.
 func (r *resolver) note(at int64, status Status) bool {

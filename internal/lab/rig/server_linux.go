@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
@@ -12,47 +13,59 @@ import (
 	"halvard.example/rollcall/population"
 )
 
-// rootAddresses returns the addresses of the root's servers: two for each site, and one more.
+// rootAddresses are several, so that a resolver has another server to try.
 // Knot would give up for good on a lone one if its TCP were refused.
-func rootAddresses(timeline *keyset.Timeline) []netip.Addr {
-	const most = 13
-	addresses := make([]netip.Addr, min(2*len(timeline.Sites)+1, most))
-	for i := range addresses {
-		addresses[i] = netip.AddrFrom4([4]byte{127, 0, 1, byte(i + 1)})
-	}
-	return addresses
+var rootAddresses = []netip.Addr{
+	netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("127.0.1.2"), netip.MustParseAddr("127.0.1.3"),
 }
 
 // path is the way by which a query reached the root.
 type path struct {
 	asker  *resolver
-	server int
+	server netip.Addr
 	over   keyset.Transport
 }
 
 // listen serves the root on one of its addresses.
-func (b *bench) listen(server int, address netip.Addr) error {
+func (b *bench) listen(address netip.Addr) error {
 	udp, udpErr := open(unix.SOCK_DGRAM, address, unix.Bind)
 	tcp, tcpErr := open(unix.SOCK_STREAM, address, unix.Bind)
 	if err := errors.Join(udpErr, tcpErr); err != nil {
 		return err
 	}
-	b.watch(udp, func() { b.serveDatagram(server, udp) })
-	b.watch(tcp, func() { b.accept(server, tcp) })
+	b.watch(udp, func() { b.serveDatagram(address, udp) })
+	b.watch(tcp, func() { b.accept(address, tcp) })
 	return unix.Listen(tcp, unix.SOMAXCONN)
 }
 
-func (b *bench) serveDatagram(server, fd int) {
+func (b *bench) serveDatagram(server netip.Addr, fd int) {
 	size, client, err := unix.Recvfrom(fd, b.buffer[:], unix.MSG_DONTWAIT)
 	if err != nil {
 		return
 	}
-	if reply := b.answer(b.buffer[:size], path{b.asker(client), server, keyset.UDP}); reply != nil {
-		_ = unix.Sendto(fd, reply, 0, client) // The client may have stopped listening.
+	asker := b.asker(client)
+	reply := b.answer(b.buffer[:size], path{asker, server, keyset.UDP})
+	send := func() { _ = unix.Sendto(fd, reply, 0, client) } // The client may have stopped listening.
+	switch {
+	case reply == nil:
+	case b.hasFailingRival(asker):
+		b.heldBack = append(b.heldBack, send)
+	default:
+		send()
 	}
 }
 
-func (b *bench) accept(server, listener int) {
+// hasFailingRival reports whether a sound cache shares a client with one that gives errors. In life the
+// error usually comes first. Here it would be a toss-up, so the sound one's replies wait until all is quiet.
+func (b *bench) hasFailingRival(cache *resolver) bool {
+	isFailing := func(i int) bool { return b.resolvers[i].status() == Error }
+	position := slices.Index(b.resolvers, cache)
+	return !isFailing(position) && slices.ContainsFunc(b.Links, func(client Link) bool {
+		return slices.Contains(client.Upstreams, position) && slices.ContainsFunc(client.Upstreams, isFailing)
+	})
+}
+
+func (b *bench) accept(server netip.Addr, listener int) {
 	fd, client, err := unix.Accept4(listener, unix.SOCK_CLOEXEC)
 	if err != nil {
 		return
@@ -85,14 +98,18 @@ func (b *bench) answer(wire []byte, p path) []byte {
 	if query.Unpack(wire) != nil || len(query.Question) != 1 {
 		return nil
 	}
-	question, site := query.Question[0], &b.Timeline.Sites[b.site(p)]
+	question, index := query.Question[0], p.asker.Home
+	if question.Qtype == dns.TypeDNSKEY {
+		index = b.site(p)
+	}
+	site := &b.Timeline.Sites[index]
 	logf := func(outcome any) {
 		b.logf("root: %s asks %s for %s %s over %s: %v",
 			p.asker.address, site.Name, question.Name, dns.Type(question.Qtype), [...]string{"UDP", "TCP"}[p.over], outcome)
 	}
 	// An outage spares the probe's name, which stands for those whose delegation the resolver has cached.
 	if question.Qtype != dns.TypeDNSKEY || !inAny(site.Outages[p.over], b.second()) {
-		reply, _ := b.zone.Answer(&query, b.zoneDate(b.site(p)), p.over).Pack()
+		reply, _ := b.zone.Answer(&query, b.zoneDate(index), p.over).Pack()
 		if p.over == keyset.TCP || p.asker.Fragments || b.now < 0 || len(reply) <= keyset.UnfragmentedBytes {
 			logf(len(reply))
 			return reply
@@ -103,15 +120,27 @@ func (b *bench) answer(wire []byte, p path) []byte {
 	return nil
 }
 
-// site returns the site that a query reaches. A resolver that has only one finds it at every address.
-// For others the sites take the addresses in turn. All are equally near, so a program that keeps
-// to one server keeps to the first or the last, and those two are its home.
+// site returns the site that a query for the key set reaches.
+//
+// In life a resolver's home is the site nearest to it. Here all addresses are as near, and it would pick
+// among them by chance. So its home is wherever it asks first, and it finds a sound site by asking elsewhere.
 func (b *bench) site(p path) int {
-	if p.asker.Site != population.None {
-		return p.asker.Site
+	r := p.asker
+	r.homeAddress = cmp.Or(r.homeAddress, p.server)
+	if p.server != r.homeAddress && r.Site == population.None {
+		for i := range b.Timeline.Sites {
+			if site := (r.Home + i) % len(b.Timeline.Sites); b.isSound(site, p.over) {
+				return site
+			}
+		}
 	}
-	last := len(rootAddresses(b.Timeline)) - 1
-	return (p.asker.Home + p.server%last) % len(b.Timeline.Sites)
+	return r.Home
+}
+
+// isSound reports whether a site is in service and has the signer's newest set.
+func (b *bench) isSound(site int, over keyset.Transport) bool {
+	set, _ := b.Timeline.Served(site, b.second())
+	return set == b.Timeline.SetAt(b.second()) && !inAny(b.Timeline.Sites[site].Outages[over], b.second())
 }
 
 // zoneDate returns when the signer had the zone that a site is serving.

@@ -39,14 +39,6 @@ type Link struct {
 	population.Behaviour
 }
 
-// hasChoice reports whether a link, or a cache above it, can choose among caches or root sites.
-func (t *Trial) hasChoice(l *Link) bool {
-	if len(l.Upstreams) == 0 {
-		return l.Site == population.None && len(t.Timeline.Sites) > 1
-	}
-	return len(l.Upstreams) > 1 || t.hasChoice(&t.Links[l.Upstreams[0]])
-}
-
 // Status is what a client gets from a resolver.
 type Status string
 

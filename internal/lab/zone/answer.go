@@ -56,8 +56,11 @@ func (r reply) lookUp(id rrsetID) {
 	case len(r.Answer) == 0:
 		r.deny(id.name)
 	case id.rrtype == dns.TypeNS:
-		r.include(&r.Extra, rrsetID{Server, dns.TypeA})
-		r.include(&r.Extra, rrsetID{Server, dns.TypeAAAA})
+		// The addresses go without signatures, as the real root's do.
+		for _, server := range r.zone.data[id] {
+			name := server.(*dns.NS).Ns
+			r.Extra = slices.Concat(r.Extra, r.zone.data[rrsetID{name, dns.TypeA}], r.zone.data[rrsetID{name, dns.TypeAAAA}])
+		}
 	}
 }
 

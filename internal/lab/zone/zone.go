@@ -26,8 +26,9 @@ func Probe(number int) string {
 	return fmt.Sprintf("probe-%d.", number)
 }
 
-// Server is the name of the root's name server.
-const Server = "ns."
+// Server returns the name of the root's server at one of its addresses.
+// Each has its own, because PowerDNS tries only one address of a name.
+func Server(number int) string { return fmt.Sprintf("ns-%d.", number+1) }
 
 const (
 	probeTTL    = 5
@@ -110,10 +111,10 @@ func (z *Zone) add(rr dns.RR) {
 }
 
 func (z *Zone) addData(addresses []netip.Addr) {
-	z.add(&dns.SOA{Hdr: header(".", dns.TypeSOA, negativeTTL), Ns: Server, Mbox: "lab.", Serial: 1, Minttl: negativeTTL})
-	z.add(&dns.NS{Hdr: header(".", dns.TypeNS, serverTTL), Ns: Server})
-	for _, address := range addresses {
-		z.add(addressRecord(Server, address, serverTTL))
+	z.add(&dns.SOA{Hdr: header(".", dns.TypeSOA, negativeTTL), Ns: Server(0), Mbox: "lab.", Serial: 1, Minttl: negativeTTL})
+	for number, address := range addresses {
+		z.add(&dns.NS{Hdr: header(".", dns.TypeNS, serverTTL), Ns: Server(number)})
+		z.add(addressRecord(Server(number), address, serverTTL))
 	}
 	example := netip.MustParseAddr("192.0.2.1")
 	for number := range Probes {

@@ -82,7 +82,7 @@ func TestEverySetValidatesWithItsSignersAlone(t *testing.T) {
 
 func TestDenialCoversTheName(t *testing.T) {
 	z := textbook(t, Keyring(t.TempDir()))
-	for name, owner := range map[string]string{"com.": ".", "org.": Server, "below.probe.": Probe(0)} {
+	for name, owner := range map[string]string{"com.": ".", "org.": Server(0), "below.probe.": Probe(0)} {
 		reply := z.Answer(query(name, dns.TypeA, 1232), 0, keyset.UDP)
 		if proof := only[*dns.NSEC](reply.Ns); reply.Rcode != dns.RcodeNameError || proof[0].Header().Name != owner {
 			t.Errorf("%s should be denied by the record of %s:\n%v", name, owner, reply)
