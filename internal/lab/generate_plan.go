@@ -52,6 +52,7 @@ func (g *generator) plan(name string) string {
 	newKey := pick(g.dice, oldKey, oldKey, oldKey, oldKey, rsa3072, ecdsa)
 
 	trouble := g.rootTrouble()
+	g.pinned = g.pinned && strings.Contains(trouble.sites, "troubled")
 
 	var text strings.Builder
 	fmt.Fprintf(&text, "name: %s\nstart: 2027-01-01\nend: %s\n", name, duration(g.end))

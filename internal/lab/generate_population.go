@@ -42,7 +42,7 @@ func (g *generator) population(software string) string {
 			}
 			if i > 0 {
 				f.list("upstream", tiers[i-1])
-			} else if g.pinned && len(g.sites) > 0 {
+			} else if g.pinned {
 				f.set("site", "%s", pick(g.dice, g.sites...))
 			}
 			groups = append(groups, f.String())

@@ -10,6 +10,9 @@ type trouble struct{ zsk, zone, sites string }
 
 // rootTrouble draws at most one thing that changes the root's answers between the plan's steps.
 func (g *generator) rootTrouble() trouble {
+	g.sites = []string{"sound", "troubled", "troubled"}
+	// If one of two caches had a stale set, their client's fate would hang on its random choice between them.
+	hasRivals := len(g.caches) > 0 && len(g.caches[0]) > 1
 	switch chance := g.IntN(100); {
 	case g.lag > 0:
 		return g.twoSites("propagation: " + duration(g.lag))
@@ -21,11 +24,13 @@ func (g *generator) rootTrouble() trouble {
 		if outage, ok := g.period(3*day, 20*day); ok {
 			return g.twoSites(fmt.Sprintf("outages: [{%s}]", outage))
 		}
-	case chance < 10:
+	case chance < 10 && !hasRivals:
 		g.pinned = false // The steps would reach it at times that the calendar knows nothing of.
 		return g.twoSites("propagation: " + duration(g.validity+5*day))
 	case chance < 15:
+		g.pinned = g.pinned || hasRivals
 		if freeze, ok := g.standstill(g.pinned); ok {
+			g.sites = []string{pick(g.dice, g.sites...)}
 			return g.twoSites(fmt.Sprintf("frozen: [{%s}]", freeze))
 		}
 	case chance < 18:
@@ -43,7 +48,6 @@ func (g *generator) rootTrouble() trouble {
 }
 
 func (g *generator) twoSites(second string) trouble {
-	g.sites = []string{"sound", "troubled", "troubled"}
 	shares := pick(g.dice, [2]string{"99.999%", "0.001%"}, [2]string{"0.001%", "99.999%"}, [2]string{"0.001%", "99.999%"})
 	return trouble{sites: fmt.Sprintf("sites: [{name: sound, share: %s}, {name: troubled, share: %s, %s}]\n", shares[0], shares[1], second)}
 }
