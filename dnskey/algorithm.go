@@ -3,6 +3,7 @@
 package dnskey
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 
@@ -41,13 +42,15 @@ var algorithms = []algorithm{
 
 func (a algorithm) isRSA() bool { return a.bits == 0 }
 
+var errUnsupported = errors.New("not supported")
+
 func lookUp(number uint8) (algorithm, error) {
 	for _, a := range algorithms {
 		if a.number == number {
 			return a, nil
 		}
 	}
-	return algorithm{}, fault.BadInputf("algorithm %d is not supported", number).
+	return algorithm{}, fault.BadInputf("algorithm %d is %w", number, errUnsupported).
 		WithFix("use one of %s", strings.Join(AlgorithmNames(), ", "))
 }
 

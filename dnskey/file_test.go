@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -73,5 +74,44 @@ func TestEd448HasTheLengthsOfRFC8080(t *testing.T) {
 	const header, fixedRData = 11, 4
 	if got := dns.Len(key.Record(KSK)) - header - fixedRData; err != nil || got != 57 || key.SignatureLen() != 114 {
 		t.Errorf("key %d bytes, signature %d, %v", got, key.SignatureLen(), err)
+	}
+}
+
+func TestEachListingOfAKeyHasItsOwnDates(t *testing.T) {
+	listing := func(from, until string) string {
+		return fmt.Sprintf(`<KeyDigest validFrom="%s" validUntil="%s"><KeyTag>3613</KeyTag><Algorithm>15</Algorithm>
+			<DigestType>2</DigestType><Digest>%s</Digest></KeyDigest>`, from, until, digest)
+	}
+	early, late := listing("2020-01-01", "2022-01-01"), listing("2024-01-01", "")
+	for _, listings := range []string{early + late, late + early} {
+		entries, err := Parse("f", []byte("<TrustAnchor><Zone>.</Zone>"+listings+"</TrustAnchor>"))
+		if err != nil || len(entries) != 1 || entries[0].ValidFrom.Year() != 2020 || !entries[0].ValidUntil.IsZero() {
+			t.Fatalf("got %v, %v", entries, err)
+		}
+		for year, want := range map[int]bool{2019: false, 2021: true, 2023: false, 2040: true} {
+			if got := entries[0].ValidAt(time.Date(year, 6, 1, 0, 0, 0, 0, time.UTC)); got != want {
+				t.Errorf("valid in %d: %v", year, got)
+			}
+		}
+	}
+}
+
+func TestRevokedKeyInXML(t *testing.T) {
+	ds := Key{Algorithm: dns.ED25519, PublicKey: public}.Record(Revoked).ToDS(dns.SHA256)
+	text := strings.NewReplacer("3613", fmt.Sprint(ds.KeyTag), ">257<", ">385<").Replace(anchorXML(ds.Digest, wholeKeyXML))
+	if entries, err := Parse("f", []byte(text)); err != nil || !entries[0].Revoked || entries[0].Tag() != 3613 {
+		t.Errorf("got %v, %v", entries, err)
+	}
+}
+
+func TestKeysThatCannotBeUsedLeaveTheOthers(t *testing.T) {
+	future := "<KeyDigest><KeyTag>1</KeyTag><Algorithm>23</Algorithm><DigestType>2</DigestType></KeyDigest></TrustAnchor>"
+	for _, text := range []string{
+		strings.Replace(anchorXML(digest, ""), "</TrustAnchor>", future, 1),
+		". DS 1 15 6 AB\nexample. DNSKEY 257 3 15 " + public + "\n. DNSKEY 257 3 ED25519 " + public,
+	} {
+		if got, err := Scan("f", []byte(text)); err != nil || len(got.Entries) != 1 || len(got.Unsupported) != 1 {
+			t.Errorf("%q: got %+v, %v", text, got, err)
+		}
 	}
 }

@@ -97,7 +97,7 @@ func FromDS(record *dns.DS) (Key, error) {
 	}
 	want, known := digestLens[record.DigestType]
 	if !known {
-		return Key{}, fault.BadInputf("digest type %d is not supported", record.DigestType).WithFix("use type 1, 2 or 4")
+		return Key{}, fault.BadInputf("digest type %d is %w", record.DigestType, errUnsupported).WithFix("use type 1, 2 or 4")
 	}
 	if raw, err := hex.DecodeString(record.Digest); err != nil || len(raw) != want {
 		return Key{}, fault.BadInputf("the digest is not %d hexadecimal digits", 2*want).WithFix("copy the record again")

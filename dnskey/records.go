@@ -1,7 +1,7 @@
 package dnskey
 
 import (
-	"bytes"
+	"errors"
 	"regexp"
 	"strconv"
 	"strings"
@@ -35,31 +35,54 @@ func ParseRData(recordType, rdata string) (Key, error) {
 // pasted undoes what mail and web pages do to the white space of a record.
 var pasted = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
 
-// parseRecords reads zone file syntax, and passes over zone-signing keys and other types of record.
-func parseRecords(file string, data []byte) (entries []Entry, err error) {
-	data = []byte(pasted.Replace(string(data)))
-	source := bytes.NewReader(data)
+// namedAlgorithm matches a DNSKEY record up to an algorithm's mnemonic, which RFC 4034 section 2.2 allows and miekg/dns does not.
+var namedAlgorithm = regexp.MustCompile(`DNSKEY[ \t(]+[0-9]+[ \t]+3[ \t]+([A-Za-z][A-Za-z0-9-]+)`)
+
+func numberAlgorithm(record string) string {
+	name := namedAlgorithm.FindStringSubmatch(record)[1]
+	number, err := ParseAlgorithm(name)
+	if err != nil {
+		return record
+	}
+	return strings.TrimSuffix(record, name) + strconv.Itoa(int(number))
+}
+
+// scanRecords reads zone file syntax, and passes over zone-signing keys and other types of record.
+func scanRecords(file string, data []byte) (contents Contents, err error) {
+	text := namedAlgorithm.ReplaceAllStringFunc(pasted.Replace(string(data)), numberAlgorithm)
+	source := strings.NewReader(text)
+	// The parser takes bytes one at a time, so it stands at the end of the record that it returned.
+	here := func(err error) error {
+		return fault.From(err).At(file, 1+strings.Count(text[:max(len(text)-source.Len()-1, 0)], "\n"))
+	}
 	parser := dns.NewZoneParser(source, ".", "")
 	parser.SetDefaultTTL(0)
 	records := 0
 	for record, more := parser.Next(); more; record, more = parser.Next() {
-		entry, ok, err := fromRecord(record)
-		if records++; records > maxRecords || (ok && len(entries) == maxEntries) {
-			err = fault.BadInputf("the file is over the limit of %d records or %d keys", maxRecords, maxEntries).
-				WithFix("keep only the root's own DNSKEY or DS records")
+		if records++; records > maxRecords || len(contents.Entries)+len(contents.Unsupported) > maxEntries {
+			return Contents{}, here(fault.BadInputf("the file is over the limit of %d records or %d keys", maxRecords, maxEntries).
+				WithFix("keep only the root's own DNSKEY or DS records"))
 		}
-		if err != nil {
-			// The parser takes bytes one at a time, so it stands at the end of this record.
-			return nil, fault.From(err).At(file, lineAt(data, len(data)-source.Len()-1))
+		// A whole root zone also has the DS records of its delegations.
+		if header := record.Header(); header.Name != "." {
+			if header.Rrtype == dns.TypeDNSKEY && contents.otherZone == nil {
+				contents.otherZone = here(NotRoot(header.Name))
+			}
+			continue
 		}
-		if ok {
-			entries = append(entries, entry)
+		switch entry, ok, err := fromRecord(record); {
+		case errors.Is(err, errUnsupported):
+			contents.Unsupported = append(contents.Unsupported, here(err))
+		case err != nil:
+			return Contents{}, here(err)
+		case ok:
+			contents.Entries = append(contents.Entries, entry)
 		}
 	}
 	if err := parser.Err(); err != nil {
-		return nil, syntaxError(file, err)
+		return Contents{}, syntaxError(file, err)
 	}
-	return entries, nil
+	return contents, nil
 }
 
 func fromRecord(record dns.RR) (entry Entry, ok bool, err error) {
@@ -68,18 +91,12 @@ func fromRecord(record dns.RR) (entry Entry, ok bool, err error) {
 		if record.Flags&KSK != KSK {
 			return entry, false, nil
 		}
-		if record.Hdr.Name != "." {
-			return entry, false, NotRoot(record.Hdr.Name)
-		}
 		entry.Key, err = FromDNSKEY(record)
 		entry.Revoked = record.Flags&dns.REVOKE != 0
 		return entry, true, err
 	case *dns.DS:
-		// A whole root zone also has the DS records of its delegations.
-		if record.Hdr.Name == "." {
-			entry.Key, err = FromDS(record)
-			return entry, true, err
-		}
+		entry.Key, err = FromDS(record)
+		return entry, true, err
 	}
 	return entry, false, nil
 }
@@ -87,10 +104,6 @@ func fromRecord(record dns.RR) (entry Entry, ok bool, err error) {
 // NotRoot reports a file for another zone.
 func NotRoot(zone string) *fault.Error {
 	return fault.BadInputf("this is for the zone %s", input.Quote(zone)).WithFix(`give a file for the root, "."`)
-}
-
-func lineAt(data []byte, offset int) int {
-	return 1 + bytes.Count(data[:max(offset, 0)], []byte("\n"))
 }
 
 // zoneError splits an error of miekg/dns, whose fields are private.

@@ -2,6 +2,7 @@ package dnskey
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"io"
@@ -70,43 +71,48 @@ type keyDigest struct {
 	Flags      uint16
 }
 
-func parseTrustAnchor(file string, data []byte) (entries []Entry, err error) {
+func scanTrustAnchor(file string, data []byte) (contents Contents, err error) {
 	var document trustAnchor
 	if err := DecodeXML(file, data, &document); err != nil {
-		return nil, err
+		return Contents{}, err
 	}
 	if document.Zone.Value != "." {
-		return nil, NotRoot(string(document.Zone.Value)).At(file, document.Zone.Line)
+		return Contents{}, NotRoot(string(document.Zone.Value)).At(file, document.Zone.Line)
 	}
 	if len(document.KeyDigests) > maxEntries {
-		return nil, fault.BadInputf("the file is over the limit of %d keys", maxEntries).At(file, 0)
+		return Contents{}, fault.BadInputf("the file is over the limit of %d keys", maxEntries).At(file, 0)
 	}
 	for _, element := range document.KeyDigests {
-		entry, err := element.Value.entry()
-		if err != nil {
-			return nil, fault.From(err).At(file, element.Line)
+		switch entry, err := element.Value.entry(); {
+		case errors.Is(err, errUnsupported):
+			contents.Unsupported = append(contents.Unsupported, fault.From(err).At(file, element.Line))
+		case err != nil:
+			return Contents{}, fault.From(err).At(file, element.Line)
+		default:
+			contents.Entries = append(contents.Entries, entry)
 		}
-		entries = append(entries, entry)
 	}
-	return entries, nil
+	return contents, nil
 }
 
 func (d keyDigest) entry() (entry Entry, err error) {
-	if entry.ValidFrom, err = optionalDate(d.ValidFrom); err != nil {
+	from, fromErr := optionalDate(d.ValidFrom)
+	until, untilErr := optionalDate(d.ValidUntil)
+	if err := cmp.Or(fromErr, untilErr); err != nil {
 		return entry, err
 	}
-	if entry.ValidUntil, err = optionalDate(d.ValidUntil); err != nil {
-		return entry, err
-	}
-	digest, err := FromDS(&dns.DS{KeyTag: d.KeyTag, Algorithm: d.Algorithm, DigestType: d.DigestType, Digest: string(d.Digest)})
+	entry.addPeriod(period{from, until})
+	entry.Key, err = FromDS(&dns.DS{KeyTag: d.KeyTag, Algorithm: d.Algorithm, DigestType: d.DigestType, Digest: string(d.Digest)})
 	if err != nil || d.PublicKey == "" {
-		entry.Key = digest
 		return entry, err
 	}
 	if entry.Key, err = FromDNSKEY(&dns.DNSKEY{Algorithm: d.Algorithm, PublicKey: string(d.PublicKey)}); err != nil {
 		return entry, err
 	}
-	if d.Flags != KSK || !entry.Same(digest) {
+	// The tag and digest cover the flags, so they change when the key is revoked (RFC 9718 section 4.1.2).
+	entry.Revoked = d.Flags == Revoked
+	ds := entry.Record(d.Flags).ToDS(d.DigestType)
+	if d.Flags != KSK && !entry.Revoked || ds == nil || ds.KeyTag != d.KeyTag || !strings.EqualFold(ds.Digest, string(d.Digest)) {
 		return entry, fault.BadInputf("the digest of key %d does not match its public key and flags", d.KeyTag).
 			WithFix("do not trust this file; fetch it again from its publisher")
 	}

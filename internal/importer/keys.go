@@ -104,9 +104,14 @@ func (im *planImport) notef(format string, args ...any) {
 func (im *planImport) keyFiles(files []source) error {
 	var all []dnskey.Entry
 	for _, file := range files {
-		entries, err := dnskey.Parse(file.path, file.data)
+		contents, scanErr := dnskey.Scan(file.path, file.data)
+		entries, err := contents.Usable(file.path)
 		if err != nil {
-			return cmp.Or(meantForInventory(file), err)
+			return cmp.Or(meantForInventory(file), scanErr, err)
+		}
+		for _, err := range contents.Unsupported {
+			cause := fault.From(err)
+			im.notef("Left out the key on line %d of %s, because its %s.", cause.Line, file.path, cause.Message)
 		}
 		if bytes.Contains(file.data, []byte(";;state=")) {
 			im.notef("%s also holds a resolver's hold-down state, which `rollcall import state` reads.", file.path)
@@ -135,6 +140,8 @@ func (im *planImport) addEntry(entry dnskey.Entry) {
 	case !entry.ValidUntil.IsZero() && !im.At.Before(entry.ValidUntil):
 		im.notef("Left out key %d, which expired on %s. Use --at for another date.",
 			entry.Tag(), input.FormatDate(entry.ValidUntil))
+	case !entry.ValidAt(im.At):
+		im.notef("Left out key %d, which is between two of its listings. Use --at for another date.", entry.Tag())
 	default:
 		name := im.name(entry.Key)
 		if entry.PublicKey == "" && entry.IsRSA() {
