@@ -59,7 +59,8 @@ func TestFilesThatWillNotDo(t *testing.T) {
 		". IN DNSKEY 257 3 3 " + public:                            "algorithm 3 is not supported",
 		". IN DNSKEY 256 3 15 " + public:                           "no key-signing key",
 		"\n. IN DS 3613 15 two " + digest:                          "f:2: not a DNS record",
-		strings.Repeat("$GENERATE 1-65000 a$ A 192.0.2.1\n", 1000): "over the limit",
+		strings.Repeat("$GENERATE 1-65000 a$ A 192.0.2.1\n", 1000): "f:1: $GENERATE has no place",
+		strings.Repeat(". DS 3613 15 2 "+digest+"\n", 300):         "over the limit",
 		"$INCLUDE /etc/hostname":                                   "not a DNS record",
 		"Private-key-format: v1.2\nPrivateKey: " + public[4:]:      "private key",
 	} {

@@ -15,7 +15,7 @@ import (
 const (
 	// maxEntries is far more keys than any trust anchor file holds.
 	maxEntries = 256
-	// maxRecords is several whole root zones. A file's size does not bound it, because of $GENERATE.
+	// maxRecords is several whole root zones.
 	maxRecords = 200_000
 )
 
@@ -50,6 +50,11 @@ func numberAlgorithm(record string) string {
 // scanRecords reads zone file syntax, and passes over zone-signing keys and other types of record.
 func scanRecords(file string, data []byte) (contents Contents, err error) {
 	text := namedAlgorithm.ReplaceAllStringFunc(pasted.Replace(string(data)), numberAlgorithm)
+	// A few bytes of it make 65,000 records, and none of them a key for the root.
+	if before, _, found := strings.Cut(strings.ToUpper(text), "$GENERATE"); found {
+		return Contents{}, fault.BadInputf("$GENERATE has no place in a file of keys").At(file, 1+strings.Count(before, "\n")).
+			WithFix("keep only the root's own DNSKEY or DS records")
+	}
 	source := strings.NewReader(text)
 	// The parser takes bytes one at a time, so it stands at the end of the record that it returned.
 	here := func(err error) error {

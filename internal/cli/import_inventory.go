@@ -3,6 +3,7 @@ package cli
 import (
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,20 +15,52 @@ import (
 )
 
 func (a *app) importStateCommand() *cobra.Command {
-	return a.inventoryCommand(importer.ReadStates, &cobra.Command{
-		Use:   "state [ID=]FILE...",
-		Short: "Turn resolvers' anchor files into an inventory",
-		Long: `Turn each resolver's anchor file into a row of an inventory, with its hold-down timers.
+	var fleet, observed string
+	var upstreams map[string]string
+	read := func(arguments []string, options importer.InventoryOptions) (_ *importer.Inventory, err error) {
+		options.Now, options.Upstreams = time.Now(), upstreams
+		if observed != "" {
+			if options.Observed, err = input.ParseDate(observed); err != nil {
+				return nil, fault.BadInputf("--observed: %w", err)
+			}
+		}
+		var hosts []importer.Host
+		if fleet != "" {
+			if hosts, err = importer.HostsIn(fleet); err != nil {
+				return nil, err
+			}
+		}
+		for _, argument := range arguments {
+			hosts = append(hosts, importer.HostNamed(argument))
+		}
+		if len(hosts) == 0 {
+			return nil, fault.BadInputf("there is nothing to import").WithFix("name a host's file or folder, or use --hosts")
+		}
+		return importer.ReadHosts(hosts, options)
+	}
+	cmd := a.inventoryCommand(read, &cobra.Command{
+		Use:   "state [ID=]PATH...",
+		Short: "Turn resolvers' configurations and anchor files into an inventory",
+		Long: `Turn each host's folder, or single file, into a row of an inventory.
 
-  Unbound   root.key
-  BIND      managed-keys.bind, bind.keys, or a named.conf with trust anchors
-  Knot      root.keys
-  dnsmasq   trust-anchors.conf
+  Unbound            unbound.conf, root.key
+  BIND               named.conf, managed-keys.bind, the output of rndc managed-keys status
+  Knot Resolver      kresd.conf, config.yaml, root.keys
+  PowerDNS Recursor  recursor.conf, recursor.yml, recursor.lua
+  dnsmasq            dnsmasq.conf, trust-anchors.conf
+  systemd-resolved   resolved.conf, *.positive
 
-A row's id is its file's name or, if the file has one of these names, its folder's.`,
-		Example: `  rollcall import state hosts/*/root.key --plan plan.yaml --output hosts.csv
-  rollcall import state ns1=managed-keys.bind --key 20326=K1 --set owner=Campus --set users=4000`,
+Nothing is executed, and nothing outside a host's folder is read. If something that
+could change a verdict is missing or computed, the row is opaque and a note says why.
+
+A row's id is its folder's name, or its file's unless that is one of these.`,
+		Example: `  rollcall import state --hosts hosts --plan plan.yaml --output hosts.csv
+  rollcall import state ns1=named.conf --observed 2027-04-01 --set owner=Campus --set users=4000`,
 	})
+	cmd.Flags().StringVar(&fleet, "hosts", "", "take each folder or file in this `DIR` as one host")
+	cmd.Flags().StringVar(&observed, "observed", "", "the `DATE` on which the files were copied (default their own timers, or the plan's start)")
+	cmd.Flags().StringToStringVar(&upstreams, "upstream", nil, "name a forwarder that is in another inventory, as `ADDRESS=ID`; may be repeated")
+	return cmd
 }
 
 func (a *app) importSignalsCommand() *cobra.Command {
@@ -38,8 +71,10 @@ func (a *app) importSignalsCommand() *cobra.Command {
 
   2027-08-10 192.0.2.1 19036,20326 2     date, source, key tags, and an optional count
 
-A signal does not show whether a resolver is learning the new key or is stuck, so each row is opaque, with a candidate for either.`,
+A signal does not show whether a resolver is learning the new key or is stuck, so each row is opaque, with a candidate for either.
+Its date is that of the source's latest signal.`,
 		Example: `  rollcall import signals 2027-08-*.dat --plan plan.yaml --output signals.csv`,
+		Args:    cobra.MinimumNArgs(1),
 	})
 }
 
@@ -50,7 +85,6 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 	var options importer.InventoryOptions
 	var planPath, output string
 	var fields []string
-	cmd.Args = cobra.MinimumNArgs(1)
 	cmd.RunE = func(_ *cobra.Command, paths []string) (err error) {
 		if output != "" && !strings.EqualFold(filepath.Ext(output), ".csv") {
 			return fault.BadInputf("--output: the inventory is written as CSV").WithFix("end the name with .csv")
@@ -70,8 +104,8 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 		wrote := "Wrote " + display.Plural(len(inventory.Rows), "resolver") + " to "
 		return a.printImported(imported{inventory, inventory.CSV(), inventory.Notes, wrote}, output)
 	}
-	cmd.Flags().StringVar(&planPath, "plan", "", "name keys as this `PLAN` does, and leave out those that it does not have")
-	cmd.Flags().StringToStringVar(&options.Names, "key", nil, "name a key by its tag, as `TAG=NAME`; may be repeated")
+	cmd.Flags().StringVar(&planPath, "plan", "", "name keys as this `PLAN` does")
+	cmd.Flags().StringToStringVar(&options.Tags, "key", nil, "name a key by its tag, as `TAG=NAME`; may be repeated")
 	cmd.Flags().StringArrayVar(&fields, "set", nil, "give every row a field, as `FIELD=VALUE`; may be repeated")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")
 	writesFiles(cmd, "output")

@@ -2,30 +2,36 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
 
-	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/host"
+	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 )
 
 // InventoryOptions says how resolvers' files become rows.
 type InventoryOptions struct {
-	// Plan, which may be nil, names the keys. Keys that it does not have are left out.
-	Plan *plan.Plan
-	// Names maps key tags to names, for a plan whose keys are not real ones.
-	Names map[string]string
+	KeyNames
 	// Fields are set on every row, over what the files say.
 	Fields map[string]string
+
+	// The rest is for hosts' files.
+
+	// Observed, which may be zero, is when the files were copied.
+	Observed time.Time
+	// Now is the time of the import.
+	Now time.Time
+	// Upstreams maps forwarders' addresses to ids or groups in other files.
+	Upstreams map[string]string
 }
 
 // Inventory is rows made from an operator's files.
@@ -35,20 +41,44 @@ type Inventory struct {
 	Notes []string `json:"notes"`
 }
 
-// Row maps an inventory's columns to their text.
-type Row map[string]string
+// Row is one resolver.
+type Row struct {
+	ID string
+	// Cells may be shared with other rows.
+	Cells Cells
+}
+
+// Cells maps an inventory's columns to their text.
+type Cells map[string]string
+
+// noteColumn says why a row is opaque. A rehearsal passes over it.
+const noteColumn = "# note"
+
+// MarshalJSON writes the id as one of the cells.
+func (r Row) MarshalJSON() ([]byte, error) {
+	cells := maps.Clone(r.Cells)
+	cells["id"] = r.ID
+	return json.Marshal(cells)
+}
 
 // CSV returns the rows under the headings that any of them uses.
 func (inv *Inventory) CSV() []byte {
-	headings := slices.DeleteFunc(append([]string{"id", "group"}, population.Fields()...), func(name string) bool {
-		return !slices.ContainsFunc(inv.Rows, func(row Row) bool { return row[name] != "" })
-	})
-	var out bytes.Buffer
-	w, record := csv.NewWriter(&out), make([]string, len(headings))
-	_ = w.Write(headings) // A Buffer takes every write.
+	used := map[string]bool{}
 	for _, row := range inv.Rows {
-		for i, name := range headings {
-			record[i] = row[name]
+		for name := range row.Cells {
+			used[name] = true
+		}
+	}
+	columns := slices.Concat([]string{"group"}, population.Fields(), []string{noteColumn})
+	columns = slices.DeleteFunc(columns, func(name string) bool { return !used[name] })
+
+	var out bytes.Buffer
+	w, record := csv.NewWriter(&out), append([]string{"id"}, columns...)
+	_ = w.Write(record) // A Buffer takes every write.
+	for _, row := range inv.Rows {
+		record[0] = row.ID
+		for i, name := range columns {
+			record[i+1] = row.Cells[name]
 		}
 		_ = w.Write(record)
 	}
@@ -59,21 +89,13 @@ func (inv *Inventory) CSV() []byte {
 type inventoryImport struct {
 	InventoryOptions
 	Inventory
-	// leftOut counts the resolvers that hold each key without a name.
-	leftOut map[uint16]int
-	// named is set once any key has a name.
-	named bool
+	// states has one element for each phase of the plan, if there is one.
+	states []plan.State
 }
 
 func newInventoryImport(options InventoryOptions) (*inventoryImport, error) {
-	im := &inventoryImport{InventoryOptions: options, Inventory: Inventory{Notes: []string{}}, leftOut: map[uint16]int{}}
-	for tag, name := range options.Names {
-		if _, err := strconv.ParseUint(tag, 10, 16); err != nil {
-			return nil, fault.BadInputf("--key: %s is not a key tag", input.Quote(tag)).WithFix("write it like --key 20326=K1")
-		}
-		if options.Plan != nil && !slices.Contains(options.Plan.KeyNames(), name) {
-			return nil, input.Unknown("key", name, options.Plan.KeyNames())
-		}
+	if err := options.Check(); err != nil {
+		return nil, err
 	}
 	for name, text := range options.Fields {
 		if known := append(population.Fields(), "group"); !slices.Contains(known, name) {
@@ -84,6 +106,10 @@ func newInventoryImport(options InventoryOptions) (*inventoryImport, error) {
 				return nil, err.WithFix("choose another %s", name)
 			}
 		}
+	}
+	im := &inventoryImport{InventoryOptions: options, Inventory: Inventory{Notes: []string{}}}
+	if options.Plan != nil {
+		im.states = options.Plan.States()
 	}
 	return im, nil
 }
@@ -100,75 +126,33 @@ func checkNotFormula(text string) *fault.Error {
 	return nil
 }
 
-// nameOf returns the name of the key with a tag. A real key of the plan must also pass matches.
-func (im *inventoryImport) nameOf(tag uint16, matches func(dnskey.Key) bool) (name string, ok bool) {
-	if name, ok = im.Names[strconv.Itoa(int(tag))]; ok {
-		return name, true
-	}
-	if im.Plan == nil {
-		return dnskey.Name(tag), true
-	}
-	for _, name := range im.Plan.KeyNames() {
-		if key := im.Plan.Keys[name]; key.Real() && matches(key) || !key.Real() && name == dnskey.Name(tag) {
-			return name, true
-		}
-	}
-	return "", false
-}
+// eitherWay is the candidates of a resolver that may follow RFC 5011 or be stuck.
+const eitherWay = "[{updates: automatic}, {updates: manual}]"
 
-// add finishes a row. Once the user says how it updates, it needs no candidates.
-func (im *inventoryImport) add(row Row) {
+// complete adds the user's fields, and drops the empty cells. Once the user says how it updates, it needs no candidates.
+func (im *inventoryImport) complete(cells Cells) Cells {
 	if updates, ok := im.Fields["updates"]; ok && !strings.EqualFold(updates, "opaque") {
-		delete(row, "candidates")
+		delete(cells, "candidates")
 	}
-	maps.Copy(row, im.Fields)
-	maps.DeleteFunc(row, func(_, text string) bool { return text == "" })
-	im.Rows = append(im.Rows, row)
+	maps.Copy(cells, im.Fields)
+	maps.DeleteFunc(cells, func(_, text string) bool { return text == "" })
+	return cells
 }
 
-// finish notes the keys that were left out, and checks the fields that the user set.
+// finish checks the fields that the user set, by reading the first row back.
+// Software and upstreams may be defined in other files, so it leaves those out.
 func (im *inventoryImport) finish() (*Inventory, error) {
-	var tags []string
-	commonFirst := func(a, b uint16) int { return cmp.Or(cmp.Compare(im.leftOut[b], im.leftOut[a]), cmp.Compare(a, b)) }
-	for _, tag := range slices.SortedFunc(maps.Keys(im.leftOut), commonFirst) {
-		tags = append(tags, strconv.Itoa(int(tag)))
+	row := Row{im.Rows[0].ID, maps.Clone(im.Rows[0].Cells)}
+	delete(row.Cells, "software")
+	delete(row.Cells, "upstream")
+	if _, err := population.Parse("row.csv", (&Inventory{Rows: []Row{row}}).CSV()); err != nil {
+		return nil, fault.From(err).At("", 0)
 	}
-	const mostListed = 8
-	if len(tags) > mostListed {
-		tags = append(tags[:mostListed], "...")
-	}
-	if len(tags) > 0 && !im.named {
-		return nil, fault.BadInputf("the plan has none of these keys: %s", strings.Join(tags, ", ")).
-			WithFix("say which is which, like --key %s=%s", tags[0], im.anyKeyName())
-	}
-	if len(tags) > 0 {
-		im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.",
-			strings.Join(tags, ", "))
-	}
-	return &im.Inventory, im.checkFields()
+	return &im.Inventory, nil
 }
 
-func (im *inventoryImport) anyKeyName() string {
-	if im.Plan == nil {
-		return "K1"
-	}
-	return im.Plan.KeyNames()[0]
-}
-
-// checkFields reads the first row back. Software and upstreams may be defined in other files, so it leaves those out.
-func (im *inventoryImport) checkFields() error {
-	row := maps.Clone(im.Rows[0])
-	delete(row, "software")
-	delete(row, "upstream")
-	_, err := population.Parse("row.csv", (&Inventory{Rows: []Row{row}}).CSV())
-	if err != nil {
-		return fault.From(err).At("", 0)
-	}
-	return nil
-}
-
-// keyList writes names as a cell. An empty cell would mean the default.
-func keyList(names []string) string {
+// nameList writes names as a cell. An empty cell would mean the default.
+func nameList(names []string) string {
 	if len(names) == 0 {
 		return "none"
 	}
@@ -185,12 +169,11 @@ func jsonText(value any) string {
 
 // meantForInventory names the subcommand that reads a file, or returns nil if none does.
 func meantForInventory(file source) error {
-	firstLine, _, _ := bytes.Cut(file.data, []byte("\n"))
-	if (signals{}).add(strings.Fields(string(firstLine))) == nil {
+	if _, err := signals.Parse("", bytes.NewReader(file.data)); err == nil {
 		return fault.BadInputf("this is a log of key-tag signals").At(file.path, 0).WithFix("use `rollcall import signals`")
 	}
-	if state, err := parseAnchorFile(string(file.data)); err == nil && state.software != "" {
-		return fault.BadInputf("this is an anchor file of %s", state.software).At(file.path, 0).
+	if resolver, err := host.Read(file.path, time.Time{}); err == nil && resolver.Software != "" {
+		return fault.BadInputf("this is a file of the resolver %s", resolver.Software).At(file.path, 0).
 			WithFix("use `rollcall import state`")
 	}
 	return nil

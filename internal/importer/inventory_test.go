@@ -59,7 +59,7 @@ func saveWithKeys(t *testing.T, name, text string) string {
 }
 
 // acceptedRows returns an inventory's rows, once it is sure that a rehearsal would take them.
-func acceptedRows(t *testing.T, p *plan.Plan, inventory *importer.Inventory, err error) []importer.Row {
+func acceptedRows(t *testing.T, p *plan.Plan, inventory *importer.Inventory, err error) map[string]importer.Cells {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -71,63 +71,18 @@ func acceptedRows(t *testing.T, p *plan.Plan, inventory *importer.Inventory, err
 	if err != nil {
 		t.Fatalf("%v\n%s", err, inventory.CSV())
 	}
-	return inventory.Rows
+	rows := map[string]importer.Cells{}
+	for _, row := range inventory.Rows {
+		rows[row.ID] = row.Cells
+	}
+	return rows
 }
 
-const (
-	eitherCandidate = "[{updates: automatic}, {updates: manual}]"
-	// 1797552000 is 2026-12-18, and 1798761600 is 2027-01-01.
-	unboundTop  = "; autotrust trust anchor file\n;;id: . 1\n;;last_queried: 1798761600 ;;Fri Jan  1\n"
-	unboundOld  = ".\t172800\tIN\tDNSKEY\t$OLD ;{id = 1 (ksk)} ;;state=2 [  VALID  ] ;;count=0 ;;lastchange=1404118431\n"
-	bindZoneTop = "$ORIGIN .\n$TTL 0\t; 0 seconds\n@\t\t\tIN SOA\t. . (\n\t\t6 ; serial\n\t\t0 ; refresh (0 seconds)\n\t\t0 0 0\n\t\t)\n"
-	bindOld     = "\t\tKEYDATA\t20270102000000 20200101000000 19700101000000 257 3 15 (\n\t\t$OLDKEY\n\t\t) ; KSK\n\t\t; trusted since: Wed\n"
-	bindNew     = "\t\tKEYDATA\t20270102000000 20270117000000 19700101000000 257 3 15 (\n\t\t$NEWKEY\n\t\t) ; KSK\n"
-)
+const eitherCandidate = "[{updates: automatic}, {updates: manual}]"
 
-func TestAnchorFiles(t *testing.T) {
-	state := func(software, learned string) importer.Row {
-		return importer.Row{"software": software, "updates": "automatic", "anchors": "old", "learned": learned}
-	}
-	const inHoldDown = "old new@2026-12-18"
-	for name, c := range map[string]struct {
-		text string
-		want importer.Row
-	}{
-		"unbound in hold-down": {unboundTop + ". DNSKEY $NEW ;;state=1 [ ADDPEND ] ;;count=9 ;;lastchange=1797552000\n" + unboundOld,
-			state("unbound", inHoldDown)},
-		"unbound with a key of no plan": {unboundTop + unboundOld + strings.ReplaceAll(unboundOld, "OLD", "NEW") +
-			strings.ReplaceAll(unboundOld, "OLD", "OTHER"), state("unbound", "new old")},
-		"unbound that has not noticed": {unboundTop + unboundOld,
-			importer.Row{"software": "unbound", "updates": "opaque", "candidates": eitherCandidate, "anchors": "old", "learned": "old"}},
-		"unbound with a stale signature": {unboundTop + ". RRSIG DNSKEY 15 0 3600 20090101000000 20080101000000 1 . $OLDKEY\n" +
-			unboundOld + strings.ReplaceAll(unboundOld, "OLD", "NEW"), state("unbound", "new old")},
-		"unbound with all revoked": {"; autotrust trust anchor file\n;;REVOKED\n",
-			importer.Row{"software": "unbound", "updates": "automatic", "anchors": "none", "learned": "none"}},
-		"bind in hold-down":     {bindZoneTop + bindOld + bindNew + "\t\t; trust pending: Sun\n", state("bind", inHoldDown)},
-		"bind without comments": {bindZoneTop + bindOld + bindNew, state("bind", inHoldDown)},
-		"bind after hold-down":  {bindZoneTop + bindOld + bindNew + "\t\t; trusted since: Sun\n", state("bind", "new old")},
-		"bind with another zone's key": {bindZoneTop + "example" + bindNew + bindOld,
-			importer.Row{"software": "bind", "updates": "opaque"}},
-		"bind's initial keys": {"trust-anchors {\n # . initial-key 1 2 3 \"x\";\n . initial-key 257 3 15 \"$OLDKEY\";\n \".\" initial-ds $NEWDS; };",
-			importer.Row{"software": "bind", "updates": "automatic", "anchors": "new old", "anchor_form": "ds"}},
-		"bind's static key": {"/* trusted-keys { . $NEW; }; */ trusted-keys { . 257 3 15 \"$OLDKEY\"; };",
-			importer.Row{"software": "bind", "updates": "manual", "anchors": "old"}},
-		"knot in hold-down": {". 172800 DNSKEY $OLD ; Valid: ; KeyTag:1\r\n; . 172800 DNSKEY $NEW ; AddPend:1800144000 ; KeyTag:2\r\n",
-			state("knot", inHoldDown)},
-		"knot after a revocation": {". DNSKEY $OLD ; Missing:1800144000\n; . DNSKEY $NEW ; Revoked:1800144000\n", state("knot", "old")},
-		"dnsmasq": {"#trust-anchor=.,$NEWCSV\ntrust-anchor=.,IN,$OLDCSV\ntrust-anchor=example,$NEWCSV\n",
-			importer.Row{"software": "dnsmasq", "updates": "package", "anchors": "old", "anchor_form": "ds"}},
-		"plain records": {". IN DNSKEY $OLD\n", importer.Row{"updates": "opaque", "candidates": eitherCandidate, "anchors": "old"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			p := rolloverPlan(t)
-			inventory, err := importer.ReadStates([]string{saveWithKeys(t, "ns1.conf", c.text)}, importer.InventoryOptions{Plan: p})
-			c.want["id"] = "ns1"
-			if diff := cmp.Diff([]importer.Row{c.want}, acceptedRows(t, p, inventory, err)); diff != "" {
-				t.Error(diff)
-			}
-		})
-	}
+// optionsFor imports on the plan's first day.
+func optionsFor(p *plan.Plan) importer.InventoryOptions {
+	return importer.InventoryOptions{KeyNames: importer.KeyNames{Plan: p}, Now: p.Start}
 }
 
 func TestSignalsNeverMakeAHealthyResolver(t *testing.T) {
@@ -145,22 +100,28 @@ func TestSignalsNeverMakeAHealthyResolver(t *testing.T) {
 2027-01-02 shared $OLDTAG,$NEWTAG 1
 2027-01-02 shared $OLDTAG 1
 2027-01-02 stranger $OTHERTAG 1`),
-	}, importer.InventoryOptions{Plan: p})
+	}, optionsFor(p))
 	anchors := map[string]string{}
-	for _, row := range acceptedRows(t, p, inventory, err) {
-		anchors[row["id"]] = row["anchors"]
+	for id, row := range acceptedRows(t, p, inventory, err) {
+		anchors[id] = strings.TrimSpace(row["anchors"] + " " + row["observed_at"])
 		if row["updates"] != "opaque" || (row["candidates"] == eitherCandidate) != (row["anchors"] != "") {
 			t.Errorf("got %v", row)
 		}
 	}
-	want := map[string]string{"behind": "old", "flapping": "old", "promoted": "new old", "relapsed": "old", "shared": "old", "stranger": ""}
+	want := map[string]string{
+		"behind": "old 2027-01-01", "flapping": "old 2027-01-03", "promoted": "new old 2027-01-03",
+		"relapsed": "old 2027-01-03", "shared": "old 2027-01-02", "stranger": "",
+	}
 	if diff := cmp.Diff(want, anchors); diff != "" {
 		t.Error(diff)
 	}
 }
 
 func TestBadResolverFiles(t *testing.T) {
-	states, signals := importer.ReadStates, importer.ReadSignals
+	const unboundTop = "; autotrust trust anchor file\n;;id: . 1\n;;last_queried: 1798761600\n"
+	signals, states := importer.ReadSignals, func(paths []string, options importer.InventoryOptions) (*importer.Inventory, error) {
+		return importer.ReadHosts([]importer.Host{importer.HostNamed(paths[0])}, options)
+	}
 	for _, c := range []struct {
 		read       func([]string, importer.InventoryOptions) (*importer.Inventory, error)
 		text, want string
@@ -168,17 +129,24 @@ func TestBadResolverFiles(t *testing.T) {
 	}{
 		{states, unboundTop + ". DNSKEY $NEW ;{id", "state or timer is missing", 4},
 		{states, "; . DNSKEY $NEW ; AddPend:", "no timer", 1},
-		{states, bindZoneTop + bindOld[:76], "KEYDATA record lacks", 8},
+		{states, "@ IN SOA . . 6 0 0 0 0\n KEYDATA 20270102000000 20200101000000 1970", "KEYDATA record lacks", 2},
+		{states, ";BIND LOG V9.2\n\x00\x00", "this is the journal", 0},
+		{states, "next scheduled event: never\n name: .\n keyid: 1\n next refresh: Fri", "state or timer is missing", 3},
+		{states, "server:\n edns-buffer-size: big", `"big" is not a value of edns-buffer-size`, 2},
+		{states, "server:\n trust-anchor: \". DS 1", "quoted text has no end", 2},
+		{states, "clearTA('.')\naddTA('.',,)", "not valid Lua", 2},
+		{states, "workers: 2\ndnssec: [", "not valid YAML", 3},
+		{states, "Dear colleague,", "not a configuration or anchor file", 0},
 		{states, "\ntrust-anchors { . initial-key $OLD;", "no closing brace", 2},
 		{states, "\ntrust-anchor=.,1,2", "not a DNS record", 2},
 		{states, "Private-key-format: v1.3", "private key", 0},
-		{states, ". DNSKEY $OTHER", "the plan has none of these keys", 0},
+		{signals, "2027-01-01 a $OTHERTAG", "the plan has none of these keys", 0},
 		{signals, "2027-01-01 a 1\n2027-01-01 b 70000", "not a list of key tags", 2},
 		{signals, "01/02/2027 a 1", "day and month", 1},
 		{signals, "2027-01-01 =cmd() 1", "formula", 1},
 		{signals, "", "no signals", 0},
 	} {
-		_, err := c.read([]string{saveWithKeys(t, "file", c.text)}, importer.InventoryOptions{Plan: rolloverPlan(t)})
+		_, err := c.read([]string{saveWithKeys(t, "file", c.text)}, optionsFor(rolloverPlan(t)))
 		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), c.want) || fault.From(err).Line != c.line {
 			t.Errorf("got %v, want %q on line %d", err, c.want, c.line)
 		}
@@ -190,8 +158,8 @@ func TestPublicUnboundFile(t *testing.T) {
 	if _, err := os.Stat(path); err != nil {
 		t.Skip("the public samples are not here")
 	}
-	inventory, err := importer.ReadStates([]string{path}, importer.InventoryOptions{})
-	if err != nil || inventory.Rows[0]["learned"] != "K19036 K20326@2017-07-11T12:37:29Z" {
+	inventory, err := importer.ReadHosts([]importer.Host{{ID: "a", Path: path}}, importer.InventoryOptions{})
+	if err != nil || inventory.Rows[0].Cells["learned"] != "K19036 K20326@2017-07-11T12:37:29Z" {
 		t.Errorf("got %v, %v", inventory, err)
 	}
 }

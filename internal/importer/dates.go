@@ -1,0 +1,92 @@
+package importer
+
+import (
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/host"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+)
+
+// longestSilence is the longest that a healthy resolver goes without a probe (RFC 5011 section 2.3).
+const longestSilence = 15 * 24 * time.Hour
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+// date sets when a row's keys were observed. An undated row stands for the plan's start, which misleads once the keys have changed.
+func (im *inventoryImport) date(row *hostRow, observed time.Time) {
+	switch p := im.Plan; {
+	case !observed.IsZero():
+		row.cells["observed_at"] = input.FormatDate(observed)
+	case p != nil && len(p.Steps) > 0 && p.Time(p.Steps[0].At).Before(im.Now) && im.Fields["observed_at"] == "":
+		row.notes = append(row.notes, "its files have no date, so they stand for the plan's start (if they are newer, use --observed)")
+	}
+}
+
+// savedAt is about when the program last wrote its state, or zero. BIND gives only its next probe.
+func (im *inventoryImport) savedAt(state *host.State) time.Time {
+	if state.NextProbe.IsZero() {
+		return latest(state.LastProbe, state.LastSuccess)
+	}
+	ttl := 2 * input.Day
+	if im.Plan != nil {
+		ttl = im.Plan.Zone.DNSKEYTTL
+	}
+	return state.NextProbe.Add(-time.Duration(rfc5011.QueryInterval(ttl, keyset.Never)) * time.Second)
+}
+
+// lastChange is the time from which a state with a running hold-down has been as it is, or zero.
+func lastChange(state *host.State) (last time.Time) {
+	for _, key := range state.Keys {
+		if key.Pending || !state.NextProbe.IsZero() {
+			last = latest(last, key.Since)
+		}
+	}
+	return last
+}
+
+// stuck returns the sign that a resolver has stopped following the root's keys, or "".
+func (im *inventoryImport) stuck(state *host.State, saved time.Time, held []string) string {
+	// Files stand for the present unless the user dates them, or the plan begins in the past.
+	copied := im.Observed
+	if copied.IsZero() {
+		if copied = im.Now; im.Plan != nil && im.Plan.Start.Before(copied) {
+			copied = im.Plan.Start
+		}
+	}
+	recently := latest(copied, saved).Add(-longestSilence)
+	overdue := func(key host.HeldKey) bool {
+		return key.Pending && key.Since.Add(time.Duration(rfc5011.HoldDown)*time.Second).Before(recently)
+	}
+	switch {
+	case !saved.IsZero() && saved.Before(recently):
+		return "its state has not been written for over 15 days (if the copy is that old, use --observed)"
+	case !state.LastSuccess.IsZero() && state.LastSuccess.Before(recently):
+		return "none of its probes has succeeded for over 15 days"
+	case slices.ContainsFunc(state.Keys, overdue):
+		return "a key is still pending over 15 days after its hold-down ended"
+	case im.Plan == nil || latest(saved, im.Observed).IsZero():
+		return ""
+	}
+	earlier := im.publishedAt(recently)
+	for _, name := range im.publishedAt(recently.Add(longestSilence)) {
+		if slices.Contains(earlier, name) && !slices.Contains(held, name) && !slices.Contains(im.Plan.Initial.Sign, name) {
+			return "it has not noticed " + name + " after more than 15 days"
+		}
+	}
+	return ""
+}
+
+func (im *inventoryImport) publishedAt(date time.Time) []string {
+	p, phase := im.Plan, 0
+	at := date.Unix() - p.Start.Unix()
+	for phase < len(p.Steps) && p.Steps[phase].At <= at {
+		phase++
+	}
+	return slices.DeleteFunc(slices.Clone(im.states[phase].Published), func(name string) bool {
+		since, late := p.Initial.PublishedSince[name]
+		return late && since > at
+	})
+}

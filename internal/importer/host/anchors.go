@@ -1,0 +1,205 @@
+package host
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// scan reads the root's keys from records or XML. A line of 0 means that text is the whole file.
+func (r *reading) scan(text, file string, line int) (keys []dnskey.Key) {
+	if r.folder.scans++; r.folder.scans > maxScans {
+		r.doubtf("it is over the limit of %d anchors or anchor files", maxScans)
+		return nil
+	}
+	contents, err := dnskey.Scan("", []byte(text))
+	r.check(err, file, line)
+	for _, entry := range contents.Entries {
+		if !entry.Revoked && entry.ValidAt(r.at) {
+			keys = append(keys, entry.Key)
+		}
+	}
+	if len(keys) == 0 && len(contents.Unsupported) > 0 {
+		r.remark("an anchor with an algorithm or digest type that is not supported was left out")
+	}
+	return keys
+}
+
+// trust adds configured anchors.
+func (r *reading) trust(keys []dnskey.Key, updates string) {
+	const mostAnchors = 256
+	if len(keys) == 0 {
+		return
+	}
+	r.setUpdates(updates)
+	for _, key := range keys {
+		switch i := slices.IndexFunc(r.Anchors, key.Same); {
+		case len(r.Anchors) == mostAnchors:
+			r.doubtf("it is over the limit of %d anchors", mostAnchors)
+			return
+		case i < 0:
+			r.Anchors = append(r.Anchors, key)
+		case key.PublicKey != "":
+			r.Anchors[i] = key
+		}
+	}
+}
+
+func (r *reading) setUpdates(updates string) {
+	if r.Updates != "" && (r.Updates == Automatic) != (updates == Automatic) {
+		note(&r.anchorDoubts, "it has both static and tracked anchors for the root, which most versions refuse")
+	}
+	r.Updates = updates
+}
+
+// forgetAnchors is for a statement that replaces all that came before.
+func (r *reading) forgetAnchors() {
+	r.Updates, r.Anchors, r.BuiltIn, r.State, r.anchorDoubts = "", nil, false, nil, nil
+}
+
+// trustRecord adds a static anchor that a setting spells out.
+func (r *reading) trustRecord(s setting, record string) {
+	r.trust(r.scan(record, s.file, s.line), Manual)
+}
+
+// trustFile adds the static anchors in the file that a setting names.
+func (r *reading) trustFile(s setting) {
+	r.anchorFiles(s, s.arg(0), func(file source) { r.trust(r.scan(file.text, file.name, 0), staticUpdates(s.arg(0))) })
+}
+
+func staticUpdates(onHost string) string {
+	if strings.HasPrefix(onHost, "/usr/") {
+		return Package
+	}
+	return Manual
+}
+
+// track reads a file that the program keeps up to date, which holds plain records until its first probe.
+func (r *reading) track(file source) {
+	if format := stateFormatOf(file.text); format != nil {
+		r.useStates(format.read(r, file))
+	} else {
+		r.trust(r.scan(file.text, file.name, 0), Automatic)
+	}
+}
+
+// readAnchorFile reads a file that comes without its configuration.
+func (r *reading) readAnchorFile(file source) {
+	switch format := stateFormatOf(file.text); {
+	case format != nil:
+		r.Software = format.software
+		r.useStates(format.read(r, file))
+	case isUnboundKeyList(file.text):
+		r.Software = unbound.software
+		r.readKeyList(file, "")
+	case !mentionsKeyRecords(file.text):
+		r.check(fault.BadInputf("this is not a configuration or anchor file of a known resolver").
+			WithFix("give it its usual name, or see `rollcall import state --help`"), file.name, 0)
+	default:
+		contents, err := dnskey.Scan("", []byte(file.text))
+		if err == nil {
+			_, err = contents.Usable("")
+		}
+		if r.check(err, file.name, 0) {
+			r.trust(r.scan(file.text, file.name, 0), "")
+		}
+	}
+	if r.State == nil && len(r.Anchors) == 0 {
+		r.doubtf("%s has no key for the root, so it may not validate, or may have a key in its configuration", file.name)
+	}
+}
+
+func mentionsKeyRecords(text string) bool {
+	return dnskey.IsXML([]byte(text)) || slices.ContainsFunc(strings.Fields(text), func(word string) bool {
+		return strings.EqualFold(word, "DS") || strings.EqualFold(word, "DNSKEY")
+	})
+}
+
+func holdsRootKey(file source) bool {
+	_, err := dnskey.Parse("", []byte(file.text))
+	return err == nil
+}
+
+// State is a program's record of the keys that it tracks.
+type State struct {
+	// Keys leaves out the revoked and removed ones.
+	Keys []HeldKey
+	// Each time is zero if the file does not give it.
+	LastProbe, LastSuccess, NextProbe time.Time
+}
+
+// HeldKey is a trusted or pending key. BIND's status shows only its tag and algorithm, so it need not be Real.
+type HeldKey struct {
+	dnskey.Key
+	// Since is when it was first seen if it is Pending, and otherwise when it became trusted, or zero.
+	Since   time.Time
+	Pending bool
+}
+
+// A stateFormat is the way in which one program writes its State. A file has one for each view with a key for the root.
+type stateFormat struct {
+	software string
+	matches  func(text string) bool
+	read     func(r *reading, file source) []*State
+}
+
+func stateFormatOf(text string) *stateFormat {
+	for _, format := range []*stateFormat{&unboundState, &knotState, &bindState, &bindStatus} {
+		if format.matches(text) {
+			return format
+		}
+	}
+	return nil
+}
+
+// useStates takes the state that all of a resolver's views share.
+func (r *reading) useStates(states []*State) {
+	standing := func(s *State) (tags []int) {
+		for _, key := range s.Keys {
+			if tags = append(tags, int(key.Tag())); key.Pending {
+				tags[len(tags)-1] -= 1 << 16
+			}
+		}
+		return slices.Sorted(slices.Values(tags))
+	}
+	for _, state := range states {
+		if r.State == nil {
+			r.setUpdates(Automatic)
+			r.State = state
+		} else if !slices.Equal(standing(state), standing(r.State)) {
+			note(&r.anchorDoubts, "its state files or views disagree about the root's keys")
+		}
+	}
+}
+
+// hold adds the key in one record of a state file.
+func (r *reading) hold(state *State, record, file string, line int, since time.Time, pending bool) {
+	for _, key := range r.scan(record, file, line) {
+		state.Keys = append(state.Keys, HeldKey{key, since, pending})
+	}
+}
+
+// numberAfter returns the digits that follow a label, or -1.
+func numberAfter(text, label string) int64 {
+	const mostDigits = 11
+	_, rest, _ := strings.Cut(text, label)
+	rest = strings.TrimLeft(rest, " ")
+	digits := rest[:len(rest)-len(strings.TrimLeft(rest, "0123456789"))]
+	if digits == "" || len(digits) > mostDigits {
+		return -1
+	}
+	number, _ := strconv.ParseInt(digits, 10, 64)
+	return number
+}
+
+// timeAfter returns the Unix time that follows a label, or the zero time.
+func timeAfter(text, label string) time.Time {
+	if seconds := numberAfter(text, label); seconds >= 0 {
+		return time.Unix(seconds, 0)
+	}
+	return time.Time{}
+}

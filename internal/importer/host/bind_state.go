@@ -1,0 +1,180 @@
+package host
+
+import (
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/rfc5011"
+)
+
+const bindJournalMark = ";BIND LOG V9"
+
+// holdDown turns the end of a timer, which BIND and Knot store, into the first sighting.
+const holdDown = time.Duration(rfc5011.HoldDown) * time.Second
+
+// findBINDState looks through the folder, since the configuration does not name the state.
+// The output of rndc comes first: it is never behind the journal, as the files can be.
+func (r *reading) findBINDState() {
+	var status, stored []*State
+	for _, name := range r.folder.files {
+		base := strings.ToLower(path.Base(name))
+		likely := func(part string) bool { return strings.Contains(base, part) }
+		if !slices.ContainsFunc([]string{"managed", "mkeys", "status", "rndc", ".txt", ".out"}, likely) {
+			continue
+		}
+		switch file, err := r.folder.read(name); {
+		case err != nil && hasName(name, "managed-keys.bind", "*.mkeys"):
+			r.doubtf("%s cannot be read: %v", name, err)
+		case err != nil || strings.HasPrefix(file.text, bindJournalMark):
+		case bindStatus.matches(file.text):
+			status = append(status, readBINDStatus(r, file)...)
+		case bindState.matches(file.text):
+			stored = append(stored, readBINDState(r, file)...)
+		}
+	}
+	if len(status) > 0 {
+		stored = status
+	}
+	r.useStates(stored)
+}
+
+// The managed-keys zone has an SOA record with the root for both its names.
+var bindState = stateFormat{
+	software: "bind",
+	matches: func(text string) bool {
+		_, afterSOA, _ := strings.Cut(text, "SOA")
+		return strings.Contains(text, "KEYDATA") || strings.HasPrefix(strings.TrimLeft(afterSOA, " \t"), ". . ")
+	},
+	read: readBINDState,
+}
+
+// A zoneRecord is the words of one record, and the comments in and after it.
+type zoneRecord struct {
+	owner    string
+	words    []string
+	comments []string
+	line     int
+}
+
+var brackets = strings.NewReplacer("(", " ", ")", " ")
+
+// zoneRecords splits a zone file. The DNS library would drop the comments, and does not know KEYDATA.
+func zoneRecords(text string) (records []zoneRecord) {
+	owner, depth := ".", 0
+	for i, line := range strings.Split(text, "\n") {
+		data, comment, _ := strings.Cut(line, ";")
+		words := strings.Fields(brackets.Replace(data))
+		if depth == 0 && len(words) > 0 && words[0][0] != '$' {
+			if data[0] > ' ' && words[0] != "KEYDATA" {
+				owner = words[0]
+			}
+			records = append(records, zoneRecord{owner: owner, line: i + 1})
+		}
+		if last := len(records) - 1; last >= 0 && !strings.HasPrefix(data, "$") {
+			records[last].words = append(records[last].words, words...)
+			records[last].comments = append(records[last].comments, comment)
+		}
+		depth += strings.Count(data, "(") - strings.Count(data, ")")
+	}
+	return records
+}
+
+// readBINDState reads a managed-keys.bind or *.mkeys file.
+func readBINDState(r *reading, file source) []*State {
+	var states []*State
+	state := &State{}
+	for _, record := range zoneRecords(file.text) {
+		at := slices.Index(record.words, "KEYDATA")
+		words := record.words[at+1:]
+		if at < 0 || record.owner != "." && record.owner != "@" || len(words) >= 6 && words[3] == "0" {
+			continue // The last is BIND's placeholder for a key that it has not fetched yet.
+		}
+		var refresh, trustedFrom, removed time.Time
+		whole := len(words) >= 7
+		for i, field := range []*time.Time{&refresh, &trustedFrom, &removed} {
+			if whole {
+				var err error
+				*field, err = time.Parse("20060102150405", words[i])
+				whole = err == nil
+			}
+		}
+		if !whole {
+			r.check(fault.BadInputf("the KEYDATA record lacks one of its three times or its key").
+				WithFix("run `rndc managed-keys sync` and copy the whole file again"), file.name, record.line)
+			continue
+		}
+		state.NextProbe, states = refresh, []*State{state}
+		// BIND probes when a hold-down ends, so a timer that has not run out is no earlier than the next probe.
+		comments := strings.Join(record.comments, " ")
+		pending := strings.Contains(comments, "trust pending") || !strings.Contains(comments, "trusted since") && !trustedFrom.Before(refresh)
+		if pending {
+			trustedFrom = trustedFrom.Add(-holdDown)
+		}
+		if removed.Unix() == 0 {
+			r.hold(state, ". DNSKEY "+strings.Join(words[3:], " "), file.name, record.line, trustedFrom, pending)
+		}
+	}
+	return states
+}
+
+var bindStatus = stateFormat{
+	software: "bind",
+	matches: func(text string) bool {
+		return strings.Contains(text, "next scheduled event:") || strings.Contains(text, "keyid:") && strings.Contains(text, "next refresh:")
+	},
+	read: readBINDStatus,
+}
+
+// readBINDStatus reads what `rndc managed-keys status` prints.
+func readBINDStatus(r *reading, file source) (states []*State) {
+	var (
+		state    *State
+		key      dnskey.Key
+		zone     string
+		keyLine  int // of a key whose standing has not been given yet
+		notWhole = func(line int) {
+			r.check(fault.BadInputf("the key's tag, state or timer is missing").WithFix("copy the whole output again"), file.name, line)
+		}
+	)
+	for i, line := range strings.Split(file.text, "\n") {
+		label, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+		value = strings.TrimSpace(value)
+		date, dateErr := time.Parse(time.RFC1123, value)
+		switch {
+		case label == "view":
+			state, zone = nil, ""
+		case label == "name":
+			zone = value
+		case zone != ".":
+		case label == "keyid":
+			tag, err := strconv.ParseUint(value, 10, 16)
+			if err != nil || keyLine != 0 {
+				notWhole(i + 1)
+			}
+			if key, keyLine = (dnskey.Key{Digest: dnskey.Digest{Tag: uint16(tag)}}), i+1; state == nil {
+				state = &State{}
+				states = append(states, state)
+			}
+		case keyLine == 0 || state == nil:
+		case label == "algorithm":
+			key.Algorithm, _ = dnskey.ParseAlgorithm(value) // An unknown one matches no key.
+		case label == "next refresh":
+			state.NextProbe = date
+		case label == "no trust", label == "trust revoked", label == "flags" && strings.Contains(value, "REVOKE"):
+			keyLine = 0
+		case label == "trusted since" && dateErr == nil:
+			state.Keys, keyLine = append(state.Keys, HeldKey{key, date, false}), 0
+		case label == "trust pending" && dateErr == nil:
+			state.Keys, keyLine = append(state.Keys, HeldKey{key, date.Add(-holdDown), true}), 0
+		}
+	}
+	if keyLine != 0 {
+		notWhole(keyLine)
+	}
+	return states
+}

@@ -1,0 +1,183 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// Limits on one host.
+const (
+	maxFileBytes = 4 << 20
+	maxHostBytes = 16 << 20
+	maxEntries   = 20_000
+	maxScans     = 2_000
+	maxOpened    = 2_000
+)
+
+// A source is the text of one file, with ordinary line ends.
+type source struct {
+	// name is the file's path inside the folder.
+	name, text string
+}
+
+var pasted = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
+
+func newSource(name string, data []byte) source {
+	text := string(data)
+	if strings.Contains(text, "\r") || strings.Contains(text, "\u00a0") {
+		text = pasted.Replace(text)
+	}
+	return source{name, text}
+}
+
+// A folder holds copies of a host's files, in their original layout or any part of it.
+// Everything is opened through an os.Root, so neither a path nor a link leads outside.
+type folder struct {
+	path string
+	root *os.Root
+	// alone is the one file that the user named, if they did not name the folder.
+	// The rest may belong to other hosts, so they are not listed.
+	alone       string
+	files, dirs []string
+	// cutShort says why the lists are incomplete.
+	cutShort error
+
+	// These count the work done against the limits.
+	opened, bytes, scans int
+}
+
+func besideFile(name string) *folder {
+	return &folder{path: filepath.Dir(name), alone: filepath.Base(name)}
+}
+
+func openFolder(name string) (*folder, error) {
+	f := &folder{path: name}
+	if err := f.open(); err != nil {
+		return nil, input.Unreadable(name, err)
+	}
+	f.cutShort = fs.WalkDir(f.root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return fmt.Errorf("%s cannot be listed", name)
+		case len(f.files)+len(f.dirs) == maxEntries:
+			return fmt.Errorf("the folder is over the limit of %d files for one host (for a folder of hosts, use --hosts)", maxEntries)
+		case !entry.IsDir():
+			f.files = append(f.files, name)
+		case name != "." && entry.Name()[0] == '.':
+			return fs.SkipDir
+		default:
+			f.dirs = append(f.dirs, name)
+		}
+		return nil
+	})
+	return f, nil
+}
+
+func (f *folder) open() (err error) {
+	if f.root == nil {
+		f.root, err = os.OpenRoot(f.path)
+	}
+	return err
+}
+
+func (f *folder) close() {
+	if f.root != nil {
+		_ = f.root.Close() // It was only read.
+	}
+}
+
+func (f *folder) read(name string) (source, error) {
+	if f.opened++; f.opened > maxOpened || f.bytes > maxHostBytes {
+		return source{}, fmt.Errorf("the host is over the limit of %d files or %d MiB", maxOpened, maxHostBytes>>20)
+	}
+	// Opening a pipe would wait for ever.
+	if info, err := f.root.Stat(name); err != nil || !info.Mode().IsRegular() {
+		return source{}, errors.New("it is not an ordinary file inside the folder")
+	} else if info.Size() > maxFileBytes {
+		return source{}, fmt.Errorf("it is over the limit of %d MiB", maxFileBytes>>20)
+	}
+	file, err := f.root.Open(name)
+	if err != nil {
+		return source{}, errors.Unwrap(err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(input.Text(io.LimitReader(file, maxFileBytes)))
+	f.bytes += len(data)
+	return newSource(name, data), err
+}
+
+// matching lists the folder's files with one of the given names.
+func (f *folder) matching(patterns ...string) (names []string) {
+	for _, name := range f.files {
+		if hasName(name, patterns...) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// locate finds the copy of a file or directory that the file from names as it is called on the host.
+func (f *folder) locate(from, onHost string) (name string, ok bool) {
+	onHost = path.Clean(onHost)
+	if beside := path.Join(path.Dir(from), onHost); !path.IsAbs(onHost) && f.has(beside) {
+		return beside, true
+	}
+	if f.alone != "" {
+		absolute, _ := filepath.Abs(f.path) // On failure nothing matches.
+		_, tail, found := strings.Cut(onHost, "/"+filepath.Base(absolute)+"/")
+		return tail, found && f.has(tail)
+	}
+	// The copy may have lost leading directories or gained some. The closest match wins, unless there are two.
+	onHost = "/" + strings.TrimPrefix(onHost, "/")
+	best := 0
+	for _, candidate := range slices.Concat(f.files, f.dirs) {
+		if rooted := "/" + candidate; strings.HasSuffix(onHost, rooted) || strings.HasSuffix(rooted, onHost) {
+			if shared := min(len(rooted), len(onHost)); shared >= best {
+				name, ok, best = candidate, shared > best, shared
+			}
+		}
+	}
+	return name, ok
+}
+
+func (f *folder) has(name string) bool {
+	if f.alone == "" {
+		return slices.Contains(f.files, name) || slices.Contains(f.dirs, name)
+	}
+	if f.open() != nil {
+		return false
+	}
+	_, err := f.root.Stat(name)
+	return err == nil
+}
+
+// expand is locate for a path whose last part may have wildcards. Those may match nothing, but their directory must be there.
+func (f *folder) expand(from, pattern string) (names []string, ok bool) {
+	if !strings.ContainsAny(pattern, "*?[") {
+		name, ok := f.locate(from, pattern)
+		return []string{name}, ok
+	}
+	dir, ok := f.locate(from, path.Dir(pattern))
+	if !ok {
+		return nil, false
+	}
+	if info, err := f.root.Stat(dir); err != nil || !info.IsDir() {
+		return nil, false
+	}
+	entries, err := fs.ReadDir(f.root.FS(), dir)
+	for _, entry := range entries {
+		if matched, _ := path.Match(path.Base(pattern), entry.Name()); matched && !entry.IsDir() && entry.Name()[0] != '.' {
+			names = append(names, path.Join(dir, entry.Name()))
+		}
+	}
+	return names, err == nil
+}

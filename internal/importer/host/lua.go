@@ -1,0 +1,190 @@
+package host
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/yuin/gopher-lua/ast"
+	"github.com/yuin/gopher-lua/parse"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// A script reads a configuration in Lua without running it.
+//
+// A call at the top level whose arguments are all constants is a setting: nested calls are
+// its block, and the items of a list are its arguments. Any other statement is harmless
+// unless it mentions a word through which a verdict could change, and then it is a doubt.
+type script struct {
+	*reading
+	calls     table
+	sensitive []string
+	// constants holds the variables whose values are known.
+	constants map[string]setting
+}
+
+// indirection is the words with which Lua reaches code or names that the text does not show.
+var indirection = []string{"dofile", "load", "loadfile", "loadstring", "require", "getfenv", "setfenv", "rawget", "_G", "_ENV"}
+
+func (r *reading) newScript(calls table, sensitive ...string) *script {
+	x := &script{r, calls, slices.Concat(sensitive, indirection), map[string]setting{}}
+	calls["dofile"] = func(s setting) { r.include(s, s.arg(0), x.read) }
+	return x
+}
+
+func (x *script) read(file source) {
+	statements, err := parse.Parse(strings.NewReader(file.text), file.name)
+	if syntaxErr, ok := errors.AsType[*parse.Error](err); ok {
+		err = fault.BadInputf("not valid Lua (%s)", syntaxErr.Message).At("", max(syntaxErr.Pos.Line, 0)).
+			WithFix("copy the whole file again")
+	}
+	if !x.check(err, file.name, 0) {
+		return
+	}
+	for i, statement := range statements {
+		if i < len(statements)-1 && mayLeave(statement) {
+			x.doubtf("%s:%d may skip the rest of the file, which only running it would show", file.name, statement.Line())
+		}
+		x.statement(statement, setting{file: file.name, line: statement.Line()})
+	}
+}
+
+func (x *script) statement(statement ast.Stmt, here setting) {
+	words := map[string]bool{}
+	if !collectWords(reflect.ValueOf(statement), words, 0) {
+		x.doubtf("%s:%d is Lua that is nested too deeply to read", here.file, here.line)
+		return
+	}
+	if callStatement, ok := statement.(*ast.FuncCallStmt); ok {
+		if call, isConstant := x.call(callStatement.Expr, here); isConstant && x.calls[call.name] != nil {
+			x.calls[call.name](call)
+			return
+		}
+	}
+	name, assigned := assignment(statement)
+	value := here
+	isConstant := assigned != nil && x.constant(assigned, &value)
+	for word := range words {
+		delete(x.constants, word) // The statement may have changed it.
+	}
+	if isConstant {
+		x.constants[name] = value
+	}
+	if i := slices.IndexFunc(x.sensitive, func(word string) bool { return words[word] }); i >= 0 {
+		x.doubtf("%s:%d uses %s in a way that only running it would show", here.file, here.line, x.sensitive[i])
+	}
+}
+
+// mayLeave reports whether the statements after this one might not run.
+func mayLeave(statement ast.Stmt) bool {
+	switch s := statement.(type) {
+	case *ast.ReturnStmt, *ast.GotoStmt:
+		return true
+	case *ast.IfStmt:
+		return slices.ContainsFunc(s.Then, mayLeave) || slices.ContainsFunc(s.Else, mayLeave)
+	case *ast.DoBlockStmt:
+		return slices.ContainsFunc(s.Stmts, mayLeave)
+	}
+	return false
+}
+
+// assignment returns the two sides of a statement that sets one variable.
+func assignment(statement ast.Stmt) (name string, value ast.Expr) {
+	switch s := statement.(type) {
+	case *ast.LocalAssignStmt:
+		if len(s.Names) == 1 && len(s.Exprs) == 1 {
+			return s.Names[0], s.Exprs[0]
+		}
+	case *ast.AssignStmt:
+		if variable, ok := s.Lhs[0].(*ast.IdentExpr); ok && len(s.Lhs) == 1 && len(s.Rhs) == 1 {
+			return variable.Value, s.Rhs[0]
+		}
+	}
+	return "", nil
+}
+
+// constant adds an expression to a setting, and reports whether its value is known.
+func (x *script) constant(expression ast.Expr, s *setting) bool {
+	const mostValues = 1000
+	switch e := expression.(type) {
+	case *ast.StringExpr:
+		s.args = append(s.args, e.Value)
+	case *ast.NumberExpr:
+		s.args = append(s.args, e.Value)
+	case *ast.TrueExpr:
+		s.args = append(s.args, "true")
+	case *ast.FalseExpr, *ast.NilExpr:
+		s.args = append(s.args, "false")
+	case *ast.IdentExpr:
+		value, known := x.constants[e.Value]
+		s.args, s.block = append(s.args, value.args...), append(s.block, value.block...)
+		return known && len(s.args)+len(s.block) <= mostValues
+	case *ast.TableExpr:
+		return !slices.ContainsFunc(e.Fields, func(field *ast.Field) bool { return field.Key == nil && !x.constant(field.Value, s) })
+	case *ast.FuncCallExpr:
+		call, known := x.call(e, *s)
+		s.block = append(s.block, call)
+		return known && slices.Contains(constructors, call.name)
+	default:
+		return false
+	}
+	return true
+}
+
+// constructors are Knot's functions whose result stands for their arguments.
+var constructors = []string{
+	"todname", "kres.str2dname", "policy.todnames", "policy.all", "policy.suffix", "policy.pattern", "policy.domains",
+	"policy.FORWARD", "policy.TLS_FORWARD", "policy.STUB", "policy.FLAGS",
+}
+
+// call makes a setting of a call, and reports whether all its arguments are known.
+func (x *script) call(expression ast.Expr, here setting) (call setting, known bool) {
+	e, ok := expression.(*ast.FuncCallExpr)
+	if !ok {
+		return call, false
+	}
+	call = setting{name: dottedName(e.Func), file: here.file, line: here.line}
+	known = !slices.ContainsFunc(e.Args, func(arg ast.Expr) bool { return !x.constant(arg, &call) })
+	return call, known
+}
+
+func dottedName(expression ast.Expr) string {
+	switch e := expression.(type) {
+	case *ast.IdentExpr:
+		return e.Value
+	case *ast.AttrGetExpr:
+		key, ok := e.Key.(*ast.StringExpr)
+		if object := dottedName(e.Object); ok && object != "" {
+			return object + "." + key.Value
+		}
+	}
+	return ""
+}
+
+// collectWords adds every name and string under a node of the syntax tree, for
+// which the library has no visitor. It reports false if the tree is too deep.
+func collectWords(node reflect.Value, words map[string]bool, depth int) bool {
+	const deepest = 4 * maxNesting // A node is an interface, a pointer, a struct and often a slice.
+	var children []reflect.Value
+	switch node.Kind() {
+	case reflect.String:
+		words[node.String()] = true
+	case reflect.Interface, reflect.Pointer:
+		if !node.IsNil() {
+			children = append(children, node.Elem())
+		}
+	case reflect.Slice:
+		for _, item := range node.Seq2() {
+			children = append(children, item)
+		}
+	case reflect.Struct:
+		for _, field := range node.Fields() {
+			children = append(children, field)
+		}
+	default:
+	}
+	return depth <= deepest &&
+		!slices.ContainsFunc(children, func(child reflect.Value) bool { return !collectWords(child, words, depth+1) })
+}

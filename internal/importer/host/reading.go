@@ -1,0 +1,220 @@
+package host
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// A setting is one statement of a configuration, in any syntax.
+type setting struct {
+	// name is in lower case, except in Lua.
+	name  string
+	args  []string
+	block []setting
+
+	file string
+	line int
+}
+
+// arg returns the i-th argument, or "".
+func (s setting) arg(i int) string {
+	if i < len(s.args) {
+		return s.args[i]
+	}
+	return ""
+}
+
+// is reports whether the first argument is one of the words, in any letter case.
+func (s setting) is(words ...string) bool { return slices.Contains(words, strings.ToLower(s.arg(0))) }
+
+// child returns the last setting of that name in the block, or an empty one.
+func (s setting) child(name string) setting {
+	for _, child := range slices.Backward(s.block) {
+		if child.name == name {
+			return child
+		}
+	}
+	return setting{file: s.file, line: s.line}
+}
+
+// A table says what each setting that matters does. A name with dots reaches into blocks.
+type table map[string]func(setting)
+
+func (t table) apply(prefix string, settings []setting) {
+	for _, s := range settings {
+		if do, ok := t[prefix+s.name]; ok {
+			do(s)
+		} else if len(s.block) > 0 {
+			t.apply(prefix+s.name+".", s.block)
+		}
+	}
+}
+
+// A parser turns a file into settings.
+type parser func(source) ([]setting, error)
+
+// reading is a Resolver in the making. Its methods that take a setting are the entries of the tables.
+type reading struct {
+	Resolver
+	folder *folder
+	at     time.Time
+	// anchorDoubts do not count if validation turns out to be off.
+	anchorDoubts []string
+	// broken is the first fault in a file that was given alone.
+	broken *fault.Error
+	// including holds the files whose includes are being read.
+	including []string
+}
+
+// maxDoubts keeps a file of nonsense from filling memory with complaints.
+const maxDoubts = 8
+
+func note(list *[]string, format string, args ...any) {
+	if len(*list) == maxDoubts {
+		return
+	}
+	if text := fmt.Sprintf(format, args...); !slices.Contains(*list, text) {
+		*list = append(*list, text)
+	}
+}
+
+func (r *reading) doubtf(format string, args ...any) { note(&r.Doubts, format, args...) }
+func (r *reading) remark(text string)                { note(&r.Remarks, "%s", text) }
+
+// unmodelled is for a setting that changes a verdict in a way that a row cannot describe.
+func (r *reading) unmodelled(s setting) {
+	r.doubtf("%s sets %s, which a row cannot describe", s.file, s.name)
+}
+
+// check records a fault in a file, at the given line unless that is 0. It reports whether there was none.
+func (r *reading) check(err error, file string, line int) bool {
+	if err == nil {
+		return true
+	}
+	cause := fault.From(err)
+	if line == 0 {
+		line = cause.Line
+	}
+	if r.broken == nil && file == r.folder.alone {
+		r.broken = cause.At(file, line)
+	}
+	r.doubtf("%v", fault.BadInputf("%s", cause.Message).At(file, line))
+	return false
+}
+
+func (r *reading) badValue(s setting) {
+	r.check(fault.BadInputf("%s is not a value of %s", input.Quote(s.arg(0)), s.name).
+		WithFix("copy the file that the resolver runs with"), s.file, s.line)
+}
+
+func (r *reading) open(name string) (source, bool) {
+	file, err := r.folder.read(name)
+	if err != nil {
+		r.doubtf("%s cannot be read: %v", name, err)
+	}
+	return file, err == nil
+}
+
+func (r *reading) parse(file source, parse parser) []setting {
+	settings, err := parse(file)
+	if !r.check(err, file.name, 0) {
+		return nil
+	}
+	return settings
+}
+
+// include calls read with each file that a setting names, by a path or a pattern.
+func (r *reading) include(s setting, pattern string, read func(source)) {
+	r.eachFile(s, pattern, &r.Doubts, read)
+}
+
+// anchorFiles is include for files that hold only anchors.
+func (r *reading) anchorFiles(s setting, pattern string, read func(source)) {
+	r.eachFile(s, pattern, &r.anchorDoubts, read)
+}
+
+func (r *reading) eachFile(s setting, pattern string, doubts *[]string, read func(source)) {
+	if r.folder.opened++; r.folder.opened > maxOpened { // A search costs about as much as opening a file.
+		r.doubtf("it is over the limit of %d files", maxOpened)
+		return
+	}
+	names, ok := r.folder.expand(s.file, pattern)
+	if !ok {
+		note(doubts, "%s names %s, which is not among the host's files", s.file, input.Quote(pattern))
+		return
+	}
+	r.including = append(r.including, s.file)
+	for _, name := range names {
+		if slices.Contains(r.including, name) {
+			r.doubtf("%s includes itself", name)
+		} else if file, ok := r.open(name); ok {
+			read(file)
+		}
+	}
+	r.including = r.including[:len(r.including)-1]
+}
+
+func (r *reading) flag(s setting) bool {
+	on := s.is("yes", "true", "on", "1", "y", "t")
+	if !on && !s.is("no", "false", "off", "0", "n", "f") {
+		r.badValue(s)
+	}
+	return on
+}
+
+// setEDNS takes bytes, or Knot's "1232B" and "4K".
+func (r *reading) setEDNS(s setting) {
+	digits, kilo := strings.CutSuffix(strings.TrimSuffix(strings.ToUpper(s.arg(0)), "B"), "K")
+	size, err := strconv.ParseUint(digits, 10, 32)
+	if err != nil {
+		r.badValue(s)
+		return
+	}
+	if kilo {
+		size <<= 10
+	}
+	r.EDNS = int(min(max(size, 512), math.MaxUint16))
+}
+
+// setMaxTTL takes seconds, a duration with units, or BIND's "P1D" and "PT12H".
+func (r *reading) setMaxTTL(s setting) {
+	text := strings.ToLower(s.arg(0))
+	if period, iso := strings.CutPrefix(text, "p"); iso {
+		days, clock, _ := strings.Cut(period, "t")
+		text = strings.ReplaceAll(days, "m", " months ") + clock // Months vary, and are refused.
+	}
+	if _, err := strconv.ParseUint(text, 10, 32); err == nil {
+		text += "s"
+	}
+	seconds, err := input.ParseDuration(text)
+	if err != nil || seconds < 0 {
+		r.badValue(s)
+		return
+	}
+	r.MaxTTL = max(seconds, 1)
+}
+
+func (r *reading) addAddresses(s setting) { r.Addresses = append(r.Addresses, s.args...) }
+
+// disableAlgorithms doubts a resolver that has switched off an algorithm which the root may use.
+func (r *reading) disableAlgorithms(s setting, names []string) {
+	const oldestInUse = 8 // RSASHA256
+	for _, name := range names {
+		if number, err := dnskey.ParseAlgorithm(name); err == nil && number >= oldestInUse {
+			r.unmodelled(s)
+		}
+	}
+}
+
+// splitList cuts a value at commas, semicolons and spaces.
+func splitList(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == ',' || r == ';' || r <= ' ' })
+}

@@ -1,0 +1,166 @@
+package host
+
+import (
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// A syntax describes the words of one kind of file to the tokenizer.
+type syntax struct {
+	// comments run to the end of the line. They count only where a word could begin.
+	comments []string
+	// blockComments allows /* and */.
+	blockComments bool
+	// quotes enclose a word, which may span lines. marks are words by themselves.
+	quotes, marks string
+}
+
+type token struct {
+	text   string
+	quoted bool
+	line   int
+	// first is set for the first token of a line.
+	first bool
+}
+
+func (t token) isMark(mark string) bool { return !t.quoted && t.text == mark }
+
+func cutOff(what string, line int) error {
+	return fault.BadInputf("the %s", what).At("", line).WithFix("copy the whole file again")
+}
+
+func (x syntax) tokens(text string) (tokens []token, err error) {
+	line, first := 1, true
+	for text != "" {
+		var length int
+		switch c := text[0]; {
+		case c == '\n':
+			length, first = 1, true
+		case c <= ' ':
+			length = 1
+		case slices.ContainsFunc(x.comments, func(start string) bool { return strings.HasPrefix(text, start) }):
+			comment, _, _ := strings.Cut(text, "\n")
+			length = len(comment)
+		case x.blockComments && strings.HasPrefix(text, "/*"):
+			inside, _, closed := strings.Cut(text[2:], "*/")
+			if !closed {
+				return nil, cutOff("comment has no end", line)
+			}
+			length = len(inside) + len("/**/")
+		case strings.IndexByte(x.quotes, c) >= 0:
+			length = closingQuote(text) + 1
+			if length == 0 {
+				return nil, cutOff("quoted text has no end", line)
+			}
+			tokens, first = append(tokens, token{text[1 : length-1], true, line, first}), false
+		default:
+			length = x.wordLength(text)
+			tokens, first = append(tokens, token{text[:length], false, line, first}), false
+		}
+		line, text = line+strings.Count(text[:length], "\n"), text[length:]
+	}
+	return tokens, nil
+}
+
+// closingQuote returns the index of the quote that matches the first byte, or -1.
+func closingQuote(text string) int {
+	for i := 1; i < len(text); i++ {
+		switch text[i] {
+		case text[0]:
+			return i
+		case '\\':
+			i++
+		}
+	}
+	return -1
+}
+
+func (x syntax) wordLength(text string) int {
+	for i := range len(text) {
+		if c := text[i]; c <= ' ' || strings.IndexByte(x.marks, c) >= 0 || strings.IndexByte(x.quotes, c) >= 0 {
+			return max(i, 1)
+		}
+	}
+	return len(text)
+}
+
+// parseAssignments reads lines of "name=value", or of a name alone, as dnsmasq, PowerDNS
+// and systemd write them. A setting has one argument at most. A section's name is a setting too.
+func parseAssignments(file source) (settings []setting, err error) {
+	tokens, err := syntax{comments: []string{"#"}}.tokens(file.text)
+	for len(tokens) > 0 {
+		line, words := tokens[0].line, []string{}
+		for continued := true; len(tokens) > 0 && (continued || !tokens[0].first); tokens = tokens[1:] {
+			var word string
+			word, continued = strings.CutSuffix(tokens[0].text, `\`)
+			words = append(words, word)
+		}
+		name, value, assigned := strings.Cut(strings.Join(words, " "), "=")
+		s := setting{name: strings.ToLower(strings.TrimSpace(name)), file: file.name, line: line}
+		if assigned {
+			s.args = []string{strings.Trim(value, ` "`)}
+		}
+		settings = append(settings, s)
+	}
+	return settings, err
+}
+
+// parseColons reads Unbound's "name: value". Its clauses have no end, and go on
+// into an included file, so they are settings like the rest and there are no blocks.
+func parseColons(file source) (settings []setting, err error) {
+	tokens, err := syntax{comments: []string{"#"}, quotes: `"'`}.tokens(file.text)
+	for _, t := range tokens {
+		name, value, colon := strings.Cut(t.text, ":")
+		// An IPv6 address has colons too.
+		if colon && !t.quoted && (t.first || len(name) > len("ffff") || strings.EqualFold(name, "name")) {
+			settings = append(settings, setting{name: strings.ToLower(name), file: file.name, line: t.line})
+			if t.text = value; value == "" {
+				continue
+			}
+		}
+		if len(settings) == 0 {
+			return nil, fault.BadInputf(`the line is not like "name: value"`).At("", t.line).WithFix(`start comments with "#"`)
+		}
+		last := &settings[len(settings)-1]
+		last.args = append(last.args, t.text)
+	}
+	return settings, err
+}
+
+// maxNesting is far deeper than the blocks of any real configuration.
+const maxNesting = 64
+
+// parseBraces reads BIND's `name value { ... };`.
+func parseBraces(file source) ([]setting, error) {
+	tokens, err := syntax{comments: []string{"#", "//"}, blockComments: true, quotes: `"`, marks: "{};"}.tokens(file.text)
+	if err != nil {
+		return nil, err
+	}
+	// Each open statement is on the stack, above one for the whole file.
+	stack, between := []setting{{}}, true
+	for _, t := range tokens {
+		if t.isMark(";") || t.isMark("}") {
+			if top := len(stack) - 1; !between {
+				stack[top-1].block, stack = append(stack[top-1].block, stack[top]), stack[:top]
+			}
+			if between = t.isMark(";"); !between && len(stack) == 1 {
+				return nil, cutOff("brace closes nothing", t.line)
+			}
+			continue
+		}
+		if between {
+			stack = append(stack, setting{name: strings.ToLower(t.text), file: file.name, line: t.line})
+		} else if top := &stack[len(stack)-1]; !t.isMark("{") {
+			top.args = append(top.args, t.text)
+		}
+		if between = t.isMark("{"); len(stack) > maxNesting {
+			return nil, cutOff("blocks are nested too deeply", t.line)
+		}
+	}
+	if len(stack) > 1 {
+		return nil, cutOff("statement has no closing brace or semicolon", stack[1].line)
+	}
+	return stack[0].block, nil
+}

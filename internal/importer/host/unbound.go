@@ -1,0 +1,150 @@
+package host
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/rfc5011"
+)
+
+var unbound = program{
+	software: "unbound",
+	mains:    []string{"unbound.conf"},
+	openings: []string{
+		"server:", "forward-zone:", "remote-control:", "include:", "include-toplevel:", "module-config:",
+		"trust-anchor:", "trust-anchor-file:", "auto-trust-anchor-file:",
+	},
+	read: readUnbound,
+}
+
+// unboundZone is a forward-zone, stub-zone or auth-zone clause.
+type unboundZone struct {
+	clause  setting
+	name    string
+	servers []string
+	first   bool
+}
+
+// readUnbound follows unbound.conf(5).
+func readUnbound(r *reading, main source) {
+	var (
+		settings                       table
+		zones                          = []unboundZone{{}}
+		validator                      = true
+		permissive, stripped, insecure bool
+	)
+	zone := func() *unboundZone { return &zones[len(zones)-1] }
+	read := func(file source) { settings.apply("", r.parse(file, parseColons)) }
+	include := func(s setting) { r.include(s, s.arg(0), read) }
+	clause := func(s setting) { zones = append(zones, unboundZone{clause: s}) }
+	server := func(s setting) { zone().servers = append(zone().servers, s.arg(0)) }
+	unless := func(usual ...string) func(setting) {
+		return func(s setting) {
+			if !s.is(usual...) {
+				r.unmodelled(s)
+			}
+		}
+	}
+	settings = table{
+		"include":          include,
+		"include-toplevel": include,
+
+		"module-config":          func(s setting) { validator = strings.Contains(strings.ToLower(strings.Join(s.args, " ")), "validator") },
+		"val-permissive-mode":    func(s setting) { permissive = r.flag(s) },
+		"harden-dnssec-stripped": func(s setting) { stripped = !r.flag(s) },
+		"harden-algo-downgrade":  func(s setting) { r.NeedsEveryAlgorithm = r.flag(s) },
+		"domain-insecure":        func(s setting) { insecure = insecure || s.is(".") },
+		"val-override-date":      unless("", "0"),
+		"add-holddown":           unless(strconv.FormatInt(rfc5011.HoldDown, 10)),
+
+		"trust-anchor":           func(s setting) { r.trustRecord(s, strings.Join(s.args, " ")) },
+		"trust-anchor-file":      r.trustFile,
+		"auto-trust-anchor-file": func(s setting) { r.anchorFiles(s, s.arg(0), r.track) },
+		"trusted-keys-file": func(s setting) {
+			r.anchorFiles(s, s.arg(0), func(file source) { r.readKeyList(file, staticUpdates(s.arg(0))) })
+		},
+
+		"edns-buffer-size": r.setEDNS,
+		"cache-max-ttl":    r.setMaxTTL,
+		"do-tcp":           func(s setting) { r.NoTCP = !r.flag(s) },
+		"interface":        r.addAddresses,
+		"ip-address":       r.addAddresses,
+
+		"forward-zone": clause, "stub-zone": clause, "auth-zone": clause, "view": clause, "rpz": clause,
+		"name":          func(s setting) { zone().name = s.arg(0) },
+		"forward-addr":  server,
+		"forward-host":  server,
+		"forward-first": func(s setting) { zone().first = r.flag(s) },
+	}
+	read(main)
+
+	if i := slices.IndexFunc(zones, func(z unboundZone) bool { return z.name == "." && z.clause.name == "forward-zone" }); i >= 0 {
+		r.Forwarders, r.ForwardFirst = zones[i].servers, zones[i].first
+	}
+	switch {
+	case !validator || insecure:
+		r.Validation = Off
+	case permissive || stripped: // Without that hardening, a key set that does not verify makes the zone insecure.
+		r.Validation = Permissive
+	}
+}
+
+// isUnboundKeyList reports whether text is a trusted-keys statement under comments that BIND would refuse.
+func isUnboundKeyList(text string) bool {
+	return strings.HasPrefix(strings.TrimSpace(text), ";") && strings.HasPrefix(opening(firstLine(text, ";")), "trusted-keys")
+}
+
+// readKeyList reads a file of BIND's trusted-keys statements as Unbound does.
+func (r *reading) readKeyList(file source, updates string) {
+	var kept strings.Builder
+	for line := range strings.Lines(file.text) {
+		if strings.HasPrefix(strings.TrimSpace(line), ";") {
+			line = "\n"
+		}
+		kept.WriteString(line)
+	}
+	table{"trusted-keys": func(s setting) {
+		for _, entry := range s.block {
+			keys, _ := r.bindAnchor(entry)
+			r.trust(keys, updates)
+		}
+	}}.apply("", r.parse(source{file.name, kept.String()}, parseBraces))
+}
+
+// Packages ship files that were made from Unbound's state and keep its remarks. Only a running Unbound writes the header.
+var unboundState = stateFormat{
+	software: "unbound",
+	matches: func(text string) bool {
+		return strings.Contains(text, "; autotrust trust anchor file") || strings.Contains(text, ";;id:")
+	},
+	read: readUnboundState,
+}
+
+func readUnboundState(r *reading, file source) []*State {
+	const addPending, valid, missing = 1, 2, 3
+	state := &State{LastProbe: timeAfter(file.text, ";;last_queried:"), LastSuccess: timeAfter(file.text, ";;last_success:")}
+	_, id, _ := strings.Cut(file.text, ";;id:")
+	if zone := strings.Fields(firstLine(id, ";")); len(zone) > 0 && zone[0] != "." {
+		return nil
+	}
+	blank := !strings.Contains(file.text, ";;REVOKED")
+	for i, line := range strings.Split(file.text, "\n") {
+		if line = strings.TrimSpace(line); line == "" || line[0] == ';' || strings.Contains(line, "RRSIG") && !strings.Contains(line, ";;") {
+			continue
+		}
+		blank = false
+		switch code, since := numberAfter(line, ";;state="), timeAfter(line, ";;lastchange="); {
+		case code < 0 && strings.Contains(line, "DNSKEY"), code >= 0 && since.IsZero():
+			// Taking a cut-off line for a trusted key would hide a hold-down.
+			r.check(fault.BadInputf("the key's state or timer is missing").WithFix("copy the file again, with whole lines"), file.name, i+1)
+		case code < 0, code == addPending, code == valid, code == missing:
+			r.hold(state, line, file.name, i+1, since, code == addPending)
+		}
+	}
+	if blank {
+		return nil
+	}
+	return []*State{state}
+}

@@ -1,0 +1,105 @@
+package importer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/plan"
+)
+
+// KeyNames says what a rehearsal calls the keys that resolvers hold.
+type KeyNames struct {
+	// Plan names the keys that it has. If it is nil, each key is named after its tag.
+	Plan *plan.Plan
+	// Tags maps key tags to names, for a plan whose keys are not real ones.
+	Tags map[string]string
+}
+
+// Check refuses a tag that is no tag, and a name that the plan lacks.
+func (n KeyNames) Check() error {
+	for _, tag := range slices.Sorted(maps.Keys(n.Tags)) {
+		if _, err := strconv.ParseUint(tag, 10, 16); err != nil {
+			return fault.BadInputf("--key: %s is not a key tag", input.Quote(tag)).WithFix("write it like --key 20326=K1")
+		}
+		if n.Plan != nil && !slices.Contains(n.Plan.KeyNames(), n.Tags[tag]) {
+			return input.Unknown("key", n.Tags[tag], n.Plan.KeyNames())
+		}
+	}
+	return nil
+}
+
+// OfTag returns the name of the key with a tag, or "". It refuses a tag that two of the plan's keys have.
+func (n KeyNames) OfTag(tag uint16) (string, error) {
+	names := n.matching(tag, func(key dnskey.Key) bool { return key.Tag() == tag })
+	switch len(names) {
+	case 0:
+		return "", nil
+	case 1:
+		return names[0], nil
+	}
+	return "", fault.BadInputf("the plan has two keys with the tag %d, which a signal cannot tell apart", tag).
+		WithFix("choose one with --key %d=NAME", tag)
+}
+
+// ofKey returns the name of a key, or "". One that is not Real is known by its tag and algorithm.
+func (n KeyNames) ofKey(key dnskey.Key) string {
+	tag := key.Tag()
+	names := n.matching(tag, func(other dnskey.Key) bool {
+		return key.Same(other) || !key.Real() && other.Tag() == tag && other.Algorithm == key.Algorithm
+	})
+	if len(names) != 1 {
+		return ""
+	}
+	return names[0]
+}
+
+func (n KeyNames) matching(tag uint16, matches func(dnskey.Key) bool) (names []string) {
+	if name, ok := n.Tags[strconv.Itoa(int(tag))]; ok {
+		return []string{name}
+	}
+	if n.Plan == nil {
+		return []string{dnskey.Name(tag)}
+	}
+	for name, key := range n.Plan.Keys {
+		if key.Real() && matches(key) || !key.Real() && name == dnskey.Name(tag) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// NoneNamed reports that no key among the tags, the most common first, has a name.
+func (n KeyNames) NoneNamed(tags []uint16) error {
+	example := "K1"
+	if n.Plan != nil {
+		example = n.Plan.KeyNames()[0]
+	}
+	return fault.BadInputf("the plan has none of these keys: %s", listTags(tags)).
+		WithFix("say which is which, like --key %d=%s", tags[0], example)
+}
+
+// CommonFirst orders tags by the number of resolvers that hold them.
+func CommonFirst(holders map[uint16]int) []uint16 {
+	return slices.SortedFunc(maps.Keys(holders), func(a, b uint16) int {
+		return cmp.Or(cmp.Compare(holders[b], holders[a]), cmp.Compare(a, b))
+	})
+}
+
+func listTags(tags []uint16) string {
+	const mostListed = 8
+	var words []string
+	for _, tag := range display.First(tags, mostListed) {
+		words = append(words, strconv.Itoa(int(tag)))
+	}
+	if len(tags) > mostListed {
+		words = append(words, "...")
+	}
+	return strings.Join(words, ", ")
+}

@@ -1,0 +1,92 @@
+// Package signals reads logs of RFC 8145 key-tag signals.
+//
+// Ten million lines name far fewer sources, days and sets of tags. So each of those is
+// parsed and kept once, and a line becomes three small numbers.
+package signals
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// Day counts days from the Unix epoch.
+type Day int32
+
+// DayOf returns the day of a time, in UTC.
+func DayOf(t time.Time) Day { return Day(t.Unix() / input.Day) }
+
+// Time returns the day's first second.
+func (d Day) Time() time.Time { return time.Unix(int64(d)*input.Day, 0).UTC() }
+
+// A Signal is one set of key tags on one day.
+type Signal struct {
+	Day Day
+	// Set indexes Log.Sets.
+	Set int32
+}
+
+// Log is the signals of some files, by source.
+type Log struct {
+	// Sources is in the order of first appearance.
+	Sources []string
+	// Sets holds each distinct set of tags, sorted.
+	Sets [][]uint16
+
+	signals []Signal
+	// The signals of source i are those from starts[i] up to starts[i+1].
+	starts []int32
+}
+
+// Of returns the signals of the i-th source, in order of their days. A line that was repeated is repeated here.
+func (l *Log) Of(i int) []Signal { return l.signals[l.starts[i]:l.starts[i+1]] }
+
+// line is a Signal with its source.
+type line struct {
+	Signal
+	source int32
+}
+
+// arrange sorts the lines by source, with a counting sort, and each source's by day.
+func (l *Log) arrange(lines []line) {
+	l.starts = make([]int32, len(l.Sources)+1)
+	for _, one := range lines {
+		l.starts[one.source+1]++
+	}
+	for i := range l.Sources {
+		l.starts[i+1] += l.starts[i]
+	}
+	next := slices.Clone(l.starts)
+	l.signals = make([]Signal, len(lines))
+	for _, one := range lines {
+		l.signals[next[one.source]] = one.Signal
+		next[one.source]++
+	}
+	for i := range l.Sources {
+		slices.SortFunc(l.Of(i), func(a, b Signal) int { return cmp.Compare(a.Day, b.Day) })
+	}
+}
+
+// Holders counts the sources that ever signalled each tag.
+func (l *Log) Holders() map[uint16]int {
+	counts, lastSource := make([]int32, 1<<16), make([]int32, 1<<16)
+	for i := range l.Sources {
+		for _, signal := range l.Of(i) {
+			for _, tag := range l.Sets[signal.Set] {
+				if lastSource[tag] != int32(i+1) {
+					lastSource[tag] = int32(i + 1)
+					counts[tag]++
+				}
+			}
+		}
+	}
+	holders := map[uint16]int{}
+	for tag, count := range counts {
+		if count > 0 {
+			holders[uint16(tag)] = int(count)
+		}
+	}
+	return holders
+}

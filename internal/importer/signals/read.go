@@ -1,0 +1,243 @@
+package signals
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/population"
+)
+
+// Limits on all the files together.
+const (
+	maxLines = 100_000_000
+	maxSets  = 1_000_000
+	// maxTags is more than the 12 that fit into the label of RFC 8145 section 5.1, for the EDNS option of section 4.
+	maxTags = 64
+)
+
+const format = `write each line like "2027-08-10 192.0.2.1 19036,20326 2": date, source, key tags and an optional count`
+
+// Read reads some logs as one.
+func Read(paths []string) (*Log, error) {
+	r := newReader()
+	for _, path := range paths {
+		if err := r.readFile(path); err != nil {
+			return nil, err
+		}
+	}
+	return r.finish(), nil
+}
+
+// Parse reads one log. The name is only for messages.
+func Parse(name string, text io.Reader) (*Log, error) {
+	r := newReader()
+	if err := r.read(name, text); err != nil {
+		return nil, err
+	}
+	return r.finish(), nil
+}
+
+type reader struct {
+	Log
+	lines []line
+	// sources and spellings find a source and a set by their text, and sets finds a set by its tags.
+	sources, spellings, sets map[string]int32
+	lastDate                 []byte
+	lastDay                  Day
+}
+
+func newReader() *reader {
+	return &reader{sources: map[string]int32{}, spellings: map[string]int32{}, sets: map[string]int32{}}
+}
+
+func (r *reader) finish() *Log {
+	log := r.Log
+	log.arrange(r.lines)
+	return &log
+}
+
+func (r *reader) readFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return input.Unreadable(path, err)
+	}
+	defer file.Close()
+	return r.read(path, file)
+}
+
+func (r *reader) read(name string, text io.Reader) error {
+	lines := bufio.NewScanner(input.Text(text))
+	lines.Buffer(make([]byte, bufio.MaxScanTokenSize), bufio.MaxScanTokenSize)
+	lines.Split(anyLineEnd)
+	var (
+		number   int
+		found    bool
+		firstErr *fault.Error
+		words    [][]byte
+	)
+	for lines.Scan() {
+		number++
+		if words = split(words[:0], lines.Bytes()); len(words) == 0 || words[0][0] == '#' {
+			continue
+		}
+		err := r.add(words)
+		if err == nil {
+			found = true
+			continue
+		}
+		// Words above the first signal are a title or headings.
+		firstErr = cmp.Or(firstErr, err.At(name, number))
+		if found || '0' <= words[0][0] && words[0][0] <= '9' {
+			return err.At(name, number)
+		}
+	}
+	switch {
+	case lines.Err() != nil:
+		return input.Unreadable(name, lines.Err()).At(name, number+1).WithFix(format)
+	case !found:
+		return cmp.Or(firstErr, fault.BadInputf("the file holds no signals").At(name, 0).WithFix(format))
+	}
+	return nil
+}
+
+// anyLineEnd is bufio.ScanLines for lines that may also end in a carriage return alone.
+func anyLineEnd(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	for i, c := range data {
+		switch {
+		case c > '\r':
+		case c == '\r' && i+1 < len(data) && data[i+1] == '\n':
+			return i + 2, data[:i], nil
+		case c == '\n', c == '\r' && (i+1 < len(data) || atEOF):
+			return i + 1, data[:i], nil
+		}
+	}
+	if atEOF && len(data) > 0 {
+		return len(data), data, nil
+	}
+	return 0, nil, nil
+}
+
+// split appends a line's columns. Commas stand between tags, so they end a column only in a line of
+// CSV, which has one after the date. There a list of tags is in quotes.
+func split(words [][]byte, line []byte) [][]byte {
+	start, csv, quoted := 0, false, false
+	for i, c := range line {
+		if c == ',' && !quoted && (len(words) == 0 || len(words) == 1 && i == start) {
+			csv = true
+		}
+		if !endsWord[c] && (c != ',' || !csv || quoted) {
+			continue
+		}
+		if i > start {
+			words = append(words, line[start:i])
+		}
+		start, quoted = i+1, quoted != (c == '"')
+	}
+	if start < len(line) {
+		words = append(words, line[start:])
+	}
+	return words
+}
+
+var endsWord = func() (ends [256]bool) {
+	for c := range ends {
+		ends[c] = c <= ' ' || c == ';' || c == '|' || c == '"'
+	}
+	return ends
+}()
+
+func (r *reader) add(words [][]byte) *fault.Error {
+	if len(words) < 3 || len(words) > 4 {
+		return fault.BadInputf("the line has %s", display.Plural(len(words), "column")).WithFix(format)
+	}
+	if !bytes.Equal(words[0], r.lastDate) {
+		date, err := input.ParseDate(string(words[0]))
+		if err != nil {
+			return fault.From(err)
+		}
+		r.lastDate, r.lastDay = append(r.lastDate[:0], words[0]...), DayOf(date)
+	}
+	set, err := r.set(words[2])
+	if err != nil {
+		return err
+	}
+	source, err := r.source(words[1])
+	if err != nil {
+		return err
+	}
+	if len(r.lines) == maxLines {
+		return overLimit(maxLines, "lines")
+	}
+	r.lines = append(r.lines, line{Signal{r.lastDay, set}, source})
+	return nil
+}
+
+func overLimit(limit int, what string) *fault.Error {
+	return fault.BadInputf("the signals are over the limit of %s %s", display.Count(limit), what).WithFix("give fewer days")
+}
+
+func (r *reader) source(word []byte) (int32, *fault.Error) {
+	if i, ok := r.sources[string(word)]; ok {
+		return i, nil
+	}
+	name := string(word)
+	if strings.IndexAny(strings.TrimSpace(name), "=+-@") == 0 {
+		return 0, fault.BadInputf("a spreadsheet would take %s for a formula", input.Quote(name)).
+			WithFix("give an address or a name as the source")
+	}
+	if len(r.Sources) == population.MaxResolvers {
+		return 0, overLimit(population.MaxResolvers, "sources")
+	}
+	i := int32(len(r.Sources))
+	r.Sources, r.sources[name] = append(r.Sources, name), i
+	return i, nil
+}
+
+func (r *reader) set(word []byte) (int32, *fault.Error) {
+	if i, ok := r.spellings[string(word)]; ok {
+		return i, nil
+	}
+	tags, ok := parseTags(string(word))
+	if !ok {
+		return 0, fault.BadInputf("%s is not a list of key tags", input.Quote(string(word))).
+			WithFix("write it like 19036,20326 or _ta-4a5c-4f66")
+	}
+	if len(r.spellings) == maxSets {
+		return 0, overLimit(maxSets, "different lists of tags")
+	}
+	key := fmt.Sprint(tags)
+	i, ok := r.sets[key]
+	if !ok {
+		i = int32(len(r.Sets))
+		r.Sets, r.sets[key] = append(r.Sets, tags), i
+	}
+	r.spellings[string(word)] = i
+	return i, nil
+}
+
+// parseTags reads decimal tags, or the query name of RFC 8145 section 5.1.
+func parseTags(text string) (tags []uint16, ok bool) {
+	separator, base := ",", 10
+	if label, isName := strings.CutPrefix(strings.ToLower(text), "_ta-"); isName {
+		text, separator, base = strings.TrimSuffix(label, "."), "-", 16
+	}
+	for word := range strings.SplitSeq(text, separator) {
+		tag, err := strconv.ParseUint(word, base, 16)
+		if err != nil || len(tags) == maxTags {
+			return nil, false
+		}
+		tags = append(tags, uint16(tag))
+	}
+	slices.Sort(tags)
+	return slices.Compact(tags), true
+}
