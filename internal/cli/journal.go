@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
@@ -11,18 +10,16 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/audit"
 	"halvard.example/rollcall/report"
 )
 
-// maxExportBytes bounds an exported journal. An entry takes about one kilobyte.
-const maxExportBytes = 64 << 20
-
 type journalOptions struct {
-	export, verify, head string
-	report               int
+	export, verify, ca, head, inputs string
+	rehearse                         bool
+	report                           int
 }
 
 func (a *app) journalCommand() *cobra.Command {
@@ -32,18 +29,22 @@ func (a *app) journalCommand() *cobra.Command {
 		Short: "List who saved what, and export or verify that record",
 		Long: `Lists a run's entries in order, with its last safe point and its head: the hash that covers them all.
 
-An export can be verified without a cluster, which finds any entry that was edited, removed or moved.
-To rule out that the whole record was written anew, give --head a head that you noted earlier.`,
+An export is the run's audit record: its entries, plans, populations and reports, signed by the cluster.
+Verifying one needs no cluster, only the cluster's public certificate. That is ca.pem, in any
+member's folder and in authority/ of the data folder.`,
 		Example: `  rollcall journal first
   rollcall journal first --export first.journal.json
-  rollcall journal --verify first.journal.json`,
+  rollcall journal --verify first.journal.json --ca .rollcall/authority/ca.pem --rehearse
+  rollcall journal first --inputs first-inputs`,
 		Args: arguments("[RUN]"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch {
 			case options.verify != "" && len(args) == 0:
-				return a.verifyJournal(options)
+				return a.verifyJournal(cmd.Context(), options)
 			case options.verify != "" || len(args) == 0:
 				return fault.BadInputf("name either a run, or an exported file with --verify")
+			case options.ca != "" || options.rehearse:
+				return fault.BadInputf("--ca and --rehearse go with --verify")
 			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 				return a.showJournal(ctx, svc, args[0], options)
@@ -51,20 +52,31 @@ To rule out that the whole record was written anew, give --head a head that you 
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&options.export, "export", "", "also write the entries to this JSON `FILE`")
-	flags.StringVar(&options.verify, "verify", "", "check an exported `FILE` against its hash chain")
+	flags.StringVar(&options.export, "export", "", "also write the signed record to this JSON `FILE`")
+	flags.StringVar(&options.verify, "verify", "", "check an exported `FILE` against its hashes and its signature")
+	flags.StringVar(&options.ca, "ca", "", "require the signature of the cluster whose public certificate is this `FILE`")
+	flags.BoolVar(&options.rehearse, "rehearse", false, "compute the export's reports again, and require the same digests")
+	flags.StringVar(&options.inputs, "inputs", "", "also write the run's latest plan and population into this `DIR`")
 	flags.StringVar(&options.head, "head", "", "require that the chain passes through this `HASH`")
 	flags.IntVar(&options.report, "report", 0, "print the report sealed by entry `N`, even a superseded one")
 	writesFiles(cmd, "export")
+	writesFolder(cmd, "inputs", inputFiles)
+	cmd.MarkFlagsMutuallyExclusive("inputs", "report")
 	cmd.MarkFlagsMutuallyExclusive("export", "verify", "report")
 	return cmd
 }
 
-func (a *app) showJournal(ctx context.Context, svc service.Service, run string, options journalOptions) error {
-	history, err := svc.Journal(ctx, run)
+func (a *app) showJournal(ctx context.Context, svc service.Service, run string, options journalOptions) (err error) {
+	record := new(audit.Record)
+	if options.export != "" {
+		record, err = audit.Gather(ctx, svc, run)
+	} else {
+		record.History, err = svc.Journal(ctx, run)
+	}
 	if err != nil {
 		return err
 	}
+	history := record.History
 	if err := checkHead(history, options.head); err != nil {
 		return err
 	}
@@ -72,34 +84,14 @@ func (a *app) showJournal(ctx context.Context, svc service.Service, run string, 
 		return a.showSealedReport(ctx, svc, history, options.report)
 	}
 	if options.export != "" {
-		exported, err := json.MarshalIndent(history, "", "  ")
-		if err != nil {
-			return err
-		}
-		if err := a.writePrivate(options.export, append(exported, '\n')); err != nil {
+		if err := a.output.File(options.export, 0o600, record.Write); err != nil {
 			return err
 		}
 	}
-	return a.print(history, func(s *screen) { drawJournal(s, history) })
-}
-
-func (a *app) verifyJournal(options journalOptions) error {
-	exported, err := input.ReadFile(options.verify, maxExportBytes)
-	if err != nil {
+	if err := a.writeInputs(ctx, options.inputs, svc, history); err != nil {
 		return err
 	}
-	history, err := journal.ReadHistory(exported)
-	if err == nil {
-		err = checkHead(history, options.head)
-	}
-	if err != nil {
-		return fault.From(err).At(options.verify, 0)
-	}
-	result := map[string]any{"ok": true, "run": history.Run, "entries": len(history.Entries), "head": history.Head}
-	return a.print(result, func(s *screen) {
-		s.line(good("Intact: "), "run ", history.Run, ", up to entry ", len(history.Entries), ".")
-		s.line("Head: ", history.Head)
-	})
+	return a.print(history, func(s *screen) { drawJournal(s, history) })
 }
 
 func checkHead(history journal.History, head string) error {

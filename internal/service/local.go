@@ -15,6 +15,7 @@ import (
 type Config struct {
 	Store   *journal.Store
 	Compute Compute
+	Signer  Signer
 	// Nodes lists the cluster's nodes.
 	Nodes func(ctx context.Context) ([]Node, error)
 }
@@ -27,6 +28,7 @@ type Config struct {
 type Local struct {
 	store   *journal.Store
 	compute Compute
+	signer  Signer
 	nodes   func(ctx context.Context) ([]Node, error)
 
 	// Each of these is keyed by all that determines its values, so none can go stale.
@@ -38,7 +40,7 @@ type Local struct {
 // NewLocal returns the service of a replica.
 func NewLocal(config Config) *Local {
 	return &Local{
-		store: config.Store, compute: config.Compute, nodes: config.Nodes,
+		store: config.Store, compute: config.Compute, signer: config.Signer, nodes: config.Nodes,
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.New[string, report.Phase](256),
 		cutoffs: memo.New[string, engine.Cutoffs](128),

@@ -48,6 +48,8 @@ type Service interface {
 	SealedReport(ctx context.Context, hash string) (report.Phase, error)
 	// Journal returns the run's entries.
 	Journal(ctx context.Context, name string) (journal.History, error)
+	// Sign returns the run's entries with a replica's signature. Package audit makes a whole record of that.
+	Sign(ctx context.Context, name string) (SignedHistory, error)
 	// Blocks returns a sealed phase's verdict blocks in shard order. The digest
 	// names the seal, which an amendment may have superseded since.
 	Blocks(ctx context.Context, name, step, digest string) ([][]byte, error)

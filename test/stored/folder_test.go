@@ -21,6 +21,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/service/audit"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
@@ -158,8 +159,10 @@ func TestEveryRunMovesOnToThisModel(t *testing.T) {
 			if diff := cmp.Diff(resolvers(u.shown(name).read(verdictsFile)), resolvers(got)); diff != "" {
 				t.Errorf("the resolvers of %s differ from those that were stored:\n%s", name, diff)
 			}
-			stored := must.Have(journal.ReadHistory(u.shown(name).read(exportFile)))
-			rollcall(t, u.data(), "journal", name, "--head", stored.Head)
+			stored := must.Have(audit.Read(t.Context(), bytes.NewReader(u.shown(name).read(exportFile))))
+			record := filepath.Join(t.TempDir(), "record.json")
+			rollcall(t, u.data(), "journal", name, "--export", record)
+			rollcall(t, u.data(), "journal", "--verify", record, "--head", stored.Head, "--ca", u.path("data/authority/ca.pem"))
 		}
 		rollcall(t, u.data(), "step", "branch", "revoke")
 		rollcall(t, u.data(), "step", "real", "revoke", "--performed", "2027-04-11T10:00:00Z", "--note", "Ceremony 3", "--reason", "agreed")

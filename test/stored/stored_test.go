@@ -71,7 +71,9 @@ func (r release) restored(t *testing.T) (data string) {
 
 func TestAnExportVerifies(t *testing.T) {
 	eachRelease(t, func(t *testing.T, r release) {
-		rollcall(t, t.TempDir(), "journal", "--verify", r.path(exportFile))
+		if said := rollcall(t, t.TempDir(), "journal", "--verify", r.path(exportFile)); !bytes.Contains(said, []byte("Unsigned")) {
+			t.Errorf("it is not said to be unsigned: %s", said)
+		}
 	})
 }
 

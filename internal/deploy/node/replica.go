@@ -51,6 +51,7 @@ func newReplica(f *frame) (part, error) {
 	api.MountJournal(f.mux, store)
 	api.Mount(f.mux, service.NewLocal(service.Config{
 		Store:   store,
+		Signer:  f.Identity,
 		Compute: api.NewComputeClient(r.compute, config.Addresses(f.Coordinators)),
 		Nodes:   func(ctx context.Context) ([]service.Node, error) { return survey(ctx, r.surveys, f.Layout), nil },
 	}))

@@ -144,6 +144,11 @@ func (c *Client) Journal(ctx context.Context, name string) (journal.History, err
 	return getRun[journal.History](ctx, c, name, "/journal")
 }
 
+// Sign implements service.Service.
+func (c *Client) Sign(ctx context.Context, name string) (service.SignedHistory, error) {
+	return getRun[service.SignedHistory](ctx, c, name, "/signed-journal")
+}
+
 // Blocks implements service.Service.
 func (c *Client) Blocks(ctx context.Context, name, step, digest string) ([][]byte, error) {
 	query := url.Values{"phase": {step}, "digest": {digest}}

@@ -54,6 +54,7 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 	mux.Handle("GET /v1/runs/{run}", readers, answerRun(s.Run))
 	mux.Handle("GET /v1/runs/{run}/report", readers, answerRun(s.Report))
 	mux.Handle("GET /v1/runs/{run}/journal", readers, answerRun(s.Journal))
+	mux.Handle("GET /v1/runs/{run}/signed-journal", readers, answerRun(s.Sign))
 	mux.Handle("GET /v1/runs/{run}/progress", readers, answer(func(r *http.Request) (service.Progress, error) {
 		q := readQuery(r)
 		after := q.number("after")

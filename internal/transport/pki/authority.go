@@ -125,5 +125,5 @@ func savePair(pair tls.Certificate, certPath, keyPath string) error {
 }
 
 func saveCert(cert *x509.Certificate, path string) error {
-	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw}))
+	return atomicfile.Write(path, encodeCertificate(cert))
 }

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/population"
+)
+
+// inputFiles are the files that writeInputs may write.
+var inputFiles = []string{"plan.yaml", "population.yaml", "population.csv"}
+
+// writeInputs writes a run's latest plan and population as files that rehearse takes, unless dir is empty.
+func (a *app) writeInputs(ctx context.Context, dir string, blobs jobs.Blobs, history journal.History) error {
+	if dir == "" {
+		return nil
+	}
+	inputs := history.Entries[len(history.Entries)-1].Inputs
+	inputs.Model = jobs.Model // Nothing is computed, so any model will do.
+	job, err := jobs.Load(ctx, blobs, inputs)
+	if err != nil {
+		return err
+	}
+	planText, err := job.Plan().YAML()
+	if err != nil {
+		return err
+	}
+	files, err := job.Roster().Files(ctx)
+	if err != nil {
+		return err
+	}
+	files = append(files, population.Source{Name: "plan.yaml", Data: planText})
+	err = a.output.Folder(dir, inputFiles, func(draft string) error {
+		for _, file := range files {
+			if err := os.WriteFile(filepath.Join(draft, file.Name), file.Data, 0o600); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		a.notef("Wrote the plan and the population to %s. The run's seed is %d.", dir, inputs.Seed)
+	}
+	return err
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"crypto/x509"
+	"os"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/service/audit"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// maxExportBytes bounds an exported record, which is read into memory.
+const maxExportBytes = 2 << 30
+
+// A verification is what `journal --verify` found.
+type verification struct {
+	OK      bool   `json:"ok"`
+	Run     string `json:"run"`
+	Entries int    `json:"entries"`
+	Head    string `json:"head"`
+	Signed  bool   `json:"signed"`
+	// Trusted is set if the signature was checked against a certificate from outside the record.
+	Trusted   bool             `json:"trusted"`
+	Signer    *audit.Signer    `json:"signer,omitempty"`
+	Rehearsed *audit.Rehearsed `json:"rehearsed,omitempty"`
+}
+
+func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
+	trusted, err := readAuthority(options.ca)
+	if err != nil {
+		return err
+	}
+	record, err := readRecord(ctx, options.verify)
+	if err != nil {
+		return err
+	}
+	v := verification{OK: true, Run: record.Run, Entries: len(record.Entries), Head: record.Head, Trusted: trusted != nil}
+	if v.Signer, err = record.Verify(trusted); err == nil {
+		err = checkHead(record.History, options.head)
+	}
+	if v.Signed = v.Signer != nil; err == nil && options.rehearse {
+		v.Rehearsed, err = record.Rehearse(ctx)
+	}
+	if err != nil {
+		return fault.From(err).At(options.verify, 0)
+	}
+	if err := a.writeInputs(ctx, options.inputs, record, record.History); err != nil {
+		return err
+	}
+	return a.print(v, v.draw)
+}
+
+// readAuthority returns nil for no path.
+func readAuthority(path string) (*x509.Certificate, error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := input.ReadFile(path, input.MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := pki.ParseCertificate(text)
+	if err != nil || !authority.IsCA {
+		return nil, fault.BadInputf("this is not a cluster's public certificate").At(path, 0).
+			WithFix("name ca.pem, from a member's folder or from authority/ in the data folder")
+	}
+	return authority, nil
+}
+
+func readRecord(ctx context.Context, path string) (*audit.Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, input.Unreadable(path, err)
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.Size() > maxExportBytes {
+		return nil, input.TooLarge(path, maxExportBytes)
+	}
+	record, err := audit.Read(ctx, input.Text(file))
+	if err != nil {
+		return nil, fault.From(err).At(path, 0)
+	}
+	return record, nil
+}
+
+func (v verification) draw(s *screen) {
+	s.line(good("Intact: "), "run ", v.Run, ", up to entry ", v.Entries, ".")
+	switch {
+	case v.Trusted:
+		s.line(good("Signed: "), "by ", v.Signer.Name, " of cluster ", v.Signer.Cluster, ", at ", display.Time(v.Signer.SignedAt), ".")
+	case v.Signed:
+		s.line(warning("Signer not checked: "), "anybody could have made this record. Give the cluster's ca.pem with --ca.")
+	default:
+		s.line(warning("Unsigned: "), "anybody could have written this export anew. Give --head a head that you noted earlier.")
+	}
+	if r := v.Rehearsed; r != nil {
+		s.line(good("Rehearsed again: "), display.Plural(len(r.Same), "report"), " with the same digest and decision.")
+		if len(r.OtherModel) > 0 {
+			s.line(warning("Not rehearsed: "), display.Plural(len(r.OtherModel), "report"), " of another release's model.")
+		}
+	}
+	s.line("Head: ", v.Head)
+}

@@ -1,0 +1,160 @@
+package audit_test
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/audit"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// A signed record is of a run that was amended from generated groups to an inventory.
+type signed struct {
+	*audit.Record
+	cluster   *pki.Authority
+	authority *x509.Certificate
+}
+
+func newSigned(t *testing.T) signed {
+	t.Helper()
+	cluster := servicetest.New()
+	must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population), Through: "publish",
+	}))
+	cluster.Compute(t, "r")
+	inventory := must.Have(json.Marshal(service.File{Name: "i.csv", Data: []byte("id,users\n" + rows(40))}))
+	must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "r", Population: inventory}))
+	cluster.Compute(t, "r")
+
+	s := signed{cluster: must.Have(pki.NewAuthority())}
+	replica := must.Have(s.cluster.Issue(pki.Peer{Name: "replica-1", Role: pki.Replica}))
+	s.authority = must.Have(pki.ParseCertificate([]byte(replica.AuthorityPEM())))
+	s.Record = must.Have(audit.Gather(t.Context(), service.NewLocal(service.Config{Store: cluster.Store, Signer: replica}), "r"))
+	return s
+}
+
+func rows(n int) (text string) {
+	for i := range n {
+		text += strings.Repeat("r", i+1) + ",2\n"
+	}
+	return text
+}
+
+func export(t *testing.T, record *audit.Record) []byte {
+	t.Helper()
+	var exported bytes.Buffer
+	if err := record.Write(&exported); err != nil {
+		t.Fatal(err)
+	}
+	return exported.Bytes()
+}
+
+func (s signed) verify(t *testing.T, exported []byte) (*audit.Signer, error) {
+	t.Helper()
+	record, err := audit.Read(t.Context(), bytes.NewReader(exported))
+	if err != nil {
+		return nil, err
+	}
+	return record.Verify(s.authority)
+}
+
+func (s signed) reports() (seqs []int) {
+	for _, entry := range s.Entries {
+		if entry.Kind == journal.KindReport {
+			seqs = append(seqs, entry.Seq)
+		}
+	}
+	return seqs
+}
+
+func TestARecordHoldsEveryInputAndRehearsesAgain(t *testing.T) {
+	s := newSigned(t)
+	exported := export(t, s.Record)
+	if signer, err := s.verify(t, exported); err != nil || signer.Name != "replica-1" || signer.Cluster != s.cluster.Cluster() {
+		t.Fatalf("got signer %+v and %v", signer, err)
+	}
+	read := must.Have(audit.Read(t.Context(), bytes.NewReader(exported)))
+	got := []int{len(read.Plans), len(read.Populations), len(read.Chunks), len(read.Reports)}
+	if diff := cmp.Diff([]int{1, 2, 1, 4}, got); diff != "" {
+		t.Errorf("plans, populations, chunks and reports:\n%s", diff)
+	}
+	if rehearsed, err := read.Rehearse(t.Context()); err != nil || !slices.Equal(rehearsed.Same, s.reports()) {
+		t.Errorf("rehearsed %+v with %v, want entries %v", rehearsed, err, s.reports())
+	}
+}
+
+func TestEveryEditIsRefused(t *testing.T) {
+	s := newSigned(t)
+	exported := export(t, s.Record)
+	resign := func(r *audit.Record, cluster *pki.Authority, role pki.Role, statement service.Statement) {
+		id := must.Have(cluster.Issue(pki.Peer{Name: "replica-1", Role: role}))
+		r.JWS = must.Have(id.Sign(must.Have(json.Marshal(statement))))
+	}
+	statement, first, other := service.Statement{Run: "r", Head: s.Head}, s.Entries[0], must.Have(pki.NewAuthority())
+	for name, edit := range map[string]func(*audit.Record){
+		"a plan changed":        func(r *audit.Record) { r.Plans[first.Plan] += " " },
+		"a plan added":          func(r *audit.Record) { r.Plans[journal.Hash([]byte("{}"))] = "{}" },
+		"a population dropped":  func(r *audit.Record) { delete(r.Populations, first.Population) },
+		"the chunks dropped":    func(r *audit.Record) { r.Chunks = nil },
+		"the reports dropped":   func(r *audit.Record) { r.Reports = nil },
+		"the signature dropped": func(r *audit.Record) { r.Signature = service.Signature{} },
+		"all evidence dropped":  func(r *audit.Record) { r.Evidence = audit.Evidence{} },
+		"the last entry dropped, with a head to match": func(r *audit.Record) {
+			last := r.Entries[len(r.Entries)-1]
+			delete(r.Reports, last.Seal.Report)
+			r.Entries = r.Entries[:last.Seq-1]
+			r.Head = r.Entries[last.Seq-2].Hash
+		},
+		"signed by an operator":     func(r *audit.Record) { resign(r, s.cluster, pki.Operator, statement) },
+		"signed for another run":    func(r *audit.Record) { resign(r, s.cluster, pki.Replica, service.Statement{Run: "q", Head: s.Head}) },
+		"signed by another cluster": func(r *audit.Record) { resign(r, other, pki.Replica, statement) },
+		"signed by another cluster, with its certificate": func(r *audit.Record) {
+			resign(r, other, pki.Replica, statement)
+			r.Authority = must.Have(other.Issue(pki.Peer{Name: "x", Role: pki.Viewer})).AuthorityPEM()
+		},
+	} {
+		record := must.Have(audit.Read(t.Context(), bytes.NewReader(exported)))
+		edit(record)
+		if _, err := s.verify(t, export(t, record)); fault.KindOf(err) != fault.Refused {
+			t.Errorf("%s: got %v, want a refusal", name, err)
+		}
+	}
+	for _, member := range []string{`"approved": true,`, `"signature": "",`, `"run": "r",`, `"Plans": {},`} {
+		if _, err := s.verify(t, bytes.Replace(exported, []byte("{"), []byte("{"+member), 1)); fault.KindOf(err) != fault.Refused {
+			t.Errorf("with %s added: got %v, want a refusal", member, err)
+		}
+	}
+}
+
+func TestRehearsingFindsASealThatTheInputsDoNotGive(t *testing.T) {
+	s := newSigned(t)
+	superseded := &s.Entries[s.reports()[0]-1]
+	right := *superseded.Seal
+	for _, wrong := range []journal.Sealed{{Digest: "00", Decision: right.Decision}, {Digest: right.Digest, Decision: "go"}} {
+		superseded.Seal = &wrong
+		if _, err := s.Rehearse(t.Context()); fault.KindOf(err) != fault.Refused {
+			t.Errorf("the seal %+v gives %v, want a refusal", wrong, err)
+		}
+	}
+	superseded.Model = "0"
+	if rehearsed, err := s.Rehearse(t.Context()); err != nil || !slices.Equal(rehearsed.OtherModel, []int{superseded.Seq}) {
+		t.Errorf("a seal of another model gives %+v and %v", rehearsed, err)
+	}
+	for i := range s.Entries {
+		s.Entries[i].Model = "0"
+	}
+	if _, err := s.Rehearse(t.Context()); fault.KindOf(err) != fault.Refused {
+		t.Errorf("with nothing to compare: got %v, want a refusal", err)
+	}
+}

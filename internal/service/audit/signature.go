@@ -1,0 +1,54 @@
+package audit
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// A Signer is the replica that signed a record.
+type Signer struct {
+	Cluster  string    `json:"cluster"`
+	Name     string    `json:"name"`
+	Key      string    `json:"key"`
+	SignedAt time.Time `json:"signed_at"`
+}
+
+// Verify returns who signed the record, or nil if nobody did.
+//
+// Given a cluster's public certificate, it demands that cluster's signature. Without one it
+// uses the certificate in the record, which shows only that the record agrees with itself.
+func (r *Record) Verify(trusted *x509.Certificate) (*Signer, error) {
+	if r.Signature == (service.Signature{}) {
+		if trusted != nil {
+			return nil, fault.Refusedf("the export of run %q is unsigned", r.Run).WithFix("export it again, or check it with --head alone")
+		}
+		return nil, nil
+	}
+	authority, err := pki.ParseCertificate([]byte(r.Authority))
+	if err != nil {
+		return nil, fault.Refusedf("the record's authority cannot be read: %w", err)
+	}
+	if trusted != nil && !trusted.Equal(authority) {
+		return nil, fault.Refusedf("the record was signed under another certificate than that of cluster %q", trusted.Subject.CommonName).
+			WithFix("a restored cluster has a new ca.pem; if you gave the right one, do not trust this record")
+	}
+	payload, cert, err := pki.Verify(r.JWS, authority)
+	if err != nil {
+		return nil, fault.Refusedf("the record's signature is not valid: %w", err)
+	}
+	// Any member can sign, but only replicas keep the journal.
+	peer, err := pki.PeerOf(cert)
+	if err != nil || peer.Role != pki.Replica {
+		return nil, fault.Refusedf("the record was signed by %q, which is not a journal replica", cert.Subject.CommonName)
+	}
+	var statement service.Statement
+	if json.Unmarshal(payload, &statement) != nil || statement.Run != r.Run || statement.Head != r.Head {
+		return nil, fault.Refusedf("the signature is not for these entries of run %q", r.Run)
+	}
+	return &Signer{Cluster: authority.Subject.CommonName, Name: peer.Name, Key: pki.KeyID(cert), SignedAt: statement.SignedAt}, nil
+}

@@ -1,0 +1,64 @@
+package pki
+
+import (
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/pem"
+	"errors"
+
+	"github.com/go-jose/go-jose/v4"
+)
+
+// Sign returns a compact JSON Web Signature (RFC 7515) that holds the payload and id's certificate.
+func (id *Identity) Sign(payload []byte) (string, error) {
+	chain := []string{base64.StdEncoding.EncodeToString(id.pair.Leaf.Raw)}
+	signer, err := jose.NewSigner(
+		jose.SigningKey{Algorithm: jose.ES256, Key: id.pair.PrivateKey}, new(jose.SignerOptions).WithHeader("x5c", chain))
+	if err != nil {
+		return "", err
+	}
+	signed, err := signer.Sign(payload)
+	if err != nil {
+		return "", err
+	}
+	return signed.CompactSerialize()
+}
+
+// Verify returns the payload of a signature, and the certificate of the authority's member who made it.
+func Verify(signature string, authority *x509.Certificate) (payload []byte, signer *x509.Certificate, err error) {
+	signed, err := jose.ParseSignedCompact(signature, []jose.SignatureAlgorithm{jose.ES256})
+	if err != nil {
+		return nil, nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(authority)
+	chains, err := signed.Signatures[0].Protected.Certificates(x509.VerifyOptions{
+		Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
+		// A signature outlives the certificates, so they are judged on the authority's last day.
+		CurrentTime: authority.NotAfter,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	signer = chains[0][0]
+	payload, err = signed.Verify(signer.PublicKey)
+	return payload, signer, err
+}
+
+// AuthorityPEM returns the cluster's public certificate, as ca.pem holds it.
+func (id *Identity) AuthorityPEM() string { return string(encodeCertificate(id.authority)) }
+
+// ParseCertificate reads the first certificate of a PEM file.
+func ParseCertificate(text []byte) (*x509.Certificate, error) {
+	block, _ := pem.Decode(text)
+	if block == nil || block.Type != certificateBlock {
+		return nil, errors.New("it holds no PEM certificate")
+	}
+	return x509.ParseCertificate(block.Bytes)
+}
+
+const certificateBlock = "CERTIFICATE"
+
+func encodeCertificate(cert *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: cert.Raw})
+}
