@@ -14,7 +14,7 @@ import (
 
 func (a *app) clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cluster", Short: "Make certificates and configuration for many machines"}
-	cmd.AddCommand(a.clusterInitCommand(), a.clusterIssueCommand(), a.clusterMoveCommand())
+	cmd.AddCommand(a.clusterInitCommand(), a.clusterIssueCommand(), a.clusterRevokeCommand(), a.clusterMoveCommand())
 	return cmd
 }
 
@@ -48,10 +48,11 @@ func (a *app) clusterIssueCommand() *cobra.Command {
 		Use:   "issue DIR NAME",
 		Short: "Add an operator, a viewer or a worker certificate",
 		Long: `Writes DIR/members/NAME. The journal records an operator's steps under this name.
-DIR is the folder of "rollcall cluster init" or of "rollcall up".`,
+DIR is the folder of "rollcall cluster init" or of "rollcall up".
+A member that was revoked, even a replica or a coordinator, gets a new key and keeps its role.`,
 		Example: "  rollcall cluster issue site alice --role operator",
 		Args:    arguments("DIR", "NAME"),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			peer := pki.Peer{Name: args[1], Role: pki.Role(role)}
 			if !slices.Contains([]pki.Role{pki.Operator, pki.Viewer, pki.Worker}, peer.Role) {
 				return fault.BadInputf("--role is operator, viewer or worker, not %q", role)
@@ -59,6 +60,9 @@ DIR is the folder of "rollcall cluster init" or of "rollcall up".`,
 			home, err := folder.Open(args[0])
 			if err != nil {
 				return err
+			}
+			if was, revoked := home.Revoked(peer.Name); revoked && (was.Role.IsNode() || !cmd.Flags().Changed("role")) {
+				peer = was
 			}
 			if err := home.Enroll(peer); err != nil {
 				return err

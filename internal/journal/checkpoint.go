@@ -18,6 +18,7 @@ const (
 	resultPrefix     = "result/"
 	requestPrefix    = "request/"
 	deletionPrefix   = "deletion/"
+	revocationPrefix = "revocation/"
 )
 
 // Checkpoint puts every record that has changed since the last Checkpoint or Restore.
@@ -45,6 +46,9 @@ func (l *Ledger) record(key string) []byte {
 	if id, ok := strings.CutPrefix(key, requestPrefix); ok {
 		return []byte(l.requests[id])
 	}
+	if revoked, ok := strings.CutPrefix(key, revocationPrefix); ok {
+		return mustEncode(l.revocations[revoked])
+	}
 	if strings.HasPrefix(key, deletionPrefix) {
 		return mustEncode(l.deletions[slices.IndexFunc(l.deletions, func(d Deletion) bool { return d.key() == key })])
 	}
@@ -66,7 +70,7 @@ func (l *Ledger) Restore(records iter.Seq2[string, []byte]) error {
 	defer l.mu.Unlock()
 	l.version, l.runs, l.attachments = restored.version, restored.runs, restored.attachments
 	l.results, l.requests, l.dirty = restored.results, restored.requests, restored.dirty
-	l.deletions, l.format = restored.deletions, restored.format
+	l.deletions, l.revocations, l.format = restored.deletions, restored.revocations, restored.format
 	return nil
 }
 
@@ -82,6 +86,11 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 		var deletion Deletion
 		err := json.Unmarshal(value, &deletion)
 		l.deletions, l.version = append(l.deletions, deletion), max(l.version, deletion.Version)
+		return err
+	case kind+"/" == revocationPrefix:
+		var revocation Revocation
+		err := json.Unmarshal(value, &revocation)
+		l.revocations[name] = revocation
 		return err
 	case kind+"/" == attachmentPrefix:
 		l.attachments[name] = slices.Clone(value)

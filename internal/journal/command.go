@@ -43,6 +43,7 @@ type Command struct {
 	Alarm    *Alarm    `json:"alarm,omitempty"`
 	Halt     *Halt     `json:"halt,omitempty"`
 	Delete   *Delete   `json:"delete,omitempty"`
+	Revoke   *Revoke   `json:"revoke,omitempty"`
 	// Cancel stops the run's computation until an operator next asks for its reports.
 	Cancel bool `json:"cancel,omitempty"`
 	// Withdraw makes sure that no command with this RequestID takes effect from now on.

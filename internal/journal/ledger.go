@@ -28,6 +28,8 @@ type Ledger struct {
 	requests map[string]string
 	// deletions is in order of time.
 	deletions []Deletion
+	// revocations is by key.
+	revocations map[string]Revocation
 	// format is that of the newest kind of command applied so far.
 	format int
 	// dirty holds the keys of the records that changed since the last checkpoint.
@@ -46,6 +48,7 @@ func NewLedger() *Ledger {
 		attachments: map[string][]byte{},
 		results:     map[string]string{},
 		requests:    map[string]string{},
+		revocations: map[string]Revocation{},
 		dirty:       map[string]bool{},
 	}
 }
@@ -69,6 +72,9 @@ func (l *Ledger) Apply(encoded []byte) any {
 	l.format = max(l.format, command.Format)
 	if run, known := l.requests[command.RequestID]; known {
 		return l.repeat(command, run)
+	}
+	if command.Revoke != nil {
+		return Outcome{Err: l.revoke(command)}
 	}
 	var unused []string
 	if command.Delete != nil {

@@ -26,10 +26,28 @@ import (
 // With calls use with the service of a local folder. Afterwards it stops the
 // nodes it ran; a run that is unfinished goes on when the folder is next used.
 func With(ctx context.Context, home *folder.Folder, use func(context.Context, service.Service) error) error {
-	member, err := home.Admit(operator())
+	member, err := home.Admit(person(pki.Operator))
 	if err != nil {
 		return err
 	}
+	return as(ctx, home, member, func(ctx context.Context, s session) error { return use(ctx, s) })
+}
+
+// AsAdmin is With for a command that acts as the folder's authority. The nodes may also run on other machines.
+func AsAdmin(ctx context.Context, home *folder.Folder, use func(context.Context, *node.Client) error) error {
+	member, err := home.Admit(person(pki.Admin))
+	if err != nil {
+		return err
+	}
+	if home.Remote() {
+		client := node.Connect(member, nil)
+		defer client.Close()
+		return use(ctx, client)
+	}
+	return as(ctx, home, member, func(ctx context.Context, s session) error { return use(ctx, s.Client) })
+}
+
+func as(ctx context.Context, home *folder.Folder, member *config.Member, use func(context.Context, session) error) error {
 	// Ports may change when the nodes change hands, so the client dials names.
 	for i, replica := range member.Replicas {
 		member.Replicas[i].Address = replica.Name
@@ -46,7 +64,7 @@ func With(ctx context.Context, home *folder.Folder, use func(context.Context, se
 	}
 	client := session{node.Connect(member, h.locate), h}
 	defer client.Close()
-	err = use(context.WithValue(h.ctx, hostKey{}, h), client)
+	err := use(context.WithValue(h.ctx, hostKey{}, h), client)
 	if err != nil && ctx.Err() == nil && h.ctx.Err() != nil {
 		return context.Cause(h.ctx) // A node's failure explains the command's.
 	}
@@ -76,14 +94,14 @@ func Hosting(ctx context.Context) bool {
 	return ok && h.running() != nil
 }
 
-// operator names the person at the terminal, for the journal to record.
-func operator() pki.Peer {
+// person names the person at the terminal, for the journal to record.
+func person(role pki.Role) pki.Peer {
 	if account, err := user.Current(); err == nil {
-		if peer := (pki.Peer{Name: account.Username, Role: pki.Operator}); peer.Validate() == nil {
+		if peer := (pki.Peer{Name: account.Username, Role: role}); peer.Validate() == nil {
 			return peer
 		}
 	}
-	return pki.Peer{Name: string(pki.Operator), Role: pki.Operator}
+	return pki.Peer{Name: string(role), Role: role}
 }
 
 // A host runs a folder's nodes in this process when no other process does.

@@ -70,12 +70,12 @@ func (f *Folder) Admit(peer pki.Peer) (*config.Member, error) {
 	return &config.Member{Identity: id, Layout: layout}, err
 }
 
-// Enroll issues a certificate to a new member and writes its cluster file.
+// Enroll issues a certificate to a new member, or to one that was revoked, and writes its cluster file.
 func (f *Folder) Enroll(peer pki.Peer) error {
 	if err := peer.Validate(); err != nil {
 		return fault.BadInputf("%w", err)
 	}
-	if f.enrolled(peer.Name) {
+	if _, revoked := f.Revoked(peer.Name); f.enrolled(peer.Name) && !revoked {
 		return fault.BadInputf("%s is a member already", peer.Name).WithFix("use %s, or choose another name", f.MemberFile(peer.Name))
 	}
 	return f.issue(peer)
@@ -83,6 +83,7 @@ func (f *Folder) Enroll(peer pki.Peer) error {
 
 // EnrollAll enrolls the usual members that are missing: each replica and
 // coordinator, one worker for all workers to share, an operator and a viewer.
+// It also renews the nodes that were revoked, but never a person.
 func (f *Folder) EnrollAll() error {
 	layout, err := f.Layout()
 	if err != nil {
@@ -93,7 +94,7 @@ func (f *Folder) EnrollAll() error {
 		peers = append(peers, pki.Peer{Name: string(role), Role: role})
 	}
 	for _, peer := range peers {
-		if f.enrolled(peer.Name) {
+		if _, revoked := f.Revoked(peer.Name); f.enrolled(peer.Name) && (!revoked || !peer.Role.IsNode()) {
 			continue
 		}
 		if err := f.issue(peer); err != nil {
@@ -113,7 +114,13 @@ func (f *Folder) issue(peer pki.Peer) error {
 	if err != nil {
 		return err
 	}
-	return member.Save(f.MemberFile(peer.Name), ".")
+	if err := f.noteKey(peer.Name); err != nil {
+		return err
+	}
+	if err := member.Save(f.MemberFile(peer.Name), "."); err != nil {
+		return err
+	}
+	return os.RemoveAll(f.revokedMark(peer.Name))
 }
 
 // WriteClientFiles puts cluster.json and viewer.json at the top of the folder.

@@ -75,6 +75,8 @@ func TestNoRouteAnswersFromADiskThatHasNotCaughtUp(t *testing.T) {
 	stop()
 
 	frames, _ = startReplicas(t, home, "replica-1")
+	// The check of certificates would hold every call back, and so hide a route that does not wait by itself.
+	frames[0].door.readAt.Store(new(time.Now().Add(time.Hour)))
 	paths := strings.NewReplacer("{run}", run.Name, "{other}", run.Name, "{hash}", run.Plan)
 	var asking sync.WaitGroup
 	for _, pattern := range frames[0].mux.Patterns() {
@@ -87,6 +89,13 @@ func TestNoRouteAnswersFromADiskThatHasNotCaughtUp(t *testing.T) {
 		asking.Go(func() { expectNoAnswer(t, client, method, frames[0].address(), path) })
 	}
 	asking.Wait()
+}
+
+// It cannot know whose certificate was revoked either, so it holds back even what needs no quorum.
+func TestAReplicaThatHasNotCaughtUpAdmitsNoCoordinator(t *testing.T) {
+	home := must.Have(folder.OpenOrCreate(t.TempDir(), 3, 1))
+	frames, _ := startReplicas(t, home, "replica-1")
+	expectNoAnswer(t, clientOf(t, home, pki.Coordinator), "GET", frames[0].address(), "/no/such/route")
 }
 
 func expectNoAnswer(t *testing.T, client *wire.Client, method, address, path string) {

@@ -68,6 +68,7 @@ type frame struct {
 	mux     *wire.Mux
 	metrics *prometheus.Registry
 	part    part
+	door    doorkeeper
 }
 
 // Run runs a node until ctx ends. It returns an error only if the node fails.
@@ -82,6 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 func assemble(cfg Config) (f *frame, err error) {
 	cfg.Log = cfg.Log.With("node", cfg.Name)
 	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry()}
+	f.door.id = cfg.Identity
 	f.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	switch cfg.Identity.Role {
 	case pki.Replica:
@@ -104,8 +106,10 @@ func (f *frame) run(stop context.Context) error {
 	f.Log.Info("started", "cluster", f.Identity.Cluster(), "data", f.Dir, "address", f.address())
 	group, ctx := errgroup.WithContext(stop)
 	group.Go(func() error { return f.part.run(ctx) })
+	group.Go(func() error { return f.door.awaitOwnRevocation(ctx) })
 	if f.Listener != nil {
-		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, f.mux, f.Log) })
+		group.Go(func() error { return f.door.follow(ctx) })
+		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, f.door.guard(f.mux), f.Log) })
 	}
 	if err := group.Wait(); stop.Err() == nil {
 		return err

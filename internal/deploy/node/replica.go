@@ -48,6 +48,13 @@ func newReplica(f *frame) (part, error) {
 		surveys: wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
 	}
 	store := journal.NewStore(ledger, log)
+	f.Identity.Revoked.Add(revokedKeys(ledger)...)
+	f.door.read = func(ctx context.Context) ([]string, error) {
+		err := log.Barrier(ctx)
+		return revokedKeys(ledger), err
+	}
+	api.MountRevocations(f.mux, store)
+	api.MountRevokedKeys(f.mux, pki.Coordinator, f.door.read)
 	api.MountJournal(f.mux, store)
 	api.Mount(f.mux, service.NewLocal(service.Config{
 		Store:   store,

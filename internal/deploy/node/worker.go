@@ -6,6 +6,9 @@ import (
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/service/api"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
 )
 
 type workerPart struct {
@@ -16,6 +19,7 @@ type workerPart struct {
 
 func newWorker(f *frame) (part, error) {
 	limitMemory()
+	f.door.read = api.AskRevokedKeys(wire.NewClient(f.Identity, pki.Coordinator), pki.Worker, config.Addresses(f.Coordinators))
 	w, err := worker.New(worker.Config{
 		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns, Log: f.Log, Metrics: f.metrics,
 	})

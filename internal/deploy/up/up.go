@@ -208,7 +208,7 @@ func announcer(ctx context.Context, tell func(string, error), backlog int) func(
 }
 
 func awaitReady(ctx context.Context, home *folder.Folder, children []*child) (service.Status, error) {
-	member, err := config.Load(home.MemberFile(string(pki.Viewer)))
+	member, err := home.Admit(pki.Peer{Name: "up", Role: pki.Viewer})
 	if err != nil {
 		return service.Status{}, err
 	}

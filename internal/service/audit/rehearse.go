@@ -12,7 +12,7 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// Rehearsed lists a record's report entries by their seq.
+// Rehearsed lists a record's sealed reports and forecasts by their entries' seq.
 type Rehearsed struct {
 	// Same are those that came out as they were sealed.
 	Same []int `json:"same"`
@@ -30,7 +30,7 @@ func (r *Record) Rehearse(ctx context.Context) (*Rehearsed, error) {
 	computed := map[journal.Inputs][]report.Phase{}
 	for _, entry := range r.Entries {
 		switch {
-		case entry.Kind != journal.KindReport:
+		case entry.Seal == nil || entry.Kind == journal.KindSafePoint: // A safe point repeats the seal that it rests on.
 			continue
 		case entry.Model != jobs.Model:
 			rehearsed.OtherModel = append(rehearsed.OtherModel, entry.Seq)
@@ -65,7 +65,7 @@ func (r *Record) compute(ctx context.Context, inputs journal.Inputs) ([]report.P
 
 func compare(entry journal.Entry, phases []report.Phase) error {
 	i := slices.IndexFunc(phases, func(phase report.Phase) bool { return phase.Step == entry.Step })
-	if i < 0 || entry.Seal == nil {
+	if i < 0 {
 		return fault.Refusedf("entry %d seals no phase of its plan", entry.Seq)
 	}
 	if got := phases[i]; got.Digest != entry.Seal.Digest || got.Decision != entry.Seal.Decision {

@@ -3,7 +3,6 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -17,6 +16,9 @@ var ErrStranger = errors.New("not the expected member of this cluster")
 // An Identity is one member's certificate and key, with the authority it trusts.
 type Identity struct {
 	Peer
+	// Revoked holds the keys that this member no longer accepts, of servers or of clients.
+	Revoked Revoked
+
 	authority *x509.Certificate
 	roots     *x509.CertPool
 	pair      tls.Certificate
@@ -52,11 +54,7 @@ func LoadIdentity(files Files) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(text)
-	if block == nil {
-		return nil, fmt.Errorf("%s holds no PEM certificate", files.CA)
-	}
-	authority, err := x509.ParseCertificate(block.Bytes)
+	authority, err := ParseCertificate(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", files.CA, err)
 	}
@@ -118,6 +116,9 @@ func (id *Identity) checkServer(cert *x509.Certificate, expected func(Peer) bool
 	peer, err := PeerOf(cert)
 	if err != nil {
 		return err
+	}
+	if id.Revoked.Has(KeyID(cert)) {
+		return fmt.Errorf("the certificate of %s was revoked", peer.Name)
 	}
 	if !expected(peer) {
 		return fmt.Errorf("it is the %s %s", peer.Role, peer.Name)

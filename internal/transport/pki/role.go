@@ -16,17 +16,19 @@ import (
 // A Role says what the holder of a certificate may do.
 type Role string
 
-// The roles. Operators and viewers are people; the others are nodes.
+// The roles. Operators and viewers are people. An admin is a command that holds the authority's
+// own key, and its certificate is never saved. The others are nodes.
 const (
 	Operator    Role = "operator"
 	Viewer      Role = "viewer"
+	Admin       Role = "admin"
 	Replica     Role = "replica"
 	Coordinator Role = "coordinator"
 	Worker      Role = "worker"
 )
 
 // Roles lists every role.
-func Roles() []Role { return []Role{Operator, Viewer, Replica, Coordinator, Worker} }
+func Roles() []Role { return []Role{Operator, Viewer, Admin, Replica, Coordinator, Worker} }
 
 // IsNode reports whether the role is held by a server rather than a person.
 func (r Role) IsNode() bool { return r == Replica || r == Coordinator || r == Worker }

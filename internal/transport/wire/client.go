@@ -26,15 +26,15 @@ const (
 // wait long on a live server, and fails within about three seconds of the
 // server falling silent. Failures of the network are of the unavailable kind.
 type Client struct {
-	transport *http.Transport
-	upgrades  *http.Transport // speaks HTTP/1.1, which alone can hand over a connection
+	transport transport
+	upgrades  transport // speaks HTTP/1.1, which alone can hand over a connection
 }
 
 // NewClient presents id, and talks only to servers that hold one of the roles.
 func NewClient(id *pki.Identity, serverRoles ...pki.Role) *Client {
 	return &Client{
-		transport: multiplexed(id.ClientTLS(serverRoles...)),
-		upgrades:  plainTransport(id.ClientTLS(serverRoles...)),
+		transport: multiplexed(id, id.ClientTLS(serverRoles...)),
+		upgrades:  plainTransport(id, id.ClientTLS(serverRoles...)),
 	}
 }
 
@@ -43,8 +43,8 @@ type Locator func(host string) (address string, err error)
 
 // Via makes a new client ask locate before each connection, and returns it.
 func (c *Client) Via(locate Locator) *Client {
-	dial := c.transport.DialContext
-	c.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := c.transport.DialTLSContext
+	c.transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		host, _, err := net.SplitHostPort(address)
 		if err == nil {
 			address, err = locate(host)
@@ -59,21 +59,20 @@ func (c *Client) Via(locate Locator) *Client {
 
 // PeerClient presents id, and talks only to the given server.
 func PeerClient(id *pki.Identity, server pki.Peer) *http.Client {
-	return &http.Client{Transport: multiplexed(id.PeerTLS(server))}
+	return &http.Client{Transport: multiplexed(id, id.PeerTLS(server))}
 }
 
-func plainTransport(config *tls.Config) *http.Transport {
-	return &http.Transport{
-		TLSClientConfig:     config,
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     idleTimeout / 2,
-		DisableCompression:  true,
-	}
+func plainTransport(id *pki.Identity, config *tls.Config) transport {
+	return transport{id: id, Transport: &http.Transport{
+		DialTLSContext:     dialTLS(&id.Revoked, config),
+		IdleConnTimeout:    idleTimeout / 2,
+		DisableCompression: true,
+	}}
 }
 
-func multiplexed(config *tls.Config) *http.Transport {
-	transport := plainTransport(config)
+func multiplexed(id *pki.Identity, config *tls.Config) transport {
+	config.NextProtos = []string{"h2"}
+	transport := plainTransport(id, config)
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP2(true)
 	transport.HTTP2 = http2Config(time.Second, 2*time.Second)

@@ -21,9 +21,12 @@ const (
 // a caller is served sooner by another node than by one that is stopping.
 func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler http.Handler, log *slog.Logger) error {
 	server := &http.Server{
-		Handler:           handler,
-		TLSConfig:         id.ServerTLS(),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		Handler:     handler,
+		TLSConfig:   id.ServerTLS(),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    64 << 10,

@@ -49,7 +49,12 @@ func (c *Cluster) Client(name string, role pki.Role, serverRoles ...pki.Role) *w
 // Serve runs handler on a free loopback port and returns its address.
 func (c *Cluster) Serve(name string, role pki.Role, handler http.Handler) string {
 	c.t.Helper()
-	id := c.Identity(name, role)
+	return c.ServeAs(c.Identity(name, role), handler)
+}
+
+// ServeAs is Serve with a given certificate.
+func (c *Cluster) ServeAs(id *pki.Identity, handler http.Handler) string {
+	c.t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		c.t.Fatal(err)
@@ -60,7 +65,7 @@ func (c *Cluster) Serve(name string, role pki.Role, handler http.Handler) string
 	c.t.Cleanup(func() {
 		stop()
 		if err := <-done; err != nil {
-			c.t.Errorf("serving as %s: %v", name, err)
+			c.t.Errorf("serving as %s: %v", id.Name, err)
 		}
 	})
 	return listener.Addr().String()

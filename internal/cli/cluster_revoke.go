@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/deploy/embedded"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service/api"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+func (a *app) clusterRevokeCommand() *cobra.Command {
+	var note string
+	cmd := &cobra.Command{
+		Use:   "revoke DIR NAME",
+		Short: "Shut one member's certificate out of the cluster",
+		Long: `Saves the revocation in the journal, and returns once no node admits the certificate any more.
+Its open connections are closed. This cannot be undone, but "rollcall cluster issue" gives NAME a new one.
+
+DIR is the folder of "rollcall cluster init" or of "rollcall up": only its authority may revoke.
+The last operator cannot be revoked, nor a replica that the journal's majority needs.`,
+		Example: `  rollcall cluster revoke site alice --note "Laptop lost"`,
+		Args:    arguments("DIR", "NAME"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx, cancel := a.bounded(cmd.Context())
+			defer cancel()
+			return a.revokeMember(ctx, args[0], args[1], note)
+		},
+	}
+	cmd.Flags().StringVar(&note, "note", "", "keep this `TEXT` in the journal")
+	return cmd
+}
+
+func (a *app) revokeMember(ctx context.Context, dir, name, note string) error {
+	home, err := folder.Open(dir)
+	if err != nil {
+		return err
+	}
+	revoke, err := home.Revocation(name)
+	if err != nil {
+		return err
+	}
+	var all []journal.Revocation
+	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) (err error) {
+		all, err = client.Revoke(ctx, api.RevokeRequest{Revoke: revoke, Note: note})
+		return err
+	})
+	switch {
+	case fault.KindOf(err) == fault.Refused && revoke.Role == string(pki.Operator):
+		return fault.From(err).WithFix("first add another: rollcall cluster issue %s NAME --role operator", display.Argument(dir))
+	case fault.KindOf(err) == fault.Refused:
+		return fault.From(err).WithFix("first issue the revoked replicas new certificates, or restore a backup into a new cluster")
+	case err != nil:
+		return err
+	}
+	if err := home.MarkRevoked(name); err != nil {
+		return err
+	}
+	if !parallel.Sleep(ctx, node.RevokedWithin) {
+		return fault.Unavailablef("the revocation is saved, but time ran out before every node had to know of it")
+	}
+	saved := all[slices.IndexFunc(all, func(r journal.Revocation) bool { return r.Key == revoke.Keys[0] })]
+	return a.print(saved, func(s *screen) {
+		s.line("Revoked the ", saved.Role, " ", strong(name), " at ", display.Time(saved.SavedAt), ".")
+		s.line("For a new certificate: rollcall cluster issue ", display.Argument(dir), " ", name)
+	})
+}

@@ -1,0 +1,95 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// Revocation returns the command that shuts out every certificate that a member has had.
+// It leaves the cluster one operator, and a majority of its replicas.
+func (f *Folder) Revocation(name string) (journal.Revoke, error) {
+	names, err := f.Members()
+	if err != nil {
+		return journal.Revoke{}, err
+	}
+	if !slices.Contains(names, name) {
+		return journal.Revoke{}, input.Unknown("member", name, names)
+	}
+	peer, key, err := f.certificate(name)
+	if err != nil {
+		return journal.Revoke{}, err
+	}
+	revoke := journal.Revoke{Member: name, Role: string(peer.Role), Keys: []string{key}}
+	earlier, err := os.ReadDir(f.earlierKeys(name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return revoke, err
+	}
+	for _, file := range earlier {
+		revoke.Keys = append(revoke.Keys, file.Name())
+	}
+	layout, err := f.Layout()
+	revoke.Needed = map[pki.Role]int{pki.Operator: 1, pki.Replica: len(layout.Replicas)/2 + 1}[peer.Role]
+	for _, other := range names {
+		if theirs, key, err := f.certificate(other); err == nil && other != name && theirs.Role == peer.Role {
+			revoke.Others = append(revoke.Others, key)
+		}
+	}
+	return revoke, err
+}
+
+// certificate says whose a member's certificate is, and names its key. It needs no private key.
+func (f *Folder) certificate(name string) (peer pki.Peer, key string, err error) {
+	path := f.Path("members", name, "cert.pem")
+	text, err := input.ReadFile(path, input.MaxFileBytes)
+	if err != nil {
+		return peer, "", err
+	}
+	cert, err := pki.ParseCertificate(text)
+	if err == nil {
+		peer, err = pki.PeerOf(cert)
+	}
+	if err != nil {
+		return peer, "", fault.BadInputf("not a member's certificate: %w", err).At(path, 0)
+	}
+	return peer, pki.KeyID(cert), nil
+}
+
+// earlierKeys is a folder with an empty file named after each key that a member has had before.
+func (f *Folder) earlierKeys(name string) string { return f.Path("authority", "earlier", name) }
+
+// noteKey remembers the key of a certificate that is about to be replaced, since copies of it stay valid.
+func (f *Folder) noteKey(name string) error {
+	if _, key, err := f.certificate(name); err == nil {
+		return atomicfile.Write(filepath.Join(f.earlierKeys(name), key), nil)
+	}
+	return nil
+}
+
+func (f *Folder) revokedMark(name string) string { return f.Path("members", name, "revoked") }
+
+// MarkRevoked notes that the journal has shut a member out, after which [Folder.Enroll] takes its name again.
+func (f *Folder) MarkRevoked(name string) error { return atomicfile.Write(f.revokedMark(name), nil) }
+
+// Revoked returns who a member was, if it is marked as revoked.
+func (f *Folder) Revoked(name string) (pki.Peer, bool) {
+	if _, err := os.Stat(f.revokedMark(name)); err != nil {
+		return pki.Peer{}, false
+	}
+	peer, _, err := f.certificate(name)
+	return peer, err == nil
+}
+
+// Remote reports whether the cluster's nodes run on other machines.
+func (f *Folder) Remote() bool {
+	s, err := f.readState()
+	return err == nil && s.Remote
+}

@@ -1,0 +1,57 @@
+package journal
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// Revoke shuts a member's keys out of the cluster, for good. It belongs to no run.
+type Revoke struct {
+	Member string   `json:"member"`
+	Role   string   `json:"role"`
+	Keys   []string `json:"keys"`
+	// Others holds the key of each other member with that role, and Needed is how many of them must still be
+	// valid. The ledger counts them, so that two revocations cannot each rely on the member that the other shuts out.
+	Others []string `json:"others,omitempty"`
+	Needed int      `json:"needed,omitempty"`
+}
+
+// A Revocation says who shut a key out, and when.
+type Revocation struct {
+	Key     string    `json:"key"`
+	Member  string    `json:"member"`
+	Role    string    `json:"role"`
+	Actor   string    `json:"actor"`
+	SavedAt time.Time `json:"saved_at"`
+	Note    string    `json:"note"`
+}
+
+func (l *Ledger) revoke(c Command) error {
+	revoked := func(key string) bool { return l.revocations[key].Key != "" }
+	r := c.Revoke
+	fresh := slices.DeleteFunc(slices.Clone(r.Keys), revoked)
+	if len(fresh) > 0 && len(slices.DeleteFunc(slices.Clone(r.Others), revoked)) < r.Needed {
+		if r.Needed == 1 {
+			return fault.Refusedf("%s is the last %s", r.Member, r.Role)
+		}
+		return fault.Refusedf("without %s, fewer than %d %ss would be left", r.Member, r.Needed, r.Role)
+	}
+	for _, key := range fresh {
+		l.revocations[key] = Revocation{Key: key, Member: r.Member, Role: r.Role, Actor: c.Actor, SavedAt: c.At, Note: c.Note}
+		l.dirty[revocationPrefix+key] = true
+	}
+	return nil
+}
+
+// Revocations lists the keys that are shut out, oldest first.
+func (l *Ledger) Revocations() []Revocation {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(l.revocations), func(a, b Revocation) int {
+		return cmp.Or(a.SavedAt.Compare(b.SavedAt), cmp.Compare(a.Key, b.Key))
+	})
+}

@@ -1,0 +1,84 @@
+package pki
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// KeyID names a certificate's key: the SHA-256 of its SubjectPublicKeyInfo, in hexadecimal.
+// A hash of the whole certificate would not do, since its holder can respell an ECDSA signature.
+func KeyID(cert *x509.Certificate) string {
+	sum := sha256.Sum256(cert.RawSubjectPublicKeyInfo)
+	return hex.EncodeToString(sum[:])
+}
+
+// KeyID names the identity's own key.
+func (id *Identity) KeyID() string { return KeyID(id.pair.Leaf) }
+
+// Revoked holds the keys that one member knows to be shut out. It only grows.
+// The zero value is empty, and it is safe for concurrent use.
+type Revoked struct {
+	mu   sync.Mutex
+	keys map[string]bool
+	// waiting holds the key that each function waits for.
+	waiting map[*func()]string
+}
+
+// Add shuts keys out.
+func (r *Revoked) Add(keys ...string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	known := len(r.keys)
+	for _, key := range keys {
+		if r.keys == nil {
+			r.keys = map[string]bool{}
+		}
+		r.keys[key] = true
+	}
+	if len(r.keys) == known {
+		return
+	}
+	for f, key := range r.waiting {
+		if r.keys[key] {
+			delete(r.waiting, f)
+			go (*f)()
+		}
+	}
+}
+
+// Has reports whether a key is shut out.
+func (r *Revoked) Has(key string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.keys[key]
+}
+
+// Keys lists the keys that are shut out.
+func (r *Revoked) Keys() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Sorted(maps.Keys(r.keys))
+}
+
+// AfterFunc calls f in its own goroutine once the key is shut out, unless stop is called first.
+func (r *Revoked) AfterFunc(key string, f func()) (stop func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.keys[key] {
+		go f()
+		return func() {}
+	}
+	if r.waiting == nil {
+		r.waiting = map[*func()]string{}
+	}
+	r.waiting[&f] = key
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.waiting, &f)
+	}
+}

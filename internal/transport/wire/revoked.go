@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// ErrRevoked is what a member is told once its certificate has been revoked.
+func ErrRevoked(name string) error {
+	return fault.New(fault.Forbidden, "the certificate of %s was revoked", name).
+		WithFix("get a new one from `rollcall cluster issue`")
+}
+
+// revokedHeader marks that refusal.
+const revokedHeader = "Rollcall-Revoked"
+
+// connKey finds the connection in the context of a request that [Serve] took.
+type connKey struct{}
+
+// ShutOut refuses callers whose keys are revoked, and hangs up on one whose key is revoked during
+// a call or a stream. Before it looks at the list, it lets refresh bring that up to date or fail the call.
+func ShutOut(revoked *pki.Revoked, refresh func(*http.Request) error, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		cert := r.TLS.PeerCertificates[0]
+		key := pki.KeyID(cert)
+		var err error
+		if !revoked.Has(key) {
+			err = refresh(r)
+		}
+		if revoked.Has(key) {
+			w.Header().Set(revokedHeader, "true")
+			err = ErrRevoked(cert.Subject.CommonName)
+		}
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		conn := r.Context().Value(connKey{}).(*tls.Conn).NetConn()
+		defer revoked.AfterFunc(key, func() { _ = conn.Close() })() // The caller is owed nothing.
+		next.ServeHTTP(w, r)
+	})
+}
+
+// A transport tells its identity when a server says that it was revoked.
+type transport struct {
+	*http.Transport
+	id *pki.Identity
+}
+
+func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if err == nil && response.Header.Get(revokedHeader) != "" {
+		t.id.Revoked.Add(t.id.KeyID())
+	}
+	return response, err
+}
+
+// dialTLS returns a dialer whose connections end when the server's key is revoked.
+func dialTLS(revoked *pki.Revoked, config *tls.Config) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		raw, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		watched := &watchedConn{Conn: raw, stop: make(chan func(), 1)}
+		conn := tls.Client(watched, config)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			_ = raw.Close() // The handshake's error says more.
+			return nil, err
+		}
+		key := pki.KeyID(conn.ConnectionState().PeerCertificates[0])
+		watched.stop <- revoked.AfterFunc(key, func() { _ = raw.Close() }) // Its users see the failure.
+		return conn, nil
+	}
+}
+
+// A watchedConn stops waiting for a revocation once it is closed.
+type watchedConn struct {
+	net.Conn
+	stop chan func()
+}
+
+func (c *watchedConn) Close() error {
+	select {
+	case stop := <-c.stop:
+		stop()
+	default:
+	}
+	return c.Conn.Close()
+}
