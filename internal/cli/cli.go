@@ -12,9 +12,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,12 +45,10 @@ type app struct {
 
 // Main runs the command named by args and returns its exit code.
 func Main(args []string, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	// The first Ctrl-C asks for a clean stop, and the second ends the process.
-	context.AfterFunc(ctx, stop)
-
 	a := &app{stdout: stdout, stderr: stderr}
+	ctx, done := interruptible(func() { os.Exit(a.interrupted()) })
+	defer done()
+
 	root := a.rootCommand()
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
@@ -60,14 +56,18 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	case err == nil:
 		return 0
 	case ctx.Err() != nil:
-		a.notef("rollcall: interrupted. Whatever was saved is kept.")
-		return exitInterrupted
+		return a.interrupted()
 	case !a.started:
 		// The flags are read only as far as the first mistake.
 		a.json = a.json || slices.Contains(args, "--json")
 		err = usageError(cmd, err)
 	}
 	return a.fail(err)
+}
+
+func (a *app) interrupted() int {
+	a.notef("rollcall: interrupted. Whatever was saved is kept.")
+	return exitInterrupted
 }
 
 func usageError(cmd *cobra.Command, err error) error {

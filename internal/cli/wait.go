@@ -25,6 +25,9 @@ func patience(ctx context.Context) time.Duration {
 	return service.Patience
 }
 
+// noteEvery is the gap between lines of progress where no bar can be drawn, as in a log.
+const noteEvery = 10 * time.Second
+
 // await waits for a run's reports behind a progress bar. It gives up once they have
 // not advanced for limit. If that is zero it only says so, and waits for as long as it takes.
 func (a *app) await(ctx context.Context, svc service.Service, run journal.Run, limit time.Duration) (journal.Run, error) {
@@ -43,9 +46,16 @@ func (a *app) watch(ctx context.Context, svc service.Service, run journal.Run, l
 	bar := a.startBar(progressLabel(run))
 	defer bar.stop()
 	var heard time.Time
+	var pace estimate
+	noted := time.Now()
 	show := func(p service.Progress) {
 		heard = time.Now()
-		bar.set(p.Fraction, progressLabel(p.Run))
+		label := progressLabel(p.Run) + pace.left(heard, p.Fraction)
+		bar.set(p.Fraction, label)
+		if bar.bar == nil && heard.Sub(noted) >= noteEvery {
+			noted = heard
+			a.notef("%.0f%% %s", 100*p.Fraction, label)
+		}
 	}
 	run, err := service.Await(ctx, svc, run, service.Wait{Patience: limit, Show: show})
 	if err != nil && ctx.Err() != nil && time.Since(heard) < time.Second {

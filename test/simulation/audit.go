@@ -89,7 +89,7 @@ func (a *audit) acknowledged(labelled []byte) {
 	switch step := p.command.Step; {
 	case !p.applied:
 		a.violate("promise 1: a command was acknowledged when %d replicas had written it", bits.OnesCount(p.holders))
-	case step != nil && p.outcome.Err == nil && !slices.Contains(a.runs[p.command.Run].savedIDs, step.ID):
+	case step != nil && p.outcome.Err == nil && a.runs[p.command.Run].deleted == 0 && !slices.Contains(a.runs[p.command.Run].savedIDs, step.ID):
 		a.violate("promise 1: step %s of %s was acknowledged but is not saved", step.ID, p.command.Run)
 	}
 }
@@ -124,6 +124,9 @@ func (a *audit) compareLedgers(replicas []*replicaNode) {
 		return
 	}
 	for _, r := range replicas {
+		if len(r.machine.ledger.Runs()) != len(a.ledger.Runs()) {
+			a.violate("promise 1: %s ends with a run that was deleted, or without one that was not", r.name)
+		}
 		for _, run := range a.ledger.Runs() {
 			want, _ := a.ledger.History(run.Name)
 			got, err := r.machine.ledger.History(run.Name)

@@ -21,10 +21,11 @@ type coordinator struct {
 
 // round is open in the pool, either for a run that this coordinator leads or on behalf of another.
 type round struct {
-	task    task
-	run     string
-	relayed attempt
-	done    func(result, error)
+	task     task
+	priority dispatch.Priority
+	run      string
+	relayed  attempt
+	done     func(result, error)
 }
 
 func newCoordinator(cl *cluster, name string) *coordinator {
@@ -97,6 +98,9 @@ func (c *coordinator) actOnLead(actions lead.Actions) bool {
 		}
 		c.record(journal.Command{Run: sealing.Run, Offer: offer})
 	}
+	for _, halt := range actions.Halt {
+		c.record(journal.Command{Run: halt.Run, Halt: &halt})
+	}
 	for _, alarm := range actions.Alarm {
 		c.violate("promise 2: %s raised an alarm for %s: %s", c.name, alarm.Run, alarm.Reason)
 	}
@@ -111,7 +115,7 @@ func (c *coordinator) record(command journal.Command) {
 	})
 }
 
-func (c *coordinator) rehearse(run journal.Run, t task, roundsLeft int) {
+func (c *coordinator) rehearse(run lead.Computation, t task, roundsLeft int) {
 	if roundsLeft == 0 {
 		var seals []journal.Seal
 		for i, phase := range outline(run.Inputs).Phases {
@@ -121,12 +125,8 @@ func (c *coordinator) rehearse(run journal.Run, t task, roundsLeft int) {
 		return
 	}
 	shards := dispatch.Range{To: shardCount(run.Inputs)}
-	resumed := run.Epoch > 1 && roundsLeft == rounds // as if it had inherited some before these
-	if resumed {
-		c.counts["round resumed"]++
-	}
-	id := c.pool.Start(dispatch.Round{Job: run.Plan, Shards: shards, Background: run.Background, Resumed: resumed})
-	c.rounds[id] = &round{task: t, run: run.Name, done: func(sum result, err error) {
+	id := c.pool.Start(dispatch.Round{Task: t.key(), Shards: shards, Priority: run.Priority})
+	c.rounds[id] = &round{task: t, priority: run.Priority, run: run.Name, done: func(sum result, err error) {
 		if err != nil {
 			c.lead.Computed(run.Name, nil, err)
 		} else {
@@ -138,12 +138,12 @@ func (c *coordinator) rehearse(run journal.Run, t task, roundsLeft int) {
 func (c *coordinator) actOnPool(actions dispatch.Actions[result]) bool {
 	for _, a := range actions.Assign {
 		if s, r := c.sessions[a.Member], c.rounds[a.Round]; s != nil && r != nil {
-			s.send(c.process, func() { s.helper.assign(s, a.Ticket, r.task, a.Shards) })
+			s.send(c.process, func() { s.helper.assign(s, a.Ticket, r.task, r.priority, a.Shards) })
 		}
 	}
-	for _, a := range actions.Ask {
+	for _, a := range actions.AskBack {
 		if s := c.sessions[a.Member]; s != nil {
-			s.send(c.process, func() { s.helper.(*worker).cede(s, a.Ticket) })
+			s.send(c.process, func() { s.helper.(*worker).giveBack(s, a.Ticket) })
 		}
 	}
 	for _, a := range actions.Cancel {
@@ -178,12 +178,11 @@ func (c *coordinator) abandon(unwanted func(*round) bool) {
 
 func (c *coordinator) hear(s *session, news heartbeat) {
 	if s.member == 0 {
-		s.member = c.pool.Join(news.threads, news.standing != nil)
+		s.member = c.pool.Join(news.threads, news.standing != nil, news.held)
 		c.sessions[s.member] = s
 	}
 	c.pool.Hear(s.member)
-	c.pool.Hold(s.member, news.held)
-	c.pool.Resize(s.member, news.threads)
+	c.pool.Update(s.member, news.threads, news.held)
 	for ticket, shards := range news.begun {
 		c.pool.Advance(s.member, ticket, shards)
 	}
@@ -193,13 +192,13 @@ func (c *coordinator) hear(s *session, news heartbeat) {
 	c.act()
 }
 
-func (c *coordinator) ceded(s *session, ticket dispatch.Ticket, shards int) {
-	before := c.pool.Stats().Ceded
-	c.pool.Ceded(s.member, ticket, shards)
-	if c.pool.Stats().Ceded > before {
-		c.counts["range ceded"]++
+func (c *coordinator) givenBack(s *session, ticket dispatch.Ticket, shards int) {
+	before := c.pool.Stats().GivenBack
+	c.pool.GivenBack(s.member, ticket, shards)
+	if c.pool.Stats().GivenBack > before {
+		c.counts["range given back"]++
 	} else if shards > 0 {
-		c.counts["ceded too late"]++
+		c.counts["given back too late"]++
 	}
 	c.act()
 }
@@ -225,17 +224,17 @@ func (c *coordinator) leave(s *session) {
 // What a coordinator does as a helper.
 
 func (c *coordinator) beat(*session) heartbeat {
-	news := heartbeat{held: c.pool.Relayed(), standing: new(c.lead.Standing())}
+	news := heartbeat{held: c.pool.Held(), standing: new(c.lead.Standing())}
 	if c.lead.InTouch() {
 		news.threads = c.pool.Threads(true)
 	}
 	return news
 }
 
-func (c *coordinator) assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range) {
-	id := c.pool.Start(dispatch.Round{Job: t.inputs.Plan, Shards: shards, Local: true})
+func (c *coordinator) assign(s *session, ticket dispatch.Ticket, t task, priority dispatch.Priority, shards dispatch.Range) {
+	id := c.pool.Start(dispatch.Round{Task: t.key(), Shards: shards, Priority: priority, Local: true})
 	c.rounds[id] = &round{
-		task: t, relayed: attempt{s, ticket}, done: func(sum result, err error) { s.answer(ticket, sum, err) },
+		task: t, priority: priority, relayed: attempt{s, ticket}, done: func(sum result, err error) { s.answer(ticket, sum, err) },
 	}
 	c.act()
 }

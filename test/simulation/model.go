@@ -114,6 +114,8 @@ type task struct {
 	before result
 }
 
+func (t task) key() string { return fmt.Sprint(t) }
+
 func (t task) compute(shards dispatch.Range) result {
 	r := make(result, len(t.before))
 	for phase := range r {

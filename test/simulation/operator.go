@@ -37,13 +37,21 @@ func (o *operator) look() {
 }
 
 func (o *operator) decide(runs []journal.Run) {
-	open := slices.DeleteFunc(slices.Clone(runs), func(r journal.Run) bool { return r.Saved == len(r.Phases)-1 })
+	for _, run := range runs {
+		if c := pick(o.world, o.cluster.coordinators); run.Pending() && o.chance(50) {
+			o.post(c.process, func() {
+				c.lead.Await(run.Name)
+				c.act()
+			})
+		}
+	}
+	open := slices.DeleteFunc(slices.Clone(runs), func(r journal.Run) bool { return r.Saved == len(r.Phases)-1 && r.Halted == "" })
 	switch {
 	case len(runs) == 0 || len(open) == 0 && !o.cluster.finishing:
 		o.register()
 	case len(open) == 0:
 		o.rest()
-	case o.cluster.finishing:
+	case o.cluster.finishing, open[len(open)-1].Halted != "":
 		o.rehearseToEnd(pick(o.world, open))
 	default:
 		actions := []func(journal.Run){o.step, o.step, o.step, o.step, o.amend, o.amend, o.amend}
@@ -53,7 +61,14 @@ func (o *operator) decide(runs []journal.Run) {
 		if o.chance(20) {
 			actions = append(actions, o.rehearseToEnd)
 		}
-		pick(o.world, actions)(open[max(0, len(open)-1-o.random.IntN(2))])
+		if o.chance(30) {
+			actions = append(actions, o.cancel, o.delete)
+		}
+		if run := open[max(0, len(open)-1-o.random.IntN(2))]; run.Saved+1 < len(run.Phases) {
+			pick(o.world, actions)(run)
+		} else {
+			o.rehearseToEnd(run)
+		}
 	}
 }
 
@@ -94,6 +109,14 @@ func (o *operator) register() {
 func (o *operator) rehearseToEnd(run journal.Run) {
 	request := journal.Register{Outline: outline(run.Inputs), Target: len(run.Phases) - 1}
 	o.submit(journal.Command{Run: run.Name, Register: &request})
+}
+
+func (o *operator) cancel(run journal.Run) {
+	o.submit(journal.Command{Run: run.Name, RequestID: o.unique("request"), Cancel: true})
+}
+
+func (o *operator) delete(run journal.Run) {
+	o.submit(journal.Command{Run: run.Name, RequestID: o.unique("request"), Delete: &journal.Delete{Runs: []string{run.Name}}})
 }
 
 // step does not wait for a complete report, and now and then asks for a step that is not next.

@@ -22,12 +22,17 @@ type runAudit struct {
 	reported  map[int]string // for each phase, the key of its latest report
 	safePoint string         // the step that the latest safe point guards, and the digest it rests on
 	epoch     uint64
+	halted    bool
+	deleted   uint64 // the version of the journal at its last deletion
 }
 
 // review looks at what a command has done to the run.
 func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 	switch kind := fault.KindOf(outcome.Err); {
-	case kind == fault.Refused:
+	case outcome.Run.Deleted:
+		r.reviewDeletion(outcome.Run.Version)
+		return
+	case kind == fault.Refused, kind == fault.NotFound && len(r.ledger.Deletions()) > 0:
 		r.counts["refused"]++
 	case outcome.Err != nil:
 		r.violate("%s failed a well-formed command: %v", r.name, outcome.Err)
@@ -44,10 +49,21 @@ func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 		r.violate("promise 1: the history of %s was rewritten", r.name)
 		return
 	}
+	if known == 0 {
+		r.epoch = outcome.Run.Epoch
+	}
 	for _, e := range history.Entries[known:] {
 		r.hashes = append(r.hashes, e.Hash)
 		r.note(string(e.Kind), "%s %s by %s, plan %s", r.name, e.Step, e.Actor, e.Plan)
 		r.reviewEntry(command, e)
+	}
+}
+
+// reviewDeletion begins afresh, since a late request may register the name again.
+func (r *runAudit) reviewDeletion(version uint64) {
+	if version > r.deleted {
+		r.note("delete", "%s", r.name)
+		*r = runAudit{audit: r.audit, name: r.name, deleted: version}
 	}
 }
 
@@ -64,6 +80,8 @@ func (r *runAudit) reviewEntry(command journal.Command, e journal.Entry) {
 		r.reviewReport(command, e)
 	case journal.KindSafePoint:
 		r.safePoint = e.Step + e.Seal.Digest
+	case journal.KindCancel, journal.KindHalt, journal.KindResume:
+		r.halted = e.Kind != journal.KindResume
 	case journal.KindAlarm:
 		r.violate("promises 2 and 3: %s stopped with an alarm: %s", r.name, e.Reason)
 	default:
@@ -97,6 +115,8 @@ func (r *runAudit) reviewReport(command journal.Command, e journal.Entry) {
 	switch {
 	case err != nil || e.Step != want.Step:
 		r.violate("promise 3: %s sealed %s, which is unsaved or unreadable: %v", r.name, e.Step, err)
+	case r.halted:
+		r.violate("%s sealed %s while it was cancelled", r.name, e.Step)
 	case got.Counts != want.Counts:
 		r.violate("promise 3: %s of %s counts %+v, not %+v", e.Step, r.name, got.Counts, want.Counts)
 	case e.Seal.Digest != want.Digest:

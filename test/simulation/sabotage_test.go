@@ -56,14 +56,29 @@ var bugs = []bug{
 		caughtAs: "promises? [23]",
 	},
 	{
-		name: "count a result that leaves out ceded shards", file: "cluster/dispatch/help.go",
+		name: "count a result that leaves out shards given back", file: "cluster/dispatch/help.go",
 		from: "		p.withdraw(pc)\n", to: "",
 		caughtAs: "promises? [23]",
 	},
 	{
-		name: "resume a round with a gap between its workers' shards", file: "cluster/dispatch/resume.go",
-		from: "			p.leaveOpen(pc, Range{rest.From, s.shards.From})\n", to: "",
+		name: "leave a gap between the shards that workers hold", file: "cluster/dispatch/held.go",
+		from: "		p.leaveOpen(pc, Range{rest.From, s.shards.From})\n", to: "",
 		caughtAs: "promises? [23]",
+	},
+	{
+		name: "count a range that two workers hold twice", file: "cluster/dispatch/held.go",
+		from: "s.shards.From < rest.From || ", to: "",
+		caughtAs: "promises? [23]",
+	},
+	{
+		name: "seal a cancelled run", file: "journal/ledger.go",
+		from: ` || b.Halted != "" && c.fromCoordinator()`, to: "",
+		caughtAs: "cancelled",
+	},
+	{
+		name: "keep a deleted run in the checkpoint", file: "journal/delete.go",
+		from: "l.dirty[runPrefix+name] = true", to: "_ = name",
+		caughtAs: "deleted|another outcome",
 	},
 	{
 		name: "drop the gate", file: "journal/book.go",

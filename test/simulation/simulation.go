@@ -3,8 +3,8 @@
 //
 // The decisions are the product's own: replica.Core, journal.Ledger, lead.Machine and dispatch.Pool.
 // The sockets and goroutines around them are replaced, and so is the model of the resolvers.
-// Operators race steps, amendments and branches meanwhile. Checkers that share no logic with the
-// product watch every command, and once the faults end every run must finish.
+// Operators race steps, amendments, branches, cancellations and deletions meanwhile. Checkers that share
+// no logic with the product watch every command, and once the faults end every run must finish.
 //
 // Only tests use this package.
 package simulation

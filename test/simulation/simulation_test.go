@@ -74,7 +74,8 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 	t.Helper()
 	for _, kind := range []string{
 		"crash", "pause", "cut off", "rollback", "power loss", "write refused", "stop", "transfer", "result ignored",
-		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point", "range ceded", "round resumed",
+		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point", "range given back", "result reused",
+		"cancel", "resume", "delete",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no schedule had any %q", kind)

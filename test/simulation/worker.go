@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -12,12 +13,13 @@ import (
 const (
 	beatEvery   = 200 * time.Millisecond
 	redialAfter = 100 * time.Millisecond
+	mostHeld    = 8 // tasks
 	shardTime   = 10 * time.Millisecond
 )
 
 // helper computes for a coordinator. It is a worker, or another coordinator that relays to its own.
 type helper interface {
-	assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range)
+	assign(s *session, ticket dispatch.Ticket, t task, priority dispatch.Priority, shards dispatch.Range)
 	cancel(s *session, ticket dispatch.Ticket)
 	beat(s *session) heartbeat
 }
@@ -73,12 +75,12 @@ type worker struct {
 	held      dispatch.Holdings
 }
 
-// assignment is an attempt under way. Its shards shrink when some are ceded.
+// assignment is an attempt under way. Its shards shrink when some are given back.
 type assignment struct {
 	shards          dispatch.Range
 	began, perShard time.Duration
 	cancelled       bool
-	// tell is nil, or the word on ceded shards that has yet to be sent.
+	// tell is nil, or the word on shards given back that has yet to be sent.
 	tell func()
 }
 
@@ -116,20 +118,30 @@ func (w *worker) beat(s *session) heartbeat {
 	return heartbeat{threads: w.threads, held: maps.Clone(w.held), begun: begun}
 }
 
-func (w *worker) assign(s *session, ticket dispatch.Ticket, t task, shards dispatch.Range) {
+func (w *worker) assign(s *session, ticket dispatch.Ticket, t task, _ dispatch.Priority, shards dispatch.Range) {
 	work := shardTime * time.Duration(shards.Len()) / time.Duration(w.threads)
 	if w.now < w.slowUntil {
 		work = min(40*work, work+w.slowUntil-w.now)
 	}
+	if slices.Contains(w.held[t.key()], shards) {
+		w.counts["result reused"]++
+		work = time.Millisecond
+	}
 	work = work/2 + w.upTo(work)
 	a := &assignment{shards: shards, began: w.now, perShard: work / time.Duration(shards.Len())}
 	w.working[attempt{s, ticket}] = a
+	if w.chance(10) {
+		w.after(w.upTo(work), func() { w.giveBack(s, ticket) }) // an instalment
+	}
 	w.after(work, func() {
 		delete(w.working, attempt{s, ticket})
 		if a.tell != nil {
 			a.tell()
 		}
-		w.held[t.inputs.Plan] = []dispatch.Range{a.shards}
+		if len(w.held) >= mostHeld {
+			w.held = dispatch.Holdings{}
+		}
+		w.held[t.key()] = append(slices.Clip(w.held[t.key()]), a.shards)
 		switch {
 		case a.cancelled && w.chance(50):
 		case !w.cluster.finishing && w.chance(1):
@@ -148,15 +160,15 @@ func (w *worker) cancel(s *session, ticket dispatch.Ticket) {
 	}
 }
 
-// cede gives up any number of the shards that it has not begun, even of a cancelled
+// giveBack gives up any number of the shards that it has not begun, even of a cancelled
 // attempt. It may say so only just before its result, when others have long been racing it.
-func (w *worker) cede(s *session, ticket dispatch.Ticket) {
-	if a := w.working[attempt{s, ticket}]; a != nil {
+func (w *worker) giveBack(s *session, ticket dispatch.Ticket) {
+	if a := w.working[attempt{s, ticket}]; a != nil && a.tell == nil {
 		shards := w.random.IntN(a.shards.Len() - a.begun(w.now) + 1)
 		a.shards.To -= shards
 		a.tell = func() {
 			a.tell = nil
-			s.send(w.process, func() { s.boss.ceded(s, ticket, shards) })
+			s.send(w.process, func() { s.boss.givenBack(s, ticket, shards) })
 		}
 		if w.chance(50) {
 			a.tell()

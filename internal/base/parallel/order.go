@@ -23,7 +23,7 @@ func InOrder(ctx context.Context, n int, prepare func(i int) (Commit, error)) er
 	for i := 0; i < n && running.Err() == nil; i++ {
 		turn, done := previous, make(chan struct{})
 		previous = done
-		group.Go(func() error {
+		take := func() error {
 			commit, err := prepare(i)
 			if err != nil {
 				return err
@@ -38,7 +38,8 @@ func InOrder(ctx context.Context, n int, prepare func(i int) (Commit, error)) er
 			}
 			close(done)
 			return nil
-		})
+		}
+		group.Go(func() error { return Catch(take) })
 	}
 	if err := group.Wait(); err != nil {
 		return err

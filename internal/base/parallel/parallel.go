@@ -5,22 +5,28 @@ package parallel
 import (
 	"cmp"
 	"runtime"
-	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// For calls do for 0 to n-1, on all cores.
+// For calls do for 0 to n-1, on all cores. A panic comes out in the caller.
 func For(n int, do func(i int)) {
 	var next atomic.Int64
-	var workers sync.WaitGroup
+	var workers errgroup.Group
 	for range min(n, runtime.GOMAXPROCS(0)) {
-		workers.Go(func() {
-			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-				do(i)
-			}
+		workers.Go(func() error {
+			return Catch(func() error {
+				for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+					do(i)
+				}
+				return nil
+			})
 		})
 	}
-	workers.Wait()
+	if err := workers.Wait(); err != nil {
+		panic(err)
+	}
 }
 
 // Try is For for work that can fail. Of several errors it returns

@@ -3,9 +3,7 @@ package coordinator
 import (
 	"context"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
-
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -15,34 +13,14 @@ const maxBlobs = 2048
 // blobs reads each input from the journal once, however many workers want it.
 type blobs struct {
 	journal journal.Journal
-	cache   *lru.Cache[string, []byte]
-	fetches singleflight.Group
+	recent  *memo.Memo[string, []byte]
 }
 
-func newBlobs(j journal.Journal) *blobs {
-	cache, _ := lru.New[string, []byte](maxBlobs) // It fails only for a size below one.
-	return &blobs{journal: j, cache: cache}
-}
+func newBlobs(j journal.Journal) *blobs { return &blobs{j, memo.New[string, []byte](maxBlobs)} }
 
 // Blob returns the data with this hash.
 func (b *blobs) Blob(ctx context.Context, hash string) ([]byte, error) {
-	if data, ok := b.cache.Get(hash); ok {
-		return data, nil
-	}
-	fetched := b.fetches.DoChan(hash, func() (any, error) {
-		// Others may be waiting for it when the first to ask gives up.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), journalTimeout)
-		defer cancel()
-		data, err := b.journal.Blob(ctx, hash)
-		if err == nil {
-			b.cache.Add(hash, data)
-		}
-		return data, err
-	})
-	select {
-	case result := <-fetched:
-		return result.Val.([]byte), result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	ctx, cancel := context.WithTimeout(ctx, journalTimeout)
+	defer cancel()
+	return b.recent.Get(hash, func() ([]byte, error) { return b.journal.Blob(ctx, hash) })
 }

@@ -53,13 +53,13 @@ func newCluster(t *testing.T, coordinators, workers int) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, dir: t.TempDir(), store: journaltest.New(), nodes: map[string]*node{}}
-	c.service = service.NewLocal(service.Config{Store: c.store})
 	for i := range coordinators {
 		c.names = append(c.names, fmt.Sprint("coordinator-", i))
 	}
 	for _, name := range c.names {
 		c.startCoordinator(name)
 	}
+	c.service = service.NewLocal(service.Config{Store: c.store, Compute: c.node(first)})
 	for i := range workers {
 		c.startWorker(fmt.Sprint("worker-", i))
 	}
@@ -149,7 +149,7 @@ func (c *cluster) impostor(model string) *link.Link {
 	near, far := link.Pipe()
 	c.t.Cleanup(near.Close)
 	go c.node(c.names[0]).ServeWorker(c.ctx, far)
-	near.Send(link.Message{Status: &link.Status{Node: link.Node{Name: "impostor", Model: model, Threads: 1}}})
+	near.Send(link.Message{Status: &link.Status{Node: link.Node{Name: "impostor", Model: model, Protocol: link.Protocol, Threads: 1}}})
 	return near
 }
 

@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -39,6 +40,10 @@ type Config struct {
 	Dial    link.Dialer
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+	// Memory, unless nil, keeps the process within its budget.
+	Memory *memory.Guard
+	// OnlyAwaited leaves the runs alone for which nobody is waiting.
+	OnlyAwaited bool
 }
 
 // Coordinator is safe for concurrent use.
@@ -62,7 +67,7 @@ type Coordinator struct {
 	idle     int // ticks without a round
 	resting  bool
 	leading  map[string]*ledRun
-	legacies []legacy // oldest first
+	running  context.Context // Run's, once it has begun
 }
 
 // New opens the coordinator's folder.
@@ -75,7 +80,7 @@ func New(config Config) (*Coordinator, error) {
 	blobs := newBlobs(config.Journal)
 	c := &Coordinator{
 		config:   config,
-		node:     link.Node{Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model},
+		node:     link.Node{Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol},
 		log:      log,
 		blobs:    blobs,
 		jobs:     jobs.NewCache(blobs),
@@ -87,6 +92,7 @@ func New(config Config) (*Coordinator, error) {
 		rounds:   map[dispatch.RoundID]*openRound{},
 		leading:  map[string]*ledRun{},
 	}
+	c.machine.OnlyAwaited = config.OnlyAwaited
 	c.measure(config.Metrics)
 	return c, nil
 }
@@ -95,6 +101,10 @@ func New(config Config) (*Coordinator, error) {
 func (c *Coordinator) Run(ctx context.Context) error {
 	defer c.outcomes.disk.Close()
 	defer c.tasks.Wait()
+	c.mu.Lock()
+	c.running = ctx
+	c.mu.Unlock()
+	c.changeMachine(func() {})
 	c.tasks.Go(func() { c.watch(ctx) })
 	for _, address := range c.config.Peers {
 		c.tasks.Go(func() { c.relayFor(ctx, address) })
@@ -107,12 +117,12 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			c.tick(ctx, tick, pace.counts(time.Now()))
+			c.tick(tick, pace.counts(time.Now()))
 		}
 	}
 }
 
-func (c *Coordinator) tick(ctx context.Context, tick int, counts bool) {
+func (c *Coordinator) tick(tick int, counts bool) {
 	c.changePool(func() {
 		c.checkMembers(tick, counts)
 		c.reportProgress()
@@ -121,6 +131,6 @@ func (c *Coordinator) tick(ctx context.Context, tick int, counts bool) {
 		}
 	})
 	if counts {
-		c.changeMachine(ctx, func() { c.machine.Tick(c.pool.Threads(false)) })
+		c.changeMachine(func() { c.machine.Tick(c.pool.Threads(false)) })
 	}
 }

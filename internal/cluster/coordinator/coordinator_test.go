@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,9 +18,9 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
-	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 )
 
 const (
@@ -80,7 +81,7 @@ func TestWorkOfAFaultyWorkerIsDoneByOthers(t *testing.T) {
 		"dead":   func(_ *cluster, l *link.Link, _ *link.Assign) { l.Close() },
 		"frozen": func(*cluster, *link.Link, *link.Assign) {},
 		"failing": func(_ *cluster, l *link.Link, a *link.Assign) {
-			l.Send(link.Message{Reply: &link.Reply{Ticket: a.Ticket, Error: "out of order"}})
+			l.Send(link.Message{Reply: &link.Reply{Ticket: a.Ticket, Failure: link.Failure(errors.New("out of order"))}})
 		},
 		"slow": func(c *cluster, l *link.Link, _ *link.Assign) {
 			go func() {
@@ -241,32 +242,91 @@ func TestNothingIsHandedOutAgainstTheSeal(t *testing.T) {
 	})
 }
 
-// A storm takes several rounds. The worker here does the first, and the leader dies in the second.
-func TestSuccessorSkipsTheRoundsItWasHanded(t *testing.T) {
-	inCluster(t, 2, 0, func(t *testing.T, c *cluster) {
-		gated := c.impostor(jobs.Model)
+// One worker holds the round up, so that the others have finished when a coordinator is lost.
+func TestFinishedShardsOutliveACoordinator(t *testing.T) {
+	shardsComputed := func(t *testing.T, lost string) (shards int) {
+		inCluster(t, 2, 3, func(_ *testing.T, c *cluster) {
+			stuck := c.impostor(jobs.Model)
+			c.awaitWorkers(4)
+			time.Sleep(time.Second / 4) // for the coordinators to hear that both are able
+			c.submitExample()
+			c.nextAssign(stuck)
+			time.Sleep(time.Second / 4)
+			if lost != "" {
+				c.node(lost).stop()
+			}
+			stuck.Close()
+			c.finishExample()
+			for i := range 3 {
+				shards += c.metric(fmt.Sprint("worker-", i), "worker_shards_total", "round")
+			}
+		})
+		return shards
+	}
+	want := shardsComputed(t, "")
+	for _, lost := range []string{first, "coordinator-1"} {
+		if got := shardsComputed(t, lost); got != want {
+			t.Errorf("without %s, %d shards were computed, not %d", lost, got, want)
+		}
+	}
+}
+
+func TestRepeatedErrorStopsOnlyItsRun(t *testing.T) {
+	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+		broken := c.impostor(jobs.Model)
 		go func() {
-			for parallel.Sleep(c.ctx, dispatch.TickEvery) {
-				gated.Send(link.Message{})
+			for m, err := broken.Receive(); err == nil; m, err = broken.Receive() {
+				reply := link.Message{}
+				if m.Assign != nil {
+					reply.Reply = &link.Reply{Ticket: m.Assign.Ticket, Failure: link.Failure(errors.New("panic: planted"))}
+				}
+				broken.Send(reply)
 			}
 		}()
-		c.awaitWorkers(1)
-		time.Sleep(time.Second) // for the coordinators to hear that both are able
-		starved := parsePlan(t, servicetest.Plan+"sites: [{name: only, udp_per_second: 2}]\n")
-		c.submit("run", starved, must(population.Parse("population.yaml", []byte("groups: [{name: all, count: 20, restarts: [{at: 5d}]}]")))(t), 1)
+		c.submit("bad", parsePlan(t, servicetest.Plan), must(population.Parse("population.yaml", []byte(fourShards)))(t), 2)
+		c.until("the halt", func() bool { return !c.run("bad").Pending() })
+		if err := c.run("bad").Stopped(); !strings.Contains(fmt.Sprint(err), "impostor: panic: planted") {
+			t.Errorf("got %v", err)
+		}
+		broken.Close()
+		c.startWorker("sound")
+		c.submitExample()
+		c.finishExample()
+	})
+}
 
-		assign := c.nextAssign(gated)
-		job := must(jobs.Load(c.ctx, c.store, assign.Inputs))(t)
-		result := must(job.Compute(c.ctx, assign.Task, engine.Range(assign.Shards), engine.Options{}))(t)
-		gated.Send(link.Message{Reply: &link.Reply{Ticket: assign.Ticket, Answer: link.Answer{Result: result}}})
-		c.nextAssign(gated)
-		time.Sleep(200 * time.Millisecond)
+// A coordinator that once got a wrong result must not offer it again from its cache.
+func TestTheAlarmsAdviceWorks(t *testing.T) {
+	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.node(first).stop()
+		c.submitExample()
+		run := must(c.store.Claim(c.ctx, journal.Claim{Run: "run", Coordinator: "faulty"}))(t)
+		wrong := report.Phase{Step: journal.Baseline, Complete: true, Digest: "wrong", Counts: report.Counts{Validates: run.Resolvers}}
+		must(c.store.Seal(c.ctx, journal.Sealing{Run: "run", Epoch: run.Epoch, Seals: []journal.Seal{{Key: run.Phases[0].Key, Report: wrong}}}))(t)
+		c.startCoordinator(first)
+		c.until("the alarm", func() bool { return c.run("run").Alarm != "" })
+		time.Sleep(time.Second)
+		if kept := must(filepath.Glob(filepath.Join(c.dir, first, "outcomes", "*")))(t); len(kept) > 0 {
+			t.Errorf("it kept %d outcomes of the stopped run", len(kept))
+		}
+		must(c.service.Delete(c.ctx, service.RunRequest{Run: "run"}))(t)
+		c.submitExample()
+		c.finishExample()
+	})
+}
 
-		c.node(c.run("run").Coordinator).stop()
-		gated.Close()
-		c.startWorker("real")
-		if run := c.finishExample(); c.metric(run.Coordinator, "coordinator_rounds_inherited_total", "") != 1 {
-			t.Error("the first round was computed again")
+func TestDeleteRemovesTheCopiesToo(t *testing.T) {
+	inCluster(t, 2, 3, func(t *testing.T, c *cluster) {
+		copies := func() int {
+			time.Sleep(time.Second)
+			return len(must(filepath.Glob(filepath.Join(c.dir, "*", "*", "*.items*")))(t))
+		}
+		c.submitExample()
+		c.finish("run")
+		before := copies()
+		must(c.service.Delete(c.ctx, service.RunRequest{Run: "run"}))(t)
+		if after := copies(); before == 0 || after > 0 {
+			t.Errorf("%d files became %d", before, after)
 		}
 	})
 }

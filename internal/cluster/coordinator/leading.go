@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -17,16 +19,20 @@ const (
 	journalPause   = 100 * time.Millisecond
 )
 
-var errDeposed = errors.New("the run is left to another coordinator")
+// errStillNeeded abandons a computation that another coordinator, or this one, will take up again.
+var errStillNeeded = errors.New("the run will go on")
 
 // ledRun is a run that this coordinator is computing.
 type ledRun struct {
+	inputs   journal.Inputs
 	abandon  context.CancelCauseFunc
 	progress float64
 }
 
 // Progress returns how much of a run's computation is done, from 0 to 1, whichever coordinator leads it.
+// Asking shows that somebody is waiting for the run.
 func (c *Coordinator) Progress(_ context.Context, run string) (progress float64, _ error) {
+	c.changeMachine(func() { c.machine.Await(run) })
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if led := c.leading[run]; led != nil {
@@ -53,7 +59,12 @@ func (c *Coordinator) watch(ctx context.Context) {
 		changes, err := c.config.Journal.Changes(call, version)
 		cancel()
 		if err == nil {
-			c.changeMachine(ctx, func() {
+			for _, run := range changes.Runs {
+				if run.Alarm != "" {
+					c.distrust(run)
+				}
+			}
+			c.changeMachine(func() {
 				c.machine.See(changes)
 				version = c.machine.Version()
 			})
@@ -64,20 +75,21 @@ func (c *Coordinator) watch(ctx context.Context) {
 	}
 }
 
-// changeMachine gives the machine an event and starts what it decides. The context is Run's.
-func (c *Coordinator) changeMachine(ctx context.Context, event func()) {
+// changeMachine gives the machine an event and starts what it decides.
+func (c *Coordinator) changeMachine(event func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	event()
-	actions := c.machine.Actions()
-	if ctx.Err() != nil {
+	ctx := c.running
+	if ctx == nil || ctx.Err() != nil {
 		return
 	}
+	actions := c.machine.Actions()
 	for _, name := range actions.Abandon {
-		if c.machine.Leads(name) {
-			c.leading[name].abandon(nil)
+		if led := c.leading[name]; c.machine.Needs(name, led.inputs) {
+			led.abandon(errStillNeeded)
 		} else {
-			c.leading[name].abandon(errDeposed)
+			led.abandon(nil)
 		}
 	}
 	for _, run := range actions.Compute {
@@ -88,11 +100,33 @@ func (c *Coordinator) changeMachine(ctx context.Context, event func()) {
 		startWrite(ctx, c, claim.Run, c.config.Journal.Claim, claim)
 	}
 	for _, sealing := range actions.Seal {
-		startWrite(ctx, c, sealing.Run, c.config.Journal.Seal, sealing)
+		startWrite(ctx, c, sealing.Run, c.seal, sealing)
 	}
 	for _, alarm := range actions.Alarm {
 		c.log.Error("stopping a run", "run", alarm.Run, "reason", alarm.Reason)
 		startWrite(ctx, c, alarm.Run, c.config.Journal.Alarm, alarm)
+	}
+	for _, halt := range actions.Halt {
+		c.log.Error("halting a run", "run", halt.Run, "reason", halt.Reason)
+		startWrite(ctx, c, halt.Run, c.config.Journal.Halt, halt)
+	}
+}
+
+// seal keeps no outcome that the journal has refused, or may have as this coordinator stops.
+func (c *Coordinator) seal(ctx context.Context, sealing journal.Sealing) (journal.Run, error) {
+	run, err := c.config.Journal.Seal(ctx, sealing)
+	if run.Alarm != "" || errors.Is(ctx.Err(), context.Canceled) && err != nil {
+		for _, seal := range sealing.Seals {
+			c.outcomes.discard(seal.Key)
+		}
+	}
+	return run, err
+}
+
+// distrust forgets the outcomes of a run that an alarm has stopped, or they would stop the next run too.
+func (c *Coordinator) distrust(run journal.Run) {
+	for _, phase := range run.Phases {
+		c.outcomes.discard(phase.Key)
 	}
 }
 
@@ -105,23 +139,28 @@ func startWrite[T any](ctx context.Context, c *Coordinator, run string, write fu
 		if err != nil && ctx.Err() == nil {
 			c.log.Warn("the journal did not take a write", "run", run, "error", err)
 		}
-		c.changeMachine(ctx, func() { c.machine.Written(run, state, err) })
+		c.changeMachine(func() { c.machine.Written(run, state, err) })
 	})
 }
 
 // startComputing is called with the lock held.
-func (c *Coordinator) startComputing(ctx context.Context, run journal.Run) {
+func (c *Coordinator) startComputing(ctx context.Context, run lead.Computation) {
 	computing, abandon := context.WithCancelCause(context.WithoutCancel(ctx))
-	led := &ledRun{abandon: abandon}
+	led := &ledRun{inputs: run.Inputs, abandon: abandon}
 	c.leading[run.Name] = led
 	c.tasks.Go(func() {
 		defer abandon(nil)
-		defer context.AfterFunc(ctx, func() { abandon(errDeposed) })()
+		defer context.AfterFunc(ctx, func() { abandon(errStillNeeded) })()
 		seals, err := c.seals(computing, run, func(progress float64) { led.progress = max(led.progress, progress) })
-		if err != nil && computing.Err() == nil {
+		if panicked, ok := errors.AsType[*parallel.Panic](err); ok {
+			c.log.Error("a run panicked", "run", run.Name, "error", err, "stack", string(panicked.Stack))
+		} else if err != nil && computing.Err() == nil {
 			c.log.Error("cannot compute a run", "run", run.Name, "error", err)
 		}
-		c.changeMachine(ctx, func() {
+		if errors.Is(err, dispatch.ErrConflict) {
+			c.distrust(run.Run)
+		}
+		c.changeMachine(func() {
 			delete(c.leading, run.Name)
 			c.machine.Computed(run.Name, seals, err)
 		})

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
-	"halvard.example/rollcall/internal/journal/jobs"
 )
 
 const (
@@ -60,23 +58,26 @@ func (c *Coordinator) serve(ctx context.Context, l *link.Link, peer bool) {
 		}
 	}
 	c.changePool(func() { c.leave(m) })
+	c.changeMachine(func() {}) // A lost leader's runs are claimed at once.
 	if ctx.Err() == nil {
 		c.log.Info("a node has left", "peer", hello.Status.Name, "reason", err)
 	}
 }
 
 func (c *Coordinator) join(m *member, status *link.Status) {
-	if status.Model != jobs.Model {
-		c.log.Warn("a node has another model version and gets no work", "peer", status.Name, "model", status.Model, "want", jobs.Model)
+	if mismatch := status.Mismatch(); mismatch != "" {
+		c.log.Warn("a node of another release gets no work", "peer", status.Name, "reason", mismatch)
 	}
-	m.id = c.pool.Join(usableThreads(status), m.peer)
+	m.id, m.status = c.pool.Join(usableThreads(status), m.peer, status.Held), *status
 	c.members[m.id] = m
-	c.update(m, status)
-	m.link.Send(c.heartbeat(m))
+	c.hear(m)
+	hello := c.heartbeat(m)
+	hello.Hello = &c.node
+	m.link.Send(hello)
 }
 
 func usableThreads(status *link.Status) int {
-	if status.Model != jobs.Model {
+	if status.Mismatch() != "" {
 		return 0
 	}
 	return status.Threads
@@ -84,15 +85,14 @@ func usableThreads(status *link.Status) int {
 
 func (c *Coordinator) update(m *member, status *link.Status) {
 	m.status = *status
-	c.pool.Hold(m.id, status.Held)
-	c.pool.Resize(m.id, usableThreads(status))
 	c.hear(m)
+	c.pool.Update(m.id, usableThreads(status), status.Held)
 }
 
 // hear passes a sign of life on. Any bytes will do: a heartbeat may be stuck behind a large result.
 func (c *Coordinator) hear(m *member) {
 	c.pool.Hear(m.id)
-	if m.peer && m.status.Model == jobs.Model {
+	if m.peer && m.status.Mismatch() == "" {
 		c.machine.Hear(m.status.Name, m.status.Standing)
 	}
 }
@@ -123,8 +123,8 @@ func (c *Coordinator) receive(ctx context.Context, m *member, message link.Messa
 				c.pool.Advance(m.id, ticket, shards)
 			}
 		})
-	case message.Ceded != nil:
-		c.changePool(func() { c.pool.Ceded(m.id, message.Ceded.Ticket, message.Ceded.Shards) })
+	case message.GivenBack != nil:
+		c.changePool(func() { c.pool.GivenBack(m.id, message.GivenBack.Ticket, message.GivenBack.Shards) })
 	case message.Want != "":
 		go c.sendBlob(ctx, m.link, message.Want)
 	case reply == nil:
@@ -132,8 +132,8 @@ func (c *Coordinator) receive(ctx context.Context, m *member, message link.Messa
 		c.changePool(func() {
 			c.pool.Fail(m.id, reply.Ticket, fmt.Errorf("among the workers of %s: %w", m.status.Name, dispatch.ErrConflict))
 		})
-	case reply.Error != "":
-		c.changePool(func() { c.pool.Fail(m.id, reply.Ticket, errors.New(m.status.Name+": "+reply.Error)) })
+	case reply.Failure != nil:
+		c.changePool(func() { c.pool.Fail(m.id, reply.Ticket, fmt.Errorf("%s: %w", m.status.Name, reply.Failure)) })
 	default:
 		c.changePool(func() { c.pool.Finish(m.id, reply.Ticket, &reply.Answer) })
 	}
@@ -141,11 +141,7 @@ func (c *Coordinator) receive(ctx context.Context, m *member, message link.Messa
 
 func (c *Coordinator) sendBlob(ctx context.Context, l *link.Link, hash string) {
 	data, err := c.blobs.Blob(ctx, hash)
-	blob := &link.Blob{Hash: hash, Data: data}
-	if err != nil {
-		blob.Error = err.Error()
-	}
-	l.Send(link.Message{Blob: blob})
+	l.Send(link.Message{Blob: &link.Blob{Hash: hash, Data: data, Failure: link.Failure(err)}})
 }
 
 // checkMembers sends the heartbeats that are due and notes who has been heard.

@@ -9,7 +9,6 @@ type metrics struct {
 	phases        *prometheus.CounterVec
 	rounds        prometheus.Histogram
 	rebuilt       prometheus.Counter
-	inherited     prometheus.Counter
 	journalWrites prometheus.Counter
 }
 
@@ -36,8 +35,7 @@ func (c *Coordinator) measure(registry prometheus.Registerer) {
 	c.metrics = metrics{
 		phases:        factory.NewCounterVec(counter("phases_total", "Phases computed, or reused because their key was known."), []string{"source"}),
 		rebuilt:       factory.NewCounter(counter("blocks_rebuilt_total", "Verdict blocks computed again because no worker had them intact.")),
-		inherited:     factory.NewCounter(counter("rounds_inherited_total", "Rounds skipped because the run's last leader had handed over their result.")),
-		journalWrites: factory.NewCounter(counter("journal_writes_total", "Claims, seals and alarms sent to the journal.")),
+		journalWrites: factory.NewCounter(counter("journal_writes_total", "Claims, seals, alarms and halts sent to the journal.")),
 		rounds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "rollcall_coordinator_round_seconds", Help: "Time from sharing out a round to its last result.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
@@ -47,6 +45,6 @@ func (c *Coordinator) measure(registry prometheus.Registerer) {
 	gauge("runs_computing", "Runs that this coordinator is computing.", func() int { return len(c.leading) })
 	total("ranges_reassigned_total", "Ranges taken over from a dead, silent or failing node.", func() int { return c.pool.Stats().Reassigned })
 	total("ranges_raced_total", "Ranges of a slow node that others were given too.", func() int { return c.pool.Stats().Raced })
-	total("ranges_ceded_total", "Ranges that a busy worker passed on to an idle one.", func() int { return c.pool.Stats().Ceded })
+	total("ranges_ceded_total", "Ranges that a busy worker passed on to an idle one.", func() int { return c.pool.Stats().GivenBack })
 	total("results_ignored_total", "Results that came late or twice.", func() int { return c.pool.Stats().Ignored })
 }

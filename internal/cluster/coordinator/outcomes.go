@@ -11,7 +11,6 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/sim/engine"
 )
 
 const (
@@ -57,11 +56,9 @@ func (o *outcomes) put(seal journal.Seal) ([]byte, error) {
 	return data, err
 }
 
-func (o *outcomes) discard(keys []engine.Key) {
-	for _, key := range keys {
-		o.recent.Remove(key.String())
-		o.disk.Remove(diskKey(key.String()))
-	}
+func (o *outcomes) discard(key string) {
+	o.recent.Remove(key)
+	o.disk.Remove(diskKey(key))
 }
 
 // learn keeps a peer's outcome.

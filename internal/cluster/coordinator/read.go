@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/journal"
@@ -35,7 +36,7 @@ func (c *Coordinator) Cutoffs(ctx context.Context, inputs journal.Inputs, phase 
 }
 
 func (c *Coordinator) cutoffs(ctx context.Context, inputs journal.Inputs) ([]engine.Cutoffs, error) {
-	seals, err := c.seals(ctx, journal.Run{Inputs: inputs}, func(float64) {})
+	seals, err := c.seals(ctx, lead.Computation{Run: journal.Run{Inputs: inputs}}, func(float64) {})
 	return cutoffsOf(seals), err
 }
 
@@ -72,13 +73,13 @@ func (c *Coordinator) Discard(ctx context.Context, keys []string) error {
 	var order link.Order
 	for _, key := range keys {
 		if sum, err := hex.DecodeString(key); err == nil && len(sum) == len(engine.Key{}) {
+			c.outcomes.discard(key)
 			order.Discard = append(order.Discard, engine.Key(sum))
 		}
 	}
 	if order.Discard == nil {
 		return nil
 	}
-	c.outcomes.discard(order.Discard)
 	c.awaitWorkers(ctx)
 	_, err := c.share(ctx, work{order: order, shards: dispatch.Range{To: 1}})
 	return err
@@ -121,7 +122,6 @@ func (c *Coordinator) rebuild(ctx context.Context, job *engine.Job, inputs journ
 	if c.threads() == 0 {
 		return worker.Rebuild(ctx, job, order, runtime.GOMAXPROCS(0))
 	}
-	defer c.release(inputs, true)
 	answer, err := c.share(ctx, work{order: link.Order{Inputs: inputs, Rebuild: &order}, shards: dispatch.Range{To: len(order.Shards)}})
 	if err != nil {
 		return nil, err
@@ -141,7 +141,7 @@ func (c *Coordinator) awaitWorkers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, workerWait)
 	defer cancel()
 	for c.threads() == 0 && ctx.Err() == nil {
-		parallel.Sleep(ctx, 10*time.Millisecond)
+		parallel.Sleep(ctx, time.Millisecond)
 	}
 }
 

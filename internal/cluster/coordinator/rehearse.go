@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"time"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -19,17 +21,26 @@ const longRound = 100 * time.Millisecond
 // seals returns the outcome of every phase of a run's plan. It computes only those from
 // the first unknown key on. Of the run, only the Inputs are required.
 // It calls progress with the lock held.
-func (c *Coordinator) seals(ctx context.Context, run journal.Run, progress func(float64)) ([]journal.Seal, error) {
-	job, err := c.jobs.Get(ctx, run.Inputs)
-	if err != nil {
-		return nil, err
-	}
-	leave, err := c.takeTurn(ctx, turn{run.Inputs, run.Background})
+func (c *Coordinator) seals(ctx context.Context, run lead.Computation, progress func(float64)) (seals []journal.Seal, err error) {
+	leave, err := c.takeTurn(ctx, turn{run.Inputs, run.Priority})
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
+	err = c.config.Memory.Do(ctx, run.Inputs, 1, func(ctx context.Context, _ int) error {
+		return parallel.Catch(func() (err error) {
+			seals, err = c.findOrCompute(ctx, run, progress)
+			return err
+		})
+	})
+	return seals, err
+}
 
+func (c *Coordinator) findOrCompute(ctx context.Context, run lead.Computation, progress func(float64)) ([]journal.Seal, error) {
+	job, err := c.jobs.Get(ctx, run.Inputs)
+	if err != nil {
+		return nil, err
+	}
 	began := time.Now()
 	seals := c.known(ctx, job, run)
 	reused := len(seals)
@@ -46,7 +57,7 @@ func (c *Coordinator) seals(ctx context.Context, run journal.Run, progress func(
 }
 
 // known returns the leading phases that need no computing.
-func (c *Coordinator) known(ctx context.Context, job *engine.Job, run journal.Run) (seals []journal.Seal) {
+func (c *Coordinator) known(ctx context.Context, job *engine.Job, run lead.Computation) (seals []journal.Seal) {
 	for i := range job.Phases() {
 		key := job.PhaseKey(i).String()
 		seal, ok := c.outcomes.get(key)
@@ -62,14 +73,14 @@ func (c *Coordinator) known(ctx context.Context, job *engine.Job, run journal.Ru
 }
 
 // rehearse computes the phases that follow the known ones, and appends them.
-func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal.Run, seals []journal.Seal, progress func(float64)) ([]journal.Seal, error) {
+func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run lead.Computation, seals []journal.Seal, progress func(float64)) ([]journal.Seal, error) {
 	defer func() {
-		if !errors.Is(context.Cause(ctx), errDeposed) { // The new leader has use for what was computed.
+		if !errors.Is(context.Cause(ctx), errStillNeeded) {
 			c.release(run.Inputs, true)
 		}
 	}()
 	rehearsal := job.Rehearse(len(seals), cutoffsOf(seals))
-	if err := c.drive(ctx, run, rehearsal, len(seals), progress); err != nil {
+	if err := c.drive(ctx, run, rehearsal, progress); err != nil {
 		return nil, err
 	}
 	phases, cutoffs := rehearsal.Outcome()
@@ -86,24 +97,12 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run journal
 	return seals, nil
 }
 
-// drive takes a rehearsal through its rounds, beginning with those that an earlier leader handed over.
-func (c *Coordinator) drive(ctx context.Context, run journal.Run, rehearsal *engine.Rehearsal, firstPhase int, progress func(float64)) (err error) {
-	inherited, testament := c.takeLegacy(run.Inputs, firstPhase), c.newTestament(run, firstPhase)
-	resumed := len(inherited) > 0
+// drive takes a rehearsal through its rounds. Those that an earlier leader has done, the workers answer at once.
+func (c *Coordinator) drive(ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, progress func(float64)) error {
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-		result := new(engine.Result)
-		if len(inherited) > 0 {
-			err, inherited = result.UnmarshalBinary(inherited[0].Result), inherited[1:]
-			c.metrics.inherited.Inc()
-		} else {
-			before, after := rehearsal.Progress(0), rehearsal.Progress(1)
-			result, err = c.round(ctx, run, task, resumed, func(share float64) { progress(before + (after-before)*share) })
-			resumed = false
-		}
+		before, after := rehearsal.Progress(0), rehearsal.Progress(1)
+		result, err := c.round(ctx, run, task, func(share float64) { progress(before + (after-before)*share) })
 		if err != nil {
-			return err
-		}
-		if err := testament.add(result); err != nil {
 			return err
 		}
 		if err := rehearsal.Accept(result); err != nil {
@@ -114,11 +113,18 @@ func (c *Coordinator) drive(ctx context.Context, run journal.Run, rehearsal *eng
 }
 
 // round returns a task's result. It tells progress the share of the task that is done.
-func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.Task, resumed bool, progress func(float64)) (*engine.Result, error) {
-	// A branch in the background is a back-out's, whose records are compared as soon as it is sealed.
-	order := link.Order{Inputs: run.Inputs, Background: run.Background, Keep: run.Parent != "", Task: task}
+func (c *Coordinator) round(ctx context.Context, run lead.Computation, task *engine.Task, progress func(float64)) (*engine.Result, error) {
+	encoded, err := task.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	order := link.Order{
+		Inputs: run.Inputs, Priority: run.Priority, Task: task, Key: journal.Hash(fmt.Append(nil, run.Inputs, journal.Hash(encoded)))[:32],
+		// A sweep's blocks would evict those that people read. A back-out's branches are compared as soon as they are sealed.
+		Keep: !run.Background || run.Parent != "",
+	}
 	shards, began := dispatch.Range(task.Shards()), time.Now()
-	answer, err := c.share(ctx, work{order: order, shards: shards, resumed: resumed, progress: func(done int) {
+	answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
 		progress(float64(done) / float64(shards.Len()))
 	}})
 	if err != nil {
@@ -137,7 +143,6 @@ func (c *Coordinator) round(ctx context.Context, run journal.Run, task *engine.T
 
 // release frees the memory of a rehearsal, here or in the whole cluster.
 func (c *Coordinator) release(inputs journal.Inputs, everywhere bool) {
-	c.takeLegacy(inputs, 0)
 	c.tell(link.Message{Release: &inputs}, true, everywhere)
 }
 
@@ -164,10 +169,10 @@ func cutoffsOf(seals []journal.Seal) []engine.Cutoffs {
 }
 
 // A turn lets one caller compute some inputs while others wait to reuse the outcome.
-// Nobody in the foreground waits for background work.
+// Nobody waits for less urgent work.
 type turn struct {
 	journal.Inputs
-	background bool
+	priority dispatch.Priority
 }
 
 func (c *Coordinator) takeTurn(ctx context.Context, t turn) (leave func(), err error) {

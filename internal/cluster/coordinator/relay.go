@@ -12,7 +12,7 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 	attendant := link.Attendant{
 		Status: c.status,
 		Do: func(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
-			return c.share(ctx, work{order: assign.Order, shards: assign.Shards, local: true, progress: attempt.Report})
+			return c.share(ctx, work{order: assign.Order, shards: assign.Shards, local: true, progress: attempt.Progress().Report})
 		},
 		Other:    c.fromLeader,
 		Patience: link.DeadTicks,
@@ -36,7 +36,7 @@ func (c *Coordinator) status() *link.Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	status := &link.Status{Node: c.node, Standing: c.machine.Standing(), Workers: c.ownWorkers(), Progress: map[string]float64{}}
-	status.Held = c.pool.Relayed()
+	status.Held = c.pool.Held()
 	// Without the journal it could not fetch its workers' inputs.
 	if c.machine.InTouch() {
 		status.Threads = c.pool.Threads(true)
@@ -51,8 +51,6 @@ func (c *Coordinator) fromLeader(m link.Message) {
 	switch {
 	case m.Release != nil:
 		c.release(*m.Release, false)
-	case m.Handover != nil:
-		c.keepHandover(m.Handover)
 	case m.Learn != nil:
 		c.outcomes.learn(m.Learn)
 	}

@@ -16,8 +16,6 @@ type work struct {
 	shards dispatch.Range
 	// local keeps it among this coordinator's own workers.
 	local bool
-	// resumed is set for the first round after those that were inherited.
-	resumed bool
 	// progress, unless nil, hears now and then how many shards are done. It is called with the lock held.
 	progress func(shards int)
 }
@@ -37,8 +35,8 @@ func (c *Coordinator) changePool(event func()) {
 		assign := &link.Assign{Order: c.rounds[a.Round].order, Ticket: a.Ticket, Shards: a.Shards}
 		c.members[a.Member].link.Send(link.Message{Assign: assign})
 	}
-	for _, ask := range actions.Ask {
-		c.members[ask.Member].link.Send(link.Message{Ask: ask.Ticket})
+	for _, ask := range actions.AskBack {
+		c.members[ask.Member].link.Send(link.Message{AskBack: ask.Ticket})
 	}
 	for _, cancel := range actions.Cancel {
 		c.members[cancel.Member].link.Send(link.Message{Cancel: cancel.Ticket})
@@ -51,14 +49,16 @@ func (c *Coordinator) changePool(event func()) {
 
 // share has an order carried out once for each shard, however long it takes to find workers.
 func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
-	c.outcomes.discard(w.order.Discard)
+	for _, key := range w.order.Discard {
+		c.outcomes.discard(key.String())
+	}
 	began := time.Now()
 	round := &openRound{w, make(chan dispatch.Done[*link.Answer], 1)}
 	var id dispatch.RoundID
 	c.changePool(func() {
 		id = c.pool.Start(dispatch.Round{
-			Job: w.order.Job(), Shards: w.shards, Background: w.order.Background,
-			Local: w.local, Resumed: w.resumed, Poll: w.order.Collect != nil || w.order.Discard != nil,
+			Task: w.order.Key, Shards: w.shards, Priority: w.order.Priority,
+			Local: w.local, Poll: w.order.Collect != nil || w.order.Discard != nil,
 		})
 		c.rounds[id], c.idle = round, 0
 	})

@@ -12,22 +12,20 @@ import (
 // leastHelped is the age, in ticks, below which a round is not worth another result.
 const leastHelped = 4
 
-// Ask asks a member to cede some of the shards that it has not begun. It is answered by Ceded.
-type Ask struct {
+// AskBack asks a member to give back some of the shards that it has not begun. It is answered by GivenBack.
+type AskBack struct {
 	Member MemberID
 	Ticket Ticket
 }
 
-// movable reports whether a round has become its job's longest. Until then, a
-// shard that moved would lose more in what its worker knew than the round could gain.
-func (p *Pool[R]) movable(r *round[R]) bool { return p.now-r.started >= max(r.catchUp, leastHelped) }
+func (p *Pool[R]) movable(r *round[R]) bool { return p.now-r.started >= leastHelped }
 
 // help asks one busy worker for each idle one, starting with those who have most left.
 func (p *Pool[R]) help(r *round[R]) {
-	if r.Background || r.Poll || !p.movable(r) {
+	if r.Priority != Foreground || r.Poll || !p.movable(r) {
 		return
 	}
-	idle := len(p.idle(true))
+	idle := len(p.idle(r, true))
 	if idle == 0 {
 		return
 	}
@@ -41,16 +39,18 @@ func (p *Pool[R]) help(r *round[R]) {
 	unpromised := max(idle-(len(busy)-len(unasked)), 0)
 	for _, pc := range unasked[:min(unpromised, len(unasked))] {
 		pc.asked = true
-		p.actions.Ask = append(p.actions.Ask, Ask{pc.holder.id, pc.ticket})
+		p.actions.AskBack = append(p.actions.AskBack, AskBack{pc.holder.id, pc.ticket})
 	}
 }
 
-// Ceded takes a member's word that its result will leave out so many shards at the end of its range.
-func (p *Pool[R]) Ceded(from MemberID, ticket Ticket, shards int) {
+// GivenBack takes a member's word that its result will leave out so many shards at the end of its range.
+// If it was not asked to, it is handing in an instalment, and gets the rest again.
+func (p *Pool[R]) GivenBack(from MemberID, ticket Ticket, shards int) {
 	pc := p.pieces[ticket]
 	if pc == nil || pc.holder.id != from {
 		return
 	}
+	asked := pc.asked
 	pc.asked, pc.firm = false, shards == 0
 	switch {
 	case shards == 0:
@@ -59,13 +59,15 @@ func (p *Pool[R]) Ceded(from MemberID, ticket Ticket, shards int) {
 		p.withdraw(pc)
 	default:
 		rest := share{Range{pc.shards.To - shards, pc.shards.To}, pc.holder, pc.among}
-		if idle := p.idle(true); len(idle) > 0 {
+		if idle := p.idle(pc.round, true); asked && len(idle) > 0 {
 			rest.holder = idle[0]
 		}
 		pc.shards.To -= shards
-		pc.holder.load -= shards
+		pc.holder.load[pc.round.Priority] -= shards
 		p.assign(pc.parent, rest)
-		p.stats.Ceded++
+		if asked {
+			p.stats.GivenBack++
+		}
 	}
 	p.help(pc.round)
 }

@@ -15,11 +15,16 @@ const (
 	relayPatience = 3
 )
 
-// divide splits a piece so that its takers end up with shards in proportion to their threads,
-// which also balances the job's later rounds. A result has a large fixed cost, so each gets one range.
+// divide splits a piece so that its takers end up with unfinished shards in proportion
+// to their threads. A result has a large fixed cost, so each gets one range.
 func (p *Pool[R]) divide(pc *piece[R], members []*member) {
-	held := pc.round.holdings()
-	takers := choose(members, held, pc.shards.Len())
+	held := map[*member]int{}
+	for _, other := range pc.round.root.awaited(nil) {
+		if other.running {
+			held[other.holder] += other.shards.Len() - other.begun
+		}
+	}
+	takers := choose(members, held, pc.shards.Len(), pc.round.Priority)
 	threads, work := sumThreads(takers), pc.shards.Len()
 	for _, m := range takers {
 		work += held[m]
@@ -37,13 +42,13 @@ func (p *Pool[R]) divide(pc *piece[R], members []*member) {
 }
 
 // choose picks the members who hold least, and no more than these shards can keep busy.
-func choose(members []*member, held map[*member]int, shards int) []*member {
+func choose(members []*member, held map[*member]int, shards int, priority Priority) []*member {
 	few := shards < sumThreads(members)
 	members = slices.Clone(members)
 	slices.SortStableFunc(members, func(a, b *member) int {
 		order := cmp.Compare(held[a]*b.threads, held[b]*a.threads)
 		if few {
-			order = cmp.Or(order, cmp.Compare(a.load*b.threads, b.load*a.threads), cmp.Compare(a.shunned, b.shunned))
+			order = cmp.Or(order, cmp.Compare(a.loadUpTo(priority)*b.threads, b.loadUpTo(priority)*a.threads), cmp.Compare(a.shunned, b.shunned))
 		}
 		return order
 	})
@@ -77,25 +82,26 @@ func (p *Pool[R]) underWay(pc *piece[R]) bool { return pc.running && p.live(pc.h
 // repair finds a live holder for every piece that lacks one.
 func (p *Pool[R]) repair() {
 	for _, r := range slices.Clone(p.rounds) {
-		switch {
-		case r.Poll:
+		if r.Poll {
 			p.endPoll(r)
-		case p.now >= p.holdTill:
+		} else {
 			p.reassign(r)
 		}
 	}
 }
 
 func (p *Pool[R]) reassign(r *round[R]) {
-	if r.Resumed && p.now-r.started < reunion {
-		p.reunite(r)
+	stranded := func() []*piece[R] {
+		return slices.DeleteFunc(r.root.awaited(nil), p.underWay)
+	}
+	for _, pc := range stranded() {
+		p.giveToHolders(pc)
+	}
+	if p.regrouping() {
 		return
 	}
-	for _, pc := range r.root.awaited(nil) {
-		if p.underWay(pc) {
-			continue
-		}
-		members := p.preferred(r.Local)
+	for _, pc := range stranded() {
+		members := p.preferred(r)
 		if len(members) == 0 {
 			return
 		}
@@ -117,8 +123,8 @@ func (p *Pool[R]) hurry(r *round[R]) {
 			return
 		}
 		p.end(r, nil)
-	case p.now < p.holdTill:
-	case r.Background && slices.ContainsFunc(p.rounds, func(other *round[R]) bool { return !other.Background }):
+	case p.regrouping(), slices.ContainsFunc(p.rounds, func(other *round[R]) bool { return other.Priority < r.Priority }):
+		r.progress = p.now // Nobody is slow who is only waiting.
 	default:
 		p.recut(r)
 		p.spread(r)
@@ -137,7 +143,7 @@ func (p *Pool[R]) recut(r *round[R]) {
 	for _, pc := range r.root.awaited(nil) {
 		among = max(among, pc.among)
 	}
-	members, left := p.preferred(r.Local), r.Shards.Len()-r.root.progress()
+	members, left := p.preferred(r), r.Shards.Len()-r.root.progress()
 	if among == 0 || among >= r.Shards.Len() || 4*left*sumThreads(members) < 5*r.Shards.Len()*among {
 		return
 	}
@@ -150,10 +156,10 @@ func (p *Pool[R]) recut(r *round[R]) {
 // spread starts pieces afresh when the pool has doubled since they were
 // drawn, as when the first worker back from an outage was given everything.
 func (p *Pool[R]) spread(r *round[R]) {
-	members := p.preferred(r.Local)
+	members := p.preferred(r)
 	threads := sumThreads(members)
 	open := filter(r.root.awaited(nil), func(pc *piece[R]) bool {
-		return pc.running && threads >= 2*pc.among && pc.shards.Len() > pc.holder.threads
+		return pc.running && threads >= 2*pc.among && pc.shards.Len() > pc.holder.threads && 2*pc.begun < pc.shards.Len()
 	})
 	for _, pc := range open {
 		p.cancel(pc)
@@ -170,7 +176,7 @@ func (p *Pool[R]) race(r *round[R]) {
 	if len(overdue) == 0 {
 		return
 	}
-	idle := p.idle(r.Local)
+	idle := p.idle(r, r.Local)
 	if len(idle) == 0 {
 		return
 	}
@@ -191,7 +197,7 @@ func (p *Pool[R]) overdue(pc *piece[R]) bool {
 	if r.answered {
 		wait = patience
 	}
-	wait += max(r.pace, r.catchUp) / 4
+	wait += r.pace / 4
 	if pc.holder.relay {
 		wait *= relayPatience
 	}

@@ -8,14 +8,14 @@
 // divided among the others, and whichever finishes first, the holder or all of
 // the parts, settles it. So nothing is ever taken away from a worker that might
 // still answer, and suspecting a healthy one wastes work but loses none.
-// A holder may also cede the end of its piece to an idle worker: see help.go.
+// A holder may also give back the end of its piece to an idle worker: see help.go.
+// And it may hold a result from before its last coordinator was lost: see held.go.
 //
 // A member may be another coordinator, which relays its range to its own workers
 // through its own Pool and answers with their merged result.
 package dispatch
 
 import (
-	"maps"
 	"slices"
 	"time"
 )
@@ -28,9 +28,7 @@ const TickEvery = 50 * time.Millisecond
 const (
 	// Silence is how long a member may go unheard before its work is given to others.
 	Silence = 16
-	// regroup is how long the workers of a lost coordinator need to find another.
-	regroup = 5
-	// shun is how long a member that lost a race or failed gets no new work.
+	// shun is how long a member that lost a race gets no new work.
 	shun = 200
 )
 
@@ -80,18 +78,18 @@ type Done[R any] struct {
 
 // Actions is what the caller must do, in the order of the fields.
 type Actions[R any] struct {
-	Assign []Assign
-	Ask    []Ask
-	Cancel []Cancel
-	Done   []Done[R]
+	Assign  []Assign
+	AskBack []AskBack
+	Cancel  []Cancel
+	Done    []Done[R]
 }
 
 // Stats counts what a Pool has done beyond the plain path.
 type Stats struct {
 	// Reassigned counts pieces taken over from a dead, silent or failing member, Raced those from a slow one.
 	Reassigned, Raced int
-	// Ceded counts the ranges that a busy worker passed on to an idle one.
-	Ceded int
+	// GivenBack counts the ranges that a busy worker passed on to an idle one.
+	GivenBack int
 	// Ignored counts results that came late or twice.
 	Ignored int
 }
@@ -100,34 +98,37 @@ type member struct {
 	id      MemberID
 	relay   bool
 	threads int
-	heard   int // tick
-	shunned int // until this tick
-	load    int // shards it is working on
+	heard   int                 // tick
+	shunned int                 // until this tick
+	load    [Unattended + 1]int // shards it is working on, by priority
 	gone    bool
 	held    Holdings
 }
 
+func (m *member) loadUpTo(priority Priority) (shards int) {
+	for _, load := range m.load[:priority+1] {
+		shards += load
+	}
+	return shards
+}
+
 // Pool shares rounds among members. It is not safe for concurrent use.
 type Pool[R Result[R]] struct {
-	now      int
-	holdTill int // nothing is placed before this tick
-	members  []*member
-	byID     map[MemberID]*member
-	rounds   []*round[R]
-	pieces   map[Ticket]*piece[R]
-	layouts  map[layoutKey]*layout
-	serial   uint64
-	actions  Actions[R]
-	stats    Stats
+	now     int
+	members []*member
+	byID    map[MemberID]*member
+	rounds  []*round[R]
+	pieces  map[Ticket]*piece[R]
+	serial  uint64
+	actions Actions[R]
+	stats   Stats
+	// Since a relay was lost, this many threads are awaited until this tick.
+	regroupThreads, regroupTill int
 }
 
 // NewPool returns a pool without members.
 func NewPool[R Result[R]]() *Pool[R] {
-	return &Pool[R]{
-		byID:    map[MemberID]*member{},
-		pieces:  map[Ticket]*piece[R]{},
-		layouts: map[layoutKey]*layout{},
-	}
+	return &Pool[R]{byID: map[MemberID]*member{}, pieces: map[Ticket]*piece[R]{}}
 }
 
 // Actions returns what has been decided since the last call.
@@ -141,9 +142,9 @@ func (p *Pool[R]) Actions() Actions[R] {
 func (p *Pool[R]) Stats() Stats { return p.stats }
 
 // Join adds a worker or, if relay is set, another coordinator.
-func (p *Pool[R]) Join(threads int, relay bool) MemberID {
+func (p *Pool[R]) Join(threads int, relay bool, held Holdings) MemberID {
 	p.serial++
-	m := &member{id: MemberID(p.serial), relay: relay, threads: threads, heard: p.now}
+	m := &member{id: MemberID(p.serial), relay: relay, threads: threads, heard: p.now, held: held}
 	p.members = append(p.members, m)
 	p.byID[m.id] = m
 	p.repair()
@@ -157,10 +158,13 @@ func (p *Pool[R]) Hear(id MemberID) {
 	}
 }
 
-// Resize sets a member's threads. A relay's change as its workers come and go.
-func (p *Pool[R]) Resize(id MemberID, threads int) {
+// Update takes what a member says of itself. A relay's threads change as its workers come and go.
+func (p *Pool[R]) Update(id MemberID, threads int, held Holdings) {
 	if m := p.byID[id]; m != nil {
-		m.threads = threads
+		grown := threads > m.threads
+		if m.threads, m.held = threads, held; grown {
+			p.repair()
+		}
 	}
 }
 
@@ -170,10 +174,10 @@ func (p *Pool[R]) Leave(id MemberID) {
 	if m == nil {
 		return
 	}
-	if m.relay && p.live(m) {
-		p.holdTill = p.now + regroup
+	wasLive := p.live(m)
+	if m.gone = true; wasLive {
+		p.awaitWorkersOf(m)
 	}
-	m.gone = true
 	delete(p.byID, id)
 	p.members = slices.DeleteFunc(p.members, func(other *member) bool { return other == m })
 	p.repair()
@@ -191,15 +195,14 @@ func (p *Pool[R]) Threads(local bool) int {
 func (p *Pool[R]) Tick() {
 	p.now++
 	for _, m := range p.members {
-		if m.relay && p.now-m.heard == Silence {
-			p.holdTill = p.now + regroup
+		if p.now-m.heard == Silence {
+			p.awaitWorkersOf(m)
 		}
 	}
 	p.repair()
 	for _, r := range slices.Clone(p.rounds) {
 		p.hurry(r)
 	}
-	maps.DeleteFunc(p.layouts, func(_ layoutKey, l *layout) bool { return p.now-l.used > forget })
 }
 
 func (p *Pool[R]) live(m *member) bool {
@@ -211,18 +214,18 @@ func (p *Pool[R]) eligible(local bool) []*member {
 	return filter(p.members, func(m *member) bool { return p.live(m) && (!local || !m.relay) })
 }
 
-// preferred is eligible without the shunned members, unless there are no others.
-func (p *Pool[R]) preferred(local bool) []*member {
-	all := p.eligible(local)
-	if good := filter(all, p.trusted); len(good) > 0 {
+// preferred is eligible without the members who are shunned or have failed the round, unless there are no others.
+func (p *Pool[R]) preferred(r *round[R]) []*member {
+	all := p.eligible(r.Local)
+	if good := filter(all, func(m *member) bool { return p.trusted(m) && !r.failed[m] }); len(good) > 0 {
 		return good
 	}
 	return all
 }
 
-// idle lists the trusted members that have nothing to do.
-func (p *Pool[R]) idle(local bool) []*member {
-	return filter(p.eligible(local), func(m *member) bool { return m.load == 0 && p.trusted(m) })
+// idle lists the trusted members that have nothing to do that is as urgent as a round.
+func (p *Pool[R]) idle(r *round[R], local bool) []*member {
+	return filter(p.eligible(local), func(m *member) bool { return m.loadUpTo(r.Priority) == 0 && p.trusted(m) && !r.failed[m] })
 }
 
 func (p *Pool[R]) trusted(m *member) bool { return p.live(m) && m.shunned <= p.now }

@@ -44,7 +44,7 @@ type fakeWorker struct {
 	speed  float64
 	frozen bool
 	deaf   bool // to cancellations
-	shares bool // cedes shards when asked
+	shares bool // gives shards back when asked
 	tasks  []fakeTask
 }
 
@@ -63,7 +63,7 @@ func newWorld(t *testing.T, workers, threads int, speed float64) *world {
 }
 
 func (w *world) join(threads int, speed float64, relay bool) *fakeWorker {
-	worker := &fakeWorker{id: w.pool.Join(threads, relay), speed: speed}
+	worker := &fakeWorker{id: w.pool.Join(threads, relay, nil), speed: speed}
 	w.workers = append(w.workers, worker)
 	return worker
 }
@@ -83,7 +83,7 @@ func (w *world) deliver() {
 			}
 		}
 		for i, task := range worker.tasks {
-			worker.tasks[i].asked = task.asked || slices.Contains(actions.Ask, Ask{worker.id, task.Ticket})
+			worker.tasks[i].asked = task.asked || slices.Contains(actions.AskBack, AskBack{worker.id, task.Ticket})
 		}
 		worker.tasks = filter(worker.tasks, func(task fakeTask) bool {
 			return worker.deaf || !slices.Contains(actions.Cancel, Cancel{worker.id, task.Ticket})
@@ -107,7 +107,7 @@ func (w *world) tick() {
 		for i := range worker.tasks {
 			task := &worker.tasks[i]
 			if task.asked && worker.shares {
-				w.cede(task)
+				w.giveBack(task)
 			}
 			w.pool.Advance(worker.id, task.Ticket, task.Shards.Len()-int(task.left))
 			if task.left -= worker.speed / float64(len(worker.tasks)); task.left <= 0 {
@@ -120,7 +120,7 @@ func (w *world) tick() {
 	w.deliver()
 }
 
-func (w *world) cede(task *fakeTask) {
+func (w *world) giveBack(task *fakeTask) {
 	shards := max(int(task.left)-1, 0) / 2
 	task.Shards.To, task.left, task.asked = task.Shards.To-shards, task.left-float64(shards), false
 	for i, a := range w.assigned {
@@ -128,7 +128,7 @@ func (w *world) cede(task *fakeTask) {
 			w.assigned[i].Shards = task.Shards
 		}
 	}
-	w.pool.Ceded(task.Member, task.Ticket, shards)
+	w.pool.GivenBack(task.Member, task.Ticket, shards)
 }
 
 func (w *world) wait(ticks int) {
@@ -159,7 +159,7 @@ func (w *world) await(id RoundID, shards Range) (ticks int) {
 
 var thousand = Range{0, 1000}
 
-func (w *world) start() RoundID { return w.pool.Start(Round{Job: "job", Shards: thousand}) }
+func (w *world) start() RoundID { return w.pool.Start(Round{Task: "task", Shards: thousand}) }
 
 // storm runs random rounds under random faults, heals the cluster and requires them all to end.
 func storm(t *testing.T, seed uint64) []Assign {
@@ -173,17 +173,17 @@ func storm(t *testing.T, seed uint64) []Assign {
 		case event == 0:
 			shards := Range{3, 4 + random.IntN(3)*20}
 			ranges = append(ranges, shards)
-			ids = append(ids, w.pool.Start(Round{Job: "job", Shards: shards, Background: random.IntN(3) == 0, Local: random.IntN(3) == 0, Resumed: len(ids)%3 == 1}))
+			ids = append(ids, w.pool.Start(Round{Task: "task", Shards: shards, Priority: Priority(random.IntN(3)), Local: random.IntN(3) == 0}))
 		case event == 1:
 			worker := w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0)
 			worker.deaf, worker.shares = random.IntN(2) == 0, seed%2 == 0
-			w.pool.Hold(worker.id, Holdings{"job": {{3 + 7*n, 13 + 7*n}}})
+			w.pool.Update(worker.id, 1+random.IntN(8), Holdings{"task": {{3 + 7*n, 13 + 7*n}}})
 		case event == 2 && n > 0:
 			w.kill(random.IntN(n))
 		case event == 3 && n > 0:
 			w.workers[random.IntN(n)].frozen = random.IntN(2) == 0
 		case event == 4 && n > 0:
-			w.pool.Resize(w.workers[random.IntN(n)].id, random.IntN(4))
+			w.pool.Update(w.workers[random.IntN(n)].id, random.IntN(4), nil)
 		case event < 8 && len(w.assigned) > 0:
 			a := w.assigned[random.IntN(len(w.assigned))]
 			w.pool.Finish(a.Member, a.Ticket, tallyOf(a.Shards))
@@ -193,7 +193,7 @@ func storm(t *testing.T, seed uint64) []Assign {
 	for i, id := range ids {
 		w.await(id, ranges[i])
 	}
-	if len(w.pool.pieces) > 0 || slices.ContainsFunc(w.pool.members, func(m *member) bool { return m.load != 0 }) {
+	if len(w.pool.pieces) > 0 || slices.ContainsFunc(w.pool.members, func(m *member) bool { return m.loadUpTo(Unattended) != 0 }) {
 		t.Fatalf("seed %d: work is left on the books after the last round", seed)
 	}
 	return w.assigned
@@ -207,15 +207,13 @@ func TestEachShardCountsOnceUnderRandomFaults(t *testing.T) {
 	}
 }
 
-func TestSplitFollowsThreadsAndSticks(t *testing.T) {
+func TestSplitFollowsThreads(t *testing.T) {
 	w := newWorld(t, 1, 1, 100)
 	w.join(3, 300, false)
 	w.await(w.start(), thousand)
-	w.join(1, 100, false)
-	w.await(w.start(), thousand)
-	for i, a := range w.assigned {
-		if want := []Range{{0, 250}, {250, 1000}}[i%2]; a.Shards != want || a.Member != w.workers[i%2].id {
-			t.Errorf("assignment %d is %+v, want %v on worker %d", i, a, want, i%2)
+	for i, want := range []Range{{0, 250}, {250, 1000}} {
+		if a := w.assigned[i]; a.Shards != want || a.Member != w.workers[i].id {
+			t.Errorf("assignment %d is %+v, want %v", i, a, want)
 		}
 	}
 }
@@ -278,18 +276,8 @@ func TestIdleWorkersHelpBusyOnes(t *testing.T) {
 	if ticks := 10 + w.await(id, thousand); ticks > 66 {
 		t.Errorf("took %d ticks; an even cut needs 58, and the slow worker alone 125", ticks)
 	}
-	if stats := w.pool.Stats(); stats.Ceded == 0 || stats.Raced > 0 {
-		t.Errorf("got %+v, want shards ceded and none computed twice", stats)
-	}
-
-	// In a shorter round, a shard that moved would have to catch up.
-	before := w.pool.Stats()
-	for _, worker := range w.workers {
-		worker.speed *= 3
-	}
-	w.workers[1].speed = 8
-	if w.await(w.start(), thousand); w.pool.Stats() != before {
-		t.Errorf("a short round went from %+v to %+v", before, w.pool.Stats())
+	if stats := w.pool.Stats(); stats.GivenBack == 0 || stats.Raced > 0 {
+		t.Errorf("got %+v, want shards given back and none computed twice", stats)
 	}
 }
 
@@ -299,7 +287,7 @@ func TestWorkersThatJoinARelayEarlyAreUsed(t *testing.T) {
 	growing := w.join(2, 1, true)
 	id := w.start()
 	w.wait(5)
-	w.pool.Resize(growing.id, 10)
+	w.pool.Update(growing.id, 10, nil)
 	growing.speed = 5
 	if ticks := 5 + w.await(id, thousand); ticks > 108 {
 		t.Errorf("took %d ticks; an even cut needs 100, and the first cut 167", ticks)
@@ -323,49 +311,58 @@ func TestLostRelaysWorkersAreAwaited(t *testing.T) {
 	}
 }
 
-func TestNewLeaderLeavesShardsWithThoseWhoRememberThem(t *testing.T) {
-	w := newWorld(t, 2, 1, 100)
-	relayed := Range{200, 600}
-	w.await(w.pool.Start(Round{Job: "job", Shards: relayed, Local: true}), relayed)
-	want := map[Range]MemberID{{200, 400}: w.workers[0].id, {400, 600}: w.workers[1].id}
-	join := func(held Range, relay bool) {
-		want[held] = w.join(1, 100, relay).id
-		w.pool.Hold(want[held], Holdings{"job": {held}, "another": {thousand}})
-	}
-	join(Range{600, 900}, true)
-	w.assigned = nil
-	id := w.pool.Start(Round{Job: "job", Shards: thousand, Resumed: true})
-	w.wait(regroup)
-	join(Range{0, 200}, false) // from the old leader; another of its workers never comes
-	w.await(id, thousand)
-	w.await(w.start(), thousand)
-	for _, a := range w.assigned {
-		if a.Shards.From < 900 && want[a.Shards] != a.Member {
-			t.Errorf("%+v, though the shards were held like this: %v", a, want)
+func TestShardsGoToThoseWhoHoldThem(t *testing.T) {
+	w := newWorld(t, 0, 0, 0)
+	want := map[Range]MemberID{}
+	join := func(relay bool, held ...Range) {
+		id := w.pool.Join(1, relay, Holdings{"task": held, "another": {thousand}})
+		w.workers = append(w.workers, &fakeWorker{id: id, speed: 1000})
+		for _, shards := range held {
+			want[shards] = id
 		}
+	}
+	w.join(3, 0, true) // the old leader
+	join(false, Range{200, 400}, Range{500, 600})
+	join(true, Range{600, 900})
+	w.kill(0)
+	id := w.start()
+	w.wait(regroup / 2)
+	join(false, Range{0, 200}) // Two more of the old leader's workers never come.
+	if ticks := w.await(id, thousand); ticks > regroup {
+		t.Errorf("took %d ticks", ticks)
+	}
+	for _, a := range w.assigned {
+		if want[a.Shards] == a.Member {
+			delete(want, a.Shards)
+		}
+	}
+	if len(want) > 0 {
+		t.Errorf("%v were not given to their holders: %v", want, w.assigned)
 	}
 }
 
-func TestOnlyADeadWorkersShardsMove(t *testing.T) {
-	w := newWorld(t, 8, 4, 100)
-	holders := func() (ids [1000]MemberID) {
-		w.assigned = nil
-		w.await(w.start(), thousand)
-		for _, a := range w.assigned {
-			for shard := a.Shards.From; shard < a.Shards.To; shard++ {
-				ids[shard] = a.Member
-			}
-		}
-		return ids
-	}
-	before, dead := holders(), w.workers[0].id
+func TestADeadWorkersInstalmentsCount(t *testing.T) {
+	w := newWorld(t, 2, 1, 0)
+	id := w.start()
+	w.deliver()
+	first := w.assigned[0]
+	w.pool.GivenBack(first.Member, first.Ticket, 100)
+	w.pool.Finish(first.Member, first.Ticket, tallyOf(Range{0, 400}))
 	w.kill(0)
-	after := holders()
-	w.join(4, 100, false)
-	for shard, later := range holders() {
-		if before[shard] != dead && after[shard] != before[shard] || later != after[shard] {
-			t.Fatalf("shard %d went from %d to %d to %d", shard, before[shard], after[shard], later)
-		}
+	w.workers[0].speed = 10
+	if ticks := w.await(id, thousand); ticks > 62 {
+		t.Errorf("took %d ticks; the 600 shards that are left need 60", ticks)
+	}
+}
+
+func TestOneTasksFailuresDoNotIdleAWorker(t *testing.T) {
+	w := newWorld(t, 2, 1, 10)
+	broken := w.pool.Start(Round{Shards: Range{0, 1}})
+	w.deliver()
+	w.pool.Fail(w.assigned[0].Member, w.assigned[0].Ticket, errors.New("panic"))
+	w.pool.Abandon(broken)
+	if ticks := w.await(w.start(), thousand); ticks > 51 {
+		t.Errorf("took %d ticks; the two need 50", ticks)
 	}
 }
 

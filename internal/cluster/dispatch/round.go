@@ -12,17 +12,27 @@ var ErrConflict = errors.New("two different results under one key")
 // maxFailures is how many times the same shards may fail before their round does.
 const maxFailures = 3
 
+// Priority says how urgent work is. Workers pause the less urgent.
+type Priority int
+
+// The priorities, most urgent first.
+const (
+	// Foreground work has somebody waiting for it.
+	Foreground Priority = iota
+	// Background work is that of a sweep for which somebody is waiting.
+	Background
+	// Unattended work has nobody waiting for it.
+	Unattended
+)
+
 // Round is work to share out.
 type Round struct {
-	// Job, unless empty, groups rounds whose shards should stay with the same members.
-	Job    string
-	Shards Range
-	// Background rounds are not raced while others are open, since workers pause them then.
-	Background bool
+	// Task names the work in Holdings.
+	Task     string
+	Shards   Range
+	Priority Priority
 	// Local keeps the round from relays. It is set for work that is itself being relayed.
 	Local bool
-	// Resumed is set for a new leader's first round, when the old one has done the earlier ones.
-	Resumed bool
 	// Poll asks every member about the whole range instead of splitting it,
 	// and makes do with the answers of those who reply in good time.
 	Poll bool
@@ -35,9 +45,16 @@ type round[R any] struct {
 	started  int // tick
 	progress int // tick of the latest result or race
 	pace     int // ticks that the latest result took
-	catchUp  int // ticks of the job's longest round so far
 	answered bool
 	races    int
+	// failed holds the members who reported an error. The task may be to blame, so other rounds still use them.
+	failed map[*member]bool
+}
+
+type share struct {
+	shards Range
+	holder *member // nil for a root, and for shards that have yet to be given out
+	among  int     // threads in the pool when the share was cut
 }
 
 // A piece is settled by its holder's result or by the results of all its parts.
@@ -51,8 +68,8 @@ type piece[R any] struct {
 	begun    int  // shards, by the holder's word
 	failures int
 	raced    bool
-	asked    bool // to cede shards, and has not answered
-	firm     bool // it would cede none
+	asked    bool // to give back shards, and has not answered
+	firm     bool // it would give back none
 	settled  bool
 	byHolder bool // it was settled by its holder
 	absorbed bool // result has been merged into the parent's
@@ -62,14 +79,12 @@ type piece[R any] struct {
 // Start opens a round. It stays open, while there are no members too, until Done or Abandon.
 func (p *Pool[R]) Start(spec Round) RoundID {
 	p.serial++
-	r := &round[R]{Round: spec, id: RoundID(p.serial), started: p.now, progress: p.now}
+	r := &round[R]{Round: spec, id: RoundID(p.serial), started: p.now, progress: p.now, failed: map[*member]bool{}}
 	r.root = &piece[R]{share: share{shards: spec.Shards}, round: r}
 	p.rounds = append(p.rounds, r)
 	if spec.Poll {
 		p.poll(r)
-		return r.id
-	}
-	if p.recall(r); p.now >= p.holdTill {
+	} else {
 		p.reassign(r)
 	}
 	return r.id
@@ -144,7 +159,7 @@ func (p *Pool[R]) Fail(from MemberID, ticket Ticket, err error) {
 	if pc == nil || pc.holder.id != from || !pc.stop() {
 		return
 	}
-	pc.holder.shunned = p.now + shun
+	pc.round.failed[pc.holder] = true
 	pc.failures++
 	if pc.failures >= maxFailures || errors.Is(err, ErrConflict) {
 		p.end(pc.round, err)
@@ -193,7 +208,6 @@ func (p *Pool[R]) end(r *round[R], err error) {
 				done.Parts = append(done.Parts, part.result)
 			}
 		}
-		p.remember(r)
 	}
 	p.close(r)
 	p.actions.Done = append(p.actions.Done, done)
@@ -219,7 +233,7 @@ func (p *Pool[R]) assign(parent *piece[R], s share) {
 	}
 	p.serial++
 	pc.ticket, pc.running = Ticket(p.serial), true
-	s.holder.load += s.shards.Len()
+	s.holder.load[pc.round.Priority] += s.shards.Len()
 	p.pieces[pc.ticket] = pc
 	p.actions.Assign = append(p.actions.Assign, Assign{s.holder.id, pc.ticket, pc.round.id, s.shards})
 }
@@ -236,7 +250,7 @@ func (pc *piece[R]) stop() bool {
 		return false
 	}
 	pc.running = false
-	pc.holder.load -= pc.shards.Len()
+	pc.holder.load[pc.round.Priority] -= pc.shards.Len()
 	return true
 }
 

@@ -27,25 +27,26 @@ const (
 	truce = 40
 )
 
-// Limits on the runs that one coordinator computes at once. The others wait their turn.
-const (
-	maxForeground = 8
-	minBackground = 2
-	maxBackground = 32
-	// backlogPerThread is how many resolvers of background work keep one thread busy.
-	backlogPerThread = 8000
-)
+// maxFailures is how often a run's computation may fail, on several workers each time, before the run is halted.
+const maxFailures = 2
 
 // Actions is what the caller must do.
 type Actions struct {
 	// Abandon stops the computations for these runs. Each is still answered by Computed.
 	Abandon []string
 	// Compute asks for a seal for every phase of each run's plan, and is answered by Computed.
-	Compute []journal.Run
-	// Claim, Seal and Alarm are journal writes, each answered by Written.
+	Compute []Computation
+	// Claim, Seal, Alarm and Halt are journal writes, each answered by Written.
 	Claim []journal.Claim
 	Seal  []journal.Sealing
 	Alarm []journal.Alarm
+	Halt  []journal.Halt
+}
+
+// A Computation is a run as it was when its computing began.
+type Computation struct {
+	journal.Run
+	Priority dispatch.Priority
 }
 
 // run is a pending run, or one with an action under way.
@@ -54,14 +55,17 @@ type run struct {
 	seen         int // tick at which this version arrived
 	notBefore    int // tick
 	failures     int
-	deposed      int          // times
-	writing      bool         // a write is under way
-	writtenOver  uint64       // the run's version when that write began
-	writingSince int          // tick of the first write that the journal has not answered, or 0
-	computing    *journal.Run // as it was when the computation began
+	setbacks     int    // failures and other errors, which lengthen the next pause
+	deposed      int    // times
+	writing      bool   // a write is under way
+	writtenOver  uint64 // the run's version when that write began
+	writingSince int    // tick of the first write that the journal has not answered, or 0
+	claiming     bool   // that write is a claim
+	computing    *Computation
 	abandoned    bool
 	seals        []journal.Seal // computed for the run's inputs
 	alarm        string         // to be raised
+	halt         string         // the reason, to be saved
 }
 
 // Machine is one coordinator's view of the runs. It is not safe for concurrent use.
@@ -76,11 +80,19 @@ type Machine struct {
 	runs        []*run // oldest first
 	byName      map[string]*run
 	actions     Actions
+	// awaited holds the tick at which each run was last asked about, and asked those asked about here.
+	awaited, asked map[string]int
+
+	// OnlyAwaited leaves the runs alone for which nobody is waiting.
+	OnlyAwaited bool
 }
 
 // New returns the machine of a coordinator that has this many peers and leads runs of one model version.
 func New(name, model string, peers int) *Machine {
-	return &Machine{name: name, model: model, peerCount: peers, now: 1, byName: map[string]*run{}}
+	return &Machine{
+		name: name, model: model, peerCount: peers, now: 1,
+		byName: map[string]*run{}, awaited: map[string]int{}, asked: map[string]int{},
+	}
 }
 
 // Actions returns what has been decided since the last call.
@@ -93,18 +105,21 @@ func (m *Machine) Actions() Actions {
 // Version is the journal version after which changes are wanted.
 func (m *Machine) Version() uint64 { return m.version }
 
-// Leads reports whether this coordinator made the latest claim that it knows of on a run in hand.
-func (m *Machine) Leads(run string) bool {
+// Needs reports whether a run is still waiting for the reports of these inputs, whoever leads it.
+func (m *Machine) Needs(run string, inputs journal.Inputs) bool {
 	r := m.byName[run]
-	return r != nil && r.Coordinator == m.name
+	return r != nil && m.wanted(r) && r.Inputs == inputs
 }
 
 // See takes an answer from the journal's Changes, empty or not.
 func (m *Machine) See(changes journal.Changes) {
-	m.version, m.touched = max(m.version, changes.Version), m.now
 	for _, state := range changes.Runs {
+		if r := m.byName[state.Name]; m.version > 0 && (r == nil || r.Head != state.Head) {
+			m.awaited[state.Name] = m.now // Whoever has just written to it has had no time to ask.
+		}
 		m.update(state)
 	}
+	m.version, m.touched = max(m.version, changes.Version), m.now
 	m.decide()
 }
 
@@ -112,16 +127,17 @@ func (m *Machine) See(changes journal.Changes) {
 func (m *Machine) Tick(threads int) {
 	m.now++
 	m.threads = threads
+	m.forgetWaiters()
 	m.decide()
 }
 
-// Written takes the journal's answer to a Claim, Seal or Alarm for the named run.
+// Written takes the journal's answer to a write for the named run.
 func (m *Machine) Written(name string, state journal.Run, err error) {
 	r := m.byName[name]
 	if r == nil {
 		return
 	}
-	r.writing, r.notBefore = false, m.now+retryWrite
+	r.writing, r.claiming, r.notBefore = false, false, m.now+retryWrite
 	switch fault.KindOf(err) {
 	case "":
 		r.writingSince = 0
@@ -154,16 +170,22 @@ func (m *Machine) Computed(name string, seals []journal.Seal, err error) {
 		r.seals = seals
 	case errors.Is(err, dispatch.ErrConflict):
 		r.alarm = err.Error()
-	default:
+	case fault.KindOf(err) == fault.Unavailable: // It is not the run's fault.
 		m.backOff(r)
+	default:
+		if r.failures++; r.failures < maxFailures {
+			m.backOff(r)
+		} else {
+			r.halt = err.Error()
+		}
 	}
 	m.decide()
 }
 
 // backOff keeps a run that fails every time from taking up the cluster.
 func (m *Machine) backOff(r *run) {
-	r.notBefore = m.now + retryFailure<<min(r.failures, 5)
-	r.failures++
+	r.notBefore = m.now + retryFailure<<min(r.setbacks, 5)
+	r.setbacks++
 }
 
 func (m *Machine) update(state journal.Run) {
@@ -175,8 +197,8 @@ func (m *Machine) update(state journal.Run) {
 	} else if state.Version <= r.Version {
 		return
 	}
-	if r.Inputs != state.Inputs {
-		r.seals, r.alarm, r.failures = nil, "", 0
+	if r.Inputs != state.Inputs || state.Halted != "" {
+		r.seals, r.alarm, r.halt, r.failures, r.setbacks = nil, "", "", 0, 0
 	}
 	r.notBefore, r.writingSince = 0, 0
 	if r.Coordinator == m.name && state.Coordinator != m.name && state.Pending() {
@@ -186,7 +208,7 @@ func (m *Machine) update(state journal.Run) {
 }
 
 func (m *Machine) decide() {
-	busy, able := m.underWay(), m.Standing().Able
+	busy, able := m.underWay(), m.able()
 	m.runs = slices.DeleteFunc(m.runs, func(r *run) bool {
 		m.advance(r, &busy, able)
 		// A write's answer can overtake Changes, which must not then bring back an older state.
@@ -200,63 +222,38 @@ func (m *Machine) decide() {
 
 func (m *Machine) wanted(r *run) bool { return r.Pending() && r.Model == m.model }
 
+// advance begins to compute along with the claim, which is seldom refused.
 func (m *Machine) advance(r *run, busy *workload, able bool) {
-	mine := m.wanted(r) && r.Coordinator == m.name
-	if r.computing != nil && !r.abandoned && (!mine || r.computing.Inputs != r.Inputs || r.computing.Background != r.Background) {
+	priority := m.priority(r)
+	due := m.wanted(r) && (priority != dispatch.Unattended || !m.OnlyAwaited)
+	mine := due && (r.Coordinator == m.name || r.claiming)
+	if c := r.computing; c != nil && !r.abandoned && (!mine || c.Inputs != r.Inputs || busy.displaces(c.Priority, priority)) {
 		r.abandoned = true
 		m.actions.Abandon = append(m.actions.Abandon, r.Name)
 	}
-	if !m.wanted(r) || r.writing || r.computing != nil || m.now < r.notBefore {
+	if !due || r.writing || r.computing != nil || m.now < r.notBefore {
 		return
 	}
 	switch {
 	case mine && (r.seals != nil || r.alarm != ""):
 		m.seal(r)
-	case !busy.admits(r, m.threads):
-	case mine:
-		busy.add(r)
-		r.computing = new(r.Run)
-		m.actions.Compute = append(m.actions.Compute, r.Run)
-	case m.myTurn(r, able):
-		busy.add(r)
+	case mine && r.halt != "":
 		m.beginWrite(r)
-		m.actions.Claim = append(m.actions.Claim, journal.Claim{Run: r.Name, Coordinator: m.name, After: r.Epoch})
+		m.actions.Halt = append(m.actions.Halt, journal.Halt{Run: r.Name, Version: r.Version, Reason: r.halt})
+	case busy.admits(priority, m.threads) && (mine || m.myTurn(r, able)):
+		if !mine {
+			m.beginWrite(r)
+			r.claiming = true
+			m.actions.Claim = append(m.actions.Claim, journal.Claim{Run: r.Name, Coordinator: m.name, After: r.Epoch})
+		}
+		if r.seals == nil {
+			r.computing = &Computation{r.Run, priority}
+			busy.add(r.computing)
+			m.actions.Compute = append(m.actions.Compute, *r.computing)
+		}
 	}
 }
 
 func (m *Machine) beginWrite(r *run) {
 	r.writing, r.writtenOver, r.writingSince = true, r.Version, cmp.Or(r.writingSince, m.now)
-}
-
-// workload sums the runs that are being claimed or computed.
-type workload struct {
-	foreground, background int
-	backlog                int64 // resolvers in the background
-}
-
-func (m *Machine) underWay() (w workload) {
-	for _, r := range m.runs {
-		if r.computing != nil || r.writing && r.Coordinator != m.name {
-			w.add(r)
-		}
-	}
-	return w
-}
-
-func (w *workload) add(r *run) {
-	if r.Background {
-		w.background++
-		w.backlog += r.Resolvers
-	} else {
-		w.foreground++
-	}
-}
-
-// admits lets a second background run fill the gaps between the rounds of the first, and more if they are small.
-func (w *workload) admits(r *run, threads int) bool {
-	if !r.Background {
-		return w.foreground < maxForeground
-	}
-	return w.background < minBackground ||
-		w.background < maxBackground && w.backlog < int64(threads)*backlogPerThread
 }

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ type world struct {
 	nodes  []*node
 	takes  int  // ticks for a computation
 	split  bool // the coordinators cannot hear each other
+	// abandoned holds the runs for which nobody waits.
+	abandoned map[string]bool
 }
 
 type node struct {
@@ -40,7 +43,7 @@ type computation struct {
 }
 
 func newWorld(t *testing.T, coordinators int) *world {
-	w := &world{t: t, ledger: journal.NewLedger(), takes: 40}
+	w := &world{t: t, ledger: journal.NewLedger(), takes: 40, abandoned: map[string]bool{}}
 	for i := range coordinators {
 		w.nodes = append(w.nodes, &node{Machine: New(fmt.Sprint("coordinator-", i), model, coordinators-1), threads: threads})
 	}
@@ -104,6 +107,13 @@ func (w *world) wait(ticks int) {
 
 func (w *world) tick(n *node) {
 	n.Tick(n.threads)
+	if n == w.nodes[len(w.nodes)-1] || w.split {
+		for _, run := range w.ledger.Changes(0).Runs {
+			if !w.abandoned[run.Name] {
+				n.Await(run.Name)
+			}
+		}
+	}
 	for _, other := range w.nodes {
 		if other != n && !other.frozen && !w.split {
 			other.Hear(n.name, n.Standing())
@@ -122,7 +132,7 @@ func (w *world) tick(n *node) {
 		}
 	}
 	for _, run := range actions.Compute {
-		going = append(going, computation{run, w.takes})
+		going = append(going, computation{run.Run, w.takes})
 	}
 	n.computing = going
 	w.write(n, actions)
@@ -139,6 +149,9 @@ func (w *world) write(n *node, actions Actions) {
 	}
 	for _, alarm := range actions.Alarm {
 		commands = append(commands, journal.Command{Run: alarm.Run, Alarm: &alarm})
+	}
+	for _, halt := range actions.Halt {
+		commands = append(commands, journal.Command{Run: halt.Run, Halt: &halt})
 	}
 	for _, command := range commands {
 		if !n.noJournal {
@@ -186,12 +199,8 @@ func TestAnotherCoordinatorTakesOver(t *testing.T) {
 			w.register("run", false)
 			w.wait(5)
 			old := w.leader("run")
-			heir, _ := old.Heir("run")
 			test.fault(old)
 			w.finish("run", test.ticks+w.takes+4, 2)
-			if leader := w.leader("run").name; leader != heir {
-				t.Errorf("%s took over, but the heir was %s", leader, heir)
-			}
 			head := w.run("run").Head
 			old.frozen = false
 			if w.wait(100); w.run("run").Head != head {
@@ -274,16 +283,70 @@ func TestWriteThatIsNoLongerRepeatedIsForgotten(t *testing.T) {
 	}
 }
 
-func TestComputingBeginsAtOnceWhenChangesOvertakeTheClaim(t *testing.T) {
+func TestComputingBeginsWithTheClaim(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.nodes[0]
 	w.register("run", false)
 	n.See(w.ledger.Changes(n.Version()))
-	claim := n.Actions().Claim[0]
-	state, err := w.apply(journal.Command{Run: claim.Run, Claim: &claim})
-	n.See(w.ledger.Changes(n.Version()))
-	n.Written(claim.Run, state, err)
-	if actions := n.Actions(); len(actions.Compute) != 1 {
-		t.Errorf("got %+v, want the run computed without waiting for a tick", actions)
+	if actions := n.Actions(); len(actions.Claim) != 1 || len(actions.Compute) != 1 {
+		t.Fatalf("got %+v", actions)
 	}
+	n.Written("run", journal.Run{}, fault.Refusedf("another was quicker"))
+	if actions := n.Actions(); len(actions.Abandon) != 1 {
+		t.Errorf("after a refusal: %+v", actions)
+	}
+}
+
+func TestNothingQueuesBehindAbandonedRuns(t *testing.T) {
+	for _, background := range []bool{false, true} {
+		w := newWorld(t, 2)
+		w.takes = 10_000
+		for i := range 40 {
+			w.abandoned[fmt.Sprint("slow-", i)] = true
+			w.register(fmt.Sprint("slow-", i), i%2 == 0)
+		}
+		w.wait(2 * attention)
+		w.register("run", background)
+		w.wait(4)
+		n := w.leader("run")
+		if !slices.ContainsFunc(n.computing, func(c computation) bool { return c.run.Name == "run" }) || len(n.computing) > 1+maxUnattended {
+			t.Errorf("background %t: %d runs are computing, and the awaited one must be among them", background, len(n.computing))
+		}
+	}
+}
+
+func TestOnlyAwaitedRunsAreComputedInsideACommand(t *testing.T) {
+	w := newWorld(t, 0)
+	w.abandoned["other"] = true
+	w.register("other", false)
+	w.register("named", false)
+	w.nodes = []*node{{Machine: New("embedded", model, 0), threads: threads}}
+	w.nodes[0].OnlyAwaited = true
+	if w.finish("named", w.takes+4, 1); w.run("other").Epoch != 0 {
+		t.Error("it took up a run that nobody named")
+	}
+}
+
+func TestRepeatedErrorHaltsTheRunUntilItIsAskedFor(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.nodes[0]
+	w.takes = 10_000
+	w.register("run", false)
+	fail := func(times int, err error) {
+		for range times {
+			w.wait(retryFailure << 6)
+			n.computing = nil
+			n.Computed("run", nil, err)
+		}
+		w.wait(1)
+	}
+	if fail(5, fault.Unavailablef("no quorum")); !w.run("run").Pending() {
+		t.Fatal("the journal's absence was held against the run")
+	}
+	if fail(maxFailures, errors.New("panic: index out of range")); !strings.Contains(w.run("run").Halted, "index out of range") {
+		t.Fatalf("got %+v", w.run("run"))
+	}
+	w.takes = 10
+	w.register("run", false)
+	w.finish("run", 20, 1)
 }

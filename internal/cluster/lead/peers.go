@@ -18,6 +18,8 @@ type Standing struct {
 	Able bool
 	// Version is the latest version of the journal that it has seen.
 	Version uint64
+	// Awaited names the runs that it has just been asked about.
+	Awaited []string
 }
 
 type peer struct {
@@ -37,8 +39,10 @@ func (m *Machine) InTouch() bool {
 
 // Standing returns what to tell the peers, several times a second.
 func (m *Machine) Standing() Standing {
-	return Standing{Able: m.threads > 0 && m.InTouch(), Version: m.version}
+	return Standing{Able: m.able(), Version: m.version, Awaited: m.askedAbout()}
 }
+
+func (m *Machine) able() bool { return m.threads > 0 && m.InTouch() }
 
 // Hear takes the standing of a peer with the same model version.
 func (m *Machine) Hear(name string, standing Standing) {
@@ -48,6 +52,9 @@ func (m *Machine) Hear(name string, standing Standing) {
 		m.peers = append(m.peers, p)
 	}
 	p.Standing, p.heard = standing, m.now
+	for _, run := range standing.Awaited {
+		m.awaited[run] = m.now
+	}
 }
 
 // Lose notes that a peer's link has broken, which spares the wait for its silence.
@@ -83,16 +90,6 @@ func (m *Machine) myTurn(r *run, able bool) bool {
 			return p.name == r.Coordinator || p.Able && !able || rank(r.Name, p.name) > rank(r.Name, m.name)
 		}
 	})
-}
-
-// Heir names the peer that would claim a run if this coordinator died now.
-func (m *Machine) Heir(run string) (name string, ok bool) {
-	for _, p := range m.peers {
-		if p.Able && m.now-p.heard < dispatch.Silence && (!ok || rank(run, p.name) > rank(run, name)) {
-			name, ok = p.name, true
-		}
-	}
-	return name, ok
 }
 
 // rank spreads runs over coordinators, and lets each work out alone whose turn it is.

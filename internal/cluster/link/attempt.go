@@ -3,58 +3,107 @@ package link
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 )
 
-// leastShared is the least work left that is worth sharing, since every result has a fixed cost.
-const leastShared = 100 * time.Millisecond
+const (
+	// leastShared is the least work left that is worth sharing, since every result has a fixed cost.
+	leastShared = 100 * time.Millisecond
+	// instalment is how long a worker computes before it hands in what it has, so that its death loses little.
+	instalment = 2 * time.Second
+)
 
 // Attempt is an assignment under way. It is safe for concurrent use.
 type Attempt struct {
-	cancel  context.CancelFunc
+	cancel   context.CancelFunc
+	progress atomic.Pointer[Progress]
+	reported int // shards begun at the last heartbeat
+}
+
+// Progress is how far the computing of a range has come. It may outlive its first attempt, and serve later ones.
+type Progress struct {
 	started time.Time
 
 	mu sync.Mutex
-	// shards shrinks when some are ceded. begun counts from its start.
-	shards dispatch.Range
-	begun  int
+	// shards shrinks when some are given back. begun counts from its start.
+	shards   dispatch.Range
+	begun    int
+	attempts int
+	relayed  bool
 }
 
-// Begin reports whether a shard is still this attempt's. If so, it and those before it can no longer be ceded.
-func (a *Attempt) Begin(shard int) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if shard >= a.shards.To {
+func newAttempt(shards dispatch.Range, cancel context.CancelFunc) *Attempt {
+	a := &Attempt{cancel: cancel}
+	a.progress.Store(&Progress{started: time.Now(), shards: shards, attempts: 1})
+	return a
+}
+
+// Progress returns that of the attempt's own range, or of the one that it follows.
+func (a *Attempt) Progress() *Progress { return a.progress.Load() }
+
+// Follow makes earlier work this attempt's, and reports whether that is for the same shards.
+func (a *Attempt) Follow(earlier *Progress) bool {
+	own := a.Progress().Shards()
+	earlier.mu.Lock()
+	defer earlier.mu.Unlock()
+	if earlier.shards != own {
 		return false
 	}
-	a.begun = max(a.begun, shard+1-a.shards.From)
+	earlier.attempts++
+	a.progress.Store(earlier)
 	return true
 }
 
-// Report sets the number of shards begun, for a relay, which is never asked to cede any.
-func (a *Attempt) Report(begun int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.begun = begun
+func (a *Attempt) end() {
+	p := a.Progress()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.attempts--
 }
 
-func (a *Attempt) progress() int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.begun
+// Shards returns the range without what has been given back.
+func (p *Progress) Shards() dispatch.Range {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.shards
 }
 
-// cede gives up half of the shards not yet begun, or none if they will soon be done.
-// It tells how many with the lock held, so that the word goes out before the result.
-func (a *Attempt) cede(tell func(shards int)) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	left, ceded := a.shards.Len()-a.begun, 0
-	if a.begun > 0 && time.Since(a.started)/time.Duration(a.begun)*time.Duration(left) >= leastShared {
-		ceded = (left + 1) / 2
+// Begin reports whether a shard is still in the range. If so, it and those before it can no longer be given back.
+func (p *Progress) Begin(shard int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if shard >= p.shards.To {
+		return false
 	}
-	a.shards.To -= ceded
-	tell(ceded)
+	p.begun = max(p.begun, shard+1-p.shards.From)
+	return true
+}
+
+// Report sets the number of shards begun, for a relay, which never gives any back.
+func (p *Progress) Report(begun int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.begun, p.relayed = begun, true
+}
+
+func (p *Progress) count() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.begun
+}
+
+// giveBack gives up one part in so many of the shards not yet begun, unless they would take less than least.
+// It tells how many with the lock held, so that the word goes out before the result.
+func (p *Progress) giveBack(parts int, least time.Duration, tell func(shards int)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	left, given := p.shards.Len()-p.begun, 0
+	if p.attempts == 1 && !p.relayed && p.begun > 0 && time.Since(p.started)/time.Duration(p.begun)*time.Duration(left) >= least {
+		given = (left + parts - 1) / parts
+	}
+	p.shards.To -= given
+	tell(given)
 }

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,16 +26,31 @@ const beatEvery = BeatTicks * dispatch.TickEvery
 // ErrSilent ends a link on which the coordinator has stopped talking.
 var ErrSilent = errors.New("the coordinator has fallen silent")
 
+// ErrMismatch ends a link to a coordinator that this release cannot work with.
+var ErrMismatch = errors.New("the coordinator is of another release")
+
+func (m Message) checkHello() error {
+	if m.Hello == nil {
+		return fmt.Errorf("%w: it speaks protocol 1, not %d", ErrMismatch, Protocol)
+	}
+	if mismatch := m.Hello.Mismatch(); mismatch != "" {
+		return fmt.Errorf("%w: %s", ErrMismatch, mismatch)
+	}
+	return nil
+}
+
 // Attendant works for a coordinator: it is a worker, or a peer that relays to its own workers.
 type Attendant struct {
-	// Status, unless nil, goes with every heartbeat.
+	// Status, unless it is or returns nil, goes with every heartbeat.
 	Status func() *Status
 	// Do carries out an assignment, and tells the attempt of the shards it begins. Calls overlap.
 	Do func(ctx context.Context, assign *Assign, attempt *Attempt) (*Answer, error)
-	// Other takes every message but Assign, Ask and Cancel, and must not block.
+	// Other takes every message but Assign, AskBack and Cancel, and must not block.
 	Other func(Message)
 	// Patience is how many ticks of silence end the link.
 	Patience int
+	// Choosy ends the link at once, with ErrMismatch, if the coordinator is of another release.
+	Choosy bool
 }
 
 // Attend serves a link until it ends, and returns why. Assignments are
@@ -45,8 +61,11 @@ func (a Attendant) Attend(ctx context.Context, l *Link) error {
 	s := &session{Attendant: a, link: l, beats: time.NewTicker(beatEvery), attempts: map[dispatch.Ticket]*Attempt{}}
 	defer s.beats.Stop()
 	go func() { l.close(s.keepAlive(ctx)) }()
-	for {
+	for first := true; ; first = false {
 		m, err := l.Receive()
+		if err == nil && first && a.Choosy {
+			err = m.checkHello()
+		}
 		if err != nil {
 			return err
 		}
@@ -57,8 +76,8 @@ func (a Attendant) Attend(ctx context.Context, l *Link) error {
 		switch {
 		case m.Assign != nil:
 			s.start(ctx, m.Assign)
-		case m.Ask != 0:
-			s.cede(m.Ask)
+		case m.AskBack != 0:
+			s.giveBack(m.AskBack)
 		case m.Cancel != 0:
 			s.end(m.Cancel)
 		default:
@@ -91,11 +110,12 @@ func (s *session) pace(rest bool) {
 // start sends a finished answer even if it has been cancelled, so that it can be compared with the winner's.
 func (s *session) start(ctx context.Context, assign *Assign) {
 	ctx, cancel := context.WithCancel(ctx)
-	at := &Attempt{cancel: cancel, started: time.Now(), shards: assign.Shards}
+	at := newAttempt(assign.Shards, cancel)
 	s.mu.Lock()
 	s.attempts[assign.Ticket] = at
 	s.mu.Unlock()
 	go func() {
+		defer at.end()
 		defer s.end(assign.Ticket)
 		reply := &Reply{Ticket: assign.Ticket}
 		switch answer, err := s.Do(ctx, assign, at); {
@@ -104,17 +124,17 @@ func (s *session) start(ctx context.Context, assign *Assign) {
 		case ctx.Err() != nil:
 			return
 		default:
-			reply.Error, reply.Conflict = err.Error(), errors.Is(err, dispatch.ErrConflict)
+			reply.Failure, reply.Conflict = Failure(err), errors.Is(err, dispatch.ErrConflict)
 		}
 		s.link.Send(Message{Reply: reply})
 	}()
 }
 
-func (s *session) cede(ticket dispatch.Ticket) {
+func (s *session) giveBack(ticket dispatch.Ticket) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if at := s.attempts[ticket]; at != nil {
-		at.cede(func(shards int) { s.link.Send(Message{Ceded: &Ceded{ticket, shards}}) })
+		at.Progress().giveBack(2, leastShared, func(shards int) { s.link.Send(Message{GivenBack: &GivenBack{ticket, shards}}) })
 	}
 }
 
@@ -151,7 +171,20 @@ func (s *session) beat() Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ticket, at := range s.attempts {
-		m.Begun[ticket] = at.progress()
+		begun := at.Progress().count()
+		if moving := at.reported > 0 && begun > at.reported; moving && time.Since(at.Progress().started) >= instalment {
+			s.handIn(ticket, at)
+		}
+		m.Begun[ticket], at.reported = begun, begun
 	}
 	return m
+}
+
+// handIn gives back all that an attempt has not begun, so that its result comes now. The rest is assigned anew.
+func (s *session) handIn(ticket dispatch.Ticket, at *Attempt) {
+	at.Progress().giveBack(1, instalment/2, func(shards int) {
+		if shards > 0 {
+			s.link.Send(Message{GivenBack: &GivenBack{ticket, shards}})
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,14 +82,14 @@ func TestAttendantAnswersUntilTheCoordinatorFallsSilent(t *testing.T) {
 	}
 }
 
-func TestAttendantCedesOnlyShardsThatItHasNotBegun(t *testing.T) {
+func TestAttendantGivesBackOnlyShardsThatItHasNotBegun(t *testing.T) {
 	const eachShard = 30 * time.Millisecond
 	for askedAt, want := range map[int]int{2: 9, 15: 3, 18: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			worker := attendant
 			worker.Do = func(_ context.Context, assign *Assign, attempt *Attempt) (*Answer, error) {
 				answer := &Answer{Blocks: map[int][]byte{}}
-				for shard := assign.Shards.From; attempt.Begin(shard); shard++ {
+				for shard := assign.Shards.From; attempt.Progress().Begin(shard); shard++ {
 					answer.Blocks[shard] = nil
 					time.Sleep(eachShard)
 				}
@@ -99,20 +100,54 @@ func TestAttendantCedesOnlyShardsThatItHasNotBegun(t *testing.T) {
 			go func() { _ = worker.Attend(t.Context(), far) }()
 			near.Send(Message{Assign: &Assign{Ticket: 1, Shards: dispatch.Range{From: 100, To: 120}}})
 			time.Sleep(time.Duration(askedAt)*eachShard - eachShard/2)
-			near.Send(Message{Ask: 1})
+			near.Send(Message{AskBack: 1})
 			var m Message
-			for m.Ceded == nil && m.Reply == nil {
+			for m.GivenBack == nil && m.Reply == nil {
 				var err error
 				if m, err = near.Receive(); err != nil {
 					t.Fatal(err)
 				}
 			}
-			if m.Ceded == nil || m.Ceded.Shards != want {
-				t.Fatalf("asked during shard %d of 20, it answered %+v; want %d ceded", askedAt, m.Ceded, want)
+			if m.GivenBack == nil || m.GivenBack.Shards != want {
+				t.Fatalf("asked during shard %d of 20, it answered %+v; want %d given back", askedAt, m.GivenBack, want)
 			}
 			if done := len(nextReply(t, near).Answer.Blocks); done != 20-want {
-				t.Errorf("it ceded %d of 20 shards, and did %d", want, done)
+				t.Errorf("it gave back %d of 20 shards, and did %d", want, done)
 			}
 		})
+	}
+}
+
+func TestALongAttemptIsHandedInByInstalments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		worker := attendant
+		worker.Patience = DeadTicks
+		worker.Do = func(_ context.Context, _ *Assign, attempt *Attempt) (*Answer, error) {
+			answer := &Answer{Blocks: map[int][]byte{}}
+			for shard := 0; attempt.Progress().Begin(shard); shard++ {
+				answer.Blocks[shard] = nil
+				time.Sleep(instalment / 15)
+			}
+			return answer, nil
+		}
+		near, far := Pipe()
+		defer near.Close()
+		go func() { _ = worker.Attend(t.Context(), far) }()
+		near.Send(Message{Assign: &Assign{Ticket: 1, Shards: dispatch.Range{To: 1000}}})
+		if done := len(nextReply(t, near).Answer.Blocks); done != 16 {
+			t.Errorf("the first instalment has %d shards", done)
+		}
+	})
+}
+
+func TestAWorkerNamesACoordinatorOfAnotherRelease(t *testing.T) {
+	for want, hello := range map[string]*Node{"protocol 1": nil, "model 0": {Model: "0", Protocol: Protocol}} {
+		worker := attendant
+		worker.Choosy = true
+		near, far := Pipe()
+		near.Send(Message{Hello: hello})
+		if err := worker.Attend(t.Context(), far); !errors.Is(err, ErrMismatch) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s named", err, want)
+		}
 	}
 }

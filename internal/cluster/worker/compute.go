@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,72 +23,83 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Atte
 		return &link.Answer{}, nil
 	}
 	w.engaged.Store(true)
-	// The turn comes before the gate, or it could wait for background work that the gate has paused.
+	return w.desk.answer(ctx, assign, attempt, w.compute)
+}
+
+// compute turns a panic or a lack of memory into the error of this one computation.
+func (w *Worker) compute(ctx context.Context, c *computation) (answer link.Answer, err error) {
+	// The turn comes first, or it could wait for less urgent work that this has paused.
 	if w.turns != nil {
 		release, err := w.turns.Take(ctx)
 		if err != nil {
-			return nil, err
+			return answer, err
 		}
 		defer release()
 	}
-	if !assign.Background {
-		w.gate.enter()
-		defer w.gate.leave()
-	}
-	key := jobKey{assign.Inputs, assign.Background}
-	answer, err := w.compute(ctx, key, assign, attempt)
-	if err != nil && ctx.Err() == nil {
-		w.log.Warn("cannot compute shards", "from", assign.Shards.From, "to", assign.Shards.To, "error", err)
-		w.jobs.forget(key)
+	w.desk.change(func() { c.running = true })
+	err = w.memory.Do(ctx, c.Inputs, w.node.Threads, func(trying context.Context, threads int) error {
+		err := parallel.Catch(func() (err error) {
+			answer, err = w.carryOut(trying, c, threads)
+			return err
+		})
+		if err != nil && ctx.Err() == nil {
+			w.jobs.Forget(c.Inputs)
+		}
+		return err
+	})
+	if panicked, ok := errors.AsType[*parallel.Panic](err); ok {
+		w.log.Error("a computation panicked", "error", err, "stack", string(panicked.Stack))
+	} else if err != nil && ctx.Err() == nil {
+		w.log.Warn("cannot compute shards", "from", c.Shards.From, "to", c.Shards.To, "error", err)
 	}
 	return answer, err
 }
 
-func (w *Worker) compute(ctx context.Context, key jobKey, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
-	job, err := w.jobs.get(ctx, key)
+func (w *Worker) carryOut(ctx context.Context, c *computation, threads int) (link.Answer, error) {
+	job, err := w.jobs.Get(ctx, c.Inputs)
 	switch {
 	case err != nil:
-		return nil, err
-	case assign.Task != nil:
-		return w.round(ctx, job, assign, attempt)
-	case assign.Rebuild != nil:
-		return w.rebuild(ctx, job, assign)
+		return link.Answer{}, err
+	case c.Task != nil:
+		return w.round(ctx, job, c, threads)
+	case c.Rebuild != nil:
+		return w.rebuild(ctx, job, c, threads)
 	default:
-		return nil, errors.New("the coordinator gave an empty order")
+		return link.Answer{}, errors.New("the coordinator gave an empty order")
 	}
 }
 
-// round keeps no blocks for a sweep, which would evict the ones that people read.
-func (w *Worker) round(ctx context.Context, job *engine.Job, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
-	options := engine.Options{Threads: w.node.Threads, Begin: attempt.Begin}
-	if assign.Background {
-		options.Yield = func() { w.gate.wait(ctx) }
-	}
-	if !assign.Background || assign.Keep {
+func (w *Worker) round(ctx context.Context, job *engine.Job, c *computation, threads int) (answer link.Answer, err error) {
+	options := engine.Options{Threads: threads, Begin: c.progress.Begin, Yield: func() {
+		for c.job.paused.Load() && ctx.Err() == nil {
+			parallel.Sleep(ctx, linger/4)
+		}
+	}}
+	if c.Keep {
 		options.Keep = func(key engine.Key, shard int, block []byte) { w.blocks.Put(key, shard, block) }
 	}
-	result, err := job.Compute(ctx, assign.Task, engine.Range(assign.Shards), options)
+	result, err := job.Compute(ctx, c.Task, engine.Range(c.progress.Shards()), options)
 	if err != nil {
-		return nil, err
+		return answer, err
 	}
-	w.jobs.hold(assign, result.Positions())
-	w.shards.WithLabelValues("round").Add(float64(result.Positions()))
-	return &link.Answer{Result: result}, nil
+	w.shards.WithLabelValues("round").Add(float64(c.progress.Shards().Len()))
+	answer.Packed, err = result.MarshalBinary()
+	return answer, err
 }
 
-func (w *Worker) rebuild(ctx context.Context, job *engine.Job, assign *link.Assign) (*link.Answer, error) {
-	order := *assign.Rebuild
-	order.Shards = order.Shards[assign.Shards.From:assign.Shards.To]
-	blocks, err := Rebuild(ctx, job, order, w.node.Threads)
+func (w *Worker) rebuild(ctx context.Context, job *engine.Job, c *computation, threads int) (link.Answer, error) {
+	order := *c.Rebuild
+	order.Shards = order.Shards[c.Shards.From:c.Shards.To]
+	blocks, err := Rebuild(ctx, job, order, threads)
 	if err != nil {
-		return nil, err
+		return link.Answer{}, err
 	}
 	key := job.PhaseKey(order.Phase)
 	for shard, block := range blocks {
 		w.blocks.Put(key, shard, block)
 	}
 	w.shards.WithLabelValues("rebuild").Add(float64(len(blocks)))
-	return &link.Answer{Blocks: blocks}, nil
+	return link.Answer{Blocks: blocks}, nil
 }
 
 // Rebuild computes verdict blocks again, and returns them by shard.
@@ -104,28 +113,14 @@ func Rebuild(ctx context.Context, job *engine.Job, order link.Rebuild, threads i
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			block, err := job.Block(ctx, order.Cutoffs, order.Phase, shard)
-			mu.Lock()
-			defer mu.Unlock()
-			blocks[shard] = block
-			return err
+			return parallel.Catch(func() error {
+				block, err := job.Block(ctx, order.Cutoffs, order.Phase, shard)
+				mu.Lock()
+				defer mu.Unlock()
+				blocks[shard] = block
+				return err
+			})
 		})
 	}
 	return blocks, group.Wait()
-}
-
-// gateLinger keeps background work out of the gaps between a rehearsal's rounds.
-const gateLinger = 100 * time.Millisecond
-
-// A gate holds background work back while somebody is waiting for an answer.
-type gate struct{ foreground atomic.Int64 }
-
-func (g *gate) enter() { g.foreground.Add(1) }
-
-func (g *gate) leave() { time.AfterFunc(gateLinger, func() { g.foreground.Add(-1) }) }
-
-func (g *gate) wait(ctx context.Context) {
-	for g.foreground.Load() > 0 && ctx.Err() == nil {
-		parallel.Sleep(ctx, gateLinger/4)
-	}
 }

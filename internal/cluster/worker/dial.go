@@ -19,6 +19,8 @@ const (
 	homesick = 5 * time.Second
 	// settled is how long a stay must last to show that its coordinator was well.
 	settled = 3 * time.Second
+	// awaitUpgrade is the pause after every coordinator has proved to be of another release.
+	awaitUpgrade = time.Second
 	// shortestStay keeps a worker that is turned away from redialling in a tight loop.
 	shortestStay = 100 * time.Millisecond
 )
@@ -35,7 +37,7 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 	addresses = slices.SortedFunc(slices.Values(addresses), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
 	})
-	for next, patience := 0, dispatch.Silence; ; {
+	for next, patience, mismatches := 0, dispatch.Silence, 0; ; {
 		l, at, err := dial.Reach(ctx, addresses, next, func(err error) {
 			w.log.Warn("cannot reach any coordinator; still trying", "error", err)
 		})
@@ -50,7 +52,12 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 		} else {
 			patience = dispatch.Silence
 		}
-		parallel.Sleep(ctx, shortestStay-time.Since(began))
+		if mismatches++; !errors.Is(err, link.ErrMismatch) {
+			mismatches = 0
+			parallel.Sleep(ctx, shortestStay-time.Since(began))
+		} else if mismatches%len(addresses) == 0 {
+			parallel.Sleep(ctx, awaitUpgrade)
+		}
 	}
 }
 

@@ -8,17 +8,21 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/cluster/turns"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 )
 
@@ -33,7 +37,9 @@ type Config struct {
 	Threads    int
 	DiskBudget int64
 	// Turns, unless nil, is shared with the other workers of a crowded machine.
-	Turns   *turns.Pool
+	Turns *turns.Pool
+	// Memory, unless nil, keeps the process within its budget.
+	Memory  *memory.Guard
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -44,9 +50,10 @@ type Worker struct {
 	log    *slog.Logger
 	blocks *store.Store
 	inputs *inputs
-	jobs   *openJobs
+	jobs   *jobs.Cache
+	desk   desk
+	memory *memory.Guard
 	turns  *turns.Pool
-	gate   gate
 	// engaged is set from an order to compute until the end of that rehearsal.
 	engaged atomic.Bool
 	shards  *prometheus.CounterVec
@@ -62,11 +69,12 @@ func New(config Config) (*Worker, error) {
 	in := newInputs()
 	w := &Worker{
 		node: link.Node{
-			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model,
+			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol,
 			Threads: cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
 		},
-		log: log, turns: config.Turns, blocks: blocks, inputs: in, jobs: newOpenJobs(in),
+		log: log, turns: config.Turns, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
 	}
+	w.desk.forget, w.desk.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
 	w.measure(promauto.With(config.Metrics))
 	return w, nil
 }
@@ -80,23 +88,31 @@ func (w *Worker) measure(metrics promauto.Factory) {
 	}, func() float64 { return float64(w.blocks.Size()) })
 }
 
-// Close writes the verdict blocks that are still in memory.
-func (w *Worker) Close() { w.blocks.Close() }
-
-// Serve works for the coordinator at the other end of a link until the link or ctx ends.
-func (w *Worker) Serve(ctx context.Context, l *link.Link) error {
-	return w.serve(ctx, l, link.DeadTicks)
+// Close stops the computations, and writes the verdict blocks that are still in memory.
+func (w *Worker) Close() {
+	w.desk.clear()
+	w.blocks.Close()
 }
 
+// serve works for the coordinator at the other end of a link until the link or ctx ends.
 func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
-	l.Send(link.Message{Status: &link.Status{Node: w.node, Held: w.jobs.holdings()}})
-	w.engaged.Store(false)
+	told := w.desk.holdings()
+	l.Send(link.Message{Status: &link.Status{Node: w.node, Held: told}})
+	w.engaged.Store(len(told) > 0)
 	w.inputs.use(l)
-	defer w.inputs.use(nil)
 	return link.Attendant{
+		Status: func() *link.Status {
+			held := w.desk.holdings()
+			if maps.EqualFunc(held, told, slices.Equal) {
+				return nil
+			}
+			told = held
+			return &link.Status{Node: w.node, Held: held}
+		},
 		Do:       w.do,
 		Other:    w.receive,
 		Patience: patience,
+		Choosy:   true,
 	}.Attend(ctx, l)
 }
 
@@ -106,7 +122,6 @@ func (w *Worker) receive(m link.Message) {
 		w.inputs.deliver(m.Blob)
 	case m.Release != nil:
 		w.engaged.Store(false)
-		w.jobs.forget(jobKey{*m.Release, false})
-		w.jobs.forget(jobKey{*m.Release, true})
+		w.desk.release(*m.Release)
 	}
 }

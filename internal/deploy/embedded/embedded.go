@@ -24,7 +24,7 @@ import (
 )
 
 // With calls use with the service of a local folder. Afterwards it stops the
-// nodes it ran; a run that is unfinished goes on when the folder is next used.
+// nodes it ran; a run that is unfinished goes on when a command next waits for it.
 func With(ctx context.Context, home *folder.Folder, use func(context.Context, service.Service) error) error {
 	member, err := home.Admit(person(pki.Operator))
 	if err != nil {
@@ -173,7 +173,7 @@ func (h *host) start(layout config.Layout) error {
 		if err != nil {
 			return err
 		}
-		cfg := node.Config{Member: member, Name: peer.Name, Dir: h.home.Data(peer.Name), Log: log}
+		cfg := node.Config{Member: member, Name: peer.Name, Dir: h.home.Data(peer.Name), Log: log, Embedded: true}
 		if peer != worker {
 			cfg.Listener = h.lease.Listener(peer.Name)
 		}

@@ -2,14 +2,12 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"slices"
 
 	"halvard.example/rollcall/internal/cluster/coordinator"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/deploy/config"
-	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/api"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -30,8 +28,12 @@ type coordinatorPart struct {
 func newCoordinator(f *frame) (part, error) {
 	replicas := wire.NewClient(f.Identity, pki.Replica)
 	peers := slices.DeleteFunc(slices.Clone(f.Coordinators), func(peer config.Endpoint) bool { return peer.Name == f.Name })
+	guard := f.memory
+	if f.Embedded {
+		guard = nil // The worker guards the process, and can make do with less.
+	}
 	c, err := coordinator.New(coordinator.Config{
-		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics,
+		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: guard, OnlyAwaited: f.Embedded,
 		Journal: api.NewJournalClient(replicas, config.Addresses(f.Replicas)),
 		Peers:   config.Addresses(peers),
 		Dial:    dialCoordinator(f.Identity, peerPath),
@@ -67,8 +69,8 @@ func (c coordinatorPart) describe(report *selfReport) {
 	report.Leader = len(c.Leading()) > 0
 	for _, w := range c.Workers() {
 		worker := service.Node{Name: w.Name, Role: Kind(pki.Worker), PID: w.PID, Data: w.Data, Up: w.Up}
-		if w.Model != jobs.Model {
-			worker.Detail = fmt.Sprintf("gets no work: it has model %v, not %v", w.Model, jobs.Model)
+		if mismatch := w.Mismatch(); mismatch != "" {
+			worker.Detail = "gets no work: " + mismatch
 		}
 		report.Workers = append(report.Workers, worker)
 	}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/service"
@@ -44,6 +45,8 @@ type Config struct {
 	DiskBudget int64
 	// Turns, unless nil, is shared by the workers of a crowded machine.
 	Turns *turns.Pool
+	// Embedded is set for the nodes inside a command, which compute only what a command is waiting for.
+	Embedded bool
 }
 
 // Kind returns the word that commands use for a node of the given role.
@@ -67,6 +70,7 @@ type frame struct {
 	Config
 	mux     *wire.Mux
 	metrics *prometheus.Registry
+	memory  *memory.Guard
 	part    part
 	door    doorkeeper
 }
@@ -82,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 func assemble(cfg Config) (f *frame, err error) {
 	cfg.Log = cfg.Log.With("node", cfg.Name)
-	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry()}
+	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry(), memory: memory.NewGuard(memory.Budget())}
 	f.door.id = cfg.Identity
 	f.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	switch cfg.Identity.Role {

@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
@@ -34,6 +35,9 @@ const (
 	crowd        = 4
 	turnsPerCore = 2
 )
+
+// The workers share the memory budget evenly, but none gets less than leastWorkerMemory.
+const leastWorkerMemory = 512 << 20
 
 // leasePatience is how long to wait for a predecessor that is still stopping.
 const leasePatience = stopGrace + 2*time.Second
@@ -124,6 +128,7 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 	// Rounding up leaves no core idle when the workers do not divide them.
 	cores := runtime.GOMAXPROCS(0)
 	threads := (cores + cfg.Workers - 1) / max(cfg.Workers, 1)
+	budget := max(memory.Budget()/int64(max(cfg.Workers, 1)), min(memory.Budget(), leastWorkerMemory))
 	shared := []string{"--threads", strconv.Itoa(threads)}
 	if cfg.Workers > crowd*cores {
 		if err := turns.Create(lease.Path("turns"), turnsPerCore*cores); err != nil {
@@ -135,7 +140,7 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 		name := folder.NodeName(pki.Worker, i+1)
 		c := newChild(name, pki.Worker, string(pki.Worker), append([]string{"--name", name}, shared...)...)
 		// The spare thread answers the coordinator while the others compute.
-		c.env = []string{"GOMAXPROCS=" + strconv.Itoa(threads+1)}
+		c.env = []string{"GOMAXPROCS=" + strconv.Itoa(threads+1), "GOMEMLIMIT=" + strconv.FormatInt(budget, 10)}
 		children = append(children, c)
 	}
 	return children, nil

@@ -16,7 +16,7 @@ type Cache struct {
 
 // NewCache returns a cache of jobs that are loaded from blobs.
 func NewCache(blobs Blobs) *Cache {
-	const size = 16
+	const size = 64
 	return &Cache{blobs, memo.New[journal.Inputs, *engine.Job](size)}
 }
 
@@ -32,3 +32,6 @@ func (c *Cache) Get(ctx context.Context, inputs journal.Inputs) (*engine.Job, er
 		return job, err
 	})
 }
+
+// Forget frees the memory of a job.
+func (c *Cache) Forget(inputs journal.Inputs) { c.jobs.Forget(inputs) }

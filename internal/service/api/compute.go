@@ -55,7 +55,9 @@ type ComputeClient struct{ coordinators *peers }
 
 // NewComputeClient calls the coordinators at the given host:port addresses.
 func NewComputeClient(client *wire.Client, coordinators []string) *ComputeClient {
-	return &ComputeClient{newPeers(client, coordinators, "coordinator", "/internal/compute/ready")}
+	peers := newPeers(client, coordinators, "coordinator", "/internal/compute/ready")
+	peers.mixed = true
+	return &ComputeClient{peers}
 }
 
 // Progress implements service.Compute.

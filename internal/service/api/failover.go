@@ -39,6 +39,8 @@ type peers struct {
 	what string
 	// probePath is answered at once by a node that can serve.
 	probePath string
+	// mixed is set if a refusal may only mean that the node is of another release, so that the next is worth asking.
+	mixed bool
 	// preferred indexes the node that is asked first.
 	preferred atomic.Int64
 }
@@ -73,7 +75,7 @@ type exchange struct {
 // A standing is what an exchange knows of one node.
 type standing struct {
 	// busy is set while the node has the call, and failed once it has had it in vain.
-	busy, failed bool
+	busy, failed, refused bool
 	// working is when the node last passed a probe, unless it then said that it cannot answer.
 	working time.Time
 }
@@ -117,7 +119,7 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 		switch {
 		case n.probe && n.err == nil:
 			e.nodes[n.node].working = time.Now()
-		case !n.probe && fault.KindOf(n.err) != fault.Unavailable:
+		case !n.probe && e.final(n):
 			e.preferred.Store(int64(n.node))
 			return n.body, n.err
 		default:
@@ -127,6 +129,15 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 			}
 		}
 	}
+}
+
+// final reports whether a node's answer is the call's.
+func (e *exchange) final(n news) bool {
+	if e.mixed && fault.KindOf(n.err) == fault.Refused {
+		e.nodes[n.node].refused = true
+		return !slices.ContainsFunc(e.nodes, func(node standing) bool { return !node.refused })
+	}
+	return fault.KindOf(n.err) != fault.Unavailable
 }
 
 // passOver notes a node's failure, and turns to the next if that node was the latest hope.

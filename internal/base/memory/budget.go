@@ -1,0 +1,66 @@
+// Package memory keeps a process within a budget.
+//
+// Garbage is collected sooner as the budget comes near. If what is really in
+// use still outgrows it, a Guard has the work done in smaller pieces, or stops it.
+package memory
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// Budget returns the bytes that this process may use, and tells the garbage collector.
+// That is GOMEMLIMIT if it is set, and otherwise three quarters of the machine or container.
+func Budget() int64 {
+	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
+		return limit
+	}
+	budget := available() / 4 * 3
+	debug.SetMemoryLimit(budget)
+	return budget
+}
+
+// available is the least of the limits that the system tells of. Only Linux tells of the first two.
+func available() int64 {
+	least := containerLimit("/sys/fs/cgroup", readText("/proc/self/cgroup"))
+	var kilobytes int64
+	if _, err := fmt.Sscanf(readText("/proc/meminfo"), "MemTotal: %d kB", &kilobytes); err == nil {
+		least = min(least, kilobytes<<10)
+	}
+	var addresses syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_AS, &addresses) == nil {
+		least = min(least, int64(addresses.Cur/2)) // The runtime reserves many more addresses than it uses.
+	}
+	return least
+}
+
+// containerLimit returns the least limit of a process's control groups and of those above them.
+func containerLimit(root, groups string) int64 {
+	least := int64(math.MaxInt64)
+	for line := range strings.Lines(groups) {
+		_, group, _ := strings.Cut(strings.TrimSpace(line), ":/")
+		for dir := "/" + group; ; dir = filepath.Dir(dir) {
+			for _, file := range []string{dir + "/memory.max", "memory" + dir + "/memory.limit_in_bytes"} {
+				if limit, err := strconv.ParseInt(readText(filepath.Join(root, file)), 10, 64); err == nil {
+					least = min(least, limit)
+				}
+			}
+			if dir == "/" {
+				break
+			}
+		}
+	}
+	return least
+}
+
+// readText takes a file that cannot be read for an empty one.
+func readText(path string) string {
+	data, _ := os.ReadFile(path)
+	return strings.TrimSpace(string(data))
+}

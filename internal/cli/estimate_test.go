@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"testing"
+	"time"
+)
+
+func TestEstimateFollowsThePaceSinceWatchingBegan(t *testing.T) {
+	var e estimate
+	for _, step := range []struct {
+		second   int64
+		fraction float64
+		want     string
+	}{
+		{1, 0.5, ""},
+		{11, 0.6, ", about 40s left at this pace"},
+		{21, 0.6, ", about 1m20s left at this pace"},
+		{22, 0.1, ""},
+	} {
+		if got := e.left(time.Unix(step.second, 0), step.fraction); got != step.want {
+			t.Errorf("at %d s: got %q, want %q", step.second, got, step.want)
+		}
+	}
+}

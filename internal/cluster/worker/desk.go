@@ -1,0 +1,212 @@
+package worker
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/journal"
+)
+
+const (
+	// orphanLife is how long a computation goes on when nobody is asking for it. It outlasts a change of leader.
+	orphanLife = 3 * time.Second
+	// linger keeps less urgent work out of the gaps between a rehearsal's rounds.
+	linger = 50 * time.Millisecond
+	// A coordinator releases each job as its rehearsal ends. These bound the memory when it could not.
+	jobExpiry      = 5 * time.Minute
+	maxResultBytes = 128 << 20
+)
+
+// orphaned is the priority of a computation that nobody is asking for.
+const orphaned = dispatch.Unattended + 1
+
+// A desk holds a worker's computations, running and finished. They belong to the worker and not
+// to a link, so a new coordinator that asks for the same range of the same task finds it there.
+type desk struct {
+	// forget drops what else the worker keeps for some inputs.
+	forget func(journal.Inputs)
+
+	mu           sync.Mutex
+	computations []*computation // oldest first
+	jobs         map[journal.Inputs]*job
+}
+
+// A job is what the computations for the same inputs share. They pause
+// together, since one may be holding a lock for which another is waiting.
+type job struct {
+	paused atomic.Bool
+	expiry *time.Timer
+}
+
+// A computation carries out one order for one range.
+type computation struct {
+	*link.Assign
+	progress *link.Progress
+	job      *job
+	stop     context.CancelFunc
+
+	done   chan struct{}
+	answer link.Answer // set before done is closed, as is err
+	err    error
+
+	// The desk's lock guards the rest.
+	askers   []dispatch.Priority
+	priority dispatch.Priority
+	running  bool // it holds less urgent work back
+	finished bool
+	released bool // it is dropped as soon as nobody is asking for it
+}
+
+// answer returns the outcome of an assignment. It calls compute unless the desk has that in hand.
+func (d *desk) answer(
+	ctx context.Context, assign *link.Assign, attempt *link.Attempt, compute func(context.Context, *computation) (link.Answer, error),
+) (*link.Answer, error) {
+	var c *computation
+	d.change(func() {
+		same := func(c *computation) bool {
+			return assign.Key != "" && c.Key == assign.Key && attempt.Follow(c.progress)
+		}
+		if i := slices.IndexFunc(d.computations, same); i >= 0 {
+			c = d.computations[i]
+		} else {
+			c = d.start(context.WithoutCancel(ctx), assign, attempt, compute)
+		}
+		c.askers, c.released = append(c.askers, assign.Priority), assign.Key == ""
+		c.priority = slices.Min(c.askers)
+		c.job.expiry.Reset(jobExpiry)
+	})
+	defer d.change(func() { d.leave(c, assign.Priority) })
+	select {
+	case <-c.done:
+		return new(c.answer), c.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (d *desk) start(
+	ctx context.Context, assign *link.Assign, attempt *link.Attempt, compute func(context.Context, *computation) (link.Answer, error),
+) *computation {
+	if d.jobs[assign.Inputs] == nil {
+		d.jobs[assign.Inputs] = &job{expiry: time.AfterFunc(jobExpiry, func() { d.release(assign.Inputs) })}
+	}
+	c := &computation{Assign: assign, progress: attempt.Progress(), job: d.jobs[assign.Inputs], done: make(chan struct{})}
+	ctx, c.stop = context.WithCancel(ctx)
+	d.computations = append(d.computations, c)
+	go func() {
+		defer c.stop()
+		c.answer, c.err = compute(ctx, c)
+		d.change(func() {
+			if c.finished = true; c.err != nil {
+				d.drop(c)
+			}
+			d.trim()
+		})
+		close(c.done)
+		time.AfterFunc(linger, func() { d.change(func() { c.running = false }) })
+	}()
+	return c
+}
+
+func (d *desk) leave(c *computation, asker dispatch.Priority) {
+	i := slices.Index(c.askers, asker)
+	switch c.askers = slices.Delete(c.askers, i, i+1); {
+	case len(c.askers) > 0:
+		c.priority = slices.Min(c.askers)
+	case c.released:
+		d.drop(c)
+	case !c.finished:
+		c.priority = orphaned
+		time.AfterFunc(orphanLife, func() {
+			d.change(func() {
+				if len(c.askers) == 0 && !c.finished {
+					d.drop(c)
+				}
+			})
+		})
+	}
+}
+
+// release drops all that nobody is asking for of some inputs.
+func (d *desk) release(inputs journal.Inputs) {
+	d.change(func() {
+		for _, c := range slices.Clone(d.computations) {
+			if c.Inputs != inputs {
+				continue
+			}
+			if c.released = true; len(c.askers) == 0 {
+				d.drop(c)
+			}
+		}
+	})
+}
+
+func (d *desk) drop(c *computation) {
+	c.stop()
+	d.computations = slices.DeleteFunc(d.computations, func(other *computation) bool { return other == c })
+	if d.jobs[c.Inputs] == c.job && !slices.ContainsFunc(d.computations, func(other *computation) bool { return other.job == c.job }) {
+		c.job.expiry.Stop()
+		delete(d.jobs, c.Inputs)
+		d.forget(c.Inputs)
+	}
+}
+
+// trim drops the oldest results that do not fit.
+func (d *desk) trim() {
+	bytes := 0
+	for _, c := range slices.Backward(slices.Clone(d.computations)) {
+		if !c.finished {
+			continue
+		}
+		if bytes += len(c.answer.Packed); bytes > maxResultBytes && len(c.askers) == 0 {
+			d.drop(c)
+		}
+	}
+}
+
+// change makes a change, and then pauses every job that is less urgent than some other.
+func (d *desk) change(change func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	change()
+	first, own := orphaned, map[*job]dispatch.Priority{}
+	for _, c := range d.computations {
+		if !c.running {
+			continue
+		}
+		if priority, known := own[c.job]; !known || c.priority < priority {
+			own[c.job] = c.priority
+		}
+		first = min(first, c.priority)
+	}
+	for job, priority := range own {
+		job.paused.Store(priority > first)
+	}
+}
+
+// holdings is for coordinators, one of which may be taking a run over.
+func (d *desk) holdings() dispatch.Holdings {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	held := dispatch.Holdings{}
+	for _, c := range d.computations {
+		if c.Key != "" {
+			held[c.Key] = append(held[c.Key], c.progress.Shards())
+		}
+	}
+	return held
+}
+
+// clear stops every computation.
+func (d *desk) clear() {
+	d.change(func() {
+		for len(d.computations) > 0 {
+			d.drop(d.computations[0])
+		}
+	})
+}
