@@ -106,13 +106,22 @@ func Restore(backup io.Reader, dir string, id Identity) error {
 }
 
 // ReadBackup checks a backup and brings a state machine to the state in it, without a cluster or a disk.
-func ReadBackup(backup io.Reader, machine StateMachine) error {
+func ReadBackup(backup io.Reader, machine StateMachine) (err error) {
+	// A machine panics at a command that it cannot follow, such as a newer release's, so that its replica halts.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fault.BadInputf("the backup cannot be replayed: %v", cause)
+		}
+	}()
 	id := Identity{Cluster: "offline reader", Name: "reader", Members: []string{"reader"}}
 	memory := disk.NewMemory()
 	if err := unpack(backup, memory, id); err != nil {
 		return err
 	}
-	_, err := NewCore(CoreConfig{Identity: id, Disk: memory, Machine: machine, Random: rand.New(rand.NewPCG(0, 0))})
+	_, err = NewCore(CoreConfig{Identity: id, Disk: memory, Machine: machine, Random: rand.New(rand.NewPCG(0, 0))})
+	if errors.Is(err, disk.ErrDamaged) {
+		return badBackup(err)
+	}
 	return err
 }
 

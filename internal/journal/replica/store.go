@@ -129,6 +129,9 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine) (*store, error) {
 	if err := json.Unmarshal(data, &at); err != nil {
 		return nil, err
 	}
+	if err := checkLog(at, entries); err != nil {
+		return nil, err
+	}
 	s := &store{
 		MemoryStorage: raft.NewMemoryStorage(), disk: d, blobs: &blobs{disk: d, fresh: map[string][]byte{}},
 		voters: &raftpb.ConfState{},
@@ -144,6 +147,20 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine) (*store, error) {
 	}
 	s.hard = &raftpb.HardState{Term: &at.Term, Vote: &at.Vote, Commit: &at.Commit}
 	return s, restoreMachine(machine, state)
+}
+
+// checkLog refuses what Raft would panic at: a log with a gap, or a commit index outside it.
+func checkLog(at position, entries []*raftpb.Entry) error {
+	last := at.Checkpoint.Index
+	for _, e := range entries {
+		if last++; e.GetIndex() != last {
+			return fmt.Errorf("%w: entry %d of the log is missing", disk.ErrDamaged, last)
+		}
+	}
+	if at.Commit < at.Checkpoint.Index || at.Commit > last {
+		return fmt.Errorf("%w: the log does not hold entry %d, which was committed", disk.ErrDamaged, at.Commit)
+	}
+	return nil
 }
 
 func loadEntries(d disk.Disk) ([]*raftpb.Entry, error) {
