@@ -12,6 +12,10 @@ type Report struct {
 	// Decision is the worst of the phases', and Reason says why in one sentence. Decide sets both.
 	Decision Decision `json:"decision"`
 	Reason   string   `json:"reason"`
+	// Stopped says why the missing reports will not come, if they will not.
+	Stopped string `json:"stopped,omitempty"`
+	// Seal names these reports, once they are complete and the next step is irreversible. That step names it in turn.
+	Seal string `json:"seal,omitempty"`
 	// Amendments lists the changes to the run that made a go easier to get, oldest first.
 	Amendments []Amendment `json:"amendments,omitempty"`
 	Phases     []Phase     `json:"phases"`

@@ -17,55 +17,69 @@ import (
 )
 
 func (a *app) amendCommand() *cobra.Command {
-	var populationFiles []string
+	var files amendedFiles
 	var request service.AmendRequest
 	var noWait bool
 	cmd := &cobra.Command{
 		Use:   "amend RUN [PLAN]",
 		Short: "Change a run's unsaved steps, or give it a newer population",
 		Long: `Change a run's unsaved steps, the keys they introduce, its end and its limits; or give it a
-newer population, against which the saved steps are replayed.
+newer or a larger population, against which the saved steps are replayed.
 
-Reports that the change makes obsolete are computed again, and irreversible steps wait for them.`,
+Reports that the change makes obsolete are computed again, and irreversible steps wait for them.
+Every later report shows a change that loosens the limits, or drops resolvers or users.
+Dropping more than a tenth of either needs --reason.`,
 		Example: `  rollcall amend early later.yaml
-  rollcall amend real --population inventory.csv --note "August's inventory"`,
+  rollcall amend real --population inventory.csv --note "August's inventory"
+  rollcall amend real --add-population new-office.csv`,
 		Args:              arguments("RUN", "[PLAN]"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if len(args) == 1 && len(populationFiles) == 0 && !request.NewModel {
+			if len(args) == 1 && len(files.population)+len(files.added) == 0 && !request.NewModel {
 				return fault.BadInputf("there is nothing to amend").WithFix("name a PLAN, a --population, or both")
 			}
 			request.Run, request.RequestID = args[0], rand.Text()
-			planFile := ""
 			if len(args) > 1 {
-				planFile = args[1]
+				files.plan = args[1]
 			}
-			return a.amend(cmd, request, planFile, populationFiles, noWait)
+			return a.amend(cmd, request, files, noWait)
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVar(&populationFiles, "population", nil, populationHelp)
+	flags.StringArrayVar(&files.population, "population", nil, "the whole new population: "+populationHelp)
+	flags.StringArrayVar(&files.added, "add-population", nil, "keep the population, and add the resolvers of each such `FILE`")
+	flags.StringVar(&request.Reason, "reason", "", "the `TEXT` that says why resolvers or users are dropped")
+	cmd.MarkFlagsMutuallyExclusive("population", "add-population")
 	flags.BoolVar(&request.NewModel, "new-model", false, "carry a run from another release over to this one's model")
 	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
 	flags.BoolVar(&noWait, "no-wait", false, "return once the amendment is saved")
 	return cmd
 }
 
-func (a *app) amend(
-	cmd *cobra.Command, request service.AmendRequest, planFile string, populationFiles []string, noWait bool,
-) error {
-	p, document, err := readOptionalPlan(planFile)
+// amendedFiles names what an operator gives to amend.
+type amendedFiles struct {
+	plan              string
+	population, added []string
+}
+
+func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amendedFiles, noWait bool) error {
+	p, document, err := readOptionalPlan(files.plan)
 	if err != nil {
 		return err
 	}
 	request.Plan = document
 	var resolvers *population.Population
-	if len(populationFiles) > 0 {
-		if resolvers, err = population.Read(populationFiles...); err != nil {
+	if len(files.population) > 0 {
+		if resolvers, err = population.Read(files.population...); err != nil {
 			return err
 		}
 	}
 	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+		if len(files.added) > 0 {
+			if resolvers, request.Inputs, err = enlarged(ctx, svc, request.Run, files.added); err != nil {
+				return err
+			}
+		}
 		if resolvers != nil {
 			if request.Population, err = uploadFor(ctx, svc, request.Run, p, resolvers); err != nil {
 				return err
@@ -78,6 +92,32 @@ func (a *app) amend(
 		a.notef("The amendment is saved.")
 		return a.reportIfReady(ctx, svc, run, noWait)
 	})
+}
+
+// enlarged returns a run's population combined with more files, and the inputs from which it took that.
+func enlarged(ctx context.Context, svc service.Service, name string, files []string) (*population.Population, *journal.Inputs, error) {
+	run, err := svc.Run(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	inputs := run.Inputs
+	inputs.Model = jobs.Model // A population reads the same under every model.
+	job, err := jobs.Load(ctx, svc, inputs)
+	if err != nil {
+		return nil, nil, err
+	}
+	sources, err := job.Roster().Files(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for i := range sources {
+		sources[i].Name = "the run's " + sources[i].Name
+	}
+	for _, file := range files {
+		sources = append(sources, population.Source{Name: file})
+	}
+	combined, err := population.Combine(sources...)
+	return combined, &run.Inputs, err
 }
 
 // readOptionalPlan reads a plan and the document that carries it. Both are nil if no file is named.

@@ -94,7 +94,7 @@ func (a *app) finishRehearsal(ctx context.Context, svc service.Service, run jour
 	if err != nil {
 		return err
 	}
-	return checkDecisions(result)
+	return checkDecisions("the plan's limit is not met", result.Phases)
 }
 
 // readInputs reads a plan and a population and checks them against each other, so that bad input saves nothing.
@@ -140,9 +140,9 @@ func register(ctx context.Context, svc service.Service, request service.Rehearse
 }
 
 // checkDecisions returns a refusal if any phase is not a go against the plan's limits.
-func checkDecisions(result report.Report) error {
+func checkDecisions(complaint string, phases []report.Phase) error {
 	var breaches []string
-	for _, phase := range result.Phases {
+	for _, phase := range phases {
 		if phase.Limit != nil && phase.Decision != report.Go {
 			breaches = append(breaches, fmt.Sprintf("%s is %s", phase.Step, phase.Decision))
 		}
@@ -150,5 +150,5 @@ func checkDecisions(result report.Report) error {
 	if len(breaches) == 0 {
 		return nil
 	}
-	return fault.Refusedf("the plan's limit is not met: %s", strings.Join(breaches, ", "))
+	return fault.Refusedf("%s: %s", complaint, strings.Join(breaches, ", "))
 }

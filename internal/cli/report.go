@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/report"
 )
@@ -52,6 +53,7 @@ func (a *app) printReport(ctx context.Context, svc service.Service, run journal.
 		return result, err
 	}
 	if step != "" {
+		result.Phases, result.Forecast = slices.Concat(result.Phases, result.Forecast), nil
 		number := slices.Index(result.Steps(), step)
 		if number < 0 {
 			return result, input.Unknown("phase", step, result.Steps())
@@ -60,9 +62,9 @@ func (a *app) printReport(ctx context.Context, svc service.Service, run journal.
 	}
 	return result, a.print(result, func(s *screen) {
 		reportView{screen: s, Report: result, detailed: step != ""}.draw()
-		if run.Alarm != "" {
-			s.heading("Alarm")
-			s.textf("  %v", run.Stopped())
+		if result.Stopped != "" {
+			s.heading("Stopped")
+			s.textf("  %s", result.Stopped)
 		}
 		a.suggest(s, afterReport(run, result)...)
 	})
@@ -84,14 +86,22 @@ func afterReport(run journal.Run, result report.Report) []suggestion {
 	if failing {
 		next = append(next, try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails"))
 	}
-	if run.Saved+1 < len(run.Phases) && run.Target <= run.Saved {
-		step := run.Phases[run.Saved+1].Step
-		if run.Actual {
-			return append(next,
-				try("forecast the rest", "branch", run.Name, "--at", step, "--name", run.Name+"-before-"+step, "--rehearse"),
-				try("once it is done", "step", run.Name, step, "--performed", "TIME", "--note", "TEXT"))
-		}
-		return append(next, try("take the next step", "step", run.Name, step))
+	return append(next, nextStep(run, result))
+}
+
+func nextStep(run journal.Run, result report.Report) suggestion {
+	if jobs.CheckModel(run.Inputs) != nil {
+		return try("judge it anew", "amend", run.Name, "--new-model")
 	}
-	return append(next, try("what was saved, and by whom", "journal", run.Name))
+	if run.Saved+1 == len(run.Phases) || run.Target > run.Saved {
+		return try("what was saved, and by whom", "journal", run.Name)
+	}
+	step := try("take the next step", "step", run.Name, run.Phases[run.Saved+1].Step)
+	if run.Actual {
+		if result.Seal != "" {
+			step.words = append(step.words, "--seal", result.Seal)
+		}
+		step.purpose, step.words = "once it is done", append(step.words, "--performed", "TIME", "--note", "TEXT")
+	}
+	return step
 }

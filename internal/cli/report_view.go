@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/report"
@@ -31,9 +30,10 @@ type reportView struct {
 func (v reportView) draw() {
 	v.line(strong("Run "+v.Run), fmt.Sprintf(": %s serving %s, seed %d",
 		display.Plural(v.Resolvers, "resolver"), display.Plural(v.Users, "user"), v.Seed))
+	v.decision()
+	v.counts(v.Phases)
 	v.headline()
-	v.line()
-	v.counts()
+	v.forecast()
 	v.limits()
 	v.failures()
 	v.risks()
@@ -65,6 +65,7 @@ func listCounts(counts map[string]int64) string {
 }
 
 func (v reportView) headline() {
+	v.line()
 	if i := slices.IndexFunc(v.Phases, func(p report.Phase) bool { return !p.Complete }); i >= 0 {
 		v.textf("Incomplete: the report is still being computed, from %s on.", v.Phases[i].Step)
 		return
@@ -89,62 +90,12 @@ func (v reportView) headline() {
 	}
 }
 
-func (v reportView) counts() {
-	var rows [][]any
-	for _, p := range v.Phases {
-		rows = append(rows, []any{p.Step, p.From.Format(time.DateOnly), p.Validates, alarming(p.Fails, bad), p.Unknown,
-			alarming(p.AtRisk, warning), p.UsersFailing, phaseDecision(p)})
-	}
-	v.table([]string{"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users failing", "decision"}, rows)
-}
-
 // alarming tints a count unless it is zero.
 func alarming(n int64, tint func(string) tinted) any {
 	if n == 0 {
 		return n
 	}
 	return tint(display.Count(n))
-}
-
-func phaseDecision(phase report.Phase) tinted {
-	switch {
-	case !phase.Complete:
-		return faint("incomplete")
-	case phase.Limit == nil:
-		return faint("no limits")
-	}
-	return decisionCell(phase.Decision)
-}
-
-func decisionCell(decision report.Decision) tinted {
-	switch decision {
-	case report.Go:
-		return good(string(decision))
-	case report.NoGo:
-		return bad(string(decision))
-	}
-	return warning(string(decision))
-}
-
-func (v reportView) limits() {
-	var rows [][]any
-	for _, p := range v.Phases {
-		if l := p.Limit; l != nil && p.Complete && (v.detailed || p.Decision != report.Go) {
-			rows = append(rows, []any{
-				p.Step, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.UsersAllowed, decisionCell(p.Decision),
-			})
-		}
-	}
-	switch p := v.Phases[0]; {
-	case len(rows) > 0:
-		v.heading("Against the plan's limit")
-		v.table([]string{"step", "measured at", ">users failing", ">users unknown", ">users allowed", "decision"}, rows)
-	case p.Complete && p.Limit == nil:
-		v.line(faint("  Every phase is undecided until the plan has  limits: {users_failing: 0.5%, after: 72h}"))
-	case p.Complete:
-		allowed := display.Plural(p.Limit.UsersAllowed, "user")
-		v.line(faint("  A go allows " + allowed + " to be failing or unknown when the limit is measured."))
-	}
 }
 
 func (v reportView) failures() {

@@ -1,9 +1,14 @@
 package journal
 
 import (
+	"cmp"
 	"slices"
+	"strings"
+	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/report"
 )
 
 // amend takes effect only at the position against which it was checked, so
@@ -13,27 +18,50 @@ func (l *Ledger) amend(b *book, c Command) error {
 	if request.After != b.Position() {
 		return ErrStale
 	}
-	if err := b.checkKeeps(request.Outline, b.Saved); err != nil {
+	if err := cmp.Or(b.checkKeeps(request.Outline, b.Saved), b.checkLoss(c)); err != nil {
 		return err
 	}
 	if request.Inputs != b.Inputs {
-		b.amend(c, request.Outline)
+		b.amend(c)
 	}
 	// Even an amendment that changed nothing is remembered: a late repeat of it could.
 	l.changed(b, c)
 	return nil
 }
 
-func (b *book) amend(c Command, outline Outline) {
+func (b *book) amend(c Command) {
+	request := *c.Amend
+	entry := Entry{Kind: KindAmend, Actor: c.Actor, Note: c.Note, Reason: request.Reason, Loosens: request.Loosens}
+	if request.Model != b.Model {
+		entry.Kind = KindModelChange
+	}
+	b.changeInputs(c.At, request.Outline, entry)
+	b.Forecasts = b.Actual && c.Format > 1
+	if len(request.Loosens) > 0 {
+		b.Amendments = append(slices.Clip(b.Amendments),
+			report.Amendment{At: b.Entries[len(b.Entries)-1].SavedAt, Actor: c.Actor, Changes: request.Loosens, Reason: request.Reason})
+	}
+	b.advance(c.At, c.Actor)
+}
+
+// changeInputs adopts an outline, and saves the entry that says so.
+func (b *book) changeInputs(at time.Time, outline Outline, entry Entry) {
 	before := b.state()
 	b.adopt(outline)
-	b.Target = b.carriedTarget(before)
-	kind := KindAmend
-	if b.Model != before.Model {
-		kind = KindModelChange
+	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before)
+	b.append(at, entry)
+}
+
+// checkLoss demands a reason for dropping more than a tenth of the evidence. Commands of format 1 had none.
+func (b *book) checkLoss(c Command) error {
+	request := *c.Amend
+	large := b.Resolvers-request.Resolvers > b.Resolvers/10 || b.Users-request.Users > b.Users/10
+	if large && c.Format > 1 && strings.TrimSpace(request.Reason) == "" {
+		return fault.Refusedf("the amendment would leave %s of %s, and %s of %s",
+			display.Count(request.Resolvers), display.Plural(b.Resolvers, "resolver"), display.Count(request.Users), display.Plural(b.Users, "user")).
+			WithFix("to add to the population, use --add-population; to drop more than a tenth, write down why (--reason)")
 	}
-	b.append(c.At, Entry{Kind: kind, Actor: c.Actor, Note: c.Note, Supersedes: b.superseded(before)})
-	b.advance(c.At, c.Actor)
+	return nil
 }
 
 // checkKeeps refuses an outline that rewrites any of the run's first steps.
@@ -63,9 +91,12 @@ func (b *book) carriedTarget(before Run) int {
 // A safe point whose step was taken is history, and stays in force.
 func (b *book) superseded(before Run) []int {
 	var entries []int
-	for i, phase := range before.Phases[:b.Saved+1] {
-		if phase.Seal != nil && b.Phases[i].Seal == nil {
+	for i, phase := range before.Phases {
+		switch kept := i < len(b.Phases) && b.Phases[i].Latest() != nil; {
+		case !kept && phase.Seal != nil:
 			entries = append(entries, b.latest(KindReport, phase.Step).Seq)
+		case !kept && phase.Forecast != nil:
+			entries = append(entries, b.latest(KindForecast, phase.Step).Seq)
 		}
 	}
 	if b.Saved+1 < len(before.Phases) && before.Complete() {

@@ -20,7 +20,7 @@ type book struct {
 // state returns a copy of the run that later commands will not change.
 func (b *book) state() Run {
 	run := b.Run
-	run.Phases = slices.Clone(run.Phases)
+	run.Phases, run.Seal = slices.Clone(run.Phases), b.seal()
 	return run
 }
 
@@ -54,6 +54,7 @@ func (b *book) saveStep(at time.Time, entry Entry) bool {
 	entry.Kind, entry.Step = KindStep, next.Step
 	b.append(at, entry)
 	b.Saved++
+	b.Phases[b.Saved].Forecast = nil
 	b.Target = max(b.Target, b.Saved)
 	return true
 }
@@ -76,10 +77,13 @@ func (b *book) markSafePoint(at time.Time, actor string) {
 	}
 }
 
-// sealPhase saves the report entry for a phase.
+// sealPhase saves the report for a phase, which is a forecast if its step is yet to come.
 func (b *book) sealPhase(at time.Time, phase int, entry Entry) {
-	entry.Kind, entry.Step = KindReport, b.Phases[phase].Step
-	b.Phases[phase].Seal = entry.Seal
+	if entry.Step = b.Phases[phase].Step; phase <= b.Saved {
+		entry.Kind, b.Phases[phase].Seal = KindReport, entry.Seal
+	} else {
+		entry.Kind, b.Phases[phase].Forecast = KindForecast, entry.Seal
+	}
 	b.append(at, entry)
 }
 

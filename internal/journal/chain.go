@@ -96,7 +96,7 @@ func (l *Ledger) Verify() error {
 			return err
 		}
 		for _, entry := range history.Entries {
-			if entry.Kind != KindReport {
+			if entry.Seal == nil {
 				continue
 			}
 			if sealed, err := l.Attachment(entry.Seal.Report); err != nil || Hash(sealed) != entry.Seal.Report {

@@ -17,6 +17,7 @@ const (
 	attachmentPrefix = "attachment/"
 	resultPrefix     = "result/"
 	requestPrefix    = "request/"
+	answerPrefix     = "answer/"
 	deletionPrefix   = "deletion/"
 	revocationPrefix = "revocation/"
 )
@@ -49,6 +50,9 @@ func (l *Ledger) record(key string) []byte {
 	if revoked, ok := strings.CutPrefix(key, revocationPrefix); ok {
 		return mustEncode(l.revocations[revoked])
 	}
+	if intent, ok := strings.CutPrefix(key, answerPrefix); ok {
+		return mustEncode(l.answers[intent])
+	}
 	if strings.HasPrefix(key, deletionPrefix) {
 		return mustEncode(l.deletions[slices.IndexFunc(l.deletions, func(d Deletion) bool { return d.key() == key })])
 	}
@@ -71,6 +75,7 @@ func (l *Ledger) Restore(records iter.Seq2[string, []byte]) error {
 	l.version, l.runs, l.attachments = restored.version, restored.runs, restored.attachments
 	l.results, l.requests, l.dirty = restored.results, restored.requests, restored.dirty
 	l.deletions, l.revocations, l.format = restored.deletions, restored.revocations, restored.format
+	l.answers = restored.answers
 	return nil
 }
 
@@ -91,6 +96,11 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 		var revocation Revocation
 		err := json.Unmarshal(value, &revocation)
 		l.revocations[name] = revocation
+		return err
+	case kind+"/" == answerPrefix:
+		var a answer
+		err := json.Unmarshal(value, &a)
+		l.answers[name], l.version = a, max(l.version, a.Version)
 		return err
 	case kind+"/" == attachmentPrefix:
 		l.attachments[name] = slices.Clone(value)

@@ -30,6 +30,9 @@ type Command struct {
 	// RequestID, unless empty, is remembered, and a later command with the same one does nothing.
 	RequestID string `json:"request_id,omitempty"`
 
+	// Attempt, unless empty, makes the answer to this command hold for the earlier copies of its write.
+	Attempt Attempt `json:"attempt,omitzero"`
+
 	// Deletions is how many there had been when the blobs that the command names were found
 	// in the journal. After any more, the command fails with ErrStale.
 	Deletions *int `json:"deletions,omitempty"`
@@ -46,13 +49,10 @@ type Command struct {
 	Revoke   *Revoke   `json:"revoke,omitempty"`
 	// Cancel stops the run's computation until an operator next asks for its reports.
 	Cancel bool `json:"cancel,omitempty"`
-	// Withdraw makes sure that no command with this RequestID takes effect from now on.
-	// Its outcome is the run if one already has, and otherwise ErrWithdrawn.
+	// Withdraw makes sure that no command with this RequestID, and no earlier copy of this Attempt, takes effect
+	// from now on. Its outcome is the run if one has in the meantime, and otherwise ErrWithdrawn.
 	Withdraw bool `json:"withdraw,omitempty"`
 }
-
-// ErrWithdrawn says that a request has not taken effect and never will.
-var ErrWithdrawn = fault.Refusedf("the request was withdrawn")
 
 // An Outline is all that the ledger needs to know of a plan and a population.
 type Outline struct {
@@ -102,12 +102,21 @@ type Step struct {
 	After       Position  `json:"after"`
 	PerformedAt time.Time `json:"performed_at,omitzero"`
 	Reason      string    `json:"reason,omitempty"`
+	// Seal is the run's seal as the operator saw it.
+	Seal string `json:"seal,omitempty"`
+	// Dated is the run with this step at PerformedAt, unless that is its planned date.
+	Dated *Outline `json:"dated,omitempty"`
+	// Forecast names a run that has rehearsed Dated to its end.
+	Forecast string `json:"forecast,omitempty"`
 }
 
 // Amend gives a run other inputs.
 type Amend struct {
 	Outline
 	After Position `json:"after"`
+	// Loosens words each change that makes a go easier to get.
+	Loosens []string `json:"loosens,omitempty"`
+	Reason  string   `json:"reason,omitempty"`
 }
 
 // An Offer is a Sealing as it travels in the log.

@@ -13,6 +13,8 @@ const (
 	KindStep        Kind = "step"
 	KindSafePoint   Kind = "safe-point"
 	KindReport      Kind = "report"
+	KindForecast    Kind = "forecast"
+	KindDate        Kind = "date"
 	KindAmend       Kind = "amend"
 	KindModelChange Kind = "model-change"
 	KindAlarm       Kind = "alarm"
@@ -37,14 +39,16 @@ type Entry struct {
 	Through string `json:"through,omitempty"`
 	// PerformedAt is when a step of an actual rollover was carried out.
 	PerformedAt time.Time `json:"performed_at,omitzero"`
-	// Reason says why an irreversible step was taken without a go, or why an alarm was raised.
+	// Reason says why an irreversible step was taken without a go, why an amendment was made, or why an alarm was raised.
 	Reason string `json:"reason,omitempty"`
 	// Seal is the report that was sealed, or that a safe point rests on.
 	Seal *Sealed `json:"seal,omitempty"`
 	// Epoch is that of the coordinator who sealed a report.
 	Epoch uint64 `json:"epoch,omitempty"`
-	// Supersedes lists the reports and safe points that an amendment made obsolete.
+	// Supersedes lists the reports, forecasts and safe points that an amendment or a date made obsolete.
 	Supersedes []int `json:"supersedes,omitempty"`
+	// Loosens words each change by which an amendment made a go easier to get.
+	Loosens []string `json:"loosens,omitempty"`
 	// Parent and ParentHead name the run, and its last entry, from which a branch was taken.
 	// Parent also marks the steps and reports that the branch shares with it.
 	Parent     string `json:"parent,omitempty"`

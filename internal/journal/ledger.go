@@ -15,9 +15,10 @@ import (
 // A Ledger is the journal's state machine. One goroutine applies commands while any may read.
 //
 // Each command is checked in full before anything changes, so a refused one leaves no trace.
+// Whoever tells an operator of a refusal withdraws the Attempt first.
 type Ledger struct {
 	mu sync.RWMutex
-	// version counts the commands that changed a run, from 1.
+	// version counts the changes to runs and the answers to attempts, from 1.
 	version uint64
 	runs    map[string]*book
 	// attachments holds packed reports and small cut-offs by hash. Runs share them.
@@ -26,6 +27,8 @@ type Ledger struct {
 	results map[string]string
 	// requests holds, by request id, the name of the run that it changed, or withdrawn.
 	requests map[string]string
+	// answers holds what has become of each write, by its Attempt's Intent.
+	answers map[string]answer
 	// deletions is in order of time.
 	deletions []Deletion
 	// revocations is by key.
@@ -49,6 +52,7 @@ func NewLedger() *Ledger {
 		results:     map[string]string{},
 		requests:    map[string]string{},
 		revocations: map[string]Revocation{},
+		answers:     map[string]answer{},
 		dirty:       map[string]bool{},
 	}
 }
@@ -76,6 +80,9 @@ func (l *Ledger) Apply(encoded []byte) any {
 	if command.Revoke != nil {
 		return Outcome{Err: l.revoke(command)}
 	}
+	if outcome, ok := l.overtaken(command); ok {
+		return outcome
+	}
 	var unused []string
 	if command.Delete != nil {
 		unused, err = l.delete(command)
@@ -86,6 +93,7 @@ func (l *Ledger) Apply(encoded []byte) any {
 		return Outcome{Err: err}
 	}
 	l.wake(command)
+	l.answered(command)
 	return Outcome{Run: l.stateOf(command.Run), unused: unused}
 }
 
@@ -103,7 +111,7 @@ func (l *Ledger) repeat(c Command, run string) Outcome {
 	switch {
 	case run == withdrawn:
 		return Outcome{Err: ErrWithdrawn}
-	case run != c.Run && !c.Withdraw:
+	case run != c.Run && c.Run != "":
 		return Outcome{Err: fault.BadInputf("the request id was already used for run %s", run).
 			WithFix("give each request a random id")}
 	}
@@ -121,6 +129,7 @@ func (l *Ledger) apply(c Command) error {
 	switch {
 	case c.Withdraw:
 		l.remember(c.RequestID, withdrawn)
+		l.answered(c)
 		return ErrWithdrawn
 	case exists && c.Cancel:
 		l.cancel(b, c)

@@ -41,6 +41,9 @@ func (c Command) checkLimits() error {
 	if c.Step != nil {
 		err = cmp.Or(err, checkLength("reason", c.Step.Reason, MaxNoteBytes))
 	}
+	if c.Amend != nil {
+		err = cmp.Or(err, checkLength("reason", c.Amend.Reason, MaxNoteBytes))
+	}
 	return err
 }
 

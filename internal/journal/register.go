@@ -37,6 +37,7 @@ func (l *Ledger) open(c Command, request Register) *book {
 		Name: c.Run, Actual: request.Actual, Background: request.Background, CreatedBy: c.Actor, CreatedAt: c.At,
 		Epoch: l.firstEpoch(c.Run),
 	}}
+	b.Forecasts = b.Actual && c.Format > 1
 	b.join(request.Sweep)
 	b.adopt(request.Outline)
 	l.runs[c.Run] = b
@@ -56,9 +57,9 @@ func (b *book) join(sweep string) bool {
 func (b *book) adopt(outline Outline) {
 	phases := slices.Clone(outline.Phases)
 	for i := range phases {
-		phases[i].Seal = nil
+		phases[i].Seal, phases[i].Forecast = nil, nil
 		if i < len(b.Phases) && b.Phases[i].Key == phases[i].Key {
-			phases[i].Seal = b.Phases[i].Seal
+			phases[i].Seal, phases[i].Forecast = b.Phases[i].Seal, b.Phases[i].Forecast
 		}
 	}
 	b.Inputs, b.Resolvers, b.Users, b.Phases = outline.Inputs, outline.Resolvers, outline.Users, phases
@@ -134,7 +135,7 @@ func (l *Ledger) branch(c Command) error {
 		return err
 	}
 	b := l.open(c, request.Register)
-	b.Parent, b.Shared = parent.Name, request.Shared
+	b.Parent, b.Shared, b.Amendments = parent.Name, request.Shared, parent.Amendments
 	b.append(c.At, Entry{Kind: KindBranch, Actor: c.Actor, Note: c.Note, Parent: parent.Name, ParentHead: parent.Head})
 	b.inherit(c, parent, request.Shared)
 	b.aim(c, max(request.Target, request.Shared))

@@ -36,6 +36,12 @@ type Run struct {
 	Target int `json:"target"`
 	// Actual marks the record of a real rollover, which advances only by an explicit step.
 	Actual bool `json:"actual"`
+	// Forecasts is set on such a record, which also has a report for each step to come, unless format 1 last judged it.
+	Forecasts bool `json:"forecasts,omitempty"`
+	// Seal names the reports that the next step would rest on. It is empty unless that is irreversible and they are complete.
+	Seal string `json:"seal,omitempty"`
+	// Amendments lists those that made a go easier to get, in this run or in its parent before it.
+	Amendments []report.Amendment `json:"amendments,omitempty"`
 	// Background runs, such as a sweep's, give way to the others.
 	Background bool `json:"background"`
 	// Sweeps names those that a background run is part of.
@@ -67,6 +73,8 @@ type Phase struct {
 	Key string `json:"key"`
 	// Seal is nil until the report for this key is complete.
 	Seal *Sealed `json:"seal,omitempty"`
+	// Forecast stands in for Seal until the step is saved, in a run that Forecasts.
+	Forecast *Sealed `json:"forecast,omitempty"`
 }
 
 // Sealed identifies a complete report.
@@ -92,8 +100,15 @@ func (r Run) FirstUnsealed() int {
 	return len(r.Phases)
 }
 
-// Complete reports whether the current phase and all before it are sealed.
-func (r Run) Complete() bool { return r.FirstUnsealed() > r.Saved }
+// Complete reports whether the current phase and all before it are sealed, and any forecast is whole.
+func (r Run) Complete() bool {
+	for phase := range r.Phases {
+		if r.Awaits(phase) {
+			return false
+		}
+	}
+	return len(r.Phases) > 0
+}
 
 // Pending reports whether the run is waiting for a coordinator to seal a report.
 func (r Run) Pending() bool { return r.Alarm == "" && r.Halted == "" && !r.Deleted && !r.Complete() }

@@ -128,10 +128,14 @@ func build(actor, verb string, seen journal.Run, args arguments) journal.Command
 		at, _ := seen.Find(args["at"])
 		return journal.Command{Branch: &journal.Branch{Register: register, Parent: seen.Name, ParentInputs: seen.Inputs, Shared: at - 1}}
 	case "amend":
-		return journal.Command{Amend: &journal.Amend{Outline: o, After: seen.Position()}}
+		return journal.Command{Amend: &journal.Amend{Outline: o, After: seen.Position(), Reason: args["reason"]}}
 	case "step":
 		performed, _ := time.Parse(time.DateOnly, args["performed"])
-		return journal.Command{Step: &journal.Step{ID: args["id"], After: seen.Position(), PerformedAt: performed, Reason: args["reason"]}}
+		step := journal.Step{ID: args["id"], After: seen.Position(), PerformedAt: performed, Reason: args["reason"], Forecast: args["forecast"]}
+		if step.Seal = seen.Seal; args["plan"] != "" {
+			step.Dated = &o
+		}
+		return journal.Command{Step: &step}
 	case "withdraw":
 		return journal.Command{Withdraw: true}
 	case "claim":
@@ -153,7 +157,9 @@ func sealsFor(run journal.Run, args arguments) []journal.Seal {
 	for i := range seals {
 		phase := &seals[i].Report
 		phase.Digest = cmp.Or(args["digest"], phase.Digest)
-		phase.Decision = report.Decision(cmp.Or(args["decision"], string(phase.Decision)))
+		if cmp.Or(args["in"], phase.Step) == phase.Step {
+			phase.Decision = report.Decision(cmp.Or(args["decision"], string(phase.Decision)))
+		}
 		phase.Validates += int64(args.number("counted-twice", 0))
 		phase.UnknownCauses = map[string]int64{"not-computed": int64(args.number("not-computed", 0))}
 	}

@@ -55,7 +55,7 @@ func (l *Ledger) seal(b *book, c Command) error {
 		return err
 	}
 	for _, offered := range c.Offer.Seals {
-		if offered.Phase < 0 || offered.Phase > b.Saved || offered.Key != b.Phases[offered.Phase].Key {
+		if offered.Phase < 0 || offered.Phase > b.lastReported() || offered.Key != b.Phases[offered.Phase].Key {
 			continue
 		}
 		// A wrong report would come out wrong again, so it stops the run instead of being refused.
@@ -65,6 +65,14 @@ func (l *Ledger) seal(b *book, c Command) error {
 		}
 	}
 	return nil
+}
+
+// lastReported returns the last phase for which the run takes a report.
+func (b *book) lastReported() int {
+	if b.Forecasts {
+		return len(b.Phases) - 1
+	}
+	return b.Saved
 }
 
 func (l *Ledger) sealOne(b *book, c Command, offered PackedSeal) error {
@@ -81,7 +89,7 @@ func (l *Ledger) sealOne(b *book, c Command, offered PackedSeal) error {
 	if first, known := l.results[phase.Key]; known && first != result {
 		return fmt.Errorf("has %s, but the same inputs gave %s before", result, first)
 	}
-	if phase.Seal != nil {
+	if !b.Awaits(offered.Phase) {
 		return nil
 	}
 

@@ -1,11 +1,12 @@
 package journal
 
 import (
+	"cmp"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/report"
 )
 
 func (l *Ledger) step(b *book, c Command) error {
@@ -13,14 +14,19 @@ func (l *Ledger) step(b *book, c Command) error {
 	phase, known := b.Find(request.ID)
 	switch next := b.next(); {
 	case known && phase > 0 && phase <= b.Saved:
-		return nil
+		return b.checkRepeat(c)
 	case request.After != b.Position():
 		return ErrStale
 	case phase != b.Saved+1:
 		return b.notNext(request.ID, next.Step, known)
 	}
-	if err := b.checkRecord(request, c.Note); err != nil {
+	if err := cmp.Or(b.checkRecord(c), b.checkGate(c)); err != nil {
 		return err
+	}
+	if request.Dated != nil {
+		if err := l.redate(b, c); err != nil {
+			return err
+		}
 	}
 	if !b.saveStep(c.At, Entry{Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason}) {
 		return fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
@@ -42,21 +48,66 @@ func (b *book) notNext(asked, next string, known bool) error {
 	return err.WithFix("the next step is %s", next)
 }
 
-// checkRecord asks of a step what the record of an actual rollover must hold.
-func (b *book) checkRecord(request Step, note string) error {
-	if !b.Actual {
+// checkRepeat refuses a saved step that comes again with other particulars, since
+// its operator would believe them corrected. In a rehearsal, a note is only a remark.
+func (b *book) checkRepeat(c Command) error {
+	var differs string
+	saved := b.latest(KindStep, c.Step.ID)
+	switch {
+	case !c.Step.PerformedAt.IsZero() && !c.Step.PerformedAt.Equal(saved.PerformedAt):
+		differs = "date"
+	case b.Actual && c.Note != "" && c.Note != saved.Note:
+		differs = "note"
+	case b.Actual && c.Step.Reason != "" && c.Step.Reason != saved.Reason:
+		differs = "reason"
+	default:
 		return nil
 	}
-	if request.PerformedAt.IsZero() || strings.TrimSpace(note) == "" {
+	return fault.Refusedf("the step %s was saved on %s with another %s, and history is never rewritten",
+		saved.Step, display.Time(saved.SavedAt), differs).WithFix("see entry %d of `rollcall journal`", saved.Seq)
+}
+
+// checkRecord asks of a step what the record of an actual rollover must hold.
+func (b *book) checkRecord(c Command) error {
+	if b.Actual && (c.Step.PerformedAt.IsZero() || strings.TrimSpace(c.Note) == "") {
 		return fault.BadInputf("run %s is the record of an actual rollover", b.Name).
 			WithFix("say when the step was performed and add a note (--performed and --note)")
 	}
-	current := b.Phases[b.Saved]
-	needsReason := b.next().Irreversible && b.Complete() && current.Seal.Decision != report.Go
-	if needsReason && strings.TrimSpace(request.Reason) == "" {
-		return fault.Refusedf("the step %s is irreversible, and the decision for %s is %s",
-			request.ID, current.Step, current.Seal.Decision).
-			WithFix("to go on all the same, write down why (--reason)")
+	return nil
+}
+
+// ErrNoForecast refuses an irreversible step on another date than planned, whose Step names no Forecast.
+var ErrNoForecast = fault.Refusedf("the step is irreversible, and nothing has been forecast for the date on which it was performed")
+
+// redate moves the next step to the date on which it was performed. That changes the current phase and
+// all later ones, so an irreversible step must bring their reports with it, and pass the gate on those too.
+func (l *Ledger) redate(b *book, c Command) error {
+	request := *c.Step
+	if err := b.checkKeeps(*request.Dated, b.Saved+1); err != nil {
+		return err
+	}
+	moved := Entry{Kind: KindDate, Step: request.ID, Actor: c.Actor, PerformedAt: request.PerformedAt.UTC()}
+	if !b.next().Irreversible {
+		b.changeInputs(c.At, *request.Dated, moved)
+		return nil
+	}
+	if !b.Complete() {
+		return nil // saveStep refuses it.
+	}
+	forecast := l.runs[request.Forecast]
+	if forecast == nil || forecast.Alarm != "" || forecast.Inputs != request.Dated.Inputs || forecast.FirstUnsealed() < len(forecast.Phases) {
+		return ErrNoForecast
+	}
+	if err := checkReason(request, forecast.Phases[b.Saved:], " on that date, as run "+forecast.Name+" shows"); err != nil {
+		return err
+	}
+	b.changeInputs(c.At, *request.Dated, moved)
+	for i, phase := range forecast.Phases {
+		if b.Awaits(i) {
+			sealed := forecast.latest(KindReport, phase.Step)
+			sealed.Parent = forecast.Name
+			b.sealPhase(c.At, i, sealed)
+		}
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func (s *Store) Write(ctx context.Context, command Command) (Run, error) {
 	if err := command.checkLimits(); err != nil {
 		return Run{}, err
 	}
-	command.At = time.Now().Truncate(time.Millisecond)
+	command.At, command.Attempt = time.Now().Truncate(time.Millisecond), attemptOf(ctx)
 	encoded, err := command.Encode()
 	if err != nil {
 		return Run{}, fault.BadInputf("the request cannot be saved: %w", err)

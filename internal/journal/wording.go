@@ -24,10 +24,11 @@ func (e Entry) Details(previous Entry) string {
 	add(first, "seed %d", e.Seed)
 	add(e.Model != previous.Model, "model %s", e.Model)
 	add(e.Through != "", "through %s", e.Through)
-	if e.Kind == KindReport {
+	if e.Kind == KindReport || e.Kind == KindForecast {
 		add(true, "%s, digest %.8s", e.Seal.Decision, e.Seal.Digest)
 	}
 	add(!e.PerformedAt.IsZero(), "performed %s", display.Time(e.PerformedAt))
+	parts = append(parts, e.Loosens...)
 	add(e.Note != "", "note: %s", e.Note)
 	add(e.Reason != "", "reason: %s", e.Reason)
 	return strings.Join(parts, ", ")

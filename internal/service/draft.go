@@ -2,16 +2,19 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 )
 
 // A draft is a plan and a population on their way into the journal.
@@ -68,17 +71,22 @@ func asFile(document Document, name string) (file File, wrapped bool) {
 // over returns the draft with what it lacks taken from a run. It is refused
 // if it would rewrite the history of the run's first steps.
 func (l *Local) over(ctx context.Context, d draft, run journal.Run, steps int) (draft, error) {
-	saved, err := jobs.Plan(ctx, l.store, run.Plan)
+	saved, err := l.savedDraft(ctx, run.Inputs)
 	if err != nil {
 		return d, err
 	}
-	if d.plan == nil {
-		d.plan = saved
-	} else if err := plan.CheckAmendment(saved, d.plan, steps); err != nil {
-		return d, err
+	d.plan, d.manifest = cmp.Or(d.plan, saved.plan), cmp.Or(d.manifest, saved.manifest)
+	if run.Actual {
+		if saved.plan, d.plan, err = l.asPerformed(ctx, run, steps, saved.plan, d.plan); err != nil {
+			return d, err
+		}
 	}
-	if d.manifest == nil {
-		d.manifest, err = jobs.Manifest(ctx, l.store, run.Population)
+	return d, plan.CheckAmendment(saved.plan, d.plan, steps)
+}
+
+func (l *Local) savedDraft(ctx context.Context, inputs journal.Inputs) (d draft, err error) {
+	if d.plan, err = jobs.Plan(ctx, l.store, inputs.Plan); err == nil {
+		d.manifest, err = jobs.Manifest(ctx, l.store, inputs.Population)
 	}
 	return d, err
 }
@@ -102,7 +110,10 @@ func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outl
 	for i := range outline.Phases {
 		outline.Phases[i].Key = job.PhaseKey(i).String()
 	}
-	outline.Users, err = job.Roster().Users()
+	if outline.Users, err = job.Roster().Users(); outline.Users > report.MaxUsers {
+		return outline, fault.BadInputf("the population has %s, and the limit is %s",
+			display.Plural(outline.Users, "user"), display.Count(report.MaxUsers)).WithFix("check the field users")
+	}
 	return outline, err
 }
 

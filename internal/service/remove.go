@@ -57,6 +57,12 @@ func family(ledger *journal.Ledger, name string) (members, others []journal.Run,
 
 // Cancel implements Service. For a sweep it returns the first of its runs.
 func (l *Local) Cancel(ctx context.Context, request RunRequest) (journal.Run, error) {
+	return l.attempt(ctx, request.Run, request.RequestID, []any{"cancel"}, func(ctx context.Context) (journal.Run, error) {
+		return l.cancel(ctx, request)
+	})
+}
+
+func (l *Local) cancel(ctx context.Context, request RunRequest) (journal.Run, error) {
 	ledger, err := l.store.Read(ctx)
 	if err != nil {
 		return journal.Run{}, err
@@ -65,7 +71,7 @@ func (l *Local) Cancel(ctx context.Context, request RunRequest) (journal.Run, er
 	if err != nil {
 		return journal.Run{}, err
 	}
-	cancel := func(run, requestID string) (journal.Run, error) {
+	cancel := func(ctx context.Context, run, requestID string) (journal.Run, error) {
 		return l.store.Write(ctx, journal.Command{Run: run, Actor: actor(ctx), Note: request.Note, RequestID: requestID, Cancel: true})
 	}
 	if l.store.Served(members[0].Name, request.RequestID) {
@@ -75,7 +81,7 @@ func (l *Local) Cancel(ctx context.Context, request RunRequest) (journal.Run, er
 	for _, run := range members[1:] {
 		if run.Pending() {
 			group.Go(func() error {
-				_, err := cancel(run.Name, "")
+				_, err := cancel(aside(ctx), run.Name, "")
 				return err
 			})
 		}
@@ -83,11 +89,17 @@ func (l *Local) Cancel(ctx context.Context, request RunRequest) (journal.Run, er
 	if err := group.Wait(); err != nil {
 		return journal.Run{}, err
 	}
-	return cancel(members[0].Name, request.RequestID)
+	return cancel(ctx, members[0].Name, request.RequestID)
 }
 
 // Delete implements Service.
 func (l *Local) Delete(ctx context.Context, request RunRequest) (journal.Run, error) {
+	return l.attempt(ctx, request.Run, request.RequestID, []any{"delete"}, func(ctx context.Context) (journal.Run, error) {
+		return l.delete(ctx, request)
+	})
+}
+
+func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, error) {
 	for {
 		ledger, err := l.store.Read(ctx)
 		if err != nil {
@@ -106,7 +118,7 @@ func (l *Local) Delete(ctx context.Context, request RunRequest) (journal.Run, er
 		run, err := l.store.Write(ctx, journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Delete: deletion,
 		})
-		if err == nil {
+		if run.Deleted {
 			l.discard(ctx, members, others)
 		}
 		if !errors.Is(err, journal.ErrStale) {

@@ -35,8 +35,11 @@ type StepRequest struct {
 	Note string `json:"note,omitempty"`
 	// PerformedAt and Note are required on the record of a real rollover.
 	PerformedAt time.Time `json:"performed_at,omitzero"`
-	// Reason is required there for an irreversible step when the current phase is not a go.
+	// Reason is required there for an irreversible step unless the current phase and the forecast are all a go.
 	Reason string `json:"reason,omitempty"`
+	// Seal is the run's or the report's, as the operator saw it. An irreversible step is refused if the
+	// run now has another, and on the record of a real rollover also if it names none.
+	Seal string `json:"seal,omitempty"`
 	// Inputs, if given, refuses the step if the run has since been amended to others.
 	Inputs *journal.Inputs `json:"inputs,omitempty"`
 	// RequestID lets the request be withdrawn.
@@ -51,6 +54,10 @@ type AmendRequest struct {
 	// NewModel carries a run that another release computed over to this one's model.
 	NewModel bool   `json:"new_model,omitempty"`
 	Note     string `json:"note,omitempty"`
+	// Reason is required to drop more than a tenth of the resolvers or of the users.
+	Reason string `json:"reason,omitempty"`
+	// Inputs, if given, refuses the amendment if the run has since been amended to others.
+	Inputs *journal.Inputs `json:"inputs,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 }

@@ -20,16 +20,28 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 		return report.Report{}, err
 	}
 	result := report.Report{
-		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users, Phases: make([]report.Phase, run.Saved+1),
+		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users, Seal: run.Seal, Amendments: run.Amendments,
 	}
-	for i := range result.Phases {
-		if seal := run.Phases[i].Seal; seal != nil {
-			result.Phases[i], err = l.SealedReport(ctx, seal.Report)
-		} else {
-			result.Phases[i], err = l.blank(ctx, run.Inputs, i)
+	if stopped := run.Stopped(); stopped != nil {
+		result.Stopped = stopped.Error()
+	}
+	for i, phase := range run.Phases {
+		var shown report.Phase
+		switch {
+		case phase.Latest() != nil:
+			shown, err = l.SealedReport(ctx, phase.Latest().Report)
+		case run.Awaits(i):
+			shown, err = l.blank(ctx, run.Inputs, i)
+		default:
+			continue
 		}
 		if err != nil {
 			return report.Report{}, err
+		}
+		if i <= run.Saved {
+			result.Phases = append(result.Phases, shown)
+		} else {
+			result.Forecast = append(result.Forecast, shown)
 		}
 	}
 	result.Decide()

@@ -15,7 +15,8 @@ import (
 )
 
 // Service answers operators. A write returns once it is saved on a majority of replicas
-// and is safe to repeat; Await waits for the reports. Reads are linearizable.
+// and is safe to repeat. A refusal is final: no earlier copy of that write is saved afterwards.
+// Await waits for the reports. Reads are linearizable.
 type Service interface {
 	// Rehearse registers a run, or resumes the one with the same name and inputs.
 	Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error)
@@ -65,6 +66,8 @@ type Service interface {
 
 	// Ready returns once a quorum of replicas has answered.
 	Ready(ctx context.Context) error
+	// Version returns the journal's version, for WithSince.
+	Version(ctx context.Context) (uint64, error)
 	// Status lists the nodes. It needs no quorum.
 	Status(ctx context.Context) (Status, error)
 	// Backup writes a copy of the whole journal.

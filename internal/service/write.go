@@ -12,6 +12,14 @@ import (
 
 // Rehearse implements Service.
 func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
+	intent := request
+	intent.Note, intent.RequestID = "", ""
+	return l.attempt(ctx, request.Run, request.RequestID, []any{"rehearse", intent}, func(ctx context.Context) (journal.Run, error) {
+		return l.rehearse(ctx, request)
+	})
+}
+
+func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
 	d, err := readDraft(request.Plan, request.Population)
 	switch {
 	case err != nil:
@@ -74,26 +82,6 @@ func (l *Local) follow(ctx context.Context, name string, decide func(journal.Run
 	}
 }
 
-// Step implements Service.
-func (l *Local) Step(ctx context.Context, request StepRequest) (journal.Run, error) {
-	return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
-		if phase, _ := run.Find(request.Step); phase > run.Saved {
-			if request.Inputs != nil && *request.Inputs != run.Inputs {
-				return journal.Run{}, fault.Refusedf("run %s no longer has the inputs that the step names", run.Name).
-					WithFix("read its report again")
-			}
-			// No coordinator of this release would ever seal the step's report.
-			if err := jobs.CheckModel(run.Inputs); err != nil {
-				return journal.Run{}, err
-			}
-		}
-		step := journal.Step{ID: request.Step, After: run.Position(), PerformedAt: request.PerformedAt, Reason: request.Reason}
-		return l.store.Write(ctx, journal.Command{
-			Run: run.Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Step: &step,
-		})
-	})
-}
-
 // Amend implements Service.
 func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, error) {
 	changes, err := readDraft(request.Plan, request.Population)
@@ -103,24 +91,35 @@ func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, e
 	if changes == (draft{}) && !request.NewModel {
 		return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population or a new model")
 	}
-	return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
-		// A repeat would be checked against steps saved since, and might be refused though it took effect.
-		if l.store.Served(run.Name, request.RequestID) {
-			return l.store.Run(ctx, run.Name)
-		}
-		if err := jobs.CheckModel(run.Inputs); err != nil && !request.NewModel {
-			return journal.Run{}, err
-		}
-		d, err := l.over(ctx, changes, run, run.Saved)
-		if err != nil {
-			return journal.Run{}, err
-		}
-		amend := journal.Amend{After: run.Position()}
-		if amend.Outline, err = l.outline(ctx, d, run.Seed); err != nil {
-			return journal.Run{}, err
-		}
-		return l.write(ctx, d, journal.Command{Run: run.Name, Note: request.Note, RequestID: request.RequestID, Amend: &amend})
+	intent := []any{"amend", request.Plan, request.Population, request.NewModel}
+	return l.attempt(ctx, request.Run, request.RequestID, intent, func(ctx context.Context) (journal.Run, error) {
+		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) { return l.amend(ctx, run, changes, request) })
 	})
+}
+
+func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, request AmendRequest) (journal.Run, error) {
+	// A repeat would be checked against steps saved since, and might fail though it took effect.
+	if l.store.Served(run.Name, request.RequestID) {
+		return l.store.Run(ctx, run.Name)
+	}
+	if err := jobs.CheckModel(run.Inputs); err != nil && !request.NewModel {
+		return journal.Run{}, err
+	}
+	if err := checkInputs(run, request.Inputs); err != nil {
+		return journal.Run{}, err
+	}
+	d, err := l.over(ctx, changes, run, run.Saved)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	amend := journal.Amend{After: run.Position(), Reason: request.Reason}
+	if amend.Outline, err = l.outline(ctx, d, run.Seed); err != nil {
+		return journal.Run{}, err
+	}
+	if amend.Loosens, err = l.loosened(ctx, run, d, amend.Outline); err != nil {
+		return journal.Run{}, err
+	}
+	return l.write(ctx, d, journal.Command{Run: run.Name, Note: request.Note, RequestID: request.RequestID, Amend: &amend})
 }
 
 // Branch implements Service. The branch uses this release's model, whichever its parent used.
@@ -129,35 +128,34 @@ func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run,
 	if err != nil {
 		return journal.Run{}, err
 	}
-	return l.follow(ctx, request.Run, func(parent journal.Run) (journal.Run, error) {
-		if l.store.Served(request.Name, request.RequestID) {
-			return l.store.Run(ctx, request.Name)
-		}
-		shared, err := findPhase(parent.Phases[1:], request.At)
-		if err != nil {
-			return journal.Run{}, err
-		}
-		d, err := l.over(ctx, changes, parent, shared)
-		if err != nil {
-			return journal.Run{}, err
-		}
-		branch := journal.Branch{Parent: parent.Name, ParentInputs: parent.Inputs, Shared: shared}
-		branch.Background, branch.Sweep = request.Background, request.Sweep
-		if branch.Outline, err = l.outline(ctx, d, parent.Seed); err != nil {
-			return journal.Run{}, err
-		}
-		if request.Rehearse || request.Through != "" {
-			if branch.Target, err = findTarget(branch.Phases, request.Through); err != nil {
-				return journal.Run{}, err
-			}
-		}
-		return l.write(ctx, d, journal.Command{
-			Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch,
-		})
+	intent := request
+	intent.Note, intent.RequestID = "", ""
+	return l.attempt(ctx, request.Name, request.RequestID, []any{"branch", intent}, func(ctx context.Context) (journal.Run, error) {
+		return l.follow(ctx, request.Run, func(parent journal.Run) (journal.Run, error) { return l.branch(ctx, parent, changes, request) })
 	})
 }
 
-// Withdraw implements Service.
-func (l *Local) Withdraw(ctx context.Context, requestID string) (journal.Run, error) {
-	return l.store.Write(ctx, journal.Command{RequestID: requestID, Withdraw: true})
+func (l *Local) branch(ctx context.Context, parent journal.Run, changes draft, request BranchRequest) (journal.Run, error) {
+	if l.store.Served(request.Name, request.RequestID) {
+		return l.store.Run(ctx, request.Name)
+	}
+	shared, err := findPhase(parent.Phases[1:], request.At)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	d, err := l.over(ctx, changes, parent, shared)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	branch := journal.Branch{Parent: parent.Name, ParentInputs: parent.Inputs, Shared: shared}
+	branch.Background, branch.Sweep = request.Background, request.Sweep
+	if branch.Outline, err = l.outline(ctx, d, parent.Seed); err != nil {
+		return journal.Run{}, err
+	}
+	if request.Rehearse || request.Through != "" {
+		if branch.Target, err = findTarget(branch.Phases, request.Through); err != nil {
+			return journal.Run{}, err
+		}
+	}
+	return l.write(ctx, d, journal.Command{Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch})
 }

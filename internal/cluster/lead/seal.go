@@ -18,8 +18,8 @@ func (m *Machine) seal(r *run) {
 		return
 	}
 	sealing := journal.Sealing{Run: r.Name, Epoch: r.Epoch}
-	for i, seal := range r.seals[:min(max(r.Saved, r.Target)+1, len(r.seals))] {
-		if r.Phases[i].Seal == nil {
+	for i, seal := range r.seals {
+		if r.Awaits(i) || i > r.Saved && i <= r.Target {
 			sealing.Seals = append(sealing.Seals, seal)
 		}
 	}

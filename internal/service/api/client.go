@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -39,66 +37,63 @@ func getRun[T any](ctx context.Context, c *Client, run, rest string) (result T, 
 	return get[T](ctx, c.replicas, runPath(run)+rest)
 }
 
-// write sends a request that carries the id.
-//
-// A refusal must mean that nothing is saved. But if an earlier copy of the request went to a
-// replica that froze, that one could wake up and save it once the gate has opened. So after
-// more than one copy, the request is withdrawn before its refusal is believed.
-func (c *Client) write(ctx context.Context, path, id string, request any) (journal.Run, error) {
-	body, err := json.Marshal(request)
+// write sends a request with the journal's version. However long a copy of it is then
+// held up, the journal can tell that it was sent before any repeat that has been answered.
+func (c *Client) write(ctx context.Context, path string, request any) (journal.Run, error) {
+	since, err := c.Version(ctx)
 	if err != nil {
-		return journal.Run{}, fault.BadInputf("the request cannot be sent: %w", err)
+		return journal.Run{}, err
 	}
-	answer, copies, refusal := c.replicas.callCounting(ctx, http.MethodPost, path, body)
-	if copies > 1 && refusal != nil && fault.KindOf(refusal) != fault.Unavailable {
-		if run, err := c.Withdraw(ctx, id); err == nil || fault.KindOf(err) == fault.Unavailable {
-			return run, err
-		}
-	}
-	return decode[journal.Run](answer, refusal)
+	return post[journal.Run](ctx, c.replicas, fmt.Sprint(path, "?since=", since), request)
 }
 
-func (c *Client) writeRun(ctx context.Context, run, rest, id string, request any) (journal.Run, error) {
+// Version implements service.Service.
+func (c *Client) Version(ctx context.Context) (uint64, error) {
+	ready, err := get[readiness](ctx, c.replicas, "/v1/ready")
+	return ready.Version, err
+}
+
+func (c *Client) writeRun(ctx context.Context, run, rest string, request any) (journal.Run, error) {
 	if err := journal.CheckName(run); err != nil {
 		return journal.Run{}, err
 	}
-	return c.write(ctx, runPath(run)+rest, id, request)
+	return c.write(ctx, runPath(run)+rest, request)
 }
 
 // Rehearse implements service.Service.
 func (c *Client) Rehearse(ctx context.Context, request service.RehearseRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.write(ctx, "/v1/runs", request.RequestID, request)
+	return c.write(ctx, "/v1/runs", request)
 }
 
 // Step implements service.Service.
 func (c *Client) Step(ctx context.Context, request service.StepRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/steps", request.RequestID, request)
+	return c.writeRun(ctx, request.Run, "/steps", request)
 }
 
 // Amend implements service.Service.
 func (c *Client) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/amendments", request.RequestID, request)
+	return c.writeRun(ctx, request.Run, "/amendments", request)
 }
 
 // Branch implements service.Service.
 func (c *Client) Branch(ctx context.Context, request service.BranchRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/branches", request.RequestID, request)
+	return c.writeRun(ctx, request.Run, "/branches", request)
 }
 
 // Cancel implements service.Service.
 func (c *Client) Cancel(ctx context.Context, request service.RunRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/cancellation", request.RequestID, request)
+	return c.writeRun(ctx, request.Run, "/cancellation", request)
 }
 
 // Delete implements service.Service.
 func (c *Client) Delete(ctx context.Context, request service.RunRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/deletion", request.RequestID, request)
+	return c.writeRun(ctx, request.Run, "/deletion", request)
 }
 
 // Deletions implements service.Service.

@@ -68,8 +68,6 @@ type exchange struct {
 	nodes        []standing
 	// newest is the node that was sent the call last.
 	newest int
-	// copies counts the times that the call was sent.
-	copies int
 }
 
 // A standing is what an exchange knows of one node.
@@ -82,14 +80,8 @@ type standing struct {
 
 // call returns the first answer that is not "unavailable".
 func (p *peers) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	answer, _, err := p.callCounting(ctx, method, path, body)
-	return answer, err
-}
-
-// callCounting also says how many copies of the call were sent.
-func (p *peers) callCounting(ctx context.Context, method, path string, body []byte) (answer []byte, copies int, err error) {
 	if len(p.addresses) == 0 {
-		return nil, 0, fault.Unavailablef("the cluster has no %s", p.what)
+		return nil, fault.Unavailablef("the cluster has no %s", p.what)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -97,8 +89,7 @@ func (p *peers) callCounting(ctx context.Context, method, path string, body []by
 		peers: p, method: method, path: path, body: body, news: make(chan news), nodes: make([]standing, len(p.addresses)),
 	}
 	e.sendFrom(ctx, int(p.preferred.Load()))
-	answer, err = e.await(ctx)
-	return answer, e.copies, err
+	return e.await(ctx)
 }
 
 func (e *exchange) await(ctx context.Context) ([]byte, error) {
@@ -162,7 +153,6 @@ func (e *exchange) sendFrom(ctx context.Context, first int) {
 	for i := range e.nodes {
 		if node := (first + i) % len(e.nodes); !e.nodes[node].busy {
 			e.nodes[node].busy, e.newest = true, node
-			e.copies++
 			go e.attempt(ctx, node, e.nodes[node].failed)
 			return
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -28,6 +29,11 @@ type (
 	}
 )
 
+type readiness struct {
+	Ready   bool   `json:"ready"`
+	Version uint64 `json:"version"`
+}
+
 // Mount serves the public API. Operators may use every route, and viewers those that read a run.
 func Mount(mux *wire.Mux, s service.Service) {
 	readers := wire.Allow(pki.Operator, pki.Viewer)
@@ -37,8 +43,9 @@ func Mount(mux *wire.Mux, s service.Service) {
 }
 
 func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
-	mux.Handle("GET /v1/ready", readers, answer(func(r *http.Request) (map[string]bool, error) {
-		return map[string]bool{"ready": true}, s.Ready(r.Context())
+	mux.Handle("GET /v1/ready", readers, answer(func(r *http.Request) (readiness, error) {
+		version, err := s.Version(r.Context())
+		return readiness{Ready: true, Version: version}, err
 	}))
 	mux.Handle("GET /v1/status", readers, answer(func(r *http.Request) (service.Status, error) {
 		return s.Status(r.Context())
@@ -127,12 +134,14 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 func command[Request any](save func(context.Context, Request) (journal.Run, error), run func(*Request) *string) wire.Handler {
 	return answer(func(r *http.Request) (journal.Run, error) {
 		var request Request
-		if err := readRequest(r, &request); err != nil {
+		q := readQuery(r)
+		ctx := service.WithSince(r.Context(), q.number("since"))
+		if err := cmp.Or(q.failure, readRequest(r, &request)); err != nil {
 			return journal.Run{}, err
 		}
 		if name := r.PathValue("run"); name != "" {
 			*run(&request) = name
 		}
-		return save(service.WithActor(r.Context(), wire.Caller(r.Context()).Name), request)
+		return save(service.WithActor(ctx, wire.Caller(ctx).Name), request)
 	})
 }

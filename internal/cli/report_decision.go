@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/report"
+)
+
+// decision leads the view: the word that people act on, why, and whatever made it easier to get.
+func (v reportView) decision() {
+	v.line()
+	v.ruling("Decision", report.Decisive(v.Phases))
+	if len(v.Forecast) > 0 && !v.detailed {
+		v.ruling("Forecast", report.Decisive(v.Forecast))
+	}
+	for _, amendment := range v.Amendments {
+		v.line(warning("Amended"), " by ", amendment.Actor, " on ", display.Time(amendment.At))
+		v.textf("  It %s.", strings.Join(amendment.Changes, "; "))
+		if amendment.Reason != "" {
+			v.textf("  Reason: %s", amendment.Reason)
+		}
+	}
+	v.line()
+}
+
+func (v reportView) ruling(title string, decisive report.Phase) {
+	v.line(strong(title+": "), decisionCell(decisive.Decision))
+	v.textf("  %s", decisive.Reason())
+	if decisive.Complete && decisive.Limit == nil {
+		v.line(faint("  Add some, such as  limits: {users_failing: 0.5%, after: 72h}"))
+	}
+}
+
+// forecast shows the phases that the record of a real rollover has yet to begin.
+func (v reportView) forecast() {
+	if len(v.Forecast) > 0 && !v.detailed {
+		v.heading("Forecast, if the remaining steps are taken as planned")
+		v.counts(v.Forecast)
+	}
+}
+
+// limits shows, in users, what decided each phase that has a decision to explain.
+func (v reportView) limits() {
+	var rows [][]any
+	for _, p := range slices.Concat(v.Phases, v.Forecast) {
+		if l := p.Limit; l != nil && (v.detailed || p.Decision != report.Go) {
+			rule := any(l.Rule)
+			if p.EarlierRule() {
+				rule = faint("earlier rule")
+			} else if len(p.CheckErrors) > 0 && l.Margin >= 0 {
+				rows = append(rows, []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", "", decisionCell(p.Decision)})
+				continue
+			}
+			rows = append(rows, []any{p.Step, rule, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.Allowed(), decisionCell(p.Decision)})
+		}
+	}
+	if len(rows) > 0 {
+		v.heading("Users against the plan's limits")
+		v.table([]string{"step", "rule", "from", ">failing", ">unknown", ">allowed", "decision"}, rows)
+	}
+	if p := v.Phases[0]; v.detailed && p.Limit != nil && p.Limit.WorstUsers > 0 {
+		v.textf("  The worst minute is from %s, with %s failing.", display.Time(p.Limit.WorstAt), display.Plural(p.Limit.WorstUsers, "user"))
+	}
+}
+
+func (v reportView) counts(phases []report.Phase) {
+	var rows [][]any
+	for _, p := range phases {
+		rows = append(rows, []any{p.Step, p.From.Format(time.DateOnly), p.Validates, alarming(p.Fails, bad), p.Unknown,
+			alarming(p.AtRisk, warning), p.UsersFailing, phaseDecision(p)})
+	}
+	v.table([]string{"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users failing", "decision"}, rows)
+}
+
+func phaseDecision(phase report.Phase) tinted {
+	switch {
+	case !phase.Complete:
+		return faint("incomplete")
+	case phase.Limit == nil:
+		return faint("no limits")
+	}
+	return decisionCell(phase.Decision)
+}
+
+func decisionCell(decision report.Decision) tinted {
+	switch decision {
+	case report.Go:
+		return good(string(decision))
+	case report.NoGo:
+		return bad(string(decision))
+	}
+	return warning(string(decision))
+}

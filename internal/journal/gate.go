@@ -1,0 +1,73 @@
+package journal
+
+import (
+	"cmp"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/report"
+)
+
+// sealDigits is the length of a run's seal. Operators type it.
+const sealDigits = 16
+
+// seal names the reports on which the next step would rest, if that is irreversible and they are complete.
+func (b *book) seal() string {
+	if !b.next().Irreversible || !b.Complete() {
+		return ""
+	}
+	names := []string{b.Name, b.next().Step}
+	for _, phase := range b.Phases {
+		if sealed := phase.Latest(); sealed != nil {
+			names = append(names, sealed.Report)
+		}
+	}
+	return Hash([]byte(strings.Join(names, "\n")))[:sealDigits]
+}
+
+// checkGate asks of an irreversible step that its operator has seen the reports as they stand, and
+// in the record of an actual rollover that these are a go. Incomplete reports are left to saveStep.
+func (b *book) checkGate(c Command) error {
+	request := *c.Step
+	if !b.next().Irreversible || !b.Complete() {
+		return nil
+	}
+	// Commands of format 1 named no seal, and knew no forecast.
+	strict := b.Actual && c.Format > 1
+	switch {
+	case strict && !b.Forecasts:
+		return fault.Refusedf("the step %s is irreversible, and run %s was judged under the earlier rule", request.ID, b.Name).
+			WithFix("judge it anew with `rollcall amend RUN --new-model`")
+	case strict && request.Seal == "":
+		return fault.Refusedf("the step %s is irreversible, and names no seal of complete reports", request.ID).
+			WithFix("read the report, and ask again with its seal")
+	case request.Seal != "" && request.Seal != b.seal():
+		return fault.Refusedf("the step %s names another seal than the reports of run %s now have", request.ID, b.Name).
+			WithFix("read the report, and ask again with its seal")
+	case b.Actual:
+		return checkReason(request, b.Phases[b.Saved:], "")
+	}
+	return nil
+}
+
+// checkReason demands a reason unless the current phase, which comes first, and the later ones are all a go.
+func checkReason(request Step, phases []Phase, where string) error {
+	what := "decision"
+	for _, phase := range phases {
+		if sealed := phase.Latest(); sealed != nil && sealed.Decision != report.Go && strings.TrimSpace(request.Reason) == "" {
+			return fault.Refusedf("the step %s is irreversible, and the %s for %s is %s%s",
+				request.ID, what, phase.Step, sealed.Decision, where).
+				WithFix("to go on all the same, write down why (--reason)")
+		}
+		what = "forecast"
+	}
+	return nil
+}
+
+// Latest returns the phase's seal or, before its step is saved, its forecast. It is nil if there is neither.
+func (p Phase) Latest() *Sealed { return cmp.Or(p.Seal, p.Forecast) }
+
+// Awaits reports whether the run would now take a report for a phase, as its seal or as its forecast.
+func (r Run) Awaits(phase int) bool {
+	return r.Phases[phase].Latest() == nil && (phase <= r.Saved || r.Forecasts)
+}

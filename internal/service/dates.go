@@ -1,0 +1,81 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/plan"
+)
+
+// withDates returns a copy of a plan with some of its steps moved. It may have them out of order.
+func withDates(p *plan.Plan, dates map[string]time.Time) *plan.Plan {
+	moved := *p
+	moved.Steps = slices.Clone(p.Steps)
+	for i, step := range moved.Steps {
+		if date, ok := dates[step.ID]; ok {
+			moved.Steps[i].At = date.Unix() - p.Start.Unix()
+		}
+	}
+	return &moved
+}
+
+// checkDate refuses the date of a step that was performed, unless it lies between the steps around it.
+func checkDate(p *plan.Plan, index int) error {
+	step := p.Steps[index]
+	refusal := func(relation, other string, at int64) *fault.Error {
+		return fault.Refusedf("the step %s was performed on %s, which is %s %s, %s", step.ID, p.Date(step.At), relation, other, p.Date(at))
+	}
+	switch {
+	case step.At < 0:
+		return refusal("before", "the plan's start", 0).WithFix("check the date")
+	case index > 0 && step.At <= p.Steps[index-1].At:
+		return refusal("not after", "the step "+p.Steps[index-1].ID, p.Steps[index-1].At).WithFix("check the date")
+	case index+1 < len(p.Steps) && step.At >= p.Steps[index+1].At:
+		return refusal("not before", "the step "+p.Steps[index+1].ID, p.Steps[index+1].At).
+			WithFix("check the date, or first move the later steps with `rollcall amend`")
+	case step.At >= p.End:
+		return refusal("not before", "the plan's end", p.End).WithFix("check the date, or first move the end with `rollcall amend`")
+	}
+	return nil
+}
+
+// asPerformed gives the first steps of a real rollover the dates on which they were performed, in its
+// saved plan and in a new one. The new one may still have any date that was planned for such a step,
+// as an operator's own file will. Another date it keeps, to be refused as a change to the past.
+func (l *Local) asPerformed(ctx context.Context, run journal.Run, steps int, saved, amended *plan.Plan) (_, _ *plan.Plan, err error) {
+	history, err := l.Journal(ctx, run.Name)
+	if err != nil {
+		return nil, nil, err
+	}
+	performed, versions := map[string]time.Time{}, []string{}
+	for _, entry := range history.Entries {
+		if entry.Kind == journal.KindStep && len(performed) < steps {
+			performed[entry.Step] = entry.PerformedAt
+		}
+		versions = append(versions, entry.Plan)
+	}
+	outdated := map[string]time.Time{}
+	for _, hash := range slices.Compact(versions) {
+		earlier, err := jobs.Plan(ctx, l.store, hash)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, step := range earlier.Steps {
+			i := amended.StepIndex(step.ID)
+			if date, ok := performed[step.ID]; ok && i >= 0 && amended.Steps[i].At == step.At {
+				outdated[step.ID] = date
+			}
+		}
+	}
+	amended = withDates(amended, outdated)
+	for i := range min(steps, len(amended.Steps)) {
+		if _, moved := outdated[amended.Steps[i].ID]; moved && err == nil {
+			err = checkDate(amended, i)
+		}
+	}
+	return withDates(saved, performed), amended, err
+}
