@@ -61,7 +61,7 @@ func (a *app) printReport(ctx context.Context, svc service.Service, run journal.
 		result.Phases = result.Phases[number : number+1]
 	}
 	return result, a.print(result, func(s *screen) {
-		reportView{screen: s, Report: result, detailed: step != ""}.draw()
+		reportView{screen: s, Report: result, detailed: step != "", unfinished: run.Saved+1 < len(run.Phases)}.draw()
 		if result.Stopped != "" {
 			s.heading("Stopped")
 			s.textf("  %s", result.Stopped)

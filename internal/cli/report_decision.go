@@ -12,8 +12,14 @@ import (
 // decision leads the view: the word that people act on, why, and whatever made it easier to get.
 func (v reportView) decision() {
 	v.line()
-	v.ruling("Decision", report.Decisive(v.Phases))
-	if len(v.Forecast) > 0 && !v.detailed {
+	title := "Decision"
+	if v.detailed {
+		title += " for " + v.Phases[0].Step
+	} else if v.unfinished {
+		title += " so far"
+	}
+	v.ruling(title, report.Decisive(v.Phases))
+	if len(v.Forecast) > 0 {
 		v.ruling("Forecast", report.Decisive(v.Forecast))
 	}
 	for _, amendment := range v.Amendments {
@@ -36,7 +42,7 @@ func (v reportView) ruling(title string, decisive report.Phase) {
 
 // forecast shows the phases that the record of a real rollover has yet to begin.
 func (v reportView) forecast() {
-	if len(v.Forecast) > 0 && !v.detailed {
+	if len(v.Forecast) > 0 {
 		v.heading("Forecast, if the remaining steps are taken as planned")
 		v.counts(v.Forecast)
 	}

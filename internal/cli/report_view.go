@@ -25,6 +25,8 @@ type reportView struct {
 	report.Report
 	// detailed is set when the operator asked for one phase.
 	detailed bool
+	// unfinished is set if the plan has steps that are not saved.
+	unfinished bool
 }
 
 func (v reportView) draw() {
