@@ -94,6 +94,21 @@ func shareOf(users, ppb int64) *big.Rat {
 
 func roundedDown(r *big.Rat) int64 { return new(big.Int).Div(r.Num(), r.Denom()).Int64() }
 
+// breach returns the whole time around a moment in which the level is over users_failing, outside the grace.
+func (f *Frame) breach(t *Tally, level func(*stretch) mean, at int64) keyset.Span {
+	breach := keyset.Span{From: max(f.phase.From, f.graceEnd), To: f.phase.To}
+	for s := range f.stretches(t) {
+		switch {
+		case level(&s).exceeds(f.limits.UsersFailingPPB, t.Users):
+		case s.To <= at:
+			breach.From = max(breach.From, s.To)
+		default:
+			return keyset.Span{From: breach.From, To: s.From}
+		}
+	}
+	return breach
+}
+
 // judge draws the phase's curve, and decides it if the plan has limits.
 func (f *Frame) judge(p *Phase, t *Tally) {
 	known, possible, curve := gauge{frame: f}, gauge{frame: f}, newCurve(f)
@@ -114,13 +129,16 @@ func (f *Frame) judge(p *Phase, t *Tally) {
 	}
 
 	decisive, margin := known.tightest(t.Users)
-	blamed := verdict.Cause.IsFailure
+	level, blamed := (*stretch).known, verdict.Cause.IsFailure
 	if margin.Sign() < 0 {
 		p.Decision = NoGo
 	} else if decisive, margin = possible.tightest(t.Users); margin.Sign() < 0 {
-		blamed = verdict.Cause.IsUnknown
+		level, blamed = (*stretch).possible, verdict.Cause.IsUnknown
 	} else if len(f.checkErrors) == 0 {
 		p.Decision = Go
+	}
+	if margin.Sign() < 0 && decisive.rule == RuleSustained {
+		decisive.span = f.breach(t, level, decisive.span.From)
 	}
 	failing := decisive.stretch.known().roundedUp()
 	p.Limit = &Limit{

@@ -84,13 +84,13 @@ func TestDecisionsWorkedOutByHand(t *testing.T) {
 		{"exactly the limit", "", 2, failing(10, failure(0, 20*day, stale)),
 			"go: The margin in checkpoint is 0 users: 10 users are failing or unknown for 7d from 2027-01-14, outside a grace, where users_failing allows 10."},
 		{"the baseline has no grace", "", 0, failing(11, failure(day, day+60, stale)),
-			"no-go: In baseline, 11 users are failing for 1m from 2027-01-02, outside a grace, mainly of stale-anchor, where users_failing allows 10."},
+			"no-go: In baseline, 11 users are failing in a breach of 1m from 2027-01-02, outside a grace, mainly of stale-anchor, where users_failing allows 10."},
 		{"half a minute counts half", "", 0, failing(20, failure(day, day+30, stale)),
 			"go: The margin in baseline is 0 users: 10 users are failing or unknown for 1m from 2027-01-02, outside a grace, where users_failing allows 10."},
 		{"a checkpoint does not end a grace", "", 2, failing(95, failure(12*day, 13*day, stale)),
 			"go: The margin in checkpoint is 5 users: 95 users are failing or unknown in the minute from 2027-01-13, where peak allows 100."},
 		{"nor does it begin one", "", 2, failing(95, failure(12*day, 13*day+60, stale)),
-			"no-go: In checkpoint, 95 users are failing for 1m from 2027-01-14, outside a grace, mainly of stale-anchor, where users_failing allows 10."},
+			"no-go: In checkpoint, 95 users are failing in a breach of 1m from 2027-01-14, outside a grace, mainly of stale-anchor, where users_failing allows 10."},
 		{"the peak holds in a grace", "", 1, failing(101, failure(11*day, 11*day+60, verdict.Overload)),
 			"no-go: In change, 101 users are failing in the minute from 2027-01-12, mainly of overload, where peak allows 100."},
 		{"so does the last minute", "", 1, failing(11, failure(11*day, 12*day, stale)),
@@ -98,15 +98,18 @@ func TestDecisionsWorkedOutByHand(t *testing.T) {
 		{"exactly as long as allowed", "for: 1h", 2, failing(50, failure(15*day, 15*day+3600, stale)),
 			"go: The margin in checkpoint is 10 users: users_failing allows 10, and none of that is used."},
 		{"a minute longer", "for: 1h", 2, failing(50, failure(15*day, 15*day+3660, stale)),
-			"no-go: In checkpoint, 50 users are failing for 1h 1m from 2027-01-16, outside a grace, mainly of stale-anchor, where users_failing allows 10."},
+			"no-go: In checkpoint, 50 users are failing in a breach of 1h 1m from 2027-01-16, outside a grace, mainly of stale-anchor, where users_failing allows 10."},
 		{"an excepted cause hides no other", "except: [clock-error]", 0, failing(50, failure(0, day, clock), failure(day, 2*day, stale)),
-			"no-go: In baseline, 50 users are failing for 1d from 2027-01-02, outside a grace, mainly of stale-anchor, " +
+			"no-go: In baseline, 50 users are failing in a breach of 1d from 2027-01-02, outside a grace, mainly of stale-anchor, " +
 				"where users_failing allows 10 (not counting clock-error)."},
+		{"a breach is told whole", "", 0, failing(60, failure(30, 90, stale), failure(90, 120, clock), failure(120, 140, stale)),
+			"no-go: In baseline, 60 users are failing in a breach of 3m from 2027-01-01, outside a grace, mainly of stale-anchor, " +
+				"where users_failing allows 10."},
 		{"no candidate", "", 0, member{users: 11},
-			"undecided: In baseline, 11 users are unknown (the population leaves it open) and 0 failing for 10d from 2027-01-01, outside a grace, " +
+			"undecided: In baseline, 11 users are unknown (the population leaves it open) and 0 failing in a breach of 10d from 2027-01-01, outside a grace, " +
 				"where users_failing allows 10."},
 		{"offline", "", 0, member{users: 11, offline: true},
-			"undecided: In baseline, 11 users are unknown (mainly offline) and 0 failing for 10d from 2027-01-01, outside a grace, " +
+			"undecided: In baseline, 11 users are unknown (mainly offline) and 0 failing in a breach of 10d from 2027-01-01, outside a grace, " +
 				"where users_failing allows 10."},
 	} {
 		w := newWorld("2027-01-01", "10d", "12d", "20d", "{users_failing: 1%, "+c.limits+"}")

@@ -22,10 +22,11 @@ type Limit struct {
 	// Rule is the one that is broken by the most users, or comes nearest to it.
 	// It is empty in a report that was sealed under the earlier rule: see Phase.EarlierRule.
 	Rule Rule `json:"rule"`
-	// At and Seconds give the time that Rule was decided on.
+	// At and Seconds give the time that Rule was decided on. If RuleSustained is broken, that is the whole breach.
 	At      time.Time `json:"at"`
 	Seconds int64     `json:"seconds"`
-	// UsersFailing are known to fail in the lowest minute of that time, and UsersUnknown might as well.
+	// UsersFailing are known to fail then, and UsersUnknown might as well. For RuleSustained
+	// they are the highest level that lasts longer than the plan allows.
 	UsersFailing int64 `json:"users_failing"`
 	UsersUnknown int64 `json:"users_unknown"`
 	// Cause is what most of the failing fail of, or, if the unknown leave the phase undecided, why most of those are unknown.

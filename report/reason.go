@@ -52,6 +52,9 @@ func unknownBecause(cause string) string {
 func (l Limit) when() string {
 	switch l.Rule {
 	case RuleSustained:
+		if l.Margin < 0 {
+			return fmt.Sprintf("in a breach of %s from %s, outside a grace", display.Duration(l.Seconds), display.Time(l.At))
+		}
 		return fmt.Sprintf("for %s from %s, outside a grace", display.Duration(l.Seconds), display.Time(l.At))
 	case RuleLastMinute:
 		return "in the phase's last minute, " + display.Time(l.At)

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"math/bits"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -17,8 +18,18 @@ func (m mean) compare(other mean) int {
 	if m.seconds == other.seconds {
 		return cmp.Compare(m.total, other.total)
 	}
-	high, low := bits.Mul64(uint64(m.total), uint64(other.seconds))
-	otherHigh, otherLow := bits.Mul64(uint64(other.total), uint64(m.seconds))
+	return compareProducts(m.total, other.seconds, other.total, m.seconds)
+}
+
+// exceeds reports whether the mean is more than a share of all users.
+func (m mean) exceeds(ppb, users int64) bool {
+	return compareProducts(m.total, input.Whole, ppb*m.seconds, users) > 0
+}
+
+// compareProducts compares a×b with c×d, none of which is negative.
+func compareProducts(a, b, c, d int64) int {
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	otherHigh, otherLow := bits.Mul64(uint64(c), uint64(d))
 	return cmp.Or(cmp.Compare(high, otherHigh), cmp.Compare(low, otherLow))
 }
 

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -28,13 +29,39 @@ func (l *Local) loosened(ctx context.Context, run journal.Run, after draft, outl
 	if err != nil {
 		return nil, err
 	}
-	var p phrases
+	p, err := l.loosenedUnrecorded(ctx, run)
+	p.drafts(before, after)
+	p.add(outline.Users < run.Users, "dropped %s of %s", display.Count(run.Users-outline.Users), display.Plural(run.Users, "user"))
+	return p, err
+}
+
+// loosenedUnrecorded makes up for the amendments of a run of model 1, whose entries do not say what they loosened.
+func (l *Local) loosenedUnrecorded(ctx context.Context, run journal.Run) (p phrases, err error) {
+	if run.Model != "1" {
+		return nil, nil
+	}
+	history, err := l.Journal(ctx, run.Name)
+	for i, entry := range history.Entries {
+		if entry.Kind != journal.KindAmend {
+			continue
+		}
+		before, beforeErr := l.savedDraft(ctx, history.Entries[i-1].Inputs)
+		after, afterErr := l.savedDraft(ctx, entry.Inputs)
+		if err := cmp.Or(beforeErr, afterErr); err != nil {
+			return nil, err
+		}
+		var then phrases
+		then.drafts(before, after)
+		p.add(len(then) > 0, "carried over %s's amendment of %s, which %s", entry.Actor, display.Time(entry.SavedAt), strings.Join(then, " and "))
+	}
+	return p, err
+}
+
+func (p *phrases) drafts(before, after draft) {
 	p.limits(before.plan.Limits, after.plan.Limits)
 	p.add(after.plan.End < before.plan.End, "brought the end forward from %s to %s",
 		before.plan.Date(before.plan.End), after.plan.Date(after.plan.End))
 	p.groups(before.manifest, after.manifest)
-	p.add(outline.Users < run.Users, "dropped %s of %s", display.Count(run.Users-outline.Users), display.Plural(run.Users, "user"))
-	return p, nil
 }
 
 func (p *phrases) limits(before, after *plan.Limits) {
