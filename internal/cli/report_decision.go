@@ -33,6 +33,9 @@ func (v reportView) decision() {
 }
 
 func (v reportView) ruling(title string, decisive report.Phase) {
+	if decisive.EarlierRule() {
+		title += ", under the earlier rule"
+	}
 	v.line(strong(title+": "), decisionCell(decisive.Decision))
 	v.textf("  %s", decisive.Reason())
 	if decisive.Complete && decisive.Limit == nil {

@@ -71,5 +71,8 @@ func runState(run journal.Run) tinted {
 	if !run.Complete() {
 		return faint("incomplete")
 	}
+	if run.EarlierRule() {
+		return faint(string(run.Decision()) + " (earlier rule)")
+	}
 	return decisionCell(run.Decision())
 }

@@ -56,6 +56,9 @@ func (r Run) Kind() string {
 	return "rehearsal"
 }
 
+// EarlierRule reports whether runs with these inputs were judged when a limit was looked at in one second only.
+func (i Inputs) EarlierRule() bool { return i.Model == "1" }
+
 // Decision returns the least favourable decision of the sealed phases.
 func (r Run) Decision() report.Decision {
 	worst := report.Go

@@ -35,9 +35,9 @@ func (l *Local) loosened(ctx context.Context, run journal.Run, after draft, outl
 	return p, err
 }
 
-// loosenedUnrecorded makes up for the amendments of a run of model 1, whose entries do not say what they loosened.
+// loosenedUnrecorded makes up for the amendments of a run under the earlier rule, whose entries do not say what they loosened.
 func (l *Local) loosenedUnrecorded(ctx context.Context, run journal.Run) (p phrases, err error) {
-	if run.Model != "1" {
+	if !run.EarlierRule() {
 		return nil, nil
 	}
 	history, err := l.Journal(ctx, run.Name)
