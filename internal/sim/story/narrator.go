@@ -192,6 +192,9 @@ func (n *narrator) until(s resolver.Snapshot) string {
 
 func (s Setting) keys(keys keyset.Keys) string {
 	names := s.World.Names(keys)
+	if keys&s.World.OtherKey() != 0 {
+		names = append(names, "a key outside the plan")
+	}
 	switch last := len(names) - 1; last {
 	case -1:
 		return "no key"

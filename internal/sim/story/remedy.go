@@ -17,20 +17,36 @@ func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record) 
 	var told keyset.Keys
 	for phase, r := range records {
 		set := s.World.Sets[s.World.SetAt(r.FirstFailure)]
-		if signers := set.Signers &^ set.Revoked; lacksKey(r.Cause) && signers&^told != 0 {
+		signers, cause := set.Signers&^set.Revoked, r.Cause
+		if r.Verdict == verdict.Fails && s.cannotVerify(&drawn.Behaviours[0], signers) &&
+			(lacksKey(cause) || cause == verdict.ValidationOff) {
+			cause = verdict.UnsupportedAlgorithm // no anchor would help
+		}
+		if lacksKey(cause) && signers&^told != 0 {
 			told |= signers
 			remedies = appendNew(remedies, s.supply(&drawn.Behaviours[0], signers, s.World.Phases[phase].From, r))
 		}
-		if r.Cause != verdict.NoCause && (r.Cause != verdict.Offline || !drawn.Opaque && phase == last) {
-			remedies = appendNew(remedies, r.Cause.Remedy())
+		if cause != verdict.NoCause && (cause != verdict.Offline || !drawn.Opaque && phase == last) {
+			remedies = appendNew(remedies, cause.Remedy())
 		}
 	}
-	if r := records[last]; r.AtRisk() {
+	r := records[last]
+	if r.AtRisk() && r.Risk != verdict.UnsupportedAlgorithm {
 		next := s.keys(s.World.Phases[last].NextSigners)
 		place := anchorsThatCount(&drawn.Behaviours[0], r.Risk)
-		remedies = appendNew(remedies, fmt.Sprintf("Put %s in %s before the switch.", next, place), r.Risk.Remedy())
+		remedies = appendNew(remedies, fmt.Sprintf("Put %s in %s before the switch.", next, place))
 	}
-	return remedies
+	return appendNew(remedies, r.Risk.Remedy())
+}
+
+// cannotVerify reports whether some keys sign, but none of an algorithm that the software knows.
+func (s Setting) cannotVerify(b *population.Behaviour, signers keyset.Keys) bool {
+	for i, key := range s.World.Keys {
+		if signers&(1<<i) != 0 && b.Profile.Algorithms.Has(key.Algorithm) {
+			return false
+		}
+	}
+	return signers != 0
 }
 
 // supply says where and when the signers would have prevented a failure in the phase that begins at from.

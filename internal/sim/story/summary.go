@@ -21,6 +21,12 @@ func (n *narrator) describe() string {
 		}
 	}
 	add(true, "image holds %s", n.keys(b.Anchors))
+	add(b.ObservedAt != 0, "observed on %s", n.date(b.ObservedAt))
+	add(b.Validation == population.Permissive, "permissive")
+	add(b.Validation == population.Off, "validation off")
+	add(b.AnchorRefresh.AtStart, "refreshes its anchors at each start")
+	add(b.AnchorRefresh.Every > 0, "refreshes its anchors every %s", display.Duration(b.AnchorRefresh.Every))
+	add(b.RepairAfter > 0, "repaired after %s", display.Duration(b.RepairAfter))
 	add(b.State == population.Lost, "loses its state on restart")
 	add(b.State == population.ReadOnly, "state is read-only")
 	add(n.cache.id != "", "forwards to %s", n.cache.id)
@@ -30,6 +36,7 @@ func (n *narrator) describe() string {
 	}
 	add(b.ClockOffset > 0, "clock %s ahead", display.Duration(b.ClockOffset))
 	add(b.ClockOffset < 0, "clock %s behind", display.Duration(-b.ClockOffset))
+	add(b.ClockOffset != 0 && b.ClockSetAfter > 0, "clock set %s after each start", display.Duration(b.ClockSetAfter))
 	add(b.ClockDriftPPB != 0, "clock drifts")
 	add(b.EDNS != b.Profile.EDNS, "%d-byte buffer", b.EDNS)
 	add(!b.TCP, "no TCP")
