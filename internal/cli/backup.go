@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"os"
 
@@ -10,6 +11,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/embedded"
+	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
@@ -32,9 +35,17 @@ The copy is verified before it is written. "rollcall restore" starts a new clust
 			if err := a.output.CheckFile(args[0]); err != nil {
 				return err
 			}
-			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				return a.takeBackup(ctx, svc, args[0])
-			})
+			take := func(ctx context.Context, svc service.Service) error { return a.takeBackup(ctx, svc, args[0]) }
+			if err := a.withService(cmd, take); !errors.Is(err, folder.ErrNoAuthority) {
+				return err
+			}
+			home, err := folder.Salvage(a.data)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := a.bounded(cmd.Context())
+			defer cancel()
+			return embedded.With(ctx, home, take)
 		},
 	}
 	cmd.Flags().BoolVar(&verify, "verify", false, "check FILE and every hash chain in it, without a cluster")

@@ -54,7 +54,7 @@ func (a *app) checkOutputs(cmd *cobra.Command) (err error) {
 
 // isDataFolder recognises the folder of any cluster or replica, whether or not --data names it.
 func isDataFolder(dir string) bool {
-	return folder.Exists(dir) && exists(dir+"/authority") || exists(dir+"/"+replica.FileName)
+	return folder.Exists(dir) && (exists(dir+"/authority") || exists(dir+"/nodes")) || exists(dir+"/"+replica.FileName)
 }
 
 // writeFile writes a file that the operator named.

@@ -63,7 +63,8 @@ func Open(dir string) (*Folder, error) {
 		return nil, err
 	}
 	if f.authority, err = pki.LoadAuthority(f.Path("authority")); err != nil {
-		return nil, fault.BadInputf("the certificate authority of %s cannot be read: %w", dir, err)
+		return nil, fault.BadInputf("%w: %w", ErrNoAuthority, err).At(dir, 0).
+			WithFix(`put it back, or save the runs with "rollcall backup" and restore them into a new folder`)
 	}
 	return f, nil
 }

@@ -68,6 +68,24 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	return compressor.Close()
 }
 
+// ClusterOf returns the cluster of the replica whose file is in dir. The replica must not be running.
+func ClusterOf(dir string) (string, error) {
+	path := filepath.Join(dir, FileName)
+	file, err := disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", fault.NotFoundf("there is no journal").At(path, 0)
+	} else if err != nil {
+		return "", describe(path, err)
+	}
+	defer file.Close()
+	var owner storedIdentity
+	data, err := disk.Get(file, identityKey)
+	if err == nil {
+		err = json.Unmarshal(data, &owner)
+	}
+	return owner.Cluster, err
+}
+
 // committedRecords reads a disk at one moment, leaving out entries that may not be committed.
 // Of the blobs it returns only the keys.
 func committedRecords(d disk.Disk, applied uint64) (records []disk.Record, blobKeys []string, err error) {

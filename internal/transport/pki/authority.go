@@ -33,8 +33,10 @@ type Authority struct {
 }
 
 // NewAuthority creates a cluster identity that no existing node accepts.
-func NewAuthority() (*Authority, error) {
-	cluster := strings.ToLower(rand.Text()[:16])
+func NewAuthority() (*Authority, error) { return NewNamedAuthority(strings.ToLower(rand.Text()[:16])) }
+
+// NewNamedAuthority is NewAuthority with the name of a cluster whose own authority is lost.
+func NewNamedAuthority(cluster string) (*Authority, error) {
 	pair, err := sign(nil, &x509.Certificate{
 		Subject:               pkix.Name{Organization: []string{"Rollcall"}, CommonName: cluster},
 		KeyUsage:              x509.KeyUsageCertSign,
