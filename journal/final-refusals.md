@@ -11,7 +11,7 @@ The same story can be told of every write: a step out of turn, a branch from an 
 3. Date each copy by its sender's clock. That saves a round trip, but a clock that is set back breaks the promise, and one that was ahead locks its operator out.
 4. Let each write carry a hash of what it asks for, and the journal's version when its sender began. The ledger keeps, for each such hash, when it was last carried out and the latest beginning that was refused. A copy that began before either gets that answer, and does nothing.
 
-**Choice.** The fourth. The others were not built. It costs the command line one read before each write, the journal one small record for each distinct write, and a refusal one more write.
+**Choice.** The fourth (d32bbd1). The others were not built. It costs the command line one read before each write, the journal one small record for each distinct write, and a refusal one more write.
 
 A refusal is saved as a withdrawal, and only the withdrawal's answer is passed on. That covers refusals that never reach the ledger, such as a plan that rewrites a saved step. It also closes a race: the first copy may be saved between the refusal and the withdrawal, and then the repeat reports success. The client no longer counts its copies.
 
