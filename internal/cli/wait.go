@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -71,10 +72,11 @@ func progressLabel(run journal.Run) string {
 }
 
 // currentRun reads a run for a command that shows it. A cluster's run is shown as it
-// stands. An embedded one advances only while a command runs, so it is finished first.
+// stands. An embedded one advances only while a command runs, so it is finished
+// first, unless another release began it.
 func (a *app) currentRun(ctx context.Context, svc service.Service, name string) (journal.Run, error) {
 	run, err := svc.Run(ctx, name)
-	if err != nil || !embedded.Hosting(ctx) || !run.Pending() {
+	if err != nil || !embedded.Hosting(ctx) || !run.Pending() || run.Model != jobs.Model {
 		return run, err
 	}
 	return a.await(ctx, svc, run, 0)

@@ -24,3 +24,14 @@ func (b *blobs) Blob(ctx context.Context, hash string) ([]byte, error) {
 	defer cancel()
 	return b.recent.Get(hash, func() ([]byte, error) { return b.journal.Blob(ctx, hash) })
 }
+
+// small returns those of the blobs that cost less to send unasked than a round trip does.
+func (b *blobs) small(ctx context.Context, hashes ...string) (found [][]byte) {
+	const mostBytes = 32 << 10
+	for _, hash := range hashes {
+		if data, err := b.Blob(ctx, hash); err == nil && len(data) <= mostBytes {
+			found = append(found, data)
+		}
+	}
+	return found
+}

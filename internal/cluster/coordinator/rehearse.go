@@ -99,12 +99,18 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run lead.Co
 
 // drive takes a rehearsal through its rounds. Those that an earlier leader has done, the workers answer at once.
 func (c *Coordinator) drive(ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, progress func(float64)) error {
+	order := link.Order{
+		Inputs: run.Inputs, Priority: run.Priority, Blobs: c.blobs.small(ctx, run.Plan, run.Population),
+		// A sweep's blocks would evict those that people read. A back-out's branches are compared as soon as they are sealed.
+		Keep: !run.Background || run.Parent != "",
+	}
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
 		before, after := rehearsal.Progress(0), rehearsal.Progress(1)
-		result, err := c.round(ctx, run, task, func(share float64) { progress(before + (after-before)*share) })
+		result, err := c.round(ctx, run.Name, order, task, func(share float64) { progress(before + (after-before)*share) })
 		if err != nil {
 			return err
 		}
+		order.Blobs = nil
 		if err := rehearsal.Accept(result); err != nil {
 			return err
 		}
@@ -113,16 +119,12 @@ func (c *Coordinator) drive(ctx context.Context, run lead.Computation, rehearsal
 }
 
 // round returns a task's result. It tells progress the share of the task that is done.
-func (c *Coordinator) round(ctx context.Context, run lead.Computation, task *engine.Task, progress func(float64)) (*engine.Result, error) {
+func (c *Coordinator) round(ctx context.Context, run string, order link.Order, task *engine.Task, progress func(float64)) (*engine.Result, error) {
 	encoded, err := task.MarshalBinary()
 	if err != nil {
 		return nil, err
 	}
-	order := link.Order{
-		Inputs: run.Inputs, Priority: run.Priority, Task: task, Key: journal.Hash(fmt.Append(nil, run.Inputs, journal.Hash(encoded)))[:32],
-		// A sweep's blocks would evict those that people read. A back-out's branches are compared as soon as they are sealed.
-		Keep: !run.Background || run.Parent != "",
-	}
+	order.Task, order.Key = task, journal.Hash(fmt.Append(nil, order.Inputs, journal.Hash(encoded)))[:32]
 	shards, began := dispatch.Range(task.Shards()), time.Now()
 	answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
 		progress(float64(done) / float64(shards.Len()))
@@ -134,10 +136,10 @@ func (c *Coordinator) round(ctx context.Context, run lead.Computation, task *eng
 		return nil, errors.New("a worker answered a task without a result")
 	}
 	level, took := slog.LevelDebug, time.Since(began)
-	if !run.Background && took > longRound {
+	if order.Priority == dispatch.Foreground && took > longRound {
 		level = slog.LevelInfo
 	}
-	c.log.Log(ctx, level, "finished a round", "run", run.Name, "task", task.String(), "took", took)
+	c.log.Log(ctx, level, "finished a round", "run", run, "task", task.String(), "took", took)
 	return answer.Result, nil
 }
 

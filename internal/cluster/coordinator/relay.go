@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -16,6 +17,7 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 		},
 		Other:    c.fromLeader,
 		Patience: link.DeadTicks,
+		Choosy:   true,
 	}
 	for {
 		l, _, err := c.config.Dial.Reach(ctx, []string{address}, 0, func(err error) {
@@ -26,7 +28,11 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 		}
 		l.Send(link.Message{Status: c.status()})
 		err = attendant.Attend(ctx, l)
-		if parallel.Sleep(ctx, journalPause) {
+		pause := journalPause
+		if errors.Is(err, link.ErrMismatch) {
+			pause = link.AwaitUpgrade
+		}
+		if parallel.Sleep(ctx, pause) {
 			c.log.Warn("lost a peer", "address", address, "error", err)
 		}
 	}

@@ -81,6 +81,8 @@ type Order struct {
 	Priority dispatch.Priority
 	// Keep asks for the verdict blocks to be stored.
 	Keep bool
+	// Blobs, which may be left out, are the plan and the manifest. They spare a worker two round trips.
+	Blobs [][]byte
 	// Task is a round of a rehearsal, and Key the hash of that and the inputs.
 	Task *engine.Task
 	Key  string

@@ -23,6 +23,9 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Atte
 		return &link.Answer{}, nil
 	}
 	w.engaged.Store(true)
+	for _, blob := range assign.Blobs {
+		w.inputs.add(blob)
+	}
 	return w.desk.answer(ctx, assign, attempt, w.compute)
 }
 

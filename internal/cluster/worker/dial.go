@@ -19,8 +19,6 @@ const (
 	homesick = 5 * time.Second
 	// settled is how long a stay must last to show that its coordinator was well.
 	settled = 3 * time.Second
-	// awaitUpgrade is the pause after every coordinator has proved to be of another release.
-	awaitUpgrade = time.Second
 	// shortestStay keeps a worker that is turned away from redialling in a tight loop.
 	shortestStay = 100 * time.Millisecond
 )
@@ -56,7 +54,7 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 			mismatches = 0
 			parallel.Sleep(ctx, shortestStay-time.Since(began))
 		} else if mismatches%len(addresses) == 0 {
-			parallel.Sleep(ctx, awaitUpgrade)
+			parallel.Sleep(ctx, link.AwaitUpgrade)
 		}
 	}
 }

@@ -41,6 +41,11 @@ func (in *inputs) use(l *link.Link) {
 	}
 }
 
+// add keeps a blob that came unasked.
+func (in *inputs) add(data []byte) {
+	_, _ = in.recent.Get(journal.Hash(data), func() ([]byte, error) { return data, nil })
+}
+
 // Blob returns the data with this hash.
 func (in *inputs) Blob(ctx context.Context, hash string) ([]byte, error) {
 	return in.recent.Get(hash, func() ([]byte, error) {

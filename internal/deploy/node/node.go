@@ -145,7 +145,7 @@ func (f *frame) mountMonitoring() {
 }
 
 func (f *frame) report() selfReport {
-	report := selfReport{Node: service.Node{
+	report := selfReport{Release: release, Node: service.Node{
 		Name: f.Name, Role: Kind(f.Identity.Role), PID: os.Getpid(), Data: f.Dir, Up: true, Address: f.address(),
 	}}
 	f.part.describe(&report)

@@ -115,8 +115,6 @@ func (r *replicaPart) describe(report *selfReport) {
 		report.Detail = catchingUp
 	case status.Leader == "":
 		report.Detail = "knows of no leader"
-	case status.Older != "":
-		report.Detail = "leaves writes to " + status.Older + ", which runs an older release"
 	}
 }
 

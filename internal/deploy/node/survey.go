@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -26,9 +30,16 @@ const (
 // catchingUp is the detail of a replica that may not yet vote or answer.
 const catchingUp = "catching up"
 
+// release is this one's, and firstRelease that of a node that names none.
+var release = fmt.Sprintf("model %s, protocol %d, journal format %d", jobs.Model, link.Protocol, journal.CommandFormat)
+
+const firstRelease = "model 1, protocol 1, journal format 1"
+
 // A selfReport is what a node says about itself.
 type selfReport struct {
 	service.Node
+	// Release holds the versions on which nodes must agree.
+	Release string `json:"release"`
 	// Term is a replica's Raft term.
 	Term uint64 `json:"term,omitempty"`
 	// Workers are those that a coordinator knows of.
@@ -64,6 +75,9 @@ func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string
 		down.Detail = err.Error()
 	case report.Name != peer.Name:
 		down.Detail = report.Name + " answers at its address"
+	case report.Release != release && report.Detail == "":
+		report.Detail = "runs another release, with " + cmp.Or(report.Release, firstRelease)
+		return report
 	default:
 		return report
 	}

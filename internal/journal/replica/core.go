@@ -137,7 +137,7 @@ func (c *Core) stopOn(err error) {
 // Status describes the replica.
 func (c *Core) Status() Status {
 	state := c.raft.BasicStatus()
-	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp, Older: c.olderPeer()}
+	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp}
 	if state.Lead != raft.None {
 		s.Leader = c.cfg.Identity.Members[state.Lead-1]
 	}

@@ -84,8 +84,6 @@ type Status struct {
 	Applied   uint64 `json:"applied"`
 	CaughtUp  bool   `json:"caught_up"`
 	DiskError string `json:"disk_error,omitempty"` // why it cannot write, if it cannot
-	// Older names a peer that runs an earlier release. While there is one, this replica takes no commands.
-	Older string `json:"older,omitempty"`
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.

@@ -94,3 +94,16 @@ func TestNoQuorumEndsWithTheContext(t *testing.T) {
 		t.Errorf("got %v, want exit code 4", err)
 	}
 }
+
+func TestACoordinatorOfAnotherModelIsPassedOver(t *testing.T) {
+	old := func() *fakeNode {
+		return &fakeNode{probe: healthy, call: failing(fault.Refusedf("this release has model 1"))}
+	}
+	for want, second := range map[fault.Kind]*fakeNode{"": {probe: healthy, call: healthy}, fault.Refused: old()} {
+		p := serveFakes(t, old(), second)
+		p.mixed = true
+		if _, err := p.call(t.Context(), http.MethodPost, "/call", nil); fault.KindOf(err) != want {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

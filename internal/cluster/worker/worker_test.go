@@ -1,0 +1,148 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+)
+
+// connect returns a coordinator's end of a link on which serve is at work.
+func connect(t *testing.T, serve func(*link.Link) error) *link.Link {
+	near, far := link.Pipe()
+	t.Cleanup(near.Close)
+	go func() { _ = serve(far) }()
+	near.Send(link.Message{Hello: &link.Node{Model: jobs.Model, Protocol: link.Protocol}})
+	return near
+}
+
+func nextReply(l *link.Link) *link.Reply {
+	for {
+		if m := must.Have(l.Receive()); m.Reply != nil {
+			return m.Reply
+		}
+		l.Send(link.Message{})
+	}
+}
+
+func TestAPanicIsOneAssignmentsError(t *testing.T) {
+	w := must.Have(New(Config{Name: "worker", Dir: t.TempDir()}))
+	defer w.Close()
+	l := connect(t, func(l *link.Link) error { return w.serve(t.Context(), l, link.DeadTicks) })
+	p := must.Have(json.Marshal(must.Have(plan.Parse("plan.yaml", []byte(servicetest.Plan)))))
+	manifest := must.Have(population.Parse("population.yaml", []byte(servicetest.Population))).Manifest.Encode()
+	order := link.Order{
+		Inputs: journal.Inputs{Plan: journal.Hash(p), Population: journal.Hash(manifest), Model: jobs.Model},
+		Blobs:  [][]byte{p, manifest}, Rebuild: &link.Rebuild{},
+	}
+	l.Send(link.Message{Assign: &link.Assign{Order: order, Ticket: 1, Shards: dispatch.Range{To: 5}}}) // It lists no shards.
+	if reply := nextReply(l); reply.Failure == nil || !strings.Contains(reply.Failure.Message, "panic: runtime error") {
+		t.Errorf("got %+v", reply)
+	}
+	l.Send(link.Message{Assign: &link.Assign{Order: order, Ticket: 2}})
+	if reply := nextReply(l); reply.Failure != nil {
+		t.Errorf("afterwards: %v", reply.Failure)
+	}
+}
+
+// A slowDesk takes a second for each shard, and counts them.
+type slowDesk struct {
+	desk
+	computed atomic.Int64
+}
+
+func (d *slowDesk) connect(t *testing.T) *link.Link {
+	compute := func(ctx context.Context, c *computation) (link.Answer, error) {
+		d.change(func() { c.running = true })
+		for range 10 * c.Shards.Len() {
+			for paused := true; paused && parallel.Sleep(ctx, time.Second/10); {
+				paused = c.job.paused.Load()
+			}
+			if ctx.Err() != nil {
+				break
+			}
+			d.computed.Add(1)
+		}
+		return link.Answer{}, ctx.Err()
+	}
+	return connect(t, func(l *link.Link) error {
+		return link.Attendant{
+			Other: func(link.Message) {}, Patience: link.DeadTicks,
+			Do: func(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
+				return d.answer(ctx, assign, attempt, compute)
+			},
+		}.Attend(t.Context(), l)
+	})
+}
+
+func withDesk(t *testing.T, test func(*testing.T, *slowDesk)) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &slowDesk{desk: desk{forget: func(journal.Inputs) {}, jobs: map[journal.Inputs]*job{}}}
+		defer d.clear()
+		test(t, d)
+	})
+}
+
+func assign(key string, shards int, priority dispatch.Priority) link.Message {
+	order := link.Order{Inputs: journal.Inputs{Plan: key}, Key: key, Priority: priority}
+	return link.Message{Assign: &link.Assign{Order: order, Ticket: dispatch.Ticket(shards), Shards: dispatch.Range{To: shards}}}
+}
+
+func TestAComputationOutlivesItsLink(t *testing.T) {
+	withDesk(t, func(t *testing.T, d *slowDesk) {
+		began := time.Now()
+		for _, stay := range []time.Duration{time.Second, 0, 0} {
+			l := d.connect(t)
+			l.Send(assign("task", 4, dispatch.Foreground))
+			if time.Sleep(stay); stay == 0 {
+				nextReply(l)
+			}
+			l.Close()
+			time.Sleep(stay)
+		}
+		if took := time.Since(began); took != 4*time.Second || d.computed.Load() != 40 {
+			t.Errorf("three coordinators had four shards computed in %v, with %d tenths of work", took, d.computed.Load())
+		}
+		if d.release(journal.Inputs{Plan: "task"}); len(d.holdings()) > 0 {
+			t.Error("it holds results of a rehearsal that has ended")
+		}
+	})
+}
+
+func TestWorkThatNobodyAsksForSoonEnds(t *testing.T) {
+	withDesk(t, func(t *testing.T, d *slowDesk) {
+		l := d.connect(t)
+		l.Send(assign("task", 100, dispatch.Foreground))
+		l.Send(link.Message{Cancel: 100})
+		if time.Sleep(3 * orphanLife); d.computed.Load() > int64(orphanLife/(time.Second/10)) || len(d.holdings()) > 0 {
+			t.Errorf("it did %d tenths of a shard", d.computed.Load())
+		}
+	})
+}
+
+func TestLessUrgentWorkIsPaused(t *testing.T) {
+	withDesk(t, func(t *testing.T, d *slowDesk) {
+		l := d.connect(t)
+		l.Send(assign("abandoned", 1, dispatch.Unattended))
+		l.Send(assign("sweep", 2, dispatch.Background))
+		l.Send(assign("awaited", 3, dispatch.Foreground))
+		for _, want := range []dispatch.Ticket{3, 2, 1} {
+			if got := nextReply(l).Ticket; got != want {
+				t.Errorf("ticket %d ended when %d should have", got, want)
+			}
+		}
+	})
+}
