@@ -20,3 +20,9 @@ digests() {
 digests package/usr/bin/rollcall from-package >package.txt
 digests bin/rollcall from-clone >clone.txt
 diff package.txt clone.txt
+
+# The units are only read, not started. They name the program's installed path, so it is swapped for this copy's.
+if command -v systemd-analyze >/dev/null; then
+  sed -i "s|=/usr/bin/rollcall |=$scratch/package/usr/bin/rollcall |" package/usr/lib/systemd/system/*.service
+  systemd-analyze verify --man=no --recursive-errors=no package/usr/lib/systemd/system/*.service
+fi
