@@ -58,6 +58,8 @@ func (a *app) revokeMember(ctx context.Context, dir, name, note string) error {
 		return fault.From(err).WithFix("first add another: rollcall cluster issue %s NAME --role operator", display.Argument(dir))
 	case fault.KindOf(err) == fault.Refused:
 		return fault.From(err).WithFix("first issue the revoked replicas new certificates, or restore a backup into a new cluster")
+	case fault.KindOf(err) == fault.Forbidden:
+		return fault.From(err).WithFix("a replica runs an older release: upgrade them all first")
 	case err != nil:
 		return err
 	}
@@ -69,7 +71,7 @@ func (a *app) revokeMember(ctx context.Context, dir, name, note string) error {
 	}
 	saved := all[slices.IndexFunc(all, func(r journal.Revocation) bool { return r.Key == revoke.Keys[0] })]
 	return a.print(saved, func(s *screen) {
-		s.line("Revoked the ", saved.Role, " ", strong(name), " at ", display.Time(saved.SavedAt), ".")
+		s.line("Revoked ", strong(name), " (", saved.Role, ") at ", display.Time(saved.SavedAt), ".")
 		s.line("For a new certificate: rollcall cluster issue ", display.Argument(dir), " ", name)
 	})
 }

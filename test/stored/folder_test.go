@@ -166,5 +166,10 @@ func TestEveryRunMovesOnToThisModel(t *testing.T) {
 		}
 		rollcall(t, u.data(), "step", "branch", "revoke")
 		rollcall(t, u.data(), "step", "real", "revoke", "--performed", "2027-04-11T10:00:00Z", "--note", "Ceremony 3", "--reason", "agreed")
+
+		// That record now has seals of two models, forecasts and a performed date.
+		record := filepath.Join(t.TempDir(), "record.json")
+		rollcall(t, u.data(), "journal", "real", "--export", record)
+		rollcall(t, u.data(), "journal", "--verify", record, "--rehearse")
 	})
 }
