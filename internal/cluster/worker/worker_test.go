@@ -76,7 +76,7 @@ func (d *slowDesk) connect(t *testing.T) *link.Link {
 			}
 			d.computed.Add(1)
 		}
-		return link.Answer{}, ctx.Err()
+		return link.Answer{Blocks: map[int][]byte{}}, ctx.Err()
 	}
 	return connect(t, func(l *link.Link) error {
 		return link.Attendant{
