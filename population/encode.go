@@ -125,7 +125,7 @@ func checkText(text string) *fault.Error {
 			WithFix("look for a missing quote")
 	case !utf8.ValidString(text):
 		return fault.BadInputf("%s is not UTF-8 text", input.Quote(text)).WithFix("save the file as UTF-8")
-	case strings.ContainsFunc(text, display.IsCommand):
+	case display.HasCommand(text):
 		return fault.BadInputf("%s holds a control character", input.Quote(text)).WithFix("remove it")
 	}
 	return nil

@@ -91,8 +91,16 @@ func Safe(text string) string {
 	return b.String()
 }
 
-// IsCommand reports whether a terminal would obey the character. Tabs and line feeds do no harm.
-func IsCommand(r rune) bool { return unicode.IsControl(r) && r != '\t' && r != '\n' }
+// HasCommand reports whether text has a character that a terminal would obey. Tabs and line feeds do no harm.
+func HasCommand(text string) bool {
+	for i := range len(text) {
+		// Every cell of an export passes here, and nearly all are printable ASCII.
+		if c := text[i]; c < ' ' || c > '~' {
+			return strings.ContainsFunc(text[i:], func(r rune) bool { return unicode.IsControl(r) && r != '\t' && r != '\n' })
+		}
+	}
+	return false
+}
 
 // SafeLines is Safe for a message whose line breaks are meant.
 func SafeLines(text string) string {

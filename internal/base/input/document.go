@@ -18,8 +18,9 @@ import (
 const (
 	maxNodes = 4_000_000
 	maxDepth = 64
-	// bytesPerNode makes a long text count as many values, since each alias of it is read anew.
-	bytesPerNode = 32
+	// A text that is longer than a timestamp may be a list in short form, such as "1d;2d;3d",
+	// which is read anew for each alias. It counts as the values that it could hold.
+	oneValueBytes, bytesPerValue = 24, 4
 )
 
 // Document is a YAML or JSON file being read.
@@ -132,7 +133,7 @@ func checkSize(file string, root *yaml.Node) *fault.Error {
 	nodes := 0
 	var fits func(node *yaml.Node, depth int) bool
 	fits = func(node *yaml.Node, depth int) bool {
-		nodes += 1 + len(resolve(node).Value)/bytesPerNode
+		nodes += 1 + max(len(resolve(node).Value)-oneValueBytes, 0)/bytesPerValue
 		ok := nodes <= maxNodes && depth <= maxDepth
 		for _, child := range resolve(node).Content {
 			ok = ok && fits(child, depth+1)

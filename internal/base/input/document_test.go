@@ -60,7 +60,7 @@ func TestAliasesCannotMultiplyWithoutBound(t *testing.T) {
 		text += string(name) + ": &" + string(name) + " [" + strings.Repeat("*"+string(name-1)+", ", 10) + "]\n"
 	}
 	refuses(t, readTTL, map[string]string{text: "over the limit"})
-	long := "a: &a " + strings.Repeat("x", 1<<20) + "\nb: [" + strings.Repeat("*a, ", 1000) + "]"
+	long := "a: &a " + strings.Repeat("1d;", 9000) + "\nb: [" + strings.Repeat("*a, ", 1000) + "]"
 	refuses(t, readTTL, map[string]string{long: "over the limit"})
 	if Load("f.yaml", []byte("&a [*a]")).Root().Present() {
 		t.Error("a reader could follow the loop for ever")

@@ -78,7 +78,7 @@ func encodeCSV[T Row](out *bytes.Buffer, rows []T) error {
 // terminal at the end of a pipe, it also spells out control characters.
 func inert(cells []string) []string {
 	for i, cell := range cells {
-		if strings.ContainsFunc(cell, display.IsCommand) {
+		if display.HasCommand(cell) {
 			cell = display.SafeLines(cell)
 			cells[i] = cell
 		}
