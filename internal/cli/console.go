@@ -7,11 +7,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/console"
+	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/service"
 )
 
 func (a *app) consoleCommand() *cobra.Command {
 	var cfg console.Config
+	var logs []string
 	cmd := &cobra.Command{
 		Use:   "console",
 		Short: "Show the runs in a browser",
@@ -21,7 +23,12 @@ loopback, can read what your certificate can.`,
 		Example: `  rollcall console
   rollcall console --cluster demo/viewer.json --port 8053`,
 		Args: arguments(),
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if len(logs) > 0 {
+				if cfg.Signals.Log, err = signals.Read(logs); err != nil {
+					return err
+				}
+			}
 			cfg.Patience, cfg.Release, cfg.Ready = cmp.Or(a.timeout, service.Patience), buildVersion(), a.announceConsole
 			return a.connect(cmd.Context(), func(ctx context.Context, svc service.Service) error {
 				if err := console.Serve(ctx, svc, cfg); err != nil || cmd.Context().Err() != nil {
@@ -32,6 +39,8 @@ loopback, can read what your certificate can.`,
 		},
 	}
 	cmd.Flags().Uint16Var(&cfg.Port, "port", 0, "listen on this `PORT` of 127.0.0.1 (default a free one)")
+	cmd.Flags().StringArrayVar(&logs, "signals", nil, "set the key-tag signals in this `FILE` beside each run; may be repeated")
+	addKeyFlag(cmd, &cfg.Signals.Tags)
 	return cmd
 }
 

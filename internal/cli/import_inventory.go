@@ -105,7 +105,7 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 		return a.printImported(imported{inventory, inventory.CSV(), inventory.Notes, wrote}, output)
 	}
 	cmd.Flags().StringVar(&planPath, "plan", "", "name keys as this `PLAN` does")
-	cmd.Flags().StringToStringVar(&options.Tags, "key", nil, "name a key by its tag, as `TAG=NAME`; may be repeated")
+	addKeyFlag(cmd, &options.Tags)
 	cmd.Flags().StringArrayVar(&fields, "set", nil, "give every row a field, as `FIELD=VALUE`; may be repeated")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")
 	writesFiles(cmd, "output")
@@ -123,4 +123,8 @@ func fieldSettings(settings []string) (map[string]string, error) {
 		fields[name] = value
 	}
 	return fields, nil
+}
+
+func addKeyFlag(cmd *cobra.Command, tags *map[string]string) {
+	cmd.Flags().StringToStringVar(tags, "key", nil, "name a key by its tag, as `TAG=NAME`; may be repeated")
 }

@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/analysis"
 	"halvard.example/rollcall/internal/service/records"
@@ -36,6 +37,8 @@ type pages struct {
 	svc      service.Service
 	plans    *memo.Memo[string, *plan.Plan]
 	rankings *memo.Memo[rankingKey, *analysis.Owners]
+	// comparisons is keyed by the head of a run's journal.
+	comparisons *memo.Memo[string, *observe.Comparison]
 }
 
 type rankingKey struct {
@@ -44,7 +47,9 @@ type rankingKey struct {
 }
 
 func newPages(svc service.Service, cfg Config) *pages {
-	return &pages{cfg, svc, memo.New[string, *plan.Plan](256), memo.New[rankingKey, *analysis.Owners](4)}
+	return &pages{
+		cfg, svc, memo.New[string, *plan.Plan](256), memo.New[rankingKey, *analysis.Owners](4), memo.New[string, *observe.Comparison](4),
+	}
 }
 
 // routes keeps every page in one folder, so that their links are relative and need not know the secret.
@@ -55,6 +60,7 @@ func (p *pages) routes() http.Handler {
 	mux.Handle("GET /owners", p.aboutRun(p.owners))
 	mux.Handle("GET /search", p.aboutRun(p.search))
 	mux.Handle("GET /resolver", p.aboutRun(p.resolver))
+	mux.Handle("GET /signals", p.aboutRun(p.signals))
 	mux.Handle("GET /journal", p.aboutRun(p.journal))
 	mux.Handle("GET /record", p.withQuorum(p.record))
 	mux.Handle("GET /progress", p.withQuorum(p.progress))
@@ -205,7 +211,11 @@ func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, er
 }
 
 func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Values) error {
-	html, err := Record(ctx, p.svc, query.Get("run"), p.Release)
+	comparison, err := p.compare(ctx, query.Get("run"))
+	if kind := fault.KindOf(err); err != nil && kind != fault.BadInput && kind != fault.Refused {
+		return err // Signals that do not fit this run are only left out.
+	}
+	html, err := RecordWithSignals(ctx, p.svc, query.Get("run"), p.Release, comparison)
 	if err != nil {
 		return err
 	}

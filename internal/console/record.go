@@ -7,6 +7,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -22,6 +23,8 @@ type record struct {
 	CloseUp *view
 	Owners  ownersView
 	Stories []storyView
+	// Signals is nil unless some were given.
+	Signals *signalsView
 	// Withheld says why there are no owners and stories, if this release cannot work them out.
 	Withheld *fault.Error
 	Release  string
@@ -30,8 +33,16 @@ type record struct {
 
 // Record returns a run as one HTML file that needs nothing else. It names the release that wrote it.
 func Record(ctx context.Context, svc service.Service, name, release string) ([]byte, error) {
+	return RecordWithSignals(ctx, svc, name, release, nil)
+}
+
+// RecordWithSignals is Record with a comparison, which may be nil, of that run and real signals.
+func RecordWithSignals(ctx context.Context, svc service.Service, name, release string, comparison *observe.Comparison) ([]byte, error) {
 	return steadily(ctx, svc, name, func(v *view) (_ []byte, err error) {
 		r := &record{view: v, Release: release, Written: time.Now().Truncate(time.Second)}
+		if comparison != nil {
+			r.Signals = &signalsView{comparison, v}
+		}
 		if worst := v.Worst(); worst != nil {
 			if r.CloseUp, err = v.focused(worst.Step); err != nil {
 				return nil, err

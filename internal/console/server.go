@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -25,6 +26,8 @@ type Config struct {
 	Patience time.Duration
 	// Release is this program's version.
 	Release string
+	// Signals, if it has a log, are set beside each run.
+	Signals observe.Signals
 	// Ready is given the console's address once it listens. The address holds the secret.
 	Ready func(address string) error
 }

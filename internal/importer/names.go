@@ -68,7 +68,8 @@ func (n KeyNames) matching(tag uint16, matches func(dnskey.Key) bool) (names []s
 		return []string{dnskey.Name(tag)}
 	}
 	for name, key := range n.Plan.Keys {
-		if key.Real() && matches(key) || !key.Real() && name == dnskey.Name(tag) {
+		// K20326 is named after its tag, but K1 and K2 are only numbered.
+		if key.Real() && matches(key) || !key.Real() && name == dnskey.Name(tag) && tag > plan.MaxKeys {
 			names = append(names, name)
 		}
 	}

@@ -113,16 +113,33 @@ func (l *Local) Explain(ctx context.Context, name, resolver string) (*engine.Sto
 	if err != nil {
 		return nil, err
 	}
-	cutoffs := make([]engine.Cutoffs, run.FirstUnsealed())
+	cutoffs, err := l.allCutoffs(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	return job.Explain(cutoffs, resolver)
+}
+
+// Cutoffs implements Service.
+func (l *Local) Cutoffs(ctx context.Context, name string) ([]engine.Cutoffs, error) {
+	run, err := l.store.Run(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return l.allCutoffs(ctx, run)
+}
+
+func (l *Local) allCutoffs(ctx context.Context, run journal.Run) (cutoffs []engine.Cutoffs, err error) {
+	cutoffs = make([]engine.Cutoffs, run.FirstUnsealed())
 	if len(cutoffs) == 0 {
-		return nil, fault.Refusedf("run %s has no complete report yet", name).WithFix("wait until `rollcall report` shows one")
+		return nil, fault.Refusedf("run %s has no complete report yet", run.Name).WithFix("wait until `rollcall report` shows one")
 	}
 	for phase := range cutoffs {
 		if cutoffs[phase], err = l.sealedCutoffs(ctx, run, phase); err != nil {
 			return nil, err
 		}
 	}
-	return job.Explain(cutoffs, resolver)
+	return cutoffs, nil
 }
 
 func (l *Local) sealedCutoffs(ctx context.Context, run journal.Run, phase int) (engine.Cutoffs, error) {

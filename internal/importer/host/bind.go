@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 )
 
 var bind = program{
@@ -31,6 +33,11 @@ func readBIND(r *reading, main source) {
 				views = append(views, s.block)
 			}
 		default:
+			// A stray line, such as a shell's prompt, would swallow the statement after it.
+			if !slices.Contains(bindStatements, s.name) {
+				r.check(fault.BadInputf("%s is not a statement of named.conf", input.Quote(s.name)).
+					WithFix("remove what does not belong to the file"), s.file, s.line)
+			}
 			global = append(global, s)
 		}
 	}
@@ -65,6 +72,13 @@ func readBIND(r *reading, main source) {
 	if *r = *first; r.Updates == Automatic && r.Validation != Off {
 		r.findBINDState()
 	}
+}
+
+// bindStatements are those of the top level, besides options, view and include.
+var bindStatements = []string{
+	"acl", "controls", "dlz", "dnssec-policy", "dyndb", "http", "key", "key-store", "logging", "lwres", "managed-keys", "masters",
+	"parental-agents", "plugin", "primaries", "remote-servers", "server", "statistics-channels", "template", "tls",
+	"trust-anchors", "trusted-keys", "zone",
 }
 
 // withIncludes puts the included files' statements in place, at any depth.

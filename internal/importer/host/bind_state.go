@@ -21,6 +21,7 @@ const holdDown = time.Duration(rfc5011.HoldDown) * time.Second
 // The output of rndc comes first: it is never behind the journal, as the files can be.
 func (r *reading) findBINDState() {
 	var status, stored []*State
+	found := ""
 	for _, name := range r.folder.files {
 		base := strings.ToLower(path.Base(name))
 		likely := func(part string) bool { return strings.Contains(base, part) }
@@ -32,15 +33,17 @@ func (r *reading) findBINDState() {
 			r.doubtf("%s cannot be read: %v", name, err)
 		case err != nil || strings.HasPrefix(file.text, bindJournalMark):
 		case bindStatus.matches(file.text):
-			status = append(status, readBINDStatus(r, file)...)
+			status, found = append(status, readBINDStatus(r, file)...), name
 		case bindState.matches(file.text):
-			stored = append(stored, readBINDState(r, file)...)
+			stored, found = append(stored, readBINDState(r, file)...), name
 		}
 	}
 	if len(status) > 0 {
 		stored = status
 	}
-	r.useStates(stored)
+	if r.useStates(stored); r.State == nil && found != "" {
+		r.doubtf("%s has no key for the root, although the configuration tracks one", found)
+	}
 }
 
 // The managed-keys zone has an SOA record with the root for both its names.

@@ -158,6 +158,10 @@ func (r *reading) readFolder(name string) (err error) {
 
 func (r *reading) follow(p *program, main source) {
 	r.Software = p.software
+	if strings.TrimSpace(main.text) == "" { // The program would run with its defaults, but a failed copy is likelier.
+		r.check(fault.BadInputf("the file is empty").WithFix("copy it again"), main.name, 0)
+		return
+	}
 	p.read(r, main)
 }
 

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -50,14 +52,17 @@ func Parse(name string, text io.Reader) (*Log, error) {
 type reader struct {
 	Log
 	lines []line
-	// sources and spellings find a source and a set by their text, and sets finds a set by its tags.
-	sources, spellings, sets map[string]int32
-	lastDate                 []byte
-	lastDay                  Day
+	// sources is keyed by the hash of a name. Most of the time goes into waiting for
+	// this map's memory, and a key without a pointer saves one wait in three.
+	sources map[xxh3.Uint128]int32
+	// spellings finds a set by its text, and sets by its tags.
+	spellings, sets map[string]int32
+	lastDate        []byte
+	lastDay         Day
 }
 
 func newReader() *reader {
-	return &reader{sources: map[string]int32{}, spellings: map[string]int32{}, sets: map[string]int32{}}
+	return &reader{sources: map[xxh3.Uint128]int32{}, spellings: map[string]int32{}, sets: map[string]int32{}}
 }
 
 func (r *reader) finish() *Log {
@@ -187,7 +192,8 @@ func overLimit(limit int, what string) *fault.Error {
 }
 
 func (r *reader) source(word []byte) (int32, *fault.Error) {
-	if i, ok := r.sources[string(word)]; ok {
+	hash := xxh3.Hash128(word)
+	if i, ok := r.sources[hash]; ok {
 		return i, nil
 	}
 	name := string(word)
@@ -199,7 +205,7 @@ func (r *reader) source(word []byte) (int32, *fault.Error) {
 		return 0, overLimit(population.MaxResolvers, "sources")
 	}
 	i := int32(len(r.Sources))
-	r.Sources, r.sources[name] = append(r.Sources, name), i
+	r.Sources, r.sources[hash] = append(r.Sources, name), i
 	return i, nil
 }
 

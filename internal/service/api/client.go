@@ -154,6 +154,15 @@ func (c *Client) Blocks(ctx context.Context, name, step, digest string) ([][]byt
 	return splitBlobs(joined)
 }
 
+// Cutoffs implements service.Service.
+func (c *Client) Cutoffs(ctx context.Context, name string) ([][]byte, error) {
+	joined, err := c.replicas.call(ctx, http.MethodGet, runPath(name)+"/cutoffs", nil)
+	if err != nil {
+		return nil, err
+	}
+	return splitBlobs(joined)
+}
+
 // Explain implements service.Service.
 func (c *Client) Explain(ctx context.Context, name, resolver string) (*engine.Story, error) {
 	return getRun[*engine.Story](ctx, c, name, "/explain?resolver="+url.QueryEscape(resolver))

@@ -74,6 +74,10 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		blocks, err := s.Blocks(r.Context(), r.PathValue("run"), r.FormValue("phase"), r.FormValue("digest"))
 		return joinBlobs(blocks), err
 	}))
+	mux.Handle("GET /v1/runs/{run}/cutoffs", readers, answerBytes(func(r *http.Request) ([]byte, error) {
+		cutoffs, err := s.Cutoffs(r.Context(), r.PathValue("run"))
+		return joinBlobs(cutoffs), err
+	}))
 	mux.Handle("GET /v1/runs/{run}/explain", readers, answer(func(r *http.Request) (*engine.Story, error) {
 		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))
 	}))

@@ -1,0 +1,82 @@
+package console
+
+import (
+	"context"
+	"net/url"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/observe"
+	"halvard.example/rollcall/internal/service/records"
+)
+
+const contradictionsShown = 25
+
+// signalsView is real key-tag signals beside a run's forecast.
+type signalsView struct {
+	*observe.Comparison
+	view *view
+}
+
+// signals is a page of its own, since the first look at a run replays all its resolvers.
+func (p *pages) signals(ctx context.Context, v *view, _ url.Values) (page, error) {
+	comparison, err := p.compare(ctx, v.Run.Name)
+	if comparison == nil {
+		return page{Name: "signals"}, err
+	}
+	return page{Name: "signals", Body: &signalsView{comparison, v}}, nil
+}
+
+// compare returns nil if the console was given no signals.
+func (p *pages) compare(ctx context.Context, name string) (*observe.Comparison, error) {
+	if p.Signals.Log == nil {
+		return nil, nil
+	}
+	run, err := p.svc.Run(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return p.comparisons.Get(run.Head, func() (*observe.Comparison, error) {
+		opened, err := records.Open(ctx, p.svc, run)
+		if err != nil {
+			return nil, err
+		}
+		return observe.Compare(ctx, opened, p.Signals)
+	})
+}
+
+// Shown returns the contradictions that there is room for.
+func (s *signalsView) Shown() []observe.Contradiction {
+	return display.First(s.Contradictions, contradictionsShown)
+}
+
+// Chart has, for the k-th key, a band for each day's forecast and a dot for its signals.
+func (s *signalsView) Chart(k int) *chart.Chart {
+	const day = 24 * time.Hour
+	window := chart.Window{From: s.Days[0].Date, To: s.Days[len(s.Days)-1].Date.Add(day)}
+	c := chart.New("The share that holds "+s.Keys[k], 130, window, chart.Shares(), 6)
+	for _, step := range s.view.Plan.Steps {
+		c.Mark("", s.view.Plan.Time(step.At))
+	}
+	size := "burst"
+	if crowded := 100; len(s.Days) > crowded {
+		size = "sample"
+	}
+	for _, d := range s.Days {
+		share := d.Keys[k]
+		about := tip(display.Time(d.Date), "signalled by "+display.Percent(share.Sources, d.Sources)+" of "+display.Plural(d.Sources, "source"),
+			"forecast "+d.Forecast(share))
+		if d.Sources == 0 || d.Resolvers == 0 {
+			continue
+		}
+		const thinnest = 0.015 // A forecast without a range must still show.
+		c.Bar("published", chart.Window{From: d.Date, To: d.Date.Add(day)}, share.ForecastLow-thinnest, share.ForecastHigh+thinnest, about)
+		tone := " accent"
+		if share.Parts != "" {
+			tone = " bad"
+		}
+		c.Dot(size+tone, chart.Point{At: d.Date.Add(day / 2), Value: share.Signalled, Tip: about})
+	}
+	return c
+}

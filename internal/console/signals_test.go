@@ -1,0 +1,35 @@
+package console
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/observe"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+func TestSignalsShowInTheConsoleAndItsRecord(t *testing.T) {
+	cluster := servicetest.New()
+	rehearse(t, cluster, "first", limited, servicetest.Population)
+	log, err := signals.Parse("log", strings.NewReader("2027-05-21 modern-1 1\n2027-05-22 <b> 1,2"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	get := func(given observe.Signals, page string) string {
+		response := httptest.NewRecorder()
+		newPages(cluster, Config{Patience: time.Minute, Signals: given}).routes().
+			ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/"+page+"?run=first", nil))
+		return response.Body.String()
+	}
+	for _, page := range []string{"signals", "record"} {
+		demand(t, page, get(observe.Signals{Log: log, Tags: map[string]string{"1": "K1", "2": "K2"}}, page),
+			"The share that holds K2", "forecast 75.0%", "lacks K2 on 2027-05-21", "not a random sample")
+	}
+	demand(t, "without signals", get(observe.Signals{}, "signals"), "rollcall console --signals FILE")
+	demand(t, "unnamed keys", get(observe.Signals{Log: log}, "signals"), "--key 1=K1")
+	demand(t, "a record that they do not fit", get(observe.Signals{Log: log}, "record"), "Timeline")
+}

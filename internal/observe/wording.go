@@ -1,0 +1,71 @@
+package observe
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+)
+
+// Finding says in a sentence whether the signals part from the forecast.
+func (c *Comparison) Finding() string {
+	var compared, parted int
+	for _, day := range c.Days {
+		if day.Sources > 0 && day.Resolvers > 0 {
+			compared++
+		}
+		if day.Parts() {
+			parted++
+		}
+	}
+	switch {
+	case compared == 0:
+		return "There are no shares to compare: on those days, the forecast has no resolver that would signal."
+	case parted == 0:
+		return "The signals differ from the forecast by no more than chance explains."
+	}
+	return fmt.Sprintf("The signals part from the forecast by more than chance explains on %s of %s.",
+		display.Count(parted), display.Plural(compared, "day"))
+}
+
+// Parts reports whether any key's share parts from the forecast.
+func (d Day) Parts() bool {
+	return slices.ContainsFunc(d.Keys, func(share Share) bool { return share.Parts != "" })
+}
+
+// Forecast words the forecast for one of the day's keys: "94.0%", or "12.5% to 60.1%".
+func (d Day) Forecast(share Share) string {
+	low, high := display.Percent(share.Least, d.Resolvers), display.Percent(share.Most, d.Resolvers)
+	switch {
+	case d.Resolvers == 0:
+		return "none"
+	case low == high:
+		return low
+	}
+	return low + " to " + high
+}
+
+func (g Gap) String() string {
+	return fmt.Sprintf("%s is %s the forecast %s, by up to %.1f points.", g.Key, g.Parts, period(g.From, g.To), g.Widest)
+}
+
+// Claim says what the resolver signalled against its forecast, and when.
+func (c Contradiction) Claim() string {
+	var claims []string
+	if len(c.Lacks) > 0 {
+		claims = append(claims, "lacks "+strings.Join(c.Lacks, " and "))
+	}
+	if len(c.Holds) > 0 {
+		claims = append(claims, "holds "+strings.Join(c.Holds, " and "))
+	}
+	return strings.Join(claims, ", ") + " " + period(c.From, c.To)
+}
+
+func period(from, to time.Time) string {
+	if from.Equal(to) {
+		return "on " + display.Time(from)
+	}
+	return "from " + display.Time(from) + " to " + display.Time(to)
+}
