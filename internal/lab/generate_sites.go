@@ -24,8 +24,8 @@ func (g *generator) rootTrouble() trouble {
 		if outage, ok := g.period(3*day, 20*day); ok {
 			return g.twoSites(fmt.Sprintf("outages: [{%s}]", outage))
 		}
-	case chance < 10 && !hasRivals:
-		g.pinned = false // The steps would reach it at times that the calendar knows nothing of.
+	case chance < 10 && len(g.caches) == 0:
+		g.pinned = false // The steps would reach it, or a cache, at times that the calendar knows nothing of.
 		return g.twoSites("propagation: " + duration(g.validity+5*day))
 	case chance < 15:
 		g.pinned = g.pinned || hasRivals

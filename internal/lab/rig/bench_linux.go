@@ -118,7 +118,7 @@ func (b *bench) arrive(at int64) error {
 func (b *bench) waitOutTimeouts() error {
 	const longestTimeout, longestWait = 12 * time.Second, 2 * time.Minute
 	for until := b.now + longestWait; b.now < min(b.droppedAt+longestTimeout, until); {
-		b.moveToNextAlarm(b.droppedAt + longestTimeout)
+		b.moveToNextAlarm(0, b.droppedAt+longestTimeout)
 		if err := b.settle(); err != nil {
 			return err
 		}
@@ -130,9 +130,9 @@ func (b *bench) waitOutTimeouts() error {
 func (b *bench) second() int64 { return int64(b.now / time.Second) }
 
 // moveToNextAlarm moves the clocks to the first timeout of any resolver, but no further than a limit.
-func (b *bench) moveToNextAlarm(limit time.Duration) {
-	const leastMove = 10 * time.Millisecond
-	wait := limit - b.now
+// Some tick many times a second, so the least move grows with the time that has been spent waiting.
+func (b *bench) moveToNextAlarm(waited, limit time.Duration) {
+	leastMove, wait := max(10*time.Millisecond, waited/32), limit-b.now
 	for _, r := range b.resolvers {
 		if r.process != nil && !r.process.exited {
 			wait = min(wait, max(r.clock.untilAlarm(), leastMove))

@@ -96,7 +96,7 @@ func (b *bench) exchange(r *resolver, query *dns.Msg, kind int) (*dns.Msg, error
 			b.logf("%s at %s kept its client waiting for %s", r.Program, r.address, waited.Round(time.Second))
 		}
 	}()
-	for resendAt := began; b.now < giveUp && !r.process.exited; b.moveToNextAlarm(min(resendAt, giveUp)) {
+	for resendAt := began; b.now < giveUp && !r.process.exited; b.moveToNextAlarm(b.now-began, min(resendAt, giveUp)) {
 		if b.now >= resendAt {
 			resendAt += resendAt - began + firstResend
 			if kind == unix.SOCK_DGRAM {
