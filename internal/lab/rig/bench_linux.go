@@ -94,23 +94,24 @@ func (b *bench) step(at int64) error {
 	return b.settle()
 }
 
-// arrive moves the clocks to a step and starts what is due. A restart takes no time, so a cache is up again
-// before the clocks of its clients move. Else one of their timers could meet the closed port, and shun it for a minute.
+// arrive moves the clocks to a step and starts what is due. A step makes timers coincide that would be far
+// apart in life, so each cache comes to rest before the clocks of its clients move. Else a client could meet
+// the closed port of a cache whose restart takes no time, or get a key set in the last second of its TTL.
 func (b *bench) arrive(at int64) error {
 	b.now = max(seconds(at), b.now)
 	for _, r := range b.resolvers {
 		r.clock.move(b.now)
 		if r.process == nil && r.shouldRun(at) {
-			if err := errors.Join(r.start(at), b.settle()); err != nil {
+			if err := r.start(at); err != nil {
 				return err
 			}
 		}
-	}
-	err := b.settle()
-	for _, r := range b.resolvers {
+		if err := b.settle(); err != nil {
+			return err
+		}
 		b.noteHoldDown(r)
 	}
-	return err
+	return nil
 }
 
 // waitOutTimeouts goes from alarm to alarm while a resolver may be waiting for a reply that the

@@ -91,6 +91,9 @@ func (b *bench) exchange(r *resolver, query *dns.Msg, kind int) (*dns.Msg, error
 
 	began := b.now
 	giveUp := began + min(max(b.nextEvent-began, leastPatience), patience)
+	if r.status() == Silent && !r.ForwardFirst {
+		giveUp = min(giveUp, began+time.Minute) // It has had its long wait, and has no other way to find.
+	}
 	defer func() {
 		if waited := b.now - began; waited > firstResend {
 			b.logf("%s at %s kept its client waiting for %s", r.Program, r.address, waited.Round(time.Second))
