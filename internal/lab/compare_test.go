@@ -32,7 +32,7 @@ func TestComparison(t *testing.T) {
 		{"starts days later", wiped, failing(63*day, 75*day), []Difference{OtherStart}, 0},
 		{"recovers for most of the time", wiped, failing(60*day+hour, 62*day, 74*day, 75*day), []Difference{OtherLength}, 0},
 		{"stays bogus where the model stops validating", stranded, failing(70 * day), []Difference{OtherManner, OtherManner}, 0},
-		{"fails briefly elsewhere", wiped, failing(20*day, 20*day+hour, 60*day, 75*day), []Difference{OtherVerdict}, 0},
+		{"fails briefly elsewhere", wiped, failing(20*day, 20*day+hour, 60*day, 75*day), []Difference{OtherVerdict}, 1},
 		{"never recovers", wiped, failing(60 * day), []Difference{OtherEnd, OtherVerdict, OtherVerdict}, 1},
 		{"recovers a minute before the model", backedOut, failing(60*day+hour, 70*day), []Difference{SlowRecovery}, 0},
 		{"fails again after recovering", backedOut, failing(60*day+hour, 70*day, 90*day, 91*day), []Difference{OtherStart}, 0},

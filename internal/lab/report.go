@@ -24,7 +24,7 @@ type Tally struct {
 	Agree          int `json:"agree"`
 	SlowRecoveries int `json:"slow_recoveries"`
 	// Missed counts the worst kind of disagreement: the model says that
-	// it validates in a phase at whose end the real program is failing.
+	// it validates in a phase in which the real program fails, however briefly.
 	Missed int `json:"missed"`
 }
 
@@ -53,6 +53,6 @@ func (t *Tally) add(r Result) {
 	count(&t.Agree, r.Agrees)
 	count(&t.SlowRecoveries, r.Agrees && inSomePhase(func(p Phase) bool { return p.Difference == SlowRecovery }))
 	count(&t.Missed, inSomePhase(func(p Phase) bool {
-		return p.Model.Verdict == verdict.Validates.String() && p.Real.FailingAtEnd
+		return p.Model.Verdict == verdict.Validates.String() && p.Real.Verdict == verdict.Fails.String() && !p.Difference.Agrees()
 	}))
 }
