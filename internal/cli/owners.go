@@ -71,7 +71,8 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 		result.Owners = display.First(result.Owners, options.top)
 	}
 	if options.letters != "" {
-		write := func(dir string) error { return analysis.WriteLetters(ctx, dir, run, result) }
+		letters := analysis.Letters{Run: run.Run, Plan: run.Job.Plan(), Owners: result.Owners}
+		write := func(dir string) error { return letters.Write(ctx, dir) }
 		if err := a.output.Folder(options.letters, analysis.LetterFiles, write); err != nil {
 			return err
 		}

@@ -113,6 +113,7 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
+	o.runner.Name = base.SweepName()
 	var outcomes []*sweep.Outcome
 	err = a.withRunner(cmd, o, variants[0].Plan, func(ctx context.Context) (err error) {
 		outcomes, err = o.runner.Run(ctx, variants)
@@ -121,13 +122,13 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
-	return a.printSweep(o, outcomes, map[string]any{"seeds": o.runner.Seeds, "variants": outcomes}, func(s *screen) {
+	return a.printSweep(o, outcomes, map[string]any{"sweep": o.runner.Name, "seeds": o.runner.Seeds, "variants": outcomes}, func(s *screen) {
 		if len(outcomes) == 1 {
 			drawSeeds(s, outcomes[0])
 		} else {
 			drawOutcomes(s, outcomes, &o.runner)
 		}
-		a.suggest(s, afterSweep(outcomes)...)
+		a.suggest(s, append(afterSweep(outcomes), try("when you are done with its runs", "delete", o.runner.Name))...)
 	})
 }
 
@@ -138,6 +139,7 @@ func (a *app) printSweep(o *sweepOptions, outcomes []*sweep.Outcome, document an
 // A searchResult is what a search found, and where the plan was written.
 type searchResult struct {
 	*sweep.Found
+	Sweep    string   `json:"sweep"`
 	Seeds    []uint64 `json:"seeds"`
 	PlanFile string   `json:"plan_file,omitempty"`
 	// Original is a run of the plan as it was given, if the operator has made one.
@@ -156,7 +158,8 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
-	result := searchResult{Seeds: o.runner.Seeds}
+	o.runner.Name = base.SweepName()
+	result := searchResult{Sweep: o.runner.Name, Seeds: o.runner.Seeds}
 	err = a.withRunner(cmd, o, search.Plan(), func(ctx context.Context) (err error) {
 		if result.Found, err = search.Run(ctx, &o.runner); err != nil || result.Earliest == nil {
 			return err

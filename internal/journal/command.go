@@ -47,6 +47,8 @@ type Command struct {
 	Halt     *Halt     `json:"halt,omitempty"`
 	Delete   *Delete   `json:"delete,omitempty"`
 	Revoke   *Revoke   `json:"revoke,omitempty"`
+	// KeepStudy changes nothing but the run's Studies.
+	KeepStudy *KeepStudy `json:"keep_study,omitempty"`
 	// Cancel stops the run's computation until an operator next asks for its reports.
 	Cancel bool `json:"cancel,omitempty"`
 	// Withdraw makes sure that no command with this RequestID, and no earlier copy of this Attempt, takes effect

@@ -90,6 +90,9 @@ func needsOf(books map[string]*book) needs {
 				n.attachments[entry.Seal.Report], n.attachments[entry.Seal.CutoffsHash] = true, true
 			}
 		}
+		for _, study := range b.Studies {
+			n.attachments[study.Document] = true
+		}
 		for _, phase := range b.Phases {
 			if phase.Seal != nil {
 				n.attachments[phase.Seal.Report], n.attachments[phase.Seal.CutoffsHash] = true, true

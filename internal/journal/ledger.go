@@ -154,6 +154,8 @@ func (l *Ledger) apply(c Command) error {
 		return l.seal(b, c)
 	case c.Alarm != nil:
 		return l.alarm(b, c)
+	case c.KeepStudy != nil:
+		return l.keepStudy(b, c)
 	case c.Halt != nil:
 		return l.halt(b, c)
 	}

@@ -59,6 +59,8 @@ type Run struct {
 	Halted string `json:"halted,omitempty"`
 	// Deleted is set in the news of a run's deletion, which has only a name and a version besides.
 	Deleted bool `json:"deleted,omitempty"`
+	// Studies holds the latest of each kind.
+	Studies map[string]Study `json:"studies,omitempty"`
 	// Head is the hash of the run's last entry.
 	Head string `json:"head"`
 	// Version is the version of the journal at which the run last changed.

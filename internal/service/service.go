@@ -26,6 +26,8 @@ type Service interface {
 	Amend(ctx context.Context, request AmendRequest) (journal.Run, error)
 	// Branch starts a run that shares another's history before one step.
 	Branch(ctx context.Context, request BranchRequest) (journal.Run, error)
+	// KeepStudy keeps the result of a search beside a run.
+	KeepStudy(ctx context.Context, request StudyRequest) (journal.Run, error)
 	// Cancel stops a run's computation. What was saved stays, and the next write to the run resumes it.
 	Cancel(ctx context.Context, request RunRequest) (journal.Run, error)
 	// Delete removes a rehearsal or a sweep, with the background runs that were made from it.

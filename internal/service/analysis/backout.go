@@ -39,7 +39,7 @@ type BackOutQuery struct {
 // A BackOut is the effect of returning to the earlier signers instead of taking a step.
 //
 // It is measured against holding, which is to take no step at all: only then is
-// every difference the back-out's own doing. Both are rehearsals with the run's earlier steps.
+// every difference the back-out's own doing. Both are branches of the run.
 type BackOut struct {
 	// Before is the first step that is not taken. It is empty for a back-out after the last.
 	Before string    `json:"before"`
@@ -163,24 +163,21 @@ func wayBack(p *plan.Plan, position int, step plan.Step) (back plan.Step, imposs
 	return step, ""
 }
 
-// rehearseInstead rehearses the run's plan with the given step at a position, and an end a while after it.
+// rehearseInstead rehearses a branch that takes the given step at a position in the plan, and ends a while after it.
 // The name follows from the inputs, so asking again finds it already computed.
 func rehearseInstead(
 	ctx context.Context, svc service.Service, run *records.Run, position int, step plan.Step, after int64, label string,
 ) (*records.Run, error) {
-	p := *run.Job.Plan()
+	p, planned := *run.Job.Plan(), run.Job.Plan().Steps
 	p.Steps, p.End = append(slices.Clone(p.Steps[:position]), step), step.At+after
 	document, err := json.Marshal(&p)
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := svc.Blob(ctx, run.Population)
-	if err != nil {
-		return nil, err
-	}
 	inputs := sha256.Sum256(fmt.Append(document, run.Name, run.Inputs))
-	rehearsal, err := svc.Rehearse(ctx, service.RehearseRequest{
-		Run: fmt.Sprintf("%s-%x", label, inputs[:5]), Plan: document, Population: manifest, Seed: run.Seed, Background: true,
+	rehearsal, err := svc.Branch(ctx, service.BranchRequest{
+		Run: run.Name, At: planned[min(position, run.Saved, len(planned)-1)].ID,
+		Name: fmt.Sprintf("%s-%x", label, inputs[:5]), Plan: document, Rehearse: true, Background: true,
 	})
 	if err != nil {
 		return nil, err

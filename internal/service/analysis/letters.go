@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	_ "embed" // for the letter's template
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,7 +16,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/plan"
 )
 
 //go:embed letter.txt
@@ -25,18 +27,28 @@ var letter = template.Must(template.New("letter").Funcs(template.FuncMap{
 	"safe": display.Safe, "count": display.Count[int64], "plural": display.Plural[int64], "time": display.Time,
 }).Parse(letterText))
 
-// LetterFiles matches the names of the files that WriteLetters writes.
+// LetterFiles matches the names of the files that Letters.Write writes.
 var LetterFiles = []string{"[0-9]*-*.txt"}
 
-// WriteLetters writes one text file for each owner into the folder dir.
-func WriteLetters(ctx context.Context, dir string, run *records.Run, owners *Owners) error {
-	return parallel.Each(ctx, len(owners.Owners), func(i int) error {
-		owner := owners.Owners[i]
-		text, err := Letter(run, owner)
-		if err != nil {
+// Letters tells each of some owners which of their resolvers are in trouble, and what to do. A letter names no other owner.
+type Letters struct {
+	Run    journal.Run
+	Plan   *plan.Plan
+	Owners []*Owner
+	// Asks has a sentence for each thing that they are all asked to do.
+	Asks []string
+}
+
+// Write writes one text file for each owner into the folder dir.
+func (l *Letters) Write(ctx context.Context, dir string) error {
+	return parallel.Each(ctx, len(l.Owners), func(i int) error {
+		var text bytes.Buffer
+		columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+		err := letter.Execute(columns, map[string]any{"Run": l.Run, "Plan": l.Plan, "Asks": l.Asks, "Owner": l.Owners[i]})
+		if err = errors.Join(err, columns.Flush()); err != nil {
 			return err
 		}
-		return os.WriteFile(filepath.Join(dir, fileName(i+1, len(owners.Owners), owner.Name)), text, 0o600)
+		return os.WriteFile(filepath.Join(dir, fileName(i+1, len(l.Owners), l.Owners[i].Name)), text.Bytes(), 0o600)
 	})
 }
 
@@ -49,17 +61,6 @@ func fileName(rank, owners int, owner string) string {
 		name = "unnamed"
 	}
 	return fmt.Sprintf("%0*d-%s.txt", len(strconv.Itoa(owners)), rank, name)
-}
-
-// Letter tells an owner which of their resolvers are in trouble, and what to do. It names no other owner.
-func Letter(run *records.Run, owner *Owner) ([]byte, error) {
-	var text bytes.Buffer
-	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	if err := letter.Execute(columns, map[string]any{"Run": run, "Owner": owner, "Plan": run.Job.Plan()}); err != nil {
-		return nil, err
-	}
-	err := columns.Flush()
-	return text.Bytes(), err
 }
 
 // An OwnerRow is one line of the ranking as a table: one owner and one cause.

@@ -84,6 +84,12 @@ func (c *Client) Branch(ctx context.Context, request service.BranchRequest) (jou
 	return c.writeRun(ctx, request.Run, "/branches", request)
 }
 
+// KeepStudy implements service.Service.
+func (c *Client) KeepStudy(ctx context.Context, request service.StudyRequest) (journal.Run, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return c.writeRun(ctx, request.Run, "/studies", request)
+}
+
 // Cancel implements service.Service.
 func (c *Client) Cancel(ctx context.Context, request service.RunRequest) (journal.Run, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())

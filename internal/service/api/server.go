@@ -104,6 +104,7 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		command(s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/branches", operators,
 		command(s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/studies", operators, command(s.KeepStudy, func(r *service.StudyRequest) *string { return &r.Run }))
 	named := func(r *service.RunRequest) *string { return &r.Run }
 	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(s.Cancel, named))
 	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(s.Delete, named))

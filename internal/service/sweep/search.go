@@ -190,7 +190,7 @@ func (s *Search) Run(ctx context.Context, runner *Runner) (*Found, error) {
 	if s.Exhaustive {
 		probes = s.count
 	}
-	best, err := earliest(s.count, probes, passes)
+	best, err := Earliest(s.count, probes, passes)
 	for _, ahead := range laterProbes {
 		if err == nil && best+ahead < s.count {
 			_, err = passes(best + ahead)
@@ -202,11 +202,11 @@ func (s *Search) Run(ctx context.Context, runner *Runner) (*Found, error) {
 	return s.found(best, tried)
 }
 
-// earliest looks for the first of count dates that passes, and returns count if it finds none.
+// Earliest looks for the first of count dates that passes, and returns count if it finds none.
 //
 // Halving the whole range would miss a window in its middle, since the last date may fail too.
 // So it walks the range in the given number of probes, and halves only the gap before the first pass.
-func earliest(count, probes int, passes func(int) (bool, error)) (int, error) {
+func Earliest(count, probes int, passes func(int) (bool, error)) (int, error) {
 	failed, passed := -1, count
 	stride := max((count-1+probes-2)/max(probes-1, 1), 1)
 	for passed-failed > 1 {

@@ -16,12 +16,12 @@ func TestEarliestFindsTheStartOfAnyWindowWiderThanItsStride(t *testing.T) {
 				if from == until {
 					want = count
 				}
-				got, _ := earliest(count, coarseProbes, passes)
+				got, _ := Earliest(count, coarseProbes, passes)
 				narrow := until-from <= count/(coarseProbes-1) && until < count
 				if got != want && (!narrow || got != count) || tries > coarseProbes+4 {
 					t.Fatalf("[%d, %d) of %d: found %d in %d tries", from, until, count, got, tries)
 				}
-				if got, _ := earliest(count, count, passes); got != want {
+				if got, _ := Earliest(count, count, passes); got != want {
 					t.Fatalf("[%d, %d) of %d: trying every date found %d", from, until, count, got)
 				}
 			}

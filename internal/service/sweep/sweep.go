@@ -26,7 +26,9 @@ const MaxRehearsals = 1000
 // A Runner rehearses variants. Its methods are for one goroutine at a time.
 type Runner struct {
 	Service service.Service
-	Seeds   []uint64
+	// Name is that of the sweep, by which its runs can be cancelled and deleted together.
+	Name  string
+	Seeds []uint64
 	// InFlight is how many rehearsals are submitted at once.
 	InFlight int
 	// Phase is the phase whose figures are summed up. Empty means the worst one for each figure.
@@ -106,15 +108,8 @@ func (r *Runner) rehearse(ctx context.Context, v *Variant, seed uint64, name str
 	}
 	if name == "" {
 		inputs := sha256.Sum256(fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, engine.Version))
-		request.Run, request.Background = fmt.Sprintf("sweep-%x", inputs[:6]), true
+		request.Run, request.Sweep, request.Background = fmt.Sprintf("sweep-%x", inputs[:6]), r.Name, true
 	}
-	run, err := r.Service.Rehearse(ctx, request)
-	if err == nil {
-		_, err = service.Await(ctx, r.Service, run, service.Wait{})
-	}
-	if err != nil {
-		return Rehearsal{}, err
-	}
-	result, err := r.Service.Report(ctx, run.Name)
+	result, err := complete(ctx, r.Service, request)
 	return mainFigures(result), err
 }

@@ -1,7 +1,9 @@
 package sweep
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -60,6 +62,12 @@ func ReadBase(planFile string, populationFiles []string) (*Base, error) {
 		return nil, err
 	}
 	return b, inlineKeys(b.plan, p)
+}
+
+// SweepName names the sweep to which every variant of these files belongs.
+func (b *Base) SweepName() string {
+	inputs := sha256.Sum256(fmt.Append(nil, b.Hash, b.populations[describe(nil)].Manifest.Hash()))
+	return fmt.Sprintf("sweep-%x", inputs[:3])
 }
 
 func loadFile(path string) (*yaml.Node, error) {

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service/remedy"
+	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/report"
+)
+
+// ownersShown is how many of an option's owners the terminal names.
+const ownersShown = 5
+
+func (a *app) remedyCommand() *cobra.Command {
+	var query remedy.Query
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "remedy RUN --output DIR",
+		Short: "Find the smallest changes that make a run a go",
+		Long: `Find the smallest changes that make a run a go: the fewest owners to mend their resolvers, the
+earliest later schedule, the least added capacity, or a step moved clear of a large response. If
+none is enough, it mixes them. It never loosens a limit or drops a resolver.
+
+Each option is a folder in DIR, whose files have been rehearsed as they are, with the run's seed,
+and are a go in every phase. It exits 3 if it finds none.`,
+		Example: `  rollcall remedy first --output options
+  rollcall remedy first --output options --letters --force`,
+		Args:              arguments("RUN"),
+		ValidArgsFunction: a.completeRuns(1),
+		RunE:              func(cmd *cobra.Command, args []string) error { return a.remedy(cmd, args[0], dir, query) },
+	}
+	cmd.Flags().StringVarP(&dir, "output", "o", "", "write the options into this new `DIR`")
+	cmd.Flags().BoolVar(&query.Letters, "letters", false, "also write a letter to each owner that an option names")
+	writesFolder(cmd, "output", remedy.FilePatterns)
+	require(cmd, "output")
+	return cmd
+}
+
+func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) error {
+	result, err := study(a, cmd, remedy.Study, name, func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*remedy.Result, error) {
+		result, err := remedy.Find(ctx, scratch, run, query)
+		if err != nil {
+			return nil, err
+		}
+		// Even no options replace those of an earlier search, which would pass for this one's.
+		return result, a.output.Folder(dir, remedy.FilePatterns, func(draft string) error { return result.Write(ctx, draft) })
+	})
+	if err != nil {
+		return err
+	}
+	err = a.print(result, func(s *screen) {
+		drawRemedy(s, result, dir)
+		a.suggest(s, afterRemedy(result, dir)...)
+	})
+	if err == nil && result.Decision != report.Go && len(result.Options) == 0 {
+		return fault.Refusedf("nothing that was tried makes run %s a go", result.Run)
+	}
+	return err
+}
+
+func drawRemedy(s *screen, result *remedy.Result, dir string) {
+	s.line(strong("Run "+result.Run), ": ", decisionCell(result.Decision))
+	s.textf("%s", result.Reason)
+	s.textf("%s", result.Outcome())
+	for _, o := range result.Options {
+		s.heading(fmt.Sprintf("Option %s, in %s", o.Folder, filepath.Join(dir, o.Folder)))
+		drawOption(s, o)
+	}
+	if result.Closest != nil {
+		s.heading("The closest, which is still " + string(result.Closest.Decision))
+		drawOption(s, result.Closest)
+	}
+	if len(result.TestFirst) > 0 {
+		s.heading("Test first")
+		s.textf("  %s", result.OnUnknowns())
+		drawChosenOwners(s, result.TestFirst, "unknown resolvers")
+	}
+}
+
+func drawOption(s *screen, o *remedy.Option) {
+	s.textf("  %s", o.Summary)
+	s.textf("  %s", o.Outcome())
+	for _, ask := range o.Asks {
+		s.textf("    %s", ask)
+	}
+	if len(o.Owners) > 0 {
+		drawChosenOwners(s, o.Owners, "resolvers in trouble")
+	}
+	var moves, capacity [][]any
+	for _, m := range o.Moves {
+		moves = append(moves, []any{m.Step, display.Time(m.From), display.Time(m.To)})
+	}
+	for _, c := range o.Capacity {
+		capacity = append(capacity, []any{c.Site, c.Transport, c.From, c.To})
+	}
+	if moves != nil {
+		s.line()
+		s.table([]string{"step", "planned", "instead"}, moves)
+	}
+	if capacity != nil {
+		s.line()
+		s.table([]string{"site", "transport", ">a second now", ">needed"}, capacity)
+	}
+}
+
+func drawChosenOwners(s *screen, owners []remedy.Owner, counted string) {
+	var rows [][]any
+	for _, owner := range display.First(owners, ownersShown) {
+		rows = append(rows, []any{owner.Name, owner.Resolvers, owner.Users})
+	}
+	s.line()
+	s.table([]string{"owner", ">" + counted, ">their users"}, rows)
+	if rest := len(owners) - len(rows); rest > 0 {
+		s.line(faint("  and " + display.Plural(rest, "more owner") + ", whom --json lists"))
+	}
+}
+
+func afterRemedy(result *remedy.Result, dir string) (next []suggestion) {
+	for _, o := range result.Options {
+		words := []string{"rehearse"}
+		for _, file := range o.Files {
+			if strings.HasPrefix(file.Name, "population") {
+				words = append(words, "--population")
+			}
+			words = append(words, filepath.Join(dir, o.Folder, file.Name))
+		}
+		next = append(next, try("option "+o.Folder, append(words, "--seed", fmt.Sprint(result.Seed))...))
+	}
+	return append(next, try("which guesses it rests on", "sensitivity", result.Run))
+}

@@ -1,0 +1,178 @@
+package remedy
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// A lane is one transport of one site.
+type lane struct {
+	site int
+	tcp  bool
+}
+
+func lanesOf(p *plan.Plan) (lanes []lane) {
+	for site := range p.Sites {
+		lanes = append(lanes, lane{site, false}, lane{site, true})
+	}
+	return lanes
+}
+
+// pick returns the lane's own of two things.
+func pick[T any](l lane, udp, tcp T) T {
+	if l.tcp {
+		return tcp
+	}
+	return udp
+}
+
+// capacities returns a lane's capacity at the present, and then its later ones. Each is nil if there is no limit.
+func (s *search) capacities(p *plan.Plan, l lane) []*int64 {
+	site := p.Sites[l.site]
+	all := []*int64{pick(l, site.UDPPerSecond, site.TCPPerSecond)}
+	for _, c := range site.Changes {
+		if capacity := pick(l, c.UDPPerSecond, c.TCPPerSecond); capacity != nil && c.At <= s.present() {
+			all[0] = capacity
+		} else if capacity != nil {
+			all = append(all, capacity)
+		}
+	}
+	return all
+}
+
+// lowest returns a lane's lowest capacity from the present on, which is as high as can be if there is never a limit.
+func (s *search) lowest(p *plan.Plan, l lane) int64 {
+	lowest := int64(math.MaxInt64)
+	for _, capacity := range s.capacities(p, l) {
+		if capacity != nil {
+			lowest = min(lowest, *capacity)
+		}
+	}
+	return lowest
+}
+
+// withCapacity returns a plan in which some lanes have at least a given capacity from the present on.
+func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
+	q := *p
+	q.Sites = slices.Clone(p.Sites)
+	for l, floor := range floors {
+		site := &q.Sites[l.site]
+		raise := func(capacity **int64) {
+			if *capacity != nil {
+				*capacity = new(max(**capacity, floor))
+			}
+		}
+		site.Changes = slices.Clone(site.Changes)
+		if now := s.capacities(p, l)[0]; s.fixed == 0 {
+			raise(pick(l, &site.UDPPerSecond, &site.TCPPerSecond))
+		} else if now != nil && *now < floor {
+			i, exists := slices.BinarySearchFunc(site.Changes, s.present(), func(c plan.Change, at int64) int { return int(c.At - at) })
+			if !exists {
+				site.Changes = slices.Insert(site.Changes, i, plan.Change{At: s.present()})
+			}
+			*pick(l, &site.Changes[i].UDPPerSecond, &site.Changes[i].TCPPerSecond) = now
+		}
+		for i := range site.Changes {
+			if c := &site.Changes[i]; s.fixed == 0 || c.At >= s.present() {
+				raise(pick(l, &c.UDPPerSecond, &c.TCPPerSecond))
+			}
+		}
+	}
+	return &q
+}
+
+// enough returns a capacity at which a lane would have dropped nothing in a phase, or 0 if it did not.
+func enough(load report.Load) int64 {
+	if load.OverloadedSeconds == 0 {
+		return 0
+	}
+	return load.Peak + load.Sustained
+}
+
+// ampleCapacity raises every overloaded lane until no more capacity could help. It never returns nil.
+func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
+	const rounds = 3
+	for round := 0; round < rounds && t.suffers(verdict.Overload.String(), verdict.UpstreamFailing.String()); round++ {
+		floors := map[lane]int64{}
+		for _, l := range lanesOf(t.plan) {
+			for _, phase := range t.Phases {
+				if capacity := enough(pick(l, phase.Sites[l.site].UDP, phase.Sites[l.site].TCP)); capacity > 0 {
+					floors[l] = max(floors[l], capacity<<round)
+				}
+			}
+		}
+		next, err := s.try(ctx, t.withPlan(s.withCapacity(t.plan, floors)))
+		if err != nil || next == nil {
+			return t, err
+		}
+		t = next
+	}
+	return t, nil
+}
+
+// leastCapacity finds the least capacity to add.
+func (s *search) leastCapacity(ctx context.Context, from *trial) (*trial, error) {
+	if from.breaksRules() {
+		return nil, nil
+	}
+	ample, err := s.ampleCapacity(ctx, from)
+	if err != nil || !ample.isGo() {
+		return nil, err
+	}
+	return s.trimCapacity(ctx, ample)
+}
+
+// trimCapacity takes back what a go does not need of its added capacity: first the same
+// part from every lane, and then from each lane in turn, to within a hundredth.
+func (s *search) trimCapacity(ctx context.Context, best *trial) (*trial, error) {
+	bare := *best.plan
+	bare.Sites = s.plan.Sites
+	tooLittle, floors := map[lane]int64{}, map[lane]int64{}
+	var lanes []lane
+	for _, l := range lanesOf(s.plan) {
+		was := s.lowest(s.plan, l)
+		if is := s.lowest(best.plan, l); is > was {
+			lanes, tooLittle[l], floors[l] = append(lanes, l), was-1, is
+		}
+	}
+	var err error
+	suffices := func(less map[lane]int64) bool {
+		var t *trial
+		if err == nil {
+			t, err = s.try(ctx, best.withPlan(s.withCapacity(&bare, less)))
+		}
+		if t.isGo() {
+			best, floors = t, less
+		}
+		return t.isGo()
+	}
+	const jointHalvings = 5
+	for low, i := maps.Clone(tooLittle), 0; i < jointHalvings && len(lanes) > 1; i++ {
+		middle := map[lane]int64{}
+		for _, l := range lanes {
+			middle[l] = (low[l] + floors[l] + 1) / 2
+		}
+		if !suffices(middle) {
+			low = middle
+		}
+	}
+	for round := 0; len(lanes) > 0 && err == nil && !s.cutShort; round++ {
+		lanes = slices.DeleteFunc(lanes, func(l lane) bool {
+			less := maps.Clone(floors)
+			if less[l] = (tooLittle[l] + floors[l] + 1) / 2; round == 0 {
+				less[l] = tooLittle[l] + 1
+			}
+			if !suffices(less) {
+				tooLittle[l] = less[l]
+			}
+			return floors[l]-tooLittle[l] <= max(floors[l]/100, 1)
+		})
+	}
+	return best, err
+}

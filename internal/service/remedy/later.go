@@ -1,0 +1,140 @@
+package remedy
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// mostProbes spreads the first pass of a search over two years, four weeks apart.
+const mostProbes = 27
+
+// moved returns a plan in which the steps from first up to end come some days later, or earlier.
+// If they include the last step, the plan's end moves too, but never closer.
+func moved(p *plan.Plan, first, end, days int) *plan.Plan {
+	q, shift := *p, int64(days)*input.Day
+	q.Steps = slices.Clone(p.Steps)
+	for i := first; i < end; i++ {
+		q.Steps[i].At += shift
+	}
+	if end == len(p.Steps) {
+		q.End += max(shift, 0)
+	}
+	return &q
+}
+
+// An era is the phases from a step that changes the keys up to the next such step.
+// The baseline's era has the first step -1, and the last era ends at len(Steps).
+type era struct{ first, next int }
+
+func eraOf(p *plan.Plan, phase int) era {
+	changesKeys := func(s plan.Step) bool { return len(s.Publish)+len(s.Sign)+len(s.Revoke)+len(s.Remove) > 0 }
+	e := era{phase - 1, phase}
+	for e.first >= 0 && !changesKeys(p.Steps[e.first]) {
+		e.first--
+	}
+	for e.next < len(p.Steps) && !changesKeys(p.Steps[e.next]) {
+		e.next++
+	}
+	return e
+}
+
+// goThrough reports whether every phase up to and including one is a go.
+func (t *trial) goThrough(phase int) bool { return t != nil && (t.isGo() || t.blocked() > phase) }
+
+// keepsRules reports whether a plan is valid, and breaks no timing rule up to and including a phase.
+func (s *search) keepsRules(p *plan.Plan, phase int) bool {
+	if !s.allows(p) {
+		return false
+	}
+	result, err := check.Plan(p)
+	return err == nil && !slices.ContainsFunc(result.Findings, func(f check.Finding) bool {
+		return f.Severity == check.Error && p.StepIndex(f.Step) < phase
+	})
+}
+
+// eraByEra has mend make a go of the first era that is not one, until all are or it returns nil.
+func eraByEra(t *trial, mend func(*trial, era) (*trial, error)) (_ *trial, err error) {
+	for err == nil && t != nil && !t.isGo() {
+		t, err = mend(t, eraOf(t.plan, t.blocked()))
+	}
+	return t, err
+}
+
+// earliestDelay delays each step that is in trouble as little as it can, and the later steps with it.
+// If that leaves a later era beyond help, it tries one longer delay for the whole rest of the plan.
+func (s *search) earliestDelay(ctx context.Context, from *trial) (*trial, error) {
+	delay := func(t *trial, through int) (*trial, error) {
+		for _, step := range s.stepsToDelay(t) {
+			if found, err := s.delay(ctx, t, step, through); found != nil || err != nil {
+				return found, err
+			}
+		}
+		return nil, nil
+	}
+	found, err := eraByEra(from, func(t *trial, e era) (*trial, error) { return delay(t, e.next) })
+	if found != nil || err != nil {
+		return found, err
+	}
+	s.cutShort = false
+	return delay(from, len(from.plan.Steps))
+}
+
+// stepsToDelay returns those whose delay might help the first phase that is not a go: the step that
+// begins its era, the last change of signers, and the step that ends it before resolvers have recovered.
+func (s *search) stepsToDelay(t *trial) []int {
+	blocked := t.blocked()
+	steps := []int{eraOf(t.plan, blocked).first}
+	if len(t.Phases[blocked].CheckErrors) > 0 {
+		steps = []int{blocked - 1}
+	}
+	for i := blocked - 1; i >= 0 && hasCause(t.Phases[blocked], wantOfKey); i-- {
+		if len(t.plan.Steps[i].Sign) > 0 {
+			steps = append(steps, i)
+			break
+		}
+	}
+	if limit := t.Phases[blocked].Limit; limit != nil && limit.Rule == report.RuleLastMinute && blocked < len(t.plan.Steps) {
+		steps = append(steps, blocked)
+	}
+	return slices.DeleteFunc(slices.Compact(steps), func(step int) bool { return step < s.fixed })
+}
+
+// daysToKeepRules returns the shortest delay of a step and all after it, from least days on, that keeps the rules through a phase.
+func (s *search) daysToKeepRules(p *plan.Plan, step, through, least int) (days int, ok bool) {
+	count := longestDelayOf(p) + 1 - least
+	i, _ := sweep.Earliest(count, count/7+2, func(i int) (bool, error) {
+		return s.keepsRules(moved(p, step, len(p.Steps), least+i), through), nil
+	})
+	return least + i, i < count
+}
+
+// longestDelayOf is in days.
+func longestDelayOf(p *plan.Plan) int {
+	return int(min(2*input.Year, plan.MaxLength-p.End) / input.Day)
+}
+
+// delay finds the fewest days by which a step and all after it must wait, for a go up to and including a phase.
+func (s *search) delay(ctx context.Context, from *trial, step, through int) (found *trial, err error) {
+	first, ok := s.daysToKeepRules(from.plan, step, through, 1)
+	if !ok {
+		return nil, nil
+	}
+	_, err = sweep.Earliest(longestDelayOf(from.plan)+1-first, min(s.allowance/2, mostProbes), func(i int) (bool, error) {
+		p := moved(from.plan, step, len(from.plan.Steps), first+i)
+		if !s.keepsRules(p, through) {
+			return false, ctx.Err()
+		}
+		t, err := s.try(ctx, from.withPlan(p))
+		if t.goThrough(through) {
+			found = t
+		}
+		return t.goThrough(through), err
+	})
+	return found, err
+}

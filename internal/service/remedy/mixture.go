@@ -1,0 +1,65 @@
+package remedy
+
+import (
+	"context"
+
+	"halvard.example/rollcall/plan"
+)
+
+// mixture is for a run that no one lever makes a go.
+//
+// It pulls the levers all the way, one after another, until there is a go: the timing rules kept,
+// ample capacity, every owner mending, and then other dates. Then it takes back the owners and
+// the capacity that are not needed.
+func (s *search) mixture(ctx context.Context, from *trial) (*trial, error) {
+	t, err := s.try(ctx, from.withPlan(s.keepingRules(from.plan)))
+	if err != nil || t == nil || t.breaksRules() {
+		return nil, err
+	}
+	for _, pull := range []func(context.Context, *trial) (*trial, error){s.ampleCapacity, s.mendEveryone, s.ampleCapacity} {
+		if t, err = pull(ctx, t); err != nil {
+			return nil, err
+		}
+	}
+	for _, redate := range []func(context.Context, *trial) (*trial, error){s.smallerResponse, s.earliestDelay} {
+		if t.isGo() || t == from { // From the run itself, both have been tried.
+			break
+		}
+		found, err := redate(ctx, t)
+		if err != nil {
+			return nil, err
+		} else if found != nil {
+			t = found
+		}
+	}
+	if !t.isGo() {
+		return nil, nil
+	}
+	return s.trim(ctx, t)
+}
+
+func (s *search) trim(ctx context.Context, best *trial) (*trial, error) {
+	s.left = s.allowance
+	unmended, err := s.try(ctx, change{plan: best.plan})
+	if err != nil {
+		return nil, err
+	}
+	fewest, err := s.fewestOwners(ctx, unmended)
+	if err != nil {
+		return nil, err
+	} else if fewest != nil {
+		best = fewest
+	}
+	s.left = s.allowance * 2 / 3
+	return s.trimCapacity(ctx, best)
+}
+
+// keepingRules delays each step that breaks a timing rule, and those after it, as long as the rule demands.
+func (s *search) keepingRules(p *plan.Plan) *plan.Plan {
+	for step := s.fixed; step < len(p.Steps); step++ {
+		if days, ok := s.daysToKeepRules(p, step, step+1, 0); ok {
+			p = moved(p, step, len(p.Steps), days)
+		}
+	}
+	return p
+}

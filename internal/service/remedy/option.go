@@ -1,0 +1,133 @@
+package remedy
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/service/analysis"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// An Option is a change, what it costs and how its rehearsal came out.
+type Option struct {
+	Lever Lever `json:"lever,omitempty"`
+	// Folder is where its Files belong, within the output.
+	Folder string `json:"folder,omitempty"`
+	Files  []File `json:"files,omitempty"`
+	// Summary gives the cost in one sentence.
+	Summary string `json:"summary"`
+
+	// Owners must do what Asks says. Each comes with its resolvers that are in trouble in the run.
+	Owners []Owner `json:"owners"`
+	Asks   []Ask   `json:"asks"`
+	Moves  []Move  `json:"moves"`
+	// Days is the farthest that any step moves.
+	Days     int64      `json:"days"`
+	Capacity []Addition `json:"capacity"`
+
+	// Decision, Reason and Margin are those of its rehearsal. The margin is in users.
+	Decision report.Decision `json:"decision"`
+	Reason   string          `json:"reason"`
+	Margin   int64           `json:"margin"`
+	// Rough is set if the search ran out of rehearsals, so that a little less may do.
+	Rough bool `json:"rough"`
+
+	trial   *trial
+	letters *analysis.Letters
+}
+
+// An Owner is somebody to write to. Resolvers without an owner go by the name of their group.
+type Owner struct {
+	Name string `json:"owner"`
+	analysis.Tally
+}
+
+// An Ask is one thing that owners must do.
+type Ask struct {
+	What string    `json:"what"`
+	By   time.Time `json:"by"`
+}
+
+// A Move is a step's new date.
+type Move struct {
+	Step string    `json:"step"`
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+	Days int64     `json:"days"`
+}
+
+// An Addition is a site's new capacity for one transport, in attempts a second.
+type Addition struct {
+	Site      string `json:"site"`
+	Transport string `json:"transport"`
+	From      int64  `json:"from"`
+	To        int64  `json:"to"`
+}
+
+func inTrouble(r verdict.Record) bool { return r.Verdict == verdict.Fails || r.Cause == verdict.Opaque }
+
+// describe says how a trial differs from the run.
+func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
+	o := &Option{Owners: []Owner{}, Asks: []Ask{}, Moves: []Move{}, Capacity: []Addition{}, trial: t}
+	o.judge(t.Report)
+	owners, err := s.listOwners(ctx, s.base, t.owners, inTrouble)
+	if len(owners) > 0 {
+		o.Owners, o.Asks = owners, s.asks(t.change)
+	}
+	for i, step := range t.plan.Steps {
+		if was := s.plan.Steps[i].At; step.At != was {
+			days := (step.At - was) / input.Day
+			o.Moves, o.Days = append(o.Moves, Move{step.ID, s.plan.Time(was), s.plan.Time(step.At), days}), max(o.Days, days, -days)
+		}
+	}
+	for _, l := range lanesOf(s.plan) {
+		was := s.lowest(s.plan, l)
+		if is := s.lowest(t.plan, l); is > was {
+			o.Capacity = append(o.Capacity, Addition{s.plan.Sites[l.site].Name, pick(l, "UDP", "TCP"), was, is})
+		}
+	}
+	o.Summary = o.summarise()
+	return o, err
+}
+
+func (o *Option) judge(r report.Report) {
+	o.Decision, o.Reason = r.Decision, r.Reason
+	o.Margin = room(slices.MinFunc(r.Phases, func(a, b report.Phase) int { return int(room(a) - room(b)) }))
+}
+
+func (o *Option) summarise() string {
+	var parts []string
+	if len(o.Asks) > 0 {
+		parts = append(parts, fmt.Sprintf("have %s mend their resolvers by %s", display.Plural(len(o.Owners), "owner"), display.Time(o.Asks[0].By)))
+	}
+	var carried int64
+	for _, m := range o.Moves {
+		switch {
+		case m.Days == carried:
+		case m.Days > 0:
+			parts = append(parts, fmt.Sprintf("take %s %s later", m.Step, display.Plural(m.Days, "day")))
+		default:
+			parts = append(parts, fmt.Sprintf("take %s %s earlier", m.Step, display.Plural(-m.Days, "day")))
+		}
+		carried = m.Days
+	}
+	var added int64
+	sites := map[string]bool{}
+	for _, a := range o.Capacity {
+		added, sites[a.Site] = added+a.To-a.From, true
+	}
+	if added > 0 {
+		parts = append(parts, fmt.Sprintf("serve %s more a second at %s", display.Plural(added, "attempt"), display.Plural(len(sites), "site")))
+	}
+	sentence := strings.Join(parts, ", and ")
+	if sentence == "" {
+		return "Change nothing."
+	}
+	return strings.ToUpper(sentence[:1]) + sentence[1:] + "."
+}

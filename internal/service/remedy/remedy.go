@@ -1,0 +1,156 @@
+// Package remedy looks for the smallest changes that turn a run into a go.
+//
+// There are four levers: owners mend their resolvers, steps come later, sites gain capacity, or a
+// step moves clear of a large response. Each has a search of its own, in the file of its name, and
+// mixture.go combines them if none is enough. No lever can touch a limit or remove a resolver.
+//
+// Estimates decide only what to rehearse next. An option is offered once
+// its files have been written, read back, rehearsed and found to be a go.
+package remedy
+
+import (
+	"context"
+	"fmt"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/report"
+)
+
+// Study is the name under which a Result is kept with its run.
+const Study = "remedy"
+
+// Result is what a search found.
+type Result struct {
+	Run  string `json:"run"`
+	Seed uint64 `json:"seed"`
+	// Decision and Reason are those of the run's whole plan as it stands.
+	Decision report.Decision `json:"decision"`
+	Reason   string          `json:"reason"`
+	// Past names a phase of a real rollover that is over and was not a go. There is then no search.
+	Past string `json:"past,omitempty"`
+	// Options are each a go in every phase. There are none for a run that is one already.
+	Options []*Option `json:"options"`
+	// NotEnough names the levers that had something to try, and found no go.
+	NotEnough []Lever `json:"not_enough"`
+	// Closest is the best that was tried, if there is no option and anything helped at all.
+	Closest *Option `json:"closest,omitempty"`
+	// TestFirst is the fewest owners whose unknown resolvers, if they all proved sound, would
+	// leave the run within its limits, or else Closest.
+	TestFirst  []Owner `json:"test_first,omitempty"`
+	Rehearsals int     `json:"rehearsals"`
+}
+
+// Lever is a kind of change.
+type Lever string
+
+// The levers, in the order of their options.
+const (
+	Owners   Lever = "owners"
+	Later    Lever = "later"
+	Capacity Lever = "capacity"
+	Response Lever = "response"
+	Mixture  Lever = "mixture"
+)
+
+// A lever's search returns a go that builds on a trial, or nil if it finds none.
+type lever struct {
+	name   Lever
+	doing  string
+	search func(s *search, ctx context.Context, from *trial) (*trial, error)
+}
+
+var levers = []lever{
+	{Owners, "mending owners", (*search).fewestOwners},
+	{Later, "trying later dates", (*search).earliestDelay},
+	{Capacity, "adding capacity", (*search).leastCapacity},
+	{Response, "avoiding large responses", (*search).smallerResponse},
+	{Mixture, "mixing remedies", (*search).mixture},
+}
+
+// Query says what to find besides the options.
+type Query struct {
+	// Letters asks for a letter to each owner that an option has mend its resolvers.
+	Letters bool
+}
+
+// Find searches for options. It leaves the run as it is, and its own rehearsals in scratch.
+func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (*Result, error) {
+	s, err := newSearch(ctx, scratch, run)
+	if err != nil {
+		return nil, err
+	}
+	if s.plan.Limits == nil {
+		return nil, fault.BadInputf("the plan of run %s has no limits, so nothing can make it a go", run.Name).
+			WithFix("add some, such as limits: {users_failing: 0.5%%}, and rehearse it again")
+	}
+	s.begin("rehearsing the plan as it is", 0)
+	if s.base, err = s.try(ctx, change{plan: s.plan}); err != nil {
+		return nil, err
+	}
+	result := &Result{
+		Run: run.Name, Seed: run.Seed, Decision: s.base.Decision, Reason: s.base.Reason, Options: []*Option{}, NotEnough: []Lever{},
+	}
+	if blocked := s.base.blocked(); blocked >= 0 && run.Actual && blocked < run.Saved {
+		result.Past = s.base.Phases[blocked].Step
+	} else if blocked >= 0 {
+		if err := s.pullLevers(ctx, result, query); err != nil {
+			return nil, err
+		}
+	}
+	open := s.base
+	if len(result.Options) == 0 && s.closest != s.base {
+		s.begin("trimming the closest", 1)
+		closest, err := s.withoutIdleOwners(ctx, s.closest)
+		if err != nil {
+			return nil, err
+		}
+		if result.Closest, err = s.describe(ctx, closest); err != nil {
+			return nil, err
+		}
+		if s.base.Decision == report.NoGo {
+			open = closest
+		}
+	}
+	result.TestFirst, err = s.testFirst(ctx, open)
+	result.Rehearsals = scratch.Rehearsals()
+	return result, err
+}
+
+func (s *search) pullLevers(ctx context.Context, result *Result, query Query) error {
+	for i, l := range levers {
+		if l.name == Mixture && len(result.Options) > 0 {
+			break
+		}
+		s.begin(l.doing, float64(i+1)/float64(len(levers)))
+		before := s.scratch.Rehearsals()
+		found, err := l.search(s, ctx, s.base)
+		if err != nil {
+			return err
+		}
+		var option *Option
+		if found != nil && !result.offers(found) {
+			if option, err = s.offer(ctx, found, query); err != nil {
+				return err
+			}
+		}
+		if option != nil {
+			result.Options = append(result.Options, option)
+			option.Lever, option.Folder = l.name, fmt.Sprint(len(result.Options))
+		} else if found == nil && s.scratch.Rehearsals() > before {
+			result.NotEnough = append(result.NotEnough, l.name)
+		}
+	}
+	return nil
+}
+
+// offers reports whether two levers have come to the same change.
+func (r *Result) offers(t *trial) bool {
+	for _, option := range r.Options {
+		if option.trial == t {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,58 @@
+package remedy
+
+import (
+	"fmt"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/report"
+)
+
+var leverNames = map[Lever]string{
+	Owners: "mending owners", Later: "a later schedule", Capacity: "more capacity", Response: "a smaller response", Mixture: "a mixture",
+}
+
+// Outcome says what the search came to.
+func (r *Result) Outcome() string {
+	var text string
+	switch {
+	case r.Decision == report.Go:
+		return "It needs no remedy."
+	case r.Past != "":
+		return fmt.Sprintf("The phase %s is over, and nothing can change it.", r.Past)
+	case len(r.Options) == 0:
+		text = fmt.Sprintf("Nothing that was tried in %s makes it a go.", display.Plural(r.Rehearsals, "rehearsal"))
+	default:
+		text = fmt.Sprintf("%s found %s.", display.Plural(r.Rehearsals, "rehearsal"), display.Plural(len(r.Options), "option"))
+	}
+	var levers []string
+	for _, lever := range r.NotEnough {
+		levers = append(levers, leverNames[lever])
+	}
+	if len(levers) > 0 {
+		text += " Not enough: " + strings.Join(levers, "; ") + "."
+	}
+	return text
+}
+
+// OnUnknowns introduces TestFirst.
+func (r *Result) OnUnknowns() string {
+	text := "Unknown resolvers keep it from a go. It would be within its limits if those of " +
+		display.Plural(len(r.TestFirst), "owner") + " were tested, and all proved sound."
+	if r.Decision == report.NoGo {
+		return "After that change, u" + text[1:]
+	}
+	return text
+}
+
+// Outcome says how the option's rehearsal came out.
+func (o *Option) Outcome() string {
+	if o.Decision != report.Go {
+		return o.Reason
+	}
+	text := "It is a go in every phase, with a margin of " + display.Plural(o.Margin, "user") + "."
+	if o.Rough {
+		text += " The search stopped at its limit of rehearsals, so a little less may do."
+	}
+	return text
+}

@@ -1,0 +1,134 @@
+package sensitivity
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+)
+
+// The work is counted in resolvers rehearsed, and not timed, so that every machine gives the same answer.
+const (
+	resolversToVary, fewestVaried       = 32_000_000, 8
+	resolversToTurn, fewestTurningTries = 24_000_000, 12
+
+	mostAssumptions = 200
+	inFlight        = 4
+	stages          = 4
+)
+
+// A study is the state of one call to Find.
+type study struct {
+	*Result
+	query    Query
+	scratch  *sweep.Scratch
+	plan     *plan.Plan
+	manifest *population.Manifest
+	seed     uint64
+	base     report.Report
+}
+
+func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (s *study, err error) {
+	s = &study{query: query, scratch: scratch, seed: run.Seed}
+	s.Result = &Result{Run: run.Name, Users: run.Users, Factor: query.Factor, Effects: []*Effect{}, Minor: []Minor{}}
+	if s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan); err != nil {
+		return nil, err
+	}
+	s.manifest, err = jobs.Manifest(ctx, scratch.Service, run.Population)
+	return s, err
+}
+
+func (s *study) factors() [2]float64 { return [2]float64{1 / s.Factor, s.Factor} }
+
+// each calls do for 0 to n-1, a few at once, and shows that as the progress of one stage.
+func (s *study) each(ctx context.Context, stage, n int, doing string, do func(context.Context, int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(inFlight)
+	var done atomic.Int64
+	for i := 0; i < n && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			err := do(ctx, i)
+			s.scratch.Show((float64(stage)+float64(done.Add(1))/float64(n))/stages, doing)
+			return err
+		})
+	}
+	interrupted := ctx.Err()
+	return cmp.Or(group.Wait(), interrupted)
+}
+
+// assumptions lists the population's. If there are too many, it keeps those of the groups that hurt the most users.
+func (s *study) assumptions() ([]sweep.Assumption, error) {
+	file, err := s.manifest.YAML()
+	if err != nil || len(file) == 0 {
+		return nil, err
+	}
+	all, err := sweep.Assumptions(file, s.plan.Start)
+	harm := map[string]int64{}
+	for _, phase := range s.base.Phases {
+		for _, g := range phase.Groups {
+			harm[g.Name] = max(harm[g.Name], g.UsersFailing)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b sweep.Assumption) int { return cmp.Compare(harm[b.Group], harm[a.Group]) })
+	s.Omitted = max(len(all)-mostAssumptions, 0)
+	return all[:len(all)-s.Omitted], err
+}
+
+// rehearseWith rehearses a population with another value for one of its assumptions.
+func (s *study) rehearseWith(ctx context.Context, m *population.Manifest, a sweep.Assumption, value string) (report.Report, error) {
+	file, err := m.YAML()
+	if err == nil {
+		file, err = sweep.Edit(file, sweep.Setting{Name: a.Path, Value: value})
+	}
+	if err == nil {
+		m, err = m.WithYAML(file)
+	}
+	var r report.Report
+	if err == nil {
+		r, err = s.scratch.Rehearse(ctx, s.plan, m, s.seed)
+	}
+	if err != nil {
+		return r, fmt.Errorf("with %s=%s: %w", a.Path, value, err)
+	}
+	return r, nil
+}
+
+func read(r report.Report) Reading {
+	reading := Reading{Decision: r.Decision}
+	for _, phase := range r.Phases {
+		reading.WorstUsers = max(reading.WorstUsers, worstOf(phase))
+	}
+	return reading
+}
+
+func worstOf(phase report.Phase) (users int64) {
+	if phase.Limit != nil {
+		return phase.Limit.WorstUsers
+	}
+	for _, point := range phase.Curve {
+		users = max(users, point.Users)
+	}
+	return users
+}
+
+// margin is the least of any phase.
+func margin(r report.Report) int64 {
+	users := int64(math.MaxInt64)
+	for _, phase := range r.Phases {
+		if phase.Limit != nil {
+			users = min(users, phase.Limit.Margin)
+		}
+	}
+	return users
+}

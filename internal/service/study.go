@@ -1,0 +1,55 @@
+package service
+
+import (
+	"context"
+	"encoding/json"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+)
+
+// StudyRequest keeps the result of a search beside a run, for the console and the record.
+type StudyRequest struct {
+	Run  string `json:"run,omitempty"`
+	Kind string `json:"kind"`
+	// Of is where the run stood when the search began. The request is refused if it has moved on.
+	Of     journal.Position `json:"of"`
+	Result json.RawMessage  `json:"result"`
+	// RequestID makes a repeat of this request harmless, whatever happened in between.
+	RequestID string `json:"request_id,omitempty"`
+}
+
+// KeepStudy implements Service.
+func (l *Local) KeepStudy(ctx context.Context, request StudyRequest) (journal.Run, error) {
+	if !json.Valid(request.Result) {
+		return journal.Run{}, fault.BadInputf("a study needs a result")
+	}
+	keep, err := journal.NewKeepStudy(request.Kind, request.Of, request.Result)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	return l.store.Write(ctx, journal.Command{Run: request.Run, Actor: actor(ctx), RequestID: request.RequestID, KeepStudy: keep})
+}
+
+// KeepResult keeps the result of a search that began when the run stood as given.
+func KeepResult(ctx context.Context, s Service, run journal.Run, kind string, result any) error {
+	encoded, err := json.Marshal(result)
+	if err == nil {
+		_, err = s.KeepStudy(ctx, StudyRequest{Run: run.Name, Kind: kind, Of: run.Position(), Result: encoded})
+	}
+	return err
+}
+
+// KeptResult reads what KeepResult kept. It is nil if there is none, or if the run has moved on since.
+func KeptResult[Result any](ctx context.Context, s Service, run journal.Run, kind string) (*Result, error) {
+	study, ok := run.Studies[kind]
+	if !ok || study.Of != run.Position() {
+		return nil, nil
+	}
+	encoded, err := s.Blob(ctx, study.Document)
+	if err != nil {
+		return nil, err
+	}
+	result := new(Result)
+	return result, json.Unmarshal(encoded, result)
+}

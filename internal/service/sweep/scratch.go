@@ -1,0 +1,77 @@
+package sweep
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+)
+
+// A Scratch is a sweep whose runs matter only until a search has its answer. It is safe for concurrent use.
+type Scratch struct {
+	// Name is that of the sweep. No other has it, so discarding one takes nobody else's runs.
+	Name    string
+	Service service.Service
+	// Progress, unless nil, is told how far the search has come, from 0 to 1, and what it is doing.
+	Progress func(fraction float64, doing string)
+
+	rehearsals atomic.Int64
+}
+
+// NewScratch returns an empty sweep that is named after its purpose. It still needs a Service.
+func NewScratch(purpose string) *Scratch {
+	return &Scratch{Name: purpose + "-" + strings.ToLower(rand.Text()[:8])}
+}
+
+// Rehearse takes a population whose chunks the journal holds through a whole plan.
+func (s *Scratch) Rehearse(ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64) (report.Report, error) {
+	document, err := json.Marshal(p)
+	if err != nil {
+		return report.Report{}, err
+	}
+	return complete(ctx, s.Service, service.RehearseRequest{
+		Run: fmt.Sprint(s.Name, "-", s.rehearsals.Add(1)), Sweep: s.Name, Background: true,
+		Plan: document, Population: m.Encode(), Seed: seed,
+	})
+}
+
+// Rehearsals counts those begun so far.
+func (s *Scratch) Rehearsals() int { return int(s.rehearsals.Load()) }
+
+// Show passes on the search's progress.
+func (s *Scratch) Show(fraction float64, doing string) {
+	if s.Progress != nil {
+		s.Progress(fraction, doing)
+	}
+}
+
+// Discard deletes the runs.
+func (s *Scratch) Discard(ctx context.Context) error {
+	if s.Rehearsals() == 0 {
+		return nil
+	}
+	if _, err := s.Service.Delete(ctx, service.RunRequest{Run: s.Name}); err != nil && fault.KindOf(err) != fault.NotFound {
+		return err
+	}
+	return nil
+}
+
+// complete registers a run, and returns its report once that is whole.
+func complete(ctx context.Context, svc service.Service, request service.RehearseRequest) (report.Report, error) {
+	run, err := svc.Rehearse(ctx, request)
+	if err == nil {
+		_, err = service.Await(ctx, svc, run, service.Wait{})
+	}
+	if err != nil {
+		return report.Report{}, err
+	}
+	return svc.Report(ctx, run.Name)
+}
