@@ -55,7 +55,7 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 	users, title := func(o *sweep.Outcome) sweep.Spread { return o.UsersFailing }, ">users failing"
 	if allowed := outcomes[0].UsersAllowed; allowed != nil {
 		users, title = func(o *sweep.Outcome) sweep.Spread { return o.UsersAtLimit }, ">users at limit"
-		s.textf("Users at limit are those failing or unknown when the plan's limit is measured.")
+		s.textf("Users at limit are those failing or unknown when the run is nearest to a limit, or farthest over.")
 	}
 	header = append(header, ">failing at end", title)
 	if len(runner.Seeds) > 1 {

@@ -132,6 +132,9 @@ func TestInBrowser(t *testing.T) {
 		"search by pages":          searchByPages,
 		"a typical resolver":       typicalResolver,
 		"a story that fails":       storyThatFails,
+		"the decision leads":       decisionLeads,
+		"remedies":                 remediesAppear,
+		"sensitivity":              tornadoAppears,
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, closeTab := openTab(browser, t)

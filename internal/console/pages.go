@@ -57,6 +57,8 @@ func (p *pages) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", p.withQuorum(p.runs))
 	mux.Handle("GET /run", p.aboutRun(p.overview))
+	mux.Handle("GET /remedy", p.aboutRun(p.study("remedy")))
+	mux.Handle("GET /sensitivity", p.aboutRun(p.study("sensitivity")))
 	mux.Handle("GET /owners", p.aboutRun(p.owners))
 	mux.Handle("GET /search", p.aboutRun(p.search))
 	mux.Handle("GET /resolver", p.aboutRun(p.resolver))
@@ -163,6 +165,13 @@ func (p *pages) journal(_ context.Context, v *view, _ url.Values) (page, error) 
 	return page{Name: "journal", Body: v}, nil
 }
 
+func (p *pages) study(name string) func(context.Context, *view, url.Values) (page, error) {
+	return func(ctx context.Context, v *view, _ url.Values) (page, error) {
+		s, err := loadStudies(ctx, p.svc, v.Run)
+		return page{Name: name, Body: s}, err
+	}
+}
+
 func (p *pages) owners(ctx context.Context, v *view, query url.Values) (page, error) {
 	lasting := query.Has("lasting")
 	place, err := readPager(query)
@@ -235,7 +244,7 @@ func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query url.V
 		return err
 	}
 	w.Header().Set("Content-Type", "application/json")
-	return json.NewEncoder(w).Encode(map[string]any{"head": progress.Run.Head, "fraction": progress.Fraction})
+	return json.NewEncoder(w).Encode(map[string]any{"version": strconv.FormatUint(progress.Run.Version, 10), "fraction": progress.Fraction})
 }
 
 type runList struct {

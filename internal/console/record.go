@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/report"
 )
 
 const (
@@ -19,7 +20,8 @@ const (
 // A record is every view of one run.
 type record struct {
 	*view
-	// CloseUp is the view of the worst step, or nil if nobody fails.
+	studies
+	// CloseUp is the view of the step that decides or else does most harm, or nil if nobody fails.
 	CloseUp *view
 	Owners  ownersView
 	Stories []storyView
@@ -43,10 +45,11 @@ func RecordWithSignals(ctx context.Context, svc service.Service, name, release s
 		if comparison != nil {
 			r.Signals = &signalsView{comparison, v}
 		}
-		if worst := v.Worst(); worst != nil {
-			if r.CloseUp, err = v.focused(worst.Step); err != nil {
-				return nil, err
-			}
+		if r.CloseUp, err = v.closeUp(); err != nil {
+			return nil, err
+		}
+		if r.studies, err = loadStudies(ctx, svc, v.Run); err != nil {
+			return nil, err
 		}
 		if err := jobs.CheckModel(v.Run.Inputs); err != nil {
 			r.Withheld = fault.From(err)
@@ -55,6 +58,16 @@ func RecordWithSignals(ctx context.Context, svc service.Service, name, release s
 		}
 		return render(recordTemplates, page{Name: "record", Title: name, Body: r})
 	})
+}
+
+func (v *view) closeUp() (*view, error) {
+	if deciding := report.Decisive(v.Report.Phases); deciding.Limit != nil && deciding.Decision != report.Go {
+		return v.focused(deciding.Step)
+	}
+	if worst, ok := v.Report.Worst(); ok {
+		return v.focused(worst.Step)
+	}
+	return nil, nil
 }
 
 // addOwners ranks the owners, and tells the story of a typical resolver of each of the first few.

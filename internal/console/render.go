@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service/remedy"
 	"halvard.example/rollcall/internal/sim/story"
 )
 
@@ -25,7 +26,7 @@ var (
 // styleSheet joins the files of web/style. Later rules win.
 var styleSheet = sync.OnceValue(func() template.CSS {
 	var sheet []byte
-	for _, name := range []string{"theme", "page", "panels", "tables", "charts", "media"} {
+	for _, name := range []string{"theme", "page", "panels", "tables", "charts", "studies", "media"} {
 		part, err := files.ReadFile("web/style/" + name + ".css")
 		if err != nil {
 			panic(err)
@@ -44,7 +45,7 @@ var (
 // A page is what the frame needs to know about its Body, which the template of that Name draws.
 type page struct {
 	Name, Title string
-	// Run is the run that the page is about, if any. The page is drawn again when that run's head moves.
+	// Run is the run that the page is about, if any. The page is drawn again when that run changes.
 	Run *journal.Run
 	// Query is the text in the search box.
 	Query string
@@ -83,6 +84,7 @@ func parse(live bool) func() *template.Template {
 			"argument": display.Argument,
 			"join":     strings.Join,
 			"abridge":  story.Abridge,
+			"first":    display.First[remedy.Owner],
 			"add":      func(a, b int) int { return a + b },
 		}).ParseFS(files, "web/*.html"))
 	})

@@ -61,7 +61,7 @@ func TestPages(t *testing.T) {
 	}{
 		{"", 200, []string{"first", "no-go", "no limits", "go so far", "1 run of sweeps"}},
 		{"?all", 200, []string{"swept", "computing"}},
-		{"run?run=first", 200, []string{"No-go at switch", "<b>10 users</b>", "a limit of 3.", "stale-anchor", "Update its package", "step irreversible safe"}},
+		{"run?run=first", 200, []string{"No-go at switch", "10 users are failing", "users_failing allows 3", "stale-anchor", "Update its package", "step irreversible safe"}},
 		{"run?run=first&phase=switch", 200, []string{"Close-up: switch", "<th>stuck</th>"}},
 		{"run?run=storm", 200, []string{"No limits set", "<dd>1 of 1</dd>", "Burst at 2027-06-30 00:00:00", "60 attempts"}},
 		{"run?run=halfway", 200, []string{"Go so far", "no report yet", "step irreversible planned"}},
@@ -80,6 +80,8 @@ func TestPages(t *testing.T) {
 		{"record?run=swept", 200, []string{"Incomplete", "not sealed"}},
 		{"search?run=first&owner=isp&page=7", 200, []string{"page=1&amp;"}},
 		{"search?run=first&page=0", 404, []string{"no such page"}},
+		{"remedy?run=first", 200, []string{"rollcall remedy first --output"}},
+		{"sensitivity?run=first", 200, []string{"rollcall sensitivity first"}},
 		{"run?run=last", 404, []string{"last"}},
 		{"run?run=first&phase=swich", 400, []string{"did you mean"}},
 		{"resolver?run=first&id=stuck-11", 404, []string{"has no resolver"}},

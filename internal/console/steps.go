@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -33,6 +34,8 @@ func (v *view) steps() []step {
 		s.Standing = phaseStanding(v.Run, v.Plan, i)
 		if s.Saved {
 			s.Phase = v.Report.Phases[i]
+		} else if ahead := i - len(v.Report.Phases); ahead < len(v.Report.Forecast) {
+			s.Phase = v.Report.Forecast[ahead]
 		} else {
 			s.Step, s.From, s.To = phase.Step, v.Plan.Time(phase.From), v.Plan.Time(phase.To)
 		}
@@ -88,11 +91,11 @@ func decisionBadge(decision report.Decision) badge {
 
 // phaseStanding is a phase's decision, or the reason why it has none.
 func phaseStanding(run journal.Run, p *plan.Plan, phase int) badge {
-	seal := run.Phases[phase].Seal
+	seal := cmp.Or(run.Phases[phase].Seal, run.Phases[phase].Forecast)
 	switch {
-	case phase > run.Saved:
+	case phase > run.Saved && run.Phases[phase].Forecast == nil:
 		return badge{"planned", "planned"}
-	case seal == nil && run.Alarm != "":
+	case seal == nil && run.Stopped() != nil:
 		return badge{"planned", "stopped"}
 	case seal == nil:
 		return badge{"busy", "computing"}
@@ -115,6 +118,8 @@ func runStanding(run journal.Run, p *plan.Plan) badge {
 	switch {
 	case run.Alarm != "":
 		return badge{"bad", "alarm"}
+	case run.Halted != "":
+		return badge{"warn", "stopped"}
 	case run.Pending():
 		return badge{"busy", "computing"}
 	case p.Limits == nil:
@@ -125,42 +130,26 @@ func runStanding(run journal.Run, p *plan.Plan) badge {
 	return decisionBadge(run.Decision())
 }
 
-// Standing is the least favourable decision so far, or the reason why there is none.
-func (v *view) Standing() badge { return runStanding(v.Run, v.Plan) }
-
-// Deciding returns the first step that has the run's decision, or nil for a go and for a plan without limits.
-func (v *view) Deciding() *step {
-	decision := v.Run.Decision()
-	i := slices.IndexFunc(v.Steps, func(s step) bool { return s.Limit != nil && s.Decision == decision })
-	if i < 0 || decision == report.Go {
-		return nil
-	}
-	return &v.Steps[i]
-}
-
-// Worst returns the phase that does the most harm, or nil if nobody fails.
-func (v *view) Worst() *report.Phase {
-	if worst, ok := v.Report.Worst(); ok {
-		return &worst
-	}
-	return nil
-}
-
 // Verdicts shows how the step's resolvers divide.
 func (s step) Verdicts() *chart.Meter {
 	return chart.NewMeter(s.Validates+s.Fails+s.Unknown).Add("bad", s.Fails).Add("quiet", s.Unknown).Add("good", s.Validates)
 }
 
-// LimitMeter shows a step's users against the limit, on one scale for all steps.
-func (v *view) LimitMeter(s step) *chart.Meter {
-	whole := s.Limit.UsersAllowed + s.Limit.UsersAllowed/4
-	for _, other := range v.Computed() {
-		if other.Limit != nil {
-			whole = max(whole, other.Limit.UsersFailing+other.Limit.UsersUnknown)
-		}
+// LimitMeter shows a step's users against what its deciding rule allows.
+func (s step) LimitMeter() *chart.Meter {
+	l := s.Limit
+	return chart.NewMeter(max(2*l.Allowed(), l.UsersFailing+l.UsersUnknown)).
+		Add("bad", l.UsersFailing).Add("quiet", l.UsersUnknown).Against(l.Allowed())
+}
+
+// RuleInWords names the rule that decided the step.
+func (s step) RuleInWords() string {
+	if s.EarlierRule() {
+		return "judged under the earlier rule"
 	}
-	return chart.NewMeter(whole).
-		Add("bad", s.Limit.UsersFailing).Add("quiet", s.Limit.UsersUnknown).Against(s.Limit.UsersAllowed)
+	return map[report.Rule]string{
+		report.RulePeak: "at the peak", report.RuleSustained: "outside a grace", report.RuleLastMinute: "in the last minute",
+	}[s.Limit.Rule]
 }
 
 // A brokenRule is the first of a rule's findings, since one setting can break a rule at every roll.

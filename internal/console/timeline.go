@@ -175,7 +175,7 @@ func (m measure) words(n int64) string {
 	return fmt.Sprintf("%s (%s)", display.Plural(n, m.noun), display.Percent(n, m.whole))
 }
 
-// UsersChart shows the users failing, and the moments at which the limit is measured.
+// UsersChart shows the users failing, and the times that decide each phase.
 func (v *view) UsersChart() *chart.Chart {
 	users := measure{
 		"user", v.Run.Users, func(s step) int64 { return s.UsersFailing }, func(p report.Point) int64 { return p.Users },
@@ -189,7 +189,7 @@ func (v *view) UsersChart() *chart.Chart {
 	c.Rule("limit", float64(allowed), "limit "+display.Count(allowed))
 	for _, s := range limited {
 		c.Dot(s.Standing.Class, chart.Point{At: s.Limit.At, Value: float64(s.Limit.UsersFailing), Tip: tip(
-			s.Step+": "+string(s.Decision), "measured "+display.Time(s.Limit.At),
+			s.Step+": "+string(s.Decision), display.Time(s.Limit.At)+", "+s.RuleInWords(),
 			users.words(s.Limit.UsersFailing)+" failing", users.words(s.Limit.UsersUnknown)+" unknown")})
 	}
 	return c
@@ -201,7 +201,7 @@ func (v *view) ResolversChart() *chart.Chart {
 		func(s step) int64 { return s.Fails }, func(p report.Point) int64 { return p.Resolvers }}, 0)
 }
 
-// failuresChart draws each phase's total behind the curve, since a short storm can fall between two samples.
+// failuresChart draws each phase's total behind the curve, which counts only those failing at once.
 func (v *view) failuresChart(m measure, least int64) *chart.Chart {
 	for _, s := range v.Computed() {
 		least = max(least, m.inPhase(s))

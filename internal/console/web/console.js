@@ -1,7 +1,7 @@
 // Adds details under the pointer, and keeps live pages current. Every page reads without it.
 
 /** @typedef {{x: number, y: number, tip: string}} Probe A sample of a curve, placed in percent. */
-/** @typedef {{head: string, fraction: number}} Progress */
+/** @typedef {{version: string, fraction: number}} Progress */
 
 const tip = /** @type {HTMLElement} */ (document.getElementById("tip"));
 
@@ -92,12 +92,12 @@ async function redraw(main) {
 
 /** @param {HTMLElement} main */
 async function update(main) {
-  const { run, head, version } = main.dataset;
+  const { run, version } = main.dataset;
   if (run === undefined) return redraw(main);
   const response = await fetch(`progress?${new URLSearchParams({ run, after: version ?? "0" })}`);
   /** @type {Progress} */
   const progress = await response.json();
-  if (progress.head !== head) return redraw(main);
+  if (progress.version !== version) return redraw(main);
   main.querySelector("progress")?.setAttribute("value", String(progress.fraction));
 }
 

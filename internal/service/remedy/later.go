@@ -14,15 +14,20 @@ import (
 // mostProbes spreads the first pass of a search over two years, four weeks apart.
 const mostProbes = 27
 
-// moved returns a plan in which the steps from first up to end come some days later, or earlier.
-// If they include the last step, the plan's end moves too, but never closer.
-func moved(p *plan.Plan, first, end, days int) *plan.Plan {
-	q, shift := *p, int64(days)*input.Day
+// A move shifts the steps from first up to end by some days: later if direction is 1, and earlier if it is -1.
+type move struct{ first, end, direction, days int }
+
+// delayOf returns the move that delays a step and all after it.
+func delayOf(p *plan.Plan, step, days int) move { return move{step, len(p.Steps), 1, days} }
+
+// of returns a plan with the move made. The plan's end follows its last step, but never comes closer.
+func (m move) of(p *plan.Plan) *plan.Plan {
+	q, shift := *p, int64(m.direction*m.days)*input.Day
 	q.Steps = slices.Clone(p.Steps)
-	for i := first; i < end; i++ {
+	for i := m.first; i < m.end; i++ {
 		q.Steps[i].At += shift
 	}
-	if end == len(p.Steps) {
+	if m.end == len(p.Steps) {
 		q.End += max(shift, 0)
 	}
 	return &q
@@ -109,7 +114,7 @@ func (s *search) stepsToDelay(t *trial) []int {
 func (s *search) daysToKeepRules(p *plan.Plan, step, through, least int) (days int, ok bool) {
 	count := longestDelayOf(p) + 1 - least
 	i, _ := sweep.Earliest(count, count/7+2, func(i int) (bool, error) {
-		return s.keepsRules(moved(p, step, len(p.Steps), least+i), through), nil
+		return s.keepsRules(delayOf(p, step, least+i).of(p), through), nil
 	})
 	return least + i, i < count
 }
@@ -120,13 +125,20 @@ func longestDelayOf(p *plan.Plan) int {
 }
 
 // delay finds the fewest days by which a step and all after it must wait, for a go up to and including a phase.
-func (s *search) delay(ctx context.Context, from *trial, step, through int) (found *trial, err error) {
-	first, ok := s.daysToKeepRules(from.plan, step, through, 1)
+func (s *search) delay(ctx context.Context, from *trial, step, through int) (*trial, error) {
+	least, ok := s.daysToKeepRules(from.plan, step, through, 1)
 	if !ok {
 		return nil, nil
 	}
-	_, err = sweep.Earliest(longestDelayOf(from.plan)+1-first, min(s.allowance/2, mostProbes), func(i int) (bool, error) {
-		p := moved(from.plan, step, len(from.plan.Steps), first+i)
+	longest := delayOf(from.plan, step, longestDelayOf(from.plan))
+	return s.shortestMove(ctx, from, longest, least, through, min(s.allowance/2, mostProbes))
+}
+
+// shortestMove tries a move with from least days up to its own, for a go up to and including a phase.
+func (s *search) shortestMove(ctx context.Context, from *trial, m move, least, through, probes int) (found *trial, err error) {
+	_, err = sweep.Earliest(m.days+1-least, probes, func(i int) (bool, error) {
+		m.days = least + i
+		p := m.of(from.plan)
 		if !s.keepsRules(p, through) {
 			return false, ctx.Err()
 		}

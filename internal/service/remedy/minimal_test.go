@@ -117,7 +117,7 @@ func TestNoShorterMoveClearsTheOverlap(t *testing.T) {
 	t.Parallel()
 	// The revoked key is published from day 80 to day 100, and two ZSKs for five days either side of a roll.
 	noTCP := groups("groups: [{name: firewalled, count: 10, tcp: false}]")
-	for roll, want := range map[int]string{78: "Take revoke 3 days later.", 103: "Take remove 2 days earlier."} {
+	for roll, want := range map[int]string{78: "Take revoke 2 days later.", 103: "Take remove 1 day earlier."} {
 		text := strings.NewReplacer("bits: 2048}\nkeys", fmt.Sprintf("bits: 2048, rolls: [%dd], overlap: 5d}\nkeys", roll),
 			"K2: {algorithm: RSASHA256, bits: 2048}", "K2: {algorithm: RSASHA256, bits: 1024}",
 			", peak: 100%", "", "limits:", "  - {id: remove, at: 100d, remove: [K1]}\nlimits:").Replace(limited)

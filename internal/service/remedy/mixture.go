@@ -58,7 +58,7 @@ func (s *search) trim(ctx context.Context, best *trial) (*trial, error) {
 func (s *search) keepingRules(p *plan.Plan) *plan.Plan {
 	for step := s.fixed; step < len(p.Steps); step++ {
 		if days, ok := s.daysToKeepRules(p, step, step+1, 0); ok {
-			p = moved(p, step, len(p.Steps), days)
+			p = delayOf(p, step, days).of(p)
 		}
 	}
 	return p

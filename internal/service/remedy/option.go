@@ -104,18 +104,20 @@ func (o *Option) judge(r report.Report) {
 func (o *Option) summarise() string {
 	var parts []string
 	if len(o.Asks) > 0 {
-		parts = append(parts, fmt.Sprintf("have %s mend their resolvers by %s", display.Plural(len(o.Owners), "owner"), display.Time(o.Asks[0].By)))
+		parts = append(parts, fmt.Sprintf("mend the resolvers of %s by %s", display.Plural(len(o.Owners), "owner"), display.Time(o.Asks[0].By)))
 	}
-	var carried int64
-	for _, m := range o.Moves {
-		switch {
-		case m.Days == carried:
-		case m.Days > 0:
-			parts = append(parts, fmt.Sprintf("take %s %s later", m.Step, display.Plural(m.Days, "day")))
-		default:
-			parts = append(parts, fmt.Sprintf("take %s %s earlier", m.Step, display.Plural(-m.Days, "day")))
+	for i, m := range o.Moves {
+		if i > 0 && o.Moves[i-1].Days == m.Days {
+			continue
 		}
-		carried = m.Days
+		steps, way := m.Step, "later"
+		if i+1 < len(o.Moves) && o.Moves[i+1].Days == m.Days {
+			steps += " and what follows"
+		}
+		if m.Days < 0 {
+			way = "earlier"
+		}
+		parts = append(parts, fmt.Sprintf("take %s %s %s", steps, display.Plural(max(m.Days, -m.Days), "day"), way))
 	}
 	var added int64
 	sites := map[string]bool{}

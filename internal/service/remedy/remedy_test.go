@@ -38,16 +38,16 @@ func TestOptions(t *testing.T) {
 		{"a cache's owner answers for its clients", limited, `groups:
   - {name: cache, count: 1, owner: isp, users: 0, updates: manual, forwarding: strict}
   - {name: client, count: 9, owner: {zipf: {among: 9, exponent: 0}}, upstream: cache}`,
-			"owners: Have 1 owner mend their resolvers by 2027-05-31.", "isp"},
+			"owners: Mend the resolvers of 1 owner by 2027-05-31.", "isp"},
 		{"a group stands in for an owner", limited, "groups: [{name: stuck, count: 3, updates: manual}]",
-			"owners: Have 1 owner mend their resolvers by 2027-05-31.", "stuck"},
+			"owners: Mend the resolvers of 1 owner by 2027-05-31.", "stuck"},
 		{"a key in the image settles a maker's candidates", limited,
 			"groups: [{name: box, count: 3, owner: maker, updates: opaque, candidates: [{updates: automatic}, {updates: manual}]}]",
-			"owners: Have 1 owner mend their resolvers by 2027-05-31.", "maker"},
+			"owners: Mend the resolvers of 1 owner by 2027-05-31.", "maker"},
 		{"only time mends a timing rule", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: ready, count: 3, anchors: [K1, K2]}]",
-			"later: Take switch 2 days later.", ""},
+			"later: Take switch and what follows 2 days later.", ""},
 		{"no one lever is enough", limited + starved, stormAndStale,
-			"mixture: Have 1 owner mend their resolvers by 2027-05-31, and serve 17 attempts more a second at 1 site.", "bank"},
+			"mixture: Mend the resolvers of 1 owner by 2027-05-31, and serve 17 attempts more a second at 1 site.", "bank"},
 	} {
 		result := find(t, c.plan, groups(c.population))
 		if got := summaries(result); got != c.want {
@@ -89,8 +89,8 @@ func TestARealRolloverKeepsItsPast(t *testing.T) {
 		steps []string
 		want  string
 	}{
-		{"", []string{"publish"}, "owners: Have 1 owner mend their resolvers by 2027-05-31.\nlater: Take switch 1 day later."},
-		{"", []string{"publish", "switch"}, "owners: Have 1 owner mend their resolvers by 2027-06-01."},
+		{"", []string{"publish"}, "owners: Mend the resolvers of 1 owner by 2027-05-31.\nlater: Take switch and what follows 1 day later."},
+		{"", []string{"publish", "switch"}, "owners: Mend the resolvers of 1 owner by 2027-06-01."},
 		{"", []string{"publish", "switch", "revoke"}, ""},
 	} {
 		svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(limited+c.sites)

@@ -1,7 +1,9 @@
 package remedy
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -20,37 +22,49 @@ func (s *search) smallerResponse(ctx context.Context, from *trial) (*trial, erro
 		if !hasCause(t.Phases[t.blocked()], ofSize) {
 			return nil, nil
 		}
-		for _, p := range s.plansWithSmallerResponse(ctx, t.plan, e) {
-			if next, err := s.try(ctx, t.withPlan(p)); err != nil || next.goThrough(e.next) {
-				return next, err
+		for _, m := range s.movesToSmallerResponse(ctx, t.plan, e) {
+			found, err := s.try(ctx, t.withPlan(m.of(t.plan)))
+			if err != nil {
+				return nil, err
+			} else if !found.goThrough(e.next) {
+				continue
 			}
+			// Caches can bridge a short overlap, so a part of the move may do.
+			shorter, err := s.shortestMove(ctx, t, m, 1, e.next, 2)
+			return cmp.Or(shorter, found), err
 		}
 		return nil, ctx.Err()
 	})
 }
 
-// plansWithSmallerResponse returns, for each way to move the era's start or end, the nearest date
-// that lowers its largest response and keeps the timing rules. The shortest moves come first.
-func (s *search) plansWithSmallerResponse(ctx context.Context, p *plan.Plan, e era) (plans []*plan.Plan) {
-	type move struct{ first, end, direction int }
-	var moves []move
-	for _, direction := range []int{1, -1} {
+// movesToSmallerResponse returns, for each way to move the era's start or end, the fewest days
+// that lower its largest response and keep the timing rules. The shortest come first.
+func (s *search) movesToSmallerResponse(ctx context.Context, p *plan.Plan, e era) (found []move) {
+	var ways []move
+	for _, alone := range []bool{true, false} {
 		for _, step := range []int{e.first, e.next} {
+			end := len(p.Steps)
+			if alone {
+				end = step + 1
+			}
 			if step >= s.fixed && step < len(p.Steps) {
-				moves = append(moves, move{step, step + 1, direction}, move{step, len(p.Steps), direction})
+				ways = append(ways, move{step, end, 1, 0}, move{step, end, -1, 0})
 			}
 		}
 	}
-	largest, found := largestResponse(p, e), map[move]bool{}
+	largest := largestResponse(p, e)
 	for days := 1; days <= farthestMove && ctx.Err() == nil; days++ {
-		for _, m := range moves {
-			q := moved(p, m.first, m.end, days*m.direction)
-			if !found[m] && s.allows(q) && largestResponse(q, e) < largest && s.keepsRules(q, len(q.Steps)) {
-				found[m], plans = true, append(plans, q)
+		ways = slices.DeleteFunc(ways, func(m move) bool {
+			m.days = days
+			q := m.of(p)
+			smaller := s.allows(q) && largestResponse(q, e) < largest && s.keepsRules(q, len(q.Steps))
+			if smaller {
+				found = append(found, m)
 			}
-		}
+			return smaller
+		})
 	}
-	return plans
+	return found
 }
 
 // largestResponse returns an era's in bytes, for a valid plan.

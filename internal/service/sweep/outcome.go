@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,7 +19,8 @@ type Outcome struct {
 	UsersFailing Spread `json:"users_failing"`
 	FailingAtEnd Spread `json:"failing_at_end"`
 	AtRisk       Spread `json:"at_risk"`
-	// UsersAtLimit counts the users that are failing or unknown when the plan's limit is measured.
+	// UsersAtLimit counts the users that are failing or unknown in the time that comes nearest to a limit, or is farthest over.
+	// UsersAllowed is what that limit allows, on the seed that fares worst.
 	UsersAtLimit Spread      `json:"users_at_limit,omitzero"`
 	UsersAllowed *int64      `json:"users_allowed,omitempty"`
 	Runs         []Rehearsal `json:"runs"`
@@ -72,10 +74,27 @@ func (o *Outcome) summarise(step string) {
 	o.UsersFailing = o.Spread(step, func(p Phase) int64 { return p.UsersFailing })
 	o.FailingAtEnd = o.Spread(step, func(p Phase) int64 { return p.FailingAtEnd })
 	o.AtRisk = o.Spread(step, func(p Phase) int64 { return p.AtRisk })
-	if limit := o.Runs[0].Phases[0].Limit; limit != nil {
-		o.UsersAllowed = &limit.UsersAllowed
-		o.UsersAtLimit = o.Spread(step, func(p Phase) int64 { return p.Limit.UsersFailing + p.Limit.UsersUnknown })
+	if o.Runs[0].Phases[0].Limit != nil {
+		o.againstLimits(step)
 	}
+}
+
+func (o *Outcome) againstLimits(step string) {
+	users := func(l *report.Limit) int64 { return l.UsersFailing + l.UsersUnknown }
+	byRoom := func(a, b *report.Limit) int { return cmp.Compare(a.Allowed()-users(a), b.Allowed()-users(b)) }
+	var tightest []*report.Limit
+	var values []int64
+	for _, run := range o.Runs {
+		var limits []*report.Limit
+		for _, phase := range run.Phases {
+			if step == "" || step == phase.Step {
+				limits = append(limits, phase.Limit)
+			}
+		}
+		limit := slices.MinFunc(limits, byRoom)
+		tightest, values = append(tightest, limit), append(values, users(limit))
+	}
+	o.UsersAtLimit, o.UsersAllowed = spreadOf(values), new(slices.MinFunc(tightest, byRoom).Allowed())
 }
 
 // Spread takes a figure from the given phase of each run, or else from the phase in which it is largest.
@@ -88,6 +107,10 @@ func (o *Outcome) Spread(step string, figure func(Phase) int64) Spread {
 			}
 		}
 	}
+	return spreadOf(values)
+}
+
+func spreadOf(values []int64) Spread {
 	slices.Sort(values)
 	return Spread{values[0], values[len(values)/2], values[len(values)-1]}
 }
