@@ -30,8 +30,8 @@ func (a *app) suggest(s *screen, suggestions ...suggestion) {
 		commands[i] = strings.Join(words, " ")
 		width = max(width, len(commands[i]))
 	}
-	for i, command := range commands {
-		comment := "  # " + suggestions[i].purpose
+	for i, suggestion := range suggestions {
+		command, comment := commands[i], "  # "+suggestion.purpose
 		if room := screenWidth - len("  "+comment); len(command) <= room {
 			s.line(fmt.Sprintf("  %-*s", min(width, room), command), faint(comment))
 		} else {
