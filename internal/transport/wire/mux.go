@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -34,7 +35,7 @@ func (r Rule) Limit(maxBytes int64) Rule {
 	return r
 }
 
-// A Handler answers one request. If it fails before writing, the client gets
+// A Handler answers one request. If it fails or panics before writing, the client gets
 // the error. If it fails later, the response is cut off, so that the client
 // cannot mistake part of an answer for the whole.
 type Handler func(w http.ResponseWriter, r *http.Request) error
@@ -56,7 +57,7 @@ func (m *Mux) Handle(pattern string, rule Rule, handler Handler) {
 		response := &response{ResponseWriter: w}
 		err := rule.admit(w, r)
 		if err == nil {
-			err = handler(response, r)
+			err = parallel.Catch(func() error { return handler(response, r) })
 		}
 		switch {
 		case err == nil:
