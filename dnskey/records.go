@@ -71,7 +71,7 @@ func scanRecords(file string, data []byte) (contents Contents, err error) {
 		// A whole root zone also has the DS records of its delegations.
 		if header := record.Header(); header.Name != "." {
 			if header.Rrtype == dns.TypeDNSKEY && contents.otherZone == nil {
-				contents.otherZone = here(NotRoot(header.Name))
+				contents.otherZone = here(fault.From(NotRoot(header.Name)))
 			}
 			continue
 		}
@@ -107,7 +107,7 @@ func fromRecord(record dns.RR) (entry Entry, ok bool, err error) {
 }
 
 // NotRoot reports a file for another zone.
-func NotRoot(zone string) *fault.Error {
+func NotRoot(zone string) error {
 	return fault.BadInputf("this is for the zone %s", input.Quote(zone)).WithFix(`give a file for the root, "."`)
 }
 

@@ -77,7 +77,7 @@ func scanTrustAnchor(file string, data []byte) (contents Contents, err error) {
 		return Contents{}, err
 	}
 	if document.Zone.Value != "." {
-		return Contents{}, NotRoot(string(document.Zone.Value)).At(file, document.Zone.Line)
+		return Contents{}, fault.From(NotRoot(string(document.Zone.Value))).At(file, document.Zone.Line)
 	}
 	if len(document.KeyDigests) > maxEntries {
 		return Contents{}, fault.BadInputf("the file is over the limit of %d keys", maxEntries).At(file, 0)

@@ -107,7 +107,7 @@ func parseBundles(file source) (bundles []bundle, err error) {
 	case len(document.Bundles) == 0:
 		return nil, fault.BadInputf("the response holds no bundles").At(file.path, 0).WithFix("check that the file is whole")
 	case document.Domain != ".":
-		return nil, dnskey.NotRoot(document.Domain).At(file.path, 0)
+		return nil, fault.From(dnskey.NotRoot(document.Domain)).At(file.path, 0)
 	}
 	for _, element := range document.Bundles {
 		b := bundle{file: file.path, line: element.Line}
