@@ -31,7 +31,8 @@ var layers = map[string][]string{
 	"internal/journal/jobs": above("internal/sim", "internal/journal"),
 	"internal/cluster":      above("internal/sim", "internal/journal"),
 	"internal/service":      above("internal/sim", "internal/journal", "internal/transport"),
-	"internal/console":      above("internal/sim", "internal/journal", "internal/service"),
+	"internal/observe":      above("internal/sim", "internal/journal", "internal/service", "internal/importer"),
+	"internal/console":      above("internal/sim", "internal/journal", "internal/service", "internal/observe"),
 	"internal/deploy":       {"internal/journal", "internal/transport", "internal/cluster", "internal/service"},
 }
 
