@@ -53,13 +53,13 @@ func FuzzUnbound(f *testing.F) {
 }
 
 func FuzzBIND(f *testing.F) {
-	fuzzHost(f, "named.conf", "bind", many("a {"), many(`include "named.conf";`), many("view a {};"),
+	fuzzHost(f, "named.conf", "bind", many("a {"), many(strings.Repeat("a;", 100)), many(`include "named.conf";`), many("view a {};"),
 		strings.Repeat("view a {};", 100)+"trust-anchors {"+many(". static-ds $OLDDS;")+"};")
 }
 
 func FuzzKnotLua(f *testing.F) {
-	fuzzHost(f, "kresd.conf", "knot", "a = "+many("{")+many("}"), "a = b"+many(".c"), "a = {1}\n"+many("a = {a, a}\n"),
-		many("dofile('kresd.conf')\n"), "a = todname('.')\n"+many("a = policy.all(a, a)\n")+"policy.add(a)")
+	fuzzHost(f, "kresd.conf", "knot", "a = "+many("{")+many("}"), "a = b"+many(".c"), "a = "+many(strings.Repeat("{", 200)), "a = {1}\n"+many("a={a,a}\n"),
+		strings.Repeat("dofile('kresd.conf')\n", 5000), "a = todname('.')\n"+strings.Repeat("a = policy.all(a, a)\n", 5000)+"policy.add(a)")
 }
 
 func FuzzKnotYAML(f *testing.F) { fuzzHost(f, "config.yaml", "knot", "a: &a [*a]", many("[")) }

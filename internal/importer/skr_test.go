@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/check"
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/fuzztest"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/plan"
 )
@@ -29,7 +30,7 @@ func ceremonyKey(name byte) (dnskey.Key, ed25519.PrivateKey) {
 
 // response signs a bundle for each slot of ten days, from the given slot on. A slot lists its keys:
 // a digit is a zone-signing key and a letter a key-signing key, with "*" if it signs and "!" if it is revoked.
-func response(t *testing.T, firstSlot int, slots ...string) string {
+func response(t testing.TB, firstSlot int, slots ...string) string {
 	t.Helper()
 	var text strings.Builder
 	text.WriteString(`<KSR domain="."><Response>` + "\n")
@@ -156,4 +157,14 @@ func TestThePublicRootsCeremoniesOf2017(t *testing.T) {
 	if !result.OK || !slices.Equal(got, want) || !strings.Contains(text.YAML, "{id: publish, at: 2017-07-11, publish: [K20326]}") {
 		t.Errorf("ok is %v and the sizes are %q for\n%s", result.OK, got, text.YAML)
 	}
+}
+
+func FuzzCeremony(f *testing.F) {
+	f.Add(response(f, 0, "1 A*", "1 2 A* B", "2 A! B*"))
+	f.Fuzz(func(t *testing.T, text string) {
+		fuzztest.Bounded(t, func() error {
+			_, err := importTexts(t, text)
+			return err
+		})
+	})
 }

@@ -18,9 +18,12 @@ import (
 const (
 	maxFileBytes = 4 << 20
 	maxHostBytes = 16 << 20
-	maxEntries   = 20_000
-	maxScans     = 2_000
-	maxOpened    = 2_000
+	maxTokens    = 300_000
+	// maxLuaBytes is small because a syntax tree can take 500 times its text.
+	maxLuaBytes = 256 << 10
+	maxEntries  = 20_000
+	maxScans    = 2_000
+	maxOpened   = 2_000
 )
 
 // A source is the text of one file, with ordinary line ends.

@@ -35,6 +35,10 @@ func (r *reading) newScript(calls table, sensitive ...string) *script {
 }
 
 func (x *script) read(file source) {
+	if len(file.text) > maxLuaBytes {
+		x.doubtf("%s is over the limit of %d KiB of Lua", file.name, maxLuaBytes>>10)
+		return
+	}
 	statements, err := parse.Parse(strings.NewReader(file.text), file.name)
 	if syntaxErr, ok := errors.AsType[*parse.Error](err); ok {
 		err = fault.BadInputf("not valid Lua (%s)", syntaxErr.Message).At("", max(syntaxErr.Pos.Line, 0)).

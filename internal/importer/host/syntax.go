@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 )
 
@@ -34,6 +35,10 @@ func cutOff(what string, line int) error {
 func (x syntax) tokens(text string) (tokens []token, err error) {
 	line, first := 1, true
 	for text != "" {
+		if len(tokens) > maxTokens {
+			return nil, fault.BadInputf("the file is over the limit of %s words", display.Count(maxTokens)).
+				WithFix("leave out its lists of names and zones")
+		}
 		var length int
 		switch c := text[0]; {
 		case c == '\n':
