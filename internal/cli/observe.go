@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/console"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/observe"
+	"halvard.example/rollcall/internal/service"
+)
+
+func (a *app) observeCommand() *cobra.Command {
+	var given observe.Signals
+	var html string
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "observe RUN FILE...",
+		Short: "Set real key-tag signals beside a run's forecast",
+		Long: `Set logs of RFC 8145 key-tag signals beside a run's forecast: the share that holds each key, day by day.
+
+It says when the two part by more than chance explains, and which registered resolvers contradict
+their own forecast. A source is registered if its name is a resolver's id. The logs are those that
+"rollcall import signals" reads, and nothing of them is saved in the run.`,
+		Example: `  rollcall observe first 2027-04-*.dat
+  rollcall observe first signals.dat --key 20326=K1 --key 38696=K2 --html first.html`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) < 2 {
+				return errors.New([]string{"RUN", "FILE"}[len(args)] + " is missing")
+			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if given.Log, err = signals.Read(args[1:]); err != nil {
+				return err
+			}
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				result, err := a.observe(ctx, svc, args[0], given, html)
+				if err != nil {
+					return err
+				}
+				return a.print(result, func(s *screen) {
+					drawComparison(s, result, all)
+					a.suggest(s, afterObserve(result)...)
+				})
+			})
+		},
+	}
+	addKeyFlag(cmd, &given.Tags)
+	cmd.Flags().BoolVar(&all, "all", false, "list every day and every contradiction")
+	cmd.Flags().StringVar(&html, "html", "", "also write the run's record, with a chart of the signals, to this `FILE`")
+	writesFiles(cmd, "html")
+	return cmd
+}
+
+func (a *app) observe(ctx context.Context, svc service.Service, name string, given observe.Signals, html string) (*observe.Comparison, error) {
+	run, err := a.openRecords(ctx, svc, name)
+	if err != nil {
+		return nil, err
+	}
+	result, err := observe.Compare(ctx, run, given)
+	if err != nil || html == "" {
+		return result, err
+	}
+	page, err := console.RecordWithSignals(ctx, svc, name, buildVersion(), result)
+	if err == nil {
+		err = a.writeBytes(html, page)
+	}
+	if err == nil {
+		a.notef("Wrote %s.", html)
+	}
+	return result, err
+}
+
+func drawComparison(s *screen, result *observe.Comparison, all bool) {
+	mostDays, mostListed := 15, 10
+	if all {
+		mostDays, mostListed = len(result.Days), len(result.Gaps)+len(result.Contradictions)
+	}
+	s.line(strong("Run "+result.Run), fmt.Sprintf(": %s on %s", display.Plural(result.Sources, "source"), display.Plural(len(result.Days), "day")))
+	s.textf("%s", result.Finding())
+	for _, gap := range display.First(result.Gaps, mostListed) {
+		s.textf("  %s", gap)
+	}
+	drawRest(s, len(result.Gaps)-mostListed, "more gap")
+	if result.DaysOutside > 0 {
+		s.textf("Left out %s outside the run's complete phases.", display.Plural(result.DaysOutside, "day"))
+	}
+
+	s.heading("Who holds each key")
+	var rows [][]any
+	days := spread(result.Days, mostDays)
+	for _, day := range days {
+		for k, share := range day.Keys {
+			row := []any{"", "", share.Key, display.Percent(share.Sources, day.Sources), day.Forecast(share), warning(share.Parts)}
+			if k == 0 {
+				row[0], row[1] = display.Time(day.Date), day.Sources
+			}
+			rows = append(rows, row)
+		}
+	}
+	s.table([]string{"day", ">sources", "key", ">signalled", ">forecast", ""}, rows)
+	drawRest(s, len(result.Days)-len(days), "more day")
+
+	s.heading("Registered resolvers")
+	s.textf("  Among the sources: %s. Contradicting their own forecast: %s.",
+		display.Count(result.Registered), display.Count(len(result.Contradictions)))
+	rows = nil
+	for _, c := range display.First(result.Contradictions, mostListed) {
+		rows = append(rows, []any{c.ID, c.Owner, c.Users, c.Claim()})
+	}
+	if len(rows) > 0 {
+		s.table([]string{"resolver", "owner", ">users", "against its forecast, it"}, rows)
+	}
+	drawRest(s, len(result.Contradictions)-mostListed, "more resolver")
+	s.line()
+	s.textf("%s", result.Caveat)
+}
+
+func drawRest(s *screen, count int, noun string) {
+	if count > 0 {
+		s.line(faint("  and " + display.Plural(count, noun) + ", which --all lists"))
+	}
+}
+
+// spread returns at most n of the items, evenly spaced from the first to the last.
+func spread[T any](items []T, n int) (some []T) {
+	if len(items) <= n {
+		return items
+	}
+	for i := range n {
+		some = append(some, items[i*(len(items)-1)/(n-1)])
+	}
+	return some
+}
+
+func afterObserve(result *observe.Comparison) []suggestion {
+	if len(result.Contradictions) == 0 {
+		return nil
+	}
+	return []suggestion{try("what was forecast for it", "explain", result.Run, result.Contradictions[0].ID)}
+}
