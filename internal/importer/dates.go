@@ -67,7 +67,7 @@ func (im *inventoryImport) stuck(state *host.State, saved time.Time, held []stri
 		return "none of its probes has succeeded for over 15 days"
 	case slices.ContainsFunc(state.Keys, overdue):
 		return "a key is still pending over 15 days after its hold-down ended"
-	case im.Plan == nil || latest(saved, im.Observed).IsZero():
+	case im.Plan == nil || len(held) == 0:
 		return ""
 	}
 	earlier := im.publishedAt(recently)

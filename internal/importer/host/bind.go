@@ -143,10 +143,15 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 
 		"edns-udp-size": r.setEDNS,
 		"max-cache-ttl": r.setMaxTTL,
-		"listen-on":     listen,
-		"listen-on-v6":  listen,
-		"forward":       forwarding["forward"],
-		"forwarders":    forwarding["forwarders"],
+		"server": func(s setting) {
+			if strings.HasSuffix(s.arg(0), "/0") && (s.child("edns").is("no") || s.child("edns-udp-size").name != "") {
+				r.unmodelled(s)
+			}
+		},
+		"listen-on":    listen,
+		"listen-on-v6": listen,
+		"forward":      forwarding["forward"],
+		"forwarders":   forwarding["forwarders"],
 		"zone": func(s setting) {
 			if s.is(".") {
 				rootZone = s
