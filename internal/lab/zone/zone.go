@@ -34,7 +34,9 @@ const (
 	probeTTL    = 5
 	serverTTL   = 6 * 24 * 3600
 	negativeTTL = 3600
-	// Only the key set's signatures follow the plan. All others outlast it by this margin.
+	// Only the key set's signatures follow the plan. All others are made once in a dataCycle and
+	// dated back by one, so that only a clock which is months behind rejects them. They outlast the plan.
+	dataCycle  = 60 * 24 * 3600
 	dataMargin = 10 * 365 * 24 * 3600
 )
 
@@ -58,7 +60,8 @@ type rrsetID struct {
 
 type signatureID struct {
 	rrsetID
-	zsk string
+	zsk   string
+	cycle int64
 }
 
 type signed struct{ records, signatures []dns.RR }
@@ -171,7 +174,7 @@ func (z *Zone) rrset(id rrsetID, at int64) (signed, error) {
 		return s, nil
 	}
 	for _, zsk := range z.timeline.SigningZoneKeys(at) {
-		signature, err := z.dataSignature(signatureID{id, zsk.Name})
+		signature, err := z.dataSignature(signatureID{id, zsk.Name, at / dataCycle})
 		if err != nil {
 			return signed{}, err
 		}
@@ -210,7 +213,7 @@ func (z *Zone) dataSignature(id signatureID) (dns.RR, error) {
 		Algorithm:  zsk.record.Algorithm,
 		KeyTag:     zsk.as(dnskey.ZSK).KeyTag(),
 		SignerName: ".",
-		Inception:  uint32(start - dataMargin),
+		Inception:  uint32(start + (id.cycle-1)*dataCycle),
 		Expiration: uint32(start + z.timeline.End + dataMargin),
 	}
 	if err := signature.Sign(zsk.signer, records); err != nil {
