@@ -44,7 +44,7 @@ func (b *bench) probe(r *resolver) (Status, error) {
 	if r.process == nil {
 		return Off, nil
 	}
-	query := new(dns.Msg).SetQuestion(r.probeName, dns.TypeA).SetEdns0(dns.DefaultMsgSize, true)
+	query := new(dns.Msg).SetQuestion(r.probeName(b.second()), dns.TypeA).SetEdns0(dns.DefaultMsgSize, true)
 	query.AuthenticatedData = true
 	reply, err := b.exchange(r, query, unix.SOCK_DGRAM)
 	if reply != nil && reply.Truncated {

@@ -24,10 +24,10 @@ type resolver struct {
 	order   *order
 	zone    *zone.Zone
 	address netip.Addr
-	// probeName is the name that its client asks for.
-	probeName string
-	folder    string
-	clock     *clock
+	// position is its place among the trial's links.
+	position int
+	folder   string
+	clock    *clock
 
 	process *process
 	// cutOff is set if all its caches were off when this process was last probed.
@@ -53,7 +53,7 @@ func newResolver(o *order, index int, z *zone.Zone) (*resolver, error) {
 	r := &resolver{
 		Link: link, program: programs[link.Program], order: o, zone: z,
 		address: resolverAddress(index), folder: fmt.Sprintf("%s/%d", workFolder, index), operatedAt: -warmUp - 1,
-		probeName: zone.Probe(index),
+		position: index,
 	}
 	if err := errors.Join(addAddress(index), os.MkdirAll(r.folder, 0o700)); err != nil {
 		return nil, err
@@ -186,6 +186,15 @@ func (r *resolver) write(name, template string, s *settings) error {
 		return err
 	}
 	return os.WriteFile(r.path(name), text, 0o600)
+}
+
+// probeName returns a name that it has not cached. Knot's cache survives a restart, and keeps
+// what seems to come from the future, so there is another name for when the clock is wrong.
+func (r *resolver) probeName(at int64) string {
+	if r.clockOffset(at) != 0 {
+		return zone.Probe(MostLinks + r.position)
+	}
+	return zone.Probe(r.position)
 }
 
 func (r *resolver) status() Status { return r.history.At(keyset.Never) }

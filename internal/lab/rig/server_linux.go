@@ -59,9 +59,8 @@ func (b *bench) serveDatagram(server netip.Addr, fd int) {
 // error usually comes first. Here it would be a toss-up, so the sound one's replies wait until all is quiet.
 func (b *bench) hasFailingRival(cache *resolver) bool {
 	isFailing := func(i int) bool { return b.resolvers[i].status() == Error }
-	position := slices.Index(b.resolvers, cache)
-	return !isFailing(position) && slices.ContainsFunc(b.Links, func(client Link) bool {
-		return slices.Contains(client.Upstreams, position) && slices.ContainsFunc(client.Upstreams, isFailing)
+	return !isFailing(cache.position) && slices.ContainsFunc(b.Links, func(client Link) bool {
+		return slices.Contains(client.Upstreams, cache.position) && slices.ContainsFunc(client.Upstreams, isFailing)
 	})
 }
 

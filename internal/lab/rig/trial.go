@@ -25,8 +25,8 @@ type Trial struct {
 	Links []Link
 }
 
-// MostLinks is the most resolvers that one trial may have. Each is asked for a name of its own.
-const MostLinks = zone.Probes
+// MostLinks is the most resolvers that one trial may have. Each is asked for two names of its own.
+const MostLinks = zone.Probes / 2
 
 // Link is one resolver. Its Upstreams are positions in the trial's Links.
 type Link struct {

@@ -15,7 +15,7 @@ import (
 )
 
 // Probes is the number of names that Probe gives.
-const Probes = 24
+const Probes = 48
 
 // Probe returns a name that resolves only while a resolver accepts the root's keys. Its TTL is so short
 // that no cached answer can hide a failure, as long as a cache and its client are asked for different ones.
