@@ -13,7 +13,7 @@ type Tick struct {
 }
 
 // Pixels is the width to which a label on the time axis is fitted. Its type is smaller than a flag's.
-func (t Tick) Pixels() float64 { return math.Round(0.9 * labelPixels(t.Label)) }
+func (t Tick) Pixels() float64 { return math.Round(0.85 * labelPixels(t.Label)) }
 
 // A Window is the time from From up to To.
 type Window struct{ From, To time.Time }

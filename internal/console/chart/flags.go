@@ -11,7 +11,7 @@ import (
 const (
 	// narrowestPlot is a width in pixels. The style sheet hides the labels of a narrower plot.
 	narrowestPlot = 720
-	letterPixels  = 7
+	letterPixels  = 7.5
 	rowPixels     = 20
 	mostRows      = 4
 )

@@ -94,8 +94,9 @@ func newCovering(demands []*demand) *covering {
 	return c
 }
 
+// mostUsefulFirst prefers, of two that would do, the one that leaves the wider margin.
 func mostUsefulFirst(a, b *offer) int {
-	return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(a.name, b.name))
+	return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(slices.Max(b.gains), slices.Max(a.gains)), cmp.Compare(a.name, b.name))
 }
 
 // take counts an offer against what is lacking, or with a sign of -1 takes that back.

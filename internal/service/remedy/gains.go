@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/service/analysis"
@@ -52,14 +53,26 @@ func (g *gains) fetch(ctx context.Context, number int) (pair [2]*records.Phase, 
 	return pair, nil
 }
 
-// at returns each owner's gain in the middle of the time on which a phase was decided.
-func (g *gains) at(ctx context.Context, number int, limit *report.Limit) (*demand, error) {
+// decisiveMoment returns the worst known minute of the time on which a phase was decided, or else the middle of that time.
+func decisiveMoment(phase report.Phase) time.Time {
+	from, length := phase.Limit.At, time.Duration(phase.Limit.Seconds)*time.Second
+	worst := report.Point{At: from.Add(length / 2)}
+	for _, point := range phase.Curve {
+		if since := point.At.Sub(from); since >= 0 && since < length && point.Users > worst.Users {
+			worst = point
+		}
+	}
+	return worst.At
+}
+
+// at returns each owner's gain at one moment of a phase.
+func (g *gains) at(ctx context.Context, number int, at time.Time) (*demand, error) {
 	pair, err := g.fetch(ctx, number)
 	if err != nil {
 		return nil, err
 	}
 	timeline, roster := g.before.Job.Timeline(), g.before.Job.Roster()
-	m := moment{timeline, timeline.Phases[number].To, limit.At.Unix() - timeline.Start.Unix() + limit.Seconds/2}
+	m := moment{timeline, timeline.Phases[number].To, at.Unix() - timeline.Start.Unix()}
 	d, byCache := &demand{phase: number, gains: map[string]int64{}}, map[int]int64{}
 	err = parallel.InOrder(ctx, roster.Shards(), func(i int) (parallel.Commit, error) {
 		shard, err := roster.Shard(i)

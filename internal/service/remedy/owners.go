@@ -86,7 +86,7 @@ func (g *gains) learn(ctx context.Context, demands []*demand, t *trial, round in
 		if room(phase) >= 0 {
 			continue
 		}
-		d, err := g.at(ctx, number, phase.Limit)
+		d, err := g.at(ctx, number, decisiveMoment(phase))
 		if err != nil {
 			return nil, err
 		}
