@@ -103,8 +103,16 @@ func ReadBlock(block []byte, keys []keyset.Key, records []Record) error {
 		}
 		named[i] = 1 << bit
 	}
+	// Most records are two bytes long, and the same as the last of that length.
+	var short Record
+	shortBytes := -1
 	for i := range records {
-		records[i] = readRecord(&in, named)
+		rest := in.Rest
+		if len(rest) >= 2 && int(binary.LittleEndian.Uint16(rest)) == shortBytes {
+			records[i], in.Rest = short, rest[2:]
+		} else if records[i] = readRecord(&in, named); len(rest)-len(in.Rest) == 2 {
+			short, shortBytes = records[i], int(binary.LittleEndian.Uint16(rest))
+		}
 	}
 	if !in.Done() {
 		return ErrDamaged

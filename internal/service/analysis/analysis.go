@@ -20,6 +20,11 @@ func (t *Tally) add(users int64) {
 	t.Users += users
 }
 
+func (t *Tally) merge(other Tally) {
+	t.Resolvers += other.Resolvers
+	t.Users += other.Users
+}
+
 // largestFirst orders tallies by users, and then by resolvers.
 func largestFirst(a, b Tally) int {
 	return cmp.Or(cmp.Compare(b.Users, a.Users), cmp.Compare(b.Resolvers, a.Resolvers))

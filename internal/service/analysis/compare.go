@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/parallel"
+	"golang.org/x/sync/errgroup"
+
 	"halvard.example/rollcall/internal/service/records"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -21,7 +21,10 @@ type comparison struct {
 	diff *Diff
 }
 
-type phasePair struct{ before, after *records.Phase }
+type phasePair struct {
+	before, after *records.Phase
+	sums          *PhaseDiff
+}
 
 // Compare finds who changed verdict between two runs, and who was added or retired.
 func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (*Diff, error) {
@@ -32,11 +35,11 @@ func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (
 	if err := c.pairPhases(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.collect(ctx, after, c.changedOrAdded); err != nil {
+	if err := c.collect(ctx, after, (*shardDiff).findChangedOrAdded); err != nil {
 		return nil, err
 	}
 	if slices.Contains(c.kept, false) {
-		if err := c.collect(ctx, before, c.retired); err != nil {
+		if err := c.collect(ctx, before, (*shardDiff).findRetired); err != nil {
 			return nil, err
 		}
 	}
@@ -78,108 +81,24 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 }
 
 func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) error {
-	before, err := c.before.Fetch(ctx, fromBefore)
-	if err != nil {
+	var before, after []*records.Phase
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) { before, err = c.before.Fetch(ctx, fromBefore); return err })
+	group.Go(func() (err error) { after, err = c.after.Fetch(ctx, fromAfter); return err })
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	after, err := c.after.Fetch(ctx, fromAfter)
 	for i := range after {
-		c.phases = append(c.phases, phasePair{before[i], after[i]})
+		sums := slices.IndexFunc(c.diff.Phases, func(p *PhaseDiff) bool { return p.Step == after[i].Step })
+		c.phases = append(c.phases, phasePair{before[i], after[i], c.diff.Phases[sums]})
 	}
-	return err
-}
-
-// collect finds the changes in each shard of a run, and counts and lists them in order.
-func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*population.Shard) ([]Change, error)) error {
-	return parallel.InOrder(ctx, run.Job.Shards(), func(number int) (parallel.Commit, error) {
-		shard, err := run.Job.Roster().Shard(number)
-		if err != nil {
-			return nil, err
-		}
-		changes, err := find(shard)
-		list := func() error { return nil }
-		if err == nil && c.List != nil && len(changes) > 0 {
-			list, err = c.List.Prepare(changes)
-		}
-		return func() error {
-			for _, change := range changes {
-				c.diff.count(change, c.Examples)
-			}
-			return list()
-		}, err
-	})
-}
-
-func (c *comparison) retired(shard *population.Shard) (changes []Change, _ error) {
-	for i := range shard.Len() {
-		if !c.kept[shard.First+i] {
-			changes = append(changes, Change{Resolver: c.before.Describe(shard, i), Kind: Retired})
-		}
-	}
-	return changes, nil
-}
-
-func (c *comparison) changedOrAdded(shard *population.Shard) (changes []Change, _ error) {
-	earlier, err := match(shard, c.before.Job.Roster())
-	if err != nil {
-		return nil, err
-	}
-	for i, place := range earlier {
-		if place.shard == nil {
-			changes = append(changes, Change{Resolver: c.after.Describe(shard, i), Kind: Added})
-		} else {
-			c.kept[place.index()] = true
-		}
-	}
-	for _, pair := range c.phases {
-		if changes, err = c.appendChanged(changes, pair, shard, earlier); err != nil {
-			return nil, err
-		}
-	}
-	return changes, nil
-}
-
-func (c *comparison) appendChanged(
-	changes []Change, pair phasePair, shard *population.Shard, earlier []place,
-) ([]Change, error) {
-	after, err := pair.after.Records(shard)
-	if err != nil {
-		return nil, err
-	}
-	before := map[*population.Shard][]verdict.Record{}
-	for i, place := range earlier {
-		if place.shard == nil {
-			continue
-		}
-		if before[place.shard] == nil {
-			if before[place.shard], err = pair.before.Records(place.shard); err != nil {
-				return nil, err
-			}
-		}
-		if was, is := c.standing(before[place.shard][place.position]), c.standing(after[i]); was.Verdict != is.Verdict {
-			changes = append(changes, Change{
-				Resolver: c.after.Describe(shard, i), Kind: kindOf(was.Verdict, is.Verdict), Phase: pair.after.Step,
-				Move: Move{was.Verdict.String(), was.Cause.String(), is.Verdict.String(), is.Cause.String()},
-			})
-		}
-	}
-	return changes, nil
+	return nil
 }
 
 // standing returns a record as the query sees it.
-func (c *comparison) standing(record verdict.Record) verdict.Record {
+func (c *comparison) standing(record *verdict.Record) standing {
 	if c.AtEnd && record.Verdict == verdict.Fails && !record.FailingAtEnd {
-		return verdict.Record{Verdict: verdict.Validates}
+		return standing{verdict: verdict.Validates}
 	}
-	return record
-}
-
-func kindOf(was, is verdict.Verdict) string {
-	switch {
-	case was == verdict.Unknown || is == verdict.Unknown:
-		return Changed
-	case is == verdict.Fails:
-		return Broke
-	}
-	return Repaired
+	return standing{record.Verdict, record.Cause}
 }

@@ -7,6 +7,7 @@ import (
 	"halvard.example/rollcall/internal/service/export"
 	"halvard.example/rollcall/internal/service/records"
 	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 // The kinds of change. Changed is any change to or from unknown.
@@ -89,32 +90,41 @@ func (c Change) AppendCells(cells []string) []string {
 		c.Before, c.BeforeCause, c.After, c.AfterCause)
 }
 
-// count adds a change to the sums.
-func (d *Diff) count(change Change, examples int) {
-	switch change.Kind {
-	case Added:
-		d.Added.add(change.Users)
-	case Retired:
-		d.Retired.add(change.Users)
-	default:
-		phase := slices.IndexFunc(d.Phases, func(p *PhaseDiff) bool { return p.Step == change.Phase })
-		d.Phases[phase].add(change, examples)
-	}
+// A standing is the part of a record that is compared.
+type standing struct {
+	verdict verdict.Verdict
+	cause   verdict.Cause
 }
 
-func (p *PhaseDiff) add(change Change, examples int) {
-	p.Changed.add(change.Users)
-	switch change.Kind {
+// A shift is a Move before it is put into words.
+type shift struct{ was, is standing }
+
+func (s shift) move() Move {
+	return Move{s.was.verdict.String(), s.was.cause.String(), s.is.verdict.String(), s.is.cause.String()}
+}
+
+func (s shift) kind() string {
+	switch {
+	case s.was.verdict == verdict.Unknown || s.is.verdict == verdict.Unknown:
+		return Changed
+	case s.is.verdict == verdict.Fails:
+		return Broke
+	}
+	return Repaired
+}
+
+func (p *PhaseDiff) add(s shift, tally Tally) {
+	p.Changed.merge(tally)
+	switch s.kind() {
 	case Repaired:
-		p.Repaired.add(change.Users)
+		p.Repaired.merge(tally)
 	case Broke:
-		p.Broken.add(change.Users)
+		p.Broken.merge(tally)
 	}
-	at := slices.IndexFunc(p.Transitions, func(t *Transition) bool { return t.Move == change.Move })
+	move := s.move()
+	at := slices.IndexFunc(p.Transitions, func(t *Transition) bool { return t.Move == move })
 	if at < 0 {
-		at = len(p.Transitions)
-		p.Transitions = append(p.Transitions, &Transition{Move: change.Move})
+		at, p.Transitions = len(p.Transitions), append(p.Transitions, &Transition{Move: move})
 	}
-	p.Transitions[at].add(change.Users)
-	p.Examples = keepTop(p.Examples, change, examples, func(c Change) int64 { return c.Users })
+	p.Transitions[at].merge(tally)
 }

@@ -174,9 +174,9 @@ func findTroubles(run *records.Run, phases []*records.Phase, number int, lasting
 		return nil, err
 	}
 	worst := make([]lowPoint, shard.Len())
+	var all []verdict.Record
 	for _, phase := range phases {
-		all, err := phase.Records(shard)
-		if err != nil {
+		if all, err = phase.RecordsIn(all, shard); err != nil {
 			return nil, err
 		}
 		for i, record := range all {

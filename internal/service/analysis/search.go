@@ -65,7 +65,7 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 		}
 		findings = query.first(findings, wanted)
 		return func() error {
-			result.Resolvers, result.Users = result.Resolvers+all.Resolvers, result.Users+all.Users
+			result.merge(all)
 			if kept = append(kept, findings...); len(kept)/2 > wanted {
 				kept = query.first(kept, wanted)
 			}

@@ -39,8 +39,7 @@ func (t *typicalFinder) see(f Finding) {
 func (t *typicalFinder) typical() Finding {
 	var byCause [verdict.Causes]Tally
 	for _, k := range t.kinds {
-		sum := &byCause[k.largest.cause]
-		sum.Resolvers, sum.Users = sum.Resolvers+k.Resolvers, sum.Users+k.Users
+		byCause[k.largest.cause].merge(k.Tally)
 	}
 	main := slices.MinFunc(t.kinds, func(a, b troubleKind) int {
 		return largestFirst(byCause[a.largest.cause], byCause[b.largest.cause])

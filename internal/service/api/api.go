@@ -44,7 +44,11 @@ func answerBytes(ask func(*http.Request) ([]byte, error)) wire.Handler {
 
 // joinBlobs writes each blob after its length as a varint.
 func joinBlobs(blobs [][]byte) []byte {
-	var joined []byte
+	size := 0
+	for _, blob := range blobs {
+		size += protowire.SizeBytes(len(blob))
+	}
+	joined := make([]byte, 0, size)
 	for _, blob := range blobs {
 		joined = protowire.AppendBytes(joined, blob)
 	}

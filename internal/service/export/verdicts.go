@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/service/records"
@@ -113,18 +115,49 @@ func CauseNames() []string {
 
 // Write writes the selected records, phase by phase in the population's order, and closes the table.
 func (s *Selection) Write(ctx context.Context, table Writer[Verdict]) error {
-	for numbers := range slices.Chunk(s.phases, records.PhasesAtOnce) {
-		phases, err := s.run.Fetch(ctx, numbers)
-		if err != nil {
-			return err
-		}
-		for _, phase := range phases {
+	numbers, err := s.phasesWithMatches(ctx)
+	if err != nil {
+		return err
+	}
+	// The next phases are on their way while one is written.
+	fetched := make(chan *records.Phase, records.PhasesAtOnce)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(fetched)
+		return s.run.Stream(ctx, numbers, fetched)
+	})
+	group.Go(func() error {
+		for phase := range fetched {
 			if err := s.writePhase(ctx, table, phase); err != nil {
 				return err
 			}
 		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	return table.Close()
+}
+
+// phasesWithMatches leaves out those whose reports show that no record can pass the filter.
+func (s *Selection) phasesWithMatches(ctx context.Context) (numbers []int, err error) {
+	f := s.filter
+	for _, number := range s.phases {
+		if s.run.Sealed(number) && (f.AtRisk || f.Verdict != "" || f.Cause != "") {
+			p, err := s.run.Report(ctx, number)
+			if err != nil {
+				return nil, err
+			}
+			byVerdict := map[string]int64{"validates": p.Validates, "fails": p.Fails, "unknown": p.Unknown}
+			if f.AtRisk && p.AtRisk == 0 || f.Verdict != "" && byVerdict[f.Verdict] == 0 ||
+				f.Cause != "" && p.Causes[f.Cause]+p.UnknownCauses[f.Cause]+p.Risks[f.Cause] == 0 {
+				continue
+			}
+		}
+		numbers = append(numbers, number)
+	}
+	return numbers, nil
 }
 
 func (s *Selection) writePhase(ctx context.Context, table Writer[Verdict], phase *records.Phase) error {
@@ -142,23 +175,28 @@ func (s *Selection) writePhase(ctx context.Context, table Writer[Verdict], phase
 // rows spells out the selected records of the shards from first up to end.
 func (s *Selection) rows(phase *records.Phase, first, end int) ([]Verdict, error) {
 	var rows []Verdict
+	var all []verdict.Record
+	var matching []int
 	trusts := map[keyset.Keys][]string{0: {}}
 	for number := first; number < end; number++ {
 		shard, err := s.run.Job.Roster().Shard(number)
 		if err != nil {
 			return nil, err
 		}
-		all, err := phase.Records(shard)
-		if err != nil {
+		if all, err = phase.RecordsIn(all, shard); err != nil {
 			return nil, err
 		}
-		if everybody := s.filter == (Filter{Phase: s.filter.Phase}); everybody && rows == nil {
-			rows = make([]Verdict, 0, len(all)*(end-first))
-		}
-		for i, record := range all {
-			if !s.matches(shard, i, record) {
-				continue
+		matching = matching[:0]
+		for i := range all {
+			if s.matches(shard, i, &all[i]) {
+				matching = append(matching, i)
 			}
+		}
+		if len(matching) > cap(rows)-len(rows) { // Expect a few more than as many from each shard to come.
+			rows = slices.Grow(rows, min(len(matching)*9/8, population.ShardSize)*(end-number))
+		}
+		for _, i := range matching {
+			record := all[i]
 			if trusts[record.Trusts] == nil {
 				trusts[record.Trusts] = s.run.Job.Timeline().Names(record.Trusts)
 			}
@@ -168,7 +206,7 @@ func (s *Selection) rows(phase *records.Phase, first, end int) ([]Verdict, error
 	return rows, nil
 }
 
-func (s *Selection) matches(shard *population.Shard, i int, record verdict.Record) bool {
+func (s *Selection) matches(shard *population.Shard, i int, record *verdict.Record) bool {
 	f := &s.filter
 	return (f.Verdict == "" || f.Verdict == record.Verdict.String()) &&
 		(f.Cause == "" || f.Cause == record.Cause.String() || f.Cause == record.Risk.String()) &&

@@ -6,6 +6,7 @@
 package records
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -18,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -74,7 +76,7 @@ type Phase struct {
 }
 
 // PhasesAtOnce is how many phases are fetched side by side. Each passes through three nodes, one after the other.
-const PhasesAtOnce = 6
+const PhasesAtOnce = 8
 
 // Fetch returns the records of some phases. Those of an incomplete phase are all not-computed.
 func (r *Run) Fetch(ctx context.Context, numbers []int) ([]*Phase, error) {
@@ -90,6 +92,24 @@ func (r *Run) Fetch(ctx context.Context, numbers []int) ([]*Phase, error) {
 	return phases, group.Wait()
 }
 
+// Stream sends the records of some phases in order, and fetches a few at a time.
+func (r *Run) Stream(ctx context.Context, numbers []int, to chan<- *Phase) error {
+	for some := range slices.Chunk(numbers, PhasesAtOnce) {
+		phases, err := r.Fetch(ctx, some)
+		if err != nil {
+			return err
+		}
+		for _, phase := range phases {
+			select {
+			case to <- phase:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
 func (r *Run) fetch(ctx context.Context, number int) (*Phase, error) {
 	phase := &Phase{Step: r.Phases[number].Step, run: r, number: number}
 	if !r.Sealed(number) {
@@ -103,8 +123,31 @@ func (r *Run) fetch(ctx context.Context, number int) (*Phase, error) {
 
 // Records returns one record for each resolver of a shard.
 func (p *Phase) Records(shard *population.Shard) ([]verdict.Record, error) {
-	number := p.run.Job.Roster().ShardOf(shard.First)
-	return p.run.Job.Records(number, p.blocks[number])
+	return p.RecordsIn(nil, shard)
+}
+
+// RecordsIn is Records for a caller that has an earlier result to reuse.
+func (p *Phase) RecordsIn(room []verdict.Record, shard *population.Shard) ([]verdict.Record, error) {
+	block := p.block(shard)
+	if block == nil {
+		return slices.Repeat([]verdict.Record{{Cause: verdict.NotComputed}}, shard.Len()), nil
+	}
+	records := slices.Grow(room[:0], shard.Len())[:shard.Len()]
+	return records, verdict.ReadBlock(block, p.run.Job.Timeline().Keys, records)
+}
+
+func (p *Phase) block(shard *population.Shard) []byte {
+	return p.blocks[p.run.Job.Roster().ShardOf(shard.First)]
+}
+
+// SameAs reports whether a shard has the very same records in a phase of another run of the same population.
+func (p *Phase) SameAs(other *Phase, shard *population.Shard) bool {
+	return p.run.Population == other.run.Population && bytes.Equal(p.block(shard), other.block(shard))
+}
+
+// Report returns a phase's sealed report.
+func (r *Run) Report(ctx context.Context, phase int) (report.Phase, error) {
+	return r.service.SealedReport(ctx, r.Phases[phase].Seal.Report)
 }
 
 // A Resolver is what the population says about one resolver, whatever the phase.

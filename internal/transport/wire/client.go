@@ -113,9 +113,7 @@ func (c *Client) Bytes(ctx context.Context, method, address, path string, body [
 		return nil, err
 	}
 	defer answer.Close()
-	var data bytes.Buffer
-	_, err = data.ReadFrom(http.MaxBytesReader(nil, answer, maxResponse))
-	return data.Bytes(), err
+	return io.ReadAll(http.MaxBytesReader(nil, answer, maxResponse))
 }
 
 // JSON sends in and decodes the answer into out. Either may be nil.
