@@ -51,7 +51,9 @@ func (d *drawing) writtenField(f int) place {
 	return d.at(r, d.key.For(purposes[f]))
 }
 
-func (d *drawing) writtenNumber(f int, otherwise int64) int64 { return d.number(d.writtenField(f), otherwise) }
+func (d *drawing) writtenNumber(f int, otherwise int64) int64 {
+	return d.number(d.writtenField(f), otherwise)
+}
 
 func (d *drawing) resolver(r *Resolver) {
 	r.Key, r.Users, r.Opaque = d.key, d.users(), d.fieldOr(fieldUpdates, 0) == opaque

@@ -31,7 +31,7 @@ type writtenProfile struct {
 // readGroups reads a YAML or JSON file of groups, profiles and mends.
 func (r *reader) readGroups(file string, data []byte) error {
 	doc := input.Load(file, data)
-	top := doc.Root().Fields("groups", "profiles", "mends")
+	top := doc.Root().Fields("groups", "profiles", "mends", "inventories")
 	for _, entry := range top.Get("profiles").Entries() {
 		r.readProfile(entry)
 	}
@@ -47,6 +47,9 @@ func (r *reader) readGroups(file string, data []byte) error {
 	}
 	for _, v := range top.Get("mends").List() {
 		r.readMend(v)
+	}
+	for _, v := range top.Get("inventories").List() {
+		r.include(v)
 	}
 	return doc.Err()
 }

@@ -41,11 +41,9 @@ func Combine(sources ...Source) (*Population, error) {
 	if len(sources) == 0 {
 		return nil, fault.BadInputf("no population is given").WithFix("name a file with --population")
 	}
-	r := newReader()
-	for _, source := range sources {
-		if err := r.read(source); err != nil {
-			return nil, err
-		}
+	r := newReader(sources...)
+	if err := r.readAll(); err != nil {
+		return nil, err
 	}
 	if err := r.finish(); err != nil {
 		return nil, err
@@ -60,6 +58,8 @@ func Combine(sources ...Source) (*Population, error) {
 // reader gathers files into a Population.
 type reader struct {
 	Population
+	// sources grows as files name inventories.
+	sources  []Source
 	profiles map[string]*writtenProfile
 	encoder  *encoder
 	// batches holds the inventories' rows, each batch sorted by id, and rowCounts counts them by group.
@@ -68,13 +68,23 @@ type reader struct {
 	rowTotal  int
 }
 
-func newReader() *reader {
+func newReader(sources ...Source) *reader {
 	return &reader{
+		sources:    slices.Clone(sources),
 		Population: Population{Manifest: &Manifest{Format: Format}, Chunks: Chunks{}, groups: map[string]*writtenGroup{}},
 		profiles:   map[string]*writtenProfile{},
 		encoder:    newEncoder(),
 		rowCounts:  map[string]int{},
 	}
+}
+
+func (r *reader) readAll() error {
+	for len(r.files) < len(r.sources) {
+		if err := r.read(r.sources[len(r.files)]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *reader) read(source Source) error {
@@ -88,12 +98,10 @@ func (r *reader) read(source Source) error {
 		defer file.Close()
 		content = file
 	}
-	switch strings.ToLower(filepath.Ext(source.Name)) {
-	case ".csv", ".tsv", ".txt":
-		return r.readInventory(content, &csvFormat{})
-	case ".jsonl", ".ndjson":
-		return r.readInventory(content, jsonLines{})
-	case ".xlsx", ".xls", ".ods", ".numbers":
+	if format := inventoryFormat(source.Name); format != nil {
+		return r.readInventory(content, format)
+	}
+	if slices.Contains([]string{".xlsx", ".xls", ".ods", ".numbers"}, strings.ToLower(filepath.Ext(source.Name))) {
 		return fault.BadInputf("a workbook cannot be read").At(source.Name, 0).WithFix("save the sheet as CSV (UTF-8)")
 	}
 	data, err := io.ReadAll(io.LimitReader(content, input.MaxFileBytes+1))

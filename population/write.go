@@ -60,8 +60,8 @@ func writeFields(out *bytes.Buffer, indent string, encoded []byte) error {
 // WithYAML returns the manifest with what an edited copy of its YAML says, and its own inventory.
 // If it has an inventory, the copy must keep the names of the groups.
 func (m *Manifest) WithYAML(data []byte) (*Manifest, error) {
-	r := newReader()
-	if err := r.read(Source{Name: "population.yaml", Data: data}); err != nil {
+	r := newReader(Source{Name: "population.yaml", Data: append([]byte{}, data...)})
+	if err := r.readAll(); err != nil {
 		return nil, err
 	}
 	for _, g := range m.Groups {
@@ -76,21 +76,19 @@ func (m *Manifest) WithYAML(data []byte) (*Manifest, error) {
 	return r.Manifest, nil
 }
 
-// Files writes a population as population.yaml, population.csv, or both if neither can hold it all.
-// Where an inventory is all there is, the mends are written into its rows.
-func (r *Roster) Files(ctx context.Context) (files []Source, err error) {
-	mends := r.manifest.Mends
-	if r.generated > 0 || len(r.manifest.Profiles) > 0 {
-		files, mends = []Source{{Name: "population.yaml"}}, nil
-		if files[0].Data, err = r.manifest.YAML(); err != nil {
-			return nil, err
-		}
+// Files writes a population. The first file is all that Read needs: population.csv if there is only an inventory,
+// with any mends written into its rows, and otherwise population.yaml, which names inventory.csv if there is one.
+func (r *Roster) Files(ctx context.Context) ([]Source, error) {
+	if r.generated == 0 && len(r.manifest.Profiles) == 0 {
+		rows, err := r.writeInventory(ctx, r.manifest.Mends)
+		return []Source{{"population.csv", rows}}, err
 	}
-	if len(r.manifest.Inventory) == 0 {
-		return files, nil
+	groups, err := r.manifest.YAML()
+	if err != nil || len(r.manifest.Inventory) == 0 {
+		return []Source{{"population.yaml", groups}}, err
 	}
-	rows, err := r.writeInventory(ctx, mends)
-	return append(files, Source{Name: "population.csv", Data: rows}), err
+	rows, err := r.writeInventory(ctx, nil)
+	return []Source{{"population.yaml", append([]byte("inventories: [inventory.csv]\n"), groups...)}, {"inventory.csv", rows}}, err
 }
 
 // A writtenColumn is one field of a chunk's rows, as the text of their cells. It is nil if they are all empty.

@@ -1,6 +1,7 @@
 package population_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -66,6 +67,27 @@ func TestBadMendsAreRefused(t *testing.T) {
 		}
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want a message about %s", mend, err, want)
+		}
+	}
+}
+
+func TestAFileOnDiskBringsInItsInventoriesOnce(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const groups = "inventories: [rows.csv]\ngroups: [{name: g, count: 2, upstream: cache}]\n"
+	for name, text := range map[string]string{"p.yaml": groups, "rows.csv": "id\ncache\n", "up.yaml": "inventories: [../rows.csv]", "self.yaml": "inventories: [self.yaml]"} {
+		if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, files := range [][]string{{"p.yaml"}, {"p.yaml", "./rows.csv"}, {"rows.csv", "p.yaml"}} {
+		same(t, 3, must.Have(population.Read(files...)).Manifest.Len())
+	}
+	_, sent := population.Parse("p.yaml", []byte(groups))
+	_, above := population.Read("up.yaml")
+	_, itself := population.Read("self.yaml")
+	for err, want := range map[error]string{sent: "cannot name another", above: "in or below", itself: "not an inventory"} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want a message with %q", err, want)
 		}
 	}
 }

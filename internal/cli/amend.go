@@ -111,7 +111,7 @@ func enlarged(ctx context.Context, svc service.Service, name string, files []str
 		return nil, nil, err
 	}
 	for i := range sources {
-		sources[i].Name = "the run's " + sources[i].Name
+		sources[i].Name = "(the run)/" + sources[i].Name
 	}
 	for _, file := range files {
 		sources = append(sources, population.Source{Name: file})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -125,14 +124,8 @@ func drawChosenOwners(s *screen, owners []remedy.Owner, counted string) {
 
 func afterRemedy(result *remedy.Result, dir string) (next []suggestion) {
 	for _, o := range result.Options {
-		words := []string{"rehearse"}
-		for _, file := range o.Files {
-			if strings.HasPrefix(file.Name, "population") {
-				words = append(words, "--population")
-			}
-			words = append(words, filepath.Join(dir, o.Folder, file.Name))
-		}
-		next = append(next, try("option "+o.Folder, append(words, "--seed", fmt.Sprint(result.Seed))...))
+		path := func(file int) string { return filepath.Join(dir, o.Folder, o.Files[file].Name) }
+		next = append(next, try("option "+o.Folder, "rehearse", path(0), "--population", path(1), "--seed", fmt.Sprint(result.Seed)))
 	}
 	return append(next, try("which guesses it rests on", "sensitivity", result.Run))
 }

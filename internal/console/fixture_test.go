@@ -132,6 +132,8 @@ type stagedService struct {
 	nodes        []service.Node
 	fraction     float64
 	beforeReport func()
+	// earlierRule strips reports of what was not measured when limits were looked at in one second only.
+	earlierRule bool
 	// beforeExplain, unless nil, may fail the request.
 	beforeExplain func(context.Context) error
 }
@@ -161,7 +163,12 @@ func (s stagedService) Report(ctx context.Context, name string) (report.Report, 
 	if s.beforeReport != nil {
 		s.beforeReport()
 	}
-	return s.Service.Report(ctx, name)
+	r, err := s.Service.Report(ctx, name)
+	for i := 0; i < len(r.Phases) && s.earlierRule; i++ {
+		l := r.Phases[i].Limit
+		r.Phases[i].Limit = &report.Limit{At: l.At, UsersAllowed: l.UsersAllowed, UsersFailing: l.UsersFailing}
+	}
+	return r, err
 }
 
 var oneCoordinator = []service.Node{{Role: "coordinator", Up: true}}

@@ -124,3 +124,13 @@ func TestRecordIsOfOneMoment(t *testing.T) {
 	}
 	demand(t, "the record", string(html), "No-go at switch")
 }
+
+func TestSealsOfTheEarlierRuleSaySo(t *testing.T) {
+	cluster := servicetest.New()
+	rehearse(t, cluster, "old", limited, servicetest.Population)
+	address := serve(t, stagedService{Service: cluster, earlierRule: true})
+	for _, page := range []string{"run?run=old", "record?run=old"} {
+		demand(t, page, ask(t, "GET", address+page, "").body,
+			"<h3>Judged under the earlier rule</h3>", "<small>judged under the earlier rule</small>", "rollcall amend old --new-model")
+	}
+}

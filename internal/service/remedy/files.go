@@ -13,11 +13,11 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// PlanFile is the name of an option's plan. Its other files are those of its population.
+// PlanFile is the name of an option's plan. Its second file is its population, which may name a third.
 const PlanFile = "plan.yaml"
 
 // FilePatterns matches everything that Write writes.
-var FilePatterns = []string{"[0-9]*/" + PlanFile, "[0-9]*/population.*", "[0-9]*/letters/*.txt"}
+var FilePatterns = []string{"[0-9]*/" + PlanFile, "[0-9]*/population.*", "[0-9]*/inventory.csv", "[0-9]*/letters/*.txt"}
 
 // A File is one of an option's inputs. In JSON it is only its name.
 type File struct {

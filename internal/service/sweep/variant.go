@@ -55,7 +55,7 @@ func ReadBase(planFile string, populationFiles []string) (*Base, error) {
 		return nil, err
 	}
 	b := &Base{Hash: p.Hash(), populations: map[string]*population.Population{describe(nil): resolvers}}
-	for _, file := range populationFiles {
+	for _, file := range resolvers.Sources() {
 		b.sources = append(b.sources, population.Source{Name: file})
 	}
 	if b.plan, err = loadFile(planFile); err != nil {
