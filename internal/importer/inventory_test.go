@@ -144,6 +144,7 @@ func TestBadResolverFiles(t *testing.T) {
 		{signals, "2027-01-01 a 1\n2027-01-01 b 70000", "not a list of key tags", 2},
 		{signals, "01/02/2027 a 1", "day and month", 1},
 		{signals, "2027-01-01 =cmd() 1", "formula", 1},
+		{signals, "2720-01-01 a 1", "check the year", 1},
 		{signals, "", "no signals", 0},
 	} {
 		_, err := c.read([]string{saveWithKeys(t, "file", c.text)}, optionsFor(rolloverPlan(t)))

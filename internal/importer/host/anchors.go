@@ -132,6 +132,15 @@ type State struct {
 	LastProbe, LastSuccess, NextProbe time.Time
 }
 
+// plausible reports whether every timer is about within the 32 bits that the programs keep it in.
+func (s *State) plausible() bool {
+	times := []time.Time{s.LastProbe, s.LastSuccess, s.NextProbe}
+	for _, key := range s.Keys {
+		times = append(times, key.Since)
+	}
+	return !slices.ContainsFunc(times, func(t time.Time) bool { return !t.IsZero() && (t.Year() < 1969 || t.Year() > 2106) })
+}
+
 // HeldKey is a trusted or pending key. BIND's status shows only its tag and algorithm, so it need not be Real.
 type HeldKey struct {
 	dnskey.Key
@@ -167,7 +176,9 @@ func (r *reading) useStates(states []*State) {
 		return slices.Sorted(slices.Values(tags))
 	}
 	for _, state := range states {
-		if r.State == nil {
+		if !state.plausible() {
+			note(&r.anchorDoubts, "its state has a timer that is not between 1969 and 2106")
+		} else if r.State == nil {
 			r.setUpdates(Automatic)
 			r.State = state
 		} else if !slices.Equal(standing(state), standing(r.State)) {

@@ -170,6 +170,9 @@ func (r *reader) add(words [][]byte) *fault.Error {
 		if err != nil {
 			return fault.From(err)
 		}
+		if date.Year() < 1970 || date.Year() > 2106 {
+			return fault.BadInputf("the date %s is not between 1970 and 2106", input.Quote(string(words[0]))).WithFix("check the year")
+		}
 		r.lastDate, r.lastDay = append(r.lastDate[:0], words[0]...), DayOf(date)
 	}
 	set, err := r.set(words[2])
