@@ -86,7 +86,7 @@ var fieldCases = []struct{ why, fields, want string }{
 	{"a modest buffer takes it over TCP instead", "edns: 1232, fragments: false", "ok ok ok ok ok"},
 	{"every packet is lost", "loss: 100%, restarts: [{at: 0d}]", "packet-loss@6s packet-loss@10d packet-loss@60d packet-loss@100d"},
 
-	{"it inherits the TTL of its cache's fetch on day 19", "upstream: resting", "ok upstream-down@21d6s ok ok"},
+	{"it fails as soon as its cache is off", "upstream: resting", "ok upstream-down@20d ok ok"},
 	{"forward-first outlives its cache", "upstream: resting, forward_first: true", "ok ok ok ok"},
 	{"a cache passes on what it cannot validate", "upstream: passing", "ok ok ok ok"},
 	{"a strict cache does not", "upstream: strict", "ok ok upstream-failing upstream-failing@100d"},

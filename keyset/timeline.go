@@ -66,6 +66,11 @@ type KeySet struct {
 	ZoneSince, ZoneUntil int64
 }
 
+// SameKeys reports whether two sets differ only in their dates, their zone-signing keys and their size.
+func (s *KeySet) SameKeys(other *KeySet) bool {
+	return s.Published == other.Published && s.Revoked == other.Revoked && s.Signers == other.Signers && s.TTL == other.TTL
+}
+
 // Span is the time from From up to, not including, To.
 type Span struct{ From, To int64 }
 

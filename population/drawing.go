@@ -142,9 +142,6 @@ func (d *drawing) behaviour(b *Behaviour) {
 	b.LossPPB = d.fieldOr(fieldLoss, 0)
 
 	d.upstreams(b)
-	if b.Upstream = None; len(b.Upstreams) > 0 {
-		b.Upstream = b.Upstreams[0]
-	}
 	b.Site = int(d.fieldOr(fieldSite, None))
 	b.ForwardFirst = d.fieldOr(fieldForwardFirst, 0) == 1
 	forwarding := d.fieldOr(fieldForwarding, None)

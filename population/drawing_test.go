@@ -71,7 +71,7 @@ func drawAll(r *population.Roster) map[string]drawn {
 				for _, index := range b.Upstreams {
 					d.Upstreams = append(d.Upstreams, must.Have(r.ID(index)))
 				}
-				b.Upstreams, b.Upstream = nil, population.None
+				b.Upstreams = nil
 			}
 			all[string(shard.AppendID(nil, i))] = d
 		}
@@ -90,7 +90,7 @@ func drawGroup(count int, fields string) map[string]drawn {
 func same(t *testing.T, want, got any) {
 	t.Helper()
 	byName := cmp.Comparer(func(a, b *profile.Profile) bool { return a.Name == b.Name })
-	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), byName); diff != "" {
+	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), cmp.AllowUnexported(population.Restarts{}), byName); diff != "" {
 		t.Fatalf("(-want +got):\n%s", diff)
 	}
 }
@@ -109,7 +109,7 @@ func builtin(name string) *profile.Profile {
 
 func defaults() population.Behaviour {
 	return population.Behaviour{Profile: builtin("rfc5011"), Users: 1, Anchors: k1, ReadOnlyFrom: keyset.Always, Born: keyset.Always,
-		EDNS: 1232, TCP: true, Fragments: true, Upstream: population.None, Site: population.None, Strict: builtin("rfc5011").Strict}
+		EDNS: 1232, TCP: true, Fragments: true, Site: population.None, Strict: builtin("rfc5011").Strict}
 }
 
 func TestAResolverMayHaveItsOwnTTLCap(t *testing.T) {
@@ -159,10 +159,11 @@ func TestFields(t *testing.T) {
 			b.Anchors, b.Installs = k1|k2, []population.Install{{At: 2 * day, Anchors: k1}, {At: 9 * day, Anchors: k2}}
 		},
 		"restarts: [{at: 50d}, {every: 30d, offset: -10d}, {at: 1d}, {at: 100d}]": func(b *behaviour) {
-			b.Restarts = []int64{-10 * day, day, 20 * day, 50 * day, 80 * day}
+			b.Restarts.Times, b.Restarts.Cycles = []int64{day, 50 * day, 100 * day}, []population.Cycle{{First: -10 * day, Every: 30 * day}}
 		},
-		"born: 40d, restarts: [{every: 40d}]": func(b *behaviour) { b.Born, b.Restarts = 40*day, []int64{80 * day} },
+		"born: 40d, restarts: [{every: 40d}]": func(b *behaviour) { b.Born, b.Restarts.Cycles = 40*day, []population.Cycle{{Every: 40 * day}} },
 		"offline: [{every: 60d, offset: -1h, for: 2h}, {at: 1h, for: 1h}, {at: 5d, for: 0s}, {at: -9d, for: 1d}]": func(b *behaviour) {
+			b.PlannedOutages = true
 			b.Outages = []keyset.Span{{From: -9 * day, To: -8 * day}, {From: -hour, To: 2 * hour}, {From: 60*day - hour, To: 60*day + hour}}
 		},
 	} {
@@ -221,9 +222,9 @@ func TestDistributions(t *testing.T) {
 	near(t, "lost", share(func(_ drawn, b *behaviour) bool { return b.State == population.Lost }), 0.1, 0.008)
 	near(t, "highest offset", share(func(_ drawn, b *behaviour) bool { return b.ClockOffset == 2 }), 0.25, 0.012)
 	near(t, "born within a sigma", share(func(_ drawn, b *behaviour) bool { return b.Born < 2718-365*day }), 0.841, 0.012)
-	near(t, "restarting", share(func(_ drawn, b *behaviour) bool { return len(b.Restarts) > 0 }), 0.4, 0.012)
+	near(t, "restarting", share(func(_ drawn, b *behaviour) bool { return b.Restarts.MeanGap > 0 }), 0.4, 0.012)
 	near(t, "restarts", mean(func(_ drawn, b *behaviour) int {
-		return len(slices.DeleteFunc(slices.Clone(b.Restarts), func(at int64) bool { return at < 0 }))
+		return len(b.Restarts.During(keyset.Span{To: 100 * day}))
 	}), 4, 0.15)
 	near(t, "outages of equal length", share(func(_ drawn, b *behaviour) bool { return b.Outages[1].To-50*day == b.Outages[0].To }), 0.5, 0.015)
 }
@@ -262,7 +263,6 @@ func TestDrawsDependOnlyOnTheResolver(t *testing.T) {
 	for id, want := range before {
 		b := &after[id].Behaviours[0]
 		b.LossPPB = 0
-		b.Restarts = slices.DeleteFunc(b.Restarts, func(at int64) bool { return at >= 100*day })
 		b.Outages = slices.DeleteFunc(b.Outages, func(s keyset.Span) bool { return s.From >= 100*day })
 		same(t, want, after[id])
 	}
@@ -301,10 +301,8 @@ func TestRandomPopulationsKeepTheResolversPromises(t *testing.T) {
 }
 
 func brokenPromise(roster *population.Roster, p *plan.Plan, b *population.Behaviour) string {
-	for i, at := range b.Restarts {
-		if at >= p.End || at <= b.Born || i > 0 && at <= b.Restarts[i-1] {
-			return "restarts are out of order"
-		}
+	if !slices.IsSorted(b.Restarts.Times) {
+		return "restarts are out of order"
 	}
 	for i, s := range b.Outages {
 		if s.To <= s.From || s.From >= p.End || i > 0 && s.From <= b.Outages[i-1].To {
@@ -359,7 +357,7 @@ func benchmarkDraws(b *testing.B, roster *population.Roster) {
 		for i := range shard.Len() {
 			shard.Draw(i, &r)
 			for j := range r.Behaviours {
-				restarts += len(r.Behaviours[j].Restarts)
+				restarts += len(r.Behaviours[j].Restarts.Times)
 			}
 		}
 		resolvers += shard.Len()

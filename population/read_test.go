@@ -93,8 +93,8 @@ func TestLargeInventory(t *testing.T) {
 	shard := must.Have(roster.Shard(7))
 	var r population.Resolver
 	for i := range shard.Len() {
-		if shard.Draw(i, &r); r.Behaviours[0].Upstream != population.None {
-			must.Have(roster.Cache(r.Behaviours[0].Upstream))
+		if shard.Draw(i, &r); len(r.Behaviours[0].Upstreams) > 0 {
+			must.Have(roster.Cache(r.Behaviours[0].Upstreams[0]))
 		}
 	}
 	must.Have(roster.Users())

@@ -45,10 +45,12 @@ type Behaviour struct {
 	ReadOnlyFrom int64
 	// Born is the first start, or keyset.Always for a resolver that is already running.
 	Born int64
-	// Restarts is sorted, distinct, after Born and before the end. Some may lie before the start.
-	Restarts []int64
+	// Restarts count only while it is running.
+	Restarts Restarts
 	// Outages is sorted. Its spans are not empty and do not touch; some may lie before the start.
 	Outages []keyset.Span
+	// PlannedOutages is set unless they all come at random, so that others may come back in the same second.
+	PlannedOutages bool
 
 	ClockOffset int64
 	// ClockSetAfter is how long ClockOffset holds after each start. Zero is for ever.
@@ -64,8 +66,6 @@ type Behaviour struct {
 
 	// Upstreams holds the indexes of up to MaxUpstreams distinct shared caches, in the order written.
 	Upstreams []int
-	// Upstream is the first of Upstreams, or None.
-	Upstream int
 	// Site is the index of its only root site, or None.
 	Site         int
 	ForwardFirst bool
@@ -74,7 +74,7 @@ type Behaviour struct {
 	Strict bool
 }
 
-// None is the Upstream or Site of a resolver that has none.
+// None is the Site of a resolver that has none.
 const None = -1
 
 // Updates says how a resolver's anchors change.

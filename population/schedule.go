@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -9,91 +10,78 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// appendTimes appends the times of one entry of "restarts" or "offline", in order,
-// up to the plan's end. The n-th time does not depend on where that is.
-func (d *drawing) appendTimes(times []int64, entry place) []int64 {
-	if !d.applies(entry, scheduleShare) {
-		return times
-	}
-	end := d.roster.timeline.End
-	if meanGap := d.number(d.child(entry, scheduleMeanGap), 0); meanGap > 0 {
-		gaps := draw.Key(entry.key.At(1))
-		for n, at := int64(1), int64(0); ; n++ {
-			if at += max(gaps.Exponential(n, meanGap), 1); at >= end {
-				return times
-			}
-			times = append(times, at)
+func (d *drawing) restarts(b *Behaviour) {
+	r, list := &b.Restarts, d.field(fieldRestarts)
+	*r = Restarts{Times: r.Times[:0], Cycles: r.Cycles[:0]}
+	for i := range int(list.count) {
+		entry := d.child(list, i)
+		if !d.applies(entry, scheduleShare) {
+			continue
 		}
+		switch s := d.schedule(entry); {
+		case s.meanGap > 0 && r.MeanGap == 0:
+			r.MeanGap, r.key = s.meanGap, draw.Key(entry.key.At(1))
+		case s.meanGap > 0: // Two Poisson processes make one, whose rate is the sum of theirs.
+			r.MeanGap = max(r.MeanGap*s.meanGap/(r.MeanGap+s.meanGap), 1)
+		case s.Every > 0:
+			r.Cycles = append(r.Cycles, s.Cycle)
+		case s.First < keyset.Never:
+			r.Times = append(r.Times, s.First)
+		}
+	}
+	if len(r.Times) > 1 {
+		slices.Sort(r.Times)
+	}
+}
+
+// schedule is one entry of "restarts" or "offline": times at random, a cycle, or only the cycle's first time.
+type schedule struct {
+	meanGap int64
+	Cycle
+}
+
+func (d *drawing) schedule(entry place) schedule {
+	if meanGap := d.number(d.child(entry, scheduleMeanGap), 0); meanGap > 0 {
+		return schedule{meanGap: min(meanGap, longestMeanGap)}
 	}
 	if every := d.number(d.child(entry, scheduleEvery), 0); every > 0 {
-		for at := d.number(d.child(entry, scheduleOffset), 0); at < end; at += every {
-			times = append(times, at)
-		}
-	} else if at := d.number(d.child(entry, scheduleAt), keyset.Never); at < end {
-		times = append(times, at)
+		return schedule{Cycle: Cycle{First: d.number(d.child(entry, scheduleOffset), 0), Every: every}}
 	}
-	return times
+	return schedule{Cycle: Cycle{First: d.number(d.child(entry, scheduleAt), keyset.Never)}}
 }
 
-// appendEarlierTime appends the last time before the start of an entry with a mean gap,
-// which is as far back as the next lies ahead. What a resolver has learned can date from then.
-func (d *drawing) appendEarlierTime(times []int64, entry place) []int64 {
-	if meanGap := d.number(d.child(entry, scheduleMeanGap), 0); meanGap > 0 && d.applies(entry, scheduleShare) {
-		return append(times, -1-draw.Key(entry.key.At(1)).Exponential(0, meanGap))
-	}
-	return times
-}
+// longestMeanGap, about 95 years, keeps the product of two within 64 bits.
+const longestMeanGap = 3_000_000_000
 
-func (d *drawing) restarts(b *Behaviour) {
-	restarts, list := b.Restarts[:0], d.field(fieldRestarts)
-	for i := range int(list.count) {
-		entry := d.child(list, i)
-		restarts = mergeTimes(d.appendTimes(d.appendEarlierTime(restarts, entry), entry), len(restarts))
-	}
-	if list.count > 1 {
-		restarts = slices.Compact(restarts)
-	}
-	if first := b.Born + 1; len(restarts) > 0 && restarts[0] < first {
-		early, _ := slices.BinarySearch(restarts, first)
-		restarts = slices.Delete(restarts, 0, early)
-	}
-	b.Restarts = restarts
-}
-
-// mergeTimes sorts times whose parts before and from split are each in order.
-func mergeTimes(times []int64, split int) []int64 {
-	n := len(times)
-	if split == 0 || split == n {
-		return times
-	}
-	times = append(times, times[split:]...)
-	first, second := times[:split], times[n:]
-	for len(second) > 0 {
-		last := second[len(second)-1]
-		for len(first) > 0 && first[len(first)-1] > last {
-			times[len(first)+len(second)-1], first = first[len(first)-1], first[:len(first)-1]
-		}
-		second = second[:len(second)-1]
-		times[len(first)+len(second)] = last
-	}
-	return times[:n]
-}
-
-// outages comes before restarts, because it borrows that slice for the outages' starts.
+// outages lists them up to the plan's end. The n-th of an entry does not depend on where that is.
 func (d *drawing) outages(b *Behaviour) {
 	outages, list := b.Outages[:0], d.field(fieldOffline)
+	b.PlannedOutages = false
 	for i := range int(list.count) {
 		entry := d.child(list, i)
-		b.Restarts = d.appendTimes(b.Restarts[:0], entry)
-		for n, at := range b.Restarts {
+		if !d.applies(entry, scheduleShare) {
+			continue
+		}
+		s, gaps := d.schedule(entry), draw.Key(entry.key.At(1))
+		b.PlannedOutages = b.PlannedOutages || s.meanGap == 0
+		for n, at := int64(1), s.First; ; n++ {
+			if s.meanGap > 0 {
+				at += max(gaps.Exponential(n, s.meanGap), 1)
+			} else if n > 1 {
+				at += cmp.Or(s.Every, keyset.Never)
+			}
+			if at >= d.roster.timeline.End {
+				break
+			}
 			// Negative counters keep each outage's length apart from the entry's other draws.
-			length := d.number(d.at(entry.first+scheduleFor, draw.Key(entry.key.At(int64(-1-n)))), 0)
-			if length > 0 {
+			if length := d.number(d.at(entry.first+scheduleFor, draw.Key(entry.key.At(-n))), 0); length > 0 {
 				outages = append(outages, keyset.Span{From: at, To: at + length})
 			}
 		}
 	}
-	b.Outages = keyset.Merge(outages)
+	if b.Outages = outages; len(outages) > 1 {
+		b.Outages = keyset.Merge(outages)
+	}
 }
 
 // checkEvents refuses a list of schedules that can pass MaxEvents before the plan's end.

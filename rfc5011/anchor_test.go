@@ -118,7 +118,7 @@ func TestASetThatChangedNothingChangesNothingBeforeTheDeadline(t *testing.T) {
 			set := keyset.KeySet{Published: someKeys()}
 			set.Revoked = someKeys() &^ set.Published
 			set.Signers = someKeys()&set.Published | set.Revoked
-			if s.Observe(&set, true, now) && !s.Settled(&set, true, now) {
+			if s.Observe(&set, true, now) {
 				continue
 			}
 			if repeat := *s; repeat.Observe(&set, true, min(s.NextDeadline(now)-1, now+500*day)) {

@@ -29,12 +29,6 @@ func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) (changed boo
 	return s.States != before
 }
 
-// Settled reports whether observing the set once more would leave the store as it is.
-func (s *Store) Settled(set *keyset.KeySet, timely bool, now int64) bool {
-	again := *s
-	return !again.Observe(set, timely, now) && again == *s
-}
-
 // DropRevoked is all that a fetched key set can do to static anchors (static_drops_revoked).
 func (s *Store) DropRevoked(set *keyset.KeySet) (changed bool) {
 	dropped := s.Trusted & set.Revoked & set.Signers
@@ -116,8 +110,7 @@ func (s *Store) learn(set *keyset.KeySet, now int64) {
 // The real programs count from the revocation instead.
 func (s *Store) remove(set *keyset.KeySet, now int64) {
 	if s.profile.UnrevokedRestartsTimer {
-		s.unrevoked = s.Revoked & set.Published
-		s.stamp(s.unrevoked, now)
+		s.stamp(s.Revoked&set.Published, now)
 	}
 	if s.profile.RemoveHoldDownWhileAbsent {
 		absent := s.Revoked &^ (set.Published | set.Revoked)

@@ -1,12 +1,5 @@
 // Package rfc5011 is the trust-anchor state machine of RFC 5011 section 4.
 //
-// The schedulers skip over fetches that change nothing, and rely on two promises:
-//
-//   - If Observe reports no change, or the store is Settled, observing the same keys and signers again
-//     reports none either, at any time before NextDeadline.
-//   - All that such an observation may still do is restart a pending or revoked key's
-//     hold-down, and only if TimersMove. So at most the last of a series needs to be made.
-//
 // Times are seconds as the resolver's own clock counts them.
 package rfc5011
 
@@ -32,8 +25,6 @@ type Store struct {
 	vouchers [keyset.MaxKeys]keyset.Keys
 	// ttlMinutes holds the TTL with which each key was stored, if the program probes by it. It is zero for a configured key.
 	ttlMinutes [keyset.MaxKeys]uint16
-	// unrevoked holds the revoked keys whose timer the last verified set started again.
-	unrevoked keyset.Keys
 }
 
 // States is the part of a Store that does not hold times. Two of them can be compared.
@@ -131,13 +122,6 @@ func (s *Store) Restart(now int64) {
 	}
 }
 
-// OutlivesRestart reports whether a restart, from now until NextDeadline, would leave the state as it is.
-func (s *Store) OutlivesRestart(now int64) bool {
-	restarted := *s
-	restarted.Restart(now)
-	return restarted.States == s.States
-}
-
 // stored returns the trusted keys that outlive a restart.
 func (s *Store) stored() keyset.Keys { return s.Trusted &^ s.unsaved }
 
@@ -149,12 +133,6 @@ func (s *Store) Verifies(set *keyset.KeySet) bool {
 // HoldDownEnd returns the first time after now at which a pending key's hold-down ends, or keyset.Never.
 func (s *Store) HoldDownEnd(now int64) int64 {
 	return s.firstAfter(s.Pending, now, s.profile.AddHoldDown)
-}
-
-// TimersMove reports whether an observation that changes no state can still move a hold-down or a probe.
-func (s *Store) TimersMove() bool {
-	p := s.profile
-	return s.unrevoked != 0 || s.Pending != 0 && (p.KeepsAbsentPending || p.UnverifiedResetsTimers || p.WakesAtHoldDown)
 }
 
 // NextDeadline returns the first time after now at which any timer runs out, or keyset.Never.

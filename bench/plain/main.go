@@ -49,7 +49,7 @@ func compare(days int64, seed uint64) error {
 	began := time.Now()
 	_, _, engineErr := job.Run(context.Background(), engine.Options{Threads: 1})
 	fast := time.Since(began)
-	_, err = reference.Rehearse(job.Timeline(), job.Roster())
+	_, err = reference.Rehearse(context.Background(), job.Timeline(), job.Roster())
 	slow := time.Since(began) - fast
 	if err := errors.Join(engineErr, err); err != nil {
 		return err

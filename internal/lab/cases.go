@@ -126,7 +126,7 @@ func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i
 // addLinks adds the caches above a resolver to a case, and then the resolver.
 // Positions maps each cache that is already there from its index in the roster.
 func (r *Rehearsal) addLinks(c *Case, resolver *population.Resolver, positions map[int]int) error {
-	if err := checkRunnable(c.Name, resolver); err != nil {
+	if err := checkRunnable(c.Name, resolver, r.Timeline.End); err != nil {
 		return err
 	}
 	link := rig.Link{Program: resolver.Behaviours[0].Profile.Name, Key: resolver.Key, Behaviour: resolver.Behaviours[0]}
@@ -153,7 +153,7 @@ func (r *Rehearsal) addLinks(c *Case, resolver *population.Resolver, positions m
 }
 
 // checkRunnable says why the lab cannot run a resolver on which the one with this id depends, if it cannot.
-func checkRunnable(id string, resolver *population.Resolver) error {
+func checkRunnable(id string, resolver *population.Resolver, end int64) error {
 	if resolver.Opaque {
 		return fault.BadInputf("%s is opaque, so the lab has no program to run", input.Quote(id)).
 			WithFix("point the device itself at `rollcall lab serve`")
@@ -163,7 +163,7 @@ func checkRunnable(id string, resolver *population.Resolver) error {
 		return fault.BadInputf("%s depends on the profile %s, which has no real program", input.Quote(id), b.Profile.Name).
 			WithFix("choose a resolver that runs one of %s", strings.Join(rig.Programs(), ", "))
 	}
-	if starts := len(b.Restarts) + len(b.Outages); starts > mostStarts {
+	if starts := len(b.Restarts.During(keyset.Span{To: end})) + len(b.Outages); starts > mostStarts {
 		return fault.BadInputf("%s depends on a resolver that starts %d times, and the lab takes %d",
 			input.Quote(id), starts, mostStarts).
 			WithFix("shorten the plan, or restart it less often")

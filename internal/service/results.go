@@ -117,7 +117,7 @@ func (l *Local) Explain(ctx context.Context, name, resolver string) (*engine.Sto
 	if err != nil {
 		return nil, err
 	}
-	return job.Explain(cutoffs, resolver)
+	return job.Explain(ctx, cutoffs, resolver)
 }
 
 // Cutoffs implements Service.

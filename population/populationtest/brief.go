@@ -80,9 +80,9 @@ func (g *generator) briefZone() string {
 	if g.rsaGap {
 		zsk = fmt.Sprintf("[{algorithm: RSASHA256, until: %s}, {algorithm: ED25519, from: %s}, {algorithm: RSASHA256, from: %s}]", g.span(30), g.span(10), g.span(45))
 	}
-	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s, resign_every: %s%s, max_ttl: %s, zsk: %s}",
+	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s, resign_every: %s%s%s, max_ttl: %s, zsk: %s}",
 		input.FormatDuration(g.ttl), input.FormatDuration(validity), input.FormatDuration(resign),
-		g.maybe(40, "inception_offset", pick(g, "0s", "10m")), g.span(1, 1, 4, 12), zsk)
+		g.maybe(40, "inception_offset", pick(g, "0s", "10m")), g.faults(g.briefLength), g.span(1, 1, 4, 12), zsk)
 }
 
 func (g *generator) briefSite(name string) string {
@@ -96,8 +96,11 @@ func (g *generator) briefSite(name string) string {
 		return fmt.Sprintf("{from: %s, for: %s%s}", g.time(), pick(g, "1s", "5s", g.span(1, 2, 10)), g.maybe(40, "transport", pick(g, "udp", "tcp")))
 	}
 	return "{name: " + name + g.maybe(60, "udp_per_second", capacity()) + g.maybe(50, "tcp_per_second", capacity()) +
-		g.maybe(50, "propagation", pick(g, "1s", "1m", g.span(1, 3))) + g.maybe(25, "outages", g.some(3, outage)) + "}"
+		g.maybe(50, "propagation", pick(g, "1s", "1m", g.span(1, 3))) + g.maybe(25, "outages", g.some(3, outage)) +
+		g.siteChanges(capacity, g.briefLength) + "}"
 }
+
+func (g *generator) briefLength() string { return pick(g, "1s", g.span(1, 5, 20, 60)) }
 
 func (g *generator) briefGroups() string {
 	var text strings.Builder
@@ -152,6 +155,7 @@ func (g *generator) briefProfile() string {
 		{"max_ttl", g.span(1, 2, 3, 5, 6, 12)}, {"remove_hold_down", g.span(2, 12)}, {"keeps_missing_for", g.span(3, 20)},
 		{"probe_retry", g.span(1, 2, 7)}, {"probe_while_missing", g.span(1, 5)}, {"bogus_ttl", g.span(1, 3)},
 		{"probe_jitter", "0%", "10%", "50%"}, {"tries", "1", "2", "4"}, {"try_gap", "1s", "3s", "1m"},
+		{"tries_when_bogus", "1", "2", "5"}, {"shuns_upstream_for", "0s", g.span(1, 3)}, {"user_query_gap", "0s", g.span(1, 10)},
 		{"when_read_only", "continues"}, {"failed_probe", "leaves-cache", "overwrites-cache", "evicts-cache"},
 	} {
 		if g.chance(35) {
@@ -167,6 +171,7 @@ func (g *generator) briefProfile() string {
 // briefBehaviour sets each field with its usual chance, times a percentage.
 func (g *generator) briefBehaviour(oddness int) map[string]string {
 	return g.fieldsOf(oddness, []field{
+		{"users", 30, g.oneOf("0", "7", "{uniform: [0, 1000]}")},
 		{"updates", 25, g.oneOf("automatic", "package", "manual")},
 		{"anchors", 50, g.anchors},
 		{"anchor_form", 15, g.oneOf("ds", "dnskey")},
@@ -189,6 +194,12 @@ func (g *generator) briefBehaviour(oddness int) map[string]string {
 		{"site", 20, g.oneOf(g.sites...)},
 		{"forward_first", 30, g.oneOf("true", "false")},
 		{"forwarding", 25, g.oneOf("pass", "strict")},
+		{"observed_at", 12, g.drawnTime},
+		{"anchor_refresh", 15, g.oneOf("{at_start: true}", "{every: "+g.span(1, 6, 24)+"}", "{at_start: true, every: "+g.span(3)+"}")},
+		{"repair_after", 20, g.oneOf("1s", g.span(1, 5, 20), "{uniform: [1h, 2d]}")},
+		{"validation", 10, g.oneOf("permissive", "off")},
+		{"clock_set_after", 30, g.oneOf("1s", "5m", g.span(1, 6))},
+		{"max_ttl", 8, g.oneOf("0s", g.span(1, 3))},
 	})
 }
 

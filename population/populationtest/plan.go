@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/plan"
 )
 
 func (g *generator) plan() string {
@@ -57,13 +58,15 @@ func (g *generator) zone() string {
 		"3d, resign_every: 1d", "4d, resign_every: 100h")
 	rolls := pick(g, "", "", ", first_roll: 3d, roll_every: 30d, overlap: 10d",
 		", roll_every: 9d, overlap: 3h", ", rolls: [4d], overlap: 1d")
-	zsk := "{algorithm: RSASHA256, bits: %d%s}"
+	zsk := pick(g, "{algorithm: RSASHA256, bits: %d%s}", "{algorithm: RSASHA256, bits: %d%s}",
+		"[{algorithm: RSASHA256, bits: %d%s}, {algorithm: ED25519}]")
 	if g.rsaGap {
 		zsk = "[{algorithm: RSASHA256, bits: %d%s, until: 6d}, {algorithm: ED25519, from: 3d}, {algorithm: RSASHA256, from: 17d}]"
 	}
-	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s%s%s, zsk: "+zsk+"}",
+	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s%s%s%s, zsk: "+zsk+"}",
 		input.FormatDuration(g.ttl), signing,
 		g.maybe(20, "inception_offset", pick(g, "0s", "1d")), g.maybe(20, "max_ttl", pick(g, "1h", "6d")),
+		g.faults(g.oneOf("1s", "3h", "3d", "13d", "25d")),
 		pick(g, 1024, 2048, 2048), rolls)
 }
 
@@ -134,5 +137,25 @@ func (g *generator) site(name string) string {
 			g.maybe(40, "transport", pick(g, "udp", "tcp")))
 	}
 	return "{name: " + name + g.maybe(45, "udp_per_second", capacity()) + g.maybe(45, "tcp_per_second", capacity()) +
-		g.maybe(60, "propagation", pick(g, "1s", "1m", "3h", "2d")) + g.maybe(35, "outages", g.some(3, outage)) + "}"
+		g.maybe(60, "propagation", pick(g, "1s", "1m", "3h", "2d")) + g.maybe(35, "outages", g.some(3, outage)) +
+		g.siteChanges(capacity, g.oneOf("1s", "9h", "4d", "25d")) + "}"
+}
+
+// faults now and then returns the zone's field of that name.
+func (g *generator) faults(length func() string) string {
+	return g.maybe(20, "faults", g.some(2, func() string {
+		return fmt.Sprintf("{from: %s, for: %s, kind: %s}", g.time(), length(), pick(g, plan.SignerStopped, plan.BadSignatures))
+	}))
+}
+
+// siteChanges now and then returns a site's fields "frozen" and "changes".
+func (g *generator) siteChanges(capacity, length func() string) string {
+	frozen := g.some(2, func() string { return fmt.Sprintf("{from: %s, for: %s}", g.time(), length()) })
+	times := []int64{g.moment(), g.moment(), g.moment()}[:1+g.IntN(3)]
+	slices.Sort(times)
+	var changes []string
+	for _, at := range slices.Compact(times) {
+		changes = append(changes, fmt.Sprintf("{at: %s, %s_per_second: %s}", input.FormatDuration(at), pick(g, "udp", "tcp"), capacity()))
+	}
+	return g.maybe(15, "frozen", frozen) + g.maybe(20, "changes", list(changes...))
 }

@@ -20,7 +20,7 @@ func (g *generator) groups() string {
 
 	for i := range g.IntN(4) {
 		name := fmt.Sprintf("cache%d", i+1)
-		fmt.Fprintf(&text, "  - {name: %s, count: %d%s}\n", name, 1+g.IntN(3), g.flowFields(g.resolver(false)))
+		fmt.Fprintf(&text, "  - {name: %s, count: %d%s}\n", name, 1+g.IntN(3), g.flowFields(g.resolver(g.chance(10))))
 		g.upstreams, g.cacheGroups = append(g.upstreams, name, name+"-1"), append(g.cacheGroups, name)
 	}
 	count := 2 + g.IntN(4)
@@ -43,7 +43,7 @@ func (g *generator) inventory() string {
 	for i := range 2 + g.IntN(5) {
 		isCache := i < 2
 		record := []string{fmt.Sprintf("row%d", i), pick(g, "", "office")}
-		fields := g.resolver(!isCache && g.chance(20))
+		fields := g.resolver(g.chance(15))
 		for _, name := range population.Fields() {
 			record = append(record, fields[name])
 		}
@@ -136,6 +136,12 @@ func (g *generator) behaviour() map[string]string {
 		{"site", 20, g.oneOf(g.sites...)},
 		{"forward_first", 25, g.oneOf("true", "false")},
 		{"forwarding", 25, g.oneOf("pass", "strict")},
+		{"observed_at", 12, g.drawnTime},
+		{"anchor_refresh", 12, g.oneOf("{at_start: true}", "{every: 1d}", "{at_start: true, every: {uniform: [1h, 9d]}}")},
+		{"repair_after", 15, g.oneOf("1s", "3h", "{lognormal: {median: 1d, sigma: 1}}")},
+		{"validation", 8, g.oneOf("enforcing", "permissive", "off")},
+		{"clock_set_after", 30, g.oneOf("1s", "5m", "{uniform: [1m, 3d]}")},
+		{"max_ttl", 8, g.oneOf("0s", "1h", "3d")},
 	})
 }
 
@@ -175,7 +181,7 @@ func (g *generator) mixed(value func() string) string {
 }
 
 func (g *generator) anchors() string {
-	return pick(g, "[K1]", "[K1, K2]", "[K1, K2]", "[K2]", list(g.keys...), "[]")
+	return pick(g, "[K1]", "[K1, K2]", "[K1, K2]", "[K2]", list(g.keys...), "[]", "[other]", "[K1, other]")
 }
 
 func (g *generator) learned() string {
@@ -207,6 +213,13 @@ func (g *generator) length() string {
 }
 
 func (g *generator) upstream() string {
+	if len(g.upstreams) > 0 && g.chance(30) {
+		return g.some(population.MaxUpstreams, g.cache)
+	}
+	return g.cache()
+}
+
+func (g *generator) cache() string {
 	switch {
 	case len(g.upstreams) == 0:
 		return "null"

@@ -40,7 +40,11 @@ var layers = map[string][]string{
 var unbound = []string{"internal/cli", "cmd", "bench", "test", "tools", "examples", "population/populationtest"}
 
 // forbidden holds the exceptions within a layer.
-var forbidden = map[string][]string{}
+var forbidden = map[string][]string{
+	"internal/sim/overload":  {"internal/sim"},
+	"internal/sim/resolver":  {"internal/sim/fastforward", "internal/sim/reference", "internal/sim/engine"},
+	"internal/sim/reference": {"internal/sim/fastforward", "internal/sim/engine"},
+}
 
 func above(folders ...string) []string { return slices.Concat(public, folders) }
 

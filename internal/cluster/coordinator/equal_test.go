@@ -32,7 +32,7 @@ func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 		for _, c := range clusters {
 			c.submit(name, p, pop, seed)
 		}
-		want := must(reference.Rehearse(job.Timeline(), job.Roster()))(t)
+		want := must(reference.Rehearse(t.Context(), job.Timeline(), job.Roster()))(t)
 		for i, c := range clusters {
 			if diff := c.differences(c.finish(name), job, want); diff != "" {
 				t.Fatalf("seed %d, cluster %d: %s\n%s", seed, i, diff, example)

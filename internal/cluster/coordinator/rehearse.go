@@ -79,7 +79,7 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run lead.Co
 			c.release(run.Inputs, true)
 		}
 	}()
-	rehearsal := job.Rehearse(len(seals), cutoffsOf(seals))
+	rehearsal := job.Rehearse(len(seals))
 	if err := c.drive(ctx, run, rehearsal, progress); err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func (c *Coordinator) drive(ctx context.Context, run lead.Computation, rehearsal
 			return err
 		}
 		order.Blobs = nil
-		if err := rehearsal.Accept(result); err != nil {
+		if err := rehearsal.Accept(ctx, result); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 )
 
@@ -87,7 +88,7 @@ func (l *Link) shouldRun(at int64) bool { return l.Born <= at && !inAny(l.Outage
 
 // starts returns the moments at which it is switched on or restarted, in no order.
 func (l *Link) starts() []int64 {
-	starts := append([]int64{l.Born}, l.Restarts...)
+	starts := append(l.Restarts.During(keyset.Span{From: max(l.Born+1, 0), To: plan.MaxLength}), l.Born)
 	for _, install := range l.Installs {
 		starts = append(starts, install.At)
 	}

@@ -16,7 +16,7 @@ func TestScheduleStopsAtEventsAndLooksCloselyAfterThem(t *testing.T) {
 			Phases: []keyset.Phase{{Span: keyset.Span{From: 0, To: step}}, {Span: keyset.Span{From: step, To: end}}},
 			End:    end,
 		},
-		Links: []Link{{Behaviour: population.Behaviour{Restarts: []int64{restart}}}},
+		Links: []Link{{Behaviour: population.Behaviour{Restarts: population.Restarts{Times: []int64{restart}}}}},
 	})
 	var stops []int64
 	for at := -warmUp; at < end; at = s.next(at) {

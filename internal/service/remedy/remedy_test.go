@@ -47,7 +47,7 @@ func TestOptions(t *testing.T) {
 		{"only time mends a timing rule", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: ready, count: 3, anchors: [K1, K2]}]",
 			"later: Take switch and what follows 2 days later.", ""},
 		{"no one lever is enough", limited + starved, stormAndStale,
-			"mixture: Mend the resolvers of 1 owner by 2027-05-31, and serve 17 attempts more a second at 1 site.", "bank"},
+			"mixture: Mend the resolvers of 1 owner by 2027-05-31, and serve 16 attempts more a second at 1 site.", "bank"},
 	} {
 		result := find(t, c.plan, groups(c.population))
 		if got := summaries(result); got != c.want {

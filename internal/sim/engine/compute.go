@@ -5,15 +5,18 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/overload"
 )
 
 // Options says how a worker computes. None of it changes what is found for a position.
 type Options struct {
 	Threads int
-	// Keep receives each verdict block once it is final, from any goroutine. It may be nil.
+	// Keep receives each verdict block, from any goroutine. It may be nil.
 	Keep func(key Key, shard int, block []byte)
 	// Yield is called between pieces of work, and may block. It may be nil.
 	Yield func()
@@ -39,79 +42,67 @@ func (o Options) pause(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// Compute does a task for a range of its positions.
+// Compute does a task for a range of its positions. Threads take them as they become free.
 func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options Options) (*Result, error) {
-	o := &task.orders
-	if positions.From < 0 || positions.From > positions.To || positions.To > o.Units {
-		return nil, fmt.Errorf("positions %v are not among the task's %d", positions, o.Units)
+	if positions.From < 0 || positions.From > positions.To || positions.To > j.Shards() {
+		return nil, fmt.Errorf("positions %v are not among the job's %d", positions, j.Shards())
 	}
-	if o.Keep {
-		j.memos.end(o.Cutoffs, options.Keep)
-		return &Result{findings{Covered: []Range{options.granted(positions)}}}, nil
-	}
-	memo, err := j.memos.of(j, o.Cutoffs)
+	scene, err := j.scene(task.cutoffs)
 	if err != nil {
 		return nil, err
 	}
-	var found findings
-	switch {
-	case o.Pass != nil:
-		found, err = j.pass(ctx, o, memo, positions, options)
-	case o.RollCall:
-		found, err = j.rollCall(ctx, o, memo, positions, options)
-	case o.Gather != nil:
-		found, err = j.gather(ctx, o, memo, positions, options)
-	default:
-		found, err = j.step(ctx, o, memo, positions, options)
-	}
-	positions = options.granted(positions)
-	j.layoutOf(o.Pass).Allow(found.Reading, float64(positions.To-positions.From)/float64(o.Units))
-	found.Covered = []Range{positions}
-	return &Result{found}, err
-}
-
-// layoutOf returns the layout by which a round's reading will be read.
-func (j *Job) layoutOf(pass *passOrders) *load.Layout {
-	if pass != nil && pass.Sample {
-		return j.layout.Sampled(j.sampleOneIn())
-	}
-	return j.layout
-}
-
-// thread is one goroutine's part in a task.
-type thread interface {
-	take(position int) error
-	findings() findings
-}
-
-// share gives out positions to threads as they become free, and sums what they find.
-func share(ctx context.Context, positions Range, options Options, start func() thread) (findings, error) {
 	group, ctx := errgroup.WithContext(ctx)
-	parts := make([]findings, max(min(options.Threads, positions.To-positions.From), 1))
+	parts := make([]*Result, max(min(options.Threads, positions.To-positions.From), 1))
 	var taken atomic.Int64
+	work := func(t *thread) error {
+		for {
+			position := positions.From + int(taken.Add(1)) - 1
+			if position >= positions.To || !options.grants(position) {
+				return nil
+			}
+			if err := options.pause(ctx); err != nil {
+				return err
+			}
+			if err := t.take(j.shardAt(position)); err != nil {
+				return err
+			}
+		}
+	}
 	for i := range parts {
 		group.Go(func() error {
-			t := start()
-			for {
-				position := positions.From + int(taken.Add(1)) - 1
-				if position >= positions.To || !options.grants(position) {
-					parts[i] = t.findings()
-					return nil
-				}
-				if err := options.pause(ctx); err != nil {
-					return err
-				}
-				if err := t.take(position); err != nil {
-					return err
-				}
-			}
+			return parallel.Catch(func() error {
+				t := j.newThread(ctx, task, scene, options)
+				parts[i] = &t.result
+				return work(t)
+			})
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return findings{}, err
+		return nil, err
 	}
-	for i := range parts[1:] {
-		parts[0].add(&parts[1+i])
+	for ; len(parts) > 1; parts = parts[:(len(parts)+1)/2] {
+		parallel.For(len(parts)/2, func(i int) { parts[i].add(parts[len(parts)-1-i]) })
 	}
-	return parts[0], nil
+	result := *parts[0]
+	result.covered = []Range{options.granted(positions)}
+	return &result, nil
+}
+
+// scene returns the scene of the phases whose cut-offs are given, or without any that of the census.
+// The last few are kept, and with them their shared caches.
+func (j *Job) scene(cutoffs []Cutoffs) (*fastforward.Scene, error) {
+	hash := xxh3.New()
+	for _, phase := range cutoffs {
+		_, _ = hash.Write(phase) // It cannot fail.
+	}
+	return j.scenes.Get(hash.Sum128(), func() (scene *fastforward.Scene, err error) {
+		scene = &fastforward.Scene{Root: j.root, Until: j.root.End, Cache: j.roster.Cache}
+		if len(cutoffs) > 0 {
+			if scene.Shares, err = overload.Decode(j.root.Timeline, cutoffs...); err != nil {
+				return nil, err
+			}
+			scene.Until = j.root.Phases[len(cutoffs)-1].To
+		}
+		return scene, nil
+	})
 }

@@ -1,129 +1,105 @@
 package engine
 
 import (
-	"bytes"
 	"encoding/binary"
-	"encoding/gob"
 	"errors"
+	"maps"
 	"slices"
 
-	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/base/varint"
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/report"
 )
 
-// Tasks and results travel only between processes of one Version, and are never stored.
+// Tasks and results travel only between processes of one Version, and are never stored. Equal ones have equal bytes.
 
-// MarshalBinary encodes the task. The caller must not change the bytes.
-func (t *Task) MarshalBinary() ([]byte, error) { return t.encoded() }
+var errDamaged = errors.New("damaged task or result")
 
-// UnmarshalBinary reads what MarshalBinary wrote.
-func (t *Task) UnmarshalBinary(data []byte) error {
-	data = slices.Clone(data)
-	t.encoded = func() ([]byte, error) { return data, nil }
-	return decode(data, &t.orders)
-}
-
-// A coordinator reads a step's result from each of its workers in every round of
-// a storm. Setting up gob for each would take most of the round, so it has its own form.
-const (
-	generalForm = iota
-	stepForm
-)
-
-// MarshalBinary encodes the result.
-func (r *Result) MarshalBinary() ([]byte, error) {
-	f := &r.findings
-	if f.Step == nil {
-		f.Reading.Compact()
-		return encode([]byte{generalForm}, f)
-	}
-	step := f.Step
-	data := appendNumbers([]byte{stepForm}, int64(len(f.Covered)), int64(len(step.Served)), int64(len(step.Expected)), int64(len(step.Trees)), step.Until)
-	for _, covered := range f.Covered {
-		data = appendNumbers(data, int64(covered.From), int64(covered.To))
-	}
-	data = appendNumbers(appendNumbers(data, step.Served...), step.Dropped...)
-	for _, v := range step.Expected {
-		data = appendNumbers(data, int64(v.Second), int64(v.Lane))
-	}
-	data = slices.Grow(data, nodeBytes*len(step.Trees))
-	for _, n := range step.Trees {
-		data = append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(data, n.Draw), n.Cell), n.Served, n.Dropped)
-	}
-	return data, nil
-}
-
-const nodeBytes = 8
-
-func appendNumbers(data []byte, numbers ...int64) []byte {
-	for _, n := range numbers {
+func appendCounts(data []byte, counts ...int) []byte {
+	for _, n := range counts {
 		data = binary.AppendUvarint(data, uint64(n))
 	}
 	return data
 }
 
-var errDamagedResult = errors.New("damaged result")
+func appendField[T string | []byte](data []byte, field T) []byte {
+	return append(appendCounts(data, len(field)), field...)
+}
+
+// MarshalBinary encodes the task.
+func (t *Task) MarshalBinary() ([]byte, error) {
+	data := appendCounts(nil, t.shards, t.firstPhase, len(t.cutoffs))
+	for _, cutoffs := range t.cutoffs {
+		data = appendField(data, cutoffs)
+	}
+	return data, nil
+}
 
 // UnmarshalBinary reads what MarshalBinary wrote.
-func (r *Result) UnmarshalBinary(data []byte) error {
-	if len(data) == 0 {
-		return errDamagedResult
+func (t *Task) UnmarshalBinary(data []byte) error {
+	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
+	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint())}
+	for range in.Count() {
+		t.cutoffs = append(t.cutoffs, in.Take(int64(in.Uint())))
 	}
-	if data[0] == generalForm {
-		return decode(data[1:], &r.findings)
-	}
-	f, in := &r.findings, numberReader{rest: data[1:]}
-	ranges, cells, visits, nodes := in.count(), in.count(), in.count(), in.count()
-	f.Step = &stepFindings{Until: in.number(), Trees: make(forest, nodes)}
-	for range ranges {
-		f.Covered = append(f.Covered, Range{int(in.number()), int(in.number())})
-	}
-	f.Step.Served, f.Step.Dropped = in.numbers(cells), in.numbers(cells)
-	for range visits {
-		f.Step.Expected = append(f.Step.Expected, visit{int32(in.number()), resolver.Lane(in.number())})
-	}
-	if in.damaged || int64(len(in.rest)) != nodeBytes*nodes {
-		return errDamagedResult
-	}
-	for i := range f.Step.Trees {
-		n := in.rest[nodeBytes*i:]
-		f.Step.Trees[i] = node{binary.LittleEndian.Uint32(n), binary.LittleEndian.Uint16(n[4:]), n[6], n[7]}
+	if !in.Done() {
+		return errDamaged
 	}
 	return nil
 }
 
-// numberReader reads what appendNumbers wrote. Past the end it gives zeros, and sets damaged.
-type numberReader struct {
-	rest    []byte
-	damaged bool
-}
-
-func (in *numberReader) number() int64 {
-	n, size := binary.Uvarint(in.rest)
-	in.rest, in.damaged = in.rest[max(size, 0):], in.damaged || size <= 0
-	return int64(n)
-}
-
-func (in *numberReader) numbers(count int64) []int64 {
-	numbers := make([]int64, count)
-	for i := range numbers {
-		numbers[i] = in.number()
+// MarshalBinary encodes the result.
+func (r *Result) MarshalBinary() ([]byte, error) {
+	data := appendCounts(nil, len(r.covered))
+	for _, covered := range r.covered {
+		data = appendCounts(data, covered.From, covered.To)
 	}
-	return numbers
-}
-
-// count reads the number of things that follow, each of which takes a byte at least.
-func (in *numberReader) count() int64 {
-	n := in.number()
-	if n < 0 || n > int64(len(in.rest)) {
-		n, in.damaged = 0, true
+	data = appendCounts(r.census.Append(data), len(r.tallies))
+	for _, tally := range r.tallies {
+		encoded, err := tally.MarshalBinary()
+		if err != nil {
+			return nil, err
+		}
+		data = appendField(data, encoded)
 	}
-	return n
+	data = appendCounts(data, len(r.hashes))
+	for _, shard := range slices.Sorted(maps.Keys(r.hashes)) {
+		data = appendCounts(data, shard)
+		for _, hash := range r.hashes[shard] {
+			data = append(data, hash[:]...)
+		}
+	}
+	return data, nil
 }
 
-func encode(prefix []byte, value any) ([]byte, error) {
-	buffer := bytes.NewBuffer(prefix)
-	err := gob.NewEncoder(buffer).Encode(value)
-	return buffer.Bytes(), err
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (r *Result) UnmarshalBinary(data []byte) error {
+	in := varint.Reader[[]byte]{Rest: data}
+	*r = Result{hashes: map[int][][32]byte{}}
+	for range in.Count() {
+		r.covered = append(r.covered, Range{int(in.Uint()), int(in.Uint())})
+	}
+	census, err := overload.ReadCensus(&in)
+	if err != nil {
+		return err
+	}
+	r.census = *census
+	for range in.Count() {
+		tally := new(report.Tally)
+		if err := tally.UnmarshalBinary(in.Take(int64(in.Uint()))); err != nil {
+			return err
+		}
+		r.tallies = append(r.tallies, tally)
+	}
+	for range in.Count() {
+		shard, hashes := int(in.Uint()), make([][32]byte, len(r.tallies))
+		for phase := range hashes {
+			copy(hashes[phase][:], in.Take(int64(len(hashes[phase]))))
+		}
+		r.hashes[shard] = hashes
+	}
+	if !in.Done() {
+		return errDamaged
+	}
+	return nil
 }
-
-func decode(data []byte, value any) error { return gob.NewDecoder(bytes.NewReader(data)).Decode(value) }

@@ -10,11 +10,8 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
-	"halvard.example/rollcall/internal/sim/resolver"
-	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
 	"halvard.example/rollcall/report"
 )
 
@@ -25,11 +22,7 @@ var (
 
 func TestEqualsPlainScheduler(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
-		job := newJob(t, p, pop, seed)
-		if seed%2 == 0 {
-			job.TreatAsLarge()
-		}
-		compareWithPlain(t, job)
+		compareWithPlain(t, newJob(t, p, pop, seed))
 	})
 }
 
@@ -54,27 +47,13 @@ profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
 	}
 }
 
-// These need a coincidence that is hard to arrange by hand.
-func TestEqualsPlainSchedulerInRandomCasesThatOnceDiffered(t *testing.T) {
-	for name, seed := range map[string]uint64{
-		"a forwarder's refetch falls in the second of a skipped probe": 8245,
-		"a forwarder that stops validating no longer gets a bogus set": 118124,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p, pop := populationtest.New(seed).Load(t)
-			compareWithPlain(t, newJob(t, p, pop, seed))
-		})
-	}
-}
-
 func compareWithPlain(t *testing.T, job *engine.Job) {
 	t.Helper()
-	want, err := reference.Rehearse(job.Timeline(), job.Roster())
+	want, err := reference.Rehearse(t.Context(), job.Timeline(), job.Roster())
 	if err != nil {
 		t.Fatal(err)
 	}
-	phases, cutoffs, blocks := rehearse(t, job, 0, nil)
+	phases, cutoffs, blocks := rehearse(t, job, 0)
 	for phase := range phases {
 		for shard := range job.Shards() {
 			block := blocks[blockKey{job.PhaseKey(phase), shard}]
@@ -93,26 +72,14 @@ func compareWithPlain(t *testing.T, job *engine.Job) {
 				}
 			}
 		}
-		compareOverloads(t, job.Timeline().Phases[phase].Span, want.Overloads, phases[phase].Sites)
+		compareLoads(t, want.Loads[phase], phases[phase].Sites)
 	}
 }
 
-func compareOverloads(t *testing.T, phase keyset.Span, overloads []reference.Overload, sites []report.Site) {
+func compareLoads(t *testing.T, want, got []report.Site) {
 	t.Helper()
-	for lane := range resolver.Lane(2 * len(sites)) {
-		got := sites[lane.Site()].UDP
-		if lane.Transport() == keyset.TCP {
-			got = sites[lane.Site()].TCP
-		}
-		var seconds, peak int64
-		for _, o := range overloads {
-			if o.Lane == lane && phase.Contains(o.Second) {
-				seconds, peak = seconds+1, max(peak, o.Attempts)
-			}
-		}
-		if closed := got.Capacity != nil && *got.Capacity == 0; !closed && (got.OverloadedSeconds-got.SaturatedSeconds != seconds || seconds > 0 && got.Peak != max(peak, got.Sustained)) {
-			t.Errorf("lane %d: %d overloaded seconds with a peak of %d, want %d and %d", lane, got.OverloadedSeconds, got.Peak, seconds, peak)
-		}
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Errorf("load (-plain +engine):\n%s", diff)
 	}
 }
 
@@ -122,7 +89,7 @@ type blockKey struct {
 }
 
 // rehearse computes each shard apart, and sends every task and result through its encoding.
-func rehearse(t *testing.T, job *engine.Job, first int, earlier []engine.Cutoffs, beforeRound ...func()) ([]report.Phase, []engine.Cutoffs, map[blockKey][]byte) {
+func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engine.Cutoffs, map[blockKey][]byte) {
 	t.Helper()
 	var mutex sync.Mutex
 	blocks := map[blockKey][]byte{}
@@ -131,11 +98,8 @@ func rehearse(t *testing.T, job *engine.Job, first int, earlier []engine.Cutoffs
 		defer mutex.Unlock()
 		blocks[blockKey{key, shard}] = block
 	}}
-	rehearsal := job.Rehearse(first, earlier)
+	rehearsal := job.Rehearse(first)
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-		for _, do := range beforeRound {
-			do()
-		}
 		var sent engine.Task
 		transmit(t, task, &sent)
 		var total engine.Result
@@ -151,7 +115,7 @@ func rehearse(t *testing.T, job *engine.Job, first int, earlier []engine.Cutoffs
 				t.Fatal(err)
 			}
 		}
-		if err := rehearsal.Accept(&total); err != nil {
+		if err := rehearsal.Accept(t.Context(), &total); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"context"
+
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/sim/story"
@@ -9,8 +11,8 @@ import (
 // Story is one resolver's timeline in plain words.
 type Story = story.Story
 
-// Explain replays one resolver through the phases whose final cut-offs are given.
-func (j *Job) Explain(cutoffs []Cutoffs, id string) (*Story, error) {
+// Explain replays one resolver through the phases whose cut-offs are given.
+func (j *Job) Explain(ctx context.Context, cutoffs []Cutoffs, id string) (*Story, error) {
 	index, found, err := j.roster.Find(id)
 	if err != nil {
 		return nil, err
@@ -22,13 +24,9 @@ func (j *Job) Explain(cutoffs []Cutoffs, id string) (*Story, error) {
 	if len(cutoffs) == 0 || len(cutoffs) > j.Phases() {
 		return nil, fault.Unavailablef("no phase of the run is complete yet")
 	}
-	scene, err := j.replay.scene(j, cutoffs)
+	scene, err := j.scene(cutoffs)
 	if err != nil {
 		return nil, err
 	}
-	told, err := story.Tell(story.Setting{World: j.world, Roster: j.roster, Phases: len(cutoffs), Surround: scene.surround}, index)
-	if err != nil {
-		return nil, err
-	}
-	return told, scene.failure()
+	return story.Tell(story.Setting{Scene: scene, Roster: j.roster, Phases: len(cutoffs), Interrupted: ctx.Err}, index)
 }

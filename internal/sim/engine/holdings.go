@@ -4,42 +4,61 @@ import (
 	"context"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/sim/story"
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 )
 
-// Holding is the keys that a resolver trusts from one second on.
-type Holding = story.Holding
+// A Holding is the keys that a resolver trusts, from one second until that of the next Holding.
+type Holding struct {
+	From    int64
+	Trusts  keyset.Keys
+	Running bool
+}
 
 // A HoldingsVisitor is given a shard's i-th resolver, and the holdings of each of its behaviours. It must not keep them.
 type HoldingsVisitor func(i int, drawn *population.Resolver, holdings [][]Holding)
 
 // Holdings replays every resolver up to a second, which lies within the phases whose
-// final cut-offs are given. It asks for a visitor for each shard, and works on several at once.
+// cut-offs are given. It asks for a visitor for each shard, and works on several at once.
 func (j *Job) Holdings(ctx context.Context, cutoffs []Cutoffs, until int64, visitor func(*population.Shard) HoldingsVisitor) error {
-	scene, err := j.replay.scene(j, cutoffs)
+	scene, err := j.scene(cutoffs)
 	if err != nil {
 		return err
 	}
-	setting := story.Setting{World: j.world, Roster: j.roster, Phases: len(cutoffs), Surround: scene.surround}
-	err = parallel.Try(j.Shards(), func(number int) error {
+	return parallel.Try(j.Shards(), func(number int) error {
 		shard, err := j.roster.Shard(number)
 		if err != nil {
 			return err
 		}
 		var drawn population.Resolver
-		visit, holdings := visitor(shard), make([][]Holding, population.MaxCandidates)
+		var holdings [population.MaxCandidates][]Holding
+		player, visit := fastforward.Player{Scene: scene, Interrupted: ctx.Err}, visitor(shard)
 		for i := 0; i < shard.Len() && ctx.Err() == nil; i++ {
 			shard.Draw(i, &drawn)
 			for k := range drawn.Behaviours {
-				holdings[k] = setting.AppendHoldings(holdings[k][:0], drawn.Key, &drawn.Behaviours[k], until)
+				holdings[k], player.Watch = holdings[k][:0], noteHoldings(&holdings[k], until)
+				if err := player.Play(drawn.Key, &drawn.Behaviours[k]); err != nil {
+					return err
+				}
 			}
 			visit(i, &drawn, holdings[:len(drawn.Behaviours)])
 		}
 		return ctx.Err()
 	})
-	if err != nil {
-		return err
+}
+
+// noteHoldings returns a watch that appends a Holding for the plan's start, and for each change before a second.
+func noteHoldings(holdings *[]Holding, until int64) func(int64, *resolver.Resolver) {
+	return func(now int64, r *resolver.Resolver) {
+		seen, last := r.Snapshot(now), len(*holdings)-1
+		switch held := (Holding{max(now, 0), seen.Anchors.Trusted, seen.On}); {
+		case now >= until:
+		case now == 0:
+			(*holdings)[0] = held
+		case last < 0 || held.Trusts != (*holdings)[last].Trusts || held.Running != (*holdings)[last].Running:
+			*holdings = append(*holdings, held)
+		}
 	}
-	return scene.failure()
 }

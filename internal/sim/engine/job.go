@@ -1,23 +1,20 @@
 // Package engine computes a rehearsal quickly, in pieces that any machine can take.
 //
-// It has no network, disk or clock. A Rehearsal hands out a short series of
+// It has no network, disk or clock. A Rehearsal hands out two
 // Tasks. Job.Compute does a task for a range of shards, and is a pure function,
-// so a range can be repeated or raced. The records equal those of package plain.
+// so a range can be repeated or raced. The records equal those of package reference.
 package engine
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"encoding/json"
-	"slices"
+	"github.com/zeebo/xxh3"
 
-	"halvard.example/rollcall/dnskey"
-	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/report"
 )
 
@@ -26,21 +23,15 @@ const Version = 2
 
 // Job is a plan, a population and a seed, ready to compute. It is safe for concurrent use.
 type Job struct {
-	plan   *plan.Plan
-	world  *resolver.World
-	roster *population.Roster
-	layout *load.Layout
-	frames []*report.Frame
-	keys   []Key
+	plan     *plan.Plan
+	root     *fastforward.Root
+	calendar *overload.Calendar
+	roster   *population.Roster
+	frames   []*report.Frame
+	keys     []Key
 	// stride spreads a range of positions over the shards.
 	stride int
-	// large is the number of shards from which extra rounds are worth it to save work.
-	large int
-	// mostTrees is about how many trees a step may send to the leader.
-	mostTrees int64
-
-	memos  memos
-	replay replayCache
+	scenes *memo.Memo[xxh3.Uint128, *fastforward.Scene]
 }
 
 // NewJob binds a population to a plan. It is cheap: resolvers are drawn when they are computed.
@@ -53,8 +44,11 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{plan: p, world: resolver.NewWorld(timeline), roster: roster, stride: strideFor(roster.Shards()), large: 8, mostTrees: 1 << 17}
-	j.layout = load.NewLayout(j.world, roster.Len())
+	const scenesKept = 2 // the census's and the verdicts'
+	j := &Job{
+		plan: p, root: fastforward.NewRoot(resolver.NewWorld(timeline)), calendar: overload.NewCalendar(timeline),
+		roster: roster, stride: strideFor(roster.Shards()), scenes: memo.New[xxh3.Uint128, *fastforward.Scene](scenesKept),
+	}
 	if j.frames, err = report.NewFrames(p, timeline); err != nil {
 		return nil, err
 	}
@@ -68,7 +62,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 func (j *Job) Plan() *plan.Plan { return j.plan }
 
 // Timeline returns what the root serves.
-func (j *Job) Timeline() *keyset.Timeline { return j.world.Timeline }
+func (j *Job) Timeline() *keyset.Timeline { return j.root.Timeline }
 
 // Roster returns the resolvers.
 func (j *Job) Roster() *population.Roster { return j.roster }
@@ -78,13 +72,6 @@ func (j *Job) Shards() int { return j.roster.Shards() }
 
 // Phases returns the number of phases, the baseline included.
 func (j *Job) Phases() int { return len(j.frames) }
-
-func (j *Job) phaseStart(phase int) int64 {
-	if phase == j.Phases() {
-		return j.world.End
-	}
-	return j.world.Phases[phase].From
-}
 
 // Blank returns a phase's report with every resolver not computed.
 func (j *Job) Blank(phase int) report.Phase {
@@ -112,59 +99,4 @@ func gcd(a, b int) int {
 		a, b = b, a%b
 	}
 	return a
-}
-
-// Key is the hash of everything that determines a phase's records and report.
-type Key [sha256.Size]byte
-
-func (k Key) String() string { return hex.EncodeToString(k[:]) }
-
-// PhaseKey returns a phase's key. Of the later steps, only the next signers and the errors of package check reach it.
-func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
-
-func phaseKeys(p *plan.Plan, t *keyset.Timeline, frames []*report.Frame, m *population.Manifest, seed uint64) ([]Key, error) {
-	common, err := json.Marshal([]any{Version, m.Hash(), seed, p.Start.Unix(), p.Zone, p.Sites, p.Initial, p.Limits})
-	if err != nil {
-		return nil, err
-	}
-	used := unverifiableKeys(p, m)
-	introduce := func(names []string) {
-		for _, name := range names {
-			used[name] = p.Keys[name]
-		}
-	}
-	introduce(p.Initial.Publish)
-
-	keys, previous := make([]Key, len(t.Phases)), Key(sha256.Sum256(common))
-	for i, phase := range t.Phases {
-		var step plan.Step
-		if i > 0 {
-			step = p.Steps[i-1]
-			introduce(step.Publish)
-		}
-		own, err := json.Marshal([]any{step, used})
-		if err != nil {
-			return nil, err
-		}
-		previous = sha256.Sum256(slices.Concat(previous[:], own))
-		ending, err := json.Marshal([]any{previous, phase.To, t.Names(phase.NextSigners), frames[i].CheckErrors()})
-		if err != nil {
-			return nil, err
-		}
-		keys[i] = sha256.Sum256(ending)
-	}
-	return keys, nil
-}
-
-// unverifiableKeys returns the keys whose algorithm some profile lacks. Such a
-// key matters before it is published, because that profile ignores it as an anchor.
-func unverifiableKeys(p *plan.Plan, m *population.Manifest) map[string]dnskey.Key {
-	keys := map[string]dnskey.Key{}
-	for name, key := range p.Keys {
-		if !profile.SupportedByAll(key.Algorithm) ||
-			slices.ContainsFunc(m.Profiles, func(c population.CustomProfile) bool { return profile.Excludes(c.Settings, key.Algorithm) }) {
-			keys[name] = key
-		}
-	}
-	return keys
 }

@@ -3,7 +3,6 @@ package engine_test
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -43,34 +42,14 @@ func eachCase(t *testing.T, check func(t *testing.T, p *plan.Plan, pop *populati
 
 func TestStartingAtALaterPhaseGivesTheSameReports(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
-		want, cutoffs, _ := rehearse(t, newJob(t, p, pop, seed), 0, nil)
+		want, cutoffs, _ := rehearse(t, newJob(t, p, pop, seed), 0)
 		first := len(want) / 2
-		got, later, _ := rehearse(t, newJob(t, p, pop, seed), first, cutoffs[:first])
+		got, later, _ := rehearse(t, newJob(t, p, pop, seed), first)
 		if diff := cmp.Diff(want[first:], got); diff != "" {
 			t.Errorf("from phase %d (-whole +later):\n%s", first, diff)
 		}
 		if !cmp.Equal(cutoffs[first:], later) {
 			t.Error("the cut-offs differ")
-		}
-	})
-}
-
-// Given the right cut-offs to start with, a small job takes one whole pass.
-func TestTheWayToTheCutoffsLeavesNoMarkOnTheReports(t *testing.T) {
-	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
-		job := newJob(t, p, pop, seed)
-		if seed%2 == 0 {
-			job.TreatAsLarge()
-		}
-		random, round := rand.New(rand.NewPCG(seed, 0)), 0
-		got, cutoffs, _ := rehearse(t, job, 0, nil, func() {
-			if round++; random.IntN(round) < 2 {
-				job.Forget()
-			}
-		})
-		want, _, _ := rehearse(t, newJob(t, p, pop, seed), 0, cutoffs)
-		if diff := cmp.Diff(want, got); diff != "" {
-			t.Errorf("-one pass +many rounds:\n%s", diff)
 		}
 	})
 }
@@ -84,14 +63,14 @@ func TestEqualKeysMeanEqualResults(t *testing.T) {
 			moved.Steps[last].At += 30_000
 		}
 		before, after := newJob(t, p, pop, seed), newJob(t, &moved, pop, seed)
-		old, oldCutoffs, _ := rehearse(t, before, 0, nil)
-		fresh, freshCutoffs, _ := rehearse(t, after, 0, nil)
+		old, oldCutoffs, _ := rehearse(t, before, 0)
+		fresh, freshCutoffs, _ := rehearse(t, after, 0)
 		for phase := range old {
 			shared := before.PhaseKey(phase) == after.PhaseKey(phase)
 			if shared != (phase < len(old)-2) {
 				t.Errorf("phase %d of %d: same key is %t after moving the last step", phase, len(old), shared)
 			}
-			if shared && (old[phase].Digest != fresh[phase].Digest || !cmp.Equal(oldCutoffs[phase], freshCutoffs[phase])) {
+			if shared && (!cmp.Equal(old[phase], fresh[phase]) || !cmp.Equal(oldCutoffs[phase], freshCutoffs[phase])) {
 				t.Errorf("phase %d has one key and two results", phase)
 			}
 		}
@@ -101,7 +80,7 @@ func TestEqualKeysMeanEqualResults(t *testing.T) {
 func TestEachShardCountsOnce(t *testing.T) {
 	p, pop := populationtest.New(1).Load(t)
 	job := newJob(t, p, pop, 1)
-	rehearsal := job.Rehearse(0, nil)
+	rehearsal := job.Rehearse(0)
 	task, _ := rehearsal.Next()
 	firstShard := func() *engine.Result {
 		result, err := job.Compute(t.Context(), task, engine.Range{To: 1}, engine.Options{})
@@ -116,7 +95,7 @@ func TestEachShardCountsOnce(t *testing.T) {
 	if err := firstShard().Merge(firstShard()); !errors.Is(err, engine.ErrOverlap) {
 		t.Errorf("merging a shard twice gave %v", err)
 	}
-	if err := rehearsal.Accept(firstShard()); job.Shards() < 2 || err == nil {
+	if err := rehearsal.Accept(t.Context(), firstShard()); job.Shards() < 2 || err == nil {
 		t.Errorf("one shard of %d was accepted as the whole", job.Shards())
 	}
 }

@@ -6,68 +6,49 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
-	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/report"
 )
 
-// Cutoffs is the stored form of one phase's cut-offs and pressure: a load.Congestion.
+// Cutoffs is the stored form of one phase's overload.Shares: for each second, the draw above which each site drops a query.
 type Cutoffs = []byte
 
 // Task is one round of a rehearsal. It must be computed exactly once for each of its Shards.
 type Task struct {
-	orders orders
-	// encoded is kept because one task goes to many workers.
-	encoded func() ([]byte, error)
-}
-
-func newTask(o orders) *Task {
-	return &Task{orders: o, encoded: sync.OnceValues(func() ([]byte, error) { return encode(nil, &o) })}
-}
-
-// orders is a task's content. Exactly one of Pass, RollCall, Gather, Step and Keep is set.
-type orders struct {
-	Units int
-	// Cutoffs is the best guess at all cut-offs so far.
-	Cutoffs []byte
-	Pass    *passOrders
-	// Watched is where a roll call, a gathering or a step looks for better cut-offs, or what divides a pass.
-	Watched load.Spans
-	// Division names a first half that holds under Cutoffs, and watched all of Watched. It may be zero.
-	Division Key
-	RollCall bool
-	Gather   *gatherOrders
-	Step     *stepOrders
-	// Keep tells a worker that Cutoffs are final, and with them the blocks computed from them.
-	Keep bool
+	shards int
+	// cutoffs holds those of every phase. Without them, the task is the census.
+	cutoffs []Cutoffs
+	// firstPhase is the first that is to be judged.
+	firstPhase int
 }
 
 // Shards returns the positions for which the task must be computed.
-func (t *Task) Shards() Range { return Range{To: t.orders.Units} }
+func (t *Task) Shards() Range { return Range{To: t.shards} }
 
-// Result is a task's answer for some positions.
-type Result struct{ findings findings }
+func (t *Task) isCensus() bool { return len(t.cutoffs) == 0 }
 
-type findings struct {
-	Covered []Range
-	// Hashes holds each shard's block hashes, and Tallies the counts, by phase from the task's first.
-	Hashes  map[int][][32]byte
-	Tallies []*report.Tally
-	Reading load.Reading
-	Audit   load.Audit
-	// Unlogged counts the shards whose attempts were too many to keep.
-	Unlogged int
-	// Involved answers a roll call, by shard.
-	Involved map[int]load.Members
-	// Settled holds the cut-offs that a gathering found.
-	Settled []byte
-	Step    *stepFindings
+// String names the round, for logs.
+func (t *Task) String() string {
+	if t.isCensus() {
+		return "census"
+	}
+	return "verdicts"
+}
+
+// Result is a task's answer for some positions. The zero value covers none.
+type Result struct {
+	covered []Range
+	census  overload.Census
+	// hashes holds each shard's block hashes, and tallies the counts, by phase from the task's first.
+	hashes  map[int][][32]byte
+	tallies []*report.Tally
 }
 
 // Positions counts the positions that the result covers.
 func (r *Result) Positions() (n int) {
-	for _, covered := range r.findings.Covered {
+	for _, covered := range r.covered {
 		n += covered.To - covered.From
 	}
 	return n
@@ -78,8 +59,7 @@ var ErrOverlap = errors.New("two results cover the same shard")
 
 // Merge adds the same task's result for other positions. It uses up the other.
 func (r *Result) Merge(other *Result) error {
-	f, o := &r.findings, &other.findings
-	covered := slices.Concat(f.Covered, o.Covered)
+	covered := slices.Concat(r.covered, other.covered)
 	slices.SortFunc(covered, func(a, b Range) int { return a.From - b.From })
 	joined := covered[:0]
 	for _, next := range covered {
@@ -92,63 +72,27 @@ func (r *Result) Merge(other *Result) error {
 			joined = append(joined, next)
 		}
 	}
-	if len(f.Covered) == 0 {
-		*f = *o
+	if len(r.covered) == 0 {
+		*r = *other
 	} else {
-		f.add(o)
+		r.add(other)
 	}
-	f.Covered = joined
+	r.covered = joined
 	return nil
 }
 
-func (f *findings) add(other *findings) {
-	f.Hashes, f.Involved = union(f.Hashes, other.Hashes), union(f.Involved, other.Involved)
-	f.Unlogged += other.Unlogged
-	if other.Step != nil {
-		f.Step.add(other.Step)
-	}
-	for phase, tally := range other.Tallies {
-		f.Tallies[phase].Merge(tally)
-	}
-	f.Reading.Merge(other.Reading)
-	f.Audit.Merge(other.Audit)
-}
-
-func union[V any](a, b map[int]V) map[int]V {
-	if a == nil {
-		return b
-	}
-	maps.Copy(a, b)
-	return a
+func (r *Result) add(other *Result) {
+	r.census.Merge(&other.census)
+	maps.Copy(r.hashes, other.hashes)
+	parallel.For(len(other.tallies), func(phase int) { r.tallies[phase].Merge(other.tallies[phase]) })
 }
 
 // Conflicts reports whether two results for the same positions give different answers.
 func (r *Result) Conflicts(other *Result) bool {
-	f, o := &r.findings, &other.findings
-	return slices.Equal(f.Covered, o.Covered) &&
-		(!maps.EqualFunc(f.Hashes, o.Hashes, slices.Equal) || !slices.EqualFunc(f.Tallies, o.Tallies, (*report.Tally).Equal) ||
-			!slices.EqualFunc(f.Audit, o.Audit, slices.Equal) || !bytes.Equal(f.Settled, o.Settled))
-}
-
-// String names the round, for logs.
-func (t *Task) String() string {
-	switch o := &t.orders; {
-	case o.Pass != nil && o.Pass.Sample:
-		return "sample"
-	case o.Pass != nil && o.Pass.Half == firstHalf:
-		return "judge the untouched"
-	case o.Pass != nil && o.Pass.Half == secondHalf:
-		return "judge the touched"
-	case o.Pass != nil && o.Pass.Judge:
-		return "judge"
-	case o.Pass != nil:
-		return "survey"
-	case o.RollCall:
-		return "roll call"
-	case o.Gather != nil:
-		return "gather"
-	case o.Step != nil:
-		return "step"
+	if !slices.Equal(r.covered, other.covered) {
+		return false
 	}
-	return "keep"
+	ours, err := r.MarshalBinary()
+	theirs, otherErr := other.MarshalBinary()
+	return err != nil || otherErr != nil || !bytes.Equal(ours, theirs)
 }

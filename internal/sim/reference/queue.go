@@ -1,25 +1,24 @@
 package reference
 
-// queue is a heap of actors by their next moment, with ties in the order of their ids.
+// queue is a heap of actors, the one whose event comes first on top.
 type queue []*actor
 
-func (q *queue) Len() int { return len(*q) }
+func (q queue) Len() int { return len(q) }
 
-func (q *queue) Less(i, j int) bool {
-	a, b := (*q)[i], (*q)[j]
-	return a.due < b.due || a.due == b.due && a.order < b.order
+func (q queue) Less(i, j int) bool {
+	a, b := q[i].Next(), q[j].Next()
+	return a < b || a == b && q[i].rank < q[j].rank
 }
 
-func (q *queue) Swap(i, j int) { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-
-func (q *queue) Push(x any) {
-	a, _ := x.(*actor)
-	*q = append(*q, a)
+func (q queue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].position, q[j].position = i, j
 }
 
-func (q *queue) Pop() any {
-	last := len(*q) - 1
-	a := (*q)[last]
-	*q = (*q)[:last]
-	return a
+func (q *queue) Push(a any) {
+	pushed := a.(*actor)
+	pushed.position, *q = len(*q), append(*q, pushed)
 }
+
+// Pop is never called, since an actor stays to the end.
+func (q *queue) Pop() any { return nil }

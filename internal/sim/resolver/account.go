@@ -17,7 +17,7 @@ type Ending struct {
 type Account struct {
 	// Records has one element for each phase that has ended.
 	Records []Ending
-	// Failures holds the times in which it was failing, in order.
+	// Failures holds the times in which it was failing, in order. Those in which that cannot be known have the cause Opaque.
 	Failures []verdict.Failure
 
 	current  Ending
@@ -30,10 +30,7 @@ type Account struct {
 
 func (c *Account) open(r *Resolver) {
 	if c != nil {
-		*c = Account{
-			Records: c.Records[:0], Failures: c.Failures[:0],
-			phaseEnd: r.env.World.Phases[0].To, on: r.life.on, failure: r.failure,
-		}
+		*c = Account{Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To, on: r.life.on, failure: r.failure()}
 	}
 }
 
@@ -45,62 +42,59 @@ func (c *Account) reach(r *Resolver, now int64) {
 }
 
 func (c *Account) note(r *Resolver, now int64) {
-	if c != nil && (c.on != r.life.on || c.failure != r.failure) {
-		if now > c.since {
-			c.credit(now)
-		}
-		c.on, c.failure = r.life.on, r.failure
-	}
-}
-
-// phaseOver returns the end of the current phase, when the resolver's state must be up to date.
-func (c *Account) phaseOver() int64 {
 	if c == nil {
-		return keyset.Never
+		return
 	}
-	return c.phaseEnd
-}
-
-// noteTCP records a fetch that asked the root over TCP. The first in each phase must not be skipped.
-func (c *Account) noteTCP(a *asker) {
-	if c != nil {
-		c.current.UsedTCP = true
-		a.calm = min(a.calm, c.phaseEnd)
+	if failure := r.failure(); c.on != r.life.on || c.failure != failure {
+		if now > c.since {
+			c.credit(r, now)
+		}
+		c.on, c.failure = r.life.on, failure
 	}
 }
 
 // credit adds the time up to the given second to the current phase.
-func (c *Account) credit(until int64) {
-	record := &c.current
-	switch {
-	case c.failure != verdict.NoCause:
-		if record.Verdict != verdict.Fails {
-			record.Verdict, record.Cause, record.FirstFailure = verdict.Fails, c.failure, c.since
-		}
-		record.SecondsFailing += until - c.since
-		if last := len(c.Failures) - 1; last >= 0 && c.Failures[last].To == c.since && c.Failures[last].Cause == c.failure {
-			c.Failures[last].To = until
-		} else {
-			c.Failures = append(c.Failures, verdict.Failure{Span: keyset.Span{From: c.since, To: until}, Cause: c.failure})
-		}
-	case c.on && record.Verdict == verdict.Unknown:
-		record.Verdict = verdict.Validates
+func (c *Account) credit(r *Resolver, until int64) {
+	record, span := &c.current, keyset.Span{From: c.since, To: until}
+	if c.since = until; !c.on {
+		return
 	}
-	c.since = until
+	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure != verdict.ReadOnlyState {
+		record.UsedTCP = r.World.signsLarger(r.route.Buffer, span)
+	}
+	switch {
+	case c.failure == verdict.NoCause:
+		if record.Cause == verdict.NoCause {
+			record.Verdict = verdict.Validates
+		}
+		return
+	case c.failure != verdict.Opaque:
+		if record.Verdict != verdict.Fails {
+			record.Verdict, record.Cause, record.FirstFailure = verdict.Fails, c.failure, span.From
+		}
+		record.SecondsFailing += span.To - span.From
+	case record.Verdict != verdict.Fails:
+		record.Verdict, record.Cause = verdict.Unknown, verdict.Opaque
+	}
+	if last := len(c.Failures) - 1; last >= 0 && c.Failures[last].To == span.From && c.Failures[last].Cause == c.failure {
+		c.Failures[last].To = until
+	} else {
+		c.Failures = append(c.Failures, verdict.Failure{Span: span, Cause: c.failure})
+	}
 }
 
 func (c *Account) endPhase(r *Resolver) {
-	w, index := r.env.World, len(c.Records)
-	c.credit(c.phaseEnd)
+	w, index := r.World, len(c.Records)
+	c.credit(r, c.phaseEnd)
 	record := &c.current
-	if record.Verdict == verdict.Unknown {
+	if record.Verdict == verdict.Unknown && record.Cause == verdict.NoCause {
 		record.Cause = verdict.Offline
 	}
-	record.FailingAtEnd = c.failure != verdict.NoCause
-	record.Trusts = r.store.Trusted
-	record.serving = c.on && !record.FailingAtEnd
+	record.FailingAtEnd = c.failure.IsFailure()
+	record.Trusts = r.store.Trusted &^ w.OtherKey()
+	record.serving = c.on && c.failure == verdict.NoCause
 	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 {
-		record.Risk = r.diagnose(next, int(w.eraOf[w.setAt(c.phaseEnd-1)]), c.phaseEnd)
+		record.Risk = r.diagnose(next, int(w.eraOf[w.SetAt(c.phaseEnd-1)]), c.phaseEnd)
 	}
 	c.Records = append(c.Records, *record)
 
@@ -129,15 +123,16 @@ func Judge(records []verdict.Record, accounts []Account) {
 }
 
 // reconcile keeps the first candidate's details for as long as the others reach its verdict.
+// It is known to trust only the keys that all of them do.
 func reconcile(first, other Ending) Ending {
-	serving, risk := first.serving && other.serving, first.Risk
+	serving, risk, trusts := first.serving && other.serving, first.Risk, first.Trusts&other.Trusts
 	if risk == verdict.NoCause {
 		risk = other.Risk
 	}
-	if first.Verdict != other.Verdict {
+	if first.Verdict != other.Verdict || other.Cause == verdict.Opaque {
 		first = opaque
 	}
-	if first.serving, first.Risk = serving, risk; !serving {
+	if first.serving, first.Risk, first.Trusts = serving, risk, trusts; !serving {
 		first.Risk = verdict.NoCause
 	}
 	return first

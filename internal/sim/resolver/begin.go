@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
@@ -9,24 +10,28 @@ import (
 func (r *Resolver) begin() {
 	const before = -1
 	b := r.behaviour
-	r.cache.seen, r.cache.probeRetry = noSet, hour
+	r.set, r.seen, r.started, r.cache.probeRetry = NoSet, NoSet, b.Born, input.Hour
 	r.halt()
-	r.life.image = b.Anchors
+	r.life.image, r.Timers.Restart.Next = b.Anchors, keyset.Never
 	r.seed()
 	r.advanceSchedules(before)
-	r.cache.since = b.Born
 
 	if r.automatic && b.HasLearned {
 		r.loadLearned()
 	}
 	if b.Born <= before {
-		r.life.starts = 1
+		r.life.born, r.starts = true, 1
 		r.warmUp()
 		r.freezeIfReadOnly(0)
 		r.life.crashed = r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues
 		if !r.life.on || r.life.crashed {
 			r.halt()
+		} else if len(r.Upstreams) > 0 {
+			r.followUpstreams(before)
 		}
+	}
+	if r.life.on {
+		b.Restarts.Seek(&r.Timers.Restart, 0)
 	}
 	r.scheduleLife(before)
 }
@@ -37,49 +42,48 @@ func (r *Resolver) loadLearned() {
 		if learned.PendingSince == keyset.Always {
 			r.store.Trust(learned.Key)
 		} else {
-			r.store.Hold(learned.Key, &r.env.World.Sets[0], r.clock.elapsed(learned.PendingSince))
+			r.store.Hold(learned.Key, &r.World.Sets[0], r.clock.elapsed(learned.PendingSince))
 		}
 	}
 }
 
 // warmUp gives a running resolver a cached key set of random age, and timers to match.
 func (r *Resolver) warmUp() {
-	w, ages := r.env.World, r.key.For(purposeAge)
-	ttl := w.Sets[w.setAt(-1)].TTL
-	first, cycle, probeCycle := &r.askers[refetch], r.profile.CappedTTL(ttl), int64(0)
+	w, ages, home := r.World, r.key.For(purposeAge), int(r.route.Home)
+	ttl := w.Sets[r.served(home, -1)].TTL
+	first, cycle, probeCycle := Refetch, max(r.profile.CappedTTL(ttl), 1), int64(0)
 	if r.automatic {
-		probeCycle = r.meanInterval(r.probeInterval(ttl, keyset.Never))
-		first, cycle = &r.askers[probe], min(cycle, probeCycle)
+		probeCycle = r.meanInterval(r.probeInterval(r.probedTTL(ttl), keyset.Never))
+		first, cycle = Probe, min(cycle, probeCycle)
 	}
 	fetched := -1 - ages.Below(0, cycle)
-	set := w.setAt(fetched - w.Sites[r.home].Propagation)
+	got := reply{set: r.served(home, fetched), upstream: None, expires: keyset.Never}
 	if !r.life.on {
 		// It has seen nothing since it went off, and has no cache to fill.
-		fetched += r.behaviour.Outages[r.life.outage].From
+		fetched += r.behaviour.Outages[r.schedules.outage].From
 	}
 	if r.automatic && !r.behaviour.HasLearned {
-		r.recall(w.Sets[set], fetched, probeCycle)
+		r.recall(w.Sets[got.set], fetched, probeCycle)
 	}
 	if !r.life.on {
 		return
 	}
 
-	first.began = fetched
-	r.conclude(first, fetched, &reply{set: set, expires: keyset.Never})
+	got.timely = r.timely(&w.Sets[got.set], fetched)
+	r.conclude(first, fetched, &got)
+	timers := &r.Timers.Fetch
 	if r.automatic && !r.store.Off && r.cache.secure() {
 		// The first probe after a start is jittered, but this one is in a long series.
+		probed := fetched
 		if cycle < probeCycle {
-			fetched = -1 - ages.Below(1, probeCycle)
+			probed = -1 - ages.Below(1, probeCycle)
 		}
-		first.due = r.firstTry(min(fetched+probeCycle, r.holdDownWake(fetched)))
+		timers[Probe].Due = min(probed+probeCycle, r.holdDownWake(probed))
 	}
-	for kind := range r.askers {
+	for kind := range timers {
 		// A timer that would have run out already is somewhere in its cycle.
-		if a := &r.askers[kind]; a.due.Second() < 0 {
-			a.due = r.firstTry(ages.Below(2+int64(kind), max(a.due.Second()-first.began, 1)))
+		if f := &timers[kind]; f.Due < 0 {
+			f.Due = ages.Below(2+int64(kind), max(f.Due-fetched, 1))
 		}
 	}
-	first.background = r.inBackground(first)
-	first.rest()
-	r.unsettle()
 }

@@ -15,20 +15,19 @@ type blame struct {
 }
 
 func (r *Resolver) missKeys(now int64) {
-	w := r.env.World
-	r.blame.missed |= w.Sets[w.setAt(now)].Published &^ r.store.Trusted
+	r.blame.missed |= r.World.Sets[r.served(int(r.route.Home), now)].Published &^ r.store.Trusted
 }
 
 // blameUntrusted returns why the resolver trusts none of a set's signers.
 func (r *Resolver) blameUntrusted(set int32) verdict.Cause {
 	if r.blame.untrusted == verdict.NoCause {
 		// Go back to the step that left it behind.
-		w, held := r.env.World, r.store.Trusted|r.store.Revoked|r.life.image
+		w, held := r.World, r.store.Trusted|r.store.Revoked|r.life.image
 		at := int(w.eraOf[set])
-		for at > 0 && signers(w.eras[at-1].first)&held == 0 {
+		for at > 0 && signers(w.eras[at-1])&held == 0 {
 			at--
 		}
-		r.blame.untrusted = r.diagnose(signers(w.eras[at].first), at, w.eras[at].From)
+		r.blame.untrusted = r.diagnose(signers(w.eras[at]), at, w.eras[at].From)
 		if at == 0 && r.blame.untrusted != verdict.UnsupportedAlgorithm {
 			r.blame.untrusted = verdict.StaleAnchor
 		}
@@ -36,12 +35,12 @@ func (r *Resolver) blameUntrusted(set int32) verdict.Cause {
 	return r.blame.untrusted
 }
 
-func signers(set *keyset.KeySet) keyset.Keys { return set.Signers &^ set.Revoked }
+func signers(set *keyset.KeySet) keyset.Keys { return (set.Signers | set.BadSigners) &^ set.Revoked }
 
 // diagnose returns why the resolver trusts none of the wanted keys, which an era publishes, by the given time.
 func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause {
-	w := r.env.World
-	wanted &= w.supportedKeys(r.profile)
+	w := r.World
+	wanted &= r.supported
 	switch {
 	case wanted == 0:
 		return verdict.UnsupportedAlgorithm
@@ -49,7 +48,7 @@ func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause
 		return verdict.StaleAnchor
 	}
 	switch published := w.publishedSince(wanted, era); {
-	case by-published < r.profile.HoldDown(w.Sets[w.setAt(max(published, -1))].TTL):
+	case by-published < r.profile.HoldDown(w.Sets[w.SetAt(max(published, -1))].TTL):
 		return verdict.ShortOverlap
 	case r.blame.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly,
 		r.life.frozen != nil && r.profile.LearnsOnlyWhatItWrites:
@@ -67,7 +66,7 @@ func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause
 // publishedSince returns since when one of the keys has been in the set without a break, as of an era.
 func (w *World) publishedSince(keys keyset.Keys, era int) int64 {
 	for ; era > 0; era-- {
-		if keys &= w.eras[era-1].first.Published; keys == 0 {
+		if keys &= w.eras[era-1].Published; keys == 0 {
 			return w.eras[era].From
 		}
 	}

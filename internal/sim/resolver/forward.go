@@ -1,84 +1,152 @@
 package resolver
 
-import "halvard.example/rollcall/keyset"
+import (
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
 
-// A forwarder takes its TTLs from its cache, so its fetches have no period of their own. These are its ways to skip them.
+// Upstream is a shared cache: a live Resolver, or a record of one.
+type Upstream interface {
+	// Offer fills in what the cache answers once its own events of that second are over.
+	Offer(now int64, offer *Offer)
+}
 
-// followExpiries passes over a forwarder's fetches by following them through its cache's history, if it can.
-func (r *Resolver) followExpiries(a *asker, now int64, got *reply, c cycle) bool {
-	cache, recorded := r.env.Upstream.(*History)
-	switch {
-	case !recorded || now != a.began:
-		return false
-	case a.kind == refetch && (r.profile.ClientFetchesAreSeen && r.store.TimersMove() || r.env.History != nil):
-		return false // it needs its last fetch
-	case r.env.History != nil && !r.mayRecordProbesOnly(a, c):
-		return false
+// Offer is what a shared cache can answer at one moment.
+type Offer struct {
+	Service
+	// Set is NoSet if the cache has none. It may have expired, while the cache is fetching it again.
+	Set     int32
+	Expires int64
+}
+
+// Service is how a shared cache treats its clients. They must be given Notice when it changes.
+type Service struct {
+	// MaxReply is the most bytes that it sends over UDP (max_reply).
+	MaxReply uint16
+	// Down is set when it is not running.
+	Down bool
+	// Failing is set when it has no set to hand on, and Slow if that is because its own queries time out, as its clients' then do.
+	Failing, Slow bool
+	// Bogus is set when it hands on a set that it cannot validate, to those who disable checking (RFC 4035 section 3.2.2).
+	Bogus bool
+	// InDoubt is set when it depends on an opaque cache.
+	InDoubt bool
+}
+
+// Offer is what the resolver answers as a shared cache.
+func (r *Resolver) Offer(_ int64, offer *Offer) {
+	*offer = Offer{Set: NoSet, Service: Service{MaxReply: uint16(r.profile.MaxReply), InDoubt: r.forwarding.inDoubt}}
+	trouble := r.cache.trouble
+	if r.forwarding.cutOff != verdict.NoCause && !r.behaviour.ForwardFirst {
+		trouble = r.forwarding.cutOff
 	}
-	client := &r.askers[refetch]
-	if horizon := r.horizon(a, client, now); a.due.Second() < horizon {
-		life := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
-		refetches := chain{cache: cache, life: life, next: client.due.Second(), left: client.untilLoss}
-		if a.kind == refetch {
-			refetches.follow(horizon)
+	switch bogus := trouble == r.cache.trouble && r.cache.bogus() || trouble == verdict.NoCause && r.life.unreadable; {
+	case !r.life.on || r.life.crashed:
+		offer.Down = true
+	case bogus && r.behaviour.Strict, !bogus && trouble != verdict.NoCause:
+		offer.Failing = true
+		offer.Slow = trouble == verdict.RootOutage || trouble == verdict.Overload || trouble == verdict.UpstreamDown
+	default:
+		if offer.Bogus = bogus; r.cache.held {
+			offer.Set, offer.Expires = r.set, r.Timers.Expires
+		}
+	}
+}
+
+// Notice tells the resolver that the Service of one of its caches has changed in this second.
+// Its clients ask for names that it has not cached, so it finds out at once.
+func (r *Resolver) Notice(now int64) { r.Timers.Life = min(r.Timers.Life, now) }
+
+// forwarding is how a resolver stands with its shared caches.
+type forwarding struct {
+	// silentSince is when they all fell silent, and shunsUntil when it will ask them again now that one is back.
+	// Each is zero unless it applies (shuns_upstream_for).
+	silentSince, shunsUntil int64
+	// cutOff is why none of them serves it.
+	cutOff verdict.Cause
+	// inDoubt is set while it depends on one that is opaque.
+	inDoubt bool
+	// stranded is set once it will ask them only over TCP, which does not get through (stays_on_tcp).
+	stranded bool
+}
+
+// askUpstreams fills in the reply of the first cache that serves the resolver, and notes if none does.
+func (r *Resolver) askUpstreams(now int64, got *reply) {
+	r.Consulted.Upstreams = true
+	var offer Offer
+	var errs, silent bool
+	*got = noReply(verdict.UpstreamDown)
+	inDoubt, opaque := false, false
+	for i, upstream := range r.Upstreams {
+		if upstream == nil {
+			offer = Offer{Service: Service{InDoubt: true}, Set: r.served(int(r.route.Home), now), Expires: keyset.Never}
 		} else {
-			r.followProbes(a, got, c, &refetches, horizon)
+			upstream.Offer(now, &offer)
 		}
-		client.due, client.untilLoss, client.background = r.firstTry(refetches.next), refetches.left, false
-	}
-	r.cache.inheritedAt = keyset.Always
-	if a.kind == probe || !r.lossless() {
-		a.calm = 0
-	}
-	return true
-}
-
-// mayRecordProbesOnly reports whether a forwarding cache's History may work out its refetches on demand.
-func (r *Resolver) mayRecordProbesOnly(a *asker, c cycle) bool {
-	const deepest = 2 // working out an offer takes several from the cache above
-	return r.env.Depth <= deepest && r.lossless() && a.due.Second() == a.began+c.period
-}
-
-func (r *Resolver) followProbes(a *asker, got *reply, c cycle, refetches *chain, horizon int64) {
-	first := a.due.Second()
-	end := min(horizon, first+min(a.untilLoss, horizon)*c.period)
-	if r.store.TimersMove() || r.env.History != nil {
-		end -= c.period // the last leaves more behind than its timers
-	}
-	next := refetches.followProbes(first, end, probing{c, r.budget()})
-	a.due, a.untilLoss = r.firstTry(next), a.untilLoss-(next-first)/c.period
-	if r.env.History != nil && next > first {
-		refetches.follow(next)
-		r.env.History.repeat(r, a.began, got, series{first: a.began, last: next - c.period, period: c.period, life: refetches.life, refetches: true})
-	}
-}
-
-// inheritedCycle returns the period of a forwarder whose expiries cannot be followed, or zero if it has none yet.
-func (r *Resolver) inheritedCycle(a *asker, now int64, got *reply, c cycle) int64 {
-	held, outlook := &r.cache, &got.outlook
-	ownLife := r.profile.CappedTTL(r.env.World.Sets[got.set].TTL)
-
-	if a.kind == probe {
-		a.calm = min(a.calm, outlook.RhythmUntil)
-		longestGap := max(c.period, a.due.Second()-a.began) // the first of a series is jittered
-		if min(ownLife, outlook.LeastLife) > longestGap+r.budget() {
-			return c.period
+		opaque, silent = opaque || offer.InDoubt, silent || offer.Down || offer.Slow
+		switch {
+		case offer.Down:
+		case offer.Failing, offer.Bogus && !r.disablesChecking():
+			if errs = errs || offer.Bogus; got.trouble != verdict.NoCause {
+				got.trouble = verdict.UpstreamFailing
+			}
+		case got.trouble != verdict.NoCause, inDoubt && !offer.InDoubt:
+			*got = reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
+			inDoubt = offer.InDoubt
 		}
-		return 0
 	}
 
-	a.calm = min(a.calm, outlook.RhythmUntil)
-	if ownLife <= outlook.LeastLife {
-		return c.period
+	f := &r.forwarding
+	switch f.stranded = f.stranded || silent && r.profile.StaysOnTCP && !r.behaviour.TCP; {
+	case f.stranded:
+		*got = noReply(verdict.UpstreamDown)
+	case errs && r.profile.TakesFirstError:
+		*got = noReply(verdict.UpstreamFailing)
 	}
-	if held.expires != got.expires || held.expires <= now {
-		return 0
+	if r.shuns(now, got.trouble) {
+		*got = noReply(verdict.UpstreamDown)
 	}
-	// Two expiries in a row that are taken from one rhythm lie at the same point of it.
-	previous, sameRhythm := held.inheritedExpiry, held.inheritedAt >= outlook.RhythmFrom
-	held.inheritedExpiry, held.inheritedAt = held.expires, a.began
-	if sameRhythm && previous == a.began {
-		return held.expires - previous
+	f.cutOff, f.inDoubt = got.trouble, got.trouble == verdict.NoCause && (inDoubt || opaque && r.profile.TakesFirstError)
+	if got.set != NoSet {
+		got.timely = r.timely(&r.World.Sets[got.set], now)
 	}
-	return 0
+}
+
+// disablesChecking reports whether it forwards with the CD bit (needs_valid_upstream, drops_cd_when_off).
+func (r *Resolver) disablesChecking() bool {
+	return !r.profile.NeedsValidUpstream && (!r.store.Off || !r.profile.DropsCDWhenOff)
+}
+
+// shuns reports whether the resolver is still not asking caches that are back. It waits as long as they were silent, up to a limit.
+func (r *Resolver) shuns(now int64, trouble verdict.Cause) bool {
+	f, longest := &r.forwarding, r.profile.ShunsUpstreamFor
+	switch {
+	case longest == 0:
+	case trouble == verdict.UpstreamDown && !f.stranded:
+		if f.shunsUntil != 0 {
+			f.shunsUntil = 0
+			r.scheduleLife(now)
+		}
+		if f.silentSince == 0 {
+			f.silentSince = max(now, 1)
+		}
+	case f.silentSince != 0 && f.shunsUntil == 0 && trouble == verdict.NoCause && now > f.silentSince:
+		f.shunsUntil = now + min(now-f.silentSince, longest)
+		r.scheduleLife(now)
+		return true
+	case f.shunsUntil != 0 && !r.reached(now, f.shunsUntil):
+		return trouble == verdict.NoCause
+	default:
+		f.silentSince, f.shunsUntil = 0, 0
+	}
+	return false
+}
+
+// followUpstreams finds out how its caches stand. If it was failing for want of them, it fetches as soon as one serves it.
+func (r *Resolver) followUpstreams(now int64) {
+	var got reply
+	r.askUpstreams(now, &got)
+	if lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing; lacking && got.trouble == verdict.NoCause {
+		r.Timers.Fetch[Refetch] = Fetch{Due: now}
+	}
 }

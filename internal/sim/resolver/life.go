@@ -8,179 +8,188 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// life is what happens to a resolver from outside: its birth, restarts, outages and installs.
+// life is what has happened to a resolver from outside: its birth, outages and installs.
 type life struct {
-	due Moment
-	// on is set while it should be serving, and crashed when it should be but its daemon is down.
-	on, crashed bool
-	// stranded is set once it will ask its cache only over TCP, which does not get through.
-	stranded bool
-	// unreadable is set while the zone's data is signed only with algorithms that it lacks.
-	// That may change at zoneChange.
-	unreadable bool
+	// frozen is the state that a read-only disk holds. It is replaced, never changed.
+	frozen  *rfc5011.Store
+	crashAt int64
+	// unreadable is set while the zone's data is signed only with algorithms that it lacks. That may change at zoneChange.
 	zoneChange int64
-	// restart, outage and install index the first of each that is not over.
-	restart, outage, install int32
-	image                    keyset.Keys
-	starts                   int
-	// planned is the next event of its schedules, and upheaval the next that is not a mere restart.
-	planned, upheaval int64
-	crashAt           int64
-	// frozen is the state that a read-only disk holds.
-	frozen *rfc5011.Store
+	image      keyset.Keys
+	unreadable bool
+	// on is set while it should be serving, and crashed when it should be but its daemon is down.
+	on, crashed, born bool
 }
 
-// live handles whatever is due at the start of a second.
+// schedules is how far a resolver has come through its single restarts, its outages and its installs.
+type schedules struct {
+	// restart, outage and install index the first of each that is not over. next is the first second in which any is due.
+	restart, outage, install int
+	next                     int64
+}
+
+// scheduleLife sets the timer of everything that happens at a certain time.
+func (r *Resolver) scheduleLife(now int64) {
+	l, c := &r.life, &r.cache
+	if max(now, 0) >= l.zoneChange {
+		l.unreadable, l.zoneChange = r.World.unreadable(r.profile, max(now, 0))
+	}
+	c.staleZSK = now < c.oldDataUntil || now >= c.newDataFrom
+	next := min(r.schedules.next, l.crashAt, l.zoneChange)
+	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, r.forwarding.shunsUntil} {
+		if edge > now {
+			next = min(next, edge)
+		}
+	}
+	r.Timers.Life = next
+}
+
+// live handles whatever scheduleLife or Notice has made due.
 func (r *Resolver) live(now int64) {
 	if now >= r.life.crashAt {
 		r.halt()
 		r.life.crashed = true
 	}
-	if now >= r.life.planned {
+	if now >= r.schedules.next {
 		r.followSchedules(now)
 	}
-	r.unsettle()
+	if len(r.Upstreams) > 0 && r.life.on && !r.life.crashed {
+		r.followUpstreams(now)
+	}
 	r.scheduleLife(now)
 }
 
 func (r *Resolver) followSchedules(now int64) {
-	wasOn := r.life.on
+	b, wasOn := r.behaviour, r.life.on
 	restarted := r.advanceSchedules(now)
 	r.freezeIfReadOnly(now)
 	switch {
 	case !r.life.on:
 		r.halt()
+		r.Timers.Restart.Next, r.cache.flooding = keyset.Never, false
+		return
 	case !wasOn:
-		r.cache.trouble = verdict.NoCause // it has no clients left to fail until a fetch does
-		if now > r.behaviour.Born {
+		r.cache.trouble = verdict.NoCause // It has no clients left to fail until a fetch does.
+		if r.life.born {
 			r.missKeys(now)
 		}
-		r.boot(now)
-	case restarted:
-		r.boot(now)
+		restarted = !r.life.born || b.PlannedOutages
+	case !restarted:
+		return
+	}
+	if r.boot(now); restarted {
+		r.entry.together = now
 	}
 }
 
-// advanceSchedules applies every install up to now, sets whether the resolver is on, and plans the next event.
+// advanceSchedules applies every install up to now, sets whether the resolver is on, and finds the next thing due.
 func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
-	b, l := r.behaviour, &r.life
-	l.upheaval = keyset.Never
-	for ; int(l.install) < len(b.Installs); l.install++ {
-		install := b.Installs[l.install]
+	b, s := r.behaviour, &r.schedules
+	s.next = keyset.Never
+	for ; s.install < len(b.Installs); s.install++ {
+		install := b.Installs[s.install]
 		if install.At > now {
-			l.upheaval = min(l.upheaval, install.At)
+			s.next = install.At
 			break
 		}
 		r.install(install.Anchors)
 		restarted = true
 	}
-	l.on = now >= b.Born
-	if !l.on {
-		l.upheaval = min(l.upheaval, b.Born)
+	for ; s.restart < len(b.Restarts.Times); s.restart++ {
+		if at := b.Restarts.Times[s.restart]; at > now {
+			s.next = min(s.next, at)
+			break
+		}
+		restarted = true
 	}
-	for ; int(l.outage) < len(b.Outages); l.outage++ {
-		if outage := b.Outages[l.outage]; outage.From > now {
-			l.upheaval = min(l.upheaval, outage.From)
+	if r.life.on = now >= b.Born; !r.life.on {
+		s.next = min(s.next, b.Born)
+	}
+	for ; s.outage < len(b.Outages); s.outage++ {
+		if outage := b.Outages[s.outage]; outage.From > now {
+			s.next = min(s.next, outage.From)
 			break
 		} else if outage.To > now {
-			l.on, l.upheaval = false, min(l.upheaval, outage.To)
+			r.life.on, s.next = false, min(s.next, outage.To)
 			break
 		}
 	}
 	if b.State == population.ReadOnly && b.ReadOnlyFrom > now {
-		l.upheaval = min(l.upheaval, b.ReadOnlyFrom)
+		s.next = min(s.next, b.ReadOnlyFrom)
 	}
-	for ; int(l.restart) < len(b.Restarts) && b.Restarts[l.restart] <= now; l.restart++ {
-		restarted = true
-	}
-	l.planned = min(l.upheaval, r.restartAt(l.restart))
 	return restarted
 }
 
-func (r *Resolver) restartAt(i int32) int64 {
-	if int(i) >= len(r.behaviour.Restarts) {
-		return keyset.Never
-	}
-	return r.behaviour.Restarts[i]
-}
-
-func (r *Resolver) scheduleLife(now int64) {
-	if max(now, 0) >= r.life.zoneChange {
-		r.life.unreadable, r.life.zoneChange = r.env.World.unreadable(r.profile, max(now, 0))
-	}
-	next := min(r.life.planned, r.life.crashAt, r.life.zoneChange)
-	for _, edge := range [...]int64{r.cache.oldDataUntil, r.cache.newDataFrom} {
-		if edge > now {
-			next = min(next, edge)
-		}
-	}
-	r.life.due = At(next, StageLife)
-}
-
+// install replaces the image's anchors. Whether they reach the stored state is up to the program (installs_reseed).
 func (r *Resolver) install(anchors keyset.Keys) {
 	r.life.image = anchors
 	switch {
-	case r.life.starts == 0:
+	case !r.life.born:
 		r.seed()
 	case r.automatic && r.profile.InstallsReseed:
 		r.store.Trust(anchors)
 		if r.life.frozen != nil {
+			r.life.frozen = new(*r.life.frozen)
 			r.life.frozen.Trust(anchors)
 		}
 	}
 }
 
 func (r *Resolver) seed() {
-	supported := r.env.World.supportedKeys(r.profile)
-	r.store.Seed(r.profile, supported, r.life.image, r.behaviour.AnchorsAsDS)
+	r.store.Seed(r.profile, r.supported, r.life.image, r.behaviour.AnchorsAsDS)
 }
 
 func (r *Resolver) freezeIfReadOnly(now int64) {
 	b := r.behaviour
-	writes := r.automatic || r.profile.StaticNeedsWritableState
-	if writes && b.State == population.ReadOnly && now >= b.ReadOnlyFrom && r.life.frozen == nil && r.life.starts > 0 {
-		frozen := r.store
-		r.life.frozen = &frozen
+	if b.State != population.ReadOnly || now < b.ReadOnlyFrom || r.life.frozen != nil || !r.life.born {
+		return
+	}
+	if r.automatic || r.profile.StaticNeedsWritableState {
+		r.life.frozen = new(r.store)
 	}
 }
 
 // halt stops the daemon, which empties its cache.
 func (r *Resolver) halt() {
-	r.abandonFetches()
+	r.Timers.Fetch = [Fetches]Fetch{{Due: keyset.Never}, {Due: keyset.Never}}
 	r.cache.empty()
 	r.life.crashAt = keyset.Never
+	r.forwarding = forwarding{stranded: r.forwarding.stranded}
 }
 
 // boot starts the daemon, or starts it again. It fetches the key set at once.
 func (r *Resolver) boot(now int64) {
 	r.noteFruitlessLife()
 	r.halt()
-	r.life.starts++
-	r.life.stranded = r.life.stranded && r.behaviour.State != population.Lost
-	r.cache.since = now
-	r.freezeIfReadOnly(now)
-	if r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues {
+	r.behaviour.Restarts.Seek(&r.Timers.Restart, now+1)
+	r.life.born, r.started, r.starts = true, now, r.starts+1
+	r.forwarding.stranded = r.forwarding.stranded && r.behaviour.State != population.Lost
+	if r.freezeIfReadOnly(now); r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues {
 		r.life.crashed = true
 		return
 	}
 	r.reloadAnchors(now)
-	first := &r.askers[refetch]
 	if r.automatic && !r.store.Off {
-		first = &r.askers[probe]
+		r.fetch(Probe, now)
+	} else {
+		r.fetch(Refetch, now)
 	}
-	first.due = r.firstTry(now)
 }
 
 // noteFruitlessLife fails a daemon that is restarted while its first fetch is still going wrong.
 // Otherwise one that is restarted again and again within its retry budget would never fail.
 func (r *Resolver) noteFruitlessLife() {
-	for kind := range r.askers {
-		if trouble := r.askers[kind].trouble; trouble != verdict.NoCause && !r.cache.filled {
-			r.cache.trouble = trouble
+	if r.cache.filled {
+		return
+	}
+	for _, f := range r.Timers.Fetch {
+		if f.Stage == Trying {
+			r.cache.trouble = f.snag
 		}
 	}
 }
 
+// reloadAnchors takes the anchors from the stored state, or from the image (stateless_until_verified).
 func (r *Resolver) reloadAnchors(now int64) {
 	known := r.store.Trusted | r.store.Pending
 	switch {
@@ -191,11 +200,13 @@ func (r *Resolver) reloadAnchors(now int64) {
 	}
 	r.blame.forgotten |= known &^ (r.store.Trusted | r.store.Pending)
 	if r.automatic {
+		r.watchHoldDowns(now)
 		r.store.Restart(r.clock.elapsed(now))
 	}
+	r.reloaded = r.store.States
 }
 
-// writeState is called whenever the program would save its anchors.
+// writeState is called whenever the program would save its anchors (when_read_only).
 func (r *Resolver) writeState(now int64) {
 	if r.life.frozen != nil && r.profile.WhenReadOnly == profile.Exits {
 		r.life.crashAt = min(r.life.crashAt, now+1)

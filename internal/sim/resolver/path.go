@@ -2,126 +2,161 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
-type delivery uint8
-
-const (
-	delivered delivery = iota
-	truncated
-	undelivered
-)
-
-// carry says what the resolver's path does to a response of the given size, if UDP takes no more than buffer.
-func (r *Resolver) carry(a *asker, bytes, buffer int) delivery {
-	b := r.behaviour
-	if a.timeouts > 0 && r.profile.ShrinksOnTimeout {
-		buffer = min(buffer, keyset.UnfragmentedBytes)
+// findPath works out what never changes about the resolver's way to the root.
+func (r *Resolver) findPath() {
+	b, p := r.behaviour, r.profile
+	r.route = overload.Route{Home: uint8(b.Site), Pinned: b.Site != population.None, Tries: uint8(p.Tries), Gap: int32(p.TryGap)}
+	if !r.route.Pinned {
+		r.route.Home = uint8(r.World.HomeOf(r.key))
 	}
+	if b.TCP {
+		if r.route.Buffer = int32(b.EDNS); !b.Fragments {
+			r.route.Buffer = min(r.route.Buffer, keyset.UnfragmentedBytes)
+		}
+		if p.TCPAfterTimeouts < p.Tries {
+			r.route.TCPFrom = uint8(p.TCPAfterTimeouts)
+		}
+	}
+	r.allLostPPB = b.LossPPB
+	for try := 1; try < p.Tries && r.allLostPPB > 0; try++ {
+		r.allLostPPB = r.allLostPPB * b.LossPPB / draw.Billion
+	}
+}
+
+// firstToCarry returns the first try whose reply the resolver's own path lets through, or the number of tries, and why no earlier one.
+func (r *Resolver) firstToCarry(set *keyset.KeySet, now int64, got *reply) (try int64, snag verdict.Cause) {
+	b, buffer, all := r.behaviour, int64(r.behaviour.EDNS), int64(r.route.Tries)
+	if got.maxReply > 0 {
+		buffer = min(buffer, int64(got.maxReply))
+	}
+	losesFragments := !b.Fragments && buffer > keyset.UnfragmentedBytes
 	switch {
-	case a.overTCP:
-		return delivered
-	case bytes > buffer && b.TCP:
-		a.overTCP = true
-		return truncated
-	case bytes > buffer:
-		a.hit(verdict.ResponseTooLarge)
-		if r.asksRoot(a.try) || !b.ForwardFirst {
-			a.try = r.tries() - 1 // the remaining tries go over TCP, and reach nobody
+	case b.TCP && !losesFragments:
+		return 0, verdict.NoCause
+	case r.atLeast(Bytes, set, now, buffer+1): // Truncated, so it asks again over TCP (RFC 7766 section 5).
+		if b.TCP {
+			return 0, verdict.NoCause
 		}
-		return undelivered
-	case bytes > keyset.UnfragmentedBytes && !b.Fragments:
-		a.hit(verdict.FragmentsLost)
-		return undelivered
+		return all, verdict.ResponseTooLarge
+	case !losesFragments || !r.atLeast(Bytes, set, now, keyset.UnfragmentedBytes+1):
+		return 0, verdict.NoCause
+	case b.TCP && r.profile.ShrinksOnTimeout:
+		return 1, verdict.FragmentsLost
+	case r.route.TCPFrom > 0: // tcp_after_timeouts
+		return int64(r.route.TCPFrom), verdict.FragmentsLost
 	}
-	return delivered
+	return all, verdict.FragmentsLost
 }
 
-// takesAnySize reports whether a response of any size gets through in the second in which it is asked for.
-func (r *Resolver) takesAnySize() bool {
-	b := r.behaviour
-	return b.TCP && (b.Fragments || b.EDNS <= keyset.UnfragmentedBytes)
-}
+// compete makes the tries from the given one on at the root, and returns how many in all go unanswered.
+func (r *Resolver) compete(f *Fetch, kind Event, first, now int64, got *reply) int64 {
+	var row overload.Row
+	r.Shares.At(now, &row)
+	route, home := &r.route, int(r.route.Home)
+	if first == 0 && route.Buffer > 0 && row.Share(home, overload.OverUDP|overload.OverTCP) == overload.All {
+		r.Consulted.Answered, r.Consulted.Home = overload.OverUDP|overload.OverTCP, route.Home
+		return 0
+	}
+	set := &r.World.Sets[got.set]
+	if route.Buffer > 0 {
+		r.atLeast(Bytes, set, now, int64(route.Buffer)+1)
+	}
+	if first == 0 && route.Way(0, set.Bytes) == overload.OverUDP && row.Share(home, overload.OverUDP) == overload.All {
+		r.Consulted.Answered, r.Consulted.Home = overload.OverUDP, route.Home
+		return 0
+	}
 
-// truncates reports whether the home site's answer is too large for the resolver's buffer, and until when that stays so.
-func (r *Resolver) truncates(now int64) (truncated bool, until int64) {
-	w := r.env.World
-	delay := w.Sites[r.home].Propagation
-	set := w.setAt(now - delay)
-	return w.Sets[set].Bytes > r.behaviour.EDNS, w.alikeUntil(set, r.behaviour.EDNS) + delay
-}
-
-func (r *Resolver) pickSites() {
-	w, key := r.env.World, r.key.For(purposeSite)
-	home := r.behaviour.Site
-	if home == population.None {
-		home = w.pickSite(key, 0, population.None)
-	}
-	r.home, r.detour = uint8(home), uint8(w.pickSite(key, 1, home))
-}
-
-func (r *Resolver) lane(a *asker) Lane {
-	if a.overTCP {
-		return LaneOf(r.site(a.try), keyset.TCP)
-	}
-	return LaneOf(r.site(a.try), keyset.UDP)
-}
-
-// site returns where a try goes: home, then each other site in turn from the detour.
-func (r *Resolver) site(try uint8) int {
-	if r.env.Upstream != nil {
-		try--
-	}
-	if try == 0 || r.behaviour.Site != population.None {
-		return int(r.home)
-	}
-	sites := len(r.env.World.Sites)
-	turn := int(try) % sites
-	if turn == 0 {
-		return int(r.home)
-	}
-	site := int(r.detour)
-	for ; turn > 1; turn-- {
-		if site = (site + 1) % sites; site == int(r.home) {
-			site = (site + 1) % sites
+	r.changesAt(row.Until)
+	// Where it turns when home is out is a habit. Where it turns after a drop is drawn anew.
+	turns, trouble := r.key.For(purposeSite), verdict.RootOutage
+	lots := draw.Key(r.key.For(purposeLottery).At(now*int64(Fetches) + int64(kind)))
+	for try := first; try < int64(route.Tries); try++ {
+		if at := now + try*int64(route.Gap); at >= row.Until {
+			r.Shares.At(at, &row)
+		}
+		way := route.Way(int(try), set.Bytes)
+		if trouble == verdict.RootOutage && first == 0 {
+			way = route.Way(0, set.Bytes) // Silence from a site that is out does not send it to TCP.
+		}
+		site := row.Site(route, int(try), way, turns)
+		share := row.Share(site, way)
+		if share > overload.Refused && share < overload.All {
+			r.unrepeatable()
+			turns, f.drawn = lots, true
+		}
+		if share == overload.All || share > overload.Refused && (f.Stage == Waiting || overload.Share(lots.At(-1-try)>>32) < share) {
+			f.site = uint8(site)
+			return try
+		}
+		if share != overload.Out {
+			trouble = verdict.Overload
+		}
+		if f.snag == verdict.NoCause {
+			f.snag = trouble
 		}
 	}
-	return site
+	f.trouble = trouble
+	return int64(route.Tries)
 }
 
-// findDetour returns a site that is in service, for a resolver whose tries met only outages.
-func (r *Resolver) findDetour(a *asker, now int64) uint8 {
-	sites := r.env.World.Sites
-	for i := range sites {
-		site := (int(r.detour) + i) % len(sites)
-		udpOut, udpUntil := keyset.Within(sites[site].Outages[keyset.UDP], now)
-		tcpOut, tcpUntil := keyset.Within(sites[site].Outages[keyset.TCP], now)
-		a.calm = min(a.calm, udpUntil, tcpUntil)
-		if site != int(r.home) && !udpOut && (!tcpOut || !a.overTCP) {
-			if site != int(r.detour) {
-				r.unsettle()
-			}
-			return uint8(site)
-		}
+// retry sets a timer whose fetch got no answer. Where chance decided that, it waits until a later one gets through.
+func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
+	f := &r.Timers.Fetch[kind]
+	if *f = (Fetch{Due: now + pause}); got.drawn {
+		r.unrepeatable()
+		key := draw.Key(r.key.For(purposeWait).At(now*int64(Fetches) + int64(kind)))
+		f.Due, f.Stage = max(r.Shares.Wait(&r.route, now, r.route.Budget()+pause, key), now+1), Waiting
 	}
-	return r.detour
 }
 
-// drawNextLoss picks the asker's next fetch that loses every try. A fetch that
-// loses fewer is only a few seconds late, which the model leaves out.
-func (r *Resolver) drawNextLoss(a *asker) {
-	loss := r.behaviour.LossPPB
-	allLost := loss
-	for try := 1; try < r.profile.Tries && allLost > 0; try++ {
-		allLost = allLost * loss / draw.Billion
+// loss is a run of fetches that all lose every try, or none of which does.
+// A fetch that loses fewer is only a few seconds late, which the model leaves out.
+type loss struct {
+	// until is when the run ends, if fetches come a gap of pace apart.
+	until, pace int64
+	lost        bool
+}
+
+func (r *Resolver) losesEveryTry(kind Event, now int64) bool {
+	if r.allLostPPB == 0 {
+		return false
 	}
-	if allLost == 0 {
-		a.untilLoss = keyset.Never
-		return
+	l, pace := &r.losses[kind], r.pace(kind)
+	if pace == l.pace && !r.reached(now, l.until) {
+		return l.lost
 	}
-	a.losses++
-	a.untilLoss = r.key.For(purposeLoss).Geometric(int64(a.losses)*int64(askerKinds)+int64(a.kind), allLost)
+	key := draw.Key(r.key.For(purposeLoss).At(now*int64(Fetches) + int64(kind)))
+	if l.lost = !l.lost; pace != l.pace {
+		l.lost = key.Chance(0, r.allLostPPB)
+	}
+	turns := r.allLostPPB
+	if l.lost {
+		turns = draw.Billion - turns
+	}
+	const longerThanAnyPlan = 1 << 30
+	more := min(key.Geometric(1, turns), longerThanAnyPlan)
+	l.until, l.pace = now+more*pace+min(more, 1)*pace/2, pace
+	r.unrepeatable()
+	return l.lost
+}
+
+// pace returns the usual gap between fetches of a kind, as things stand.
+func (r *Resolver) pace(kind Event) int64 {
+	pace := r.cache.period
+	switch {
+	case kind == Probe:
+		pace = r.cache.probeGap
+	case r.cache.trouble != verdict.NoCause:
+		pace = r.route.Budget() + r.profile.RetryWhenFailing
+	}
+	if gap := r.behaviour.Restarts.MeanGap; gap > 0 {
+		pace = min(pace, gap)
+	}
+	return max(pace, 1)
 }

@@ -33,12 +33,10 @@ func (r *Resolver) recall(set keyset.KeySet, fetched, probeCycle int64) {
 
 // lastStart returns the daemon's last start before the plan's.
 func (r *Resolver) lastStart() int64 {
-	b, last := r.behaviour, r.behaviour.Born
-	if r.life.restart > 0 {
-		last = max(last, b.Restarts[r.life.restart-1])
-	}
-	if r.life.outage > 0 {
-		last = max(last, b.Outages[r.life.outage-1].To)
+	b := r.behaviour
+	last := max(b.Born, b.Restarts.Before(0))
+	if r.schedules.outage > 0 {
+		last = max(last, b.Outages[r.schedules.outage-1].To)
 	}
 	return last
 }
@@ -53,8 +51,8 @@ func (r *Resolver) learnUntil(set keyset.KeySet, born, fetched, probeCycle int64
 
 // publishedBy returns an initial set as it was at an earlier time.
 func (r *Resolver) publishedBy(set keyset.KeySet, at int64) keyset.KeySet {
-	for i := range r.env.World.Keys {
-		if r.env.World.Keys[i].PublishedSince > at {
+	for i := range r.World.Keys {
+		if r.World.Keys[i].PublishedSince > at {
 			set.Published &^= 1 << i
 		}
 	}
@@ -66,7 +64,7 @@ func (r *Resolver) learnEarlierKeys(set *keyset.KeySet, born, fetched, probeCycl
 	if !r.store.Verifies(set) {
 		return
 	}
-	keys := r.env.World.Keys
+	keys := r.World.Keys
 	atBirth := *set
 	for i := range keys {
 		// An image of unknown age is taken to be no older than the published keys that it holds.

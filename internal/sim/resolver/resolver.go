@@ -1,13 +1,8 @@
-// Package resolver simulates one resolver: its anchors, its cache, its timers and its
-// way to the root. It has no sockets, disks, wall clock or goroutines.
-//
-// A Resolver is driven in one of two ways, with the same result. Next and Step
-// take every event singly, as the plain scheduler does. Run takes the same steps,
-// but passes over fetches that would only repeat the last one (see skip.go).
 package resolver
 
 import (
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
@@ -17,112 +12,140 @@ import (
 
 // Resolver is one behaviour of one resolver, part-way through a plan.
 type Resolver struct {
-	askers [askerKinds]asker
-	life   life
-	cache  cache
+	Timers    Timers
+	Consulted Consulted
+	State
 
-	env       *Surroundings
+	Surroundings
 	behaviour *population.Behaviour
 	profile   *profile.Profile
 	key       draw.Key
 	automatic bool
-	// home is the site that it asks first, and detour the one that it tries next.
-	home, detour uint8
-	clock        clock
-	// skipUntil bounds the fetches that may be passed over. It is zero unless Run is driving.
-	skipUntil int64
-	// waiting is set while the network has not decided on its next attempt.
-	waiting bool
-	// unwatched is set if restarts may be passed over too.
-	unwatched bool
+	supported keyset.Keys
+	route     overload.Route
+	clock     clock
+	// allLostPPB is the chance that every try of a fetch is lost.
+	allLostPPB int64
 
-	// failure is why it is failing, or NoCause.
-	failure verdict.Cause
-	blame   blame
-	store   rfc5011.Store
+	schedules schedules
+	// set is the key set in its cache, and seen the last that it received.
+	set, seen int32
+	// started is when it last started, starts how often it has, and reloaded its anchors just after.
+	started  int64
+	starts   int
+	reloaded rfc5011.States
+	entry    entry
 }
 
-var (
-	purposeSite     = draw.NewPurpose("root site")
-	purposeAge      = draw.NewPurpose("cache age")
-	purposeJitter   = draw.NewPurpose("probe jitter")
-	purposeLoss     = draw.NewPurpose("packet loss")
-	purposeShedding = draw.NewPurpose("pressure")
-	purposeLottery  = draw.NewPurpose("overload")
+// Surroundings is what a resolver can see of the rest of a rehearsal, and where its results go.
+type Surroundings struct {
+	World *World
+	// Shares is nil for a network that delivers and answers every query.
+	Shares *overload.Shares
+	// Upstreams holds its shared caches in the behaviour's order. An opaque one is nil.
+	Upstreams []Upstream
+	// Account and Census may each be nil.
+	Account *Account
+	Census  *overload.Census
+}
+
+// State is all that a resolver remembers, apart from its timers. Two of them can be compared.
+type State struct {
+	store      rfc5011.Store
+	life       life
+	cache      cache
+	forwarding forwarding
+	losses     [Fetches]loss
+	blame      blame
+}
+
+// Timers says when a resolver next acts. A time that is not set is keyset.Never.
+type Timers struct {
+	Fetch [Fetches]Fetch
+	// Expires is when the cached key set does.
+	Expires int64
+	Restart population.RestartCursor
+	Life    int64
+}
+
+// Event is a kind of thing that a resolver does.
+type Event uint8
+
+// Within a second, they come in the opposite order.
+const (
+	// Refetch is a client's fetch of the key set, because the cache has no valid one.
+	Refetch Event = iota
+	// Probe is the active refresh of RFC 5011 section 2.3.
+	Probe
+	// Restart is one that repeats, by a cycle or at random.
+	Restart
+	// Life is anything else: see scheduleLife.
+	Life
+
+	// Fetches is the number of events that are a fetch.
+	Fetches = Restart
 )
 
-// Start puts the resolver at the start of the plan. It keeps both pointers.
-func (r *Resolver) Start(env *Surroundings, key draw.Key, b *population.Behaviour) {
-	r.identify(env, key, b)
-	r.pickSites()
-	for kind := range r.askers {
-		r.askers[kind] = asker{kind: askerKind(kind), due: Never}
-		r.drawNextLoss(&r.askers[kind])
-	}
-	r.begin()
-	r.failure = r.currentFailure(0)
-	env.Account.open(r)
-	env.History.note(r, keyset.Always)
-}
+var (
+	purposeSite    = draw.NewPurpose("root site")
+	purposeAge     = draw.NewPurpose("cache age")
+	purposeJitter  = draw.NewPurpose("probe jitter")
+	purposeLoss    = draw.NewPurpose("packet loss")
+	purposeLottery = draw.NewPurpose("overload")
+	purposeWait    = draw.NewPurpose("waiting")
+)
 
-func (r *Resolver) identify(env *Surroundings, key draw.Key, b *population.Behaviour) {
+// Start puts the resolver at the start of the plan. It keeps the behaviour.
+func (r *Resolver) Start(around *Surroundings, key draw.Key, b *population.Behaviour) {
+	w, p := around.World, b.Profile
 	*r = Resolver{
-		env: env, behaviour: b, profile: b.Profile, key: key,
-		automatic: b.Updates == population.Automatic && b.Profile.TracksKeys,
-		clock:     newClock(b, env),
+		Surroundings: *around, behaviour: b, profile: p, key: key,
+		automatic: b.Updates == population.Automatic && p.TracksKeys, supported: w.supportedKeys(p), clock: newClock(b, w),
 	}
+	r.findPath()
+	r.begin()
+	r.Account.open(r)
+	r.openEntry()
 }
 
-// Next returns the moment of the resolver's next event.
-func (r *Resolver) Next() Moment {
-	return min(r.life.due, r.askers[probe].due, r.askers[refetch].due, r.askers[flood].due)
+// Next returns the second of the resolver's next event.
+func (r *Resolver) Next() int64 {
+	t := &r.Timers
+	return min(t.Life, t.Restart.Next, t.Fetch[Probe].Due, t.Fetch[Refetch].Due)
 }
 
-// Step handles the next event.
-func (r *Resolver) Step() { r.step(r.Next()) }
-
-// Run handles every event before the given second, and passes over fetches that change nothing.
-// It returns false if it had to stop at an attempt on which the network is undecided.
-func (r *Resolver) Run(until int64) (reached bool) {
-	r.skipUntil, r.waiting, r.unwatched = until, false, true
-	for next := r.Next(); next.Second() < until && !r.waiting; next = r.Next() {
-		r.step(next)
+// Step handles the next event, and returns its kind.
+func (r *Resolver) Step() (event Event) {
+	now, t := r.Next(), &r.Timers
+	r.Account.reach(r, now)
+	r.Consulted = nothingConsulted
+	switch now {
+	case t.Life:
+		event = Life
+		r.live(now)
+	case t.Restart.Next:
+		event = Restart
+		r.boot(now)
+	case t.Fetch[Probe].Due:
+		event = Probe
+		r.fetch(Probe, now)
+	default:
+		r.fetch(Refetch, now)
 	}
-	return !r.waiting
-}
-
-// Leap handles the next event as Run would, for a caller that watches each change.
-func (r *Resolver) Leap(until int64) {
-	r.skipUntil = until
-	r.Step()
+	r.Account.note(r, now)
+	r.noteDemand(now)
+	return event
 }
 
 // Finish ends the resolver at a second that no event of its own precedes, and completes its results.
 func (r *Resolver) Finish(end int64) {
-	r.abandonFetches()
-	r.env.Account.reach(r, end)
-	r.env.History.complete()
+	r.Account.reach(r, end)
+	r.closeEntry()
 }
 
-func (r *Resolver) step(moment Moment) {
-	now := moment.Second()
-	r.env.Account.reach(r, now)
-	switch moment {
-	case r.life.due:
-		r.live(now)
-	case r.askers[probe].due:
-		r.ask(&r.askers[probe], moment)
-	case r.askers[refetch].due:
-		r.ask(&r.askers[refetch], moment)
-	default:
-		r.ask(&r.askers[flood], moment)
-	}
-	r.failure = r.currentFailure(now)
-	r.env.Account.note(r, now)
-	r.env.History.note(r, now)
-}
-
-func (r *Resolver) currentFailure(now int64) verdict.Cause {
+// failure returns why the resolver is not serving its users, if it should be and is not.
+// It is Opaque where that cannot be known.
+func (r *Resolver) failure() verdict.Cause {
 	switch {
 	case !r.life.on:
 		return verdict.NoCause
@@ -130,36 +153,30 @@ func (r *Resolver) currentFailure(now int64) verdict.Cause {
 		return verdict.ReadOnlyState
 	case r.store.Off:
 		return verdict.ValidationOff
+	case r.forwarding.cutOff != verdict.NoCause && !r.behaviour.ForwardFirst:
+		return r.forwarding.cutOff
 	case r.cache.trouble != verdict.NoCause:
 		return r.cache.trouble
 	case r.life.unreadable:
 		return verdict.UnsupportedAlgorithm
-	case now < r.cache.oldDataUntil || now >= r.cache.newDataFrom:
+	case r.cache.staleZSK:
 		return verdict.StaleZSK
+	case r.forwarding.inDoubt:
+		return verdict.Opaque
 	}
 	return verdict.NoCause
 }
 
-// Offer returns what the resolver would answer as a shared cache.
-func (r *Resolver) Offer(int64) Offer {
-	held := Holding{Set: noSet, Down: !r.life.on || r.life.crashed, MaxReply: uint16(r.profile.MaxReply)}
-	bogus := r.cache.trouble != verdict.NoCause || r.life.unreadable
-	held.Slow = r.cache.trouble == verdict.RootOutage || r.cache.trouble == verdict.UpstreamDown
-	if r.cache.set != noSet && (!bogus || !r.behaviour.Strict) {
-		held.Set, held.Bogus, held.Expires = r.cache.set, bogus, r.cache.expires
-	}
-	return Offer{Holding: held}
-}
-
 // Snapshot is what an observer can see of a resolver between two events.
 type Snapshot struct {
-	On      bool
-	Starts  int
-	Image   keyset.Keys
-	Anchors rfc5011.States
-	// HoldDownEnd is when the first unfinished hold-down ends, or root.Never.
+	On     bool
+	Starts int
+	Image  keyset.Keys
+	// Reloaded is what Anchors was at its last start, before any fetch.
+	Anchors, Reloaded rfc5011.States
+	// HoldDownEnd is when the first unfinished hold-down ends, or keyset.Never.
 	HoldDownEnd int64
-	// Seen is the key set that it last received, or nil.
+	// Seen has the keys of the set that it last received, or is nil.
 	Seen    *keyset.KeySet
 	Failure verdict.Cause
 }
@@ -167,11 +184,11 @@ type Snapshot struct {
 // Snapshot describes the resolver after its event in the given second.
 func (r *Resolver) Snapshot(now int64) Snapshot {
 	s := Snapshot{
-		On: r.life.on, Starts: r.life.starts, Image: r.life.image, Anchors: r.store.States, Failure: r.failure,
+		On: r.life.on, Starts: r.starts, Image: r.life.image, Anchors: r.store.States, Reloaded: r.reloaded, Failure: r.failure(),
 		HoldDownEnd: r.clock.timeOf(r.store.HoldDownEnd(r.clock.elapsed(now))),
 	}
-	if r.cache.seen != noSet {
-		s.Seen = &r.env.World.Sets[r.cache.seen]
+	if r.seen != NoSet {
+		s.Seen = &r.World.Sets[r.seen]
 	}
 	return s
 }

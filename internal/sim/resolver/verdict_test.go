@@ -112,7 +112,7 @@ func lastRecord(t *testing.T, job *engine.Job) verdict.Record {
 	}
 	last := job.Phases() - 1
 	got := must.Have(job.Records(0, must.Have(job.Block(t.Context(), cutoffs, last, 0))))[0]
-	if slow := must.Have(reference.Rehearse(job.Timeline(), job.Roster())).Records[0][last]; got != slow {
+	if slow := must.Have(reference.Rehearse(t.Context(), job.Timeline(), job.Roster())).Records[0][last]; got != slow {
 		t.Errorf("the engine gives %+v, the plain scheduler %+v", got, slow)
 	}
 	return got

@@ -24,11 +24,11 @@ func (s Setting) replayCache(index int) (cache sharedCache, err error) {
 		return cache, err
 	}
 	drawn, err := s.Roster.Cache(index)
-	if err != nil {
+	if err != nil || drawn.Opaque {
 		return cache, err
 	}
 	last := verdict.NoCause
-	for c := range s.replay(drawn.Key, &drawn.Behaviours[0], nil) {
+	err = s.replay(drawn.Key, &drawn.Behaviours[0], nil, func(c *change) {
 		cause := c.after.Failure
 		if !c.after.On {
 			cause = verdict.Offline
@@ -37,8 +37,8 @@ func (s Setting) replayCache(index int) (cache sharedCache, err error) {
 			cache.troubles = append(cache.troubles, trouble{c.now, cause})
 		}
 		last = cause
-	}
-	return cache, nil
+	})
+	return cache, err
 }
 
 // blame says how the cache let down a forwarder that gave up at the given second, and what would have helped.

@@ -30,8 +30,8 @@ type narrator struct {
 	lessons []string
 }
 
-func (n *narrator) narrate(key draw.Key, account *resolver.Account) []Event {
-	for c := range n.replay(key, n.behaviour, account) {
+func (n *narrator) narrate(key draw.Key, account *resolver.Account) ([]Event, error) {
+	err := n.replay(key, n.behaviour, account, func(c *change) {
 		if c.now == 0 {
 			n.tellOpening(c.before)
 		}
@@ -47,9 +47,9 @@ func (n *narrator) narrate(key draw.Key, account *resolver.Account) []Event {
 		if c.after.On {
 			n.tellFailure(c.now, c.after)
 		}
-	}
+	})
 	n.announceSteps(n.end())
-	return n.timeline.finish()
+	return n.timeline.finish(), err
 }
 
 func (n *narrator) tellOpening(s resolver.Snapshot) {

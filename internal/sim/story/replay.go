@@ -1,9 +1,8 @@
 package story
 
 import (
-	"iter"
-
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/population"
 )
@@ -21,29 +20,23 @@ func (c *change) cycledPower() bool {
 	return c.after.Starts != c.before.Starts || c.after.On != c.before.On
 }
 
-// replay yields the plan's first second, and then each one in which the resolver does something.
-func (s Setting) replay(key draw.Key, b *population.Behaviour, account *resolver.Account) iter.Seq[*change] {
-	return func(yield func(*change) bool) {
-		env, end := s.Surround(b), s.end()
-		env.Account = account
-		var r resolver.Resolver
-		r.Start(&env, key, b)
-		c := change{after: r.Snapshot(0)}
-		for ; c.now < end; c.now = r.Next().Second() {
-			c.before, c.booted = c.after, c.after
-			for r.Next().Second() == c.now {
-				r.Leap(end)
-				last := c.after
-				if c.after = r.Snapshot(c.now); c.after.Starts != last.Starts {
-					c.booted = c.after
-				}
-			}
-			if !yield(&c) {
+// replay shows the plan's first second, and then each one in which the resolver does something.
+func (s Setting) replay(key draw.Key, b *population.Behaviour, account *resolver.Account, see func(*change)) error {
+	var c change
+	player := fastforward.Player{Scene: s.Scene, Account: account, EveryRestart: true, Interrupted: s.Interrupted}
+	player.Watch = func(now int64, r *resolver.Resolver) {
+		if now < 0 {
+			if c.after = r.Snapshot(0); r.Next() == 0 {
 				return
 			}
 		}
-		r.Finish(end)
+		c = change{now: max(now, 0), before: c.after, after: r.Snapshot(max(now, 0))}
+		if c.booted = c.before; c.after.Starts != c.before.Starts {
+			c.booted, c.booted.Anchors = c.after, c.after.Reloaded
+		}
+		see(&c)
 	}
+	return player.Play(key, b)
 }
 
-func (s Setting) end() int64 { return s.World.Phases[s.Phases-1].To }
+func (s Setting) end() int64 { return s.Until }

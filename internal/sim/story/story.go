@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
@@ -67,10 +68,11 @@ const (
 
 // Setting is a rehearsal whose first Phases are final.
 type Setting struct {
-	World    *resolver.World
-	Roster   *population.Roster
-	Phases   int
-	Surround func(*population.Behaviour) resolver.Surroundings
+	*fastforward.Scene
+	Roster *population.Roster
+	Phases int
+	// Interrupted is that of a fastforward.Player.
+	Interrupted func() error
 }
 
 // Tell replays the resolver at an index of the roster.
@@ -91,14 +93,16 @@ func Tell(setting Setting, index int) (*Story, error) {
 	var lessons []string
 	for k := range drawn.Behaviours {
 		n := narrator{Setting: setting, behaviour: &drawn.Behaviours[k]}
-		if n.behaviour.Upstream != population.None {
-			if n.cache, err = setting.replayCache(n.behaviour.Upstream); err != nil {
+		if len(n.behaviour.Upstreams) > 0 {
+			if n.cache, err = setting.replayCache(n.behaviour.Upstreams[0]); err != nil {
 				return nil, err
 			}
 		}
-		s.Behaviours = append(s.Behaviours, Behaviour{
-			Description: n.describe(), Upstream: n.cache.id, Events: n.narrate(drawn.Key, &accounts[k]),
-		})
+		events, err := n.narrate(drawn.Key, &accounts[k])
+		if err != nil {
+			return nil, err
+		}
+		s.Behaviours = append(s.Behaviours, Behaviour{Description: n.describe(), Upstream: n.cache.id, Events: events})
 		lessons = appendNew(lessons, n.lessons...)
 	}
 	records := make([]verdict.Record, setting.Phases)

@@ -31,7 +31,7 @@ func tellAll(t *testing.T, p *plan.Plan, pop *population.Population) (stories []
 		t.Fatal(err)
 	}
 	for index := range job.Roster().Len() {
-		stories = append(stories, must.Have(job.Explain(cutoffs, must.Have(job.Roster().ID(index)))))
+		stories = append(stories, must.Have(job.Explain(t.Context(), cutoffs, must.Have(job.Roster().ID(index)))))
 	}
 	records = make([][]verdict.Record, job.Phases())
 	for phase := range records {

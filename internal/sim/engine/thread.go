@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"context"
+
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// thread is one goroutine's part in a task.
+type thread struct {
+	sheet
+	task   *Task
+	keep   func(key Key, shard int, block []byte)
+	result Result
+	// failures holds those of each behaviour of the resolver that was judged last.
+	failures [][]verdict.Failure
+}
+
+func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scene, options Options) *thread {
+	t := &thread{sheet: sheet{job: j}, task: task, keep: options.Keep}
+	t.player = fastforward.Player{Scene: scene, Interrupted: func() error { return options.pause(ctx) }}
+	t.result = Result{census: *overload.NewCensus(j.calendar), hashes: map[int][][32]byte{}}
+	if task.isCensus() {
+		t.player.Census = &t.result.census
+		return t
+	}
+	for range j.frames[task.firstPhase:] {
+		t.result.tallies = append(t.result.tallies, new(report.Tally))
+	}
+	return t
+}
+
+func (t *thread) take(index int) error {
+	shard, err := t.job.roster.Shard(index)
+	if err != nil {
+		return err
+	}
+	if t.task.isCensus() {
+		return t.count(shard)
+	}
+	if err := t.fill(shard, t.job.Phases(), t.tally(shard)); err != nil {
+		return err
+	}
+	for phase := t.task.firstPhase; phase < t.job.Phases(); phase++ {
+		block := t.block(phase)
+		if t.result.hashes[index] = append(t.result.hashes[index], BlockHash(block)); t.keep != nil {
+			t.keep(t.job.keys[phase], index, block)
+		}
+	}
+	return nil
+}
+
+// count enters a shard in the census. Only a resolver's first behaviour adds load, and only if it can ask the root.
+func (t *thread) count(shard *population.Shard) error {
+	for i := range shard.Len() {
+		if shard.Draw(i, &t.drawn); len(t.drawn.Behaviours) == 0 {
+			continue
+		}
+		if b := &t.drawn.Behaviours[0]; len(b.Upstreams) == 0 || b.ForwardFirst {
+			if err := t.player.Play(t.drawn.Key, b); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// tally returns what counts each resolver of a shard, once it is judged.
+func (t *thread) tally(shard *population.Shard) func(i int) {
+	first, group, parts := t.task.firstPhase, -1, make([]*report.GroupTally, len(t.result.tallies))
+	return func(i int) {
+		if next := shard.Group(i); next != group {
+			group = next
+			for k, tally := range t.result.tallies {
+				parts[k] = tally.Group(group)
+			}
+		}
+		t.failures = t.failures[:0]
+		for i := range t.drawn.Behaviours {
+			t.failures = append(t.failures, t.accounts[i].Failures)
+		}
+		for k, tally := range t.result.tallies {
+			record := &t.row[first+k]
+			if tally.Add(parts[k], record, t.drawn.Users); record.Verdict == verdict.Fails || record.Cause == verdict.Opaque {
+				tally.AddCandidates(t.job.frames[first+k], t.failures, t.drawn.Users)
+			}
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package fastforward_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/population/populationtest"
+)
+
+var (
+	cases     = flag.Uint64("cases", 600, "random cases in which to compare skipping with single steps")
+	firstCase = flag.Uint64("first-case", 1, "seed of the first case")
+)
+
+// Every resolver of every case is compared to the plan's end: its records, each time that it fails, and its load.
+func TestSkippingChangesNothing(t *testing.T) {
+	var taken, stepped, played atomic.Int64
+	t.Cleanup(func() {
+		if t.Logf("%d events, of which %d were played", stepped.Load(), played.Load()); *cases >= 100 && played.Load() > stepped.Load()*3/4 {
+			t.Error("too little was skipped for this test to mean anything")
+		}
+	})
+	for range runtime.GOMAXPROCS(0) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			for n := uint64(taken.Add(1)); n <= *cases && !t.Failed(); n = uint64(taken.Add(1)) {
+				seed := *firstCase + n - 1
+				c := populationtest.Brief(seed, []int{12, 12, 12, 60}[seed%4])
+				if seed%200 == 0 {
+					c = populationtest.Sized(seed, 3)
+				}
+				events, steps, err := compare(t, c, seed)
+				if err != nil {
+					t.Fatalf("case %d: %v\n%s", seed, err, c.Plan)
+				}
+				stepped.Add(events)
+				played.Add(steps)
+			}
+		})
+	}
+}
+
+func compare(t *testing.T, c populationtest.Case, seed uint64) (events, steps int64, err error) {
+	p, pop := c.Load(t)
+	timeline := must.Have(keyset.Build(p))
+	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
+	want := must.Have(reference.Rehearse(t.Context(), timeline, roster))
+
+	root := fastforward.NewRoot(resolver.NewWorld(timeline))
+	counter := fastforward.Player{Scene: &fastforward.Scene{Root: root, Until: root.End, Cache: roster.Cache}, Census: overload.NewCensus(overload.NewCalendar(timeline))}
+	judge := fastforward.Player{Scene: &fastforward.Scene{Root: root, Shares: want.Shares, Until: root.End, Cache: roster.Cache}, Account: new(resolver.Account)}
+	for number := range roster.Shards() {
+		shard := must.Have(roster.Shard(number))
+		for i := range shard.Len() {
+			var drawn population.Resolver
+			shard.Draw(i, &drawn)
+			for k := range drawn.Behaviours {
+				b, single := &drawn.Behaviours[k], &want.Accounts[shard.First+i][k]
+				if err := judge.Play(drawn.Key, b); err != nil {
+					return 0, 0, err
+				}
+				if got := judge.Account; !slices.Equal(got.Records, single.Records) || !slices.Equal(got.Failures, single.Failures) {
+					return 0, 0, fmt.Errorf("%s, %+v\n%+v\nstepped %v\n        %v\nskipped %v\n        %v",
+						shard.AppendID(nil, i), *b, *b.Profile, single.Records, single.Failures, got.Records, got.Failures)
+				}
+				if k == 0 {
+					err = counter.Play(drawn.Key, b)
+				}
+			}
+		}
+	}
+	if err == nil && !bytes.Equal(counter.Census.Append(nil), want.Census.Append(nil)) {
+		err = fmt.Errorf("the census differs:\n%s", c.Groups)
+	}
+	return want.Events, counter.Steps + judge.Steps, err
+}

@@ -1,0 +1,75 @@
+package fastforward
+
+import (
+	"halvard.example/rollcall/internal/sim/resolver"
+)
+
+// feed is the key sets that a root site or a shared cache hands out.
+type feed struct {
+	stretches []resolver.Stretch
+	outlooks  []outlook
+}
+
+// outlook is the run of sets with the same keys from one stretch on.
+type outlook struct {
+	until int64
+	// ranges holds every value that each measure takes until then.
+	ranges [resolver.Measures]resolver.Range
+}
+
+// lookAhead fills in the outlooks. A run goes on into a stretch only if joins says that it may.
+func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
+	f.outlooks = make([]outlook, len(f.stretches))
+	for i := len(f.stretches) - 1; i >= 0; i-- {
+		s, o := &f.stretches[i], &f.outlooks[i]
+		if o.until = s.To; s.Set == resolver.NoSet {
+			continue
+		}
+		set := &w.Sets[s.Set]
+		for m := range resolver.Measures {
+			o.ranges[m] = resolver.Range{Least: m.Of(set, min(s.To, w.End)-1), Most: m.Of(set, max(s.From, 0))}
+		}
+		if i+1 == len(f.stretches) || f.stretches[i+1].From >= w.End {
+			continue
+		}
+		if next := f.stretches[i+1].Set; next != resolver.NoSet && set.SameKeys(&w.Sets[next]) && joins(i+1) {
+			later := &f.outlooks[i+1]
+			o.until = later.until
+			for m, r := range later.ranges {
+				o.ranges[m] = resolver.Range{Least: min(o.ranges[m].Least, r.Least), Most: max(o.ranges[m].Most, r.Most)}
+			}
+		}
+	}
+}
+
+// sameUntil returns until when the feed, now in the given stretch, gives an event what it consulted.
+func (f *feed) sameUntil(w *resolver.World, stretch int, now int64, c *resolver.Consulted) int64 {
+	o := &f.outlooks[stretch]
+	if f.stretches[stretch].Set == resolver.NoSet || !c.ThisSet && o.within(c) {
+		return o.until
+	}
+	for i := stretch; ; i++ {
+		s := &f.stretches[i]
+		set, from, until := &w.Sets[s.Set], max(s.From, now), s.To
+		for m := range resolver.Measures {
+			switch value, wanted := m.Of(set, from), c.Ranges[m]; {
+			case value < wanted.Least || value > wanted.Most:
+				return from
+			case m.Of(set, until-1) < wanted.Least: // A date comes a second nearer each second.
+				until = from + value - wanted.Least + 1
+			}
+		}
+		if until < s.To || until == o.until || c.ThisSet {
+			return until
+		}
+	}
+}
+
+func (o *outlook) within(c *resolver.Consulted) bool {
+	for m := range o.ranges {
+		if o.ranges[m].Least < c.Ranges[m].Least || o.ranges[m].Most > c.Ranges[m].Most {
+			return false
+		}
+	}
+	return true
+}

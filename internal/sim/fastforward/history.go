@@ -1,0 +1,112 @@
+package fastforward
+
+import (
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+)
+
+// history is what a shared cache offered in each second of a pass.
+type history struct {
+	feed
+	// services holds the Service in each stretch, and notices the seconds in which that changes, ending with keyset.Never.
+	services []resolver.Service
+	notices  []int64
+	rhythms  []rhythm
+}
+
+// rhythm is renewals of the cached set: at first, and so many more times a period apart. Each copy lasts for life.
+type rhythm struct{ first, period, more, life int64 }
+
+func (r *rhythm) last() int64 { return r.first + r.more*r.period }
+
+func (r *rhythm) expires(now int64) int64 {
+	if now >= r.last() {
+		return r.last() + r.life
+	}
+	return now - (now-r.first)%r.period + r.life
+}
+
+// note records the offer at the end of a second.
+func (h *history) note(now int64, offer *resolver.Offer) {
+	last := len(h.stretches) - 1
+	if last < 0 || offer.Set != h.stretches[last].Set || offer.Service != h.services[last] {
+		if last >= 0 {
+			if h.stretches[last].To = now; offer.Service != h.services[last] {
+				h.notices = append(h.notices, now)
+			}
+		}
+		h.stretches = append(h.stretches, resolver.Stretch{Span: keyset.Span{From: now, To: keyset.Never}, Set: offer.Set})
+		h.services = append(h.services, offer.Service)
+	}
+	if last := len(h.rhythms) - 1; last < 0 || offer.Set != resolver.NoSet && offer.Expires != h.rhythms[last].expires(now) {
+		h.renew(rhythm{first: now, life: offer.Expires - now})
+	}
+}
+
+// renew records renewals that come after all others. Where they keep up the last rhythm, they join it.
+func (h *history) renew(next rhythm) {
+	if n := len(h.rhythms); n > 0 {
+		r := &h.rhythms[n-1]
+		gap := next.first - r.last()
+		if r.life == next.life && gap > 0 && (r.more == 0 || r.period == gap) && (next.more == 0 || next.period == gap) {
+			r.period, r.more = gap, r.more+1+next.more
+			return
+		}
+	}
+	h.rhythms = append(h.rhythms, next)
+}
+
+func (h *history) complete(w *resolver.World) {
+	h.notices = append(h.notices, keyset.Never)
+	h.lookAhead(w, func(i int) bool { return h.services[i] == h.services[i-1] })
+}
+
+// reader is one client's place in a history. It only moves forwards.
+type reader struct {
+	*history
+	stretch, rhythm, notice int
+}
+
+// Offer implements resolver.Upstream.
+func (r *reader) Offer(now int64, offer *resolver.Offer) {
+	if r.stretches[r.stretch].To <= now {
+		r.stretch = gallop(r.stretch+1, len(r.stretches), func(i int) bool { return r.stretches[i].From <= now })
+	}
+	*offer = resolver.Offer{Service: r.services[r.stretch], Set: r.stretches[r.stretch].Set}
+	if offer.Set != resolver.NoSet {
+		r.rhythm = gallop(r.rhythm, len(r.rhythms), func(i int) bool { return r.rhythms[i].first <= now })
+		offer.Expires = r.rhythms[r.rhythm].expires(now)
+	}
+}
+
+// gallop returns the last place below end that has begun, given one that has. It looks near that one first.
+func gallop(known, end int, begun func(int) bool) int {
+	step := 1
+	for ; known+step < end && begun(known+step); step *= 2 {
+		known += step
+	}
+	for step /= 2; step > 0; step /= 2 {
+		if known+step < end && begun(known+step) {
+			known += step
+		}
+	}
+	return known
+}
+
+// steadyUntil returns until when a client that asks every period, as it just has, finds a remaining TTL in a range.
+func (r *reader) steadyUntil(now, period int64, wanted resolver.Range) int64 {
+	beat, next := &r.rhythms[r.rhythm], keyset.Never
+	if r.rhythm+1 < len(r.rhythms) {
+		next = r.rhythms[r.rhythm+1].first
+	}
+	inRange := beat.life <= wanted.Most && beat.life-beat.period >= wanted.Least
+	if now < beat.last() && (inRange || period%beat.period == 0) {
+		return min(beat.last()+beat.period, next)
+	}
+	// Until the copy is renewed, its TTL only runs down.
+	expires := beat.expires(now)
+	if now < beat.last() {
+		next = expires - beat.life + beat.period
+	}
+	return min(expires-wanted.Least+1, next)
+}

@@ -1,0 +1,105 @@
+package fastforward
+
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+)
+
+// Player plays one resolver after another through a scene. Use one for each goroutine.
+type Player struct {
+	Scene *Scene
+	// Account and Census receive the results. Each may be nil.
+	Account *resolver.Account
+	Census  *overload.Census
+	// Watch, unless nil, sees the resolver before second 0, and after each second in which it may have changed.
+	Watch func(now int64, r *resolver.Resolver)
+	// EveryRestart has none passed over, for a Watch that counts them.
+	EveryRestart bool
+	// Interrupted, unless nil, is called every few milliseconds. An error ends Play.
+	Interrupted func() error
+	// Steps counts the events that were not passed over.
+	Steps int64
+
+	r        resolver.Resolver
+	restarts *population.Restarts
+	proofs   proofs
+	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
+	readers   [population.MaxUpstreams]reader
+	upstreams [population.MaxUpstreams]resolver.Upstream
+	// notice is the next second in which any of them changes its service.
+	notice int64
+	// history is set when the resolver is played as a shared cache.
+	history *history
+}
+
+// Play takes one behaviour from the start of the plan to the end of the scene.
+func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
+	s, r := p.Scene, &p.r
+	around := resolver.Surroundings{World: s.World, Shares: s.Shares, Upstreams: p.upstreams[:len(b.Upstreams)], Account: p.Account, Census: p.Census}
+	for i, index := range b.Upstreams {
+		h, err := s.history(index, p.Interrupted)
+		if err != nil {
+			return err
+		}
+		if p.readers[i], p.upstreams[i] = (reader{history: h}), nil; h != nil {
+			p.upstreams[i] = &p.readers[i]
+		}
+	}
+	r.Start(&around, key, b)
+	p.restarts = &b.Restarts
+	p.proofs.reset(&r.State)
+	p.findNotice(-1)
+	p.show(-1)
+
+	for now := min(r.Next(), p.notice); now < s.Until; now = min(r.Next(), p.notice) {
+		if now == p.notice {
+			r.Notice(now)
+			p.findNotice(now)
+		}
+		before := r.Timers
+		p.learn(r.Step(), now, &before)
+		if r.Next() > now {
+			p.show(now)
+			p.skip(now)
+		}
+		if p.Steps++; p.Steps%stepsPerInterruption == 0 && p.Interrupted != nil {
+			if err := p.Interrupted(); err != nil {
+				return err
+			}
+		}
+	}
+	if r.Finish(s.Until); p.history != nil {
+		p.history.complete(s.World)
+	}
+	return nil
+}
+
+const stepsPerInterruption = 1 << 15
+
+func (p *Player) findNotice(after int64) {
+	p.notice = keyset.Never
+	for i, upstream := range p.r.Upstreams {
+		if upstream == nil {
+			continue
+		}
+		reader := &p.readers[i]
+		for reader.notices[reader.notice] <= after {
+			reader.notice++
+		}
+		p.notice = min(p.notice, reader.notices[reader.notice])
+	}
+}
+
+func (p *Player) show(now int64) {
+	if p.history != nil {
+		var offer resolver.Offer
+		p.r.Offer(now, &offer)
+		p.history.note(now, &offer)
+	}
+	if p.Watch != nil {
+		p.Watch(now, &p.r)
+	}
+}

@@ -1,0 +1,137 @@
+package fastforward
+
+import (
+	"math/bits"
+
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+)
+
+// A proof says that one kind of event changes nothing in some State.
+type proof struct {
+	// It holds before until, except in the times to avoid.
+	until int64
+	avoid []keyset.Span
+
+	// A fetch ends so many seconds after it begins, and the next begins a period after it does. That holds before
+	// steadyUntil. If it depends on when the fetch falls in a cache's rhythm, it holds only for the one due at onlyAt.
+	took, period, steadyUntil, onlyAt int64
+	// life is how long a fetch caches the set for, if it renews it.
+	life   int64
+	renews bool
+	// sets says which fetch timers a restart sets.
+	sets [resolver.Fetches]bool
+}
+
+// proofs follows a resolver's State, and holds the proofs for the last one that had any.
+// A resolver often returns to that, after an outage or a slow start.
+type proofs struct {
+	states [2]resolver.State
+	// present and proven are places in states.
+	present, proven int
+	changedAt       int64
+	of              [resolver.Life]proof
+	// begun holds, for a fetch under way, when it began and until when its beginning would go the same way.
+	begun [resolver.Fetches]keyset.Span
+}
+
+func (ps *proofs) reset(state *resolver.State) {
+	ps.states[0], ps.present, ps.proven, ps.changedAt = *state, 0, 1, keyset.Always
+	ps.begun = [resolver.Fetches]keyset.Span{{From: keyset.Always}, {From: keyset.Always}}
+	ps.forget()
+}
+
+func (ps *proofs) forget() {
+	for event := range ps.of {
+		ps.of[event].until = keyset.Always
+	}
+}
+
+// follow reports whether the State has changed.
+func (ps *proofs) follow(state *resolver.State, now int64) bool {
+	if *state == ps.states[ps.present] {
+		return false
+	}
+	ps.changedAt = now
+	if ps.present != ps.proven && *state == ps.states[ps.proven] {
+		ps.present = ps.proven
+	} else {
+		ps.present = 1 - ps.proven
+		ps.states[ps.present] = *state
+	}
+	return true
+}
+
+// settled is how long after a change an event can be a proof. One that writes
+// down the time changes nothing while the resolver's clock still shows the same.
+const settled = 3
+
+// learn makes a proof of the event that has just happened, if it is one.
+func (p *Player) learn(event resolver.Event, now int64, before *resolver.Timers) {
+	ps, t, c := &p.proofs, &p.r.Timers, &p.r.Consulted
+	if ps.follow(&p.r.State, now) || event == resolver.Life {
+		return
+	}
+	made := proof{until: c.Until, steadyUntil: keyset.Never, onlyAt: keyset.Never}
+	began := now
+	if event == resolver.Restart {
+		if ps.present == ps.proven && now < ps.of[event].until {
+			return
+		}
+		for kind, f := range t.Fetch {
+			if made.sets[kind] = f.Due != keyset.Never; f.Stage != resolver.Idle {
+				return
+			}
+		}
+	} else {
+		f, other := &t.Fetch[event], 1-event
+		switch stage := before.Fetch[event].Stage; {
+		case f.Stage == resolver.Trying && stage == resolver.Idle:
+			ps.begun[event] = keyset.Span{From: now, To: p.sameUntil(now)}
+			return
+		case f.Stage == resolver.Trying:
+			ps.begun[event].From = keyset.Always
+			return
+		case f.Stage != resolver.Idle, stage == resolver.Waiting, f.Due == keyset.Never, t.Fetch[other] != before.Fetch[other]:
+			return
+		case stage == resolver.Trying:
+			began, made.until = ps.begun[event].From, min(made.until, ps.begun[event].To)
+		}
+		made.took, made.period, made.life, made.renews = now-began, f.Due-began, t.Expires-now, t.Expires != before.Expires
+	}
+	if began < ps.changedAt+settled || made.until <= now {
+		return
+	}
+
+	if made.until = min(made.until, p.sameUntil(now)); c.Answered != 0 {
+		made.avoid = p.Scene.Shares.Trouble(int(c.Home), c.Answered)
+	}
+	if c.Inherited != resolver.None && event != resolver.Restart {
+		made.onlyAt, made.steadyUntil = began+made.period, p.readers[c.Inherited].steadyUntil(now, made.period, c.TTLLeft)
+	}
+	if ps.present != ps.proven {
+		ps.proven = ps.present
+		ps.forget()
+	}
+	ps.of[event] = made
+}
+
+// sameUntil returns until when all that the last event consulted stays as it was, apart from the root's trouble.
+func (p *Player) sameUntil(now int64) int64 {
+	c, root := &p.r.Consulted, p.Scene.Root
+	// A cache's clients may care about any difference between two sets.
+	c.ThisSet = c.ThisSet || p.history != nil
+	until := c.Until
+	for sites := c.Sites; sites != 0 && until > now; sites &= sites - 1 {
+		site := bits.TrailingZeros64(sites)
+		until = min(until, root.sites[site].sameUntil(root.World, root.Served[site].At(now), now, c))
+	}
+	if c.Upstreams {
+		for i, upstream := range p.r.Upstreams {
+			if reader := &p.readers[i]; upstream != nil {
+				until = min(until, reader.sameUntil(root.World, reader.stretch, now, c))
+			}
+		}
+	}
+	return until
+}

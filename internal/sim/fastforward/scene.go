@@ -1,0 +1,75 @@
+package fastforward
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/population"
+)
+
+// Root is a world, with the outlook of each site. It is safe for concurrent use.
+type Root struct {
+	*resolver.World
+	sites []feed
+}
+
+// NewRoot indexes a world.
+func NewRoot(w *resolver.World) *Root {
+	root := &Root{World: w, sites: make([]feed, len(w.Sites))}
+	for i, served := range w.Served {
+		root.sites[i].stretches = served.Stretches
+		root.sites[i].lookAhead(w, func(int) bool { return true })
+	}
+	return root
+}
+
+// Scene is all that resolvers share during one pass: the root, what it answers, and the
+// shared caches, each of which is played when it is first asked for. It is safe for concurrent use.
+type Scene struct {
+	*Root
+	// Shares is nil for a network that delivers and answers every query.
+	Shares *overload.Shares
+	// Until is the second at which the pass ends.
+	Until int64
+	// Cache returns the resolver at an index among somebody's upstreams.
+	Cache func(index int) (*population.Resolver, error)
+
+	histories sync.Map
+}
+
+type playedOnce struct {
+	mutex   sync.Mutex
+	played  atomic.Bool
+	history *history
+}
+
+// history returns nil for an opaque cache.
+func (s *Scene) history(index int, interrupted func() error) (*history, error) {
+	known, ok := s.histories.Load(index)
+	if !ok {
+		known, _ = s.histories.LoadOrStore(index, new(playedOnce))
+	}
+	once := known.(*playedOnce)
+	if once.played.Load() {
+		return once.history, nil
+	}
+	once.mutex.Lock()
+	defer once.mutex.Unlock()
+	if !once.played.Load() {
+		cache, err := s.Cache(index)
+		if err != nil {
+			return nil, err
+		}
+		if !cache.Opaque {
+			p := &Player{Scene: s, Interrupted: interrupted, history: new(history)}
+			if err := p.Play(cache.Key, &cache.Behaviours[0]); err != nil {
+				return nil, err
+			}
+			once.history = p.history
+		}
+		once.played.Store(true)
+	}
+	return once.history, nil
+}

@@ -1,0 +1,168 @@
+package overload
+
+import (
+	"math"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/keyset"
+)
+
+// Route is how the tries of one fetch reach the root. They alternate between the home site and
+// another one that is in service, which is drawn by its share of the resolvers.
+type Route struct {
+	Home uint8
+	// Pinned is set if it can reach no other site.
+	Pinned bool
+	Tries  uint8
+	// TCPFrom is the first try that goes straight over TCP, or zero if none does.
+	TCPFrom uint8
+	// Gap is the seconds from one try to the next.
+	Gap int32
+	// Buffer is the size beyond which it asks again over TCP, or zero if it never does.
+	Buffer int32
+}
+
+// Budget is how long it takes to use up the tries.
+func (r *Route) Budget() int64 { return int64(r.Tries) * int64(r.Gap) }
+
+// Way is the transports that one try needs, as a set.
+type Way uint8
+
+// A reply that is too large takes both.
+const (
+	OverUDP Way = 1 << keyset.UDP
+	OverTCP Way = 1 << keyset.TCP
+)
+
+// Way returns the transports of a try for a reply of the given size.
+func (r *Route) Way(try int, bytes int) Way {
+	switch {
+	case r.TCPFrom > 0 && try >= int(r.TCPFrom):
+		return OverTCP
+	case r.Buffer > 0 && bytes > int(r.Buffer):
+		return OverUDP | OverTCP
+	}
+	return OverUDP
+}
+
+// Share is the part of its queries that a site answers, of All.
+type Share uint32
+
+// Between Refused and All, a draw decides.
+const (
+	// Out is the share of a site that is out of service.
+	Out Share = 0
+	// Refused is that of a site with no capacity at all.
+	Refused Share = 1
+	All     Share = math.MaxUint32
+)
+
+func (s Share) chance() float64 {
+	if s <= Refused {
+		return 0
+	}
+	return float64(s) / float64(All)
+}
+
+// service is what one site does for some time.
+type service struct {
+	shares [keyset.Transports]Share
+	// bytes is the size of its reply.
+	bytes uint32
+}
+
+// Row is what every site does for some time.
+type Row struct {
+	// Until is when any of it may next change.
+	Until    int64
+	services []service
+	sites    []keyset.Site
+}
+
+// Share returns the part of the tries of one way that get their reply from a site.
+func (row *Row) Share(site int, way Way) Share {
+	shares := row.services[site].shares
+	udp, tcp := shares[keyset.UDP], shares[keyset.TCP]
+	switch {
+	case way == OverTCP:
+		return tcp
+	case way == OverUDP || tcp == All:
+		return udp
+	case udp == All || min(udp, tcp) <= Refused:
+		return min(udp, tcp)
+	}
+	return max(Share(uint64(udp)*uint64(tcp)>>32), Refused+1)
+}
+
+// weight is how strongly a site draws the retries of those from elsewhere.
+func (row *Row) weight(r *Route, site int, way Way) int64 {
+	if site == int(r.Home) || row.Share(site, way) == Out {
+		return 0
+	}
+	return row.sites[site].Share
+}
+
+// elsewhere returns the weight of all the sites to which a try may go in place of home.
+func (row *Row) elsewhere(r *Route, try int, way Way) (total int64) {
+	if try%2 == 0 || r.Pinned {
+		return 0
+	}
+	for site := range row.sites {
+		total += row.weight(r, site, way)
+	}
+	return total
+}
+
+// Site draws where a try goes.
+func (row *Row) Site(r *Route, try int, way Way, key draw.Key) int {
+	total := row.elsewhere(r, try, way)
+	if total == 0 {
+		return int(r.Home)
+	}
+	site := 0
+	for left := key.Below(int64(try), total); ; site++ {
+		if left -= row.weight(r, site, way); left < 0 {
+			return site
+		}
+	}
+}
+
+// load is the queries that each site is offered in a second.
+type load [][keyset.Transports]float64
+
+// send offers tries at some rate, and returns the chance that one is answered. The load may be nil.
+func (row *Row) send(r *Route, try int, rate float64, offered load) (chance float64) {
+	way := r.Way(try, int(row.services[r.Home].bytes))
+	total := row.elsewhere(r, try, way)
+	if total == 0 {
+		return row.offer(int(r.Home), way, rate, offered)
+	}
+	for site := range row.sites {
+		if weight := float64(row.weight(r, site, way)); weight > 0 {
+			chance += times(weight, row.offer(site, way, times(rate, weight)/float64(total), offered))
+		}
+	}
+	return chance / float64(total)
+}
+
+func (row *Row) offer(site int, way Way, rate float64, offered load) (chance float64) {
+	if offered != nil {
+		if way&OverUDP != 0 {
+			offered[site][keyset.UDP] += rate
+			rate = times(rate, row.services[site].shares[keyset.UDP].chance())
+		}
+		if way&OverTCP != 0 {
+			offered[site][keyset.TCP] += rate
+		}
+	}
+	return row.Share(site, way).chance()
+}
+
+// round offers whole fetches at some rate, and returns the chance that none of a fetch's tries is answered.
+func (row *Row) round(r *Route, rate float64, offered load) (missed float64) {
+	missed = 1
+	for try := 0; try < int(r.Tries) && missed > 0; try++ {
+		missed = times(missed, 1-row.send(r, try, times(rate, missed), offered))
+	}
+	return missed
+}

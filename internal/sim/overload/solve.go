@@ -1,0 +1,420 @@
+package overload
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// Solve follows a census through time. It returns the shares, and each phase's load by site.
+// Nothing in a phase depends on a later one.
+func Solve(ctx context.Context, calendar *Calendar, census *Census) (*Shares, [][]report.Site, error) {
+	actual := newSolver(calendar, census.sorted())
+	// What a site would have needed is the peak of the same plan with capacity to spare.
+	ample := actual.withoutLimits()
+	var group errgroup.Group
+	group.Go(func() error { return actual.run(ctx) })
+	group.Go(func() error { return ample.run(ctx) })
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	loads := actual.gauge.phases
+	for phase, sites := range ample.gauge.phases {
+		for i, site := range sites {
+			loads[phase][i].UDP.Needed, loads[phase][i].TCP.Needed = site.UDP.Peak, site.TCP.Peak
+		}
+	}
+	return actual.shares.finish(calendar.End), loads, nil
+}
+
+// Alone returns the shares of a root that nobody else is asking: it answers whenever it is in service.
+func Alone(t *keyset.Timeline) *Shares {
+	s := newSolver(NewCalendar(t), new(Census))
+	for s.now < t.End {
+		s.tick()
+	}
+	return s.shares.finish(t.End)
+}
+
+// solver plays ticks, in each of which the shares are constant. A tick is one second
+// while a burst is being served, and otherwise grows for as long as the shares hardly move.
+type solver struct {
+	calendar *Calendar
+	classes  []class
+	routes   []route
+	// steady is the regular fetches in a second, by bin and home site.
+	steady  []float64
+	surges  []surge
+	limited bool
+
+	now, stride int64
+	bin         int
+	// row and capacity hold what the sites do, and unchanged until when the plan leaves that so.
+	row       Row
+	capacity  load
+	unchanged int64
+	offered   load
+
+	due      agenda[*arrival]
+	ending   agenda[*wave]
+	arrivals []*arrival
+	waves    []*wave
+
+	shares *Shares
+	gauge  *gauge
+}
+
+// class is a Class, and the state of those of its members who are in no wave.
+type class struct {
+	Class
+	route int
+	// levels holds the demand by bin, members those of the present one, and extra the fetches that their restarts add.
+	levels         []level
+	members, extra float64
+	// held is the members who are in waves, and waiting those of the others whose tries are used up.
+	held, waiting float64
+	// relieved is the rate at which the waiting are answered, and wave the one that they have last made.
+	relieved float64
+	wave     *wave
+}
+
+// route is the load of all who reach the root in one way.
+type route struct {
+	Route
+	// fetches is their rate of whole fetches, and missed the chance that one goes unanswered.
+	fetches, missed float64
+	queries         float64
+}
+
+func newSolver(calendar *Calendar, census *Census) *solver {
+	sites := len(calendar.Sites)
+	s := &solver{calendar: calendar, limited: true, steady: make([]float64, calendar.bins()*sites)}
+	for i, c := range census.classes {
+		// The classes are in order, so those of one route are neighbours.
+		if i == 0 || c.Route != census.classes[i-1].Route {
+			s.routes = append(s.routes, route{Route: c.Route})
+		}
+		levels := census.levels[i]
+		for bin := range calendar.bins() {
+			if levels[bin+1].add(levels[bin]); c.Period > 0 {
+				s.steady[bin*sites+int(c.Home)] += levels[bin].members.perSecond() / float64(c.Period)
+			}
+		}
+		s.classes = append(s.classes, class{Class: c, route: len(s.routes) - 1, levels: levels})
+	}
+	s.surges = s.findSurges(census.series)
+	s.prepare()
+	return s
+}
+
+func (s *solver) prepare() {
+	sites := s.calendar.Sites
+	s.bin, s.stride = -1, 1
+	s.row = Row{services: make([]service, len(sites)), sites: sites}
+	s.capacity, s.offered = make(load, len(sites)), make(load, len(sites))
+	s.shares, s.gauge = &Shares{sites: sites}, newGauge(s.calendar.Timeline)
+}
+
+// withoutLimits returns a copy, of a solver that has not begun, whose sites have no limits.
+func (s *solver) withoutLimits() *solver {
+	other := &solver{calendar: s.calendar, classes: slices.Clone(s.classes), routes: slices.Clone(s.routes), steady: s.steady, surges: s.surges}
+	other.prepare()
+	return other
+}
+
+// mostServices bounds the memory of the shares, at 12 bytes each.
+const mostServices = 1 << 24
+
+var errRestless = errors.New("the root's load changes in too many seconds to follow; rehearse a shorter plan, or give its sites more capacity")
+
+func (s *solver) run(ctx context.Context) error {
+	for ticks := 0; s.now < s.calendar.End; ticks++ {
+		if s.tick(); len(s.shares.services) > mostServices {
+			return errRestless
+		}
+		if ticks%1024 == 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	s.gauge.finish()
+	return nil
+}
+
+func (s *solver) tick() {
+	newBin := s.now == s.calendar.edges[s.bin+1]
+	if newBin {
+		s.enterBin()
+	}
+	if s.now == s.unchanged {
+		s.followPlan()
+	}
+	until := min(s.calendar.edges[s.bin+1], s.unchanged, s.admitArrivals())
+	until = min(until, s.now+s.share(s.addUpFetches()))
+
+	tick := keyset.Span{From: s.now, To: until}
+	s.shares.add(s.now, s.row.services, newBin && s.calendar.Phases[s.calendar.PhaseAt(s.now)].From == s.now)
+	s.gauge.measure(tick, s.offered, s.capacity, s.row.services, s.steadyNow())
+	s.advance(tick)
+	s.now = until
+}
+
+func (s *solver) steadyNow() []float64 {
+	sites := len(s.calendar.Sites)
+	return s.steady[s.bin*sites:][:sites]
+}
+
+func (s *solver) enterBin() {
+	s.bin++
+	for i := range s.routes {
+		s.routes[i].queries = 0
+	}
+	for i := range s.classes {
+		c := &s.classes[i]
+		level := c.levels[s.bin]
+		if c.members = level.members.perSecond(); c.Period > 0 {
+			// A restart adds half a fetch, or a whole one if it comes sooner than the next would have.
+			restarts := level.restarts.perSecond()
+			c.extra = max(times(restarts, 0.5), restarts-c.members/float64(c.Period))
+		}
+		s.routes[c.route].queries += level.queries.perSecond()
+	}
+}
+
+// followPlan takes each site's capacity, outages and size of reply from the timeline.
+func (s *solver) followPlan() {
+	s.unchanged = keyset.Never
+	for i := range s.calendar.Sites {
+		site, now := &s.calendar.Sites[i], &s.row.services[i]
+		set, until := s.calendar.Served(i, s.now)
+		now.bytes, s.unchanged = uint32(s.calendar.Sets[set].Bytes), min(s.unchanged, until)
+		for transport := range keyset.Transports {
+			capacity, changes := site.CapacityAt(transport, s.now)
+			out, ends := keyset.Within(site.Outages[transport], s.now)
+			s.unchanged = min(s.unchanged, changes, ends)
+			if s.capacity[i][transport] = float64(capacity); !s.limited {
+				s.capacity[i][transport] = float64(keyset.Unlimited)
+			}
+			if share := &now.shares[transport]; out {
+				*share = Out
+			} else if *share == Out {
+				*share = All
+			}
+		}
+	}
+}
+
+func (s *solver) expect(a *arrival) {
+	if a.From < s.calendar.End {
+		s.due.add(a.From, a)
+	}
+}
+
+// admitArrivals sets how fast each wave arrives, and returns until when that holds.
+func (s *solver) admitArrivals() (until int64) {
+	for ; len(s.surges) > 0 && s.surges[0].block.From == s.now; s.surges = s.surges[1:] {
+		s.begin(&s.surges[0])
+	}
+	for s.ending.next() <= s.now {
+		for _, w := range s.ending.take() {
+			s.endSeries(w)
+		}
+	}
+	s.arrivals = slices.DeleteFunc(s.arrivals, func(a *arrival) bool { return a.To <= s.now })
+	if s.due.next() == s.now {
+		s.arrivals = append(s.arrivals, s.due.take()...)
+	}
+	if until = min(s.due.next(), s.ending.next()); len(s.surges) > 0 {
+		until = min(until, s.surges[0].block.From)
+	}
+
+	for _, w := range s.waves {
+		w.arriving, w.sharp = 0, false
+	}
+	for _, a := range s.arrivals {
+		w, rate := a.wave, a.rate
+		if a.left > 0 {
+			rate = times(rate, w.left) / a.left
+		} else if a.From == s.now {
+			w.release(-times(rate, float64(a.To-a.From)))
+		}
+		if rate == 0 {
+			continue
+		}
+		if !w.active {
+			w.active, w.arriving, w.sharp, s.waves = true, 0, false, append(s.waves, w)
+		}
+		w.arriving, w.sharp, w.lastArrival = w.arriving+rate, w.sharp || a.To-a.From <= sharpSeconds, a.To
+		until = min(until, a.To)
+	}
+	return until
+}
+
+// addUpFetches sets each route's rate of whole fetches, and returns the longest that the tick may be.
+func (s *solver) addUpFetches() (longest int64) {
+	longest = keyset.Never
+	for i := range s.routes {
+		s.routes[i].fetches = 0
+	}
+	for i := range s.classes {
+		c := &s.classes[i]
+		if c.Period == 0 {
+			continue
+		}
+		free := max(c.members-c.held, 0)
+		fetches := c.extra + free/float64(c.Period)
+		if c.waiting = min(c.waiting, free); c.waiting > 0 {
+			fetches += c.waiting/float64(c.Retry) - c.waiting/float64(c.Period)
+			longest = min(longest, s.stride)
+		}
+		s.routes[c.route].fetches += fetches
+	}
+	for _, w := range s.waves {
+		c, fetches := w.class, &s.routes[w.class.route].fetches
+		if *fetches += w.waiting / float64(c.Retry); w.waiting > 0 {
+			longest = min(longest, s.stride)
+		}
+		if longest = min(longest, int64(c.Period)); !w.sharp {
+			*fetches += w.arriving
+		} else {
+			if w.trying == nil {
+				w.trying = make([]float64, c.Budget())
+			}
+			w.trying[0], w.inTries = w.arriving, true
+		}
+		if w.inTries {
+			longest = 1
+		}
+	}
+	return longest
+}
+
+// share finds the shares that the load brings about, which in turn sets how much of it is tried again.
+// It returns how long the tick may be.
+func (s *solver) share(longest int64) int64 {
+	const mostRounds, hardly, much = 8, 1.0 / 64, 1.0 / 16
+	moved, dropping := 0.0, false
+	for round := range mostRounds {
+		s.offer()
+		changed := false
+		for site := range s.row.services {
+			for transport, before := range s.row.services[site].shares {
+				if before == Out {
+					continue
+				}
+				after := shareOf(s.capacity[site][transport], s.offered[site][transport])
+				if s.row.services[site].shares[transport] = after; after != before {
+					moved, changed = max(moved, float64(max(after, before)-min(after, before))/float64(max(after, before))), true
+				}
+			}
+		}
+		if !changed {
+			break
+		} else if round == mostRounds-1 {
+			s.offer()
+		}
+	}
+	for i := range s.routes {
+		dropping = dropping || s.routes[i].missed > 0 && s.routes[i].fetches > 0
+	}
+	switch {
+	case moved > much || !dropping && longest == keyset.Never:
+		s.stride = 1
+	case moved > hardly:
+		s.stride = max(s.stride/2, 1)
+	default:
+		s.stride = min(2*s.stride, longestBin)
+	}
+	if dropping {
+		return min(longest, s.stride)
+	}
+	return longest
+}
+
+// offer adds up the load on each site under the present shares.
+func (s *solver) offer() {
+	clear(s.offered)
+	for i := range s.routes {
+		if r := &s.routes[i]; r.queries > 0 {
+			// These go to another site only if home is out of service.
+			try := 0
+			if s.row.Share(int(r.Home), OverUDP) == Out {
+				try = 1
+			}
+			s.row.send(&r.Route, try, r.queries, s.offered)
+		}
+	}
+	copy(s.gauge.sustained, s.offered)
+	for i := range s.routes {
+		r := &s.routes[i]
+		r.missed = s.row.round(&r.Route, r.fetches, s.offered)
+	}
+	for _, w := range s.waves {
+		if w.inTries {
+			w.offerTries(&s.row, s.offered)
+		}
+	}
+}
+
+// nobody is an amount too small to follow.
+const nobody = 0.01
+
+// advance moves everybody on by a tick. Those who are answered together come back
+// together, if they are enough to stand out from a site's steady fetches.
+func (s *solver) advance(tick keyset.Span) {
+	seconds, steady := float64(tick.To-tick.From), s.steadyNow()
+	var inStep, relieved [plan.MaxSites]float64
+	for _, w := range s.waves {
+		w.advance(&s.row, s.routes[w.class.route].missed, seconds)
+		inStep[w.class.Home] += w.served
+	}
+	for i := range s.classes {
+		if c := &s.classes[i]; c.Period > 0 {
+			c.advance(s.routes[c.route].missed, seconds)
+			relieved[c.Home] += c.relieved
+		}
+	}
+
+	for i := range s.classes {
+		if c := &s.classes[i]; c.relieved > 0 && seconds <= float64(c.Period) && relieved[c.Home] >= 1+times(2, steady[c.Home]) {
+			if c.wave == nil || tick.From >= c.wave.began+int64(c.Period)/2 {
+				restarts := c.levels[s.bin].restarts.perSecond() / max(c.members, 1)
+				c.wave = &wave{class: c, began: tick.From, left: 1, kept: c.keptPerPeriod(restarts)}
+			}
+			c.wave.served = c.relieved
+			c.wave.release(-times(c.relieved, seconds))
+			s.comeBack(c.wave, tick)
+		}
+	}
+	s.waves = slices.DeleteFunc(s.waves, func(w *wave) bool {
+		if w.served > 0 && inStep[w.class.Home] >= nobody+times(steady[w.class.Home], 0.5) {
+			s.comeBack(w, tick)
+		} else {
+			w.release(times(w.served, seconds))
+		}
+		if w.inTries || w.lastArrival > tick.To || w.waiting > nobody && tick.To < w.lastArrival+int64(w.class.Period) {
+			return false
+		}
+		w.class.waiting += w.waiting
+		w.release(w.waiting)
+		w.waiting, w.active = 0, false
+		return true
+	})
+}
+
+// advance plays a tick for the members who are in no wave. The step is implicit, so it may be of any length.
+func (c *class) advance(missed, seconds float64) {
+	if missed == 0 && c.waiting < nobody {
+		c.waiting, c.relieved = 0, 0
+		return
+	}
+	joining, leaving := missed/float64(c.Period), (1-missed)/float64(c.Retry)
+	joined := times(seconds, times(joining, max(c.members-c.held, 0))+times(c.extra, missed))
+	c.waiting = (c.waiting + joined) / (1 + times(seconds, joining+leaving))
+	c.relieved = times(c.waiting, leaving)
+}

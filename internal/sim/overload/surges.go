@@ -1,0 +1,174 @@
+package overload
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// A surge is the series of one class that start close together, among enough others to stand out from the steady load.
+// Series that do not are in the steady load only.
+type surge struct {
+	class int32
+	// block is when they start.
+	block keyset.Span
+	// series all have a count that is positive, and an end.
+	series []series
+	// sharp is set if they crowd into some seconds of the block, and are not spread over it.
+	sharp bool
+}
+
+// blockSeconds is the length of a block, unless a cycle is too short for that.
+const blockSeconds = 256
+
+// findSurges returns the surges in order of time.
+func (s *solver) findSurges(all []series) []surge {
+	cycles := map[int32][]series{}
+	single := all[:0]
+	for _, one := range all {
+		if one.every == 0 {
+			single = append(single, one)
+		} else {
+			cycles[one.every] = append(cycles[one.every], one)
+		}
+	}
+	surges := s.singleSurges(single)
+	for _, every := range slices.Sorted(maps.Keys(cycles)) {
+		surges = s.appendCycleSurges(surges, int64(every), cycles[every])
+	}
+	slices.SortStableFunc(surges, func(a, b surge) int { return cmp.Compare(a.block.From, b.block.From) })
+	return surges
+}
+
+// standsOut reports whether the series that start at a site in one block are more than
+// chance brings, and more than a few seconds of its steady fetches.
+func (s *solver) standsOut(site int, from, count int64, expected float64) bool {
+	const fewSeconds = 8
+	steady := s.steady[s.calendar.bin(from)*len(s.calendar.Sites)+site]
+	return float64(count) >= 4+times(fewSeconds, steady)+times(1.5, expected)
+}
+
+// blockOf returns the block that holds a second. No block reaches beyond its phase.
+func (s *solver) blockOf(second int64) keyset.Span {
+	phase, from := s.calendar.Phases[s.calendar.PhaseAt(second)], second-second%blockSeconds
+	return keyset.Span{From: max(from, phase.From), To: min(from+blockSeconds, phase.To)}
+}
+
+func (s *solver) singleSurges(all []series) (surges []surge) {
+	// Most series are loners. Leaving them out first saves sorting them.
+	sites := len(s.calendar.Sites)
+	place := func(one series) int { return int(one.first/blockSeconds)*sites + int(s.classes[one.class].Home) }
+	counts := make([]int32, (int(s.calendar.End/blockSeconds)+1)*sites)
+	for _, one := range all {
+		counts[place(one)] += int32(one.count)
+	}
+	all = slices.DeleteFunc(all, func(one series) bool {
+		count := int64(counts[place(one)])
+		return count < 4 || !s.standsOut(int(s.classes[one.class].Home), s.blockOf(int64(one.first)).From, count, 0)
+	})
+	slices.SortFunc(all, compareSeries)
+	for len(all) > 0 {
+		block, n := s.blockOf(int64(all[0].first)), 0
+		for n < len(all) && int64(all[n].first) < block.To {
+			n++
+		}
+		surges, all = s.appendSurges(surges, block, all[:n], nil), all[n:]
+	}
+	return surges
+}
+
+// appendCycleSurges follows those who restart at one gap, turn by turn.
+func (s *solver) appendCycleSurges(surges []surge, every int64, changes []series) []surge {
+	slices.SortFunc(changes, compareSeries)
+	length, sites := max(min(blockSeconds, every/8), 1), len(s.calendar.Sites)
+	// By block of a turn: the resolvers by site, and by second and class.
+	type slot struct {
+		counts []int64
+		series map[series]int64
+	}
+	slots, members := map[int64]*slot{}, make([]int64, sites)
+	var used []int64
+	for turn := int64(0); turn < s.calendar.End; turn += every {
+		// Only a block with a change, or with somebody in it already, can have a surge.
+		for _, change := range changes {
+			if int64(change.first) >= turn+every {
+				break
+			}
+			if offset := (int64(change.first) - turn) / length * length; slots[offset] == nil {
+				slots[offset], used = &slot{make([]int64, sites), map[series]int64{}}, append(used, offset)
+			}
+		}
+		slices.Sort(used)
+		for _, offset := range used {
+			here, whole := slots[offset], keyset.Span{From: turn + offset, To: min(turn+offset+length, turn+every, s.calendar.End)}
+			for from := whole.From; from < whole.To; {
+				block := keyset.Span{From: from, To: min(whole.To, s.calendar.Phases[s.calendar.PhaseAt(from)].To)}
+				for ; len(changes) > 0 && int64(changes[0].first) < block.To; changes = changes[1:] {
+					change, home := changes[0], s.classes[changes[0].class].Home
+					here.series[series{first: change.first - int32(turn), class: change.class}] += change.count
+					here.counts[home], members[home] = here.counts[home]+change.count, members[home]+change.count
+				}
+				expected, surging := make([]float64, sites), false
+				for site, count := range here.counts {
+					expected[site] = float64(members[site]*length) / float64(every)
+					surging = surging || s.standsOut(site, from, count, expected[site])
+				}
+				if from = block.To; surging {
+					surges = s.appendSurges(surges, block, s.turnOf(here.series, turn, every, block), expected)
+				}
+			}
+		}
+	}
+	return surges
+}
+
+// turnOf returns the single series that one turn of a cycle begins in a block.
+func (s *solver) turnOf(counts map[series]int64, turn, every int64, block keyset.Span) (all []series) {
+	for one, count := range counts {
+		if first := turn + int64(one.first); count > 0 && block.Contains(first) {
+			end := EndOfSeries(first, int64(s.classes[one.class].Period), first+every)
+			all = append(all, series{first: int32(first), end: int32(min(end, s.calendar.End)), class: one.class, count: count})
+		}
+	}
+	slices.SortFunc(all, compareSeries)
+	return all
+}
+
+// EndOfSeries returns the end of a series that a restart will cut short. It lies
+// halfway between two fetches, where it cannot be confused with either.
+func EndOfSeries(first, period, restart int64) int64 {
+	return min(first+(restart-1-first)/period*period+(period+1)/2, restart)
+}
+
+// appendSurges takes the series of one block, in order. Expected may be nil.
+func (s *solver) appendSurges(surges []surge, block keyset.Span, all []series, expected []float64) []surge {
+	type sum struct{ count, second, inSecond, most int64 }
+	sums := make([]sum, len(s.calendar.Sites))
+	for _, one := range all {
+		site := &sums[s.classes[one.class].Home]
+		if site.second != int64(one.first) {
+			site.second, site.inSecond = int64(one.first), 0
+		}
+		site.count, site.inSecond = site.count+one.count, site.inSecond+one.count
+		site.most = max(site.most, site.inSecond)
+	}
+	slices.SortStableFunc(all, func(a, b series) int { return cmp.Compare(a.class, b.class) })
+	for n := 0; len(all) > 0; all, n = all[n:], 0 {
+		for n < len(all) && all[n].class == all[0].class {
+			n++
+		}
+		class := &s.classes[all[0].class]
+		site, usual := sums[class.Home], 0.0
+		if expected != nil {
+			usual = expected[class.Home]
+		}
+		if mean := float64(site.count) / float64(block.To-block.From); s.standsOut(int(class.Home), block.From, site.count, usual) {
+			sharp := float64(site.most) > 2+mean+times(5, math.Sqrt(mean))
+			surges = append(surges, surge{class: all[0].class, block: block, series: all[:n], sharp: sharp})
+		}
+	}
+	return surges
+}

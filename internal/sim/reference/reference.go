@@ -1,0 +1,161 @@
+// Package reference is the scheduler that anyone can read: one queue, every event in
+// time order, nothing skipped. It defines the right answer, and the engine must
+// give the same records.
+package reference
+
+import (
+	"container/heap"
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// Outcome is a whole rehearsal.
+type Outcome struct {
+	// Records is indexed by resolver, then by phase. Accounts is indexed by resolver, then by behaviour.
+	Records  [][]verdict.Record
+	Accounts [][]resolver.Account
+	Census   *overload.Census
+	Shares   *overload.Shares
+	// Loads is indexed by phase, then by site.
+	Loads  [][]report.Site
+	Events int64
+}
+
+// Rehearse simulates every resolver of the roster through the whole timeline, in the three steps of package overload.
+func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population.Roster) (*Outcome, error) {
+	s := scheduler{world: resolver.NewWorld(timeline)}
+	if err := s.draw(roster); err != nil {
+		return nil, err
+	}
+	calendar := overload.NewCalendar(timeline)
+	outcome := &Outcome{Census: overload.NewCensus(calendar)}
+	if _, err := s.play(ctx, nil, outcome.Census); err != nil {
+		return nil, err
+	}
+	var err error
+	if outcome.Shares, outcome.Loads, err = overload.Solve(ctx, calendar, outcome.Census); err != nil {
+		return nil, err
+	}
+	if outcome.Accounts, err = s.play(ctx, outcome.Shares, nil); err != nil {
+		return nil, err
+	}
+	for _, accounts := range outcome.Accounts {
+		records := make([]verdict.Record, len(timeline.Phases))
+		resolver.Judge(records, accounts)
+		outcome.Records = append(outcome.Records, records)
+	}
+	outcome.Events = s.events
+	return outcome, nil
+}
+
+type scheduler struct {
+	world     *resolver.World
+	resolvers []population.Resolver
+	// order lists every behaviour, each cache before its clients.
+	order  []place
+	events int64
+}
+
+type place struct{ resolver, behaviour, depth int }
+
+func (s *scheduler) draw(roster *population.Roster) error {
+	s.resolvers = make([]population.Resolver, roster.Len())
+	for i := range roster.Shards() {
+		shard, err := roster.Shard(i)
+		if err != nil {
+			return err
+		}
+		for j := range shard.Len() {
+			drawn := &s.resolvers[shard.First+j]
+			shard.Draw(j, drawn)
+			for k := range drawn.Behaviours {
+				depth, err := roster.Depth(&drawn.Behaviours[k])
+				if err != nil {
+					return err
+				}
+				s.order = append(s.order, place{shard.First + j, k, depth})
+			}
+		}
+	}
+	slices.SortStableFunc(s.order, func(a, b place) int { return a.depth - b.depth })
+	return nil
+}
+
+// actor is one behaviour of one resolver.
+type actor struct {
+	resolver.Resolver
+	// rank orders the actors of one second, and position is this one's in the queue.
+	rank, position int
+	// clients are those that forward to it, and service what they were last told of.
+	clients []*actor
+	service resolver.Service
+}
+
+// play handles every event of every resolver, and returns their accounts.
+func (s *scheduler) play(ctx context.Context, shares *overload.Shares, census *overload.Census) ([][]resolver.Account, error) {
+	accounts, all := s.start(shares, census)
+	for len(all) > 0 && all[0].Next() < s.world.End {
+		a := all[0]
+		now := a.Next()
+		for ; a.Next() == now; s.events++ {
+			a.Step()
+		}
+		heap.Fix(&all, a.position)
+		if a.changesService(now) {
+			for _, client := range a.clients {
+				client.Notice(now)
+				heap.Fix(&all, client.position)
+			}
+		}
+		if s.events%4096 == 0 && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	for _, a := range all {
+		a.Finish(s.world.End)
+	}
+	return accounts, nil
+}
+
+func (s *scheduler) start(shares *overload.Shares, census *overload.Census) (accounts [][]resolver.Account, all queue) {
+	caches := make([]*actor, len(s.resolvers))
+	for _, r := range s.resolvers {
+		accounts = append(accounts, make([]resolver.Account, len(r.Behaviours)))
+	}
+	for rank, at := range s.order {
+		a, r := &actor{rank: rank}, &s.resolvers[at.resolver]
+		around := resolver.Surroundings{World: s.world, Shares: shares, Account: &accounts[at.resolver][at.behaviour]}
+		if at.behaviour == 0 {
+			around.Census = census
+		}
+		b := &r.Behaviours[at.behaviour]
+		for _, index := range b.Upstreams {
+			var upstream resolver.Upstream
+			if cache := caches[index]; cache != nil {
+				upstream, cache.clients = cache, append(cache.clients, a)
+			}
+			around.Upstreams = append(around.Upstreams, upstream)
+		}
+		if a.Start(&around, r.Key, b); !r.Opaque {
+			caches[at.resolver] = a
+		}
+		a.changesService(-1)
+		heap.Push(&all, a)
+	}
+	return accounts, all
+}
+
+func (a *actor) changesService(now int64) bool {
+	var offer resolver.Offer
+	a.Offer(now, &offer)
+	changed := offer.Service != a.service
+	a.service = offer.Service
+	return changed
+}

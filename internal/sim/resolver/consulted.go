@@ -1,0 +1,97 @@
+package resolver
+
+import (
+	"math"
+
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/keyset"
+)
+
+// Consulted is what the last event depended on, besides the resolver's State.
+// At any time at which all of this is the same, that event has the same effect.
+type Consulted struct {
+	// Until is the first second at which a comparison with the time comes out differently.
+	Until int64
+	// Ranges holds the values of each measure of a key set with which all comparisons come out the same.
+	Ranges [Measures]Range
+	// Sites has a bit for each root site whose key set it read, and Upstreams is set if it asked its caches.
+	Sites     uint64
+	Upstreams bool
+	// ThisSet is set if a key set mattered beyond its keys and measures.
+	ThisSet bool
+	// Answered is the transports on which it relied on its home site, Home, to answer every query.
+	Answered overload.Way
+	Home     uint8
+	// Inherited is the place in Surroundings.Upstreams of the cache whose remaining TTL it read, or None.
+	// With any within TTLLeft, it sets its timers as far ahead. Nothing else depends on that TTL.
+	Inherited int
+	TTLLeft   Range
+}
+
+// None is no cache.
+const None = -1
+
+// Range is the values from Least to Most.
+type Range struct{ Least, Most int64 }
+
+var anything = Range{math.MinInt64, math.MaxInt64}
+
+var nothingConsulted = Consulted{Until: keyset.Never, Ranges: [Measures]Range{anything, anything, anything, anything}, Inherited: None}
+
+// Measure is a number in which key sets with the same keys differ.
+type Measure uint8
+
+// All but Bytes are the seconds from now until that date of the set.
+const (
+	Expiration Measure = iota
+	ZoneSince
+	ZoneUntil
+	Bytes
+	Measures
+)
+
+// Of returns a set's measure at some second.
+func (m Measure) Of(set *keyset.KeySet, now int64) int64 {
+	switch m {
+	case Expiration:
+		return set.Expiration - now
+	case ZoneSince:
+		return set.ZoneSince - now
+	case ZoneUntil:
+		return set.ZoneUntil - now
+	default:
+		return int64(set.Bytes)
+	}
+}
+
+// atLeast compares a set's measure with a bound.
+func (r *Resolver) atLeast(m Measure, set *keyset.KeySet, now, bound int64) bool {
+	within := &r.Consulted.Ranges[m]
+	if m.Of(set, now) >= bound {
+		within.Least = max(within.Least, bound)
+		return true
+	}
+	within.Most = min(within.Most, bound-1)
+	return false
+}
+
+// reached compares the time with a moment.
+func (r *Resolver) reached(now, moment int64) bool {
+	if now >= moment {
+		return true
+	}
+	r.changesAt(moment)
+	return false
+}
+
+// changesAt says that the event may go differently from a moment on.
+func (r *Resolver) changesAt(moment int64) { r.Consulted.Until = min(r.Consulted.Until, moment) }
+
+// unrepeatable says that the event may go differently in any other second.
+func (r *Resolver) unrepeatable() { r.Consulted.Until = keyset.Always }
+
+// served returns the key set that a root site serves.
+func (r *Resolver) served(site int, now int64) int32 {
+	r.Consulted.Sites |= 1 << site
+	return r.World.Served[site].SetAt(now)
+}

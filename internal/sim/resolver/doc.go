@@ -1,0 +1,17 @@
+// Package resolver is the rules for one resolver: its anchors, its cache, its timers and its
+// way to the root. It has no sockets, disks, wall clock or goroutines, and it skips nothing.
+//
+// A [Resolver] is a [State], which is all that it remembers, and [Timers], which say when it
+// next acts. Step handles one event: a probe, a client's fetch, a restart that repeats, or
+// anything else in its life. Each event also says what it [Consulted].
+//
+// To write a rule:
+//
+//   - Keep what it remembers in State. Timers may only decide when things happen, and a start sets them all anew.
+//   - Get key sets from served or askUpstreams. A set's keys, signers and TTL may then be read freely.
+//   - Compare its dates and size only through atLeast and hasLeft, and the time only through reached.
+//   - Call unrepeatable if the outcome depends on anything else, such as a draw or the very second.
+//   - Put what happens at a certain time, and not at a fetch, into scheduleLife.
+//
+// That is all that any scheduler needs to know of it.
+package resolver

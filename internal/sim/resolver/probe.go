@@ -1,0 +1,120 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/rfc5011"
+	"halvard.example/rollcall/verdict"
+)
+
+// concludeProbe sets the next probe (RFC 5011 section 2.3), and decides what this one does to the cache.
+func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
+	c, p := &r.cache, r.profile
+	first, secure := !c.filled, trouble == verdict.NoCause
+	unverified, next := !secure && got.set != NoSet, interval{c.probeRetry, c.probeRetry}
+	switch {
+	case secure:
+		next = r.refreshInterval(now, got)
+	case unverified && p.RetriesOnlySilence:
+		usual := r.probeInterval(r.probedTTL(r.World.Sets[got.set].TTL), keyset.Never)
+		next = interval{usual, usual}
+	case p.ProbeRetry > 0:
+		next = interval{p.ProbeRetry, p.ProbeRetry}
+	}
+	r.scheduleProbe(now, next, first)
+	switch {
+	case r.store.Off || unverified && p.StallsWithoutState && (r.store.Seeded() || r.life.frozen != nil):
+		r.Timers.Fetch[Probe] = Fetch{Due: keyset.Never}
+	case got.drawn:
+		r.retry(Probe, now, next.now, got)
+	}
+
+	// A probe that comes sooner than the set expires keeps the cache fresh by itself. One that comes
+	// later, or that gets what is left of a cache's TTL, leaves an unchanged set to its own timer.
+	byProbes := secure && !r.store.Off && got.upstream == None && p.CappedTTL(r.World.Sets[got.set].TTL) >= next.usual
+	switch {
+	case first, byProbes, secure && (c.byProbes || !c.secure() || got.upstream != None && c.era != r.World.eraOf[got.set]),
+		!secure && c.secure() && r.probeDisplaces(got):
+		lifetime := r.lifetime(now, got, trouble)
+		if r.hold(now, got, trouble, lifetime); byProbes && lifetime >= next.now {
+			r.Timers.Fetch[Refetch].Due, r.entry.together = keyset.Never, keyset.Never
+			c.byProbes, c.period, c.jitter = true, c.probeGap, 2*(next.usual-c.probeGap)
+		}
+	case c.byProbes:
+		c.byProbes, r.Timers.Fetch[Refetch] = false, Fetch{Due: max(r.Timers.Expires, now+1)}
+	}
+}
+
+// probeDisplaces reports whether a probe that failed takes the cached set with it (failed_probe).
+func (r *Resolver) probeDisplaces(got *reply) bool {
+	rule := r.profile.FailedProbe
+	return rule == profile.EvictsCache || rule == profile.OverwritesCache && got.set != NoSet
+}
+
+// interval is the time until the next probe: now, and when no signature is about to expire.
+type interval struct{ now, usual int64 }
+
+// refreshInterval is RFC 5011's queryInterval after a validated fetch. It also notes the retryTime (probe_ignores_expiry).
+func (r *Resolver) refreshInterval(now int64, got *reply) interval {
+	const shortest = 2 * input.Hour // No shorter TTL or signature changes either time.
+	set := &r.World.Sets[got.set]
+	ttl := r.probedTTL(set.TTL)
+	usual := r.probeInterval(ttl, keyset.Never)
+	if r.profile.ProbeIgnoresExpiry || ttl <= shortest || r.hasLeft(set, now, ttl) {
+		r.cache.probeRetry = rfc5011.RetryTime(ttl, keyset.Never)
+		return interval{usual, usual}
+	}
+	if r.hasLeft(set, now, shortest) {
+		r.unrepeatable()
+	}
+	left := set.Expiration - r.clock.date(now)
+	r.cache.probeRetry = rfc5011.RetryTime(ttl, left)
+	return interval{r.probeInterval(ttl, left), usual}
+}
+
+func (r *Resolver) probeInterval(ttl, signatureLeft int64) int64 {
+	if r.store.Missing != 0 && r.profile.ProbeWhileMissing > 0 {
+		return r.profile.ProbeWhileMissing
+	}
+	return rfc5011.QueryInterval(ttl, signatureLeft)
+}
+
+// probedTTL returns the TTL by which the program times its probes (probe_uses_stored_ttl, probe_uses_capped_ttl).
+func (r *Resolver) probedTTL(ttl int64) int64 {
+	switch {
+	case r.profile.ProbeUsesStoredTTL:
+		return r.store.StoredTTL(r.World.Sets[0].TTL)
+	case r.profile.ProbeUsesCappedTTL:
+		return r.profile.CappedTTL(ttl)
+	}
+	return ttl
+}
+
+// scheduleProbe sets the next probe. Jitter is drawn for the first of a series,
+// and the later ones keep the mean interval (probe_jitter, wakes_at_hold_down).
+func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
+	r.cache.probeGap = r.meanInterval(next.usual)
+	gap := r.meanInterval(next.now)
+	if first && gap < next.now {
+		gap = next.now - r.key.For(purposeJitter).Below(now, 2*(next.now-gap)+1)
+	}
+	due := now + gap
+	if wake := r.holdDownWake(now); wake != keyset.Never {
+		r.changesAt(wake - next.now)
+		due = max(min(due, wake), now+1)
+	}
+	r.Timers.Fetch[Probe] = Fetch{Due: due}
+}
+
+func (r *Resolver) meanInterval(interval int64) int64 {
+	return interval - interval*r.profile.ProbeJitterPPB/(2*draw.Billion)
+}
+
+func (r *Resolver) holdDownWake(now int64) int64 {
+	if r.store.Pending == 0 || !r.profile.WakesAtHoldDown {
+		return keyset.Never
+	}
+	return min(r.clock.timeOf(r.store.HoldDownEnd(r.clock.elapsed(now)))+clockRounding, keyset.Never)
+}

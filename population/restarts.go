@@ -1,0 +1,158 @@
+package population
+
+import (
+	"math"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/keyset"
+)
+
+// Restarts is a resolver's schedule of restarts. It lists only the single ones,
+// so it costs the same to draw however often the resolver restarts.
+type Restarts struct {
+	// Times is sorted. Some may lie before the plan's start.
+	Times  []int64
+	Cycles []Cycle
+	// MeanGap is that of its restarts at random, or zero if it has none.
+	MeanGap int64
+
+	key draw.Key
+}
+
+// Cycle is a restart at First, and Every so often from then on.
+type Cycle struct{ First, Every int64 }
+
+// From returns the cycle's first restart at or after a second.
+func (c Cycle) From(second int64) int64 {
+	if second <= c.First {
+		return c.First
+	}
+	return second + (c.Every-(second-c.First)%c.Every)%c.Every
+}
+
+// During lists the restarts in a span, which must not begin at keyset.Always.
+func (r *Restarts) During(span keyset.Span) (times []int64) {
+	var repeats RestartCursor
+	for from := span.From; ; from++ {
+		r.Seek(&repeats, from)
+		next := repeats.Next
+		for _, at := range r.Times {
+			if at >= from {
+				next = min(next, at)
+			}
+		}
+		if from = next; from >= span.To {
+			return times
+		}
+		times = append(times, from)
+	}
+}
+
+// Before returns the last restart before a second, or keyset.Always.
+func (r *Restarts) Before(second int64) int64 {
+	last := max(r.lastOfCycles(second), r.LastAtRandom(second))
+	for _, at := range r.Times {
+		if at < second {
+			last = max(last, at)
+		}
+	}
+	return last
+}
+
+// LastAtRandom returns the last restart at random before a second, or keyset.Always.
+func (r *Restarts) LastAtRandom(second int64) int64 {
+	if r.MeanGap == 0 {
+		return keyset.Always
+	}
+	for from := second - 1; ; from -= gapsPerBlock * r.MeanGap {
+		if p := r.firstOfBlock(from); p.at < second {
+			return r.lastBefore(p, second).at
+		}
+	}
+}
+
+// NextOfCycles returns the first restart of any cycle at or after a second, or keyset.Never.
+func (r *Restarts) NextOfCycles(from int64) int64 {
+	next := keyset.Never
+	for _, cycle := range r.Cycles {
+		next = min(next, cycle.From(from))
+	}
+	return next
+}
+
+func (r *Restarts) lastOfCycles(before int64) int64 {
+	last := keyset.Always
+	for _, cycle := range r.Cycles {
+		if cycle.First < before {
+			last = max(last, cycle.From(before)-cycle.Every)
+		}
+	}
+	return last
+}
+
+// RestartCursor moves forwards through the restarts that repeat: those of Cycles, and those at random.
+// The zero value has to Seek first.
+type RestartCursor struct {
+	// Next is the restart at which it stands, or keyset.Never.
+	Next   int64
+	random point
+}
+
+// Seek moves a cursor to the first restart at or after a second.
+func (r *Restarts) Seek(c *RestartCursor, from int64) {
+	if c.Next = r.NextOfCycles(from); r.MeanGap == 0 {
+		return
+	}
+	if c.random.n == 0 || from >= c.random.blockEnd {
+		c.random = r.firstOfBlock(from)
+	}
+	for c.random.at < from {
+		c.random = r.after(c.random)
+	}
+	c.Next = min(c.Next, c.random.at)
+}
+
+// SeekLast moves a cursor on to the last restart before a second. Once in millions, it stops at an earlier one.
+func (r *Restarts) SeekLast(c *RestartCursor, before int64) {
+	if c.Next = max(c.Next, r.lastOfCycles(before)); r.MeanGap == 0 || c.random.at >= before {
+		return
+	}
+	if near := before - gapsPerBlock/4*r.MeanGap; near >= c.random.blockEnd {
+		if p := r.firstOfBlock(near); p.at < before {
+			c.random = p
+		}
+	}
+	c.random = r.lastBefore(c.random, before)
+	c.Next = max(c.Next, c.random.at)
+}
+
+// Restarts at random are a Poisson process. Since that has no memory, its gaps can start
+// afresh in each block of time, and any block can be drawn without those before it.
+const gapsPerBlock = 32
+
+// point is the n-th restart at random in a block of time, from 1.
+type point struct{ at, blockEnd, n int64 }
+
+// firstOfBlock returns the first restart at random from the start of the block that holds a second.
+func (r *Restarts) firstOfBlock(second int64) point {
+	length := gapsPerBlock * r.MeanGap
+	start := second - (second%length+length)%length
+	return r.after(point{at: start - 1, blockEnd: start + length})
+}
+
+func (r *Restarts) after(p point) point {
+	for {
+		p.n++
+		if p.at += max(r.key.Exponential(p.blockEnd*math.MaxInt16+p.n, r.MeanGap), 1); p.at < p.blockEnd {
+			return p
+		}
+		p = point{at: p.blockEnd - 1, blockEnd: p.blockEnd + gapsPerBlock*r.MeanGap}
+	}
+}
+
+func (r *Restarts) lastBefore(p point, second int64) point {
+	for next := r.after(p); next.at < second; next = r.after(p) {
+		p = next
+	}
+	return p
+}
