@@ -21,7 +21,7 @@ type Case struct {
 	// Model holds the model's records, from the first phase on.
 	Model []verdict.Record
 
-	modelFailures []keyset.Span
+	modelFailures []verdict.Failure
 	scenario      *Scenario
 }
 

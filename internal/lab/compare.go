@@ -86,50 +86,38 @@ func (c *Case) compare(history rig.History) Result {
 	result := c.result()
 	result.Agrees = true
 	failures, bothWereFailing := history.Failures(c.Timeline.End), false
-	endCauses := c.causesAtEnds()
 	for i, model := range c.Model {
 		phase := c.Timeline.Phases[i]
 		actual, seen := observe(history, phase.Span)
 		difference := differ(model, actual, result.Tolerance)
 		if difference != Same && bothWereFailing {
 			soon := phase.From + result.Tolerance
-			modelLater := afterRecovery(model, c.modelFailures, phase.Span, soon)
+			modelLater := afterRecovery(model, verdict.Spans(c.modelFailures), phase.Span, soon)
 			if differ(modelLater, afterRecovery(actual, failures, phase.Span, soon), result.Tolerance) == Same {
 				difference = SlowRecovery
 			}
 		}
-		if difference.Agrees() && model.FailingAtEnd &&
-			(endCauses[i] == verdict.ValidationOff) != (history.At(phase.To-1) == rig.Insecure) {
+		lastCause, lastSeen := c.modelCauseAt(phase.To-1), history.At(phase.To-1)
+		if difference.Agrees() && model.FailingAtEnd && (lastCause == verdict.ValidationOff) != (lastSeen == rig.Insecure) {
 			difference = OtherManner
 		}
 		bothWereFailing = model.FailingAtEnd && actual.FailingAtEnd
 		result.Agrees = result.Agrees && difference.Agrees()
 		result.Phases = append(result.Phases, Phase{
 			Step: phase.Step, Difference: difference,
-			Model: c.outcome(model, model.Cause.String(), endCauses[i].String()),
-			Real:  c.outcome(actual, string(seen), string(history.At(phase.To-1))),
+			Model: c.outcome(model, model.Cause.String(), lastCause.String()),
+			Real:  c.outcome(actual, string(seen), string(lastSeen)),
 		})
 	}
 	return result
 }
 
-// causesAtEnds returns why the model has the case failing in the last second of each phase, if it does.
-// A record has the cause of a phase's first failure, so each last second is made a phase of its own.
-func (c *Case) causesAtEnds() []verdict.Cause {
-	split := *c.Timeline
-	split.Phases = nil
-	for _, phase := range c.Timeline.Phases {
-		last := phase
-		phase.To = max(phase.From, phase.To-1)
-		last.From = phase.To
-		split.Phases = append(split.Phases, phase, last)
+// modelCauseAt returns why the model has the case failing at a moment, if it does.
+func (c *Case) modelCauseAt(moment int64) verdict.Cause {
+	if i := slices.IndexFunc(c.modelFailures, func(f verdict.Failure) bool { return f.Contains(moment) }); i >= 0 {
+		return c.modelFailures[i].Cause
 	}
-	records, _ := newModel(&split).predict(c.Links)
-	causes := make([]verdict.Cause, len(c.Timeline.Phases))
-	for i := range causes {
-		causes[i] = records[2*i+1].Cause
-	}
-	return causes
+	return verdict.NoCause
 }
 
 // observe gives a real resolver its record for a phase, and says how it first failed.

@@ -76,14 +76,14 @@ func (f fate) String() string {
 }
 
 func modelFate(c Case) fate {
-	f := fate{failures: c.modelFailures}
+	f := fate{failures: verdict.Spans(c.modelFailures)}
 	// A read-only state is also the cause when a running daemon could not learn the signer.
 	f.down = slices.ContainsFunc(c.Model, func(r verdict.Record) bool {
 		set := c.Timeline.Sets[c.Timeline.SetAt(r.FirstFailure)]
 		return r.Cause == verdict.ReadOnlyState && r.Trusts&set.Signers&^set.Revoked != 0
 	})
-	if i := slices.IndexFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.ValidationOff }); i >= 0 {
-		f.unvalidatedFrom = c.Model[i].FirstFailure
+	if i := slices.IndexFunc(c.modelFailures, func(f verdict.Failure) bool { return f.Cause == verdict.ValidationOff }); i >= 0 {
+		f.unvalidatedFrom = c.modelFailures[i].From
 	}
 	return f
 }

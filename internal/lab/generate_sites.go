@@ -48,8 +48,7 @@ func (g *generator) rootTrouble() trouble {
 }
 
 func (g *generator) twoSites(second string) trouble {
-	shares := pick(g.dice, [2]string{"99.999%", "0.001%"}, [2]string{"0.001%", "99.999%"}, [2]string{"0.001%", "99.999%"})
-	return trouble{sites: fmt.Sprintf("sites: [{name: sound, share: %s}, {name: troubled, share: %s, %s}]\n", shares[0], shares[1], second)}
+	return trouble{sites: fmt.Sprintf("sites: [{name: sound, share: 30%%}, {name: troubled, share: 70%%, %s}]\n", second)}
 }
 
 func (g *generator) period(shortest, longest int64) (fields string, ok bool) {

@@ -22,7 +22,7 @@ func newModel(timeline *keyset.Timeline) *model {
 }
 
 // predict returns the model's records for the last link, and the times in which it fails.
-func (m *model) predict(links []rig.Link) ([]verdict.Record, []keyset.Span) {
+func (m *model) predict(links []rig.Link) ([]verdict.Record, []verdict.Failure) {
 	scene := &fastforward.Scene{Root: m.root, Shares: m.shares, Until: m.root.End, Cache: func(i int) (*population.Resolver, error) {
 		return &population.Resolver{Key: links[i].Key, Behaviours: []population.Behaviour{links[i].Behaviour}}, nil
 	}}
@@ -31,7 +31,7 @@ func (m *model) predict(links []rig.Link) ([]verdict.Record, []keyset.Span) {
 	_ = player.Play(subject.Key, &subject.Behaviour) // Only a cache that cannot be had would fail it.
 	records := make([]verdict.Record, len(m.root.Phases))
 	resolver.Judge(records, accounts)
-	return records, verdict.Spans(accounts[0].Failures)
+	return records, accounts[0].Failures
 }
 
 // home returns the root site that the model has a link ask first.
