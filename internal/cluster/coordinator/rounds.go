@@ -88,7 +88,7 @@ func (c *Coordinator) reportProgress() {
 }
 
 // mergeAlone is how many answers one goroutine merges. Everybody waits for a round's last merge.
-const mergeAlone = 16
+const mergeAlone = 2
 
 func merge(parts []*link.Answer) (*link.Answer, error) {
 	if len(parts) == 0 {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,8 @@ const (
 type Attempt struct {
 	cancel   context.CancelFunc
 	progress atomic.Pointer[Progress]
-	reported int // shards begun at the last heartbeat
+	// The shards begun at the first heartbeat that found any, and at the last.
+	first, reported int
 }
 
 // Progress is how far the computing of a range has come. It may outlive its first attempt, and serve later ones.
@@ -39,6 +41,14 @@ func newAttempt(shards dispatch.Range, cancel context.CancelFunc) *Attempt {
 	a := &Attempt{cancel: cancel}
 	a.progress.Store(&Progress{started: time.Now(), shards: shards, attempts: 1})
 	return a
+}
+
+// instalmentDue takes the count of shards begun at a heartbeat. The threads finish their shards while
+// others begin on the rest, so an instalment must be several times what is in hand at once.
+func (a *Attempt) instalmentDue(begun int) bool {
+	moving := begun > a.reported
+	a.first, a.reported = cmp.Or(a.first, begun), begun
+	return moving && begun >= 4*a.first && time.Since(a.Progress().started) >= instalment
 }
 
 // Progress returns that of the attempt's own range, or of the one that it follows.

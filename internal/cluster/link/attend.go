@@ -174,11 +174,9 @@ func (s *session) beat() Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ticket, at := range s.attempts {
-		begun := at.Progress().count()
-		if moving := at.reported > 0 && begun > at.reported; moving && time.Since(at.Progress().started) >= instalment {
+		if m.Begun[ticket] = at.Progress().count(); at.instalmentDue(m.Begun[ticket]) {
 			s.handIn(ticket, at)
 		}
-		m.Begun[ticket], at.reported = begun, begun
 	}
 	return m
 }
