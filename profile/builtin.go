@@ -90,6 +90,8 @@ func unbound() *Profile {
 	p.TriesWhenBogus = 5
 	p.IgnoresRevokedDS = true
 	p.DropsCDWhenOff = true
+	p.AsksWithoutCDFirst = true
+	p.FallsBackAfter = 11 * minute
 	p.ShunsUpstreamFor = 15 * minute
 	p.ShrinksOnTimeout = true
 	return p
@@ -106,6 +108,7 @@ func unbound118() *Profile {
 func bind() *Profile {
 	p := common("bind")
 	p.PromotesAtStart = true
+	p.DistrustsLaterKeys = true
 	p.StatelessUntilVerified = true
 	p.TrustsAllAtFirstStart = true
 	p.SavesOnlyPublished = true
@@ -122,13 +125,14 @@ func bind() *Profile {
 	p.StallsWithoutState = true
 	p.ProbeWhileMissing = hour
 	p.WakesAtHoldDown = true
+	p.KeepsFirstReply = true
 	p.FailedProbe = OverwritesCache
 	p.ClientFetchesAreSeen = false
 	p.MaxTTL = 7 * day
 	p.MaxReply = 1232
 	p.BogusTTL = 30
-	p.RetryWhenFailing = 5
-	p.Tries = 5
+	p.RetryWhenFailing = 2
+	p.Tries, p.TryGap = 10, 1
 	p.TriesWhenBogus = 13
 	p.TCPAfterTimeouts = 2
 	return p
@@ -150,6 +154,7 @@ func knot() *Profile {
 	p.Tries = 5
 	p.TCPAfterTimeouts = 2
 	p.StaysOnTCP = true
+	p.AsksAnyUpstream = true
 	p.TriesWhenBogus = 5
 	p.UserQueryGap = userQueryGap
 	return p
@@ -168,6 +173,7 @@ func powerDNS() *Profile {
 	p := static("powerdns")
 	p.MaxTTL = day
 	p.BogusTTL = hour
+	p.AsksAnyUpstream = true
 	p.UserQueryGap = userQueryGap
 	p.MinSkew, p.MaxSkew = minute, minute
 	p.MaxReply = 1232
@@ -179,6 +185,7 @@ func dnsmasq() *Profile {
 	p := static("dnsmasq")
 	p.NeedsValidUpstream = true
 	p.TakesFirstError = true
+	p.AsksAnyUpstream = true
 	p.UserQueryGap = userQueryGap
 	p.ShrinksOnTimeout = true
 	p.MaxReply = 1232
@@ -190,6 +197,7 @@ func resolved() *Profile {
 	p := static("resolved")
 	p.StaticDropsRevoked = true
 	p.Algorithms &^= 1 << dns.ED448
+	p.DropsCDWhenOff = true
 	p.MaxTTL = 2 * hour
 	p.RetryWhenFailing = 10
 	p.SkewPPB, p.MaxSkew, p.SkewAtExpiry = tenth, 70*minute, true

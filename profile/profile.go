@@ -18,6 +18,7 @@ type Profile struct {
 	NeedsTwoSightings         bool
 	PromotesUnverified        bool
 	PromotesAtStart           bool
+	DistrustsLaterKeys        bool
 	StatelessUntilVerified    bool
 	TrustsAllAtFirstStart     bool
 	DropsUnpublishedDS        bool
@@ -49,6 +50,7 @@ type Profile struct {
 	StallsWithoutState   bool
 	ProbeWhileMissing    int64
 	WakesAtHoldDown      bool
+	KeepsFirstReply      bool
 	FailedProbe          ProbeRule
 	ClientFetchesAreSeen bool
 
@@ -66,7 +68,10 @@ type Profile struct {
 	Strict              bool
 	NeedsValidUpstream  bool
 	DropsCDWhenOff      bool
+	AsksWithoutCDFirst  bool
+	AsksAnyUpstream     bool
 	TakesFirstError     bool
+	FallsBackAfter      int64
 	ShunsUpstreamFor    int64
 
 	// Transport.

@@ -64,6 +64,8 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.PromotesUnverified} }},
 	{"promotes_at_start", "A restart trusts a pending key whose hold-down has ended.",
 		func(p *Profile) value { return flag{&p.PromotesAtStart} }},
+	{"distrusts_later_keys", "If it starts with its clock behind the date on which it accepted a key, that key is pending again.",
+		func(p *Profile) value { return flag{&p.DistrustsLaterKeys} }},
 	{"stateless_until_verified", "It stores nothing before its first verified set, so until then each start reads its configuration.",
 		func(p *Profile) value { return flag{&p.StatelessUntilVerified} }},
 	{"trusts_all_at_first_start", "With no stored state, every key in the first verified set is trusted at once.",
@@ -122,6 +124,8 @@ var settings = []Setting{
 		func(p *Profile) value { return duration{&p.ProbeWhileMissing, 0, year} }},
 	{"wakes_at_hold_down", "It also probes at the moment when a hold-down ends.",
 		func(p *Profile) value { return flag{&p.WakesAtHoldDown} }},
+	{"keeps_first_reply", "Its anchors and its forwarders get the first reply, even if it then finds a valid one at another server.",
+		func(p *Profile) value { return flag{&p.KeepsFirstReply} }},
 	{"failed_probe", "What a failed probe does to the cached key set.",
 		func(p *Profile) value {
 			return oneOf(&p.FailedProbe, "leaves-cache", "overwrites-cache", "evicts-cache")
@@ -157,8 +161,14 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.NeedsValidUpstream} }},
 	{"drops_cd_when_off", "It forwards without the CD bit once it has stopped validating.",
 		func(p *Profile) value { return flag{&p.DropsCDWhenOff} }},
+	{"asks_without_cd_first", "It first forwards without the CD bit, and as a cache remembers the error that this brings.",
+		func(p *Profile) value { return flag{&p.AsksWithoutCDFirst} }},
+	{"asks_any_upstream", "It asks its upstreams at random, so a bogus set from any of them fails it.",
+		func(p *Profile) value { return flag{&p.AsksAnyUpstream} }},
 	{"takes_first_error", "It passes on an error from one upstream, even if another could answer.",
 		func(p *Profile) value { return flag{&p.TakesFirstError} }},
+	{"falls_back_after", "With forward_first, how long its upstreams must be silent before it asks the root.",
+		func(p *Profile) value { return duration{&p.FallsBackAfter, 0, year} }},
 	{"shuns_upstream_for", "After its upstreams were silent it goes on failing for as long again, up to this.",
 		func(p *Profile) value { return duration{&p.ShunsUpstreamFor, 0, year} }},
 

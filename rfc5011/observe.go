@@ -36,6 +36,7 @@ func (s *Store) DropRevoked(set *keyset.KeySet) (changed bool) {
 		return false
 	}
 	s.Trusted &^= dropped
+	s.Off = s.Trusted == 0 && s.profile.WhenAllRevoked == profile.StopsValidating
 	return true
 }
 
@@ -80,7 +81,7 @@ func (s *Store) dropVouchers(revoked keyset.Keys, now int64) {
 func (s *Store) learn(set *keyset.KeySet, now int64) {
 	published := set.Published & s.supported
 	if s.seeded {
-		s.firstStart(published, set.TTL)
+		s.firstStart(published, set.TTL, now)
 	}
 
 	if absent := s.Pending &^ published; s.profile.KeepsAbsentPending {
@@ -130,10 +131,10 @@ func (s *Store) awaitingRemoval() keyset.Keys {
 }
 
 // firstStart turns configured anchors into state, at the first verified set.
-func (s *Store) firstStart(published keyset.Keys, ttl int64) {
+func (s *Store) firstStart(published keyset.Keys, ttl, now int64) {
 	s.storeTTL(s.digests&published, ttl)
 	if s.profile.TrustsAllAtFirstStart {
-		s.Trust(published)
+		s.accept(published, now)
 	}
 	if s.profile.DropsUnpublishedDS {
 		s.Trusted &^= s.digests &^ published
@@ -150,6 +151,6 @@ func (s *Store) promote(keys keyset.Keys, now int64) {
 		keys &= s.seenTwice
 	}
 	if keys != 0 {
-		s.Trust(s.older(keys, now, s.profile.AddHoldDown))
+		s.accept(s.older(keys, now, s.profile.AddHoldDown), now)
 	}
 }

@@ -19,7 +19,7 @@ type Store struct {
 	States
 	profile   *profile.Profile
 	supported keyset.Keys
-	// since holds when each key entered state AddPend, Missing or Revoked.
+	// since holds when each key entered state AddPend, Missing or Revoked, or Valid if the program goes by that.
 	since [keyset.MaxKeys]int32
 	// vouchers holds, for each pending key, the anchors that verified the set in which it was first seen.
 	vouchers [keyset.MaxKeys]keyset.Keys
@@ -71,6 +71,27 @@ func (s *Store) Trust(keys keyset.Keys) {
 	s.Off = s.Off && s.Trusted == 0
 }
 
+// accept trusts keys that the program has found for itself.
+func (s *Store) accept(keys keyset.Keys, now int64) {
+	if s.Trust(keys); s.profile.DistrustsLaterKeys {
+		s.stamp(keys, now)
+	}
+}
+
+// StartBehind is a start on stored state with a clock that has fallen back to an earlier date (distrusts_later_keys).
+// A key whose acceptance has no later date counts as accepted at time zero.
+func (s *Store) StartBehind(date, now int64) {
+	if !s.profile.DistrustsLaterKeys || s.seeded {
+		return
+	}
+	later := s.Trusted
+	if date >= 0 {
+		later &^= s.older(s.Trusted, date, 0)
+	}
+	s.Trusted, s.Missing, s.Pending = s.Trusted&^later, s.Missing&^later, s.Pending|later
+	s.stamp(later, now)
+}
+
 // Hold adds keys that have been pending since some earlier time, and regularly seen in a set like the given one.
 func (s *Store) Hold(keys keyset.Keys, set *keyset.KeySet, since int64) {
 	keys &= s.supported &^ s.Trusted
@@ -115,7 +136,7 @@ func (s *Store) MissingSince(since int64) { s.stamp(s.Missing, since) }
 func (s *Store) Restart(now int64) {
 	s.Trusted, s.unsaved = s.stored(), 0
 	if s.profile.PromotesAtStart {
-		s.Trust(s.older(s.Pending, now, s.profile.AddHoldDown))
+		s.accept(s.older(s.Pending, now, s.profile.AddHoldDown), now)
 	}
 	if s.profile.WhenAllRevoked == profile.StopsAtRestart && s.Trusted|s.Pending == 0 {
 		s.Off = true

@@ -46,7 +46,7 @@ const seeds = 8
 // A star stands for every phase, and a bar separates causes of which either will do.
 // Every group must be named, and must validate in each phase for which no line says otherwise.
 func TestRehearsals(t *testing.T) {
-	for _, folder := range []string{"suites", "departures", "incidents", "rules"} {
+	for _, folder := range []string{"suites", "departures", "incidents", "rules", "networks"} {
 		t.Run(folder, func(t *testing.T) { eachArchive(t, "testdata/"+folder+"/*.txt", testRehearsal) })
 	}
 }

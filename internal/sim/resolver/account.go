@@ -93,7 +93,7 @@ func (c *Account) endPhase(r *Resolver) {
 	record.FailingAtEnd = c.failure.IsFailure()
 	record.Trusts = r.store.Trusted &^ w.OtherKey()
 	record.serving = c.on && c.failure == verdict.NoCause
-	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 {
+	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 && !r.evidence.open {
 		record.Risk = r.diagnose(next, int(w.eraOf[w.SetAt(c.phaseEnd-1)]), c.phaseEnd)
 	}
 	c.Records = append(c.Records, *record)

@@ -13,14 +13,19 @@ func (r *Resolver) begin() {
 	r.set, r.seen, r.started, r.cache.probeRetry = NoSet, NoSet, b.Born, input.Hour
 	r.halt()
 	r.life.image, r.Timers.Restart.Next = b.Anchors, keyset.Never
+	r.life.clockSetAt, r.upkeep = keyset.Never, upkeep{repairAt: keyset.Never, refreshAt: keyset.Never}
+	r.awaitEvidence()
 	r.seed()
 	r.advanceSchedules(before)
 
-	if r.automatic && b.HasLearned {
+	if r.automatic && (b.HasLearned || r.observedEarlier()) {
 		r.loadLearned()
 	}
 	if b.Born <= before {
 		r.life.born, r.starts = true, 1
+		if b.ClockSetAfter > 0 && r.lastStart()+b.ClockSetAfter > 0 {
+			r.awaitClock(r.lastStart())
+		}
 		r.warmUp()
 		r.freezeIfReadOnly(0)
 		r.life.crashed = r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues
@@ -34,6 +39,7 @@ func (r *Resolver) begin() {
 		b.Restarts.Seek(&r.Timers.Restart, 0)
 	}
 	r.scheduleLife(before)
+	r.planUpkeep(before)
 }
 
 func (r *Resolver) loadLearned() {
@@ -57,19 +63,19 @@ func (r *Resolver) warmUp() {
 		first, cycle = Probe, min(cycle, probeCycle)
 	}
 	fetched := -1 - ages.Below(0, cycle)
-	got := reply{set: r.served(home, fetched), upstream: None, expires: keyset.Never}
+	var got reply
+	r.receive(home, fetched, &got)
 	if !r.life.on {
 		// It has seen nothing since it went off, and has no cache to fill.
 		fetched += r.behaviour.Outages[r.schedules.outage].From
 	}
-	if r.automatic && !r.behaviour.HasLearned {
+	if r.automatic && (!r.behaviour.HasLearned || r.observedEarlier()) {
 		r.recall(w.Sets[got.set], fetched, probeCycle)
 	}
 	if !r.life.on {
 		return
 	}
 
-	got.timely = r.timely(&w.Sets[got.set], fetched)
 	r.conclude(first, fetched, &got)
 	timers := &r.Timers.Fetch
 	if r.automatic && !r.store.Off && r.cache.secure() {

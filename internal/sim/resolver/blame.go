@@ -10,6 +10,8 @@ import (
 type blame struct {
 	// forgotten holds the keys that a restart erased, and missed those published while it could not see them.
 	forgotten, missed keyset.Keys
+	// setBack holds the keys that it ceased to trust because it started with its clock behind.
+	setBack keyset.Keys
 	// untrusted is the cause found when it last ceased to trust the signers. It stands until it does again.
 	untrusted verdict.Cause
 }
@@ -28,7 +30,7 @@ func (r *Resolver) blameUntrusted(set int32) verdict.Cause {
 			at--
 		}
 		r.blame.untrusted = r.diagnose(signers(w.eras[at]), at, w.eras[at].From)
-		if at == 0 && r.blame.untrusted != verdict.UnsupportedAlgorithm {
+		if at == 0 && r.blame.untrusted != verdict.UnsupportedAlgorithm && r.blame.untrusted != verdict.ClockError {
 			r.blame.untrusted = verdict.StaleAnchor
 		}
 	}
@@ -44,8 +46,10 @@ func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause
 	switch {
 	case wanted == 0:
 		return verdict.UnsupportedAlgorithm
-	case !r.automatic:
+	case !r.tracksKeys():
 		return verdict.StaleAnchor
+	case r.blame.setBack&wanted != 0:
+		return verdict.ClockError
 	}
 	switch published := w.publishedSince(wanted, era); {
 	case by-published < r.profile.HoldDown(w.Sets[w.SetAt(max(published, -1))].TTL):

@@ -49,11 +49,16 @@ func (c *cache) bogus() bool {
 func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime int64) {
 	c, p := &r.cache, r.profile
 	c.filled, c.held, c.byProbes, c.trouble, r.set = true, got.set != NoSet, false, trouble, got.set
+	if r.handsOn = got.set; p.KeepsFirstReply && got.retried {
+		r.handsOn = got.rejected
+	}
 	switch {
 	case got.set == NoSet:
 		r.retry(Refetch, now, p.RetryWhenFailing, got)
 	case trouble != verdict.NoCause:
-		r.Timers.Expires, r.Timers.Fetch[Refetch] = now+lifetime, Fetch{Due: now + max(p.RetryWhenFailing, p.BogusTTL)}
+		// It hands a bogus set on until it next fetches, even if that is after the TTL.
+		wait := max(p.RetryWhenFailing, p.BogusTTL)
+		r.Timers.Expires, r.Timers.Fetch[Refetch] = now+max(lifetime, wait), Fetch{Due: now + wait}
 	default:
 		r.Timers.Expires, r.Timers.Fetch[Refetch] = now+lifetime, Fetch{Due: now + max(lifetime, 1)}
 		c.period, c.jitter = max(p.CappedTTL(r.World.Sets[got.set].TTL), 1), 0
@@ -75,7 +80,7 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	if trouble == verdict.NoCause && !r.store.Off && !r.hasLeft(set, now, lifetime) {
 		if r.hasLeft(set, now, 0) {
 			r.unrepeatable()
-			lifetime = set.Expiration + 1 - r.clock.date(now)
+			lifetime = set.Expiration + 1 - r.date(now)
 			r.entry.together = now + lifetime
 		} else { // Only its tolerance lets it through.
 			lifetime = min(lifetime, r.profile.RetryWhenFailing)
@@ -97,16 +102,18 @@ func (r *Resolver) watchZoneKeys(now int64) {
 	oldDataUntil, newDataFrom := keyset.Always, keyset.Never
 	if c.secure() {
 		set := &w.Sets[r.set]
+		dataTTL := r.profile.CappedTTL(w.DataTTL)
+		signed, recently, soon := r.zoneSigned(set, now, w.slowest+dataTTL, r.profile.CappedTTL(set.TTL)-w.fastest)
 		// Data signed by a key that this set no longer has was served until lastOldData, and cached for the longest TTL.
-		if dataTTL := r.profile.CappedTTL(w.DataTTL); r.atLeast(ZoneSince, set, now, 1-w.slowest-dataTTL) {
-			lastOldData := set.ZoneSince + w.slowest
+		if recently {
+			lastOldData := signed.From + w.slowest
 			if r.Consulted.ThisSet = true; !r.reached(now, lastOldData) || r.started < lastOldData {
 				oldDataUntil = lastOldData + dataTTL
 			}
 		}
 		// Data signed by a key that this set does not yet have is served from newData on.
-		if !r.atLeast(ZoneUntil, set, now, r.profile.CappedTTL(set.TTL)-w.fastest) {
-			newData := set.ZoneUntil + w.fastest
+		if soon {
+			newData := signed.To + w.fastest
 			if r.Consulted.ThisSet = true; newData > now {
 				r.unrepeatable()
 			}
@@ -119,4 +126,15 @@ func (r *Resolver) watchZoneKeys(now int64) {
 		c.oldDataUntil, c.newDataFrom = oldDataUntil, newDataFrom
 		r.scheduleLife(now)
 	}
+}
+
+// zoneSigned returns the time in which the zone's data is signed by a key of a set that the resolver can use, and whether that
+// began less than so long ago, and ends less than so far ahead. Each algorithm rolls by itself (RFC 7583 section 5).
+func (r *Resolver) zoneSigned(set *keyset.KeySet, now, ago, ahead int64) (signed keyset.Span, recently, soon bool) {
+	if r.World.zoneAlgorithms&^r.profile.Algorithms == 0 {
+		signed = keyset.Span{From: set.ZoneSince, To: set.ZoneUntil}
+		return signed, r.atLeast(ZoneSince, set, now, 1-ago), !r.atLeast(ZoneUntil, set, now, ahead)
+	}
+	signed, r.Consulted.ThisSet = r.World.ZoneSigned(set, r.profile.Algorithms.Has), true
+	return signed, !r.reached(now, signed.From+ago), r.reached(now, signed.To-ahead+1)
 }

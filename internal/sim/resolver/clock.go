@@ -29,7 +29,21 @@ func abs(n int64) int64 { return max(n, -n) }
 
 func (c *clock) elapsed(now int64) int64 { return now + now*c.driftPPB/draw.Billion }
 
-func (c *clock) date(now int64) int64 { return c.elapsed(now) + c.offset }
+// date returns what the resolver's clock shows.
+func (r *Resolver) date(now int64) int64 {
+	if r.behaviour.ClockSetAfter > 0 && r.life.clockSetAt == keyset.Never {
+		return r.clock.elapsed(now)
+	}
+	return r.clock.elapsed(now) + r.clock.offset
+}
+
+// awaitClock notes a start after which the clock's offset holds only for a while (clock_set_after).
+func (r *Resolver) awaitClock(started int64) {
+	if r.behaviour.ClockSetAfter > 0 && r.clock.offset != 0 {
+		r.unrepeatable()
+		r.life.clockSetAt = started + r.behaviour.ClockSetAfter
+	}
+}
 
 // clockRounding bounds the error of timeOf.
 const clockRounding = 3
@@ -48,12 +62,11 @@ func (c *clock) timeOf(elapsed int64) int64 {
 
 // hasLeft reports whether, by the resolver's clock, a set's signatures last for so many more seconds.
 func (r *Resolver) hasLeft(set *keyset.KeySet, now, seconds int64) bool {
-	c := &r.clock
+	c, bound := &r.clock, seconds+r.date(now)-now
 	if c.driftPPB == 0 {
-		return r.atLeast(Expiration, set, now, seconds+c.offset)
+		return r.atLeast(Expiration, set, now, bound)
 	}
 	// The bound moves as the clock drifts. So keep clear of it, by as much as it will move or for as long as it takes to.
-	bound := seconds + c.date(now) - now
 	distance := Expiration.Of(set, now) - bound
 	margin := min(abs(distance)/2, c.wander)
 	if margin < c.wander {
@@ -65,7 +78,10 @@ func (r *Resolver) hasLeft(set *keyset.KeySet, now, seconds int64) bool {
 	return r.atLeast(Expiration, set, now, bound+margin)
 }
 
-// timely reports whether a set's signatures are valid by the resolver's clock (RFC 4035 section 5.3.1, skew).
+// timely reports whether a set's signatures are valid by the resolver's clock (RFC 4035 section 5.3.1, skew, waits_for_clock).
 func (r *Resolver) timely(set *keyset.KeySet, now int64) bool {
+	if r.profile.WaitsForClock && r.life.clockSetAt != keyset.Never {
+		return true
+	}
 	return r.hasLeft(set, now, -r.clock.late) && !r.hasLeft(set, now, r.World.validity+r.clock.early+1)
 }

@@ -10,7 +10,7 @@ import (
 // demand returns what the resolver asks of the root, for as long as its State stays as it is.
 func (r *Resolver) demand() (d overload.Demand) {
 	c, p := &r.cache, r.profile
-	if !r.life.on || r.life.crashed || len(r.Upstreams) > 0 && (r.forwarding.cutOff == verdict.NoCause || !r.behaviour.ForwardFirst) {
+	if !r.life.on || r.life.crashed || len(r.Upstreams) > 0 && !r.forwarding.fallenBack {
 		return d
 	}
 	d.Route = r.route
@@ -30,12 +30,28 @@ func (r *Resolver) demand() (d overload.Demand) {
 }
 
 // failingRate is the queries of a resolver that fails whatever the root answers (tries_when_bogus, bogus_ttl, retry_when_failing).
+// A program that does not remember the failure fetches again for each name that its users ask for (user_query_gap).
 func (r *Resolver) failingRate() overload.Rate {
 	p := r.profile
-	if r.cache.bogus() {
-		return overload.Rate(p.TriesWhenBogus) * every(max(p.RetryWhenFailing, p.BogusTTL))
+	if !r.cache.bogus() {
+		return max(overload.Rate(p.Tries)*every(r.route.Budget()+p.RetryWhenFailing), r.rateForClients(1))
 	}
-	return overload.Rate(p.Tries) * every(r.route.Budget()+p.RetryWhenFailing)
+	own := overload.Rate(p.TriesWhenBogus) * every(max(p.RetryWhenFailing, p.BogusTTL))
+	if p.BogusTTL > 0 {
+		return own
+	}
+	return max(own, r.rateForClients(int64(p.TriesWhenBogus)))
+}
+
+// rateForClients is so many queries for each uncached name. Clients share a fetch that is under way,
+// so no number of them causes more than one query in each round trip, of about 20 ms.
+func (r *Resolver) rateForClients(queries int64) overload.Rate {
+	const mostPerSecond = 50
+	gap := r.profile.UserQueryGap
+	if gap == 0 {
+		return 0
+	}
+	return overload.Rate(min(r.behaviour.Users*queries, mostPerSecond*gap)) * overload.PerSecond / overload.Rate(gap)
 }
 
 func every(seconds int64) overload.Rate { return overload.PerSecond / overload.Rate(seconds) }

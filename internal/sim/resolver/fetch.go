@@ -35,6 +35,9 @@ type reply struct {
 	trouble verdict.Cause
 	// timely is set if the set's signatures are valid by the resolver's clock.
 	timely bool
+	// rejected is a bogus set that came first, from another server, if retried is set.
+	rejected int32
+	retried  bool
 	// drawn is set if it was chance that no try got an answer.
 	drawn bool
 	// upstream is the cache that it came from, or None. That cache's copy lasts until expires, and it sends at most maxReply bytes over UDP.
@@ -74,7 +77,7 @@ func (r *Resolver) fetch(kind Event, now int64) {
 // asksRoot fills in what the resolver's first try would get if nothing went wrong on the way, and reports whether that is from the root.
 func (r *Resolver) asksRoot(now int64, got *reply) bool {
 	if len(r.Upstreams) > 0 {
-		if r.askUpstreams(now, got); r.forwarding.cutOff == verdict.NoCause || !r.behaviour.ForwardFirst {
+		if r.askUpstreams(now, got, true); !r.forwarding.fallenBack {
 			return false
 		}
 	}
@@ -99,6 +102,7 @@ func (r *Resolver) receive(site int, now int64, got *reply) {
 		other := *got
 		other.set = r.served(site, now)
 		if other.timely = r.timely(&w.Sets[other.set], now); r.usable(&other) {
+			other.rejected, other.retried = got.set, true
 			*got = other
 			return
 		}
@@ -107,7 +111,7 @@ func (r *Resolver) receive(site int, now int64, got *reply) {
 
 // usable reports whether a reply validates with the anchors as they are.
 func (r *Resolver) usable(got *reply) bool {
-	return r.store.Off || got.timely && r.store.Verifies(&r.World.Sets[got.set])
+	return r.store.Off || got.timely && r.verifies(&r.World.Sets[got.set])
 }
 
 // try makes a fetch's tries, and returns how many go unanswered. If any does, it notes in the timer how the fetch will end.
@@ -122,7 +126,7 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	case first == all:
 		f.trouble = snag
 	case r.Shares == nil:
-	case r.cache.bogus() && !r.usable(got):
+	case r.cache.bogus() && !r.usable(got) && (got.upstream != None || r.reachesRoot(now)):
 		// It fails whether or not this reply arrives, and retries too often for one loss to matter.
 		r.losses[kind] = loss{}
 	case r.losesEveryTry(kind, now):

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -25,30 +26,34 @@ type Service struct {
 	MaxReply uint16
 	// Down is set when it is not running.
 	Down bool
-	// Failing is set when it has no set to hand on, and Slow if that is because its own queries time out, as its clients' then do.
-	Failing, Slow bool
+	// Failing is set when it has no set to hand on.
+	Failing bool
 	// Bogus is set when it hands on a set that it cannot validate, to those who disable checking (RFC 4035 section 3.2.2).
 	Bogus bool
-	// InDoubt is set when it depends on an opaque cache.
+	// CachesErrors is set when a client that has once asked it with checking gets that error from then on.
+	CachesErrors bool
+	// InDoubt is set when it depends on an opaque cache, or on anchors that are not yet observed.
 	InDoubt bool
 }
 
 // Offer is what the resolver answers as a shared cache.
 func (r *Resolver) Offer(_ int64, offer *Offer) {
-	*offer = Offer{Set: NoSet, Service: Service{MaxReply: uint16(r.profile.MaxReply), InDoubt: r.forwarding.inDoubt}}
-	trouble := r.cache.trouble
-	if r.forwarding.cutOff != verdict.NoCause && !r.behaviour.ForwardFirst {
-		trouble = r.forwarding.cutOff
+	*offer = Offer{Set: NoSet, Service: Service{MaxReply: uint16(r.profile.MaxReply), InDoubt: r.inDoubt()}}
+	f, trouble := &r.forwarding, r.cache.trouble
+	bogus := r.cache.bogus() || trouble == verdict.NoCause && r.life.unreadable
+	if f.unserved() && !f.relaying {
+		trouble, bogus = f.cutOff, false
 	}
-	switch bogus := trouble == r.cache.trouble && r.cache.bogus() || trouble == verdict.NoCause && r.life.unreadable; {
+	withholds := bogus && r.behaviour.Validation == population.Enforcing
+	switch {
 	case !r.life.on || r.life.crashed:
 		offer.Down = true
-	case bogus && r.behaviour.Strict, !bogus && trouble != verdict.NoCause:
+	case (withholds || f.relaying) && r.behaviour.Strict, !bogus && trouble != verdict.NoCause:
 		offer.Failing = true
-		offer.Slow = trouble == verdict.RootOutage || trouble == verdict.Overload || trouble == verdict.UpstreamDown
 	default:
-		if offer.Bogus = bogus; r.cache.held {
-			offer.Set, offer.Expires = r.set, r.Timers.Expires
+		offer.Bogus, offer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
+		if r.cache.held {
+			offer.Set, offer.Expires = r.handsOn, r.Timers.Expires
 		}
 	}
 }
@@ -62,54 +67,120 @@ type forwarding struct {
 	// silentSince is when they all fell silent, and shunsUntil when it will ask them again now that one is back.
 	// Each is zero unless it applies (shuns_upstream_for).
 	silentSince, shunsUntil int64
-	// cutOff is why none of them serves it.
-	cutOff verdict.Cause
+	// fallsBackAt is when it will give silent caches up for the root (falls_back_after), or zero.
+	fallsBackAt int64
+	// cutOff is why none of them serves it, and fallenBack is set while it asks the root instead (forward_first).
+	cutOff     verdict.Cause
+	fallenBack bool
+	// relaying is set if it is cut off only because it forwards without the CD bit. It passes on
+	// the bit of a client that sets it (RFC 4035 section 3.2.2), so it still has a set for those.
+	relaying bool
 	// inDoubt is set while it depends on one that is opaque.
 	inDoubt bool
 	// stranded is set once it will ask them only over TCP, which does not get through (stays_on_tcp).
 	stranded bool
 }
 
-// askUpstreams fills in the reply of the first cache that serves the resolver, and notes if none does.
-func (r *Resolver) askUpstreams(now int64, got *reply) {
+// unserved reports whether its users go without answers for want of a cache.
+func (f *forwarding) unserved() bool { return f.cutOff != verdict.NoCause && !f.fallenBack }
+
+// askUpstreams fills in the reply of the cache that serves the resolver, and notes if none does.
+// It asks either for the key set, or for the names that its clients want.
+func (r *Resolver) askUpstreams(now int64, got *reply, forKeys bool) {
+	f := &r.forwarding
+	answers := r.pollUpstreams(now)
+	*got = answers.best
+	cutOff := got.trouble
+	switch f.stranded = f.stranded || forKeys && cutOff == verdict.UpstreamDown && r.profile.StaysOnTCP && !r.behaviour.TCP; {
+	case f.stranded:
+		cutOff = verdict.UpstreamDown
+	case answers.refused && (r.profile.TakesFirstError || cutOff != verdict.NoCause):
+		cutOff = verdict.UpstreamFailing
+	case r.behaviour.ForwardFirst && got.set != NoSet && !r.fits(got, now):
+		cutOff = verdict.ResponseTooLarge
+	}
+	if !r.behaviour.ForwardFirst && r.shuns(now, cutOff) {
+		cutOff = verdict.UpstreamDown
+	}
+	f.cutOff, f.fallenBack = cutOff, r.behaviour.ForwardFirst && r.fallsBack(now, cutOff)
+	f.relaying = cutOff == verdict.UpstreamFailing && answers.relayed.trouble == verdict.NoCause && !f.fallenBack
+	f.inDoubt = cutOff == verdict.NoCause && answers.inDoubt
+	if f.relaying {
+		*got = answers.relayed
+	} else if cutOff != verdict.NoCause {
+		*got = noReply(cutOff)
+	}
+}
+
+// answers is what a resolver's caches have for it.
+type answers struct {
+	// best is the reply that it ends up with. relayed is one that it gets only for a client that disables checking.
+	best, relayed reply
+	// refused is set if any cache gives an error for a set that it finds bogus.
+	refused bool
+	// inDoubt is set if the outcome rests on a cache of which that is open.
+	inDoubt bool
+}
+
+func (r *Resolver) pollUpstreams(now int64) (a answers) {
 	r.Consulted.Upstreams = true
+	a.best, a.relayed = noReply(verdict.UpstreamDown), noReply(verdict.UpstreamDown)
 	var offer Offer
-	var errs, silent bool
-	*got = noReply(verdict.UpstreamDown)
-	inDoubt, opaque := false, false
+	anyInDoubt := false
 	for i, upstream := range r.Upstreams {
 		if upstream == nil {
 			offer = Offer{Service: Service{InDoubt: true}, Set: r.served(int(r.route.Home), now), Expires: keyset.Never}
 		} else {
 			upstream.Offer(now, &offer)
 		}
-		opaque, silent = opaque || offer.InDoubt, silent || offer.Down || offer.Slow
+		anyInDoubt = anyInDoubt || offer.InDoubt
+		next := reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
+		next.timely = next.set != NoSet && r.timely(&r.World.Sets[next.set], now)
 		switch {
 		case offer.Down:
-		case offer.Failing, offer.Bogus && !r.disablesChecking():
-			if errs = errs || offer.Bogus; got.trouble != verdict.NoCause {
-				got.trouble = verdict.UpstreamFailing
+		case offer.Failing, offer.CachesErrors && r.profile.AsksWithoutCDFirst:
+			if a.best.trouble != verdict.NoCause {
+				a.best.trouble = verdict.UpstreamFailing
 			}
-		case got.trouble != verdict.NoCause, inDoubt && !offer.InDoubt:
-			*got = reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
-			inDoubt = offer.InDoubt
+		case offer.Bogus && !r.disablesChecking():
+			a.refused, a.relayed = true, next
+		case a.best.trouble != verdict.NoCause, a.inDoubt && !offer.InDoubt:
+			a.best, a.inDoubt = next, offer.InDoubt
+		case r.prefers(&next, &a.best, now):
+			a.best, a.inDoubt = next, offer.InDoubt
 		}
 	}
+	a.inDoubt = a.inDoubt || anyInDoubt && (r.profile.TakesFirstError || r.profile.AsksAnyUpstream)
+	return a
+}
 
+// prefers reports whether a later cache's reply counts instead of an earlier one's. A program that may ask either
+// fails with the worse (asks_any_upstream), and one that asks again after a bogus reply gets the better (tries_when_bogus).
+func (r *Resolver) prefers(later, earlier *reply, now int64) bool {
+	good := func(got *reply) bool { return r.usable(got) && r.fits(got, now) }
+	switch {
+	case later.set == NoSet || earlier.set == NoSet || good(later) == good(earlier):
+		return false
+	case r.profile.AsksAnyUpstream:
+		return good(earlier)
+	}
+	later.rejected, later.retried = earlier.set, r.fits(earlier, now)
+	return r.profile.TriesWhenBogus > 1 && good(later)
+}
+
+// fallsBack reports whether it asks the root instead. It does at once after an error, and some time into a silence (falls_back_after).
+func (r *Resolver) fallsBack(now int64, cutOff verdict.Cause) bool {
 	f := &r.forwarding
-	switch f.stranded = f.stranded || silent && r.profile.StaysOnTCP && !r.behaviour.TCP; {
-	case f.stranded:
-		*got = noReply(verdict.UpstreamDown)
-	case errs && r.profile.TakesFirstError:
-		*got = noReply(verdict.UpstreamFailing)
+	if cutOff != verdict.UpstreamDown || r.profile.FallsBackAfter == 0 {
+		f.fallsBackAt = 0
+		return cutOff != verdict.NoCause
 	}
-	if r.shuns(now, got.trouble) {
-		*got = noReply(verdict.UpstreamDown)
+	if f.fallsBackAt == 0 {
+		f.fallsBackAt = max(now+r.profile.FallsBackAfter, 1)
+		r.unrepeatable()
+		r.scheduleLife(now)
 	}
-	f.cutOff, f.inDoubt = got.trouble, got.trouble == verdict.NoCause && (inDoubt || opaque && r.profile.TakesFirstError)
-	if got.set != NoSet {
-		got.timely = r.timely(&r.World.Sets[got.set], now)
-	}
+	return r.reached(now, f.fallsBackAt)
 }
 
 // disablesChecking reports whether it forwards with the CD bit (needs_valid_upstream, drops_cd_when_off).
@@ -142,11 +213,11 @@ func (r *Resolver) shuns(now int64, trouble verdict.Cause) bool {
 	return false
 }
 
-// followUpstreams finds out how its caches stand. If it was failing for want of them, it fetches as soon as one serves it.
+// followUpstreams finds out how its caches stand. If it was failing for want of them, it fetches as soon as it can.
 func (r *Resolver) followUpstreams(now int64) {
 	var got reply
-	r.askUpstreams(now, &got)
-	if lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing; lacking && got.trouble == verdict.NoCause {
+	r.askUpstreams(now, &got, false)
+	if lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing; lacking && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {
 		r.Timers.Fetch[Refetch] = Fetch{Due: now}
 	}
 }

@@ -13,6 +13,8 @@ type life struct {
 	// frozen is the state that a read-only disk holds. It is replaced, never changed.
 	frozen  *rfc5011.Store
 	crashAt int64
+	// clockSetAt is when its clock will be set, while it is waiting for that (clock_set_after).
+	clockSetAt int64
 	// unreadable is set while the zone's data is signed only with algorithms that it lacks. That may change at zoneChange.
 	zoneChange int64
 	image      keyset.Keys
@@ -35,8 +37,8 @@ func (r *Resolver) scheduleLife(now int64) {
 		l.unreadable, l.zoneChange = r.World.unreadable(r.profile, max(now, 0))
 	}
 	c.staleZSK = now < c.oldDataUntil || now >= c.newDataFrom
-	next := min(r.schedules.next, l.crashAt, l.zoneChange)
-	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, r.forwarding.shunsUntil} {
+	next := min(r.schedules.next, l.crashAt, l.zoneChange, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
+	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, r.forwarding.shunsUntil, r.forwarding.fallsBackAt} {
 		if edge > now {
 			next = min(next, edge)
 		}
@@ -50,9 +52,16 @@ func (r *Resolver) live(now int64) {
 		r.halt()
 		r.life.crashed = true
 	}
+	if now >= r.life.clockSetAt {
+		r.life.clockSetAt = keyset.Never
+	}
+	if now >= r.evidence.next {
+		r.followEvidence(now)
+	}
 	if now >= r.schedules.next {
 		r.followSchedules(now)
 	}
+	r.doUpkeep(now)
 	if len(r.Upstreams) > 0 && r.life.on && !r.life.crashed {
 		r.followUpstreams(now)
 	}
@@ -127,15 +136,24 @@ func (r *Resolver) install(anchors keyset.Keys) {
 	case !r.life.born:
 		r.seed()
 	case r.automatic && r.profile.InstallsReseed:
-		r.store.Trust(anchors)
-		if r.life.frozen != nil {
-			r.life.frozen = new(*r.life.frozen)
-			r.life.frozen.Trust(anchors)
-		}
+		r.storeKeys(anchors)
+	}
+}
+
+// storeKeys adds trusted keys to the stored state, even on a read-only disk.
+func (r *Resolver) storeKeys(keys keyset.Keys) {
+	r.store.Trust(keys)
+	if r.life.frozen != nil {
+		r.life.frozen = new(*r.life.frozen)
+		r.life.frozen.Trust(keys)
 	}
 }
 
 func (r *Resolver) seed() {
+	if r.evidence.awaited {
+		r.seedUnobserved()
+		return
+	}
 	r.store.Seed(r.profile, r.supported, r.life.image, r.behaviour.AnchorsAsDS)
 }
 
@@ -144,7 +162,7 @@ func (r *Resolver) freezeIfReadOnly(now int64) {
 	if b.State != population.ReadOnly || now < b.ReadOnlyFrom || r.life.frozen != nil || !r.life.born {
 		return
 	}
-	if r.automatic || r.profile.StaticNeedsWritableState {
+	if r.tracksKeys() || r.profile.StaticNeedsWritableState {
 		r.life.frozen = new(r.store)
 	}
 }
@@ -168,7 +186,18 @@ func (r *Resolver) boot(now int64) {
 		r.life.crashed = true
 		return
 	}
+	if r.awaitClock(now); r.life.clockSetAt != keyset.Never {
+		r.scheduleLife(now)
+	}
 	r.reloadAnchors(now)
+	if r.behaviour.AnchorRefresh.AtStart {
+		r.refresh(now)
+	}
+	r.fetchFirst(now)
+}
+
+// fetchFirst fills an empty cache.
+func (r *Resolver) fetchFirst(now int64) {
 	if r.automatic && !r.store.Off {
 		r.fetch(Probe, now)
 	} else {
@@ -202,6 +231,10 @@ func (r *Resolver) reloadAnchors(now int64) {
 	if r.automatic {
 		r.watchHoldDowns(now)
 		r.store.Restart(r.clock.elapsed(now))
+	}
+	if trusted := r.store.Trusted; r.automatic && r.life.clockSetAt != keyset.Never {
+		r.store.StartBehind(r.date(now), r.clock.elapsed(now))
+		r.blame.setBack |= trusted &^ r.store.Trusted
 	}
 	r.reloaded = r.store.States
 }

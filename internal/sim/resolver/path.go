@@ -54,6 +54,25 @@ func (r *Resolver) firstToCarry(set *keyset.KeySet, now int64, got *reply) (try 
 	return all, verdict.FragmentsLost
 }
 
+// reachesRoot reports whether any site that the resolver may ask is in service.
+func (r *Resolver) reachesRoot(now int64) bool {
+	for i := range r.World.Sites {
+		site := &r.World.Sites[i]
+		if i == int(r.route.Home) || !r.route.Pinned && site.Share > 0 {
+			out, until := keyset.Within(site.Outages[keyset.UDP], now)
+			if r.changesAt(until); !out {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// fits reports whether a cache's reply reaches the resolver, over UDP or else over TCP (max_reply).
+func (r *Resolver) fits(got *reply, now int64) bool {
+	return r.behaviour.TCP || got.maxReply == 0 || !r.atLeast(Bytes, &r.World.Sets[got.set], now, int64(got.maxReply)+1)
+}
+
 // compete makes the tries from the given one on at the root, and returns how many in all go unanswered.
 func (r *Resolver) compete(f *Fetch, kind Event, first, now int64, got *reply) int64 {
 	var row overload.Row

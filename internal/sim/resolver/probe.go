@@ -69,7 +69,7 @@ func (r *Resolver) refreshInterval(now int64, got *reply) interval {
 	if r.hasLeft(set, now, shortest) {
 		r.unrepeatable()
 	}
-	left := set.Expiration - r.clock.date(now)
+	left := set.Expiration - r.date(now)
 	r.cache.probeRetry = rfc5011.RetryTime(ttl, left)
 	return interval{r.probeInterval(ttl, left), usual}
 }

@@ -11,6 +11,17 @@ func (r *Resolver) recall(set keyset.KeySet, fetched, probeCycle int64) {
 	if b.State == population.Lost {
 		since = r.lastStart()
 	}
+	if r.observedEarlier() && since > b.ObservedAt {
+		r.seed()
+	}
+	if since > b.Born {
+		r.blame.forgotten |= r.publishedBy(set, since).Published &^ r.store.Trusted
+	}
+	if r.observedEarlier() && since <= b.ObservedAt {
+		// It went on from what was observed at its next probe, which may have been a whole cycle away.
+		since = min(b.ObservedAt+probeCycle, fetched)
+		r.blame.missed |= r.publishedBy(set, b.ObservedAt).Published &^ r.store.Trusted
+	}
 	if b.State == population.ReadOnly && b.ReadOnlyFrom > keyset.Always && b.ReadOnlyFrom < 0 {
 		r.learnUntil(set, since, min(b.ReadOnlyFrom, fetched), probeCycle)
 		r.freezeIfReadOnly(0)
@@ -18,17 +29,20 @@ func (r *Resolver) recall(set keyset.KeySet, fetched, probeCycle int64) {
 			return
 		}
 		if restarted := r.lastStart(); restarted > b.ReadOnlyFrom {
-			since = restarted
+			since = max(since, restarted)
+			r.blame.forgotten |= r.publishedBy(set, since).Published &^ r.store.Trusted
 		}
-	}
-	if since > b.Born {
-		r.blame.forgotten |= r.publishedBy(set, since).Published &^ r.store.Trusted
 	}
 	if r.life.on {
 		r.learnEarlierKeys(&set, since, fetched, probeCycle)
 	} else {
 		r.learnUntil(set, since, fetched, probeCycle)
 	}
+}
+
+// observedEarlier reports whether its anchors are evidence from its life before the plan's start (observed_at).
+func (r *Resolver) observedEarlier() bool {
+	return r.behaviour.Born < r.behaviour.ObservedAt && r.behaviour.ObservedAt < 0
 }
 
 // lastStart returns the daemon's last start before the plan's.

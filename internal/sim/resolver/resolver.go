@@ -20,6 +20,7 @@ type Resolver struct {
 	behaviour *population.Behaviour
 	profile   *profile.Profile
 	key       draw.Key
+	// automatic is set while it follows RFC 5011.
 	automatic bool
 	supported keyset.Keys
 	route     overload.Route
@@ -28,13 +29,15 @@ type Resolver struct {
 	allLostPPB int64
 
 	schedules schedules
-	// set is the key set in its cache, and seen the last that it received.
-	set, seen int32
+	// set is the key set in its cache, handsOn the one that it gives forwarders (keeps_first_reply), and seen the last that it received.
+	set, handsOn, seen int32
 	// started is when it last started, starts how often it has, and reloaded its anchors just after.
 	started  int64
 	starts   int
 	reloaded rfc5011.States
-	entry    entry
+	// repairs and refreshes count the times that its anchors were mended.
+	repairs, refreshes int
+	entry              entry
 }
 
 // Surroundings is what a resolver can see of the rest of a rehearsal, and where its results go.
@@ -57,6 +60,8 @@ type State struct {
 	forwarding forwarding
 	losses     [Fetches]loss
 	blame      blame
+	upkeep     upkeep
+	evidence   evidence
 }
 
 // Timers says when a resolver next acts. A time that is not set is keyset.Never.
@@ -100,12 +105,20 @@ func (r *Resolver) Start(around *Surroundings, key draw.Key, b *population.Behav
 	w, p := around.World, b.Profile
 	*r = Resolver{
 		Surroundings: *around, behaviour: b, profile: p, key: key,
-		automatic: b.Updates == population.Automatic && p.TracksKeys, supported: w.supportedKeys(p), clock: newClock(b, w),
+		clock: newClock(b, w),
+	}
+	if r.automatic = r.tracksKeys(); b.Validation != population.Off {
+		r.supported = w.supportedKeys(p)
 	}
 	r.findPath()
 	r.begin()
 	r.Account.open(r)
 	r.openEntry()
+}
+
+func (r *Resolver) tracksKeys() bool {
+	b := r.behaviour
+	return b.Updates == population.Automatic && r.profile.TracksKeys && b.Validation != population.Off
 }
 
 // Next returns the second of the resolver's next event.
@@ -132,6 +145,7 @@ func (r *Resolver) Step() (event Event) {
 	default:
 		r.fetch(Refetch, now)
 	}
+	r.planUpkeep(now)
 	r.Account.note(r, now)
 	r.noteDemand(now)
 	return event
@@ -151,27 +165,52 @@ func (r *Resolver) failure() verdict.Cause {
 		return verdict.NoCause
 	case r.life.crashed:
 		return verdict.ReadOnlyState
-	case r.store.Off:
-		return verdict.ValidationOff
-	case r.forwarding.cutOff != verdict.NoCause && !r.behaviour.ForwardFirst:
+	case r.forwarding.unserved():
 		return r.forwarding.cutOff
+	case r.store.Off || r.behaviour.Validation == population.Permissive:
+		return r.lenientFailure()
+	}
+	return r.trouble()
+}
+
+// trouble returns why it cannot validate, or Opaque if that is open.
+func (r *Resolver) trouble() verdict.Cause {
+	switch {
 	case r.cache.trouble != verdict.NoCause:
 		return r.cache.trouble
 	case r.life.unreadable:
 		return verdict.UnsupportedAlgorithm
 	case r.cache.staleZSK:
 		return verdict.StaleZSK
-	case r.forwarding.inDoubt:
+	case r.inDoubt():
 		return verdict.Opaque
 	}
 	return verdict.NoCause
 }
+
+// lenientFailure is the failure of one that answers unvalidated where it cannot validate (RFC 5011 section 5, validation).
+// Its users notice only if no server answers it at all.
+func (r *Resolver) lenientFailure() verdict.Cause {
+	switch trouble := r.trouble(); {
+	case trouble == verdict.RootOutage, !r.store.Off && !trouble.IsFailure():
+		return trouble
+	case !r.store.Off && (trouble == verdict.Overload || trouble == verdict.PacketLoss):
+		return trouble
+	}
+	return verdict.ValidationOff
+}
+
+func (r *Resolver) inDoubt() bool { return r.forwarding.inDoubt || r.evidence.inDoubt() }
 
 // Snapshot is what an observer can see of a resolver between two events.
 type Snapshot struct {
 	On     bool
 	Starts int
 	Image  keyset.Keys
+	// Repairs and Refreshes count the times that its owner, and a helper, have mended its anchors.
+	Repairs, Refreshes int
+	// Unobserved is set before its anchors are observed, and ClockUnset between a start and the setting of its clock.
+	Unobserved, ClockUnset bool
 	// Reloaded is what Anchors was at its last start, before any fetch.
 	Anchors, Reloaded rfc5011.States
 	// HoldDownEnd is when the first unfinished hold-down ends, or keyset.Never.
@@ -185,6 +224,7 @@ type Snapshot struct {
 func (r *Resolver) Snapshot(now int64) Snapshot {
 	s := Snapshot{
 		On: r.life.on, Starts: r.starts, Image: r.life.image, Anchors: r.store.States, Reloaded: r.reloaded, Failure: r.failure(),
+		Repairs: r.repairs, Refreshes: r.refreshes, Unobserved: r.evidence.awaited, ClockUnset: r.life.clockSetAt != keyset.Never,
 		HoldDownEnd: r.clock.timeOf(r.store.HoldDownEnd(r.clock.elapsed(now))),
 	}
 	if r.seen != NoSet {

@@ -12,7 +12,16 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		return got.trouble
 	}
 	set := &r.World.Sets[got.set]
-	r.observe(kind, set, got.timely, now)
+	switch {
+	case r.evidence.awaited:
+		r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
+	case r.forwarding.relaying && got.upstream != None: // It has the set only to hand it on.
+	case kind == Probe && r.profile.KeepsFirstReply && got.retried:
+		first := &r.World.Sets[got.rejected]
+		r.observe(kind, first, r.timely(first, now), now)
+	default:
+		r.observe(kind, set, got.timely, now)
+	}
 	switch {
 	case r.store.Off: // RFC 5011 section 5
 		r.Timers.Fetch[Probe] = Fetch{Due: keyset.Never}
@@ -23,11 +32,23 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	case !got.timely:
 		r.blame.missed |= set.Published &^ r.store.Trusted
 		return verdict.ClockError
-	case !r.store.Verifies(set):
+	case !r.verifies(set):
 		return r.blameUntrusted(got.set)
+	case r.profile.NeedsEveryAlgorithm && r.lacksAlgorithm(set):
+		return verdict.UnsupportedAlgorithm
 	}
 	r.blame.untrusted = verdict.NoCause
 	return verdict.NoCause
+}
+
+// verifies reports whether one of its anchors signs a set (RFC 4035 section 5), or may before they are observed.
+func (r *Resolver) verifies(set *keyset.KeySet) bool {
+	return r.store.Verifies(set) || r.evidence.open && set.Signers&^set.Revoked&r.supported != 0
+}
+
+// lacksAlgorithm reports whether it has an anchor of an algorithm with which none of them signs a set (needs_every_algorithm).
+func (r *Resolver) lacksAlgorithm(set *keyset.KeySet) bool {
+	return r.World.algorithmsOf(r.store.Trusted) != r.World.algorithmsOf(r.store.Trusted&signers(set))
 }
 
 // observe applies RFC 5011 section 4 to a fetched set (client_fetches_are_seen, learns_only_what_it_writes).

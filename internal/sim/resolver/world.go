@@ -132,6 +132,15 @@ func (w *World) supportedKeys(p *profile.Profile) keyset.Keys {
 	return keys
 }
 
+func (w *World) algorithmsOf(keys keyset.Keys) (algorithms profile.Algorithms) {
+	for i := range w.Keys {
+		if keys&(1<<i) != 0 {
+			algorithms |= 1 << w.Keys[i].Algorithm
+		}
+	}
+	return algorithms
+}
+
 // unreadable reports whether the zone's data is signed only with algorithms that a program lacks, and when that may change.
 func (w *World) unreadable(p *profile.Profile, now int64) (unreadable bool, until int64) {
 	if w.zoneAlgorithms&^p.Algorithms == 0 {

@@ -1,16 +1,20 @@
 package story
 
 import (
+	"cmp"
 	"fmt"
 	"sort"
+	"strings"
 
+	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/verdict"
 )
 
-// A sharedCache is the resolver that a forwarder asks, and the times at which it let its clients down.
+// A sharedCache is a resolver that a forwarder asks, and the times at which it let its clients down.
 type sharedCache struct {
-	id string
-	// troubles holds the start of each, in order. The cause of an outage is Offline.
+	id     string
+	opaque bool
+	// troubles holds the start of each, in order. The cause of an outage is Offline, and that of a recovery NoCause.
 	troubles []trouble
 }
 
@@ -24,16 +28,21 @@ func (s Setting) replayCache(index int) (cache sharedCache, err error) {
 		return cache, err
 	}
 	drawn, err := s.Roster.Cache(index)
-	if err != nil || drawn.Opaque {
+	if err != nil {
 		return cache, err
+	}
+	if cache.opaque = drawn.Opaque; cache.opaque {
+		return cache, nil
 	}
 	last := verdict.NoCause
 	err = s.replay(drawn.Key, &drawn.Behaviours[0], nil, func(c *change) {
 		cause := c.after.Failure
 		if !c.after.On {
 			cause = verdict.Offline
+		} else if cause == verdict.ValidationOff || cause == verdict.Opaque {
+			cause = verdict.NoCause // It still answers.
 		}
-		if cause != last && cause != verdict.NoCause {
+		if cause != last {
 			cache.troubles = append(cache.troubles, trouble{c.now, cause})
 		}
 		last = cause
@@ -41,17 +50,44 @@ func (s Setting) replayCache(index int) (cache sharedCache, err error) {
 	return cache, err
 }
 
-// blame says how the cache let down a forwarder that gave up at the given second, and what would have helped.
-func (n *narrator) blame(now int64) (why, remedy string) {
-	id, troubles := n.cache.id, n.cache.troubles
-	begun := sort.Search(len(troubles), func(i int) bool { return troubles[i].from > now })
-	if begun == 0 {
-		return fmt.Sprintf("Its shared cache %s has no key set to give it.", id), ""
+// blame says how its caches have let down a forwarder that fails at the given second, and notes what would have helped.
+func (n *narrator) blame(now int64) string {
+	var reasons, recoveries []string
+	for _, cache := range n.caches {
+		begun := sort.Search(len(cache.troubles), func(i int) bool { return cache.troubles[i].from > now })
+		if begun == 0 {
+			continue
+		}
+		switch last := cache.troubles[begun-1]; last.cause {
+		case verdict.NoCause:
+			recoveries = append(recoveries, fmt.Sprintf("Its shared cache %s came back on %s, but it does not get through to it.",
+				cache.id, n.date(last.from)))
+		case verdict.Offline:
+			reasons = append(reasons, fmt.Sprintf("Its shared cache %s went offline on %s.", cache.id, n.date(last.from)))
+		default:
+			reasons = append(reasons, fmt.Sprintf("Its shared cache %s began failing on %s (%s).", cache.id, n.date(last.from), last.cause))
+			n.lessons = appendNew(n.lessons, fmt.Sprintf("For the owner of %s: %s", cache.id, last.cause.Remedy()))
+		}
 	}
-	last := troubles[begun-1]
-	if last.cause == verdict.Offline {
-		return fmt.Sprintf("Its shared cache %s went offline on %s.", id, n.date(last.from)), ""
+	return cmp.Or(strings.Join(reasons, " "), strings.Join(recoveries, " "), "No shared cache has a key set to give it.")
+}
+
+// doubt says why it is open whether the resolver validates.
+func (n *narrator) doubt(s resolver.Snapshot) string {
+	for _, cache := range n.caches {
+		if cache.opaque {
+			return fmt.Sprintf("It depends on the shared cache %s, which is opaque.", cache.id)
+		}
 	}
-	return fmt.Sprintf("Its shared cache %s began failing on %s (%s).", id, n.date(last.from), last.cause),
-		fmt.Sprintf("For the owner of %s: %s", id, last.cause.Remedy())
+	if s.Unobserved {
+		return fmt.Sprintf("What is observed on %s does not show whether it holds the signing key now.", n.date(n.behaviour.ObservedAt))
+	}
+	return "Too little is known of a shared cache that it depends on."
+}
+
+func (n *narrator) cacheIDs() (ids []string) {
+	for _, cache := range n.caches {
+		ids = append(ids, cache.id)
+	}
+	return ids
 }

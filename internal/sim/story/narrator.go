@@ -1,6 +1,7 @@
 package story
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -16,7 +17,7 @@ import (
 type narrator struct {
 	Setting
 	behaviour *population.Behaviour
-	cache     sharedCache
+	caches    []sharedCache
 
 	timeline timeline
 	// announced is the last phase whose step has been told.
@@ -24,6 +25,8 @@ type narrator struct {
 	// failure is the cause last told, which stands while the resolver is off.
 	failure      verdict.Cause
 	failingSince int64
+	// inDoubt is set while it is open whether it validates.
+	inDoubt bool
 	// holdDownMoving is set while every probe pushes the end of a hold-down back.
 	holdDownMoving bool
 	// lessons holds the remedies that are particular to its failures.
@@ -36,12 +39,9 @@ func (n *narrator) narrate(key draw.Key, account *resolver.Account) ([]Event, er
 			n.tellOpening(c.before)
 		}
 		n.announceSteps(c.now)
-		if c.after.Image != c.before.Image {
-			n.tell(c.now, Anchors, "An install puts %s in its image.", n.keys(c.after.Image))
-		}
-		if c.cycledPower() {
+		if replaced := n.tellOutsideHelp(c); c.cycledPower() {
 			n.tellPower(c)
-		} else if c.after.On {
+		} else if c.after.On && !replaced {
 			n.tellAnchors(c.now, c.before, c.after)
 		}
 		if c.after.On {
@@ -50,6 +50,34 @@ func (n *narrator) narrate(key draw.Key, account *resolver.Account) ([]Event, er
 	})
 	n.announceSteps(n.end())
 	return n.timeline.finish(), err
+}
+
+// tellOutsideHelp tells what was done to the resolver, or seen of it, and reports whether that replaced its anchors.
+func (n *narrator) tellOutsideHelp(c *change) (replaced bool) {
+	was, is := &c.before, &c.after
+	if was.ClockUnset && !is.ClockUnset && is.On && was.Failure == verdict.ClockError {
+		n.tell(c.now, Power, "Its clock is set.")
+	}
+	switch {
+	case was.Unobserved && !is.Unobserved:
+		n.tell(c.now, Anchors, "It is observed to trust %s.%s", n.keys(is.Anchors.Trusted), n.holdDown(*is))
+		return true
+	case is.Refreshes != was.Refreshes && !c.cycledPower():
+		n.tell(c.now, Anchors, "A helper replaces its anchors, which no longer verify, with %s.", n.keys(is.Anchors.Trusted))
+		return true
+	case is.Repairs != was.Repairs:
+		n.tell(c.now, Anchors, "Its owner repairs it, by adding %s.", n.keys(is.Anchors.Trusted&^was.Anchors.Trusted))
+	case is.Image != was.Image && is.Refreshes == was.Refreshes:
+		n.tell(c.now, Anchors, "An install puts %s in its image.", n.keys(is.Image))
+	}
+	return false
+}
+
+func (n *narrator) holdDown(s resolver.Snapshot) string {
+	if s.Anchors.Pending == 0 {
+		return ""
+	}
+	return " It has a hold-down for " + n.keys(s.Anchors.Pending) + n.until(s) + "."
 }
 
 func (n *narrator) tellOpening(s resolver.Snapshot) {
@@ -61,24 +89,24 @@ func (n *narrator) tellOpening(s resolver.Snapshot) {
 	if !s.On {
 		text = "It is offline"
 	}
-	text += ", and trusts " + n.keys(s.Anchors.Trusted) + "."
-	if s.Anchors.Pending != 0 {
-		text += " It has a hold-down for " + n.keys(s.Anchors.Pending) + n.until(s) + "."
+	trusts := "trusts"
+	if s.Unobserved {
+		trusts = "is known to trust"
 	}
-	n.tell(0, Anchors, "%s", text)
+	n.tell(0, Anchors, "%s, and %s %s.%s", text, trusts, n.keys(s.Anchors.Trusted), n.holdDown(s))
 }
 
 func (n *narrator) announceSteps(now int64) {
 	for n.announced+1 < n.Phases && n.World.Phases[n.announced+1].From <= now {
 		n.announced++
 		phase := n.World.Phases[n.announced]
-		set := n.World.Sets[n.World.SetAt(phase.From)]
+		set := n.Sets[n.SetAt(phase.From)]
 		revoked := ""
 		if set.Revoked != 0 {
 			revoked = ", with " + n.keys(set.Revoked) + " revoked"
 		}
 		n.tell(phase.From, Step, "Step %s: the root publishes %s%s, signed by %s (%s bytes).",
-			phase.Step, n.keys(set.Published), revoked, n.keys(set.Signers&^set.Revoked), display.Count(set.Bytes))
+			phase.Step, n.keys(set.Published), revoked, n.keys((set.Signers|set.BadSigners)&^set.Revoked), display.Count(set.Bytes))
 	}
 }
 
@@ -90,6 +118,9 @@ func (n *narrator) tellPower(c *change) {
 		return
 	case c.before.Starts == 0:
 		n.tell(c.now, Power, "It is switched on for the first time, trusting %s.", n.keys(c.booted.Anchors.Trusted))
+	case c.after.Refreshes != c.before.Refreshes:
+		n.tell(c.now, Power, "It starts, once a helper has replaced its anchors with %s.", n.keys(is.Trusted))
+		return
 	case !c.before.On:
 		n.tell(c.now, Power, "It comes back%s.", n.effectOfRestart(c))
 	case was.Trusted == is.Trusted && was.Pending == is.Pending && c.before.HoldDownEnd >= c.after.HoldDownEnd:
@@ -140,8 +171,17 @@ func (n *narrator) tellAnchors(now int64, before, after resolver.Snapshot) {
 }
 
 func (n *narrator) tellFailure(now int64, s resolver.Snapshot) {
+	if inDoubt := s.Failure == verdict.Opaque; inDoubt != n.inDoubt {
+		if n.inDoubt = inDoubt; inDoubt {
+			n.tell(now, Anchors, "Whether it validates is open. %s", n.doubt(s))
+		}
+	}
 	switch {
-	case s.Failure == n.failure:
+	case s.Failure == n.failure, n.inDoubt && n.failure == verdict.NoCause:
+		return
+	case n.inDoubt:
+		n.tell(now, Recovery, "It is no longer known to fail, %s after it began to.", display.Duration(now-n.failingSince))
+		s.Failure = verdict.NoCause
 	case s.Failure == verdict.NoCause:
 		n.tell(now, Recovery, "It validates again, %s after it began to fail.", display.Duration(now-n.failingSince))
 	case n.failure == verdict.NoCause:
@@ -158,9 +198,13 @@ func (n *narrator) why(now int64, s resolver.Snapshot) string {
 	bytes := n.World.Sets[n.World.SetAt(now)].Bytes
 	switch cause := s.Failure; {
 	case cause == verdict.UpstreamDown || cause == verdict.UpstreamFailing:
-		why, remedy := n.blame(now)
-		n.lessons = appendNew(n.lessons, remedy)
-		return why
+		return n.blame(now)
+	case cause == verdict.ValidationOff && n.behaviour.Validation == population.Off:
+		return "Its validation is switched off."
+	case cause == verdict.ValidationOff && !s.Anchors.Off:
+		return "It cannot validate, and is permissive, so it answers all the same."
+	case cause == verdict.ClockError && s.ClockUnset:
+		return "Its clock has not been set since it started."
 	case cause == verdict.ResponseTooLarge && bytes > n.behaviour.EDNS:
 		return fmt.Sprintf("The response has %s bytes, its UDP buffer takes %s, and TCP does not get through.",
 			display.Count(bytes), display.Count(n.behaviour.EDNS))
@@ -191,16 +235,18 @@ func (n *narrator) until(s resolver.Snapshot) string {
 }
 
 func (s Setting) keys(keys keyset.Keys) string {
-	names := s.World.Names(keys)
-	if keys&s.World.OtherKey() != 0 {
+	names := s.Names(keys)
+	if keys&s.OtherKey() != 0 {
 		names = append(names, "a key outside the plan")
 	}
-	switch last := len(names) - 1; last {
-	case -1:
-		return "no key"
-	case 0:
-		return names[0]
-	default:
-		return strings.Join(names[:last], ", ") + " and " + names[last]
+	return cmp.Or(listed(names), "no key")
+}
+
+// listed joins names as a sentence does.
+func listed(names []string) string {
+	last := len(names) - 1
+	if last < 1 {
+		return strings.Join(names, "")
 	}
+	return strings.Join(names[:last], ", ") + " and " + names[last]
 }

@@ -16,7 +16,7 @@ func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record) 
 	last := len(records) - 1
 	var told keyset.Keys
 	for phase, r := range records {
-		set := s.World.Sets[s.World.SetAt(r.FirstFailure)]
+		set := s.Sets[s.SetAt(r.FirstFailure)]
 		signers, cause := set.Signers&^set.Revoked, r.Cause
 		if r.Verdict == verdict.Fails && s.cannotVerify(&drawn.Behaviours[0], signers) &&
 			(lacksKey(cause) || cause == verdict.ValidationOff) {
@@ -41,7 +41,7 @@ func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record) 
 
 // cannotVerify reports whether some keys sign, but none of an algorithm that the software knows.
 func (s Setting) cannotVerify(b *population.Behaviour, signers keyset.Keys) bool {
-	for i, key := range s.World.Keys {
+	for i, key := range s.Keys {
 		if signers&(1<<i) != 0 && b.Profile.Algorithms.Has(key.Algorithm) {
 			return false
 		}

@@ -42,9 +42,10 @@ type Phase struct {
 type Behaviour struct {
 	// Description names its software, how it updates its anchors, and anything unusual about it.
 	Description string `json:"description"`
-	// Upstream is the id of its shared cache, if it has one.
-	Upstream string  `json:"upstream,omitempty"`
-	Events   []Event `json:"events"`
+	// Upstreams holds the ids of its shared caches, and Upstream the first of them.
+	Upstream  string   `json:"upstream,omitempty"`
+	Upstreams []string `json:"upstreams,omitempty"`
+	Events    []Event  `json:"events"`
 }
 
 // Event is one line of a timeline.
@@ -93,16 +94,22 @@ func Tell(setting Setting, index int) (*Story, error) {
 	var lessons []string
 	for k := range drawn.Behaviours {
 		n := narrator{Setting: setting, behaviour: &drawn.Behaviours[k]}
-		if len(n.behaviour.Upstreams) > 0 {
-			if n.cache, err = setting.replayCache(n.behaviour.Upstreams[0]); err != nil {
+		for _, upstream := range n.behaviour.Upstreams {
+			cache, err := setting.replayCache(upstream)
+			if err != nil {
 				return nil, err
 			}
+			n.caches = append(n.caches, cache)
 		}
 		events, err := n.narrate(drawn.Key, &accounts[k])
 		if err != nil {
 			return nil, err
 		}
-		s.Behaviours = append(s.Behaviours, Behaviour{Description: n.describe(), Upstream: n.cache.id, Events: events})
+		told := Behaviour{Description: n.describe(), Upstreams: n.cacheIDs(), Events: events}
+		if len(told.Upstreams) > 0 {
+			told.Upstream = told.Upstreams[0]
+		}
+		s.Behaviours = append(s.Behaviours, told)
 		lessons = appendNew(lessons, n.lessons...)
 	}
 	records := make([]verdict.Record, setting.Phases)
@@ -117,7 +124,7 @@ func Tell(setting Setting, index int) (*Story, error) {
 func (s Setting) phase(index int, r verdict.Record) Phase {
 	p := Phase{
 		Step: s.World.Phases[index].Step, Verdict: r.Verdict.String(), Cause: r.Cause.String(), Risk: r.Risk.String(),
-		SecondsFailing: r.SecondsFailing, FailingAtEnd: r.FailingAtEnd, Trusts: s.World.Names(r.Trusts),
+		SecondsFailing: r.SecondsFailing, FailingAtEnd: r.FailingAtEnd, Trusts: s.Names(r.Trusts),
 	}
 	if r.Verdict == verdict.Fails {
 		first := s.time(r.FirstFailure)

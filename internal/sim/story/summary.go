@@ -29,8 +29,8 @@ func (n *narrator) describe() string {
 	add(b.RepairAfter > 0, "repaired after %s", display.Duration(b.RepairAfter))
 	add(b.State == population.Lost, "loses its state on restart")
 	add(b.State == population.ReadOnly, "state is read-only")
-	add(n.cache.id != "", "forwards to %s", n.cache.id)
-	add(n.cache.id != "" && b.ForwardFirst, "falls back to the root")
+	add(len(n.caches) > 0, "forwards to %s", listed(n.cacheIDs()))
+	add(len(n.caches) > 0 && b.ForwardFirst, "falls back to the root")
 	if b.Site != population.None {
 		add(true, "reaches only the site %s", n.World.Sites[b.Site].Name)
 	}

@@ -1,0 +1,88 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+)
+
+// evidence is how a resolver stands with anchors that are observed after the plan's start (observed_at).
+//
+// Until then it learns nothing, and holds those of them that signed at the start, which it must have had all along.
+// If it is seen with no others, it is stuck on them and fails once they stop signing. Otherwise it may have held
+// any key at any time. A set that only such a key verifies is then assumed to validate, and leaves
+// the verdict open in every phase but that of the observation, which is judged from there on.
+type evidence struct {
+	// awaited is set before the observation, and open if it may by then have held other keys.
+	awaited, open bool
+	// earlier is set before the phase of the observation, and assumed while its cached set rests on the assumption.
+	earlier, assumed bool
+	// next is when any of that is due to change.
+	next int64
+}
+
+func (e *evidence) inDoubt() bool { return e.earlier && e.assumed }
+
+// awaitEvidence sets the anchors aside until they are observed.
+func (r *Resolver) awaitEvidence() {
+	b := r.behaviour
+	if r.evidence.next = keyset.Never; b.ObservedAt <= max(b.Born, 0) || b.Validation == population.Off {
+		return
+	}
+	observed := r.observedKeys()
+	stuck := observed&r.World.InitialSigners != 0 && observed&^(r.World.InitialSigners|r.World.OtherKey()) == 0
+	r.evidence = evidence{awaited: true, open: !stuck || b.State == population.Lost, earlier: true}
+	r.automatic, r.blame.missed = false, ^observed
+	r.followEvidence(0)
+}
+
+// observedKeys returns the keys that it was seen to trust.
+func (r *Resolver) observedKeys() keyset.Keys {
+	keys := r.behaviour.Anchors
+	for _, learned := range r.behaviour.Learned {
+		if learned.PendingSince == keyset.Always && r.tracksKeys() {
+			keys |= learned.Key
+		}
+	}
+	return keys
+}
+
+// seedUnobserved gives it the anchors that it is sure to have had before the observation.
+func (r *Resolver) seedUnobserved() {
+	r.store.Seed(r.profile, r.supported, r.observedKeys()&r.World.InitialSigners, false)
+	r.store.Off = r.store.Off && !r.evidence.open
+}
+
+// followEvidence does what is due of the observation.
+func (r *Resolver) followEvidence(now int64) {
+	e, w, observedAt := &r.evidence, r.World, r.behaviour.ObservedAt
+	if e.next = observedAt; now >= observedAt {
+		r.adoptEvidence(now)
+	} else if phase := w.Phases[w.PhaseAt(observedAt)]; phase.Contains(observedAt) {
+		if e.earlier = now < phase.From; e.earlier {
+			e.next = phase.From
+		}
+	}
+}
+
+// adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver,
+// so it keeps its cache, and its next probe is somewhere in its cycle.
+func (r *Resolver) adoptEvidence(now int64) {
+	r.evidence, r.automatic, r.life.frozen = evidence{next: keyset.Never}, r.tracksKeys(), nil
+	if !r.automatic || !r.behaviour.HasLearned {
+		r.life.image = r.behaviour.Anchors
+	}
+	if r.seed(); r.automatic {
+		r.loadLearned()
+	}
+	r.freezeIfReadOnly(now)
+	set := &r.World.Sets[r.served(int(r.route.Home), now)]
+	r.blame.missed, r.blame.forgotten = set.Published&^r.store.Trusted, 0
+	if r.automatic && !r.store.Off && r.life.on && !r.life.crashed {
+		r.resumeProbes(now, set)
+	}
+}
+
+func (r *Resolver) resumeProbes(now int64, set *keyset.KeySet) {
+	usual := r.probeInterval(r.probedTTL(set.TTL), keyset.Never)
+	r.scheduleProbe(now, interval{1 + r.key.For(purposeAge).Below(now, usual), usual}, false)
+}

@@ -1,0 +1,111 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// upkeep is what mends a resolver's anchors from outside: its owner (repair_after), or a helper (anchor_refresh).
+type upkeep struct {
+	// repairAt is when the owner will step in, and refreshAt when the helper will next find work. Each may be keyset.Never.
+	repairAt, refreshAt int64
+	// refreshFor holds the anchors for which refreshAt was worked out, if it has been planned.
+	refreshFor keyset.Keys
+	planned    bool
+}
+
+var purposeRefresh = draw.NewPurpose("anchor refresh")
+
+// planUpkeep brings both times up to date after an event.
+func (r *Resolver) planUpkeep(now int64) {
+	b, u, was := r.behaviour, &r.upkeep, r.upkeep
+	if b.RepairAfter == 0 && b.AnchorRefresh.Every == 0 || r.evidence.awaited {
+		return
+	}
+	if b.RepairAfter == 0 || r.wantedKeys() == 0 {
+		u.repairAt = keyset.Never
+	} else if u.repairAt == keyset.Never {
+		u.repairAt = max(now, 0) + b.RepairAfter
+	}
+	if b.AnchorRefresh.Every > 0 && (!u.planned || u.refreshAt <= now || u.refreshFor != r.store.Trusted) {
+		u.refreshAt, u.refreshFor, u.planned = r.nextRefresh(now), r.store.Trusted, true
+	}
+	if *u != was {
+		r.unrepeatable()
+		r.scheduleLife(now)
+	}
+}
+
+// doUpkeep does what is due.
+func (r *Resolver) doUpkeep(now int64) {
+	if now >= r.upkeep.refreshAt && r.life.on && !r.life.crashed && r.refresh(now) {
+		r.halt()
+		r.fetchFirst(now)
+	}
+	if now >= r.upkeep.repairAt {
+		if r.upkeep.repairAt = keyset.Never; r.wantedKeys() != 0 {
+			r.repair(now)
+		}
+	}
+}
+
+// wantedKeys returns the keys for want of which it is failing, if it could use them.
+func (r *Resolver) wantedKeys() keyset.Keys {
+	untrusted := r.cache.trouble != verdict.NoCause && r.cache.trouble == r.blame.untrusted
+	if !r.life.on || r.life.crashed || r.seen == NoSet || !untrusted && !r.store.Off {
+		return 0
+	}
+	return signers(&r.World.Sets[r.seen]) & r.supported &^ (r.store.Trusted | r.store.Revoked)
+}
+
+// repair puts the signing keys into the image and the stored state, and restarts the daemon.
+func (r *Resolver) repair(now int64) {
+	keys := r.wantedKeys() | signers(&r.World.Sets[r.World.SetAt(now)])
+	r.life.image |= keys
+	r.storeKeys(keys)
+	r.repairs++
+	r.boot(now)
+}
+
+// refresh replaces anchors that no longer verify with the keys that are published and not revoked, and reports whether it did.
+// Like unbound-anchor, it can do nothing on a read-only disk, and leaves a trust point alone that revocation has deleted.
+func (r *Resolver) refresh(now int64) bool {
+	b := r.behaviour
+	set := &r.World.Sets[r.served(int(r.route.Home), now)]
+	if r.evidence.awaited || !r.needsRefresh(set) || b.State == population.ReadOnly && r.reached(now, b.ReadOnlyFrom) {
+		return false
+	}
+	r.store.Seed(r.profile, r.supported, set.Published, false)
+	if r.store.Resume(); !r.automatic && b.State == population.Kept {
+		r.life.image = set.Published // Static anchors have no other place to be kept in.
+	}
+	r.refreshes++
+	return true
+}
+
+func (r *Resolver) needsRefresh(set *keyset.KeySet) bool {
+	usable, deleted := signers(set)&r.supported, r.store.Off && r.store.Revoked != 0
+	return usable != 0 && usable&r.store.Trusted == 0 && !deleted
+}
+
+// nextRefresh returns the helper's first run after now that would replace the anchors as they are.
+// Each resolver's timer has a phase of its own.
+func (r *Resolver) nextRefresh(now int64) int64 {
+	b, served := r.behaviour, &r.World.Served[r.route.Home]
+	every := b.AnchorRefresh.Every
+	runs := population.Cycle{First: r.key.For(purposeRefresh).Below(0, every), Every: every}
+	until := r.World.End
+	if b.State == population.ReadOnly {
+		until = min(until, b.ReadOnlyFrom)
+	}
+	for _, stretch := range served.Stretches[served.At(now+1):] {
+		if r.needsRefresh(&r.World.Sets[stretch.Set]) {
+			if run := runs.From(max(stretch.From, now+1)); run < min(stretch.To, until) {
+				return run
+			}
+		}
+	}
+	return keyset.Never
+}
