@@ -176,12 +176,13 @@ func (r *reading) useStates(states []*State) {
 		return slices.Sorted(slices.Values(tags))
 	}
 	for _, state := range states {
-		if !state.plausible() {
+		switch {
+		case !state.plausible():
 			note(&r.anchorDoubts, "its state has a timer that is not between 1969 and 2106")
-		} else if r.State == nil {
+		case r.State == nil:
 			r.setUpdates(Automatic)
 			r.State = state
-		} else if !slices.Equal(standing(state), standing(r.State)) {
+		case !slices.Equal(standing(state), standing(r.State)):
 			note(&r.anchorDoubts, "its state files or views disagree about the root's keys")
 		}
 	}
