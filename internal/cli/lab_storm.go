@@ -126,9 +126,10 @@ func drawCapacity(s *screen, r *storm.Result) {
 		"over", ">answers a second", ">server busy", "the limit was",
 	}, [][]any{row("UDP", r.UDP), row("TCP", r.TCP)})
 	s.line()
+	s.textf("  It serves both with the same processes. With what the storm's UDP leaves for TCP, the plan would say:")
 	s.line("  sites:")
 	s.line(fmt.Sprintf("    - {name: %s, udp_per_second: %d, tcp_per_second: %d}",
-		strconv.Quote(r.Site), r.UDP.PerSecond, r.TCP.PerSecond))
+		strconv.Quote(r.Site), r.UDP.PerSecond, *r.AsMeasured.TCPPerSecond))
 }
 
 func drawPredictions(s *screen, r *storm.Result) {

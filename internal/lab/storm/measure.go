@@ -77,11 +77,15 @@ func (s *server) saturate(ask func(asker int, n int64) error) Capacity {
 	return newCapacity(float64(answered.Load())/time.Since(began).Seconds(), busy())
 }
 
-// newCapacity rounds down to two digits, since a second measurement would not repeat more.
 func newCapacity(perSecond, busy float64) Capacity {
+	return Capacity{PerSecond: twoDigits(perSecond), ServerBusy: busy, GeneratorLimited: busy < saturated}
+}
+
+// twoDigits rounds a rate down, since a second measurement would not repeat more digits.
+func twoDigits(perSecond float64) int64 {
 	count, unit := int64(perSecond), int64(1)
 	for count/unit >= 100 {
 		unit *= 10
 	}
-	return Capacity{PerSecond: count / unit * unit, ServerBusy: busy, GeneratorLimited: busy < saturated}
+	return count / unit * unit
 }

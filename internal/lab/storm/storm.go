@@ -119,19 +119,33 @@ func Run(ctx context.Context, in Inputs, o Options) (*Result, error) {
 	if r.UDP, r.TCP, err = s.measure(load); err != nil {
 		return nil, err
 	}
-	if _, phases, err = in.withCapacity(at.site, r.UDP.PerSecond, r.TCP.PerSecond).rehearse(ctx); err != nil {
-		return nil, err
-	}
-	r.AsMeasured = at.predict(phases)
-	// Retries depend on capacity, so the new seconds are the ones to try, if they are of the same storm.
-	if began, again := window(at.in(phases), o.Seconds); len(again) > 0 && began.Sub(from).Abs() < time.Hour {
-		r.From, load = began, again
+	// Retries depend on capacity, and the capacity left for TCP on the retries over UDP. Two rounds come close.
+	for range 2 {
+		if _, phases, err = in.withCapacity(at.site, r.UDP.PerSecond, r.tcpBeside(load)).rehearse(ctx); err != nil {
+			return nil, err
+		}
+		r.AsMeasured = at.predict(phases)
+		// The new seconds are the ones to try, if they are of the same storm.
+		if began, again := window(at.in(phases), o.Seconds); len(again) > 0 && began.Sub(from).Abs() < time.Hour {
+			r.From, load = began, again
+		}
 	}
 	if r.Seconds, err = s.replay(load); err != nil {
 		return nil, err
 	}
-	r.judge()
+	r.judge(*r.AsMeasured.TCPPerSecond)
 	return r, nil
+}
+
+// tcpBeside returns the TCP capacity that is left in a storm's busiest second.
+// One process serves both transports, and answers every UDP query before it gets round to connections.
+func (r *Result) tcpBeside(load []demand) int64 {
+	const least = 0.1
+	left := 1.0
+	for _, d := range load {
+		left = min(left, 1-float64(d.udp)/float64(r.UDP.PerSecond))
+	}
+	return twoDigits(float64(r.TCP.PerSecond) * max(left, least))
 }
 
 func (in Inputs) rehearse(ctx context.Context) (*keyset.Timeline, []report.Phase, error) {
@@ -163,10 +177,10 @@ func (p place) predict(phases []report.Phase) Prediction {
 }
 
 // judge sets the model's count beside each second, and says whether the replay was a fair one.
-func (r *Result) judge() {
+func (r *Result) judge(tcpPerSecond int64) {
 	for i := range r.Seconds {
 		s := &r.Seconds[i]
-		s.UDP.Predicted, s.TCP.Predicted = min(s.UDP.Attempts, r.UDP.PerSecond), min(s.TCP.Attempts, r.TCP.PerSecond)
+		s.UDP.Predicted, s.TCP.Predicted = min(s.UDP.Attempts, r.UDP.PerSecond), min(s.TCP.Attempts, tcpPerSecond)
 		r.GeneratorLimited = r.GeneratorLimited || s.UDP.starved(s.ServerBusy) || s.TCP.starved(s.ServerBusy)
 	}
 }

@@ -71,7 +71,7 @@ func TestARealServerAbsorbsASmallStorm(t *testing.T) {
 	if r.Phase != "revoke" || r.Site != "only" || r.ResponseBytes != 1425 {
 		t.Errorf("chose %s at %s, with %d bytes", r.Phase, r.Site, r.ResponseBytes)
 	}
-	if r.AsPlanned.Overloaded == 0 || r.AsMeasured.Overloaded != 0 || *r.AsMeasured.TCPPerSecond != r.TCP.PerSecond {
+	if r.AsPlanned.Overloaded == 0 || r.AsMeasured.Overloaded != 0 || *r.AsMeasured.TCPPerSecond > r.TCP.PerSecond {
 		t.Errorf("as planned %+v; as measured, at %d a second, %+v", r.AsPlanned, r.TCP.PerSecond, r.AsMeasured)
 	}
 	// How much a starved machine gets done is open, but the books must balance.
@@ -122,7 +122,7 @@ func TestAnImpossibleRateIsBlamedOnTheGenerator(t *testing.T) {
 	if r.Seconds, err = s.replay([]demand{{udp: attempts}}); err != nil {
 		t.Fatal(err)
 	}
-	r.judge()
+	r.judge(0)
 	if udp := r.Total().UDP; !r.GeneratorLimited || udp.Sent+udp.Unsent != attempts {
 		t.Errorf("generator limited: %t, with %+v", r.GeneratorLimited, udp)
 	}
@@ -201,6 +201,15 @@ func TestBusiest(t *testing.T) {
 	for _, choice := range [][2]string{{"calm", ""}, {"strom", ""}, {"", "west"}} {
 		if _, err := busiest(phases, choice[0], choice[1]); fault.KindOf(err) != fault.BadInput {
 			t.Errorf("%q: got %v", choice, err)
+		}
+	}
+}
+
+func TestTCPGetsWhatTheBusiestSecondOfUDPLeaves(t *testing.T) {
+	r := Result{UDP: Capacity{PerSecond: 200_000}, TCP: Capacity{PerSecond: 30_000}}
+	for peak, want := range map[int64]int64{0: 30_000, 50_000: 22_000, 100_000: 15_000, 900_000: 3_000} {
+		if got := r.tcpBeside([]demand{{udp: peak / 2}, {udp: peak}}); got != want {
+			t.Errorf("beside %d over UDP: %d over TCP, want %d", peak, got, want)
 		}
 	}
 }
