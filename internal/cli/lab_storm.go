@@ -126,7 +126,7 @@ func drawCapacity(s *screen, r *storm.Result) {
 		"over", ">answers a second", ">server busy", "the limit was",
 	}, [][]any{row("UDP", r.UDP), row("TCP", r.TCP)})
 	s.line()
-	s.textf("  It serves both with the same processes. With what the storm's UDP leaves for TCP, the plan would say:")
+	s.textf("  For the plan, with only what the storm's UDP leaves for TCP:")
 	s.line("  sites:")
 	s.line(fmt.Sprintf("    - {name: %s, udp_per_second: %d, tcp_per_second: %d}",
 		strconv.Quote(r.Site), r.UDP.PerSecond, *r.AsMeasured.TCPPerSecond))

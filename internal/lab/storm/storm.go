@@ -137,14 +137,15 @@ func Run(ctx context.Context, in Inputs, o Options) (*Result, error) {
 	return r, nil
 }
 
-// tcpBeside returns the TCP capacity that is left in a storm's busiest second.
+// tcpBeside returns the TCP capacity that is left at the UDP rate which a storm's queries meet, on average.
 // One process serves both transports, and answers every UDP query before it gets round to connections.
 func (r *Result) tcpBeside(load []demand) int64 {
 	const least = 0.1
-	left := 1.0
+	var queries, rates float64
 	for _, d := range load {
-		left = min(left, 1-float64(d.udp)/float64(r.UDP.PerSecond))
+		queries, rates = queries+float64(d.udp), rates+float64(d.udp)*float64(d.udp)
 	}
+	left := 1 - rates/max(queries, 1)/float64(r.UDP.PerSecond)
 	return twoDigits(float64(r.TCP.PerSecond) * max(left, least))
 }
 

@@ -205,10 +205,10 @@ func TestBusiest(t *testing.T) {
 	}
 }
 
-func TestTCPGetsWhatTheBusiestSecondOfUDPLeaves(t *testing.T) {
+func TestTCPGetsWhatAStormsUDPLeaves(t *testing.T) {
 	r := Result{UDP: Capacity{PerSecond: 200_000}, TCP: Capacity{PerSecond: 30_000}}
 	for peak, want := range map[int64]int64{0: 30_000, 50_000: 22_000, 100_000: 15_000, 900_000: 3_000} {
-		if got := r.tcpBeside([]demand{{udp: peak / 2}, {udp: peak}}); got != want {
+		if got := r.tcpBeside([]demand{{udp: peak}, {udp: peak}, {udp: 0}}); got != want {
 			t.Errorf("beside %d over UDP: %d over TCP, want %d", peak, got, want)
 		}
 	}
