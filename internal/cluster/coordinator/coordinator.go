@@ -5,8 +5,8 @@
 // them events under one lock and carries out their actions.
 //
 // Every coordinator also works for each of its peers, as if it were one large
-// worker: it shares the peer's range among its own workers and sends back one
-// merged result. So a leader hears from its own workers and a few peers, however
+// worker: it shares the peer's range among its own workers and sends back their
+// results, merged if they are many. So a leader hears from its own workers and a few peers, however
 // large the cluster is, and the journal hears from no worker at all.
 //
 // A coordinator's folder holds only copies. Losing it costs recomputation.

@@ -132,15 +132,13 @@ func (c *Coordinator) round(ctx context.Context, run string, order link.Order, t
 	if err != nil {
 		return nil, err
 	}
-	if answer.Result == nil {
-		return nil, errors.New("a worker answered a task without a result")
-	}
+	result, err := answer.Result()
 	level, took := slog.LevelDebug, time.Since(began)
 	if order.Priority == dispatch.Foreground && took > longRound {
 		level = slog.LevelInfo
 	}
 	c.log.Log(ctx, level, "finished a round", "run", run, "task", task.String(), "took", took)
-	return answer.Result, nil
+	return result, err
 }
 
 // release frees the memory of a rehearsal, here or in the whole cluster.

@@ -13,7 +13,11 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 	attendant := link.Attendant{
 		Status: c.status,
 		Do: func(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
-			return c.share(ctx, work{order: assign.Order, shards: assign.Shards, local: true, progress: attempt.Progress().Report})
+			answer, err := c.share(ctx, work{order: assign.Order, shards: assign.Shards, local: true, progress: attempt.Progress().Report})
+			if err != nil {
+				return nil, err
+			}
+			return answer, answer.Condense()
 		},
 		Other:    c.fromLeader,
 		Patience: link.DeadTicks,

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 )
@@ -68,7 +66,11 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 			return nil, done.Err
 		}
 		c.metrics.rounds.Observe(time.Since(began).Seconds())
-		return merge(done.Parts)
+		sum := new(link.Answer)
+		for _, part := range done.Parts {
+			_ = sum.Merge(part) // It only lists them.
+		}
+		return sum, nil
 	case <-ctx.Done():
 		c.changePool(func() {
 			c.pool.Abandon(id)
@@ -85,33 +87,4 @@ func (c *Coordinator) reportProgress() {
 			round.progress(c.pool.Progress(id))
 		}
 	}
-}
-
-// mergeAlone is how many answers one goroutine merges. Everybody waits for a round's last merge.
-const mergeAlone = 2
-
-func merge(parts []*link.Answer) (*link.Answer, error) {
-	if len(parts) == 0 {
-		return &link.Answer{}, nil
-	}
-	if len(parts) > mergeAlone {
-		var group errgroup.Group
-		var halves [2]*link.Answer
-		for i, half := range [2][]*link.Answer{parts[:len(parts)/2], parts[len(parts)/2:]} {
-			group.Go(func() (err error) {
-				halves[i], err = merge(half)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return nil, err
-		}
-		parts = halves[:]
-	}
-	for _, part := range parts[1:] {
-		if err := parts[0].Merge(part); err != nil {
-			return nil, err
-		}
-	}
-	return parts[0], nil
 }

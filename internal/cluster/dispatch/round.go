@@ -199,7 +199,7 @@ func (p *Pool[R]) settle(pc *piece[R], result R) error {
 	return p.settle(parent, sum)
 }
 
-// end closes a round and reports it. The last merge is the largest, so it is left to the caller.
+// end closes a round and reports it.
 func (p *Pool[R]) end(r *round[R], err error) {
 	done := Done[R]{Round: r.id, Err: err}
 	if err == nil {

@@ -27,19 +27,18 @@ type Link struct {
 	heard   *atomic.Bool
 	closed  context.Context
 	close   context.CancelCauseFunc
-	encodes bool
 }
 
 // Pipe returns the two ends of a link within one process.
 func Pipe() (*Link, *Link) {
 	closed, closeBoth := context.WithCancelCause(context.Background())
 	up, down := newQueue(), newQueue()
-	return &Link{up, down, &up.stirred, closed, closeBoth, false}, &Link{down, up, &down.stirred, closed, closeBoth, false}
+	return &Link{up, down, &up.stirred, closed, closeBoth}, &Link{down, up, &down.stirred, closed, closeBoth}
 }
 
 // Over returns a link that owns a byte stream.
 func Over(stream io.ReadWriteCloser) *Link {
-	l := &Link{in: newQueue(), out: newQueue(), heard: new(atomic.Bool), encodes: true}
+	l := &Link{in: newQueue(), out: newQueue(), heard: new(atomic.Bool)}
 	l.closed, l.close = context.WithCancelCause(context.Background())
 	context.AfterFunc(l.closed, func() { _ = stream.Close() })
 	go func() { l.close(l.read(stream)) }()
@@ -49,24 +48,13 @@ func Over(stream io.ReadWriteCloser) *Link {
 
 // Send never waits for the other end, so a frozen peer holds nobody up. A closed link drops the message.
 func (l *Link) Send(m Message) {
-	if l.encodes {
-		if err := m.Reply.pack(); err != nil {
-			l.close(err)
-		}
-	}
 	if l.closed.Err() == nil {
 		l.out.push(m)
 	}
 }
 
 // Receive waits for the next message, or for the link to end.
-func (l *Link) Receive() (Message, error) {
-	m, err := l.in.pop(l.closed)
-	if err == nil {
-		err = m.Reply.unpack()
-	}
-	return m, err
-}
+func (l *Link) Receive() (Message, error) { return l.in.pop(l.closed) }
 
 // Heard reports whether anything has arrived since the last call, even part of a large message.
 func (l *Link) Heard() bool { return l.heard.Swap(false) }

@@ -1,12 +1,9 @@
 package link
 
 import (
-	"bytes"
 	"fmt"
-	"maps"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/journal"
@@ -122,25 +119,6 @@ type Reply struct {
 	Conflict bool
 }
 
-// pack encodes a result before it is queued, and unpack decodes it after it has been
-// read. That can take long, and heartbeats must keep flowing meanwhile.
-func (r *Reply) pack() (err error) {
-	if r != nil && r.Answer.Result != nil {
-		r.Answer.Packed, err = r.Answer.Result.MarshalBinary()
-		r.Answer.Result = nil
-	}
-	return err
-}
-
-func (r *Reply) unpack() error {
-	if r == nil || r.Answer.Packed == nil {
-		return nil
-	}
-	packed := r.Answer.Packed
-	r.Answer.Packed, r.Answer.Result = nil, new(engine.Result)
-	return r.Answer.Result.UnmarshalBinary(packed)
-}
-
 // Failure returns an error in the form that travels, or nil.
 func Failure(err error) *fault.Error {
 	if err == nil {
@@ -154,33 +132,4 @@ type Blob struct {
 	Hash    string
 	Data    []byte
 	Failure *fault.Error
-}
-
-// Answer holds a Task's result, or verdict blocks by shard.
-type Answer struct {
-	Result *engine.Result
-	// Packed is the Result as a worker keeps it, and as it travels.
-	Packed []byte
-	Blocks map[int][]byte
-}
-
-// Merge adds the answer for other shards.
-func (a *Answer) Merge(other *Answer) error {
-	if a.Blocks == nil {
-		a.Blocks = other.Blocks
-	} else {
-		maps.Copy(a.Blocks, other.Blocks)
-	}
-	if a.Result == nil || other.Result == nil {
-		return nil // The engine refuses a result that lacks shards.
-	}
-	return parallel.Catch(func() error { return a.Result.Merge(other.Result) })
-}
-
-// Conflicts reports whether an answer for the same shards differs.
-func (a *Answer) Conflicts(other *Answer) bool {
-	if a.Result == nil || other.Result == nil {
-		return a.Result != other.Result || !maps.EqualFunc(a.Blocks, other.Blocks, bytes.Equal)
-	}
-	return a.Result.Conflicts(other.Result)
 }

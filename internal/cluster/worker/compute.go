@@ -86,8 +86,8 @@ func (w *Worker) round(ctx context.Context, job *engine.Job, c *computation, thr
 		return answer, err
 	}
 	w.shards.WithLabelValues("round").Add(float64(c.progress.Shards().Len()))
-	answer.Packed, err = result.MarshalBinary()
-	return answer, err
+	encoded, err := result.MarshalBinary()
+	return link.Answer{Results: [][]byte{encoded}}, err
 }
 
 func (w *Worker) rebuild(ctx context.Context, job *engine.Job, c *computation, threads int) (link.Answer, error) {

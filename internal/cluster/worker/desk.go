@@ -163,7 +163,10 @@ func (d *desk) trim() {
 		if !c.finished {
 			continue
 		}
-		if bytes += len(c.answer.Packed); bytes > maxResultBytes && len(c.askers) == 0 {
+		for _, result := range c.answer.Results {
+			bytes += len(result)
+		}
+		if bytes > maxResultBytes && len(c.askers) == 0 {
 			d.drop(c)
 		}
 	}
