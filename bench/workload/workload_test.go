@@ -1,0 +1,60 @@
+package workload
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+)
+
+// resolvers reads a workload as the product does, and counts them.
+func resolvers(t *testing.T, w Workload) int {
+	t.Helper()
+	p, planErr := plan.Parse(PlanFile, []byte(w.Plan))
+	groups, err := population.Parse(PopulationFile, []byte(w.Population))
+	if err = errors.Join(planErr, err); err == nil {
+		err = groups.Check(p)
+	}
+	if err != nil {
+		t.Fatalf("%s: %v", w.Name, err)
+	}
+	return groups.Manifest.Len()
+}
+
+func TestNamedWorkloadsAreValid(t *testing.T) {
+	t.Chdir("../..")
+	sets := Sets()
+	sets["others"] = []string{"recurring", "twenty-million", "recurring-tenfold", "later-revoke"}
+	for _, names := range sets {
+		for _, name := range names {
+			w, err := Named(name)
+			if err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+			if n := resolvers(t, w.ForModel1()); n < 1_990_000 || n != resolvers(t, w) {
+				t.Errorf("%s has %d resolvers", name, n)
+			}
+		}
+	}
+}
+
+func TestRandomWorkloadsAreValidAndRepeat(t *testing.T) {
+	for seed := range uint64(200) {
+		w, err := Random(seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if again, _ := Random(seed); again != w {
+			t.Errorf("%s differs the second time", w.Name)
+		}
+		if n := resolvers(t, w); n != randomResolvers {
+			t.Errorf("%s has %d resolvers", w.Name, n)
+		}
+		older := w.ForModel1().Scaled(0.01)
+		if n := resolvers(t, older); n < 19_980 || n > 20_020 || strings.Contains(older.Population, "repair_after") {
+			t.Errorf("a hundredth of %s for the first model has %d resolvers:\n%s", w.Name, n, older.Population)
+		}
+	}
+}
