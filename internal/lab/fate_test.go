@@ -118,15 +118,22 @@ end: 130d
 zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: ` + cmp.Or(s.resignEvery, "10d") + `, inception_offset: 0s, zsk: {` + rsa2048 + `}}
 keys: {K1: {` + rsa2048 + `}, K2: {` + cmp.Or(s.newKey, rsa2048) + `}}
 initial: {publish: [K1], sign: [K1]}
+` + s.sites + `
 steps:
 `}
 	for _, step := range steps {
 		scenario.Plan += "  - " + step[0] + "\n"
 	}
 	fields := "software: " + software
-	if s.cache != "" {
-		scenario.Population += "  - {name: cache, count: 1, " + s.cache + "}\n"
-		fields += ", upstream: cache"
+	var upstreams []string
+	for i, cache := range []string{s.cache, s.otherCache} {
+		if cache != "" {
+			upstreams = append(upstreams, fmt.Sprint("cache", i))
+			scenario.Population += "  - {name: " + upstreams[i] + ", count: 1, " + cache + "}\n"
+		}
+	}
+	if len(upstreams) > 0 {
+		fields += ", upstream: [" + strings.Join(upstreams, ", ") + "]"
 	}
 	scenario.Population += "  - {name: subject, count: 1, " + fields + ", " + s.resolver + "}\n"
 	c, err := scenario.Case()

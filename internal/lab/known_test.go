@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -30,14 +31,16 @@ func allSix(f fate) fates {
 // A situation is one resolver under one plan, and what each program is known to do in it.
 type situation struct {
 	name string
-	// resolver holds the subject's fields, and cache those of its upstream.
-	resolver, cache string
+	// resolver holds the subject's fields, and the others those of its upstreams.
+	resolver, cache, otherCache string
 	// These replace parts of the base plan.
-	steps, newKey, resignEvery string
-	want                       fates
+	steps, newKey, resignEvery, sites string
+	want                              fates
 }
 
-var situations = []situation{
+var situations = slices.Concat(anchorSituations, pathSituations)
+
+var anchorSituations = []situation{
 	{name: "an ordinary rollover", want: allThree(validates)},
 	{name: "restarted on day 25 with its state", resolver: "restarts: [{at: 25d}]", want: allThree(validates)},
 	{
