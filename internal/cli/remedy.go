@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -68,6 +69,9 @@ func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) e
 func drawRemedy(s *screen, result *remedy.Result, dir string) {
 	s.line(strong("Run "+result.Run), ": ", decisionCell(result.Decision))
 	s.textf("%s", result.Reason)
+	for _, amendment := range result.Amendments {
+		s.textf("On %s, %s %s.", display.Time(amendment.At), amendment.Actor, strings.Join(amendment.Changes, "; "))
+	}
 	s.textf("%s", result.Outcome())
 	for _, o := range result.Options {
 		s.heading(fmt.Sprintf("Option %s, in %s", o.Folder, filepath.Join(dir, o.Folder)))

@@ -28,6 +28,8 @@ type Result struct {
 	// Decision and Reason are those of the run's whole plan as it stands.
 	Decision report.Decision `json:"decision"`
 	Reason   string          `json:"reason"`
+	// Amendments are the run's own that made a go easier to get. Every option rests on them too.
+	Amendments []report.Amendment `json:"amendments,omitempty"`
 	// Past names a phase of a real rollover that is over and was not a go. There is then no search.
 	Past string `json:"past,omitempty"`
 	// Options are each a go in every phase. There are none for a run that is one already.
@@ -90,7 +92,8 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 		return nil, err
 	}
 	result := &Result{
-		Run: run.Name, Seed: run.Seed, Decision: s.base.Decision, Reason: s.base.Reason, Options: []*Option{}, NotEnough: []Lever{},
+		Run: run.Name, Seed: run.Seed, Decision: s.base.Decision, Reason: s.base.Reason, Amendments: run.Amendments,
+		Options: []*Option{}, NotEnough: []Lever{},
 	}
 	if blocked := s.base.blocked(); blocked >= 0 && run.Actual && blocked < run.Saved {
 		result.Past = s.base.Phases[blocked].Step

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population/populationtest"
 	"halvard.example/rollcall/report"
 )
 
@@ -46,6 +48,8 @@ func TestOptions(t *testing.T) {
 			"owners: Mend the resolvers of 1 owner by 2027-05-31.", "maker"},
 		{"only time mends a timing rule", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: ready, count: 3, anchors: [K1, K2]}]",
 			"later: Take switch and what follows 2 days later.", ""},
+		{"a timing rule and a stale key", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: stuck, count: 3, updates: manual}]",
+			"mixture: Mend the resolvers of 1 owner by 2027-05-13, and take switch and what follows 2 days later.", "stuck"},
 		{"no one lever is enough", limited + starved, stormAndStale,
 			"mixture: Mend the resolvers of 1 owner by 2027-05-31, and serve 16 attempts more a second at 1 site.", "bank"},
 	} {
@@ -113,4 +117,18 @@ func TestARealRolloverKeepsItsPast(t *testing.T) {
 
 func stepRequest(run journal.Run, step string, at time.Time) service.StepRequest {
 	return service.StepRequest{Run: run.Name, Step: step, PerformedAt: at, Note: "done", Reason: "a test", Seal: run.Seal}
+}
+
+func TestRandomRunsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
+	options := 0
+	for number := range uint64(12) {
+		c := populationtest.Sized(number, 12)
+		p, _ := c.Load(t)
+		p.Limits = &plan.Limits{UsersFailingPPB: int64(3+number%6) * input.Whole / 10, After: input.Hour}
+		options += len(find(t, string(must.Have(p.YAML())), groups(c.Groups), rows(c.Inventory)).Options)
+	}
+	if options == 0 {
+		t.Error("no case has an option")
+	}
 }
