@@ -129,6 +129,7 @@ func TestInBrowser(t *testing.T) {
 		"text stays text":          textStaysText,
 		"everything fits":          everythingFits,
 		"sites":                    sitesSayWhatIsKnown,
+		"waves":                    everyWaveIsCounted,
 		"search by pages":          searchByPages,
 		"a typical resolver":       typicalResolver,
 		"a story that fails":       storyThatFails,

@@ -120,7 +120,7 @@ func demand(t *testing.T, where, text string, wanted ...string) {
 	t.Helper()
 	for _, want := range wanted {
 		if !strings.Contains(text, want) {
-			t.Errorf("%s lacks %q", where, want)
+			t.Errorf("%s lacks %q, and begins %.120q", where, want, text)
 		}
 	}
 }

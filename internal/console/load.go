@@ -3,7 +3,6 @@ package console
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
@@ -18,26 +17,16 @@ const (
 // A loadPanel is the demand on the root's sites in the time in view.
 type loadPanel struct {
 	Sites []siteLoad
-	// Storms holds the lanes under the most strain, second by second.
+	// Storms holds the lanes under the most strain, each with a chart of its busiest seconds.
 	Storms []lane
-	// Bursts holds the worst in order of time, out of AllBursts.
-	Bursts    []burst
-	AllBursts int
+	// Bursts holds the worst in order of time, and Others sums up all the rest.
+	Bursts []burst
+	Others report.Bursts
 }
 
 type siteLoad struct {
-	Name string
 	// Lanes is UDP and TCP.
 	Lanes [2]lane
-}
-
-// A lane is one transport of one site. Its Load combines the phases in view.
-type lane struct {
-	Site, Transport string
-	report.Load
-	Chart *chart.Chart
-
-	days []chart.Point
 }
 
 type burst struct {
@@ -50,48 +39,13 @@ func (v *view) siteLoads() []siteLoad {
 	for _, s := range v.Computed() {
 		for i, site := range s.Sites {
 			if i == len(sites) {
-				sites = append(sites, siteLoad{
-					site.Name, [2]lane{{Site: site.Name, Transport: "UDP"}, {Site: site.Name, Transport: "TCP"}},
-				})
+				sites = append(sites, siteLoad{[2]lane{{Site: site.Name, Transport: "UDP"}, {Site: site.Name, Transport: "TCP"}}})
 			}
 			sites[i].Lanes[0].add(s, site.UDP)
 			sites[i].Lanes[1].add(s, site.TCP)
 		}
 	}
 	return sites
-}
-
-func (l *lane) add(s step, load report.Load) {
-	if load.Peak >= l.Peak {
-		l.Peak, l.PeakExact = load.Peak, load.PeakExact
-	}
-	if highestOf(load.Busiest) > highestOf(l.Busiest) {
-		l.Busiest, l.BusiestFrom = load.Busiest, load.BusiestFrom
-	}
-	l.Capacity, l.Bursts = load.Capacity, append(l.Bursts, load.Bursts...)
-	l.Dropped, l.OverloadedSeconds = l.Dropped+load.Dropped, l.OverloadedSeconds+load.OverloadedSeconds
-
-	const day = 24 * time.Hour
-	for i, attempts := range load.Daily {
-		from := s.From.Add(time.Duration(i) * day)
-		length := max(min(day, s.To.Sub(from)), time.Second)
-		mean := float64(attempts) / length.Seconds()
-		about := tip(display.Time(from), chart.Compact(mean)+" a second on average")
-		// A point just inside each end draws the day as a level, and is the nearest one all day.
-		for _, at := range []time.Time{from.Add(length / 100), from.Add(length - length/100)} {
-			l.days = append(l.days, chart.Point{At: at, Value: mean, Tip: about})
-		}
-	}
-}
-
-func highestOf(seconds []int64) int64 { return slices.Max(append([]int64{0}, seconds...)) }
-
-// Limit returns the capacity, or 0 if there is none.
-func (l lane) Limit() int64 {
-	if l.Capacity == nil {
-		return 0
-	}
-	return *l.Capacity
 }
 
 // Load draws every lane on one scale. It is logarithmic, as a quiet day is a millionth of a site's capacity.
@@ -102,79 +56,61 @@ func (v *view) Load() loadPanel {
 	for i := range panel.Sites {
 		for t := range panel.Sites[i].Lanes {
 			l := &panel.Sites[i].Lanes[t]
-			lanes, highest = append(lanes, l), max(highest, l.Peak, l.Limit())
+			lanes = append(lanes, l)
+			for _, p := range l.phases {
+				highest = max(highest, p.Peak, p.Limit())
+			}
 		}
 	}
 	for _, l := range lanes {
-		l.Chart = v.laneChart(l, chart.Logarithmic(float64(highest)))
-		for _, b := range l.Bursts {
-			panel.Bursts = append(panel.Bursts, burst{l.Site, l.Transport, b})
-		}
+		l.Chart = chart.New(l.Transport+" queries a second at "+l.Site, 84, v.window(), chart.Logarithmic(float64(highest)), 4)
+		v.shadeUncomputed(l.Chart)
+		l.draw(l.Chart)
 	}
-	panel.Storms, panel.AllBursts = storms(lanes), len(panel.Bursts)
-	slices.SortStableFunc(panel.Bursts, func(a, b burst) int {
-		return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak))
-	})
-	panel.Bursts = display.First(panel.Bursts, burstsShown)
-	slices.SortStableFunc(panel.Bursts, func(a, b burst) int { return a.From.Compare(b.From) })
+	panel.Storms = storms(lanes)
+	panel.listBursts(lanes)
 	return panel
 }
 
-func (v *view) laneChart(l *lane, scale chart.Scale) *chart.Chart {
-	c := chart.New(l.Transport+" attempts a second at "+l.Site, 84, v.window(), scale, 4)
-	v.shadeUncomputed(c)
-	c.Curve("load", chart.Thin(l.days, 200))
-	if l.Capacity != nil {
-		c.Rule("limit", float64(*l.Capacity), "")
+// listBursts keeps the worst, and adds the rest to those that the reports have already summed up.
+func (p *loadPanel) listBursts(lanes []*lane) {
+	other := func(b report.Bursts) {
+		o := p.Others
+		p.Others = report.Bursts{Count: o.Count + b.Count, Seconds: o.Seconds + b.Seconds, Peak: max(o.Peak, b.Peak), Dropped: o.Dropped + b.Dropped}
 	}
-	for _, b := range l.Bursts {
-		class := "burst warn"
-		if b.Dropped > 0 {
-			class = "burst bad"
+	var all []burst
+	for _, l := range lanes {
+		for _, phase := range l.phases {
+			for _, b := range phase.Bursts {
+				all = append(all, burst{l.Site, l.Transport, b})
+			}
+			if phase.MoreBursts != nil {
+				other(*phase.MoreBursts)
+			}
 		}
-		c.Spike(class, chart.Point{At: b.From, Value: float64(b.Peak), Tip: tip("Burst at "+b.From.Format(time.DateTime),
-			"peak "+display.Count(b.Peak)+" a second", "lasting "+display.Duration(b.Seconds),
-			display.Count(b.Dropped)+" dropped")})
 	}
-	return c
+	slices.SortStableFunc(all, func(a, b burst) int { return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak)) })
+	p.Bursts = display.First(all, burstsShown)
+	for _, b := range all[len(p.Bursts):] {
+		other(report.Bursts{Count: 1, Seconds: b.Seconds, Peak: b.Peak, Dropped: b.Dropped})
+	}
+	slices.SortStableFunc(p.Bursts, func(a, b burst) int { return a.From.Compare(b.From) })
 }
 
-// storms returns the lanes that dropped or carried the most, each with a chart of its busiest seconds.
+// storms returns the lanes that dropped or carried the most.
 func storms(lanes []*lane) []lane {
 	var busy []lane
 	for _, l := range lanes {
-		if len(l.Busiest) > 0 {
+		if len(l.Highest.Busiest) > 0 {
 			busy = append(busy, *l)
 		}
 	}
 	slices.SortStableFunc(busy, func(a, b lane) int {
-		return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak))
+		return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Highest.Peak, a.Highest.Peak))
 	})
 	busy = display.First(busy, stormsShown)
-	for i := range busy {
-		busy[i].Chart = stormChart(busy[i])
+	for i, l := range busy {
+		busy[i].Chart = l.Highest.busiestSeconds("The busiest seconds of " + l.Transport + " at " + l.Site)
 	}
 	return busy
-}
-
-func stormChart(l lane) *chart.Chart {
-	second := func(i int) time.Time { return l.BusiestFrom.Add(time.Duration(i) * time.Second) }
-	window := chart.Window{From: second(0), To: second(len(l.Busiest))}
-	scale := chart.Linear(float64(max(highestOf(l.Busiest), l.Limit())))
-	c := chart.New("The busiest seconds of "+l.Transport+" at "+l.Site, 120, window, scale, 3)
-	for i, attempts := range l.Busiest {
-		within := attempts
-		if l.Capacity != nil {
-			within = min(attempts, *l.Capacity)
-		}
-		period := chart.Window{From: second(i), To: second(i + 1)}
-		about := tip(second(i).Format(time.DateTime), display.Plural(attempts, "attempt"),
-			display.Count(attempts-within)+" over capacity")
-		c.Bar("second", period, 0, float64(within), about)
-		c.Bar("second over", period, float64(within), float64(attempts), about)
-	}
-	if l.Capacity != nil {
-		c.Rule("limit", float64(*l.Capacity), "")
-	}
-	return c
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/report"
 )
 
 // texts returns the text of each element that a selector finds.
@@ -33,6 +36,29 @@ func sitesSayWhatIsKnown(t *testing.T, b tab, cluster *servicetest.Cluster) {
 			t.Errorf("%s has the headings %q", name, headings)
 		}
 	}
+}
+
+// Sixty resolvers restart together every day for 120 days, and the site serves 50 a second.
+func everyWaveIsCounted(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "waves", servicetest.Plan+"sites: [{name: islands, udp_per_second: 50, tcp_per_second: 999}]\n",
+		"groups: [{name: fleet, count: 60, updates: manual, anchors: [K1, K2], restarts: {every: 1d, offset: 1h}}]")
+	b.openRecord(cluster, "waves")
+	var bursts, dropped, needed int64
+	for _, phase := range must.Have(cluster.Report(t.Context(), "waves")).Phases {
+		for _, load := range []report.Load{phase.Sites[0].UDP, phase.Sites[0].TCP} {
+			if bursts += int64(len(load.Bursts)); load.MoreBursts != nil {
+				bursts += load.MoreBursts.Count
+			}
+			dropped, needed = dropped+load.Dropped, max(needed, load.Needed)
+		}
+	}
+	if bursts < 120 || dropped != 120*10 {
+		t.Fatalf("the report has %d bursts and %d drops, want ten drops on each of 120 days", bursts, dropped)
+	}
+	demand(t, "the site's UDP", strings.Join(b.texts("#capacity tbody tr:first-child td"), "|"),
+		fmt.Sprintf("|50|%d%d short in", needed, needed-50), "|1,200")
+	demand(t, "the other waves", b.texts("#bursts .others")[0], fmt.Sprint(bursts-burstsShown, " more bursts"), "1,120")
+	b.fits("the waves")
 }
 
 func searchByPages(t *testing.T, b tab, cluster *servicetest.Cluster) {

@@ -56,7 +56,7 @@ func (v *view) overloadTile() tile {
 		if seconds := max(udp.OverloadedSeconds, tcp.OverloadedSeconds); seconds > 0 {
 			overloaded, longest = overloaded+1, max(longest, seconds)
 		}
-		if udp.Capacity == nil || tcp.Capacity == nil {
+		if udp.Tightest.Capacity == nil || tcp.Tightest.Capacity == nil {
 			unlimited++
 		}
 	}

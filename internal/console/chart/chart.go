@@ -49,7 +49,7 @@ type Curve struct{ Class, Line, Area string }
 // A Rule is a horizontal line, such as a limit.
 type Rule struct {
 	Class, Label string
-	Y            Percent
+	From, To, Y  Percent
 }
 
 // A Mark is a vertical line from Y down to the axis.
@@ -131,7 +131,17 @@ func (c *Chart) box(period Window, box Box) {
 
 // Rule draws a horizontal line at a value.
 func (c *Chart) Rule(class string, value float64, label string) {
-	c.Rules = append(c.Rules, Rule{class, label, c.Scale.Y(value)})
+	c.Rules = append(c.Rules, Rule{class, label, 0, 100, c.Scale.Y(value)})
+}
+
+// Level draws a horizontal line at a value, through a period. One that goes on from the last lengthens it.
+func (c *Chart) Level(class string, period Window, value float64) {
+	level := Rule{class, "", c.Window.X(period.From), c.Window.X(period.To), c.Scale.Y(value)}
+	if last := len(c.Rules) - 1; last >= 0 && c.Rules[last].Y == level.Y && c.Rules[last].To == level.From {
+		c.Rules[last].To = level.To
+	} else {
+		c.Rules = append(c.Rules, level)
+	}
 }
 
 // Mark draws a vertical line at a moment, if it is in view.

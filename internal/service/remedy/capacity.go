@@ -1,13 +1,13 @@
 package remedy
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
 	"slices"
 
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -87,33 +87,19 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 	return &q
 }
 
-// enough returns a capacity at which a lane would have dropped nothing in a phase, or 0 if it did not.
-func enough(load report.Load) int64 {
-	if load.OverloadedSeconds == 0 {
-		return 0
-	}
-	return load.Peak + load.Sustained
-}
-
-// ampleCapacity raises every overloaded lane until no more capacity could help. It never returns nil.
+// ampleCapacity gives every lane what it needs to drop nothing, if overload is among a trial's troubles. It never returns nil.
 func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
-	const rounds = 3
-	for round := 0; round < rounds && t.suffers(verdict.Overload.String(), verdict.UpstreamFailing.String()); round++ {
-		floors := map[lane]int64{}
-		for _, l := range lanesOf(t.plan) {
-			for _, phase := range t.Phases {
-				if capacity := enough(pick(l, phase.Sites[l.site].UDP, phase.Sites[l.site].TCP)); capacity > 0 {
-					floors[l] = max(floors[l], capacity<<round)
-				}
-			}
-		}
-		next, err := s.try(ctx, t.withPlan(s.withCapacity(t.plan, floors)))
-		if err != nil || next == nil {
-			return t, err
-		}
-		t = next
+	if !t.suffers(verdict.Overload.String()) {
+		return t, nil
 	}
-	return t, nil
+	floors := map[lane]int64{}
+	for _, l := range lanesOf(t.plan) {
+		for _, phase := range t.Phases {
+			floors[l] = max(floors[l], pick(l, phase.Sites[l.site].UDP, phase.Sites[l.site].TCP).Needed)
+		}
+	}
+	ample, err := s.try(ctx, t.withPlan(s.withCapacity(t.plan, floors)))
+	return cmp.Or(ample, t), err
 }
 
 // leastCapacity finds the least capacity to add.

@@ -62,7 +62,7 @@ type Move struct {
 	Days int64     `json:"days"`
 }
 
-// An Addition is a site's new capacity for one transport, in attempts a second.
+// An Addition is a site's new capacity for one transport, in queries a second.
 type Addition struct {
 	Site      string `json:"site"`
 	Transport string `json:"transport"`
@@ -125,7 +125,7 @@ func (o *Option) summarise() string {
 		added, sites[a.Site] = added+a.To-a.From, true
 	}
 	if added > 0 {
-		parts = append(parts, fmt.Sprintf("serve %s more a second at %s", display.Plural(added, "attempt"), display.Plural(len(sites), "site")))
+		parts = append(parts, fmt.Sprintf("add %s a second to the capacity of %s", display.Count(added), display.Plural(len(sites), "site")))
 	}
 	sentence := strings.Join(parts, ", and ")
 	if sentence == "" {

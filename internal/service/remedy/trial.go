@@ -18,7 +18,7 @@ import (
 // A lever may rehearse this many resolvers in all, within these numbers of rehearsals.
 // It is counted and not timed, so that every machine finds the same options.
 const (
-	resolversPerLever = 6_000_000
+	resolversPerLever = 12_000_000
 	fewestRehearsals  = 14
 	mostRehearsals    = 150
 )
