@@ -72,6 +72,9 @@ func (a *app) printReport(ctx context.Context, svc service.Service, run journal.
 
 func afterReport(run journal.Run, result report.Report) []suggestion {
 	var next []suggestion
+	if run.Complete() && result.Decision != report.Go && result.Phases[0].Limit != nil {
+		next = append(next, try("what would make it a go", "remedy", run.Name, "--output", "options"))
+	}
 	worst, failing := result.Worst()
 	if failing || result.Phases[len(result.Phases)-1].AtRisk > 0 {
 		owners := try("whom to chase", "owners", run.Name)
