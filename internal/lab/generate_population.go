@@ -174,7 +174,7 @@ func (g *generator) clock(f *group, p *profile.Profile) {
 	fatal := []int64{-g.resignEvery - 4*day, g.validity + 3*day}
 	if g.percent(20) { // It has no battery, and gets the time after each start.
 		f.set("clock_offset", "-200d")
-		f.set("clock_set_after", "%s", pick(g.dice, "5m", "1h", "3h"))
+		f.set("clock_set_after", "%s", pick(g.dice, "5m", "20m", "3h"))
 		return
 	}
 	f.set("clock_offset", "%s", duration(pick(g.dice, append(harmless, fatal...)...)))

@@ -124,7 +124,7 @@ func (l *Link) image(at int64) keyset.Keys {
 
 // learned returns what an automatic resolver that is already running has in its state at the start.
 func (l *Link) learned(timeline *keyset.Timeline) []population.Learned {
-	if l.HasLearned || l.Born != keyset.Always {
+	if l.HasLearned || l.Born != keyset.Always || l.Anchors&timeline.InitialSigners == 0 {
 		return l.Learned
 	}
 	var learned []population.Learned
