@@ -12,33 +12,36 @@ func (p *Player) skip(now int64) {
 	}
 	t := &p.r.Timers
 	horizon := min(t.Life, p.notice, p.Scene.Until)
-	if t.Restart.Next < horizon && !p.EveryRestart && p.history == nil && p.skipRestarts(now, horizon) {
-		return
+	if p.EveryRestart || p.history != nil || !p.skipLives(now, horizon) {
+		p.skipFetches(min(horizon, t.Restart.Next))
 	}
-	p.skipFetches(min(horizon, t.Restart.Next))
 }
 
-// skipRestarts goes to the last restart before anything can change, if there is one.
-func (p *Player) skipRestarts(now, horizon int64) bool {
+// skipLives goes to the last restart or halt before anything can change, if there is one.
+func (p *Player) skipLives(now, horizon int64) bool {
 	t, restart := &p.r.Timers, &p.proofs.of[resolver.Restart]
-	if horizon = min(horizon, restart.until); t.Restart.Next >= horizon {
+	if t.Restart.Next >= horizon && t.Halt > horizon {
 		return false
 	}
-	horizon = min(horizon, restart.clearUntil(now))
+	repeats := t.Restart.Next < min(horizon, restart.until)
 	for kind := range t.Fetch {
 		if f := &t.Fetch[kind]; f.Stage != resolver.Idle {
 			return false
-		} else if restart.sets[kind] || f.Due != keyset.Never {
-			proof := &p.proofs.of[kind]
-			if horizon = min(horizon, proof.until); horizon > now {
-				horizon = min(horizon, proof.clearUntil(now))
-			}
+		} else if repeats && restart.sets[kind] || f.Due != keyset.Never {
+			horizon = min(horizon, p.proofs.of[kind].holdsUntil(now))
 		}
 	}
-	if t.Restart.Next >= horizon {
+	if t.Restart.Next < horizon {
+		horizon = min(horizon, max(restart.holdsUntil(now), t.Restart.Next))
+	}
+	switch {
+	case t.Halt == horizon:
+		t.Restart.Next = keyset.Never
+	case t.Restart.Next <= horizon && t.Restart.Next < t.Life && t.Restart.Next < p.notice:
+		p.restarts.SeekLast(&t.Restart, horizon)
+	default:
 		return false
 	}
-	p.restarts.SeekLast(&t.Restart, horizon)
 	t.Fetch = [resolver.Fetches]resolver.Fetch{{Due: keyset.Never}, {Due: keyset.Never}}
 	return true
 }
@@ -82,12 +85,12 @@ func (p *Player) skipFetches(horizon int64) {
 	}
 }
 
-// clearUntil returns the start of the first time to avoid that is not over.
-func (p *proof) clearUntil(now int64) int64 {
+// holdsUntil returns the first second from now on in which the proof may not hold.
+func (p *proof) holdsUntil(now int64) int64 {
 	if p.drop(now); len(p.avoid) == 0 {
-		return keyset.Never
+		return p.until
 	}
-	return p.avoid[0].From
+	return min(p.until, p.avoid[0].From)
 }
 
 // drop forgets the times to avoid that are over at a second.

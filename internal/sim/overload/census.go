@@ -125,7 +125,9 @@ func (c *Census) number(class Class, bins int) int32 {
 			c.numbers = map[Class]int32{}
 		}
 		number = int32(len(c.classes))
-		c.classes, c.levels, c.numbers[class] = append(c.classes, class), append(c.levels, make([]level, bins+1)), number
+		levels := make([]level, bins+1)
+		clear(levels) // Fresh pages that are read before they are written fault twice, and stall every thread.
+		c.classes, c.levels, c.numbers[class] = append(c.classes, class), append(c.levels, levels), number
 	}
 	return number
 }

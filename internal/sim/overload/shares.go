@@ -18,8 +18,8 @@ type Shares struct {
 	services []service
 	// rowOfBlock holds the row in force at the start of each block of time.
 	rowOfBlock []int32
-	// trouble holds, by site and way, the times in which not every query is answered.
-	trouble [][OverUDP | OverTCP + 1][]keyset.Span
+	// trouble holds the times in which a row does not Answer: by home site, for routes that stay and that move, and by way.
+	trouble [][2][OverUDP | OverTCP + 1][]keyset.Span
 }
 
 const blockBits = 12
@@ -36,16 +36,21 @@ func (s *Shares) add(from int64, row []service, cut bool) {
 // finish indexes the rows. From the end on, every site answers everything.
 func (s *Shares) finish(end int64) *Shares {
 	s.add(end, slices.Repeat([]service{{shares: [...]Share{All, All}}}, len(s.sites)), true)
-	s.trouble = make([][OverUDP | OverTCP + 1][]keyset.Span, len(s.sites))
+	s.trouble = make([][2][OverUDP | OverTCP + 1][]keyset.Span, len(s.sites))
+	var row Row
 	for i, from := range s.from[:len(s.from)-1] {
-		span, row := keyset.Span{From: int64(from), To: int64(s.from[i+1])}, Row{services: s.row(i)}
+		s.fill(i, &row)
+		span := keyset.Span{From: int64(from), To: row.Until}
 		for int64(len(s.rowOfBlock))<<blockBits < span.To {
 			s.rowOfBlock = append(s.rowOfBlock, int32(i))
 		}
 		for site := range s.sites {
-			for _, way := range [...]Way{OverUDP, OverUDP | OverTCP} {
-				if row.Share(site, way) != All {
-					s.trouble[site][way] = appendSpan(s.trouble[site][way], span)
+			for moves := range s.trouble[site] {
+				route, trouble := Route{Home: uint8(site), Tries: uint8(1 + moves)}, &s.trouble[site][moves]
+				for _, way := range [...]Way{OverUDP, OverUDP | OverTCP} {
+					if !row.Answers(&route, way) {
+						trouble[way] = appendSpan(trouble[way], span)
+					}
 				}
 			}
 		}
@@ -78,11 +83,20 @@ func (s *Shares) At(second int64, row *Row) {
 			high = middle - 1
 		}
 	}
-	*row = Row{Until: int64(s.from[low+1]), services: s.row(low), sites: s.sites}
+	s.fill(low, row)
 }
 
-// Trouble returns the times in which a site does not answer every first try of a way.
-func (s *Shares) Trouble(site int, way Way) []keyset.Span { return s.trouble[site][way] }
+func (s *Shares) fill(i int, row *Row) {
+	*row = Row{Until: int64(s.from[i+1]), services: s.row(i), sites: s.sites, lasting: s.from[i+1]-s.from[i] > sharpSeconds}
+}
+
+// Trouble returns the times in which [Row.Answers] is false.
+func (s *Shares) Trouble(r *Route, way Way) []keyset.Span {
+	if r.moves() {
+		return s.trouble[r.Home][1][way]
+	}
+	return s.trouble[r.Home][0][way]
+}
 
 // Wait returns when a resolver whose tries were all dropped gets its answer. From the given second
 // on it starts new fetches at random, a mean gap apart, each of which takes no time.

@@ -19,9 +19,8 @@ type Consulted struct {
 	Upstreams bool
 	// ThisSet is set if a key set mattered beyond its keys and measures.
 	ThisSet bool
-	// Answered is the transports on which it relied on its home site, Home, to answer every query.
+	// Answered is the transports on which it relied on the root to answer every fetch of its Route.
 	Answered overload.Way
-	Home     uint8
 	// Inherited is the place in Surroundings.Upstreams of the cache whose remaining TTL it read, or None.
 	// With any within TTLLeft, it sets its timers as far ahead. Nothing else depends on that TTL.
 	Inherited int

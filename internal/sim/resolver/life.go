@@ -123,7 +123,7 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 			break
 		}
 	}
-	if b.State == population.ReadOnly && b.ReadOnlyFrom > now {
+	if r.Timers.Halt = s.next; b.State == population.ReadOnly && b.ReadOnlyFrom > now {
 		s.next = min(s.next, b.ReadOnlyFrom)
 	}
 	return restarted

@@ -29,6 +29,9 @@ func (r *Resolver) findPath() {
 	}
 }
 
+// Route returns how its fetches reach the root.
+func (r *Resolver) Route() *overload.Route { return &r.route }
+
 // firstToCarry returns the first try whose reply the resolver's own path lets through, or the number of tries, and why no earlier one.
 func (r *Resolver) firstToCarry(set *keyset.KeySet, now int64, got *reply) (try int64, snag verdict.Cause) {
 	b, buffer, all := r.behaviour, int64(r.behaviour.EDNS), int64(r.route.Tries)
@@ -77,17 +80,17 @@ func (r *Resolver) fits(got *reply, now int64) bool {
 func (r *Resolver) compete(f *Fetch, kind Event, first, now int64, got *reply) int64 {
 	var row overload.Row
 	r.Shares.At(now, &row)
-	route, home := &r.route, int(r.route.Home)
-	if first == 0 && route.Buffer > 0 && row.Share(home, overload.OverUDP|overload.OverTCP) == overload.All {
-		r.Consulted.Answered, r.Consulted.Home = overload.OverUDP|overload.OverTCP, route.Home
+	route := &r.route
+	if first == 0 && route.Buffer > 0 && row.Answers(route, overload.OverUDP|overload.OverTCP) {
+		r.Consulted.Answered = overload.OverUDP | overload.OverTCP
 		return 0
 	}
 	set := &r.World.Sets[got.set]
 	if route.Buffer > 0 {
 		r.atLeast(Bytes, set, now, int64(route.Buffer)+1)
 	}
-	if first == 0 && route.Way(0, set.Bytes) == overload.OverUDP && row.Share(home, overload.OverUDP) == overload.All {
-		r.Consulted.Answered, r.Consulted.Home = overload.OverUDP, route.Home
+	if first == 0 && route.Way(0, set.Bytes) == overload.OverUDP && row.Answers(route, overload.OverUDP) {
+		r.Consulted.Answered = overload.OverUDP
 		return 0
 	}
 

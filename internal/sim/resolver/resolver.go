@@ -71,6 +71,8 @@ type Timers struct {
 	Expires int64
 	Restart population.RestartCursor
 	Life    int64
+	// Halt is when it is next switched off or started by a Life event, which makes all other timers void.
+	Halt int64
 }
 
 // Event is a kind of thing that a resolver does.
