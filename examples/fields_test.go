@@ -236,6 +236,28 @@ func TestTheOrderOfCandidatesCannotGiveAGo(t *testing.T) {
 	}
 }
 
+func TestACandidateInDoubtKeepsAResolverFromBeingKnownToFail(t *testing.T) {
+	phases, _ := rehearseSmall(t, `
+  - {name: box, count: 1, users: 0, updates: opaque}
+  - {name: case, count: 1, updates: opaque, candidates: [{updates: manual}, {anchors: [K1, K2], upstream: box}]}`)
+	if got := phases[2].Decision; got != report.Undecided {
+		t.Errorf("the switch is %s, want undecided", got)
+	}
+}
+
+// Sixty resolvers are stuck on K1, so the queries of all in a second are those of one in a minute.
+// The real programs' figures are in docs/profiles.md.
+func TestFailingResolversAskAsOftenAsTheRealPrograms(t *testing.T) {
+	for fields, eachMinute := range map[string]int64{
+		"software: unbound, users: 6000": 5, "software: bind, users: 6000": 26, "software: powerdns, users: 6000": 0,
+		"software: knot, users: 300": 300, "software: knot, users: 6000": 3000,
+		"software: dnsmasq, users: 300": 60, "software: dnsmasq, users: 6000": 1200,
+	} {
+		phases, _ := rehearseSmall(t, "  - {name: stuck, count: 60, updates: manual, site: good, "+fields+"}")
+		expect(t, fields, phases[2].Sites[0].UDP.Sustained, max(eachMinute-1, 0), eachMinute+1)
+	}
+}
+
 func TestRandomRestartsReachBackBeforeTheStart(t *testing.T) {
 	const longPublished = `
 start: 2027-01-01

@@ -59,7 +59,8 @@ func (t *Tally) addDisagreeing(frame *Frame, candidates [][]verdict.Failure, use
 			case ahead[i][0].From > span.From:
 				span.To = min(span.To, ahead[i][0].From)
 			default:
-				span.To, failing = min(span.To, ahead[i][0].To), failing+1
+				span.To = min(span.To, ahead[i][0].To)
+				failing += int(count(ahead[i][0].Cause != doubt))
 				counted += int(count(!frame.excepted[ahead[i][0].Cause]))
 			}
 		}

@@ -127,3 +127,17 @@ func TestASetThatChangedNothingChangesNothingBeforeTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestEachOfManyKeysHasItsOwnTimerInEachCopy(t *testing.T) {
+	const late, last keyset.Keys = 1 << fewKeys, 1 << (keyset.MaxKeys - 1)
+	s := storeOf("rfc5011", a)
+	s.Observe(&keyset.KeySet{Published: a | late, Signers: a}, true, day)
+	earlier, all := *s, keyset.KeySet{Published: a | late | last, Signers: a}
+	s.Observe(&all, true, 5*day)
+	if s.Observe(&all, true, 31*day); s.Trusted != a|late || s.HoldDownEnd(31*day) != 35*day {
+		t.Errorf("on day 31 it has %+v, with a hold-down until %d", s.States, s.HoldDownEnd(31*day))
+	}
+	if got := earlier.records.get(keyset.MaxKeys - 1); got != (record{}) {
+		t.Errorf("the copy has changed to %+v", got)
+	}
+}

@@ -71,7 +71,8 @@ func (s *Store) revoke(set *keyset.KeySet, now int64) {
 // dropVouchers abandons each unfinished hold-down that only revoked keys vouch for (section 2.2).
 func (s *Store) dropVouchers(revoked keyset.Keys, now int64) {
 	for key := range each(s.Pending &^ s.older(s.Pending, now, s.profile.AddHoldDown)) {
-		if s.vouchers[key] &^= revoked; s.vouchers[key] == 0 {
+		vouchers := s.records.get(key).vouchers &^ revoked
+		if s.setVouchers(key, vouchers); vouchers == 0 {
 			s.forgetPending(1 << key)
 		}
 	}

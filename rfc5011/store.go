@@ -6,25 +6,18 @@ package rfc5011
 import (
 	"cmp"
 	"iter"
-	"math"
 	"math/bits"
 
-	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
 
 // Store is one resolver's trust point. A key in none of its sets is in state Start or Removed.
 type Store struct {
-	States
 	profile   *profile.Profile
+	records   records
 	supported keyset.Keys
-	// since holds when each key entered state AddPend, Missing or Revoked, or Valid if the program goes by that.
-	since [keyset.MaxKeys]int32
-	// vouchers holds, for each pending key, the anchors that verified the set in which it was first seen.
-	vouchers [keyset.MaxKeys]keyset.Keys
-	// ttlMinutes holds the TTL with which each key was stored, if the program probes by it. It is zero for a configured key.
-	ttlMinutes [keyset.MaxKeys]uint16
+	States
 }
 
 // States is the part of a Store that does not hold times. Two of them can be compared.
@@ -103,10 +96,16 @@ func (s *Store) Hold(keys keyset.Keys, set *keyset.KeySet, since int64) {
 func (s *Store) startHoldDown(keys, vouchers keyset.Keys, ttl, now int64) {
 	s.Pending |= keys
 	s.stamp(keys, now+s.profile.HoldDown(ttl)-s.profile.AddHoldDown)
-	for key := range each(keys) {
-		s.vouchers[key] = vouchers
-	}
 	s.storeTTL(keys, ttl)
+	for key := range each(keys) {
+		s.setVouchers(key, vouchers)
+	}
+}
+
+func (s *Store) setVouchers(key int, vouchers keyset.Keys) {
+	r := s.records.get(key)
+	r.vouchers = vouchers
+	s.records.set(key, r)
 }
 
 // storeTTL notes the TTL of the set from which keys are taken (probe_uses_stored_ttl).
@@ -114,9 +113,10 @@ func (s *Store) storeTTL(keys keyset.Keys, ttl int64) {
 	if !s.profile.ProbeUsesStoredTTL {
 		return
 	}
-	minutes := (s.profile.CappedTTL(ttl) + input.Minute - 1) / input.Minute
 	for key := range each(keys) {
-		s.ttlMinutes[key] = uint16(min(minutes, math.MaxUint16)) // 45 days, beyond which no interval grows
+		r := s.records.get(key)
+		r.ttl = int32(s.profile.CappedTTL(ttl))
+		s.records.set(key, r)
 	}
 }
 
@@ -124,7 +124,7 @@ func (s *Store) storeTTL(keys keyset.Keys, ttl int64) {
 func (s *Store) StoredTTL(configured int64) int64 {
 	shortest := keyset.Never
 	for key := range each(s.Trusted | s.Pending | s.Revoked) {
-		shortest = min(shortest, cmp.Or(int64(s.ttlMinutes[key])*input.Minute, configured))
+		shortest = min(shortest, cmp.Or(int64(s.records.get(key).ttl), configured))
 	}
 	return shortest
 }
@@ -171,7 +171,7 @@ func (s *Store) NextDeadline(now int64) int64 {
 func (s *Store) firstAfter(keys keyset.Keys, now, wait int64) int64 {
 	first := keyset.Never
 	for key := range each(keys) {
-		if end := int64(s.since[key]) + wait; end > now {
+		if end := int64(s.records.get(key).since) + wait; end > now {
 			first = min(first, end)
 		}
 	}
@@ -182,7 +182,7 @@ func (s *Store) firstAfter(keys keyset.Keys, now, wait int64) int64 {
 func (s *Store) older(keys keyset.Keys, now, age int64) keyset.Keys {
 	var old keyset.Keys
 	for key := range each(keys) {
-		if now-int64(s.since[key]) >= age {
+		if now-int64(s.records.get(key).since) >= age {
 			old |= 1 << key
 		}
 	}
@@ -192,7 +192,9 @@ func (s *Store) older(keys keyset.Keys, now, age int64) keyset.Keys {
 func (s *Store) stamp(keys keyset.Keys, now int64) {
 	const longAgo = -1 << 30 // older than any timer, and within 32 bits
 	for key := range each(keys) {
-		s.since[key] = int32(max(now, longAgo))
+		r := s.records.get(key)
+		r.since = int32(max(now, longAgo))
+		s.records.set(key, r)
 	}
 }
 
