@@ -118,10 +118,12 @@ func TestASetThatChangedNothingChangesNothingBeforeTheDeadline(t *testing.T) {
 			set := keyset.KeySet{Published: someKeys()}
 			set.Revoked = someKeys() &^ set.Published
 			set.Signers = someKeys()&set.Published | set.Revoked
-			if s.Observe(&set, true, now) {
+			before := s.States
+			if s.Observe(&set, true, now); s.States != before {
 				continue
 			}
-			if repeat := *s; repeat.Observe(&set, true, min(s.NextDeadline(now)-1, now+500*day)) {
+			repeat := *s
+			if repeat.Observe(&set, true, min(s.NextDeadline(now)-1, now+500*day)); repeat.States != s.States {
 				t.Fatalf("seed %d, %s: %+v became %+v", seed, software, s.States, repeat.States)
 			}
 		}

@@ -7,11 +7,10 @@ import (
 
 // Observe applies RFC 5011's state table to a fetched key set. The set is timely
 // if the resolver's clock lies within its signatures' validity.
-func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) (changed bool) {
+func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) {
 	if s.Off {
-		return false
+		return
 	}
-	before := s.States
 	if s.profile.PromotesUnverified {
 		s.promote(s.Pending, now)
 	}
@@ -26,18 +25,16 @@ func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) (changed boo
 		present := s.Pending & set.Published
 		s.stamp(present&^s.older(present, now, s.profile.AddHoldDown), now)
 	}
-	return s.States != before
 }
 
 // DropRevoked is all that a fetched key set can do to static anchors (static_drops_revoked).
-func (s *Store) DropRevoked(set *keyset.KeySet) (changed bool) {
+func (s *Store) DropRevoked(set *keyset.KeySet) {
 	dropped := s.Trusted & set.Revoked & set.Signers
 	if dropped == 0 || !s.profile.StaticDropsRevoked {
-		return false
+		return
 	}
 	s.Trusted &^= dropped
 	s.Off = s.Trusted == 0 && s.profile.WhenAllRevoked == profile.StopsValidating
-	return true
 }
 
 // revoke is the RevBit event (section 2.1), and the deletion of the trust point (section 5).

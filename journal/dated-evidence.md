@@ -1,0 +1,27 @@
+# What evidence says about the time before it was taken
+
+## Problem
+
+A state file or a key-tag signal shows a resolver's anchors on one day. Model 1 loaded them at the plan's start. A
+source that signalled only the new key in February 2019 then failed from 2017, and a hold-down that had begun late was
+dropped and begun again on time, which gave a false `go`.
+
+From the date on, the answer is plain: go on from what was seen. The question is what to say of earlier phases.
+
+## Options
+
+| Option | Consequence |
+|---|---|
+| Simulate from the plan's usual anchors, and swap the evidence in at its date | Earlier phases validate on a guess that the evidence may contradict. Not built. |
+| Make every earlier phase `unknown` | Safe, but an inventory taken during a rollover turns all its past phases `undecided`, even those in which the old key signed and everybody still holds it. Not built. |
+| Simulate a best and a worst history as two candidates | Doubles the cost of each imported row, and each has to be made up to end in the observed state. Not built. |
+| Hold only the keys that it must always have had, and mark the time in which it needs any other | One simulation. Doubt is the same state that an opaque cache causes, so reports and decisions needed nothing new. |
+
+## Choice
+
+The fourth (`resolver/evidence.go`). A resolver that is seen with nothing but the initial signers is stuck, and fails
+before its date too. The phase that holds the observation is not left in doubt: otherwise a signal could never show that
+its own phase validates. That is the one hopeful step, and a checkpoint at the date removes it.
+
+Adopting the evidence by a restart would have been less code. But a day of signals gives all its rows one date, so they
+would all have fetched in one second, in a storm that never happened. Each keeps its cache, and draws its next probe.
