@@ -78,6 +78,9 @@ func (r *Resolver) fits(got *reply, now int64) bool {
 
 // compete makes the tries from the given one on at the root, and returns how many in all go unanswered.
 func (r *Resolver) compete(f *Fetch, kind Event, first, now int64, got *reply) int64 {
+	if r.Wire != nil {
+		return r.send(f, kind, first, now)
+	}
 	var row overload.Row
 	r.Shares.At(now, &row)
 	route := &r.route
@@ -133,6 +136,10 @@ func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 	if *f = (Fetch{Due: now + pause}); got.drawn {
 		r.unrepeatable()
 		key := draw.Key(r.key.For(purposeWait).At(now*int64(Fetches) + int64(kind)))
+		if r.Wire != nil {
+			f.Due = pauseAtRandom(now, pause, key)
+			return
+		}
 		f.Due, f.Stage = max(r.Shares.Wait(&r.route, now, r.route.Budget()+pause, key), now+1), Waiting
 	}
 }

@@ -45,6 +45,8 @@ type Surroundings struct {
 	World *World
 	// Shares is nil for a network that delivers and answers every query.
 	Shares *overload.Shares
+	// Wire is nil, unless every try is played by itself.
+	Wire Wire
 	// Upstreams holds its shared caches in the behaviour's order. An opaque one is nil.
 	Upstreams []Upstream
 	// Account and Census may each be nil.
