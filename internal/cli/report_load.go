@@ -64,14 +64,16 @@ func (v reportView) load(phase report.Phase) {
 	if len(phase.Sites) == 0 || !phase.Complete {
 		return
 	}
-	v.heading("Load on the root in " + phase.Step + ", in attempts a second")
+	v.heading("Load on the root in " + phase.Step + ", in queries a second")
 	var rows [][]any
 	for _, site := range phase.Sites {
-		rows = append(rows, []any{site.Name, peakCell(site.UDP), capacityCell(site.UDP.Capacity),
-			peakCell(site.TCP), capacityCell(site.TCP.Capacity),
-			site.UDP.Dropped + site.TCP.Dropped, overloadCell(max(site.UDP.OverloadedSeconds, site.TCP.OverloadedSeconds))})
+		rows = append(rows, laneRow(site.Name, "UDP", site.UDP))
+		if site.TCP.Peak > 0 {
+			rows = append(rows, laneRow("", "TCP", site.TCP))
+		}
 	}
-	v.table([]string{"site", ">UDP peak", ">capacity", ">TCP peak", ">capacity", ">dropped", "overloaded"}, rows)
+	v.table([]string{"site", "", ">capacity", ">needed", ">peak", ">queries in all", ">dropped", "overloaded"}, rows)
+	v.line(faint("  Needed would have dropped nothing, had every site had enough. Each TCP query is a fallback."))
 	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return estimated(s.UDP) || estimated(s.TCP) }) {
 		v.line(faint("  ~ is a mean rate, where no single second was counted above it."))
 	}
@@ -80,7 +82,19 @@ func (v reportView) load(phase report.Phase) {
 	v.strainedGroups(phase)
 }
 
-// steadyLoad shows the retries of failing resolvers and any floods, which peaks and bursts leave out.
+// laneRow leaves blank what a report of an earlier model does not have.
+func laneRow(site, transport string, load report.Load) []any {
+	var needed, offered any = "", ""
+	if load.Offered > 0 {
+		needed, offered = load.Needed, load.Offered
+	}
+	if load.Capacity != nil && load.Needed > *load.Capacity {
+		needed = bad(display.Count(load.Needed))
+	}
+	return []any{site, transport, capacityCell(load.Capacity), needed, peakCell(load), offered, load.Dropped, overloadCell(load.OverloadedSeconds)}
+}
+
+// steadyLoad shows how much of the load is floods, and the retries of resolvers that fail whatever the root answers.
 func (v reportView) steadyLoad(sites []report.Site) {
 	var rows [][]any
 	for _, site := range sites {
@@ -105,22 +119,33 @@ func overloadCell(seconds int64) any {
 // bursts shows when a site was under strain: in a storm, and often again one TTL later.
 func (v reportView) bursts(site report.Site) {
 	var rows [][]any
-	add := func(transport string, bursts []report.Burst) {
-		highest := slices.SortedStableFunc(slices.Values(bursts), func(a, b report.Burst) int {
+	var others report.Bursts
+	add := func(transport string, load report.Load) {
+		highest := slices.SortedStableFunc(slices.Values(load.Bursts), func(a, b report.Burst) int {
 			return cmp.Compare(b.Peak, a.Peak)
 		})
-		for _, b := range top(v, highest, burstsInOverview) {
+		shown := top(v, highest, burstsInOverview)
+		for _, b := range shown {
 			rows = append(rows, []any{
 				b.From.Format(time.DateTime), transport, display.Duration(b.Seconds), b.Peak, alarming(b.Dropped, bad),
 			})
 		}
+		for _, b := range highest[len(shown):] {
+			others.AddOne(b)
+		}
+		others.Add(load.MoreBursts)
 	}
-	add("UDP", site.UDP.Bursts)
-	add("TCP", site.TCP.Bursts)
+	add("UDP", site.UDP)
+	add("TCP", site.TCP)
+	slices.SortStableFunc(rows, func(a, b []any) int { return cmp.Compare(a[0].(string), b[0].(string)) })
+	if others.Count > 0 {
+		rows = append(rows, []any{
+			display.Count(others.Count) + " more, in all", "", display.Duration(others.Seconds), others.Peak, alarming(others.Dropped, bad),
+		})
+	}
 	if len(rows) > 0 {
-		slices.SortStableFunc(rows, func(a, b []any) int { return cmp.Compare(a[0].(string), b[0].(string)) })
 		v.line()
-		v.table([]string{"burst on " + site.Name, "over", ">lasting", ">peak", ">dropped"}, rows)
+		v.table([]string{"burst on " + site.Name, "transport", ">lasting", ">peak", ">dropped"}, rows)
 	}
 }
 
@@ -138,7 +163,7 @@ func peakCell(load report.Load) any {
 
 func capacityCell(capacity *int64) any {
 	if capacity == nil {
-		return "no limit"
+		return "none set"
 	}
 	return *capacity
 }

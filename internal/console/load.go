@@ -74,25 +74,19 @@ func (v *view) Load() loadPanel {
 
 // listBursts keeps the worst, and adds the rest to those that the reports have already summed up.
 func (p *loadPanel) listBursts(lanes []*lane) {
-	other := func(b report.Bursts) {
-		o := p.Others
-		p.Others = report.Bursts{Count: o.Count + b.Count, Seconds: o.Seconds + b.Seconds, Peak: max(o.Peak, b.Peak), Dropped: o.Dropped + b.Dropped}
-	}
 	var all []burst
 	for _, l := range lanes {
 		for _, phase := range l.phases {
 			for _, b := range phase.Bursts {
 				all = append(all, burst{l.Site, l.Transport, b})
 			}
-			if phase.MoreBursts != nil {
-				other(*phase.MoreBursts)
-			}
+			p.Others.Add(phase.MoreBursts)
 		}
 	}
 	slices.SortStableFunc(all, func(a, b burst) int { return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak)) })
 	p.Bursts = display.First(all, burstsShown)
 	for _, b := range all[len(p.Bursts):] {
-		other(report.Bursts{Count: 1, Seconds: b.Seconds, Peak: b.Peak, Dropped: b.Dropped})
+		p.Others.AddOne(b.Burst)
 	}
 	slices.SortStableFunc(p.Bursts, func(a, b burst) int { return a.From.Compare(b.From) })
 }
