@@ -20,10 +20,11 @@ are no measure of its accuracy.
 |---|---|---|
 | As first written from single observations | 14 | 3 |
 | Knot sticks to TCP only if a fetch of the key set finds all its caches off; a reply that is too large sends a forwarder elsewhere; a bogus cache notices an outage of the root | 5 | 2 |
-| BIND hands on the first reply that it gets, even if it then finds a valid one (`keeps_first_reply`) | 6 | 0 |
+| BIND hands on the first reply that it gets, even if it then finds a valid one | 6 | 0 |
+| It does so only until the TTL ends, and stalls only after a second unverified probe | 1 | 0 |
 
-The last rule is too harsh: the real BIND hands on an expired set for hours, and the model for as long as its home site
-is stale. It was kept, because a false failure costs less than a false `validates`.
+That third rule was a wrong guess: it failed BIND's clients for as long as its home site was stale, where real ones fail
+for hours. More runs showed that BIND hands on only a set that expired in its cache, until the TTL ends.
 
 ## A cost that was nearly missed
 

@@ -105,7 +105,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *resolver.Timers)
 		case stage == resolver.Trying:
 			began, made.until = ps.begun[event].From, min(made.until, ps.begun[event].To)
 		}
-		made.took, made.period, made.life, made.renews = now-began, f.Due-began, t.Expires-now, t.Expires != before.Expires
+		made.took, made.period, made.life, made.renews = now-began, f.Due-began, t.Expires-now, c.Renewed
 	}
 	if began < ps.changedAt+settled || made.until <= now {
 		return

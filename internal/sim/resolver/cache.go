@@ -14,6 +14,8 @@ type cache struct {
 	// Before oldDataUntil it holds zone data, and from newDataFrom receives
 	// zone data, that no key of the set signs. staleZSK is set in those times.
 	oldDataUntil, newDataFrom int64
+	// ttlEnds is when the TTL ends of a set whose signatures ran out first (keeps_first_reply).
+	ttlEnds int64
 	// era is that of a set inherited from a cache.
 	era int32
 	// trouble is why there is no valid set. It stays as it was while a fetch is under way.
@@ -23,13 +25,15 @@ type cache struct {
 	// byProbes is set while probes renew the set before it expires.
 	byProbes bool
 	staleZSK bool
+	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
+	stalling bool
 	// flooding is set if the last set that it received makes it repeat the query (flood_when_revoked).
 	flooding bool
 }
 
 func (c *cache) empty() {
 	c.filled, c.held, c.byProbes, c.staleZSK = false, false, false, false
-	c.oldDataUntil, c.newDataFrom = keyset.Always, keyset.Never
+	c.oldDataUntil, c.newDataFrom, c.ttlEnds, c.stalling = keyset.Always, keyset.Never, keyset.Always, false
 }
 
 func (c *cache) secure() bool { return c.held && c.trouble == verdict.NoCause }
@@ -49,7 +53,8 @@ func (c *cache) bogus() bool {
 func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime int64) {
 	c, p := &r.cache, r.profile
 	c.filled, c.held, c.byProbes, c.trouble, r.set = true, got.set != NoSet, false, trouble, got.set
-	if r.handsOn = got.set; p.KeepsFirstReply && got.retried {
+	r.Consulted.Renewed = c.held
+	if r.handsOn = got.set; got.retried && now < c.ttlEnds {
 		r.handsOn = got.rejected
 	}
 	switch {
@@ -79,12 +84,18 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	lifetime := r.profile.CappedTTL(set.TTL)
 	if trouble == verdict.NoCause && !r.store.Off && !r.hasLeft(set, now, lifetime) {
 		if r.hasLeft(set, now, 0) {
-			r.unrepeatable()
+			if r.unrepeatable(); r.profile.KeepsFirstReply {
+				r.cache.ttlEnds = now + lifetime
+			}
 			lifetime = set.Expiration + 1 - r.date(now)
 			r.entry.together = now + lifetime
 		} else { // Only its tolerance lets it through.
 			lifetime = min(lifetime, r.profile.RetryWhenFailing)
 		}
+	}
+	if got.retried && now < r.cache.ttlEnds { // Its forwarders get the expired set until then.
+		r.unrepeatable()
+		lifetime = min(lifetime, r.cache.ttlEnds-now)
 	}
 	if got.expires == keyset.Never || trouble != verdict.NoCause {
 		return lifetime

@@ -19,6 +19,8 @@ type Consulted struct {
 	Upstreams bool
 	// ThisSet is set if a key set mattered beyond its keys and measures.
 	ThisSet bool
+	// Renewed is set if it cached a set anew, even one that expires when the last did.
+	Renewed bool
 	// Answered is the transports on which it relied on the root to answer every fetch of its Route.
 	Answered overload.Way
 	// Inherited is the place in Surroundings.Upstreams of the cache whose remaining TTL it read, or None.

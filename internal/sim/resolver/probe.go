@@ -14,9 +14,13 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	c, p := &r.cache, r.profile
 	first, secure := !c.filled, trouble == verdict.NoCause
 	unverified, next := !secure && got.set != NoSet, interval{c.probeRetry, c.probeRetry}
-	switch {
+	stalling := unverified && p.StallsWithoutState && (r.store.Seeded() || r.life.frozen != nil)
+	stalled := stalling && c.stalling
+	switch c.stalling = stalling; {
 	case secure:
 		next = r.refreshInterval(now, got)
+	case stalling:
+		next = interval{input.Hour, input.Hour}
 	case unverified && p.RetriesOnlySilence:
 		usual := r.probeInterval(r.probedTTL(r.World.Sets[got.set].TTL), keyset.Never)
 		next = interval{usual, usual}
@@ -25,7 +29,7 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	}
 	r.scheduleProbe(now, next, first)
 	switch {
-	case r.store.Off || unverified && p.StallsWithoutState && (r.store.Seeded() || r.life.frozen != nil):
+	case r.store.Off || stalled:
 		r.Timers.Fetch[Probe] = Fetch{Due: keyset.Never}
 	case got.drawn:
 		r.retry(Probe, now, next.now, got)
@@ -35,7 +39,7 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	// later, or that gets what is left of a cache's TTL, leaves an unchanged set to its own timer.
 	byProbes := secure && !r.store.Off && got.upstream == None && p.CappedTTL(r.World.Sets[got.set].TTL) >= next.usual
 	switch {
-	case first, byProbes, secure && (c.byProbes || !c.secure() || got.upstream != None && c.era != r.World.eraOf[got.set]),
+	case first, byProbes, secure && (c.byProbes || !c.secure() || got.upstream != None && !r.World.eras[c.era].SameKeys(&r.World.Sets[got.set])),
 		!secure && c.secure() && r.probeDisplaces(got):
 		lifetime := r.lifetime(now, got, trouble)
 		if r.hold(now, got, trouble, lifetime); byProbes && lifetime >= next.now {
