@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"time"
@@ -12,17 +13,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/service"
 )
 
-// fault is something done to some nodes part-way through a rehearsal.
+// A fault is something done to some nodes part-way through a rehearsal.
 type fault struct {
-	name    string
-	victims func(service.Node) bool
-	most    int
-	// strike harms a process until ctx ends.
-	strike func(ctx context.Context, pid int) error
+	victims func(node) bool
+	count   int
+	harm    harm
 }
+
+// A harm is done to a process until ctx ends.
+type harm func(ctx context.Context, pid int) error
 
 func crash(_ context.Context, pid int) error { return syscall.Kill(pid, syscall.SIGKILL) }
 
@@ -43,83 +44,109 @@ func crawl(ctx context.Context, pid int) (err error) {
 	return err
 }
 
-func worker(n service.Node) bool { return n.Role == "worker" }
+func worker(n node) bool { return n.Role == "worker" }
 
-func coordinator(n service.Node) bool { return n.Role == "coordinator" && n.Leader }
+func coordinator(n node) bool { return n.Role == "coordinator" && n.Leader }
 
-func journalLeader(n service.Node) bool { return !worker(n) && n.Role != "coordinator" && n.Leader }
+func journalLeader(n node) bool { return !worker(n) && n.Role != "coordinator" && n.Leader }
 
-var faults = []fault{
-	{"worker crashes", worker, 1, crash}, {"worker freezes", worker, 1, freeze},
-	{"coordinator crashes", coordinator, 1, crash}, {"coordinator freezes", coordinator, 1, freeze},
-	{"journal leader crashes", journalLeader, 1, crash}, {"journal leader freezes", journalLeader, 1, freeze},
-	{"2 of 16 workers lost", worker, 2, freeze}, {"worker at a tenth of its speed", worker, 1, crawl},
+// A disturbance runs beside a rehearsal until ctx ends, and returns how often it struck. usual is the wait without it.
+type disturbance func(ctx context.Context, c cluster, usual time.Duration) (strikes int, _ error)
+
+// atWorst strikes the example at evenly spaced moments, one for each rehearsal.
+func atWorst(f fault) measure {
+	return func(ctx context.Context, t trial) (figure, error) {
+		disturbances := make([]disturbance, t.strikes)
+		for i := range disturbances {
+			disturbances[i] = f.at((float64(i) + 0.5) / float64(t.strikes))
+		}
+		return t.withstand(ctx, example, disturbances...)
+	}
 }
 
-// errTooLate means that the rehearsal was over, or the victim gone, before the fault could strike.
-var errTooLate = errors.New("too late to strike")
+func midway(workload string, f fault) measure {
+	return func(ctx context.Context, t trial) (figure, error) { return t.withstand(ctx, workload, f.at(0.5)) }
+}
 
-// faults strikes at evenly spaced moments of a rehearsal, and shows the wait for each.
-func (b *bench) faults(ctx context.Context) error {
-	return b.withCluster(ctx, size{coordinators: 2, workers: 16}, func(c *cluster) error {
-		usual, err := b.repeat(func() (time.Duration, error) { return c.rehearse(ctx, halvard) })
-		if err != nil {
-			return err
+// at strikes once, after a part of the usual wait.
+func (f fault) at(part float64) disturbance {
+	return func(ctx context.Context, c cluster, usual time.Duration) (int, error) {
+		parallel.Sleep(ctx, time.Duration(part*float64(usual)))
+		return f.strike(ctx, c)
+	}
+}
+
+// repeatedFaults crashes or freezes any node every 6 seconds. The first fault comes before the usual wait is over.
+func repeatedFaults(ctx context.Context, t trial) (figure, error) {
+	const gap = 6 * time.Second
+	return t.withstand(ctx, "twenty-million", func(ctx context.Context, c cluster, usual time.Duration) (strikes int, err error) {
+		parallel.Sleep(ctx, rand.N(min(gap, usual)))
+		for err == nil && ctx.Err() == nil {
+			turn, end := context.WithTimeout(ctx, gap)
+			var struck int
+			struck, err = fault{func(node) bool { return true }, 1, []harm{crash, freeze}[rand.N(2)]}.strike(turn, c)
+			strikes += struck
+			<-turn.Done()
+			end()
 		}
-		b.show("no fault", usual)
-		for _, f := range faults {
-			if err := c.showFault(ctx, f, median(usual)); err != nil {
-				return fmt.Errorf("%s: %w", f.name, err)
-			}
-		}
-		return nil
+		return strikes, err
 	})
 }
 
-func (c *cluster) showFault(ctx context.Context, f fault, usual time.Duration) error {
-	var times []time.Duration
-	var notes []string
-	for i := range c.strikes {
-		percent := (2*i + 1) * 50 / c.strikes
-		took, err := c.rehearseUnder(ctx, f, usual*time.Duration(percent)/100)
-		if took, err = c.orAfresh(ctx, took, err); errors.Is(err, errTooLate) {
-			notes = append(notes, fmt.Sprintf("no strike at %d%%", percent))
+// strike harms random victims as soon as there are any, and returns 1. A coordinator leads only during a rehearsal.
+func (f fault) strike(ctx context.Context, c cluster) (int, error) {
+	for {
+		nodes, err := c.nodes(ctx)
+		if ctx.Err() != nil {
+			return 0, nil
 		} else if err != nil {
-			return err
+			return 0, err
 		}
-		times = append(times, took)
+		if nodes = slices.DeleteFunc(nodes, func(n node) bool { return !n.Up || n.PID <= 0 || !f.victims(n) }); len(nodes) < f.count {
+			continue
+		}
+		var group errgroup.Group
+		for _, i := range rand.Perm(len(nodes))[:f.count] {
+			group.Go(func() error { return f.harm(ctx, nodes[i].PID) })
+		}
+		return 1, group.Wait()
 	}
-	c.show(f.name, times, notes...)
-	return nil
 }
 
-func (c *cluster) rehearseUnder(ctx context.Context, f fault, after time.Duration) (time.Duration, error) {
-	const recovery = 2 * time.Second
-	r := c.newRehearsal(halvard)
-	running, finish := context.WithCancel(ctx)
-	struck := make(chan error, 1)
-	time.AfterFunc(after, func() { struck <- c.strike(running, f, int(r.seed)) })
-	took, err := c.timed(ctx, r.args()...)
-	finish()
-	strikeErr := <-struck
-	parallel.Sleep(ctx, recovery)
-	return took, cmp.Or(err, strikeErr)
-}
-
-// strike takes its victims in turn, since a worker that has just been slow gets no work for a while.
-func (c *cluster) strike(ctx context.Context, f fault, turn int) error {
-	nodes, err := c.nodes(ctx)
-	if err != nil && ctx.Err() == nil {
-		return err
+// withstand rehearses one seed in peace and then under each disturbance, always on a new cluster of 16 workers.
+// The digests must agree. Its figure is the most that one added to the wait.
+func (t trial) withstand(ctx context.Context, workload string, disturbances ...disturbance) (figure, error) {
+	s := size{coordinators: 2, workers: 16}
+	r, err := t.prepare(workload)
+	if err != nil {
+		return figure{}, err
 	}
-	// A coordinator stops leading just before the command ends.
-	nodes = slices.DeleteFunc(nodes, func(n service.Node) bool { return !n.Up || !f.victims(n) })
-	if ctx.Err() != nil || len(nodes) < f.most {
-		return errTooLate
+	var want []byte
+	usual, err := t.onCluster(ctx, s, func(c cluster) (f figure, err error) {
+		want, f, err = c.command(ctx, r.args()...)
+		return f, err
+	})
+	if err != nil {
+		return figure{note: "without a fault"}, err
 	}
-	var group errgroup.Group
-	for i := range f.most {
-		group.Go(func() error { return f.strike(ctx, nodes[(turn*f.most+i)%len(nodes)].PID) })
+	worst, strikes := time.Duration(0), 0
+	for _, disturb := range disturbances {
+		f, err := t.onCluster(ctx, s, func(c cluster) (figure, error) {
+			running, finish := context.WithCancel(ctx)
+			var beside errgroup.Group
+			beside.Go(func() error {
+				struck, err := disturb(running, c, usual.wait)
+				strikes += struck
+				return err
+			})
+			got, f, err := c.command(ctx, r.args()...)
+			finish()
+			return f, cmp.Or(err, beside.Wait(), sameDigests(got, want))
+		})
+		if err != nil {
+			return figure{}, err
+		}
+		worst = max(worst, f.wait)
 	}
-	return group.Wait()
+	return figure{wait: worst - usual.wait, note: fmt.Sprintf("extra on %ss, %d struck", usual.seconds(), strikes)}, nil
 }

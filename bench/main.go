@@ -1,9 +1,14 @@
 // Bench measures how long operators wait. Run it on Linux, from the repository's root:
 //
-//	go build -o bin/rollcall ./cmd/rollcall && go run ./bench [flags] [CASE...]
+//	go build -o bin/rollcall ./cmd/rollcall && go run ./bench [flags] ROW...
 //
-// It drives the binary as a user would, on a cluster that it starts, and with a
-// new seed for every rehearsal. It prints every run, the worst included.
+// A row is one of those in rows.go, a set of them, or the name of a workload to rehearse.
+// Bench drives each binary as a user would, with a new seed and a new cluster for every run.
+// It prints a line for each row, with the binaries side by side:
+//
+//	halvard 0.81,0.79,0.85s 19c 1.2G | 2.37,2.50,2.02s 48c 3.1G
+//
+// These are the waits in order, the median processor time in core-seconds, and the most memory in GiB.
 package main
 
 import (
@@ -19,98 +24,93 @@ import (
 	"time"
 )
 
-// bench holds the flags, and a scratch folder.
-type bench struct {
-	binary  string
-	runs    int
-	limit   time.Duration
-	sweep   int
-	strikes int
-	scratch string
-	seed    int64
-}
-
-type measurement struct {
-	name string
-	run  func(*bench, context.Context) error
-}
-
-func measurements() []measurement {
-	all := []measurement{waitsOf("halvard", halvard)}
-	cases, _ := os.ReadDir(casesFolder) // Outside the repository's root, every measurement says what is missing.
-	for _, c := range cases {
-		all = append(all, waitsOf(c.Name(), inFolder(casesFolder+"/"+c.Name())))
-	}
-	return append(all, []measurement{
-		{"variations", (*bench).variations},
-		{"two-cores", (*bench).twoCores},
-		{"twenty-million", (*bench).twentyMillion},
-		{"crowd", (*bench).crowd},
-		{"faults", (*bench).faults},
-		{"amend", (*bench).amend},
-		{"readers", (*bench).readers},
-		{"inventory", (*bench).inventory},
-		{"commands", (*bench).commands},
-		{"sweep", (*bench).sweepRate},
-	}...)
+type settings struct {
+	binaries                     []string
+	model1, verbose              bool
+	limit                        time.Duration
+	scale                        float64
+	runs, strikes, seeds, sample int
+	first                        uint64
 }
 
 func main() {
-	b := bench{seed: time.Now().UnixMilli()}
-	flag.StringVar(&b.binary, "binary", "bin/rollcall", "the binary to measure")
-	flag.IntVar(&b.runs, "runs", 3, "runs of each case")
-	flag.DurationVar(&b.limit, "limit", 5*time.Minute, "give up on a wait after this long, and go on")
-	flag.IntVar(&b.sweep, "sweep", 1000, "rehearsals in the sweep, a multiple of 10")
-	flag.IntVar(&b.strikes, "strikes", 8, "moments at which each fault strikes")
+	var s settings
+	binaries := flag.String("binary", "bin/rollcall", "the binary to measure, or several with commas, which take turns")
+	flag.BoolVar(&s.model1, "model1", false, "the last binary has the first model: leave the fields that it lacks out of its workloads")
+	flag.BoolVar(&s.verbose, "verbose", false, "also print a line after each run")
+	flag.DurationVar(&s.limit, "limit", time.Minute, "give a command up after this long, and with it that binary's other runs of the row")
+	flag.Float64Var(&s.scale, "scale", 1, "multiply the workloads' counts and capacities by this")
+	flag.IntVar(&s.runs, "runs", 3, "runs of each row")
+	flag.IntVar(&s.strikes, "strikes", 5, "moments at which each fault strikes the example")
+	flag.IntVar(&s.seeds, "seeds", 20, "seeds for each of the sweep's 50 dates")
+	flag.IntVar(&s.sample, "sample", 200, "workloads in the row random")
+	flag.Uint64Var(&s.first, "first", 1, "the seed of the first of them")
 	flag.Parse()
-	if err := b.measure(flag.Args()); err != nil {
+	s.binaries = strings.Split(*binaries, ",")
+	if err := s.measure(flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "bench:", err)
 		os.Exit(1)
 	}
 }
 
-// measure goes on after a case that fails, since the others may have taken long to reach.
-func (b *bench) measure(names []string) (err error) {
-	if b.runs < 1 || b.strikes < 1 || b.sweep < sweepDates || b.sweep%sweepDates != 0 {
-		return fmt.Errorf("-runs and -strikes must be positive, and -sweep a multiple of %d", sweepDates)
+// measure goes on after a row that fails, since the others may have taken long to reach.
+// If it is interrupted, it prints the runs that it has.
+func (s settings) measure(names []string) error {
+	if min(s.runs, s.strikes, s.seeds, s.sample) < 1 || s.scale <= 0 {
+		return errors.New("-runs, -strikes, -seeds, -sample and -scale must be positive")
 	}
-	chosen, err := choose(names)
+	rows, err := choose(names)
 	if err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if b.scratch, err = os.MkdirTemp("", "rollcall-bench"); err != nil {
-		return err
-	}
-	for _, m := range chosen {
-		switch failure := m.run(b, ctx); {
-		case ctx.Err() != nil:
-			return errors.Join(ctx.Err(), os.RemoveAll(b.scratch))
-		case errors.Is(failure, errOverLimit):
-			b.show(m.name, []time.Duration{overLimit})
-		case failure != nil:
-			err = errors.Join(err, fmt.Errorf("%s: %w", m.name, failure))
+	failed := false
+	for _, r := range rows {
+		var columns []string
+		for _, figures := range s.takeTurns(ctx, r) {
+			columns = append(columns, summarise(figures))
+			failed = failed || slices.ContainsFunc(figures, func(f figure) bool { return f.failed })
+		}
+		fmt.Println(r.name, strings.Join(columns, " | "))
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
 	}
-	return errors.Join(err, os.RemoveAll(b.scratch))
+	if failed {
+		return errors.New("some runs failed")
+	}
+	return nil
 }
 
-func choose(names []string) (chosen []measurement, _ error) {
-	all := measurements()
-	if len(names) == 0 {
-		return all, nil
+// takeTurns returns each binary's figures. In a turn, all have the same seed.
+func (s settings) takeTurns(ctx context.Context, r row) [][]figure {
+	figures, turns := make([][]figure, len(s.binaries)), s.runs
+	if r.name == sampleRow {
+		turns = s.sample
 	}
-	var known []string
-	for _, m := range all {
-		known = append(known, m.name)
-	}
-	for _, name := range names {
-		i := slices.Index(known, name)
-		if i < 0 {
-			return nil, fmt.Errorf("no case %q; there are %s", name, strings.Join(known, ", "))
+	for turn := range turns {
+		seed := time.Now().UnixMilli()
+		for i, binary := range s.binaries {
+			if r.name != sampleRow && slices.ContainsFunc(figures[i], figure.unfinished) {
+				continue
+			}
+			t := trial{settings: s, binary: binary, turn: turn, seed: seed}
+			t.model1 = s.model1 && i == len(s.binaries)-1
+			f, err := t.run(ctx, r)
+			switch {
+			case ctx.Err() != nil:
+				return figures
+			case errors.Is(err, errGivenUp):
+				f.wait, f.givenUp = s.limit, true
+			case err != nil:
+				f.failed = true
+				fmt.Fprintf(os.Stderr, "%s, %s, seed %d: %.300s\n", r.name, binary, seed, err)
+			}
+			if figures[i] = append(figures[i], f); s.verbose {
+				fmt.Printf("  %s %s %s\n", r.name, binary, summarise([]figure{f}))
+			}
 		}
-		chosen = append(chosen, all[i])
 	}
-	return chosen, nil
+	return figures
 }
