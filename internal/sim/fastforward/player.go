@@ -97,7 +97,11 @@ func (p *Player) show(now int64) {
 	if p.history != nil {
 		var offer resolver.Offer
 		p.r.Offer(now, &offer)
-		p.history.note(now, &offer)
+		// The set that a cache hands on is no part of its State, so a proof from before may be for another.
+		stretches := len(p.history.stretches)
+		if p.history.note(now, &offer); len(p.history.stretches) > stretches {
+			p.proofs.forget()
+		}
 	}
 	if p.Watch != nil {
 		p.Watch(now, &p.r)

@@ -11,6 +11,8 @@ import (
 type upkeep struct {
 	// repairAt is when the owner will step in, and refreshAt when the helper will next find work. Each may be keyset.Never.
 	repairAt, refreshAt int64
+	// wanted holds the keys that the owner will have to add.
+	wanted keyset.Keys
 	// refreshFor holds the anchors for which refreshAt was worked out, if it has been planned.
 	refreshFor keyset.Keys
 	planned    bool
@@ -24,7 +26,10 @@ func (r *Resolver) planUpkeep(now int64) {
 	if b.RepairAfter == 0 && b.AnchorRefresh.Every == 0 || r.evidence.awaited {
 		return
 	}
-	if b.RepairAfter == 0 || r.wantedKeys() == 0 {
+	if b.RepairAfter > 0 {
+		u.wanted = r.wantedKeys()
+	}
+	if u.wanted == 0 {
 		u.repairAt = keyset.Never
 	} else if u.repairAt == keyset.Never {
 		u.repairAt = max(now, 0) + b.RepairAfter
