@@ -20,7 +20,8 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 	}
 	parts := memo.New[string, part](len(assumptions))
 	var mu sync.Mutex
-	moves := map[string]int64{}
+	// moves holds each one's largest change in any phase. Its weight is that, less the phase's distance from the worst.
+	moves, weights := map[string]int64{}, map[string]int64{}
 	err := s.each(ctx, 1, 2*len(assumptions), "trying each group alone", func(ctx context.Context, i int) error {
 		a := assumptions[i/2]
 		p, err := parts.Get(a.Group, func() (p part, err error) {
@@ -37,12 +38,16 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 		for number, phase := range r.Phases {
 			change := worstOf(phase) - worstOf(p.base.Phases[number])
 			moves[a.Path] = max(moves[a.Path], change, -change)
+			weights[a.Path] = max(weights[a.Path], max(change, -change)-(s.WorstUsers-worstOf(s.base.Phases[number])))
 		}
 		return err
 	})
-	slices.SortStableFunc(assumptions, func(a, b sweep.Assumption) int { return cmp.Compare(moves[b.Path], moves[a.Path]) })
+	slices.SortStableFunc(assumptions, func(a, b sweep.Assumption) int {
+		return cmp.Or(cmp.Compare(weights[b.Path], weights[a.Path]), cmp.Compare(moves[b.Path], moves[a.Path]))
+	})
 	for _, a := range assumptions[keep:] {
 		s.Minor = append(s.Minor, Minor{a.Path, a.Value, moves[a.Path]})
 	}
+	slices.SortStableFunc(s.Minor, func(a, b Minor) int { return cmp.Compare(b.Users, a.Users) })
 	return assumptions[:keep], err
 }

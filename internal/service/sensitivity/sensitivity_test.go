@@ -70,6 +70,9 @@ func TestATurnBeyondTheFactorIsFound(t *testing.T) {
 func TestScreeningKeepsTheStrongest(t *testing.T) {
 	scratch, run := start(t, limited, fleet)
 	s := must.Have(newStudy(t.Context(), scratch, run, usual))
+	if err := s.trySeeds(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	kept := must.Have(s.screen(t.Context(), must.Have(s.assumptions()), 1))
 	if len(kept) != 1 || kept[0].Path != "groups.router.installs.share" || len(s.Minor) != 3 || s.Minor[0].Users != 0 {
 		t.Errorf("kept %+v, and left %+v", kept, s.Minor)
