@@ -68,7 +68,8 @@ type KeySet struct {
 
 // SameKeys reports whether two sets differ only in their dates, their zone-signing keys and their size.
 func (s *KeySet) SameKeys(other *KeySet) bool {
-	return s.Published == other.Published && s.Revoked == other.Revoked && s.Signers == other.Signers && s.TTL == other.TTL
+	return s.Published == other.Published && s.Revoked == other.Revoked && s.TTL == other.TTL &&
+		s.Signers == other.Signers && s.BadSigners == other.BadSigners
 }
 
 // Span is the time from From up to, not including, To.

@@ -1,6 +1,9 @@
 package population
 
-import "strings"
+import (
+	"strings"
+	"unicode"
+)
 
 // Short forms are lists and records written as plain words, for a spreadsheet's cells:
 //
@@ -23,7 +26,7 @@ func (e *encoder) shortList(n *node, k *kind) []node {
 	}
 	separates := func(r rune) bool { return r == ';' || r == '\n' }
 	if k.item == keys || k.item == learnedEntry {
-		separates = func(r rune) bool { return r == ';' || r == ',' || r <= ' ' }
+		separates = separatesNames
 	}
 	first := len(e.spare)
 	for item := range strings.FieldsFuncSeq(n.text, separates) {
@@ -69,11 +72,13 @@ func (e *encoder) addField(parent *node, name, text string) {
 func cacheWords(text string) []string {
 	if strings.LastIndexByte(text, '[') == 0 && strings.IndexByte(text, ']') == len(text)-1 {
 		text = text[1 : len(text)-1]
-	} else if !strings.ContainsAny(text, " ,;") {
+	} else if !strings.ContainsFunc(text, separatesNames) {
 		return nil
 	}
-	return strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || r == ',' || r == ';' })
+	return strings.FieldsFunc(text, separatesNames)
 }
+
+func separatesNames(r rune) bool { return r == ';' || r == ',' || unicode.IsSpace(r) }
 
 func (e *encoder) add(parent *node, name, text string) {
 	if text = strings.Trim(text, " \t\r,"); text != "" {

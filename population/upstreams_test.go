@@ -11,7 +11,7 @@ func TestEverySpellingOfSeveralUpstreams(t *testing.T) {
 	const caches = "id,upstream\na,\nb,\nb c,\n[::1],\n"
 	for cell, want := range map[string][]string{
 		`b a`: {"b", "a"}, `b;a`: {"b", "a"}, `"b, a"`: {"b", "a"}, `"[b, a]"`: {"b", "a"}, `"[""b""]"`: {"b"},
-		`[a]`: {"a"}, `a a`: {"a"}, `b c`: {"b c"}, `[::1]`: {"[::1]"}, `[::1] a`: {"[::1]", "a"},
+		`[a]`: {"a"}, "b\u00a0a": {"b", "a"}, `a a`: {"a"}, `b c`: {"b c"}, `[::1]`: {"[::1]"}, `[::1] a`: {"[::1]", "a"},
 	} {
 		same(t, want, drawFiles("i.csv", caches+"client,"+cell+"\n")["client"].Upstreams)
 	}
