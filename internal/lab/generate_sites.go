@@ -25,6 +25,7 @@ func (g *generator) rootTrouble() trouble {
 			return g.twoSites(fmt.Sprintf("outages: [{%s}]", outage))
 		}
 	case chance < 10 && len(g.caches) == 0:
+		g.expires = true
 		g.pinned = false // The steps would reach it, or a cache, at times that the calendar knows nothing of.
 		return g.twoSites("propagation: " + duration(g.validity+5*day))
 	case chance < 15:
