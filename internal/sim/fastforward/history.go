@@ -93,6 +93,12 @@ func gallop(known, end int, begun func(int) bool) int {
 	return known
 }
 
+// beatsEvery reports whether the present rhythm has held since a second, and repeats after a period.
+func (r *reader) beatsEvery(since, period int64) bool {
+	beat := &r.rhythms[r.rhythm]
+	return beat.more > 0 && beat.first <= since && period%beat.period == 0
+}
+
 // steadyUntil returns until when a client that asks every period, as it just has, finds a remaining TTL in a range.
 func (r *reader) steadyUntil(now, period int64, wanted resolver.Range) int64 {
 	beat, next := &r.rhythms[r.rhythm], keyset.Never

@@ -34,11 +34,13 @@ type proofs struct {
 	of              [resolver.Life]proof
 	// begun holds, for a fetch under way, when it began and until when its beginning would go the same way.
 	begun [resolver.Fetches]keyset.Span
+	// aligned is the last time for which a cache's expiry set a timer, if every fetch since has been a proof.
+	aligned int64
 }
 
 func (ps *proofs) reset(state *resolver.State) {
 	ps.states[0], ps.present, ps.proven, ps.changedAt = *state, 0, 1, keyset.Always
-	ps.begun = [resolver.Fetches]keyset.Span{{From: keyset.Always}, {From: keyset.Always}}
+	ps.begun, ps.aligned = [resolver.Fetches]keyset.Span{{From: keyset.Always}, {From: keyset.Always}}, keyset.Always
 	ps.forget()
 }
 
@@ -77,7 +79,8 @@ const settled = 3
 // learn makes a proof of the event that has just happened, if it is one.
 func (p *Player) learn(event resolver.Event, now int64, before *resolver.Timers) {
 	ps, t, c := &p.proofs, &p.r.Timers, &p.r.Consulted
-	if ps.follow(&p.r.State, now) || event == resolver.Life {
+	aligned := ps.aligned
+	if ps.aligned = keyset.Always; ps.follow(&p.r.State, now) || event == resolver.Life {
 		return
 	}
 	made := proof{until: c.Until, steadyUntil: keyset.Never, onlyAt: keyset.Never}
@@ -114,14 +117,29 @@ func (p *Player) learn(event resolver.Event, now int64, before *resolver.Timers)
 	if made.until = min(made.until, p.sameUntil(now)); c.Answered != 0 {
 		made.avoid = p.Scene.Shares.Trouble(p.r.Route(), c.Answered)
 	}
-	if c.Inherited != resolver.None && event != resolver.Restart {
-		made.onlyAt, made.steadyUntil = began+made.period, p.readers[c.Inherited].steadyUntil(now, made.period, c.TTLLeft)
+	if event != resolver.Restart {
+		if ps.aligned = aligned; c.Inherited != resolver.None {
+			p.followRhythm(&made, now, t.Fetch[event].Due)
+		}
 	}
 	if ps.present != ps.proven {
 		ps.proven = ps.present
 		ps.forget()
 	}
 	ps.of[event] = made
+}
+
+// followRhythm limits a proof to the time in which the cache that it inherited a TTL from keeps its rhythm.
+func (p *Player) followRhythm(made *proof, now, due int64) {
+	c, aligned := &p.r.Consulted, p.proofs.aligned
+	reader := &p.readers[c.Inherited]
+	if c.TTLLeft.Least == c.TTLLeft.Most {
+		// One that keeps a set less long than its cache does makes several fetches for each of the cache's. They repeat as one.
+		if p.proofs.aligned = due; p.history == nil && aligned <= now-made.took && reader.beatsEvery(aligned, due-aligned) {
+			made.took, made.period = now-aligned, due-aligned
+		}
+	}
+	made.onlyAt, made.steadyUntil = due, reader.steadyUntil(now, made.period, c.TTLLeft)
 }
 
 // sameUntil returns until when all that the last event consulted stays as it was, apart from the root's trouble.
