@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"math"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
@@ -46,6 +47,9 @@ type tornadoRow struct {
 	*sensitivity.Effect
 	Bars []chart.Box
 }
+
+// Parts cuts the label where a line may break.
+func (r tornadoRow) Parts() []string { return strings.SplitAfter(r.Label(), ".") }
 
 func newTornado(result *sensitivity.Result) *tornado {
 	t := &tornado{Result: result}

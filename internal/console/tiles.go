@@ -50,22 +50,26 @@ func sizeTile(steps []step) tile {
 // overloadTile is green only if every site has a capacity to be within.
 func (v *view) overloadTile() tile {
 	sites := v.siteLoads()
-	var overloaded, longest, unlimited int64
+	var overloaded, longest, unset int64
 	for _, site := range sites {
 		udp, tcp := site.Lanes[0], site.Lanes[1]
 		if seconds := max(udp.OverloadedSeconds, tcp.OverloadedSeconds); seconds > 0 {
 			overloaded, longest = overloaded+1, max(longest, seconds)
 		}
-		if udp.Tightest.Capacity == nil || tcp.Tightest.Capacity == nil {
-			unlimited++
+		for _, l := range site.Lanes {
+			if l.Tightest.Capacity == nil {
+				unset++
+			}
 		}
 	}
 	t := tile{"good", "Sites overloaded", display.Count(overloaded) + " of " + display.Count(len(sites)), "all within capacity"}
 	switch {
 	case overloaded > 0:
 		t.Class, t.Note = "bad", "for up to "+display.Duration(longest)
-	case unlimited > 0:
-		t.Class, t.Note = "quiet", "no capacity is set for UDP or TCP at "+display.Plural(unlimited, "site")
+	case unset == 2*int64(len(sites)):
+		t.Class, t.Note = "quiet", "no capacity is set"
+	case unset > 0:
+		t.Class, t.Note = "quiet", "some have no capacity set"
 	}
 	return t
 }
