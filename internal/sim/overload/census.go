@@ -12,21 +12,43 @@ type Class struct {
 	Period int32
 	// Jitter is the width of the range from which the first such gap after a start is drawn.
 	Jitter int32
-	// Retry is the mean seconds from one fetch to the next while all are dropped.
-	Retry int32
+	// Pause is the mean seconds from the end of a fetch that got no answer to the next.
+	Pause int32
+	// Grace is zero, unless its regular fetches are probes that leave the cache alone if they fail. Then it is
+	// how much longer the cache lasts, and Probes.Pause is the mean seconds until the next probe.
+	Grace int32
+	// Probes has no Period, unless it makes them beside its regular fetches, because its cache expires sooner.
+	Probes Probes
 }
 
-func (c Class) numbers() [9]int32 {
-	var pinned int32
-	if c.Pinned {
-		pinned = 1
+// Probes is the rhythm of a class's probes. Period, Jitter and Pause are as in a Class.
+type Probes struct {
+	Period, Jitter, Pause int32
+	// Resume is set if they begin anew when a client's fetch ends a failure.
+	Resume bool
+}
+
+// classNumbers is a Class as a list.
+type classNumbers [14]int32
+
+func (c Class) numbers() classNumbers {
+	return classNumbers{
+		int32(c.Home), bit(c.Pinned), int32(c.Tries), int32(c.TCPFrom), c.Gap, c.Buffer,
+		c.Period, c.Jitter, c.Pause, c.Grace, c.Probes.Period, c.Probes.Jitter, c.Probes.Pause, bit(c.Probes.Resume),
 	}
-	return [...]int32{int32(c.Home), pinned, int32(c.Tries), int32(c.TCPFrom), c.Gap, c.Buffer, c.Period, c.Jitter, c.Retry}
 }
 
-func classOf(n [9]int32) Class {
+func bit(set bool) int32 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+func classOf(n classNumbers) Class {
 	route := Route{Home: uint8(n[0]), Pinned: n[1] == 1, Tries: uint8(n[2]), TCPFrom: uint8(n[3]), Gap: n[4], Buffer: n[5]}
-	return Class{Route: route, Period: n[6], Jitter: n[7], Retry: n[8]}
+	probes := Probes{Period: n[10], Jitter: n[11], Pause: n[12], Resume: n[13] == 1}
+	return Class{Route: route, Period: n[6], Jitter: n[7], Pause: n[8], Grace: n[9], Probes: probes}
 }
 
 func compareClasses(a, b Class) int {

@@ -51,7 +51,7 @@ const mostBins = 1 << 13
 func ReadCensus(in *varint.Reader[[]byte]) (*Census, error) {
 	c := new(Census)
 	for range in.Count() {
-		var numbers [9]int32
+		var numbers classNumbers
 		for i := range numbers {
 			numbers[i] = int32(in.Uint())
 		}

@@ -75,6 +75,7 @@ type service struct {
 type Row struct {
 	// Until is when any of it may next change.
 	Until    int64
+	from     int64
 	services []service
 	sites    []keyset.Site
 	// lasting is set if the row is too long to be part of a burst.
@@ -180,11 +181,12 @@ func (row *Row) offer(site int, way Way, rate float64, offered load) (chance flo
 	return row.Share(site, way).chance()
 }
 
-// round offers whole fetches at some rate, and returns the chance that none of a fetch's tries is answered.
-func (row *Row) round(r *Route, rate float64, offered load) (missed float64) {
+// round offers whole fetches at some rate. It returns the chance that none of a fetch's tries is answered, and the mean seconds that they take.
+func (row *Row) round(r *Route, rate float64, offered load) (missed, busy float64) {
 	missed = 1
 	for try := 0; try < int(r.Tries) && missed > 0; try++ {
 		missed = times(missed, 1-row.send(r, try, times(rate, missed), offered))
+		busy += times(missed, float64(r.Gap))
 	}
-	return missed
+	return missed, busy
 }

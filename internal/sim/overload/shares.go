@@ -87,7 +87,7 @@ func (s *Shares) At(second int64, row *Row) {
 }
 
 func (s *Shares) fill(i int, row *Row) {
-	*row = Row{Until: int64(s.from[i+1]), services: s.row(i), sites: s.sites, lasting: s.from[i+1]-s.from[i] > sharpSeconds}
+	*row = Row{from: int64(s.from[i]), Until: int64(s.from[i+1]), services: s.row(i), sites: s.sites, lasting: s.from[i+1]-s.from[i] > sharpSeconds}
 }
 
 // Trouble returns the times in which [Row.Answers] is false.
@@ -98,29 +98,43 @@ func (s *Shares) Trouble(r *Route, way Way) []keyset.Span {
 	return s.trouble[r.Home][0][way]
 }
 
-// Wait returns when a resolver whose tries were all dropped gets its answer. From the given second
-// on it starts new fetches at random, a mean gap apart, each of which takes no time.
+// Wait returns when a resolver whose tries were all dropped gets its answer. From the given second on
+// it pauses at random, with the given mean, makes all its tries again, and so on until one gets through.
 //
-// While the shares stay the same, the fetches that get through are a Poisson process of their
-// own, so lasting saturation costs what its successes cost.
-func (s *Shares) Wait(r *Route, from, meanGap int64, key draw.Key) int64 {
-	const perSecond = 256 // Whole seconds would round away a short gap.
+// While the shares stay the same, the time to that answer is drawn at once, so lasting
+// saturation costs what its successes cost.
+func (s *Shares) Wait(r *Route, from, pause int64, key draw.Key) int64 {
+	const perSecond = 256 // Whole seconds would round away a short pause.
 	var row Row
-	for n, at := int64(0), from*perSecond; ; n += 3 {
-		at += key.Exponential(n, meanGap*perSecond)
-		s.At(at/perSecond, &row)
-		chance := 1 - row.round(r, 0, nil)
-		if float64(key.At(n+1)>>32) < times(chance, 1<<32) {
-			return at / perSecond
-		}
-		if gap := float64(meanGap*perSecond) / chance; gap < float64(draw.Huge) {
-			if at += key.Exponential(n+2, int64(gap)); at/perSecond < row.Until {
+	for n, at := int64(0), from*perSecond+perSecond/2; ; n += 3 {
+		at += key.Exponential(n, pause*perSecond)
+		lot, missed, busy := float64(key.At(n+1)>>32)/(1<<32), 1.0, 0.0
+		began := at / perSecond
+		for try := range int(r.Tries) {
+			if at/perSecond >= row.Until {
+				s.At(at/perSecond, &row)
+				began = max(began, row.from)
+			}
+			if missed = times(missed, 1-row.send(r, try, 0, nil)); lot >= missed {
 				return at / perSecond
 			}
+			at, busy = at+int64(r.Gap)*perSecond, busy+times(missed, float64(r.Gap))
 		}
-		at = row.Until * perSecond
+		if cycle := r.Budget() + pause; began+r.Budget() > at/perSecond || at/perSecond+fewCycles*cycle > row.Until {
+			continue
+		}
+		// It is as if fetches had no memory. Otherwise it takes up its pause again shortly before the row ends.
+		if gap := times(float64(pause)+busy, perSecond) / (1 - missed); gap < float64(draw.Huge) {
+			if answered := (at + key.Exponential(n+2, int64(gap))) / perSecond; answered < row.Until-r.Budget() {
+				return answered
+			}
+		}
+		at = (row.Until - r.Budget()) * perSecond
 	}
 }
+
+// fewCycles is so few fetches and pauses that they are played one by one.
+const fewCycles = 2
 
 // The stored form of one phase's shares, in varints:
 //

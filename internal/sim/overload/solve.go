@@ -53,8 +53,9 @@ type solver struct {
 	surges  []surge
 	limited bool
 
-	now, stride int64
-	bin         int
+	// stride is how long a tick may be while anything is dropped, and lastTick how long the last one was.
+	now, stride, lastTick int64
+	bin                   int
 	// row and capacity hold what the sites do, and unchanged until when the plan leaves that so.
 	row       Row
 	capacity  load
@@ -70,26 +71,12 @@ type solver struct {
 	gauge  *gauge
 }
 
-// class is a Class, and the state of those of its members who are in no wave.
-type class struct {
-	Class
-	route int
-	// levels holds the demand by bin, members those of the present one, and extra the fetches that their restarts add.
-	levels         []level
-	members, extra float64
-	// held is the members who are in waves, and waiting those of the others whose tries are used up.
-	held, waiting float64
-	// relieved is the rate at which the waiting are answered, and wave the one that they have last made.
-	relieved float64
-	wave     *wave
-}
-
 // route is the load of all who reach the root in one way.
 type route struct {
 	Route
-	// fetches is their rate of whole fetches, and missed the chance that one goes unanswered.
-	fetches, missed float64
-	queries         float64
+	// fetches is their rate of whole fetches, missed the chance that one goes unanswered, and busy the mean seconds that it takes.
+	fetches, missed, busy float64
+	queries               float64
 }
 
 func newSolver(calendar *Calendar, census *Census) *solver {
@@ -102,11 +89,24 @@ func newSolver(calendar *Calendar, census *Census) *solver {
 		}
 		levels := census.levels[i]
 		for bin := range calendar.bins() {
-			if levels[bin+1].add(levels[bin]); c.Period > 0 {
-				s.steady[bin*sites+int(c.Home)] += levels[bin].members.perSecond() / float64(c.Period)
-			}
+			levels[bin+1].add(levels[bin])
 		}
 		s.classes = append(s.classes, class{Class: c, route: len(s.routes) - 1, levels: levels})
+	}
+	for i, c := range census.classes {
+		if p := c.Probes; p.Period > 0 {
+			probes := class{Class: Class{Route: c.Route, Period: p.Period, Jitter: p.Jitter, Pause: p.Pause}, probesOnly: true}
+			probes.route, probes.levels = s.classes[i].route, s.classes[i].levels
+			s.classes[i].beside = len(s.classes)
+			s.classes = append(s.classes, probes)
+		}
+	}
+	for i := range s.classes {
+		if c := &s.classes[i]; c.Period > 0 {
+			for bin := range calendar.bins() {
+				s.steady[bin*sites+int(c.Home)] += c.levels[bin].members.perSecond() / float64(c.Period)
+			}
+		}
 	}
 	s.surges = s.findSurges(census.series)
 	s.prepare()
@@ -161,7 +161,7 @@ func (s *solver) tick() {
 	s.shares.add(s.now, s.row.services, newBin && s.calendar.Phases[s.calendar.PhaseAt(s.now)].From == s.now)
 	s.gauge.measure(tick, s.offered, s.capacity, s.row.services, s.steadyNow())
 	s.advance(tick)
-	s.now = until
+	s.now, s.lastTick = until, until-s.now
 }
 
 func (s *solver) steadyNow() []float64 {
@@ -177,10 +177,13 @@ func (s *solver) enterBin() {
 	for i := range s.classes {
 		c := &s.classes[i]
 		level := c.levels[s.bin]
-		if c.members = level.members.perSecond(); c.Period > 0 {
+		if c.members = level.members.perSecond(); c.probesOnly {
+			continue
+		}
+		if c.Period > 0 {
 			// A restart adds half a fetch, or a whole one if it comes sooner than the next would have.
 			restarts := level.restarts.perSecond()
-			c.extra = max(times(restarts, 0.5), restarts-c.members/float64(c.Period))
+			c.restarting = max(times(restarts, 0.5), restarts-c.members/float64(c.Period))
 		}
 		s.routes[c.route].queries += level.queries.perSecond()
 	}
@@ -200,10 +203,10 @@ func (s *solver) followPlan() {
 			if s.capacity[i][transport] = float64(capacity); !s.limited {
 				s.capacity[i][transport] = float64(keyset.Unlimited)
 			}
-			if share := &now.shares[transport]; out {
-				*share = Out
-			} else if *share == Out {
-				*share = All
+			if share := &now.shares[transport]; out && *share != Out {
+				*share, s.stride = Out, 1
+			} else if !out && *share == Out {
+				*share, s.stride = All, 1
 			}
 		}
 	}
@@ -246,13 +249,19 @@ func (s *solver) admitArrivals() (until int64) {
 		if rate == 0 {
 			continue
 		}
-		if !w.active {
-			w.active, w.arriving, w.sharp, s.waves = true, 0, false, append(s.waves, w)
-		}
+		s.activate(w)
+		w.starting = a.left == 0
+		w.probes = !w.starting && w.class.Grace > 0 && !w.lapsing
 		w.arriving, w.sharp, w.lastArrival = w.arriving+rate, w.sharp || a.To-a.From <= sharpSeconds, a.To
 		until = min(until, a.To)
 	}
 	return until
+}
+
+func (s *solver) activate(w *wave) {
+	if !w.active {
+		w.active, w.arriving, w.sharp, s.waves = true, 0, false, append(s.waves, w)
+	}
 }
 
 // addUpFetches sets each route's rate of whole fetches, and returns the longest that the tick may be.
@@ -266,29 +275,29 @@ func (s *solver) addUpFetches() (longest int64) {
 		if c.Period == 0 {
 			continue
 		}
-		free := max(c.members-c.held, 0)
-		fetches := c.extra + free/float64(c.Period)
-		if c.waiting = min(c.waiting, free); c.waiting > 0 {
-			fetches += c.waiting/float64(c.Retry) - c.waiting/float64(c.Period)
-			longest = min(longest, s.stride)
-		}
-		s.routes[c.route].fetches += fetches
+		r := &s.routes[c.route]
+		c.busy = r.busy
+		fetches, most := c.fetches(s.now, s.stride)
+		r.fetches, longest = r.fetches+fetches, min(longest, most)
 	}
 	for _, w := range s.waves {
 		c, fetches := w.class, &s.routes[w.class.route].fetches
-		if *fetches += w.waiting / float64(c.Retry); w.waiting > 0 {
+		if w.waiting > 0 || w.failing > 0 {
 			longest = min(longest, s.stride)
+		}
+		if w.probing > 0 {
+			*fetches, longest = *fetches+w.probing/c.reprobeGap(), min(longest, int64(c.Probes.Pause)/4+1)
 		}
 		if longest = min(longest, int64(c.Period)); !w.sharp {
 			*fetches += w.arriving
 		} else {
-			if w.trying == nil {
-				w.trying = make([]float64, c.Budget())
-			}
-			w.trying[0], w.inTries = w.arriving, true
+			w.beginTries()
 		}
 		if w.inTries {
 			longest = 1
+			w.beginRetries()
+		} else {
+			*fetches += w.waiting / c.retryGap()
 		}
 	}
 	return longest
@@ -326,9 +335,9 @@ func (s *solver) share(longest int64) int64 {
 	case moved > much || !dropping && longest == keyset.Never:
 		s.stride = 1
 	case moved > hardly:
-		s.stride = max(s.stride/2, 1)
-	default:
-		s.stride = min(2*s.stride, longestBin)
+		s.stride = max(min(s.stride, s.lastTick)/2, 1)
+	default: // That they hardly moved in a tick that was cut short says nothing of a long one.
+		s.stride = min(max(s.stride, 2*s.lastTick), longestBin)
 	}
 	if dropping {
 		return min(longest, s.stride)
@@ -352,7 +361,7 @@ func (s *solver) offer() {
 	copy(s.gauge.sustained, s.offered)
 	for i := range s.routes {
 		r := &s.routes[i]
-		r.missed = s.row.round(&r.Route, r.fetches, s.offered)
+		r.missed, r.busy = s.row.round(&r.Route, r.fetches, s.offered)
 	}
 	for _, w := range s.waves {
 		if w.inTries {
@@ -371,50 +380,38 @@ func (s *solver) advance(tick keyset.Span) {
 	var inStep, relieved [plan.MaxSites]float64
 	for _, w := range s.waves {
 		w.advance(&s.row, s.routes[w.class.route].missed, seconds)
-		inStep[w.class.Home] += w.served
+		inStep[w.class.Home] += (w.prompt + w.relieved) / seconds
+	}
+	for _, w := range s.waves {
+		if c := w.class; inStep[c.Home] >= nobody+times(steady[c.Home], 0.5) {
+			s.startProbes(w, tick, w.prompt, w.relieved)
+			s.comeBack(w, tick, w.prompt, w.relieved)
+		} else {
+			w.release(w.prompt + w.relieved)
+		}
+		if w.failed > 0 {
+			w.class.absent += w.release(w.failed)
+			s.lapse(w.class, &w.lapse, w.failed, tick, seconds <= sharpSeconds)
+		}
 	}
 	for i := range s.classes {
 		if c := &s.classes[i]; c.Period > 0 {
-			c.advance(s.routes[c.route].missed, seconds)
+			s.advanceClass(c, tick)
 			relieved[c.Home] += c.relieved
 		}
 	}
-
 	for i := range s.classes {
 		if c := &s.classes[i]; c.relieved > 0 && seconds <= float64(c.Period) && relieved[c.Home] >= 1+times(2, steady[c.Home]) {
-			if c.wave == nil || tick.From >= c.wave.began+int64(c.Period)/2 {
-				restarts := c.levels[s.bin].restarts.perSecond() / max(c.members, 1)
-				c.wave = &wave{class: c, began: tick.From, left: 1, kept: c.keptPerPeriod(restarts)}
-			}
-			c.wave.served = c.relieved
-			c.wave.release(-times(c.relieved, seconds))
-			s.comeBack(c.wave, tick)
+			s.gather(c, tick)
 		}
 	}
 	s.waves = slices.DeleteFunc(s.waves, func(w *wave) bool {
-		if w.served > 0 && inStep[w.class.Home] >= nobody+times(steady[w.class.Home], 0.5) {
-			s.comeBack(w, tick)
-		} else {
-			w.release(times(w.served, seconds))
-		}
-		if w.inTries || w.lastArrival > tick.To || w.waiting > nobody && tick.To < w.lastArrival+int64(w.class.Period) {
+		if w.inTries || w.probing > 0 || w.lastArrival > tick.To || w.waiting+w.failing > nobody && tick.To < w.lastArrival+int64(w.class.Period) {
 			return false
 		}
-		w.class.waiting += w.waiting
-		w.release(w.waiting)
-		w.waiting, w.active = 0, false
+		w.waiting, w.failing = w.waiting+w.failing, 0
+		w.dismiss(w.waiting)
+		w.active = false
 		return true
 	})
-}
-
-// advance plays a tick for the members who are in no wave. The step is implicit, so it may be of any length.
-func (c *class) advance(missed, seconds float64) {
-	if missed == 0 && c.waiting < nobody {
-		c.waiting, c.relieved = 0, 0
-		return
-	}
-	joining, leaving := missed/float64(c.Period), (1-missed)/float64(c.Retry)
-	joined := times(seconds, times(joining, max(c.members-c.held, 0))+times(c.extra, missed))
-	c.waiting = (c.waiting + joined) / (1 + times(seconds, joining+leaving))
-	c.relieved = times(c.waiting, leaving)
 }

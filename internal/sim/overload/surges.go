@@ -145,7 +145,12 @@ func EndOfSeries(first, period, restart int64) int64 {
 
 // appendSurges takes the series of one block, in order. Expected may be nil.
 func (s *solver) appendSurges(surges []surge, block keyset.Span, all []series, expected []float64) []surge {
-	type sum struct{ count, second, inSecond, most int64 }
+	type sum struct {
+		count, second, inSecond, most int64
+		// soFar is how many have started, and skew the most by which that has differed from an even spread.
+		soFar int64
+		skew  float64
+	}
 	sums := make([]sum, len(s.calendar.Sites))
 	for _, one := range all {
 		site := &sums[s.classes[one.class].Home]
@@ -154,6 +159,12 @@ func (s *solver) appendSurges(surges []surge, block keyset.Span, all []series, e
 		}
 		site.count, site.inSecond = site.count+one.count, site.inSecond+one.count
 		site.most = max(site.most, site.inSecond)
+	}
+	for _, one := range all {
+		site := &sums[s.classes[one.class].Home]
+		even := float64(site.count*(int64(one.first)-block.From)) / float64(block.To-block.From)
+		site.skew = max(site.skew, even-float64(site.soFar), float64(site.soFar)-even-float64(site.most))
+		site.soFar += one.count
 	}
 	slices.SortStableFunc(all, func(a, b series) int { return cmp.Compare(a.class, b.class) })
 	for n := 0; len(all) > 0; all, n = all[n:], 0 {
@@ -166,7 +177,7 @@ func (s *solver) appendSurges(surges []surge, block keyset.Span, all []series, e
 			usual = expected[class.Home]
 		}
 		if mean := float64(site.count) / float64(block.To-block.From); s.standsOut(int(class.Home), block.From, site.count, usual) {
-			sharp := float64(site.most) > 2+mean+times(5, math.Sqrt(mean))
+			sharp := float64(site.most) > 2+mean+times(5, math.Sqrt(mean)) || site.skew > max(times(2, math.Sqrt(float64(site.count))), float64(site.count)/64)
 			surges = append(surges, surge{class: all[0].class, block: block, series: all[:n], sharp: sharp})
 		}
 	}

@@ -11,14 +11,15 @@ import (
 type wave struct {
 	class *class
 	began int64
-	// held is all who belong to it. Among them, trying holds those who have tries
-	// left, by the seconds since their first, and waiting those who have none.
-	held    float64
-	trying  []float64
+	// held is all who belong to it. Among them, waiting is those who have used up their tries.
+	held, waiting float64
+	// While inTries is set, trying holds those who have tries left, by the seconds since their first. Of those
+	// who arrive more slowly, all tries are offered at once, and failing is those who will soon have used them up.
+	trying  []tries
 	inTries bool
-	waiting float64
-	// kept is the share that no restart at random takes out of step within a period.
-	kept float64
+	failing float64
+	// restarts is the rate at which each restarts at random, which takes it out of step.
+	restarts float64
 	// endings is in order of time. left is the series that have not ended.
 	endings []ending
 	left    float64
@@ -26,13 +27,27 @@ type wave struct {
 	// arriving is the rate of first tries in this tick, and sharp whether they come in a burst of seconds.
 	arriving float64
 	sharp    bool
-	// served is the rate of answers in this tick.
-	served      float64
-	active      bool
-	lastArrival int64
-	// echo is the last arrival that its answers have caused.
-	echo *arrival
+	// In this tick, prompt is how many are answered within their tries, and relieved how many after waiting.
+	prompt, relieved float64
+	active           bool
+	lastArrival      int64
+	// echoes holds the last arrival that those answers have caused, without jitter and with it.
+	echoes [2]*arrival
+
+	// starting is set while its fetches are the first after a start. beside is the wave of the Probes that follow.
+	starting bool
+	beside   *wave
+	// probes is set while its fetches are probes with a Grace. Those that have failed in this tick go to the wave lapse.
+	probes bool
+	failed float64
+	lapse  *wave
+	// lapsing is set in such a wave. Then probing is those whose caches have yet to expire, and left falls as their probes are answered.
+	lapsing bool
+	probing float64
 }
+
+// tries is those who began a fetch in one second: a new one, or one more after waiting.
+type tries struct{ fresh, again float64 }
 
 type ending struct {
 	at    int64
@@ -59,7 +74,7 @@ func (s *solver) begin(surge *surge) {
 		w.left, restarts = w.left+float64(one.count), restarts+one.restarts
 		w.endings = append(w.endings, ending{int64(one.end), float64(one.count)})
 	}
-	w.kept = w.class.keptPerPeriod(restarts.perSecond() / w.left)
+	w.restarts = restarts.perSecond() / w.left
 	slices.SortStableFunc(w.endings, func(a, b ending) int { return cmp.Compare(a.at, b.at) })
 	if w.endings[0].at < s.calendar.End {
 		s.ending.add(w.endings[0].at, w)
@@ -78,12 +93,6 @@ func (s *solver) begin(surge *surge) {
 	}
 }
 
-// keptPerPeriod returns the share of resolvers that do not restart within a period, about e^-x.
-func (c *class) keptPerPeriod(restartsPerSecond float64) float64 {
-	x := times(restartsPerSecond, float64(c.Period))
-	return 1 / (1 + x + times(times(x, x), 0.5))
-}
-
 // endSeries lets go of the series that are over. Those who were waiting go on doing so.
 func (s *solver) endSeries(w *wave) {
 	before := w.left
@@ -94,77 +103,165 @@ func (s *solver) endSeries(w *wave) {
 		s.ending.add(w.endings[0].at, w)
 	}
 	stay := w.left / before
-	w.class.waiting += times(w.waiting, 1-stay)
-	w.waiting = times(w.waiting, stay)
-	w.release(times(w.held, 1-stay))
+	gone := times(w.held-w.waiting, 1-stay)
+	w.dismiss(times(w.waiting, 1-stay))
+	w.release(max(gone, 0))
+	if b := w.beside; b != nil {
+		b.release(times(b.held, 1-stay))
+		b.left, b.waiting = w.left, times(b.waiting, stay)
+	}
+	if l := w.lapse; l != nil {
+		l.release(times(l.probing, 1-stay))
+		l.probing, l.left = times(l.probing, stay), times(l.left, stay)
+	}
 }
 
-// release returns some resolvers to their class's steady load. A negative amount takes them from it.
-func (w *wave) release(amount float64) {
+// release returns up to some resolvers to their class's steady load, and how many. A negative amount takes them from it.
+func (w *wave) release(amount float64) float64 {
 	amount = min(amount, w.held)
-	w.held, w.class.held = w.held-amount, w.class.held-amount
+	if w.held -= amount; w.lapsing {
+		w.class.lapsing -= amount
+	} else {
+		w.class.held -= amount
+	}
+	return amount
+}
+
+// dismiss has some of those who are waiting go on doing so outside the wave.
+func (w *wave) dismiss(amount float64) {
+	w.waiting, w.class.waiting = w.waiting-amount, w.class.waiting+amount
+	if released := w.release(amount); !w.lapsing {
+		w.class.absent += released
+	}
+}
+
+// beginTries has those who arrive in this second make their first try.
+func (w *wave) beginTries() {
+	if w.trying == nil {
+		w.trying = make([]tries, w.class.Budget())
+	}
+	w.trying[0].fresh, w.inTries = w.arriving, true
+}
+
+// beginRetries has those whose pause ends in this second do so too.
+func (w *wave) beginRetries() {
+	w.trying[0].again = w.waiting / float64(w.class.Pause+1)
+	w.waiting -= w.trying[0].again
 }
 
 // offerTries adds the single tries that are due in this second.
 func (w *wave) offerTries(row *Row, offered load) {
 	for try := range int(w.class.Tries) {
-		if amount := w.trying[try*int(w.class.Gap)]; amount > 0 {
-			row.send(&w.class.Route, try, amount, offered)
+		if due := w.trying[try*int(w.class.Gap)]; due != (tries{}) {
+			row.send(&w.class.Route, try, due.fresh+due.again, offered)
 		}
 	}
 }
 
 // advance plays a tick, in which a whole fetch goes unanswered with the given chance.
 func (w *wave) advance(row *Row, missed, seconds float64) {
-	var answered, dropped float64
-	if !w.sharp {
-		dropped = times(times(w.arriving, seconds), missed)
-		answered = times(w.arriving, seconds) - dropped
+	if w.prompt, w.relieved, w.failed = 0, 0, 0; !w.sharp {
+		w.failed = times(times(w.arriving, seconds), missed)
+		w.prompt = times(w.arriving, seconds) - w.failed
 	}
-	waiting := (w.waiting + dropped) / (1 + times(seconds, 1-missed)/float64(w.class.Retry))
-	answered, w.waiting = answered+w.waiting+dropped-waiting, waiting
+	if !w.probes {
+		failing := (w.failing + w.failed) / (1 + seconds/float64(w.class.Budget()))
+		w.waiting, w.failing, w.failed = w.waiting+w.failing+w.failed-failing, failing, 0
+	}
 	if w.inTries {
-		answered += w.advanceTries(row)
+		w.advanceTries(row)
+	} else {
+		waiting := w.waiting / (1 + times(seconds, 1-missed)/w.class.retryGap())
+		w.waiting, w.relieved = waiting, w.waiting-waiting
 	}
-	w.served = answered / seconds
+	if w.lapsing {
+		w.prompt += w.advanceProbes(missed, seconds)
+	}
 }
 
-func (w *wave) advanceTries(row *Row) (answered float64) {
+func (w *wave) advanceTries(row *Row) {
 	for try := range int(w.class.Tries) {
-		if amount := &w.trying[try*int(w.class.Gap)]; *amount > 0 {
-			served := times(*amount, row.send(&w.class.Route, try, 0, nil))
-			answered, *amount = answered+served, *amount-served
+		if due := &w.trying[try*int(w.class.Gap)]; *due != (tries{}) {
+			chance := row.send(&w.class.Route, try, 0, nil)
+			fresh, again := times(due.fresh, chance), times(due.again, chance)
+			w.prompt, w.relieved, *due = w.prompt+fresh, w.relieved+again, tries{due.fresh - fresh, due.again - again}
 		}
 	}
 	last := len(w.trying) - 1
-	w.waiting += w.trying[last]
+	if w.waiting += w.trying[last].again; w.probes {
+		w.failed += w.trying[last].fresh
+	} else {
+		w.waiting += w.trying[last].fresh
+	}
 	copy(w.trying[1:], w.trying[:last])
-	w.trying[0] = 0
-	w.inTries = slices.ContainsFunc(w.trying, func(amount float64) bool { return amount > 0 })
-	return answered
+	w.trying[0] = tries{}
+	if w.inTries = slices.ContainsFunc(w.trying, func(t tries) bool { return t.fresh > 0 }); !w.inTries {
+		for _, t := range w.trying {
+			w.waiting += t.again
+		}
+		clear(w.trying)
+	}
+}
+
+// startProbes puts the Probes of those who were answered in a tick in step, if that begins their series.
+func (s *solver) startProbes(w *wave, tick keyset.Span, prompt, relieved float64) {
+	c, amount := w.class, 0.0
+	if w.starting {
+		amount = prompt
+	}
+	if c.Probes.Resume {
+		amount += relieved
+	}
+	if c.beside == 0 || amount == 0 {
+		return
+	}
+	probes := &s.classes[c.beside]
+	if amount = min(amount, probes.members-probes.held); amount <= 0 {
+		return // They are in step already, if at another moment.
+	}
+	if w.beside == nil {
+		w.beside = &wave{class: probes, began: tick.From, left: w.left, restarts: w.restarts}
+	}
+	w.beside.release(-amount)
+	s.comeBack(w.beside, tick, 0, amount)
 }
 
 // comeBack has those who were answered in a tick fetch again a period later.
-func (s *solver) comeBack(w *wave, tick keyset.Span) {
-	c, amount := w.class, times(w.served, float64(tick.To-tick.From))
-	period := int64(c.Period)
+func (s *solver) comeBack(w *wave, tick keyset.Span, prompt, relieved float64) {
+	c, period := w.class, int64(w.class.Period)
 	// A timer slips by about a second each time, so after as many periods as it has seconds it may fire in any.
-	if tick.From-w.began > period*period || w.left == 0 {
-		w.release(amount)
+	if tick.From-w.began > period*period || w.left == 0 || w.lapsing {
+		w.release(prompt + relieved)
 		return
 	}
-	w.release(times(amount, 1-w.kept))
-	amount = times(amount, w.kept)
-	next := arrival{Span: keyset.Span{From: tick.From + period, To: tick.To + period}, wave: w, left: w.left}
-	if jitter := int64(c.Jitter); jitter > 0 && tick.From < w.began+period/2 {
+	all, kept := prompt+relieved, decay(times(w.restarts, float64(period)))
+	if prompt, relieved = times(prompt, kept), times(relieved, kept); c.Grace > 0 {
+		// It was a client's fetch that was relieved, and the next probe comes at random.
+		relieved = times(relieved, decay(float64(c.Period+c.Grace)/float64(c.Probes.Pause)))
+	}
+	w.release(all - prompt - relieved)
+
+	// A series of probes begins at a start, and again after a failure.
+	var jittered float64
+	if jitter := int64(c.Jitter); jitter > 0 {
+		if jittered, relieved = relieved, 0; tick.From < w.began+period/2 {
+			jittered, prompt = jittered+prompt, 0
+		}
 		grid := max(jitter/8, 1)
-		next.From, next.To = (next.From-jitter/2+grid/2)/grid*grid, (next.To+jitter/2+grid/2)/grid*grid
-		next.From = max(next.From, tick.To)
+		from, to := (tick.From+period-jitter/2+grid/2)/grid*grid, (tick.To+period+jitter/2+grid/2)/grid*grid
+		s.expectEcho(&w.echoes[1], arrival{Span: keyset.Span{From: max(from, tick.To), To: to}, wave: w, left: w.left}, jittered, tick)
+	}
+	next := keyset.Span{From: tick.From + period, To: tick.To + period}
+	s.expectEcho(&w.echoes[0], arrival{Span: next, wave: w, left: w.left}, prompt+relieved, tick)
+}
+
+// expectEcho spreads an amount over an arrival. Joining that to the last, if they are nearly the same, keeps a long echo cheap.
+func (s *solver) expectEcho(echo **arrival, next arrival, amount float64, tick keyset.Span) {
+	if amount <= 0 {
+		return
 	}
 	next.rate = amount / float64(next.To-next.From)
-
-	// Joining an arrival to one that is nearly the same keeps a long echo cheap.
-	switch last := w.echo; {
+	switch last := *echo; {
 	case last == nil || last.From < tick.To || last.left != next.left:
 	case last.Span == next.Span:
 		last.rate += next.rate
@@ -174,8 +271,8 @@ func (s *solver) comeBack(w *wave, tick keyset.Span) {
 		last.To = next.To
 		return
 	}
-	w.echo = new(next)
-	s.expect(w.echo)
+	*echo = new(next)
+	s.expect(*echo)
 }
 
 func near(a, b, tolerance float64) bool { return max(a, b)-min(a, b) <= times(max(a, b), tolerance) }

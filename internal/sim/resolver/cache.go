@@ -9,6 +9,8 @@ import (
 type cache struct {
 	// period is the usual gap from one renewal to the next, and jitter the range of the first.
 	period, jitter int64
+	// grace is how long the set outlives a probe that fails, while byProbes is set.
+	grace int64
 	// probeGap is the usual gap to the next probe. probeRetry is RFC 5011's retryTime, from the last validated set.
 	probeGap, probeRetry int64
 	// Before oldDataUntil it holds zone data, and from newDataFrom receives

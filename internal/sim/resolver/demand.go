@@ -1,9 +1,14 @@
 package resolver
 
 import (
+	"cmp"
+
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -15,18 +20,34 @@ func (r *Resolver) demand() (d overload.Demand) {
 	}
 	d.Route = r.route
 	if c.trouble == verdict.NoCause {
-		d.Period, d.Jitter, d.Retry, d.Restarts = int32(c.period), int32(c.jitter), int32(r.route.Budget()+p.RetryWhenFailing), r.entry.restarts
+		d.Period, d.Jitter, d.Pause, d.Restarts = int32(c.period), int32(c.jitter), int32(p.RetryWhenFailing), r.entry.restarts
+		if c.byProbes && c.grace > 0 {
+			d.Grace, d.Probes.Pause = int32(c.grace), r.probePause()
+		}
 	} else {
 		d.Queries = r.failingRate()
 	}
-	if r.automatic && !r.store.Off && c.filled && !c.byProbes {
+	switch {
+	case !r.automatic || r.store.Off || !c.filled || c.byProbes:
+	case d.Period == 0:
 		d.Queries += every(c.probeGap)
+	default:
+		jitter := c.probeGap * p.ProbeJitterPPB / (draw.Billion - p.ProbeJitterPPB/2)
+		d.Probes = overload.Probes{Period: int32(c.probeGap), Jitter: int32(jitter), Pause: r.probePause(), Resume: p.ClientFetchesAreSeen}
+		if p.FailedProbe == profile.EvictsCache {
+			d.Probes.Pause = d.Pause // Its clients take over.
+		}
 	}
 	if c.flooding {
 		d.Queries += every(p.FloodWhenRevoked)
 	}
 	d.Queries = min(d.Queries, overload.MostQueries)
 	return d
+}
+
+// probePause is the usual wait after a probe that got no answer.
+func (r *Resolver) probePause() int32 {
+	return int32(cmp.Or(r.profile.ProbeRetry, rfc5011.RetryTime(2*r.cache.probeGap, keyset.Never)))
 }
 
 // failingRate is the queries of a resolver that fails whatever the root answers (tries_when_bogus, bogus_ttl, retry_when_failing).

@@ -140,7 +140,7 @@ func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 			f.Due = pauseAtRandom(now, pause, key)
 			return
 		}
-		f.Due, f.Stage = max(r.Shares.Wait(&r.route, now, r.route.Budget()+pause, key), now+1), Waiting
+		f.Due, f.Stage = max(r.Shares.Wait(&r.route, now, pause, key), now+1), Waiting
 	}
 }
 

@@ -45,6 +45,9 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 		if r.hold(now, got, trouble, lifetime); byProbes && lifetime >= next.now {
 			r.Timers.Fetch[Refetch].Due, r.entry.together = keyset.Never, keyset.Never
 			c.byProbes, c.period, c.jitter = true, c.probeGap, 2*(next.usual-c.probeGap)
+			if p.FailedProbe != profile.EvictsCache {
+				c.grace = max(p.CappedTTL(r.World.Sets[got.set].TTL)-c.probeGap-r.route.Budget(), 1)
+			}
 		}
 	case c.byProbes:
 		c.byProbes, r.Timers.Fetch[Refetch] = false, Fetch{Due: max(r.Timers.Expires, now+1)}

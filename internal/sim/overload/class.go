@@ -1,0 +1,95 @@
+package overload
+
+import "halvard.example/rollcall/keyset"
+
+// class is a Class, and the state of those of its members who are in no wave.
+type class struct {
+	Class
+	route int
+	// beside is the place of the class that stands for its Probes, or zero. probesOnly is set in such a class.
+	beside     int
+	probesOnly bool
+	// levels holds the demand by bin, members those of the present one, and restarting the fetches that their restarts would add.
+	levels              []level
+	members, restarting float64
+	// held is the members who are in step in a wave, and lapsing those in a wave of failed probes.
+	// waiting is those of the others whose tries are used up.
+	held, lapsing, waiting float64
+
+	// Each member fetches once in a round of one period. So one that begins to wait lessens the
+	// regular fetches only from the next round on. absent is those who sit the present one out.
+	absent   float64
+	roundEnd int64
+	// regular is the rate of those fetches in this tick, extra that of the restarts that no wave stands for, and busy how long the tries of one take.
+	regular, extra, busy float64
+
+	// relieved is the rate at which the waiting are answered. wave is the one that they have last made, and lapse that of failed probes.
+	relieved    float64
+	wave, lapse *wave
+}
+
+// retryGap is the mean time from one fetch to the next of a resolver that waits, and reprobeGap of one whose probe has failed.
+func (c *class) retryGap() float64   { return float64(c.Pause) + c.busy }
+func (c *class) reprobeGap() float64 { return float64(c.Probes.Pause) + c.busy }
+
+// fetches returns the rate of whole fetches in the tick that begins now, and the longest that it may be.
+func (c *class) fetches(now, stride int64) (rate float64, longest int64) {
+	free := max(c.members-c.held, 0)
+	c.waiting, longest = min(c.waiting, free), keyset.Never
+	away := c.waiting + c.lapsing
+	if away < nobody && c.absent == 0 || now >= c.roundEnd {
+		if c.absent, c.roundEnd = away, now+int64(c.Period); away < nobody {
+			c.absent = 0
+		}
+	}
+	if away >= nobody || c.absent != 0 {
+		if longest = stride; !near(c.absent, away, 1.0/16) {
+			longest = min(stride, c.roundEnd-now)
+		}
+	}
+	if c.regular = 0; free-away >= nobody {
+		c.regular = max(free-c.absent, 0) / (float64(c.Period) + c.busy)
+	}
+	c.extra = times(c.restarting, free) / max(c.members, 1)
+	return c.regular + c.extra + c.waiting/c.retryGap(), longest
+}
+
+// advanceClass plays a tick for the members who are in no wave. The step is implicit, so it may be of any length.
+func (s *solver) advanceClass(c *class, tick keyset.Span) {
+	missed, seconds := s.routes[c.route].missed, float64(tick.To-tick.From)
+	if missed == 0 && c.waiting < nobody {
+		c.waiting, c.relieved = 0, 0
+		return
+	}
+	free := max(c.members-c.held-c.lapsing, 0)
+	joined, leaving := times(times(seconds, missed), c.extra), (1-missed)/c.retryGap()
+	switch failed := min(times(times(seconds, missed), c.regular), max(free-c.waiting, 0)); {
+	case c.Grace > 0:
+		s.lapse(c, &c.lapse, failed, tick, false)
+		c.waiting = (c.waiting + joined) / (1 + times(seconds, leaving))
+	case seconds <= float64(c.Period):
+		c.waiting = (c.waiting + joined + failed) / (1 + times(seconds, leaving))
+	default:
+		joining := missed / (float64(c.Period) + c.busy)
+		c.waiting = (c.waiting + joined + times(seconds, times(joining, free))) / (1 + times(seconds, joining+leaving))
+	}
+	c.relieved = times(c.waiting, leaving)
+}
+
+// gather puts those who are relieved in a tick in step.
+func (s *solver) gather(c *class, tick keyset.Span) {
+	if c.wave == nil || tick.From >= c.wave.began+int64(c.Period)/2 {
+		restarts := c.levels[s.bin].restarts.perSecond() / max(c.members, 1)
+		c.wave = &wave{class: c, began: tick.From, left: 1, restarts: restarts}
+	}
+	amount := times(c.relieved, float64(tick.To-tick.From))
+	c.wave.release(-amount)
+	c.absent -= amount
+	s.startProbes(c.wave, tick, 0, amount)
+	s.comeBack(c.wave, tick, 0, amount)
+}
+
+// decay returns about e^-x, for an x that is not negative.
+func decay(x float64) float64 {
+	return 1 / (1 + times(x, 1+times(x/2, 1+times(x/3, 1+x/4))))
+}
