@@ -83,9 +83,23 @@ const unheeded = resolver.Fetches
 
 func (n *network) playSecond(now int64) {
 	for n.stepActors(now); len(n.due[now]) > 0; n.stepActors(now) {
-		queries := make([]query, 0, len(n.due[now]))
-		for i := 0; i < len(n.due[now]); i++ { // A fast flood adds to this very second.
-			switch q := n.due[now][i]; {
+		queries := n.take(now)
+		n.lottery.hold(now, queries)
+		for _, q := range queries {
+			if q.kind != unheeded {
+				q.from.conclude(q, now)
+			}
+		}
+	}
+}
+
+// take returns the queries of a second, but not those of a fetch or a flood that is over.
+func (n *network) take(now int64) (queries []query) {
+	for len(n.due[now]) > 0 { // A fast flood adds to this very second.
+		due := n.due[now]
+		delete(n.due, now)
+		for _, q := range due {
+			switch {
 			case q.serial != q.from.serials[q.kind]:
 			case q.kind == unheeded:
 				q.from.sendUnheeded(q.route, 1)
@@ -94,14 +108,8 @@ func (n *network) playSecond(now int64) {
 				queries = append(queries, q)
 			}
 		}
-		delete(n.due, now)
-		n.lottery.hold(now, queries)
-		for _, q := range queries {
-			if q.kind != unheeded {
-				q.from.conclude(q, now)
-			}
-		}
 	}
+	return queries
 }
 
 func (n *network) stepActors(now int64) {
