@@ -39,7 +39,7 @@ var (
 
 	allFixes = []*fix{
 		installKeys, startKeys,
-		{wantOfKey, installKeys, map[string]string{"repair_after": "1d"}, "Replace the stored keys of any that still fails, within a day"},
+		{wantOfKey, installKeys, map[string]string{"repair_after": "1d"}, "Replace the stored keys of any resolver that fails for want of one, within a day"},
 		{named(verdict.ValidationOff), installKeys, map[string]string{"validation": "enforcing"}, "Enforce validation"},
 		{named(verdict.ReadOnlyState), nil, map[string]string{"state": "kept"}, "Keep the anchor state on writable storage"},
 		{named(verdict.ResponseTooLarge, verdict.FragmentsLost), nil, map[string]string{"tcp": "true"}, "Allow TCP to port 53"},

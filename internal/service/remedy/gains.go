@@ -31,6 +31,9 @@ func (s *search) newGains(ctx context.Context, before, after *trial) (g *gains, 
 			g.mendable[verdict.CauseNamed(cause)] = true
 		}
 	}
+	for _, cause := range s.plan.Limits.Except {
+		g.mendable[verdict.CauseNamed(cause)] = false
+	}
 	if g.before, err = s.open(ctx, before); err != nil {
 		return nil, err
 	}

@@ -72,7 +72,27 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 			best = last
 		}
 	}
-	return s.dropOwners(ctx, best, demands)
+	if best, err = s.dropOwners(ctx, best, demands); err != nil {
+		return nil, err
+	}
+	return s.dropFixes(ctx, best)
+}
+
+// dropFixes leaves out those that others made needless. That happens only where one fix was not enough for its causes.
+func (s *search) dropFixes(ctx context.Context, best *trial) (*trial, error) {
+	if !slices.ContainsFunc(best.fixes, func(f *fix) bool { return f.after != nil }) {
+		return best, nil
+	}
+	for _, needless := range slices.Backward(best.fixes) {
+		fewer := slices.DeleteFunc(slices.Clone(best.fixes), func(f *fix) bool { return f == needless })
+		t, err := s.try(ctx, change{best.plan, best.owners, fewer})
+		if err != nil {
+			return nil, err
+		} else if t.isGo() {
+			best = t
+		}
+	}
+	return best, nil
 }
 
 // learn brings the demands into line with a trial. Later rounds ask for more than is lacking, so that the search cannot crawl.

@@ -62,6 +62,32 @@ func TestOptions(t *testing.T) {
 	}
 }
 
+func TestOwnersAreAskedOnlyForWhatTheirTroublesNeed(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ limits, fields, want string }{
+		{"", "updates: manual", "By 2027-05-31: Install K1 and K2."},
+		{"", "tcp: false", "By 2027-06-20: Allow TCP to port 53."},
+		{"", "clock_offset: 30d", "By 2027-04-01: Set the clocks."},
+		{"except: [clock-error], ", "clock_offset: {mix: [{share: 50%, value: 30d}, {share: 50%}]}, updates: manual", "By 2027-05-31: Install K1 and K2."},
+		{"", "updates: manual, anchors: [other]", "By 2027-04-01: Install K1. By 2027-05-31: Install K1 and K2."},
+		{"", "validation: permissive, updates: manual", "By 2027-05-31: Install K1 and K2."},
+		{"", "validation: off", "By 2027-04-01: Enforce validation."},
+		// Unbound ignores an installed key while it has a state of its own.
+		{"", "software: unbound, offline: {at: 5d, for: 50d}", "By 2027-05-31: Replace the stored keys of any resolver that fails for want of one, within a day."},
+	} {
+		text := strings.Replace(limited, "limits: {", "limits: {"+c.limits, 1)
+		var got []string
+		if o := find(t, text, groups("groups: [{name: g, count: 8, "+c.fields+"}]")).option(Owners); o != nil {
+			for _, ask := range o.Asks {
+				got = append(got, ask.String())
+			}
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("%s:\n got %q\nwant %s", c.fields, got, c.want)
+		}
+	}
+}
+
 // Of 100 users 5 may fail. Nothing is known of 13, and 10 never get the new key.
 const unknowns = `groups:
   - {name: sound, count: 1, users: 77}

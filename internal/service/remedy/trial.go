@@ -170,8 +170,11 @@ func (t *trial) suffers(causes ...string) bool {
 	})
 }
 
+// hasCause leaves out the causes that the limits do not count.
 func hasCause(p report.Phase, causes []string) bool {
-	return slices.ContainsFunc(causes, func(cause string) bool { return p.Causes[cause]+p.UnknownCauses[cause] > 0 })
+	return slices.ContainsFunc(causes, func(cause string) bool {
+		return p.Causes[cause]+p.UnknownCauses[cause] > 0 && (p.Limit == nil || !slices.Contains(p.Limit.Except, cause))
+	})
 }
 
 func (s *search) open(ctx context.Context, t *trial) (*records.Run, error) {
