@@ -93,6 +93,7 @@ func (r *Resolver) receive(site int, now int64, got *reply) {
 	if r.usable(got) || r.route.Pinned {
 		return
 	}
+	first := got.set
 	for try := 1; try < min(r.profile.TriesWhenBogus, len(w.Sites)); try++ {
 		site := (site + try) % len(w.Sites)
 		out, until := keyset.Within(w.Sites[site].Outages[keyset.UDP], now)
@@ -101,10 +102,11 @@ func (r *Resolver) receive(site int, now int64, got *reply) {
 		}
 		other := *got
 		other.set = r.served(site, now)
-		if other.timely = r.timely(&w.Sets[other.set], now); r.usable(&other) {
-			other.rejected, other.retried = got.set, true
-			*got = other
-			return
+		if other.timely = r.timely(&w.Sets[other.set], now); r.worth(&other) > r.worth(got) {
+			other.rejected, other.retried = first, true
+			if *got = other; r.usable(got) {
+				return
+			}
 		}
 	}
 }
@@ -112,6 +114,17 @@ func (r *Resolver) receive(site int, now int64, got *reply) {
 // usable reports whether a reply validates with the anchors as they are.
 func (r *Resolver) usable(got *reply) bool {
 	return r.store.Off || got.timely && r.verifies(&r.World.Sets[got.set])
+}
+
+// worth ranks replies. One that does not validate can still revoke an anchor, if its signatures are sound.
+func (r *Resolver) worth(got *reply) int {
+	switch {
+	case r.usable(got):
+		return 2
+	case got.timely && r.World.Sets[got.set].Signers != 0:
+		return 1
+	}
+	return 0
 }
 
 // try makes a fetch's tries, and returns how many go unanswered. If any does, it notes in the timer how the fetch will end.

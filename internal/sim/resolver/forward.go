@@ -157,15 +157,20 @@ func (r *Resolver) pollUpstreams(now int64) (a answers) {
 // prefers reports whether a later cache's reply counts instead of an earlier one's. A program that may ask either
 // fails with the worse (asks_any_upstream), and one that asks again after a bogus reply gets the better (tries_when_bogus).
 func (r *Resolver) prefers(later, earlier *reply, now int64) bool {
-	good := func(got *reply) bool { return r.usable(got) && r.fits(got, now) }
-	switch {
-	case later.set == NoSet || earlier.set == NoSet || good(later) == good(earlier):
+	if later.set == NoSet || earlier.set == NoSet {
 		return false
-	case r.profile.AsksAnyUpstream:
-		return good(earlier)
+	}
+	worth := func(got *reply) int {
+		if !r.fits(got, now) {
+			return -1
+		}
+		return r.worth(got)
+	}
+	if r.profile.AsksAnyUpstream {
+		return worth(later) < worth(earlier)
 	}
 	later.rejected, later.retried = earlier.set, r.fits(earlier, now)
-	return r.profile.TriesWhenBogus > 1 && good(later)
+	return r.profile.TriesWhenBogus > 1 && worth(later) > worth(earlier)
 }
 
 // fallsBack reports whether it asks the root instead. It does at once after an error, and some time into a silence (falls_back_after).

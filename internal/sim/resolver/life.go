@@ -175,8 +175,16 @@ func (r *Resolver) halt() {
 	r.forwarding = forwarding{stranded: r.forwarding.stranded}
 }
 
-// boot starts the daemon, or starts it again. It fetches the key set at once.
+// boot starts the machine, or starts it again.
 func (r *Resolver) boot(now int64) {
+	if r.awaitClock(now); r.life.clockSetAt != keyset.Never {
+		r.scheduleLife(now)
+	}
+	r.startDaemon(now)
+}
+
+// startDaemon reloads the anchors, and fetches the key set at once.
+func (r *Resolver) startDaemon(now int64) {
 	r.noteFruitlessLife()
 	r.halt()
 	r.behaviour.Restarts.Seek(&r.Timers.Restart, now+1)
@@ -185,9 +193,6 @@ func (r *Resolver) boot(now int64) {
 	if r.freezeIfReadOnly(now); r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues {
 		r.life.crashed = true
 		return
-	}
-	if r.awaitClock(now); r.life.clockSetAt != keyset.Never {
-		r.scheduleLife(now)
 	}
 	r.reloadAnchors(now)
 	if r.behaviour.AnchorRefresh.AtStart {

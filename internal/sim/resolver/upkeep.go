@@ -56,10 +56,10 @@ func (r *Resolver) doUpkeep(now int64) {
 	}
 }
 
-// wantedKeys returns the keys for want of which it is failing, if it could use them.
+// wantedKeys returns the keys for want of which it is failing, if it could use them and has the time.
 func (r *Resolver) wantedKeys() keyset.Keys {
 	untrusted := r.cache.trouble != verdict.NoCause && r.cache.trouble == r.blame.untrusted
-	if !r.life.on || r.life.crashed || r.seen == NoSet || !untrusted && !r.store.Off {
+	if !r.life.on || r.life.crashed || r.life.clockSetAt != keyset.Never || r.seen == NoSet || !untrusted && !r.store.Off {
 		return 0
 	}
 	return signers(&r.World.Sets[r.seen]) & r.supported &^ (r.store.Trusted | r.store.Revoked)
@@ -71,7 +71,7 @@ func (r *Resolver) repair(now int64) {
 	r.life.image |= keys
 	r.storeKeys(keys)
 	r.repairs++
-	r.boot(now)
+	r.startDaemon(now)
 }
 
 // refresh replaces anchors that no longer verify with the keys that are published and not revoked, and reports whether it did.
