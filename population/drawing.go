@@ -118,6 +118,9 @@ func (d *drawing) behaviour(b *Behaviour) {
 	b.AnchorsAsDS = d.fieldOr(fieldAnchorForm, 0) == 1
 	d.learned(b)
 	b.ObservedAt = d.fieldOr(fieldObservedAt, 0)
+	for _, learned := range b.Learned {
+		b.ObservedAt = max(b.ObservedAt, learned.PendingSince) // A timer cannot have been seen before it began.
+	}
 	d.installs(b)
 	b.AnchorRefresh = d.anchorRefresh()
 	b.RepairAfter = d.fieldOr(fieldRepairAfter, 0)

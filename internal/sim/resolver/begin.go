@@ -48,7 +48,8 @@ func (r *Resolver) loadLearned() {
 		if learned.PendingSince == keyset.Always {
 			r.store.Trust(learned.Key)
 		} else {
-			r.store.Hold(learned.Key, &r.World.Sets[0], r.clock.elapsed(learned.PendingSince))
+			firstSeen := &r.World.Sets[r.World.SetAt(min(learned.PendingSince, r.behaviour.ObservedAt-1))]
+			r.store.Hold(learned.Key, firstSeen, r.clock.elapsed(learned.PendingSince))
 		}
 	}
 }

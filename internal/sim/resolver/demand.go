@@ -18,6 +18,9 @@ func (r *Resolver) demand() (d overload.Demand) {
 	if !r.life.on || r.life.crashed || len(r.Upstreams) > 0 && !r.forwarding.fallenBack {
 		return d
 	}
+	if r.behaviour.Validation == population.Off { // It has no use for the key set.
+		return d
+	}
 	d.Route = r.route
 	if c.trouble == verdict.NoCause {
 		d.Period, d.Jitter, d.Pause, d.Restarts = int32(c.period), int32(c.jitter), int32(p.RetryWhenFailing), r.entry.restarts

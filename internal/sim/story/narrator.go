@@ -203,6 +203,8 @@ func (n *narrator) why(now int64, s resolver.Snapshot) string {
 		return "Its validation is switched off."
 	case cause == verdict.ValidationOff && !s.Anchors.Off:
 		return "It cannot validate, and is permissive, so it answers all the same."
+	case cause == verdict.SignatureExpired && s.Seen != nil:
+		return n.whyExpired(now, s.Seen)
 	case cause == verdict.ClockError && s.ClockUnset:
 		return "Its clock has not been set since it started."
 	case cause == verdict.ResponseTooLarge && bytes > n.behaviour.EDNS:
@@ -212,6 +214,14 @@ func (n *narrator) why(now int64, s resolver.Snapshot) string {
 		return n.whyUntrusted(now, s)
 	}
 	return s.Failure.Meaning()
+}
+
+func (n *narrator) whyExpired(now int64, set *keyset.KeySet) string {
+	text := fmt.Sprintf("It fetches a set whose signatures expired on %s.", n.date(set.Expiration))
+	if n.Sets[n.SetAt(now)].From == set.From {
+		return text + fmt.Sprintf(" The signer has signed nothing since %s.", n.date(set.From))
+	}
+	return text + " The signer has a newer one, which has not reached the site or cache that it asks."
 }
 
 func (n *narrator) whyUntrusted(now int64, s resolver.Snapshot) string {
