@@ -23,8 +23,9 @@ are no measure of its accuracy.
 | BIND hands on the first reply that it gets, even if it then finds a valid one | 6 | 0 |
 | It does so only until the TTL ends, and stalls only after a second unverified probe | 1 | 0 |
 
-That third rule was a wrong guess: it failed BIND's clients for as long as its home site was stale, where real ones fail
-for hours. More runs showed that BIND hands on only a set that expired in its cache, until the TTL ends.
+That third rule (f26232b, mended in f0e036b) was a wrong guess: it failed BIND's clients for as long as its home site
+was stale, where real ones fail for hours. More runs showed that BIND hands on only a set that expired in its cache,
+until the TTL ends.
 
 ## A cost that was nearly missed
 
