@@ -43,7 +43,7 @@ type bench struct {
 func newBench(t *testing.T, folder string, seed uint64) *bench {
 	t.Helper()
 	dir := t.TempDir()
-	b := &bench{binary: *binaryFlag}
+	b := &bench{binary: absolute(t, *binaryFlag)}
 	if b.binary == "" {
 		b.binary = filepath.Join(dir, "rollcall")
 		if output, err := exec.Command("go", "build", "-o", b.binary, "../../cmd/rollcall").CombinedOutput(); err != nil {
@@ -55,8 +55,21 @@ func newBench(t *testing.T, folder string, seed uint64) *bench {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b.truth = clients.NewReference(b.binary, cmp.Or(*referenceFlag, filepath.Join(dir, "reference")), b.files, seed)
+	b.truth = clients.NewReference(b.binary, cmp.Or(absolute(t, *referenceFlag), filepath.Join(dir, "reference")), b.files, seed)
 	return b
+}
+
+// absolute leaves an empty path empty. Each command runs in a folder of its own.
+func absolute(t *testing.T, path string) string {
+	t.Helper()
+	if path == "" {
+		return ""
+	}
+	path, err := filepath.Abs(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
 }
 
 func (b *bench) newSession(timeout time.Duration, members ...*clients.Member) *clients.Session {

@@ -33,6 +33,7 @@ func (b *bench) runSchedule(t *testing.T, seed uint64) {
 	cluster := b.startCluster(t, dir, 3+2*int(seed%2))
 	// All schedules rehearse the same seeds, so they share their fault-free runs.
 	load := &clients.Load{Session: b.newSession(3*time.Second, cluster.Operators...), Seed: seed, Seeds: seedRange(1, 100)}
+	load.Site = cluster.Site()
 
 	storm, calm := context.WithTimeout(t.Context(), *durationFlag)
 	defer calm()

@@ -18,15 +18,20 @@ import (
 
 // Member is the holder of a cluster file.
 type Member struct {
-	File     string
-	Name     string
-	Replicas []string // addresses
-	TLS      *tls.Config
-	http     *http.Client
+	File      string
+	Name      string
+	Authority string   // the file of its certificate
+	Replicas  []string // addresses
+	TLS       *tls.Config
+	http      *http.Client
 }
 
 // LoadMember reads a cluster file and the certificates that it names.
 func LoadMember(file string) (*Member, error) {
+	file, err := filepath.Abs(file)
+	if err != nil {
+		return nil, err
+	}
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
@@ -55,7 +60,7 @@ func LoadMember(file string) (*Member, error) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
 
-	m := &Member{File: file, Name: certificate.Leaf.Subject.CommonName}
+	m := &Member{File: file, Name: certificate.Leaf.Subject.CommonName, Authority: beside(fields.CA)}
 	m.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots, MinVersion: tls.VersionTLS13}
 	m.http = &http.Client{Transport: &http.Transport{TLSClientConfig: m.TLS.Clone(), MaxIdleConnsPerHost: readers}}
 	for _, replica := range fields.Replicas {
@@ -79,20 +84,33 @@ func (m *Member) Get(ctx context.Context, address, path string) (status int, bod
 	return response.StatusCode, body, err
 }
 
+// route returns the path of a read.
+func route(call *record.Call, phase string) string {
+	run := "/v1/runs/" + url.PathEscape(call.Run)
+	switch call.Kind {
+	case record.ReadRuns, record.ReadDeletions, record.ReadRevocations:
+		return "/v1/" + string(call.Kind)
+	case record.Visit:
+		return "/v1/ready"
+	case record.ReadRun:
+		return run
+	case record.ReadVerdicts:
+		return run + "/verdicts?format=csv&phase=" + url.QueryEscape(phase)
+	default:
+		return run + "/" + string(call.Kind)
+	}
+}
+
 // ask makes a read at one replica, and fills in its answer. Unlike the command it tries no other,
 // so a replica that answers when it should not is found out.
 func (m *Member) ask(ctx context.Context, replica string, call *record.Call, phase string) {
-	path := "/v1/runs/" + url.PathEscape(call.Run) + "/" + string(call.Kind)
-	if call.Kind == record.ReadVerdicts {
-		path += "?format=csv&phase=" + url.QueryEscape(phase)
-	}
-	status, body, err := m.Get(ctx, replica, path)
+	status, body, err := m.Get(ctx, replica, route(call, phase))
 	switch {
 	case err != nil:
 		call.Outcome, call.Message = record.Unknown, err.Error()
 	case status == http.StatusOK:
 		call.Message = "from " + replica
-		readAnswer(call, bytes.NewReader(body))
+		readAnswer(call, body)
 	default:
 		call.Outcome, call.Message = outcomeOf(status), fmt.Sprintf("from %s: %d %s", replica, status, bytes.TrimSpace(body))
 	}

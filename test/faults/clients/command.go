@@ -5,27 +5,28 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 
 	"halvard.example/rollcall/test/faults/record"
 )
 
-// runCommand makes a call with the rollcall binary, and fills in its answer. Ending ctx kills the command.
-func runCommand(ctx context.Context, binary string, call *record.Call, args ...string) {
+// runCommand makes a call with the rollcall binary, in dir, and fills in its answer. Ending ctx kills the command.
+func runCommand(ctx context.Context, binary, dir string, call *record.Call, args ...string) {
 	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, binary, args...)
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, &stdout, &stderr
 	err := cmd.Run()
 	call.Message = strings.TrimSpace(stderr.String())
 
 	switch code := cmd.ProcessState.ExitCode(); {
 	case code == 0:
-		readAnswer(call, &stdout)
-	case code == 3 && hasReport(stdout.Bytes()):
+		readAnswer(call, stdout.Bytes())
+	case code == 3 && hasResult(stdout.Bytes()):
 		// A run that breaks its plan's limits is done, and says so with this code.
-		readAnswer(call, &stdout)
+		readAnswer(call, stdout.Bytes())
 	case code == 2 || code == 3:
 		call.Outcome = record.Refused
 	case code == 4 || code == -1 && ctx.Err() != nil:
@@ -35,24 +36,20 @@ func runCommand(ctx context.Context, binary string, call *record.Call, args ...s
 	}
 }
 
-func hasReport(output []byte) bool {
-	var report record.Report
-	return json.Unmarshal(output, &report) == nil && len(report.Phases) > 0
+func hasResult(output []byte) bool {
+	var members map[string]any
+	return json.Unmarshal(output, &members) == nil && members["error"] == nil
 }
 
-// readAnswer reads an answer that has arrived whole and claims success.
-func readAnswer(call *record.Call, answer io.Reader) {
-	var err error
-	switch call.Kind {
-	case record.ReadVerdicts:
-		call.Export, err = record.ReadExport(answer)
-	case record.ReadJournal:
-		err = json.NewDecoder(answer).Decode(&call.Journal)
-	default:
-		err = json.NewDecoder(answer).Decode(&call.Report)
-	}
-	call.Outcome = record.Done
+// run makes a call with the rollcall binary, in a folder of its own.
+func (f *Files) run(ctx context.Context, binary string, call *record.Call, flags ...string) {
+	dir, err := os.MkdirTemp(filepath.Dir(f.signals), "call-")
 	if err != nil {
-		call.Outcome, call.Message = record.Broken, err.Error()
+		panic(err)
 	}
+	defer os.RemoveAll(dir) //nolint:errcheck // the test removes the folder above it
+	if call.Kind == record.Remedy {
+		flags = append(flags, "--output", "options")
+	}
+	runCommand(ctx, binary, dir, call, append(f.arguments(call), flags...)...)
 }

@@ -6,10 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -22,20 +20,26 @@ import (
 // Files are the variants of a plan and a population that operators amend and branch between.
 type Files struct {
 	Script      record.Script
+	plan        planDocument
 	plans       []string
 	populations [][]string
+	signals     string
 	fingerprint string // tells these files from others
 }
 
+// Newcomer is a resolver of the second population.
+const Newcomer = "fault-test-newcomers-1"
+
 const newcomers = "groups: [{name: fault-test-newcomers, count: 150, state: lost, restarts: [{mean_gap: 30d}]}]\n"
 
-// NewFiles writes the variants into dir. The plan's first and last irreversible steps are each put off
-// by an hour, which supersedes the report that their gate rests on. The population gains a group.
-// The plan must not refer to key files.
+// NewFiles writes the variants into dir. The plan's first and last irreversible steps may each be put off
+// by an hour, which supersedes the report that their gate rests on, and so may its first step. The plan
+// gains or loses its limits, and the population gains a group. The plan must not refer to key files.
 func NewFiles(dir, planFile, populationFile string) (*Files, error) {
+	populationFile, pathErr := filepath.Abs(populationFile)
 	planText, planErr := os.ReadFile(planFile)
 	populationText, populationErr := os.ReadFile(populationFile)
-	if err := errors.Join(planErr, populationErr); err != nil {
+	if err := errors.Join(pathErr, planErr, populationErr); err != nil {
 		return nil, err
 	}
 	var plan planDocument
@@ -46,11 +50,13 @@ func NewFiles(dir, planFile, populationFile string) (*Files, error) {
 	extra := filepath.Join(dir, "newcomers.yaml")
 	f := &Files{
 		Script:      plan.script(),
+		plan:        plan,
+		signals:     filepath.Join(dir, "signals.dat"),
 		populations: [][]string{{populationFile}, {populationFile, extra}},
 		fingerprint: fmt.Sprintf("%.4x", sha256.Sum256(slices.Concat(planText, populationText))),
 	}
-	for variant, step := range f.Script.Moved {
-		text, err := yaml.Marshal(plan.puttingOff(step))
+	for variant := range f.Script.Plans() {
+		text, err := yaml.Marshal(plan.variant(f.Script, variant))
 		if err != nil {
 			return nil, err
 		}
@@ -59,21 +65,46 @@ func NewFiles(dir, planFile, populationFile string) (*Files, error) {
 			return nil, err
 		}
 	}
-	return f, os.WriteFile(extra, []byte(newcomers), 0o600)
+	day := plan.date(1).AddDate(0, 0, 1).Format(time.DateOnly)
+	signals := fmt.Sprintf("%s %s 1 2\n%[1]s 192.0.2.1 1 2\n", day, Newcomer)
+	return f, errors.Join(os.WriteFile(extra, []byte(newcomers), 0o600), os.WriteFile(f.signals, []byte(signals), 0o600))
 }
 
-// arguments returns the command line of a call, without the flags that choose a cluster.
+// Perform returns the call that takes a real rollover's step. Given a report with a seal, it names that.
+func (f *Files) Perform(run string, phase int, timing record.Timing, saw *record.Report) record.Call {
+	date := map[record.Timing]time.Time{
+		record.OnTime:         f.plan.date(phase),
+		record.AnHourLate:     f.plan.date(phase).Add(time.Hour),
+		record.BeforeTheStart: f.plan.Start.Add(-time.Hour),
+	}[timing]
+	call := record.Call{Kind: record.Step, Run: run, Phase: phase, Actual: true, Timing: timing, Performed: date.UTC().Format(time.RFC3339)}
+	if saw != nil && saw.Seal != "" {
+		call.Saw = saw
+	}
+	return call
+}
+
+// arguments returns the command line of a call, without the flags that choose a cluster or name an output.
 func (f *Files) arguments(call *record.Call) []string {
 	in, phase := call.Inputs, f.Script.Phases[call.Phase]
-	args := []string{string(call.Kind)}
+	args := []string{string(call.Kind), call.Run}
+	flag := func(name, value string) {
+		if value != "" {
+			args = append(args, name, value)
+		}
+	}
 	switch call.Kind {
 	case record.Rehearse:
-		args = append(args, f.plans[in.Plan], "--name", call.Run, "--through", phase, "--seed", strconv.FormatUint(in.Seed, 10))
-		args = append(args, f.populationFlags(in.Population)...)
+		args = append([]string{"rehearse", f.plans[in.Plan], "--name", call.Run}, f.populationFlags(in.Population)...)
+		flag("--seed", strconv.FormatUint(in.Seed, 10))
+		if call.Actual {
+			args = append(args, "--actual")
+		} else {
+			flag("--through", phase)
+		}
 	case record.Step:
-		args = append(args, call.Run, phase)
+		args = append(args, phase)
 	case record.Amend:
-		args = append(args, call.Run)
 		if in.Plan != record.Keep {
 			args = append(args, f.plans[in.Plan])
 		}
@@ -81,14 +112,19 @@ func (f *Files) arguments(call *record.Call) []string {
 			args = append(args, f.populationFlags(in.Population)...)
 		}
 	case record.Branch:
-		args = append(args, call.Parent, "--at", phase, "--plan", f.plans[in.Plan], "--name", call.Run)
+		args = []string{"branch", call.Parent, "--at", phase, "--plan", f.plans[in.Plan], "--name", call.Run}
 	case record.ReadVerdicts:
-		return append(args, call.Run, "--phase", phase, "--format", "csv")
-	default:
-		args = append(args, call.Run)
+		return append(args, "--phase", phase, "--format", "csv")
+	case record.Observe:
+		args = append(args, f.signals, "--key", "1="+f.plan.Initial.Sign[0])
+	case record.Explain:
+		args = append(args, Newcomer)
 	}
-	if call.Note != "" {
-		args = append(args, "--note", call.Note)
+	flag("--note", call.Note)
+	flag("--performed", call.Performed)
+	flag("--reason", call.Reason)
+	if call.Saw != nil {
+		flag("--seal", call.Saw.Seal)
 	}
 	return append(args, "--json")
 }
@@ -98,52 +134,4 @@ func (f *Files) populationFlags(variant int) (flags []string) {
 		flags = append(flags, "--population", file)
 	}
 	return flags
-}
-
-type planDocument struct {
-	Steps []map[string]any `yaml:"steps"`
-	Rest  map[string]any   `yaml:",inline"`
-}
-
-func (p planDocument) script() record.Script {
-	script := record.Script{Phases: []string{"baseline"}, Irreversible: []bool{false}, Moved: []int{0}}
-	var gates []int
-	for i, step := range p.Steps {
-		irreversible := step["revoke"] != nil || step["destroy"] != nil
-		script.Phases = append(script.Phases, fmt.Sprint(step["id"]))
-		script.Irreversible = append(script.Irreversible, irreversible)
-		if irreversible {
-			gates = append(gates, i+1)
-		}
-	}
-	if len(gates) > 0 {
-		script.Moved = slices.Compact([]int{0, gates[0], gates[len(gates)-1]})
-	}
-	return script
-}
-
-// puttingOff returns the plan with one step an hour later, or unchanged for step 0.
-func (p planDocument) puttingOff(step int) planDocument {
-	if step > 0 {
-		moved := maps.Clone(p.Steps[step-1])
-		moved["at"] = anHourAfter(moved["at"])
-		p.Steps = slices.Clone(p.Steps)
-		p.Steps[step-1] = moved
-	}
-	return p
-}
-
-var durationPart = regexp.MustCompile(`(\d+)([dhms])`)
-
-// anHourAfter takes a YAML timestamp, or a duration such as 45d12h.
-func anHourAfter(at any) any {
-	if moment, ok := at.(time.Time); ok {
-		return moment.Add(time.Hour)
-	}
-	seconds := 3600
-	for _, part := range durationPart.FindAllStringSubmatch(fmt.Sprint(at), -1) {
-		n, _ := strconv.Atoi(part[1]) // the pattern admits only digits
-		seconds += n * map[string]int{"d": 86400, "h": 3600, "m": 60, "s": 1}[part[2]]
-	}
-	return fmt.Sprintf("%ds", seconds)
 }

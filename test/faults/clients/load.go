@@ -14,17 +14,23 @@ import (
 // Operators is the number of operators who race on one rehearsal.
 const Operators = 4
 
-const readers, exporters = 20, 4 // the exporters are among the readers
+const (
+	readers, exporters = 20, 4 // the exporters are among the readers
+	watchers           = 8     // read the other routes
+	officers           = 2     // race on the record of a real rollover
+)
 
 // Load is the work of a session's clients: operators who race `step`, `amend` and `branch` on one
-// rehearsal after another, an operator who is killed during each `rehearse`, and readers.
+// rehearsal after another, an operator who is killed during each `rehearse`, and readers. Beside them,
+// others keep the record of a real rollover, cancel and delete runs, study one, and revoke certificates.
 type Load struct {
 	*Session
 	Seed  uint64   // of the clients' choices
 	Seeds []uint64 // of the rehearsals, in turn; a cluster computes nothing for one that it has had
 
-	rehearsals atomic.Int64
-	race       atomic.Pointer[race]
+	rehearsals     atomic.Int64
+	race, rollover atomic.Pointer[race]
+	guests         []*Member // only the host adds to them
 }
 
 // race is the rehearsal that the operators are working on.
@@ -57,6 +63,20 @@ func (l *Load) Run(ctx context.Context) {
 	for n := range exporters {
 		start("exporter", n, (*player).export)
 	}
+	start("registrar", 0, (*player).startRollover)
+	for n := range officers {
+		start("officer", n+1, (*player).officiate)
+	}
+	start("canceller", 3, (*player).cancel)
+	start("deleter", 0, (*player).delete)
+	start("analyst", 1, (*player).study)
+	start("archivist", 2, (*player).archive)
+	for n := range watchers {
+		start("watcher", n, (*player).watch)
+	}
+	if l.Site != "" {
+		start("host", 0, (*player).host)
+	}
 	group.Wait()
 }
 
@@ -64,9 +84,12 @@ func (l *Load) newRehearsal(job string, through int) record.Call {
 	n := int(l.rehearsals.Add(1))
 	return record.Call{
 		Kind: record.Rehearse, Run: fmt.Sprintf("%s-%s-%d", l.Prefix, job, n), Phase: through,
-		Inputs: record.Inputs{Seed: l.Seeds[(n-1)%len(l.Seeds)]},
+		Inputs: record.Inputs{Seed: l.seedOf(n)},
 	}
 }
+
+// seedOf counts the rehearsals from 1.
+func (l *Load) seedOf(n int) uint64 { return l.Seeds[max(n-1, 0)%len(l.Seeds)] }
 
 // player is a client that chooses its own calls.
 type player struct {
@@ -80,11 +103,12 @@ func (p *player) upTo(d time.Duration) time.Duration { return time.Duration(p.ra
 
 func (p *player) oneIn(n int) bool { return p.random.IntN(n) == 0 }
 
+func (p *player) someTime() string { return (p.Timeout/10 + p.upTo(p.Timeout)).String() }
+
 // insist repeats a command while its outcome is unknown, as the documents allow.
 func (p *player) insist(ctx context.Context, call record.Call, flags ...string) *record.Call {
 	for {
-		timeout := p.Timeout/10 + p.upTo(p.Timeout)
-		answer := p.Command(ctx, call, append(flags, "--timeout", timeout.String())...)
+		answer := p.Command(ctx, call, append(flags, "--timeout", p.someTime())...)
 		if answer.Outcome != record.Unknown || ctx.Err() != nil {
 			return answer
 		}
@@ -132,7 +156,11 @@ func (p *player) chooseWrite(r *race) record.Call {
 	next := int(r.saved.Load()) + 1
 	// Mostly the next step, but also one that is saved and one that is not due.
 	near := min(max(next+[]int{0, 0, 0, 0, -1, 1}[p.random.IntN(6)], 1), p.Files.Script.Last())
-	plan, population := p.random.IntN(len(p.Files.plans)), p.random.IntN(len(p.Files.populations))
+	// The plan as it is, or with one of its gates put off. Now and then it has other limits.
+	plan, population := p.random.IntN(len(p.Files.Script.Movable)), p.random.IntN(len(p.Files.populations))
+	if p.oneIn(4) {
+		plan |= p.Files.Script.OtherLimits()
+	}
 	switch roll := p.random.IntN(10); {
 	case roll < 2:
 		return record.Call{Kind: record.Amend, Run: r.run, Inputs: record.Inputs{Plan: plan, Population: record.Keep}}
@@ -151,12 +179,15 @@ func (p *player) chooseWrite(r *race) record.Call {
 func (p *player) look(ctx context.Context, call record.Call) *record.Call {
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
-	return p.ask(ctx, p.member.Replicas[p.random.IntN(len(p.member.Replicas))], call)
+	return p.Ask(ctx, p.member.Replicas[p.random.IntN(len(p.member.Replicas))], call)
 }
 
 // chooseRun mostly returns the run in the race, where the most changes.
 func (p *player) chooseRun() string {
 	if r := p.load.race.Load(); r != nil && !p.oneIn(3) {
+		return r.run
+	}
+	if r := p.load.rollover.Load(); r != nil && p.oneIn(3) {
 		return r.run
 	}
 	names := append(p.runNames(), p.Prefix+"-never-created")
@@ -167,6 +198,13 @@ func (p *player) read(ctx context.Context) {
 	kind := []record.Kind{record.ReadJournal, record.ReadReport}[p.random.IntN(2)]
 	p.look(ctx, record.Call{Kind: kind, Run: p.chooseRun()})
 	Sleep(ctx, p.upTo(500*time.Millisecond))
+}
+
+// watch reads the routes that are quickest to answer, and so likeliest to answer too soon.
+func (p *player) watch(ctx context.Context) {
+	kinds := []record.Kind{record.ReadProgress, record.ReadProgress, record.ReadRun, record.ReadRuns, record.ReadSigned, record.ReadDeletions}
+	p.look(ctx, record.Call{Kind: kinds[p.random.IntN(len(kinds))], Run: p.chooseRun()})
+	Sleep(ctx, p.upTo(300*time.Millisecond))
 }
 
 func (p *player) export(ctx context.Context) {

@@ -13,41 +13,58 @@ import (
 type Reference struct {
 	binary, dir string
 	files       *Files
+
+	learning    sync.Mutex
+	unlearned   []record.Inputs
 	plans       map[string]int // variants, by hash
 	populations map[string]int
 
 	mu      sync.Mutex
 	reports map[record.Inputs]*record.Report
 	exports map[string]*record.Export // by phase and digest
+	answers map[string]string
 }
 
 // NewReference keeps its runs in dir, where a later Reference finds them again.
-// It rehearses each variant at once, with the given seed, to learn its hash.
+// To learn the hash of a variant, it rehearses that with the given seed.
 func NewReference(binary, dir string, files *Files, seed uint64) *Reference {
 	r := &Reference{
 		binary: binary, dir: dir, files: files, plans: map[string]int{}, populations: map[string]int{},
-		reports: map[record.Inputs]*record.Report{}, exports: map[string]*record.Export{},
+		reports: map[record.Inputs]*record.Report{}, exports: map[string]*record.Export{}, answers: map[string]string{},
 	}
 	for plan := range files.plans {
-		r.learn(record.Inputs{Plan: plan, Seed: seed})
-	}
-	for population := range files.populations {
-		r.learn(record.Inputs{Population: population, Seed: seed})
+		r.unlearned = append(r.unlearned, record.Inputs{Plan: plan, Population: min(plan, 1), Seed: seed})
 	}
 	return r
 }
 
-func (r *Reference) learn(in record.Inputs) {
-	r.Report(in)
-	first := r.call(record.ReadJournal, in, 0).Journal.Entries[0]
-	r.plans[first.Plan], r.populations[first.Population] = in.Plan, in.Population
-}
-
 // Identify implements record.Truth.
 func (r *Reference) Identify(planHash, populationHash string) (plan, population int, ok bool) {
-	plan, knownPlan := r.plans[planHash]
-	population, knownPopulation := r.populations[populationHash]
-	return plan, population, knownPlan && knownPopulation
+	r.learning.Lock()
+	defer r.learning.Unlock()
+	for ; ; r.unlearned = r.unlearned[1:] {
+		plan, knownPlan := r.plans[planHash]
+		population, knownPopulation := r.populations[populationHash]
+		if ok = knownPlan && knownPopulation; ok || len(r.unlearned) == 0 {
+			return plan, population, ok
+		}
+		in := r.unlearned[0]
+		r.Report(in)
+		first := r.call(record.ReadJournal, in, 0).Journal.Entries[0]
+		r.plans[first.Plan], r.populations[first.Population] = in.Plan, in.Population
+	}
+}
+
+// Answer implements record.Truth.
+func (r *Reference) Answer(question record.Kind, in record.Inputs) string {
+	r.Report(in)
+	key := fmt.Sprint(question, in)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.answers[key] == "" {
+		r.answers[key] = r.call(question, in, 0).Answer
+	}
+	return r.answers[key]
 }
 
 // Report implements record.Truth.
@@ -81,7 +98,7 @@ func (r *Reference) Export(in record.Inputs, phase int) *record.Export {
 func (r *Reference) call(kind record.Kind, in record.Inputs, phase int) *record.Call {
 	run := fmt.Sprintf("reference-%s-%d-%d-%d", r.files.fingerprint, in.Plan, in.Population, in.Seed)
 	call := &record.Call{Client: "the reference", Kind: kind, Run: run, Inputs: in, Phase: phase}
-	runCommand(context.Background(), r.binary, call, append(r.files.arguments(call), "--data", r.dir)...)
+	r.files.run(context.Background(), r.binary, call, "--data", r.dir)
 	if call.Outcome != record.Done {
 		panic(call.String())
 	}

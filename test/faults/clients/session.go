@@ -16,6 +16,7 @@ type Session struct {
 	Binary  string
 	Files   *Files
 	Members []*Member     // operators' cluster files, which the clients share out
+	Site    string        // the folder of the cluster's authority, or empty if no certificate is to be revoked
 	Prefix  string        // begins the name of each run
 	Timeout time.Duration // for one call under load
 	Start   time.Time     // the calls' times count from here
@@ -53,21 +54,26 @@ func (s *Session) Client(job string, n int) Client {
 
 // Command makes a call with the rollcall binary. Ending ctx kills the command.
 func (c Client) Command(ctx context.Context, call record.Call, flags ...string) *record.Call {
-	if !slices.Contains([]record.Kind{record.ReadJournal, record.ReadReport, record.ReadVerdicts}, call.Kind) {
+	if call.Kind.Writes() {
 		call.Note = fmt.Sprintf("call %d", c.notes.Add(1))
 	}
-	args := slices.Concat(c.Files.arguments(&call), flags, []string{"--cluster", c.member.File})
-	return c.record(&call, func() { runCommand(ctx, c.Binary, &call, args...) })
+	return c.record(&call, func() { c.Files.run(ctx, c.Binary, &call, append(slices.Clip(flags), "--cluster", c.member.File)...) })
 }
 
-// ask makes a read over HTTP, at one replica.
-func (c Client) ask(ctx context.Context, replica string, call record.Call) *record.Call {
+// Ask makes a read over HTTP, at one replica.
+func (c Client) Ask(ctx context.Context, replica string, call record.Call) *record.Call {
 	return c.record(&call, func() { c.member.ask(ctx, replica, &call, c.Files.Script.Phases[call.Phase]) })
+}
+
+// As returns the same client with another cluster file.
+func (c Client) As(member *Member) Client {
+	c.member = member
+	return c
 }
 
 func (c Client) record(call *record.Call, perform func()) *record.Call {
 	c.mu.Lock()
-	if !slices.Contains(c.runs, call.Run) {
+	if call.Run != "" && !slices.Contains(c.runs, call.Run) {
 		c.runs = append(c.runs, call.Run)
 	}
 	c.mu.Unlock()

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +11,8 @@ import (
 )
 
 // Settle demands progress from a cluster whose faults have ended, until ctx ends. Every run must finish
-// with no help from a client, each replica must serve each journal, and a new rehearsal must run to its end.
+// with no help from a client, each replica must serve each journal, and a new rehearsal must run to
+// its end and answer every question.
 func (l *Load) Settle(ctx context.Context) error {
 	auditor := l.Client("auditor", 0)
 	for _, run := range l.runNames() {
@@ -18,17 +20,30 @@ func (l *Load) Settle(ctx context.Context) error {
 			return err
 		}
 	}
-	last := auditor.Command(ctx, l.newRehearsal("last", l.Files.Script.Last()))
+	last := auditor.Command(ctx, l.newStudy("last"))
 	if last.Outcome != record.Done {
 		return fmt.Errorf("no progress: %v", last)
 	}
-	return auditor.Audit(ctx, last.Run, l.Files.Script.Last())
+	answers := []*record.Call{auditor.Export(ctx, last.Run, "--rehearse")}
+	for _, kind := range questions {
+		answers = append(answers, auditor.Command(ctx, record.Call{Kind: kind, Run: last.Run}))
+	}
+	for _, answer := range answers {
+		if answer.Outcome != record.Done {
+			return fmt.Errorf("no progress: %v", answer)
+		}
+	}
+	return errors.Join(auditor.Audit(ctx, last.Run, l.Files.Script.Last()), l.auditGuests(ctx))
 }
 
 // Audit waits for a run to finish, if it exists, exports some of its phases, and reads its journal from every replica.
+// It resumes a run that was cancelled.
 func (c Client) Audit(ctx context.Context, run string, phases ...int) error {
 	first := c.member.Replicas[0]
 	err := c.until(ctx, first, record.Call{Kind: record.ReadReport, Run: run}, func(answer *record.Call) bool {
+		if answer.Report != nil && answer.Report.Stopped != "" {
+			c.Command(ctx, record.Call{Kind: record.Amend, Run: run, Inputs: record.Inputs{Plan: record.Keep, Population: 1}})
+		}
 		return answer.Report == nil || answer.Report.Complete() && len(answer.Report.Phases) > c.target(run)
 	})
 	for _, phase := range phases {
@@ -40,6 +55,9 @@ func (c Client) Audit(ctx context.Context, run string, phases ...int) error {
 		if err == nil {
 			err = c.until(ctx, replica, record.Call{Kind: record.ReadJournal, Run: run}, anyAnswer)
 		}
+	}
+	if err == nil {
+		err = c.until(ctx, first, record.Call{Kind: record.ReadDeletions, Run: run}, anyAnswer)
 	}
 	return err
 }
@@ -61,7 +79,7 @@ func (s *Session) target(run string) int {
 // until repeats a read until it gets a definite answer that is good.
 func (c Client) until(ctx context.Context, replica string, call record.Call, good func(*record.Call) bool) error {
 	for {
-		answer := c.ask(ctx, replica, call)
+		answer := c.Ask(ctx, replica, call)
 		if answer.Outcome != record.Unknown && good(answer) {
 			return nil
 		}

@@ -22,29 +22,34 @@ type Journal struct {
 
 // Entry is one entry of a journal.
 type Entry struct {
-	Seq        int    `json:"seq"`
-	Kind       string `json:"kind"`
-	Step       string `json:"step,omitempty"`
-	Actor      string `json:"actor"`
-	SavedAt    string `json:"saved_at"`
-	Note       string `json:"note,omitempty"`
-	Plan       string `json:"plan"`
-	Population string `json:"population"`
-	Seed       uint64 `json:"seed"`
-	Through    string `json:"through,omitempty"`
-	Parent     string `json:"parent,omitempty"`
-	ParentHead string `json:"parent_head,omitempty"`
-	Epoch      int    `json:"epoch,omitempty"`
-	Supersedes []int  `json:"supersedes,omitempty"`
-	Seal       Seal   `json:"seal,omitzero"`
-	Hash       string `json:"hash"`
+	Seq        int      `json:"seq"`
+	Kind       string   `json:"kind"`
+	Step       string   `json:"step,omitempty"`
+	Actor      string   `json:"actor"`
+	SavedAt    string   `json:"saved_at"`
+	Note       string   `json:"note,omitempty"`
+	Plan       string   `json:"plan"`
+	Population string   `json:"population"`
+	Seed       uint64   `json:"seed"`
+	Through    string   `json:"through,omitempty"`
+	Parent     string   `json:"parent,omitempty"`
+	ParentHead string   `json:"parent_head,omitempty"`
+	Epoch      int      `json:"epoch,omitempty"`
+	Supersedes []int    `json:"supersedes,omitempty"`
+	Seal       Seal     `json:"seal,omitzero"`
+	Actual     bool     `json:"actual,omitempty"`
+	Performed  string   `json:"performed_at,omitempty"`
+	Reason     string   `json:"reason,omitempty"`
+	Loosens    []string `json:"loosens,omitempty"`
+	Hash       string   `json:"hash"`
 
 	text string // as received, without white space
 }
 
 // Seal is what a report entry or a safe point vouches for.
 type Seal struct {
-	Digest string `json:"digest"`
+	Digest   string `json:"digest"`
+	Decision string `json:"decision"`
 }
 
 // UnmarshalJSON keeps the entry's text too, since its hash also covers fields that no check reads.
@@ -62,13 +67,46 @@ func (e *Entry) link(run, previous string) string {
 
 // Report is a run's report as one client saw it.
 type Report struct {
-	Resolvers int     `json:"resolvers"`
-	Phases    []Phase `json:"phases"`
+	Resolvers  int         `json:"resolvers"`
+	Decision   string      `json:"decision"`
+	Seal       string      `json:"seal"`
+	Stopped    string      `json:"stopped"`
+	Amendments []Amendment `json:"amendments"`
+	Phases     []Phase     `json:"phases"`
+	Forecast   []Phase     `json:"forecast"`
 }
 
-// Complete reports whether every phase is complete.
+// Amendment is one that a report shows because it made a go easier to get.
+type Amendment struct {
+	Changes []string `json:"changes"`
+}
+
+func (r *Report) everyPhase() []Phase { return slices.Concat(r.Phases, r.Forecast) }
+
+// Complete reports whether every phase is complete, in the forecast too.
 func (r *Report) Complete() bool {
-	return !slices.ContainsFunc(r.Phases, func(p Phase) bool { return !p.Complete })
+	return !slices.ContainsFunc(r.everyPhase(), func(p Phase) bool { return !p.Complete })
+}
+
+func allGo(phases []Phase) bool {
+	return !slices.ContainsFunc(phases, func(p Phase) bool { return !p.Complete || p.Decision != "go" })
+}
+
+// Standing is a run as the API sums it up.
+type Standing struct {
+	Name   string `json:"name"`
+	Head   string `json:"head"`
+	Saved  int    `json:"saved"`
+	Halted string `json:"halted"`
+	// Fraction comes only with a read of the progress.
+	Fraction float64 `json:"fraction"`
+}
+
+// Deletion is the note that a deleted run leaves.
+type Deletion struct {
+	Name  string `json:"name"`
+	Actor string `json:"actor"`
+	Note  string `json:"note"`
 }
 
 // Phase is one phase of a report.
@@ -79,6 +117,7 @@ type Phase struct {
 	Fails     int    `json:"fails"`
 	Unknown   int    `json:"unknown"`
 	Digest    string `json:"digest"`
+	Decision  string `json:"decision"`
 
 	whole uint64 // a hash of every field, so that two equal values are equal reports
 }

@@ -7,13 +7,16 @@ import (
 	"time"
 )
 
-// Check returns every violation that the calls show. They must end with a read of each run's journal.
+// Check returns every violation that the calls show. They must end with a read of each run's
+// journal and deletions. A run that is deleted must have had its journal read after its last write.
 //
 // It works in three stages. All the journals of a run that anybody saw must be prefixes of one chain.
 // That chain is replayed against the rules for steps, seals and the gate, which gives the run's state
 // after each entry. Last, each answer must fit one of those states, in an order that respects real time.
 func Check(calls []*Call, script Script, truth Truth) []Violation {
-	c := &checker{script: script, truth: truth, byNote: map[string]*Call{}, runs: map[string]*history{}}
+	c := &checker{script: script, truth: truth, byNote: map[string]*Call{}, copies: map[write][]*Call{}, runs: map[string]*history{}}
+	c.checkGuests(calls)
+	calls = slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool { return call.Run == "" })
 	for _, call := range calls {
 		c.gather(call)
 	}
@@ -45,6 +48,7 @@ type checker struct {
 	script     Script
 	truth      Truth
 	byNote     map[string]*Call
+	copies     map[write][]*Call
 	runs       map[string]*history
 	violations []Violation
 }
@@ -54,7 +58,8 @@ type history struct {
 	name      string
 	known     time.Duration // when a client first learned that the run exists
 	entries   []Entry       // the longest journal that was seen
-	states    []state       // states[n] holds after n entries
+	deletions []Deletion    // likewise
+	states    []state       // states[n] holds after n entries; those of a deleted run go on past the last
 	sightings []*sighting   // what the answers say about it
 }
 
@@ -73,15 +78,21 @@ func (c *checker) gather(call *Call) {
 	if call.Note != "" {
 		c.byNote[call.Note] = call
 	}
+	if call.Kind.Writes() {
+		c.copies[call.write()] = append(c.copies[call.write()], call)
+	}
 	if call.Kind == Branch {
 		c.run(call.Parent)
 	}
 	h := c.run(call.Run)
-	if call.Outcome == Done {
+	if call.Outcome == Done && call.Kind != ReadDeletions {
 		h.known = min(h.known, call.Answered)
 	}
 	if call.Journal != nil && len(call.Journal.Entries) > len(h.entries) {
 		h.entries = call.Journal.Entries
+	}
+	if len(call.Deletions) > len(h.deletions) {
+		h.deletions = call.Deletions
 	}
 }
 
@@ -99,7 +110,10 @@ func (c *checker) checkAlone(call *Call) {
 		}
 	}
 	if report := call.Report; report != nil {
-		for _, p := range report.Phases {
+		if report.Decision == "go" && !allGo(report.everyPhase()) {
+			c.broke(Gated, "%v is a go, but not in every phase", call)
+		}
+		for _, p := range report.everyPhase() {
 			if sum := p.Validates + p.Fails + p.Unknown; sum != report.Resolvers {
 				c.broke(Counted, "%v counts %d of %d resolvers in %s", call, sum, report.Resolvers, p.Step)
 			}

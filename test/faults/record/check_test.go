@@ -12,7 +12,7 @@ import (
 )
 
 // The made-up rollover has three resolvers. Its second plan moves the irreversible step.
-var script = Script{Phases: []string{"baseline", "switch", "revoke"}, Irreversible: []bool{false, false, true}, Moved: []int{0, 2}}
+var script = Script{Phases: []string{"baseline", "switch", "revoke"}, Irreversible: []bool{false, false, true}, Movable: []int{2}}
 
 type truth struct{}
 

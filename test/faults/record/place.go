@@ -19,41 +19,37 @@ type sighting struct {
 // place turns a call into sightings. An answer that fits no state of its run is a violation.
 func (c *checker) place(call *Call) {
 	h := c.runs[call.Run]
-	own := slices.IndexFunc(h.entries, func(e Entry) bool { return c.cause(h.name, e) == call })
-	switch {
-	case own >= 0:
-		h.sightings = append(h.sightings, &sighting{call: call, end: c.end(call), lengths: []int{own + 1}, saves: true})
+	switch length := c.savedAt(call); {
+	case length > 0:
+		h.sightings = append(h.sightings, &sighting{call: call, end: c.end(call), lengths: []int{length}, saves: true})
 		if call.Kind == Branch {
 			c.placeFork(call, h)
 		}
 	case call.Outcome == Refused:
 		c.placeRefusal(call)
-	case call.Outcome == Done && entryKinds[call.Kind] != "":
+	case call.Outcome == Done && call.Kind.Writes():
 		c.sight(h, call, Saved, "was acknowledged, but is not in the journal", func(_ int, s state) bool {
-			return s.exists && alreadyDone(call, s)
+			return c.alreadyDone(call, s)
 		})
 	}
+	if call.Outcome == Done {
+		c.placeAnswer(h, call)
+	}
+}
 
-	switch {
-	case call.Journal != nil:
-		c.sight(h, call, Gated, "has the wrong last safe point", func(n int, s state) bool {
-			return n == len(call.Journal.Entries) && s.lastSafePoint() == call.Journal.LastSafePoint
-		})
-	case call.Report != nil:
-		c.sight(h, call, Identical, "is not the fault-free report of any state of the run", func(_ int, s state) bool {
-			return s.exists && c.reportFits(call.Report, s)
-		})
-	case call.Export != nil:
-		c.sight(h, call, Identical, "is not the fault-free export of any state of the run", func(_ int, s state) bool {
-			return s.exists && call.Phase <= s.saved && c.exportFits(call, s)
-		})
+// savedAt returns the length that a call gave its run's history, or 0 if it saved nothing.
+func (c *checker) savedAt(call *Call) int {
+	h := c.runs[call.Run]
+	if call.Kind == Delete && len(h.deletions) > 0 && h.deletions[0].Note == call.Note {
+		return len(h.states) - 1
 	}
+	return 1 + slices.IndexFunc(h.entries, func(e Entry) bool { return c.cause(h.name, e) == call })
 }
 
 func (c *checker) sight(h *history, call *Call, promise Promise, problem string, fits func(length int, s state) bool) {
 	var lengths []int
 	for length, s := range h.states {
-		if fits(length, s) {
+		if s.undated == nil && fits(length, s) {
 			lengths = append(lengths, length)
 		}
 	}
@@ -64,26 +60,35 @@ func (c *checker) sight(h *history, call *Call, promise Promise, problem string,
 	h.sightings = append(h.sightings, &sighting{call: call, end: c.end(call), lengths: lengths})
 }
 
-// end returns the last moment at which a call can have taken effect. A request whose client
-// gave up may still be on its way, but not a branch that somebody has seen.
+// end returns the last moment at which a call can have taken effect. A request whose client gave up may
+// still be on its way, but not once a repeat has been answered, nor a branch that somebody has seen.
 func (c *checker) end(call *Call) time.Duration {
-	switch {
-	case call.Outcome != Unknown:
+	if call.Outcome != Unknown {
 		return call.Answered
-	case call.Kind == Branch:
-		return max(call.Sent, c.runs[call.Run].known)
-	default:
-		return never
 	}
+	end := never
+	for _, repeat := range c.copies[call.write()] {
+		if repeat.Outcome != Unknown && repeat.Sent >= call.Answered {
+			end = min(end, repeat.Answered)
+		}
+	}
+	if call.Kind == Branch {
+		end = min(end, max(call.Sent, c.runs[call.Run].known))
+	}
+	return end
 }
 
 // alreadyDone reports whether a write may succeed without saving anything.
-func alreadyDone(call *Call, s state) bool {
-	switch call.Kind {
-	case Step:
-		return call.Phase <= s.saved
-	case Amend:
-		return amended(s.inputs, call.Inputs) == s.inputs
+func (c *checker) alreadyDone(call *Call, s state) bool {
+	switch {
+	case call.Kind == Delete || !s.exists:
+		return call.Kind == Delete && s.deleted
+	case call.Kind == Cancel:
+		return s.cancelled != nil || c.complete(s)
+	case call.Kind == Step:
+		return call.Phase <= s.saved && (!s.actual || c.script.timing(s.inputs.Plan, call.Phase) == call.Timing)
+	case call.Kind == Amend:
+		return c.amended(s, call.Inputs) == s.inputs
 	default:
 		return call.Inputs.Plan == s.inputs.Plan
 	}
@@ -104,7 +109,8 @@ func (c *checker) placeFork(call *Call, branch *history) {
 
 // inherited returns the inputs that a branch from this parent would have.
 func inherited(call *Call, parent state) Inputs {
-	return amended(parent.inputs, Inputs{Plan: call.Inputs.Plan, Population: Keep})
+	parent.inputs.Plan = call.Inputs.Plan
+	return parent.inputs
 }
 
 // nameTaken reports whether an earlier attempt made the branch, with inputs that its parent no longer gives.
@@ -114,28 +120,34 @@ func (c *checker) nameTaken(call *Call, parent state) bool {
 		branch.states[1].inputs != inherited(call, parent)
 }
 
+// placeRefusal finds a reason for a refusal. If an earlier copy of the write was saved, the reason must hold afterwards.
 func (c *checker) placeRefusal(call *Call) {
-	h := c.runs[call.Run]
+	h, least := c.runs[call.Run], 0
+	promise, problem := OnlyTime, "had no reason to be refused"
+	for _, earlier := range c.copies[call.write()] {
+		if length := c.savedAt(earlier); call.Kind != Branch && earlier.Outcome == Unknown && earlier.Answered <= call.Sent && length > least {
+			least, promise, problem = length, Final, "was refused, and yet the earlier "+earlier.String()+" was saved"
+		}
+	}
 	if call.Kind == Branch {
 		h = c.runs[call.Parent]
 	}
-	c.sight(h, call, OnlyTime, "had no reason to be refused", func(_ int, s state) bool {
-		return c.mayRefuse(call, s)
-	})
+	c.sight(h, call, promise, problem, func(length int, s state) bool { return length >= least && c.mayRefuse(call, s) })
 }
 
 func (c *checker) mayRefuse(call *Call, s state) bool {
 	if !s.exists {
-		return call.Kind != Rehearse
+		return call.Kind != Rehearse && call.Kind != ReadDeletions
 	}
 	switch call.Kind {
 	case Step:
-		gateClosed := c.script.Irreversible[call.Phase] && !s.allSealed()
-		return call.Phase > s.saved+1 || call.Phase == s.saved+1 && gateClosed
+		return c.mayRefuseStep(call, s)
 	case Amend:
-		return !c.script.agree(s.inputs.Plan, amended(s.inputs, call.Inputs).Plan, s.saved)
+		return !c.script.agree(s.inputs.Plan, c.amended(s, call.Inputs).Plan, s.saved)
 	case Branch:
 		return !c.mayBranch(call, s) || c.nameTaken(call, s)
+	case Delete:
+		return s.actual
 	case ReadVerdicts:
 		return call.Phase > s.saved
 	default:
@@ -143,25 +155,16 @@ func (c *checker) mayRefuse(call *Call, s state) bool {
 	}
 }
 
-func (c *checker) reportFits(got *Report, s state) bool {
-	want := c.truth.Report(s.inputs)
-	if got.Resolvers != want.Resolvers || len(got.Phases) != s.saved+1 {
+func (c *checker) mayRefuseStep(call *Call, s state) bool {
+	switch {
+	case call.Phase <= s.saved:
+		return s.actual // every call has a note of its own, and a record's note is never rewritten
+	case call.Phase > s.saved+1 || call.Timing == BeforeTheStart:
+		return true
+	case !c.script.Irreversible[call.Phase]:
 		return false
+	case !c.complete(s) || c.outdated(call.Saw, s):
+		return true
 	}
-	for i, p := range got.Phases {
-		final := want.Phases[i]
-		partial := !p.Complete && p.Step == final.Step && p.Validates <= final.Validates && p.Fails <= final.Fails
-		if s.sealed(i) && p != final || !s.sealed(i) && !partial {
-			return false
-		}
-	}
-	return true
-}
-
-func (c *checker) exportFits(call *Call, s state) bool {
-	got, want := call.Export, c.truth.Export(s.inputs, call.Phase)
-	if s.sealed(call.Phase) {
-		return *got == *want
-	}
-	return got.IDs == want.IDs && got.NotComputed == want.Rows
+	return s.actual && c.mayRefuseToRecord(call, s)
 }

@@ -10,17 +10,38 @@ import (
 // Kind is what a client asked for.
 type Kind string
 
-// The four writes are named after their commands, and so are the three reads.
+// A kind is named after its command, or else after its route.
 const (
 	Rehearse Kind = "rehearse"
 	Step     Kind = "step"
 	Amend    Kind = "amend"
 	Branch   Kind = "branch"
+	Cancel   Kind = "cancel"
+	Delete   Kind = "delete"
 
-	ReadJournal  Kind = "journal"
-	ReadReport   Kind = "report"
-	ReadVerdicts Kind = "verdicts"
+	ReadJournal   Kind = "journal"
+	ReadSigned    Kind = "signed-journal"
+	ReadReport    Kind = "report"
+	ReadVerdicts  Kind = "verdicts"
+	ReadRun       Kind = "run"
+	ReadRuns      Kind = "runs" // of the list, only the call's run is kept
+	ReadProgress  Kind = "progress"
+	ReadDeletions Kind = "deletions" // likewise
+
+	// These ask about a finished run.
+	Remedy  Kind = "remedy"
+	Observe Kind = "observe"
+	Explain Kind = "explain"
+	Owners  Kind = "owners"
+
+	// These are about a guest's certificate, and no run.
+	Revoke          Kind = "revoke"
+	Visit           Kind = "visit" // a read by the guest
+	ReadRevocations Kind = "revocations"
 )
+
+// Writes reports whether calls of this kind can change a run.
+func (k Kind) Writes() bool { return entryKinds[k] != "" || k == Delete }
 
 // Outcome is what a client may conclude from an answer.
 type Outcome string
@@ -42,6 +63,16 @@ type Inputs struct {
 	Seed             uint64
 }
 
+// Timing says when a real rollover's step was performed.
+type Timing int
+
+// Only a Script's movable steps are ever performed late.
+const (
+	OnTime Timing = iota
+	AnHourLate
+	BeforeTheStart
+)
+
 // Call is one request and its answer.
 type Call struct {
 	Client string
@@ -49,37 +80,43 @@ type Call struct {
 	Kind   Kind
 	Run    string
 	Parent string `json:",omitempty"` // of a branch
+	Guest  string `json:",omitempty"`
 	Phase  int    // the step to take, branch at or rehearse through, or the phase to export
 	Inputs Inputs
 	Note   string `json:",omitempty"` // unique, so it leads from a journal entry back to its call
 
+	Actual    bool    `json:",omitempty"` // it registers a real rollover, or takes one's step
+	Timing    Timing  `json:",omitempty"`
+	Performed string  `json:",omitempty"` // the date that Timing stands for
+	Reason    string  `json:",omitempty"`
+	Saw       *Report `json:",omitempty"` // the report whose seal a step names
+
 	Sent, Answered time.Duration
 	Outcome        Outcome
-	Message        string   `json:",omitempty"`
-	Journal        *Journal `json:",omitempty"`
-	Report         *Report  `json:",omitempty"`
-	Export         *Export  `json:",omitempty"`
+	Message        string     `json:",omitempty"`
+	Journal        *Journal   `json:",omitempty"`
+	Report         *Report    `json:",omitempty"`
+	Export         *Export    `json:",omitempty"`
+	Standing       *Standing  `json:",omitempty"`
+	Deletions      []Deletion `json:",omitempty"`
+	Revoked        []string   `json:",omitempty"`
+	Answer         string     `json:",omitempty"` // to a question about a finished run, without the run's name
 }
+
+// write is what all copies of one write have in common.
+type write struct {
+	kind        Kind
+	run, parent string
+	phase       int
+	inputs      Inputs
+	timing      Timing
+}
+
+func (c *Call) write() write { return write{c.Kind, c.Run, c.Parent, c.Phase, c.Inputs, c.Timing} }
 
 func (c *Call) String() string {
 	return fmt.Sprintf("%s's %s of %s (phase %d, note %q, %.3f s to %.3f s, %s %s)",
-		c.Client, c.Kind, c.Run, c.Phase, c.Note, c.Sent.Seconds(), c.Answered.Seconds(), c.Outcome, c.Message)
-}
-
-// Script describes the variants of one plan that the clients choose from.
-type Script struct {
-	Phases       []string // baseline, then the steps
-	Irreversible []bool   // for each phase, whether its step revokes or destroys a key
-	Moved        []int    // for each variant, the one step whose date it changes, or 0
-}
-
-// Last returns the number of the last step.
-func (s Script) Last() int { return len(s.Phases) - 1 }
-
-// agree reports whether two variants have the same first steps.
-func (s Script) agree(a, b, steps int) bool {
-	untouched := func(variant int) bool { return s.Moved[variant] == 0 || s.Moved[variant] > steps }
-	return a == b || untouched(a) && untouched(b)
+		c.Client, c.Kind, c.Run+c.Guest, c.Phase, c.Note, c.Sent.Seconds(), c.Answered.Seconds(), c.Outcome, c.Message)
 }
 
 // Truth gives the answers of runs that met no fault.
@@ -88,6 +125,7 @@ type Truth interface {
 	Identify(planHash, populationHash string) (plan, population int, ok bool)
 	Report(Inputs) *Report
 	Export(in Inputs, phase int) *Export
+	Answer(question Kind, in Inputs) string
 }
 
 // Promise names what a violation breaks.
@@ -100,6 +138,11 @@ const (
 	Counted   Promise = "each resolver counts once"
 	Gated     Promise = "irreversible steps wait"
 	OneChain  Promise = "one history"
+	Final     Promise = "a refusal is final"
+	Performed Promise = "a record has the dates performed"
+	Visible   Promise = "what loosens stays visible"
+	Stopped   Promise = "cancelled and deleted runs stay so"
+	ShutOut   Promise = "a revoked key is shut out"
 	OnlyTime  Promise = "a fault costs only time"
 )
 

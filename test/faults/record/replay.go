@@ -1,34 +1,11 @@
 package record
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 )
-
-// state is a run after some entries of its journal. The zero state is a run that does not exist.
-type state struct {
-	exists     bool
-	inputs     Inputs
-	saved      int           // steps
-	target     int           // the steps that the journal may save by itself
-	epoch      int           // of the latest report
-	seals      map[int]Entry // by phase, without the superseded ones
-	safePoints []Entry       // without the superseded ones
-}
-
-func (s state) sealed(phase int) bool {
-	_, ok := s.seals[phase]
-	return ok
-}
-
-func (s state) allSealed() bool { return len(s.seals) == s.saved+1 }
-
-func (s state) lastSafePoint() string {
-	if len(s.safePoints) == 0 {
-		return ""
-	}
-	return s.safePoints[len(s.safePoints)-1].Step
-}
 
 // replay checks each entry against the state before it, and fills h.states. It stops at a violation.
 func (c *checker) replay(h *history) {
@@ -37,7 +14,7 @@ func (c *checker) replay(h *history) {
 	applied := map[*Call]bool{}
 	for i, entry := range h.entries {
 		r := &replayer{checker: c, run: h.name, entry: entry, state: h.states[i]}
-		r.seals, r.safePoints = maps.Clone(r.seals), slices.Clone(r.safePoints)
+		r.seals, r.forecasts, r.safePoints = maps.Clone(r.seals), maps.Clone(r.forecasts), slices.Clone(r.safePoints)
 		if entry.Seq != i+1 || entry.Hash != entry.link(h.name, previous) {
 			r.fail(OneChain, "does not continue the hash chain")
 		}
@@ -51,9 +28,13 @@ func (c *checker) replay(h *history) {
 		}
 		h.states, previous = append(h.states, r.state), entry.Hash
 	}
+	if h.states[len(h.entries)].undated != nil {
+		c.broke(Performed, "%s has a date without its step", h.name)
+	}
+	c.replayDeletion(h)
 }
 
-var entryKinds = map[Kind]string{Rehearse: "register", Step: "step", Amend: "amend", Branch: "branch"}
+var entryKinds = map[Kind]string{Rehearse: "register", Step: "step", Amend: "amend", Branch: "branch", Cancel: "cancel"}
 
 // cause returns the call that saved an entry, or nil if the cluster saved it by itself.
 func (c *checker) cause(run string, entry Entry) *Call {
@@ -97,8 +78,12 @@ func (r *replayer) apply() {
 		r.fail(Saved, "names inputs that nobody sent")
 	case !r.exists:
 		r.create(inputs)
+	case r.undated != nil && !slices.Contains([]string{"report", "forecast", "safe-point", "step"}, kind):
+		r.fail(Performed, "comes between a date and its step")
 	case kind == "amend":
 		r.amend(inputs)
+	case kind == "date":
+		r.date(phase, inputs)
 	case inputs != r.inputs:
 		r.fail(Saved, "changes the inputs without an amendment")
 	case kind == "target":
@@ -107,6 +92,12 @@ func (r *replayer) apply() {
 		r.step(phase)
 	case kind == "report":
 		r.seal(phase)
+	case kind == "forecast":
+		r.forecast(phase)
+	case kind == "cancel":
+		r.cancel()
+	case kind == "resume":
+		r.resume()
 	case kind == "safe-point":
 		r.markSafePoint(phase)
 	default:
@@ -119,14 +110,14 @@ func (r *replayer) create(inputs Inputs) {
 		r.fail(Saved, "begins a run that nobody asked for")
 		return
 	}
-	r.state = state{exists: true, inputs: inputs, seals: map[int]Entry{}}
+	r.state = state{exists: true, actual: r.entry.Actual, inputs: inputs, seals: map[int]Entry{}, forecasts: map[int]Entry{}}
 	asked := r.cause.Inputs
 	if r.cause.Kind == Branch {
 		// The parent's inputs are checked with the order of calls.
 		asked.Population, asked.Seed = inputs.Population, inputs.Seed
-		r.target = r.cause.Phase - 1
+		r.target, r.loosened = r.cause.Phase-1, r.runs[r.cause.Parent].loosenedUpTo(r.entry.ParentHead)
 	}
-	if inputs != asked {
+	if inputs != asked || r.actual != r.cause.Actual {
 		r.fail(Saved, "has other inputs than were sent")
 	}
 }
@@ -138,36 +129,51 @@ func (r *replayer) aim(through int) {
 	r.target = max(r.target, through)
 }
 
-func amended(current, change Inputs) Inputs {
-	if change.Plan != Keep {
-		current.Plan = change.Plan
+func (h *history) loosenedUpTo(head string) (changes []string) {
+	for _, entry := range h.entries {
+		if changes = append(changes, entry.Loosens...); entry.Hash == head {
+			break
+		}
 	}
-	if change.Population != Keep {
-		current.Population = change.Population
-	}
-	return current
+	return changes
 }
 
 func (r *replayer) amend(inputs Inputs) {
-	if r.cause == nil || inputs != amended(r.inputs, r.cause.Inputs) {
+	if r.cause == nil || inputs != r.amended(r.state, r.cause.Inputs) {
 		r.fail(Saved, "is not the amendment that was sent")
 	}
 	if !r.script.agree(r.inputs.Plan, inputs.Plan, r.saved) {
 		r.fail(Saved, "rewrites a saved step")
 	}
-	superseded := func(e Entry) bool { return slices.Contains(r.entry.Supersedes, e.Seq) }
-	maps.DeleteFunc(r.seals, func(_ int, e Entry) bool { return superseded(e) })
-	r.safePoints = slices.DeleteFunc(r.safePoints, superseded)
+	loosens := r.script.limited(r.inputs.Plan) && !r.script.limited(inputs.Plan) || inputs.Population < r.inputs.Population
+	if loosens != (len(r.entry.Loosens) > 0) {
+		r.fail(Visible, "is wrong about what it loosens")
+	}
+	r.loosened = slices.Concat(r.loosened, r.entry.Loosens)
+	r.adopt(inputs)
+}
+
+// adopt changes the inputs, and drops what the entry supersedes.
+func (r *replayer) adopt(inputs Inputs) {
+	r.varied |= r.inputs.Plan ^ inputs.Plan
 	r.inputs = inputs
-	for phase, seal := range r.seals {
-		if seal.Seal.Digest != r.digest(phase) {
-			r.fail(Gated, "leaves the outdated report of "+seal.Step+" in force")
+	superseded := func(e Entry) bool { return slices.Contains(r.entry.Supersedes, e.Seq) }
+	r.safePoints = slices.DeleteFunc(r.safePoints, superseded)
+	for _, reports := range []map[int]Entry{r.seals, r.forecasts} {
+		maps.DeleteFunc(reports, func(_ int, e Entry) bool { return superseded(e) })
+		for phase, report := range reports {
+			if report.Seal != r.trueSeal(phase) {
+				r.fail(Gated, "leaves the outdated report of "+report.Step+" in force")
+			}
 		}
 	}
 }
 
-// digest returns a phase's fault-free digest under the current inputs.
-func (r *replayer) digest(phase int) string { return r.truth.Report(r.inputs).Phases[phase].Digest }
+// trueSeal returns a phase's fault-free digest and decision under the current inputs.
+func (r *replayer) trueSeal(phase int) Seal {
+	p := r.truth.Report(r.inputs).Phases[phase]
+	return Seal{p.Digest, p.Decision}
+}
 
 func (r *replayer) step(phase int) {
 	if phase != r.saved+1 {
@@ -176,16 +182,32 @@ func (r *replayer) step(phase int) {
 	}
 	if r.cause != nil && r.cause.Phase != phase || r.cause == nil && phase > r.target {
 		r.fail(Saved, "is a step that nobody asked for")
+		return
+	}
+	if r.actual {
+		r.checkPerformed(phase)
 	}
 	if r.script.Irreversible[phase] {
-		if !r.allSealed() {
-			r.fail(Gated, "follows an incomplete report")
-		}
-		if r.lastSafePoint() != r.entry.Step || r.safePoints[len(r.safePoints)-1].Seal.Digest != r.digest(r.saved) {
-			r.fail(Gated, "has no current safe point")
-		}
+		r.checkGate()
 	}
-	r.saved = phase
+	r.saved, r.undated = phase, nil
+}
+
+// checkGate holds an irreversible step to the reports that its operator could read, and to those of its real date.
+func (r *replayer) checkGate() {
+	read := *cmp.Or(r.undated, &r.state)
+	if !r.complete(read) || !r.complete(r.state) {
+		r.fail(Gated, "follows an incomplete report")
+	}
+	if r.lastSafePoint() != r.entry.Step || r.safePoints[len(r.safePoints)-1].Seal != r.trueSeal(r.saved) {
+		r.fail(Gated, "has no current safe point")
+	}
+	if r.cause != nil && r.outdated(r.cause.Saw, read) {
+		r.fail(Gated, "rests on other reports than those whose seal it names")
+	}
+	if r.actual && r.entry.Reason == "" && (r.needsReason(read.inputs, r.saved) || r.needsReason(r.inputs, r.saved)) {
+		r.fail(Gated, "has neither a go nor a reason")
+	}
 }
 
 func (r *replayer) seal(phase int) {
@@ -194,12 +216,24 @@ func (r *replayer) seal(phase int) {
 		r.fail(Saved, "reports on a step that is not saved")
 	case r.sealed(phase):
 		r.fail(Counted, "seals a phase a second time")
-	case r.entry.Seal.Digest != r.digest(phase):
-		r.fail(Identical, "does not have the fault-free digest "+r.digest(phase))
+	default:
+		_, foreseen := r.forecasts[phase]
+		r.checkResult(phase, foreseen || r.entry.Parent != "")
 	}
 	r.seals[phase] = r.entry
-	if r.entry.Parent != "" {
-		return // a copied report keeps the epoch of its first run
+	delete(r.forecasts, phase)
+}
+
+// checkResult checks a report or a forecast. One that was only copied keeps its first epoch.
+func (r *replayer) checkResult(phase int, copied bool) {
+	if r.entry.Seal != r.trueSeal(phase) {
+		r.fail(Identical, fmt.Sprint("does not have the fault-free digest and decision ", r.trueSeal(phase)))
+	}
+	if copied {
+		return
+	}
+	if r.cancelled != nil {
+		r.fail(Stopped, "was computed for a cancelled run")
 	}
 	if r.entry.Epoch < r.epoch {
 		r.fail(OneChain, "comes from a deposed coordinator")
@@ -208,7 +242,7 @@ func (r *replayer) seal(phase int) {
 }
 
 func (r *replayer) markSafePoint(phase int) {
-	if phase != r.saved+1 || !r.allSealed() || r.entry.Seal.Digest != r.digest(r.saved) {
+	if phase != r.saved+1 || !r.complete(r.state) || r.entry.Seal != r.trueSeal(r.saved) {
 		r.fail(Gated, "does not rest on a complete, current report")
 	}
 	r.safePoints = append(r.safePoints, r.entry)

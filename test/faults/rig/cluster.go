@@ -6,7 +6,6 @@ package rig
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,7 +48,7 @@ func Start(binary, dir string, replicas int) (*Cluster, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Cluster{
 		binary: binary, dir: dir, relays: map[*node]net.Listener{}, stopRelays: cancel,
-		network: network{identities: map[string]*tls.Config{}, changed: make(chan struct{})},
+		network: network{site: filepath.Join(dir, "site"), changed: make(chan struct{})},
 		// With a loopback address of its own, nobody else takes a node's port while the node is down.
 		host: fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()/250%250, os.Getpid()%250, 1+clusters.Add(1)%250),
 	}
@@ -86,10 +85,11 @@ func (c *Cluster) problem(err error) {
 
 func (c *Cluster) nodes() []*node { return slices.Concat(c.replicas, c.coordinators, c.workers) }
 
-func (c *Cluster) site() string { return filepath.Join(c.dir, "site") }
+// Site returns the folder of the cluster's authority.
+func (c *Cluster) Site() string { return c.network.site }
 
 func (c *Cluster) memberFile(name string) string {
-	return filepath.Join(c.site(), "members", name, "cluster.json")
+	return filepath.Join(c.Site(), "members", name, "cluster.json")
 }
 
 func (c *Cluster) newNodes(title, role string, count int) (nodes []*node) {
@@ -122,7 +122,7 @@ func (c *Cluster) reservePorts() error {
 
 // makeMembers gives each node and each operator a certificate of their own, so that cuts can tell them apart.
 func (c *Cluster) makeMembers() error {
-	initialize := []string{"cluster", "init", c.site()}
+	initialize := []string{"cluster", "init", c.Site()}
 	for _, n := range c.nodes() {
 		if relay := c.relays[n]; relay != nil {
 			flag := map[string]string{"journal": "--replica", "coordinator": "--coordinator"}[n.role]
@@ -131,10 +131,10 @@ func (c *Cluster) makeMembers() error {
 	}
 	commands := [][]string{initialize}
 	for _, n := range c.workers {
-		commands = append(commands, []string{"cluster", "issue", c.site(), n.name, "--role", "worker"})
+		commands = append(commands, []string{"cluster", "issue", c.Site(), n.name, "--role", "worker"})
 	}
 	for _, name := range operatorNames {
-		commands = append(commands, []string{"cluster", "issue", c.site(), name, "--role", "operator"})
+		commands = append(commands, []string{"cluster", "issue", c.Site(), name, "--role", "operator"})
 	}
 	for _, args := range commands {
 		if output, err := exec.Command(c.binary, args...).CombinedOutput(); err != nil {
@@ -147,8 +147,9 @@ func (c *Cluster) makeMembers() error {
 		if err != nil {
 			return err
 		}
-		c.network.identities[name] = member.TLS
-		if slices.Contains(operatorNames, name) {
+		if i := slices.Index(names(c.nodes()), name); i >= 0 {
+			c.nodes()[i].identity = member.TLS
+		} else if slices.Contains(operatorNames, name) {
 			c.Operators = append(c.Operators, member)
 		} else if name == "viewer" {
 			c.monitor = member

@@ -94,6 +94,19 @@ func (e *episode) splitWithoutMajority() {
 	e.hold()
 }
 
+// delayWrites now and then holds back the large messages that a replica or an operator sends to
+// replicas. Heartbeats and reads pass, so the write arrives after its client has given up and asked again.
+func (e *episode) delayWrites() {
+	senders := slices.Concat(names(e.replicas), operatorNames)
+	if sender := senders[e.random.IntN(len(senders))]; e.random.IntN(3) == 0 {
+		e.note("hold back large messages from", []string{sender})
+		heal := e.network.sever(cut{from: []string{sender}, to: names(e.replicas), over: smallMessage})
+		e.hold()
+		heal()
+		e.note("deliver those from", []string{sender})
+	}
+}
+
 func (e *episode) wipeDisks() {
 	victims := e.take(e.minority())
 	e.kill(victims)

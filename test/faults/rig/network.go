@@ -4,9 +4,16 @@ package rig
 
 import (
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"io"
+	"io/fs"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 )
@@ -17,7 +24,7 @@ import (
 // a port cannot show who is calling. The relay therefore ends TLS with the node's own certificate,
 // reads the caller's name, and calls the node with the caller's certificate.
 type network struct {
-	identities map[string]*tls.Config // by member; fixed before the first relay starts
+	site string // the folder of the cluster's authority
 
 	mu      sync.Mutex
 	cuts    []*cut
@@ -27,6 +34,7 @@ type network struct {
 // A cut stops what some members send to some others, whichever of them opened the connection.
 type cut struct {
 	from, to []string
+	over     int  // it lets messages of up to so many bytes pass, unless they queue behind a larger one
 	resets   bool // break the connection; otherwise deliver late, when the cut ends
 }
 
@@ -44,11 +52,11 @@ func (n *network) sever(c cut) (heal func()) {
 	}
 }
 
-func (n *network) cutBetween(from, to string) (*cut, <-chan struct{}) {
+func (n *network) cutBetween(from, to string, bytes int) (*cut, <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, c := range n.cuts {
-		if slices.Contains(c.from, from) && slices.Contains(c.to, to) {
+		if slices.Contains(c.from, from) && slices.Contains(c.to, to) && bytes > c.over {
 			return c, n.changed
 		}
 	}
@@ -74,7 +82,7 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	}
 	defer direct.Close()
 
-	server := n.identities[to.name].Clone()
+	server := to.identity.Clone()
 	server.ClientAuth, server.ClientCAs = tls.RequireAndVerifyClientCert, server.RootCAs
 	server.NextProtos = []string{"h2", "http/1.1"}
 	caller := tls.Server(conn, server)
@@ -84,7 +92,13 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	agreed := caller.ConnectionState()
 	from := agreed.PeerCertificates[0].Subject.CommonName
 
-	client := n.identities[from].Clone()
+	certificate, err := n.credentials(agreed.PeerCertificates[0])
+	if err != nil {
+		to.problem(err)
+		return
+	}
+	client := to.identity.Clone()
+	client.Certificates = []tls.Certificate{certificate}
 	client.ServerName, _, _ = net.SplitHostPort(to.listen)
 	if agreed.NegotiatedProtocol != "" {
 		client.NextProtos = []string{agreed.NegotiatedProtocol}
@@ -102,6 +116,26 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	directions.Wait()
 }
 
+// credentials returns a caller's certificate and key. `cluster revoke` makes itself
+// a certificate that it never stores, so for that the authority signs a like one.
+func (n *network) credentials(caller *x509.Certificate) (tls.Certificate, error) {
+	folder := filepath.Join(n.site, "members", caller.Subject.CommonName)
+	own, err := tls.LoadX509KeyPair(filepath.Join(folder, "cert.pem"), filepath.Join(folder, "key.pem"))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return own, err
+	}
+	authority, err := tls.LoadX509KeyPair(filepath.Join(n.site, "authority", "ca.pem"), filepath.Join(n.site, "authority", "ca-key.pem"))
+	if err != nil {
+		return own, err
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return own, err
+	}
+	like, err := x509.CreateCertificate(rand.Reader, caller, authority.Leaf, key.Public(), authority.PrivateKey)
+	return tls.Certificate{Certificate: [][]byte{like}, PrivateKey: key}, err
+}
+
 // wire is one direction of a connection.
 type wire struct {
 	ctx      context.Context
@@ -112,7 +146,7 @@ type wire struct {
 
 func (w wire) Write(data []byte) (int, error) {
 	for {
-		c, healed := w.network.cutBetween(w.from, w.to)
+		c, healed := w.network.cutBetween(w.from, w.to, len(data))
 		if c == nil {
 			return w.dst.Write(data)
 		}

@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +23,7 @@ type node struct {
 	name, role string
 	data       string
 	listen     string // behind its relay; workers have none
+	identity   *tls.Config
 	command    []string
 	log        string
 	problem    func(error)

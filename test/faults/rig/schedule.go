@@ -25,21 +25,25 @@ func (e Event) String() string { return fmt.Sprintf("%7.3f s  %s %v", e.At.Secon
 // Break draws faults from the seed until ctx ends, and returns once all are undone. Faults overlap, but
 // take turns on a node. The seed fixes their kinds, times and lengths; who leads at the time, it cannot.
 func (c *Cluster) Break(ctx context.Context, seed uint64, start time.Time) []Event {
-	random := rand.New(rand.NewPCG(seed, 0))
 	diary := &diary{start: start}
 	var faults sync.WaitGroup
-	for clients.Sleep(ctx, between(random, 200*time.Millisecond, 1600*time.Millisecond)) {
-		e := &episode{
-			Cluster: c, diary: diary, ctx: ctx,
-			random: rand.New(rand.NewPCG(seed, random.Uint64())),
-			length: between(random, 100*time.Millisecond, 3*time.Second),
+	draw := func(stream uint64, kinds ...func(*episode)) {
+		random := rand.New(rand.NewPCG(seed, stream))
+		for clients.Sleep(ctx, between(random, 200*time.Millisecond, 1600*time.Millisecond)) {
+			e := &episode{
+				Cluster: c, diary: diary, ctx: ctx,
+				random: rand.New(rand.NewPCG(seed, random.Uint64())),
+				length: between(random, 100*time.Millisecond, 3*time.Second),
+			}
+			fault := kinds[random.IntN(len(kinds))]
+			faults.Go(func() {
+				defer e.release()
+				fault(e)
+			})
 		}
-		fault := faultKinds[random.IntN(len(faultKinds))]
-		faults.Go(func() {
-			defer e.release()
-			fault(e)
-		})
 	}
+	faults.Go(func() { draw(0, faultKinds...) })
+	faults.Go(func() { draw(1, (*episode).delayWrites) })
 	faults.Wait()
 	return diary.events
 }
@@ -101,8 +105,11 @@ func (e *episode) shuffled(nodes []*node) []*node {
 
 // leaderFirst shuffles nodes, and puts one that leads in front.
 func (e *episode) leaderFirst(nodes []*node) []*node {
-	nodes = e.shuffled(nodes)
-	for _, status := range Status(e.ctx, e.binary, e.monitor.File) {
+	return e.withLeaderFirst(e.ctx, e.shuffled(nodes))
+}
+
+func (c *Cluster) withLeaderFirst(ctx context.Context, nodes []*node) []*node {
+	for _, status := range Status(ctx, c.binary, c.monitor.File) {
 		if i := slices.Index(names(nodes), status.Name); i >= 0 && status.Leader {
 			nodes[0], nodes[i] = nodes[i], nodes[0]
 		}

@@ -1,0 +1,81 @@
+//go:build linux
+
+package rig
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"halvard.example/rollcall/test/faults/clients"
+)
+
+// The faults in this file are for a test that stages one story, while no schedule runs.
+
+// smallMessage is more than a heartbeat or a read needs, in bytes, and less than a write.
+const smallMessage = 300
+
+// Replica is one of a cluster's replicas.
+type Replica struct {
+	Address string
+
+	cluster *Cluster
+	node    *node
+}
+
+// Replicas returns them all, the leader first.
+func (c *Cluster) Replicas(ctx context.Context) (replicas []Replica) {
+	for _, n := range c.withLeaderFirst(ctx, slices.Clone(c.replicas)) {
+		replicas = append(replicas, Replica{c.relays[n].Addr().String(), c, n})
+	}
+	return replicas
+}
+
+// StopComputing kills the coordinators, so that no report is sealed.
+func (c *Cluster) StopComputing() (resume func()) {
+	kill(c.coordinators...)
+	return func() { start(c.coordinators...) }
+}
+
+// Through returns an operator whose cluster file lists no other replica.
+func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
+	text, err := json.Marshal(map[string]any{
+		"version": 1, "ca": "ca.pem", "cert": "cert.pem", "key": "key.pem",
+		"replicas": []map[string]string{{"name": r.node.name, "address": r.Address}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	file := filepath.Join(filepath.Dir(operator.File), r.node.name+".json")
+	if err := os.WriteFile(file, text, 0o600); err != nil {
+		return nil, err
+	}
+	return clients.LoadMember(file)
+}
+
+// DelayWrites holds back the large messages that it sends to other replicas.
+func (r Replica) DelayWrites() (deliver func()) {
+	return r.cluster.network.sever(cut{from: []string{r.node.name}, to: names(r.cluster.replicas), over: smallMessage})
+}
+
+// CutOff stops all that the other replicas send it. Clients and coordinators still reach it.
+func (r Replica) CutOff() (heal func()) {
+	return r.cluster.network.sever(cut{from: names(r.cluster.replicas), to: []string{r.node.name}})
+}
+
+// CopyDisk takes the copy for RollBack.
+func (r Replica) CopyDisk() { r.node.copyDisk() }
+
+// RollBack restarts it with the copy of its disk.
+func (r Replica) RollBack() { r.restart((*node).rollBack) }
+
+// Wipe restarts it with an empty disk.
+func (r Replica) Wipe() { r.restart((*node).wipe) }
+
+func (r Replica) restart(spoil func(*node)) {
+	kill(r.node)
+	spoil(r.node)
+	start(r.node)
+}
