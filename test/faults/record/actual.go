@@ -12,7 +12,7 @@ func (r *replayer) forecast(phase int) {
 	case repeated:
 		r.fail(Counted, "forecasts a phase a second time")
 	default:
-		r.checkResult(phase, r.entry.Parent != "")
+		r.checkResult(phase)
 	}
 	r.forecasts[phase] = r.entry
 }

@@ -191,6 +191,7 @@ func (r *replayer) step(phase int) {
 		r.checkGate()
 	}
 	r.saved, r.undated = phase, nil
+	delete(r.forecasts, phase)
 }
 
 // checkGate holds an irreversible step to the reports that its operator could read, and to those of its real date.
@@ -217,19 +218,17 @@ func (r *replayer) seal(phase int) {
 	case r.sealed(phase):
 		r.fail(Counted, "seals a phase a second time")
 	default:
-		_, foreseen := r.forecasts[phase]
-		r.checkResult(phase, foreseen || r.entry.Parent != "")
+		r.checkResult(phase)
 	}
 	r.seals[phase] = r.entry
-	delete(r.forecasts, phase)
 }
 
-// checkResult checks a report or a forecast. One that was only copied keeps its first epoch.
-func (r *replayer) checkResult(phase int, copied bool) {
+// checkResult checks a report or a forecast. One that was copied from another run keeps its epoch.
+func (r *replayer) checkResult(phase int) {
 	if r.entry.Seal != r.trueSeal(phase) {
 		r.fail(Identical, fmt.Sprint("does not have the fault-free digest and decision ", r.trueSeal(phase)))
 	}
-	if copied {
+	if r.entry.Parent != "" {
 		return
 	}
 	if r.cancelled != nil {

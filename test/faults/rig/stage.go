@@ -41,8 +41,10 @@ func (c *Cluster) StopComputing() (resume func()) {
 
 // Through returns an operator whose cluster file lists no other replica.
 func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
+	coordinator := r.cluster.coordinators[0]
 	text, err := json.Marshal(map[string]any{
 		"version": 1, "ca": "ca.pem", "cert": "cert.pem", "key": "key.pem",
+		"coordinators": []map[string]string{{"name": coordinator.name, "address": r.cluster.relays[coordinator].Addr().String()}},
 		"replicas": []map[string]string{{"name": r.node.name, "address": r.Address}},
 	})
 	if err != nil {
