@@ -156,7 +156,7 @@ func uploadFor(
 // reportIfReady prints the report after a write that has succeeded whether or not the report arrives.
 func (a *app) reportIfReady(ctx context.Context, svc service.Service, run journal.Run, noWait bool) (err error) {
 	if !noWait {
-		run, err = a.await(ctx, svc, run, patience(ctx))
+		run, err = a.awaitSaved(ctx, svc, run, patience(ctx))
 	}
 	if errors.Is(err, service.ErrStalled) {
 		a.notef("But %v.", err)

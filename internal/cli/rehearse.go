@@ -86,7 +86,7 @@ func (a *app) rehearse(cmd *cobra.Command, planFile string, populationFiles []st
 
 // finishRehearsal waits for a run to reach its target, prints its report and holds it to the plan's limits.
 func (a *app) finishRehearsal(ctx context.Context, svc service.Service, run journal.Run) error {
-	run, err := a.await(ctx, svc, run, 0)
+	run, err := a.awaitSaved(ctx, svc, run, 0)
 	if err != nil {
 		return err
 	}

@@ -76,5 +76,5 @@ func (a *app) step(
 	if noWait {
 		return run, nil
 	}
-	return a.await(ctx, svc, run, 0)
+	return a.awaitSaved(ctx, svc, run, 0)
 }

@@ -40,6 +40,17 @@ func (a *app) await(ctx context.Context, svc service.Service, run journal.Run, l
 	return waited, err
 }
 
+// awaitSaved is await after a write. If the run is stopped meanwhile, it
+// prints the report, since exit code 3 without one says that nothing was saved.
+func (a *app) awaitSaved(ctx context.Context, svc service.Service, run journal.Run, limit time.Duration) (journal.Run, error) {
+	run, err := a.await(ctx, svc, run, limit)
+	if fault.KindOf(err) == fault.Refused && run.Stopped() != nil {
+		_, unprinted := a.printReport(ctx, svc, run, "")
+		err = cmp.Or(unprinted, err)
+	}
+	return run, err
+}
+
 func (a *app) watch(ctx context.Context, svc service.Service, run journal.Run, limit time.Duration) (journal.Run, error) {
 	if !run.Pending() {
 		return run, run.Stopped()
