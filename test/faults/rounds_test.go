@@ -8,10 +8,9 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -23,138 +22,199 @@ import (
 
 var everyRoundFlag = flag.String("every-round", "", "rehearse the plan and population in this `folder` under `rollcall up`, with a fault in every round")
 
-// TestEveryRound reaches the rounds that only a large population has, and the work that only
-// long rounds share out. Each fault makes a round's shards land on workers that lack their past.
+var rounds = []string{"census", "verdicts"}
+
+// TestEveryRound kills and freezes a worker and the leading coordinator as each round begins, and in
+// its middle. It needs a large population, since only long rounds are raced, given back and held.
 func TestEveryRound(t *testing.T) {
 	if *everyRoundFlag == "" {
 		t.Skip("needs -every-round")
 	}
 	b, dir := newBench(t, *everyRoundFlag, *seedFlag), evidenceDir(t)
 	member := b.up(t, dir, 3, 16)
-	session, seed := b.newSession(*patienceFlag, member), *seedFlag
-	rehearse := func(s striker) (strikes int) {
-		s.member, s.random = member, rand.New(rand.NewPCG(seed, 0))
-		run, began := fmt.Sprint(session.Prefix, "-", seed), time.Now()
-		strikes = s.rehearse(t, session.Client("operator", 0), run, seed)
-		t.Logf("a %s %v %d times, from round %d on, within %v: %.1f s, with long rounds %s",
-			s.role, s.signal, strikes, s.spared+1, s.latest, time.Since(began).Seconds(), longRounds(t, dir, run))
-		seed++
-		return strikes
-	}
-	const early, late, mostRounds = 20 * time.Millisecond, 400 * time.Millisecond, 12
-	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
-		for _, latest := range []time.Duration{early, late} {
-			if rehearse(striker{role: "worker", signal: signal, latest: latest, most: 2 * mostRounds}) < 2 {
-				t.Error("the rehearsal ended too soon; use a larger population")
+	session := b.newSession(*patienceFlag, member)
+	s := &striker{t: t, member: member, operator: session.Client("operator", 0), seed: *seedFlag, random: rand.New(rand.NewPCG(*seedFlag, 0))}
+
+	lengths := s.measure()
+	for _, role := range []string{"worker", "coordinator"} {
+		for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+			for round, length := range lengths {
+				s.hit(role, signal, round, 0)
+				s.hit(role, signal, round, length/2)
 			}
-		}
-		// A run that loses one leader after another starts afresh, and the faults would
-		// never get past its first rounds. So each round gets a rehearsal of its own.
-		for spared := range mostRounds {
-			if rehearse(striker{role: "coordinator", signal: signal, latest: early, spared: spared, most: 1}) == 0 {
-				break
-			}
+			s.keepHitting(role, signal, slices.Min(lengths)/2)
 		}
 	}
-	rehearse(striker{role: "coordinator", signal: syscall.SIGKILL, latest: late, most: mostRounds})
 	b.judge(t, session, dir)
 }
 
-// striker harms a worker, or the leading coordinator, soon after a round begins.
+// striker rehearses with one new seed after another, and harms nodes meanwhile.
 type striker struct {
-	role   string
-	signal syscall.Signal
-	latest time.Duration
-	// It lets some rounds pass first, and then strikes so many times at most.
-	spared, most int
-
-	member *clients.Member
-	random *rand.Rand
+	t        *testing.T
+	member   *clients.Member
+	operator clients.Client
+	random   *rand.Rand
+	seed     uint64
+	before   map[int]int // the rounds that each coordinator had ended when this rehearsal began, by process
 }
 
-// rehearse runs a whole plan under faults, and exports its last phase.
-func (s *striker) rehearse(t *testing.T, operator clients.Client, run string, seed uint64) (strikes int) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 3**patienceFlag)
-	defer cancel()
-	running, finish := context.WithCancel(ctx)
-	last, done := operator.Files.Script.Last(), make(chan *record.Call, 1)
-	go func() {
-		defer finish()
-		done <- operator.Command(ctx, record.Call{Kind: record.Rehearse, Run: run, Phase: last, Inputs: record.Inputs{Seed: seed}})
-	}()
-	leader := s.awaitLeader(running, 0)
-	for range s.spared {
-		s.awaitRound(running, leader)
+// measure times the rounds without a fault, and fails if the engine has others.
+func (s *striker) measure() (lengths []time.Duration) {
+	var leader rig.NodeStatus
+	s.rehearse(func(ctx context.Context) {
+		leader = s.awaitLeader(ctx, 0)
+		for round := range rounds {
+			began := time.Now()
+			s.awaitRound(ctx, leader, round+1)
+			lengths = append(lengths, time.Since(began))
+		}
+	}, func(ctx context.Context) {
+		if ended, _ := s.look(ctx, leader); ended != len(rounds) {
+			s.t.Fatalf("a rehearsal has %d rounds, not %v", ended, rounds)
+		}
+	})
+	s.t.Logf("%v take %v", rounds, lengths)
+	return lengths
+}
+
+// hit makes one fault within a round. If the round ends too soon, it aims earlier in the next rehearsal.
+func (s *striker) hit(role string, signal syscall.Signal, round int, delay time.Duration) {
+	const tries = 5
+	for range tries {
+		hit := false
+		took := s.rehearse(func(ctx context.Context) {
+			leader := s.awaitLeader(ctx, 0)
+			victim := s.choose(ctx, role, leader)
+			s.awaitRound(ctx, leader, round)
+			clients.Sleep(ctx, delay)
+			if ended, leads := s.look(ctx, leader); leads && ended == round {
+				hit = s.strike(ctx, victim, leader, signal)
+			}
+		})
+		if hit {
+			s.t.Logf("a %s %v, %v into the %s: %.1f s", role, signal, delay.Round(time.Millisecond), rounds[round], took.Seconds())
+			return
+		}
+		delay /= 2
 	}
-	for running.Err() == nil && strikes < s.most {
-		if s.strike(running) {
-			strikes++
+	s.t.Errorf("no %s was %v during the %s; use a larger population", role, signal, rounds[round])
+}
+
+// keepHitting makes fault after fault, so that each meets the recovery from the last.
+func (s *striker) keepHitting(role string, signal syscall.Signal, gap time.Duration) {
+	const most = 12
+	hits := 0
+	took := s.rehearse(func(ctx context.Context) {
+		for hits < most && clients.Sleep(ctx, time.Duration(s.random.Int64N(int64(gap)))) {
+			if leader := s.awaitLeader(ctx, 0); s.strike(ctx, s.choose(ctx, role, leader), leader, signal) {
+				hits++
+			}
+		}
+	})
+	s.t.Logf("a %s %v %d times: %.1f s", role, signal, hits, took.Seconds())
+	if hits < 2 {
+		s.t.Error("the rehearsal ended too soon; use a larger population")
+	}
+}
+
+// rehearse runs a whole plan, and exports its last phase. The context of meanwhile ends with the rehearsal.
+func (s *striker) rehearse(meanwhile func(context.Context), afterwards ...func(context.Context)) time.Duration {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), 3**patienceFlag)
+	defer cancel()
+	s.before = nil
+	before := map[int]int{}
+	for _, n := range s.nodes(ctx) {
+		if n.Role == "coordinator" {
+			before[n.PID], _ = s.look(ctx, n)
 		}
 	}
-	if answer := <-done; answer.Outcome != record.Done || len(answer.Report.Phases) != last+1 {
-		t.Fatalf("the rehearsal did not reach its end: %v", answer)
+	s.before = before
+
+	s.seed++
+	last := s.operator.Files.Script.Last()
+	call := record.Call{Kind: record.Rehearse, Run: fmt.Sprint(s.operator.Prefix, "-", s.seed), Phase: last, Inputs: record.Inputs{Seed: s.seed}}
+	running, finish := context.WithCancel(ctx)
+	done := make(chan *record.Call, 1)
+	go func() {
+		defer finish()
+		done <- s.operator.Command(ctx, call)
+	}()
+	meanwhile(running)
+	answer := <-done
+	if answer.Outcome != record.Done || len(answer.Report.Phases) != last+1 {
+		s.t.Fatalf("the rehearsal did not reach its end: %v", answer)
 	}
-	if err := operator.Audit(ctx, run, last); err != nil {
-		t.Error(err)
+	for _, check := range afterwards {
+		check(ctx)
 	}
-	return strikes
+	if err := s.operator.Audit(ctx, call.Run, last); err != nil {
+		s.t.Error(err)
+	}
+	return answer.Answered - answer.Sent
 }
 
-// strike makes one fault, if a coordinator leads, and returns once the round has ended.
-func (s *striker) strike(ctx context.Context) (struck bool) {
-	clients.Sleep(ctx, s.latest/4+time.Duration(s.random.Int64N(int64(s.latest*3/4))))
-	nodes := s.nodes(ctx)
-	leader, ok := leaderOf(nodes)
-	if !ok {
+func (s *striker) choose(ctx context.Context, role string, leader rig.NodeStatus) rig.NodeStatus {
+	if role == leader.Role {
+		return leader
+	}
+	nodes := slices.DeleteFunc(s.nodes(ctx), func(n rig.NodeStatus) bool { return n.Role != role || !n.Up })
+	if len(nodes) == 0 {
+		return rig.NodeStatus{}
+	}
+	return nodes[s.random.IntN(len(nodes))]
+}
+
+// strike makes one fault. A frozen node wakes in a later round or under another leader, with results and orders that are out of date.
+func (s *striker) strike(ctx context.Context, victim, leader rig.NodeStatus, signal syscall.Signal) (struck bool) {
+	if ctx.Err() != nil || victim.PID <= 0 || syscall.Kill(victim.PID, signal) != nil {
 		return false
 	}
-	victim := leader
-	if s.role == "worker" {
-		workers := slices.DeleteFunc(nodes, func(n rig.NodeStatus) bool { return n.Role != s.role || !n.Up })
-		victim = workers[s.random.IntN(len(workers))]
-	}
-	if victim.PID <= 0 || syscall.Kill(victim.PID, s.signal) != nil {
-		return false
-	}
-	// A frozen node wakes in a later round, with results and orders that are out of date.
 	defer func() { _ = syscall.Kill(victim.PID, syscall.SIGCONT) }() // it may be dead
 	if victim == leader {
-		leader = s.awaitLeader(ctx, victim.PID)
+		s.awaitLeader(ctx, victim.PID)
+	} else if signal == syscall.SIGSTOP {
+		ended, _ := s.look(ctx, leader)
+		s.awaitRound(ctx, leader, ended+1)
 	}
-	s.awaitRound(ctx, leader)
 	return true
 }
 
 func (s *striker) awaitLeader(ctx context.Context, exceptPID int) rig.NodeStatus {
 	for {
-		leader, ok := leaderOf(s.nodes(ctx))
-		if ok && leader.PID != exceptPID || !clients.Sleep(ctx, 5*time.Millisecond) {
-			return leader
+		for _, n := range s.nodes(ctx) {
+			if n.Role == "coordinator" && n.Up && n.Leader && n.PID != exceptPID {
+				return n
+			}
+		}
+		if !clients.Sleep(ctx, 5*time.Millisecond) {
+			return rig.NodeStatus{}
 		}
 	}
 }
 
-var roundMetrics = regexp.MustCompile(`(?m)^rollcall_coordinator_(round_seconds_count|runs_computing) \d+`)
-
-// awaitRound waits until a coordinator ends a round, or stops leading.
-func (s *striker) awaitRound(ctx context.Context, leader rig.NodeStatus) {
-	read := func() []string {
-		_, body, _ := s.member.Get(ctx, leader.Address, "/metrics") // no answer ends the wait too
-		return roundMetrics.FindAllString(string(body), -1)
-	}
-	for before := read(); slices.Contains(before, "rollcall_coordinator_runs_computing 1") && slices.Equal(before, read()); {
+// awaitRound waits until a coordinator has ended so many rounds of this rehearsal, or stops leading.
+func (s *striker) awaitRound(ctx context.Context, leader rig.NodeStatus, count int) {
+	for ended, leads := s.look(ctx, leader); leads && ended < count; ended, leads = s.look(ctx, leader) {
 		clients.Sleep(ctx, 2*time.Millisecond)
 	}
 }
 
-func leaderOf(nodes []rig.NodeStatus) (leader rig.NodeStatus, ok bool) {
-	for _, n := range nodes {
-		if n.Role == "coordinator" && n.Up && n.Leader {
-			return n, true
-		}
+var (
+	roundsEnded = regexp.MustCompile(`(?m)^rollcall_coordinator_round_seconds_count (\d+)$`)
+	leading     = regexp.MustCompile(`(?m)^rollcall_coordinator_runs_computing 1$`)
+)
+
+// look counts the rounds that a coordinator has ended since this rehearsal began.
+func (s *striker) look(ctx context.Context, coordinator rig.NodeStatus) (ended int, leads bool) {
+	if coordinator.Address == "" {
+		return 0, false
 	}
-	return leader, false
+	_, body, _ := s.member.Get(ctx, coordinator.Address, "/metrics") // one that gives no answer does not lead
+	if match := roundsEnded.FindSubmatch(body); match != nil {
+		ended, _ = strconv.Atoi(string(match[1])) // the pattern admits only digits
+	}
+	return ended - s.before[coordinator.PID], leading.Match(body)
 }
 
 // nodes is rig.Status without the cost of a process, which is that of a short round.
@@ -164,24 +224,4 @@ func (s *striker) nodes(ctx context.Context) []rig.NodeStatus {
 		return nil
 	}
 	return status.Nodes
-}
-
-// longRounds lists the rounds of a run that its leaders have logged, to show which ones a test has reached.
-func longRounds(t *testing.T, dir, run string) string {
-	t.Helper()
-	logs, err := filepath.Glob(filepath.Join(dir, "cluster", "logs", "coordinator*"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	line, counts := regexp.MustCompile(`"run":"`+run+`","task":"([^"]+)"`), map[string]int{}
-	for _, log := range logs {
-		text, err := os.ReadFile(log)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, match := range line.FindAllSubmatch(text, -1) {
-			counts[string(match[1])]++
-		}
-	}
-	return fmt.Sprint(counts)
 }

@@ -110,7 +110,7 @@ func (c *checker) checkAlone(call *Call) {
 		}
 	}
 	if report := call.Report; report != nil {
-		if report.Decision == "go" && !allGo(report.everyPhase()) {
+		if report.Decision == "go" && !allGo(report.Phases) {
 			c.broke(Gated, "%v is a go, but not in every phase", call)
 		}
 		for _, p := range report.everyPhase() {

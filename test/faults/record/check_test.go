@@ -11,26 +11,30 @@ import (
 	"time"
 )
 
-// The made-up rollover has three resolvers. Its second plan moves the irreversible step.
+// The made-up rollover has three resolvers. Its odd plans move the irreversible step, and plans 2 and 3
+// have limits, which only plan 2 meets.
 var script = Script{Phases: []string{"baseline", "switch", "revoke"}, Irreversible: []bool{false, false, true}, Movable: []int{2}}
 
 type truth struct{}
 
 func (truth) Identify(planHash, _ string) (plan, population int, ok bool) {
-	plan = slices.Index([]string{"plan-0", "plan-1"}, planHash)
+	plan = slices.Index([]string{"plan-0", "plan-1", "plan-2", "plan-3"}, planHash)
 	return plan, 0, plan >= 0
 }
 
 func (truth) Report(in Inputs) *Report {
 	report := &Report{Resolvers: 3}
 	for phase, step := range script.Phases {
-		digest := fmt.Sprint(step, "-", min(phase, in.Plan))
-		report.Phases = append(report.Phases, Phase{Step: step, Complete: true, Validates: 2, Fails: 1, Digest: digest})
+		digest := fmt.Sprint(step, "-", min(phase, in.Plan%2))
+		decision := map[bool]string{true: "go"}[in.Plan == 2 || in.Plan == 3 && phase == 0]
+		report.Phases = append(report.Phases, Phase{Step: step, Complete: true, Validates: 2, Fails: 1, Digest: digest, Decision: decision})
 	}
 	return report
 }
 
 func (truth) Export(Inputs, int) *Export { return export("a validates", "b validates", "c fails") }
+
+func (truth) Answer(Kind, Inputs) string { return "the answer" }
 
 // export reads rows of an id, a verdict and an optional cause.
 func export(rows ...string) *Export {
@@ -58,7 +62,7 @@ const final = -1
 // honestStory has a step that is refused, an amendment that closes the gate, and a branch.
 func honestStory() *story {
 	report := func(step string, plan int, digest string) Entry {
-		return Entry{Kind: "report", Step: step, Plan: fmt.Sprint("plan-", plan), Seal: Seal{digest}, Epoch: 2}
+		return Entry{Kind: "report", Step: step, Plan: fmt.Sprint("plan-", plan), Seal: Seal{Digest: digest}, Epoch: 2}
 	}
 	s := &story{calls: map[string]*Call{}, lengths: map[*Call]int{}, journals: map[string][]Entry{
 		"run": {
@@ -66,10 +70,10 @@ func honestStory() *story {
 			report("baseline", 0, "baseline-0"),
 			{Kind: "step", Step: "switch", Note: "switch", Plan: "plan-0"},
 			report("switch", 0, "switch-0"),
-			{Kind: "safe-point", Step: "revoke", Plan: "plan-0", Seal: Seal{"switch-0"}},
+			{Kind: "safe-point", Step: "revoke", Plan: "plan-0", Seal: Seal{Digest: "switch-0"}},
 			{Kind: "amend", Note: "amend", Plan: "plan-1", Supersedes: []int{4, 5}},
 			report("switch", 1, "switch-1"),
-			{Kind: "safe-point", Step: "revoke", Plan: "plan-1", Seal: Seal{"switch-1"}},
+			{Kind: "safe-point", Step: "revoke", Plan: "plan-1", Seal: Seal{Digest: "switch-1"}},
 			{Kind: "step", Step: "revoke", Note: "revoke", Plan: "plan-1"},
 		},
 		"twig": {{Kind: "branch", Note: "branch", Plan: "plan-0", Parent: "run"}},
@@ -84,9 +88,9 @@ func honestStory() *story {
 	s.lengths[s.add("early journal", Call{Kind: ReadJournal})] = 4
 	s.add("amend", Call{Kind: Amend, Inputs: Inputs{Plan: 1, Population: Keep}})
 	s.add("too soon", Call{Kind: Step, Phase: 2, Outcome: Refused})
-	s.add("partial", Call{Kind: ReadReport, Report: &Report{3, partial}})
+	s.add("partial", Call{Kind: ReadReport, Report: &Report{Resolvers: 3, Phases: partial}})
 	s.add("partial export", Call{Kind: ReadVerdicts, Phase: 1, Export: export("a unknown not-computed", "b unknown not-computed", "c unknown not-computed")})
-	s.add("complete", Call{Kind: ReadReport, Report: &Report{3, sealed[:2]}})
+	s.add("complete", Call{Kind: ReadReport, Report: &Report{Resolvers: 3, Phases: sealed[:2], Seal: "seal"}})
 	s.add("export", Call{Kind: ReadVerdicts, Phase: 1, Export: export("c fails", "a validates", "b validates")})
 	s.add("revoke", Call{Kind: Step, Phase: 2})
 	s.add("branch", Call{Kind: Branch, Run: "twig", Parent: "run", Phase: 1})
@@ -97,7 +101,9 @@ func honestStory() *story {
 
 func (s *story) add(name string, call Call) *Call {
 	call.Client, call.Note = name, name
-	call.Run, call.Outcome = cmp.Or(call.Run, "run"), cmp.Or(call.Outcome, Done)
+	if call.Outcome = cmp.Or(call.Outcome, Done); call.Guest == "" && call.Kind != ReadRevocations {
+		call.Run = cmp.Or(call.Run, "run")
+	}
 	call.Sent = time.Duration(len(s.calls)) * time.Minute
 	call.Answered = call.Sent + time.Second
 	s.calls[name] = &call
@@ -144,12 +150,17 @@ func text(entry Entry) string {
 	return string(data)
 }
 
-// publish gives each reader its journal.
+// publish gives each reader its journal, or the head of that.
 func (s *story) publish() {
 	entries := chain("run", s.journals["run"]).Entries
-	fork := &s.journals["twig"][0]
-	fork.ParentHead = cmp.Or(fork.ParentHead, entries[len(entries)-1].Hash)
+	if twig := s.journals["twig"]; twig != nil {
+		twig[0].ParentHead = cmp.Or(twig[0].ParentHead, entries[len(entries)-1].Hash)
+	}
 	for call, length := range s.lengths {
+		if call.Standing != nil {
+			call.Standing.Head = entries[length-1].Hash
+			continue
+		}
 		entries := s.journals[call.Run]
 		if length != final {
 			entries = entries[:length]
@@ -166,7 +177,7 @@ func TestHonestRecordsPass(t *testing.T) {
 	for name, vary := range map[string]func(*story){
 		"as told": func(*story) {},
 		"a step is saved long after its client gave up": func(s *story) {
-			s.delay("revoke", "repeat")
+			s.delay("revoke", "too soon")
 			s.calls["revoke"].Outcome = Unknown
 		},
 		"a branch is saved long after its client gave up": func(s *story) {
@@ -246,6 +257,19 @@ func TestDoctoredJournalsFail(t *testing.T) {
 func TestDoctoredAnswersFail(t *testing.T) {
 	for _, d := range []doctoring{
 		{"a journal is stale", Saved, "at most 4", func(s *story) { s.delay("early journal", "amend") }},
+		{"a refused step's first copy is saved later", Final, "and yet the earlier", func(s *story) {
+			s.delay("revoke", "repeat")
+			s.calls["revoke"].Outcome = Unknown
+		}},
+		{"a step's first copy is saved long after its repeat succeeded", Saved, "at least 9", func(s *story) {
+			s.delay("revoke", "too soon")
+			s.calls["revoke"].Outcome = Unknown
+			s.add("again", Call{Kind: Step, Phase: 2})
+			s.delay("again", "revoke")
+		}},
+		{"the gate's report has no seal", Identical, "fault-free report", func(s *story) { s.calls["complete"].Report.Seal = "" }},
+		{"a partial report has a seal", Identical, "fault-free report", func(s *story) { s.calls["partial"].Report.Seal = "seal" }},
+		{"a partial report is a go", Gated, "is a go", func(s *story) { s.calls["partial"].Report.Decision = "go" }},
 		{"a report is stale", Saved, "at most 6", func(s *story) { s.delay("partial", "complete") }},
 		{"a refusal is stale", Saved, "at most 6", func(s *story) { s.delay("too soon", "complete") }},
 		{"a run vanishes", Saved, "at most 0", func(s *story) { s.delay("missing", "switch") }},

@@ -45,7 +45,7 @@ func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
 	text, err := json.Marshal(map[string]any{
 		"version": 1, "ca": "ca.pem", "cert": "cert.pem", "key": "key.pem",
 		"coordinators": []map[string]string{{"name": coordinator.name, "address": r.cluster.relays[coordinator].Addr().String()}},
-		"replicas": []map[string]string{{"name": r.node.name, "address": r.Address}},
+		"replicas":     []map[string]string{{"name": r.node.name, "address": r.Address}},
 	})
 	if err != nil {
 		return nil, err
