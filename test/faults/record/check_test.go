@@ -188,6 +188,11 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.calls["revoke"].Outcome = Unknown
 			s.drop(9, 9)
 		},
+		"a step is refused with a colleague's copy": func(s *story) {
+			call := s.add("colleague", Call{Kind: Step, Phase: 2, Outcome: Refused, Message: "has been refused or withdrawn"})
+			s.calls["too soon"].Answered = s.calls["export"].Answered
+			call.Sent, call.Answered = s.calls["export"].Sent, s.calls["export"].Answered
+		},
 		"a slow read returns an old journal": func(s *story) { s.calls["early journal"].Answered = time.Hour },
 		"many slow readers overlap": func(s *story) {
 			for i := range 60 {
@@ -270,6 +275,10 @@ func TestDoctoredAnswersFail(t *testing.T) {
 		{"the gate's report has no seal", Identical, "fault-free report", func(s *story) { s.calls["complete"].Report.Seal = "" }},
 		{"a partial report has a seal", Identical, "fault-free report", func(s *story) { s.calls["partial"].Report.Seal = "seal" }},
 		{"a partial report is a go", Gated, "is a go", func(s *story) { s.calls["partial"].Report.Decision = "go" }},
+		{"a step is refused with a copy that was answered before", Saved, "at most 6", func(s *story) {
+			s.add("colleague", Call{Kind: Step, Phase: 2, Outcome: Refused, Message: "has been refused or withdrawn"})
+			s.delay("colleague", "complete")
+		}},
 		{"a report is stale", Saved, "at most 6", func(s *story) { s.delay("partial", "complete") }},
 		{"a refusal is stale", Saved, "at most 6", func(s *story) { s.delay("too soon", "complete") }},
 		{"a run vanishes", Saved, "at most 0", func(s *story) { s.delay("missing", "switch") }},

@@ -3,6 +3,7 @@ package record
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -132,7 +133,17 @@ func (c *checker) placeRefusal(call *Call) {
 	if call.Kind == Branch {
 		h = c.runs[call.Parent]
 	}
-	c.sight(h, call, promise, problem, func(length int, s state) bool { return length >= least && c.mayRefuse(call, s) })
+	withdrawn := least == 0 && c.withdrawnByAnother(call)
+	c.sight(h, call, promise, problem, func(length int, s state) bool { return withdrawn || length >= least && c.mayRefuse(call, s) })
+}
+
+// withdrawnByAnother reports whether a write may have been refused only because a copy of it was, meanwhile.
+// That is the price of finality: the journal cannot tell a colleague's copy, perhaps without a reason, from a repeat.
+func (c *checker) withdrawnByAnother(call *Call) bool {
+	saysSo := func(call *Call) bool { return strings.Contains(call.Message, "has been refused or withdrawn") }
+	return saysSo(call) && slices.ContainsFunc(c.copies[call.write()], func(other *Call) bool {
+		return !saysSo(other) && other.Sent <= call.Answered && c.end(other) >= call.Sent
+	})
 }
 
 func (c *checker) mayRefuse(call *Call, s state) bool {
