@@ -97,7 +97,7 @@ func (p *Pool[R]) Abandon(id RoundID) {
 	}
 }
 
-// Advance takes a member's word on how many shards of an attempt it has begun. It affects only Progress.
+// Advance takes a member's word on how many shards of an attempt it has begun.
 func (p *Pool[R]) Advance(from MemberID, ticket Ticket, shards int) {
 	if pc := p.pieces[ticket]; pc != nil && pc.holder.id == from {
 		pc.begun = min(shards, pc.shards.Len())
@@ -118,6 +118,9 @@ func (pc *piece[R]) progress() (shards int) {
 	}
 	for _, part := range pc.parts {
 		shards += part.progress()
+	}
+	if pc.holder != nil && !pc.holder.relay {
+		return max(shards, pc.begun-pc.holder.threads) // Each thread has one in hand.
 	}
 	return max(shards, pc.begun)
 }
