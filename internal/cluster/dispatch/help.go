@@ -20,12 +20,12 @@ type AskBack struct {
 
 func (p *Pool[R]) movable(r *round[R]) bool { return p.now-r.started >= leastHelped }
 
-// help asks one busy worker for each idle one, starting with those who have most left.
+// help asks one busy worker for each idle member, starting with those who have most left.
 func (p *Pool[R]) help(r *round[R]) {
 	if r.Priority != Foreground || r.Poll || !p.movable(r) {
 		return
 	}
-	idle := len(p.idle(r, true))
+	idle := len(p.idle(r, r.Local))
 	if idle == 0 {
 		return
 	}
@@ -59,7 +59,7 @@ func (p *Pool[R]) GivenBack(from MemberID, ticket Ticket, shards int) {
 		p.withdraw(pc)
 	default:
 		rest := share{Range{pc.shards.To - shards, pc.shards.To}, pc.holder, pc.among}
-		if idle := p.idle(pc.round, true); asked && len(idle) > 0 {
+		if idle := p.idle(pc.round, pc.round.Local); asked && len(idle) > 0 {
 			rest.holder = idle[0]
 		}
 		pc.shards.To -= shards

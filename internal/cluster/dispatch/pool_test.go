@@ -281,6 +281,15 @@ func TestIdleWorkersHelpBusyOnes(t *testing.T) {
 	}
 }
 
+func TestAnIdleRelayHelpsTheLeadersWorkers(t *testing.T) {
+	w := newWorld(t, 1, 1, 2)
+	w.workers[0].shares = true
+	w.join(1, 10, true)
+	if ticks := w.await(w.start(), thousand); ticks > 100 || w.pool.Stats().Raced > 0 {
+		t.Errorf("took %d ticks with %+v; an even cut needs 84, and the slow worker alone 250", ticks, w.pool.Stats())
+	}
+}
+
 func TestWorkersThatJoinARelayEarlyAreUsed(t *testing.T) {
 	w := newWorld(t, 0, 0, 0)
 	w.join(10, 5, true)
