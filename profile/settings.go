@@ -167,6 +167,8 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.AsksAnyUpstream} }},
 	{"takes_first_error", "It passes on an error from one upstream, even if another could answer.",
 		func(p *Profile) value { return flag{&p.TakesFirstError} }},
+	{"falls_back_when_bogus", "With forward_first, it also asks the root when it cannot validate its upstreams' key set.",
+		func(p *Profile) value { return flag{&p.FallsBackWhenBogus} }},
 	{"falls_back_after", "With forward_first, how long its upstreams must be silent before it asks the root.",
 		func(p *Profile) value { return duration{&p.FallsBackAfter, 0, year} }},
 	{"shuns_upstream_for", "After its upstreams were silent it goes on failing for as long again, up to this.",

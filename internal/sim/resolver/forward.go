@@ -72,6 +72,8 @@ type forwarding struct {
 	// cutOff is why none of them serves it, and fallenBack is set while it asks the root instead (forward_first).
 	cutOff     verdict.Cause
 	fallenBack bool
+	// rejecting is set if it has fallen back because it cannot validate their set (falls_back_when_bogus).
+	rejecting bool
 	// relaying is set if it is cut off only because it forwards without the CD bit. It passes on
 	// the bit of a client that sets it (RFC 4035 section 3.2.2), so it still has a set for those.
 	relaying bool
@@ -91,6 +93,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply, forKeys bool) {
 	answers := r.pollUpstreams(now)
 	*got = answers.best
 	cutOff := got.trouble
+	f.rejecting = false
 	switch f.stranded = f.stranded || forKeys && cutOff == verdict.UpstreamDown && r.profile.StaysOnTCP && !r.behaviour.TCP; {
 	case f.stranded:
 		cutOff = verdict.UpstreamDown
@@ -98,6 +101,8 @@ func (r *Resolver) askUpstreams(now int64, got *reply, forKeys bool) {
 		cutOff = verdict.UpstreamFailing
 	case r.behaviour.ForwardFirst && got.set != NoSet && !r.fits(got, now):
 		cutOff = verdict.ResponseTooLarge
+	case r.behaviour.ForwardFirst && got.set != NoSet && r.profile.FallsBackWhenBogus && !r.usable(got):
+		cutOff, f.rejecting = verdict.UpstreamFailing, true
 	}
 	if !r.behaviour.ForwardFirst && r.shuns(now, cutOff) {
 		cutOff = verdict.UpstreamDown
@@ -166,7 +171,12 @@ func (r *Resolver) prefers(later, earlier *reply, now int64) bool {
 		}
 		return r.worth(got)
 	}
-	if r.profile.AsksAnyUpstream {
+	// After a truncated reply it moves on, unless it passes that on to its client or keeps to TCP.
+	movesOn := !r.profile.TakesFirstError && !r.profile.StaysOnTCP
+	switch {
+	case movesOn && r.fits(later, now) != r.fits(earlier, now):
+		return r.fits(later, now)
+	case r.profile.AsksAnyUpstream:
 		return worth(later) < worth(earlier)
 	}
 	later.rejected, later.retried = earlier.set, r.fits(earlier, now)

@@ -16,6 +16,8 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	case r.evidence.awaited:
 		r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
 	case r.forwarding.relaying && got.upstream != None: // It has the set only to hand it on.
+	case kind == Probe && r.profile.KeepsFirstReply && r.forwarding.rejecting && r.usable(got):
+		r.observe(kind, set, false, now) // Its anchors saw only the cache's reply, which did not verify.
 	case kind == Probe && r.profile.KeepsFirstReply && got.retried:
 		first := &r.World.Sets[got.rejected]
 		r.observe(kind, first, r.timely(first, now), now)
