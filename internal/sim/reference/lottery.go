@@ -30,13 +30,19 @@ func newLottery(world *resolver.World, random *rand.Rand) *lottery {
 
 // hold decides the fate of some queries, with the capacity that is left in their second.
 func (l *lottery) hold(now int64, queries []query) {
-	l.random.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
 	for i := range queries {
 		q := &queries[i]
 		l.aim(q, now)
-		q.out = l.out(q.site, q.way, now)
-		q.unanswered = q.way&overload.OverUDP != 0 && !l.serves(q.site, keyset.UDP, now) ||
-			q.way&overload.OverTCP != 0 && !l.serves(q.site, keyset.TCP, now)
+		q.out, q.unanswered = l.out(q.site, q.way, now), false
+	}
+	// Each transport has its own order, or the winners over UDP would be first in line for TCP.
+	for transport := range keyset.Transports {
+		l.random.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
+		for i := range queries {
+			if q := &queries[i]; q.way&(1<<transport) != 0 && !q.unanswered {
+				q.unanswered = !l.serves(q.site, transport, now)
+			}
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func (r *Resolver) Hear(kind Event, site int, now int64, answered bool) {
 // pauseAtRandom returns when a fetch follows one that overload defeated.
 func pauseAtRandom(now, mean int64, key draw.Key) int64 {
 	const perSecond = 256
-	return now + (key.Exponential(0, mean*perSecond)+perSecond/2)/perSecond
+	return now + max((key.Exponential(0, mean*perSecond)+perSecond/2)/perSecond, 1)
 }
 
 // Unheeded returns the queries that the resolver sends besides those that it gives to its Wire:
