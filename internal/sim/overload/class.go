@@ -15,6 +15,8 @@ type class struct {
 	// held is the members who are in step in a wave, and lapsing those in a wave of failed probes.
 	// waiting is those of the others whose tries are used up.
 	held, lapsing, waiting float64
+	// timed is those of the waiting who found no site in service. They retry after a fixed pause, so at an even rate.
+	timed, timedRate float64
 
 	// Each member fetches once in a round of one period. So one that begins to wait lessens the
 	// regular fetches only from the next round on. absent is those who sit the present one out.
@@ -51,7 +53,10 @@ func (c *class) fetches(now, stride int64) (rate float64, longest int64) {
 		c.regular = max(free-c.absent, 0) / (float64(c.Period) + c.busy)
 	}
 	c.extra = times(c.restarting, free) / max(c.members, 1)
-	return c.regular + c.extra + c.waiting/c.retryGap(), longest
+	if c.timed = min(c.timed, c.waiting); c.timed < nobody {
+		c.timed, c.timedRate = 0, 0
+	}
+	return c.regular + c.extra + c.timedRate + (c.waiting-c.timed)/c.retryGap(), longest
 }
 
 // advanceClass plays a tick for the members who are in no wave. The step is implicit, so it may be of any length.
@@ -62,8 +67,10 @@ func (s *solver) advanceClass(c *class, tick keyset.Span) {
 		return
 	}
 	free := max(c.members-c.held-c.lapsing, 0)
-	joined, leaving := times(times(seconds, missed), c.extra), (1-missed)/c.retryGap()
-	switch failed := min(times(times(seconds, missed), c.regular), max(free-c.waiting, 0)); {
+	retried := min(times(c.timedRate, seconds), c.timed)
+	joined, leaving := times(times(seconds, c.extra)+retried, missed), (1-missed)/c.retryGap()
+	c.waiting, c.timed = c.waiting-c.timed, c.timed-retried
+	switch failed := min(times(times(seconds, missed), c.regular), max(free-c.waiting-c.timed-retried, 0)); {
 	case c.Grace > 0:
 		s.lapse(c, &c.lapse, failed, tick, false)
 		c.waiting = (c.waiting + joined) / (1 + times(seconds, leaving))
@@ -71,9 +78,12 @@ func (s *solver) advanceClass(c *class, tick keyset.Span) {
 		c.waiting = (c.waiting + joined + failed) / (1 + times(seconds, leaving))
 	default:
 		joining := missed / (float64(c.Period) + c.busy)
-		c.waiting = (c.waiting + joined + times(seconds, times(joining, free))) / (1 + times(seconds, joining+leaving))
+		c.waiting = (c.waiting + joined + times(seconds, times(joining, free-c.timed))) / (1 + times(seconds, joining+leaving))
 	}
-	c.relieved = times(c.waiting, leaving)
+	c.relieved, c.waiting = times(c.waiting, leaving)+times(retried, 1-missed)/seconds, c.waiting+c.timed
+	if missed == 1 {
+		c.timed, c.timedRate = c.waiting, c.waiting/float64(int64(c.Pause)+c.Budget())
+	}
 }
 
 // gather puts those who are relieved in a tick in step.

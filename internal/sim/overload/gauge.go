@@ -18,14 +18,15 @@ type gauge struct {
 	phases [][]report.Site
 	meters [][keyset.Transports]meter
 	// sustained is the part of the tick's load that is sent whether or not it is answered.
-	sustained load
+	// random is the part that comes in no certain second.
+	sustained, random load
 }
 
 // meter is one transport of one site in the present phase.
 type meter struct {
 	measured                   bool
 	capacity, threshold        float64
-	peak, sustained            float64
+	peak, needed, sustained    float64
 	peakAt                     int64
 	overloaded, saturated      int64
 	dailyOffered, dailyDropped []float64
@@ -45,7 +46,7 @@ type sample struct {
 }
 
 func newGauge(t *keyset.Timeline) *gauge {
-	return &gauge{timeline: t, meters: make([][keyset.Transports]meter, len(t.Sites)), sustained: make(load, len(t.Sites))}
+	return &gauge{timeline: t, meters: make([][keyset.Transports]meter, len(t.Sites)), sustained: make(load, len(t.Sites)), random: make(load, len(t.Sites))}
 }
 
 func (g *gauge) phase() keyset.Span { return g.timeline.Phases[len(g.phases)].Span }
@@ -69,7 +70,10 @@ func (g *gauge) measure(tick keyset.Span, offered, capacity load, services []ser
 			if m.sustained = max(m.sustained, sustained); sustained > limit {
 				m.saturated += tick.To - tick.From
 			}
-			m.add(sample{tick, load}, max(load-limit, 0), load > threshold, g.phase().From)
+			random := g.random[site][transport]
+			dropped := excess(limit, load, random)
+			m.needed = max(m.needed, load+headroom(random))
+			m.add(sample{tick, load}, dropped, load > threshold || dropped > 0, g.phase().From)
 		}
 	}
 }
@@ -136,7 +140,7 @@ func (g *gauge) read(site int, transport keyset.Transport) report.Load {
 		m.capacity, m.peakAt = float64(capacity), phase.From
 	}
 	l := report.Load{
-		Threshold: rounded(m.threshold), Peak: int64(math.Ceil(m.peak)), PeakAt: g.time(m.peakAt), PeakExact: m.peakTicks != nil,
+		Needed: int64(math.Ceil(m.needed)), Threshold: rounded(m.threshold), Peak: int64(math.Ceil(m.peak)), PeakAt: g.time(m.peakAt), PeakExact: m.peakTicks != nil,
 		OverloadedSeconds: m.overloaded, Sustained: rounded(m.sustained), SaturatedSeconds: m.saturated,
 		Daily: make([]int64, (phase.To-phase.From+input.Day-1)/input.Day),
 	}

@@ -1,19 +1,36 @@
 package overload
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 // shareBits is the precision of a share. With no more, a steady overload stays one row.
 const shareBits = 8
 
+// headroom returns how far a load may rise above its mean in a second, if so much of it comes at random.
+func headroom(random float64) float64 { return times(1.6, math.Sqrt(random)) }
+
+// excess returns the mean load beyond a capacity. Within the headroom, some seconds are over it and some are
+// not. The parabola meets both straight lines, and is right for a normal distribution where the mean is the capacity.
+func excess(capacity, offered, random float64) float64 {
+	over, room := offered-capacity, headroom(random)
+	if over >= room || over <= -room {
+		return max(over, 0)
+	}
+	return min(times(over+room, over+room)/times(4, room), offered)
+}
+
 // shareOf returns the share that a capacity serves of a load, rounded down.
-func shareOf(capacity, offered float64) Share {
-	switch {
-	case capacity == 0:
+func shareOf(capacity, offered, random float64) Share {
+	if capacity == 0 {
 		return Refused
-	case offered <= capacity:
+	}
+	unserved := excess(capacity, offered, random)
+	if unserved == 0 {
 		return All
 	}
-	share := uint32(times(capacity/offered, float64(All)))
+	share := uint32(times(min(offered-unserved, capacity)/offered, float64(All)))
 	dropped := max(bits.Len32(share)-shareBits, 0)
 	return max(Share(share>>dropped<<dropped), Refused+1)
 }

@@ -27,7 +27,7 @@ func Solve(ctx context.Context, calendar *Calendar, census *Census) (*Shares, []
 	loads := actual.gauge.phases
 	for phase, sites := range ample.gauge.phases {
 		for i, site := range sites {
-			loads[phase][i].UDP.Needed, loads[phase][i].TCP.Needed = site.UDP.Peak, site.TCP.Peak
+			loads[phase][i].UDP.Needed, loads[phase][i].TCP.Needed = site.UDP.Needed, site.TCP.Needed
 		}
 	}
 	return actual.shares.finish(calendar.End), loads, nil
@@ -251,7 +251,7 @@ func (s *solver) admitArrivals() (until int64) {
 		}
 		s.activate(w)
 		w.starting = a.left == 0
-		w.probes = !w.starting && w.class.Grace > 0 && !w.lapsing
+		w.probes = !w.starting && !a.retry && w.class.Grace > 0 && !w.lapsing
 		w.arriving, w.sharp, w.lastArrival = w.arriving+rate, w.sharp || a.To-a.From <= sharpSeconds, a.To
 		until = min(until, a.To)
 	}
@@ -316,7 +316,7 @@ func (s *solver) share(longest int64) int64 {
 				if before == Out {
 					continue
 				}
-				after := shareOf(s.capacity[site][transport], s.offered[site][transport])
+				after := shareOf(s.capacity[site][transport], s.offered[site][transport], s.gauge.random[site][transport])
 				if s.row.services[site].shares[transport] = after; after != before {
 					moved, changed = max(moved, float64(max(after, before)-min(after, before))/float64(max(after, before))), true
 				}
@@ -363,6 +363,16 @@ func (s *solver) offer() {
 		r := &s.routes[i]
 		r.missed, r.busy = s.row.round(&r.Route, r.fetches, s.offered)
 	}
+	for site, offered := range s.offered {
+		random, sustained := &s.gauge.random[site], s.gauge.sustained[site]
+		for transport := range offered {
+			random[transport] = max(offered[transport]-sustained[transport], 0)
+		}
+		// UDP that is overloaded hands on the same number in every second.
+		passed := s.row.services[site].shares[keyset.UDP].chance()
+		passed = times(passed, passed)
+		random[keyset.TCP] = times(random[keyset.TCP], times(passed, passed))
+	}
 	for _, w := range s.waves {
 		if w.inTries {
 			w.offerTries(&s.row, s.offered)
@@ -389,10 +399,7 @@ func (s *solver) advance(tick keyset.Span) {
 		} else {
 			w.release(w.prompt + w.relieved)
 		}
-		if w.failed > 0 {
-			w.class.absent += w.release(w.failed)
-			s.lapse(w.class, &w.lapse, w.failed, tick, seconds <= sharpSeconds)
-		}
+		s.passOnFailures(w, tick)
 	}
 	for i := range s.classes {
 		if c := &s.classes[i]; c.Period > 0 {

@@ -18,6 +18,8 @@ type wave struct {
 	trying  []tries
 	inTries bool
 	failing float64
+	// sinceFresh is the seconds since the last try of a new fetch.
+	sinceFresh int
 	// restarts is the rate at which each restarts at random, which takes it out of step.
 	restarts float64
 	// endings is in order of time. left is the series that have not ended.
@@ -61,6 +63,8 @@ type arrival struct {
 	rate float64
 	// left is the wave's when the arrival became due, or zero for resolvers that are new to the wave.
 	left float64
+	// retry is set if their last fetch found no site in service.
+	retry bool
 }
 
 // sharpSeconds is the longest arrival in which it matters that a second try comes some seconds after the first.
@@ -169,7 +173,8 @@ func (w *wave) advance(row *Row, missed, seconds float64) {
 		w.waiting, w.failing, w.failed = w.waiting+w.failing+w.failed-failing, failing, 0
 	}
 	if w.inTries {
-		w.advanceTries(row)
+		// With no site in service the pause is fixed. A short one hardly parts the bursts of tries.
+		w.advanceTries(row, missed == 1 && int(w.class.Pause) > len(w.trying) && !w.lapsing)
 	} else {
 		waiting := w.waiting / (1 + times(seconds, 1-missed)/w.class.retryGap())
 		w.waiting, w.relieved = waiting, w.waiting-waiting
@@ -179,7 +184,7 @@ func (w *wave) advance(row *Row, missed, seconds float64) {
 	}
 }
 
-func (w *wave) advanceTries(row *Row) {
+func (w *wave) advanceTries(row *Row, keepsStep bool) {
 	for try := range int(w.class.Tries) {
 		if due := &w.trying[try*int(w.class.Gap)]; *due != (tries{}) {
 			chance := row.send(&w.class.Route, try, 0, nil)
@@ -188,18 +193,36 @@ func (w *wave) advanceTries(row *Row) {
 		}
 	}
 	last := len(w.trying) - 1
-	if w.waiting += w.trying[last].again; w.probes {
+	if w.waiting += w.trying[last].again; w.probes || keepsStep {
 		w.failed += w.trying[last].fresh
 	} else {
 		w.waiting += w.trying[last].fresh
 	}
 	copy(w.trying[1:], w.trying[:last])
 	w.trying[0] = tries{}
-	if w.inTries = slices.ContainsFunc(w.trying, func(t tries) bool { return t.fresh > 0 }); !w.inTries {
+	// After a short pause, the first few retries are in step too.
+	const fewFetches = 3
+	if w.sinceFresh++; slices.ContainsFunc(w.trying, func(t tries) bool { return t.fresh > 0 }) {
+		w.sinceFresh = 0
+	}
+	retrying := w.waiting >= 1 && int(w.class.Pause) <= len(w.trying) && w.sinceFresh < fewFetches*len(w.trying)
+	if w.inTries = w.sinceFresh == 0 || retrying; !w.inTries {
 		for _, t := range w.trying {
 			w.waiting += t.again
 		}
 		clear(w.trying)
+	}
+}
+
+// passOnFailures has those whose tries were used up in a tick, but who do not wait at random, come again.
+func (s *solver) passOnFailures(w *wave, tick keyset.Span) {
+	switch pause := int64(w.class.Pause); {
+	case w.failed == 0:
+	case w.probes:
+		w.class.absent += w.release(w.failed)
+		s.lapse(w.class, &w.lapse, w.failed, tick, tick.To-tick.From <= sharpSeconds)
+	case w.left > 0:
+		s.expect(&arrival{Span: keyset.Span{From: tick.To + pause, To: tick.To + pause + 1}, wave: w, rate: w.failed, left: w.left, retry: true})
 	}
 }
 
