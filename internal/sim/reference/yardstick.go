@@ -31,7 +31,7 @@ func PlayEveryQuery(ctx context.Context, timeline *keyset.Timeline, roster *popu
 	accounts, actors := s.start(overload.Alone(timeline), nil)
 	n := &network{actors: actors, due: map[int64][]query{}, lottery: newLottery(s.world, rand.New(rand.NewPCG(seed, 0)))}
 	for _, a := range actors {
-		w := &wire{network: n, actor: a}
+		w := &wire{network: n, actor: a, failed: keyset.Always}
 		a.Wire = w
 		w.followUnheeded(0)
 	}
@@ -132,6 +132,8 @@ type wire struct {
 	*network
 	actor   *actor
 	serials [unheeded + 1]int
+	// failed is when it last used up its tries.
+	failed int64
 	// rate is that of its unheeded queries, which are evenly spaced. nextAt is the moment of the next.
 	rate   overload.Rate
 	nextAt float64
@@ -162,7 +164,8 @@ func (w *wire) sendUnheeded(route *overload.Route, part float64) {
 // conclude acts on the fate of a try.
 func (w *wire) conclude(q query, now int64) {
 	if !q.out && (q.unanswered || q.try >= q.first) {
-		w.actor.Hear(q.kind, q.site, now, !q.unanswered)
+		// A failure of less than a second would go uncounted.
+		w.actor.Hear(q.kind, q.site, max(now, w.failed+1), !q.unanswered)
 		q.dropped = true
 	}
 	if !q.unanswered && q.try >= q.first {
@@ -170,5 +173,7 @@ func (w *wire) conclude(q query, now int64) {
 	} else if q.try++; q.try < int64(q.route.Tries) {
 		at := now + int64(q.route.Gap)
 		w.due[at] = append(w.due[at], q)
+	} else {
+		w.failed = now + int64(q.route.Gap)
 	}
 }

@@ -22,11 +22,11 @@ func (r *Resolver) send(f *Fetch, kind Event, first, now int64) (unanswered int6
 	return int64(r.route.Tries)
 }
 
-// Hear tells the resolver what a site in service did with a try in this second.
-func (r *Resolver) Hear(kind Event, site int, now int64, answered bool) {
+// Hear tells the resolver what a site in service did with a try, and when any answer arrives.
+func (r *Resolver) Hear(kind Event, site int, at int64, answered bool) {
 	f := &r.Timers.Fetch[kind]
 	if answered {
-		f.Due, f.site, f.trouble = now, uint8(site), verdict.NoCause
+		f.Due, f.site, f.trouble = at, uint8(site), verdict.NoCause
 		return
 	}
 	if f.trouble, f.drawn = verdict.Overload, true; f.snag == verdict.RootOutage {
@@ -37,7 +37,7 @@ func (r *Resolver) Hear(kind Event, site int, now int64, answered bool) {
 // pauseAtRandom returns when a fetch follows one that overload defeated.
 func pauseAtRandom(now, mean int64, key draw.Key) int64 {
 	const perSecond = 256
-	return now + max((key.Exponential(0, mean*perSecond)+perSecond/2)/perSecond, 1)
+	return now + (key.Exponential(0, mean*perSecond)+perSecond/2)/perSecond
 }
 
 // Unheeded returns the queries that the resolver sends besides those that it gives to its Wire:

@@ -1,0 +1,105 @@
+package reference_test
+
+import (
+	"flag"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 3, "seeds over which each comparison with the yardstick is averaged")
+	cases     = flag.Uint64("cases", 0, "random cases to compare with the yardstick")
+	scale     = flag.Int("scale", 1, "factor on every count of resolvers and every capacity")
+	firstCase = flag.Uint64("first-case", 1, "seed of the first random case")
+)
+
+func TestRuleAgreesWithPlayingEveryQuery(t *testing.T) {
+	for _, c := range trials {
+		t.Run(c.name, c.compare)
+	}
+}
+
+// About one in seven is further out than 5%, as journal/overload.md tells. This is how to find them.
+func TestRuleAgreesInRandomCases(t *testing.T) {
+	if *cases == 0 {
+		t.Skip("give -cases")
+	}
+	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
+		c := randomTrial(seed)
+		t.Run(c.name, c.compare)
+	}
+}
+
+func (c trial) bind(t *testing.T, seed uint64) (*keyset.Timeline, *population.Roster) {
+	t.Helper()
+	p := must.Have(plan.Parse("plan.yaml", []byte(scaled(c.plan()))))
+	pop := must.Have(population.Parse("population.yaml", []byte(scaled(c.population()))))
+	timeline := must.Have(keyset.Build(p))
+	return timeline, must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
+}
+
+var amount = regexp.MustCompile(`(count|per_second): \d+`)
+
+func scaled(text string) string {
+	return amount.ReplaceAllStringFunc(text, func(field string) string {
+		name, number, _ := strings.Cut(field, ": ")
+		return fmt.Sprint(name, ": ", *scale*must.Have(strconv.Atoi(number)))
+	})
+}
+
+// harm holds a figure for each seed. Every resolver has one user.
+type harm struct{ failing, seconds []float64 }
+
+// add counts those who fail for want of an answer.
+func (h *harm) add(records [][]verdict.Record) {
+	var failing, seconds float64
+	for _, phases := range records {
+		for _, record := range phases {
+			if record.Cause == verdict.Overload || record.Cause == verdict.RootOutage {
+				failing, seconds = failing+1, seconds+float64(record.SecondsFailing)
+			}
+		}
+	}
+	h.failing, h.seconds = append(h.failing, failing), append(h.seconds, seconds)
+}
+
+func (c trial) compare(t *testing.T) {
+	t.Parallel()
+	var rule, played harm
+	for seed := range *seeds {
+		timeline, roster := c.bind(t, seed)
+		rule.add(must.Have(reference.Rehearse(t.Context(), timeline, roster)).Records)
+		played.add(must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, seed)).Records)
+	}
+	c.agree(t, "resolvers failing", rule.failing, played.failing)
+	c.agree(t, "user-seconds lost", rule.seconds, played.seconds)
+}
+
+// agree demands means within 5%, or within the spread between seeds.
+func (c trial) agree(t *testing.T, what string, rule, played []float64) {
+	t.Helper()
+	got, want, report := mean(rule), mean(played), t.Logf
+	spread := max(slices.Max(played)-slices.Min(played), slices.Max(rule)-slices.Min(rule))
+	if got < want-max(want*max(c.under, 0.05), spread) || got > want+max(want*max(c.over, 0.05), spread) {
+		report = t.Errorf
+	}
+	report("%s: %.0f by the rule, %.0f played (%+.1f%%, spread %.0f)", what, got, want, 100*(got-want)/max(want, 1), spread)
+}
+
+func mean(figures []float64) (mean float64) {
+	for _, figure := range figures {
+		mean += figure / float64(len(figures))
+	}
+	return mean
+}

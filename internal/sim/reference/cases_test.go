@@ -1,0 +1,142 @@
+package reference_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+)
+
+// A trial is a plan and a population in brief.
+type trial struct {
+	name     string
+	ttl, end string
+	// large makes every reply too large for UDP, and revoked publishes a revoked key from the first hour on.
+	large, revoked bool
+	sites, groups  []string
+	// under and over are how far the rule is known to be out, where that is more than 5%.
+	under, over float64
+}
+
+const profiles = `
+profiles:
+  flooder: {base: unbound, flood_when_revoked: 10s}
+  once: {base: powerdns, tries: 1, retry_when_failing: 58s}
+  once-flooder: {base: powerdns, tries: 1, retry_when_failing: 58s, flood_when_revoked: 10s}
+  eager: {base: powerdns, retry_when_failing: 5s}
+`
+
+func (c trial) plan() string {
+	bits, step := 1024, ""
+	if c.large {
+		bits = 4096
+	}
+	if c.revoked {
+		step = ", revoke: [K1]"
+	}
+	return fmt.Sprintf(`
+name: trial
+start: 2030-01-01
+end: %s
+zone: {dnskey_ttl: %s, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256, bits: 1024}}
+keys: {K1: {algorithm: RSASHA256, bits: %d}, K2: {algorithm: RSASHA256, bits: %[3]d}, K3: {algorithm: RSASHA256, bits: 1024}}
+initial: {publish: [K1, K2], sign: [K2], published_since: {K1: -1000d, K2: -1000d}}
+sites: [{%s}]
+steps: [{id: later, at: 1h%s}]
+`, c.end, c.ttl, bits, strings.Join(c.sites, "}, {"), step)
+}
+
+func (c trial) population() string {
+	text := profiles + "groups:\n"
+	for i, group := range c.groups {
+		text += fmt.Sprintf("  - {name: g%d, %s}\n", i, group)
+	}
+	return text
+}
+
+func list(items ...string) []string { return items }
+
+const (
+	static = "updates: manual, anchors: [K2], "
+	pushed = "restarts: [{at: {uniform: [2h, 2h4s]}}]"
+)
+
+var (
+	threeSites = list("name: a, share: 50%, udp_per_second: 40", "name: b, share: 30%, udp_per_second: 20", "name: c, share: 20%, udp_per_second: 6")
+	threeTCP   = list("name: a, share: 50%, tcp_per_second: 40", "name: b, share: 30%, tcp_per_second: 20", "name: c, share: 20%, tcp_per_second: 6")
+)
+
+func oneSite(capacity int) []string {
+	return list(fmt.Sprintf("name: a, udp_per_second: %d", capacity))
+}
+
+var trials = []trial{
+	{name: "one storm", ttl: "12h", end: "4h", sites: threeSites, groups: list("count: 4000, software: unbound, " + pushed)},
+	{name: "one storm over TCP", ttl: "12h", end: "4h", large: true, sites: threeTCP, groups: list("count: 4000, software: unbound, " + pushed)},
+	{name: "a storm that barely overloads", ttl: "12h", end: "4h", sites: oneSite(300), groups: list("count: 4000, software: unbound, " + pushed)},
+	{name: "a storm that echoes", ttl: "1h", end: "8h", sites: threeSites, groups: list("count: 4000, software: eager, " + static + pushed)},
+	{name: "an echo meets less capacity", ttl: "1h", end: "6h", groups: list("count: 4000, software: eager, " + static + pushed),
+		sites: list("name: a, udp_per_second: 200, changes: [{at: 2h30m, udp_per_second: 30}]")},
+	{name: "an echo of probes meets less capacity", ttl: "2h", end: "6h", groups: list("count: 4000, software: unbound, " + pushed),
+		sites: list("name: a, udp_per_second: 200, changes: [{at: 2h30m, udp_per_second: 4}]")},
+	{name: "an echo of BIND's probes", ttl: "2h", end: "7h", groups: list("count: 4000, software: bind, tcp: false, " + pushed),
+		sites: list("name: a, udp_per_second: 2000, changes: [{at: 2h30m, udp_per_second: 30}]")},
+	{name: "a storm that recurs", ttl: "1h", end: "9h", sites: threeSites,
+		groups: list("count: 3000, software: unbound, restarts: [{every: 150m, offset: {uniform: [1h, 1h15s]}}]")},
+	{name: "two fleets of one class", ttl: "1h", end: "6h", sites: oneSite(40), groups: list(
+		"count: 2000, software: eager, "+static+pushed, "count: 2000, software: eager, "+static+"restarts: [{at: {uniform: [3h20s, 3h25s]}}]")},
+	{name: "a slow surge", ttl: "12h", end: "4h", sites: oneSite(5), groups: list("count: 4000, software: unbound, restarts: [{at: {uniform: [2h, 2h10m]}}]")},
+	{name: "a surge of a minute", ttl: "12h", end: "4h", sites: oneSite(30), groups: list("count: 4000, software: unbound, restarts: [{at: {uniform: [2h, 2h1m]}}]")},
+	{name: "several programs", ttl: "2h", end: "6h", large: true, sites: threeTCP, groups: list(
+		"count: 1200, software: unbound, "+pushed, "count: 1200, software: bind, "+pushed, "count: 800, software: knot, "+pushed,
+		"count: 400, software: powerdns, "+static+pushed, "count: 400, software: resolved, "+static+pushed)},
+	{name: "timeouts spill into TCP", ttl: "12h", end: "4h", sites: list("name: a, udp_per_second: 40, tcp_per_second: 20"),
+		groups: list("count: 4000, software: bind, " + pushed)},
+	{name: "retries keep a site down", ttl: "5m", end: "3h", sites: oneSite(10), groups: list("count: 2900, software: eager, " + static + pushed)},
+	{name: "retries over UDP starve TCP", ttl: "10m", end: "3h", large: true, sites: list("name: a, udp_per_second: 30, tcp_per_second: 5"),
+		groups: list("count: 2500, software: eager, " + static + pushed)},
+	{name: "a starved site", ttl: "10m", end: "2h", sites: oneSite(2), groups: list("count: 1500, " + static + "software: powerdns")},
+	{name: "a starved site of probes", ttl: "1h", end: "5h", sites: oneSite(1), groups: list("count: 4000, software: unbound")},
+	// Hopeful: at two queries a second, the counts make too little of chance.
+	{name: "a starved site spills", under: 0.12, ttl: "5m", end: "2h", sites: list("name: a, share: 70%, udp_per_second: 2", "name: b, share: 30%, udp_per_second: 6"),
+		groups: list("count: 2500, " + static + "software: powerdns")},
+	// Gloomy: those who meet in one second drift apart, but the counts have them meet at random for ever.
+	{name: "chance overloads a small site", over: 4, ttl: "20m", end: "4h", sites: oneSite(4), groups: list("count: 4000, " + static + "software: rfc5011")},
+	// Gloomy: a resolver whose probe and refetch both fail is counted as two.
+	{name: "probes in step beside a short TTL", over: 0.15, ttl: "20m", end: "4h", sites: oneSite(28), groups: list("count: 4000, software: rfc5011, restarts: [{at: {uniform: [2h, 2h3m]}}]")},
+	{name: "an outage ends", ttl: "1h", end: "4h", sites: list("name: a, udp_per_second: 10, outages: [{from: 90m, for: 30m}]"),
+		groups: list("count: 2000, " + static + "software: powerdns")},
+	{name: "a fleet starts during an outage", ttl: "12h", end: "4h", sites: list("name: a, udp_per_second: 60, outages: [{from: 115m, for: 10m}]"),
+		groups: list("count: 4000, " + static + "software: powerdns, " + pushed)},
+	{name: "an outage moves its load", ttl: "5m", end: "2h", groups: list("count: 3000, " + static + "software: powerdns"),
+		sites: list("name: a, share: 70%, udp_per_second: 20, outages: [{from: 70m, for: 20m}]", "name: b, share: 30%, udp_per_second: 7")},
+	{name: "a flood and fetches at 80% each", ttl: "1m", end: "90m", revoked: true, sites: oneSite(50),
+		groups: list("count: 2400, "+static+"software: powerdns", "count: 400, software: flooder")},
+	{name: "resolvers that lack the key crowd out others", ttl: "5m", end: "90m", sites: oneSite(30),
+		groups: list("count: 2000, "+static+"software: powerdns", "count: 600, software: unbound, updates: manual, anchors: [K3]")},
+}
+
+// randomTrial returns one that nobody has tuned the rule to.
+func randomTrial(seed uint64) trial {
+	r := rand.New(rand.NewPCG(seed, 13))
+	pick := func(options ...string) string { return options[r.IntN(len(options))] }
+	c := trial{name: fmt.Sprint(seed), ttl: pick("20m", "1h", "2h", "12h"), end: "6h", large: r.IntN(3) == 0}
+	for _, name := range list("a", "b", "c")[:1+r.IntN(3)] {
+		capacity := 2 << r.IntN(6)
+		site := fmt.Sprintf("name: %s, udp_per_second: %d, tcp_per_second: %d", name, capacity<<r.IntN(3), capacity)
+		switch r.IntN(6) {
+		case 0:
+			site += fmt.Sprintf(", outages: [{from: %dm, for: %dm}]", 60+r.IntN(180), 1+r.IntN(40))
+		case 1:
+			site += fmt.Sprintf(", changes: [{at: %dm, udp_per_second: %d, tcp_per_second: %[2]d}]", 60+r.IntN(180), max(capacity/4, 1))
+		}
+		c.sites = append(c.sites, site)
+	}
+	for range 1 + r.IntN(3) {
+		from := 3600 + r.IntN(5400)
+		when := fmt.Sprintf("{uniform: [%ds, %ds]}", from, from+1<<r.IntN(10))
+		c.groups = append(c.groups, fmt.Sprintf("count: %d, %s, restarts: [%s%s]", 500+r.IntN(2000),
+			pick("software: unbound", "software: unbound", "software: bind", "software: knot", "software: rfc5011", static+"software: powerdns", static+"software: eager"),
+			pick("{at: "+when+"}", "{every: 160m, offset: "+when+"}"), pick("", "", ", {mean_gap: 10h}")))
+	}
+	return c
+}
