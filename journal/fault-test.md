@@ -52,3 +52,19 @@ Only the simulation catches the last two. From outside, a deposed coordinator's 
 ## Result
 
 At db34bf2, 200 schedules made 104,322 calls and showed no violation, in 4 min 37 s on a busy 32-core machine. Once healed, a cluster finished all its runs and a new one in 1.7 s at the median, and 5.9 s at worst. Ten schedules of 70 seconds showed none either.
+
+With the first model, it also passed on 28 virtual machines (823ece5: 18,431 calls in 320 s, through power losses, partitions, pauses, clocks off by up to 400 days and replaced machines), and on 1,000 machines whose leading coordinator was killed twice in each of five rehearsals (4cc9bb1).
+
+## Real rollovers, cancelling, deleting and revoking
+
+The same replay took them. Three things needed a design.
+
+| Problem | Choice |
+|---|---|
+| A deleted run's last entries can never be read. | Its journal is read after the last write, and one extra state stands for any reports sealed since. Cancelling first would make the history exact, but never delete a run in mid-computation. |
+| A seal is opaque from outside. | The call keeps the report that showed it. The step must then find just those reports in force. |
+| "A refusal is final" is about two calls. | An answered repeat ends the time in which earlier copies may take effect, and a refusal must have a reason after any of them that was saved. |
+
+It found that a command whose write was saved, and whose run was then cancelled while it waited, exited 3 with only an error, just like a refusal. It now prints the report.
+
+The new rules were wrong three times. They expected a forecast to become the report in the step's own write, where a coordinator seals it anew. They took a real rollover's `decision` to cover its forecast, where it covers the saved steps. And they did not allow for a write being refused together with a colleague's copy that gave no reason (seed 1005), which is the price of finality.
