@@ -103,6 +103,8 @@ func TestALateCopyOfARefusedStepIsNotSaved(t *testing.T) {
 		}
 		deliver := replicas[1].DelayWrites()
 		s.expect(record.Unknown, through(replicas[1]).Command(s.ctx, step, "--no-wait", "--timeout", "1s"))
+		// The follower still answers reads, so it was the step that got stuck, and not the checks before it.
+		s.expect(record.Done, s.Ask(s.ctx, replicas[1].Address, record.Call{Kind: record.ReadRun, Run: step.Run}))
 		s.expect(record.Refused, through(replicas[0]).Command(s.ctx, step, "--no-wait"))
 
 		resume()

@@ -24,7 +24,7 @@ func (l *Load) Settle(ctx context.Context) error {
 	if last.Outcome != record.Done {
 		return fmt.Errorf("no progress: %v", last)
 	}
-	answers := []*record.Call{auditor.Export(ctx, last.Run, "--rehearse")}
+	answers := []*record.Call{auditor.Export(ctx, last.Run, true)}
 	for _, kind := range questions {
 		answers = append(answers, auditor.Command(ctx, record.Call{Kind: kind, Run: last.Run}))
 	}

@@ -32,23 +32,22 @@ func (p *player) study(ctx context.Context) {
 
 func (p *player) archive(ctx context.Context) {
 	Sleep(ctx, p.upTo(p.Timeout/2))
-	if p.oneIn(4) {
-		p.Export(ctx, p.chooseRun(), "--rehearse")
-	} else {
-		p.Export(ctx, p.chooseRun())
-	}
+	p.Export(ctx, p.chooseRun(), p.oneIn(4))
 }
 
-// Export takes a run's audit record, and verifies it with the given flags. It counts as
+// Export takes a run's audit record, and may also compute its reports again. It counts as
 // a read of the journal, and is broken unless it verifies against the cluster's certificate.
-func (c Client) Export(ctx context.Context, run string, flags ...string) *record.Call {
+func (c Client) Export(ctx context.Context, run string, rehearse bool) *record.Call {
 	file := filepath.Join(filepath.Dir(c.Files.signals), fmt.Sprintf("record-%p-%d.json", c.Session, c.notes.Add(1)))
 	call := c.Command(ctx, record.Call{Kind: record.ReadJournal, Run: run}, "--export", file)
 	if call.Outcome != record.Done {
 		return call
 	}
 	head := call.Journal.Entries[len(call.Journal.Entries)-1].Hash
-	args := slices.Concat([]string{"journal", "--verify", file, "--ca", c.member.Authority, "--head", head}, flags)
+	args := []string{"journal", "--verify", file, "--ca", c.member.Authority, "--head", head}
+	if rehearse && slices.ContainsFunc(call.Journal.Entries, func(e record.Entry) bool { return e.Kind == "report" }) {
+		args = append(args, "--rehearse")
+	}
 	if output, err := exec.Command(c.Binary, args...).CombinedOutput(); err != nil {
 		call.Outcome, call.Message = record.Broken, fmt.Sprintf("its export does not verify: %v: %s", err, output)
 	} else if text, err := os.ReadFile(file); err == nil {

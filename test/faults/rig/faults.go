@@ -94,17 +94,24 @@ func (e *episode) splitWithoutMajority() {
 	e.hold()
 }
 
+// These are more bytes than a heartbeat or a read needs, and fewer than most writes.
+const smallFromReplica, smallFromOperator = 950, 100
+
 // delayWrites now and then holds back the large messages that a replica or an operator sends to
 // replicas. Heartbeats and reads pass, so the write arrives after its client has given up and asked again.
 func (e *episode) delayWrites() {
-	senders := slices.Concat(names(e.replicas), operatorNames)
-	if sender := senders[e.random.IntN(len(senders))]; e.random.IntN(3) == 0 {
-		e.note("hold back large messages from", []string{sender})
-		heal := e.network.sever(cut{from: []string{sender}, to: names(e.replicas), over: smallMessage})
-		e.hold()
-		heal()
-		e.note("deliver those from", []string{sender})
+	if e.coin() {
+		return
 	}
+	sender, small := names(e.shuffled(e.replicas)[:1]), smallFromReplica
+	if e.coin() {
+		sender, small = []string{operatorNames[e.random.IntN(len(operatorNames))]}, smallFromOperator
+	}
+	e.note("hold back large messages from", sender)
+	heal := e.network.sever(cut{from: sender, to: names(e.replicas), over: small})
+	e.hold()
+	heal()
+	e.note("deliver those from", sender)
 }
 
 func (e *episode) wipeDisks() {

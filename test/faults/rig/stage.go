@@ -14,9 +14,6 @@ import (
 
 // The faults in this file are for a test that stages one story, while no schedule runs.
 
-// smallMessage is more than a heartbeat or a read needs, in bytes, and less than a write.
-const smallMessage = 300
-
 // Replica is one of a cluster's replicas.
 type Replica struct {
 	Address string
@@ -59,7 +56,7 @@ func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
 
 // DelayWrites holds back the large messages that it sends to other replicas.
 func (r Replica) DelayWrites() (deliver func()) {
-	return r.cluster.network.sever(cut{from: []string{r.node.name}, to: names(r.cluster.replicas), over: smallMessage})
+	return r.cluster.network.sever(cut{from: []string{r.node.name}, to: names(r.cluster.replicas), over: smallFromReplica})
 }
 
 // CutOff stops all that the other replicas send it. Clients and coordinators still reach it.
