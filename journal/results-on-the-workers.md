@@ -25,7 +25,7 @@
 | The journal's leader killed | 0.2, -0.1, -0.1 | 0.2, 0.2, -0.1 |
 | The journal's leader frozen | 0.5, 0.8, 0.3 | 0.4, 0.3, 0.9 |
 
-The workloads differ, so the columns show what each design loses and are no race. With 6 million resolvers, three coordinators, and a random node killed or frozen every 6 s, waits of 18.7, 19.9 and 20.4 s became 18.1, 24.0 and 19.7 s. No link was cut in those runs.
+The workloads differ, so the columns show what each design loses and are no race. With 6 million resolvers, three coordinators, and a random node killed or frozen every 6 s, waits of 18.7, 19.9 and 20.4 s became 18.1, 24.0 and 19.7 s. For 33345c2 on 5 threads, 10.8, 8.0 and 9.7 s became 9.3, 14.9 and 13.2 s. No link was cut in those runs.
 
 With half the workers 80 ms away, through a proxy that only delays, the median of twelve waits went from 1.76 to 1.90 s. For 33345c2 it went from 1.31 to 1.66 s. The noise between two sets of six was 0.45 s, which is more than either difference.
 
