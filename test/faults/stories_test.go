@@ -120,6 +120,25 @@ func TestALateCopyOfARefusedStepIsNotSaved(t *testing.T) {
 	s.conclude("rehearsal", "real", "after-rehearsal", "after-real")
 }
 
+// The reports change, and are complete again, between an operator's reading them and taking the step.
+func TestAStepOnOutdatedReportsIsRefused(t *testing.T) {
+	s := newStage(t)
+	gate := slices.Index(s.files.Script.Irreversible, true)
+	read := s.do(record.Call{Kind: record.Rehearse, Run: "real", Actual: true, Inputs: record.Inputs{Seed: 1}})
+	for phase := 1; phase < gate; phase++ {
+		read = s.do(s.files.Perform("real", phase, record.OnTime, nil))
+	}
+	amended := s.do(addNewcomers("real"))
+	perform := func(saw *record.Call) *record.Call {
+		step := s.files.Perform("real", gate, record.AnHourLate, saw.Report)
+		step.Reason = "The plan has no limits"
+		return s.Command(s.ctx, step)
+	}
+	s.expect(record.Refused, perform(read))
+	s.expect(record.Done, perform(amended))
+	s.conclude("real")
+}
+
 // A command that has saved its write, and is waiting for the report, must not call a cancellation a refusal.
 func TestACancellationUnsavesNothing(t *testing.T) {
 	s := newStage(t)

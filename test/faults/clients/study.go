@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -38,7 +39,7 @@ func (p *player) archive(ctx context.Context) {
 // Export takes a run's audit record, and may also compute its reports again. It counts as
 // a read of the journal, and is broken unless it verifies against the cluster's certificate.
 func (c Client) Export(ctx context.Context, run string, rehearse bool) *record.Call {
-	file := filepath.Join(filepath.Dir(c.Files.signals), fmt.Sprintf("record-%p-%d.json", c.Session, c.notes.Add(1)))
+	file := filepath.Join(filepath.Dir(c.Files.signals), "record-"+rand.Text()+".json")
 	call := c.Command(ctx, record.Call{Kind: record.ReadJournal, Run: run}, "--export", file)
 	if call.Outcome != record.Done {
 		return call
