@@ -68,3 +68,5 @@ The same replay took them. Three things needed a design.
 It found that a command whose write was saved, and whose run was then cancelled while it waited, exited 3 with only an error, just like a refusal. It now prints the report.
 
 The new rules were wrong three times. They expected a forecast to become the report in the step's own write, where a coordinator seals it anew. They took a real rollover's `decision` to cover its forecast, where it covers the saved steps. And they did not allow for a write being refused together with a colleague's copy that gave no reason (seed 1005), which is the price of finality.
+
+Five more bugs were compiled in. The staged tests catch a refusal that is not final, a seal that is not checked and a `progress` without its barrier. The schedules catch a revoked key that is let in (1 of 1) and a branch that forgets what its parent loosened (2 of 6). The first of these passed at first: the link held back all over 300 bytes, a heartbeat has some 650, and so the step never left its follower. That test now shows that the follower still answers reads.
