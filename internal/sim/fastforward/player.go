@@ -59,8 +59,17 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 			r.Notice(now)
 			p.findNotice(now)
 		}
-		before := r.Timers
-		p.learn(r.Step(), now, &before)
+		before := r.Timers.Fetch
+		event := r.Step()
+		changed := p.proofs.follow(&r.State, now) || event == resolver.Life
+		if changed || r.Consulted.Until <= now {
+			r.Record(now)
+		}
+		if changed {
+			p.proofs.aligned = keyset.Always
+		} else {
+			p.learn(event, now, &before)
+		}
 		if r.Next() > now {
 			p.show(now)
 			p.skip(now)

@@ -10,9 +10,9 @@ import (
 
 // A proof says that one kind of event changes nothing in some State.
 type proof struct {
-	// It holds before until, except in the times to avoid.
-	until int64
-	avoid []keyset.Span
+	// It holds before until, and if spared is set only outside the resolver's risks.
+	until  int64
+	spared bool
 
 	// A fetch ends so many seconds after it begins, and the next begins a period after it does. That holds before
 	// steadyUntil. If it depends on when the fetch falls in a cache's rhythm, it holds only for the one due at onlyAt.
@@ -76,13 +76,11 @@ func identical(a, b *resolver.State) bool {
 // down the time changes nothing while the resolver's clock still shows the same.
 const settled = 3
 
-// learn makes a proof of the event that has just happened, if it is one.
-func (p *Player) learn(event resolver.Event, now int64, before *resolver.Timers) {
+// learn makes a proof of an event that has just left the State as it was, if it can.
+func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetches]resolver.Fetch) {
 	ps, t, c := &p.proofs, &p.r.Timers, &p.r.Consulted
 	aligned := ps.aligned
-	if ps.aligned = keyset.Always; ps.follow(&p.r.State, now) || event == resolver.Life {
-		return
-	}
+	ps.aligned = keyset.Always
 	made := proof{until: c.Until, steadyUntil: keyset.Never, onlyAt: keyset.Never}
 	began := now
 	if event == resolver.Restart {
@@ -96,14 +94,14 @@ func (p *Player) learn(event resolver.Event, now int64, before *resolver.Timers)
 		}
 	} else {
 		f, other := &t.Fetch[event], 1-event
-		switch stage := before.Fetch[event].Stage; {
+		switch stage := before[event].Stage; {
 		case f.Stage == resolver.Trying && stage == resolver.Idle:
 			ps.begun[event] = keyset.Span{From: now, To: p.sameUntil(now)}
 			return
 		case f.Stage == resolver.Trying:
 			ps.begun[event].From = keyset.Always
 			return
-		case f.Stage != resolver.Idle, stage == resolver.Waiting, f.Due == keyset.Never, t.Fetch[other] != before.Fetch[other]:
+		case f.Stage != resolver.Idle, stage == resolver.Waiting, f.Due == keyset.Never, t.Fetch[other] != before[other]:
 			return
 		case stage == resolver.Trying:
 			began, made.until = ps.begun[event].From, min(made.until, ps.begun[event].To)
@@ -114,9 +112,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *resolver.Timers)
 		return
 	}
 
-	if made.until = min(made.until, p.sameUntil(now)); c.Answered != 0 {
-		made.avoid = p.Scene.Shares.Trouble(p.r.Route(), c.Answered)
-	}
+	made.until, made.spared = min(made.until, p.sameUntil(now)), c.Spared
 	if event != resolver.Restart {
 		if ps.aligned = aligned; c.Inherited != resolver.None {
 			p.followRhythm(&made, now, t.Fetch[event].Due)

@@ -23,16 +23,20 @@ func (p *Player) skipLives(now, horizon int64) bool {
 	if t.Restart.Next >= horizon && t.Halt > horizon {
 		return false
 	}
+	safeUntil := keyset.Never
+	if risks := p.r.Risks().From(now); len(risks) > 0 {
+		safeUntil = risks[0].From
+	}
 	repeats := t.Restart.Next < min(horizon, restart.until)
 	for kind := range t.Fetch {
 		if f := &t.Fetch[kind]; f.Stage != resolver.Idle {
 			return false
 		} else if repeats && restart.sets[kind] || f.Due != keyset.Never {
-			horizon = min(horizon, p.proofs.of[kind].holdsUntil(now))
+			horizon = min(horizon, p.proofs.of[kind].holdsUntil(safeUntil))
 		}
 	}
 	if t.Restart.Next < horizon {
-		horizon = min(horizon, max(restart.holdsUntil(now), t.Restart.Next))
+		horizon = min(horizon, max(restart.holdsUntil(safeUntil), t.Restart.Next))
 	}
 	switch {
 	case t.Halt == horizon:
@@ -63,8 +67,8 @@ func (p *Player) skipFetches(horizon int64) {
 		}
 	}
 	for kind := range t.Fetch {
-		if covered[kind] {
-			horizon = p.proofs.of[kind].firstToAvoid(t.Fetch[kind].Due, horizon)
+		if proof := &p.proofs.of[kind]; covered[kind] && proof.spared {
+			horizon = p.firstAtRisk(resolver.Event(kind), proof.period, horizon)
 		}
 	}
 	for kind := range t.Fetch {
@@ -85,32 +89,27 @@ func (p *Player) skipFetches(horizon int64) {
 	}
 }
 
-// holdsUntil returns the first second from now on in which the proof may not hold.
-func (p *proof) holdsUntil(now int64) int64 {
-	if p.drop(now); len(p.avoid) == 0 {
-		return p.until
+// holdsUntil returns until when the proof holds at any second, given when the first risk begins.
+func (p *proof) holdsUntil(safeUntil int64) int64 {
+	if p.spared {
+		return min(p.until, safeUntil)
 	}
-	return min(p.until, p.avoid[0].From)
+	return p.until
 }
 
-// drop forgets the times to avoid that are over at a second.
-func (p *proof) drop(now int64) { p.avoid = notOver(p.avoid, now) }
-
-func notOver(spans []keyset.Span, now int64) []keyset.Span {
-	if len(spans) == 0 || spans[0].To > now {
-		return spans
-	}
-	return spans[1+gallop(0, len(spans), func(i int) bool { return spans[i].To <= now }):]
-}
-
-// firstToAvoid returns the first fetch from the one due on that falls in a time to avoid, or the horizon if that is sooner.
-func (p *proof) firstToAvoid(due, horizon int64) int64 {
-	p.drop(due)
-	for spans := p.avoid; len(spans) > 0 && spans[0].From < horizon && due < horizon; spans = notOver(spans, due) {
-		if spans[0].From <= due {
-			return due
+// firstAtRisk returns the first fetch of a series that is not spared, or the horizon if that is sooner.
+func (p *Player) firstAtRisk(kind resolver.Event, period, horizon int64) int64 {
+	due := p.r.Timers.Fetch[kind].Due
+	for risks := p.r.Risks().From(due); len(risks) > 0 && max(risks[0].From, due) < horizon; risks = risks.From(due) {
+		risk, lots := &risks[0], p.r.Lots(kind)
+		if due < risk.From {
+			due += ((risk.From-due-1)/period + 1) * period
 		}
-		due += int64((uint32(spans[0].From-due-1)/uint32(p.period) + 1) * uint32(p.period))
+		for end := min(risk.To, horizon); due < end; due += period {
+			if !risk.Spares(lots, due) {
+				return due
+			}
+		}
 	}
 	return horizon
 }

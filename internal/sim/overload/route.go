@@ -75,31 +75,8 @@ type service struct {
 type Row struct {
 	// Until is when any of it may next change.
 	Until    int64
-	from     int64
 	services []service
 	sites    []keyset.Site
-	// lasting is set if the row is too long to be part of a burst.
-	lasting bool
-}
-
-// Answers reports whether every fetch of a way is as good as answered by the first try. It also is while home
-// alone is overloaded for long, and so the second try is sure: like a lost packet, that is only seconds late.
-func (row *Row) Answers(r *Route, way Way) bool {
-	share := row.Share(int(r.Home), way)
-	return share == All || share > Refused && row.lasting && r.moves() && row.answersElsewhere(r, way)
-}
-
-func (r *Route) moves() bool { return !r.Pinned && r.Tries > 1 && r.TCPFrom != 1 }
-
-func (row *Row) answersElsewhere(r *Route, way Way) (sure bool) {
-	for site := range row.sites {
-		if row.weight(r, site, way) > 0 {
-			if sure = row.Share(site, way) == All; !sure {
-				return false
-			}
-		}
-	}
-	return sure
 }
 
 // Share returns the part of the tries of one way that get their reply from a site.

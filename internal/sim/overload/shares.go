@@ -4,27 +4,32 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
-	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/keyset"
 )
 
 // Shares says what share of its queries each site answers in each second. It is safe for concurrent use.
 type Shares struct {
-	sites []keyset.Site
+	timeline *keyset.Timeline
 	// from holds the start of each row, and then the end of the last. services holds the rows, one after another.
 	from     []int32
 	services []service
 	// rowOfBlock holds the row in force at the start of each block of time.
 	rowOfBlock []int32
-	// trouble holds the times in which a row does not Answer: by home site, for routes that stay and that move, and by way.
-	trouble [][2][OverUDP | OverTCP + 1][]keyset.Span
+	// sizes holds one byte and then every size of reply, in order. troubled is set for each site that ever leaves a query unanswered.
+	sizes    []uint32
+	troubled []bool
+	// risks holds a function for each Route that has been asked about.
+	risks sync.Map
 }
 
 const blockBits = 12
 
-func (s *Shares) row(i int) []service { return s.services[i*len(s.sites):][:len(s.sites)] }
+func (s *Shares) row(i int) []service {
+	return s.services[i*len(s.timeline.Sites):][:len(s.timeline.Sites)]
+}
 
 // add begins a row, unless the last one says the same and may go on.
 func (s *Shares) add(from int64, row []service, cut bool) {
@@ -35,23 +40,16 @@ func (s *Shares) add(from int64, row []service, cut bool) {
 
 // finish indexes the rows. From the end on, every site answers everything.
 func (s *Shares) finish(end int64) *Shares {
-	s.add(end, slices.Repeat([]service{{shares: [...]Share{All, All}}}, len(s.sites)), true)
-	s.trouble = make([][2][OverUDP | OverTCP + 1][]keyset.Span, len(s.sites))
-	var row Row
-	for i, from := range s.from[:len(s.from)-1] {
-		s.fill(i, &row)
-		span := keyset.Span{From: int64(from), To: row.Until}
-		for int64(len(s.rowOfBlock))<<blockBits < span.To {
+	s.add(end, slices.Repeat([]service{{shares: [...]Share{All, All}}}, len(s.timeline.Sites)), true)
+	s.sizes, s.troubled = []uint32{1}, make([]bool, len(s.timeline.Sites))
+	for i := range len(s.from) - 1 {
+		for int64(len(s.rowOfBlock))<<blockBits < int64(s.from[i+1]) {
 			s.rowOfBlock = append(s.rowOfBlock, int32(i))
 		}
-		for site := range s.sites {
-			for moves := range s.trouble[site] {
-				route, trouble := Route{Home: uint8(site), Tries: uint8(1 + moves)}, &s.trouble[site][moves]
-				for _, way := range [...]Way{OverUDP, OverUDP | OverTCP} {
-					if !row.Answers(&route, way) {
-						trouble[way] = appendSpan(trouble[way], span)
-					}
-				}
+		for site, now := range s.row(i) {
+			s.troubled[site] = s.troubled[site] || now.shares != [...]Share{All, All}
+			if place, known := slices.BinarySearch(s.sizes, now.bytes); !known {
+				s.sizes = slices.Insert(s.sizes, place, now.bytes)
 			}
 		}
 	}
@@ -59,19 +57,11 @@ func (s *Shares) finish(end int64) *Shares {
 	return s
 }
 
-func appendSpan(spans []keyset.Span, span keyset.Span) []keyset.Span {
-	if last := len(spans) - 1; last >= 0 && spans[last].To == span.From {
-		spans[last].To = span.To
-		return spans
-	}
-	return append(spans, span)
-}
-
 // At fills in the row of a second that is not negative.
 func (s *Shares) At(second int64, row *Row) {
 	last := len(s.from) - 1
 	if second >= int64(s.from[last]) {
-		*row = Row{Until: keyset.Never, services: s.row(last), sites: s.sites}
+		*row = Row{Until: keyset.Never, services: s.row(last), sites: s.timeline.Sites}
 		return
 	}
 	block := second >> blockBits
@@ -87,54 +77,8 @@ func (s *Shares) At(second int64, row *Row) {
 }
 
 func (s *Shares) fill(i int, row *Row) {
-	*row = Row{from: int64(s.from[i]), Until: int64(s.from[i+1]), services: s.row(i), sites: s.sites, lasting: s.from[i+1]-s.from[i] > sharpSeconds}
+	*row = Row{Until: int64(s.from[i+1]), services: s.row(i), sites: s.timeline.Sites}
 }
-
-// Trouble returns the times in which [Row.Answers] is false.
-func (s *Shares) Trouble(r *Route, way Way) []keyset.Span {
-	if r.moves() {
-		return s.trouble[r.Home][1][way]
-	}
-	return s.trouble[r.Home][0][way]
-}
-
-// Wait returns when a resolver whose tries were all dropped gets its answer. From the given second on
-// it pauses at random, with the given mean, makes all its tries again, and so on until one gets through.
-//
-// While the shares stay the same, the time to that answer is drawn at once, so lasting
-// saturation costs what its successes cost.
-func (s *Shares) Wait(r *Route, from, pause int64, key draw.Key) int64 {
-	const perSecond = 256 // Whole seconds would round away a short pause.
-	var row Row
-	for n, at := int64(0), from*perSecond+perSecond/2; ; n += 3 {
-		at += key.Exponential(n, pause*perSecond)
-		lot, missed, busy := float64(key.At(n+1)>>32)/(1<<32), 1.0, 0.0
-		began := at / perSecond
-		for try := range int(r.Tries) {
-			if at/perSecond >= row.Until {
-				s.At(at/perSecond, &row)
-				began = max(began, row.from)
-			}
-			if missed = times(missed, 1-row.send(r, try, 0, nil)); lot >= missed {
-				return at / perSecond
-			}
-			at, busy = at+int64(r.Gap)*perSecond, busy+times(missed, float64(r.Gap))
-		}
-		if cycle := r.Budget() + pause; began+r.Budget() > at/perSecond || at/perSecond+fewCycles*cycle > row.Until {
-			continue
-		}
-		// It is as if fetches had no memory. Otherwise it takes up its pause again shortly before the row ends.
-		if gap := times(float64(pause)+busy, perSecond) / (1 - missed); gap < float64(draw.Huge) {
-			if answered := (at + key.Exponential(n+2, int64(gap))) / perSecond; answered < row.Until-r.Budget() {
-				return answered
-			}
-		}
-		at = (row.Until - r.Budget()) * perSecond
-	}
-}
-
-// fewCycles is so few fetches and pauses that they are played one by one.
-const fewCycles = 2
 
 // The stored form of one phase's shares, in varints:
 //
@@ -177,7 +121,7 @@ func Decode(t *keyset.Timeline, phases ...[]byte) (*Shares, error) {
 	if len(phases) > len(t.Phases) {
 		return nil, errDamagedShares
 	}
-	s, row, at := &Shares{sites: t.Sites}, make([]service, len(t.Sites)), int64(0)
+	s, row, at := &Shares{timeline: t}, make([]service, len(t.Sites)), int64(0)
 	for i, data := range phases {
 		in := varint.Reader[[]byte]{Rest: data}
 		if in.Byte() != sharesFormat {

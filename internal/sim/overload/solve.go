@@ -118,7 +118,7 @@ func (s *solver) prepare() {
 	s.bin, s.stride = -1, 1
 	s.row = Row{services: make([]service, len(sites)), sites: sites}
 	s.capacity, s.offered = make(load, len(sites)), make(load, len(sites))
-	s.shares, s.gauge = &Shares{sites: sites}, newGauge(s.calendar.Timeline)
+	s.shares, s.gauge = &Shares{timeline: s.calendar.Timeline}, newGauge(s.calendar.Timeline)
 }
 
 // withoutLimits returns a copy, of a solver that has not begun, whose sites have no limits.

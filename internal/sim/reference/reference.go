@@ -106,6 +106,7 @@ func (s *scheduler) play(ctx context.Context, shares *overload.Shares, census *o
 		now := a.Next()
 		for ; a.Next() == now; s.events++ {
 			a.Step()
+			a.Record(now)
 		}
 		heap.Fix(&all, a.position)
 		if a.changesService(now) {

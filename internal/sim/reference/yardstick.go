@@ -116,6 +116,7 @@ func (n *network) stepActors(now int64) {
 	for len(n.actors) > 0 && n.actors[0].Next() <= now {
 		a := n.actors[0]
 		a.Step()
+		a.Record(now)
 		heap.Fix(&n.actors, a.position)
 		a.Wire.(*wire).followUnheeded(now)
 		if a.changesService(now) {

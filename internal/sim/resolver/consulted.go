@@ -3,7 +3,6 @@ package resolver
 import (
 	"math"
 
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -21,8 +20,8 @@ type Consulted struct {
 	ThisSet bool
 	// Renewed is set if it cached a set anew, even one that expires when the last did.
 	Renewed bool
-	// Answered is the transports on which it relied on the root to answer every fetch of its Route.
-	Answered overload.Way
+	// Spared is set if it relied on not meeting any of the resolver's Risks, unless its Lots spare it.
+	Spared bool
 	// Inherited is the place in Surroundings.Upstreams of the cache whose remaining TTL it read, or None.
 	// With any within TTLLeft, it sets its timers as far ahead. Nothing else depends on that TTL.
 	Inherited int

@@ -10,7 +10,11 @@ type Fetch struct {
 	// Due is when the next fetch begins, or when the one under way ends.
 	Due   int64
 	Stage Stage
-	// Of a fetch under way: site is where its answer will come from, or trouble why none will. snag is what held up its first try.
+}
+
+// outcome is how a fetch that is under way will end.
+type outcome struct {
+	// site is where its answer will come from, or trouble why none will. snag is what held up its first try.
 	site          uint8
 	trouble, snag verdict.Cause
 	// drawn is set if that trouble came by chance.
@@ -50,7 +54,7 @@ func noReply(trouble verdict.Cause) reply { return reply{set: NoSet, trouble: tr
 
 // fetch handles a timer's event: a whole fetch if its first try settles it, and otherwise its beginning or its end.
 func (r *Resolver) fetch(kind Event, now int64) {
-	f := &r.Timers.Fetch[kind]
+	f, end := &r.Timers.Fetch[kind], &r.outcomes[kind]
 	var got reply
 	if !r.asksRoot(now, &got) && got.set == NoSet && got.trouble == verdict.NoCause {
 		// Its cache has only just started, and will know in a moment.
@@ -64,13 +68,13 @@ func (r *Resolver) fetch(kind Event, now int64) {
 			f.Due, f.Stage = now+try*r.profile.TryGap, Trying
 			return
 		}
-	case f.trouble != verdict.NoCause:
-		got = noReply(f.trouble)
-		got.drawn = f.drawn
+	case end.trouble != verdict.NoCause:
+		got = noReply(end.trouble)
+		got.drawn = end.drawn
 	case got.upstream == None && got.set != NoSet:
-		r.receive(int(f.site), now, &got)
+		r.receive(int(end.site), now, &got)
 	}
-	f.Stage, f.snag = Idle, verdict.NoCause
+	f.Stage = Idle
 	r.conclude(kind, now, &got)
 }
 
@@ -127,12 +131,12 @@ func (r *Resolver) worth(got *reply) int {
 	return 0
 }
 
-// try makes a fetch's tries, and returns how many go unanswered. If any does, it notes in the timer how the fetch will end.
+// try makes a fetch's tries, and returns how many go unanswered. If any does, it notes the outcome.
 func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	if got.set == NoSet {
 		return 0
 	}
-	f, set, all := &r.Timers.Fetch[kind], &r.World.Sets[got.set], int64(r.route.Tries)
+	f, set, all := &r.outcomes[kind], &r.World.Sets[got.set], int64(r.route.Tries)
 	first, snag := r.firstToCarry(set, now, got)
 	f.site, f.trouble, f.snag, f.drawn = r.route.Home, verdict.NoCause, snag, false
 	switch {
@@ -145,7 +149,7 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	case r.losesEveryTry(kind, now):
 		f.trouble, f.snag, first = verdict.PacketLoss, verdict.PacketLoss, all
 	case got.upstream == None:
-		return r.compete(f, kind, first, now, got)
+		return r.compete(kind, first, now, got)
 	}
 	return first
 }

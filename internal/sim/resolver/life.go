@@ -216,9 +216,9 @@ func (r *Resolver) noteFruitlessLife() {
 	if r.cache.filled {
 		return
 	}
-	for _, f := range r.Timers.Fetch {
+	for kind, f := range r.Timers.Fetch {
 		if f.Stage == Trying {
-			r.cache.trouble = f.snag
+			r.cache.trouble = r.outcomes[kind].snag
 		}
 	}
 }

@@ -23,14 +23,20 @@ func (r *Resolver) findPath() {
 			r.route.TCPFrom = uint8(p.TCPAfterTimeouts)
 		}
 	}
+	if r.Shares != nil && (len(b.Upstreams) == 0 || b.ForwardFirst) {
+		r.risks = r.Shares.Risks(r.route)
+	}
 	r.allLostPPB = b.LossPPB
 	for try := 1; try < p.Tries && r.allLostPPB > 0; try++ {
 		r.allLostPPB = r.allLostPPB * b.LossPPB / draw.Billion
 	}
 }
 
-// Route returns how its fetches reach the root.
-func (r *Resolver) Route() *overload.Route { return &r.route }
+// Risks returns the times in which the root may leave its first try unanswered, from its last fetch on.
+func (r *Resolver) Risks() overload.Risks { return r.risks }
+
+// Lots returns its draws for fetches of a kind, by the second.
+func (r *Resolver) Lots(kind Event) draw.Key { return r.key.For(purposeLottery + draw.Purpose(kind)) }
 
 // firstToCarry returns the first try whose reply the resolver's own path lets through, or the number of tries, and why no earlier one.
 func (r *Resolver) firstToCarry(set *keyset.KeySet, now int64, got *reply) (try int64, snag verdict.Cause) {
@@ -77,30 +83,36 @@ func (r *Resolver) fits(got *reply, now int64) bool {
 }
 
 // compete makes the tries from the given one on at the root, and returns how many in all go unanswered.
-func (r *Resolver) compete(f *Fetch, kind Event, first, now int64, got *reply) int64 {
+func (r *Resolver) compete(kind Event, first, now int64, got *reply) int64 {
 	if r.Wire != nil {
-		return r.send(f, kind, first, now)
+		return r.send(kind, first, now)
 	}
+	r.risks = r.risks.From(now)
+	switch risks := r.risks; {
+	case len(risks) == 0 || risks[0].From > now || risks[0].Spares(r.Lots(kind), now):
+		r.Consulted.Spared = true
+		return first
+	case risks[0].Missed == 0:
+		return r.tryEach(kind, first, now, &r.World.Sets[got.set])
+	case r.Timers.Fetch[kind].Stage == Waiting:
+		return first
+	}
+	r.unrepeatable()
+	r.outcomes[kind] = outcome{trouble: verdict.Overload, snag: verdict.Overload, drawn: true}
+	return int64(r.route.Tries)
+}
+
+// tryEach is compete in a burst or an outage.
+func (r *Resolver) tryEach(kind Event, first, now int64, set *keyset.KeySet) int64 {
+	f, route, waited := &r.outcomes[kind], &r.route, r.Timers.Fetch[kind].Stage == Waiting
 	var row overload.Row
 	r.Shares.At(now, &row)
-	route := &r.route
-	if first == 0 && route.Buffer > 0 && row.Answers(route, overload.OverUDP|overload.OverTCP) {
-		r.Consulted.Answered = overload.OverUDP | overload.OverTCP
-		return 0
-	}
-	set := &r.World.Sets[got.set]
-	if route.Buffer > 0 {
+	if r.changesAt(row.Until); route.Buffer > 0 {
 		r.atLeast(Bytes, set, now, int64(route.Buffer)+1)
 	}
-	if first == 0 && route.Way(0, set.Bytes) == overload.OverUDP && row.Answers(route, overload.OverUDP) {
-		r.Consulted.Answered = overload.OverUDP
-		return 0
-	}
-
-	r.changesAt(row.Until)
 	// Where it turns when home is out is a habit. Where it turns after a drop is drawn anew.
 	turns, trouble := r.key.For(purposeSite), verdict.RootOutage
-	lots := draw.Key(r.key.For(purposeLottery).At(now*int64(Fetches) + int64(kind)))
+	lots := draw.Key(r.Lots(kind).At(now))
 	for try := first; try < int64(route.Tries); try++ {
 		if at := now + try*int64(route.Gap); at >= row.Until {
 			r.Shares.At(at, &row)
@@ -115,7 +127,7 @@ func (r *Resolver) compete(f *Fetch, kind Event, first, now int64, got *reply) i
 			r.unrepeatable()
 			turns, f.drawn = lots, true
 		}
-		if share == overload.All || share > overload.Refused && (f.Stage == Waiting || overload.Share(lots.At(-1-try)>>32) < share) {
+		if share == overload.All || share > overload.Refused && (waited || overload.Share(lots.At(-1-try)>>32) < share) {
 			f.site = uint8(site)
 			return try
 		}
@@ -140,7 +152,7 @@ func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 			f.Due = pauseAtRandom(now, pause, key)
 			return
 		}
-		f.Due, f.Stage = max(r.Shares.Wait(&r.route, now, pause, key), now+1), Waiting
+		f.Due, f.Stage = max(r.Shares.Wait(&r.route, r.risks, now, pause, key), now+1), Waiting
 	}
 }
 

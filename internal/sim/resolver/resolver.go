@@ -24,11 +24,13 @@ type Resolver struct {
 	automatic bool
 	supported keyset.Keys
 	route     overload.Route
+	risks     overload.Risks
 	clock     clock
 	// allLostPPB is the chance that every try of a fetch is lost.
 	allLostPPB int64
 
 	schedules schedules
+	outcomes  [Fetches]outcome
 	// set is the key set in its cache, handsOn the one that it gives forwarders (keeps_first_reply), and seen the last that it received.
 	set, handsOn, seen int32
 	// started is when it last started, starts how often it has, and reloaded its anchors just after.
@@ -150,9 +152,14 @@ func (r *Resolver) Step() (event Event) {
 		r.fetch(Refetch, now)
 	}
 	r.planUpkeep(now)
+	return event
+}
+
+// Record enters what the last event did in the Account and the Census. It may be left out after
+// a fetch or a Restart that left the State as it was, unless that depended on its very second.
+func (r *Resolver) Record(now int64) {
 	r.Account.note(r, now)
 	r.noteDemand(now)
-	return event
 }
 
 // Finish ends the resolver at a second that no event of its own precedes, and completes its results.

@@ -22,10 +22,13 @@ var purposeRefresh = draw.NewPurpose("anchor refresh")
 
 // planUpkeep brings both times up to date after an event.
 func (r *Resolver) planUpkeep(now int64) {
-	b, u, was := r.behaviour, &r.upkeep, r.upkeep
-	if b.RepairAfter == 0 && b.AnchorRefresh.Every == 0 || r.evidence.awaited {
-		return
+	if b := r.behaviour; b.RepairAfter|b.AnchorRefresh.Every != 0 && !r.evidence.awaited {
+		r.replanUpkeep(now)
 	}
+}
+
+func (r *Resolver) replanUpkeep(now int64) {
+	b, u, was := r.behaviour, &r.upkeep, r.upkeep
 	if b.RepairAfter > 0 {
 		u.wanted = r.wantedKeys()
 	}

@@ -14,7 +14,8 @@ type Wire interface {
 }
 
 // send leaves a fetch to the wire. Unless that reports otherwise, no site is in service.
-func (r *Resolver) send(f *Fetch, kind Event, first, now int64) (unanswered int64) {
+func (r *Resolver) send(kind Event, first, now int64) (unanswered int64) {
+	f := &r.outcomes[kind]
 	if f.trouble = verdict.RootOutage; f.snag == verdict.NoCause {
 		f.snag = verdict.RootOutage
 	}
@@ -24,9 +25,9 @@ func (r *Resolver) send(f *Fetch, kind Event, first, now int64) (unanswered int6
 
 // Hear tells the resolver what a site in service did with a try, and when any answer arrives.
 func (r *Resolver) Hear(kind Event, site int, at int64, answered bool) {
-	f := &r.Timers.Fetch[kind]
+	f := &r.outcomes[kind]
 	if answered {
-		f.Due, f.site, f.trouble = at, uint8(site), verdict.NoCause
+		r.Timers.Fetch[kind].Due, f.site, f.trouble = at, uint8(site), verdict.NoCause
 		return
 	}
 	if f.trouble, f.drawn = verdict.Overload, true; f.snag == verdict.RootOutage {
