@@ -42,10 +42,10 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 	}
 }
 
-// sameUntil returns until when the feed, now in the given stretch, gives an event what it consulted.
-func (f *feed) sameUntil(w *resolver.World, stretch int, now int64, c *resolver.Consulted) int64 {
+// alikeUntil returns until when the feed, now in the given stretch, has sets with the same keys and with measures in the consulted ranges.
+func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *resolver.Consulted) int64 {
 	o := &f.outlooks[stretch]
-	if f.stretches[stretch].Set == resolver.NoSet || !c.ThisSet && o.within(c) {
+	if f.stretches[stretch].Set == resolver.NoSet || o.within(c) {
 		return o.until
 	}
 	for i := stretch; ; i++ {
@@ -59,7 +59,7 @@ func (f *feed) sameUntil(w *resolver.World, stretch int, now int64, c *resolver.
 				until = from + value - wanted.Least + 1
 			}
 		}
-		if until < s.To || until == o.until || c.ThisSet {
+		if until < s.To || until == o.until {
 			return until
 		}
 	}

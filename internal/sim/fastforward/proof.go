@@ -65,11 +65,10 @@ func (ps *proofs) follow(state *resolver.State, now int64) bool {
 	return true
 }
 
-// identical compares two states as bytes, which is four times as fast as field by field.
-// Equal states may differ in their padding, but that could only cost a skip.
+// identical is ==. Most states are the same to the byte, which is four times as quick to find out.
 func identical(a, b *resolver.State) bool {
 	type bytes = [unsafe.Sizeof(*a)]byte
-	return *(*bytes)(unsafe.Pointer(a)) == *(*bytes)(unsafe.Pointer(b)) //nolint:gosec // Both are only read, within their size.
+	return *(*bytes)(unsafe.Pointer(a)) == *(*bytes)(unsafe.Pointer(b)) || *a == *b //nolint:gosec // Both are only read, within their size.
 }
 
 // settled is how long after a change an event can be a proof. One that writes
@@ -141,19 +140,24 @@ func (p *Player) followRhythm(made *proof, now, due int64) {
 // sameUntil returns until when all that the last event consulted stays as it was, apart from the root's trouble.
 func (p *Player) sameUntil(now int64) int64 {
 	c, root := &p.r.Consulted, p.Scene.Root
-	// A cache's clients may care about any difference between two sets.
-	c.ThisSet = c.ThisSet || p.history != nil
-	until := c.Until
-	for sites := c.Sites; sites != 0 && until > now; sites &= sites - 1 {
+	alike, same := keyset.Never, c.SetsUntil
+	follow := func(f *feed, stretch int) {
+		alike, same = min(alike, f.alikeUntil(root.World, stretch, now, c)), min(same, f.stretches[stretch].To)
+	}
+	for sites := c.Sites; sites != 0; sites &= sites - 1 {
 		site := bits.TrailingZeros64(sites)
-		until = min(until, root.sites[site].sameUntil(root.World, root.Served[site].At(now), now, c))
+		follow(&root.sites[site], root.Served[site].At(now))
 	}
 	if c.Upstreams {
 		for i, upstream := range p.r.Upstreams {
-			if reader := &p.readers[i]; upstream != nil {
-				until = min(until, reader.sameUntil(root.World, reader.stretch, now, c))
+			if upstream != nil {
+				follow(&p.readers[i].feed, p.readers[i].stretch)
 			}
 		}
 	}
-	return until
+	// A cache's clients may care about any difference between two sets.
+	if c.ThisSet || p.history != nil {
+		return min(c.Until, same)
+	}
+	return min(c.Until, max(alike, same))
 }

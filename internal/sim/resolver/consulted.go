@@ -13,6 +13,8 @@ type Consulted struct {
 	Until int64
 	// Ranges holds the values of each measure of a key set with which all comparisons come out the same.
 	Ranges [Measures]Range
+	// SetsUntil is the first second at which a comparison comes out differently for the very sets that it read.
+	SetsUntil int64
 	// Sites has a bit for each root site whose key set it read, and Upstreams is set if it asked its caches.
 	Sites     uint64
 	Upstreams bool
@@ -36,7 +38,7 @@ type Range struct{ Least, Most int64 }
 
 var anything = Range{math.MinInt64, math.MaxInt64}
 
-var nothingConsulted = Consulted{Until: keyset.Never, Ranges: [Measures]Range{anything, anything, anything, anything}, Inherited: None}
+var nothingConsulted = Consulted{Until: keyset.Never, SetsUntil: keyset.Never, Ranges: [Measures]Range{anything, anything, anything, anything}, Inherited: None}
 
 // Measure is a number in which key sets with the same keys differ.
 type Measure uint8
@@ -67,8 +69,10 @@ func (m Measure) Of(set *keyset.KeySet, now int64) int64 {
 // atLeast compares a set's measure with a bound.
 func (r *Resolver) atLeast(m Measure, set *keyset.KeySet, now, bound int64) bool {
 	within := &r.Consulted.Ranges[m]
-	if m.Of(set, now) >= bound {
-		within.Least = max(within.Least, bound)
+	if value := m.Of(set, now); value >= bound {
+		if within.Least = max(within.Least, bound); m != Bytes {
+			r.Consulted.SetsUntil = min(r.Consulted.SetsUntil, now+value-bound+1)
+		}
 		return true
 	}
 	within.Most = min(within.Most, bound-1)
