@@ -160,13 +160,13 @@ func TestEachFieldOnItsOwn(t *testing.T) {
 	}
 }
 
-func TestASiteServesNoMoreThanItsCapacity(t *testing.T) {
-	// One a second: each of the three tries serves one of the five, and the other two retry after 15 minutes.
-	phases, _ := rehearseSmall(t, "  - {name: herd, count: 5, site: tiny, born: 20d}")
+func TestASiteServesItsCapacityOnAverage(t *testing.T) {
+	// One a second: each of the three tries serves about one of the thousand, and the others retry after about 15 minutes.
+	phases, _ := rehearseSmall(t, "  - {name: herd, count: 1000, site: tiny, born: 20d}")
 	publish := phases[1]
-	expect(t, "overloaded", publish.Causes["overload"], 2, 2)
+	expect(t, "overloaded", publish.Causes["overload"], 991, 999)
 	expect(t, "failing at the end", publish.FailingAtEnd, 0, 0)
-	expect(t, "peak", publish.Sites[4].UDP.Peak, 5, 5)
+	expect(t, "peak", publish.Sites[4].UDP.Peak, 1000, 1001)
 }
 
 func TestTheLimitCountsUsersOnceTheGraceIsOver(t *testing.T) {
