@@ -1,11 +1,14 @@
 package overload
 
-import "halvard.example/rollcall/keyset"
+import (
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+)
 
 // class is a Class, and the state of those of its members who are in no wave.
 type class struct {
 	Class
-	route int
+	route *route
 	// beside is the place of the class that stands for its Probes, or zero. probesOnly is set in such a class.
 	beside     int
 	probesOnly bool
@@ -15,6 +18,8 @@ type class struct {
 	// held is the members who are in step in a wave, and lapsing those in a wave of failed probes.
 	// waiting is those of the others whose tries are used up.
 	held, lapsing, waiting float64
+	// probing is those of the others whose probe has failed, but whose cache lasts.
+	probing float64
 	// timed is those of the waiting who found no site in service. They retry after a fixed pause, so at an even rate.
 	timed, timedRate float64
 
@@ -25,21 +30,36 @@ type class struct {
 	// regular is the rate of those fetches in this tick, extra that of the restarts that no wave stands for, and busy how long the tries of one take.
 	regular, extra, busy float64
 
-	// relieved is the rate at which the waiting are answered. wave is the one that they have last made, and lapse that of failed probes.
-	relieved    float64
-	wave, lapse *wave
+	// relieved is the rate at which the waiting are answered, and wave the one that they have last made.
+	relieved float64
+	wave     *wave
 }
 
 // retryGap is the mean time from one fetch to the next of a resolver that waits, and reprobeGap of one whose probe has failed.
 func (c *class) retryGap() float64   { return float64(c.Pause) + c.busy }
 func (c *class) reprobeGap() float64 { return float64(c.Probes.Pause) + c.busy }
 
+// away is the members in no wave of their own whose last fetch got no answer.
+func (c *class) away() float64 { return c.waiting + c.lapsing + c.probing }
+
+// calm reports whether all its members in no wave just fetch once a period.
+func (c *class) calm() bool { return c.away() < nobody && c.absent == 0 && c.waiting+c.probing == 0 }
+
+// expiry returns the rate at which a cache expires after a failed probe. It is such that the right share is answered first.
+func (c *class) expiry() float64 {
+	if c.route.missed == 1 {
+		return 2 / float64(c.Grace) // At half that, too many would outlast a long outage.
+	}
+	x := times(float64(c.Grace), 1-c.route.missed) / c.reprobeGap()
+	return 1 / times(float64(c.Grace), 1+times(x/2, 1+times(x/3, 1+x/4)))
+}
+
 // fetches returns the rate of whole fetches in the tick that begins now, and the longest that it may be.
 func (c *class) fetches(now, stride int64) (rate float64, longest int64) {
 	free := max(c.members-c.held, 0)
-	c.waiting, longest = min(c.waiting, free), keyset.Never
-	away := c.waiting + c.lapsing
-	if away < nobody && c.absent == 0 || now >= c.roundEnd {
+	c.waiting, c.probing, longest = min(c.waiting, free), min(c.probing, free), keyset.Never
+	away := c.away()
+	if now >= c.roundEnd {
 		if c.absent, c.roundEnd = away, now+int64(c.Period); away < nobody {
 			c.absent = 0
 		}
@@ -49,6 +69,9 @@ func (c *class) fetches(now, stride int64) (rate float64, longest int64) {
 			longest = min(stride, c.roundEnd-now)
 		}
 	}
+	if c.probing > 0 {
+		rate, longest = times(c.probing, 1/c.reprobeGap()+c.expiry()), min(longest, int64(c.Period))
+	}
 	if c.regular = 0; free-away >= nobody {
 		c.regular = max(free-c.absent, 0) / (float64(c.Period) + c.busy)
 	}
@@ -56,24 +79,28 @@ func (c *class) fetches(now, stride int64) (rate float64, longest int64) {
 	if c.timed = min(c.timed, c.waiting); c.timed < nobody {
 		c.timed, c.timedRate = 0, 0
 	}
-	return c.regular + c.extra + c.timedRate + (c.waiting-c.timed)/c.retryGap(), longest
+	return rate + c.regular + c.extra + c.timedRate + (c.waiting-c.timed)/c.retryGap(), longest
 }
 
-// advanceClass plays a tick for the members who are in no wave. The step is implicit, so it may be of any length.
-func (s *solver) advanceClass(c *class, tick keyset.Span) {
-	missed, seconds := s.routes[c.route].missed, float64(tick.To-tick.From)
-	if missed == 0 && c.waiting < nobody {
-		c.waiting, c.relieved = 0, 0
+// advance plays a tick for the members who are in no wave. The step is implicit, so it may be of any length.
+func (c *class) advance(tick keyset.Span) {
+	missed, seconds := c.route.missed, float64(tick.To-tick.From)
+	if missed == 0 && c.waiting+c.probing < nobody {
+		c.waiting, c.probing, c.relieved = 0, 0, 0
 		return
 	}
-	free := max(c.members-c.held-c.lapsing, 0)
+	if c.calm() {
+		c.roundEnd = tick.From + int64(c.Period)
+	}
+	free := max(c.members-c.held-c.lapsing-c.probing, 0)
 	retried := min(times(c.timedRate, seconds), c.timed)
 	joined, leaving := times(times(seconds, c.extra)+retried, missed), (1-missed)/c.retryGap()
 	c.waiting, c.timed = c.waiting-c.timed, c.timed-retried
 	switch failed := min(times(times(seconds, missed), c.regular), max(free-c.waiting-c.timed-retried, 0)); {
 	case c.Grace > 0:
-		s.lapse(c, &c.lapse, failed, tick, false)
-		c.waiting = (c.waiting + joined) / (1 + times(seconds, leaving))
+		expiry := c.expiry()
+		c.probing = (c.probing + failed) / (1 + times(seconds, (1-missed)/c.reprobeGap()+expiry))
+		c.waiting = (c.waiting + joined + times(times(seconds, missed), times(c.probing, expiry))) / (1 + times(seconds, leaving))
 	case seconds <= float64(c.Period):
 		c.waiting = (c.waiting + joined + failed) / (1 + times(seconds, leaving))
 	default:
@@ -83,6 +110,28 @@ func (s *solver) advanceClass(c *class, tick keyset.Span) {
 	c.relieved, c.waiting = times(c.waiting, leaving)+times(retried, 1-missed)/seconds, c.waiting+c.timed
 	if missed == 1 {
 		c.timed, c.timedRate = c.waiting, c.waiting/float64(int64(c.Pause)+c.Budget())
+	}
+}
+
+// advanceClasses moves those who are in no wave on by a tick.
+func (s *solver) advanceClasses(tick keyset.Span) {
+	var relieved [plan.MaxSites]float64
+	s.relieved = s.relieved[:0]
+	for _, r := range s.routes {
+		if r.settled && r.missed == 0 {
+			continue
+		}
+		r.settled = false
+		for _, c := range r.classes {
+			if c.advance(tick); c.relieved > 0 {
+				relieved[c.Home], s.relieved = relieved[c.Home]+c.relieved, append(s.relieved, c)
+			}
+		}
+	}
+	for _, c := range s.relieved {
+		if tick.To-tick.From <= int64(c.Period) && relieved[c.Home] >= 1+times(2, s.steadyNow()[c.Home]) {
+			s.gather(c, tick)
+		}
 	}
 }
 

@@ -1,33 +1,22 @@
 package overload
 
-import (
-	"math/bits"
+import "halvard.example/rollcall/keyset"
 
-	"halvard.example/rollcall/keyset"
-)
-
-// lapse enters some probes that failed in a tick, of a class whose caches outlive that. Their resolvers probe
-// again now and then, and any that has had no answer when its Grace is over fetches for its clients.
-// Those whose probes failed together expire together, so they are a wave of their own, which is kept in a slot.
-func (s *solver) lapse(c *class, slot **wave, amount float64, tick keyset.Span, sharp bool) {
+// lapse takes on the probes of a wave that failed in a tick, in a class whose caches outlive that. Their resolvers
+// probe again now and then, and any that has had no answer when its Grace is over fetches for its clients.
+// Those whose probes failed together expire together, so they are a wave of their own.
+func (s *solver) lapse(from *wave, tick keyset.Span) {
 	const faint = 0x1p-256 // The share of its first members that is left must not underflow.
-	if amount == 0 {
-		return
+	c, amount := from.class, from.failed
+	if from.lapse == nil || from.lapse.left < faint {
+		from.lapse = &wave{class: c, lapsing: true, left: 1}
 	}
-	if *slot == nil || (*slot).left < faint {
-		*slot = &wave{class: c, lapsing: true, left: 1}
-	}
-	w := *slot
+	w := from.lapse
 	s.activate(w)
 	w.release(-amount)
 	w.probing += amount
 
 	next := arrival{Span: keyset.Span{From: tick.From + int64(c.Grace), To: tick.To + int64(c.Grace)}, wave: w, left: 1}
-	if !sharp {
-		// On a grid that all share, the ticks of one lapse do not breed more in the next.
-		grid := int64(1) << bits.Len32(uint32(c.Grace)/32)
-		next.From, next.To = next.From/grid*grid, (next.To+grid-1)/grid*grid
-	}
 	next.From = max(next.From, tick.To)
 	s.expectEcho(&w.echoes[0], next, amount/w.left, tick)
 }

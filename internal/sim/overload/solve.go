@@ -47,7 +47,7 @@ func Alone(t *keyset.Timeline) *Shares {
 type solver struct {
 	calendar *Calendar
 	classes  []class
-	routes   []route
+	routes   []*route
 	// steady is the regular fetches in a second, by bin and home site.
 	steady  []float64
 	surges  []surge
@@ -66,6 +66,7 @@ type solver struct {
 	ending   agenda[*wave]
 	arrivals []*arrival
 	waves    []*wave
+	relieved []*class
 
 	shares *Shares
 	gauge  *gauge
@@ -77,26 +78,26 @@ type route struct {
 	// fetches is their rate of whole fetches, missed the chance that one goes unanswered, and busy the mean seconds that it takes.
 	fetches, missed, busy float64
 	queries               float64
+	// classes holds those with a Period, and steady their part of the fetches. While settled is set, all are calm and that holds.
+	classes []*class
+	steady  float64
+	settled bool
 }
 
 func newSolver(calendar *Calendar, census *Census) *solver {
 	sites := len(calendar.Sites)
 	s := &solver{calendar: calendar, limited: true, steady: make([]float64, calendar.bins()*sites)}
 	for i, c := range census.classes {
-		// The classes are in order, so those of one route are neighbours.
-		if i == 0 || c.Route != census.classes[i-1].Route {
-			s.routes = append(s.routes, route{Route: c.Route})
-		}
 		levels := census.levels[i]
 		for bin := range calendar.bins() {
 			levels[bin+1].add(levels[bin])
 		}
-		s.classes = append(s.classes, class{Class: c, route: len(s.routes) - 1, levels: levels})
+		s.classes = append(s.classes, class{Class: c, levels: levels})
 	}
 	for i, c := range census.classes {
 		if p := c.Probes; p.Period > 0 {
 			probes := class{Class: Class{Route: c.Route, Period: p.Period, Jitter: p.Jitter, Pause: p.Pause}, probesOnly: true}
-			probes.route, probes.levels = s.classes[i].route, s.classes[i].levels
+			probes.levels = s.classes[i].levels
 			s.classes[i].beside = len(s.classes)
 			s.classes = append(s.classes, probes)
 		}
@@ -116,6 +117,14 @@ func newSolver(calendar *Calendar, census *Census) *solver {
 func (s *solver) prepare() {
 	sites := s.calendar.Sites
 	s.bin, s.stride = -1, 1
+	routes := map[Route]*route{}
+	for i := range s.classes {
+		c := &s.classes[i]
+		if c.route = routes[c.Route]; c.route == nil {
+			c.route = &route{Route: c.Route}
+			routes[c.Route], s.routes = c.route, append(s.routes, c.route)
+		}
+	}
 	s.row = Row{services: make([]service, len(sites)), sites: sites}
 	s.capacity, s.offered = make(load, len(sites)), make(load, len(sites))
 	s.shares, s.gauge = &Shares{timeline: s.calendar.Timeline}, newGauge(s.calendar.Timeline)
@@ -123,7 +132,7 @@ func (s *solver) prepare() {
 
 // withoutLimits returns a copy, of a solver that has not begun, whose sites have no limits.
 func (s *solver) withoutLimits() *solver {
-	other := &solver{calendar: s.calendar, classes: slices.Clone(s.classes), routes: slices.Clone(s.routes), steady: s.steady, surges: s.surges}
+	other := &solver{calendar: s.calendar, classes: slices.Clone(s.classes), steady: s.steady, surges: s.surges}
 	other.prepare()
 	return other
 }
@@ -171,13 +180,16 @@ func (s *solver) steadyNow() []float64 {
 
 func (s *solver) enterBin() {
 	s.bin++
-	for i := range s.routes {
-		s.routes[i].queries = 0
+	for _, r := range s.routes {
+		r.queries, r.classes, r.settled = 0, r.classes[:0], false
 	}
 	for i := range s.classes {
 		c := &s.classes[i]
 		level := c.levels[s.bin]
-		if c.members = level.members.perSecond(); c.probesOnly {
+		if c.members = level.members.perSecond(); c.Period > 0 && (c.members > 0 || c.held > 0 || !c.calm()) {
+			c.route.classes = append(c.route.classes, c)
+		}
+		if c.probesOnly {
 			continue
 		}
 		if c.Period > 0 {
@@ -185,7 +197,7 @@ func (s *solver) enterBin() {
 			restarts := level.restarts.perSecond()
 			c.restarting = max(times(restarts, 0.5), restarts-c.members/float64(c.Period))
 		}
-		s.routes[c.route].queries += level.queries.perSecond()
+		c.route.queries += level.queries.perSecond()
 	}
 }
 
@@ -232,7 +244,9 @@ func (s *solver) admitArrivals() (until int64) {
 	if s.due.next() == s.now {
 		s.arrivals = append(s.arrivals, s.due.take()...)
 	}
-	if until = min(s.due.next(), s.ending.next()); len(s.surges) > 0 {
+	// An ending matters most to the next arrival, which begins a tick anyway.
+	const endingGrid = 1 << 14
+	if until = min(s.due.next(), min(s.ending.next(), s.calendar.End)/endingGrid*endingGrid+endingGrid); len(s.surges) > 0 {
 		until = min(until, s.surges[0].block.From)
 	}
 
@@ -267,21 +281,19 @@ func (s *solver) activate(w *wave) {
 // addUpFetches sets each route's rate of whole fetches, and returns the longest that the tick may be.
 func (s *solver) addUpFetches() (longest int64) {
 	longest = keyset.Never
-	for i := range s.routes {
-		s.routes[i].fetches = 0
-	}
-	for i := range s.classes {
-		c := &s.classes[i]
-		if c.Period == 0 {
-			continue
+	for _, r := range s.routes {
+		if !r.settled || r.busy > 0 {
+			r.steady, r.settled = 0, r.busy == 0
+			for _, c := range r.classes {
+				c.busy = r.busy
+				fetches, most := c.fetches(s.now, s.stride)
+				r.steady, r.settled, longest = r.steady+fetches, r.settled && c.calm(), min(longest, most)
+			}
 		}
-		r := &s.routes[c.route]
-		c.busy = r.busy
-		fetches, most := c.fetches(s.now, s.stride)
-		r.fetches, longest = r.fetches+fetches, min(longest, most)
+		r.fetches = r.steady
 	}
 	for _, w := range s.waves {
-		c, fetches := w.class, &s.routes[w.class.route].fetches
+		c, fetches := w.class, &w.class.route.fetches
 		if w.waiting > 0 || w.failing > 0 {
 			longest = min(longest, s.stride)
 		}
@@ -328,8 +340,8 @@ func (s *solver) share(longest int64) int64 {
 			s.offer()
 		}
 	}
-	for i := range s.routes {
-		dropping = dropping || s.routes[i].missed > 0 && s.routes[i].fetches > 0
+	for _, r := range s.routes {
+		dropping = dropping || r.missed > 0 && r.fetches > 0
 	}
 	switch {
 	case moved > much || !dropping && longest == keyset.Never:
@@ -348,8 +360,8 @@ func (s *solver) share(longest int64) int64 {
 // offer adds up the load on each site under the present shares.
 func (s *solver) offer() {
 	clear(s.offered)
-	for i := range s.routes {
-		if r := &s.routes[i]; r.queries > 0 {
+	for _, r := range s.routes {
+		if r.queries > 0 {
 			// These go to another site only if home is out of service.
 			try := 0
 			if s.row.Share(int(r.Home), OverUDP) == Out {
@@ -359,9 +371,10 @@ func (s *solver) offer() {
 		}
 	}
 	copy(s.gauge.sustained, s.offered)
-	for i := range s.routes {
-		r := &s.routes[i]
-		r.missed, r.busy = s.row.round(&r.Route, r.fetches, s.offered)
+	for _, r := range s.routes {
+		if len(r.classes) > 0 || r.fetches > 0 {
+			r.missed, r.busy = s.row.round(&r.Route, r.fetches, s.offered)
+		}
 	}
 	for site, offered := range s.offered {
 		random, sustained := &s.gauge.random[site], s.gauge.sustained[site]
@@ -387,9 +400,9 @@ const nobody = 0.01
 // together, if they are enough to stand out from a site's steady fetches.
 func (s *solver) advance(tick keyset.Span) {
 	seconds, steady := float64(tick.To-tick.From), s.steadyNow()
-	var inStep, relieved [plan.MaxSites]float64
+	var inStep [plan.MaxSites]float64
 	for _, w := range s.waves {
-		w.advance(&s.row, s.routes[w.class.route].missed, seconds)
+		w.advance(&s.row, w.class.route.missed, seconds)
 		inStep[w.class.Home] += (w.prompt + w.relieved) / seconds
 	}
 	for _, w := range s.waves {
@@ -401,17 +414,7 @@ func (s *solver) advance(tick keyset.Span) {
 		}
 		s.passOnFailures(w, tick)
 	}
-	for i := range s.classes {
-		if c := &s.classes[i]; c.Period > 0 {
-			s.advanceClass(c, tick)
-			relieved[c.Home] += c.relieved
-		}
-	}
-	for i := range s.classes {
-		if c := &s.classes[i]; c.relieved > 0 && seconds <= float64(c.Period) && relieved[c.Home] >= 1+times(2, steady[c.Home]) {
-			s.gather(c, tick)
-		}
-	}
+	s.advanceClasses(tick)
 	s.waves = slices.DeleteFunc(s.waves, func(w *wave) bool {
 		if w.inTries || w.probing > 0 || w.lastArrival > tick.To || w.waiting+w.failing > nobody && tick.To < w.lastArrival+int64(w.class.Period) {
 			return false

@@ -122,7 +122,7 @@ func (s *solver) endSeries(w *wave) {
 
 // release returns up to some resolvers to their class's steady load, and how many. A negative amount takes them from it.
 func (w *wave) release(amount float64) float64 {
-	amount = min(amount, w.held)
+	amount, w.class.route.settled = min(amount, w.held), false
 	if w.held -= amount; w.lapsing {
 		w.class.lapsing -= amount
 	} else {
@@ -220,7 +220,7 @@ func (s *solver) passOnFailures(w *wave, tick keyset.Span) {
 	case w.failed == 0:
 	case w.probes:
 		w.class.absent += w.release(w.failed)
-		s.lapse(w.class, &w.lapse, w.failed, tick, tick.To-tick.From <= sharpSeconds)
+		s.lapse(w, tick)
 	case w.left > 0:
 		s.expect(&arrival{Span: keyset.Span{From: tick.To + pause, To: tick.To + pause + 1}, wave: w, rate: w.failed, left: w.left, retry: true})
 	}
