@@ -16,12 +16,12 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-var drawCharts = flag.Bool("draw-charts", false, "draw the charts of docs/root-2018.md again")
+var drawCharts = flag.Bool("draw-charts", false, "draw the charts of root-2018/README.md again")
 
 const (
 	rootPlan       = "root-2018/plan.yaml"
 	rootPopulation = "root-2018/population.yaml"
-	rootPage       = "../docs/root-2018.md"
+	rootPage       = "root-2018/README.md"
 	day            = 24 * time.Hour
 )
 
@@ -178,7 +178,7 @@ func (c chart) check(t *testing.T) {
 		}
 	}
 	if *drawCharts {
-		if err := os.WriteFile("../docs/images/root-2018-"+c.name+".svg", c.draw(), 0o644); err != nil {
+		if err := os.WriteFile("root-2018/"+c.name+".svg", c.draw(), 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -5,7 +5,7 @@ be reproducible.
 
 **Choice.** The four parts that decide anything are state machines without goroutines or clocks: the replica, the
 ledger, the choice of a run's leader, and dispatch. The simulation drives those, and replaces what surrounds them
-([docs/simulation.md](../docs/simulation.md)). The model of the resolvers is replaced too, so that a schedule of 20
+([its README](../test/simulation/README.md)). The model of the resolvers is replaced too, so that a schedule of 20
 simulated seconds and about 40 steps takes 0.1 core-seconds. The cost is that the goroutines, sockets and engine are
 not covered here, and that the simulation's own wiring has to be kept like the real one.
 
@@ -30,7 +30,7 @@ Seeds 20,001 to 30,000 at "Document how work is shared" (f8f0f54): no violation,
 Every run had finished a median of 0.48 simulated seconds after the last fault, and at worst 3.1.
 
 There were 17 deliberate bugs then. Random schedules caught 14, each within the first 100 seeds, and the other three
-needed a scripted story. There are now [19](../docs/simulation.md#deliberate-bugs).
+needed a scripted story. There are now [19](../test/simulation/README.md#deliberate-bugs).
 
 ## What it found
 

@@ -8,7 +8,7 @@ The first end-to-end rehearsal (cdd7655) took 17 to 21 s on 32 cores, against a 
 ## What was tried
 
 Core-seconds for the example in one process, on a busy machine; single runs, which vary by about a tenth.
-[The performance page](../docs/performance.md) has the waits.
+[The first release's figures](past-figures.md) have the waits.
 
 | Change | Commit | After |
 |---|---|---|

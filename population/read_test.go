@@ -250,14 +250,14 @@ func BenchmarkDrawInventory(b *testing.B) {
 }
 
 func TestDocsDescribeEveryFieldWithExamplesThatWork(t *testing.T) {
-	pages := string(must.Have(os.ReadFile("../docs/populations.md"))) + string(must.Have(os.ReadFile("../docs/inventories.md")))
+	page := string(must.Have(os.ReadFile("../docs/populations.md")))
 	for _, field := range population.Fields() {
-		if !strings.Contains(pages, "`"+field+"`") {
+		if !strings.Contains(page, "`"+field+"`") {
 			t.Errorf("the docs lack the field %s", field)
 		}
 	}
-	files := map[string]string{"yaml": "p.yaml", "csv": "i.csv", "json": "i.jsonl"}
-	examples := regexp.MustCompile("(?s)```(yaml|csv|json)\n(.*?)```").FindAllStringSubmatch(pages, -1)
+	files := map[string]string{"yaml": "p.yaml", "csv": "i.csv"}
+	examples := regexp.MustCompile("(?s)```(yaml|csv)\n(.*?)```").FindAllStringSubmatch(page, -1)
 	for _, example := range examples {
 		if err := must.Have(combine(files[example[1]], example[2])).Check(testPlan()); err != nil {
 			t.Error(err)

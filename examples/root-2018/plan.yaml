@@ -1,4 +1,4 @@
-# The public root's first rollover, on its real dates. See docs/root-2018.md.
+# The public root's first rollover, on its real dates. See README.md.
 # The hours of the switch and the revocation are on record. The other two are assumed.
 name: root-2018
 start: 2017-06-01

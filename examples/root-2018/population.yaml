@@ -1,5 +1,5 @@
 # 50,000 validators in the proportions that the root's own measurements suggest.
-# Every count here was fitted: docs/root-2018.md says to what.
+# Every count here was fitted: README.md says to what.
 profiles:
   # Stranded resolvers differ only in how long they cache the key set.
   two-days: {retry_when_failing: 11m}

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package faults tests the promises of docs/promises.md on real processes.
+// Package faults tests the promises of README.md on real processes.
 package faults
 
 import (

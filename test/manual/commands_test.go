@@ -51,7 +51,7 @@ func bash(t *testing.T, dir, script string) (string, int) {
 
 // TestEveryCommandIsWellFormed covers also the commands that cannot run here: --help still checks each flag.
 func TestEveryCommandIsWellFormed(t *testing.T) {
-	eachPage(t, func(t *testing.T, p page) {
+	eachPage(t, manual, func(t *testing.T, p page) {
 		dir := t.TempDir()
 		for _, text := range p.commands() {
 			if strings.HasPrefix(text, "rollcall ") {
@@ -73,7 +73,7 @@ checked() { "$@" >/dev/null 2>stderr || { [ $? = 3 ] && grep -q 'limit is not me
 // TestPagesRun runs a page's commands in order. Its archive in testdata holds
 // a script that sets the scene, and the files that the page takes for granted.
 func TestPagesRun(t *testing.T) {
-	eachPage(t, func(t *testing.T, p page) {
+	eachPage(t, manual, func(t *testing.T, p page) {
 		scene, err := txtar.ParseFile(filepath.Join("testdata", strings.TrimSuffix(filepath.Base(p.path), ".md")+".txtar"))
 		if errors.Is(err, fs.ErrNotExist) {
 			t.Skip("the page has no scene")

@@ -9,7 +9,7 @@ import (
 )
 
 func TestWholeFilesShownAreValid(t *testing.T) {
-	eachPage(t, func(t *testing.T, p page) {
+	eachPage(t, manual, func(t *testing.T, p page) {
 		for i := 1; i < len(p.parts); i += 2 {
 			language, text, _ := strings.Cut(p.parts[i], "\n")
 			has := func(start string) bool { return strings.Contains(p.parts[i], "\n"+start) }

@@ -16,7 +16,8 @@ var (
 )
 
 func TestRelativeLinksResolve(t *testing.T) {
-	eachPage(t, func(t *testing.T, p page) {
+	everyPage := slices.Concat(manual, []string{"CHANGELOG.md", "journal/*.md", "*/*/README.md", "*/*/*/README.md"})
+	eachPage(t, everyPage, func(t *testing.T, p page) {
 		for _, match := range link.FindAllStringSubmatch(p.prose(), -1) {
 			file, anchor, _ := strings.Cut(match[1], "#")
 			target := p.path

@@ -2,8 +2,10 @@
 package manual_test
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,19 +41,23 @@ func readPage(t *testing.T, name string) page {
 	return page{path, strings.Split(string(text), fence)}
 }
 
-// eachPage runs a subtest for the README and for each page of the manual.
-func eachPage(t *testing.T, test func(*testing.T, page)) {
+// manual matches the pages that users read.
+var manual = []string{"README.md", "docs/*.md", "internal/lab/README.md", "internal/lab/storm/README.md"}
+
+// eachPage runs a subtest for each page that the patterns match.
+func eachPage(t *testing.T, patterns []string, test func(*testing.T, page)) {
 	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(repository, "docs", "*.md"))
-	if err != nil {
-		t.Fatal(err)
+	var names []string
+	for _, pattern := range patterns {
+		matches, err := fs.Glob(os.DirFS(repository), pattern)
+		if len(matches) == 0 {
+			t.Fatalf("no page matches %s: %v", pattern, err)
+		}
+		names = append(names, matches...)
 	}
-	names := []string{"README.md"}
-	for _, path := range paths {
-		names = append(names, "docs/"+filepath.Base(path))
-	}
-	for _, name := range names {
-		t.Run(filepath.Base(name), func(t *testing.T) {
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, readPage(t, name))
 		})

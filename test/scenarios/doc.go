@@ -11,5 +11,5 @@
 //
 // What a story expects comes from its source and never from the model, so there
 // is no flag that rewrites it. The expectations are model-labelled readings of
-// those sources. docs/limits.md lists the stories that cannot be told.
+// those sources. README.md lists the stories that cannot be told.
 package scenarios

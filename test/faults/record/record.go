@@ -1,5 +1,5 @@
 // Package record holds what clients sent to a cluster and got back, and checks it against the
-// promises of docs/promises.md. It knows the product only from its documents, and imports none of it.
+// promises of ../README.md. It knows the product only from its documents, and imports none of it.
 package record
 
 import (

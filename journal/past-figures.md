@@ -1,17 +1,11 @@
-# Performance
+# Figures of the first release
+
+These runs were made with model 1, whose engine has since been replaced. [The manual](../docs/evidence.md) has the present figures.
 
 On 32 cores, the example's 2 million resolvers go through two years in 1.8 to 2.5 s, against a target of 3 s.
 Of 27 uneven cases, 18 always took less than their target of 10 s, and five had runs of over 20 s. [Each miss](#misses) has its cause below.
 
 ## Method
-
-```sh
-go build -o bin/rollcall ./cmd/rollcall
-go run ./bench                  # lists the rows and their sets
-go run ./bench halvard faults   # three runs of each row named
-go run ./bench/write ttl-5m out # a workload's files, or those of random-17
-go run ./bench/plain -days 10   # the engine against the plain scheduler
-```
 
 A wait runs from the command to its last sealed report, with a new seed each time. The cluster is running, but new:
 five replicas, two coordinators and eight workers, on one machine. Memory is the sum of all the nodes' peaks.
@@ -150,8 +144,8 @@ The rehearsal in brackets ended before its strike. A lost coordinator costs the 
 ## Many machines
 
 These are virtual machines with AMD EPYC processors (family 26 for the first four rows): one core and 4 GiB for each worker,
-and four cores for each of ten coordinators (two for 4 workers). The command is `rollcall rehearse`, on [a cluster of separate machines](cluster.md).
-Every measured run had the digests of embedded mode. [The journal](../journal/coordinator-tier.md#against-the-first-commit) has the method, and the figures for fewer coordinators.
+and four cores for each of ten coordinators (two for 4 workers). The command is `rollcall rehearse`, on [a cluster of separate machines](../docs/cluster.md).
+Every measured run had the digests of embedded mode. [The journal](coordinator-tier.md#against-the-first-commit) has the method, and the figures for fewer coordinators.
 
 | Case | Target | Measured | Baseline | Result |
 |---|---|---|---|---|
@@ -168,14 +162,14 @@ The 1,000 machines were available only once, and 4cc9bb1 has a slower engine. Th
 
 | Miss | Cause | Designs built and measured |
 |---|---|---|
-| Moving `revoke` | The unchanged phases' reports and verdicts are reused, but each resolver is still drawn and replayed through them. The storm and most failures come after `revoke`, so the wait is nearly that of a whole rehearsal. | [Replay, and checkpoints](../journal/amending.md), which cost more than they saved |
-| `echoing-storm`; the weekly, nightly and monthly storms; `ttl-5m`, where the storm's resolvers stay in step | Every wave moves every waiting resolver, in three or four rounds through the leader. | [One second a round, and windows of 64 s](../journal/overload-settlement.md#storms) |
-| `islands-tcp-5` | A starved site is settled in time order on one worker, and here many resolvers ask it. | [Segments of time, and a diary](../journal/overload-settlement.md#starved-sites) |
+| Moving `revoke` | The unchanged phases' reports and verdicts are reused, but each resolver is still drawn and replayed through them. The storm and most failures come after `revoke`, so the wait is nearly that of a whole rehearsal. | [Replay, and checkpoints](amending.md), which cost more than they saved |
+| `echoing-storm`; the weekly, nightly and monthly storms; `ttl-5m`, where the storm's resolvers stay in step | Every wave moves every waiting resolver, in three or four rounds through the leader. | [One second a round, and windows of 64 s](overload-settlement.md#storms) |
+| `islands-tcp-5` | A starved site is settled in time order on one worker, and here many resolvers ask it. | [Segments of time, and a diary](overload-settlement.md#starved-sites) |
 | `capacity-hundredth` | Not profiled. Every site is then small, so the two causes above are the likely ones. | The same |
-| `short-signatures`, `bad-clocks` | Quiet time is skipped only up to the next signature that could matter. For these resolvers each one does. | [Skipping by each program's TTL](../journal/timers.md), and [under a wrong clock](../journal/forwarders.md) |
-| The sweep of ten | The cores are busy, so the rate follows the cost of one rehearsal, about 50 core-seconds on the EPYC machine. A tenth of so short a sweep goes to the rehearsal in the foreground. | [Four ways to share the workers](../journal/sweeps.md), all as fast |
+| `short-signatures`, `bad-clocks` | Quiet time is skipped only up to the next signature that could matter. For these resolvers each one does. | [Skipping by each program's TTL](timers.md), and [under a wrong clock](forwarders.md) |
+| The sweep of ten | The cores are busy, so the rate follows the cost of one rehearsal, about 50 core-seconds on the EPYC machine. A tenth of so short a sweep goes to the rehearsal in the foreground. | [Four ways to share the workers](sweeps.md), all as fast |
 | The plain scheduler, on two days | The engine takes 2 s or more on one core to draw, start and judge 2 million resolvers, however short the plan. So the ratio grows with the slice. | None for so short a plan |
-| 20 million on 32 and 200 workers | The workers' processor time for one run rises from 245 s on 4 to 346 s on 32 and about 400 s on 200: the virtual machines slow each other, and each worker repeats the shared caches' histories. On 200, half the wait goes to about 14 rounds, each waiting for its slowest machine. | [Smaller results, and ceding shards](../journal/coordinator-tier.md#where-the-wait-went-on-200-workers), both kept |
+| 20 million on 32 and 200 workers | The workers' processor time for one run rises from 245 s on 4 to 346 s on 32 and about 400 s on 200: the virtual machines slow each other, and each worker repeats the shared caches' histories. On 200, half the wait goes to about 14 rounds, each waiting for its slowest machine. | [Smaller results, and ceding shards](coordinator-tier.md#where-the-wait-went-on-200-workers), both kept |
 
 ## Known slow inputs
 
@@ -185,3 +179,44 @@ These are the set `slow-inputs`, and each can take minutes:
 - overload that lasts for months and touches most resolvers, such as `stranded` or `minute-ttl` with a tenth of its capacities;
 - steady retries that hover at a very small capacity, which can take hundreds of passes;
 - lossy forwarders below a forwarding cache at a TTL under an hour, and caches below one that offers an expired copy.
+
+## The fault simulation
+
+At b6dcd78, seeds 1 to 10,000 show no violation, and all 19 deliberate bugs are caught. Every run had finished a median
+of 0.58 simulated seconds after the last fault, and at worst 3.3.
+
+| Faults | Count | Work | Count |
+|---|---|---|---|
+| Crashes | 69,531 | Commands | 1,525,332 |
+| Old or empty disks | 43,191 | Reads | 1,463,323 |
+| Total power losses | 13,910 | Steps | 410,252 |
+| Processes cut off | 156,957 | Amendments | 263,257 |
+| Late or repeated results | 210,171 | Branches | 45,973 |
+| Seals from a deposed coordinator | 9,686 | Reports | 684,709 |
+| Ranges ceded too late | 2,451 | Ranges ceded | 5,177 |
+
+## Real resolvers
+
+The five held-out runs agreed as follows.
+
+| Seed | Disagreements | Missed failures |
+|---|--:|--:|
+| 2027 | 10 | 4 |
+| 2028 | 4 | 1 |
+| 2029 | 1 of 3,900 | 0 |
+| 2030 | 2 of 1,700 | 1, caused by the lab's clock |
+
+These are all the disagreements of the five runs that the repairs do not explain. Rerun one with `--seed` and
+`--scenario`.
+
+| Seed | Scenario | Model | Real program |
+|---|---|---|---|
+| 2031 | `bind-397` | Fails from the revocation on, behind a Knot and an Unbound that it takes to have no key set to hand on. | Validates. |
+| 2031 | `bind-384` | Fails for the first 9 seconds of the phase in which the key set shrinks. | Validates. |
+| 2030 | `knot-362` | Validates. | Fails one probe behind two caches. |
+| 2029 | `knot-423` | Fails after the last revocation, because the Unbound above it, itself behind a stuck Knot, has no key set to hand on. | That Unbound fails, but its client validates. |
+| 2027 | `bind-200` | As `knot-423`. | As `knot-423`. |
+| 2027 | `powerdns-266` | Fails while a cache above it is off. | Also failed 19 days earlier, and did not when run again. |
+| 2028 | `bind-832` | With no TCP and forwarding first, it fails for the first 9 seconds of the phase in which the key set shrinks. | Validates. |
+| 2028 | `unbound-773` | Validates. | Fails one probe, at the moment when the top one of its two caches restarts. |
+| 2028 | `bind-872` | Validates. | Failed one probe behind two caches, and none when run again. |
