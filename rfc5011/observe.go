@@ -8,8 +8,8 @@ import (
 // Observe applies RFC 5011's state table to a fetched key set. The set is timely
 // if the resolver's clock lies within its signatures' validity.
 func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) {
-	if s.Off {
-		return
+	if s.Off || !s.Timed() && !s.seeded && set.Revoked&s.Trusted == 0 && set.Published&s.supported == s.stored() {
+		return // Nothing is new, and nothing is waiting.
 	}
 	if s.profile.PromotesUnverified {
 		s.promote(s.Pending, now)

@@ -156,11 +156,11 @@ func (s *Store) HoldDownEnd(now int64) int64 {
 	return s.firstAfter(s.Pending, now, s.profile.AddHoldDown)
 }
 
+// Timed reports whether any timer matters.
+func (s *Store) Timed() bool { return !s.Off && s.Pending|s.Missing|s.Revoked != 0 }
+
 // NextDeadline returns the first time after now at which any timer runs out, or keyset.Never.
 func (s *Store) NextDeadline(now int64) int64 {
-	if s.Pending|s.Missing|s.Revoked == 0 {
-		return keyset.Never
-	}
 	deadline := min(s.HoldDownEnd(now), s.firstAfter(s.awaitingRemoval(), now, s.profile.RemoveHoldDown))
 	if s.profile.KeepsMissingFor > 0 {
 		deadline = min(deadline, s.firstAfter(s.Missing, now, s.profile.KeepsMissingFor))

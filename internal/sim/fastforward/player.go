@@ -23,9 +23,8 @@ type Player struct {
 	// Steps counts the events that were not passed over.
 	Steps int64
 
-	r        resolver.Resolver
-	restarts *population.Restarts
-	proofs   proofs
+	r      resolver.Resolver
+	proofs proofs
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
@@ -49,7 +48,6 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 	}
 	r.Start(&around, key, b)
-	p.restarts = &b.Restarts
 	p.proofs.reset(&r.State)
 	p.findNotice(-1)
 	p.show(-1)
@@ -69,6 +67,9 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 			p.proofs.aligned = keyset.Always
 		} else {
 			p.learn(event, now, &before)
+		}
+		if event == resolver.Restart {
+			p.proofs.changedAt = now
 		}
 		if r.Next() > now {
 			p.show(now)

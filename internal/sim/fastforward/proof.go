@@ -71,7 +71,7 @@ func identical(a, b *resolver.State) bool {
 	return *(*bytes)(unsafe.Pointer(a)) == *(*bytes)(unsafe.Pointer(b)) || *a == *b //nolint:gosec // Both are only read, within their size.
 }
 
-// settled is how long after a change an event can be a proof. One that writes
+// settled is how long after a change or a restart an event can be a proof. One that writes
 // down the time changes nothing while the resolver's clock still shows the same.
 const settled = 3
 

@@ -42,7 +42,7 @@ func (p *Player) skipLives(now, horizon int64) bool {
 	case t.Halt == horizon:
 		t.Restart.Next = keyset.Never
 	case t.Restart.Next <= horizon && t.Restart.Next < t.Life && t.Restart.Next < p.notice:
-		p.restarts.SeekLast(&t.Restart, horizon)
+		p.r.Restarts().SeekLast(&t.Restart, horizon)
 	default:
 		return false
 	}

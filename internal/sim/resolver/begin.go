@@ -36,7 +36,7 @@ func (r *Resolver) begin() {
 		}
 	}
 	if r.life.on {
-		b.Restarts.Seek(&r.Timers.Restart, 0)
+		r.restarts.Seek(&r.Timers.Restart, 0)
 	}
 	r.scheduleLife(before)
 	r.planUpkeep(before)

@@ -67,7 +67,8 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 		wait := max(p.RetryWhenFailing, p.BogusTTL)
 		r.Timers.Expires, r.Timers.Fetch[Refetch] = now+max(lifetime, wait), Fetch{Due: now + wait}
 	default:
-		r.Timers.Expires, r.Timers.Fetch[Refetch] = now+lifetime, Fetch{Due: now + max(lifetime, 1)}
+		r.Timers.Expires = now + lifetime
+		r.Timers.Fetch[Refetch] = Fetch{Due: now + max(lifetime, 1)}
 		c.period, c.jitter = max(p.CappedTTL(r.World.Sets[got.set].TTL), 1), 0
 	}
 	if got.set != NoSet && got.upstream != None {

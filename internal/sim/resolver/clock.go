@@ -10,6 +10,9 @@ import (
 // date, and hold-downs against its elapsed time. Cache and probe timers keep true time.
 type clock struct {
 	offset, driftPPB int64
+	// origin is what it had run when the resolver last lost its anchors' state. Counting their
+	// times from there leaves the same State after every start, until something changes.
+	origin int64
 	// wander is more than it drifts in the whole plan.
 	wander int64
 	// early and late are the program's tolerances before inception and after expiry (skew).
@@ -20,21 +23,25 @@ func newClock(b *population.Behaviour, w *World) clock {
 	c := clock{offset: b.ClockOffset, driftPPB: b.ClockDriftPPB}
 	c.early, c.late = b.Profile.Skew(w.validity)
 	if c.driftPPB != 0 {
-		c.wander = abs(c.elapsed(w.End)-w.End) + clockRounding
+		c.wander = abs(c.run(w.End)-w.End) + clockRounding
 	}
 	return c
 }
 
 func abs(n int64) int64 { return max(n, -n) }
 
-func (c *clock) elapsed(now int64) int64 { return now + now*c.driftPPB/draw.Billion }
+// run returns how far the clock has run since the plan's start.
+func (c *clock) run(now int64) int64 { return now + now*c.driftPPB/draw.Billion }
+
+// elapsed returns the time that the anchors go by.
+func (c *clock) elapsed(now int64) int64 { return c.run(now) - c.origin }
 
 // date returns what the resolver's clock shows.
 func (r *Resolver) date(now int64) int64 {
 	if r.behaviour.ClockSetAfter > 0 && r.life.clockSetAt == keyset.Never {
-		return r.clock.elapsed(now)
+		return r.clock.run(now)
 	}
-	return r.clock.elapsed(now) + r.clock.offset
+	return r.clock.run(now) + r.clock.offset
 }
 
 // awaitClock notes a start after which the clock's offset holds only for a while (clock_set_after).
@@ -51,7 +58,7 @@ const clockRounding = 3
 // timeOf returns about when the clock shows an elapsed time.
 func (c *clock) timeOf(elapsed int64) int64 {
 	const beyondAnyPlan = 1 << 32
-	switch {
+	switch elapsed += c.origin; {
 	case elapsed >= beyondAnyPlan:
 		return keyset.Never
 	case c.driftPPB == 0:

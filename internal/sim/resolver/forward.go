@@ -90,8 +90,8 @@ func (f *forwarding) unserved() bool { return f.cutOff != verdict.NoCause && !f.
 // It asks either for the key set, or for the names that its clients want.
 func (r *Resolver) askUpstreams(now int64, got *reply, forKeys bool) {
 	f := &r.forwarding
-	answers := r.pollUpstreams(now)
-	*got = answers.best
+	var answers answers
+	r.pollUpstreams(now, got, &answers)
 	cutOff := got.trouble
 	f.rejecting = false
 	switch f.stranded = f.stranded || forKeys && cutOff == verdict.UpstreamDown && r.profile.StaysOnTCP && !r.behaviour.TCP; {
@@ -108,7 +108,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply, forKeys bool) {
 		cutOff = verdict.UpstreamDown
 	}
 	f.cutOff, f.fallenBack = cutOff, r.behaviour.ForwardFirst && r.fallsBack(now, cutOff)
-	f.relaying = cutOff == verdict.UpstreamFailing && answers.relayed.trouble == verdict.NoCause && !f.fallenBack
+	f.relaying = cutOff == verdict.UpstreamFailing && answers.refused && !f.fallenBack
 	f.inDoubt = cutOff == verdict.NoCause && answers.inDoubt
 	if f.relaying {
 		*got = answers.relayed
@@ -117,19 +117,19 @@ func (r *Resolver) askUpstreams(now int64, got *reply, forKeys bool) {
 	}
 }
 
-// answers is what a resolver's caches have for it.
+// answers is what a resolver's caches have for it, besides the reply that it ends up with.
 type answers struct {
-	// best is the reply that it ends up with. relayed is one that it gets only for a client that disables checking.
-	best, relayed reply
+	// relayed is a reply that it gets only for a client that disables checking, if refused is set.
+	relayed reply
 	// refused is set if any cache gives an error for a set that it finds bogus.
 	refused bool
 	// inDoubt is set if the outcome rests on a cache of which that is open.
 	inDoubt bool
 }
 
-func (r *Resolver) pollUpstreams(now int64) (a answers) {
+func (r *Resolver) pollUpstreams(now int64, best *reply, a *answers) {
 	r.Consulted.Upstreams = true
-	a.best, a.relayed = noReply(verdict.UpstreamDown), noReply(verdict.UpstreamDown)
+	best.set, best.trouble, best.upstream = NoSet, verdict.UpstreamDown, None
 	var offer Offer
 	anyInDoubt := false
 	for i, upstream := range r.Upstreams {
@@ -144,19 +144,18 @@ func (r *Resolver) pollUpstreams(now int64) (a answers) {
 		switch {
 		case offer.Down:
 		case offer.Failing, offer.CachesErrors && r.profile.AsksWithoutCDFirst:
-			if a.best.trouble != verdict.NoCause {
-				a.best.trouble = verdict.UpstreamFailing
+			if best.trouble != verdict.NoCause {
+				best.trouble = verdict.UpstreamFailing
 			}
 		case offer.Bogus && !r.disablesChecking():
 			a.refused, a.relayed = true, next
-		case a.best.trouble != verdict.NoCause, a.inDoubt && !offer.InDoubt:
-			a.best, a.inDoubt = next, offer.InDoubt
-		case r.prefers(&next, &a.best, now):
-			a.best, a.inDoubt = next, offer.InDoubt
+		case best.trouble != verdict.NoCause, a.inDoubt && !offer.InDoubt:
+			*best, a.inDoubt = next, offer.InDoubt
+		case r.prefers(&next, best, now):
+			*best, a.inDoubt = next, offer.InDoubt
 		}
 	}
 	a.inDoubt = a.inDoubt || anyInDoubt && (r.profile.TakesFirstError || r.profile.AsksAnyUpstream)
-	return a
 }
 
 // prefers reports whether a later cache's reply counts instead of an earlier one's. A program that may ask either

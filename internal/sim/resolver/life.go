@@ -30,6 +30,21 @@ type schedules struct {
 	next                     int64
 }
 
+// findRestarts sets the restarts that repeat. A census leaves out those at random that can change nothing
+// but the phase of its timers, which is random anyway. Their own fetches it counts as a rate.
+func (r *Resolver) findRestarts() {
+	const fewTTLs = 8
+	b := r.behaviour
+	r.restarts = b.Restarts
+	if r.Shares == nil && r.Wire == nil && b.State == population.Kept && b.ClockSetAfter == 0 && !b.AnchorRefresh.AtStart &&
+		b.Restarts.MeanGap >= fewTTLs*r.World.Sets[0].TTL {
+		r.restarts.MeanGap = 0
+	}
+}
+
+// Restarts returns the schedule through which Timers.Restart moves.
+func (r *Resolver) Restarts() *population.Restarts { return &r.restarts }
+
 // scheduleLife sets the timer of everything that happens at a certain time.
 func (r *Resolver) scheduleLife(now int64) {
 	l, c := &r.life, &r.cache
@@ -187,7 +202,7 @@ func (r *Resolver) boot(now int64) {
 func (r *Resolver) startDaemon(now int64) {
 	r.noteFruitlessLife()
 	r.halt()
-	r.behaviour.Restarts.Seek(&r.Timers.Restart, now+1)
+	r.restarts.Seek(&r.Timers.Restart, now+1)
 	r.life.born, r.started, r.starts = true, now, r.starts+1
 	r.forwarding.stranded = r.forwarding.stranded && r.behaviour.State != population.Lost
 	if r.freezeIfReadOnly(now); r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues {
@@ -227,7 +242,10 @@ func (r *Resolver) noteFruitlessLife() {
 func (r *Resolver) reloadAnchors(now int64) {
 	known := r.store.Trusted | r.store.Pending
 	switch {
-	case !r.automatic || r.behaviour.State == population.Lost || r.profile.StatelessUntilVerified && r.store.Seeded():
+	case r.behaviour.State == population.Lost:
+		r.clock.origin = r.clock.run(now)
+		r.seed()
+	case !r.automatic || r.profile.StatelessUntilVerified && r.store.Seeded():
 		r.seed()
 	case r.life.frozen != nil:
 		r.store = *r.life.frozen

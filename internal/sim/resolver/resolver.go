@@ -29,6 +29,7 @@ type Resolver struct {
 	// allLostPPB is the chance that every try of a fetch is lost.
 	allLostPPB int64
 
+	restarts  population.Restarts
 	schedules schedules
 	outcomes  [Fetches]outcome
 	// set is the key set in its cache, handsOn the one that it gives forwarders (keeps_first_reply), and seen the last that it received.
@@ -117,6 +118,7 @@ func (r *Resolver) Start(around *Surroundings, key draw.Key, b *population.Behav
 		r.supported = w.supportedKeys(p)
 	}
 	r.findPath()
+	r.findRestarts()
 	r.begin()
 	r.Account.open(r)
 	r.openEntry()

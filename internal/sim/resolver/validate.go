@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -74,7 +75,13 @@ func (r *Resolver) observe(kind Event, set *keyset.KeySet, timely bool, now int6
 
 // watchHoldDowns says that the anchors may respond differently once one of their timers has run out.
 func (r *Resolver) watchHoldDowns(now int64) {
-	if deadline := r.store.NextDeadline(r.clock.elapsed(now)); deadline != keyset.Never {
-		r.changesAt(r.clock.timeOf(deadline) - clockRounding)
+	if !r.store.Timed() {
+		return
 	}
+	// If it loses its state, its timers run again after each start, even those that have run out.
+	from := r.clock.elapsed(now)
+	if r.behaviour.State == population.Lost {
+		from = min(from, -1)
+	}
+	r.changesAt(r.clock.timeOf(r.store.NextDeadline(from)) - clockRounding)
 }
