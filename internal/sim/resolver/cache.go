@@ -105,7 +105,10 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	}
 	left := got.expires - now
 	if r.Consulted.Inherited, r.Consulted.TTLLeft = got.upstream, (Range{lifetime, anything.Most}); left < lifetime {
-		r.Consulted.TTLLeft, lifetime = Range{left, left}, left
+		if r.Consulted.TTLLeft = (Range{left, left}); left <= 0 {
+			return min(lifetime, r.route.Budget()) // Its cache is fetching the set again.
+		}
+		return left
 	}
 	return lifetime
 }

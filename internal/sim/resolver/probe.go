@@ -38,12 +38,19 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	// A probe that comes sooner than the set expires keeps the cache fresh by itself. One that comes
 	// later, or that gets what is left of a cache's TTL, leaves an unchanged set to its own timer.
 	byProbes := secure && !r.store.Off && got.upstream == None && p.CappedTTL(r.World.Sets[got.set].TTL) >= next.usual
+	var lifetime int64
+	if byProbes {
+		lifetime = r.lifetime(now, got, trouble)
+		byProbes, r.entry.together = lifetime >= next.now, keyset.Never
+	}
 	switch {
 	case first, byProbes, secure && (c.byProbes || !c.secure() || got.upstream != None && !r.World.eras[c.era].SameKeys(&r.World.Sets[got.set])),
 		!secure && c.secure() && r.probeDisplaces(got):
-		lifetime := r.lifetime(now, got, trouble)
-		if r.hold(now, got, trouble, lifetime); byProbes && lifetime >= next.now {
-			r.Timers.Fetch[Refetch].Due, r.entry.together = keyset.Never, keyset.Never
+		if !byProbes {
+			lifetime = r.lifetime(now, got, trouble)
+		}
+		if r.hold(now, got, trouble, lifetime); byProbes {
+			r.Timers.Fetch[Refetch].Due = keyset.Never
 			c.byProbes, c.period, c.jitter = true, c.probeGap, 2*(next.usual-c.probeGap)
 			if p.FailedProbe != profile.EvictsCache {
 				c.grace = max(p.CappedTTL(r.World.Sets[got.set].TTL)-c.probeGap-r.route.Budget(), 1)

@@ -78,10 +78,9 @@ func (r *Resolver) watchHoldDowns(now int64) {
 	if !r.store.Timed() {
 		return
 	}
-	// If it loses its state, its timers run again after each start, even those that have run out.
-	from := r.clock.elapsed(now)
-	if r.behaviour.State == population.Lost {
-		from = min(from, -1)
+	r.changesAt(r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(now))) - clockRounding)
+	// If it loses its state, a timer that has run out runs again after the next start.
+	if r.behaviour.State == population.Lost && r.store.NextDeadline(-1) <= r.clock.elapsed(now) {
+		r.changesAt(min(r.Timers.Restart.Next, r.Timers.Halt))
 	}
-	r.changesAt(r.clock.timeOf(r.store.NextDeadline(from)) - clockRounding)
 }
