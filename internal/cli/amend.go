@@ -28,7 +28,7 @@ newer or a larger population, against which the saved steps are replayed.
 
 Reports that the change makes obsolete are computed again, and irreversible steps wait for them.
 Every later report shows a change that loosens the limits, or drops resolvers or users.
-Dropping more than a tenth of either needs --reason.`,
+Dropping more than a tenth of either, at once or bit by bit, needs --reason.`,
 		Example: `  rollcall amend early later.yaml
   rollcall amend real --population inventory.csv --note "August's inventory"
   rollcall amend real --add-population new-office.csv`,

@@ -35,6 +35,9 @@ func (b *book) amend(c Command) {
 	if request.Model != b.Model {
 		entry.Kind = KindModelChange
 	}
+	if b.Largest = b.largest(); !request.owesReason(c.Format) {
+		b.Largest = size{}
+	}
 	b.changeInputs(c.At, request.Outline, entry)
 	b.Forecasts = b.Actual && c.Format > 1
 	if len(request.Loosens) > 0 {
@@ -52,13 +55,21 @@ func (b *book) changeInputs(at time.Time, outline Outline, entry Entry) {
 	b.append(at, entry)
 }
 
-// checkLoss demands a reason for dropping more than a tenth of the evidence. Commands of format 1 had none.
+// owesReason reports whether the amendment gives no reason, although it could. Commands of format 1 had none.
+func (a Amend) owesReason(format int) bool { return format > 1 && strings.TrimSpace(a.Reason) == "" }
+
+// largest is what a loss is measured against, so that many small ones add up.
+func (b *book) largest() size {
+	return size{max(b.Largest.Resolvers, b.Resolvers), max(b.Largest.Users, b.Users)}
+}
+
+// checkLoss demands a reason for dropping more than a tenth of the evidence.
 func (b *book) checkLoss(c Command) error {
-	request := *c.Amend
-	large := b.Resolvers-request.Resolvers > b.Resolvers/10 || b.Users-request.Users > b.Users/10
-	if large && c.Format > 1 && strings.TrimSpace(request.Reason) == "" {
+	request, had := *c.Amend, b.largest()
+	large := had.Resolvers-request.Resolvers > had.Resolvers/10 || had.Users-request.Users > had.Users/10
+	if large && request.owesReason(c.Format) {
 		return fault.Refusedf("the amendment would leave %s of %s, and %s of %s",
-			display.Count(request.Resolvers), display.Plural(b.Resolvers, "resolver"), display.Count(request.Users), display.Plural(b.Users, "user")).
+			display.Count(request.Resolvers), display.Plural(had.Resolvers, "resolver"), display.Count(request.Users), display.Plural(had.Users, "user")).
 			WithFix("to add to the population, use --add-population; to drop more than a tenth, write down why (--reason)")
 	}
 	return nil

@@ -15,6 +15,14 @@ type book struct {
 	Driver string `json:"driver"`
 	// Shared is the number of steps that a branch took from its parent.
 	Shared int `json:"shared,omitempty"`
+	// Largest is the most that earlier populations have held, since an amendment last gave a reason.
+	Largest size `json:"largest,omitzero"`
+}
+
+// size is how much a population holds.
+type size struct {
+	Resolvers int64 `json:"resolvers"`
+	Users     int64 `json:"users"`
 }
 
 // state returns a copy of the run that later commands will not change.

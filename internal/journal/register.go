@@ -135,7 +135,7 @@ func (l *Ledger) branch(c Command) error {
 		return err
 	}
 	b := l.open(c, request.Register)
-	b.Parent, b.Shared, b.Amendments = parent.Name, request.Shared, parent.Amendments
+	b.Parent, b.Shared, b.Amendments, b.Largest = parent.Name, request.Shared, parent.Amendments, parent.Largest
 	b.append(c.At, Entry{Kind: KindBranch, Actor: c.Actor, Note: c.Note, Parent: parent.Name, ParentHead: parent.Head})
 	b.inherit(c, parent, request.Shared)
 	b.aim(c, max(request.Target, request.Shared))
