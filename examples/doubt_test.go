@@ -17,3 +17,20 @@ func TestAClientOfAnOpaqueCacheIsNeverCountedSafe(t *testing.T) {
 		}
 	}
 }
+
+// K2 signs from day 60. Whenever the resolver is seen with it later, it may have been failing until the day before.
+func TestTheTimeBeforeAnObservationIsNeverCountedSafe(t *testing.T) {
+	const goes, open = report.Go, report.Undecided
+	for day, want := range map[string][]report.Decision{
+		"59d":  {goes, goes, goes, goes, goes},
+		"90d":  {goes, goes, open, goes, goes},
+		"120d": {goes, goes, open, open, goes},
+	} {
+		phases, _ := rehearseSmall(t, "  - {name: seen, count: 1, updates: manual, anchors: [K1, K2], observed_at: "+day+"}")
+		for i, phase := range phases {
+			if phase.Decision != want[i] {
+				t.Errorf("observed at %s, %s is %s, not %s", day, phase.Step, phase.Decision, want[i])
+			}
+		}
+	}
+}

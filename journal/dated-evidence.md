@@ -20,8 +20,12 @@ From the date on, the answer is plain: go on from what was seen. The question is
 ## Choice
 
 The fourth (`resolver/evidence.go`). A resolver that is seen with nothing but the initial signers is stuck, and fails
-before its date too. The phase that holds the observation is not left in doubt: otherwise a signal could never show that
-its own phase validates. That is the one hopeful step, and a checkpoint at the date removes it.
+before its date too.
+
+At first the phase that holds the observation was not left in doubt, so that a signal could show that its own phase
+validates. That gave a false `go`: a fleet that failed at the switch, was mended by hand and was imported a month later
+validated throughout the switch. Now that time is always in doubt for the decision. Only the verdict is still given from the
+observation on, and only to a resolver that asks the root: a forwarder's doubt may be its cache's.
 
 Adopting the evidence by a restart would have been less code. But a day of signals gives all its rows one date, so they
 would all have fetched in one second, in a storm that never happened. Each keeps its cache, and draws its next probe.

@@ -80,12 +80,12 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 			}
 		}
 		t.failures = t.failures[:0]
+		troubled := len(t.drawn.Behaviours) == 0
 		for i := range t.drawn.Behaviours {
-			t.failures = append(t.failures, t.accounts[i].Failures)
+			t.failures, troubled = append(t.failures, t.accounts[i].Failures), troubled || len(t.accounts[i].Failures) > 0
 		}
 		for k, tally := range t.result.tallies {
-			record := &t.row[first+k]
-			if tally.Add(parts[k], record, t.drawn.Users); record.Verdict == verdict.Fails || record.Cause == verdict.Opaque {
+			if tally.Add(parts[k], &t.row[first+k], t.drawn.Users); troubled {
 				tally.AddCandidates(t.job.frames[first+k], t.failures, t.drawn.Users)
 			}
 		}

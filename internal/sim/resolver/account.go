@@ -90,6 +90,9 @@ func (c *Account) endPhase(r *Resolver) {
 	if record.Verdict == verdict.Unknown && record.Cause == verdict.NoCause {
 		record.Cause = verdict.Offline
 	}
+	if record.Cause == verdict.Opaque && r.observationClears(c.Failures[len(c.Failures)-1].Span, w.Phases[index].Span) {
+		record.Verdict, record.Cause = verdict.Validates, verdict.NoCause
+	}
 	record.FailingAtEnd = c.failure.IsFailure()
 	record.Trusts = r.store.Trusted &^ w.OtherKey()
 	record.serving = c.on && c.failure == verdict.NoCause

@@ -9,18 +9,15 @@ import (
 //
 // Until then it learns nothing, and holds those of them that signed at the start, which it must have had all along.
 // If it is seen with no others, it is stuck on them and fails once they stop signing. Otherwise it may have held
-// any key at any time. A set that only such a key verifies is then assumed to validate, and leaves
-// the verdict open in every phase but that of the observation, which is judged from there on.
+// any key at any time. A set that only such a key verifies is then assumed to validate, and that time is in doubt.
 type evidence struct {
 	// awaited is set before the observation, and open if it may by then have held other keys.
 	awaited, open bool
-	// earlier is set before the phase of the observation, and assumed while its cached set rests on the assumption.
-	earlier, assumed bool
-	// next is when any of that is due to change.
+	// assumed is set while its cached set rests on the assumption.
+	assumed bool
+	// next is when the observation is due.
 	next int64
 }
-
-func (e *evidence) inDoubt() bool { return e.earlier && e.assumed }
 
 // awaitEvidence sets the anchors aside until they are observed.
 func (r *Resolver) awaitEvidence() {
@@ -30,9 +27,8 @@ func (r *Resolver) awaitEvidence() {
 	}
 	observed := r.observedKeys()
 	stuck := observed&r.World.InitialSigners != 0 && observed&^(r.World.InitialSigners|r.World.OtherKey()) == 0
-	r.evidence = evidence{awaited: true, open: !stuck || b.State == population.Lost, earlier: true}
+	r.evidence = evidence{awaited: true, open: !stuck || b.State == population.Lost, next: b.ObservedAt}
 	r.automatic, r.blame.missed = false, ^observed
-	r.followEvidence(0)
 }
 
 // observedKeys returns the keys that it was seen to trust.
@@ -52,16 +48,11 @@ func (r *Resolver) seedUnobserved() {
 	r.store.Off = r.store.Off && !r.evidence.open
 }
 
-// followEvidence does what is due of the observation.
-func (r *Resolver) followEvidence(now int64) {
-	e, w, observedAt := &r.evidence, r.World, r.behaviour.ObservedAt
-	if e.next = observedAt; now >= observedAt {
-		r.adoptEvidence(now)
-	} else if phase := w.Phases[w.PhaseAt(observedAt)]; phase.Contains(observedAt) {
-		if e.earlier = now < phase.From; e.earlier {
-			e.next = phase.From
-		}
-	}
+// observationClears reports whether a phase's last time of doubt ends with the resolver being seen to hold the signing key.
+// Its verdict for that phase is then given from the observation on. The doubt still counts for the decision.
+func (r *Resolver) observationClears(doubt, phase keyset.Span) bool {
+	w, at := r.World, r.behaviour.ObservedAt
+	return len(r.Upstreams) == 0 && doubt.To == at && phase.Contains(at) && signers(&w.Sets[w.SetAt(at)])&r.observedKeys() != 0
 }
 
 // adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver,

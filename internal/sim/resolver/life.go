@@ -71,7 +71,7 @@ func (r *Resolver) live(now int64) {
 		r.life.clockSetAt = keyset.Never
 	}
 	if now >= r.evidence.next {
-		r.followEvidence(now)
+		r.adoptEvidence(now)
 	}
 	if now >= r.schedules.next {
 		r.followSchedules(now)

@@ -213,7 +213,7 @@ func (r *Resolver) lenientFailure() verdict.Cause {
 	return verdict.ValidationOff
 }
 
-func (r *Resolver) inDoubt() bool { return r.forwarding.inDoubt || r.evidence.inDoubt() }
+func (r *Resolver) inDoubt() bool { return r.forwarding.inDoubt || r.evidence.assumed }
 
 // Snapshot is what an observer can see of a resolver between two events.
 type Snapshot struct {
