@@ -61,8 +61,8 @@ func TestStormOverloadsTCPAndEchoes(t *testing.T) {
 	expect(t, "fell back to TCP", storm.FellBackToTCP, 500_000, 500_000)
 	// Five seconds of first tries and four more of retries, at 16,000 a second.
 	expect(t, "overload failures", storm.Causes["overload"], 500_000-9*16_000, 500_000-5*16_000)
-	// Of some 370,000 waits with a mean of 906 s, the longest is about 906 s × ln(370,000).
-	expect(t, "longest failure", storm.LongestFailure, 10_000, 15_000)
+	// The losers come back together every 906 s, and each time only nine seconds' worth get through.
+	expect(t, "longest failure", storm.LongestFailure, 15*60, 2*60*60)
 	expect(t, "still failing", storm.FailingAtEnd, 0, 0)
 	// 50,000 first tries, and most of the second and third tries of the seconds before.
 	expect(t, "peak UDP in the north", storm.Sites[0].UDP.Peak, 100_000, 150_000)

@@ -251,22 +251,27 @@ func (s *solver) admitArrivals() (until int64) {
 	}
 
 	for _, w := range s.waves {
-		w.arriving, w.sharp = 0, false
+		w.arriving, w.retrying, w.sharp = 0, 0, false
 	}
 	for _, a := range s.arrivals {
 		w, rate := a.wave, a.rate
-		if a.left > 0 {
+		switch {
+		case a.retry && w.lapsing: // Its probes no longer matter.
+		case a.left > 0:
 			rate = times(rate, w.left) / a.left
-		} else if a.From == s.now {
+		case a.From == s.now:
 			w.release(-times(rate, float64(a.To-a.From)))
 		}
 		if rate == 0 {
 			continue
 		}
 		s.activate(w)
-		w.starting = a.left == 0
-		w.probes = !w.starting && !a.retry && w.class.Grace > 0 && !w.lapsing
-		w.arriving, w.sharp, w.lastArrival = w.arriving+rate, w.sharp || a.To-a.From <= sharpSeconds, a.To
+		if w.sharp, w.lastArrival = w.sharp || a.To-a.From <= sharpSeconds, a.To; a.retry {
+			w.retrying += rate
+		} else {
+			w.arriving, w.lastFresh, w.starting = w.arriving+rate, a.To, a.left == 0
+			w.probes = !w.starting && w.class.Grace > 0 && !w.lapsing
+		}
 		until = min(until, a.To)
 	}
 	return until
@@ -274,7 +279,7 @@ func (s *solver) admitArrivals() (until int64) {
 
 func (s *solver) activate(w *wave) {
 	if !w.active {
-		w.active, w.arriving, w.sharp, s.waves = true, 0, false, append(s.waves, w)
+		w.active, w.arriving, w.retrying, w.sharp, s.waves = true, 0, 0, false, append(s.waves, w)
 	}
 }
 
@@ -301,7 +306,7 @@ func (s *solver) addUpFetches() (longest int64) {
 			*fetches, longest = *fetches+w.probing/c.reprobeGap(), min(longest, int64(c.Probes.Pause)/4+1)
 		}
 		if longest = min(longest, int64(c.Period)); !w.sharp {
-			*fetches += w.arriving
+			*fetches += w.arriving + w.retrying
 		} else {
 			w.beginTries()
 		}
@@ -402,7 +407,7 @@ func (s *solver) advance(tick keyset.Span) {
 	seconds, steady := float64(tick.To-tick.From), s.steadyNow()
 	var inStep [plan.MaxSites]float64
 	for _, w := range s.waves {
-		w.advance(&s.row, w.class.route.missed, seconds)
+		w.advance(&s.row, tick)
 		inStep[w.class.Home] += (w.prompt + w.relieved) / seconds
 	}
 	for _, w := range s.waves {

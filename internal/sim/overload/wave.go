@@ -18,7 +18,7 @@ type wave struct {
 	trying  []tries
 	inTries bool
 	failing float64
-	// sinceFresh is the seconds since the last try of a new fetch.
+	// sinceFresh is the seconds since its last sharp arrival.
 	sinceFresh int
 	// restarts is the rate at which each restarts at random, which takes it out of step.
 	restarts float64
@@ -26,15 +26,20 @@ type wave struct {
 	endings []ending
 	left    float64
 
-	// arriving is the rate of first tries in this tick, and sharp whether they come in a burst of seconds.
-	arriving float64
-	sharp    bool
+	// arriving is the rate of new fetches in this tick, retrying that of those after a fixed pause, and sharp whether they come in a burst of seconds.
+	arriving, retrying float64
+	sharp              bool
 	// In this tick, prompt is how many are answered within their tries, and relieved how many after waiting.
 	prompt, relieved float64
 	active           bool
-	lastArrival      int64
+	// lastArrival is when the last one ends, and lastFresh the last that was no retry.
+	lastArrival, lastFresh int64
 	// echoes holds the last arrival that those answers have caused, without jitter and with it.
 	echoes [2]*arrival
+	// In this tick, spent is how many used up their tries, and spending how many began tries that they will use up,
+	// if they come back in step. retry is the last arrival of the latter.
+	spent, spending float64
+	retry           *arrival
 
 	// starting is set while its fetches are the first after a start. beside is the wave of the Probes that follow.
 	starting bool
@@ -63,7 +68,7 @@ type arrival struct {
 	rate float64
 	// left is the wave's when the arrival became due, or zero for resolvers that are new to the wave.
 	left float64
-	// retry is set if their last fetch found no site in service.
+	// retry is set if their last fetch got no answer.
 	retry bool
 }
 
@@ -144,13 +149,13 @@ func (w *wave) beginTries() {
 	if w.trying == nil {
 		w.trying = make([]tries, w.class.Budget())
 	}
-	w.trying[0].fresh, w.inTries = w.arriving, true
+	w.trying[0], w.inTries = tries{w.arriving, w.retrying}, true
 }
 
 // beginRetries has those whose pause ends in this second do so too.
 func (w *wave) beginRetries() {
-	w.trying[0].again = w.waiting / float64(w.class.Pause+1)
-	w.waiting -= w.trying[0].again
+	again := w.waiting / float64(w.class.Pause+1)
+	w.trying[0].again, w.waiting = w.trying[0].again+again, w.waiting-again
 }
 
 // offerTries adds the single tries that are due in this second.
@@ -162,29 +167,35 @@ func (w *wave) offerTries(row *Row, offered load) {
 	}
 }
 
-// advance plays a tick, in which a whole fetch goes unanswered with the given chance.
-func (w *wave) advance(row *Row, missed, seconds float64) {
-	if w.prompt, w.relieved, w.failed = 0, 0, 0; !w.sharp {
-		w.failed = times(times(w.arriving, seconds), missed)
-		w.prompt = times(w.arriving, seconds) - w.failed
+// advance plays a tick.
+func (w *wave) advance(row *Row, tick keyset.Span) {
+	missed, seconds, inTries := w.class.route.missed, float64(tick.To-tick.From), w.inTries
+	if w.prompt, w.relieved, w.failed, w.spent, w.spending = 0, 0, 0, 0, 0; !w.sharp {
+		fresh, again := times(w.arriving, seconds), times(w.retrying, seconds)
+		w.prompt, w.relieved = times(fresh, 1-missed), times(again, 1-missed)
+		if w.spending = again - w.relieved; w.probes {
+			w.failed = fresh - w.prompt
+		} else {
+			w.spending += fresh - w.prompt
+		}
 	}
-	if !w.probes {
-		failing := (w.failing + w.failed) / (1 + seconds/float64(w.class.Budget()))
-		w.waiting, w.failing, w.failed = w.waiting+w.failing+w.failed-failing, failing, 0
+	if inTries {
+		w.advanceTries(row)
 	}
-	if w.inTries {
-		// With no site in service the pause is fixed. A short one hardly parts the bursts of tries.
-		w.advanceTries(row, missed == 1 && int(w.class.Pause) > len(w.trying) && !w.lapsing)
-	} else {
+	if !w.keepsStep(tick.From) {
+		w.failing, w.waiting, w.spent, w.spending = w.failing+w.spending, w.waiting+w.spent, 0, 0
+	}
+	failing := w.failing / (1 + seconds/float64(w.class.Budget()))
+	if w.waiting, w.failing = w.waiting+w.failing-failing, failing; !inTries {
 		waiting := w.waiting / (1 + times(seconds, 1-missed)/w.class.retryGap())
-		w.waiting, w.relieved = waiting, w.waiting-waiting
+		w.waiting, w.relieved = waiting, w.relieved+w.waiting-waiting
 	}
 	if w.lapsing {
 		w.prompt += w.advanceProbes(missed, seconds)
 	}
 }
 
-func (w *wave) advanceTries(row *Row, keepsStep bool) {
+func (w *wave) advanceTries(row *Row) {
 	for try := range int(w.class.Tries) {
 		if due := &w.trying[try*int(w.class.Gap)]; *due != (tries{}) {
 			chance := row.send(&w.class.Route, try, 0, nil)
@@ -193,20 +204,21 @@ func (w *wave) advanceTries(row *Row, keepsStep bool) {
 		}
 	}
 	last := len(w.trying) - 1
-	if w.waiting += w.trying[last].again; w.probes || keepsStep {
+	if w.spent = w.trying[last].again; w.probes {
 		w.failed += w.trying[last].fresh
 	} else {
-		w.waiting += w.trying[last].fresh
+		w.spent += w.trying[last].fresh
 	}
 	copy(w.trying[1:], w.trying[:last])
 	w.trying[0] = tries{}
 	// After a short pause, the first few retries are in step too.
 	const fewFetches = 3
-	if w.sinceFresh++; slices.ContainsFunc(w.trying, func(t tries) bool { return t.fresh > 0 }) {
+	if w.sinceFresh++; w.sharp {
 		w.sinceFresh = 0
 	}
-	retrying := w.waiting >= 1 && int(w.class.Pause) <= len(w.trying) && w.sinceFresh < fewFetches*len(w.trying)
-	if w.inTries = w.sinceFresh == 0 || retrying; !w.inTries {
+	trying := w.sinceFresh < len(w.trying) && slices.ContainsFunc(w.trying, func(t tries) bool { return t != tries{} })
+	retrying := w.waiting+w.spent >= 1 && int(w.class.Pause) <= len(w.trying) && w.sinceFresh < (1+fewFetches)*len(w.trying)
+	if w.inTries = trying || retrying; !w.inTries {
 		for _, t := range w.trying {
 			w.waiting += t.again
 		}
@@ -214,15 +226,35 @@ func (w *wave) advanceTries(row *Row, keepsStep bool) {
 	}
 }
 
-// passOnFailures has those whose tries were used up in a tick, but who do not wait at random, come again.
+// LongPause is the shortest pause after which those who lost in one burst are taken to come back as another.
+const LongPause = 60
+
+// keepsStep reports whether a wave's failures come back after a fixed pause. With no site in service all
+// pauses are fixed, though a short one hardly parts the bursts of tries. Otherwise they drift apart in the end.
+func (w *wave) keepsStep(now int64) bool {
+	const mostBursts = 32
+	c, pause := w.class, int64(w.class.Pause)
+	switch {
+	case w.left == 0 && !w.lapsing, c.probesOnly, w.spent+w.spending < nobody:
+		return false
+	case c.route.missed == 1:
+		return pause > c.Budget() && w.spending == 0
+	}
+	return pause >= LongPause && now < w.lastFresh+mostBursts*(c.Budget()+pause)
+}
+
+// passOnFailures has those who got no answer in a tick come again.
 func (s *solver) passOnFailures(w *wave, tick keyset.Span) {
-	switch pause := int64(w.class.Pause); {
-	case w.failed == 0:
-	case w.probes:
-		w.class.absent += w.release(w.failed)
+	c := w.class
+	if w.failed > 0 {
+		c.absent += w.release(w.failed)
 		s.lapse(w, tick)
-	case w.left > 0:
-		s.expect(&arrival{Span: keyset.Span{From: tick.To + pause, To: tick.To + pause + 1}, wave: w, rate: w.failed, left: w.left, retry: true})
+	}
+	if pause := int64(c.Pause); w.spent+w.spending > 0 {
+		next := arrival{Span: keyset.Span{From: tick.To + pause, To: tick.To + pause + 1}, wave: w, left: w.left, retry: true}
+		s.expectEcho(new(*arrival), next, w.spent, tick)
+		next.From, next.To = max(tick.From+c.Budget()+pause, tick.To), tick.To+c.Budget()+pause
+		s.expectEcho(&w.retry, next, w.spending, tick)
 	}
 }
 

@@ -22,6 +22,7 @@ profiles:
   flooder: {base: unbound, flood_when_revoked: 10s}
   once: {base: powerdns, tries: 1, retry_when_failing: 58s}
   once-flooder: {base: powerdns, tries: 1, retry_when_failing: 58s, flood_when_revoked: 10s}
+  patient: {base: powerdns, retry_when_failing: 59s}
   eager: {base: powerdns, retry_when_failing: 5s}
 `
 
@@ -62,6 +63,7 @@ const (
 
 var (
 	threeSites = list("name: a, share: 50%, udp_per_second: 40", "name: b, share: 30%, udp_per_second: 20", "name: c, share: 20%, udp_per_second: 6")
+	spilling   = list("name: a, share: 70%, udp_per_second: 2", "name: b, share: 30%, udp_per_second: 6")
 	threeTCP   = list("name: a, share: 50%, tcp_per_second: 40", "name: b, share: 30%, tcp_per_second: 20", "name: c, share: 20%, tcp_per_second: 6")
 )
 
@@ -73,6 +75,8 @@ var trials = []trial{
 	{name: "one storm", ttl: "12h", end: "4h", sites: threeSites, groups: list("count: 4000, software: unbound, " + pushed)},
 	{name: "one storm over TCP", ttl: "12h", end: "4h", large: true, sites: threeTCP, groups: list("count: 4000, software: unbound, " + pushed)},
 	{name: "a storm that barely overloads", ttl: "12h", end: "4h", sites: oneSite(300), groups: list("count: 4000, software: unbound, " + pushed)},
+	{name: "losers come back in step", ttl: "12h", end: "6h", sites: threeSites, groups: list("count: 4000, software: rfc5011, " + static + pushed)},
+	{name: "losers come back each minute", ttl: "1h", end: "5h", sites: threeSites, groups: list("count: 4000, software: powerdns, " + static + pushed)},
 	{name: "a storm that echoes", ttl: "1h", end: "8h", sites: threeSites, groups: list("count: 4000, software: eager, " + static + pushed)},
 	{name: "an echo meets less capacity", ttl: "1h", end: "6h", groups: list("count: 4000, software: eager, " + static + pushed),
 		sites: list("name: a, udp_per_second: 200, changes: [{at: 2h30m, udp_per_second: 30}]")},
@@ -97,8 +101,9 @@ var trials = []trial{
 	{name: "a starved site", ttl: "10m", end: "2h", sites: oneSite(2), groups: list("count: 1500, " + static + "software: powerdns")},
 	{name: "a starved site of probes", ttl: "1h", end: "5h", sites: oneSite(1), groups: list("count: 4000, software: unbound")},
 	// Hopeful: at two queries a second, the counts make too little of chance.
-	{name: "a starved site spills", under: 0.12, ttl: "5m", end: "2h", sites: list("name: a, share: 70%, udp_per_second: 2", "name: b, share: 30%, udp_per_second: 6"),
-		groups: list("count: 2500, " + static + "software: powerdns")},
+	{name: "a starved site spills", under: 0.12, ttl: "5m", end: "2h", sites: spilling, groups: list("count: 2500, " + static + "software: patient")},
+	// Hopeful: exact timers gather the losers of lasting overload into clumps, between which the sites idle. The rule has them wait at random.
+	{name: "a starved site spills, with fixed pauses", under: 0.7, ttl: "5m", end: "2h", sites: spilling, groups: list("count: 2500, " + static + "software: powerdns")},
 	// Gloomy: those who meet in one second drift apart, but the counts have them meet at random for ever.
 	{name: "chance overloads a small site", over: 4, ttl: "20m", end: "4h", sites: oneSite(4), groups: list("count: 4000, " + static + "software: rfc5011")},
 	// Gloomy: a resolver whose probe and refetch both fail is counted as two.

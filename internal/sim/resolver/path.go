@@ -143,16 +143,21 @@ func (r *Resolver) tryEach(kind Event, first, now int64, set *keyset.KeySet) int
 }
 
 // retry sets a timer whose fetch got no answer. Where chance decided that, it waits until a later one gets through.
+// But a long pause is kept to the second unless the overload is lasting, so that the losers of a burst come back as one.
 func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 	f := &r.Timers.Fetch[kind]
-	if *f = (Fetch{Due: now + pause}); got.drawn {
-		r.unrepeatable()
-		key := draw.Key(r.key.For(purposeWait).At(now*int64(Fetches) + int64(kind)))
-		if r.Wire != nil {
-			f.Due = pauseAtRandom(now, pause, key)
-			return
-		}
-		f.Due, f.Stage = max(r.Shares.Wait(&r.route, r.risks, now, pause, key), now+1), Waiting
+	if *f = (Fetch{Due: now + pause}); !got.drawn {
+		return
+	}
+	r.unrepeatable()
+	key := draw.Key(r.key.For(purposeWait).At(now*int64(Fetches) + int64(kind)))
+	risks := r.risks.From(now)
+	switch lasting := len(risks) > 0 && risks[0].Contains(now) && risks[0].Missed != 0; {
+	case kind == Refetch && pause >= overload.LongPause && (r.Wire != nil || !lasting):
+	case r.Wire != nil:
+		f.Due = pauseAtRandom(now, pause, key)
+	default:
+		f.Due, f.Stage = max(r.Shares.Wait(&r.route, risks, now, pause, key), now+1), Waiting
 	}
 }
 
