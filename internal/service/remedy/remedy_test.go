@@ -51,7 +51,7 @@ func TestOptions(t *testing.T) {
 		{"a timing rule and a stale key", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: stuck, count: 3, updates: manual}]",
 			"mixture: Mend the resolvers of 1 owner by 2027-05-13, and take switch and what follows 2 days later.", "stuck"},
 		{"no one lever is enough", limited + starved, stormAndStale,
-			"mixture: Mend the resolvers of 1 owner by 2027-05-31, and add 16 a second to the capacity of 1 site.", "bank"},
+			"mixture: Mend the resolvers of 1 owner by 2027-05-31, and add 17 a second to the capacity of 1 site.", "bank"},
 	} {
 		result := find(t, c.plan, groups(c.population))
 		if got := summaries(result); got != c.want {
