@@ -51,7 +51,7 @@ func (c *class) expiry() float64 {
 		return 2 / float64(c.Grace) // At half that, too many would outlast a long outage.
 	}
 	x := times(float64(c.Grace), 1-c.route.missed) / c.reprobeGap()
-	return 1 / times(float64(c.Grace), 1+times(x/2, 1+times(x/3, 1+x/4)))
+	return 1 / times(float64(c.Grace), 1+times(x/2, 1+times(x/3, 1+times(x, 0.25))))
 }
 
 // fetches returns the rate of whole fetches in the tick that begins now, and the longest that it may be.
@@ -150,5 +150,5 @@ func (s *solver) gather(c *class, tick keyset.Span) {
 
 // decay returns about e^-x, for an x that is not negative.
 func decay(x float64) float64 {
-	return 1 / (1 + times(x, 1+times(x/2, 1+times(x/3, 1+x/4))))
+	return 1 / (1 + times(x, 1+times(x/2, 1+times(x/3, 1+times(x, 0.25)))))
 }
