@@ -21,3 +21,16 @@ the check catches a starved generator, but a busy machine still lowers what the 
 - The first version asked the kernel for a free port and handed it to NSD. In two of four starts on a machine with thousands of
   connections, NSD found it taken. The port now comes from below the range of outgoing connections, and no
   query is sent before NSD logs that it has started.
+
+## TCP capacity beside UDP
+
+With model 2's retries, the replay of `examples/storm` offered up to 99,000 UDP queries a second beside the TCP ones. NSD
+answered nearly all of them, and only 183,365 TCP attempts where the model, at the measured 31,000 a second, served
+275,931. (The machine was overloaded, and the generator left 12% unsent.) Second by second, NSD's TCP answers were close
+to its capacity times the share of its time that UDP left. So the line that the command prints for a plan was too hopeful.
+
+| Option | Result |
+|---|---|
+| Keep the figure measured alone, and advise a margin | A third too high in that run. |
+| Subtract the storm's peak UDP rate (546fb5a) | Less TCP capacity means more retries, and so a higher peak. It ended at 3,100 a second, and predicted 29,267 answers where NSD gave 149,060. |
+| Subtract the UDP rate that the average query meets (6e6df28) | Chosen. NSD answered from 12% fewer to 6% more than predicted, in [six runs](../internal/lab/storm/README.md). |
