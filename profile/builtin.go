@@ -185,6 +185,7 @@ func powerDNS() *Profile {
 func dnsmasq() *Profile {
 	p := static("dnsmasq")
 	p.NeedsValidUpstream = true
+	p.PassesOnSilence = true
 	p.TakesFirstError = true
 	p.AsksAnyUpstream = true
 	p.UserQueryGap = userQueryGap

@@ -84,6 +84,7 @@ type Profile struct {
 	ShrinksOnTimeout bool
 	TCPAfterTimeouts int
 	StaysOnTCP       bool
+	PassesOnSilence  bool
 }
 
 // MaxTries is the most tries that one fetch may make.

@@ -7,6 +7,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
 )
 
 // Scenario is a generated plan and population, as the text of their files.
@@ -36,6 +38,9 @@ func Generate(seed uint64, software string, number int) Scenario {
 	}
 	// News takes up to a TTL to reach a resolver. Each cache on the way can hold it back for half as long again.
 	ttl := max(g.ttl, g.newTTL)
+	if g.longestLook = 12 * hour; software == "bind" { // The others cap the TTL at a day.
+		g.longestLook = rfc5011.QueryInterval(ttl, keyset.Never)
+	}
 	g.calendar = calendar{dice: d, margin: g.lag + ttl + int64(len(g.caches))*ttl/2 + 6*hour, moments: []int64{0}}
 	return Scenario{Name: name, Plan: g.plan(name), Population: g.population(software)}
 }
@@ -55,6 +60,8 @@ type generator struct {
 	// The key set's TTL changes to newTTL, unless that is zero.
 	ttl, newTTL int64
 	caches      [][]string
+	// longestLook is the most time between two of the subject's probes while a key is pending.
+	longestLook int64
 	// lag is how far one of two root sites is behind the other, if it is.
 	lag int64
 	// pinned is set if a resolver can reach only one of the sites.

@@ -34,7 +34,7 @@ var (
 	switchToK2 = step{"switch", "sign: [K2]", 15, 75}
 	revokeK1   = step{"revoke", "revoke: [K1]", 5, 40}
 	removeK1   = step{"remove", "remove: [K1]", 5, 35}
-	// republishAtOnce follows within a day or so, where no cache could hide that.
+	// republishAtOnce follows as soon as the subject must have seen the withdrawal, if no cache could hide that.
 	republishAtOnce = step{"republish-at-once", "publish: [K2]", 3, 5}
 )
 
@@ -82,8 +82,7 @@ func (g *generator) steps() (initial, steps string) {
 	}
 	for i, s := range rollover {
 		if s == republishAtOnce && rollover[i-1].id == "withdraw" && len(g.caches) == 0 {
-			// No program that drops a pending key waits more than 12 hours between two looks at it.
-			at = g.extend(at, g.between(14*hour, 30*hour))
+			at = g.extend(at, g.longestLook+g.between(2*hour, 18*hour))
 		} else {
 			at = g.bookFrom(at+s.soonest*day, at+s.longest*day)
 		}

@@ -67,6 +67,11 @@ var pathSituations = []situation{
 		want: fates{"bind": validates, "dnsmasq": validates},
 	},
 	{
+		name: "TCP refused, behind a cache that a root outage leaves waiting", resolver: "tcp: false", cache: "software: powerdns, " + bothKeys,
+		steps: publish, sites: "sites: [{name: only, share: 100%, outages: [{from: 20d, for: 5d}]}]",
+		want: fates{"knot": failsFrom(20), "bind": failsFrom(20).until(25)},
+	},
+	{
 		name: "its home site is frozen until its signatures run out", resolver: bothKeys, sites: frozenSite,
 		want: fates{
 			"unbound": validates, "bind": validates, "knot": validates,

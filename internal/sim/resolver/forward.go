@@ -26,8 +26,8 @@ type Service struct {
 	MaxReply uint16
 	// Down is set when it is not running.
 	Down bool
-	// Failing is set when it has no set to hand on.
-	Failing bool
+	// Failing is set when it has no set to hand on, and Slow if its clients' queries time out before it says so.
+	Failing, Slow bool
 	// Bogus is set when it hands on a set that it cannot validate, to those who disable checking (RFC 4035 section 3.2.2).
 	Bogus bool
 	// CachesErrors is set when a client that has once asked it with checking gets that error from then on.
@@ -50,6 +50,8 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 		offer.Down = true
 	case (withholds || f.relaying) && r.behaviour.Strict, !bogus && trouble != verdict.NoCause:
 		offer.Failing = true
+		offer.Slow = f.slow || trouble == verdict.RootOutage || trouble == verdict.Overload ||
+			trouble == verdict.UpstreamDown && r.profile.PassesOnSilence
 	default:
 		offer.Bogus, offer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
 		if r.cache.held {
@@ -79,6 +81,8 @@ type forwarding struct {
 	relaying bool
 	// inDoubt is set while it depends on one that is opaque.
 	inDoubt bool
+	// slow is set while it is cut off, and one of them is Slow.
+	slow bool
 	// stranded is set once it will ask them only over TCP, which does not get through (stays_on_tcp).
 	stranded bool
 }
@@ -94,7 +98,9 @@ func (r *Resolver) askUpstreams(now int64, got *reply, forKeys bool) {
 	r.pollUpstreams(now, got, &answers)
 	cutOff := got.trouble
 	f.rejecting = false
-	switch f.stranded = f.stranded || forKeys && cutOff == verdict.UpstreamDown && r.profile.StaysOnTCP && !r.behaviour.TCP; {
+	f.slow = cutOff != verdict.NoCause && answers.slow
+	timesOut := forKeys && (cutOff == verdict.UpstreamDown || f.slow)
+	switch f.stranded = f.stranded || timesOut && r.profile.StaysOnTCP && !r.behaviour.TCP; {
 	case f.stranded:
 		cutOff = verdict.UpstreamDown
 	case answers.refused && (r.profile.TakesFirstError || cutOff != verdict.NoCause):
@@ -123,6 +129,8 @@ type answers struct {
 	relayed reply
 	// refused is set if any cache gives an error for a set that it finds bogus.
 	refused bool
+	// slow is set if any cache is Slow.
+	slow bool
 	// inDoubt is set if the outcome rests on a cache of which that is open.
 	inDoubt bool
 }
@@ -138,7 +146,7 @@ func (r *Resolver) pollUpstreams(now int64, best *reply, a *answers) {
 		} else {
 			upstream.Offer(now, &offer)
 		}
-		anyInDoubt = anyInDoubt || offer.InDoubt
+		anyInDoubt, a.slow = anyInDoubt || offer.InDoubt, a.slow || offer.Slow
 		next := reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
 		next.timely = next.set != NoSet && r.timely(&r.World.Sets[next.set], now)
 		switch {
