@@ -72,6 +72,10 @@ var pathSituations = []situation{
 		want: fates{"knot": failsFrom(20), "bind": failsFrom(20).until(25)},
 	},
 	{
+		name: "fragments lost, and a root outage", resolver: bothKeys + ", edns: 4096, fragments: false", newKey: rsa3072,
+		sites: "sites: [{name: only, share: 100%, outages: [{from: 100d, for: 5d}]}]", want: fates{"bind": failsFrom(100).until(105)},
+	},
+	{
 		name: "its home site is frozen until its signatures run out", resolver: bothKeys, sites: frozenSite,
 		want: fates{
 			"unbound": validates, "bind": validates, "knot": validates,

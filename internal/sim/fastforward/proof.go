@@ -34,6 +34,8 @@ type proofs struct {
 	of              [resolver.Life]proof
 	// begun holds, for a fetch under way, when it began and until when its beginning would go the same way.
 	begun [resolver.Fetches]keyset.Span
+	// begunSpared is set if that beginning was outside the resolver's risks.
+	begunSpared [resolver.Fetches]bool
 	// aligned is the last time for which a cache's expiry set a timer, if every fetch since has been a proof.
 	aligned int64
 }
@@ -95,7 +97,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 		f, other := &t.Fetch[event], 1-event
 		switch stage := before[event].Stage; {
 		case f.Stage == resolver.Trying && stage == resolver.Idle:
-			ps.begun[event] = keyset.Span{From: now, To: p.sameUntil(now)}
+			ps.begun[event], ps.begunSpared[event] = keyset.Span{From: now, To: p.sameUntil(now)}, c.Spared
 			return
 		case f.Stage == resolver.Trying:
 			ps.begun[event].From = keyset.Always
@@ -104,6 +106,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 			return
 		case stage == resolver.Trying:
 			began, made.until = ps.begun[event].From, min(made.until, ps.begun[event].To)
+			made.spared = ps.begunSpared[event]
 		}
 		made.took, made.period, made.life, made.renews = now-began, f.Due-began, t.Expires-now, c.Renewed
 	}
@@ -111,7 +114,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 		return
 	}
 
-	made.until, made.spared = min(made.until, p.sameUntil(now)), c.Spared
+	made.until, made.spared = min(made.until, p.sameUntil(now)), made.spared || c.Spared
 	if event != resolver.Restart {
 		if ps.aligned = aligned; c.Inherited != resolver.None {
 			p.followRhythm(&made, now, t.Fetch[event].Due)
