@@ -20,6 +20,16 @@ contents:
   - {src: packaging/systemd/default, dst: /etc/default/rollcall, type: config|noreplace}
   - {dst: /etc/rollcall, type: dir}
   - {src: docs, dst: /usr/share/doc/rollcall/docs, type: tree}
+  # The pages and files to which the manual links.
+  - {src: "*.md", dst: /usr/share/doc/rollcall/}
+  - {src: example_test.go, dst: /usr/share/doc/rollcall/}
+  - {src: "schema/*.json", dst: /usr/share/doc/rollcall/schema/}
+  - {src: internal/lab/README.md, dst: /usr/share/doc/rollcall/internal/lab/}
+  - {src: internal/lab/storm/README.md, dst: /usr/share/doc/rollcall/internal/lab/storm/}
+  - {src: test/faults/README.md, dst: /usr/share/doc/rollcall/test/faults/}
+  - {src: test/scenarios/README.md, dst: /usr/share/doc/rollcall/test/scenarios/}
+  - {src: test/simulation/README.md, dst: /usr/share/doc/rollcall/test/simulation/}
+  - {src: ../../rollcall/examples, dst: /usr/share/doc/rollcall/examples, type: symlink}
   - {src: examples, dst: /usr/share/rollcall/examples, type: tree}
 scripts:
   postinstall: packaging/postinstall

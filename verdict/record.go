@@ -26,7 +26,7 @@ type Record struct {
 	FailingAtEnd bool
 	// NewlyFailing is set when it fails in this phase and did not in the one before.
 	NewlyFailing bool
-	// UsedTCP is set when it asked the root for the key set over TCP.
+	// UsedTCP is set if it has no upstream and ran, with TCP, while a set larger than its buffer was signed.
 	UsedTCP bool
 	// Trusts holds its anchors at the phase's end.
 	Trusts keyset.Keys
