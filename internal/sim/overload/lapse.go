@@ -16,9 +16,9 @@ func (s *solver) lapse(from *wave, tick keyset.Span) {
 	w.release(-amount)
 	w.probing += amount
 
-	next := arrival{Span: keyset.Span{From: tick.From + int64(c.Grace), To: tick.To + int64(c.Grace)}, wave: w, left: 1}
+	next := arrival{Span: keyset.Span{From: tick.From + int64(c.Grace), To: tick.To + int64(c.Grace)}, wave: w}
 	next.From = max(next.From, tick.To)
-	s.expectEcho(&w.echoes[0], next, amount/w.left, tick)
+	s.expectEcho(&w.echoes[0], next, amount, tick)
 }
 
 // advanceProbes plays a tick of a wave of failed probes, and returns how many are answered.

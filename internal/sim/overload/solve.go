@@ -257,8 +257,8 @@ func (s *solver) admitArrivals() (until int64) {
 		w, rate := a.wave, a.rate
 		switch {
 		case a.retry && w.lapsing: // Its probes no longer matter.
-		case a.left > 0:
-			rate = times(rate, w.left) / a.left
+		case a.echo:
+			rate = times(rate, w.left)
 		case a.From == s.now:
 			w.release(-times(rate, float64(a.To-a.From)))
 		}
@@ -269,7 +269,7 @@ func (s *solver) admitArrivals() (until int64) {
 		if w.sharp, w.lastArrival = w.sharp || a.To-a.From <= sharpSeconds, a.To; a.retry {
 			w.retrying += rate
 		} else {
-			w.arriving, w.lastFresh, w.starting = w.arriving+rate, a.To, a.left == 0
+			w.arriving, w.lastFresh, w.starting = w.arriving+rate, a.To, !a.echo
 			w.probes = !w.starting && w.class.Grace > 0 && !w.lapsing
 		}
 		until = min(until, a.To)

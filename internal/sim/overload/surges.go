@@ -19,6 +19,8 @@ type surge struct {
 	series []series
 	// sharp is set if they crowd into some seconds of the block, and are not spread over it.
 	sharp bool
+	// rest is the blocks that follow without a break, of a slow surge. One wave stands for them all.
+	rest []surge
 }
 
 // blockSeconds is the length of a block, unless a cycle is too short for that.
@@ -40,7 +42,28 @@ func (s *solver) findSurges(all []series) []surge {
 		surges = s.appendCycleSurges(surges, int64(every), cycles[every])
 	}
 	slices.SortStableFunc(surges, func(a, b surge) int { return cmp.Compare(a.block.From, b.block.From) })
-	return surges
+	return s.joinSlowSurges(surges)
+}
+
+// joinSlowSurges keeps a surge of hours from becoming thousands of waves. None is joined across a phase's start.
+func (s *solver) joinSlowSurges(all []surge) (joined []surge) {
+	const mostSeconds = 64 * blockSeconds
+	// By class: the place of its last slow surge, and when that ends.
+	last, ends := make([]int, len(s.classes)), slices.Repeat([]int64{keyset.Never}, len(s.classes))
+	for _, next := range all {
+		if next.sharp {
+			joined = append(joined, next)
+			continue
+		}
+		from, longest := next.block.From, min(mostSeconds, int64(s.classes[next.class].Period)/4)
+		if i := last[next.class]; ends[next.class] == from && from < joined[i].block.From+longest && s.calendar.PhaseAt(from-1) == s.calendar.PhaseAt(from) {
+			joined[i].rest = append(joined[i].rest, next)
+		} else {
+			last[next.class], joined = len(joined), append(joined, next)
+		}
+		ends[next.class] = next.block.To
+	}
+	return joined
 }
 
 // standsOut reports whether the series that start at a site in one block are more than

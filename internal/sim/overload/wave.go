@@ -66,8 +66,8 @@ type arrival struct {
 	keyset.Span
 	wave *wave
 	rate float64
-	// left is the wave's when the arrival became due, or zero for resolvers that are new to the wave.
-	left float64
+	// echo is set unless its resolvers are new to the wave. Then the rate is for each of the wave's series that are left.
+	echo bool
 	// retry is set if their last fetch got no answer.
 	retry bool
 }
@@ -76,26 +76,31 @@ type arrival struct {
 const sharpSeconds = 32
 
 // begin makes a wave of a surge.
-func (s *solver) begin(surge *surge) {
-	w := &wave{class: &s.classes[surge.class], began: surge.block.From}
+func (s *solver) begin(first *surge) {
+	w := &wave{class: &s.classes[first.class], began: first.block.From}
 	var restarts Rate
-	for _, one := range surge.series {
-		w.left, restarts = w.left+float64(one.count), restarts+one.restarts
-		w.endings = append(w.endings, ending{int64(one.end), float64(one.count)})
+	for _, part := range append([]surge{*first}, first.rest...) {
+		before := w.left
+		for _, one := range part.series {
+			w.left, restarts = w.left+float64(one.count), restarts+one.restarts
+			w.endings = append(w.endings, ending{int64(one.end), float64(one.count)})
+		}
+		if !part.sharp {
+			s.expect(&arrival{Span: part.block, wave: w, rate: (w.left - before) / float64(part.block.To-part.block.From)})
+		}
 	}
 	w.restarts = restarts.perSecond() / w.left
 	slices.SortStableFunc(w.endings, func(a, b ending) int { return cmp.Compare(a.at, b.at) })
 	if w.endings[0].at < s.calendar.End {
 		s.ending.add(w.endings[0].at, w)
 	}
-	if !surge.sharp {
-		s.expect(&arrival{Span: surge.block, wave: w, rate: w.left / float64(surge.block.To-surge.block.From)})
+	if !first.sharp {
 		return
 	}
 	var last *arrival
-	for _, one := range surge.series {
-		if first := int64(one.first); last == nil || last.From != first {
-			last = &arrival{Span: keyset.Span{From: first, To: first + 1}, wave: w}
+	for _, one := range first.series {
+		if at := int64(one.first); last == nil || last.From != at {
+			last = &arrival{Span: keyset.Span{From: at, To: at + 1}, wave: w}
 			s.expect(last)
 		}
 		last.rate += float64(one.count)
@@ -251,7 +256,7 @@ func (s *solver) passOnFailures(w *wave, tick keyset.Span) {
 		s.lapse(w, tick)
 	}
 	if pause := int64(c.Pause); w.spent+w.spending > 0 {
-		next := arrival{Span: keyset.Span{From: tick.To + pause, To: tick.To + pause + 1}, wave: w, left: w.left, retry: true}
+		next := arrival{Span: keyset.Span{From: tick.To + pause, To: tick.To + pause + 1}, wave: w, retry: true}
 		s.expectEcho(new(*arrival), next, w.spent, tick)
 		next.From, next.To = max(tick.From+c.Budget()+pause, tick.To), tick.To+c.Budget()+pause
 		s.expectEcho(&w.retry, next, w.spending, tick)
@@ -304,10 +309,10 @@ func (s *solver) comeBack(w *wave, tick keyset.Span, prompt, relieved float64) {
 		}
 		grid := max(jitter/8, 1)
 		from, to := (tick.From+period-jitter/2+grid/2)/grid*grid, (tick.To+period+jitter/2+grid/2)/grid*grid
-		s.expectEcho(&w.echoes[1], arrival{Span: keyset.Span{From: max(from, tick.To), To: to}, wave: w, left: w.left}, jittered, tick)
+		s.expectEcho(&w.echoes[1], arrival{Span: keyset.Span{From: max(from, tick.To), To: to}, wave: w}, jittered, tick)
 	}
 	next := keyset.Span{From: tick.From + period, To: tick.To + period}
-	s.expectEcho(&w.echoes[0], arrival{Span: next, wave: w, left: w.left}, prompt+relieved, tick)
+	s.expectEcho(&w.echoes[0], arrival{Span: next, wave: w}, prompt+relieved, tick)
 }
 
 // expectEcho spreads an amount over an arrival. Joining that to the last, if they are nearly the same, keeps a long echo cheap.
@@ -315,9 +320,12 @@ func (s *solver) expectEcho(echo **arrival, next arrival, amount float64, tick k
 	if amount <= 0 {
 		return
 	}
-	next.rate = amount / float64(next.To-next.From)
+	if w := next.wave; !next.retry || !w.lapsing {
+		amount /= w.left // Then arrivals can be joined though some series end in between.
+	}
+	next.rate, next.echo = amount/float64(next.To-next.From), true
 	switch last := *echo; {
-	case last == nil || last.From < tick.To || last.left != next.left:
+	case last == nil || last.From < tick.To:
 	case last.Span == next.Span:
 		last.rate += next.rate
 		return
