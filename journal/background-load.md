@@ -1,5 +1,7 @@
 # The retries of failing resolvers
 
+This mechanism has been replaced: see [overload](overload.md).
+
 ## Problem
 
 Moving the example's switch to 18 days after publication strands most resolvers. They retry every 30 to 60 seconds, and

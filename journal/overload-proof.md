@@ -1,5 +1,7 @@
 # Proving most seconds free of overload
 
+This mechanism has been replaced: see [overload](overload.md).
+
 ## Problem
 
 A verdict is right only if no site dropped an attempt that the engine took to be served. The example has 63 million

@@ -1,5 +1,7 @@
 # Settling the overloaded seconds
 
+This mechanism has been replaced: see [overload](overload.md).
+
 ## Problem
 
 Where a site is overloaded, who is dropped in one second decides who comes back in a later one. Those seconds must be
