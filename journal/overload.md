@@ -38,7 +38,7 @@ Counts first is kept. It is far more than twice as fast, which was the price set
 second, which never passes a capacity. It uses neither `Solve` nor `Wait`. It shares the model's assumptions about when programs retry.
 
 The table has the rule's excess over it, as means of three seeds with 1,500 to 4,000 resolvers. Minus is hopeful.
-"At first" is 8124f48, against the yardstick as first written. A star marks what is over 5% but within the spread between seeds.
+"At first" is the rule at d7cedea, against the yardstick as first written. A star marks what is over 5% but within the spread between seeds.
 
 | Case | Failing | User-seconds | User-seconds at first |
 |---|---|---|---|
