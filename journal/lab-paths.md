@@ -7,7 +7,8 @@ With the wider generator and the stricter comparison (0fa15f2), model 1 disagree
 
 **Method.** `--keep` saves what each real resolver did, so a changed model was compared with thousands of runs in seconds.
 Seeds 203 and 204 came from a private variant of the generator with every chance raised. These runs guided the rules, so
-they measure nothing. At 814e8f3, 5 of the 5,001 that were kept from seeds 202 to 205 still disagreed.
+they measure nothing. At 814e8f3, 5 of the 5,001 that were kept from seeds 202 to 205 still disagreed. The 39 that a fault
+of the lab or a knife edge had spoiled were not kept.
 
 ## Chance
 
@@ -15,11 +16,11 @@ With several servers, a real program's fate can hang on which it picks. That can
 
 | Case | Options | Choice |
 |---|---|---|
-| A stale root site | An address or two for each site (0fa15f2): PowerDNS kept to the last address, dnsmasq to the first, and BIND's hold-down restarted by chance. Home at the first and last address (26dbddd): the chance remained. | Home is wherever it asks first in a step (1231562). That checks whether it moves on, and leaves the model's idea of a home unchecked. |
+| A stale root site | An address or two for each site (0fa15f2): PowerDNS kept to the last address, dnsmasq to the first, and BIND learned the new key or not by chance. Home at the first and last address (26dbddd): the chance remained. | Home is wherever it asks first in a step (1231562). That checks whether it moves on, and leaves the model's idea of a home unchecked. |
 | dnsmasq behind a sound and a bogus cache | Left alone, it changed status 179 times in one scenario. Demanding 16 good answers before a recovery (0fa15f2) still left 664 changes in another. | The sound cache's replies from the root wait until all is quiet (1231562). |
 | One of two caches has a stale set | Knot and PowerDNS failed on random days, and Unbound and BIND never. | The model says that the former fail. The generator gives both caches one site (6f4553d). |
 
-The generator was narrowed three more times after results had been seen, each for a knife edge: a site that is always
+The generator was narrowed four more times after results had been seen, each for a knife edge: a site that is always
 stale has no cache below it (ad88c43) and no wrong clock (8b79cc0), a clock is not set in the very hour of BIND's one
 retry (69895ad), and a short withdrawal outlasts BIND's gap between probes (2e191eb).
 
