@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -31,10 +32,22 @@ func (l *Ledger) step(b *book, c Command) error {
 	if !b.saveStep(c.At, Entry{Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason}) {
 		return fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
 			request.ID, b.Phases[b.Saved].Step).
-			WithFix("wait until `rollcall report` shows it complete, and ask again")
+			WithFix("%s, and ask again", b.howToComplete())
 	}
 	l.changed(b, c)
 	return nil
+}
+
+// howToComplete says what brings the missing reports. A refused step does not wake a halted run.
+func (b *book) howToComplete() string {
+	switch {
+	case b.Halted == "":
+		return "wait until `rollcall report` shows it complete"
+	case b.Saved == 0:
+		return fmt.Sprintf("the run has stopped (%s), so resume it with the `rollcall rehearse` that began it", b.Halted)
+	}
+	return fmt.Sprintf("the run has stopped (%s), so resume it with `rollcall step %s %s`",
+		b.Halted, display.Argument(b.Name), display.Argument(b.Phases[b.Saved].Step))
 }
 
 func (b *book) notNext(asked, next string, known bool) error {

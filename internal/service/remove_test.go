@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,6 +36,28 @@ func TestCancelHoldsUntilTheRunIsAskedForAgain(t *testing.T) {
 	}
 	if run := c.Compute(t, "run"); !run.Complete() || must.Have(c.Cancel(ctx, service.RunRequest{Run: "run"})).Head != run.Head {
 		t.Error("it did not finish, or cancelling changed a finished run")
+	}
+}
+
+func TestAClosedGateSaysHowToResumeACancelledRun(t *testing.T) {
+	c, ctx := servicetest.New(), service.WithActor(t.Context(), "ann")
+	request := shortRehearsal("run")
+	request.Through = "baseline"
+	must.Have(c.Rehearse(ctx, request))
+	step := func(id string) error {
+		_, err := c.Step(ctx, service.StepRequest{Run: "run", Step: id})
+		return err
+	}
+	if err := errors.Join(step("publish"), step("switch")); err != nil {
+		t.Fatal(err)
+	}
+	must.Have(c.Cancel(ctx, service.RunRequest{Run: "run"}))
+	if err := step("revoke"); fault.KindOf(err) != fault.Refused ||
+		!strings.Contains(err.Error(), "(it was cancelled by ann), so resume it with `rollcall step run switch`") {
+		t.Errorf("revoke: %v", err)
+	}
+	if err := step("switch"); err != nil || !c.Compute(t, "run").Complete() || step("revoke") != nil {
+		t.Errorf("following the advice did not open the gate: %v", err)
 	}
 }
 
