@@ -91,8 +91,8 @@ func Decisive(phases []Phase) Phase {
 	})
 }
 
-// Decide sets the report's Decision and Reason from its phases.
+// Decide sets the report's Decision and Reason from its phases, those that are forecast included.
 func (r *Report) Decide() {
-	decisive := Decisive(r.Phases)
+	decisive := Decisive(slices.Concat(r.Phases, r.Forecast))
 	r.Decision, r.Reason = decisive.Decision, decisive.Reason()
 }

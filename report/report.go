@@ -9,7 +9,7 @@ type Report struct {
 	Seed      uint64 `json:"seed"`
 	Resolvers int64  `json:"resolvers"`
 	Users     int64  `json:"users"`
-	// Decision is the worst of the phases', and Reason says why in one sentence. Decide sets both.
+	// Decision is the worst in Phases and Forecast, and Reason says why in one sentence. Decide sets both.
 	Decision Decision `json:"decision"`
 	Reason   string   `json:"reason"`
 	// Stopped says why the missing reports will not come, if they will not.

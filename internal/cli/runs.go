@@ -60,7 +60,7 @@ func drawRuns(s *screen, runs []journal.Run, hidden int) {
 	}
 }
 
-// runState is the worst decision of the phases so far.
+// runState is the worst decision of the phases so far, and of any forecast.
 func runState(run journal.Run) tinted {
 	if run.Alarm != "" {
 		return bad("alarm")

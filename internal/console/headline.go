@@ -21,8 +21,9 @@ func (v *view) Headline() *headline {
 	case v.Plan.Limits == nil:
 		return v.withoutLimits()
 	}
-	h := headlineOf(report.Decisive(v.Report.Phases))
-	if v.Report.Decision == report.Go && v.Run.Saved < len(v.Plan.Steps) {
+	deciding := report.Decisive(v.Report.Phases)
+	h := headlineOf(deciding)
+	if deciding.Decision == report.Go && v.Run.Saved < len(v.Plan.Steps) {
 		h.Title += " so far"
 	}
 	return h

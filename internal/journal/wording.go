@@ -59,12 +59,12 @@ func (r Run) Kind() string {
 // EarlierRule reports whether runs with these inputs were judged when a limit was looked at in one second only.
 func (i Inputs) EarlierRule() bool { return i.Model == "1" }
 
-// Decision returns the least favourable decision of the sealed phases.
+// Decision returns the least favourable decision of the sealed phases and forecasts.
 func (r Run) Decision() report.Decision {
 	worst := report.Go
 	for _, phase := range r.Phases {
-		if phase.Seal != nil {
-			worst = worst.Worse(phase.Seal.Decision)
+		if sealed := phase.Latest(); sealed != nil {
+			worst = worst.Worse(sealed.Decision)
 		}
 	}
 	return worst
