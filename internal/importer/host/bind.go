@@ -137,6 +137,11 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 				r.disableAlgorithms(s, names(s.block))
 			}
 		},
+		"disable-ds-digests": func(s setting) { // Without SHA-256, every delegation from the root is insecure.
+			if s.is(".") && slices.ContainsFunc(names(s.block), func(name string) bool { return slices.Contains([]string{"2", "sha-256", "sha256"}, name) }) {
+				r.unmodelled(s)
+			}
+		},
 
 		"trust-anchors": anchors, "managed-keys": anchors, "trusted-keys": anchors,
 		"bindkeys-file": func(s setting) { builtIn = s },

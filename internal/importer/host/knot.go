@@ -22,7 +22,7 @@ var knot = program{
 func readKnot(r *reading, main source) {
 	// The packaged anchors are tracked or not as the distribution decided.
 	r.BuiltIn = true
-	k := &knotReading{reading: r, tracker: true}
+	k := &knotReading{reading: r, unloaded: map[string]bool{}}
 	k.script = r.newScript(table{
 		"trust_anchors.add":          k.add,
 		"trust_anchors.add_file":     func(s setting) { k.addFile(s, s.arg(1) != "" && s.arg(1) != "false") },
@@ -32,8 +32,8 @@ func readKnot(r *reading, main source) {
 				r.forgetAnchors()
 			}
 		},
-		"modules.load":   func(s setting) { k.tracker = k.tracker || s.is("ta_update") },
-		"modules.unload": func(s setting) { k.tracker = k.tracker && !s.is("ta_update") },
+		"modules.load":   func(s setting) { delete(k.unloaded, s.arg(0)) },
+		"modules.unload": func(s setting) { k.unloaded[s.arg(0)] = true },
 		"net.listen":     r.addAddresses,
 		"net.bufsize": func(s setting) { // The last size is the one for upstream.
 			if len(s.args) > 0 {
@@ -55,18 +55,20 @@ func readKnot(r *reading, main source) {
 			r.track(file)
 		}
 	}
-	if k.insecure {
+	if k.insecure || k.unloaded["validate"] {
 		r.Validation = Off
 	}
-	if !k.tracker && r.Updates == Automatic {
+	if k.unloaded["ta_update"] && r.Updates == Automatic {
 		r.doubtf("%s tracks its anchors but unloads ta_update", main.name)
 	}
 }
 
 type knotReading struct {
 	*reading
-	script            *script
-	tracker, insecure bool
+	script *script
+	// unloaded holds names of modules.
+	unloaded map[string]bool
+	insecure bool
 	// routed is set once a rule has taken every query, since the first that matches wins.
 	routed bool
 }

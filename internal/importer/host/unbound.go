@@ -24,7 +24,13 @@ type unboundZone struct {
 	clause  setting
 	name    string
 	servers []string
-	first   bool
+	// first is set if it turns to the root's servers when these fail.
+	first bool
+}
+
+// replacesRoot reports whether the resolver depends on another source of the root zone. A copy with a fallback (RFC 8806) is none.
+func (z unboundZone) replacesRoot() bool {
+	return z.name == "." && !z.first && (z.clause.name == "auth-zone" || z.clause.name == "stub-zone")
 }
 
 // readUnbound follows unbound.conf(5).
@@ -40,6 +46,7 @@ func readUnbound(r *reading, main source) {
 	include := func(s setting) { r.include(s, s.arg(0), read) }
 	clause := func(s setting) { zones = append(zones, unboundZone{clause: s}) }
 	server := func(s setting) { zone().servers = append(zone().servers, s.arg(0)) }
+	first := func(s setting) { zone().first = r.flag(s) }
 	unless := func(usual ...string) func(setting) {
 		return func(s setting) {
 			if !s.is(usual...) {
@@ -57,6 +64,8 @@ func readUnbound(r *reading, main source) {
 		"harden-algo-downgrade":  func(s setting) { r.NeedsEveryAlgorithm = r.flag(s) },
 		"domain-insecure":        func(s setting) { insecure = insecure || s.is(".") },
 		"val-override-date":      unless("", "0"),
+		"tcp-upstream":           unless("no"),
+		"do-udp":                 unless("yes"),
 		"add-holddown":           unless(strconv.FormatInt(rfc5011.HoldDown, 10)),
 
 		"trust-anchor":           func(s setting) { r.trustRecord(s, strings.Join(s.args, " ")) },
@@ -76,12 +85,15 @@ func readUnbound(r *reading, main source) {
 		"name":          func(s setting) { zone().name = s.arg(0) },
 		"forward-addr":  server,
 		"forward-host":  server,
-		"forward-first": func(s setting) { zone().first = r.flag(s) },
+		"forward-first": first, "stub-first": first, "fallback-enabled": first,
 	}
 	read(main)
 
 	if i := slices.IndexFunc(zones, func(z unboundZone) bool { return z.name == "." && z.clause.name == "forward-zone" }); i >= 0 {
 		r.Forwarders, r.ForwardFirst = zones[i].servers, zones[i].first
+	}
+	if i := slices.IndexFunc(zones, unboundZone.replacesRoot); i >= 0 {
+		r.doubtf("%s takes the root zone from its %s, which a row cannot describe", zones[i].clause.file, zones[i].clause.name)
 	}
 	switch {
 	case !validator || insecure:
