@@ -113,13 +113,13 @@ func (row *Row) drawsLots(r *Route) bool {
 // it pauses at random, with the given mean, makes all its tries again, and so on until one gets through.
 //
 // While its risk stays the same, the time to that answer is drawn at once, so lasting
-// saturation costs what its successes cost.
-func (s *Shares) Wait(r *Route, risks Risks, from, pause int64, key draw.Key) int64 {
+// saturation costs what its successes cost. It looks no further than until, when the wait would be broken off anyway.
+func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.Key) int64 {
 	const perSecond = 256 // Whole seconds would round away a short pause.
 	var row Row
 	for n, at := int64(0), from*perSecond+perSecond/2; ; n += 2 {
 		at += key.Exponential(n, pause*perSecond)
-		if risks = risks.From(at / perSecond); len(risks) == 0 || risks[0].From > at/perSecond {
+		if risks = risks.From(at / perSecond); len(risks) == 0 || risks[0].From > at/perSecond || at/perSecond > until {
 			return at / perSecond
 		}
 		lot, risk := float64(key.At(n+1)>>32)/(1<<32), &risks[0]

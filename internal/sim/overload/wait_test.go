@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/keyset"
 )
 
 const pause = 20
@@ -18,7 +19,7 @@ func waits(t *testing.T, site string, load overload.Rate, from int64) (all []flo
 	flood(census, load, 0)
 	shares, _ := solve(t, calendar, census)
 	for i := range uint64(20_000) {
-		all = append(all, float64(shares.Wait(&threeTries, shares.Risks(threeTries), from, pause, draw.NewKey(i, nil))-from))
+		all = append(all, float64(shares.Wait(&threeTries, shares.Risks(threeTries), from, keyset.Never, pause, draw.NewKey(i, nil))-from))
 	}
 	return all
 }

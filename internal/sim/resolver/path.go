@@ -157,7 +157,8 @@ func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 	case r.Wire != nil:
 		f.Due = pauseAtRandom(now, pause, key)
 	default:
-		f.Due, f.Stage = max(r.Shares.Wait(&r.route, risks, now, pause, key), now+1), Waiting
+		until := min(r.Timers.Restart.Next, r.Timers.Halt)
+		f.Due, f.Stage = max(r.Shares.Wait(&r.route, risks, now, until, pause, key), now+1), Waiting
 	}
 }
 
