@@ -47,7 +47,8 @@ func phaseKeys(p *plan.Plan, t *keyset.Timeline, frames []*report.Frame, m *popu
 			return nil, err
 		}
 		previous = sha256.Sum256(slices.Concat(previous[:], own))
-		ending, err := json.Marshal([]any{previous, phase.To, p.HashBefore(phase.To), t.Names(phase.NextSigners), frames[i].CheckErrors()})
+		// Even a baseline without a second in it shows the sites as they are at the start.
+		ending, err := json.Marshal([]any{previous, phase.To, p.HashBefore(max(phase.To, 1)), t.Names(phase.NextSigners), frames[i].CheckErrors()})
 		if err != nil {
 			return nil, err
 		}

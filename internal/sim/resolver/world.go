@@ -115,7 +115,7 @@ func (w *World) signsLarger(bytes int32, span keyset.Span) bool {
 		if size.From >= span.To {
 			break
 		}
-		if size.bytes > bytes && size.To > span.From {
+		if size.bytes > bytes && min(size.To, span.To) > span.From {
 			return true
 		}
 	}
