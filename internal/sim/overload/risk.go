@@ -34,7 +34,8 @@ func (risks Risks) From(second int64) Risks {
 		return risks
 	}
 	over := 1
-	for ; 2*over <= len(risks) && risks[2*over-1].To <= second; over *= 2 {
+	for 2*over <= len(risks) && risks[2*over-1].To <= second {
+		over *= 2
 	}
 	for step := over / 2; step > 0; step /= 2 {
 		if over+step <= len(risks) && risks[over+step-1].To <= second {
@@ -109,6 +110,12 @@ func (row *Row) drawsLots(r *Route) bool {
 	return false
 }
 
+// answersNone reports whether no try of a route can get through.
+func (row *Row) answersNone(r *Route) bool {
+	missed, _ := row.round(r, 0, nil)
+	return missed == 1
+}
+
 // Wait returns when a resolver whose tries were all dropped gets its answer. From the given second on
 // it pauses at random, with the given mean, makes all its tries again, and so on until one gets through.
 //
@@ -147,10 +154,8 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 			}
 			at += int64(r.Gap) * perSecond
 		}
-		if last := (row.Until - r.Budget()) * perSecond; last > at && missed == 1 {
-			if missed, _ = row.round(r, 0, nil); missed == 1 {
-				at = last // Nothing gets through before then.
-			}
+		if last := (row.Until - r.Budget()) * perSecond; last > at && missed == 1 && row.answersNone(r) {
+			at = last
 		}
 	}
 }
