@@ -156,8 +156,8 @@ func (s *Store) HoldDownEnd(now int64) int64 {
 	return s.firstAfter(s.Pending, now, s.profile.AddHoldDown)
 }
 
-// Timed reports whether any timer matters.
-func (s *Store) Timed() bool { return !s.Off && s.Pending|s.Missing|s.Revoked != 0 }
+// Timed reports whether any timer matters. One may even while Off is set, since a start can promote a key.
+func (s *Store) Timed() bool { return s.Pending|s.Missing|s.Revoked != 0 }
 
 // NextDeadline returns the first time after now at which any timer runs out, or keyset.Never.
 func (s *Store) NextDeadline(now int64) int64 {
