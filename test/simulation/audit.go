@@ -38,6 +38,8 @@ type proposal struct {
 	holders uint // a bit for each replica that has written it
 	applied bool
 	outcome journal.Outcome
+	// savedIDs are its run's steps just after it was applied. The run may be deleted before the answer leaves.
+	savedIDs []string
 }
 
 func newAudit(w *world, replicas int) *audit {
@@ -81,6 +83,7 @@ func (a *audit) commit(p *proposal, encoded []byte) {
 		a.runs[p.command.Run] = &runAudit{audit: a, name: p.command.Run}
 	}
 	a.runs[p.command.Run].review(p.command, p.outcome)
+	p.savedIDs = a.runs[p.command.Run].savedIDs
 }
 
 // acknowledged takes an answer that is about to go to a client.
@@ -89,7 +92,7 @@ func (a *audit) acknowledged(labelled []byte) {
 	switch step := p.command.Step; {
 	case !p.applied:
 		a.violate("promise 1: a command was acknowledged when %d replicas had written it", bits.OnesCount(p.holders))
-	case step != nil && p.outcome.Err == nil && a.runs[p.command.Run].deleted == 0 && !slices.Contains(a.runs[p.command.Run].savedIDs, step.ID):
+	case step != nil && p.outcome.Err == nil && !slices.Contains(p.savedIDs, step.ID):
 		a.violate("promise 1: step %s of %s was acknowledged but is not saved", step.ID, p.command.Run)
 	}
 }

@@ -30,9 +30,9 @@ type runAudit struct {
 func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 	switch kind := fault.KindOf(outcome.Err); {
 	case outcome.Run.Deleted:
-		r.reviewDeletion(outcome.Run.Version)
+		r.reviewDeletion(command, outcome.Run.Version)
 		return
-	case kind == fault.Refused, kind == fault.NotFound && len(r.ledger.Deletions()) > 0:
+	case kind == fault.Refused, kind == fault.NotFound && r.needsDeletedRun(command):
 		r.counts["refused"]++
 	case outcome.Err != nil:
 		r.violate("%s failed a well-formed command: %v", r.name, outcome.Err)
@@ -59,9 +59,21 @@ func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 	}
 }
 
+// needsDeletedRun reports whether a command is about a run that was deleted, and not registered again.
+func (r *runAudit) needsDeletedRun(command journal.Command) bool {
+	needed := r
+	if command.Branch != nil {
+		needed = r.runs[command.Branch.Parent]
+	}
+	return needed.deleted > 0 && len(needed.hashes) == 0
+}
+
 // reviewDeletion begins afresh, since a late request may register the name again.
-func (r *runAudit) reviewDeletion(version uint64) {
+func (r *runAudit) reviewDeletion(command journal.Command, version uint64) {
 	if version > r.deleted {
+		if command.Delete == nil {
+			r.violate("promise 1: %s is gone, though nobody deleted it", r.name)
+		}
 		r.note("delete", "%s", r.name)
 		*r = runAudit{audit: r.audit, name: r.name, deleted: version}
 	}
