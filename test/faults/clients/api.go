@@ -71,7 +71,11 @@ func LoadMember(file string) (*Member, error) {
 
 // Get fetches a path from one node. It returns an error unless the answer arrives whole.
 func (m *Member) Get(ctx context.Context, address, path string) (status int, body []byte, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
+	return m.send(ctx, http.MethodGet, address, path, nil)
+}
+
+func (m *Member) send(ctx context.Context, method, address, path string, content []byte) (status int, body []byte, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, bytes.NewReader(content))
 	if err != nil {
 		return 0, nil, err
 	}
@@ -104,16 +108,25 @@ func route(call *record.Call, phase string) string {
 // ask makes a read at one replica, and fills in its answer. Unlike the command it tries no other,
 // so a replica that answers when it should not is found out.
 func (m *Member) ask(ctx context.Context, replica string, call *record.Call, phase string) {
-	status, body, err := m.Get(ctx, replica, route(call, phase))
+	if call.Kind == record.ReadStudy {
+		m.readStudy(ctx, replica, call)
+	} else if body, ok := m.exchange(ctx, call, http.MethodGet, replica, route(call, phase), nil); ok {
+		readAnswer(call, body)
+	}
+}
+
+// exchange sends one request for a call, and fills in its outcome.
+func (m *Member) exchange(ctx context.Context, call *record.Call, method, replica, path string, content []byte) (body []byte, done bool) {
+	status, body, err := m.send(ctx, method, replica, path, content)
 	switch {
 	case err != nil:
 		call.Outcome, call.Message = record.Unknown, err.Error()
 	case status == http.StatusOK:
-		call.Message = "from " + replica
-		readAnswer(call, body)
+		call.Outcome, call.Message = record.Done, "from "+replica
 	default:
 		call.Outcome, call.Message = outcomeOf(status), fmt.Sprintf("from %s: %d %s", replica, status, bytes.TrimSpace(body))
 	}
+	return body, call.Outcome == record.Done
 }
 
 func outcomeOf(status int) record.Outcome {

@@ -22,7 +22,7 @@ const (
 
 // Load is the work of a session's clients: operators who race `step`, `amend` and `branch` on one
 // rehearsal after another, an operator who is killed during each `rehearse`, and readers. Beside them,
-// others keep the record of a real rollover, cancel and delete runs, study one, and revoke certificates.
+// others keep the record of a real rollover, cancel and delete runs, study one, keep a study, and revoke certificates.
 type Load struct {
 	*Session
 	Seed  uint64   // of the clients' choices
@@ -31,6 +31,7 @@ type Load struct {
 	rehearsals     atomic.Int64
 	race, rollover atomic.Pointer[race]
 	guests         []*Member // only the host adds to them
+	notebook       atomic.Pointer[notebook]
 }
 
 // race is the rehearsal that the operators are working on.
@@ -70,6 +71,8 @@ func (l *Load) Run(ctx context.Context) {
 	start("canceller", 3, (*player).cancel)
 	start("deleter", 0, (*player).delete)
 	start("analyst", 1, (*player).study)
+	start("author", 3, (*player).revise)
+	start("reviewer", 0, (*player).review)
 	start("archivist", 2, (*player).archive)
 	for n := range watchers {
 		start("watcher", n, (*player).watch)
@@ -179,8 +182,10 @@ func (p *player) chooseWrite(r *race) record.Call {
 func (p *player) look(ctx context.Context, call record.Call) *record.Call {
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
-	return p.Ask(ctx, p.member.Replicas[p.random.IntN(len(p.member.Replicas))], call)
+	return p.Ask(ctx, p.anyReplica(), call)
 }
+
+func (p *player) anyReplica() string { return p.member.Replicas[p.random.IntN(len(p.member.Replicas))] }
 
 // chooseRun mostly returns the run in the race, where the most changes.
 func (p *player) chooseRun() string {

@@ -33,7 +33,7 @@ func (l *Load) Settle(ctx context.Context) error {
 			return fmt.Errorf("no progress: %v", answer)
 		}
 	}
-	return errors.Join(auditor.Audit(ctx, last.Run, l.Files.Script.Last()), l.auditGuests(ctx))
+	return errors.Join(auditor.Audit(ctx, last.Run, l.Files.Script.Last()), l.auditGuests(ctx), l.auditStudy(ctx))
 }
 
 // Audit waits for a run to finish, if it exists, exports some of its phases, and reads its journal from every replica.

@@ -16,7 +16,8 @@ import (
 func Check(calls []*Call, script Script, truth Truth) []Violation {
 	c := &checker{script: script, truth: truth, byNote: map[string]*Call{}, copies: map[write][]*Call{}, runs: map[string]*history{}}
 	c.checkGuests(calls)
-	calls = slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool { return call.Run == "" })
+	c.checkStudies(calls)
+	calls = slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool { return call.Run == "" || call.Kind.aboutStudy() })
 	for _, call := range calls {
 		c.gather(call)
 	}

@@ -279,6 +279,10 @@ func TestDoctoredAnswersFail(t *testing.T) {
 			s.add("colleague", Call{Kind: Step, Phase: 2, Outcome: Refused, Message: "has been refused or withdrawn"})
 			s.delay("colleague", "complete")
 		}},
+		{"a step is refused with a copy that succeeded", Saved, "at most 0", func(s *story) {
+			call := s.add("colleague", Call{Kind: Step, Phase: 1, Outcome: Refused, Message: "has been refused or withdrawn"})
+			call.Sent, call.Answered = s.calls["switch"].Sent, s.calls["switch"].Answered
+		}},
 		{"a report is stale", Saved, "at most 6", func(s *story) { s.delay("partial", "complete") }},
 		{"a refusal is stale", Saved, "at most 6", func(s *story) { s.delay("too soon", "complete") }},
 		{"a run vanishes", Saved, "at most 0", func(s *story) { s.delay("missing", "switch") }},

@@ -142,7 +142,7 @@ func (c *checker) placeRefusal(call *Call) {
 func (c *checker) withdrawnByAnother(call *Call) bool {
 	saysSo := func(call *Call) bool { return strings.Contains(call.Message, "has been refused or withdrawn") }
 	return saysSo(call) && slices.ContainsFunc(c.copies[call.write()], func(other *Call) bool {
-		return !saysSo(other) && other.Sent <= call.Answered && c.end(other) >= call.Sent
+		return other.Outcome != Done && !saysSo(other) && other.Sent <= call.Answered && c.end(other) >= call.Sent
 	})
 }
 

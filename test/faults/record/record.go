@@ -34,6 +34,10 @@ const (
 	Explain Kind = "explain"
 	Owners  Kind = "owners"
 
+	// These are about the study that one writer keeps beside a run.
+	KeepStudy Kind = "studies"
+	ReadStudy Kind = "study"
+
 	// These are about a guest's certificate, and no run.
 	Revoke          Kind = "revoke"
 	Visit           Kind = "visit" // a read by the guest
@@ -91,6 +95,8 @@ type Call struct {
 	Reason    string  `json:",omitempty"`
 	Saw       *Report `json:",omitempty"` // the report whose seal a step names
 
+	Edition int `json:",omitempty"` // of the study that was sent or read, from 1
+
 	Sent, Answered time.Duration
 	Outcome        Outcome
 	Message        string     `json:",omitempty"`
@@ -143,6 +149,7 @@ const (
 	Visible   Promise = "what loosens stays visible"
 	Stopped   Promise = "cancelled and deleted runs stay so"
 	ShutOut   Promise = "a revoked key is shut out"
+	Kept      Promise = "a study that was kept stays"
 	OnlyTime  Promise = "a fault costs only time"
 )
 

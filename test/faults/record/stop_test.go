@@ -66,6 +66,24 @@ func TestDoctoredStudiesFail(t *testing.T) {
 	})
 }
 
+func TestDoctoredEditionsFail(t *testing.T) {
+	tryDoctorings(t, func() *story {
+		s := honestStory()
+		s.add("none", Call{Kind: ReadStudy})
+		s.add("first", Call{Kind: KeepStudy, Edition: 1})
+		s.add("old", Call{Kind: ReadStudy, Edition: 1})
+		s.add("second", Call{Kind: KeepStudy, Edition: 2, Outcome: Unknown})
+		s.add("new", Call{Kind: ReadStudy, Edition: 2})
+		return s
+	}, []doctoring{
+		{"an acknowledged study is lost", Kept, "has lost", func(s *story) { s.delay("none", "first") }},
+		{"a study that was read is lost", Kept, "has lost", func(s *story) { s.delay("old", "new") }},
+		{"a study comes from nowhere", Kept, "nobody had sent", func(s *story) { s.calls["old"].Edition = 2 }},
+		{"a study is refused", OnlyTime, "refused", func(s *story) { s.calls["first"].Outcome = Refused }},
+		{"a study's document is missing", OnlyTime, "refused", func(s *story) { s.calls["new"].Outcome = Refused }},
+	})
+}
+
 func TestDoctoredRevocationsFail(t *testing.T) {
 	tryDoctorings(t, func() *story {
 		s := honestStory()
