@@ -5,6 +5,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 
 | The model | Decides |
 |---|---|
+| [overload](overload.md) | One rule for the root's capacity, and how far it agrees with playing every query |
 | [timeline](timeline.md) | How responses are sized without keys |
 | [dated-evidence](dated-evidence.md) | What evidence says about the time before it was taken |
 | [choosing-upstreams](choosing-upstreams.md) | Which upstream a forwarder ends up with |
@@ -63,4 +64,5 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 |---|---|
 | [lab-clock](lab-clock.md) | How real resolvers live through months in a second |
 | [lab-rules](lab-rules.md) | Which rules the model learned from real resolvers |
+| [lab-paths](lab-paths.md) | How the lab tries several upstreams, stale sites and signers' faults |
 | [storm-replay](storm-replay.md) | How a server's limit is told from the load generator's |

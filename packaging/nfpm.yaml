@@ -22,6 +22,7 @@ contents:
   - {src: docs, dst: /usr/share/doc/rollcall/docs, type: tree}
   # The pages and files to which the manual links.
   - {src: "*.md", dst: /usr/share/doc/rollcall/}
+  - {src: journal, dst: /usr/share/doc/rollcall/journal, type: tree}
   - {src: example_test.go, dst: /usr/share/doc/rollcall/}
   - {src: "schema/*.json", dst: /usr/share/doc/rollcall/schema/}
   - {src: internal/lab/README.md, dst: /usr/share/doc/rollcall/internal/lab/}
