@@ -111,7 +111,7 @@ func (c *checker) checkAlone(call *Call) {
 		}
 	}
 	if report := call.Report; report != nil {
-		if report.Decision == "go" && !allGo(report.Phases) {
+		if report.Decision == "go" && !allGo(report.everyPhase()) {
 			c.broke(Gated, "%v is a go, but not in every phase", call)
 		}
 		for _, p := range report.everyPhase() {
