@@ -15,13 +15,12 @@ import (
 	"os"
 	"time"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 )
-
-const day = 24 * 60 * 60
 
 func main() {
 	days := flag.Int64("days", 10, "days of the plan to run")
@@ -41,7 +40,7 @@ func compare(days int64, seed uint64) error {
 	if err := errors.Join(planErr, err); err != nil {
 		return err
 	}
-	p.Steps, p.End = nil, days*day
+	p.Steps, p.End = nil, days*input.Day
 	job, err := engine.NewJob(p, resolvers.Manifest, resolvers.Chunks, seed)
 	if err != nil {
 		return err
