@@ -131,7 +131,7 @@ type answers struct {
 	refused bool
 	// slow is set if any cache is Slow.
 	slow bool
-	// inDoubt is set if the outcome rests on a cache of which that is open.
+	// inDoubt is set if it asks a cache of which that is open. A sound one after it does not help: the first may hand on an old set.
 	inDoubt bool
 }
 
@@ -157,10 +157,10 @@ func (r *Resolver) pollUpstreams(now int64, best *reply, a *answers) {
 			}
 		case offer.Bogus && !r.disablesChecking():
 			a.refused, a.relayed = true, next
-		case best.trouble != verdict.NoCause, a.inDoubt && !offer.InDoubt:
+		case best.trouble != verdict.NoCause:
 			*best, a.inDoubt = next, offer.InDoubt
 		case r.prefers(&next, best, now):
-			*best, a.inDoubt = next, offer.InDoubt
+			*best, a.inDoubt = next, a.inDoubt || offer.InDoubt
 		}
 	}
 	a.inDoubt = a.inDoubt || anyInDoubt && (r.profile.TakesFirstError || r.profile.AsksAnyUpstream)
