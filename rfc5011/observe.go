@@ -7,9 +7,10 @@ import (
 
 // Observe applies RFC 5011's state table to a fetched key set. The set is timely
 // if the resolver's clock lies within its signatures' validity.
-func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) {
+// It returns the keys whose hold-down was running, and has started again.
+func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) (postponed keyset.Keys) {
 	if s.Off || !s.Timed() && !s.seeded && set.Revoked&s.Trusted == 0 && set.Published&s.supported == s.stored() {
-		return // Nothing is new, and nothing is waiting.
+		return 0 // Nothing is new, and nothing is waiting.
 	}
 	if s.profile.PromotesUnverified {
 		s.promote(s.Pending, now)
@@ -20,12 +21,21 @@ func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) {
 	switch {
 	case s.Off:
 	case timely && s.Verifies(set):
-		s.learn(set, now)
+		postponed = s.learn(set, now)
 	case s.profile.UnverifiedResetsTimers:
-		present := s.Pending & set.Published
-		s.stamp(present&^s.older(present, now, s.profile.AddHoldDown), now)
+		postponed = s.held(s.Pending&set.Published, now)
+		s.Postpone(postponed, now)
 	}
+	return postponed
 }
+
+// held returns those of the pending keys whose hold-down has not ended.
+func (s *Store) held(keys keyset.Keys, now int64) keyset.Keys {
+	return keys &^ s.older(keys, now, s.profile.AddHoldDown)
+}
+
+// Postpone starts the hold-down of pending keys again.
+func (s *Store) Postpone(keys keyset.Keys, now int64) { s.stamp(keys, now) }
 
 // DropRevoked is all that a fetched key set can do to static anchors (static_drops_revoked).
 func (s *Store) DropRevoked(set *keyset.KeySet) {
@@ -67,7 +77,7 @@ func (s *Store) revoke(set *keyset.KeySet, now int64) {
 
 // dropVouchers abandons each unfinished hold-down that only revoked keys vouch for (section 2.2).
 func (s *Store) dropVouchers(revoked keyset.Keys, now int64) {
-	for key := range each(s.Pending &^ s.older(s.Pending, now, s.profile.AddHoldDown)) {
+	for key := range each(s.held(s.Pending, now)) {
 		vouchers := s.records.get(key).vouchers &^ revoked
 		if s.setVouchers(key, vouchers); vouchers == 0 {
 			s.forgetPending(1 << key)
@@ -76,14 +86,15 @@ func (s *Store) dropVouchers(revoked keyset.Keys, now int64) {
 }
 
 // learn is the NewKey, AddTime, KeyRem and KeyPres events of a verified set (section 4.1).
-func (s *Store) learn(set *keyset.KeySet, now int64) {
+func (s *Store) learn(set *keyset.KeySet, now int64) (postponed keyset.Keys) {
 	published := set.Published & s.supported
 	if s.seeded {
 		s.firstStart(published, set.TTL, now)
 	}
 
 	if absent := s.Pending &^ published; s.profile.KeepsAbsentPending {
-		s.stamp(absent, now)
+		postponed = s.held(absent, now)
+		s.Postpone(absent, now)
 	} else {
 		s.forgetPending(absent)
 	}
@@ -103,6 +114,7 @@ func (s *Store) learn(set *keyset.KeySet, now int64) {
 		s.Missing &^= expired
 	}
 	s.remove(set, now)
+	return postponed
 }
 
 // remove is the RemTime event: a revoked key has been absent for the remove hold-down (sections 2.4.2 and 4.1).

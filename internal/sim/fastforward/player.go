@@ -59,6 +59,9 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 		before := r.Timers.Fetch
 		event := r.Step()
+		if keys := r.Consulted.Postponed; keys != 0 && event < resolver.Fetches {
+			r.Postpone(&p.proofs.states[p.proofs.present], keys, now)
+		}
 		changed := p.proofs.follow(&r.State, now) || event == resolver.Life
 		if changed || r.Consulted.Until <= now {
 			r.Record(now)

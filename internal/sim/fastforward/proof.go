@@ -20,6 +20,8 @@ type proof struct {
 	// life is how long a fetch caches the set for, if it renews it.
 	life   int64
 	renews bool
+	// postpones holds the keys whose hold-down each fetch starts again. That one change is allowed, since it only moves a deadline away.
+	postpones keyset.Keys
 	// sets says which fetch timers a restart sets.
 	sets [resolver.Fetches]bool
 }
@@ -48,7 +50,7 @@ func (ps *proofs) reset(state *resolver.State) {
 
 func (ps *proofs) forget() {
 	for event := range ps.of {
-		ps.of[event].until = keyset.Always
+		ps.of[event].until, ps.of[event].postpones = keyset.Always, 0
 	}
 }
 
@@ -85,7 +87,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 	made := proof{until: c.Until, steadyUntil: keyset.Never, onlyAt: keyset.Never}
 	began := now
 	if event == resolver.Restart {
-		if ps.present == ps.proven && now < ps.of[event].until {
+		if c.Postponed != 0 || ps.present == ps.proven && now < ps.of[event].until {
 			return
 		}
 		for kind, f := range t.Fetch {
@@ -108,7 +110,8 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 			began, made.until = ps.begun[event].From, min(made.until, ps.begun[event].To)
 			made.spared = ps.begunSpared[event]
 		}
-		made.took, made.period, made.life, made.renews = now-began, f.Due-began, t.Expires-now, c.Renewed
+		made.took, made.period, made.life = now-began, f.Due-began, t.Expires-now
+		made.renews, made.postpones = c.Renewed, c.Postponed
 	}
 	if began < ps.changedAt+settled || made.until <= now {
 		return

@@ -29,7 +29,7 @@ func (p *Player) skipLives(now, horizon int64) bool {
 	}
 	repeats := t.Restart.Next < min(horizon, restart.until)
 	for kind := range t.Fetch {
-		if f := &t.Fetch[kind]; f.Stage != resolver.Idle {
+		if f := &t.Fetch[kind]; f.Stage != resolver.Idle || p.proofs.of[kind].postpones != 0 {
 			return false
 		} else if repeats && restart.sets[kind] || f.Due != keyset.Never {
 			horizon = min(horizon, p.proofs.of[kind].holdsUntil(safeUntil))
@@ -71,6 +71,7 @@ func (p *Player) skipFetches(horizon int64) {
 			horizon = p.firstAtRisk(resolver.Event(kind), proof.period, horizon)
 		}
 	}
+	postponedAt := keyset.Always
 	for kind := range t.Fetch {
 		f, proof := &t.Fetch[kind], &p.proofs.of[kind]
 		if !covered[kind] || f.Due+proof.took >= horizon {
@@ -80,6 +81,11 @@ func (p *Player) skipFetches(horizon int64) {
 		skipped.more = (horizon - 1 - skipped.first) / proof.period
 		if f.Due += (skipped.more + 1) * proof.period; proof.onlyAt != keyset.Never {
 			proof.onlyAt = f.Due
+		}
+		if proof.postpones != 0 && skipped.last() > postponedAt {
+			postponedAt = skipped.last()
+			p.r.Postpone(&p.r.State, proof.postpones, postponedAt)
+			p.proofs.states[p.proofs.present] = p.r.State
 		}
 		if proof.renews {
 			if t.Expires = skipped.last() + proof.life; p.history != nil {

@@ -24,6 +24,8 @@ type Consulted struct {
 	Renewed bool
 	// Spared is set if it relied on not meeting any of the resolver's Risks, unless its Lots spare it.
 	Spared bool
+	// Postponed holds the keys whose hold-down it started again before that had ended.
+	Postponed keyset.Keys
 	// Inherited is the place in Surroundings.Upstreams of the cache whose remaining TTL it read, or None.
 	// With any within TTLLeft, it sets its timers as far ahead. Nothing else depends on that TTL.
 	Inherited int

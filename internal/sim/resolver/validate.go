@@ -68,9 +68,14 @@ func (r *Resolver) observe(kind Event, set *keyset.KeySet, timely bool, now int6
 			known.Published &= r.store.Trusted | r.store.Pending
 			set = &known
 		}
-		r.store.Observe(set, timely, r.clock.elapsed(now))
+		r.Consulted.Postponed = r.store.Observe(set, timely, r.clock.elapsed(now))
 		r.watchHoldDowns(now)
 	}
+}
+
+// Postpone does to a State of the resolver's what a fetch with those keys in Consulted.Postponed does in the given second.
+func (r *Resolver) Postpone(state *State, keys keyset.Keys, now int64) {
+	state.store.Postpone(keys, r.clock.elapsed(now))
 }
 
 // watchHoldDowns says that the anchors may respond differently once one of their timers has run out.
