@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -42,13 +43,18 @@ func (c *Client) Status(ctx context.Context) (service.Status, error) {
 	return service.Status{Nodes: survey(ctx, c.surveys, c.layout)}, nil
 }
 
-// AwaitReady waits until the named nodes are up and the journal takes writes.
-// It returns the last status that it saw, even with an error.
+// AwaitReady waits until the named nodes are up and the journal takes writes, and then briefly
+// for the coordinators to agree on the workers. It returns the last status that it saw, even with an error.
 func (c *Client) AwaitReady(ctx context.Context, names []string) (service.Status, error) {
+	const agreeWithin = time.Second // On a crowded machine, some worker may always seem silent to somebody.
+	var firstReady time.Time
 	for pause := 2 * time.Millisecond; ; pause = min(pause+pause/4, 200*time.Millisecond) {
-		status := service.Status{Nodes: survey(ctx, c.surveys, c.layout)}
+		reports, replicas := askAll(ctx, c.surveys, c.layout), len(c.layout.Replicas)
+		status := service.Status{Nodes: combine(reports, replicas)}
 		if ready(status, names) {
-			return status, nil
+			if firstReady = cmp.Or(firstReady, time.Now()); agreeOnWorkers(reports[replicas:]) || time.Since(firstReady) > agreeWithin {
+				return status, nil
+			}
 		}
 		if !parallel.Sleep(ctx, pause) {
 			return status, context.Cause(ctx)
@@ -63,6 +69,18 @@ func ready(status service.Status, names []string) bool {
 		led = led || n.Leader && n.Role == Kind(pki.Replica)
 	}
 	return led && !slices.ContainsFunc(names, func(name string) bool { return !sound[name] })
+}
+
+// agreeOnWorkers reports whether the coordinators that are up have the same workers up. They learn of each other's
+// by heartbeat. A round that began sooner would be cut for a part of the cluster, and soon be begun again.
+func agreeOnWorkers(coordinators []selfReport) bool {
+	var views [][]service.Node
+	for _, report := range coordinators {
+		if report.Up {
+			views = append(views, slices.DeleteFunc(slices.Clone(report.Workers), func(w service.Node) bool { return !w.Up }))
+		}
+	}
+	return len(slices.CompactFunc(views, slices.Equal)) <= 1
 }
 
 // Close hangs up.

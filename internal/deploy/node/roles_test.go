@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
@@ -168,5 +169,18 @@ func TestSurveyNamesNoDeposedLeader(t *testing.T) {
 		if !slices.Equal(leaders, test.leaders) {
 			t.Errorf("%s: got the leaders %v, want %v", name, leaders, test.leaders)
 		}
+	}
+}
+
+func TestAClusterIsNotReadyWhileACoordinatorKnowsOnlyItsOwnWorkers(t *testing.T) {
+	one, two := service.Node{Name: "worker-1", Up: true}, service.Node{Name: "worker-2", Up: true}
+	knowing := func(workers ...service.Node) selfReport {
+		return selfReport{Node: service.Node{Up: true}, Workers: workers}
+	}
+	if agreeOnWorkers([]selfReport{knowing(one), knowing(two)}) || agreeOnWorkers([]selfReport{knowing(one, two), knowing(two)}) {
+		t.Error("it is ready, though a coordinator has yet to hear of a worker")
+	}
+	if !agreeOnWorkers([]selfReport{knowing(one, two), {}, knowing(one, two, service.Node{Name: "gone"})}) {
+		t.Error("it waits for a coordinator or a worker that is down")
 	}
 }

@@ -49,6 +49,11 @@ type selfReport struct {
 // survey asks every replica and coordinator directly and at once, so it needs
 // no quorum and takes no longer than answerWithin.
 func survey(ctx context.Context, client *wire.Client, layout config.Layout) []service.Node {
+	return combine(askAll(ctx, client, layout), len(layout.Replicas))
+}
+
+// askAll returns the reports of the replicas, and then those of the coordinators.
+func askAll(ctx context.Context, client *wire.Client, layout config.Layout) []selfReport {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	peers := layout.Peers()
@@ -59,7 +64,7 @@ func survey(ctx context.Context, client *wire.Client, layout config.Layout) []se
 		asking.Go(func() { reports[i] = ask(ctx, client, peer, endpoint.Address) })
 	}
 	asking.Wait()
-	return combine(reports, len(layout.Replicas))
+	return reports
 }
 
 func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string) selfReport {
