@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"cmp"
+
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
@@ -53,7 +55,8 @@ func (r *Resolver) scheduleLife(now int64) {
 	}
 	c.staleZSK = now < c.oldDataUntil || now >= c.newDataFrom
 	next := min(r.schedules.next, l.crashAt, l.zoneChange, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
-	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, r.forwarding.shunsUntil, r.forwarding.fallsBackAt} {
+	shunsUntil, fallsBackAt := cmp.Or(r.forwarding.shunsUntil, keyset.Never), cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
+	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt} {
 		if edge > now {
 			next = min(next, edge)
 		}
