@@ -22,6 +22,9 @@ type proof struct {
 	renews bool
 	// postpones holds the keys whose hold-down each fetch starts again. That one change is allowed, since it only moves a deadline away.
 	postpones keyset.Keys
+	// A Refetch that inherits its TTL from the reader at cache has a lifetime of at most longest. For any other that is zero.
+	longest int64
+	cache   int
 	// sets says which fetch timers a restart sets.
 	sets [resolver.Fetches]bool
 }
@@ -120,7 +123,10 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 	made.until, made.spared = min(made.until, p.sameUntil(now)), made.spared || c.Spared
 	if event != resolver.Restart {
 		if ps.aligned = aligned; c.Inherited != resolver.None {
-			p.followRhythm(&made, now, t.Fetch[event].Due)
+			if made.cache = c.Inherited; event == resolver.Refetch && made.took == 0 {
+				made.longest = c.Longest
+			}
+			p.followRhythm(&made, c.TTLLeft, now, t.Fetch[event].Due)
 		}
 	}
 	if ps.present != ps.proven {
@@ -131,16 +137,15 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 }
 
 // followRhythm limits a proof to the time in which the cache that it inherited a TTL from keeps its rhythm.
-func (p *Player) followRhythm(made *proof, now, due int64) {
-	c, aligned := &p.r.Consulted, p.proofs.aligned
-	reader := &p.readers[c.Inherited]
-	if c.TTLLeft.Least == c.TTLLeft.Most {
+func (p *Player) followRhythm(made *proof, left resolver.Range, now, due int64) {
+	reader, aligned := &p.readers[made.cache], p.proofs.aligned
+	if left.Least == left.Most {
 		// One that keeps a set less long than its cache does makes several fetches for each of the cache's. They repeat as one.
 		if p.proofs.aligned = due; p.history == nil && aligned <= now-made.took && reader.beatsEvery(aligned, due-aligned) {
 			made.took, made.period = now-aligned, due-aligned
 		}
 	}
-	made.onlyAt, made.steadyUntil = due, reader.steadyUntil(now, made.period, c.TTLLeft)
+	made.onlyAt, made.steadyUntil = due, reader.steadyUntil(now, made.period, left)
 }
 
 // sameUntil returns until when all that the last event consulted stays as it was, apart from the root's trouble.

@@ -12,9 +12,31 @@ func (p *Player) skip(now int64) {
 	}
 	t := &p.r.Timers
 	horizon := min(t.Life, p.notice, p.Scene.Until)
-	if p.EveryRestart || p.history != nil || !p.skipLives(now, horizon) {
-		p.skipFetches(min(horizon, t.Restart.Next))
+	if !p.EveryRestart && p.history == nil && p.skipLives(now, horizon) {
+		return
 	}
+	horizon = min(horizon, t.Restart.Next)
+	for p.skipFetches(horizon); p.realign(horizon); {
+		p.skipFetches(horizon)
+	}
+}
+
+// realign passes over one Refetch whose proof holds but for the TTL that it inherits, and fits the proof to that.
+func (p *Player) realign(horizon int64) bool {
+	t, proof := &p.r.Timers, &p.proofs.of[resolver.Refetch]
+	f := &t.Fetch[resolver.Refetch]
+	now := f.Due
+	if proof.longest == 0 || now >= min(horizon, proof.until, t.Fetch[resolver.Probe].Due) ||
+		f.Stage != resolver.Idle || proof.postpones != 0 || p.history != nil {
+		return false
+	}
+	var offer resolver.Offer
+	p.readers[proof.cache].Offer(now, &offer)
+	life, left := p.r.Inherit(proof.longest, offer.Expires-now)
+	t.Expires, f.Due = now+life, now+max(life, 1)
+	proof.took, proof.period, proof.life = 0, f.Due-now, life
+	p.followRhythm(proof, left, now, f.Due)
+	return true
 }
 
 // skipLives goes to the last restart or halt before anything can change, if there is one.

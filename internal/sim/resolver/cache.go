@@ -103,14 +103,20 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	if got.expires == keyset.Never || trouble != verdict.NoCause {
 		return lifetime
 	}
-	left := got.expires - now
-	if r.Consulted.Inherited, r.Consulted.TTLLeft = got.upstream, (Range{lifetime, anything.Most}); left < lifetime {
-		if r.Consulted.TTLLeft = (Range{left, left}); left <= 0 {
-			return min(lifetime, r.route.Budget()) // Its cache is fetching the set again.
-		}
-		return left
-	}
+	r.Consulted.Inherited, r.Consulted.Longest = got.upstream, lifetime
+	lifetime, r.Consulted.TTLLeft = r.Inherit(lifetime, got.expires-now)
 	return lifetime
+}
+
+// Inherit shortens a lifetime to what is left of a cache's TTL. It also returns all values of that which give the same.
+func (r *Resolver) Inherit(longest, left int64) (lifetime int64, alike Range) {
+	switch {
+	case left >= longest:
+		return longest, Range{longest, anything.Most}
+	case left <= 0: // Its cache is fetching the set again.
+		return min(longest, r.route.Budget()), Range{left, left}
+	}
+	return left, Range{left, left}
 }
 
 // watchZoneKeys works out whether the held set will be out of step with the zone's data (RFC 7583 section 3.2.1).

@@ -28,8 +28,10 @@ type Consulted struct {
 	Postponed keyset.Keys
 	// Inherited is the place in Surroundings.Upstreams of the cache whose remaining TTL it read, or None.
 	// With any within TTLLeft, it sets its timers as far ahead. Nothing else depends on that TTL.
+	// Longest is the lifetime that it would have given the set otherwise.
 	Inherited int
 	TTLLeft   Range
+	Longest   int64
 }
 
 // None is no cache.
