@@ -47,7 +47,9 @@ The table has the rule's excess over it, as means of three seeds with 1,500 to 4
 | Losers come back every 15 minutes | 0% | 0% | |
 | A storm that echoes | 0% | +1% | +9% |
 | An echo meets less capacity | 0% | +1% | +10% |
-| An echo of BIND's probes | 0% | −8%* | −100% |
+| An echo of BIND's probes | −1% | +4% | −100% |
+| An echo of Knot's probes | −2% | +1% | |
+| BIND's first probes are retried as one | +1% | +2% | |
 | A storm that recurs | 0% | 0% | +31% |
 | Two fleets of one class | +2% | +1% | +5% |
 | A slow surge | +1% | +1% | −25% |
@@ -60,15 +62,17 @@ The table has the rule's excess over it, as means of three seeds with 1,500 to 4
 | An outage moves its load | 0% | +1% | −8% |
 | A fleet starts during an outage | 0% | 0% | |
 | A flood and fetches at 80% each | 0% | +2% | +13% |
-| **Probes in step beside a short TTL** | −1% | +6% | |
+| **Probes in step beside a short TTL** | −1% | +7% | |
+| **BIND's probes are retried before the cache expires** | 0% | +6% | |
+| **A starved site of BIND's probes** | +5% | +94% | |
 | **A starved site spills** | −1% | −9% | |
 | **The same, with pauses fixed at a minute** | −11% | −65% | −3%, with pauses at random |
 | **Chance overloads a site of 4 a second** | +332% | +277% | |
 
 In clearly overloaded seconds, the replayed resolvers got within 1% of the capacity in three cases, and 11% less in the minute after an outage.
 
-Of 100 random cases that nothing was tuned to (seeds 1001 to 1100), 77 agree, in 18 of which nobody fails. 18 are gloomy, by up to 70%.
-Five are hopeful: four by 10% to 14%, and one in which 13 fail for 30. In none did the rule miss a failure altogether.
+Of 100 random cases that nothing was tuned to (seeds 2001 to 2100), 81 agree, in 18 of which nobody fails. 17 are gloomy, by up to 97%.
+Two are hopeful, by 8% and 30% of the user-seconds. In one that agrees within the spread (2058), the rule has nobody failing for the yardstick's two.
 
 ## What the yardstick found
 
@@ -85,6 +89,10 @@ was spread over all of it. A tick that had been cut short earned a longer one. P
 
 - The first yardstick gave every pause after overload a random length, as the rule did, so the two agreed on a wrong answer. Only a comparison
   with 33345c2 showed the storm example's failing time halved. A client's pause of a minute or more is now kept to the second after a burst (7b14396).
+- Both sides then still retried a probe at random, so most of BIND's losers renewed their caches in time: 1,037 failed in its echo. With the exact hour,
+  3,276 do, for nine times the user-seconds. `Solve` now follows such retries as a wave, and the expiries as another. That costs up to a third more
+  on five large inputs, and takes `echoing-storm` from 0.2 s to 0.6 s.
+- Leaving out the retries of a program whose clients reset the probe timer seemed safe. It made one random case 50% too hopeful.
 - The first lottery used one order for both transports, so the winners over UDP were first in line for TCP. The rule was blamed for errors of 40% to 60%.
 - The misses at small sites looked like noise. Most stayed at eight times the size, and were the faults above.
 - Following steady BIND probes to their very expiry made short ticks breed more, and one case took over 12 s. They are a pool now (dfb7cd7).
@@ -92,9 +100,10 @@ was spread over all of it. A tick that had been cut short earned a longer one. P
 
 ## Limits
 
-- **A probe that overload defeats is retried at random**, with the program's mean, in the rule and the yardstick alike. If BIND's come exactly an hour later,
-  the echo case has 3,276 failing for the rule's 1,037, and ten times the user-seconds. This is the largest hopeful error known.
-- In lasting overload the rule draws every pause. Exact timers gather the losers into clumps, between which a site idles.
+- **In lasting overload the rule draws every client's pause.** Exact timers gather the losers into clumps, between which a site idles.
+  That is the −65% above, and the largest hopeful error known. It is −62% at sixteen times the size.
+- A program with `probe_jitter` retries a defeated probe at random, with its mean, in the rule and the yardstick alike.
+- At a starved site the counts have BIND's cache expire after every failed probe, even if a client has just renewed it. That doubles the user-seconds.
 - A wave keeps a fixed pause for 32 bursts, and then waits at random.
 - The rule does not see that a probe between two bursts may end a failure. That makes fleets of `rfc5011` up to a quarter too gloomy.
 - A site always serves its whole capacity here, so retries prolong an overload but cannot make it permanent.

@@ -12,6 +12,8 @@ type class struct {
 	// beside is the place of the class that stands for its Probes, or zero. probesOnly is set in such a class.
 	beside     int
 	probesOnly bool
+	// reprobing is the place of the first class of its reprobes, or zero if it retries probes at random.
+	reprobing int
 	// levels holds the demand by bin, members those of the present one, and restarting the fetches that their restarts would add.
 	levels              []level
 	members, restarting float64
@@ -45,13 +47,23 @@ func (c *class) away() float64 { return c.waiting + c.lapsing + c.probing }
 // calm reports whether all its members in no wave just fetch once a period.
 func (c *class) calm() bool { return c.away() < nobody && c.absent == 0 && c.waiting+c.probing == 0 }
 
-// expiry returns the rate at which a cache expires after a failed probe. It is such that the right share is answered first.
-func (c *class) expiry() float64 {
-	if c.route.missed == 1 {
-		return 2 / float64(c.Grace) // At half that, too many would outlast a long outage.
+// afterFailedProbe returns the rates at which a member then probes again in time, and at which its cache expires.
+// They are such that the right share is answered first.
+func (c *class) afterFailedProbe() (reprobe, expiry float64) {
+	missed, grace, gap := c.route.missed, float64(c.Grace), c.reprobeGap()
+	switch {
+	case missed == 1:
+		return 1 / gap, 2 / grace // At half that, too many would outlast a long outage.
+	case c.reprobing == 0:
+		x := times(grace, 1-missed) / gap
+		return 1 / gap, 1 / times(grace, 1+times(x/2, 1+times(x/3, 1+times(x, 0.25))))
 	}
-	x := times(float64(c.Grace), 1-c.route.missed) / c.reprobeGap()
-	return 1 / times(float64(c.Grace), 1+times(x/2, 1+times(x/3, 1+times(x, 0.25))))
+	// With a fixed pause, only so many retries come in time.
+	pause := int64(c.Probes.Pause) + c.Budget()
+	expires := power(missed, int64(c.Grace)/pause)
+	retries := (1 - expires) / (1 - missed)
+	stays := max(times(retries, gap)+times(expires, float64(int64(c.Grace)%pause)), 1)
+	return retries / stays, expires / stays
 }
 
 // fetches returns the rate of whole fetches in the tick that begins now, and the longest that it may be.
@@ -70,7 +82,8 @@ func (c *class) fetches(now, stride int64) (rate float64, longest int64) {
 		}
 	}
 	if c.probing > 0 {
-		rate, longest = times(c.probing, 1/c.reprobeGap()+c.expiry()), min(longest, int64(c.Period))
+		_, expiry := c.afterFailedProbe()
+		rate, longest = times(c.probing, 1/c.reprobeGap()+expiry), min(longest, int64(c.Period))
 	}
 	if c.regular = 0; free-away >= nobody {
 		c.regular = max(free-c.absent, 0) / (float64(c.Period) + c.busy)
@@ -98,8 +111,8 @@ func (c *class) advance(tick keyset.Span) {
 	c.waiting, c.timed = c.waiting-c.timed, c.timed-retried
 	switch failed := min(times(times(seconds, missed), c.regular), max(free-c.waiting-c.timed-retried, 0)); {
 	case c.Grace > 0:
-		expiry := c.expiry()
-		c.probing = (c.probing + failed) / (1 + times(seconds, (1-missed)/c.reprobeGap()+expiry))
+		reprobe, expiry := c.afterFailedProbe()
+		c.probing = (c.probing + failed) / (1 + times(seconds, times(1-missed, reprobe)+expiry))
 		c.waiting = (c.waiting + joined + times(times(seconds, missed), times(c.probing, expiry))) / (1 + times(seconds, leaving))
 	case seconds <= float64(c.Period):
 		c.waiting = (c.waiting + joined + failed) / (1 + times(seconds, leaving))
@@ -146,6 +159,17 @@ func (s *solver) gather(c *class, tick keyset.Span) {
 	c.absent -= amount
 	s.startProbes(c.wave, tick, 0, amount)
 	s.comeBack(c.wave, tick, 0, amount)
+}
+
+// power returns x^n, with the same bits on every processor.
+func power(x float64, n int64) float64 {
+	result := 1.0
+	for ; n > 0; x, n = times(x, x), n/2 {
+		if n%2 == 1 {
+			result = times(result, x)
+		}
+	}
+	return result
 }
 
 // decay returns about e^-x, for an x that is not negative.

@@ -2,11 +2,13 @@ package overload
 
 import "halvard.example/rollcall/keyset"
 
+// faint is the least share of its first members that a wave may have left, lest that underflow.
+const faint = 0x1p-256
+
 // lapse takes on the probes of a wave that failed in a tick, in a class whose caches outlive that. Their resolvers
 // probe again now and then, and any that has had no answer when its Grace is over fetches for its clients.
 // Those whose probes failed together expire together, so they are a wave of their own.
 func (s *solver) lapse(from *wave, tick keyset.Span) {
-	const faint = 0x1p-256 // The share of its first members that is left must not underflow.
 	c, amount := from.class, from.failed
 	if from.lapse == nil || from.lapse.left < faint {
 		from.lapse = &wave{class: c, lapsing: true, left: 1}
@@ -16,9 +18,12 @@ func (s *solver) lapse(from *wave, tick keyset.Span) {
 	w.release(-amount)
 	w.probing += amount
 
-	next := arrival{Span: keyset.Span{From: tick.From + int64(c.Grace), To: tick.To + int64(c.Grace)}, wave: w}
-	next.From = max(next.From, tick.To)
-	s.expectEcho(&w.echoes[0], next, amount, tick)
+	s.expire(from, w, tick)
+}
+
+// expire has those of a wave whose probes failed in a tick fetch for their clients, in another, when their Grace is over.
+func (s *solver) expire(from, to *wave, tick keyset.Span) {
+	s.expectEcho(&to.expiring, arrival{Span: from.afterPause(tick, from.class.Grace), wave: to}, from.failed, tick)
 }
 
 // advanceProbes plays a tick of a wave of failed probes, and returns how many are answered.

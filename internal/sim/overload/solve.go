@@ -94,7 +94,9 @@ func newSolver(calendar *Calendar, census *Census) *solver {
 		}
 		s.classes = append(s.classes, class{Class: c, levels: levels})
 	}
+	empty := make([]level, calendar.bins()+1)
 	for i, c := range census.classes {
+		s.addReprobeClasses(i, empty)
 		if p := c.Probes; p.Period > 0 {
 			probes := class{Class: Class{Route: c.Route, Period: p.Period, Jitter: p.Jitter, Pause: p.Pause}, probesOnly: true}
 			probes.levels = s.classes[i].levels
@@ -299,7 +301,7 @@ func (s *solver) addUpFetches() (longest int64) {
 	}
 	for _, w := range s.waves {
 		c, fetches := w.class, &w.class.route.fetches
-		if w.waiting > 0 || w.failing > 0 {
+		if c.busy = c.route.busy; w.waiting > 0 || w.failing > 0 {
 			longest = min(longest, s.stride)
 		}
 		if w.probing > 0 {
@@ -411,12 +413,8 @@ func (s *solver) advance(tick keyset.Span) {
 		inStep[w.class.Home] += (w.prompt + w.relieved) / seconds
 	}
 	for _, w := range s.waves {
-		if c := w.class; inStep[c.Home] >= nobody+times(steady[c.Home], 0.5) {
-			s.startProbes(w, tick, w.prompt, w.relieved)
-			s.comeBack(w, tick, w.prompt, w.relieved)
-		} else {
-			w.release(w.prompt + w.relieved)
-		}
+		home := w.class.Home
+		s.passOnAnswers(w, tick, inStep[home] >= nobody+times(steady[home], 0.5))
 		s.passOnFailures(w, tick)
 	}
 	s.advanceClasses(tick)

@@ -51,6 +51,13 @@ type wave struct {
 	// lapsing is set in such a wave. Then probing is those whose caches have yet to expire, and left falls as their probes are answered.
 	lapsing bool
 	probing float64
+	// expiring is the last arrival of those whose caches expire after a failed probe.
+	expiring *arrival
+	// reprobes takes the place of lapse if probes are retried after a fixed pause. rejoins is set in its wave of probes.
+	reprobes reprobes
+	rejoins  *wave
+	// unstarted is those whose first fetch after a start has failed in this tick.
+	unstarted float64
 }
 
 // tries is those who began a fetch in one second: a new one, or one more after waiting.
@@ -124,6 +131,9 @@ func (s *solver) endSeries(w *wave) {
 		b.release(times(b.held, 1-stay))
 		b.left, b.waiting = w.left, times(b.waiting, stay)
 	}
+	if r := &w.reprobes; r.probes != nil {
+		r.callOff(times(r.unanswered, 1-stay))
+	}
 	if l := w.lapse; l != nil {
 		l.release(times(l.probing, 1-stay))
 		l.probing, l.left = times(l.probing, stay), times(l.left, stay)
@@ -143,6 +153,11 @@ func (w *wave) release(amount float64) float64 {
 
 // dismiss has some of those who are waiting go on doing so outside the wave.
 func (w *wave) dismiss(amount float64) {
+	if w.rejoins != nil {
+		w.waiting -= amount
+		w.rejoins.dismissReprobes(amount)
+		return
+	}
 	w.waiting, w.class.waiting = w.waiting-amount, w.class.waiting+amount
 	if released := w.release(amount); !w.lapsing {
 		w.class.absent += released
@@ -175,17 +190,21 @@ func (w *wave) offerTries(row *Row, offered load) {
 // advance plays a tick.
 func (w *wave) advance(row *Row, tick keyset.Span) {
 	missed, seconds, inTries := w.class.route.missed, float64(tick.To-tick.From), w.inTries
-	if w.prompt, w.relieved, w.failed, w.spent, w.spending = 0, 0, 0, 0, 0; !w.sharp {
+	var lost float64
+	if w.prompt, w.relieved, w.spent, w.spending = 0, 0, 0, 0; !w.sharp {
 		fresh, again := times(w.arriving, seconds), times(w.retrying, seconds)
 		w.prompt, w.relieved = times(fresh, 1-missed), times(again, 1-missed)
-		if w.spending = again - w.relieved; w.probes {
-			w.failed = fresh - w.prompt
-		} else {
-			w.spending += fresh - w.prompt
+		if w.spending, lost = again-w.relieved, fresh-w.prompt; !w.probes {
+			w.spending += lost
 		}
 	}
 	if inTries {
-		w.advanceTries(row)
+		lost += w.advanceTries(row)
+	}
+	if w.failed, w.unstarted = 0, 0; w.probes {
+		w.failed = lost
+	} else if w.starting {
+		w.unstarted = lost
 	}
 	if !w.keepsStep(tick.From) {
 		w.failing, w.waiting, w.spent, w.spending = w.failing+w.spending, w.waiting+w.spent, 0, 0
@@ -200,7 +219,8 @@ func (w *wave) advance(row *Row, tick keyset.Span) {
 	}
 }
 
-func (w *wave) advanceTries(row *Row) {
+// advanceTries plays a second of single tries, and returns how many new fetches have lost their last.
+func (w *wave) advanceTries(row *Row) (lost float64) {
 	for try := range int(w.class.Tries) {
 		if due := &w.trying[try*int(w.class.Gap)]; *due != (tries{}) {
 			chance := row.send(&w.class.Route, try, 0, nil)
@@ -209,10 +229,8 @@ func (w *wave) advanceTries(row *Row) {
 		}
 	}
 	last := len(w.trying) - 1
-	if w.spent = w.trying[last].again; w.probes {
-		w.failed += w.trying[last].fresh
-	} else {
-		w.spent += w.trying[last].fresh
+	if w.spent, lost = w.trying[last].again, w.trying[last].fresh; !w.probes {
+		w.spent += lost
 	}
 	copy(w.trying[1:], w.trying[:last])
 	w.trying[0] = tries{}
@@ -229,6 +247,7 @@ func (w *wave) advanceTries(row *Row) {
 		}
 		clear(w.trying)
 	}
+	return lost
 }
 
 // LongPause is the shortest pause after which those who lost in one burst are taken to come back as another.
@@ -240,7 +259,7 @@ func (w *wave) keepsStep(now int64) bool {
 	const mostBursts = 32
 	c, pause := w.class, int64(w.class.Pause)
 	switch {
-	case w.left == 0 && !w.lapsing, c.probesOnly, w.spent+w.spending < nobody:
+	case w.left == 0 && !w.lapsing, c.probesOnly && c.Jitter > 0, w.spent+w.spending < nobody:
 		return false
 	case c.route.missed == 1:
 		return pause > c.Budget() && w.spending == 0
@@ -248,10 +267,41 @@ func (w *wave) keepsStep(now int64) bool {
 	return pause >= LongPause && now < w.lastFresh+mostBursts*(c.Budget()+pause)
 }
 
+// passOnAnswers has those who were answered in a tick come again: as one if they stand out, or else as steady load.
+func (s *solver) passOnAnswers(w *wave, tick keyset.Span, standOut bool) {
+	prompt, relieved := w.prompt, w.relieved
+	switch r := &w.reprobes; {
+	case w.rejoins != nil:
+		s.rejoin(w.rejoins, tick, prompt+relieved, standOut)
+		return
+	case r.probes == nil:
+	case w.class.Probes.Resume:
+		r.callOff(relieved)
+	case w.class.Grace > 0: // It was a client's fetch that was relieved. The probe is still to come.
+		if standOut {
+			s.comeBack(r.clients, tick, relieved, 0)
+		}
+		relieved = 0
+	}
+	if !standOut {
+		w.release(prompt + relieved)
+		return
+	}
+	s.startProbes(w, tick, prompt, relieved)
+	s.comeBack(w, tick, prompt, relieved)
+}
+
 // passOnFailures has those who got no answer in a tick come again.
 func (s *solver) passOnFailures(w *wave, tick keyset.Span) {
 	c := w.class
-	if w.failed > 0 {
+	switch fixed := c.reprobing != 0 && w.left > 0; {
+	case fixed && w.unstarted > 0:
+		s.reprobe(w, tick, w.unstarted)
+	case w.failed == 0:
+	case fixed:
+		s.reprobe(w, tick, w.failed)
+		s.expire(w, w.reprobes.clients, tick)
+	default:
 		c.absent += w.release(w.failed)
 		s.lapse(w, tick)
 	}
@@ -272,10 +322,14 @@ func (s *solver) startProbes(w *wave, tick keyset.Span, prompt, relieved float64
 	if c.Probes.Resume {
 		amount += relieved
 	}
-	if c.beside == 0 || amount == 0 {
-		return
+	if c.beside != 0 {
+		s.putProbesInStep(w, tick, amount)
 	}
-	probes := &s.classes[c.beside]
+}
+
+// putProbesInStep has some of a wave make their next Probe a period after a tick.
+func (s *solver) putProbesInStep(w *wave, tick keyset.Span, amount float64) {
+	probes := &s.classes[w.class.beside]
 	if amount = min(amount, probes.members-probes.held); amount <= 0 {
 		return // They are in step already, if at another moment.
 	}
@@ -295,7 +349,7 @@ func (s *solver) comeBack(w *wave, tick keyset.Span, prompt, relieved float64) {
 		return
 	}
 	all, kept := prompt+relieved, decay(times(w.restarts, float64(period)))
-	if prompt, relieved = times(prompt, kept), times(relieved, kept); c.Grace > 0 {
+	if prompt, relieved = times(prompt, kept), times(relieved, kept); c.Grace > 0 && (c.reprobing == 0 || !c.Probes.Resume) {
 		// It was a client's fetch that was relieved, and the next probe comes at random.
 		relieved = times(relieved, decay(float64(c.Period+c.Grace)/float64(c.Probes.Pause)))
 	}

@@ -30,7 +30,7 @@ func TestRuleAgreesWithPlayingEveryQuery(t *testing.T) {
 	}
 }
 
-// About one in four is further out than 5%, as journal/overload.md tells. This is how to find them.
+// About one in five is further out than 5%, as journal/overload.md tells. This is how to find them.
 func TestRuleAgreesInRandomCases(t *testing.T) {
 	if *cases == 0 {
 		t.Skip("give -cases")

@@ -84,6 +84,17 @@ var trials = []trial{
 		sites: list("name: a, udp_per_second: 200, changes: [{at: 2h30m, udp_per_second: 4}]")},
 	{name: "an echo of BIND's probes", ttl: "2h", end: "7h", groups: list("count: 4000, software: bind, tcp: false, " + pushed),
 		sites: list("name: a, udp_per_second: 2000, changes: [{at: 2h30m, udp_per_second: 30}]")},
+	// Gloomy, by 6%.
+	{name: "BIND's probes are retried before the cache expires", over: 0.1, ttl: "6h", end: "12h", groups: list("count: 4000, software: bind, tcp: false, " + pushed),
+		sites: list("name: a, udp_per_second: 2000, changes: [{at: 2h30m, udp_per_second: 30}]")},
+	{name: "BIND's first probes are retried as one", ttl: "2h", end: "7h", sites: oneSite(30), groups: list("count: 4000, software: bind, tcp: false, " + pushed)},
+	{name: "BIND's probes beside a short TTL", ttl: "30m", end: "6h", sites: oneSite(30), groups: list("count: 4000, software: bind, tcp: false, " + pushed)},
+	{name: "a slow echo of BIND's probes", ttl: "2h", end: "7h", groups: list("count: 4000, software: bind, tcp: false, restarts: [{at: {uniform: [2h, 2h5m]}}]"),
+		sites: list("name: a, udp_per_second: 2000, changes: [{at: 2h30m, udp_per_second: 4}]")},
+	// Gloomy: the counts have a cache expire after each failed probe, even if a client has just renewed it.
+	{name: "a starved site of BIND's probes", over: 1, ttl: "2h", end: "7h", sites: oneSite(1), groups: list("count: 5000, software: bind, tcp: false")},
+	{name: "an echo of Knot's probes", ttl: "2h", end: "7h", groups: list("count: 4000, software: knot, tcp: false, " + pushed),
+		sites: list("name: a, udp_per_second: 2000, changes: [{at: 2h30m, udp_per_second: 30}]")},
 	{name: "a storm that recurs", ttl: "1h", end: "9h", sites: threeSites,
 		groups: list("count: 3000, software: unbound, restarts: [{every: 150m, offset: {uniform: [1h, 1h15s]}}]")},
 	{name: "two fleets of one class", ttl: "1h", end: "6h", sites: oneSite(40), groups: list(

@@ -17,6 +17,8 @@ var loadErrors = map[string]float64{
 	"chance overloads a small site":            0.3,
 	"retries over UDP starve TCP":              0.3,
 	"retries keep a site down":                 0.2,
+	"a starved site of BIND's probes":          0.55,
+	"BIND's probes beside a short TTL":         0.15,
 	"an outage ends":                           0.2,
 }
 

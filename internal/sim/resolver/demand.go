@@ -25,7 +25,7 @@ func (r *Resolver) demand() (d overload.Demand) {
 	if c.trouble == verdict.NoCause {
 		d.Period, d.Jitter, d.Pause, d.Restarts = int32(c.period), int32(c.jitter), int32(p.RetryWhenFailing), r.entry.restarts
 		if c.byProbes && c.grace > 0 {
-			d.Grace, d.Probes.Pause = int32(c.grace), r.probePause()
+			d.Grace, d.Probes = int32(c.grace), overload.Probes{Pause: r.probePause(), Resume: p.ClientFetchesAreSeen}
 		}
 	} else {
 		d.Queries = r.failingRate()

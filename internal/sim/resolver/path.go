@@ -144,6 +144,7 @@ func (r *Resolver) tryEach(kind Event, first, now int64, set *keyset.KeySet) int
 
 // retry sets a timer whose fetch got no answer. Where chance decided that, it waits until a later one gets through.
 // But a long pause is kept to the second unless the overload is lasting, so that the losers of a burst come back as one.
+// A program that does not jitter its probes always keeps their pause.
 func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 	f := &r.Timers.Fetch[kind]
 	if *f = (Fetch{Due: now + pause}); !got.drawn {
@@ -153,6 +154,7 @@ func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 	key := draw.Key(r.key.For(purposeWait).At(now*int64(Fetches) + int64(kind)))
 	risks := r.risks.From(now)
 	switch lasting := len(risks) > 0 && risks[0].Contains(now) && risks[0].Missed != 0; {
+	case kind == Probe && r.profile.ProbeJitterPPB == 0:
 	case kind == Refetch && pause >= overload.LongPause && (r.Wire != nil || !lasting):
 	case r.Wire != nil:
 		f.Due = pauseAtRandom(now, pause, key)
