@@ -193,11 +193,16 @@ func (c *Census) addSeries(s series) {
 	}
 }
 
-// tidy sorts the series and joins the equal ones.
 func (c *Census) tidy() {
-	slices.SortFunc(c.series, compareSeries)
-	joined := c.series[:0]
-	for _, s := range c.series {
+	c.series = tidySeries(c.series)
+	c.tidied = len(c.series)
+}
+
+// tidySeries sorts series and joins the equal ones, so that it no longer shows who counted which.
+func tidySeries(all []series) []series {
+	slices.SortFunc(all, compareSeries)
+	joined := all[:0]
+	for _, s := range all {
 		if last := len(joined) - 1; last >= 0 && compareSeries(joined[last], s) == 0 {
 			joined[last].count += s.count
 			joined[last].restarts += s.restarts
@@ -205,8 +210,7 @@ func (c *Census) tidy() {
 			joined = append(joined, s)
 		}
 	}
-	c.series = slices.DeleteFunc(joined, func(s series) bool { return s.count == 0 })
-	c.tidied = len(c.series)
+	return slices.DeleteFunc(joined, func(s series) bool { return s.count == 0 })
 }
 
 // Merge adds the census of other resolvers.

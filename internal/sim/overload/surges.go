@@ -92,7 +92,7 @@ func (s *solver) singleSurges(all []series) (surges []surge) {
 		count := int64(counts[place(one)])
 		return count < 4 || !s.standsOut(int(s.classes[one.class].Home), s.blockOf(int64(one.first)).From, count, 0)
 	})
-	slices.SortFunc(all, compareSeries)
+	all = tidySeries(all)
 	for len(all) > 0 {
 		block, n := s.blockOf(int64(all[0].first)), 0
 		for n < len(all) && int64(all[n].first) < block.To {
@@ -105,7 +105,7 @@ func (s *solver) singleSurges(all []series) (surges []surge) {
 
 // appendCycleSurges follows those who restart at one gap, turn by turn.
 func (s *solver) appendCycleSurges(surges []surge, every int64, changes []series) []surge {
-	slices.SortFunc(changes, compareSeries)
+	changes = tidySeries(changes)
 	length, sites := max(min(blockSeconds, every/8), 1), len(s.calendar.Sites)
 	// By block of a turn: the resolvers by site, and by second and class.
 	type slot struct {
