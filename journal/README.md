@@ -6,6 +6,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | The model | Decides |
 |---|---|
 | [overload](overload.md) | One rule for the root's capacity, and how far it agrees with playing every query |
+| [skipping](skipping.md) | How the rules are kept apart from skipping time, and what that costs |
 | [timeline](timeline.md) | How responses are sized without keys |
 | [dated-evidence](dated-evidence.md) | What evidence says about the time before it was taken |
 | [choosing-upstreams](choosing-upstreams.md) | Which upstream a forwarder ends up with |

@@ -9,4 +9,7 @@
 // Timers move in one of two ways. A fetch sets its own timer a fixed period ahead, so any
 // number of fetches is a multiplication. A restart sets all timers anew, so of any number
 // of restarts only the last need happen.
+//
+// Two things may differ between the fetches of one proof, and the resolver itself works both
+// out: the TTL that a forwarder inherits, and the start of a hold-down that each fetch postpones.
 package fastforward
