@@ -82,7 +82,7 @@ func (l *Local) stepAsPerformed(ctx context.Context, run journal.Run, command jo
 // forecast rehearses a real rollover to its end with its next step on another date, and names the branch that does.
 // The record itself stays as it is, since the gate may yet refuse the step.
 func (l *Local) forecast(ctx context.Context, run journal.Run, d draft, step *journal.Step) (string, error) {
-	name := fmt.Sprintf("%.40s-forecast-%.8s", run.Name, journal.Hash(fmt.Append(nil, run.Name, step.Dated.Inputs)))
+	name := fmt.Sprintf("%.40s-forecast-%.8s", run.Name, journal.Hash(fmt.Append(nil, run.Name, run.Saved, step.Dated.Inputs)))
 	branch, err := l.write(aside(ctx), d, journal.Command{
 		Run: name, Note: step.ID + " on " + display.Time(step.PerformedAt),
 		Branch: &journal.Branch{
