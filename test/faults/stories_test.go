@@ -197,3 +197,23 @@ func TestAbandonedRunsHarmNoOther(t *testing.T) {
 	s.do(addNewcomers("small"))
 	s.conclude("small")
 }
+
+// Revoke is late. Destroy is put off, and then performed on its first date after all, so both steps end up with one plan.
+func TestTwoStepsThatLeadToOnePlanAreBothRecorded(t *testing.T) {
+	s := newStage(t)
+	script := s.files.Script
+	revoke, destroy := slices.Index(script.Irreversible, true), script.Last()
+	perform := func(phase int, timing record.Timing) {
+		s.audit("real")
+		call := s.files.Perform("real", phase, timing, s.do(record.Call{Kind: record.ReadReport, Run: "real"}).Report)
+		call.Reason = "The plan has no limits"
+		s.do(call)
+	}
+	s.do(record.Call{Kind: record.Rehearse, Run: "real", Actual: true, Inputs: record.Inputs{Seed: 1}})
+	for phase := 1; phase < destroy; phase++ {
+		perform(phase, map[int]record.Timing{revoke: record.AnHourLate}[phase])
+	}
+	s.do(record.Call{Kind: record.Amend, Run: "real", Inputs: record.Inputs{Plan: script.Late(revoke) | script.Late(destroy), Population: record.Keep}})
+	perform(destroy, record.OnTime)
+	s.conclude("real")
+}
