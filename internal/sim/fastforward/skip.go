@@ -93,6 +93,7 @@ func (p *Player) skipFetches(horizon int64) {
 			horizon = p.firstAtRisk(resolver.Event(kind), proof.period, horizon)
 		}
 	}
+	horizon = p.betweenFetches(horizon)
 	postponedAt := keyset.Always
 	for kind := range t.Fetch {
 		f, proof := &t.Fetch[kind], &p.proofs.of[kind]
@@ -115,6 +116,19 @@ func (p *Player) skipFetches(horizon int64) {
 			}
 		}
 	}
+}
+
+// betweenFetches moves a horizon back to the beginning of any fetch that is then under way.
+// That one will be played, so no other may be skipped that ends after it begins.
+func (p *Player) betweenFetches(horizon int64) int64 {
+	for kind, f := range p.r.Timers.Fetch {
+		if proof := &p.proofs.of[kind]; f.Due < horizon && proof.took > 0 {
+			if began := horizon - 1 - (horizon-1-f.Due)%proof.period; began+proof.took >= horizon {
+				return p.betweenFetches(began)
+			}
+		}
+	}
+	return horizon
 }
 
 // holdsUntil returns until when the proof holds at any second, given when the first risk begins.
