@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"runtime"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -48,15 +49,31 @@ func (a *Answer) Result() (*engine.Result, error) {
 	if len(a.Results) == 0 {
 		return nil, errors.New("a worker answered a task without a result")
 	}
-	parts := make([]engine.Result, len(a.Results))
+	parts := make([]engine.Result, min(len(a.Results), runtime.GOMAXPROCS(0)))
 	err := parallel.Catch(func() error {
-		err := parallel.Try(len(parts), func(i int) error { return parts[i].UnmarshalBinary(a.Results[i]) })
+		err := parallel.Try(len(parts), func(i int) error {
+			return mergeInto(&parts[i], a.Results[i*len(a.Results)/len(parts):(i+1)*len(a.Results)/len(parts)])
+		})
 		for ; err == nil && len(parts) > 1; parts = parts[:(len(parts)+1)/2] {
 			err = parallel.Try(len(parts)/2, func(i int) error { return parts[i].Merge(&parts[len(parts)-1-i]) })
 		}
 		return err
 	})
 	return new(parts[0]), err
+}
+
+// mergeInto decodes one result at a time, as each is many times larger in memory than on the wire.
+func mergeInto(sum *engine.Result, results [][]byte) error {
+	for _, encoded := range results {
+		var part engine.Result
+		if err := part.UnmarshalBinary(encoded); err != nil {
+			return err
+		}
+		if err := sum.Merge(&part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Condense merges the results into one if they are many, so that a leader's work does not grow with the cluster.
