@@ -14,7 +14,7 @@ import (
 //
 //	go test -trimpath -run '^$' -bench Rehearsals -benchtime 1x -cpuprofile cmd/rollcall/default.pgo ./internal/sim/engine
 func BenchmarkRehearsals(b *testing.B) {
-	for _, folder := range []string{"examples/halvard", "bench/cases/starved-spill", "bench/cases/lossy-forwarders"} {
+	for _, folder := range []string{"examples/halvard", "examples/recurring", "bench/cases/lossy-forwarders"} {
 		p := must.Have(plan.Read("../../../" + folder + "/plan.yaml"))
 		pop := must.Have(population.Read("../../../" + folder + "/population.yaml"))
 		b.Run(p.Name, func(b *testing.B) {

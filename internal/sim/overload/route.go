@@ -81,7 +81,7 @@ type Row struct {
 
 // Share returns the part of the tries of one way that get their reply from a site.
 func (row *Row) Share(site int, way Way) Share {
-	shares := row.services[site].shares
+	shares := &row.services[site].shares
 	udp, tcp := shares[keyset.UDP], shares[keyset.TCP]
 	switch {
 	case way == OverTCP:
@@ -94,34 +94,37 @@ func (row *Row) Share(site int, way Way) Share {
 	return max(Share(uint64(udp)*uint64(tcp)>>32), Refused+1)
 }
 
-// weight is how strongly a site draws the retries of those from elsewhere.
-func (row *Row) weight(r *Route, site int, way Way) int64 {
-	if site == int(r.Home) || row.Share(site, way) == Out {
-		return 0
+// weight returns how strongly a site draws the retries of those from elsewhere, and the share of them that it answers.
+func (row *Row) weight(r *Route, site int, way Way) (int64, Share) {
+	share := row.Share(site, way)
+	if site == int(r.Home) || share == Out {
+		return 0, Out
 	}
-	return row.sites[site].Share
+	return row.sites[site].Share, share
 }
 
-// elsewhere returns the weight of all the sites to which a try may go in place of home.
-func (row *Row) elsewhere(r *Route, try int, way Way) (total int64) {
+// elsewhere returns the weight of all the sites to which a try may go in place of home, and how much of that answers.
+func (row *Row) elsewhere(r *Route, try int, way Way) (total int64, answering float64) {
 	if try%2 == 0 || r.Pinned {
-		return 0
+		return 0, 0
 	}
 	for site := range row.sites {
-		total += row.weight(r, site, way)
+		weight, share := row.weight(r, site, way)
+		total, answering = total+weight, answering+times(float64(weight), share.chance())
 	}
-	return total
+	return total, answering
 }
 
 // Site draws where a try goes.
 func (row *Row) Site(r *Route, try int, way Way, key draw.Key) int {
-	total := row.elsewhere(r, try, way)
+	total, _ := row.elsewhere(r, try, way)
 	if total == 0 {
 		return int(r.Home)
 	}
 	site := 0
 	for left := key.Below(int64(try), total); ; site++ {
-		if left -= row.weight(r, site, way); left < 0 {
+		weight, _ := row.weight(r, site, way)
+		if left -= weight; left < 0 {
 			return site
 		}
 	}
@@ -131,31 +134,33 @@ func (row *Row) Site(r *Route, try int, way Way, key draw.Key) int {
 type load [][keyset.Transports]float64
 
 // send offers tries at some rate, and returns the chance that one is answered. The load may be nil.
-func (row *Row) send(r *Route, try int, rate float64, offered load) (chance float64) {
+func (row *Row) send(r *Route, try int, rate float64, offered load) float64 {
 	way := r.Way(try, int(row.services[r.Home].bytes))
-	total := row.elsewhere(r, try, way)
-	if total == 0 {
-		return row.offer(int(r.Home), way, rate, offered)
-	}
-	for site := range row.sites {
-		if weight := float64(row.weight(r, site, way)); weight > 0 {
-			chance += times(weight, row.offer(site, way, times(rate, weight)/float64(total), offered))
+	total, answering := row.elsewhere(r, try, way)
+	switch {
+	case total == 0:
+		if offered != nil {
+			row.offer(int(r.Home), way, rate, offered)
+		}
+		return row.Share(int(r.Home), way).chance()
+	case offered != nil:
+		for site := range row.sites {
+			if weight, _ := row.weight(r, site, way); weight > 0 {
+				row.offer(site, way, times(rate, float64(weight))/float64(total), offered)
+			}
 		}
 	}
-	return chance / float64(total)
+	return answering / float64(total)
 }
 
-func (row *Row) offer(site int, way Way, rate float64, offered load) (chance float64) {
-	if offered != nil {
-		if way&OverUDP != 0 {
-			offered[site][keyset.UDP] += rate
-			rate = times(rate, row.services[site].shares[keyset.UDP].chance())
-		}
-		if way&OverTCP != 0 {
-			offered[site][keyset.TCP] += rate
-		}
+func (row *Row) offer(site int, way Way, rate float64, offered load) {
+	if way&OverUDP != 0 {
+		offered[site][keyset.UDP] += rate
+		rate = times(rate, row.services[site].shares[keyset.UDP].chance())
 	}
-	return row.Share(site, way).chance()
+	if way&OverTCP != 0 {
+		offered[site][keyset.TCP] += rate
+	}
 }
 
 // round offers whole fetches at some rate. It returns the chance that none of a fetch's tries is answered, and the mean seconds that they take.

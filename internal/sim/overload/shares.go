@@ -25,7 +25,7 @@ type Shares struct {
 	risks sync.Map
 }
 
-const blockBits = 12
+const blockBits = 8
 
 func (s *Shares) row(i int) []service {
 	return s.services[i*len(s.timeline.Sites):][:len(s.timeline.Sites)]
@@ -66,6 +66,10 @@ func (s *Shares) At(second int64, row *Row) {
 	}
 	block := second >> blockBits
 	low, high := int(s.rowOfBlock[block]), int(s.rowOfBlock[block+1])
+	// In a burst each second has a row, so the last that it can be is the likeliest.
+	if high = min(high, low+int(second)-int(s.from[low])); int64(s.from[high]) <= second {
+		low = high
+	}
 	for low < high {
 		if middle := (low + high + 1) / 2; int64(s.from[middle]) <= second {
 			low = middle
@@ -77,7 +81,7 @@ func (s *Shares) At(second int64, row *Row) {
 }
 
 func (s *Shares) fill(i int, row *Row) {
-	*row = Row{Until: int64(s.from[i+1]), services: s.row(i), sites: s.timeline.Sites}
+	row.Until, row.services, row.sites = int64(s.from[i+1]), s.row(i), s.timeline.Sites
 }
 
 // The stored form of one phase's shares, in varints:
