@@ -59,4 +59,5 @@ What is left in the slow cases is real: a resolver behind a starved site fails a
 - Forwarders' restarts looked like their main cost. Traces showed outages, their own and their caches'.
 - Letting a cache's TTL hide the signatures' date halved the worst resolver of `expired-copies`, but saved 4% of the mean. It was dropped.
 - 600 random cases are too few. Two wrong skips passed them (814e8f3, 924cdbe), and the first let BIND validate through an outage.
+  A third, a slow probe that began during a slow fetch, showed once in a million (088d8e1).
   Run `go test ./internal/sim/fastforward -cases 20000` after any change to a rule.
