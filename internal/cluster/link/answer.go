@@ -62,7 +62,7 @@ func (a *Answer) Result() (*engine.Result, error) {
 	return new(parts[0]), err
 }
 
-// mergeInto decodes one result at a time, as each is many times larger in memory than on the wire.
+// mergeInto decodes one result at a time, as each is larger in memory than on the wire.
 func mergeInto(sum *engine.Result, results [][]byte) error {
 	for _, encoded := range results {
 		var part engine.Result

@@ -11,7 +11,7 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// Tasks and results travel only between processes of one Version, and are never stored. Equal ones have equal bytes.
+// Tasks and results travel only between processes of one Version, and are never stored.
 
 var errDamaged = errors.New("damaged task or result")
 

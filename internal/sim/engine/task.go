@@ -92,6 +92,8 @@ func (r *Result) Conflicts(other *Result) bool {
 	if !slices.Equal(r.covered, other.covered) {
 		return false
 	}
+	r.census.Unpack()
+	other.census.Unpack()
 	ours, err := r.MarshalBinary()
 	theirs, otherErr := other.MarshalBinary()
 	return err != nil || otherErr != nil || !bytes.Equal(ours, theirs)

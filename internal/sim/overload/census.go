@@ -122,6 +122,8 @@ type Census struct {
 	series []series
 	// tidied is how many series were left when equal ones were last joined.
 	tidied int
+	// batches holds the series that came from other processes.
+	batches []batch
 }
 
 // NewCensus returns an empty census.
@@ -228,7 +230,27 @@ func (c *Census) Merge(other *Census) {
 		s.class = numbers[s.class]
 		c.series = append(c.series, s)
 	}
+	for _, b := range other.batches {
+		c.batches = append(c.batches, b.renumbered(numbers))
+	}
 }
+
+// allSeries yields the series in no order. Equal ones may not be joined.
+func (c *Census) allSeries(yield func(series) bool) {
+	for _, s := range c.series {
+		if !yield(s) {
+			return
+		}
+	}
+	for _, b := range c.batches {
+		if !b.read(yield) {
+			return
+		}
+	}
+}
+
+// Unpack makes Append give equal bytes for equal counts, wherever their parts came from.
+func (c *Census) Unpack() { c.series, c.batches = slices.Collect(c.allSeries), nil }
 
 // sorted returns the same census with its classes in order, so that nothing depends on who counted what.
 func (c *Census) sorted() *Census {

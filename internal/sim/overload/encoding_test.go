@@ -56,12 +56,16 @@ func TestCensusesAddUpInAnyOrderAndThroughTheirEncoding(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	got := merged([]*overload.Census{merged(all[:2]), merged(all[2:])})
-	if !bytes.Equal(got.Append(nil), want.Append(nil)) {
-		t.Error("the counts differ")
+	relayed, err := overload.ReadCensus(&varint.Reader[[]byte]{Rest: merged(all[:2]).Append(nil)})
+	if err != nil {
+		t.Fatal(err)
 	}
+	got := merged([]*overload.Census{relayed, merged(all[2:])})
 	if !slices.EqualFunc(encoded(t, calendar, got), encoded(t, calendar, want), bytes.Equal) {
 		t.Error("the shares differ")
+	}
+	if got.Unpack(); !bytes.Equal(got.Append(nil), want.Append(nil)) {
+		t.Error("the counts differ")
 	}
 }
 

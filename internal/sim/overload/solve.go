@@ -111,7 +111,7 @@ func newSolver(calendar *Calendar, census *Census) *solver {
 			}
 		}
 	}
-	s.surges = s.findSurges(census.series)
+	s.surges = s.findSurges(census.allSeries)
 	s.prepare()
 	return s
 }

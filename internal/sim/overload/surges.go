@@ -2,6 +2,7 @@ package overload
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -27,14 +28,14 @@ type surge struct {
 const blockSeconds = 256
 
 // findSurges returns the surges in order of time.
-func (s *solver) findSurges(all []series) []surge {
-	cycles := map[int32][]series{}
-	single := all[:0]
-	for _, one := range all {
-		if one.every == 0 {
-			single = append(single, one)
-		} else {
+func (s *solver) findSurges(all iter.Seq[series]) []surge {
+	cycles, crowded := map[int32][]series{}, s.crowded(all)
+	var single []series
+	for one := range all {
+		if one.every != 0 {
 			cycles[one.every] = append(cycles[one.every], one)
+		} else if crowded[s.placeOf(one)] {
+			single = append(single, one)
 		}
 	}
 	surges := s.singleSurges(single)
@@ -66,12 +67,14 @@ func (s *solver) joinSlowSurges(all []surge) (joined []surge) {
 	return joined
 }
 
+const fewestInSurge = 4
+
 // standsOut reports whether the series that start at a site in one block are more than
 // chance brings, and more than a few seconds of its steady fetches.
 func (s *solver) standsOut(site int, from, count int64, expected float64) bool {
 	const fewSeconds = 8
 	steady := s.steady[s.calendar.bin(from)*len(s.calendar.Sites)+site]
-	return float64(count) >= 4+times(fewSeconds, steady)+times(1.5, expected)
+	return float64(count) >= fewestInSurge+times(fewSeconds, steady)+times(1.5, expected)
 }
 
 // blockOf returns the block that holds a second. No block reaches beyond its phase.
@@ -80,18 +83,31 @@ func (s *solver) blockOf(second int64) keyset.Span {
 	return keyset.Span{From: max(from, phase.From), To: min(from+blockSeconds, phase.To)}
 }
 
-func (s *solver) singleSurges(all []series) (surges []surge) {
-	// Most series are loners. Leaving them out first saves sorting them.
+// placeOf numbers the block and site of a single series.
+func (s *solver) placeOf(one series) int {
+	return int(one.first/blockSeconds)*len(s.calendar.Sites) + int(s.classes[one.class].Home)
+}
+
+// crowded says of each place whether its single series may stand out. Most are loners, and leaving them out saves sorting them.
+func (s *solver) crowded(all iter.Seq[series]) []bool {
 	sites := len(s.calendar.Sites)
-	place := func(one series) int { return int(one.first/blockSeconds)*sites + int(s.classes[one.class].Home) }
 	counts := make([]int32, (int(s.calendar.End/blockSeconds)+1)*sites)
-	for _, one := range all {
-		counts[place(one)] += int32(one.count)
+	for one := range all {
+		if one.every == 0 {
+			counts[s.placeOf(one)] += int32(one.count)
+		}
 	}
-	all = slices.DeleteFunc(all, func(one series) bool {
-		count := int64(counts[place(one)])
-		return count < 4 || !s.standsOut(int(s.classes[one.class].Home), s.blockOf(int64(one.first)).From, count, 0)
-	})
+	crowded := make([]bool, len(counts))
+	for place, count := range counts {
+		from := int64(place/sites) * blockSeconds
+		for at := from; count >= fewestInSurge && at < min(from+blockSeconds, s.calendar.End); at = s.blockOf(at).To {
+			crowded[place] = crowded[place] || s.standsOut(place%sites, at, int64(count), 0)
+		}
+	}
+	return crowded
+}
+
+func (s *solver) singleSurges(all []series) (surges []surge) {
 	all = tidySeries(all)
 	for len(all) > 0 {
 		block, n := s.blockOf(int64(all[0].first)), 0
