@@ -2,7 +2,6 @@ package overload
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/keyset"
@@ -375,7 +374,6 @@ func (s *solver) expectEcho(echo **arrival, next arrival, amount float64, tick k
 	if amount <= 0 {
 		return
 	}
-	next.Span = blurred(next.Span, amount, tick)
 	if w := next.wave; !next.retry || !w.lapsing {
 		amount /= w.left // Then arrivals can be joined though some series end in between.
 	}
@@ -392,17 +390,6 @@ func (s *solver) expectEcho(echo **arrival, next arrival, amount float64, tick k
 	}
 	*echo = new(next)
 	s.expect(*echo)
-}
-
-// blurred widens an echo that is too thin to matter in any one second, by a small part of the time until it comes.
-// Otherwise it would cut ticks short, and each short tick would give every other wave such an echo.
-func blurred(echo keyset.Span, amount float64, tick keyset.Span) keyset.Span {
-	const thin, parts = 0.1, 64
-	grid := int64(1) << bits.Len64(uint64(echo.From-tick.To)/parts) >> 1
-	if grid <= 1 || amount >= times(thin, float64(echo.To-echo.From)) {
-		return echo
-	}
-	return keyset.Span{From: echo.From / grid * grid, To: (echo.To + grid - 1) / grid * grid}
 }
 
 func near(a, b, tolerance float64) bool { return max(a, b)-min(a, b) <= times(max(a, b), tolerance) }
