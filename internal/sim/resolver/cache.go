@@ -85,12 +85,6 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	}
 	set := &r.World.Sets[got.set]
 	lifetime := r.profile.CappedTTL(set.TTL)
-	if left := got.expires - now; trouble == verdict.NoCause && 0 < left && left < lifetime && !r.profile.KeepsFirstReply &&
-		!r.hasLeft(set, now, lifetime) && r.hasLeft(set, now, left) {
-		// Its cache's copy ends before the signatures do, so their date does not matter.
-		r.Consulted.Inherited, r.Consulted.TTLLeft = got.upstream, Range{left, left}
-		return left
-	}
 	if trouble == verdict.NoCause && !r.store.Off && !r.hasLeft(set, now, lifetime) {
 		if r.hasLeft(set, now, 0) {
 			if r.unrepeatable(); r.profile.KeepsFirstReply {
