@@ -97,7 +97,7 @@ was spread over all of it. A tick that had been cut short earned a longer one. P
 - The misses at small sites looked like noise. Most stayed at eight times the size, and were the faults above.
 - Following steady BIND probes to their very expiry made short ticks breed more, and one case took over 12 s. They are a pool now (dfb7cd7).
 - Thin echoes cut ticks to a second, which gives every other wave a thin echo. Dropping those under a millionth of a resolver took `early-switch`,
-  at a twentieth of its size, from 11 s to over 30. Spreading them over a grid took it to 6 s, but `random-14` from under 2 s to over 15. Neither was kept.
+  at a twentieth of its size, from 11 s to over 30. Spreading them over a grid (cba099e) took it to 6 s, but `random-14` from under 2 s to over 15. Neither was kept.
 - Working out each kind of try once for a whole fetch saved nothing, since most fetches have few tries.
 - Allowing for chance at TCP made things worse wherever an overloaded UDP hands on the same number in each second.
 
