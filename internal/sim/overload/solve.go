@@ -268,7 +268,7 @@ func (s *solver) admitArrivals() (until int64) {
 			continue
 		}
 		s.activate(w)
-		if w.sharp, w.lastArrival = w.sharp || a.To-a.From <= sharpSeconds, a.To; a.retry {
+		if w.sharp, w.lastArrival = w.sharp || a.To-a.From <= sharpSeconds && rate >= nobody, a.To; a.retry {
 			w.retrying += rate
 		} else {
 			w.arriving, w.lastFresh, w.starting = w.arriving+rate, a.To, !a.echo

@@ -79,7 +79,7 @@ type arrival struct {
 	retry bool
 }
 
-// sharpSeconds is the longest arrival in which it matters that a second try comes some seconds after the first.
+// sharpSeconds is the longest arrival in which it matters that a second try comes some seconds after the first, unless nobody comes.
 const sharpSeconds = 32
 
 // begin makes a wave of a surge.
@@ -294,7 +294,9 @@ func (s *solver) passOnAnswers(w *wave, tick keyset.Span, standOut bool) {
 // passOnFailures has those who got no answer in a tick come again.
 func (s *solver) passOnFailures(w *wave, tick keyset.Span) {
 	c := w.class
-	switch fixed := c.reprobing != 0 && w.left > 0; {
+	// A trickle of failures can make no burst, and following it to the second would cut every tick short.
+	trickle := w.failed+w.unstarted < times(nobody, float64(tick.To-tick.From))
+	switch fixed := c.reprobing != 0 && w.left > 0 && !trickle; {
 	case fixed && w.unstarted > 0:
 		s.reprobe(w, tick, w.unstarted)
 	case w.failed == 0:
