@@ -98,6 +98,7 @@ was spread over all of it. A tick that had been cut short earned a longer one. P
 - Following steady BIND probes to their very expiry made short ticks breed more, and one case took over 12 s. They are a pool now (dfb7cd7).
 - Thin echoes cut ticks to a second, which gives every other wave a thin echo. Dropping those under a millionth of a resolver took `early-switch`,
   at a twentieth of its size, from 11 s to over 30. Spreading them over a grid (cba099e) took it to 6 s, but `random-14` from under 2 s to over 15. Neither was kept.
+  The cause was narrower: a trickle of failed probes was followed as a burst. Without that, the full size takes 2 s instead of over 30 (dceda17).
 - Working out each kind of try once for a whole fetch saved nothing, since most fetches have few tries.
 - Allowing for chance at TCP made things worse wherever an overloaded UDP hands on the same number in each second.
 
@@ -111,4 +112,4 @@ was spread over all of it. A tick that had been cut short earned a longer one. P
 - The rule does not see that a probe between two bursts may end a failure. That makes fleets of `rfc5011` up to a quarter too gloomy.
 - A site always serves its whole capacity here, so retries prolong an overload but cannot make it permanent.
 - `Solve` is serial, and costs its ticks times the classes that stir. It took 0.2 s on `halvard`, 0.5 s on `many-steps`, 1 s on `stranded` and `nightly-storm`,
-  3.6 s on `ttl-30m` and 11 s on `early-switch` at a twentieth of their size, and over 6 s on `random-2`, whose echoes last for a million single seconds.
+  3.6 s on `ttl-30m` at a twentieth of its size, and over 6 s on `random-2`, whose echoes last for a million single seconds.
