@@ -140,3 +140,18 @@ func (p *pool) compareRecords(want *reference.Outcome, phases []report.Phase, cu
 		compareLoads(p.t, want.Loads[phase], phases[phase].Sites)
 	}
 }
+
+// A false conflict would raise an alarm, and stop the run for good.
+func TestTheSumOfARelayDoesNotConflictWithOneWorkersResult(t *testing.T) {
+	p, pop := populationtest.Brief(1, 500).Load(t)
+	job, workers := newJob(t, p, pop, 1), pool{t: t, blocks: map[blockKey][]byte{}}
+	task, _ := job.Rehearse(0).Next()
+	all := task.Shards()
+	sum := workers.compute(job, task, all, 1)
+	if err := sum.Merge(workers.compute(job, task, engine.Range{From: 1, To: all.To}, all.To)); err != nil {
+		t.Fatal(err)
+	}
+	if sum.Conflicts(workers.compute(job, task, all, all.To)) {
+		t.Error("the same shards conflict when they are cut differently")
+	}
+}
