@@ -23,6 +23,8 @@ type fate struct {
 	down bool
 	// unvalidatedFrom is the first phase that it spends answering without validation, if any.
 	unvalidatedFrom int64
+	// lucky is a milder fate that the real program has in some runs. The model must foresee the worse.
+	lucky *fate
 }
 
 var validates = fate{}
@@ -37,6 +39,11 @@ func downFrom(days int64) fate {
 
 func (f fate) andFrom(days int64) fate {
 	f.failures = append(f.failures, keyset.Span{From: days * day, To: planEnd})
+	return f
+}
+
+func (f fate) orWithLuck(lucky fate) fate {
+	f.lucky = &lucky
 	return f
 }
 

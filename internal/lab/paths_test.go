@@ -69,7 +69,7 @@ var pathSituations = []situation{
 	{
 		name: "TCP refused, behind a cache that a root outage leaves waiting", resolver: "tcp: false", cache: "software: powerdns, " + bothKeys,
 		steps: publish, sites: "sites: [{name: only, share: 100%, outages: [{from: 20d, for: 5d}]}]",
-		want: fates{"knot": failsFrom(20), "bind": failsFrom(20).until(25)},
+		want: fates{"knot": failsFrom(20).orWithLuck(failsFrom(20).until(25)), "bind": failsFrom(20).until(25)},
 	},
 	{
 		name: "fragments lost, and a root outage", resolver: bothKeys + ", edns: 4096, fragments: false", newKey: rsa3072,

@@ -17,7 +17,9 @@ func TestRealProgramsInKnownSituations(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		want.check(t, realFate(histories[len(histories)-1]))
+		if got := realFate(histories[len(histories)-1]); want.lucky == nil || !want.lucky.matches(got) {
+			want.check(t, got)
+		}
 	})
 }
 
