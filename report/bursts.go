@@ -2,10 +2,18 @@ package report
 
 // Add counts other bursts in. They may be nil.
 func (b *Bursts) Add(other *Bursts) {
-	if other != nil {
-		*b = Bursts{b.Count + other.Count, b.Seconds + other.Seconds, max(b.Peak, other.Peak), b.Dropped + other.Dropped}
+	if other == nil {
+		return
+	}
+	b.Count += other.Count
+	b.Seconds += other.Seconds
+	b.Dropped += other.Dropped
+	if other.Peak > b.Peak {
+		b.Peak, b.PeakAt = other.Peak, other.PeakAt
 	}
 }
 
 // AddOne counts one more burst in.
-func (b *Bursts) AddOne(burst Burst) { b.Add(&Bursts{1, burst.Seconds, burst.Peak, burst.Dropped}) }
+func (b *Bursts) AddOne(burst Burst) {
+	b.Add(&Bursts{Count: 1, Seconds: burst.Seconds, Peak: burst.Peak, PeakAt: burst.PeakAt, Dropped: burst.Dropped})
+}

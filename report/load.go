@@ -14,7 +14,9 @@ type Load struct {
 	// Capacity is the queries served each second, at its lowest in the phase. It is absent for a site without a limit.
 	Capacity *int64 `json:"capacity,omitempty"`
 	// Needed is the least capacity that would have dropped nothing, if every other site had had enough too.
-	Needed int64 `json:"needed,omitempty"`
+	// NeededAt is when it takes that much.
+	Needed   int64     `json:"needed,omitempty"`
+	NeededAt time.Time `json:"needed_at,omitzero"`
 	// Threshold is the load that makes a burst at the phase's start. It is at most the capacity.
 	Threshold int64 `json:"threshold"`
 	// Peak is the queries offered in the busiest second. PeakExact is set if that is part of a burst, and not a mean over hours.
@@ -46,13 +48,15 @@ type Burst struct {
 	From    time.Time `json:"from"`
 	Seconds int64     `json:"seconds"`
 	Peak    int64     `json:"peak"`
+	PeakAt  time.Time `json:"peak_at,omitzero"`
 	Dropped int64     `json:"dropped"`
 }
 
-// Bursts sums up several. Peak is that of the highest.
+// Bursts sums up several. Peak and PeakAt are those of the highest.
 type Bursts struct {
-	Count   int64 `json:"count"`
-	Seconds int64 `json:"seconds"`
-	Peak    int64 `json:"peak"`
-	Dropped int64 `json:"dropped"`
+	Count   int64     `json:"count"`
+	Seconds int64     `json:"seconds"`
+	Peak    int64     `json:"peak"`
+	PeakAt  time.Time `json:"peak_at,omitzero"`
+	Dropped int64     `json:"dropped"`
 }

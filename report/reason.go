@@ -28,6 +28,8 @@ func (p Phase) Reason() string {
 			p.Step, usersAre(l.UsersUnknown), unknownBecause(l.Cause), display.Count(l.UsersFailing), l.when(), l.allowance())
 	case len(p.CheckErrors) > 0:
 		return fmt.Sprintf("In %s the plan breaks %s, as `rollcall check` shows.", p.Step, strings.Join(p.CheckErrors, " and "))
+	case p.Unconfirmed != nil:
+		return fmt.Sprintf("In %s the load is not confirmed: %s.", p.Step, p.Unconfirmed)
 	case l.UsersFailing+l.UsersUnknown == 0:
 		return fmt.Sprintf("The margin in %s is %s: %s, and none of that is used.", p.Step, display.Plural(l.Margin, "user"), l.allowance())
 	}

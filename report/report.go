@@ -66,6 +66,8 @@ type Phase struct {
 	Limit *Limit `json:"limit,omitempty"`
 	// CheckErrors names the rules of package check that the plan breaks in the phase.
 	CheckErrors []string `json:"check_errors,omitempty"`
+	// Unconfirmed says where and when the load up to the phase's end was not confirmed. Such a phase is never Go.
+	Unconfirmed *Unconfirmed `json:"load_unconfirmed,omitempty"`
 	// Digest covers the phase's per-resolver records. It is empty until the phase is complete.
 	Digest string `json:"digest"`
 

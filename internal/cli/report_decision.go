@@ -62,6 +62,9 @@ func (v reportView) limits() {
 			} else if len(p.CheckErrors) > 0 && l.Margin >= 0 {
 				rows = append(rows, []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", "", decisionCell(p.Decision)})
 				continue
+			} else if p.Unconfirmed != nil && l.Margin >= 0 {
+				rows = append(rows, []any{p.Step, "load not confirmed", display.Time(p.Unconfirmed.At), "", "", "", decisionCell(p.Decision)})
+				continue
 			}
 			rows = append(rows, []any{p.Step, rule, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.Allowed(), decisionCell(p.Decision)})
 		}

@@ -72,7 +72,7 @@ func (v reportView) load(phase report.Phase) {
 			rows = append(rows, laneRow("", "TCP", site.TCP))
 		}
 	}
-	v.table([]string{"site", "", ">capacity", ">needed", ">peak", ">queries in all", ">dropped", "overloaded"}, rows)
+	v.table([]string{"site", "", ">capacity", ">needed", ">peak", "at", ">queries in all", ">dropped", "overloaded"}, rows)
 	v.line(faint("  Needed would have dropped nothing, had every site had enough. Each TCP query is a fallback."))
 	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return estimated(s.UDP) || estimated(s.TCP) }) {
 		v.line(faint("  ~ is a mean rate, where no single second was counted above it."))
@@ -91,7 +91,34 @@ func laneRow(site, transport string, load report.Load) []any {
 	if load.Capacity != nil && load.Needed > *load.Capacity {
 		needed = bad(display.Count(load.Needed))
 	}
-	return []any{site, transport, capacityCell(load.Capacity), needed, peakCell(load), offered, load.Dropped, overloadCell(load.OverloadedSeconds)}
+	return []any{
+		site, transport, capacityCell(load.Capacity), needed, peakCell(load), peakTime(load.Peak, load.PeakAt),
+		offered, load.Dropped, overloadCell(load.OverloadedSeconds),
+	}
+}
+
+// peakTime is blank where there was no load, or an earlier model kept no time.
+func peakTime(peak int64, at time.Time) string {
+	if peak == 0 || at.IsZero() {
+		return ""
+	}
+	return at.Format(time.DateTime)
+}
+
+// unconfirmed tells of each load that was not confirmed, at the first phase that it puts in doubt.
+func (v reportView) unconfirmed() {
+	var rows [][]any
+	var last string
+	for _, p := range slices.Concat(v.Phases, v.Forecast) {
+		if p.Unconfirmed != nil && p.Unconfirmed.String() != last {
+			last = p.Unconfirmed.String()
+			rows = append(rows, []any{p.Step, last})
+		}
+	}
+	if len(rows) > 0 {
+		v.heading("Load that is not confirmed, so that more may fail than is shown")
+		v.table([]string{"step", "where and when"}, rows)
+	}
 }
 
 // steadyLoad shows how much of the load is floods, and the retries of resolvers that fail whatever the root answers.
@@ -127,7 +154,8 @@ func (v reportView) bursts(site report.Site) {
 		shown := top(v, highest, burstsInOverview)
 		for _, b := range shown {
 			rows = append(rows, []any{
-				b.From.Format(time.DateTime), transport, display.Duration(b.Seconds), b.Peak, alarming(b.Dropped, bad),
+				b.From.Format(time.DateTime), transport, display.Duration(b.Seconds), b.Peak, peakTime(b.Peak, b.PeakAt),
+				alarming(b.Dropped, bad),
 			})
 		}
 		for _, b := range highest[len(shown):] {
@@ -140,12 +168,13 @@ func (v reportView) bursts(site report.Site) {
 	slices.SortStableFunc(rows, func(a, b []any) int { return cmp.Compare(a[0].(string), b[0].(string)) })
 	if others.Count > 0 {
 		rows = append(rows, []any{
-			display.Count(others.Count) + " more, in all", "", display.Duration(others.Seconds), others.Peak, alarming(others.Dropped, bad),
+			display.Count(others.Count) + " more, in all", "", display.Duration(others.Seconds), others.Peak,
+			peakTime(others.Peak, others.PeakAt), alarming(others.Dropped, bad),
 		})
 	}
 	if len(rows) > 0 {
 		v.line()
-		v.table([]string{"burst on " + site.Name, "transport", ">lasting", ">peak", ">dropped"}, rows)
+		v.table([]string{"burst on " + site.Name, "transport", ">lasting", ">peak", "at", ">dropped"}, rows)
 	}
 }
 

@@ -37,6 +37,7 @@ func (v reportView) draw() {
 	v.headline()
 	v.forecast()
 	v.limits()
+	v.unconfirmed()
 	v.failures()
 	v.risks()
 	if v.detailed {

@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/service/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -138,6 +139,24 @@ func (s *Selection) Write(ctx context.Context, table Writer[Verdict]) error {
 		return err
 	}
 	return table.Close()
+}
+
+// Unconfirmed returns each load that puts the selected records in doubt, once.
+func (s *Selection) Unconfirmed(ctx context.Context) ([]report.Unconfirmed, error) {
+	var found []report.Unconfirmed
+	for _, number := range s.phases {
+		if !s.run.Sealed(number) {
+			continue
+		}
+		p, err := s.run.Report(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		if p.Unconfirmed != nil && !slices.Contains(found, *p.Unconfirmed) {
+			found = append(found, *p.Unconfirmed)
+		}
+	}
+	return found, nil
 }
 
 // phasesWithMatches leaves out those whose reports show that no record can pass the filter.

@@ -44,15 +44,16 @@ type Rehearsal struct {
 type Phase struct {
 	Step string `json:"step"`
 	report.Counts
-	Limit    *report.Limit   `json:"limit,omitempty"`
-	Decision report.Decision `json:"decision"`
+	Limit       *report.Limit       `json:"limit,omitempty"`
+	Decision    report.Decision     `json:"decision"`
+	Unconfirmed *report.Unconfirmed `json:"load_unconfirmed,omitempty"`
 }
 
 // mainFigures drops the curves and loads, of which a thousand reports hold too many.
 func mainFigures(r report.Report) Rehearsal {
 	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed}
 	for _, p := range r.Phases {
-		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision})
+		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision, p.Unconfirmed})
 	}
 	return rehearsal
 }
@@ -131,6 +132,8 @@ type Row struct {
 	UsersAtRisk  int64     `json:"users_at_risk" parquet:"users_at_risk"`
 	UsersUnknown int64     `json:"users_unknown" parquet:"users_unknown"`
 	Decision     string    `json:"decision" parquet:"decision"`
+	// Unconfirmed says in words where and when the load was not confirmed. CSV, whose columns are fixed, lacks it.
+	Unconfirmed string `json:"load_unconfirmed" parquet:"load_unconfirmed"`
 }
 
 // Rows returns every phase of every rehearsal.
@@ -139,9 +142,13 @@ func Rows(outcomes []*Outcome) []Row {
 	for _, outcome := range outcomes {
 		for _, run := range outcome.Runs {
 			for _, p := range run.Phases {
+				unconfirmed := ""
+				if p.Unconfirmed != nil {
+					unconfirmed = p.Unconfirmed.String()
+				}
 				rows = append(rows, Row{
 					outcome.Settings, run.Seed, run.Run, p.Step, p.Validates, p.Fails, p.Unknown, p.NewlyFailing,
-					p.FailingAtEnd, p.AtRisk, p.UsersFailing, p.UsersAtRisk, p.UsersUnknown, string(p.Decision),
+					p.FailingAtEnd, p.AtRisk, p.UsersFailing, p.UsersAtRisk, p.UsersUnknown, string(p.Decision), unconfirmed,
 				})
 			}
 		}

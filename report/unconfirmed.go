@@ -1,0 +1,110 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/verdict"
+)
+
+// Unconfirmed is a place and a time at which the root may have dropped more queries than the verdicts allow for.
+type Unconfirmed struct {
+	Kind UnconfirmedKind `json:"kind"`
+	Site string          `json:"site"`
+	// Transport is "udp" or "tcp".
+	Transport string `json:"transport"`
+	// At and Seconds give the window of time.
+	At      time.Time `json:"at"`
+	Seconds int64     `json:"seconds"`
+	// Served is the queries that were counted in the whole window, and Capacity the most that fit into it.
+	// Only OverCapacity has them.
+	Served   int64 `json:"served,omitempty"`
+	Capacity int64 `json:"capacity,omitempty"`
+}
+
+// UnconfirmedKind says why a load is not confirmed.
+type UnconfirmedKind string
+
+const (
+	// OverCapacity is a window in which the resolvers got more answers than the site can give.
+	// Some of them would have fetched at other times ever after, so no later phase is a go either.
+	OverCapacity UnconfirmedKind = "over-capacity"
+	// LastingOverload is a window in which the overload rule is known to be hopeful.
+	// A go that it overlaps stands only if it would with HarmFactor times the harm of overload.
+	LastingOverload UnconfirmedKind = "lasting-overload"
+	// OtherCandidate is a window that another candidate of the opaque resolvers could overload.
+	// No phase that it overlaps is a go.
+	OtherCandidate UnconfirmedKind = "other-candidate"
+)
+
+// HarmFactor is how many times the rule's harm has been seen in lasting overload, when every query was played.
+const HarmFactor = 4
+
+// Confirm holds a complete phase to what the whole run has found of its load, in any order.
+// A go that the findings put in doubt becomes undecided. Any other decision stays.
+func (f *Frame) Confirm(p *Phase, t *Tally, findings []Unconfirmed) {
+	p.Unconfirmed = earliest(findings, OverCapacity, time.Time{}, p.To)
+	if p.Decision != Go {
+		return
+	}
+	if p.Unconfirmed == nil {
+		p.Unconfirmed = earliest(findings, OtherCandidate, p.From, p.To)
+	}
+	lasting := earliest(findings, LastingOverload, p.From, p.To)
+	if p.Unconfirmed == nil && lasting != nil && !f.bearsMoreOverload(t) {
+		p.Unconfirmed = lasting
+	}
+	if p.Unconfirmed != nil {
+		p.Decision = Undecided
+	}
+}
+
+// earliest returns the first finding of a kind whose window overlaps a span, or nil.
+func earliest(findings []Unconfirmed, kind UnconfirmedKind, from, to time.Time) (first *Unconfirmed) {
+	for _, u := range findings {
+		overlaps := u.At.Before(to) && u.At.Unix()+u.Seconds > from.Unix()
+		if u.Kind == kind && overlaps && (first == nil || u.At.Before(first.At)) {
+			first = &u
+		}
+	}
+	return first
+}
+
+// bearsMoreOverload reports whether a phase would be a go with HarmFactor times the users that overload fails
+// in each minute. Those behind a failing cache count among them, since overload may be why it fails.
+func (f *Frame) bearsMoreOverload(t *Tally) bool {
+	if t.Users > MaxUsers/HarmFactor {
+		return false
+	}
+	worse := *t
+	worse.changes = make(changes, len(t.changes))
+	for i, page := range t.changes {
+		worse.changes[i] = slices.Clone(page)
+		for j, c := range page {
+			if c.cause == verdict.Overload || c.cause == verdict.UpstreamFailing {
+				worse.changes[i][j].shift = shift{c.count.times(HarmFactor), c.seconds.times(HarmFactor)}
+			}
+		}
+	}
+	judged := f.empty()
+	f.judge(&judged, &worse)
+	return judged.Decision == Go
+}
+
+// String says where and when the load was not confirmed, and why. It is a sentence without its capital and full stop.
+func (u Unconfirmed) String() string {
+	place := fmt.Sprintf("site %s over %s", u.Site, strings.ToUpper(u.Transport))
+	window := fmt.Sprintf("%s from %s", display.Duration(u.Seconds), u.At.Format(time.DateTime))
+	switch u.Kind {
+	case LastingOverload:
+		return fmt.Sprintf("%s is overloaded for %s, which can do %d times the harm shown", place, window, HarmFactor)
+	case OtherCandidate:
+		return fmt.Sprintf("another candidate of the opaque resolvers could overload %s for %s", place, window)
+	default:
+		return fmt.Sprintf("%s answered %s queries in %s, where its capacity allows %s",
+			place, display.Count(u.Served), window, display.Count(u.Capacity))
+	}
+}
