@@ -81,6 +81,7 @@ func pack(rows []row, groupNames []string) (Chunk, []byte) {
 	stored := slices.Clone(compressor().EncodeAll(out, []byte{Format}))
 	return Chunk{
 		Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows), Users: p.columns[fieldUsers].users(),
+		Assumed: countAssumed(rows, &p.columns[fieldAssumed]),
 	}, stored
 }
 

@@ -158,7 +158,9 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 			display.Plural(len(record), "cell"), len(f.columns)).
 			WithFix("end it with %q for each empty cell, or remove it if it is not a resolver", f.separator)
 	}
-	for i, text := range record[:filled] {
+	var answered answers
+	for i, text := range record[:max(filled, f.width)] {
+		answered.note(f.columns[i], text == "")
 		if text == "" {
 			continue
 		}
@@ -170,6 +172,7 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 			return err
 		}
 	}
+	answered.settle(to)
 	return to.endRow(line)
 }
 

@@ -39,13 +39,17 @@ func jsonRow(flow *flowReader, text string, line int, to *batch) *fault.Error {
 		return err
 	}
 	var seen [columnCount]bool
+	var answered answers
 	for i := range object.children {
 		value := &object.children[i]
 		column, err := columnFor(value.name)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case column == columnIgnored || value.shape == scalar && value.text == "":
+		}
+		blank := value.shape == null || value.shape == scalar && value.text == ""
+		answered.note(column, blank)
+		switch {
+		case column == columnIgnored || blank:
 			continue
 		case seen[column]:
 			return fault.BadInputf("%s is given twice", input.Quote(value.name)).WithFix("remove one")
@@ -60,5 +64,6 @@ func jsonRow(flow *flowReader, text string, line int, to *batch) *fault.Error {
 			return err
 		}
 	}
+	answered.settle(to)
 	return to.endRow(line)
 }

@@ -71,6 +71,8 @@ type Chunk struct {
 	Rows    int    `json:"rows"`
 	// Users is the rows' total, unless it depends on the seed.
 	Users *int64 `json:"users,omitempty"`
+	// Assumed counts the rows by the fields that are assumed for want of input.
+	Assumed map[string]int `json:"assumed,omitempty"`
 }
 
 // Hash is the SHA-256 of a chunk's stored bytes.

@@ -113,6 +113,7 @@ const (
 	fieldValidation
 	fieldClockSetAfter
 	fieldMaxTTL
+	fieldAssumed
 	fieldCount
 )
 
@@ -210,6 +211,7 @@ func newResolverFields() [fieldCount]field {
 		fieldValidation:    {name: "validation", kind: choice("enforcing", "permissive", "off")},
 		fieldClockSetAfter: {name: "clock_set_after", kind: gaps},
 		fieldMaxTTL:        {name: "max_ttl", kind: ttlCap},
+		fieldAssumed:       {name: "assumed", kind: assumedField},
 	}
 	fields[fieldCandidates].kind.max = MaxCandidates
 	candidate.fields, candidate.added = slices.Clone(fields[fieldSoftware:]), fieldCount-fieldObservedAt

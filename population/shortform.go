@@ -25,7 +25,7 @@ func (e *encoder) shortList(n *node, k *kind) []node {
 		return nil
 	}
 	separates := func(r rune) bool { return r == ';' || r == '\n' }
-	if k.item == keys || k.item == learnedEntry {
+	if k.item == keys || k.item == learnedEntry || k == assumedField {
 		separates = separatesNames
 	}
 	first := len(e.spare)

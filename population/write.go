@@ -121,6 +121,9 @@ func (r *Roster) writeInventory(ctx context.Context, mends []Mend) ([]byte, erro
 				if cells[i] = ""; columns[f] != nil {
 					cells[i] = columns[f][row]
 				}
+				if f == fieldSoftware && cells[i] == "" {
+					cells[i] = "null" // A blank would say that it is not known.
+				}
 			}
 			_ = table.Write(cells)
 		}

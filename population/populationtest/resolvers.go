@@ -44,6 +44,9 @@ func (g *generator) inventory() string {
 		isCache := i < 2
 		record := []string{fmt.Sprintf("row%d", i), pick(g, "", "office")}
 		fields := g.resolver(g.chance(15))
+		if fields["software"] == "" {
+			fields["software"] = "null" // A blank would make the row opaque.
+		}
 		for _, name := range population.Fields() {
 			record = append(record, fields[name])
 		}

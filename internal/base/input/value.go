@@ -38,6 +38,14 @@ func (v Value) IsMap() bool { return v.Present() && v.node.Kind == yaml.MappingN
 // IsList reports whether the value is written as a list.
 func (v Value) IsList() bool { return v.Present() && v.node.Kind == yaml.SequenceNode }
 
+// Tag returns the value's YAML tag, such as "!override", or "" if it is absent.
+func (v Value) Tag() string {
+	if !v.Present() {
+		return ""
+	}
+	return v.node.Tag
+}
+
 // File is the name of the value's document.
 func (v Value) File() string { return v.doc.file }
 

@@ -1,0 +1,128 @@
+package population
+
+import (
+	"fmt"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/display"
+)
+
+// An assumption is a field whose default stands in for input that nobody had. An importer names
+// such fields in a row's "assumed", and each stops counting once the row gives that field.
+type assumption struct {
+	name  string
+	field int
+	// sentence has a place for a number of resolvers.
+	sentence string
+	// hopeful is set if a resolver may validate only because of it.
+	hopeful bool
+}
+
+var assumptions = []assumption{
+	{"users", fieldUsers, "For %s no users were given, so they count as one user each.", false},
+	{"updates", fieldUpdates, "For %s no state was read, and RFC 5011 is assumed to work there.", true},
+	{"upstream", fieldUpstream, "For %s no forwarder was identified, and any that is used is assumed to be sound.", true},
+}
+
+var assumedField = newAssumedField()
+
+func newAssumedField() *kind {
+	var names []string
+	for _, a := range assumptions {
+		names = append(names, a.name)
+	}
+	name := choice(names...)
+	name.draws[opMix] = nil
+	return &kind{item: name, max: maxItems, example: "[users, upstream]"}
+}
+
+// assumedIn returns the assumptions that hold for the encoded fields of a row or a group.
+func assumedIn(encoded string) (names []string) {
+	var given [fieldCount]bool
+	var listed node
+	for f, value := range cells(encoded) {
+		if f < fieldCount {
+			given[f] = true
+		}
+		if f == fieldAssumed {
+			listed, _ = decodeCell(f, value) // A damaged value is reported when it is bound.
+		}
+	}
+	for _, a := range assumptions {
+		if !given[a.field] && slices.ContainsFunc(listed.children, func(n node) bool { return n.text == a.name }) {
+			names = append(names, a.name)
+		}
+	}
+	return names
+}
+
+// countAssumed counts rows by the assumptions that hold for them. It returns nil if there are none.
+func countAssumed(rows []row, listed *column) map[string]int {
+	if len(listed.values) == 0 {
+		return nil
+	}
+	counts, known := map[string]int{}, map[string][]string{}
+	for _, r := range rows {
+		names, ok := known[r.cells]
+		if !ok {
+			names = assumedIn(r.cells)
+			known[r.cells] = names
+		}
+		for _, name := range names {
+			counts[name]++
+		}
+	}
+	return counts
+}
+
+func (m *Manifest) assumedCounts() map[string]int {
+	counts := map[string]int{}
+	for _, g := range m.Groups {
+		for _, name := range assumedIn(string(g.Fields)) {
+			counts[name] += g.Count
+		}
+	}
+	for _, c := range m.Inventory {
+		for name, rows := range c.Assumed {
+			counts[name] += rows
+		}
+	}
+	return counts
+}
+
+// Assumptions has a sentence for each thing that was assumed for want of input.
+func (m *Manifest) Assumptions() (sentences []string) {
+	counts := m.assumedCounts()
+	for _, a := range assumptions {
+		if counts[a.name] > 0 {
+			sentences = append(sentences, fmt.Sprintf(a.sentence, display.Plural(counts[a.name], "resolver")))
+		}
+	}
+	return sentences
+}
+
+// Guessed reports whether some resolver may validate only because of an assumption.
+func (m *Manifest) Guessed() bool {
+	counts := m.assumedCounts()
+	return slices.ContainsFunc(assumptions, func(a assumption) bool { return a.hopeful && counts[a.name] > 0 })
+}
+
+// answers notes what one row of an inventory says about how its resolver follows the root's keys.
+// The default, a flawless RFC 5011 resolver, must not stand in for a question that nobody answered.
+type answers struct{ softwareBlank, updatesGiven bool }
+
+func (a *answers) note(column int, blank bool) {
+	switch column {
+	case fieldSoftware:
+		a.softwareBlank = blank
+	case fieldUpdates:
+		a.updatesGiven = !blank
+	}
+}
+
+// settle makes the current row opaque if it leaves its software blank and does not say how it updates.
+func (a *answers) settle(to *batch) {
+	if a.softwareBlank && !a.updatesGiven {
+		_ = to.setText(fieldUpdates, "opaque") // It is one of the field's values.
+	}
+}
