@@ -55,7 +55,13 @@ func drawStory(s *screen, told *story.Story, all bool) {
 		if p.FirstFailure != nil {
 			failingFor = display.Duration(p.SecondsFailing)
 		}
-		rows = append(rows, []any{p.Step, verdictCell(p), cmp.Or(p.Cause, p.Risk), failingFor, strings.Join(p.Trusts, " ")})
+		step := p.Step
+		if p.Forecast {
+			step += " (forecast)"
+		}
+		rows = append(rows, []any{
+			step, verdictCell(p), strings.Join(p.Why(), ", "), failingFor, strings.Join(p.Trusts, " "),
+		})
 	}
 	s.table([]string{"phase", "verdict", "cause", ">failing for", "trusts at its end"}, rows)
 	for i, behaviour := range told.Behaviours {
@@ -69,7 +75,7 @@ func drawStory(s *screen, told *story.Story, all bool) {
 		s.table([]string{"UTC", "event"}, timelineRows(behaviour.Events, all))
 	}
 	if len(told.Remedies) > 0 {
-		s.heading("What would have saved it")
+		s.heading(told.RemedyTitle())
 	}
 	for _, remedy := range told.Remedies {
 		s.textf("  %s", remedy)

@@ -30,13 +30,13 @@ func (a *app) runsCommand() *cobra.Command {
 					return err
 				}
 				shown := slices.DeleteFunc(append([]journal.Run{}, runs...), func(r journal.Run) bool {
-					return r.Background && !all
+					return !r.Listed() && !all
 				})
 				return a.print(map[string]any{"runs": shown}, func(s *screen) { drawRuns(s, shown, len(runs)-len(shown)) })
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&all, "all", false, "include the runs of sweeps")
+	cmd.Flags().BoolVar(&all, "all", false, "include the runs that sweeps, back-outs and forecasts made")
 	cmd.Flags().BoolVar(&deleted, "deleted", false, "list instead what was deleted, and by whom")
 	return cmd
 }
@@ -44,19 +44,19 @@ func (a *app) runsCommand() *cobra.Command {
 func drawRuns(s *screen, runs []journal.Run, hidden int) {
 	var rows [][]any
 	for _, run := range runs {
-		at := fmt.Sprintf("%s (%d/%d)", run.Phases[run.Saved].Step, run.Saved, len(run.Phases)-1)
+		saved := fmt.Sprintf("%d of %d", run.Saved, len(run.Phases)-1)
 		rows = append(rows, []any{
 			run.Name, run.CreatedAt.UTC().Format(time.DateOnly), run.Resolvers,
-			fmt.Sprint(run.Seed), at, runState(run), run.Kind(),
+			fmt.Sprint(run.Seed), saved, runState(run), run.Kind(),
 		})
 	}
 	if len(rows) > 0 {
-		s.table([]string{"run", "created", ">resolvers", ">seed", "at step", "decision", "kind"}, rows)
+		s.table([]string{"run", "created", ">resolvers", ">seed", "steps saved", "decision", "kind"}, rows)
 	} else if hidden == 0 {
 		s.textf(`There are no runs yet. Start one with "rollcall rehearse".`)
 	}
 	if hidden > 0 {
-		s.line(faint(fmt.Sprintf("Sweeps made %s, which --all lists.", display.Plural(hidden, "run"))))
+		s.line(faint("Other commands made " + display.Plural(hidden, "run") + ", which --all lists."))
 	}
 }
 
@@ -66,7 +66,7 @@ func runState(run journal.Run) tinted {
 		return bad("alarm")
 	}
 	if run.Halted != "" {
-		return warning("stopped")
+		return warning(run.Halting())
 	}
 	if !run.Complete() {
 		return faint("incomplete")
@@ -74,5 +74,7 @@ func runState(run journal.Run) tinted {
 	if run.EarlierRule() {
 		return faint(string(run.Decision()) + " (earlier rule)")
 	}
-	return decisionCell(run.Decision())
+	cell := decisionCell(run.Decision())
+	cell.text += run.DecidedAt()
+	return cell
 }

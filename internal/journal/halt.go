@@ -11,10 +11,13 @@ type Halt struct {
 	Reason  string `json:"reason"`
 }
 
+// cancelledBy begins the Halted of a run that an operator has cancelled.
+const cancelledBy = "it was cancelled by "
+
 // cancel halts a run at an operator's wish. A run with nothing to compute is left as it is.
 func (l *Ledger) cancel(b *book, c Command) {
 	if b.Pending() {
-		b.Halted = "it was cancelled by " + c.Actor
+		b.Halted = cancelledBy + c.Actor
 		b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})
 		l.changed(b, c)
 	}

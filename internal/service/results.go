@@ -113,11 +113,11 @@ func (l *Local) Explain(ctx context.Context, name, resolver string) (*engine.Sto
 	if err != nil {
 		return nil, err
 	}
-	cutoffs, err := l.allCutoffs(ctx, run)
+	cutoffs, err := l.firstCutoffs(ctx, run, run.Reported())
 	if err != nil {
 		return nil, err
 	}
-	return job.Explain(ctx, cutoffs, resolver)
+	return job.Explain(ctx, cutoffs, run.Saved+1, resolver)
 }
 
 // Cutoffs implements Service.
@@ -126,14 +126,15 @@ func (l *Local) Cutoffs(ctx context.Context, name string) ([]engine.Cutoffs, err
 	if err != nil {
 		return nil, err
 	}
-	return l.allCutoffs(ctx, run)
+	return l.firstCutoffs(ctx, run, run.FirstUnsealed())
 }
 
-func (l *Local) allCutoffs(ctx context.Context, run journal.Run) (cutoffs []engine.Cutoffs, err error) {
-	cutoffs = make([]engine.Cutoffs, run.FirstUnsealed())
-	if len(cutoffs) == 0 {
-		return nil, fault.Refusedf("run %s has no complete report yet", run.Name).WithFix("wait until `rollcall report` shows one")
+// firstCutoffs returns those of the first few phases, each of which has a seal or a forecast.
+func (l *Local) firstCutoffs(ctx context.Context, run journal.Run, phases int) (cutoffs []engine.Cutoffs, err error) {
+	if phases == 0 {
+		return nil, run.NoReport()
 	}
+	cutoffs = make([]engine.Cutoffs, phases)
 	for phase := range cutoffs {
 		if cutoffs[phase], err = l.sealedCutoffs(ctx, run, phase); err != nil {
 			return nil, err
@@ -143,7 +144,7 @@ func (l *Local) allCutoffs(ctx context.Context, run journal.Run) (cutoffs []engi
 }
 
 func (l *Local) sealedCutoffs(ctx context.Context, run journal.Run, phase int) (engine.Cutoffs, error) {
-	hash := run.Phases[phase].Seal.CutoffsHash
+	hash := run.Phases[phase].Latest().CutoffsHash
 	return l.cutoffs.Get(hash, func() (engine.Cutoffs, error) {
 		cutoffs, err := l.store.Blob(ctx, hash)
 		if fault.KindOf(err) == fault.NotFound {

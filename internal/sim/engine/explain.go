@@ -12,7 +12,8 @@ import (
 type Story = story.Story
 
 // Explain replays one resolver through the phases whose cut-offs are given.
-func (j *Job) Explain(ctx context.Context, cutoffs []Cutoffs, id string) (*Story, error) {
+// The first begun of them are those whose steps have been taken, and the rest are told as a forecast.
+func (j *Job) Explain(ctx context.Context, cutoffs []Cutoffs, begun int, id string) (*Story, error) {
 	index, found, err := j.roster.Find(id)
 	if err != nil {
 		return nil, err
@@ -28,5 +29,6 @@ func (j *Job) Explain(ctx context.Context, cutoffs []Cutoffs, id string) (*Story
 	if err != nil {
 		return nil, err
 	}
-	return story.Tell(story.Setting{Scene: scene, Roster: j.roster, Phases: len(cutoffs), Interrupted: ctx.Err}, index)
+	setting := story.Setting{Scene: scene, Roster: j.roster, Phases: len(cutoffs), Begun: begun, Interrupted: ctx.Err}
+	return story.Tell(setting, index)
 }

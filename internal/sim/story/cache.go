@@ -3,6 +3,7 @@ package story
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 
@@ -51,7 +52,7 @@ func (s Setting) replayCache(index int) (cache sharedCache, err error) {
 }
 
 // blame says how its caches have let down a forwarder that fails at the given second, and notes what would have helped.
-func (n *narrator) blame(now int64) string {
+func (n *narrator) blame(now int64, cause verdict.Cause) string {
 	var reasons, recoveries []string
 	for _, cache := range n.caches {
 		begun := sort.Search(len(cache.troubles), func(i int) bool { return cache.troubles[i].from > now })
@@ -66,7 +67,10 @@ func (n *narrator) blame(now int64) string {
 			reasons = append(reasons, fmt.Sprintf("Its shared cache %s went offline on %s.", cache.id, n.date(last.from)))
 		default:
 			reasons = append(reasons, fmt.Sprintf("Its shared cache %s began failing on %s (%s).", cache.id, n.date(last.from), last.cause))
-			n.lessons = appendNew(n.lessons, fmt.Sprintf("For the owner of %s: %s", cache.id, last.cause.Remedy()))
+			lesson := advice{cause, fmt.Sprintf("For the owner of %s: %s", cache.id, last.cause.Remedy())}
+			if !slices.Contains(n.lessons, lesson) {
+				n.lessons = append(n.lessons, lesson)
+			}
 		}
 	}
 	return cmp.Or(strings.Join(reasons, " "), strings.Join(recoveries, " "), "No shared cache has a key set to give it.")

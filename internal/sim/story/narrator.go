@@ -30,7 +30,7 @@ type narrator struct {
 	// holdDownMoving is set while every probe pushes the end of a hold-down back.
 	holdDownMoving bool
 	// lessons holds the remedies that are particular to its failures.
-	lessons []string
+	lessons []advice
 }
 
 func (n *narrator) narrate(key draw.Key, account *resolver.Account) ([]Event, error) {
@@ -106,7 +106,8 @@ func (n *narrator) announceSteps(now int64) {
 			revoked = ", with " + n.keys(set.Revoked) + " revoked"
 		}
 		n.tell(phase.From, Step, "Step %s: the root publishes %s%s, signed by %s (%s bytes).",
-			phase.Step, n.keys(set.Published), revoked, n.keys((set.Signers|set.BadSigners)&^set.Revoked), display.Count(set.Bytes))
+			n.stepName(n.announced), n.keys(set.Published), revoked,
+			n.keys((set.Signers|set.BadSigners)&^set.Revoked), display.Count(set.Bytes))
 	}
 }
 
@@ -198,7 +199,7 @@ func (n *narrator) why(now int64, s resolver.Snapshot) string {
 	bytes := n.World.Sets[n.World.SetAt(now)].Bytes
 	switch cause := s.Failure; {
 	case cause == verdict.UpstreamDown || cause == verdict.UpstreamFailing:
-		return n.blame(now)
+		return n.blame(now, cause)
 	case cause == verdict.ValidationOff && n.behaviour.Validation == population.Off:
 		return "Its validation is switched off."
 	case cause == verdict.ValidationOff && !s.Anchors.Off:

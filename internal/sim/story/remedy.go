@@ -9,34 +9,65 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// remedies lists what would have prevented each kind of trouble, the most concrete first.
+// An advice is one thing to do about a cause.
+type advice struct {
+	cause verdict.Cause
+	text  string
+}
+
+// remedies lists what would prevent each kind of trouble: first a risk that remains, then the causes of
+// failure from the longest to the shortest, then what is unknown. For each, the most concrete comes first.
 // An opaque resolver's records have the details of its first candidate, and so do its remedies.
-func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record) []string {
+func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record, spells []spell, lessons []advice) []string {
 	remedies := []string{}
 	last := len(records) - 1
-	var told keyset.Keys
+	if risk := records[last].Risk; risk != verdict.NoCause {
+		if risk != verdict.UnsupportedAlgorithm {
+			next := s.keys(s.World.Phases[last].NextSigners)
+			place := anchorsThatCount(&drawn.Behaviours[0], risk)
+			remedies = append(remedies, fmt.Sprintf("Put %s in %s before the switch.", next, place))
+		}
+		remedies = append(remedies, risk.Remedy())
+	}
+	supplies, advices := s.advise(drawn, spells)
+	advices = append(advices, lessons...)
+	for _, longest := range longestFirst(spells) {
+		// One that lacks the new key stops validating when the old one is revoked, so the key is its remedy too.
+		if lacksKey(longest.cause) || longest.cause == verdict.ValidationOff {
+			remedies = appendNew(remedies, supplies...)
+		}
+		for _, a := range advices {
+			if a.cause == longest.cause {
+				remedies = appendNew(remedies, a.text)
+			}
+		}
+	}
 	for phase, r := range records {
-		set := s.Sets[s.SetAt(r.FirstFailure)]
-		signers, cause := set.Signers&^set.Revoked, r.Cause
-		if r.Verdict == verdict.Fails && s.cannotVerify(&drawn.Behaviours[0], signers) &&
-			(lacksKey(cause) || cause == verdict.ValidationOff) {
-			cause = verdict.UnsupportedAlgorithm // no anchor would help
+		if r.Verdict == verdict.Unknown && (r.Cause != verdict.Offline || !drawn.Opaque && phase == last) {
+			remedies = appendNew(remedies, r.Cause.Remedy())
+		}
+	}
+	return remedies
+}
+
+// advise says where and when each key that was lacking should have been supplied, and what else to do about each spell.
+func (s Setting) advise(drawn *population.Resolver, spells []spell) (supplies []string, advices []advice) {
+	var told keyset.Keys
+	for _, failing := range spells {
+		b, cause := &drawn.Behaviours[0], failing.cause
+		set := s.Sets[s.SetAt(failing.from)]
+		signers := set.Signers &^ set.Revoked
+		if s.cannotVerify(b, signers) && (lacksKey(cause) || cause == verdict.ValidationOff) {
+			advices = append(advices, advice{cause, verdict.UnsupportedAlgorithm.Remedy()}) // No anchor would help.
+			continue
 		}
 		if lacksKey(cause) && signers&^told != 0 {
 			told |= signers
-			remedies = appendNew(remedies, s.supply(&drawn.Behaviours[0], signers, s.World.Phases[phase].From, r))
+			supplies = append(supplies, s.supply(b, signers, failing))
 		}
-		if cause != verdict.NoCause && (cause != verdict.Offline || !drawn.Opaque && phase == last) {
-			remedies = appendNew(remedies, cause.Remedy())
-		}
+		advices = append(advices, advice{cause, cause.Remedy()})
 	}
-	r := records[last]
-	if r.AtRisk() && r.Risk != verdict.UnsupportedAlgorithm {
-		next := s.keys(s.World.Phases[last].NextSigners)
-		place := anchorsThatCount(&drawn.Behaviours[0], r.Risk)
-		remedies = appendNew(remedies, fmt.Sprintf("Put %s in %s before the switch.", next, place))
-	}
-	return appendNew(remedies, r.Risk.Remedy())
+	return supplies, advices
 }
 
 // cannotVerify reports whether some keys sign, but none of an algorithm that the software knows.
@@ -49,12 +80,12 @@ func (s Setting) cannotVerify(b *population.Behaviour, signers keyset.Keys) bool
 	return signers != 0
 }
 
-// supply says where and when the signers would have prevented a failure in the phase that begins at from.
-func (s Setting) supply(b *population.Behaviour, signers keyset.Keys, from int64, r verdict.Record) string {
-	place := anchorsThatCount(b, r.Cause)
+// supply says where and when the signers would have prevented a spell of failure.
+func (s Setting) supply(b *population.Behaviour, signers keyset.Keys, failing spell) string {
+	place, from := anchorsThatCount(b, failing.cause), s.World.Phases[failing.phase].From
 	for _, install := range slices.Backward(b.Installs) {
 		// An install replaces the image, whatever was put there before.
-		if place == image && from <= install.At && install.At <= r.FirstFailure {
+		if place == image && from <= install.At && install.At <= failing.from {
 			return fmt.Sprintf("Put %s in the image that is installed on %s.", s.keys(signers), s.date(install.At))
 		}
 	}

@@ -42,3 +42,26 @@ sites: [{name: only, frozen: [%s]}]`
 		}
 	}
 }
+
+// The cache is away for two hours, at a time that each case chooses. The forwarder never gets the new key.
+func TestTheCauseThatLastsComesFirst(t *testing.T) {
+	const groups = `groups:
+  - {name: box, count: 1, updates: manual, upstream: cache}
+  - {name: cache, count: 1, offline: {at: %s, for: 2h}}`
+	for when, at := range map[string]string{"in an earlier phase": "20d", "at the start of the same phase": "60d"} {
+		told := textbook(t, must.Have(population.Parse("two.yaml", fmt.Appendf(nil, groups, at))))[0]
+		if !strings.HasPrefix(told.Summary, "It fails of stale-anchor for ") ||
+			!strings.Contains(told.Summary, "It also fails of upstream-down for 2h.") {
+			t.Errorf("%s: %s", when, told.Summary)
+		}
+		want := []string{"Put K2 in its image before 2027-03-02.", verdict.StaleAnchor.Remedy(), verdict.UpstreamDown.Remedy()}
+		if !slices.Equal(told.Remedies, want) {
+			t.Errorf("%s: the remedies are %q, want %q", when, told.Remedies, want)
+		}
+		for _, phase := range told.Phases {
+			if phase.FailingAtEnd && phase.Why()[0] != "stale-anchor" {
+				t.Errorf("%s: phase %s is put down to %q", when, phase.Step, phase.Why())
+			}
+		}
+	}
+}

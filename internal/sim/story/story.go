@@ -2,6 +2,7 @@
 package story
 
 import (
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -17,13 +18,33 @@ type Story struct {
 	Group    string `json:"group"`
 	Owner    string `json:"owner"`
 	Users    int64  `json:"users"`
-	// Summary says in a sentence or two how it fared.
+	// Summary says in a few sentences how it fared, beginning with the trouble that lasts.
 	Summary string `json:"summary"`
-	// Remedies say what its owner or the root's operator must do.
+	// Causes has every cause of which it fails, the one that lasts longest first.
+	Causes []Cause `json:"causes"`
+	// Remedies say what its owner or the root's operator must do, in the order of the summary.
 	Remedies []string `json:"remedies"`
 	Phases   []Phase  `json:"phases"`
 	// Behaviours has one element, or one for each candidate of an opaque resolver.
 	Behaviours []Behaviour `json:"behaviours"`
+}
+
+// Cause is the time for which a resolver fails of one cause.
+type Cause struct {
+	Cause          string    `json:"cause"`
+	FirstFailure   time.Time `json:"first_failure"`
+	SecondsFailing int64     `json:"seconds_failing"`
+}
+
+// Forecast reports whether the story goes on into steps that a real rollover has yet to take.
+func (s *Story) Forecast() bool { return s.Phases[len(s.Phases)-1].Forecast }
+
+// RemedyTitle is the heading of the remedies.
+func (s *Story) RemedyTitle() string {
+	if s.Forecast() || len(s.Causes) == 0 {
+		return "What would save it"
+	}
+	return "What would have saved it"
 }
 
 // Phase is the resolver's record of one phase.
@@ -36,6 +57,18 @@ type Phase struct {
 	SecondsFailing int64      `json:"seconds_failing"`
 	FailingAtEnd   bool       `json:"failing_at_end"`
 	Trusts         []string   `json:"trusts"`
+	// Causes divides SecondsFailing by cause, the longest first. Cause is that of the first failure.
+	Causes []Cause `json:"causes"`
+	// Forecast is set if the step has yet to be taken.
+	Forecast bool `json:"forecast"`
+}
+
+// Why names the phase's causes, the one that lasts longest first, and then that of its risk.
+func (p Phase) Why() (causes []string) {
+	for _, c := range p.Causes {
+		causes = append(causes, c.Cause)
+	}
+	return appendNew(causes, p.Cause, p.Risk)
 }
 
 // Behaviour is the timeline of one way in which the resolver may behave.
@@ -72,6 +105,8 @@ type Setting struct {
 	*fastforward.Scene
 	Roster *population.Roster
 	Phases int
+	// Begun counts the phases whose steps have been taken. Any of Phases after those are a forecast.
+	Begun int
 	// Interrupted is that of a fastforward.Player.
 	Interrupted func() error
 }
@@ -91,7 +126,7 @@ func Tell(setting Setting, index int) (*Story, error) {
 	}
 
 	accounts := make([]resolver.Account, len(drawn.Behaviours))
-	var lessons []string
+	var lessons []advice
 	for k := range drawn.Behaviours {
 		n := narrator{Setting: setting, behaviour: &drawn.Behaviours[k]}
 		for _, upstream := range n.behaviour.Upstreams {
@@ -110,27 +145,40 @@ func Tell(setting Setting, index int) (*Story, error) {
 			told.Upstream = told.Upstreams[0]
 		}
 		s.Behaviours = append(s.Behaviours, told)
-		lessons = appendNew(lessons, n.lessons...)
+		lessons = append(lessons, n.lessons...)
 	}
 	records := make([]verdict.Record, setting.Phases)
 	resolver.Judge(records, accounts)
+	spells := setting.spells(records, accounts)
 	for phase, record := range records {
-		s.Phases = append(s.Phases, setting.phase(phase, record))
+		s.Phases = append(s.Phases, setting.phase(phase, record, spells))
 	}
-	s.Summary, s.Remedies = setting.summarise(records), appendNew(setting.remedies(&drawn, records), lessons...)
+	s.Causes = setting.causes(spells)
+	s.Summary = setting.summarise(records, spells)
+	s.Remedies = setting.remedies(&drawn, records, spells, lessons)
 	return s, nil
 }
 
-func (s Setting) phase(index int, r verdict.Record) Phase {
+func (s Setting) phase(index int, r verdict.Record, spells []spell) Phase {
 	p := Phase{
 		Step: s.World.Phases[index].Step, Verdict: r.Verdict.String(), Cause: r.Cause.String(), Risk: r.Risk.String(),
 		SecondsFailing: r.SecondsFailing, FailingAtEnd: r.FailingAtEnd, Trusts: s.Names(r.Trusts),
+		Causes:   s.causes(slices.DeleteFunc(slices.Clone(spells), func(other spell) bool { return other.phase != index })),
+		Forecast: index >= s.Begun,
 	}
 	if r.Verdict == verdict.Fails {
 		first := s.time(r.FirstFailure)
 		p.FirstFailure = &first
 	}
 	return p
+}
+
+// stepName names the step that begins a phase, and marks one that has yet to be taken.
+func (s Setting) stepName(phase int) string {
+	if phase >= s.Begun {
+		return s.World.Phases[phase].Step + " (forecast)"
+	}
+	return s.World.Phases[phase].Step
 }
 
 func (s Setting) time(second int64) time.Time { return time.Unix(s.World.Start.Unix()+second, 0).UTC() }

@@ -31,7 +31,7 @@ func tellAll(t *testing.T, p *plan.Plan, pop *population.Population) (stories []
 		t.Fatal(err)
 	}
 	for index := range job.Roster().Len() {
-		stories = append(stories, must.Have(job.Explain(t.Context(), cutoffs, must.Have(job.Roster().ID(index)))))
+		stories = append(stories, must.Have(job.Explain(t.Context(), cutoffs, job.Phases(), must.Have(job.Roster().ID(index)))))
 	}
 	records = make([][]verdict.Record, job.Phases())
 	for phase := range records {
@@ -124,6 +124,15 @@ func TestStoriesAgreeWithTheRecords(t *testing.T) {
 			for phase, told := range s.Phases {
 				if r := records[phase][index]; told.Verdict != r.Verdict.String() || told.Cause != r.Cause.String() || told.SecondsFailing != r.SecondsFailing {
 					t.Errorf("seed %d, %s: the story has %+v, and the record %+v", seed, s.Resolver, told, r)
+				}
+			}
+			for _, told := range s.Phases {
+				var seconds int64
+				for _, cause := range told.Causes {
+					seconds += cause.SecondsFailing
+				}
+				if seconds != told.SecondsFailing {
+					t.Errorf("seed %d, %s: the causes do not add up in %+v", seed, s.Resolver, told)
 				}
 			}
 			if len(s.Behaviours) == 1 {

@@ -45,28 +45,70 @@ func (n *narrator) describe() string {
 	return strings.Join(parts, ", ")
 }
 
-func (s Setting) summarise(records []verdict.Record) string {
-	last := records[len(records)-1]
-	if first := slices.IndexFunc(records, func(r verdict.Record) bool { return r.Verdict == verdict.Fails }); first >= 0 {
-		var seconds int64
-		for _, r := range records {
-			seconds += r.SecondsFailing
-		}
-		ending := "It is no longer failing at the end."
-		if last.FailingAtEnd {
-			ending = "It is still failing at the end."
-		}
-		r := records[first]
-		return fmt.Sprintf("It first fails on %s, in phase %s, and fails for %s in all. %s %s",
-			s.date(r.FirstFailure), s.World.Phases[first].Step, display.Duration(seconds), r.Cause.Meaning(), ending)
+// summarise begins with what lasts: a risk that remains at the end, or else the cause of which it fails longest.
+func (s Setting) summarise(records []verdict.Record, spells []spell) string {
+	var sentences []string
+	last := len(records) - 1
+	if risk := records[last].Risk; risk != verdict.NoCause {
+		sentences = append(sentences, fmt.Sprintf(
+			"It is at risk: it validates at the end of phase %s, but does not trust %s, which will sign next.",
+			s.stepName(last), s.keys(s.World.Phases[last].NextSigners)), risk.Meaning())
 	}
-	if last.AtRisk() {
-		return fmt.Sprintf("It is at risk: it validates now, but does not trust %s, which will sign next. %s",
-			s.keys(s.World.Phases[len(records)-1].NextSigners), last.Risk.Meaning())
+	if len(spells) > 0 {
+		sentences = append(sentences, s.onFailures(spells, records[last].FailingAtEnd)...)
 	}
 	if i := slices.IndexFunc(records, func(r verdict.Record) bool { return r.Verdict == verdict.Unknown }); i >= 0 {
-		return fmt.Sprintf("No phase shows it failing, but its verdict is unknown in phase %s. %s",
-			s.World.Phases[i].Step, records[i].Cause.Meaning())
+		if len(sentences) > 0 {
+			sentences = append(sentences, fmt.Sprintf("Its verdict is unknown in phase %s.", s.stepName(i)))
+		} else {
+			sentences = append(sentences,
+				fmt.Sprintf("No phase shows it failing, but its verdict is unknown in phase %s.", s.stepName(i)),
+				records[i].Cause.Meaning())
+		}
+	}
+	switch {
+	case len(sentences) > 0:
+		return strings.Join(sentences, " ")
+	case s.Phases < len(s.World.Phases):
+		return fmt.Sprintf("It validates in every phase up to %s. The later ones have no report.", s.stepName(last))
+	case s.Begun < s.Phases:
+		return "It validates in every phase so far, and in the forecast."
 	}
 	return "It validates in every phase."
+}
+
+// onFailures gives each cause its own time, so that a brief one is never blamed for a long one.
+func (s Setting) onFailures(spells []spell, failingAtEnd bool) []string {
+	causes := longestFirst(spells)
+	main := causes[0]
+	verb, length := "fails", display.Duration(main.seconds)
+	if main.phase >= s.Begun {
+		verb = "is forecast to fail"
+	} else if s.Begun < s.Phases && main.until > s.World.Phases[s.Begun].From {
+		length += " with the forecast"
+	}
+	sentences := []string{
+		fmt.Sprintf("It %s of %s for %s, first on %s, in phase %s.",
+			verb, main.cause, length, s.date(main.from), s.World.Phases[main.phase].Step),
+		main.cause.Meaning(),
+	}
+	var others []string
+	for _, other := range causes[1:] {
+		words := fmt.Sprintf("of %s for %s", other.cause, display.Duration(other.seconds))
+		if other.phase >= s.Begun {
+			words += " (forecast)"
+		}
+		others = append(others, words)
+	}
+	if len(others) > 0 {
+		sentences = append(sentences, "It also fails "+listed(others)+".")
+	}
+	end := "the end"
+	if s.Begun < s.Phases {
+		end = "the end of the forecast"
+	}
+	if failingAtEnd {
+		return append(sentences, "It is still failing at "+end+".")
+	}
+	return append(sentences, "It is no longer failing at "+end+".")
 }
