@@ -114,6 +114,32 @@ func (v *view) Computed() []step {
 	})
 }
 
+// Missing words the lack of a phase's report, and promises one only if it may yet come.
+func (v *view) Missing() string {
+	if v.Run.Stopped() != nil {
+		return "no report"
+	}
+	return "no report yet"
+}
+
+// NoReport says why there is nothing to show of resolvers.
+func (v *view) NoReport() string {
+	if v.Run.Stopped() != nil {
+		return "No report was complete when its computation ended."
+	}
+	return "No report is complete yet."
+}
+
+// ForecastFrom returns the first step in view whose figures are a forecast, or nil.
+func (v *view) ForecastFrom() *step {
+	for _, s := range v.Computed() {
+		if s.Forecast {
+			return &s
+		}
+	}
+	return nil
+}
+
 // rankOwners returns nil while no report is complete.
 func rankOwners(ctx context.Context, svc service.Service, run journal.Run, lasting bool) (*analysis.Owners, error) {
 	if run.FirstUnsealed() == 0 {

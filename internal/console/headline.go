@@ -11,36 +11,41 @@ import (
 )
 
 // A headline is a decision, and why.
-type headline struct{ Class, Title, Reason, Remedy string }
+type headline struct {
+	ID, Class, Title, Reason, Remedy string
 
-// Headline leads every view of a run. It is nil until the saved steps' reports are complete.
-func (v *view) Headline() *headline {
+	decision report.Decision
+}
+
+// Headlines lead every view of a run: the decision of its saved steps, and that of a real rollover's forecast.
+// The worse comes first. There are none until the saved steps' reports are complete.
+func (v *view) Headlines() []*headline {
 	switch {
 	case v.Run.FirstUnsealed() <= v.Run.Saved || v.Run.Alarm != "":
 		return nil
 	case v.Plan.Limits == nil:
-		return v.withoutLimits()
+		return []*headline{v.withoutLimits()}
 	}
-	deciding := report.Decisive(v.Report.Phases)
-	h := headlineOf(deciding)
-	if deciding.Decision == report.Go && v.Run.Saved < len(v.Plan.Steps) {
-		h.Title += " so far"
+	present := headlineOf("decision", report.Decisive(v.Report.Phases))
+	if present.decision == report.Go && v.Run.Saved < len(v.Plan.Steps) {
+		present.Title += " so far"
 	}
-	return h
+	if len(v.Report.Forecast) == 0 || !v.Run.Complete() {
+		return []*headline{present}
+	}
+	outlook := headlineOf("forecast", report.Decisive(v.Report.Forecast))
+	outlook.Title = "Forecast: " + outlook.Title
+	if present.decision.Worse(outlook.decision) != present.decision {
+		return []*headline{outlook, present}
+	}
+	return []*headline{present, outlook}
 }
 
-// Outlook is the headline of the steps that a real rollover has yet to take, or nil.
-func (v *view) Outlook() *headline {
-	if len(v.Report.Forecast) == 0 || !v.Run.Complete() || v.Plan.Limits == nil {
-		return nil
+func headlineOf(id string, deciding report.Phase) *headline {
+	h := &headline{
+		ID: id, Class: decisionBadge(deciding.Decision).Class, Title: "Go", Reason: deciding.Reason(),
+		decision: deciding.Decision,
 	}
-	h := headlineOf(report.Decisive(v.Report.Forecast))
-	h.Title = "Forecast: " + h.Title
-	return h
-}
-
-func headlineOf(deciding report.Phase) *headline {
-	h := &headline{Class: decisionBadge(deciding.Decision).Class, Title: "Go", Reason: deciding.Reason()}
 	if deciding.Decision == report.Go {
 		return h
 	}
@@ -54,12 +59,16 @@ func headlineOf(deciding report.Phase) *headline {
 
 // withoutLimits is never green, since nothing was decided.
 func (v *view) withoutLimits() *headline {
-	h := &headline{Class: "quiet", Title: "No limits set", Reason: "No resolver is known to fail.", Remedy: "For a go or no-go, give the plan limits."}
-	worst := slices.MaxFunc(v.Report.Phases, func(a, b report.Phase) int {
+	h := &headline{
+		ID: "decision", Class: "quiet", Title: "No limits set",
+		Reason: "No resolver is known to fail.", Remedy: "For a go or no-go, give the plan limits.",
+	}
+	worst := slices.MaxFunc(v.Steps, func(a, b step) int {
 		return cmp.Or(cmp.Compare(a.UsersFailing, b.UsersFailing), cmp.Compare(a.Fails, b.Fails))
 	})
 	if worst.Fails > 0 {
-		h.Class, h.Reason = "warn", fmt.Sprintf("In %s, resolvers with %s (%s) fail at some time, mainly of %s.", worst.Step,
+		h.Class = "warn"
+		h.Reason = fmt.Sprintf("In %s, resolvers with %s (%s) fail at some time, mainly of %s.", worst.Name(),
 			display.Plural(worst.UsersFailing, "user"), display.Percent(worst.UsersFailing, v.Run.Users), worst.CausesByUsers()[0])
 	}
 	return h

@@ -29,7 +29,7 @@ type phaseLoad struct {
 }
 
 func (l *lane) add(s step, load report.Load) {
-	p := phaseLoad{load, s.Step, s.window()}
+	p := phaseLoad{load, s.Name(), s.window()}
 	if len(l.phases) == 0 || p.Peak > l.Highest.Peak {
 		l.Highest = p
 	}
@@ -98,18 +98,44 @@ func (l *lane) draw(c *chart.Chart) {
 			c.Level("limit", p.window, float64(p.Limit()))
 		}
 		for _, b := range p.Bursts {
-			class := "burst warn"
-			if b.Dropped > 0 {
-				class = "burst bad"
-			}
-			c.Spike(class, chart.Point{At: b.From, Value: float64(b.Peak), Tip: tip("Burst at "+b.From.Format(time.DateTime),
-				"peak "+display.Count(b.Peak)+" a second", "lasting "+display.Duration(b.Seconds), display.Count(b.Dropped)+" dropped")})
+			drawBurst(c, b, p.peakOf(b))
 		}
 	}
 	if !slices.Equal(offered, served) {
 		c.Curve("bad", chart.Thin(offered, points))
 	}
 	c.Curve("load", chart.Thin(served, points))
+}
+
+// peakOf returns the time of a burst's busiest second. It is zero if the report does not have it.
+func (p phaseLoad) peakOf(b report.Burst) time.Time {
+	if b.Peak == p.Peak && span(b).Contains(p.PeakAt) {
+		return p.PeakAt
+	}
+	return time.Time{}
+}
+
+func span(b report.Burst) chart.Window {
+	return chart.Window{From: b.From, To: b.From.Add(time.Duration(b.Seconds) * time.Second)}
+}
+
+// drawBurst puts a stem where a burst peaked. One whose peak has no time is a line for as long as it lasted.
+func drawBurst(c *chart.Chart, b report.Burst, peakAt time.Time) {
+	class := "burst warn"
+	if b.Dropped > 0 {
+		class = "burst bad"
+	}
+	title := "Peak at some time in this burst"
+	if !peakAt.IsZero() {
+		title = "Peak at " + peakAt.Format(time.DateTime)
+	}
+	about := tip(title, display.Count(b.Peak)+" a second",
+		"in a burst of "+display.Duration(b.Seconds)+" from "+b.From.Format(time.DateTime), display.Count(b.Dropped)+" dropped")
+	if peakAt.IsZero() {
+		c.Stretch(class, span(b), float64(b.Peak), about)
+	} else {
+		c.Spike(class, chart.Point{At: peakAt, Value: float64(b.Peak), Tip: about})
+	}
 }
 
 // busiestSeconds draws the seconds around a phase's peak.

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
@@ -32,6 +33,8 @@ type siteLoad struct {
 type burst struct {
 	Site, Transport string
 	report.Burst
+	// PeakTime is zero if the report does not have it.
+	PeakTime time.Time
 }
 
 func (v *view) siteLoads() []siteLoad {
@@ -64,7 +67,7 @@ func (v *view) Load() loadPanel {
 	}
 	for _, l := range lanes {
 		l.Chart = chart.New(l.Transport+" queries a second at "+l.Site, 84, v.window(), chart.Logarithmic(float64(highest)), 4)
-		v.shadeUncomputed(l.Chart)
+		v.shade(l.Chart)
 		l.draw(l.Chart)
 	}
 	panel.Storms = storms(lanes)
@@ -78,7 +81,7 @@ func (p *loadPanel) listBursts(lanes []*lane) {
 	for _, l := range lanes {
 		for _, phase := range l.phases {
 			for _, b := range phase.Bursts {
-				all = append(all, burst{l.Site, l.Transport, b})
+				all = append(all, burst{l.Site, l.Transport, b, phase.peakOf(b)})
 			}
 			p.Others.Add(phase.MoreBursts)
 		}

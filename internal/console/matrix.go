@@ -125,10 +125,10 @@ func (v *view) matrix(class string, names []string, counts func(step) map[string
 			// The root keeps small causes visible beside a large one.
 			shade := math.Ceil(shades * math.Sqrt(float64(n)/float64(highest)))
 			row.Cells[i] = cell{
-				Shade: int(shade), Text: display.Count(n), Tip: tip(name+" in "+s.Step, display.Plural(n, "resolver")),
+				Shade: int(shade), Text: display.Count(n), Tip: tip(name+" in "+s.Name(), display.Plural(n, "resolver")),
 			}
 			if n > most {
-				most, row.Most = n, "Up to "+display.Plural(n, "resolver")+", in "+s.Step+"."
+				most, row.Most = n, "Up to "+display.Plural(n, "resolver")+", in "+s.Name()+"."
 			}
 		}
 		m.Rows = append(m.Rows, row)

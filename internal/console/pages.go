@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"mime"
 	"net/http"
 	"net/url"
@@ -60,9 +61,9 @@ func (p *pages) routes() http.Handler {
 	mux.Handle("GET /remedy", p.aboutRun(p.study("remedy")))
 	mux.Handle("GET /sensitivity", p.aboutRun(p.study("sensitivity")))
 	mux.Handle("GET /owners", p.aboutRun(p.owners))
-	mux.Handle("GET /search", p.aboutRun(p.search))
-	mux.Handle("GET /resolver", p.aboutRun(p.resolver))
-	mux.Handle("GET /signals", p.aboutRun(p.signals))
+	mux.Handle("GET /search", p.aboutRun(onceReported(p.search)))
+	mux.Handle("GET /resolver", p.aboutRun(onceReported(p.resolver)))
+	mux.Handle("GET /signals", p.aboutRun(onceReported(p.signals)))
 	mux.Handle("GET /journal", p.aboutRun(p.journal))
 	mux.Handle("GET /record", p.withQuorum(p.record))
 	mux.Handle("GET /progress", p.withQuorum(p.progress))
@@ -85,6 +86,9 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	trouble := fault.From(err)
 	notice := page{Name: "error", Title: "Error", Refresh: trouble.Kind == fault.Unavailable, Body: trouble}
+	if deleted, ok := errors.AsType[*deletedError](err); ok {
+		notice = page{Name: "deleted", Title: deleted.Run, Body: deleted}
+	}
 	if err := show(w, trouble.Kind.HTTPStatus(), notice); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
@@ -142,7 +146,10 @@ func (p *pages) coordinating(ctx context.Context) error {
 	return fault.Unavailablef("no coordinator is up")
 }
 
-func (p *pages) aboutRun(build func(context.Context, *view, url.Values) (page, error)) handler {
+// A builder makes one of the pages about a run.
+type builder func(context.Context, *view, url.Values) (page, error)
+
+func (p *pages) aboutRun(build builder) handler {
 	return p.withQuorum(func(ctx context.Context, w http.ResponseWriter, query url.Values) error {
 		built, err := steadily(ctx, p.svc, query.Get("run"), func(v *view) (page, error) {
 			built, err := build(ctx, v, query)
@@ -150,10 +157,20 @@ func (p *pages) aboutRun(build func(context.Context, *view, url.Values) (page, e
 			return built, err
 		})
 		if err != nil {
-			return err
+			return p.orDeleted(ctx, query.Get("run"), err)
 		}
 		return show(w, http.StatusOK, built)
 	})
+}
+
+// onceReported keeps a page that needs records from being built before there are any.
+func onceReported(build builder) builder {
+	return func(ctx context.Context, v *view, query url.Values) (page, error) {
+		if v.Run.Reported() == 0 {
+			return page{Name: "unreported", Body: v}, nil
+		}
+		return build(ctx, v, query)
+	}
 }
 
 func (p *pages) overview(_ context.Context, v *view, query url.Values) (page, error) {
@@ -165,7 +182,7 @@ func (p *pages) journal(_ context.Context, v *view, _ url.Values) (page, error) 
 	return page{Name: "journal", Body: v}, nil
 }
 
-func (p *pages) study(name string) func(context.Context, *view, url.Values) (page, error) {
+func (p *pages) study(name string) builder {
 	return func(ctx context.Context, v *view, _ url.Values) (page, error) {
 		s, err := loadStudies(ctx, p.svc, v.Run)
 		return page{Name: name, Body: s}, err
@@ -221,10 +238,13 @@ func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, er
 
 func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Values) error {
 	comparison, err := p.compare(ctx, query.Get("run"))
-	if kind := fault.KindOf(err); err != nil && kind != fault.BadInput && kind != fault.Refused {
-		return err // Signals that do not fit this run are only left out.
+	given := signalsGiven{comparison: comparison}
+	if kind := fault.KindOf(err); kind == fault.BadInput || kind == fault.Refused {
+		given.misfit = fault.From(err)
+	} else if err != nil {
+		return err
 	}
-	html, err := RecordWithSignals(ctx, p.svc, query.Get("run"), p.Release, comparison)
+	html, err := writeRecord(ctx, p.svc, query.Get("run"), p.Release, given)
 	if err != nil {
 		return err
 	}
@@ -249,13 +269,15 @@ func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query url.V
 
 type runList struct {
 	Runs []listedRun
-	// Hidden counts the runs of sweeps that are left out.
+	// Hidden counts the runs that other commands made, which are left out.
 	Hidden int
 }
 
 type listedRun struct {
 	journal.Run
 	Standing badge
+	// Deciding names the step that decides the run, if one does.
+	Deciding string
 	// Track has a badge for each phase, whose text is its tip.
 	Track []badge
 }
@@ -267,7 +289,7 @@ func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query url.Value
 	}
 	var list runList
 	for _, run := range slices.Backward(runs) {
-		if run.Background && !query.Has("all") {
+		if !run.Listed() && !query.Has("all") {
 			list.Hidden++
 			continue
 		}
@@ -275,7 +297,11 @@ func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query url.Value
 		if err != nil {
 			return err
 		}
-		list.Runs = append(list.Runs, listedRun{run, runStanding(run, planned), track(run, planned)})
+		listed := listedRun{Run: run, Standing: runStanding(run, planned), Track: track(run, planned)}
+		if listed.Standing == decisionBadge(run.Decision()) {
+			listed.Deciding = run.DecidedAt()
+		}
+		list.Runs = append(list.Runs, listed)
 	}
 	return show(w, http.StatusOK, page{Name: "runs", Title: "Runs", Refresh: true, Body: list})
 }

@@ -27,6 +27,8 @@ type record struct {
 	Stories []storyView
 	// Signals is nil unless some were given.
 	Signals *signalsView
+	// Misfit says why the signals that were given are left out, if they are.
+	Misfit *fault.Error
 	// Withheld says why there are no owners and stories, if this release cannot work them out.
 	Withheld *fault.Error
 	Release  string
@@ -40,10 +42,20 @@ func Record(ctx context.Context, svc service.Service, name, release string) ([]b
 
 // RecordWithSignals is Record with a comparison, which may be nil, of that run and real signals.
 func RecordWithSignals(ctx context.Context, svc service.Service, name, release string, comparison *observe.Comparison) ([]byte, error) {
+	return writeRecord(ctx, svc, name, release, signalsGiven{comparison: comparison})
+}
+
+// signalsGiven is a comparison with real signals, or the reason why they do not fit the run, or neither.
+type signalsGiven struct {
+	comparison *observe.Comparison
+	misfit     *fault.Error
+}
+
+func writeRecord(ctx context.Context, svc service.Service, name, release string, given signalsGiven) ([]byte, error) {
 	return steadily(ctx, svc, name, func(v *view) (_ []byte, err error) {
-		r := &record{view: v, Release: release, Written: time.Now().Truncate(time.Second)}
-		if comparison != nil {
-			r.Signals = &signalsView{comparison, v}
+		r := &record{view: v, Misfit: given.misfit, Release: release, Written: time.Now().Truncate(time.Second)}
+		if given.comparison != nil {
+			r.Signals = &signalsView{given.comparison, v}
 		}
 		if r.CloseUp, err = v.closeUp(); err != nil {
 			return nil, err
@@ -61,10 +73,17 @@ func RecordWithSignals(ctx context.Context, svc service.Service, name, release s
 }
 
 func (v *view) closeUp() (*view, error) {
-	if deciding := report.Decisive(v.Report.Phases); deciding.Limit != nil && deciding.Decision != report.Go {
+	var whole report.Report
+	for _, s := range v.Computed() {
+		whole.Phases = append(whole.Phases, s.Phase)
+	}
+	if len(whole.Phases) == 0 {
+		return nil, nil
+	}
+	if deciding := report.Decisive(whole.Phases); deciding.Limit != nil && deciding.Decision != report.Go {
 		return v.focused(deciding.Step)
 	}
-	if worst, ok := v.Report.Worst(); ok {
+	if worst, ok := whole.Worst(); ok {
 		return v.focused(worst.Step)
 	}
 	return nil, nil

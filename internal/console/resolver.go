@@ -1,9 +1,9 @@
 package console
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/console/chart"
@@ -62,10 +62,17 @@ func (s storyView) Chart() *chart.Chart {
 		}
 	}
 	c := s.overTime("The resolver's life beside the keys", lanePixels*len(lanes), chart.Lanes(lanes))
+	s.shade(c)
 	s.drawKeys(c, keys)
 	for i, phase := range s.Story.Phases {
-		about := tip(phase.Step, phase.Verdict, cmp.Or(phase.Cause, phase.Risk))
-		c.Span("verdict verdict-"+phase.Verdict, len(keys), s.Steps[i].window(), phase.Verdict, about)
+		about := tip(s.Steps[i].Name(), phase.Verdict, strings.Join(phase.Why(), ", "))
+		class, label := "verdict verdict-"+phase.Verdict, phase.Verdict
+		if phase.FirstFailure != nil && !phase.FailingAtEnd {
+			class, label = "verdict warn", "fails, recovers"
+		} else if phase.Risk != "" {
+			class, label = "verdict warn", "at risk"
+		}
+		c.Span(class, len(keys), s.Steps[i].window(), label, about)
 	}
 	for i, behaviour := range s.Story.Behaviours {
 		for _, event := range behaviour.Events {

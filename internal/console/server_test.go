@@ -59,11 +59,11 @@ func TestPages(t *testing.T) {
 		status int
 		want   []string
 	}{
-		{"", 200, []string{"first", "no-go", "no limits", "go so far", "1 run of sweeps"}},
+		{"", 200, []string{"first", "no-go", "no limits", "go so far", "1 run that other commands made"}},
 		{"?all", 200, []string{"swept", "computing"}},
 		{"run?run=first", 200, []string{"No-go at switch", "10 users are failing", "users_failing allows 3", "stale-anchor", "Update its package", "step irreversible safe"}},
 		{"run?run=first&phase=switch", 200, []string{"Close-up: switch", "<th>stuck</th>"}},
-		{"run?run=storm", 200, []string{"No limits set", "<dd>1 of 1</dd>", "Burst at 2027-06-30 00:00:00", "60 offered"}},
+		{"run?run=storm", 200, []string{"No limits set", "<dd>1 of 1</dd>", "Peak at 2027-06-30 00:00:00", "60 offered"}},
 		{"run?run=halfway", 200, []string{"Go so far", "no report yet", "step irreversible planned"}},
 		{"run?run=halfway&phase=revoke", 200, []string{"Close-up: revoke", "no report yet"}},
 		{"run?run=swept", 200, []string{"Computing", "no report yet"}},

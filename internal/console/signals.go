@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"net/url"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -49,6 +50,37 @@ func (p *pages) compare(ctx context.Context, name string) (*observe.Comparison, 
 // Shown returns the contradictions that there is room for.
 func (s *signalsView) Shown() []observe.Contradiction {
 	return display.First(s.Contradictions, contradictionsShown)
+}
+
+// NotShown counts the others.
+func (s *signalsView) NotShown() int { return len(s.Contradictions) - len(s.Shown()) }
+
+// LeftOut has a sentence for each part of the logs, or of the plan, that the charts do not show.
+func (s *signalsView) LeftOut() (sentences []string) {
+	if s.DaysOutside > 0 {
+		sentences = append(sentences, "The signals of "+display.Plural(s.DaysOutside, "day")+" outside the phases that have a report.")
+	}
+	var strangers int64
+	var uncompared int
+	for _, day := range s.Days {
+		strangers = max(strangers, day.OtherSources)
+		if day.Sources == 0 || day.Resolvers == 0 {
+			uncompared++
+		}
+	}
+	if strangers > 0 {
+		sentences = append(sentences, "Up to "+display.Plural(strangers, "source")+" a day that signalled no key of the plan.")
+	}
+	if uncompared > 0 {
+		sentences = append(sentences, display.Plural(uncompared, "day")+
+			" on which no source signalled a key of the plan, or no resolver was forecast to.")
+	}
+	for _, key := range s.view.keysByAge() {
+		if !slices.Contains(s.Keys, key) {
+			sentences = append(sentences, "The key "+key+", whose tag is not known. Name it with --key TAG="+key+".")
+		}
+	}
+	return sentences
 }
 
 // Chart has, for the k-th key, a band for each day's forecast and a dot for its signals.

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -22,7 +21,9 @@ type step struct {
 	Action       string
 	Irreversible bool
 	Saved        bool
-	Standing     badge
+	// Forecast is set if the step has yet to be taken, and its report is a forecast.
+	Forecast bool
+	Standing badge
 	// SafePoint is set if the journal holds a safe point before the step.
 	SafePoint bool
 }
@@ -35,7 +36,7 @@ func (v *view) steps() []step {
 		if s.Saved {
 			s.Phase = v.Report.Phases[i]
 		} else if ahead := i - len(v.Report.Phases); ahead < len(v.Report.Forecast) {
-			s.Phase = v.Report.Forecast[ahead]
+			s.Phase, s.Forecast = v.Report.Forecast[ahead], true
 		} else {
 			s.Step, s.From, s.To = phase.Step, v.Plan.Time(phase.From), v.Plan.Time(phase.To)
 		}
@@ -76,6 +77,14 @@ func action(s plan.Step) string {
 	return strings.Join(parts, "; ")
 }
 
+// Name is the step's id, marked if its figures are a forecast.
+func (s step) Name() string {
+	if s.Forecast {
+		return s.Step + " (forecast)"
+	}
+	return s.Step
+}
+
 func (s step) window() chart.Window { return chart.Window{From: s.From, To: s.To} }
 
 // Seconds is the length of the phase.
@@ -91,10 +100,12 @@ func decisionBadge(decision report.Decision) badge {
 
 // phaseStanding is a phase's decision, or the reason why it has none.
 func phaseStanding(run journal.Run, p *plan.Plan, phase int) badge {
-	seal := cmp.Or(run.Phases[phase].Seal, run.Phases[phase].Forecast)
+	seal := run.Phases[phase].Latest()
 	switch {
-	case phase > run.Saved && run.Phases[phase].Forecast == nil:
+	case phase > run.Saved && seal == nil && !run.Awaits(phase):
 		return badge{"planned", "planned"}
+	case seal == nil && run.Halted != "":
+		return badge{"planned", run.Halting()}
 	case seal == nil && run.Stopped() != nil:
 		return badge{"planned", "stopped"}
 	case seal == nil:
@@ -109,6 +120,9 @@ func track(run journal.Run, p *plan.Plan) []badge {
 	badges := make([]badge, len(run.Phases))
 	for i, phase := range run.Phases {
 		standing := phaseStanding(run, p, i)
+		if i > run.Saved && phase.Forecast != nil {
+			standing = badge{standing.Class + " forecast", standing.Text + " in the forecast"}
+		}
 		badges[i] = badge{standing.Class, tip(phase.Step, standing.Text)}
 	}
 	return badges
@@ -119,12 +133,12 @@ func runStanding(run journal.Run, p *plan.Plan) badge {
 	case run.Alarm != "":
 		return badge{"bad", "alarm"}
 	case run.Halted != "":
-		return badge{"warn", "stopped"}
+		return badge{"warn", run.Halting()}
 	case run.Pending():
 		return badge{"busy", "computing"}
 	case p.Limits == nil:
 		return badge{"quiet", "no limits"}
-	case run.Decision() == report.Go && run.FirstUnsealed() < len(run.Phases):
+	case run.Decision() == report.Go && run.Saved < len(run.Phases)-1:
 		return badge{"good", "go so far"}
 	}
 	return decisionBadge(run.Decision())

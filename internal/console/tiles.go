@@ -20,22 +20,32 @@ func (v *view) Tiles() []tile {
 	most := func(class, label string, whole int64, count func(step) int64) tile {
 		s := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(count(a), count(b)) })
 		if count(s) == 0 {
-			return tile{"good", label, "0", "none"}
+			return tile{"good", label, "0", v.none()}
 		}
 		note := display.Percent(count(s), whole)
 		if len(steps) > 1 {
-			note += ", highest in " + s.Step
+			note += ", highest in " + s.Name()
+		} else if s.Forecast {
+			note += ", forecast"
 		}
 		return tile{class, label, display.Count(count(s)), note}
 	}
 	return []tile{
-		most("bad", "Resolvers failing", v.Run.Resolvers, func(s step) int64 { return s.Fails }),
-		most("bad", "Users failing", v.Run.Users, func(s step) int64 { return s.UsersFailing }),
+		most("bad", "Resolvers affected", v.Run.Resolvers, func(s step) int64 { return s.Fails }),
+		most("bad", "Users affected", v.Run.Users, func(s step) int64 { return s.UsersFailing }),
 		most("warn", "Resolvers at risk", v.Run.Resolvers, func(s step) int64 { return s.AtRisk }),
 		most("quiet", "Resolvers unknown", v.Run.Resolvers, func(s step) int64 { return s.Unknown }),
 		sizeTile(steps),
 		v.overloadTile(),
 	}
+}
+
+// none qualifies a count of nothing that covers only part of the time in view.
+func (v *view) none() string {
+	if v.Focus == nil && len(v.Computed()) < len(v.Steps) {
+		return "none so far"
+	}
+	return "none"
 }
 
 func sizeTile(steps []step) tile {

@@ -78,10 +78,13 @@ func (v *view) overTime(title string, height int, scale chart.Scale) *chart.Char
 	return c
 }
 
-// shadeUncomputed greys out the time without reports, where an empty chart would promise too much.
-func (v *view) shadeUncomputed(c *chart.Chart) {
+// shade marks the time that is only forecast, and greys out that without reports, where an empty chart would promise too much.
+func (v *view) shade(c *chart.Chart) {
+	if first := v.ForecastFrom(); first != nil {
+		c.Shade("forecast", chart.Window{From: first.From, To: v.Plan.Time(v.Plan.End)}, "forecast")
+	}
 	if i := slices.IndexFunc(v.Steps, func(s step) bool { return !s.Complete }); i >= 0 {
-		c.Shade("uncomputed", chart.Window{From: v.Steps[i].From, To: v.Plan.Time(v.Plan.End)}, "no report yet")
+		c.Shade("uncomputed", chart.Window{From: v.Steps[i].From, To: v.Plan.Time(v.Plan.End)}, v.Missing())
 	}
 }
 
@@ -189,8 +192,8 @@ func (v *view) UsersChart() *chart.Chart {
 	c.Rule("limit", float64(allowed), "limit "+display.Count(allowed))
 	for _, s := range limited {
 		c.Dot(s.Standing.Class, chart.Point{At: s.Limit.At, Value: float64(s.Limit.UsersFailing), Tip: tip(
-			s.Step+": "+string(s.Decision), display.Time(s.Limit.At)+", "+s.RuleInWords(),
-			users.words(s.Limit.UsersFailing)+" failing", users.words(s.Limit.UsersUnknown)+" unknown")})
+			s.Name()+": "+string(s.Decision), display.Time(s.Limit.At)+", "+s.RuleInWords(),
+			users.words(s.Limit.UsersFailing)+" failing at once", users.words(s.Limit.UsersUnknown)+" unknown")})
 	}
 	return c
 }
@@ -207,13 +210,13 @@ func (v *view) failuresChart(m measure, least int64) *chart.Chart {
 		least = max(least, m.inPhase(s))
 	}
 	c := v.overTime("The "+m.noun+"s failing over time", 136, chart.Linear(float64(least)))
-	v.shadeUncomputed(c)
+	v.shade(c)
 	var points []chart.Point
 	for _, s := range v.Computed() {
 		c.Bar("total "+m.noun+"s", s.window(), 0, float64(m.inPhase(s)), "")
 		for _, p := range s.Curve {
 			points = append(points, chart.Point{At: p.At, Value: float64(m.atOnce(p)), Tip: tip(p.At.Format(time.DateTime),
-				m.words(m.atOnce(p))+" failing", display.Count(m.inPhase(s))+" at some time in the phase")})
+				m.words(m.atOnce(p))+" failing at once", display.Count(m.inPhase(s))+" affected in "+s.Name())})
 		}
 	}
 	c.Curve(m.noun+"s", chart.Thin(points, 800))

@@ -105,6 +105,13 @@ func (c *Chart) Bar(class string, period Window, low, high float64, tip string) 
 	c.box(period, Box{Class: class, Tip: tip, Y: top, Height: c.Scale.Y(low) - top})
 }
 
+// Stretch draws a value that was reached at some time in a period.
+func (c *Chart) Stretch(class string, period Window, value float64, tip string) {
+	const pixels = 4
+	height := 100 * pixels / Percent(c.Height)
+	c.box(period, Box{Class: class, Tip: tip, Y: c.Scale.Y(value) - height/2, Height: height})
+}
+
 // Shade covers a period from top to bottom.
 func (c *Chart) Shade(class string, period Window, label string) {
 	c.box(period, Box{Class: class, Label: label, Height: 100})

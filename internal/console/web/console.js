@@ -95,6 +95,7 @@ async function update(main) {
   const { run, version } = main.dataset;
   if (run === undefined) return redraw(main);
   const response = await fetch(`progress?${new URLSearchParams({ run, after: version ?? "0" })}`);
+  if (response.status === 404) return redraw(main); // The run has been deleted, and its page says so.
   /** @type {Progress} */
   const progress = await response.json();
   if (progress.version !== version) return redraw(main);
