@@ -20,13 +20,15 @@ func (p Phase) CausesByUsers() []string {
 	return causes
 }
 
-// Worst returns the phase that leaves the most additional resolvers
-// failing at its end or, if all recover, in which the most start failing.
+// Worst returns the phase that leaves the most additional resolvers failing at its end or, if all recover,
+// in which the most start failing. If any phase breaks the limits, it is one of those.
 func (r Report) Worst() (worst Phase, ok bool) {
 	var before, mostAdded int64
+	broken := slices.ContainsFunc(r.Phases, func(p Phase) bool { return p.Decision == NoGo && p.Fails > 0 })
 	for _, phase := range r.Phases {
 		added := max(phase.FailingAtEnd-before, 0)
-		if phase.Fails > 0 && (!ok || cmp.Or(cmp.Compare(added, mostAdded), cmp.Compare(phase.NewlyFailing, worst.NewlyFailing)) > 0) {
+		worse := cmp.Or(cmp.Compare(added, mostAdded), cmp.Compare(phase.NewlyFailing, worst.NewlyFailing)) > 0
+		if phase.Fails > 0 && (!broken || phase.Decision == NoGo) && (!ok || worse) {
 			worst, mostAdded, ok = phase, added, true
 		}
 		before = phase.FailingAtEnd
