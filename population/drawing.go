@@ -117,10 +117,11 @@ func (d *drawing) behaviour(b *Behaviour) {
 	b.Anchors = d.keys(d.field(fieldAnchors), d.roster.timeline.InitialSigners)
 	b.AnchorsAsDS = d.fieldOr(fieldAnchorForm, 0) == 1
 	d.learned(b)
-	b.ObservedAt = d.fieldOr(fieldObservedAt, 0)
+	b.ObservedAt, b.Mends = d.fieldOr(fieldObservedAt, 0), b.Mends[:0]
 	for _, learned := range b.Learned {
 		b.ObservedAt = max(b.ObservedAt, learned.PendingSince) // A timer cannot have been seen before it began.
 	}
+	b.Observed = b.ObservedAt > 0 || d.field(fieldObservedAt).given()
 	d.installs(b)
 	b.AnchorRefresh = d.anchorRefresh()
 	b.RepairAfter = d.fieldOr(fieldRepairAfter, 0)

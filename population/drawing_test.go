@@ -140,7 +140,7 @@ func TestFields(t *testing.T) {
 		"forward_first: true":         func(b *behaviour) { b.ForwardFirst = true },
 		"forwarding: strict":          func(b *behaviour) { b.Strict = true },
 		"anchors: [K1, other]":        func(b *behaviour) { b.Anchors = k1 | k2<<1 },
-		"observed_at: 2026-12-30":     func(b *behaviour) { b.ObservedAt = -2 * day },
+		"observed_at: 2026-12-30":     func(b *behaviour) { b.ObservedAt, b.Observed = -2*day, true },
 		"repair_after: 3h":            func(b *behaviour) { b.RepairAfter = 3 * hour },
 		"validation: off":             func(b *behaviour) { b.Validation = population.Off },
 		"clock_set_after: 1h":         func(b *behaviour) { b.ClockSetAfter = hour },

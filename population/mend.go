@@ -9,133 +9,164 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// maxMends bounds the work of drawing one resolver.
-const maxMends = 64
+// MaxMends bounds the work of drawing one resolver.
+const MaxMends = 64
 
-// A Mend is what some owners do to all their resolvers, whatever their group and candidates.
+// A Mend is what some owners promise to do to their resolvers, whatever their group and candidates.
 type Mend struct {
 	// Owners is sorted. A resolver without an owner goes by the name of its group.
 	Owners []string `json:"owners"`
 	// Fields is encoded as a Group's is.
 	Fields []byte `json:"fields"`
+	// Terms is an encoded record of mendTerms, or empty if none of them is given.
+	Terms []byte `json:"terms,omitempty"`
 }
 
-// mendable says how each field that a mend may give reaches a resolver.
-// Installs join the resolver's own, and any other value replaces it.
-var mendable = map[int]func(b, mended *Behaviour){
-	fieldAnchors: func(b, mended *Behaviour) { b.Anchors = mended.Anchors },
-	fieldInstalls: func(b, mended *Behaviour) {
-		b.Installs = append(b.Installs, mended.Installs...)
-		sortInstalls(b.Installs)
-	},
-	fieldRepairAfter: func(b, mended *Behaviour) { b.RepairAfter = mended.RepairAfter },
-	fieldValidation:  func(b, mended *Behaviour) { b.Validation = mended.Validation },
-	fieldState:       func(b, mended *Behaviour) { b.State = mended.State },
-	fieldClockOffset: func(b, mended *Behaviour) { b.ClockOffset = mended.ClockOffset },
-	fieldClockDrift:  func(b, mended *Behaviour) { b.ClockDriftPPB = mended.ClockDriftPPB },
-	fieldTCP:         func(b, mended *Behaviour) { b.TCP = mended.TCP },
-	fieldFragments:   func(b, mended *Behaviour) { b.Fragments = mended.Fragments },
-	fieldLoss:        func(b, mended *Behaviour) { b.LossPPB = mended.LossPPB },
+// mendTerms holds the fields that only a mend has.
+var mendTerms = recordOf("{from: 30d, add_keys: [K2], share: 90%}",
+	field{"from", times, optional}, field{"add_keys", keySets, optional}, field{"share", shares, optional})
+
+const termFrom, termAddKeys, termShare = 0, 1, 2
+
+// settings says how each setting that a mend may give reaches a resolver.
+var settings = map[int]func(b, promised *Behaviour){
+	fieldRepairAfter: func(b, promised *Behaviour) { b.RepairAfter = promised.RepairAfter },
+	fieldValidation:  func(b, promised *Behaviour) { b.Validation = promised.Validation },
+	fieldState:       func(b, promised *Behaviour) { b.State = promised.State },
+	fieldClockOffset: func(b, promised *Behaviour) { b.ClockOffset = promised.ClockOffset },
+	fieldClockDrift:  func(b, promised *Behaviour) { b.ClockDriftPPB = promised.ClockDriftPPB },
+	fieldTCP:         func(b, promised *Behaviour) { b.TCP = promised.TCP },
+	fieldFragments:   func(b, promised *Behaviour) { b.Fragments = promised.Fragments },
+	fieldLoss:        func(b, promised *Behaviour) { b.LossPPB = promised.LossPPB },
 }
+
+// mendable lists, in order, the fields of a resolver that a mend may give.
+var mendable = slices.Sorted(slices.Values(
+	slices.AppendSeq([]int{fieldAnchors, fieldInstalls}, maps.Keys(settings))))
 
 // readMend reads one item of a file's mends.
 func (r *reader) readMend(v input.Value) {
-	known := []string{"owners"}
-	for _, f := range slices.Sorted(maps.Keys(mendable)) {
+	known := append([]string{"owners"}, namesOf(mendTerms.fields)...)
+	for _, f := range mendable {
 		known = append(known, fieldNames[f])
 	}
 	fields := v.Fields(known...)
-	var m Mend
+	var owners []string
 	for _, owner := range fields.Need("owners").List() {
-		m.Owners = append(m.Owners, owner.Text())
+		owners = append(owners, owner.Text())
 	}
-	slices.Sort(m.Owners)
-	written := writtenGroup{file: v.File()}
-	for f := range mendable {
-		written.fields[f] = fromYAML(fields.Get(fieldNames[f]))
+	m, err := r.encoder.mend(owners, func(name string) node { return fromYAML(fields.Get(name)) })
+	if err != nil {
+		v.Check(err.At(v.File(), err.Line))
 	}
-	v.Check(written.encode(r.encoder))
-	m.Owners, m.Fields = slices.Compact(m.Owners), written.Fields
-	if r.Manifest.Mends = append(r.Manifest.Mends, m); len(r.Manifest.Mends) > maxMends {
-		v.Failf("there are over %d mends", maxMends).WithFix("list the owners that do the same in one")
+	r.Manifest.Mends = append(r.Manifest.Mends, m)
+	if len(r.Manifest.Mends) > MaxMends {
+		v.Failf("there are over %d mends", MaxMends).WithFix("list the owners that do the same in one")
 	}
+}
+
+// mend encodes the values that written finds by name.
+func (e *encoder) mend(owners []string, written func(name string) node) (Mend, *fault.Error) {
+	m := Mend{Owners: slices.Compact(slices.Sorted(slices.Values(owners)))}
+	e.out = nil
+	for _, f := range mendable {
+		if err := e.cell(f, new(written(fieldNames[f]))); err != nil {
+			return m, err
+		}
+	}
+	m.Fields, e.out = e.out, nil
+	terms := node{shape: mapping}
+	for _, name := range namesOf(mendTerms.fields) {
+		if value := written(name); value.shape != null {
+			value.name = name
+			terms.children = append(terms.children, value)
+		}
+	}
+	if len(terms.children) == 0 {
+		return m, nil
+	}
+	err := e.value(&terms, mendTerms)
+	m.Terms, e.out = e.out, nil
+	return m, err
 }
 
 // Mended returns the manifest with one more mend. The values of fields are written as in a file.
 func (m *Manifest) Mended(owners []string, fields map[string]string) (*Manifest, error) {
-	var flow flowReader
-	e := newEncoder()
-	for _, f := range slices.Sorted(maps.Keys(mendable)) {
-		value, err := flow.read(fields[fieldNames[f]])
-		if err == nil {
-			err = e.cell(f, &value)
-		}
+	written := map[string]node{}
+	for name, text := range fields {
+		value, err := new(flowReader).read(text)
 		if err != nil {
 			return nil, err
 		}
+		written[name] = value
+	}
+	mend, err := newEncoder().mend(owners, func(name string) node { return written[name] })
+	if err != nil {
+		return nil, err
 	}
 	mended := *m
-	mended.Mends = append(slices.Clip(m.Mends), Mend{slices.Sorted(slices.Values(owners)), e.out})
+	mended.Mends = append(slices.Clip(m.Mends), mend)
 	return &mended, nil
 }
 
-// A boundMend is a Mend whose recipe is in the roster's program.
+// A boundMend is a Mend whose values are in the roster's program.
 type boundMend struct {
-	owners map[string]bool
 	fields []int
 	recipe recipe
+	terms  ref
 }
 
 func (r *Roster) bindMends(b *binder) error {
-	if len(r.manifest.Mends) > maxMends {
+	if len(r.manifest.Mends) > MaxMends {
 		return damaged()
 	}
+	r.mendsOf = map[string]uint64{}
 	for i, m := range r.manifest.Mends {
-		bound := boundMend{owners: make(map[string]bool, len(m.Owners))}
-		for _, owner := range m.Owners {
-			bound.owners[owner] = true
-		}
-		for f, value := range cells(string(m.Fields)) {
-			if mendable[f] == nil {
-				return damaged()
-			}
-			var flaw *flaw
-			if bound.recipe[f], flaw = b.cell(f, value); flaw != nil {
-				return fault.BadInputf("mend %d: %w", i+1, within(fieldNames[f], flaw.err))
-			}
-			bound.fields = append(bound.fields, f)
+		bound, err := b.mend(m)
+		if err != nil {
+			return fault.BadInputf("mend %d: %w", i+1, err)
 		}
 		r.mends = append(r.mends, bound)
+		for _, owner := range m.Owners {
+			r.mendsOf[owner] |= 1 << i
+		}
 	}
 	return nil
 }
 
+func (b *binder) mend(m Mend) (bound boundMend, err *fault.Error) {
+	for f, value := range cells(string(m.Fields)) {
+		if !slices.Contains(mendable, f) {
+			return bound, damaged()
+		}
+		cell, flaw := b.cell(f, value)
+		if flaw != nil {
+			return bound, within(fieldNames[f], flaw.err)
+		}
+		bound.recipe[f], bound.fields = cell, append(bound.fields, f)
+	}
+	if len(m.Terms) == 0 {
+		return bound, nil
+	}
+	b.in, bound.terms = cursorAt(string(m.Terms)), b.reserve(1)
+	terms := b.value(mendTerms, 0)
+	b.terms[bound.terms] = terms
+	if b.err == nil && (!b.in.Done() || terms.op != opRecord) {
+		return bound, damaged()
+	}
+	return bound, b.err
+}
+
 // Contact returns the name by which a mend knows a resolver: its owner or, if it has none, its group.
 func (s *Shard) Contact(i int) string { return string(s.appendContact(nil, i, s.key(i))) }
+
+// Ownerless reports whether there is nobody to ask about a resolver. A generated group stands for
+// whoever runs it, but the rows of an inventory that name no owner may belong to anybody.
+func (s *Shard) Ownerless(i int) bool { return s.table != nil && s.Owner(i) == "" }
 
 func (s *Shard) appendContact(buf []byte, i int, key draw.Key) []byte {
 	if owner := s.AppendOwner(buf, i, key); len(owner) > len(buf) {
 		return owner
 	}
 	return append(buf, s.roster.groupNames[s.Group(i)]...)
-}
-
-// mend applies the mends of its owner to a resolver that has been drawn.
-func (s *Shard) mend(i int, r *Resolver) {
-	var buf [64]byte
-	contact := s.appendContact(buf[:0], i, r.Key)
-	for m := range s.roster.mends {
-		mend := &s.roster.mends[m]
-		if !mend.owners[string(contact)] {
-			continue
-		}
-		var mended Behaviour
-		d := drawing{program: s.roster.program, roster: s.roster, recipe: &mend.recipe, key: r.Key}
-		d.behaviour(&mended)
-		for b := range r.Behaviours {
-			for _, f := range mend.fields {
-				mendable[f](&r.Behaviours[b], &mended)
-			}
-		}
-	}
 }

@@ -34,6 +34,10 @@ type Behaviour struct {
 	HasLearned bool
 	// ObservedAt is when Learned, or Anchors if nothing is learned, was observed.
 	ObservedAt int64
+	// Observed is set if that date is given, so that it outranks earlier mends.
+	Observed bool
+	// Mends is sorted by time.
+	Mends []Mended
 	// Installs is sorted by time.
 	Installs      []Install
 	AnchorRefresh AnchorRefresh
@@ -122,6 +126,17 @@ type Learned struct {
 	Key keyset.Keys
 	// PendingSince is the first sighting of a key in hold-down, or keyset.Always for an accepted key.
 	PendingSince int64
+}
+
+// Mended is an owner keeping a promise. One made for a time before the plan's start is part of the Behaviour itself.
+type Mended struct {
+	At int64
+	// Keys join its image and its stored state.
+	Keys keyset.Keys
+	// Then is its behaviour from then on, with the same schedules and no Mends.
+	Then Behaviour
+	// Restarts is set unless only RepairAfter changes.
+	Restarts bool
 }
 
 // Install replaces the image's anchors and restarts the resolver.

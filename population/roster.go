@@ -34,8 +34,10 @@ type Roster struct {
 	profiles                                  []*profile.Profile
 	groups                                    []group
 	// program holds the recipes of groups and mends.
-	program          *program
-	mends            []boundMend
+	program *program
+	mends   []boundMend
+	// mendsOf has a bit for each of an owner's mends.
+	mendsOf          map[string]uint64
 	generated, total int
 
 	// The inventory's rows that are somebody's upstream, by id and by index.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,7 +36,7 @@ func (m *Manifest) YAML() ([]byte, error) {
 		for _, owner := range mend.Owners {
 			fmt.Fprintf(&mends, "      - %s\n", quoteIfNeeded(owner))
 		}
-		if err := writeFields(&mends, "    ", mend.Fields); err != nil {
+		if err := errors.Join(writeTerms(&mends, mend.Terms), writeFields(&mends, "    ", mend.Fields)); err != nil {
 			return nil, err
 		}
 	}
@@ -55,6 +56,21 @@ func writeFields(out *bytes.Buffer, indent string, encoded []byte) error {
 		fmt.Fprintf(out, "%s%s: %s\n", indent, f.name, f.flow())
 	}
 	return err
+}
+
+func writeTerms(out *bytes.Buffer, encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	in := cursorAt(string(encoded))
+	terms, _ := decodeValue(&in, mendTerms, 0)
+	if !in.Done() {
+		return damaged()
+	}
+	for _, term := range terms.children {
+		fmt.Fprintf(out, "    %s: %s\n", term.name, term.flow())
+	}
+	return nil
 }
 
 // WithYAML returns the manifest with what an edited copy of its YAML says, and its own inventory.
@@ -77,27 +93,27 @@ func (m *Manifest) WithYAML(data []byte) (*Manifest, error) {
 }
 
 // Files writes a population. The first file is all that Read needs: population.csv if there is only an inventory,
-// with any mends written into its rows, and otherwise population.yaml, which names inventory.csv if there is one.
+// and otherwise population.yaml, which names inventory.csv if there is one.
 func (r *Roster) Files(ctx context.Context) ([]Source, error) {
-	if r.generated == 0 && len(r.manifest.Profiles) == 0 {
-		rows, err := r.writeInventory(ctx, r.manifest.Mends)
+	if r.generated == 0 && len(r.manifest.Profiles) == 0 && len(r.mends) == 0 {
+		rows, err := r.writeInventory(ctx)
 		return []Source{{"population.csv", rows}}, err
 	}
 	groups, err := r.manifest.YAML()
 	if err != nil || len(r.manifest.Inventory) == 0 {
 		return []Source{{"population.yaml", groups}}, err
 	}
-	rows, err := r.writeInventory(ctx, nil)
+	rows, err := r.writeInventory(ctx)
 	return []Source{{"population.yaml", append([]byte("inventories: [inventory.csv]\n"), groups...)}, {"inventory.csv", rows}}, err
 }
 
 // A writtenColumn is one field of a chunk's rows, as the text of their cells. It is nil if they are all empty.
 type writtenColumn []string
 
-func (r *Roster) writeInventory(ctx context.Context, mends []Mend) ([]byte, error) {
+func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
 	chunks := make([][]writtenColumn, len(r.manifest.Inventory))
 	err := parallel.Each(ctx, len(chunks), func(i int) (err error) {
-		chunks[i], err = r.writeChunk(r.generatedShards()+i, mends)
+		chunks[i], err = r.writeChunk(r.generatedShards() + i)
 		return err
 	})
 	if err != nil {
@@ -132,7 +148,7 @@ func (r *Roster) writeInventory(ctx context.Context, mends []Mend) ([]byte, erro
 	return out.Bytes(), table.Error()
 }
 
-func (r *Roster) writeChunk(number int, mends []Mend) ([]writtenColumn, error) {
+func (r *Roster) writeChunk(number int) ([]writtenColumn, error) {
 	s, err := r.Shard(number)
 	if err != nil {
 		return nil, err
@@ -140,17 +156,6 @@ func (r *Roster) writeChunk(number int, mends []Mend) ([]writtenColumn, error) {
 	values, err := decodeColumns(s.table)
 	if err != nil {
 		return nil, err
-	}
-	for m, mend := range mends {
-		fields, err := decodeCells(mend.Fields)
-		if err != nil {
-			return nil, err
-		}
-		for i := range values {
-			if r.mends[m].owners[s.Contact(i)] {
-				mendRow(&values[i], fields)
-			}
-		}
 	}
 	columns := make([]writtenColumn, columnCount)
 	columns[columnID] = s.table.ids
@@ -207,54 +212,4 @@ func cellText(n *node) string {
 		return strings.Join(words, " ")
 	}
 	return n.flow()
-}
-
-// mendRow gives a row a mend's fields, and gives them to those of its candidates that have their own.
-func mendRow(row *[fieldCount]*node, fields []node) {
-	for _, field := range fields {
-		f := slices.Index(fieldNames, field.name)
-		row[f] = new(mendValue(row[f], field))
-		if row[fieldCandidates] != nil {
-			row[fieldCandidates] = new(mendWithin(*row[fieldCandidates], field))
-		}
-	}
-}
-
-func mendWithin(n, field node) node {
-	if n.name == field.name {
-		return mendValue(&n, field)
-	}
-	if n.name == fieldNames[fieldInstalls] { // Its anchors are not the image's.
-		return n
-	}
-	n.children = slices.Clone(n.children)
-	for i, child := range n.children {
-		n.children[i] = mendWithin(child, field)
-	}
-	return n
-}
-
-// mendValue adds installs to a list of them, or to each list of a mix. Any other value is replaced.
-func mendValue(own *node, field node) node {
-	if own == nil || own.shape == null || field.name != fieldNames[fieldInstalls] || field.shape != sequence {
-		return field
-	}
-	return addItems(*own, field.children)
-}
-
-func addItems(list node, items []node) node {
-	if list.shape != mapping {
-		return node{shape: sequence, name: list.name, children: slices.Concat(list.children, items)}
-	}
-	mix := list.children[0]
-	mix.children = slices.Clone(mix.children)
-	for i, branch := range mix.children {
-		value := node{name: "value"}
-		if len(branch.children) > branchValue {
-			value = branch.children[branchValue]
-		}
-		mix.children[i].children = []node{branch.children[branchShare], addItems(value, items)}
-	}
-	list.children = []node{mix}
-	return list
 }

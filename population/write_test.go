@@ -50,16 +50,18 @@ other,boxes,isp,false,,,at 30d anchors K1
 		same(t, []any{id, id != "other", installs}, []any{id, d.Behaviours[0].TCP, d.Behaviours[0].Installs})
 	}
 	files := must.Have(roster.Files(t.Context()))
-	same(t, 1, len(files))
-	same(t, all, drawFiles(files[0].Name, string(files[0].Data)))
+	same(t, mended.Manifest, must.Have(population.Combine(files...)).Manifest)
 }
 
 func TestBadMendsAreRefused(t *testing.T) {
 	for mend, want := range map[string]string{
-		"{tcp: true}":                    "owners",
-		"{owners: [a], users: 0}":        "users",
-		"{owners: [a], tcp: perhaps}":    "tcp",
-		"{owners: [a], anchors: [K999]}": "K999",
+		"{tcp: true}":                     "owners",
+		"{owners: [a], users: 0}":         "users",
+		"{owners: [a], tcp: perhaps}":     "tcp",
+		"{owners: [a], anchors: [K999]}":  "K999",
+		"{owners: [a], add_keys: [K999]}": "K999",
+		"{owners: [a], from: soon}":       "from",
+		"{owners: [a], share: 200%}":      "share",
 	} {
 		p, err := combine("p.yaml", "groups: [{name: g, count: 1}]\nmends: ["+mend+"]")
 		if err == nil {

@@ -23,7 +23,7 @@ func Brief(seed uint64, resolvers int) Case {
 	if resolvers >= Crowd {
 		g.end = g.ticks(60)
 	}
-	return Case{Plan: g.briefPlan(), Groups: g.briefGroups(), Inventory: "id,users\nrow0,1\n"}
+	return g.withMends(Case{Plan: g.briefPlan(), Groups: g.briefGroups(), Inventory: "id,users\nrow0,1\n"}, seed)
 }
 
 func (g *generator) ticks(options ...int64) int64 { return pick(g, options...) * g.tick }

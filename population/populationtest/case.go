@@ -28,7 +28,7 @@ func New(seed uint64) Case { return Sized(seed, 40) }
 // The inventory is always a shard of its own.
 func Sized(seed uint64, resolvers int) Case {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 5011)), resolvers: resolvers, rsaGap: seed%5 == 4}
-	return Case{Plan: g.plan(), Groups: g.groups(), Inventory: g.inventory()}
+	return g.withMends(Case{Plan: g.plan(), Groups: g.groups(), Inventory: g.inventory()}, seed)
 }
 
 func (c Case) String() string {

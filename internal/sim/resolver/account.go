@@ -53,6 +53,13 @@ func (c *Account) note(r *Resolver, now int64) {
 	}
 }
 
+// settle credits the time up to a second in which the resolver's behaviour changes.
+func (c *Account) settle(r *Resolver, now int64) {
+	if c != nil && now > c.since {
+		c.credit(r, now)
+	}
+}
+
 // credit adds the time up to the given second to the current phase.
 func (c *Account) credit(r *Resolver, until int64) {
 	record, span := &c.current, keyset.Span{From: c.since, To: until}

@@ -23,6 +23,8 @@ type life struct {
 	unreadable bool
 	// on is set while it should be serving, and crashed when it should be but its daemon is down.
 	on, crashed, born bool
+	// mends counts those carried out.
+	mends uint8
 }
 
 // schedules is how far a resolver has come through its single restarts, its outages and its installs.
@@ -55,6 +57,7 @@ func (r *Resolver) scheduleLife(now int64) {
 	}
 	c.staleZSK = now < c.oldDataUntil || now >= c.newDataFrom
 	next := min(r.schedules.next, l.crashAt, l.zoneChange, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
+	next = min(next, r.nextMend())
 	shunsUntil, fallsBackAt := cmp.Or(r.forwarding.shunsUntil, keyset.Never), cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
 	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt} {
 		if edge > now {
@@ -79,6 +82,7 @@ func (r *Resolver) live(now int64) {
 	if now >= r.schedules.next {
 		r.followSchedules(now)
 	}
+	r.keepPromises(now)
 	r.doUpkeep(now)
 	if len(r.Upstreams) > 0 && r.life.on && !r.life.crashed {
 		r.followUpstreams(now)

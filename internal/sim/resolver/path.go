@@ -8,7 +8,7 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// findPath works out what never changes about the resolver's way to the root.
+// findPath works out what only a mend changes about the resolver's way to the root.
 func (r *Resolver) findPath() {
 	b, p := r.behaviour, r.profile
 	r.route = overload.Route{Home: uint8(b.Site), Pinned: b.Site != population.None, Tries: uint8(p.Tries), Gap: int32(p.TryGap)}

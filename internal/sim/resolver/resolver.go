@@ -18,6 +18,7 @@ type Resolver struct {
 
 	Surroundings
 	behaviour *population.Behaviour
+	mends     []population.Mended
 	profile   *profile.Profile
 	key       draw.Key
 	// automatic is set while it follows RFC 5011.
@@ -109,19 +110,22 @@ var (
 
 // Start puts the resolver at the start of the plan. It keeps the behaviour.
 func (r *Resolver) Start(around *Surroundings, key draw.Key, b *population.Behaviour) {
-	w, p := around.World, b.Profile
-	*r = Resolver{
-		Surroundings: *around, behaviour: b, profile: p, key: key,
-		clock: newClock(b, w),
-	}
-	if r.automatic = r.tracksKeys(); b.Validation != population.Off {
-		r.supported = w.supportedKeys(p)
-	}
-	r.findPath()
+	*r = Resolver{Surroundings: *around, mends: b.Mends, profile: b.Profile, key: key}
+	r.behave(b)
 	r.findRestarts()
 	r.begin()
 	r.Account.open(r)
 	r.openEntry()
+}
+
+// behave works out what follows from a behaviour. Only a mend gives a resolver a second one.
+func (r *Resolver) behave(b *population.Behaviour) {
+	r.behaviour, r.clock = b, newClock(b, r.World)
+	r.automatic, r.supported = r.tracksKeys() && !r.evidence.awaited, 0
+	if b.Validation != population.Off {
+		r.supported = r.World.supportedKeys(r.profile)
+	}
+	r.findPath()
 }
 
 func (r *Resolver) tracksKeys() bool {
@@ -222,6 +226,8 @@ type Snapshot struct {
 	Image  keyset.Keys
 	// Repairs and Refreshes count the times that its owner, and a helper, have mended its anchors.
 	Repairs, Refreshes int
+	// Mends counts those of its behaviour that have been carried out.
+	Mends int
 	// Unobserved is set before its anchors are observed, and ClockUnset between a start and the setting of its clock.
 	Unobserved, ClockUnset bool
 	// Reloaded is what Anchors was at its last start, before any fetch.
@@ -240,6 +246,7 @@ func (r *Resolver) Snapshot(now int64) Snapshot {
 		Repairs: r.repairs, Refreshes: r.refreshes, Unobserved: r.evidence.awaited, ClockUnset: r.life.clockSetAt != keyset.Never,
 		HoldDownEnd: r.clock.timeOf(r.store.HoldDownEnd(r.clock.elapsed(now))),
 	}
+	s.Mends = int(r.life.mends)
 	if r.seen != NoSet {
 		s.Seen = &r.World.Sets[r.seen]
 	}

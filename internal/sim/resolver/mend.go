@@ -1,0 +1,61 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+)
+
+// nextMend returns when the owner next keeps a promise, or keyset.Never.
+func (r *Resolver) nextMend() int64 {
+	if done := int(r.life.mends); done < len(r.mends) {
+		return r.mends[done].At
+	}
+	return keyset.Never
+}
+
+// keepPromises carries out the mends that are due. From then on the resolver has another behaviour.
+func (r *Resolver) keepPromises(now int64) {
+	restarts := false
+	for ; now >= r.nextMend(); r.life.mends++ {
+		m := &r.mends[r.life.mends]
+		r.reconfigure(&m.Then, now)
+		if m.Keys != 0 {
+			r.life.image |= m.Keys
+			r.storeKeys(m.Keys)
+		}
+		restarts = restarts || m.Restarts
+	}
+	if !restarts {
+		return
+	}
+	r.life.crashed = false
+	if r.life.on {
+		r.boot(now)
+		r.entry.together = now
+	}
+}
+
+// reconfigure changes the resolver's behaviour. What it had not stored by then stays lost.
+func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
+	r.Account.settle(r, now)
+	was, elapsed := r.behaviour, r.clock.elapsed(now)
+	r.behave(b)
+	r.clock.origin = r.clock.run(now) - elapsed
+	if b.LossPPB != was.LossPPB {
+		r.losses = [Fetches]loss{}
+	}
+	r.forwarding.stranded = r.forwarding.stranded && b.TCP == was.TCP
+
+	known := r.store.Trusted | r.store.Pending
+	switch {
+	case (b.Validation == population.Off) != (was.Validation == population.Off),
+		b.State != was.State && was.State == population.Lost:
+		r.seed()
+	case b.State != was.State && r.life.frozen != nil:
+		r.store = *r.life.frozen
+	default:
+		return
+	}
+	r.life.frozen = nil
+	r.blame.forgotten |= known &^ (r.store.Trusted | r.store.Pending)
+}

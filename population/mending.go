@@ -1,0 +1,138 @@
+package population
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/keyset"
+)
+
+// A promise is a mend as it is drawn for one resolver.
+type promise struct {
+	*boundMend
+	// from is keyset.Always if it has no date.
+	from int64
+	keys keyset.Keys
+	// values holds those of its fields.
+	values Behaviour
+}
+
+// Every mend has the same draws, so a resolver is mended at one visit, and the same ones are left out each time.
+var purposeMend = draw.NewPurpose("population.mends")
+
+// promises appends those made for a resolver, in order of date.
+func (s *Shard) promises(all []promise, i int, key draw.Key) []promise {
+	var buf [64]byte
+	mends := s.roster.mendsOf[string(s.appendContact(buf[:0], i, key))]
+	for m := 0; mends>>m != 0; m++ {
+		if mends>>m&1 == 0 {
+			continue
+		}
+		p := promise{boundMend: &s.roster.mends[m], from: keyset.Always}
+		d := drawing{program: s.roster.program, roster: s.roster, recipe: &p.recipe, key: key}
+		if p.terms != 0 {
+			terms := d.at(p.terms, key.For(purposeMend))
+			if !d.applies(terms, termShare) {
+				continue
+			}
+			p.from, p.keys = d.number(d.child(terms, termFrom), keyset.Always), d.keys(d.child(terms, termAddKeys), 0)
+		}
+		if p.from < s.roster.timeline.End {
+			d.behaviour(&p.values)
+			all = append(all, p)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b promise) int { return cmp.Compare(a.from, b.from) })
+	return all
+}
+
+// mend applies the mends of its owner to a resolver that has been drawn.
+// It returns the first second in which any makes a difference, or keyset.Never.
+func (s *Shard) mend(i int, r *Resolver) (first int64) {
+	first = keyset.Never
+	promises := s.promises(nil, i, r.Key)
+	for k := range r.Behaviours {
+		b := &r.Behaviours[k]
+		// Installs come first, since each Mended has a copy of the behaviour.
+		for _, p := range promises {
+			first = min(first, p.install(b))
+		}
+		for _, p := range promises {
+			first = min(first, p.change(b))
+		}
+	}
+	return first
+}
+
+// outranked reports whether the resolver was observed after something was to be done to it.
+func (b *Behaviour) outranked(promised int64) bool { return b.Observed && b.ObservedAt > promised }
+
+// install adds the promised installs to a resolver's own. Anchors are one more, unless they are there at the start.
+func (p *promise) install(b *Behaviour) (first int64) {
+	first = keyset.Never
+	installs := p.values.Installs
+	if slices.Contains(p.fields, fieldAnchors) {
+		installs = append([]Install{{p.from, p.values.Anchors}}, installs...)
+	}
+	for _, install := range installs {
+		install.At = max(install.At, p.from)
+		switch {
+		case b.outranked(install.At):
+			continue
+		case install.At < 0:
+			b.Anchors = install.Anchors
+		default:
+			b.Installs = append(b.Installs, install)
+		}
+		first = min(first, install.At)
+	}
+	sortInstalls(b.Installs)
+	return first
+}
+
+// change adds the promised keys and settings to a resolver, and returns when, or keyset.Never if it has no use for them.
+func (p *promise) change(b *Behaviour) (at int64) {
+	was := b
+	if len(b.Mends) > 0 {
+		was = &b.Mends[len(b.Mends)-1].Then
+	}
+	m, outranked := Mended{At: p.from, Keys: p.keys, Then: *was}, b.outranked(p.from)
+	m.Then.Mends = nil
+	for _, f := range p.fields {
+		// How soon an owner repairs a failure is the one thing that no observation shows.
+		if set := settings[f]; set != nil && (!outranked || f == fieldRepairAfter) {
+			set(&m.Then, &p.values)
+		}
+	}
+	if outranked {
+		m.Keys = 0
+	}
+	m.Restarts = m.Keys != 0 || !m.Then.configuredAs(was)
+	switch {
+	case !m.Restarts && m.Then.RepairAfter == was.RepairAfter:
+		return keyset.Never
+	case m.At >= 0:
+		b.Mends = append(b.Mends, m)
+	default:
+		*b = m.Then
+		b.addKeys(m.Keys)
+	}
+	return m.At
+}
+
+// configuredAs compares the settings that take a restart to change.
+func (b *Behaviour) configuredAs(other *Behaviour) bool {
+	return b.Validation == other.Validation && b.State == other.State &&
+		b.ClockOffset == other.ClockOffset && b.ClockDriftPPB == other.ClockDriftPPB &&
+		b.TCP == other.TCP && b.Fragments == other.Fragments && b.LossPPB == other.LossPPB
+}
+
+// addKeys puts keys into the image and the stored state with which the resolver starts.
+func (b *Behaviour) addKeys(keys keyset.Keys) {
+	b.Anchors |= keys
+	b.Learned = slices.DeleteFunc(b.Learned, func(l Learned) bool { return l.Key&keys != 0 })
+	for ; keys != 0 && b.HasLearned; keys &= keys - 1 {
+		b.Learned = append(b.Learned, Learned{keys & -keys, keyset.Always})
+	}
+}

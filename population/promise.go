@@ -1,0 +1,145 @@
+package population
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/keyset"
+)
+
+// Promises counts the resolvers that mends change. A mend that a later observation outranks changes none.
+type Promises struct {
+	// Owners is sorted.
+	Owners           []string
+	Resolvers, Users int64
+	// From is the first second in which any acts: keyset.Always if it has no date, and keyset.Never if there is none.
+	From int64
+}
+
+// Promises returns what a rehearsal of the population takes on trust.
+func (r *Roster) Promises() (Promises, error) {
+	sum, owners := Promises{From: keyset.Never}, map[string]bool{}
+	if len(r.mends) == 0 {
+		return sum, nil
+	}
+	var mu sync.Mutex
+	err := r.eachShard(func(s *Shard) {
+		part, names := Promises{From: keyset.Never}, map[string]bool{}
+		var drawn Resolver
+		for i := range s.Len() {
+			owner := s.Contact(i)
+			if r.mendsOf[owner] == 0 {
+				continue
+			}
+			d := s.drawing(i, s.key(i))
+			d.resolver(&drawn)
+			if from := s.mend(i, &drawn); from != keyset.Never {
+				part.add(Promises{Resolvers: 1, Users: drawn.Users, From: from})
+				names[owner] = true
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		sum.add(part)
+		maps.Copy(owners, names)
+	})
+	sum.Owners = slices.Sorted(maps.Keys(owners))
+	return sum, err
+}
+
+func (p *Promises) add(other Promises) {
+	p.Resolvers += other.Resolvers
+	p.Users += other.Users
+	p.From = min(p.From, other.From)
+}
+
+// LastObserved returns the latest date of anybody's evidence, or keyset.Always if none has one.
+func (r *Roster) LastObserved() (int64, error) {
+	var mu sync.Mutex
+	last := keyset.Always
+	err := r.eachShard(func(s *Shard) {
+		latest := keyset.Always
+		var drawn Resolver
+		for i := range s.Len() {
+			d := s.drawing(i, 0)
+			if d.recipe[fieldObservedAt]|d.recipe[fieldLearned]|d.recipe[fieldCandidates] == 0 {
+				continue
+			}
+			d.key = s.key(i)
+			latest = max(latest, d.observedAt(&drawn))
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		last = max(last, latest)
+	})
+	return last, err
+}
+
+// observedAt draws a resolver into room, and returns the date of its evidence or keyset.Always.
+func (d *drawing) observedAt(room *Resolver) int64 {
+	at := d.fieldOr(fieldObservedAt, keyset.Always) // An opaque resolver may have a date and no behaviour.
+	d.resolver(room)
+	for i := range room.Behaviours {
+		if b := &room.Behaviours[i]; b.Observed {
+			at = max(at, b.ObservedAt)
+		}
+	}
+	return at
+}
+
+func (r *Roster) eachShard(visit func(*Shard)) error {
+	return parallel.Try(r.Shards(), func(i int) error {
+		s, err := r.Shard(i)
+		if err == nil {
+			visit(s)
+		}
+		return err
+	})
+}
+
+// CheckNewMends refuses a mend that would act before the present, unless a known population has it for those owners.
+func (r *Roster) CheckNewMends(known *Manifest, present int64) error {
+	for i, m := range r.manifest.Mends {
+		if r.earliest(&r.mends[i]) < present && !slices.ContainsFunc(known.Mends, m.partOf) {
+			date := input.FormatDate(time.Unix(r.start+present, 0).UTC())
+			return fault.BadInputf("mend %d would act before %s, which has passed", i+1, date).
+				WithFix("give it `from: %s` or later; enter what is already done as rows with `observed_at`", date)
+		}
+	}
+	return nil
+}
+
+// partOf reports whether another mend promises the same, for these owners at least.
+func (m Mend) partOf(other Mend) bool {
+	isNew := func(owner string) bool {
+		_, found := slices.BinarySearch(other.Owners, owner)
+		return !found
+	}
+	return bytes.Equal(m.Fields, other.Fields) && bytes.Equal(m.Terms, other.Terms) &&
+		!slices.ContainsFunc(m.Owners, isNew)
+}
+
+// earliest returns the first second in which a mend may act.
+func (r *Roster) earliest(m *boundMend) int64 {
+	p, from := r.program, keyset.Always
+	onlyInstalls := slices.Equal(m.fields, []int{fieldInstalls})
+	if m.terms != 0 {
+		terms := p.terms[m.terms].first
+		from = p.least(terms+termFrom, keyset.Always)
+		onlyInstalls = onlyInstalls && p.terms[terms+termAddKeys].op <= opNull
+	}
+	if !onlyInstalls {
+		return from
+	}
+	first := keyset.Never
+	p.items(m.recipe[fieldInstalls], func(install *term) {
+		first = min(first, p.least(install.first+installAt, keyset.Never))
+	})
+	return max(from, first)
+}

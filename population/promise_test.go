@@ -1,0 +1,73 @@
+package population_test
+
+import (
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+)
+
+const clocks = `id,owner,users,clock_offset,observed_at
+never-seen,port,1,2h,
+seen-before,port,10,2h,5d
+seen-after,port,100,2h,25d
+sound,port,1000,,
+others,mill,10000,2h,
+`
+
+func mendedClocks(mends string) *population.Roster {
+	return bind(testPlan(), must.Have(combine("i.csv", clocks, "m.yaml", "mends: ["+mends+"]")))
+}
+
+func TestALaterObservationOutranksAPromise(t *testing.T) {
+	roster := mendedClocks("{owners: [port], from: 20d, clock_offset: 0s}")
+	for id, drawn := range drawAll(roster) {
+		b := drawn.Behaviours[0]
+		if id != "never-seen" && id != "seen-before" {
+			same(t, []any{id, 0}, []any{id, len(b.Mends)})
+			continue
+		}
+		m := b.Mends[0]
+		same(t, []int64{7200, 20 * day, 0}, []int64{b.ClockOffset, m.At, m.Then.ClockOffset})
+	}
+	same(t, population.Promises{Owners: []string{"port"}, Resolvers: 2, Users: 11, From: 20 * day},
+		must.Have(roster.Promises()))
+	same(t, int64(25*day), must.Have(roster.LastObserved()))
+}
+
+func TestAnyObservationOutranksAMendWithoutADate(t *testing.T) {
+	same(t, population.Promises{Owners: []string{"port"}, Resolvers: 1, Users: 1, From: keyset.Always},
+		must.Have(mendedClocks("{owners: [port], clock_offset: 0s}").Promises()))
+}
+
+func TestNoObservationShowsHowSoonAnOwnerRepairs(t *testing.T) {
+	m := drawAll(mendedClocks("{owners: [port], from: 20d, repair_after: 1d, add_keys: [K2]}"))["seen-after"].Behaviours[0].Mends[0]
+	same(t, []any{int64(day), keyset.Keys(0), false}, []any{m.Then.RepairAfter, m.Keys, m.Restarts})
+}
+
+func TestAMendReachesItsShareOfTheResolvers(t *testing.T) {
+	p := must.Have(combine("p.yaml",
+		"groups: [{name: g, count: 1000}]\nmends: [{owners: [g], from: 3d, add_keys: [K2], share: 30%}]"))
+	if n := must.Have(bind(testPlan(), p).Promises()).Resolvers; n < 250 || n > 350 {
+		t.Errorf("%d of 1,000 are mended, want about 300", n)
+	}
+}
+
+func TestANewMendMayNotActInThePast(t *testing.T) {
+	known := must.Have(combine("i.csv", clocks, "m.yaml", "mends: [{owners: [port, dock], from: 2d, loss: 0%}]")).Manifest
+	for mend, allowed := range map[string]bool{
+		"{owners: [port], from: 2d, loss: 0%}":                                   true,
+		"{owners: [mill], from: 2d, loss: 0%}":                                   false,
+		"{owners: [mill], from: 30d, loss: 0%}":                                  true,
+		"{owners: [mill], from: {uniform: [29d, 40d]}, loss: 0%}":                false,
+		"{owners: [mill], loss: 0%}":                                             false,
+		"{owners: [mill], installs: [{at: 31d, anchors: [K2]}]}":                 true,
+		"{owners: [mill], installs: [{at: 29d, anchors: [K2]}]}":                 false,
+		"{owners: [mill], installs: [{at: 31d, anchors: [K2]}], add_keys: [K2]}": false,
+	} {
+		if err := mendedClocks(mend).CheckNewMends(known, 30*day); (err == nil) != allowed {
+			t.Errorf("%s: got %v", mend, err)
+		}
+	}
+}
