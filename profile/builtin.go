@@ -23,7 +23,8 @@ const (
 	edwards Algorithms = 1<<dns.ED25519 | 1<<dns.ED448
 )
 
-var builtins = []*Profile{rfc5011(), unbound(), unbound118(), bind(), knot(), powerDNS(), dnsmasq(), resolved()}
+var builtins = append(
+	[]*Profile{rfc5011(), unbound(), bind(), knot(), powerDNS(), dnsmasq(), resolved()}, releaseProfiles()...)
 
 // Builtin returns the named built-in profile, which callers must not change.
 func Builtin(name string) (*Profile, bool) {
@@ -86,6 +87,7 @@ func unbound() *Profile {
 	p.BogusTTL = minute
 	p.RetryWhenFailing = 5
 	p.SkewPPB, p.MinSkew, p.MaxSkew, p.SkewAtExpiry = tenth, hour, day, true
+	p.MaxReply = 1232
 	p.Tries = 5
 	p.TriesWhenBogus = 5
 	p.IgnoresRevokedDS = true
@@ -94,14 +96,6 @@ func unbound() *Profile {
 	p.FallsBackAfter = 11 * minute
 	p.ShunsUpstreamFor = 15 * minute
 	p.ShrinksOnTimeout = true
-	return p
-}
-
-// unbound118 is Unbound from 1.18.0 on, whose max-udp-size is smaller.
-func unbound118() *Profile {
-	p := unbound()
-	p.Name = "unbound-1.18"
-	p.MaxReply = 1232
 	return p
 }
 
@@ -155,6 +149,7 @@ func knot() *Profile {
 	p.Tries = 5
 	p.TCPAfterTimeouts = 2
 	p.StaysOnTCP = true
+	p.NeedsValidUpstream = true
 	p.AsksAnyUpstream = true
 	p.TriesWhenBogus = 5
 	p.UserQueryGap = userQueryGap
@@ -189,7 +184,6 @@ func dnsmasq() *Profile {
 	p.TakesFirstError = true
 	p.AsksAnyUpstream = true
 	p.UserQueryGap = userQueryGap
-	p.ShrinksOnTimeout = true
 	p.MaxReply = 1232
 	p.Tries = 5
 	return p
@@ -197,6 +191,7 @@ func dnsmasq() *Profile {
 
 func resolved() *Profile {
 	p := static("resolved")
+	p.NeedsValidUpstream = true
 	p.StaticDropsRevoked = true
 	p.Algorithms &^= 1 << dns.ED448
 	p.DropsCDWhenOff = true

@@ -18,6 +18,8 @@ type cache struct {
 	oldDataUntil, newDataFrom int64
 	// ttlEnds is when the TTL ends of a set whose signatures ran out first (keeps_first_reply).
 	ttlEnds int64
+	// choice is what it may as well be holding, had it asked another server.
+	choice Choice
 	// era is that of a set inherited from a cache.
 	era int32
 	// trouble is why there is no valid set. It stays as it was while a fetch is under way.
@@ -34,6 +36,7 @@ type cache struct {
 }
 
 func (c *cache) empty() {
+	c.choice = Choice{}
 	c.filled, c.held, c.byProbes, c.staleZSK = false, false, false, false
 	c.oldDataUntil, c.newDataFrom, c.ttlEnds, c.stalling = keyset.Always, keyset.Never, keyset.Always, false
 }
@@ -55,7 +58,7 @@ func (c *cache) bogus() bool {
 func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime int64) {
 	c, p := &r.cache, r.profile
 	c.filled, c.held, c.byProbes, c.trouble, r.set = true, got.set != NoSet, false, trouble, got.set
-	r.Consulted.Renewed = c.held
+	r.Consulted.Renewed, c.choice = c.held, got.choice
 	if r.handsOn = got.set; got.retried && now < c.ttlEnds {
 		r.handsOn = got.rejected
 	}

@@ -8,7 +8,7 @@
 // To write a rule:
 //
 //   - Keep what it remembers in State. Timers may only decide when things happen, and a start sets them all anew.
-//   - Get key sets from served or askUpstreams. A set's keys, signers and TTL may then be read freely.
+//   - Get key sets from served, receive or askUpstreams. A set's keys, signers and TTL may then be read freely.
 //   - Compare its dates and size only through atLeast and hasLeft, and the time only through reached.
 //   - Call unrepeatable if the outcome depends on anything else, such as a draw or the very second.
 //   - Put what happens at a certain time, and not at a fetch, into scheduleLife.

@@ -42,6 +42,9 @@ type reply struct {
 	// rejected is a bogus set that came first, from another server, if retried is set.
 	rejected int32
 	retried  bool
+	// disputed holds the keys that only some servers' valid replies publish, and choice what else it may have got.
+	disputed keyset.Keys
+	choice   Choice
 	// drawn is set if it was chance that no try got an answer.
 	drawn bool
 	// upstream is the cache that it came from, or None. That cache's copy lasts until expires, and it sends at most maxReply bytes over UDP.
@@ -81,7 +84,8 @@ func (r *Resolver) fetch(kind Event, now int64) {
 // asksRoot fills in what the resolver's first try would get if nothing went wrong on the way, and reports whether that is from the root.
 func (r *Resolver) asksRoot(now int64, got *reply) bool {
 	if len(r.Upstreams) > 0 {
-		if r.askUpstreams(now, got, true); !r.forwarding.fallenBack {
+		r.askUpstreams(now, got)
+		if !r.forwarding.fallenBack {
 			return false
 		}
 	}
@@ -89,46 +93,9 @@ func (r *Resolver) asksRoot(now int64, got *reply) bool {
 	return true
 }
 
-// receive fills in a root site's reply. After a bogus one, some programs ask the other sites (tries_when_bogus).
-func (r *Resolver) receive(site int, now int64, got *reply) {
-	w := r.World
-	*got = reply{set: r.served(site, now), upstream: None, expires: keyset.Never}
-	got.timely = r.timely(&w.Sets[got.set], now)
-	if r.usable(got) || r.route.Pinned {
-		return
-	}
-	first := got.set
-	for try := 1; try < min(r.profile.TriesWhenBogus, len(w.Sites)); try++ {
-		site := (site + try) % len(w.Sites)
-		out, until := keyset.Within(w.Sites[site].Outages[keyset.UDP], now)
-		if r.changesAt(until); out || w.Sites[site].Share == 0 {
-			continue
-		}
-		other := *got
-		other.set = r.served(site, now)
-		if other.timely = r.timely(&w.Sets[other.set], now); r.worth(&other) > r.worth(got) {
-			other.rejected, other.retried = first, true
-			if *got = other; r.usable(got) {
-				return
-			}
-		}
-	}
-}
-
 // usable reports whether a reply validates with the anchors as they are.
 func (r *Resolver) usable(got *reply) bool {
 	return r.store.Off || got.timely && r.verifies(&r.World.Sets[got.set])
-}
-
-// worth ranks replies. One that does not validate can still revoke an anchor, if its signatures are sound.
-func (r *Resolver) worth(got *reply) int {
-	switch {
-	case r.usable(got):
-		return 2
-	case got.timely && r.World.Sets[got.set].Signers != 0:
-		return 1
-	}
-	return 0
 }
 
 // try makes a fetch's tries, and returns how many go unanswered. If any does, it notes the outcome.

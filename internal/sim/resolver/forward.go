@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
@@ -22,6 +24,10 @@ type Offer struct {
 
 // Service is how a shared cache treats its clients. They must be given Notice when it changes.
 type Service struct {
+	// Choice is what it may as well hand on, since its own servers differ.
+	Choice Choice
+	// Voids is set while its set revokes all that signed the one before, which another cache may still have.
+	Voids bool
 	// MaxReply is the most bytes that it sends over UDP (max_reply).
 	MaxReply uint16
 	// Down is set when it is not running.
@@ -56,6 +62,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 		offer.Bogus, offer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
 		if r.cache.held {
 			offer.Set, offer.Expires = r.handsOn, r.Timers.Expires
+			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}
 }
@@ -91,19 +98,19 @@ type forwarding struct {
 func (f *forwarding) unserved() bool { return f.cutOff != verdict.NoCause && !f.fallenBack }
 
 // askUpstreams fills in the reply of the cache that serves the resolver, and notes if none does.
-// It asks either for the key set, or for the names that its clients want.
-func (r *Resolver) askUpstreams(now int64, got *reply, forKeys bool) {
+func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f := &r.forwarding
 	var answers answers
 	r.pollUpstreams(now, got, &answers)
 	cutOff := got.trouble
 	f.rejecting = false
 	f.slow = cutOff != verdict.NoCause && answers.slow
-	timesOut := forKeys && (cutOff == verdict.UpstreamDown || f.slow)
-	switch f.stranded = f.stranded || timesOut && r.profile.StaysOnTCP && !r.behaviour.TCP; {
+	timesOut := cutOff == verdict.UpstreamDown || f.slow
+	f.stranded = f.stranded || timesOut && r.profile.StaysOnTCP && !r.behaviour.TCP
+	switch {
 	case f.stranded:
 		cutOff = verdict.UpstreamDown
-	case answers.refused && (r.profile.TakesFirstError || cutOff != verdict.NoCause):
+	case (answers.refused || answers.failing) && (r.profile.TakesFirstError || cutOff != verdict.NoCause):
 		cutOff = verdict.UpstreamFailing
 	case r.behaviour.ForwardFirst && got.set != NoSet && !r.fits(got, now):
 		cutOff = verdict.ResponseTooLarge
@@ -114,7 +121,8 @@ func (r *Resolver) askUpstreams(now int64, got *reply, forKeys bool) {
 		cutOff = verdict.UpstreamDown
 	}
 	f.cutOff, f.fallenBack = cutOff, r.behaviour.ForwardFirst && r.fallsBack(now, cutOff)
-	f.relaying = cutOff == verdict.UpstreamFailing && answers.refused && !f.fallenBack
+	f.relaying = cutOff == verdict.UpstreamFailing && answers.refused && !f.fallenBack &&
+		(!answers.failing || !r.profile.TakesFirstError)
 	f.inDoubt = cutOff == verdict.NoCause && answers.inDoubt
 	if f.relaying {
 		*got = answers.relayed
@@ -129,65 +137,67 @@ type answers struct {
 	relayed reply
 	// refused is set if any cache gives an error for a set that it finds bogus.
 	refused bool
-	// slow is set if any cache is Slow.
-	slow bool
-	// inDoubt is set if it asks a cache of which that is open. A sound one after it does not help: the first may hand on an old set.
+	// failing is set if any cache gives an error whatever it is asked, and slow if any is Slow.
+	failing, slow bool
+	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
 }
 
-func (r *Resolver) pollUpstreams(now int64, best *reply, a *answers) {
+func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 	r.Consulted.Upstreams = true
-	best.set, best.trouble, best.upstream = NoSet, verdict.UpstreamDown, None
 	var offer Offer
-	anyInDoubt := false
+	var room [population.MaxUpstreams]reply
+	replies := room[:0]
 	for i, upstream := range r.Upstreams {
 		if upstream == nil {
 			offer = Offer{Service: Service{InDoubt: true}, Set: r.served(int(r.route.Home), now), Expires: keyset.Never}
 		} else {
 			upstream.Offer(now, &offer)
 		}
-		anyInDoubt, a.slow = anyInDoubt || offer.InDoubt, a.slow || offer.Slow
+		a.inDoubt, a.slow = a.inDoubt || offer.InDoubt, a.slow || offer.Slow
 		next := reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
 		next.timely = next.set != NoSet && r.timely(&r.World.Sets[next.set], now)
+		if offer.Choice != (Choice{}) {
+			r.askUndecided(&next, offer.Choice, now)
+		}
 		switch {
 		case offer.Down:
 		case offer.Failing, offer.CachesErrors && r.profile.AsksWithoutCDFirst:
-			if best.trouble != verdict.NoCause {
-				best.trouble = verdict.UpstreamFailing
-			}
+			a.failing = true
 		case offer.Bogus && !r.disablesChecking():
 			a.refused, a.relayed = true, next
-		case best.trouble != verdict.NoCause:
-			*best, a.inDoubt = next, offer.InDoubt
-		case r.prefers(&next, best, now):
-			*best, a.inDoubt = next, a.inDoubt || offer.InDoubt
+		default:
+			replies = append(replies, next)
 		}
 	}
-	a.inDoubt = a.inDoubt || anyInDoubt && (r.profile.TakesFirstError || r.profile.AsksAnyUpstream)
+	switch {
+	case len(replies) == 1:
+		*got = replies[0]
+	case len(replies) > 1:
+		*got = r.askAnyUpstream(replies, now)
+	case a.failing:
+		*got = noReply(verdict.UpstreamFailing)
+	default:
+		*got = noReply(verdict.UpstreamDown)
+	}
 }
 
-// prefers reports whether a later cache's reply counts instead of an earlier one's. A program that may ask either
-// fails with the worse (asks_any_upstream), and one that asks again after a bogus reply gets the better (tries_when_bogus).
-func (r *Resolver) prefers(later, earlier *reply, now int64) bool {
-	if later.set == NoSet || earlier.set == NoSet {
-		return false
-	}
-	worth := func(got *reply) int {
-		if !r.fits(got, now) {
-			return -1
-		}
-		return r.worth(got)
+// askAnyUpstream returns what comes of asking whichever of several caches (asks_any_upstream).
+func (r *Resolver) askAnyUpstream(replies []reply, now int64) reply {
+	starting := replies[0]
+	replies = slices.DeleteFunc(replies, func(got reply) bool { return got.set == NoSet })
+	if len(replies) == 0 {
+		return starting
 	}
 	// After a truncated reply it moves on, unless it passes that on to its client or keeps to TCP.
-	movesOn := !r.profile.TakesFirstError && !r.profile.StaysOnTCP
-	switch {
-	case movesOn && r.fits(later, now) != r.fits(earlier, now):
-		return r.fits(later, now)
-	case r.profile.AsksAnyUpstream:
-		return worth(later) < worth(earlier)
+	fits := func(got reply) bool { return r.fits(&got, now) }
+	if !r.profile.TakesFirstError && !r.profile.StaysOnTCP && slices.ContainsFunc(replies, fits) {
+		replies = slices.DeleteFunc(replies, func(got reply) bool { return !fits(got) })
 	}
-	later.rejected, later.retried = earlier.set, r.fits(earlier, now)
-	return r.profile.TriesWhenBogus > 1 && worth(later) > worth(earlier)
+	if r.profile.AsksAnyUpstream {
+		return r.choose(replies, 1, now)
+	}
+	return r.choose(replies, r.profile.TriesWhenBogus, now)
 }
 
 // fallsBack reports whether it asks the root instead. It does at once after an error, and some time into a silence (falls_back_after).
@@ -238,7 +248,10 @@ func (r *Resolver) shuns(now int64, trouble verdict.Cause) bool {
 // followUpstreams finds out how its caches stand. If it was failing for want of them, it fetches as soon as it can.
 func (r *Resolver) followUpstreams(now int64) {
 	var got reply
-	r.askUpstreams(now, &got, false)
+	r.askUpstreams(now, &got)
+	if got.choice != (Choice{}) && r.cache.held {
+		r.cache.choice = got.choice // Its clients' queries for the key set may reach any of its caches.
+	}
 	if lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing; lacking && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {
 		r.Timers.Fetch[Refetch] = Fetch{Due: now}
 	}

@@ -13,6 +13,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		return got.trouble
 	}
 	set := &r.World.Sets[got.set]
+	r.blame.missed |= got.disputed &^ r.store.Trusted
 	switch {
 	case r.evidence.awaited:
 		r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
@@ -22,6 +23,10 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	case kind == Probe && r.profile.KeepsFirstReply && got.retried:
 		first := &r.World.Sets[got.rejected]
 		r.observe(kind, first, r.timely(first, now), now)
+	case got.disputed&set.Published != 0: // A hold-down is sure to run only while every server has the key.
+		common := *set
+		common.Published &^= got.disputed &^ (set.Signers & r.store.Trusted)
+		r.observe(kind, &common, got.timely, now)
 	default:
 		r.observe(kind, set, got.timely, now)
 	}

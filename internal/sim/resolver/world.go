@@ -14,6 +14,8 @@ type World struct {
 	// eras holds the first of each run of sets with the same keys, and eraOf each set's place in that list.
 	eras  []*keyset.KeySet
 	eraOf []int32
+	// discord holds the times in which it may matter which site is asked.
+	discord []keyset.Span
 	// sizes holds the size of the sets as they are signed, each time it changes.
 	sizes []size
 	// zoneAlgorithms holds those of all the zone-signing keys.
@@ -66,6 +68,7 @@ func NewWorld(t *keyset.Timeline) *World {
 			w.sizes = append(w.sizes, size{keyset.Span{From: set.From, To: keyset.Never}, int32(set.Bytes)})
 		}
 	}
+	w.discord = w.findDiscord()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}

@@ -1,0 +1,188 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+)
+
+// Nobody can know which of its caches, or which root site, a program will ask. Where their replies differ, a
+// resolver therefore has the worst luck that its program allows, and validates only if it would whichever it asks.
+
+// Choice is the oldest and the newest of the key sets that a fetch may have brought. It is zero if they have the same keys.
+type Choice struct{ Oldest, Newest int32 }
+
+// findDiscord returns the times in which it may matter which site is asked: while their keys
+// differ, and while one lags so far that its signatures' dates may be judged differently.
+func (w *World) findDiscord() []keyset.Span {
+	const harmlessLag = input.Hour
+	// spread holds for each set the time from when the first site has it until all do.
+	spread := make([]keyset.Span, len(w.Sets))
+	for i := range spread {
+		spread[i] = keyset.Span{From: keyset.Never, To: keyset.Always}
+	}
+	for site, served := range w.Served {
+		if w.Sites[site].Share == 0 {
+			continue
+		}
+		stretches := served.Stretches
+		for set := range spread {
+			for len(stretches) > 0 && int(stretches[0].Set) < set {
+				stretches = stretches[1:]
+			}
+			arrives := keyset.Never
+			if len(stretches) > 0 {
+				arrives = stretches[0].From
+			}
+			spread[set] = keyset.Span{From: min(spread[set].From, arrives), To: max(spread[set].To, arrives)}
+		}
+	}
+	var discord []keyset.Span
+	for set := 1; set < len(spread); set++ {
+		s := spread[set]
+		if s.From < s.To && (w.eraOf[set] != w.eraOf[set-1] || s.To-harmlessLag > s.From) {
+			discord = append(discord, s)
+		}
+	}
+	return keyset.Merge(discord)
+}
+
+// receive fills in the root's reply, given a site that answers.
+func (r *Resolver) receive(site int, now int64, got *reply) {
+	*got = r.replyOf(site, now)
+	if r.route.Pinned {
+		return
+	}
+	differ, until := keyset.Within(r.World.discord, now)
+	r.changesAt(until)
+	if differ {
+		r.askAnySite(site, now, got)
+	}
+}
+
+func (r *Resolver) replyOf(site int, now int64) reply {
+	set := r.served(site, now)
+	return reply{set: set, timely: r.timely(&r.World.Sets[set], now), upstream: None, expires: keyset.Never}
+}
+
+// askAnySite sets one site's reply beside those of all others that are in service.
+func (r *Resolver) askAnySite(first int, now int64, got *reply) {
+	var room [16]reply
+	replies := append(room[:0], *got)
+	for i := range r.World.Sites {
+		site := &r.World.Sites[i]
+		out, until := keyset.Within(site.Outages[keyset.UDP], now)
+		r.changesAt(until)
+		if i != first && !out && site.Share > 0 {
+			replies = append(replies, r.replyOf(i, now))
+		}
+	}
+	*got = r.choose(replies, r.profile.TriesWhenBogus, now)
+}
+
+// askUndecided sets a cache's reply beside the others that it may as well be holding. Asking it again brings no other.
+func (r *Resolver) askUndecided(got *reply, choice Choice, now int64) {
+	r.Consulted.ThisSet = true
+	replies := [...]reply{*got, *got, *got}
+	for i, set := range [...]int32{choice.Oldest, choice.Newest} {
+		replies[i+1].set, replies[i+1].timely = set, r.timely(&r.World.Sets[set], now)
+	}
+	*got = r.choose(replies[:], 1, now)
+}
+
+// choose returns the worst reply that a fetch can end with, if it takes so many before it gives up (tries_when_bogus).
+// One that revokes an anchor comes before all others, since from then on the resolver may reject those.
+func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
+	var best, worst, revoking *reply
+	var published, absent, disputed keyset.Keys
+	most, least := tooLarge-1, valid+1
+	useless := 0
+	for i := range replies {
+		got := &replies[i]
+		worth := r.worth(got, now)
+		if worth > most {
+			best, most = got, worth
+		}
+		if worth < least {
+			worst, least = got, worth
+		}
+		if worth == valid {
+			keys := r.World.Sets[got.set].Published
+			published, absent = published|keys, absent|^keys
+			disputed |= got.disputed
+		} else {
+			useless++
+		}
+		if revoking == nil && r.revokesAnchor(got, worth) {
+			revoking = got
+		}
+	}
+	var chosen reply
+	switch {
+	case revoking != nil:
+		chosen = *revoking
+	case useless >= tries:
+		chosen = *worst
+	default:
+		chosen = *best
+		chosen.rejected, chosen.retried = worst.set, least < most && least != tooLarge
+	}
+	chosen.disputed = disputed | published&absent
+	chosen.choice = r.choiceAmong(replies, useless < tries && most == valid, now)
+	return chosen
+}
+
+// choiceAmong returns what a cache may be holding after a fetch from any of some servers.
+func (r *Resolver) choiceAmong(replies []reply, onlyValid bool, now int64) Choice {
+	choice := Choice{Oldest: int32(len(r.World.Sets)) - 1}
+	for i := range replies {
+		got := &replies[i]
+		if onlyValid && r.worth(got, now) != valid {
+			continue
+		}
+		own := got.choice
+		if own == (Choice{}) {
+			own = Choice{got.set, got.set}
+		}
+		choice = Choice{min(choice.Oldest, own.Oldest), max(choice.Newest, own.Newest)}
+	}
+	if r.World.eraOf[choice.Oldest] == r.World.eraOf[choice.Newest] {
+		return Choice{}
+	}
+	return choice
+}
+
+// worth ranks replies.
+type worth int8
+
+const (
+	tooLarge worth = iota
+	unsound
+	// An untrusted reply does not validate, but its signatures are sound, so it can revoke an anchor.
+	untrusted
+	valid
+)
+
+func (r *Resolver) worth(got *reply, now int64) worth {
+	switch {
+	case !r.fits(got, now):
+		return tooLarge
+	case r.usable(got):
+		return valid
+	case got.timely && r.World.Sets[got.set].Signers != 0:
+		return untrusted
+	}
+	return unsound
+}
+
+// revokesAnchor reports whether a reply takes a key from those that the resolver trusts (RFC 5011 section 2.1).
+func (r *Resolver) revokesAnchor(got *reply, worth worth) bool {
+	heeds := r.automatic || r.profile.StaticDropsRevoked
+	believes := worth == valid || worth == untrusted && !r.profile.RevocationNeedsOtherSigner
+	return heeds && believes && r.World.Sets[got.set].Revoked&r.store.Trusted != 0
+}
+
+// voidsLast reports whether a set revokes every key that signed the keys before it.
+func (w *World) voidsLast(set int32) bool {
+	era := w.eraOf[set]
+	return era > 0 && w.eras[era].Revoked != 0 && signers(w.eras[era-1])&^w.eras[era].Revoked == 0
+}
