@@ -136,6 +136,14 @@ func TestInBrowser(t *testing.T) {
 		"the decision leads":       decisionLeads,
 		"remedies":                 remediesAppear,
 		"sensitivity":              tornadoAppears,
+		"a forecast is marked":     forecastIsMarked,
+		"the cause that lasts":     lastingCauseLeads,
+		"the list of runs":         runsNameTheDecidingStep,
+		"a peak of load":           peakIsDrawnWhenItHappened,
+		"load not confirmed":       unconfirmedLoadIsPlaced,
+		"one name, one meaning":    figuresHaveOneName,
+		"a deleted run":            deletedRunSaysSo,
+		"a cancelled run":          cancelledRunSaysSo,
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, closeTab := openTab(browser, t)

@@ -134,6 +134,8 @@ type stagedService struct {
 	beforeReport func()
 	// earlierRule strips reports of what was not measured when limits were looked at in one second only.
 	earlierRule bool
+	// amend, unless nil, may replace fields of each phase's report.
+	amend func(*report.Phase)
 	// beforeExplain, unless nil, may fail the request.
 	beforeExplain func(context.Context) error
 }
@@ -167,6 +169,9 @@ func (s stagedService) Report(ctx context.Context, name string) (report.Report, 
 	for i := 0; i < len(r.Phases) && s.earlierRule; i++ {
 		l := r.Phases[i].Limit
 		r.Phases[i].Limit = &report.Limit{At: l.At, UsersAllowed: l.UsersAllowed, UsersFailing: l.UsersFailing}
+	}
+	for i := 0; i < len(r.Phases) && s.amend != nil; i++ {
+		s.amend(&r.Phases[i])
 	}
 	return r, err
 }

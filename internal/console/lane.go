@@ -97,8 +97,8 @@ func (l *lane) draw(c *chart.Chart) {
 		if p.Capacity != nil {
 			c.Level("limit", p.window, float64(p.Limit()))
 		}
-		for _, b := range p.Bursts {
-			drawBurst(c, b, p.peakOf(b))
+		for _, b := range p.bursts() {
+			drawBurst(c, b)
 		}
 	}
 	if !slices.Equal(offered, served) {
@@ -107,12 +107,15 @@ func (l *lane) draw(c *chart.Chart) {
 	c.Curve("load", chart.Thin(served, points))
 }
 
-// peakOf returns the time of a burst's busiest second. It is zero if the report does not have it.
-func (p phaseLoad) peakOf(b report.Burst) time.Time {
-	if b.Peak == p.Peak && span(b).Contains(p.PeakAt) {
-		return p.PeakAt
+// bursts gives the highest its time of peak, which a report of an earlier model has only for the whole phase.
+func (p phaseLoad) bursts() []report.Burst {
+	bursts := slices.Clone(p.Bursts)
+	for i, b := range bursts {
+		if b.PeakAt.IsZero() && b.Peak == p.Peak && span(b).Contains(p.PeakAt) {
+			bursts[i].PeakAt = p.PeakAt
+		}
 	}
-	return time.Time{}
+	return bursts
 }
 
 func span(b report.Burst) chart.Window {
@@ -120,21 +123,21 @@ func span(b report.Burst) chart.Window {
 }
 
 // drawBurst puts a stem where a burst peaked. One whose peak has no time is a line for as long as it lasted.
-func drawBurst(c *chart.Chart, b report.Burst, peakAt time.Time) {
+func drawBurst(c *chart.Chart, b report.Burst) {
 	class := "burst warn"
 	if b.Dropped > 0 {
 		class = "burst bad"
 	}
 	title := "Peak at some time in this burst"
-	if !peakAt.IsZero() {
-		title = "Peak at " + peakAt.Format(time.DateTime)
+	if !b.PeakAt.IsZero() {
+		title = "Peak at " + b.PeakAt.Format(time.DateTime)
 	}
 	about := tip(title, display.Count(b.Peak)+" a second",
 		"in a burst of "+display.Duration(b.Seconds)+" from "+b.From.Format(time.DateTime), display.Count(b.Dropped)+" dropped")
-	if peakAt.IsZero() {
+	if b.PeakAt.IsZero() {
 		c.Stretch(class, span(b), float64(b.Peak), about)
 	} else {
-		c.Spike(class, chart.Point{At: peakAt, Value: float64(b.Peak), Tip: about})
+		c.Spike(class, chart.Point{At: b.PeakAt, Value: float64(b.Peak), Tip: about})
 	}
 }
 

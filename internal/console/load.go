@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -33,8 +34,32 @@ type siteLoad struct {
 type burst struct {
 	Site, Transport string
 	report.Burst
-	// PeakTime is zero if the report does not have it.
-	PeakTime time.Time
+}
+
+// A doubt is load that was not confirmed, and the phases whose reports say so.
+type doubt struct {
+	report.Unconfirmed
+	Steps []string
+}
+
+func (d doubt) window() chart.Window {
+	return chart.Window{From: d.At, To: d.At.Add(time.Duration(d.Seconds) * time.Second)}
+}
+
+// Doubts lists each finding once, though every later phase may repeat it.
+func (v *view) Doubts() (doubts []doubt) {
+	for _, s := range v.Computed() {
+		if s.Unconfirmed == nil {
+			continue
+		}
+		i := slices.IndexFunc(doubts, func(d doubt) bool { return d.String() == s.Unconfirmed.String() })
+		if i < 0 {
+			i = len(doubts)
+			doubts = append(doubts, doubt{Unconfirmed: *s.Unconfirmed})
+		}
+		doubts[i].Steps = append(doubts[i].Steps, s.Name())
+	}
+	return doubts
 }
 
 func (v *view) siteLoads() []siteLoad {
@@ -68,6 +93,11 @@ func (v *view) Load() loadPanel {
 	for _, l := range lanes {
 		l.Chart = chart.New(l.Transport+" queries a second at "+l.Site, 84, v.window(), chart.Logarithmic(float64(highest)), 4)
 		v.shade(l.Chart)
+		for _, d := range v.Doubts() {
+			if d.Site == l.Site && strings.EqualFold(d.Transport, l.Transport) {
+				l.Chart.Band("unconfirmed warn", d.window(), tip("Not confirmed", d.String()))
+			}
+		}
 		l.draw(l.Chart)
 	}
 	panel.Storms = storms(lanes)
@@ -80,8 +110,8 @@ func (p *loadPanel) listBursts(lanes []*lane) {
 	var all []burst
 	for _, l := range lanes {
 		for _, phase := range l.phases {
-			for _, b := range phase.Bursts {
-				all = append(all, burst{l.Site, l.Transport, b, phase.peakOf(b)})
+			for _, b := range phase.bursts() {
+				all = append(all, burst{l.Site, l.Transport, b})
 			}
 			p.Others.Add(phase.MoreBursts)
 		}

@@ -15,7 +15,7 @@ import (
 func TestSignalsShowInTheConsoleAndItsRecord(t *testing.T) {
 	cluster := servicetest.New()
 	rehearse(t, cluster, "first", limited, servicetest.Population)
-	log, err := signals.Parse("log", strings.NewReader("2027-05-21 modern-1 1\n2027-05-22 <b> 1,2"))
+	log, err := signals.Parse("log", strings.NewReader("2027-05-21 modern-1 1\n2027-05-22 <b> 1,2\n2027-05-22 stray 77\n2031-01-01 late 1"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,9 +27,10 @@ func TestSignalsShowInTheConsoleAndItsRecord(t *testing.T) {
 	}
 	for _, page := range []string{"signals", "record"} {
 		demand(t, page, get(observe.Signals{Log: log, Tags: map[string]string{"1": "K1", "2": "K2"}}, page),
-			"The share that holds K2", "forecast 75.0%", "lacks K2 on 2027-05-21", "not a random sample")
+			"The share that holds K2", "forecast 75.0%", "lacks K2 on 2027-05-21", "not a random sample",
+			"signals of 1 day outside", "Up to 1 source a day that signalled no key")
 	}
 	demand(t, "without signals", get(observe.Signals{}, "signals"), "rollcall console --signals FILE")
 	demand(t, "unnamed keys", get(observe.Signals{Log: log}, "signals"), "--key 1=K1")
-	demand(t, "a record that they do not fit", get(observe.Signals{Log: log}, "record"), "Timeline")
+	demand(t, "a record that they do not fit", get(observe.Signals{Log: log}, "record"), "Timeline", "Left out: ")
 }

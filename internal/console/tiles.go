@@ -76,6 +76,8 @@ func (v *view) overloadTile() tile {
 	switch {
 	case overloaded > 0:
 		t.Class, t.Note = "bad", "for up to "+display.Duration(longest)
+	case len(v.Doubts()) > 0:
+		t.Class, t.Note = "warn", "the load was not confirmed"
 	case unset == 2*int64(len(sites)):
 		t.Class, t.Note = "quiet", "no capacity is set"
 	case unset > 0:

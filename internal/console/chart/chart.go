@@ -117,6 +117,11 @@ func (c *Chart) Shade(class string, period Window, label string) {
 	c.box(period, Box{Class: class, Label: label, Height: 100})
 }
 
+// Band is a Shade that has a tip for its label, and so can be narrow.
+func (c *Chart) Band(class string, period Window, tip string) {
+	c.box(period, Box{Class: class, Tip: tip, Height: 100})
+}
+
 // Span draws a period in one lane of a chart whose scale is Lanes.
 func (c *Chart) Span(class string, lane int, period Window, label, tip string) {
 	height := 72 / Percent(len(c.Scale.Ticks))

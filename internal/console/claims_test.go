@@ -1,0 +1,207 @@
+package console
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/report"
+)
+
+// The tests in this file hold what the pages state to what is so.
+
+// within returns the text of all that a selector finds.
+func (b tab) within(selector string) string {
+	b.t.Helper()
+	return strings.Join(strings.Fields(strings.Join(b.texts(selector), " | ")), " ")
+}
+
+func forbid(t *testing.T, where, text string, unwanted ...string) {
+	t.Helper()
+	for _, words := range unwanted {
+		if strings.Contains(text, words) {
+			t.Errorf("%s says %q", where, words)
+		}
+	}
+}
+
+// recordReal registers a real rollover, of which no step has been taken.
+func recordReal(t *testing.T, cluster *servicetest.Cluster, plan, population string) {
+	t.Helper()
+	register(t, cluster, service.RehearseRequest{Run: "real", Actual: true}, plan, population)
+	cluster.Compute(t, "real")
+}
+
+// Nobody is in trouble yet, and the bank's resolvers will fail at the switch.
+func forecastIsMarked(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	recordReal(t, cluster, limited, servicetest.Population)
+	address := serve(t, cluster)
+	overview := func(where string) {
+		demand(t, where, b.texts(".banner")[0], "Forecast: No-go at switch")
+		demand(t, where, b.within(".tiles"), "highest in switch (forecast)")
+		demand(t, where, b.within("#causes thead"), "switchforecast")
+		demand(t, where, b.within("#timeline .box.forecast"), "forecast")
+	}
+	story := func(where string) {
+		demand(t, where, b.within(".story .lead"), "It is forecast to fail of stale-anchor")
+		demand(t, where, b.within(".story tbody th"), "baseline | publish forecast | switch forecast")
+		demand(t, where, b.within(".story"), "What would save it", "Step switch (forecast)")
+	}
+	b.do(chromedp.Navigate(address + "run?run=real"))
+	overview("the overview")
+	b.do(chromedp.Navigate(address + "resolver?run=real&id=stuck-3"))
+	story("the story")
+	b.fits("the story")
+	b.do(chromedp.Navigate(address + "resolver?run=real&id=modern-3"))
+	demand(t, "a sound resolver's story", b.within(".lead"), "so far, and in the forecast")
+	b.openRecord(cluster, "real")
+	overview("the record")
+	demand(t, "the record", b.text(), "Close-up: switch (forecast)")
+	b.fits("the record")
+}
+
+// The box loses its cache for 93 minutes, and weeks later fails for good.
+const briefThenLasting = `groups:
+  - {name: box, count: 4, owner: maker, updates: manual, upstream: cache}
+  - {name: cache, count: 1, owner: isp, offline: {at: 20d, for: 93m}}`
+
+func lastingCauseLeads(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, briefThenLasting)
+	check := func(where string) {
+		summary := b.texts(".story .lead")[0]
+		if !strings.HasPrefix(summary, "It fails of stale-anchor for ") {
+			t.Errorf("%s begins %q", where, summary)
+		}
+		demand(t, where, summary, "also fails of upstream-down for 1h 33m")
+		demand(t, where, b.texts(".story .banner p")[0], "Put K2 in its image")
+	}
+	b.do(chromedp.Navigate(serve(t, cluster) + "resolver?run=first&id=box-1"))
+	check("the story")
+	b.openRecord(cluster, "first")
+	check("the record's story")
+}
+
+func runsNameTheDecidingStep(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "early", limited, servicetest.Population)
+	rehearse(t, cluster, "unlimited", servicetest.Plan, servicetest.Population)
+	recordReal(t, cluster, limited, servicetest.Population)
+	for _, name := range []string{"real-forecast-0a1b2c3d", "real-forecast"} {
+		must.Have(cluster.Branch(t.Context(), service.BranchRequest{Run: "real", At: "publish", Name: name, Rehearse: true}))
+		cluster.Compute(t, name)
+	}
+	b.do(chromedp.Navigate(serve(t, cluster)))
+	if got, want := b.texts("tbody th a"), []string{"real-forecast", "real", "unlimited", "early"}; !slices.Equal(got, want) {
+		t.Errorf("the runs are %q, want %q", got, want)
+	}
+	got := b.texts(`[data-label="Decision"]`)
+	if want := []string{"no-go at switch", "no-go at switch (forecast)", "no limits", "no-go at switch"}; !slices.Equal(got, want) {
+		t.Errorf("the decisions are %q, want %q", got, want)
+	}
+	forbid(t, "the list", b.text(), "at revoke")
+}
+
+// stageLoad replaces the UDP load of one phase at the only site.
+func stageLoad(cluster *servicetest.Cluster, step string, change func(*report.Load)) stagedService {
+	return stagedService{Service: cluster, amend: func(p *report.Phase) {
+		if p.Step == step {
+			p.Sites = slices.Clone(p.Sites)
+			change(&p.Sites[0].UDP)
+		}
+	}}
+}
+
+// A burst begins on day 80 of 120, and lasts to the end. Its busiest second is on day 108.
+func peakIsDrawnWhenItHappened(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "storm", stormPlan, stormPopulation)
+	day := func(n int) time.Time { return time.Date(2027, 4, 1+n, 0, 0, 0, 0, time.UTC) }
+	for model, own := range map[string]time.Time{"this model": day(108), "an earlier model": {}} {
+		staged := stageLoad(cluster, "revoke", func(l *report.Load) {
+			l.Peak, l.PeakAt = 900, day(108)
+			l.Bursts = []report.Burst{{From: day(80), Seconds: 40 * 86400, Peak: 900, PeakAt: own, Dropped: 5}}
+		})
+		b.openRecord(staged, "storm")
+		const plot = `[aria-label="UDP queries a second at islands"]`
+		place := run(b, chromedp.Evaluate[float64](`{
+			const [plot, dot] = [".paper", ".dot.bad"].map(e => document.querySelector('`+plot+` ' + e).getBoundingClientRect());
+			120 * (dot.left + dot.width / 2 - plot.left) / plot.width;
+		}`))
+		if math.Abs(place-108) > 1 {
+			t.Errorf("under %s the peak is drawn on day %.1f, want 108", model, place)
+		}
+		demand(t, model, b.hover(plot+" .dot.bad", 0.5), "Peak at 2027-07-18 00:00:00", "40d from 2027-06-20")
+	}
+}
+
+func unconfirmedLoadIsPlaced(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "ample", strings.ReplaceAll(stormPlan, "second: 2", "second: 999")+"limits: {users_failing: 5%}", stormPopulation)
+	at := time.Date(2027, 6, 2, 8, 0, 0, 0, time.UTC)
+	finding := report.Unconfirmed{Kind: report.OverCapacity, Site: "islands", Transport: "tcp", At: at, Seconds: 7200}
+	b.openRecord(stagedService{Service: cluster, amend: func(p *report.Phase) {
+		if p.To.After(at) {
+			p.Unconfirmed, p.Decision = &finding, report.Undecided
+		}
+	}}, "ample")
+	demand(t, "the decision", b.within("#decision"), "Undecided at switch")
+	demand(t, "the banner", b.within("#unconfirmed p"), "In switch, revoke: site islands over TCP", "2h from 2027-06-02 08:00:00")
+	demand(t, "the chart", b.hover(`[aria-label="TCP queries a second at islands"] .unconfirmed rect`, 0.5), "Not confirmed")
+	forbid(t, "the tiles", b.within(".tiles"), "all within capacity")
+}
+
+// Each of 40 resolvers fails for an hour, on a day of its own choosing. So many users are affected, and few fail at once.
+func figuresHaveOneName(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", stormPlan+"limits: {users_failing: 50%}", `groups:
+  - {name: box, count: 40, anchors: [K2], clock_offset: -90d, clock_set_after: 1h, born: {uniform: [81d, 119d]}}
+  - {name: large, count: 1, users: 960}`)
+	b.do(chromedp.Navigate(serve(t, cluster) + "run?run=first"))
+	affected, atOnce := b.texts(`#steps [data-label="Users affected"]`), b.texts(`[data-label="Failing at once"]`)
+	if !strings.HasPrefix(affected[3], "40") || len(atOnce[3]) != 1 {
+		t.Errorf("in revoke %q users are affected and %q fail at once, want 40 and a few", affected[3], atOnce[3])
+	}
+	demand(t, "the tile", b.within(".tiles"), "Users affected40")
+	b.openRecord(cluster, "first")
+	for _, label := range b.texts("thead th, dt, h3") {
+		if label == "Users failing" || label == "Needed" {
+			t.Errorf("a figure is called %q, which does not say which is meant", label)
+		}
+	}
+}
+
+func deletedRunSaysSo(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, servicetest.Population)
+	address := serve(t, cluster)
+	b.do(chromedp.Navigate(address + "run?run=first"))
+	must.Have(cluster.Delete(service.WithActor(t.Context(), "grace"), service.RunRequest{Run: "first", Note: "wrong inventory"}))
+	b.do(chromedp.WaitReady(chromedp.CSS("#deleted")))
+	demand(t, "the open page", b.text(), "grace deleted this run on", "wrong inventory")
+	forbid(t, "the open page", b.text(), "No-go", "not updating")
+	b.do(chromedp.Navigate(address + "resolver?run=first&id=stuck-1"))
+	demand(t, "an old link", b.text(), "grace deleted this run on")
+}
+
+func cancelledRunSaysSo(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	register(t, cluster, service.RehearseRequest{Run: "first"}, limited, servicetest.Population)
+	address := serve(t, cluster)
+	b.do(chromedp.Navigate(address + "search?run=first"))
+	must.Have(cluster.Cancel(service.WithActor(t.Context(), "grace"), service.RunRequest{Run: "first"}))
+	b.do(chromedp.WaitReady(chromedp.CSS(".banner.warn")))
+	check := func(where string) {
+		demand(t, where, b.text(), "Cancelled", "cancelled by grace")
+		forbid(t, where, strings.ToLower(b.text()), "being computed", "computing", "report yet", "complete yet", "keeps trying")
+	}
+	check("the open page")
+	for _, page := range []string{"run", "owners", "search", "resolver", "signals", "journal"} {
+		b.do(chromedp.Navigate(address + link(page, "run", "first", "id", "stuck-1")))
+		check(page)
+	}
+	b.openRecord(cluster, "first")
+	check("the record")
+	b.do(chromedp.Navigate(address))
+	demand(t, "the list", b.within(`[data-label="Decision"]`), "cancelled")
+}
