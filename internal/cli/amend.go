@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 
@@ -38,7 +37,7 @@ Dropping more than a tenth of either, at once or bit by bit, needs --reason.`,
 			if len(args) == 1 && len(files.population)+len(files.added) == 0 && !request.NewModel {
 				return fault.BadInputf("there is nothing to amend").WithFix("name a PLAN, a --population, or both")
 			}
-			request.Run, request.RequestID = args[0], rand.Text()
+			request.Run = args[0]
 			if len(args) > 1 {
 				files.plan = args[1]
 			}
@@ -85,7 +84,7 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 				return err
 			}
 		}
-		run, err := svc.Amend(ctx, request)
+		run, err := service.Resending(ctx, svc, resolvers, func() (journal.Run, error) { return svc.Amend(ctx, request) })
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +27,7 @@ plan's end. Without --plan it keeps the run's plan, which makes it a forecast.`,
 			if _, request.Plan, err = readOptionalPlan(planFile); err != nil {
 				return err
 			}
-			request.Run, request.RequestID = args[0], rand.Text()
+			request.Run = args[0]
 			request.Rehearse = request.Rehearse || request.Through != ""
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 				return a.branch(ctx, svc, request, noWait)

@@ -58,8 +58,6 @@ func (a *app) revokeMember(ctx context.Context, dir, name, note string) error {
 		return fault.From(err).WithFix("first add another: rollcall cluster issue %s NAME --role operator", display.Argument(dir))
 	case fault.KindOf(err) == fault.Refused:
 		return fault.From(err).WithFix("first issue the revoked replicas new certificates, or restore a backup into a new cluster")
-	case fault.KindOf(err) == fault.Forbidden:
-		return fault.From(err).WithFix("a replica runs an older release: upgrade them all first")
 	case err != nil:
 		return err
 	}

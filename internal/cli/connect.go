@@ -20,7 +20,10 @@ import (
 func (a *app) withService(cmd *cobra.Command, use func(context.Context, service.Service) error) error {
 	ctx, cancel := a.bounded(cmd.Context())
 	defer cancel()
-	err := a.connect(ctx, use)
+	err := a.connect(ctx, func(ctx context.Context, svc service.Service) error {
+		witness := &writeWitness{Service: svc}
+		return witness.explain(use(ctx, witness))
+	})
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) && fault.KindOf(err) == fault.Unavailable {
 		const fix = "whatever was saved is kept, and the command is safe to repeat"
 		if _, explained := errors.AsType[*fault.Error](err); !explained {

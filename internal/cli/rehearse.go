@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -76,7 +75,9 @@ func (a *app) rehearse(cmd *cobra.Command, planFile string, populationFiles []st
 		if request.Population, err = service.Upload(ctx, svc, resolvers); err != nil {
 			return err
 		}
-		run, err := register(ctx, svc, request, p.Name)
+		run, err := service.Resending(ctx, svc, resolvers, func() (journal.Run, error) {
+			return register(ctx, svc, request, p.Name)
+		})
 		if err != nil {
 			return err
 		}
@@ -129,13 +130,12 @@ func checkPhase(p *plan.Plan, name string) error {
 // register starts or resumes a run. An operator who gave no name, moved a date and asked
 // again finds the plan's name taken, and gets one that is derived from the inputs.
 func register(ctx context.Context, svc service.Service, request service.RehearseRequest, planName string) (journal.Run, error) {
-	request.RequestID = rand.Text()
 	run, err := svc.Rehearse(ctx, request)
 	if request.Run != "" || request.Actual || fault.KindOf(err) != fault.Refused {
 		return run, err
 	}
 	inputs := sha256.Sum256(fmt.Append(nil, request.Seed, string(request.Plan), string(request.Population)))
-	request.Run, request.RequestID = fmt.Sprintf("%s-%x", planName, inputs[:4]), rand.Text()
+	request.Run = fmt.Sprintf("%s-%x", planName, inputs[:4])
 	return svc.Rehearse(ctx, request)
 }
 

@@ -2,7 +2,7 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -39,7 +39,7 @@ func (a *app) runRequestCommand(do func(context.Context, service.Service, servic
 	var request service.RunRequest
 	cmd.Args, cmd.ValidArgsFunction = arguments("RUN"), a.completeRuns(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		request.Run, request.RequestID = args[0], rand.Text()
+		request.Run = args[0]
 		return a.withService(cmd, func(ctx context.Context, svc service.Service) error { return do(ctx, svc, request) })
 	}
 	cmd.Flags().StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
@@ -61,14 +61,20 @@ func (a *app) cancel(ctx context.Context, svc service.Service, request service.R
 }
 
 func (a *app) delete(ctx context.Context, svc service.Service, request service.RunRequest) error {
-	if _, err := svc.Delete(ctx, request); err != nil {
+	deleted, err := svc.Delete(ctx, request)
+	if err != nil {
 		return err
 	}
 	deletions, err := svc.Deletions(ctx)
 	if err != nil {
 		return err
 	}
-	own := deletions[slices.IndexFunc(deletions, func(d journal.Deletion) bool { return d.RequestID == request.RequestID })]
+	// Of two equal requests at once, both are answered with the deletion that came first.
+	i := slices.IndexFunc(deletions, func(d journal.Deletion) bool { return d.Version == deleted.Version })
+	if i < 0 {
+		return fmt.Errorf("%s is deleted, but the journal has no note of it", request.Run)
+	}
+	own := deletions[i]
 	return a.print(own, func(s *screen) { s.textf("Deleted %s: %s.", own.Name, display.Plural(len(own.Runs), "run")) })
 }
 

@@ -48,7 +48,7 @@ func (a *app) reportCommand() *cobra.Command {
 
 // printReport prints a run's report, or one phase of it.
 func (a *app) printReport(ctx context.Context, svc service.Service, run journal.Run, step string) (report.Report, error) {
-	result, err := svc.Report(ctx, run.Name)
+	result, err := service.ReportOf(ctx, svc, run)
 	if err != nil {
 		return result, err
 	}

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
 )
@@ -17,13 +18,16 @@ type Attempt struct {
 	Intent string `json:"intent"`
 	// Since is the journal's version when the attempt began.
 	Since uint64 `json:"since"`
+	// Wording is a hash of the write's note and reason, which a repeat may change. It is empty without them.
+	Wording string `json:"wording,omitempty"`
 }
 
 // An answer is what has become of the attempts with one intent.
 type answer struct {
-	// Done is the version at which one was last carried out, for Run.
-	Done uint64 `json:"done,omitempty"`
-	Run  string `json:"run,omitempty"`
+	// Done is the version at which one was last carried out, for Run and with Wording.
+	Done    uint64 `json:"done,omitempty"`
+	Run     string `json:"run,omitempty"`
+	Wording string `json:"wording,omitempty"`
 	// Refused is the Since of the latest that was withdrawn.
 	Refused uint64 `json:"refused,omitempty"`
 	// Version is that of the journal when this last changed.
@@ -48,15 +52,48 @@ func attemptOf(ctx context.Context) Attempt {
 
 // overtaken gives a command the answer of any copy that was answered while it was on its way.
 func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
-	switch a, known := l.answers[c.Attempt.Intent]; {
-	case known && a.Done > c.Attempt.Since:
-		l.remember(c.RequestID, a.Run)
-		return Outcome{Run: l.stateOf(a.Run)}, true
+	a, known := l.answers[c.Attempt.Intent]
+	done := known && a.Done > c.Attempt.Since
+	switch {
+	case done && l.losesWording(c, a):
+		l.remember(c, withdrawn)
+		if c.Withdraw {
+			return Outcome{Err: ErrWithdrawn}, true
+		}
+		return Outcome{Err: fault.Refusedf("the same has just been saved in run %s with another note or reason", a.Run).
+			WithFix("see `rollcall journal`")}, true
+	case done:
+		l.keepReceipt(c, a.Run, a.Done-1)
+		return Outcome{Run: l.stateSince(a.Run, a.Done-1)}, true
 	case known && a.Refused >= c.Attempt.Since:
-		l.remember(c.RequestID, withdrawn)
+		l.remember(c, withdrawn)
 		return Outcome{Err: ErrWithdrawn}, true
 	}
 	return Outcome{}, false
+}
+
+// losesWording reports whether the record of a real rollover holds the same write in other words.
+// In a rehearsal, a note is only a remark.
+func (l *Ledger) losesWording(c Command, a answer) bool {
+	b := l.runs[a.Run]
+	return b != nil && b.Actual && c.Attempt.Wording != "" && c.Attempt.Wording != a.Wording
+}
+
+// checkSameRun refuses a write to a run that was deleted after the attempt began, whoever has its name by now.
+func (l *Ledger) checkSameRun(c Command) error {
+	if c.Format < 3 || c.Attempt.Since == 0 || c.Register != nil || c.Withdraw {
+		return nil
+	}
+	name := c.Run
+	if c.Branch != nil {
+		name = c.Branch.Parent
+	}
+	for _, d := range l.deletionsAfter(c.Attempt.Since) {
+		if slices.Contains(d.Runs, name) {
+			return d.notFound(name)
+		}
+	}
+	return nil
 }
 
 // answered notes that an attempt was carried out or withdrawn.
@@ -69,13 +106,14 @@ func (l *Ledger) answered(c Command) {
 		a.Refused = min(c.Attempt.Since, l.version)
 	} else {
 		a.Done, a.Run = l.version+1, c.Run
+		a.Wording = c.Attempt.Wording
 	}
 	l.version++
 	a.Version = l.version
 	l.answers[c.Attempt.Intent], l.dirty[answerPrefix+c.Attempt.Intent] = a, true
 }
 
-// Version returns a number that rises whenever a run changes or an attempt is answered.
+// Version returns a number that rises whenever a run changes or a request is answered.
 func (l *Ledger) Version() uint64 {
 	l.mu.RLock()
 	defer l.mu.RUnlock()

@@ -9,8 +9,6 @@ import (
 type book struct {
 	Run
 	Entries []Entry `json:"entries"`
-	// Created is the version of the journal just before the run was registered.
-	Created uint64 `json:"created"`
 	// Driver set the target. Steps on the way to it are saved in their name.
 	Driver string `json:"driver"`
 	// Shared is the number of steps that a branch took from its parent.

@@ -13,10 +13,14 @@ import (
 // The keys of the records in which a ledger is stored.
 const (
 	formatKey        = "format"
+	versionKey       = "version"
+	forgottenKey     = "forgotten"
+	forgottenIDsKey  = "forgotten-ids"
 	runPrefix        = "run/"
 	attachmentPrefix = "attachment/"
 	resultPrefix     = "result/"
-	requestPrefix    = "request/"
+	requestPrefix    = "request/" // a receipt of format 1 or 2
+	receiptPrefix    = "receipt/"
 	answerPrefix     = "answer/"
 	deletionPrefix   = "deletion/"
 	revocationPrefix = "revocation/"
@@ -27,6 +31,10 @@ func (l *Ledger) Checkpoint(put func(key string, value []byte)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	put(formatKey, []byte(strconv.Itoa(l.format)))
+	if l.format > 2 {
+		put(versionKey, mustEncode(l.version))
+		put(forgottenKey, mustEncode(l.forgotten.before))
+	}
 	for _, key := range slices.Sorted(maps.Keys(l.dirty)) {
 		put(key, l.record(key))
 	}
@@ -45,19 +53,35 @@ func (l *Ledger) record(key string) []byte {
 		return nil
 	}
 	if id, ok := strings.CutPrefix(key, requestPrefix); ok {
-		return []byte(l.requests[id])
+		if l.format > 2 {
+			return nil
+		}
+		return []byte(l.receipts[id].Run)
+	}
+	if id, ok := strings.CutPrefix(key, receiptPrefix); ok {
+		return encodeIfHeld(l.receipts, id)
+	}
+	if key == forgottenIDsKey {
+		return pack(l.forgotten.ids)
 	}
 	if revoked, ok := strings.CutPrefix(key, revocationPrefix); ok {
 		return mustEncode(l.revocations[revoked])
 	}
 	if intent, ok := strings.CutPrefix(key, answerPrefix); ok {
-		return mustEncode(l.answers[intent])
+		return encodeIfHeld(l.answers, intent)
 	}
 	if strings.HasPrefix(key, deletionPrefix) {
 		return mustEncode(l.deletions[slices.IndexFunc(l.deletions, func(d Deletion) bool { return d.key() == key })])
 	}
 	if b := l.runs[strings.TrimPrefix(key, runPrefix)]; b != nil {
 		return pack(mustEncode(b))
+	}
+	return nil
+}
+
+func encodeIfHeld[V any](records map[string]V, key string) []byte {
+	if value, held := records[key]; held {
+		return mustEncode(value)
 	}
 	return nil
 }
@@ -72,10 +96,7 @@ func (l *Ledger) Restore(records iter.Seq2[string, []byte]) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.version, l.runs, l.attachments = restored.version, restored.runs, restored.attachments
-	l.results, l.requests, l.dirty = restored.results, restored.requests, restored.dirty
-	l.deletions, l.revocations, l.format = restored.deletions, restored.revocations, restored.format
-	l.answers = restored.answers
+	l.contents = restored.contents
 	return nil
 }
 
@@ -86,6 +107,19 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 		if l.format = format; format > CommandFormat {
 			return newerFormat("the journal", format, CommandFormat)
 		}
+		return err
+	case key == versionKey:
+		return json.Unmarshal(value, &l.version)
+	case key == forgottenKey:
+		return json.Unmarshal(value, &l.forgotten.before)
+	case key == forgottenIDsKey:
+		ids, err := unpack(value)
+		l.forgotten.ids = ids
+		return err
+	case kind+"/" == receiptPrefix:
+		var r receipt
+		err := json.Unmarshal(value, &r)
+		l.receipts[name] = r
 		return err
 	case kind+"/" == deletionPrefix:
 		var deletion Deletion
@@ -107,7 +141,7 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 	case kind+"/" == resultPrefix:
 		l.results[name] = string(value)
 	case kind+"/" == requestPrefix:
-		l.requests[name] = string(value)
+		l.receipts[name] = receipt{Run: string(value)}
 	case kind+"/" == runPrefix:
 		return l.restoreRun(name, value)
 	}

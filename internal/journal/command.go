@@ -27,6 +27,8 @@ type Command struct {
 	Actor  string    `json:"actor,omitempty"`
 	At     time.Time `json:"at"`
 	Note   string    `json:"note,omitempty"`
+	// Key, unless empty, is that of the sender's certificate. Once it is revoked, the command is refused.
+	Key string `json:"key,omitempty"`
 	// RequestID, unless empty, is remembered, and a later command with the same one does nothing.
 	RequestID string `json:"request_id,omitempty"`
 
@@ -51,6 +53,8 @@ type Command struct {
 	KeepStudy *KeepStudy `json:"keep_study,omitempty"`
 	// Cancel stops the run's computation until an operator next asks for its reports.
 	Cancel bool `json:"cancel,omitempty"`
+	// CancelAlso names the background runs that are cancelled with it, such as the rest of a sweep.
+	CancelAlso []string `json:"cancel_also,omitempty"`
 	// Withdraw makes sure that no command with this RequestID, and no earlier copy of this Attempt, takes effect
 	// from now on. Its outcome is the run if one has in the meantime, and otherwise ErrWithdrawn.
 	Withdraw bool `json:"withdraw,omitempty"`

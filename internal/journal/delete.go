@@ -68,7 +68,7 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 	l.version++
 	note.Version = l.version
 	l.runs, l.deletions, l.dirty[note.key()] = staying, append(l.deletions, note), true
-	l.remember(c.RequestID, c.Run)
+	l.remember(c, c.Run)
 	for name := range leaving {
 		l.dirty[runPrefix+name] = true
 	}

@@ -21,7 +21,7 @@ func (l *Ledger) cancel(b *book, c Command) {
 		b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})
 		l.changed(b, c)
 	}
-	l.remember(c.RequestID, b.Name) // A late repeat must not cancel what was resumed since.
+	l.remember(c, b.Name) // A late repeat must not cancel what was resumed since.
 }
 
 func (l *Ledger) halt(b *book, c Command) error {

@@ -15,20 +15,28 @@ import (
 // A Ledger is the journal's state machine. One goroutine applies commands while any may read.
 //
 // Each command is checked in full before anything changes, so a refused one leaves no trace.
-// Whoever tells an operator of a refusal withdraws the Attempt first.
+// Whoever tells an operator of a refusal withdraws the Attempt first: only the ledger
+// knows what has become of a write's other copies, so only it may say that nothing was saved.
 type Ledger struct {
 	mu sync.RWMutex
-	// version counts the changes to runs and the answers to attempts, from 1.
+	contents
+}
+
+// contents is all that a checkpoint restores.
+type contents struct {
+	// version counts the changes to runs and the answers to requests, from 1.
 	version uint64
 	runs    map[string]*book
 	// attachments holds packed reports and small cut-offs by hash. Runs share them.
 	attachments map[string][]byte
 	// results holds a fingerprint of the first report sealed under each key, in any run.
 	results map[string]string
-	// requests holds, by request id, the name of the run that it changed, or withdrawn.
-	requests map[string]string
+	// receipts holds what has become of each request, by its id.
+	receipts map[string]receipt
 	// answers holds what has become of each write, by its Attempt's Intent.
 	answers map[string]answer
+	// forgotten stands in for the receipts and answers that have grown old.
+	forgotten forgotten
 	// deletions is in order of time.
 	deletions []Deletion
 	// revocations is by key.
@@ -39,22 +47,19 @@ type Ledger struct {
 	dirty map[string]bool
 }
 
-// withdrawn is no run's name.
-const withdrawn = "/"
-
 // NewLedger returns a ledger without runs.
 func NewLedger() *Ledger {
-	return &Ledger{
+	return &Ledger{contents: contents{
 		version:     1,
 		format:      1,
 		runs:        map[string]*book{},
 		attachments: map[string][]byte{},
 		results:     map[string]string{},
-		requests:    map[string]string{},
+		receipts:    map[string]receipt{},
 		revocations: map[string]Revocation{},
 		answers:     map[string]answer{},
 		dirty:       map[string]bool{},
-	}
+	}}
 }
 
 // Apply carries out an encoded Command and returns an Outcome.
@@ -73,66 +78,69 @@ func (l *Ledger) Apply(encoded []byte) any {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.format < 3 && command.Format >= 3 {
+		l.dateReceipts()
+	}
 	l.format = max(l.format, command.Format)
-	if run, known := l.requests[command.RequestID]; known {
-		return l.repeat(command, run)
+	if outcome, ok := l.recall(command); ok {
+		return outcome
 	}
-	if command.Revoke != nil {
-		return Outcome{Err: l.revoke(command)}
+	before := l.version
+	outcome := l.decide(command)
+	if command.Format > 2 {
+		if _, kept := l.receipts[command.RequestID]; kept && l.version == before {
+			l.version++ // Receipts age by version, so no more of them than that may be given.
+		}
+		l.forget()
 	}
-	if outcome, ok := l.overtaken(command); ok {
+	return outcome
+}
+
+// decide gives its outcome to a command whose request id is new.
+func (l *Ledger) decide(c Command) Outcome {
+	if err := l.checkKey(c); err != nil {
+		return Outcome{Err: err}
+	}
+	if c.Revoke != nil {
+		return Outcome{Err: l.revoke(c)}
+	}
+	if outcome, ok := l.overtaken(c); ok {
 		return outcome
 	}
 	var unused []string
-	if command.Delete != nil {
-		unused, err = l.delete(command)
-	} else {
-		err = l.apply(command)
+	err := l.checkSameRun(c)
+	switch {
+	case err != nil:
+	case c.Delete != nil:
+		unused, err = l.delete(c)
+	default:
+		err = l.apply(c)
 	}
 	if err != nil {
 		return Outcome{Err: err}
 	}
-	l.wake(command)
-	l.answered(command)
-	return Outcome{Run: l.stateOf(command.Run), unused: unused}
-}
-
-// stateOf returns a run that exists, or has existed.
-func (l *Ledger) stateOf(name string) Run {
-	if b, ok := l.runs[name]; ok {
-		return b.state()
+	l.wake(c)
+	if c.Format > 2 {
+		l.remember(c, c.Run) // Also if it changed nothing, since a late copy might.
 	}
-	deletion, _ := l.lastDeletion(name)
-	return deletion.run(name)
-}
-
-// repeat answers a command whose request id is known.
-func (l *Ledger) repeat(c Command, run string) Outcome {
-	switch {
-	case run == withdrawn:
-		return Outcome{Err: ErrWithdrawn}
-	case run != c.Run && c.Run != "":
-		return Outcome{Err: fault.BadInputf("the request id was already used for run %s", run).
-			WithFix("give each request a random id")}
-	}
-	return Outcome{Run: l.stateOf(run)}
-}
-
-func (l *Ledger) remember(requestID, run string) {
-	if requestID != "" {
-		l.requests[requestID], l.dirty[requestPrefix+requestID] = run, true
-	}
+	l.answered(c)
+	return Outcome{Run: l.stateSince(c.Run, 0), unused: unused}
 }
 
 func (l *Ledger) apply(c Command) error {
 	b, exists := l.runs[c.Run]
 	switch {
 	case c.Withdraw:
-		l.remember(c.RequestID, withdrawn)
+		l.remember(c, withdrawn)
 		l.answered(c)
 		return ErrWithdrawn
 	case exists && c.Cancel:
 		l.cancel(b, c)
+		for _, name := range c.CancelAlso {
+			if other := l.runs[name]; other != nil && other.Background {
+				l.cancel(other, c)
+			}
+		}
 		return nil
 	case exists && (b.Alarm != "" || b.Halted != "" && c.fromCoordinator()):
 		return b.Stopped()
@@ -166,7 +174,7 @@ func (l *Ledger) apply(c Command) error {
 func (l *Ledger) changed(b *book, c Command) {
 	l.version++
 	b.Version = l.version
-	l.remember(c.RequestID, b.Name)
+	l.remember(c, b.Name)
 	l.dirty[runPrefix+b.Name] = true
 }
 
@@ -238,14 +246,6 @@ func (l *Ledger) History(name string) (History, error) {
 	}, nil
 }
 
-// Served reports whether a run has carried out the request with this id.
-func (l *Ledger) Served(name, requestID string) bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	run, known := l.requests[requestID]
-	return known && run == name && run != withdrawn
-}
-
 // Attachment returns a sealed report's JSON, or cut-offs that were kept, by hash.
 func (l *Ledger) Attachment(hash string) ([]byte, error) {
 	l.mu.RLock()
@@ -257,6 +257,7 @@ func (l *Ledger) Attachment(hash string) ([]byte, error) {
 	return unpack(packed)
 }
 
-func noSuchBlob(hash string) error {
-	return fault.NotFoundf("the journal holds nothing with the hash %.64q", hash)
-}
+// ErrNoBlob is in the error for a hash that the journal does not know.
+var ErrNoBlob = errors.New("the journal holds nothing with the hash")
+
+func noSuchBlob(hash string) error { return fault.NotFoundf("%w %.64q", ErrNoBlob, hash) }

@@ -33,9 +33,9 @@ func (r Register) check() error {
 }
 
 func (l *Ledger) open(c Command, request Register) *book {
-	b := &book{Created: l.version, Run: Run{
+	b := &book{Run: Run{
 		Name: c.Run, Actual: request.Actual, Background: request.Background, CreatedBy: c.Actor, CreatedAt: c.At,
-		Epoch: l.firstEpoch(c.Run),
+		Created: l.version, Epoch: l.firstEpoch(c.Run),
 	}}
 	b.Forecasts = b.Actual && c.Format > 1
 	b.join(request.Sweep)

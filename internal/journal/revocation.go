@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -28,6 +29,27 @@ type Revocation struct {
 	Actor   string    `json:"actor"`
 	SavedAt time.Time `json:"saved_at"`
 	Note    string    `json:"note"`
+}
+
+type senderKey struct{}
+
+// WithKey returns a context whose writes to a Store take effect only while that key is not revoked.
+func WithKey(ctx context.Context, key string) context.Context {
+	return context.WithValue(ctx, senderKey{}, key)
+}
+
+func keyOf(ctx context.Context) string {
+	key, _ := ctx.Value(senderKey{}).(string)
+	return key
+}
+
+// checkKey refuses a command that a replica took in before its sender was shut out.
+func (l *Ledger) checkKey(c Command) error {
+	if revocation, revoked := l.revocations[c.Key]; revoked && c.Key != "" {
+		return fault.New(fault.Forbidden, "the certificate of %s was revoked", revocation.Member).
+			WithFix("get a new one from `rollcall cluster issue`")
+	}
+	return nil
 }
 
 func (l *Ledger) revoke(c Command) error {

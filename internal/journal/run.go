@@ -50,6 +50,8 @@ type Run struct {
 	Parent    string    `json:"parent,omitempty"`
 	CreatedBy string    `json:"created_by"`
 	CreatedAt time.Time `json:"created_at"`
+	// Created is the version of the journal just before the run was registered. No other run ever has the same.
+	Created uint64 `json:"created"`
 	// Epoch counts the claims on the run. Only Coordinator, who made the last, can seal.
 	Epoch       uint64 `json:"epoch"`
 	Coordinator string `json:"coordinator,omitempty"`
@@ -87,6 +89,9 @@ type Sealed struct {
 	Decision    report.Decision `json:"decision"`
 	CutoffsHash string          `json:"cutoffs_hash"`
 }
+
+// Replaces reports whether the run took its name after the other, which must then have been deleted.
+func (r Run) Replaces(earlier Run) bool { return r.Created >= earlier.Version }
 
 // Find returns the index of the phase that a step begins.
 func (r Run) Find(step string) (phase int, ok bool) {

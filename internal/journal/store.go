@@ -2,10 +2,10 @@ package journal
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -46,6 +46,7 @@ func (s *Store) Write(ctx context.Context, command Command) (Run, error) {
 		return Run{}, err
 	}
 	command.At, command.Attempt = time.Now().Truncate(time.Millisecond), attemptOf(ctx)
+	command.Key = keyOf(ctx)
 	encoded, err := command.Encode()
 	if err != nil {
 		return Run{}, fault.BadInputf("the request cannot be saved: %w", err)
@@ -120,8 +121,8 @@ func (s *Store) await(ctx context.Context, ready func() bool) error {
 	}
 }
 
-// Served reports whether a run has carried out the request with this id, as far as this replica knows.
-func (s *Store) Served(name, requestID string) bool { return s.ledger.Served(name, requestID) }
+// Recall is Ledger.Recall, as far as this replica knows.
+func (s *Store) Recall(c Command) (outcome Outcome, ok bool) { return s.ledger.Recall(c) }
 
 // Report returns a sealed report by its hash.
 func (s *Store) Report(ctx context.Context, hash string) (phase report.Phase, err error) {
@@ -174,7 +175,10 @@ func (s *Store) Blob(ctx context.Context, hash string) ([]byte, error) {
 
 func (s *Store) localBlob(hash string) ([]byte, error) {
 	if sum, held := s.holds(hash); held {
-		return s.log.Blob(sum)
+		data, err := s.log.Blob(sum)
+		if err == nil || s.log.HasBlob(sum) { // Or else it has just been deleted.
+			return data, err
+		}
 	}
 	return s.ledger.Attachment(hash)
 }
@@ -231,14 +235,25 @@ func (s *Store) WriteWith(ctx context.Context, command Command, blobs [][]byte, 
 		if err := s.putMissing(ctx, blobs); err != nil {
 			return Run{}, err
 		}
-		if slices.ContainsFunc(uploaded, func(sum [32]byte) bool { return !s.log.HasBlob(sum) }) {
-			return Run{}, fault.BadInputf("an inventory chunk was deleted while the request was on its way").WithFix("repeat it")
+		var run Run
+		err := s.checkHeld(uploaded)
+		if err == nil {
+			run, err = s.Write(ctx, command)
 		}
-		run, err := s.Write(ctx, command)
-		if !errors.Is(err, ErrStale) || len(s.ledger.Deletions()) == deletions {
+		outdated := errors.Is(err, ErrStale) || errors.Is(err, ErrNoBlob)
+		if !outdated || len(s.ledger.Deletions()) == deletions {
 			return run, err
 		}
 	}
+}
+
+func (s *Store) checkHeld(blobs [][32]byte) error {
+	for _, sum := range blobs {
+		if !s.log.HasBlob(sum) {
+			return noSuchBlob(hex.EncodeToString(sum[:]))
+		}
+	}
+	return nil
 }
 
 // Backup writes a copy of the whole journal.

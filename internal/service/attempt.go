@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -17,6 +18,14 @@ func WithSince(ctx context.Context, version uint64) context.Context {
 	return context.WithValue(ctx, sinceKey{}, version)
 }
 
+// Since returns the version at which a write began: the one given to WithSince, or else the present one.
+func Since(ctx context.Context, s Service) (uint64, error) {
+	if since, _ := ctx.Value(sinceKey{}).(uint64); since != 0 {
+		return since, nil
+	}
+	return s.Version(ctx)
+}
+
 // Version implements Service.
 func (l *Local) Version(ctx context.Context) (uint64, error) {
 	ledger, err := l.store.Read(ctx)
@@ -26,32 +35,60 @@ func (l *Local) Version(ctx context.Context) (uint64, error) {
 	return ledger.Version(), nil
 }
 
-// attempt makes a write whose answer is final for every earlier copy: see journal.Attempt.
-// The intent is what the write asks for, without what its repeat might change, such as its note.
+// A wish is an operator's write, as the ledger tells it from others: see journal.Attempt.
+type wish struct {
+	run, requestID string
+	// intent is what the write asks for, without the note and the reason, which its repeat might change.
+	intent       []any
+	note, reason string
+}
+
+// attempt is the way of every operator's write, and its outcome is always the ledger's.
+//
+// Whatever write finds wrong, another copy may have been saved or may still be on its way. So an error
+// that tells the operator that nothing was saved is passed on only once the ledger has withdrawn the
+// attempt. If the ledger answers anything else, that is the outcome.
 func (l *Local) attempt(
-	ctx context.Context, run, requestID string, intent []any, write func(context.Context) (journal.Run, error),
+	ctx context.Context, w wish, write func(context.Context) (journal.Run, error),
 ) (journal.Run, error) {
-	encoded, err := json.Marshal([]any{run, intent})
+	attempt, err := l.begin(ctx, w)
 	if err != nil {
-		return journal.Run{}, fault.BadInputf("the request cannot be saved: %w", err)
-	}
-	attempt := journal.Attempt{Intent: journal.Hash(encoded)}
-	if attempt.Since, _ = ctx.Value(sinceKey{}).(uint64); attempt.Since == 0 {
-		if attempt.Since, err = l.Version(ctx); err != nil {
-			return journal.Run{}, err
-		}
+		return journal.Run{}, err
 	}
 	ctx = journal.WithAttempt(ctx, attempt)
+	withdrawal := journal.Command{Run: w.run, RequestID: w.requestID, Attempt: attempt, Withdraw: true}
+	if outcome, ok := l.store.Recall(withdrawal); ok {
+		return outcome.Run, outcome.Err
+	}
 	saved, refusal := write(ctx)
-	if kind := fault.KindOf(refusal); kind != fault.Refused && kind != fault.NotFound || errors.Is(refusal, journal.ErrWithdrawn) {
+	refusal = askForChunks(refusal)
+	if !savesNothing(refusal) || errors.Is(refusal, journal.ErrWithdrawn) {
 		return saved, refusal
 	}
-	// Another copy may be saved at this very moment. Only the withdrawal's answer can be believed.
-	saved, err = l.store.Write(ctx, journal.Command{Run: run, RequestID: requestID, Withdraw: true})
+	saved, err = l.store.Write(ctx, withdrawal)
 	if errors.Is(err, journal.ErrWithdrawn) {
 		return saved, refusal
 	}
 	return saved, err
+}
+
+func (l *Local) begin(ctx context.Context, w wish) (attempt journal.Attempt, err error) {
+	encoded, err := json.Marshal([]any{w.run, w.intent})
+	if err != nil { // No copy of it gets any further.
+		return attempt, fault.BadInputf("the request cannot be saved: %w", err)
+	}
+	attempt.Intent = journal.Hash(encoded)
+	if w.note != "" || w.reason != "" {
+		attempt.Wording = journal.Hash(fmt.Appendf(nil, "%q %q", w.note, w.reason))
+	}
+	attempt.Since, err = Since(ctx, l)
+	return attempt, err
+}
+
+// savesNothing reports whether an error promises that its write was not saved. The other kinds leave that open.
+func savesNothing(err error) bool {
+	kind := fault.KindOf(err)
+	return err != nil && kind != fault.Unavailable && kind != fault.Internal
 }
 
 // aside returns a context for the writes that an attempt makes on its way, which do not answer it.

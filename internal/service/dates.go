@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -43,6 +44,23 @@ func checkDate(p *plan.Plan, index int) error {
 	return nil
 }
 
+// datesOf returns when each saved step was performed. Format 1 took any date, but a plan's steps
+// must be in order, so one that is recorded too early counts from the first second at which it can have been.
+func datesOf(history journal.History, start time.Time) map[string]time.Time {
+	dates, earliest := map[string]time.Time{}, start
+	for _, entry := range history.Entries {
+		if entry.Kind != journal.KindStep {
+			continue
+		}
+		date := entry.PerformedAt
+		if date.Before(earliest) {
+			date = earliest
+		}
+		dates[entry.Step], earliest = date, date.Add(time.Second)
+	}
+	return dates
+}
+
 // asPerformed gives the first steps of a real rollover the dates on which they were performed, in its
 // saved plan and in a new one. The new one may still have any date that was planned for such a step,
 // as an operator's own file will. Another date it keeps, to be refused as a change to the past.
@@ -51,13 +69,17 @@ func (l *Local) asPerformed(ctx context.Context, run journal.Run, steps int, sav
 	if err != nil {
 		return nil, nil, err
 	}
-	performed, versions := map[string]time.Time{}, []string{}
+	performed, versions := datesOf(history, saved.Start), []string{}
 	for _, entry := range history.Entries {
-		if entry.Kind == journal.KindStep && len(performed) < steps {
-			performed[entry.Step] = entry.PerformedAt
-		}
 		versions = append(versions, entry.Plan)
 	}
+	if amended == saved {
+		// A branch without a plan of its own also takes the dates of the later steps that those have passed.
+		for steps > 0 && steps < run.Saved && saved.Steps[steps].At <= withDates(saved, performed).Steps[steps-1].At {
+			steps++
+		}
+	}
+	maps.DeleteFunc(performed, func(id string, _ time.Time) bool { return saved.StepIndex(id) >= steps })
 	outdated := map[string]time.Time{}
 	for _, hash := range slices.Compact(versions) {
 		earlier, err := jobs.Plan(ctx, l.store, hash)

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 )
@@ -20,6 +18,10 @@ type RunRequest struct {
 	Note string `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
+}
+
+func (r RunRequest) wish(verb string) wish {
+	return wish{run: r.Run, requestID: r.RequestID, intent: []any{verb}, note: r.Note}
 }
 
 // AllSweeps stands for every background run, unless a run or a sweep has that name.
@@ -57,7 +59,7 @@ func family(ledger *journal.Ledger, name string) (members, others []journal.Run,
 
 // Cancel implements Service. For a sweep it returns the first of its runs.
 func (l *Local) Cancel(ctx context.Context, request RunRequest) (journal.Run, error) {
-	return l.attempt(ctx, request.Run, request.RequestID, []any{"cancel"}, func(ctx context.Context) (journal.Run, error) {
+	return l.attempt(ctx, request.wish("cancel"), func(ctx context.Context) (journal.Run, error) {
 		return l.cancel(ctx, request)
 	})
 }
@@ -71,30 +73,18 @@ func (l *Local) cancel(ctx context.Context, request RunRequest) (journal.Run, er
 	if err != nil {
 		return journal.Run{}, err
 	}
-	cancel := func(ctx context.Context, run, requestID string) (journal.Run, error) {
-		return l.store.Write(ctx, journal.Command{Run: run, Actor: actor(ctx), Note: request.Note, RequestID: requestID, Cancel: true})
+	command := journal.Command{
+		Run: members[0].Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Cancel: true,
 	}
-	if l.store.Served(members[0].Name, request.RequestID) {
-		return members[0], nil
-	}
-	var group errgroup.Group
 	for _, run := range members[1:] {
-		if run.Pending() {
-			group.Go(func() error {
-				_, err := cancel(aside(ctx), run.Name, "")
-				return err
-			})
-		}
+		command.CancelAlso = append(command.CancelAlso, run.Name)
 	}
-	if err := group.Wait(); err != nil {
-		return journal.Run{}, err
-	}
-	return cancel(ctx, members[0].Name, request.RequestID)
+	return l.store.Write(ctx, command)
 }
 
 // Delete implements Service.
 func (l *Local) Delete(ctx context.Context, request RunRequest) (journal.Run, error) {
-	return l.attempt(ctx, request.Run, request.RequestID, []any{"delete"}, func(ctx context.Context) (journal.Run, error) {
+	return l.attempt(ctx, request.wish("delete"), func(ctx context.Context) (journal.Run, error) {
 		return l.delete(ctx, request)
 	})
 }
@@ -105,13 +95,15 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 		if err != nil {
 			return journal.Run{}, err
 		}
+		deletions := len(ledger.Deletions())
 		members, others, err := family(ledger, request.Run)
-		if l.store.Served(request.Run, request.RequestID) {
-			return journal.Run{Name: request.Run, Deleted: true}, nil
-		} else if err != nil {
+		if err != nil {
 			return journal.Run{}, err
 		}
 		deletion, err := l.deletionOf(ctx, ledger, members)
+		if err != nil && len(ledger.Deletions()) > deletions {
+			continue // Another deletion has taken a manifest away.
+		}
 		if err != nil {
 			return journal.Run{}, err
 		}

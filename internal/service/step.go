@@ -15,8 +15,11 @@ import (
 // Step implements Service.
 func (l *Local) Step(ctx context.Context, request StepRequest) (journal.Run, error) {
 	request.PerformedAt = request.PerformedAt.Truncate(time.Second).UTC()
-	intent := []any{"step", request.Step, request.PerformedAt}
-	return l.attempt(ctx, request.Run, request.RequestID, intent, func(ctx context.Context) (journal.Run, error) {
+	w := wish{
+		run: request.Run, requestID: request.RequestID, note: request.Note, reason: request.Reason,
+		intent: []any{"step", request.Step, request.PerformedAt},
+	}
+	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) { return l.step(ctx, run, request) })
 	})
 }

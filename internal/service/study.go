@@ -21,6 +21,12 @@ type StudyRequest struct {
 
 // KeepStudy implements Service.
 func (l *Local) KeepStudy(ctx context.Context, request StudyRequest) (journal.Run, error) {
+	intent := []any{"study", request.Kind, request.Of, journal.Hash(request.Result)}
+	w := wish{run: request.Run, requestID: request.RequestID, intent: intent}
+	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) { return l.keepStudy(ctx, request) })
+}
+
+func (l *Local) keepStudy(ctx context.Context, request StudyRequest) (journal.Run, error) {
 	if !json.Valid(request.Result) {
 		return journal.Run{}, fault.BadInputf("a study needs a result")
 	}

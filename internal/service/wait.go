@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/report"
 )
 
 // Patience is how long a command should wait on a cluster for a report that it can do
@@ -32,6 +33,9 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 	last, advanced := Progress{Run: run}, time.Now()
 	for last.Run.Pending() {
 		next, err := s.Watch(ctx, run.Name, last.Run.Version)
+		if err == nil && next.Run.Replaces(run) {
+			err = replaced(run)
+		}
 		if err != nil {
 			return last.Run, err
 		}
@@ -51,6 +55,32 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 	return last.Run, last.Run.Stopped()
 }
 
+func replaced(run journal.Run) error {
+	return fault.NotFoundf("run %s was deleted, and another run has its name now", run.Name).
+		WithFix("see who deleted it with `rollcall runs --deleted`")
+}
+
+// checkPresent fails if a run has been deleted. If it has not, all that was read under its name so far was its own.
+func checkPresent(ctx context.Context, s Service, run journal.Run) error {
+	named, err := s.Run(ctx, run.Name)
+	if err == nil && named.Replaces(run) {
+		return replaced(run)
+	}
+	return err
+}
+
+// ReportOf returns this very run's report, and never that of a later run with its name.
+func ReportOf(ctx context.Context, s Service, run journal.Run) (report.Report, error) {
+	result, err := s.Report(ctx, run.Name)
+	if err == nil {
+		err = checkPresent(ctx, s, run)
+	}
+	if err != nil {
+		return report.Report{}, err
+	}
+	return result, nil
+}
+
 // computing reports whether a coordinator is leading a run and some worker can take work.
 // Settling a starved site is one long piece of work, which shows no progress until it ends.
 func computing(ctx context.Context, s Service) bool {
@@ -65,17 +95,30 @@ func computing(ctx context.Context, s Service) bool {
 //
 // It never waits on the record of a real rollover: there the operator must read the report first.
 func StepWhenReady(ctx context.Context, s Service, request StepRequest, wait Wait) (journal.Run, error) {
-	saved, refusal := s.Step(ctx, request)
+	began, err := Since(ctx, s)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	saved, refusal := s.Step(WithSince(ctx, began), request)
 	if fault.KindOf(refusal) != fault.Refused {
 		return saved, refusal
 	}
 	run, err := s.Run(ctx, request.Run)
-	if phase, known := run.Find(request.Step); err != nil || !known || run.Actual || phase > run.Saved+1 {
+	phase, known := run.Find(request.Step)
+	if err != nil || run.Created >= began || !known || run.Actual || phase > run.Saved+1 {
 		return saved, refusal
 	}
 	if _, err := Await(ctx, s, run, wait); errors.Is(err, ErrStalled) || ctx.Err() != nil {
 		return saved, refusal
 	}
-	request.RequestID = "" // The first may have been withdrawn.
-	return s.Step(ctx, request)
+	// The ledger refuses the step if the run is deleted after this version, and checkPresent if it was before.
+	since, err := s.Version(ctx)
+	if err == nil {
+		err = checkPresent(ctx, s, run)
+	}
+	if err != nil {
+		return saved, refusal
+	}
+	request.RequestID = "" // The first has been withdrawn.
+	return s.Step(WithSince(ctx, since), request)
 }

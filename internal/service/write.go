@@ -14,7 +14,8 @@ import (
 func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
 	intent := request
 	intent.Note, intent.RequestID = "", ""
-	return l.attempt(ctx, request.Run, request.RequestID, []any{"rehearse", intent}, func(ctx context.Context) (journal.Run, error) {
+	w := wish{run: request.Run, requestID: request.RequestID, intent: []any{"rehearse", intent}, note: request.Note}
+	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		return l.rehearse(ctx, request)
 	})
 }
@@ -84,24 +85,25 @@ func (l *Local) follow(ctx context.Context, name string, decide func(journal.Run
 
 // Amend implements Service.
 func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, error) {
-	changes, err := readDraft(request.Plan, request.Population)
-	if err != nil {
-		return journal.Run{}, err
+	w := wish{
+		run: request.Run, requestID: request.RequestID, note: request.Note, reason: request.Reason,
+		intent: []any{"amend", request.Plan, request.Population, request.NewModel},
 	}
-	if changes == (draft{}) && !request.NewModel {
-		return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population or a new model")
-	}
-	intent := []any{"amend", request.Plan, request.Population, request.NewModel}
-	return l.attempt(ctx, request.Run, request.RequestID, intent, func(ctx context.Context) (journal.Run, error) {
-		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) { return l.amend(ctx, run, changes, request) })
+	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
+		changes, err := readDraft(request.Plan, request.Population)
+		if err != nil {
+			return journal.Run{}, err
+		}
+		if changes == (draft{}) && !request.NewModel {
+			return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population or a new model")
+		}
+		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
+			return l.amend(ctx, run, changes, request)
+		})
 	})
 }
 
 func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, request AmendRequest) (journal.Run, error) {
-	// A repeat would be checked against steps saved since, and might fail though it took effect.
-	if l.store.Served(run.Name, request.RequestID) {
-		return l.store.Run(ctx, run.Name)
-	}
 	if err := jobs.CheckModel(run.Inputs); err != nil && !request.NewModel {
 		return journal.Run{}, err
 	}
@@ -124,21 +126,21 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 
 // Branch implements Service. The branch uses this release's model, whichever its parent used.
 func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run, error) {
-	changes, err := readDraft(request.Plan, nil)
-	if err != nil {
-		return journal.Run{}, err
-	}
 	intent := request
 	intent.Note, intent.RequestID = "", ""
-	return l.attempt(ctx, request.Name, request.RequestID, []any{"branch", intent}, func(ctx context.Context) (journal.Run, error) {
-		return l.follow(ctx, request.Run, func(parent journal.Run) (journal.Run, error) { return l.branch(ctx, parent, changes, request) })
+	w := wish{run: request.Name, requestID: request.RequestID, intent: []any{"branch", intent}, note: request.Note}
+	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
+		changes, err := readDraft(request.Plan, nil)
+		if err != nil {
+			return journal.Run{}, err
+		}
+		return l.follow(ctx, request.Run, func(parent journal.Run) (journal.Run, error) {
+			return l.branch(ctx, parent, changes, request)
+		})
 	})
 }
 
 func (l *Local) branch(ctx context.Context, parent journal.Run, changes draft, request BranchRequest) (journal.Run, error) {
-	if l.store.Served(request.Name, request.RequestID) {
-		return l.store.Run(ctx, request.Name)
-	}
 	shared, err := findPhase(parent.Phases[1:], request.At)
 	if err != nil {
 		return journal.Run{}, err

@@ -53,6 +53,7 @@ func newReplica(f *frame) (part, error) {
 		err := log.Barrier(ctx)
 		return revokedKeys(ledger), err
 	}
+	f.door.lastWord = api.AnswerRevoked(store)
 	api.MountRevocations(f.mux, store)
 	api.MountRevokedKeys(f.mux, pki.Coordinator, f.door.read)
 	api.MountJournal(f.mux, store)

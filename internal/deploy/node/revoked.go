@@ -32,6 +32,8 @@ var withoutQuorum = []string{replica.Path, selfPath, "/v1/status", "/healthz", "
 type doorkeeper struct {
 	id   *pki.Identity
 	read api.RevokedKeys
+	// lastWord is set on a replica, whose ledger knows what has become of a revoked caller's writes.
+	lastWord wire.LastWord
 	// readAt is when the last read that succeeded began.
 	readAt atomic.Pointer[time.Time]
 }
@@ -77,7 +79,7 @@ func (d *doorkeeper) guard(next http.Handler) http.Handler {
 			return fault.Unavailablef("%s cannot check certificates: %v", d.id.Name, err)
 		}
 		return err
-	}, next)
+	}, d.lastWord, next)
 }
 
 // revokedKeys returns the keys in a replica's own ledger, which may lag.

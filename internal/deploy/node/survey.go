@@ -30,10 +30,8 @@ const (
 // catchingUp is the detail of a replica that may not yet vote or answer.
 const catchingUp = "catching up"
 
-// release is this one's, and firstRelease that of a node that names none.
+// release names what nodes must have in common to work together.
 var release = fmt.Sprintf("model %s, protocol %d, journal format %d", jobs.Model, link.Protocol, journal.CommandFormat)
-
-const firstRelease = "model 1, protocol 1, journal format 1"
 
 // A selfReport is what a node says about itself.
 type selfReport struct {
@@ -81,7 +79,7 @@ func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string
 	case report.Name != peer.Name:
 		down.Detail = report.Name + " answers at its address"
 	case report.Release != release && report.Detail == "":
-		report.Detail = "runs another release, with " + cmp.Or(report.Release, firstRelease)
+		report.Detail = "runs another release, with " + report.Release
 		return report
 	default:
 		return report

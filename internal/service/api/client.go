@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
@@ -37,13 +36,14 @@ func getRun[T any](ctx context.Context, c *Client, run, rest string) (result T, 
 	return get[T](ctx, c.replicas, runPath(run)+rest)
 }
 
-// write sends a request with the journal's version. However long a copy of it is then
-// held up, the journal can tell that it was sent before any repeat that has been answered.
-func (c *Client) write(ctx context.Context, path string, request any) (journal.Run, error) {
-	since, err := c.Version(ctx)
+// write sends a request with the journal's version, and with an id, for which it has the request's field.
+// However long a copy is then held up, the journal can tell that it was sent before any repeat that has been answered.
+func (c *Client) write(ctx context.Context, path string, request any, id *string) (journal.Run, error) {
+	since, err := service.Since(ctx, c)
 	if err != nil {
 		return journal.Run{}, err
 	}
+	*id = cmp.Or(*id, journal.NewRequestID(since))
 	return post[journal.Run](ctx, c.replicas, fmt.Sprint(path, "?since=", since), request)
 }
 
@@ -53,53 +53,46 @@ func (c *Client) Version(ctx context.Context) (uint64, error) {
 	return ready.Version, err
 }
 
-func (c *Client) writeRun(ctx context.Context, run, rest string, request any) (journal.Run, error) {
+func (c *Client) writeRun(ctx context.Context, run, rest string, request any, id *string) (journal.Run, error) {
 	if err := journal.CheckName(run); err != nil {
 		return journal.Run{}, err
 	}
-	return c.write(ctx, runPath(run)+rest, request)
+	return c.write(ctx, runPath(run)+rest, request, id)
 }
 
 // Rehearse implements service.Service.
 func (c *Client) Rehearse(ctx context.Context, request service.RehearseRequest) (journal.Run, error) {
-	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.write(ctx, "/v1/runs", request)
+	return c.write(ctx, "/v1/runs", &request, &request.RequestID)
 }
 
 // Step implements service.Service.
 func (c *Client) Step(ctx context.Context, request service.StepRequest) (journal.Run, error) {
-	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/steps", request)
+	return c.writeRun(ctx, request.Run, "/steps", &request, &request.RequestID)
 }
 
 // Amend implements service.Service.
 func (c *Client) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
-	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/amendments", request)
+	return c.writeRun(ctx, request.Run, "/amendments", &request, &request.RequestID)
 }
 
 // Branch implements service.Service.
 func (c *Client) Branch(ctx context.Context, request service.BranchRequest) (journal.Run, error) {
-	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/branches", request)
+	return c.writeRun(ctx, request.Run, "/branches", &request, &request.RequestID)
 }
 
 // KeepStudy implements service.Service.
 func (c *Client) KeepStudy(ctx context.Context, request service.StudyRequest) (journal.Run, error) {
-	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/studies", request)
+	return c.writeRun(ctx, request.Run, "/studies", &request, &request.RequestID)
 }
 
 // Cancel implements service.Service.
 func (c *Client) Cancel(ctx context.Context, request service.RunRequest) (journal.Run, error) {
-	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/cancellation", request)
+	return c.writeRun(ctx, request.Run, "/cancellation", &request, &request.RequestID)
 }
 
 // Delete implements service.Service.
 func (c *Client) Delete(ctx context.Context, request service.RunRequest) (journal.Run, error) {
-	request.RequestID = cmp.Or(request.RequestID, rand.Text())
-	return c.writeRun(ctx, request.Run, "/deletion", request)
+	return c.writeRun(ctx, request.Run, "/deletion", &request, &request.RequestID)
 }
 
 // Deletions implements service.Service.

@@ -64,7 +64,7 @@ func write[Request any](save func(context.Context, Request) (journal.Run, error)
 		if err := wire.ReadJSON(r, &request); err != nil {
 			return journal.Run{}, err
 		}
-		return save(r.Context(), request)
+		return save(fromSender(r), request)
 	})
 }
 

@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
+	"strings"
+	"sync"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -50,6 +52,45 @@ func MountRevocations(mux *wire.Mux, store *journal.Store) {
 	}))
 }
 
+// fromSender returns the context for a request's writes, which the ledger refuses once the caller's key is revoked.
+func fromSender(r *http.Request) context.Context {
+	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
+		return r.Context()
+	}
+	return journal.WithKey(r.Context(), pki.KeyID(r.TLS.PeerCertificates[0]))
+}
+
+// AnswerRevoked returns what a replica tells a caller whose key its ledger has revoked, or false to refuse the call.
+//
+// The caller may be repeating a write that was saved just before, and a refusal would deny that. The ledger applies
+// nothing of the key after its revocation, so what it recalls is final. The answer shows only the run's name.
+func AnswerRevoked(store *journal.Store) wire.LastWord {
+	var oneAtATime sync.Mutex // Those who are shut out get little of the replica's memory.
+	return func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPost || !strings.HasPrefix(r.URL.Path, "/v1/runs") {
+			return false
+		}
+		oneAtATime.Lock()
+		defer oneAtATime.Unlock()
+		outcome, known := store.Recall(journal.Command{RequestID: requestID(w, r)})
+		if !known || outcome.Err != nil {
+			return false
+		}
+		_ = wire.WriteJSON(w, journal.Run{Name: outcome.Run.Name}) // A caller that has gone needs no answer.
+		return true
+	}
+}
+
+// requestID returns that of any write, or nothing if it has none or cannot be read.
+func requestID(w http.ResponseWriter, r *http.Request) (id string) {
+	var fields map[string]json.RawMessage
+	r.Body = http.MaxBytesReader(w, r.Body, maxRequestBytes)
+	if readRequest(r, &fields) != nil || json.Unmarshal(fields["request_id"], &id) != nil {
+		return ""
+	}
+	return id
+}
+
 // Revoke saves a revocation, and returns all that there are. It needs an admin's certificate.
 func (c *Client) Revoke(ctx context.Context, request RevokeRequest) ([]journal.Revocation, error) {
 	replicas := newPeers(c.replicas.client, c.replicas.addresses, c.replicas.what, revocationsPath)
@@ -71,10 +112,6 @@ func MountRevokedKeys(mux *wire.Mux, role pki.Role, read RevokedKeys) {
 func AskRevokedKeys(client *wire.Client, role pki.Role, addresses []string) RevokedKeys {
 	nodes := newPeers(client, addresses, "node that lists revoked keys", revokedKeysPath(role))
 	return func(ctx context.Context) ([]string, error) {
-		keys, err := get[[]string](ctx, nodes, revokedKeysPath(role))
-		if fault.KindOf(err) == fault.NotFound {
-			return nil, nil // The cluster is being upgraded, and saves no revocation until that is done.
-		}
-		return keys, err
+		return get[[]string](ctx, nodes, revokedKeysPath(role))
 	}
 }

@@ -109,7 +109,7 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(s.Cancel, named))
 	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(s.Delete, named))
 	mux.Handle("POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
-		return s.Withdraw(r.Context(), r.PathValue("id"))
+		return s.Withdraw(fromSender(r), r.PathValue("id"))
 	}))
 	mux.Handle("POST /v1/blobs/missing", operators, answer(func(r *http.Request) (list hashList, err error) {
 		if err = wire.ReadJSON(r, &list); err == nil {
@@ -140,7 +140,7 @@ func command[Request any](save func(context.Context, Request) (journal.Run, erro
 	return answer(func(r *http.Request) (journal.Run, error) {
 		var request Request
 		q := readQuery(r)
-		ctx := service.WithSince(r.Context(), q.number("since"))
+		ctx := service.WithSince(fromSender(r), q.number("since"))
 		if err := cmp.Or(q.failure, readRequest(r, &request)); err != nil {
 			return journal.Run{}, err
 		}

@@ -7,6 +7,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -141,16 +142,18 @@ func Read(ctx context.Context, exported io.Reader) (*Record, error) {
 		return nil, err
 	}
 	r := &Record{history, file.Evidence}
-	if r.count() == [4]int{} && r.Signature == (service.Signature{}) {
+	if r.holdsJust(Evidence{}) && r.Signature == (service.Signature{}) {
 		return r, nil
 	}
 	named, err := collect(ctx, r, history)
-	if err == nil && named.count() != r.count() {
-		err = fault.Refusedf("the record holds a plan, population, chunk or report that no entry names")
+	if err == nil && !r.holdsJust(named) {
+		err = fault.Refusedf("the record holds a plan, population, chunk or report that no entry names as such")
 	}
 	return r, err
 }
 
-func (e *Evidence) count() [4]int {
-	return [...]int{len(e.Plans), len(e.Populations), len(e.Reports), len(e.Chunks)}
+// holdsJust reports whether each blob stands where the other evidence has it, and nothing else does.
+func (e *Evidence) holdsJust(other Evidence) bool {
+	return maps.Equal(e.Plans, other.Plans) && maps.Equal(e.Populations, other.Populations) &&
+		maps.Equal(e.Reports, other.Reports) && maps.EqualFunc(e.Chunks, other.Chunks, bytes.Equal)
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -32,6 +33,10 @@ func (r *Record) Verify(trusted *x509.Certificate) (*Signer, error) {
 	authority, err := pki.ParseCertificate([]byte(r.Authority))
 	if err != nil {
 		return nil, fault.Refusedf("the record's authority cannot be read: %w", err)
+	}
+	// The signature does not cover this text, and a reader of PEM passes over whatever else it holds.
+	if r.Authority != string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Raw})) {
+		return nil, fault.Refusedf("the record's authority holds more than a certificate")
 	}
 	if trusted != nil && !trusted.Equal(authority) {
 		return nil, fault.Refusedf("the record was signed under another certificate than that of cluster %q", trusted.Subject.CommonName).

@@ -84,7 +84,9 @@ func (s *search) rehearseAsWritten(ctx context.Context, t *trial, planText []byt
 	if _, err := service.Upload(ctx, s.scratch.Service, resolvers); err != nil {
 		return report.Report{}, err
 	}
-	result, err := s.scratch.Rehearse(ctx, p, resolvers.Manifest, s.run.Seed)
+	result, err := service.Resending(ctx, s.scratch.Service, resolvers, func() (report.Report, error) {
+		return s.scratch.Rehearse(ctx, p, resolvers.Manifest, s.run.Seed)
+	})
 	if err == nil && (result.Resolvers != t.Resolvers || result.Users != t.Users) {
 		err = fmt.Errorf("the population as written has %d resolvers and %d users, not those of the run", result.Resolvers, result.Users)
 	}

@@ -73,5 +73,5 @@ func complete(ctx context.Context, svc service.Service, request service.Rehearse
 	if err != nil {
 		return report.Report{}, err
 	}
-	return svc.Report(ctx, run.Name)
+	return service.ReportOf(ctx, svc, run)
 }

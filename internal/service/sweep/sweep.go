@@ -18,6 +18,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 )
 
 // MaxRehearsals bounds one sweep or search.
@@ -110,6 +111,8 @@ func (r *Runner) rehearse(ctx context.Context, v *Variant, seed uint64, name str
 		inputs := sha256.Sum256(fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, engine.Version))
 		request.Run, request.Sweep, request.Background = fmt.Sprintf("sweep-%x", inputs[:6]), r.Name, true
 	}
-	result, err := complete(ctx, r.Service, request)
+	result, err := service.Resending(ctx, r.Service, v.Population, func() (report.Report, error) {
+		return complete(ctx, r.Service, request)
+	})
 	return mainFigures(result), err
 }

@@ -22,9 +22,13 @@ const revokedHeader = "Rollcall-Revoked"
 // connKey finds the connection in the context of a request that [Serve] took.
 type connKey struct{}
 
+// A LastWord may answer a revoked caller in place of the refusal, and reports whether it did.
+type LastWord func(http.ResponseWriter, *http.Request) bool
+
 // ShutOut refuses callers whose keys are revoked, and hangs up on one whose key is revoked during
 // a call or a stream. Before it looks at the list, it lets refresh bring that up to date or fail the call.
-func ShutOut(revoked *pki.Revoked, refresh func(*http.Request) error, next http.Handler) http.Handler {
+// The last word may be nil.
+func ShutOut(revoked *pki.Revoked, refresh func(*http.Request) error, last LastWord, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		cert := r.TLS.PeerCertificates[0]
 		key := pki.KeyID(cert)
@@ -34,6 +38,9 @@ func ShutOut(revoked *pki.Revoked, refresh func(*http.Request) error, next http.
 		}
 		if revoked.Has(key) {
 			w.Header().Set(revokedHeader, "true")
+			if last != nil && last(w, r) {
+				return
+			}
 			err = ErrRevoked(cert.Subject.CommonName)
 		}
 		if err != nil {

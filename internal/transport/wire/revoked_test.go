@@ -29,7 +29,7 @@ func expectCut(t *testing.T, stream io.ReadCloser) {
 func TestAServerShutsOutARevokedCaller(t *testing.T) {
 	cluster := wiretest.New(t)
 	var revoked pki.Revoked
-	address := cluster.Serve("replica-1", pki.Replica, wire.ShutOut(&revoked, func(*http.Request) error { return nil }, endless))
+	address := cluster.Serve("replica-1", pki.Replica, wire.ShutOut(&revoked, func(*http.Request) error { return nil }, nil, endless))
 	alice := cluster.Identity("alice", pki.Operator)
 	client := wire.NewClient(alice, pki.Replica)
 	open := must.Have(client.Stream(t.Context(), http.MethodGet, address, "/", nil))
@@ -53,7 +53,7 @@ func TestAServerAdmitsNobodyUntilItsListIsFresh(t *testing.T) {
 		revoked.Add(alice.KeyID())
 		return nil
 	}
-	address := cluster.Serve("replica-1", pki.Replica, wire.ShutOut(&revoked, refresh, endless))
+	address := cluster.Serve("replica-1", pki.Replica, wire.ShutOut(&revoked, refresh, nil, endless))
 	client := wire.NewClient(alice, pki.Replica)
 	if _, err := client.Stream(t.Context(), http.MethodGet, address, "/cut-off", nil); fault.KindOf(err) != fault.Unavailable {
 		t.Errorf("without a list: %v", err)

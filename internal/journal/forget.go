@@ -1,0 +1,112 @@
+package journal
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// Every replica must forget the same things, so these are part of CommandFormat.
+const (
+	// rememberedVersions is how long an answer is kept at least. A rehearsal takes about a dozen.
+	rememberedVersions = 1 << 16
+	// forgetEvery is the number of versions whose answers are dropped together.
+	forgetEvery = 1 << 12
+	// With these, the filter mistakes one new id in 50 million after 100,000 ids, and one in 50 after a million.
+	filterBytes, filterProbes = 1 << 20, 7
+)
+
+// ErrForgotten answers a request that is too old to be told from one that was answered.
+// It is no refusal, since an earlier copy may have been saved.
+var ErrForgotten = fault.New(fault.Internal, "the journal no longer knows whether a request this old was saved").
+	WithFix("read the run, and if need be ask again with a new request id, such as since-VERSION-RANDOM")
+
+// forgotten is what a ledger keeps of the answers that it has dropped: enough to never act on such a request again.
+//
+// A request that says when it began is simply too old. One that does not has only its id, so
+// those ids go into a Bloom filter of a fixed size, which may err only by turning a new id away.
+type forgotten struct {
+	// before is the version below which answers have been dropped.
+	before uint64
+	// ids is nil until it is needed. A checkpoint may hold it, so it is replaced and never changed.
+	ids []byte
+}
+
+// NewRequestID returns a random id that says which version its sender had seen, and so leaves no trace once it is old.
+func NewRequestID(since uint64) string { return fmt.Sprint("since-", since, "-", rand.Text()) }
+
+// dateOf returns the version in an id that NewRequestID might have made.
+func dateOf(requestID string) (since uint64, dated bool) {
+	rest, marked := strings.CutPrefix(requestID, "since-")
+	digits, _, _ := strings.Cut(rest, "-")
+	since, err := strconv.ParseUint(digits, 10, 64)
+	return since, marked && err == nil
+}
+
+// covers reports whether a command that has no receipt may be a copy of one that was answered.
+func (f forgotten) covers(c Command) bool {
+	if c.Attempt.Intent != "" && c.Attempt.Since < f.before {
+		return true
+	}
+	if since, dated := dateOf(c.RequestID); dated {
+		return since < f.before
+	}
+	unset := func(bit uint32) bool { return f.ids[bit/8]&(1<<(bit%8)) == 0 }
+	return c.RequestID != "" && f.ids != nil && !slices.ContainsFunc(filterBits(c.RequestID), unset)
+}
+
+func filterBits(requestID string) []uint32 {
+	sum, bits := sha256.Sum256([]byte(requestID)), make([]uint32, filterProbes)
+	for i := range bits {
+		bits[i] = binary.BigEndian.Uint32(sum[4*i:]) % (8 * filterBytes)
+	}
+	return bits
+}
+
+// forget drops the answers and receipts that have grown old.
+func (l *Ledger) forget() {
+	if l.version < l.forgotten.before+rememberedVersions+forgetEvery {
+		return
+	}
+	before := l.version - rememberedVersions
+	l.forgotten.before = before
+	for intent, a := range l.answers {
+		if a.Version < before {
+			delete(l.answers, intent)
+			l.dirty[answerPrefix+intent] = true
+		}
+	}
+	var undated []string
+	for id, r := range l.receipts {
+		since, dated := dateOf(id)
+		if r.Version >= before || dated && since >= before {
+			continue
+		}
+		delete(l.receipts, id)
+		l.dirty[receiptPrefix+id] = true
+		if !dated {
+			undated = append(undated, id)
+		}
+	}
+	if len(undated) > 0 {
+		l.forgotten.add(undated)
+		l.dirty[forgottenIDsKey] = true
+	}
+}
+
+func (f *forgotten) add(requestIDs []string) {
+	ids := make([]byte, filterBytes)
+	copy(ids, f.ids)
+	for _, id := range requestIDs {
+		for _, bit := range filterBits(id) {
+			ids[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	f.ids = ids
+}

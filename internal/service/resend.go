@@ -1,0 +1,38 @@
+package service
+
+import (
+	"context"
+	"errors"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/population"
+)
+
+// sendChunks is the fix by which a client knows that its write lacked an inventory chunk.
+const sendChunks = "upload the missing chunks, and ask again with a new request id"
+
+// askForChunks words the failure of a write that needs a blob which the journal lacks.
+func askForChunks(err error) error {
+	if errors.Is(err, journal.ErrNoBlob) {
+		return fault.BadInputf("%s", fault.From(err).Message).WithFix(sendChunks)
+	}
+	return err
+}
+
+// Resending makes a write that names an uploaded population, and must not fix its own request id.
+//
+// Upload skips the chunks that other runs have, and deleting those runs takes the chunks away.
+// Only the client still has them then, so it sends them and asks again.
+func Resending[T any](ctx context.Context, s Service, p *population.Population, write func() (T, error)) (T, error) {
+	const mostTries = 20 // Each one that fails has lost a race against another deletion.
+	for tries := 1; ; tries++ {
+		result, err := write()
+		if err == nil || p == nil || fault.From(err).Fix != sendChunks || tries == mostTries {
+			return result, err
+		}
+		if _, err := Upload(ctx, s, p); err != nil {
+			return result, err
+		}
+	}
+}
