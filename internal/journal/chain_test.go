@@ -97,18 +97,18 @@ func TestReadHistoryRefusesRepeatedAndUnknownMembers(t *testing.T) {
 }
 
 func TestNewerFormatsAreRefused(t *testing.T) {
-	if err := journal.NewLedger().Restore(maps.All(map[string][]byte{"format": []byte("3")})); err == nil || !strings.Contains(err.Error(), "newer release") {
-		t.Errorf("restoring format 3: %v", err)
+	if err := journal.NewLedger().Restore(maps.All(map[string][]byte{"format": []byte("4")})); err == nil || !strings.Contains(err.Error(), "newer release") {
+		t.Errorf("restoring format 4: %v", err)
 	}
 	if _, err := journal.ReadHistory([]byte(`{"format": 2, "more": true}`)); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Errorf("reading an export of format 2: %v", err)
 	}
 	defer func() {
 		if recover() == nil {
-			t.Error("a command of format 3 was passed over")
+			t.Error("a command of format 4 was passed over")
 		}
 	}()
-	journal.NewLedger().Apply([]byte(`{"format": 3}`))
+	journal.NewLedger().Apply([]byte(`{"format":4}`))
 }
 
 func TestLongNoteSavesNothing(t *testing.T) {
