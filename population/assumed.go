@@ -12,16 +12,19 @@ import (
 type assumption struct {
 	name  string
 	field int
-	// sentence has a place for a number of resolvers.
-	sentence string
 	// hopeful is set if a resolver may validate only because of it.
 	hopeful bool
+	// sentence has a place for a number of resolvers.
+	sentence string
 }
 
 var assumptions = []assumption{
-	{"users", fieldUsers, "For %s no users were given, so they count as one user each.", false},
-	{"updates", fieldUpdates, "For %s no state was read, and RFC 5011 is assumed to work there.", true},
-	{"upstream", fieldUpstream, "For %s no forwarder was identified, and any that is used is assumed to be sound.", true},
+	{"users", fieldUsers, false,
+		"For %s no users were given, so they count as one user each. Give users to weigh them."},
+	{"updates", fieldUpdates, true,
+		"For %s no state was read, and RFC 5011 is assumed to work there. Import the state."},
+	{"upstream", fieldUpstream, true,
+		"For %s no forwarder was identified, so any in use is assumed to be sound. Give upstream."},
 }
 
 var assumedField = newAssumedField()
