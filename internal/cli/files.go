@@ -28,23 +28,23 @@ func writesFiles(cmd *cobra.Command, flags ...string) {
 	}
 }
 
-// writesFolder is writesFiles for a folder whose files match the patterns of own: see [output.Guard.Folder].
-func writesFolder(cmd *cobra.Command, flag string, own []string) {
+// writesFolder is writesFiles for a folder.
+func writesFolder(cmd *cobra.Command, flag string) {
 	writesFiles(cmd)
-	cobra.CheckErr(cmd.Flags().SetAnnotation(flag, folderAnnotation, own))
+	cobra.CheckErr(cmd.Flags().SetAnnotation(flag, folderAnnotation, nil))
 }
 
 // checkOutputs sets the rules for a command's outputs, and refuses any that would break them.
 func (a *app) checkOutputs(cmd *cobra.Command) (err error) {
 	force, _ := cmd.Flags().GetBool("force") // A command that writes nothing has no such flag.
-	a.output = output.Guard{Force: force, IsData: isDataFolder}
+	a.output = output.Guard{Command: cmd.CommandPath(), Force: force, IsData: isDataFolder}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		path := flag.Value.String()
 		if err != nil || path == "" {
 			return
 		}
-		if own, ok := flag.Annotations[folderAnnotation]; ok {
-			err = a.output.CheckFolder(path, own)
+		if _, ok := flag.Annotations[folderAnnotation]; ok {
+			err = a.output.CheckFolder(path)
 		} else if _, ok := flag.Annotations[fileAnnotation]; ok {
 			err = a.output.CheckFile(path)
 		}

@@ -60,7 +60,7 @@ member's folder and in authority/ of the data folder.`,
 	flags.StringVar(&options.head, "head", "", "require that the chain passes through this `HASH`")
 	flags.IntVar(&options.report, "report", 0, "print the report sealed by entry `N`, even a superseded one")
 	writesFiles(cmd, "export")
-	writesFolder(cmd, "inputs", inputFiles)
+	writesFolder(cmd, "inputs")
 	cmd.MarkFlagsMutuallyExclusive("inputs", "report")
 	cmd.MarkFlagsMutuallyExclusive("export", "verify", "report")
 	return cmd

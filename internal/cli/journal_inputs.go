@@ -10,9 +10,6 @@ import (
 	"halvard.example/rollcall/population"
 )
 
-// inputFiles are the files that writeInputs may write.
-var inputFiles = []string{"plan.yaml", "population.yaml", "population.csv"}
-
 // writeInputs writes a run's latest plan and population as files that rehearse takes, unless dir is empty.
 func (a *app) writeInputs(ctx context.Context, dir string, blobs jobs.Blobs, history journal.History) error {
 	if dir == "" {
@@ -33,7 +30,7 @@ func (a *app) writeInputs(ctx context.Context, dir string, blobs jobs.Blobs, his
 		return err
 	}
 	files = append(files, population.Source{Name: "plan.yaml", Data: planText})
-	err = a.output.Folder(dir, inputFiles, func(draft string) error {
+	err = a.output.Folder(dir, func(draft string) error {
 		for _, file := range files {
 			if err := os.WriteFile(filepath.Join(draft, file.Name), file.Data, 0o600); err != nil {
 				return err

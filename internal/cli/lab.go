@@ -66,7 +66,7 @@ With no plan and no run, it generates hard scenarios of its own.`,
 		"use the packages unpacked in `DIR`, not installed ones (default $ROLLCALL_LAB_PROGRAMS)")
 	flags.IntVar(&f.options.Parallel, "parallel", 0, "resolvers to try at once (default: one for each core)")
 	flags.StringVar(&f.keep, "keep", "", "save each resolver's log, and a scenario's files, in `DIR`")
-	writesFolder(cmd, "keep", lab.KeptFiles)
+	writesFolder(cmd, "keep")
 	cmd.PersistentFlags().StringVar(&f.keys, "keys", "", "keep the throwaway keys in `DIR` (default: in your cache folder)")
 	for _, generating := range []string{"software", "scenario"} {
 		for _, choosing := range []string{"population", "run", "resolver"} {
@@ -118,7 +118,7 @@ func (a *app) runLab(cmd *cobra.Command, args []string, f *labFlags) error {
 	if f.keep == "" {
 		err = run("")
 	} else {
-		err = a.output.Folder(f.keep, lab.KeptFiles, run)
+		err = a.output.Folder(f.keep, run)
 	}
 	if err != nil {
 		return err

@@ -53,7 +53,7 @@ in a phase, or at its end), at risk, or interrupted (it fails and recovers soone
 	flags.Var(parsed(&options.top, parseNatural[int]).or("10"), "top",
 		"only the first `N` owners; 0, as in files and JSON, is all")
 	flags.StringVar(&options.letters, "letters", "", "write one letter for each owner into this new `DIR`")
-	writesFolder(cmd, "letters", analysis.LetterFiles)
+	writesFolder(cmd, "letters")
 	options.out.addFlags(cmd)
 	return cmd
 }
@@ -73,7 +73,7 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 	if options.letters != "" {
 		letters := analysis.Letters{Run: run.Run, Plan: run.Job.Plan(), Owners: result.Owners}
 		write := func(dir string) error { return letters.Write(ctx, dir) }
-		if err := a.output.Folder(options.letters, analysis.LetterFiles, write); err != nil {
+		if err := a.output.Folder(options.letters, write); err != nil {
 			return err
 		}
 		a.notef("Wrote %s into %s.", display.Plural(len(result.Owners), "letter"), options.letters)

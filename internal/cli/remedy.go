@@ -39,7 +39,7 @@ and are a go in every phase. It exits 3 if it finds none.`,
 	}
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "write the options into this new `DIR`")
 	cmd.Flags().BoolVar(&query.Letters, "letters", false, "also write a letter to each owner that an option names")
-	writesFolder(cmd, "output", remedy.FilePatterns)
+	writesFolder(cmd, "output")
 	require(cmd, "output")
 	return cmd
 }
@@ -51,7 +51,7 @@ func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) e
 			return nil, err
 		}
 		// Even no options replace those of an earlier search, which would pass for this one's.
-		return result, a.output.Folder(dir, remedy.FilePatterns, func(draft string) error { return result.Write(ctx, draft) })
+		return result, a.output.Folder(dir, func(draft string) error { return result.Write(ctx, draft) })
 	})
 	if err != nil {
 		return err

@@ -22,14 +22,11 @@ import (
 type Options struct {
 	// Parallel is how many cases run at once.
 	Parallel int
-	// Keep names an empty folder for the KeptFiles.
+	// Keep names an empty folder for each case's inputs, log and observations.
 	Keep string
 	// Done, if set, is called after each case, from any goroutine.
 	Done func()
 }
-
-// KeptFiles holds the patterns of the files that Run puts in the folder Keep.
-var KeptFiles = []string{"*.lab/log.txt", "*.lab/observed.json", "*.lab/plan.yaml", "*.lab/population.yaml"}
 
 // Run takes each case through the real programs.
 func Run(ctx context.Context, r *rig.Rig, cases []Case, options Options) (*Report, error) {

@@ -50,10 +50,9 @@ func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) 
 		perm &= old.Mode()
 	}
 	dir := filepath.Dir(target)
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return cannotWrite(path, err)
-	}
-	draft, err := os.OpenFile(draftIn(dir), os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
+	draft, err := newDraft(dir, func(name string) (*os.File, error) {
+		return os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
+	})
 	if err != nil {
 		return cannotWrite(path, err)
 	}
@@ -62,7 +61,7 @@ func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) 
 	if err := write(namedWriter{draft, path}); err != nil {
 		return err
 	}
-	if err := errors.Join(draft.Sync(), draft.Close()); err != nil {
+	if err := draft.Sync(); err != nil {
 		return cannotWrite(path, err)
 	}
 	if err := g.publish(draft.Name(), target); errors.Is(err, fs.ErrExist) {

@@ -14,93 +14,104 @@ import (
 )
 
 // CheckFolder returns the refusal that Folder would, so that a command can give it before any long work.
-func (g Guard) CheckFolder(path string, own []string) error {
-	_, err := g.locateFolder(path, own)
+func (g Guard) CheckFolder(path string) error {
+	_, _, err := g.locateFolder(path)
 	return err
 }
 
-func (g Guard) locateFolder(path string, own []string) (string, error) {
-	target, err := g.locate(path)
-	if err != nil || !exists(target) {
-		return target, err
+// locateFolder also returns the earlier output that is to be replaced.
+func (g Guard) locateFolder(path string) (target string, earlier []item, err error) {
+	if target, err = g.locate(path); err != nil || !exists(target) {
+		return target, nil, err
 	}
-	entries, err := os.ReadDir(target)
-	if err != nil {
-		return "", cannotWrite(path, err)
+	if earlier, err = list(target); err != nil {
+		return "", nil, cannotWrite(path, err)
 	}
-	if len(entries) > 0 && !g.Force {
-		return "", fault.BadInputf("this is not an empty folder, and is left as it is").At(path, 0).
+	if len(earlier) == 0 {
+		return target, nil, nil
+	}
+	if !g.Force {
+		return "", nil, fault.BadInputf("this is not an empty folder, and is left as it is").At(path, 0).
 			WithFix("name a new one, or replace an earlier output with --force")
 	}
-	return target, fs.WalkDir(os.DirFS(target), ".", func(name string, entry fs.DirEntry, err error) error {
-		matches := func(pattern string) bool {
-			ok, _ := filepath.Match(pattern, name) // A bad pattern matches nothing.
-			return ok
-		}
-		if err != nil {
-			return cannotWrite(path, err)
-		}
-		if entry.IsDir() || slices.ContainsFunc(own, matches) {
-			return nil
-		}
-		return fault.BadInputf("this folder holds %s, which this command does not write, and is left as it is", name).
-			At(path, 0).WithFix("name a new one")
-	})
+	foreign, err := g.firstForeign(target, earlier)
+	if err != nil {
+		return "", nil, cannotWrite(path, err)
+	}
+	if foreign != "" {
+		return "", nil, fault.BadInputf(
+			"this folder holds %s, which this command did not write or which has changed since, and is left as it is", foreign,
+		).At(path, 0).WithFix("name a new one, or move that away")
+	}
+	return target, earlier, nil
 }
 
 // Folder has fill write files into an empty draft folder, and then puts them all at path, or none.
 //
 // The folder must be new or empty, so that old files never mix with new ones. Force replaces an
-// earlier output, but no other folder: each of its files must match a pattern of own, such as "*/plan.yaml".
-func (g Guard) Folder(path string, own []string, fill func(draft string) error) error {
-	target, err := g.locateFolder(path, own)
+// earlier output of the same command, but only if its receipt vouches for all that the folder holds.
+func (g Guard) Folder(path string, fill func(draft string) error) error {
+	target, _, err := g.locateFolder(path)
 	if err != nil {
 		return err
 	}
 	// A folder that exists stays, since it may be a mount point or someone's working folder.
-	home, publish := filepath.Dir(target), os.Rename
-	if exists(target) {
-		home, publish = target, exchangeContents
+	home := target
+	if !exists(target) {
+		home = filepath.Dir(target)
 	}
-	draft := draftIn(home)
-	if err := os.MkdirAll(draft, 0o750); err != nil {
+	draft, err := newDraft(home, createFolder)
+	if err != nil {
 		return cannotWrite(path, err)
 	}
-	defer os.RemoveAll(draft) //nolint:errcheck // After a rename it is gone.
-	if err := fill(draft); err != nil {
+	defer draft.Close()
+	defer os.RemoveAll(draft.Name()) //nolint:errcheck // After a rename it is gone.
+	if err := fill(draft.Name()); err != nil {
 		if _, ok := errors.AsType[*fs.PathError](err); ok {
 			return cannotWrite(path, err)
 		}
 		return err
 	}
-	if err := syncTree(draft); err != nil {
+	fresh, err := list(draft.Name())
+	if err = errors.Join(err, g.mark(draft.Name(), fresh), syncTree(draft.Name())); err != nil {
 		return cannotWrite(path, err)
 	}
-	if err := publish(draft, target); err != nil {
+	// Somebody may have saved a file there meanwhile.
+	_, earlier, err := g.locateFolder(path)
+	if err != nil {
+		return err
+	}
+	if exists(target) {
+		err = exchangeContents(draft.Name(), target, fresh, earlier)
+	} else if err = writeReceipt(draft.Name(), draft.Name(), fresh); err == nil {
+		err = os.Rename(draft.Name(), target)
+	}
+	if err != nil {
 		return cannotWrite(path, err)
 	}
 	return atomicfile.SyncFolder(home)
 }
 
-// exchangeContents replaces what target holds with what its subfolder draft does.
-func exchangeContents(draft, target string) error {
-	old, err := os.ReadDir(target)
-	if err != nil {
+// exchangeContents replaces the earlier items of target with the fresh ones of draft.
+// Until it is done the receipt lists both, so that a repeat can clear up after a crash.
+func exchangeContents(draft, target string, fresh, earlier []item) error {
+	if err := writeReceipt(target, draft, slices.Concat(earlier, fresh)); err != nil {
 		return err
 	}
-	fresh, err := os.ReadDir(draft)
-	if err != nil {
-		return err
-	}
-	for _, entry := range old {
-		if entry.Name() != filepath.Base(draft) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(target, entry.Name())))
+	for _, item := range slices.Backward(earlier) {
+		if err := os.Remove(filepath.Join(target, item.name)); err != nil {
+			return err
 		}
 	}
-	for _, entry := range fresh {
-		err = errors.Join(err, os.Rename(filepath.Join(draft, entry.Name()), filepath.Join(target, entry.Name())))
+	for _, item := range fresh {
+		if filepath.Dir(item.name) != "." {
+			continue
+		}
+		if err := os.Rename(filepath.Join(draft, item.name), filepath.Join(target, item.name)); err != nil {
+			return err
+		}
 	}
-	return err
+	return writeReceipt(target, draft, fresh)
 }
 
 // syncTree makes all that is under dir survive a loss of power. A disk serves many such requests at once.

@@ -4,7 +4,6 @@
 package output
 
 import (
-	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -15,6 +14,8 @@ import (
 
 // A Guard holds the rules for one command's outputs.
 type Guard struct {
+	// Command names the command, whose output folders no other replaces.
+	Command string
 	// Force allows an existing output to be replaced.
 	Force bool
 	// IsData reports whether a folder is one that nothing may be written into, at any depth. It may be nil.
@@ -59,9 +60,6 @@ func followLinks(path string) (string, error) {
 	}
 	return filepath.Join(parent, name), nil
 }
-
-// draftIn returns a hidden name in dir that nothing else has.
-func draftIn(dir string) string { return filepath.Join(dir, ".rollcall-draft-"+rand.Text()[:10]) }
 
 // cannotWrite blames the name that the operator gave, and not the draft's.
 func cannotWrite(path string, err error) error {

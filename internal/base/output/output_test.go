@@ -20,7 +20,7 @@ func wantFiles(t *testing.T, want map[string]string) {
 	t.Helper()
 	got := map[string]string{}
 	err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && (!entry.IsDir() || strings.Contains(path, "draft")) {
+		if err == nil && entry.Name() != ".rollcall-output" && (!entry.IsDir() || strings.Contains(path, "draft")) {
 			text, _ := fs.ReadFile(os.DirFS("."), path)
 			got[path] = string(text)
 		}
@@ -63,21 +63,69 @@ func TestAFileThatAppearsMeanwhileIsKept(t *testing.T) {
 	wantFiles(t, map[string]string{"a": "theirs"})
 }
 
-func TestAFolderReplacesOnlyAnEarlierOutput(t *testing.T) {
+// writeFolder writes empty files into out.
+func writeFolder(guard output.Guard, then func() error, names ...string) error {
+	return guard.Folder("out/", func(draft string) (err error) {
+		for _, name := range names {
+			path := filepath.Join(draft, name)
+			err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600))
+		}
+		return errors.Join(err, then())
+	})
+}
+
+func succeed() error { return nil }
+
+func TestAFolderAppearsWholeOrNotAtAll(t *testing.T) {
 	t.Chdir(t.TempDir())
-	write := func(force bool, name string, then error) error {
-		return output.Guard{Force: force}.Folder("out/", []string{"*.txt"}, func(draft string) error {
-			return errors.Join(os.WriteFile(filepath.Join(draft, name), nil, 0o600), then)
-		})
-	}
-	wantError(t, write(false, "1.txt", errHalfWay), "half way")
+	force, halfWay := output.Guard{Force: true}, func() error { return errHalfWay }
+	wantError(t, writeFolder(output.Guard{}, halfWay, "1.txt"), "half way")
 	wantFiles(t, map[string]string{})
-	wantError(t, write(false, "1.txt", nil), "")
-	wantError(t, write(false, "2.txt", nil), "not an empty folder")
-	wantError(t, write(true, "2.txt", errHalfWay), "half way")
-	wantFiles(t, map[string]string{"out/1.txt": ""})
-	wantError(t, write(true, "2.txt", nil), "")
-	wantError(t, os.WriteFile("out/plan.yaml", nil, 0o600), "")
-	wantError(t, write(true, "3.txt", nil), "holds plan.yaml")
-	wantFiles(t, map[string]string{"out/2.txt": "", "out/plan.yaml": ""})
+	wantError(t, writeFolder(output.Guard{}, succeed, "1/a.txt"), "")
+	wantError(t, writeFolder(output.Guard{}, succeed, "2.txt"), "not an empty folder")
+	wantError(t, writeFolder(force, halfWay, "2.txt"), "half way")
+	wantFiles(t, map[string]string{"out/1/a.txt": ""})
+	wantError(t, writeFolder(force, succeed, "2/b.txt"), "")
+	wantError(t, writeFolder(force, succeed, "3.txt"), "")
+	wantFiles(t, map[string]string{"out/3.txt": ""})
+}
+
+func TestForceReplacesOnlyWhatTheCommandWrote(t *testing.T) {
+	for culprit, change := range map[string]func() error{
+		"1/b.txt": func() error { return os.WriteFile("out/1/b.txt", nil, 0o600) },
+		"1/a.txt": func() error { return os.WriteFile("out/1/a.txt", []byte("edited"), 0o600) },
+		"2.txt":   func() error { return os.Rename("out/1/a.txt", "out/2.txt") },
+		"sent":    func() error { return os.Mkdir("out/sent", 0o700) },
+		"link":    func() error { return os.Symlink("1/a.txt", "out/link") },
+		"1":       func() error { return os.Remove("out/.rollcall-output") },
+	} {
+		for _, meanwhile := range []bool{false, true} {
+			t.Chdir(t.TempDir())
+			guard, during := output.Guard{Force: true}, change
+			wantError(t, writeFolder(guard, succeed, "1/a.txt"), "")
+			if !meanwhile {
+				wantError(t, change(), "")
+				during = succeed
+			}
+			wantError(t, writeFolder(guard, during, "new.txt"), "holds "+culprit+",")
+			_, err := os.Lstat("out/" + culprit)
+			wantError(t, err, "")
+		}
+	}
+	t.Chdir(t.TempDir())
+	wantError(t, writeFolder(output.Guard{Command: "remedy"}, succeed, "a"), "")
+	wantError(t, writeFolder(output.Guard{Command: "owners", Force: true}, succeed, "a"), "holds a,")
+}
+
+func TestOnlyAbandonedDraftsAreRemoved(t *testing.T) {
+	t.Chdir(t.TempDir())
+	wantError(t, os.MkdirAll("out/.rollcall-draft-AAAAAAAAAA/1", 0o700), "")
+	wantError(t, os.WriteFile(".rollcall-draft-BBBBBBBBBB", nil, 0o600), "")
+	wantError(t, os.WriteFile(".rollcall-draft-notes", nil, 0o600), "")
+	wantError(t, writeFolder(output.Guard{}, succeed, "1.txt"), "")
+	err := output.Guard{}.File("a", 0o666, func(io.Writer) error {
+		return output.Guard{}.File("b", 0o666, func(io.Writer) error { return nil })
+	})
+	wantError(t, err, "")
+	wantFiles(t, map[string]string{"out/1.txt": "", "a": "", "b": "", ".rollcall-draft-notes": ""})
 }

@@ -27,9 +27,6 @@ var letter = template.Must(template.New("letter").Funcs(template.FuncMap{
 	"safe": display.Safe, "count": display.Count[int64], "plural": display.Plural[int64], "time": display.Time,
 }).Parse(letterText))
 
-// LetterFiles matches the names of the files that Letters.Write writes.
-var LetterFiles = []string{"[0-9]*-*.txt"}
-
 // Letters tells each of some owners which of their resolvers are in trouble, and what to do. A letter names no other owner.
 type Letters struct {
 	Run    journal.Run

@@ -16,9 +16,6 @@ import (
 // PlanFile is the name of an option's plan. Its second file is its population, which may name a third.
 const PlanFile = "plan.yaml"
 
-// FilePatterns matches everything that Write writes.
-var FilePatterns = []string{"[0-9]*/" + PlanFile, "[0-9]*/population.*", "[0-9]*/inventory.csv", "[0-9]*/letters/*.txt"}
-
 // A File is one of an option's inputs. In JSON it is only its name.
 type File struct {
 	Name string
