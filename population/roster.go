@@ -204,6 +204,12 @@ func (r *Roster) Verify() error {
 // Len returns the number of resolvers.
 func (r *Roster) Len() int { return r.total }
 
+// Bytes estimates the memory that the roster holds once it has been used.
+func (r *Roster) Bytes() int {
+	const groupBytes, cacheBytes, chunkBytes = 700, 1000, 300
+	return len(r.groups)*groupBytes + len(r.caches)*cacheBytes + len(r.manifest.Inventory)*chunkBytes
+}
+
 // Groups returns the groups' names in order. The caller must not change them.
 func (r *Roster) Groups() []string { return r.groupNames }
 

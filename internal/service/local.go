@@ -42,8 +42,8 @@ func NewLocal(config Config) *Local {
 	return &Local{
 		store: config.Store, compute: config.Compute, signer: config.Signer, nodes: config.Nodes,
 		jobs:    jobs.NewCache(config.Store),
-		reports: memo.New[string, report.Phase](256),
-		cutoffs: memo.New[string, engine.Cutoffs](128),
+		reports: memo.NewShared[string](memo.AsJSON[report.Phase]),
+		cutoffs: memo.NewShared[string](memo.Bytes[engine.Cutoffs]),
 	}
 }
 

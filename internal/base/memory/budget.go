@@ -1,7 +1,7 @@
 // Package memory keeps a process within a budget.
 //
-// Garbage is collected sooner as the budget comes near. If what is really in
-// use still outgrows it, a Guard has the work done in smaller pieces, or stops it.
+// Garbage is collected sooner as the budget comes near, and the caches share a part of it. If what is really
+// in use still outgrows it, a Guard empties the caches, has jobs take turns or use fewer threads, or stops one.
 package memory
 
 import (
@@ -12,19 +12,26 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
+
+	"halvard.example/rollcall/internal/base/memo"
 )
 
-// Budget returns the bytes that this process may use, and tells the garbage collector.
-// That is GOMEMLIMIT if it is set, and otherwise three quarters of the machine or container.
+// Budget returns the bytes that this process may use, tells the garbage collector, and gives the caches a quarter
+// at most. The budget is GOMEMLIMIT if it is set, and otherwise three quarters of the machine or container.
 func Budget() int64 {
-	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
-		return limit
+	budget := debug.SetMemoryLimit(-1)
+	if budget == math.MaxInt64 {
+		budget = available() / 4 * 3
+		debug.SetMemoryLimit(budget)
 	}
-	budget := available() / 4 * 3
-	debug.SetMemoryLimit(budget)
+	memo.Shared.Resize(min(budget/4, memo.MostShared))
 	return budget
 }
+
+// Process returns the guard that all the nodes of this process share.
+var Process = sync.OnceValue(func() *Guard { return NewGuard(Budget()) })
 
 // available is the least of the limits that the system tells of. Only Linux tells of the first two.
 func available() int64 {
@@ -46,7 +53,9 @@ func containerLimit(root, groups string) int64 {
 	for line := range strings.Lines(groups) {
 		_, group, _ := strings.Cut(strings.TrimSpace(line), ":/")
 		for dir := "/" + group; ; dir = filepath.Dir(dir) {
-			for _, file := range []string{dir + "/memory.max", "memory" + dir + "/memory.limit_in_bytes"} {
+			// Above memory.high a process is throttled, and above the others it is killed.
+			files := []string{dir + "/memory.high", dir + "/memory.max", "memory" + dir + "/memory.limit_in_bytes"}
+			for _, file := range files {
 				if limit, err := strconv.ParseInt(readText(filepath.Join(root, file)), 10, 64); err == nil {
 					least = min(least, limit)
 				}

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,40 +11,73 @@ import (
 	"sync"
 	"time"
 
-	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/memo"
 )
 
 const (
 	lookEvery = 20 * time.Millisecond
-	// standBack is how long interrupted work leaves the memory to other jobs, so that the one to blame shows.
-	standBack = time.Second
+	// stopWithin is how long interrupted work is given to drop what it holds.
+	stopWithin = time.Second
 )
 
-// ErrInterrupted is the cause with which a Guard cancels work, which should then drop all that it holds.
-var ErrInterrupted = errors.New("memory is short")
+var (
+	// ErrInterrupted is the cause with which a Guard cancels work, which should then drop all that it holds.
+	ErrInterrupted = errors.New("memory is short")
+	// ErrTooLarge is wrapped by the error of work that does not fit even alone.
+	ErrTooLarge = errors.New("it needs more memory than the budget")
+)
 
-// A Guard interrupts work while the memory in use is near the budget. It cannot tell whose memory
-// that is, so it takes the jobs in turn, oldest first, and gives up only on one that was alone.
-// A nil Guard never interrupts.
+// A Guard keeps the memory in use below the budget. It cannot tell whose memory that is, so
+// while there is too much it takes the first of these steps that is open:
+//
+//  1. It empties the caches.
+//  2. It interrupts the last job in line, which then waits until those ahead of it have ended.
+//  3. It has the only job left try again on fewer threads.
+//  4. It gives that job up.
+//
+// Jobs line up by urgency and then by age. The first is never interrupted for another's sake, so it
+// always comes to an end, and jobs that fit one by one take turns. A nil Guard never interrupts.
 type Guard struct {
 	budget int64
 	// inUse returns the bytes that the last collection found, or a new one.
-	inUse func(collect bool) int64
+	inUse  func(collect bool) int64
+	caches *memo.Pool
 
 	mu       sync.Mutex
-	tries    []*try // oldest first
+	line     []*call       // by urgency and then by age
+	moved    chan struct{} // closed when the line changes
 	watching bool
 }
 
-type try struct {
-	job       any
-	interrupt context.CancelCauseFunc
-	ended     chan struct{}
-	alone     bool // when it was interrupted
+// A Job says whom some work is for.
+type Job struct {
+	// ID is comparable. Calls with equal IDs share the place of the first in line, and are interrupted together.
+	ID any
+	// Priority is lowest for the most urgent.
+	Priority int
+	// Spared work takes its turn like any other, but may exceed the budget once it is alone.
+	Spared bool
 }
 
-// NewGuard returns a guard for the whole process.
-func NewGuard(budget int64) *Guard { return &Guard{budget: budget, inUse: liveHeap} }
+// A call is one call of Do.
+type call struct {
+	Job
+	try *try // nil while it waits
+}
+
+// A try is one call of the work.
+type try struct {
+	threads   int
+	interrupt context.CancelCauseFunc
+	ended     chan struct{}
+	// The guard sets these as it interrupts. A try is blamed if no other job was holding memory.
+	interrupted, blamed bool
+}
+
+// NewGuard returns a guard that watches the whole process.
+func NewGuard(budget int64) *Guard {
+	return &Guard{budget: budget, inUse: liveHeap, caches: memo.Shared, moved: make(chan struct{})}
+}
 
 func liveHeap(collect bool) int64 {
 	if collect {
@@ -54,44 +88,82 @@ func liveHeap(collect bool) int64 {
 	return int64(sample[0].Value.Uint64())
 }
 
-// Do calls work until it is not interrupted, each time with fewer threads.
-// Calls with equal jobs are interrupted together.
-func (g *Guard) Do(ctx context.Context, job any, threads int, work func(ctx context.Context, threads int) error) error {
+// Do calls work until it is not interrupted, or is found not to fit.
+func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx context.Context, threads int) error) error {
 	if g == nil {
 		return work(ctx, threads)
 	}
-	for ; ; threads = max(threads/4, 1) {
+	c := g.enter(job)
+	defer g.leave(c)
+	for {
 		trying, interrupt := context.WithCancelCause(ctx)
-		t := &try{job: job, interrupt: interrupt, ended: make(chan struct{})}
-		g.enter(t)
+		t := &try{threads: threads, interrupt: interrupt, ended: make(chan struct{})}
+		g.setTry(c, t)
 		err := work(trying, threads)
-		g.leave(t)
+		g.setTry(c, nil)
+		interrupt(nil)
+		close(t.ended)
 		switch {
 		case err == nil || !errors.Is(context.Cause(trying), ErrInterrupted):
 			return err
-		case t.alone && threads == 1:
-			return fmt.Errorf("it needs more memory than the budget of %d MiB, which GOMEMLIMIT sets", g.budget>>20)
-		case !t.alone && !parallel.Sleep(ctx, standBack):
-			return ctx.Err()
+		case t.blamed && threads == 1:
+			return fmt.Errorf("%w of %d MiB, which GOMEMLIMIT sets", ErrTooLarge, g.budget>>20)
+		case t.blamed:
+			threads = max(threads/4, 1)
+		}
+		if err := g.awaitFront(ctx, c); err != nil {
+			return err
 		}
 	}
 }
 
-func (g *Guard) enter(t *try) {
+func (g *Guard) enter(job Job) *call {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.tries = append(g.tries, t); !g.watching {
+	c := &call{Job: job}
+	g.line = append(g.line, c)
+	slices.SortStableFunc(g.line, func(a, b *call) int { return cmp.Compare(a.Priority, b.Priority) })
+	g.announceMove()
+	if !g.watching {
 		g.watching = true
 		go g.watch()
 	}
+	return c
 }
 
-func (g *Guard) leave(t *try) {
+func (g *Guard) leave(c *call) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.tries = slices.DeleteFunc(g.tries, func(other *try) bool { return other == t })
-	t.interrupt(nil)
-	close(t.ended)
+	g.line = slices.DeleteFunc(g.line, func(other *call) bool { return other == c })
+	g.announceMove()
+}
+
+func (g *Guard) announceMove() {
+	close(g.moved)
+	g.moved = make(chan struct{})
+}
+
+func (g *Guard) setTry(c *call, t *try) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	c.try = t
+}
+
+// awaitFront returns once the call's job is the first in line.
+func (g *Guard) awaitFront(ctx context.Context, c *call) error {
+	for ctx.Err() == nil {
+		g.mu.Lock()
+		first, moved := g.line[0], g.moved
+		g.mu.Unlock()
+		if first.ID == c.ID {
+			return nil
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
 }
 
 // watch leaves a fifth of the budget for garbage, or the collector would never rest.
@@ -99,13 +171,17 @@ func (g *Guard) watch() {
 	over := func(collect bool) bool { return g.inUse(collect) > g.budget/5*4 }
 	for g.needed() {
 		time.Sleep(lookEvery)
-		if !over(false) || !over(true) {
+		if !over(false) || !g.canInterrupt() || !over(true) {
 			continue
 		}
-		for _, t := range g.interruptOldest() {
+		g.caches.Empty()
+		if !over(true) {
+			continue
+		}
+		for _, t := range g.interruptLast() {
 			select {
 			case <-t.ended:
-			case <-time.After(standBack):
+			case <-time.After(stopWithin):
 			}
 		}
 	}
@@ -114,17 +190,55 @@ func (g *Guard) watch() {
 func (g *Guard) needed() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.watching = len(g.tries) > 0
+	g.watching = len(g.line) > 0
 	return g.watching
 }
 
-func (g *Guard) interruptOldest() []*try {
+func (g *Guard) canInterrupt() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	oldest := slices.DeleteFunc(slices.Clone(g.tries), func(t *try) bool { return t.job != g.tries[0].job })
-	for _, t := range oldest {
-		t.alone = len(oldest) == len(g.tries)
+	tries, _ := g.last()
+	return len(tries) > 0
+}
+
+func (g *Guard) interruptLast() []*try {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	tries, blamed := g.last()
+	for _, t := range tries {
+		t.interrupted, t.blamed = true, blamed
 		t.interrupt(ErrInterrupted)
 	}
-	return oldest
+	return tries
 }
+
+// last returns the tries of the last job in line that is at work, and whether that job alone holds memory.
+func (g *Guard) last() (tries []*try, blamed bool) {
+	var order []any
+	working, holding := map[any][]*try{}, map[any]bool{}
+	for _, c := range g.line {
+		if !slices.Contains(order, c.ID) {
+			order = append(order, c.ID)
+		}
+		if c.try == nil {
+			continue
+		}
+		holding[c.ID] = true
+		if spared := c.Spared && c.ID == order[0]; !c.try.interrupted && !spared {
+			working[c.ID] = append(working[c.ID], c.try)
+		}
+	}
+	for place, id := range slices.Backward(order) {
+		tries, blamed = working[id], place == 0 && len(holding) == 1
+		if len(tries) == 0 || place == 0 && !blamed { // The first waits for the others to let go.
+			continue
+		}
+		if blamed && slices.ContainsFunc(tries, (*try).canShrink) {
+			tries = slices.DeleteFunc(tries, func(t *try) bool { return !t.canShrink() })
+		}
+		return tries, blamed
+	}
+	return nil, false
+}
+
+func (t *try) canShrink() bool { return t.threads > 1 }

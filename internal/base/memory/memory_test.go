@@ -2,48 +2,108 @@ package memory
 
 import (
 	"context"
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
 )
 
+// A machine has a budget of 100 MiB, and counts the MiB in use.
+type machine struct {
+	*Guard
+	used atomic.Int64
+}
+
+func newMachine() *machine {
+	m := &machine{Guard: NewGuard(100 << 20)}
+	m.caches, m.inUse = memo.NewPool(100), func(bool) int64 { return m.used.Load() << 20 }
+	return m
+}
+
+// do returns the threads of each try.
+func (m *machine) do(job Job, threads int, perThread int64, takes time.Duration) (tried []int, err error) {
+	err = m.Do(context.Background(), job, threads, func(ctx context.Context, threads int) error {
+		tried = append(tried, threads)
+		m.used.Add(perThread * int64(threads))
+		defer m.used.Add(-perThread * int64(threads))
+		parallel.Sleep(ctx, takes)
+		return ctx.Err()
+	})
+	return tried, err
+}
+
 func TestGuardShrinksWorkAndStopsOnlyWhatCannotFit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var used atomic.Int64
-		g := &Guard{budget: 100 << 20, inUse: func(bool) int64 { return used.Load() << 20 }}
-		do := func(job string, perThread int64, takes time.Duration) (tried []int, err error) {
-			err = g.Do(t.Context(), job, 16, func(ctx context.Context, threads int) error {
-				tried = append(tried, threads)
-				used.Add(perThread * int64(threads))
-				defer used.Add(-perThread * int64(threads))
-				parallel.Sleep(ctx, takes)
-				return ctx.Err()
-			})
-			return tried, err
-		}
-		if tried, err := do("large", 10, time.Second); err != nil || !slices.Equal(tried, []int{16, 4}) {
+		m := newMachine()
+		if tried, err := m.do(Job{ID: "large"}, 16, 10, time.Second); err != nil || !slices.Equal(tried, []int{16, 4}) {
 			t.Errorf("work that fits on 8 threads was tried on %v: %v", tried, err)
 		}
-
-		modest := make(chan error)
-		go func() {
-			_, err := do("modest", 1, time.Minute)
-			modest <- err
-		}()
+		var others sync.WaitGroup
+		others.Go(func() {
+			if tried, err := m.do(Job{ID: "modest"}, 16, 1, time.Minute); err != nil || len(tried) != 1 {
+				t.Errorf("the older work was tried on %v: %v", tried, err)
+			}
+		})
 		time.Sleep(time.Second)
-		if _, err := do("huge", 200, time.Hour); err == nil || !strings.Contains(err.Error(), "budget of 100 MiB") {
+		_, err := m.do(Job{ID: "huge"}, 16, 200, time.Hour)
+		if !errors.Is(err, ErrTooLarge) || !strings.Contains(err.Error(), "budget of 100 MiB") {
 			t.Errorf("work that cannot fit: %v", err)
 		}
-		if err := <-modest; err != nil {
-			t.Errorf("the work beside it: %v", err)
+		others.Wait()
+		time.Sleep(time.Second)
+	})
+}
+
+func TestJobsThatFitOneByOneTakeTurnsByUrgencyAndAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, began := newMachine(), time.Now()
+		ended := make(chan int, 5)
+		for id, priority := range []int{1, 1, 0, 1, 1} {
+			go func() {
+				if tried, err := m.do(Job{ID: id, Priority: priority}, 4, 15, time.Minute); err != nil || slices.Min(tried) != 4 {
+					t.Errorf("job %d was tried on %v: %v", id, tried, err)
+				}
+				ended <- id
+			}()
+			time.Sleep(time.Second)
+		}
+		for _, want := range []int{2, 0, 1, 3, 4} {
+			if got := <-ended; got != want {
+				t.Errorf("job %d ended in the place of job %d", got, want)
+			}
+		}
+		if took := time.Since(began); took > 5*time.Minute+5*time.Second {
+			t.Errorf("five minutes of work took %v", took)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestCachesAndThreadsGiveWayBeforeAJobIsBlamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine()
+		m.used.Add(25)
+		m.caches.Claim(25, func() { m.used.Add(-25) })
+		if tried, err := m.do(Job{}, 1, 70, time.Second); err != nil || len(tried) != 1 {
+			t.Errorf("beside a cache, work was tried on %v: %v", tried, err)
+		}
+		if _, err := m.do(Job{Spared: true}, 1, 120, time.Second); err != nil {
+			t.Errorf("spared work: %v", err)
+		}
+		// A coordinator and a worker in one process.
+		go func() { _, _ = m.do(Job{}, 4, 20, time.Second) }()
+		if tried, err := m.do(Job{}, 1, 30, 2*time.Second); err != nil || len(tried) != 1 {
+			t.Errorf("beside work that can shrink, work was tried on %v: %v", tried, err)
 		}
 		time.Sleep(time.Second)
 	})
@@ -59,7 +119,11 @@ func TestContainerLimitIsTheLeastOnTheWayUp(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for groups, want := range map[string]int64{"0::/slice/unit": 1000, "0::/": math.MaxInt64, "": math.MaxInt64} {
+	if err := os.WriteFile(filepath.Join(root, "slice/unit/memory.high"), []byte("800\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	limits := map[string]int64{"0::/slice/unit": 800, "0::/slice": 1000, "0::/": math.MaxInt64, "": math.MaxInt64}
+	for groups, want := range limits {
 		if got := containerLimit(root, groups); got != want {
 			t.Errorf("%q: got %d, want %d", groups, got, want)
 		}

@@ -7,16 +7,13 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-// maxBlobs bounds the cached plans, manifests and chunks. A chunk is at most about 100 KB.
-const maxBlobs = 2048
-
 // blobs reads each input from the journal once, however many workers want it.
 type blobs struct {
 	journal journal.Journal
 	recent  *memo.Memo[string, []byte]
 }
 
-func newBlobs(j journal.Journal) *blobs { return &blobs{j, memo.New[string, []byte](maxBlobs)} }
+func newBlobs(j journal.Journal) *blobs { return &blobs{j, memo.NewShared[string](memo.Bytes[[]byte])} }
 
 // Blob returns the data with this hash.
 func (b *blobs) Blob(ctx context.Context, hash string) ([]byte, error) {

@@ -42,8 +42,9 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Memory, unless nil, keeps the process within its budget.
 	Memory *memory.Guard
-	// OnlyAwaited leaves the runs alone for which nobody is waiting.
-	OnlyAwaited bool
+	// Embedded is set inside an operator's command. It leaves the runs alone for which nobody is
+	// waiting, and lets a run that is alone solve its load beyond the budget, since that harms no other.
+	Embedded bool
 }
 
 // Coordinator is safe for concurrent use.
@@ -92,7 +93,7 @@ func New(config Config) (*Coordinator, error) {
 		rounds:   map[dispatch.RoundID]*openRound{},
 		leading:  map[string]*ledRun{},
 	}
-	c.machine.OnlyAwaited = config.OnlyAwaited
+	c.machine.OnlyAwaited = config.Embedded
 	c.measure(config.Metrics)
 	return c, nil
 }

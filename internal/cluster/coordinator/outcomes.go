@@ -4,24 +4,21 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"path/filepath"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/journal"
 )
 
-const (
-	outcomeDiskBudget = 512 << 20
-	recentOutcomes    = 128
-)
+const outcomeDiskBudget = 512 << 20
 
 // outcomes keeps each computed phase's report and cut-offs by its key, sealed or not.
 type outcomes struct {
 	disk   *store.Store
-	recent *lru.Cache[string, journal.Seal]
+	recent *memo.Memo[string, journal.Seal]
 }
 
 func openOutcomes(dir string, log *slog.Logger) (*outcomes, error) {
@@ -29,35 +26,34 @@ func openOutcomes(dir string, log *slog.Logger) (*outcomes, error) {
 	if err != nil {
 		return nil, err
 	}
-	recent, err := lru.New[string, journal.Seal](recentOutcomes)
-	return &outcomes{disk, recent}, err
+	weigh := func(seal journal.Seal) int { return cap(seal.Cutoffs) + memo.AsJSON(seal.Report) }
+	return &outcomes{disk, memo.NewShared[string](weigh)}, nil
 }
 
 func (o *outcomes) get(key string) (journal.Seal, bool) {
-	if seal, ok := o.recent.Get(key); ok {
-		return seal, true
-	}
-	var seal journal.Seal
-	err := json.Unmarshal(o.disk.Read(diskKey(key))[0], &seal)
-	if err != nil || seal.Key != key || journal.Hash(seal.Cutoffs) != seal.CutoffsHash {
-		return journal.Seal{}, false
-	}
-	o.recent.Add(key, seal)
-	return seal, true
+	seal, err := o.recent.Get(key, func() (seal journal.Seal, err error) {
+		err = json.Unmarshal(o.disk.Read(diskKey(key))[0], &seal)
+		if err != nil || seal.Key != key || journal.Hash(seal.Cutoffs) != seal.CutoffsHash {
+			return journal.Seal{}, errors.New("the outcome is missing or damaged")
+		}
+		return seal, nil
+	})
+	return seal, err == nil
 }
 
 // put keeps an outcome, and returns it in the form that learn takes.
 func (o *outcomes) put(seal journal.Seal) ([]byte, error) {
 	data, err := json.Marshal(seal)
 	if err == nil {
-		o.recent.Add(seal.Key, seal)
+		o.recent.Forget(seal.Key)
+		o.recent.Put(seal.Key, seal)
 		o.disk.Put(diskKey(seal.Key), 0, data)
 	}
 	return data, err
 }
 
 func (o *outcomes) discard(key string) {
-	o.recent.Remove(key)
+	o.recent.Forget(key)
 	o.disk.Remove(diskKey(key))
 }
 

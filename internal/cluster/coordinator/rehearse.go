@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
@@ -27,7 +28,8 @@ func (c *Coordinator) seals(ctx context.Context, run lead.Computation, progress 
 		return nil, err
 	}
 	defer leave()
-	err = c.config.Memory.Do(ctx, run.Inputs, 1, func(ctx context.Context, _ int) error {
+	job := memory.Job{ID: run.Inputs, Priority: int(run.Priority), Spared: c.config.Embedded}
+	err = c.config.Memory.Do(ctx, job, 1, func(ctx context.Context, _ int) error {
 		return parallel.Catch(func() (err error) {
 			seals, err = c.findOrCompute(ctx, run, progress)
 			return err

@@ -19,6 +19,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"halvard.example/rollcall/internal/base/memo"
 )
 
 const (
@@ -26,8 +28,6 @@ const (
 	suffix = ".items"
 	// linger gathers the items of one computation into one write.
 	linger = 250 * time.Millisecond
-	// maxPending bounds the memory that a slow disk can tie up.
-	maxPending = 256 << 20
 )
 
 // Key names a set of items.
@@ -84,7 +84,8 @@ func Open(dir string, budget int64, log *slog.Logger) (*Store, error) {
 func (s *Store) Put(key Key, index int, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closed || s.pendingBytes > maxPending {
+	_, maxPending := memo.Shared.Load() // A slow disk may tie up as much as the caches do.
+	if s.closed || int64(s.pendingBytes) > maxPending {
 		return
 	}
 	if len(s.pending) == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -39,14 +40,16 @@ func (w *Worker) compute(ctx context.Context, c *computation) (answer link.Answe
 		}
 		defer release()
 	}
-	w.desk.change(func() { c.running = true })
-	err = w.memory.Do(ctx, c.Inputs, w.node.Threads, func(trying context.Context, threads int) error {
+	job := memory.Job{ID: c.Inputs, Priority: int(c.Priority)}
+	err = w.memory.Do(ctx, job, w.node.Threads, func(trying context.Context, threads int) error {
+		w.desk.change(func() { c.running = true })
 		err := parallel.Catch(func() (err error) {
 			answer, err = w.carryOut(trying, c, threads)
 			return err
 		})
 		if err != nil && ctx.Err() == nil {
 			w.jobs.Forget(c.Inputs)
+			w.desk.change(func() { c.running = false }) // It must not pause the work for which it may now wait.
 		}
 		return err
 	})

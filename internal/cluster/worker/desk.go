@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
@@ -17,9 +18,8 @@ const (
 	orphanLife = 3 * time.Second
 	// linger keeps less urgent work out of the gaps between a rehearsal's rounds.
 	linger = 50 * time.Millisecond
-	// A coordinator releases each job as its rehearsal ends. These bound the memory when it could not.
-	jobExpiry      = 5 * time.Minute
-	maxResultBytes = 128 << 20
+	// jobExpiry ends a job whose coordinator could not release it.
+	jobExpiry = 5 * time.Minute
 )
 
 // orphaned is the priority of a computation that nobody is asking for.
@@ -59,7 +59,8 @@ type computation struct {
 	priority dispatch.Priority
 	running  bool // it holds less urgent work back
 	finished bool
-	released bool // it is dropped as soon as nobody is asking for it
+	room     *memo.Claim // of its answer, once it has finished
+	released bool        // it is dropped as soon as nobody is asking for it
 }
 
 // answer returns the outcome of an assignment. It calls compute unless the desk has that in hand.
@@ -101,12 +102,7 @@ func (d *desk) start(
 	go func() {
 		defer c.stop()
 		c.answer, c.err = compute(ctx, c)
-		d.change(func() {
-			if c.finished = true; c.err != nil {
-				d.drop(c)
-			}
-			d.trim()
-		})
+		d.finish(c)
 		close(c.done)
 		time.AfterFunc(linger, func() { d.change(func() { c.running = false }) })
 	}()
@@ -136,11 +132,8 @@ func (d *desk) leave(c *computation, asker dispatch.Priority) {
 func (d *desk) release(inputs journal.Inputs) {
 	d.change(func() {
 		for _, c := range slices.Clone(d.computations) {
-			if c.Inputs != inputs {
-				continue
-			}
-			if c.released = true; len(c.askers) == 0 {
-				d.drop(c)
+			if c.Inputs == inputs {
+				d.dismiss(c)
 			}
 		}
 	})
@@ -148,6 +141,7 @@ func (d *desk) release(inputs journal.Inputs) {
 
 func (d *desk) drop(c *computation) {
 	c.stop()
+	c.room.Release()
 	d.computations = slices.DeleteFunc(d.computations, func(other *computation) bool { return other == c })
 	if d.jobs[c.Inputs] == c.job && !slices.ContainsFunc(d.computations, func(other *computation) bool { return other.job == c.job }) {
 		c.job.expiry.Stop()
@@ -156,19 +150,26 @@ func (d *desk) drop(c *computation) {
 	}
 }
 
-// trim drops the oldest results that do not fit.
-func (d *desk) trim() {
+// finish keeps an answer for the next coordinator that asks, for as long as the caches have room.
+func (d *desk) finish(c *computation) {
 	bytes := 0
-	for _, c := range slices.Backward(slices.Clone(d.computations)) {
-		if !c.finished {
-			continue
-		}
-		for _, result := range c.answer.Results {
-			bytes += len(result)
-		}
-		if bytes > maxResultBytes && len(c.askers) == 0 {
+	for _, result := range c.answer.Results {
+		bytes += cap(result)
+	}
+	room := memo.Shared.Claim(int64(bytes), func() { d.change(func() { d.dismiss(c) }) })
+	d.change(func() {
+		c.finished, c.room = true, room
+		if c.err != nil || !slices.Contains(d.computations, c) {
 			d.drop(c)
 		}
+	})
+}
+
+// dismiss drops a computation as soon as nobody is asking for it.
+func (d *desk) dismiss(c *computation) {
+	c.released = true
+	if len(c.askers) == 0 {
+		d.drop(c)
 	}
 }
 

@@ -11,12 +11,8 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-const (
-	// maxBlobs bounds the cached plans, manifests and chunks. A chunk is at most about 100 KB.
-	maxBlobs = 1024
-	// fetchTimeout outlasts the move to another coordinator.
-	fetchTimeout = 30 * time.Second
-)
+// fetchTimeout outlasts the move to another coordinator.
+const fetchTimeout = 30 * time.Second
 
 // inputs fetches blobs through whichever coordinator the worker is serving.
 type inputs struct {
@@ -28,7 +24,7 @@ type inputs struct {
 }
 
 func newInputs() *inputs {
-	return &inputs{recent: memo.New[string, []byte](maxBlobs), wanted: map[chan *link.Blob]string{}}
+	return &inputs{recent: memo.NewShared[string](memo.Bytes[[]byte]), wanted: map[chan *link.Blob]string{}}
 }
 
 // use switches to another link, and asks it for what the last one has not brought.
@@ -42,9 +38,7 @@ func (in *inputs) use(l *link.Link) {
 }
 
 // add keeps a blob that came unasked.
-func (in *inputs) add(data []byte) {
-	_, _ = in.recent.Get(journal.Hash(data), func() ([]byte, error) { return data, nil })
-}
+func (in *inputs) add(data []byte) { in.recent.Put(journal.Hash(data), data) }
 
 // Blob returns the data with this hash.
 func (in *inputs) Blob(ctx context.Context, hash string) ([]byte, error) {

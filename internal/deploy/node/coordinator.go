@@ -28,12 +28,8 @@ type coordinatorPart struct {
 func newCoordinator(f *frame) (part, error) {
 	replicas := wire.NewClient(f.Identity, pki.Replica)
 	peers := slices.DeleteFunc(slices.Clone(f.Coordinators), func(peer config.Endpoint) bool { return peer.Name == f.Name })
-	guard := f.memory
-	if f.Embedded {
-		guard = nil // The worker guards the process, and can make do with less.
-	}
 	c, err := coordinator.New(coordinator.Config{
-		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: guard, OnlyAwaited: f.Embedded,
+		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: f.memory, Embedded: f.Embedded,
 		Journal: api.NewJournalClient(replicas, config.Addresses(f.Replicas)),
 		Peers:   config.Addresses(peers),
 		Dial:    dialCoordinator(f.Identity, peerPath),

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/deploy/config"
@@ -86,9 +87,15 @@ func Run(ctx context.Context, cfg Config) error {
 
 func assemble(cfg Config) (f *frame, err error) {
 	cfg.Log = cfg.Log.With("node", cfg.Name)
-	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry(), memory: memory.NewGuard(memory.Budget())}
+	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry(), memory: memory.Process()}
 	f.door.id = cfg.Identity
 	f.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	f.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "rollcall_cache_bytes", Help: "Memory that is kept only to save time, as estimated.",
+	}, func() float64 {
+		used, _ := memo.Shared.Load()
+		return float64(used)
+	}))
 	switch cfg.Identity.Role {
 	case pki.Replica:
 		f.part, err = newReplica(f)

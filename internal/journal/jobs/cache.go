@@ -16,8 +16,13 @@ type Cache struct {
 
 // NewCache returns a cache of jobs that are loaded from blobs.
 func NewCache(blobs Blobs) *Cache {
-	const size = 64
-	return &Cache{blobs, memo.New[journal.Inputs, *engine.Job](size)}
+	return &Cache{blobs, memo.NewShared[journal.Inputs](weigh)}
+}
+
+// weigh estimates a job's memory. The inventory's other rows are loaded only while they are computed.
+func weigh(job *engine.Job) int {
+	const jobBytes, phaseBytes = 128 << 10, 16 << 10
+	return jobBytes + job.Phases()*phaseBytes + job.Roster().Bytes()
 }
 
 // Get is Load, but the job outlives ctx.

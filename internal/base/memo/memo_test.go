@@ -1,0 +1,53 @@
+package memo
+
+import (
+	"errors"
+	"sync"
+	"testing"
+)
+
+func TestCachesShareOnePoolOfBytes(t *testing.T) {
+	Shared.Resize(10 * (1000 + entryBytes))
+	t.Cleanup(func() { Shared.Resize(MostShared) })
+	first, second := NewShared[int](Bytes[[]byte]), NewShared[int](Bytes[[]byte])
+	for key := range 6 {
+		first.Put(key, make([]byte, 1000))
+	}
+	first.Put(0, nil) // It is now the latest.
+	for key := range 9 {
+		second.Put(key, make([]byte, 1000))
+	}
+	if len(first.entries) != 1 || first.entries[0] == nil || len(second.entries) != 9 {
+		t.Errorf("the caches keep %d and %d values", len(first.entries), len(second.entries))
+	}
+	Shared.Empty()
+	if used, _ := Shared.Load(); used != 0 || len(first.entries)+len(second.entries) != 0 {
+		t.Errorf("an emptied pool has %d bytes", used)
+	}
+}
+
+func TestNothingIsLeftOfValuesThatFailedOrWereForgotten(t *testing.T) {
+	m := New[int, int](4)
+	var readers sync.WaitGroup
+	for reader := range 8 {
+		readers.Go(func() {
+			for i := range 2000 {
+				key := (i + reader) % 9
+				got, err := m.Get(key, func() (int, error) {
+					if i%3 == 0 {
+						return 0, errors.New("no")
+					}
+					return key, nil
+				})
+				if err == nil && got != key {
+					t.Errorf("key %d has the value %d", key, got)
+				}
+				m.Forget(i % 7)
+			}
+		})
+	}
+	readers.Wait()
+	if used, _ := m.pool.Load(); used > 4 || int(used) != len(m.entries) {
+		t.Errorf("%d values take %d places of 4", len(m.entries), used)
+	}
+}
