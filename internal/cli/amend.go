@@ -69,7 +69,7 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 	request.Plan = document
 	var resolvers *population.Population
 	if len(files.population) > 0 {
-		if resolvers, err = population.Read(files.population...); err != nil {
+		if resolvers, err = a.readPopulation(cmd.Context(), files.population, nil); err != nil {
 			return err
 		}
 	}

@@ -34,6 +34,9 @@ type app struct {
 	// placeFlags repeats --data or --cluster for the commands that a view suggests.
 	placeFlags []string
 
+	root  *cobra.Command
+	began time.Time
+
 	stdout, stderr io.Writer
 	// output writes every file and folder that the operator names.
 	output output.Guard
@@ -45,13 +48,13 @@ type app struct {
 
 // Main runs the command named by args and returns its exit code.
 func Main(args []string, stdout, stderr io.Writer) int {
-	a := &app{stdout: stdout, stderr: stderr}
+	a := &app{stdout: stdout, stderr: stderr, began: time.Now()}
 	ctx, done := interruptible(func() { os.Exit(a.interrupted()) })
 	defer done()
 
-	root := a.rootCommand()
-	root.SetArgs(args)
-	cmd, err := root.ExecuteContextC(ctx)
+	a.root = a.rootCommand()
+	a.root.SetArgs(args)
+	cmd, err := a.root.ExecuteContextC(ctx)
 	switch {
 	case err == nil:
 		return 0
@@ -84,12 +87,12 @@ func (a *app) fail(err error) int {
 	return code
 }
 
-// bounded returns a context that ends when --timeout runs out.
+// bounded returns a context that ends when --timeout runs out, counted from the start of the command.
 func (a *app) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
 	if a.timeout <= 0 {
 		return context.WithCancel(ctx)
 	}
-	return context.WithTimeout(ctx, a.timeout)
+	return context.WithDeadline(ctx, a.began.Add(a.timeout))
 }
 
 // print writes a command's result: document under --json, and otherwise what view draws.

@@ -25,7 +25,7 @@ func (a *app) writeInputs(ctx context.Context, dir string, blobs jobs.Blobs, his
 	if err != nil {
 		return err
 	}
-	files, err := job.Roster().Files(ctx)
+	files, err := limited(ctx, a, "writing the population", job.Roster().Files)
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,9 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 	if err != nil {
 		return err
 	}
-	record, err := readRecord(ctx, options.verify)
+	record, err := limited(ctx, a, "reading the export", func(ctx context.Context) (*audit.Record, error) {
+		return readRecord(ctx, options.verify)
+	})
 	if err != nil {
 		return err
 	}
@@ -42,7 +44,7 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 		err = checkHead(record.History, options.head)
 	}
 	if v.Signed = v.Signer != nil; err == nil && options.rehearse {
-		v.Rehearsed, err = record.Rehearse(ctx)
+		v.Rehearsed, err = limited(ctx, a, "rehearsing it again", record.Rehearse)
 	}
 	if err != nil {
 		return fault.From(err).At(options.verify, 0)

@@ -30,7 +30,7 @@ seconds as real queries, and prints the model's prediction beside what happened.
 				return err
 			}
 			if len(args) > 0 {
-				inputs, err := f.stormOfPlan(args[0])
+				inputs, err := a.stormOfPlan(cmd.Context(), f, args[0])
 				if err != nil {
 					return err
 				}
@@ -77,8 +77,8 @@ func (f *labFlags) prepareStorm(args []string, options *storm.Options) (err erro
 	return err
 }
 
-func (f *labFlags) stormOfPlan(path string) (storm.Inputs, error) {
-	p, resolvers, err := readInputs(path, f.populations)
+func (a *app) stormOfPlan(ctx context.Context, f *labFlags, path string) (storm.Inputs, error) {
+	p, resolvers, err := a.readInputs(ctx, path, f.populations)
 	if err != nil {
 		return storm.Inputs{}, err
 	}

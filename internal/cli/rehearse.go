@@ -57,7 +57,7 @@ func (a *app) rehearse(cmd *cobra.Command, planFile string, populationFiles []st
 	if err := cmp.Or(checkOptionalName(request.Run), journal.CheckNote(request.Note)); err != nil {
 		return err
 	}
-	p, resolvers, err := readInputs(planFile, populationFiles)
+	p, resolvers, err := a.readInputs(cmd.Context(), planFile, populationFiles)
 	if err != nil {
 		return err
 	}
@@ -99,16 +99,15 @@ func (a *app) finishRehearsal(ctx context.Context, svc service.Service, run jour
 }
 
 // readInputs reads a plan and a population and checks them against each other, so that bad input saves nothing.
-func readInputs(planFile string, populationFiles []string) (*plan.Plan, *population.Population, error) {
+func (a *app) readInputs(
+	ctx context.Context, planFile string, populationFiles []string,
+) (*plan.Plan, *population.Population, error) {
 	p, err := plan.Read(planFile)
 	if err != nil {
 		return nil, nil, err
 	}
-	resolvers, err := population.Read(populationFiles...)
-	if err != nil {
-		return nil, nil, err
-	}
-	return p, resolvers, resolvers.Check(p)
+	resolvers, err := a.readPopulation(ctx, populationFiles, p)
+	return p, resolvers, err
 }
 
 func checkOptionalName(run string) error {

@@ -62,7 +62,7 @@ limit is broken; 4 no quorum, or time ran out.`,
 	flags.StringVar(&a.data, "data", ".rollcall", "keep runs in `DIR`, without a cluster")
 	flags.StringVar(&a.cluster, "cluster", "", "use the cluster of this client `FILE` (default $ROLLCALL_CLUSTER)")
 	flags.BoolVar(&a.json, "json", false, "print one JSON document")
-	flags.DurationVar(&a.timeout, "timeout", 0, "wait for a cluster no longer than this, such as 30s")
+	flags.DurationVar(&a.timeout, "timeout", 0, "give up after this long, such as 30s")
 	a.addCommands(root)
 	for _, cmd := range root.Commands() {
 		a.frame(cmd)

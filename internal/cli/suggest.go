@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -24,7 +25,7 @@ func (a *app) suggest(s *screen, suggestions ...suggestion) {
 	commands, width := make([]string, len(suggestions)), 0
 	for i, suggestion := range suggestions {
 		words := []string{"rollcall"}
-		for _, word := range append(suggestion.words, a.placeFlags...) {
+		for _, word := range a.unambiguous(slices.Concat(suggestion.words, a.placeFlags)) {
 			words = append(words, display.Argument(word))
 		}
 		commands[i] = strings.Join(words, " ")
@@ -38,4 +39,23 @@ func (a *app) suggest(s *screen, suggestions ...suggestion) {
 			s.line("  ", command)
 		}
 	}
+}
+
+// unambiguous moves a command's required arguments behind "--" if one of them could be taken for a flag.
+func (a *app) unambiguous(words []string) []string {
+	cmd, _, err := a.root.Find(words[:1])
+	if err != nil {
+		return words
+	}
+	end := 1
+	for usage := strings.Fields(cmd.Use); end < min(len(usage), len(words)); end++ {
+		if strings.ContainsAny(usage[end], "[-") {
+			break
+		}
+	}
+	required := words[1:end]
+	if !slices.ContainsFunc(required, func(word string) bool { return strings.HasPrefix(word, "-") }) {
+		return words
+	}
+	return slices.Concat(words[:1], words[end:], []string{"--"}, required)
 }

@@ -105,7 +105,7 @@ func (a *app) withRunner(cmd *cobra.Command, o *sweepOptions, p *plan.Plan, use 
 }
 
 func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
-	base, err := sweep.ReadBase(o.planFile, o.populationFiles)
+	base, err := a.readBase(cmd.Context(), o)
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 	if err := checkOptionalName(o.name); err != nil {
 		return err
 	}
-	base, err := sweep.ReadBase(o.planFile, o.populationFiles)
+	base, err := a.readBase(cmd.Context(), o)
 	if err != nil {
 		return err
 	}
