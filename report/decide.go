@@ -132,6 +132,7 @@ func (f *Frame) judge(p *Phase, t *Tally) {
 	level, blamed := (*stretch).known, verdict.Cause.IsFailure
 	if margin.Sign() < 0 {
 		p.Decision = NoGo
+		margin.Sub(margin, decisive.stretch.unknown().exactly())
 	} else if decisive, margin = possible.tightest(t.Users); margin.Sign() < 0 {
 		level, blamed = (*stretch).possible, verdict.Cause.IsUnknown
 	} else if len(f.checkErrors) == 0 {

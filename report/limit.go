@@ -34,8 +34,8 @@ type Limit struct {
 	// UsersAllowed is what the plan's users_failing allows, and PeakAllowed what its peak does, rounded down.
 	UsersAllowed int64 `json:"users_allowed"`
 	PeakAllowed  int64 `json:"peak_allowed"`
-	// Margin is how many more users could fail throughout the phase before a rule might be broken.
-	// It is negative if one is, or if unknown users could break one.
+	// Margin is what Rule allows, less the failing and the unknown, whatever the decision. It is worked out
+	// before those are rounded. In a go, so many more users could fail throughout the phase.
 	Margin int64 `json:"margin"`
 	// WorstAt is the start of the first minute with the highest failing share, and WorstUsers that share.
 	WorstAt    time.Time `json:"worst_at"`

@@ -97,4 +97,23 @@ func Decisive(phases []Phase) Phase {
 func (r *Report) Decide() {
 	decisive := Decisive(slices.Concat(r.Phases, r.Forecast))
 	r.Decision, r.Reason = decisive.Decision, decisive.Reason()
+	if r.Decision == Go && r.Promised {
+		r.Reason += " " + restsOnPromises
+	}
+}
+
+const restsOnPromises = "Any go here rests on promises: mends that nobody has seen carried out."
+
+// Caveats returns the sentences that belong beside the decision, wherever that is shown.
+func (r Report) Caveats() []string {
+	var caveats []string
+	if r.EarlierModel != "" {
+		caveats = append(caveats, fmt.Sprintf("These reports were sealed by model %s, which is not this release's. "+
+			"They open no gate until `rollcall amend %s --new-model` has judged the run anew.",
+			r.EarlierModel, display.Argument(r.Run)))
+	}
+	if r.Promised {
+		caveats = append(caveats, restsOnPromises)
+	}
+	return append(caveats, r.Assumptions...)
 }

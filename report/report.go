@@ -12,24 +12,39 @@ type Report struct {
 	// Decision is the worst in Phases and Forecast, and Reason says why in one sentence. Decide sets both.
 	Decision Decision `json:"decision"`
 	Reason   string   `json:"reason"`
+	Basis
+	// EarlierModel is the model that sealed these reports, unless that is this release's.
+	EarlierModel string `json:"earlier_model,omitempty"`
 	// Stopped says why the missing reports will not come, if they will not.
 	Stopped string `json:"stopped,omitempty"`
 	// Seal names these reports, once they are complete and the next step is irreversible. That step names it in turn.
 	Seal string `json:"seal,omitempty"`
-	// Amendments lists the changes to the run that made a go easier to get, oldest first.
+	// Amendments lists those that turned a phase into a go, loosened the limits or dropped anybody, oldest first.
 	Amendments []Amendment `json:"amendments,omitempty"`
 	Phases     []Phase     `json:"phases"`
 	// Forecast holds the phases of the steps that the record of a real rollover has yet to take.
 	Forecast []Phase `json:"forecast,omitempty"`
 }
 
-// Amendment is a change to a run that loosened its limits, or dropped resolvers or users.
+// Basis is what a run's decision rests on, besides what was observed or stated.
+type Basis struct {
+	// Promised is set if some resolver is simulated with a mend that nobody has seen carried out.
+	Promised bool `json:"promised,omitempty"`
+	// Assumptions has a sentence for each thing that was assumed for want of input.
+	Assumptions []string `json:"assumptions,omitempty"`
+}
+
+// Amendment is a change to a run that whoever reads its decision must know of.
 type Amendment struct {
+	// Entry is the hash of its entry in the journal.
+	Entry string    `json:"entry,omitempty"`
 	At    time.Time `json:"at"`
 	Actor string    `json:"actor"`
 	// Changes has a phrase for each, such as "raised the limit users_failing from 0.5% to 20%".
 	Changes []string `json:"changes"`
-	Reason  string   `json:"reason,omitempty"`
+	// Turned names the steps whose phases were no go before it, and then were.
+	Turned []string `json:"turned,omitempty"`
+	Reason string   `json:"reason,omitempty"`
 }
 
 // Decision is a phase's standing against the plan's limits.

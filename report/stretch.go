@@ -49,7 +49,8 @@ type stretch struct {
 	counted, inDoubt int64
 }
 
-// known is how many users are known to fail in each minute, and possible how many might.
+// known is how many users are known to fail in each minute, unknown how many others might, and possible both.
+func (s *stretch) unknown() mean  { return mean{s.inDoubt, s.seconds} }
 func (s *stretch) known() mean    { return mean{s.counted, s.seconds} }
 func (s *stretch) possible() mean { return mean{s.counted + s.inDoubt, s.seconds} }
 

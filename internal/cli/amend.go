@@ -26,8 +26,10 @@ func (a *app) amendCommand() *cobra.Command {
 newer or a larger population, against which the saved steps are replayed.
 
 Reports that the change makes obsolete are computed again, and irreversible steps wait for them.
-Every later report shows a change that loosens the limits, or drops resolvers or users.
-Dropping more than a tenth of either, at once or bit by bit, needs --reason.`,
+If it turns a phase into a go, every later report says so, and the next irreversible step of a real
+rollover needs --reason. Only other dates for unsaved steps, and newer observations of the same
+resolvers, are exempt. Reports also show any change that loosens the limits, or drops resolvers or
+users. Dropping more than a tenth of either, at once or bit by bit, needs --reason.`,
 		Example: `  rollcall amend early later.yaml
   rollcall amend real --population inventory.csv --note "August's inventory"
   rollcall amend real --add-population new-office.csv`,

@@ -33,7 +33,7 @@ func (a *app) rehearseCommand() *cobra.Command {
 		Long: `Take a population through a plan: save each step, wait for each report, and print them.
 
 The same name and inputs resume a run, and other inputs under that name are refused.
-It exits 3 only if the plan has limits and some phase is not a go.`,
+It exits 3 only if the plan has limits and some phase, or with --actual its forecast, is not a go.`,
 		Example: `  rollcall rehearse plan.yaml --population population.yaml --seed 1 --name first
   rollcall rehearse plan.yaml --population population.yaml --seed 1 --name early --through publish
   rollcall rehearse plan.yaml --population population.yaml --seed 1 --name real --actual`,
@@ -95,7 +95,7 @@ func (a *app) finishRehearsal(ctx context.Context, svc service.Service, run jour
 	if err != nil {
 		return err
 	}
-	return checkDecisions("the plan's limit is not met", result.Phases)
+	return checkDecisions("the plan's limit is not met", slices.Concat(result.Phases, result.Forecast))
 }
 
 // readInputs reads a plan and a population and checks them against each other, so that bad input saves nothing.

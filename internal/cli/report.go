@@ -105,6 +105,9 @@ func nextStep(run journal.Run, result report.Report) suggestion {
 			step.words = append(step.words, "--seal", result.Seal)
 		}
 		step.purpose, step.words = "once it is done", append(step.words, "--performed", "TIME", "--note", "TEXT")
+		if result.Seal != "" && run.NeedsReason() != "" {
+			step.words = append(step.words, "--reason", "TEXT")
+		}
 	}
 	return step
 }

@@ -22,6 +22,9 @@ func (v reportView) decision() {
 	if len(v.Forecast) > 0 {
 		v.ruling("Forecast", report.Decisive(v.Forecast))
 	}
+	for _, caveat := range v.Caveats() {
+		v.textf("  %s", caveat)
+	}
 	for _, amendment := range v.Amendments {
 		v.line(warning("Amended"), " by ", amendment.Actor, " on ", display.Time(amendment.At))
 		v.textf("  It %s.", strings.Join(amendment.Changes, "; "))
@@ -33,9 +36,6 @@ func (v reportView) decision() {
 }
 
 func (v reportView) ruling(title string, decisive report.Phase) {
-	if decisive.EarlierRule() {
-		title += ", under the earlier rule"
-	}
 	v.line(strong(title+": "), decisionCell(decisive.Decision))
 	v.textf("  %s", decisive.Reason())
 	if decisive.Complete && decisive.Limit == nil {
@@ -56,17 +56,17 @@ func (v reportView) limits() {
 	var rows [][]any
 	for _, p := range slices.Concat(v.Phases, v.Forecast) {
 		if l := p.Limit; l != nil && (v.detailed || p.Decision != report.Go) {
-			rule := any(l.Rule)
-			if p.EarlierRule() {
-				rule = faint("earlier rule")
-			} else if len(p.CheckErrors) > 0 && l.Margin >= 0 {
+			if len(p.CheckErrors) > 0 && l.Margin >= 0 {
 				rows = append(rows, []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", "", decisionCell(p.Decision)})
 				continue
 			} else if p.Unconfirmed != nil && l.Margin >= 0 {
 				rows = append(rows, []any{p.Step, "load not confirmed", display.Time(p.Unconfirmed.At), "", "", "", decisionCell(p.Decision)})
 				continue
 			}
-			rows = append(rows, []any{p.Step, rule, display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.Allowed(), decisionCell(p.Decision)})
+			rows = append(rows, []any{
+				p.Step, string(l.Rule), display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.Allowed(),
+				decisionCell(p.Decision),
+			})
 		}
 	}
 	if len(rows) > 0 {

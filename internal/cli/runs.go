@@ -10,7 +10,9 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/report"
 )
 
 func (a *app) runsCommand() *cobra.Command {
@@ -60,7 +62,7 @@ func drawRuns(s *screen, runs []journal.Run, hidden int) {
 	}
 }
 
-// runState is the worst decision of the phases so far, and of any forecast.
+// runState is the worst decision of the phases so far, and of any forecast, with the step that has it.
 func runState(run journal.Run) tinted {
 	if run.Alarm != "" {
 		return bad("alarm")
@@ -71,10 +73,13 @@ func runState(run journal.Run) tinted {
 	if !run.Complete() {
 		return faint("incomplete")
 	}
-	if run.EarlierRule() {
-		return faint(string(run.Decision()) + " (earlier rule)")
-	}
 	cell := decisionCell(run.Decision())
 	cell.text += run.DecidedAt()
+	switch {
+	case run.Model != jobs.Model:
+		return faint(cell.text + " (model " + run.Model + ")")
+	case run.Decision() == report.Go && run.Promised:
+		return warning("go, on promises")
+	}
 	return cell
 }

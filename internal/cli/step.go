@@ -25,7 +25,8 @@ revoke or destroy while the current phase's report is incomplete. It exits 3 if 
 and also if it is saved but its phase is not a go.
 
 The record of a real rollover also needs --performed, which becomes the step's date, and --note.
-An irreversible step there needs --reason unless the current phase and the forecast are all a go.`,
+An irreversible step there needs --reason unless the current phase and the forecast are all a go.
+It also needs one if that go rests on promises, or if an amendment has turned a phase into a go.`,
 		Example: `  rollcall step early switch
   rollcall step real publish --performed 2027-07-12T14:05:00Z --note "Ceremony 49"`,
 		Args:              arguments("RUN", "STEP"),

@@ -31,18 +31,33 @@ func (l *Ledger) amend(b *book, c Command) error {
 
 func (b *book) amend(c Command) {
 	request := *c.Amend
-	entry := Entry{Kind: KindAmend, Actor: c.Actor, Note: c.Note, Reason: request.Reason, Loosens: request.Loosens}
+	entry := Entry{
+		Kind: KindAmend, Actor: c.Actor, Note: c.Note,
+		Reason: request.Reason, Loosens: request.Loosens, Changes: request.Changes,
+	}
 	if request.Model != b.Model {
 		entry.Kind = KindModelChange
 	}
-	if b.Largest = b.largest(); !request.owesReason(c.Format) {
-		b.Largest = size{}
+	b.Largest, b.Left = b.largest(), b.Left.plus(request.Left)
+	if !request.owesReason(c.Format) {
+		b.Largest, b.Left = Size{}, Size{}
 	}
+	atStake := b.atStake(request.Outline)
 	b.changeInputs(c.At, request.Outline, entry)
 	b.Forecasts = b.Actual && c.Format > 1
+
+	entry = b.Entries[len(b.Entries)-1]
+	shown := report.Amendment{
+		At: entry.SavedAt, Actor: c.Actor, Changes: slices.Concat(request.Loosens, request.Changes), Reason: request.Reason,
+	}
+	if c.Format > 2 { // Earlier commands did not go by outcomes.
+		shown.Entry = entry.Hash
+		if !request.Exempt && len(atStake) > 0 {
+			b.Unsettled = append(slices.Clip(b.Unsettled), unsettled{shown, atStake})
+		}
+	}
 	if len(request.Loosens) > 0 {
-		b.Amendments = append(slices.Clip(b.Amendments),
-			report.Amendment{At: b.Entries[len(b.Entries)-1].SavedAt, Actor: c.Actor, Changes: request.Loosens, Reason: request.Reason})
+		b.Amendments = append(slices.Clip(b.Amendments), shown)
 	}
 	b.advance(c.At, c.Actor)
 }
@@ -59,20 +74,28 @@ func (b *book) changeInputs(at time.Time, outline Outline, entry Entry) {
 func (a Amend) owesReason(format int) bool { return format > 1 && strings.TrimSpace(a.Reason) == "" }
 
 // largest is what a loss is measured against, so that many small ones add up.
-func (b *book) largest() size {
-	return size{max(b.Largest.Resolvers, b.Resolvers), max(b.Largest.Users, b.Users)}
+func (b *book) largest() Size {
+	return Size{max(b.Largest.Resolvers, b.Resolvers), max(b.Largest.Users, b.Users)}
 }
 
-// checkLoss demands a reason for dropping more than a tenth of the evidence.
+func (s Size) plus(other Size) Size {
+	return Size{s.Resolvers + other.Resolvers, s.Users + other.Users}
+}
+
+// checkLoss demands a reason for dropping more than a tenth of the evidence. Those who leave count by their
+// ids, so that newcomers do not hide them. The totals count too, since those who stay may lose users.
 func (b *book) checkLoss(c Command) error {
 	request, had := *c.Amend, b.largest()
-	large := had.Resolvers-request.Resolvers > had.Resolvers/10 || had.Users-request.Users > had.Users/10
-	if large && request.owesReason(c.Format) {
-		return fault.Refusedf("the amendment would leave %s of %s, and %s of %s",
-			display.Count(request.Resolvers), display.Plural(had.Resolvers, "resolver"), display.Count(request.Users), display.Plural(had.Users, "user")).
-			WithFix("to add to the population, use --add-population; to drop more than a tenth, write down why (--reason)")
+	lost := b.Left.plus(request.Left)
+	lost.Resolvers = max(lost.Resolvers, had.Resolvers-request.Resolvers)
+	lost.Users = max(lost.Users, had.Users-request.Users)
+	if !request.owesReason(c.Format) || lost.Resolvers <= had.Resolvers/10 && lost.Users <= had.Users/10 {
+		return nil
 	}
-	return nil
+	return fault.Refusedf("the amendment would leave %s of %s, and %s of %s",
+		display.Count(max(had.Resolvers-lost.Resolvers, 0)), display.Plural(had.Resolvers, "resolver"),
+		display.Count(max(had.Users-lost.Users, 0)), display.Plural(had.Users, "user")).
+		WithFix("to add to the population, use --add-population; to drop more than a tenth, write down why (--reason)")
 }
 
 // checkKeeps refuses an outline that rewrites any of the run's first steps.

@@ -14,11 +14,15 @@ type book struct {
 	// Shared is the number of steps that a branch took from its parent.
 	Shared int `json:"shared,omitempty"`
 	// Largest is the most that earlier populations have held, since an amendment last gave a reason.
-	Largest size `json:"largest,omitzero"`
+	Largest Size `json:"largest,omitzero"`
+	// Left counts the resolvers whose ids have been dropped in that time.
+	Left Size `json:"left,omitzero"`
+	// Unsettled holds the amendments whose outcome is not yet known.
+	Unsettled []unsettled `json:"unsettled,omitempty"`
 }
 
-// size is how much a population holds.
-type size struct {
+// Size is a number of resolvers, and their users.
+type Size struct {
 	Resolvers int64 `json:"resolvers"`
 	Users     int64 `json:"users"`
 }
@@ -59,15 +63,19 @@ func (b *book) saveStep(at time.Time, entry Entry) bool {
 	b.markSafePoint(at, entry.Actor)
 	entry.Kind, entry.Step = KindStep, next.Step
 	b.append(at, entry)
+	if next.Irreversible {
+		b.Turned = nil
+	}
 	b.Saved++
 	b.Phases[b.Saved].Forecast = nil
 	b.Target = max(b.Target, b.Saved)
 	return true
 }
 
-// advance does what follows by itself from a complete report: it
-// saves the next step on the way to the target, or marks a safe point.
+// advance does what follows by itself from a complete report: it settles the amendments
+// before it, and saves the next step on the way to the target, or marks a safe point.
 func (b *book) advance(at time.Time, actor string) {
+	b.settle(at)
 	if b.Target > b.Saved && b.Complete() {
 		b.saveStep(at, Entry{Actor: b.Driver})
 	}

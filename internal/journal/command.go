@@ -7,6 +7,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/report"
 )
 
 // Format is the version of the journal's exports.
@@ -65,6 +66,7 @@ type Outline struct {
 	Inputs
 	Resolvers int64 `json:"resolvers"`
 	Users     int64 `json:"users"`
+	report.Basis
 	// Phases have no seals.
 	Phases []Phase `json:"phases"`
 }
@@ -120,9 +122,14 @@ type Step struct {
 type Amend struct {
 	Outline
 	After Position `json:"after"`
-	// Loosens words each change that makes a go easier to get.
+	// Loosens words the changes that every later report shows, whatever comes of them. Changes words the others.
 	Loosens []string `json:"loosens,omitempty"`
-	Reason  string   `json:"reason,omitempty"`
+	Changes []string `json:"changes,omitempty"`
+	// Exempt is set if it has only other dates for unsaved steps, and newer observations of the same resolvers.
+	Exempt bool `json:"exempt,omitempty"`
+	// Left counts the resolvers whose ids it drops.
+	Left   Size   `json:"left,omitzero"`
+	Reason string `json:"reason,omitempty"`
 }
 
 // An Offer is a Sealing as it travels in the log.

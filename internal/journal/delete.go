@@ -59,6 +59,9 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 		delete(staying, name)
 	}
 	kept, freed := needsOf(staying), needsOf(leaving)
+	if c.Format > 2 { // Earlier commands dropped the fingerprints of forecasts.
+		kept.addForecasts(staying)
+	}
 	for population := range kept.populations {
 		if len(c.Delete.Chunks) > 0 && !slices.Contains(c.Delete.Kept, population) {
 			return nil, ErrStale
@@ -101,6 +104,16 @@ func needsOf(books map[string]*book) needs {
 		}
 	}
 	return n
+}
+
+func (n needs) addForecasts(books map[string]*book) {
+	for _, b := range books {
+		for _, phase := range b.Phases {
+			if phase.Forecast != nil {
+				n.results[phase.Key] = true
+			}
+		}
+	}
 }
 
 func sweepOut[V any](records map[string]V, kept map[string]bool, prefix string, dirty map[string]bool) {

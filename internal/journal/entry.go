@@ -17,6 +17,7 @@ const (
 	KindDate        Kind = "date"
 	KindAmend       Kind = "amend"
 	KindModelChange Kind = "model-change"
+	KindTurn        Kind = "turn"
 	KindAlarm       Kind = "alarm"
 	KindCancel      Kind = "cancel"
 	KindHalt        Kind = "halt"
@@ -47,8 +48,12 @@ type Entry struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Supersedes lists the reports, forecasts and safe points that an amendment or a date made obsolete.
 	Supersedes []int `json:"supersedes,omitempty"`
-	// Loosens words each change by which an amendment made a go easier to get.
+	// Loosens words each change by which an amendment eased the limits or dropped anybody.
 	Loosens []string `json:"loosens,omitempty"`
+	// Changes words its other changes or, in a turn, the phases that it turned into a go.
+	Changes []string `json:"changes,omitempty"`
+	// Amendment is the hash of the entry that brought about a turn.
+	Amendment string `json:"amendment,omitempty"`
 	// Parent and ParentHead name the run, and its last entry, from which a branch was taken.
 	// Parent also marks the steps and reports that the branch shares with it.
 	Parent     string `json:"parent,omitempty"`

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -44,24 +45,49 @@ func (b *book) checkGate(c Command) error {
 	case request.Seal != "" && request.Seal != b.seal():
 		return fault.Refusedf("the step %s names another seal than the reports of run %s now have", request.ID, b.Name).
 			WithFix("read the report, and ask again with its seal")
-	case b.Actual:
-		return checkReason(request, b.Phases[b.Saved:], "")
 	}
-	return nil
+	return demandReason(request, b.NeedsReason())
+}
+
+// NeedsReason says why the next irreversible step of a real rollover would need a reason, or returns "".
+func (r Run) NeedsReason() string {
+	if !r.Actual {
+		return ""
+	}
+	switch obstacle := firstObstacle(r.Phases[r.Saved:], ""); {
+	case obstacle != "":
+		return obstacle
+	case len(r.Turned) > 0:
+		return "an amendment turned " + strings.Join(r.Turned, ", ") + " into a go"
+	case r.Promised:
+		return "the go rests on promises"
+	}
+	return ""
+}
+
+// firstObstacle words the first phase that is not a go, among the current one and those after it.
+func firstObstacle(phases []Phase, where string) string {
+	what := "decision"
+	for _, phase := range phases {
+		if sealed := phase.Latest(); sealed != nil && sealed.Decision != report.Go {
+			return fmt.Sprintf("the %s for %s is %s%s", what, phase.Step, sealed.Decision, where)
+		}
+		what = "forecast"
+	}
+	return ""
 }
 
 // checkReason demands a reason unless the current phase, which comes first, and the later ones are all a go.
 func checkReason(request Step, phases []Phase, where string) error {
-	what := "decision"
-	for _, phase := range phases {
-		if sealed := phase.Latest(); sealed != nil && sealed.Decision != report.Go && strings.TrimSpace(request.Reason) == "" {
-			return fault.Refusedf("the step %s is irreversible, and the %s for %s is %s%s",
-				request.ID, what, phase.Step, sealed.Decision, where).
-				WithFix("to go on all the same, write down why (--reason)")
-		}
-		what = "forecast"
+	return demandReason(request, firstObstacle(phases, where))
+}
+
+func demandReason(request Step, obstacle string) error {
+	if obstacle == "" || strings.TrimSpace(request.Reason) != "" {
+		return nil
 	}
-	return nil
+	return fault.Refusedf("the step %s is irreversible, and %s", request.ID, obstacle).
+		WithFix("to go on all the same, write down why (--reason)")
 }
 
 // Latest returns the phase's seal or, before its step is saved, its forecast. It is nil if there is neither.

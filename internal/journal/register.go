@@ -62,7 +62,9 @@ func (b *book) adopt(outline Outline) {
 			phases[i].Seal, phases[i].Forecast = b.Phases[i].Seal, b.Phases[i].Forecast
 		}
 	}
-	b.Inputs, b.Resolvers, b.Users, b.Phases = outline.Inputs, outline.Resolvers, outline.Users, phases
+	b.Inputs, b.Phases = outline.Inputs, phases
+	b.Resolvers, b.Users = outline.Resolvers, outline.Users
+	b.Basis = outline.Basis
 }
 
 // aim moves the target forward and sets off towards it. It reports whether the target moved.
@@ -135,7 +137,9 @@ func (l *Ledger) branch(c Command) error {
 		return err
 	}
 	b := l.open(c, request.Register)
-	b.Parent, b.Shared, b.Amendments, b.Largest = parent.Name, request.Shared, parent.Amendments, parent.Largest
+	b.Parent, b.Shared = parent.Name, request.Shared
+	b.Amendments, b.Unsettled = parent.Amendments, parent.Unsettled
+	b.Largest, b.Left = parent.Largest, parent.Left
 	b.append(c.At, Entry{Kind: KindBranch, Actor: c.Actor, Note: c.Note, Parent: parent.Name, ParentHead: parent.Head})
 	b.inherit(c, parent, request.Shared)
 	b.aim(c, max(request.Target, request.Shared))

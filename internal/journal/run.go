@@ -28,6 +28,7 @@ type Run struct {
 	Inputs
 	Resolvers int64 `json:"resolvers"`
 	Users     int64 `json:"users"`
+	report.Basis
 	// Phases holds the baseline and then one phase for each of the plan's steps, saved or not.
 	Phases []Phase `json:"phases"`
 	// Saved counts the saved steps, and so is the index of the current phase.
@@ -40,8 +41,10 @@ type Run struct {
 	Forecasts bool `json:"forecasts,omitempty"`
 	// Seal names the reports that the next step would rest on. It is empty unless that is irreversible and they are complete.
 	Seal string `json:"seal,omitempty"`
-	// Amendments lists those that made a go easier to get, in this run or in its parent before it.
+	// Amendments lists those that every report shows, of this run or of its parent before it.
 	Amendments []report.Amendment `json:"amendments,omitempty"`
+	// Turned names the steps whose phases an amendment has turned into a go since the last irreversible step.
+	Turned []string `json:"turned,omitempty"`
 	// Background runs, such as a sweep's, give way to the others.
 	Background bool `json:"background"`
 	// Sweeps names those that a background run is part of.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/report"
@@ -86,7 +87,11 @@ func (l *Ledger) sealOne(b *book, c Command, offered PackedSeal) error {
 	}
 	result := fmt.Sprintf("digest %s (%d validate, %d fail, %d unknown)",
 		counts.Digest, counts.Validates, counts.Fails, counts.Unknown)
-	if first, known := l.results[phase.Key]; known && first != result {
+	if c.Format > 2 {
+		result += " and the decision " + string(counts.Decision)
+	}
+	// A fingerprint that an earlier format left ends before the decision.
+	if first, known := l.results[phase.Key]; known && !strings.HasPrefix(result, first) {
 		return fmt.Errorf("has %s, but the same inputs gave %s before", result, first)
 	}
 	if !b.Awaits(offered.Phase) {

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -28,7 +29,8 @@ func (e Entry) Details(previous Entry) string {
 		add(true, "%s, digest %.8s", e.Seal.Decision, e.Seal.Digest)
 	}
 	add(!e.PerformedAt.IsZero(), "performed %s", display.Time(e.PerformedAt))
-	parts = append(parts, e.Loosens...)
+	add(e.Amendment != "", "amendment %.8s", e.Amendment)
+	parts = slices.Concat(parts, e.Loosens, e.Changes)
 	add(e.Note != "", "note: %s", e.Note)
 	add(e.Reason != "", "reason: %s", e.Reason)
 	return strings.Join(parts, ", ")
@@ -56,16 +58,19 @@ func (r Run) Kind() string {
 	return "rehearsal"
 }
 
-// EarlierRule reports whether runs with these inputs were judged when a limit was looked at in one second only.
-func (i Inputs) EarlierRule() bool { return i.Model == "1" }
-
 // Decision returns the least favourable decision of the sealed phases and forecasts.
 func (r Run) Decision() report.Decision {
-	worst := report.Go
+	_, decision := r.Deciding()
+	return decision
+}
+
+// Deciding returns the first step whose phase, sealed or forecast, has the run's Decision. A go has no such step.
+func (r Run) Deciding() (step string, decision report.Decision) {
+	decision = report.Go
 	for _, phase := range r.Phases {
-		if sealed := phase.Latest(); sealed != nil {
-			worst = worst.Worse(sealed.Decision)
+		if sealed := phase.Latest(); sealed != nil && decision.Worse(sealed.Decision) != decision {
+			step, decision = phase.Step, sealed.Decision
 		}
 	}
-	return worst
+	return step, decision
 }

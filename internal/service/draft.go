@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
@@ -97,6 +98,10 @@ func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outl
 	if err != nil {
 		return journal.Outline{}, err
 	}
+	return d.outline(job, seed)
+}
+
+func (d draft) outline(job *engine.Job, seed uint64) (journal.Outline, error) {
 	outline := journal.Outline{
 		Inputs: journal.Inputs{
 			Plan: d.plan.Hash(), Population: journal.Hash(d.manifest.Encode()), Seed: seed, Model: jobs.Model,
@@ -104,6 +109,11 @@ func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outl
 		Resolvers: int64(job.Roster().Len()),
 		Phases:    []journal.Phase{{Step: plan.Baseline}},
 	}
+	promises, err := job.Roster().Promises()
+	if err != nil {
+		return outline, err
+	}
+	outline.Basis = report.Basis{Promised: promises.Resolvers > 0, Assumptions: d.manifest.Assumptions()}
 	for _, step := range d.plan.Steps {
 		outline.Phases = append(outline.Phases, journal.Phase{Step: step.ID, Irreversible: step.Irreversible()})
 	}
@@ -132,6 +142,15 @@ func (l *Local) checkedJob(ctx context.Context, d draft, seed uint64) (*engine.J
 		return nil, fault.BadInputf("the population needs an inventory chunk that was not uploaded: %w", err)
 	}
 	return job, err
+}
+
+// roster binds a draft that has been saved, to see who is in it.
+func (d draft) roster(chunks population.ChunkSource, seed uint64) (*population.Roster, error) {
+	timeline, err := keyset.Build(d.plan)
+	if err != nil {
+		return nil, err
+	}
+	return population.Bind(d.manifest, chunks, d.plan, timeline, seed)
 }
 
 // blobs returns what must be on a majority before a command may name the draft.

@@ -20,7 +20,11 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 		return report.Report{}, err
 	}
 	result := report.Report{
-		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users, Seal: run.Seal, Amendments: run.Amendments,
+		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users,
+		Basis: run.Basis, Seal: run.Seal, Amendments: run.Amendments,
+	}
+	if run.Model != jobs.Model {
+		result.EarlierModel = run.Model
 	}
 	if stopped := run.Stopped(); stopped != nil {
 		result.Stopped = stopped.Error()

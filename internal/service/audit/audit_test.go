@@ -34,7 +34,7 @@ func newSigned(t *testing.T) signed {
 	}))
 	cluster.Compute(t, "r")
 	inventory := must.Have(json.Marshal(service.File{Name: "i.csv", Data: []byte("id,users\n" + rows(40))}))
-	must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "r", Population: inventory}))
+	must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "r", Population: inventory, Reason: "surveyed"}))
 	cluster.Compute(t, "r")
 
 	s := signed{cluster: must.Have(pki.NewAuthority())}

@@ -1,6 +1,7 @@
 package remedy
 
 import (
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -67,7 +68,7 @@ func findFor(t *testing.T, svc servicetest.Eager, run journal.Run, p *plan.Plan)
 		}
 		written := planOf(o)
 		r := decide(t, written, files...)
-		if r.Decision != report.Go || r.Resolvers != run.Resolvers || r.Users != run.Users || r.Reason != o.Reason {
+		if r.Decision != report.Go || r.Resolvers != run.Resolvers || r.Users != run.Users || !strings.HasPrefix(o.Reason, r.Reason) {
 			t.Errorf("%s: %s for %d resolvers and %d users. %s", o.Summary, r.Decision, r.Resolvers, r.Users, r.Reason)
 		}
 		if written.Steps, written.End, written.Sites = p.Steps, p.End, p.Sites; written.Hash() != p.Hash() {

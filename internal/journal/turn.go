@@ -1,0 +1,94 @@
+package journal
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/report"
+)
+
+// No list of the ways to make a go easier could be complete, so the ledger judges an amendment by what comes of it.
+// When one is saved, it notes the phases that are not a go. When the run's reports are next complete, any of those
+// that has become a go is a turn: it gets an entry, every later report shows it, and the gate asks for a reason.
+// The note outlives further amendments, so one that is exempt cannot cover for another just before it.
+
+// An unsettled amendment waits for the reports that will show whether it turned anything.
+type unsettled struct {
+	report.Amendment
+	AtStake []standing `json:"at_stake"`
+}
+
+// A standing is the decision that a phase had before an amendment. It is empty if the report had not arrived.
+type standing struct {
+	Step string          `json:"step"`
+	Was  report.Decision `json:"was,omitempty"`
+}
+
+// atStake lists the phases that an outline would change, and that are not a go.
+// In a real rollover, neither is one whose report is still awaited, or amending quickly would hide it.
+func (b *book) atStake(outline Outline) []standing {
+	var phases []standing
+	for i, phase := range b.Phases {
+		switch sealed := phase.Latest(); {
+		case i < len(outline.Phases) && outline.Phases[i].Key == phase.Key:
+		case sealed != nil && sealed.Decision != report.Go:
+			phases = append(phases, standing{phase.Step, sealed.Decision})
+		case b.Actual && b.Awaits(i):
+			phases = append(phases, standing{Step: phase.Step})
+		}
+	}
+	return phases
+}
+
+// settle saves the turns that complete reports show. Only a branch has phases at stake that it has yet to reach.
+func (b *book) settle(at time.Time) {
+	if len(b.Unsettled) == 0 || !b.Complete() {
+		return
+	}
+	var still []unsettled
+	for _, u := range b.Unsettled {
+		var turned, unreached []standing
+		for _, s := range u.AtStake {
+			switch phase, kept := b.Find(s.Step); {
+			case !kept: // The step was dropped or renamed, so the remaining ones answer for it.
+				if firstObstacle(b.Phases[b.Saved:], "") == "" {
+					turned = append(turned, s)
+				}
+			case b.Phases[phase].Latest() == nil:
+				unreached = append(unreached, s)
+			case b.Phases[phase].Latest().Decision == report.Go:
+				turned = append(turned, s)
+			}
+		}
+		if len(turned) > 0 {
+			u.Amendment = b.saveTurn(at, u.Amendment, turned)
+		}
+		if len(unreached) > 0 {
+			still = append(still, unsettled{u.Amendment, unreached})
+		}
+	}
+	b.Unsettled = still
+}
+
+// saveTurn returns the amendment as reports show it from now on.
+func (b *book) saveTurn(at time.Time, amendment report.Amendment, turned []standing) report.Amendment {
+	entry := Entry{Kind: KindTurn, Step: turned[0].Step, Actor: amendment.Actor, Amendment: amendment.Entry}
+	for _, s := range turned {
+		was := cmp.Or(string(s.Was), "incomplete")
+		entry.Changes = append(entry.Changes, fmt.Sprintf("turned %s from %s into a go", s.Step, was))
+		amendment.Turned = append(slices.Clip(amendment.Turned), s.Step)
+		if !slices.Contains(b.Turned, s.Step) {
+			b.Turned = append(slices.Clip(b.Turned), s.Step)
+		}
+	}
+	b.append(at, entry)
+	amendment.Changes = slices.Concat(amendment.Changes, entry.Changes)
+
+	// Readers and branches share the list, so it is replaced and not changed.
+	same := func(a report.Amendment) bool { return a.Entry == amendment.Entry }
+	b.Amendments = append(slices.DeleteFunc(slices.Clone(b.Amendments), same), amendment)
+	slices.SortStableFunc(b.Amendments, func(x, y report.Amendment) int { return x.At.Compare(y.At) })
+	return amendment
+}

@@ -1,0 +1,132 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+)
+
+// amendment compares a run with what a draft would make of it. The ledger judges it by its outcome,
+// unless it is exempt. The phrases only explain, so a change that they miss opens no gate.
+func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (journal.Amend, error) {
+	amend := journal.Amend{After: run.Position()}
+	job, err := l.checkedJob(ctx, after, run.Seed)
+	if err != nil {
+		return amend, err
+	}
+	if amend.Outline, err = after.outline(job, run.Seed); err != nil {
+		return amend, err
+	}
+	before, err := l.savedDraft(ctx, run.Inputs)
+	if err != nil {
+		return amend, err
+	}
+	var resolvers population.Difference
+	if amend.Population != run.Population {
+		saved, err := before.roster(jobs.Chunks(ctx, l.store), run.Seed)
+		if err != nil {
+			return amend, err
+		}
+		if resolvers, err = population.Compare(ctx, saved, job.Roster()); err != nil {
+			return amend, err
+		}
+	}
+	amend.Left = journal.Size{Resolvers: resolvers.Left, Users: resolvers.LeftUsers}
+	amend.Exempt = amend.Model == run.Model && resolvers.OnlyObserved() && onlyDatesDiffer(before.plan, after.plan)
+
+	var w wording
+	w.plans(before.plan, after.plan)
+	w.resolvers(run, resolvers, amend.Users)
+	w.others.add(amend.Model != run.Model, "moved from model %s to model %s", run.Model, amend.Model)
+	amend.Loosens, amend.Changes = w.loosens, w.others
+	return amend, nil
+}
+
+// onlyDatesDiffer reports whether two plans are the same but for their names and the dates of their steps.
+func onlyDatesDiffer(before, after *plan.Plan) bool {
+	if len(before.Steps) != len(after.Steps) {
+		return false
+	}
+	moved := *before
+	moved.Name, moved.Steps = after.Name, slices.Clone(before.Steps)
+	for i := range moved.Steps {
+		moved.Steps[i].At = after.Steps[i].At
+	}
+	return moved.Hash() == after.Hash()
+}
+
+// wording holds a phrase for each change. Every later report shows those in loosens, whatever comes of them.
+type wording struct{ loosens, others phrases }
+
+type phrases []string
+
+func (p *phrases) add(applies bool, format string, args ...any) {
+	if applies {
+		*p = append(*p, fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *wording) plans(before, after *plan.Plan) {
+	w.loosens.limits(before.Limits, after.Limits)
+	w.others.add(len(w.loosens) == 0 && !reflect.DeepEqual(before.Limits, after.Limits), "set other limits")
+	from, to := before.Date(before.End), after.Date(after.End)
+	w.loosens.add(after.End < before.End, "brought the end forward from %s to %s", from, to)
+	w.others.add(after.End > before.End, "moved the end from %s to %s", from, to)
+	w.others.add(!reflect.DeepEqual(before.Zone, after.Zone), "changed the zone")
+	w.others.add(!reflect.DeepEqual(before.Sites, after.Sites), "changed the sites")
+	w.others.add(!reflect.DeepEqual(before.Keys, after.Keys), "changed the keys")
+	for _, was := range before.Steps {
+		i := after.StepIndex(was.ID)
+		if i < 0 {
+			w.others.add(true, "dropped the step %s", was.ID)
+			continue
+		}
+		is := after.Steps[i]
+		w.others.add(is.At != was.At, "moved %s from %s to %s", was.ID, before.Date(was.At), after.Date(is.At))
+		is.At = was.At
+		w.others.add(!reflect.DeepEqual(was, is), "changed what %s does", was.ID)
+	}
+	for _, step := range after.Steps {
+		w.others.add(before.StepIndex(step.ID) < 0, "added the step %s", step.ID)
+	}
+}
+
+func (w *wording) resolvers(run journal.Run, d population.Difference, users int64) {
+	w.loosens.add(d.Left > 0, "dropped %s of %s (the largest is %s)",
+		display.Count(d.Left), display.Plural(run.Resolvers, "resolver"), d.LargestLeaver)
+	lost := max(d.LeftUsers, run.Users-users)
+	w.loosens.add(lost > 0, "dropped %s of %s", display.Count(lost), display.Plural(run.Users, "user"))
+	w.others.add(d.Joined > 0, "added %s", display.Plural(d.Joined, "resolver"))
+	w.others.add(users > run.Users, "raised the users from %s to %s", display.Count(run.Users), display.Count(users))
+	w.others.add(d.Altered > 0, "changed the %s of %s", strings.Join(d.Fields, ", "), display.Plural(d.Altered, "resolver"))
+	w.others.add(d.Observed > 0, "brought newer observations of %s", display.Plural(d.Observed, "resolver"))
+	w.others.add(d.Profiles, "changed the profiles")
+	w.others.add(d.Mends, "changed the mends that owners have promised")
+}
+
+func (p *phrases) limits(before, after *plan.Limits) {
+	if before == nil {
+		return
+	}
+	share, duration := input.FormatShare, input.FormatDuration
+	if after == nil {
+		p.add(true, "removed the limits, which allowed %s of users to fail", share(before.UsersFailingPPB))
+		return
+	}
+	p.add(after.UsersFailingPPB > before.UsersFailingPPB, "raised the limit users_failing from %s to %s",
+		share(before.UsersFailingPPB), share(after.UsersFailingPPB))
+	p.add(after.Peak() > before.Peak(), "raised the limit peak from %s to %s", share(before.Peak()), share(after.Peak()))
+	p.add(after.After > before.After, "raised the limit after from %s to %s", duration(before.After), duration(after.After))
+	p.add(after.For > before.For, "raised the limit for from %s to %s", duration(before.For), duration(after.For))
+	excepted := slices.DeleteFunc(slices.Clone(after.Except), func(cause string) bool { return slices.Contains(before.Except, cause) })
+	p.add(len(excepted) > 0, "changed the limits not to count %s", strings.Join(excepted, ", "))
+}

@@ -1,0 +1,180 @@
+package population
+
+import (
+	"context"
+	"reflect"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
+)
+
+// A Difference is how a later population differs from an earlier one. Resolvers are matched by id.
+type Difference struct {
+	// Left counts the resolvers that only the earlier one has, and LeftUsers their users. Joined counts the opposite.
+	Left, LeftUsers, Joined int64
+	// LargestLeaver is the id of the first of those that left with the most users.
+	LargestLeaver string
+	// Observed counts those that differ only by a newer observation of their anchors.
+	Observed int64
+	// Altered counts those that differ in any other way, and Fields names what differs in them.
+	Altered int64
+	Fields  []string
+	// Profiles and Mends are set if those differ.
+	Profiles, Mends bool
+
+	leaverUsers int64
+	fields      fieldSet
+}
+
+// OnlyObserved reports whether nothing differs but newer observations of the same resolvers.
+func (d Difference) OnlyObserved() bool {
+	return d.Left+d.Joined+d.Altered == 0 && !d.Profiles && !d.Mends
+}
+
+// A fieldSet has a bit for each field, and one for the group.
+type fieldSet uint64
+
+const (
+	groupBit fieldSet = 1 << fieldCount
+	// observation holds the fields that observed_at dates.
+	observation fieldSet = 1<<fieldObservedAt | 1<<fieldLearned | 1<<fieldAnchors | 1<<fieldAnchorForm
+)
+
+// Compare finds the Difference between two rosters whose plans have the same start.
+func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
+	if earlier.manifest.Hash() == later.manifest.Hash() {
+		return Difference{}, nil
+	}
+	parts := make([]Difference, earlier.Shards())
+	err := parallel.Each(ctx, len(parts), func(i int) error {
+		s, err := earlier.Shard(i)
+		if err != nil {
+			return err
+		}
+		return parts[i].compareShard(s, later)
+	})
+	d := Difference{
+		Profiles: !reflect.DeepEqual(earlier.manifest.Profiles, later.manifest.Profiles),
+		Mends:    !reflect.DeepEqual(earlier.manifest.Mends, later.manifest.Mends),
+	}
+	for _, part := range parts {
+		d.add(part)
+	}
+	d.Joined = int64(later.Len()-earlier.Len()) + d.Left
+	for f, name := range append(slices.Clip(fieldNames), "group") {
+		if d.fields&(1<<f) != 0 {
+			d.Fields = append(d.Fields, name)
+		}
+	}
+	return d, err
+}
+
+func (d *Difference) add(part Difference) {
+	if part.Left > 0 && (d.Left == 0 || part.leaverUsers > d.leaverUsers) {
+		d.LargestLeaver, d.leaverUsers = part.LargestLeaver, part.leaverUsers
+	}
+	d.Left += part.Left
+	d.LeftUsers += part.LeftUsers
+	d.Observed += part.Observed
+	d.Altered += part.Altered
+	d.fields |= part.fields
+}
+
+func (d *Difference) compareShard(s *Shard, later *Roster) error {
+	was, is := newCellReader(s), new(cellReader)
+	var id []byte
+	for i := range s.Len() {
+		id = s.AppendID(id[:0], i)
+		index, stays, err := later.Find(string(id))
+		if err != nil {
+			return err
+		}
+		if !stays {
+			users := s.Users(i)
+			d.add(Difference{Left: 1, LeftUsers: users, LargestLeaver: string(id), leaverUsers: users})
+			continue
+		}
+		// Ids come mostly in the same order in both, so this seldom happens.
+		if is.Shard == nil || index < is.First || index >= is.First+is.Len() {
+			next, err := later.Shard(later.ShardOf(index))
+			if err != nil {
+				return err
+			}
+			is = newCellReader(next)
+		}
+		j := index - is.First
+		switch differing := was.differing(i, is, j); {
+		case differing == 0:
+		case differing&^observation == 0 && is.observedAt(j) > was.observedAt(i):
+			d.Observed++
+		default:
+			d.Altered++
+			d.fields |= differing
+		}
+	}
+	return nil
+}
+
+// A cellReader gives the fields of a shard's resolvers as they are stored.
+type cellReader struct {
+	*Shard
+	columns [fieldCount]column
+	// cells holds those of the resolver last asked for, who is in group.
+	cells [fieldCount]string
+	group int
+}
+
+func newCellReader(s *Shard) *cellReader {
+	r := &cellReader{Shard: s, group: None}
+	if s.table == nil {
+		return r
+	}
+	in := cursorAt(s.table.columns)
+	for f := 0; f < fieldCount && in.Rest != ""; f++ {
+		c := &r.columns[f]
+		c.values = make([]string, 1+in.upTo(s.Len()))
+		for v := 1; v < len(c.values); v++ {
+			c.values[v] = in.text()
+		}
+		for i := 0; i < s.Len() && len(c.values) > 1; i++ {
+			c.picks = append(c.picks, uint16(in.upTo(len(c.values)-1)))
+		}
+	}
+	return r
+}
+
+func (r *cellReader) seek(i int) {
+	group := r.Group(i)
+	if r.table == nil && group != r.group {
+		clear(r.cells[:])
+		for f, value := range cells(string(r.roster.manifest.Groups[group].Fields)) {
+			r.cells[f] = value
+		}
+	}
+	r.group = group
+	for f := range r.columns {
+		if c := &r.columns[f]; c.picks != nil {
+			r.cells[f] = c.values[c.picks[i]]
+		}
+	}
+}
+
+// differing returns the fields in which its i-th resolver differs from another reader's j-th.
+func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet) {
+	r.seek(i)
+	other.seek(j)
+	for f := range r.cells {
+		if r.cells[f] != other.cells[f] {
+			fields |= 1 << f
+		}
+	}
+	if r.roster.groupNames[r.group] != other.roster.groupNames[other.group] {
+		fields |= groupBit
+	}
+	return fields
+}
+
+func (r *cellReader) observedAt(i int) int64 {
+	d := r.drawing(i, r.key(i))
+	return d.fieldOr(fieldObservedAt, 0)
+}
