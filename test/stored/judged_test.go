@@ -17,11 +17,9 @@ func TestARealRolloverIsJudgedAnewBeforeAKeyIsRevoked(t *testing.T) {
 			check(t, json.Unmarshal(rollcall(t, u.data(), append(args, "--json")...), &r))
 			return r
 		}
-		if !read("report", "real").Phases[0].EarlierRule() {
-			return
-		}
+		stored := read("report", "real")
 		for _, command := range [][]string{{"report", "real"}, {"runs"}} {
-			if shown := string(rollcall(t, u.data(), command...)); !strings.Contains(shown, "earlier rule") {
+			if shown := string(rollcall(t, u.data(), command...)); !strings.Contains(shown, "model "+stored.EarlierModel) {
 				t.Errorf("%s passes off the decision as today's:\n%s", command[0], shown)
 			}
 		}

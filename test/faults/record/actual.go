@@ -51,5 +51,5 @@ func (c *checker) mayRefuseToRecord(call *Call, s state) bool {
 			return true
 		}
 	}
-	return call.Reason == "" && (c.needsReason(s.inputs, s.saved) || c.needsReason(dated, s.saved))
+	return call.Reason == "" && (s.turned || c.needsReason(s.inputs, s.saved) || c.needsReason(dated, s.saved))
 }

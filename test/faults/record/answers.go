@@ -41,6 +41,8 @@ type Entry struct {
 	Performed  string   `json:"performed_at,omitempty"`
 	Reason     string   `json:"reason,omitempty"`
 	Loosens    []string `json:"loosens,omitempty"`
+	Changes    []string `json:"changes,omitempty"`
+	Amendment  string   `json:"amendment,omitempty"`
 	Hash       string   `json:"hash"`
 
 	text string // as received, without white space

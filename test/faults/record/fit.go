@@ -38,7 +38,7 @@ func (c *checker) placeReport(h *history, call *Call) {
 	if slices.ContainsFunc(h.states, fits) {
 		promise, problem = Visible, "does not show the amendments that loosened the run"
 	}
-	c.sight(h, call, promise, problem, func(_ int, s state) bool { return fits(s) && slices.Equal(loosened, s.loosened) })
+	c.sight(h, call, promise, problem, func(_ int, s state) bool { return fits(s) && samePhrases(loosened, s.loosened) })
 }
 
 func (c *checker) reportFits(got *Report, s state) bool {

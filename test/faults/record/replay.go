@@ -23,6 +23,7 @@ func (c *checker) replay(h *history) {
 			applied[r.cause] = true
 		}
 		r.apply()
+		r.settleStakes()
 		if len(c.violations) > known {
 			return
 		}
@@ -94,6 +95,8 @@ func (r *replayer) apply() {
 		r.seal(phase)
 	case kind == "forecast":
 		r.forecast(phase)
+	case kind == "turn":
+		r.turn(phase)
 	case kind == "cancel":
 		r.cancel()
 	case kind == "resume":
@@ -115,7 +118,7 @@ func (r *replayer) create(inputs Inputs) {
 	if r.cause.Kind == Branch {
 		// The parent's inputs are checked with the order of calls.
 		asked.Population, asked.Seed = inputs.Population, inputs.Seed
-		r.target, r.loosened = r.cause.Phase-1, r.runs[r.cause.Parent].loosenedUpTo(r.entry.ParentHead)
+		r.target, r.loosened = r.cause.Phase-1, r.loosenedUpTo(r.runs[r.cause.Parent], r.entry.ParentHead)
 	}
 	if inputs != asked || r.actual != r.cause.Actual {
 		r.fail(Saved, "has other inputs than were sent")
@@ -129,9 +132,10 @@ func (r *replayer) aim(through int) {
 	r.target = max(r.target, through)
 }
 
-func (h *history) loosenedUpTo(head string) (changes []string) {
+func (c *checker) loosenedUpTo(h *history, head string) (changes []string) {
 	for _, entry := range h.entries {
-		if changes = append(changes, entry.Loosens...); entry.Hash == head {
+		changes = c.shown(changes, entry)
+		if entry.Hash == head {
 			break
 		}
 	}
@@ -149,7 +153,8 @@ func (r *replayer) amend(inputs Inputs) {
 	if loosens != (len(r.entry.Loosens) > 0) {
 		r.fail(Visible, "is wrong about what it loosens")
 	}
-	r.loosened = slices.Concat(r.loosened, r.entry.Loosens)
+	r.loosened = r.shown(r.loosened, r.entry)
+	r.noteStakes(inputs)
 	r.adopt(inputs)
 }
 
@@ -209,6 +214,10 @@ func (r *replayer) checkGate() {
 	if r.actual && r.entry.Reason == "" && (r.needsReason(read.inputs, r.saved) || r.needsReason(r.inputs, r.saved)) {
 		r.fail(Gated, "has neither a go nor a reason")
 	}
+	if r.actual && r.entry.Reason == "" && r.turned {
+		r.fail(Gated, "gives no reason after an amendment turned a phase into a go")
+	}
+	r.turned = false
 }
 
 func (r *replayer) seal(phase int) {

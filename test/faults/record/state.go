@@ -10,6 +10,8 @@ type state struct {
 	seals      map[int]Entry // by phase, without the superseded ones
 	safePoints []Entry       // without the superseded ones
 	loosened   []string      // what its amendments, and its parent's, say of themselves
+	stakes     []stake       // of all its amendments
+	turned     bool          // an amendment has turned a phase into a go since the last irreversible step
 	varied     int           // the bits in which its plans have differed
 
 	actual    bool          // it is the record of a real rollover
