@@ -60,17 +60,11 @@ func (r Run) Kind() string {
 
 // Decision returns the least favourable decision of the sealed phases and forecasts.
 func (r Run) Decision() report.Decision {
-	_, decision := r.Deciding()
-	return decision
-}
-
-// Deciding returns the first step whose phase, sealed or forecast, has the run's Decision. A go has no such step.
-func (r Run) Deciding() (step string, decision report.Decision) {
-	decision = report.Go
+	worst := report.Go
 	for _, phase := range r.Phases {
-		if sealed := phase.Latest(); sealed != nil && decision.Worse(sealed.Decision) != decision {
-			step, decision = phase.Step, sealed.Decision
+		if sealed := phase.Latest(); sealed != nil {
+			worst = worst.Worse(sealed.Decision)
 		}
 	}
-	return step, decision
+	return worst
 }
