@@ -18,9 +18,25 @@ func named(name string) trial {
 	return trials[slices.IndexFunc(trials, func(c trial) bool { return c.name == name })]
 }
 
+// playedQueries returns those of the whole plan, by site.
+func playedQueries(t *testing.T, timeline *keyset.Timeline, roster *population.Roster) [][keyset.Transports]reference.Queries {
+	t.Helper()
+	sums := make([][keyset.Transports]reference.Queries, len(timeline.Sites))
+	for _, sites := range must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, reference.Play{Seed: 1})).Queries {
+		for site, transports := range sites {
+			for transport, q := range transports {
+				sum := &sums[site][transport]
+				sum.Offered, sum.Served = sum.Offered+q.Offered, sum.Served+q.Served
+				sum.MostServed = max(sum.MostServed, q.MostServed)
+			}
+		}
+	}
+	return sums
+}
+
 func TestTheLotteryReachesEachCapacityAndNeverPassesIt(t *testing.T) {
 	timeline, roster := named("timeouts spill into TCP").bind(t, 1)
-	for transport, queries := range must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, 1)).Queries[0] {
+	for transport, queries := range playedQueries(t, timeline, roster)[0] {
 		if capacity := timeline.Sites[0].Capacity[transport]; queries.MostServed != capacity {
 			t.Errorf("transport %d served %d in one second, with a capacity of %d", transport, queries.MostServed, capacity)
 		}
@@ -33,7 +49,7 @@ func TestAFloodAndFetchesAtFourFifthsEachLoseThreeInEight(t *testing.T) {
 		groups: list("count: 1000, "+static+"software: once", "count: 200, "+static+"software: once-flooder")}
 	timeline, roster := c.bind(t, 1)
 	load := must.Have(reference.Rehearse(t.Context(), timeline, roster)).Loads[1][0].UDP
-	played := must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, 1)).Queries[0][keyset.UDP]
+	played := playedQueries(t, timeline, roster)[0][keyset.UDP]
 	const want, beforeTheFlood = 3.0 / 8, 20 * input.Hour
 	for name, got := range map[string]float64{
 		"the rule":      float64(load.Dropped) / float64(load.Offered),

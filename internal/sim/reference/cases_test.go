@@ -2,7 +2,6 @@ package reference_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strings"
 )
 
@@ -129,30 +128,4 @@ var trials = []trial{
 		groups: list("count: 2400, "+static+"software: powerdns", "count: 400, software: flooder")},
 	{name: "resolvers that lack the key crowd out others", ttl: "5m", end: "90m", sites: oneSite(30),
 		groups: list("count: 2000, "+static+"software: powerdns", "count: 600, software: unbound, updates: manual, anchors: [K3]")},
-}
-
-// randomTrial returns one that nobody has tuned the rule to.
-func randomTrial(seed uint64) trial {
-	r := rand.New(rand.NewPCG(seed, 13))
-	pick := func(options ...string) string { return options[r.IntN(len(options))] }
-	c := trial{name: fmt.Sprint(seed), ttl: pick("20m", "1h", "2h", "12h"), end: "6h", large: r.IntN(3) == 0}
-	for _, name := range list("a", "b", "c")[:1+r.IntN(3)] {
-		capacity := 2 << r.IntN(6)
-		site := fmt.Sprintf("name: %s, udp_per_second: %d, tcp_per_second: %d", name, capacity<<r.IntN(3), capacity)
-		switch r.IntN(6) {
-		case 0:
-			site += fmt.Sprintf(", outages: [{from: %dm, for: %dm}]", 60+r.IntN(180), 1+r.IntN(40))
-		case 1:
-			site += fmt.Sprintf(", changes: [{at: %dm, udp_per_second: %d, tcp_per_second: %[2]d}]", 60+r.IntN(180), max(capacity/4, 1))
-		}
-		c.sites = append(c.sites, site)
-	}
-	for range 1 + r.IntN(3) {
-		from := 3600 + r.IntN(5400)
-		when := fmt.Sprintf("{uniform: [%ds, %ds]}", from, from+1<<r.IntN(10))
-		c.groups = append(c.groups, fmt.Sprintf("count: %d, %s, restarts: [%s%s]", 500+r.IntN(2000),
-			pick("software: unbound", "software: unbound", "software: bind", "software: knot", "software: rfc5011", static+"software: powerdns", static+"software: eager"),
-			pick("{at: "+when+"}", "{every: 160m, offset: "+when+"}"), pick("", "", ", {mean_gap: 10h}")))
-	}
-	return c
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -19,34 +18,50 @@ var loadErrors = map[string]float64{
 	"retries keep a site down":                 0.2,
 	"a starved site of BIND's probes":          0.55,
 	"BIND's probes beside a short TTL":         0.15,
+	"a slow echo of BIND's probes":             0.06,
 	"an outage ends":                           0.2,
 }
 
-// The engine and Rehearse share the census and Solve, so only this count is independent of both.
-func TestReportedLoadAgreesWithCountingEveryQuery(t *testing.T) {
-	for _, c := range trials {
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
-			timeline, roster := c.bind(t, 1)
-			phases := must.Have(reference.Rehearse(t.Context(), timeline, roster)).Loads
-			for site, transports := range must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, 1)).Queries {
-				for transport, played := range transports {
-					offered, dropped := totalLoad(phases, site, transport)
-					margin := cmp.Or(loadErrors[c.name], 0.05) * float64(played.Offered)
-					lost := played.Offered - played.Served
-					if math.Abs(float64(offered-played.Offered)) > margin || math.Abs(float64(dropped-lost)) > margin {
-						t.Errorf("site %d, transport %d: %d of %d dropped by the rule, %d of %d played", site, transport, dropped, offered, lost, played.Offered)
-					}
-				}
+// meanLoad holds the queries of a whole plan, as a mean over the seeds.
+type meanLoad map[lane]struct{ offered, dropped float64 }
+
+type lane struct{ site, transport int }
+
+func (m meanLoad) add(at lane, offered, dropped int64) {
+	sum := m[at]
+	sum.offered += float64(offered) / float64(*seeds)
+	sum.dropped += float64(dropped) / float64(*seeds)
+	m[at] = sum
+}
+
+func (m meanLoad) addReported(phases [][]report.Site) {
+	for _, sites := range phases {
+		for i, site := range sites {
+			for transport, load := range [...]report.Load{keyset.UDP: site.UDP, keyset.TCP: site.TCP} {
+				m.add(lane{i, transport}, load.Offered, load.Dropped)
 			}
-		})
+		}
 	}
 }
 
-func totalLoad(phases [][]report.Site, site, transport int) (offered, dropped int64) {
+func (m meanLoad) addPlayed(phases [][][keyset.Transports]reference.Queries) {
 	for _, sites := range phases {
-		load := [...]report.Load{keyset.UDP: sites[site].UDP, keyset.TCP: sites[site].TCP}[transport]
-		offered, dropped = offered+load.Offered, dropped+load.Dropped
+		for i, site := range sites {
+			for transport, q := range site {
+				m.add(lane{i, transport}, q.Offered, q.Offered-q.Served)
+			}
+		}
 	}
-	return offered, dropped
+}
+
+// The engine and Rehearse share the census and Solve, so only the played count is independent of both.
+func (c trial) loadsAgree(t *testing.T, rule, played meanLoad) {
+	t.Helper()
+	for at, want := range played {
+		got, margin := rule[at], cmp.Or(loadErrors[c.name], 0.05)*want.offered
+		if math.Abs(got.offered-want.offered) > margin || math.Abs(got.dropped-want.dropped) > margin {
+			t.Errorf("%+v: %.0f of %.0f dropped by the rule, %.0f of %.0f played",
+				at, got.dropped, got.offered, want.dropped, want.offered)
+		}
+	}
 }

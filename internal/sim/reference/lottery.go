@@ -8,85 +8,250 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// Queries counts what one transport of a site was sent.
+// Queries counts what one transport of a site was sent in a phase, while it was in service.
 type Queries struct {
 	Offered, Served int64
-	// MostServed is that of the busiest second.
-	MostServed int64
-
-	second, inSecond int64
+	// MostOffered is that of the busiest second, which is BusiestAt. MostServed may be another's.
+	MostOffered, BusiestAt, MostServed int64
 }
 
 // lottery serves the queries of each second in a random order, until a site's capacity is used up.
 type lottery struct {
-	world   *resolver.World
-	random  *rand.Rand
-	queries [][keyset.Transports]Queries
+	world     *resolver.World
+	random    *rand.Rand
+	unlimited bool
+	// queries is indexed by phase, then by site.
+	queries [][][keyset.Transports]Queries
+
+	now   int64
+	phase int
+	// sites holds how each stands, up to the second until.
+	sites []site
+	until int64
 }
 
-func newLottery(world *resolver.World, random *rand.Rand) *lottery {
-	return &lottery{world: world, random: random, queries: make([][keyset.Transports]Queries, len(world.Sites))}
+// site is one root site in the present second.
+type site struct {
+	// down holds the transports that are out of service.
+	down  overload.Way
+	bytes int
+	lanes [keyset.Transports]lane
+	// unheeded counts, by their way, the queries of the next draw whose answers change nothing.
+	unheeded [1 << keyset.Transports]int64
+	// others lists the sites to which its resolvers may turn, from the next one on.
+	others []int
 }
 
-// hold decides the fate of some queries, with the capacity that is left in their second.
-func (l *lottery) hold(now int64, queries []query) {
-	for i := range queries {
-		q := &queries[i]
-		l.aim(q, now)
-		q.out, q.unanswered = l.out(q.site, q.way, now), false
+// lane is one transport of a site.
+type lane struct {
+	capacity int64
+	// offered and served count the present second, with the draw that is under way.
+	offered, served int64
+	// In that draw, waiting queries have yet to learn their fate, and there are places for so many of them.
+	waiting, places int64
+}
+
+func newLottery(world *resolver.World, random *rand.Rand, unlimited bool) *lottery {
+	n := len(world.Sites)
+	l := &lottery{world: world, random: random, unlimited: unlimited, sites: make([]site, n)}
+	for range world.Phases {
+		l.queries = append(l.queries, make([][keyset.Transports]Queries, n))
 	}
-	// Each transport has its own order, or the winners over UDP would be first in line for TCP.
-	for transport := range keyset.Transports {
-		l.random.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
-		for i := range queries {
-			if q := &queries[i]; q.way&(1<<transport) != 0 && !q.unanswered {
-				q.unanswered = !l.serves(q.site, transport, now)
+	for home := range n {
+		for distance := 1; distance < n; distance++ {
+			if other := (home + distance) % n; world.Sites[other].Share > 0 {
+				l.sites[home].others = append(l.sites[home].others, other)
 			}
 		}
 	}
+	return l
 }
 
-// aim chooses a query's site and transports. Tries alternate between home and another site that is in service.
-func (l *lottery) aim(q *query, now int64) {
-	home, try := int(q.route.Home), int(q.try)
-	if !q.dropped && q.first == 0 {
-		try = 0 // Silence from a site that is out does not send it to TCP.
+// open prepares a draw. A second may have several, which share its capacity.
+func (l *lottery) open(now int64) {
+	if now >= l.until {
+		l.survey(now)
 	}
-	q.site, q.way = home, q.route.Way(try, l.world.Sets[l.world.Served[home].SetAt(now)].Bytes)
-	if away := q.try%2 == 1 || q.kind == unheeded && l.out(home, overload.OverUDP, now); !away || q.route.Pinned {
+	if now == l.now {
 		return
 	}
+	l.now = now
+	for i := range l.sites {
+		for transport := range keyset.Transports {
+			lane := &l.sites[i].lanes[transport]
+			lane.offered, lane.served = 0, 0
+		}
+	}
+}
+
+// survey looks up the phase and every site's state.
+func (l *lottery) survey(now int64) {
+	w := l.world
+	for now >= w.Phases[l.phase].To {
+		l.phase++
+	}
+	l.until = w.Phases[l.phase].To
+	for i := range l.sites {
+		s, served := &l.sites[i], w.Served[i].Stretches[w.Served[i].At(now)]
+		s.down, s.bytes = 0, w.Sets[served.Set].Bytes
+		for transport := range keyset.Transports {
+			out, outUntil := keyset.Within(w.Sites[i].Outages[transport], now)
+			if out {
+				s.down |= 1 << transport
+			}
+			capacity, capacityUntil := w.Sites[i].CapacityAt(transport, now)
+			if l.unlimited {
+				capacity = keyset.Unlimited
+			}
+			s.lanes[transport].capacity = capacity
+			l.until = min(l.until, served.To, outUntil, capacityUntil)
+		}
+	}
+}
+
+// elsewhere draws by share one of the other sites that are in service. Without any, it returns the resolver's home.
+func (l *lottery) elsewhere(route *overload.Route, way overload.Way) int {
+	chosen := int(route.Home)
+	if route.Pinned {
+		return chosen
+	}
 	var total int64
-	for i := range l.world.Sites {
-		if share := l.world.Sites[i].Share; i != home && share > 0 && !l.out(i, q.way, now) {
-			if total += share; l.random.Int64N(total) < share {
-				q.site = i
+	for _, other := range l.sites[route.Home].others {
+		if l.sites[other].down&way != 0 {
+			continue
+		}
+		share := l.world.Sites[other].Share
+		total += share
+		if total == share || l.random.Int64N(total) < share {
+			chosen = other
+		}
+	}
+	return chosen
+}
+
+// aim chooses a try's site and transports. Tries alternate between home and another site that is in service.
+func (l *lottery) aim(t *try) {
+	number := int(t.number)
+	if !t.dropped && t.first == 0 {
+		number = 0 // Silence from a site that is out does not send it to TCP.
+	}
+	t.site, t.way = int(t.route.Home), t.route.Way(number, l.sites[t.route.Home].bytes)
+	if t.number%2 == 1 {
+		t.site = l.elsewhere(t.route, t.way)
+	}
+	t.out, t.unanswered = l.sites[t.site].down&t.way != 0, false
+}
+
+func (l *lottery) enterRepeat(t *try) {
+	l.aim(t)
+	l.sites[t.site].unheeded[t.way]++
+}
+
+// enterFlood adds some of a flood's queries to the next draw. One for a site that is out goes to another.
+func (l *lottery) enterFlood(f *flood, queries int64) {
+	home := &l.sites[f.route.Home]
+	way := f.route.Way(0, home.bytes)
+	if f.turns == 1 && home.down&overload.OverUDP == 0 {
+		home.unheeded[way] += queries
+		return
+	}
+	for range queries {
+		to := home
+		if distance := f.turn % (len(home.others) + 1); distance > 0 {
+			to = &l.sites[home.others[distance-1]]
+		}
+		if to.down&overload.OverUDP != 0 {
+			to = &l.sites[l.elsewhere(f.route, way)]
+		}
+		to.unheeded[way]++
+		f.turn = (f.turn + 1) % f.turns
+	}
+}
+
+// hold decides the fate of some tries, among the unheeded queries that have been entered.
+// A reply that is too large must win over UDP, and then again over TCP.
+func (l *lottery) hold(tries []try) {
+	for i := range tries {
+		l.aim(&tries[i])
+	}
+	for transport := range keyset.Transports {
+		over := overload.Way(1 << transport)
+		enters := func(t *try) bool { return t.way&over != 0 && !t.unanswered }
+		for i := range tries {
+			if t := &tries[i]; enters(t) && t.from.loads {
+				l.sites[t.site].lanes[transport].waiting++
 			}
 		}
-	}
-}
-
-func (l *lottery) out(site int, way overload.Way, now int64) bool {
-	for transport := range keyset.Transports {
-		if out, _ := keyset.Within(l.world.Sites[site].Outages[transport], now); out && way&(1<<transport) != 0 {
-			return true
+		for i := range l.sites {
+			l.allot(i, transport)
+		}
+		// Those that take no place go first, while the odds are still everybody's.
+		for i := range tries {
+			if t := &tries[i]; enters(t) && !t.from.loads {
+				t.unanswered = !l.sites[t.site].lanes[transport].lucky(l.random)
+			}
+		}
+		for i := range tries {
+			if t := &tries[i]; enters(t) && t.from.loads {
+				t.unanswered = !l.sites[t.site].lanes[transport].draw(l.random)
+			}
+		}
+		for i := range l.sites {
+			l.sites[i].drawUnheeded(transport, l.random)
 		}
 	}
-	return false
 }
 
-func (l *lottery) serves(site int, transport keyset.Transport, now int64) bool {
-	if l.out(site, 1<<transport, now) {
-		return false
+// allot gives the queries that wait at a lane what is left of its second, and counts them.
+func (l *lottery) allot(index int, transport keyset.Transport) {
+	s, over := &l.sites[index], overload.Way(1<<transport)
+	lane := &s.lanes[transport]
+	lane.waiting += s.unheeded[over]
+	if transport == keyset.UDP {
+		lane.waiting += s.unheeded[overload.OverUDP|overload.OverTCP]
 	}
-	q := &l.queries[site][transport]
-	if q.Offered++; q.second != now {
-		q.second, q.inSecond = now, 0
+	if s.down&over != 0 {
+		lane.places = 0
+		return
 	}
-	if capacity, _ := l.world.Sites[site].CapacityAt(transport, now); q.inSecond >= capacity {
-		return false
+	lane.places = lane.capacity - lane.served
+	served := min(lane.waiting, lane.places)
+	lane.offered, lane.served = lane.offered+lane.waiting, lane.served+served
+
+	q := &l.queries[l.phase][index][transport]
+	q.Offered, q.Served = q.Offered+lane.waiting, q.Served+served
+	q.MostServed = max(q.MostServed, lane.served)
+	if lane.offered > q.MostOffered {
+		q.MostOffered, q.BusiestAt = lane.offered, l.now
 	}
-	q.Served, q.inSecond = q.Served+1, q.inSecond+1
-	q.MostServed = max(q.MostServed, q.inSecond)
-	return true
+}
+
+// drawUnheeded ends a lane's draw. Only the fate of those that go on to TCP matters.
+func (s *site) drawUnheeded(transport keyset.Transport, random *rand.Rand) {
+	lane := &s.lanes[transport]
+	if transport == keyset.UDP {
+		for range s.unheeded[overload.OverUDP|overload.OverTCP] {
+			if lane.draw(random) {
+				s.unheeded[overload.OverTCP]++
+			}
+		}
+	} else {
+		clear(s.unheeded[:])
+	}
+	lane.waiting = 0
+}
+
+// lucky reports whether one of the waiting would get a place.
+func (l *lane) lucky(random *rand.Rand) bool {
+	return l.places > 0 && (l.places >= l.waiting || random.Int64N(l.waiting) < l.places)
+}
+
+// draw decides for one of the waiting. Deciding for all in turn is the same as serving them in a random order.
+func (l *lane) draw(random *rand.Rand) (served bool) {
+	served = l.lucky(random)
+	l.waiting--
+	if served {
+		l.places--
+	}
+	return served
 }

@@ -1,24 +1,54 @@
 package reference
 
+import (
+	"container/heap"
+
+	"halvard.example/rollcall/keyset"
+)
+
 // queue is a heap of actors, the one whose event comes first on top.
-type queue []*actor
+type queue []queued
 
-func (q queue) Len() int { return len(q) }
-
-func (q queue) Less(i, j int) bool {
-	a, b := q[i].Next(), q[j].Next()
-	return a < b || a == b && q[i].rank < q[j].rank
+// queued keeps an actor's place in time beside it, so that comparing two reads neither.
+type queued struct {
+	*actor
+	at    int64
+	order int
 }
 
-func (q queue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].position, q[j].position = i, j
+func (q *queue) add(a *actor) {
+	a.position = len(*q)
+	heap.Push(q, queued{a, a.Next(), a.rank})
 }
 
-func (q *queue) Push(a any) {
-	pushed := a.(*actor)
-	pushed.position, *q = len(*q), append(*q, pushed)
+// move puts an actor in its place, after its next event may have changed.
+func (q *queue) move(a *actor) {
+	(*q)[a.position].at = a.Next()
+	heap.Fix(q, a.position)
 }
+
+// next returns the second of the first event.
+func (q *queue) next() int64 {
+	if len(*q) == 0 {
+		return keyset.Never
+	}
+	return (*q)[0].at
+}
+
+func (q *queue) Len() int { return len(*q) }
+
+func (q *queue) Less(i, j int) bool {
+	a, b := &(*q)[i], &(*q)[j]
+	return a.at < b.at || a.at == b.at && a.order < b.order
+}
+
+func (q *queue) Swap(i, j int) {
+	a, b := &(*q)[i], &(*q)[j]
+	*a, *b = *b, *a
+	a.position, b.position = i, j
+}
+
+func (q *queue) Push(a any) { *q = append(*q, a.(queued)) }
 
 // Pop is never called, since an actor stays to the end.
 func (q *queue) Pop() any { return nil }

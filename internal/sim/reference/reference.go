@@ -4,7 +4,6 @@
 package reference
 
 import (
-	"container/heap"
 	"context"
 	"slices"
 
@@ -101,18 +100,18 @@ type actor struct {
 // play handles every event of every resolver, and returns their accounts.
 func (s *scheduler) play(ctx context.Context, shares *overload.Shares, census *overload.Census) ([][]resolver.Account, error) {
 	accounts, all := s.start(shares, census)
-	for len(all) > 0 && all[0].Next() < s.world.End {
-		a := all[0]
+	for all.next() < s.world.End {
+		a := all[0].actor
 		now := a.Next()
 		for ; a.Next() == now; s.events++ {
 			a.Step()
 			a.Record(now)
 		}
-		heap.Fix(&all, a.position)
+		all.move(a)
 		if a.changesService(now) {
 			for _, client := range a.clients {
 				client.Notice(now)
-				heap.Fix(&all, client.position)
+				all.move(client)
 			}
 		}
 		if s.events%4096 == 0 && ctx.Err() != nil {
@@ -148,7 +147,7 @@ func (s *scheduler) start(shares *overload.Shares, census *overload.Census) (acc
 			caches[at.resolver] = a
 		}
 		a.changesService(-1)
-		heap.Push(&all, a)
+		all.add(a)
 	}
 	return accounts, all
 }

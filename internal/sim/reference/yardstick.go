@@ -1,7 +1,6 @@
 package reference
 
 import (
-	"container/heap"
 	"context"
 	"math/rand/v2"
 
@@ -9,172 +8,133 @@ import (
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
+
+// Play says how every query is played.
+type Play struct {
+	// Seed orders the queries of each second. The resolvers' own draws come from the roster.
+	Seed uint64
+	// Candidate is the one of an opaque resolver's that adds load, or its last if it has too few.
+	// The others are answered as often as the queries around them, but take nothing from those.
+	Candidate int
+	// Unlimited sets every capacity aside.
+	Unlimited bool
+}
 
 // Yardstick is a rehearsal in which every query was played.
 type Yardstick struct {
 	// Records is indexed by resolver, then by phase.
 	Records [][]verdict.Record
-	// Queries holds the whole plan's, by site.
-	Queries [][keyset.Transports]Queries
+	// Queries is indexed by phase, then by site.
+	Queries [][][keyset.Transports]Queries
+
+	resolvers []population.Resolver
+	accounts  [][]resolver.Account
 }
 
 // PlayEveryQuery is what the overload rule is measured against. It runs the same resolvers,
 // but each try, retry and query of a flood enters a lottery by itself, in its own second.
 // It takes as long as there are queries, so it suits only small populations.
-func PlayEveryQuery(ctx context.Context, timeline *keyset.Timeline, roster *population.Roster, seed uint64) (*Yardstick, error) {
-	s := scheduler{world: resolver.NewWorld(timeline)}
+func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.Roster, play Play) (*Yardstick, error) {
+	s := scheduler{world: resolver.NewWorld(t)}
 	if err := s.draw(roster); err != nil {
 		return nil, err
 	}
-	accounts, actors := s.start(overload.Alone(timeline), nil)
-	n := &network{actors: actors, due: map[int64][]query{}, lottery: newLottery(s.world, rand.New(rand.NewPCG(seed, 0)))}
+	accounts, actors := s.start(overload.Alone(t), nil)
+	n := &network{actors: actors, lottery: newLottery(s.world, rand.New(rand.NewPCG(play.Seed, 0)), play.Unlimited)}
 	for _, a := range actors {
-		w := &wire{network: n, actor: a, failed: keyset.Always}
-		a.Wire = w
-		w.followUnheeded(0)
+		at := s.order[a.rank]
+		behaviours := s.resolvers[at.resolver].Behaviours
+		n.connect(a.actor, behaviours[at.behaviour].LossPPB, at.behaviour == min(play.Candidate, len(behaviours)-1))
 	}
-	for now := range timeline.End {
+	for now := range t.End {
 		n.playSecond(now)
 		if now%1024 == 0 && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
 	for _, a := range actors {
-		a.Finish(timeline.End)
+		a.Finish(t.End)
 	}
-	y := &Yardstick{Queries: n.lottery.queries}
+	y := &Yardstick{Queries: n.lottery.queries, resolvers: s.resolvers, accounts: accounts}
 	for _, accounts := range accounts {
-		records := make([]verdict.Record, len(timeline.Phases))
+		records := make([]verdict.Record, len(t.Phases))
 		resolver.Judge(records, accounts)
 		y.Records = append(y.Records, records)
 	}
 	return y, nil
 }
 
+// Reports judges each phase by the plan's limits. They have no sites or digest, and all resolvers are one group.
+func (y *Yardstick) Reports(frames []*report.Frame) []report.Phase {
+	tallies := make([]report.Tally, len(frames))
+	for i, r := range y.resolvers {
+		var failures [][]verdict.Failure
+		for _, account := range y.accounts[i] {
+			failures = append(failures, account.Failures)
+		}
+		for phase, frame := range frames {
+			tally := &tallies[phase]
+			tally.Add(tally.Group(0), &y.Records[i][phase], r.Users)
+			tally.AddCandidates(frame, failures, r.Users)
+		}
+	}
+	phases := make([]report.Phase, len(frames))
+	for i, frame := range frames {
+		phases[i] = frame.Complete(&tallies[i], []string{"all"})
+	}
+	return phases
+}
+
 // network holds the queries that are on their way, by the second in which they reach the root.
 type network struct {
 	actors  queue
-	due     map[int64][]query
+	tries   wheel[try]
+	floods  wheel[*flood]
 	lottery *lottery
 }
 
-// query is one try of a fetch, or one of a resolver's unheeded queries.
-type query struct {
-	from  *wire
-	route *overload.Route
-	kind  resolver.Event
-	// serial numbers the fetch, or the run of unheeded queries.
-	serial int
-	// try counts from zero. Replies get through from the try first on.
-	try, first int64
-	// dropped is set once a site in service has left a try of this fetch unanswered.
-	dropped bool
-
-	// The lottery fills in the rest.
-	site            int
-	way             overload.Way
-	out, unanswered bool
-}
-
-// unheeded is the kind of a query whose answer changes nothing.
-const unheeded = resolver.Fetches
-
+// playSecond holds one lottery for all that is due, and more for whatever its answers set off in the same second.
 func (n *network) playSecond(now int64) {
-	for n.stepActors(now); len(n.due[now]) > 0; n.stepActors(now) {
-		queries := n.take(now)
-		n.lottery.hold(now, queries)
-		for _, q := range queries {
-			if q.kind != unheeded {
-				q.from.conclude(q, now)
+	for {
+		n.stepActors(now)
+		floods, tries := n.floods.take(now), n.tries.take(now)
+		if len(floods)+len(tries) == 0 {
+			return
+		}
+		n.lottery.open(now)
+		for _, f := range floods {
+			n.pour(f, now)
+		}
+		live := tries[:0]
+		for _, t := range tries {
+			if t.repeat {
+				n.lottery.enterRepeat(&t)
+			} else if t.from.awaits(&t) {
+				live = append(live, t)
 			}
 		}
-	}
-}
-
-// take returns the queries of a second, but not those of a fetch or a flood that is over.
-func (n *network) take(now int64) (queries []query) {
-	for len(n.due[now]) > 0 { // A fast flood adds to this very second.
-		due := n.due[now]
-		delete(n.due, now)
-		for _, q := range due {
-			switch {
-			case q.serial != q.from.serials[q.kind]:
-			case q.kind == unheeded:
-				q.from.sendUnheeded(q.route, 1)
-				queries = append(queries, q)
-			case q.from.actor.Timers.Fetch[q.kind].Stage == resolver.Trying:
-				queries = append(queries, q)
-			}
+		n.lottery.hold(live)
+		for _, t := range live {
+			t.from.conclude(t, now)
 		}
 	}
-	return queries
 }
 
 func (n *network) stepActors(now int64) {
-	for len(n.actors) > 0 && n.actors[0].Next() <= now {
-		a := n.actors[0]
+	for n.actors.next() <= now {
+		a := n.actors[0].actor
 		a.Step()
 		a.Record(now)
-		heap.Fix(&n.actors, a.position)
+		n.actors.move(a)
 		a.Wire.(*wire).followUnheeded(now)
 		if a.changesService(now) {
 			for _, client := range a.clients {
 				client.Notice(now)
-				heap.Fix(&n.actors, client.position)
+				n.actors.move(client)
 			}
 		}
-	}
-}
-
-// wire joins one resolver to the network.
-type wire struct {
-	*network
-	actor   *actor
-	serials [unheeded + 1]int
-	// failed is when it last used up its tries.
-	failed int64
-	// rate is that of its unheeded queries, which are evenly spaced. nextAt is the moment of the next.
-	rate   overload.Rate
-	nextAt float64
-}
-
-// Send implements resolver.Wire.
-func (w *wire) Send(kind resolver.Event, route *overload.Route, first, now int64) {
-	w.serials[kind]++
-	w.due[now] = append(w.due[now], query{from: w, route: route, kind: kind, serial: w.serials[kind], first: first})
-}
-
-func (w *wire) followUnheeded(now int64) {
-	if route, rate := w.actor.Unheeded(); rate != w.rate {
-		w.serials[unheeded]++
-		if w.rate, w.nextAt = rate, float64(now+1); rate > 0 {
-			w.sendUnheeded(route, w.lottery.random.Float64())
-		}
-	}
-}
-
-// sendUnheeded queues the next unheeded query, some part of the usual gap after the last.
-func (w *wire) sendUnheeded(route *overload.Route, part float64) {
-	w.nextAt += part * float64(overload.PerSecond) / float64(w.rate)
-	at := int64(w.nextAt)
-	w.due[at] = append(w.due[at], query{from: w, route: route, kind: unheeded, serial: w.serials[unheeded]})
-}
-
-// conclude acts on the fate of a try.
-func (w *wire) conclude(q query, now int64) {
-	if !q.out && (q.unanswered || q.try >= q.first) {
-		// A failure of less than a second would go uncounted.
-		w.actor.Hear(q.kind, q.site, max(now, w.failed+1), !q.unanswered)
-		q.dropped = true
-	}
-	if !q.unanswered && q.try >= q.first {
-		heap.Fix(&w.actors, w.actor.position)
-	} else if q.try++; q.try < int64(q.route.Tries) {
-		at := now + int64(q.route.Gap)
-		w.due[at] = append(w.due[at], q)
-	} else {
-		w.failed = now + int64(q.route.Gap)
 	}
 }

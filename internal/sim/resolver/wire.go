@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -41,17 +42,37 @@ func pauseAtRandom(now, mean int64, key draw.Key) int64 {
 	return now + (key.Exponential(0, mean*perSecond)+perSecond/2)/perSecond
 }
 
-// Unheeded returns the queries that the resolver sends besides those that it gives to its Wire:
-// floods, and the retries of one that fails whatever the root answers.
-func (r *Resolver) Unheeded() (route *overload.Route, rate overload.Rate) {
-	if r.demand().Tries == 0 {
-		return &r.route, 0
+// Unheeded is the queries that a resolver sends besides the fetches that it gives to its Wire.
+// Their answers change nothing.
+type Unheeded struct {
+	// Home is the rate of those that go to its home site: floods, and retries for want of a reply.
+	Home overload.Rate
+	// InTurn is the rate of its retries after a bogus reply. Each round of Turns goes from site to site (tries_when_bogus).
+	InTurn overload.Rate
+	Turns  int
+}
+
+// Unheeded returns what the resolver sends of those, and by which route, for as long as its State stays as it is.
+func (r *Resolver) Unheeded() (route *overload.Route, u Unheeded) {
+	forwards := len(r.Upstreams) > 0 && !r.forwarding.fallenBack
+	if !r.life.on || r.life.crashed || forwards || r.behaviour.Validation == population.Off {
+		return &r.route, u
 	}
-	if c := r.cache.trouble; c != verdict.NoCause && c != verdict.Overload && c != verdict.RootOutage {
-		rate = r.failingRate()
+	p := r.profile
+	switch trouble := r.cache.trouble; {
+	case trouble == verdict.NoCause:
+	case trouble == verdict.Overload, trouble == verdict.RootOutage:
+		// Its own fetches are on the wire, but its users may ask for more (user_query_gap).
+		own := overload.Rate(p.Tries) * every(r.route.Budget()+p.RetryWhenFailing)
+		u.Home = r.failingRate() - own
+	case r.cache.bogus() && p.TriesWhenBogus > 1 && !r.route.Pinned:
+		u.InTurn, u.Turns = min(r.failingRate(), overload.MostQueries), p.TriesWhenBogus
+	default:
+		u.Home = r.failingRate()
 	}
 	if r.cache.flooding {
-		rate += every(r.profile.FloodWhenRevoked)
+		u.Home += every(p.FloodWhenRevoked)
 	}
-	return &r.route, min(rate, overload.MostQueries)
+	u.Home = min(u.Home, overload.MostQueries-u.InTurn)
+	return &r.route, u
 }

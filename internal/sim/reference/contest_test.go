@@ -1,0 +1,170 @@
+package reference_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// A contest sets the engine's reports of one input and seed against those of playing every query.
+type contest struct {
+	inputs
+	seed   uint64
+	job    *engine.Job
+	frames []*report.Frame
+	// candidates is the most that any resolver has.
+	candidates int
+	rule       []report.Phase
+	// played has each phase's worst over the candidates that might add load, and first has the first candidate's.
+	played, first []report.Phase
+}
+
+func newContest(ctx context.Context, in inputs, seed uint64) *contest {
+	p := must.Have(plan.Parse("plan.yaml", []byte(in.plan)))
+	people := must.Have(population.Parse("population.yaml", []byte(in.population)))
+	c := &contest{inputs: in, seed: seed, job: must.Have(engine.NewJob(p, people.Manifest, people.Chunks, seed))}
+	c.frames, c.candidates = must.Have(report.NewFrames(p, c.job.Timeline())), mostCandidates(c.job.Roster())
+	var err error
+	if c.rule, _, err = c.job.Run(ctx, engine.Options{Threads: 1}); err != nil {
+		panic(err)
+	}
+	c.played, c.first = c.judge(ctx, seed)
+	return c
+}
+
+func mostCandidates(roster *population.Roster) int {
+	most := 1
+	var drawn population.Resolver
+	for i := range roster.Shards() {
+		shard := must.Have(roster.Shard(i))
+		for j := range shard.Len() {
+			shard.Draw(j, &drawn)
+			most = max(most, len(drawn.Behaviours))
+		}
+	}
+	return most
+}
+
+func (c *contest) play(ctx context.Context, play reference.Play) *reference.Yardstick {
+	return must.Have(reference.PlayEveryQuery(ctx, c.job.Timeline(), c.job.Roster(), play))
+}
+
+// judge plays one lottery with each candidate's load. A phase on which they disagree is undecided.
+func (c *contest) judge(ctx context.Context, lottery uint64) (worst, first []report.Phase) {
+	first = c.play(ctx, reference.Play{Seed: lottery}).Reports(c.frames)
+	worst = slices.Clone(first)
+	for candidate := 1; candidate < c.candidates; candidate++ {
+		for i, p := range c.play(ctx, reference.Play{Seed: lottery, Candidate: candidate}).Reports(c.frames) {
+			if p.Decision != worst[i].Decision {
+				p.Decision, worst[i].Decision = report.Undecided, report.Undecided
+			}
+			if p.Limit.Margin < worst[i].Limit.Margin {
+				worst[i] = p
+			}
+		}
+	}
+	return worst, first
+}
+
+// hopeful returns the phases that are a go only by the rule.
+func (c *contest) hopeful() (phases []int) {
+	for i := range c.rule {
+		if c.rule[i].Decision == report.Go && c.played[i].Decision != report.Go {
+			phases = append(phases, i)
+		}
+	}
+	return phases
+}
+
+// otherSeeds is how often a hopeful contest is held again, in each of two ways.
+const otherSeeds = 4
+
+// beyondSpread returns the hopeful phases that chance does not explain. Either no other lottery among the same
+// resolvers gives a go, and all are further from the rule's margin than from each other. Or no other seed of
+// the whole input gives a go when played, and all but one at most do by the rule.
+func (c *contest) beyondSpread(ctx context.Context) (phases []int) {
+	hopeful := c.hopeful()
+	if len(hopeful) == 0 {
+		return nil
+	}
+	var lotteries [][]report.Phase
+	var others []*contest
+	for seed := c.seed + 1; seed <= c.seed+otherSeeds; seed++ {
+		played, _ := c.judge(ctx, seed)
+		lotteries, others = append(lotteries, played), append(others, newContest(ctx, c.inputs, seed))
+	}
+	for _, i := range hopeful {
+		best, worst := c.played[i].Limit.Margin, c.played[i].Limit.Margin
+		for _, played := range lotteries {
+			best, worst = max(best, played[i].Limit.Margin), min(worst, played[i].Limit.Margin)
+		}
+		var ruleGoes, playedGoes int
+		for _, other := range others {
+			ruleGoes += count(other.rule[i].Decision == report.Go)
+			playedGoes += count(other.played[i].Decision == report.Go)
+		}
+		if best < 0 && c.rule[i].Limit.Margin-best > best-worst || playedGoes == 0 && ruleGoes >= otherSeeds-1 {
+			phases = append(phases, i)
+		}
+	}
+	return phases
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// shortfalls lists where playing at the needed capacities would drop a query.
+// Up to the first that it drops, that is the same as playing without any limit.
+func (c *contest) shortfalls(ctx context.Context) (found []string) {
+	for phase, sites := range c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true}).Queries {
+		for i, transports := range sites {
+			p := &c.rule[phase]
+			loads := [...]report.Load{keyset.UDP: p.Sites[i].UDP, keyset.TCP: p.Sites[i].TCP}
+			for transport, name := range [...]string{keyset.UDP: "UDP", keyset.TCP: "TCP"} {
+				if q := transports[transport]; q.MostOffered > loads[transport].Needed {
+					found = append(found, fmt.Sprintf("in %s, site %s needs %d over %s, but is offered %d in second %d",
+						p.Step, p.Sites[i].Name, loads[transport].Needed, name, q.MostOffered, q.BusiestAt))
+				}
+			}
+		}
+	}
+	return found
+}
+
+// describe sets a phase's two reports side by side.
+func (c *contest) describe(phase int) string {
+	figures := func(p report.Phase) string {
+		overload := verdict.Overload.String()
+		return fmt.Sprintf("%-9s margin %d, worst minute %d users at %ds, overload fails %d for %d s", p.Decision,
+			p.Limit.Margin, p.Limit.WorstUsers, p.Limit.WorstAt.Unix()-c.job.Timeline().Start.Unix(),
+			p.Causes[overload], p.Durations[overload].Seconds)
+	}
+	rule := c.rule[phase]
+	text := fmt.Sprintf("%s\n  rule   %s\n  played %s", rule.Step, figures(rule), figures(c.played[phase]))
+	if rule.Unconfirmed != nil {
+		text += "\n  " + rule.Unconfirmed.String()
+	}
+	return text
+}
+
+func overloadSeconds(phases []report.Phase) (seconds int64) {
+	for _, p := range phases {
+		seconds += p.Durations[verdict.Overload.String()].Seconds
+	}
+	return seconds
+}
+
+func decision(phases []report.Phase) report.Decision { return report.Decisive(phases).Decision }

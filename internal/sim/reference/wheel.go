@@ -1,0 +1,35 @@
+package reference
+
+// wheel holds items by the second in which they are due. Every second must be taken, in order.
+type wheel[T any] struct {
+	slots [wheelSlots][]dated[T]
+	taken []T
+}
+
+const wheelSlots = 512
+
+type dated[T any] struct {
+	at   int64
+	item T
+}
+
+func (w *wheel[T]) add(at int64, item T) {
+	slot := &w.slots[at%wheelSlots]
+	*slot = append(*slot, dated[T]{at, item})
+}
+
+// take removes the items of a second. The list lasts until the next call.
+func (w *wheel[T]) take(now int64) []T {
+	slot := &w.slots[now%wheelSlots]
+	later := (*slot)[:0]
+	w.taken = w.taken[:0]
+	for _, d := range *slot {
+		if d.at == now {
+			w.taken = append(w.taken, d.item)
+		} else {
+			later = append(later, d)
+		}
+	}
+	*slot = later
+	return w.taken
+}

@@ -1,0 +1,133 @@
+package reference
+
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+)
+
+// wire joins one behaviour of a resolver to the network.
+type wire struct {
+	*network
+	actor   *actor
+	lossPPB int64
+	// loads is unset for a candidate whose queries take no capacity.
+	loads bool
+	// serials numbers its fetches, so that the tries of one that is over can be told.
+	serials [resolver.Fetches]int32
+	// failed is when it last used up its tries.
+	failed       int64
+	home, inTurn *flood
+}
+
+// try is one try of a fetch.
+type try struct {
+	from   *wire
+	route  *overload.Route
+	serial int32
+	kind   resolver.Event
+	// number counts from zero. Replies get through from the try first on.
+	number, first uint8
+	// repeat is set if it is sent only because a reply was lost. The model leaves that delay out, so it is only load.
+	repeat bool
+	// dropped is set once a site in service has left a try of this fetch unanswered.
+	dropped bool
+
+	// The lottery fills in the rest.
+	way             overload.Way
+	out, unanswered bool
+	site            int
+}
+
+// flood is a run of evenly spaced queries whose answers change nothing. It is over once its rate is zero.
+type flood struct {
+	route *overload.Route
+	rate  overload.Rate
+	// owed is the part of a query that has built up by the end of the second in which it is next due.
+	owed overload.Rate
+	// Each round of turns queries goes from site to site. turn is the place of the next in its round.
+	turns, turn int
+}
+
+func (n *network) connect(a *actor, lossPPB int64, loads bool) {
+	w := &wire{network: n, actor: a, lossPPB: lossPPB, loads: loads, failed: keyset.Always, home: &flood{}, inTurn: &flood{}}
+	a.Wire = w
+	w.followUnheeded(0)
+}
+
+// Send implements resolver.Wire.
+func (w *wire) Send(kind resolver.Event, route *overload.Route, first, now int64) {
+	w.serials[kind]++
+	w.tries.add(now, try{from: w, route: route, kind: kind, serial: w.serials[kind], first: uint8(first)})
+	if !w.loads || w.lossPPB == 0 {
+		return
+	}
+	for number := uint8(1); number < route.Tries && w.lottery.random.Int64N(draw.Billion) < w.lossPPB; number++ {
+		w.tries.add(now+int64(number)*int64(route.Gap), try{route: route, number: number, repeat: true})
+	}
+}
+
+// awaits reports whether a try belongs to a fetch that is still under way.
+func (w *wire) awaits(t *try) bool {
+	return t.serial == w.serials[t.kind] && w.actor.Timers.Fetch[t.kind].Stage == resolver.Trying
+}
+
+// conclude acts on the fate of a try.
+func (w *wire) conclude(t try, now int64) {
+	if !t.out && (t.unanswered || t.number >= t.first) {
+		// A failure of less than a second would go uncounted.
+		w.actor.Hear(t.kind, t.site, max(now, w.failed+1), !t.unanswered)
+		t.dropped = true
+	}
+	next := now + int64(t.route.Gap)
+	switch {
+	case !t.unanswered && t.number >= t.first:
+		w.actors.move(w.actor)
+	case t.number+1 < t.route.Tries:
+		t.number++
+		w.tries.add(next, t)
+	default:
+		w.failed = next
+	}
+}
+
+// followUnheeded starts and ends floods, after an event in the given second.
+func (w *wire) followUnheeded(now int64) {
+	if !w.loads {
+		return
+	}
+	route, u := w.actor.Unheeded()
+	if u.Home != w.home.rate {
+		w.home = w.replace(w.home, &flood{route: route, rate: u.Home, turns: 1}, now)
+	}
+	if u.InTurn != w.inTurn.rate {
+		w.inTurn = w.replace(w.inTurn, &flood{route: route, rate: u.InTurn, turns: u.Turns}, now)
+	}
+}
+
+// replace ends a flood, and begins another at a random point of its rhythm.
+func (n *network) replace(old, f *flood, now int64) *flood {
+	old.rate = 0
+	if f.rate > 0 {
+		f.owed, f.turn = overload.Rate(n.lottery.random.Int64N(int64(overload.PerSecond))), n.lottery.random.IntN(f.turns)
+		n.resume(f, now)
+	}
+	return f
+}
+
+// pour sends a flood's queries of this second.
+func (n *network) pour(f *flood, now int64) {
+	if f.rate > 0 {
+		n.lottery.enterFlood(f, int64(f.owed/overload.PerSecond))
+		f.owed %= overload.PerSecond
+		n.resume(f, now)
+	}
+}
+
+// resume makes a flood due in the next second that has a query of it.
+func (n *network) resume(f *flood, now int64) {
+	seconds := (overload.PerSecond - f.owed + f.rate - 1) / f.rate
+	f.owed += seconds * f.rate
+	n.floods.add(now+int64(seconds), f)
+}
