@@ -231,6 +231,6 @@ func textStaysText(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	inspect("the link to a story", markup+"-1", "It starts failing")
 
 	b.openRecord(cluster, markup)
-	demand(t, "the tip", b.hover(".matrix .shade-5", 0.5), "stale-anchor in "+markup)
+	demand(t, "the tip", b.hover(".matrix td[data-tip]", 0.5), "stale-anchor in "+markup)
 	inspect("the record", closer, closer+`\u202e`)
 }

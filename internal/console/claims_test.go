@@ -70,6 +70,7 @@ func forecastIsMarked(t *testing.T, b tab, cluster *servicetest.Cluster) {
 // The box loses its cache for 93 minutes, and weeks later fails for good.
 const briefThenLasting = `groups:
   - {name: box, count: 4, owner: maker, updates: manual, upstream: cache}
+  - {name: sound, count: 40, owner: maker, upstream: cache}
   - {name: cache, count: 1, owner: isp, offline: {at: 20d, for: 93m}}`
 
 func lastingCauseLeads(t *testing.T, b tab, cluster *servicetest.Cluster) {
@@ -85,6 +86,7 @@ func lastingCauseLeads(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	b.do(chromedp.Navigate(serve(t, cluster) + "resolver?run=first&id=box-1"))
 	check("the story")
 	b.openRecord(cluster, "first")
+	demand(t, "the first of the causes", b.texts("#causes tbody th")[0], "stale-anchor")
 	check("the record's story")
 }
 

@@ -68,8 +68,9 @@ func (v *view) withoutLimits() *headline {
 	})
 	if worst.Fails > 0 {
 		h.Class = "warn"
-		h.Reason = fmt.Sprintf("In %s, resolvers with %s (%s) fail at some time, mainly of %s.", worst.Name(),
-			display.Plural(worst.UsersFailing, "user"), display.Percent(worst.UsersFailing, v.Run.Users), worst.CausesByUsers()[0])
+		h.Reason = fmt.Sprintf("In %s, resolvers with %s (%s) fail at some time. The most time is lost to %s.",
+			worst.Name(), display.Plural(worst.UsersFailing, "user"), display.Percent(worst.UsersFailing, v.Run.Users),
+			report.Ranked(worst.userMinutes())[0])
 	}
 	return h
 }

@@ -32,31 +32,49 @@ type matrixRow struct {
 
 type cell struct {
 	// Shade runs from 0, for none, up to shades.
-	Shade           int
-	Text, Note, Tip string
+	Shade     int
+	Text, Tip string
+	Notes     []string
 }
 
 // Dense reports whether there are too many phases to write in the cells.
 func (m matrix) Dense() bool { return len(m.Steps) > roomyPhases }
 
-// Failures is the causes of failure, the one that hurts the most users first.
+// Failures is the causes of failure, the one that costs users the most time first.
 func (v *view) Failures() matrix {
 	resolvers := func(s step) map[string]int64 { return s.Causes }
-	m := v.causeMatrix("bad", resolvers, func(s step) map[string]int64 { return s.UsersByCause })
+	m := v.causeMatrix("bad", resolvers, step.userMinutes)
 	for _, row := range m.Rows {
 		for i, s := range m.Steps {
 			if s.Causes[row.Name] == 0 {
 				continue
 			}
 			users, c := s.UsersByCause[row.Name], &row.Cells[i]
-			c.Note, c.Tip = compactUsers(users), tip(c.Tip, display.Plural(users, "user"),
-				"failing for up to "+display.Duration(s.Durations[row.Name].Longest))
+			mean := display.Duration(s.meanSeconds(row.Name))
+			c.Notes = []string{compactUsers(users), mean}
+			c.Tip = tip(c.Tip, display.Plural(users, "user"),
+				"failing for "+mean+" on average, and up to "+display.Duration(s.Durations[row.Name].Longest))
 			if group := s.MainGroup(row.Name); group != "" {
 				c.Tip = tip(c.Tip, "mostly in "+group)
 			}
 		}
 	}
 	return m
+}
+
+func (s step) meanSeconds(cause string) int64 {
+	return s.Durations[cause].Seconds / max(s.Causes[cause], 1)
+}
+
+// userMinutes estimates the harm of each cause, as if all its resolvers failed for their mean time.
+// So a storm of seconds does not come before an anchor that is missing for months.
+func (s step) userMinutes() map[string]int64 {
+	harm := map[string]int64{}
+	for cause, users := range s.UsersByCause {
+		const most = 1 << 62
+		harm[cause] = int64(min(math.Ceil(float64(users)*float64(s.meanSeconds(cause))/60), most))
+	}
+	return harm
 }
 
 func compactUsers(users int64) string {
@@ -80,11 +98,12 @@ func (v *view) Unknowns() matrix {
 
 // Anchors is the resolvers that trust each key at the end of each phase.
 func (v *view) Anchors() matrix {
-	m := v.matrix("accent", v.keysByAge(), func(s step) map[string]int64 { return s.Trusting })
+	trusting := func(s step) map[string]int64 { return s.Trusting }
+	m := v.matrix("accent", v.keysByAge(), trusting, trusting)
 	for r, row := range m.Rows {
 		m.Rows[r].Meaning = describeKey(v.Plan.Keys[row.Name])
 		for i, s := range m.Steps {
-			row.Cells[i].Note = display.Percent(s.Trusting[row.Name], v.Run.Resolvers)
+			row.Cells[i].Notes = []string{display.Percent(s.Trusting[row.Name], v.Run.Resolvers)}
 		}
 	}
 	return m
@@ -98,7 +117,7 @@ func (v *view) causeMatrix(class string, counts, weights func(step) map[string]i
 			highest[cause] = max(highest[cause], weights(s)[cause])
 		}
 	}
-	m := v.matrix(class, report.Ranked(highest), counts)
+	m := v.matrix(class, report.Ranked(highest), counts, weights)
 	for i, row := range m.Rows {
 		cause := verdict.CauseNamed(row.Name)
 		m.Rows[i].Meaning, m.Rows[i].Remedy = cause.Meaning(), cause.Remedy()
@@ -106,11 +125,12 @@ func (v *view) causeMatrix(class string, counts, weights func(step) map[string]i
 	return m
 }
 
-func (v *view) matrix(class string, names []string, counts func(step) map[string]int64) matrix {
+// matrix writes counts in its cells, and shades them by their weights.
+func (v *view) matrix(class string, names []string, counts, weights func(step) map[string]int64) matrix {
 	m := matrix{Class: class, Steps: v.Computed()}
-	var highest int64
+	highest := int64(1)
 	for _, s := range m.Steps {
-		for _, n := range counts(s) {
+		for _, n := range weights(s) {
 			highest = max(highest, n)
 		}
 	}
@@ -123,7 +143,7 @@ func (v *view) matrix(class string, names []string, counts func(step) map[string
 				continue
 			}
 			// The root keeps small causes visible beside a large one.
-			shade := math.Ceil(shades * math.Sqrt(float64(n)/float64(highest)))
+			shade := max(math.Ceil(shades*math.Sqrt(float64(weights(s)[name])/float64(highest))), 1)
 			row.Cells[i] = cell{
 				Shade: int(shade), Text: display.Count(n), Tip: tip(name+" in "+s.Name(), display.Plural(n, "resolver")),
 			}

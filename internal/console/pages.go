@@ -151,15 +151,22 @@ type builder func(context.Context, *view, url.Values) (page, error)
 
 func (p *pages) aboutRun(build builder) handler {
 	return p.withQuorum(func(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+		status := http.StatusOK
 		built, err := steadily(ctx, p.svc, query.Get("run"), func(v *view) (page, error) {
 			built, err := build(ctx, v, query)
+			status = http.StatusOK
+			// A request that this run cannot meet is answered among its other pages.
+			if kind := fault.KindOf(err); kind == fault.BadInput || kind == fault.NotFound || kind == fault.Refused {
+				built, status = page{Name: "error", Body: fault.From(err)}, kind.HTTPStatus()
+				err = nil
+			}
 			built.Title, built.Run = v.Run.Name, &v.Run
 			return built, err
 		})
 		if err != nil {
 			return p.orDeleted(ctx, query.Get("run"), err)
 		}
-		return show(w, http.StatusOK, built)
+		return show(w, status, built)
 	})
 }
 
@@ -184,7 +191,7 @@ func (p *pages) journal(_ context.Context, v *view, _ url.Values) (page, error) 
 
 func (p *pages) study(name string) builder {
 	return func(ctx context.Context, v *view, _ url.Values) (page, error) {
-		s, err := loadStudies(ctx, p.svc, v.Run)
+		s, err := loadStudies(ctx, p.svc, v)
 		return page{Name: name, Body: s}, err
 	}
 }

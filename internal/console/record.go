@@ -60,7 +60,7 @@ func writeRecord(ctx context.Context, svc service.Service, name, release string,
 		if r.CloseUp, err = v.closeUp(); err != nil {
 			return nil, err
 		}
-		if r.studies, err = loadStudies(ctx, svc, v.Run); err != nil {
+		if r.studies, err = loadStudies(ctx, svc, v); err != nil {
 			return nil, err
 		}
 		if err := jobs.CheckModel(v.Run.Inputs); err != nil {

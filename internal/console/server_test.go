@@ -84,7 +84,7 @@ func TestPages(t *testing.T) {
 		{"sensitivity?run=first", 200, []string{"rollcall sensitivity first"}},
 		{"run?run=last", 404, []string{"last"}},
 		{"run?run=first&phase=swich", 400, []string{"did you mean"}},
-		{"resolver?run=first&id=stuck-11", 404, []string{"has no resolver"}},
+		{"resolver?run=first&id=stuck-11", 404, []string{"has no resolver", "owners?run=first"}},
 		{"elsewhere", 404, []string{"no such page"}},
 	} {
 		got := ask(t, "GET", address+c.page, "")

@@ -7,7 +7,6 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/remedy"
 	"halvard.example/rollcall/internal/service/sensitivity"
@@ -20,14 +19,15 @@ type studies struct {
 	Sensitivity *tornado
 }
 
-func loadStudies(ctx context.Context, svc service.Service, run journal.Run) (s studies, err error) {
+func loadStudies(ctx context.Context, svc service.Service, v *view) (s studies, err error) {
+	run := v.Run
 	s.Name = run.Name
 	if s.Remedies, err = service.KeptResult[remedy.Result](ctx, svc, run, remedy.Study); err != nil {
 		return s, err
 	}
 	result, err := service.KeptResult[sensitivity.Result](ctx, svc, run, sensitivity.Study)
 	if result != nil {
-		s.Sensitivity = newTornado(result)
+		s.Sensitivity = newTornado(result, v.limits())
 	}
 	return s, err
 }
@@ -35,7 +35,9 @@ func loadStudies(ctx context.Context, svc service.Service, run journal.Run) (s s
 // A tornado draws each assumption as two bars from the run's own worst minute, on one scale.
 type tornado struct {
 	*sensitivity.Result
-	Rows []tornadoRow
+	// Rows has the assumptions that move the worst minute by more than chance, or turn the decision. Idle has the others.
+	Rows, Idle []tornadoRow
+	Limits     []limit
 	// Middle is the place of the run's own worst minute, and Band what chance can explain.
 	Middle chart.Percent
 	Band   chart.Box
@@ -43,29 +45,71 @@ type tornado struct {
 	Lowest, Highest int64
 }
 
+// A limit is the users that one of the plan's limits allows to fail at once.
+type limit struct {
+	Name  string
+	Users int64
+	// X is its place in a tornado, or nil if it is off the scale.
+	X *chart.Percent
+}
+
+// limits returns none for a plan that has none.
+func (v *view) limits() []limit {
+	for _, s := range v.Computed() {
+		if s.Limit != nil {
+			return []limit{{Name: "users_failing", Users: s.Limit.UsersAllowed}, {Name: "peak", Users: s.Limit.PeakAllowed}}
+		}
+	}
+	return nil
+}
+
 type tornadoRow struct {
 	*sensitivity.Effect
+	// Of is the tornado, for what all its rows draw alike.
+	Of   *tornado
 	Bars []chart.Box
 }
 
 // Parts cuts the label where a line may break.
 func (r tornadoRow) Parts() []string { return strings.SplitAfter(r.Label(), ".") }
 
-func newTornado(result *sensitivity.Result) *tornado {
-	t := &tornado{Result: result}
+func newTornado(result *sensitivity.Result, limits []limit) *tornado {
+	t := &tornado{Result: result, Limits: limits}
 	t.Lowest, t.Highest = result.Span()
+	t.placeLimits()
 	t.Middle, t.Band = t.x(t.WorstUsers), t.box(t.WorstUsers-t.Chance, t.WorstUsers+t.Chance)
 	for _, e := range result.Effects {
-		row := tornadoRow{Effect: e}
+		row := tornadoRow{Effect: e, Of: t}
 		for i, p := range []sensitivity.Point{e.Down, e.Up} {
 			bar := t.box(t.WorstUsers, p.WorstUsers)
 			bar.Class, bar.Y = []string{"down", "up"}[i], chart.Percent(18+32*i)
 			bar.Tip = tip("At "+p.Value, display.Plural(p.WorstUsers, "user")+" in the worst minute", string(p.Decision))
 			row.Bars = append(row.Bars, bar)
 		}
-		t.Rows = append(t.Rows, row)
+		if e.BeyondChance || e.Turn != nil {
+			t.Rows = append(t.Rows, row)
+		} else {
+			t.Idle = append(t.Idle, row)
+		}
 	}
 	return t
+}
+
+// placeLimits widens the scale to hold each limit, unless that would leave the bars too short to read.
+func (t *tornado) placeLimits() {
+	const widest = 3
+	room := widest * (t.Highest - t.Lowest)
+	for _, l := range t.Limits {
+		lowest, highest := min(t.Lowest, l.Users), max(t.Highest, l.Users)
+		if highest-lowest <= room {
+			t.Lowest, t.Highest = lowest, highest
+		}
+	}
+	for i, l := range t.Limits {
+		if t.Lowest <= l.Users && l.Users <= t.Highest {
+			t.Limits[i].X = new(t.x(l.Users))
+		}
+	}
 }
 
 func (t *tornado) x(users int64) chart.Percent {

@@ -56,16 +56,24 @@ func remediesAppear(t *testing.T, b tab, cluster *servicetest.Cluster) {
 }
 
 func tornadoAppears(t *testing.T, b tab, cluster *servicetest.Cluster) {
-	run := rehearse(t, cluster, "first", limited,
+	first := rehearse(t, cluster, "first", limited,
 		"groups: [{name: router, count: 500, updates: package, loss: 0.1%, installs: {at: 5d, anchors: [K1, K2], share: 93%}}]")
 	scratch := scratchOn(cluster)
-	keep(t, scratch, run, sensitivity.Study, must.Have(sensitivity.Find(t.Context(), scratch, run, sensitivity.Query{Factor: 2, Seeds: 3})))
+	keep(t, scratch, first, sensitivity.Study, must.Have(sensitivity.Find(t.Context(), scratch, first, sensitivity.Query{Factor: 2, Seeds: 3})))
 	b.do(chromedp.Navigate(serve(t, cluster) + "sensitivity?run=first"))
 	demand(t, "the first row", b.texts(".tornado tbody tr")[0], "router.installs.share", "now 93%", "go at 9")
 	demand(t, "the longest bar", b.hover(".tornado rect.down", 0.5), "At 86.9%", "no-go")
 	if edges := firstBars(b); edges[0] >= edges[1] || edges[1] != edges[2] || edges[2] >= edges[3] {
 		t.Errorf("the bars have the edges %v, want the higher share's to end where the lower's begins", edges)
 	}
+	demand(t, "the legend", b.within(".allows"), "users_failing allows 25 |", "peak allows 250, off the scale")
+	// The higher share leaves fewer than the limit failing, and the run as it stands has more.
+	limit := run(b, chromedp.Evaluate[float64](`document.querySelector("line.users_failing").getBoundingClientRect().left`))
+	if edges := firstBars(b); limit <= edges[0] || limit >= edges[1] {
+		t.Errorf("the limit is drawn at %v, outside the higher share's bar in %v", limit, edges)
+	}
+	demand(t, "what is folded away", b.within("#idle:not([open])"), "2 assumptions with no effect", "router.loss")
+	forbid(t, "the visible page", b.text(), "router.loss")
 	b.fits("the tornado")
 	b.openRecord(cluster, "first")
 	demand(t, "the record", b.text(), "What the decision rests on", "router.installs.share", "On 3 seeds")
@@ -97,7 +105,7 @@ func decisionLeads(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	for _, c := range []struct{ run, banner, want string }{
 		{"switch", "#decision.bad", "No-go at switch"},
 		{"switch", "#decision.bad", "mainly of stale-anchor"},
-		{"unlimited", "#decision.warn", "mainly of overload"},
+		{"unlimited", "#decision.warn", "lost to overload"},
 		{"amended", "#decision.good", "The margin in switch is 10 users"},
 		{"amended", "#decision + .amendment", "from 5% to 50%"},
 		{"real", "#decision.good", "Go so far"},

@@ -49,10 +49,11 @@ func (v *view) none() string {
 }
 
 func sizeTile(steps []step) tile {
-	largest := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(a.ResponseBytes, b.ResponseBytes) }).ResponseBytes
+	s := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(a.ResponseBytes, b.ResponseBytes) })
+	largest := s.ResponseBytes
 	t := tile{"good", "Largest response", display.Count(largest), "bytes, within " + display.Count(check.CommonBuffer)}
 	if largest > check.CommonBuffer {
-		t.Class, t.Note = "warn", "bytes, over "+display.Count(check.CommonBuffer)
+		t.Class, t.Note = "warn", "bytes, over "+display.Count(check.CommonBuffer)+", in "+s.Name()
 	}
 	return t
 }
@@ -76,6 +77,9 @@ func (v *view) overloadTile() tile {
 	switch {
 	case overloaded > 0:
 		t.Class, t.Note = "bad", "for up to "+display.Duration(longest)
+		if v.ForecastFrom() != nil {
+			t.Note += ", with the forecast"
+		}
 	case len(v.Doubts()) > 0:
 		t.Class, t.Note = "warn", "the load was not confirmed"
 	case unset == 2*int64(len(sites)):

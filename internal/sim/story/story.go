@@ -68,7 +68,11 @@ func (p Phase) Why() (causes []string) {
 	for _, c := range p.Causes {
 		causes = append(causes, c.Cause)
 	}
-	return appendNew(causes, p.Cause, p.Risk)
+	causes = appendNew(causes, p.Cause)
+	if len(causes) > 0 && p.Risk != "" && !slices.Contains(causes, p.Risk) {
+		return append(causes, "risk of "+p.Risk)
+	}
+	return appendNew(causes, p.Risk)
 }
 
 // Behaviour is the timeline of one way in which the resolver may behave.
