@@ -29,13 +29,15 @@ type audit struct {
 	order     []*proposal // as applied by whichever replica was first
 	blobs     [][32]byte  // acknowledged ones
 
-	ledger *journal.Ledger // has applied order, and has never been restarted
-	runs   map[string]*runAudit
+	ledger  *journal.Ledger // has applied order, and has never been restarted
+	runs    map[string]*runAudit
+	revoked map[string]bool // keys
 }
 
 type proposal struct {
 	command journal.Command
-	holders uint // a bit for each replica that has written it
+	write   *write // nil for a coordinator's
+	holders uint   // a bit for each replica that has written it
 	applied bool
 	outcome journal.Outcome
 	// savedIDs are its run's steps just after it was applied. The run may be deleted before the answer leaves.
@@ -43,16 +45,19 @@ type proposal struct {
 }
 
 func newAudit(w *world, replicas int) *audit {
-	return &audit{world: w, majority: replicas/2 + 1, ledger: journal.NewLedger(), runs: map[string]*runAudit{}}
+	return &audit{
+		world: w, majority: replicas/2 + 1, ledger: journal.NewLedger(),
+		runs: map[string]*runAudit{}, revoked: map[string]bool{},
+	}
 }
 
-func (a *audit) label(command journal.Command) []byte {
+func (a *audit) label(command journal.Command, w *write) []byte {
 	encoded, err := command.Encode()
 	if err != nil {
 		a.violate("a command cannot be encoded: %v", err)
 	}
 	labelled := binary.BigEndian.AppendUint32([]byte(labelMark), uint32(len(a.proposals)))
-	a.proposals = append(a.proposals, &proposal{command: command})
+	a.proposals = append(a.proposals, &proposal{command: command, write: w})
 	return append(labelled, encoded...)
 }
 
@@ -77,7 +82,9 @@ func (a *audit) commit(p *proposal, encoded []byte) {
 		a.violate("promise 1: one proposal was applied twice")
 	}
 	p.applied, a.order = true, append(a.order, p)
+	before := a.ledger.Runs()
 	p.outcome, _ = a.ledger.Apply(encoded).(journal.Outcome)
+	a.reviewWrite(p, before)
 	a.counts["command"]++
 	if a.runs[p.command.Run] == nil {
 		a.runs[p.command.Run] = &runAudit{audit: a, name: p.command.Run}
@@ -92,7 +99,7 @@ func (a *audit) acknowledged(labelled []byte) {
 	switch step := p.command.Step; {
 	case !p.applied:
 		a.violate("promise 1: a command was acknowledged when %d replicas had written it", bits.OnesCount(p.holders))
-	case step != nil && p.outcome.Err == nil && !slices.Contains(p.savedIDs, step.ID):
+	case step != nil && p.outcome.Err == nil && !p.outcome.Run.Deleted && !slices.Contains(p.savedIDs, step.ID):
 		a.violate("promise 1: step %s of %s was acknowledged but is not saved", step.ID, p.command.Run)
 	}
 }
@@ -129,6 +136,9 @@ func (a *audit) compareLedgers(replicas []*replicaNode) {
 	for _, r := range replicas {
 		if len(r.machine.ledger.Runs()) != len(a.ledger.Runs()) {
 			a.violate("promise 1: %s ends with a run that was deleted, or without one that was not", r.name)
+		}
+		if r.machine.ledger.Version() != a.ledger.Version() {
+			a.violate("promise 1: %s ends at another version", r.name)
 		}
 		for _, run := range a.ledger.Runs() {
 			want, _ := a.ledger.History(run.Name)

@@ -36,18 +36,21 @@ func call[T any](c *client, serve func(r *replicaNode, answer func(T, error)), d
 }
 
 func (c *client) write(command journal.Command, done func(journal.Run, error)) {
-	call(c, func(r *replicaNode, answer func(journal.Run, error)) {
-		command.At = time.Unix(1_800_000_000, 0).Add(r.stretch(r.now))
-		labelled := c.cluster.audit.label(command)
-		r.core.Propose(labelled, func(applied any, err error) {
-			outcome, _ := applied.(journal.Outcome)
-			if err == nil {
-				c.cluster.audit.acknowledged(labelled)
-				err = outcome.Err
-			}
-			answer(outcome.Run, err)
-		})
-	}, done)
+	call(c, func(r *replicaNode, answer func(journal.Run, error)) { r.propose(command, nil, answer) }, done)
+}
+
+// propose logs a command, which is a copy of the operator's write unless that is nil.
+func (r *replicaNode) propose(command journal.Command, w *write, answer func(journal.Run, error)) {
+	command.At = time.Unix(1_800_000_000, 0).Add(r.stretch(r.now))
+	labelled := r.cluster.audit.label(command, w)
+	r.core.Propose(labelled, func(applied any, err error) {
+		outcome, _ := applied.(journal.Outcome)
+		if err == nil {
+			r.cluster.audit.acknowledged(labelled)
+			err = outcome.Err
+		}
+		answer(outcome.Run, err)
+	})
 }
 
 func (c *client) putBlob(blob []byte, done func(any, error)) {
@@ -72,8 +75,10 @@ func read[T any](r *replicaNode, look func(*journal.Ledger) T, answer func(T, er
 	})
 }
 
-func (c *client) runs(done func([]journal.Run, error)) {
-	call(c, func(r *replicaNode, answer func([]journal.Run, error)) { read(r, (*journal.Ledger).Runs, answer) }, done)
+// runs lists them all, with the journal's version.
+func (c *client) runs(done func(journal.Changes, error)) {
+	look := func(l *journal.Ledger) journal.Changes { return journal.Changes{Version: l.Version(), Runs: l.Runs()} }
+	call(c, func(r *replicaNode, answer func(journal.Changes, error)) { read(r, look, answer) }, done)
 }
 
 // changes is the long poll of journal.Store.

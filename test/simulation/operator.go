@@ -5,20 +5,26 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 )
 
-const firstPlan = "publish@1,switch@2,revoke!@3,remove@4,destroy!@5"
+const (
+	firstPlan = "publish@1,switch@2,revoke!@3,remove@4,destroy!@5"
+	// realPlan is for records of real rollovers, whose steps the operators race with different notes.
+	realPlan = "publish@1,review@2,switch@3"
+)
 
 // operator reads the runs, thinks for a moment, and acts on what it read, which may be stale by then.
 // All operators work on the newest runs, so they race each other.
 type operator struct {
 	client
+	key string
+	// seen is the version of the journal that it last read.
+	seen uint64
 }
 
 func newOperator(c *cluster, name string) *operator {
-	o := &operator{client{cluster: c}}
+	o := &operator{client: client{cluster: c}, key: name}
 	o.process = c.newProcess(name, o.rest)
 	return o
 }
@@ -27,12 +33,13 @@ func (o *operator) rest() { o.after(o.span(time.Second), o.look) }
 
 func (o *operator) look() {
 	o.place = o.random.IntN(len(o.cluster.replicas))
-	o.runs(func(runs []journal.Run, err error) {
+	o.runs(func(all journal.Changes, err error) {
 		if err != nil {
 			o.rest()
 			return
 		}
-		o.after(o.span(200*time.Millisecond), func() { o.decide(runs) })
+		o.seen = all.Version
+		o.after(o.span(200*time.Millisecond), func() { o.decide(all.Runs) })
 	})
 }
 
@@ -47,10 +54,16 @@ func (o *operator) decide(runs []journal.Run) {
 	}
 	open := slices.DeleteFunc(slices.Clone(runs), func(r journal.Run) bool { return r.Saved == len(r.Phases)-1 && r.Halted == "" })
 	switch {
+	case !o.cluster.finishing && o.chance(3):
+		o.revoke(pick(o.world, o.cluster.operators))
+	case !o.cluster.finishing && len(o.cluster.deleted) > 0:
+		o.reuseName()
 	case len(runs) == 0 || len(open) == 0 && !o.cluster.finishing:
 		o.register()
 	case len(open) == 0:
 		o.rest()
+	case open[len(open)-1].Actual:
+		o.perform(open[len(open)-1])
 	case o.cluster.finishing, open[len(open)-1].Halted != "":
 		o.rehearseToEnd(pick(o.world, open))
 	default:
@@ -64,7 +77,7 @@ func (o *operator) decide(runs []journal.Run) {
 		if o.chance(30) {
 			actions = append(actions, o.cancel, o.delete)
 		}
-		if run := open[max(0, len(open)-1-o.random.IntN(2))]; run.Saved+1 < len(run.Phases) {
+		if run := open[max(0, len(open)-1-o.random.IntN(2))]; run.Saved+1 < len(run.Phases) && !run.Actual {
 			pick(o.world, actions)(run)
 		} else {
 			o.rehearseToEnd(run)
@@ -72,25 +85,13 @@ func (o *operator) decide(runs []journal.Run) {
 	}
 }
 
-// submit repeats a command until the journal answers it.
-func (o *operator) submit(command journal.Command) {
-	command.Actor = o.name
-	o.write(command, func(_ journal.Run, err error) {
-		if fault.KindOf(err) == fault.Unavailable {
-			o.after(o.span(time.Second), func() { o.submit(command) })
-		} else {
-			o.rest()
-		}
-	})
-}
-
-// upload saves a new population before the command that names it.
-func (o *operator) upload(population string, command journal.Command) {
+// upload saves a new population before the write that names it.
+func (o *operator) upload(population string, then func()) {
 	o.putBlob([]byte(population), func(_ any, err error) {
 		if err != nil {
 			o.rest()
 		} else {
-			o.submit(command)
+			then()
 		}
 	})
 }
@@ -103,20 +104,53 @@ func (o *operator) unique(kind string) string {
 func (o *operator) register() {
 	in := journal.Inputs{Plan: firstPlan, Population: o.unique("population"), Seed: o.random.Uint64N(3), Model: modelVersion}
 	request := journal.Register{Outline: outline(in), Target: o.random.IntN(3), Background: o.chance(20)}
-	o.upload(in.Population, journal.Command{Run: o.unique("run"), Register: &request})
+	if o.chance(25) {
+		in.Plan = realPlan
+		request = journal.Register{Outline: outline(in), Actual: true}
+	}
+	command := journal.Command{Run: o.unique("run"), Register: &request}
+	o.upload(in.Population, func() { o.ask(journal.Run{}, "register", command) })
+}
+
+// reuseName registers the twin of a deleted run, to which that run's late writes would apply.
+func (o *operator) reuseName() {
+	run := o.cluster.deleted[0]
+	o.cluster.deleted = o.cluster.deleted[1:]
+	request := journal.Register{Outline: outline(run.Inputs), Target: max(0, run.Saved-o.random.IntN(2))}
+	o.ask(journal.Run{}, "register anew", journal.Command{Run: run.Name, Register: &request})
 }
 
 func (o *operator) rehearseToEnd(run journal.Run) {
+	if run.Actual {
+		o.perform(run)
+		return
+	}
 	request := journal.Register{Outline: outline(run.Inputs), Target: len(run.Phases) - 1}
-	o.submit(journal.Command{Run: run.Name, Register: &request})
+	o.ask(journal.Run{}, fmt.Sprint("rehearse ", run.Inputs), journal.Command{Run: run.Name, Register: &request})
 }
 
 func (o *operator) cancel(run journal.Run) {
-	o.submit(journal.Command{Run: run.Name, RequestID: o.unique("request"), Cancel: true})
+	o.ask(run, "cancel", journal.Command{Run: run.Name, Cancel: true})
 }
 
 func (o *operator) delete(run journal.Run) {
-	o.submit(journal.Command{Run: run.Name, RequestID: o.unique("request"), Delete: &journal.Delete{Runs: []string{run.Name}}})
+	if o.chance(70) {
+		o.cluster.deleted = append(o.cluster.deleted, run)
+	}
+	o.ask(run, "delete", journal.Command{Run: run.Name, Delete: &journal.Delete{Runs: []string{run.Name}}})
+}
+
+// revoke shuts out an operator, who gets a new key on hearing of it.
+func (o *operator) revoke(member *operator) {
+	revoke := journal.Revoke{Member: member.name, Keys: []string{member.key}}
+	o.write(journal.Command{Revoke: &revoke}, func(journal.Run, error) { o.rest() })
+}
+
+// perform records the next step of a real rollover, in this operator's own words.
+func (o *operator) perform(run journal.Run) {
+	phase := min(run.Saved+1, len(run.Phases)-1)
+	step := journal.Step{ID: run.Phases[phase].Step, After: run.Position(), PerformedAt: time.Unix(int64(phase), 0)}
+	o.ask(run, "step "+step.ID, journal.Command{Run: run.Name, Note: "seen by " + o.name, Step: &step})
 }
 
 // step does not wait for a complete report, and now and then asks for a step that is not next.
@@ -125,7 +159,7 @@ func (o *operator) step(run journal.Run) {
 	if o.chance(10) {
 		phase = pick(o.world, run.Phases)
 	}
-	o.submit(journal.Command{Run: run.Name, Step: &journal.Step{ID: phase.Step, After: run.Position()}})
+	o.ask(run, "step "+phase.Step, journal.Command{Run: run.Name, Step: &journal.Step{ID: phase.Step, After: run.Position()}})
 }
 
 func (o *operator) amend(run journal.Run) {
@@ -136,7 +170,8 @@ func (o *operator) amend(run journal.Run) {
 		in.Plan = o.rewrite(planOf(in), run.Saved).String()
 	}
 	request := journal.Amend{Outline: outline(in), After: run.Position()}
-	o.upload(in.Population, journal.Command{Run: run.Name, RequestID: o.unique("request"), Amend: &request})
+	command := journal.Command{Run: run.Name, Amend: &request}
+	o.upload(in.Population, func() { o.ask(run, fmt.Sprint("amend ", in), command) })
 }
 
 func (o *operator) branch(run journal.Run) {
@@ -146,7 +181,7 @@ func (o *operator) branch(run journal.Run) {
 	request := journal.Branch{
 		Register: journal.Register{Outline: outline(in)}, Parent: run.Name, ParentInputs: run.Inputs, Shared: shared,
 	}
-	o.submit(journal.Command{Run: o.unique("run"), Branch: &request})
+	o.ask(run, "branch", journal.Command{Run: o.unique("run"), Branch: &request})
 }
 
 // rewrite moves, adds or drops one step after the first few, most often the very next.

@@ -32,7 +32,8 @@ func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 	case outcome.Run.Deleted:
 		r.reviewDeletion(command, outcome.Run.Version)
 		return
-	case kind == fault.Refused, kind == fault.NotFound && r.needsDeletedRun(command):
+	case kind == fault.Refused, kind == fault.NotFound && r.needsDeletedRun(command),
+		kind == fault.Forbidden && r.revoked[command.Key]:
 		r.counts["refused"]++
 	case outcome.Err != nil:
 		r.violate("%s failed a well-formed command: %v", r.name, outcome.Err)
@@ -51,6 +52,9 @@ func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 	}
 	if known == 0 {
 		r.epoch = outcome.Run.Epoch
+		if r.deleted > 0 && len(history.Entries) > 0 {
+			r.counts["name reused"]++
+		}
 	}
 	for _, e := range history.Entries[known:] {
 		r.hashes = append(r.hashes, e.Hash)
@@ -59,13 +63,13 @@ func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 	}
 }
 
-// needsDeletedRun reports whether a command is about a run that was deleted, and not registered again.
+// needsDeletedRun reports whether a command is about a run that was deleted, and not registered again before it began.
 func (r *runAudit) needsDeletedRun(command journal.Command) bool {
 	needed := r
 	if command.Branch != nil {
 		needed = r.runs[command.Branch.Parent]
 	}
-	return needed.deleted > 0 && len(needed.hashes) == 0
+	return needed.deleted > 0 && (len(needed.hashes) == 0 || command.Attempt.Since < needed.deleted)
 }
 
 // reviewDeletion begins afresh, since a late request may register the name again.

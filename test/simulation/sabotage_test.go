@@ -81,6 +81,31 @@ var bugs = []bug{
 		caughtAs: "deleted|another outcome",
 	},
 	{
+		name: "apply the write of a revoked key", file: "journal/revocation.go",
+		from: `revoked && c.Key != ""`, to: "revoked && false",
+		caughtAs: "revocation",
+	},
+	{
+		name: "apply a write to a later run of the same name", file: "journal/attempt.go",
+		from: "c.Format < 3 || c.Attempt.Since == 0", to: "true || c.Attempt.Since == 0",
+		caughtAs: "identity",
+	},
+	{
+		name: "forget a request that changed nothing", file: "journal/ledger.go",
+		from: "l.remember(c, c.Run)", to: "",
+		caughtAs: "final answer",
+	},
+	{
+		name: "let a copy outlive the answer to its repeat", file: "journal/attempt.go",
+		from: "case known && a.Refused >= c.Attempt.Since:", to: "case false:",
+		caughtAs: "final answer",
+	},
+	{
+		name: "take another operator's step for a copy", file: "journal/attempt.go",
+		from: "case done && l.losesWording(c, a):", to: "case false:",
+		caughtAs: "lost note",
+	},
+	{
 		name: "drop the gate", file: "journal/book.go",
 		from: "if next.Irreversible && !b.Complete() {", to: "if next.Irreversible && false {",
 		caughtAs: "promise 4",

@@ -3,7 +3,7 @@
 //
 // The decisions are the product's own: replica.Core, journal.Ledger, lead.Machine and dispatch.Pool.
 // The sockets and goroutines around them are replaced, and so is the model of the resolvers.
-// Operators race steps, amendments, branches, cancellations and deletions meanwhile. Checkers that share
+// Meanwhile operators race their writes, delete runs and reuse their names, and lose their keys. Checkers that share
 // no logic with the product watch every command, and once the faults end every run must finish.
 //
 // Only tests use this package.
@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"halvard.example/rollcall/internal/journal"
 )
 
 const (
@@ -74,6 +76,7 @@ type cluster struct {
 
 	calm      time.Duration // when the last fault so far will end
 	finishing bool          // operators only drive the runs to their ends
+	deleted   []journal.Run // runs whose names are to be used again
 	serial    int           // makes names unique
 }
 

@@ -75,7 +75,7 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 	for _, kind := range []string{
 		"crash", "pause", "cut off", "rollback", "power loss", "write refused", "stop", "transfer", "result ignored",
 		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point", "range given back", "result reused",
-		"cancel", "resume", "delete",
+		"cancel", "resume", "delete", "name reused", "revoke", "revoked write", "late copy", "other note",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no schedule had any %q", kind)
