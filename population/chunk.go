@@ -3,21 +3,26 @@ package population
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
 )
 
 // A chunk is its format's version in one byte, followed by a zstd frame of:
 //
-//	the id, group and row number of each row
+//	the id of each row
+//	the names of the rows' groups
+//	each row's group, and its position in the inventory's chunk that holds its id
 //	for each field, its distinct values and then which of them each row has
 //
 // The columns from fieldObservedAt on are left out if they and all after them are empty.
 // Most columns have few distinct values, and each is bound only once.
+//
+// Nothing in a chunk depends on rows far from its own, so populations that differ a little share most chunks.
+// Format 1 has no names, and gives positions among all the population's groups and rows instead.
 
 const maxChunkBytes = 256 << 20
 
@@ -39,6 +44,17 @@ type column struct {
 	picks []uint16
 }
 
+func (c *column) appendTo(out []byte) []byte {
+	out = binary.AppendVarint(out, int64(len(c.values)))
+	for _, value := range c.values {
+		out = appendText(out, value)
+	}
+	for i := 0; i < len(c.picks) && len(c.values) > 0; i++ {
+		out = binary.AppendVarint(out, int64(c.picks[i]))
+	}
+	return out
+}
+
 // packer holds the memory that packing one chunk after another reuses.
 type packer struct {
 	columns [fieldCount]column
@@ -48,15 +64,38 @@ type packer struct {
 
 var packers = sync.Pool{New: func() any { return new(packer) }}
 
-// pack stores rows whose groups are among the sorted groupNames.
-func pack(rows []row, groupNames []string) (Chunk, []byte) {
+// cut splits sorted rows into chunks. Where one ends depends on the ids and not on their
+// positions, so after a row that was added or removed the cuts soon fall where they did before.
+func cut(rows []row) (chunks [][]row) {
+	const fewestRows, oneIn = 500, 512
+	for len(rows) > 0 {
+		n := min(fewestRows, len(rows))
+		for n < min(ShardSize, len(rows)) && xxh3.HashString(rows[n].id)%oneIn != 0 {
+			n++
+		}
+		chunks, rows = append(chunks, rows[:n]), rows[n:]
+	}
+	return chunks
+}
+
+func pack(rows []row) (Chunk, []byte) {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	p.fillColumns(rows)
 
 	out := p.raw[:0]
-	for _, r := range rows {
+	var groupNames []string
+	for i, r := range rows {
 		out = appendText(out, r.id)
+		if i == 0 || r.group != rows[i-1].group {
+			groupNames = append(groupNames, r.group)
+		}
+	}
+	slices.Sort(groupNames)
+	groupNames = slices.Compact(groupNames)
+	out = binary.AppendVarint(out, int64(len(groupNames)))
+	for _, name := range groupNames {
+		out = appendText(out, name)
 	}
 	previous := 0
 	for _, r := range rows {
@@ -69,13 +108,7 @@ func pack(rows []row, groupNames []string) (Chunk, []byte) {
 		columns = columns[:len(columns)-1]
 	}
 	for _, c := range columns {
-		out = binary.AppendVarint(out, int64(len(c.values)))
-		for _, value := range c.values {
-			out = appendText(out, value)
-		}
-		for i := 0; i < len(rows) && len(c.values) > 0; i++ {
-			out = binary.AppendVarint(out, int64(c.picks[i]))
-		}
+		out = c.appendTo(out)
 	}
 	p.raw = out
 	stored := slices.Clone(compressor().EncodeAll(out, []byte{Format}))
@@ -120,82 +153,4 @@ func (c *column) users() *int64 {
 		total += value.Int()
 	}
 	return &total
-}
-
-// table is a chunk in memory.
-type table struct {
-	ids     []string
-	groups  []int32
-	numbers []int32
-	// columns is the part that bind reads.
-	columns string
-
-	*program
-	recipes []recipe
-}
-
-// open fetches a chunk and reads who is in it.
-func (r *Roster) open(c Chunk) (*table, error) {
-	stored, err := r.chunks.Chunk(c.Hash)
-	switch {
-	case err != nil:
-		return nil, err
-	case sha256.Sum256(stored) != c.Hash:
-		return nil, fmt.Errorf("chunk %x of the inventory does not match its hash", c.Hash[:8])
-	case len(stored) == 0 || c.Rows < 1 || c.Rows > ShardSize:
-		return nil, damaged()
-	case stored[0] > Format:
-		return nil, newerFormat(int(stored[0]))
-	}
-	raw, err := decompressor().DecodeAll(stored[1:], nil)
-	in := cursorAt(string(raw))
-	in.Damaged = err != nil
-	t := &table{ids: make([]string, c.Rows), groups: make([]int32, c.Rows), numbers: make([]int32, c.Rows)}
-	for i := range t.ids {
-		t.ids[i] = in.text()
-		in.Damaged = in.Damaged || i > 0 && t.ids[i-1] >= t.ids[i]
-	}
-	number := 0
-	for i := range t.ids {
-		t.groups[i] = int32(in.upTo(len(r.groups) - 1))
-		number += in.upTo(r.total - r.generated - 1 - number)
-		t.numbers[i] = int32(number)
-	}
-	if in.Damaged || t.ids[0] != c.FirstID {
-		return nil, damaged()
-	}
-	t.columns = in.Rest
-	return t, nil
-}
-
-// bind gives each row of an open chunk its recipe.
-func (r *Roster) bind(t *table) error {
-	b, in := newBinder(r), cursorAt(t.columns)
-	b.terms = slices.Grow(b.terms, len(t.columns)/4)
-	t.program, t.recipes = b.program, make([]recipe, len(t.ids))
-	refs := make([]ref, 0, len(t.ids)+1)
-	for f := 0; f < fieldObservedAt || f < fieldCount && in.Rest != ""; f++ {
-		count := in.upTo(len(t.ids))
-		values := in
-		for range count {
-			in.text()
-		}
-		// Values come in the order of their first use, so each is bound at the first row that has it.
-		refs = append(refs[:0], 0)
-		for i := 0; i < len(t.ids) && count > 0; i++ {
-			pick := in.upTo(min(count, len(refs)))
-			if pick == len(refs) {
-				bound, flaw := b.cell(f, values.text())
-				if flaw != nil {
-					return flaw.of(r.generated+int(t.numbers[i]), t.ids[i])
-				}
-				refs = append(refs, bound)
-			}
-			t.recipes[i][f] = refs[pick]
-		}
-	}
-	if !in.Done() {
-		return damaged()
-	}
-	return nil
 }

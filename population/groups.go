@@ -31,7 +31,7 @@ type writtenProfile struct {
 // readGroups reads a YAML or JSON file of groups, profiles and mends.
 func (r *reader) readGroups(file string, data []byte) error {
 	doc := input.Load(file, data)
-	top := doc.Root().Fields("groups", "profiles", "mends", "inventories")
+	top := doc.Root().Fields("groups", "profiles", "mends", "inventories", "include")
 	for _, entry := range top.Get("profiles").Entries() {
 		r.readProfile(entry)
 	}
@@ -49,6 +49,13 @@ func (r *reader) readGroups(file string, data []byte) error {
 		r.readMend(v)
 	}
 	for _, v := range top.Get("inventories").List() {
+		if inventoryFormat(v.Text()) == nil {
+			v.Failf("%s is not an inventory", input.Quote(v.Text())).
+				WithFix("name a CSV or JSON Lines file, or list a file of groups under include")
+		}
+		r.include(v)
+	}
+	for _, v := range top.Get("include").List() {
 		r.include(v)
 	}
 	return doc.Err()
@@ -65,7 +72,7 @@ func (r *reader) readGroup(v input.Value) *writtenGroup {
 	}
 	if other := r.groups[g.Name]; other != nil {
 		name.Failf("there is already a group %s", input.Quote(g.Name)).
-			WithFix("rename this one or the one at %s:%d", other.file, other.line)
+			WithFix("rename this one or the one %s", whereWritten(other.file, other.line))
 	}
 	if g.Count < 0 {
 		count.Failf("%d is negative", g.Count).WithFix("give the number of resolvers")
@@ -120,7 +127,7 @@ func (r *reader) readProfile(entry input.Entry) {
 	}
 	if other := r.profiles[p.Name]; other != nil && (other.Base != p.Base || !maps.Equal(other.Settings, p.Settings)) {
 		entry.Key.Failf("there is already another profile %s", input.Quote(p.Name)).
-			WithFix("rename this one or the one at %s:%d", other.file, other.line)
+			WithFix("rename this one or the one %s", whereWritten(other.file, other.line))
 	}
 	r.profiles[p.Name] = p
 }

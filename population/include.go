@@ -8,10 +8,10 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// Sources names the files that were read, among them the inventories that a file of groups brought in.
+// Sources names the files that were read, among them those that a file of groups brought in.
 func (p *Population) Sources() []string { return slices.Clone(p.files) }
 
-// include queues an inventory that the file being read names, unless it is among the sources already.
+// include queues a file that the file being read names, unless it is among the sources already.
 // Only a file on the disk can bring in another, since one in memory may have come over a network.
 func (r *reader) include(v input.Value) {
 	name := filepath.Join(filepath.Dir(v.File()), v.Text())
@@ -20,9 +20,9 @@ func (r *reader) include(v input.Value) {
 		return path
 	}
 	switch {
-	case !filepath.IsLocal(v.Text()) || inventoryFormat(name) == nil:
-		v.Failf("%s is not an inventory in or below this file's folder", input.Quote(v.Text())).
-			WithFix("name a CSV or JSON Lines file there, or give it with --population")
+	case !filepath.IsLocal(v.Text()):
+		v.Failf("%s is not in or below this file's folder", input.Quote(v.Text())).
+			WithFix("move it there, or give it with --population")
 	case slices.ContainsFunc(r.sources, func(s Source) bool { return absolute(s.Name) == absolute(name) }):
 	case r.sources[len(r.files)-1].Data != nil:
 		v.Failf("a file that is sent cannot name another").WithFix("combine them with `rollcall rehearse`")

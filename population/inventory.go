@@ -29,7 +29,7 @@ type row struct {
 	// cells is what encoder.cell wrote for its fields.
 	cells string
 	origin
-	// number is its position among all rows, by id.
+	// number is its position in its chunk of the inventory.
 	number int32
 }
 

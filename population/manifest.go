@@ -9,8 +9,11 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 )
 
-// Format is the version of manifests and chunks.
-const Format = 1
+// Format is the version of chunks, and of manifests with an inventory. In format 1 a chunk was exactly a shard.
+const Format = 2
+
+// groupsFormat is the version of manifests without an inventory.
+const groupsFormat = 1
 
 // Stated limits.
 const (
@@ -39,7 +42,7 @@ type Manifest struct {
 	Format   int             `json:"format"`
 	Profiles []CustomProfile `json:"profiles,omitempty"`
 	Groups   []Group         `json:"groups"`
-	// Inventory holds the rows by id, one chunk for each shard.
+	// Inventory holds the rows by id. A shard reads the few chunks that its rows fall in.
 	Inventory []Chunk `json:"inventory,omitempty"`
 	// Caches holds a copy of each row that is somebody's upstream,
 	// so that a shard needs no other shard's chunk.
@@ -137,14 +140,14 @@ func (m *Manifest) check() error {
 	if m.Format > Format {
 		return newerFormat(m.Format)
 	}
-	sound, rows := m.Format == Format && len(m.Groups) > 0 && len(m.Groups) <= MaxGroups, 0
+	sound, rows := m.Format >= groupsFormat && len(m.Groups) > 0 && len(m.Groups) <= MaxGroups, 0
 	for i, g := range m.Groups {
 		sound = sound && min(g.Count, g.Rows) >= 0 && max(g.Count, g.Rows) > 0 && max(g.Count, g.Rows) <= MaxResolvers &&
 			(i == 0 || m.Groups[i-1].Name < g.Name)
 		rows += g.Rows
 	}
 	for i, c := range m.Inventory {
-		sound = sound && c.Rows == min(rows, ShardSize) && c.Rows > 0 && (i == 0 || m.Inventory[i-1].FirstID < c.FirstID)
+		sound = sound && c.Rows <= ShardSize && c.Rows > 0 && (i == 0 || m.Inventory[i-1].FirstID < c.FirstID)
 		rows -= c.Rows
 	}
 	switch {

@@ -88,9 +88,15 @@ func (p *Population) locate(err error) error {
 	}
 	if f.index >= p.generated {
 		at := p.rows[f.index-p.generated]
+		if at.line == 0 { // It was stored before.
+			return err
+		}
 		return f.err.At(p.files[at.file], int(at.line))
 	}
 	g := p.groups[f.name]
+	if g.line == 0 {
+		return err
+	}
 	value := &g.fields[f.field]
 	return f.err.At(g.file, cmp.Or(value.lineOf(f.culprit), value.line, g.line))
 }

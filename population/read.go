@@ -41,7 +41,10 @@ func Combine(sources ...Source) (*Population, error) {
 	if len(sources) == 0 {
 		return nil, fault.BadInputf("no population is given").WithFix("name a file with --population")
 	}
-	r := newReader(sources...)
+	return newReader(sources...).combine()
+}
+
+func (r *reader) combine() (*Population, error) {
 	if err := r.readAll(); err != nil {
 		return nil, err
 	}
@@ -71,7 +74,7 @@ type reader struct {
 func newReader(sources ...Source) *reader {
 	return &reader{
 		sources:    slices.Clone(sources),
-		Population: Population{Manifest: &Manifest{Format: Format}, Chunks: Chunks{}, groups: map[string]*writtenGroup{}},
+		Population: Population{Manifest: &Manifest{Format: groupsFormat}, Chunks: Chunks{}, groups: map[string]*writtenGroup{}},
 		profiles:   map[string]*writtenProfile{},
 		encoder:    newEncoder(),
 		rowCounts:  map[string]int{},
@@ -146,30 +149,41 @@ func (r *reader) finish() error {
 	case m.Len() > MaxResolvers:
 		return tooManyResolvers().At(last, 0)
 	}
-	return r.packRows(names)
+	return r.packRows()
 }
 
-func (r *reader) packRows(groupNames []string) error {
+func (r *reader) packRows() error {
 	rows := mergeBatches(r.batches)
 	r.batches, r.rows = nil, make([]origin, len(rows))
-	caches := make([][]row, (len(rows)+ShardSize-1)/ShardSize)
-	err := parallel.Try(len(caches), func(shard int) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	err := parallel.Try((len(rows)+ShardSize-1)/ShardSize, func(shard int) error {
 		for i := shard * ShardSize; i < min((shard+1)*ShardSize, len(rows)); i++ {
 			if err := r.checkID(rows, i); err != nil {
 				return err
 			}
-			rows[i].number, r.rows[i] = int32(i), rows[i].origin
-			if r.encoder.upstreams[rows[i].id] || r.encoder.upstreams[rows[i].group] {
-				caches[shard] = append(caches[shard], rows[i])
-			}
+			r.rows[i] = rows[i].origin
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	r.Manifest.Inventory = r.store(rows, groupNames)
-	r.Manifest.Caches = r.store(slices.Concat(caches...), groupNames)
+	chunks := cut(rows)
+	caches := make([][]row, len(chunks))
+	parallel.For(len(chunks), func(c int) {
+		for i := range chunks[c] {
+			row := &chunks[c][i]
+			row.number = int32(i)
+			if r.encoder.upstreams[row.id] || r.encoder.upstreams[row.group] {
+				caches[c] = append(caches[c], *row)
+			}
+		}
+	})
+	r.Manifest.Format = Format
+	r.Manifest.Inventory = r.store(chunks)
+	r.Manifest.Caches = r.store(cut(slices.Concat(caches...)))
 	return nil
 }
 
@@ -179,23 +193,22 @@ func (r *reader) checkID(rows []row, i int) error {
 	if i > 0 && rows[i-1].id == id {
 		other := rows[i-1].origin
 		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.file], int(at.line)).
-			WithFix("remove or rename this row or the one at %s:%d", r.files[other.file], other.line)
+			WithFix("remove or rename this row or the one %s", whereWritten(r.files[other.file], int(other.line)))
 	}
 	name, n := splitID(id)
 	if g := r.groups[name]; g != nil && n <= g.Count {
 		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.file], int(at.line)).
-			WithFix("rename this row, or the group at %s:%d that generates the same id", g.file, g.line)
+			WithFix("rename this row, or the group %s that generates the same id", whereWritten(g.file, g.line))
 	}
 	return nil
 }
 
-func (r *reader) store(rows []row, groupNames []string) []Chunk {
-	if len(rows) == 0 {
+func (r *reader) store(parts [][]row) []Chunk {
+	if len(parts) == 0 {
 		return nil
 	}
-	shards := slices.Collect(slices.Chunk(rows, ShardSize))
-	chunks, stored := make([]Chunk, len(shards)), make([][]byte, len(shards))
-	parallel.For(len(shards), func(i int) { chunks[i], stored[i] = pack(shards[i], groupNames) })
+	chunks, stored := make([]Chunk, len(parts)), make([][]byte, len(parts))
+	parallel.For(len(parts), func(i int) { chunks[i], stored[i] = pack(parts[i]) })
 	for i, c := range chunks {
 		r.Chunks[c.Hash] = stored[i]
 	}

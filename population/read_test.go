@@ -98,7 +98,14 @@ func TestLargeInventory(t *testing.T) {
 		}
 	}
 	must.Have(roster.Users())
-	same(t, []int{count, count / population.ShardSize, 2}, []int{roster.Len(), roster.Shards(), loads})
+	needed, first := len(pop.Manifest.Caches), 0
+	for _, c := range pop.Manifest.Inventory {
+		if first < shard.First+shard.Len() && first+c.Rows > shard.First {
+			needed++
+		}
+		first += c.Rows
+	}
+	same(t, []int{count, count / population.ShardSize, needed}, []int{roster.Len(), roster.Shards(), loads})
 	same(t, count, len(drawAll(roster)))
 
 	rows[count-5] = strings.Replace(rows[count-5], ",K1,", ",K7,", 1)
@@ -176,12 +183,12 @@ func TestBadInputNamesFileLineAndFix(t *testing.T) {
 }
 
 func TestNewerFormatsAreRefused(t *testing.T) {
-	_, err := population.DecodeManifest([]byte(`{"format": 2, "groups": "different"}`))
+	_, err := population.DecodeManifest([]byte(`{"format": 3, "groups": "different"}`))
 	if err == nil || !strings.Contains(err.Error(), "use a newer release") {
 		t.Errorf("manifest: %v", err)
 	}
 	pop := must.Have(combine("i.csv", "id\nx\n"))
-	replaceChunk(pop, append([]byte{2}, "different"...))
+	replaceChunk(pop, append([]byte{population.Format + 1}, "different"...))
 	if err := pop.Check(testPlan()); err == nil || !strings.Contains(err.Error(), "use a newer release") {
 		t.Errorf("chunk: %v", err)
 	}

@@ -39,6 +39,8 @@ type Roster struct {
 	// mendsOf has a bit for each of an owner's mends.
 	mendsOf          map[string]uint64
 	generated, total int
+	// chunkStarts holds the number of the first row of each of the inventory's chunks.
+	chunkStarts []int
 
 	// The inventory's rows that are somebody's upstream, by id and by index.
 	cacheIDs map[string]int
@@ -105,6 +107,11 @@ func (r *Roster) prepare() error {
 		r.generated += g.Count
 	}
 	r.total, r.cappedProfiles = r.manifest.Len(), new(sync.Map)
+	rows := 0
+	for _, c := range r.manifest.Inventory {
+		r.chunkStarts = append(r.chunkStarts, rows)
+		rows += c.Rows
+	}
 	tables, err := r.openCaches()
 	if err != nil {
 		return err
@@ -129,6 +136,11 @@ func (r *Roster) loadProfiles() error {
 		p, err := custom.derive()
 		if err != nil {
 			return err
+		}
+		// A later release may have built in a name that this population had defined.
+		if i := slices.Index(r.software, custom.Name); i >= 0 {
+			r.profiles[i] = p
+			continue
 		}
 		r.software, r.profiles = append(r.software, custom.Name), append(r.profiles, p)
 	}
@@ -195,7 +207,7 @@ func (r *Roster) Verify() error {
 	if r.planned && len(r.groups)*len(r.timeline.Phases) > MaxGroupPhases {
 		return tooManyGroups(len(r.groups), len(r.timeline.Phases))
 	}
-	return parallel.Try(len(r.manifest.Inventory), func(i int) error {
+	return parallel.Try(r.inventoryShards(), func(i int) error {
 		_, err := r.Shard(r.generatedShards() + i)
 		return err
 	})
@@ -214,7 +226,9 @@ func (r *Roster) Bytes() int {
 func (r *Roster) Groups() []string { return r.groupNames }
 
 // Shards returns the number of shards, which depends only on the population.
-func (r *Roster) Shards() int { return r.generatedShards() + len(r.manifest.Inventory) }
+func (r *Roster) Shards() int { return r.generatedShards() + r.inventoryShards() }
+
+func (r *Roster) inventoryShards() int { return (r.total - r.generated + ShardSize - 1) / ShardSize }
 
 func (r *Roster) generatedShards() int { return (r.generated + ShardSize - 1) / ShardSize }
 
@@ -231,22 +245,26 @@ func (r *Roster) groupOf(index int) int {
 	return sort.Search(len(r.groups), func(g int) bool { return r.groups[g].first > index }) - 1
 }
 
-// Find returns the index of the resolver with an id. It may have to load one chunk.
+// Find returns the index of the resolver with an id. It may have to load two shards.
 func (r *Roster) Find(id string) (index int, ok bool, err error) {
 	if index, ok := r.findGenerated(id); ok {
 		return index, true, nil
 	}
-	chunks := r.manifest.Inventory
-	i := sort.Search(len(chunks), func(i int) bool { return chunks[i].FirstID > id }) - 1
-	if i < 0 {
+	chunk := r.chunkWith(id)
+	if chunk < 0 {
 		return 0, false, nil
 	}
-	s, err := r.Shard(r.generatedShards() + i)
-	if err != nil {
-		return 0, false, err
+	first := r.generated + r.chunkStarts[chunk]
+	for number := r.ShardOf(first); number <= r.ShardOf(first+r.manifest.Inventory[chunk].Rows-1); number++ {
+		s, err := r.Shard(number)
+		if err != nil {
+			return 0, false, err
+		}
+		if row, ok := slices.BinarySearch(s.table.ids, id); row < s.Len() {
+			return s.First + row, ok, nil
+		}
 	}
-	row, ok := slices.BinarySearch(s.table.ids, id)
-	return s.First + row, ok, nil
+	return 0, false, nil
 }
 
 func (r *Roster) findGenerated(id string) (index int, ok bool) {
@@ -268,7 +286,7 @@ func splitID(id string) (group string, n int) {
 	return "", 0
 }
 
-// ID returns the id of the resolver at an index. Unless that is generated or a cache, it loads one chunk.
+// ID returns the id of the resolver at an index. Unless that is generated or a cache, it loads its shard.
 func (r *Roster) ID(index int) (string, error) {
 	s, i, err := r.shardWith(index)
 	if err != nil {

@@ -23,7 +23,7 @@ type Shard struct {
 	firstGroup int
 }
 
-// Shard returns the i-th shard. For an inventory it loads one chunk, unless somebody still holds the shard.
+// Shard returns the i-th shard. For an inventory it loads a few chunks, unless somebody still holds the shard.
 func (r *Roster) Shard(i int) (*Shard, error) {
 	if i < 0 || i >= r.Shards() {
 		return nil, fmt.Errorf("there is no shard %d among %d", i, r.Shards())
@@ -43,9 +43,9 @@ func (r *Roster) Shard(i int) (*Shard, error) {
 	return s, err
 }
 
-// loadShard returns the shard of the inventory's i-th chunk.
+// loadShard returns the inventory's i-th shard.
 func (r *Roster) loadShard(i int) (*Shard, error) {
-	t, err := r.open(r.manifest.Inventory[i])
+	t, err := r.openRows(i*ShardSize, min((i+1)*ShardSize, r.total-r.generated))
 	if err != nil {
 		return nil, err
 	}
@@ -155,13 +155,11 @@ func (r *Roster) Users() (int64, error) {
 			total.Add(users)
 			continue
 		}
-		for first, end := g.first, g.first+g.count; first < end; first = drawn[len(drawn)-1].end {
-			drawn = append(drawn, span{first, min(end, first-first%ShardSize+ShardSize)})
-		}
+		drawn = appendSpans(drawn, 0, span{g.first, g.first + g.count})
 	}
 	for i, c := range r.manifest.Inventory {
-		if first := r.generated + i*ShardSize; c.Users == nil {
-			drawn = append(drawn, span{first, first + c.Rows})
+		if first := r.generated + r.chunkStarts[i]; c.Users == nil {
+			drawn = appendSpans(drawn, r.generated, span{first, first + c.Rows})
 		} else {
 			total.Add(*c.Users)
 		}
@@ -178,8 +176,16 @@ func (r *Roster) Users() (int64, error) {
 	return *r.users, nil
 }
 
-// span is a run of indexes within one shard.
+// span is a run of indexes.
 type span struct{ first, end int }
+
+// appendSpans appends the part of whole that lies in each shard. The shards start at the index origin.
+func appendSpans(spans []span, origin int, whole span) []span {
+	for first := whole.first; first < whole.end; first = spans[len(spans)-1].end {
+		spans = append(spans, span{first, min(whole.end, first-(first-origin)%ShardSize+ShardSize)})
+	}
+	return spans
+}
 
 func (r *Roster) drawUsers(indexes span) (total int64, err error) {
 	s, err := r.Shard(r.ShardOf(indexes.first))

@@ -7,47 +7,63 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // YAML writes all but the inventory's rows as a file of groups. It is empty if there is nothing else.
 func (m *Manifest) YAML() ([]byte, error) {
-	var profiles, groups, mends bytes.Buffer
-	for _, p := range m.Profiles {
-		fmt.Fprintf(&profiles, "  %s:\n    base: %s\n", quoteIfNeeded(p.Name), p.Base)
-		for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
-			fmt.Fprintf(&profiles, "    %s: %s\n", name, quoteIfNeeded(p.Settings[name]))
+	files, err := m.yamlFiles(math.MaxInt)
+	return files[0], err
+}
+
+// yamlFiles is YAML in one file or more, each of which keeps within a size if its items do.
+func (m *Manifest) yamlFiles(size int) ([][]byte, error) {
+	files, lastHeading := [][]byte{nil}, ""
+	var item bytes.Buffer
+	add := func(heading string) {
+		if n := len(files[len(files)-1]); n > 0 && n+len(heading)+item.Len() > size {
+			files, lastHeading = append(files, nil), ""
 		}
+		file := &files[len(files)-1]
+		if heading != lastHeading {
+			*file, lastHeading = append(*file, heading...), heading
+		}
+		*file = append(*file, item.Bytes()...)
+		item.Reset()
+	}
+	for _, p := range m.Profiles {
+		fmt.Fprintf(&item, "  %s:\n    base: %s\n", quoteIfNeeded(p.Name), p.Base)
+		for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
+			fmt.Fprintf(&item, "    %s: %s\n", name, quoteIfNeeded(p.Settings[name]))
+		}
+		add("profiles:\n")
 	}
 	for _, g := range m.Groups {
 		if g.Count == 0 {
 			continue
 		}
-		fmt.Fprintf(&groups, "  - name: %s\n    count: %d\n", quoteIfNeeded(g.Name), g.Count)
-		if err := writeFields(&groups, "    ", g.Fields); err != nil {
-			return nil, err
+		fmt.Fprintf(&item, "  - name: %s\n    count: %d\n", quoteIfNeeded(g.Name), g.Count)
+		if err := writeFields(&item, "    ", g.Fields); err != nil {
+			return files, err
 		}
+		add("groups:\n")
 	}
 	for _, mend := range m.Mends {
-		mends.WriteString("  - owners:\n")
+		item.WriteString("  - owners:\n")
 		for _, owner := range mend.Owners {
-			fmt.Fprintf(&mends, "      - %s\n", quoteIfNeeded(owner))
+			fmt.Fprintf(&item, "      - %s\n", quoteIfNeeded(owner))
 		}
-		if err := errors.Join(writeTerms(&mends, mend.Terms), writeFields(&mends, "    ", mend.Fields)); err != nil {
-			return nil, err
+		if err := errors.Join(writeTerms(&item, mend.Terms), writeFields(&item, "    ", mend.Fields)); err != nil {
+			return files, err
 		}
+		add("mends:\n")
 	}
-	return slices.Concat(section("profiles", &profiles), section("groups", &groups), section("mends", &mends)), nil
-}
-
-func section(name string, body *bytes.Buffer) []byte {
-	if body.Len() == 0 {
-		return nil
-	}
-	return append([]byte(name+":\n"), body.Bytes()...)
+	return files, nil
 }
 
 func writeFields(out *bytes.Buffer, indent string, encoded []byte) error {
@@ -88,32 +104,51 @@ func (m *Manifest) WithYAML(data []byte) (*Manifest, error) {
 	if err := r.finish(); err != nil {
 		return nil, err
 	}
+	r.Manifest.Format = m.Format
 	r.Manifest.Inventory, r.Manifest.Caches = m.Inventory, m.Caches
 	return r.Manifest, nil
 }
 
 // Files writes a population. The first file is all that Read needs: population.csv if there is only an inventory,
-// and otherwise population.yaml, which names inventory.csv if there is one.
+// and otherwise population.yaml, which names inventory.csv and any groups that one file has no room for.
 func (r *Roster) Files(ctx context.Context) ([]Source, error) {
 	if r.generated == 0 && len(r.manifest.Profiles) == 0 && len(r.mends) == 0 {
 		rows, err := r.writeInventory(ctx)
 		return []Source{{"population.csv", rows}}, err
 	}
-	groups, err := r.manifest.YAML()
-	if err != nil || len(r.manifest.Inventory) == 0 {
-		return []Source{{"population.yaml", groups}}, err
+	const roomForNames = 16 << 10
+	texts, err := r.manifest.yamlFiles(input.MaxFileBytes - roomForNames)
+	if err != nil {
+		return nil, err
 	}
-	rows, err := r.writeInventory(ctx)
-	return []Source{{"population.yaml", append([]byte("inventories: [inventory.csv]\n"), groups...)}, {"inventory.csv", rows}}, err
+	files := []Source{{Name: "population.yaml"}}
+	var head string
+	if len(r.manifest.Inventory) > 0 {
+		rows, err := r.writeInventory(ctx)
+		if err != nil {
+			return nil, err
+		}
+		files, head = append(files, Source{"inventory.csv", rows}), "inventories: [inventory.csv]\n"
+	}
+	var names []string
+	for i, text := range texts[1:] {
+		names = append(names, fmt.Sprintf("population-%d.yaml", i+2))
+		files = append(files, Source{names[i], text})
+	}
+	if len(names) > 0 {
+		head += "include: [" + strings.Join(names, ", ") + "]\n"
+	}
+	files[0].Data = append([]byte(head), texts[0]...)
+	return files, nil
 }
 
-// A writtenColumn is one field of a chunk's rows, as the text of their cells. It is nil if they are all empty.
+// A writtenColumn is one field of a shard's rows, as the text of their cells. It is nil if they are all empty.
 type writtenColumn []string
 
 func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
-	chunks := make([][]writtenColumn, len(r.manifest.Inventory))
-	err := parallel.Each(ctx, len(chunks), func(i int) (err error) {
-		chunks[i], err = r.writeChunk(r.generatedShards() + i)
+	shards := make([][]writtenColumn, r.inventoryShards())
+	err := parallel.Each(ctx, len(shards), func(i int) (err error) {
+		shards[i], err = r.writeShard(r.generatedShards() + i)
 		return err
 	})
 	if err != nil {
@@ -121,7 +156,7 @@ func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
 	}
 	used := []int{columnID, columnGroup}
 	for f := range fieldCount {
-		if slices.ContainsFunc(chunks, func(columns []writtenColumn) bool { return columns[f] != nil }) {
+		if slices.ContainsFunc(shards, func(columns []writtenColumn) bool { return columns[f] != nil }) {
 			used = append(used, f)
 		}
 	}
@@ -131,7 +166,7 @@ func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
 		cells[i] = columnNames[f]
 	}
 	_ = table.Write(cells) // A buffer takes everything.
-	for _, columns := range chunks {
+	for _, columns := range shards {
 		for row := range columns[columnID] {
 			for i, f := range used {
 				if cells[i] = ""; columns[f] != nil {
@@ -148,7 +183,7 @@ func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
 	return out.Bytes(), table.Error()
 }
 
-func (r *Roster) writeChunk(number int) ([]writtenColumn, error) {
+func (r *Roster) writeShard(number int) ([]writtenColumn, error) {
 	s, err := r.Shard(number)
 	if err != nil {
 		return nil, err

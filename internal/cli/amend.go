@@ -77,7 +77,7 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 	}
 	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 		if len(files.added) > 0 {
-			if resolvers, request.Inputs, err = enlarged(ctx, svc, request.Run, files.added); err != nil {
+			if resolvers, request.Inputs, err = a.enlarged(ctx, svc, request.Run, files.added); err != nil {
 				return err
 			}
 		}
@@ -96,7 +96,9 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 }
 
 // enlarged returns a run's population combined with more files, and the inputs from which it took that.
-func enlarged(ctx context.Context, svc service.Service, name string, files []string) (*population.Population, *journal.Inputs, error) {
+func (a *app) enlarged(
+	ctx context.Context, svc service.Service, name string, files []string,
+) (*population.Population, *journal.Inputs, error) {
 	run, err := svc.Run(ctx, name)
 	if err != nil {
 		return nil, nil, err
@@ -107,17 +109,13 @@ func enlarged(ctx context.Context, svc service.Service, name string, files []str
 	if err != nil {
 		return nil, nil, err
 	}
-	sources, err := job.Roster().Files(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	for i := range sources {
-		sources[i].Name = "(the run)/" + sources[i].Name
-	}
+	var sources []population.Source
 	for _, file := range files {
 		sources = append(sources, population.Source{Name: file})
 	}
-	combined, err := population.Combine(sources...)
+	combined, err := limited(ctx, a, "reading the population", func(ctx context.Context) (*population.Population, error) {
+		return job.Roster().Extend(ctx, sources...)
+	})
 	return combined, &run.Inputs, err
 }
 

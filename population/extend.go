@@ -1,0 +1,103 @@
+package population
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
+)
+
+// storedName stands for the stored population among the files that are read. Nothing in it has a line.
+const storedName = "the run's population"
+
+// whereWritten says where something was written, after "the one".
+func whereWritten(file string, line int) string {
+	if line == 0 {
+		return "in " + file
+	}
+	return fmt.Sprintf("at %s:%d", file, line)
+}
+
+// Extend returns what Combine would make of the roster's own files and some more. Its rows are taken as they are stored.
+func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, error) {
+	to := newReader(append([]Source{{Name: storedName}}, sources...)...)
+	to.files = []string{storedName}
+	to.Manifest.Mends = slices.Clone(r.manifest.Mends)
+	for _, p := range r.manifest.Profiles {
+		to.profiles[p.Name] = &writtenProfile{CustomProfile: p, file: storedName}
+	}
+	for _, g := range r.manifest.Groups {
+		if g.Count == 0 {
+			continue
+		}
+		g.Rows = 0
+		to.groups[g.Name] = &writtenGroup{Group: g, file: storedName}
+		to.generated += g.Count
+		for f, value := range cells(string(g.Fields)) {
+			if err := to.encoder.noteUpstreams(f, value); err != nil {
+				return nil, err
+			}
+		}
+	}
+	gathered := gathering{reader: to}
+	err := parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
+		e := newEncoder()
+		rows, err := r.unpack(r.manifest.Inventory[i], e)
+		gathered.add(rows, e.upstreams, nil)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return to.combine()
+}
+
+// unpack undoes pack, and tells an encoder whom the rows forward to.
+func (r *Roster) unpack(c Chunk, e *encoder) ([]row, error) {
+	t, err := r.open(c)
+	if err != nil {
+		return nil, err
+	}
+	columns, err := t.readColumns()
+	if err != nil {
+		return nil, err
+	}
+	for f := range columns {
+		for _, value := range columns[f].values {
+			if err := e.noteUpstreams(f, value); err != nil {
+				return nil, err
+			}
+		}
+	}
+	rows := make([]row, len(t.ids))
+	var cells []byte
+	for i, id := range t.ids {
+		cells = cells[:0]
+		for f := range columns {
+			if c := &columns[f]; c.picks != nil && c.picks[i] > 0 {
+				value := c.values[c.picks[i]-1]
+				cells = append(binary.LittleEndian.AppendUint32(append(cells, byte(f)), uint32(len(value))), value...)
+			}
+		}
+		rows[i] = row{id: id, group: r.groupNames[t.groups[i]], cells: string(cells)}
+	}
+	return rows, nil
+}
+
+// noteUpstreams collects the names that a stored value forwards to, as encoding it did.
+func (e *encoder) noteUpstreams(field int, stored string) error {
+	if field != fieldUpstream && field != fieldCandidates {
+		return nil
+	}
+	value, err := decodeCell(field, stored)
+	if err != nil {
+		return err
+	}
+	e.out = nil
+	if err := e.cell(field, &value); err != nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,202 @@
+package population
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sort"
+)
+
+// table is a chunk, or the rows of a shard, in memory.
+type table struct {
+	ids     []string
+	groups  []int32
+	numbers []int32 // positions among all rows
+	// columns is the part that bind reads.
+	columns string
+
+	*program
+	recipes []recipe
+}
+
+// open fetches a chunk and reads who is in it.
+func (r *Roster) open(c Chunk) (*table, error) {
+	stored, err := r.chunks.Chunk(c.Hash)
+	switch {
+	case err != nil:
+		return nil, err
+	case sha256.Sum256(stored) != c.Hash:
+		return nil, fmt.Errorf("chunk %x of the inventory does not match its hash", c.Hash[:8])
+	case len(stored) == 0 || c.Rows < 1 || c.Rows > ShardSize:
+		return nil, damaged()
+	case stored[0] > Format:
+		return nil, newerFormat(int(stored[0]))
+	}
+	raw, err := decompressor().DecodeAll(stored[1:], nil)
+	in := cursorAt(string(raw))
+	in.Damaged = err != nil
+	t := &table{ids: make([]string, c.Rows), groups: make([]int32, c.Rows), numbers: make([]int32, c.Rows)}
+	for i := range t.ids {
+		t.ids[i] = in.text()
+		in.Damaged = in.Damaged || i > 0 && t.ids[i-1] >= t.ids[i]
+	}
+	if stored[0] == 1 {
+		r.readFormat1Places(t, &in)
+	} else {
+		r.readPlaces(t, &in)
+	}
+	if in.Damaged || t.ids[0] != c.FirstID {
+		return nil, damaged()
+	}
+	t.columns = in.Rest
+	return t, nil
+}
+
+// readPlaces reads the groups and numbers of a table's rows.
+func (r *Roster) readPlaces(t *table, in *cursor) {
+	groups := make([]int32, in.upTo(len(t.ids)))
+	for i := range groups {
+		group, known := slices.BinarySearch(r.groupNames, in.text())
+		groups[i], in.Damaged = int32(group), in.Damaged || !known
+	}
+	chunks, home := r.manifest.Inventory, r.chunkWith(t.ids[0])
+	if in.Damaged || home < 0 || len(groups) == 0 {
+		in.Damaged = true
+		return
+	}
+	position := 0
+	for i, id := range t.ids {
+		for home+1 < len(chunks) && chunks[home+1].FirstID <= id {
+			home++
+		}
+		t.groups[i] = groups[in.upTo(len(groups)-1)]
+		position = in.UpTo(int64(position)+in.Int(), chunks[home].Rows-1)
+		t.numbers[i] = int32(r.chunkStarts[home] + position)
+	}
+}
+
+func (r *Roster) readFormat1Places(t *table, in *cursor) {
+	number := 0
+	for i := range t.ids {
+		t.groups[i] = int32(in.upTo(len(r.groups) - 1))
+		number += in.upTo(r.total - r.generated - 1 - number)
+		t.numbers[i] = int32(number)
+	}
+}
+
+// chunkWith returns the inventory's chunk in which an id belongs, or -1 if it comes before all.
+func (r *Roster) chunkWith(id string) int {
+	chunks := r.manifest.Inventory
+	return sort.Search(len(chunks), func(i int) bool { return chunks[i].FirstID > id }) - 1
+}
+
+// openRows returns a table of the inventory's rows from one number up to another, whichever chunks hold them.
+func (r *Roster) openRows(from, to int) (*table, error) {
+	t := new(table)
+	var columns [fieldCount]column
+	for i := sort.SearchInts(r.chunkStarts, from+1) - 1; i < len(r.chunkStarts) && r.chunkStarts[i] < to; i++ {
+		part, err := r.open(r.manifest.Inventory[i])
+		if err != nil {
+			return nil, err
+		}
+		first, end := max(from-r.chunkStarts[i], 0), min(to-r.chunkStarts[i], len(part.ids))
+		if r.chunkStarts[i] == from && len(part.ids) == to-from {
+			return part, nil
+		}
+		stored, err := part.readColumns()
+		if err != nil {
+			return nil, err
+		}
+		if n := len(t.ids); n > 0 && t.ids[n-1] >= part.ids[0] {
+			return nil, damaged()
+		}
+		for f := range columns {
+			columns[f].copyRows(len(t.ids), &stored[f], first, end)
+		}
+		t.ids = append(t.ids, part.ids[first:end]...)
+		t.groups = append(t.groups, part.groups[first:end]...)
+		t.numbers = append(t.numbers, part.numbers[first:end]...)
+	}
+	var encoded []byte
+	for _, c := range columns {
+		c.pad(len(t.ids))
+		encoded = c.appendTo(encoded)
+	}
+	t.columns = string(encoded)
+	return t, nil
+}
+
+// readColumns decodes a table's columns. One without values has no picks.
+func (t *table) readColumns() (*[fieldCount]column, error) {
+	columns, in := new([fieldCount]column), cursorAt(t.columns)
+	for f := 0; f < fieldObservedAt || f < fieldCount && in.Rest != ""; f++ {
+		c := &columns[f]
+		c.values = make([]string, in.upTo(len(t.ids)))
+		for i := range c.values {
+			c.values[i] = in.text()
+		}
+		c.pad(len(t.ids))
+		for i := range c.picks {
+			c.picks[i] = uint16(in.upTo(len(c.values)))
+		}
+	}
+	if !in.Done() {
+		return nil, damaged()
+	}
+	return columns, nil
+}
+
+// pad gives a column that has values a pick for each of so many rows.
+func (c *column) pad(rows int) {
+	if len(c.values) > 0 {
+		c.picks = append(c.picks, make([]uint16, rows-len(c.picks))...)
+	}
+}
+
+// copyRows puts some rows of another column at a position, with only the values that they use.
+func (c *column) copyRows(at int, other *column, first, end int) {
+	if len(other.values) == 0 {
+		return
+	}
+	c.picks = append(c.picks, make([]uint16, at+end-first-len(c.picks))...)
+	own := make([]uint16, len(other.values)+1)
+	for i, pick := range other.picks[first:end] {
+		if pick > 0 && own[pick] == 0 {
+			c.values = append(c.values, other.values[pick-1])
+			own[pick] = uint16(len(c.values))
+		}
+		c.picks[at+i] = own[pick]
+	}
+}
+
+// bind gives each row of a table its recipe.
+func (r *Roster) bind(t *table) error {
+	b, in := newBinder(r), cursorAt(t.columns)
+	b.terms = slices.Grow(b.terms, len(t.columns)/4)
+	t.program, t.recipes = b.program, make([]recipe, len(t.ids))
+	refs := make([]ref, 0, len(t.ids)+1)
+	for f := 0; f < fieldObservedAt || f < fieldCount && in.Rest != ""; f++ {
+		count := in.upTo(len(t.ids))
+		values := in
+		for range count {
+			in.text()
+		}
+		// Values come in the order of their first use, so each is bound at the first row that has it.
+		refs = append(refs[:0], 0)
+		for i := 0; i < len(t.ids) && count > 0; i++ {
+			pick := in.upTo(min(count, len(refs)))
+			if pick == len(refs) {
+				bound, flaw := b.cell(f, values.text())
+				if flaw != nil {
+					return flaw.of(r.generated+int(t.numbers[i]), t.ids[i])
+				}
+				refs = append(refs, bound)
+			}
+			t.recipes[i][f] = refs[pick]
+		}
+	}
+	if !in.Done() {
+		return damaged()
+	}
+	return nil
+}
