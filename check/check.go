@@ -85,6 +85,7 @@ func Plan(p *plan.Plan) (*Result, error) {
 	c.sizes()
 	c.keySizes()
 	c.keyTags()
+	c.ending()
 	slices.SortStableFunc(c.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.Severity, b.Severity), a.At.Compare(b.At)) // "error" sorts before "warning"
 	})

@@ -45,14 +45,15 @@ func (l *Limits) Peak() int64 {
 func (p *Plan) GraceEnd(phase int) int64 {
 	states := p.States()
 	for i := phase; i > 0 && p.Limits != nil; i-- {
-		if !states[i].sameZone(states[i-1]) {
+		if !states[i].SameZone(states[i-1]) {
 			return p.Steps[i-1].At + p.Limits.After
 		}
 	}
 	return 0
 }
 
-func (s State) sameZone(other State) bool {
+// SameZone reports whether the root serves the same keys, signed by the same and with the same TTL, in both states.
+func (s State) SameZone(other State) bool {
 	return s.TTL == other.TTL && slices.Equal(s.Published, other.Published) &&
 		slices.Equal(s.Signers, other.Signers) && slices.Equal(s.Revoked, other.Revoked)
 }

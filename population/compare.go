@@ -42,9 +42,6 @@ const (
 
 // Compare finds the Difference between two rosters whose plans have the same start.
 func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
-	if earlier.manifest.Hash() == later.manifest.Hash() {
-		return Difference{}, nil
-	}
 	parts := make([]Difference, earlier.Shards())
 	err := parallel.Each(ctx, len(parts), func(i int) error {
 		s, err := earlier.Shard(i)

@@ -61,6 +61,8 @@ func (r Run) NeedsReason() string {
 		return "an amendment turned " + strings.Join(r.Turned, ", ") + " into a go"
 	case r.Promised:
 		return "the go rests on promises"
+	case r.Guessed:
+		return "the go rests on assumptions about resolvers that were not read"
 	}
 	return ""
 }

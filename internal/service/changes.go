@@ -30,15 +30,9 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	if err != nil {
 		return amend, err
 	}
-	var resolvers population.Difference
-	if amend.Population != run.Population {
-		saved, err := before.roster(jobs.Chunks(ctx, l.store), run.Seed)
-		if err != nil {
-			return amend, err
-		}
-		if resolvers, err = population.Compare(ctx, saved, job.Roster()); err != nil {
-			return amend, err
-		}
+	resolvers, err := l.compareResolvers(ctx, run, before, job.Roster(), amend.Population)
+	if err != nil {
+		return amend, err
 	}
 	amend.Left = journal.Size{Resolvers: resolvers.Left, Users: resolvers.LeftUsers}
 	amend.Exempt = amend.Model == run.Model && resolvers.OnlyObserved() && onlyDatesDiffer(before.plan, after.plan)
@@ -49,6 +43,32 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	w.others.add(amend.Model != run.Model, "moved from model %s to model %s", run.Model, amend.Model)
 	amend.Loosens, amend.Changes = w.loosens, w.others
 	return amend, nil
+}
+
+// compareResolvers sets a run's saved population beside a later one, which has the given hash.
+// In a real rollover the past is fixed, so a new mend must not act before the latest date performed or observed.
+func (l *Local) compareResolvers(
+	ctx context.Context, run journal.Run, saved draft, later *population.Roster, hash string,
+) (population.Difference, error) {
+	if hash == run.Population {
+		return population.Difference{}, nil
+	}
+	earlier, err := saved.roster(jobs.Chunks(ctx, l.store), run.Seed)
+	if err != nil {
+		return population.Difference{}, err
+	}
+	difference, err := population.Compare(ctx, earlier, later)
+	if err != nil || !run.Actual || !difference.Mends {
+		return difference, err
+	}
+	present, err := earlier.LastObserved()
+	if err != nil {
+		return difference, err
+	}
+	if run.Saved > 0 {
+		present = max(present, saved.plan.Steps[run.Saved-1].At)
+	}
+	return difference, later.CheckNewMends(saved.manifest, present)
 }
 
 // onlyDatesDiffer reports whether two plans are the same but for their names and the dates of their steps.

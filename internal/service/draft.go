@@ -113,7 +113,9 @@ func (d draft) outline(job *engine.Job, seed uint64) (journal.Outline, error) {
 	if err != nil {
 		return outline, err
 	}
-	outline.Basis = report.Basis{Promised: promises.Resolvers > 0, Assumptions: d.manifest.Assumptions()}
+	outline.Basis = report.Basis{
+		Promised: promises.Resolvers > 0, Guessed: d.manifest.Guessed(), Assumptions: d.manifest.Assumptions(),
+	}
 	for _, step := range d.plan.Steps {
 		outline.Phases = append(outline.Phases, journal.Phase{Step: step.ID, Irreversible: step.Irreversible()})
 	}

@@ -1,0 +1,24 @@
+package check
+
+import "halvard.example/rollcall/internal/base/input"
+
+var endsTooSoon = rule{"ends-too-soon", Error, "RFC 7583 section 3.3"}
+
+// ending checks that the plan lasts until its last change has reached every cache.
+// Until then some resolvers live on the set before it, and a rehearsal cannot show what it does to them.
+func (c *checker) ending() {
+	for phase := len(c.states) - 1; phase > 0; phase-- {
+		if c.states[phase].SameZone(c.states[phase-1]) {
+			continue
+		}
+		step := c.plan.Steps[phase-1]
+		needed := c.plan.Propagation() + c.cachedTTL(step.At-1)
+		if planned := c.plan.End - step.At; planned < needed {
+			finding := c.report(endsTooSoon, c.plan.End-1,
+				"The plan ends %s after %s. It takes %s for propagation and the key set's TTL, so give a later end",
+				input.FormatDuration(planned), step.ID, input.FormatDuration(needed))
+			finding.At, finding.Earliest = c.plan.Time(c.plan.End), new(c.plan.Time(step.At+needed))
+		}
+		return
+	}
+}
