@@ -2,7 +2,11 @@ package check
 
 import "halvard.example/rollcall/internal/base/input"
 
-var endsTooSoon = rule{"ends-too-soon", Error, "RFC 7583 section 3.3"}
+// endsTooSoon is no fault of the rollover, so it is not an Error. But it keeps a rehearsal from showing a go.
+var endsTooSoon = rule{"ends-too-soon", Warning, "RFC 7583 section 3.3"}
+
+// BarsGo reports whether the finding leaves its phase undecided at best.
+func (f Finding) BarsGo() bool { return f.Severity == Error || f.Rule == endsTooSoon.name }
 
 // ending checks that the plan lasts until its last change has reached every cache.
 // Until then some resolvers live on the set before it, and a rehearsal cannot show what it does to them.

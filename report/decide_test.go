@@ -26,7 +26,7 @@ func newWorld(start, change, checkpoint, end, limits string) world {
 	return worldOf(fmt.Sprintf(`
 start: %s
 end: %s
-zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+zone: {dnskey_ttl: 1s, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
 keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
 initial: {publish: [K1], sign: [K1]}
 steps: [{id: change, at: %s, publish: [K2]}, {id: checkpoint, at: %s}]

@@ -43,7 +43,7 @@ func NewFrames(p *plan.Plan, t *keyset.Timeline) ([]*Frame, error) {
 			f.excepted[cause] = p.Limits != nil && slices.Contains(p.Limits.Except, cause.String())
 		}
 		for _, finding := range checked.Findings {
-			if finding.Severity == check.Error && finding.Step == phase.Step && !slices.Contains(f.checkErrors, finding.Rule) {
+			if finding.BarsGo() && finding.Step == phase.Step && !slices.Contains(f.checkErrors, finding.Rule) {
 				f.checkErrors = append(f.checkErrors, finding.Rule)
 			}
 		}

@@ -115,5 +115,16 @@ func (r Report) Caveats() []string {
 	if r.Promised {
 		caveats = append(caveats, restsOnPromises)
 	}
+	if slices.ContainsFunc(slices.Concat(r.Phases, r.Forecast), Phase.openBeforeEvidence) {
+		caveats = append(caveats, "Some resolvers validate only from the date on which they were observed, "+
+			"and the time before is open. A checkpoint after that date begins a phase without that doubt.")
+	}
 	return append(caveats, r.Assumptions...)
+}
+
+// openBeforeEvidence reports whether the phase is undecided for more users than have an unknown or failing verdict.
+// The others' verdicts are given from an observation within the phase.
+func (p Phase) openBeforeEvidence() bool {
+	return p.Decision == Undecided && p.Limit != nil && p.Limit.Margin < 0 &&
+		p.Limit.UsersUnknown > p.UsersUnknown+p.UsersFailing
 }

@@ -18,7 +18,7 @@ func (r *Resolver) begin() {
 	r.seed()
 	r.advanceSchedules(before)
 
-	if r.automatic && (b.HasLearned || r.observedEarlier()) {
+	if r.automatic && (r.startsFromLearned() || r.observedEarlier()) {
 		r.loadLearned()
 	}
 	if b.Born <= before {
@@ -70,8 +70,8 @@ func (r *Resolver) warmUp() {
 		// It has seen nothing since it went off, and has no cache to fill.
 		fetched += r.behaviour.Outages[r.schedules.outage].From
 	}
-	if r.automatic && (!r.behaviour.HasLearned || r.observedEarlier()) {
-		r.recall(w.Sets[got.set], fetched, probeCycle)
+	if r.automatic && (!r.startsFromLearned() || r.observedEarlier()) {
+		r.recall(r.learnable(w.Sets[got.set]), fetched, probeCycle)
 	}
 	if !r.life.on {
 		return

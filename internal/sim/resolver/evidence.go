@@ -7,9 +7,12 @@ import (
 
 // evidence is how a resolver stands with anchors that are observed after the plan's start (observed_at).
 //
-// Until then it learns nothing, and holds those of them that signed at the start, which it must have had all along.
-// If it is seen with no others, it is stuck on them and fails once they stop signing. Otherwise it may have held
-// any key at any time. A set that only such a key verifies is then assumed to validate, and that time is in doubt.
+// Until then it holds those of them that signed at the start, which it must have had all along. If it is seen with
+// no others, it is stuck on them and fails once they stop signing. Otherwise it may have got the others at any time.
+//
+// Where it is said to get one in a certain way, by RFC 5011 or by an install, the observation confirms that, and it
+// has the key when it would have had it unobserved. A set that it cannot verify even so is assumed to validate, and
+// that time is in doubt. None of this may depend on later steps, which are no part of an earlier phase's key.
 type evidence struct {
 	// awaited is set before the observation, and open if it may by then have held other keys.
 	awaited, open bool
@@ -28,7 +31,33 @@ func (r *Resolver) awaitEvidence() {
 	observed := r.observedKeys()
 	stuck := observed&r.World.InitialSigners != 0 && observed&^(r.World.InitialSigners|r.World.OtherKey()) == 0
 	r.evidence = evidence{awaited: true, open: !stuck || b.State == population.Lost, next: b.ObservedAt}
-	r.automatic, r.blame.missed = false, ^observed
+	hasLearnt := observed&^(r.World.InitialSigners|r.World.OtherKey()) != 0
+	r.automatic = r.automatic && hasLearnt && b.State != population.ReadOnly
+	r.blame.missed = ^observed
+}
+
+// startsFromLearned reports whether its stored state is known for the plan's start, or for a time before.
+func (r *Resolver) startsFromLearned() bool { return r.behaviour.HasLearned && !r.evidence.awaited }
+
+// learnable hides from a resolver, until it is observed, the new keys that it is then seen to lack.
+func (r *Resolver) learnable(set keyset.KeySet) keyset.KeySet {
+	if r.evidence.awaited {
+		set.Published &= r.observedKeys() | r.store.Trusted | set.Revoked
+	}
+	return set
+}
+
+// observeUnobserved shows a fetched set to the anchors that it has before they are observed.
+func (r *Resolver) observeUnobserved(kind Event, now int64, got *reply) {
+	set := &r.World.Sets[got.set]
+	// Where it may have seen another reply than this one, it is not sure to learn from it.
+	plain := got.disputed == 0 && !got.retried && !r.forwarding.rejecting && (!r.forwarding.relaying || got.upstream == None)
+	if r.automatic && plain {
+		learnable := r.learnable(*set)
+		r.observe(kind, &learnable, got.timely, now)
+		r.store.Off = false // It may have had other anchors than those that were revoked.
+	}
+	r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
 }
 
 // observedKeys returns the keys that it was seen to trust.
@@ -42,9 +71,17 @@ func (r *Resolver) observedKeys() keyset.Keys {
 	return keys
 }
 
-// seedUnobserved gives it the anchors that it is sure to have had before the observation.
+// seedUnobserved gives it the anchors that it starts from before the observation.
 func (r *Resolver) seedUnobserved() {
-	r.store.Seed(r.profile, r.supported, r.observedKeys()&r.World.InitialSigners, false)
+	observed := r.observedKeys()
+	anchors := observed & r.World.InitialSigners
+	if r.schedules.install > 0 {
+		anchors |= observed & r.life.image
+	}
+	if r.automatic && r.behaviour.HasLearned { // It began from its image, and may since have seen those keys revoked.
+		anchors |= r.behaviour.Anchors & r.World.InitialSigners
+	}
+	r.store.Seed(r.profile, r.supported, anchors, false)
 	r.store.Off = r.store.Off && !r.evidence.open
 }
 

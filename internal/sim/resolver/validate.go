@@ -16,7 +16,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	r.blame.missed |= got.disputed &^ r.store.Trusted
 	switch {
 	case r.evidence.awaited:
-		r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
+		r.observeUnobserved(kind, now, got)
 	case r.forwarding.relaying && got.upstream != None: // It has the set only to hand it on.
 	case kind == Probe && r.profile.KeepsFirstReply && r.forwarding.rejecting && r.usable(got):
 		r.observe(kind, set, false, now) // Its anchors saw only the cache's reply, which did not verify.
