@@ -24,7 +24,7 @@ var assumptions = []assumption{
 	{"updates", fieldUpdates, true,
 		"For %s no state was read, and RFC 5011 is assumed to work there. Import the state."},
 	{"upstream", fieldUpstream, true,
-		"For %s no forwarder was identified, so any in use is assumed to be sound. Give upstream."},
+		"For %s no forwarder was identified, so a fault there may not show. Give upstream."},
 }
 
 var assumedField = newAssumedField()

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 )
 
 func (a *app) importStateCommand() *cobra.Command {
@@ -50,16 +51,20 @@ func (a *app) importStateCommand() *cobra.Command {
   dnsmasq            dnsmasq.conf, trust-anchors.conf
   systemd-resolved   resolved.conf, *.positive
 
-Nothing is executed, and nothing outside a host's folder is read. If something that
-could change a verdict is missing or computed, the row is opaque and a note says why.
+In a folder, files are known by these names. A resolver that forwards to another on the
+same host gets a row of its own.
+
+Nothing is executed, and nothing outside a host's folder is read. If something that could change
+a verdict is missing or computed, such as the state or a forwarder, the row is opaque and a note says why.
 
 A row's id is its folder's name, or its file's unless that is one of these.`,
-		Example: `  rollcall import state --hosts hosts --plan plan.yaml --output hosts.csv
+		Example: `  rollcall import state --hosts hosts --plan plan.yaml --owners owners.csv --output hosts.csv
   rollcall import state ns1=named.conf --observed 2027-04-01 --set owner=Campus --set users=4000`,
 	})
 	cmd.Flags().StringVar(&fleet, "hosts", "", "take each folder or file in this `DIR` as one host")
 	cmd.Flags().StringVar(&observed, "observed", "", "the `DATE` on which the files were copied (default their own timers, or the plan's start)")
-	cmd.Flags().StringToStringVar(&upstreams, "upstream", nil, "name a forwarder that is in another inventory, as `ADDRESS=ID`; may be repeated")
+	cmd.Flags().StringToStringVar(&upstreams, "upstream", nil,
+		"name a forwarder that is in another inventory, as `ADDRESS=ID`, or vouch for it with ADDRESS=sound; may be repeated")
 	return cmd
 }
 
@@ -83,7 +88,7 @@ type inventoryReader func([]string, importer.InventoryOptions) (*importer.Invent
 // inventoryCommand completes a command that makes an inventory.
 func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.Command {
 	var options importer.InventoryOptions
-	var planPath, output string
+	var planPath, tablePath, output string
 	var fields []string
 	cmd.RunE = func(_ *cobra.Command, paths []string) (err error) {
 		if output != "" && !strings.EqualFold(filepath.Ext(output), ".csv") {
@@ -97,6 +102,11 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 				return err
 			}
 		}
+		if tablePath != "" {
+			if options.Table, err = population.ReadTable(tablePath); err != nil {
+				return err
+			}
+		}
 		inventory, err := read(paths, options)
 		if err != nil {
 			return err
@@ -106,6 +116,7 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 	}
 	cmd.Flags().StringVar(&planPath, "plan", "", "name keys as this `PLAN` does")
 	addKeyFlag(cmd, &options.Tags)
+	cmd.Flags().StringVar(&tablePath, "owners", "", "take each id's owner, users and other fields from this `TABLE`")
 	cmd.Flags().StringArrayVar(&fields, "set", nil, "give every row a field, as `FIELD=VALUE`; may be repeated")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")
 	writesFiles(cmd, "output")

@@ -7,6 +7,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/host"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -20,7 +21,7 @@ func (im *inventoryImport) date(row *hostRow, observed time.Time) {
 	switch p := im.Plan; {
 	case !observed.IsZero():
 		row.cells["observed_at"] = input.FormatDate(observed)
-	case p != nil && len(p.Steps) > 0 && p.Time(p.Steps[0].At).Before(im.Now) && im.Fields["observed_at"] == "":
+	case p != nil && len(p.Steps) > 0 && p.Time(p.Steps[0].At).Before(im.Now) && row.given["observed_at"] == "":
 		row.notes = append(row.notes, "its files have no date, so they stand for the plan's start (if they are newer, use --observed)")
 	}
 }
@@ -79,14 +80,29 @@ func (im *inventoryImport) stuck(state *host.State, saved time.Time, held []stri
 	return ""
 }
 
-func (im *inventoryImport) publishedAt(date time.Time) []string {
+func (im *inventoryImport) stateAt(date time.Time) plan.State {
 	p, phase := im.Plan, 0
-	at := date.Unix() - p.Start.Unix()
-	for phase < len(p.Steps) && p.Steps[phase].At <= at {
+	for phase < len(p.Steps) && !p.Time(p.Steps[phase].At).After(date) {
 		phase++
 	}
-	return slices.DeleteFunc(slices.Clone(im.states[phase].Published), func(name string) bool {
-		since, late := p.Initial.PublishedSince[name]
-		return late && since > at
+	return im.states[phase]
+}
+
+func (im *inventoryImport) publishedAt(date time.Time) []string {
+	return slices.DeleteFunc(slices.Clone(im.stateAt(date).Published), func(name string) bool {
+		return im.firstPublished(name).After(date)
 	})
+}
+
+// firstPublished returns when a key appears, or the zero time if it has always been there.
+func (im *inventoryImport) firstPublished(name string) time.Time {
+	p := im.Plan
+	if since, late := p.Initial.PublishedSince[name]; late {
+		return p.Time(since)
+	}
+	phase := slices.IndexFunc(im.states, func(s plan.State) bool { return slices.Contains(s.Published, name) })
+	if phase <= 0 {
+		return time.Time{}
+	}
+	return p.Time(p.Steps[phase-1].At)
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -11,36 +12,69 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/host"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
 )
 
 // hostRow is a row in the making.
 type hostRow struct {
 	id    string
 	cells Cells
-	notes []string
+	// given is what the user says about it, which outranks the files.
+	given Cells
+	// candidates are those of an opaque row, each as a record.
+	candidates []string
+	notes      []string
 	// named is set if any of its keys has a name, and otherTags are those of the rest.
 	named     bool
 	otherTags []uint16
 
-	addresses, forwarders []string
-	forwardFirst          bool
+	resolver *host.Resolver
+	// next is the id of the resolver on the same machine that it forwards to, if any.
+	next string
 }
 
-// opaque says that the files leave a verdict open. Without candidates, they leave every verdict open.
-func (im *inventoryImport) opaque(row *hostRow, reason, candidates string) {
-	if im.Fields["updates"] != "" {
+// opaque says that the files leave open how it updates. Without candidates, they leave every verdict open.
+func (row *hostRow) opaque(reason string, candidates []string) {
+	if row.given["updates"] != "" {
 		row.notes = append(row.notes, "taken as you set it, although "+reason)
 		return
 	}
-	row.cells["updates"], row.cells["candidates"] = "opaque", candidates
-	row.cells[noteColumn] = "Opaque: " + reason
+	row.cells["updates"], row.candidates = "opaque", candidates
+	row.explain(reason)
+}
+
+func (row *hostRow) explain(reason string) {
+	if row.cells[noteColumn] == "" {
+		row.cells[noteColumn] = "Opaque: " + reason
+	} else {
+		row.cells[noteColumn] += "; " + reason
+	}
 	row.notes = append(row.notes, "opaque, because "+reason)
 }
 
-func (im *inventoryImport) describe(id string, r *host.Resolver) *hostRow {
-	row := &hostRow{
-		id: id, cells: Cells{"software": r.Software, "validation": r.Validation, "updates": r.Updates},
-		addresses: r.Addresses, forwarders: r.Forwarders, forwardFirst: r.ForwardFirst,
+// describeChain makes a row of each of a machine's resolvers. The first has its id and its users.
+func (im *inventoryImport) describeChain(id string, chain []*host.Resolver) (rows []*hostRow) {
+	for i, r := range chain {
+		row := &hostRow{id: id, given: im.given(id), resolver: r}
+		if i > 0 {
+			row.id = id + "/" + r.Software
+			row.given["users"] = "0"
+			maps.Copy(row.given, im.Table[row.id])
+			rows[i-1].next = row.id
+			delete(rows[i-1].given, "upstream")
+		}
+		im.describe(row, r)
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
+	row.cells = Cells{
+		"software": profile.ForRelease(r.Software, r.Version), "validation": r.Validation, "updates": r.Updates,
+	}
+	if r.Strict {
+		row.cells["forwarding"] = "strict"
 	}
 	if r.EDNS > 0 {
 		row.cells["edns"] = strconv.Itoa(r.EDNS)
@@ -55,24 +89,29 @@ func (im *inventoryImport) describe(id string, r *host.Resolver) *hostRow {
 	if r.NeedsEveryAlgorithm && r.Validation != host.Off && im.changesAlgorithm() {
 		doubts = append(doubts, "it wants a signature for every algorithm among its anchors, which a row cannot describe")
 	}
-	if len(doubts) > 0 {
-		im.opaque(row, strings.Join(doubts, "; "), "")
-	} else {
-		row.notes = append(row.notes, r.Remarks...)
-	}
 
 	// A row with doubts still shows the keys that were found, for its owner to complete.
-	reason, candidates := "", ""
+	var reason string
+	var candidates []string
 	switch {
 	case r.State != nil:
 		reason, candidates = im.describeState(row, r), eitherWay
 	case r.BuiltIn || len(r.Anchors) > 0:
 		reason, candidates = im.describeAnchors(row, r)
 	}
-	if reason != "" && len(doubts) == 0 {
-		im.opaque(row, reason, candidates)
+	if len(doubts) > 0 {
+		row.opaque(strings.Join(doubts, "; "), nil)
+		return
 	}
-	return row
+	row.notes = append(row.notes, r.Remarks...)
+	switch {
+	case reason != "":
+		row.opaque(reason, candidates)
+	case r.Updates == host.Automatic && r.State == nil:
+		row.cells["updates"] = ""
+		row.cells.assume("updates")
+		row.notes = append(row.notes, "no state came with it, so it is assumed to follow RFC 5011")
+	}
 }
 
 func (im *inventoryImport) changesAlgorithm() bool {
@@ -89,7 +128,12 @@ func (im *inventoryImport) name(row *hostRow, key dnskey.Key) string {
 		row.named = true
 		return name
 	}
-	row.otherTags = append(row.otherTags, key.Tag())
+	if name := im.contradicted(key); name != "" {
+		row.named = true
+		row.notes = append(row.notes, "an anchor has the tag of "+name+", but its digest or key differs, so it is useless")
+	} else {
+		row.otherTags = append(row.otherTags, key.Tag())
+	}
 	return population.OtherKey
 }
 
@@ -107,53 +151,65 @@ func sortedSet(lists ...[]string) []string {
 }
 
 // describeAnchors is for a resolver without stored state. It says why the row is opaque, if it is.
-func (im *inventoryImport) describeAnchors(row *hostRow, r *host.Resolver) (reason, candidates string) {
+func (im *inventoryImport) describeAnchors(row *hostRow, r *host.Resolver) (reason string, candidates []string) {
 	anchors := im.anchorNames(row, r.Anchors)
-	if r.BuiltIn {
-		return im.describeBuiltIn(row, r, anchors)
+	if r.BuiltIn && im.Plan != nil {
+		// Those that came with the program have the keys that sign today, or it would be failing already.
+		anchors = sortedSet(im.Plan.Initial.Sign, anchors)
 	}
-	row.cells["anchors"] = nameList(anchors)
-	if r.Updates == host.Automatic {
-		row.notes = append(row.notes, noState)
-		return "", ""
+	if len(anchors) > 0 {
+		row.cells["anchors"] = nameList(anchors)
+	}
+	switch {
+	case r.Updates == host.Automatic && im.needsState(r, anchors):
+		return "no state came with it, so it may be stuck (if you know that it is not, use --set updates=automatic)",
+			eitherWay
+	case r.Updates == host.Automatic:
+		return "", nil
+	case r.BuiltIn:
+		return im.describeBuiltIn(r, anchors)
 	}
 	im.date(row, im.Observed)
 	if r.Updates == "" {
 		return "its records do not show how they are updated (if you know, use --set updates=automatic or manual)", eitherWay
 	}
-	return "", ""
+	return "", nil
 }
 
-const noState = "no state file came with it, so it is taken to have followed RFC 5011 so far"
-
-// describeBuiltIn is for anchors that came with the program. Those have the keys that sign today,
-// or it would be failing already. Whether they have the later ones depends on its version.
-func (im *inventoryImport) describeBuiltIn(row *hostRow, r *host.Resolver, configured []string) (reason, candidates string) {
-	var known []string
-	if im.Plan != nil {
-		known = sortedSet(im.Plan.Initial.Sign, configured)
-		row.cells["anchors"] = nameList(known)
+// needsState reports whether only its state could show that a resolver with tracked anchors follows the rollover.
+// That is not so if it starts out with every key. Nor is it asked of a lone file that leaves the anchors to the
+// program, while it is too early for any resolver to have missed a key.
+func (im *inventoryImport) needsState(r *host.Resolver, anchors []string) bool {
+	if im.Plan == nil {
+		return true
 	}
+	published := im.publishedAt(cmp.Or(im.Observed, im.Now).Add(-longestSilence))
+	early := within(published, im.Plan.Initial.Sign)
+	return !within(im.Plan.KeyNames(), anchors) && (!r.Lone || !r.BuiltIn || !early)
+}
+
+// within reports whether all the names are among the others.
+func within(names, others []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(others, name) })
+}
+
+// describeBuiltIn is for anchors that came with the program. Whether they have the later keys depends on its version.
+func (im *inventoryImport) describeBuiltIn(r *host.Resolver, known []string) (reason string, candidates []string) {
 	const depends = "it trusts the keys that came with its program, which depend on the version"
 	switch {
-	case r.Updates == host.Automatic:
-		row.notes = append(row.notes, noState)
-		return "", ""
-	case im.Plan == nil && len(configured) > 0:
-		row.cells["anchors"] = nameList(configured)
-		return depends + " (give --plan)", ""
+	case im.Plan == nil && len(known) > 0:
+		return depends + " (give --plan)", nil
 	case im.Plan == nil:
-		return depends, "[{updates: package}, {software: rfc5011, updates: automatic}]"
+		return depends, []string{"{updates: package}", "{software: rfc5011, updates: automatic}"}
+	case within(im.Plan.KeyNames(), known) && r.Updates != "":
+		return "", nil
 	}
-	every := sortedSet(known, im.Plan.KeyNames())
-	if slices.Equal(known, every) && r.Updates != "" {
-		return "", ""
-	}
-	list := []map[string]any{{"updates": host.Package}, {"updates": host.Package, "anchors": every}}
+	every := jsonText(sortedSet(known, im.Plan.KeyNames()))
+	candidates = []string{"{updates: package}", "{updates: package, anchors: " + every + "}"}
 	if r.Updates == "" {
-		list = append(list, map[string]any{"updates": host.Automatic})
+		candidates = append(candidates, "{updates: automatic}")
 	}
-	return depends, jsonText(list)
+	return depends, candidates
 }
 
 // describeState is for a resolver whose own record of its keys is at hand. It says why that is no proof that it tracks them, if it is not.
@@ -175,7 +231,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason
 	image := im.image(trusted)
 	switch {
 	case reason != "":
-		if !strings.EqualFold(im.Fields["updates"], host.Automatic) {
+		if !strings.EqualFold(row.given["updates"], host.Automatic) {
 			image = trusted // One that is stuck has no use for its state, and keeps what it trusts today.
 		}
 		reason += ", so it may be stuck"

@@ -64,7 +64,7 @@ func HostsIn(folder string) ([]Host, error) {
 	return hosts, nil
 }
 
-// ReadHosts makes one row of each host, of which there is at least one.
+// ReadHosts makes a row of each resolver on the hosts, of which there is at least one.
 func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 	im, err := newInventoryImport(options)
 	if err != nil {
@@ -73,20 +73,22 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 	if err := checkIDs(hosts); err != nil {
 		return nil, err
 	}
-	rows := make([]*hostRow, len(hosts))
+	chains := make([][]*hostRow, len(hosts))
 	err = parallel.Try(len(hosts), func(i int) error {
-		resolver, err := host.Read(hosts[i].Path, cmp.Or(options.Observed, options.Now))
+		chain, err := host.Read(hosts[i].Path, cmp.Or(options.Observed, options.Now))
 		if err == nil {
-			rows[i] = im.describe(hosts[i].ID, resolver)
+			chains[i] = im.describeChain(hosts[i].ID, chain)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	rows := slices.Concat(chains...)
 	im.linkUpstreams(rows)
 	for _, row := range rows {
-		im.Rows = append(im.Rows, Row{row.id, im.complete(row.cells)})
+		row.cells["candidates"] = recordList(row.candidates)
+		im.Rows = append(im.Rows, Row{row.id, row.cells.complete(row.given)})
 	}
 	im.noteRows(rows)
 	if err := im.noteOtherKeys(rows); err != nil {

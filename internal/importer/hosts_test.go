@@ -1,13 +1,14 @@
 package importer_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/google/go-cmp/cmp"
 	"github.com/rogpeppe/go-internal/txtar"
 
 	"halvard.example/rollcall/internal/importer"
@@ -40,8 +41,17 @@ func TestHosts(t *testing.T) {
 			p := rolloverPlan(t)
 			inventory, err := importer.ReadHosts(hosts, optionsFor(p))
 			got := acceptedRows(t, p, inventory, err)
-			if diff := cmp.Diff(wantedRows(string(archive.Comment), got), got); diff != "" {
-				t.Error(diff)
+			for _, cells := range got {
+				delete(cells, "assumed") // It has a test of its own.
+			}
+			want := wantedRows(string(archive.Comment), got)
+			for _, id := range slices.Sorted(maps.Keys(got)) {
+				if !maps.Equal(got[id], want[id]) {
+					t.Errorf("%s:\n got %v\nwant %v", id, got[id], want[id])
+				}
+			}
+			if len(got) != len(want) {
+				t.Errorf("got %d rows, want %d", len(got), len(want))
 			}
 		})
 	}
@@ -50,7 +60,9 @@ func TestHosts(t *testing.T) {
 func wantedRows(text string, got map[string]importer.Cells) map[string]importer.Cells {
 	shorthand := strings.NewReplacer(
 		"EITHER", "updates=opaque | candidates="+eitherCandidate,
-		"BUILT-IN", `updates=opaque | note=came with its program | candidates=[{"updates":"package"},{"anchors":["new","old"],"updates":"package"}`,
+		"BUILT-IN", `updates=opaque | note=came with its program | `+
+			`candidates=[{updates: package}, {updates: package, anchors: ["new","old"]}`,
+		"STUCK", `{updates: manual, anchors: ["old"], installs: [], anchor_refresh: none}`,
 		"note=", "# note=")
 	want := map[string]importer.Cells{}
 	for line := range strings.Lines(text) {

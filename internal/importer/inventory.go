@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/host"
@@ -23,6 +24,8 @@ type InventoryOptions struct {
 	KeyNames
 	// Fields are set on every row, over what the files say.
 	Fields map[string]string
+	// Table has fields for single ids, such as their owners and users, which outrank Fields.
+	Table map[string]map[string]string
 
 	// The rest is for hosts' files.
 
@@ -30,7 +33,7 @@ type InventoryOptions struct {
 	Observed time.Time
 	// Now is the time of the import.
 	Now time.Time
-	// Upstreams maps forwarders' addresses to ids or groups in other files.
+	// Upstreams maps forwarders' addresses to ids or groups in other files, or to Sound.
 	Upstreams map[string]string
 }
 
@@ -97,12 +100,14 @@ func newInventoryImport(options InventoryOptions) (*inventoryImport, error) {
 	if err := options.Check(); err != nil {
 		return nil, err
 	}
-	for name, text := range options.Fields {
+	for name := range options.Fields {
 		if known := append(population.Fields(), "group"); !slices.Contains(known, name) {
 			return nil, input.Unknown("field", name, known)
 		}
-		if name == "owner" || name == "group" {
-			if err := checkNotFormula(text); err != nil {
+	}
+	for _, fields := range append(slices.Collect(maps.Values(options.Table)), options.Fields) {
+		for _, name := range []string{"owner", "group"} {
+			if err := checkNotFormula(fields[name]); err != nil {
 				return nil, err.WithFix("choose another %s", name)
 			}
 		}
@@ -127,21 +132,64 @@ func checkNotFormula(text string) *fault.Error {
 }
 
 // eitherWay is the candidates of a resolver that may follow RFC 5011 or be stuck.
-const eitherWay = "[{updates: automatic}, {updates: manual}]"
+var eitherWay = []string{"{updates: automatic}", "{updates: manual}"}
 
-// complete adds the user's fields, and drops the empty cells. Once the user says how it updates, it needs no candidates.
-func (im *inventoryImport) complete(cells Cells) Cells {
-	if updates, ok := im.Fields["updates"]; ok && !strings.EqualFold(updates, "opaque") {
+func recordList(records []string) string {
+	if len(records) == 0 {
+		return ""
+	}
+	return "[" + strings.Join(records, ", ") + "]"
+}
+
+// given returns a copy of what the user says about one id.
+func (im *inventoryImport) given(id string) Cells {
+	given := Cells{}
+	maps.Copy(given, im.Fields)
+	maps.Copy(given, im.Table[id])
+	return given
+}
+
+// assume records that a field is left at its default for want of input.
+func (cells Cells) assume(field string) {
+	cells["assumed"] = strings.Join(sortedSet(strings.Fields(cells["assumed"]), []string{field}), " ")
+}
+
+// complete adds what the user says, and drops the empty cells. A row that is not opaque needs no candidates.
+func (cells Cells) complete(given Cells) Cells {
+	maps.Copy(cells, given)
+	if !strings.EqualFold(cells["updates"], "opaque") && given["candidates"] == "" {
 		delete(cells, "candidates")
 	}
-	maps.Copy(cells, im.Fields)
+	if cells["users"] == "" {
+		cells.assume("users")
+	}
 	maps.DeleteFunc(cells, func(_, text string) bool { return text == "" })
 	return cells
+}
+
+// noteUsers says which rows have no users, and which of the table's ids have no row.
+func (im *inventoryImport) noteUsers() {
+	without, unused := 0, maps.Clone(im.Table)
+	for _, row := range im.Rows {
+		delete(unused, row.ID)
+		if row.Cells["users"] == "" {
+			without++
+		}
+	}
+	if len(unused) > 0 {
+		im.notef("The table has %s that nothing was imported for, such as %s.",
+			display.Plural(len(unused), "id"), input.Quote(slices.Min(slices.Collect(maps.Keys(unused)))))
+	}
+	if without > 0 {
+		im.notef("For %s no users were given, so they count as one user each. Use --owners FILE or --set users=N.",
+			display.Plural(without, "resolver"))
+	}
 }
 
 // finish checks the fields that the user set, by reading the first row back.
 // Software and upstreams may be defined in other files, so it leaves those out.
 func (im *inventoryImport) finish() (*Inventory, error) {
+	im.noteUsers()
 	row := Row{im.Rows[0].ID, maps.Clone(im.Rows[0].Cells)}
 	delete(row.Cells, "software")
 	delete(row.Cells, "upstream")
@@ -172,8 +220,8 @@ func meantForInventory(file source) error {
 	if _, err := signals.Parse("", bytes.NewReader(file.data)); err == nil {
 		return fault.BadInputf("this is a log of key-tag signals").At(file.path, 0).WithFix("use `rollcall import signals`")
 	}
-	if resolver, err := host.Read(file.path, time.Time{}); err == nil && resolver.Software != "" {
-		return fault.BadInputf("this is a file of the resolver %s", resolver.Software).At(file.path, 0).
+	if chain, err := host.Read(file.path, time.Time{}); err == nil && chain[0].Software != "" {
+		return fault.BadInputf("this is a file of the resolver %s", chain[0].Software).At(file.path, 0).
 			WithFix("use `rollcall import state`")
 	}
 	return nil

@@ -104,7 +104,8 @@ func TestSignalsNeverMakeAHealthyResolver(t *testing.T) {
 	anchors := map[string]string{}
 	for id, row := range acceptedRows(t, p, inventory, err) {
 		anchors[id] = strings.TrimSpace(row["anchors"] + " " + row["observed_at"])
-		if row["updates"] != "opaque" || (row["candidates"] == eitherCandidate) != (row["anchors"] != "") {
+		if row["updates"] != "opaque" || strings.Contains(row["candidates"], "manual") != (row["anchors"] != "") ||
+			strings.Contains(row["candidates"], `pending_since: "2026-12-10"`) != (row["anchors"] == "old") {
 			t.Errorf("got %v", row)
 		}
 	}

@@ -54,10 +54,26 @@ func (n KeyNames) ofKey(key dnskey.Key) string {
 	names := n.matching(tag, func(other dnskey.Key) bool {
 		return key.Same(other) || !key.Real() && other.Tag() == tag && other.Algorithm == key.Algorithm
 	})
-	if len(names) != 1 {
+	if len(names) != 1 || names[0] == n.contradicted(key) {
 		return ""
 	}
 	return names[0]
+}
+
+// contradicted returns the name of a real key of the plan that has this key's tag and yet is another, or "".
+func (n KeyNames) contradicted(key dnskey.Key) (name string) {
+	if n.Plan == nil || !key.Real() {
+		return ""
+	}
+	for candidate, other := range n.Plan.Keys {
+		if other.Same(key) {
+			return ""
+		}
+		if other.Real() && other.Tag() == key.Tag() {
+			name = max(name, candidate)
+		}
+	}
+	return name
 }
 
 func (n KeyNames) matching(tag uint16, matches func(dnskey.Key) bool) (names []string) {

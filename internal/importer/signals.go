@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/rfc5011"
 )
 
 // ReadSignals makes one row of each source in logs of RFC 8145 key-tag signals, dated by its latest signal.
@@ -45,13 +47,18 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	for i, source := range log.Sources {
 		own := log.Of(i)
 		e := evidence{day: own[len(own)-1].Day}
-		if held := heldByAll(log, current(own), names); len(held) > 0 {
+		held := heldByAll(log, current(own), names)
+		if len(held) > 0 {
 			e.anchors = nameList(held)
 		}
-		if shared[e] == nil {
-			shared[e] = im.complete(signalCells(e.anchors, e.day))
+		cells := shared[e]
+		if listed := im.Table[source] != nil; listed || cells == nil {
+			cells = im.signalCells(held, e.day).complete(im.given(source))
+			if !listed {
+				shared[e] = cells
+			}
 		}
-		im.Rows[i] = Row{source, shared[e]}
+		im.Rows[i] = Row{source, cells}
 		counts[e.anchors]++
 	}
 	slices.SortFunc(im.Rows, func(a, b Row) int { return strings.Compare(a.ID, b.ID) })
@@ -66,14 +73,40 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	return im.finish()
 }
 
-func signalCells(anchors string, day signals.Day) Cells {
+func (im *inventoryImport) signalCells(held []string, day signals.Day) Cells {
 	cells := Cells{"group": "signals", "updates": "opaque"}
-	if anchors != "" {
-		// It has learned no more than it signals, however long the new key has been published.
-		cells["anchors"], cells["learned"], cells["candidates"] = anchors, nameList(nil), eitherWay
-		cells["observed_at"] = input.FormatDate(day.Time())
+	if len(held) == 0 {
+		return cells
 	}
+	// It trusts no more than it signals, however long the new key has been published.
+	cells["anchors"], cells["learned"] = nameList(held), nameList(nil)
+	cells["observed_at"] = input.FormatDate(day.Time())
+	candidates := eitherWay
+	if pending := im.mayBePending(held, day.Time()); len(pending) > 0 {
+		candidates = append(slices.Clone(eitherWay), "{updates: automatic, learned: "+recordList(pending)+"}")
+	}
+	cells["candidates"] = recordList(candidates)
 	return cells
+}
+
+// mayBePending returns a record for each key whose hold-down may be running unseen, with the earliest start that
+// it can have had. A signal has only trusted keys (RFC 8145 section 5.1).
+func (im *inventoryImport) mayBePending(held []string, date time.Time) (records []string) {
+	if im.Plan == nil {
+		return nil
+	}
+	state := im.stateAt(date)
+	if !slices.ContainsFunc(state.Signers, func(name string) bool { return slices.Contains(held, name) }) {
+		return nil // It cannot verify the set that has them.
+	}
+	for _, name := range im.publishedAt(date) {
+		if slices.Contains(held, name) || slices.Contains(im.Plan.Initial.Sign, name) {
+			continue
+		}
+		since := latest(im.firstPublished(name), date.Add(-time.Duration(rfc5011.HoldDown)*time.Second))
+		records = append(records, "{key: "+jsonText(name)+", pending_since: "+jsonText(input.FormatDate(since))+"}")
+	}
+	return records
 }
 
 // signalledKeys names the tags that belong to the rollover. Without a plan or

@@ -1,82 +1,131 @@
 package importer
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/importer/host"
 	"halvard.example/rollcall/population"
 )
 
+// Sound is what the user calls a forwarder that they vouch for. It is left out of the rehearsal.
+const Sound = "sound"
+
 // linkUpstreams turns forwarders' addresses into the ids of the hosts that listen on them, or are named after them.
 func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
-	const several = -1
-	listeners := map[string]int{}
+	names := im.nameAddresses(rows)
+	position := make(map[string]int, len(rows))
 	for i, row := range rows {
-		for _, text := range append(row.addresses, row.id) {
-			address := bareAddress(text)
-			if other, taken := listeners[address]; taken && other != i {
-				listeners[address] = several
-			} else if address != "" {
-				listeners[address] = i
-			}
-		}
+		position[row.id] = i
 	}
-	given := map[string]string{}
-	for address, id := range im.Upstreams {
-		given[bareAddress(address)] = id
-	}
-
 	upstreams := make([][]int, len(rows))
 	for i, row := range rows {
-		var ids []string
-		unknown := false
-		for _, text := range row.forwarders {
-			address := bareAddress(text)
-			id := given[address]
-			if j, ok := listeners[address]; id == "" && ok && j != several && j != i {
-				id, upstreams[i] = rows[j].id, append(upstreams[i], j)
+		for _, id := range im.link(row, names) {
+			if j, imported := position[id]; imported {
+				upstreams[i] = append(upstreams[i], j)
 			}
-			if unknown = unknown || id == ""; id != "" && !slices.Contains(ids, id) {
-				ids = append(ids, id)
-			}
-		}
-		if len(ids) > 0 {
-			row.cells["upstream"] = nameList(display.First(ids, population.MaxUpstreams))
-			if row.forwardFirst {
-				row.cells["forward_first"] = "true"
-			}
-		}
-		if unknown && im.Fields["upstream"] == "" {
-			row.notes = append(row.notes, "a forwarder that is none of these hosts was left out (to name it, use --upstream ADDRESS=ID)")
 		}
 	}
 	for _, i := range inLoops(upstreams) {
 		delete(rows[i].cells, "upstream")
 		delete(rows[i].cells, "forward_first")
-		im.opaque(rows[i], "its forwarders lead back to it", "")
+		rows[i].opaque("its forwarders lead back to it", nil)
 	}
 }
 
-// bareAddress drops the port and the TLS name, however a program writes them.
-// It returns "" for an address that every host has, and keeps a host's name.
-func bareAddress(text string) string {
-	text = strings.ToLower(text)
-	if end := strings.IndexAny(text, "@#%"); end >= 0 {
-		text = text[:end]
+// nameAddresses returns the id that each address stands for. It is empty where several hosts have the address.
+func (im *inventoryImport) nameAddresses(rows []*hostRow) map[string]string {
+	names := map[string]string{}
+	for _, row := range rows {
+		for _, text := range append(row.resolver.Addresses, row.id) {
+			address := host.BareAddress(text)
+			if other, taken := names[address]; taken && other != row.id || onEveryHost(address) {
+				names[address] = ""
+			} else {
+				names[address] = row.id
+			}
+		}
 	}
-	address, err := netip.ParseAddr(strings.Trim(text, "[]"))
-	if withPort, portErr := netip.ParseAddrPort(text); portErr == nil {
-		address, err = withPort.Addr(), nil
+	for address, id := range im.Upstreams {
+		names[host.BareAddress(address)] = id
+	}
+	return names
+}
+
+func onEveryHost(text string) bool {
+	address, _ := netip.ParseAddr(text) // A name is neither of these.
+	return address.IsLoopback() || address.IsUnspecified()
+}
+
+// link sets a row's upstreams, and returns them.
+func (im *inventoryImport) link(row *hostRow, names map[string]string) (ids []string) {
+	r := row.resolver
+	if row.given["upstream"] == Sound {
+		delete(row.given, "upstream")
+		return nil
+	}
+	if row.next != "" {
+		ids = append(ids, row.next)
+	}
+	var unknown []string
+	for _, text := range r.Forwarders {
+		switch id := names[host.BareAddress(text)]; {
+		case id == Sound || slices.Contains(ids, id):
+		case id == "" || id == row.id || len(ids) == population.MaxUpstreams:
+			unknown = append(unknown, host.BareAddress(text))
+		default:
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) > 0 {
+		row.cells["upstream"] = nameList(ids)
+		if r.ForwardFirst {
+			row.cells["forward_first"] = "true"
+		}
 	}
 	switch {
-	case err != nil:
-		return strings.TrimSuffix(text, ".")
-	case address.IsLoopback() || address.IsUnspecified():
-		return ""
+	case row.given["upstream"] != "" || len(unknown) == 0 && !r.UnnamedForwarder:
+		return ids
+	case r.Validation == host.Off || r.ForwardFirst || len(unknown) == 0 && r.Lone:
+		// The first fails whatever its forwarder does, and the second asks the root when that fails.
+		// A lone file gives a program's settings, and says nothing about its network.
+	case len(unknown) == 0:
+		im.doubtForwarder(row, "its files do not name all its forwarders (use --set upstream=ID)")
+	default:
+		listed := strings.Join(display.First(unknown, population.MaxUpstreams), ", ")
+		im.doubtForwarder(row, "it forwards to "+listed+", which nobody identified (use --upstream ADDRESS=ID)")
 	}
-	return address.String()
+	row.cells.assume("upstream")
+	return ids
+}
+
+// doubtForwarder adds the candidate that the row's forwarder is stuck on the keys that sign today.
+// Its users then fare as if it held no others itself.
+func (im *inventoryImport) doubtForwarder(row *hostRow, reason string) {
+	updates := cmp.Or(row.given["updates"], row.cells["updates"], host.Automatic)
+	switch {
+	case !strings.EqualFold(updates, "opaque"):
+		row.candidates = []string{"{updates: " + updates + "}"}
+	case len(row.candidates) == 0:
+		return
+	}
+	delete(row.given, "updates")
+	row.cells["updates"] = "opaque"
+	row.explain(reason)
+	if im.Plan == nil {
+		row.candidates = nil
+		return
+	}
+	own := strings.Fields(row.cells["anchors"] + " " + row.cells["learned"])
+	shared := slices.DeleteFunc(own, func(name string) bool { return !slices.Contains(im.Plan.Initial.Sign, name) })
+	if len(shared) == 0 {
+		shared = []string{population.OtherKey}
+	}
+	stuck := "{updates: manual, anchors: " + jsonText(sortedSet(shared)) + ", installs: [], anchor_refresh: none}"
+	row.candidates = append(slices.Clone(row.candidates), stuck)
 }
 
 // inLoops returns a node of each loop in a graph, such that none is left without their edges.

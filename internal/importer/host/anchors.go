@@ -58,7 +58,9 @@ func (r *reading) setUpdates(updates string) {
 
 // forgetAnchors is for a statement that replaces all that came before.
 func (r *reading) forgetAnchors() {
-	r.Updates, r.Anchors, r.BuiltIn, r.State, r.anchorDoubts = "", nil, false, nil, nil
+	r.Anchors, r.BuiltIn = nil, false
+	r.Updates, r.State = "", nil
+	r.anchorDoubts = nil
 }
 
 // trustRecord adds a static anchor that a setting spells out.
@@ -89,6 +91,7 @@ func (r *reading) track(file source) {
 
 // readAnchorFile reads a file that comes without its configuration.
 func (r *reading) readAnchorFile(file source) {
+	r.UnnamedForwarder = true
 	switch format := stateFormatOf(file.text); {
 	case format != nil:
 		r.Software = format.software
@@ -117,11 +120,6 @@ func mentionsKeyRecords(text string) bool {
 	return dnskey.IsXML([]byte(text)) || slices.ContainsFunc(strings.Fields(text), func(word string) bool {
 		return strings.EqualFold(word, "DS") || strings.EqualFold(word, "DNSKEY")
 	})
-}
-
-func holdsRootKey(file source) bool {
-	_, err := dnskey.Parse("", []byte(file.text))
-	return err == nil
 }
 
 // State is a program's record of the keys that it tracks.

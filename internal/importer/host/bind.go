@@ -1,6 +1,7 @@
 package host
 
 import (
+	"path"
 	"reflect"
 	"slices"
 	"strings"
@@ -12,7 +13,8 @@ import (
 
 var bind = program{
 	software: "bind",
-	mains:    []string{"named.conf", "named.conf.options"},
+	mains:    []string{"named.conf"},
+	parts:    []string{"named.conf.*"},
 	openings: []string{
 		"options", "options{", "view", `view"`, `zone"`, "acl", `acl"`, `include"`, "logging{", "//", "/*",
 		"trust-anchors", "trust-anchors{", "managed-keys", "managed-keys{", "trusted-keys", "trusted-keys{",
@@ -51,8 +53,8 @@ func readBIND(r *reading, main source) {
 	}
 	var first *reading
 	for _, settings := range views {
-		view := &reading{Resolver: Resolver{Software: r.Software}, folder: r.folder, at: r.at}
-		recurses := view.readBINDView(options, global, settings)
+		view := &reading{Resolver: Resolver{Software: r.Software}, folder: r.folder, at: r.at, unusual: r.unusual}
+		recurses := view.readBINDView(main.name, options, global, settings)
 		switch {
 		case !recurses:
 		case first == nil:
@@ -84,6 +86,9 @@ var bindStatements = []string{
 // withIncludes puts the included files' statements in place, at any depth.
 func (r *reading) withIncludes(settings []setting) (whole []setting) {
 	for _, s := range settings {
+		if s.name == "directory" {
+			r.setDirectory(s)
+		}
 		if s.name != "include" {
 			s.block = r.withIncludes(s.block)
 			whole = append(whole, s)
@@ -102,11 +107,12 @@ func (r *reading) withIncludes(settings []setting) (whole []setting) {
 var bindStockFiles = []string{"rndc.key", "zones.rfc1918", "named.rfc1912.zones"}
 
 // readBINDView takes the settings from the outermost scope to the innermost, which wins.
-func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
+func (r *reading) readBINDView(main string, scopes ...[]setting) (recurses bool) {
 	recurses = true
 	validates, enabled := true, true
-	var auto, stated, excepted bool
-	var builtIn setting
+	var auto, stated, excepted, old bool
+	// Up to 9.18, this file overrides the built-in keys wherever it exists.
+	builtIn := setting{file: main, args: []string{"bind.keys"}}
 	anchors := func(s setting) {
 		for _, entry := range s.block {
 			r.trust(r.bindAnchor(entry))
@@ -121,7 +127,7 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	var rootZone setting
 	settings := table{
 		"recursion":     func(s setting) { recurses = r.flag(s) },
-		"dnssec-enable": func(s setting) { enabled = r.flag(s) },
+		"dnssec-enable": func(s setting) { enabled, old = r.flag(s), true },
 		"dnssec-validation": func(s setting) {
 			auto, stated = s.is("auto"), true
 			validates = auto || r.flag(s)
@@ -168,6 +174,7 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	}
 
 	if kind := rootZone.child("type"); kind.is("forward") {
+		r.Forwarders, r.ForwardFirst = nil, true // A zone inherits neither.
 		forwarding.apply("", rootZone.block)
 	} else if !kind.is("", "hint", "mirror") {
 		r.doubtf("%s serves its own copy of the root zone, which a row cannot describe", rootZone.file)
@@ -175,19 +182,32 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	switch {
 	case !validates || !enabled || excepted:
 		r.Validation = Off
-	case auto, !stated && len(r.Anchors) == 0:
+	case stated && !auto && len(r.Anchors) == 0:
+		r.doubtf("%s sets dnssec-validation yes without an anchor, which 9.20 refuses and 9.18 runs unvalidated", main)
+	case !stated && old && len(r.Anchors) == 0:
+		r.doubtf("%s sets dnssec-enable, so it is from before 9.18, and its version decides whether it validates", main)
+	case !stated && (old || r.unusual && len(scopes[0]) == 0 && len(r.Anchors) > 0):
+		// The default was once "yes", and a list of anchors without options shows no more than those.
+	case auto, !stated:
 		r.trustBINDKeys(builtIn)
 	}
 	return recurses
 }
 
-// trustBINDKeys adds the initial keys of "dnssec-validation auto": those of bindkeys-file if it is at hand, or the built-in ones.
+// trustBINDKeys adds the initial keys of "dnssec-validation auto": those of bindkeys-file, or the built-in ones.
 func (r *reading) trustBINDKeys(s setting) {
 	r.setUpdates(Automatic)
 	name, copied := r.folder.locate(s.file, s.arg(0))
-	if s.name == "" || !copied {
+	if s.name == "" && (!copied || r.folder.alone != "" || path.Dir(name) != path.Dir(s.file)) {
 		r.BuiltIn = true
 		return
+	}
+	if !copied {
+		note(&r.anchorDoubts, "%s names %s, which is not among the host's files", s.file, input.Quote(s.arg(0)))
+		return
+	}
+	if s.name == "" {
+		r.remark("its bind.keys is taken to count, as it does up to 9.18")
 	}
 	if file, ok := r.open(name); ok {
 		for _, statement := range r.parse(file, parseBraces) {

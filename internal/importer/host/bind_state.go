@@ -1,7 +1,6 @@
 package host
 
 import (
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,12 +21,7 @@ const holdDown = time.Duration(rfc5011.HoldDown) * time.Second
 func (r *reading) findBINDState() {
 	var status, stored []*State
 	found := ""
-	for _, name := range r.folder.files {
-		base := strings.ToLower(path.Base(name))
-		likely := func(part string) bool { return strings.Contains(base, part) }
-		if !slices.ContainsFunc([]string{"managed", "mkeys", "status", "rndc", ".txt", ".out"}, likely) {
-			continue
-		}
+	for _, name := range r.folder.matching("managed-keys*", "*.mkeys", "*status*", "rndc*.txt", "rndc*.out") {
 		switch file, err := r.folder.read(name); {
 		case err != nil && hasName(name, "managed-keys.bind", "*.mkeys"):
 			r.doubtf("%s cannot be read: %v", name, err)

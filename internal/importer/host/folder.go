@@ -102,13 +102,14 @@ func (f *folder) read(name string) (source, error) {
 	if f.opened++; f.opened > maxOpened || f.bytes > maxHostBytes {
 		return source{}, fmt.Errorf("the host is over the limit of %d files or %d MiB", maxOpened, maxHostBytes>>20)
 	}
+	target := f.target(name)
 	// Opening a pipe would wait for ever.
-	if info, err := f.root.Stat(name); err != nil || !info.Mode().IsRegular() {
+	if info, err := f.root.Stat(target); err != nil || !info.Mode().IsRegular() {
 		return source{}, errors.New("it is not an ordinary file inside the folder")
 	} else if info.Size() > maxFileBytes {
 		return source{}, fmt.Errorf("it is over the limit of %d MiB", maxFileBytes>>20)
 	}
-	file, err := f.root.Open(name)
+	file, err := f.root.Open(target)
 	if err != nil {
 		return source{}, errors.Unwrap(err)
 	}
@@ -118,10 +119,58 @@ func (f *folder) read(name string) (source, error) {
 	return newSource(name, data), err
 }
 
-// matching lists the folder's files with one of the given names.
+// target follows links to absolute paths, which mean the machine's files and so are looked up in the copy.
+func (f *folder) target(name string) string {
+	const mostLinks = 8
+	for range mostLinks {
+		onHost, err := f.root.Readlink(name)
+		if err != nil {
+			break
+		}
+		next, ok := f.locate(name, onHost)
+		if !ok || !path.IsAbs(onHost) && !f.has(path.Join(path.Dir(name), onHost)) {
+			break
+		}
+		name = next
+	}
+	return name
+}
+
+// distinct drops the names that are links to another of them.
+func (f *folder) distinct(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		target := f.target(name)
+		return target != name && slices.Contains(names, target)
+	})
+}
+
+// isLone reports whether a single file came, without any of the machine's layout.
+func (f *folder) isLone() bool {
+	return f.alone != "" || len(f.files) == 1 && len(f.dirs) == 1 // That is the folder itself.
+}
+
+// hasName reports whether the end of a path matches one of the patterns, in any letter case.
+// A pattern that starts with a slash must match the whole path.
+func hasName(name string, patterns ...string) bool {
+	name = "/" + strings.ToLower(name)
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		start := len(name)
+		for range strings.Count(pattern, "/") + 1 {
+			start = max(strings.LastIndexByte(name[:start], '/'), 0)
+		}
+		end := name[start+1:]
+		if pattern[0] == '/' {
+			end = name
+		}
+		matched, _ := path.Match(pattern, end) // A malformed pattern matches nothing.
+		return matched
+	})
+}
+
+// matching lists the folder's files with one of the given names, but for the samples in a program's documentation.
 func (f *folder) matching(patterns ...string) (names []string) {
 	for _, name := range f.files {
-		if hasName(name, patterns...) {
+		if hasName(name, patterns...) && !strings.Contains("/"+name, "/share/doc/") {
 			names = append(names, name)
 		}
 	}
@@ -130,7 +179,7 @@ func (f *folder) matching(patterns ...string) (names []string) {
 
 // locate finds the copy of a file or directory that the file from names as it is called on the host.
 func (f *folder) locate(from, onHost string) (name string, ok bool) {
-	onHost = path.Clean(onHost)
+	onHost = path.Clean(withSlashes(onHost))
 	if beside := path.Join(path.Dir(from), onHost); !path.IsAbs(onHost) && f.has(beside) {
 		return beside, true
 	}
@@ -152,6 +201,15 @@ func (f *folder) locate(from, onHost string) (name string, ok bool) {
 	return name, ok
 }
 
+// withSlashes writes a Windows path as a Unix one, without its drive.
+func withSlashes(onHost string) string {
+	onHost = strings.ReplaceAll(onHost, `\`, "/")
+	if strings.Index(onHost, ":/") == 1 {
+		return onHost[len("C:"):]
+	}
+	return onHost
+}
+
 func (f *folder) has(name string) bool {
 	if f.alone == "" {
 		return slices.Contains(f.files, name) || slices.Contains(f.dirs, name)
@@ -165,7 +223,8 @@ func (f *folder) has(name string) bool {
 
 // expand is locate for a path whose last part may have wildcards. Those may match nothing, but their directory must be there.
 func (f *folder) expand(from, pattern string) (names []string, ok bool) {
-	if !strings.ContainsAny(pattern, "*?[") {
+	pattern = withSlashes(pattern)
+	if !strings.ContainsAny(pattern, "*?[{") {
 		name, ok := f.locate(from, pattern)
 		return []string{name}, ok
 	}
@@ -177,10 +236,41 @@ func (f *folder) expand(from, pattern string) (names []string, ok bool) {
 		return nil, false
 	}
 	entries, err := fs.ReadDir(f.root.FS(), dir)
-	for _, entry := range entries {
-		if matched, _ := path.Match(path.Base(pattern), entry.Name()); matched && !entry.IsDir() && entry.Name()[0] != '.' {
-			names = append(names, path.Join(dir, entry.Name()))
+	patterns, ok := expandBraces(path.Base(pattern))
+	for _, pattern := range patterns {
+		for _, entry := range entries {
+			matched, _ := path.Match(pattern, entry.Name())
+			if matched && !entry.IsDir() && entry.Name()[0] != '.' {
+				names = append(names, path.Join(dir, entry.Name()))
+			}
 		}
 	}
-	return names, err == nil
+	return names, ok && err == nil
+}
+
+// expandBraces turns "*.{conf,inc}" into its alternatives, as glob(3) does. It fails if there are very many.
+func expandBraces(pattern string) (patterns []string, ok bool) {
+	const mostSteps = 64
+	waiting := []string{pattern}
+	for range mostSteps {
+		if len(waiting) == 0 {
+			return patterns, true
+		}
+		inner, after, closed := strings.Cut(waiting[0], "}")
+		open := strings.LastIndexByte(inner, '{')
+		if !closed || open < 0 {
+			patterns = append(patterns, waiting[0])
+			waiting = waiting[1:]
+			continue
+		}
+		choices := strings.Split(inner[open+1:], ",")
+		if len(choices) > mostSteps {
+			break
+		}
+		for i, choice := range choices {
+			choices[i] = inner[:open] + choice + after
+		}
+		waiting = append(choices, waiting[1:]...)
+	}
+	return nil, false
 }

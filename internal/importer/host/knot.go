@@ -10,7 +10,8 @@ import (
 
 var knot = program{
 	software: "knot",
-	mains:    []string{"config.yaml", "config.yml", "kresd.conf"},
+	mains:    []string{"knot-resolver/config.y*ml", "/config.y*ml", "kresd.conf"},
+	parts:    []string{"kresd.conf.d/*"},
 	openings: []string{
 		"workers:", "rundir:", "network:", "forward:", "cache:", "lua:", "trust-anchors:", "trust-anchors-files:",
 		"negative-trust-anchors:", "trust_anchors.", "net.", "modules=", "modules{", "modules.", "cache.", "policy.",
@@ -30,6 +31,7 @@ func readKnot(r *reading, main source) {
 		"trust_anchors.remove": func(s setting) {
 			if s.is(".") {
 				r.forgetAnchors()
+				k.removed = true
 			}
 		},
 		"modules.load":   func(s setting) { delete(k.unloaded, s.arg(0)) },
@@ -43,7 +45,8 @@ func readKnot(r *reading, main source) {
 		},
 		"cache.max_ttl": r.setMaxTTL,
 		"policy.add":    k.addPolicy,
-	}, "trust_anchors", "ta_update", "bufsize", "max_ttl", "FORWARD", "TLS_FORWARD", "STUB", "NO_EDNS", "DNSSEC_CD")
+	}, "trust_anchors", "ta_update", "bufsize", "max_ttl", "FORWARD", "TLS_FORWARD", "STUB", "NO_EDNS", "DNSSEC_CD",
+		"rule_forward_add", "kr_rule_forward")
 	if isYAML(main) {
 		k.readYAML(main)
 	} else {
@@ -55,7 +58,8 @@ func readKnot(r *reading, main source) {
 			r.track(file)
 		}
 	}
-	if k.insecure || k.unloaded["validate"] {
+	k.checkInsecure()
+	if k.unloaded["validate"] || k.removed && !r.anchored() && len(r.anchorDoubts) == 0 {
 		r.Validation = Off
 	}
 	if k.unloaded["ta_update"] && r.Updates == Automatic {
@@ -68,7 +72,8 @@ type knotReading struct {
 	script *script
 	// unloaded holds names of modules.
 	unloaded map[string]bool
-	insecure bool
+	// insecure and removed say what was done about the root's anchors.
+	insecure, removed bool
 	// routed is set once a rule has taken every query, since the first that matches wins.
 	routed bool
 }
@@ -102,7 +107,16 @@ func (k *knotReading) addFile(s setting, readOnly bool) {
 	})
 }
 
-func (k *knotReading) setInsecure(s setting) { k.insecure = slices.Contains(s.args, ".") }
+func (k *knotReading) setInsecure(s setting) {
+	k.insecure = slices.Contains(s.args, ".")
+	k.checkInsecure()
+}
+
+func (k *knotReading) checkInsecure() {
+	if k.insecure && k.anchored() {
+		k.doubtf("it declares the root insecure while it has an anchor for it, so Knot does not start")
+	}
+}
 
 // addPolicy looks for policy.all(ACTION) and policy.suffix(ACTION, names with the root among them).
 func (k *knotReading) addPolicy(s setting) {
@@ -167,14 +181,16 @@ func (k *knotReading) readYAML(main source) {
 		readOnly := s.child("read-only")
 		k.addFile(s.child("file"), len(readOnly.args) > 0 && k.flag(readOnly))
 	}}.apply("", settings)
+	script := func(s setting) { k.script.read(source{s.file, strings.Repeat("\n", s.line) + s.arg(0)}) }
+	scriptFile := func(s setting) { k.include(s, s.arg(0), k.script.read) }
+	scriptOnly := func(s setting) {
+		if k.flag(s) {
+			k.unmodelled(s)
+		}
+	}
 	table{
-		"lua.script":      func(s setting) { k.script.read(source{s.file, strings.Repeat("\n", s.line) + s.arg(0)}) },
-		"lua.script-file": func(s setting) { k.include(s, s.arg(0), k.script.read) },
-		"lua.script-only": func(s setting) {
-			if k.flag(s) {
-				k.unmodelled(s)
-			}
-		},
+		"lua.script": script, "lua.script-file": scriptFile, "lua.script-only": scriptOnly,
+		"lua.policy-script": script, "lua.policy-script-file": scriptFile, "lua.policy-script-only": scriptOnly,
 	}.apply("", settings)
 }
 
@@ -184,9 +200,12 @@ func (k *knotReading) readForward(s setting) {
 		return
 	}
 	var servers []string
-	if authoritative := options.child("authoritative"); len(authoritative.args) == 0 || !k.flag(authoritative) {
-		table{"servers": func(s setting) { servers = slices.Concat(servers, s.args, s.child("address").args) }}.apply("", s.block)
+	if authoritative := options.child("authoritative"); len(authoritative.args) > 0 && k.flag(authoritative) {
+		k.otherRoot(s)
+		return
 	}
+	add := func(s setting) { servers = slices.Concat(servers, s.args, s.child("address").args) }
+	table{"servers": add}.apply("", s.block)
 	validates := options.child("dnssec")
 	k.forward(servers, len(validates.args) == 0 || k.flag(validates))
 }

@@ -10,6 +10,7 @@ import (
 var powerDNS = program{
 	software: "powerdns",
 	mains:    []string{"recursor.yml", "recursor.yaml", "recursor.conf", "recursor.lua"},
+	parts:    []string{"recursor.d/*"},
 	openings: []string{
 		"incoming:", "outgoing:", "recursor:", "recordcache:", "validation:", "trustanchors:", "trustanchorfile:",
 		"dnssec=", "local-address=", "allow-from=", "config-dir=", "lua-config-file=", "forward-zones-recurse=",
@@ -21,9 +22,10 @@ var powerDNS = program{
 type powerDNSReading struct {
 	*reading
 	mode setting
-	// anchorFile replaces the other anchors, and Lua is read after every other setting.
+	// Lua is read after every other setting, and anchorFile then replaces all other anchors.
 	anchorFile, lua setting
-	insecure        bool
+	// removed is set once a script has cleared the root's anchors.
+	insecure, removed bool
 }
 
 // readPowerDNS reads the Recursor's settings, in YAML or the older syntax, and its Lua configuration.
@@ -33,17 +35,22 @@ func readPowerDNS(r *reading, main source) {
 	script := p.newScript()
 	if hasName(main.name, "*.lua") || strings.HasSuffix(opening(firstLine(main.text, "--")), "(") {
 		script.read(main)
+		r.UnnamedForwarder = true
+		if !r.folder.isLone() {
+			r.onlyPart(main.name, "recursor.conf")
+		}
 	} else {
 		p.readSettings(main)
 		p.validate()
 	}
+	if p.lua.arg(0) != "" && r.Validation != Off {
+		r.include(p.lua, p.lua.arg(0), script.read)
+	}
 	if p.anchorFile.arg(0) != "" {
-		p.replaceAnchors(p.anchorFile)
+		r.forgetAnchors()
+		r.trustFile(p.anchorFile)
 	}
-	if p.lua.arg(0) != "" {
-		r.anchorFiles(p.lua, p.lua.arg(0), script.read)
-	}
-	if p.insecure {
+	if p.insecure || p.removed && !r.anchored() && p.anchorFile.arg(0) == "" {
 		r.Validation = Off
 	}
 }
@@ -60,13 +67,12 @@ func (p *powerDNSReading) validate() {
 }
 
 func (p *powerDNSReading) readSettings(main source) {
-	var directory setting
 	keep := func(place *setting) func(setting) { return func(s setting) { *place = s } }
 	addresses := func(s setting) { p.Addresses = append(p.Addresses, splitList(strings.Join(s.args, " "))...) }
 	algorithms := func(s setting) { p.disableAlgorithms(s, splitList(strings.Join(s.args, " "))) }
 	zones := func(s setting) {
 		for zone := range strings.SplitSeq(s.arg(0), ",") {
-			p.forwardZone("+" + zone)
+			p.forwardZone(s, zone, strings.Contains(s.name, "recurse"))
 		}
 	}
 	zonesFile := func(s setting) {
@@ -78,7 +84,6 @@ func (p *powerDNSReading) readSettings(main source) {
 		"dnssec.validation":              keep(&p.mode),
 		"dnssec.trustanchorfile":         keep(&p.anchorFile),
 		"recursor.lua_config_file":       keep(&p.lua),
-		"recursor.include_dir":           keep(&directory),
 		"dnssec.disabled_algorithms":     algorithms,
 		"outgoing.edns_bufsize":          p.setEDNS,
 		"recordcache.max_ttl":            p.setMaxTTL,
@@ -89,7 +94,9 @@ func (p *powerDNSReading) readSettings(main source) {
 		"dnssec.negative_trustanchors":   func(s setting) { p.insecure = p.insecure || s.child("name").is(".") },
 		"dnssec.trustanchors": func(s setting) {
 			if s.child("name").is(".") {
-				p.forgetAnchors()
+				if p.BuiltIn { // The entries replace the built-in anchors, and add up.
+					p.forgetAnchors()
+				}
 				for _, ds := range s.child("dsrecords").args {
 					p.trustRecord(s, ". DS "+ds)
 				}
@@ -99,36 +106,57 @@ func (p *powerDNSReading) readSettings(main source) {
 	older := table{
 		"dnssec":                     keep(&p.mode),
 		"lua-config-file":            keep(&p.lua),
-		"include-dir":                keep(&directory),
 		"dnssec-disabled-algorithms": algorithms,
 		"edns-outgoing-bufsize":      p.setEDNS,
 		"max-cache-ttl":              p.setMaxTTL,
 		"local-address":              addresses,
 		"local-address+":             addresses,
+		"forward-zones":              zones,
+		"forward-zones+":             zones,
 		"forward-zones-recurse":      zones,
 		"forward-zones-recurse+":     zones,
 		"forward-zones-file":         zonesFile,
 	}
-	parse, included := parser(parseYAML), "*.yml"
 	if !isYAML(main) {
-		settings, parse, included = older, parseAssignments, "*.conf"
+		all := p.parse(main, parseAssignments)
+		p.includeDirectory(setting{block: all}.child("include-dir"), "*.conf", func(file source) {
+			all = append(all, p.parse(file, parseAssignments)...)
+		})
+		older.apply("", all)
+		return
 	}
-	read := func(file source) { settings.apply("", p.parse(file, parse)) }
-	if read(main); directory.arg(0) != "" {
-		p.include(directory, path.Join(directory.arg(0), included), read)
+	all := mergeYAML(nil, p.parse(main, parseYAML))
+	p.includeDirectory(setting{block: all}.child("recursor").child("include_dir"), "*.yml", func(file source) {
+		all = mergeYAML(all, p.parse(file, parseYAML))
+	})
+	settings.apply("", all)
+}
+
+func (p *powerDNSReading) includeDirectory(s setting, pattern string, read func(source)) {
+	if s.arg(0) != "" {
+		p.include(s, path.Join(s.arg(0), pattern), read)
 	}
 }
 
-// forwardZone reads "+ZONE=ADDRESS;ADDRESS". Without the plus, the addresses are authoritative servers and not caches.
-func (p *powerDNSReading) forwardZone(text string) {
-	if zone, servers, _ := strings.Cut(text, "="); strings.Trim(zone, "+^ ") == "." && strings.Contains(zone, "+") {
-		p.Forwarders = splitList(servers)
+// forwardZone reads "ZONE=ADDRESS;ADDRESS". A plus before the zone asks for recursion.
+func (p *powerDNSReading) forwardZone(s setting, text string, recurse bool) {
+	if zone, servers, _ := strings.Cut(text, "="); strings.Trim(zone, "+^ ") == "." {
+		p.forwardRoot(s, splitList(servers), recurse || strings.Contains(zone, "+"))
 	}
 }
 
 func (p *powerDNSReading) forwardYAML(s setting, recurse bool) {
-	if recurse && s.child("zone").is(".") {
-		p.Forwarders = s.child("forwarders").args
+	if s.child("zone").is(".") {
+		p.forwardRoot(s, s.child("forwarders").args, recurse)
+	}
+}
+
+// forwardRoot takes the servers for caches only if they are asked to recurse.
+func (p *powerDNSReading) forwardRoot(s setting, servers []string, recurse bool) {
+	if recurse {
+		p.Forwarders = servers
+	} else {
+		p.otherRoot(s)
 	}
 }
 
@@ -142,13 +170,8 @@ func (p *powerDNSReading) readZonesFile(file source) {
 		return
 	}
 	for _, s := range p.parse(file, parseAssignments) {
-		p.forwardZone(s.name + "=" + s.arg(0))
+		p.forwardZone(setting{name: "forward-zones-file", file: s.file}, s.name+"="+s.arg(0), false)
 	}
-}
-
-func (p *powerDNSReading) replaceAnchors(s setting) {
-	p.forgetAnchors()
-	p.trustFile(s)
 }
 
 func (p *powerDNSReading) newScript() *script {
@@ -160,12 +183,15 @@ func (p *powerDNSReading) newScript() *script {
 		}
 	}
 	add := forRoot(func(s setting) { p.trustRecord(s, ". DS "+s.arg(1)) })
-	forget := forRoot(func(setting) { p.forgetAnchors() })
+	forget := forRoot(func(setting) {
+		p.forgetAnchors()
+		p.removed = true
+	})
 	calls := table{
 		"addTA": add, "addDS": add, "clearTA": forget, "clearDS": forget,
 		"addNTA":                   forRoot(func(setting) { p.insecure = true }),
 		"clearNTA":                 forRoot(func(setting) { p.insecure = false }),
-		"readTrustAnchorsFromFile": p.replaceAnchors,
+		"readTrustAnchorsFromFile": func(s setting) { p.anchorFile = s },
 	}
 	return p.reading.newScript(calls, slices.Sorted(maps.Keys(calls))...)
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 	"math"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,10 +16,14 @@ import (
 
 // A setting is one statement of a configuration, in any syntax.
 type setting struct {
-	// name is in lower case, except in Lua.
+	// name is in lower case, except in Lua and systemd's files.
 	name  string
 	args  []string
 	block []setting
+	// overrides is set for YAML's !override, which replaces what earlier files gave.
+	overrides bool
+	// isMap tells a YAML map from one of a list of them.
+	isMap bool
 
 	file string
 	line int
@@ -72,6 +77,12 @@ type reading struct {
 	broken *fault.Error
 	// including holds the files whose includes are being read.
 	including []string
+	// directory is where the program looks for relative paths, if its configuration says so.
+	directory string
+	// unusual is set for a single file whose name does not show that it is the main one.
+	unusual bool
+	// servesNobody is set for a program whose DNS is switched off, and idle for one that nobody has set to validate.
+	servesNobody, idle bool
 }
 
 // maxDoubts keeps a file of nonsense from filling memory with complaints.
@@ -92,6 +103,11 @@ func (r *reading) remark(text string)                { note(&r.Remarks, "%s", te
 // unmodelled is for a setting that changes a verdict in a way that a row cannot describe.
 func (r *reading) unmodelled(s setting) {
 	r.doubtf("%s sets %s, which a row cannot describe", s.file, s.name)
+}
+
+// otherRoot is for a setting that sends every query to authoritative servers of its own choice.
+func (r *reading) otherRoot(s setting) {
+	r.doubtf("%s takes the root zone from its %s, which a row cannot describe", s.file, s.name)
 }
 
 // check records a fault in a file, at the given line unless that is 0. It reports whether there was none.
@@ -123,6 +139,16 @@ func (r *reading) open(name string) (source, bool) {
 	return file, err == nil
 }
 
+// openAll opens the folder's files with one of the given names.
+func (r *reading) openAll(patterns ...string) (files []source) {
+	for _, name := range r.folder.matching(patterns...) {
+		if file, ok := r.open(name); ok {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
 func (r *reading) parse(file source, parse parser) []setting {
 	settings, err := parse(file)
 	if !r.check(err, file.name, 0) {
@@ -138,7 +164,22 @@ func (r *reading) include(s setting, pattern string, read func(source)) {
 
 // anchorFiles is include for files that hold only anchors.
 func (r *reading) anchorFiles(s setting, pattern string, read func(source)) {
-	r.eachFile(s, pattern, &r.anchorDoubts, read)
+	r.eachFile(s, pattern, &r.anchorDoubts, func(file source) {
+		if strings.TrimSpace(file.text) == "" {
+			note(&r.anchorDoubts, "%s is empty, as a full disk or a failed copy leaves it", file.name)
+		}
+		read(file)
+	})
+}
+
+func (r *reading) setDirectory(s setting) { r.directory = withSlashes(s.arg(0)) }
+
+// onHost returns the path that a program would open. Beside a single file there is only one place to look.
+func (r *reading) onHost(name string) string {
+	if path.IsAbs(withSlashes(name)) || !path.IsAbs(r.directory) || r.folder.alone != "" {
+		return name
+	}
+	return path.Join(r.directory, name)
 }
 
 func (r *reading) eachFile(s setting, pattern string, doubts *[]string, read func(source)) {
@@ -146,7 +187,7 @@ func (r *reading) eachFile(s setting, pattern string, doubts *[]string, read fun
 		r.doubtf("it is over the limit of %d files", maxOpened)
 		return
 	}
-	names, ok := r.folder.expand(s.file, pattern)
+	names, ok := r.folder.expand(s.file, r.onHost(pattern))
 	if !ok {
 		note(doubts, "%s names %s, which is not among the host's files", s.file, input.Quote(pattern))
 		return
@@ -162,12 +203,14 @@ func (r *reading) eachFile(s setting, pattern string, doubts *[]string, read fun
 	r.including = r.including[:len(r.including)-1]
 }
 
+func (s setting) isOn() bool  { return s.is("yes", "true", "on", "1", "y", "t") }
+func (s setting) isOff() bool { return s.is("no", "false", "off", "0", "n", "f") }
+
 func (r *reading) flag(s setting) bool {
-	on := s.is("yes", "true", "on", "1", "y", "t")
-	if !on && !s.is("no", "false", "off", "0", "n", "f") {
+	if !s.isOn() && !s.isOff() {
 		r.badValue(s)
 	}
-	return on
+	return s.isOn()
 }
 
 // setEDNS takes bytes, or Knot's "1232B" and "4K".

@@ -32,12 +32,16 @@ func cutOff(what string, line int) error {
 	return fault.BadInputf("the %s", what).At("", line).WithFix("copy the whole file again")
 }
 
+func tooManyWords() error {
+	return fault.BadInputf("the file is over the limit of %s words", display.Count(maxTokens)).
+		WithFix("leave out its lists of names and zones")
+}
+
 func (x syntax) tokens(text string) (tokens []token, err error) {
 	line, first := 1, true
 	for text != "" {
 		if len(tokens) > maxTokens {
-			return nil, fault.BadInputf("the file is over the limit of %s words", display.Count(maxTokens)).
-				WithFix("leave out its lists of names and zones")
+			return nil, tooManyWords()
 		}
 		var length int
 		switch c := text[0]; {
@@ -91,8 +95,8 @@ func (x syntax) wordLength(text string) int {
 	return len(text)
 }
 
-// parseAssignments reads lines of "name=value", or of a name alone, as dnsmasq, PowerDNS
-// and systemd write them. A setting has one argument at most. A section's name is a setting too.
+// parseAssignments reads lines of "name=value", or of a name alone, as dnsmasq and PowerDNS
+// write them. A setting has one argument at most.
 func parseAssignments(file source) (settings []setting, err error) {
 	tokens, err := syntax{comments: []string{"#"}}.tokens(file.text)
 	for len(tokens) > 0 {
@@ -110,6 +114,37 @@ func parseAssignments(file source) (settings []setting, err error) {
 		settings = append(settings, s)
 	}
 	return settings, err
+}
+
+// parseSections follows systemd.syntax(7), and names a setting "Section.Key" in its own letter case.
+// A comment has a line to itself, so a remark after a value is part of that value.
+func parseSections(file source) (settings []setting, err error) {
+	const longestSection = 64
+	var section string
+	var joined strings.Builder
+	for i, line := range strings.Split(file.text, "\n") {
+		line = strings.TrimSpace(line)
+		if strings.IndexAny(line, "#;") == 0 {
+			continue
+		}
+		line, continued := strings.CutSuffix(line, `\`)
+		joined.WriteString(line + " ")
+		if continued {
+			continue
+		}
+		line = strings.TrimSpace(joined.String())
+		joined.Reset()
+		if strings.HasPrefix(line, "[") {
+			section = strings.Trim(line, "[]")
+		} else if key, value, ok := strings.Cut(line, "="); ok && len(section) < longestSection {
+			name, args := section+"."+strings.TrimSpace(key), []string{strings.TrimSpace(value)}
+			settings = append(settings, setting{name: name, args: args, file: file.name, line: i + 1})
+		}
+		if len(settings) > maxTokens {
+			return nil, tooManyWords()
+		}
+	}
+	return settings, nil
 }
 
 // parseColons reads Unbound's "name: value". Its clauses have no end, and go on

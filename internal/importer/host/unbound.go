@@ -12,6 +12,7 @@ import (
 var unbound = program{
 	software: "unbound",
 	mains:    []string{"unbound.conf"},
+	parts:    []string{"unbound.conf.d/*", "unbound/conf.d/*", "unbound/local.d/*"},
 	openings: []string{
 		"server:", "forward-zone:", "remote-control:", "include:", "include-toplevel:", "module-config:",
 		"trust-anchor:", "trust-anchor-file:", "auto-trust-anchor-file:",
@@ -36,10 +37,12 @@ func (z unboundZone) replacesRoot() bool {
 // readUnbound follows unbound.conf(5).
 func readUnbound(r *reading, main source) {
 	var (
-		settings                       table
-		zones                          = []unboundZone{{}}
-		validator                      = true
-		permissive, stripped, insecure bool
+		settings             table
+		zones                = []unboundZone{{}}
+		validator            = true
+		permissive, stripped bool
+		// Anchors are loaded once the whole configuration, and so its directory, is known.
+		anchors []setting
 	)
 	zone := func() *unboundZone { return &zones[len(zones)-1] }
 	read := func(file source) { settings.apply("", r.parse(file, parseColons)) }
@@ -47,6 +50,7 @@ func readUnbound(r *reading, main source) {
 	clause := func(s setting) { zones = append(zones, unboundZone{clause: s}) }
 	server := func(s setting) { zone().servers = append(zone().servers, s.arg(0)) }
 	first := func(s setting) { zone().first = r.flag(s) }
+	anchor := func(s setting) { anchors = append(anchors, s) }
 	unless := func(usual ...string) func(setting) {
 		return func(s setting) {
 			if !s.is(usual...) {
@@ -57,23 +61,20 @@ func readUnbound(r *reading, main source) {
 	settings = table{
 		"include":          include,
 		"include-toplevel": include,
+		"directory":        r.setDirectory,
 
 		"module-config":          func(s setting) { validator = strings.Contains(strings.ToLower(strings.Join(s.args, " ")), "validator") },
 		"val-permissive-mode":    func(s setting) { permissive = r.flag(s) },
 		"harden-dnssec-stripped": func(s setting) { stripped = !r.flag(s) },
 		"harden-algo-downgrade":  func(s setting) { r.NeedsEveryAlgorithm = r.flag(s) },
-		"domain-insecure":        func(s setting) { insecure = insecure || s.is(".") },
+		"ignore-cd-flag":         func(s setting) { r.Strict = r.flag(s) },
+		"disable-edns-do":        unless("no"),
 		"val-override-date":      unless("", "0"),
 		"tcp-upstream":           unless("no"),
 		"do-udp":                 unless("yes"),
 		"add-holddown":           unless(strconv.FormatInt(rfc5011.HoldDown, 10)),
 
-		"trust-anchor":           func(s setting) { r.trustRecord(s, strings.Join(s.args, " ")) },
-		"trust-anchor-file":      r.trustFile,
-		"auto-trust-anchor-file": func(s setting) { r.anchorFiles(s, s.arg(0), r.track) },
-		"trusted-keys-file": func(s setting) {
-			r.anchorFiles(s, s.arg(0), func(file source) { r.readKeyList(file, staticUpdates(s.arg(0))) })
-		},
+		"trust-anchor": anchor, "trust-anchor-file": anchor, "auto-trust-anchor-file": anchor, "trusted-keys-file": anchor,
 
 		"edns-buffer-size": r.setEDNS,
 		"cache-max-ttl":    r.setMaxTTL,
@@ -88,19 +89,48 @@ func readUnbound(r *reading, main source) {
 		"forward-first": first, "stub-first": first, "fallback-enabled": first,
 	}
 	read(main)
-
-	if i := slices.IndexFunc(zones, func(z unboundZone) bool { return z.name == "." && z.clause.name == "forward-zone" }); i >= 0 {
-		r.Forwarders, r.ForwardFirst = zones[i].servers, zones[i].first
+	r.loadUnboundAnchors(anchors)
+	for _, z := range zones { // The last clause for a name counts.
+		if z.name == "." && z.clause.name == "forward-zone" {
+			r.Forwarders, r.ForwardFirst = z.servers, z.first
+		}
 	}
 	if i := slices.IndexFunc(zones, unboundZone.replacesRoot); i >= 0 {
-		r.doubtf("%s takes the root zone from its %s, which a row cannot describe", zones[i].clause.file, zones[i].clause.name)
+		r.otherRoot(zones[i].clause)
 	}
 	switch {
-	case !validator || insecure:
+	case !validator:
 		r.Validation = Off
 	case permissive || stripped: // Without that hardening, a key set that does not verify makes the zone insecure.
 		r.Validation = Permissive
 	}
+}
+
+// loadUnboundAnchors needs no domain-insecure, because an anchor for the root outranks it.
+func (r *reading) loadUnboundAnchors(settings []setting) {
+	tracked := false
+	track := func(file source) {
+		before := r.Resolver
+		r.Anchors, r.State = nil, nil
+		r.track(file)
+		if !r.anchored() {
+			r.Anchors, r.State = before.Anchors, before.State
+			return
+		}
+		if tracked {
+			note(&r.anchorDoubts, "auto-trust-anchor-file is set twice for the root, so Unbound does not start")
+		}
+		tracked = true
+		r.Anchors = append(before.Anchors, r.Anchors...)
+	}
+	table{
+		"trust-anchor":           func(s setting) { r.trustRecord(s, strings.Join(s.args, " ")) },
+		"trust-anchor-file":      r.trustFile,
+		"auto-trust-anchor-file": func(s setting) { r.anchorFiles(s, s.arg(0), track) },
+		"trusted-keys-file": func(s setting) {
+			r.anchorFiles(s, s.arg(0), func(file source) { r.readKeyList(file, staticUpdates(s.arg(0))) })
+		},
+	}.apply("", settings)
 }
 
 // isUnboundKeyList reports whether text is a trusted-keys statement under comments that BIND would refuse.
@@ -156,6 +186,7 @@ func readUnboundState(r *reading, file source) []*State {
 		}
 	}
 	if blank {
+		note(&r.anchorDoubts, "%s has lost its keys", file.name)
 		return nil
 	}
 	return []*State{state}

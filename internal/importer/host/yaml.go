@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -20,10 +21,15 @@ func parseYAML(file source) ([]setting, error) {
 func yamlSettings(file string, parent input.Value) (settings []setting) {
 	for _, entry := range parent.Entries() {
 		plain := setting{name: strings.ToLower(entry.Name), file: file, line: entry.Key.Line()}
+		if entry.Value.Tag() == "!override" {
+			settings = append(settings, setting{name: plain.name, overrides: true})
+		}
 		for _, item := range entry.Value.List() {
 			switch {
 			case item.IsMap():
-				settings = append(settings, setting{name: plain.name, block: yamlSettings(file, item), file: file, line: item.Line()})
+				block := setting{name: plain.name, isMap: entry.Value.IsMap(), file: file, line: item.Line()}
+				block.block = yamlSettings(file, item)
+				settings = append(settings, block)
 			case !item.IsList():
 				plain.args = append(plain.args, item.Text())
 			}
@@ -33,6 +39,27 @@ func yamlSettings(file string, parent input.Value) (settings []setting) {
 		}
 	}
 	return settings
+}
+
+// mergeYAML adds a later file's settings to the earlier ones, and drops those that it overrides.
+func mergeYAML(earlier, later []setting) []setting {
+	earlier = slices.Clone(earlier)
+	var added []setting
+	for _, s := range later {
+		same := func(other setting) bool { return other.name == s.name }
+		if s.overrides {
+			earlier = slices.DeleteFunc(earlier, same)
+			continue
+		}
+		// A map is merged with its namesake, and a list grows.
+		if i := slices.IndexFunc(earlier, same); i >= 0 && s.isMap {
+			earlier[i].block = mergeYAML(earlier[i].block, s.block)
+		} else {
+			s.block = mergeYAML(nil, s.block)
+			added = append(added, s)
+		}
+	}
+	return append(earlier, added...)
 }
 
 // isBlank reports whether text has nothing but comments.

@@ -3,8 +3,12 @@ package pki
 import (
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/go-jose/go-jose/v4"
 )
@@ -30,19 +34,41 @@ func Verify(signature string, authority *x509.Certificate) (payload []byte, sign
 	if err != nil {
 		return nil, nil, err
 	}
+	signer, err = firstCertificate(signature)
+	if err != nil {
+		return nil, nil, err
+	}
 	roots := x509.NewCertPool()
 	roots.AddCert(authority)
-	chains, err := signed.Signatures[0].Protected.Certificates(x509.VerifyOptions{
+	_, err = signer.Verify(x509.VerifyOptions{
 		Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
-		// A signature outlives the certificates, so they are judged on the authority's last day.
-		CurrentTime: authority.NotAfter,
+		// A signature outlives the certificates, so they are judged at the last moment at which both hold.
+		CurrentTime: slices.MinFunc([]time.Time{signer.NotAfter, authority.NotAfter}, time.Time.Compare),
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	signer = chains[0][0]
 	payload, err = signed.Verify(signer.PublicKey)
 	return payload, signer, err
+}
+
+// firstCertificate reads the signer's from the header. The library gives it only once it is told when to verify it.
+func firstCertificate(signature string) (*x509.Certificate, error) {
+	encoded, _, _ := strings.Cut(signature, ".")
+	text, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil {
+		return nil, err
+	}
+	var header struct {
+		Chain [][]byte `json:"x5c"`
+	}
+	if err := json.Unmarshal(text, &header); err != nil {
+		return nil, err
+	}
+	if len(header.Chain) == 0 {
+		return nil, errors.New("it holds no certificate")
+	}
+	return x509.ParseCertificate(header.Chain[0])
 }
 
 // AuthorityPEM returns the cluster's public certificate, as ca.pem holds it.

@@ -1,0 +1,209 @@
+package importer_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/population"
+)
+
+// survives reports whether a row, and all that it forwards to, would certainly validate once the new key signs.
+func survives(rows map[string]importer.Cells, id string) bool {
+	row := rows[id]
+	hasKey := strings.Contains(row["anchors"]+row["learned"], "new") || row["updates"] == "automatic" || row["updates"] == ""
+	return row["updates"] != "opaque" && row["validation"] != "off" && hasKey &&
+		!slices.ContainsFunc(strings.Fields(row["upstream"]), func(next string) bool { return !survives(rows, next) })
+}
+
+// troubledMachines returns every combination of a resolver, its anchors, and where it forwards, as an archive each.
+// Some would survive the switch, and most would not.
+func troubledMachines() (archives []string) {
+	const (
+		healthyState = ";;id: . 1\n;;last_success: 1798761600\n. DNSKEY $OLD ;;state=2 ;;lastchange=1\n" +
+			". DNSKEY $NEW ;;state=2 ;;lastchange=1\n"
+		stuckState = ";;id: . 1\n;;last_success: 1654041600\n. DNSKEY $OLD ;;state=2 ;;lastchange=1\n"
+		stuckBIND  = "@ IN SOA . . 6 0 0 0 0\n KEYDATA 20270102000000 20200101000000 19700101000000 $OLD\n"
+		unbound    = "-- a/etc/unbound/unbound.conf --\ninclude: /etc/unbound/anchor.conf\ninclude: /etc/unbound/site.conf\n" +
+			"-- a/etc/unbound/anchor.conf --\nauto-trust-anchor-file: /var/lib/unbound/root.key\n"
+		bind = "-- a/etc/bind/named.conf --\ninclude \"/etc/bind/named.conf.options\";\n" +
+			"-- a/var/cache/bind/managed-keys.bind --\n" + stuckBIND + "-- a/etc/bind/named.conf.options --\n"
+		cache = "-- cache/etc/unbound/unbound.conf --\ninterface: 192.0.2.1\ntrust-anchor: \". DNSKEY $OLD\"\n"
+	)
+	for _, state := range []string{healthyState, stuckState} {
+		for _, site := range []string{"", `module-config: "iterator"`, "forward-zone: name: . forward-addr: 192.0.2.1"} {
+			archives = append(archives, unbound+"-- a/var/lib/unbound/root.key --\n"+state+
+				"-- a/etc/unbound/site.conf --\nserver:\n"+site+"\n"+cache)
+		}
+	}
+	for _, keys := range []string{". DS $OLDDS\n", ". DS $OLDDS\n. DS $NEWDS\n"} {
+		archives = append(archives,
+			"-- a/etc/dnsmasq.conf --\ndnssec\n-- a/etc/resolv.conf --\nnameserver 192.0.2.1\n"+
+				"-- a/usr/share/dns/root.ds --\n"+keys+cache,
+			"-- a/etc/systemd/resolved.conf --\n[Resolve]\nDNSSEC=yes\n"+
+				"-- a/etc/systemd/resolved.conf.d/a.conf --\n[Resolve]\nDNS=192.0.2.1\n"+
+				"-- a/etc/dnssec-trust-anchors.d/a.positive --\n"+keys+cache,
+			"-- a/etc/powerdns/recursor.conf --\nlua-config-file=recursor.lua\nforward-zones-recurse=.=192.0.2.1\n"+
+				"-- a/etc/powerdns/recursor.lua --\nreadTrustAnchorsFromFile('root.ds')\n"+
+				"-- a/etc/powerdns/root.ds --\n"+keys+cache)
+	}
+	return append(archives,
+		bind+"options { dnssec-validation auto; };\n",
+		bind+"options { dnssec-validation yes; }; trust-anchors { . initial-key $OLD; };\n",
+		"-- a/etc/knot-resolver/kresd.conf --\nnet.listen('::1')\n-- a/var/lib/knot-resolver/root.keys --\n. DNSKEY $OLD ; Valid:\n",
+		"-- a/etc/dnsmasq.conf --\ndnssec\nno-resolv\nserver=127.0.0.1#54\ntrust-anchor=.,$NEWCSV\n"+
+			unbound+"-- a/etc/unbound/site.conf --\nport: 54\n-- a/var/lib/unbound/root.key --\n"+stuckState)
+}
+
+func TestWithholdingFilesNeverImprovesAHost(t *testing.T) {
+	p := rolloverPlan(t)
+	survivors := 0
+	for _, archive := range troubledMachines() {
+		_, files := unpack(t, archive)
+		survivesWithout := func(withheld uint) bool {
+			folder, _ := unpack(t, archive)
+			for i, file := range files.Files {
+				if withheld>>i&1 == 1 {
+					if err := os.Remove(filepath.Join(folder, file.Name)); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			hosts, _ := importer.HostsIn(folder)
+			inventory, err := importer.ReadHosts(hosts, optionsFor(p))
+			return survives(acceptedRows(t, p, inventory, err), "a")
+		}
+		if survivesWithout(0) {
+			survivors++
+			continue
+		}
+		for withheld := uint(1); withheld < 1<<len(files.Files); withheld++ {
+			if survivesWithout(withheld) {
+				t.Errorf("it survives without the files %b, counted from the right, of\n%s", withheld, archive)
+			}
+		}
+	}
+	if survivors != 1 {
+		t.Errorf("%d machines survive with all their files, and only the healthy Unbound should", survivors)
+	}
+}
+
+func importArchive(t *testing.T, archive string, change func(*importer.InventoryOptions)) map[string]importer.Cells {
+	t.Helper()
+	folder, _ := unpack(t, archive)
+	hosts, err := importer.HostsIn(folder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := optionsFor(rolloverPlan(t))
+	change(&options)
+	inventory, err := importer.ReadHosts(hosts, options)
+	return acceptedRows(t, options.Plan, inventory, err)
+}
+
+func TestWhatIsAssumedIsInTheRow(t *testing.T) {
+	const archive = `
+-- lone/named.conf --
+options { };
+-- copy/etc/named.conf --
+options { };
+-- stub.conf --
+dnssec
+trust-anchor=.,$NEWCSV
+`
+	for date, want := range map[string]string{
+		"2026-12-20": "lone: updates users, copy:opaque users, stub:package upstream users",
+		"2026-12-26": "lone:opaque users, copy:opaque users, stub:package upstream users",
+	} {
+		rows := importArchive(t, archive, func(o *importer.InventoryOptions) { o.Now, _ = time.Parse(time.DateOnly, date) })
+		var got []string
+		for _, id := range []string{"lone", "copy", "stub"} {
+			got = append(got, id+":"+rows[id]["updates"]+" "+rows[id]["assumed"])
+		}
+		if strings.Join(got, ", ") != want {
+			t.Errorf("on %s, got %q", date, got)
+		}
+	}
+}
+
+func TestOnlyNamingAForwarderSettlesIt(t *testing.T) {
+	const archive = "-- a/kresd.conf --\ntrust_anchors.add('. DNSKEY $NEW')\npolicy.add(policy.all(policy.FORWARD('2001:DB8::9')))\n"
+	for want, change := range map[string]func(*importer.InventoryOptions){
+		"opaque": func(o *importer.InventoryOptions) { o.Fields = map[string]string{"updates": "automatic"} },
+		"manual": func(o *importer.InventoryOptions) { o.Upstreams = map[string]string{"2001:db8::9": importer.Sound} },
+		"automatic": func(o *importer.InventoryOptions) {
+			o.Fields = map[string]string{"updates": "automatic", "upstream": "sound"}
+		},
+	} {
+		if row := importArchive(t, archive, change)["a"]; row["updates"] != want || row["upstream"] != "" {
+			t.Errorf("want %s, got %v", want, row)
+		}
+	}
+}
+
+func TestNoNameMakesAWrongDigestRight(t *testing.T) {
+	archive := "-- a/unbound.conf --\ntrust-anchor: '. DS $NEWTAG 15 2 " + strings.Repeat("ab", 32) + "'\n"
+	rows := importArchive(t, archive, func(o *importer.InventoryOptions) {
+		o.Tags = map[string]string{withKeys("$NEWTAG"): "new"}
+	})
+	if rows["a"]["anchors"] != population.OtherKey {
+		t.Errorf("got %v", rows["a"])
+	}
+}
+
+func TestALinkIsFollowedInsideTheCopy(t *testing.T) {
+	folder, _ := unpack(t, "-- chroot/dns/unbound.conf --\ntrust-anchor: '. DNSKEY $NEW'\n-- etc/README --\n")
+	if err := os.Symlink("/chroot/dns/unbound.conf", filepath.Join(folder, "etc/unbound.conf")); err != nil {
+		t.Fatal(err)
+	}
+	p := rolloverPlan(t)
+	inventory, err := importer.ReadHosts([]importer.Host{{ID: "a", Path: folder}}, optionsFor(p))
+	if rows := acceptedRows(t, p, inventory, err); !survives(rows, "a") {
+		t.Errorf("got %v", rows)
+	}
+}
+
+func TestATableGivesOwnersAndUsers(t *testing.T) {
+	table, err := population.ReadTable(saveWithKeys(t, "owners.csv",
+		"Our resolvers\n\nID;Owner;Users;# phone\na;Acme, Inc;4000;1\n192.0.2.1;Globex;7;\ngone;Nobody;1;\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	withTable := func(o *importer.InventoryOptions) { o.Table, o.Fields = table, map[string]string{"owner": "Rest"} }
+	rows := importArchive(t, `
+-- a/etc/dnsmasq.conf --
+dnssec
+server=::1#54
+-- a/etc/unbound.conf --
+trust-anchor: ". DNSKEY $NEW"
+-- b/unbound.conf --
+trust-anchor: ". DNSKEY $NEW"
+`, withTable)
+	options := optionsFor(rolloverPlan(t))
+	withTable(&options)
+	log := saveWithKeys(t, "log", "2027-01-01 192.0.2.1 $OLDTAG\n2027-01-01 192.0.2.2 $OLDTAG\n")
+	inventory, err := importer.ReadSignals([]string{log}, options)
+	got := map[string]string{}
+	for _, rows := range []map[string]importer.Cells{rows, acceptedRows(t, options.Plan, inventory, err)} {
+		for id, row := range rows {
+			got[id] = fmt.Sprintf("%s|%s|%t", row["owner"], row["users"], strings.Contains(row["assumed"], "users"))
+		}
+	}
+	want := map[string]string{
+		"a": "Acme, Inc|4000|false", "a/unbound": "Acme, Inc|0|false", "b": "Rest||true",
+		"192.0.2.1": "Globex|7|false", "192.0.2.2": "Rest||true",
+	}
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Error(diff)
+	}
+	if notes := strings.Join(inventory.Notes, " "); !strings.Contains(notes, "2 ids that nothing was imported for") {
+		t.Errorf("got %s", notes)
+	}
+}
