@@ -116,7 +116,7 @@ func (a *app) showSealedReport(ctx context.Context, svc service.Service, history
 
 func drawSealedReport(s *screen, phase report.Phase) {
 	s.heading(fmt.Sprintf("%s, %s to %s", phase.Step, display.Time(phase.From), display.Time(phase.To)))
-	s.table([]string{">validates", ">fails", ">unknown", ">at risk", ">users failing", "decision"},
+	s.table([]string{">validates", ">fails", ">unknown", ">at risk", ">users affected", "decision"},
 		[][]any{{phase.Validates, phase.Fails, phase.Unknown, phase.AtRisk, phase.UsersFailing, phaseDecision(phase)}})
 	s.line()
 	if phase.Fails > 0 {

@@ -110,7 +110,7 @@ func drawOption(s *screen, o *remedy.Option) {
 	}
 	if capacity != nil {
 		s.line()
-		s.table([]string{"site", "transport", ">a second now", ">needed"}, capacity)
+		s.table([]string{"site", "transport", ">a second now", ">raise to"}, capacity)
 	}
 }
 

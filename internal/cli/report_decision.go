@@ -71,7 +71,7 @@ func (v reportView) limits() {
 	}
 	if len(rows) > 0 {
 		v.heading("Users against the plan's limits")
-		v.table([]string{"step", "rule", "from", ">failing", ">unknown", ">allowed", "decision"}, rows)
+		v.table([]string{"step", "rule", "from", ">failing at once", ">unknown", ">allowed", "decision"}, rows)
 	}
 	if p := v.Phases[0]; v.detailed && p.Limit != nil && p.Limit.WorstUsers > 0 {
 		v.textf("  The worst minute is from %s, with %s failing.", display.Time(p.Limit.WorstAt), display.Plural(p.Limit.WorstUsers, "user"))
@@ -84,7 +84,7 @@ func (v reportView) counts(phases []report.Phase) {
 		rows = append(rows, []any{p.Step, p.From.Format(time.DateOnly), p.Validates, alarming(p.Fails, bad), p.Unknown,
 			alarming(p.AtRisk, warning), p.UsersFailing, phaseDecision(p)})
 	}
-	v.table([]string{"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users failing", "decision"}, rows)
+	v.table([]string{"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users affected", "decision"}, rows)
 }
 
 func phaseDecision(phase report.Phase) tinted {

@@ -148,7 +148,7 @@ func (v reportView) details(p report.Phase) {
 		rows = append(rows, []any{g.Name, g.Validates, g.Fails, g.FailingAtEnd, g.Unknown, g.AtRisk, g.UsersFailing})
 	}
 	v.heading("Groups")
-	v.table([]string{"group", ">validates", ">fails", ">at its end", ">unknown", ">at risk", ">users failing"}, rows)
+	v.table([]string{"group", ">validates", ">fails", ">at its end", ">unknown", ">at risk", ">users affected"}, rows)
 	v.line()
 	if p.Unknown > 0 {
 		v.textf("  Unknown: %s, with %s.", listCounts(p.UnknownCauses), display.Plural(p.UsersUnknown, "user"))

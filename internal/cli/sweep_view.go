@@ -34,7 +34,7 @@ func drawSeeds(s *screen, outcome *sweep.Outcome) {
 		})
 	}
 	s.line()
-	s.table([]string{"step", ">fails", ">spread", ">users failing", ">spread", "decisions"}, rows)
+	s.table([]string{"step", ">fails", ">spread", ">users affected", ">spread", "decisions"}, rows)
 }
 
 func spreadCell(spread sweep.Spread) string {
@@ -52,7 +52,7 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 	for _, i := range varied {
 		header = append(header, strings.TrimPrefix(outcomes[0].Settings[i].Name, "groups."))
 	}
-	users, title := func(o *sweep.Outcome) sweep.Spread { return o.UsersFailing }, ">users failing"
+	users, title := func(o *sweep.Outcome) sweep.Spread { return o.UsersFailing }, ">users affected"
 	if allowed := outcomes[0].UsersAllowed; allowed != nil {
 		users, title = func(o *sweep.Outcome) sweep.Spread { return o.UsersAtLimit }, ">users at limit"
 		s.textf("Users at limit are those failing or unknown when the run is nearest to a limit, or farthest over.")

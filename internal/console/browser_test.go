@@ -144,6 +144,8 @@ func TestInBrowser(t *testing.T) {
 		"one name, one meaning":    figuresHaveOneName,
 		"a deleted run":            deletedRunSaysSo,
 		"a cancelled run":          cancelledRunSaysSo,
+		"the margin":               marginHasOneArithmetic,
+		"promises and assumptions": basisStandsByTheDecision,
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, closeTab := openTab(browser, t)

@@ -109,6 +109,36 @@ func runsNameTheDecidingStep(t *testing.T, b tab, cluster *servicetest.Cluster) 
 	forbid(t, "the list", b.text(), "at revoke")
 }
 
+// Of 100 users, 5 may fail and 3 are always unknown. Another 10 fail from the switch on.
+func marginHasOneArithmetic(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, `groups:
+  - {name: modern, count: 87}
+  - {name: sealed, count: 3, updates: opaque}
+  - {name: stuck, count: 10, updates: manual}`)
+	check := func(where string) {
+		if got, want := b.within(`[data-label="Margin"]`), "2 | 2 | -8 | -8"; got != want {
+			t.Errorf("%s has the margins %s, want %s", where, got, want)
+		}
+		for _, row := range b.texts(`tr:has([data-label="Margin"])`) {
+			demand(t, where, strings.Join(strings.Fields(row), " "), " 3 5 ")
+		}
+	}
+	b.do(chromedp.Navigate(serve(t, cluster) + "run?run=first"))
+	check("the overview")
+	b.openRecord(cluster, "first")
+	check("the record")
+}
+
+func basisStandsByTheDecision(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, "groups: [{name: modern, count: 5}]")
+	basis := report.Basis{Promised: true, Assumptions: []string{"5 hosts are taken to have <u>one</u> user each."}}
+	staged := stagedService{Service: cluster, basis: basis}
+	b.do(chromedp.Navigate(serve(t, staged) + "run?run=first"))
+	demand(t, "the overview", b.within("#decision.good + #caveats"), "promise", basis.Assumptions[0])
+	b.openRecord(staged, "first")
+	demand(t, "the record", b.within("#decision.good + #caveats"), "promise", basis.Assumptions[0])
+}
+
 // stageLoad replaces the UDP load of one phase at the only site.
 func stageLoad(cluster *servicetest.Cluster, step string, change func(*report.Load)) stagedService {
 	return stagedService{Service: cluster, amend: func(p *report.Phase) {

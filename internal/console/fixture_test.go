@@ -134,6 +134,7 @@ type stagedService struct {
 	beforeReport func()
 	// earlierRule strips reports of what was not measured when limits were looked at in one second only.
 	earlierRule bool
+	basis       report.Basis
 	// amend, unless nil, may replace fields of each phase's report.
 	amend func(*report.Phase)
 	// beforeExplain, unless nil, may fail the request.
@@ -166,6 +167,10 @@ func (s stagedService) Report(ctx context.Context, name string) (report.Report, 
 		s.beforeReport()
 	}
 	r, err := s.Service.Report(ctx, name)
+	if s.earlierRule {
+		r.EarlierModel = "1"
+	}
+	r.Basis = s.basis
 	for i := 0; i < len(r.Phases) && s.earlierRule; i++ {
 		l := r.Phases[i].Limit
 		r.Phases[i].Limit = &report.Limit{At: l.At, UsersAllowed: l.UsersAllowed, UsersFailing: l.UsersFailing}

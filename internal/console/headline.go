@@ -75,7 +75,12 @@ func (v *view) withoutLimits() *headline {
 	return h
 }
 
-// EarlierRule reports whether any phase was sealed when limits were looked at in one second only.
-func (v *view) EarlierRule() bool {
-	return slices.ContainsFunc(v.Report.Phases, report.Phase.EarlierRule)
+// Obstacle says why a real rollover's next irreversible step would need a reason. It is empty if that needs none.
+func (v *view) Obstacle() string {
+	next := slices.IndexFunc(v.Steps, func(s step) bool { return s.Irreversible && !s.Saved })
+	if next < 0 || !v.Run.Complete() || v.Run.NeedsReason() == "" {
+		return ""
+	}
+	return fmt.Sprintf("As things stand, the irreversible step %s needs a `--reason`, because %s.",
+		v.Steps[next].Step, v.Run.NeedsReason())
 }

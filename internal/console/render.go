@@ -73,21 +73,31 @@ func parse(live bool) func() *template.Template {
 			"styleSheet": styleSheet,
 			"script":     func() template.JS { return script },
 
-			"count":    display.Count[int64],
-			"plural":   display.Plural[int64],
-			"several":  display.Plural[int],
-			"percent":  display.Percent,
-			"share":    input.FormatShare,
-			"duration": display.Duration,
-			"date":     display.Time,
-			"moment":   func(t time.Time) string { return t.UTC().Format(time.DateTime) },
-			"argument": display.Argument,
-			"join":     strings.Join,
-			"abridge":  story.Abridge,
-			"first":    display.First[remedy.Owner],
-			"add":      func(a, b int) int { return a + b },
+			"count":     display.Count[int64],
+			"plural":    display.Plural[int64],
+			"several":   display.Plural[int],
+			"percent":   display.Percent,
+			"share":     input.FormatShare,
+			"duration":  display.Duration,
+			"date":      display.Time,
+			"moment":    func(t time.Time) string { return t.UTC().Format(time.DateTime) },
+			"argument":  display.Argument,
+			"join":      strings.Join,
+			"splitCode": splitCode,
+			"odd":       func(n int) bool { return n%2 == 1 },
+			"abridge":   story.Abridge,
+			"first":     display.First[remedy.Owner],
+			"add":       func(a, b int) int { return a + b },
 		}).ParseFS(files, "web/*.html"))
 	})
+}
+
+// splitCode cuts a text at its backticks, unless one of them is unpaired.
+func splitCode(text string) []string {
+	if strings.Count(text, "`")%2 == 1 {
+		return []string{text}
+	}
+	return strings.Split(text, "`")
 }
 
 // render draws a page. The templates keep users' text from becoming markup,

@@ -131,6 +131,6 @@ func TestSealsOfTheEarlierRuleSaySo(t *testing.T) {
 	address := serve(t, stagedService{Service: cluster, earlierRule: true})
 	for _, page := range []string{"run?run=old", "record?run=old"} {
 		demand(t, page, ask(t, "GET", address+page, "").body,
-			"<h3>Judged under the earlier rule</h3>", "<small>judged under the earlier rule</small>", "rollcall amend old --new-model")
+			"sealed by model 1", "<small>in one second only</small>", "<code>rollcall amend old --new-model</code>")
 	}
 }

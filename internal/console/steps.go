@@ -158,10 +158,8 @@ func (s step) LimitMeter() *chart.Meter {
 
 // RuleInWords names the rule that decided the step.
 func (s step) RuleInWords() string {
-	if s.EarlierRule() {
-		return "judged under the earlier rule"
-	}
 	return map[report.Rule]string{
+		"":              "in one second only", // Model 1 looked at no more.
 		report.RulePeak: "at the peak", report.RuleSustained: "outside a grace", report.RuleLastMinute: "in the last minute",
 	}[s.Limit.Rule]
 }

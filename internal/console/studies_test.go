@@ -108,8 +108,10 @@ func decisionLeads(t *testing.T, b tab, cluster *servicetest.Cluster) {
 		{"unlimited", "#decision.warn", "lost to overload"},
 		{"amended", "#decision.good", "The margin in switch is 10 users"},
 		{"amended", "#decision + .amendment", "from 5% to 50%"},
+		{"amended", "#decision + .amendment", "into a go"},
 		{"real", "#decision.good", "Go so far"},
 		{"real", "#forecast.bad", "Forecast: No-go at switch"},
+		{"real", "#gate", "step revoke needs a --reason, because the forecast for switch is no-go"},
 	} {
 		b.do(chromedp.Navigate(address + link("run", "run", c.run)))
 		demand(t, c.run, strings.Join(b.texts(c.banner), ""), c.want)
