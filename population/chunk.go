@@ -1,6 +1,7 @@
 package population
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -36,6 +37,12 @@ var (
 		return decoder
 	})
 )
+
+// IsChunk reports whether some stored bytes begin as a chunk does.
+func IsChunk(stored []byte) bool {
+	const zstdMagic = "\x28\xb5\x2f\xfd"
+	return len(stored) > 0 && stored[0] >= 1 && stored[0] <= Format && bytes.HasPrefix(stored[1:], []byte(zstdMagic))
+}
 
 // column is one field of a chunk's rows.
 type column struct {

@@ -56,6 +56,8 @@ type Command struct {
 	Cancel bool `json:"cancel,omitempty"`
 	// CancelAlso names the background runs that are cancelled with it, such as the rest of a sweep.
 	CancelAlso []string `json:"cancel_also,omitempty"`
+	// CancelSweeps names the sweeps that are cancelled as a whole.
+	CancelSweeps []string `json:"cancel_sweeps,omitempty"`
 	// Withdraw makes sure that no command with this RequestID, and no earlier copy of this Attempt, takes effect
 	// from now on. Its outcome is the run if one has in the meantime, and otherwise ErrWithdrawn.
 	Withdraw bool `json:"withdraw,omitempty"`

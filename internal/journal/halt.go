@@ -1,6 +1,10 @@
 package journal
 
-import "fmt"
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
 
 // Halt stops the computation of a run that fails again and again. Unlike an Alarm it
 // casts no doubt on any result, so the run goes on when an operator next asks for it.
@@ -14,8 +18,17 @@ type Halt struct {
 // cancelledBy begins the Halted of a run that an operator has cancelled.
 const cancelledBy = "it was cancelled by "
 
-// cancel halts a run at an operator's wish. A run with nothing to compute is left as it is.
+// cancel halts a run at an operator's wish. A run with nothing to compute gets no entry.
 func (l *Ledger) cancel(b *book, c Command) {
+	for _, sweep := range c.CancelSweeps {
+		if c.Format > 2 && slices.Contains(b.Sweeps, sweep) {
+			cancels := map[string]int{} // Readers may hold the old map.
+			maps.Copy(cancels, b.Cancels)
+			cancels[sweep]++
+			b.Cancels = cancels
+			l.changed(b, c)
+		}
+	}
 	if b.Pending() {
 		b.Halted = cancelledBy + c.Actor
 		b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})

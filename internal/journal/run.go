@@ -49,6 +49,8 @@ type Run struct {
 	Background bool `json:"background"`
 	// Sweeps names those that a background run is part of.
 	Sweeps []string `json:"sweeps,omitempty"`
+	// Cancels counts how often each of them was cancelled, which tells their clients to add no more runs.
+	Cancels map[string]int `json:"cancels,omitempty"`
 	// Parent is the run from which this one branched.
 	Parent    string    `json:"parent,omitempty"`
 	CreatedBy string    `json:"created_by"`

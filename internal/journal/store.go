@@ -24,6 +24,8 @@ type Log interface {
 	PutBlobs(ctx context.Context, blobs [][]byte) error
 	HasBlob(hash [32]byte) bool
 	Blob(hash [32]byte) ([]byte, error)
+	// FindBlobs returns the hashes of the blobs that match. Match must not keep what it is given.
+	FindBlobs(match func(blob []byte) bool) ([][32]byte, error)
 	Backup(ctx context.Context, w io.Writer) error
 }
 
@@ -200,6 +202,15 @@ func (s *Store) MissingBlobs(ctx context.Context, hashes []string) ([]string, er
 		}
 	}
 	return missing, nil
+}
+
+// FindBlobs returns the hashes of the blobs that match. It reads them all.
+func (s *Store) FindBlobs(match func(blob []byte) bool) (hashes []string, err error) {
+	sums, err := s.log.FindBlobs(match)
+	for _, sum := range sums {
+		hashes = append(hashes, hex.EncodeToString(sum[:]))
+	}
+	return hashes, err
 }
 
 // PutBlobs returns once a majority holds the blobs.

@@ -31,6 +31,8 @@ type Local struct {
 	signer  Signer
 	nodes   func(ctx context.Context) ([]Node, error)
 
+	uploads uploads
+
 	// Each of these is keyed by all that determines its values, so none can go stale.
 	jobs    *jobs.Cache
 	reports *memo.Memo[string, report.Phase]
@@ -98,11 +100,17 @@ func (l *Local) Journal(ctx context.Context, name string) (journal.History, erro
 
 // MissingBlobs implements Service.
 func (l *Local) MissingBlobs(ctx context.Context, hashes []string) ([]string, error) {
+	l.uploads.expect(hashes...)
 	return l.store.MissingBlobs(ctx, hashes)
 }
 
 // PutBlobs implements Service.
 func (l *Local) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	hashes := make([]string, len(blobs))
+	for i, blob := range blobs {
+		hashes[i] = journal.Hash(blob)
+	}
+	l.uploads.expect(hashes...)
 	return l.store.PutBlobs(ctx, blobs)
 }
 

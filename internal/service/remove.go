@@ -79,6 +79,17 @@ func (l *Local) cancel(ctx context.Context, request RunRequest) (journal.Run, er
 	for _, run := range members[1:] {
 		command.CancelAlso = append(command.CancelAlso, run.Name)
 	}
+	switch first := members[0]; {
+	case first.Name == request.Run:
+	case slices.Contains(first.Sweeps, request.Run):
+		command.CancelSweeps = []string{request.Run}
+	default: // It stands for all sweeps.
+		for _, run := range members {
+			command.CancelSweeps = append(command.CancelSweeps, run.Sweeps...)
+		}
+		slices.Sort(command.CancelSweeps)
+		command.CancelSweeps = slices.Compact(command.CancelSweeps)
+	}
 	return l.store.Write(ctx, command)
 }
 
@@ -119,7 +130,7 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 	}
 }
 
-// deletionOf finds the inventory chunks that only these runs need.
+// deletionOf finds the inventory chunks that no other run needs, among them those of writes that were refused or never came.
 func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, runs []journal.Run) (*journal.Delete, error) {
 	deletion := new(journal.Delete)
 	for _, run := range runs {
@@ -127,6 +138,11 @@ func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, runs []j
 	}
 	theirs, others := ledger.Populations(deletion.Runs)
 	unused, err := l.chunksOf(ctx, theirs)
+	if err != nil {
+		return nil, err
+	}
+	idle, err := l.idleChunks()
+	maps.Copy(unused, idle)
 	if err != nil || len(unused) == 0 {
 		return deletion, err
 	}

@@ -61,7 +61,9 @@ func (l *Local) write(ctx context.Context, d draft, command journal.Command) (jo
 		return journal.Run{}, err
 	}
 	command.Actor = actor(ctx)
-	return l.store.WriteWith(ctx, command, blobs, d.manifest.ChunkHashes())
+	chunks := d.manifest.ChunkHashes()
+	defer l.uploads.settle(chunks)
+	return l.store.WriteWith(ctx, command, blobs, chunks)
 }
 
 func actor(ctx context.Context) string {

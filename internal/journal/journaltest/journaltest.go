@@ -72,6 +72,17 @@ func (m *memoryLog) Blob(hash [32]byte) ([]byte, error) {
 	return nil, errors.New("no such blob")
 }
 
+func (m *memoryLog) FindBlobs(match func([]byte) bool) (hashes [][32]byte, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for hash, blob := range m.blobs {
+		if match(blob) {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes, nil
+}
+
 func (m *memoryLog) Backup(context.Context, io.Writer) error {
 	return errors.New("a journal in memory has no backup")
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"halvard.example/rollcall/internal/journal/replica/disk"
@@ -71,6 +72,35 @@ func (b *blobs) get(hash [32]byte) ([]byte, error) {
 		return nil, ErrNoBlob
 	}
 	return blob, err
+}
+
+func (b *blobs) find(match func([]byte) bool) (hashes [][32]byte, err error) {
+	b.mu.Lock()
+	fresh := maps.Clone(b.fresh)
+	b.mu.Unlock()
+	visit := func(key string, blob []byte) {
+		if blob != nil && match(blob) {
+			hashes = append(hashes, [32]byte([]byte(key[len(blobPrefix):])))
+		}
+	}
+	for key, blob := range fresh {
+		visit(key, blob)
+	}
+	err = b.disk.Scan(blobPrefix, func(key string, blob []byte) bool {
+		if !strings.HasPrefix(key, blobPrefix) {
+			return false
+		}
+		if _, newer := fresh[key]; !newer {
+			visit(key, blob)
+		}
+		return true
+	})
+	return hashes, err
+}
+
+// FindBlobs returns the hashes of this replica's blobs that match. Match must not keep what it is given.
+func (n *Node) FindBlobs(match func(blob []byte) bool) ([][32]byte, error) {
+	return n.core.store.blobs.find(match)
 }
 
 // Blob returns the committed blob with the given SHA-256 hash, or ErrNoBlob. Any goroutine may call it.
