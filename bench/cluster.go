@@ -43,6 +43,7 @@ func (t trial) onCluster(ctx context.Context, s size, use func(cluster) (figure,
 	defer end()
 	up := exec.CommandContext(running, t.binary, "up", "--data", data, "--replicas", "5",
 		"--coordinators", fmt.Sprint(s.coordinators), "--workers", fmt.Sprint(s.workers))
+	up.Env = append(os.Environ(), t.nodeEnv...)
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
 	up.WaitDelay = grace // Then it is killed, and its nodes die with it.
 	if err := up.Start(); err != nil {

@@ -32,6 +32,7 @@ func sets() map[string][]row {
 			rehearsalRow(example), rehearsalRow("twenty-million"), rehearsalRow("recurring"), rehearsalRow("recurring-tenfold"),
 			{"crowd", crowd},
 		},
+		"memory":   {{"soak", soak}},
 		"samples":  {{sampleRow, randomRehearsal}},
 		"embedded": {{"cold", cold()}, {"cold-2-cores", cold("taskset", "--cpu-list", "0,1")}},
 		"what-if":  {{"move-revoke", moveRevoke}, {"amend-revoke", amendRevoke}, {"sweep", sweep}, {"during-sweep", duringSweep}},

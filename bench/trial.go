@@ -23,6 +23,8 @@ type trial struct {
 	turn    int
 	seed    int64
 	scratch string
+	// nodeEnv is added to the environment of a cluster's nodes.
+	nodeEnv []string
 }
 
 func (t trial) run(ctx context.Context, r row) (_ figure, err error) {
