@@ -16,7 +16,9 @@ import (
 // narrator watches one behaviour change, and puts each change into words.
 type narrator struct {
 	Setting
+	// behaviour changes with each of the promises that is kept.
 	behaviour *population.Behaviour
+	promises  []population.Mended
 	caches    []sharedCache
 
 	timeline timeline
@@ -58,6 +60,9 @@ func (n *narrator) tellOutsideHelp(c *change) (replaced bool) {
 	if was.ClockUnset && !is.ClockUnset && is.On && was.Failure == verdict.ClockError {
 		n.tell(c.now, Power, "Its clock is set.")
 	}
+	for i := was.Mends; i < is.Mends; i++ {
+		n.tellPromise(c.now, &n.promises[i])
+	}
 	switch {
 	case was.Unobserved && !is.Unobserved:
 		n.tell(c.now, Anchors, "It is observed to trust %s.%s", n.keys(is.Anchors.Trusted), n.holdDown(*is))
@@ -67,7 +72,7 @@ func (n *narrator) tellOutsideHelp(c *change) (replaced bool) {
 		return true
 	case is.Repairs != was.Repairs:
 		n.tell(c.now, Anchors, "Its owner repairs it, by adding %s.", n.keys(is.Anchors.Trusted&^was.Anchors.Trusted))
-	case is.Image != was.Image && is.Refreshes == was.Refreshes:
+	case is.Image != was.Image && is.Refreshes == was.Refreshes && is.Mends == was.Mends:
 		n.tell(c.now, Anchors, "An install puts %s in its image.", n.keys(is.Image))
 	}
 	return false

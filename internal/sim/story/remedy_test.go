@@ -65,3 +65,21 @@ func TestTheCauseThatLastsComesFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAStorySaysThatItCountsOnAPromise(t *testing.T) {
+	const promised = `groups: [{name: box, count: 1, state: lost, restarts: {every: 7d}}]
+mends: [{owners: [box], from: 30d, state: kept, add_keys: [K2]}]`
+	told := textbook(t, must.Have(population.Parse("box.yaml", []byte(promised))))[0]
+	const summary = "It validates in every phase. That counts on what its owner has promised for 2027-01-31."
+	if told.Summary != summary {
+		t.Errorf("the summary is %q, want %q", told.Summary, summary)
+	}
+	var timeline string
+	for _, event := range told.Behaviours[0].Events {
+		timeline += event.At.Format("2006-01-02 ") + event.Text + "\n"
+	}
+	const mend = `2027-01-31 Its owner mends it, as promised. That adds K2 and ends "loses its state on restart".`
+	if !strings.Contains(timeline, mend) || strings.Contains(timeline, "An install") {
+		t.Errorf("the timeline does not tell the mend as one:\n%s", timeline)
+	}
+}

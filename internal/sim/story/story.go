@@ -3,6 +3,7 @@ package story
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -39,12 +40,15 @@ type Cause struct {
 // Forecast reports whether the story goes on into steps that a real rollover has yet to take.
 func (s *Story) Forecast() bool { return s.Phases[len(s.Phases)-1].Forecast }
 
-// RemedyTitle is the heading of the remedies.
+// RemedyTitle is the heading of the remedies. It depends on whether the main cause has struck yet.
 func (s *Story) RemedyTitle() string {
-	if s.Forecast() || len(s.Causes) == 0 {
-		return "What would save it"
+	struck := func(p Phase) bool {
+		return !p.Forecast && slices.ContainsFunc(p.Causes, func(c Cause) bool { return c.Cause == s.Causes[0].Cause })
 	}
-	return "What would have saved it"
+	if slices.ContainsFunc(s.Phases, struck) {
+		return "What would have saved it"
+	}
+	return "What would save it"
 }
 
 // Phase is the resolver's record of one phase.
@@ -132,7 +136,7 @@ func Tell(setting Setting, index int) (*Story, error) {
 	accounts := make([]resolver.Account, len(drawn.Behaviours))
 	var lessons []advice
 	for k := range drawn.Behaviours {
-		n := narrator{Setting: setting, behaviour: &drawn.Behaviours[k]}
+		n := narrator{Setting: setting, behaviour: &drawn.Behaviours[k], promises: drawn.Behaviours[k].Mends}
 		for _, upstream := range n.behaviour.Upstreams {
 			cache, err := setting.replayCache(upstream)
 			if err != nil {
@@ -140,11 +144,12 @@ func Tell(setting Setting, index int) (*Story, error) {
 			}
 			n.caches = append(n.caches, cache)
 		}
+		description := strings.Join(n.describe(n.behaviour), ", ")
 		events, err := n.narrate(drawn.Key, &accounts[k])
 		if err != nil {
 			return nil, err
 		}
-		told := Behaviour{Description: n.describe(), Upstreams: n.cacheIDs(), Events: events}
+		told := Behaviour{Description: description, Upstreams: n.cacheIDs(), Events: events}
 		if len(told.Upstreams) > 0 {
 			told.Upstream = told.Upstreams[0]
 		}
@@ -158,7 +163,7 @@ func Tell(setting Setting, index int) (*Story, error) {
 		s.Phases = append(s.Phases, setting.phase(phase, record, spells))
 	}
 	s.Causes = setting.causes(spells)
-	s.Summary = setting.summarise(records, spells)
+	s.Summary = setting.summarise(records, spells) + setting.onPromises(&drawn)
 	s.Remedies = setting.remedies(&drawn, records, spells, lessons)
 	return s, nil
 }

@@ -12,8 +12,7 @@ import (
 )
 
 // describe names a behaviour's software, and whatever else could matter to its verdict.
-func (n *narrator) describe() string {
-	b := n.behaviour
+func (n *narrator) describe(b *population.Behaviour) []string {
 	parts := []string{b.Profile.Name, [...]string{"follows RFC 5011", "updated by package", "updated by hand"}[b.Updates]}
 	add := func(applies bool, format string, args ...any) {
 		if applies {
@@ -42,7 +41,7 @@ func (n *narrator) describe() string {
 	add(!b.TCP, "no TCP")
 	add(!b.Fragments, "loses fragments")
 	add(b.LossPPB > 0, "%s packet loss", input.FormatShare(b.LossPPB))
-	return strings.Join(parts, ", ")
+	return parts
 }
 
 // summarise begins with what lasts: a risk that remains at the end, or else the cause of which it fails longest.
