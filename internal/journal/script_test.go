@@ -108,6 +108,9 @@ func (s *stage) perform(words []string) []string {
 	if verb == "claim" {
 		return []string{fmt.Sprint("epoch ", outcome.Run.Epoch)}
 	}
+	if verb == "delete" {
+		return []string{"deleted"}
+	}
 	after, _ := s.ledger.History(command.Run)
 	return describe(after.Entries[len(before.Entries):])
 }
@@ -119,6 +122,7 @@ func build(actor, verb string, seen journal.Run, args arguments) journal.Command
 		Model:      cmp.Or(args["model"], seen.Model, "1"),
 		Seed:       args.number("seed", seen.Seed),
 	})
+	o.Promised, o.Guessed = args["promised"] != "", args["guessed"] != ""
 	target, _ := journal.Run{Phases: o.Phases}.Find(args["through"])
 	register := journal.Register{Outline: o, Target: max(target, 0), Actual: args["actual"] != ""}
 	switch verb {
@@ -128,11 +132,17 @@ func build(actor, verb string, seen journal.Run, args arguments) journal.Command
 		at, _ := seen.Find(args["at"])
 		return journal.Command{Branch: &journal.Branch{Register: register, Parent: seen.Name, ParentInputs: seen.Inputs, Shared: at - 1}}
 	case "amend":
-		return journal.Command{Amend: &journal.Amend{Outline: o, After: seen.Position(), Reason: args["reason"]}}
+		return journal.Command{Amend: &journal.Amend{
+			Outline: o, After: seen.Position(), Reason: args["reason"], Exempt: args["exempt"] != "",
+			Left: journal.Size{Users: int64(args.number("left", 0))},
+		}}
+	case "delete":
+		return journal.Command{Delete: &journal.Delete{Runs: []string{seen.Name}}}
 	case "step":
 		performed, _ := time.Parse(time.DateOnly, args["performed"])
 		step := journal.Step{ID: args["id"], After: seen.Position(), PerformedAt: performed, Reason: args["reason"], Forecast: args["forecast"]}
-		if step.Seal = seen.Seal; args["plan"] != "" {
+		step.Seal = cmp.Or(args["seal"], seen.Seal)
+		if args["plan"] != "" {
 			step.Dated = &o
 		}
 		return journal.Command{Step: &step}
@@ -181,6 +191,7 @@ func describe(entries []journal.Entry) []string {
 		add(e.Parent != "", "from", e.Parent)
 		add(e.Supersedes != nil, "supersedes", e.Supersedes)
 		add(!e.PerformedAt.IsZero(), "performed", e.PerformedAt.Format(time.DateOnly))
+		add(e.Changes != nil, "which", strings.Join(e.Changes, " and "))
 		add(e.Note != "", "note:", e.Note)
 		add(e.Reason != "", "reason:", e.Reason)
 		lines = append(lines, strings.Join(strings.Fields(strings.Join(words, " ")), " "))

@@ -3,11 +3,14 @@ package stored_test
 import (
 	"bytes"
 	"encoding/json"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/cli"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/report"
 )
 
@@ -18,6 +21,10 @@ func TestARealRolloverIsJudgedAnewBeforeAKeyIsRevoked(t *testing.T) {
 			return r
 		}
 		stored := read("report", "real")
+		if stored.EarlierModel == "" {
+			t.Skip("this release has the model that wrote the archive")
+		}
+		history := must.Have(u.ledger(t).History("real"))
 		for _, command := range [][]string{{"report", "real"}, {"runs"}} {
 			if shown := string(rollcall(t, u.data(), command...)); !strings.Contains(shown, "model "+stored.EarlierModel) {
 				t.Errorf("%s passes off the decision as today's:\n%s", command[0], shown)
@@ -31,8 +38,18 @@ func TestARealRolloverIsJudgedAnewBeforeAKeyIsRevoked(t *testing.T) {
 
 		anew := read("amend", "real", "--new-model")
 		publish := anew.Phases[1]
-		if publish.EarlierRule() || !publish.From.Equal(time.Date(2027, 1, 11, 14, 5, 0, 0, time.UTC)) || len(anew.Forecast) != 1 {
+		if anew.EarlierModel != "" || publish.EarlierRule() || !publish.From.Equal(time.Date(2027, 1, 11, 14, 5, 0, 0, time.UTC)) || len(anew.Forecast) != 1 {
 			t.Errorf("publish is from %s with %+v, and %d phases are forecast", publish.From, publish.Limit, len(anew.Forecast))
+		}
+		for _, entry := range history.Entries {
+			if entry.Kind != journal.KindReport && entry.Kind != journal.KindForecast {
+				continue
+			}
+			var kept report.Phase
+			check(t, json.Unmarshal(rollcall(t, u.data(), "journal", "real", "--report", strconv.Itoa(entry.Seq), "--json"), &kept))
+			if kept.Digest != entry.Seal.Digest || kept.Decision != entry.Seal.Decision {
+				t.Errorf("entry %d sealed %+v, and now shows %s with the digest %s", entry.Seq, entry.Seal, kept.Decision, kept.Digest)
+			}
 		}
 	})
 }

@@ -1,0 +1,97 @@
+package journal_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/report"
+)
+
+// A rollover is the record "real", driven by commands of one format.
+type rollover struct {
+	*journal.Ledger
+	format int
+}
+
+func newRollover(format int, plan string) rollover {
+	r := rollover{journal.NewLedger(), format}
+	register := journal.Register{Outline: outline(journal.Inputs{Plan: plan, Population: "first"}), Actual: true}
+	must.Have(r.apply(journal.Command{Register: &register}))
+	must.Have(r.apply(journal.Command{Claim: &journal.Claim{Coordinator: "c1"}}))
+	return r
+}
+
+func (r rollover) apply(c journal.Command) (journal.Run, error) {
+	c.Format, c.Run, c.Note = r.format, "real", "note"
+	outcome, _ := r.Apply(must.Have(json.Marshal(c))).(journal.Outcome)
+	return outcome.Run, outcome.Err
+}
+
+func (r rollover) run() journal.Run { return must.Have(r.Run("real")) }
+
+func (r rollover) sealAll(decision report.Decision) journal.Run {
+	seals := computed(r.run())
+	for i := range seals {
+		seals[i].Report.Decision = decision
+	}
+	return must.Have(r.apply(offer("real", r.run().Epoch, seals)))
+}
+
+func (r rollover) amend(plan, population string, loosens ...string) {
+	o := outline(journal.Inputs{Plan: plan, Population: population})
+	must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: o, After: r.run().Position(), Loosens: loosens}}))
+}
+
+func (r rollover) revoke(seal string) error {
+	step := journal.Step{ID: "revoke", After: r.run().Position(), PerformedAt: time.Unix(1, 0), Seal: seal}
+	_, err := r.apply(journal.Command{Step: &step})
+	return err
+}
+
+func TestTheSealCoversTheForecast(t *testing.T) {
+	r := newRollover(journal.CommandFormat, "revoke!,remove")
+	read := r.sealAll(report.Go)
+	r.amend("revoke!,remove@2", "first")
+	now := r.sealAll(report.Go)
+	if *now.Phases[0].Seal != *read.Phases[0].Seal {
+		t.Fatal("moving the last step changed the current phase")
+	}
+	if r.revoke(read.Seal) == nil {
+		t.Error("the step was saved on a forecast that nobody had read")
+	}
+	if err := r.revoke(now.Seal); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnAmendmentIsShownOnceWithItsTurn(t *testing.T) {
+	r := newRollover(journal.CommandFormat, "revoke!")
+	r.sealAll(report.NoGo)
+	r.amend("revoke!", "fewer", "dropped one")
+	before := r.run()
+	got := r.sealAll(report.Go).Amendments
+	if len(got) != 1 || len(got[0].Turned) != 2 || got[0].Changes[0] != "dropped one" || len(got[0].Changes) != 3 {
+		t.Errorf("the amendments are %+v", got)
+	}
+	if len(before.Amendments[0].Turned) > 0 {
+		t.Error("the turn changed a state that had been read before it")
+	}
+}
+
+func TestCommandsOfFormat2ReplayWithoutTurns(t *testing.T) {
+	r := newRollover(2, "revoke!")
+	r.sealAll(report.NoGo)
+	r.amend("revoke!", "padded")
+	run := r.sealAll(report.Go)
+	if err := r.revoke(run.Seal); err != nil || len(run.Amendments) > 0 {
+		t.Errorf("the step gives %v, with the amendments %+v", err, run.Amendments)
+	}
+	// The fingerprints of that format lack the decision, which is no contradiction.
+	r.format = journal.CommandFormat
+	if run = r.sealAll(report.Go); run.Alarm != "" {
+		t.Error(run.Alarm)
+	}
+}

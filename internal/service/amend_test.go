@@ -1,0 +1,158 @@
+package service_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/report"
+)
+
+const (
+	limitedPlan = servicetest.Plan + "limits: {users_failing: 2%, peak: 20%, after: 72h}\n"
+	// The clinic has 4% of the users. It lacks K2 from the switch on day 60, and has it only from day 81.
+	lateClinic = `groups:
+  - {name: isp, count: 24, users: 4}
+  - {name: clinic, count: 1, users: 4, updates: manual, observed_at: 5d, installs: [{at: 81d, anchors: [K2]}]}
+`
+)
+
+// realRollover returns a cluster whose record "real" has saved some of its steps, on their planned dates.
+func realRollover(t *testing.T, plan, resolvers string, steps int) *servicetest.Cluster {
+	t.Helper()
+	c := servicetest.New()
+	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "real", Plan: text(plan), Population: text(resolvers), Actual: true,
+	}))
+	for i, step := range []string{"publish", "switch"}[:steps] {
+		must.Have(c.Step(t.Context(), service.StepRequest{Run: "real", Step: step, Note: "done", PerformedAt: day(10 + 50*i)}))
+	}
+	c.Compute(t, "real")
+	return c
+}
+
+func day(n int) time.Time { return time.Date(2027, 4, 1+n, 0, 0, 0, 0, time.UTC) }
+
+// edited replaces some text, given as "old|new". An empty edit changes nothing.
+func edited(original, edit string) service.Document {
+	old, replacement, _ := strings.Cut(edit, "|")
+	return text(strings.Replace(original, old, replacement, 1))
+}
+
+func shownChanges(r report.Report) string {
+	var changes []string
+	for _, amendment := range r.Amendments {
+		changes = append(changes, amendment.Changes...)
+	}
+	return strings.Join(changes, "; ")
+}
+
+func TestOnlyDatesAndNewerObservationsMayTurnAPhaseUnmarked(t *testing.T) {
+	const seen = "observed_at: 5d|anchors: [K1, K2], observed_at: "
+	const later = "60d, sign: [K2]}\n  - {id: revoke, at: 80d|85d, sign: [K2]}\n  - {id: revoke, at: 99d"
+	for _, c := range []struct{ name, plan, resolvers, shown string }{
+		{"later dates", later, "", ""},
+		{"a newer observation", "", seen + "9d", ""},
+		{"both", later, seen + "9d", ""},
+		{"an observation of the same date", "", seen + "5d", "changed the anchors of 1 resolver"},
+		{"an older observation", "", seen + "4d", "changed the anchors, observed_at of 1 resolver"},
+		{"an observation that also says more", "", seen + "9d, repair_after: 1h", "repair_after of 1 resolver"},
+		{"later dates, and a newcomer", later, "count: 24|count: 25", "moved switch from 2027-05-31 to 2027-06-25"},
+		{"padding", "", "groups:|groups:\n  - {name: giant, count: 1, users: 900}",
+			"added 1 resolver; raised the users from 100 to 1,000"},
+		{"more users for the sound", "", "24, users: 4|24, users: 40", "changed the users of 24 resolvers"},
+		{"a hopeful install", "", "at: 81d|at: 30d", "changed the installs of 1 resolver"},
+		{"another id", "", "clinic, count: 1, users: 4, updates: manual|hospice, count: 1, users: 4",
+			"(the largest is clinic-1)"},
+		{"a higher limit", "users_failing: 2%|users_failing: 4%", "", "raised the limit users_failing from 2% to 4%"},
+		{"a switch that does nothing", "sign: [K2]}\n  - {id: revoke, at: 80d|sign: [K1, K2]}\n  - {id: revoke, at: 90d", "",
+			"changed what switch does"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			cluster := realRollover(t, limitedPlan, lateClinic, 1)
+			if before := must.Have(cluster.Report(t.Context(), "real")); before.Forecast[0].Decision != report.NoGo {
+				t.Fatalf("at first the switch is %s", before.Forecast[0].Decision)
+			}
+			must.Have(cluster.Amend(t.Context(), service.AmendRequest{
+				Run: "real", Plan: edited(limitedPlan, c.plan), Population: edited(lateClinic, c.resolvers),
+			}))
+			run := cluster.Compute(t, "real")
+			after := must.Have(cluster.Report(t.Context(), "real"))
+			shown, marked := shownChanges(after), c.shown != ""
+			if after.Decision != report.Go {
+				t.Fatal(after.Reason)
+			}
+			if !strings.Contains(shown, c.shown) || strings.Contains(shown, "turned switch from no-go into a go") != marked {
+				t.Errorf("the report shows %q", shown)
+			}
+			if (run.NeedsReason() != "") != marked {
+				t.Errorf("the gate says %q", run.NeedsReason())
+			}
+		})
+	}
+}
+
+func TestALoosenedLimitIsShownWhateverComesOfIt(t *testing.T) {
+	for edit, want := range map[string]string{
+		"peak: 20%|peak: 30%":                      "raised the limit peak from 20% to 30%",
+		"after: 72h|after: 4d":                     "raised the limit after from 3d to 4d",
+		"after: 72h|after: 72h, for: 1h":           "raised the limit for from 0s to 1h",
+		"after: 72h|after: 72h, except: [offline]": "changed the limits not to count offline",
+		"end: 120d|end: 110d":                      "brought the end forward from 2027-07-30 to 2027-07-20",
+		"peak: 20%|peak: 10%":                      "",
+	} {
+		c := realRollover(t, limitedPlan, lateClinic, 0)
+		must.Have(c.Amend(t.Context(), service.AmendRequest{Run: "real", Plan: edited(limitedPlan, edit)}))
+		if got := shownChanges(must.Have(c.Report(t.Context(), "real"))); got != want {
+			t.Errorf("%s is shown as %q", edit, got)
+		}
+	}
+}
+
+func TestNewcomersDoNotHideThoseWhoLeave(t *testing.T) {
+	c := realRollover(t, limitedPlan, lateClinic, 0)
+	swapped := edited(lateClinic, "isp, count: 24|isp, count: 21, users: 4}\n  - {name: new, count: 50")
+	_, err := c.Amend(t.Context(), service.AmendRequest{Run: "real", Population: swapped})
+	wantKind(t, err, fault.Refused, "would leave 22 of 25 resolvers, and 88 of 100 users")
+}
+
+func TestAPromiseNeedsAReasonUntilItIsSeenKept(t *testing.T) {
+	const mend = "mends: [{owners: [clinic], installs: [{at: 30d, anchors: [K1, K2]}]}]\n"
+	c := realRollover(t, limitedPlan, lateClinic+mend, 2)
+	revoke := func() (journal.Run, error) {
+		seal := must.Have(c.Run(t.Context(), "real")).Seal
+		return c.Step(t.Context(), service.StepRequest{Run: "real", Step: "revoke", Note: "done", PerformedAt: day(80), Seal: seal})
+	}
+	if r := must.Have(c.Report(t.Context(), "real")); r.Decision != report.Go || !strings.Contains(r.Reason, "rests on promises") {
+		t.Errorf("the run is %s: %s", r.Decision, r.Reason)
+	}
+	_, err := revoke()
+	wantKind(t, err, fault.Refused, "the go rests on promises")
+
+	_, err = c.Amend(t.Context(), service.AmendRequest{Run: "real", Population: edited(lateClinic+mend, "at: 30d|at: 59d")})
+	wantKind(t, err, fault.BadInput, "before 2027-05-31, which has passed")
+
+	kept := edited(lateClinic+mend, "observed_at: 5d|anchors: [K1, K2], observed_at: 40d")
+	must.Have(c.Amend(t.Context(), service.AmendRequest{Run: "real", Population: kept}))
+	c.Compute(t, "real")
+	if run, err := revoke(); err != nil || run.Promised {
+		t.Errorf("once the promise is seen kept, revoke gives %v (promised: %t)", err, run.Promised)
+	}
+}
+
+func TestAssumptionsStandBesideTheDecision(t *testing.T) {
+	for assumed, gate := range map[string]string{"users": "", "upstream": "the go rests on assumptions"} {
+		c := realRollover(t, limitedPlan, "groups: [{name: seen, count: 7, assumed: ["+assumed+"]}]", 2)
+		caveats := must.Have(c.Report(t.Context(), "real")).Caveats()
+		needs := must.Have(c.Run(t.Context(), "real")).NeedsReason()
+		if len(caveats) != 1 || !strings.Contains(caveats[0], "7 resolvers") || !strings.HasPrefix(needs, gate) || (needs == "") != (gate == "") {
+			t.Errorf("with %s assumed, the caveats are %q and the gate says %q", assumed, caveats, needs)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package population_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/population"
+)
+
+func wantDifference(t *testing.T, want population.Difference, earlier, later []string) {
+	t.Helper()
+	roster := func(files []string) *population.Roster { return bind(testPlan(), must.Have(combine(files...))) }
+	got := must.Have(population.Compare(t.Context(), roster(earlier), roster(later)))
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreUnexported(got)); diff != "" {
+		t.Errorf("the difference (-want +got):\n%s", diff)
+	}
+}
+
+// The rows fill several chunks, whose bounds move as resolvers leave and join.
+func TestInventoriesAreComparedByID(t *testing.T) {
+	const header = "id,users,anchors,observed_at\n"
+	r := rand.New(rand.NewPCG(1, 2))
+	var earlier, later strings.Builder
+	want := population.Difference{Fields: []string{"users", "anchors"}}
+	most := 0
+	for i := range 3 * population.ShardSize {
+		id, users := fmt.Sprintf("r%05d", i), 1+r.IntN(1000)
+		was := fmt.Sprintf("%s,%d,K1,2d\n", id, users)
+		is := was
+		switch r.IntN(8) {
+		case 0:
+			is = ""
+			want.Left++
+			want.LeftUsers += int64(users)
+			if users > most {
+				want.LargestLeaver, most = id, users
+			}
+		case 1:
+			was = ""
+			want.Joined++
+		case 2:
+			is = fmt.Sprintf("%s,%d,K1 K2,3d\n", id, users)
+			want.Observed++
+		case 3:
+			is = fmt.Sprintf("%s,%d,K1 K2,2d\n", id, users+r.IntN(2))
+			want.Altered++
+		}
+		earlier.WriteString(was)
+		later.WriteString(is)
+	}
+	wantDifference(t, want, []string{"a.csv", header + earlier.String()}, []string{"b.csv", header + later.String()})
+}
+
+func TestAGeneratedResolverStaysAsARowOfTheSameID(t *testing.T) {
+	want := population.Difference{Left: 1, LeftUsers: 5, LargestLeaver: "home-4", Altered: 1, Fields: []string{"group"}, Profiles: true}
+	wantDifference(t, want,
+		[]string{"a.yaml", "groups: [{name: home, count: 4, users: 5}]"},
+		[]string{
+			"b.yaml", "profiles: {box: {base: bind}}\ngroups: [{name: home, count: 2, users: 5}]",
+			"b.csv", "id,group,users\nhome-3,surveyed,5\n",
+		})
+}
