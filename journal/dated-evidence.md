@@ -29,3 +29,14 @@ observation on, and only to a resolver that asks the root: a forwarder's doubt m
 
 Adopting the evidence by a restart would have been less code. But a day of signals gives all its rows one date, so they
 would all have fetched in one second, in a storm that never happened. Each keeps its cache, and draws its next probe.
+
+## Evidence that confirms the forecast
+
+That choice made a resolver worse off for being looked at. One that follows RFC 5011 validated at the switch, and was in doubt there
+once its state file showed the new key. So sending the file closed the gate, and withholding it did not.
+
+The first idea was to test whether the observed keys are those that a sound resolver holds on that date, and if so to simulate it as
+if unobserved. That makes a phase depend on later steps, which are no part of its key, so it was not built. Instead, a resolver that
+is said to follow RFC 5011 learns before its observation, but only the keys that it is then seen with. Where that leaves it without
+the signing key, it is in doubt as before. The price is that a host which is said to be automatic, and was in truth mended by hand,
+validates before the observation, just as it would with no evidence at all.

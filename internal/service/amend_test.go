@@ -18,7 +18,7 @@ const (
 	// The clinic has 4% of the users. It lacks K2 from the switch on day 60, and has it only from day 81.
 	lateClinic = `groups:
   - {name: isp, count: 24, users: 4}
-  - {name: clinic, count: 1, users: 4, updates: manual, observed_at: 5d, installs: [{at: 81d, anchors: [K2]}]}
+  - {name: clinic, count: 1, users: 4, updates: manual, observed_at: 5d, installs: [{at: 81d, anchors: [K1, K2]}]}
 `
 )
 

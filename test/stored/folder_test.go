@@ -78,6 +78,17 @@ func runNames(t *testing.T, listing []byte) (names []string) {
 	return slices.Sorted(slices.Values(names))
 }
 
+// historyIn returns an export without its signature and attachments, which `journal --json` does not print.
+func historyIn(t *testing.T, export []byte) []byte {
+	t.Helper()
+	var members map[string]json.RawMessage
+	check(t, json.Unmarshal(export, &members))
+	for _, name := range []string{"plans", "populations", "reports", "chunks", "signature", "authority"} {
+		delete(members, name)
+	}
+	return must.Have(json.Marshal(members))
+}
+
 func TestAFolderAndItsBackupShowEveryRunAsItWasSaved(t *testing.T) {
 	eachArchive(t, func(t *testing.T, u unpacked) {
 		for _, data := range []string{u.data(), u.restored(t)} {
@@ -87,7 +98,7 @@ func TestAFolderAndItsBackupShowEveryRunAsItWasSaved(t *testing.T) {
 			for _, name := range u.runs() {
 				shown := u.shown(name)
 				rollcall(t, data, "journal", "--verify", shown.path(exportFile))
-				check(t, holds(shown.read(exportFile), rollcall(t, data, "journal", name, "--json")))
+				check(t, holds(historyIn(t, shown.read(exportFile)), rollcall(t, data, "journal", name, "--json")))
 				check(t, holds(shown.read(reportFile), rollcall(t, data, "report", name, "--json")))
 				rollcall(t, data, "report", name, "--html", filepath.Join(t.TempDir(), "record.html"))
 			}

@@ -69,17 +69,21 @@ func (d *doorkeeper) awaitOwnRevocation(ctx context.Context) error {
 }
 
 func (d *doorkeeper) guard(next http.Handler) http.Handler {
-	return wire.ShutOut(&d.id.Revoked, func(r *http.Request) error {
-		if at := d.readAt.Load(); at != nil && time.Since(*at) < RevokedWithin || slices.Contains(withoutQuorum, r.URL.Path) {
-			return nil
-		}
-		err := d.reread(r.Context())
-		if err != nil && fault.KindOf(err) != fault.Unavailable {
-			// This node's trouble is not the caller's, who can turn to another.
-			return fault.Unavailablef("%s cannot check certificates: %v", d.id.Name, err)
-		}
-		return err
-	}, d.lastWord, next)
+	return wire.ShutOut(&d.id.Revoked, d.refresh, d.lastWord, next)
+}
+
+// refresh reads the list again if it is too old to admit a request by.
+func (d *doorkeeper) refresh(r *http.Request) error {
+	at := d.readAt.Load()
+	if at != nil && time.Since(*at) < RevokedWithin || slices.Contains(withoutQuorum, r.URL.Path) {
+		return nil
+	}
+	err := d.reread(r.Context())
+	if err != nil && fault.KindOf(err) != fault.Unavailable {
+		// This node's trouble is not the caller's, who can turn to another.
+		return fault.Unavailablef("%s cannot check certificates: %v", d.id.Name, err)
+	}
+	return err
 }
 
 // revokedKeys returns the keys in a replica's own ledger, which may lag.
