@@ -7,9 +7,11 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/service/records"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -22,6 +24,26 @@ func (s *standing) add(always, ever keyset.Keys) { s.always, s.ever = s.always&a
 type life struct {
 	*population.Resolver
 	holdings [][]engine.Holding
+	timeline *keyset.Timeline
+}
+
+// omitsMissing reports whether a program may leave out of its signals a trusted key that is no longer published.
+// Knot does, and a custom profile may be based on it.
+func omitsMissing(p *profile.Profile) bool {
+	_, builtIn := profile.Builtin(p.Name)
+	return !builtIn || profile.Program(p.Name) == "knot"
+}
+
+// publishedThroughout returns the keys that are in every set from one second up to another.
+func (l life) publishedThroughout(from, to int64) keyset.Keys {
+	keys := ^keyset.Keys(0)
+	for _, set := range l.timeline.Sets[l.timeline.SetAt(from):] {
+		if set.From >= to {
+			break
+		}
+		keys &= set.Published
+	}
+	return keys
 }
 
 // during returns which of the known keys a resolver holds from one second up to another, over all its candidates.
@@ -42,6 +64,9 @@ func (l life) during(from, to int64, known keyset.Keys, signalling bool) standin
 			continue
 		case b.ObservedAt > max(from, 0):
 			held.add(0, known)
+		}
+		if omitsMissing(b.Profile) {
+			held.always &= l.publishedThroughout(from, to)
 		}
 		after := sort.Search(len(holdings), func(i int) bool { return holdings[i].From > from })
 		for _, h := range holdings[max(after-1, 0):] {
@@ -89,40 +114,55 @@ func (t *tally) fill(days []Day) {
 	}
 }
 
-// forecast returns one tally for each shard, in no particular order.
-func (c *comparing) forecast(ctx context.Context, cutoffs []engine.Cutoffs) ([]*tally, error) {
-	sources := make(map[string]int, len(c.log.Sources))
+// forecast returns one tally for each shard and one for the caches, in no particular order.
+func (c *comparing) forecast(ctx context.Context, cutoffs []engine.Cutoffs) (_ []*tally, err error) {
+	c.sources = make(map[string]int, len(c.log.Sources))
 	for i, name := range c.log.Sources {
-		sources[name] = i
+		c.sources[name] = i
 	}
-	// A resolver's timers are drawn, so its real hold-down may begin and end a probe sooner or later.
 	p := c.run.Job.Plan()
-	slack := 2*rfc5011.QueryInterval(p.Zone.DNSKEYTTL, keyset.Never) + p.Propagation()
+	c.slack = 2*rfc5011.QueryInterval(p.Zone.DNSKEYTTL, keyset.Never) + p.Propagation()
+	if c.relays, err = findRelays(ctx, c.run.Job.Roster()); err != nil {
+		return nil, err
+	}
 
 	var mutex sync.Mutex
-	var tallies []*tally
-	err := c.run.Job.Holdings(ctx, cutoffs, c.second(c.days)+slack, func(shard *population.Shard) engine.HoldingsVisitor {
-		t := c.newTally()
+	tallies := []*tally{c.newTally()}
+	newVisitor := func(shard *population.Shard) engine.HoldingsVisitor {
 		mutex.Lock()
 		defer mutex.Unlock()
-		tallies = append(tallies, t)
-		var id []byte
-		var turns []int
-		return func(i int, drawn *population.Resolver, holdings [][]engine.Holding) {
-			l := life{drawn, holdings}
-			turns = c.turningDays(turns[:0], l)
-			c.count(t, l, turns)
-			id = shard.AppendID(id[:0], i)
-			if source, ok := sources[string(id)]; ok {
-				t.registered++
-				if found := c.contradiction(l, source, slack); found.Days > 0 {
-					found.Resolver = c.run.Describe(shard, i)
-					t.contradictions = append(t.contradictions, found)
-				}
+		tallies = append(tallies, c.newTally())
+		return c.visitor(tallies[len(tallies)-1], shard)
+	}
+	if err := c.run.Job.Holdings(ctx, cutoffs, c.second(c.days)+c.slack, newVisitor); err != nil {
+		return nil, err
+	}
+	return tallies, c.settleRelays(tallies[0])
+}
+
+func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVisitor {
+	var id []byte
+	var stretches []stretch
+	return func(i int, drawn *population.Resolver, holdings [][]engine.Holding) {
+		describe := func() records.Resolver { return c.run.Describe(shard, i) }
+		if r := c.relays[shard.First+i]; r != nil {
+			r.resolver, r.life = describe(), life{Resolver: new(population.Resolver), timeline: c.timeline}
+			shard.Draw(i, r.life.Resolver)
+			for _, own := range holdings {
+				r.life.holdings = append(r.life.holdings, slices.Clone(own))
 			}
+			return
 		}
-	})
-	return tallies, err
+		l := life{drawn, holdings, c.timeline}
+		stretches = c.stretches(stretches[:0], l)
+		if !c.passOn(drawn, stretches) {
+			c.count(t, stretches)
+		}
+		id = shard.AppendID(id[:0], i)
+		if source, ok := c.sources[string(id)]; ok {
+			c.check(t, source, l, nil, describe)
+		}
+	}
 }
 
 // turningDays appends, in order, every day that may differ from the one before, and the day after the last.
@@ -139,32 +179,63 @@ func (c *comparing) turningDays(days []int, l life) []int {
 		for _, h := range holdings {
 			add(h.From)
 		}
+		if omitsMissing(l.Behaviours[k].Profile) {
+			for _, phase := range c.timeline.Phases {
+				add(phase.From)
+			}
+		}
 	}
 	slices.Sort(days)
 	return slices.Compact(days)
 }
 
-func (c *comparing) count(t *tally, l life, turns []int) {
+// stretches appends those in which a resolver signals.
+func (c *comparing) stretches(stretches []stretch, l life) []stretch {
+	var few [16]int
+	turns := c.turningDays(few[:0], l)
 	for i, day := range turns[:len(turns)-1] {
-		held := l.during(c.second(day), c.second(day+1), c.known, true)
+		s := stretch{from: day, to: turns[i+1], standing: l.during(c.second(day), c.second(day+1), c.known, true)}
+		if s.ever == 0 {
+			continue
+		}
+		if len(upstreamsOf(l.Resolver)) > 0 {
+			s.loosely = l.during(c.second(s.from)-c.slack, c.second(s.to)+c.slack, c.known, false)
+		}
+		stretches = append(stretches, s)
+	}
+	return stretches
+}
+
+func (c *comparing) count(t *tally, stretches []stretch) {
+	for _, s := range stretches {
 		add := func(changes []int64, keys keyset.Keys) {
 			if keys != 0 {
-				changes[day]++
-				changes[turns[i+1]]--
+				changes[s.from]++
+				changes[s.to]--
 			}
 		}
-		add(t.resolvers, held.ever)
+		add(t.resolvers, s.ever)
 		for k, key := range c.keys {
-			add(t.least[k], held.always&held.ever&key)
-			add(t.most[k], held.ever&key)
+			add(t.least[k], s.always&s.ever&key)
+			add(t.most[k], s.ever&key)
 		}
 	}
 }
 
-func (c *comparing) contradiction(l life, source int, slack int64) (found Contradiction) {
+// check sets a source's signals beside the forecast of the resolver that has its name, and of those behind that.
+func (c *comparing) check(t *tally, source int, l life, heard []stretch, describe func() records.Resolver) {
+	t.registered++
+	if found := c.contradiction(l, heard, source); found.Days > 0 {
+		found.Resolver = describe()
+		t.contradictions = append(t.contradictions, found)
+	}
+}
+
+func (c *comparing) contradiction(l life, heard []stretch, source int) (found Contradiction) {
 	var lacks, holds keyset.Keys
 	c.eachDay(source, func(day int, signalled standing) {
-		allowed := l.during(c.second(day)-slack, c.second(day+1)+slack, c.known, false)
+		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
+		allowOthers(&allowed, heard, day)
 		lacking, holding := allowed.always&^signalled.ever, signalled.ever&^allowed.ever
 		if lacking|holding == 0 {
 			return

@@ -56,6 +56,7 @@ type Day struct {
 	Sources      int64 `json:"sources"`
 	OtherSources int64 `json:"other_sources"`
 	// Resolvers counts those that the forecast has running with some key of the plan, and able to signal.
+	// A cache and those that signal through it count as one.
 	Resolvers int64 `json:"resolvers"`
 	// Keys is in the order of Comparison.Keys.
 	Keys []Share `json:"keys"`
@@ -120,6 +121,11 @@ type comparing struct {
 	first signals.Day
 	days  int
 	end   int64
+	// slack is how much sooner or later a real hold-down may begin and end, since a resolver's timers are drawn.
+	slack int64
+	// sources gives each of the log's by its name, and relays each cache by its index.
+	sources map[string]int
+	relays  map[int]*relay
 }
 
 // Compare sets signals beside the complete phases of a run.

@@ -27,8 +27,13 @@ const population = `groups:
 
 func compare(t *testing.T, log string) (*observe.Comparison, error) {
 	t.Helper()
+	return compareWith(t, servicetest.Plan, population, log)
+}
+
+func compareWith(t *testing.T, plan, population, log string) (*observe.Comparison, error) {
+	t.Helper()
 	cluster := servicetest.New()
-	request := service.RehearseRequest{Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(population)}
+	request := service.RehearseRequest{Run: "r", Plan: servicetest.Text(plan), Population: servicetest.Text(population)}
 	if _, err := cluster.Rehearse(service.WithActor(t.Context(), "ada"), request); err != nil {
 		t.Fatal(err)
 	}
@@ -106,6 +111,49 @@ func TestWhoContradictsTheirOwnForecast(t *testing.T) {
 	want := []string{"stuck-1 holds K2 on 2027-05-21", "modern-3 lacks K2 from 2027-05-21 to 2027-05-26", "modern-4 lacks K1 and K2 on 2027-05-21"}
 	if diff := cmp.Diff(want, got); diff != "" || result.Registered != 7 {
 		t.Errorf("%d registered\n%s", result.Registered, diff)
+	}
+}
+
+func TestSignalsComeFromTheLastCache(t *testing.T) {
+	result, err := compareWith(t, servicetest.Plan, `groups:
+  - {name: outer, count: 1, software: powerdns, updates: manual, anchors: [K1, K2]}
+  - {name: inner, count: 1, software: dnsmasq, updates: manual, anchors: [K1, K2], upstream: outer}
+  - {name: stuck, count: 30, updates: manual, upstream: inner}
+  - {name: campus, count: 1}
+  - {name: desk, count: 30, upstream: campus}
+  - {name: silent, count: 30, software: dnsmasq, upstream: campus}
+`, "2027-05-25 outer-1 1\n2027-05-25 campus-1 1\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if day := result.Days[0]; day.Resolvers != 2 || day.Keys[1].Least != 1 || day.Keys[1].Most != 1 {
+		t.Errorf("got %+v", day)
+	}
+	if found := result.Contradictions; len(found) != 1 || found[0].ID != "campus-1" || result.Registered != 2 {
+		t.Errorf("got %+v", found)
+	}
+}
+
+func TestOnlyKnotMayLeaveOutAMissingKey(t *testing.T) {
+	const plan = `
+name: unrevoked
+start: 2027-01-01
+end: 60d
+zone: {dnskey_ttl: 24h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
+initial: {publish: [K1, K2], sign: [K1, K2]}
+steps: [{id: drop, at: 20d, sign: [K2], remove: [K1]}]`
+	result, err := compareWith(t, plan, "groups: [{name: knot, count: 2, software: knot-5.7}, {name: bind, count: 1, software: bind-9.18}]",
+		"2027-01-05 knot-1 2\n2027-02-01 knot-2 2\n2027-02-01 bind-1 2\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, c := range result.Contradictions {
+		got = append(got, c.ID)
+	}
+	if diff := cmp.Diff([]string{"bind-1", "knot-1"}, got); diff != "" {
+		t.Error(diff)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -16,6 +17,15 @@ type upkeep struct {
 	// refreshFor holds the anchors for which refreshAt was worked out, if it has been planned.
 	refreshFor keyset.Keys
 	planned    bool
+	// sighting is the helper's own hold-down, for anchors that the resolver does not track.
+	sighting sighting
+}
+
+// A sighting is the new keys that a helper has found in its runs since some time, with no install in between.
+type sighting struct {
+	keys     keyset.Keys
+	since    int64
+	installs int
 }
 
 var purposeRefresh = draw.NewPurpose("anchor refresh")
@@ -48,7 +58,7 @@ func (r *Resolver) replanUpkeep(now int64) {
 
 // doUpkeep does what is due.
 func (r *Resolver) doUpkeep(now int64) {
-	if now >= r.upkeep.refreshAt && r.life.on && !r.life.crashed && r.refresh(now) {
+	if now >= r.upkeep.refreshAt && r.life.on && !r.life.crashed && (r.refresh(now) || r.track(now)) {
 		r.halt()
 		r.fetchFirst(now)
 	}
@@ -93,12 +103,51 @@ func (r *Resolver) refresh(now int64) bool {
 	return true
 }
 
+// track follows RFC 5011 for static anchors, as unbound-anchor does at each run, and reports whether it added a key.
+func (r *Resolver) track(now int64) bool {
+	set := &r.World.Sets[r.served(int(r.route.Home), now)]
+	keys, verified := r.newKeys(set)
+	seen := &r.upkeep.sighting
+	switch {
+	case !verified:
+	case keys != seen.keys || r.schedules.install != seen.installs:
+		*seen = sighting{keys, now, r.schedules.install}
+	case keys != 0 && now >= seen.since+rfc5011.AddHoldDown(set.TTL):
+		r.life.image |= keys
+		r.storeKeys(keys)
+		r.refreshes++
+		*seen = sighting{}
+		return true
+	}
+	return false
+}
+
+// newKeys returns the keys that the helper could learn from a set, if it tracks the anchors and they verify that set.
+func (r *Resolver) newKeys(set *keyset.KeySet) (keys keyset.Keys, verified bool) {
+	if r.tracksKeys() || r.evidence.awaited || r.behaviour.State != population.Kept {
+		return 0, false
+	}
+	return set.Published & r.supported &^ (r.store.Trusted | r.store.Revoked), signers(set)&r.store.Trusted != 0
+}
+
+// helperDue returns the time from which a run of the helper would change something while a set is served.
+func (r *Resolver) helperDue(set *keyset.KeySet) int64 {
+	keys, verified := r.newKeys(set)
+	switch seen := r.upkeep.sighting; {
+	case r.needsRefresh(set), verified && keys != seen.keys:
+		return keyset.Always
+	case verified && keys != 0:
+		return seen.since + rfc5011.AddHoldDown(set.TTL)
+	}
+	return keyset.Never
+}
+
 func (r *Resolver) needsRefresh(set *keyset.KeySet) bool {
 	usable, deleted := signers(set)&r.supported, r.store.Off && r.store.Revoked != 0
 	return usable != 0 && usable&r.store.Trusted == 0 && !deleted
 }
 
-// nextRefresh returns the helper's first run after now that would replace the anchors as they are.
+// nextRefresh returns the helper's first run after now that would find work, with the anchors as they are.
 // Each resolver's timer has a phase of its own.
 func (r *Resolver) nextRefresh(now int64) int64 {
 	b, served := r.behaviour, &r.World.Served[r.route.Home]
@@ -109,8 +158,8 @@ func (r *Resolver) nextRefresh(now int64) int64 {
 		until = min(until, b.ReadOnlyFrom)
 	}
 	for _, stretch := range served.Stretches[served.At(now+1):] {
-		if r.needsRefresh(&r.World.Sets[stretch.Set]) {
-			if run := runs.From(max(stretch.From, now+1)); run < min(stretch.To, until) {
+		if due := r.helperDue(&r.World.Sets[stretch.Set]); due != keyset.Never {
+			if run := runs.From(max(stretch.From, now+1, due)); run < min(stretch.To, until) {
 				return run
 			}
 		}
