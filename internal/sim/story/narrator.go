@@ -68,7 +68,7 @@ func (n *narrator) tellOutsideHelp(c *change) (replaced bool) {
 		n.tell(c.now, Anchors, "It is observed to trust %s.%s", n.keys(is.Anchors.Trusted), n.holdDown(*is))
 		return true
 	case is.Refreshes != was.Refreshes && !c.cycledPower():
-		n.tell(c.now, Anchors, "A helper replaces its anchors, which no longer verify, with %s.", n.keys(is.Anchors.Trusted))
+		n.tell(c.now, Anchors, "A helper brings its anchors up to date, and it now trusts %s.", n.keys(is.Anchors.Trusted))
 		return true
 	case is.Repairs != was.Repairs:
 		n.tell(c.now, Anchors, "Its owner repairs it, by adding %s.", n.keys(is.Anchors.Trusted&^was.Anchors.Trusted))
