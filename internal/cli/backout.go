@@ -20,7 +20,7 @@ func (a *app) backoutCommand() *cobra.Command {
 		Long: `Show what a back-out from each safe point, or at any moment, would repair, and whom it would break.
 
 It rehearses two plans in place of each irreversible step: one returns to the earlier signers,
-and one does nothing. Then it compares who is failing, resolver by resolver.`,
+and one does nothing. Then it compares how long each resolver fails, up to the plan's end.`,
 		Example: `  rollcall backout first
   rollcall backout first --before revoke --after 48h
   rollcall backout first --at 2028-07-13T09:00:00Z`,
@@ -48,7 +48,8 @@ and one does nothing. Then it compares who is failing, resolver by resolver.`,
 		return &at, err
 	}), "at", "back out only at this `TIME`, a date or a duration after the plan's start")
 	cmd.MarkFlagsMutuallyExclusive("at", "before")
-	cmd.Flags().Var(parsed(&query.After, parseLength).or("7d"), "after", "compare this `DURATION` after the back-out")
+	cmd.Flags().Var(parsed(&query.After, parseLength), "after",
+		"follow the back-out only for this `DURATION`, and not to the plan's end")
 	return cmd
 }
 
@@ -67,15 +68,20 @@ func (a *app) drawBackOuts(s *screen, results []analysis.BackOut) {
 			s.textf("  There is no way back: %s.", b.Impossible)
 			continue
 		}
-		s.textf("  Signing with %s again, against doing nothing, as of %s:",
+		s.textf("  Signing with %s again, against doing nothing, up to %s:",
 			strings.Join(b.Signers, " and "), display.Time(b.MeasuredAt))
 		s.line("  ", good("repairs "), describeTally(b.Effect.Repaired))
 		s.line("  ", bad("breaks  "), describeTally(b.Effect.Broken))
+		s.textf("  That counts all who fail for longer, however soon they recover. Still broken at the end: %s.",
+			describeTally(b.AtEnd.Broken))
+		s.textf("  The worst minute has %s failing, against %s without it. The back-out's phase is %s, against %s.",
+			display.Plural(b.WorstUsers, "user"), display.Count(b.HoldWorstUsers),
+			b.Effect.DecisionAfter, b.Effect.DecisionBefore)
 		if b.Effect.Changed.Resolvers > 0 {
 			s.line()
 			drawTransitions(s, b.Effect)
 			next = append(next,
-				try("who", "diff", b.HoldRun, b.BackOutRun, "--phase", b.Effect.Step, "--at-end", "--format", "csv"))
+				try("who", "diff", b.HoldRun, b.BackOutRun, "--phase", b.Effect.Step, "--by-time", "--format", "csv"))
 		}
 	}
 	a.suggest(s, next...)

@@ -49,6 +49,7 @@ then keeps its restarts and outages, and each change is the effect of the inputs
 	}
 	cmd.Flags().StringVar(&query.Phase, "phase", "", "compare only the phase of this `STEP`")
 	cmd.Flags().BoolVar(&query.AtEnd, "at-end", false, "compare who is failing at each phase's end, and ignore interruptions")
+	cmd.Flags().BoolVar(&query.ByTime, "by-time", false, "also count those that fail in both runs, for more or less time")
 	out.addFlags(cmd)
 	return cmd
 }
@@ -178,6 +179,9 @@ func afterDiff(diff *analysis.Diff, query analysis.DiffQuery) []suggestion {
 		list := try("every resolver", "diff", diff.Before, diff.After, "--output", "changes.csv")
 		if query.AtEnd {
 			list.words = append(list.words, "--at-end")
+		}
+		if query.ByTime {
+			list.words = append(list.words, "--by-time")
 		}
 		next = append(next, list)
 	}

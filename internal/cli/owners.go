@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,9 +20,10 @@ const examplesPerOwner = 5
 
 type ownersOptions struct {
 	analysis.OwnersQuery
-	top     int
-	letters string
-	out     tableOutput
+	// top limits the answer, and shown only the terminal's table. Zero is all.
+	top, shown int
+	letters    string
+	out        tableOutput
 }
 
 func (a *app) ownersCommand() *cobra.Command {
@@ -29,16 +31,18 @@ func (a *app) ownersCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "owners RUN",
 		Short: "Rank the owners of failing and at-risk resolvers, and write to them",
-		Long: `Rank the owners of failing and at-risk resolvers by their users.
+		Long: `Rank the owners of failing and at-risk resolvers by the time that their users lose.
 
 Each resolver counts once, under the worst that happens to it: broken (failing for a day or more
-in a phase, or at its end), at risk, or interrupted (it fails and recovers sooner).`,
+in a phase, or at its end), at risk, or interrupted (it fails and recovers sooner). One that fails
+behind a failing cache counts for that cache's owner. A real rollover includes its forecast.`,
 		Example: `  rollcall owners first --lasting --top 3
   rollcall owners first --phase publish --letters outbox
   rollcall owners first --output owners.csv`,
 		Args:              arguments("RUN"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			options.shown = options.top
 			if !cmd.Flags().Changed("top") && (a.json || options.letters != "" || options.out.wanted()) {
 				options.top = 0
 			}
@@ -79,15 +83,19 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 		a.notef("Wrote %s into %s.", display.Plural(len(result.Owners), "letter"), options.letters)
 	}
 	return printWithRows(a, options.out, result.Rows, result, func(s *screen) {
-		drawOwners(s, result, display.First(result.Owners, cmp.Or(options.top, 10)))
+		drawOwners(s, result, display.First(result.Owners, cmp.Or(options.shown, result.Count)))
 		a.suggest(s, afterOwners(result, options)...)
 	})
 }
 
 func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	phases := strings.Join(result.Phases, ", ")
+	if len(result.Forecast) > 0 {
+		phases += ", of which " + result.Forecast[0] + " and what follows are a forecast"
+	}
 	if result.Count == 0 {
 		s.textf("Run %s has no resolver to list in %s.", result.Run, phases)
+		drawUnknownOwners(s, result.Unknown)
 		return
 	}
 	s.line(strong("Run "+result.Run), fmt.Sprintf(": %s of %s, with %s",
@@ -98,18 +106,34 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	var rows [][]any
 	causes := map[string]int64{}
 	for i, owner := range shown {
-		rows = append(rows, []any{i + 1, cmp.Or(owner.Name, "(no owner)"), owner.Users, alarming(owner.Broken.Resolvers, bad),
-			alarming(owner.AtRisk.Resolvers, warning), owner.Interrupted.Resolvers, owner.Causes[0].Cause})
-		causes[owner.Causes[0].Cause] += owner.Users
+		cause := owner.Typical.Cause
+		causes[cause] += owner.UserDays
+		if owner.Typical.Forecast {
+			cause += " (forecast)"
+		}
+		rows = append(rows, []any{
+			i + 1, cmp.Or(owner.Name, "(no owner)"), owner.UserDays, owner.Users, alarming(owner.Broken.Resolvers, bad),
+			alarming(owner.AtRisk.Resolvers, warning), owner.Interrupted.Resolvers, cause,
+		})
 	}
-	s.table([]string{">", "owner", ">users", ">broken", ">at risk", ">interrupted", "main cause"}, rows)
+	s.table([]string{">", "owner", ">user-days", ">users", ">broken", ">at risk", ">interrupted", "main cause"}, rows)
 	if rest := result.Count - len(shown); rest > 0 {
 		s.line(faint("  and " + display.Plural(rest, "more owner")))
 	}
 	for _, pair := range display.First(result.LookAlikes, len(shown)) {
 		s.textf("  %q and %q are counted apart. If they are one owner, spell them alike.", pair[0], pair[1])
 	}
+	if slices.ContainsFunc(shown, func(o *analysis.Owner) bool { return o.Behind.Resolvers > 0 }) {
+		s.textf("  Resolvers that fail behind a failing cache count for the cache's owner.")
+	}
+	drawUnknownOwners(s, result.Unknown)
 	drawRemedies(s, report.Ranked(causes))
+}
+
+func drawUnknownOwners(s *screen, unknown analysis.Tally) {
+	if unknown.Resolvers > 0 {
+		s.textf("Not listed, but unknown in some phase: %s.", describeTally(unknown))
+	}
 }
 
 func afterOwners(result *analysis.Owners, options ownersOptions) []suggestion {

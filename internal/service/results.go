@@ -91,7 +91,7 @@ func (l *Local) Blocks(ctx context.Context, name, step, digest string) ([][]byte
 // seal counts too, so that an amendment does not break an export that has begun.
 func (l *Local) sealedUnder(ctx context.Context, run journal.Run, phase int, digest string) (journal.Inputs, error) {
 	step := run.Phases[phase].Step
-	if seal := run.Phases[phase].Seal; seal != nil && seal.Digest == digest {
+	if seal := run.Phases[phase].Latest(); seal != nil && seal.Digest == digest {
 		return run.Inputs, nil
 	}
 	history, err := l.Journal(ctx, run.Name)

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -17,6 +18,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/records"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // backOutStep is the id of the step that both of a back-out's rehearsals end with.
@@ -24,13 +26,16 @@ const backOutStep = "back-out"
 
 const backOutsAtOnce = 2
 
+// shortestWatch leaves time for caches to expire after a back-out near the plan's end.
+const shortestWatch = 7 * input.Day
+
 // BackOutQuery says which back-outs to try.
 type BackOutQuery struct {
 	// Before is the only step to back out before. Empty means each irreversible step that the run has come to.
 	Before string
 	// At, unless nil, is the only moment to back out at. The steps before it are taken, saved or not.
 	At *input.Time
-	// After is the seconds from the back-out to the moment at which resolvers are compared.
+	// After is the seconds for which to follow it. Zero is until the plan's end, and for shortestWatch at least.
 	After int64
 	// Examples is how many resolvers to name.
 	Examples int
@@ -51,8 +56,12 @@ type BackOut struct {
 	MeasuredAt time.Time `json:"measured_at,omitzero"`
 	HoldRun    string    `json:"hold_run,omitempty"`
 	BackOutRun string    `json:"back_out_run,omitempty"`
-	// Effect compares who is failing at MeasuredAt.
+	// Effect compares how long each resolver fails up to MeasuredAt, and AtEnd who is still failing then.
 	Effect *PhaseDiff `json:"effect,omitempty"`
+	AtEnd  *PhaseDiff `json:"at_end,omitempty"`
+	// WorstUsers is the users failing in the worst minute after the back-out, and HoldWorstUsers without it.
+	WorstUsers     int64 `json:"worst_users"`
+	HoldWorstUsers int64 `json:"hold_worst_users"`
 }
 
 // BackOuts tries a back-out at each moment that the query asks for. It adds two runs for each, and leaves the run as it is.
@@ -112,26 +121,57 @@ func tryBackOut(ctx context.Context, svc service.Service, run *records.Run, at i
 		result.Impossible = impossible
 		return result, nil
 	}
+	after := cmp.Or(query.After, min(max(p.End-at, shortestWatch), plan.MaxLength-at))
 	var held, backedOut *records.Run
 	var both errgroup.Group
 	both.Go(func() (err error) {
-		held, err = rehearseInstead(ctx, svc, run, position, hold, query.After, "hold")
+		held, err = rehearseInstead(ctx, svc, run, position, hold, after, "hold")
 		return err
 	})
 	both.Go(func() (err error) {
-		backedOut, err = rehearseInstead(ctx, svc, run, position, back, query.After, "back-out")
+		backedOut, err = rehearseInstead(ctx, svc, run, position, back, after, "back-out")
 		return err
 	})
 	if err := both.Wait(); err != nil {
 		return result, err
 	}
-	diff, err := Compare(ctx, held, backedOut, DiffQuery{Phase: hold.ID, AtEnd: true, Examples: query.Examples})
+	result.Signers, result.MeasuredAt = back.Sign, p.Time(at+after)
+	result.HoldRun, result.BackOutRun = held.Name, backedOut.Name
+	err := result.weigh(ctx, held, backedOut, query.Examples)
+	return result, err
+}
+
+// weigh compares the last phases of the two branches.
+func (b *BackOut) weigh(ctx context.Context, held, backedOut *records.Run, examples int) error {
+	last := len(held.Phases) - 1
+	step := held.Phases[last].Step
+	whole, err := Compare(ctx, held, backedOut, DiffQuery{Phase: step, ByTime: true, Examples: examples})
 	if err != nil {
-		return result, err
+		return err
 	}
-	result.Signers, result.MeasuredAt = back.Sign, p.Time(at+query.After)
-	result.HoldRun, result.BackOutRun, result.Effect = held.Name, backedOut.Name, diff.Phases[0]
-	return result, nil
+	atEnd, err := Compare(ctx, held, backedOut, DiffQuery{Phase: step, AtEnd: true, Examples: examples})
+	if err != nil {
+		return err
+	}
+	b.Effect, b.AtEnd = whole.Phases[0], atEnd.Phases[0]
+	without, err := held.Report(ctx, last)
+	if err != nil {
+		return err
+	}
+	with, err := backedOut.Report(ctx, last)
+	b.HoldWorstUsers, b.WorstUsers = WorstUsers(without), WorstUsers(with)
+	return err
+}
+
+// WorstUsers returns the users failing in a phase's worst minute, whether or not the plan has limits.
+func WorstUsers(phase report.Phase) (users int64) {
+	if phase.Limit != nil {
+		return phase.Limit.WorstUsers
+	}
+	for _, point := range phase.Curve {
+		users = max(users, point.Users)
+	}
+	return users
 }
 
 // wayBack fills in the step that undoes the last change of signers before a position in the plan, or says why none can.

@@ -95,6 +95,16 @@ func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) err
 	return nil
 }
 
+// shift compares a resolver's two records as the query sees them.
+func (c *comparison) shift(before, after *verdict.Record) (s shift, changed bool) {
+	s = shift{was: c.standing(before), is: c.standing(after)}
+	if c.ByTime && s.was.verdict == verdict.Fails && s.is.verdict == verdict.Fails {
+		s.eased = after.SecondsFailing < before.SecondsFailing
+		return s, after.SecondsFailing != before.SecondsFailing
+	}
+	return s, s.was.verdict != s.is.verdict
+}
+
 // standing returns a record as the query sees it.
 func (c *comparison) standing(record *verdict.Record) standing {
 	if c.AtEnd && record.Verdict == verdict.Fails && !record.FailingAtEnd {

@@ -117,8 +117,8 @@ func (d *shardDiff) findChangedOrAdded() error {
 				}
 				read = place.shard
 			}
-			if was, is := d.standing(&before[place.position]), d.standing(&after[i]); was.verdict != is.verdict {
-				d.count(number, i, shift{was, is})
+			if s, changed := d.shift(&before[place.position], &after[i]); changed {
+				d.count(number, i, s)
 			}
 		}
 	}

@@ -25,6 +25,8 @@ type DiffQuery struct {
 	Phase string
 	// AtEnd compares who is failing at each phase's end, instead of the verdicts for the whole phase.
 	AtEnd bool
+	// ByTime also counts a resolver that fails in both runs: as broken if it fails for longer, and as repaired if for less.
+	ByTime bool
 	// Examples is how many resolvers to name for each phase.
 	Examples int
 	// List, unless nil, receives every change. It is not closed.
@@ -97,7 +99,11 @@ type standing struct {
 }
 
 // A shift is a Move before it is put into words.
-type shift struct{ was, is standing }
+type shift struct {
+	was, is standing
+	// eased is set if it still fails, but for less time.
+	eased bool
+}
 
 func (s shift) move() Move {
 	return Move{s.was.verdict.String(), s.was.cause.String(), s.is.verdict.String(), s.is.cause.String()}
@@ -107,7 +113,7 @@ func (s shift) kind() string {
 	switch {
 	case s.was.verdict == verdict.Unknown || s.is.verdict == verdict.Unknown:
 		return Changed
-	case s.is.verdict == verdict.Fails:
+	case s.is.verdict == verdict.Fails && !s.eased:
 		return Broke
 	}
 	return Repaired

@@ -14,6 +14,7 @@ import (
 	"text/tabwriter"
 	"text/template"
 
+	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
@@ -32,20 +33,59 @@ type Letters struct {
 	Run    journal.Run
 	Plan   *plan.Plan
 	Owners []*Owner
-	// Asks has a sentence for each thing that they are all asked to do.
-	Asks []string
+	// Asks has, by owner, a sentence for each thing to do. They take the place of each cause's usual remedy.
+	Asks map[string][]string
+}
+
+// A signingKey is one of the plan's, as an owner can check it.
+type signingKey struct {
+	Name, Algorithm string
+	// New is set unless it signs at the start, and Real if the plan has its Tag and Record.
+	New, Real bool
+	Tag       uint16
+	Record    string
+}
+
+// signingKeys returns them in the order in which they first sign.
+func signingKeys(p *plan.Plan) (keys []signingKey) {
+	seen := map[string]bool{}
+	for i, state := range p.States() {
+		for _, name := range state.Signers {
+			if !seen[name] {
+				seen[name], keys = true, append(keys, describeKey(name, p.Keys[name], i > 0))
+			}
+		}
+	}
+	return keys
+}
+
+func describeKey(name string, key dnskey.Key, isNew bool) signingKey {
+	k := signingKey{Name: name, Algorithm: dnskey.AlgorithmName(key.Algorithm), New: isNew, Real: key.Real()}
+	if !k.Real {
+		return k
+	}
+	k.Tag, k.Record = key.Tag(), ". IN DNSKEY "+key.RData()
+	if key.PublicKey == "" {
+		k.Record = ". IN DS " + key.RData()
+	}
+	return k
 }
 
 // Write writes one text file for each owner into the folder dir.
 func (l *Letters) Write(ctx context.Context, dir string) error {
+	keys := signingKeys(l.Plan)
 	return parallel.Each(ctx, len(l.Owners), func(i int) error {
+		owner := l.Owners[i]
 		var text bytes.Buffer
 		columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-		err := letter.Execute(columns, map[string]any{"Run": l.Run, "Plan": l.Plan, "Asks": l.Asks, "Owner": l.Owners[i]})
+		err := letter.Execute(columns, map[string]any{
+			"Run": l.Run, "Plan": l.Plan, "Keys": keys, "Asks": l.Asks[owner.Name],
+			"Owner": owner, "Own": owner.Resolvers - owner.Behind.Resolvers,
+		})
 		if err = errors.Join(err, columns.Flush()); err != nil {
 			return err
 		}
-		return os.WriteFile(filepath.Join(dir, fileName(i+1, len(l.Owners), l.Owners[i].Name)), text.Bytes(), 0o600)
+		return os.WriteFile(filepath.Join(dir, fileName(i+1, len(l.Owners), owner.Name)), text.Bytes(), 0o600)
 	})
 }
 

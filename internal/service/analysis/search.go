@@ -91,7 +91,7 @@ func searchShard(run *records.Run, phases []*records.Phase, number int, query Se
 	if len(findings) == 0 {
 		return nil, nil
 	}
-	troubled, err := findTroubles(run, phases, number, false)
+	troubled, err := findTroubles(run, phases, number, Unknown)
 	for _, finding := range troubled {
 		if i, matches := places[finding.ID]; matches {
 			findings[i] = finding

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,13 +68,36 @@ func (r *Run) Select(step string) ([]int, error) {
 	return phases, nil
 }
 
+// SelectWithForecast is Select for a reader of a real rollover's forecast too.
+func (r *Run) SelectWithForecast(step string) ([]int, error) {
+	if !r.Forecasts {
+		return r.Select(step)
+	}
+	if number, planned := r.Find(step); planned {
+		return []int{number}, nil
+	}
+	phases, err := r.Select(step)
+	for number := r.Saved + 1; err == nil && number < len(r.Phases); number++ {
+		phases = append(phases, number)
+	}
+	return phases, err
+}
+
 // A Phase holds one phase's records. It is safe for concurrent use.
 type Phase struct {
-	Step   string
+	Step string
+	// Forecast is set if a real rollover has yet to take its step.
+	Forecast bool
+
 	run    *Run
 	number int
 	blocks [][]byte
+	// failures holds the shardFailures of the shards in which Culprit has looked for a cache.
+	failures sync.Map
 }
+
+// End returns the second at which the phase is over.
+func (p *Phase) End() int64 { return p.run.Job.Timeline().Phases[p.number].To }
 
 // PhasesAtOnce is how many phases are fetched side by side. Each passes through three nodes, one after the other.
 const PhasesAtOnce = 8
@@ -111,13 +135,14 @@ func (r *Run) Stream(ctx context.Context, numbers []int, to chan<- *Phase) error
 }
 
 func (r *Run) fetch(ctx context.Context, number int) (*Phase, error) {
-	phase := &Phase{Step: r.Phases[number].Step, run: r, number: number}
-	if !r.Sealed(number) {
+	phase := &Phase{Step: r.Phases[number].Step, Forecast: number > r.Saved, run: r, number: number}
+	seal := r.Phases[number].Latest()
+	if seal == nil {
 		phase.blocks = make([][]byte, r.Job.Shards())
 		return phase, nil
 	}
 	var err error
-	phase.blocks, err = r.service.Blocks(ctx, r.Name, phase.Step, r.Phases[number].Seal.Digest)
+	phase.blocks, err = r.service.Blocks(ctx, r.Name, phase.Step, seal.Digest)
 	return phase, err
 }
 

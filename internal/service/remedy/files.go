@@ -111,8 +111,11 @@ func (s *search) letters(ctx context.Context, o *Option) (*analysis.Letters, err
 		}
 		letters.Owners = append(letters.Owners, troubles[owner.Name])
 	}
-	for _, ask := range o.Asks {
-		letters.Asks = append(letters.Asks, ask.String())
+	letters.Asks = map[string][]string{}
+	for _, owner := range o.Owners {
+		for _, ask := range o.Asks {
+			letters.Asks[owner.Name] = append(letters.Asks[owner.Name], ask.String())
+		}
 	}
 	return letters, nil
 }
