@@ -90,11 +90,12 @@ func TestOwnersEqualsASumOverTheExport(t *testing.T) {
 	type owner struct {
 		Owner string
 		Users int64
+		Harm  int64 `json:"user_days"`
 	}
 	ranking := decode[struct{ Owners []owner }](t, "owners", "run", "--data", data).Owners
 	got := map[string]int64{}
 	for i, o := range ranking {
-		if got[o.Owner] = o.Users; i > 0 && o.Users > ranking[i-1].Users {
+		if got[o.Owner] = o.Users; i > 0 && o.Harm > ranking[i-1].Harm {
 			t.Errorf("%v ranks below %v", o, ranking[i-1])
 		}
 	}

@@ -21,6 +21,15 @@ func (e Eager) Rehearse(ctx context.Context, request service.RehearseRequest) (j
 	return e.compute(ctx, run.Name)
 }
 
+// Branch implements service.Service.
+func (e Eager) Branch(ctx context.Context, request service.BranchRequest) (journal.Run, error) {
+	run, err := e.Cluster.Branch(ctx, request)
+	if err != nil || !run.Pending() {
+		return run, err
+	}
+	return e.compute(ctx, run.Name)
+}
+
 // Start rehearses the text of a plan and the files of a population.
 func (e Eager) Start(t testing.TB, request service.RehearseRequest, plan string, files ...population.Source) journal.Run {
 	t.Helper()
