@@ -56,11 +56,7 @@ func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, er
 
 // unpack undoes pack, and tells an encoder whom the rows forward to.
 func (r *Roster) unpack(c Chunk, e *encoder) ([]row, error) {
-	t, err := r.open(c)
-	if err != nil {
-		return nil, err
-	}
-	columns, err := t.readColumns()
+	t, columns, err := r.openColumns(c)
 	if err != nil {
 		return nil, err
 	}
@@ -76,8 +72,8 @@ func (r *Roster) unpack(c Chunk, e *encoder) ([]row, error) {
 	for i, id := range t.ids {
 		cells = cells[:0]
 		for f := range columns {
-			if c := &columns[f]; c.picks != nil && c.picks[i] > 0 {
-				value := c.values[c.picks[i]-1]
+			if pick := columns[f].pick(i); pick > 0 {
+				value := columns[f].values[pick-1]
 				cells = append(binary.LittleEndian.AppendUint32(append(cells, byte(f)), uint32(len(value))), value...)
 			}
 		}

@@ -126,6 +126,16 @@ func (r *Roster) openRows(from, to int) (*table, error) {
 	return t, nil
 }
 
+// openColumns is open and readColumns.
+func (r *Roster) openColumns(c Chunk) (*table, *[fieldCount]column, error) {
+	t, err := r.open(c)
+	if err != nil {
+		return nil, nil, err
+	}
+	columns, err := t.readColumns()
+	return t, columns, err
+}
+
 // readColumns decodes a table's columns. One without values has no picks.
 func (t *table) readColumns() (*[fieldCount]column, error) {
 	columns, in := new([fieldCount]column), cursorAt(t.columns)
@@ -144,6 +154,14 @@ func (t *table) readColumns() (*[fieldCount]column, error) {
 		return nil, damaged()
 	}
 	return columns, nil
+}
+
+// pick returns a row's pick, also in a column without values.
+func (c *column) pick(row int) uint16 {
+	if len(c.values) == 0 {
+		return 0
+	}
+	return c.picks[row]
 }
 
 // pad gives a column that has values a pick for each of so many rows.

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -142,94 +143,74 @@ func (r *Roster) Files(ctx context.Context) ([]Source, error) {
 	return files, nil
 }
 
-// A writtenColumn is one field of a shard's rows, as the text of their cells. It is nil if they are all empty.
-type writtenColumn []string
-
+// writeInventory holds only a few chunks at a time, beside the text.
 func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
-	shards := make([][]writtenColumn, r.inventoryShards())
-	err := parallel.Each(ctx, len(shards), func(i int) (err error) {
-		shards[i], err = r.writeShard(r.generatedShards() + i)
+	fields, err := r.usedFields(ctx)
+	if err != nil {
+		return nil, err
+	}
+	headings := []string{columnNames[columnID], columnNames[columnGroup]}
+	for _, f := range fields {
+		headings = append(headings, columnNames[f])
+	}
+	parts := make([][]byte, 1+len(r.manifest.Inventory))
+	parts[0] = []byte(strings.Join(headings, ",") + "\n")
+	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) (err error) {
+		parts[1+i], err = r.writeChunk(r.manifest.Inventory[i], fields)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	used := []int{columnID, columnGroup}
-	for f := range fieldCount {
-		if slices.ContainsFunc(shards, func(columns []writtenColumn) bool { return columns[f] != nil }) {
-			used = append(used, f)
-		}
-	}
-	var out bytes.Buffer
-	table, cells := csv.NewWriter(&out), make([]string, len(used))
-	for i, f := range used {
-		cells[i] = columnNames[f]
-	}
-	_ = table.Write(cells) // A buffer takes everything.
-	for _, columns := range shards {
-		for row := range columns[columnID] {
-			for i, f := range used {
-				if cells[i] = ""; columns[f] != nil {
-					cells[i] = columns[f][row]
-				}
-				if f == fieldSoftware && cells[i] == "" {
-					cells[i] = "null" // A blank would say that it is not known.
-				}
-			}
-			_ = table.Write(cells)
-		}
-	}
-	table.Flush()
-	return out.Bytes(), table.Error()
+	return slices.Concat(parts...), err
 }
 
-func (r *Roster) writeShard(number int) ([]writtenColumn, error) {
-	s, err := r.Shard(number)
-	if err != nil {
-		return nil, err
-	}
-	values, err := decodeColumns(s.table)
-	if err != nil {
-		return nil, err
-	}
-	columns := make([]writtenColumn, columnCount)
-	columns[columnID] = s.table.ids
-	texts := map[*node]string{}
-	for i, row := range values {
-		columns[columnGroup] = append(columns[columnGroup], r.groupNames[s.Group(i)])
-		for f, value := range row {
-			if value == nil {
-				continue
-			}
-			if columns[f] == nil {
-				columns[f] = make(writtenColumn, len(values))
-			}
-			if _, known := texts[value]; !known {
-				texts[value] = cellText(value)
-			}
-			columns[f][i] = texts[value]
+// usedFields lists the fields that some row has.
+func (r *Roster) usedFields(ctx context.Context) (fields []int, _ error) {
+	var used [fieldCount]atomic.Bool
+	err := parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
+		_, columns, err := r.openColumns(r.manifest.Inventory[i])
+		for f := 0; err == nil && f < fieldCount; f++ {
+			used[f].CompareAndSwap(false, len(columns[f].values) > 0)
+		}
+		return err
+	})
+	for f := range used {
+		if used[f].Load() {
+			fields = append(fields, f)
 		}
 	}
-	return columns, nil
+	return fields, err
 }
 
-// decodeColumns returns each row's values. Rows with the same value share its node.
-func decodeColumns(t *table) ([][fieldCount]*node, error) {
-	rows, in := make([][fieldCount]*node, len(t.ids)), cursorAt(t.columns)
-	for f := 0; f < fieldCount && in.Rest != ""; f++ {
-		values := []*node{nil}
-		for range in.upTo(len(rows)) {
-			value, err := decodeCell(f, in.text())
+func (r *Roster) writeChunk(c Chunk, fields []int) ([]byte, error) {
+	t, columns, err := r.openColumns(c)
+	if err != nil {
+		return nil, err
+	}
+	var texts [fieldCount][]string // by pick
+	for _, f := range fields {
+		texts[f] = []string{""}
+		if f == fieldSoftware {
+			texts[f][0] = "null" // A blank would say that it is not known.
+		}
+		for _, stored := range columns[f].values {
+			value, err := decodeCell(f, stored)
 			if err != nil {
 				return nil, err
 			}
-			values = append(values, &value)
-		}
-		for i := 0; i < len(rows) && len(values) > 1; i++ {
-			rows[i][f] = values[in.upTo(len(values)-1)]
+			texts[f] = append(texts[f], cellText(&value))
 		}
 	}
-	return rows, nil
+	var out bytes.Buffer
+	var cells []string
+	table := csv.NewWriter(&out)
+	for i, id := range t.ids {
+		cells = append(cells[:0], id, r.groupNames[t.groups[i]])
+		for _, f := range fields {
+			cells = append(cells, texts[f][columns[f].pick(i)])
+		}
+		_ = table.Write(cells) // A buffer takes everything.
+	}
+	table.Flush()
+	return slices.Clone(out.Bytes()), table.Error()
 }
 
 // cellText writes a name as it is, a list of names with spaces between them, and all else in brackets.

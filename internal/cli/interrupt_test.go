@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"testing"
 	"time"
@@ -22,5 +23,21 @@ func TestCtrlCEndsACommandThatIgnoresIt(t *testing.T) {
 	stuck.Env = append(os.Environ(), variable+"=1")
 	if err := stuck.Run(); stuck.ProcessState.ExitCode() != exitInterrupted {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAHangUpLetsACommandTidyUp(t *testing.T) {
+	if signal.Ignored(syscall.SIGHUP) {
+		t.Skip("the tests run under nohup")
+	}
+	ctx, done := interruptible(func() {})
+	defer done()
+	if err := syscall.Kill(os.Getpid(), syscall.SIGHUP); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(10 * time.Second):
+		t.Error("the command goes on")
 	}
 }
