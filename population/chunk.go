@@ -51,17 +51,6 @@ type column struct {
 	picks []uint16
 }
 
-func (c *column) appendTo(out []byte) []byte {
-	out = binary.AppendVarint(out, int64(len(c.values)))
-	for _, value := range c.values {
-		out = appendText(out, value)
-	}
-	for i := 0; i < len(c.picks) && len(c.values) > 0; i++ {
-		out = binary.AppendVarint(out, int64(c.picks[i]))
-	}
-	return out
-}
-
 // packer holds the memory that packing one chunk after another reuses.
 type packer struct {
 	columns [fieldCount]column
@@ -115,7 +104,13 @@ func pack(rows []row) (Chunk, []byte) {
 		columns = columns[:len(columns)-1]
 	}
 	for _, c := range columns {
-		out = c.appendTo(out)
+		out = binary.AppendVarint(out, int64(len(c.values)))
+		for _, value := range c.values {
+			out = appendText(out, value)
+		}
+		for i := 0; i < len(rows) && len(c.values) > 0; i++ {
+			out = binary.AppendVarint(out, int64(c.picks[i]))
+		}
 	}
 	p.raw = out
 	stored := slices.Clone(compressor().EncodeAll(out, []byte{Format}))

@@ -207,9 +207,12 @@ func (r *Roster) Verify() error {
 	if r.planned && len(r.groups)*len(r.timeline.Phases) > MaxGroupPhases {
 		return tooManyGroups(len(r.groups), len(r.timeline.Phases))
 	}
-	return parallel.Try(r.inventoryShards(), func(i int) error {
-		_, err := r.Shard(r.generatedShards() + i)
-		return err
+	return parallel.Try(len(r.manifest.Inventory), func(i int) error {
+		t, err := r.openInventory(i)
+		if err != nil {
+			return err
+		}
+		return r.bindAndCheck(t, r.chunkStarts[i])
 	})
 }
 

@@ -49,16 +49,23 @@ func (r *Roster) loadShard(i int) (*Shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.bind(t); err != nil {
+	if err := r.bindAndCheck(t, i*ShardSize); err != nil {
 		return nil, err
 	}
-	s := &Shard{First: r.generated + i*ShardSize, roster: r, length: len(t.ids), table: t}
+	return &Shard{First: r.generated + i*ShardSize, roster: r, length: len(t.ids), table: t}, nil
+}
+
+// bindAndCheck binds a table of the inventory's rows from the number first on.
+func (r *Roster) bindAndCheck(t *table, first int) error {
+	if err := r.bind(t); err != nil {
+		return err
+	}
 	for row := range t.recipes {
 		if flaw := r.checkRecipe(t.program, &t.recipes[row]); flaw != nil {
-			return nil, flaw.of(s.First+row, t.ids[row])
+			return flaw.of(r.generated+first+row, t.ids[row])
 		}
 	}
-	return s, nil
+	return nil
 }
 
 // Len returns the number of resolvers.

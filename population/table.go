@@ -90,40 +90,14 @@ func (r *Roster) chunkWith(id string) int {
 	return sort.Search(len(chunks), func(i int) bool { return chunks[i].FirstID > id }) - 1
 }
 
-// openRows returns a table of the inventory's rows from one number up to another, whichever chunks hold them.
-func (r *Roster) openRows(from, to int) (*table, error) {
-	t := new(table)
-	var columns [fieldCount]column
-	for i := sort.SearchInts(r.chunkStarts, from+1) - 1; i < len(r.chunkStarts) && r.chunkStarts[i] < to; i++ {
-		part, err := r.open(r.manifest.Inventory[i])
-		if err != nil {
-			return nil, err
-		}
-		first, end := max(from-r.chunkStarts[i], 0), min(to-r.chunkStarts[i], len(part.ids))
-		if r.chunkStarts[i] == from && len(part.ids) == to-from {
-			return part, nil
-		}
-		stored, err := part.readColumns()
-		if err != nil {
-			return nil, err
-		}
-		if n := len(t.ids); n > 0 && t.ids[n-1] >= part.ids[0] {
-			return nil, damaged()
-		}
-		for f := range columns {
-			columns[f].copyRows(len(t.ids), &stored[f], first, end)
-		}
-		t.ids = append(t.ids, part.ids[first:end]...)
-		t.groups = append(t.groups, part.groups[first:end]...)
-		t.numbers = append(t.numbers, part.numbers[first:end]...)
+// openInventory is open for the inventory's i-th chunk.
+func (r *Roster) openInventory(i int) (*table, error) {
+	chunks := r.manifest.Inventory
+	t, err := r.open(chunks[i])
+	if err == nil && i+1 < len(chunks) && t.ids[len(t.ids)-1] >= chunks[i+1].FirstID {
+		return nil, damaged()
 	}
-	var encoded []byte
-	for _, c := range columns {
-		c.pad(len(t.ids))
-		encoded = c.appendTo(encoded)
-	}
-	t.columns = string(encoded)
-	return t, nil
+	return t, err
 }
 
 // openColumns is open and readColumns.
@@ -145,7 +119,9 @@ func (t *table) readColumns() (*[fieldCount]column, error) {
 		for i := range c.values {
 			c.values[i] = in.text()
 		}
-		c.pad(len(t.ids))
+		if len(c.values) > 0 {
+			c.picks = make([]uint16, len(t.ids))
+		}
 		for i := range c.picks {
 			c.picks[i] = uint16(in.upTo(len(c.values)))
 		}
@@ -162,29 +138,6 @@ func (c *column) pick(row int) uint16 {
 		return 0
 	}
 	return c.picks[row]
-}
-
-// pad gives a column that has values a pick for each of so many rows.
-func (c *column) pad(rows int) {
-	if len(c.values) > 0 {
-		c.picks = append(c.picks, make([]uint16, rows-len(c.picks))...)
-	}
-}
-
-// copyRows puts some rows of another column at a position, with only the values that they use.
-func (c *column) copyRows(at int, other *column, first, end int) {
-	if len(other.values) == 0 {
-		return
-	}
-	c.picks = append(c.picks, make([]uint16, at+end-first-len(c.picks))...)
-	own := make([]uint16, len(other.values)+1)
-	for i, pick := range other.picks[first:end] {
-		if pick > 0 && own[pick] == 0 {
-			c.values = append(c.values, other.values[pick-1])
-			own[pick] = uint16(len(c.values))
-		}
-		c.picks[at+i] = own[pick]
-	}
 }
 
 // bind gives each row of a table its recipe.
