@@ -3,12 +3,14 @@ package worker
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -118,6 +120,25 @@ func TestAComputationOutlivesItsLink(t *testing.T) {
 		}
 		if d.release(journal.Inputs{Plan: "task"}); len(d.holdings()) > 0 {
 			t.Error("it holds results of a rehearsal that has ended")
+		}
+	})
+}
+
+func TestFinishedWorkGivesWayWhenMemoryIsShort(t *testing.T) {
+	withDesk(t, func(t *testing.T, d *slowDesk) {
+		var forgotten []string
+		d.forget = func(inputs journal.Inputs) { forgotten = append(forgotten, inputs.Plan) }
+		l := d.connect(t)
+		l.Send(assign("short", 1, dispatch.Foreground))
+		l.Send(assign("long", 3, dispatch.Foreground))
+		nextReply(l)
+		synctest.Wait()
+		memo.Shared.Empty()
+		if held := d.holdings(); len(held) != 1 || held["long"] == nil || !slices.Equal(forgotten, []string{"short"}) {
+			t.Errorf("it holds %v, and has forgotten %v", held, forgotten)
+		}
+		if reply := nextReply(l); reply.Failure != nil {
+			t.Errorf("the work under way: %v", reply.Failure)
 		}
 	})
 }
