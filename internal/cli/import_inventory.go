@@ -64,7 +64,7 @@ A row's id is its folder's name, or its file's unless that is one of these.`,
 	cmd.Flags().StringVar(&fleet, "hosts", "", "take each folder or file in this `DIR` as one host")
 	cmd.Flags().StringVar(&observed, "observed", "", "the `DATE` on which the files were copied (default their own timers, or the plan's start)")
 	cmd.Flags().StringToStringVar(&upstreams, "upstream", nil,
-		"name a forwarder that is in another inventory, as `ADDRESS=ID`, or vouch for it with ADDRESS=sound; may be repeated")
+		"name a forwarder in another inventory as `ADDRESS=ID`, or vouch for it as ADDRESS=sound; may be repeated")
 	return cmd
 }
 

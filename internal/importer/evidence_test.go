@@ -18,7 +18,8 @@ import (
 // survives reports whether a row, and all that it forwards to, would certainly validate once the new key signs.
 func survives(rows map[string]importer.Cells, id string) bool {
 	row := rows[id]
-	hasKey := strings.Contains(row["anchors"]+row["learned"], "new") || row["updates"] == "automatic" || row["updates"] == ""
+	hasKey := strings.Contains(row["anchors"]+row["learned"], "new") ||
+		row["updates"] == "automatic" || row["updates"] == ""
 	return row["updates"] != "opaque" && row["validation"] != "off" && hasKey &&
 		!slices.ContainsFunc(strings.Fields(row["upstream"]), func(next string) bool { return !survives(rows, next) })
 }
@@ -31,7 +32,8 @@ func troubledMachines() (archives []string) {
 			". DNSKEY $NEW ;;state=2 ;;lastchange=1\n"
 		stuckState = ";;id: . 1\n;;last_success: 1654041600\n. DNSKEY $OLD ;;state=2 ;;lastchange=1\n"
 		stuckBIND  = "@ IN SOA . . 6 0 0 0 0\n KEYDATA 20270102000000 20200101000000 19700101000000 $OLD\n"
-		unbound    = "-- a/etc/unbound/unbound.conf --\ninclude: /etc/unbound/anchor.conf\ninclude: /etc/unbound/site.conf\n" +
+		unbound    = "-- a/etc/unbound/unbound.conf --\n" +
+			"include: /etc/unbound/anchor.conf\ninclude: /etc/unbound/site.conf\n" +
 			"-- a/etc/unbound/anchor.conf --\nauto-trust-anchor-file: /var/lib/unbound/root.key\n"
 		bind = "-- a/etc/bind/named.conf --\ninclude \"/etc/bind/named.conf.options\";\n" +
 			"-- a/var/cache/bind/managed-keys.bind --\n" + stuckBIND + "-- a/etc/bind/named.conf.options --\n"
@@ -57,7 +59,8 @@ func troubledMachines() (archives []string) {
 	return append(archives,
 		bind+"options { dnssec-validation auto; };\n",
 		bind+"options { dnssec-validation yes; }; trust-anchors { . initial-key $OLD; };\n",
-		"-- a/etc/knot-resolver/kresd.conf --\nnet.listen('::1')\n-- a/var/lib/knot-resolver/root.keys --\n. DNSKEY $OLD ; Valid:\n",
+		"-- a/etc/knot-resolver/kresd.conf --\nnet.listen('::1')\n"+
+			"-- a/var/lib/knot-resolver/root.keys --\n. DNSKEY $OLD ; Valid:\n",
 		"-- a/etc/dnsmasq.conf --\ndnssec\nno-resolv\nserver=127.0.0.1#54\ntrust-anchor=.,$NEWCSV\n"+
 			unbound+"-- a/etc/unbound/site.conf --\nport: 54\n-- a/var/lib/unbound/root.key --\n"+stuckState)
 }
@@ -122,7 +125,9 @@ trust-anchor=.,$NEWCSV
 		"2026-12-20": "lone: updates users, copy:opaque users, stub:package upstream users",
 		"2026-12-26": "lone:opaque users, copy:opaque users, stub:package upstream users",
 	} {
-		rows := importArchive(t, archive, func(o *importer.InventoryOptions) { o.Now, _ = time.Parse(time.DateOnly, date) })
+		rows := importArchive(t, archive, func(o *importer.InventoryOptions) {
+			o.Now, _ = time.Parse(time.DateOnly, date)
+		})
 		var got []string
 		for _, id := range []string{"lone", "copy", "stub"} {
 			got = append(got, id+":"+rows[id]["updates"]+" "+rows[id]["assumed"])
@@ -134,7 +139,8 @@ trust-anchor=.,$NEWCSV
 }
 
 func TestOnlyNamingAForwarderSettlesIt(t *testing.T) {
-	const archive = "-- a/kresd.conf --\ntrust_anchors.add('. DNSKEY $NEW')\npolicy.add(policy.all(policy.FORWARD('2001:DB8::9')))\n"
+	const archive = "-- a/kresd.conf --\ntrust_anchors.add('. DNSKEY $NEW')\n" +
+		"policy.add(policy.all(policy.FORWARD('2001:DB8::9')))\n"
 	for want, change := range map[string]func(*importer.InventoryOptions){
 		"opaque": func(o *importer.InventoryOptions) { o.Fields = map[string]string{"updates": "automatic"} },
 		"manual": func(o *importer.InventoryOptions) { o.Upstreams = map[string]string{"2001:db8::9": importer.Sound} },

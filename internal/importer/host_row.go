@@ -130,7 +130,7 @@ func (im *inventoryImport) name(row *hostRow, key dnskey.Key) string {
 	}
 	if name := im.contradicted(key); name != "" {
 		row.named = true
-		row.notes = append(row.notes, "an anchor has the tag of "+name+", but its digest or key differs, so it is useless")
+		row.notes = append(row.notes, "an anchor has the tag of "+name+", but its digest or key differs")
 	} else {
 		row.otherTags = append(row.otherTags, key.Tag())
 	}

@@ -143,7 +143,8 @@ zone: {dnskey_ttl: 24h, signature_validity: 21d, resign_every: 10d, zsk: {algori
 keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
 initial: {publish: [K1, K2], sign: [K1, K2]}
 steps: [{id: drop, at: 20d, sign: [K2], remove: [K1]}]`
-	result, err := compareWith(t, plan, "groups: [{name: knot, count: 2, software: knot-5.7}, {name: bind, count: 1, software: bind-9.18}]",
+	result, err := compareWith(t, plan,
+		"groups: [{name: knot, count: 2, software: knot-5.7}, {name: bind, count: 1, software: bind-9.18}]",
 		"2027-01-05 knot-1 2\n2027-02-01 knot-2 2\n2027-02-01 bind-1 2\n")
 	if err != nil {
 		t.Fatal(err)

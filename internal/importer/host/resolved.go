@@ -108,7 +108,7 @@ func (r *reading) readPositive(files []source) {
 	r.trust(slices.Concat(digests, wholeKeys), Manual)
 	for _, key := range wholeKeys {
 		if !slices.ContainsFunc(digests, key.Same) {
-			note(&r.anchorDoubts, "it has a root key only as a DNSKEY record, with which releases 252 and 257 do not validate")
+			note(&r.anchorDoubts, "it has a root key only as a DNSKEY record, which releases 252 and 257 cannot use")
 		}
 	}
 	if len(r.Anchors) == 0 {

@@ -74,7 +74,8 @@ func readUnbound(r *reading, main source) {
 		"do-udp":                 unless("yes"),
 		"add-holddown":           unless(strconv.FormatInt(rfc5011.HoldDown, 10)),
 
-		"trust-anchor": anchor, "trust-anchor-file": anchor, "auto-trust-anchor-file": anchor, "trusted-keys-file": anchor,
+		"trust-anchor": anchor, "trust-anchor-file": anchor,
+		"auto-trust-anchor-file": anchor, "trusted-keys-file": anchor,
 
 		"edns-buffer-size": r.setEDNS,
 		"cache-max-ttl":    r.setMaxTTL,
