@@ -53,7 +53,7 @@ func (c trial) population() string {
 	return text
 }
 
-func list(items ...string) []string { return items }
+func list[T any](items ...T) []T { return items }
 
 const (
 	static = "updates: manual, anchors: [K2], "

@@ -33,7 +33,7 @@ func TestDecisionsAgreeInRandomInputs(t *testing.T) {
 				in.save(t, filepath.Join(*write, fmt.Sprint(seed)))
 			}
 			c := newContest(t.Context(), in, 1)
-			s.add(seed, c, examine(t, c))
+			s.add(seed, c, examine(t, c, c.beyondSpread(t.Context())))
 			for phase := range c.rule {
 				t.Log(c.describe(phase))
 			}
@@ -43,7 +43,7 @@ func TestDecisionsAgreeInRandomInputs(t *testing.T) {
 
 // Each of these was once a go by the rule, and is a no-go when played.
 func TestKnownStormsAreNoGo(t *testing.T) {
-	names := list("exact-timers", "outage-end-rush", "ttl-raised")
+	names := list("exact-timers", "fallback-after-overload", "outage-end-rush")
 	if *all {
 		names = nil
 		for _, entry := range must.Have(os.ReadDir("testdata")) {
@@ -55,7 +55,7 @@ func TestKnownStormsAreNoGo(t *testing.T) {
 			t.Parallel()
 			read := func(file string) string { return string(must.Have(os.ReadFile(filepath.Join("testdata", name, file)))) }
 			c := newContest(t.Context(), inputs{read("plan.yaml"), read("population.yaml")}, 1)
-			examine(t, c)
+			examine(t, c, c.hopeful())
 			if decision(c.played) != report.NoGo {
 				t.Errorf("playing it gives %s", decision(c.played))
 			}
@@ -83,9 +83,10 @@ func (in inputs) save(t *testing.T, folder string) {
 // faults is what one contest found wrong.
 type faults struct{ falseGo, shortfall bool }
 
-func examine(t *testing.T, c *contest) faults {
+// examine reports the phases that are wrongly a go, and wherever needed is not enough.
+func examine(t *testing.T, c *contest, wrong []int) faults {
 	t.Helper()
-	wrong, shortfalls := c.beyondSpread(t.Context()), c.shortfalls(t.Context())
+	shortfalls := c.shortfalls(t.Context())
 	for _, phase := range wrong {
 		t.Errorf("a false go in %s", c.describe(phase))
 	}

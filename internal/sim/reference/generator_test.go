@@ -26,13 +26,14 @@ type generator struct {
 func generate(seed uint64) inputs {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 19))}
 	g.ttl = oneOf(g, ttls...)
-	g.end = min(max(g.ttl*(3+g.Int64N(10)), 3*input.Hour), 4*input.Day)
-	g.resolvers = int(g.between(400, 5000))
+	g.end = min(max(g.ttl*(3+g.Int64N(10)), 3*input.Hour), 3*input.Day)
+	most := min(5000, 5e7/float64(g.end)) // One that fails has an event every few seconds, so long plans have fewer.
+	g.resolvers = int(g.between(most/4, most))
 	g.sites = list("a", "b", "c")[:1+g.IntN(3)]
 	return inputs{g.plan(), g.population()}
 }
 
-var ttls = []int64{5 * input.Minute, 20 * input.Minute, input.Hour, 2 * input.Hour, 6 * input.Hour, input.Day}
+var ttls = []int64{5 * input.Minute, 20 * input.Minute, input.Hour, input.Hour, 2 * input.Hour, 6 * input.Hour, input.Day}
 
 func oneOf[T any](g generator, options ...T) T { return options[g.IntN(len(options))] }
 
@@ -76,8 +77,8 @@ initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
 sites:
 `, g.end, g.ttl, validity, validity/2, faults, bits)
 	shares := [][]int{{100}, oneOf(g, []int{50, 50}, []int{85, 15}), {50, 30, 20}}[len(g.sites)-1]
-	// One level for all, from a little under the steady load to a second's room for everybody.
-	level := float64(g.between(max(float64(g.resolvers)/float64(g.ttl)*0.7, 2), 2*float64(g.resolvers)))
+	// One level for all, from a little under the steady load to room for everybody within a few seconds.
+	level := float64(g.between(max(float64(g.resolvers)/float64(g.ttl)*0.7, 2), float64(g.resolvers)/4))
 	for i, name := range g.sites {
 		text += fmt.Sprintf("  - {name: %s, share: %d%%%s}\n", name, shares[i], g.site(level*float64(shares[i])/100))
 	}

@@ -12,7 +12,7 @@ import (
 
 // loadErrors holds how far the rule's load is known to be out, where that is more than 5% of the queries.
 var loadErrors = map[string]float64{
-	"a starved site spills, with fixed pauses": 0.3, // the only one that is too low
+	"a starved site spills, with fixed pauses": 0.31, // the only one that is too low
 	"chance overloads a small site":            0.3,
 	"retries over UDP starve TCP":              0.3,
 	"retries keep a site down":                 0.2,

@@ -155,16 +155,23 @@ func (l *lottery) enterFlood(f *flood, queries int64) {
 		home.unheeded[way] += queries
 		return
 	}
+	sites := len(home.others) + 1
+	distance := f.turn % sites
 	for range queries {
 		to := home
-		if distance := f.turn % (len(home.others) + 1); distance > 0 {
+		if distance > 0 {
 			to = &l.sites[home.others[distance-1]]
 		}
 		if to.down&overload.OverUDP != 0 {
 			to = &l.sites[l.elsewhere(f.route, way)]
 		}
 		to.unheeded[way]++
-		f.turn = (f.turn + 1) % f.turns
+		f.turn, distance = f.turn+1, distance+1
+		if f.turn == f.turns {
+			f.turn, distance = 0, 0
+		} else if distance == sites {
+			distance = 0
+		}
 	}
 }
 
@@ -228,15 +235,18 @@ func (l *lottery) allot(index int, transport keyset.Transport) {
 
 // drawUnheeded ends a lane's draw. Only the fate of those that go on to TCP matters.
 func (s *site) drawUnheeded(transport keyset.Transport, random *rand.Rand) {
-	lane := &s.lanes[transport]
-	if transport == keyset.UDP {
-		for range s.unheeded[overload.OverUDP|overload.OverTCP] {
+	lane, truncated := &s.lanes[transport], s.unheeded[overload.OverUDP|overload.OverTCP]
+	switch {
+	case transport == keyset.TCP:
+		clear(s.unheeded[:])
+	case truncated == lane.waiting || lane.places >= lane.waiting: // Chance has no say.
+		s.unheeded[overload.OverTCP] += min(truncated, lane.places)
+	default:
+		for range truncated {
 			if lane.draw(random) {
 				s.unheeded[overload.OverTCP]++
 			}
 		}
-	} else {
-		clear(s.unheeded[:])
 	}
 	lane.waiting = 0
 }

@@ -17,7 +17,9 @@ type wire struct {
 	// serials numbers its fetches, so that the tries of one that is over can be told.
 	serials [resolver.Fetches]int32
 	// failed is when it last used up its tries.
-	failed       int64
+	failed int64
+	// alarm is when it will next be woken.
+	alarm        int64
 	home, inTurn *flood
 }
 
@@ -51,9 +53,40 @@ type flood struct {
 }
 
 func (n *network) connect(a *actor, lossPPB int64, loads bool) {
-	w := &wire{network: n, actor: a, lossPPB: lossPPB, loads: loads, failed: keyset.Always, home: &flood{}, inTurn: &flood{}}
+	w := &n.wires[a.rank]
+	*w = wire{network: n, actor: a, lossPPB: lossPPB, loads: loads, failed: keyset.Always, alarm: keyset.Never}
+	w.home, w.inTurn = &flood{}, &flood{}
 	a.Wire = w
 	w.followUnheeded(0)
+	w.setAlarm()
+}
+
+// step handles the resolver's events of a second, if it has any.
+func (w *wire) step(now int64) {
+	a := w.actor
+	for a.Next() <= now {
+		a.Step()
+		a.Record(now)
+		if len(a.clients) > 0 && a.changesService(now) {
+			for _, client := range a.clients {
+				client.Notice(now)
+				w.wake(client.rank)
+			}
+		}
+	}
+	w.followUnheeded(now)
+	if w.alarm == now {
+		w.alarm = keyset.Never
+	}
+	w.setAlarm()
+}
+
+// setAlarm makes sure that the resolver is woken by its next event. Waking it sooner does no harm.
+func (w *wire) setAlarm() {
+	if next := w.actor.Next(); next < w.alarm {
+		w.alarm = next
+		w.alarms.add(next, int32(w.actor.rank))
+	}
 }
 
 // Send implements resolver.Wire.
@@ -83,7 +116,7 @@ func (w *wire) conclude(t try, now int64) {
 	next := now + int64(t.route.Gap)
 	switch {
 	case !t.unanswered && t.number >= t.first:
-		w.actors.move(w.actor)
+		w.setAlarm()
 	case t.number+1 < t.route.Tries:
 		t.number++
 		w.tries.add(next, t)

@@ -2,6 +2,7 @@ package reference
 
 import (
 	"context"
+	"math/bits"
 	"math/rand/v2"
 
 	"halvard.example/rollcall/internal/sim/overload"
@@ -43,7 +44,10 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 		return nil, err
 	}
 	accounts, actors := s.start(overload.Alone(t), nil)
-	n := &network{actors: actors, lottery: newLottery(s.world, rand.New(rand.NewPCG(play.Seed, 0)), play.Unlimited)}
+	n := &network{
+		wires: make([]wire, len(actors)), awake: make([]uint64, (len(actors)+63)/64),
+		lottery: newLottery(s.world, rand.New(rand.NewPCG(play.Seed, 0)), play.Unlimited),
+	}
 	for _, a := range actors {
 		at := s.order[a.rank]
 		behaviours := s.resolvers[at.resolver].Behaviours
@@ -90,7 +94,10 @@ func (y *Yardstick) Reports(frames []*report.Frame) []report.Phase {
 
 // network holds the queries that are on their way, by the second in which they reach the root.
 type network struct {
-	actors  queue
+	// wires is indexed by rank, and alarms holds ranks. awake has a bit for each that may act in the present second.
+	wires   []wire
+	alarms  wheel[int32]
+	awake   []uint64
 	tries   wheel[try]
 	floods  wheel[*flood]
 	lottery *lottery
@@ -123,18 +130,22 @@ func (n *network) playSecond(now int64) {
 	}
 }
 
+// stepActors handles the events of a second in the order of rank, so each cache comes before its clients.
 func (n *network) stepActors(now int64) {
-	for n.actors.next() <= now {
-		a := n.actors[0].actor
-		a.Step()
-		a.Record(now)
-		n.actors.move(a)
-		a.Wire.(*wire).followUnheeded(now)
-		if a.changesService(now) {
-			for _, client := range a.clients {
-				client.Notice(now)
-				n.actors.move(client)
-			}
+	ranks := n.alarms.take(now)
+	if len(ranks) == 0 {
+		return
+	}
+	for _, rank := range ranks {
+		n.wake(int(rank))
+	}
+	for word := range n.awake {
+		for n.awake[word] != 0 {
+			bit := bits.TrailingZeros64(n.awake[word])
+			n.awake[word] &^= 1 << bit
+			n.wires[word*64+bit].step(now)
 		}
 	}
 }
+
+func (n *network) wake(rank int) { n.awake[rank/64] |= 1 << (rank % 64) }

@@ -22,3 +22,4 @@ steps:
   - {id: hasten, at: 120d, remove: [K1], publish: [K3]}
   - {id: again, at: 130d, sign: [K3]}
   - {id: stopped, at: 150d}
+limits: {users_failing: 30%, after: 48h, peak: 60%, except: [offline, root-outage]}

@@ -1,0 +1,70 @@
+package reference_test
+
+import (
+	"math"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/keyset"
+)
+
+// Each case is one hour after the first, with the queries that each site is offered in a second over UDP.
+func TestTheYardsticksLoadsWorkedOutByHand(t *testing.T) {
+	const lacksKey = "updates: manual, anchors: [K3], "
+	const opaque = "count: 600, updates: opaque, anchors: [K2], software: powerdns, candidates: [{}, {max_ttl: 20s}]"
+	one, three := list("name: a"), list("name: a, share: 100%", "name: b, share: 0%", "name: c, share: 0%")
+	for _, c := range []struct {
+		why       string
+		sites     []string
+		group     string
+		candidate int
+		want      []float64
+	}{
+		{"600 resolvers fetch once a minute", one, "count: 600, " + static + "software: powerdns", 0, list(10.0)},
+		{"a lost reply is asked for again", one, "count: 600, loss: 20%, " + static + "software: bind", 0, list(10 / 0.8)},
+		{"an idle resolver keeps its pace of 4 tries in 68 s", oneSite(0),
+			"count: 680, users: 1, " + static + "software: powerdns", 0, list(40.0)},
+		{"a busy one asks for each user every 5 minutes", oneSite(0),
+			"count: 100, users: 600, " + static + "software: powerdns", 0, list(200.0)},
+		{"but at most 50 times a second", oneSite(0),
+			"count: 10, users: 1000000, " + static + "software: powerdns", 0, list(500.0)},
+		{"five tries go to home, the other site, and round again", list("name: a, share: 85%", "name: b, share: 15%"),
+			"count: 6000, " + lacksKey + "software: unbound", 0, list(85.0*3+15*2, 85*2+15*3)},
+		{"none goes to a site without a share", three, "count: 60, " + lacksKey + "software: unbound", 0, list(5.0, 0, 0)},
+		{"nor leaves the only site in reach", list("name: a", "name: b"),
+			"count: 60, site: b, " + lacksKey + "software: unbound", 0, list(0, 5.0)},
+		{"those for a site that is out go elsewhere", list("name: a", "name: b, outages: [{from: 0s, for: 2h}]"),
+			"count: 60, " + lacksKey + "software: unbound", 0, list(5.0, 0)},
+		{"only the first candidate adds load", one, opaque, 0, list(10.0)},
+		{"or only the second", one, opaque, 1, list(30.0)},
+	} {
+		timeline, roster := trial{ttl: "1m", end: "2h", sites: c.sites, groups: list(c.group)}.bind(t, 1)
+		play := reference.Play{Seed: 1, Candidate: c.candidate}
+		for site, q := range must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, play)).Queries[1] {
+			got, want := float64(q[keyset.UDP].Offered)/float64(input.Hour)/float64(*scale), c.want[site]
+			if math.Abs(got-want) > want/50 {
+				t.Errorf("%s: site %d is offered %.2f a second, want %.2f", c.why, site, got, want)
+			}
+		}
+	}
+}
+
+// The candidates differ in nothing, so each should lose as often as the other, and the load should be of one.
+func TestACandidateWithoutLoadStillMeetsTheOverload(t *testing.T) {
+	const group = "count: 2000, anchors: [K2], software: powerdns, " + pushed
+	failing := func(group string) (fails, unknown float64) {
+		timeline, roster := trial{ttl: "12h", end: "3h", sites: oneSite(80), groups: list(group)}.bind(t, 1)
+		for _, records := range must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, reference.Play{})).Records {
+			fails += float64(count(records[1].Cause.IsFailure()))
+			unknown += float64(count(records[1].Cause.IsUnknown()))
+		}
+		return fails, unknown
+	}
+	alone, _ := failing(group)
+	both, either := failing(group + ", updates: opaque, candidates: [{}, {}]")
+	if each := both + either/2; either == 0 || math.Abs(each-alone) > alone/20 {
+		t.Errorf("%.0f fail as both candidates and %.0f as one, where %.0f fail without candidates", both, either, alone)
+	}
+}
