@@ -29,7 +29,8 @@ steps: [{id: publish, at: 1d, publish: [B]}, {id: switch, at: 60d, sign: [B], dn
 		findings, step := must.Have(check.Plan(p)).Findings, ""
 		if i := slices.IndexFunc(findings, check.Finding.BarsGo); i >= 0 {
 			step = findings[i].Step
-			if got := findings[i].Earliest.Format("01-02 15:04"); findings[i].Rule != "ends-too-soon" || got != "03-05 01:00" {
+			got := findings[i].Earliest.Format("01-02 15:04")
+			if findings[i].Rule != "ends-too-soon" || got != "03-05 01:00" {
 				t.Errorf("ending at %s gives %+v", c.end, findings[i])
 			}
 		}

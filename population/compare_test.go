@@ -58,7 +58,9 @@ func TestInventoriesAreComparedByID(t *testing.T) {
 }
 
 func TestAGeneratedResolverStaysAsARowOfTheSameID(t *testing.T) {
-	want := population.Difference{Left: 1, LeftUsers: 5, LargestLeaver: "home-4", Altered: 1, Fields: []string{"group"}, Profiles: true}
+	want := population.Difference{
+		Left: 1, LeftUsers: 5, LargestLeaver: "home-4", Altered: 1, Fields: []string{"group"}, Profiles: true,
+	}
 	wantDifference(t, want,
 		[]string{"a.yaml", "groups: [{name: home, count: 4, users: 5}]"},
 		[]string{

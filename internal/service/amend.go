@@ -44,5 +44,6 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 		return journal.Run{}, err
 	}
 	amend.Reason = request.Reason
-	return l.write(ctx, d, journal.Command{Run: run.Name, Note: request.Note, RequestID: request.RequestID, Amend: &amend})
+	command := journal.Command{Run: run.Name, Note: request.Note, RequestID: request.RequestID, Amend: &amend}
+	return l.write(ctx, d, command)
 }

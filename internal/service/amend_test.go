@@ -23,20 +23,23 @@ const (
 )
 
 // realRollover returns a cluster whose record "real" has saved some of its steps, on their planned dates.
-func realRollover(t *testing.T, plan, resolvers string, steps int) *servicetest.Cluster {
+func realRollover(t *testing.T, resolvers string, steps int) *servicetest.Cluster {
 	t.Helper()
 	c := servicetest.New()
 	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
-		Run: "real", Plan: text(plan), Population: text(resolvers), Actual: true,
+		Run: "real", Plan: text(limitedPlan), Population: text(resolvers), Actual: true,
 	}))
 	for i, step := range []string{"publish", "switch"}[:steps] {
-		must.Have(c.Step(t.Context(), service.StepRequest{Run: "real", Step: step, Note: "done", PerformedAt: day(10 + 50*i)}))
+		must.Have(c.Step(t.Context(), performed(step, 10+50*i)))
 	}
 	c.Compute(t, "real")
 	return c
 }
 
-func day(n int) time.Time { return time.Date(2027, 4, 1+n, 0, 0, 0, 0, time.UTC) }
+func performed(step string, day int) service.StepRequest {
+	at := time.Date(2027, 4, 1+day, 0, 0, 0, 0, time.UTC)
+	return service.StepRequest{Run: "real", Step: step, Note: "done", PerformedAt: at}
+}
 
 // edited replaces some text, given as "old|new". An empty edit changes nothing.
 func edited(original, edit string) service.Document {
@@ -70,12 +73,12 @@ func TestOnlyDatesAndNewerObservationsMayTurnAPhaseUnmarked(t *testing.T) {
 		{"another id", "", "clinic, count: 1, users: 4, updates: manual|hospice, count: 1, users: 4",
 			"(the largest is clinic-1)"},
 		{"a higher limit", "users_failing: 2%|users_failing: 4%", "", "raised the limit users_failing from 2% to 4%"},
-		{"a switch that does nothing", "sign: [K2]}\n  - {id: revoke, at: 80d|sign: [K1, K2]}\n  - {id: revoke, at: 90d", "",
+		{"a switch that does nothing", "[K2]}\n  - {id: revoke, at: 80d|[K1, K2]}\n  - {id: revoke, at: 90d", "",
 			"changed what switch does"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			cluster := realRollover(t, limitedPlan, lateClinic, 1)
+			cluster := realRollover(t, lateClinic, 1)
 			if before := must.Have(cluster.Report(t.Context(), "real")); before.Forecast[0].Decision != report.NoGo {
 				t.Fatalf("at first the switch is %s", before.Forecast[0].Decision)
 			}
@@ -88,7 +91,8 @@ func TestOnlyDatesAndNewerObservationsMayTurnAPhaseUnmarked(t *testing.T) {
 			if after.Decision != report.Go {
 				t.Fatal(after.Reason)
 			}
-			if !strings.Contains(shown, c.shown) || strings.Contains(shown, "turned switch from no-go into a go") != marked {
+			turned := strings.Contains(shown, "turned switch from no-go into a go")
+			if !strings.Contains(shown, c.shown) || turned != marked {
 				t.Errorf("the report shows %q", shown)
 			}
 			if (run.NeedsReason() != "") != marked {
@@ -107,7 +111,7 @@ func TestALoosenedLimitIsShownWhateverComesOfIt(t *testing.T) {
 		"end: 120d|end: 110d":                      "brought the end forward from 2027-07-30 to 2027-07-20",
 		"peak: 20%|peak: 10%":                      "",
 	} {
-		c := realRollover(t, limitedPlan, lateClinic, 0)
+		c := realRollover(t, lateClinic, 0)
 		must.Have(c.Amend(t.Context(), service.AmendRequest{Run: "real", Plan: edited(limitedPlan, edit)}))
 		if got := shownChanges(must.Have(c.Report(t.Context(), "real"))); got != want {
 			t.Errorf("%s is shown as %q", edit, got)
@@ -116,7 +120,7 @@ func TestALoosenedLimitIsShownWhateverComesOfIt(t *testing.T) {
 }
 
 func TestNewcomersDoNotHideThoseWhoLeave(t *testing.T) {
-	c := realRollover(t, limitedPlan, lateClinic, 0)
+	c := realRollover(t, lateClinic, 0)
 	swapped := edited(lateClinic, "isp, count: 24|isp, count: 21, users: 4}\n  - {name: new, count: 50")
 	_, err := c.Amend(t.Context(), service.AmendRequest{Run: "real", Population: swapped})
 	wantKind(t, err, fault.Refused, "would leave 22 of 25 resolvers, and 88 of 100 users")
@@ -124,18 +128,21 @@ func TestNewcomersDoNotHideThoseWhoLeave(t *testing.T) {
 
 func TestAPromiseNeedsAReasonUntilItIsSeenKept(t *testing.T) {
 	const mend = "mends: [{owners: [clinic], installs: [{at: 30d, anchors: [K1, K2]}]}]\n"
-	c := realRollover(t, limitedPlan, lateClinic+mend, 2)
+	c := realRollover(t, lateClinic+mend, 2)
 	revoke := func() (journal.Run, error) {
-		seal := must.Have(c.Run(t.Context(), "real")).Seal
-		return c.Step(t.Context(), service.StepRequest{Run: "real", Step: "revoke", Note: "done", PerformedAt: day(80), Seal: seal})
+		request := performed("revoke", 80)
+		request.Seal = must.Have(c.Run(t.Context(), "real")).Seal
+		return c.Step(t.Context(), request)
 	}
-	if r := must.Have(c.Report(t.Context(), "real")); r.Decision != report.Go || !strings.Contains(r.Reason, "rests on promises") {
+	r := must.Have(c.Report(t.Context(), "real"))
+	if r.Decision != report.Go || !strings.Contains(r.Reason, "rests on promises") {
 		t.Errorf("the run is %s: %s", r.Decision, r.Reason)
 	}
 	_, err := revoke()
 	wantKind(t, err, fault.Refused, "the go rests on promises")
 
-	_, err = c.Amend(t.Context(), service.AmendRequest{Run: "real", Population: edited(lateClinic+mend, "at: 30d|at: 59d")})
+	backdated := edited(lateClinic+mend, "at: 30d|at: 59d")
+	_, err = c.Amend(t.Context(), service.AmendRequest{Run: "real", Population: backdated})
 	wantKind(t, err, fault.BadInput, "before 2027-05-31, which has passed")
 
 	kept := edited(lateClinic+mend, "observed_at: 5d|anchors: [K1, K2], observed_at: 40d")
@@ -147,11 +154,12 @@ func TestAPromiseNeedsAReasonUntilItIsSeenKept(t *testing.T) {
 }
 
 func TestAssumptionsStandBesideTheDecision(t *testing.T) {
-	for assumed, gate := range map[string]string{"users": "", "upstream": "the go rests on assumptions"} {
-		c := realRollover(t, limitedPlan, "groups: [{name: seen, count: 7, assumed: ["+assumed+"]}]", 2)
+	const guessed = "the go rests on assumptions about resolvers that were not read"
+	for assumed, gate := range map[string]string{"users": "", "upstream": guessed} {
+		c := realRollover(t, "groups: [{name: seen, count: 7, assumed: ["+assumed+"]}]", 2)
 		caveats := must.Have(c.Report(t.Context(), "real")).Caveats()
 		needs := must.Have(c.Run(t.Context(), "real")).NeedsReason()
-		if len(caveats) != 1 || !strings.Contains(caveats[0], "7 resolvers") || !strings.HasPrefix(needs, gate) || (needs == "") != (gate == "") {
+		if len(caveats) != 1 || !strings.Contains(caveats[0], "7 resolvers") || needs != gate {
 			t.Errorf("with %s assumed, the caveats are %q and the gate says %q", assumed, caveats, needs)
 		}
 	}

@@ -127,7 +127,8 @@ func (w *wording) resolvers(run journal.Run, d population.Difference, users int6
 	w.loosens.add(lost > 0, "dropped %s of %s", display.Count(lost), display.Plural(run.Users, "user"))
 	w.others.add(d.Joined > 0, "added %s", display.Plural(d.Joined, "resolver"))
 	w.others.add(users > run.Users, "raised the users from %s to %s", display.Count(run.Users), display.Count(users))
-	w.others.add(d.Altered > 0, "changed the %s of %s", strings.Join(d.Fields, ", "), display.Plural(d.Altered, "resolver"))
+	w.others.add(d.Altered > 0, "changed the %s of %s",
+		strings.Join(d.Fields, ", "), display.Plural(d.Altered, "resolver"))
 	w.others.add(d.Observed > 0, "brought newer observations of %s", display.Plural(d.Observed, "resolver"))
 	w.others.add(d.Profiles, "changed the profiles")
 	w.others.add(d.Mends, "changed the mends that owners have promised")
@@ -144,9 +145,12 @@ func (p *phrases) limits(before, after *plan.Limits) {
 	}
 	p.add(after.UsersFailingPPB > before.UsersFailingPPB, "raised the limit users_failing from %s to %s",
 		share(before.UsersFailingPPB), share(after.UsersFailingPPB))
-	p.add(after.Peak() > before.Peak(), "raised the limit peak from %s to %s", share(before.Peak()), share(after.Peak()))
-	p.add(after.After > before.After, "raised the limit after from %s to %s", duration(before.After), duration(after.After))
+	p.add(after.Peak() > before.Peak(), "raised the limit peak from %s to %s",
+		share(before.Peak()), share(after.Peak()))
+	p.add(after.After > before.After, "raised the limit after from %s to %s",
+		duration(before.After), duration(after.After))
 	p.add(after.For > before.For, "raised the limit for from %s to %s", duration(before.For), duration(after.For))
-	excepted := slices.DeleteFunc(slices.Clone(after.Except), func(cause string) bool { return slices.Contains(before.Except, cause) })
+	already := func(cause string) bool { return slices.Contains(before.Except, cause) }
+	excepted := slices.DeleteFunc(slices.Clone(after.Except), already)
 	p.add(len(excepted) > 0, "changed the limits not to count %s", strings.Join(excepted, ", "))
 }

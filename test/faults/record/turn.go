@@ -17,7 +17,8 @@ type stake struct {
 
 // noteStakes is called before an amendment supersedes anything.
 func (r *replayer) noteStakes(inputs Inputs) {
-	exempt := inputs.Population == r.inputs.Population && r.script.limited(inputs.Plan) == r.script.limited(r.inputs.Plan)
+	exempt := inputs.Population == r.inputs.Population &&
+		r.script.limited(inputs.Plan) == r.script.limited(r.inputs.Plan)
 	for phase := range r.reports(r.state) {
 		decision := cmp.Or(r.seals[phase].Seal.Decision, r.forecasts[phase].Seal.Decision)
 		if decision != "go" && !exempt {
@@ -40,7 +41,8 @@ func (r *replayer) settleStakes() {
 
 func (r *replayer) turn(phase int) {
 	amendment := r.entryWithHash(r.entry.Amendment)
-	atStake := slices.ContainsFunc(r.stakes, func(s stake) bool { return s.amendment.Hash == amendment.Hash && s.phase == phase })
+	named := func(s stake) bool { return s.amendment.Hash == amendment.Hash && s.phase == phase }
+	atStake := slices.ContainsFunc(r.stakes, named)
 	inherited := r.runs[r.run].entries[0].Kind == "branch"
 	if !atStake && !inherited || !r.complete(r.state) || r.trueSeal(phase).Decision != "go" {
 		r.fail(Visible, "tells of a turn that did not happen")
