@@ -78,7 +78,11 @@ func (d *Difference) add(part Difference) {
 }
 
 func (d *Difference) compareShard(s *Shard, later *Roster) error {
-	was, is := newCellReader(s), new(cellReader)
+	was, err := newCellReader(s)
+	if err != nil {
+		return err
+	}
+	is := new(cellReader)
 	var id []byte
 	for i := range s.Len() {
 		id = s.AppendID(id[:0], i)
@@ -94,10 +98,12 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 		// Ids come mostly in the same order in both, so this seldom happens.
 		if is.Shard == nil || index < is.First || index >= is.First+is.Len() {
 			next, err := later.Shard(later.ShardOf(index))
+			if err == nil {
+				is, err = newCellReader(next)
+			}
 			if err != nil {
 				return err
 			}
-			is = newCellReader(next)
 		}
 		j := index - is.First
 		switch differing := was.differing(i, is, j); {
@@ -115,45 +121,37 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 // A cellReader gives the fields of a shard's resolvers as they are stored.
 type cellReader struct {
 	*Shard
-	columns [fieldCount]column
+	columns *[fieldCount]column
 	// cells holds those of the resolver last asked for, who is in group.
 	cells [fieldCount]string
 	group int
 }
 
-func newCellReader(s *Shard) *cellReader {
-	r := &cellReader{Shard: s, group: None}
-	if s.table == nil {
-		return r
+func newCellReader(s *Shard) (r *cellReader, err error) {
+	r = &cellReader{Shard: s, group: None}
+	if s.table != nil {
+		r.columns, err = s.table.readColumns()
 	}
-	in := cursorAt(s.table.columns)
-	for f := 0; f < fieldCount && in.Rest != ""; f++ {
-		c := &r.columns[f]
-		c.values = make([]string, 1+in.upTo(s.Len()))
-		for v := 1; v < len(c.values); v++ {
-			c.values[v] = in.text()
-		}
-		for i := 0; i < s.Len() && len(c.values) > 1; i++ {
-			c.picks = append(c.picks, uint16(in.upTo(len(c.values)-1)))
-		}
-	}
-	return r
+	return r, err
 }
 
 func (r *cellReader) seek(i int) {
 	group := r.Group(i)
-	if r.table == nil && group != r.group {
+	switch {
+	case r.table != nil:
+		clear(r.cells[:])
+		for f := range r.columns {
+			if c := &r.columns[f]; len(c.picks) > 0 && c.picks[i] > 0 {
+				r.cells[f] = c.values[c.picks[i]-1]
+			}
+		}
+	case group != r.group:
 		clear(r.cells[:])
 		for f, value := range cells(string(r.roster.manifest.Groups[group].Fields)) {
 			r.cells[f] = value
 		}
 	}
 	r.group = group
-	for f := range r.columns {
-		if c := &r.columns[f]; c.picks != nil {
-			r.cells[f] = c.values[c.picks[i]]
-		}
-	}
 }
 
 // differing returns the fields in which its i-th resolver differs from another reader's j-th.
