@@ -144,6 +144,8 @@ func TestInBrowser(t *testing.T) {
 		"one name, one meaning":    figuresHaveOneName,
 		"a deleted run":            deletedRunSaysSo,
 		"a cancelled run":          cancelledRunSaysSo,
+		"an owner's row":           ownersRowAgreesWithItsStory,
+		"an unknown resolver":      unknownIsNotSound,
 		"the margin":               marginHasOneArithmetic,
 		"promises and assumptions": basisStandsByTheDecision,
 	} {

@@ -54,8 +54,17 @@ func forecastIsMarked(t *testing.T, b tab, cluster *servicetest.Cluster) {
 		demand(t, where, b.within(".story tbody th"), "baseline | publish forecast | switch forecast")
 		demand(t, where, b.within(".story"), "What would save it", "Step switch (forecast)")
 	}
+	owners := func(where string) {
+		demand(t, where, b.within("#owners"), "is a forecast from publish on", "bank", "stale-anchor")
+		demand(t, where, b.within("#owners .ids .tag"), "forecast")
+		forbid(t, where, b.text(), "No resolver is known to be in trouble")
+	}
 	b.do(chromedp.Navigate(address + "run?run=real"))
 	overview("the overview")
+	b.do(chromedp.Navigate(address + "owners?run=real"))
+	owners("the owners")
+	b.do(chromedp.Navigate(address + "search?run=real"))
+	demand(t, "the resolvers", b.within("tbody tr:first-child td"), "broken | stale-anchor | switch forecast")
 	b.do(chromedp.Navigate(address + "resolver?run=real&id=stuck-3"))
 	story("the story")
 	b.fits("the story")
@@ -63,6 +72,8 @@ func forecastIsMarked(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	demand(t, "a sound resolver's story", b.within(".lead"), "so far, and in the forecast")
 	b.openRecord(cluster, "real")
 	overview("the record")
+	owners("the record")
+	story("the record")
 	demand(t, "the record", b.text(), "Close-up: switch (forecast)")
 	b.fits("the record")
 }
@@ -88,6 +99,41 @@ func lastingCauseLeads(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	b.openRecord(cluster, "first")
 	demand(t, "the first of the causes", b.texts("#causes tbody th")[0], "stale-anchor")
 	check("the record's story")
+}
+
+// The cloud has ten times the maker's users, and loses them for an hour. Most of the maker's are away as briefly.
+func ownersRowAgreesWithItsStory(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	const briefly = "clock_offset: -90d, clock_set_after: 1h, restarts: {at: 30d}"
+	rehearse(t, cluster, "first", limited, `groups:
+  - {name: pod, count: 10, users: 100, owner: cloud, `+briefly+`}
+  - {name: phone, count: 90, owner: maker, `+briefly+`}
+  - {name: box, count: 10, owner: maker, updates: manual}`)
+	b.do(chromedp.Navigate(serve(t, cluster) + "owners?run=first"))
+	if got := b.texts("tbody th a"); !slices.Equal(got, []string{"maker", "cloud"}) {
+		t.Errorf("the owners are %q, want the one whose users fail for months first", got)
+	}
+	cause, typical := b.within("tbody tr:first-child .prose"), b.within("tbody tr:first-child .ids")
+	remedy := b.within("tbody tr:first-child .prose small")
+	b.follow(chromedp.Click(chromedp.CSS("tbody tr:first-child .ids a")))
+	length, _, _ := strings.Cut(strings.TrimPrefix(b.within(".lead"), "It fails of stale-anchor for "), ",")
+	demand(t, "the row's cause", cause, "stale-anchor")
+	demand(t, "the row's resolver", typical, "box-", "failing for "+length+" in all")
+	demand(t, "the story's remedies", b.within(".story .banner"), remedy)
+}
+
+func unknownIsNotSound(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, "groups: [{name: modern, count: 1}, {name: sealed, count: 1, users: 7, updates: opaque}]")
+	address := serve(t, cluster)
+	b.do(chromedp.Navigate(address + "search?run=first"))
+	if got, want := b.within("tbody th, tbody .badge"), "sealed-1 | unknown | modern-1 | none"; got != want {
+		t.Errorf("the resolvers are %s, want %s", got, want)
+	}
+	colours := run(b, chromedp.Evaluate[[]string](`[...document.querySelectorAll("tbody .badge")].map(e => getComputedStyle(e).color)`))
+	if colours[0] == colours[1] {
+		t.Errorf("both are drawn in %s", colours[0])
+	}
+	b.do(chromedp.Navigate(address + "owners?run=first"))
+	demand(t, "the owners", b.within("#owners"), "leaves out 1 resolver with 7 users whose verdict is unknown")
 }
 
 func runsNameTheDecidingStep(t *testing.T, b tab, cluster *servicetest.Cluster) {

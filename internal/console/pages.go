@@ -242,7 +242,7 @@ func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, er
 		return page{}, err
 	}
 	place.Total = matches.Resolvers
-	return page{Name: "search", Query: text, Body: searchView{matches, place}}, nil
+	return page{Name: "search", Query: text, Body: searchView{matches, place, v.Coverage()}}, nil
 }
 
 func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Values) error {

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,16 +33,31 @@ func (o ownersView) Listed() []*analysis.Owner {
 	return o.Ranking.Owners[min(o.Page.Skipped, o.Ranking.Count):o.Page.Last()]
 }
 
-// Meter shows an owner's users by trouble, on the scale of the first owner's.
+// Meter shows an owner's users by trouble, on the scale of the most that any on the page has.
 func (o ownersView) Meter(owner *analysis.Owner) *chart.Meter {
-	return chart.NewMeter(o.Ranking.Owners[0].Users).
+	most := slices.MaxFunc(o.Listed(), func(a, b *analysis.Owner) int { return cmp.Compare(a.Users, b.Users) })
+	return chart.NewMeter(most.Users).
 		Add("bad", owner.Broken.Users).Add("warn", owner.AtRisk.Users).Add("accent", owner.Interrupted.Users)
+}
+
+// Coverage says which phases a list of owners or resolvers speaks of.
+func (v *view) Coverage() string {
+	reported := v.Run.Reported()
+	text := "This covers the whole plan"
+	if reported < len(v.Steps) {
+		text = "This covers the plan only to the end of " + v.Steps[reported-1].Step
+	}
+	if first := v.ForecastFrom(); first != nil {
+		text += ", and is a forecast from " + first.Step + " on"
+	}
+	return text + "."
 }
 
 // A searchView is one page of the resolvers that a search found.
 type searchView struct {
 	*analysis.Matches
-	Page pager
+	Page     pager
+	Coverage string
 }
 
 // A storyView is one resolver's story in its run.
