@@ -143,11 +143,8 @@ func (t *trial) breaksRules() bool {
 
 // room is how many more users could fail in a phase that is a go, or else minus how many are too many.
 func room(p report.Phase) int64 {
-	switch {
-	case p.Limit == nil: // It has too many users to add up.
+	if p.Limit == nil { // It has too many users to add up.
 		return 0
-	case p.Decision == report.NoGo:
-		return p.Limit.Margin - p.Limit.UsersUnknown
 	}
 	return p.Limit.Margin
 }
