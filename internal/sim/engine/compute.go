@@ -96,7 +96,7 @@ func (j *Job) scene(cutoffs []Cutoffs) (*fastforward.Scene, error) {
 		_, _ = hash.Write(phase) // It cannot fail.
 	}
 	return j.scenes.Get(hash.Sum128(), func() (scene *fastforward.Scene, err error) {
-		scene = &fastforward.Scene{Root: j.root, Until: j.root.End, Cache: j.roster.Cache}
+		scene = &fastforward.Scene{Root: j.root, Shares: j.calendar.Ample, Until: j.root.End, Cache: j.roster.Cache}
 		if len(cutoffs) > 0 {
 			if scene.Shares, err = overload.Decode(j.root.Timeline, cutoffs...); err != nil {
 				return nil, err

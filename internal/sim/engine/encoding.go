@@ -54,7 +54,7 @@ func (r *Result) MarshalBinary() ([]byte, error) {
 	for _, covered := range r.covered {
 		data = appendCounts(data, covered.From, covered.To)
 	}
-	data = appendCounts(r.census.Append(data), len(r.tallies))
+	data = appendCounts(r.load.Append(data), len(r.tallies))
 	for _, tally := range r.tallies {
 		encoded, err := tally.MarshalBinary()
 		if err != nil {
@@ -79,11 +79,11 @@ func (r *Result) UnmarshalBinary(data []byte) error {
 	for range in.Count() {
 		r.covered = append(r.covered, Range{int(in.Uint()), int(in.Uint())})
 	}
-	census, err := overload.ReadCensus(&in)
+	load, err := overload.ReadCount(&in)
 	if err != nil {
 		return err
 	}
-	r.census = *census
+	r.load = *load
 	for range in.Count() {
 		tally := new(report.Tally)
 		if err := tally.UnmarshalBinary(in.Take(int64(in.Uint()))); err != nil {

@@ -46,7 +46,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	}
 	const scenesKept = 2 // the census's and the verdicts'
 	j := &Job{
-		plan: p, root: fastforward.NewRoot(resolver.NewWorld(timeline)), calendar: overload.NewCalendar(timeline),
+		plan: p, root: fastforward.NewRoot(resolver.NewWorld(timeline)), calendar: overload.NewCalendar(timeline, roster.Len()),
 		roster: roster, stride: strideFor(roster.Shards()), scenes: memo.New[xxh3.Uint128, *fastforward.Scene](scenesKept),
 	}
 	if j.frames, err = report.NewFrames(p, timeline); err != nil {

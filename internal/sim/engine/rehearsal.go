@@ -16,7 +16,7 @@ type Rehearsal struct {
 	firstPhase int
 	next       *Task
 	cutoffs    []Cutoffs
-	loads      [][]report.Site
+	solution   overload.Solution
 	verdicts   *Result
 }
 
@@ -47,17 +47,22 @@ func (r *Rehearsal) Accept(ctx context.Context, result *Result) error {
 		return fmt.Errorf("the result covers positions %v, not %v", result.covered, whole)
 	}
 	if !r.next.isCensus() {
+		found, err := overload.Check(ctx, j.calendar, r.solution.Shares, &result.load)
+		if err != nil {
+			return err
+		}
+		r.solution.Unconfirmed = append(r.solution.Unconfirmed, found...)
 		r.verdicts, r.next = result, nil
 		return nil
 	}
-	shares, loads, err := overload.Solve(ctx, j.calendar, &result.census)
-	if err != nil {
+	var err error
+	if r.solution, err = overload.Solve(ctx, j.calendar, &result.load); err != nil {
 		return err
 	}
 	for _, phase := range j.root.Phases {
-		r.cutoffs = append(r.cutoffs, shares.Encode(phase.Span))
+		r.cutoffs = append(r.cutoffs, r.solution.Shares.Encode(phase.Span))
 	}
-	r.loads, r.next = loads, &Task{shards: j.Shards(), cutoffs: r.cutoffs, firstPhase: r.firstPhase}
+	r.next = &Task{shards: j.Shards(), cutoffs: r.cutoffs, firstPhase: r.firstPhase}
 	return nil
 }
 
@@ -71,7 +76,8 @@ func (r *Rehearsal) Outcome() (phases []report.Phase, cutoffs []Cutoffs) {
 			hashes[shard] = r.verdicts.hashes[shard][k]
 		}
 		phases[k] = j.frames[r.firstPhase+k].Complete(r.verdicts.tallies[k], j.roster.Groups())
-		phases[k].Digest, phases[k].Sites = Digest(hashes), r.loads[r.firstPhase+k]
+		phases[k].Digest, phases[k].Sites = Digest(hashes), r.solution.Loads[r.firstPhase+k]
+		j.frames[r.firstPhase+k].Confirm(&phases[k], r.verdicts.tallies[k], r.solution.Unconfirmed)
 	})
 	return phases, r.cutoffs[r.firstPhase:]
 }

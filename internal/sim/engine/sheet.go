@@ -39,6 +39,7 @@ func (s *sheet) fill(shard *population.Shard, phases int, judged func(i int)) er
 		shard.Draw(i, &s.drawn)
 		for k := range s.drawn.Behaviours {
 			s.player.Account = &s.accounts[k]
+			s.player.Candidate, s.player.Candidates = k, len(s.drawn.Behaviours)
 			if err := s.player.Play(s.drawn.Key, &s.drawn.Behaviours[k]); err != nil {
 				return err
 			}

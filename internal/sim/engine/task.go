@@ -40,7 +40,8 @@ func (t *Task) String() string {
 // Result is a task's answer for some positions. The zero value covers none.
 type Result struct {
 	covered []Range
-	census  overload.Census
+	// load is the census, or with the verdicts what was served.
+	load overload.Count
 	// hashes holds each shard's block hashes, and tallies the counts, by phase from the task's first.
 	hashes  map[int][][32]byte
 	tallies []*report.Tally
@@ -82,7 +83,7 @@ func (r *Result) Merge(other *Result) error {
 }
 
 func (r *Result) add(other *Result) {
-	r.census.Merge(&other.census)
+	r.load.Merge(&other.load)
 	maps.Copy(r.hashes, other.hashes)
 	parallel.For(len(other.tallies), func(phase int) { r.tallies[phase].Merge(other.tallies[phase]) })
 }
@@ -92,8 +93,8 @@ func (r *Result) Conflicts(other *Result) bool {
 	if !slices.Equal(r.covered, other.covered) {
 		return false
 	}
-	r.census.Unpack()
-	other.census.Unpack()
+	r.load.Unpack()
+	other.load.Unpack()
 	ours, err := r.MarshalBinary()
 	theirs, otherErr := other.MarshalBinary()
 	return err != nil || otherErr != nil || !bytes.Equal(ours, theirs)

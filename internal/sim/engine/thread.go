@@ -23,11 +23,12 @@ type thread struct {
 func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scene, options Options) *thread {
 	t := &thread{sheet: sheet{job: j}, task: task, keep: options.Keep}
 	t.player = fastforward.Player{Scene: scene, Interrupted: func() error { return options.pause(ctx) }}
-	t.result = Result{census: *overload.NewCensus(j.calendar), hashes: map[int][][32]byte{}}
+	t.result = Result{hashes: map[int][][32]byte{}}
 	if task.isCensus() {
-		t.player.Census = &t.result.census
+		t.player.Counter = overload.NewCensus(j.calendar, &t.result.load)
 		return t
 	}
+	t.player.Counter = overload.NewServed(j.calendar, scene.Shares, &t.result.load)
 	for range j.frames[task.firstPhase:] {
 		t.result.tallies = append(t.result.tallies, new(report.Tally))
 	}
@@ -54,13 +55,13 @@ func (t *thread) take(index int) error {
 	return nil
 }
 
-// count enters a shard in the census. Only a resolver's first behaviour adds load, and only if it can ask the root.
+// count enters a shard in the census. Only a resolver's first behaviour adds load.
 func (t *thread) count(shard *population.Shard) error {
 	for i := range shard.Len() {
 		if shard.Draw(i, &t.drawn); len(t.drawn.Behaviours) == 0 {
 			continue
 		}
-		if b := &t.drawn.Behaviours[0]; len(b.Upstreams) == 0 || b.ForwardFirst {
+		if b := &t.drawn.Behaviours[0]; t.player.Wants(t.job.root.World, t.drawn.Key, b) {
 			if err := t.player.Play(t.drawn.Key, b); err != nil {
 				return err
 			}

@@ -59,8 +59,11 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (events, steps in
 	want := must.Have(reference.Rehearse(t.Context(), timeline, roster))
 
 	root := fastforward.NewRoot(resolver.NewWorld(timeline))
-	counter := fastforward.Player{Scene: &fastforward.Scene{Root: root, Until: root.End, Cache: roster.Cache}, Census: overload.NewCensus(overload.NewCalendar(timeline))}
+	calendar := overload.NewCalendar(timeline, roster.Len())
+	var census, served overload.Count
+	counter := fastforward.Player{Scene: &fastforward.Scene{Root: root, Shares: calendar.Ample, Until: root.End, Cache: roster.Cache}}
 	judge := fastforward.Player{Scene: &fastforward.Scene{Root: root, Shares: want.Shares, Until: root.End, Cache: roster.Cache}, Account: new(resolver.Account)}
+	counter.Counter, judge.Counter = overload.NewCensus(calendar, &census), overload.NewServed(calendar, want.Shares, &served)
 	for number := range roster.Shards() {
 		shard := must.Have(roster.Shard(number))
 		for i := range shard.Len() {
@@ -68,6 +71,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (events, steps in
 			shard.Draw(i, &drawn)
 			for k := range drawn.Behaviours {
 				b, single := &drawn.Behaviours[k], &want.Accounts[shard.First+i][k]
+				judge.Candidate, judge.Candidates = k, len(drawn.Behaviours)
 				if err := judge.Play(drawn.Key, b); err != nil {
 					return 0, 0, err
 				}
@@ -81,8 +85,11 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (events, steps in
 			}
 		}
 	}
-	if err == nil && !bytes.Equal(counter.Census.Append(nil), want.Census.Append(nil)) {
+	if err == nil && !bytes.Equal(census.Append(nil), want.Census.Append(nil)) {
 		err = fmt.Errorf("the census differs:\n%s", c.Groups)
+	}
+	if err == nil && !bytes.Equal(served.Append(nil), want.Served.Append(nil)) {
+		err = fmt.Errorf("the count of what was served differs:\n%s", c.Groups)
 	}
 	return want.Events, counter.Steps + judge.Steps, err
 }

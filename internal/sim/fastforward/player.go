@@ -2,7 +2,6 @@ package fastforward
 
 import (
 	"halvard.example/rollcall/internal/base/draw"
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
@@ -11,9 +10,9 @@ import (
 // Player plays one resolver after another through a scene. Use one for each goroutine.
 type Player struct {
 	Scene *Scene
-	// Account and Census receive the results. Each may be nil.
+	// Account and Counting receive the results. Each may be left out.
 	Account *resolver.Account
-	Census  *overload.Census
+	resolver.Counting
 	// Watch, unless nil, sees the resolver before second 0, and after each second in which it may have changed.
 	Watch func(now int64, r *resolver.Resolver)
 	// EveryRestart has none passed over, for a Watch that counts them.
@@ -37,7 +36,9 @@ type Player struct {
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 	s, r := p.Scene, &p.r
-	around := resolver.Surroundings{World: s.World, Shares: s.Shares, Upstreams: p.upstreams[:len(b.Upstreams)], Account: p.Account, Census: p.Census}
+	around := resolver.Surroundings{
+		World: s.World, Shares: s.Shares, Upstreams: p.upstreams[:len(b.Upstreams)], Account: p.Account, Counting: p.Counting,
+	}
 	for i, index := range b.Upstreams {
 		h, err := s.history(index, p.Interrupted)
 		if err != nil {
@@ -70,6 +71,10 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 			p.proofs.aligned = keyset.Always
 		} else {
 			p.learn(event, now, &before)
+		}
+		if r.Consulted.NewSpell {
+			p.proofs.forget()
+			p.proofs.begun = nothingBegun
 		}
 		if event == resolver.Restart {
 			p.proofs.changedAt = now

@@ -45,9 +45,11 @@ type proofs struct {
 	aligned int64
 }
 
+var nothingBegun = [resolver.Fetches]keyset.Span{{From: keyset.Always}, {From: keyset.Always}}
+
 func (ps *proofs) reset(state *resolver.State) {
 	ps.states[0], ps.present, ps.proven, ps.changedAt = *state, 0, 1, keyset.Always
-	ps.begun, ps.aligned = [resolver.Fetches]keyset.Span{{From: keyset.Always}, {From: keyset.Always}}, keyset.Always
+	ps.begun, ps.aligned = nothingBegun, keyset.Always
 	ps.forget()
 }
 

@@ -29,7 +29,6 @@ func NewRoot(w *resolver.World) *Root {
 // shared caches, each of which is played when it is first asked for. It is safe for concurrent use.
 type Scene struct {
 	*Root
-	// Shares is nil for a network that delivers and answers every query.
 	Shares *overload.Shares
 	// Until is the second at which the pass ends.
 	Until int64

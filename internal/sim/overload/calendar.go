@@ -2,15 +2,19 @@ package overload
 
 import (
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/keyset"
 )
 
-// Calendar cuts a plan into the bins over which steady load is averaged.
-// They are short after each change of the keys, when resolvers begin or cease to fail.
+// Calendar is all that counting needs to know of a rehearsal.
 type Calendar struct {
 	*keyset.Timeline
-	// edges holds the start of each bin, and then the plan's end.
+	// Ample is the shares of a root that answers everything while it is in service.
+	Ample          *Shares
+	census, served sample
+	// edges holds the start of each bin, and then the plan's end. No level is averaged over more than a bin.
+	// Bins are short after each change of the keys, when resolvers begin or cease to fail.
 	edges []int64
 	// binOfBlock holds the bin at each multiple of longestBin.
 	binOfBlock []int32
@@ -21,8 +25,8 @@ const (
 	longestBin  = 1 << 16
 )
 
-// NewCalendar returns a timeline's calendar. No bin depends on what comes after its phase.
-func NewCalendar(t *keyset.Timeline) *Calendar {
+// NewCalendar returns the calendar for so many resolvers. Nothing in it depends on what comes after its phase.
+func NewCalendar(t *keyset.Timeline, resolvers int) *Calendar {
 	edges := []int64{t.End}
 	for _, phase := range t.Phases {
 		edges = append(edges, phase.From)
@@ -38,7 +42,12 @@ func NewCalendar(t *keyset.Timeline) *Calendar {
 	}
 	edges = slices.DeleteFunc(edges, func(at int64) bool { return at < 0 || at > t.End })
 	slices.Sort(edges)
-	c := &Calendar{Timeline: t, edges: slices.Compact(edges)}
+	c := &Calendar{Timeline: t, Ample: fixedShares(t, All), edges: slices.Compact(edges)}
+	// The census's sample puts an error of 4% on a full second, and keeps enough for the figures of a site with room.
+	c.census = newSample(t, 512, 0, log2(int64(resolvers>>17)))
+	// The other notices 2.6 times the capacity in one second, or 1.2 times in a minute, unless that takes too many.
+	c.served = newSample(t, 32, log2(int64(resolvers>>16)), 16)
+	c.served.floods = 8
 	for bin, at := range c.edges {
 		if at%longestBin == 0 {
 			c.binOfBlock = append(c.binOfBlock, int32(bin))
@@ -72,3 +81,16 @@ func (c *Calendar) bin(second int64) int {
 	}
 	return bin
 }
+
+// slot returns the time over which to spread one end of a span. It is an eighth of the span's time in that phase at
+// most, and no longer than longest. Few resolvers have the same ends, but many have the same slots.
+func (c *Calendar) slot(at int64, span keyset.Span, longest int64) keyset.Span {
+	const shortest, fewestPerSpan = 16, 8
+	bin, phase := c.bin(at), c.Phases[c.PhaseAt(at)]
+	length := min(span.To, phase.To) - max(span.From, phase.From)
+	length = 1 << log2(max(min(length/fewestPerSpan, longest), shortest))
+	from := at - at%length
+	return keyset.Span{From: max(from, c.edges[bin]), To: min(from+length, c.edges[bin+1])}
+}
+
+func (c *Calendar) time(second int64) time.Time { return time.Unix(c.Start.Unix()+second, 0).UTC() }

@@ -15,12 +15,12 @@ import (
 func TestACensusSolvesAlikeBeforeAndAfterItTravels(t *testing.T) {
 	calendar := calendarOf("{name: a, udp_per_second: 100}")
 	for seed := range uint64(40) {
-		random, census := rand.New(rand.NewPCG(seed, 0)), overload.NewCensus(calendar)
+		random, census := rand.New(rand.NewPCG(seed, 0)), newCensus(calendar)
 		for second := range int64(256) {
-			fleet(census, patient, 20+random.IntN(9)+int(256-second)*int(seed)/1500, 5120+second)
+			census.fleet(patient, 20+random.IntN(9)+int(256-second)*int(seed)/1500, 5120+second)
 		}
-		travelled := must.Have(overload.ReadCensus(&varint.Reader[[]byte]{Rest: census.Append(nil)}))
-		_, here := solve(t, calendar, census)
+		travelled := must.Have(overload.ReadCount(&varint.Reader[[]byte]{Rest: census.Append(nil)}))
+		_, here := solve(t, calendar, &census.Count)
 		_, there := solve(t, calendar, travelled)
 		if diff := cmp.Diff(here, there); diff != "" {
 			t.Fatalf("seed %d (-here +there):\n%s", seed, diff)

@@ -9,37 +9,37 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/population"
 )
 
 const twoSites = "{name: a, udp_per_second: 10, outages: [{from: 30h, for: 1h}]}, {name: b, udp_per_second: 3}"
 
 // parts returns the censuses of several workers, who share some classes.
-func parts(calendar *overload.Calendar) (all []*overload.Census) {
+func parts(calendar *overload.Calendar) (all []*overload.Count) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 6 {
-		census := overload.NewCensus(calendar)
+		census := newCensus(calendar)
 		for range 3 {
 			demand := patient
 			demand.Home, demand.Period, demand.Pause = uint8(random.IntN(2)), 6*3600<<random.IntN(2), 5
-			fleet(census, demand, 100, 80_000+random.Int64N(3))
-			entry := census.Entry(demand)
-			census.Cycle(&entry, random.Int64N(input.Day), input.Day, 1)
+			census.fleet(demand, 100, 80_000+random.Int64N(3))
+			census.fleet(demand, 1, 0, population.Cycle{First: 1 + random.Int64N(input.Day), Every: input.Day})
 		}
-		flood(census, 1, random.Int64N(calendar.End))
-		all = append(all, census)
+		census.flood(1, random.Int64N(calendar.End))
+		all = append(all, &census.Count)
 	}
 	return all
 }
 
-func merged(all []*overload.Census) *overload.Census {
-	total := new(overload.Census)
+func merged(all []*overload.Count) *overload.Count {
+	total := new(overload.Count)
 	for _, part := range all {
 		total.Merge(part)
 	}
 	return total
 }
 
-func encoded(t *testing.T, calendar *overload.Calendar, census *overload.Census) [][]byte {
+func encoded(t *testing.T, calendar *overload.Calendar, census *overload.Count) [][]byte {
 	t.Helper()
 	shares, _ := solve(t, calendar, census)
 	return [][]byte{shares.Encode(calendar.Phases[0].Span), shares.Encode(calendar.Phases[1].Span)}
@@ -52,15 +52,15 @@ func TestCensusesAddUpInAnyOrderAndThroughTheirEncoding(t *testing.T) {
 	slices.Reverse(all)
 	for i, part := range all {
 		var err error
-		if all[i], err = overload.ReadCensus(&varint.Reader[[]byte]{Rest: part.Append(nil)}); err != nil {
+		if all[i], err = overload.ReadCount(&varint.Reader[[]byte]{Rest: part.Append(nil)}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	relayed, err := overload.ReadCensus(&varint.Reader[[]byte]{Rest: merged(all[:2]).Append(nil)})
+	relayed, err := overload.ReadCount(&varint.Reader[[]byte]{Rest: merged(all[:2]).Append(nil)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	got := merged([]*overload.Census{relayed, merged(all[2:])})
+	got := merged([]*overload.Count{relayed, merged(all[2:])})
 	if !slices.EqualFunc(encoded(t, calendar, got), encoded(t, calendar, want), bytes.Equal) {
 		t.Error("the shares differ")
 	}
@@ -72,7 +72,7 @@ func TestCensusesAddUpInAnyOrderAndThroughTheirEncoding(t *testing.T) {
 func TestACensusThatIsCutShortIsRefused(t *testing.T) {
 	data := merged(parts(calendarOf(twoSites))).Append(nil)
 	for n := range data {
-		if _, err := overload.ReadCensus(&varint.Reader[[]byte]{Rest: data[:n]}); err == nil {
+		if _, err := overload.ReadCount(&varint.Reader[[]byte]{Rest: data[:n]}); err == nil {
 			t.Fatalf("%d of %d bytes were accepted", n, len(data))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 
@@ -23,7 +24,7 @@ initial: {publish: [K1], sign: [K1]}
 sites: [%s]
 steps: [{id: later, at: 1d}]
 `, sites)))
-	return overload.NewCalendar(must.Have(keyset.Build(p)))
+	return overload.NewCalendar(must.Have(keyset.Build(p)), 1000)
 }
 
 var (
@@ -32,27 +33,57 @@ var (
 	patient = overload.Demand{Class: overload.Class{Route: threeTries, Period: 1 << 24, Pause: 900}}
 )
 
-func flood(census *overload.Census, perSecond overload.Rate, from int64) {
-	entry := census.Entry(overload.Demand{Class: overload.Class{Route: threeTries}, Queries: perSecond * overload.PerSecond})
-	census.Steady(&entry, from, 1)
+// census enters made-up resolvers in a count.
+type census struct {
+	*overload.Census
+	overload.Count
+	calendar *overload.Calendar
+	member   overload.Member
 }
 
-// fleet enters resolvers that all fetch in one second.
-func fleet(census *overload.Census, demand overload.Demand, count int, at int64) {
-	entry := census.Entry(demand)
+func newCensus(calendar *overload.Calendar) *census {
+	c := &census{calendar: calendar, member: overload.NewMember(0, 0, 0, 0, 1)}
+	c.Census = overload.NewCensus(calendar, &c.Count)
+	return c
+}
+
+func (c *census) flood(perSecond overload.Rate, from int64) {
+	demand := overload.Demand{Class: overload.Class{Route: threeTries}, Flood: perSecond * overload.PerSecond}
+	c.Demand(&c.member, &demand, keyset.Span{From: from, To: c.calendar.End})
+}
+
+// steady enters resolvers that fetch in no certain second.
+func (c *census) steady(demand overload.Demand, count int) {
 	for range count {
-		census.Steady(&entry, 0, 1)
-		census.InStep(&entry, at, keyset.Never, 0)
+		c.Demand(&c.member, &demand, keyset.Span{To: c.calendar.End})
 	}
 }
 
-func solve(t *testing.T, calendar *overload.Calendar, census *overload.Census) (*overload.Shares, [][]report.Site) {
+// fleet enters resolvers that all start in one second, and again in any cycles.
+func (c *census) fleet(demand overload.Demand, count int, at int64, cycles ...population.Cycle) {
+	c.steady(demand, count)
+	for range count {
+		c.Spell(&c.member, spellOf(demand.Class, keyset.Span{From: at, To: c.calendar.End}, cycles...))
+	}
+}
+
+func spellOf(class overload.Class, span keyset.Span, cycles ...population.Cycle) *overload.Spell {
+	restarts, period := &population.Restarts{Cycles: cycles}, int64(class.Period)
+	answer := overload.Answer{Site: class.Home, Way: overload.OverUDP}
+	return &overload.Spell{
+		Span: span, Class: class, Restarts: restarts, Restart: restarts.NextOfCycles(span.From + 1),
+		Opening: overload.Opening{Answer: answer, Regular: true, Start: true},
+		Runs:    [2]overload.Run{{Answer: answer, First: span.From + period, Period: period, End: span.To}},
+	}
+}
+
+func solve(t *testing.T, calendar *overload.Calendar, count *overload.Count) (*overload.Shares, [][]report.Site) {
 	t.Helper()
-	shares, loads, err := overload.Solve(t.Context(), calendar, census)
+	solution, err := overload.Solve(t.Context(), calendar, count)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return shares, loads
+	return solution.Shares, solution.Loads
 }
 
 func shareAt(shares *overload.Shares, site int, second int64) float64 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
@@ -13,7 +12,7 @@ import (
 
 // gauge turns ticks into the reports' figures of load.
 type gauge struct {
-	timeline *keyset.Timeline
+	timeline *Calendar
 	// phases holds those that are over.
 	phases [][]report.Site
 	meters [][keyset.Transports]meter
@@ -27,25 +26,26 @@ type meter struct {
 	measured                   bool
 	capacity, threshold        float64
 	peak, needed, sustained    float64
-	peakAt                     int64
+	peakAt, neededAt           int64
 	overloaded, saturated      int64
 	dailyOffered, dailyDropped []float64
 	bursts                     []burst
 	// ticks holds those of the last burst, and peakTicks those of the one with the peak.
-	ticks, peakTicks []sample
+	ticks, peakTicks []reading
 }
 
 type burst struct {
 	keyset.Span
 	peak, dropped float64
+	peakAt        int64
 }
 
-type sample struct {
+type reading struct {
 	keyset.Span
 	offered float64
 }
 
-func newGauge(t *keyset.Timeline) *gauge {
+func newGauge(t *Calendar) *gauge {
 	return &gauge{timeline: t, meters: make([][keyset.Transports]meter, len(t.Sites)), sustained: make(load, len(t.Sites)), random: make(load, len(t.Sites))}
 }
 
@@ -72,13 +72,24 @@ func (g *gauge) measure(tick keyset.Span, offered, capacity load, services []ser
 			}
 			random := g.random[site][transport]
 			dropped := excess(limit, load, random)
-			m.needed = max(m.needed, load+headroom(random))
-			m.add(sample{tick, load}, dropped, load > threshold || dropped > 0, g.phase().From)
+			weight := g.timeline.census.weight(site, tick.From)
+			if needed := enough(load, random+sustained+times(weight-1, load/4)); needed > m.needed {
+				m.needed, m.neededAt = needed, tick.From
+			}
+			m.add(reading{tick, load}, dropped, load > threshold || dropped > 0, g.phase().From)
 		}
 	}
 }
 
-func (m *meter) add(s sample, dropped float64, inBurst bool, phaseStart int64) {
+// enough returns a capacity that a load with some variance passes in one second of a hundred million at most.
+func enough(load, variance float64) float64 {
+	if load == 0 {
+		return 0
+	}
+	return load + times(5.6, math.Sqrt(variance)) + fewestInSurge
+}
+
+func (m *meter) add(s reading, dropped float64, inBurst bool, phaseStart int64) {
 	const lull = 15 * input.Minute
 	for from := s.From; from < s.To; {
 		day := int((from - phaseStart) / input.Day)
@@ -103,6 +114,9 @@ func (m *meter) add(s sample, dropped float64, inBurst bool, phaseStart int64) {
 		m.bursts, m.ticks = append(m.bursts, burst{Span: s.Span}), nil
 	}
 	b := &m.bursts[len(m.bursts)-1]
+	if s.offered > b.peak {
+		b.peakAt = s.From
+	}
 	b.To, b.peak, b.dropped = s.To, max(b.peak, s.offered), b.dropped+times(dropped, float64(s.To-s.From))
 	if m.ticks = append(m.ticks[max(len(m.ticks)-beforePeak-afterPeak, 0):], s); b.Contains(m.peakAt) && s.From < m.peakAt+afterPeak {
 		m.peakTicks = m.ticks
@@ -127,10 +141,6 @@ func (g *gauge) endPhase() {
 	clear(g.meters)
 }
 
-func (g *gauge) time(second int64) time.Time {
-	return time.Unix(g.timeline.Start.Unix()+second, 0).UTC()
-}
-
 func rounded(x float64) int64 { return int64(math.Round(x)) }
 
 func (g *gauge) read(site int, transport keyset.Transport) report.Load {
@@ -140,9 +150,12 @@ func (g *gauge) read(site int, transport keyset.Transport) report.Load {
 		m.capacity, m.peakAt = float64(capacity), phase.From
 	}
 	l := report.Load{
-		Needed: int64(math.Ceil(m.needed)), Threshold: rounded(m.threshold), Peak: int64(math.Ceil(m.peak)), PeakAt: g.time(m.peakAt), PeakExact: m.peakTicks != nil,
+		Needed: int64(math.Ceil(m.needed)), Threshold: rounded(m.threshold), Peak: int64(math.Ceil(m.peak)), PeakAt: g.timeline.time(m.peakAt), PeakExact: m.peakTicks != nil,
 		OverloadedSeconds: m.overloaded, Sustained: rounded(m.sustained), SaturatedSeconds: m.saturated,
 		Daily: make([]int64, (phase.To-phase.From+input.Day-1)/input.Day),
+	}
+	if l.Needed > 0 {
+		l.NeededAt = g.timeline.time(m.neededAt)
 	}
 	if m.capacity < float64(keyset.Unlimited) {
 		l.Capacity = new(int64(m.capacity))
@@ -158,7 +171,7 @@ func (g *gauge) read(site int, transport keyset.Transport) report.Load {
 	}
 	if m.peakTicks != nil {
 		from := max(m.peakAt-beforePeak, m.peakTicks[0].From)
-		l.BusiestFrom, l.Busiest = g.time(from), make([]int64, min(m.peakAt+afterPeak, m.peakTicks[len(m.peakTicks)-1].To)-from)
+		l.BusiestFrom, l.Busiest = g.timeline.time(from), make([]int64, min(m.peakAt+afterPeak, m.peakTicks[len(m.peakTicks)-1].To)-from)
 		for _, s := range m.peakTicks {
 			for at := max(s.From, from); at < min(s.To, from+int64(len(l.Busiest))); at++ {
 				l.Busiest[at-from] = int64(math.Ceil(s.offered))
@@ -174,13 +187,13 @@ func (g *gauge) listBursts(bursts []burst) (listed []report.Burst, more *report.
 	const mostListed = 12
 	slices.SortStableFunc(bursts, func(a, b burst) int { return cmp.Or(cmp.Compare(b.dropped, a.dropped), cmp.Compare(b.peak, a.peak)) })
 	for i, b := range bursts {
-		one := report.Burst{From: g.time(b.From), Seconds: b.To - b.From, Peak: int64(math.Ceil(b.peak)), Dropped: rounded(b.dropped)}
+		one := report.Burst{From: g.timeline.time(b.From), Seconds: b.To - b.From, Peak: int64(math.Ceil(b.peak)), PeakAt: g.timeline.time(b.peakAt), Dropped: rounded(b.dropped)}
 		if i < mostListed {
 			listed = append(listed, one)
 			continue
 		}
 		more = cmp.Or(more, new(report.Bursts))
-		*more = report.Bursts{Count: more.Count + 1, Seconds: more.Seconds + one.Seconds, Peak: max(more.Peak, one.Peak), Dropped: more.Dropped + one.Dropped}
+		more.AddOne(one)
 	}
 	slices.SortFunc(listed, func(a, b report.Burst) int { return a.From.Compare(b.From) })
 	return listed, more

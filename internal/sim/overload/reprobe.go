@@ -12,15 +12,15 @@ type reprobes struct {
 }
 
 // addReprobeClasses adds the two classes, without members, that a class's reprobes belong to. It adds none if its probes have jitter.
-func (s *solver) addReprobeClasses(i int, empty []level) {
+func (s *solver) addReprobeClasses(i int) {
 	c := s.classes[i].Class
 	if c.Jitter > 0 || c.Probes.Jitter > 0 || c.Grace == 0 && c.Probes.Period == 0 {
 		return
 	}
 	s.classes[i].reprobing = len(s.classes)
 	s.classes = append(s.classes,
-		class{Class: Class{Route: c.Route, Period: max(c.Period, c.Probes.Period), Pause: c.Probes.Pause}, levels: empty},
-		class{Class: Class{Route: c.Route, Period: c.Period + c.Grace + int32(c.Budget()), Pause: c.Pause}, levels: empty})
+		class{source: source{Class: Class{Route: c.Route, Period: max(c.Period, c.Probes.Period), Pause: c.Probes.Pause, Loss: c.Loss}}},
+		class{source: source{Class: Class{Route: c.Route, Period: c.Period + c.Grace + int32(c.Budget()), Pause: c.Pause, Loss: c.Loss}}})
 }
 
 // reprobe has some of a wave, whose probes failed in a tick, probe again as one.

@@ -162,3 +162,29 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 
 // fewCycles is so few fetches and pauses that they are played one by one.
 const fewCycles = 2
+
+// answerer draws which of a route's tries was the one that got through in a second, and where.
+func (s *Shares) answerer(r *Route, at int64, key draw.Key) Answer {
+	var row Row
+	s.At(at, &row)
+	key = draw.Key(key.At(at))
+	missed, _ := row.round(r, 0, nil)
+	left, untried := times(float64(key.At(0)>>32)/(1<<32), 1-missed), 1.0
+	answer := Answer{Site: r.Home, Way: OverUDP}
+	for try := 0; try < int(r.Tries) && left > 0; try++ {
+		way := r.Way(try, int(row.services[r.Home].bytes))
+		total, _ := row.elsewhere(r, try, way)
+		for site := range row.sites {
+			weight, share := row.weight(r, site, way)
+			chance := times(float64(weight), share.chance()) / float64(max(total, 1))
+			if total == 0 {
+				chance = times(float64(bit(site == int(r.Home))), row.Share(site, way).chance())
+			}
+			if left > 0 && chance > 0 {
+				answer, left = Answer{Site: uint8(site), Way: r.Way(try, 0)}, left-times(untried, chance)
+			}
+		}
+		untried = times(untried, 1-row.send(r, try, 0, nil))
+	}
+	return answer
+}

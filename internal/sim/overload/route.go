@@ -73,10 +73,10 @@ type service struct {
 
 // Row is what every site does for some time.
 type Row struct {
-	// Until is when any of it may next change.
-	Until    int64
-	services []service
-	sites    []keyset.Site
+	// From is when any of it last changed, and Until when it next may.
+	From, Until int64
+	services    []service
+	sites       []keyset.Site
 }
 
 // Share returns the part of the tries of one way that get their reply from a site.
@@ -172,3 +172,43 @@ func (row *Row) round(r *Route, rate float64, offered load) (missed, busy float6
 	}
 	return missed, busy
 }
+
+// flood offers the queries of a source that heeds no answer. Each round of its Tries begins at home, and goes
+// through the sites in their order. A query for a site that is out goes where a second try from there would.
+func (row *Row) flood(s *source, rate float64, offered load) {
+	if s.kind == secondTries {
+		row.send(&s.Route, 1, rate, offered)
+		return
+	}
+	route, each := s.Route, rate/float64(s.Tries)
+	for range s.Tries {
+		row.sendAround(&route, each, offered)
+		for next := true; next; next = route.Home != s.Home && row.sites[route.Home].Share == 0 {
+			route.Home = uint8((int(route.Home) + 1) % len(row.sites))
+		}
+	}
+}
+
+// sendAround offers queries that go to another site only if home is out of service.
+func (row *Row) sendAround(r *Route, rate float64, offered load) {
+	try := 0
+	if row.Share(int(r.Home), OverUDP) == Out {
+		try = 1
+	}
+	direct := *r
+	direct.TCPFrom = 0
+	row.send(&direct, try, rate, offered)
+}
+
+// cutsOff reports whether none of the sites that a route may ask is in service.
+func (row *Row) cutsOff(r *Route) bool {
+	way := r.Way(0, int(row.services[r.Home].bytes))
+	if row.Share(int(r.Home), way) != Out {
+		return false
+	}
+	total, _ := row.elsewhere(r, 1, way)
+	return total == 0 || r.Tries == 1
+}
+
+// lasts reports whether the row is too long for the seconds of a fetch's tries to matter.
+func (row *Row) lasts() bool { return row.Until-row.From > sharpSeconds }

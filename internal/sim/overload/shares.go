@@ -57,11 +57,53 @@ func (s *Shares) finish(end int64) *Shares {
 	return s
 }
 
+// Alone returns the shares of a root that nobody else is asking: it answers whenever it has any capacity.
+func Alone(t *keyset.Timeline) *Shares { return fixedShares(t, Refused) }
+
+// fixedShares returns shares that no load moves. A transport with no capacity at all has the one given.
+func fixedShares(t *keyset.Timeline, withoutCapacity Share) *Shares {
+	s, row, capacity := &Shares{timeline: t}, make([]service, len(t.Sites)), make(load, len(t.Sites))
+	for now := int64(0); now < t.End; {
+		until, phase := followPlan(t, now, row, capacity), t.Phases[t.PhaseAt(now)]
+		for site := range row {
+			for transport, share := range row[site].shares {
+				if share != Out && capacity[site][transport] == 0 {
+					row[site].shares[transport] = withoutCapacity
+				}
+			}
+		}
+		s.add(now, row, now == phase.From)
+		now = min(until, phase.To)
+		clear(row)
+	}
+	return s.finish(t.End)
+}
+
+// followPlan takes each site's capacity, outages and size of reply from the timeline, and returns until when they hold.
+func followPlan(t *keyset.Timeline, now int64, row []service, capacity load) (unchanged int64) {
+	unchanged = keyset.Never
+	for i := range t.Sites {
+		set, until := t.Served(i, now)
+		row[i].bytes, unchanged = uint32(t.Sets[set].Bytes), min(unchanged, until)
+		for transport := range keyset.Transports {
+			most, changes := t.Sites[i].CapacityAt(transport, now)
+			out, ends := keyset.Within(t.Sites[i].Outages[transport], now)
+			capacity[i][transport], unchanged = float64(most), min(unchanged, changes, ends)
+			if share := &row[i].shares[transport]; out {
+				*share = Out
+			} else if *share == Out {
+				*share = All
+			}
+		}
+	}
+	return unchanged
+}
+
 // At fills in the row of a second that is not negative.
 func (s *Shares) At(second int64, row *Row) {
 	last := len(s.from) - 1
 	if second >= int64(s.from[last]) {
-		*row = Row{Until: keyset.Never, services: s.row(last), sites: s.timeline.Sites}
+		*row = Row{From: int64(s.from[last]), Until: keyset.Never, services: s.row(last), sites: s.timeline.Sites}
 		return
 	}
 	block := second >> blockBits
@@ -81,7 +123,7 @@ func (s *Shares) At(second int64, row *Row) {
 }
 
 func (s *Shares) fill(i int, row *Row) {
-	row.Until, row.services, row.sites = int64(s.from[i+1]), s.row(i), s.timeline.Sites
+	*row = Row{From: int64(s.from[i]), Until: int64(s.from[i+1]), services: s.row(i), sites: s.timeline.Sites}
 }
 
 // The stored form of one phase's shares, in varints:

@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,9 +13,17 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// Solve follows a census through time. It returns the shares, and each phase's load by site.
-// Nothing in a phase depends on a later one.
-func Solve(ctx context.Context, calendar *Calendar, census *Census) (*Shares, [][]report.Site, error) {
+// Solution is what Solve finds.
+type Solution struct {
+	Shares *Shares
+	// Loads is indexed by phase, then by site.
+	Loads [][]report.Site
+	// Unconfirmed holds the times in which the rule is known to be hopeful.
+	Unconfirmed []report.Unconfirmed
+}
+
+// Solve follows a census through time. Nothing in a phase depends on a later one.
+func Solve(ctx context.Context, calendar *Calendar, census *Count) (Solution, error) {
 	actual := newSolver(calendar, census.sorted())
 	// What a site would have needed is the peak of the same plan with capacity to spare.
 	ample := actual.withoutLimits()
@@ -22,24 +31,17 @@ func Solve(ctx context.Context, calendar *Calendar, census *Census) (*Shares, []
 	group.Go(func() error { return actual.run(ctx) })
 	group.Go(func() error { return ample.run(ctx) })
 	if err := group.Wait(); err != nil {
-		return nil, nil, err
+		return Solution{}, err
 	}
 	loads := actual.gauge.phases
 	for phase, sites := range ample.gauge.phases {
 		for i, site := range sites {
-			loads[phase][i].UDP.Needed, loads[phase][i].TCP.Needed = site.UDP.Needed, site.TCP.Needed
+			udp, tcp := &loads[phase][i].UDP, &loads[phase][i].TCP
+			udp.Needed, udp.NeededAt = site.UDP.Needed, site.UDP.NeededAt
+			tcp.Needed, tcp.NeededAt = site.TCP.Needed, site.TCP.NeededAt
 		}
 	}
-	return actual.shares.finish(calendar.End), loads, nil
-}
-
-// Alone returns the shares of a root that nobody else is asking: it answers whenever it is in service.
-func Alone(t *keyset.Timeline) *Shares {
-	s := newSolver(NewCalendar(t), new(Census))
-	for s.now < t.End {
-		s.tick()
-	}
-	return s.shares.finish(t.End)
+	return Solution{actual.shares.finish(calendar.End), loads, actual.lasting}, nil
 }
 
 // solver plays ticks, in each of which the shares are constant. A tick is one second
@@ -48,14 +50,19 @@ type solver struct {
 	calendar *Calendar
 	classes  []class
 	routes   []*route
-	// steady is the regular fetches in a second, by bin and home site.
-	steady  []float64
+	// steady is the regular fetches in a second by home site, and steadyByBin the same by the calendar's bins.
+	steady, steadyByBin []float64
+	// changes holds those of the levels that are to come. They take effect at the next of the edges.
+	changes []sourceChange
+	edges   []int64
+	floods  []*class
+	busy    []*class
+	lasting []report.Unconfirmed
 	surges  []surge
 	limited bool
 
 	// stride is how long a tick may be while anything is dropped, and lastTick how long the last one was.
 	now, stride, lastTick int64
-	bin                   int
 	// row and capacity hold what the sites do, and unchanged until when the plan leaves that so.
 	row       Row
 	capacity  load
@@ -77,64 +84,105 @@ type route struct {
 	Route
 	// fetches is their rate of whole fetches, missed the chance that one goes unanswered, and busy the mean seconds that it takes.
 	fetches, missed, busy float64
-	queries               float64
+	// loss is as in a Class.
+	loss float64
+	// asked is what the users of those who are failing add to their tries.
+	asked float64
 	// classes holds those with a Period, and steady their part of the fetches. While settled is set, all are calm and that holds.
 	classes []*class
 	steady  float64
 	settled bool
 }
 
-func newSolver(calendar *Calendar, census *Census) *solver {
-	sites := len(calendar.Sites)
-	s := &solver{calendar: calendar, limited: true, steady: make([]float64, calendar.bins()*sites)}
-	for i, c := range census.classes {
-		levels := census.levels[i]
-		for bin := range calendar.bins() {
-			levels[bin+1].add(levels[bin])
-		}
-		s.classes = append(s.classes, class{Class: c, levels: levels})
+func newSolver(calendar *Calendar, census *Count) *solver {
+	s := &solver{calendar: calendar, limited: true, changes: census.allChanges()}
+	for _, source := range census.sources {
+		s.classes = append(s.classes, class{source: source})
 	}
-	empty := make([]level, calendar.bins()+1)
-	for i, c := range census.classes {
-		s.addReprobeClasses(i, empty)
+	for i, c := range census.sources {
+		if c.kind != fetches {
+			continue
+		}
+		s.addReprobeClasses(i)
 		if p := c.Probes; p.Period > 0 {
-			probes := class{Class: Class{Route: c.Route, Period: p.Period, Jitter: p.Jitter, Pause: p.Pause}, probesOnly: true}
-			probes.levels = s.classes[i].levels
+			probes := Class{Route: c.Route, Period: p.Period, Jitter: p.Jitter, Pause: p.Pause, Loss: c.Loss}
 			s.classes[i].beside = len(s.classes)
-			s.classes = append(s.classes, probes)
+			s.classes = append(s.classes, class{source: source{Class: probes}, probesOnly: true})
 		}
 	}
-	for i := range s.classes {
-		if c := &s.classes[i]; c.Period > 0 {
-			for bin := range calendar.bins() {
-				s.steady[bin*sites+int(c.Home)] += c.levels[bin].members.perSecond() / float64(c.Period)
-			}
-		}
-	}
+	s.findEdges()
 	s.surges = s.findSurges(census.allSeries)
 	s.prepare()
 	return s
 }
 
+// findEdges chooses when the levels change: at each bin of the calendar, and as soon as a site's has moved much.
+func (s *solver) findEdges() {
+	sites, changes := len(s.calendar.Sites), s.changes
+	steady, load, moved := make([]float64, sites), make([]float64, sites), make([]float64, sites)
+	for bin := range s.calendar.bins() {
+		from, to := s.calendar.edges[bin], s.calendar.edges[bin+1]
+		capacities, _ := leastCapacities(s.calendar.Timeline, from)
+		s.edges = append(s.edges, from)
+		clear(moved)
+		for len(changes) > 0 && int64(changes[0].at) < to {
+			at, much := changes[0].at, false
+			for ; len(changes) > 0 && changes[0].at == at; changes = changes[1:] {
+				c := &s.classes[changes[0].source]
+				rate := changes[0].queries.perSecond()
+				if c.kind == fetches {
+					rate = times(changes[0].members.perSecond(), c.fetchRate(0))
+					steady[c.Home] += rate
+				}
+				load[c.Home], moved[c.Home] = load[c.Home]+rate, moved[c.Home]+rate
+				room := min(load[c.Home]/8, float64(capacities[c.Home])/256)
+				much = much || math.Abs(moved[c.Home]) > nobody+max(load[c.Home]/64, room)
+			}
+			if much && int64(at) > from {
+				s.edges = append(s.edges, int64(at))
+			}
+			if much || int64(at) == from {
+				clear(moved)
+			}
+			if int64(at) == from && len(s.steadyByBin) == bin*sites {
+				s.steadyByBin = append(s.steadyByBin, steady...)
+			}
+			if len(s.steadyByBin) == bin*sites {
+				s.steadyByBin = append(s.steadyByBin, s.steadyByBin[max(bin-1, 0)*sites:]...)
+				s.steadyByBin = append(s.steadyByBin, make([]float64, (bin+1)*sites-len(s.steadyByBin))...)
+			}
+		}
+		if len(s.steadyByBin) == bin*sites {
+			s.steadyByBin = append(s.steadyByBin, steady...)
+		}
+	}
+	s.edges = append(s.edges, s.calendar.End)
+}
+
 func (s *solver) prepare() {
 	sites := s.calendar.Sites
-	s.bin, s.stride = -1, 1
-	routes := map[Route]*route{}
+	s.stride, s.steady = 1, make([]float64, len(sites))
+	routes := map[Class]*route{}
 	for i := range s.classes {
 		c := &s.classes[i]
-		if c.route = routes[c.Route]; c.route == nil {
-			c.route = &route{Route: c.Route}
-			routes[c.Route], s.routes = c.route, append(s.routes, c.route)
+		if c.kind != fetches {
+			s.floods = append(s.floods, c)
+			continue
+		}
+		key := Class{Route: c.Route, Loss: c.Loss}
+		if c.route = routes[key]; c.route == nil {
+			c.route = &route{Route: c.Route, loss: c.loss()}
+			routes[key], s.routes = c.route, append(s.routes, c.route)
 		}
 	}
 	s.row = Row{services: make([]service, len(sites)), sites: sites}
 	s.capacity, s.offered = make(load, len(sites)), make(load, len(sites))
-	s.shares, s.gauge = &Shares{timeline: s.calendar.Timeline}, newGauge(s.calendar.Timeline)
+	s.shares, s.gauge = &Shares{timeline: s.calendar.Timeline}, newGauge(s.calendar)
 }
 
 // withoutLimits returns a copy, of a solver that has not begun, whose sites have no limits.
 func (s *solver) withoutLimits() *solver {
-	other := &solver{calendar: s.calendar, classes: slices.Clone(s.classes), steady: s.steady, surges: s.surges}
+	other := &solver{calendar: s.calendar, classes: slices.Clone(s.classes), changes: s.changes, edges: s.edges, surges: s.surges}
 	other.prepare()
 	return other
 }
@@ -158,71 +206,102 @@ func (s *solver) run(ctx context.Context) error {
 }
 
 func (s *solver) tick() {
-	newBin := s.now == s.calendar.edges[s.bin+1]
+	newBin := s.now == s.edges[0]
 	if newBin {
 		s.enterBin()
 	}
 	if s.now == s.unchanged {
 		s.followPlan()
 	}
-	until := min(s.calendar.edges[s.bin+1], s.unchanged, s.admitArrivals())
+	until := min(s.edges[0], s.unchanged, s.admitArrivals())
 	until = min(until, s.now+s.share(s.addUpFetches()))
 
 	tick := keyset.Span{From: s.now, To: until}
 	s.shares.add(s.now, s.row.services, newBin && s.calendar.Phases[s.calendar.PhaseAt(s.now)].From == s.now)
-	s.gauge.measure(tick, s.offered, s.capacity, s.row.services, s.steadyNow())
+	s.gauge.measure(tick, s.offered, s.capacity, s.row.services, s.steady)
+	s.noteLasting(tick)
 	s.advance(tick)
 	s.now, s.lastTick = until, until-s.now
 }
 
-func (s *solver) steadyNow() []float64 {
-	sites := len(s.calendar.Sites)
-	return s.steady[s.bin*sites:][:sites]
-}
-
 func (s *solver) enterBin() {
-	s.bin++
-	for _, r := range s.routes {
-		r.queries, r.classes, r.settled = 0, r.classes[:0], false
+	s.edges = s.edges[1:]
+	for ; len(s.changes) > 0 && int64(s.changes[0].at) <= s.now; s.changes = s.changes[1:] {
+		c := &s.classes[s.changes[0].source]
+		c.level = c.level.plus(s.changes[0].level)
+		if c.beside != 0 {
+			s.classes[c.beside].level = level{members: c.level.members, restarts: c.level.restarts}
+		}
 	}
+	for _, r := range s.routes {
+		r.classes, r.settled = r.classes[:0], false
+	}
+	clear(s.steady)
+	s.busy = s.busy[:0]
 	for i := range s.classes {
 		c := &s.classes[i]
-		level := c.levels[s.bin]
-		if c.members = level.members.perSecond(); c.Period > 0 && (c.members > 0 || c.held > 0 || !c.calm()) {
-			c.route.classes = append(c.route.classes, c)
-		}
-		if c.probesOnly {
+		if c.kind != fetches {
 			continue
 		}
-		if c.Period > 0 {
+		c.members = c.level.members.perSecond()
+		if c.members > 0 || c.held > 0 || !c.calm() {
+			c.route.classes = append(c.route.classes, c)
+		}
+		s.steady[c.Home] += c.members / float64(c.Period)
+		if !c.probesOnly {
 			// A restart adds half a fetch, or a whole one if it comes sooner than the next would have.
-			restarts := level.restarts.perSecond()
+			restarts := c.level.restarts.perSecond()
 			c.restarting = max(times(restarts, 0.5), restarts-c.members/float64(c.Period))
 		}
-		c.route.queries += level.queries.perSecond()
+		if c.members > 0 {
+			c.asking = c.level.queries.perSecond() / c.members
+		}
+		if c.asking > 0 {
+			s.busy = append(s.busy, c)
+		}
 	}
 }
 
-// followPlan takes each site's capacity, outages and size of reply from the timeline.
 func (s *solver) followPlan() {
-	s.unchanged = keyset.Never
-	for i := range s.calendar.Sites {
-		site, now := &s.calendar.Sites[i], &s.row.services[i]
-		set, until := s.calendar.Served(i, s.now)
-		now.bytes, s.unchanged = uint32(s.calendar.Sets[set].Bytes), min(s.unchanged, until)
-		for transport := range keyset.Transports {
-			capacity, changes := site.CapacityAt(transport, s.now)
-			out, ends := keyset.Within(site.Outages[transport], s.now)
-			s.unchanged = min(s.unchanged, changes, ends)
-			if s.capacity[i][transport] = float64(capacity); !s.limited {
-				s.capacity[i][transport] = float64(keyset.Unlimited)
-			}
-			if share := &now.shares[transport]; out && *share != Out {
-				*share, s.stride = Out, 1
-			} else if !out && *share == Out {
-				*share, s.stride = All, 1
+	s.unchanged, s.stride = followPlan(s.calendar.Timeline, s.now, s.row.services, s.capacity), 1
+	for site := 0; !s.limited && site < len(s.capacity); site++ {
+		s.capacity[site] = [keyset.Transports]float64{float64(keyset.Unlimited), float64(keyset.Unlimited)}
+	}
+}
+
+// noteLasting finds the times in which those who pause for a fixed time are taken to pause at random.
+func (s *solver) noteLasting(tick keyset.Span) {
+	var waiting [plan.MaxSites]float64
+	for _, r := range s.routes {
+		for _, c := range r.classes {
+			if r.missed > 0 && c.Pause >= LongPause {
+				waiting[c.Home] += c.waiting
 			}
 		}
+	}
+	for _, w := range s.waves {
+		if c := w.class; c.route.missed > 0 && c.Pause >= LongPause {
+			waiting[c.Home] += w.waiting
+		}
+	}
+	for site, service := range s.row.services {
+		if waiting[site] < 1 {
+			continue
+		}
+		at, last := s.calendar.time(tick.From), len(s.lasting)-1
+		if last >= 0 && s.lasting[last].At.Unix()-s.calendar.Start.Unix() >= s.calendar.Phases[s.calendar.PhaseAt(tick.From)].From {
+			s.lasting[last].Seconds = s.calendar.time(tick.To).Unix() - s.lasting[last].At.Unix()
+			return
+		}
+		transport := keyset.UDP
+		if service.shares[keyset.TCP] < service.shares[keyset.UDP] {
+			transport = keyset.TCP
+		}
+		s.lasting = append(s.lasting, report.Unconfirmed{
+			Kind: report.LastingOverload, Site: s.calendar.Sites[site].Name, Transport: transportNames[transport],
+			At: at, Seconds: tick.To - tick.From,
+		})
+		return
 	}
 }
 
@@ -271,7 +350,7 @@ func (s *solver) admitArrivals() (until int64) {
 		if w.sharp, w.lastArrival = w.sharp || a.To-a.From <= sharpSeconds && rate >= nobody, a.To; a.retry {
 			w.retrying += rate
 		} else {
-			w.arriving, w.lastFresh, w.starting = w.arriving+rate, a.To, !a.echo
+			w.arriving, w.lastFresh, w.starting = w.arriving+rate, a.To, !a.echo && !w.resumed
 			w.probes = !w.starting && w.class.Grace > 0 && !w.lapsing
 		}
 		until = min(until, a.To)
@@ -297,7 +376,13 @@ func (s *solver) addUpFetches() (longest int64) {
 				r.steady, r.settled, longest = r.steady+fetches, r.settled && c.calm(), min(longest, most)
 			}
 		}
-		r.fetches = r.steady
+		r.fetches, r.asked = r.steady, 0
+		for i := 0; !r.settled && i < len(r.classes); i++ {
+			r.asked += times(r.classes[i].asking, r.classes[i].waiting)
+		}
+	}
+	for _, c := range s.busy {
+		c.route.asked += times(c.asking, max(c.unserved, 0))
 	}
 	for _, w := range s.waves {
 		c, fetches := w.class, &w.class.route.fetches
@@ -367,20 +452,25 @@ func (s *solver) share(longest int64) int64 {
 // offer adds up the load on each site under the present shares.
 func (s *solver) offer() {
 	clear(s.offered)
-	for _, r := range s.routes {
-		if r.queries > 0 {
-			// These go to another site only if home is out of service.
-			try := 0
-			if s.row.Share(int(r.Home), OverUDP) == Out {
-				try = 1
-			}
-			s.row.send(&r.Route, try, r.queries, s.offered)
+	for _, c := range s.floods {
+		if c.level.queries > 0 {
+			s.row.flood(&c.source, c.level.queries.perSecond(), s.offered)
 		}
 	}
 	copy(s.gauge.sustained, s.offered)
 	for _, r := range s.routes {
-		if len(r.classes) > 0 || r.fetches > 0 {
-			r.missed, r.busy = s.row.round(&r.Route, r.fetches, s.offered)
+		if len(r.classes) == 0 && r.fetches == 0 {
+			continue
+		}
+		r.missed, r.busy = s.row.round(&r.Route, r.fetches, s.offered)
+		if r.missed == 1 && s.row.cutsOff(&r.Route) {
+			r.missed, r.busy = 0, 0 // The census has all that an outage does.
+		}
+		if r.asked > 0 {
+			s.row.sendAround(&r.Route, r.asked, s.offered)
+		}
+		for try, lost := 1, r.loss; lost > 0 && try < int(r.Tries); try, lost = try+1, times(lost, r.loss) {
+			s.row.send(&r.Route, try, times(r.fetches, lost), s.offered)
 		}
 	}
 	for site, offered := range s.offered {
@@ -406,7 +496,7 @@ const nobody = 0.01
 // advance moves everybody on by a tick. Those who are answered together come back
 // together, if they are enough to stand out from a site's steady fetches.
 func (s *solver) advance(tick keyset.Span) {
-	seconds, steady := float64(tick.To-tick.From), s.steadyNow()
+	seconds, steady := float64(tick.To-tick.From), s.steady
 	var inStep [plan.MaxSites]float64
 	for _, w := range s.waves {
 		w.advance(&s.row, tick)

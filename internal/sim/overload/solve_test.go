@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/keyset"
 )
 
 // expectShare allows for a share's being rounded down to eight bits.
@@ -23,25 +24,26 @@ func expectShare(t *testing.T, shares *overload.Shares, site int, second int64, 
 
 func TestAFloodGetsTheCapacityOverTheLoad(t *testing.T) {
 	calendar := calendarOf("{name: a, udp_per_second: 100}")
-	census := overload.NewCensus(calendar)
-	flood(census, 80, 0)
-	flood(census, 80, input.Day)
-	shares, loads := solve(t, calendar, census)
+	census := newCensus(calendar)
+	census.flood(80, 0)
+	census.flood(80, input.Day)
+	shares, loads := solve(t, calendar, &census.Count)
 	expectShare(t, shares, 0, input.Day-1, 1)
 	expectShare(t, shares, 0, input.Day, 100.0/160)
 
 	calm, over := loads[0][0].UDP, loads[1][0].UDP
 	got := []int64{calm.Dropped, calm.Needed, over.Offered, over.Dropped, over.Peak, over.Needed, over.Sustained, over.SaturatedSeconds, over.DailyServed[0]}
-	if diff := cmp.Diff([]int64{0, 80, 160 * input.Day, 60 * input.Day, 160, 160, 160, input.Day, 100 * input.Day}, got); diff != "" {
+	// What is needed is the mean, 5.6 times its square root, and 4.
+	if diff := cmp.Diff([]int64{0, 135, 160 * input.Day, 60 * input.Day, 160, 235, 160, input.Day, 100 * input.Day}, got); diff != "" {
 		t.Errorf("figures (-want +got):\n%s", diff)
 	}
 }
 
 func TestABurstLosesTheCapacityInEachTryAndComesBackAfterItsPause(t *testing.T) {
 	calendar := calendarOf("{name: a, udp_per_second: 100}")
-	census := overload.NewCensus(calendar)
-	fleet(census, patient, 1000, 5000)
-	shares, loads := solve(t, calendar, census)
+	census := newCensus(calendar)
+	census.fleet(patient, 1000, 5000)
+	shares, loads := solve(t, calendar, &census.Count)
 	for second, want := range map[int64]float64{
 		4999: 1, 5000: 100.0 / 1000, 5001: 1, 5002: 100.0 / 900, 5004: 100.0 / 800, 5006: 1,
 		5905: 1, 5906: 100.0 / 700, 5908: 100.0 / 600, 6812: 100.0 / 400,
@@ -49,16 +51,16 @@ func TestABurstLosesTheCapacityInEachTryAndComesBackAfterItsPause(t *testing.T) 
 		expectShare(t, shares, 0, second, want)
 	}
 	// The steady load is a small fraction of one query.
-	if load := loads[0][0].UDP; load.Peak < 1000 || load.Peak > 1001 || load.Needed < 1000 || load.Needed > 1001 || !load.PeakExact {
+	if load := loads[0][0].UDP; load.Peak < 1000 || load.Peak > 1001 || load.Needed < 1004 || load.Needed > 1005 || !load.PeakExact {
 		t.Errorf("the peak is %d and the need %d, want 1000", load.Peak, load.Needed)
 	}
 }
 
 func TestSecondTriesGoToAnotherSite(t *testing.T) {
 	calendar := calendarOf("{name: a, udp_per_second: 100}, {name: b, udp_per_second: 300}")
-	census := overload.NewCensus(calendar)
-	fleet(census, patient, 1000, 5000)
-	shares, loads := solve(t, calendar, census)
+	census := newCensus(calendar)
+	census.fleet(patient, 1000, 5000)
+	shares, loads := solve(t, calendar, &census.Count)
 	expectShare(t, shares, 0, 5002, 1)
 	expectShare(t, shares, 1, 5002, 300.0/900)
 	expectShare(t, shares, 0, 5004, 100.0/600)
@@ -70,33 +72,31 @@ func TestSecondTriesGoToAnotherSite(t *testing.T) {
 func TestTheCapacityThatIsNeededDropsNothing(t *testing.T) {
 	run := func(capacity string) (needed, dropped int64) {
 		calendar := calendarOf("{name: a, udp_per_second: " + capacity + "}")
-		census, hourly := overload.NewCensus(calendar), patient
+		census, hourly := newCensus(calendar), patient
 		hourly.Period = 3600
-		fleet(census, hourly, 500, 5000)
-		steady := census.Entry(hourly)
-		census.Steady(&steady, 0, 25*3600)
-		_, loads := solve(t, calendar, census)
+		census.fleet(hourly, 500, 5000)
+		census.steady(hourly, 25*3600)
+		_, loads := solve(t, calendar, &census.Count)
 		return loads[0][0].UDP.Needed, loads[0][0].UDP.Dropped
 	}
-	// The burst, 25 steady fetches, and 1.6 standard deviations of those.
-	const want = 500 + 25 + 8
+	// The burst, 25 steady fetches, 5.6 standard deviations of those, and a clump too small to be followed.
+	const want = 500 + 25 + 28 + 4
 	if needed, dropped := run("100"); needed < want || needed > want+1 || dropped == 0 {
 		t.Errorf("needs %d and drops %d", needed, dropped)
 	}
-	if _, dropped := run("534"); dropped != 0 {
+	if _, dropped := run("558"); dropped != 0 {
 		t.Errorf("drops %d with the capacity that it needs", dropped)
 	}
 }
 
 func TestALaterPhaseChangesNothingInAnEarlierOne(t *testing.T) {
 	calendar := calendarOf("{name: a, udp_per_second: 10}")
-	census := overload.NewCensus(calendar)
-	fleet(census, patient, 1000, input.Day-3)
-	before, loadsBefore := solve(t, calendar, census)
-	flood(census, 50, input.Day)
-	entry := census.Entry(patient)
-	census.InStep(&entry, input.Day+1, 2*input.Day, 0)
-	after, loadsAfter := solve(t, calendar, census)
+	census := newCensus(calendar)
+	census.fleet(patient, 1000, input.Day-3)
+	before, loadsBefore := solve(t, calendar, &census.Count)
+	census.flood(50, input.Day)
+	census.Spell(&census.member, spellOf(patient.Class, keyset.Span{From: input.Day + 1, To: 2 * input.Day}))
+	after, loadsAfter := solve(t, calendar, &census.Count)
 	first, second := calendar.Phases[0].Span, calendar.Phases[1].Span
 	if !bytes.Equal(before.Encode(first), after.Encode(first)) || !cmp.Equal(loadsBefore[0], loadsAfter[0]) {
 		t.Error("the first phase changed")

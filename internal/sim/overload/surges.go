@@ -19,7 +19,7 @@ type surge struct {
 	// series all have a count that is positive, and an end.
 	series []series
 	// sharp is set if they crowd into some seconds of the block, and are not spread over it.
-	sharp bool
+	sharp, resumed bool
 	// rest is the blocks that follow without a break, of a slow surge. One wave stands for them all.
 	rest []surge
 }
@@ -57,7 +57,7 @@ func (s *solver) joinSlowSurges(all []surge) (joined []surge) {
 			continue
 		}
 		from, longest := next.block.From, min(mostSeconds, int64(s.classes[next.class].Period)/4)
-		if i := last[next.class]; ends[next.class] == from && from < joined[i].block.From+longest && s.calendar.PhaseAt(from-1) == s.calendar.PhaseAt(from) {
+		if i := last[next.class]; ends[next.class] == from && joined[i].resumed == next.resumed && from < joined[i].block.From+longest && s.calendar.PhaseAt(from-1) == s.calendar.PhaseAt(from) {
 			joined[i].rest = append(joined[i].rest, next)
 		} else {
 			last[next.class], joined = len(joined), append(joined, next)
@@ -73,8 +73,19 @@ const fewestInSurge = 4
 // chance brings, and more than a few seconds of its steady fetches.
 func (s *solver) standsOut(site int, from, count int64, expected float64) bool {
 	const fewSeconds = 8
-	steady := s.steady[s.calendar.bin(from)*len(s.calendar.Sites)+site]
-	return float64(count) >= fewestInSurge+times(fewSeconds, steady)+times(1.5, expected)
+	steady := s.steadyAt(site, from)
+	return float64(count) >= times(fewestInSurge, s.calendar.census.weight(site, from))+times(fewSeconds, steady)+times(1.5, expected)
+}
+
+func (s *solver) steadyAt(site int, at int64) float64 {
+	return max(s.steadyByBin[s.calendar.bin(at)*len(s.calendar.Sites)+site], 0)
+}
+
+// spikes reports whether the series that start in one second are more than chance brings, given the mean of its block.
+func (s *solver) spikes(site int, at, count int64, mean float64) bool {
+	weight := s.calendar.census.weight(site, at)
+	chance := max(times(5, math.Sqrt(times(weight, mean))), times(2, math.Sqrt(times(weight, s.steadyAt(site, at)))))
+	return float64(count) > times(fewestInSurge-1, weight)+mean+chance
 }
 
 // blockOf returns the block that holds a second. No block reaches beyond its phase.
@@ -85,7 +96,7 @@ func (s *solver) blockOf(second int64) keyset.Span {
 
 // placeOf numbers the block and site of a single series.
 func (s *solver) placeOf(one series) int {
-	return int(one.first/blockSeconds)*len(s.calendar.Sites) + int(s.classes[one.class].Home)
+	return int(one.first/blockSeconds)*len(s.calendar.Sites) + int(s.classes[one.source].Home)
 }
 
 // crowded says of each place whether its single series may stand out. Most are loners, and leaving them out saves sorting them.
@@ -101,7 +112,7 @@ func (s *solver) crowded(all iter.Seq[series]) []bool {
 	for place, count := range counts {
 		from := int64(place/sites) * blockSeconds
 		for at := from; count >= fewestInSurge && at < min(from+blockSeconds, s.calendar.End); at = s.blockOf(at).To {
-			crowded[place] = crowded[place] || s.standsOut(place%sites, at, int64(count), 0)
+			crowded[place] = crowded[place] || s.standsOut(place%sites, at, int64(count), 0) || s.spikes(place%sites, at, int64(count), 0)
 		}
 	}
 	return crowded
@@ -127,6 +138,9 @@ func (s *solver) appendCycleSurges(surges []surge, every int64, changes []series
 	type slot struct {
 		counts []int64
 		series map[series]int64
+		// seconds holds the resolvers by second and site, and most the highest of those that each site has had.
+		seconds map[[2]int32]int64
+		most    []int64
 	}
 	slots, members := map[int64]*slot{}, make([]int64, sites)
 	var used []int64
@@ -137,7 +151,7 @@ func (s *solver) appendCycleSurges(surges []surge, every int64, changes []series
 				break
 			}
 			if offset := (int64(change.first) - turn) / length * length; slots[offset] == nil {
-				slots[offset], used = &slot{make([]int64, sites), map[series]int64{}}, append(used, offset)
+				slots[offset], used = &slot{make([]int64, sites), map[series]int64{}, map[[2]int32]int64{}, make([]int64, sites)}, append(used, offset)
 			}
 		}
 		slices.Sort(used)
@@ -146,14 +160,17 @@ func (s *solver) appendCycleSurges(surges []surge, every int64, changes []series
 			for from := whole.From; from < whole.To; {
 				block := keyset.Span{From: from, To: min(whole.To, s.calendar.Phases[s.calendar.PhaseAt(from)].To)}
 				for ; len(changes) > 0 && int64(changes[0].first) < block.To; changes = changes[1:] {
-					change, home := changes[0], s.classes[changes[0].class].Home
-					here.series[series{first: change.first - int32(turn), class: change.class}] += change.count
+					change, home := changes[0], s.classes[changes[0].source].Home
+					here.series[series{first: change.first - int32(turn), source: change.source}] += change.count
+					second := [2]int32{change.first - int32(turn), int32(home)}
+					here.seconds[second] += change.count
+					here.most[home] = max(here.most[home], here.seconds[second])
 					here.counts[home], members[home] = here.counts[home]+change.count, members[home]+change.count
 				}
 				expected, surging := make([]float64, sites), false
 				for site, count := range here.counts {
 					expected[site] = float64(members[site]*length) / float64(every)
-					surging = surging || s.standsOut(site, from, count, expected[site])
+					surging = surging || s.standsOut(site, from, count, expected[site]) || s.spikes(site, from, min(here.most[site], count), float64(count)/float64(length))
 				}
 				if from = block.To; surging {
 					surges = s.appendSurges(surges, block, s.turnOf(here.series, turn, every, block), expected)
@@ -168,18 +185,12 @@ func (s *solver) appendCycleSurges(surges []surge, every int64, changes []series
 func (s *solver) turnOf(counts map[series]int64, turn, every int64, block keyset.Span) (all []series) {
 	for one, count := range counts {
 		if first := turn + int64(one.first); count > 0 && block.Contains(first) {
-			end := EndOfSeries(first, int64(s.classes[one.class].Period), first+every)
-			all = append(all, series{first: int32(first), end: int32(min(end, s.calendar.End)), class: one.class, count: count})
+			end := min(halfwayAfterLast(first, int64(s.classes[one.source].Period), first+every), first+every)
+			all = append(all, series{first: int32(first), end: int32(min(end, s.calendar.End)), source: one.source, count: count})
 		}
 	}
 	slices.SortFunc(all, compareSeries)
 	return all
-}
-
-// EndOfSeries returns the end of a series that a restart will cut short. It lies
-// halfway between two fetches, where it cannot be confused with either.
-func EndOfSeries(first, period, restart int64) int64 {
-	return min(first+(restart-1-first)/period*period+(period+1)/2, restart)
 }
 
 // appendSurges takes the series of one block, in order. Expected may be nil.
@@ -192,7 +203,7 @@ func (s *solver) appendSurges(surges []surge, block keyset.Span, all []series, e
 	}
 	sums := make([]sum, len(s.calendar.Sites))
 	for _, one := range all {
-		site := &sums[s.classes[one.class].Home]
+		site := &sums[s.classes[one.source].Home]
 		if site.second != int64(one.first) {
 			site.second, site.inSecond = int64(one.first), 0
 		}
@@ -200,24 +211,28 @@ func (s *solver) appendSurges(surges []surge, block keyset.Span, all []series, e
 		site.most = max(site.most, site.inSecond)
 	}
 	for _, one := range all {
-		site := &sums[s.classes[one.class].Home]
+		site := &sums[s.classes[one.source].Home]
 		even := float64(site.count*(int64(one.first)-block.From)) / float64(block.To-block.From)
 		site.skew = max(site.skew, even-float64(site.soFar), float64(site.soFar)-even-float64(site.most))
 		site.soFar += one.count
 	}
-	slices.SortStableFunc(all, func(a, b series) int { return cmp.Compare(a.class, b.class) })
+	slices.SortStableFunc(all, func(a, b series) int {
+		return cmp.Or(cmp.Compare(a.source, b.source), cmp.Compare(bit(a.resumed), bit(b.resumed)))
+	})
 	for n := 0; len(all) > 0; all, n = all[n:], 0 {
-		for n < len(all) && all[n].class == all[0].class {
+		for n < len(all) && all[n].source == all[0].source && all[n].resumed == all[0].resumed {
 			n++
 		}
-		class := &s.classes[all[0].class]
+		class := &s.classes[all[0].source]
 		site, usual := sums[class.Home], 0.0
 		if expected != nil {
 			usual = expected[class.Home]
 		}
-		if mean := float64(site.count) / float64(block.To-block.From); s.standsOut(int(class.Home), block.From, site.count, usual) {
-			sharp := float64(site.most) > 2+mean+times(5, math.Sqrt(mean)) || site.skew > max(times(2, math.Sqrt(float64(site.count))), float64(site.count)/64)
-			surges = append(surges, surge{class: all[0].class, block: block, series: all[:n], sharp: sharp})
+		spike := s.spikes(int(class.Home), block.From, site.most, float64(site.count)/float64(block.To-block.From))
+		if spike || s.standsOut(int(class.Home), block.From, site.count, usual) {
+			weight := s.calendar.census.weight(int(class.Home), block.From)
+			sharp := spike || site.skew > max(times(2, math.Sqrt(times(weight, float64(site.count)))), float64(site.count)/64)
+			surges = append(surges, surge{class: all[0].source, block: block, series: all[:n], sharp: sharp, resumed: all[0].resumed})
 		}
 	}
 	return surges

@@ -15,9 +15,9 @@ const pause = 20
 func waits(t *testing.T, site string, load overload.Rate, from int64) (all []float64) {
 	t.Helper()
 	calendar := calendarOf(site)
-	census := overload.NewCensus(calendar)
-	flood(census, load, 0)
-	shares, _ := solve(t, calendar, census)
+	census := newCensus(calendar)
+	census.flood(load, 0)
+	shares, _ := solve(t, calendar, &census.Count)
 	for i := range uint64(20_000) {
 		all = append(all, float64(shares.Wait(&threeTries, shares.Risks(threeTries), from, keyset.Never, pause, draw.NewKey(i, nil))-from))
 	}

@@ -42,7 +42,9 @@ type wave struct {
 	retry           *arrival
 
 	// starting is set while its fetches are the first after a start. beside is the wave of the Probes that follow.
-	starting bool
+	starting, resumed bool
+	// unserved is its part of its class's.
+	unserved float64
 	beside   *wave
 	// probes is set while its fetches are probes with a Grace. Those that have failed in this tick go to the wave lapse.
 	probes bool
@@ -61,7 +63,7 @@ type wave struct {
 }
 
 // tries is those who began a fetch in one second: a new one, or one more after waiting.
-type tries struct{ fresh, again float64 }
+type tries struct{ fresh, again, repeats float64 }
 
 type ending struct {
 	at    int64
@@ -84,19 +86,17 @@ const sharpSeconds = 32
 
 // begin makes a wave of a surge.
 func (s *solver) begin(first *surge) {
-	w := &wave{class: &s.classes[first.class], began: first.block.From}
-	var restarts Rate
+	w := &wave{class: &s.classes[first.class], began: first.block.From, resumed: first.resumed}
 	for _, part := range append([]surge{*first}, first.rest...) {
 		before := w.left
 		for _, one := range part.series {
-			w.left, restarts = w.left+float64(one.count), restarts+one.restarts
+			w.left += float64(one.count)
 			w.endings = append(w.endings, ending{int64(one.end), float64(one.count)})
 		}
 		if !part.sharp {
 			s.expect(&arrival{Span: part.block, wave: w, rate: (w.left - before) / float64(part.block.To-part.block.From)})
 		}
 	}
-	w.restarts = restarts.perSecond() / w.left
 	slices.SortStableFunc(w.endings, func(a, b ending) int { return cmp.Compare(a.at, b.at) })
 	if w.endings[0].at < s.calendar.End {
 		s.ending.add(w.endings[0].at, w)
@@ -125,7 +125,9 @@ func (s *solver) endSeries(w *wave) {
 	}
 	stay := w.left / before
 	gone := times(w.held-w.waiting, 1-stay)
+	unserved := times(w.unserved, stay)
 	w.dismiss(times(w.waiting, 1-stay))
+	w.noteUnserved(unserved - w.unserved)
 	w.release(max(gone, 0))
 	if b := w.beside; b != nil {
 		b.release(times(b.held, 1-stay))
@@ -153,6 +155,7 @@ func (w *wave) release(amount float64) float64 {
 
 // dismiss has some of those who are waiting go on doing so outside the wave.
 func (w *wave) dismiss(amount float64) {
+	w.noteUnserved(-amount)
 	if w.rejoins != nil {
 		w.waiting -= amount
 		w.rejoins.dismissReprobes(amount)
@@ -164,12 +167,17 @@ func (w *wave) dismiss(amount float64) {
 	}
 }
 
+func (w *wave) noteUnserved(more float64) {
+	more = max(more, -w.unserved)
+	w.unserved, w.class.unserved = w.unserved+more, w.class.unserved+more
+}
+
 // beginTries has those who arrive in this second make their first try.
 func (w *wave) beginTries() {
 	if w.trying == nil {
 		w.trying = make([]tries, w.class.Budget())
 	}
-	w.trying[0], w.inTries = tries{w.arriving, w.retrying}, true
+	w.trying[0], w.inTries = tries{w.arriving, w.retrying, times(w.arriving+w.retrying, w.class.loss())}, true
 }
 
 // beginRetries has those whose pause ends in this second do so too.
@@ -182,7 +190,7 @@ func (w *wave) beginRetries() {
 func (w *wave) offerTries(row *Row, offered load) {
 	for try := range int(w.class.Tries) {
 		if due := w.trying[try*int(w.class.Gap)]; due != (tries{}) {
-			row.send(&w.class.Route, try, due.fresh+due.again, offered)
+			row.send(&w.class.Route, try, due.fresh+due.again+times(due.repeats, float64(min(try, 1))), offered)
 		}
 	}
 }
@@ -201,6 +209,9 @@ func (w *wave) advance(row *Row, tick keyset.Span) {
 	if inTries {
 		lost += w.advanceTries(row)
 	}
+	if !w.probes {
+		w.noteUnserved(lost)
+	}
 	if w.failed, w.unstarted = 0, 0; w.probes {
 		w.failed = lost
 	} else if w.starting {
@@ -214,6 +225,7 @@ func (w *wave) advance(row *Row, tick keyset.Span) {
 		waiting := w.waiting / (1 + times(seconds, 1-missed)/w.class.retryGap())
 		w.waiting, w.relieved = waiting, w.relieved+w.waiting-waiting
 	}
+	w.noteUnserved(-w.relieved)
 	if w.lapsing {
 		w.prompt += w.advanceProbes(missed, seconds)
 	}
@@ -225,7 +237,10 @@ func (w *wave) advanceTries(row *Row) (lost float64) {
 		if due := &w.trying[try*int(w.class.Gap)]; *due != (tries{}) {
 			chance := row.send(&w.class.Route, try, 0, nil)
 			fresh, again := times(due.fresh, chance), times(due.again, chance)
-			w.prompt, w.relieved, *due = w.prompt+fresh, w.relieved+again, tries{due.fresh - fresh, due.again - again}
+			w.prompt, w.relieved, *due = w.prompt+fresh, w.relieved+again, tries{due.fresh - fresh, due.again - again, due.repeats}
+			if try > 0 {
+				due.repeats = times(due.repeats, w.class.loss())
+			}
 		}
 	}
 	last := len(w.trying) - 1
@@ -360,7 +375,7 @@ func (s *solver) comeBack(w *wave, tick keyset.Span, prompt, relieved float64) {
 	// A series of probes begins at a start, and again after a failure.
 	var jittered float64
 	if jitter := int64(c.Jitter); jitter > 0 {
-		if jittered, relieved = relieved, 0; tick.From < w.began+period/2 {
+		if jittered, relieved = relieved, 0; tick.From < w.began+period/2 && !w.resumed {
 			jittered, prompt = jittered+prompt, 0
 		}
 		grid := max(jitter/8, 1)

@@ -11,7 +11,6 @@ import (
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -20,10 +19,9 @@ type Outcome struct {
 	// Records is indexed by resolver, then by phase. Accounts is indexed by resolver, then by behaviour.
 	Records  [][]verdict.Record
 	Accounts [][]resolver.Account
-	Census   *overload.Census
-	Shares   *overload.Shares
-	// Loads is indexed by phase, then by site.
-	Loads  [][]report.Site
+	// Census and Served are the counts of the two passes.
+	Census, Served overload.Count
+	overload.Solution
 	Events int64
 }
 
@@ -33,16 +31,16 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 	if err := s.draw(roster); err != nil {
 		return nil, err
 	}
-	calendar := overload.NewCalendar(timeline)
-	outcome := &Outcome{Census: overload.NewCensus(calendar)}
-	if _, err := s.play(ctx, nil, outcome.Census); err != nil {
+	calendar, outcome := overload.NewCalendar(timeline, roster.Len()), new(Outcome)
+	_, err := s.play(ctx, calendar.Ample, overload.NewCensus(calendar, &outcome.Census))
+	if err != nil {
 		return nil, err
 	}
-	var err error
-	if outcome.Shares, outcome.Loads, err = overload.Solve(ctx, calendar, outcome.Census); err != nil {
+	if outcome.Solution, err = overload.Solve(ctx, calendar, &outcome.Census); err != nil {
 		return nil, err
 	}
-	if outcome.Accounts, err = s.play(ctx, outcome.Shares, nil); err != nil {
+	outcome.Accounts, err = s.play(ctx, outcome.Shares, overload.NewServed(calendar, outcome.Shares, &outcome.Served))
+	if err != nil {
 		return nil, err
 	}
 	for _, accounts := range outcome.Accounts {
@@ -98,8 +96,8 @@ type actor struct {
 }
 
 // play handles every event of every resolver, and returns their accounts.
-func (s *scheduler) play(ctx context.Context, shares *overload.Shares, census *overload.Census) ([][]resolver.Account, error) {
-	accounts, all := s.start(shares, census)
+func (s *scheduler) play(ctx context.Context, shares *overload.Shares, counter overload.Counter) ([][]resolver.Account, error) {
+	accounts, all := s.start(shares, counter)
 	for all.next() < s.world.End {
 		a := all[0].actor
 		now := a.Next()
@@ -124,7 +122,7 @@ func (s *scheduler) play(ctx context.Context, shares *overload.Shares, census *o
 	return accounts, nil
 }
 
-func (s *scheduler) start(shares *overload.Shares, census *overload.Census) (accounts [][]resolver.Account, all queue) {
+func (s *scheduler) start(shares *overload.Shares, counter overload.Counter) (accounts [][]resolver.Account, all queue) {
 	caches := make([]*actor, len(s.resolvers))
 	for _, r := range s.resolvers {
 		accounts = append(accounts, make([]resolver.Account, len(r.Behaviours)))
@@ -132,9 +130,7 @@ func (s *scheduler) start(shares *overload.Shares, census *overload.Census) (acc
 	for rank, at := range s.order {
 		a, r := &actor{rank: rank}, &s.resolvers[at.resolver]
 		around := resolver.Surroundings{World: s.world, Shares: shares, Account: &accounts[at.resolver][at.behaviour]}
-		if at.behaviour == 0 {
-			around.Census = census
-		}
+		around.Counting = resolver.Counting{Counter: counter, Candidate: at.behaviour, Candidates: len(r.Behaviours)}
 		b := &r.Behaviours[at.behaviour]
 		for _, index := range b.Upstreams {
 			var upstream resolver.Upstream

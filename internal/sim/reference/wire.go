@@ -130,12 +130,12 @@ func (w *wire) followUnheeded(now int64) {
 	if !w.loads {
 		return
 	}
-	route, u := w.actor.Unheeded()
-	if u.Home != w.home.rate {
-		w.home = w.replace(w.home, &flood{route: route, rate: u.Home, turns: 1}, now)
+	d := w.actor.Demand()
+	if d.Flood != w.home.rate {
+		w.home = w.replace(w.home, &flood{route: new(d.Route), rate: d.Flood, turns: 1}, now)
 	}
-	if u.InTurn != w.inTurn.rate {
-		w.inTurn = w.replace(w.inTurn, &flood{route: route, rate: u.InTurn, turns: u.Turns}, now)
+	if d.InTurn != w.inTurn.rate {
+		w.inTurn = w.replace(w.inTurn, &flood{route: new(d.Route), rate: d.InTurn, turns: int(d.Turns)}, now)
 	}
 }
 

@@ -73,6 +73,9 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 		r.Timers.Expires = now + lifetime
 		r.Timers.Fetch[Refetch] = Fetch{Due: now + max(lifetime, 1)}
 		c.period, c.jitter = max(p.CappedTTL(r.World.Sets[got.set].TTL), 1), 0
+		if lifetime <= p.RetryWhenFailing && !r.store.Off && !r.hasLeft(&r.World.Sets[got.set], now, 0) {
+			c.period = min(c.period, p.RetryWhenFailing) // Only its tolerance lets the set through.
+		}
 	}
 	if got.set != NoSet && got.upstream != None {
 		c.era = r.World.eraOf[got.set]
@@ -94,7 +97,6 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 				r.cache.ttlEnds = now + lifetime
 			}
 			lifetime = set.Expiration + 1 - r.date(now)
-			r.entry.together = now + lifetime
 		} else { // Only its tolerance lets it through.
 			lifetime = min(lifetime, r.profile.RetryWhenFailing)
 		}

@@ -20,6 +20,8 @@ type Consulted struct {
 	Upstreams bool
 	// ThisSet is set if a key set mattered beyond its keys and measures.
 	ThisSet bool
+	// NewSpell is set if it broke the rhythm that a Counter was told of. Then no earlier event stands for a later one.
+	NewSpell bool
 	// Renewed is set if it cached a set anew, even one that expires when the last did.
 	Renewed bool
 	// Spared is set if it relied on not meeting any of the resolver's Risks, unless its Lots spare it.

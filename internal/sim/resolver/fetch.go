@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -14,11 +15,14 @@ type Fetch struct {
 
 // outcome is how a fetch that is under way will end.
 type outcome struct {
+	began int64
 	// site is where its answer will come from, or trouble why none will. snag is what held up its first try.
 	site          uint8
 	trouble, snag verdict.Cause
 	// drawn is set if that trouble came by chance.
 	drawn bool
+	// overTCP is set if the try that gets through goes straight over TCP.
+	overTCP bool
 }
 
 // Stage is how far a fetch has come.
@@ -77,6 +81,9 @@ func (r *Resolver) fetch(kind Event, now int64) {
 	case got.upstream == None && got.set != NoSet:
 		r.receive(int(end.site), now, &got)
 	}
+	if r.entry.counted && got.set != NoSet && got.upstream == None {
+		r.noteAnswer(kind, now, f.Stage)
+	}
 	f.Stage = Idle
 	r.conclude(kind, now, &got)
 }
@@ -105,11 +112,10 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	}
 	f, set, all := &r.outcomes[kind], &r.World.Sets[got.set], int64(r.route.Tries)
 	first, snag := r.firstToCarry(set, now, got)
-	f.site, f.trouble, f.snag, f.drawn = r.route.Home, verdict.NoCause, snag, false
+	*f = outcome{began: now, site: r.route.Home, overTCP: r.route.Way(int(first), 0) == overload.OverTCP, snag: snag}
 	switch {
 	case first == all:
 		f.trouble = snag
-	case r.Shares == nil:
 	case r.cache.bogus() && !r.usable(got) && (got.upstream != None || r.reachesRoot(now)):
 		// It fails whether or not this reply arrives, and retries too often for one loss to matter.
 		r.losses[kind] = loss{}

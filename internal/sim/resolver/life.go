@@ -34,18 +34,6 @@ type schedules struct {
 	next                     int64
 }
 
-// findRestarts sets the restarts that repeat. A census leaves out those at random that can change nothing
-// but the phase of its timers, which is random anyway. Their own fetches it counts as a rate.
-func (r *Resolver) findRestarts() {
-	const fewTTLs = 8
-	b := r.behaviour
-	r.restarts = b.Restarts
-	if r.Shares == nil && r.Wire == nil && b.State == population.Kept && b.ClockSetAfter == 0 && !b.AnchorRefresh.AtStart &&
-		b.Restarts.MeanGap >= fewTTLs*r.World.Sets[0].TTL {
-		r.restarts.MeanGap = 0
-	}
-}
-
 // Restarts returns the schedule through which Timers.Restart moves.
 func (r *Resolver) Restarts() *population.Restarts { return &r.restarts }
 
@@ -108,9 +96,8 @@ func (r *Resolver) followSchedules(now int64) {
 	case !restarted:
 		return
 	}
-	if r.boot(now); restarted {
-		r.entry.together = now
-	}
+	r.boot(now)
+	r.entry.atRandom = !restarted
 }
 
 // advanceSchedules applies every install up to now, sets whether the resolver is on, and finds the next thing due.

@@ -31,7 +31,6 @@ func (r *Resolver) keepPromises(now int64) {
 	r.life.crashed = false
 	if r.life.on {
 		r.boot(now)
-		r.entry.together = now
 	}
 }
 

@@ -23,7 +23,7 @@ func (r *Resolver) findPath() {
 			r.route.TCPFrom = uint8(p.TCPAfterTimeouts)
 		}
 	}
-	if r.Shares != nil && (len(b.Upstreams) == 0 || b.ForwardFirst) {
+	if len(b.Upstreams) == 0 || b.ForwardFirst {
 		r.risks = r.Shares.Risks(r.route)
 	}
 	r.allLostPPB = b.LossPPB
@@ -128,7 +128,7 @@ func (r *Resolver) tryEach(kind Event, first, now int64, set *keyset.KeySet) int
 			turns, f.drawn = lots, true
 		}
 		if share == overload.All || share > overload.Refused && (waited || overload.Share(lots.At(-1-try)>>32) < share) {
-			f.site = uint8(site)
+			f.site, f.overTCP = uint8(site), way == overload.OverTCP
 			return try
 		}
 		if share != overload.Out {

@@ -41,7 +41,7 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	var lifetime int64
 	if byProbes {
 		lifetime = r.lifetime(now, got, trouble)
-		byProbes, r.entry.together = lifetime >= next.now, keyset.Never
+		byProbes = lifetime >= next.now
 	}
 	switch {
 	case first, byProbes, secure && (c.byProbes || !c.secure() || got.upstream != None && !r.World.eras[c.era].SameKeys(&r.World.Sets[got.set])),
@@ -67,7 +67,7 @@ func (r *Resolver) probeDisplaces(got *reply) bool {
 	return rule == profile.EvictsCache || rule == profile.OverwritesCache && got.set != NoSet
 }
 
-// interval is the time until the next probe: now, and when no signature is about to expire.
+// interval is the time until the next probe: now, and the one that repeats. They differ as a signature nears its end.
 type interval struct{ now, usual int64 }
 
 // refreshInterval is RFC 5011's queryInterval after a validated fetch. It also notes the retryTime (probe_ignores_expiry).
@@ -80,10 +80,12 @@ func (r *Resolver) refreshInterval(now int64, got *reply) interval {
 		r.cache.probeRetry = rfc5011.RetryTime(ttl, keyset.Never)
 		return interval{usual, usual}
 	}
+	left := set.Expiration - r.date(now)
 	if r.hasLeft(set, now, shortest) {
 		r.unrepeatable()
+	} else {
+		usual = r.probeInterval(ttl, left)
 	}
-	left := set.Expiration - r.date(now)
 	r.cache.probeRetry = rfc5011.RetryTime(ttl, left)
 	return interval{r.probeInterval(ttl, left), usual}
 }

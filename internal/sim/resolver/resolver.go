@@ -46,16 +46,15 @@ type Resolver struct {
 
 // Surroundings is what a resolver can see of the rest of a rehearsal, and where its results go.
 type Surroundings struct {
-	World *World
-	// Shares is nil for a network that delivers and answers every query.
+	World  *World
 	Shares *overload.Shares
 	// Wire is nil, unless every try is played by itself.
 	Wire Wire
 	// Upstreams holds its shared caches in the behaviour's order. An opaque one is nil.
 	Upstreams []Upstream
-	// Account and Census may each be nil.
+	// Account may be nil.
 	Account *Account
-	Census  *overload.Census
+	Counting
 }
 
 // State is all that a resolver remembers, apart from its timers. Two of them can be compared.
@@ -112,7 +111,7 @@ var (
 func (r *Resolver) Start(around *Surroundings, key draw.Key, b *population.Behaviour) {
 	*r = Resolver{Surroundings: *around, mends: b.Mends, profile: b.Profile, key: key}
 	r.behave(b)
-	r.findRestarts()
+	r.restarts = b.Restarts
 	r.begin()
 	r.Account.open(r)
 	r.openEntry()
@@ -144,6 +143,7 @@ func (r *Resolver) Step() (event Event) {
 	now, t := r.Next(), &r.Timers
 	r.Account.reach(r, now)
 	r.Consulted = nothingConsulted
+	before := t.Fetch
 	switch now {
 	case t.Life:
 		event = Life
@@ -158,20 +158,20 @@ func (r *Resolver) Step() (event Event) {
 		r.fetch(Refetch, now)
 	}
 	r.planUpkeep(now)
+	if r.entry.counted {
+		r.noteEvent(event, now, &before)
+	}
 	return event
 }
 
-// Record enters what the last event did in the Account and the Census. It may be left out after
+// Record enters what the last event did in the Account. It may be left out after
 // a fetch or a Restart that left the State as it was, unless that depended on its very second.
-func (r *Resolver) Record(now int64) {
-	r.Account.note(r, now)
-	r.noteDemand(now)
-}
+func (r *Resolver) Record(now int64) { r.Account.note(r, now) }
 
 // Finish ends the resolver at a second that no event of its own precedes, and completes its results.
 func (r *Resolver) Finish(end int64) {
 	r.Account.reach(r, end)
-	r.closeEntry()
+	r.closeEntry(end)
 }
 
 // failure returns why the resolver is not serving its users, if it should be and is not.

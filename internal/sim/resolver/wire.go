@@ -3,7 +3,6 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/overload"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -40,39 +39,4 @@ func (r *Resolver) Hear(kind Event, site int, at int64, answered bool) {
 func pauseAtRandom(now, mean int64, key draw.Key) int64 {
 	const perSecond = 256
 	return now + (key.Exponential(0, mean*perSecond)+perSecond/2)/perSecond
-}
-
-// Unheeded is the queries that a resolver sends besides the fetches that it gives to its Wire.
-// Their answers change nothing.
-type Unheeded struct {
-	// Home is the rate of those that go to its home site: floods, and retries for want of a reply.
-	Home overload.Rate
-	// InTurn is the rate of its retries after a bogus reply. Each round of Turns goes from site to site (tries_when_bogus).
-	InTurn overload.Rate
-	Turns  int
-}
-
-// Unheeded returns what the resolver sends of those, and by which route, for as long as its State stays as it is.
-func (r *Resolver) Unheeded() (route *overload.Route, u Unheeded) {
-	forwards := len(r.Upstreams) > 0 && !r.forwarding.fallenBack
-	if !r.life.on || r.life.crashed || forwards || r.behaviour.Validation == population.Off {
-		return &r.route, u
-	}
-	p := r.profile
-	switch trouble := r.cache.trouble; {
-	case trouble == verdict.NoCause:
-	case trouble == verdict.Overload, trouble == verdict.RootOutage:
-		// Its own fetches are on the wire, but its users may ask for more (user_query_gap).
-		own := overload.Rate(p.Tries) * every(r.route.Budget()+p.RetryWhenFailing)
-		u.Home = r.failingRate() - own
-	case r.cache.bogus() && p.TriesWhenBogus > 1 && !r.route.Pinned:
-		u.InTurn, u.Turns = min(r.failingRate(), overload.MostQueries), p.TriesWhenBogus
-	default:
-		u.Home = r.failingRate()
-	}
-	if r.cache.flooding {
-		u.Home += every(p.FloodWhenRevoked)
-	}
-	u.Home = min(u.Home, overload.MostQueries-u.InTurn)
-	return &r.route, u
 }

@@ -7,23 +7,23 @@ import (
 
 // class is a Class, and the state of those of its members who are in no wave.
 type class struct {
-	Class
+	source
 	route *route
 	// beside is the place of the class that stands for its Probes, or zero. probesOnly is set in such a class.
 	beside     int
 	probesOnly bool
 	// reprobing is the place of the first class of its reprobes, or zero if it retries probes at random.
 	reprobing int
-	// levels holds the demand by bin, members those of the present one, and restarting the fetches that their restarts would add.
-	levels              []level
+	// level is the present demand, and restarting the fetches that its members' restarts would add.
+	level level
+	// asking is the mean of their Busy, and unserved those in waves whose users are asking.
+	asking, unserved    float64
 	members, restarting float64
 	// held is the members who are in step in a wave, and lapsing those in a wave of failed probes.
 	// waiting is those of the others whose tries are used up.
 	held, lapsing, waiting float64
 	// probing is those of the others whose probe has failed, but whose cache lasts.
 	probing float64
-	// timed is those of the waiting who found no site in service. They retry after a fixed pause, so at an even rate.
-	timed, timedRate float64
 
 	// Each member fetches once in a round of one period. So one that begins to wait lessens the
 	// regular fetches only from the next round on. absent is those who sit the present one out.
@@ -89,10 +89,7 @@ func (c *class) fetches(now, stride int64) (rate float64, longest int64) {
 		c.regular = max(free-c.absent, 0) / (float64(c.Period) + c.busy)
 	}
 	c.extra = times(c.restarting, free) / max(c.members, 1)
-	if c.timed = min(c.timed, c.waiting); c.timed < nobody {
-		c.timed, c.timedRate = 0, 0
-	}
-	return rate + c.regular + c.extra + c.timedRate + (c.waiting-c.timed)/c.retryGap(), longest
+	return rate + c.regular + c.extra + c.waiting/c.retryGap(), longest
 }
 
 // advance plays a tick for the members who are in no wave. The step is implicit, so it may be of any length.
@@ -106,10 +103,8 @@ func (c *class) advance(tick keyset.Span) {
 		c.roundEnd = tick.From + int64(c.Period)
 	}
 	free := max(c.members-c.held-c.lapsing-c.probing, 0)
-	retried := min(times(c.timedRate, seconds), c.timed)
-	joined, leaving := times(times(seconds, c.extra)+retried, missed), (1-missed)/c.retryGap()
-	c.waiting, c.timed = c.waiting-c.timed, c.timed-retried
-	switch failed := min(times(times(seconds, missed), c.regular), max(free-c.waiting-c.timed-retried, 0)); {
+	joined, leaving := times(times(seconds, c.extra), missed), (1-missed)/c.retryGap()
+	switch failed := min(times(times(seconds, missed), c.regular), max(free-c.waiting, 0)); {
 	case c.Grace > 0:
 		reprobe, expiry := c.afterFailedProbe()
 		c.probing = (c.probing + failed) / (1 + times(seconds, times(1-missed, reprobe)+expiry))
@@ -118,12 +113,9 @@ func (c *class) advance(tick keyset.Span) {
 		c.waiting = (c.waiting + joined + failed) / (1 + times(seconds, leaving))
 	default:
 		joining := missed / (float64(c.Period) + c.busy)
-		c.waiting = (c.waiting + joined + times(seconds, times(joining, free-c.timed))) / (1 + times(seconds, joining+leaving))
+		c.waiting = (c.waiting + joined + times(seconds, times(joining, free))) / (1 + times(seconds, joining+leaving))
 	}
-	c.relieved, c.waiting = times(c.waiting, leaving)+times(retried, 1-missed)/seconds, c.waiting+c.timed
-	if missed == 1 {
-		c.timed, c.timedRate = c.waiting, c.waiting/float64(int64(c.Pause)+c.Budget())
-	}
+	c.relieved = times(c.waiting, leaving)
 }
 
 // advanceClasses moves those who are in no wave on by a tick.
@@ -142,7 +134,7 @@ func (s *solver) advanceClasses(tick keyset.Span) {
 		}
 	}
 	for _, c := range s.relieved {
-		if tick.To-tick.From <= int64(c.Period) && relieved[c.Home] >= 1+times(2, s.steadyNow()[c.Home]) {
+		if tick.To-tick.From <= int64(c.Period) && relieved[c.Home] >= 1+times(2, s.steady[c.Home]) {
 			s.gather(c, tick)
 		}
 	}
@@ -151,7 +143,7 @@ func (s *solver) advanceClasses(tick keyset.Span) {
 // gather puts those who are relieved in a tick in step.
 func (s *solver) gather(c *class, tick keyset.Span) {
 	if c.wave == nil || tick.From >= c.wave.began+int64(c.Period)/2 {
-		restarts := c.levels[s.bin].restarts.perSecond() / max(c.members, 1)
+		restarts := c.level.restarts.perSecond() / max(c.members, 1)
 		c.wave = &wave{class: c, began: tick.From, left: 1, restarts: restarts}
 	}
 	amount := times(c.relieved, float64(tick.To-tick.From))

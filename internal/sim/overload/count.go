@@ -1,0 +1,299 @@
+package overload
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// A Count adds up the load of any number of resolvers. It holds only integers, so counts add up in any order.
+// The zero value is empty.
+//
+// Load has two forms. A level is a rate whose seconds are random. A series has its very seconds.
+type Count struct {
+	sources []source
+	numbers map[source]int32
+	// levels holds the changes of each source's level in order of time, apart from those that are pending.
+	levels  [][]change
+	pending map[moment]level
+	series  []series
+	// tidied is how many series were left when equal ones were last joined.
+	tidied int
+	// batches holds the series that came from other processes.
+	batches []batch
+}
+
+// source is what a Count keeps apart.
+type source struct {
+	Class
+	kind sourceKind
+	// candidate and last are as in a Member. Only Served tells candidates apart.
+	candidate uint8
+	last      bool
+}
+
+type sourceKind uint8
+
+const (
+	// fetches are heeded: one that is dropped is tried again.
+	fetches sourceKind = iota
+	// floods are sent at a rate, whatever becomes of them. Each round of Tries goes from site to site.
+	floods
+	// secondTries are floods that go where a fetch's second try does.
+	secondTries
+)
+
+// sourceNumbers is a source as a list.
+type sourceNumbers [19]int32
+
+func (s *source) numbers() sourceNumbers {
+	return sourceNumbers{
+		int32(s.Home), bit(s.Pinned), int32(s.Tries), int32(s.TCPFrom), s.Gap, s.Buffer,
+		s.Period, s.Jitter, s.Pause, s.Grace, s.Probes.Period, s.Probes.Jitter, s.Probes.Pause, bit(s.Probes.Resume),
+		int32(s.Loss), int32(s.kind), int32(s.candidate), bit(s.last), int32(s.Busyness),
+	}
+}
+
+func bit(set bool) int32 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+func sourceOf(n sourceNumbers) source {
+	route := Route{
+		Home: uint8(n[0]), Pinned: n[1] == 1, Tries: uint8(n[2]), TCPFrom: uint8(n[3]), Gap: n[4], Buffer: n[5],
+	}
+	probes := Probes{Period: n[10], Jitter: n[11], Pause: n[12], Resume: n[13] == 1}
+	class := Class{Route: route, Period: n[6], Jitter: n[7], Pause: n[8], Grace: n[9], Probes: probes}
+	class.Loss, class.Busyness = uint8(n[14]), uint8(n[18])
+	return source{Class: class, kind: sourceKind(n[15]), candidate: uint8(n[16]), last: n[17] == 1}
+}
+
+func compareSources(a, b source) int {
+	x, y := a.numbers(), b.numbers()
+	return slices.Compare(x[:], y[:])
+}
+
+// level is the steady load of a source, or a change of that.
+type level struct {
+	// members each fetch once in a Period, and restarts is how often they start afresh, in all.
+	members, restarts Rate
+	// queries is the rate of a flood. For members it is the sum of their Busy.
+	queries Rate
+	// variance is that of queries, which the sample brings about.
+	variance Rate
+}
+
+func (l level) plus(other level) level {
+	return level{
+		l.members + other.members, l.restarts + other.restarts, l.queries + other.queries, l.variance + other.variance,
+	}
+}
+
+// scaled multiplies by a number and divides by a power of two.
+func (l level) scaled(by Rate, shift int) level {
+	return level{l.members * by >> shift, l.restarts * by >> shift, l.queries * by >> shift, l.variance * by >> shift}
+}
+
+type moment struct{ source, at int32 }
+
+type change struct {
+	at int32
+	level
+}
+
+// series is some resolvers that are in step: all fetch at first, and again a period after each answer.
+type series struct {
+	source, first int32
+	// end is when it is over.
+	end int32
+	// every is zero, or the gap after which all start afresh and the series begins again. Each turn lasts for life.
+	every, life int32
+	// resumed is set if the fetch at first is not the first after a start.
+	resumed bool
+	// count is how many resolvers it stands for, and squares the sum of the squares of their weights.
+	count, squares int64
+}
+
+func compareSeries(a, b series) int {
+	if a.first != b.first {
+		return cmp.Compare(a.first, b.first)
+	}
+	if a.source != b.source {
+		return cmp.Compare(a.source, b.source)
+	}
+	return cmp.Or(
+		cmp.Compare(a.end, b.end), cmp.Compare(a.every, b.every), cmp.Compare(a.life, b.life),
+		cmp.Compare(bit(a.resumed), bit(b.resumed)))
+}
+
+// number returns a source's place in the count.
+func (c *Count) number(s source) int32 {
+	s.Buffer = roundedBuffer(s.Buffer)
+	number, known := c.numbers[s]
+	if !known {
+		if c.numbers == nil {
+			c.numbers, c.pending = map[source]int32{}, map[moment]level{}
+		}
+		number = int32(len(c.sources))
+		c.numbers[s] = number
+		c.sources, c.levels = append(c.sources, s), append(c.levels, nil)
+	}
+	return number
+}
+
+// raise counts one resolver's level for a span, weight times. Each end is spread over a slot of at most longest.
+func (c *Count) raise(calendar *Calendar, s source, l level, weight int64, span keyset.Span, longest int64) {
+	const partBits = 12
+	number := c.number(s)
+	for i, at := range [...]int64{span.From, span.To} {
+		if at >= calendar.End {
+			continue
+		}
+		slot, signed := calendar.slot(at, span, longest), Rate(weight)*Rate(1-2*i)
+		within := l.scaled(Rate((slot.To-at)<<partBits/(slot.To-slot.From)), partBits)
+		c.shift(moment{number, int32(slot.From)}, within.scaled(signed, 0))
+		c.shift(moment{number, int32(slot.To)}, l.plus(within.scaled(-1, 0)).scaled(signed, 0))
+	}
+}
+
+func (c *Count) shift(m moment, by level) {
+	if by != (level{}) {
+		c.pending[m] = c.pending[m].plus(by)
+	}
+}
+
+// settle sorts the pending changes into the levels.
+func (c *Count) settle() {
+	if len(c.pending) == 0 {
+		return
+	}
+	added := make([][]change, len(c.sources))
+	for m, l := range c.pending {
+		added[m.source] = append(added[m.source], change{m.at, l})
+	}
+	c.pending = map[moment]level{}
+	for i, changes := range added {
+		slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+		c.levels[i] = mergeChanges(c.levels[i], changes)
+	}
+}
+
+func mergeChanges(a, b []change) []change {
+	if len(b) == 0 {
+		return a
+	}
+	merged := make([]change, 0, len(a)+len(b))
+	for len(a) > 0 || len(b) > 0 {
+		var next change
+		switch {
+		case len(b) == 0 || len(a) > 0 && a[0].at < b[0].at:
+			next, a = a[0], a[1:]
+		case len(a) == 0 || b[0].at < a[0].at:
+			next, b = b[0], b[1:]
+		default:
+			next = change{a[0].at, a[0].plus(b[0].level)}
+			a, b = a[1:], b[1:]
+		}
+		if next.level != (level{}) {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// sourceChange is a change of one source's level.
+type sourceChange struct {
+	source int32
+	change
+}
+
+// allChanges returns those of all sources, in order of time.
+func (c *Count) allChanges() (all []sourceChange) {
+	c.settle()
+	for i, changes := range c.levels {
+		for _, one := range changes {
+			all = append(all, sourceChange{int32(i), one})
+		}
+	}
+	slices.SortFunc(all, func(a, b sourceChange) int {
+		return cmp.Compare(int64(a.at)<<32|int64(a.source), int64(b.at)<<32|int64(b.source))
+	})
+	return all
+}
+
+func (c *Count) addSeries(s series) {
+	const worthSorting = 1 << 16
+	c.series = append(c.series, s)
+	if len(c.series) > 2*c.tidied+worthSorting {
+		c.tidy()
+	}
+}
+
+func (c *Count) tidy() {
+	c.series = tidySeries(c.series)
+	c.tidied = len(c.series)
+}
+
+// tidySeries sorts series and joins the equal ones, so that it no longer shows who counted which.
+func tidySeries(all []series) []series {
+	slices.SortFunc(all, compareSeries)
+	joined := all[:0]
+	for _, s := range all {
+		if last := len(joined) - 1; last >= 0 && compareSeries(joined[last], s) == 0 {
+			joined[last].count += s.count
+			joined[last].squares += s.squares
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return slices.DeleteFunc(joined, func(s series) bool { return s.count == 0 })
+}
+
+// Merge adds the count of other resolvers.
+func (c *Count) Merge(other *Count) {
+	other.settle()
+	numbers := make([]int32, len(other.sources))
+	for i, s := range other.sources {
+		numbers[i] = c.number(s)
+		c.levels[numbers[i]] = mergeChanges(c.levels[numbers[i]], other.levels[i])
+	}
+	c.series = slices.Grow(c.series, len(other.series))
+	for _, s := range other.series {
+		s.source = numbers[s.source]
+		c.series = append(c.series, s)
+	}
+	for _, b := range other.batches {
+		c.batches = append(c.batches, b.renumbered(numbers))
+	}
+}
+
+// allSeries yields the series in no order. Equal ones may not be joined.
+func (c *Count) allSeries(yield func(series) bool) {
+	for _, s := range c.series {
+		if !yield(s) {
+			return
+		}
+	}
+	for _, b := range c.batches {
+		if !b.read(yield) {
+			return
+		}
+	}
+}
+
+// Unpack makes Append give equal bytes for equal counts, wherever their parts came from.
+func (c *Count) Unpack() { c.series, c.batches = slices.Collect(c.allSeries), nil }
+
+// sorted returns the same count with its sources in order, so that nothing depends on who counted what.
+func (c *Count) sorted() *Count {
+	sorted := new(Count)
+	for _, s := range slices.SortedFunc(slices.Values(c.sources), compareSources) {
+		sorted.number(s)
+	}
+	sorted.Merge(c)
+	return sorted
+}

@@ -1,0 +1,146 @@
+package overload
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/varint"
+)
+
+// Append appends the count for another process. It is never stored.
+func (c *Count) Append(data []byte) []byte {
+	c = c.sorted()
+	c.tidy()
+	data = appendUints(data, uint64(len(c.sources)))
+	for i, s := range c.sources {
+		for _, n := range s.numbers() {
+			data = appendUints(data, uint64(n))
+		}
+		data = appendChanges(data, c.levels[i])
+	}
+	if len(c.series) > 0 {
+		c.batches = append(c.batches, pack(c.series, len(c.sources)))
+	}
+	data = appendUints(data, uint64(len(c.batches)))
+	for _, b := range c.batches {
+		data = appendUints(data, uint64(len(b.sources)))
+		for _, s := range b.sources {
+			data = appendUints(data, uint64(s))
+		}
+		data = append(appendUints(data, uint64(len(b.data))), b.data...)
+	}
+	return data
+}
+
+func appendChanges(data []byte, changes []change) []byte {
+	data = appendUints(data, uint64(len(changes)))
+	var last int32
+	for _, c := range changes {
+		data = appendUints(data, uint64(c.at-last))
+		data = appendInts(data, int64(c.members), int64(c.restarts), int64(c.queries), int64(c.variance))
+		last = c.at
+	}
+	return data
+}
+
+func readChanges(in *varint.Reader[[]byte]) []change {
+	changes := make([]change, in.Count())
+	var at int32
+	for i := range changes {
+		at += int32(in.Uint())
+		changes[i] = change{at, level{Rate(in.Int()), Rate(in.Int()), Rate(in.Int()), Rate(in.Int())}}
+	}
+	return changes
+}
+
+// A batch is series as they travel. They stay so until they are used, since there can be millions.
+type batch struct {
+	data []byte
+	// sources holds the count's number for each source that data names.
+	sources []int32
+}
+
+// pack takes series that are in order.
+func pack(all []series, sources int) (b batch) {
+	for s := range sources {
+		b.sources = append(b.sources, int32(s))
+	}
+	var last int32
+	for _, s := range all {
+		b.data = appendUints(b.data, uint64(s.first-last), uint64(s.source), uint64(s.every<<1|bit(s.resumed)))
+		if s.every != 0 {
+			b.data = appendUints(b.data, uint64(s.life))
+		}
+		b.data, last = appendInts(b.data, int64(s.end-s.first), s.count, s.squares), s.first
+	}
+	return b
+}
+
+func (b batch) renumbered(numbers []int32) batch {
+	b.sources = slices.Clone(b.sources)
+	for i, s := range b.sources {
+		b.sources[i] = numbers[s]
+	}
+	return b
+}
+
+// read yields each series, and reports whether it came to the end with all of them sound.
+func (b batch) read(yield func(series) bool) bool {
+	in, first := varint.Reader[[]byte]{Rest: b.data}, int32(0)
+	for len(in.Rest) > 0 {
+		first += int32(in.Uint())
+		source, every := in.UpTo(int64(in.Uint()), len(b.sources)-1), in.Uint()
+		s := series{first: first, every: int32(every >> 1), resumed: every&1 == 1}
+		if s.every != 0 {
+			s.life = int32(in.Uint())
+		}
+		s.end = first + int32(in.Int())
+		s.count, s.squares = in.Int(), in.Int()
+		if in.Damaged {
+			return false
+		}
+		s.source = b.sources[source]
+		if !yield(s) {
+			return false
+		}
+	}
+	return true
+}
+
+func appendInts(data []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		data = binary.AppendVarint(data, n)
+	}
+	return data
+}
+
+var errDamagedCount = errors.New("damaged count of load")
+
+// ReadCount reads what Append wrote.
+func ReadCount(in *varint.Reader[[]byte]) (*Count, error) {
+	c := new(Count)
+	for range in.Count() {
+		var numbers sourceNumbers
+		for i := range numbers {
+			numbers[i] = int32(in.UpTo(int64(in.Uint()), 1<<31-2))
+		}
+		number := c.number(sourceOf(numbers))
+		c.levels[number] = readChanges(in)
+	}
+	for range in.Count() {
+		b := batch{sources: make([]int32, in.Count())}
+		for i := range b.sources {
+			b.sources[i] = int32(in.UpTo(int64(in.Uint()), len(c.sources)-1))
+		}
+		b.data = slices.Clone(in.Take(int64(in.Uint())))
+		if !b.read(func(series) bool { return true }) {
+			return nil, errDamagedCount
+		}
+		c.batches = append(c.batches, b)
+	}
+	if in.Damaged {
+		return nil, errDamagedCount
+	}
+	return c, nil
+}

@@ -1,0 +1,145 @@
+package overload
+
+import (
+	"math/bits"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+)
+
+// A Counter is told all that a resolver asks of the root. Both passes tell one in the same way:
+// the first a [Census], and the second a [Served].
+type Counter interface {
+	// Wants reports whether a resolver is in the sample at any time.
+	Wants(m *Member) bool
+	// Demand and Spell are each told of every second of a resolver's life once, in order of time.
+	Demand(m *Member, d *Demand, span keyset.Span)
+	Spell(m *Member, s *Spell)
+}
+
+// Class is the resolvers that fetch in the same way.
+type Class struct {
+	Route
+	// Period is the seconds from an answer to the next fetch. It is zero for those that fail whatever the root answers.
+	Period int32
+	// Jitter is the width of the range from which the first such gap after a start is drawn.
+	Jitter int32
+	// Pause is the mean seconds from the end of a fetch that got no answer to the next.
+	Pause int32
+	// Grace is zero, unless its regular fetches are probes that leave the cache alone if they fail. Then it is
+	// how much longer the cache lasts, and Probes.Pause is the mean seconds until the next probe.
+	Grace int32
+	// Probes has no Period, unless it makes them beside its regular fetches, because its cache expires sooner.
+	Probes Probes
+	// Loss is the percentage of replies that never arrive, and are asked for again. Get it from LossOf.
+	Loss uint8
+	// Busyness keeps apart those whose Demand.Busy differs much. Get it from BusynessOf.
+	Busyness uint8
+}
+
+// Probes is the rhythm of a class's probes. Period, Jitter and Pause are as in a Class.
+type Probes struct {
+	Period, Jitter, Pause int32
+	// Resume is set if they begin anew when a client's fetch ends a failure.
+	Resume bool
+}
+
+// LossOf rounds a chance, in parts per billion, to the nearest of the few that classes tell apart.
+func LossOf(ppb int64) uint8 {
+	steps := [...]uint8{0, 2, 5, 10, 15, 20, 25, 30, 35, 40, 45, 50, 55, 60, 65, 70, 75, 80, 85, 90, 95}
+	i := 0
+	for i+1 < len(steps) && ppb > int64(steps[i]+steps[i+1])*draw.Billion/200 {
+		i++
+	}
+	return steps[i]
+}
+
+// BusynessOf goes up by one as a rate grows fourfold, from one query in 16 seconds.
+func BusynessOf(busy Rate) uint8 { return uint8(bits.Len64(uint64(16*busy/PerSecond))+1) / 2 }
+
+func (c *Class) loss() float64 { return float64(c.Loss) / 100 }
+
+// roundedBuffer returns the next size below a buffer that classes tell apart, which errs towards TCP.
+func roundedBuffer(size int32) int32 {
+	sizes := [...]int32{0, 1, 512, 1024, 1216, 1232, 1400, 1432, 1472, 2048, 3072, 4096}
+	above, _ := slices.BinarySearch(sizes[:], size+1)
+	return sizes[above-1]
+}
+
+// Rate is events in a second, of PerSecond.
+type Rate int64
+
+const (
+	// PerSecond is one event in each second.
+	PerSecond Rate = 1 << 26
+	// MostQueries is the most that one resolver can send. The largest population at that rate fits a Rate.
+	MostQueries = 2048 * PerSecond
+)
+
+func (r Rate) perSecond() float64 { return times(float64(r), 1/float64(PerSecond)) }
+
+func rateOf(perSecond float64) Rate { return Rate(times(perSecond, float64(PerSecond))) }
+
+// Demand is what one resolver asks of the root for some time. The zero value is nothing.
+type Demand struct {
+	Class
+	// Restarts is how often it starts afresh.
+	Restarts Rate
+	// Busy is what its users would add to its own tries, if overload made it fail.
+	Busy Rate
+	// Flood and InTurn are what it sends besides its fetches, answered or not.
+	// Flood goes to its home site. Each round of Turns of the others goes from site to site.
+	Flood, InTurn Rate
+	Turns         uint8
+}
+
+// A Spell is a time in which a resolver's timers keep their rhythm. Whatever breaks that begins the next.
+type Spell struct {
+	keyset.Span
+	Class
+	// Opening is the fetch that was answered in its first second, if any.
+	Opening Opening
+	// Runs holds the regular fetches that follow, and then the Probes.
+	Runs [2]Run
+	// Restart is the first restart that repeats. It ends both runs, and from then on each start is like the last.
+	Restart  int64
+	Restarts *population.Restarts
+	// AtRandom is set if it began at a moment that was drawn for this resolver alone, evenly over its period.
+	AtRandom bool
+}
+
+// Opening is the first fetch of a Spell.
+type Opening struct {
+	Answer
+	// Regular is set if the next of the regular fetches comes a Period later, and Start if it is the first of a series.
+	Regular, Start bool
+	// Extra is set if it is none of the fetches that the Class stands for.
+	Extra bool
+}
+
+// Answer says where a fetch got through. The zero value is nowhere.
+type Answer struct {
+	Site uint8
+	// Way is as for the smallest reply. A larger one may need TCP as well.
+	Way Way
+	// Somewhere is set if the rules did not play each try, so that any site may have answered in place of Site.
+	Somewhere bool
+}
+
+// A Run is fetches that are answered at First and once in each Period from then on, before End.
+// The zero value is none.
+type Run struct {
+	Answer
+	First, Period, End int64
+}
+
+// within returns the part of a run that lies in a span, and whether there is any.
+func (r Run) within(span keyset.Span) (Run, bool) {
+	if r.Period == 0 {
+		return r, false
+	}
+	r.First, r.End = population.Cycle{First: r.First, Every: r.Period}.From(span.From), min(r.End, span.To)
+	return r, r.First < r.End
+}

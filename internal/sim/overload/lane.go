@@ -1,0 +1,281 @@
+package overload
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+)
+
+// A lane is one transport of one site, as Check follows it through a count.
+type lane struct {
+	calendar  *Calendar
+	shares    *Shares
+	site      int
+	transport keyset.Transport
+	candidate uint8
+	sources   []source
+	// series and changes are those that are still to come, in order of time.
+	series  []series
+	changes []sourceChange
+
+	// capacity holds throughout the present stretch, and so does parts: how much of each source's load comes here.
+	capacity int64
+	parts    []float64
+	levels   []level
+	active   []series
+	rings    map[rhythm]*ring
+
+	cells    []cell
+	findings []report.Unconfirmed
+}
+
+// enter begins a stretch, in which the phase, the lane's capacity, and all outages and sizes of reply stay the same.
+func (l *lane) enter(from int64) keyset.Span {
+	t := l.calendar
+	to := min(from-from%longestBin+longestBin, t.Phases[t.PhaseAt(from)].To)
+	var until int64
+	l.capacity, until = t.Sites[l.site].CapacityAt(l.transport, from)
+	var row Row
+	t.Ample.At(from, &row)
+	l.parts = slices.Grow(l.parts[:0], len(l.sources))[:len(l.sources)]
+	offered := make(load, len(t.Sites))
+	for i := range l.sources {
+		l.parts[i] = l.partOf(&l.sources[i], &row, offered)
+	}
+	return keyset.Span{From: from, To: min(to, until, row.Until)}
+}
+
+// counts reports whether a source is the candidate that the lane is about, or the last of a resolver that has fewer.
+func (l *lane) counts(s *source) bool {
+	return s.candidate == l.candidate || s.last && s.candidate < l.candidate
+}
+
+func (l *lane) partOf(s *source, row *Row, offered load) float64 {
+	if !l.counts(s) {
+		return 0
+	}
+	if s.kind != fetches {
+		clear(offered)
+		row.flood(s, 1, offered)
+		return offered[l.site][l.transport]
+	}
+	way := s.Way(1, int(row.services[l.site].bytes))
+	if int(s.Home) != l.site || way&(1<<l.transport) == 0 || row.Share(l.site, way) == Out {
+		return 0
+	}
+	return 1
+}
+
+// admit brings the active series up to date.
+func (l *lane) admit(span keyset.Span) {
+	l.active = slices.DeleteFunc(l.active, func(s series) bool {
+		over := int64(s.end) <= span.From
+		if over {
+			l.fold(s, -1)
+		}
+		return over
+	})
+	for ; len(l.series) > 0 && int64(l.series[0].first) < span.To; l.series = l.series[1:] {
+		s := l.series[0]
+		if from := &l.sources[s.source]; int(from.Home) == l.site && l.counts(from) && int64(s.end) > span.From {
+			l.active = append(l.active, s)
+			l.fold(s, 1)
+		}
+	}
+}
+
+// rhythm is what the series in one ring have in common.
+type rhythm struct{ period, every, buffer int32 }
+
+// A ring holds the active series of one rhythm by their second in its period. Those in different seconds never meet.
+type ring struct {
+	counts map[int32]int64
+	// most is at least the highest count, and exactly that unless stale is set.
+	most  int64
+	stale bool
+	// source is one of those whose series it holds.
+	source int32
+}
+
+func (l *lane) fold(s series, sign int64) {
+	from := &l.sources[s.source]
+	key, second := rhythm{from.Period, s.every, from.Buffer - int32(from.TCPFrom)}, s.first
+	if s.every != 0 {
+		second %= s.every
+	}
+	second %= from.Period
+	r := l.rings[key]
+	if r == nil {
+		if l.rings == nil {
+			l.rings = map[rhythm]*ring{}
+		}
+		r = &ring{counts: map[int32]int64{}, source: s.source}
+		l.rings[key] = r
+	}
+	count := r.counts[second] + sign*s.count
+	r.most, r.stale = max(r.most, count), r.stale || count-sign*s.count == r.most && sign < 0
+	r.counts[second] = count
+	if count == 0 {
+		delete(r.counts, second)
+	}
+	if len(r.counts) == 0 {
+		delete(l.rings, key)
+	}
+}
+
+// bound returns at least the most that is served in any second of the stretch.
+func (l *lane) bound(steps []step) float64 {
+	var rates float64
+	for _, s := range steps {
+		rates = max(rates, s.answered+s.somewhere+s.flood)
+	}
+	if sum := rates + l.ringsBound(); sum <= float64(l.capacity) {
+		return sum
+	}
+	for _, r := range l.rings {
+		if r.stale {
+			r.most, r.stale = 0, false
+			for _, count := range r.counts {
+				r.most = max(r.most, count)
+			}
+		}
+	}
+	return rates + l.ringsBound()
+}
+
+func (l *lane) ringsBound() float64 {
+	var sum int64
+	for key, r := range l.rings {
+		switch {
+		case l.parts[r.source] == 0:
+		case key.every%key.period != 0: // Those who have begun the next turn can meet those who have not.
+			sum += 2 * r.most
+		default:
+			sum += r.most
+		}
+	}
+	return float64(sum)
+}
+
+// A step is the lane's levels from a second on.
+type step struct {
+	from int64
+	// answered came from this site, and somewhere from here or another. Of the flood only a share is served.
+	answered, somewhere, flood float64
+	// lasting is the variance of the answers, and floodLasting of the flood.
+	lasting, floodLasting float64
+}
+
+func (l *lane) addTo(s *step, source int32, by level) {
+	rate, variance := times(l.parts[source], by.queries.perSecond()), times(l.parts[source], by.variance.perSecond())
+	switch from := &l.sources[source]; {
+	case from.kind != fetches:
+		s.flood, s.floodLasting = s.flood+rate, s.floodLasting+variance
+	case from.Pinned:
+		s.answered, s.lasting = s.answered+rate, s.lasting+variance
+	default:
+		s.somewhere, s.lasting = s.somewhere+rate, s.lasting+variance
+	}
+}
+
+// steps takes the levels through a stretch.
+func (l *lane) steps(span keyset.Span) []step {
+	if l.levels == nil {
+		l.levels = make([]level, len(l.sources))
+	}
+	steps := []step{{from: span.From}}
+	for i, level := range l.levels {
+		if l.parts[i] != 0 {
+			l.addTo(&steps[0], int32(i), level)
+		}
+	}
+	for ; len(l.changes) > 0 && int64(l.changes[0].at) < span.To; l.changes = l.changes[1:] {
+		c := &l.changes[0]
+		l.levels[c.source] = l.levels[c.source].plus(c.level)
+		if l.parts[c.source] == 0 {
+			continue
+		}
+		if last := steps[len(steps)-1]; int64(c.at) > last.from {
+			last.from = int64(c.at)
+			steps = append(steps, last)
+		}
+		l.addTo(&steps[len(steps)-1], c.source, c.level)
+	}
+	return steps
+}
+
+// unroll returns what was served in each second of a stretch.
+func (l *lane) unroll(span keyset.Span, steps []step) []cell {
+	l.cells = slices.Grow(l.cells[:0], int(span.To-span.From))[:span.To-span.From]
+	clear(l.cells)
+	lasting := l.addSeries(span, false)
+	var row Row
+	for at := span.From; at < span.To; {
+		l.shares.At(at, &row)
+		home, served := l.homePart(&row), row.services[l.site].shares[l.transport].chance()
+		if l.transport == keyset.TCP {
+			served = times(served, row.services[l.site].shares[keyset.UDP].chance())
+		}
+		for end := min(row.Until, span.To); at < end; at++ {
+			for len(steps) > 1 && steps[1].from <= at {
+				steps = steps[1:]
+			}
+			s, c := &steps[0], &l.cells[at-span.From]
+			rate := s.answered + times(home, s.somewhere) + times(served, s.flood)
+			c.served, c.squares = times(home, c.served)+rate, times(home, c.squares)+rate
+			c.lasting = max(times(home, lasting)+s.lasting+times(times(served, served), s.floodLasting), 0)
+		}
+	}
+	if lasting = l.addSeries(span, true); lasting > 0 {
+		for i := range l.cells {
+			l.cells[i].lasting += lasting
+		}
+	}
+	return l.cells
+}
+
+// homePart returns how many of the answers that may have come from any site came from this one. Tries alternate
+// between here and elsewhere. It does not follow the others to their sites, so it errs towards silence.
+func (l *lane) homePart(row *Row) float64 {
+	if !row.lasts() {
+		return 1
+	}
+	route := Route{Home: uint8(l.site), Tries: 2}
+	if l.transport == keyset.TCP || row.services[l.site].shares[keyset.TCP] != All {
+		route.Buffer = 1
+	}
+	here, elsewhere := row.send(&route, 0, 0, nil), row.send(&route, 1, 0, nil)
+	if total, _ := row.elsewhere(&route, 1, route.Way(1, int(row.services[l.site].bytes))); total == 0 || here == 1 {
+		return 1
+	}
+	return here / max(here+times(1-here, elsewhere), 0x1p-40)
+}
+
+// addSeries adds the fetches of the series that are pinned, or of the others.
+// It returns the variance that comes of sampling those that recur within a window.
+func (l *lane) addSeries(span keyset.Span, pinned bool) (lasting float64) {
+	for i := range l.active {
+		s := &l.active[i]
+		from := &l.sources[s.source]
+		if l.parts[s.source] == 0 || from.Pinned != pinned {
+			continue
+		}
+		period, end := int64(from.Period), min(int64(s.end), span.To)
+		if period < longestWindow {
+			lasting += float64(s.squares-s.count) / float64(period*period)
+		}
+		first, every, life := int64(s.first), int64(s.every), int64(s.life)
+		if every == 0 {
+			every, life = once, once
+		}
+		for turn := first + max(span.From-first, 0)/every*every; turn < end; turn += every {
+			for at := (population.Cycle{First: turn, Every: period}).From(span.From); at < min(turn+life, end); at += period {
+				c := &l.cells[at-span.From]
+				c.served, c.squares = c.served+float64(s.count), c.squares+float64(s.squares)
+			}
+		}
+	}
+	return lasting
+}

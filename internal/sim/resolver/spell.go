@@ -1,0 +1,217 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// This file tells a Counter what a resolver asks of the root. It knows none of the rules, and only watches the timers.
+// Each event either does just what the present overload.Spell foretells, or begins another. So the count is right
+// whatever a rule does, and a scheduler may pass over any event that repeats one which began no spell.
+
+// Counting says who is told of a resolver's load. The zero value is nobody.
+type Counting struct {
+	Counter overload.Counter
+	// Candidate is the behaviour's place among the resolver's Candidates.
+	Candidate, Candidates int
+}
+
+// Wants reports whether a behaviour is counted.
+func (c *Counting) Wants(w *World, key draw.Key, b *population.Behaviour) bool {
+	var member overload.Member
+	return c.describe(&member, w, key, b)
+}
+
+func (c *Counting) describe(member *overload.Member, w *World, key draw.Key, b *population.Behaviour) (wanted bool) {
+	if c.Counter == nil || len(b.Upstreams) > 0 && !b.ForwardFirst {
+		return false
+	}
+	home := b.Site
+	if home == population.None {
+		home = w.HomeOf(key)
+	}
+	*member = overload.NewMember(key, uint8(home), loudest(b), c.Candidate, c.Candidates)
+	return c.Counter.Wants(member)
+}
+
+// entry is what the Counter has yet to be told.
+type entry struct {
+	counted bool
+	member  overload.Member
+	// demand has held since the second since.
+	demand overload.Demand
+	since  int64
+	spell  overload.Spell
+	// slips holds how each kind of fetch is expected to go.
+	slips [Fetches]slip
+	// answer is the one that the present event has got from the root.
+	answer answer
+	// atRandom is set by an event whose second was drawn for this resolver alone.
+	atRandom bool
+}
+
+// A slip is how a fetch gets through that its first try does not settle. The zero value is one that it does.
+type slip struct {
+	took    int64
+	site    uint8
+	overTCP bool
+}
+
+type answer struct {
+	slip
+	kind Event
+	got  bool
+	// heeded is set unless it was rejecting every reply anyway, and first if it had no valid set.
+	heeded, first bool
+	// drawn is set if chance delayed it, and somewhere if no try was played.
+	drawn, somewhere bool
+}
+
+func (r *Resolver) openEntry() {
+	e := &r.entry
+	e.counted = r.describe(&e.member, r.World, r.key, r.behaviour)
+	if e.counted {
+		e.demand, e.atRandom = r.Demand(), true
+		r.openSpell(0)
+	}
+}
+
+// noteAnswer is called before the resolver acts on a reply from the root.
+func (r *Resolver) noteAnswer(kind Event, now int64, stage Stage) {
+	end, c := &r.outcomes[kind], &r.cache
+	a := answer{kind: kind, got: true, heeded: !c.bogus(), first: !c.filled || c.trouble != verdict.NoCause}
+	if stage == Trying {
+		a.slip, a.drawn = slip{now - end.began, end.site, end.overTCP}, end.drawn
+	} else {
+		a.somewhere = stage == Waiting || len(r.risks) > 0 && r.risks[0].Contains(now) && r.risks[0].Missed != 0
+	}
+	r.entry.answer = a
+}
+
+// noteEvent follows an event, given the fetch timers before it.
+func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
+	e := &r.entry
+	if demand := r.Demand(); demand != e.demand {
+		r.tellDemand(now)
+		e.demand, e.since = demand, now
+	}
+	if e.demand.Class != e.spell.Class || !r.keepsRhythm(event, now, before) {
+		r.tellSpell(now)
+		r.openSpell(now)
+		r.Consulted.NewSpell = true
+	}
+	e.answer, e.atRandom = answer{}, false
+}
+
+func (r *Resolver) closeEntry(end int64) {
+	if r.entry.counted {
+		r.tellDemand(end)
+		r.tellSpell(end)
+	}
+}
+
+func (r *Resolver) tellDemand(now int64) {
+	if e := &r.entry; e.demand.Tries > 0 {
+		r.Counter.Demand(&e.member, &e.demand, keyset.Span{From: e.since, To: now})
+	}
+}
+
+func (r *Resolver) tellSpell(now int64) {
+	s := &r.entry.spell
+	if s.Tries > 0 && (s.Period > 0 || s.Opening.Way != 0) {
+		s.To, s.Runs[0].End, s.Runs[1].End = max(now, s.From+1), now, now
+		r.Counter.Spell(&r.entry.member, s)
+	}
+}
+
+// rhythm returns the place of a kind of fetch among a spell's Runs, and its period and jitter, which may be zero.
+func (r *Resolver) rhythm(kind Event) (run int, period, jitter int64) {
+	d := &r.entry.demand
+	if r.cache.byProbes == (kind == Probe) {
+		return 0, int64(d.Period), int64(d.Jitter)
+	}
+	return 1, int64(d.Probes.Period), int64(d.Probes.Jitter)
+}
+
+// onTime reports whether a timer is a period ahead, or after a start as far as its jitter allows.
+func (r *Resolver) onTime(kind Event, now int64, started bool) bool {
+	f := r.Timers.Fetch[kind]
+	_, period, jitter := r.rhythm(kind)
+	if period == 0 {
+		return f.Due == keyset.Never
+	}
+	off := abs(f.Due - now - period)
+	return f.Stage == Idle && (off == 0 || started && off <= jitter/2+1)
+}
+
+// keepsRhythm reports whether an event that left the class as it was did what the spell foretells.
+func (r *Resolver) keepsRhythm(event Event, now int64, before *[Fetches]Fetch) bool {
+	e, timers := &r.entry, &r.Timers.Fetch
+	switch {
+	case e.spell.Period == 0:
+		return !e.answer.heeded
+	case event == Life:
+		return r.started != now && !e.answer.got && *timers == *before
+	case event == Restart:
+		return e.answer.got && e.slips == [Fetches]slip{} && r.onTime(Refetch, now, true) && r.onTime(Probe, now, true)
+	}
+	run, _, _ := r.rhythm(event)
+	if now < e.spell.Restart && e.spell.Runs[run].Period == 0 || timers[1-event] != before[1-event] {
+		return false
+	}
+	if end := &r.outcomes[event]; timers[event].Stage == Trying {
+		begun := slip{timers[event].Due - now, end.site, end.overTCP}
+		return end.trouble == verdict.NoCause && !end.drawn && begun == e.slips[event]
+	}
+	return e.answer.got && e.answer.slip == e.slips[event] && r.onTime(event, now, false)
+}
+
+func (r *Resolver) openSpell(now int64) {
+	e, a := &r.entry, &r.entry.answer
+	e.spell = overload.Spell{
+		Span: keyset.Span{From: now}, Class: e.demand.Class, AtRandom: e.atRandom,
+		Restart: r.Timers.Restart.Next, Restarts: &r.restarts,
+	}
+	if r.started == now {
+		e.slips = [Fetches]slip{}
+	}
+	if a.got {
+		e.spell.Opening, e.slips[a.kind] = r.opening(now), a.slip
+		if a.drawn {
+			e.slips[a.kind] = slip{}
+		}
+	}
+	for kind, f := range r.Timers.Fetch {
+		run, period, _ := r.rhythm(Event(kind))
+		if expected := e.slips[kind]; period > 0 && f.Stage == Idle && f.Due != keyset.Never {
+			e.spell.Runs[run] = overload.Run{
+				Answer: r.answerOf(expected, true), First: f.Due + expected.took, Period: period + expected.took,
+			}
+		}
+	}
+}
+
+func (r *Resolver) opening(now int64) overload.Opening {
+	a, regular := &r.entry.answer, Refetch
+	if r.cache.byProbes {
+		regular = Probe
+	}
+	o := overload.Opening{Answer: r.answerOf(a.slip, a.somewhere), Start: a.first}
+	fetches := r.entry.demand.Period > 0
+	o.Regular = fetches && r.onTime(regular, now, a.first)
+	o.Extra = !o.Regular && (!fetches || a.kind == regular || !r.onTime(a.kind, now, a.first))
+	return o
+}
+
+func (r *Resolver) answerOf(s slip, somewhere bool) overload.Answer {
+	switch {
+	case s.took == 0:
+		return overload.Answer{Site: r.route.Home, Way: overload.OverUDP, Somewhere: somewhere}
+	case s.overTCP:
+		return overload.Answer{Site: s.site, Way: overload.OverTCP}
+	}
+	return overload.Answer{Site: s.site, Way: overload.OverUDP}
+}
