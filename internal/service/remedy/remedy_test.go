@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/check"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
@@ -152,6 +153,11 @@ func TestRandomRunsKeepEveryPromise(t *testing.T) {
 	for number := range uint64(12) {
 		c := populationtest.Sized(number, 12)
 		p, _ := c.Load(t)
+		for _, finding := range must.Have(check.Plan(p)).Findings {
+			if finding.Rule == "ends-too-soon" { // No option could be a go.
+				p.End = finding.Earliest.Unix() - p.Start.Unix()
+			}
+		}
 		p.Limits = &plan.Limits{UsersFailingPPB: int64(3+number%6) * input.Whole / 10, After: input.Hour}
 		options += len(find(t, string(must.Have(p.YAML())), groups(c.Groups), rows(c.Inventory)).Options)
 	}
