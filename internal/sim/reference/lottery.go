@@ -2,6 +2,7 @@ package reference
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -129,6 +130,12 @@ func (l *lottery) elsewhere(route *overload.Route, way overload.Way) int {
 	return chosen
 }
 
+// cutOff reports whether no site that a resolver may ask is in service over UDP.
+func (l *lottery) cutOff(route *overload.Route) bool {
+	inService := func(site int) bool { return l.sites[site].down&overload.OverUDP == 0 }
+	return !inService(int(route.Home)) && (route.Pinned || !slices.ContainsFunc(l.sites[route.Home].others, inService))
+}
+
 // aim chooses a try's site and transports. Tries alternate between home and another site that is in service.
 func (l *lottery) aim(t *try) {
 	number := int(t.number)
@@ -136,7 +143,7 @@ func (l *lottery) aim(t *try) {
 		number = 0 // Silence from a site that is out does not send it to TCP.
 	}
 	t.site, t.way = int(t.route.Home), t.route.Way(number, l.sites[t.route.Home].bytes)
-	if t.number%2 == 1 {
+	if t.number%2 == 1 || t.busy != nil && l.sites[t.site].down&overload.OverUDP != 0 {
 		t.site = l.elsewhere(t.route, t.way)
 	}
 	t.out, t.unanswered = l.sites[t.site].down&t.way != 0, false

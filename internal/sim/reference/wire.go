@@ -12,7 +12,7 @@ type wire struct {
 	*network
 	actor   *actor
 	lossPPB int64
-	// loads is unset for a candidate whose queries take no capacity.
+	// loads is unset if its queries take no capacity: it is a further candidate, or has no use for the key set.
 	loads bool
 	// serials numbers its fetches, so that the tries of one that is over can be told.
 	serials [resolver.Fetches]int32
@@ -21,6 +21,8 @@ type wire struct {
 	// alarm is when it will next be woken.
 	alarm        int64
 	home, inTurn *flood
+	// busy is the flood that its users cause while the root leaves it unanswered.
+	busy *flood
 }
 
 // try is one try of a fetch.
@@ -33,6 +35,8 @@ type try struct {
 	number, first uint8
 	// repeat is set if it is sent only because a reply was lost. The model leaves that delay out, so it is only load.
 	repeat bool
+	// busy is the flood of which it is one query, if it is part of no fetch.
+	busy *flood
 	// dropped is set once a site in service has left a try of this fetch unanswered.
 	dropped bool
 
@@ -42,10 +46,13 @@ type try struct {
 	site            int
 }
 
-// flood is a run of evenly spaced queries whose answers change nothing. It is over once its rate is zero.
+// flood is a run of evenly spaced queries whose answers change no verdict. It is over once its rate is zero.
 type flood struct {
-	route *overload.Route
-	rate  overload.Rate
+	// asker is set if the first answer ends it, and answered once that has come.
+	asker    *wire
+	answered bool
+	route    *overload.Route
+	rate     overload.Rate
 	// owed is the part of a query that has built up by the end of the second in which it is next due.
 	owed overload.Rate
 	// Each round of turns queries goes from site to site. turn is the place of the next in its round.
@@ -56,6 +63,7 @@ func (n *network) connect(a *actor, lossPPB int64, loads bool) {
 	w := &n.wires[a.rank]
 	*w = wire{network: n, actor: a, lossPPB: lossPPB, loads: loads, failed: keyset.Always, alarm: keyset.Never}
 	w.home, w.inTurn = &flood{}, &flood{}
+	w.busy = &flood{}
 	a.Wire = w
 	w.followUnheeded(0)
 	w.setAlarm()
@@ -108,6 +116,10 @@ func (w *wire) awaits(t *try) bool {
 
 // conclude acts on the fate of a try.
 func (w *wire) conclude(t try, now int64) {
+	if t.busy != nil {
+		t.busy.answered = t.busy.answered || !t.unanswered
+		return
+	}
 	if !t.out && (t.unanswered || t.number >= t.first) {
 		// A failure of less than a second would go uncounted.
 		w.actor.Hear(t.kind, t.site, max(now, w.failed+1), !t.unanswered)
@@ -130,12 +142,15 @@ func (w *wire) followUnheeded(now int64) {
 	if !w.loads {
 		return
 	}
-	d := w.actor.Demand()
-	if d.Flood != w.home.rate {
-		w.home = w.replace(w.home, &flood{route: new(d.Route), rate: d.Flood, turns: 1}, now)
+	route, u := w.actor.Unheeded()
+	if u.Home != w.home.rate {
+		w.home = w.replace(w.home, &flood{route: route, rate: u.Home, turns: 1}, now)
 	}
-	if d.InTurn != w.inTurn.rate {
-		w.inTurn = w.replace(w.inTurn, &flood{route: new(d.Route), rate: d.InTurn, turns: int(d.Turns)}, now)
+	if u.InTurn != w.inTurn.rate {
+		w.inTurn = w.replace(w.inTurn, &flood{route: route, rate: u.InTurn, turns: u.Turns}, now)
+	}
+	if u.Busy != w.busy.rate {
+		w.busy = w.replace(w.busy, &flood{asker: w, route: route, rate: u.Busy, turns: 1}, now)
 	}
 }
 
@@ -143,19 +158,32 @@ func (w *wire) followUnheeded(now int64) {
 func (n *network) replace(old, f *flood, now int64) *flood {
 	old.rate = 0
 	if f.rate > 0 {
-		f.owed, f.turn = overload.Rate(n.lottery.random.Int64N(int64(overload.PerSecond))), n.lottery.random.IntN(f.turns)
+		random := n.lottery.random
+		f.owed, f.turn = overload.Rate(random.Int64N(int64(overload.PerSecond))), random.IntN(f.turns)
 		n.resume(f, now)
 	}
 	return f
 }
 
-// pour sends a flood's queries of this second.
-func (n *network) pour(f *flood, now int64) {
-	if f.rate > 0 {
-		n.lottery.enterFlood(f, int64(f.owed/overload.PerSecond))
-		f.owed %= overload.PerSecond
-		n.resume(f, now)
+// pour sends a flood's queries of this second. Those whose answers matter are appended to the tries.
+func (n *network) pour(f *flood, now int64, tries []try) []try {
+	if f.rate == 0 || f.answered {
+		return tries
 	}
+	queries := int64(f.owed / overload.PerSecond)
+	f.owed %= overload.PerSecond
+	switch {
+	case n.lottery.cutOff(f.route):
+		now = n.lottery.until - 1 // Nothing arrives before then.
+	case f.asker == nil:
+		n.lottery.enterFlood(f, queries)
+	default:
+		for range queries {
+			tries = append(tries, try{from: f.asker, route: f.route, busy: f})
+		}
+	}
+	n.resume(f, now)
+	return tries
 }
 
 // resume makes a flood due in the next second that has a query of it.

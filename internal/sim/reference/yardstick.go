@@ -51,7 +51,9 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 	for _, a := range actors {
 		at := s.order[a.rank]
 		behaviours := s.resolvers[at.resolver].Behaviours
-		n.connect(a.actor, behaviours[at.behaviour].LossPPB, at.behaviour == min(play.Candidate, len(behaviours)-1))
+		b := &behaviours[at.behaviour]
+		chosen := at.behaviour == min(play.Candidate, len(behaviours)-1)
+		n.connect(a.actor, b.LossPPB, chosen && b.Validation != population.Off)
 	}
 	for now := range t.End {
 		n.playSecond(now)
@@ -101,6 +103,8 @@ type network struct {
 	tries   wheel[try]
 	floods  wheel[*flood]
 	lottery *lottery
+	// live is room for the tries of one draw.
+	live []try
 }
 
 // playSecond holds one lottery for all that is due, and more for whatever its answers set off in the same second.
@@ -112,10 +116,10 @@ func (n *network) playSecond(now int64) {
 			return
 		}
 		n.lottery.open(now)
+		live := n.live[:0]
 		for _, f := range floods {
-			n.pour(f, now)
+			live = n.pour(f, now, live)
 		}
-		live := tries[:0]
 		for _, t := range tries {
 			if t.repeat {
 				n.lottery.enterRepeat(&t)
@@ -124,6 +128,7 @@ func (n *network) playSecond(now int64) {
 			}
 		}
 		n.lottery.hold(live)
+		n.live = live
 		for _, t := range live {
 			t.from.conclude(t, now)
 		}

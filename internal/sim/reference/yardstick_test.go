@@ -37,6 +37,7 @@ func TestTheYardsticksLoadsWorkedOutByHand(t *testing.T) {
 			"count: 60, site: b, " + lacksKey + "software: unbound", 0, list(0, 5.0)},
 		{"those for a site that is out go elsewhere", list("name: a", "name: b, outages: [{from: 0s, for: 2h}]"),
 			"count: 60, " + lacksKey + "software: unbound", 0, list(5.0, 0)},
+		{"one that does not validate needs no key set", one, "count: 600, validation: off", 0, list(0.0)},
 		{"only the first candidate adds load", one, opaque, 0, list(10.0)},
 		{"or only the second", one, opaque, 1, list(30.0)},
 	} {
@@ -48,6 +49,18 @@ func TestTheYardsticksLoadsWorkedOutByHand(t *testing.T) {
 				t.Errorf("%s: site %d is offered %.2f a second, want %.2f", c.why, site, got, want)
 			}
 		}
+	}
+}
+
+// All 100 have failed by the end of the outage, and send 50 queries a second. Were their answers of no use,
+// they would keep the site down for minutes. But each stops at its first, so only the first seconds are crowded.
+func TestABusyResolverStopsAskingOnceItIsAnswered(t *testing.T) {
+	c := trial{ttl: "10m", end: "2h", sites: list("name: a, udp_per_second: 100, outages: [{from: 30m, for: 30m}]"),
+		groups: list("count: 100, users: 15000, " + static + "software: powerdns")}
+	timeline, roster := c.bind(t, 1)
+	q := must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, reference.Play{})).Queries[1][0][keyset.UDP]
+	if rush := int64(*scale) * 100 * 50; q.MostOffered < rush*9/10 || q.BusiestAt != input.Hour || q.Offered > 2*rush {
+		t.Errorf("after the outage: %+v", q)
 	}
 }
 

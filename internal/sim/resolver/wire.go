@@ -40,3 +40,40 @@ func pauseAtRandom(now, mean int64, key draw.Key) int64 {
 	const perSecond = 256
 	return now + (key.Exponential(0, mean*perSecond)+perSecond/2)/perSecond
 }
+
+// Unheeded is the queries that a resolver sends besides the fetches that it gives to its Wire. Their answers
+// change no verdict. It is worked out apart from Demand, so that each can be held to the other.
+type Unheeded struct {
+	// Home is the rate of those that go to its home site: floods, and retries for want of a reply.
+	Home overload.Rate
+	// InTurn is that of its retries after a bogus reply. Each round of Turns goes from site to site (tries_when_bogus).
+	InTurn overload.Rate
+	Turns  int
+	// Busy is the rate that its users add while the root leaves it unanswered. They stop at the first answer.
+	Busy overload.Rate
+}
+
+// Unheeded returns what the resolver sends of those, and by which route, for as long as its State stays as it is.
+func (r *Resolver) Unheeded() (route *overload.Route, u Unheeded) {
+	forwards := len(r.Upstreams) > 0 && !r.forwarding.fallenBack
+	if !r.life.on || r.life.crashed || forwards {
+		return &r.route, u
+	}
+	b, p := r.behaviour, r.profile
+	switch trouble := r.cache.trouble; {
+	case trouble == verdict.NoCause:
+	case trouble == verdict.Overload, trouble == verdict.RootOutage:
+		u.Busy = rateWhenUnanswered(b) - ownTries(p)
+	case !r.cache.bogus():
+		u.Home = rateWhenUnanswered(b)
+	case p.TriesWhenBogus > 1 && !r.route.Pinned:
+		u.InTurn, u.Turns = min(rateWhenBogus(b), overload.MostQueries), p.TriesWhenBogus
+	default:
+		u.Home = rateWhenBogus(b)
+	}
+	if r.cache.flooding {
+		u.Home += every(p.FloodWhenRevoked)
+	}
+	u.Home = min(u.Home, overload.MostQueries-u.InTurn)
+	return &r.route, u
+}
