@@ -30,7 +30,7 @@ type cluster struct {
 }
 
 type node struct {
-	Role       string
+	Name, Role string
 	PID        int
 	Up, Leader bool
 }

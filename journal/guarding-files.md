@@ -14,7 +14,10 @@ One guard writes a draft beside the target and then names it. For a folder, `--f
 |---|---|
 | Delete whatever is there | `--letters . --force` destroys a project |
 | Write over files of the same name | An earlier run's letters mix with the new ones |
-| **Replace it only if every file matches the command's own patterns** | None found |
+| Replace it only if every file matches the command's own patterns (76e6ec1) | `2027-01-11-minutes.txt` passed for a letter, and was deleted |
+| **Replace only what a hidden list of hashes vouches for** | A folder that an earlier release wrote has no list, and is refused |
+
+We had written "None found" beside the patterns. A name cannot show who wrote a file, or that nobody has edited it since.
 
 A data folder is known by what it holds, not by `--data`, so a link or another cluster's folder is safe too.
 
