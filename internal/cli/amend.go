@@ -82,7 +82,7 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 			}
 		}
 		if resolvers != nil {
-			if request.Population, err = uploadFor(ctx, svc, request.Run, p, resolvers); err != nil {
+			if request.Population, err = a.uploadFor(ctx, svc, request.Run, p, resolvers); err != nil {
 				return err
 			}
 		}
@@ -134,7 +134,7 @@ func readOptionalPlan(file string) (*plan.Plan, service.Document, error) {
 
 // uploadFor uploads a population for a run, whose own plan applies if p is nil.
 // It checks the population here, where a mistake can be named by file and line.
-func uploadFor(
+func (a *app) uploadFor(
 	ctx context.Context, svc service.Service, name string, p *plan.Plan, resolvers *population.Population,
 ) (service.Document, error) {
 	run, err := svc.Run(ctx, name)
@@ -146,7 +146,8 @@ func uploadFor(
 			return nil, err
 		}
 	}
-	if err := resolvers.Check(p); err != nil {
+	check := func(context.Context) (any, error) { return nil, resolvers.Check(p) }
+	if _, err := limited(ctx, a, "checking the population", check); err != nil {
 		return nil, err
 	}
 	return service.Upload(ctx, svc, resolvers)
