@@ -133,7 +133,7 @@ func unknownIsNotSound(t *testing.T, b tab, cluster *servicetest.Cluster) {
 		t.Errorf("both are drawn in %s", colours[0])
 	}
 	b.do(chromedp.Navigate(address + "owners?run=first"))
-	demand(t, "the owners", b.within("#owners"), "leaves out 1 resolver with 7 users whose verdict is unknown")
+	demand(t, "the owners", b.within("#owners"), "leaves out 1 other resolver with 7 users whose verdict is unknown")
 }
 
 func runsNameTheDecidingStep(t *testing.T, b tab, cluster *servicetest.Cluster) {
@@ -183,6 +183,32 @@ func basisStandsByTheDecision(t *testing.T, b tab, cluster *servicetest.Cluster)
 	demand(t, "the overview", b.within("#decision.good + #caveats"), "promise", basis.Assumptions[0])
 	b.openRecord(staged, "first")
 	demand(t, "the record", b.within("#decision.good + #caveats"), "promise", basis.Assumptions[0])
+}
+
+func gateIsAnnounced(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	recordReal(t, cluster, limited, servicetest.Population)
+	address := serve(t, cluster)
+	for i, step := range []string{"publish", "switch"} {
+		b.do(chromedp.Navigate(address + "run?run=real"))
+		forbid(t, "the page before "+step, b.text(), "--reason")
+		performed := time.Date(2027, 4, 11+50*i, 0, 0, 0, 0, time.UTC)
+		must.Have(cluster.Step(t.Context(), service.StepRequest{Run: "real", Step: step, PerformedAt: performed, Note: "done"}))
+		cluster.Compute(t, "real")
+	}
+	b.do(chromedp.Navigate(address + "run?run=real"))
+	demand(t, "the page", b.within("#gate"), "revoke, is irreversible", "--reason, because the decision for switch is no-go")
+}
+
+// Ten users fail from the switch on, and twenty more from a fortnight later. The breach begins with the ten.
+func breachIsDrawnWhole(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, servicetest.Population+
+		"  - {name: reborn, count: 20, updates: manual, born: 74d, installs: {at: 77d, anchors: [K2]}}\n")
+	b.do(chromedp.Navigate(serve(t, cluster) + "run?run=first&phase=switch"))
+	const plot = `[aria-label="The users failing over time"]`
+	demand(t, "the breach", b.hover(plot+" .breach rect", 0.1), "at some time in the 17d from 2027-06-03", "30 users")
+	if dots := b.texts(plot + " .dot.bad"); len(dots) > 0 {
+		t.Error("the breach's highest level is drawn at its start")
+	}
 }
 
 // stageLoad replaces the UDP load of one phase at the only site.

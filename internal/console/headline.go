@@ -75,12 +75,12 @@ func (v *view) withoutLimits() *headline {
 	return h
 }
 
-// Obstacle says why a real rollover's next irreversible step would need a reason. It is empty if that needs none.
+// Obstacle says why a real rollover's next step needs a reason. It is empty if that needs none.
 func (v *view) Obstacle() string {
-	next := slices.IndexFunc(v.Steps, func(s step) bool { return s.Irreversible && !s.Saved })
-	if next < 0 || !v.Run.Complete() || v.Run.NeedsReason() == "" {
+	next := v.Run.Saved + 1
+	if next == len(v.Steps) || !v.Steps[next].Irreversible || !v.Run.Complete() || v.Run.NeedsReason() == "" {
 		return ""
 	}
-	return fmt.Sprintf("As things stand, the irreversible step %s needs a `--reason`, because %s.",
+	return fmt.Sprintf("The next step, %s, is irreversible. It needs a `--reason`, because %s.",
 		v.Steps[next].Step, v.Run.NeedsReason())
 }

@@ -111,7 +111,6 @@ func decisionLeads(t *testing.T, b tab, cluster *servicetest.Cluster) {
 		{"amended", "#decision + .amendment", "into a go"},
 		{"real", "#decision.good", "Go so far"},
 		{"real", "#forecast.bad", "Forecast: No-go at switch"},
-		{"real", "#gate", "step revoke needs a --reason, because the forecast for switch is no-go"},
 	} {
 		b.do(chromedp.Navigate(address + link("run", "run", c.run)))
 		demand(t, c.run, strings.Join(b.texts(c.banner), ""), c.want)

@@ -191,9 +191,20 @@ func (v *view) UsersChart() *chart.Chart {
 	c := v.failuresChart(users, allowed)
 	c.Rule("limit", float64(allowed), "limit "+display.Count(allowed))
 	for _, s := range limited {
-		c.Dot(s.Standing.Class, chart.Point{At: s.Limit.At, Value: float64(s.Limit.UsersFailing), Tip: tip(
-			s.Name()+": "+string(s.Decision), display.Time(s.Limit.At)+", "+s.RuleInWords(),
-			users.words(s.Limit.UsersFailing)+" failing at once", users.words(s.Limit.UsersUnknown)+" unknown")})
+		l := s.Limit
+		when := display.Time(l.At)
+		breach := l.Rule == report.RuleSustained && l.Margin < 0
+		if breach {
+			when = "at some time in the " + display.Duration(l.Seconds) + " from " + when
+		}
+		about := tip(s.Name()+": "+string(s.Decision), when+", "+s.RuleInWords(),
+			users.words(l.UsersFailing)+" failing at once", users.words(l.UsersUnknown)+" unknown")
+		if breach { // The report has its highest level, but not when that was reached.
+			period := chart.Window{From: l.At, To: l.At.Add(time.Duration(l.Seconds) * time.Second)}
+			c.Stretch("breach "+s.Standing.Class, period, float64(l.UsersFailing), about)
+		} else {
+			c.Dot(s.Standing.Class, chart.Point{At: l.At, Value: float64(l.UsersFailing), Tip: about})
+		}
 	}
 	return c
 }

@@ -143,13 +143,14 @@ func tellingPhase(life []verdict.Record, worst Trouble) (telling int) {
 	if worst == AtRisk || worst == Unknown {
 		return slices.IndexFunc(life, func(r verdict.Record) bool { return troubleOf(r) == worst })
 	}
-	var seconds [verdict.Causes]int64
+	var blame verdict.Blame
 	for _, r := range life {
-		seconds[r.Cause] += r.SecondsFailing
+		blame.Add(r.Cause, r.SecondsFailing)
 	}
 	for k, r := range life {
 		best := life[telling]
-		if seconds[r.Cause] > seconds[best.Cause] || r.Cause == best.Cause && troubleOf(r) > troubleOf(best) {
+		longer := blame.Seconds(r.Cause) > blame.Seconds(best.Cause)
+		if longer || r.Cause == best.Cause && troubleOf(r) > troubleOf(best) {
 			telling = k
 		}
 	}

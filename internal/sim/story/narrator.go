@@ -216,7 +216,7 @@ func (n *narrator) why(now int64, s resolver.Snapshot) string {
 	case cause == verdict.ResponseTooLarge && bytes > n.behaviour.EDNS:
 		return fmt.Sprintf("The response has %s bytes, its UDP buffer takes %s, and TCP does not get through.",
 			display.Count(bytes), display.Count(n.behaviour.EDNS))
-	case lacksKey(cause) && s.Seen != nil:
+	case cause.LacksKey() && s.Seen != nil:
 		return n.whyUntrusted(now, s)
 	}
 	return s.Failure.Meaning()

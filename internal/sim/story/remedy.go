@@ -15,15 +15,16 @@ type advice struct {
 	text  string
 }
 
-// remedies lists what would prevent each kind of trouble: first a risk that remains, then the causes of
+// remedies lists what would prevent each kind of trouble: first a leading risk, then the causes of
 // failure from the longest to the shortest, then what is unknown. For each, the most concrete comes first.
 // An opaque resolver's records have the details of its first candidate, and so do its remedies.
 func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record, spells []spell, lessons []advice) []string {
 	remedies := []string{}
 	last := len(records) - 1
-	if risk := records[last].Risk; risk != verdict.NoCause {
+	if phase, ok := leadingRisk(records); ok {
+		risk := records[phase].Risk
 		if risk != verdict.UnsupportedAlgorithm {
-			next := s.keys(s.World.Phases[last].NextSigners)
+			next := s.keys(s.World.Phases[phase].NextSigners)
 			place := anchorsThatCount(&drawn.Behaviours[0], risk)
 			remedies = append(remedies, fmt.Sprintf("Put %s in %s before the switch.", next, place))
 		}
@@ -32,8 +33,7 @@ func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record, 
 	supplies, advices := s.advise(drawn, spells)
 	advices = append(advices, lessons...)
 	for _, longest := range longestFirst(spells) {
-		// One that lacks the new key stops validating when the old one is revoked, so the key is its remedy too.
-		if lacksKey(longest.cause) || longest.cause == verdict.ValidationOff {
+		if longest.cause.LacksKey() {
 			remedies = appendNew(remedies, supplies...)
 		}
 		for _, a := range advices {
@@ -57,11 +57,11 @@ func (s Setting) advise(drawn *population.Resolver, spells []spell) (supplies []
 		b, cause := &drawn.Behaviours[0], failing.cause
 		set := s.Sets[s.SetAt(failing.from)]
 		signers := set.Signers &^ set.Revoked
-		if s.cannotVerify(b, signers) && (lacksKey(cause) || cause == verdict.ValidationOff) {
+		if s.cannotVerify(b, signers) && (cause.LacksKey() || cause == verdict.ValidationOff) {
 			advices = append(advices, advice{cause, verdict.UnsupportedAlgorithm.Remedy()}) // No anchor would help.
 			continue
 		}
-		if lacksKey(cause) && signers&^told != 0 {
+		if cause.LacksKey() && signers&^told != 0 {
 			told |= signers
 			supplies = append(supplies, s.supply(b, signers, failing))
 		}
@@ -105,13 +105,6 @@ func anchorsThatCount(b *population.Behaviour, cause verdict.Cause) string {
 		return image
 	}
 	return storedState
-}
-
-// lacksKey reports whether a cause says why a resolver does not hold the signing key.
-func lacksKey(cause verdict.Cause) bool {
-	return slices.Contains([]verdict.Cause{
-		verdict.LostState, verdict.MissedSightings, verdict.ShortOverlap, verdict.StaleAnchor, verdict.LateStart,
-	}, cause)
 }
 
 // appendNew appends those of the texts that say something new.

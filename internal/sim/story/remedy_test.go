@@ -51,7 +51,7 @@ func TestTheCauseThatLastsComesFirst(t *testing.T) {
 	for when, at := range map[string]string{"in an earlier phase": "20d", "at the start of the same phase": "60d"} {
 		told := textbook(t, must.Have(population.Parse("two.yaml", fmt.Appendf(nil, groups, at))))[0]
 		if !strings.HasPrefix(told.Summary, "It fails of stale-anchor for ") ||
-			!strings.Contains(told.Summary, "It also fails of upstream-down for 2h.") {
+			!strings.Contains(told.Summary, "It also fails of upstream-down for 2h, which makes ") {
 			t.Errorf("%s: %s", when, told.Summary)
 		}
 		want := []string{"Put K2 in its image before 2027-03-02.", verdict.StaleAnchor.Remedy(), verdict.UpstreamDown.Remedy()}
@@ -81,5 +81,18 @@ mends: [{owners: [box], from: 30d, state: kept, add_keys: [K2]}]`
 	const mend = `2027-01-31 Its owner mends it, as promised. That adds K2 and ends "loses its state on restart".`
 	if !strings.Contains(timeline, mend) || strings.Contains(timeline, "An install") {
 		t.Errorf("the timeline does not tell the mend as one:\n%s", timeline)
+	}
+}
+
+// Its verdict is only unknown from the switch on, but its owner is asked to act for the risk before that.
+func TestARiskLeadsWhereNoFailureLasts(t *testing.T) {
+	const box = "groups: [{name: box, count: 1, updates: opaque, candidates: [{updates: automatic}, {updates: manual}]}]"
+	told := textbook(t, must.Have(population.Parse("box.yaml", []byte(box))))[0]
+	const want = "It is at risk: it validates at the end of phase publish, but may not trust K2"
+	if !strings.HasPrefix(told.Summary, want) || !strings.HasSuffix(told.Summary, "unknown in phase switch.") {
+		t.Errorf("the summary is %q", told.Summary)
+	}
+	if !slices.Contains(told.Remedies, verdict.StaleAnchor.Remedy()) || !slices.Contains(told.Remedies, verdict.Opaque.Remedy()) {
+		t.Errorf("the remedies are %q, want those for the risk and for the doubt", told.Remedies)
 	}
 }

@@ -54,10 +54,16 @@ func byCause(spells []spell) (joined []spell) {
 	return joined
 }
 
-// longestFirst returns one spell for each cause.
+// longestFirst returns one spell for each cause, in order of the time for which it is to blame.
 func longestFirst(spells []spell) []spell {
+	var blame verdict.Blame
+	for _, s := range spells {
+		blame.Add(s.cause, s.seconds)
+	}
 	joined := byCause(spells)
-	slices.SortStableFunc(joined, func(a, b spell) int { return cmp.Compare(b.seconds, a.seconds) })
+	slices.SortStableFunc(joined, func(a, b spell) int {
+		return cmp.Compare(blame.Seconds(b.cause), blame.Seconds(a.cause))
+	})
 	return joined
 }
 

@@ -163,7 +163,7 @@ func Tell(setting Setting, index int) (*Story, error) {
 		s.Phases = append(s.Phases, setting.phase(phase, record, spells))
 	}
 	s.Causes = setting.causes(spells)
-	s.Summary = setting.summarise(records, spells) + setting.onPromises(&drawn)
+	s.Summary = setting.summarise(&drawn, records, spells) + setting.onPromises(&drawn)
 	s.Remedies = setting.remedies(&drawn, records, spells, lessons)
 	return s, nil
 }

@@ -44,14 +44,37 @@ func (n *narrator) describe(b *population.Behaviour) []string {
 	return parts
 }
 
-// summarise begins with what lasts: a risk that remains at the end, or else the cause of which it fails longest.
-func (s Setting) summarise(records []verdict.Record, spells []spell) string {
+// leadingRisk returns the last phase that ends with the resolver at risk, if that matters more than its failures:
+// because the story ends there, or none of those comes of the risk, or lasts a day or to the end of a phase.
+func leadingRisk(records []verdict.Record) (phase int, ok bool) {
+	lasting := slices.ContainsFunc(records, func(r verdict.Record) bool {
+		return r.Verdict == verdict.Fails && (r.FailingAtEnd || r.SecondsFailing >= input.Day)
+	})
+	for phase, r := range slices.Backward(records) {
+		if r.AtRisk() {
+			struck := slices.ContainsFunc(records[phase+1:], func(later verdict.Record) bool { return later.Cause == r.Risk })
+			return phase, phase == len(records)-1 || !lasting && !struck
+		}
+	}
+	return 0, false
+}
+
+// summarise begins with what lasts: a leading risk, or else the cause of which it fails longest.
+func (s Setting) summarise(drawn *population.Resolver, records []verdict.Record, spells []spell) string {
 	var sentences []string
 	last := len(records) - 1
-	if risk := records[last].Risk; risk != verdict.NoCause {
+	if phase, ok := leadingRisk(records); ok {
+		lacks := "does not trust"
+		if drawn.Opaque {
+			lacks = "may not trust"
+		}
 		sentences = append(sentences, fmt.Sprintf(
-			"It is at risk: it validates at the end of phase %s, but does not trust %s, which will sign next.",
-			s.stepName(last), s.keys(s.World.Phases[last].NextSigners)), risk.Meaning())
+			"It is at risk: it validates at the end of phase %s, but %s %s, which will sign next.",
+			s.stepName(phase), lacks, s.keys(s.World.Phases[phase].NextSigners)), records[phase].Risk.Meaning())
+		troubled := slices.ContainsFunc(records, func(r verdict.Record) bool { return r.Verdict != verdict.Validates })
+		if !troubled && phase < last {
+			sentences = append(sentences, "It validates in every phase all the same.")
+		}
 	}
 	if len(spells) > 0 {
 		sentences = append(sentences, s.onFailures(spells, records[last].FailingAtEnd)...)
@@ -92,7 +115,9 @@ func (s Setting) onFailures(spells []spell, failingAtEnd bool) []string {
 		main.cause.Meaning(),
 	}
 	var others []string
+	total := main.seconds
 	for _, other := range causes[1:] {
+		total += other.seconds
 		words := fmt.Sprintf("of %s for %s", other.cause, display.Duration(other.seconds))
 		if other.phase >= s.Begun {
 			words += " (forecast)"
@@ -100,7 +125,7 @@ func (s Setting) onFailures(spells []spell, failingAtEnd bool) []string {
 		others = append(others, words)
 	}
 	if len(others) > 0 {
-		sentences = append(sentences, "It also fails "+listed(others)+".")
+		sentences = append(sentences, "It also fails "+listed(others)+", which makes "+display.Duration(total)+" in all.")
 	}
 	end := "the end"
 	if s.Begun < s.Phases {
