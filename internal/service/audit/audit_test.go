@@ -110,6 +110,17 @@ func TestEveryEditIsRefused(t *testing.T) {
 		"the reports dropped":   func(r *audit.Record) { r.Reports = nil },
 		"the signature dropped": func(r *audit.Record) { r.Signature = service.Signature{} },
 		"all evidence dropped":  func(r *audit.Record) { r.Evidence = audit.Evidence{} },
+		"a plan and a report swapped": func(r *audit.Record) {
+			report := r.Entries[s.reports()[0]-1].Seal.Report
+			r.Plans[report], r.Reports[first.Plan] = r.Reports[report], r.Plans[first.Plan]
+			delete(r.Plans, first.Plan)
+			delete(r.Reports, report)
+		},
+		"text before the authority": func(r *audit.Record) { r.Authority = "Approved by the board\n" + r.Authority },
+		"text after the authority":  func(r *audit.Record) { r.Authority += "Approved by the board\n" },
+		"a header in the authority": func(r *audit.Record) {
+			r.Authority = strings.Replace(r.Authority, "\n", "\nApproved: yes\n\n", 1)
+		},
 		"the last entry dropped, with a head to match": func(r *audit.Record) {
 			last := r.Entries[len(r.Entries)-1]
 			delete(r.Reports, last.Seal.Report)

@@ -1,0 +1,81 @@
+package journal_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"testing"
+
+	"halvard.example/rollcall/internal/journal"
+)
+
+// A checkpointed ledger keeps its records as a replica's disk does.
+type checkpointed struct {
+	*journal.Ledger
+	records map[string][]byte
+}
+
+func (c *checkpointed) restart(t *testing.T) {
+	t.Helper()
+	c.Checkpoint(func(key string, value []byte) {
+		if c.records[key] = value; value == nil {
+			delete(c.records, key)
+		}
+	})
+	version := c.Version()
+	c.Ledger = journal.NewLedger()
+	if err := c.Restore(maps.All(c.records)); err != nil || c.Version() != version {
+		t.Fatalf("the version went from %d to %d: %v", version, c.Version(), err)
+	}
+}
+
+func TestOldRequestsAreForgottenAndNeverActAgain(t *testing.T) {
+	ledger := &checkpointed{journal.NewLedger(), map[string][]byte{}}
+	register := func(run, id string, since uint64) journal.Command {
+		return journal.Command{
+			Run: run, RequestID: id, Attempt: journal.Attempt{Intent: run, Since: since},
+			Register: &journal.Register{Outline: outline(journal.Inputs{Plan: "publish"})},
+		}
+	}
+	withdraw := func(count int) {
+		for range count {
+			since := ledger.Version()
+			id := journal.NewRequestID(since)
+			apply(ledger.Ledger, journal.Command{RequestID: id, Attempt: journal.Attempt{Intent: id, Since: since}, Withdraw: true})
+		}
+		ledger.restart(t)
+	}
+	ledger.Apply([]byte(`{"format": 2, "request_id": "of-format-2", "withdraw": true}`))
+	ledger.restart(t)
+	dated := journal.NewRequestID(1)
+	for run, id := range map[string]string{"a": dated, "b": "undated", "c": ""} {
+		apply(ledger.Ledger, register(run, id, 1))
+		apply(ledger.Ledger, journal.Command{Run: run, Delete: &journal.Delete{Runs: []string{run}}})
+	}
+
+	withdraw(60_000)
+	if err := apply(ledger.Ledger, register("d", "of-format-2", ledger.Version())).Err; !errors.Is(err, journal.ErrWithdrawn) {
+		t.Errorf("a request that an earlier release withdrew gives %v", err)
+	}
+	withdraw(40_000)
+	if most := 2*(65_536+4_096) + 10; len(ledger.records) > most {
+		t.Errorf("100,000 requests left %d records, want at most %d", len(ledger.records), most)
+	}
+	now := ledger.Version()
+	for name, late := range map[string]journal.Command{
+		"a dated id":               register("a", dated, now),
+		"an undated id":            register("b", "undated", now),
+		"no id, but its beginning": register("c", "", 1),
+		"an id of format 2":        register("d", "of-format-2", now),
+		"a withdrawal":             {RequestID: "undated", Withdraw: true},
+	} {
+		if err := apply(ledger.Ledger, late).Err; !errors.Is(err, journal.ErrForgotten) || len(ledger.Runs()) > 0 {
+			t.Errorf("%s gives %v, and leaves %d runs", name, err, len(ledger.Runs()))
+		}
+	}
+	for i, id := range []string{journal.NewRequestID(now), "another undated", ""} {
+		if err := apply(ledger.Ledger, register(fmt.Sprint("new-", i), id, now)).Err; err != nil {
+			t.Errorf("a new request with the id %q gives %v", id, err)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package service_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+// atOnce returns a context whose writes all begin now, in whichever order they arrive.
+func atOnce(t *testing.T, c *servicetest.Cluster) context.Context {
+	t.Helper()
+	return service.WithSince(t.Context(), must.Have(c.Version(t.Context())))
+}
+
+// atTheGate makes a run whose next step is revoke, with all its reports.
+func atTheGate(t *testing.T, c *servicetest.Cluster) journal.Run {
+	t.Helper()
+	request := shortRehearsal("r")
+	request.Through = "switch"
+	must.Have(c.Rehearse(t.Context(), request))
+	return c.Compute(t, "r")
+}
+
+func TestOfTwoWordingsOfARealStepOneIsRefused(t *testing.T) {
+	for name, second := range map[string]struct {
+		actual       bool
+		note, reason string
+		want         fault.Kind
+	}{
+		"another note":   {actual: true, note: "Bob was there", want: fault.Refused},
+		"another reason": {actual: true, note: "Ann was there", reason: "it was late", want: fault.Refused},
+		"the same words": {actual: true, note: "Ann was there"},
+		"a rehearsal":    {note: "Bob was there"},
+	} {
+		c, request := servicetest.New(), shortRehearsal("r")
+		if request.Actual = second.actual; !second.actual {
+			request.Through = journal.Baseline
+		}
+		must.Have(c.Rehearse(t.Context(), request))
+		ctx := atOnce(t, c)
+		step := service.StepRequest{
+			Run: "r", Step: "publish", Note: "Ann was there", RequestID: "ann",
+			PerformedAt: time.Date(2027, 4, 11, 9, 0, 0, 0, time.UTC),
+		}
+		saved := must.Have(c.Step(ctx, step))
+		step.Note, step.Reason = second.note, second.reason
+		step.RequestID = "bob"
+		for range 2 { // A repeat gets the same answer.
+			if _, err := c.Step(ctx, step); fault.KindOf(err) != second.want {
+				t.Errorf("%s: got %v, want %q", name, err, second.want)
+			}
+		}
+		if must.Have(c.Run(ctx, "r")).Head != saved.Head {
+			t.Errorf("%s: the second step changed the run", name)
+		}
+	}
+}
+
+func TestAnAnsweredRequestDoesNothingToALaterRunOfThatName(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	atTheGate(t, c)
+	must.Have(c.Step(ctx, service.StepRequest{Run: "r", Step: "revoke"}))
+	repeat := service.StepRequest{Run: "r", Step: "revoke", RequestID: "repeat"}
+	must.Have(c.Step(ctx, repeat))
+	resume := shortRehearsal("r")
+	resume.RequestID = "resume"
+	must.Have(c.Rehearse(ctx, resume))
+	must.Have(c.Delete(ctx, service.RunRequest{Run: "r"}))
+
+	later := atTheGate(t, c)
+	for _, answer := range []journal.Run{must.Have(c.Step(ctx, repeat)), must.Have(c.Rehearse(ctx, resume))} {
+		if !answer.Deleted {
+			t.Errorf("a late copy is answered with a run of %d steps", answer.Saved)
+		}
+	}
+	if run := must.Have(c.Run(ctx, "r")); run.Head != later.Head {
+		t.Errorf("a late copy changed the later run, which has %d steps", run.Saved)
+	}
+}
+
+func TestAWriteThatWasNeverAnsweredSparesALaterRunOfThatName(t *testing.T) {
+	c := servicetest.New()
+	atTheGate(t, c)
+	late := atOnce(t, c)
+	must.Have(c.Delete(t.Context(), service.RunRequest{Run: "r"}))
+	atTheGate(t, c)
+	_, stepped := c.Step(late, service.StepRequest{Run: "r", Step: "revoke"})
+	_, branched := c.Branch(late, service.BranchRequest{Run: "r", At: "switch", Name: "b"})
+	_, cancelled := c.Cancel(late, service.RunRequest{Run: "r"})
+	for i, err := range []error{stepped, branched, cancelled} {
+		if fault.KindOf(err) != fault.NotFound || !strings.Contains(err.Error(), "r was deleted") {
+			t.Errorf("write %d gives %v", i+1, err)
+		}
+	}
+}
+
+func TestAWaitEndsWhenAnotherRunTakesTheName(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	first := must.Have(c.Rehearse(ctx, shortRehearsal("r")))
+	must.Have(c.Delete(ctx, service.RunRequest{Run: "r"}))
+	atTheGate(t, c)
+	if _, err := service.Await(ctx, c, first, service.Wait{}); fault.KindOf(err) != fault.NotFound {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The first copy is still on its way when its repeat turns out to be bad input.
+func TestBadInputIsFinalToo(t *testing.T) {
+	c, request := servicetest.New(), shortRehearsal("r")
+	request.Actual = true
+	must.Have(c.Rehearse(t.Context(), request))
+	ctx := atOnce(t, c)
+	step := service.StepRequest{Run: "r", Step: "publish", PerformedAt: time.Date(2027, 4, 11, 0, 0, 0, 0, time.UTC)}
+	if _, err := c.Step(ctx, step); fault.KindOf(err) != fault.BadInput {
+		t.Fatalf("a step without a note gives %v", err)
+	}
+	step.Note = "Ceremony"
+	if _, err := c.Step(ctx, step); fault.KindOf(err) != fault.Refused {
+		t.Errorf("the late copy gives %v", err)
+	}
+}
+
+func TestOneRequestIDDoesNotAnswerForAnotherWrite(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	atTheGate(t, c)
+	must.Have(c.Step(ctx, service.StepRequest{Run: "r", Step: "switch", RequestID: "1"}))
+	if _, err := c.Step(ctx, service.StepRequest{Run: "r", Step: "revoke", RequestID: "1"}); fault.KindOf(err) != fault.BadInput {
+		t.Errorf("got %v", err)
+	}
+}
