@@ -17,6 +17,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/test/faults/clients"
+	"halvard.example/rollcall/test/faults/record"
 )
 
 // These stories are of runs that the record cannot follow, such as two with one name, so each makes its own checks.
@@ -98,18 +99,27 @@ func TestNoWriteOfAKeyIsAppliedAfterItsRevocation(t *testing.T) {
 	s := newStage(t)
 	eve := s.newOperator("eve")
 	s.run(eve, rehearseUsual+"--name r --through switch")
-	follower := s.Replicas(s.ctx)[1]
+	replicas := s.Replicas(s.ctx)
+	follower := replicas[1]
 	deliver := follower.DelayWrites()
 	step := s.start(must.Have(follower.Through(eve)), "step r revoke --no-wait")
 	clients.Sleep(s.ctx, 500*time.Millisecond)
-	s.administer("revoke", "eve")
+	s.Session.Site = s.Site()
+	var revoking sync.WaitGroup
+	defer revoking.Wait()
+	revoking.Go(func() { s.Revoke(s.ctx, "eve") })
+	// The command returns only after two seconds, by when the follower would have given up its message.
+	list := record.Call{Kind: record.ReadRevocations}
+	for len(s.Ask(s.ctx, replicas[0].Address, list).Revoked) == 0 && clients.Sleep(s.ctx, 10*time.Millisecond) {
+		continue
+	}
+	deliver()
 	if code := step.exitCode(); code != 3 {
 		t.Errorf("the step exits with %d: %s", code, &step.stderr)
 	}
-	deliver()
 	s.run(must.Have(follower.Through(s.Operators[0])), rehearseUsual+"--name behind-it --through baseline")
 	if saved := s.saved("r"); saved != 2 {
-		t.Errorf("the run has %d steps, after the third was refused and its key revoked", saved)
+		t.Errorf("the run has %d steps, though the third arrived after its key was revoked", saved)
 	}
 }
 

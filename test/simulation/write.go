@@ -68,6 +68,11 @@ func (r *replicaNode) attempt(w *write, answer func(journal.Run, error)) {
 		if c.Attempt.Since == 0 {
 			c.Attempt.Since = version
 		}
+		// A step is decided on the run as it stands when the copy arrives.
+		if run, err := r.machine.ledger.Run(c.Run); err == nil && c.Step != nil {
+			step := *c.Step
+			step.After, c.Step = run.Position(), &step
+		}
 		withdrawal := journal.Command{Run: c.Run, Key: c.Key, RequestID: c.RequestID, Attempt: c.Attempt, Withdraw: true}
 		r.soon(func() {
 			r.propose(c, w, func(run journal.Run, refusal error) {
