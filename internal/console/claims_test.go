@@ -233,7 +233,8 @@ func peakIsDrawnWhenItHappened(t *testing.T, b tab, cluster *servicetest.Cluster
 		b.openRecord(staged, "storm")
 		const plot = `[aria-label="UDP queries a second at islands"]`
 		place := run(b, chromedp.Evaluate[float64](`{
-			const [plot, dot] = [".paper", ".dot.bad"].map(e => document.querySelector('`+plot+` ' + e).getBoundingClientRect());
+			const [plot, dot] = [".paper", ".dot.bad"]
+				.map(e => document.querySelector('`+plot+` ' + e).getBoundingClientRect());
 			120 * (dot.left + dot.width / 2 - plot.left) / plot.width;
 		}`))
 		if math.Abs(place-108) > 1 {
@@ -258,7 +259,8 @@ func unconfirmedLoadIsPlaced(t *testing.T, b tab, cluster *servicetest.Cluster) 
 	forbid(t, "the tiles", b.within(".tiles"), "all within capacity")
 }
 
-// Each of 40 resolvers fails for an hour, on a day of its own choosing. So many users are affected, and few fail at once.
+// Each of 40 resolvers fails for an hour, on a day of its own choosing.
+// So many users are affected, and few fail at once.
 func figuresHaveOneName(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	rehearse(t, cluster, "first", stormPlan+"limits: {users_failing: 50%}", `groups:
   - {name: box, count: 40, anchors: [K2], clock_offset: -90d, clock_set_after: 1h, born: {uniform: [81d, 119d]}}

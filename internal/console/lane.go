@@ -24,12 +24,13 @@ type lane struct {
 // A phaseLoad is a lane's load in one phase.
 type phaseLoad struct {
 	report.Load
-	Step   string
-	window chart.Window
+	Step     string
+	Forecast bool
+	window   chart.Window
 }
 
 func (l *lane) add(s step, load report.Load) {
-	p := phaseLoad{load, s.Name(), s.window()}
+	p := phaseLoad{load, s.Name(), s.Forecast, s.window()}
 	if len(l.phases) == 0 || p.Peak > l.Highest.Peak {
 		l.Highest = p
 	}

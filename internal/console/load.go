@@ -33,6 +33,7 @@ type siteLoad struct {
 
 type burst struct {
 	Site, Transport string
+	Forecast        bool
 	report.Burst
 }
 
@@ -111,7 +112,7 @@ func (p *loadPanel) listBursts(lanes []*lane) {
 	for _, l := range lanes {
 		for _, phase := range l.phases {
 			for _, b := range phase.bursts() {
-				all = append(all, burst{l.Site, l.Transport, b})
+				all = append(all, burst{l.Site, l.Transport, phase.Forecast, b})
 			}
 			p.Others.Add(phase.MoreBursts)
 		}

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"slices"
 	"time"
@@ -58,7 +59,9 @@ func (s *signalsView) NotShown() int { return len(s.Contradictions) - len(s.Show
 // LeftOut has a sentence for each part of the logs, or of the plan, that the charts do not show.
 func (s *signalsView) LeftOut() (sentences []string) {
 	if s.DaysOutside > 0 {
-		sentences = append(sentences, "The signals of "+display.Plural(s.DaysOutside, "day")+" outside the phases that have a report.")
+		last := s.view.Steps[max(s.view.Run.FirstUnsealed(), 1)-1]
+		sentences = append(sentences, fmt.Sprintf("The signals of %s outside the time from the plan's start to the end of %s.",
+			display.Plural(s.DaysOutside, "day"), last.Step))
 	}
 	var strangers int64
 	var uncompared int

@@ -15,7 +15,8 @@ import (
 func TestSignalsShowInTheConsoleAndItsRecord(t *testing.T) {
 	cluster := servicetest.New()
 	rehearse(t, cluster, "first", limited, servicetest.Population)
-	log, err := signals.Parse("log", strings.NewReader("2027-05-21 modern-1 1\n2027-05-22 <b> 1,2\n2027-05-22 stray 77\n2031-01-01 late 1"))
+	const lines = "2027-05-21 modern-1 1\n2027-05-22 <b> 1,2\n2027-05-22 stray 77\n2031-01-01 late 1"
+	log, err := signals.Parse("log", strings.NewReader(lines))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -156,6 +156,10 @@ func (s step) LimitMeter() *chart.Meter {
 		Add("bad", l.UsersFailing).Add("quiet", l.UsersUnknown).Against(l.Allowed())
 }
 
+// Breach reports whether the Limit describes a whole stretch over users_failing.
+// It then has that stretch's highest level, but not the time at which that was reached.
+func (s step) Breach() bool { return s.Limit.Rule == report.RuleSustained && s.Limit.Margin < 0 }
+
 // RuleInWords names the rule that decided the step.
 func (s step) RuleInWords() string {
 	return map[report.Rule]string{

@@ -35,7 +35,8 @@ func loadStudies(ctx context.Context, svc service.Service, v *view) (s studies, 
 // A tornado draws each assumption as two bars from the run's own worst minute, on one scale.
 type tornado struct {
 	*sensitivity.Result
-	// Rows has the assumptions that move the worst minute by more than chance, or turn the decision. Idle has the others.
+	// Rows has the assumptions that move the worst minute by more than chance, or turn the decision.
+	// Idle has the others.
 	Rows, Idle []tornadoRow
 	Limits     []limit
 	// Middle is the place of the run's own worst minute, and Band what chance can explain.

@@ -78,7 +78,8 @@ func (v *view) overTime(title string, height int, scale chart.Scale) *chart.Char
 	return c
 }
 
-// shade marks the time that is only forecast, and greys out that without reports, where an empty chart would promise too much.
+// shade marks the time that is only forecast, and greys out the time
+// without reports, where an empty chart would promise too much.
 func (v *view) shade(c *chart.Chart) {
 	if first := v.ForecastFrom(); first != nil {
 		c.Shade("forecast", chart.Window{From: first.From, To: v.Plan.Time(v.Plan.End)}, "forecast")
@@ -193,13 +194,12 @@ func (v *view) UsersChart() *chart.Chart {
 	for _, s := range limited {
 		l := s.Limit
 		when := display.Time(l.At)
-		breach := l.Rule == report.RuleSustained && l.Margin < 0
-		if breach {
+		if s.Breach() {
 			when = "at some time in the " + display.Duration(l.Seconds) + " from " + when
 		}
 		about := tip(s.Name()+": "+string(s.Decision), when+", "+s.RuleInWords(),
 			users.words(l.UsersFailing)+" failing at once", users.words(l.UsersUnknown)+" unknown")
-		if breach { // The report has its highest level, but not when that was reached.
+		if s.Breach() {
 			period := chart.Window{From: l.At, To: l.At.Add(time.Duration(l.Seconds) * time.Second)}
 			c.Stretch("breach "+s.Standing.Class, period, float64(l.UsersFailing), about)
 		} else {

@@ -32,7 +32,8 @@ func (n *narrator) tellPromise(now int64, mend *population.Mended) {
 	n.behaviour = &mend.Then
 }
 
-// onPromises is a sentence to follow the summary of a resolver that is only promised to be mended. It is otherwise empty.
+// onPromises is a sentence to follow the summary of a resolver that is only promised to be mended.
+// It is otherwise empty.
 func (s Setting) onPromises(drawn *population.Resolver) string {
 	if len(drawn.Behaviours) == 0 {
 		return ""
