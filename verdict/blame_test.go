@@ -12,7 +12,8 @@ func TestValidationThatStopsForWantOfAKeyIsBlamedOnThat(t *testing.T) {
 	blame.Add(verdict.LostState, 10)
 	blame.Add(verdict.Overload, 2)
 	blame.Add(verdict.ValidationOff, 100)
-	for cause, want := range map[verdict.Cause]int64{verdict.LostState: 110, verdict.ValidationOff: 105, verdict.Overload: 2} {
+	wanted := map[verdict.Cause]int64{verdict.LostState: 110, verdict.ValidationOff: 105, verdict.Overload: 2}
+	for cause, want := range wanted {
 		if got := blame.Seconds(cause); got != want {
 			t.Errorf("%s is blamed for %d seconds, want %d", cause, got, want)
 		}

@@ -164,7 +164,8 @@ func fromRunsToStory(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	b.do(chromedp.Navigate(serve(t, cluster)))
 	b.follow(chromedp.Click(chromedp.CSS("tbody a")))
 	demand(t, "the overview", b.text(), "No-go at switch")
-	demand(t, "the curve's tip", b.hover(`[aria-label="The users failing over time"] .paper`, 0.9), "10 users (14.3%) failing at once")
+	demand(t, "the curve's tip", b.hover(`[aria-label="The users failing over time"] .paper`, 0.9),
+		"10 users (14.3%) failing at once")
 	demand(t, "the step's tip", b.hover(".flag.safe .pin", 0.5), "revoke K1", "holds a safe point")
 
 	b.follow(chromedp.Click(chromedp.CSS(`.tabs a[href^="owners"]`)))

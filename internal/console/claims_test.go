@@ -122,13 +122,15 @@ func ownersRowAgreesWithItsStory(t *testing.T, b tab, cluster *servicetest.Clust
 }
 
 func unknownIsNotSound(t *testing.T, b tab, cluster *servicetest.Cluster) {
-	rehearse(t, cluster, "first", limited, "groups: [{name: modern, count: 1}, {name: sealed, count: 1, users: 7, updates: opaque}]")
+	rehearse(t, cluster, "first", limited,
+		"groups: [{name: modern, count: 1}, {name: sealed, count: 1, users: 7, updates: opaque}]")
 	address := serve(t, cluster)
 	b.do(chromedp.Navigate(address + "search?run=first"))
 	if got, want := b.within("tbody th, tbody .badge"), "sealed-1 | unknown | modern-1 | none"; got != want {
 		t.Errorf("the resolvers are %s, want %s", got, want)
 	}
-	colours := run(b, chromedp.Evaluate[[]string](`[...document.querySelectorAll("tbody .badge")].map(e => getComputedStyle(e).color)`))
+	colours := run(b, chromedp.Evaluate[[]string](
+		`[...document.querySelectorAll("tbody .badge")].map(e => getComputedStyle(e).color)`))
 	if colours[0] == colours[1] {
 		t.Errorf("both are drawn in %s", colours[0])
 	}
@@ -141,15 +143,17 @@ func runsNameTheDecidingStep(t *testing.T, b tab, cluster *servicetest.Cluster) 
 	rehearse(t, cluster, "unlimited", servicetest.Plan, servicetest.Population)
 	recordReal(t, cluster, limited, servicetest.Population)
 	for _, name := range []string{"real-forecast-0a1b2c3d", "real-forecast"} {
-		must.Have(cluster.Branch(t.Context(), service.BranchRequest{Run: "real", At: "publish", Name: name, Rehearse: true}))
+		must.Have(cluster.Branch(t.Context(),
+			service.BranchRequest{Run: "real", At: "publish", Name: name, Rehearse: true}))
 		cluster.Compute(t, name)
 	}
 	b.do(chromedp.Navigate(serve(t, cluster)))
-	if got, want := b.texts("tbody th a"), []string{"real-forecast", "real", "unlimited", "early"}; !slices.Equal(got, want) {
+	if got, want := b.within("tbody th a"), "real-forecast | real | unlimited | early"; got != want {
 		t.Errorf("the runs are %q, want %q", got, want)
 	}
 	got := b.texts(`[data-label="Decision"]`)
-	if want := []string{"no-go at switch", "no-go at switch (forecast)", "no limits", "no-go at switch"}; !slices.Equal(got, want) {
+	want := []string{"no-go at switch", "no-go at switch (forecast)", "no limits", "no-go at switch"}
+	if !slices.Equal(got, want) {
 		t.Errorf("the decisions are %q, want %q", got, want)
 	}
 	forbid(t, "the list", b.text(), "at revoke")
@@ -192,11 +196,13 @@ func gateIsAnnounced(t *testing.T, b tab, cluster *servicetest.Cluster) {
 		b.do(chromedp.Navigate(address + "run?run=real"))
 		forbid(t, "the page before "+step, b.text(), "--reason")
 		performed := time.Date(2027, 4, 11+50*i, 0, 0, 0, 0, time.UTC)
-		must.Have(cluster.Step(t.Context(), service.StepRequest{Run: "real", Step: step, PerformedAt: performed, Note: "done"}))
+		must.Have(cluster.Step(t.Context(),
+			service.StepRequest{Run: "real", Step: step, PerformedAt: performed, Note: "done"}))
 		cluster.Compute(t, "real")
 	}
 	b.do(chromedp.Navigate(address + "run?run=real"))
-	demand(t, "the page", b.within("#gate"), "revoke, is irreversible", "--reason, because the decision for switch is no-go")
+	demand(t, "the page", b.within("#gate"),
+		"revoke, is irreversible", "--reason, because the decision for switch is no-go")
 }
 
 // Ten users fail from the switch on, and twenty more from a fortnight later. The breach begins with the ten.
@@ -245,7 +251,8 @@ func peakIsDrawnWhenItHappened(t *testing.T, b tab, cluster *servicetest.Cluster
 }
 
 func unconfirmedLoadIsPlaced(t *testing.T, b tab, cluster *servicetest.Cluster) {
-	rehearse(t, cluster, "ample", strings.ReplaceAll(stormPlan, "second: 2", "second: 999")+"limits: {users_failing: 5%}", stormPopulation)
+	rehearse(t, cluster, "ample", strings.ReplaceAll(stormPlan, "second: 2", "second: 999")+"limits: {users_failing: 5%}",
+		stormPopulation)
 	at := time.Date(2027, 6, 2, 8, 0, 0, 0, time.UTC)
 	finding := report.Unconfirmed{Kind: report.OverCapacity, Site: "islands", Transport: "tcp", At: at, Seconds: 7200}
 	b.openRecord(stagedService{Service: cluster, amend: func(p *report.Phase) {
@@ -254,8 +261,10 @@ func unconfirmedLoadIsPlaced(t *testing.T, b tab, cluster *servicetest.Cluster) 
 		}
 	}}, "ample")
 	demand(t, "the decision", b.within("#decision"), "Undecided at switch")
-	demand(t, "the banner", b.within("#unconfirmed p"), "In switch, revoke: site islands over TCP", "2h from 2027-06-02 08:00:00")
-	demand(t, "the chart", b.hover(`[aria-label="TCP queries a second at islands"] .unconfirmed rect`, 0.5), "Not confirmed")
+	demand(t, "the banner", b.within("#unconfirmed p"),
+		"In switch, revoke: site islands over TCP", "2h from 2027-06-02 08:00:00")
+	demand(t, "the chart",
+		b.hover(`[aria-label="TCP queries a second at islands"] .unconfirmed rect`, 0.5), "Not confirmed")
 	forbid(t, "the tiles", b.within(".tiles"), "all within capacity")
 }
 
@@ -283,7 +292,8 @@ func deletedRunSaysSo(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	rehearse(t, cluster, "first", limited, servicetest.Population)
 	address := serve(t, cluster)
 	b.do(chromedp.Navigate(address + "run?run=first"))
-	must.Have(cluster.Delete(service.WithActor(t.Context(), "grace"), service.RunRequest{Run: "first", Note: "wrong inventory"}))
+	must.Have(cluster.Delete(service.WithActor(t.Context(), "grace"),
+		service.RunRequest{Run: "first", Note: "wrong inventory"}))
 	b.do(chromedp.WaitReady(chromedp.CSS("#deleted")))
 	demand(t, "the open page", b.text(), "grace deleted this run on", "wrong inventory")
 	forbid(t, "the open page", b.text(), "No-go", "not updating")
@@ -299,7 +309,8 @@ func cancelledRunSaysSo(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	b.do(chromedp.WaitReady(chromedp.CSS(".banner.warn")))
 	check := func(where string) {
 		demand(t, where, b.text(), "Cancelled", "cancelled by grace")
-		forbid(t, where, strings.ToLower(b.text()), "being computed", "computing", "report yet", "complete yet", "keeps trying")
+		forbid(t, where, strings.ToLower(b.text()),
+			"being computed", "computing", "report yet", "complete yet", "keeps trying")
 	}
 	check("the open page")
 	for _, page := range []string{"run", "owners", "search", "resolver", "signals", "journal"} {

@@ -134,7 +134,8 @@ func drawBurst(c *chart.Chart, b report.Burst) {
 		title = "Peak at " + b.PeakAt.Format(time.DateTime)
 	}
 	about := tip(title, display.Count(b.Peak)+" a second",
-		"in a burst of "+display.Duration(b.Seconds)+" from "+b.From.Format(time.DateTime), display.Count(b.Dropped)+" dropped")
+		"in a burst of "+display.Duration(b.Seconds)+" from "+b.From.Format(time.DateTime),
+		display.Count(b.Dropped)+" dropped")
 	if b.PeakAt.IsZero() {
 		c.Stretch(class, span(b), float64(b.Peak), about)
 	} else {

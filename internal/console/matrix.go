@@ -145,7 +145,8 @@ func (v *view) matrix(class string, names []string, counts, weights func(step) m
 			// The root keeps small causes visible beside a large one.
 			shade := max(math.Ceil(shades*math.Sqrt(float64(weights(s)[name])/float64(highest))), 1)
 			row.Cells[i] = cell{
-				Shade: int(shade), Text: display.Count(n), Tip: tip(name+" in "+s.Name(), display.Plural(n, "resolver")),
+				Shade: int(shade), Text: display.Count(n),
+				Tip: tip(name+" in "+s.Name(), display.Plural(n, "resolver")),
 			}
 			if n > most {
 				most, row.Most = n, "Up to "+display.Plural(n, "resolver")+", in "+s.Name()+"."

@@ -60,7 +60,8 @@ func (s *signalsView) NotShown() int { return len(s.Contradictions) - len(s.Show
 func (s *signalsView) LeftOut() (sentences []string) {
 	if s.DaysOutside > 0 {
 		last := s.view.Steps[max(s.view.Run.FirstUnsealed(), 1)-1]
-		sentences = append(sentences, fmt.Sprintf("The signals of %s outside the time from the plan's start to the end of %s.",
+		sentences = append(sentences, fmt.Sprintf(
+			"The signals of %s outside the time from the plan's start to the end of %s.",
 			display.Plural(s.DaysOutside, "day"), last.Step))
 	}
 	var strangers int64
@@ -72,7 +73,8 @@ func (s *signalsView) LeftOut() (sentences []string) {
 		}
 	}
 	if strangers > 0 {
-		sentences = append(sentences, "Up to "+display.Plural(strangers, "source")+" a day that signalled no key of the plan.")
+		sentences = append(sentences,
+			"Up to "+display.Plural(strangers, "source")+" a day that signalled no key of the plan.")
 	}
 	if uncompared > 0 {
 		sentences = append(sentences, display.Plural(uncompared, "day")+

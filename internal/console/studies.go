@@ -58,7 +58,10 @@ type limit struct {
 func (v *view) limits() []limit {
 	for _, s := range v.Computed() {
 		if s.Limit != nil {
-			return []limit{{Name: "users_failing", Users: s.Limit.UsersAllowed}, {Name: "peak", Users: s.Limit.PeakAllowed}}
+			return []limit{
+				{Name: "users_failing", Users: s.Limit.UsersAllowed},
+				{Name: "peak", Users: s.Limit.PeakAllowed},
+			}
 		}
 	}
 	return nil

@@ -59,7 +59,8 @@ func tornadoAppears(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	first := rehearse(t, cluster, "first", limited,
 		"groups: [{name: router, count: 500, updates: package, loss: 0.1%, installs: {at: 5d, anchors: [K1, K2], share: 93%}}]")
 	scratch := scratchOn(cluster)
-	keep(t, scratch, first, sensitivity.Study, must.Have(sensitivity.Find(t.Context(), scratch, first, sensitivity.Query{Factor: 2, Seeds: 3})))
+	keep(t, scratch, first, sensitivity.Study,
+		must.Have(sensitivity.Find(t.Context(), scratch, first, sensitivity.Query{Factor: 2, Seeds: 3})))
 	b.do(chromedp.Navigate(serve(t, cluster) + "sensitivity?run=first"))
 	demand(t, "the first row", b.texts(".tornado tbody tr")[0], "router.installs.share", "now 93%", "go at 9")
 	demand(t, "the longest bar", b.hover(".tornado rect.down", 0.5), "At 86.9%", "no-go")
@@ -68,7 +69,8 @@ func tornadoAppears(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	}
 	demand(t, "the legend", b.within(".allows"), "users_failing allows 25 |", "peak allows 250, off the scale")
 	// The higher share leaves fewer than the limit failing, and the run as it stands has more.
-	limit := run(b, chromedp.Evaluate[float64](`document.querySelector("line.users_failing").getBoundingClientRect().left`))
+	limit := run(b, chromedp.Evaluate[float64](
+		`document.querySelector("line.users_failing").getBoundingClientRect().left`))
 	if edges := firstBars(b); limit <= edges[0] || limit >= edges[1] {
 		t.Errorf("the limit is drawn at %v, outside the higher share's bar in %v", limit, edges)
 	}

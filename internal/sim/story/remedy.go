@@ -18,7 +18,9 @@ type advice struct {
 // remedies lists what would prevent each kind of trouble: first a leading risk, then the causes of
 // failure from the longest to the shortest, then what is unknown. For each, the most concrete comes first.
 // An opaque resolver's records have the details of its first candidate, and so do its remedies.
-func (s Setting) remedies(drawn *population.Resolver, records []verdict.Record, spells []spell, lessons []advice) []string {
+func (s Setting) remedies(
+	drawn *population.Resolver, records []verdict.Record, spells []spell, lessons []advice,
+) []string {
 	remedies := []string{}
 	last := len(records) - 1
 	if phase, ok := leadingRisk(records); ok {

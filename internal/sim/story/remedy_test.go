@@ -54,7 +54,9 @@ func TestTheCauseThatLastsComesFirst(t *testing.T) {
 			!strings.Contains(told.Summary, "It also fails of upstream-down for 2h, which makes ") {
 			t.Errorf("%s: %s", when, told.Summary)
 		}
-		want := []string{"Put K2 in its image before 2027-03-02.", verdict.StaleAnchor.Remedy(), verdict.UpstreamDown.Remedy()}
+		want := []string{
+			"Put K2 in its image before 2027-03-02.", verdict.StaleAnchor.Remedy(), verdict.UpstreamDown.Remedy(),
+		}
 		if !slices.Equal(told.Remedies, want) {
 			t.Errorf("%s: the remedies are %q, want %q", when, told.Remedies, want)
 		}
@@ -86,13 +88,15 @@ mends: [{owners: [box], from: 30d, state: kept, add_keys: [K2]}]`
 
 // Its verdict is only unknown from the switch on, but its owner is asked to act for the risk before that.
 func TestARiskLeadsWhereNoFailureLasts(t *testing.T) {
-	const box = "groups: [{name: box, count: 1, updates: opaque, candidates: [{updates: automatic}, {updates: manual}]}]"
+	const box = `groups:
+  - {name: box, count: 1, updates: opaque, candidates: [{updates: automatic}, {updates: manual}]}`
 	told := textbook(t, must.Have(population.Parse("box.yaml", []byte(box))))[0]
 	const want = "It is at risk: it validates at the end of phase publish, but may not trust K2"
 	if !strings.HasPrefix(told.Summary, want) || !strings.HasSuffix(told.Summary, "unknown in phase switch.") {
 		t.Errorf("the summary is %q", told.Summary)
 	}
-	if !slices.Contains(told.Remedies, verdict.StaleAnchor.Remedy()) || !slices.Contains(told.Remedies, verdict.Opaque.Remedy()) {
+	if !slices.Contains(told.Remedies, verdict.StaleAnchor.Remedy()) ||
+		!slices.Contains(told.Remedies, verdict.Opaque.Remedy()) {
 		t.Errorf("the remedies are %q, want those for the risk and for the doubt", told.Remedies)
 	}
 }

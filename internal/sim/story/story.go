@@ -169,11 +169,11 @@ func Tell(setting Setting, index int) (*Story, error) {
 }
 
 func (s Setting) phase(index int, r verdict.Record, spells []spell) Phase {
+	own := slices.DeleteFunc(slices.Clone(spells), func(other spell) bool { return other.phase != index })
 	p := Phase{
 		Step: s.World.Phases[index].Step, Verdict: r.Verdict.String(), Cause: r.Cause.String(), Risk: r.Risk.String(),
 		SecondsFailing: r.SecondsFailing, FailingAtEnd: r.FailingAtEnd, Trusts: s.Names(r.Trusts),
-		Causes:   s.causes(slices.DeleteFunc(slices.Clone(spells), func(other spell) bool { return other.phase != index })),
-		Forecast: index >= s.Begun,
+		Causes: s.causes(own), Forecast: index >= s.Begun,
 	}
 	if r.Verdict == verdict.Fails {
 		first := s.time(r.FirstFailure)

@@ -31,7 +31,8 @@ func tellAll(t *testing.T, p *plan.Plan, pop *population.Population) (stories []
 		t.Fatal(err)
 	}
 	for index := range job.Roster().Len() {
-		stories = append(stories, must.Have(job.Explain(t.Context(), cutoffs, job.Phases(), must.Have(job.Roster().ID(index)))))
+		id := must.Have(job.Roster().ID(index))
+		stories = append(stories, must.Have(job.Explain(t.Context(), cutoffs, job.Phases(), id)))
 	}
 	records = make([][]verdict.Record, job.Phases())
 	for phase := range records {

@@ -52,7 +52,9 @@ func leadingRisk(records []verdict.Record) (phase int, ok bool) {
 	})
 	for phase, r := range slices.Backward(records) {
 		if r.AtRisk() {
-			struck := slices.ContainsFunc(records[phase+1:], func(later verdict.Record) bool { return later.Cause == r.Risk })
+			struck := slices.ContainsFunc(records[phase+1:], func(later verdict.Record) bool {
+				return later.Cause == r.Risk
+			})
 			return phase, phase == len(records)-1 || !lasting && !struck
 		}
 	}
@@ -125,7 +127,8 @@ func (s Setting) onFailures(spells []spell, failingAtEnd bool) []string {
 		others = append(others, words)
 	}
 	if len(others) > 0 {
-		sentences = append(sentences, "It also fails "+listed(others)+", which makes "+display.Duration(total)+" in all.")
+		sentences = append(sentences,
+			"It also fails "+listed(others)+", which makes "+display.Duration(total)+" in all.")
 	}
 	end := "the end"
 	if s.Begun < s.Phases {
