@@ -210,7 +210,7 @@ func (f *labFlags) generatedCases(ctx context.Context) ([]lab.Case, error) {
 			}
 		}
 	}
-	cases := make([]lab.Case, len(names))
+	cases, release := make([]lab.Case, len(names)), rig.FindRelease(f.unpacked())
 	err := parallel.Each(ctx, len(names), func(i int) (err error) {
 		software, digits, _ := strings.Cut(strings.ToLower(names[i]), "-")
 		if !slices.Contains(rig.Programs(), software) {
@@ -220,7 +220,7 @@ func (f *labFlags) generatedCases(ctx context.Context) ([]lab.Case, error) {
 		if err != nil {
 			return fault.BadInputf("%s is not a scenario's name", input.Quote(names[i])).WithFix("write it like knot-17")
 		}
-		cases[i], err = lab.Generate(f.seed, software, number).Case()
+		cases[i], err = lab.Generate(f.seed, release, software, number).Case()
 		return err
 	})
 	return cases, err

@@ -19,16 +19,16 @@ func drawLab(s *screen, report *lab.Report, showAll bool) {
 	var rows [][]any
 	for _, t := range report.Software {
 		share := good
-		if t.Agree < t.Cases {
+		if t.Agree+t.Lucky < t.Cases {
 			share = bad
 		}
 		rows = append(rows, []any{
 			t.Name, t.Cases, t.Chains, t.RealFails, t.Agree,
-			share(display.Percent(int64(t.Agree), int64(t.Cases))), t.SlowRecoveries, t.Missed,
+			share(display.Percent(int64(t.Agree), int64(t.Cases))), t.SlowRecoveries, t.Lucky, t.Missed,
 		})
 	}
 	s.table([]string{
-		"program", ">tried", ">behind a cache", ">really fail", ">agree", ">share", ">slow recovery", ">missed failure",
+		"program", ">tried", ">behind a cache", ">really fail", ">agree", ">share", ">slow recovery", ">lucky", ">missed failure",
 	}, rows)
 	if slices.ContainsFunc(report.Results, func(r lab.Result) bool { return !r.Agrees }) {
 		s.line()
@@ -54,6 +54,9 @@ func drawLabResult(s *screen, result lab.Result) {
 		}
 	}
 	s.table([]string{"phase", "agree", "model", "real"}, rows)
+	if result.Lucky {
+		s.textf("  It had a choice of servers, and the model takes the worst.")
+	}
 	for _, caveat := range result.Caveats {
 		s.textf("  %s", caveat)
 	}

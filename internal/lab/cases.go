@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -129,8 +130,8 @@ func (r *Rehearsal) addLinks(c *Case, resolver *population.Resolver, positions m
 	if err := checkRunnable(c.Name, resolver, r.Timeline.End); err != nil {
 		return err
 	}
-	link := rig.Link{Program: resolver.Behaviours[0].Profile.Name, Key: resolver.Key, Behaviour: resolver.Behaviours[0]}
-	link.Home = r.model.home(link)
+	link := rig.Link{Key: resolver.Key, Behaviour: resolver.Behaviours[0]}
+	link.Program = profile.Program(link.Profile.Name)
 	link.Upstreams = slices.Clone(link.Upstreams)
 	for i, index := range link.Upstreams {
 		if _, added := positions[index]; !added {
@@ -159,7 +160,7 @@ func checkRunnable(id string, resolver *population.Resolver, end int64) error {
 			WithFix("point the device itself at `rollcall lab serve`")
 	}
 	b := &resolver.Behaviours[0]
-	if !slices.Contains(rig.Programs(), b.Profile.Name) {
+	if !slices.Contains(rig.Programs(), profile.Program(b.Profile.Name)) {
 		return fault.BadInputf("%s depends on the profile %s, which has no real program", input.Quote(id), b.Profile.Name).
 			WithFix("choose a resolver that runs one of %s", strings.Join(rig.Programs(), ", "))
 	}

@@ -1,10 +1,12 @@
 package lab
 
 import (
+	"fmt"
 	"slices"
 
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -31,6 +33,9 @@ var linkCaveats = []struct {
 	{"The lab loses fragments only between the root and the resolver that asks it.", func(l rig.Link) bool {
 		return !l.Fragments && len(l.Upstreams) > 0
 	}},
+	{"systemd-resolved has no setting for max_ttl, so the lab cannot apply it.", func(l rig.Link) bool {
+		return l.Program == "resolved" && l.OwnMaxTTL() != 0
+	}},
 	{"Over loopback, systemd-resolved uses a larger buffer than it would elsewhere.", func(l rig.Link) bool {
 		return l.Program == "resolved" && (!l.TCP || !l.Fragments)
 	}},
@@ -47,6 +52,23 @@ func (c *Case) caveats() (caveats []string) {
 	}
 	if slices.ContainsFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.Overload }) {
 		caveats = append(caveats, "The lab's root is never overloaded.")
+	}
+	if len(rig.OpenSites(c.Timeline)) > rig.MostSites {
+		caveats = append(caveats, fmt.Sprintf("The lab serves only the first %d sites.", rig.MostSites))
+	}
+	return caveats
+}
+
+// releaseCaveats names each link whose profile differs from that of the build which the lab runs for it.
+func (c *Case) releaseCaveats(release rig.Release) (caveats []string) {
+	for _, link := range c.Links {
+		run, _ := profile.Builtin(release.Profile(link.Program))
+		modelled := *link.Profile
+		modelled.Name, modelled.MaxTTL = run.Name, run.MaxTTL
+		caveat := fmt.Sprintf("The lab runs %s, where the model has %s.", run.Name, link.Profile.Name)
+		if modelled != *run && !slices.Contains(caveats, caveat) {
+			caveats = append(caveats, caveat)
+		}
 	}
 	return caveats
 }

@@ -19,6 +19,9 @@ type Result struct {
 	Caches []string `json:"caches"`
 	// Agrees is set if every phase does.
 	Agrees bool `json:"agrees"`
+	// Lucky is set if it does not agree only because the real program fared better than the
+	// worst luck that the model gives it, where it had a choice of caches or root sites.
+	Lucky bool `json:"lucky"`
 	// Tolerance is the most seconds by which the two may differ on when a failure starts.
 	Tolerance int64   `json:"tolerance_seconds"`
 	Phases    []Phase `json:"phases"`
@@ -84,7 +87,7 @@ func (c *Case) result() Result {
 
 func (c *Case) compare(history rig.History) Result {
 	result := c.result()
-	result.Agrees = true
+	result.Agrees, result.Lucky = true, c.hasChoice()
 	failures, bothWereFailing := history.Failures(c.Timeline.End), false
 	for i, model := range c.Model {
 		phase := c.Timeline.Phases[i]
@@ -103,13 +106,30 @@ func (c *Case) compare(history rig.History) Result {
 		}
 		bothWereFailing = model.FailingAtEnd && actual.FailingAtEnd
 		result.Agrees = result.Agrees && difference.Agrees()
+		result.Lucky = result.Lucky && (difference.Agrees() || faresBetter(model, actual, result.Tolerance))
 		result.Phases = append(result.Phases, Phase{
 			Step: phase.Step, Difference: difference,
 			Model: c.outcome(model, model.Cause.String(), lastCause.String()),
 			Real:  c.outcome(actual, string(seen), string(lastSeen)),
 		})
 	}
+	result.Lucky = result.Lucky && !result.Agrees
 	return result
+}
+
+// hasChoice reports whether any link may ask one of several caches or root sites.
+func (c *Case) hasChoice() bool {
+	return slices.ContainsFunc(c.Links, func(l rig.Link) bool {
+		asksRoot := len(l.Upstreams) == 0 || l.ForwardFirst
+		return len(l.Upstreams) > 1 || asksRoot && l.Site == population.None && len(rig.OpenSites(c.Timeline)) > 1
+	})
+}
+
+// faresBetter reports whether the real program fails no sooner and no longer than the model has it.
+func faresBetter(model, actual verdict.Record, tolerance int64) bool {
+	return model.Verdict == verdict.Fails && (actual.Verdict == verdict.Validates ||
+		actual.FirstFailure >= model.FirstFailure-tolerance && actual.SecondsFailing <= model.SecondsFailing+tolerance &&
+			(model.FailingAtEnd || !actual.FailingAtEnd))
 }
 
 // modelCauseAt returns why the model has the case failing at a moment, if it does.

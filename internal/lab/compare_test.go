@@ -38,7 +38,7 @@ func TestComparison(t *testing.T) {
 		{"fails again after recovering", backedOut, failing(60*day+hour, 70*day, 90*day, 91*day), []Difference{OtherStart}, 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			c := test.situation.caseFor(t, "unbound")
+			c := test.situation.caseFor(t, rig.Release{}, "unbound")
 			result := c.compare(test.actual)
 			var got []Difference
 			for _, phase := range result.Phases {
@@ -54,5 +54,42 @@ func TestComparison(t *testing.T) {
 				t.Errorf("tally %+v, want agreement %t and %d missed", tally, agrees, test.missed)
 			}
 		})
+	}
+}
+
+func TestOnlyAResolverWithAChoiceCanBeLucky(t *testing.T) {
+	const sites = "sites: [{name: a}, {name: b, frozen: [{from: 25d, for: 25d}]}]"
+	secure := rig.History{{At: 0, Status: rig.Secure}}
+	worse := rig.History{secure[0], {At: 20 * day, Status: rig.Error}}
+	for _, test := range []struct {
+		resolver string
+		actual   rig.History
+		lucky    bool
+	}{
+		{bothKeys, secure, true},
+		{bothKeys, worse, false},
+		{bothKeys + ", site: b", secure, false},
+	} {
+		c := situation{resolver: test.resolver, sites: sites}.caseFor(t, rig.Release{}, "powerdns")
+		if result := c.compare(test.actual); result.Agrees || result.Lucky != test.lucky {
+			t.Errorf("%s with %v: agrees %t, lucky %t", test.resolver, test.actual, result.Agrees, result.Lucky)
+		}
+	}
+}
+
+func TestCaveatsNameWhatTheLabCannotApply(t *testing.T) {
+	bookworm := rig.Releases[0]
+	for _, test := range []struct {
+		software, resolver string
+		want               []string
+	}{
+		{"bind", "max_ttl: 1h", nil},
+		{"knot", "max_ttl: 1h", []string{"The lab runs knot-5.6, where the model has knot."}},
+		{"resolved-252", "max_ttl: 1h", []string{"systemd-resolved has no setting for max_ttl, so the lab cannot apply it."}},
+	} {
+		c := situation{resolver: test.resolver}.caseFor(t, rig.Release{}, test.software)
+		if got := append(c.caveats(), c.releaseCaveats(bookworm)...); !slices.Equal(got, test.want) {
+			t.Errorf("%s: got %q, want %q", test.software, got, test.want)
+		}
 	}
 }

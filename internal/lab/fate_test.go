@@ -113,7 +113,7 @@ func realFate(history rig.History) fate {
 
 var stepPattern = regexp.MustCompile(`\{id: [a-z-]+, at: (\d+)d[^}]*\}`)
 
-func (s situation) caseFor(t *testing.T, software string) Case {
+func (s situation) caseFor(t *testing.T, release rig.Release, software string) Case {
 	t.Helper()
 	steps := stepPattern.FindAllStringSubmatch(cmp.Or(s.steps, baseSteps), -1)
 	dayOf := func(step []string) int { n, _ := strconv.Atoi(step[1]); return n }
@@ -143,6 +143,12 @@ steps:
 		fields += ", upstream: [" + strings.Join(upstreams, ", ") + "]"
 	}
 	scenario.Population += "  - {name: subject, count: 1, " + fields + ", " + s.resolver + "}\n"
+	for _, program := range rig.Programs() {
+		scenario.Population = strings.NewReplacer(
+			"software: "+program+",", "software: "+release.Profile(program)+",",
+			"software: "+program+"}", "software: "+release.Profile(program)+"}",
+		).Replace(scenario.Population)
+	}
 	c, err := scenario.Case()
 	if err != nil {
 		t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 )
@@ -22,11 +23,11 @@ type Scenario struct {
 // SubjectID is the resolver that a generated scenario is about. Any others are its caches.
 const SubjectID = "subject-1"
 
-// Generate makes one scenario about a program. The same arguments always give the same.
-func Generate(seed uint64, software string, number int) Scenario {
+// Generate makes one scenario about a release's build of a program. The same arguments always give the same.
+func Generate(seed uint64, release rig.Release, software string, number int) Scenario {
 	name := fmt.Sprintf("%s-%d", software, number)
 	d := dice{rand.New(rand.NewPCG(seed, xxh3.HashString(name)))}
-	g := &generator{ttl: pick[int64](d, 12*hour, day, 2*day, 2*day, 2*day), pinned: d.percent(40)}
+	g := &generator{release: release, ttl: pick[int64](d, 12*hour, day, 2*day, 2*day, 2*day), pinned: d.percent(40)}
 	if d.percent(25) {
 		g.newTTL = pick[int64](d, 2*hour, 6*hour, 12*hour, day, 2*day, 4*day)
 	}
@@ -57,6 +58,7 @@ var networks = [][][]string{
 // generator holds what a scenario's plan and population must agree on.
 type generator struct {
 	calendar
+	release rig.Release
 	// The key set's TTL changes to newTTL, unless that is zero.
 	ttl, newTTL int64
 	caches      [][]string

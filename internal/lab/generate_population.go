@@ -71,6 +71,9 @@ func (g *generator) cache(f *group, shared []string) {
 	if g.percent(20) {
 		f.set("state", "lost")
 	}
+	if g.percent(8) {
+		f.set("tcp", "false")
+	}
 	f.list("restarts", g.restarts(g.IntN(2)))
 	f.list("offline", append(g.cacheOutages(25), shared...))
 }
@@ -92,8 +95,11 @@ func (g *generator) cacheOutages(chance int) []string {
 
 // software sets the program and its anchors, which are static in a share of those that could be automatic.
 func (g *generator) software(f *group, software string, staticPercent int) *profile.Profile {
-	p, _ := profile.Builtin(software)
-	f.set("software", "%s", software)
+	p, _ := profile.Builtin(g.release.Profile(software))
+	f.set("software", "%s", p.Name)
+	if software != "resolved" && g.percent(8) {
+		f.set("max_ttl", "%s", pick(g.dice, "4h", "12h"))
+	}
 	installPercent := 12
 	if !p.TracksKeys || g.percent(staticPercent) {
 		f.set("updates", "package")

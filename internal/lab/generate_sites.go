@@ -1,9 +1,6 @@
 package lab
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 // trouble is the text that a plan gains in its ZSK, its zone and its sites.
 type trouble struct{ zsk, zone, sites string }
@@ -11,8 +8,6 @@ type trouble struct{ zsk, zone, sites string }
 // rootTrouble draws at most one thing that changes the root's answers between the plan's steps.
 func (g *generator) rootTrouble() trouble {
 	g.sites = []string{"sound", "troubled", "troubled"}
-	// If one of two caches had a stale set, their client's fate would hang on its random choice between them.
-	hasRivals := len(g.caches) > 0 && len(g.caches[0]) > 1
 	switch chance := g.IntN(100); {
 	case g.lag > 0:
 		return g.twoSites("propagation: " + duration(g.lag))
@@ -29,13 +24,11 @@ func (g *generator) rootTrouble() trouble {
 		g.pinned = false // The steps would reach it, or a cache, at times that the calendar knows nothing of.
 		return g.twoSites("propagation: " + duration(g.validity+5*day))
 	case chance < 15:
-		g.pinned = g.pinned || hasRivals
-		if freeze, ok := g.standstill(g.pinned); ok {
-			g.sites = []string{pick(g.dice, g.sites...)}
+		if freeze, ok := g.standstill(); ok {
 			return g.twoSites(fmt.Sprintf("frozen: [{%s}]", freeze))
 		}
 	case chance < 18:
-		if stop, ok := g.standstill(true); ok {
+		if stop, ok := g.standstill(); ok {
 			return trouble{zone: fmt.Sprintf("\n  faults: [{%s, kind: signer-stopped}]", stop)}
 		}
 	case chance < 21:
@@ -61,14 +54,13 @@ func periodFields(from, length int64) string {
 	return fmt.Sprintf("from: %s, for: %s", duration(from), duration(length))
 }
 
-// standstill draws a period in which the key set is not renewed, and books the moment at which its signatures
-// run out. It may hold back a step only if everyone is held back, since nobody can know which site a resolver asks.
-func (g *generator) standstill(overSteps bool) (fields string, ok bool) {
+// standstill draws a period in which the key set is not renewed, and books the moment at which its signatures run out.
+func (g *generator) standstill() (fields string, ok bool) {
 	booked := len(g.moments)
 	for range 20 {
 		g.moments = g.moments[:booked]
 		from, length, ok := g.bookSpan(g.validity/2, 2*g.validity, g.end)
-		if !ok || !overSteps && slices.ContainsFunc(g.stepTimes, func(at int64) bool { return from < at && at < from+length }) {
+		if !ok {
 			continue
 		}
 		signed := (from - 1) / g.resignEvery * g.resignEvery

@@ -8,9 +8,9 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-func generated(t *testing.T, seed uint64, software string, number int) Case {
+func generated(t *testing.T, seed uint64, release rig.Release, software string, number int) Case {
 	t.Helper()
-	s := Generate(seed, software, number)
+	s := Generate(seed, release, software, number)
 	c, err := s.Case()
 	if err != nil {
 		t.Fatalf("%v\n%s\n%s", err, s.Plan, s.Population)
@@ -19,10 +19,11 @@ func generated(t *testing.T, seed uint64, software string, number int) Case {
 }
 
 func TestScenariosFollowTheirSeed(t *testing.T) {
-	if first, again := Generate(1, "knot", 7), Generate(1, "knot", 7); first != again {
+	scenario := func(seed uint64) Scenario { return Generate(seed, rig.Releases[0], "knot", 7) }
+	if first, again := scenario(1), scenario(1); first != again {
 		t.Error("one seed gave two scenarios")
 	}
-	if Generate(1, "knot", 7).Plan == Generate(2, "knot", 7).Plan {
+	if scenario(1).Plan == scenario(2).Plan {
 		t.Error("two seeds gave one plan")
 	}
 }
@@ -30,7 +31,7 @@ func TestScenariosFollowTheirSeed(t *testing.T) {
 func TestScenariosKeepOffKnifeEdges(t *testing.T) {
 	for _, software := range rig.Programs() {
 		for number := range 50 {
-			c := generated(t, 1, software, number)
+			c := generated(t, 1, rig.Release{}, software, number)
 			moments, ttl := momentsOf(c), c.Timeline.Sets[0].TTL
 			for i, earlier := range moments {
 				for _, later := range moments[i+1:] {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"halvard.example/rollcall/internal/lab/rig"
 )
 
 // In the base plan K2 is published on day 10 and signs alone from day 60,
@@ -15,8 +17,21 @@ const (
 	baseSteps  = publish + "," + switchOver + "," + retire
 )
 
-// fates gives the outcome for each program.
+// fates gives the outcome for each program, and for any of its releases that differs.
 type fates map[string]fate
+
+// in returns the outcome for each program of a release.
+func (f fates) in(release rig.Release) fates {
+	found := fates{}
+	for _, program := range rig.Programs() {
+		for _, name := range []string{program, release.Profile(program)} {
+			if want, ok := f[name]; ok {
+				found[program] = want
+			}
+		}
+	}
+	return found
+}
 
 func three(unbound, bind, knot fate) fates {
 	return fates{"unbound": unbound, "bind": bind, "knot": knot}
@@ -148,9 +163,15 @@ var anchorSituations = []situation{
 	{name: "TCP refused, static anchors", resolver: "tcp: false, anchors: [K1, K2]", want: fates{"powerdns": tooLarge, "dnsmasq": tooLarge}},
 	{
 		name: "fragments lost", resolver: "anchors: [K1, K2], edns: 4096, fragments: false", newKey: rsa3072,
-		want: fates{"unbound": validates, "bind": validates, "knot": validates, "dnsmasq": validates, "powerdns": tooLarge, "resolved": tooLarge},
+		want: fates{
+			"unbound": validates, "bind": validates, "knot": validates, "dnsmasq-2.90": validates,
+			"dnsmasq": tooLarge, "powerdns": tooLarge, "resolved": tooLarge,
+		},
 	},
-	{name: "a large buffer and no TCP, behind Unbound", resolver: largeBuffer, cache: "software: unbound", want: fates{"unbound": validates}},
+	{
+		name: "a large buffer and no TCP, behind Unbound", resolver: largeBuffer, cache: "software: unbound",
+		want: fates{"unbound-1.17": validates, "unbound": tooLarge},
+	},
 	{name: "a large buffer and no TCP, behind BIND", resolver: largeBuffer, cache: "software: bind", want: fates{"bind": tooLarge}},
 	{name: "a large buffer and no TCP, behind Knot", resolver: largeBuffer, cache: "software: knot", want: fates{"bind": tooLarge}},
 	{
@@ -165,23 +186,26 @@ const largeBuffer = "edns: 4096, tcp: false"
 // tooLarge is the fate of a resolver that cannot fetch the key set while it holds the revoked key.
 var tooLarge = failsFrom(80).until(120)
 
-// Only dnsmasq forwards without the CD bit, so only it needs its cache to validate.
+// Those that forward without the CD bit need their cache to validate.
 var pastStuckCache = fates{
-	"unbound": validates, "bind": validates, "knot": validates, "powerdns": validates, "resolved": validates, "dnsmasq": failsFrom(60),
+	"unbound": validates, "bind": validates, "powerdns": validates, "knot-5.6": validates, "resolved-252": validates,
+	"knot": failsFrom(60), "resolved": failsFrom(60), "dnsmasq": failsFrom(60),
 }
 
 func TestModelInKnownSituations(t *testing.T) {
-	eachSituation(t, func(t *testing.T, c Case, want fate) {
-		want.check(t, modelFate(c))
-	})
+	for _, release := range rig.Releases {
+		t.Run(release.Codename, func(t *testing.T) {
+			eachSituation(t, release, func(t *testing.T, c Case, want fate) { want.check(t, modelFate(c)) })
+		})
+	}
 }
 
-func eachSituation(t *testing.T, check func(*testing.T, Case, fate)) {
+func eachSituation(t *testing.T, release rig.Release, check func(*testing.T, Case, fate)) {
 	for _, s := range situations {
-		for software, want := range s.want {
+		for software, want := range s.want.in(release) {
 			t.Run(strings.ReplaceAll(s.name, ",", "")+"/"+software, func(t *testing.T) {
 				t.Parallel()
-				check(t, s.caseFor(t, software), want)
+				check(t, s.caseFor(t, release, software), want)
 			})
 		}
 	}

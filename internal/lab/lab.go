@@ -50,6 +50,7 @@ func Run(ctx context.Context, r *rig.Rig, cases []Case, options Options) (*Repor
 			default:
 				results[i] = c.compare(histories[len(histories)-1])
 			}
+			results[i].Caveats = append(results[i].Caveats, c.releaseCaveats(r.Release())...)
 			if options.Done != nil {
 				options.Done()
 			}

@@ -11,6 +11,12 @@ const (
 	frozenSite = "sites: [{name: stale, share: 99.999%, frozen: [{from: 25d, for: 25d}]}, {name: fresh, share: 0.001%}]"
 )
 
+// Only dnsmasq passes on one cache's error.
+var besideStuckCache = fates{
+	"unbound": validates, "bind": validates, "knot": validates, "powerdns": validates, "resolved": validates,
+	"dnsmasq": failsFrom(60),
+}
+
 // pathSituations are about what lies between a resolver and the signer: its caches, the root's sites and the TTL.
 var pathSituations = []situation{
 	{
@@ -60,7 +66,7 @@ var pathSituations = []situation{
 		cache: "software: bind, offline: [{at: 20d, for: 10d}]", otherCache: "software: knot, offline: [{at: 25d, for: 10d}]",
 		want: allSix(failsFrom(25).until(30)),
 	},
-	{name: "the second of two caches is stuck on K1", resolver: bothKeys, cache: soundCache, otherCache: stuckCache, want: pastStuckCache},
+	{name: "the second of two caches is stuck on K1", resolver: bothKeys, cache: soundCache, otherCache: stuckCache, want: besideStuckCache},
 	{name: "behind a dnsmasq stuck on K1", resolver: bothKeys, cache: "software: dnsmasq", want: pastStuckCache},
 	{
 		name: "behind a permissive Unbound stuck on K1", resolver: bothKeys, cache: stuckCache + ", validation: permissive",

@@ -33,11 +33,3 @@ func (m *model) predict(links []rig.Link) ([]verdict.Record, []verdict.Failure) 
 	resolver.Judge(records, accounts)
 	return records, accounts[0].Failures
 }
-
-// home returns the root site that the model has a link ask first.
-func (m *model) home(link rig.Link) int {
-	if link.Site != population.None {
-		return link.Site
-	}
-	return m.root.HomeOf(link.Key)
-}

@@ -12,7 +12,7 @@ import (
 
 func TestRealProgramsInKnownSituations(t *testing.T) {
 	r := labtest.Rig(t)
-	eachSituation(t, func(t *testing.T, c Case, want fate) {
+	eachSituation(t, r.Release(), func(t *testing.T, c Case, want fate) {
 		histories, _, err := r.Run(t.Context(), c.Trial)
 		if err != nil {
 			t.Fatal(err)
@@ -52,7 +52,7 @@ func TestModelAgreesWithRealPrograms(t *testing.T) {
 	var cases []Case
 	for _, software := range rig.Programs() {
 		for number := range each {
-			cases = append(cases, generated(t, seed, software, number+1))
+			cases = append(cases, generated(t, seed, r.Release(), software, number+1))
 		}
 	}
 	report, err := Run(t.Context(), r, cases, Options{Parallel: runtime.GOMAXPROCS(0)})
@@ -60,7 +60,7 @@ func TestModelAgreesWithRealPrograms(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, result := range report.Results {
-		if !result.Agrees {
+		if !result.Agrees && !result.Lucky {
 			t.Errorf("disagreement; see it with: rollcall lab --seed %d --scenario %s\n%+v", seed, result.Name, result)
 		}
 	}

@@ -23,6 +23,8 @@ type Tally struct {
 	// Agree counts those that agree in every phase, and SlowRecoveries those of them that need SlowRecovery to.
 	Agree          int `json:"agree"`
 	SlowRecoveries int `json:"slow_recoveries"`
+	// Lucky counts those that disagree only by faring better than the worst choice of servers would have them.
+	Lucky int `json:"lucky"`
 	// Missed counts the worst kind of disagreement: the model says that
 	// it validates in a phase in which the real program fails, however briefly.
 	Missed int `json:"missed"`
@@ -52,6 +54,7 @@ func (t *Tally) add(r Result) {
 	count(&t.RealFails, inSomePhase(func(p Phase) bool { return p.Real.Verdict == verdict.Fails.String() }))
 	count(&t.Agree, r.Agrees)
 	count(&t.SlowRecoveries, r.Agrees && inSomePhase(func(p Phase) bool { return p.Difference == SlowRecovery }))
+	count(&t.Lucky, r.Lucky)
 	count(&t.Missed, inSomePhase(func(p Phase) bool {
 		return p.Model.Verdict == verdict.Validates.String() && p.Real.Verdict == verdict.Fails.String() && !p.Difference.Agrees()
 	}))

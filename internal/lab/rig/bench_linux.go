@@ -3,7 +3,6 @@ package rig
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"time"
 
@@ -30,12 +29,13 @@ type bench struct {
 const longAgo = -24 * time.Hour
 
 func runTrial(o *order) ([]History, error) {
-	z, err := zone.New(o.Timeline, rootAddresses, o.Keyring)
+	addresses := rootAddresses(o.Timeline)
+	z, err := zone.New(o.Timeline, addresses, o.Keyring)
 	if err != nil {
 		return nil, err
 	}
 	b := &bench{order: o, zone: z, network: network{handlers: map[int]func(){}}, now: longAgo, droppedAt: longAgo}
-	for _, address := range rootAddresses {
+	for _, address := range addresses {
 		if err := b.listen(address); err != nil {
 			return nil, fmt.Errorf("serving the root: %w", err)
 		}
@@ -69,7 +69,6 @@ func (b *bench) step(at int64) error {
 		return err
 	}
 	for _, r := range b.resolvers {
-		r.homeAddress = netip.Addr{}
 		r.stopIfDue(at)
 		if err := r.protectState(at); err != nil {
 			return err

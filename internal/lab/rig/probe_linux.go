@@ -44,7 +44,15 @@ func (b *bench) probe(r *resolver) (Status, error) {
 	if r.process == nil {
 		return Off, nil
 	}
-	query := new(dns.Msg).SetQuestion(r.probeName(b.second()), dns.TypeA).SetEdns0(dns.DefaultMsgSize, true)
+	status, err := b.ask(r, true)
+	if err == nil && status == Insecure && r.program.relaysBogus {
+		return b.ask(r, false)
+	}
+	return status, err
+}
+
+func (b *bench) ask(r *resolver, dnssecOK bool) (Status, error) {
+	query := new(dns.Msg).SetQuestion(r.probeName(b.second()), dns.TypeA).SetEdns0(dns.DefaultMsgSize, dnssecOK)
 	query.AuthenticatedData = true
 	reply, err := b.exchange(r, query, unix.SOCK_DGRAM)
 	if reply != nil && reply.Truncated {

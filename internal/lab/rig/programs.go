@@ -27,6 +27,8 @@ type program struct {
 	stateFile string
 	// forks is set if it serves each TCP connection from a new process.
 	forks bool
+	// relaysBogus is set if it may answer a client that sets the DO bit although validation has failed.
+	relaysBogus bool
 }
 
 // Each program runs in a folder of its own, which holds state/ and cache/.
@@ -38,7 +40,8 @@ var programs = map[string]program{
 	},
 	"bind": {
 		path: "/usr/sbin/named", debian: "bind9", arguments: "-g -4 -n 1 -c named.conf",
-		files: map[string]string{"named.conf": "named.conf", "hints": "hints"}, stateFile: "managed-keys.bind",
+		files:     map[string]string{"named.conf": "named.conf", "bind.keys": "bind.keys", "hints": "hints"},
+		stateFile: "managed-keys.bind",
 	},
 	"knot": {
 		path: "/usr/sbin/kresd", debian: "knot-resolver", arguments: "-n -c kresd.conf .",
@@ -53,7 +56,7 @@ var programs = map[string]program{
 		files: map[string]string{"dnsmasq.conf": "dnsmasq.conf"}, forks: true,
 	},
 	"resolved": {
-		path: "/usr/lib/systemd/systemd-resolved", debian: "systemd-resolved",
+		path: "/usr/lib/systemd/systemd-resolved", debian: "systemd-resolved", relaysBogus: true,
 		files: map[string]string{
 			"/run/systemd/resolved.conf.d/lab.conf":    "resolved.conf",
 			"/run/dnssec-trust-anchors.d/lab.positive": "resolved.positive",
@@ -80,6 +83,8 @@ type settings struct {
 	Automatic             bool
 	Anchors               []*dns.DNSKEY
 	AsDS                  bool
+	// MaxTTL is the longest that it caches anything, or zero for the program's default.
+	MaxTTL int64
 	// Stored is the RFC 5011 state to start from, and Now the resolver's own time.
 	Stored []storedKey
 	Now    time.Time

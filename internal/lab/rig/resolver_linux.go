@@ -32,8 +32,6 @@ type resolver struct {
 	process *process
 	// cutOff is set if all its caches were off when this process was last probed.
 	cutOff bool
-	// homeAddress is the root's address at which it first asked for the key set in this step, if it has.
-	homeAddress netip.Addr
 	// hasState is set once its state folder has been filled.
 	hasState bool
 	// operatedAt is when it was last brought in line with its schedule.
@@ -97,7 +95,8 @@ func (r *resolver) start(now int64) error {
 	if err := errors.Join(r.prepareState(s), r.protectState(now)); err != nil {
 		return err
 	}
-	command := exec.Command(filepath.Join(r.order.Unpacked, r.program.path), strings.Fields(r.program.arguments)...)
+	arguments := strings.Fields(r.program.arguments + " " + r.order.Release.Arguments[r.Program])
+	command := exec.Command(filepath.Join(r.order.Unpacked, r.program.path), arguments...)
 	command.Dir = r.folder
 	command.Env = []string{"LD_PRELOAD=" + shimCopy, "ROLLCALL_CLOCK=" + r.path("clock"), "TZ=UTC"}
 	command.Stdout, command.Stderr = os.Stderr, os.Stderr
@@ -109,7 +108,8 @@ func (r *resolver) start(now int64) error {
 
 func (r *resolver) settings(now int64) *settings {
 	s := &settings{
-		Address: r.address, Root: rootAddresses, ForwardFirst: r.ForwardFirst, EDNS: r.EDNS,
+		Address: r.address, Root: rootAddresses(r.order.Timeline), ForwardFirst: r.ForwardFirst,
+		EDNS: r.EDNS, MaxTTL: r.OwnMaxTTL(),
 		Validates: r.Validation != population.Off, Permissive: r.Validation == population.Permissive,
 		Automatic: r.Updates == population.Automatic && r.program.stateFile != "",
 		Anchors:   r.zone.Anchors(r.image(now)), AsDS: r.AnchorsAsDS, Now: r.clock.reads(seconds(now)),
@@ -118,7 +118,7 @@ func (r *resolver) settings(now int64) *settings {
 		s.Upstreams = append(s.Upstreams, resolverAddress(index))
 	}
 	if s.Servers = s.Upstreams; len(s.Servers) == 0 {
-		s.Servers = s.Root[:min(len(s.Root), len(r.order.Timeline.Sites))]
+		s.Servers = s.Root[:min(len(s.Root), len(OpenSites(r.order.Timeline)))]
 	}
 	if !r.hasState && (now < 0 || r.State != population.Lost) {
 		s.Stored = r.storedAtStart()

@@ -34,6 +34,7 @@ type Rig struct {
 type Equipment struct {
 	// Unpacked is a folder of unpacked Debian packages, or empty for the installed ones.
 	Unpacked string
+	Release  Release
 	Keyring  zone.Keyring
 	// Shim is the compiled clock library.
 	Shim []byte
@@ -52,7 +53,8 @@ func New(ctx context.Context, unpacked string, keyring zone.Keyring) (*Rig, erro
 	if err != nil {
 		return nil, err
 	}
-	r := &Rig{equipment: Equipment{Keyring: keyring}, freeProcessors: make(chan int, len(allowed))}
+	r := &Rig{freeProcessors: make(chan int, len(allowed))}
+	r.equipment = Equipment{Release: FindRelease(unpacked), Keyring: keyring}
 	for _, i := range rand.Perm(len(allowed)) { // Two labs on one machine should not begin on the same.
 		r.freeProcessors <- allowed[i]
 	}
@@ -61,6 +63,9 @@ func New(ctx context.Context, unpacked string, keyring zone.Keyring) (*Rig, erro
 	}
 	return r, err
 }
+
+// Release returns the release whose programs it runs.
+func (r *Rig) Release() Release { return r.equipment.Release }
 
 func compileShim(ctx context.Context) ([]byte, error) {
 	if _, err := exec.LookPath("cc"); err != nil {

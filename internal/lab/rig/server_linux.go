@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
@@ -10,14 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
-
-// rootAddresses are several, so that a resolver has another server to try.
-// Knot would give up for good on a lone one if its TCP were refused.
-var rootAddresses = []netip.Addr{
-	netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("127.0.1.2"), netip.MustParseAddr("127.0.1.3"),
-}
 
 // path is the way by which a query reached the root.
 type path struct {
@@ -97,10 +89,7 @@ func (b *bench) answer(wire []byte, p path) []byte {
 	if query.Unpack(wire) != nil || len(query.Question) != 1 {
 		return nil
 	}
-	question, index := query.Question[0], p.asker.Home
-	if question.Qtype == dns.TypeDNSKEY {
-		index = b.site(p)
-	}
+	question, index := query.Question[0], p.asker.siteAt(b.Timeline, p.server)
 	site := &b.Timeline.Sites[index]
 	logf := func(outcome any) {
 		b.logf("root: %s asks %s for %s %s over %s: %v",
@@ -117,29 +106,6 @@ func (b *bench) answer(wire []byte, p path) []byte {
 	logf("dropped")
 	b.droppedAt = b.now
 	return nil
-}
-
-// site returns the site that a query for the key set reaches.
-//
-// In life a resolver's home is the site nearest to it. Here all addresses are as near, and it would pick
-// among them by chance. So its home is wherever it asks first, and it finds a sound site by asking elsewhere.
-func (b *bench) site(p path) int {
-	r := p.asker
-	r.homeAddress = cmp.Or(r.homeAddress, p.server)
-	if p.server != r.homeAddress && r.Site == population.None {
-		for i := range b.Timeline.Sites {
-			if site := (r.Home + i) % len(b.Timeline.Sites); b.isSound(site, p.over) {
-				return site
-			}
-		}
-	}
-	return r.Home
-}
-
-// isSound reports whether a site is in service and has the signer's newest set.
-func (b *bench) isSound(site int, over keyset.Transport) bool {
-	set, _ := b.Timeline.Served(site, b.second())
-	return set == b.Timeline.SetAt(b.second()) && !inAny(b.Timeline.Sites[site].Outages[over], b.second())
 }
 
 // zoneDate returns when the signer had the zone that a site is serving.

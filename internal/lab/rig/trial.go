@@ -9,6 +9,8 @@
 package rig
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -16,6 +18,7 @@ import (
 	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
 )
 
 // Trial is one run of real resolvers through a whole plan.
@@ -34,9 +37,16 @@ type Link struct {
 	Program string
 	// Key addresses the model's draws for it. The real program makes its own.
 	Key draw.Key
-	// Home is the root site that it asks first.
-	Home int
 	population.Behaviour
+}
+
+// OwnMaxTTL returns the longest that the link caches anything, or zero if it keeps its program's default.
+func (l *Link) OwnMaxTTL() int64 {
+	usual, _ := profile.Builtin(l.Profile.Name)
+	if l.Profile.MaxTTL == usual.MaxTTL {
+		return 0
+	}
+	return cmp.Or(l.Profile.MaxTTL, math.MaxInt32)
 }
 
 // Status is what a client gets from a resolver.

@@ -1,0 +1,11 @@
+# The Go checks ran this machine's own resolvers. This runs those of the other Debian release.
+set -euo pipefail
+# shellcheck source=/dev/null
+source /etc/os-release
+for release in bookworm trixie; do
+  [ $release != "$VERSION_CODENAME" ] || continue
+  programs=$(mktemp -d)
+  sh .ci/install-resolvers "$programs" $release
+  ROLLCALL_LAB_PROGRAMS=$programs go test ./internal/lab -run 'Real|Restart'
+  rm -r "$programs"
+done

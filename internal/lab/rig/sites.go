@@ -1,0 +1,40 @@
+package rig
+
+import (
+	"net/netip"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+)
+
+// MostSites is how many of a root's sites the lab can give an address.
+const MostSites = 13
+
+// OpenSites returns the sites that a resolver may ask, unless it is kept to one.
+func OpenSites(timeline *keyset.Timeline) (open []int) {
+	for i, site := range timeline.Sites {
+		if site.Share > 0 {
+			open = append(open, i)
+		}
+	}
+	return open
+}
+
+// rootAddresses returns an address for each open site, and at least three, so that a resolver
+// has another server to try. Knot would give up for good on a lone one if its TCP were refused.
+func rootAddresses(timeline *keyset.Timeline) []netip.Addr {
+	addresses := make([]netip.Addr, min(max(len(OpenSites(timeline)), 3), MostSites))
+	for i := range addresses {
+		addresses[i] = netip.AddrFrom4([4]byte{127, 0, 1, byte(i + 1)})
+	}
+	return addresses
+}
+
+// siteAt returns the site that a link reaches at one of the root's addresses. Which it asks is up to its program.
+func (l *Link) siteAt(timeline *keyset.Timeline, address netip.Addr) int {
+	if l.Site != population.None {
+		return l.Site
+	}
+	open := OpenSites(timeline)
+	return open[int(address.As4()[3]-1)%len(open)]
+}
