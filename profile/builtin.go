@@ -191,6 +191,7 @@ func dnsmasq() *Profile {
 
 func resolved() *Profile {
 	p := static("resolved")
+	p.TakesFirstError = true
 	p.NeedsValidUpstream = true
 	p.StaticDropsRevoked = true
 	p.Algorithms &^= 1 << dns.ED448

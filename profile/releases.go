@@ -20,7 +20,7 @@ var releases = []struct {
 	{powerDNS, "5.2", nil},
 	{dnsmasq, "2.90", func(p *Profile) { p.ShrinksOnTimeout = true }},
 	{dnsmasq, "2.91", nil},
-	{resolved, "252", func(p *Profile) { p.NeedsValidUpstream = false }},
+	{resolved, "252", func(p *Profile) { p.NeedsValidUpstream, p.TakesFirstError = false, false }},
 	{resolved, "257", nil},
 }
 

@@ -33,8 +33,8 @@ var linkCaveats = []struct {
 	{"The lab loses fragments only between the root and the resolver that asks it.", func(l rig.Link) bool {
 		return !l.Fragments && len(l.Upstreams) > 0
 	}},
-	{"systemd-resolved has no setting for max_ttl, so the lab cannot apply it.", func(l rig.Link) bool {
-		return l.Program == "resolved" && l.OwnMaxTTL() != 0
+	{"The lab cannot apply max_ttl to dnsmasq or systemd-resolved.", func(l rig.Link) bool {
+		return !rig.CapsTTL(l.Program) && l.OwnMaxTTL() != 0
 	}},
 	{"Over loopback, systemd-resolved uses a larger buffer than it would elsewhere.", func(l rig.Link) bool {
 		return l.Program == "resolved" && (!l.TCP || !l.Fragments)

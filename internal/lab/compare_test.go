@@ -85,7 +85,7 @@ func TestCaveatsNameWhatTheLabCannotApply(t *testing.T) {
 	}{
 		{"bind", "max_ttl: 1h", nil},
 		{"knot", "max_ttl: 1h", []string{"The lab runs knot-5.6, where the model has knot."}},
-		{"resolved-252", "max_ttl: 1h", []string{"systemd-resolved has no setting for max_ttl, so the lab cannot apply it."}},
+		{"resolved-252", "max_ttl: 1h", []string{"The lab cannot apply max_ttl to dnsmasq or systemd-resolved."}},
 	} {
 		c := situation{resolver: test.resolver}.caseFor(t, rig.Release{}, test.software)
 		if got := append(c.caveats(), c.releaseCaveats(bookworm)...); !slices.Equal(got, test.want) {

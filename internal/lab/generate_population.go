@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/profile"
 )
 
@@ -97,7 +98,7 @@ func (g *generator) cacheOutages(chance int) []string {
 func (g *generator) software(f *group, software string, staticPercent int) *profile.Profile {
 	p, _ := profile.Builtin(g.release.Profile(software))
 	f.set("software", "%s", p.Name)
-	if software != "resolved" && g.percent(8) {
+	if rig.CapsTTL(software) && g.percent(8) {
 		f.set("max_ttl", "%s", pick(g.dice, "4h", "12h"))
 	}
 	installPercent := 12

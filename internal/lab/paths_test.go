@@ -11,10 +11,10 @@ const (
 	frozenSite = "sites: [{name: stale, share: 99.999%, frozen: [{from: 25d, for: 25d}]}, {name: fresh, share: 0.001%}]"
 )
 
-// Only dnsmasq passes on one cache's error.
+// dnsmasq passes on one cache's error, and so does the newer systemd-resolved if that is the one that it keeps to.
 var besideStuckCache = fates{
-	"unbound": validates, "bind": validates, "knot": validates, "powerdns": validates, "resolved": validates,
-	"dnsmasq": failsFrom(60),
+	"unbound": validates, "bind": validates, "knot": validates, "powerdns": validates, "resolved-252": validates,
+	"dnsmasq": failsFrom(60), "resolved": failsFrom(60).orWithLuck(validates),
 }
 
 // pathSituations are about what lies between a resolver and the signer: its caches, the root's sites and the TTL.
@@ -67,6 +67,10 @@ var pathSituations = []situation{
 		want: allSix(failsFrom(25).until(30)),
 	},
 	{name: "the second of two caches is stuck on K1", resolver: bothKeys, cache: soundCache, otherCache: stuckCache, want: besideStuckCache},
+	{
+		name: "the first of two caches is stuck on K1", resolver: bothKeys, cache: stuckCache, otherCache: soundCache,
+		want: fates{"resolved-252": validates, "resolved": failsFrom(60)},
+	},
 	{name: "behind a dnsmasq stuck on K1", resolver: bothKeys, cache: "software: dnsmasq", want: pastStuckCache},
 	{
 		name: "behind a permissive Unbound stuck on K1", resolver: bothKeys, cache: stuckCache + ", validation: permissive",
@@ -82,11 +86,12 @@ var pathSituations = []situation{
 		sites: "sites: [{name: only, share: 100%, outages: [{from: 100d, for: 5d}]}]", want: fates{"bind": failsFrom(100).until(105)},
 	},
 	{
-		name: "its home site is frozen until its signatures run out", resolver: bothKeys, sites: frozenSite,
-		want: fates{
-			"unbound": validates, "bind": validates, "knot": validates,
-			"powerdns": failsFrom(41).until(50), "dnsmasq": failsFrom(41).until(50), "resolved": failsFrom(41).until(50),
-		},
+		name: "one of two sites is frozen until its signatures run out", resolver: bothKeys, sites: frozenSite,
+		want: fates{"unbound": validates, "bind": validates, "knot": validates, "resolved": failsFrom(41).until(50)},
+	},
+	{
+		name: "one of two sites misses the publication", steps: publish + ", {id: switch, at: 45d, sign: [K2]}",
+		sites: "sites: [{name: behind, frozen: [{from: 9d, for: 11d}]}, {name: fresh}]", want: fates{"knot": failsFrom(45)},
 	},
 	{
 		name: "restarted with a clock that is months behind for an hour", resolver: "clock_offset: -200d, clock_set_after: 1h, restarts: [{at: 5d}]",

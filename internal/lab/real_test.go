@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 
 	"halvard.example/rollcall/internal/lab/labtest"
@@ -43,6 +44,27 @@ func TestARestartTakesNoTime(t *testing.T) {
 	}
 	if result := report.Results[0]; !result.Agrees || result.Phases[0].Real.Verdict != "validates" {
 		t.Errorf("%+v", result)
+	}
+}
+
+// A resolver with a static anchor fails once its copy of the old key set expires, which is up to a day later by default.
+func TestRealProgramsGetTheirMaxTTL(t *testing.T) {
+	r := labtest.Rig(t)
+	s := situation{
+		resolver: "updates: manual, max_ttl: 2h, restarts: [{at: 19d23h}]",
+		steps:    publish + ", {id: switch, at: 20d, sign: [K2]}",
+	}
+	for _, program := range slices.DeleteFunc(rig.Programs(), func(p string) bool { return !rig.CapsTTL(p) }) {
+		t.Run(program, func(t *testing.T) {
+			t.Parallel()
+			histories, _, err := r.Run(t.Context(), s.caseFor(t, r.Release(), program).Trial)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if h := histories[0]; h.At(20*day) != rig.Secure || h.At(20*day+3*hour) != rig.Error {
+				t.Errorf("its history is %v", h)
+			}
+		})
 	}
 }
 

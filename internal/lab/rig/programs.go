@@ -67,6 +67,9 @@ var programs = map[string]program{
 // Programs lists the software that the rig can run, by the names of its profiles.
 func Programs() []string { return slices.Sorted(maps.Keys(programs)) }
 
+// CapsTTL reports whether a program can be told how long to cache a key set. dnsmasq's own cap spares keys.
+func CapsTTL(program string) bool { return program != "dnsmasq" && program != "resolved" }
+
 // holdDown is RFC 5011's add hold-down, which all the programs use.
 const holdDown = rfc5011.HoldDown
 

@@ -95,8 +95,9 @@ func (b *bench) answer(wire []byte, p path) []byte {
 		b.logf("root: %s asks %s for %s %s over %s: %v",
 			p.asker.address, site.Name, question.Name, dns.Type(question.Qtype), [...]string{"UDP", "TCP"}[p.over], outcome)
 	}
-	// An outage spares the probe's name, which stands for those whose delegation the resolver has cached.
-	if question.Qtype != dns.TypeDNSKEY || !inAny(site.Outages[p.over], b.second()) {
+	// If every site is out, the probe's name is spared. It stands for those whose delegation the resolver has cached.
+	spared := question.Qtype != dns.TypeDNSKEY && !p.asker.reachesRoot(b.Timeline, p.over, b.second())
+	if spared || !inAny(site.Outages[p.over], b.second()) {
 		reply, _ := b.zone.Answer(&query, b.zoneDate(index), p.over).Pack()
 		if p.over == keyset.TCP || p.asker.Fragments || b.now < 0 || len(reply) <= keyset.UnfragmentedBytes {
 			logf(len(reply))

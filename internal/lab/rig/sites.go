@@ -2,6 +2,7 @@ package rig
 
 import (
 	"net/netip"
+	"slices"
 
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
@@ -37,4 +38,11 @@ func (l *Link) siteAt(timeline *keyset.Timeline, address netip.Addr) int {
 	}
 	open := OpenSites(timeline)
 	return open[int(address.As4()[3]-1)%len(open)]
+}
+
+// reachesRoot reports whether any site that a link may ask is in service.
+func (l *Link) reachesRoot(timeline *keyset.Timeline, over keyset.Transport, at int64) bool {
+	return slices.ContainsFunc(rootAddresses(timeline), func(address netip.Addr) bool {
+		return !inAny(timeline.Sites[l.siteAt(timeline, address)].Outages[over], at)
+	})
 }

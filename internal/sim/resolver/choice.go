@@ -132,11 +132,12 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 }
 
 // choiceAmong returns what a cache may be holding after a fetch from any of some servers.
-func (r *Resolver) choiceAmong(replies []reply, onlyValid bool, now int64) Choice {
+// One that asks again may still hand on a set whose signers it does not trust, to a client that disables checking.
+func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) Choice {
 	choice := Choice{Oldest: int32(len(r.World.Sets)) - 1}
 	for i := range replies {
 		got := &replies[i]
-		if onlyValid && r.worth(got, now) != valid {
+		if onlySound && r.worth(got, now) < untrusted {
 			continue
 		}
 		own := got.choice
