@@ -169,6 +169,7 @@ func powerDNS() *Profile {
 	p := static("powerdns")
 	p.MaxTTL = day
 	p.BogusTTL = hour
+	p.GivesUpOnSlowCache = true
 	p.AsksAnyUpstream = true
 	p.UserQueryGap = userQueryGap
 	p.MinSkew, p.MaxSkew = minute, minute

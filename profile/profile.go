@@ -71,6 +71,7 @@ type Profile struct {
 	AsksWithoutCDFirst  bool
 	AsksAnyUpstream     bool
 	TakesFirstError     bool
+	GivesUpOnSlowCache  bool
 	FallsBackWhenBogus  bool
 	FallsBackAfter      int64
 	ShunsUpstreamFor    int64

@@ -127,6 +127,9 @@ func (c *Case) hasChoice() bool {
 
 // faresBetter reports whether the real program fails no sooner and no longer than the model has it.
 func faresBetter(model, actual verdict.Record, tolerance int64) bool {
+	if model.Cause == verdict.Opaque { // It hangs on chance, so either outcome is foreseen.
+		return true
+	}
 	return model.Verdict == verdict.Fails && (actual.Verdict == verdict.Validates ||
 		actual.FirstFailure >= model.FirstFailure-tolerance && actual.SecondsFailing <= model.SecondsFailing+tolerance &&
 			(model.FailingAtEnd || !actual.FailingAtEnd))

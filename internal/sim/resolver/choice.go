@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 )
@@ -8,7 +10,7 @@ import (
 // Nobody can know which of its caches, or which root site, a program will ask. Where their replies differ, a
 // resolver therefore has the worst luck that its program allows, and validates only if it would whichever it asks.
 
-// Choice is the oldest and the newest of the key sets that a fetch may have brought. It is zero if they have the same keys.
+// Choice is the oldest and the newest of the key sets that a fetch may have brought. It is zero if either will do.
 type Choice struct{ Oldest, Newest int32 }
 
 // findDiscord returns the times in which it may matter which site is asked: while their keys
@@ -44,6 +46,31 @@ func (w *World) findDiscord() []keyset.Span {
 		}
 	}
 	return keyset.Merge(discord)
+}
+
+// findOutages returns the times in which one of several sites is out, over either transport.
+func (w *World) findOutages() []keyset.Span {
+	var outages []keyset.Span
+	open := 0
+	for i := range w.Sites {
+		if site := &w.Sites[i]; site.Share > 0 {
+			open++
+			outages = slices.Concat(outages, site.Outages[keyset.UDP], site.Outages[keyset.TCP])
+		}
+	}
+	if open < 2 {
+		return nil
+	}
+	return keyset.Merge(outages)
+}
+
+// mayTimeOut reports whether a cache that asks any site may be too slow for the resolver, and until when that holds
+// (gives_up_on_slow_cache). How often it would be is not known, so that time is in doubt.
+func (r *Resolver) mayTimeOut(now int64) (may bool, until int64) {
+	if !r.profile.GivesUpOnSlowCache || len(r.Upstreams) == 0 {
+		return false, keyset.Never
+	}
+	return keyset.Within(r.World.oneSiteOut, now)
 }
 
 // receive fills in the root's reply, given a site that answers.
@@ -127,7 +154,7 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 		chosen.rejected, chosen.retried = worst.set, least < most && least != tooLarge
 	}
 	chosen.disputed = disputed | published&absent
-	chosen.choice = r.choiceAmong(replies, useless < tries && most == valid, now)
+	chosen.choice = r.choiceAmong(replies, useless < tries && most == valid && !r.store.Off, now)
 	return chosen
 }
 
@@ -146,7 +173,12 @@ func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) Choic
 		}
 		choice = Choice{min(choice.Oldest, own.Oldest), max(choice.Newest, own.Newest)}
 	}
-	if r.World.eraOf[choice.Oldest] == r.World.eraOf[choice.Newest] {
+	if r.World.eraOf[choice.Oldest] != r.World.eraOf[choice.Newest] {
+		return choice
+	}
+	// With the same keys, the older matters only if the cache does not notice when its signatures run out.
+	oldest := &r.World.Sets[choice.Oldest]
+	if onlySound || choice.Oldest == choice.Newest || r.atLeast(Expiration, oldest, now, oldest.TTL) {
 		return Choice{}
 	}
 	return choice

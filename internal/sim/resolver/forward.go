@@ -28,6 +28,8 @@ type Service struct {
 	Choice Choice
 	// Voids is set while its set revokes all that signed the one before, which another cache may still have.
 	Voids bool
+	// Roams is set if it, or a cache above it, may ask any root site.
+	Roams bool
 	// MaxReply is the most bytes that it sends over UDP (max_reply).
 	MaxReply uint16
 	// Down is set when it is not running.
@@ -46,6 +48,7 @@ type Service struct {
 func (r *Resolver) Offer(_ int64, offer *Offer) {
 	*offer = Offer{Set: NoSet, Service: Service{MaxReply: uint16(r.profile.MaxReply), InDoubt: r.inDoubt()}}
 	f, trouble := &r.forwarding, r.cache.trouble
+	offer.Roams = f.roams || !r.route.Pinned && (len(r.Upstreams) == 0 || f.fallenBack)
 	bogus := r.cache.bogus() || trouble == verdict.NoCause && r.life.unreadable
 	if f.unserved() && !f.relaying {
 		trouble, bogus = f.cutOff, false
@@ -86,8 +89,10 @@ type forwarding struct {
 	// relaying is set if it is cut off only because it forwards without the CD bit. It passes on
 	// the bit of a client that sets it (RFC 4035 section 3.2.2), so it still has a set for those.
 	relaying bool
-	// inDoubt is set while it depends on one that is opaque.
+	// inDoubt is set while it depends on one that is opaque, or that may be too slow for it.
 	inDoubt bool
+	// roams is set if any of them Roams.
+	roams bool
 	// slow is set while it is cut off, and one of them is Slow.
 	slow bool
 	// stranded is set once it will ask them only over TCP, which does not get through (stays_on_tcp).
@@ -123,7 +128,10 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f.cutOff, f.fallenBack = cutOff, r.behaviour.ForwardFirst && r.fallsBack(now, cutOff)
 	f.relaying = cutOff == verdict.UpstreamFailing && answers.refused && !f.fallenBack &&
 		(!answers.failing || !r.profile.TakesFirstError)
-	f.inDoubt = cutOff == verdict.NoCause && answers.inDoubt
+	mayTimeOut, until := r.mayTimeOut(now)
+	r.changesAt(until)
+	f.roams = answers.roams
+	f.inDoubt = cutOff == verdict.NoCause && (answers.inDoubt || answers.roams && mayTimeOut)
 	if f.relaying {
 		*got = answers.relayed
 	} else if cutOff != verdict.NoCause {
@@ -137,8 +145,8 @@ type answers struct {
 	relayed reply
 	// refused is set if any cache gives an error for a set that it finds bogus.
 	refused bool
-	// failing is set if any cache gives an error whatever it is asked, and slow if any is Slow.
-	failing, slow bool
+	// failing is set if any cache gives an error whatever it is asked, slow if any is Slow, and roams if any Roams.
+	failing, slow, roams bool
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
 }
@@ -155,6 +163,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			upstream.Offer(now, &offer)
 		}
 		a.inDoubt, a.slow = a.inDoubt || offer.InDoubt, a.slow || offer.Slow
+		a.roams = a.roams || offer.Roams
 		next := reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
 		next.timely = next.set != NoSet && r.timely(&r.World.Sets[next.set], now)
 		if offer.Choice != (Choice{}) {
@@ -175,7 +184,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		*got = replies[0]
 	case len(replies) > 1:
 		*got = r.askAnyUpstream(replies, now)
-	case a.failing:
+	case a.failing || a.refused:
 		*got = noReply(verdict.UpstreamFailing)
 	default:
 		*got = noReply(verdict.UpstreamDown)
@@ -200,10 +209,11 @@ func (r *Resolver) askAnyUpstream(replies []reply, now int64) reply {
 	return r.choose(replies, r.profile.TriesWhenBogus, now)
 }
 
-// fallsBack reports whether it asks the root instead. It does at once after an error, and some time into a silence (falls_back_after).
+// fallsBack reports whether it asks the root instead. It does at once after a prompt error,
+// and otherwise only after some time (falls_back_after).
 func (r *Resolver) fallsBack(now int64, cutOff verdict.Cause) bool {
 	f := &r.forwarding
-	if cutOff != verdict.UpstreamDown || r.profile.FallsBackAfter == 0 {
+	if cutOff != verdict.UpstreamDown && !f.slow || r.profile.FallsBackAfter == 0 {
 		f.fallsBackAt = 0
 		return cutOff != verdict.NoCause
 	}

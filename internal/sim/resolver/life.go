@@ -52,7 +52,8 @@ func (r *Resolver) scheduleLife(now int64) {
 			next = min(next, edge)
 		}
 	}
-	r.Timers.Life = next
+	_, timeoutsChange := r.mayTimeOut(now)
+	r.Timers.Life = min(next, timeoutsChange)
 }
 
 // live handles whatever scheduleLife or Notice has made due.

@@ -230,6 +230,8 @@ type Snapshot struct {
 	Mends int
 	// Unobserved is set before its anchors are observed, and ClockUnset between a start and the setting of its clock.
 	Unobserved, ClockUnset bool
+	// MayTimeOut is set while its cache may be too slow for it.
+	MayTimeOut bool
 	// Reloaded is what Anchors was at its last start, before any fetch.
 	Anchors, Reloaded rfc5011.States
 	// HoldDownEnd is when the first unfinished hold-down ends, or keyset.Never.
@@ -247,6 +249,7 @@ func (r *Resolver) Snapshot(now int64) Snapshot {
 		HoldDownEnd: r.clock.timeOf(r.store.HoldDownEnd(r.clock.elapsed(now))),
 	}
 	s.Mends = int(r.life.mends)
+	s.MayTimeOut, _ = r.mayTimeOut(now)
 	if r.seen != NoSet {
 		s.Seen = &r.World.Sets[r.seen]
 	}

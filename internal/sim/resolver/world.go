@@ -16,6 +16,8 @@ type World struct {
 	eraOf []int32
 	// discord holds the times in which it may matter which site is asked.
 	discord []keyset.Span
+	// oneSiteOut holds the times in which any of several sites that resolvers choose from is out.
+	oneSiteOut []keyset.Span
 	// sizes holds the size of the sets as they are signed, each time it changes.
 	sizes []size
 	// zoneAlgorithms holds those of all the zone-signing keys.
@@ -68,7 +70,7 @@ func NewWorld(t *keyset.Timeline) *World {
 			w.sizes = append(w.sizes, size{keyset.Span{From: set.From, To: keyset.Never}, int32(set.Bytes)})
 		}
 	}
-	w.discord = w.findDiscord()
+	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}

@@ -86,6 +86,9 @@ func (n *narrator) doubt(s resolver.Snapshot) string {
 	if s.Unobserved {
 		return fmt.Sprintf("What is observed on %s does not show whether it holds the signing key now.", n.date(n.behaviour.ObservedAt))
 	}
+	if s.MayTimeOut {
+		return "A root site is out. A cache that tries it first may answer later than this program waits."
+	}
 	return "Too little is known of a shared cache that it depends on."
 }
 
