@@ -1,6 +1,8 @@
 package reference
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -18,6 +20,8 @@ type wire struct {
 	serials [resolver.Fetches]int32
 	// failed is when it last used up its tries.
 	failed int64
+	// unsettled is the last round in which it sent a first try, or waited for one of its caches'.
+	unsettled int64
 	// alarm is when it will next be woken.
 	alarm        int64
 	home, inTurn *flood
@@ -73,6 +77,10 @@ func (n *network) connect(a *actor, lossPPB int64, loads bool) {
 func (w *wire) step(now int64) {
 	a := w.actor
 	for a.Next() <= now {
+		if slices.ContainsFunc(a.Upstreams, w.isUnsettled) {
+			w.unsettled = w.round
+			break
+		}
 		a.Step()
 		a.Record(now)
 		if len(a.clients) > 0 && a.changesService(now) {
@@ -89,6 +97,13 @@ func (w *wire) step(now int64) {
 	w.setAlarm()
 }
 
+// isUnsettled reports whether a cache has yet to hear the fate of a first try. One that is answered takes no time,
+// so its clients wait for the next round of the same second.
+func (n *network) isUnsettled(cache resolver.Upstream) bool {
+	a, known := cache.(*actor)
+	return known && n.wires[a.rank].unsettled == n.round
+}
+
 // setAlarm makes sure that the resolver is woken by its next event. Waking it sooner does no harm.
 func (w *wire) setAlarm() {
 	if next := w.actor.Next(); next < w.alarm {
@@ -100,6 +115,7 @@ func (w *wire) setAlarm() {
 // Send implements resolver.Wire.
 func (w *wire) Send(kind resolver.Event, route *overload.Route, first, now int64) {
 	w.serials[kind]++
+	w.unsettled = w.round
 	w.tries.add(now, try{from: w, route: route, kind: kind, serial: w.serials[kind], first: uint8(first)})
 	if !w.loads || w.lossPPB == 0 {
 		return

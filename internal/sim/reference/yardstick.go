@@ -103,6 +103,8 @@ type network struct {
 	tries   wheel[try]
 	floods  wheel[*flood]
 	lottery *lottery
+	// round counts the draws.
+	round int64
 	// live is room for the tries of one draw.
 	live []try
 }
@@ -110,6 +112,7 @@ type network struct {
 // playSecond holds one lottery for all that is due, and more for whatever its answers set off in the same second.
 func (n *network) playSecond(now int64) {
 	for {
+		n.round++
 		n.stepActors(now)
 		floods, tries := n.floods.take(now), n.tries.take(now)
 		if len(floods)+len(tries) == 0 {

@@ -1,7 +1,9 @@
 package reference_test
 
 import (
+	"fmt"
 	"math"
+	"regexp"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -49,6 +51,25 @@ func TestTheYardsticksLoadsWorkedOutByHand(t *testing.T) {
 				t.Errorf("%s: site %d is offered %.2f a second, want %.2f", c.why, site, got, want)
 			}
 		}
+	}
+}
+
+var capacityOrOutage = regexp.MustCompile(`, (changes|outages): \[.*?\]|, \w+_per_second: \d+`)
+
+// Where nothing is dropped, carrying each try by itself must change nobody's record.
+func TestWithoutLimitsTheYardstickGivesTheEnginesCounts(t *testing.T) {
+	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			in := generate(seed)
+			in.plan = capacityOrOutage.ReplaceAllString(in.plan, "")
+			c := newContest(t.Context(), in, 1)
+			for i, rule := range c.rule {
+				if played := c.played[i]; played.Counts != rule.Counts {
+					t.Errorf("in %s:\nplayed %+v\nrule   %+v", rule.Step, played.Counts, rule.Counts)
+				}
+			}
+		})
 	}
 }
 

@@ -79,6 +79,8 @@ func (r *Resolver) warmUp() {
 
 	r.conclude(first, fetched, &got)
 	timers := &r.Timers.Fetch
+	// Copies that end with their signature are in step, whatever their age.
+	r.entry.atRandom = r.cache.byProbes || timers[Refetch].Due == fetched+r.cache.period
 	if r.automatic && !r.store.Off && r.cache.secure() {
 		// The first probe after a start is jittered, but this one is in a long series.
 		probed := fetched

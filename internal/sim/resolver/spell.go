@@ -74,9 +74,10 @@ func (r *Resolver) openEntry() {
 	e := &r.entry
 	e.counted = r.describe(&e.member, r.World, r.key, r.behaviour)
 	if e.counted {
-		e.demand, e.atRandom = r.Demand(), true
+		e.demand = r.Demand()
 		r.openSpell(0)
 	}
+	e.atRandom = false
 }
 
 // noteAnswer is called before the resolver acts on a reply from the root.
