@@ -23,6 +23,8 @@ type Unconfirmed struct {
 	// Only OverCapacity has them.
 	Served   int64 `json:"served,omitempty"`
 	Capacity int64 `json:"capacity,omitempty"`
+	// Candidate is the place of an OtherCandidate in its list, counted from one.
+	Candidate int `json:"candidate,omitempty"`
 }
 
 // UnconfirmedKind says why a load is not confirmed.
@@ -102,7 +104,7 @@ func (u Unconfirmed) String() string {
 	case LastingOverload:
 		return fmt.Sprintf("%s is overloaded for %s, which can do %d times the harm shown", place, window, HarmFactor)
 	case OtherCandidate:
-		return fmt.Sprintf("another candidate of the opaque resolvers could overload %s for %s", place, window)
+		return fmt.Sprintf("candidate %d of the opaque resolvers would overload %s for %s", u.Candidate, place, window)
 	default:
 		return fmt.Sprintf("%s answered %s queries in %s, where its capacity allows %s",
 			place, display.Count(u.Served), window, display.Count(u.Capacity))

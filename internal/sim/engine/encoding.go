@@ -28,7 +28,7 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
-	data := appendCounts(nil, t.shards, t.firstPhase, len(t.cutoffs))
+	data := appendCounts(nil, t.shards, t.firstPhase, t.candidate, len(t.cutoffs))
 	for _, cutoffs := range t.cutoffs {
 		data = appendField(data, cutoffs)
 	}
@@ -38,11 +38,11 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
-	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint())}
+	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), candidate: int(in.Uint())}
 	for range in.Count() {
 		t.cutoffs = append(t.cutoffs, in.Take(int64(in.Uint())))
 	}
-	if !in.Done() {
+	if !in.Done() || t.candidate < 0 {
 		return errDamaged
 	}
 	return nil

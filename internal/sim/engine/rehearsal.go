@@ -18,6 +18,13 @@ type Rehearsal struct {
 	cutoffs    []Cutoffs
 	solution   overload.Solution
 	verdicts   *Result
+	// phases holds the reports from firstPhase on, once there are verdicts.
+	phases []report.Phase
+
+	// candidate is zero, unless the rehearsal is a retrial. Then retrials is empty.
+	candidate int
+	// retrials holds those that are still to be done.
+	retrials []*Rehearsal
 }
 
 // Rehearse starts on the phases from firstPhase to the plan's end.
@@ -26,7 +33,12 @@ func (j *Job) Rehearse(firstPhase int) *Rehearsal {
 }
 
 // Next returns the next round's task, until the outcome is known.
-func (r *Rehearsal) Next() (*Task, bool) { return r.next, r.next != nil }
+func (r *Rehearsal) Next() (*Task, bool) {
+	if len(r.retrials) > 0 {
+		return r.retrials[0].Next()
+	}
+	return r.next, r.next != nil
+}
 
 // Progress returns a rough share of the work done, from 0 to 1, given the share of the next task. It never falls.
 func (r *Rehearsal) Progress(ofNext float64) float64 {
@@ -42,6 +54,9 @@ func (r *Rehearsal) Progress(ofNext float64) float64 {
 
 // Accept takes the merged result of the task that Next returned, and uses it up.
 func (r *Rehearsal) Accept(ctx context.Context, result *Result) error {
+	if len(r.retrials) > 0 {
+		return r.acceptRetrial(ctx, result)
+	}
 	j := r.job
 	if whole := r.next.Shards(); whole.To > 0 && !slices.Equal(result.covered, []Range{whole}) {
 		return fmt.Errorf("the result covers positions %v, not %v", result.covered, whole)
@@ -53,6 +68,8 @@ func (r *Rehearsal) Accept(ctx context.Context, result *Result) error {
 		}
 		r.solution.Unconfirmed = append(r.solution.Unconfirmed, found...)
 		r.verdicts, r.next = result, nil
+		r.judge()
+		r.planRetrials()
 		return nil
 	}
 	var err error
@@ -62,24 +79,36 @@ func (r *Rehearsal) Accept(ctx context.Context, result *Result) error {
 	for _, phase := range j.root.Phases {
 		r.cutoffs = append(r.cutoffs, r.solution.Shares.Encode(phase.Span))
 	}
-	r.next = &Task{shards: j.Shards(), cutoffs: r.cutoffs, firstPhase: r.firstPhase}
+	r.next = &Task{shards: j.Shards(), cutoffs: r.cutoffs, firstPhase: r.firstPhase, candidate: r.candidate}
 	return nil
 }
 
-// Outcome returns the report and the cut-offs of each phase from the first. Next must have returned false.
-func (r *Rehearsal) Outcome() (phases []report.Phase, cutoffs []Cutoffs) {
+// judge turns the verdicts into reports, whose load has yet to be confirmed.
+func (r *Rehearsal) judge() {
 	j := r.job
-	phases = make([]report.Phase, len(r.verdicts.tallies))
-	parallel.For(len(phases), func(k int) {
+	r.phases = make([]report.Phase, len(r.verdicts.tallies))
+	parallel.For(len(r.phases), func(k int) {
 		hashes := make([][32]byte, j.Shards())
 		for shard := range hashes {
 			hashes[shard] = r.verdicts.hashes[shard][k]
 		}
-		phases[k] = j.frames[r.firstPhase+k].Complete(r.verdicts.tallies[k], j.roster.Groups())
-		phases[k].Digest, phases[k].Sites = Digest(hashes), r.solution.Loads[r.firstPhase+k]
-		j.frames[r.firstPhase+k].Confirm(&phases[k], r.verdicts.tallies[k], r.solution.Unconfirmed)
+		r.phases[k] = j.frames[r.firstPhase+k].Complete(r.verdicts.tallies[k], j.roster.Groups())
+		r.phases[k].Digest, r.phases[k].Sites = Digest(hashes), r.solution.Loads[r.firstPhase+k]
 	})
-	return phases, r.cutoffs[r.firstPhase:]
+}
+
+// confirmed returns the reports, held to some findings of their load.
+func (r *Rehearsal) confirmed(findings []report.Unconfirmed) []report.Phase {
+	phases := slices.Clone(r.phases)
+	parallel.For(len(phases), func(k int) {
+		r.job.frames[r.firstPhase+k].Confirm(&phases[k], r.verdicts.tallies[k], findings)
+	})
+	return phases
+}
+
+// Outcome returns the report and the cut-offs of each phase from the first. Next must have returned false.
+func (r *Rehearsal) Outcome() (phases []report.Phase, cutoffs []Cutoffs) {
+	return r.confirmed(r.solution.Unconfirmed), r.cutoffs[r.firstPhase:]
 }
 
 // Run computes a whole rehearsal in this process.

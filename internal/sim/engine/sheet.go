@@ -18,6 +18,8 @@ type sheet struct {
 	byPhase  [][]verdict.Record
 	identity [sha256.Size]byte
 
+	// candidate changes places with the first of an opaque resolver. One that has too few gives its last.
+	candidate int
 	// drawn is the resolver at hand, accounts those of its behaviours, and row its records.
 	drawn    population.Resolver
 	accounts [population.MaxCandidates]resolver.Account
@@ -27,6 +29,18 @@ type sheet struct {
 }
 
 func resized[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
+
+// behaviour returns one of the resolver at hand.
+func (s *sheet) behaviour(k int) *population.Behaviour {
+	first := min(s.candidate, len(s.drawn.Behaviours)-1)
+	switch k {
+	case 0:
+		k = first
+	case first:
+		k = 0
+	}
+	return &s.drawn.Behaviours[k]
+}
 
 // fill judges a shard's resolvers through the first phases, and calls judged after each.
 func (s *sheet) fill(shard *population.Shard, phases int, judged func(i int)) error {
@@ -40,7 +54,7 @@ func (s *sheet) fill(shard *population.Shard, phases int, judged func(i int)) er
 		for k := range s.drawn.Behaviours {
 			s.player.Account = &s.accounts[k]
 			s.player.Candidate, s.player.Candidates = k, len(s.drawn.Behaviours)
-			if err := s.player.Play(s.drawn.Key, &s.drawn.Behaviours[k]); err != nil {
+			if err := s.player.Play(s.drawn.Key, s.behaviour(k)); err != nil {
 				return err
 			}
 		}

@@ -22,6 +22,8 @@ type Task struct {
 	cutoffs []Cutoffs
 	// firstPhase is the first that is to be judged.
 	firstPhase int
+	// candidate is the one of each opaque resolver that takes the place of its first. No block of such a task is kept.
+	candidate int
 }
 
 // Shards returns the positions for which the task must be computed.

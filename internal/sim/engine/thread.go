@@ -21,7 +21,10 @@ type thread struct {
 }
 
 func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scene, options Options) *thread {
-	t := &thread{sheet: sheet{job: j}, task: task, keep: options.Keep}
+	t := &thread{sheet: sheet{job: j, candidate: task.candidate}, task: task}
+	if task.candidate == 0 {
+		t.keep = options.Keep
+	}
 	t.player = fastforward.Player{Scene: scene, Interrupted: func() error { return options.pause(ctx) }}
 	t.result = Result{hashes: map[int][][32]byte{}}
 	if task.isCensus() {
@@ -61,7 +64,7 @@ func (t *thread) count(shard *population.Shard) error {
 		if shard.Draw(i, &t.drawn); len(t.drawn.Behaviours) == 0 {
 			continue
 		}
-		if b := &t.drawn.Behaviours[0]; t.player.Wants(t.job.root.World, t.drawn.Key, b) {
+		if b := t.behaviour(0); t.player.Wants(t.job.root.World, t.drawn.Key, b) {
 			if err := t.player.Play(t.drawn.Key, b); err != nil {
 				return err
 			}

@@ -30,7 +30,11 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 			c.enrol(d.Class, level{members: PerSecond, restarts: d.Restarts, queries: d.Busy}, weight, part)
 		}
 	}
-	for s, rate := range d.floods {
+	sent := *d
+	if d.Period == 0 {
+		sent.Flood += d.Busy
+	}
+	for s, rate := range sent.floods {
 		for part, weight := range c.weights(m, span, c.denser(rate)) {
 			c.count.raise(c.calendar, s, level{queries: rate}, weight, part, floodSlot(rate))
 		}

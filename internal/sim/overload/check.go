@@ -76,7 +76,9 @@ func (l *lane) note(from int64, w window) {
 		Kind: report.OtherCandidate, Site: l.calendar.Sites[l.site].Name, Transport: transportNames[l.transport],
 		At: l.calendar.time(from + w.from), Seconds: w.seconds,
 	}
-	if l.candidate == 0 {
+	if l.candidate > 0 {
+		found.Candidate = int(l.candidate) + 1
+	} else {
 		found.Kind = report.OverCapacity
 		found.Served, found.Capacity = rounded(w.served), l.capacity*w.seconds
 	}

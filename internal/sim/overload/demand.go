@@ -87,7 +87,8 @@ type Demand struct {
 	Class
 	// Restarts is how often it starts afresh.
 	Restarts Rate
-	// Busy is what its users would add to its own tries, if overload made it fail.
+	// Busy is what its users would add to its own tries, if overload made it fail. Without a Period, they do.
+	// They stop at the first answer, so they are no part of what is served.
 	Busy Rate
 	// Flood and InTurn are what it sends besides its fetches, answered or not.
 	// Flood goes to its home site. Each round of Turns of the others goes from site to site.

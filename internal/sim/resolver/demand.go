@@ -26,7 +26,7 @@ func (r *Resolver) Demand() (d overload.Demand) {
 		d.Busyness = overload.BusynessOf(d.Busy)
 		r.describeFetches(&d)
 	case c.trouble == verdict.Overload, c.trouble == verdict.RootOutage: // Its own tries are played.
-		d.Flood = unanswered - ownTries(p)
+		d.Busy = unanswered - ownTries(p)
 	case !c.bogus():
 		d.Flood = unanswered
 	case p.TriesWhenBogus > 1 && !r.route.Pinned:

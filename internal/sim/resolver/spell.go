@@ -179,7 +179,7 @@ func (r *Resolver) openSpell(now int64) {
 	if r.started == now {
 		e.slips = [Fetches]slip{}
 	}
-	if a.got {
+	if a.got && (a.heeded || !r.cache.bogus()) { // Any other is part of its flood.
 		e.spell.Opening, e.slips[a.kind] = r.opening(now), a.slip
 		if a.drawn {
 			e.slips[a.kind] = slip{}
