@@ -86,7 +86,9 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 				return err
 			}
 		}
-		run, err := service.Resending(ctx, svc, resolvers, func() (journal.Run, error) { return svc.Amend(ctx, request) })
+		run, err := service.Resending(ctx, svc, resolvers, func() (journal.Run, error) {
+			return svc.Amend(ctx, request)
+		})
 		if err != nil {
 			return err
 		}

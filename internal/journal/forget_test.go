@@ -18,7 +18,8 @@ type checkpointed struct {
 func (c *checkpointed) restart(t *testing.T) {
 	t.Helper()
 	c.Checkpoint(func(key string, value []byte) {
-		if c.records[key] = value; value == nil {
+		c.records[key] = value
+		if value == nil {
 			delete(c.records, key)
 		}
 	})
@@ -41,7 +42,8 @@ func TestOldRequestsAreForgottenAndNeverActAgain(t *testing.T) {
 		for range count {
 			since := ledger.Version()
 			id := journal.NewRequestID(since)
-			apply(ledger.Ledger, journal.Command{RequestID: id, Attempt: journal.Attempt{Intent: id, Since: since}, Withdraw: true})
+			attempt := journal.Attempt{Intent: id, Since: since}
+			apply(ledger.Ledger, journal.Command{RequestID: id, Attempt: attempt, Withdraw: true})
 		}
 		ledger.restart(t)
 	}
@@ -54,7 +56,8 @@ func TestOldRequestsAreForgottenAndNeverActAgain(t *testing.T) {
 	}
 
 	withdraw(60_000)
-	if err := apply(ledger.Ledger, register("d", "of-format-2", ledger.Version())).Err; !errors.Is(err, journal.ErrWithdrawn) {
+	refused := register("d", "of-format-2", ledger.Version())
+	if err := apply(ledger.Ledger, refused).Err; !errors.Is(err, journal.ErrWithdrawn) {
 		t.Errorf("a request that an earlier release withdrew gives %v", err)
 	}
 	withdraw(40_000)

@@ -40,7 +40,8 @@ func TestOfTwoWordingsOfARealStepOneIsRefused(t *testing.T) {
 		"a rehearsal":    {note: "Bob was there"},
 	} {
 		c, request := servicetest.New(), shortRehearsal("r")
-		if request.Actual = second.actual; !second.actual {
+		request.Actual = second.actual
+		if !second.actual {
 			request.Through = journal.Baseline
 		}
 		must.Have(c.Rehearse(t.Context(), request))
@@ -131,7 +132,8 @@ func TestOneRequestIDDoesNotAnswerForAnotherWrite(t *testing.T) {
 	c, ctx := servicetest.New(), t.Context()
 	atTheGate(t, c)
 	must.Have(c.Step(ctx, service.StepRequest{Run: "r", Step: "switch", RequestID: "1"}))
-	if _, err := c.Step(ctx, service.StepRequest{Run: "r", Step: "revoke", RequestID: "1"}); fault.KindOf(err) != fault.BadInput {
+	_, err := c.Step(ctx, service.StepRequest{Run: "r", Step: "revoke", RequestID: "1"})
+	if fault.KindOf(err) != fault.BadInput {
 		t.Errorf("got %v", err)
 	}
 }

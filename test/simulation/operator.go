@@ -159,7 +159,8 @@ func (o *operator) step(run journal.Run) {
 	if o.chance(10) {
 		phase = pick(o.world, run.Phases)
 	}
-	o.ask(run, "step "+phase.Step, journal.Command{Run: run.Name, Step: &journal.Step{ID: phase.Step, After: run.Position()}})
+	step := journal.Step{ID: phase.Step, After: run.Position()}
+	o.ask(run, "step "+step.ID, journal.Command{Run: run.Name, Step: &step})
 }
 
 func (o *operator) amend(run journal.Run) {

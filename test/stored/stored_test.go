@@ -57,7 +57,8 @@ func rollcall(t *testing.T, data string, args ...string) []byte {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
 	code := cli.Main(append(args, "--data", data), &stdout, &stderr)
-	if noGo := code == 3 && stdout.Len() > 0 && slices.Contains([]string{"step", "amend", "branch"}, args[0]); code != 0 && !noGo {
+	noGo := code == 3 && stdout.Len() > 0 && slices.Contains([]string{"step", "amend", "branch"}, args[0])
+	if code != 0 && !noGo {
 		t.Fatalf("rollcall %s exits with %d: %s", strings.Join(args, " "), code, &stderr)
 	}
 	return stdout.Bytes()

@@ -25,7 +25,8 @@ func TestARevokedKeyIsToldThatItsWriteWasSaved(t *testing.T) {
 	defer client.Close()
 	post := func(id string) (run journal.Run, err error) {
 		request := service.RehearseRequest{
-			Run: id, RequestID: id, Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
+			Run: id, RequestID: id,
+			Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
 		}
 		err = client.JSON(ctx, http.MethodPost, address, "/v1/runs", request, &run)
 		return run, err

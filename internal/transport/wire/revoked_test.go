@@ -29,7 +29,8 @@ func expectCut(t *testing.T, stream io.ReadCloser) {
 func TestAServerShutsOutARevokedCaller(t *testing.T) {
 	cluster := wiretest.New(t)
 	var revoked pki.Revoked
-	address := cluster.Serve("replica-1", pki.Replica, wire.ShutOut(&revoked, func(*http.Request) error { return nil }, nil, endless))
+	current := func(*http.Request) error { return nil }
+	address := cluster.Serve("replica-1", pki.Replica, wire.ShutOut(&revoked, current, nil, endless))
 	alice := cluster.Identity("alice", pki.Operator)
 	client := wire.NewClient(alice, pki.Replica)
 	open := must.Have(client.Stream(t.Context(), http.MethodGet, address, "/", nil))
