@@ -12,6 +12,9 @@ each fitted never ended, because the guard interrupted the oldest, which had com
 | Weak pointers, which leave it to the collector | A value lasts only until the next collection, which comes many times a second. Not built. |
 | **One pool in bytes, emptied before any run is touched** (92c6d81) | Kept |
 
+Each cache keeps its count as well. With bytes alone, the reports of a sweep, which nobody asks for twice, filled the
+pool: about 20 MiB more for each hundred runs.
+
 The weight of a prepared job is an estimate, since Go cannot say what a value holds. A wrong estimate costs only time:
 the guard measures the real heap, and empties the pool before it blames anybody.
 

@@ -49,7 +49,7 @@ type rankingKey struct {
 
 func newPages(svc service.Service, cfg Config) *pages {
 	return &pages{
-		cfg, svc, memo.NewShared[string](memo.AsJSON[*plan.Plan]),
+		cfg, svc, memo.NewShared[string](256, memo.AsJSON[*plan.Plan]),
 		// Few are kept of these, which are large and not worth the time that weighing them takes.
 		memo.New[rankingKey, *analysis.Owners](4), memo.New[string, *observe.Comparison](4),
 	}

@@ -44,8 +44,8 @@ func NewLocal(config Config) *Local {
 	return &Local{
 		store: config.Store, compute: config.Compute, signer: config.Signer, nodes: config.Nodes,
 		jobs:    jobs.NewCache(config.Store),
-		reports: memo.NewShared[string](memo.AsJSON[report.Phase]),
-		cutoffs: memo.NewShared[string](memo.Bytes[engine.Cutoffs]),
+		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),
+		cutoffs: memo.NewShared[string](128, memo.Bytes[engine.Cutoffs]),
 	}
 }
 

@@ -11,8 +11,9 @@ const entryBytes = 300
 
 // A Memo is safe for concurrent use. Readers who ask for the same key at once share one load.
 type Memo[K comparable, V any] struct {
-	pool  *Pool
-	weigh func(V) int64
+	places *Pool
+	// bytes is nil unless the values also draw from Shared.
+	bytes func(V) int
 
 	mu      sync.Mutex
 	entries map[K]*entry[V]
@@ -23,18 +24,20 @@ type entry[V any] struct {
 	loaded  bool
 	value   V
 
-	claim *Claim // guarded by the Memo's lock
+	claims []*Claim // guarded by the Memo's lock
 }
 
 // New returns a Memo that keeps size values, and at least one. It is for values that end with some piece of work.
 func New[K comparable, V any](size int) *Memo[K, V] {
-	return &Memo[K, V]{pool: NewPool(int64(max(size, 1))), weigh: func(V) int64 { return 1 }, entries: map[K]*entry[V]{}}
+	return &Memo[K, V]{places: NewPool(int64(max(size, 1))), entries: map[K]*entry[V]{}}
 }
 
-// NewShared returns a Memo that draws from Shared, as every cache must that lives as long as its process.
-func NewShared[K comparable, V any](bytes func(V) int) *Memo[K, V] {
-	weigh := func(value V) int64 { return entryBytes + int64(bytes(value)) }
-	return &Memo[K, V]{pool: Shared, weigh: weigh, entries: map[K]*entry[V]{}}
+// NewShared is New for values that also draw from Shared, as those of every cache must that lives as long as its
+// process. The size keeps values that are seldom asked for twice from filling a large pool.
+func NewShared[K comparable, V any](size int, bytes func(V) int) *Memo[K, V] {
+	m := New[K, V](size)
+	m.bytes = bytes
+	return m
 }
 
 // Bytes weighs a slice of bytes.
@@ -60,13 +63,16 @@ func (m *Memo[K, V]) Get(key K, load func() (V, error)) (V, error) {
 		return value, err
 	}
 	e.value, e.loaded = value, true
-	claim := m.pool.Claim(m.weigh(value), func() { m.remove(key, e) })
+	evict := func() { m.remove(key, e) }
+	claims := []*Claim{m.places.Claim(1, evict)}
+	if m.bytes != nil {
+		claims = append(claims, Shared.Claim(int64(entryBytes+m.bytes(value)), evict))
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.entries[key] == e {
-		e.claim = claim
-	} else {
-		claim.Release() // It was forgotten meanwhile.
+	e.claims = claims
+	if m.entries[key] != e { // It was forgotten meanwhile.
+		e.release()
 	}
 	return value, nil
 }
@@ -86,8 +92,9 @@ func (m *Memo[K, V]) entry(key K) *entry[V] {
 	if e == nil {
 		e = new(entry[V])
 		m.entries[key] = e
-	} else if e.claim != nil {
-		e.claim.Touch()
+	}
+	for _, claim := range e.claims {
+		claim.Touch()
 	}
 	return e
 }
@@ -97,7 +104,13 @@ func (m *Memo[K, V]) remove(key K, only *entry[V]) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if e := m.entries[key]; e != nil && (only == nil || only == e) {
-		e.claim.Release()
+		e.release()
 		delete(m.entries, key)
+	}
+}
+
+func (e *entry[V]) release() {
+	for _, claim := range e.claims {
+		claim.Release()
 	}
 }

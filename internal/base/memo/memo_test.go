@@ -9,7 +9,7 @@ import (
 func TestCachesShareOnePoolOfBytes(t *testing.T) {
 	Shared.Resize(10 * (1000 + entryBytes))
 	t.Cleanup(func() { Shared.Resize(MostShared) })
-	first, second := NewShared[int](Bytes[[]byte]), NewShared[int](Bytes[[]byte])
+	first, second := NewShared[int](100, Bytes[[]byte]), NewShared[int](100, Bytes[[]byte])
 	for key := range 6 {
 		first.Put(key, make([]byte, 1000))
 	}
@@ -19,6 +19,13 @@ func TestCachesShareOnePoolOfBytes(t *testing.T) {
 	}
 	if len(first.entries) != 1 || first.entries[0] == nil || len(second.entries) != 9 {
 		t.Errorf("the caches keep %d and %d values", len(first.entries), len(second.entries))
+	}
+	few := NewShared[int](2, Bytes[[]byte])
+	for key := range 5 {
+		few.Put(key, nil)
+	}
+	if len(few.entries) != 2 {
+		t.Errorf("a cache of two keeps %d values", len(few.entries))
 	}
 	Shared.Empty()
 	if used, _ := Shared.Load(); used != 0 || len(first.entries)+len(second.entries) != 0 {
@@ -47,7 +54,7 @@ func TestNothingIsLeftOfValuesThatFailedOrWereForgotten(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	if used, _ := m.pool.Load(); used > 4 || int(used) != len(m.entries) {
+	if used, _ := m.places.Load(); used > 4 || int(used) != len(m.entries) {
 		t.Errorf("%d values take %d places of 4", len(m.entries), used)
 	}
 }

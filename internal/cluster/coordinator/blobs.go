@@ -7,13 +7,18 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
+// maxBlobs has room for the chunks of 4 million rows.
+const maxBlobs = 4096
+
 // blobs reads each input from the journal once, however many workers want it.
 type blobs struct {
 	journal journal.Journal
 	recent  *memo.Memo[string, []byte]
 }
 
-func newBlobs(j journal.Journal) *blobs { return &blobs{j, memo.NewShared[string](memo.Bytes[[]byte])} }
+func newBlobs(j journal.Journal) *blobs {
+	return &blobs{j, memo.NewShared[string](maxBlobs, memo.Bytes[[]byte])}
+}
 
 // Blob returns the data with this hash.
 func (b *blobs) Blob(ctx context.Context, hash string) ([]byte, error) {

@@ -13,7 +13,10 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-const outcomeDiskBudget = 512 << 20
+const (
+	outcomeDiskBudget = 512 << 20
+	recentOutcomes    = 128
+)
 
 // outcomes keeps each computed phase's report and cut-offs by its key, sealed or not.
 type outcomes struct {
@@ -27,7 +30,7 @@ func openOutcomes(dir string, log *slog.Logger) (*outcomes, error) {
 		return nil, err
 	}
 	weigh := func(seal journal.Seal) int { return cap(seal.Cutoffs) + memo.AsJSON(seal.Report) }
-	return &outcomes{disk, memo.NewShared[string](weigh)}, nil
+	return &outcomes{disk, memo.NewShared[string](recentOutcomes, weigh)}, nil
 }
 
 func (o *outcomes) get(key string) (journal.Seal, bool) {

@@ -11,8 +11,12 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-// fetchTimeout outlasts the move to another coordinator.
-const fetchTimeout = 30 * time.Second
+const (
+	// maxBlobs has room for the chunks of 2 million rows.
+	maxBlobs = 2200
+	// fetchTimeout outlasts the move to another coordinator.
+	fetchTimeout = 30 * time.Second
+)
 
 // inputs fetches blobs through whichever coordinator the worker is serving.
 type inputs struct {
@@ -24,7 +28,7 @@ type inputs struct {
 }
 
 func newInputs() *inputs {
-	return &inputs{recent: memo.NewShared[string](memo.Bytes[[]byte]), wanted: map[chan *link.Blob]string{}}
+	return &inputs{recent: memo.NewShared[string](maxBlobs, memo.Bytes[[]byte]), wanted: map[chan *link.Blob]string{}}
 }
 
 // use switches to another link, and asks it for what the last one has not brought.

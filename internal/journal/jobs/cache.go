@@ -16,7 +16,8 @@ type Cache struct {
 
 // NewCache returns a cache of jobs that are loaded from blobs.
 func NewCache(blobs Blobs) *Cache {
-	return &Cache{blobs, memo.NewShared[journal.Inputs](weigh)}
+	const size = 64
+	return &Cache{blobs, memo.NewShared[journal.Inputs](size, weigh)}
 }
 
 // weigh estimates a job's memory. The inventory's other rows are loaded only while they are computed.
