@@ -13,6 +13,7 @@ of the lab or a knife edge had spoiled were not kept.
 ## Chance
 
 With several servers, a real program's fate can hang on which it picks. That cannot be compared with one verdict.
+The first and last choices below hid real failures, and [were undone](worst-server.md).
 
 | Case | Options | Choice |
 |---|---|---|
