@@ -1,3 +1,4 @@
+#!/usr/bin/env bash
 # The Go checks ran this machine's own resolvers. This runs those of the other Debian release.
 set -euo pipefail
 # shellcheck source=/dev/null

@@ -28,7 +28,8 @@ func drawLab(s *screen, report *lab.Report, showAll bool) {
 		})
 	}
 	s.table([]string{
-		"program", ">tried", ">behind a cache", ">really fail", ">agree", ">share", ">slow recovery", ">lucky", ">missed failure",
+		"program", ">tried", ">behind a cache", ">really fail", ">agree", ">share",
+		">slow recovery", ">lucky", ">missed failure",
 	}, rows)
 	if slices.ContainsFunc(report.Results, func(r lab.Result) bool { return !r.Agrees }) {
 		s.line()

@@ -66,7 +66,10 @@ var pathSituations = []situation{
 		cache: "software: bind, offline: [{at: 20d, for: 10d}]", otherCache: "software: knot, offline: [{at: 25d, for: 10d}]",
 		want: allSix(failsFrom(25).until(30)),
 	},
-	{name: "the second of two caches is stuck on K1", resolver: bothKeys, cache: soundCache, otherCache: stuckCache, want: besideStuckCache},
+	{
+		name: "the second of two caches is stuck on K1", resolver: bothKeys, cache: soundCache, otherCache: stuckCache,
+		want: besideStuckCache,
+	},
 	{
 		name: "the first of two caches is stuck on K1", resolver: bothKeys, cache: stuckCache, otherCache: soundCache,
 		want: fates{"resolved-252": validates, "resolved": failsFrom(60)},
@@ -91,7 +94,8 @@ var pathSituations = []situation{
 	},
 	{
 		name: "one of two sites misses the publication", steps: publish + ", {id: switch, at: 45d, sign: [K2]}",
-		sites: "sites: [{name: behind, frozen: [{from: 9d, for: 11d}]}, {name: fresh}]", want: fates{"knot": failsFrom(45)},
+		sites: "sites: [{name: behind, frozen: [{from: 9d, for: 11d}]}, {name: fresh}]",
+		want:  fates{"knot": failsFrom(45)},
 	},
 	{
 		name: "restarted with a clock that is months behind for an hour", resolver: "clock_offset: -200d, clock_set_after: 1h, restarts: [{at: 5d}]",

@@ -76,7 +76,9 @@ func programNames() []string {
 
 func releasesTable() string {
 	var table strings.Builder
-	table.WriteString("\n## Releases\n\n| Profile | Debian release in which the lab runs it | Differs from its program's profile in |\n|---|---|---|\n")
+	table.WriteString("\n## Releases\n\n")
+	table.WriteString("| Profile | Debian release in which the lab runs it | Differs from its program's profile in |\n")
+	table.WriteString("|---|---|---|\n")
 	for _, name := range profile.Names()[len(programNames()):] {
 		p, _ := profile.Builtin(name)
 		program, _ := profile.Builtin(profile.Program(name))

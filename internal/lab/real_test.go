@@ -47,7 +47,7 @@ func TestARestartTakesNoTime(t *testing.T) {
 	}
 }
 
-// A resolver with a static anchor fails once its copy of the old key set expires, which is up to a day later by default.
+// A resolver with a static anchor fails once its copy of the old key set expires, by default a day later.
 func TestRealProgramsGetTheirMaxTTL(t *testing.T) {
 	r := labtest.Rig(t)
 	s := situation{

@@ -37,7 +37,8 @@ var Releases = []Release{
 
 // FindRelease returns the release that is unpacked in a folder, or this machine's if the folder is empty.
 func FindRelease(unpacked string) Release {
-	description, _ := os.ReadFile(filepath.Join(unpacked, "/usr/lib/os-release")) // Without one, the release is not known.
+	// Without this file, the release is not known.
+	description, _ := os.ReadFile(filepath.Join(unpacked, "/usr/lib/os-release"))
 	lines := strings.Split(string(description), "\n")
 	for _, release := range Releases {
 		if slices.Contains(lines, "VERSION_CODENAME="+release.Codename) {
