@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/service/analysis"
 	"halvard.example/rollcall/internal/service/sweep"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
@@ -36,9 +37,10 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 		mu.Lock()
 		defer mu.Unlock()
 		for number, phase := range r.Phases {
-			change := worstOf(phase) - worstOf(p.base.Phases[number])
+			change := analysis.WorstUsers(phase) - analysis.WorstUsers(p.base.Phases[number])
+			distance := s.WorstUsers - analysis.WorstUsers(s.base.Phases[number])
 			moves[a.Path] = max(moves[a.Path], change, -change)
-			weights[a.Path] = max(weights[a.Path], max(change, -change)-(s.WorstUsers-worstOf(s.base.Phases[number])))
+			weights[a.Path] = max(weights[a.Path], max(change, -change)-distance)
 		}
 		return err
 	})

@@ -1,4 +1,4 @@
-// Package sensitivity finds the assumptions about generated groups on which a run's decision rests.
+// Package sensitivity finds the assumptions about generated groups and promises on which a run's decision rests.
 //
 // It scales each share, rate and delay down and up with the run's own seed, and ranks them by what that
 // does to the worst minute. Other seeds show how much of that chance alone could do. Where that would take
@@ -68,7 +68,7 @@ type Point struct {
 
 // An Effect is what one assumption does.
 type Effect struct {
-	// Name is its path, as `sweep --vary` takes it.
+	// Name is its path, as `sweep --vary` takes it, unless it is the share of owners who comply.
 	Name  string `json:"name"`
 	Value string `json:"value"`
 	Down  Point  `json:"down"`
@@ -109,7 +109,7 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	if err := s.trySeeds(ctx); err != nil {
 		return nil, err
 	}
-	assumptions, err := s.assumptions()
+	promises, assumptions, err := s.assumptions()
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 			return nil, err
 		}
 	}
-	if err := s.vary(ctx, assumptions); err != nil {
+	if err := s.vary(ctx, append(promises, assumptions...)); err != nil {
 		return nil, err
 	}
 	if s.plan.Limits != nil {

@@ -1,6 +1,7 @@
 package sensitivity
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 
@@ -73,7 +75,11 @@ func TestScreeningKeepsTheStrongest(t *testing.T) {
 	if err := s.trySeeds(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	kept := must.Have(s.screen(t.Context(), must.Have(s.assumptions()), 1))
+	_, assumptions, err := s.assumptions()
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept := must.Have(s.screen(t.Context(), assumptions, 1))
 	if len(kept) != 1 || kept[0].Path != "groups.router.installs.share" || len(s.Minor) != 3 || s.Minor[0].Users != 0 {
 		t.Errorf("kept %+v, and left %+v", kept, s.Minor)
 	}
@@ -83,6 +89,31 @@ func TestScreeningKeepsTheStrongest(t *testing.T) {
 	}
 	if !slices.Equal(part, []string{"cache", "office"}) {
 		t.Errorf("the cache is tried with %q, want its clients only", part)
+	}
+}
+
+func TestItVariesHowManyOwnersComply(t *testing.T) {
+	// Ten owners have 20 of 1,000 users each, and 90 may fail. So six of them must comply.
+	inventory, owners := "id,owner,users,updates\nsound,,800,\n", strings.Fields("a b c d e f g h i j")
+	for _, owner := range owners {
+		for _, n := range "1234" {
+			inventory += fmt.Sprintf("%s%c,%s,5,manual\n", owner, n, owner)
+		}
+	}
+	mends := "mends: [{owners: [" + strings.Join(owners, ", ") + "], from: 50d, add_keys: [K2]}]"
+	svc, scratch := servicetest.Eager{Cluster: servicetest.New()}, sweep.NewScratch("test")
+	scratch.Service = svc
+	run := svc.Start(t, service.RehearseRequest{Run: "first"}, strings.Replace(limited, "10%", "9%", 1),
+		servicetest.Groups(mends), population.Source{Name: "rows.csv", Data: []byte(inventory)})
+	turns := map[string]*Turn{}
+	for _, e := range must.Have(Find(t.Context(), scratch, run, Query{Factor: 4, Seeds: 2})).Effects {
+		turns[e.Name] = e.Turn
+	}
+	if turn := turns["mends.owners-who-comply"]; turn == nil || turn.Value != "50%" || turn.WorstUsers != 100 {
+		t.Errorf("for the owners it turns at %+v, want five of ten", turn)
+	}
+	if turn := turns["mends.1.share"]; turn == nil || turn.Decision != report.NoGo || turn.WorstUsers > 100 {
+		t.Errorf("for their resolvers it turns at %+v, want just over 90 users", turn)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service/analysis"
 	"halvard.example/rollcall/internal/service/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
@@ -67,33 +68,41 @@ func (s *study) each(ctx context.Context, stage, n int, doing string, do func(co
 	return cmp.Or(group.Wait(), interrupted)
 }
 
-// assumptions lists the population's. If there are too many, it keeps those of the groups that hurt the most users.
-func (s *study) assumptions() ([]sweep.Assumption, error) {
+// assumptions lists those of the population's mends, and of its groups.
+// If those are too many, it keeps the ones of the groups that hurt the most users.
+func (s *study) assumptions() (ofMends, ofGroups []sweep.Assumption, err error) {
 	file, err := s.manifest.YAML()
 	if err != nil || len(file) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
 	all, err := sweep.Assumptions(file, s.plan.Start)
+	if len(promisers(s.manifest, s.seed)) > 1 {
+		ofMends = append(ofMends, compliance)
+	}
+	for _, a := range all {
+		if a.Group == "" {
+			ofMends = append(ofMends, a)
+		} else {
+			ofGroups = append(ofGroups, a)
+		}
+	}
 	harm := map[string]int64{}
 	for _, phase := range s.base.Phases {
 		for _, g := range phase.Groups {
 			harm[g.Name] = max(harm[g.Name], g.UsersFailing)
 		}
 	}
-	slices.SortStableFunc(all, func(a, b sweep.Assumption) int { return cmp.Compare(harm[b.Group], harm[a.Group]) })
-	s.Omitted = max(len(all)-mostAssumptions, 0)
-	return all[:len(all)-s.Omitted], err
+	slices.SortStableFunc(ofGroups, func(a, b sweep.Assumption) int { return cmp.Compare(harm[b.Group], harm[a.Group]) })
+	s.Omitted = max(len(ofGroups)-mostAssumptions, 0)
+	return ofMends, ofGroups[:len(ofGroups)-s.Omitted], err
 }
 
 // rehearseWith rehearses a population with another value for one of its assumptions.
 func (s *study) rehearseWith(ctx context.Context, m *population.Manifest, a sweep.Assumption, value string) (report.Report, error) {
-	file, err := m.YAML()
-	if err == nil {
-		file, err = sweep.Edit(file, sweep.Setting{Name: a.Path, Value: value})
+	if m == s.manifest && value == a.Value {
+		return s.base, nil
 	}
-	if err == nil {
-		m, err = m.WithYAML(file)
-	}
+	m, err := s.with(m, a, value)
 	var r report.Report
 	if err == nil {
 		r, err = s.scratch.Rehearse(ctx, s.plan, m, s.seed)
@@ -104,22 +113,26 @@ func (s *study) rehearseWith(ctx context.Context, m *population.Manifest, a swee
 	return r, nil
 }
 
+func (s *study) with(m *population.Manifest, a sweep.Assumption, value string) (*population.Manifest, error) {
+	if a.Path == compliance.Path {
+		return withCompliance(m, value, s.seed)
+	}
+	file, err := m.YAML()
+	if err != nil {
+		return nil, err
+	}
+	if file, err = sweep.Edit(file, sweep.Setting{Name: a.Path, Value: value}); err != nil {
+		return nil, err
+	}
+	return m.WithYAML(file)
+}
+
 func read(r report.Report) Reading {
 	reading := Reading{Decision: r.Decision}
 	for _, phase := range r.Phases {
-		reading.WorstUsers = max(reading.WorstUsers, worstOf(phase))
+		reading.WorstUsers = max(reading.WorstUsers, analysis.WorstUsers(phase))
 	}
 	return reading
-}
-
-func worstOf(phase report.Phase) (users int64) {
-	if phase.Limit != nil {
-		return phase.Limit.WorstUsers
-	}
-	for _, point := range phase.Curve {
-		users = max(users, point.Users)
-	}
-	return users
 }
 
 // margin is the least of any phase.

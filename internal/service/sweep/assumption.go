@@ -14,7 +14,7 @@ import (
 
 // An Assumption is a share, a rate or a delay in a file of groups.
 type Assumption struct {
-	// Path names it as a Setting would, and Value is what the file says.
+	// Path names it as a Setting would, and Value is what the file says. Group is empty for a mend.
 	Path, Group, Value string
 	// Scaled returns the value that is some times as large. For a share
 	// that is its odds, and for the upper bound of a range, the range's width.
@@ -27,16 +27,36 @@ var notAssumed = []string{"name", "count", "owner", "users", "software", "anchor
 // Assumptions lists those of a file of groups, whose plan begins at start.
 func Assumptions(file []byte, start time.Time) ([]Assumption, error) {
 	root, err := load(file)
-	if err != nil || field(root, "groups") == nil {
+	if err != nil {
 		return nil, err
 	}
 	f := finder{start: start}
-	groups := field(root, "groups")
-	for i, group := range groups.Content {
-		f.group = label(groups, i)
-		f.visit(group, "groups."+pathTo(groups, i), true)
+	if mends := field(root, "mends"); mends != nil {
+		for i, mend := range mends.Content {
+			f.visitMend(mend, "mends."+strconv.Itoa(i+1)+".share")
+		}
+	}
+	if groups := field(root, "groups"); groups != nil {
+		for i, group := range groups.Content {
+			f.group = label(groups, i)
+			f.visit(group, "groups."+pathTo(groups, i), true)
+		}
 	}
 	return f.found, nil
+}
+
+// visitMend finds the share of resolvers for which a promise is kept. Even all of them is an assumption.
+func (f *finder) visitMend(mend *yaml.Node, path string) {
+	if share := field(mend, "share"); share != nil && share.Value != "100%" {
+		f.visit(share, path, true)
+		return
+	}
+	f.found = append(f.found, Assumption{Path: path, Value: "100%", Scaled: PartOfAll})
+}
+
+// PartOfAll scales a share of 100%, which has no odds and cannot grow.
+func PartOfAll(factor float64) string {
+	return input.FormatShare(int64(threeDigits(min(factor, 1) * float64(input.Whole))))
 }
 
 // Edit returns a file of groups with one setting made.
@@ -162,7 +182,8 @@ func scaleNumber(low, value string) func(float64) string {
 	}
 	const mostDrift = 500_000
 	return func(factor float64) string {
-		return strconv.FormatFloat(min(max(math.Round(least+factor*(number-least)), -mostDrift), mostDrift), 'f', -1, 64)
+		shift := float64(factor * (number - least)) // The conversion forbids fusing, so every processor rounds alike.
+		return strconv.Itoa(int(min(max(math.Round(least+shift), -mostDrift), mostDrift)))
 	}
 }
 

@@ -38,17 +38,27 @@ func TestAssumptionsAndTheirHalvesAndDoubles(t *testing.T) {
 	}
 }
 
+func TestADriftIsRoundedAlikeOnEveryProcessor(t *testing.T) {
+	// A tenth of the width is 2.5 once it is rounded, but a little more within a fused multiply-add.
+	for low, want := range map[int]string{-3: "-1", -7: "-5"} {
+		if got := scaleNumber(fmt.Sprint(low), fmt.Sprint(low+25))(0.1); got != want {
+			t.Errorf("from %d it is %s, want %s", low, got, want)
+		}
+	}
+}
+
 func TestEveryAssumptionOfARandomPopulationCanBeEdited(t *testing.T) {
 	for seed := range uint64(8) {
 		p, resolvers := populationtest.New(seed).Load(t)
 		file := must.Have(resolvers.Manifest.YAML())
 		for _, a := range must.Have(Assumptions(file, p.Start)) {
 			edited, err := Edit(file, Setting{a.Path, a.Value})
+			unwritten := a.Group == "" && a.Value == "100%"
 			var same *population.Manifest
 			if err == nil {
 				same, err = resolvers.Manifest.WithYAML(edited)
 			}
-			if err != nil || same.Hash() != resolvers.Manifest.Hash() {
+			if err != nil || !unwritten && same.Hash() != resolvers.Manifest.Hash() {
 				t.Fatalf("seed %d: setting %s to its own value changed the population: %v", seed, a.Path, err)
 			}
 			if _, err := resolvers.Manifest.WithYAML(must.Have(Edit(file, Setting{a.Path, a.Scaled(2)}))); err != nil {
