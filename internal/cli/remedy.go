@@ -30,7 +30,9 @@ earliest later schedule, the least added capacity, or a step moved clear of a la
 none is enough, it mixes them. It never loosens a limit or drops a resolver.
 
 Each option is a folder in DIR, whose files have been rehearsed as they are, with the run's seed,
-and are a go in every phase. It exits 3 if it finds none.`,
+and are a go in every phase. So they are with at least nine of ten other seeds, and with each
+owner acting on the last day allowed. In a real rollover only the current phase and the forecast
+count, and nothing is asked for a day that has passed. It exits 3 if it finds none.`,
 		Example: `  rollcall remedy first --output options
   rollcall remedy first --output options --letters --force`,
 		Args:              arguments("RUN"),
@@ -50,6 +52,7 @@ func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) e
 		if err != nil {
 			return nil, err
 		}
+		result.Output = dir
 		// Even no options replace those of an earlier search, which would pass for this one's.
 		return result, a.output.Folder(dir, func(draft string) error { return result.Write(ctx, draft) })
 	})
@@ -92,7 +95,11 @@ func drawOption(s *screen, o *remedy.Option) {
 	s.textf("  %s", o.Summary)
 	s.textf("  %s", o.Outcome())
 	for _, ask := range o.Asks {
-		s.textf("    %s", ask)
+		if len(ask.Owners) == len(o.Owners) {
+			s.textf("    %s", ask)
+		} else {
+			s.textf("    %s Asked of %s.", ask, someOwners(ask.Owners))
+		}
 	}
 	if len(o.Owners) > 0 {
 		drawChosenOwners(s, o.Owners, "resolvers in trouble")
@@ -114,6 +121,13 @@ func drawOption(s *screen, o *remedy.Option) {
 	}
 }
 
+func someOwners(names []string) string {
+	if len(names) > 2 {
+		return display.Plural(len(names), "owner")
+	}
+	return strings.Join(names, " and ")
+}
+
 func drawChosenOwners(s *screen, owners []remedy.Owner, counted string) {
 	var rows [][]any
 	for _, owner := range display.First(owners, ownersShown) {
@@ -129,7 +143,11 @@ func drawChosenOwners(s *screen, owners []remedy.Owner, counted string) {
 func afterRemedy(result *remedy.Result, dir string) (next []suggestion) {
 	for _, o := range result.Options {
 		path := func(file int) string { return filepath.Join(dir, o.Folder, o.Files[file].Name) }
-		next = append(next, try("option "+o.Folder, "rehearse", path(0), "--population", path(1), "--seed", fmt.Sprint(result.Seed)))
+		words := []string{"rehearse", path(0), "--population", path(1), "--seed", fmt.Sprint(result.Seed)}
+		if result.Actual {
+			words = []string{"amend", result.Run, path(0), "--population", path(1)}
+		}
+		next = append(next, try("option "+o.Folder, words...))
 	}
 	return append(next, try("which guesses it rests on", "sensitivity", result.Run))
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -69,7 +70,7 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 			}
 		}
 		site.Changes = slices.Clone(site.Changes)
-		if now := s.capacities(p, l)[0]; s.fixed == 0 {
+		if now := s.capacities(p, l)[0]; s.present() == 0 && s.fixed == 0 {
 			raise(pick(l, &site.UDPPerSecond, &site.TCPPerSecond))
 		} else if now != nil && *now < floor {
 			i, exists := slices.BinarySearchFunc(site.Changes, s.present(), func(c plan.Change, at int64) int { return int(c.At - at) })
@@ -79,7 +80,7 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 			*pick(l, &site.Changes[i].UDPPerSecond, &site.Changes[i].TCPPerSecond) = now
 		}
 		for i := range site.Changes {
-			if c := &site.Changes[i]; s.fixed == 0 || c.At >= s.present() {
+			if c := &site.Changes[i]; s.present() == 0 || c.At >= s.present() {
 				raise(pick(l, &c.UDPPerSecond, &c.TCPPerSecond))
 			}
 		}
@@ -89,7 +90,8 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 
 // ampleCapacity gives every lane what it needs to drop nothing, if overload is among a trial's troubles. It never returns nil.
 func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
-	if !t.suffers(verdict.Overload.String()) {
+	unconfirmed := slices.ContainsFunc(t.Phases, func(p report.Phase) bool { return p.Unconfirmed != nil })
+	if !t.suffers(verdict.Overload) && !unconfirmed {
 		return t, nil
 	}
 	floors := map[lane]int64{}

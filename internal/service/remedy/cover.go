@@ -9,6 +9,8 @@ import (
 
 // A demand is a number of users that the chosen owners' gains must add up to.
 type demand struct {
+	// seed and phase say where it was found.
+	seed  uint64
 	phase int
 	users int64
 	gains map[string]int64

@@ -37,7 +37,7 @@ func (s *search) offer(ctx context.Context, t *trial, query Query) (*Option, err
 	if err != nil {
 		return nil, err
 	}
-	o.Rough = s.cutShort
+	o.Rough, o.Goes, o.OtherSeeds = t.rough, t.goes, otherSeeds
 	run, err := s.open(ctx, t)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,6 @@ func (s *search) offer(ctx context.Context, t *trial, query Query) (*Option, err
 	if err != nil || result.Decision != report.Go {
 		return nil, err
 	}
-	o.judge(result)
 	o.Files = []File{{PlanFile, planText}}
 	for _, source := range sources {
 		o.Files = append(o.Files, File(source))
@@ -76,15 +75,15 @@ func (s *search) rehearseAsWritten(ctx context.Context, t *trial, planText []byt
 		return report.Report{}, err
 	}
 	if p.Hash() == t.plan.Hash() && resolvers.Manifest.Hash() == t.manifest.Hash() {
-		return t.Report, nil
+		return t.own, nil
 	}
 	if _, err := service.Upload(ctx, s.scratch.Service, resolvers); err != nil {
 		return report.Report{}, err
 	}
 	result, err := service.Resending(ctx, s.scratch.Service, resolvers, func() (report.Report, error) {
-		return s.scratch.Rehearse(ctx, p, resolvers.Manifest, s.run.Seed)
+		return s.rehearse(ctx, p, resolvers.Manifest, s.run.Seed)
 	})
-	if err == nil && (result.Resolvers != t.Resolvers || result.Users != t.Users) {
+	if err == nil && (result.Resolvers != t.own.Resolvers || result.Users != t.own.Users) {
 		err = fmt.Errorf("the population as written has %d resolvers and %d users, not those of the run", result.Resolvers, result.Users)
 	}
 	return result, err
@@ -113,7 +112,7 @@ func (s *search) letters(ctx context.Context, o *Option) (*analysis.Letters, err
 	}
 	letters.Asks = map[string][]string{}
 	for _, owner := range o.Owners {
-		for _, ask := range o.Asks {
+		for _, ask := range o.AsksOf(owner.Name) {
 			letters.Asks[owner.Name] = append(letters.Asks[owner.Name], ask.String())
 		}
 	}

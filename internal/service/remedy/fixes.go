@@ -6,146 +6,187 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
-// A fix is one thing that an owner can be asked to do. Owners are asked only for those whose causes the run has.
-type fix struct {
-	causes []string
-	// after is the fix to try first, if there is one that asks less.
-	after *fix
-	// fields are those of a mend, and ask says them in words. Both depend on the plan for installKeys and startKeys.
-	fields map[string]string
-	ask    string
-}
+// A fix is one thing that an owner can be asked to do.
+type fix uint8
 
-func named(causes ...verdict.Cause) (names []string) {
-	for _, cause := range causes {
-		names = append(names, cause.String())
-	}
-	return names
-}
-
-var (
-	wantOfKey = named(verdict.LostState, verdict.MissedSightings, verdict.ShortOverlap, verdict.StaleAnchor, verdict.LateStart,
-		verdict.ReadOnlyState, verdict.ValidationOff, verdict.Opaque)
-	installKeys = &fix{causes: wantOfKey}
-	startKeys   = &fix{causes: named(verdict.StaleAnchor), after: installKeys}
-
-	allFixes = []*fix{
-		installKeys, startKeys,
-		{wantOfKey, installKeys, map[string]string{"repair_after": "1d"}, "Replace the stored keys of any resolver that fails for want of one, within a day"},
-		{named(verdict.ValidationOff), installKeys, map[string]string{"validation": "enforcing"}, "Enforce validation"},
-		{named(verdict.ReadOnlyState), nil, map[string]string{"state": "kept"}, "Keep the anchor state on writable storage"},
-		{named(verdict.ResponseTooLarge, verdict.FragmentsLost), nil, map[string]string{"tcp": "true"}, "Allow TCP to port 53"},
-		{named(verdict.FragmentsLost), nil, map[string]string{"fragments": "true"}, "Let UDP fragments through"},
-		{named(verdict.ClockError), nil, map[string]string{"clock_offset": "0s", "clock_drift_ppm": "0"}, "Set the clocks"},
-		{named(verdict.PacketLoss), nil, map[string]string{"loss": "0%"}, "Repair paths that lose packets"},
-	}
+const (
+	addKeys fix = iota
+	repairSoon
+	enforce
+	keepState
+	allowTCP
+	allowFragments
+	setClocks
+	repairPaths
 )
 
-// moreFixes returns a trial's fixes, and those that its remaining troubles call for.
-func moreFixes(t *trial) []*fix {
-	return slices.DeleteFunc(slices.Clone(allFixes), func(f *fix) bool {
-		due := t.suffers(f.causes...) && (f.after == nil || slices.Contains(t.fixes, f.after))
-		if f == startKeys {
-			due = t.blocked() == 0 && hasCause(t.Phases[0], f.causes)
-		}
-		return !due && !slices.Contains(t.fixes, f)
-	})
+var wantOfKey = []verdict.Cause{
+	verdict.LostState, verdict.MissedSightings, verdict.ShortOverlap, verdict.StaleAnchor, verdict.LateStart,
+	verdict.ValidationOff, verdict.Opaque,
 }
 
-// An install is keys that an owner puts into its resolvers at some time from one moment to another.
-type install struct {
-	keys     []string
-	from, to int64
+// fixes says which causes call for each, and gives it as the fields of a mend and in words.
+var fixes = [...]struct {
+	causes []verdict.Cause
+	// afterKeys is set for one that is asked only of owners whom the keys did not help.
+	afterKeys bool
+	fields    map[string]string
+	ask       string
+}{
+	addKeys: {
+		causes: wantOfKey,
+		ask:    "Add %s to the trust anchors by hand, in the image or configuration and in any stored state, and restart",
+	},
+	repairSoon: {
+		causes: wantOfKey, afterKeys: true, fields: map[string]string{"repair_after": "1d"},
+		ask: "From then on, replace the stored keys of any resolver that fails for want of one, within a day",
+	},
+	enforce: {
+		causes: []verdict.Cause{verdict.ValidationOff}, afterKeys: true,
+		fields: map[string]string{"validation": "enforcing"}, ask: "Enforce validation, and restart",
+	},
+	keepState: {
+		causes: []verdict.Cause{verdict.ReadOnlyState},
+		fields: map[string]string{"state": "kept"}, ask: "Keep the anchor state on writable storage, and restart",
+	},
+	allowTCP: {
+		causes: []verdict.Cause{verdict.ResponseTooLarge, verdict.FragmentsLost},
+		fields: map[string]string{"tcp": "true"}, ask: "Allow TCP to port 53, and restart",
+	},
+	allowFragments: {
+		causes: []verdict.Cause{verdict.FragmentsLost},
+		fields: map[string]string{"fragments": "true"}, ask: "Let UDP fragments through, and restart",
+	},
+	setClocks: {
+		causes: []verdict.Cause{verdict.ClockError},
+		fields: map[string]string{"clock_offset": "0s", "clock_drift_ppm": "0"},
+		ask:    "Set the clocks, keep them right, and restart",
+	},
+	repairPaths: {
+		causes: []verdict.Cause{verdict.PacketLoss},
+		fields: map[string]string{"loss": "0%"}, ask: "Repair paths that lose packets, and restart",
+	},
 }
 
-// installs returns one for each step that drops a signer. It is spread over the week before
-// that step, since each resolver restarts, and holds every key that is then in use.
-func (s *search) installs(p *plan.Plan) (installs []install) {
-	const week = 7 * input.Day
-	states, earliest := p.States(), int64(0)
-	if s.run.Actual {
-		earliest = s.present()
-	}
-	for i, step := range p.Steps {
-		before, after := states[i], states[i+1]
-		if slices.ContainsFunc(before.Signers, func(key string) bool { return !slices.Contains(after.Signers, key) }) {
-			keys := slices.Compact(slices.Sorted(slices.Values(slices.Concat(before.Signers, after.Signers))))
-			from := max(step.At-week, earliest)
-			if i > 0 && len(p.Steps[i-1].Publish) > 0 {
-				from = max(from, p.Steps[i-1].At)
-			}
-			if step.At <= earliest {
-				installs = append(installs[:0], install{after.Signers, from, from + input.Day})
-			} else {
-				installs = append(installs, install{keys, from, step.At})
-			}
-		}
-	}
-	return installs
+// A task is a fix that is due before a phase begins. The keys to add are those that sign in that phase.
+type task struct {
+	fix   fix
+	phase int
 }
 
-// fieldsOf returns the fields of a change's mend.
-func (s *search) fieldsOf(c change) map[string]string {
-	list := func(keys []string) string {
-		quoted := make([]string, len(keys))
-		for i, key := range keys {
-			quoted[i] = strconv.Quote(key)
-		}
-		return "[" + strings.Join(quoted, ", ") + "]"
+// keysFor returns the task of adding the keys that sign in a phase, which is due when they begin to.
+func keysFor(states []plan.State, phase int) task {
+	for phase > 0 && slices.Equal(states[phase-1].Signers, states[phase].Signers) {
+		phase--
 	}
-	fields := map[string]string{}
-	for _, f := range c.fixes {
-		maps.Copy(fields, f.fields)
-	}
-	if slices.Contains(c.fixes, startKeys) {
-		fields["anchors"] = list(c.plan.Initial.Sign)
-	}
-	var items []string
-	for _, in := range s.installs(c.plan) {
-		items = append(items, fmt.Sprintf("{at: {uniform: [%s, %s]}, anchors: %s}", c.plan.Date(in.from), c.plan.Date(in.to-1), list(in.keys)))
-	}
-	if slices.Contains(c.fixes, installKeys) && len(items) > 0 {
-		fields["installs"] = "[" + strings.Join(items, ", ") + "]"
-	}
-	return fields
+	return task{addKeys, phase}
 }
 
-// asks says what a change's owners must do, and by when. A fix without a date of its own
-// is due at the start of the first phase that has its cause and would not be a go.
-func (s *search) asks(c change) (asks []Ask) {
-	for _, f := range c.fixes {
-		switch f {
-		case installKeys:
-			for _, in := range s.installs(c.plan) {
-				asks = append(asks, Ask{"Install " + strings.Join(in.keys, " and "), c.plan.Time(in.to)})
-			}
-		case startKeys:
-			asks = append(asks, Ask{"Install " + strings.Join(c.plan.Initial.Sign, " and "), c.plan.Start})
-		default:
-			due := slices.IndexFunc(s.base.Phases, func(p report.Phase) bool { return p.Decision != report.Go && hasCause(p, f.causes) })
-			if due < 0 {
-				due = s.base.blocked()
-			}
-			asks = append(asks, Ask{f.ask, c.plan.Time(phaseStart(c.plan, due))})
+const day = 24 * time.Hour
+
+// lastDay returns the start of the last whole day in UTC on which a task is still in time.
+// If that day has begun or is over, it is the first whole day to come.
+func (s *search) lastDay(p *plan.Plan, t task) time.Time {
+	var due int64
+	if t.phase > 0 {
+		due = p.Steps[t.phase-1].At
+	} else if t.fix == keepState {
+		// A resolver that starts with its state has also learned the keys that were published before.
+		for _, since := range p.Initial.PublishedSince {
+			due = min(due, since)
 		}
+	}
+	last := p.Time(due).Truncate(day).Add(-day)
+	if first := s.firstDay(); first.After(last) {
+		return first
+	}
+	return last
+}
+
+// firstDay returns the start of the first whole day that the run does not know to have begun.
+func (s *search) firstDay() time.Time {
+	return s.plan.Time(max(s.now, -input.MaxDuration)).Add(day - time.Second).Truncate(day)
+}
+
+// An assignment is a task, and the owners who are asked for it.
+type assignment struct {
+	task
+	owners []string
+}
+
+// assignments returns those of a change, in the order in which they are due.
+func (c change) assignments() (all []assignment) {
+	owners := map[task][]string{}
+	for _, owner := range slices.Sorted(slices.Values(c.owners)) {
+		for _, t := range c.tasks[owner] {
+			owners[t] = append(owners[t], owner)
+		}
+	}
+	for _, t := range slices.SortedFunc(maps.Keys(owners), soonestFirst) {
+		all = append(all, assignment{t, owners[t]})
+	}
+	return all
+}
+
+// mended returns the run's population with a mend for each of a change's tasks, or nil if they are too many.
+// Each is done at some time of its last day, since every resolver restarts.
+func (s *search) mended(c change) (m *population.Manifest, err error) {
+	m, assignments := s.manifest, c.assignments()
+	if len(m.Mends)+len(assignments) > population.MaxMends {
+		return nil, nil
+	}
+	for _, a := range assignments {
+		from := s.lastDay(c.plan, a.task)
+		fields := map[string]string{
+			"from": fmt.Sprintf("{uniform: [%s, %s]}", input.FormatDate(from), input.FormatDate(from.Add(day-time.Second))),
+		}
+		maps.Copy(fields, fixes[a.fix].fields)
+		if a.fix == addKeys {
+			var quoted []string
+			for _, key := range c.plan.States()[a.phase].Signers {
+				quoted = append(quoted, strconv.Quote(key))
+			}
+			fields["add_keys"] = "[" + strings.Join(quoted, ", ") + "]"
+		}
+		if m, err = m.Mended(a.owners, fields); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+// asks says in words what mended says to the model.
+func (s *search) asks(c change) []Ask {
+	asks := []Ask{}
+	for _, a := range c.assignments() {
+		what := fixes[a.fix].ask
+		if a.fix == addKeys {
+			what = fmt.Sprintf(what, keyNames(c.plan, c.plan.States()[a.phase].Signers))
+		}
+		asks = append(asks, Ask{what, s.lastDay(c.plan, a.task), a.owners})
 	}
 	slices.SortStableFunc(asks, func(a, b Ask) int { return a.By.Compare(b.By) })
 	return asks
 }
 
-func phaseStart(p *plan.Plan, phase int) int64 {
-	if phase == 0 {
-		return 0
+// keyNames gives a real key its tag too, since its name exists only in the plan.
+func keyNames(p *plan.Plan, keys []string) string {
+	names := slices.Clone(keys)
+	for i, name := range keys {
+		if key := p.Keys[name]; key.Real() {
+			names[i] += fmt.Sprintf(" (key tag %d)", key.Tag())
+		}
 	}
-	return p.Steps[phase-1].At
+	return strings.Join(names, " and ")
 }
 
 func (a Ask) String() string { return fmt.Sprintf("By %s: %s.", display.Time(a.By), a.What) }

@@ -1,13 +1,12 @@
 package remedy
 
 import (
-	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/service/analysis"
 	"halvard.example/rollcall/internal/service/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
@@ -17,43 +16,51 @@ import (
 
 // gains estimates what each owner's mending is worth, from the records of a run in which nobody mends and one in which all do.
 type gains struct {
-	before, after *records.Run
-	// mendable holds the causes that the fixes are for.
-	mendable [verdict.Causes]bool
-	phases   map[int][2]*records.Phase
+	*search
+	before, after *trial
+	pairs         map[seedPhase]phasePair
 }
 
-func (s *search) newGains(ctx context.Context, before, after *trial) (g *gains, err error) {
-	g = &gains{phases: map[int][2]*records.Phase{}}
-	g.mendable[verdict.UpstreamFailing] = true
-	for _, f := range after.fixes {
-		for _, cause := range f.causes {
-			g.mendable[verdict.CauseNamed(cause)] = true
-		}
-	}
-	for _, cause := range s.plan.Limits.Except {
-		g.mendable[verdict.CauseNamed(cause)] = false
-	}
-	if g.before, err = s.open(ctx, before); err != nil {
-		return nil, err
-	}
-	g.after, err = s.open(ctx, after)
-	return g, err
+type seedPhase struct {
+	seed  uint64
+	phase int
 }
 
-func (g *gains) fetch(ctx context.Context, number int) (pair [2]*records.Phase, err error) {
-	if pair, known := g.phases[number]; known {
+// A phasePair is one phase's records before and after.
+type phasePair struct {
+	run           *records.Run
+	before, after *records.Phase
+}
+
+func (s *search) newGains(before, after *trial) *gains {
+	return &gains{s, before, after, map[seedPhase]phasePair{}}
+}
+
+func (g *gains) fetch(ctx context.Context, key seedPhase) (pair phasePair, err error) {
+	if pair, known := g.pairs[key]; known {
 		return pair, nil
 	}
-	for i, run := range []*records.Run{g.before, g.after} {
-		phases, err := run.Fetch(ctx, []int{number})
-		if err != nil {
-			return pair, err
-		}
-		pair[i] = phases[0]
+	if _, pair.after, err = g.fetchOf(ctx, g.after, key); err != nil {
+		return pair, err
 	}
-	g.phases[number] = pair
+	if pair.run, pair.before, err = g.fetchOf(ctx, g.before, key); err != nil {
+		return pair, err
+	}
+	g.pairs[key] = pair
 	return pair, nil
+}
+
+func (g *gains) fetchOf(ctx context.Context, t *trial, key seedPhase) (*records.Run, *records.Phase, error) {
+	r, err := g.rehearse(ctx, t.plan, t.manifest, key.seed)
+	if err != nil {
+		return nil, nil, err
+	}
+	run, err := g.openRun(ctx, r.Run)
+	if err != nil {
+		return nil, nil, err
+	}
+	phases, err := run.Fetch(ctx, []int{key.phase})
+	return run, phases[0], err
 }
 
 // decisiveMoment returns the worst known minute of the time on which a phase was decided, or else the middle of that time.
@@ -69,14 +76,14 @@ func decisiveMoment(phase report.Phase) time.Time {
 }
 
 // at returns each owner's gain at one moment of a phase.
-func (g *gains) at(ctx context.Context, number int, at time.Time) (*demand, error) {
-	pair, err := g.fetch(ctx, number)
+func (g *gains) at(ctx context.Context, seed uint64, number int, at time.Time) (*demand, error) {
+	pair, err := g.fetch(ctx, seedPhase{seed, number})
 	if err != nil {
 		return nil, err
 	}
-	timeline, roster := g.before.Job.Timeline(), g.before.Job.Roster()
+	timeline, roster := pair.run.Job.Timeline(), pair.run.Job.Roster()
 	m := moment{timeline, timeline.Phases[number].To, at.Unix() - timeline.Start.Unix()}
-	d, byCache := &demand{phase: number, gains: map[string]int64{}}, map[int]int64{}
+	d, byCache := &demand{seed: seed, phase: number, gains: map[string]int64{}}, map[int]int64{}
 	err = parallel.InOrder(ctx, roster.Shards(), func(i int) (parallel.Commit, error) {
 		shard, err := roster.Shard(i)
 		if err != nil {
@@ -89,11 +96,18 @@ func (g *gains) at(ctx context.Context, number int, at time.Time) (*demand, erro
 			return nil
 		}, err
 	})
-	for cache, users := range byCache {
-		owner, blameErr := culprit(roster, pair[0], cache)
-		d.gains[owner], err = d.gains[owner]+users, cmp.Or(err, blameErr)
+	if err != nil {
+		return nil, err
 	}
-	return d, err
+	for _, cache := range slices.Sorted(maps.Keys(byCache)) {
+		shard, err := roster.Shard(roster.ShardOf(cache))
+		if err != nil {
+			return nil, err
+		}
+		d.gains[shard.Contact(cache-shard.First)] += byCache[cache]
+	}
+	maps.DeleteFunc(d.gains, func(owner string, _ int64) bool { return len(g.after.tasks[owner]) == 0 })
+	return d, nil
 }
 
 func addTo[K comparable](sums, terms map[K]int64) {
@@ -102,60 +116,34 @@ func addTo[K comparable](sums, terms map[K]int64) {
 	}
 }
 
-// inShard returns the gains by owner or, for resolvers whose shared cache fails them, by that cache.
-func (g *gains) inShard(shard *population.Shard, pair [2]*records.Phase, m moment) (map[string]int64, map[int]int64, error) {
-	before, err := pair[0].Records(shard)
+// inShard returns the gains by owner or, for resolvers whose shared cache fails them, by the cache at fault.
+func (g *gains) inShard(shard *population.Shard, pair phasePair, m moment) (map[string]int64, map[int]int64, error) {
+	before, err := pair.before.Records(shard)
 	if err != nil {
 		return nil, nil, err
 	}
-	after, err := pair[1].Records(shard)
+	after, err := pair.after.Records(shard)
 	if err != nil {
 		return nil, nil, err
 	}
 	owners, caches := map[string]int64{}, map[int]int64{}
 	for i, record := range before {
-		if !g.mendable[record.Cause] {
+		gain := m.chanceOfTrouble(record) - m.chanceOfTrouble(after[i])
+		if gain <= 0 || slices.Contains(g.plan.Limits.Except, record.Cause.String()) {
 			continue
 		}
-		gain := m.chanceOfTrouble(record) - m.chanceOfTrouble(after[i])
-		if gain <= 0 {
-			continue
+		culprit, err := pair.before.Culprit(shard, i, record)
+		if err != nil {
+			return nil, nil, err
 		}
 		users := int64(gain * float64(shard.Users(i)))
-		if cache, ok := failingUpstream(shard, i, record); ok {
-			caches[cache] += users
-		} else {
+		if culprit == shard.First+i {
 			owners[shard.Contact(i)] += users
+		} else {
+			caches[culprit] += users
 		}
 	}
 	return owners, caches, nil
-}
-
-func failingUpstream(shard *population.Shard, i int, record verdict.Record) (cache int, ok bool) {
-	if record.Cause != verdict.UpstreamFailing {
-		return 0, false
-	}
-	var r population.Resolver
-	if shard.Draw(i, &r); len(r.Behaviours) == 0 || len(r.Behaviours[0].Upstreams) == 0 {
-		return 0, false
-	}
-	return r.Behaviours[0].Upstreams[0], true
-}
-
-// culprit returns the owner of the first cache, from the given one upwards, that fails on its own account.
-func culprit(roster *population.Roster, phase *records.Phase, cache int) (string, error) {
-	shard, err := roster.Shard(roster.ShardOf(cache))
-	if err != nil {
-		return "", err
-	}
-	all, err := phase.Records(shard)
-	if err != nil {
-		return "", err
-	}
-	if above, ok := failingUpstream(shard, cache-shard.First, all[cache-shard.First]); ok {
-		return culprit(roster, phase, above)
-	}
-	return shard.Contact(cache - shard.First), nil
 }
 
 // A moment is a second of a phase that ends at end.
@@ -184,67 +172,4 @@ func (m moment) chanceOfTrouble(r verdict.Record) float64 {
 		return float64(r.SecondsFailing) / float64(m.end-r.FirstFailure)
 	}
 	return 0
-}
-
-// tallyOwners counts each owner's resolvers that have a wanted record in one of some phases.
-func tallyOwners(ctx context.Context, run *records.Run, numbers []int, wanted func(verdict.Record) bool) (map[string]analysis.Tally, error) {
-	phases, err := run.Fetch(ctx, numbers)
-	if err != nil {
-		return nil, err
-	}
-	tallies := map[string]analysis.Tally{}
-	return tallies, parallel.InOrder(ctx, run.Job.Shards(), func(number int) (parallel.Commit, error) {
-		shard, err := run.Job.Roster().Shard(number)
-		if err != nil {
-			return nil, err
-		}
-		counted, found := make([]bool, shard.Len()), []Owner{}
-		for _, phase := range phases {
-			all, err := phase.Records(shard)
-			if err != nil {
-				return nil, err
-			}
-			for i, record := range all {
-				if !counted[i] && wanted(record) {
-					counted[i], found = true, append(found, Owner{shard.Contact(i), analysis.Tally{Resolvers: 1, Users: shard.Users(i)}})
-				}
-			}
-		}
-		return func() error {
-			for _, owner := range found {
-				sum := tallies[owner.Name]
-				tallies[owner.Name] = analysis.Tally{Resolvers: sum.Resolvers + 1, Users: sum.Users + owner.Users}
-			}
-			return nil
-		}, nil
-	})
-}
-
-// ownersWith is tallyOwners for the phases of a trial that are not a go.
-func (s *search) ownersWith(ctx context.Context, t *trial, wanted func(verdict.Record) bool) (map[string]analysis.Tally, error) {
-	run, err := s.open(ctx, t)
-	if err != nil {
-		return nil, err
-	}
-	var blocked []int
-	for number, phase := range t.Phases {
-		if phase.Decision != report.Go {
-			blocked = append(blocked, number)
-		}
-	}
-	return tallyOwners(ctx, run, blocked, wanted)
-}
-
-// listOwners counts the wanted records of some owners, and puts those with the most users first.
-func (s *search) listOwners(ctx context.Context, t *trial, names []string, wanted func(verdict.Record) bool) ([]Owner, error) {
-	if len(names) == 0 {
-		return nil, nil
-	}
-	tallies, err := s.ownersWith(ctx, t, wanted)
-	owners := make([]Owner, len(names))
-	for i, name := range names {
-		owners[i] = Owner{name, tallies[name]}
-	}
-	slices.SortFunc(owners, func(a, b Owner) int { return cmp.Or(cmp.Compare(b.Users, a.Users), cmp.Compare(a.Name, b.Name)) })
-	return owners, err
 }

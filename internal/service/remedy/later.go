@@ -9,10 +9,14 @@ import (
 	"halvard.example/rollcall/internal/service/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 // mostProbes spreads the first pass of a search over two years, four weeks apart.
 const mostProbes = 27
+
+// helpedByTime holds the causes that a later change of signers may take away.
+var helpedByTime = append([]verdict.Cause{verdict.ReadOnlyState}, wantOfKey...)
 
 // A move shifts the steps from first up to end by some days: later if direction is 1, and earlier if it is -1.
 type move struct{ first, end, direction, days int }
@@ -59,7 +63,8 @@ func (s *search) keepsRules(p *plan.Plan, phase int) bool {
 	}
 	result, err := check.Plan(p)
 	return err == nil && !slices.ContainsFunc(result.Findings, func(f check.Finding) bool {
-		return f.Severity == check.Error && p.StepIndex(f.Step) < phase
+		of := p.StepIndex(f.Step) + 1
+		return f.Severity == check.Error && of >= s.past && of <= phase
 	})
 }
 
@@ -98,7 +103,7 @@ func (s *search) stepsToDelay(t *trial) []int {
 	if len(t.Phases[blocked].CheckErrors) > 0 {
 		steps = []int{blocked - 1}
 	}
-	for i := blocked - 1; i >= 0 && hasCause(t.Phases[blocked], wantOfKey); i-- {
+	for i := blocked - 1; i >= 0 && hasCause(t.Phases[blocked], helpedByTime); i-- {
 		if len(t.plan.Steps[i].Sign) > 0 {
 			steps = append(steps, i)
 			break

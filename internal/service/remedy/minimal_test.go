@@ -35,7 +35,7 @@ func TestNoFewerOwnersWouldDo(t *testing.T) {
 	t.Parallel()
 	const owners = 7
 	sizes := map[int]bool{}
-	for number := range uint64(12) {
+	for number := range count(3, 12) {
 		random := rand.New(rand.NewPCG(number, 15))
 		var users, kinds [3 * owners]int
 		for i := range users {
@@ -59,37 +59,34 @@ func TestNoFewerOwnersWouldDo(t *testing.T) {
 				fewest = bits.OnesCount(set)
 			}
 		}
-		var found int
-		if o := find(t, largeWhenRevoked, inventory(0)).option(Owners); o != nil {
-			found = len(o.Owners)
-		}
+		found := len(leastFor(t, Owners, largeWhenRevoked, inventory(0)).Owners)
 		if sizes[fewest] = true; found != fewest {
 			t.Errorf("case %d: %d owners are offered, and trying every set finds %d", number, found, fewest)
 		}
 	}
-	if len(sizes) < 4 {
+	if len(sizes) < int(count(2, 4)) {
 		t.Errorf("the cases are too alike: their answers are %v", sizes)
 	}
 }
 
 func TestNoEarlierScheduleWouldDo(t *testing.T) {
 	t.Parallel()
-	for number := range 5 {
+	for number := range count(1, 5) {
 		fleet := groups(fmt.Sprintf(`groups:
   - {name: slow, count: 40, updates: package, installs: [{at: {uniform: [20d, %dd]}, anchors: [K1, K2]}]}`, 70+17*number))
 		earliest := int64(0)
 		for p := parse(limited); decide(t, p, fleet).Decision != report.Go; earliest++ {
 			p.Steps[1].At, p.Steps[2].At, p.End = p.Steps[1].At+input.Day, p.Steps[2].At+input.Day, p.End+input.Day
 		}
-		if result := find(t, limited, fleet); result.option(Later) == nil || result.option(Later).Days != earliest {
-			t.Errorf("case %d: trying every day finds %d, and the options are\n%s", number, earliest, summaries(result))
+		if o := leastFor(t, Later, limited, fleet); o.Days != earliest {
+			t.Errorf("case %d: trying every day finds %d, and the search %d", number, earliest, o.Days)
 		}
 	}
 }
 
 func TestNoLessCapacityWouldDo(t *testing.T) {
 	t.Parallel()
-	for number := range 3 {
+	for number := range count(1, 3) {
 		fleet := groups(fmt.Sprintf(`groups:
   - {name: east, count: %d, site: east, restarts: {at: 30d}}
   - {name: west, count: %d, site: west, restarts: {at: 30d}}`, 30+11*number, 70-9*number))
@@ -104,7 +101,7 @@ func TestNoLessCapacityWouldDo(t *testing.T) {
 			}
 		}
 		var added int64
-		for _, a := range find(t, planWith(2, 2), fleet).option(Capacity).Capacity {
+		for _, a := range leastFor(t, Capacity, planWith(2, 2), fleet).Capacity {
 			added += a.To - a.From
 		}
 		if added != least {

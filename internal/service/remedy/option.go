@@ -3,6 +3,7 @@ package remedy
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/service/analysis"
 	"halvard.example/rollcall/report"
-	"halvard.example/rollcall/verdict"
 )
 
 // An Option is a change, what it costs and how its rehearsal came out.
@@ -23,10 +23,12 @@ type Option struct {
 	// Summary gives the cost in one sentence.
 	Summary string `json:"summary"`
 
-	// Owners must do what Asks says. Each comes with its resolvers that are in trouble in the run.
+	// Owners must do the Asks that name them. Each comes with its resolvers that are in trouble in the run.
 	Owners []Owner `json:"owners"`
 	Asks   []Ask   `json:"asks"`
 	Moves  []Move  `json:"moves"`
+	// Checkpoint is a step to add, which ends a phase that can no longer be a go.
+	Checkpoint *Checkpoint `json:"checkpoint,omitempty"`
 	// Days is the farthest that any step moves.
 	Days     int64      `json:"days"`
 	Capacity []Addition `json:"capacity"`
@@ -35,6 +37,9 @@ type Option struct {
 	Decision report.Decision `json:"decision"`
 	Reason   string          `json:"reason"`
 	Margin   int64           `json:"margin"`
+	// Goes counts the OtherSeeds with which it is a go too.
+	Goes       int `json:"seeds_go"`
+	OtherSeeds int `json:"other_seeds"`
 	// Rough is set if the search ran out of rehearsals, so that a little less may do.
 	Rough bool `json:"rough"`
 
@@ -48,10 +53,27 @@ type Owner struct {
 	analysis.Tally
 }
 
-// An Ask is one thing that owners must do.
+// An Ask is one thing that some owners must do.
 type Ask struct {
-	What string    `json:"what"`
-	By   time.Time `json:"by"`
+	What string `json:"what"`
+	// By is the start of the last day on which they may, in UTC.
+	By time.Time `json:"by"`
+	// Owners is sorted.
+	Owners []string `json:"owners"`
+}
+
+// AsksOf returns what an option asks of one owner.
+func (o *Option) AsksOf(owner string) []Ask {
+	return slices.DeleteFunc(slices.Clone(o.Asks), func(a Ask) bool {
+		_, asked := slices.BinarySearch(a.Owners, owner)
+		return !asked
+	})
+}
+
+// A Checkpoint is a step that changes nothing.
+type Checkpoint struct {
+	Step string    `json:"step"`
+	At   time.Time `json:"at"`
 }
 
 // A Move is a step's new date.
@@ -70,18 +92,21 @@ type Addition struct {
 	To        int64  `json:"to"`
 }
 
-func inTrouble(r verdict.Record) bool { return r.Verdict == verdict.Fails || r.Cause == verdict.Opaque }
-
 // describe says how a trial differs from the run.
 func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 	o := &Option{Owners: []Owner{}, Asks: []Ask{}, Moves: []Move{}, Capacity: []Addition{}, trial: t}
-	o.judge(t.Report)
+	o.Decision, o.Reason, o.Margin = t.own.Decision, t.own.Reason, math.MaxInt64
+	for _, phase := range t.own.Phases[s.past:] {
+		o.Margin = min(o.Margin, room(phase))
+	}
 	owners, err := s.listOwners(ctx, s.base, t.owners, inTrouble)
 	if len(owners) > 0 {
 		o.Owners, o.Asks = owners, s.asks(t.change)
 	}
-	for i, step := range t.plan.Steps {
-		if was := s.plan.Steps[i].At; step.At != was {
+	for _, step := range t.plan.Steps {
+		if i := s.planned.StepIndex(step.ID); i < 0 {
+			o.Checkpoint = &Checkpoint{step.ID, s.plan.Time(step.At)}
+		} else if was := s.planned.Steps[i].At; step.At != was {
 			days := (step.At - was) / input.Day
 			o.Moves, o.Days = append(o.Moves, Move{step.ID, s.plan.Time(was), s.plan.Time(step.At), days}), max(o.Days, days, -days)
 		}
@@ -96,15 +121,13 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 	return o, err
 }
 
-func (o *Option) judge(r report.Report) {
-	o.Decision, o.Reason = r.Decision, r.Reason
-	o.Margin = room(slices.MinFunc(r.Phases, func(a, b report.Phase) int { return int(room(a) - room(b)) }))
-}
-
 func (o *Option) summarise() string {
 	var parts []string
 	if len(o.Asks) > 0 {
 		parts = append(parts, fmt.Sprintf("mend the resolvers of %s by %s", display.Plural(len(o.Owners), "owner"), display.Time(o.Asks[0].By)))
+	}
+	if c := o.Checkpoint; c != nil {
+		parts = append(parts, fmt.Sprintf("take a checkpoint, %s, on %s", c.Step, display.Time(c.At)))
 	}
 	for i, m := range o.Moves {
 		if i > 0 && o.Moves[i-1].Days == m.Days {

@@ -3,35 +3,31 @@ package remedy
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
+	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
-// mendEveryone has every owner in trouble apply the fixes that the troubles call for. A mended
+// mendEveryone has every owner in trouble do what their own troubles call for. A mended
 // resolver may show a second trouble, so it goes on while that calls for more. It never returns nil.
 func (s *search) mendEveryone(ctx context.Context, from *trial) (*trial, error) {
-	for all := from; ; {
-		fixes := moreFixes(all)
-		if all.isGo() || len(fixes) == len(all.fixes) {
-			return all, nil
+	all := from
+	for !all.isGo() {
+		tasks, err := s.moreTasks(ctx, all)
+		if err != nil {
+			return nil, err
 		}
-		owners := all.owners
-		if owners == nil {
-			troubled, err := s.ownersWith(ctx, from, inTrouble)
-			if err != nil {
-				return nil, err
-			}
-			owners = slices.Sorted(maps.Keys(troubled))
-		}
-		next, err := s.try(ctx, change{from.plan, owners, fixes})
+		next, err := s.try(ctx, change{from.plan, slices.Sorted(maps.Keys(tasks)), tasks})
 		if err != nil || next == nil || next == all {
 			return all, err
 		}
 		all = next
 	}
+	return all, nil
 }
 
 // fewestOwners finds the fewest owners whose mending makes a go.
@@ -50,10 +46,7 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 	if best == from {
 		return from, nil
 	}
-	gains, err := s.newGains(ctx, from, best)
-	if err != nil {
-		return nil, err
-	}
+	gains := s.newGains(from, best)
 	var demands []*demand
 	seen := map[*trial]bool{}
 	for last := from; last != nil && !seen[last] && s.left > s.allowance/5; {
@@ -65,7 +58,7 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 		if len(owners) >= len(best.owners) {
 			break
 		}
-		if last, err = s.try(ctx, change{from.plan, owners, best.fixes}); err != nil {
+		if last, err = s.try(ctx, change{from.plan, owners, best.tasks}); err != nil {
 			return nil, err
 		}
 		if last.isGo() {
@@ -75,21 +68,35 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 	if best, err = s.dropOwners(ctx, best, demands); err != nil {
 		return nil, err
 	}
-	return s.dropFixes(ctx, best)
+	return s.dropTasks(ctx, best)
 }
 
-// dropFixes leaves out those that others made needless. That happens only where one fix was not enough for its causes.
-func (s *search) dropFixes(ctx context.Context, best *trial) (*trial, error) {
-	if !slices.ContainsFunc(best.fixes, func(f *fix) bool { return f.after != nil }) {
-		return best, nil
+// dropTasks leaves out those that others made needless. It tries the owners who have the same tasks together.
+func (s *search) dropTasks(ctx context.Context, best *trial) (*trial, error) {
+	alike := map[string][]string{}
+	for _, owner := range best.owners {
+		if tasks := best.tasks[owner]; len(tasks) > 1 {
+			alike[fmt.Sprint(tasks)] = append(alike[fmt.Sprint(tasks)], owner)
+		}
 	}
-	for _, needless := range slices.Backward(best.fixes) {
-		fewer := slices.DeleteFunc(slices.Clone(best.fixes), func(f *fix) bool { return f == needless })
-		t, err := s.try(ctx, change{best.plan, best.owners, fewer})
-		if err != nil {
-			return nil, err
-		} else if t.isGo() {
-			best = t
+	for _, key := range slices.Sorted(maps.Keys(alike)) {
+		owners := alike[key]
+		for _, needless := range slices.Backward(best.tasks[owners[0]]) {
+			fewer := slices.DeleteFunc(slices.Clone(best.tasks[owners[0]]), func(t task) bool { return t == needless })
+			if len(fewer) == 0 {
+				break
+			}
+			tasks := maps.Clone(best.tasks)
+			for _, owner := range owners {
+				tasks[owner] = fewer
+			}
+			t, err := s.try(ctx, change{best.plan, best.owners, tasks})
+			if err != nil {
+				return nil, err
+			}
+			if t.isGo() {
+				best = t
+			}
 		}
 	}
 	return best, nil
@@ -98,7 +105,7 @@ func (s *search) dropFixes(ctx context.Context, best *trial) (*trial, error) {
 // learn brings the demands into line with a trial. Later rounds ask for more than is lacking, so that the search cannot crawl.
 func (g *gains) learn(ctx context.Context, demands []*demand, t *trial, round int64) ([]*demand, error) {
 	for _, d := range demands {
-		if phase := t.Phases[d.phase]; phase.Decision == report.Go {
+		if phase := t.Phases[d.phase]; phase.Decision == report.Go && d.seed == t.Seed {
 			d.users = min(d.users, d.gainOf(t.owners)-room(phase))
 		}
 	}
@@ -106,7 +113,7 @@ func (g *gains) learn(ctx context.Context, demands []*demand, t *trial, round in
 		if room(phase) >= 0 {
 			continue
 		}
-		d, err := g.at(ctx, number, decisiveMoment(phase))
+		d, err := g.at(ctx, t.Seed, number, decisiveMoment(phase))
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +130,7 @@ func (s *search) dropOwners(ctx context.Context, best *trial, demands []*demand)
 	for needed, count := 0, 1; needed < len(owners); {
 		count = min(count, len(owners)-needed)
 		fewer := slices.Delete(slices.Clone(owners), needed, needed+count)
-		t, err := s.try(ctx, change{best.plan, fewer, best.fixes})
+		t, err := s.try(ctx, change{best.plan, fewer, best.tasks})
 		switch {
 		case err != nil || t == nil:
 			return best, err
@@ -146,17 +153,13 @@ func (s *search) withoutIdleOwners(ctx context.Context, t *trial) (*trial, error
 	if err != nil || unmended == nil || unmended == t {
 		return t, err
 	}
-	gains, err := s.newGains(ctx, unmended, t)
-	if err != nil {
-		return nil, err
-	}
-	demands, err := gains.learn(ctx, nil, unmended, 1)
+	demands, err := s.newGains(unmended, t).learn(ctx, nil, unmended, 1)
 	if err != nil {
 		return nil, err
 	}
 	owners := slices.DeleteFunc(slices.Clone(t.owners), func(owner string) bool { return usefulness(owner, demands) == 0 })
-	fewer, err := s.try(ctx, change{t.plan, owners, t.fixes})
-	if fewer == nil || fewer.shortfall() > t.shortfall() {
+	fewer, err := s.try(ctx, change{t.plan, owners, t.tasks})
+	if fewer == nil || shortfall(fewer.own) > shortfall(t.own) {
 		return t, err
 	}
 	return fewer, nil
@@ -167,7 +170,7 @@ func (s *search) testFirst(ctx context.Context, t *trial) ([]Owner, error) {
 	if t.Decision != report.Undecided {
 		return nil, nil
 	}
-	unknown := func(r verdict.Record) bool { return r.Verdict == verdict.Unknown }
+	unknown := func(_ *population.Shard, _ int, r verdict.Record) bool { return r.Verdict == verdict.Unknown }
 	run, err := s.open(ctx, t)
 	if err != nil {
 		return nil, err

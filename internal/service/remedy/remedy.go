@@ -5,15 +5,16 @@
 // mixture.go combines them if none is enough. No lever can touch a limit or remove a resolver.
 //
 // Estimates decide only what to rehearse next. An option is offered once
-// its files have been written, read back, rehearsed and found to be a go.
+// its files have been written, read back, rehearsed and found to be a go,
+// and seeds.go has found that it does not rest on the luck of one seed.
 package remedy
 
 import (
 	"context"
 	"fmt"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service/analysis"
 	"halvard.example/rollcall/internal/service/sweep"
 	"halvard.example/rollcall/report"
 )
@@ -25,12 +26,16 @@ const Study = "remedy"
 type Result struct {
 	Run  string `json:"run"`
 	Seed uint64 `json:"seed"`
-	// Decision and Reason are those of the run's whole plan as it stands.
+	// Output is the folder into which the options were written, as it was named.
+	Output string `json:"output,omitempty"`
+	// Actual is set for a real rollover. Only its current phase and its forecast then count.
+	Actual bool `json:"actual,omitempty"`
+	// Decision and Reason are those of the run's plan as it stands.
 	Decision report.Decision `json:"decision"`
 	Reason   string          `json:"reason"`
 	// Amendments are the run's own that made a go easier to get. Every option rests on them too.
 	Amendments []report.Amendment `json:"amendments,omitempty"`
-	// Past names a phase of a real rollover that is over and was not a go. There is then no search.
+	// Past names a phase of a real rollover that is over and was not a go. No option can change it.
 	Past string `json:"past,omitempty"`
 	// Options are each a go in every phase. There are none for a run that is one already.
 	Options []*Option `json:"options"`
@@ -40,8 +45,10 @@ type Result struct {
 	Closest *Option `json:"closest,omitempty"`
 	// TestFirst is the fewest owners whose unknown resolvers, if they all proved sound, would
 	// leave the run within its limits, or else Closest.
-	TestFirst  []Owner `json:"test_first,omitempty"`
-	Rehearsals int     `json:"rehearsals"`
+	TestFirst []Owner `json:"test_first,omitempty"`
+	// Ownerless counts an inventory's resolvers in trouble that name no owner. No option mends them.
+	Ownerless  analysis.Tally `json:"ownerless"`
+	Rehearsals int            `json:"rehearsals"`
 }
 
 // Lever is a kind of change.
@@ -54,6 +61,8 @@ const (
 	Capacity Lever = "capacity"
 	Response Lever = "response"
 	Mixture  Lever = "mixture"
+	// Wait is a checkpoint alone, for resolvers that have recovered.
+	Wait Lever = "checkpoint"
 )
 
 // A lever's search returns a go that builds on a trial, or nil if it finds none.
@@ -83,52 +92,91 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	if err != nil {
 		return nil, err
 	}
-	if s.plan.Limits == nil {
-		return nil, fault.BadInputf("the plan of run %s has no limits, so nothing can make it a go", run.Name).
-			WithFix("add some, such as limits: {users_failing: 0.5%%}, and rehearse it again")
-	}
 	s.begin("rehearsing the plan as it is", 0)
 	if s.base, err = s.try(ctx, change{plan: s.plan}); err != nil {
 		return nil, err
 	}
 	result := &Result{
-		Run: run.Name, Seed: run.Seed, Decision: s.base.Decision, Reason: s.base.Reason, Amendments: run.Amendments,
-		Options: []*Option{}, NotEnough: []Lever{},
+		Run: run.Name, Seed: run.Seed, Actual: run.Actual, Decision: s.base.Decision, Reason: s.base.Reason,
+		Amendments: run.Amendments, Past: pastTrouble(run), Options: []*Option{}, NotEnough: []Lever{},
 	}
-	if blocked := s.base.blocked(); blocked >= 0 && run.Actual && blocked < run.Saved {
-		result.Past = s.base.Phases[blocked].Step
-	} else if blocked >= 0 {
-		if err := s.pullLevers(ctx, result, query); err != nil {
-			return nil, err
+	if !s.base.isGo() {
+		err = s.findOptions(ctx, result, query)
+	}
+	if err == nil && !s.base.isGo() {
+		err = s.findWhatIsLeft(ctx, result)
+	}
+	result.Rehearsals = scratch.Rehearsals()
+	return result, err
+}
+
+func pastTrouble(run journal.Run) string {
+	for _, phase := range run.Phases[:run.Saved] {
+		if run.Actual && phase.Seal != nil && phase.Seal.Decision != report.Go {
+			return phase.Step
 		}
 	}
+	return ""
+}
+
+func (s *search) findOptions(ctx context.Context, result *Result, query Query) error {
+	err := s.pullLevers(ctx, levers, result, query)
+	if err != nil || len(result.Options) > 0 || !s.run.Actual || s.closest.blocked() != s.run.Saved {
+		return err
+	}
+	if ok, err := s.afterCheckpoint(ctx); !ok {
+		return err
+	}
+	result.NotEnough = []Lever{}
+	if s.base.isGo() {
+		return s.pullLevers(ctx, []lever{{Wait, s.doing, (*search).mixture}}, result, query)
+	}
+	return s.pullLevers(ctx, levers, result, query)
+}
+
+// findWhatIsLeft says what came closest, and what is not known.
+func (s *search) findWhatIsLeft(ctx context.Context, result *Result) (err error) {
 	open := s.base
-	if len(result.Options) == 0 && s.closest != s.base {
+	if len(result.Options) == 0 && s.closest.key != s.base.key {
 		s.begin("trimming the closest", 1)
 		closest, err := s.withoutIdleOwners(ctx, s.closest)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if result.Closest, err = s.describe(ctx, closest); err != nil {
-			return nil, err
+		if result.Closest, err = s.describeClosest(ctx, closest); err != nil {
+			return err
 		}
 		if s.base.Decision == report.NoGo {
 			open = closest
 		}
 	}
+	if result.Ownerless, err = s.ownerless(ctx, s.base); err != nil {
+		return err
+	}
 	result.TestFirst, err = s.testFirst(ctx, open)
-	result.Rehearsals = scratch.Rehearsals()
-	return result, err
+	return err
 }
 
-func (s *search) pullLevers(ctx context.Context, result *Result, query Query) error {
+// describeClosest does not call it a go if only some seeds make it one.
+func (s *search) describeClosest(ctx context.Context, t *trial) (*Option, error) {
+	o, err := s.describe(ctx, t)
+	if err != nil || !t.isGo() {
+		return o, err
+	}
+	luck, err := s.trySeeds(ctx, t, true)
+	o.Decision, o.Goes, o.OtherSeeds = report.Undecided, luck.goes(), otherSeeds
+	o.Reason = fmt.Sprintf("It is a go with the run's seed, but with only %d of %d other seeds.", o.Goes, otherSeeds)
+	return o, err
+}
+
+func (s *search) pullLevers(ctx context.Context, levers []lever, result *Result, query Query) error {
 	for i, l := range levers {
 		if l.name == Mixture && len(result.Options) > 0 {
 			break
 		}
 		s.begin(l.doing, float64(i+1)/float64(len(levers)))
 		before := s.scratch.Rehearsals()
-		found, err := l.search(s, ctx, s.base)
+		found, err := s.beyondLuck(ctx, l)
 		if err != nil {
 			return err
 		}
@@ -151,7 +199,7 @@ func (s *search) pullLevers(ctx context.Context, result *Result, query Query) er
 // offers reports whether two levers have come to the same change.
 func (r *Result) offers(t *trial) bool {
 	for _, option := range r.Options {
-		if option.trial == t {
+		if option.trial.key == t.key {
 			return true
 		}
 	}

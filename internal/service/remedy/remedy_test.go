@@ -41,18 +41,18 @@ func TestOptions(t *testing.T) {
 		{"a cache's owner answers for its clients", limited, `groups:
   - {name: cache, count: 1, owner: isp, users: 0, updates: manual, forwarding: strict}
   - {name: client, count: 9, owner: {zipf: {among: 9, exponent: 0}}, upstream: cache}`,
-			"owners: Mend the resolvers of 1 owner by 2027-05-31.", "isp"},
+			"owners: Mend the resolvers of 1 owner by 2027-05-30.", "isp"},
 		{"a group stands in for an owner", limited, "groups: [{name: stuck, count: 3, updates: manual}]",
-			"owners: Mend the resolvers of 1 owner by 2027-05-31.", "stuck"},
+			"owners: Mend the resolvers of 1 owner by 2027-05-30.", "stuck"},
 		{"a key in the image settles a maker's candidates", limited,
 			"groups: [{name: box, count: 3, owner: maker, updates: opaque, candidates: [{updates: automatic}, {updates: manual}]}]",
-			"owners: Mend the resolvers of 1 owner by 2027-05-31.", "maker"},
+			"owners: Mend the resolvers of 1 owner by 2027-05-30.", "maker"},
 		{"only time mends a timing rule", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: ready, count: 3, anchors: [K1, K2]}]",
 			"later: Take switch and what follows 2 days later.", ""},
 		{"a timing rule and a stale key", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: stuck, count: 3, updates: manual}]",
-			"mixture: Mend the resolvers of 1 owner by 2027-05-13, and take switch and what follows 2 days later.", "stuck"},
+			"mixture: Mend the resolvers of 1 owner by 2027-05-12, and take switch and what follows 2 days later.", "stuck"},
 		{"no one lever is enough", limited + starved, stormAndStale,
-			"mixture: Mend the resolvers of 1 owner by 2027-05-31, and add 17 a second to the capacity of 1 site.", "bank"},
+			"mixture: Mend the resolvers of 1 owner by 2027-05-30, and add 18 a second to the capacity of 1 site.", "bank"},
 	} {
 		result := find(t, c.plan, groups(c.population))
 		if got := summaries(result); got != c.want {
@@ -63,28 +63,92 @@ func TestOptions(t *testing.T) {
 	}
 }
 
-func TestOwnersAreAskedOnlyForWhatTheirTroublesNeed(t *testing.T) {
+// asksOf writes the date and the first two words of each.
+func asksOf(o *Option, owner string) string {
+	var asks []string
+	for _, ask := range o.AsksOf(owner) {
+		asks = append(asks, ask.By.Format("01-02 ")+strings.Join(strings.Fields(ask.What)[:2], " "))
+	}
+	return strings.Join(asks, "; ")
+}
+
+func TestEachOwnerIsAskedOnlyForWhatTheirTroublesNeed(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ limits, fields, want string }{
-		{"", "updates: manual", "By 2027-05-31: Install K1 and K2."},
-		{"", "tcp: false", "By 2027-06-20: Allow TCP to port 53."},
-		{"", "clock_offset: 30d", "By 2027-04-01: Set the clocks."},
-		{"except: [clock-error], ", "clock_offset: {mix: [{share: 50%, value: 30d}, {share: 50%}]}, updates: manual", "By 2027-05-31: Install K1 and K2."},
-		{"", "updates: manual, anchors: [other]", "By 2027-04-01: Install K1. By 2027-05-31: Install K1 and K2."},
-		{"", "validation: permissive, updates: manual", "By 2027-05-31: Install K1 and K2."},
-		{"", "validation: off", "By 2027-04-01: Enforce validation."},
-		// Unbound ignores an installed key while it has a state of its own.
-		{"", "software: unbound, offline: {at: 5d, for: 50d}", "By 2027-05-31: Replace the stored keys of any resolver that fails for want of one, within a day."},
-	} {
-		text := strings.Replace(limited, "limits: {", "limits: {"+c.limits, 1)
-		var got []string
-		if o := find(t, text, groups("groups: [{name: g, count: 8, "+c.fields+"}]")).option(Owners); o != nil {
-			for _, ask := range o.Asks {
-				got = append(got, ask.String())
-			}
+	owners := []struct{ name, fields, want string }{
+		{"static", "updates: manual", "05-30 Add K2"},
+		{"firewall", "tcp: false", "06-19 Allow TCP"},
+		{"clock", "clock_offset: 30d", "03-31 Set the"},
+		{"both", "updates: manual, tcp: false", "05-30 Add K2; 06-19 Allow TCP"},
+		{"wrong-key", "updates: manual, anchors: [other]", "03-31 Add K1; 05-30 Add K2"},
+		{"permissive", "validation: permissive, updates: manual", "05-30 Add K2"},
+		{"off", "validation: off", "03-31 Enforce validation,"},
+		{"disk", "software: unbound, state: read-only", "03-31 Keep the"},
+		{"stored-state", "software: unbound, offline: {at: 5d, for: 50d}", "05-30 Add K2"},
+		{"old-package", "updates: package, installs: [{at: 70d, anchors: [K1]}]", "05-30 From then"},
+	}
+	population := "groups:\n"
+	for _, o := range owners {
+		population += "  - {name: " + o.name + ", count: 2, " + o.fields + "}\n"
+	}
+	text := strings.Replace(limited, "5%, after: 72h", "5%, after: 72h, for: 30h", 1)
+	option := find(t, text, groups(population)).option(Owners)
+	if option == nil {
+		t.Fatal("there is no option")
+	}
+	for _, o := range owners {
+		if got := asksOf(option, o.name); got != o.want {
+			t.Errorf("%s is asked for %q, want %q", o.name, got, o.want)
 		}
-		if strings.Join(got, " ") != c.want {
-			t.Errorf("%s:\n got %q\nwant %s", c.fields, got, c.want)
+	}
+}
+
+func TestNobodyIsAskedForWhatTheLimitsLeaveOut(t *testing.T) {
+	t.Parallel()
+	text := strings.Replace(limited, "limits: {", "limits: {except: [clock-error], ", 1)
+	fleet := groups("groups: [{name: g, count: 8, updates: manual, clock_offset: {mix: [{share: 50%, value: 30d}, {share: 50%}]}}]")
+	if got := asksOf(find(t, text, fleet).option(Owners), "g"); got != "05-30 Add K2" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestTheLastSecondOfTheLastDayIsInTime(t *testing.T) {
+	t.Parallel()
+	text := strings.NewReplacer("at: 60d", "at: 60d9h", "after: 72h, peak: 100%", "after: 0s").Replace(limited)
+	const group = "groups: [{name: g, count: 4, software: knot, learned: [K1], observed_at: 50d, restarts: {every: 1h}}]\n"
+	ask := find(t, text, groups(group)).option(Owners).Asks[0]
+	for lateBy, want := range map[time.Duration]report.Decision{0: report.Go, 12 * time.Hour: report.NoGo} {
+		done := input.FormatDate(ask.By.Add(day - time.Second + lateBy))
+		mended := groups(group + "mends: [{owners: [g], add_keys: [K2], from: " + done + "}]")
+		if got := decide(t, parse(text), mended).Decision; got != want {
+			t.Errorf("done on %s it is %s, want %s", done, got, want)
+		}
+	}
+}
+
+func TestRowsWithoutAnOwnerAreNotMended(t *testing.T) {
+	t.Parallel()
+	const inventory = "id,group,owner,users,updates\nsound,,,80,\na,scan,,10,manual\nb,scan,,10,manual\n"
+	result := find(t, limited, rows(inventory))
+	if len(result.Options) > 0 || result.Ownerless.Resolvers != 2 || !strings.Contains(result.Outcome(), "find their owners") {
+		t.Errorf("%s\n%s", result.Outcome(), summaries(result))
+	}
+	if o := find(t, limited, rows(strings.ReplaceAll(inventory, "scan,", "scan,mill"))).option(Owners); o == nil {
+		t.Error("with an owner there is no option either")
+	}
+}
+
+func TestOptionsHoldWithSeedsThatTheSearchNeverSaw(t *testing.T) {
+	t.Parallel()
+	for lever, fleet := range map[Lever]string{
+		Later:  "owner: maker, updates: package, installs: [{at: {lognormal: {median: 45d, sigma: 0.4}}, anchors: [K1, K2]}]",
+		Owners: "owner: {zipf: {among: 25, exponent: 0.6}}, updates: {mix: [{share: 12%, value: manual}, {share: 88%}]}",
+	} {
+		o := find(t, limited, groups("groups: [{name: g, count: 120, "+fleet+"}]")).option(lever)
+		if o == nil {
+			t.Fatalf("there is no option %s", lever)
+		}
+		if o.Goes < enoughSeeds || goes(t, o) < enoughSeeds {
+			t.Errorf("%s: %s %s It is a go with %d new seeds.", lever, o.Summary, o.Outcome(), goes(t, o))
 		}
 	}
 }
@@ -120,9 +184,9 @@ func TestARealRolloverKeepsItsPast(t *testing.T) {
 		steps []string
 		want  string
 	}{
-		{"", []string{"publish"}, "owners: Mend the resolvers of 1 owner by 2027-05-31.\nlater: Take switch and what follows 1 day later."},
+		{"", []string{"publish"}, "owners: Mend the resolvers of 1 owner by 2027-05-30.\nlater: Take switch and what follows 1 day later."},
 		{starved, []string{"publish"}, "mixture"},
-		{"", []string{"publish", "switch"}, "owners: Mend the resolvers of 1 owner by 2027-06-01."},
+		{"", []string{"publish", "switch"}, "owners: Mend the resolvers of 1 owner by 2027-05-31."},
 		{"", []string{"publish", "switch", "revoke"}, ""},
 	} {
 		svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(limited+c.sites)
@@ -143,6 +207,38 @@ func TestARealRolloverKeepsItsPast(t *testing.T) {
 	}
 }
 
+func TestARemedyBeginsAtTheLatestObservation(t *testing.T) {
+	t.Parallel()
+	// The switch was on day 60 and the mill has failed since. Somebody else's resolver was looked at on day 70.
+	const inventory = "id,owner,users,updates,learned,observed_at\nsound,,89,,,\nm,mill,10,manual,,\nseen,,1,,K1 K2,70d5h\n"
+	svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(limited)
+	run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, limited, rows(inventory))
+	for _, step := range p.Steps[:2] {
+		must.Have(svc.Step(t.Context(), stepRequest(run, step.ID, p.Time(step.At))))
+		run = svc.Compute(t, "real")
+	}
+	const want = "owners: Mend the resolvers of 1 owner by 2027-06-11, and take a checkpoint, recovered, on 2027-06-12."
+	if got := summaries(findFor(t, svc, run, p)); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestAPastNoGoLeavesTheRestToRemedy(t *testing.T) {
+	t.Parallel()
+	text := strings.Replace(limited, "  - {id: revoke, at: 80d, revoke: [K1]}",
+		"  - {id: undo, at: 66d, sign: [K1]}\n  - {id: redo, at: 90d, sign: [K2]}", 1)
+	svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(text)
+	run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, text, groups(servicetest.Population))
+	for _, step := range p.Steps[:3] {
+		must.Have(svc.Step(t.Context(), stepRequest(run, step.ID, p.Time(step.At))))
+		run = svc.Compute(t, "real")
+	}
+	result := findFor(t, svc, run, p)
+	if got := summaries(result); got != "owners: Mend the resolvers of 1 owner by 2027-06-29." || result.Past != "switch" {
+		t.Errorf("past %q, and %s", result.Past, got)
+	}
+}
+
 func stepRequest(run journal.Run, step string, at time.Time) service.StepRequest {
 	return service.StepRequest{Run: run.Name, Step: step, PerformedAt: at, Note: "done", Reason: "a test", Seal: run.Seal}
 }
@@ -150,7 +246,7 @@ func stepRequest(run journal.Run, step string, at time.Time) service.StepRequest
 func TestRandomRunsKeepEveryPromise(t *testing.T) {
 	t.Parallel()
 	options := 0
-	for number := range uint64(12) {
+	for number := range count(3, 12) {
 		c := populationtest.Sized(number, 12)
 		p, _ := c.Load(t)
 		for _, finding := range must.Have(check.Plan(p)).Findings {

@@ -14,7 +14,7 @@ import (
 const farthestMove = 120
 
 // ofSize holds the causes that a smaller response can take away. One that fits UDP spares the sites their TCP.
-var ofSize = named(verdict.ResponseTooLarge, verdict.FragmentsLost, verdict.Overload)
+var ofSize = []verdict.Cause{verdict.ResponseTooLarge, verdict.FragmentsLost, verdict.Overload}
 
 // smallerResponse moves steps by as few days as it can, so that an era in trouble no longer meets a ZSK overlap.
 func (s *search) smallerResponse(ctx context.Context, from *trial) (*trial, error) {

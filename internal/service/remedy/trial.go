@@ -1,11 +1,14 @@
 package remedy
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"crypto/sha256"
 	"math"
 	"slices"
+	"sync"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service/records"
@@ -13,6 +16,7 @@ import (
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 // A lever may rehearse this many resolvers in all, within these numbers of rehearsals.
@@ -25,15 +29,23 @@ const (
 
 // A search is the state of one call to Find.
 type search struct {
-	scratch  *sweep.Scratch
-	run      journal.Run
-	plan     *plan.Plan
-	manifest *population.Manifest
-	// fixed counts the steps that may not move.
-	fixed int
+	scratch *sweep.Scratch
+	run     journal.Run
+	// plan is the one that the levers change: planned, or that with a checkpoint.
+	plan, planned *plan.Plan
+	manifest      *population.Manifest
+	mendable      [verdict.Causes]bool
+	// fixed counts the steps that may not move, and past the phases that need not be a go.
+	fixed, past int
+	// now is the latest second that the run knows to have come, by a fixed step or an observation.
+	now int64
 
-	trials        map[string]*trial
+	// bars are what a change must meet beyond a go with the run's own seed.
+	bars          []bar
+	trials        map[inputs]*trial
 	base, closest *trial
+	// reports holds a report.Report for each rehearsal so far.
+	reports sync.Map
 
 	// The lever in use may spend allowance rehearsals, and has left of them.
 	allowance, left int
@@ -44,15 +56,30 @@ type search struct {
 	cutShort bool
 }
 
-func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (s *search, err error) {
-	s = &search{scratch: scratch, run: run, trials: map[string]*trial{}}
-	s.allowance = int(min(max(resolversPerLever/run.Resolvers, fewestRehearsals), mostRehearsals))
-	if s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan); err != nil {
+func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*search, error) {
+	job, err := jobs.Load(ctx, scratch.Service, run.Inputs)
+	if err != nil {
 		return nil, err
 	}
+	s := &search{scratch: scratch, run: run, plan: job.Plan(), planned: job.Plan(), trials: map[inputs]*trial{}}
+	if s.plan.Limits == nil {
+		return nil, fault.BadInputf("the plan of run %s has no limits, so nothing can make it a go", run.Name).
+			WithFix("add some, such as limits: {users_failing: 0.5%%}, and rehearse it again")
+	}
+	s.mendable = mendableCauses(s.plan.Limits.Except)
+	s.allowance = int(min(max(resolversPerLever/run.Resolvers, fewestRehearsals), mostRehearsals))
 	// A rehearsal that has run to its end is a what-if as a whole. Any other run goes on from its saved steps.
 	if run.Actual || run.Saved < len(s.plan.Steps) {
 		s.fixed = run.Saved
+	}
+	if run.Actual {
+		s.past = run.Saved
+	}
+	if s.now, err = job.Roster().LastObserved(); err != nil {
+		return nil, err
+	}
+	if s.fixed > 0 {
+		s.now = max(s.now, s.plan.Steps[s.fixed-1].At)
 	}
 	s.manifest, err = jobs.Manifest(ctx, scratch.Service, run.Population)
 	return s, err
@@ -65,17 +92,18 @@ func (s *search) begin(doing string, to float64) {
 
 // present is the moment before which the plan may not change.
 func (s *search) present() int64 {
-	if s.fixed == 0 {
+	if s.fixed == 0 && !s.run.Actual {
 		return 0
 	}
-	return s.plan.Steps[s.fixed-1].At
+	return max(s.now, 0)
 }
 
-// A change is a plan to follow in place of the run's, and the owners who apply some fixes.
+// A change is a plan to follow in place of the run's, and the owners who do their tasks.
 type change struct {
 	plan   *plan.Plan
 	owners []string
-	fixes  []*fix
+	// tasks may also have those of owners who are not asked. It is replaced, never changed.
+	tasks map[string][]task
 }
 
 func (c change) withPlan(p *plan.Plan) change {
@@ -83,47 +111,116 @@ func (c change) withPlan(p *plan.Plan) change {
 	return c
 }
 
-// A trial is a change and its report.
-type trial struct {
-	change
-	manifest *population.Manifest
-	report.Report
+// inputs tells changes apart, by the hashes of their plan and population.
+type inputs struct {
+	plan       string
+	population [sha256.Size]byte
 }
 
-// try rehearses a change, once only. It returns nil if the plan is not allowed or the allowance is spent.
-func (s *search) try(ctx context.Context, c change) (_ *trial, err error) {
+// A trial is a change and how it came out.
+type trial struct {
+	change
+	key      inputs
+	manifest *population.Manifest
+	// own is the report with the run's seed. Report is that or one of the search's bars, whichever is blocked first.
+	own report.Report
+	report.Report
+	// goes counts the other seeds with which it is a go, once they have been tried. See Option.Rough for rough.
+	goes  int
+	rough bool
+}
+
+// try judges a change, once only. It returns nil if the change is not allowed or the allowance is spent.
+func (s *search) try(ctx context.Context, c change) (*trial, error) {
 	if !s.allows(c.plan) {
 		return nil, nil
 	}
-	t := &trial{change: c, manifest: s.manifest}
-	if len(c.owners) > 0 {
-		if t.manifest, err = s.manifest.Mended(c.owners, s.fieldsOf(c)); err != nil {
-			return nil, err
-		}
-	}
-	key := fmt.Sprint(c.plan.Hash(), t.manifest.Hash())
-	if known := s.trials[key]; known != nil {
-		return known, nil
-	}
-	if s.left == 0 {
-		s.cutShort = true
-		return nil, nil
-	}
-	s.scratch.Show(s.to-(s.to-s.from)*float64(s.left)/float64(s.allowance), s.doing)
-	s.left--
-	if t.Report, err = s.scratch.Rehearse(ctx, c.plan, t.manifest, s.run.Seed); err != nil {
+	manifest, err := s.mended(c)
+	if err != nil || manifest == nil {
 		return nil, err
 	}
-	if s.trials[key] = t; s.closest == nil || t.shortfall() < s.closest.shortfall() {
+	t := &trial{change: c, key: inputs{c.plan.Hash(), manifest.Hash()}, manifest: manifest}
+	if known := s.trials[t.key]; known != nil {
+		return known, nil
+	}
+	if _, known := s.reports.Load(rehearsal{t.key, s.run.Seed}); !known {
+		if s.left == 0 {
+			s.cutShort = true
+			return nil, nil
+		}
+		s.scratch.Show(s.to-(s.to-s.from)*float64(s.left)/float64(s.allowance), s.doing)
+		s.left--
+	}
+	if err := s.judge(ctx, t); err != nil {
+		return nil, err
+	}
+	s.trials[t.key] = t
+	if s.bars == nil && (s.closest == nil || shortfall(t.own) < shortfall(s.closest.own)) {
 		s.closest = t
 	}
 	return t, nil
 }
 
-// allows reports whether a plan is valid, and leaves alone what the run has saved.
+// judge fills in a trial's reports.
+func (s *search) judge(ctx context.Context, t *trial) (err error) {
+	if t.own, err = s.rehearse(ctx, t.plan, t.manifest, s.run.Seed); err != nil {
+		return err
+	}
+	t.Report = t.own
+	for _, b := range slices.Backward(s.bars) {
+		other, err := s.rehearse(ctx, t.plan, t.manifest, b.seed)
+		if err != nil {
+			return err
+		}
+		other = cushioned(other, b.cushion)
+		if cmp.Or(cmp.Compare(firstBlocked(other), t.blocked()), cmp.Compare(shortfall(t.Report), shortfall(other))) < 0 {
+			t.Report = other
+		}
+	}
+	return nil
+}
+
+type rehearsal struct {
+	inputs
+	seed uint64
+}
+
+// rehearse is safe for concurrent use, and does each rehearsal once.
+func (s *search) rehearse(ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64) (report.Report, error) {
+	key := rehearsal{inputs{p.Hash(), m.Hash()}, seed}
+	if known, ok := s.reports.Load(key); ok {
+		return known.(report.Report), nil
+	}
+	r, err := s.scratch.Rehearse(ctx, p, m, seed)
+	if err != nil {
+		return r, err
+	}
+	r = ahead(r, s.past)
+	s.reports.Store(key, r)
+	return r, nil
+}
+
+// ahead returns a report as the gate sees it. The phases that are past keep their places, but decide nothing.
+func ahead(r report.Report, past int) report.Report {
+	phases := slices.Clone(r.Phases)
+	r.Phases = phases[past:]
+	r.Decide()
+	for i := range past {
+		phases[i] = report.Phase{Step: phases[i].Step, Decision: report.Go, Sites: phases[i].Sites}
+	}
+	r.Phases = phases
+	return r
+}
+
+// allows reports whether a plan is valid, leaves alone what the run has saved, and moves no step into the past.
 func (s *search) allows(p *plan.Plan) bool {
+	for _, step := range p.Steps[s.fixed:] {
+		if i := s.planned.StepIndex(step.ID); step.At < s.present() && (i < 0 || step.At != s.planned.Steps[i].At) {
+			return false
+		}
+	}
 	if s.fixed > 0 {
-		return plan.CheckAmendment(s.plan, p, s.fixed) == nil
+		return plan.CheckAmendment(s.planned, p, s.fixed) == nil
 	}
 	_, err := p.Validated()
 	return err == nil
@@ -132,50 +229,72 @@ func (s *search) allows(p *plan.Plan) bool {
 // isGo is false for a change that was not rehearsed.
 func (t *trial) isGo() bool { return t != nil && t.Decision == report.Go }
 
-// blocked returns the first phase that is not a go, or -1.
-func (t *trial) blocked() int {
-	return slices.IndexFunc(t.Phases, func(p report.Phase) bool { return p.Decision != report.Go })
+// blocked returns the first phase that is not a go, or the number of phases.
+func (t *trial) blocked() int { return firstBlocked(t.Report) }
+
+func firstBlocked(r report.Report) (phase int) {
+	for phase < len(r.Phases) && r.Phases[phase].Decision == report.Go {
+		phase++
+	}
+	return phase
 }
 
-func (t *trial) breaksRules() bool {
-	return slices.ContainsFunc(t.Phases, func(p report.Phase) bool { return len(p.CheckErrors) > 0 })
+// blockedPhases returns all that are not a go.
+func (t *trial) blockedPhases() (numbers []int) {
+	for number, phase := range t.Phases {
+		if phase.Decision != report.Go {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+func (t *trial) breaksRules() bool { return breaksRules(t.Report) }
+
+func breaksRules(r report.Report) bool {
+	return slices.ContainsFunc(r.Phases, func(p report.Phase) bool { return len(p.CheckErrors) > 0 })
 }
 
 // room is how many more users could fail in a phase that is a go, or else minus how many are too many.
 func room(p report.Phase) int64 {
-	if p.Limit == nil { // It has too many users to add up.
+	if p.Limit == nil { // It is past, or has too many users to add up.
 		return 0
 	}
 	return p.Limit.Margin
 }
 
-// shortfall says how far a trial is from a go: the users too many in its worst phase, or more if it breaks a timing rule.
-func (t *trial) shortfall() (users int64) {
-	for _, p := range t.Phases {
+// shortfall says how far a report is from a go: the users too many in its worst phase, or more if it breaks a timing rule.
+func shortfall(r report.Report) (users int64) {
+	for _, p := range r.Phases {
 		users = max(users, -room(p))
 	}
-	if t.breaksRules() {
+	if breaksRules(r) {
 		users += math.MaxInt64 / 2
 	}
 	return users
 }
 
 // suffers reports whether a phase that is not a go has resolvers with one of the causes.
-func (t *trial) suffers(causes ...string) bool {
+func (t *trial) suffers(causes ...verdict.Cause) bool {
 	return slices.ContainsFunc(t.Phases, func(p report.Phase) bool {
 		return p.Decision != report.Go && hasCause(p, causes)
 	})
 }
 
 // hasCause leaves out the causes that the limits do not count.
-func hasCause(p report.Phase, causes []string) bool {
-	return slices.ContainsFunc(causes, func(cause string) bool {
+func hasCause(p report.Phase, causes []verdict.Cause) bool {
+	return slices.ContainsFunc(causes, func(c verdict.Cause) bool {
+		cause := c.String()
 		return p.Causes[cause]+p.UnknownCauses[cause] > 0 && (p.Limit == nil || !slices.Contains(p.Limit.Except, cause))
 	})
 }
 
 func (s *search) open(ctx context.Context, t *trial) (*records.Run, error) {
-	run, err := s.scratch.Service.Run(ctx, t.Run)
+	return s.openRun(ctx, t.Run)
+}
+
+func (s *search) openRun(ctx context.Context, name string) (*records.Run, error) {
+	run, err := s.scratch.Service.Run(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 var leverNames = map[Lever]string{
 	Owners: "mending owners", Later: "a later schedule", Capacity: "more capacity", Response: "a smaller response", Mixture: "a mixture",
+	Wait: "a checkpoint",
 }
 
 // Outcome says what the search came to.
@@ -17,9 +18,7 @@ func (r *Result) Outcome() string {
 	var text string
 	switch {
 	case r.Decision == report.Go:
-		return "It needs no remedy."
-	case r.Past != "":
-		return fmt.Sprintf("The phase %s is over, and nothing can change it.", r.Past)
+		text = "It needs no remedy."
 	case len(r.Options) == 0:
 		text = fmt.Sprintf("Nothing that was tried in %s makes it a go.", display.Plural(r.Rehearsals, "rehearsal"))
 	default:
@@ -31,6 +30,13 @@ func (r *Result) Outcome() string {
 	}
 	if len(levers) > 0 {
 		text += " Not enough: " + strings.Join(levers, "; ") + "."
+	}
+	if r.Past != "" {
+		text += fmt.Sprintf(" The phase %s was not a go, but it is over: only what lies ahead counts here.", r.Past)
+	}
+	if n := r.Ownerless; n.Resolvers > 0 {
+		text += fmt.Sprintf(" Nobody can be asked about %s in trouble, with %s: find their owners first.",
+			display.Plural(n.Resolvers, "resolver"), display.Plural(n.Users, "user"))
 	}
 	return text
 }
@@ -50,7 +56,11 @@ func (o *Option) Outcome() string {
 	if o.Decision != report.Go {
 		return o.Reason
 	}
-	text := "It is a go in every phase, with a margin of " + display.Plural(o.Margin, "user") + "."
+	text := fmt.Sprintf("It is a go with a margin of %s, and with %d of %d other seeds.",
+		display.Plural(o.Margin, "user"), o.Goes, o.OtherSeeds)
+	if len(o.Asks) > 0 {
+		text += " That rests on promises, each kept on the last day allowed."
+	}
 	if o.Rough {
 		text += " The search stopped at its limit of rehearsals, so a little less may do."
 	}

@@ -1,0 +1,199 @@
+package remedy
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/report"
+)
+
+// An option must be a go on enoughSeeds of the otherSeeds that follow the run's own.
+const otherSeeds, enoughSeeds = 10, 9
+
+const (
+	// firstSeeds are tried first. Most changes that rest on luck show it there.
+	firstSeeds  = 4
+	seedsAtOnce = 4
+	// A margin is safe from chance if its mean is so many standard deviations above zero.
+	safeDeviations = 2.5
+	// A lever searches mostRounds times at most. After each of the first ownRounds it may ask more of the run's own seed.
+	mostRounds, ownRounds = 10, 2
+)
+
+// A bar is a seed with which a change must be a go, and the users that each phase must then have to spare.
+type bar struct {
+	seed    uint64
+	cushion []int64
+}
+
+// luck is how a change fares with other seeds.
+type luck []report.Report
+
+func (l luck) goes() (count int) {
+	for _, r := range l {
+		if r.Decision == report.Go {
+			count++
+		}
+	}
+	return count
+}
+
+// worst returns the report that is farthest from a go, or else has the least to spare in the phases that are not safe.
+func (l luck) worst() report.Report {
+	spare := func(r report.Report) int64 {
+		if r.Decision != report.Go {
+			return -1 - shortfall(r)
+		}
+		least := int64(math.MaxInt64)
+		for phase := range r.Phases {
+			if l.lacking(phase) > 0 {
+				least = min(least, room(r.Phases[phase]))
+			}
+		}
+		return least
+	}
+	return slices.MinFunc(l, func(a, b report.Report) int { return cmp.Compare(spare(a), spare(b)) })
+}
+
+// lacking returns the users by which a phase's margin falls short of being safe from chance.
+func (l luck) lacking(phase int) int64 {
+	var sum, squares float64
+	for _, r := range l {
+		sum += float64(room(r.Phases[phase]))
+	}
+	mean := sum / float64(len(l))
+	for _, r := range l {
+		off := float64(room(r.Phases[phase])) - mean
+		squares += float64(off * off) // The conversions forbid fusing, so that every processor agrees.
+	}
+	return max(int64(math.Ceil(float64(safeDeviations*math.Sqrt(squares/float64(len(l)-1)))-mean)), 0)
+}
+
+// higherBars returns the ways to ask more of a trial's successor, the cheapest first. There is none if it is safe.
+func (l luck) higherBars(t *trial, ownToo bool) (bars []bar) {
+	worst := l.worst()
+	if own := l.cushion(t.own); own != nil && ownToo {
+		bars = append(bars, bar{t.own.Seed, own})
+	}
+	if cushion := l.cushion(worst); cushion != nil {
+		bars = append(bars, bar{worst.Seed, cushion})
+	}
+	if worst.Decision != report.Go {
+		bars = append(bars, bar{seed: worst.Seed})
+	}
+	return bars
+}
+
+// cushion returns the margins that one seed would need for all to be safe from chance, or nil if they are.
+// It asks for half as much again as is lacking, since a search gains more with the seeds that it sees than with others.
+func (l luck) cushion(r report.Report) (cushion []int64) {
+	for i, phase := range r.Phases {
+		if users := l.lacking(i); users > 0 && phase.Limit != nil {
+			if cushion == nil {
+				cushion = make([]int64, len(r.Phases))
+			}
+			cushion[i] = min(room(phase)+users+users/2, phase.Limit.Allowed())
+		}
+	}
+	return cushion
+}
+
+// trySeeds rehearses a trial with other seeds. Unless it is to be thorough, it stops once too many have failed.
+func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, error) {
+	var all luck
+	for _, count := range []int{firstSeeds, otherSeeds - firstSeeds} {
+		batch := make(luck, count)
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(seedsAtOnce)
+		for i := range batch {
+			seed := s.run.Seed + uint64(len(all)+i+1)
+			group.Go(func() (err error) {
+				batch[i], err = s.rehearse(ctx, t.plan, t.manifest, seed)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		all = append(all, batch...)
+		if !thorough && len(all)-all.goes() > otherSeeds-enoughSeeds {
+			break
+		}
+	}
+	return all, nil
+}
+
+// beyondLuck pulls a lever until what it finds holds with other seeds too. It returns nil if nothing does.
+//
+// The least that makes a go with one seed is fitted to that seed's luck, and fails with about half of the others.
+// So the lever is pulled again, for as much more margin as those others show to be needed. Where the run's own
+// seed cannot show that much, the worst of the others must too.
+func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err error) {
+	defer s.holdTo(nil)
+	found, err := s.pull(ctx, l)
+	for round := 0; found != nil && err == nil; round++ {
+		s.scratch.Show(s.to, "trying other seeds")
+		others, failure := s.trySeeds(ctx, found, false)
+		if failure != nil {
+			return nil, failure
+		}
+		found.goes, found.rough = others.goes(), s.cutShort
+		if found.goes >= enoughSeeds && (best == nil || found.goes >= best.goes) {
+			best = found
+		}
+		if round == mostRounds {
+			break
+		}
+		found, err = s.pullHarder(ctx, l, found, others.higherBars(found, round < ownRounds))
+	}
+	return best, err
+}
+
+// pullHarder returns a lever's answer to the first of some bars that it can meet by another change, or nil.
+func (s *search) pullHarder(ctx context.Context, l lever, last *trial, higher []bar) (*trial, error) {
+	met := s.bars
+	for _, b := range higher {
+		s.holdTo(append(slices.Clip(met), b))
+		found, err := s.pull(ctx, l)
+		if err != nil || found != nil && found.key != last.key {
+			return found, err
+		}
+	}
+	return nil, nil
+}
+
+// pull has a lever search from the run as it is, with a new allowance.
+func (s *search) pull(ctx context.Context, l lever) (*trial, error) {
+	s.left, s.cutShort = s.allowance, false
+	from, err := s.try(ctx, change{plan: s.plan})
+	if err != nil || from == nil {
+		return nil, err
+	}
+	return l.search(s, ctx, from)
+}
+
+// holdTo judges every change anew. What has been rehearsed is not rehearsed again.
+func (s *search) holdTo(bars []bar) {
+	s.bars, s.trials = bars, map[inputs]*trial{}
+}
+
+// cushioned returns a report as it would be if each phase's limits were lower by its cushion.
+func cushioned(r report.Report, cushion []int64) report.Report {
+	r.Phases = slices.Clone(r.Phases)
+	for i, users := range cushion {
+		phase := &r.Phases[i]
+		if users <= 0 || phase.Limit == nil {
+			continue
+		}
+		phase.Limit = new(*phase.Limit)
+		phase.Limit.Margin -= users
+		if phase.Limit.Margin < 0 && phase.Decision == report.Go {
+			phase.Decision, r.Decision = report.NoGo, report.NoGo
+		}
+	}
+	return r
+}
