@@ -34,7 +34,7 @@ func (r *Result) Outcome() string {
 	if r.Past != "" {
 		text += fmt.Sprintf(" The phase %s was not a go, but it is over: only what lies ahead counts here.", r.Past)
 	}
-	if n := r.Ownerless; n.Resolvers > 0 {
+	if n := r.Ownerless; n.Resolvers > 0 && len(r.Options) == 0 {
 		text += fmt.Sprintf(" Nobody can be asked about %s in trouble, with %s: find their owners first.",
 			display.Plural(n.Resolvers, "resolver"), display.Plural(n.Users, "user"))
 	}

@@ -99,7 +99,7 @@ func inlineKeys(root *yaml.Node, p *plan.Plan) error {
 type Grid struct {
 	// Dates moves steps. A value is a time as in a plan, or a shift such as +30d.
 	Dates []Axis
-	// Fields sets fields of the plan or, under groups and profiles, of the population.
+	// Fields sets fields of the plan or, under groups, profiles and mends, of the population.
 	Fields []Axis
 	// MoveLater moves the later steps and the plan's end along with a step.
 	MoveLater bool
@@ -149,7 +149,8 @@ func (b *Base) variant(dates, fields []Setting, moveLater bool) (*Variant, error
 }
 
 func (s Setting) ofPopulation() bool {
-	return strings.HasPrefix(s.Name, "groups.") || strings.HasPrefix(s.Name, "profiles.")
+	section, _, within := strings.Cut(s.Name, ".")
+	return within && slices.Contains([]string{"groups", "profiles", "mends"}, section)
 }
 
 func describe(settings []Setting) string {
