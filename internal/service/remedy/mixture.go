@@ -3,6 +3,7 @@ package remedy
 import (
 	"context"
 
+	"halvard.example/rollcall/check"
 	"halvard.example/rollcall/plan"
 )
 
@@ -55,11 +56,24 @@ func (s *search) trim(ctx context.Context, best *trial) (*trial, error) {
 }
 
 // keepingRules delays each step that breaks a timing rule, and those after it, as long as the rule demands.
+// If the plan then ends too soon to show what its last change does, it ends later.
 func (s *search) keepingRules(p *plan.Plan) *plan.Plan {
 	for step := s.fixed; step < len(p.Steps); step++ {
 		if days, ok := s.daysToKeepRules(p, step, step+1, 0); ok {
 			p = delayOf(p, step, days).of(p)
 		}
 	}
+	result, err := check.Plan(p)
+	if err != nil {
+		return p
+	}
+	for _, f := range result.Findings {
+		if f.Rule == endsTooSoon {
+			p = new(*p)
+			p.End = f.Earliest.Unix() - p.Start.Unix()
+		}
+	}
 	return p
 }
+
+const endsTooSoon = "ends-too-soon"

@@ -29,6 +29,8 @@ type Option struct {
 	Moves  []Move  `json:"moves"`
 	// Checkpoint is a step to add, which ends a phase that can no longer be a go.
 	Checkpoint *Checkpoint `json:"checkpoint,omitempty"`
+	// End is the plan's new end, if that moves farther than any step.
+	End time.Time `json:"end,omitzero"`
 	// Days is the farthest that any step moves.
 	Days     int64      `json:"days"`
 	Capacity []Addition `json:"capacity"`
@@ -111,6 +113,9 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 			o.Moves, o.Days = append(o.Moves, Move{step.ID, s.plan.Time(was), s.plan.Time(step.At), days}), max(o.Days, days, -days)
 		}
 	}
+	if t.plan.End > s.planned.End+o.Days*input.Day {
+		o.End = s.plan.Time(t.plan.End)
+	}
 	for _, l := range lanesOf(s.plan) {
 		was := s.lowest(s.plan, l)
 		if is := s.lowest(t.plan, l); is > was {
@@ -141,6 +146,9 @@ func (o *Option) summarise() string {
 			way = "earlier"
 		}
 		parts = append(parts, fmt.Sprintf("take %s %s %s", steps, display.Plural(max(m.Days, -m.Days), "day"), way))
+	}
+	if !o.End.IsZero() {
+		parts = append(parts, "let the plan run until "+display.Time(o.End))
 	}
 	var added int64
 	sites := map[string]bool{}

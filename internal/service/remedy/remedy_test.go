@@ -51,15 +51,20 @@ func TestOptions(t *testing.T) {
 			"later: Take switch and what follows 2 days later.", ""},
 		{"a timing rule and a stale key", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: stuck, count: 3, updates: manual}]",
 			"mixture: Mend the resolvers of 1 owner by 2027-05-12, and take switch and what follows 2 days later.", "stuck"},
+		{"a plan that ends too soon", strings.Replace(limited, "end: 120d", "end: 81d", 1), "groups: [{name: sound, count: 3}]",
+			"mixture: Let the plan run until 2027-06-22.", ""},
 		{"no one lever is enough", limited + starved, stormAndStale,
 			"mixture: Mend the resolvers of 1 owner by 2027-05-30, and add 18 a second to the capacity of 1 site.", "bank"},
 	} {
-		result := find(t, c.plan, groups(c.population))
-		if got := summaries(result); got != c.want {
-			t.Errorf("%s:\n got %s\nwant %s", c.name, got, c.want)
-		} else if got != "" && strings.Join(names(result.Options[0].Owners), " ") != c.owners {
-			t.Errorf("%s: the owners are %q, want %s", c.name, names(result.Options[0].Owners), c.owners)
-		}
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			result := find(t, c.plan, groups(c.population))
+			if got := summaries(result); got != c.want {
+				t.Errorf("got %s\nwant %s", got, c.want)
+			} else if got != "" && strings.Join(names(result.Options[0].Owners), " ") != c.owners {
+				t.Errorf("the owners are %q, want %s", names(result.Options[0].Owners), c.owners)
+			}
+		})
 	}
 }
 
