@@ -83,7 +83,8 @@ func (r *Resolver) openEntry() {
 // noteAnswer is called before the resolver acts on a reply from the root.
 func (r *Resolver) noteAnswer(kind Event, now int64, stage Stage) {
 	end, c := &r.outcomes[kind], &r.cache
-	a := answer{kind: kind, got: true, heeded: !c.bogus(), first: !c.filled || c.trouble != verdict.NoCause}
+	a := answer{kind: kind, got: true, first: !c.filled || c.trouble != verdict.NoCause}
+	a.heeded = !c.bogus() || r.entry.answer.heeded // One event may start it twice.
 	if stage == Trying {
 		a.slip, a.drawn = slip{now - end.began, end.site, end.overTCP}, end.drawn
 	} else {
@@ -100,7 +101,7 @@ func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
 		e.demand, e.since = demand, now
 	}
 	if e.demand.Class != e.spell.Class || !r.keepsRhythm(event, now, before) {
-		r.tellSpell(now)
+		r.tellSpell(now, event == Refetch && before[Probe].Due > now)
 		r.openSpell(now)
 		r.Consulted.NewSpell = true
 	}
@@ -110,7 +111,7 @@ func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
 func (r *Resolver) closeEntry(end int64) {
 	if r.entry.counted {
 		r.tellDemand(end)
-		r.tellSpell(end)
+		r.tellSpell(end, false)
 	}
 }
 
@@ -120,10 +121,14 @@ func (r *Resolver) tellDemand(now int64) {
 	}
 }
 
-func (r *Resolver) tellSpell(now int64) {
+// tellSpell ends the spell. If probed is set, any probe that it foretold for this very second has been made.
+func (r *Resolver) tellSpell(now int64, probed bool) {
 	s := &r.entry.spell
 	if s.Tries > 0 && (s.Period > 0 || s.Opening.Way != 0) {
 		s.To, s.Runs[0].End, s.Runs[1].End = max(now, s.From+1), now, now
+		if probes := &s.Runs[1]; probed && probes.Period > 0 && (now-probes.First)%probes.Period == 0 {
+			s.To, probes.End = now+1, now+1
+		}
 		r.Counter.Spell(&r.entry.member, s)
 	}
 }

@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -56,7 +57,7 @@ type Unheeded struct {
 // Unheeded returns what the resolver sends of those, and by which route, for as long as its State stays as it is.
 func (r *Resolver) Unheeded() (route *overload.Route, u Unheeded) {
 	forwards := len(r.Upstreams) > 0 && !r.forwarding.fallenBack
-	if !r.life.on || r.life.crashed || forwards {
+	if !r.life.on || r.life.crashed || forwards || r.behaviour.Validation == population.Off {
 		return &r.route, u
 	}
 	b, p := r.behaviour, r.profile

@@ -1,0 +1,25 @@
+package resolver
+
+import "halvard.example/rollcall/population"
+
+// StepAndListen is Step for a resolver without caches. It also tells which site's reply it acted on, if any.
+// It goes by the rules' own state, and by nothing that they note for a Counter.
+func (r *Resolver) StepAndListen() (site uint8, heeded bool) {
+	before := *r
+	// A copy that has seen no set shows whether one arrives. But it is not mended, since that goes by the last one.
+	watch := *r
+	watch.seen, watch.Account = NoSet, nil
+	watch.entry.counted = false
+	watch.Step()
+
+	event := r.Step()
+	mended := r.repairs > before.repairs || r.refreshes > before.refreshes
+	arrived := watch.seen != NoSet || mended && r.starts > before.starts && r.cache.held
+	site = r.route.Home
+	if event < Fetches && before.Timers.Fetch[event].Stage == Trying {
+		site = r.outcomes[event].site
+	}
+	// The replies to one that rejects them all are part of its flood.
+	floods := before.cache.bogus() && r.cache.bogus() && before.life.on
+	return site, arrived && !floods && r.behaviour.Validation != population.Off
+}
