@@ -20,7 +20,8 @@ func whereWritten(file string, line int) string {
 	return fmt.Sprintf("at %s:%d", file, line)
 }
 
-// Extend returns what Combine would make of the roster's own files and some more. Its rows are taken as they are stored.
+// Extend returns what Combine would make of the roster's own files and some more.
+// Its rows are taken as they are stored.
 func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, error) {
 	to := newReader(append([]Source{{Name: storedName}}, sources...)...)
 	to.files = []string{storedName}

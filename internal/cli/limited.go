@@ -41,7 +41,8 @@ func limited[T any](ctx context.Context, a *app, doing string, work func(context
 	})
 	switch {
 	case errors.Is(err, memory.ErrTooLarge):
-		err = fault.Refusedf("stopped while %s: %w", doing, err).WithFix("raise the budget, or use a smaller population")
+		err = fault.Refusedf("stopped while %s: %w", doing, err).
+			WithFix("raise the budget, or use a smaller population")
 	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		err = fault.Unavailablef("time ran out after %v, while %s", a.timeout, doing).WithFix("give a longer --timeout")
 	}

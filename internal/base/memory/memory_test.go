@@ -70,7 +70,8 @@ func TestJobsThatFitOneByOneTakeTurnsByUrgencyAndAge(t *testing.T) {
 		ended := make(chan int, 5)
 		for id, priority := range []int{1, 1, 0, 1, 1} {
 			go func() {
-				if tried, err := m.do(Job{ID: id, Priority: priority}, 4, 15, time.Minute); err != nil || slices.Min(tried) != 4 {
+				tried, err := m.do(Job{ID: id, Priority: priority}, 4, 15, time.Minute)
+				if err != nil || slices.Min(tried) != 4 {
 					t.Errorf("job %d was tried on %v: %v", id, tried, err)
 				}
 				ended <- id

@@ -40,7 +40,8 @@ func (g Guard) locateFolder(path string) (target string, earlier []item, err err
 	}
 	if foreign != "" {
 		return "", nil, fault.BadInputf(
-			"this folder holds %s, which this command did not write or which has changed since, and is left as it is", foreign,
+			"this folder holds %s, which this command did not write or which has changed since, and is left as it is",
+			foreign,
 		).At(path, 0).WithFix("name a new one, or move that away")
 	}
 	return target, earlier, nil
