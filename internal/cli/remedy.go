@@ -61,7 +61,7 @@ func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) e
 	}
 	err = a.print(result, func(s *screen) {
 		drawRemedy(s, result, dir)
-		a.suggest(s, afterRemedy(result, dir)...)
+		a.suggest(s, afterRemedy(result)...)
 	})
 	if err == nil && result.Decision != report.Go && len(result.Options) == 0 {
 		return fault.Refusedf("nothing that was tried makes run %s a go", result.Run)
@@ -140,14 +140,9 @@ func drawChosenOwners(s *screen, owners []remedy.Owner, counted string) {
 	}
 }
 
-func afterRemedy(result *remedy.Result, dir string) (next []suggestion) {
+func afterRemedy(result *remedy.Result) (next []suggestion) {
 	for _, o := range result.Options {
-		path := func(file int) string { return filepath.Join(dir, o.Folder, o.Files[file].Name) }
-		words := []string{"rehearse", path(0), "--population", path(1), "--seed", fmt.Sprint(result.Seed)}
-		if result.Actual {
-			words = []string{"amend", result.Run, path(0), "--population", path(1)}
-		}
-		next = append(next, try("option "+o.Folder, words...))
+		next = append(next, try("option "+o.Folder, result.Next(o)...))
 	}
 	return append(next, try("which guesses it rests on", "sensitivity", result.Run))
 }

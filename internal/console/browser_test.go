@@ -144,6 +144,7 @@ func TestInBrowser(t *testing.T) {
 		"one name, one meaning":      figuresHaveOneName,
 		"a deleted run":              deletedRunSaysSo,
 		"a cancelled run":            cancelledRunSaysSo,
+		"asks and commands":          remediesSayWhoAndHow,
 		"a step that needs a reason": gateIsAnnounced,
 		"a breach":                   breachIsDrawnWhole,
 		"an owner's row":             ownersRowAgreesWithItsStory,

@@ -12,7 +12,6 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/service/remedy"
 	"halvard.example/rollcall/internal/sim/story"
 )
 
@@ -73,21 +72,23 @@ func parse(live bool) func() *template.Template {
 			"styleSheet": styleSheet,
 			"script":     func() template.JS { return script },
 
-			"count":     display.Count[int64],
-			"plural":    display.Plural[int64],
-			"several":   display.Plural[int],
-			"percent":   display.Percent,
-			"share":     input.FormatShare,
-			"duration":  display.Duration,
-			"date":      display.Time,
-			"moment":    func(t time.Time) string { return t.UTC().Format(time.DateTime) },
-			"argument":  display.Argument,
-			"join":      strings.Join,
-			"splitCode": splitCode,
-			"odd":       func(n int) bool { return n%2 == 1 },
-			"abridge":   story.Abridge,
-			"first":     display.First[remedy.Owner],
-			"add":       func(a, b int) int { return a + b },
+			"count":       display.Count[int64],
+			"plural":      display.Plural[int64],
+			"several":     display.Plural[int],
+			"percent":     display.Percent,
+			"share":       input.FormatShare,
+			"duration":    display.Duration,
+			"date":        display.Time,
+			"moment":      func(t time.Time) string { return t.UTC().Format(time.DateTime) },
+			"argument":    display.Argument,
+			"join":        strings.Join,
+			"splitCode":   splitCode,
+			"odd":         func(n int) bool { return n%2 == 1 },
+			"abridge":     story.Abridge,
+			"first":       display.First[askedOwner],
+			"ownersAsked": ownersAsked,
+			"command":     command,
+			"add":         func(a, b int) int { return a + b },
 		}).ParseFS(files, "web/*.html"))
 	})
 }

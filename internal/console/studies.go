@@ -32,6 +32,33 @@ func loadStudies(ctx context.Context, svc service.Service, v *view) (s studies, 
 	return s, err
 }
 
+// An askedOwner is an owner, and what an option asks of them.
+type askedOwner struct {
+	remedy.Owner
+	Asks []remedy.Ask
+}
+
+// ownersAsked gives no asks if the option is nil.
+func ownersAsked(owners []remedy.Owner, option *remedy.Option) []askedOwner {
+	asked := make([]askedOwner, len(owners))
+	for i, owner := range owners {
+		asked[i].Owner = owner
+		if option != nil {
+			asked[i].Asks = option.AsksOf(owner.Name)
+		}
+	}
+	return asked
+}
+
+// command writes arguments as a line that a shell takes as it is.
+func command(arguments []string) string {
+	line := "rollcall"
+	for _, argument := range arguments {
+		line += " " + display.Argument(argument)
+	}
+	return line
+}
+
 // A tornado draws each assumption as two bars from the run's own worst minute, on one scale.
 type tornado struct {
 	*sensitivity.Result

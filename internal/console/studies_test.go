@@ -55,6 +55,36 @@ func remediesAppear(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	demand(t, "after an amendment", b.text(), "None have been sought for the run as it stands")
 }
 
+// The bank must add the new key, and the cloud must let TCP through.
+func remediesSayWhoAndHow(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	const population = `groups:
+  - {name: modern, count: 1, users: 70}
+  - {name: stuck, count: 15, owner: bank, updates: manual}
+  - {name: walled, count: 15, owner: cloud, tcp: false}`
+	rehearse(t, cluster, "first", limited, population)
+	recordReal(t, cluster, limited, population)
+	address := serve(t, cluster)
+	for name, want := range map[string]string{
+		"first": "rollcall rehearse 'my options/1/plan.yaml' --population 'my options/1/population.yaml' --seed 4711",
+		"real":  "rollcall amend real 'my options/1/plan.yaml' --population 'my options/1/population.yaml'",
+	} {
+		studied, scratch := must.Have(cluster.Run(t.Context(), name)), scratchOn(cluster)
+		result := must.Have(remedy.Find(t.Context(), scratch, studied, remedy.Query{}))
+		result.Output = "my options"
+		keep(t, scratch, studied, remedy.Study, result)
+		b.do(chromedp.Navigate(address + link("remedy", "run", name)))
+		demand(t, name, b.texts(".next")[0], want)
+		for _, row := range b.texts(".option:first-of-type .asked tbody tr") {
+			bank := strings.HasPrefix(row, "bank")
+			if strings.Contains(row, "K2") != bank || strings.Contains(row, "TCP") == bank {
+				t.Errorf("%s has the row %q, want the key for the bank alone and TCP for the cloud alone", name, row)
+			}
+		}
+		demand(t, name, b.within(".option:first-of-type .asked tbody th"), "bank", "cloud")
+		b.fits(name)
+	}
+}
+
 func tornadoAppears(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	first := rehearse(t, cluster, "first", limited,
 		"groups: [{name: router, count: 500, updates: package, loss: 0.1%, installs: {at: 5d, anchors: [K1, K2], share: 93%}}]")

@@ -53,7 +53,10 @@ func sizeTile(steps []step) tile {
 	largest := s.ResponseBytes
 	t := tile{"good", "Largest response", display.Count(largest), "bytes, within " + display.Count(check.CommonBuffer)}
 	if largest > check.CommonBuffer {
-		t.Class, t.Note = "warn", "bytes, over "+display.Count(check.CommonBuffer)+", in "+s.Name()
+		t.Class, t.Note = "warn", "bytes, over "+display.Count(check.CommonBuffer)
+	}
+	if s.Forecast {
+		t.Note += " (forecast)"
 	}
 	return t
 }

@@ -64,11 +64,11 @@ type Ask struct {
 	Owners []string `json:"owners"`
 }
 
-// AsksOf returns what an option asks of one owner.
+// AsksOf returns what an option asks of one owner. In a study kept by an earlier release, every ask is for all.
 func (o *Option) AsksOf(owner string) []Ask {
 	return slices.DeleteFunc(slices.Clone(o.Asks), func(a Ask) bool {
 		_, asked := slices.BinarySearch(a.Owners, owner)
-		return !asked
+		return !asked && a.Owners != nil
 	})
 }
 
