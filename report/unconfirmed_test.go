@@ -32,7 +32,7 @@ func TestUnconfirmedLoadTurnsOnlyAGo(t *testing.T) {
 		{"lasting overload leaves a no-go alone", lasting, 11, overload, "no-go no-go no-go "},
 	} {
 		w := newWorld("2027-01-01", "10d", "12d", "20d", "{users_failing: 1%}")
-		findings := []report.Unconfirmed{{Kind: c.kind, Site: "a", Transport: "udp", At: w.Time(11 * day), Seconds: day}}
+		findings := []report.Unconfirmed{{Kind: c.kind, At: w.Time(11 * day), Seconds: day}}
 		members := []member{failing(c.users, failure(0, 20*day, c.cause)), failing(1000 - c.users)}
 		got := ""
 		for i, frame := range w.frames {
@@ -52,9 +52,10 @@ func TestUnconfirmedLoadTurnsOnlyAGo(t *testing.T) {
 func TestTheReasonNamesTheEarliestUnconfirmedLoad(t *testing.T) {
 	w := newWorld("2027-01-01", "10d", "12d", "20d", "{users_failing: 1%}")
 	first := report.Unconfirmed{
-		Kind: report.OverCapacity, Site: "islands", Transport: "tcp", At: w.Time(3725), Seconds: 8, Served: 1817, Capacity: 128,
+		Kind: report.OverCapacity, Site: "islands", Transport: "tcp",
+		At: w.Time(3725), Seconds: 8, Served: 1817, Capacity: 128,
 	}
-	later := report.Unconfirmed{Kind: report.OverCapacity, Site: "north", Transport: "udp", At: w.Time(9000), Seconds: 1}
+	later := report.Unconfirmed{Kind: report.OverCapacity, Site: "north", At: w.Time(9000), Seconds: 1}
 	healthy := []member{failing(1000)}
 	p := w.judge(1, healthy...)
 	w.frames[1].Confirm(&p, w.tally(1, healthy), []report.Unconfirmed{later, first})

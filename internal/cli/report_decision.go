@@ -60,7 +60,8 @@ func (v reportView) limits() {
 				rows = append(rows, []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", "", decisionCell(p.Decision)})
 				continue
 			} else if p.Unconfirmed != nil && l.Margin >= 0 {
-				rows = append(rows, []any{p.Step, "load not confirmed", display.Time(p.Unconfirmed.At), "", "", "", decisionCell(p.Decision)})
+				at := display.Time(p.Unconfirmed.At)
+				rows = append(rows, []any{p.Step, "load not confirmed", at, "", "", "", decisionCell(p.Decision)})
 				continue
 			}
 			rows = append(rows, []any{

@@ -10,7 +10,8 @@ import (
 )
 
 // Check compares what a Served has counted with each site's capacity. For each transport of each site, it returns the
-// first window in which the site served more than chance can explain. Then the shares were too hopeful.
+// worst window of the first stretch in which the site served more than chance can explain. Then the shares were too
+// hopeful.
 //
 // It also counts each other candidate of the opaque resolvers in place of the first.
 func Check(ctx context.Context, calendar *Calendar, shares *Shares, count *Count) ([]report.Unconfirmed, error) {

@@ -58,14 +58,21 @@ func TestCheckFindsWhatWasServedOverTheCapacity(t *testing.T) {
 		{"a burst", hundred, crowd{count: 1000, class: once, starts: from(hour, 1)}, "over-capacity udp 1 10"},
 		{"the same over ten seconds", hundred, crowd{count: 1000, class: once, starts: from(hour, 10)}, ""},
 		{"full for two days", hundred, crowd{count: 360_000, class: hourly, starts: from(0, hour)}, ""},
-		{"too full", "udp_per_second: 50", crowd{count: 360_000, class: hourly, starts: from(0, hour)}, "over-capacity udp 0 2"},
-		{"an echo meets less capacity", lowered, crowd{count: 100, class: hourly, starts: from(60, 1)}, "over-capacity udp 24 10"},
-		{"so does a cycle", lowered, crowd{count: 100, class: once, starts: from(hour, 1), every: day}, "over-capacity udp 25 10"},
-		{"large replies need TCP", "tcp_per_second: 100", crowd{count: 500, class: truncated, starts: from(hour, 1)}, "over-capacity tcp 1 5"},
+		{"too full for an hour", "udp_per_second: 50",
+			crowd{count: 360_000, class: once, starts: from(0, hour)}, "over-capacity udp 0 2"},
+		{"an echo meets less capacity", lowered,
+			crowd{count: 100, class: hourly, starts: from(60, 1)}, "over-capacity udp 24 10"},
+		{"so does a cycle", lowered,
+			crowd{count: 100, class: once, starts: from(hour, 1), every: day}, "over-capacity udp 25 10"},
+		{"large replies need TCP", "tcp_per_second: 100",
+			crowd{count: 500, class: truncated, starts: from(hour, 1)}, "over-capacity tcp 1 5"},
 		{"small ones do not", "tcp_per_second: 100", crowd{count: 500, class: once, starts: from(hour, 1)}, ""},
-		{"a flood", hundred, crowd{count: 300, class: flooding, starts: from(day, 1), flood: overload.PerSecond}, "over-capacity udp 24 3"},
-		{"a flood that fits", hundred, crowd{count: 100, class: flooding, starts: from(day, 1), flood: overload.PerSecond}, ""},
-		{"a second candidate", hundred, crowd{count: 1000, class: once, starts: from(hour, 1), candidate: 1}, "other-candidate udp 1 0"},
+		{"a flood", hundred,
+			crowd{count: 300, class: flooding, starts: from(day, 1), flood: overload.PerSecond}, "over-capacity udp 24 3"},
+		{"a flood that fits", hundred,
+			crowd{count: 100, class: flooding, starts: from(day, 1), flood: overload.PerSecond}, ""},
+		{"a second candidate", hundred,
+			crowd{count: 1000, class: once, starts: from(hour, 1), candidate: 1}, "other-candidate udp 1 0"},
 		{"a sample of two million", "udp_per_second: 100000",
 			crowd{count: 2_000_000, class: once, starts: from(hour, 5)}, "over-capacity udp 1 4"},
 		{"that fit", "udp_per_second: 100000", crowd{count: 2_000_000, class: hourly, starts: from(hour, 20)}, ""},
@@ -76,7 +83,8 @@ func TestCheckFindsWhatWasServedOverTheCapacity(t *testing.T) {
 		var got []string
 		for _, u := range must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count)) {
 			at := (u.At.Unix() - calendar.Start.Unix()) / hour
-			got = append(got, fmt.Sprintf("%s %s %d %.0f", u.Kind, u.Transport, at, float64(u.Served)/float64(max(u.Capacity, 1))))
+			times := float64(u.Served) / float64(max(u.Capacity, 1))
+			got = append(got, fmt.Sprintf("%s %s %d %.0f", u.Kind, u.Transport, at, times))
 		}
 		if strings.Join(got, ", ") != c.want {
 			t.Errorf("%s: got %q, want %q", c.why, got, c.want)

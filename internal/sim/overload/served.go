@@ -133,8 +133,8 @@ func (w *spellWriter) opening() {
 }
 
 func (w *spellWriter) run(run Run, span keyset.Span) {
-	run, any := run.within(span)
-	if !any {
+	run, some := run.within(span)
+	if !some {
 		return
 	}
 	last := run.End - 1 - (run.End-1-run.First)%run.Period

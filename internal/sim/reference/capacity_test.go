@@ -18,11 +18,18 @@ func named(name string) trial {
 	return trials[slices.IndexFunc(trials, func(c trial) bool { return c.name == name })]
 }
 
-// playedQueries returns those of the whole plan, by site.
-func playedQueries(t *testing.T, timeline *keyset.Timeline, roster *population.Roster) [][keyset.Transports]reference.Queries {
+func play(t *testing.T, timeline *keyset.Timeline, roster *population.Roster, how reference.Play) *reference.Yardstick {
 	t.Helper()
-	sums := make([][keyset.Transports]reference.Queries, len(timeline.Sites))
-	for _, sites := range must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, reference.Play{Seed: 1})).Queries {
+	return must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, how))
+}
+
+type siteQueries = [keyset.Transports]reference.Queries
+
+// playedQueries returns those of the whole plan, by site.
+func playedQueries(t *testing.T, timeline *keyset.Timeline, roster *population.Roster) []siteQueries {
+	t.Helper()
+	sums := make([]siteQueries, len(timeline.Sites))
+	for _, sites := range play(t, timeline, roster, reference.Play{Seed: 1}).Queries {
 		for site, transports := range sites {
 			for transport, q := range transports {
 				sum := &sums[site][transport]

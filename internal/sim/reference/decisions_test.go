@@ -17,7 +17,7 @@ import (
 var (
 	cases     = flag.Uint64("cases", 12, "random inputs whose decisions are compared")
 	firstCase = flag.Uint64("first-case", 1, "seed of the first random input")
-	write     = flag.String("write", "", "folder that gets each random input's plan.yaml and population.yaml, under its seed")
+	write     = flag.String("write", "", "folder that gets the files of each random input, under its seed")
 	all       = flag.Bool("all", false, "play every staged case, and not only a few")
 )
 
@@ -53,7 +53,9 @@ func TestKnownStormsAreNoGo(t *testing.T) {
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			read := func(file string) string { return string(must.Have(os.ReadFile(filepath.Join("testdata", name, file)))) }
+			read := func(file string) string {
+				return string(must.Have(os.ReadFile(filepath.Join("testdata", name, file))))
+			}
 			c := newContest(t.Context(), inputs{read("plan.yaml"), read("population.yaml")}, 1)
 			examine(t, c, c.hopeful())
 			if decision(c.played) != report.NoGo {
@@ -153,7 +155,8 @@ func (s *score) sumUp(t *testing.T) {
 	}
 	line("a false go in some phase", s.falseGo)
 	line("a go that is within the spread between seeds", s.byChance)
-	line(fmt.Sprintf("undecided, %.1f%% of the rightful goes", 100*float64(len(s.undecided))/float64(rightful)), s.undecided)
+	percent := 100 * float64(len(s.undecided)) / float64(rightful)
+	line(fmt.Sprintf("undecided, %.1f%% of the rightful goes", percent), s.undecided)
 	line("no-go for a rightful go", s.gloomy)
 	line("needed is not enough", s.shortfall)
 	if n := len(s.ratios); n > 0 {

@@ -33,7 +33,9 @@ func generate(seed uint64) inputs {
 	return inputs{g.plan(), g.population()}
 }
 
-var ttls = []int64{5 * input.Minute, 20 * input.Minute, input.Hour, input.Hour, 2 * input.Hour, 6 * input.Hour, input.Day}
+var ttls = []int64{
+	5 * input.Minute, 20 * input.Minute, input.Hour, input.Hour, 2 * input.Hour, 6 * input.Hour, input.Day,
+}
 
 func oneOf[T any](g generator, options ...T) T { return options[g.IntN(len(options))] }
 
@@ -162,7 +164,8 @@ func (g generator) population() string {
 			oneOf(g, "1", "1", "3", "10", "{uniform: [1, 40]}", "200"), g.software(),
 			g.anchors(), g.restarts(), g.path(), g.clock())
 		if cached && (i == 0 || g.IntN(2) == 0) {
-			text += ", upstream: " + oneOf(g, "cache", "cache", "[cache, cache]") + g.sometimes(60, ", forward_first: true")
+			text += ", upstream: " + oneOf(g, "cache", "cache", "[cache, cache]")
+			text += g.sometimes(60, ", forward_first: true")
 		}
 		text += "}\n"
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/keyset"
 )
@@ -25,7 +24,8 @@ func TestTheYardsticksLoadsWorkedOutByHand(t *testing.T) {
 		want      []float64
 	}{
 		{"600 resolvers fetch once a minute", one, "count: 600, " + static + "software: powerdns", 0, list(10.0)},
-		{"a lost reply is asked for again", one, "count: 600, loss: 20%, " + static + "software: bind", 0, list(10 / 0.8)},
+		{"a lost reply is asked for again", one,
+			"count: 600, loss: 20%, " + static + "software: bind", 0, list(10 / 0.8)},
 		{"an idle resolver keeps its pace of 4 tries in 68 s", oneSite(0),
 			"count: 680, users: 1, " + static + "software: powerdns", 0, list(40.0)},
 		{"a busy one asks for each user every 5 minutes", oneSite(0),
@@ -34,7 +34,8 @@ func TestTheYardsticksLoadsWorkedOutByHand(t *testing.T) {
 			"count: 10, users: 1000000, " + static + "software: powerdns", 0, list(500.0)},
 		{"five tries go to home, the other site, and round again", list("name: a, share: 85%", "name: b, share: 15%"),
 			"count: 6000, " + lacksKey + "software: unbound", 0, list(85.0*3+15*2, 85*2+15*3)},
-		{"none goes to a site without a share", three, "count: 60, " + lacksKey + "software: unbound", 0, list(5.0, 0, 0)},
+		{"none goes to a site without a share", three,
+			"count: 60, " + lacksKey + "software: unbound", 0, list(5.0, 0, 0)},
 		{"nor leaves the only site in reach", list("name: a", "name: b"),
 			"count: 60, site: b, " + lacksKey + "software: unbound", 0, list(0, 5.0)},
 		{"those for a site that is out go elsewhere", list("name: a", "name: b, outages: [{from: 0s, for: 2h}]"),
@@ -44,8 +45,8 @@ func TestTheYardsticksLoadsWorkedOutByHand(t *testing.T) {
 		{"or only the second", one, opaque, 1, list(30.0)},
 	} {
 		timeline, roster := trial{ttl: "1m", end: "2h", sites: c.sites, groups: list(c.group)}.bind(t, 1)
-		play := reference.Play{Seed: 1, Candidate: c.candidate}
-		for site, q := range must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, play)).Queries[1] {
+		how := reference.Play{Seed: 1, Candidate: c.candidate}
+		for site, q := range play(t, timeline, roster, how).Queries[1] {
 			got, want := float64(q[keyset.UDP].Offered)/float64(input.Hour)/float64(*scale), c.want[site]
 			if math.Abs(got-want) > want/50 {
 				t.Errorf("%s: site %d is offered %.2f a second, want %.2f", c.why, site, got, want)
@@ -79,7 +80,7 @@ func TestABusyResolverStopsAskingOnceItIsAnswered(t *testing.T) {
 	c := trial{ttl: "10m", end: "2h", sites: list("name: a, udp_per_second: 100, outages: [{from: 30m, for: 30m}]"),
 		groups: list("count: 100, users: 15000, " + static + "software: powerdns")}
 	timeline, roster := c.bind(t, 1)
-	q := must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, reference.Play{})).Queries[1][0][keyset.UDP]
+	q := play(t, timeline, roster, reference.Play{}).Queries[1][0][keyset.UDP]
 	if rush := int64(*scale) * 100 * 50; q.MostOffered < rush*9/10 || q.BusiestAt != input.Hour || q.Offered > 2*rush {
 		t.Errorf("after the outage: %+v", q)
 	}
@@ -90,7 +91,7 @@ func TestACandidateWithoutLoadStillMeetsTheOverload(t *testing.T) {
 	const group = "count: 2000, anchors: [K2], software: powerdns, " + pushed
 	failing := func(group string) (fails, unknown float64) {
 		timeline, roster := trial{ttl: "12h", end: "3h", sites: oneSite(80), groups: list(group)}.bind(t, 1)
-		for _, records := range must.Have(reference.PlayEveryQuery(t.Context(), timeline, roster, reference.Play{})).Records {
+		for _, records := range play(t, timeline, roster, reference.Play{}).Records {
 			fails += float64(count(records[1].Cause.IsFailure()))
 			unknown += float64(count(records[1].Cause.IsUnknown()))
 		}
