@@ -32,16 +32,16 @@ func forbid(t *testing.T, where, text string, unwanted ...string) {
 	}
 }
 
-// recordReal registers a real rollover, of which no step has been taken.
-func recordReal(t *testing.T, cluster *servicetest.Cluster, plan, population string) {
+// recordReal registers a real rollover of the limited plan, of which no step has been taken.
+func recordReal(t *testing.T, cluster *servicetest.Cluster, population string) {
 	t.Helper()
-	register(t, cluster, service.RehearseRequest{Run: "real", Actual: true}, plan, population)
+	register(t, cluster, service.RehearseRequest{Run: "real", Actual: true}, limited, population)
 	cluster.Compute(t, "real")
 }
 
 // Nobody is in trouble yet, and the bank's resolvers will fail at the switch.
 func forecastIsMarked(t *testing.T, b tab, cluster *servicetest.Cluster) {
-	recordReal(t, cluster, limited, servicetest.Population)
+	recordReal(t, cluster, servicetest.Population)
 	address := serve(t, cluster)
 	overview := func(where string) {
 		demand(t, where, b.texts(".banner")[0], "Forecast: No-go at switch")
@@ -141,7 +141,7 @@ func unknownIsNotSound(t *testing.T, b tab, cluster *servicetest.Cluster) {
 func runsNameTheDecidingStep(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	rehearse(t, cluster, "early", limited, servicetest.Population)
 	rehearse(t, cluster, "unlimited", servicetest.Plan, servicetest.Population)
-	recordReal(t, cluster, limited, servicetest.Population)
+	recordReal(t, cluster, servicetest.Population)
 	for _, name := range []string{"real-forecast-0a1b2c3d", "real-forecast"} {
 		must.Have(cluster.Branch(t.Context(),
 			service.BranchRequest{Run: "real", At: "publish", Name: name, Rehearse: true}))
@@ -180,6 +180,13 @@ func marginHasOneArithmetic(t *testing.T, b tab, cluster *servicetest.Cluster) {
 }
 
 func basisStandsByTheDecision(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	const mends = "mends: [{owners: [bank], from: 30d, add_keys: [K2]}]"
+	rehearse(t, cluster, "mended", limited, servicetest.Population+mends)
+	b.do(chromedp.Navigate(serve(t, cluster)))
+	demand(t, "the list", b.within(`[data-label="Decision"]`), "go", "rests on promises")
+	b.follow(chromedp.Click(chromedp.CSS("tbody a")))
+	demand(t, "the mended run", b.within("#decision.good + #caveats"), "promise")
+
 	rehearse(t, cluster, "first", limited, "groups: [{name: modern, count: 5}]")
 	basis := report.Basis{Promised: true, Assumptions: []string{"5 hosts are taken to have <u>one</u> user each."}}
 	staged := stagedService{Service: cluster, basis: basis}
@@ -190,7 +197,7 @@ func basisStandsByTheDecision(t *testing.T, b tab, cluster *servicetest.Cluster)
 }
 
 func gateIsAnnounced(t *testing.T, b tab, cluster *servicetest.Cluster) {
-	recordReal(t, cluster, limited, servicetest.Population)
+	recordReal(t, cluster, servicetest.Population)
 	address := serve(t, cluster)
 	for i, step := range []string{"publish", "switch"} {
 		b.do(chromedp.Navigate(address + "run?run=real"))

@@ -52,11 +52,11 @@ func ownersAsked(owners []remedy.Owner, option *remedy.Option) []askedOwner {
 
 // command writes arguments as a line that a shell takes as it is.
 func command(arguments []string) string {
-	line := "rollcall"
+	words := []string{"rollcall"}
 	for _, argument := range arguments {
-		line += " " + display.Argument(argument)
+		words = append(words, display.Argument(argument))
 	}
-	return line
+	return strings.Join(words, " ")
 }
 
 // A tornado draws each assumption as two bars from the run's own worst minute, on one scale.

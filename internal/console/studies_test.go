@@ -62,7 +62,7 @@ func remediesSayWhoAndHow(t *testing.T, b tab, cluster *servicetest.Cluster) {
   - {name: stuck, count: 15, owner: bank, updates: manual}
   - {name: walled, count: 15, owner: cloud, tcp: false}`
 	rehearse(t, cluster, "first", limited, population)
-	recordReal(t, cluster, limited, population)
+	recordReal(t, cluster, population)
 	address := serve(t, cluster)
 	for name, want := range map[string]string{
 		"first": "rollcall rehearse 'my options/1/plan.yaml' --population 'my options/1/population.yaml' --seed 4711",
