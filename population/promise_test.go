@@ -33,7 +33,7 @@ func TestALaterObservationOutranksAPromise(t *testing.T) {
 	}
 	same(t, population.Promises{Owners: []string{"port"}, Resolvers: 2, Users: 11, From: 20 * day},
 		must.Have(roster.Promises()))
-	same(t, int64(25*day), must.Have(roster.LastObserved()))
+	same(t, 25*day, must.Have(roster.LastObserved()))
 }
 
 func TestAnyObservationOutranksAMendWithoutADate(t *testing.T) {
@@ -43,7 +43,7 @@ func TestAnyObservationOutranksAMendWithoutADate(t *testing.T) {
 
 func TestNoObservationShowsHowSoonAnOwnerRepairs(t *testing.T) {
 	m := drawAll(mendedClocks("{owners: [port], from: 20d, repair_after: 1d, add_keys: [K2]}"))["seen-after"].Behaviours[0].Mends[0]
-	same(t, []any{int64(day), keyset.Keys(0), false}, []any{m.Then.RepairAfter, m.Keys, m.Restarts})
+	same(t, []any{day, keyset.Keys(0), false}, []any{m.Then.RepairAfter, m.Keys, m.Restarts})
 }
 
 func TestAMendReachesItsShareOfTheResolvers(t *testing.T) {

@@ -81,6 +81,8 @@ type Phase struct {
 	Decision Decision         `json:"decision"`
 	// Limit is present when the plan has limits.
 	Limit *Limit `json:"limit,omitempty"`
+	// Stressed is Limit with HarmFactor times the harm of overload, where a phase has to bear that to be a go.
+	Stressed *Limit `json:"limit_with_more_overload,omitempty"`
 	// CheckErrors names the rules of package check that the plan breaks in the phase.
 	CheckErrors []string `json:"check_errors,omitempty"`
 	// Unconfirmed says where and when the load up to the phase's end was not confirmed. Such a phase is never Go.

@@ -56,8 +56,12 @@ func (f *Frame) Confirm(p *Phase, t *Tally, findings []Unconfirmed) {
 		p.Unconfirmed = earliest(findings, OtherCandidate, p.From, p.To)
 	}
 	lasting := earliest(findings, LastingOverload, p.From, p.To)
-	if p.Unconfirmed == nil && lasting != nil && !f.bearsMoreOverload(t) {
-		p.Unconfirmed = lasting
+	if p.Unconfirmed == nil && lasting != nil {
+		stressed := f.withMoreOverload(t)
+		p.Stressed = stressed.Limit
+		if stressed.Decision != Go {
+			p.Unconfirmed = lasting
+		}
 	}
 	if p.Unconfirmed != nil {
 		p.Decision = Undecided
@@ -75,11 +79,11 @@ func earliest(findings []Unconfirmed, kind UnconfirmedKind, from, to time.Time) 
 	return first
 }
 
-// bearsMoreOverload reports whether a phase would be a go with HarmFactor times the users that overload fails
+// withMoreOverload judges a phase with HarmFactor times the users that overload fails
 // in each minute. Those behind a failing cache count among them, since overload may be why it fails.
-func (f *Frame) bearsMoreOverload(t *Tally) bool {
+func (f *Frame) withMoreOverload(t *Tally) Phase {
 	if t.Users > MaxUsers/HarmFactor {
-		return false
+		return Phase{Decision: Undecided}
 	}
 	worse := *t
 	worse.changes = make(changes, len(t.changes))
@@ -93,7 +97,7 @@ func (f *Frame) bearsMoreOverload(t *Tally) bool {
 	}
 	judged := f.empty()
 	f.judge(&judged, &worse)
-	return judged.Decision == Go
+	return judged
 }
 
 // String says where and when the load was not confirmed, and why. It is a sentence without its capital and full stop.

@@ -90,8 +90,7 @@ func findFor(t *testing.T, svc servicetest.Eager, run journal.Run, p *plan.Plan)
 	return result
 }
 
-// leastFor returns what one lever finds with the run's seed alone, before other seeds make it ask for more.
-func leastFor(t *testing.T, name Lever, planText string, files ...population.Source) *Option {
+func newTestSearch(t *testing.T, planText string, files ...population.Source) *search {
 	t.Helper()
 	svc, scratch := servicetest.Eager{Cluster: servicetest.New()}, sweep.NewScratch("test")
 	scratch.Service = svc
@@ -99,6 +98,13 @@ func leastFor(t *testing.T, name Lever, planText string, files ...population.Sou
 	s := must.Have(newSearch(t.Context(), scratch, run))
 	s.begin("testing", 1)
 	s.base = must.Have(s.try(t.Context(), change{plan: s.plan}))
+	return s
+}
+
+// leastFor returns what one lever finds with the run's seed alone, before other seeds make it ask for more.
+func leastFor(t *testing.T, name Lever, planText string, files ...population.Source) *Option {
+	t.Helper()
+	s := newTestSearch(t, planText, files...)
 	found := must.Have(s.pull(t.Context(), levers[slices.IndexFunc(levers, func(l lever) bool { return l.name == name })]))
 	if found == nil {
 		t.Fatalf("%s finds nothing", name)

@@ -19,6 +19,8 @@ type gains struct {
 	*search
 	before, after *trial
 	pairs         map[seedPhase]phasePair
+	// coarse is set where rehearsals are dear and owners many. Other seeds would undo a fine choice among those anyway.
+	coarse bool
 }
 
 type seedPhase struct {
@@ -33,7 +35,7 @@ type phasePair struct {
 }
 
 func (s *search) newGains(before, after *trial) *gains {
-	return &gains{s, before, after, map[seedPhase]phasePair{}}
+	return &gains{search: s, before: before, after: after, pairs: map[seedPhase]phasePair{}}
 }
 
 func (g *gains) fetch(ctx context.Context, key seedPhase) (pair phasePair, err error) {

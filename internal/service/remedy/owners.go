@@ -47,6 +47,7 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 		return from, nil
 	}
 	gains := s.newGains(from, best)
+	gains.coarse = s.allowance == fewestRehearsals && len(best.owners) > exactOwners
 	var demands []*demand
 	seen := map[*trial]bool{}
 	for last := from; last != nil && !seen[last] && s.left > s.allowance/5; {
@@ -63,6 +64,10 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 		}
 		if last.isGo() {
 			best = last
+		}
+		if last.isGo() && gains.coarse {
+			s.cutShort = true
+			return best, nil
 		}
 	}
 	if best, err = s.dropOwners(ctx, best, demands); err != nil {
@@ -102,6 +107,9 @@ func (s *search) dropTasks(ctx context.Context, best *trial) (*trial, error) {
 	return best, nil
 }
 
+// A coarse search asks for so small a part of the allowed users more than is lacking.
+const coarseness = 20
+
 // learn brings the demands into line with a trial. Later rounds ask for more than is lacking, so that the search cannot crawl.
 func (g *gains) learn(ctx context.Context, demands []*demand, t *trial, round int64) ([]*demand, error) {
 	for _, d := range demands {
@@ -118,6 +126,9 @@ func (g *gains) learn(ctx context.Context, demands []*demand, t *trial, round in
 			return nil, err
 		}
 		d.users = d.gainOf(t.owners) - room(phase)*max(round-3, 1)
+		if g.coarse {
+			d.users += phase.Limit.Allowed() / coarseness
+		}
 		demands = append(demands, d)
 	}
 	return demands, nil

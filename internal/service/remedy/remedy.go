@@ -120,6 +120,9 @@ func pastTrouble(run journal.Run) string {
 }
 
 func (s *search) findOptions(ctx context.Context, result *Result, query Query) error {
+	if err := s.findScreen(ctx, screenSize); err != nil {
+		return err
+	}
 	err := s.pullLevers(ctx, levers, result, query)
 	if err != nil || len(result.Options) > 0 || !s.run.Actual || s.closest.blocked() != s.run.Saved {
 		return err

@@ -40,6 +40,8 @@ type search struct {
 	// now is the latest second that the run knows to have come, by a fixed step or an observation.
 	now int64
 
+	// oneIn says how small a part of the population screens dates. It is zero if none does.
+	oneIn int64
 	// bars are what a change must meet beyond a go with the run's own seed.
 	bars          []bar
 	trials        map[inputs]*trial
@@ -194,6 +196,9 @@ func (s *search) rehearse(ctx context.Context, p *plan.Plan, m *population.Manif
 	r, err := s.scratch.Rehearse(ctx, p, m, seed)
 	if err != nil {
 		return r, err
+	}
+	for i, phase := range r.Phases {
+		r.Phases[i].Limit = cmp.Or(phase.Stressed, phase.Limit) // Where there are two, the harder one decides.
 	}
 	r = ahead(r, s.past)
 	s.reports.Store(key, r)

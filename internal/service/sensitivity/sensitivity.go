@@ -93,7 +93,7 @@ type Turn struct {
 	Point
 }
 
-// Minor is an assumption that moves its own group's worst minute in any phase by at most Users.
+// Minor is an assumption that moves its own group's worst minute in any phase by about Users at most.
 type Minor struct {
 	Name  string `json:"name"`
 	Value string `json:"value"`
@@ -156,7 +156,7 @@ func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error 
 	err := s.each(ctx, 2, 2*len(assumptions), "varying assumptions", func(ctx context.Context, i int) error {
 		e, side := s.Effects[i/2], i%2
 		value := e.assumption.Scaled(s.factors()[side])
-		r, err := s.rehearseWith(ctx, s.manifest, e.assumption, value)
+		r, err := s.rehearseWith(ctx, e.assumption, value)
 		*[]*Point{&e.Down, &e.Up}[side], e.margins[side] = Point{value, read(r)}, margin(r)
 		return err
 	})

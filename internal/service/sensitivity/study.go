@@ -97,15 +97,19 @@ func (s *study) assumptions() (ofMends, ofGroups []sweep.Assumption, err error) 
 	return ofMends, ofGroups[:len(ofGroups)-s.Omitted], err
 }
 
-// rehearseWith rehearses a population with another value for one of its assumptions.
-func (s *study) rehearseWith(ctx context.Context, m *population.Manifest, a sweep.Assumption, value string) (report.Report, error) {
-	if m == s.manifest && value == a.Value {
-		return s.base, nil
+// rehearseWith rehearses the whole population with another value for one of its assumptions.
+func (s *study) rehearseWith(ctx context.Context, a sweep.Assumption, value string) (report.Report, error) {
+	return s.rehearseIn(ctx, part{s.plan, s.manifest, 1, s.base}, a, value)
+}
+
+func (s *study) rehearseIn(ctx context.Context, p part, a sweep.Assumption, value string) (report.Report, error) {
+	if value == a.Value {
+		return p.base, nil
 	}
-	m, err := s.with(m, a, value)
+	m, err := s.with(p.manifest, a, value)
 	var r report.Report
 	if err == nil {
-		r, err = s.scratch.Rehearse(ctx, s.plan, m, s.seed)
+		r, err = s.scratch.Rehearse(ctx, p.plan, m, s.seed)
 	}
 	if err != nil {
 		return r, fmt.Errorf("with %s=%s: %w", a.Path, value, err)

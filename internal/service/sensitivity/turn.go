@@ -41,7 +41,7 @@ func (s *study) turns(p Point) bool { return p.Decision != s.Decision }
 func (s *study) findTurn(ctx context.Context, e *Effect, tries int) error {
 	at := func(factor float64) (Point, error) {
 		value := e.assumption.Scaled(factor)
-		r, err := s.rehearseWith(ctx, s.manifest, e.assumption, value)
+		r, err := s.rehearseWith(ctx, e.assumption, value)
 		return Point{value, read(r)}, err
 	}
 	holds, turned := 1.0, s.Factor

@@ -47,7 +47,7 @@ func (r *Result) OnChance() string {
 func (r *Result) OnTheRest() string {
 	var sentences []string
 	if len(r.Minor) > 0 {
-		sentences = append(sentences, fmt.Sprintf("%s, tried on their own groups alone, moved no phase's worst minute by more than %s.",
+		sentences = append(sentences, fmt.Sprintf("%s, tried on their own groups alone, moved no phase's worst minute by more than about %s.",
 			display.Plural(len(r.Minor), "more assumption"), display.Plural(r.Minor[0].Users, "user")))
 	}
 	if r.Omitted > 0 {

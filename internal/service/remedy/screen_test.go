@@ -1,0 +1,26 @@
+package remedy
+
+import (
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+)
+
+func TestAPartOfThePopulationRulesOutOnlyDatesThatMissByFar(t *testing.T) {
+	t.Parallel()
+	// The grace ends on day 63, when half of 8,000 users lack the key. By day 95 only the 400 that may fail do.
+	s := newTestSearch(t, limited, groups(`groups:
+  - {name: slow, count: 4000, users: 2, updates: package, installs: [{at: {uniform: [27d, 99d]}, anchors: [K1, K2]}]}`))
+	if err := s.findScreen(t.Context(), 500); err != nil || s.oneIn != 8 {
+		t.Fatalf("the part is one in %d: %v", s.oneIn, err)
+	}
+	for days, want := range map[int]string{5: "screened out", 31: "no-go", 34: "go"} {
+		got := "screened out"
+		if tried := must.Have(s.tryDates(t.Context(), change{plan: delayOf(s.plan, 1, days).of(s.plan)}, 3)); tried != nil {
+			got = string(tried.Decision)
+		}
+		if got != want {
+			t.Errorf("%d days later it is %s, want %s", days, got, want)
+		}
+	}
+}
