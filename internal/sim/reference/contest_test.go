@@ -37,6 +37,7 @@ func newContest(ctx context.Context, in inputs, seed uint64) *contest {
 	if c.rule, _, err = c.job.Run(ctx, engine.Options{Threads: 1}); err != nil {
 		panic(err)
 	}
+	c.rule = withoutTail(c.rule)
 	c.played, c.first = c.judge(ctx, seed)
 	return c
 }
@@ -58,12 +59,20 @@ func (c *contest) play(ctx context.Context, play reference.Play) *reference.Yard
 	return must.Have(reference.PlayEveryQuery(ctx, c.job.Timeline(), c.job.Roster(), play))
 }
 
+func (c *contest) reports(ctx context.Context, play reference.Play) []report.Phase {
+	return withoutTail(c.play(ctx, play).Reports(c.frames))
+}
+
+func withoutTail(phases []report.Phase) []report.Phase {
+	return slices.DeleteFunc(phases, func(p report.Phase) bool { return p.Step == tail })
+}
+
 // judge plays one lottery with each candidate's load. A phase on which they disagree is undecided.
 func (c *contest) judge(ctx context.Context, lottery uint64) (worst, first []report.Phase) {
-	first = c.play(ctx, reference.Play{Seed: lottery}).Reports(c.frames)
+	first = c.reports(ctx, reference.Play{Seed: lottery})
 	worst = slices.Clone(first)
 	for candidate := 1; candidate < c.candidates; candidate++ {
-		for i, p := range c.play(ctx, reference.Play{Seed: lottery, Candidate: candidate}).Reports(c.frames) {
+		for i, p := range c.reports(ctx, reference.Play{Seed: lottery, Candidate: candidate}) {
 			if p.Decision != worst[i].Decision {
 				p.Decision, worst[i].Decision = report.Undecided, report.Undecided
 			}
@@ -129,7 +138,7 @@ func count(yes bool) int {
 // shortfalls lists where playing at the needed capacities would drop a query.
 // Up to the first that it drops, that is the same as playing without any limit.
 func (c *contest) shortfalls(ctx context.Context) (found []string) {
-	for phase, sites := range c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true}).Queries {
+	for phase, sites := range c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true}).Queries[:len(c.rule)] {
 		for i, transports := range sites {
 			p := &c.rule[phase]
 			loads := [...]report.Load{keyset.UDP: p.Sites[i].UDP, keyset.TCP: p.Sites[i].TCP}

@@ -99,6 +99,10 @@ func (g generator) site(level float64) string {
 		g.sometimes(15, ", propagation: %ds", g.between(1, 600))
 }
 
+// tail is a last phase that is not compared. A plan that ends within a TTL of its last change leaves its last phase
+// undecided whatever the load, which would hide a false go.
+const tail = "tail"
+
 func (g generator) steps() (text string) {
 	actions := oneOf(g, nil, list("sign: [K2]"), list("sign: [K2]", "revoke: [K1]"),
 		list("sign: [K2]", "revoke: [K1], publish: [K3]"), list("publish: [K3]"))
@@ -117,7 +121,7 @@ func (g generator) steps() (text string) {
 	for i, action := range actions {
 		text += fmt.Sprintf("  - {id: s%d, at: %ds, %s}\n", i+1, int64(i)*part+part/4+g.Int64N(part*3/4), action)
 	}
-	return text
+	return text + fmt.Sprintf("  - {id: %s, at: %ds}\n", tail, g.end-input.Minute)
 }
 
 // limits mostly excepts the causes that capacity has no part in, so that load decides.
