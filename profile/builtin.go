@@ -68,6 +68,7 @@ func common(name string) *Profile {
 		Tries:                3,
 		TriesWhenBogus:       1,
 		TryGap:               2,
+		PassesOnSilence:      true,
 	}
 }
 
@@ -181,7 +182,6 @@ func powerDNS() *Profile {
 func dnsmasq() *Profile {
 	p := static("dnsmasq")
 	p.NeedsValidUpstream = true
-	p.PassesOnSilence = true
 	p.TakesFirstError = true
 	p.AsksAnyUpstream = true
 	p.UserQueryGap = userQueryGap

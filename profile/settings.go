@@ -190,8 +190,8 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.ShrinksOnTimeout} }},
 	{"tcp_after_timeouts", "The UDP timeouts after which it tries TCP; 0 is never.",
 		func(p *Profile) value { return number{&p.TCPAfterTimeouts, 0, MaxTries} }},
-	{"stays_on_tcp", "Once its cache has left it without a reply, it asks only over TCP until it gets an answer or loses its state.",
+	{"stays_on_tcp", "Once any of its caches has left it without a reply, it asks only over TCP until it gets an answer or loses its state.",
 		func(p *Profile) value { return flag{&p.StaysOnTCP} }},
-	{"passes_on_silence", "As a cache, it gives no reply at all while its own caches are off.",
+	{"passes_on_silence", "As a cache, it keeps its clients waiting while its own caches are off.",
 		func(p *Profile) value { return flag{&p.PassesOnSilence} }},
 }

@@ -110,7 +110,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	cutOff := got.trouble
 	f.rejecting = false
 	f.slow = cutOff != verdict.NoCause && answers.slow
-	timesOut := cutOff == verdict.UpstreamDown || f.slow
+	timesOut := answers.down || answers.slow
 	f.stranded = f.stranded || timesOut && r.profile.StaysOnTCP && !r.behaviour.TCP
 	switch {
 	case f.stranded:
@@ -147,6 +147,8 @@ type answers struct {
 	refused bool
 	// failing is set if any cache gives an error whatever it is asked, slow if any is Slow, and roams if any Roams.
 	failing, slow, roams bool
+	// down is set if any cache is Down.
+	down bool
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
 }
@@ -171,6 +173,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		}
 		switch {
 		case offer.Down:
+			a.down = true
 		case offer.Failing, offer.CachesErrors && r.profile.AsksWithoutCDFirst:
 			a.failing = true
 		case offer.Bogus && !r.disablesChecking():
