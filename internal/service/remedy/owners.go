@@ -47,7 +47,7 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 		return from, nil
 	}
 	gains := s.newGains(from, best)
-	gains.coarse = s.allowance == fewestRehearsals && len(best.owners) > exactOwners
+	gains.coarse = s.dear() && len(best.owners) > exactOwners
 	var demands []*demand
 	seen := map[*trial]bool{}
 	for last := from; last != nil && !seen[last] && s.left > s.allowance/5; {

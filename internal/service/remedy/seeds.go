@@ -20,8 +20,10 @@ const (
 	seedsAtOnce = 4
 	// A margin is safe from chance if its mean is so many standard deviations above zero.
 	safeDeviations = 2.5
-	// A lever searches mostRounds times at most. After each of the first ownRounds it may ask more of the run's own seed.
-	mostRounds, ownRounds = 10, 2
+	// A lever searches again mostRounds times at most, or mostDearRounds in a large population.
+	mostRounds, mostDearRounds = 10, 4
+	// In the first ownRounds it may ask more of the run's own seed.
+	ownRounds = 2
 )
 
 // A bar is a seed with which a change must be a go, and the users that each phase must then have to spare.
@@ -74,10 +76,13 @@ func (l luck) lacking(phase int) int64 {
 }
 
 // higherBars returns the ways to ask more of a trial's successor, the cheapest first. There is none if it is safe.
-func (l luck) higherBars(t *trial, ownToo bool) (bars []bar) {
+func (l luck) higherBars(t *trial, ownToo, othersToo bool) (bars []bar) {
 	worst := l.worst()
 	if own := l.cushion(t.own); own != nil && ownToo {
 		bars = append(bars, bar{t.own.Seed, own})
+	}
+	if !othersToo {
+		return bars
 	}
 	if cushion := l.cushion(worst); cushion != nil {
 		bars = append(bars, bar{worst.Seed, cushion})
@@ -145,10 +150,12 @@ func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err erro
 		if found.goes >= enoughSeeds && (best == nil || found.goes >= best.goes) {
 			best = found
 		}
-		if round == mostRounds {
+		if round == mostRounds || s.dear() && round == mostDearRounds {
 			break
 		}
-		found, err = s.pullHarder(ctx, l, found, others.higherBars(found, round < ownRounds))
+		// Each other seed makes every later trial cost another rehearsal, so a dear search keeps them as a last resort.
+		higher := others.higherBars(found, round < ownRounds, !s.dear() || l.name == Mixture)
+		found, err = s.pullHarder(ctx, l, found, higher)
 	}
 	return best, err
 }

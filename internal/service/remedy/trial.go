@@ -87,6 +87,9 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	return s, err
 }
 
+// dear reports whether the population is so large that a search can afford only the fewest rehearsals.
+func (s *search) dear() bool { return s.allowance == fewestRehearsals }
+
 // begin gives a search a new allowance.
 func (s *search) begin(doing string, to float64) {
 	s.doing, s.from, s.to, s.left, s.cutShort = doing, s.to, to, s.allowance, false
