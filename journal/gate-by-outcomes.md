@@ -24,8 +24,12 @@ matches the two populations by id (`population/compare.go`), which also counts t
 A phase without a report counts as not a `go` in a real rollover. Otherwise bad evidence could be saved and replaced before
 its report arrived. In a rehearsal it does not count, since people amend those while they run and no gate depends on it.
 
-One gap remains. An amendment that leaves a phase no-go is settled, so a later exempt one that completes the turn is not marked,
-although the `go` may need both. Closing it would take a rehearsal of the exempt change alone on the older inputs.
+At first an amendment that left a phase no-go was forgotten, so padding that fell just short, followed by a later date, opened the gate
+without a mark. Only a rehearsal of the exempt change alone on the older inputs could tell whether the `go` needs both. Instead
+the phase stays noted until it is a `go`. That costs a needless reason when the earlier amendment did not help.
+
+One gap remains. An amendment made while every phase is a `go` turns nothing, even if it makes room for bad news that comes with it
+or after it. Reports show it only if it loosens the limits or drops resolvers.
 
 `--seal` stays optional. Requiring it would break every runbook written from the released manual, and a script would only
 copy it from the report. What it was to guard against, an amendment that nobody noticed, now closes the gate by itself.

@@ -17,7 +17,7 @@ type book struct {
 	Largest Size `json:"largest,omitzero"`
 	// Left counts the resolvers whose ids have been dropped in that time.
 	Left Size `json:"left,omitzero"`
-	// Unsettled holds the amendments whose outcome is not yet known.
+	// Unsettled holds the amendments that may yet turn a phase into a go.
 	Unsettled []unsettled `json:"unsettled,omitempty"`
 }
 

@@ -81,6 +81,25 @@ func TestAnAmendmentIsShownOnceWithItsTurn(t *testing.T) {
 	}
 }
 
+func TestAnExemptAmendmentCannotFinishAnothersTurnUnseen(t *testing.T) {
+	for _, padded := range []bool{false, true} {
+		r := newRollover(journal.CommandFormat, "revoke!")
+		r.sealAll(report.NoGo)
+		if padded {
+			r.amend("revoke!", "padded")
+			if run := r.sealAll(report.NoGo); len(run.Amendments) > 0 {
+				t.Errorf("nothing has turned yet, but the amendments are %+v", run.Amendments)
+			}
+		}
+		observed := outline(journal.Inputs{Plan: "revoke!", Population: "observed"})
+		must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: observed, After: r.run().Position(), Exempt: true}}))
+		run := r.sealAll(report.Go)
+		if err := r.revoke(run.Seal); (err != nil) != padded || (len(run.Amendments) == 1) != padded {
+			t.Errorf("padded %t: the step gives %v, with the amendments %+v", padded, err, run.Amendments)
+		}
+	}
+}
+
 func TestCommandsOfFormat2ReplayWithoutTurns(t *testing.T) {
 	r := newRollover(2, "revoke!")
 	r.sealAll(report.NoGo)

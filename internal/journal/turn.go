@@ -10,11 +10,11 @@ import (
 )
 
 // No list of the ways to make a go easier could be complete, so the ledger judges an amendment by what comes of it.
-// When one is saved, it notes the phases that are not a go. When the run's reports are next complete, any of those
+// When one is saved, it notes the phases that are not a go. Whenever the run's reports are complete, any of those
 // that has become a go is a turn: it gets an entry, every later report shows it, and the gate asks for a reason.
-// The note outlives further amendments, so one that is exempt cannot cover for another just before it.
+// A phase stays noted until then, since a go that an exempt amendment completes may need the earlier one too.
 
-// An unsettled amendment waits for the reports that will show whether it turned anything.
+// An unsettled amendment has changed phases that have not been a go since.
 type unsettled struct {
 	report.Amendment
 	AtStake []standing `json:"at_stake"`
@@ -42,34 +42,42 @@ func (b *book) atStake(outline Outline) []standing {
 	return phases
 }
 
-// settle saves the turns that complete reports show. Only a branch has phases at stake that it has yet to reach.
+// settle saves the turns that complete reports show.
 func (b *book) settle(at time.Time) {
 	if len(b.Unsettled) == 0 || !b.Complete() {
 		return
 	}
 	var still []unsettled
 	for _, u := range b.Unsettled {
-		var turned, unreached []standing
+		var turned, open []standing
 		for _, s := range u.AtStake {
-			switch phase, kept := b.Find(s.Step); {
-			case !kept: // The step was dropped or renamed, so the remaining ones answer for it.
-				if firstObstacle(b.Phases[b.Saved:], "") == "" {
-					turned = append(turned, s)
-				}
-			case b.Phases[phase].Latest() == nil:
-				unreached = append(unreached, s)
-			case b.Phases[phase].Latest().Decision == report.Go:
+			if now := b.decisionFor(s.Step); now == report.Go {
 				turned = append(turned, s)
+			} else {
+				open = append(open, standing{s.Step, cmp.Or(s.Was, now)})
 			}
 		}
 		if len(turned) > 0 {
 			u.Amendment = b.saveTurn(at, u.Amendment, turned)
 		}
-		if len(unreached) > 0 {
-			still = append(still, unsettled{u.Amendment, unreached})
+		if len(open) > 0 {
+			still = append(still, unsettled{u.Amendment, open})
 		}
 	}
 	b.Unsettled = still
+}
+
+// decisionFor is empty for a phase without a report, such as one that a branch has yet to reach.
+// If the step was dropped or renamed, the remaining ones answer for it.
+func (b *book) decisionFor(step string) report.Decision {
+	phase, kept := b.Find(step)
+	switch {
+	case kept && b.Phases[phase].Latest() != nil:
+		return b.Phases[phase].Latest().Decision
+	case !kept && firstObstacle(b.Phases[b.Saved:], "") == "":
+		return report.Go
+	}
+	return ""
 }
 
 // saveTurn returns the amendment as reports show it from now on.
@@ -87,8 +95,13 @@ func (b *book) saveTurn(at time.Time, amendment report.Amendment, turned []stand
 	amendment.Changes = slices.Concat(amendment.Changes, entry.Changes)
 
 	// Readers and branches share the list, so it is replaced and not changed.
+	b.Amendments = slices.Clone(b.Amendments)
 	same := func(a report.Amendment) bool { return a.Entry == amendment.Entry }
-	b.Amendments = append(slices.DeleteFunc(slices.Clone(b.Amendments), same), amendment)
+	if i := slices.IndexFunc(b.Amendments, same); i >= 0 {
+		b.Amendments[i] = amendment
+		return amendment
+	}
+	b.Amendments = append(b.Amendments, amendment)
 	slices.SortStableFunc(b.Amendments, func(x, y report.Amendment) int { return x.At.Compare(y.At) })
 	return amendment
 }

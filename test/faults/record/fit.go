@@ -29,16 +29,12 @@ func (c *checker) placeAnswer(h *history, call *Call) {
 }
 
 func (c *checker) placeReport(h *history, call *Call) {
-	var loosened []string
-	for _, amendment := range call.Report.Amendments {
-		loosened = append(loosened, amendment.Changes...)
-	}
 	fits := func(s state) bool { return s.exists && c.reportFits(call.Report, s) }
 	promise, problem := Identical, "is not the fault-free report of any state of the run"
 	if slices.ContainsFunc(h.states, fits) {
 		promise, problem = Visible, "does not show the amendments that loosened the run"
 	}
-	c.sight(h, call, promise, problem, func(_ int, s state) bool { return fits(s) && samePhrases(loosened, s.loosened) })
+	c.sight(h, call, promise, problem, func(_ int, s state) bool { return fits(s) && call.Report.shows(s.loosened) })
 }
 
 func (c *checker) reportFits(got *Report, s state) bool {

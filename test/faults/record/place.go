@@ -50,7 +50,7 @@ func (c *checker) savedAt(call *Call) int {
 func (c *checker) sight(h *history, call *Call, promise Promise, problem string, fits func(length int, s state) bool) {
 	var lengths []int
 	for length, s := range h.states {
-		if s.undated == nil && fits(length, s) {
+		if s.undated == nil && !s.turning && fits(length, s) {
 			lengths = append(lengths, length)
 		}
 	}

@@ -23,7 +23,7 @@ func (c *checker) replay(h *history) {
 			applied[r.cause] = true
 		}
 		r.apply()
-		r.settleStakes()
+		r.checkTurnsTold(h.entries[i+1:])
 		if len(c.violations) > known {
 			return
 		}
@@ -132,14 +132,14 @@ func (r *replayer) aim(through int) {
 	r.target = max(r.target, through)
 }
 
-func (c *checker) loosenedUpTo(h *history, head string) (changes []string) {
+func (c *checker) loosenedUpTo(h *history, head string) (notices []notice) {
 	for _, entry := range h.entries {
-		changes = c.shown(changes, entry)
+		notices = c.shown(notices, entry)
 		if entry.Hash == head {
 			break
 		}
 	}
-	return changes
+	return notices
 }
 
 func (r *replayer) amend(inputs Inputs) {

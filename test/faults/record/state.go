@@ -9,9 +9,10 @@ type state struct {
 	epoch      int           // of the latest report
 	seals      map[int]Entry // by phase, without the superseded ones
 	safePoints []Entry       // without the superseded ones
-	loosened   []string      // what its amendments, and its parent's, say of themselves
+	loosened   []notice      // what its amendments, and its parent's, say of themselves
 	stakes     []stake       // of all its amendments
 	turned     bool          // an amendment has turned a phase into a go since the last irreversible step
+	turning    bool          // the next entry is a turn, so nobody can have seen this state
 	varied     int           // the bits in which its plans have differed
 
 	actual    bool          // it is the record of a real rollover

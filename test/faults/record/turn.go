@@ -3,15 +3,16 @@ package record
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // The rules for an amendment that turns a phase into a go.
 
-// A stake is a phase that had no report with a go when an amendment was saved.
+// A stake is a phase that has had no report with a go since an amendment was saved.
 type stake struct {
 	amendment Entry
 	phase     int
-	// binding is set if it had another decision, and the amendment did more than move dates.
+	// binding is set if it had another decision. One that had no report yet may have been a go all along.
 	binding bool
 }
 
@@ -20,50 +21,70 @@ func (r *replayer) noteStakes(inputs Inputs) {
 	exempt := inputs.Population == r.inputs.Population &&
 		r.script.limited(inputs.Plan) == r.script.limited(r.inputs.Plan)
 	for phase := range r.reports(r.state) {
-		decision := cmp.Or(r.seals[phase].Seal.Decision, r.forecasts[phase].Seal.Decision)
-		if decision != "go" && !exempt {
-			r.stakes = append(slices.Clip(r.stakes), stake{r.entry, phase, decision != ""})
+		seal := cmp.Or(r.seals[phase].Seal, r.forecasts[phase].Seal)
+		if seal.Decision != "go" && !exempt {
+			r.stakes = append(slices.Clip(r.stakes), stake{r.entry, phase, seal != Seal{}})
 		}
 	}
 }
 
-// settleStakes finds from the fault-free reports, and not from the journal's word, whether a reason is owed.
-func (r *replayer) settleStakes() {
-	if !r.complete(r.state) {
+// checkTurnsTold finds from the fault-free reports, and not from the journal's word, which turns are due.
+// They come straight after the entry that completes the reports, unless that is between a date and its step.
+func (r *replayer) checkTurnsTold(later []Entry) {
+	r.turning = len(later) > 0 && later[0].Kind == "turn"
+	if !r.complete(r.state) || r.undated != nil || r.turning {
 		return
 	}
-	r.stakes = slices.Clone(r.stakes)
-	for i, s := range r.stakes {
-		r.turned = r.turned || s.binding && r.trueSeal(s.phase).Decision == "go"
-		r.stakes[i].binding = false
+	if slices.ContainsFunc(r.stakes, func(s stake) bool { return s.binding && r.isGo(s.phase) }) {
+		r.fail(Visible, "leaves a turn untold")
 	}
+	r.stakes = slices.DeleteFunc(slices.Clone(r.stakes), func(s stake) bool { return r.isGo(s.phase) })
 }
 
+func (r *replayer) isGo(phase int) bool { return r.trueSeal(phase).Decision == "go" }
+
+// turn settles all the stakes of an amendment that are now a go. Its entry names the first.
 func (r *replayer) turn(phase int) {
-	amendment := r.entryWithHash(r.entry.Amendment)
-	named := func(s stake) bool { return s.amendment.Hash == amendment.Hash && s.phase == phase }
-	atStake := slices.ContainsFunc(r.stakes, named)
-	inherited := r.runs[r.run].entries[0].Kind == "branch"
-	if !atStake && !inherited || !r.complete(r.state) || r.trueSeal(phase).Decision != "go" {
+	won := func(s stake) bool { return s.amendment.Hash == r.entry.Amendment && r.isGo(s.phase) }
+	named := func(s stake) bool { return won(s) && s.phase == phase }
+	// A branch has its parent's stakes too.
+	inherited := r.runs[r.run].entries[0].Kind == "branch" && r.entryWithHash(r.entry.Amendment).Kind == "amend"
+	if !slices.ContainsFunc(r.stakes, named) && !inherited || !r.complete(r.state) || !r.isGo(phase) {
 		r.fail(Visible, "tells of a turn that did not happen")
 	}
+	r.stakes = slices.DeleteFunc(slices.Clone(r.stakes), won)
 	r.turned = true
 	r.loosened = r.shown(r.loosened, r.entry)
 }
 
-// shown adds to the phrases that a report shows those that an entry brings.
-func (c *checker) shown(phrases []string, entry Entry) []string {
-	switch {
-	case entry.Kind == "turn":
-		amendment := c.entryWithHash(entry.Amendment)
-		if len(amendment.Loosens) == 0 {
-			phrases = slices.Concat(phrases, amendment.Changes)
+// A notice is an amendment that reports must show.
+type notice struct {
+	amendment Entry
+	phrases   []string
+}
+
+// shown returns the notices after an entry, in the order in which their amendments were saved.
+func (c *checker) shown(notices []notice, entry Entry) []notice {
+	if entry.Kind != "turn" {
+		if len(entry.Loosens) == 0 {
+			return notices
 		}
-		return slices.Concat(phrases, entry.Changes)
-	case len(entry.Loosens) > 0:
-		return slices.Concat(phrases, entry.Loosens, entry.Changes)
+		return append(slices.Clip(notices), notice{entry, slices.Concat(entry.Loosens, entry.Changes)})
 	}
-	return phrases
+	notices = slices.Clone(notices)
+	if i := slices.IndexFunc(notices, func(n notice) bool { return n.amendment.Hash == entry.Amendment }); i >= 0 {
+		notices[i].phrases = slices.Concat(notices[i].phrases, entry.Changes)
+		return notices
+	}
+	amendment := c.entryWithHash(entry.Amendment)
+	notices = append(notices, notice{amendment, slices.Concat(amendment.Changes, entry.Changes)})
+	slices.SortStableFunc(notices, func(a, b notice) int { return a.savedAt().Compare(b.savedAt()) })
+	return notices
+}
+
+func (n notice) savedAt() time.Time {
+	at, _ := time.Parse(time.RFC3339, n.amendment.SavedAt) // Without times, notices keep their order.
+	return at
 }
 
 func (c *checker) entryWithHash(hash string) Entry {
@@ -75,8 +96,9 @@ func (c *checker) entryWithHash(hash string) Entry {
 	return Entry{}
 }
 
-// samePhrases leaves out their order and repeats: a branch may see one amendment turn its phases one by one.
-func samePhrases(a, b []string) bool {
-	set := func(phrases []string) []string { return slices.Compact(slices.Sorted(slices.Values(phrases))) }
-	return slices.Equal(set(a), set(b))
+// shows reports whether a report has just these notices, phrase for phrase.
+func (r *Report) shows(notices []notice) bool {
+	return slices.EqualFunc(r.Amendments, notices, func(a Amendment, n notice) bool {
+		return slices.Equal(a.Changes, n.phrases)
+	})
 }
