@@ -110,6 +110,26 @@ func (m *Manifest) Guessed() bool {
 	return slices.ContainsFunc(assumptions, func(a assumption) bool { return a.hopeful && counts[a.name] > 0 })
 }
 
+// assumedForwarders has a bit for each behaviour of an opaque resolver. It is set for a candidate that assumes
+// the upstream, and so stands for a fault of the forwarder and not of the resolver.
+func (d *drawing) assumedForwarders() (bits uint64) {
+	candidates, behaviour := d.field(fieldCandidates), 0
+	for i := range int(candidates.count) {
+		c := d.child(candidates, i)
+		if !c.given() {
+			continue
+		}
+		names := d.child(c, fieldAssumed-fieldSoftware)
+		for j := range int(names.count) {
+			if name := d.child(names, j); name.given() && assumptions[name.value].field == fieldUpstream {
+				bits |= 1 << behaviour
+			}
+		}
+		behaviour++
+	}
+	return bits
+}
+
 // answers notes what one row of an inventory says about how its resolver follows the root's keys.
 // The default, a flawless RFC 5011 resolver, must not stand in for a question that nobody answered.
 type answers struct{ softwareBlank, updatesGiven bool }

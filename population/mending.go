@@ -52,7 +52,15 @@ func (s *Shard) promises(all []promise, i int, key draw.Key) []promise {
 func (s *Shard) mend(i int, r *Resolver) (first int64) {
 	first = keyset.Never
 	promises := s.promises(nil, i, r.Key)
+	var forwarders uint64
+	if r.Opaque && len(promises) > 0 {
+		d := s.drawing(i, r.Key)
+		forwarders = d.assumedForwarders()
+	}
 	for k := range r.Behaviours {
+		if forwarders>>k&1 == 1 {
+			continue // What its owner does is no help to a forwarder.
+		}
 		b := &r.Behaviours[k]
 		// Installs come first, since each Mended has a copy of the behaviour.
 		for _, p := range promises {

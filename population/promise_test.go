@@ -46,6 +46,18 @@ func TestNoObservationShowsHowSoonAnOwnerRepairs(t *testing.T) {
 	same(t, []any{day, keyset.Keys(0), false}, []any{m.Then.RepairAfter, m.Keys, m.Restarts})
 }
 
+func TestAMendDoesNotReachACandidateThatStandsForAForwarder(t *testing.T) {
+	const rows = `id,owner,updates,candidates
+a,port,opaque,"[{updates: manual}, {updates: manual, assumed: [upstream]}, {updates: manual, assumed: [users]}]"
+`
+	p := must.Have(combine("i.csv", rows, "m.yaml", "mends: [{owners: [port], from: 20d, add_keys: [K2]}]"))
+	var mends []int
+	for _, b := range drawAll(bind(testPlan(), p))["a"].Behaviours {
+		mends = append(mends, len(b.Mends))
+	}
+	same(t, []int{1, 0, 1}, mends)
+}
+
 func TestAMendReachesItsShareOfTheResolvers(t *testing.T) {
 	p := must.Have(combine("p.yaml",
 		"groups: [{name: g, count: 1000}]\nmends: [{owners: [g], from: 3d, add_keys: [K2], share: 30%}]"))

@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -144,12 +145,62 @@ func TestOnlyNamingAForwarderSettlesIt(t *testing.T) {
 	for want, change := range map[string]func(*importer.InventoryOptions){
 		"opaque": func(o *importer.InventoryOptions) { o.Fields = map[string]string{"updates": "automatic"} },
 		"manual": func(o *importer.InventoryOptions) { o.Upstreams = map[string]string{"2001:db8::9": importer.Sound} },
-		"automatic": func(o *importer.InventoryOptions) {
-			o.Fields = map[string]string{"updates": "automatic", "upstream": "sound"}
+		"package": func(o *importer.InventoryOptions) {
+			o.Fields = map[string]string{"updates": "package", "upstream": "sound"}
 		},
 	} {
 		if row := importArchive(t, archive, change)["a"]; row["updates"] != want || row["upstream"] != "" {
 			t.Errorf("want %s, got %v", want, row)
+		}
+	}
+}
+
+func TestWhatIsSetForAllHostsOnlyFillsGaps(t *testing.T) {
+	const archive = `
+-- stateless/etc/named.conf --
+options { };
+-- static/unbound.conf --
+interface: 192.0.2.1
+trust-anchor: ". DNSKEY $OLD"
+-- stuck/unbound.conf --
+auto-trust-anchor-file: root.key
+-- stuck/root.key --
+;;id: . 1
+;;last_success: 1654041600
+. DNSKEY $OLD ;;state=2 ;;lastchange=1
+-- partial/unbound.conf --
+include: /etc/unbound/missing.conf
+trust-anchor: ". DNSKEY $NEW"
+-- client/unbound.conf --
+trust-anchor: ". DNSKEY $NEW"
+forward-zone: name: . forward-addr: 192.0.2.1
+-- stray/unbound.conf --
+trust-anchor: ". DNSKEY $NEW"
+forward-zone: name: . forward-addr: 192.0.2.2
+`
+	type fields = map[string]string
+	for _, c := range []struct {
+		set   fields
+		table map[string]fields
+		want  string
+	}{
+		{set: fields{"updates": "automatic", "upstream": "sound"}, want: "stateless stray"},
+		{
+			set:   fields{"updates": "automatic", "upstream": "stateless"},
+			table: map[string]fields{"stateless": {"upstream": "sound"}},
+			want:  "stateless stray",
+		},
+		{
+			table: map[string]fields{
+				"stuck": {"updates": "automatic"}, "partial": {"updates": "automatic"}, "client": {"upstream": "sound"},
+			},
+			want: "client stuck",
+		},
+	} {
+		rows := importArchive(t, archive, func(o *importer.InventoryOptions) { o.Fields, o.Table = c.set, c.table })
+		failing := func(id string) bool { return !survives(rows, id) }
+		if got := slices.DeleteFunc(slices.Sorted(maps.Keys(rows)), failing); strings.Join(got, " ") != c.want {
+			t.Errorf("with %v and %v, those that survive are %v", c.set, c.table, got)
 		}
 	}
 }

@@ -33,7 +33,7 @@ type hostRow struct {
 	next string
 }
 
-// opaque says that the files leave open how it updates. Without candidates, they leave every verdict open.
+// opaque says that the files leave open how it updates, unless the user has said so.
 func (row *hostRow) opaque(reason string, candidates []string) {
 	if row.given["updates"] != "" {
 		row.notes = append(row.notes, "taken as you set it, although "+reason)
@@ -41,6 +41,28 @@ func (row *hostRow) opaque(reason string, candidates []string) {
 	}
 	row.cells["updates"], row.candidates = "opaque", candidates
 	row.explain(reason)
+}
+
+// unread leaves every verdict open. Knowing how the resolver updates would not settle that.
+func (row *hostRow) unread(reason string) {
+	delete(row.given, "updates")
+	row.opaque(reason, nil)
+}
+
+// setForAll returns what the user says of a field in every row, unless they say more about this one.
+func (im *inventoryImport) setForAll(row *hostRow, field string) string {
+	if im.Table[row.id][field] != "" {
+		return ""
+	}
+	return row.given[field]
+}
+
+// disprove withdraws the word that all hosts follow RFC 5011 from one whose own files show otherwise.
+func (im *inventoryImport) disprove(row *hostRow) {
+	if strings.EqualFold(im.setForAll(row, "updates"), host.Automatic) {
+		delete(row.given, "updates")
+		row.notes = append(row.notes, "its files contradict --set updates=automatic (to overrule them, use --owners)")
+	}
 }
 
 func (row *hostRow) explain(reason string) {
@@ -85,6 +107,9 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	if r.MaxTTL > 0 {
 		row.cells["max_ttl"] = input.FormatDuration(r.MaxTTL)
 	}
+	if r.Updates != "" && r.Updates != host.Automatic {
+		im.disprove(row)
+	}
 	doubts := r.Doubts
 	if r.NeedsEveryAlgorithm && r.Validation != host.Off && im.changesAlgorithm() {
 		doubts = append(doubts, "it wants a signature for every algorithm among its anchors, which a row cannot describe")
@@ -100,7 +125,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 		reason, candidates = im.describeAnchors(row, r)
 	}
 	if len(doubts) > 0 {
-		row.opaque(strings.Join(doubts, "; "), nil)
+		row.unread(strings.Join(doubts, "; "))
 		return
 	}
 	row.notes = append(row.notes, r.Remarks...)
@@ -231,6 +256,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason
 	image := im.image(trusted)
 	switch {
 	case reason != "":
+		im.disprove(row)
 		if !strings.EqualFold(row.given["updates"], host.Automatic) {
 			image = trusted // One that is stuck has no use for its state, and keeps what it trusts today.
 		}

@@ -32,7 +32,7 @@ func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
 	for _, i := range inLoops(upstreams) {
 		delete(rows[i].cells, "upstream")
 		delete(rows[i].cells, "forward_first")
-		rows[i].opaque("its forwarders lead back to it", nil)
+		rows[i].unread("its forwarders lead back to it")
 	}
 }
 
@@ -63,9 +63,12 @@ func onEveryHost(text string) bool {
 // link sets a row's upstreams, and returns them.
 func (im *inventoryImport) link(row *hostRow, names map[string]string) (ids []string) {
 	r := row.resolver
-	if row.given["upstream"] == Sound {
+	said, ofAll := row.given["upstream"], im.setForAll(row, "upstream") != ""
+	if said == Sound {
 		delete(row.given, "upstream")
-		return nil
+		if !ofAll {
+			return nil
+		}
 	}
 	if row.next != "" {
 		ids = append(ids, row.next)
@@ -82,12 +85,15 @@ func (im *inventoryImport) link(row *hostRow, names map[string]string) (ids []st
 	}
 	if len(ids) > 0 {
 		row.cells["upstream"] = nameList(ids)
+		if ofAll { // What is said of every host does not hide a forwarder that is known.
+			delete(row.given, "upstream")
+		}
 		if r.ForwardFirst {
 			row.cells["forward_first"] = "true"
 		}
 	}
 	switch {
-	case row.given["upstream"] != "" || len(unknown) == 0 && !r.UnnamedForwarder:
+	case said == Sound || row.given["upstream"] != "" || len(unknown) == 0 && !r.UnnamedForwarder:
 		return ids
 	case r.Validation == host.Off || r.ForwardFirst || len(unknown) == 0 && r.Lone:
 		// The first fails whatever its forwarder does, and the second asks the root when that fails.
@@ -103,7 +109,7 @@ func (im *inventoryImport) link(row *hostRow, names map[string]string) (ids []st
 }
 
 // doubtForwarder adds the candidate that the row's forwarder is stuck on the keys that sign today.
-// Its users then fare as if it held no others itself.
+// Its users then fare as if it held no others itself, whatever its own owner repairs or promises.
 func (im *inventoryImport) doubtForwarder(row *hostRow, reason string) {
 	updates := cmp.Or(row.given["updates"], row.cells["updates"], host.Automatic)
 	switch {
@@ -124,7 +130,8 @@ func (im *inventoryImport) doubtForwarder(row *hostRow, reason string) {
 	if len(shared) == 0 {
 		shared = []string{population.OtherKey}
 	}
-	stuck := "{updates: manual, anchors: " + jsonText(sortedSet(shared)) + ", installs: [], anchor_refresh: none}"
+	stuck := "{updates: manual, anchors: " + jsonText(sortedSet(shared)) +
+		", installs: [], anchor_refresh: none, repair_after: null, assumed: [upstream]}"
 	row.candidates = append(slices.Clone(row.candidates), stuck)
 }
 
