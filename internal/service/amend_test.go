@@ -55,6 +55,17 @@ func shownChanges(r report.Report) string {
 	return strings.Join(changes, "; ")
 }
 
+func TestLimitsAreNotMetForWantOfUsers(t *testing.T) {
+	c, nobody := realRollover(t, lateClinic, 0), text("groups: [{name: stuck, count: 5, users: 0, updates: manual}]")
+	_, rehearsed := c.Rehearse(t.Context(), service.RehearseRequest{Run: "r", Plan: text(limitedPlan), Population: nobody})
+	_, amended := c.Amend(t.Context(), service.AmendRequest{Run: "real", Population: nobody, Reason: "a new count"})
+	for _, err := range []error{rehearsed, amended} {
+		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), "no users") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
 func TestOnlyDatesAndNewerObservationsMayTurnAPhaseUnmarked(t *testing.T) {
 	const seen = "observed_at: 5d|anchors: [K1, K2], observed_at: "
 	const later = "60d, sign: [K2]}\n  - {id: revoke, at: 80d|85d, sign: [K2]}\n  - {id: revoke, at: 99d"
