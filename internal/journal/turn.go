@@ -24,6 +24,16 @@ type unsettled struct {
 type standing struct {
 	Step string          `json:"step"`
 	Was  report.Decision `json:"was,omitempty"`
+	// Withstood is set if the amendment alone did not make it a go.
+	Withstood bool `json:"withstood,omitempty"`
+}
+
+func (s standing) turnPhrase() string {
+	verb := "turned"
+	if s.Withstood {
+		verb = "may have helped to turn"
+	}
+	return fmt.Sprintf("%s %s from %s into a go", verb, s.Step, cmp.Or(string(s.Was), "incomplete"))
 }
 
 // atStake lists the phases that an outline would change, and that are not a go.
@@ -34,7 +44,7 @@ func (b *book) atStake(outline Outline) []standing {
 		switch sealed := phase.Latest(); {
 		case i < len(outline.Phases) && outline.Phases[i].Key == phase.Key:
 		case sealed != nil && sealed.Decision != report.Go:
-			phases = append(phases, standing{phase.Step, sealed.Decision})
+			phases = append(phases, standing{Step: phase.Step, Was: sealed.Decision})
 		case b.Actual && b.Awaits(i):
 			phases = append(phases, standing{Step: phase.Step})
 		}
@@ -54,7 +64,7 @@ func (b *book) settle(at time.Time) {
 			if now := b.decisionFor(s.Step); now == report.Go {
 				turned = append(turned, s)
 			} else {
-				open = append(open, standing{s.Step, cmp.Or(s.Was, now)})
+				open = append(open, standing{s.Step, cmp.Or(s.Was, now), s.Withstood || now != ""})
 			}
 		}
 		if len(turned) > 0 {
@@ -84,8 +94,7 @@ func (b *book) decisionFor(step string) report.Decision {
 func (b *book) saveTurn(at time.Time, amendment report.Amendment, turned []standing) report.Amendment {
 	entry := Entry{Kind: KindTurn, Step: turned[0].Step, Actor: amendment.Actor, Amendment: amendment.Entry}
 	for _, s := range turned {
-		was := cmp.Or(string(s.Was), "incomplete")
-		entry.Changes = append(entry.Changes, fmt.Sprintf("turned %s from %s into a go", s.Step, was))
+		entry.Changes = append(entry.Changes, s.turnPhrase())
 		amendment.Turned = append(slices.Clip(amendment.Turned), s.Step)
 		if !slices.Contains(b.Turned, s.Step) {
 			b.Turned = append(slices.Clip(b.Turned), s.Step)
