@@ -30,7 +30,7 @@ type Report struct {
 type Basis struct {
 	// Promised is set if some resolver is simulated with a mend that nobody has seen carried out.
 	Promised bool `json:"promised,omitempty"`
-	// Guessed is set if some resolver may validate only because of one of the Assumptions.
+	// Guessed is set if some resolver may validate only because of one of the Assumptions, or none has users.
 	Guessed bool `json:"guessed,omitempty"`
 	// Assumptions has a sentence for each thing that was assumed for want of input.
 	Assumptions []string `json:"assumptions,omitempty"`

@@ -62,7 +62,8 @@ func wantedRows(text string, got map[string]importer.Cells) map[string]importer.
 		"EITHER", "updates=opaque | candidates="+eitherCandidate,
 		"BUILT-IN", `updates=opaque | note=came with its program | `+
 			`candidates=[{updates: package}, {updates: package, anchors: ["new","old"]}`,
-		"STUCK", `{updates: manual, anchors: ["old"], installs: [], anchor_refresh: none, repair_after: null, assumed: [upstream]}`,
+		"STUCK", `{updates: manual, anchors: ["old"], installs: [], anchor_refresh: none, `+
+			`repair_after: null, assumed: [upstream]}`,
 		"note=", "# note=")
 	want := map[string]importer.Cells{}
 	for line := range strings.Lines(text) {

@@ -62,7 +62,7 @@ func (r Run) NeedsReason() string {
 	case r.Promised:
 		return "the go rests on promises"
 	case r.Guessed:
-		return "the go rests on assumptions about resolvers that were not read"
+		return "the go rests on what was assumed for want of input"
 	}
 	return ""
 }

@@ -92,7 +92,8 @@ func TestAnExemptAmendmentCannotFinishAnothersTurnUnseen(t *testing.T) {
 			}
 		}
 		observed := outline(journal.Inputs{Plan: "revoke!", Population: "observed"})
-		must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: observed, After: r.run().Position(), Exempt: true}}))
+		exempt := journal.Amend{Outline: observed, After: r.run().Position(), Exempt: true}
+		must.Have(r.apply(journal.Command{Amend: &exempt}))
 		run := r.sealAll(report.Go)
 		if err := r.revoke(run.Seal); (err != nil) != padded || (len(run.Amendments) == 1) != padded {
 			t.Errorf("padded %t: the step gives %v, with the amendments %+v", padded, err, run.Amendments)

@@ -55,14 +55,13 @@ func shownChanges(r report.Report) string {
 	return strings.Join(changes, "; ")
 }
 
-func TestLimitsAreNotMetForWantOfUsers(t *testing.T) {
-	c, nobody := realRollover(t, lateClinic, 0), text("groups: [{name: stuck, count: 5, users: 0, updates: manual}]")
-	_, rehearsed := c.Rehearse(t.Context(), service.RehearseRequest{Run: "r", Plan: text(limitedPlan), Population: nobody})
-	_, amended := c.Amend(t.Context(), service.AmendRequest{Run: "real", Population: nobody, Reason: "a new count"})
-	for _, err := range []error{rehearsed, amended} {
-		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), "no users") {
-			t.Errorf("got %v", err)
-		}
+func TestAGoForWantOfUsersOpensNoGate(t *testing.T) {
+	c := realRollover(t, "groups: [{name: stuck, count: 5, users: 0, updates: manual}]", 2)
+	if said := must.Have(c.Run(t.Context(), "real")).Assumptions; len(said) != 1 || !strings.Contains(said[0], "users") {
+		t.Errorf("the assumptions are %q", said)
+	}
+	if _, err := c.Step(t.Context(), performed("revoke", 80)); fault.KindOf(err) != fault.Refused {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -165,7 +164,7 @@ func TestAPromiseNeedsAReasonUntilItIsSeenKept(t *testing.T) {
 }
 
 func TestAssumptionsStandBesideTheDecision(t *testing.T) {
-	const guessed = "the go rests on assumptions about resolvers that were not read"
+	const guessed = "the go rests on what was assumed for want of input"
 	for assumed, gate := range map[string]string{"users": "", "upstream": guessed} {
 		c := realRollover(t, "groups: [{name: seen, count: 7, assumed: ["+assumed+"]}]", 2)
 		caveats := must.Have(c.Report(t.Context(), "real")).Caveats()

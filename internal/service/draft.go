@@ -126,9 +126,10 @@ func (d draft) outline(job *engine.Job, seed uint64) (journal.Outline, error) {
 		return outline, fault.BadInputf("the population has %s, and the limit is %s",
 			display.Plural(outline.Users, "user"), display.Count(report.MaxUsers)).WithFix("check the field users")
 	}
-	if err == nil && outline.Users == 0 && d.plan.Limits != nil {
-		return outline, fault.BadInputf("the population has no users, so the plan's limits would be met whatever fails").
-			WithFix("give the resolvers their users, or add their clients")
+	if outline.Users == 0 && d.plan.Limits != nil {
+		outline.Guessed = true
+		outline.Assumptions = append(outline.Assumptions,
+			"No resolver has users, so the limits are met whatever fails. Give users to weigh them.")
 	}
 	return outline, err
 }
