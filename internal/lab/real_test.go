@@ -69,7 +69,7 @@ func TestRealProgramsGetTheirMaxTTL(t *testing.T) {
 }
 
 func TestModelAgreesWithRealPrograms(t *testing.T) {
-	const seed, each = 1, 10
+	const seed, each = 1, 20
 	r := labtest.Rig(t)
 	var cases []Case
 	for _, software := range rig.Programs() {
