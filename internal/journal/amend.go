@@ -42,6 +42,10 @@ func (b *book) amend(c Command) {
 	if !request.owesReason(c.Format) {
 		b.Largest, b.Left = Size{}, Size{}
 	}
+	// Such a go turns no phase by losing those in doubt, but it is no surer for that.
+	if request.Left.Resolvers > 0 && (b.Promised || b.Guessed) {
+		b.DroppedInDoubt = true
+	}
 	atStake := b.atStake(request.Outline)
 	b.changeInputs(c.At, request.Outline, entry)
 	b.Forecasts = b.Actual && c.Format > 1

@@ -64,7 +64,7 @@ func (b *book) saveStep(at time.Time, entry Entry) bool {
 	entry.Kind, entry.Step = KindStep, next.Step
 	b.append(at, entry)
 	if next.Irreversible {
-		b.Turned = nil
+		b.Turned, b.DroppedInDoubt = nil, false
 	}
 	b.Saved++
 	b.Phases[b.Saved].Forecast = nil

@@ -63,6 +63,8 @@ func (r Run) NeedsReason() string {
 		return "the go rests on promises"
 	case r.Guessed:
 		return "the go rests on what was assumed for want of input"
+	case r.DroppedInDoubt:
+		return "an amendment dropped resolvers while the run rested on promises or assumptions"
 	}
 	return ""
 }

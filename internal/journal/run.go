@@ -45,6 +45,8 @@ type Run struct {
 	Amendments []report.Amendment `json:"amendments,omitempty"`
 	// Turned names the steps whose phases an amendment has turned into a go since the last irreversible step.
 	Turned []string `json:"turned,omitempty"`
+	// DroppedInDoubt is set if, since that step, resolvers have left while some rested on promises or assumptions.
+	DroppedInDoubt bool `json:"dropped_in_doubt,omitempty"`
 	// Background runs, such as a sweep's, give way to the others.
 	Background bool `json:"background"`
 	// Sweeps names those that a background run is part of.

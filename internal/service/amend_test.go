@@ -60,8 +60,38 @@ func TestAGoForWantOfUsersOpensNoGate(t *testing.T) {
 	if said := must.Have(c.Run(t.Context(), "real")).Assumptions; len(said) != 1 || !strings.Contains(said[0], "users") {
 		t.Errorf("the assumptions are %q", said)
 	}
-	if _, err := c.Step(t.Context(), performed("revoke", 80)); fault.KindOf(err) != fault.Refused {
+	if err := revokeWithoutReason(t, c); err == nil || !strings.Contains(err.Error(), "assumed") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func revokeWithoutReason(t *testing.T, c *servicetest.Cluster) error {
+	t.Helper()
+	step := performed("revoke", 80)
+	step.Seal = c.Compute(t, "real").Seal
+	_, err := c.Step(t.Context(), step)
+	return err
+}
+
+func TestDroppingThoseInDoubtOpensNoGate(t *testing.T) {
+	const sound = "groups:\n  - {name: isp, count: 24, users: 4}\n"
+	const clinic = sound + "  - {name: clinic, count: 1, users: 4, "
+	const promised = clinic + "updates: manual}\nmends: [{owners: [clinic], from: 30d, add_keys: [K2]}]"
+	const observed = clinic + "updates: manual, anchors: [K1, K2], observed_at: 40d}"
+	for _, c := range []struct {
+		before, after string
+		want          fault.Kind
+	}{
+		{before: promised, after: sound, want: fault.Refused},
+		{before: clinic + "assumed: [updates]}", after: sound, want: fault.Refused},
+		{before: promised, after: observed},
+		{before: observed, after: sound},
+	} {
+		cluster := realRollover(t, c.before, 2)
+		must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Population: text(c.after)}))
+		if err := revokeWithoutReason(t, cluster); fault.KindOf(err) != c.want {
+			t.Errorf("from %s\nto %s\ngot %v", c.before, c.after, err)
+		}
 	}
 }
 
