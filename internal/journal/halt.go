@@ -22,9 +22,9 @@ const cancelledBy = "it was cancelled by "
 func (l *Ledger) cancel(b *book, c Command) {
 	for _, sweep := range c.CancelSweeps {
 		if c.Format > 2 && slices.Contains(b.Sweeps, sweep) {
-			cancels := map[string]int{} // Readers may hold the old map.
+			cancels := map[string]uint64{} // Readers may hold the old map.
 			maps.Copy(cancels, b.Cancels)
-			cancels[sweep]++
+			cancels[sweep] = l.version + 1
 			b.Cancels = cancels
 			l.changed(b, c)
 		}

@@ -51,8 +51,8 @@ type Run struct {
 	Background bool `json:"background"`
 	// Sweeps names those that a background run is part of.
 	Sweeps []string `json:"sweeps,omitempty"`
-	// Cancels counts how often each of them was cancelled, which tells their clients to add no more runs.
-	Cancels map[string]int `json:"cancels,omitempty"`
+	// Cancels holds the version at which each of them was last cancelled, which tells its client to add no more runs.
+	Cancels map[string]uint64 `json:"cancels,omitempty"`
 	// Parent is the run from which this one branched.
 	Parent    string    `json:"parent,omitempty"`
 	CreatedBy string    `json:"created_by"`

@@ -11,9 +11,9 @@ import (
 // Cancellable calls use, and ends its context as soon as somebody cancels a sweep to which it has added a run.
 //
 // A sweep lives in its client, and between two of its runs the journal has nothing to halt. So the journal
-// counts a sweep's cancellations in each of its runs, and the client watches one of them.
+// notes a sweep's cancellation in each of its runs, and the client watches one of them.
 func Cancellable(ctx context.Context, s Service, use func(context.Context, Service) error) error {
-	w := &sweepWatcher{Service: s, anchors: map[string]journal.Run{}}
+	w := &sweepWatcher{Service: s, anchors: map[string]anchor{}}
 	w.ctx, w.stop = context.WithCancel(ctx)
 	err := use(w.ctx, w)
 	w.stop()
@@ -21,8 +21,8 @@ func Cancellable(ctx context.Context, s Service, use func(context.Context, Servi
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	for sweep, anchor := range w.anchors {
-		if run, readErr := s.Run(ctx, anchor.Name); readErr == nil && run.Cancels[sweep] > anchor.Cancels[sweep] {
+	for sweep, a := range w.anchors {
+		if run, readErr := s.Run(ctx, a.run.Name); readErr == nil && run.Cancels[sweep] > a.since {
 			// It may have added a run since. If this fails, the cluster only computes that in its spare time.
 			_, _ = s.Cancel(ctx, RunRequest{Run: sweep})
 			return fault.Refusedf("%s was cancelled", sweep).WithFix("repeat the command to take it up again")
@@ -37,9 +37,15 @@ type sweepWatcher struct {
 	stop     context.CancelFunc
 	watching sync.WaitGroup
 
-	mu sync.Mutex
-	// anchors holds the watched run of each sweep, as it was when it joined.
-	anchors map[string]journal.Run
+	mu      sync.Mutex
+	anchors map[string]anchor // by sweep
+}
+
+// An anchor is the run of a sweep that its client watches.
+type anchor struct {
+	run journal.Run
+	// since is the journal's version before the run joined. A late answer may already hold a cancellation.
+	since uint64
 }
 
 func (w *sweepWatcher) Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
@@ -58,17 +64,21 @@ func (w *sweepWatcher) join(sweep string, add func() (journal.Run, error)) (jour
 		return add()
 	}
 	defer w.mu.Unlock()
+	since, err := w.Version(w.ctx)
+	if err != nil {
+		return journal.Run{}, err
+	}
 	run, err := add()
 	if err == nil && run.Background {
-		w.anchors[sweep] = run
-		w.watching.Go(func() { w.watch(sweep, run) })
+		w.anchors[sweep] = anchor{run, since}
+		w.watching.Go(func() { w.watch(sweep, anchor{run, since}) })
 	}
 	return run, err
 }
 
-func (w *sweepWatcher) watch(sweep string, anchor journal.Run) {
-	for run := anchor; run.Cancels[sweep] == anchor.Cancels[sweep]; {
-		progress, err := w.Watch(w.ctx, anchor.Name, run.Version)
+func (w *sweepWatcher) watch(sweep string, a anchor) {
+	for run := a.run; run.Cancels[sweep] <= a.since; {
+		progress, err := w.Watch(w.ctx, a.run.Name, run.Version)
 		if w.ctx.Err() != nil {
 			return
 		}
