@@ -101,7 +101,12 @@ func evidenceDir(t *testing.T) string {
 func (b *bench) judge(t *testing.T, session *clients.Session, dir string) {
 	t.Helper()
 	calls := session.Calls()
-	violations := record.Check(calls, b.files.Script, b.truth)
+	conclude(t, calls, record.Check(calls, b.files.Script, b.truth), dir)
+}
+
+// conclude reports a record's violations, and saves it in dir if the test has failed.
+func conclude(t *testing.T, calls []*record.Call, violations []record.Violation, dir string) {
+	t.Helper()
 	for _, violation := range violations[:min(len(violations), 10)] {
 		t.Error(violation)
 	}

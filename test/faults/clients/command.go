@@ -15,13 +15,23 @@ import (
 
 // runCommand makes a call with the rollcall binary, in dir, and fills in its answer. Ending ctx kills the command.
 func runCommand(ctx context.Context, binary, dir string, call *record.Call, args ...string) {
-	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, binary, args...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, &stdout, &stderr
-	err := cmd.Run()
-	call.Message = strings.TrimSpace(stderr.String())
+	cmd.Dir = dir
+	execute(ctx, cmd, call, func(*os.Process) {})
+}
 
-	switch code := cmd.ProcessState.ExitCode(); {
+// execute runs a call's command, which was made with ctx, and tells started of its process.
+func execute(ctx context.Context, cmd *exec.Cmd, call *record.Call, started func(*os.Process)) {
+	var stdout, stderr bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	err := cmd.Start()
+	if err == nil {
+		started(cmd.Process)
+		err = cmd.Wait()
+	}
+	call.Message, call.ExitCode = strings.TrimSpace(stderr.String()), cmd.ProcessState.ExitCode()
+
+	switch code := call.ExitCode; {
 	case code == 0:
 		readAnswer(call, stdout.Bytes())
 	case code == 3 && hasResult(stdout.Bytes()):

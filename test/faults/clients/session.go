@@ -55,10 +55,12 @@ func (s *Session) Client(job string, n int) Client {
 // Command makes a call with the rollcall binary. Ending ctx kills the command.
 func (c Client) Command(ctx context.Context, call record.Call, flags ...string) *record.Call {
 	if call.Kind.Writes() {
-		call.Note = fmt.Sprintf("call %d", c.notes.Add(1))
+		call.Note = c.newNote()
 	}
 	return c.record(&call, func() { c.Files.run(ctx, c.Binary, &call, append(slices.Clip(flags), "--cluster", c.member.File)...) })
 }
+
+func (s *Session) newNote() string { return fmt.Sprintf("call %d", s.notes.Add(1)) }
 
 // Ask makes a read over HTTP, at one replica.
 func (c Client) Ask(ctx context.Context, replica string, call record.Call) *record.Call {

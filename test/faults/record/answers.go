@@ -69,6 +69,7 @@ func (e *Entry) link(run, previous string) string {
 
 // Report is a run's report as one client saw it.
 type Report struct {
+	Seed       uint64      `json:"seed"`
 	Resolvers  int         `json:"resolvers"`
 	Decision   string      `json:"decision"`
 	Seal       string      `json:"seal"`

@@ -18,6 +18,7 @@ const (
 	Branch   Kind = "branch"
 	Cancel   Kind = "cancel"
 	Delete   Kind = "delete"
+	Sweep    Kind = "sweep" // its Run is the sweep's name
 
 	ReadJournal   Kind = "journal"
 	ReadSigned    Kind = "signed-journal"
@@ -88,6 +89,8 @@ type Call struct {
 	Phase  int    // the step to take, branch at or rehearse through, or the phase to export
 	Inputs Inputs
 	Note   string `json:",omitempty"` // unique, so it leads from a journal entry back to its call
+	// Request is the id of a write over HTTP. Its copies also share their note.
+	Request string `json:",omitempty"`
 
 	Actual    bool    `json:",omitempty"` // it registers a real rollover, or takes one's step
 	Timing    Timing  `json:",omitempty"`
@@ -99,6 +102,7 @@ type Call struct {
 
 	Sent, Answered time.Duration
 	Outcome        Outcome
+	ExitCode       int        `json:",omitempty"`
 	Message        string     `json:",omitempty"`
 	Journal        *Journal   `json:",omitempty"`
 	Report         *Report    `json:",omitempty"`
@@ -150,6 +154,8 @@ const (
 	Stopped   Promise = "cancelled and deleted runs stay so"
 	ShutOut   Promise = "a revoked key is shut out"
 	Kept      Promise = "a study that was kept stays"
+	Identity  Promise = "a run is more than its name"
+	Fits      Promise = "runs that fit one by one all finish"
 	OnlyTime  Promise = "a fault costs only time"
 )
 

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +26,7 @@ type node struct {
 	listen     string // behind its relay; workers have none
 	identity   *tls.Config
 	command    []string
+	env        []string
 	log        string
 	problem    func(error)
 
@@ -43,7 +45,7 @@ func (n *node) start() {
 	defer log.Close()
 	cmd := exec.Command(n.command[0], n.command[1:]...)
 	cmd.Stderr = log
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	cmd.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=2"}, n.env)
 	// In the test's own process group, a paused node would get all of it hung up when the test's shell left.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := cmd.Start(); err != nil {

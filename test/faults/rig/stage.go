@@ -36,6 +36,22 @@ func (c *Cluster) StopComputing() (resume func()) {
 	return func() { start(c.coordinators...) }
 }
 
+// LimitMemory restarts the coordinators and the workers with a budget, such as 96MiB.
+func (c *Cluster) LimitMemory(budget string) {
+	nodes := slices.Concat(c.coordinators, c.workers)
+	kill(nodes...)
+	for _, n := range nodes {
+		n.env = []string{"GOMEMLIMIT=" + budget}
+	}
+	start(nodes...)
+}
+
+// LoseAnswers breaks an operator's connections whenever a replica sends more than its version.
+func (c *Cluster) LoseAnswers(operator *clients.Member) (heal func()) {
+	const smallAnswer = 500
+	return c.network.sever(cut{from: names(c.replicas), to: []string{operator.Name}, over: smallAnswer, resets: true})
+}
+
 // Through returns an operator whose cluster file lists no other replica.
 func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
 	coordinator := r.cluster.coordinators[0]
@@ -62,6 +78,17 @@ func (r Replica) DelayWrites() (deliver func()) {
 // CutOff stops all that the other replicas send it. Clients and coordinators still reach it.
 func (r Replica) CutOff() (heal func()) {
 	return r.cluster.network.sever(cut{from: names(r.cluster.replicas), to: []string{r.node.name}})
+}
+
+// Stop kills it.
+func (r Replica) Stop() (restart func()) {
+	kill(r.node)
+	return func() { start(r.node) }
+}
+
+// Lag loses all that the other replicas send it, where CutOff only holds it back.
+func (r Replica) Lag() (heal func()) {
+	return r.cluster.network.sever(cut{from: names(r.cluster.replicas), to: []string{r.node.name}, resets: true})
 }
 
 // CopyDisk takes the copy for RollBack.
