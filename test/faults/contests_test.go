@@ -69,7 +69,8 @@ func (s *stage) computedSweep() string {
 			}
 		}
 		_, body, _ := s.Operators[0].Get(s.ctx, s.Operators[0].Replicas[0], "/v1/runs") // It is asked again.
-		if json.Unmarshal(body, &list) == nil && len(list.Runs) > 0 && list.Runs[0].Phases[s.files.Script.Last()].Seal != nil {
+		begun := json.Unmarshal(body, &list) == nil && len(list.Runs) > 0
+		if begun && list.Runs[0].Phases[s.files.Script.Last()].Seal != nil {
 			return list.Runs[0].Sweeps[0]
 		}
 	}
@@ -93,7 +94,8 @@ func TestAReplicaThatForgotAStepDoesNotVote(t *testing.T) {
 			forget(forgetful)
 			heal()
 			s.expect(record.Unknown, s.Command(s.ctx, addNewcomers("run"), "--no-wait", "--timeout", "4s"))
-			s.expect(record.Unknown, s.Command(s.ctx, record.Call{Kind: record.ReadJournal, Run: "run"}, "--timeout", "1s"))
+			read := record.Call{Kind: record.ReadJournal, Run: "run"}
+			s.expect(record.Unknown, s.Command(s.ctx, read, "--timeout", "1s"))
 			restart()
 			s.conclude("run")
 		})

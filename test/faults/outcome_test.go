@@ -32,6 +32,7 @@ func (s *stage) start(member *clients.Member, line string) *process {
 	s.t.Helper()
 	p := &process{Cmd: exec.CommandContext(s.ctx, s.binary, append(strings.Fields(line), "--cluster", member.File)...)}
 	p.Stdout, p.Stderr = &p.stdout, &p.stderr
+	p.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // It may be suspended, as nodes are.
 	if err := p.Start(); err != nil {
 		s.t.Fatal(err)
 	}

@@ -93,6 +93,8 @@ func (p *player) conclude(ctx context.Context, run string) {
 // launch starts a call's command. The channel is closed once that has ended.
 func (p *player) launch(ctx context.Context, call *record.Call, args ...string) (*os.Process, <-chan struct{}) {
 	cmd := exec.CommandContext(ctx, p.Binary, append(args, "--cluster", p.member.File)...)
+	// In the test's own process group, a suspended command would get all of it hung up when the test's shell left.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	started, ended := make(chan *os.Process, 1), make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -263,7 +265,8 @@ func (p *player) fetch(ctx context.Context, path string, into any) {
 		briefly, cancel := context.WithTimeout(ctx, p.Timeout/3)
 		status, body, err := p.member.Get(briefly, p.anyReplica(), path)
 		cancel()
-		if err == nil && status == http.StatusOK && json.Unmarshal(body, into) == nil || !Sleep(ctx, 20*time.Millisecond) {
+		answered := err == nil && status == http.StatusOK && json.Unmarshal(body, into) == nil
+		if answered || !Sleep(ctx, 20*time.Millisecond) {
 			return
 		}
 	}

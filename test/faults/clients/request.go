@@ -49,7 +49,9 @@ func (c Client) newRequest(call record.Call, since uint64) request {
 func (p *player) postOnce(ctx context.Context, r request) *record.Call {
 	briefly, cancel := context.WithTimeout(ctx, p.upTo(p.Timeout/3))
 	defer cancel()
-	return p.record(&r.call, func() { p.member.exchange(briefly, &r.call, http.MethodPost, p.anyReplica(), r.path, r.body) })
+	return p.record(&r.call, func() {
+		p.member.exchange(briefly, &r.call, http.MethodPost, p.anyReplica(), r.path, r.body)
+	})
 }
 
 // post sends copies until one is answered.

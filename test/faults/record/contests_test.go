@@ -74,7 +74,9 @@ func TestDoctoredNamesakesFail(t *testing.T) {
 			s.read("later", 1, "step", "same step")
 		}},
 		{"a request acts twice", Final, "twice", func(s *story) { s.show("journal", "step") }},
-		{"a repeat gets another answer", Final, "two answers", func(s *story) { s.calls["late copy"].Outcome = Refused }},
+		{"a repeat gets another answer", Final, "two answers", func(s *story) {
+			s.calls["late copy"].Outcome = Refused
+		}},
 		{"a step is lost", Saved, "lacks it", func(s *story) { s.read("later", 1) }},
 		{"one of two deletions panics", OnlyTime, "broken", func(s *story) { s.calls["rival"].Outcome = Broken }},
 		{"a deletion takes the namesake", Identity, "second deletion", func(s *story) {
