@@ -26,7 +26,8 @@ On the reference workload with a limit of 0.5%, owners who left a margin of 650,
 | Bars: a seed, and the margin that it must leave in each phase (ebc332c) | Passes that test. The run's own seed is tried first, since it costs no more rehearsals. |
 | The same at 2 million, with other seeds as bars for every lever (3c58550) | Stopped after 75 rehearsals with no option. Under four times the overload, mending every owner left only 141,000 users to spare, which is less than the luck. |
 
-So a large population raises only its own seed's bar for single levers. If that is out of reach, the mixture adds capacity first.
+So a large population raises only its own seed's bar for single levers. If that is out of reach, the mixture adds capacity first (0008caa).
+That found an option in 55 rehearsals, some of them on a twentieth of the resolvers: 1,511 owners and more TCP capacity, a go with 10 of 10 other seeds.
 
 ## Wrong guesses
 
