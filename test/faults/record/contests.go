@@ -55,6 +55,9 @@ func (c contest) check() {
 		if call.Kind == Rehearse {
 			c.checkFinished(call)
 		}
+		if call.Journal != nil && call.Journal.count("halt") > 0 {
+			c.broke(Fits, "%v shows that the run was halted", call)
+		}
 	}
 }
 
@@ -145,15 +148,15 @@ func (c *Call) excuses(write *Call) bool {
 	case Delete:
 		return len(c.Deletions) > 0
 	case Step:
-		return !write.Actual && c.Journal.steps() >= write.Phase
+		return !write.Actual && c.Journal.count("step") >= write.Phase
 	default:
 		return write.Kind == Rehearse
 	}
 }
 
-func (j *Journal) steps() (count int) {
+func (j *Journal) count(kind string) (count int) {
 	for _, entry := range j.Entries {
-		if entry.Kind == "step" {
+		if entry.Kind == kind {
 			count++
 		}
 	}
@@ -209,7 +212,7 @@ func (c contest) doomed(write *Call, by time.Duration) bool {
 // lostRace reports whether a real rollover's step was saved for another call.
 func (c contest) lostRace(step *Call) bool {
 	return step.Kind == Step && step.Actual && slices.ContainsFunc(c.witnesses(step), func(read *Call) bool {
-		return read.Journal.steps() >= step.Phase
+		return read.Journal.count("step") >= step.Phase
 	})
 }
 
