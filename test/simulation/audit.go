@@ -91,6 +91,9 @@ func (a *audit) commit(p *proposal, encoded []byte) {
 	}
 	a.runs[p.command.Run].review(p.command, p.outcome)
 	p.savedIDs = a.runs[p.command.Run].savedIDs
+	if p.outcome.Run.Deleted { // It is a repeat of a write to an earlier run.
+		p.savedIDs = a.runs[p.command.Run].deletedIDs
+	}
 }
 
 // acknowledged takes an answer that is about to go to a client.
@@ -99,7 +102,7 @@ func (a *audit) acknowledged(labelled []byte) {
 	switch step := p.command.Step; {
 	case !p.applied:
 		a.violate("promise 1: a command was acknowledged when %d replicas had written it", bits.OnesCount(p.holders))
-	case step != nil && p.outcome.Err == nil && !p.outcome.Run.Deleted && !slices.Contains(p.savedIDs, step.ID):
+	case step != nil && p.outcome.Err == nil && !slices.Contains(p.savedIDs, step.ID):
 		a.violate("promise 1: step %s of %s was acknowledged but is not saved", step.ID, p.command.Run)
 	}
 }

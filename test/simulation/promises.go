@@ -24,6 +24,8 @@ type runAudit struct {
 	epoch     uint64
 	halted    bool
 	deleted   uint64 // the version of the journal at its last deletion
+	// deletedIDs are the steps that were saved in the deleted runs of this name.
+	deletedIDs []string
 }
 
 // review looks at what a command has done to the run.
@@ -69,7 +71,8 @@ func (r *runAudit) needsDeletedRun(command journal.Command) bool {
 	if command.Branch != nil {
 		needed = r.runs[command.Branch.Parent]
 	}
-	return needed.deleted > 0 && (len(needed.hashes) == 0 || command.Attempt.Since < needed.deleted)
+	beganBefore := command.Attempt.Since != 0 && command.Attempt.Since < needed.deleted
+	return needed.deleted > 0 && (len(needed.hashes) == 0 || beganBefore)
 }
 
 // reviewDeletion begins afresh, since a late request may register the name again.
@@ -79,7 +82,8 @@ func (r *runAudit) reviewDeletion(command journal.Command, version uint64) {
 			r.violate("promise 1: %s is gone, though nobody deleted it", r.name)
 		}
 		r.note("delete", "%s", r.name)
-		*r = runAudit{audit: r.audit, name: r.name, deleted: version}
+		steps := slices.Concat(r.deletedIDs, r.savedIDs)
+		*r = runAudit{audit: r.audit, name: r.name, deleted: version, deletedIDs: steps}
 	}
 }
 
