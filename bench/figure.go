@@ -13,6 +13,7 @@ import (
 type figure struct {
 	wait time.Duration
 	usage
+	leader          leaderWork
 	note            string
 	givenUp, failed bool
 }
@@ -72,7 +73,7 @@ func summarise(figures []figure) string {
 		slices.Sort(busy)
 		text += fmt.Sprintf(" %.0fc %.1fG", percentile(busy, 50).Seconds(), float64(kilobytes)/(1<<20))
 	}
-	return strings.TrimSpace(text + " " + strings.Join(notes, " "))
+	return strings.TrimSpace(text + summariseLeaders(figures) + " " + strings.Join(notes, " "))
 }
 
 // percentile returns the least value that so many in a hundred do not exceed.

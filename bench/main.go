@@ -6,9 +6,10 @@
 // Bench drives each binary as a user would, with a new seed and a new cluster for every run.
 // It prints a line for each row, with the binaries side by side:
 //
-//	halvard 0.81,0.79,0.85s 19c 1.2G | 2.37,2.50,2.02s 48c 3.1G
+//	halvard 0.81,0.79,0.85s 19c 1.2G serial 0.05/0.06s 2.1MB | 2.37,2.50,2.02s 48c 3.1G serial 0.31/0.35s 9.0MB
 //
 // These are the waits in order, the median processor time in core-seconds, and the most memory in GiB.
+// A rehearsal on a cluster adds the median and the worst time between its two passes, and the most that its leader read.
 package main
 
 import (
@@ -26,7 +27,7 @@ import (
 
 type settings struct {
 	binaries                     []string
-	model1, verbose              bool
+	verbose                      bool
 	limit                        time.Duration
 	scale                        float64
 	runs, strikes, seeds, sample int
@@ -36,7 +37,6 @@ type settings struct {
 func main() {
 	var s settings
 	binaries := flag.String("binary", "bin/rollcall", "the binary to measure, or several with commas, which take turns")
-	flag.BoolVar(&s.model1, "model1", false, "the last binary has the first model: leave the fields that it lacks out of its workloads")
 	flag.BoolVar(&s.verbose, "verbose", false, "also print a line after each run")
 	flag.DurationVar(&s.limit, "limit", time.Minute, "give a command up after this long, and with it that binary's other runs of the row")
 	flag.Float64Var(&s.scale, "scale", 1, "multiply the workloads' counts and capacities by this")
@@ -96,7 +96,6 @@ func (s settings) takeTurns(ctx context.Context, r row) [][]figure {
 				continue
 			}
 			t := trial{settings: s, binary: binary, turn: turn, seed: seed}
-			t.model1 = s.model1 && i == len(s.binaries)-1
 			f, err := t.run(ctx, r)
 			switch {
 			case ctx.Err() != nil:

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -16,12 +18,19 @@ const outputFile = "FILE"
 // rehearsed is like with, but the rehearsal has been run.
 func (t trial) rehearsed(ctx context.Context, workload string, use func(cluster, rehearsal) (figure, error)) (figure, error) {
 	return t.with(ctx, workload, func(c cluster, r rehearsal) (figure, error) {
-		if f, err := c.measure(ctx, r.args()); err != nil {
+		if f, err := c.measure(ctx, r.args()); err != nil && !isNoGo(err) {
 			f.note = "in the rehearsal"
 			return f, err
 		}
 		return use(c, r)
 	})
+}
+
+// isNoGo reports whether a rehearsal ended with a report that breaks the plan's limits.
+func isNoGo(err error) bool {
+	const refused = 3
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	return ok && exit.ExitCode() == refused
 }
 
 // after times a command on a finished run.

@@ -19,7 +19,7 @@ func (t trial) with(ctx context.Context, workload string, use func(cluster, rehe
 }
 
 func (t trial) rehearse(ctx context.Context, workload string) (figure, error) {
-	return t.with(ctx, workload, func(c cluster, r rehearsal) (figure, error) { return c.measure(ctx, r.args()) })
+	return t.with(ctx, workload, func(c cluster, r rehearsal) (figure, error) { return c.watchLeader(ctx, r) })
 }
 
 func rehearsalRow(workload string) row {
@@ -33,10 +33,10 @@ func randomRehearsal(ctx context.Context, t trial) (figure, error) {
 	return f, err
 }
 
-// cold rehearses the example without a cluster, in a new data folder. A wrapper is a command that runs the binary.
-func cold(wrapper ...string) measure {
+// cold rehearses a workload without a cluster, in a new data folder. A wrapper is a command that runs the binary.
+func cold(workload string, wrapper ...string) measure {
 	return func(ctx context.Context, t trial) (figure, error) {
-		r, err := t.prepare(example)
+		r, err := t.prepare(workload)
 		if err != nil {
 			return figure{}, err
 		}

@@ -32,13 +32,18 @@ func sets() map[string][]row {
 			rehearsalRow(example), rehearsalRow("twenty-million"), rehearsalRow("recurring"), rehearsalRow("recurring-tenfold"),
 			{"crowd", crowd},
 		},
-		"memory":   {{"soak", soak}},
-		"samples":  {{sampleRow, randomRehearsal}},
-		"embedded": {{"cold", cold()}, {"cold-2-cores", cold("taskset", "--cpu-list", "0,1")}},
-		"what-if":  {{"move-revoke", moveRevoke}, {"amend-revoke", amendRevoke}, {"sweep", sweep}, {"during-sweep", duringSweep}},
+		"memory":  {{"soak", soak}},
+		"samples": {{sampleRow, randomRehearsal}},
+		"embedded": {
+			{"cold", cold(example)}, {"cold-2-cores", cold(example, "taskset", "--cpu-list", "0,1")},
+			{"cold-nightly", cold("nightly")},
+		},
+		"what-if": {{"move-revoke", moveRevoke}, {"amend-revoke", amendRevoke}, {"sweep", sweep}, {"during-sweep", duringSweep}},
 		"analysis": {
 			{"diff", diff}, {"at-risk", after("many-steps", "verdicts", "--at-risk", "--format", "csv", "--output", outputFile)},
 			{"backout", after("many-steps", "backout")}, {"owners", after("many-steps", "owners")},
+			{"remedy", after("with-limits", "remedy", "--output", outputFile)},
+			{"sensitivity", after("with-limits", "sensitivity")},
 		},
 		"readers": {
 			{"explain-recurring", explain("recurring", 1, "gateway", "kiosk", "enterprise", "home-router", "ship")},

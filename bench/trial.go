@@ -47,9 +47,6 @@ func (t trial) prepare(name string) (rehearsal, error) {
 	if err != nil {
 		return rehearsal{}, err
 	}
-	if t.model1 {
-		w = w.ForModel1()
-	}
 	folder := filepath.Join(t.scratch, name)
 	r := rehearsal{name, filepath.Join(folder, workload.PlanFile), filepath.Join(folder, workload.PopulationFile), t.seed}
 	return r, w.Scaled(t.scale).Write(folder)

@@ -10,13 +10,15 @@ import (
 // cases are the folders of bench/cases.
 var cases = []string{
 	"giant-caches", "stranded", "minute-ttl", "short-ttl", "many-steps", "daily-restarts",
-	"lossy-forwarders", "starved-alone", "starved-spill", "echoing-storm", "all-rules",
+	"lossy-forwarders", "starved-alone", "starved-spill", "echoing-storm", "all-rules", "nightly",
 }
 
 // A variation is another workload, or by default the example, with one thing changed.
 type variation struct {
 	name, of         string
 	plan, population edit
+	// stretch, unless zero, multiplies the day of each step and of the end.
+	stretch int
 }
 
 // An edit replaces each match of a pattern. Its zero value changes nothing.
@@ -26,6 +28,8 @@ type edit struct{ pattern, replacement string }
 const storm = `\{at: \{uniform: \[2028-10-16T.*?\]\}\}`
 
 var (
+	stepDay = regexp.MustCompile(`\b(at|end): \d+`)
+
 	tenfoldCapacity = edit{`per_second: \d+`, "${0}0"}
 	tenfoldCount    = edit{`count: \d+`, "${0}0"}
 	tenthOfCapacity = edit{`(per_second: \d+)0`, "$1"}
@@ -66,7 +70,17 @@ var slowInputs = []variation{
 		`  - name: top\n`, "$0    clock_offset: {uniform: [-3d, 0s]}\n"}},
 }
 
+// nightlyTTLs make the caches of fleets that restart every night expire together, more or less often.
+var nightlyTTLs = []variation{
+	{name: "nightly-5m", of: "nightly", plan: edit{`ttl: 1h`, "ttl: 5m"}},
+	{name: "nightly-15m", of: "nightly", plan: edit{`ttl: 1h`, "ttl: 15m"}},
+	{name: "nightly-30m", of: "nightly", plan: edit{`ttl: 1h`, "ttl: 30m"}},
+	{name: "nightly-2h", of: "nightly", plan: edit{`ttl: 1h`, "ttl: 2h"}},
+}
+
 var others = []variation{
+	{name: "six-years", of: "many-steps", stretch: 3},
+	{name: "with-limits", plan: edit{`\nsteps:`, "\nlimits: {users_failing: 0.5%, after: 72h}\n$0"}},
 	{name: "twenty-million", plan: tenfoldCapacity, population: tenfoldCount},
 	{name: "recurring-tenfold", of: "recurring", plan: tenfoldCapacity, population: tenfoldCount},
 	{name: "later-revoke", plan: edit{`2028-10-10T`, "2028-10-11T"}},
@@ -78,6 +92,9 @@ func (v variation) apply() (Workload, error) {
 		return base, err
 	}
 	plan, planErr := v.plan.apply(base.Plan)
+	if v.stretch > 0 {
+		plan = multiply(stepDay, plan, func(day int) int { return day * v.stretch })
+	}
 	population, err := v.population.apply(base.Population)
 	return Workload{v.name, plan, population}, errors.Join(planErr, err)
 }
@@ -98,5 +115,8 @@ func Sets() map[string][]string {
 		}
 		return names
 	}
-	return map[string][]string{"cases": cases, "variations": names(variations), "slow-inputs": names(slowInputs)}
+	return map[string][]string{
+		"cases": cases, "variations": names(variations), "slow-inputs": names(slowInputs),
+		"nightly-ttls": names(nightlyTTLs),
+	}
 }

@@ -34,7 +34,7 @@ func Named(name string) (Workload, error) {
 		}
 		return Random(seed)
 	}
-	all := slices.Concat(variations, slowInputs, others)
+	all := slices.Concat(variations, slowInputs, nightlyTTLs, others)
 	if i := slices.IndexFunc(all, func(v variation) bool { return v.name == name }); i >= 0 {
 		return all[i].apply()
 	}
@@ -54,26 +54,22 @@ func (w Workload) Write(folder string) error {
 		os.WriteFile(filepath.Join(folder, PopulationFile), []byte(w.Population), 0o600))
 }
 
-var (
-	size     = regexp.MustCompile(`(count|per_second): \d+`)
-	inModel1 = regexp.MustCompile(`(?m)^( *)\S.* # model 1: ?(.*)$`)
-)
+var size = regexp.MustCompile(`(count|per_second): \d+`)
 
 // Scaled multiplies each group's count and each site's capacity. What was positive stays so,
 // and a group keeps enough caches for a list of upstreams.
 func (w Workload) Scaled(factor float64) Workload {
 	scale := func(text string, least int) string {
-		return size.ReplaceAllStringFunc(text, func(field string) string {
-			name, digits, _ := strings.Cut(field, " ")
-			n, _ := strconv.Atoi(digits) // The pattern has seen them.
-			return fmt.Sprint(name, " ", max(min(n, least), int(float64(n)*factor)))
-		})
+		return multiply(size, text, func(n int) int { return max(min(n, least), int(float64(n)*factor)) })
 	}
 	return Workload{w.Name, scale(w.Plan, 1), scale(w.Population, 4)}
 }
 
-// ForModel1 leaves out the fields that the first model lacks.
-// A line that has one ends in "# model 1:" and what stands there instead, if anything.
-func (w Workload) ForModel1() Workload {
-	return Workload{w.Name, inModel1.ReplaceAllString(w.Plan, "$1$2"), inModel1.ReplaceAllString(w.Population, "$1$2")}
+// multiply changes the number in each field that a pattern matches, which must be a name, a space and digits.
+func multiply(fields *regexp.Regexp, text string, product func(int) int) string {
+	return fields.ReplaceAllStringFunc(text, func(field string) string {
+		name, digits, _ := strings.Cut(field, " ")
+		n, _ := strconv.Atoi(digits) // The pattern has seen them.
+		return fmt.Sprint(name, " ", product(n))
+	})
 }

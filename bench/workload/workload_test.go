@@ -2,7 +2,6 @@ package workload
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"halvard.example/rollcall/plan"
@@ -26,14 +25,14 @@ func resolvers(t *testing.T, w Workload) int {
 func TestNamedWorkloadsAreValid(t *testing.T) {
 	t.Chdir("../..")
 	sets := Sets()
-	sets["others"] = []string{"recurring", "twenty-million", "recurring-tenfold", "later-revoke"}
+	sets["others"] = []string{"recurring", "twenty-million", "recurring-tenfold", "later-revoke", "with-limits", "six-years"}
 	for _, names := range sets {
 		for _, name := range names {
 			w, err := Named(name)
 			if err != nil {
 				t.Fatalf("%s: %v", name, err)
 			}
-			if n := resolvers(t, w.ForModel1()); n < 1_990_000 || n != resolvers(t, w) {
+			if n := resolvers(t, w); n < 1_990_000 {
 				t.Errorf("%s has %d resolvers", name, n)
 			}
 		}
@@ -52,9 +51,8 @@ func TestRandomWorkloadsAreValidAndRepeat(t *testing.T) {
 		if n := resolvers(t, w); n != randomResolvers {
 			t.Errorf("%s has %d resolvers", w.Name, n)
 		}
-		older := w.ForModel1().Scaled(0.01)
-		if n := resolvers(t, older); n < 19_980 || n > 20_020 || strings.Contains(older.Population, "repair_after") {
-			t.Errorf("a hundredth of %s for the first model has %d resolvers:\n%s", w.Name, n, older.Population)
+		if n := resolvers(t, w.Scaled(0.01)); n < 19_980 || n > 20_020 {
+			t.Errorf("a hundredth of %s has %d resolvers", w.Name, n)
 		}
 	}
 }

@@ -16,7 +16,6 @@ import (
 func main() {
 	log.SetFlags(0)
 	scale := flag.Float64("scale", 1, "multiply counts and capacities by this")
-	model1 := flag.Bool("model1", false, "leave out the fields that the first model lacks")
 	flag.Parse()
 	if flag.NArg() != 2 {
 		log.Fatal("usage: write [flags] NAME FOLDER")
@@ -24,9 +23,6 @@ func main() {
 	w, err := workload.Named(flag.Arg(0))
 	if err != nil {
 		log.Fatal(err)
-	}
-	if *model1 {
-		w = w.ForModel1()
 	}
 	if err := w.Scaled(*scale).Write(flag.Arg(1)); err != nil {
 		log.Fatal(err)
