@@ -92,13 +92,19 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	set := &r.World.Sets[got.set]
 	lifetime := r.profile.CappedTTL(set.TTL)
 	if trouble == verdict.NoCause && !r.store.Off && !r.hasLeft(set, now, lifetime) {
-		if r.hasLeft(set, now, 0) {
-			if r.unrepeatable(); r.profile.KeepsFirstReply {
-				r.cache.ttlEnds = now + lifetime
-			}
-			lifetime = set.Expiration + 1 - r.date(now)
-		} else { // Only its tolerance lets it through.
+		inherited, alike := r.Inherit(lifetime, got.expires-now)
+		switch {
+		case !r.hasLeft(set, now, 0): // Only its tolerance lets it through.
 			lifetime = min(lifetime, r.profile.RetryWhenFailing)
+		case r.profile.KeepsFirstReply && r.hasSeveralServers():
+			r.cache.ttlEnds = now + lifetime
+			fallthrough
+		case inherited == lifetime || !r.hasLeft(set, now, inherited):
+			r.unrepeatable()
+			lifetime = set.Expiration + 1 - r.date(now)
+		default: // Its cache's copy ends first.
+			r.Consulted.Inherited, r.Consulted.TTLLeft = got.upstream, alike
+			return inherited
 		}
 	}
 	if got.retried && now < r.cache.ttlEnds { // Its forwarders get the expired set until then.
@@ -112,6 +118,9 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	lifetime, r.Consulted.TTLLeft = r.Inherit(lifetime, got.expires-now)
 	return lifetime
 }
+
+// hasSeveralServers reports whether it may ever have another server to ask after a bogus reply.
+func (r *Resolver) hasSeveralServers() bool { return len(r.Upstreams) != 1 || r.behaviour.ForwardFirst }
 
 // Inherit shortens a lifetime to what is left of a cache's TTL. It also returns all values of that which give the same.
 func (r *Resolver) Inherit(longest, left int64) (lifetime int64, alike Range) {

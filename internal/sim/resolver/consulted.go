@@ -30,7 +30,7 @@ type Consulted struct {
 	Postponed keyset.Keys
 	// Inherited is the place in Surroundings.Upstreams of the cache whose remaining TTL it read, or None.
 	// With any within TTLLeft, it sets its timers as far ahead. Nothing else depends on that TTL.
-	// Longest is the lifetime that it would have given the set otherwise.
+	// Longest is the lifetime that it would have given the set otherwise, or zero if that depends on the very second.
 	Inherited int
 	TTLLeft   Range
 	Longest   int64

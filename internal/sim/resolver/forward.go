@@ -155,14 +155,13 @@ type answers struct {
 
 func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 	r.Consulted.Upstreams = true
-	var offer Offer
-	var room [population.MaxUpstreams]reply
-	replies := room[:0]
+	offer, replies := &r.offer, r.replies[:0]
 	for i, upstream := range r.Upstreams {
 		if upstream == nil {
-			offer = Offer{Service: Service{InDoubt: true}, Set: r.served(int(r.route.Home), now), Expires: keyset.Never}
+			*offer = Offer{Set: r.served(int(r.route.Home), now), Expires: keyset.Never}
+			offer.InDoubt = true
 		} else {
-			upstream.Offer(now, &offer)
+			upstream.Offer(now, offer)
 		}
 		a.inDoubt, a.slow = a.inDoubt || offer.InDoubt, a.slow || offer.Slow
 		a.roams = a.roams || offer.Roams

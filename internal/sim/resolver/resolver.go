@@ -42,6 +42,9 @@ type Resolver struct {
 	// repairs and refreshes count the times that its anchors were mended.
 	repairs, refreshes int
 	entry              entry
+	// offer and replies are room for pollUpstreams, which would otherwise allocate the one and clear the other.
+	offer   Offer
+	replies [population.MaxUpstreams]reply
 }
 
 // Surroundings is what a resolver can see of the rest of a rehearsal, and where its results go.
