@@ -60,24 +60,11 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 		before := r.Timers.Fetch
 		event := r.Step()
-		if keys := r.Consulted.Postponed; keys != 0 && event < resolver.Fetches {
-			r.Postpone(&p.proofs.states[p.proofs.present], keys, now)
-		}
-		changed := p.proofs.follow(&r.State, now) || event == resolver.Life
-		if changed || r.Consulted.Until <= now {
-			r.Record(now)
-		}
-		if changed {
-			p.proofs.aligned = keyset.Always
+		if r.Consulted.Until <= now {
+			now = p.walk(now)
+			p.proofs.resume(&r.State, now)
 		} else {
-			p.learn(event, now, &before)
-		}
-		if r.Consulted.NewSpell {
-			p.proofs.forget()
-			p.proofs.begun = nothingBegun
-		}
-		if event == resolver.Restart {
-			p.proofs.changedAt = now
+			p.examine(event, now, &before)
 		}
 		if r.Next() > now {
 			p.show(now)
@@ -93,6 +80,27 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		p.history.complete(s.World)
 	}
 	return nil
+}
+
+// examine follows an event that can be repeated, and makes a proof of it if it changed nothing.
+func (p *Player) examine(event resolver.Event, now int64, before *[resolver.Fetches]resolver.Fetch) {
+	r := &p.r
+	if keys := r.Consulted.Postponed; keys != 0 && event < resolver.Fetches {
+		r.Postpone(&p.proofs.states[p.proofs.present], keys, now)
+	}
+	if changed := p.proofs.follow(&r.State, now); changed || event == resolver.Life {
+		r.Record(now)
+		p.proofs.aligned = keyset.Always
+	} else {
+		p.learn(event, now, before)
+	}
+	if r.Consulted.NewSpell {
+		p.proofs.forget()
+		p.proofs.begun = nothingBegun
+	}
+	if event == resolver.Restart {
+		p.proofs.changedAt = now
+	}
 }
 
 const stepsPerInterruption = 1 << 15

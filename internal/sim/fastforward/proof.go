@@ -74,6 +74,12 @@ func (ps *proofs) follow(state *resolver.State, now int64) bool {
 	return true
 }
 
+// resume takes up a State again after events that were not followed.
+func (ps *proofs) resume(state *resolver.State, now int64) {
+	ps.follow(state, now)
+	ps.changedAt, ps.begun, ps.aligned = now, nothingBegun, keyset.Always
+}
+
 // identical is ==. Most states are the same to the byte, which is four times as quick to find out.
 func identical(a, b *resolver.State) bool {
 	type bytes = [unsafe.Sizeof(*a)]byte
