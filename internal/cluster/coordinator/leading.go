@@ -135,7 +135,9 @@ func startWrite[T any](ctx context.Context, c *Coordinator, run string, write fu
 	c.tasks.Go(func() {
 		call, cancel := context.WithTimeout(ctx, journalTimeout)
 		defer cancel()
+		began := time.Now()
 		state, err := write(call, request)
+		c.log.Debug("wrote to the journal", "run", run, "took", time.Since(began))
 		if err != nil && ctx.Err() == nil {
 			c.log.Warn("the journal did not take a write", "run", run, "error", err)
 		}

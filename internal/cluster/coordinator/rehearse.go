@@ -113,9 +113,11 @@ func (c *Coordinator) drive(ctx context.Context, run lead.Computation, rehearsal
 			return err
 		}
 		order.Blobs = nil
+		began := time.Now()
 		if err := rehearsal.Accept(ctx, result); err != nil {
 			return err
 		}
+		c.log.Debug("accepted a round", "run", run.Name, "task", task.String(), "took", time.Since(began))
 	}
 	return nil
 }
@@ -134,12 +136,14 @@ func (c *Coordinator) round(ctx context.Context, run string, order link.Order, t
 	if err != nil {
 		return nil, err
 	}
+	shared := time.Now()
 	result, err := answer.Result()
 	level, took := slog.LevelDebug, time.Since(began)
 	if order.Priority == dispatch.Foreground && took > longRound {
 		level = slog.LevelInfo
 	}
-	c.log.Log(ctx, level, "finished a round", "run", run, "task", task.String(), "took", took)
+	c.log.Log(ctx, level, "finished a round", "run", run, "task", task.String(), "took", took,
+		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(), "task_bytes", len(encoded))
 	return result, err
 }
 

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -13,11 +14,16 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 	attendant := link.Attendant{
 		Status: c.status,
 		Do: func(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
+			began := time.Now()
 			answer, err := c.share(ctx, work{order: assign.Order, shards: assign.Shards, local: true, progress: attempt.Progress().Report})
 			if err != nil {
 				return nil, err
 			}
-			return answer, answer.Condense()
+			shared, results, bytes := time.Now(), len(answer.Results), answer.Bytes()
+			err = answer.Condense()
+			c.log.Debug("relayed a range", "shards", assign.Shards.Len(), "took", time.Since(began),
+				"merging", time.Since(shared), "results", results, "bytes", bytes, "bytes_out", answer.Bytes())
+			return answer, err
 		},
 		Other:    c.fromLeader,
 		Patience: link.DeadTicks,

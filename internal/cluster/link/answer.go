@@ -23,6 +23,14 @@ type Answer struct {
 	Blocks  map[int][]byte
 }
 
+// Bytes returns the size of the results.
+func (a *Answer) Bytes() (size int) {
+	for _, result := range a.Results {
+		size += len(result)
+	}
+	return size
+}
+
 // Merge adds the answer for other shards. It leaves the real work to Result.
 func (a *Answer) Merge(other *Answer) error {
 	a.Results = append(slices.Clip(a.Results), other.Results...)

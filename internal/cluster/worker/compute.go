@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -84,12 +85,16 @@ func (w *Worker) round(ctx context.Context, job *engine.Job, c *computation, thr
 	if c.Keep {
 		options.Keep = func(key engine.Key, shard int, block []byte) { w.blocks.Put(key, shard, block) }
 	}
+	began := time.Now()
 	result, err := job.Compute(ctx, c.Task, engine.Range(c.progress.Shards()), options)
 	if err != nil {
 		return answer, err
 	}
 	w.shards.WithLabelValues("round").Add(float64(c.progress.Shards().Len()))
+	computed := time.Now()
 	encoded, err := result.MarshalBinary()
+	w.log.Debug("computed a range", "task", c.Task.String(), "shards", c.progress.Shards().Len(),
+		"took", time.Since(began), "encoding", time.Since(computed), "bytes", len(encoded))
 	return link.Answer{Results: [][]byte{encoded}}, err
 }
 
