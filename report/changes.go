@@ -8,18 +8,18 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// A phase may have three million minutes, and every thread of every worker tallies it. So a tally
-// holds nothing for a minute in which nobody starts or stops failing, and a failure of any length
-// is two changes. Changes are appended in any order to pages of 1,024 minutes. A full page is
-// summed by minute and cause before it may grow, so a storm's millions of failures take no more
-// room than its minutes. Sums of integers do not depend on their order, so neither does the result.
+// A phase may have three million minutes, and every thread of every worker tallies it. So a tally holds nothing for a
+// minute in which nobody starts or stops failing, and a failure of any length is two edges of one word each.
+// Edges are appended in any order to pages of 1,024 minutes. Once a page has many, they are summed by minute and
+// cause, so a storm's millions of failures take no more room than its minutes.
+// Sums of integers do not depend on their order, so neither does the result.
 const (
 	pageMinutes = 1 << 10
 	// causeSlots is the width of a word, which marks the causes that change in one minute.
 	causeSlots = 64
 	_          = uint(causeSlots - verdict.Causes)
-	// smallPage is the number of changes that are not worth summing to save room.
-	smallPage = 128
+	// mostEdges is how many a page collects before it sums them, unless it has many sums to go through.
+	mostEdges = 2 * pageMinutes
 )
 
 // A headcount is a number of resolvers and of their users, or the seconds that they spend.
@@ -50,19 +50,63 @@ type change struct {
 	cause  verdict.Cause
 }
 
-// changes holds a phase's changes by page. Minute 0 is the one in which the phase begins.
-type changes [][]change
+// An edge is one resolver starting or ceasing to fail. From the top down it holds its users, whether it ceases,
+// its cause, its minute in the page, and the seconds that are left of that minute.
+type edge uint64
 
-func (c *changes) add(minute int64, cause verdict.Cause, by shift) {
-	page, next := c.page(int(minute/pageMinutes)), change{by, uint16(minute % pageMinutes), cause}
-	if last := len(*page) - 1; last >= 0 && (*page)[last].minute == next.minute && (*page)[last].cause == cause {
-		(*page)[last].shift = (*page)[last].plus(by)
-		return
+const (
+	edgeMinuteShift = 6
+	edgeCauseShift  = 16
+	edgeCeasesShift = 22
+	edgeUsersShift  = 23
+	mostEdgeUsers   = 1<<(64-edgeUsersShift) - 1
+)
+
+func (e edge) change() change {
+	sign := 1 - 2*int64(e>>edgeCeasesShift&1)
+	count := headcount{sign, sign * int64(e>>edgeUsersShift)}
+	return change{
+		shift:  shift{count, count.times(int64(e % (1 << edgeMinuteShift)))},
+		minute: uint16(e >> edgeMinuteShift % pageMinutes), cause: verdict.Cause(e >> edgeCauseShift % causeSlots),
 	}
-	*page = extend(*page, next)
 }
 
-func (c *changes) page(index int) *[]change {
+// A page holds the sum of its edges and its changes. Neither list is in order.
+type page struct {
+	edges   []edge
+	changes []change
+}
+
+// changes holds a phase's pages. Minute 0 is the one in which the phase begins.
+type changes []page
+
+// add enters an edge, with some seconds left of its minute.
+func (c *changes) add(minute, left int64, cause verdict.Cause, ceases bool, users int64) {
+	p := c.page(int(minute / pageMinutes))
+	e := edge(count(ceases)<<edgeCeasesShift | int64(cause)<<edgeCauseShift | minute%pageMinutes<<edgeMinuteShift | left)
+	if uint64(users) > mostEdgeUsers {
+		wide := e.change()
+		wide.count.users, wide.seconds.users = wide.count.resolvers*users, wide.seconds.resolvers*users
+		p.changes = append(p.changes, wide)
+		return
+	}
+	if len(p.edges) == cap(p.edges) {
+		p.makeRoom()
+	}
+	p.edges = append(p.edges, e|edge(users)<<edgeUsersShift)
+}
+
+// makeRoom grows in few steps, since fresh memory costs more than the rest of the work.
+func (p *page) makeRoom() {
+	const fewestEdges, growth = 8, 4
+	if len(p.edges) >= max(mostEdges, 2*len(p.changes)) {
+		p.changes, p.edges = sum(p.changes, p), p.edges[:0]
+		return
+	}
+	p.edges = append(make([]edge, 0, max(growth*len(p.edges), fewestEdges)), p.edges...)
+}
+
+func (c *changes) page(index int) *page {
 	if missing := index + 1 - len(*c); missing > 0 {
 		*c = append(*c, make(changes, missing)...)
 	}
@@ -70,29 +114,22 @@ func (c *changes) page(index int) *[]change {
 }
 
 func (c *changes) merge(other changes) {
-	for index, more := range other {
-		page := c.page(index)
-		*page = extend(*page, more...)
+	for index := range other {
+		p, more := c.page(index), &other[index]
+		if len(more.changes) == 0 && len(p.edges)+len(more.edges) <= mostEdges {
+			p.edges = append(p.edges, more.edges...)
+		} else {
+			p.changes, p.edges = sum(p.changes, p, more), p.edges[:0]
+		}
 	}
-}
-
-// extend adds to a page. Where it has to sum the page, it leaves half of it free, so each change is summed about twice.
-func extend(page []change, more ...change) []change {
-	if len(page)+len(more) <= max(cap(page), smallPage) {
-		return append(page, more...)
-	}
-	if page = sum(page[:0], page, more); 2*len(page) > cap(page) {
-		page = append(make([]change, 0, 2*len(page)), page...)
-	}
-	return page
 }
 
 // all yields the sum for each minute and cause that is not zero, in order.
 func (c changes) all() iter.Seq2[int64, *change] {
 	return func(yield func(int64, *change) bool) {
 		var sums []change
-		for index, page := range c {
-			sums = sum(sums[:0], page)
+		for index := range c {
+			sums = sum(sums, &c[index])
 			for i := range sums {
 				if !yield(int64(index)*pageMinutes+int64(sums[i].minute), &sums[i]) {
 					return
@@ -108,22 +145,36 @@ type grid struct {
 	// causes and minutes mark the shifts that are in use, and the words of causes that are.
 	causes  [pageMinutes]uint64
 	minutes [pageMinutes / 64]uint64
+	used    int
 }
 
 var grids = sync.Pool{New: func() any { return new(grid) }}
 
-// sum appends the sums of some lists of one page's changes, in order. It has read the lists before it writes.
-func sum(sums []change, lists ...[]change) []change {
+func (g *grid) add(c *change) {
+	g.shifts[c.cause][c.minute] = g.shifts[c.cause][c.minute].plus(c.shift)
+	g.used += int(^g.causes[c.minute] >> c.cause & 1)
+	g.causes[c.minute] |= 1 << c.cause
+	g.minutes[c.minute/64] |= 1 << (c.minute % 64)
+}
+
+// sum returns the sums of some pages for the same minutes, in order. It reuses room, which may be one page's changes.
+func sum(room []change, pages ...*page) []change {
 	g, _ := grids.Get().(*grid)
 	defer grids.Put(g)
-	for _, list := range lists {
-		for i := range list {
-			c := &list[i]
-			g.shifts[c.cause][c.minute] = g.shifts[c.cause][c.minute].plus(c.shift)
-			g.causes[c.minute] |= 1 << c.cause
-			g.minutes[c.minute/64] |= 1 << (c.minute % 64)
+	for _, p := range pages {
+		for _, e := range p.edges {
+			c := e.change()
+			g.add(&c)
+		}
+		for i := range p.changes {
+			g.add(&p.changes[i])
 		}
 	}
+	sums := room[:0]
+	if cap(sums) < g.used {
+		sums = make([]change, 0, max(g.used, 2*cap(sums)))
+	}
+	g.used = 0
 	for word := range g.minutes {
 		for g.minutes[word] != 0 {
 			minute := 64*word + takeLowest(&g.minutes[word])

@@ -322,3 +322,27 @@ func BenchmarkTally(b *testing.B) {
 		})
 	}
 }
+
+func TestACrowdIsTalliedAsItsPartsAre(t *testing.T) {
+	const end = input.Day
+	r := rand.New(rand.NewPCG(1, 0))
+	w, members := randomWorld(r, end), make([]member, 2000)
+	for i := range members {
+		members[i] = randomMember(r, end)
+		members[i].users <<= r.IntN(40)
+	}
+	for phase := range w.phases {
+		whole, merged := w.tally(phase, members), new(report.Tally)
+		for part := range slices.Chunk(members, 7) {
+			merged.Merge(w.tally(phase, part))
+		}
+		if !merged.Equal(whole) {
+			t.Errorf("phase %d: the merged tally differs from the whole", phase)
+		}
+		p := w.frames[phase].Complete(whole, []string{"all"})
+		// The definition's products would overflow, so only the worst minute is compared.
+		if _, at, users := w.bySecond(phase, members); !p.Limit.WorstAt.Equal(w.Time(at)) || p.Limit.WorstUsers != users {
+			t.Errorf("phase %d: %+v, want %d users at %s", phase, *p.Limit, users, w.Time(at))
+		}
+	}
+}

@@ -33,8 +33,12 @@ func (t *Tally) MarshalBinary() ([]byte, error) {
 			}
 		}
 	}
+	const longestChange = 5 * binary.MaxVarintLen64
 	var previous int64
 	for minute, c := range t.changes.all() {
+		if cap(data)-len(data) < longestChange {
+			data = slices.Grow(data, len(data)) // append would grow by only a quarter.
+		}
 		for _, n := range [...]int64{(minute-previous)*causeSlots + int64(c.cause), c.count.resolvers, c.count.users, c.seconds.resolvers, c.seconds.users} {
 			data = binary.AppendVarint(data, n)
 		}
@@ -59,15 +63,29 @@ func (t *Tally) UnmarshalBinary(data []byte) error {
 			part.addCause(causeTally{verdict.Cause(in.UpTo(next(), int(verdict.Causes)-1)), next(), Duration{next(), next()}})
 		}
 	}
-	for minute := int64(0); len(in.Rest) > 0 && !in.Damaged; {
+	// A page's changes are gathered, so that they are stored at their final size.
+	var gathered []change
+	var minute int64
+	store := func() {
+		if len(gathered) > 0 {
+			t.changes.page(int(minute / pageMinutes)).changes = slices.Clone(gathered)
+		}
+		gathered = gathered[:0]
+	}
+	for len(in.Rest) > 0 && !in.Damaged {
 		place := next()
-		if minute += place / causeSlots; place < 0 || place%causeSlots >= int64(verdict.Causes) || minute > plan.MaxLength/input.Minute {
+		later, cause := minute+place/causeSlots, place%causeSlots
+		if place < 0 || cause >= int64(verdict.Causes) || later > plan.MaxLength/input.Minute {
 			return errDamagedTally
 		}
-		page := t.changes.page(int(minute / pageMinutes))
-		by := shift{headcount{next(), next()}, headcount{next(), next()}}
-		*page = append(*page, change{by, uint16(minute % pageMinutes), verdict.Cause(place % causeSlots)})
+		if later/pageMinutes != minute/pageMinutes {
+			store()
+		}
+		minute = later
+		by := shift{headcount{in.Int(), in.Int()}, headcount{in.Int(), in.Int()}}
+		gathered = append(gathered, change{by, uint16(minute % pageMinutes), verdict.Cause(cause)})
 	}
+	store()
 	if in.Damaged {
 		return errDamagedTally
 	}

@@ -86,13 +86,13 @@ func (t *Tally) addSpan(frame *Frame, span keyset.Span, cause verdict.Cause, use
 	if from >= to {
 		return
 	}
-	t.addChange(frame, from, cause, headcount{1, users})
+	t.addEdge(frame, from, cause, false, users)
 	if to < frame.phase.To {
-		t.addChange(frame, to, cause, headcount{-1, -users})
+		t.addEdge(frame, to, cause, true, users)
 	}
 }
 
-func (t *Tally) addChange(frame *Frame, at int64, cause verdict.Cause, by headcount) {
+func (t *Tally) addEdge(frame *Frame, at int64, cause verdict.Cause, ceases bool, users int64) {
 	minute := frame.minuteOf(at)
-	t.changes.add(minute, cause, shift{by, by.times(frame.minuteStart(minute+1) - at)})
+	t.changes.add(minute, frame.minuteStart(minute+1)-at, cause, ceases, users)
 }

@@ -2,7 +2,6 @@ package report
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -87,11 +86,12 @@ func (f *Frame) withMoreOverload(t *Tally) Phase {
 	}
 	worse := *t
 	worse.changes = make(changes, len(t.changes))
-	for i, page := range t.changes {
-		worse.changes[i] = slices.Clone(page)
-		for j, c := range page {
+	for i := range t.changes {
+		sums := sum(nil, &t.changes[i])
+		worse.changes[i].changes = sums
+		for j, c := range sums {
 			if c.cause == verdict.Overload || c.cause == verdict.UpstreamFailing {
-				worse.changes[i][j].shift = shift{c.count.times(HarmFactor), c.seconds.times(HarmFactor)}
+				sums[j].shift = shift{c.count.times(HarmFactor), c.seconds.times(HarmFactor)}
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/report"
@@ -54,12 +55,21 @@ func (r *Result) MarshalBinary() ([]byte, error) {
 	for _, covered := range r.covered {
 		data = appendCounts(data, covered.From, covered.To)
 	}
-	data = appendCounts(r.load.Append(data), len(r.tallies))
-	for _, tally := range r.tallies {
-		encoded, err := tally.MarshalBinary()
-		if err != nil {
-			return nil, err
+	// The load is one more part beside the tallies.
+	tallies := make([][]byte, len(r.tallies))
+	err := parallel.Try(1+len(tallies), func(part int) (err error) {
+		if part == 0 {
+			data = r.load.Append(data)
+			return nil
 		}
+		tallies[part-1], err = r.tallies[part-1].MarshalBinary()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	data = appendCounts(data, len(tallies))
+	for _, encoded := range tallies {
 		data = appendField(data, encoded)
 	}
 	data = appendCounts(data, len(r.hashes))
@@ -84,12 +94,17 @@ func (r *Result) UnmarshalBinary(data []byte) error {
 		return err
 	}
 	r.load = *load
-	for range in.Count() {
-		tally := new(report.Tally)
-		if err := tally.UnmarshalBinary(in.Take(int64(in.Uint()))); err != nil {
-			return err
-		}
-		r.tallies = append(r.tallies, tally)
+	tallies := make([][]byte, in.Count())
+	for phase := range tallies {
+		tallies[phase] = in.Take(int64(in.Uint()))
+	}
+	r.tallies = make([]*report.Tally, len(tallies))
+	err = parallel.Try(len(tallies), func(phase int) error {
+		r.tallies[phase] = new(report.Tally)
+		return r.tallies[phase].UnmarshalBinary(tallies[phase])
+	})
+	if err != nil {
+		return err
 	}
 	for range in.Count() {
 		shard, hashes := int(in.Uint()), make([][32]byte, len(r.tallies))
