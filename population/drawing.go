@@ -55,9 +55,15 @@ func (d *drawing) writtenNumber(f int, otherwise int64) int64 {
 	return d.number(d.writtenField(f), otherwise)
 }
 
+func (d *drawing) opaque() bool { return d.fieldOr(fieldUpdates, 0) == opaque }
+
+// begin draws all but the behaviours.
+func (d *drawing) begin(r *Resolver) {
+	*r = Resolver{Key: d.key, Users: d.users(), Opaque: d.opaque(), Behaviours: r.Behaviours[:0]}
+}
+
 func (d *drawing) resolver(r *Resolver) {
-	r.Key, r.Users, r.Opaque = d.key, d.users(), d.fieldOr(fieldUpdates, 0) == opaque
-	r.Behaviours = r.Behaviours[:0]
+	d.begin(r)
 	if !r.Opaque {
 		d.behaviour(r.addBehaviour())
 		return
@@ -106,6 +112,18 @@ func (d *drawing) users() int64 {
 }
 
 func (d *drawing) behaviour(b *Behaviour) {
+	d.settings(b)
+	d.schedules(b)
+}
+
+// schedules are the dear part of a behaviour.
+func (d *drawing) schedules(b *Behaviour) {
+	d.installs(b)
+	d.outages(b)
+	d.restarts(b)
+}
+
+func (d *drawing) settings(b *Behaviour) {
 	b.Profile = d.roster.profiles[d.fieldOr(fieldSoftware, 0)]
 	if maxTTL := d.fieldOr(fieldMaxTTL, b.Profile.MaxTTL); maxTTL != b.Profile.MaxTTL {
 		b.Profile = d.roster.capped(b.Profile, maxTTL)
@@ -122,7 +140,6 @@ func (d *drawing) behaviour(b *Behaviour) {
 		b.ObservedAt = max(b.ObservedAt, learned.PendingSince) // A timer cannot have been seen before it began.
 	}
 	b.Observed = b.ObservedAt > 0 || d.field(fieldObservedAt).given()
-	d.installs(b)
 	b.AnchorRefresh = d.anchorRefresh()
 	b.RepairAfter = d.fieldOr(fieldRepairAfter, 0)
 	b.Validation = Validation(d.fieldOr(fieldValidation, int64(Enforcing)))
@@ -134,8 +151,6 @@ func (d *drawing) behaviour(b *Behaviour) {
 	}
 	b.State = State(d.fieldOr(fieldState, int64(b.State)))
 	b.Born = d.fieldOr(fieldBorn, keyset.Always)
-	d.outages(b)
-	d.restarts(b)
 
 	b.ClockOffset = d.fieldOr(fieldClockOffset, 0)
 	b.ClockSetAfter = d.fieldOr(fieldClockSetAfter, 0)

@@ -80,6 +80,24 @@ func (s *Shard) Draw(i int, r *Resolver) {
 	}
 }
 
+// DrawIf is Draw for a caller that needs only some resolvers, and reports whether this is one of them.
+// When wanted sees r, its anchors, installs, outages and restarts may still be those of another.
+func (s *Shard) DrawIf(i int, r *Resolver, wanted func() bool) bool {
+	d := s.drawing(i, s.key(i))
+	if len(s.roster.mends) > 0 || d.opaque() {
+		s.Draw(i, r)
+		return wanted()
+	}
+	d.begin(r)
+	b := r.addBehaviour()
+	d.settings(b)
+	if !wanted() {
+		return false
+	}
+	d.schedules(b)
+	return true
+}
+
 // Group returns the position of a resolver's group in Roster.Groups.
 func (s *Shard) Group(i int) int {
 	if s.table != nil {

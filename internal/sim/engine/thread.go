@@ -60,14 +60,15 @@ func (t *thread) take(index int) error {
 
 // count enters a shard in the census. Only a resolver's first behaviour adds load.
 func (t *thread) count(shard *population.Shard) error {
+	wanted := func() bool {
+		return len(t.drawn.Behaviours) > 0 && t.player.Wants(t.job.root.World, t.drawn.Key, t.behaviour(0))
+	}
 	for i := range shard.Len() {
-		if shard.Draw(i, &t.drawn); len(t.drawn.Behaviours) == 0 {
+		if !shard.DrawIf(i, &t.drawn, wanted) {
 			continue
 		}
-		if b := t.behaviour(0); t.player.Wants(t.job.root.World, t.drawn.Key, b) {
-			if err := t.player.Play(t.drawn.Key, b); err != nil {
-				return err
-			}
+		if err := t.player.Play(t.drawn.Key, t.behaviour(0)); err != nil {
+			return err
 		}
 	}
 	return nil
