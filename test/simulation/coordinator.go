@@ -155,11 +155,7 @@ func (c *coordinator) actOnPool(actions dispatch.Actions[result]) bool {
 	for _, done := range actions.Done {
 		if r := c.rounds[done.Round]; r != nil {
 			delete(c.rounds, done.Round)
-			sum := make(result, len(r.task.before))
-			for _, part := range done.Parts {
-				_ = sum.Merge(part) // It never fails.
-			}
-			r.done(sum, done.Err)
+			r.done(make(result, len(r.task.before)).Join(done.Parts...), done.Err())
 		}
 	}
 	return len(actions.Done) > 0

@@ -94,15 +94,18 @@ func rightReport(in journal.Inputs, phase int) report.Phase {
 // ranges, so counting each shard once is left to the dispatcher alone.
 type result []tally
 
-// Merge implements dispatch.Result.
-func (r result) Merge(other result) error {
-	for i, t := range other {
-		r[i].sum += t.sum
-		for verdict, n := range t.verdicts {
-			r[i].verdicts[verdict] += n
+// Join implements dispatch.Result.
+func (r result) Join(others ...result) result {
+	sum := slices.Clone(r)
+	for _, other := range others {
+		for i, t := range other {
+			sum[i].sum += t.sum
+			for verdict, n := range t.verdicts {
+				sum[i].verdicts[verdict] += n
+			}
 		}
 	}
-	return nil
+	return sum
 }
 
 // Conflicts implements dispatch.Result.

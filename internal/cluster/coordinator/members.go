@@ -26,7 +26,17 @@ type member struct {
 	link   *link.Link
 	peer   bool
 	status link.Status
-	silent int // ticks
+	silent int    // ticks
+	task   string // the key of the last one that it was sent
+}
+
+// assign leaves out a task that the member has just been sent, since its cut-offs can take megabytes.
+func (m *member) assign(a *link.Assign) {
+	if a.Key == m.task {
+		a.Task, a.Blobs = nil, nil
+	}
+	m.task = a.Key
+	m.link.Send(link.Message{Assign: a})
 }
 
 type departure struct {

@@ -130,14 +130,17 @@ func (c *Coordinator) round(ctx context.Context, run string, order link.Order, t
 	}
 	order.Task, order.Key = task, journal.Hash(fmt.Append(nil, order.Inputs, journal.Hash(encoded)))[:32]
 	shards, began := dispatch.Range(task.Shards()), time.Now()
-	answer, err := c.share(ctx, work{order: order, shards: shards, progress: func(done int) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sum := link.NewSum(ctx)
+	answer, err := c.share(ctx, work{order: order, shards: shards, part: sum.Add, progress: func(done int) {
 		progress(float64(done) / float64(shards.Len()))
 	}})
 	if err != nil {
 		return nil, err
 	}
 	shared := time.Now()
-	result, err := answer.Result()
+	result, err := sum.Result()
 	level, took := slog.LevelDebug, time.Since(began)
 	if order.Priority == dispatch.Foreground && took > longRound {
 		level = slog.LevelInfo

@@ -9,22 +9,15 @@ import (
 	"halvard.example/rollcall/internal/cluster/link"
 )
 
+// mostRelayed is how many parts a relay passes on as they came. Merging
+// so few would hold the round up for longer than it spares the leader.
+const mostRelayed = 8
+
 // relayFor offers this coordinator's workers to a peer until ctx ends.
 func (c *Coordinator) relayFor(ctx context.Context, address string) {
 	attendant := link.Attendant{
-		Status: c.status,
-		Do: func(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
-			began := time.Now()
-			answer, err := c.share(ctx, work{order: assign.Order, shards: assign.Shards, local: true, progress: attempt.Progress().Report})
-			if err != nil {
-				return nil, err
-			}
-			shared, results, bytes := time.Now(), len(answer.Results), answer.Bytes()
-			err = answer.Condense()
-			c.log.Debug("relayed a range", "shards", assign.Shards.Len(), "took", time.Since(began),
-				"merging", time.Since(shared), "results", results, "bytes", bytes, "bytes_out", answer.Bytes())
-			return answer, err
-		},
+		Status:   c.status,
+		Do:       c.relay,
 		Other:    c.fromLeader,
 		Patience: link.DeadTicks,
 		Choosy:   true,
@@ -46,6 +39,41 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 			c.log.Warn("lost a peer", "address", address, "error", err)
 		}
 	}
+}
+
+// relay shares a leader's range among this coordinator's workers. It merges their results
+// if they are many, so that the leader's work does not grow with the cluster.
+func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began, sum := time.Now(), link.NewSum(ctx)
+	var parts []*link.Answer
+	merged := 0
+	answer, err := c.share(ctx, work{
+		order: assign.Order, shards: assign.Shards, local: true, progress: attempt.Progress().Report,
+		part: func(part *link.Answer) {
+			parts = append(parts, part)
+			for ; len(parts) > mostRelayed && merged < len(parts); merged++ {
+				sum.Add(parts[merged])
+			}
+		},
+	})
+	if err != nil || assign.Task == nil || merged == 0 {
+		return answer, err
+	}
+	shared := time.Now()
+	result, err := sum.Result()
+	if err != nil {
+		return nil, err
+	}
+	var encoded []byte
+	err = parallel.Catch(func() (err error) {
+		encoded, err = result.MarshalBinary()
+		return err
+	})
+	c.log.Debug("relayed a range", "shards", assign.Shards.Len(), "took", time.Since(began),
+		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(), "bytes_out", len(encoded))
+	return &link.Answer{Results: [][]byte{encoded}}, err
 }
 
 func (c *Coordinator) status() *link.Status {

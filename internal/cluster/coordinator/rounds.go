@@ -16,6 +16,8 @@ type work struct {
 	local bool
 	// progress, unless nil, hears now and then how many shards are done. It is called with the lock held.
 	progress func(shards int)
+	// part, unless nil, is given each part of the answer as it comes. It too is called with the lock held.
+	part func(*link.Answer)
 }
 
 type openRound struct {
@@ -30,14 +32,18 @@ func (c *Coordinator) changePool(event func()) {
 	event()
 	actions := c.pool.Actions()
 	for _, a := range actions.Assign {
-		assign := &link.Assign{Order: c.rounds[a.Round].order, Ticket: a.Ticket, Shards: a.Shards}
-		c.members[a.Member].link.Send(link.Message{Assign: assign})
+		c.members[a.Member].assign(&link.Assign{Order: c.rounds[a.Round].order, Ticket: a.Ticket, Shards: a.Shards})
 	}
 	for _, ask := range actions.AskBack {
 		c.members[ask.Member].link.Send(link.Message{AskBack: ask.Ticket})
 	}
 	for _, cancel := range actions.Cancel {
 		c.members[cancel.Member].link.Send(link.Message{Cancel: cancel.Ticket})
+	}
+	for _, part := range actions.Part {
+		if take := c.rounds[part.Round].part; take != nil {
+			take(part.Result)
+		}
 	}
 	for _, done := range actions.Done {
 		c.rounds[done.Round].done <- done
@@ -62,15 +68,11 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	})
 	select {
 	case done := <-round.done:
-		if done.Err != nil {
-			return nil, done.Err
+		if err := done.Err(); err != nil {
+			return nil, err
 		}
 		c.metrics.rounds.Observe(time.Since(began).Seconds())
-		sum := new(link.Answer)
-		for _, part := range done.Parts {
-			_ = sum.Merge(part) // It only lists them.
-		}
-		return sum, nil
+		return new(link.Answer).Join(done.Parts...), nil
 	case <-ctx.Done():
 		c.changePool(func() {
 			c.pool.Abandon(id)

@@ -9,20 +9,16 @@ import (
 // is even. Idle workers therefore take over shards that a busy one has not begun. Unlike
 // a race, that computes nothing twice, but the holder must agree to it first.
 
-// leastHelped is the age, in ticks, below which a round is not worth another result.
-const leastHelped = 4
-
 // AskBack asks a member to give back some of the shards that it has not begun. It is answered by GivenBack.
 type AskBack struct {
 	Member MemberID
 	Ticket Ticket
 }
 
-func (p *Pool[R]) movable(r *round[R]) bool { return p.now-r.started >= leastHelped }
-
-// help asks one busy worker for each idle member, starting with those who have most left.
+// help asks one busy worker for each idle member, starting with those who have most left. A short round
+// is over before a heartbeat tells how far each has come, so once any has finished, all may be asked.
 func (p *Pool[R]) help(r *round[R]) {
-	if r.Priority != Foreground || r.Poll || !p.movable(r) {
+	if r.Priority != Foreground || r.Poll {
 		return
 	}
 	idle := len(p.idle(r, r.Local))
@@ -30,7 +26,7 @@ func (p *Pool[R]) help(r *round[R]) {
 		return
 	}
 	busy := filter(r.root.awaited(nil), func(pc *piece[R]) bool {
-		return p.underWay(pc) && !pc.holder.relay && pc.begun > 0 && !pc.firm
+		return p.underWay(pc) && !pc.holder.relay && (pc.begun > 0 || r.answered) && !pc.firm
 	})
 	unasked := filter(busy, func(pc *piece[R]) bool { return !pc.asked })
 	slices.SortStableFunc(unasked, func(a, b *piece[R]) int {

@@ -15,6 +15,9 @@ const (
 	relayPatience = 3
 )
 
+// leastRecut is the age, in ticks, below which a round is not worth starting afresh.
+const leastRecut = 4
+
 // divide splits a piece so that its takers end up with unfinished shards in proportion
 // to their threads. A result has a large fixed cost, so each gets one range.
 func (p *Pool[R]) divide(pc *piece[R], members []*member) {
@@ -136,7 +139,7 @@ func (p *Pool[R]) hurry(r *round[R]) {
 // recut starts a round afresh if, with the workers who have joined since it was cut, that is
 // a fifth quicker than carrying on. They may be under any relay, and only a relay's own can help it.
 func (p *Pool[R]) recut(r *round[R]) {
-	if r.answered || !p.movable(r) {
+	if r.answered || p.now-r.started < leastRecut {
 		return
 	}
 	among := 0

@@ -16,6 +16,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -49,8 +50,8 @@ type Ticket uint64
 
 // Result is the answer for a range.
 type Result[R any] interface {
-	// Merge adds the answer for a disjoint range.
-	Merge(R) error
+	// Join returns the answer for this range and some disjoint ones. It changes none of them.
+	Join(...R) R
 	// Conflicts reports whether an answer for the same range differs.
 	Conflicts(R) bool
 }
@@ -69,18 +70,43 @@ type Cancel struct {
 	Ticket Ticket
 }
 
-// Done ends a round. Unless Err is set, Parts cover each of its shards exactly once.
-type Done[R any] struct {
-	Round RoundID
-	Parts []R
-	Err   error
+// Part is a result that is sure to be among its round's Parts, if the round gets that far.
+type Part[R any] struct {
+	Round  RoundID
+	Result R
+}
+
+// Done ends a round. Unless Err returns an error, Parts cover each of its shards exactly once.
+type Done[R Result[R]] struct {
+	Round   RoundID
+	Parts   []R
+	failure error
+	doubles []double[R]
+}
+
+// A double is a range that was answered twice.
+type double[R any] struct {
+	shards        Range
+	first, second R
+}
+
+// Err says why the round has failed, if it has. It compares the results of the ranges that were answered
+// twice, which can take long. That is left to the caller, so that it never holds up the Pool's heartbeats.
+func (d Done[R]) Err() error {
+	for _, twice := range d.doubles {
+		if twice.first.Conflicts(twice.second) {
+			return fmt.Errorf("shards %d to %d: %w", twice.shards.From, twice.shards.To-1, ErrConflict)
+		}
+	}
+	return d.failure
 }
 
 // Actions is what the caller must do, in the order of the fields.
-type Actions[R any] struct {
+type Actions[R Result[R]] struct {
 	Assign  []Assign
 	AskBack []AskBack
 	Cancel  []Cancel
+	Part    []Part[R]
 	Done    []Done[R]
 }
 

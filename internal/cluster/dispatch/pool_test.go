@@ -21,9 +21,12 @@ func tallyOf(r Range) *tally {
 	return t
 }
 
-func (t *tally) Merge(other *tally) error {
-	t.shards, t.wrong = append(t.shards, other.shards...), t.wrong || other.wrong
-	return nil
+func (t *tally) Join(others ...*tally) *tally {
+	sum := &tally{}
+	for _, part := range append(others, t) {
+		sum.shards, sum.wrong = append(sum.shards, part.shards...), sum.wrong || part.wrong
+	}
+	return sum
 }
 
 func (t *tally) Conflicts(other *tally) bool {
@@ -36,6 +39,7 @@ type world struct {
 	pool     *Pool[*tally]
 	workers  []*fakeWorker
 	assigned []Assign
+	parts    map[RoundID][]*tally
 	done     map[RoundID]Done[*tally]
 }
 
@@ -55,7 +59,7 @@ type fakeTask struct {
 }
 
 func newWorld(t *testing.T, workers, threads int, speed float64) *world {
-	w := &world{t: t, pool: NewPool[*tally](), done: map[RoundID]Done[*tally]{}}
+	w := &world{t: t, pool: NewPool[*tally](), parts: map[RoundID][]*tally{}, done: map[RoundID]Done[*tally]{}}
 	for range workers {
 		w.join(threads, speed, false)
 	}
@@ -88,6 +92,9 @@ func (w *world) deliver() {
 		worker.tasks = filter(worker.tasks, func(task fakeTask) bool {
 			return worker.deaf || !slices.Contains(actions.Cancel, Cancel{worker.id, task.Ticket})
 		})
+	}
+	for _, part := range actions.Part {
+		w.parts[part.Round] = append(w.parts[part.Round], part.Result)
 	}
 	for _, done := range actions.Done {
 		if _, twice := w.done[done.Round]; twice {
@@ -146,13 +153,11 @@ func (w *world) await(id RoundID, shards Range) (ticks int) {
 		}
 		w.tick()
 	}
-	var counted []int
-	for _, part := range w.done[id].Parts {
-		counted = append(counted, part.shards...)
-	}
-	slices.Sort(counted)
-	if err := w.done[id].Err; err != nil || !slices.Equal(counted, tallyOf(shards).shards) {
-		w.t.Fatalf("round %d over %v counted %v, error %v", id, shards, counted, err)
+	for _, parts := range [][]*tally{w.done[id].Parts, w.parts[id]} {
+		counted := slices.Sorted(slices.Values(new(tally).Join(parts...).shards))
+		if err := w.done[id].Err(); err != nil || !slices.Equal(counted, tallyOf(shards).shards) {
+			w.t.Fatalf("round %d over %v counted %v, error %v", id, shards, counted, err)
+		}
 	}
 	return ticks
 }
@@ -387,8 +392,8 @@ func TestDifferentResultsForOneRangeEndTheRound(t *testing.T) {
 	wrong := tallyOf(late.Shards)
 	wrong.wrong = true
 	w.pool.Finish(late.Member, late.Ticket, wrong)
-	w.deliver()
-	if err := w.done[id].Err; !errors.Is(err, ErrConflict) {
+	w.wait(100)
+	if err := w.done[id].Err(); !errors.Is(err, ErrConflict) {
 		t.Errorf("got %v, want a conflict", err)
 	}
 }
@@ -404,7 +409,7 @@ func TestFailingRangeMovesOnAndThenEndsTheRound(t *testing.T) {
 		}
 	}
 	w.deliver()
-	if err := w.done[id].Err; !errors.Is(err, broken) {
+	if err := w.done[id].Err(); !errors.Is(err, broken) {
 		t.Errorf("got %v after %+v", err, w.assigned)
 	}
 }
@@ -414,7 +419,7 @@ func TestPollMakesDoWithThoseWhoAnswer(t *testing.T) {
 	w.workers[0].frozen, w.workers[1].speed = true, 0
 	id := w.pool.Start(Round{Shards: Range{0, 1}, Poll: true})
 	w.wait(patience + 2)
-	if done := w.done[id]; done.Err != nil || len(done.Parts) != 2 {
+	if done := w.done[id]; done.Err() != nil || len(done.Parts) != 2 {
 		t.Errorf("got %+v, want two answers", done)
 	}
 }

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 )
 
@@ -47,6 +46,7 @@ type round[R any] struct {
 	pace     int // ticks that the latest result took
 	answered bool
 	races    int
+	doubles  []double[R]
 	// failed holds the members who reported an error. The task may be to blame, so other rounds still use them.
 	failed map[*member]bool
 }
@@ -72,7 +72,6 @@ type piece[R any] struct {
 	firm     bool // it would give back none
 	settled  bool
 	byHolder bool // it was settled by its holder
-	absorbed bool // result has been merged into the parent's
 	result   R
 }
 
@@ -100,6 +99,7 @@ func (p *Pool[R]) Abandon(id RoundID) {
 // Advance takes a member's word on how many shards of an attempt it has begun.
 func (p *Pool[R]) Advance(from MemberID, ticket Ticket, shards int) {
 	if pc := p.pieces[ticket]; pc != nil && pc.holder.id == from {
+		pc.firm = pc.firm && pc.begun > 0 // It may have been asked before it could tell its pace.
 		pc.begun = min(shards, pc.shards.Len())
 	}
 }
@@ -147,9 +147,8 @@ func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
 		pc.byHolder = true
 		r.answered, r.progress, r.pace = true, p.now, p.now-r.started
 	}
-	if err := p.settle(pc, result); err != nil {
-		p.end(r, err)
-	} else if r.finished() {
+	p.settle(pc, result)
+	if r.finished() {
 		p.end(r, nil)
 	} else {
 		p.help(r)
@@ -172,12 +171,13 @@ func (p *Pool[R]) Fail(from MemberID, ticket Ticket, err error) {
 }
 
 // settle records a piece's result, and then its parent's if this was the last part.
-func (p *Pool[R]) settle(pc *piece[R], result R) error {
+func (p *Pool[R]) settle(pc *piece[R], result R) {
+	r := pc.round
 	if pc.settled {
-		if !pc.absorbed && !pc.round.Poll && pc.result.Conflicts(result) {
-			return fmt.Errorf("shards %d to %d: %w", pc.shards.From, pc.shards.To-1, ErrConflict)
+		if !r.Poll {
+			r.doubles = append(r.doubles, double[R]{pc.shards, pc.result, result})
 		}
-		return nil
+		return
 	}
 	pc.settled, pc.result = true, result
 	if pc.raced && pc.running {
@@ -185,32 +185,30 @@ func (p *Pool[R]) settle(pc *piece[R], result R) error {
 	}
 	pc.walk(p.cancel)
 
-	parent := pc.parent
-	if parent == pc.round.root || !parent.partsSettled() {
-		return nil
+	switch parent := pc.parent; {
+	case parent == r.root:
+		p.actions.Part = append(p.actions.Part, Part[R]{r.id, result})
+	case parent.partsSettled():
+		results := parent.results()
+		p.settle(parent, results[0].Join(results[1:]...))
 	}
-	sum := parent.parts[0].result
-	for i, part := range parent.parts {
-		part.absorbed = true
-		if i == 0 {
-			continue
-		}
-		if err := sum.Merge(part.result); err != nil {
-			return err
+}
+
+// results lists those of the parts that are settled.
+func (pc *piece[R]) results() (results []R) {
+	for _, part := range pc.parts {
+		if part.settled {
+			results = append(results, part.result)
 		}
 	}
-	return p.settle(parent, sum)
+	return results
 }
 
 // end closes a round and reports it.
 func (p *Pool[R]) end(r *round[R], err error) {
-	done := Done[R]{Round: r.id, Err: err}
+	done := Done[R]{Round: r.id, failure: err, doubles: r.doubles}
 	if err == nil {
-		for _, part := range r.root.parts {
-			if part.settled {
-				done.Parts = append(done.Parts, part.result)
-			}
-		}
+		done.Parts = r.root.results()
 	}
 	p.close(r)
 	p.actions.Done = append(p.actions.Done, done)

@@ -12,7 +12,7 @@ import (
 
 const (
 	// leastShared is the least work left that is worth sharing, since every result has a fixed cost.
-	leastShared = 100 * time.Millisecond
+	leastShared = 40 * time.Millisecond
 	// instalment is how long a worker computes before it hands in what it has, so that its death loses little.
 	instalment = 2 * time.Second
 )

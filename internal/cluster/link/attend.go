@@ -78,6 +78,7 @@ func (a Attendant) Attend(ctx context.Context, l *Link) error {
 		}
 		switch {
 		case m.Assign != nil:
+			s.recall(m.Assign)
 			s.start(ctx, m.Assign)
 		case m.AskBack != 0:
 			s.giveBack(m.AskBack)
@@ -94,6 +95,7 @@ type session struct {
 	link    *Link
 	beats   *time.Ticker
 	resting bool
+	last    Order // of the latest Assign
 	crowded atomic.Bool
 
 	mu       sync.Mutex
@@ -108,6 +110,14 @@ func (s *session) pace(rest bool) {
 		s.beats.Reset(beatEvery)
 	}
 	s.resting = rest
+}
+
+// recall puts back the task that an Assign has left out.
+func (s *session) recall(assign *Assign) {
+	if assign.Key == s.last.Key && assign.Task == nil {
+		assign.Task = s.last.Task
+	}
+	s.last = Order{Key: assign.Key, Task: assign.Task}
 }
 
 // start sends a finished answer even if it has been cancelled, so that it can be compared with the winner's.

@@ -81,6 +81,7 @@ type Order struct {
 	// Blobs, which may be left out, are the plan and the manifest. They spare a worker two round trips.
 	Blobs [][]byte
 	// Task is a round of a rehearsal, and Key the hash of that and the inputs.
+	// An Assign that has the Key of the one before it on its link may leave out the Task.
 	Task *engine.Task
 	Key  string
 	// Collect asks for whichever verdict blocks of a phase are on disk.
