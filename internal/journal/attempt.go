@@ -18,7 +18,7 @@ type Attempt struct {
 	Intent string `json:"intent"`
 	// Since is the journal's version when the attempt began.
 	Since uint64 `json:"since"`
-	// Wording is a hash of the write's note and reason, which a repeat may change. It is empty without them.
+	// Wording is a hash of a step's note and reason, which a repeat may change. It is empty without them.
 	Wording string `json:"wording,omitempty"`
 }
 

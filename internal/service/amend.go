@@ -11,7 +11,7 @@ import (
 // Amend implements Service.
 func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, error) {
 	w := wish{
-		run: request.Run, requestID: request.RequestID, note: request.Note, reason: request.Reason,
+		run: request.Run, requestID: request.RequestID,
 		intent: []any{"amend", request.Plan, request.Population, request.NewModel},
 	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {

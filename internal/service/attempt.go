@@ -39,7 +39,8 @@ func (l *Local) Version(ctx context.Context) (uint64, error) {
 type wish struct {
 	run, requestID string
 	// intent is what the write asks for, without the note and the reason, which its repeat might change.
-	intent       []any
+	intent []any
+	// note and reason are given only for a step. Any other write may be repeated in other words, at once or later.
 	note, reason string
 }
 

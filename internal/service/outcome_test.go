@@ -137,3 +137,16 @@ func TestOneRequestIDDoesNotAnswerForAnotherWrite(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestARealRolloverMayBeRegisteredTwiceAtOnceWithOtherNotes(t *testing.T) {
+	c, request := servicetest.New(), shortRehearsal("r")
+	request.Actual = true
+	must.Have(c.Rehearse(t.Context(), shortRehearsal("earlier")))
+	ctx := atOnce(t, c)
+	for _, note := range []string{"first try", "second try"} {
+		request.Note, request.RequestID = note, note
+		if _, err := c.Rehearse(ctx, request); err != nil {
+			t.Errorf("%s: %v", note, err)
+		}
+	}
+}

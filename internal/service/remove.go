@@ -21,7 +21,7 @@ type RunRequest struct {
 }
 
 func (r RunRequest) wish(verb string) wish {
-	return wish{run: r.Run, requestID: r.RequestID, intent: []any{verb}, note: r.Note}
+	return wish{run: r.Run, requestID: r.RequestID, intent: []any{verb}}
 }
 
 // AllSweeps stands for every background run, unless a run or a sweep has that name.

@@ -13,7 +13,7 @@ import (
 func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
 	intent := request
 	intent.Note, intent.RequestID = "", ""
-	w := wish{run: request.Run, requestID: request.RequestID, intent: []any{"rehearse", intent}, note: request.Note}
+	w := wish{run: request.Run, requestID: request.RequestID, intent: []any{"rehearse", intent}}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		return l.rehearse(ctx, request)
 	})
@@ -88,7 +88,7 @@ func (l *Local) follow(ctx context.Context, name string, decide func(journal.Run
 func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run, error) {
 	intent := request
 	intent.Note, intent.RequestID = "", ""
-	w := wish{run: request.Name, requestID: request.RequestID, intent: []any{"branch", intent}, note: request.Note}
+	w := wish{run: request.Name, requestID: request.RequestID, intent: []any{"branch", intent}}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		changes, err := readDraft(request.Plan, nil)
 		if err != nil {
