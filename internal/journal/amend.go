@@ -38,9 +38,15 @@ func (b *book) amend(c Command) {
 	if request.Model != b.Model {
 		entry.Kind = KindModelChange
 	}
-	b.Largest, b.Left = b.largest(), b.Left.plus(request.Left)
+	b.Largest, b.Left = b.largest(), b.leftAfter(request)
+	if request.Population != b.Population {
+		b.LastLoss = loss{}
+	}
+	if request.Left != (Size{}) {
+		b.LastLoss = loss{b.Population, request.Left}
+	}
 	if !request.owesReason(c.Format) {
-		b.Largest, b.Left = Size{}, Size{}
+		b.Largest, b.Left, b.LastLoss = Size{}, Size{}, loss{}
 	}
 	// Such a go turns no phase by losing those in doubt, but it is no surer for that.
 	if request.Left.Resolvers > 0 && (b.Promised || b.Guessed) {
@@ -82,6 +88,21 @@ func (b *book) largest() Size {
 	return Size{max(b.Largest.Resolvers, b.Resolvers), max(b.Largest.Users, b.Users)}
 }
 
+// A loss is those who left when a population was replaced.
+type loss struct {
+	From string `json:"from"`
+	Left Size   `json:"left"`
+}
+
+// leftAfter adds up those who have left. Going back to the population before brings back all who left it.
+func (b *book) leftAfter(request Amend) Size {
+	left := b.Left.plus(request.Left)
+	if back := b.LastLoss; back.From == request.Population {
+		left = left.plus(Size{-back.Left.Resolvers, -back.Left.Users})
+	}
+	return left
+}
+
 func (s Size) plus(other Size) Size {
 	return Size{s.Resolvers + other.Resolvers, s.Users + other.Users}
 }
@@ -90,7 +111,7 @@ func (s Size) plus(other Size) Size {
 // ids, so that newcomers do not hide them. The totals count too, since those who stay may lose users.
 func (b *book) checkLoss(c Command) error {
 	request, had := *c.Amend, b.largest()
-	lost := b.Left.plus(request.Left)
+	lost := b.leftAfter(request)
 	lost.Resolvers = max(lost.Resolvers, had.Resolvers-request.Resolvers)
 	lost.Users = max(lost.Users, had.Users-request.Users)
 	if !request.owesReason(c.Format) || lost.Resolvers <= had.Resolvers/10 && lost.Users <= had.Users/10 {

@@ -217,3 +217,16 @@ func TestTwoStepsThatLeadToOnePlanAreBothRecorded(t *testing.T) {
 	perform(destroy, record.OnTime)
 	s.conclude("real")
 }
+
+// The newcomers are a thirtieth of the population, however often they leave.
+func TestResolversThatComeBackAreNotLostAgain(t *testing.T) {
+	s := newStage(t)
+	s.do(rehearsal("run", 0))
+	removal := addNewcomers("run")
+	removal.Inputs.Population = 0
+	for range 4 {
+		s.do(addNewcomers("run"))
+		s.do(removal)
+	}
+	s.conclude("run")
+}

@@ -154,7 +154,8 @@ func TestDoctoredCrowdsFail(t *testing.T) {
 			s.calls["oldest"].Report.Stopped = "it needs more memory than the budget"
 		}},
 		{"a run is halted, and a repeat resumes it", Fits, "was halted", func(s *story) {
-			s.add("journal", Call{Kind: ReadJournal, Journal: &Journal{Entries: []Entry{{Kind: "register"}, {Kind: "halt"}}}})
+			entries := []Entry{{Kind: "register"}, {Kind: "halt"}}
+			s.add("journal", Call{Kind: ReadJournal, Journal: &Journal{Entries: entries}})
 		}},
 		{"a run never finishes", Fits, "never", func(s *story) {
 			s.add("oldest", Call{Kind: Rehearse, Outcome: Unknown, ExitCode: -1})
