@@ -51,8 +51,8 @@ var bugs = []bug{
 	},
 	{
 		name: "count a repeated result", file: "cluster/dispatch/round.go",
-		from:     "	if pc.settled {\n		if !pc.absorbed &&",
-		to:       "	if pc.settled {\n		return pc.result.Merge(result)\n	} else if pc.settled {\n		if !pc.absorbed &&",
+		from:     "			r.doubles = append(r.doubles, double[R]{pc.shards, pc.result, result})\n",
+		to:       "			pc.result = pc.result.Join(result)\n",
 		caughtAs: "promises? [23]",
 	},
 	{
