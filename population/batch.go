@@ -2,8 +2,13 @@ package population
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -16,21 +21,35 @@ type batch struct {
 	// before is the line before the block.
 	before origin
 	bounds []rowBounds
-	// recent holds each column's latest text and its encoded cell, since neighbours often agree.
-	recent [fieldCount]struct {
-		text       string
-		start, end int
-	}
+	// written is room for the rows before they are sorted.
+	written []row
+	// recent holds cells that have been encoded, by a hash of their column and text. Most columns have few values.
+	recent    []recentCell
 	id, group string
+}
+
+// A recentCell says where a column's text is encoded in the batch's bytes.
+type recentCell struct {
+	text       string
+	start, end int32
+	hash       uint64
 }
 
 // rowBounds says where a row's cells, id and group end in the batch's bytes.
 type rowBounds struct{ cells, id, group, line int32 }
 
-func newBatch(before origin, size int) *batch {
-	b := &batch{encoder: newEncoder(), before: before}
-	b.out = make([]byte, 0, size)
-	return b
+// newBatch returns one that remembers 2^recentBits cells.
+func newBatch(recentBits int) *batch {
+	return &batch{encoder: newEncoder(), recent: make([]recentCell, 1<<recentBits+fieldCount)}
+}
+
+// begin empties the batch for another block.
+func (b *batch) begin(before origin) {
+	clear(b.recent)
+	clear(b.upstreams)
+	b.out, b.bounds = b.out[:0], b.bounds[:0]
+	b.id, b.group = "", ""
+	b.before = before
 }
 
 // set gives the current row a value in one column.
@@ -55,8 +74,10 @@ func (b *batch) setText(column int, text string) (err *fault.Error) {
 	if column < 0 || column >= fieldCount {
 		return b.set(column, &n)
 	}
-	recent := &b.recent[column]
-	if recent.text == text {
+	// One text has another place for each column, so the text alone shows a match.
+	hash := xxh3.HashString(text)
+	recent := &b.recent[column+int(hash)&(len(b.recent)-fieldCount-1)]
+	if recent.hash == hash && recent.text == text {
 		b.out = append(b.out, b.out[recent.start:recent.end]...)
 		return nil
 	}
@@ -65,9 +86,9 @@ func (b *batch) setText(column int, text string) (err *fault.Error) {
 			return within(fieldNames[column], err)
 		}
 	}
-	recent.text, recent.start = text, len(b.out)
+	start := len(b.out)
 	err = b.set(column, &n)
-	recent.end = len(b.out)
+	*recent = recentCell{text, int32(start), int32(len(b.out)), hash}
 	return err
 }
 
@@ -96,20 +117,62 @@ func (b *batch) endRow(line int) *fault.Error {
 		return err
 	}
 	end := int32(len(b.out))
-	b.out, b.id, b.group = append(append(b.out, id...), group...), "", ""
+	b.out = append(append(b.out, id...), group...)
+	b.id, b.group = "", ""
 	b.bounds = append(b.bounds, rowBounds{end, end + int32(len(id)), int32(len(b.out)), b.before.line + int32(line)})
 	return nil
 }
 
+// sorted returns the rows by id. Their text lies in that order too, so that later steps read memory in long runs.
 func (b *batch) sorted() []row {
-	text, rows, start := string(b.out), make([]row, len(b.bounds)), int32(0)
+	text := string(b.out)
+	b.written = slices.Grow(b.written[:0], len(b.bounds))[:len(b.bounds)]
+	var start int32
 	for i, end := range b.bounds {
-		rows[i] = row{cells: text[start:end.cells], id: text[end.cells:end.id], group: text[end.id:end.group],
+		b.written[i] = row{cells: text[start:end.cells], id: text[end.cells:end.id], group: text[end.id:end.group],
 			origin: origin{b.before.file, end.line}}
 		start = end.group
 	}
-	slices.SortFunc(rows, compareRows)
+	rows := make([]row, len(b.written))
+	sortRows(rows, b.written)
+	var ordered strings.Builder
+	ordered.Grow(len(text))
+	for i := range rows {
+		for _, part := range [...]*string{&rows[i].id, &rows[i].group, &rows[i].cells} {
+			ordered.WriteString(*part)
+			*part = ordered.String()[ordered.Len()-len(*part):]
+		}
+	}
 	return rows
+}
+
+// sortRows puts a copy of some rows in order. It sorts words that hold
+// a row's position under the first bytes of its id in which the ids differ.
+func sortRows(sorted, rows []row) {
+	if len(rows) == 0 {
+		return
+	}
+	shared := rows[0].id
+	for i := range rows {
+		for !strings.HasPrefix(rows[i].id, shared) {
+			shared = shared[:len(shared)-1]
+		}
+	}
+	words, position := make([]uint64, len(rows)), uint64(1)<<bits.Len(uint(len(rows)))-1
+	for i := range rows {
+		var first [8]byte
+		copy(first[:], rows[i].id[len(shared):])
+		words[i] = binary.BigEndian.Uint64(first[:])&^position | uint64(i)
+	}
+	slices.Sort(words)
+	alike := 0
+	for i, word := range words {
+		sorted[i] = rows[word&position]
+		if i+1 == len(words) || words[i+1]&^position != word&^position {
+			slices.SortFunc(sorted[alike:i+1], compareRows)
+			alike = i + 1
+		}
+	}
 }
 
 func compareRows(a, b row) int {
@@ -144,17 +207,16 @@ func mergeBatches(batches [][]row) []row {
 		i, _ := slices.BinarySearchFunc(rows, samples[r*samplesPerRange-1], compareRows)
 		return i
 	}
-	merged := make([]row, total)
+	merged, parts := make([]row, total), sync.Pool{New: func() any { return new([]row) }}
 	parallel.For(ranges, func(r int) {
-		start := 0
+		start, part := 0, parts.Get().(*[]row)
 		for _, rows := range batches {
-			start += boundary(rows, r)
+			first := boundary(rows, r)
+			start, *part = start+first, append(*part, rows[first:boundary(rows, r+1)]...)
 		}
-		part := merged[start:start]
-		for _, rows := range batches {
-			part = append(part, rows[boundary(rows, r):boundary(rows, r+1)]...)
-		}
-		slices.SortFunc(part, compareRows)
+		sortRows(merged[start:], *part)
+		*part = (*part)[:0]
+		parts.Put(part)
 	})
 	return merged
 }

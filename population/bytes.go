@@ -17,7 +17,15 @@ type cursor struct{ varint.Reader[string] }
 func cursorAt(stored string) cursor { return cursor{varint.Reader[string]{Rest: stored}} }
 
 // upTo reads a number from zero to limit.
-func (c *cursor) upTo(limit int) int { return c.UpTo(c.Int(), limit) }
+func (c *cursor) upTo(limit int) int {
+	// Most are one byte, with neither a sign nor a sequel.
+	if len(c.Rest) > 0 && c.Rest[0]&0x81 == 0 && int(c.Rest[0]>>1) <= limit {
+		n := int(c.Rest[0] >> 1)
+		c.Rest = c.Rest[1:]
+		return n
+	}
+	return c.UpTo(c.Int(), limit)
+}
 
 func (c *cursor) text() string { return c.Take(c.Int()) }
 

@@ -51,7 +51,7 @@ type column struct {
 	picks []uint16
 }
 
-// packer holds the memory that packing one chunk after another reuses.
+// packer holds the memory that packing or unpacking one chunk after another reuses.
 type packer struct {
 	columns [fieldCount]column
 	seen    [fieldCount]map[string]uint16
@@ -118,6 +118,14 @@ func pack(rows []row) (Chunk, []byte) {
 		Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows), Users: p.columns[fieldUsers].users(),
 		Assumed: countAssumed(rows, &p.columns[fieldAssumed]),
 	}, stored
+}
+
+// unpack returns what a chunk's frame holds.
+func unpack(stored []byte) (raw string, err error) {
+	p := packers.Get().(*packer)
+	defer packers.Put(p)
+	p.raw, err = decompressor().DecodeAll(stored[1:], p.raw[:0])
+	return string(p.raw), err
 }
 
 func (p *packer) fillColumns(rows []row) {

@@ -60,7 +60,7 @@ func isIDHeading(cell string) bool {
 // checkTitles refuses a resolver above the headings, where sorting a whole sheet leaves some.
 func (f *csvFormat) checkTitles(titles [][]byte) *fault.Error {
 	for i, text := range titles {
-		b := newBatch(origin{}, 0)
+		b := newBatch(0)
 		if f.rows(text, b) != nil || len(b.bounds) == 0 {
 			continue
 		}

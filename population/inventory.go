@@ -72,9 +72,13 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	g, batchesBefore := gathering{reader: r}, len(r.batches)
+	const recentBits = 12
+	idle := sync.Pool{New: func() any { return newBatch(recentBits) }}
 	readErr := eachBlock(input.Text(content), f, func(block []byte, linesBefore int) bool {
 		workers.Go(func() error {
-			b := newBatch(origin{int32(file), int32(linesBefore)}, len(block))
+			b := idle.Get().(*batch)
+			defer idle.Put(b)
+			b.begin(origin{int32(file), int32(linesBefore)})
 			err := f.rows(block, b)
 			if err != nil {
 				err.Line += linesBefore

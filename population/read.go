@@ -195,6 +195,9 @@ func (r *reader) checkID(rows []row, i int) error {
 		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.file], int(at.line)).
 			WithFix("remove or rename this row or the one %s", whereWritten(r.files[other.file], int(other.line)))
 	}
+	if len(r.groups) == 0 {
+		return nil
+	}
 	name, n := splitID(id)
 	if g := r.groups[name]; g != nil && n <= g.Count {
 		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.file], int(at.line)).

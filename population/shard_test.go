@@ -1,6 +1,10 @@
 package population_test
 
 import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -27,6 +31,30 @@ func TestDrawIfShowsAndGivesWhatDrawDoes(t *testing.T) {
 			})
 			if wanted != (i%3 > 0) || wanted && !cmp.Equal(want, got, whole) {
 				t.Fatalf("seed %d, resolver %d, wanted %t: %s", seed, i, wanted, cmp.Diff(want, got, whole))
+			}
+		}
+	}
+}
+
+func TestRowsAreSortedAndKeepTheirCellsHoweverAlikeTheirIDs(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, prefixes := range [][]string{{"r"}, {"resolver.example."}, {"a", "a1", "northern-region-", "northern-region-é"}} {
+		text, users := []byte("id,users,edns\n"), map[string]int64{}
+		for len(users) < 50_000 {
+			id := fmt.Sprint(prefixes[random.IntN(len(prefixes))], random.Int64N(1<<(1+random.IntN(60))))
+			if _, taken := users[id]; !taken {
+				users[id] = 512 + random.Int64N(3000)
+				text = fmt.Appendf(text, "%s,%d,%d\n", id, users[id], 512+random.IntN(3000))
+			}
+		}
+		roster := bind(testPlan(), must.Have(population.Parse("rows.csv", text)))
+		ids := slices.Sorted(maps.Keys(users))
+		for number := range roster.Shards() {
+			shard := must.Have(roster.Shard(number))
+			for i := range shard.Len() {
+				if id := string(shard.AppendID(nil, i)); id != ids[shard.First+i] || shard.Users(i) != users[id] {
+					t.Fatalf("row %d is %s with %d users, want %s", shard.First+i, id, shard.Users(i), ids[shard.First+i])
+				}
 			}
 		}
 	}

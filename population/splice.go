@@ -1,15 +1,13 @@
 package population
 
 import (
-	"encoding/binary"
 	"slices"
 	"sort"
-	"sync"
 )
 
 // An excerpt is the rows from first up to end of an open chunk.
 type excerpt struct {
-	// columns is at the next column to be copied.
+	// columns is at the next column to be read.
 	columns          cursor
 	rows, first, end int
 }
@@ -17,86 +15,81 @@ type excerpt struct {
 // openRows returns a table of the inventory's rows from one number up to another, whichever chunks hold them.
 func (r *Roster) openRows(from, to int) (*table, error) {
 	t := &table{ids: make([]string, 0, to-from), groups: make([]int32, 0, to-from), numbers: make([]int32, 0, to-from)}
-	var excerpts []excerpt
 	for i := sort.SearchInts(r.chunkStarts, from+1) - 1; i < len(r.chunkStarts) && r.chunkStarts[i] < to; i++ {
 		chunk, err := r.openInventory(i)
 		if err != nil {
 			return nil, err
 		}
 		start, rows := r.chunkStarts[i], len(chunk.ids)
-		if start == from && start+rows == to {
-			return chunk, nil
-		}
 		first, end := max(from-start, 0), min(to-start, rows)
-		excerpts = append(excerpts, excerpt{cursorAt(chunk.columns), rows, first, end})
+		t.excerpts = append(t.excerpts, excerpt{chunk.excerpts[0].columns, rows, first, end})
 		t.ids = append(t.ids, chunk.ids[first:end]...)
 		t.groups = append(t.groups, chunk.groups[first:end]...)
 		t.numbers = append(t.numbers, chunk.numbers[first:end]...)
 	}
-	s := splicers.Get().(*splicer)
-	defer splicers.Put(s)
-	s.out = s.out[:0]
-	for range fieldCount {
-		s.joinColumn(excerpts)
-	}
-	if slices.ContainsFunc(excerpts, func(e excerpt) bool { return !e.columns.Done() }) {
-		return nil, damaged()
-	}
-	t.columns = string(s.out)
 	return t, nil
 }
 
-// A splicer joins the columns of excerpts, and holds the memory that one shard after another reuses.
+// eachColumn calls visit with each field of a table's rows. The column is valid until the next call.
+// It has only the values that the rows use, in the order of their first use, and no picks if there are none.
+func (t *table) eachColumn(visit func(field int, c *column) error) error {
+	excerpts := slices.Clone(t.excerpts)
+	s := splicer{stored: make([]string, 0, ShardSize), own: make([]uint16, ShardSize+1)}
+	s.values, s.picks = make([]string, 0, len(t.ids)), make([]uint16, 0, len(t.ids))
+	for f := range fieldCount {
+		s.values, s.picks = s.values[:0], s.picks[:0]
+		for i := range excerpts {
+			e := &excerpts[i]
+			if f < fieldObservedAt || e.columns.Rest != "" {
+				s.copyRows(e)
+			} else {
+				s.skipRows(e)
+			}
+			if e.columns.Damaged || f == fieldCount-1 && !e.columns.Done() {
+				return damaged()
+			}
+		}
+		if len(s.values) == 0 {
+			s.picks = s.picks[:0]
+		}
+		if err := visit(f, &s.column); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A splicer joins one column of several excerpts.
 type splicer struct {
-	out []byte
-	// The column that is being joined has count values. These and its picks are encoded.
-	count         int
-	values, picks []byte
-	// For each value of an excerpt, starts has where it begins and own has its pick in the joined column.
-	starts, own []int
+	column
+	// stored holds the values of an excerpt's chunk, and own the joined column's pick for each of the chunk's.
+	stored []string
+	own    []uint16
 }
 
-var splicers = sync.Pool{New: func() any { return new(splicer) }}
+func (s *splicer) skipRows(e *excerpt) { s.picks = append(s.picks, make([]uint16, e.end-e.first)...) }
 
-func (s *splicer) joinColumn(excerpts []excerpt) {
-	s.count = 0
-	s.values, s.picks = s.values[:0], s.picks[:0]
-	for i := range excerpts {
-		s.copyRows(&excerpts[i])
-	}
-	s.out = binary.AppendVarint(s.out, int64(s.count))
-	if s.count > 0 {
-		s.out = append(append(s.out, s.values...), s.picks...)
-	}
-}
-
-// copyRows takes only the values that an excerpt's rows use, in the order of their first use.
 func (s *splicer) copyRows(e *excerpt) {
-	in, count := e.columns, 0
-	if in.Rest != "" {
-		count = in.upTo(e.rows)
-	}
+	in := &e.columns
+	count := in.upTo(e.rows)
 	if count == 0 {
-		e.columns, s.picks = in, append(s.picks, make([]byte, e.end-e.first)...)
+		s.skipRows(e)
 		return
 	}
-	stored := in.Rest
-	s.starts, s.own = append(s.starts[:0], 0), append(s.own[:0], make([]int, count+1)...)
+	s.stored = s.stored[:0]
 	for range count {
-		in.text()
-		s.starts = append(s.starts, len(stored)-len(in.Rest))
+		s.stored = append(s.stored, in.text())
 	}
+	clear(s.own[:count+1])
 	for row := range e.rows {
 		pick := in.upTo(count)
 		if row < e.first || row >= e.end {
 			continue
 		}
 		if pick > 0 && s.own[pick] == 0 {
-			s.values = append(s.values, stored[s.starts[pick-1]:s.starts[pick]]...)
-			s.count++
-			s.own[pick] = s.count
+			s.values = append(s.values, s.stored[pick-1])
+			s.own[pick] = uint16(len(s.values))
 		}
-		s.picks = binary.AppendVarint(s.picks, int64(s.own[pick]))
+		s.picks = append(s.picks, s.own[pick])
 	}
-	e.columns = in
 }

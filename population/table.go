@@ -12,8 +12,8 @@ type table struct {
 	ids     []string
 	groups  []int32
 	numbers []int32 // positions among all rows
-	// columns is the part that bind reads.
-	columns string
+	// excerpts holds the rows' columns.
+	excerpts []excerpt
 
 	*program
 	recipes []recipe
@@ -32,8 +32,8 @@ func (r *Roster) open(c Chunk) (*table, error) {
 	case stored[0] > Format:
 		return nil, newerFormat(int(stored[0]))
 	}
-	raw, err := decompressor().DecodeAll(stored[1:], nil)
-	in := cursorAt(string(raw))
+	raw, err := unpack(stored)
+	in := cursorAt(raw)
 	in.Damaged = err != nil
 	t := &table{ids: make([]string, c.Rows), groups: make([]int32, c.Rows), numbers: make([]int32, c.Rows)}
 	for i := range t.ids {
@@ -48,7 +48,7 @@ func (r *Roster) open(c Chunk) (*table, error) {
 	if in.Damaged || t.ids[0] != c.FirstID {
 		return nil, damaged()
 	}
-	t.columns = in.Rest
+	t.excerpts = []excerpt{{columns: in, rows: c.Rows, end: c.Rows}}
 	return t, nil
 }
 
@@ -112,24 +112,11 @@ func (r *Roster) openColumns(c Chunk) (*table, *[fieldCount]column, error) {
 
 // readColumns decodes a table's columns. One without values has no picks.
 func (t *table) readColumns() (*[fieldCount]column, error) {
-	columns, in := new([fieldCount]column), cursorAt(t.columns)
-	for f := 0; f < fieldObservedAt || f < fieldCount && in.Rest != ""; f++ {
-		c := &columns[f]
-		c.values = make([]string, in.upTo(len(t.ids)))
-		for i := range c.values {
-			c.values[i] = in.text()
-		}
-		if len(c.values) > 0 {
-			c.picks = make([]uint16, len(t.ids))
-		}
-		for i := range c.picks {
-			c.picks[i] = uint16(in.upTo(len(c.values)))
-		}
-	}
-	if !in.Done() {
-		return nil, damaged()
-	}
-	return columns, nil
+	columns := new([fieldCount]column)
+	return columns, t.eachColumn(func(f int, c *column) error {
+		columns[f] = column{slices.Clone(c.values), slices.Clone(c.picks)}
+		return nil
+	})
 }
 
 // pick returns a row's pick, also in a column without values.
@@ -142,22 +129,20 @@ func (c *column) pick(row int) uint16 {
 
 // bind gives each row of a table its recipe.
 func (r *Roster) bind(t *table) error {
-	b, in := newBinder(r), cursorAt(t.columns)
-	b.terms = slices.Grow(b.terms, len(t.columns)/4)
+	b := newBinder(r)
 	t.program, t.recipes = b.program, make([]recipe, len(t.ids))
-	refs := make([]ref, 0, len(t.ids)+1)
-	for f := 0; f < fieldObservedAt || f < fieldCount && in.Rest != ""; f++ {
-		count := in.upTo(len(t.ids))
-		values := in
-		for range count {
-			in.text()
-		}
-		// Values come in the order of their first use, so each is bound at the first row that has it.
-		refs = append(refs[:0], 0)
-		for i := 0; i < len(t.ids) && count > 0; i++ {
-			pick := in.upTo(min(count, len(refs)))
-			if pick == len(refs) {
-				bound, flaw := b.cell(f, values.text())
+	const bytesPerTerm = 3
+	stored := 0
+	for _, e := range t.excerpts {
+		stored += len(e.columns.Rest) * (e.end - e.first) / e.rows
+	}
+	b.terms = slices.Grow(b.terms, stored/bytesPerTerm)
+	refs := make([]ref, 1, len(t.ids)+1)
+	return t.eachColumn(func(f int, c *column) error {
+		refs = refs[:1]
+		for i, pick := range c.picks {
+			if int(pick) == len(refs) { // This is the first row with the value.
+				bound, flaw := b.cell(f, c.values[pick-1])
 				if flaw != nil {
 					return flaw.of(r.generated+int(t.numbers[i]), t.ids[i])
 				}
@@ -165,9 +150,6 @@ func (r *Roster) bind(t *table) error {
 			}
 			t.recipes[i][f] = refs[pick]
 		}
-	}
-	if !in.Done() {
-		return damaged()
-	}
-	return nil
+		return nil
+	})
 }
