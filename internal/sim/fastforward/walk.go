@@ -12,7 +12,8 @@ const (
 	// worthSkipping is how many fetches a proof must be likely to cover.
 	worthSkipping = 4
 	// patience is how many repeatable events in a row end a walk in any case, since the next key set may be alike.
-	patience = 4
+	leastPatience = 4
+	restless = 48
 )
 
 // walk goes on from the event that was just played, and returns the second of the last one.
@@ -21,7 +22,8 @@ func (p *Player) walk(now int64) int64 {
 	r, end := &p.r, min(p.notice, p.Scene.Until)
 	// It stops one short of each interruption, so that Play sees to that.
 	last := p.Steps | (stepsPerInterruption - 1)
-	for repeatable := 0; ; {
+	patience := max(leastPatience, (p.Steps-p.leapt)/4)
+	for repeatable := int64(0); ; {
 		r.Record(now)
 		if r.Consulted.NewSpell {
 			p.proofs.forget()
@@ -39,7 +41,7 @@ func (p *Player) walk(now int64) int64 {
 		switch {
 		case r.Consulted.Until <= now:
 			repeatable = 0
-		case promising(r, event, now):
+		case p.promising(event, now):
 			repeatable = patience
 		default:
 			repeatable++
@@ -48,10 +50,11 @@ func (p *Player) walk(now int64) int64 {
 }
 
 // promising reports whether a repeatable event is likely to come many more times.
-func promising(r *resolver.Resolver, event resolver.Event, now int64) bool {
+func (p *Player) promising(event resolver.Event, now int64) bool {
+	r := &p.r
 	if event >= resolver.Fetches {
-		return true
+		return false
 	}
-	lasts := min(r.Consulted.Until, r.Consulted.SetsUntil) - now
+	lasts := min(r.Consulted.Until, r.Consulted.SetsUntil, p.notice) - now
 	return lasts/worthSkipping > r.Timers.Fetch[event].Due-now
 }
