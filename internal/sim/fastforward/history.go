@@ -72,7 +72,7 @@ func (r *reader) Offer(now int64, offer *resolver.Offer) {
 	if r.stretches[r.stretch].To <= now {
 		r.stretch = gallop(r.stretch+1, len(r.stretches), func(i int) bool { return r.stretches[i].From <= now })
 	}
-	offer.Service, offer.Set, offer.Expires = r.services[r.stretch], r.stretches[r.stretch].Set, 0
+	*offer = resolver.Offer{Service: r.services[r.stretch], Set: r.stretches[r.stretch].Set}
 	if offer.Set != resolver.NoSet {
 		r.rhythm = gallop(r.rhythm, len(r.rhythms), func(i int) bool { return r.rhythms[i].first <= now })
 		offer.Expires = r.rhythms[r.rhythm].expires(now)

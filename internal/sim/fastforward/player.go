@@ -29,8 +29,6 @@ type Player struct {
 	upstreams [population.MaxUpstreams]resolver.Upstream
 	// notice is the next second in which any of them changes its service.
 	notice int64
-	// leapt is what Steps was when a skip last outlasted a signature.
-	leapt int64
 	// history is set when the resolver is played as a shared cache.
 	history *history
 }
@@ -52,7 +50,6 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 	}
 	r.Start(&around, key, b)
 	p.proofs.reset(&r.State)
-	p.leapt = p.Steps
 	p.findNotice(-1)
 	p.show(-1)
 
@@ -63,7 +60,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 		before := r.Timers.Fetch
 		event := r.Step()
-		if r.Consulted.Until <= now || p.Steps-p.leapt > restless && !p.promising(event, now) {
+		if r.Consulted.Until <= now {
 			now = p.walk(now)
 			p.proofs.resume(&r.State, now)
 		} else {
@@ -71,9 +68,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 		if r.Next() > now {
 			p.show(now)
-			if p.skip(now); r.Next()-now > s.Validity() {
-				p.leapt = p.Steps
-			}
+			p.skip(now)
 		}
 		if p.Steps++; p.Steps%stepsPerInterruption == 0 && p.Interrupted != nil {
 			if err := p.Interrupted(); err != nil {

@@ -103,9 +103,6 @@ func (s *Served) At(now int64) int {
 // SetAt returns the set of a second.
 func (s *Served) SetAt(now int64) int32 { return s.Stretches[s.At(now)].Set }
 
-// Validity returns the life of any signature.
-func (w *World) Validity() int64 { return w.validity }
-
 // HomeOf draws the root site that a resolver asks first, unless it has only one.
 func (w *World) HomeOf(key draw.Key) int {
 	left := key.For(purposeSite).Below(0, draw.Billion)
