@@ -22,8 +22,9 @@ type Player struct {
 	// Steps counts the events that were not passed over.
 	Steps int64
 
-	r      resolver.Resolver
-	proofs proofs
+	r        resolver.Resolver
+	proofs   proofs
+	routines resolver.Routines
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
@@ -50,6 +51,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 	}
 	r.Start(&around, key, b)
 	p.proofs.reset(&r.State)
+	p.routines.Reset()
 	p.findNotice(-1)
 	p.show(-1)
 

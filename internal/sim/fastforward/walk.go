@@ -12,7 +12,7 @@ const (
 	// worthSkipping is how many fetches a proof must be likely to cover.
 	worthSkipping = 4
 	// patience is how many repeatable events in a row end a walk in any case, since the next key set may be alike.
-	patience = 4
+	patience = 8
 )
 
 // walk goes on from the event that was just played, and returns the second of the last one.
@@ -21,6 +21,7 @@ func (p *Player) walk(now int64) int64 {
 	r, end := &p.r, min(p.notice, p.Scene.Until)
 	// It stops one short of each interruption, so that Play sees to that.
 	last := p.Steps | (stepsPerInterruption - 1)
+	p.routines.Follow(r)
 	for repeatable := 0; ; {
 		r.Record(now)
 		if r.Consulted.NewSpell {
@@ -33,7 +34,7 @@ func (p *Player) walk(now int64) int64 {
 		if next > now {
 			p.show(now)
 		}
-		event := r.Step()
+		event := p.routines.Step(r, next)
 		now = next
 		p.Steps++
 		switch {
