@@ -30,6 +30,7 @@ type Player struct {
 	upstreams [population.MaxUpstreams]resolver.Upstream
 	// notice is the next second in which any of them changes its service.
 	notice int64
+	leapt int64
 	// history is set when the resolver is played as a shared cache.
 	history *history
 }
@@ -52,6 +53,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 	r.Start(&around, key, b)
 	p.proofs.reset(&r.State)
 	p.routines.Reset()
+	p.leapt = p.Steps
 	p.findNotice(-1)
 	p.show(-1)
 
@@ -62,7 +64,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 		before := r.Timers.Fetch
 		event := r.Step()
-		if r.Consulted.Until <= now {
+		if r.Consulted.Until <= now || p.Steps-p.leapt > 48 && !p.promising(event, now) {
 			now = p.walk(now)
 			p.proofs.resume(&r.State, now)
 		} else {
@@ -70,7 +72,9 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 		if r.Next() > now {
 			p.show(now)
-			p.skip(now)
+			if p.skip(now); r.Next()-now > s.Sets[0].Expiration-s.Sets[0].Inception {
+				p.leapt = p.Steps
+			}
 		}
 		if p.Steps++; p.Steps%stepsPerInterruption == 0 && p.Interrupted != nil {
 			if err := p.Interrupted(); err != nil {

@@ -22,7 +22,8 @@ func (p *Player) walk(now int64) int64 {
 	// It stops one short of each interruption, so that Play sees to that.
 	last := p.Steps | (stepsPerInterruption - 1)
 	p.routines.Follow(r)
-	for repeatable := 0; ; {
+	patience := max(patience, (p.Steps-p.leapt)/4)
+	for repeatable := int64(0); ; {
 		r.Record(now)
 		if r.Consulted.NewSpell {
 			p.proofs.forget()
@@ -40,7 +41,7 @@ func (p *Player) walk(now int64) int64 {
 		switch {
 		case r.Consulted.Until <= now:
 			repeatable = 0
-		case promising(r, event, now):
+		case p.promising(event, now):
 			repeatable = patience
 		default:
 			repeatable++
@@ -49,10 +50,11 @@ func (p *Player) walk(now int64) int64 {
 }
 
 // promising reports whether a repeatable event is likely to come many more times.
-func promising(r *resolver.Resolver, event resolver.Event, now int64) bool {
+func (p *Player) promising(event resolver.Event, now int64) bool {
+	r := &p.r
 	if event >= resolver.Fetches {
-		return true
+		return false
 	}
-	lasts := min(r.Consulted.Until, r.Consulted.SetsUntil) - now
+	lasts := min(r.Consulted.Until, r.Consulted.SetsUntil, p.notice) - now
 	return lasts/worthSkipping > r.Timers.Fetch[event].Due-now
 }
