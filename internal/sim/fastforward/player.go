@@ -22,15 +22,13 @@ type Player struct {
 	// Steps counts the events that were not passed over.
 	Steps int64
 
-	r        resolver.Resolver
-	proofs   proofs
-	routines resolver.Routines
+	r      resolver.Resolver
+	proofs proofs
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
 	// notice is the next second in which any of them changes its service.
 	notice int64
-	leapt int64
 	// history is set when the resolver is played as a shared cache.
 	history *history
 }
@@ -52,8 +50,6 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 	}
 	r.Start(&around, key, b)
 	p.proofs.reset(&r.State)
-	p.routines.Reset()
-	p.leapt = p.Steps
 	p.findNotice(-1)
 	p.show(-1)
 
@@ -64,7 +60,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 		before := r.Timers.Fetch
 		event := r.Step()
-		if r.Consulted.Until <= now || p.Steps-p.leapt > 48 && !p.promising(event, now) {
+		if r.Consulted.Until <= now {
 			now = p.walk(now)
 			p.proofs.resume(&r.State, now)
 		} else {
@@ -72,9 +68,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 		if r.Next() > now {
 			p.show(now)
-			if p.skip(now); r.Next()-now > s.Sets[0].Expiration-s.Sets[0].Inception {
-				p.leapt = p.Steps
-			}
+			p.skip(now)
 		}
 		if p.Steps++; p.Steps%stepsPerInterruption == 0 && p.Interrupted != nil {
 			if err := p.Interrupted(); err != nil {

@@ -12,7 +12,7 @@ const (
 	// worthSkipping is how many fetches a proof must be likely to cover.
 	worthSkipping = 4
 	// patience is how many repeatable events in a row end a walk in any case, since the next key set may be alike.
-	patience = 8
+	patience = 4
 )
 
 // walk goes on from the event that was just played, and returns the second of the last one.
@@ -21,9 +21,7 @@ func (p *Player) walk(now int64) int64 {
 	r, end := &p.r, min(p.notice, p.Scene.Until)
 	// It stops one short of each interruption, so that Play sees to that.
 	last := p.Steps | (stepsPerInterruption - 1)
-	p.routines.Follow(r)
-	patience := max(patience, (p.Steps-p.leapt)/4)
-	for repeatable := int64(0); ; {
+	for repeatable := 0; ; {
 		r.Record(now)
 		if r.Consulted.NewSpell {
 			p.proofs.forget()
@@ -35,13 +33,13 @@ func (p *Player) walk(now int64) int64 {
 		if next > now {
 			p.show(now)
 		}
-		event := p.routines.Step(r, next)
+		event := r.Step()
 		now = next
 		p.Steps++
 		switch {
 		case r.Consulted.Until <= now:
 			repeatable = 0
-		case p.promising(event, now):
+		case promising(r, event, now):
 			repeatable = patience
 		default:
 			repeatable++
@@ -50,11 +48,10 @@ func (p *Player) walk(now int64) int64 {
 }
 
 // promising reports whether a repeatable event is likely to come many more times.
-func (p *Player) promising(event resolver.Event, now int64) bool {
-	r := &p.r
+func promising(r *resolver.Resolver, event resolver.Event, now int64) bool {
 	if event >= resolver.Fetches {
-		return false
+		return true
 	}
-	lasts := min(r.Consulted.Until, r.Consulted.SetsUntil, p.notice) - now
+	lasts := min(r.Consulted.Until, r.Consulted.SetsUntil) - now
 	return lasts/worthSkipping > r.Timers.Fetch[event].Due-now
 }

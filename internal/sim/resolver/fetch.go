@@ -130,14 +130,6 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 // conclude acts on the end of a fetch, and sets the timers.
 func (r *Resolver) conclude(kind Event, now int64, got *reply) {
 	trouble := r.validate(kind, now, got)
-	if trouble == verdict.NoCause && got.timely {
-		r.answered.until, r.answered.got = r.Consulted.Until, *got
-	}
-	r.apply(kind, now, got, trouble)
-}
-
-// apply is the second half of a fetch.
-func (r *Resolver) apply(kind Event, now int64, got *reply, trouble verdict.Cause) {
 	if got.set != NoSet {
 		r.seen = got.set
 		r.cache.flooding = r.profile.FloodWhenRevoked > 0 && r.World.Sets[got.set].Revoked != 0

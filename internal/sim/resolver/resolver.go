@@ -43,9 +43,8 @@ type Resolver struct {
 	repairs, refreshes int
 	entry              entry
 	// offer and replies are room for pollUpstreams, which would otherwise allocate the one and clear the other.
-	answered routine
-	offer    Offer
-	replies  [population.MaxUpstreams]reply
+	offer   Offer
+	replies [population.MaxUpstreams]reply
 }
 
 // Surroundings is what a resolver can see of the rest of a rehearsal, and where its results go.
@@ -65,12 +64,12 @@ type Surroundings struct {
 type State struct {
 	store      rfc5011.Store
 	life       life
+	cache      cache
 	forwarding forwarding
 	losses     [Fetches]loss
 	blame      blame
 	upkeep     upkeep
 	evidence   evidence
-	cache      cache
 }
 
 // Timers says when a resolver next acts. A time that is not set is keyset.Never.
