@@ -75,20 +75,26 @@ func (r *Resolver) mayTimeOut(now int64) (may bool, until int64) {
 
 // receive fills in the root's reply, given a site that answers.
 func (r *Resolver) receive(site int, now int64, got *reply) {
-	*got = r.replyOf(site, now)
+	r.askSite(site, now, got)
 	if r.route.Pinned {
 		return
 	}
-	differ, until := keyset.Within(r.World.discord, now)
-	r.changesAt(until)
-	if differ {
-		r.askAnySite(site, now, got)
+	if !r.accord.Contains(now) {
+		differ, until := keyset.Within(r.World.discord, now)
+		if differ {
+			r.changesAt(until)
+			r.askAnySite(site, now, got)
+			return
+		}
+		r.accord = keyset.Span{From: now, To: until}
 	}
+	r.changesAt(r.accord.To)
 }
 
-func (r *Resolver) replyOf(site int, now int64) reply {
-	set := r.served(site, now)
-	return reply{set: set, timely: r.timely(&r.World.Sets[set], now), upstream: None, expires: keyset.Never}
+// askSite fills in one site's reply.
+func (r *Resolver) askSite(site int, now int64, got *reply) {
+	*got = reply{set: r.served(site, now), upstream: None, expires: keyset.Never}
+	got.timely = r.timely(&r.World.Sets[got.set], now)
 }
 
 // askAnySite sets one site's reply beside those of all others that are in service.
@@ -100,7 +106,8 @@ func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 		out, until := keyset.Within(site.Outages[keyset.UDP], now)
 		r.changesAt(until)
 		if i != first && !out && site.Share > 0 {
-			replies = append(replies, r.replyOf(i, now))
+			replies = append(replies, reply{})
+			r.askSite(i, now, &replies[len(replies)-1])
 		}
 	}
 	*got = r.choose(replies, r.profile.TriesWhenBogus, now)

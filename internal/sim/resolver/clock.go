@@ -73,16 +73,31 @@ func (r *Resolver) hasLeft(set *keyset.KeySet, now, seconds int64) bool {
 	if c.driftPPB == 0 {
 		return r.atLeast(Expiration, set, now, bound)
 	}
-	// The bound moves as the clock drifts. So keep clear of it, by as much as it will move or for as long as it takes to.
 	distance := Expiration.Of(set, now) - bound
-	margin := min(abs(distance)/2, c.wander)
-	if margin < c.wander {
-		r.changesAt(now + (margin-clockRounding)*draw.Billion/abs(c.driftPPB))
-	}
+	margin, within := r.driftMargin(now, distance), &r.Consulted.Ranges[Expiration]
 	if distance < 0 {
-		margin = -margin
+		within.Most = min(within.Most, bound-margin-1)
+		return false
 	}
-	return r.atLeast(Expiration, set, now, bound+margin)
+	within.Least = max(within.Least, bound+margin)
+	// For this very set no margin is needed, since the clock will show that date at a known time.
+	r.Consulted.SetsUntil = min(r.Consulted.SetsUntil, c.timeOf(c.elapsed(now)+distance)-clockRounding)
+	return true
+}
+
+// driftMargin returns how far other sets must keep from a bound that moves as the clock drifts, given this set's
+// distance from it. That is as much as it will ever move, or less for as long as it takes to, if that is long.
+func (r *Resolver) driftMargin(now, distance int64) int64 {
+	c, margin := &r.clock, abs(distance)/2
+	if margin >= c.wander {
+		return c.wander
+	}
+	lasts := (margin - clockRounding) * draw.Billion / abs(c.driftPPB)
+	if lasts < r.World.validity {
+		return c.wander
+	}
+	r.changesAt(now + lasts)
+	return margin
 }
 
 // timely reports whether a set's signatures are valid by the resolver's clock (RFC 4035 section 5.3.1, skew, waits_for_clock).

@@ -165,10 +165,10 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		}
 		a.inDoubt, a.slow = a.inDoubt || offer.InDoubt, a.slow || offer.Slow
 		a.roams = a.roams || offer.Roams
-		next := reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
-		next.timely = next.set != NoSet && r.timely(&r.World.Sets[next.set], now)
+		*got = reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
+		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if offer.Choice != (Choice{}) {
-			r.askUndecided(&next, offer.Choice, now)
+			r.askUndecided(got, offer.Choice, now)
 		}
 		switch {
 		case offer.Down:
@@ -176,9 +176,11 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		case offer.Failing, offer.CachesErrors && r.profile.AsksWithoutCDFirst:
 			a.failing = true
 		case offer.Bogus && !r.disablesChecking():
-			a.refused, a.relayed = true, next
+			a.refused, a.relayed = true, *got
+		case len(r.Upstreams) == 1:
+			return
 		default:
-			replies = append(replies, next)
+			replies = append(replies, *got)
 		}
 	}
 	switch {

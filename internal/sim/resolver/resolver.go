@@ -42,6 +42,8 @@ type Resolver struct {
 	// repairs and refreshes count the times that its anchors were mended.
 	repairs, refreshes int
 	entry              entry
+	// accord is a time in which it is known not to matter which site is asked.
+	accord keyset.Span
 	// offer and replies are room for pollUpstreams, which would otherwise allocate the one and clear the other.
 	offer   Offer
 	replies [population.MaxUpstreams]reply
