@@ -120,8 +120,8 @@ func pack(rows []row) (Chunk, []byte) {
 	}, stored
 }
 
-// unpack returns what a chunk's frame holds.
-func unpack(stored []byte) (raw string, err error) {
+// decompress returns what a chunk's frame holds.
+func decompress(stored []byte) (raw string, err error) {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	p.raw, err = decompressor().DecodeAll(stored[1:], p.raw[:0])

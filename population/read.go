@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/plan"
 )
 
 // Source is one file of a population. Its name's extension gives its format.
@@ -23,12 +24,17 @@ type Source struct {
 }
 
 // Read combines files of groups and inventories, and checks all that needs no plan.
-func Read(paths ...string) (*Population, error) {
+func Read(paths ...string) (*Population, error) { return ReadFor(nil, paths...) }
+
+// ReadFor is Read and, unless the plan is nil, Check. It goes through an inventory once instead of twice.
+func ReadFor(against *plan.Plan, paths ...string) (*Population, error) {
 	sources := make([]Source, len(paths))
 	for i, path := range paths {
 		sources[i].Name = path
 	}
-	return Combine(sources...)
+	r := newReader(sources...)
+	r.against = against
+	return r.combine()
 }
 
 // Parse is Read for one file in memory.
@@ -37,14 +43,12 @@ func Parse(name string, data []byte) (*Population, error) {
 }
 
 // Combine is Read for files that may be in memory.
-func Combine(sources ...Source) (*Population, error) {
-	if len(sources) == 0 {
-		return nil, fault.BadInputf("no population is given").WithFix("name a file with --population")
-	}
-	return newReader(sources...).combine()
-}
+func Combine(sources ...Source) (*Population, error) { return newReader(sources...).combine() }
 
 func (r *reader) combine() (*Population, error) {
+	if len(r.sources) == 0 {
+		return nil, fault.BadInputf("no population is given").WithFix("name a file with --population")
+	}
 	if err := r.readAll(); err != nil {
 		return nil, err
 	}
@@ -52,7 +56,11 @@ func (r *reader) combine() (*Population, error) {
 		return nil, err
 	}
 	p := r.Population // a copy lets the rows' text be collected
-	if err := p.checkAlone(); err != nil {
+	check := p.checkAlone
+	if against := r.against; against != nil {
+		check = func() error { return p.Check(against) }
+	}
+	if err := check(); err != nil {
 		return nil, err
 	}
 	return &p, nil
@@ -61,6 +69,8 @@ func (r *reader) combine() (*Population, error) {
 // reader gathers files into a Population.
 type reader struct {
 	Population
+	// against is the plan, if it is known.
+	against *plan.Plan
 	// sources grows as files name inventories.
 	sources  []Source
 	profiles map[string]*writtenProfile

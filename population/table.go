@@ -32,7 +32,7 @@ func (r *Roster) open(c Chunk) (*table, error) {
 	case stored[0] > Format:
 		return nil, newerFormat(int(stored[0]))
 	}
-	raw, err := unpack(stored)
+	raw, err := decompress(stored)
 	in := cursorAt(raw)
 	in.Damaged = err != nil
 	t := &table{ids: make([]string, c.Rows), groups: make([]int32, c.Rows), numbers: make([]int32, c.Rows)}

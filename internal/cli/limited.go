@@ -52,11 +52,7 @@ func limited[T any](ctx context.Context, a *app, doing string, work func(context
 // readPopulation reads a population's files. Unless p is nil, it checks them against that plan.
 func (a *app) readPopulation(ctx context.Context, files []string, p *plan.Plan) (*population.Population, error) {
 	return limited(ctx, a, "reading the population", func(context.Context) (*population.Population, error) {
-		resolvers, err := population.Read(files...)
-		if err == nil && p != nil {
-			err = resolvers.Check(p)
-		}
-		return resolvers, err
+		return population.ReadFor(p, files...)
 	})
 }
 
