@@ -147,5 +147,6 @@ func (a *answers) note(column int, blank bool) {
 func (a *answers) settle(to *batch) {
 	if a.softwareBlank && !a.updatesGiven {
 		_ = to.setText(fieldUpdates, "opaque") // It is one of the field's values.
+		to.unanswered = true
 	}
 }

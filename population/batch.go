@@ -26,6 +26,8 @@ type batch struct {
 	// recent holds cells that have been encoded, by a hash of their column and text. Most columns have few values.
 	recent    []recentCell
 	id, group string
+	// unanswered is that of the current row.
+	unanswered bool
 }
 
 // A recentCell says where a column's text is encoded in the batch's bytes.
@@ -36,7 +38,10 @@ type recentCell struct {
 }
 
 // rowBounds says where a row's cells, id and group end in the batch's bytes.
-type rowBounds struct{ cells, id, group, line int32 }
+type rowBounds struct {
+	cells, id, group, line int32
+	unanswered             bool
+}
 
 // newBatch returns one that remembers 2^recentBits cells.
 func newBatch(recentBits int) *batch {
@@ -119,7 +124,10 @@ func (b *batch) endRow(line int) *fault.Error {
 	end := int32(len(b.out))
 	b.out = append(append(b.out, id...), group...)
 	b.id, b.group = "", ""
-	b.bounds = append(b.bounds, rowBounds{end, end + int32(len(id)), int32(len(b.out)), b.before.line + int32(line)})
+	b.bounds = append(b.bounds, rowBounds{
+		end, end + int32(len(id)), int32(len(b.out)), b.before.line + int32(line), b.unanswered,
+	})
+	b.unanswered = false
 	return nil
 }
 
@@ -130,7 +138,7 @@ func (b *batch) sorted() []row {
 	var start int32
 	for i, end := range b.bounds {
 		b.written[i] = row{cells: text[start:end.cells], id: text[end.cells:end.id], group: text[end.id:end.group],
-			origin: origin{b.before.file, end.line}}
+			origin: origin{b.before.file, end.line}, unanswered: end.unanswered}
 		start = end.group
 	}
 	rows := make([]row, len(b.written))

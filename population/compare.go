@@ -19,6 +19,9 @@ type Difference struct {
 	// Altered counts those that differ in any other way, and Fields names what differs in them.
 	Altered int64
 	Fields  []string
+	// LastInstall is the latest install of any resolver whose installs or candidates differ, unless its own evidence is later.
+	// It is zero if there is none after the plan's start.
+	LastInstall int64
 	// Profiles and Mends are set if those differ.
 	Profiles, Mends bool
 
@@ -58,12 +61,17 @@ func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
 		d.add(part)
 	}
 	d.Joined = int64(later.Len()-earlier.Len()) + d.Left
+	d.Fields = d.fields.names()
+	return d, err
+}
+
+func (s fieldSet) names() (names []string) {
 	for f, name := range append(slices.Clip(fieldNames), "group") {
-		if d.fields&(1<<f) != 0 {
-			d.Fields = append(d.Fields, name)
+		if s&(1<<f) != 0 {
+			names = append(names, name)
 		}
 	}
-	return d, err
+	return names
 }
 
 func (d *Difference) add(part Difference) {
@@ -75,6 +83,7 @@ func (d *Difference) add(part Difference) {
 	d.Observed += part.Observed
 	d.Altered += part.Altered
 	d.fields |= part.fields
+	d.LastInstall = max(d.LastInstall, part.LastInstall)
 }
 
 func (d *Difference) compareShard(s *Shard, later *Roster) error {
@@ -113,6 +122,9 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 		default:
 			d.Altered++
 			d.fields |= differing
+			if differing&(1<<fieldInstalls|1<<fieldCandidates) != 0 {
+				d.LastInstall = max(d.LastInstall, is.lastInstall(j))
+			}
 		}
 	}
 	return nil
@@ -172,4 +184,16 @@ func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet
 func (r *cellReader) observedAt(i int) int64 {
 	d := r.drawing(i, r.key(i))
 	return d.fieldOr(fieldObservedAt, 0)
+}
+
+func (r *cellReader) lastInstall(i int) (last int64) {
+	var drawn Resolver
+	d := r.drawing(i, r.key(i))
+	observed := d.observedAt(&drawn)
+	for _, b := range drawn.Behaviours {
+		if n := len(b.Installs); n > 0 && b.Installs[n-1].At > observed {
+			last = max(last, b.Installs[n-1].At)
+		}
+	}
+	return last
 }

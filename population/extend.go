@@ -23,6 +23,25 @@ func whereWritten(file string, line int) string {
 // Extend returns what Combine would make of the roster's own files and some more.
 // Its rows are taken as they are stored.
 func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, error) {
+	to, err := r.reopen(sources...)
+	if err != nil {
+		return nil, err
+	}
+	gathered := gathering{reader: to}
+	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
+		e := newEncoder()
+		rows, err := r.unpack(r.manifest.Inventory[i], e)
+		gathered.add(rows, e.upstreams, nil)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return to.combine()
+}
+
+// reopen returns a reader that has all of the roster but its rows, and has yet to read some files.
+func (r *Roster) reopen(sources ...Source) (*reader, error) {
 	to := newReader(append([]Source{{Name: storedName}}, sources...)...)
 	to.files = []string{storedName}
 	to.Manifest.Mends = slices.Clone(r.manifest.Mends)
@@ -42,17 +61,7 @@ func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, er
 			}
 		}
 	}
-	gathered := gathering{reader: to}
-	err := parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
-		e := newEncoder()
-		rows, err := r.unpack(r.manifest.Inventory[i], e)
-		gathered.add(rows, e.upstreams, nil)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return to.combine()
+	return to, nil
 }
 
 // unpack undoes pack, and tells an encoder whom the rows forward to.
@@ -74,13 +83,16 @@ func (r *Roster) unpack(c Chunk, e *encoder) ([]row, error) {
 		cells = cells[:0]
 		for f := range columns {
 			if pick := columns[f].pick(i); pick > 0 {
-				value := columns[f].values[pick-1]
-				cells = append(binary.LittleEndian.AppendUint32(append(cells, byte(f)), uint32(len(value))), value...)
+				cells = appendCell(cells, f, columns[f].values[pick-1])
 			}
 		}
 		rows[i] = row{id: id, group: r.groupNames[t.groups[i]], cells: string(cells)}
 	}
 	return rows, nil
+}
+
+func appendCell(cells []byte, field int, value string) []byte {
+	return append(binary.LittleEndian.AppendUint32(append(cells, byte(field)), uint32(len(value))), value...)
 }
 
 // noteUpstreams collects the names that a stored value forwards to, as encoding it did.

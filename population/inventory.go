@@ -31,6 +31,8 @@ type row struct {
 	origin
 	// number is its position in its chunk of the inventory.
 	number int32
+	// unanswered is set if it is opaque only because it left its software blank.
+	unanswered bool
 }
 
 // An inventory has these columns beside the fields of a resolver.

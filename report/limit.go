@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"math/bits"
 	"time"
 )
 
@@ -50,6 +51,26 @@ func (l Limit) Allowed() int64 {
 		return l.PeakAllowed
 	}
 	return l.UsersAllowed
+}
+
+// FewestUsers returns how many users a run must have for this go to stand, given how many it has.
+// The limits are shares, so the same failures would break them in a smaller population.
+func (l *Limit) FewestUsers(users int64) int64 {
+	if l == nil {
+		return 0
+	}
+	scale := func(used, allowed int64) int64 {
+		switch {
+		case used <= 0:
+			return 0
+		case used >= allowed:
+			return users
+		}
+		high, low := bits.Mul64(uint64(users), uint64(used))
+		scaled, _ := bits.Div64(high, low, uint64(allowed))
+		return int64(scaled)
+	}
+	return max(scale(l.UsersFailing+l.UsersUnknown, l.Allowed()), scale(l.WorstUsers, l.PeakAllowed))
 }
 
 // EarlierRule reports whether the phase was sealed when limits were looked at in one second only, Limit.At.

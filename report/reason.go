@@ -97,6 +97,9 @@ func Decisive(phases []Phase) Phase {
 func (r *Report) Decide() {
 	decisive := Decisive(slices.Concat(r.Phases, r.Forecast))
 	r.Decision, r.Reason = decisive.Decision, decisive.Reason()
+	if len(r.Seeds) > 0 {
+		r.Decision, r.Reason = r.Decision.Worse(r.WorstSeed().Decision), r.SeedsReason()
+	}
 	if r.Decision == Go && r.Promised {
 		r.Reason += " " + restsOnPromises
 	}
@@ -114,6 +117,13 @@ func (r Report) Caveats() []string {
 	}
 	if r.Promised {
 		caveats = append(caveats, restsOnPromises)
+	}
+	if r.Signals.Lags() {
+		caveats = append(caveats, fmt.Sprintf("The forecast may be too hopeful: %s.", r.Signals))
+	}
+	if len(r.Forecast) > 0 && r.LastObserved.After(r.Forecast[0].From) {
+		caveats = append(caveats, fmt.Sprintf("Some evidence is dated %s, which is after the next step. "+
+			"Until that date it is only a promise.", display.Time(r.LastObserved)))
 	}
 	if slices.ContainsFunc(slices.Concat(r.Phases, r.Forecast), Phase.openBeforeEvidence) {
 		caveats = append(caveats, "Some resolvers validate only from the date on which they were observed, "+

@@ -9,10 +9,14 @@ type Report struct {
 	Seed      uint64 `json:"seed"`
 	Resolvers int64  `json:"resolvers"`
 	Users     int64  `json:"users"`
-	// Decision is the worst in Phases and Forecast, and Reason says why in one sentence. Decide sets both.
+	// Decision is the worst in Phases, Forecast and Seeds, and Reason says why. Decide sets both.
 	Decision Decision `json:"decision"`
 	Reason   string   `json:"reason"`
+	// Seeds has the decision on each seed, the run's own first, if it was registered with several.
+	Seeds []Seed `json:"seeds,omitempty"`
 	Basis
+	// Signals is the standing of the real signals that were saved in the run, if any were.
+	Signals *Signals `json:"signals,omitempty"`
 	// EarlierModel is the model that sealed these reports, unless that is this release's.
 	EarlierModel string `json:"earlier_model,omitempty"`
 	// Stopped says why the missing reports will not come, if they will not.
@@ -34,6 +38,8 @@ type Basis struct {
 	Guessed bool `json:"guessed,omitempty"`
 	// Assumptions has a sentence for each thing that was assumed for want of input.
 	Assumptions []string `json:"assumptions,omitempty"`
+	// LastObserved is the latest date of any resolver's evidence, in the record of a real rollover.
+	LastObserved time.Time `json:"last_observed,omitzero"`
 }
 
 // Amendment is a change to a run that whoever reads its decision must know of.

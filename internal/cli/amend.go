@@ -1,18 +1,23 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
 )
 
 func (a *app) amendCommand() *cobra.Command {
@@ -29,15 +34,17 @@ Reports that the change makes obsolete are computed again, and irreversible step
 If it turns a phase into a go, every later report says so, and the next irreversible step of a real
 rollover needs --reason. Only other dates for unsaved steps, and newer observations of the same
 resolvers, are exempt. Reports also show any change that loosens the limits, or drops resolvers or
-users. Dropping more than a tenth of either, at once or bit by bit, needs --reason.`,
+users. Dropping more than a tenth of either, at once or bit by bit, needs --reason. So does
+taking a revoke or destroy out of a real rollover's plan.`,
 		Example: `  rollcall amend early later.yaml
   rollcall amend real --population inventory.csv --note "August's inventory"
+  rollcall amend real --update august.csv
   rollcall amend real --add-population new-office.csv`,
 		Args:              arguments("RUN", "[PLAN]"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if len(args) == 1 && len(files.population)+len(files.added) == 0 && !request.NewModel {
-				return fault.BadInputf("there is nothing to amend").WithFix("name a PLAN, a --population, or both")
+			if len(args) == 1 && len(files.population)+len(files.added)+len(files.updates) == 0 && !request.NewModel {
+				return fault.BadInputf("there is nothing to amend").WithFix("name a PLAN, a --population or an --update")
 			}
 			request.Run = args[0]
 			if len(args) > 1 {
@@ -49,8 +56,11 @@ users. Dropping more than a tenth of either, at once or bit by bit, needs --reas
 	flags := cmd.Flags()
 	flags.StringArrayVar(&files.population, "population", nil, "the whole new population: "+populationHelp)
 	flags.StringArrayVar(&files.added, "add-population", nil, "keep the population, and add the resolvers of each such `FILE`")
-	flags.StringVar(&request.Reason, "reason", "", "the `TEXT` that says why resolvers or users are dropped")
-	cmd.MarkFlagsMutuallyExclusive("population", "add-population")
+	flags.StringArrayVar(&files.updates, "update", nil,
+		"an inventory `FILE` whose rows replace, for the same ids, the fields that they give; new ids are added")
+	flags.StringVar(&request.Reason, "reason", "",
+		"the `TEXT` that says why resolvers, users or an irreversible action are dropped")
+	cmd.MarkFlagsMutuallyExclusive("population", "add-population", "update")
 	flags.BoolVar(&request.NewModel, "new-model", false, "carry a run from another release over to this one's model")
 	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
 	flags.BoolVar(&noWait, "no-wait", false, "return once the amendment is saved")
@@ -59,8 +69,8 @@ users. Dropping more than a tenth of either, at once or bit by bit, needs --reas
 
 // amendedFiles names what an operator gives to amend.
 type amendedFiles struct {
-	plan              string
-	population, added []string
+	plan                       string
+	population, added, updates []string
 }
 
 func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amendedFiles, noWait bool) error {
@@ -76,10 +86,12 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 		}
 	}
 	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-		if len(files.added) > 0 {
-			if resolvers, request.Inputs, err = a.enlarged(ctx, svc, request.Run, files.added); err != nil {
+		var revised revision
+		if len(files.added)+len(files.updates) > 0 {
+			if revised, err = a.revise(ctx, svc, request.Run, files); err != nil {
 				return err
 			}
+			resolvers, request.Inputs = revised.population, &revised.of
 		}
 		if resolvers != nil {
 			if request.Population, err = a.uploadFor(ctx, svc, request.Run, p, resolvers); err != nil {
@@ -93,32 +105,76 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 			return err
 		}
 		a.notef("The amendment is saved.")
-		return a.reportIfReady(ctx, svc, run, noWait)
+		if run, err = a.awaitIfAdvancing(ctx, svc, run, noWait); err != nil {
+			return err
+		}
+		if len(files.updates) > 0 {
+			return a.printUpdate(ctx, svc, run, revised.changes)
+		}
+		_, err = a.printReport(ctx, svc, run, "")
+		return err
 	})
 }
 
-// enlarged returns a run's population combined with more files, and the inputs from which it took that.
-func (a *app) enlarged(
-	ctx context.Context, svc service.Service, name string, files []string,
-) (*population.Population, *journal.Inputs, error) {
+// A revision is a run's population with more files, or with updates.
+type revision struct {
+	population *population.Population
+	// of are the inputs from which it was made.
+	of      journal.Inputs
+	changes []population.Change
+}
+
+func (a *app) revise(ctx context.Context, svc service.Service, name string, files amendedFiles) (revision, error) {
 	run, err := svc.Run(ctx, name)
 	if err != nil {
-		return nil, nil, err
+		return revision{}, err
 	}
 	inputs := run.Inputs
 	inputs.Model = jobs.Model // A population reads the same under every model.
 	job, err := jobs.Load(ctx, svc, inputs)
 	if err != nil {
-		return nil, nil, err
+		return revision{}, err
 	}
 	var sources []population.Source
-	for _, file := range files {
+	for _, file := range slices.Concat(files.added, files.updates) {
 		sources = append(sources, population.Source{Name: file})
 	}
-	combined, err := limited(ctx, a, "reading the population", func(ctx context.Context) (*population.Population, error) {
-		return job.Roster().Extend(ctx, sources...)
+	return limited(ctx, a, "reading the population", func(ctx context.Context) (r revision, err error) {
+		r.of = run.Inputs
+		if len(files.updates) > 0 {
+			r.population, r.changes, err = job.Roster().Update(ctx, sources...)
+		} else {
+			r.population, err = job.Roster().Extend(ctx, sources...)
+		}
+		return r, err
 	})
-	return combined, &run.Inputs, err
+}
+
+// printUpdate prints who changed, and then the report.
+func (a *app) printUpdate(ctx context.Context, svc service.Service, run journal.Run, changes []population.Change) error {
+	result, err := service.ReportOf(ctx, svc, run)
+	if err != nil {
+		return err
+	}
+	document := struct {
+		report.Report
+		Changed []population.Change `json:"changed"`
+	}{result, changes}
+	if changes == nil {
+		document.Changed = []population.Change{}
+	}
+	return a.print(document, func(s *screen) {
+		const mostListed = 8
+		s.textf("The update changes %s.", display.Plural(len(changes), "resolver"))
+		for _, change := range display.First(changes, mostListed) {
+			s.textf("  %s: %s", change.ID, cmp.Or(strings.Join(change.Fields, ", "), "added"))
+		}
+		if len(changes) > mostListed {
+			s.line(faint("  and " + display.Count(len(changes)-mostListed) + " more, which --json lists"))
+		}
+		s.line()
+		a.drawReport(s, run, result, false)
+	})
 }
 
 // readOptionalPlan reads a plan and the document that carries it. Both are nil if no file is named.
@@ -155,16 +211,17 @@ func (a *app) uploadFor(
 	return service.Upload(ctx, svc, resolvers)
 }
 
-// reportIfReady prints the report after a write that has succeeded whether or not the report arrives.
-func (a *app) reportIfReady(ctx context.Context, svc service.Service, run journal.Run, noWait bool) (err error) {
-	if !noWait {
-		run, err = a.awaitSaved(ctx, svc, run, patience(ctx))
+// awaitIfAdvancing waits for the report after a write that has succeeded whether or not the report arrives.
+func (a *app) awaitIfAdvancing(
+	ctx context.Context, svc service.Service, run journal.Run, noWait bool,
+) (journal.Run, error) {
+	if noWait {
+		return run, nil
 	}
+	run, err := a.awaitSaved(ctx, svc, run, patience(ctx))
 	if errors.Is(err, service.ErrStalled) {
 		a.notef("But %v.", err)
-	} else if err != nil {
-		return err
+		return run, nil
 	}
-	_, err = a.printReport(ctx, svc, run, "")
-	return err
+	return run, err
 }

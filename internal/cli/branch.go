@@ -55,5 +55,9 @@ func (a *app) branch(ctx context.Context, svc service.Service, request service.B
 	if request.Rehearse && !noWait {
 		return a.finishRehearsal(ctx, svc, run)
 	}
-	return a.reportIfReady(ctx, svc, run, noWait)
+	if run, err = a.awaitIfAdvancing(ctx, svc, run, noWait); err != nil {
+		return err
+	}
+	_, err = a.printReport(ctx, svc, run, "")
+	return err
 }

@@ -155,7 +155,7 @@ func kindCell(kind journal.Kind) any {
 		return strong(string(kind))
 	case journal.KindSafePoint:
 		return good(string(kind))
-	case journal.KindAmend, journal.KindModelChange:
+	case journal.KindAmend, journal.KindModelChange, journal.KindCorrection, journal.KindTurn:
 		return warning(string(kind))
 	case journal.KindAlarm:
 		return bad(string(kind))

@@ -8,16 +8,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/console"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service"
 )
 
 func (a *app) observeCommand() *cobra.Command {
 	var given observe.Signals
-	var html string
-	var all bool
+	var html, note string
+	var all, save bool
 	cmd := &cobra.Command{
 		Use:   "observe RUN FILE...",
 		Short: "Set real key-tag signals beside a run's forecast",
@@ -25,7 +27,10 @@ func (a *app) observeCommand() *cobra.Command {
 
 It says when the two part by more than chance explains, and which registered resolvers contradict
 their own forecast. A source is registered if its name is a resolver's id. The logs are those that
-"rollcall import signals" reads, and nothing of them is saved in the run.`,
+"rollcall import signals" reads.
+
+--save enters the finding in the run's journal. While saved signals lag the forecast by more than
+chance, an irreversible step of a real rollover needs --reason.`,
 		Example: `  rollcall observe first 2027-04-*.dat
   rollcall observe first signals.dat --key 20326=K1 --key 38696=K2 --html first.html`,
 		Args: func(_ *cobra.Command, args []string) error {
@@ -39,7 +44,17 @@ their own forecast. A source is registered if its name is a resolver's id. The l
 				return err
 			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				result, err := a.observe(ctx, svc, args[0], given, html)
+				run, err := a.openRecords(ctx, svc, args[0])
+				if err != nil {
+					return err
+				}
+				result, err := observe.Compare(ctx, run, given)
+				if err == nil && save {
+					err = a.saveSignals(ctx, svc, run.Run, result, note)
+				}
+				if err == nil && html != "" {
+					err = a.writeSignals(ctx, svc, result, html)
+				}
 				if err != nil {
 					return err
 				}
@@ -51,29 +66,43 @@ their own forecast. A source is registered if its name is a resolver's id. The l
 		},
 	}
 	addKeyFlag(cmd, &given.Tags)
+	cmd.Flags().BoolVar(&save, "save", false, "enter the finding in the run's journal")
+	cmd.Flags().StringVar(&note, "note", "", "with --save, keep this `TEXT` in the journal")
 	cmd.Flags().BoolVar(&all, "all", false, "list every day and every contradiction")
 	cmd.Flags().StringVar(&html, "html", "", "also write the run's record, with a chart of the signals, to this `FILE`")
 	writesFiles(cmd, "html")
 	return cmd
 }
 
-func (a *app) observe(ctx context.Context, svc service.Service, name string, given observe.Signals, html string) (*observe.Comparison, error) {
-	run, err := a.openRecords(ctx, svc, name)
+func (a *app) saveSignals(
+	ctx context.Context, svc service.Service, run journal.Run, result *observe.Comparison, note string,
+) error {
+	if result.Signals == nil {
+		return fault.BadInputf("there is no finding to save, since no day has both signals and a forecast").
+			WithFix("leave out --save to see the days")
+	}
+	request := service.SignalsRequest{Run: run.Name, Inputs: run.Inputs, Signals: *result.Signals, Note: note}
+	saved, err := svc.SaveSignals(ctx, request)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	result, err := observe.Compare(ctx, run, given)
-	if err != nil || html == "" {
-		return result, err
+	a.notef("It is saved that %s.", result.Signals)
+	if saved.Signals.Lags() && !result.Signals.Lags() {
+		a.notef("But %s. Only signals as recent, for the same keys and from half as many sources, can lift that.",
+			saved.Signals)
 	}
-	page, err := console.RecordWithSignals(ctx, svc, name, buildVersion(), result)
+	return nil
+}
+
+func (a *app) writeSignals(ctx context.Context, svc service.Service, result *observe.Comparison, html string) error {
+	page, err := console.RecordWithSignals(ctx, svc, result.Run, buildVersion(), result)
 	if err == nil {
 		err = a.writeBytes(html, page)
 	}
 	if err == nil {
 		a.notef("Wrote %s.", html)
 	}
-	return result, err
+	return err
 }
 
 func drawComparison(s *screen, result *observe.Comparison, all bool) {

@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
@@ -36,7 +37,8 @@ The same name and inputs resume a run, and other inputs under that name are refu
 It exits 3 only if the plan has limits and some phase, or with --actual its forecast, is not a go.`,
 		Example: `  rollcall rehearse plan.yaml --population population.yaml --seed 1 --name first
   rollcall rehearse plan.yaml --population population.yaml --seed 1 --name early --through publish
-  rollcall rehearse plan.yaml --population population.yaml --seed 1 --name real --actual`,
+  rollcall rehearse plan.yaml --population population.yaml --seed 1 --name real --actual
+  rollcall rehearse plan.yaml --population population.yaml --seeds 1..5`,
 		Args: arguments("PLAN"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.rehearse(cmd, args[0], populationFiles, request)
@@ -45,6 +47,8 @@ It exits 3 only if the plan has limits and some phase, or with --actual its fore
 	flags := cmd.Flags()
 	flags.StringArrayVar(&populationFiles, "population", nil, populationHelp)
 	flags.Var(parsed(&request.Seed, parseNatural[uint64]).or("1"), "seed", "the same `N` gives the same verdicts")
+	flags.Var(parsed(&request.Seeds, sweep.ParseSeeds), "seeds", "decide by the worst of these `SEEDS`, such as 1..5")
+	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	flags.StringVar(&request.Run, "name", "", "name the `RUN` (default: after the plan)")
 	flags.StringVar(&request.Through, "through", "", "stop after the phase of this `STEP`, or baseline")
 	flags.BoolVar(&request.Actual, "actual", false, "start the record of a real rollover, which advances only by step")
@@ -95,7 +99,7 @@ func (a *app) finishRehearsal(ctx context.Context, svc service.Service, run jour
 	if err != nil {
 		return err
 	}
-	return checkDecisions("the plan's limit is not met", slices.Concat(result.Phases, result.Forecast))
+	return checkDecisions("the plan's limit is not met", run, slices.Concat(result.Phases, result.Forecast))
 }
 
 // readInputs reads a plan and a population and checks them against each other, so that bad input saves nothing.
@@ -133,17 +137,25 @@ func register(ctx context.Context, svc service.Service, request service.Rehearse
 	if request.Run != "" || request.Actual || fault.KindOf(err) != fault.Refused {
 		return run, err
 	}
-	inputs := sha256.Sum256(fmt.Append(nil, request.Seed, string(request.Plan), string(request.Population)))
+	text := fmt.Append(nil, request.Seed, string(request.Plan), string(request.Population))
+	for _, seed := range request.Seeds {
+		text = fmt.Append(text, " ", seed)
+	}
+	inputs := sha256.Sum256(text)
 	request.Run = fmt.Sprintf("%s-%x", planName, inputs[:4])
 	return svc.Rehearse(ctx, request)
 }
 
-// checkDecisions returns a refusal if any phase is not a go against the plan's limits.
-func checkDecisions(complaint string, phases []report.Phase) error {
+// checkDecisions returns a refusal if any phase is not a go against the plan's limits, on any seed.
+func checkDecisions(complaint string, run journal.Run, phases []report.Phase) error {
 	var breaches []string
 	for _, phase := range phases {
-		if phase.Limit != nil && phase.Decision != report.Go {
-			breaches = append(breaches, fmt.Sprintf("%s is %s", phase.Step, phase.Decision))
+		decision := phase.Decision
+		if i, ok := run.Find(phase.Step); ok && len(run.Seeds) > 0 {
+			decision = decision.Worse(cmp.Or(run.DecisionOf(i), report.Undecided))
+		}
+		if phase.Limit != nil && decision != report.Go {
+			breaches = append(breaches, fmt.Sprintf("%s is %s", phase.Step, decision))
 		}
 	}
 	if len(breaches) == 0 {

@@ -60,18 +60,28 @@ func (a *app) printReport(ctx context.Context, svc service.Service, run journal.
 		}
 		result.Phases = result.Phases[number : number+1]
 	}
-	return result, a.print(result, func(s *screen) {
-		reportView{screen: s, Report: result, detailed: step != "", unfinished: run.Saved+1 < len(run.Phases)}.draw()
-		if result.Stopped != "" {
-			s.heading("Stopped")
-			s.textf("  %s", result.Stopped)
-		}
-		a.suggest(s, afterReport(run, result)...)
-	})
+	return result, a.print(result, func(s *screen) { a.drawReport(s, run, result, step != "") })
+}
+
+func (a *app) drawReport(s *screen, run journal.Run, result report.Report, detailed bool) {
+	reportView{screen: s, Report: result, detailed: detailed, unfinished: run.Saved+1 < len(run.Phases)}.draw()
+	if next := run.Saved + 1; !detailed && run.Seal != "" && run.NeedsReason() != "" {
+		s.textf("The next step, %s, is irreversible. It needs --reason, because %s.",
+			run.Phases[next].Step, run.NeedsReason())
+	}
+	if result.Stopped != "" {
+		s.heading("Stopped")
+		s.textf("  %s", result.Stopped)
+	}
+	a.suggest(s, afterReport(run, result)...)
 }
 
 func afterReport(run journal.Run, result report.Report) []suggestion {
 	var next []suggestion
+	if len(result.Seeds) > 0 && result.WorstSeed().Run != run.Name && result.Decision != report.Go {
+		seed := result.WorstSeed()
+		next = append(next, try("the worst seed", "report", seed.Run, "--phase", seed.Step))
+	}
 	if run.Complete() && result.Decision != report.Go && result.Phases[0].Limit != nil {
 		next = append(next, try("what would make it a go", "remedy", run.Name, "--output", "options"))
 	}

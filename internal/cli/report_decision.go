@@ -18,9 +18,14 @@ func (v reportView) decision() {
 	} else if v.unfinished {
 		title += " so far"
 	}
-	v.ruling(title, report.Decisive(v.Phases))
-	if len(v.Forecast) > 0 {
-		v.ruling("Forecast", report.Decisive(v.Forecast))
+	if len(v.Seeds) > 0 && !v.detailed {
+		v.line(strong(title+": "), decisionCell(v.Decision))
+		v.textf("  %s", v.SeedsReason())
+	} else {
+		v.ruling(title, report.Decisive(v.Phases))
+		if len(v.Forecast) > 0 {
+			v.ruling("Forecast", report.Decisive(v.Forecast))
+		}
 	}
 	for _, caveat := range v.Caveats() {
 		v.textf("  %s", caveat)

@@ -70,7 +70,7 @@ func runState(run journal.Run) tinted {
 	if run.Halted != "" {
 		return warning(run.Halting())
 	}
-	if !run.Complete() {
+	if !run.Complete() || run.AwaitsSeeds() {
 		return faint("incomplete")
 	}
 	cell := decisionCell(run.Decision())

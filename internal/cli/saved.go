@@ -40,6 +40,10 @@ func (w *writeWitness) Step(ctx context.Context, request service.StepRequest) (j
 	return w.note(w.Service.Step(ctx, request))
 }
 
+func (w *writeWitness) SaveSignals(ctx context.Context, request service.SignalsRequest) (journal.Run, error) {
+	return w.note(w.Service.SaveSignals(ctx, request))
+}
+
 func (w *writeWitness) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
 	return w.note(w.Service.Amend(ctx, request))
 }

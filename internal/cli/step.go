@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
@@ -14,7 +17,7 @@ import (
 
 func (a *app) stepCommand() *cobra.Command {
 	var request service.StepRequest
-	var noWait bool
+	var noWait, dryRun bool
 	cmd := &cobra.Command{
 		Use:   "step RUN STEP",
 		Short: "Save the plan's next step, and wait for its report",
@@ -26,14 +29,20 @@ and also if it is saved but its phase is not a go.
 
 The record of a real rollover also needs --performed, which becomes the step's date, and --note.
 An irreversible step there needs --reason unless the current phase and the forecast are all a go.
-It also needs one if that go rests on promises, or if an amendment has turned a phase into a go.`,
+It also needs one if that go rests on promises, if an amendment has turned a phase into a go, or
+while saved signals lag the forecast. Ask with --dry-run before the ceremony.`,
 		Example: `  rollcall step early switch
-  rollcall step real publish --performed 2027-07-12T14:05:00Z --note "Ceremony 49"`,
+  rollcall step real publish --performed 2027-07-12T14:05:00Z --note "Ceremony 49"
+  rollcall step real revoke --performed 2028-10-10T14:00:00Z --note "Ceremony 54" --dry-run
+  rollcall step real publish --correct --performed 2027-07-12T15:05:00Z --reason "See the minutes"`,
 		Args:              arguments("RUN", "STEP"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			request.Run, request.Step = args[0], args[1]
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				if dryRun {
+					return a.tryStep(ctx, svc, request)
+				}
 				run, err := a.step(ctx, svc, request, noWait)
 				if err != nil {
 					return err
@@ -43,15 +52,19 @@ It also needs one if that go rests on promises, or if an amendment has turned a 
 					return err
 				}
 				own := slices.DeleteFunc(result.Phases, func(p report.Phase) bool { return p.Step != request.Step })
-				return checkDecisions("the step is saved, but the plan's limit is not met", own)
+				return checkDecisions("the step is saved, but the plan's limit is not met", run, own)
 			})
 		},
 	}
 	flags := cmd.Flags()
 	flags.BoolVar(&noWait, "no-wait", false, "return once the step is saved")
+	flags.BoolVar(&dryRun, "dry-run", false, "save nothing, say what would be saved, and exit as the step would")
+	flags.BoolVar(&request.Correct, "correct", false, "give a saved step the date of --performed, by a later entry")
+	cmd.MarkFlagsMutuallyExclusive("no-wait", "dry-run")
 	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
 	flags.Var(parsed(&request.PerformedAt, input.ParseDate), "performed", "the `TIME` at which the step was really carried out")
-	flags.StringVar(&request.Reason, "reason", "", "the `TEXT` that says why an irreversible step goes ahead without a go")
+	flags.StringVar(&request.Reason, "reason", "",
+		"the `TEXT` that says why an irreversible step goes ahead without a go, or why a date is corrected")
 	flags.StringVar(&request.Seal, "seal", "", "refuse an irreversible step unless the reports still have this `SEAL` (default: as they are now)")
 	return cmd
 }
@@ -73,9 +86,50 @@ func (a *app) step(
 	if err != nil {
 		return run, err
 	}
-	a.notef("Step %s is saved.", request.Step)
+	if request.Correct {
+		a.notef("The correction is saved.")
+	} else {
+		a.notef("Step %s is saved.", request.Step)
+	}
 	if noWait {
 		return run, nil
 	}
 	return a.awaitSaved(ctx, svc, run, 0)
+}
+
+func (a *app) tryStep(ctx context.Context, svc service.Service, request service.StepRequest) error {
+	run, err := svc.Run(ctx, request.Run)
+	if err == nil && !run.Actual && run.Pending() { // The step would wait at a closed gate too.
+		run, err = a.await(ctx, svc, run, patience(ctx))
+	}
+	if err != nil && !errors.Is(err, service.ErrStalled) {
+		return err
+	}
+	request.Seal = cmp.Or(request.Seal, run.Seal)
+	trial, err := svc.TryStep(ctx, request)
+	if err != nil {
+		return err
+	}
+	err = a.print(trial, func(s *screen) { drawTrial(s, trial) })
+	if err == nil && trial.Limited && trial.Decision != report.Go {
+		return fault.Refusedf("the step would be saved, but the plan's limit is not met: %s is %s",
+			trial.Step, trial.Decision)
+	}
+	return err
+}
+
+func drawTrial(s *screen, trial service.Trial) {
+	if len(trial.Entries) == 0 {
+		s.textf("Run %s already has this, so nothing new would be saved.", trial.Run)
+	} else {
+		s.textf("Nothing is saved. Without --dry-run, run %s would get these entries:", trial.Run)
+		var rows [][]any
+		for _, entry := range trial.Entries {
+			rows = append(rows, []any{kindCell(entry.Kind), entry.Step, entry.Details(entry)})
+		}
+		s.table([]string{"kind", "step", "details"}, rows)
+	}
+	s.line()
+	s.line(strong("Decision for "+trial.Step+": "), decisionCell(trial.Decision))
+	s.textf("  %s", trial.Reason)
 }

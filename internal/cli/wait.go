@@ -52,7 +52,7 @@ func (a *app) awaitSaved(ctx context.Context, svc service.Service, run journal.R
 }
 
 func (a *app) watch(ctx context.Context, svc service.Service, run journal.Run, limit time.Duration) (journal.Run, error) {
-	if !run.Pending() {
+	if !run.Computing() {
 		return run, run.Stopped()
 	}
 	bar := a.startBar(progressLabel(run))
@@ -78,6 +78,9 @@ func (a *app) watch(ctx context.Context, svc service.Service, run journal.Run, l
 }
 
 func progressLabel(run journal.Run) string {
+	if run.AwaitsSeeds() && !run.Pending() {
+		return run.Name + ": waiting for its other seeds"
+	}
 	phases := max(run.Target, run.Saved) + 1
 	return fmt.Sprintf("%s: %d of %s sealed", run.Name, min(run.FirstUnsealed(), phases), display.Plural(phases, "phase"))
 }
@@ -87,7 +90,7 @@ func progressLabel(run journal.Run) string {
 // first, unless another release began it.
 func (a *app) currentRun(ctx context.Context, svc service.Service, name string) (journal.Run, error) {
 	run, err := svc.Run(ctx, name)
-	if err != nil || !embedded.Hosting(ctx) || !run.Pending() || run.Model != jobs.Model {
+	if err != nil || !embedded.Hosting(ctx) || !run.Computing() || run.Model != jobs.Model {
 		return run, err
 	}
 	return a.await(ctx, svc, run, 0)

@@ -25,6 +25,10 @@ func (v *view) Headlines() []*headline {
 		return nil
 	case v.Plan.Limits == nil:
 		return []*headline{v.withoutLimits()}
+	case len(v.Report.Seeds) > 0:
+		h := headlineOf("decision", report.Phase{Step: v.Report.WorstSeed().Step, Decision: v.Report.Decision})
+		h.Reason = v.Report.SeedsReason()
+		return []*headline{h}
 	}
 	present := headlineOf("decision", report.Decisive(v.Report.Phases))
 	if present.decision == report.Go && v.Run.Saved < len(v.Plan.Steps) {

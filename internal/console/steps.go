@@ -134,7 +134,7 @@ func runStanding(run journal.Run, p *plan.Plan) badge {
 		return badge{"bad", "alarm"}
 	case run.Halted != "":
 		return badge{"warn", run.Halting()}
-	case run.Pending():
+	case run.Computing():
 		return badge{"busy", "computing"}
 	case p.Limits == nil:
 		return badge{"quiet", "no limits"}

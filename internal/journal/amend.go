@@ -18,7 +18,8 @@ func (l *Ledger) amend(b *book, c Command) error {
 	if request.After != b.Position() {
 		return ErrStale
 	}
-	if err := cmp.Or(b.checkKeeps(request.Outline, b.Saved), b.checkLoss(c)); err != nil {
+	err := cmp.Or(b.checkKeeps(request.Outline, b.Saved), b.checkLoss(c), checkUngated(c), b.checkCorrection(request))
+	if err != nil {
 		return err
 	}
 	if request.Inputs != b.Inputs {
@@ -38,6 +39,11 @@ func (b *book) amend(c Command) {
 	if request.Model != b.Model {
 		entry.Kind = KindModelChange
 	}
+	if corrects := request.Corrects; corrects != nil {
+		entry.Kind, entry.Step = KindCorrection, corrects.Step
+		entry.PerformedAt = corrects.PerformedAt.UTC()
+	}
+	b.PromisedInstalls = b.PromisedInstalls || request.Promises
 	b.Largest, b.Left = b.largest(), b.leftAfter(request)
 	if request.Population != b.Population {
 		b.LastLoss = loss{}
@@ -45,14 +51,17 @@ func (b *book) amend(c Command) {
 	if request.Left != (Size{}) {
 		b.LastLoss = loss{b.Population, request.Left}
 	}
-	if !request.owesReason(c.Format) {
+	if !request.owesReason(c.Format) && request.Corrects == nil {
 		b.Largest, b.Left, b.LastLoss = Size{}, Size{}, loss{}
 	}
 	// Such a go turns no phase by losing those in doubt, but it is no surer for that.
 	if request.Left.Resolvers > 0 && (b.Promised || b.Guessed) {
 		b.DroppedInDoubt = true
 	}
-	atStake := b.atStake(request.Outline)
+	open := unsettled{AtStake: b.atStake(request.Outline)}
+	if b.Actual && request.Users > b.Users {
+		open.UsersBefore = new(b.Users)
+	}
 	b.changeInputs(c.At, request.Outline, entry)
 	b.Forecasts = b.Actual && c.Format > 1
 
@@ -62,8 +71,9 @@ func (b *book) amend(c Command) {
 	}
 	if c.Format > 2 { // Earlier commands did not go by outcomes.
 		shown.Entry = entry.Hash
-		if !request.Exempt && len(atStake) > 0 {
-			b.Unsettled = append(slices.Clip(b.Unsettled), unsettled{shown, atStake})
+		if !request.Exempt && open.matters() {
+			open.Amendment = shown
+			b.Unsettled = append(slices.Clip(b.Unsettled), open)
 		}
 	}
 	if len(request.Loosens) > 0 {
@@ -75,7 +85,7 @@ func (b *book) amend(c Command) {
 // changeInputs adopts an outline, and saves the entry that says so.
 func (b *book) changeInputs(at time.Time, outline Outline, entry Entry) {
 	before := b.state()
-	b.adopt(outline)
+	b.adopt(at, outline)
 	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before)
 	b.append(at, entry)
 }
@@ -121,6 +131,15 @@ func (b *book) checkLoss(c Command) error {
 		display.Count(max(had.Resolvers-lost.Resolvers, 0)), display.Plural(had.Resolvers, "resolver"),
 		display.Count(max(had.Users-lost.Users, 0)), display.Plural(had.Users, "user")).
 		WithFix("to add to the population, use --add-population; to drop more than a tenth, write down why (--reason)")
+}
+
+// checkUngated demands a reason for taking an irreversible action out of the plan, and so out of the gate's sight.
+func checkUngated(c Command) error {
+	if len(c.Amend.Ungates) == 0 || !c.Amend.owesReason(c.Format) {
+		return nil
+	}
+	return fault.Refusedf("the plan would no longer %s, and so the gate would not be asked about that",
+		strings.Join(c.Amend.Ungates, " or ")).WithFix("to drop an irreversible action, write down why (--reason)")
 }
 
 // checkKeeps refuses an outline that rewrites any of the run's first steps.

@@ -21,6 +21,8 @@ type book struct {
 	LastLoss loss `json:"last_loss,omitzero"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.
 	Unsettled []unsettled `json:"unsettled,omitempty"`
+	// Foreseen is the date of evidence that was entered before that date had come, since the last irreversible step.
+	Foreseen time.Time `json:"foreseen,omitzero"`
 }
 
 // Size is a number of resolvers, and their users.
@@ -66,7 +68,8 @@ func (b *book) saveStep(at time.Time, entry Entry) bool {
 	entry.Kind, entry.Step = KindStep, next.Step
 	b.append(at, entry)
 	if next.Irreversible {
-		b.Turned, b.DroppedInDoubt = nil, false
+		b.Turned, b.Foreseen = nil, time.Time{}
+		b.DroppedInDoubt, b.PromisedInstalls = false, false
 	}
 	b.Saved++
 	b.Phases[b.Saved].Forecast = nil

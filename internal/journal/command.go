@@ -44,6 +44,7 @@ type Command struct {
 	Branch   *Branch   `json:"branch,omitempty"`
 	Step     *Step     `json:"step,omitempty"`
 	Amend    *Amend    `json:"amend,omitempty"`
+	Observe  *Observe  `json:"observe,omitempty"`
 	Claim    *Claim    `json:"claim,omitempty"`
 	Offer    *Offer    `json:"offer,omitempty"`
 	Alarm    *Alarm    `json:"alarm,omitempty"`
@@ -71,6 +72,8 @@ type Outline struct {
 	report.Basis
 	// Phases have no seals.
 	Phases []Phase `json:"phases"`
+	// Seeds are the others on which the run is judged.
+	Seeds []OtherSeed `json:"seeds,omitempty"`
 }
 
 // A Position is the state of a run against which a command was checked.
@@ -132,6 +135,12 @@ type Amend struct {
 	// Left counts the resolvers whose ids it drops.
 	Left   Size   `json:"left,omitzero"`
 	Reason string `json:"reason,omitempty"`
+	// Promises is set if it gives resolvers of a real rollover installs that are still to come.
+	Promises bool `json:"promises,omitempty"`
+	// Ungates words the irreversible actions that it takes out of a real rollover's plan.
+	Ungates []string `json:"ungates,omitempty"`
+	// Corrects is set if all that it changes is the date of a saved step.
+	Corrects *Correction `json:"corrects,omitempty"`
 }
 
 // An Offer is a Sealing as it travels in the log.

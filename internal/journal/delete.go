@@ -52,6 +52,8 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 		switch {
 		case b == nil, name != c.Run && !b.Background: // Since the request was made, it has gone or somebody has adopted it.
 			return nil, ErrStale
+		case b.SeedOf != "" && !slices.Contains(note.Runs, b.SeedOf):
+			return nil, b.refuseAsTwin()
 		case b.Actual:
 			return nil, fault.Refusedf("run %s is the record of an actual rollover, which is never deleted", name)
 		}
@@ -91,6 +93,13 @@ func needsOf(books map[string]*book) needs {
 			n.plans[entry.Plan], n.populations[entry.Population] = true, true
 			if entry.Seal != nil {
 				n.attachments[entry.Seal.Report], n.attachments[entry.Seal.CutoffsHash] = true, true
+			}
+		}
+		for _, s := range b.Seeds {
+			for _, phase := range s.Phases {
+				if phase.Forecast != nil {
+					n.attachments[phase.Forecast.Report] = true
+				}
 			}
 		}
 		for _, study := range b.Studies {

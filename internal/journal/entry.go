@@ -1,6 +1,10 @@
 package journal
 
-import "time"
+import (
+	"time"
+
+	"halvard.example/rollcall/report"
+)
 
 // Kind says what an entry records.
 type Kind string
@@ -18,6 +22,9 @@ const (
 	KindAmend       Kind = "amend"
 	KindModelChange Kind = "model-change"
 	KindTurn        Kind = "turn"
+	KindCorrection  Kind = "correction"
+	KindSignals     Kind = "signals"
+	KindSeed        Kind = "seed"
 	KindAlarm       Kind = "alarm"
 	KindCancel      Kind = "cancel"
 	KindHalt        Kind = "halt"
@@ -60,8 +67,23 @@ type Entry struct {
 	ParentHead string `json:"parent_head,omitempty"`
 	// Actual is set on the first entry of the record of a real rollover.
 	Actual bool `json:"actual,omitempty"`
+	// Seeds is there too, and lists the other seeds on which the run is judged.
+	Seeds []uint64 `json:"seeds,omitempty"`
+	// OtherSeed is the one whose reports have come. Seal is then the first of them with the worst decision.
+	OtherSeed *uint64 `json:"other_seed,omitempty"`
+	// Signals is what a comparison of real signals with the forecast found.
+	Signals *report.Signals `json:"signals,omitempty"`
 	// Hash covers the fields above and the hash of the entry before.
 	Hash string `json:"hash"`
+}
+
+// SealedInputs returns the inputs that give the entry's Seal.
+func (e Entry) SealedInputs() Inputs {
+	inputs := e.Inputs
+	if e.OtherSeed != nil {
+		inputs.Seed = *e.OtherSeed
+	}
+	return inputs
 }
 
 // History is a run's entries in order.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/report"
 )
@@ -18,9 +20,14 @@ func (b *book) seal() string {
 		return ""
 	}
 	names := []string{b.Name, b.next().Step}
-	for _, phase := range b.Phases {
+	for i, phase := range b.Phases {
 		if sealed := phase.Latest(); sealed != nil {
 			names = append(names, sealed.Report)
+		}
+		if b.Actual {
+			for _, sealed := range b.ReportsFor(i)[1:] {
+				names = append(names, sealed.Report)
+			}
 		}
 	}
 	return Hash([]byte(strings.Join(names, "\n")))[:sealDigits]
@@ -46,7 +53,34 @@ func (b *book) checkGate(c Command) error {
 		return fault.Refusedf("the step %s names another seal than the reports of run %s now have", request.ID, b.Name).
 			WithFix("read the report, and ask again with its seal")
 	}
-	return demandReason(request, b.NeedsReason())
+	return demandReason(request, cmp.Or(b.NeedsReason(), b.earlyEvidence(c)))
+}
+
+// clockSlack is how far ahead of the journal's clock a date may be and still count as past, as a local date can.
+const clockSlack = 24 * time.Hour
+
+// noteForeseen remembers evidence that comes before its own date, until that is taken back.
+func (b *book) noteForeseen(now time.Time) {
+	switch {
+	case b.LastObserved.After(now.Add(clockSlack)):
+		b.Foreseen = b.LastObserved
+	case b.LastObserved.Before(b.Foreseen):
+		b.Foreseen = time.Time{}
+	}
+}
+
+// earlyEvidence says what a real rollover's step would take for observed, though nobody can have seen it.
+// A drill is recorded ahead of the calendar, so there only the order of its own dates tells.
+func (b *book) earlyEvidence(c Command) string {
+	performed := c.Step.PerformedAt
+	switch {
+	case !b.Actual:
+	case b.LastObserved.After(performed):
+		return "some evidence is dated " + display.Time(b.LastObserved) + ", which is after the step"
+	case !b.Foreseen.IsZero() && !performed.After(c.At.Add(clockSlack)):
+		return "evidence dated " + display.Time(b.Foreseen) + " was entered before that date"
+	}
+	return ""
 }
 
 // NeedsReason says why the next irreversible step of a real rollover would need a reason, or returns "".
@@ -54,12 +88,14 @@ func (r Run) NeedsReason() string {
 	if !r.Actual {
 		return ""
 	}
-	switch obstacle := firstObstacle(r.Phases[r.Saved:], ""); {
+	switch obstacle := r.obstacleFrom(r.Saved); {
 	case obstacle != "":
 		return obstacle
 	case len(r.Turned) > 0:
 		return "an amendment turned " + strings.Join(r.Turned, ", ") + " into a go"
-	case r.Promised:
+	case r.Signals.Lags():
+		return r.Signals.String()
+	case r.Promised || r.PromisedInstalls:
 		return "the go rests on promises"
 	case r.Guessed:
 		return "the go rests on what was assumed for want of input"
@@ -69,21 +105,37 @@ func (r Run) NeedsReason() string {
 	return ""
 }
 
-// firstObstacle words the first phase that is not a go, among the current one and those after it.
-func firstObstacle(phases []Phase, where string) string {
+// obstacleFrom words the first phase that is not a go on some seed, among the current one and those after it.
+func (r Run) obstacleFrom(current int) string {
 	what := "decision"
-	for _, phase := range phases {
-		if sealed := phase.Latest(); sealed != nil && sealed.Decision != report.Go {
-			return fmt.Sprintf("the %s for %s is %s%s", what, phase.Step, sealed.Decision, where)
+	for i := current; i < len(r.Phases); i++ {
+		for seed, sealed := range r.ReportsFor(i) {
+			if sealed == nil || sealed.Decision == report.Go {
+				continue
+			}
+			obstacle := fmt.Sprintf("the %s for %s is %s", what, r.Phases[i].Step, sealed.Decision)
+			if seed > 0 {
+				obstacle += fmt.Sprintf(" with seed %d", r.Seeds[seed-1].Seed)
+			}
+			return obstacle
 		}
 		what = "forecast"
 	}
 	return ""
 }
 
-// checkReason demands a reason unless the current phase, which comes first, and the later ones are all a go.
-func checkReason(request Step, phases []Phase, where string) error {
-	return demandReason(request, firstObstacle(phases, where))
+// obstacleOnDate says why the next step would need a reason on the date that another run has forecast.
+func (b *book) obstacleOnDate(forecast Run) string {
+	obstacle := forecast.obstacleFrom(b.Saved)
+	for _, u := range b.Unsettled {
+		if padded := u.padded(forecast, b.Saved); obstacle == "" && len(padded) > 0 {
+			obstacle = "an amendment " + padded[0].turnPhrase()
+		}
+	}
+	if obstacle == "" {
+		return ""
+	}
+	return obstacle + " on that date, as run " + forecast.Name + " shows"
 }
 
 func demandReason(request Step, obstacle string) error {

@@ -115,3 +115,30 @@ func TestCommandsOfFormat2ReplayWithoutTurns(t *testing.T) {
 		t.Error(run.Alarm)
 	}
 }
+
+func TestEvidenceThatCameBeforeItsDateStaysAPromise(t *testing.T) {
+	day := func(n int) time.Time { return time.Date(2027, 4, n, 0, 0, 0, 0, time.UTC) }
+	// Each amendment is the day on which it is entered, and that of its latest evidence.
+	for _, c := range []struct {
+		amendments [][2]int
+		refused    bool
+	}{
+		{[][2]int{{5, 10}}, true},
+		{[][2]int{{9, 10}}, false},
+		{[][2]int{{5, 10}, {15, 14}}, true},
+		{[][2]int{{5, 10}, {6, 4}}, false},
+	} {
+		r := newRollover(journal.CommandFormat, "revoke!")
+		r.sealAll(report.Go)
+		for _, days := range c.amendments {
+			o := outline(journal.Inputs{Plan: "revoke!", Population: day(days[1]).String()})
+			o.LastObserved = day(days[1])
+			amend := journal.Amend{Outline: o, After: r.run().Position(), Exempt: true}
+			must.Have(r.apply(journal.Command{At: day(days[0]), Amend: &amend}))
+		}
+		step := journal.Step{ID: "revoke", After: r.run().Position(), PerformedAt: day(20), Seal: r.sealAll(report.Go).Seal}
+		if _, err := r.apply(journal.Command{At: day(20), Step: &step}); (err != nil) != c.refused {
+			t.Errorf("%v: got %v", c.amendments, err)
+		}
+	}
+}

@@ -29,7 +29,7 @@ func (l *Ledger) cancel(b *book, c Command) {
 			l.changed(b, c)
 		}
 	}
-	if b.Pending() {
+	if b.Computing() {
 		b.Halted = cancelledBy + c.Actor
 		b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})
 		l.changed(b, c)
@@ -52,10 +52,19 @@ func (c Command) fromCoordinator() bool {
 	return c.Claim != nil || c.Offer != nil || c.Alarm != nil || c.Halt != nil
 }
 
+func (c Command) asksForReports() bool {
+	return c.Register != nil || c.Branch != nil || c.Step != nil || c.Amend != nil
+}
+
 // wake lets a halted run go on, after a command that asks for its reports.
 func (l *Ledger) wake(c Command) {
-	asks := c.Register != nil || c.Branch != nil || c.Step != nil || c.Amend != nil
-	if b := l.runs[c.Run]; asks && b.Halted != "" {
+	if c.asksForReports() {
+		l.wakeRun(l.runs[c.Run], c)
+	}
+}
+
+func (l *Ledger) wakeRun(b *book, c Command) {
+	if b.Halted != "" {
 		b.Halted = ""
 		b.append(c.At, Entry{Kind: KindResume, Actor: c.Actor})
 		l.changed(b, c)

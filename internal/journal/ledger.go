@@ -120,6 +120,7 @@ func (l *Ledger) decide(c Command) Outcome {
 		return Outcome{Err: err}
 	}
 	l.wake(c)
+	l.followSeeds(c)
 	if c.Format > 2 {
 		l.remember(c, c.Run) // Also if it changed nothing, since a late copy might.
 	}
@@ -146,6 +147,8 @@ func (l *Ledger) apply(c Command) error {
 		return b.Stopped()
 	case c.Deletions != nil && *c.Deletions != len(l.deletions):
 		return ErrStale
+	case exists && b.SeedOf != "" && (c.asksForReports() || c.Observe != nil):
+		return b.refuseAsTwin()
 	case c.Register != nil:
 		return l.register(c)
 	case c.Branch != nil:
@@ -156,6 +159,8 @@ func (l *Ledger) apply(c Command) error {
 		return l.step(b, c)
 	case c.Amend != nil:
 		return l.amend(b, c)
+	case c.Observe != nil:
+		return l.observe(b, c)
 	case c.Claim != nil:
 		return l.claim(b, c)
 	case c.Offer != nil:

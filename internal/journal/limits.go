@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -43,6 +44,10 @@ func (c Command) checkLimits() error {
 	}
 	if c.Amend != nil {
 		err = cmp.Or(err, checkLength("reason", c.Amend.Reason, MaxNoteBytes))
+	}
+	if c.Observe != nil {
+		keys := strings.Join(slices.Concat(c.Observe.Signals.Keys, c.Observe.Signals.Lagging), " ")
+		err = cmp.Or(err, checkLength("list of keys", keys, MaxNoteBytes))
 	}
 	return err
 }

@@ -53,9 +53,10 @@ func (r Run) DecidedAt() string {
 	if decision == report.Go || !slices.ContainsFunc(r.Phases, decided) {
 		return ""
 	}
-	phase := slices.IndexFunc(r.Phases, func(p Phase) bool {
-		return p.Latest() != nil && p.Latest().Decision == decision
-	})
+	phase := 0
+	for r.DecisionOf(phase) != decision {
+		phase++
+	}
 	if phase > r.Saved {
 		return " at " + r.Phases[phase].Step + " (forecast)"
 	}

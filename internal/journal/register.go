@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 )
@@ -17,8 +18,11 @@ func (l *Ledger) register(c Command) error {
 	if b, exists := l.runs[c.Run]; exists {
 		return l.resume(b, c, request)
 	}
+	if err := l.checkTwins(c.Run, request.Seeds); err != nil {
+		return err
+	}
 	b := l.open(c, request)
-	b.append(c.At, Entry{Kind: KindRegister, Actor: c.Actor, Note: c.Note, Actual: request.Actual})
+	b.append(c.At, Entry{Kind: KindRegister, Actor: c.Actor, Note: c.Note, Actual: b.Actual, Seeds: b.OtherSeeds()})
 	b.aim(c, request.Target)
 	l.changed(b, c)
 	return nil
@@ -39,7 +43,7 @@ func (l *Ledger) open(c Command, request Register) *book {
 	}}
 	b.Forecasts = b.Actual && c.Format > 1
 	b.join(request.Sweep)
-	b.adopt(request.Outline)
+	b.adopt(c.At, request.Outline)
 	l.runs[c.Run] = b
 	return b
 }
@@ -53,18 +57,25 @@ func (b *book) join(sweep string) bool {
 	return joins
 }
 
-// adopt gives the run new inputs. A phase keeps its seal exactly when it keeps its key.
-func (b *book) adopt(outline Outline) {
-	phases := slices.Clone(outline.Phases)
-	for i := range phases {
-		phases[i].Seal, phases[i].Forecast = nil, nil
-		if i < len(b.Phases) && b.Phases[i].Key == phases[i].Key {
-			phases[i].Seal, phases[i].Forecast = b.Phases[i].Seal, b.Phases[i].Forecast
-		}
-	}
-	b.Inputs, b.Phases = outline.Inputs, phases
+// adopt gives the run new inputs.
+func (b *book) adopt(at time.Time, outline Outline) {
+	b.Inputs, b.Phases = outline.Inputs, keepReports(outline.Phases, b.Phases)
 	b.Resolvers, b.Users = outline.Resolvers, outline.Users
 	b.Basis = outline.Basis
+	b.adoptSeeds(outline.Seeds)
+	b.noteForeseen(at)
+}
+
+// keepReports returns a copy of some phases, in which each keeps its report exactly when it keeps its key.
+func keepReports(phases, earlier []Phase) []Phase {
+	phases = slices.Clone(phases)
+	for i := range phases {
+		phases[i].Seal, phases[i].Forecast = nil, nil
+		if i < len(earlier) && earlier[i].Key == phases[i].Key {
+			phases[i].Seal, phases[i].Forecast = earlier[i].Seal, earlier[i].Forecast
+		}
+	}
+	return phases
 }
 
 // aim moves the target forward and sets off towards it. It reports whether the target moved.
@@ -83,6 +94,8 @@ func (l *Ledger) resume(b *book, c Command, request Register) error {
 	case b.Inputs != request.Inputs:
 		return fault.Refusedf("run %s already exists with another %s", b.Name, differences(b.Inputs, request.Inputs)).
 			WithFix("choose a new name, or change that run with `rollcall amend`")
+	case !slices.Equal(b.OtherSeeds(), seedNumbers(request.Seeds)):
+		return fault.Refusedf("run %s already exists with other seeds", b.Name).WithFix("choose a new name")
 	case b.Actual && request.Target > b.Saved:
 		return fault.Refusedf("run %s is the record of an actual rollover", b.Name).
 			WithFix("save a step with `rollcall step`, or forecast with `rollcall branch`")
@@ -133,7 +146,7 @@ func (l *Ledger) branch(c Command) error {
 		}
 		return l.resume(b, c, request.Register)
 	}
-	if err := parent.checkBranch(request); err != nil {
+	if err := cmp.Or(parent.checkBranch(request), l.checkTwins(c.Run, request.Seeds)); err != nil {
 		return err
 	}
 	b := l.open(c, request.Register)
@@ -167,7 +180,7 @@ func (b *book) checkBranch(request Branch) error {
 func (b *book) inherit(c Command, parent *book, shared int) {
 	for i, phase := range parent.Phases[:shared+1] {
 		if i > 0 {
-			step := parent.latest(KindStep, phase.Step)
+			step := parent.savedStep(phase.Step)
 			step.Parent = parent.Name
 			if !b.saveStep(c.At, step) {
 				return

@@ -31,6 +31,9 @@ type Run struct {
 	report.Basis
 	// Phases holds the baseline and then one phase for each of the plan's steps, saved or not.
 	Phases []Phase `json:"phases"`
+	// Seeds are the others on which the run is judged. SeedOf is set on the run that computes one of them.
+	Seeds  []OtherSeed `json:"seeds,omitempty"`
+	SeedOf string      `json:"seed_of,omitempty"`
 	// Saved counts the saved steps, and so is the index of the current phase.
 	Saved int `json:"saved"`
 	// Target is the phase up to which the journal saves steps by itself, as reports are sealed.
@@ -47,6 +50,10 @@ type Run struct {
 	Turned []string `json:"turned,omitempty"`
 	// DroppedInDoubt is set if, since that step, resolvers have left while some rested on promises or assumptions.
 	DroppedInDoubt bool `json:"dropped_in_doubt,omitempty"`
+	// PromisedInstalls is set if, since that step, an amendment has brought installs that were still to come.
+	PromisedInstalls bool `json:"promised_installs,omitempty"`
+	// Signals is the standing of the real signals that were saved in the run.
+	Signals *report.Signals `json:"signals,omitempty"`
 	// Background runs, such as a sweep's, give way to the others.
 	Background bool `json:"background"`
 	// Sweeps names those that a background run is part of.
@@ -95,6 +102,8 @@ type Sealed struct {
 	Digest      string          `json:"digest"`
 	Decision    report.Decision `json:"decision"`
 	CutoffsHash string          `json:"cutoffs_hash"`
+	// FewestUsers is how many users the run must have for a go to stand: see report.Limit.FewestUsers.
+	FewestUsers int64 `json:"fewest_users,omitempty"`
 }
 
 // Replaces reports whether the run took its name after the other, which must then have been deleted.
@@ -115,7 +124,10 @@ func (r Run) FirstUnsealed() int {
 }
 
 // Complete reports whether the current phase and all before it are sealed, and any forecast is whole.
-func (r Run) Complete() bool {
+// The record of a real rollover also needs the reports of its other seeds.
+func (r Run) Complete() bool { return r.hasOwnReports() && (!r.Actual || !r.AwaitsSeeds()) }
+
+func (r Run) hasOwnReports() bool {
 	for phase := range r.Phases {
 		if r.Awaits(phase) {
 			return false
@@ -125,7 +137,12 @@ func (r Run) Complete() bool {
 }
 
 // Pending reports whether the run is waiting for a coordinator to seal a report.
-func (r Run) Pending() bool { return r.Alarm == "" && r.Halted == "" && !r.Deleted && !r.Complete() }
+func (r Run) Pending() bool { return r.alive() && !r.hasOwnReports() }
+
+// Computing reports whether any report is still to come, on the run's own seed or another.
+func (r Run) Computing() bool { return r.Pending() || r.alive() && r.AwaitsSeeds() }
+
+func (r Run) alive() bool { return r.Alarm == "" && r.Halted == "" && !r.Deleted }
 
 // Stopped says why the run's missing reports will not come, or returns nil.
 func (r Run) Stopped() error {

@@ -104,6 +104,9 @@ func (l *Ledger) sealOne(b *book, c Command, offered PackedSeal) error {
 		l.attach(offered.CutoffsHash, pack(offered.Cutoffs))
 	}
 	sealed := &Sealed{Report: hash, Digest: counts.Digest, Decision: counts.Decision, CutoffsHash: offered.CutoffsHash}
+	if c.Format > 2 && counts.Decision == report.Go {
+		sealed.FewestUsers = max(counts.Limit.FewestUsers(b.Users), counts.Stressed.FewestUsers(b.Users))
+	}
 	b.sealPhase(c.At, offered.Phase, Entry{Actor: b.Coordinator, Epoch: b.Epoch, Seal: sealed})
 	b.advance(c.At, b.Coordinator)
 	l.changed(b, c)
@@ -124,6 +127,8 @@ type tally struct {
 	report.Counts
 	UnknownCauses map[string]int64 `json:"unknown_causes"`
 	Decision      report.Decision  `json:"decision"`
+	Limit         *report.Limit    `json:"limit"`
+	Stressed      *report.Limit    `json:"limit_with_more_overload"`
 	Digest        string           `json:"digest"`
 }
 

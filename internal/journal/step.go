@@ -3,6 +3,7 @@ package journal
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -65,7 +66,7 @@ func (b *book) notNext(asked, next string, known bool) error {
 // its operator would believe them corrected. In a rehearsal, a note is only a remark.
 func (b *book) checkRepeat(c Command) error {
 	var differs string
-	saved := b.latest(KindStep, c.Step.ID)
+	saved := b.savedStep(c.Step.ID)
 	switch {
 	case !c.Step.PerformedAt.IsZero() && !c.Step.PerformedAt.Equal(saved.PerformedAt):
 		differs = "date"
@@ -76,8 +77,12 @@ func (b *book) checkRepeat(c Command) error {
 	default:
 		return nil
 	}
+	fix := fmt.Sprintf("see entry %d of `rollcall journal`", saved.Seq)
+	if b.Actual && differs == "date" {
+		fix += "; if that date is wrong, add --correct and --reason"
+	}
 	return fault.Refusedf("the step %s was saved on %s with another %s, and history is never rewritten",
-		saved.Step, display.Time(saved.SavedAt), differs).WithFix("see entry %d of `rollcall journal`", saved.Seq)
+		saved.Step, display.Time(saved.SavedAt), differs).WithFix("%s", fix)
 }
 
 // checkRecord asks of a step what the record of an actual rollover must hold.
@@ -111,7 +116,10 @@ func (l *Ledger) redate(b *book, c Command) error {
 	if forecast == nil || forecast.Alarm != "" || forecast.Inputs != request.Dated.Inputs || forecast.FirstUnsealed() < len(forecast.Phases) {
 		return ErrNoForecast
 	}
-	if err := checkReason(request, forecast.Phases[b.Saved:], " on that date, as run "+forecast.Name+" shows"); err != nil {
+	if forecast.AwaitsSeeds() || !slices.Equal(forecast.OtherSeeds(), b.OtherSeeds()) {
+		return ErrNoForecast
+	}
+	if err := demandReason(request, b.obstacleOnDate(forecast.Run)); err != nil {
 		return err
 	}
 	b.changeInputs(c.At, *request.Dated, moved)
@@ -121,6 +129,9 @@ func (l *Ledger) redate(b *book, c Command) error {
 			sealed.Parent = forecast.Name
 			b.sealPhase(c.At, i, sealed)
 		}
+	}
+	for i, s := range forecast.Seeds {
+		b.enterSeed(c, i, s.Phases)
 	}
 	return nil
 }

@@ -13,11 +13,29 @@ import (
 // When one is saved, it notes the phases that are not a go. Whenever the run's reports are complete, any of those
 // that has become a go is a turn: it gets an entry, every later report shows it, and the gate asks for a reason.
 // A phase stays noted until then, since a go that an exempt amendment completes may need the earlier one too.
+//
+// The limits are shares, so users that are added to a real rollover also make room for bad news that comes later.
+// Such an amendment stays noted until some go would not stand without them, which is a turn too.
 
-// An unsettled amendment has changed phases that have not been a go since.
+// An unsettled amendment has changed phases that have not been a go since, or has added users.
 type unsettled struct {
 	report.Amendment
 	AtStake []standing `json:"at_stake"`
+	// UsersBefore is how many users a real rollover had, if the amendment raised that.
+	UsersBefore *int64 `json:"users_before,omitempty"`
+}
+
+func (u unsettled) matters() bool { return len(u.AtStake) > 0 || u.UsersBefore != nil }
+
+// padded lists the phases of a run, from one on, whose go needs the users that the amendment added.
+func (u unsettled) padded(r Run, from int) (phases []standing) {
+	needsThem := func(s *Sealed) bool { return s.FewestUsers > *u.UsersBefore }
+	for i := from; u.UsersBefore != nil && i < len(r.Phases); i++ {
+		if r.DecisionOf(i) == report.Go && slices.ContainsFunc(r.ReportsFor(i), needsThem) {
+			phases = append(phases, standing{Step: r.Phases[i].Step, Was: report.Go})
+		}
+	}
+	return phases
 }
 
 // A standing is the decision that a phase had before an amendment. It is empty if the report had not arrived.
@@ -29,6 +47,9 @@ type standing struct {
 }
 
 func (s standing) turnPhrase() string {
+	if s.Was == report.Go {
+		return fmt.Sprintf("added users without whom %s may not be a go", s.Step)
+	}
 	verb := "turned"
 	if s.Withstood {
 		verb = "may have helped to turn"
@@ -41,11 +62,11 @@ func (s standing) turnPhrase() string {
 func (b *book) atStake(outline Outline) []standing {
 	var phases []standing
 	for i, phase := range b.Phases {
-		switch sealed := phase.Latest(); {
+		switch decision := b.DecisionOf(i); {
 		case i < len(outline.Phases) && outline.Phases[i].Key == phase.Key:
-		case sealed != nil && sealed.Decision != report.Go:
-			phases = append(phases, standing{Step: phase.Step, Was: sealed.Decision})
-		case b.Actual && b.Awaits(i):
+		case decision != "" && decision != report.Go:
+			phases = append(phases, standing{Step: phase.Step, Was: decision})
+		case b.Actual && decision == "" && (i <= b.Saved || b.Forecasts):
 			phases = append(phases, standing{Step: phase.Step})
 		}
 	}
@@ -67,11 +88,18 @@ func (b *book) settle(at time.Time) {
 				open = append(open, standing{s.Step, cmp.Or(s.Was, now), s.Withstood || now != ""})
 			}
 		}
+		if padded := u.padded(b.Run, b.Saved); len(padded) > 0 {
+			u.UsersBefore = nil
+			if len(turned) == 0 {
+				turned = padded
+			}
+		}
 		if len(turned) > 0 {
 			u.Amendment = b.saveTurn(at, u.Amendment, turned)
 		}
-		if len(open) > 0 {
-			still = append(still, unsettled{u.Amendment, open})
+		u.AtStake = open
+		if u.matters() {
+			still = append(still, u)
 		}
 	}
 	b.Unsettled = still
@@ -82,9 +110,9 @@ func (b *book) settle(at time.Time) {
 func (b *book) decisionFor(step string) report.Decision {
 	phase, kept := b.Find(step)
 	switch {
-	case kept && b.Phases[phase].Latest() != nil:
-		return b.Phases[phase].Latest().Decision
-	case !kept && firstObstacle(b.Phases[b.Saved:], "") == "":
+	case kept:
+		return b.DecisionOf(phase)
+	case b.obstacleFrom(b.Saved) == "":
 		return report.Go
 	}
 	return ""

@@ -25,7 +25,10 @@ func (e Entry) Details(previous Entry) string {
 	add(first, "seed %d", e.Seed)
 	add(e.Model != previous.Model, "model %s", e.Model)
 	add(e.Through != "", "through %s", e.Through)
-	if e.Kind == KindReport || e.Kind == KindForecast {
+	add(len(e.Seeds) > 0, "and %s", display.Plural(len(e.Seeds), "other seed"))
+	add(e.OtherSeed != nil, "seed %d", e.SealedInputs().Seed)
+	add(e.Signals != nil, "%s", e.Signals)
+	if e.Seal != nil && e.Kind != KindSafePoint {
 		add(true, "%s, digest %.8s", e.Seal.Decision, e.Seal.Digest)
 	}
 	add(!e.PerformedAt.IsZero(), "performed %s", display.Time(e.PerformedAt))
@@ -52,18 +55,20 @@ func (r Run) Kind() string {
 	switch {
 	case r.Actual:
 		return "actual rollover"
+	case r.SeedOf != "":
+		return "seed of " + r.SeedOf
 	case r.Parent != "":
 		return "branch of " + r.Parent
 	}
 	return "rehearsal"
 }
 
-// Decision returns the least favourable decision of the sealed phases and forecasts.
+// Decision returns the least favourable decision of the sealed phases and forecasts, on any seed.
 func (r Run) Decision() report.Decision {
 	worst := report.Go
-	for _, phase := range r.Phases {
-		if sealed := phase.Latest(); sealed != nil {
-			worst = worst.Worse(sealed.Decision)
+	for phase := range r.Phases {
+		if decision := r.DecisionOf(phase); decision != "" {
+			worst = worst.Worse(decision)
 		}
 	}
 	return worst

@@ -19,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service/records"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
 )
 
 // Caveat goes with every comparison.
@@ -47,6 +48,8 @@ type Comparison struct {
 	// Contradictions has the resolver with the most users first.
 	Contradictions []Contradiction `json:"contradictions"`
 	Caveat         string          `json:"caveat"`
+	// Signals is the finding that can be saved in the run. It is nil if no day could be compared.
+	Signals *report.Signals `json:"signals,omitempty"`
 }
 
 // Day is one day in UTC.
@@ -161,6 +164,7 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	}
 	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })
 	result.judge()
+	result.Signals = result.standing()
 	slices.SortFunc(result.Contradictions, func(a, b Contradiction) int {
 		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/report"
 )
 
 // Finding says in a sentence whether the signals part from the forecast.
@@ -28,6 +29,23 @@ func (c *Comparison) Finding() string {
 	}
 	return fmt.Sprintf("The signals part from the forecast by more than chance explains on %s of %s.",
 		display.Count(parted), display.Plural(compared, "day"))
+}
+
+// standing returns how the signals stand against the forecast after the last day, or nil if no day was compared.
+func (c *Comparison) standing() (so *report.Signals) {
+	for _, day := range c.Days {
+		if day.Sources == 0 || day.Resolvers == 0 {
+			continue
+		}
+		found := report.Signals{Day: day.Date, Sources: day.Sources, Keys: c.Keys}
+		for _, share := range day.Keys {
+			if share.Parts == Below {
+				found.Lagging = append(found.Lagging, share.Key)
+			}
+		}
+		so = so.Then(found)
+	}
+	return so
 }
 
 // Parts reports whether any key's share parts from the forecast.

@@ -6,6 +6,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/population"
 )
 
 // Amend implements Service.
@@ -14,13 +15,19 @@ func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, e
 		run: request.Run, requestID: request.RequestID,
 		intent: []any{"amend", request.Plan, request.Population, request.NewModel},
 	}
+	if present(request.Update) {
+		w.intent = append(w.intent, request.Update)
+	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		changes, err := readDraft(request.Plan, request.Population)
 		if err != nil {
 			return journal.Run{}, err
 		}
-		if changes == (draft{}) && !request.NewModel {
-			return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population or a new model")
+		switch updates := present(request.Update); {
+		case changes.plan == nil && changes.manifest == nil && !updates && !request.NewModel:
+			return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population, an update or a new model")
+		case changes.manifest != nil && updates:
+			return journal.Run{}, fault.BadInputf("an amendment takes a population or an update, and not both")
 		}
 		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
 			return l.amend(ctx, run, changes, request)
@@ -39,6 +46,11 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 	if err != nil {
 		return journal.Run{}, err
 	}
+	if present(request.Update) {
+		if d, err = l.updated(ctx, d, run, request.Update); err != nil {
+			return journal.Run{}, err
+		}
+	}
 	amend, err := l.amendment(ctx, run, d)
 	if err != nil {
 		return journal.Run{}, err
@@ -46,4 +58,21 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 	amend.Reason = request.Reason
 	command := journal.Command{Run: run.Name, Note: request.Note, RequestID: request.RequestID, Amend: &amend}
 	return l.write(ctx, d, command)
+}
+
+// updated returns the draft with the run's population as an inventory updates it.
+func (l *Local) updated(ctx context.Context, d draft, run journal.Run, update Document) (draft, error) {
+	saved, err := l.savedDraft(ctx, run.Inputs)
+	if err != nil {
+		return d, err
+	}
+	roster, err := saved.roster(jobs.Chunks(ctx, l.store), run.Seed)
+	if err != nil {
+		return d, err
+	}
+	file, _ := asFile(update, "update.csv")
+	if d.posted, _, err = roster.Update(ctx, population.Source(file)); err == nil {
+		d.manifest = d.posted.Manifest
+	}
+	return d, err
 }

@@ -23,14 +23,14 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	if err != nil {
 		return amend, err
 	}
-	if amend.Outline, err = after.outline(job, run.Seed); err != nil {
+	if amend.Outline, err = l.outlineOf(ctx, after.forRun(run), job, run.Seed); err != nil {
 		return amend, err
 	}
 	before, err := l.savedDraft(ctx, run.Inputs)
 	if err != nil {
 		return amend, err
 	}
-	resolvers, err := l.compareResolvers(ctx, run, before, job.Roster(), amend.Population)
+	resolvers, promised, err := l.compareResolvers(ctx, run, before, job.Roster(), amend.Population)
 	if err != nil {
 		return amend, err
 	}
@@ -41,34 +41,60 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	w.plans(before.plan, after.plan)
 	w.resolvers(run, resolvers, amend.Users)
 	w.others.add(amend.Model != run.Model, "moved from model %s to model %s", run.Model, amend.Model)
+	if run.Actual {
+		amend.Promises, amend.Ungates = promised, ungated(before.plan, after.plan)
+		w.loosens.add(promised, "promised installs up to %s, which nobody has seen carried out",
+			after.plan.Date(resolvers.LastInstall))
+		w.loosens.add(len(amend.Ungates) > 0, "changed the plan not to %s", strings.Join(amend.Ungates, " or "))
+	}
 	amend.Loosens, amend.Changes = w.loosens, w.others
 	return amend, nil
 }
 
 // compareResolvers sets a run's saved population beside a later one, which has the given hash.
-// In a real rollover the past is fixed, so a new mend must not act before the latest date performed or observed.
+// A real rollover's present is its latest date performed or observed. A new mend must not act
+// before it, and a new install after it is promised.
 func (l *Local) compareResolvers(
 	ctx context.Context, run journal.Run, saved draft, later *population.Roster, hash string,
-) (population.Difference, error) {
+) (difference population.Difference, promised bool, err error) {
 	if hash == run.Population {
-		return population.Difference{}, nil
+		return difference, false, nil
 	}
 	earlier, err := saved.roster(jobs.Chunks(ctx, l.store), run.Seed)
 	if err != nil {
-		return population.Difference{}, err
+		return difference, false, err
 	}
-	difference, err := population.Compare(ctx, earlier, later)
-	if err != nil || !run.Actual || !difference.Mends {
-		return difference, err
+	difference, err = population.Compare(ctx, earlier, later)
+	if err != nil || !run.Actual || !difference.Mends && difference.LastInstall == 0 {
+		return difference, false, err
 	}
 	present, err := earlier.LastObserved()
 	if err != nil {
-		return difference, err
+		return difference, false, err
 	}
 	if run.Saved > 0 {
 		present = max(present, saved.plan.Steps[run.Saved-1].At)
 	}
-	return difference, later.CheckNewMends(saved.manifest, present)
+	return difference, difference.LastInstall > max(present, 0), later.CheckNewMends(saved.manifest, present)
+}
+
+// ungated words the irreversible actions that only the earlier plan has, such as "revoke K1".
+// It goes by keys, since steps can be renamed, merged and split.
+func ungated(before, after *plan.Plan) []string {
+	kept := irreversibleActions(after)
+	return slices.DeleteFunc(irreversibleActions(before), func(a string) bool { return slices.Contains(kept, a) })
+}
+
+func irreversibleActions(p *plan.Plan) (actions []string) {
+	for _, step := range p.Steps {
+		for _, key := range step.Revoke {
+			actions = append(actions, "revoke "+key)
+		}
+		for _, key := range step.Destroy {
+			actions = append(actions, "destroy "+key)
+		}
+	}
+	return actions
 }
 
 // onlyDatesDiffer reports whether two plans are the same but for their names and the dates of their steps.

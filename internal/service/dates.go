@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -48,11 +49,17 @@ func checkDate(p *plan.Plan, index int) error {
 // must be in order, so one that is recorded too early counts from the first second at which it can have been.
 func datesOf(history journal.History, start time.Time) map[string]time.Time {
 	dates, earliest := map[string]time.Time{}, start
+	corrected := map[string]time.Time{}
+	for _, entry := range history.Entries {
+		if entry.Kind == journal.KindCorrection {
+			corrected[entry.Step] = entry.PerformedAt
+		}
+	}
 	for _, entry := range history.Entries {
 		if entry.Kind != journal.KindStep {
 			continue
 		}
-		date := entry.PerformedAt
+		date := cmp.Or(corrected[entry.Step], entry.PerformedAt)
 		if date.Before(earliest) {
 			date = earliest
 		}

@@ -25,6 +25,10 @@ type draft struct {
 	manifest *population.Manifest
 	// posted is set if the population came as a file. It holds the chunks, and knows the lines for messages.
 	posted *population.Population
+	// seeds are the others on which it is judged.
+	seeds []uint64
+	// actual is set if it is for the record of a real rollover.
+	actual bool
 }
 
 // readDraft reads a request's documents. Either may be absent.
@@ -85,6 +89,12 @@ func (l *Local) over(ctx context.Context, d draft, run journal.Run, steps int) (
 	return d, plan.CheckAmendment(saved.plan, d.plan, steps)
 }
 
+// forRun returns the draft as one that changes a run, and not a branch of it.
+func (d draft) forRun(run journal.Run) draft {
+	d.seeds, d.actual = run.OtherSeeds(), run.Actual
+	return d
+}
+
 func (l *Local) savedDraft(ctx context.Context, inputs journal.Inputs) (d draft, err error) {
 	if d.plan, err = jobs.Plan(ctx, l.store, inputs.Plan); err == nil {
 		d.manifest, err = jobs.Manifest(ctx, l.store, inputs.Population)
@@ -98,16 +108,16 @@ func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outl
 	if err != nil {
 		return journal.Outline{}, err
 	}
-	return d.outline(job, seed)
+	return l.outlineOf(ctx, d, job, seed)
 }
 
-func (d draft) outline(job *engine.Job, seed uint64) (journal.Outline, error) {
+func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed uint64) (journal.Outline, error) {
 	outline := journal.Outline{
 		Inputs: journal.Inputs{
 			Plan: d.plan.Hash(), Population: journal.Hash(d.manifest.Encode()), Seed: seed, Model: jobs.Model,
 		},
 		Resolvers: int64(job.Roster().Len()),
-		Phases:    []journal.Phase{{Step: plan.Baseline}},
+		Phases:    phasesOf(job),
 	}
 	promises, err := job.Roster().Promises()
 	if err != nil {
@@ -116,22 +126,52 @@ func (d draft) outline(job *engine.Job, seed uint64) (journal.Outline, error) {
 	outline.Basis = report.Basis{
 		Promised: promises.Resolvers > 0, Guessed: d.manifest.Guessed(), Assumptions: d.manifest.Assumptions(),
 	}
-	for _, step := range d.plan.Steps {
-		outline.Phases = append(outline.Phases, journal.Phase{Step: step.ID, Irreversible: step.Irreversible()})
+	if d.actual {
+		observed, err := job.Roster().LastObserved()
+		if err != nil {
+			return outline, err
+		}
+		if observed > 0 {
+			outline.LastObserved = d.plan.Time(observed)
+		}
 	}
-	for i := range outline.Phases {
-		outline.Phases[i].Key = job.PhaseKey(i).String()
-	}
-	if outline.Users, err = job.Roster().Users(); outline.Users > report.MaxUsers {
-		return outline, fault.BadInputf("the population has %s, and the limit is %s",
-			display.Plural(outline.Users, "user"), display.Count(report.MaxUsers)).WithFix("check the field users")
+	if outline.Users, err = usersOf(job); err != nil {
+		return outline, err
 	}
 	if outline.Users == 0 && d.plan.Limits != nil {
 		outline.Guessed = true
 		outline.Assumptions = append(outline.Assumptions,
 			"No resolver has users, so the limits are met whatever fails. Give users to weigh them.")
 	}
+	outline.Seeds, err = l.otherSeeds(ctx, d)
 	return outline, err
+}
+
+func phasesOf(job *engine.Job) []journal.Phase {
+	phases := []journal.Phase{{Step: plan.Baseline}}
+	for _, step := range job.Plan().Steps {
+		phases = append(phases, journal.Phase{Step: step.ID, Irreversible: step.Irreversible()})
+	}
+	for i := range phases {
+		phases[i].Key = job.PhaseKey(i).String()
+	}
+	return phases
+}
+
+func usersOf(job *engine.Job) (int64, error) {
+	users, err := job.Roster().Users()
+	if users > report.MaxUsers {
+		return 0, fault.BadInputf("the population has %s, and the limit is %s",
+			display.Plural(users, "user"), display.Count(report.MaxUsers)).WithFix("check the field users")
+	}
+	return users, err
+}
+
+func (l *Local) chunks(ctx context.Context, d draft) population.ChunkSource {
+	if d.posted != nil {
+		return d.posted.Chunks
+	}
+	return jobs.Chunks(ctx, l.store)
 }
 
 func (l *Local) checkedJob(ctx context.Context, d draft, seed uint64) (*engine.Job, error) {

@@ -81,7 +81,7 @@ func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress,
 	}
 	const almostDone = 0.99 // Computed is not yet sealed.
 	progress := Progress{Run: run}
-	if run.Complete() {
+	if run.Complete() && !run.AwaitsSeeds() {
 		progress.Fraction = 1
 	} else if len(answer) > 0 || after == 0 { // A first look has no earlier fraction to go on showing.
 		progress.Fraction = min(<-answer, almostDone)

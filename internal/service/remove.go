@@ -36,7 +36,7 @@ func family(ledger *journal.Ledger, name string) (members, others []journal.Run,
 	for _, named := range []func(journal.Run) bool{
 		func(r journal.Run) bool { return r.Name == name },
 		func(r journal.Run) bool { return r.Background && slices.Contains(r.Sweeps, name) },
-		func(r journal.Run) bool { return r.Background && name == AllSweeps },
+		func(r journal.Run) bool { return r.Background && r.SeedOf == "" && name == AllSweeps },
 	} {
 		if !slices.ContainsFunc(runs, named) {
 			continue

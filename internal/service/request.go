@@ -15,6 +15,8 @@ type RehearseRequest struct {
 	Plan       Document `json:"plan"`
 	Population Document `json:"population"`
 	Seed       uint64   `json:"seed"`
+	// Seeds stands in for Seed. The first is the run's own, and its decision is the worst on any of them.
+	Seeds []uint64 `json:"seeds,omitempty"`
 	// Through is the last step to save: "baseline" for none, empty for the whole plan.
 	Through string `json:"through,omitempty"`
 	Note    string `json:"note,omitempty"`
@@ -37,6 +39,8 @@ type StepRequest struct {
 	PerformedAt time.Time `json:"performed_at,omitzero"`
 	// Reason is required there for an irreversible step unless the current phase and the forecast are all a go.
 	Reason string `json:"reason,omitempty"`
+	// Correct gives a saved step of a real rollover the date PerformedAt, by a later entry. It needs a Reason.
+	Correct bool `json:"correct,omitempty"`
 	// Seal is the run's or the report's, as the operator saw it. An irreversible step is refused if the
 	// run now has another, and on the record of a real rollover also if it names none.
 	Seal string `json:"seal,omitempty"`
@@ -51,10 +55,13 @@ type AmendRequest struct {
 	Run        string   `json:"run,omitempty"`
 	Plan       Document `json:"plan,omitempty"`
 	Population Document `json:"population,omitempty"`
+	// Update is an inventory, as a File, whose rows replace the fields that they give. It excludes Population.
+	Update Document `json:"update,omitempty"`
 	// NewModel carries a run that another release computed over to this one's model.
 	NewModel bool   `json:"new_model,omitempty"`
 	Note     string `json:"note,omitempty"`
-	// Reason is required to drop more than a tenth of the resolvers or of the users.
+	// Reason is required to drop more than a tenth of the resolvers or of the users,
+	// and to take an irreversible action out of a real rollover's plan.
 	Reason string `json:"reason,omitempty"`
 	// Inputs, if given, refuses the amendment if the run has since been amended to others.
 	Inputs *journal.Inputs `json:"inputs,omitempty"`

@@ -21,7 +21,7 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 	}
 	result := report.Report{
 		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users,
-		Basis: run.Basis, Seal: run.Seal, Amendments: run.Amendments,
+		Basis: run.Basis, Seal: run.Seal, Amendments: run.Amendments, Signals: run.Signals,
 	}
 	if run.Model != jobs.Model {
 		result.EarlierModel = run.Model
@@ -47,6 +47,9 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 		} else {
 			result.Forecast = append(result.Forecast, shown)
 		}
+	}
+	if result.Seeds, err = l.seedsOf(ctx, run, slices.Concat(result.Phases, result.Forecast)); err != nil {
+		return report.Report{}, err
 	}
 	result.Decide()
 	return result, nil

@@ -22,6 +22,10 @@ type Service interface {
 	Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error)
 	// Step saves the plan's next step.
 	Step(ctx context.Context, request StepRequest) (journal.Run, error)
+	// TryStep is refused as Step would be, and otherwise says what that would save. It saves nothing in the run.
+	TryStep(ctx context.Context, request StepRequest) (Trial, error)
+	// SaveSignals enters what a comparison of real signals with the forecast found.
+	SaveSignals(ctx context.Context, request SignalsRequest) (journal.Run, error)
 	// Amend changes a run's unsaved steps, its population or its model.
 	Amend(ctx context.Context, request AmendRequest) (journal.Run, error)
 	// Branch starts a run that shares another's history before one step.

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,18 +20,33 @@ func (l *Local) Step(ctx context.Context, request StepRequest) (journal.Run, err
 		run: request.Run, requestID: request.RequestID, note: request.Note, reason: request.Reason,
 		intent: []any{"step", request.Step, request.PerformedAt},
 	}
+	if request.Correct {
+		w.intent[0] = "correct"
+	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
-		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) { return l.step(ctx, run, request) })
+		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
+			return l.step(ctx, run, request, l.save)
+		})
 	})
 }
 
-func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest) (journal.Run, error) {
+// A decider puts a command to the ledger, in earnest or on trial. The draft is nil if the inputs stay as they are.
+type decider func(context.Context, *draft, journal.Command) (journal.Run, error)
+
+func (l *Local) save(ctx context.Context, d *draft, command journal.Command) (journal.Run, error) {
+	if d == nil {
+		return l.store.Write(ctx, command)
+	}
+	return l.write(ctx, *d, command)
+}
+
+func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, decide decider) (journal.Run, error) {
 	command := journal.Command{Run: run.Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Step: &journal.Step{
 		ID: request.Step, After: run.Position(), PerformedAt: request.PerformedAt, Reason: request.Reason, Seal: request.Seal,
 	}}
 	phase, _ := run.Find(request.Step)
-	if phase <= run.Saved {
-		return l.store.Write(ctx, command)
+	if phase <= run.Saved && !request.Correct {
+		return decide(ctx, nil, command)
 	}
 	if err := checkInputs(run, request.Inputs); err != nil {
 		return journal.Run{}, err
@@ -39,10 +55,43 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest) 
 	if err := jobs.CheckModel(run.Inputs); err != nil {
 		return journal.Run{}, err
 	}
-	if run.Actual && phase == run.Saved+1 && !request.PerformedAt.IsZero() {
-		return l.stepAsPerformed(ctx, run, command)
+	switch {
+	case request.Correct:
+		return l.correct(ctx, run, command, decide)
+	case run.Actual && phase == run.Saved+1 && !request.PerformedAt.IsZero():
+		return l.stepAsPerformed(ctx, run, command, decide)
 	}
-	return l.store.Write(ctx, command)
+	return decide(ctx, nil, command)
+}
+
+// correct makes an amendment of a step's command, which moves that saved step to another date.
+func (l *Local) correct(
+	ctx context.Context, run journal.Run, command journal.Command, decide decider,
+) (journal.Run, error) {
+	step := command.Step
+	correction := journal.Correction{Step: step.ID, PerformedAt: step.PerformedAt}
+	phase, err := findPhase(run.Phases, step.ID)
+	if err = cmp.Or(err, run.CheckCorrection(correction, step.Reason)); err != nil {
+		return journal.Run{}, err
+	}
+	d, err := l.savedDraft(ctx, run.Inputs)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	was := d.plan.Date(d.plan.Steps[phase-1].At)
+	d.plan = withDates(d.plan, map[string]time.Time{step.ID: step.PerformedAt})
+	if err := checkDate(d.plan, phase-1); err != nil {
+		return journal.Run{}, err
+	}
+	amend := journal.Amend{After: run.Position(), Reason: step.Reason, Corrects: &correction}
+	amend.Loosens = []string{
+		fmt.Sprintf("corrected the date of %s from %s to %s", step.ID, was, d.plan.Date(d.plan.Steps[phase-1].At)),
+	}
+	if amend.Outline, err = l.outline(ctx, d.forRun(run), run.Seed); err != nil {
+		return journal.Run{}, err
+	}
+	command.Step, command.Amend = nil, &amend
+	return decide(ctx, &d, command)
 }
 
 // checkInputs refuses a request that names other inputs than the run has.
@@ -54,7 +103,9 @@ func checkInputs(run journal.Run, named *journal.Inputs) error {
 }
 
 // stepAsPerformed saves a real rollover's next step, and moves it to the date on which it was performed.
-func (l *Local) stepAsPerformed(ctx context.Context, run journal.Run, command journal.Command) (journal.Run, error) {
+func (l *Local) stepAsPerformed(
+	ctx context.Context, run journal.Run, command journal.Command, decide decider,
+) (journal.Run, error) {
 	step := command.Step
 	d, err := l.savedDraft(ctx, run.Inputs)
 	if err != nil {
@@ -63,42 +114,49 @@ func (l *Local) stepAsPerformed(ctx context.Context, run journal.Run, command jo
 	planned := d.plan
 	d.plan = withDates(planned, map[string]time.Time{step.ID: step.PerformedAt})
 	if d.plan.Steps[run.Saved].At == planned.Steps[run.Saved].At {
-		return l.store.Write(ctx, command)
+		return decide(ctx, nil, command)
 	}
 	if err := checkDate(d.plan, run.Saved); err != nil {
 		return journal.Run{}, err
 	}
-	dated, err := l.outline(ctx, d, run.Seed)
+	dated, err := l.outline(ctx, d.forRun(run), run.Seed)
 	if err != nil {
 		return journal.Run{}, err
 	}
 	step.Dated = &dated
-	if saved, err := l.write(ctx, d, command); !errors.Is(err, journal.ErrNoForecast) {
+	if saved, err := decide(ctx, &d, command); !errors.Is(err, journal.ErrNoForecast) {
 		return saved, err
 	}
-	if step.Forecast, err = l.forecast(ctx, run, d, step); err != nil {
+	forecast, err := l.forecast(ctx, run, d, dated, run.Saved+1)
+	if errors.Is(err, ErrStalled) {
+		err = fault.Refusedf("the step %s is irreversible, and the forecast for the date on which it was performed "+
+			"is not complete", step.ID).
+			WithFix("wait until `rollcall report %s` shows it complete, and ask again", display.Argument(forecast.Name))
+	}
+	if err != nil {
 		return journal.Run{}, err
 	}
-	return l.write(ctx, d, command)
+	step.Forecast = forecast.Name
+	return decide(ctx, &d, command)
 }
 
-// forecast rehearses a real rollover to its end with its next step on another date, and names the branch that does.
-// The record itself stays as it is, since the gate may yet refuse the step.
-func (l *Local) forecast(ctx context.Context, run journal.Run, d draft, step *journal.Step) (string, error) {
-	name := fmt.Sprintf("%.40s-forecast-%.8s", run.Name, journal.Hash(fmt.Append(nil, run.Name, run.Saved, step.Dated.Inputs)))
+// forecast rehearses a draft to its end in a branch, for the sake of the step that begins a phase.
+// The run itself stays as it is, since the gate may yet refuse the step.
+func (l *Local) forecast(
+	ctx context.Context, run journal.Run, d draft, outline journal.Outline, phase int,
+) (journal.Run, error) {
+	step, shared := d.plan.Steps[phase-1], phase-1
+	name := fmt.Sprintf("%.40s-forecast-%.8s", run.Name, journal.Hash(fmt.Append(nil, run.Name, shared, outline.Inputs)))
 	branch, err := l.write(aside(ctx), d, journal.Command{
-		Run: name, Note: step.ID + " on " + display.Time(step.PerformedAt),
+		Run: name, Note: step.ID + " on " + display.Time(d.plan.Time(step.At)),
 		Branch: &journal.Branch{
-			Register: journal.Register{Outline: *step.Dated, Target: len(step.Dated.Phases) - 1},
-			Parent:   run.Name, ParentInputs: run.Inputs, Shared: run.Saved,
+			// A rehearsal's is a background run, so that they are deleted together.
+			Register: journal.Register{Outline: outline, Target: len(outline.Phases) - 1, Background: !run.Actual},
+			Parent:   run.Name, ParentInputs: run.Inputs, Shared: shared,
 		},
 	})
-	if err == nil {
-		_, err = Await(ctx, l, branch, Wait{Patience: Patience})
+	if err != nil {
+		return branch, err
 	}
-	if errors.Is(err, ErrStalled) {
-		return "", fault.Refusedf("the step %s is irreversible, and the forecast for the date on which it was performed is not complete", step.ID).
-			WithFix("wait until `rollcall report %s` shows it complete, and ask again", display.Argument(name))
-	}
-	return name, err
+	return Await(ctx, l, branch, Wait{Patience: Patience})
 }

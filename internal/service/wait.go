@@ -31,7 +31,7 @@ type Wait struct {
 // It returns the last state that it saw, even with an error.
 func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.Run, error) {
 	last, advanced := Progress{Run: run}, time.Now()
-	for last.Run.Pending() {
+	for last.Run.Computing() {
 		next, err := s.Watch(ctx, run.Name, last.Run.Version)
 		if err == nil && next.Run.Replaces(run) {
 			err = replaced(run)

@@ -30,6 +30,10 @@ func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.
 		return journal.Run{}, fault.BadInputf("the record of an actual rollover cannot be rehearsed through a step").
 			WithFix("save each step with `rollcall step` once it is performed")
 	}
+	d.actual = request.Actual
+	if request.Seed, d.seeds, err = request.splitSeeds(); err != nil {
+		return journal.Run{}, err
+	}
 	register := journal.Register{Actual: request.Actual, Background: request.Background, Sweep: request.Sweep}
 	if register.Outline, err = l.outline(ctx, d, request.Seed); err != nil {
 		return journal.Run{}, err

@@ -70,6 +70,19 @@ func (c *Client) Step(ctx context.Context, request service.StepRequest) (journal
 	return c.writeRun(ctx, request.Run, "/steps", &request, &request.RequestID)
 }
 
+// TryStep implements service.Service.
+func (c *Client) TryStep(ctx context.Context, request service.StepRequest) (service.Trial, error) {
+	if err := journal.CheckName(request.Run); err != nil {
+		return service.Trial{}, err
+	}
+	return post[service.Trial](ctx, c.replicas, runPath(request.Run)+"/dry-runs", request)
+}
+
+// SaveSignals implements service.Service.
+func (c *Client) SaveSignals(ctx context.Context, request service.SignalsRequest) (journal.Run, error) {
+	return c.writeRun(ctx, request.Run, "/signals", &request, &request.RequestID)
+}
+
 // Amend implements service.Service.
 func (c *Client) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
 	return c.writeRun(ctx, request.Run, "/amendments", &request, &request.RequestID)

@@ -58,11 +58,11 @@ func formAsJSON(form *multipart.Reader) ([]byte, error) {
 // that does not fit stays a string, and the decoder then says what is wrong.
 func formValue(name, file string, value []byte) any {
 	switch name {
-	case "plan", "population":
+	case "plan", "population", "update":
 		if file != "" {
 			return service.File{Name: file, Data: value}
 		}
-	case "seed", "actual", "background", "new_model", "rehearse", "inputs":
+	case "seed", "actual", "background", "new_model", "rehearse", "inputs", "seeds", "correct", "signals":
 		if json.Valid(value) {
 			return json.RawMessage(value)
 		}

@@ -100,6 +100,10 @@ func answerRun[T any](ask func(ctx context.Context, run string) (T, error)) wire
 func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 	mux.Handle("POST /v1/runs", operators, command(s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/steps", operators, command(s.Step, func(r *service.StepRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/dry-runs", operators,
+		command(s.TryStep, func(r *service.StepRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/signals", operators,
+		command(s.SaveSignals, func(r *service.SignalsRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/amendments", operators,
 		command(s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/branches", operators,
@@ -136,13 +140,15 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 
 // command makes a handler of an operator's write. The run's name
 // comes from the path if it is there, and the actor from the certificate.
-func command[Request any](save func(context.Context, Request) (journal.Run, error), run func(*Request) *string) wire.Handler {
-	return answer(func(r *http.Request) (journal.Run, error) {
+func command[Request, Answer any](
+	save func(context.Context, Request) (Answer, error), run func(*Request) *string,
+) wire.Handler {
+	return answer(func(r *http.Request) (none Answer, _ error) {
 		var request Request
 		q := readQuery(r)
 		ctx := service.WithSince(fromSender(r), q.number("since"))
 		if err := cmp.Or(q.failure, readRequest(r, &request)); err != nil {
-			return journal.Run{}, err
+			return none, err
 		}
 		if name := r.PathValue("run"); name != "" {
 			*run(&request) = name

@@ -29,20 +29,21 @@ func (r *Record) Rehearse(ctx context.Context) (*Rehearsed, error) {
 	rehearsed := &Rehearsed{Same: []int{}, OtherModel: []int{}}
 	computed := map[journal.Inputs][]report.Phase{}
 	for _, entry := range r.Entries {
+		inputs := entry.SealedInputs()
 		switch {
 		case entry.Seal == nil || entry.Kind == journal.KindSafePoint: // A safe point repeats the seal that it rests on.
 			continue
 		case entry.Model != jobs.Model:
 			rehearsed.OtherModel = append(rehearsed.OtherModel, entry.Seq)
 			continue
-		case computed[entry.Inputs] == nil:
-			phases, err := r.compute(ctx, entry.Inputs)
+		case computed[inputs] == nil:
+			phases, err := r.compute(ctx, inputs)
 			if err != nil {
 				return nil, err
 			}
-			computed[entry.Inputs] = phases
+			computed[inputs] = phases
 		}
-		if err := compare(entry, computed[entry.Inputs]); err != nil {
+		if err := compare(entry, computed[inputs]); err != nil {
 			return nil, err
 		}
 		rehearsed.Same = append(rehearsed.Same, entry.Seq)

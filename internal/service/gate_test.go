@@ -1,0 +1,115 @@
+package service_test
+
+import (
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+// The clinic has 4% of the users, and the new key.
+const soundClinic = `groups:
+  - {name: isp, count: 24, users: 4}
+  - {name: clinic, count: 1, users: 4, updates: manual, observed_at: 5d, anchors: [K1, K2]}
+`
+
+func amendResolvers(t *testing.T, c *servicetest.Cluster, resolvers service.Document) {
+	t.Helper()
+	must.Have(c.Amend(t.Context(), service.AmendRequest{Run: "real", Population: resolvers}))
+	c.Compute(t, "real")
+}
+
+func TestAnIrreversibleActionLeavesThePlanOnlyWithAReason(t *testing.T) {
+	c := realRollover(t, lateClinic, 2)
+	renamed := service.AmendRequest{Run: "real", Plan: edited(limitedPlan, "id: revoke|id: retire")}
+	must.Have(c.Amend(t.Context(), renamed))
+
+	request := service.AmendRequest{Run: "real", Plan: edited(limitedPlan, "revoke: [K1]|remove: [K1]")}
+	_, err := c.Amend(t.Context(), request)
+	wantKind(t, err, fault.Refused, "no longer revoke K1")
+	request.Reason = "the key is lost"
+	must.Have(c.Amend(t.Context(), request))
+	if shown := shownChanges(must.Have(c.Report(t.Context(), "real"))); !strings.Contains(shown, "not to revoke K1") {
+		t.Errorf("the report shows %q", shown)
+	}
+}
+
+func TestEvidenceFromAfterAStepIsNoEvidenceForIt(t *testing.T) {
+	for date, want := range map[string]fault.Kind{"79d": "", "81d": fault.Refused} {
+		const automatic = "groups: [{name: isp, count: 24, learned: [K2], observed_at: 50d}]"
+		c := realRollover(t, automatic, 2)
+		amendResolvers(t, c, edited(automatic, "50d|"+date))
+		err := revokeWithoutReason(t, c)
+		if fault.KindOf(err) != want || err != nil && !strings.Contains(err.Error(), "evidence") {
+			t.Errorf("observed on %s: got %v", date, err)
+		}
+	}
+}
+
+func TestAnInstallThatIsStillToComeIsAPromise(t *testing.T) {
+	for date, promised := range map[string]bool{"50d": false, "70d": true} {
+		c := realRollover(t, soundClinic, 2)
+		amendResolvers(t, c, edited(soundClinic, "manual|manual, installs: [{at: "+date+", anchors: [K2]}]"))
+		shown, err := shownChanges(must.Have(c.Report(t.Context(), "real"))), revokeWithoutReason(t, c)
+		if strings.Contains(shown, "promised installs") != promised || (err != nil) != promised {
+			t.Errorf("an install on %s: the report shows %q, and the step gives %v", date, shown, err)
+		}
+	}
+}
+
+func TestAddedUsersAreMarkedOnceAGoNeedsThem(t *testing.T) {
+	const badNews = "5d, anchors: [K1, K2]|65d, anchors: [K1]"
+	for _, c := range []struct {
+		name, users, news string
+		marked            bool
+	}{
+		{"no bad news", "4", "", false},
+		{"bad news that the old population could not bear", "4", badNews, true},
+		{"bad news that it could", "1", badNews, false},
+	} {
+		before := strings.Replace(soundClinic, "count: 1, users: 4", "count: 1, users: "+c.users, 1)
+		padded := before + "  - {name: giant, count: 1, users: 900}\n"
+		cluster := realRollover(t, before, 2)
+		amendResolvers(t, cluster, text(padded))
+		amendResolvers(t, cluster, edited(padded, c.news))
+		shown, err := shownChanges(must.Have(cluster.Report(t.Context(), "real"))), revokeWithoutReason(t, cluster)
+		if strings.Contains(shown, "added users without whom") != c.marked || (err != nil) != c.marked {
+			t.Errorf("%s: the report shows %q, and the step gives %v", c.name, shown, err)
+		}
+	}
+}
+
+// Seed 2 draws two automatic resolvers, and seed 3 does not.
+const lucky = "groups: [{name: all, count: 2, " +
+	"updates: {mix: [{share: 70%, value: automatic}, {share: 30%, value: manual}]}}]"
+
+func TestARealRolloverNeedsAGoOnEverySeed(t *testing.T) {
+	c := servicetest.New()
+	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "real", Plan: text(limitedPlan), Population: text(lucky), Actual: true, Seeds: []uint64{2, 3},
+	}))
+	must.Have(c.Step(t.Context(), performed("publish", 10)))
+	must.Have(c.Step(t.Context(), performed("switch", 60)))
+	c.Compute(t, "real")
+	insisting := performed("revoke", 80)
+	insisting.Reason = "no flag overrides a missing report"
+	_, err := c.Step(t.Context(), insisting)
+	wantKind(t, err, fault.Refused, "not complete")
+
+	must.Have(c.Cancel(t.Context(), service.RunRequest{Run: "real"}))
+	wantKind(t, must.Have(c.Run(t.Context(), "real")).Stopped(), fault.Refused, "cancelled")
+	must.Have(c.Step(t.Context(), performed("switch", 60)))
+	c.Compute(t, "real-seed-3")
+	wantKind(t, revokeWithoutReason(t, c), fault.Refused, "no-go with seed 3")
+
+	// An amendment reaches every seed, and what it turns on any of them is marked.
+	amendResolvers(t, c, text("groups: [{name: all, count: 2}]"))
+	if must.Have(c.Run(t.Context(), "real")).Complete() {
+		t.Error("the other seed's old reports still count")
+	}
+	c.Compute(t, "real-seed-3")
+	wantKind(t, revokeWithoutReason(t, c), fault.Refused, "an amendment turned switch")
+}

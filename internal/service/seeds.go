@@ -1,0 +1,66 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/report"
+)
+
+// splitSeeds returns the run's own seed and the others.
+func (r RehearseRequest) splitSeeds() (own uint64, others []uint64, err error) {
+	switch {
+	case len(r.Seeds) == 0:
+		return r.Seed, nil, nil
+	case len(r.Seeds) > journal.MaxSeeds:
+		return 0, nil, fault.BadInputf("a run has at most %d seeds", journal.MaxSeeds).
+			WithFix("try more with `rollcall sweep`")
+	case len(slices.Compact(slices.Sorted(slices.Values(r.Seeds)))) < len(r.Seeds):
+		return 0, nil, fault.BadInputf("a seed is given twice")
+	}
+	return r.Seeds[0], r.Seeds[1:], nil
+}
+
+// otherSeeds outlines a draft that has been checked on its other seeds.
+func (l *Local) otherSeeds(ctx context.Context, d draft) ([]journal.OtherSeed, error) {
+	if len(d.seeds) == 0 {
+		return nil, nil
+	}
+	seeds := make([]journal.OtherSeed, len(d.seeds))
+	return seeds, parallel.Each(ctx, len(seeds), func(i int) error {
+		job, err := engine.NewJob(d.plan, d.manifest, l.chunks(ctx, d), d.seeds[i])
+		if err != nil {
+			return err
+		}
+		seeds[i] = journal.OtherSeed{Seed: d.seeds[i], Phases: phasesOf(job)}
+		seeds[i].Users, err = usersOf(job)
+		return err
+	})
+}
+
+// seedsOf returns a run's decision on each seed, over the phases that it shows on its own.
+func (l *Local) seedsOf(ctx context.Context, run journal.Run, own []report.Phase) ([]report.Seed, error) {
+	if len(run.Seeds) == 0 {
+		return nil, nil
+	}
+	seeds := []report.Seed{report.SeedOf(run.Seed, run.Name, own)}
+	for _, s := range run.Seeds {
+		phases := make([]report.Phase, len(own))
+		for i, phase := range s.Phases[:len(own)] {
+			phases[i] = report.Phase{Step: phase.Step, Decision: report.Undecided}
+			if phase.Forecast == nil {
+				continue
+			}
+			var err error
+			if phases[i], err = l.SealedReport(ctx, phase.Forecast.Report); err != nil {
+				return nil, err
+			}
+		}
+		seeds = append(seeds, report.SeedOf(s.Seed, s.Run, phases))
+	}
+	return seeds, nil
+}

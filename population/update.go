@@ -1,0 +1,167 @@
+package population
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
+)
+
+// A Change is what an update did to one resolver.
+type Change struct {
+	ID string `json:"id"`
+	// Added is set for a new id. Otherwise Fields names those that differ. Changes may share that list.
+	Added  bool     `json:"added,omitempty"`
+	Fields []string `json:"fields,omitempty"`
+}
+
+// Update returns the roster's population after the rows of some inventories have replaced, for the same ids,
+// the fields that they give. New ids are added, and nobody leaves. The changes are in order of id.
+func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []Change, error) {
+	to, err := r.reopen(sources...)
+	if err != nil {
+		return nil, nil, err
+	}
+	news, err := readUpdates(to.sources)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, source := range sources {
+		to.files = append(to.files, source.Name)
+	}
+	// Each chunk takes the news up to the next one's first id.
+	chunks := r.manifest.Inventory
+	changes := make([][]Change, max(len(chunks), 1))
+	boundary := func(chunk int) int {
+		switch chunk {
+		case 0:
+			return 0
+		case len(changes):
+			return len(news)
+		}
+		return sort.Search(len(news), func(i int) bool { return news[i].id >= chunks[chunk].FirstID })
+	}
+	gathered := gathering{reader: to}
+	err = parallel.Each(ctx, len(changes), func(i int) (err error) {
+		var rows []row
+		if i < len(chunks) {
+			if rows, err = r.unpack(chunks[i], newEncoder()); err != nil {
+				return err
+			}
+		}
+		rows, changes[i] = updateRows(rows, news[boundary(i):boundary(i+1)])
+		upstreams, err := upstreamsOf(rows)
+		gathered.add(rows, upstreams, nil)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	updated, err := to.combine()
+	return updated, slices.Concat(changes...), err
+}
+
+// readUpdates returns the sorted rows of all the sources but the first, which stands for the stored population.
+func readUpdates(sources []Source) ([]row, error) {
+	for _, source := range sources[1:] {
+		if inventoryFormat(source.Name) == nil {
+			return nil, fault.BadInputf("an update must be an inventory").At(source.Name, 0).
+				WithFix("give a file in CSV or JSON Lines, with an id for each resolver")
+		}
+	}
+	r := newReader(sources...)
+	r.files = []string{storedName}
+	if err := r.readAll(); err != nil {
+		return nil, err
+	}
+	rows := mergeBatches(r.batches)
+	for i := 1; i < len(rows); i++ {
+		if rows[i].id == rows[i-1].id {
+			return nil, r.checkID(rows, i)
+		}
+	}
+	return rows, nil
+}
+
+// updateRows merges two sorted lists of rows.
+func updateRows(stored, news []row) (rows []row, changes []Change) {
+	rows = make([]row, 0, max(len(stored), len(news)))
+	names := map[fieldSet][]string{}
+	for _, update := range news {
+		for len(stored) > 0 && stored[0].id < update.id {
+			rows, stored = append(rows, stored[0]), stored[1:]
+		}
+		if len(stored) == 0 || stored[0].id != update.id {
+			rows, changes = append(rows, update), append(changes, Change{ID: update.id, Added: true})
+			continue
+		}
+		updated, differing := stored[0].updatedBy(update)
+		rows, stored = append(rows, updated), stored[1:]
+		if differing != 0 {
+			if names[differing] == nil {
+				names[differing] = differing.names()
+			}
+			changes = append(changes, Change{ID: update.id, Fields: names[differing]})
+		}
+	}
+	return append(rows, stored...), changes
+}
+
+// updatedBy returns the row with the fields that another gives, and which of its fields that changed.
+func (r row) updatedBy(update row) (updated row, differing fieldSet) {
+	was, given := r.byField(), update.byField()
+	if update.unanswered {
+		given[fieldUpdates] = "" // The stored row has the answer.
+	}
+	is := was
+	if given[fieldObservedAt] != "" && given[fieldAnchors] != "" {
+		is[fieldLearned] = "" // A new look that found nothing learned must not lend its date to an old one that did.
+	}
+	if given[fieldUpdates] != "" && given[fieldUpdates] != was[fieldUpdates] {
+		is[fieldCandidates] = "" // They belong to an opaque resolver.
+	}
+	encoded := make([]byte, 0, len(r.cells)+len(update.cells))
+	for f := range is {
+		if given[f] != "" {
+			is[f] = given[f]
+		}
+		if is[f] != "" {
+			encoded = appendCell(encoded, f, is[f])
+		}
+		if is[f] != was[f] {
+			differing |= 1 << f
+		}
+	}
+	if update.group != DefaultGroup && update.group != r.group {
+		r.group = update.group
+		differing |= groupBit
+	}
+	r.cells, r.origin = string(encoded), update.origin
+	return r, differing
+}
+
+func (r row) byField() (values [fieldCount]string) {
+	for f, value := range cells(r.cells) {
+		values[f] = value
+	}
+	return values
+}
+
+// upstreamsOf returns the names that some rows forward to.
+func upstreamsOf(rows []row) (map[string]bool, error) {
+	e, seen := newEncoder(), map[string]bool{}
+	for _, r := range rows {
+		for f, value := range cells(r.cells) {
+			if f != fieldUpstream && f != fieldCandidates || seen[value] {
+				continue
+			}
+			seen[value] = true
+			if err := e.noteUpstreams(f, value); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return e.upstreams, nil
+}

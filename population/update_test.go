@@ -1,0 +1,74 @@
+package population_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+)
+
+func updated(t *testing.T, stored, update string) (*population.Population, []population.Change, error) {
+	t.Helper()
+	p := must.Have(plan.Read("../examples/textbook/plan.yaml"))
+	before := must.Have(population.Parse("stored.csv", []byte(stored)))
+	roster := must.Have(population.Bind(before.Manifest, before.Chunks, p, must.Have(keyset.Build(p)), 1))
+	return roster.Update(t.Context(), population.Source{Name: "update.csv", Data: []byte(update)})
+}
+
+func TestAnUpdateGivesWhatTheEditedInventoryWould(t *testing.T) {
+	for _, c := range []struct{ name, stored, update, want, changes string }{
+		{"only what is given", "id,group,owner,users,tcp\nb,isp,B,5,no\nd,isp,D,7,", "id,users,tcp\nd,7,\nb,6,\na,,\ne,2,",
+			"id,group,owner,users,tcp\na,,,,\nb,isp,B,6,no\nd,isp,D,7,\ne,,,2,", "[{a true []} {b false [users]} {e true []}]"},
+		{"a group", "id,group\na,isp", "id,group\na,cloud", "id,group\na,cloud", "[{a false [group]}]"},
+		{"blank software", "id,software\na,bind", "id,software\na,\nb,", "id,software\na,bind\nb,", "[{b true []}]"},
+		{"another upstream", "id,upstream\na,\nb,\nc,a", "id,upstream\nc,b", "id,upstream\na,\nb,\nc,b",
+			"[{c false [upstream]}]"},
+		{"a look that finds nothing learned", "id,anchors,learned,observed_at\na,K1,K2,50d",
+			"id,anchors,learned,observed_at\na,K1,,60d", "id,anchors,observed_at\na,K1,60d",
+			"[{a false [learned observed_at]}]"},
+		{"no longer opaque", "id,updates,candidates\na,opaque,[{updates: manual}]", "id,updates\na,automatic",
+			"id,updates\na,automatic", "[{a false [candidates updates]}]"},
+	} {
+		got, changes, err := updated(t, c.stored, c.update)
+		if err != nil {
+			t.Fatalf("%s: %v", c.name, err)
+		}
+		want := must.Have(population.Parse("want.csv", []byte(c.want)))
+		if got.Manifest.Hash() != want.Manifest.Hash() || fmt.Sprint(changes) != c.changes {
+			t.Errorf("%s: the changes are %v, and the population\n%s", c.name, changes, got.Manifest.Encode())
+		}
+	}
+}
+
+func TestAnUpdateReachesEveryChunk(t *testing.T) {
+	var stored, update, want strings.Builder
+	for i := range 5 * population.ShardSize {
+		users := 1
+		if i%3 != 0 {
+			fmt.Fprintf(&stored, "\nr%d,1", i)
+		}
+		if i%3 == 0 || i%2 == 0 {
+			users = 2
+			fmt.Fprintf(&update, "\nr%d,2", i)
+		}
+		fmt.Fprintf(&want, "\nr%d,%d", i, users)
+	}
+	got, changes, err := updated(t, "id,users"+stored.String(), "id,users"+update.String())
+	must.Have(got, err)
+	fresh := must.Have(population.Parse("want.csv", []byte("id,users"+want.String())))
+	if got.Manifest.Hash() != fresh.Manifest.Hash() || len(changes) != strings.Count(update.String(), "\n") {
+		t.Errorf("%d changes give another population than the edited file", len(changes))
+	}
+}
+
+func TestAnUpdateNamesItsOwnBadLine(t *testing.T) {
+	for _, update := range []string{"id,users\na,2\na,3", "id,upstream\nb,\na,nobody", "id,users\nb,2\na,many"} {
+		if _, _, err := updated(t, "id\na\nb", update); err == nil || !strings.Contains(err.Error(), "update.csv:3") {
+			t.Errorf("%q gives %v", update, err)
+		}
+	}
+}

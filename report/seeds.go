@@ -1,0 +1,49 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Seed is a run's decision on one of its seeds.
+type Seed struct {
+	Seed uint64 `json:"seed"`
+	// Run names the run that has this seed's full reports.
+	Run      string   `json:"run"`
+	Decision Decision `json:"decision"`
+	// Step, Margin and Reason are those of the Decisive phase. A phase without a Limit has no margin.
+	Step   string `json:"step"`
+	Margin *int64 `json:"margin,omitempty"`
+	Reason string `json:"reason"`
+}
+
+// SeedOf sums up the phases of one seed. There must be at least one.
+func SeedOf(seed uint64, run string, phases []Phase) Seed {
+	decisive := Decisive(phases)
+	s := Seed{Seed: seed, Run: run, Decision: decisive.Decision, Step: decisive.Step, Reason: decisive.Reason()}
+	if decisive.Limit != nil {
+		s.Margin = new(decisive.Limit.Margin)
+	}
+	return s
+}
+
+// WorstSeed returns the seed with the worst decision and, among those, the least margin. There must be Seeds.
+func (r Report) WorstSeed() Seed {
+	worst := r.Seeds[0]
+	for _, s := range r.Seeds[1:] {
+		worse := worst.Decision.Worse(s.Decision) != worst.Decision
+		tighter := s.Decision == worst.Decision && s.Margin != nil && worst.Margin != nil && *s.Margin < *worst.Margin
+		if worse || tighter {
+			worst = s
+		}
+	}
+	return worst
+}
+
+// SeedsReason says how many of the Seeds are a go, and why the worst has its decision.
+func (r Report) SeedsReason() string {
+	gone := slices.DeleteFunc(slices.Clone(r.Seeds), func(s Seed) bool { return s.Decision != Go })
+	worst := r.WorstSeed()
+	return fmt.Sprintf("It is a go on %d of %d seeds, and seed %d is the worst. %s",
+		len(gone), len(r.Seeds), worst.Seed, worst.Reason)
+}
