@@ -73,7 +73,7 @@ func (r *Rehearsal) Accept(ctx context.Context, result *Result) error {
 		return nil
 	}
 	var err error
-	if r.solution, err = overload.Solve(ctx, j.calendar, &result.load); err != nil {
+	if r.solution, err = overload.Solve(ctx, j.calendar, &result.load, nil); err != nil {
 		return err
 	}
 	for _, phase := range j.root.Phases {

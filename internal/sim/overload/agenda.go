@@ -8,45 +8,48 @@ import (
 
 // agenda holds things by the second in which they are due. Those of one second come in the order in which they were added.
 type agenda[T any] struct {
-	seconds seconds
-	due     map[int64][]T
+	entries entries[T]
+	added   int64
 }
 
 func (a *agenda[T]) add(second int64, thing T) {
-	if a.due == nil {
-		a.due = map[int64][]T{}
-	}
-	things := a.due[second]
-	if a.due[second] = append(things, thing); things == nil {
-		heap.Push(&a.seconds, second)
-	}
+	a.entries = append(a.entries, entry[T]{second, a.added, thing})
+	a.added++
+	heap.Fix(&a.entries, len(a.entries)-1)
 }
 
 // next returns the first second in which anything is due, or keyset.Never.
 func (a *agenda[T]) next() int64 {
-	if len(a.seconds) == 0 {
+	if len(a.entries) == 0 {
 		return keyset.Never
 	}
-	return a.seconds[0]
+	return a.entries[0].second
 }
 
-// take removes the things of the first second.
-func (a *agenda[T]) take() []T {
-	second, _ := heap.Pop(&a.seconds).(int64)
-	things := a.due[second]
-	delete(a.due, second)
-	return things
+// take removes the first thing.
+func (a *agenda[T]) take() T {
+	thing := a.entries[0].thing
+	heap.Pop(&a.entries)
+	return thing
 }
 
-type seconds []int64
+type entry[T any] struct {
+	second, order int64
+	thing         T
+}
 
-func (s seconds) Len() int           { return len(s) }
-func (s seconds) Less(i, j int) bool { return s[i] < s[j] }
-func (s seconds) Swap(i, j int)      { s[i], s[j] = s[j], s[i] }
-func (s *seconds) Push(second any)   { *s = append(*s, second.(int64)) }
+// entries is a heap.Interface whose Push and Pop pass nothing, which spares an allocation.
+type entries[T any] []entry[T]
 
-func (s *seconds) Pop() any {
-	last := (*s)[len(*s)-1]
-	*s = (*s)[:len(*s)-1]
-	return last
+func (e entries[T]) Len() int      { return len(e) }
+func (e entries[T]) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *entries[T]) Push(any)     {}
+
+func (e entries[T]) Less(i, j int) bool {
+	return e[i].second < e[j].second || e[i].second == e[j].second && e[i].order < e[j].order
+}
+
+func (e *entries[T]) Pop() any {
+	*e = (*e)[:len(*e)-1]
+	return nil
 }

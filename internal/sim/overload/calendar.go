@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -44,9 +45,11 @@ func NewCalendar(t *keyset.Timeline, resolvers int) *Calendar {
 	slices.Sort(edges)
 	c := &Calendar{Timeline: t, Ample: fixedShares(t, All), edges: slices.Compact(edges)}
 	// The census's sample puts an error of 4% on a full second, and keeps enough for the figures of a site with room.
-	c.census = newSample(t, 512, 0, log2(int64(resolvers>>17)))
-	// The other notices 2.6 times the capacity in one second, or 1.2 times in a minute, unless that takes too many.
-	c.served = newSample(t, 32, log2(int64(resolvers>>16)), 16)
+	// But it never needs more than 65,536 of one site's resolvers.
+	ofSite := func(home int) int { return log2(int64(resolvers) * t.Sites[home].Share / draw.Billion >> 15) }
+	c.census = newSample(t, 512, ofSite, log2(int64(resolvers>>17)))
+	// The other notices 2.6 times the capacity in one second, or 1.2 times in a minute, if 32,768 resolvers allow that.
+	c.served = newSample(t, 32, func(int) int { return log2(int64(resolvers >> 14)) }, 16)
 	c.served.floods = 8
 	for bin, at := range c.edges {
 		if at%longestBin == 0 {
@@ -82,13 +85,17 @@ func (c *Calendar) bin(second int64) int {
 	return bin
 }
 
-// slot returns the time over which to spread one end of a span. It is an eighth of the span's time in that phase at
-// most, and no longer than longest. Few resolvers have the same ends, but many have the same slots.
-func (c *Calendar) slot(at int64, span keyset.Span, longest int64) keyset.Span {
+// precision bounds the length of the slots over which the ends of a level's span are spread.
+// Few resolvers have the same ends, but many have the same slots.
+type precision struct{ shortest, longest int64 }
+
+// slot returns the time over which to spread one end of a span. It is an eighth of the span's time in that phase,
+// as far as the precision allows, and lies within one bin.
+func (c *Calendar) slot(at int64, span keyset.Span, p precision) keyset.Span {
 	const shortest, fewestPerSpan = 16, 8
 	bin, phase := c.bin(at), c.Phases[c.PhaseAt(at)]
 	length := min(span.To, phase.To) - max(span.From, phase.From)
-	length = 1 << log2(max(min(length/fewestPerSpan, longest), shortest))
+	length = 1 << log2(max(min(length/fewestPerSpan, p.longest), p.shortest, shortest))
 	from := at - at%length
 	return keyset.Span{From: max(from, c.edges[bin]), To: min(from+length, c.edges[bin+1])}
 }

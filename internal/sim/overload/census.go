@@ -25,30 +25,35 @@ func (c *Census) Wants(m *Member) bool { return m.candidate == 0 && c.sample.Wan
 
 // Demand implements Counter.
 func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
-	if d.Period > 0 {
-		for part, weight := range c.weights(m, span, 0) {
-			c.enrol(d.Class, level{members: PerSecond, restarts: d.Restarts, queries: d.Busy}, weight, part)
+	for part, weight := range c.weights(m, span, 0) {
+		l := level{members: PerSecond, queries: d.Busy}
+		switch {
+		case d.Period > 0:
+			l.restarts = d.Restarts
+			l.fetches, l.probes = rateOf(d.between(d.Period)), rateOf(d.between(d.Probes.Period))
+			c.count.raise(c.calendar, source{Class: d.Class}, l, weight, part, precisionOf(int64(d.Period)))
+		case d.Busy > 0:
+			class := Class{Route: d.Route, Period: once, Busyness: BusynessOf(d.Busy)}
+			c.count.raise(c.calendar, source{Class: class, kind: stranded}, l, weight, part, precision{})
 		}
 	}
-	sent := *d
-	if d.Period == 0 {
-		sent.Flood += d.Busy
-	}
-	for s, rate := range sent.floods {
+	for s, rate := range d.floods {
 		for part, weight := range c.weights(m, span, c.denser(rate)) {
-			c.count.raise(c.calendar, s, level{queries: rate}, weight, part, floodSlot(rate))
+			c.count.raise(c.calendar, s, level{queries: rate}, weight, part, d.floodPrecision(span))
 		}
 	}
 }
 
-func (c *Census) enrol(class Class, l level, weight int64, span keyset.Span) {
-	c.count.raise(c.calendar, source{Class: class}, l, weight, span, fetchesPerSlot*int64(class.Period))
+// precisionOf returns that of a level of fetches with some period.
+func precisionOf(period int64) precision { return precision{period / 2, 16 * period} }
+
+// floodPrecision is fine enough for a flood to meet the bursts of its time, unless it is brief and came by chance.
+func (d *Demand) floodPrecision(span keyset.Span) precision {
+	if d.ByChance && span.To-span.From < Brief {
+		return precision{longestBin, longestBin}
+	}
+	return precision{longest: 1 << 10}
 }
-
-// fetchesPerSlot is how many of a resolver's queries may fall in the slot over which a change of level is spread.
-const fetchesPerSlot = 16
-
-func floodSlot(rate Rate) int64 { return int64(PerSecond / rate) }
 
 // floods yields what a demand sends besides its fetches.
 func (d *Demand) floods(yield func(source, Rate) bool) {
@@ -66,7 +71,7 @@ func (d *Demand) floods(yield func(source, Rate) bool) {
 func (c *Census) Spell(m *Member, s *Spell) {
 	for part, weight := range c.weights(m, s.Span, 0) {
 		opens := part.From == s.From
-		if opens && s.Opening.Extra {
+		if opens && s.Opening.Extra && !s.Opening.AtRandom {
 			c.single(s, weight)
 		}
 		if s.Period == 0 {
@@ -74,29 +79,39 @@ func (c *Census) Spell(m *Member, s *Spell) {
 		}
 		number := c.count.number(source{Class: s.Class})
 		c.cycles(s, number, part, weight)
-		run := s.Runs[0]
-		if s.Opening.Regular {
-			run.First, run.Period = s.From, int64(s.Period)
+		runs, roles := s.Runs, [...]role{midway, besideProbes}
+		if opens && s.Opening.Regular {
+			runs[0].Answer, runs[0].First = s.Opening.Answer, s.From
+			runs[0].Period = int64(s.Period)
+			if s.Opening.Start { // Solve knows when the probes come after that.
+				roles[0], runs[1] = afterStart, Run{}
+			}
 		}
-		run, any := run.within(keyset.Span{From: part.From, To: min(part.To, s.Restart)})
-		if any && !s.AtRandom {
-			c.count.addSeries(series{
-				source: number, first: int32(run.First), end: int32(endOfRun(s, run.First, part.To)),
-				resumed: !opens || !s.Opening.Regular || !s.Opening.Start, count: weight,
-			})
+		for i, run := range runs {
+			run, some := run.within(keyset.Span{From: part.From, To: min(part.To, s.Restart)})
+			if some && !s.AtRandom[i] {
+				c.count.addSeries(series{
+					source: number, role: roles[i], count: weight,
+					first: c.began(s, run.Answer, run.First), end: int32(endOfRun(s, run, part.To)),
+				})
+			}
 		}
 	}
 }
 
-// single counts a fetch that is part of no rhythm. It has a class of its own, to which it belongs for one period.
+// began returns when a fetch began, as far as Solve is concerned: it takes two tries to reach another site.
+func (c *Census) began(s *Spell, a Answer, answered int64) int32 {
+	if a.Site == s.Home {
+		return int32(answered)
+	}
+	return int32(max(answered-int64(s.Gap), c.calendar.Phases[c.calendar.PhaseAt(answered)].From))
+}
+
+// single counts a fetch that is part of no rhythm. It has no level, so it is left out unless it is in a surge.
 func (c *Census) single(s *Spell, weight int64) {
-	const period = 1 << 12
-	class := Class{Route: s.Route, Period: period, Pause: s.Pause, Loss: s.Loss}
-	span := keyset.Span{From: s.From, To: min(s.From+period, c.calendar.End)}
-	c.enrol(class, level{members: PerSecond}, weight, span)
-	c.count.addSeries(series{
-		source: c.count.number(source{Class: class}), first: int32(span.From), end: int32(span.To), count: weight,
-	})
+	class := Class{Route: s.Route, Period: once, Pause: s.Pause, Loss: s.Loss}
+	first := c.began(s, s.Opening.Answer, s.From)
+	c.count.addSeries(series{source: c.count.number(source{Class: class}), first: first, end: first, count: weight})
 }
 
 // cycles counts the restarts that repeat at a fixed gap. Their series are changes of a number, which have no end.
@@ -104,11 +119,14 @@ func (c *Census) cycles(s *Spell, number int32, part keyset.Span, weight int64) 
 	if s.Restart >= part.To {
 		return
 	}
+	all := s.Restarts.Rate(int64(PerSecond))
 	for _, cycle := range s.Restarts.Cycles {
+		others := all - int64(PerSecond)/cycle.Every
 		for i, at := range [...]int64{max(part.From, s.Restart), part.To} {
 			if first := cycle.From(at); first < c.calendar.End {
 				c.count.addSeries(series{
-					source: number, first: int32(first), end: int32(first), every: everyOf(cycle), count: weight * int64(1-2*i),
+					source: number, first: int32(first), end: int32(first), every: everyOf(cycle),
+					count: weight * int64(1-2*i), squares: others * weight * int64(1-2*i),
 				})
 			}
 		}
@@ -122,8 +140,8 @@ func everyOf(cycle population.Cycle) int32 {
 
 // endOfRun returns the end of a spell's series. A restart that repeats is known beforehand, so it can end the
 // series at a round time, at which others do too.
-func endOfRun(s *Spell, first, to int64) int64 {
-	end := halfwayAfterLast(first, int64(s.Period), s.Restart)
+func endOfRun(s *Spell, run Run, to int64) int64 {
+	end := halfwayAfterLast(run.First, run.Period, s.Restart)
 	if len(s.Restarts.Cycles) > 0 {
 		end = min(end, s.Restart)
 	}

@@ -45,6 +45,7 @@ func Check(ctx context.Context, calendar *Calendar, shares *Shares, count *Count
 
 // check goes through the plan in stretches in which nothing changes for the lane. Most are cleared by a bound.
 func (l *lane) check(ctx context.Context) error {
+	defer func() { l.cells, l.active, l.folds = nil, nil, nil }()
 	for from := int64(0); from < l.calendar.End; {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -72,7 +73,7 @@ func (l *lane) check(ctx context.Context) error {
 	return nil
 }
 
-func (l *lane) note(from int64, w window) {
+func (l *lane) note(from int64, w excessWindow) {
 	found := report.Unconfirmed{
 		Kind: report.OtherCandidate, Site: l.calendar.Sites[l.site].Name, Transport: transportNames[l.transport],
 		At: l.calendar.time(from + w.from), Seconds: w.seconds,
@@ -106,14 +107,14 @@ type cell struct {
 	lasting float64
 }
 
-type window struct {
+type excessWindow struct {
 	from, seconds int64
 	served        float64
 }
 
 // worstWindow returns the one that is furthest over the capacity, if any is by more than chance.
 // It tries those whose length is a power of two, and that begin at a multiple of half of it. It uses up the cells.
-func worstWindow(cells []cell, capacity float64) (worst window) {
+func worstWindow(cells []cell, capacity float64) (worst excessWindow) {
 	most := float64(deviations)
 	try := func(c cell, from, seconds int64) {
 		allowed := times(times(tolerance, capacity), float64(seconds))
@@ -124,7 +125,7 @@ func worstWindow(cells []cell, capacity float64) (worst window) {
 		weight, part := c.squares/c.served, allowed/c.served
 		variance := times(weight, allowed+weight) + times(times(c.lasting, float64(seconds)), part)
 		if over := (c.served - allowed) / math.Sqrt(variance); over > most {
-			most, worst = over, window{from, seconds, c.served}
+			most, worst = over, excessWindow{from, seconds, c.served}
 		}
 	}
 	for i, c := range cells {

@@ -42,6 +42,8 @@ const (
 	floods
 	// secondTries are floods that go where a fetch's second try does.
 	secondTries
+	// stranded are those who fail for want of any site in service. Their users ask until they get an answer.
+	stranded
 )
 
 // sourceNumbers is a source as a list.
@@ -79,23 +81,32 @@ func compareSources(a, b source) int {
 
 // level is the steady load of a source, or a change of that.
 type level struct {
-	// members each fetch once in a Period, and restarts is how often they start afresh, in all.
-	members, restarts Rate
+	members Rate
+	// restarts, fetches and probes are how often they start afresh, and make each kind of fetch in between, in all.
+	restarts, fetches, probes Rate
 	// queries is the rate of a flood. For members it is the sum of their Busy.
 	queries Rate
 	// variance is that of queries, which the sample brings about.
 	variance Rate
 }
 
-func (l level) plus(other level) level {
+func (l *level) numbers() [6]*Rate {
+	return [...]*Rate{&l.members, &l.restarts, &l.fetches, &l.probes, &l.queries, &l.variance}
+}
+
+func (l level) plus(o level) level {
 	return level{
-		l.members + other.members, l.restarts + other.restarts, l.queries + other.queries, l.variance + other.variance,
+		l.members + o.members, l.restarts + o.restarts, l.fetches + o.fetches, l.probes + o.probes,
+		l.queries + o.queries, l.variance + o.variance,
 	}
 }
 
 // scaled multiplies by a number and divides by a power of two.
 func (l level) scaled(by Rate, shift int) level {
-	return level{l.members * by >> shift, l.restarts * by >> shift, l.queries * by >> shift, l.variance * by >> shift}
+	for _, n := range l.numbers() {
+		*n = *n * by >> shift
+	}
+	return l
 }
 
 type moment struct{ source, at int32 }
@@ -112,11 +123,24 @@ type series struct {
 	end int32
 	// every is zero, or the gap after which all start afresh and the series begins again. Each turn lasts for life.
 	every, life int32
-	// resumed is set if the fetch at first is not the first after a start.
-	resumed bool
+	role        role
 	// count is how many resolvers it stands for, and squares the sum of the squares of their weights.
+	// In a census's cycles that is the sum of the rates at which they restart otherwise.
 	count, squares int64
 }
+
+// role is what the fetch at a series' first second is.
+type role int32
+
+const (
+	// afterStart is the first of a start, or the one that ends a failure.
+	afterStart role = iota
+	midway
+	// besideProbes is one of a class's Probes.
+	besideProbes
+)
+
+const roleBits = 2
 
 func compareSeries(a, b series) int {
 	if a.first != b.first {
@@ -127,7 +151,7 @@ func compareSeries(a, b series) int {
 	}
 	return cmp.Or(
 		cmp.Compare(a.end, b.end), cmp.Compare(a.every, b.every), cmp.Compare(a.life, b.life),
-		cmp.Compare(bit(a.resumed), bit(b.resumed)))
+		cmp.Compare(a.role, b.role))
 }
 
 // number returns a source's place in the count.
@@ -145,15 +169,15 @@ func (c *Count) number(s source) int32 {
 	return number
 }
 
-// raise counts one resolver's level for a span, weight times. Each end is spread over a slot of at most longest.
-func (c *Count) raise(calendar *Calendar, s source, l level, weight int64, span keyset.Span, longest int64) {
+// raise counts one resolver's level for a span, weight times.
+func (c *Count) raise(calendar *Calendar, s source, l level, weight int64, span keyset.Span, p precision) {
 	const partBits = 12
 	number := c.number(s)
 	for i, at := range [...]int64{span.From, span.To} {
 		if at >= calendar.End {
 			continue
 		}
-		slot, signed := calendar.slot(at, span, longest), Rate(weight)*Rate(1-2*i)
+		slot, signed := calendar.slot(at, span, p), Rate(weight)*Rate(1-2*i)
 		within := l.scaled(Rate((slot.To-at)<<partBits/(slot.To-slot.From)), partBits)
 		c.shift(moment{number, int32(slot.From)}, within.scaled(signed, 0))
 		c.shift(moment{number, int32(slot.To)}, l.plus(within.scaled(-1, 0)).scaled(signed, 0))
@@ -250,7 +274,7 @@ func tidySeries(all []series) []series {
 			joined = append(joined, s)
 		}
 	}
-	return slices.DeleteFunc(joined, func(s series) bool { return s.count == 0 })
+	return slices.DeleteFunc(joined, func(s series) bool { return s.count == 0 && s.squares == 0 })
 }
 
 // Merge adds the count of other resolvers.

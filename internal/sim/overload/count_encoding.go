@@ -37,8 +37,15 @@ func appendChanges(data []byte, changes []change) []byte {
 	data = appendUints(data, uint64(len(changes)))
 	var last int32
 	for _, c := range changes {
-		data = appendUints(data, uint64(c.at-last))
-		data = appendInts(data, int64(c.members), int64(c.restarts), int64(c.queries), int64(c.variance))
+		// A byte says which numbers follow, since most are zero.
+		data = append(appendUints(data, uint64(c.at-last)), 0)
+		present := len(data) - 1
+		for i, n := range c.numbers() {
+			if *n != 0 {
+				data[present] |= 1 << i
+				data = appendInts(data, int64(*n))
+			}
+		}
 		last = c.at
 	}
 	return data
@@ -49,7 +56,13 @@ func readChanges(in *varint.Reader[[]byte]) []change {
 	var at int32
 	for i := range changes {
 		at += int32(in.Uint())
-		changes[i] = change{at, level{Rate(in.Int()), Rate(in.Int()), Rate(in.Int()), Rate(in.Int())}}
+		changes[i].at = at
+		present := in.Byte()
+		for k, n := range changes[i].numbers() {
+			if present&(1<<k) != 0 {
+				*n = Rate(in.Int())
+			}
+		}
 	}
 	return changes
 }
@@ -68,7 +81,7 @@ func pack(all []series, sources int) (b batch) {
 	}
 	var last int32
 	for _, s := range all {
-		b.data = appendUints(b.data, uint64(s.first-last), uint64(s.source), uint64(s.every<<1|bit(s.resumed)))
+		b.data = appendUints(b.data, uint64(s.first-last), uint64(s.source), uint64(s.every)<<roleBits|uint64(s.role))
 		if s.every != 0 {
 			b.data = appendUints(b.data, uint64(s.life))
 		}
@@ -91,7 +104,7 @@ func (b batch) read(yield func(series) bool) bool {
 	for len(in.Rest) > 0 {
 		first += int32(in.Uint())
 		source, every := in.UpTo(int64(in.Uint()), len(b.sources)-1), in.Uint()
-		s := series{first: first, every: int32(every >> 1), resumed: every&1 == 1}
+		s := series{first: first, every: int32(every >> roleBits), role: role(every % (1 << roleBits))}
 		if s.every != 0 {
 			s.life = int32(in.Uint())
 		}

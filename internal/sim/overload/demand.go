@@ -85,8 +85,9 @@ func rateOf(perSecond float64) Rate { return Rate(times(perSecond, float64(PerSe
 // Demand is what one resolver asks of the root for some time. The zero value is nothing.
 type Demand struct {
 	Class
-	// Restarts is how often it starts afresh.
+	// Restarts is how often it starts afresh. Cycle is the shortest fixed gap at which it does, or zero.
 	Restarts Rate
+	Cycle    int64
 	// Busy is what its users would add to its own tries, if overload made it fail. Without a Period, they do.
 	// They stop at the first answer, so they are no part of what is served.
 	Busy Rate
@@ -94,6 +95,32 @@ type Demand struct {
 	// Flood goes to its home site. Each round of Turns of the others goes from site to site.
 	Flood, InTurn Rate
 	Turns         uint8
+	// ByChance is set if it began with a lost packet or a restart at random, and so in no certain second.
+	ByChance bool
+}
+
+// Brief is so few seconds that a failure which began by chance also ends by chance.
+const Brief = 1 << 12
+
+// between returns the rate of the fetches that come a period after another, which a restart may forestall.
+func (d *Demand) between(period int32) float64 {
+	if period == 0 || d.Cycle == 0 || d.Restarts > 2*PerSecond/Rate(d.Cycle) {
+		return between(period, d.Restarts)
+	}
+	return float64((d.Cycle-1)/int64(period)) / float64(d.Cycle)
+}
+
+// between is the same for restarts at random.
+func between(period int32, restarts Rate) float64 {
+	rate := restarts.perSecond()
+	switch lasts := decay(times(rate, float64(period))); {
+	case period == 0:
+		return 0
+	case lasts == 1:
+		return 1 / float64(period)
+	default:
+		return times(rate, lasts) / (1 - lasts)
+	}
 }
 
 // A Spell is a time in which a resolver's timers keep their rhythm. Whatever breaks that begins the next.
@@ -107,8 +134,8 @@ type Spell struct {
 	// Restart is the first restart that repeats. It ends both runs, and from then on each start is like the last.
 	Restart  int64
 	Restarts *population.Restarts
-	// AtRandom is set if it began at a moment that was drawn for this resolver alone, evenly over its period.
-	AtRandom bool
+	// AtRandom is set for each of the Runs whose place in its period was drawn for this resolver alone, and evenly.
+	AtRandom [2]bool
 }
 
 // Opening is the first fetch of a Spell.
@@ -118,6 +145,8 @@ type Opening struct {
 	Regular, Start bool
 	// Extra is set if it is none of the fetches that the Class stands for.
 	Extra bool
+	// AtRandom is set if its second was drawn for this resolver alone.
+	AtRandom bool
 }
 
 // Answer says where a fetch got through. The zero value is nowhere.

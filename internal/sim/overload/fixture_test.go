@@ -79,7 +79,7 @@ func spellOf(class overload.Class, span keyset.Span, cycles ...population.Cycle)
 
 func solve(t *testing.T, calendar *overload.Calendar, count *overload.Count) (*overload.Shares, [][]report.Site) {
 	t.Helper()
-	solution, err := overload.Solve(t.Context(), calendar, count)
+	solution, err := overload.Solve(t.Context(), calendar, count, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

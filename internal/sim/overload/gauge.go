@@ -12,26 +12,29 @@ import (
 
 // gauge turns ticks into the reports' figures of load.
 type gauge struct {
-	timeline *Calendar
+	calendar *Calendar
 	// phases holds those that are over.
 	phases [][]report.Site
 	meters [][keyset.Transports]meter
-	// sustained is the part of the tick's load that is sent whether or not it is answered.
-	// random is the part that comes in no certain second.
-	sustained, random load
+	// day counts from the present phase's start, and ends at dayEnd.
+	day    int
+	dayEnd int64
 }
 
 // meter is one transport of one site in the present phase.
 type meter struct {
-	measured                   bool
-	capacity, threshold        float64
-	peak, needed, sustained    float64
-	peakAt, neededAt           int64
-	overloaded, saturated      int64
-	dailyOffered, dailyDropped []float64
-	bursts                     []burst
-	// ticks holds those of the last burst, and peakTicks those of the one with the peak.
-	ticks, peakTicks []reading
+	measured bool
+	// capacity is the least so far, and firstThreshold what threshold was at the phase's start.
+	capacity, threshold, firstThreshold float64
+	peak, needed, sustained             float64
+	peakAt, neededAt                    int64
+	overloaded, saturated               int64
+	dailyOffered, dailyDropped          []float64
+	bursts                              []burst
+	// readings holds those of the last burst, and peakReadings those of the one with the peak.
+	readings, peakReadings []reading
+	// looks counts the blocks in which the sleepers have been added up second by second.
+	looks int
 }
 
 type burst struct {
@@ -40,94 +43,170 @@ type burst struct {
 	peakAt        int64
 }
 
+// A reading is a load that holds for a span. If rough is set, that is only the most that it can be.
 type reading struct {
 	keyset.Span
-	offered float64
+	offered, dropped float64
+	rough            bool
 }
 
-func newGauge(t *Calendar) *gauge {
-	return &gauge{timeline: t, meters: make([][keyset.Transports]meter, len(t.Sites)), sustained: make(load, len(t.Sites)), random: make(load, len(t.Sites))}
+func newGauge(c *Calendar) *gauge {
+	return &gauge{calendar: c, meters: make([][keyset.Transports]meter, len(c.Sites))}
 }
 
-func (g *gauge) phase() keyset.Span { return g.timeline.Phases[len(g.phases)].Span }
+func (g *gauge) phase() keyset.Span { return g.calendar.Phases[len(g.phases)].Span }
 
-func (g *gauge) measure(tick keyset.Span, offered, capacity load, services []service, steady []float64) {
-	for tick.From >= g.phase().To {
-		g.endPhase()
-	}
-	for site := range g.meters {
-		for transport := range keyset.Transports {
-			m, load, limit := &g.meters[site][transport], offered[site][transport], capacity[site][transport]
-			sustained := g.sustained[site][transport]
-			threshold := min(4+sustained+times(3, steady[site]), limit)
-			if !m.measured {
-				m.measured, m.capacity, m.threshold, m.peakAt = true, limit, threshold, tick.From
-			}
-			m.capacity = min(m.capacity, limit)
-			if services[site].shares[transport] == Out {
-				continue // Nothing reaches it.
-			}
-			if m.sustained = max(m.sustained, sustained); sustained > limit {
-				m.saturated += tick.To - tick.From
-			}
-			random := g.random[site][transport]
-			dropped := excess(limit, load, random)
-			weight := g.timeline.census.weight(site, tick.From)
-			if needed := enough(load, random+sustained+times(weight-1, load/4)); needed > m.needed {
-				m.needed, m.neededAt = needed, tick.From
-			}
-			m.add(reading{tick, load}, dropped, load > threshold || dropped > 0, g.phase().From)
-		}
-	}
-}
-
-// enough returns a capacity that a load with some variance passes in one second of a hundred million at most.
-func enough(load, variance float64) float64 {
-	if load == 0 {
-		return 0
-	}
-	return load + times(5.6, math.Sqrt(variance)) + fewestInSurge
-}
-
-func (m *meter) add(s reading, dropped float64, inBurst bool, phaseStart int64) {
-	const lull = 15 * input.Minute
-	for from := s.From; from < s.To; {
-		day := int((from - phaseStart) / input.Day)
-		to := min(s.To, phaseStart+int64(day+1)*input.Day)
-		for len(m.dailyOffered) <= day {
-			m.dailyOffered, m.dailyDropped = append(m.dailyOffered, 0), append(m.dailyDropped, 0)
-		}
-		m.dailyOffered[day] += times(s.offered, float64(to-from))
-		m.dailyDropped[day] += times(dropped, float64(to-from))
-		from = to
-	}
-	if dropped > 0 {
-		m.overloaded += s.To - s.From
-	}
-	if s.offered > m.peak {
-		m.peak, m.peakAt, m.peakTicks = s.offered, s.From, nil
-	}
-	if !inBurst {
+// reach ends the days and phases that are over.
+func (g *gauge) reach(now int64) {
+	if now < g.dayEnd {
 		return
 	}
-	if len(m.bursts) == 0 || s.From-m.bursts[len(m.bursts)-1].To > lull {
-		m.bursts, m.ticks = append(m.bursts, burst{Span: s.Span}), nil
+	for now >= g.phase().To {
+		g.endPhase()
 	}
-	b := &m.bursts[len(m.bursts)-1]
-	if s.offered > b.peak {
-		b.peakAt = s.From
+	g.day = int((now - g.phase().From) / input.Day)
+	g.dayEnd = min(g.phase().From+int64(g.day+1)*input.Day, g.phase().To)
+}
+
+// count adds to the queries of the present day.
+func (g *gauge) count(site int, transport keyset.Transport, offered, dropped float64) {
+	m := &g.meters[site][transport]
+	for len(m.dailyOffered) <= g.day {
+		m.dailyOffered, m.dailyDropped = append(m.dailyOffered, 0), append(m.dailyDropped, 0)
 	}
-	b.To, b.peak, b.dropped = s.To, max(b.peak, s.offered), b.dropped+times(dropped, float64(s.To-s.From))
-	if m.ticks = append(m.ticks[max(len(m.ticks)-beforePeak-afterPeak, 0):], s); b.Contains(m.peakAt) && s.From < m.peakAt+afterPeak {
-		m.peakTicks = m.ticks
+	m.dailyOffered[g.day] += offered
+	m.dailyDropped[g.day] += dropped
+}
+
+// measure gives the gauge a tick, and what the sleepers add to it.
+func (s *solver) measure(tick keyset.Span) {
+	for site := range s.sites {
+		var base [keyset.Transports]reading
+		var reserve [keyset.Transports]float64
+		if s.sites[site].wokenUntil < tick.To && !s.row.drops(site) {
+			reserve = s.reserve(site, tick)
+		}
+		asleep := false
+		for transport := range keyset.Transports {
+			base[transport] = s.measureLane(site, transport, tick)
+			m := &s.gauge.meters[site][transport]
+			asleep = asleep || reserve[transport] > 0 && base[transport].offered+reserve[transport] > min(m.threshold, m.peak)
+		}
+		if !asleep {
+			s.observe(site, tick, base, [keyset.Transports]float64{}, false)
+			continue
+		}
+		for block := range blocksOf(tick) {
+			s.measureSleepers(site, block, base)
+		}
 	}
+}
+
+func (s *solver) measureLane(site int, transport keyset.Transport, tick keyset.Span) reading {
+	m, capacity := &s.gauge.meters[site][transport], s.capacity[site][transport]
+	offered, floods := s.traffic.offered[site][transport], s.traffic.floods[site][transport]
+	m.threshold = min(fewestInSurge+floods+times(3, s.sites[site].steady), capacity)
+	if !m.measured {
+		m.measured, m.peakAt = true, tick.From
+		m.capacity, m.firstThreshold = capacity, m.threshold
+	}
+	m.capacity = min(m.capacity, capacity)
+	if s.row.services[site].shares[transport] == Out {
+		return reading{} // Nothing reaches it.
+	}
+	seconds, dropped := tick.To-tick.From, excess(capacity, offered, s.random(site, transport))
+	m.sustained = max(m.sustained, floods)
+	m.saturated += seconds * int64(bit(floods > capacity))
+	m.overloaded += seconds * int64(bit(dropped > 0))
+	s.gauge.count(site, transport, times(offered, float64(seconds)), times(dropped, float64(seconds)))
+	return reading{offered: offered, dropped: dropped}
+}
+
+// measureSleepers adds up a block second by second if it may hold the peak, or one of a phase's first bursts.
+func (s *solver) measureSleepers(site int, block keyset.Span, base [keyset.Transports]reading) {
+	const firstLooks, mostLooks, nearly = 256, 1 << 13, 1.05
+	reserve, look := s.reserve(site, block), false
+	for transport, more := range reserve {
+		m, most := &s.gauge.meters[site][transport], base[transport].offered+more
+		look = look || more > 0 && (m.looks < firstLooks && most > m.threshold || m.looks < mostLooks && most > times(nearly, m.peak))
+	}
+	if !look {
+		s.observe(site, block, base, reserve, reserve[keyset.UDP] > 0)
+		return
+	}
+	for transport := range keyset.Transports {
+		s.gauge.meters[site][transport].looks++
+	}
+	seconds := s.sleepersIn(site, block)
+	at := func(second int64) [keyset.Transports]float64 {
+		return [...]float64{seconds[keyset.UDP][second-block.From], seconds[keyset.TCP][second-block.From]}
+	}
+	for from := block.From; from < block.To; {
+		to := from + 1
+		for to < block.To && at(to) == at(from) {
+			to++
+		}
+		s.observe(site, keyset.Span{From: from, To: to}, base, at(from), false)
+		from = to
+	}
+}
+
+func (s *solver) observe(site int, span keyset.Span, base [keyset.Transports]reading, more [keyset.Transports]float64, rough bool) {
+	for transport, r := range base {
+		r.Span, r.rough = span, rough
+		if more[transport] > 0x1p-20 {
+			r.offered += more[transport]
+		}
+		s.gauge.meters[site][transport].observe(r, s.sites[site].weight)
+	}
+}
+
+// enough returns a capacity that a load passes in one second of a hundred million at most. It allows for
+// chance, for the census's sample, and for a few resolvers in step who are too few to be a surge.
+func enough(load, weight float64) float64 {
+	return load + times(5.6, math.Sqrt(times(load, weight))) + times(fewestInSurge, weight)
 }
 
 // The report shows this many seconds around a peak.
 const beforePeak, afterPeak = 30, 90
 
+func (m *meter) observe(r reading, weight float64) {
+	const lull = 15 * input.Minute
+	if r.offered > 0 && r.offered > times(m.peak, 0.5) {
+		if needed := enough(r.offered, weight); needed > m.needed {
+			m.needed, m.neededAt = needed, r.From
+		}
+	}
+	if r.rough {
+		r.offered = min(r.offered, m.peak)
+	}
+	if r.offered > m.peak {
+		m.peak, m.peakAt = r.offered, r.From
+		m.peakReadings = nil
+	}
+	if r.offered <= m.threshold && r.dropped == 0 {
+		return
+	}
+	if len(m.bursts) == 0 || r.From-m.bursts[len(m.bursts)-1].To > lull {
+		m.bursts, m.readings = append(m.bursts, burst{Span: r.Span}), nil
+	}
+	b := &m.bursts[len(m.bursts)-1]
+	b.To, b.dropped = r.To, b.dropped+times(r.dropped, float64(r.To-r.From))
+	if r.rough {
+		b.peak, b.peakAt = cmp.Or(b.peak, r.offered), cmp.Or(b.peakAt, r.From)
+		return
+	}
+	if r.offered > b.peak {
+		b.peak, b.peakAt = r.offered, r.From
+	}
+	m.readings = append(m.readings[max(len(m.readings)-beforePeak-afterPeak, 0):], r)
+	if b.Contains(m.peakAt) && r.From < m.peakAt+afterPeak {
+		m.peakReadings = m.readings
+	}
+}
+
 func (g *gauge) finish() {
-	for len(g.phases) < len(g.timeline.Phases) {
+	for len(g.phases) < len(g.calendar.Phases) {
 		g.endPhase()
 	}
 }
@@ -135,7 +214,7 @@ func (g *gauge) finish() {
 func (g *gauge) endPhase() {
 	sites := make([]report.Site, len(g.meters))
 	for i := range sites {
-		sites[i] = report.Site{Name: g.timeline.Sites[i].Name, UDP: g.read(i, keyset.UDP), TCP: g.read(i, keyset.TCP)}
+		sites[i] = report.Site{Name: g.calendar.Sites[i].Name, UDP: g.read(i, keyset.UDP), TCP: g.read(i, keyset.TCP)}
 	}
 	g.phases = append(g.phases, sites)
 	clear(g.meters)
@@ -143,19 +222,23 @@ func (g *gauge) endPhase() {
 
 func rounded(x float64) int64 { return int64(math.Round(x)) }
 
+// roundedUp forgives the last bits of a sum.
+func roundedUp(x float64) int64 { return int64(math.Ceil(x - 0x1p-20)) }
+
 func (g *gauge) read(site int, transport keyset.Transport) report.Load {
 	m, phase := &g.meters[site][transport], g.phase()
 	if !m.measured {
-		capacity, _ := g.timeline.Sites[site].CapacityAt(transport, phase.From)
+		capacity, _ := g.calendar.Sites[site].CapacityAt(transport, phase.From)
 		m.capacity, m.peakAt = float64(capacity), phase.From
 	}
 	l := report.Load{
-		Needed: int64(math.Ceil(m.needed)), Threshold: rounded(m.threshold), Peak: int64(math.Ceil(m.peak)), PeakAt: g.timeline.time(m.peakAt), PeakExact: m.peakTicks != nil,
+		Needed: roundedUp(m.needed), Threshold: rounded(m.firstThreshold),
+		Peak: roundedUp(m.peak), PeakAt: g.calendar.time(m.peakAt), PeakExact: m.peakReadings != nil,
 		OverloadedSeconds: m.overloaded, Sustained: rounded(m.sustained), SaturatedSeconds: m.saturated,
 		Daily: make([]int64, (phase.To-phase.From+input.Day-1)/input.Day),
 	}
 	if l.Needed > 0 {
-		l.NeededAt = g.timeline.time(m.neededAt)
+		l.NeededAt = g.calendar.time(m.neededAt)
 	}
 	if m.capacity < float64(keyset.Unlimited) {
 		l.Capacity = new(int64(m.capacity))
@@ -169,25 +252,38 @@ func (g *gauge) read(site int, transport keyset.Transport) report.Load {
 	if l.Dropped > 0 {
 		l.DailyServed = served
 	}
-	if m.peakTicks != nil {
-		from := max(m.peakAt-beforePeak, m.peakTicks[0].From)
-		l.BusiestFrom, l.Busiest = g.timeline.time(from), make([]int64, min(m.peakAt+afterPeak, m.peakTicks[len(m.peakTicks)-1].To)-from)
-		for _, s := range m.peakTicks {
-			for at := max(s.From, from); at < min(s.To, from+int64(len(l.Busiest))); at++ {
-				l.Busiest[at-from] = int64(math.Ceil(s.offered))
-			}
-		}
+	if m.peakReadings != nil {
+		var from int64
+		from, l.Busiest = m.aroundPeak()
+		l.BusiestFrom = g.calendar.time(from)
 	}
 	l.Bursts, l.MoreBursts = g.listBursts(m.bursts)
 	return l
 }
 
+func (m *meter) aroundPeak() (from int64, seconds []int64) {
+	from = max(m.peakAt-beforePeak, m.peakReadings[0].From)
+	to := min(m.peakAt+afterPeak, m.peakReadings[len(m.peakReadings)-1].To)
+	seconds = make([]int64, to-from)
+	for _, r := range m.peakReadings {
+		for at := max(r.From, from); at < min(r.To, to); at++ {
+			seconds[at-from] = roundedUp(r.offered)
+		}
+	}
+	return from, seconds
+}
+
 // listBursts lists the worst, and sums up the others.
 func (g *gauge) listBursts(bursts []burst) (listed []report.Burst, more *report.Bursts) {
 	const mostListed = 12
-	slices.SortStableFunc(bursts, func(a, b burst) int { return cmp.Or(cmp.Compare(b.dropped, a.dropped), cmp.Compare(b.peak, a.peak)) })
+	slices.SortStableFunc(bursts, func(a, b burst) int {
+		return cmp.Or(cmp.Compare(b.dropped, a.dropped), cmp.Compare(b.peak, a.peak))
+	})
 	for i, b := range bursts {
-		one := report.Burst{From: g.timeline.time(b.From), Seconds: b.To - b.From, Peak: int64(math.Ceil(b.peak)), PeakAt: g.timeline.time(b.peakAt), Dropped: rounded(b.dropped)}
+		one := report.Burst{
+			From: g.calendar.time(b.From), Seconds: b.To - b.From,
+			Peak: roundedUp(b.peak), PeakAt: g.calendar.time(b.peakAt), Dropped: rounded(b.dropped),
+		}
 		if i < mostListed {
 			listed = append(listed, one)
 			continue

@@ -21,11 +21,12 @@ type lane struct {
 	changes []sourceChange
 
 	// capacity holds throughout the present stretch, and so does parts: how much of each source's load comes here.
-	capacity int64
-	parts    []float64
-	levels   []level
-	active   []series
-	rings    map[rhythm]*ring
+	capacity   int64
+	parts      []float64
+	partsUntil int64
+	levels     []level
+	active     []series
+	folds      map[rhythm]*fold
 
 	cells    []cell
 	findings []report.Unconfirmed
@@ -39,12 +40,17 @@ func (l *lane) enter(from int64) keyset.Span {
 	l.capacity, until = t.Sites[l.site].CapacityAt(l.transport, from)
 	var row Row
 	t.Ample.At(from, &row)
-	l.parts = slices.Grow(l.parts[:0], len(l.sources))[:len(l.sources)]
-	offered := make(load, len(t.Sites))
-	for i := range l.sources {
-		l.parts[i] = l.partOf(&l.sources[i], &row, offered)
+	span := keyset.Span{From: from, To: min(to, until, row.Until)}
+	if row.Until == l.partsUntil {
+		return span
 	}
-	return keyset.Span{From: from, To: min(to, until, row.Until)}
+	l.partsUntil = row.Until
+	l.parts = slices.Grow(l.parts[:0], len(l.sources))[:len(l.sources)]
+	traffic := newTraffic(len(t.Sites))
+	for i := range l.sources {
+		l.parts[i] = l.partOf(&l.sources[i], &row, traffic)
+	}
+	return span
 }
 
 // counts reports whether a source is the candidate that the lane is about, or the last of a resolver that has fewer.
@@ -52,14 +58,15 @@ func (l *lane) counts(s *source) bool {
 	return s.candidate == l.candidate || s.last && s.candidate < l.candidate
 }
 
-func (l *lane) partOf(s *source, row *Row, offered load) float64 {
+func (l *lane) partOf(s *source, row *Row, t *traffic) float64 {
 	if !l.counts(s) {
 		return 0
 	}
 	if s.kind != fetches {
-		clear(offered)
-		row.flood(s, 1, offered)
-		return offered[l.site][l.transport]
+		t.begin(row)
+		t.flood(s, 1)
+		t.spread()
+		return t.offered[l.site][l.transport]
 	}
 	way := s.Way(1, int(row.services[l.site].bytes))
 	if int(s.Home) != l.site || way&(1<<l.transport) == 0 || row.Share(l.site, way) == Out {
@@ -68,7 +75,7 @@ func (l *lane) partOf(s *source, row *Row, offered load) float64 {
 	return 1
 }
 
-// admit brings the active series up to date.
+// admit bfolds the active series up to date.
 func (l *lane) admit(span keyset.Span) {
 	l.active = slices.DeleteFunc(l.active, func(s series) bool {
 		over := int64(s.end) <= span.From
@@ -86,11 +93,11 @@ func (l *lane) admit(span keyset.Span) {
 	}
 }
 
-// rhythm is what the series in one ring have in common.
+// rhythm is what the series in one fold have in common.
 type rhythm struct{ period, every, buffer int32 }
 
-// A ring holds the active series of one rhythm by their second in its period. Those in different seconds never meet.
-type ring struct {
+// A fold holds the active series of one rhythm by their second in its period. Those in different seconds never meet.
+type fold struct {
 	counts map[int32]int64
 	// most is at least the highest count, and exactly that unless stale is set.
 	most  int64
@@ -106,13 +113,13 @@ func (l *lane) fold(s series, sign int64) {
 		second %= s.every
 	}
 	second %= from.Period
-	r := l.rings[key]
+	r := l.folds[key]
 	if r == nil {
-		if l.rings == nil {
-			l.rings = map[rhythm]*ring{}
+		if l.folds == nil {
+			l.folds = map[rhythm]*fold{}
 		}
-		r = &ring{counts: map[int32]int64{}, source: s.source}
-		l.rings[key] = r
+		r = &fold{counts: map[int32]int64{}, source: s.source}
+		l.folds[key] = r
 	}
 	count := r.counts[second] + sign*s.count
 	r.most, r.stale = max(r.most, count), r.stale || count-sign*s.count == r.most && sign < 0
@@ -121,7 +128,7 @@ func (l *lane) fold(s series, sign int64) {
 		delete(r.counts, second)
 	}
 	if len(r.counts) == 0 {
-		delete(l.rings, key)
+		delete(l.folds, key)
 	}
 }
 
@@ -131,10 +138,10 @@ func (l *lane) bound(steps []step) float64 {
 	for _, s := range steps {
 		rates = max(rates, s.answered+s.somewhere+s.flood)
 	}
-	if sum := rates + l.ringsBound(); sum <= float64(l.capacity) {
+	if sum := rates + l.foldsBound(); sum <= float64(l.capacity) {
 		return sum
 	}
-	for _, r := range l.rings {
+	for _, r := range l.folds {
 		if r.stale {
 			r.most, r.stale = 0, false
 			for _, count := range r.counts {
@@ -142,12 +149,12 @@ func (l *lane) bound(steps []step) float64 {
 			}
 		}
 	}
-	return rates + l.ringsBound()
+	return rates + l.foldsBound()
 }
 
-func (l *lane) ringsBound() float64 {
+func (l *lane) foldsBound() float64 {
 	var sum int64
-	for key, r := range l.rings {
+	for key, r := range l.folds {
 		switch {
 		case l.parts[r.source] == 0:
 		case key.every%key.period != 0: // Those who have begun the next turn can meet those who have not.
@@ -246,7 +253,7 @@ func (l *lane) homePart(row *Row) float64 {
 	if l.transport == keyset.TCP || row.services[l.site].shares[keyset.TCP] != All {
 		route.Buffer = 1
 	}
-	here, elsewhere := row.send(&route, 0, 0, nil), row.send(&route, 1, 0, nil)
+	here, elsewhere := row.chance(&route, 0), row.chance(&route, 1)
 	if total, _ := row.elsewhere(&route, 1, route.Way(1, int(row.services[l.site].bytes))); total == 0 || here == 1 {
 		return 1
 	}
@@ -263,7 +270,7 @@ func (l *lane) addSeries(span keyset.Span, pinned bool) (lasting float64) {
 			continue
 		}
 		period, end := int64(from.Period), min(int64(s.end), span.To)
-		if period < longestWindow {
+		if period < longestWindow && int64(s.first)+period < end {
 			lasting += float64(s.squares-s.count) / float64(period*period)
 		}
 		first, every, life := int64(s.first), int64(s.every), int64(s.life)

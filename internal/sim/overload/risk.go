@@ -77,7 +77,7 @@ func (s *Shares) findRisks(r Route) (risks Risks) {
 			risk.To = int64(s.from[i+2])
 		}
 		if risk.To-risk.From > sharpSeconds && row.drawsLots(&r) {
-			missed, busy := row.round(&r, 0, nil)
+			missed, busy := row.round(&r)
 			if risk.Missed, risk.busy = Share(times(missed, float64(All))), float32(busy); risk.Missed == 0 {
 				continue
 			}
@@ -100,11 +100,9 @@ func (s Share) drawn() bool { return s > Refused && s < All }
 
 // drawsLots reports whether any site that a route may ask answers some queries and not others.
 func (row *Row) drawsLots(r *Route) bool {
-	for site, service := range row.services {
-		if site == int(r.Home) || !r.Pinned && row.sites[site].Share > 0 {
-			if slices.ContainsFunc(service.shares[:], Share.drawn) {
-				return true
-			}
+	for site := range row.services {
+		if (site == int(r.Home) || !r.Pinned && row.sites[site].Share > 0) && row.drops(site) {
+			return true
 		}
 	}
 	return false
@@ -112,7 +110,7 @@ func (row *Row) drawsLots(r *Route) bool {
 
 // answersNone reports whether no try of a route can get through.
 func (row *Row) answersNone(r *Route) bool {
-	missed, _ := row.round(r, 0, nil)
+	missed, _ := row.round(r)
 	return missed == 1
 }
 
@@ -149,7 +147,7 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 			if at/perSecond >= row.Until {
 				s.At(at/perSecond, &row)
 			}
-			if missed = times(missed, 1-row.send(r, try, 0, nil)); lot >= missed {
+			if missed = times(missed, 1-row.chance(r, try)); lot >= missed {
 				return at / perSecond
 			}
 			at += int64(r.Gap) * perSecond
@@ -168,7 +166,7 @@ func (s *Shares) answerer(r *Route, at int64, key draw.Key) Answer {
 	var row Row
 	s.At(at, &row)
 	key = draw.Key(key.At(at))
-	missed, _ := row.round(r, 0, nil)
+	missed, _ := row.round(r)
 	left, untried := times(float64(key.At(0)>>32)/(1<<32), 1-missed), 1.0
 	answer := Answer{Site: r.Home, Way: OverUDP}
 	for try := 0; try < int(r.Tries) && left > 0; try++ {
@@ -184,7 +182,7 @@ func (s *Shares) answerer(r *Route, at int64, key draw.Key) Answer {
 				answer, left = Answer{Site: uint8(site), Way: r.Way(try, 0)}, left-times(untried, chance)
 			}
 		}
-		untried = times(untried, 1-row.send(r, try, 0, nil))
+		untried = times(untried, 1-row.chance(r, try))
 	}
 	return answer
 }

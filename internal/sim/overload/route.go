@@ -130,74 +130,29 @@ func (row *Row) Site(r *Route, try int, way Way, key draw.Key) int {
 	}
 }
 
-// load is the queries that each site is offered in a second.
-type load [][keyset.Transports]float64
-
-// send offers tries at some rate, and returns the chance that one is answered. The load may be nil.
-func (row *Row) send(r *Route, try int, rate float64, offered load) float64 {
+// chance returns that of an answer to one of a route's tries.
+func (row *Row) chance(r *Route, try int) float64 {
 	way := r.Way(try, int(row.services[r.Home].bytes))
-	total, answering := row.elsewhere(r, try, way)
-	switch {
-	case total == 0:
-		if offered != nil {
-			row.offer(int(r.Home), way, rate, offered)
-		}
-		return row.Share(int(r.Home), way).chance()
-	case offered != nil:
-		for site := range row.sites {
-			if weight, _ := row.weight(r, site, way); weight > 0 {
-				row.offer(site, way, times(rate, float64(weight))/float64(total), offered)
-			}
-		}
+	if total, answering := row.elsewhere(r, try, way); total > 0 {
+		return answering / float64(total)
 	}
-	return answering / float64(total)
+	return row.Share(int(r.Home), way).chance()
 }
 
-func (row *Row) offer(site int, way Way, rate float64, offered load) {
-	if way&OverUDP != 0 {
-		offered[site][keyset.UDP] += rate
-		rate = times(rate, row.services[site].shares[keyset.UDP].chance())
-	}
-	if way&OverTCP != 0 {
-		offered[site][keyset.TCP] += rate
-	}
-}
-
-// round offers whole fetches at some rate. It returns the chance that none of a fetch's tries is answered, and the mean seconds that they take.
-func (row *Row) round(r *Route, rate float64, offered load) (missed, busy float64) {
+// round returns the chance that none of a fetch's tries is answered, and the mean seconds that they take.
+func (row *Row) round(r *Route) (missed, busy float64) {
 	missed = 1
 	for try := 0; try < int(r.Tries) && missed > 0; try++ {
-		missed = times(missed, 1-row.send(r, try, times(rate, missed), offered))
+		missed = times(missed, 1-row.chance(r, try))
 		busy += times(missed, float64(r.Gap))
 	}
 	return missed, busy
 }
 
-// flood offers the queries of a source that heeds no answer. Each round of its Tries begins at home, and goes
-// through the sites in their order. A query for a site that is out goes where a second try from there would.
-func (row *Row) flood(s *source, rate float64, offered load) {
-	if s.kind == secondTries {
-		row.send(&s.Route, 1, rate, offered)
-		return
-	}
-	route, each := s.Route, rate/float64(s.Tries)
-	for range s.Tries {
-		row.sendAround(&route, each, offered)
-		for next := true; next; next = route.Home != s.Home && row.sites[route.Home].Share == 0 {
-			route.Home = uint8((int(route.Home) + 1) % len(row.sites))
-		}
-	}
-}
-
-// sendAround offers queries that go to another site only if home is out of service.
-func (row *Row) sendAround(r *Route, rate float64, offered load) {
-	try := 0
-	if row.Share(int(r.Home), OverUDP) == Out {
-		try = 1
-	}
-	direct := *r
-	direct.TCPFrom = 0
-	row.send(&direct, try, rate, offered)
+// drops reports whether a site answers some queries and not others.
+func (row *Row) drops(site int) bool {
+	shares := &row.services[site].shares
+	return shares[keyset.UDP].drawn() || shares[keyset.TCP].drawn()
 }
 
 // cutsOff reports whether none of the sites that a route may ask is in service.

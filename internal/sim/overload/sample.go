@@ -50,15 +50,16 @@ type epoch struct {
 	shifts []int
 }
 
-// newSample returns one with at least perCapacity resolvers in a full second, if the shift may be from least to most.
-func newSample(t *keyset.Timeline, perCapacity int64, least, most int) sample {
+// newSample returns one with at least perCapacity resolvers in a full second, as far as the bounds on the shift allow.
+func newSample(t *keyset.Timeline, perCapacity int64, least func(home int) int, most int) sample {
 	s := sample{floods: 1}
 	shifts := slices.Repeat([]int{most}, len(t.Sites))
 	for from := int64(0); from < t.End; {
 		capacities, until := leastCapacities(t, from)
 		shifts = slices.Clone(shifts)
 		for home := range shifts {
-			shifts[home] = min(shifts[home], max(log2(room(t, capacities, home)/perCapacity), least))
+			shifts[home] = min(shifts[home], log2(room(t, capacities, home)/perCapacity))
+			shifts[home] = max(shifts[home], least(home))
 		}
 		if last := len(s.epochs) - 1; last >= 0 && slices.Equal(s.epochs[last].shifts, shifts) {
 			s.epochs[last].To = until

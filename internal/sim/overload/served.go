@@ -28,7 +28,7 @@ func NewServed(calendar *Calendar, shares *Shares, count *Count) *Served {
 // Demand implements Counter.
 func (c *Served) Demand(m *Member, d *Demand, span keyset.Span) {
 	for s, rate := range d.floods {
-		c.rate(m, s, rate, span)
+		c.rate(m, s, rate, span, d.floodPrecision(span))
 	}
 	if d.Period == 0 || d.Loss == 0 {
 		return
@@ -40,34 +40,24 @@ func (c *Served) Demand(m *Member, d *Demand, span keyset.Span) {
 	}
 	for i, kind := range [...]sourceKind{floods, secondTries} {
 		route := Route{Home: d.Home, Pinned: d.Pinned, Tries: 1, Buffer: d.Buffer}
-		c.rate(m, source{Class: Class{Route: route}, kind: kind}, rateOf(times(again[i], d.fetchRate(d.Restarts))), span)
+		rate := rateOf(times(again[i], d.fetchRate(d.Restarts)))
+		c.rate(m, source{Class: Class{Route: route}, kind: kind}, rate, span, precisionOf(int64(d.Period)))
 	}
 }
 
 // fetchRate returns the fetches that one member makes in a second, if it restarts at random at some rate.
 func (c *Class) fetchRate(restarts Rate) float64 {
-	rate := restarts.perSecond()
-	sum := rate
-	for _, period := range [...]int32{c.Period, c.Probes.Period} {
-		switch lasts := decay(times(rate, float64(period))); {
-		case period == 0:
-		case lasts == 1:
-			sum += 1 / float64(period)
-		default:
-			sum += times(rate, lasts) / (1 - lasts)
-		}
-	}
-	return sum
+	return restarts.perSecond() + between(c.Period, restarts) + between(c.Probes.Period, restarts)
 }
 
-func (c *Served) rate(m *Member, s source, rate Rate, span keyset.Span) {
+func (c *Served) rate(m *Member, s source, rate Rate, span keyset.Span, p precision) {
 	if rate <= 0 {
 		return
 	}
 	s.candidate, s.last = m.candidate, m.last
 	for part, weight := range c.weights(m, span, c.denser(rate)) {
 		variance := rateOf(times(times(rate.perSecond(), rate.perSecond()), float64(weight-1)))
-		c.count.raise(c.calendar, s, level{queries: rate, variance: variance}, weight, part, floodSlot(rate))
+		c.count.raise(c.calendar, s, level{queries: rate, variance: variance}, weight, part, p)
 	}
 }
 
@@ -192,7 +182,7 @@ func (w *spellWriter) turns(a Answer, rhythm Probes, cycle population.Cycle, lif
 func (w *spellWriter) steady(a Answer, rate Rate, span keyset.Span) {
 	if rate > 0 && span.From < span.To {
 		variance := rateOf(times(times(rate.perSecond(), rate.perSecond()), float64(w.weight-1)))
-		slot := fetchesPerSlot * floodSlot(rate)
-		w.count.raise(w.calendar, w.source(a, 0), level{queries: rate, variance: variance}, w.weight, span, slot)
+		p := precisionOf(int64(PerSecond / rate))
+		w.count.raise(w.calendar, w.source(a, 0), level{queries: rate, variance: variance}, w.weight, span, p)
 	}
 }

@@ -21,16 +21,27 @@ func excess(capacity, offered, random float64) float64 {
 	return min(times(over+room, over+room)/times(4, room), offered)
 }
 
-// shareOf returns the share that a capacity serves of a load, rounded down.
-func shareOf(capacity, offered, random float64) Share {
+// served returns the part of a load that a capacity serves.
+func served(capacity, offered, random float64) float64 {
 	if capacity == 0 {
-		return Refused
+		return 0
 	}
 	unserved := excess(capacity, offered, random)
 	if unserved == 0 {
+		return 1
+	}
+	return max(min(offered-unserved, capacity)/offered, 0x1p-40)
+}
+
+// shareOf rounds a part down.
+func shareOf(part float64) Share {
+	switch part {
+	case 0:
+		return Refused
+	case 1:
 		return All
 	}
-	share := uint32(times(min(offered-unserved, capacity)/offered, float64(All)))
+	share := uint32(times(part, float64(All)))
 	dropped := max(bits.Len32(share)-shareBits, 0)
 	return max(Share(share>>dropped<<dropped), Refused+1)
 }

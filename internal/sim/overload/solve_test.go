@@ -50,8 +50,8 @@ func TestABurstLosesTheCapacityInEachTryAndComesBackAfterItsPause(t *testing.T) 
 	} {
 		expectShare(t, shares, 0, second, want)
 	}
-	// The steady load is a small fraction of one query.
-	if load := loads[0][0].UDP; load.Peak < 1000 || load.Peak > 1001 || load.Needed < 1004 || load.Needed > 1005 || !load.PeakExact {
+	// The steady load is a small fraction of one query. The need is 5.6 times the root of the peak more, and 4.
+	if load := loads[0][0].UDP; load.Peak < 1000 || load.Peak > 1001 || load.Needed != 1182 || !load.PeakExact {
 		t.Errorf("the peak is %d and the need %d, want 1000", load.Peak, load.Needed)
 	}
 }
@@ -79,12 +79,12 @@ func TestTheCapacityThatIsNeededDropsNothing(t *testing.T) {
 		_, loads := solve(t, calendar, &census.Count)
 		return loads[0][0].UDP.Needed, loads[0][0].UDP.Dropped
 	}
-	// The burst, 25 steady fetches, 5.6 standard deviations of those, and a clump too small to be followed.
-	const want = 500 + 25 + 28 + 4
+	// The burst, 25 steady fetches, 5.6 times the root of those, and a clump too small to be followed.
+	const want = 500 + 25 + 128 + 4
 	if needed, dropped := run("100"); needed < want || needed > want+1 || dropped == 0 {
 		t.Errorf("needs %d and drops %d", needed, dropped)
 	}
-	if _, dropped := run("558"); dropped != 0 {
+	if _, dropped := run("658"); dropped != 0 {
 		t.Errorf("drops %d with the capacity that it needs", dropped)
 	}
 }

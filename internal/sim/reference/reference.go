@@ -36,7 +36,7 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 	if err != nil {
 		return nil, err
 	}
-	if outcome.Solution, err = overload.Solve(ctx, calendar, &outcome.Census); err != nil {
+	if outcome.Solution, err = overload.Solve(ctx, calendar, &outcome.Census, nil); err != nil {
 		return nil, err
 	}
 	outcome.Accounts, err = s.play(ctx, outcome.Shares, overload.NewServed(calendar, outcome.Shares, &outcome.Served))

@@ -45,11 +45,9 @@ func (r *Resolver) Demand() (d overload.Demand) {
 func (r *Resolver) describeFetches(d *overload.Demand) {
 	c, p := &r.cache, r.profile
 	d.Period, d.Jitter = int32(c.period), int32(c.jitter)
-	if gap := r.restarts.MeanGap; gap > 0 {
-		d.Restarts = every(gap)
-	}
+	d.Restarts = overload.Rate(r.restarts.Rate(int64(overload.PerSecond)))
 	for _, cycle := range r.restarts.Cycles {
-		d.Restarts += every(cycle.Every)
+		d.Cycle = min(cmp.Or(d.Cycle, cycle.Every), cycle.Every)
 	}
 	switch {
 	case c.byProbes && c.grace > 0:

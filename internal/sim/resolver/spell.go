@@ -51,6 +51,7 @@ type entry struct {
 	answer answer
 	// atRandom is set by an event whose second was drawn for this resolver alone.
 	atRandom bool
+	spread   spread
 }
 
 // A slip is how a fetch gets through that its first try does not settle. The zero value is one that it does.
@@ -75,6 +76,7 @@ func (r *Resolver) openEntry() {
 	e.counted = r.describe(&e.member, r.World, r.key, r.behaviour)
 	if e.counted {
 		e.demand = r.Demand()
+		e.spread.set(e.atRandom)
 		r.openSpell(0)
 	}
 	e.atRandom = false
@@ -96,13 +98,18 @@ func (r *Resolver) noteAnswer(kind Event, now int64, stage Stage) {
 // noteEvent follows an event, given the fetch timers before it.
 func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
 	e := &r.entry
-	if demand := r.Demand(); demand != e.demand {
+	demand := r.Demand()
+	demand.ByChance = e.demand.ByChance
+	if demand != e.demand {
 		r.tellDemand(now)
 		e.demand, e.since = demand, now
+		e.demand.ByChance = demand.Period == 0 && r.byChance(event, now)
 	}
 	if e.demand.Class != e.spell.Class || !r.keepsRhythm(event, now, before) {
 		r.tellSpell(now, event == Refetch && before[Probe].Due > now)
+		atRandom := r.followSpread(event, now, before)
 		r.openSpell(now)
+		e.spell.Opening.AtRandom = atRandom
 		r.Consulted.NewSpell = true
 	}
 	e.answer, e.atRandom = answer{}, false
@@ -178,7 +185,7 @@ func (r *Resolver) keepsRhythm(event Event, now int64, before *[Fetches]Fetch) b
 func (r *Resolver) openSpell(now int64) {
 	e, a := &r.entry, &r.entry.answer
 	e.spell = overload.Spell{
-		Span: keyset.Span{From: now}, Class: e.demand.Class, AtRandom: e.atRandom,
+		Span: keyset.Span{From: now}, Class: e.demand.Class,
 		Restart: r.Timers.Restart.Next, Restarts: &r.restarts,
 	}
 	if r.started == now {
@@ -192,6 +199,7 @@ func (r *Resolver) openSpell(now int64) {
 	}
 	for kind, f := range r.Timers.Fetch {
 		run, period, _ := r.rhythm(Event(kind))
+		e.spell.AtRandom[run] = e.spread.fit(Event(kind), period)
 		if expected := e.slips[kind]; period > 0 && f.Stage == Idle && f.Due != keyset.Never {
 			e.spell.Runs[run] = overload.Run{
 				Answer: r.answerOf(expected, true), First: f.Due + expected.took, Period: period + expected.took,

@@ -1,0 +1,72 @@
+package overload
+
+import (
+	"fmt"
+	"math"
+)
+
+// SolveAndCount solves a census, and checks between ticks that each class has lost and gained nobody.
+func SolveAndCount(calendar *Calendar, census *Count) (ticks, followed int, err error) {
+	s := newSolver(newSolverInput(calendar, census), true)
+	for ; s.now < calendar.End; ticks++ {
+		s.tick()
+		if ticks > 1000 && ticks%97 != 0 { // A loss would stay.
+			continue
+		}
+		found := s.everybody()
+		for _, c := range s.classes {
+			if math.Abs(found[c]-c.away) > 1e-6*(1+c.members+c.away) {
+				return 0, 0, fmt.Errorf("in second %d, %v of %+v are away, but %v are found", s.now, c.away, c.Class, found[c])
+			}
+			followed += int(bit(c.away >= 1))
+		}
+	}
+	return ticks, followed, nil
+}
+
+// everybody counts those who are in any place but the pool.
+func (s *solver) everybody() map[*class]float64 {
+	found := map[*class]float64{}
+	add := func(c *class, e errand, amount float64) {
+		if c.holds(e) {
+			found[c] += amount
+		}
+	}
+	for _, g := range s.allCohorts() {
+		add(g.class, g.errand, g.amount)
+	}
+	for _, c := range s.classes {
+		add(c, errand{stage: waited}, c.waiting)
+		add(c, errand{stage: reprobing}, c.probing+c.overdue)
+		for _, q := range c.queues {
+			for age := int64(1); age < int64(len(q.trying)) && s.now-age >= q.settled; age++ {
+				add(c, q.errand, *q.cell(s.now - age))
+			}
+		}
+	}
+	return found
+}
+
+func (s *solver) allCohorts() (all []*cohort) {
+	all = append(all, s.arriving...)
+	for _, g := range s.open {
+		if !g.closed {
+			all = append(all, g)
+		}
+	}
+	for _, e := range s.due.entries {
+		if !e.thing.inPool {
+			all = append(all, e.thing)
+		}
+	}
+	for _, home := range s.sites {
+		for _, r := range home.rings {
+			for _, in := range r.slots {
+				for i := range in.cohorts {
+					all = append(all, &in.cohorts[i])
+				}
+			}
+		}
+	}
+	return all
+}
