@@ -82,7 +82,7 @@ func ReportOf(ctx context.Context, s Service, run journal.Run) (report.Report, e
 }
 
 // computing reports whether a coordinator is leading a run and some worker can take work.
-// Settling a starved site is one long piece of work, which shows no progress until it ends.
+// Checking the load is one piece of work, which shows no progress until it ends.
 func computing(ctx context.Context, s Service) bool {
 	status, err := s.Status(ctx)
 	leads := func(n Node) bool { return n.Role == "coordinator" && n.Up && n.Leader }

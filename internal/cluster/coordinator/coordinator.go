@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
@@ -55,9 +56,11 @@ type Coordinator struct {
 	blobs    *blobs
 	jobs     *jobs.Cache
 	outcomes *outcomes
-	metrics  metrics
-	tasks    sync.WaitGroup // what Run has started
-	turns    sync.Map       // from a turn to a channel that closes when it is over
+	// checkpoints holds those of the rehearsals under way, whoever leads them.
+	checkpoints *memo.Memo[journal.Inputs, []byte]
+	metrics     metrics
+	tasks       sync.WaitGroup // what Run has started
+	turns       sync.Map       // from a turn to a channel that closes when it is over
 
 	mu       sync.Mutex // guards the rest
 	machine  *lead.Machine
@@ -80,18 +83,19 @@ func New(config Config) (*Coordinator, error) {
 	}
 	blobs := newBlobs(config.Journal)
 	c := &Coordinator{
-		config:   config,
-		node:     link.Node{Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol},
-		log:      log,
-		blobs:    blobs,
-		jobs:     jobs.NewCache(blobs),
-		outcomes: outcomes,
-		machine:  lead.New(config.Name, jobs.Model, len(config.Peers)),
-		pool:     dispatch.NewPool[*link.Answer](),
-		members:  map[dispatch.MemberID]*member{},
-		departed: map[string]departure{},
-		rounds:   map[dispatch.RoundID]*openRound{},
-		leading:  map[string]*ledRun{},
+		config:      config,
+		node:        link.Node{Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol},
+		log:         log,
+		blobs:       blobs,
+		jobs:        jobs.NewCache(blobs),
+		outcomes:    outcomes,
+		checkpoints: newCheckpoints(),
+		machine:     lead.New(config.Name, jobs.Model, len(config.Peers)),
+		pool:        dispatch.NewPool[*link.Answer](),
+		members:     map[dispatch.MemberID]*member{},
+		departed:    map[string]departure{},
+		rounds:      map[dispatch.RoundID]*openRound{},
+		leading:     map[string]*ledRun{},
 	}
 	c.machine.OnlyAwaited = config.Embedded
 	c.measure(config.Metrics)

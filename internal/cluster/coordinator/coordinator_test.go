@@ -271,6 +271,29 @@ func TestFinishedShardsOutliveACoordinator(t *testing.T) {
 	}
 }
 
+func TestASuccessorDoesNotCountOrSolveAgain(t *testing.T) {
+	inCluster(t, 2, 1, func(t *testing.T, c *cluster) {
+		stuck := c.impostor(jobs.Model)
+		c.awaitWorkers(2)
+		time.Sleep(time.Second / 4)
+		c.submitExample()
+		census := c.nextAssign(stuck)
+		stuck.Send(link.Message{Reply: &link.Reply{Ticket: census.Ticket, Failure: link.Failure(errors.New("not now"))}})
+		if c.nextAssign(stuck).Task.IsCensus() {
+			t.Fatal("the verdicts have not begun")
+		}
+		time.Sleep(time.Second / 4)
+		c.node("worker-0").stop()
+		c.node(c.run("run").Coordinator).stop()
+		stuck.Close()
+		c.startWorker("fresh")
+		c.finishExample()
+		if shards := c.metric("fresh", "worker_shards_total", "round"); shards != 4 {
+			t.Errorf("%d shards were computed after the loss, and the verdicts have 4", shards)
+		}
+	})
+}
+
 func TestRepeatedErrorStopsOnlyItsRun(t *testing.T) {
 	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
 		broken := c.impostor(jobs.Model)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -24,10 +26,15 @@ var errStillNeeded = errors.New("the run will go on")
 
 // ledRun is a run that this coordinator is computing.
 type ledRun struct {
-	inputs   journal.Inputs
-	abandon  context.CancelCauseFunc
-	progress float64
+	inputs  journal.Inputs
+	abandon context.CancelCauseFunc
+	// progress holds the bits of a float64. It is written by the one computation of the run.
+	progress atomic.Uint64
 }
+
+func (led *ledRun) fraction() float64 { return math.Float64frombits(led.progress.Load()) }
+
+func (led *ledRun) advance(to float64) { led.progress.Store(math.Float64bits(max(led.fraction(), to))) }
 
 // Progress returns how much of a run's computation is done, from 0 to 1, whichever coordinator leads it.
 // Asking shows that somebody is waiting for the run.
@@ -36,7 +43,7 @@ func (c *Coordinator) Progress(_ context.Context, run string) (progress float64,
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if led := c.leading[run]; led != nil {
-		return led.progress, nil
+		return led.fraction(), nil
 	}
 	for _, m := range c.members {
 		progress = max(progress, m.status.Progress[run])
@@ -125,6 +132,7 @@ func (c *Coordinator) seal(ctx context.Context, sealing journal.Sealing) (journa
 
 // distrust forgets the outcomes of a run that an alarm has stopped, or they would stop the next run too.
 func (c *Coordinator) distrust(run journal.Run) {
+	c.checkpoints.Forget(run.Inputs)
 	for _, phase := range run.Phases {
 		c.outcomes.discard(phase.Key)
 	}
@@ -153,7 +161,7 @@ func (c *Coordinator) startComputing(ctx context.Context, run lead.Computation) 
 	c.tasks.Go(func() {
 		defer abandon(nil)
 		defer context.AfterFunc(ctx, func() { abandon(errStillNeeded) })()
-		seals, err := c.seals(computing, run, func(progress float64) { led.progress = max(led.progress, progress) })
+		seals, err := c.seals(computing, run, led.advance)
 		if panicked, ok := errors.AsType[*parallel.Panic](err); ok {
 			c.log.Error("a run panicked", "run", run.Name, "error", err, "stack", string(panicked.Stack))
 		} else if err != nil && computing.Err() == nil {

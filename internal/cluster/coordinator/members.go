@@ -15,7 +15,7 @@ import (
 const (
 	// remembered is how long a worker that has gone is still listed, as down.
 	remembered = 10 * time.Minute
-	// A coordinator with more than crowd members lets its workers rest after restAfter ticks without a round.
+	// A coordinator with more than crowd workers lets its workers rest after restAfter ticks without a round.
 	crowd     = 32
 	restAfter = 40
 )
@@ -184,7 +184,7 @@ func (c *Coordinator) checkMembers(tick int, counts bool) {
 	maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return time.Since(d.at) > remembered })
 }
 
-func (c *Coordinator) crowded() bool { return len(c.members) > crowd }
+func (c *Coordinator) crowded() bool { return len(c.members)-len(c.config.Peers) > crowd }
 
 func (c *Coordinator) heartbeat(m *member) link.Message {
 	return link.Message{Rest: c.resting && !m.peer, Crowded: c.crowded()}

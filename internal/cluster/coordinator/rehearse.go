@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/base/memory"
@@ -21,7 +22,7 @@ const longRound = 100 * time.Millisecond
 
 // seals returns the outcome of every phase of a run's plan. It computes only those from
 // the first unknown key on. Of the run, only the Inputs are required.
-// It calls progress with the lock held.
+// It calls progress, one call at a time, with or without the lock.
 func (c *Coordinator) seals(ctx context.Context, run lead.Computation, progress func(float64)) (seals []journal.Seal, err error) {
 	leave, err := c.takeTurn(ctx, turn{run.Inputs, run.Priority})
 	if err != nil {
@@ -81,7 +82,7 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run lead.Co
 			c.release(run.Inputs, true)
 		}
 	}()
-	rehearsal := job.Rehearse(len(seals))
+	rehearsal := job.Resume(len(seals), c.checkpoint(run.Inputs))
 	if err := c.drive(ctx, run, rehearsal, progress); err != nil {
 		return nil, err
 	}
@@ -106,18 +107,28 @@ func (c *Coordinator) drive(ctx context.Context, run lead.Computation, rehearsal
 		// A sweep's blocks would evict those that people read. A back-out's branches are compared as soon as they are sealed.
 		Keep: !run.Background || run.Parent != "",
 	}
+	var spreading sync.WaitGroup
+	defer spreading.Wait() // A checkpoint must not follow the rehearsal's release.
+	meter := meter{tell: progress}
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-		before, after := rehearsal.Progress(0), rehearsal.Progress(1)
-		result, err := c.round(ctx, run.Name, order, task, func(share float64) { progress(before + (after-before)*share) })
+		began, part := time.Now(), verdictsPart
+		if task.IsCensus() {
+			part = censusPart
+		}
+		result, err := c.round(ctx, run.Name, order, task, meter.round(part))
 		if err != nil {
 			return err
 		}
 		order.Blobs = nil
-		began := time.Now()
-		if err := rehearsal.Accept(ctx, result); err != nil {
+		merged := time.Now()
+		if err := rehearsal.Accept(ctx, result, meter.solving(merged.Sub(began))); err != nil {
 			return err
 		}
-		c.log.Debug("accepted a round", "run", run.Name, "task", task.String(), "took", time.Since(began))
+		c.log.Debug("accepted a round", "run", run.Name, "task", task.String(), "took", time.Since(merged))
+		if task.IsCensus() && len(c.config.Peers) > 0 {
+			checkpoint := rehearsal.Checkpoint()
+			spreading.Go(func() { c.spread(run.Inputs, checkpoint) })
+		}
 	}
 	return nil
 }
@@ -139,6 +150,7 @@ func (c *Coordinator) round(ctx context.Context, run string, order link.Order, t
 	if err != nil {
 		return nil, err
 	}
+	progress(1)
 	shared := time.Now()
 	result, err := sum.Result()
 	level, took := slog.LevelDebug, time.Since(began)
@@ -152,6 +164,7 @@ func (c *Coordinator) round(ctx context.Context, run string, order link.Order, t
 
 // release frees the memory of a rehearsal, here or in the whole cluster.
 func (c *Coordinator) release(inputs journal.Inputs, everywhere bool) {
+	c.checkpoints.Forget(inputs)
 	c.tell(link.Message{Release: &inputs}, true, everywhere)
 }
 

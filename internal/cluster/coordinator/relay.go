@@ -86,7 +86,7 @@ func (c *Coordinator) status() *link.Status {
 		status.Threads = c.pool.Threads(true)
 	}
 	for name, led := range c.leading {
-		status.Progress[name] = led.progress
+		status.Progress[name] = led.fraction()
 	}
 	return status
 }
@@ -95,6 +95,8 @@ func (c *Coordinator) fromLeader(m link.Message) {
 	switch {
 	case m.Release != nil:
 		c.release(*m.Release, false)
+	case m.Checkpoint != nil:
+		c.keepCheckpoint(m.Checkpoint)
 	case m.Learn != nil:
 		c.outcomes.learn(m.Learn)
 	}

@@ -36,6 +36,14 @@ type Message struct {
 	Blob    *Blob
 	Release *journal.Inputs // their rehearsal is over, so its memory can go
 	Learn   []byte          // to a peer: a journal.Seal, as JSON, that it may reuse
+	// Checkpoint goes to a peer, which may have to take the rehearsal over.
+	Checkpoint *Checkpoint
+}
+
+// Checkpoint is an encoded engine.Checkpoint, which replaces any earlier one for its inputs.
+type Checkpoint struct {
+	Inputs journal.Inputs
+	Data   []byte
 }
 
 // Status opens every link. A peer repeats it as its heartbeat, and a worker when it changes.

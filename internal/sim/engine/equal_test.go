@@ -115,7 +115,7 @@ func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engin
 				t.Fatal(err)
 			}
 		}
-		if err := rehearsal.Accept(t.Context(), &total); err != nil {
+		if err := rehearsal.Accept(t.Context(), &total, nil); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -61,7 +61,7 @@ func (p *pool) rehearse(first int) ([]report.Phase, []engine.Cutoffs) {
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
 		var sent engine.Task
 		transmit(p.t, task, &sent)
-		if err := rehearsal.Accept(p.t.Context(), p.round(&sent)); err != nil {
+		if err := rehearsal.Accept(p.t.Context(), p.round(&sent), nil); err != nil {
 			p.t.Fatal(err)
 		}
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -15,9 +16,11 @@ type Rehearsal struct {
 	job        *Job
 	firstPhase int
 	next       *Task
-	cutoffs    []Cutoffs
-	solution   overload.Solution
-	verdicts   *Result
+	// solved is by candidate, and is shared with the retrials.
+	solved map[int]solution
+	// findings holds the solver's, and then those of the check.
+	findings []report.Unconfirmed
+	verdicts *Result
 	// phases holds the reports from firstPhase on, once there are verdicts.
 	phases []report.Phase
 
@@ -28,8 +31,23 @@ type Rehearsal struct {
 }
 
 // Rehearse starts on the phases from firstPhase to the plan's end.
-func (j *Job) Rehearse(firstPhase int) *Rehearsal {
-	return &Rehearsal{job: j, firstPhase: firstPhase, next: &Task{shards: j.Shards()}}
+func (j *Job) Rehearse(firstPhase int) *Rehearsal { return j.Resume(firstPhase, Checkpoint{}) }
+
+// Resume is Rehearse, but leaves out each census that a checkpoint of the same job has solved.
+func (j *Job) Resume(firstPhase int, from Checkpoint) *Rehearsal {
+	r := &Rehearsal{job: j, firstPhase: firstPhase, solved: map[int]solution{}}
+	maps.Copy(r.solved, from.byCandidate)
+	r.advance()
+	return r
+}
+
+// advance sets the next task: the verdicts if the load is solved, and otherwise the census.
+func (r *Rehearsal) advance() {
+	r.next = &Task{shards: r.job.Shards(), candidate: r.candidate}
+	if s, solved := r.solved[r.candidate]; solved {
+		r.next.cutoffs, r.next.firstPhase = s.Cutoffs, r.firstPhase
+		r.findings = slices.Clone(s.Unconfirmed)
+	}
 }
 
 // Next returns the next round's task, until the outcome is known.
@@ -40,47 +58,58 @@ func (r *Rehearsal) Next() (*Task, bool) {
 	return r.next, r.next != nil
 }
 
-// Progress returns a rough share of the work done, from 0 to 1, given the share of the next task. It never falls.
-func (r *Rehearsal) Progress(ofNext float64) float64 {
-	const census = 0.3
-	switch {
-	case r.next == nil:
-		return 1
-	case r.next.isCensus():
-		return census * ofNext
-	}
-	return census + (1-census)*ofNext
-}
-
 // Accept takes the merged result of the task that Next returned, and uses it up.
-func (r *Rehearsal) Accept(ctx context.Context, result *Result) error {
+// While it solves a census it tells solving, which may be nil, what share of the plan it has done.
+func (r *Rehearsal) Accept(ctx context.Context, result *Result, solving func(share float64)) error {
 	if len(r.retrials) > 0 {
-		return r.acceptRetrial(ctx, result)
+		return r.acceptRetrial(ctx, result, solving)
 	}
-	j := r.job
 	if whole := r.next.Shards(); whole.To > 0 && !slices.Equal(result.covered, []Range{whole}) {
 		return fmt.Errorf("the result covers positions %v, not %v", result.covered, whole)
 	}
-	if !r.next.isCensus() {
-		found, err := overload.Check(ctx, j.calendar, r.solution.Shares, &result.load)
-		if err != nil {
-			return err
-		}
-		r.solution.Unconfirmed = append(r.solution.Unconfirmed, found...)
-		r.verdicts, r.next = result, nil
-		r.judge()
-		r.planRetrials()
-		return nil
+	if r.next.IsCensus() {
+		return r.acceptCensus(ctx, result, solving)
 	}
-	var err error
-	if r.solution, err = overload.Solve(ctx, j.calendar, &result.load, nil); err != nil {
+	return r.acceptVerdicts(ctx, result)
+}
+
+func (r *Rehearsal) acceptCensus(ctx context.Context, result *Result, solving func(share float64)) error {
+	found, err := overload.Solve(ctx, r.job.calendar, &result.load, solving)
+	if err != nil {
 		return err
 	}
-	for _, phase := range j.root.Phases {
-		r.cutoffs = append(r.cutoffs, r.solution.Shares.Encode(phase.Span))
-	}
-	r.next = &Task{shards: j.Shards(), cutoffs: r.cutoffs, firstPhase: r.firstPhase, candidate: r.candidate}
+	phases := r.job.root.Phases
+	cutoffs := make([]Cutoffs, len(phases))
+	parallel.For(len(phases), func(i int) { cutoffs[i] = found.Shares.Encode(phases[i].Span) })
+	r.solved[r.candidate] = solution{cutoffs, found.Loads, found.Unconfirmed}
+	r.advance()
 	return nil
+}
+
+// acceptVerdicts checks the load while it completes the reports.
+func (r *Rehearsal) acceptVerdicts(ctx context.Context, result *Result) error {
+	r.verdicts = result
+	steps := []func() error{
+		func() error { return r.check(ctx) },
+		func() error { r.judge(); return nil },
+	}
+	if err := parallel.Try(len(steps), func(i int) error { return steps[i]() }); err != nil {
+		return err
+	}
+	r.next = nil
+	r.planRetrials()
+	return nil
+}
+
+// check holds what was served to the cut-offs that the verdicts were computed under.
+func (r *Rehearsal) check(ctx context.Context) error {
+	shares, err := overload.Decode(r.job.root.Timeline, r.next.cutoffs...)
+	if err != nil {
+		return err
+	}
+	found, err := overload.Check(ctx, r.job.calendar, shares, &r.verdicts.load)
+	r.findings = append(r.findings, found...)
+	return err
 }
 
 // judge turns the verdicts into reports, whose load has yet to be confirmed.
@@ -93,7 +122,7 @@ func (r *Rehearsal) judge() {
 			hashes[shard] = r.verdicts.hashes[shard][k]
 		}
 		r.phases[k] = j.frames[r.firstPhase+k].Complete(r.verdicts.tallies[k], j.roster.Groups())
-		r.phases[k].Digest, r.phases[k].Sites = Digest(hashes), r.solution.Loads[r.firstPhase+k]
+		r.phases[k].Digest, r.phases[k].Sites = Digest(hashes), r.solved[r.candidate].Loads[r.firstPhase+k]
 	})
 }
 
@@ -108,7 +137,7 @@ func (r *Rehearsal) confirmed(findings []report.Unconfirmed) []report.Phase {
 
 // Outcome returns the report and the cut-offs of each phase from the first. Next must have returned false.
 func (r *Rehearsal) Outcome() (phases []report.Phase, cutoffs []Cutoffs) {
-	return r.confirmed(r.solution.Unconfirmed), r.cutoffs[r.firstPhase:]
+	return r.confirmed(r.findings), r.solved[r.candidate].Cutoffs[r.firstPhase:]
 }
 
 // Run computes a whole rehearsal in this process.
@@ -119,7 +148,7 @@ func (j *Job) Run(ctx context.Context, options Options) ([]report.Phase, []Cutof
 		if err != nil {
 			return nil, nil, err
 		}
-		if err := rehearsal.Accept(ctx, result); err != nil {
+		if err := rehearsal.Accept(ctx, result, nil); err != nil {
 			return nil, nil, err
 		}
 	}

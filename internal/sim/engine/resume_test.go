@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
@@ -54,6 +56,32 @@ func TestStartingAtALaterPhaseGivesTheSameReports(t *testing.T) {
 	})
 }
 
+func TestResumingFromACheckpointGivesTheSameReportsWithoutACensus(t *testing.T) {
+	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
+		job := newJob(t, p, pop, seed)
+		finish := func(r *engine.Rehearsal) (outcome string, censuses int) {
+			for task, more := r.Next(); more; task, more = r.Next() {
+				result := must.Have(job.Compute(t.Context(), task, task.Shards(), engine.Options{}))
+				if err := r.Accept(t.Context(), result, nil); err != nil {
+					t.Fatal(err)
+				}
+				if task.IsCensus() {
+					censuses++
+				}
+			}
+			phases, cutoffs := r.Outcome()
+			return string(must.Have(json.Marshal([]any{phases, cutoffs}))), censuses
+		}
+		first := job.Rehearse(0)
+		want, _ := finish(first)
+		var sent engine.Checkpoint
+		transmit(t, first.Checkpoint(), &sent)
+		if got, censuses := finish(job.Resume(0, sent)); got != want || censuses > 0 {
+			t.Errorf("after %d censuses (-first +resumed):\n%s", censuses, cmp.Diff(want, got))
+		}
+	})
+}
+
 // A phase's key lets another plan reuse its result, so nothing outside the key may reach the result.
 func TestEqualKeysMeanEqualResults(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
@@ -95,7 +123,7 @@ func TestEachShardCountsOnce(t *testing.T) {
 	if err := firstShard().Merge(firstShard()); !errors.Is(err, engine.ErrOverlap) {
 		t.Errorf("merging a shard twice gave %v", err)
 	}
-	if err := rehearsal.Accept(t.Context(), firstShard()); job.Shards() < 2 || err == nil {
+	if err := rehearsal.Accept(t.Context(), firstShard(), nil); job.Shards() < 2 || err == nil {
 		t.Errorf("one shard of %d was accepted as the whole", job.Shards())
 	}
 }

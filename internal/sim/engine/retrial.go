@@ -18,7 +18,7 @@ func (r *Rehearsal) planRetrials() {
 	}
 	var candidates []int
 	for _, phase := range r.confirmed(r.ownFindings()) {
-		for _, u := range r.solution.Unconfirmed {
+		for _, u := range r.findings {
 			if u.Kind == report.OtherCandidate && isGoAt(phase, u) {
 				candidates = append(candidates, u.Candidate-1)
 			}
@@ -26,20 +26,20 @@ func (r *Rehearsal) planRetrials() {
 	}
 	slices.Sort(candidates)
 	for _, candidate := range slices.Compact(candidates) {
-		retrial := r.job.Rehearse(r.firstPhase)
-		retrial.candidate, retrial.next.candidate = candidate, candidate
+		retrial := &Rehearsal{job: r.job, firstPhase: r.firstPhase, solved: r.solved, candidate: candidate}
+		retrial.advance()
 		r.retrials = append(r.retrials, retrial)
 	}
 }
 
 // acceptRetrial takes a result of the first retrial. Once that is over, it drops the findings that it has cleared.
-func (r *Rehearsal) acceptRetrial(ctx context.Context, result *Result) error {
+func (r *Rehearsal) acceptRetrial(ctx context.Context, result *Result, solving func(share float64)) error {
 	retrial := r.retrials[0]
-	if err := retrial.Accept(ctx, result); err != nil || retrial.next != nil {
+	if err := retrial.Accept(ctx, result, solving); err != nil || retrial.next != nil {
 		return err
 	}
 	for _, phase := range retrial.confirmed(retrial.ownFindings()) {
-		r.solution.Unconfirmed = slices.DeleteFunc(r.solution.Unconfirmed, func(u report.Unconfirmed) bool {
+		r.findings = slices.DeleteFunc(r.findings, func(u report.Unconfirmed) bool {
 			return u.Candidate == retrial.candidate+1 && isGoAt(phase, u)
 		})
 	}
@@ -49,7 +49,7 @@ func (r *Rehearsal) acceptRetrial(ctx context.Context, result *Result) error {
 
 // ownFindings returns those about the load that the rehearsal was solved for.
 func (r *Rehearsal) ownFindings() []report.Unconfirmed {
-	return slices.DeleteFunc(slices.Clone(r.solution.Unconfirmed), func(u report.Unconfirmed) bool {
+	return slices.DeleteFunc(slices.Clone(r.findings), func(u report.Unconfirmed) bool {
 		return u.Kind == report.OtherCandidate
 	})
 }

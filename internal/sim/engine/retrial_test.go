@@ -48,7 +48,7 @@ groups:
 				t.Fatal(err)
 			}
 			result := must.Have(job.Compute(t.Context(), &sent, sent.Shards(), options))
-			if err := rehearsal.Accept(t.Context(), result); err != nil {
+			if err := rehearsal.Accept(t.Context(), result, nil); err != nil {
 				t.Fatal(err)
 			}
 			rounds++

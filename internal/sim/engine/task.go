@@ -29,11 +29,12 @@ type Task struct {
 // Shards returns the positions for which the task must be computed.
 func (t *Task) Shards() Range { return Range{To: t.shards} }
 
-func (t *Task) isCensus() bool { return len(t.cutoffs) == 0 }
+// IsCensus reports whether the round counts the load, rather than computing verdicts.
+func (t *Task) IsCensus() bool { return len(t.cutoffs) == 0 }
 
 // String names the round, for logs.
 func (t *Task) String() string {
-	if t.isCensus() {
+	if t.IsCensus() {
 		return "census"
 	}
 	return "verdicts"

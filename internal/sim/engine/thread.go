@@ -27,7 +27,7 @@ func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scen
 	}
 	t.player = fastforward.Player{Scene: scene, Interrupted: func() error { return options.pause(ctx) }}
 	t.result = Result{hashes: map[int][][32]byte{}}
-	if task.isCensus() {
+	if task.IsCensus() {
 		t.player.Counter = overload.NewCensus(j.calendar, &t.result.load)
 		return t
 	}
@@ -43,7 +43,7 @@ func (t *thread) take(index int) error {
 	if err != nil {
 		return err
 	}
-	if t.task.isCensus() {
+	if t.task.IsCensus() {
 		return t.count(shard)
 	}
 	if err := t.fill(shard, t.job.Phases(), t.tally(shard)); err != nil {

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"errors"
+
+	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
+)
+
+// The workers hold the results of a rehearsal's rounds for whoever leads it next. What only the
+// leader has is what it has solved, so it sends that to every peer, to be kept until the rehearsal ends.
+
+// maxCheckpoints has room for all that ten coordinators lead at once.
+const maxCheckpoints = 512
+
+func newCheckpoints() *memo.Memo[journal.Inputs, []byte] {
+	return memo.NewShared[journal.Inputs](maxCheckpoints, memo.Bytes[[]byte])
+}
+
+// spread keeps a checkpoint here and on the peers. Without it, a successor only takes longer.
+func (c *Coordinator) spread(inputs journal.Inputs, checkpoint engine.Checkpoint) {
+	data, err := checkpoint.MarshalBinary()
+	if err != nil {
+		c.log.Warn("cannot encode a checkpoint", "error", err)
+		return
+	}
+	news := &link.Checkpoint{Inputs: inputs, Data: data}
+	c.keepCheckpoint(news)
+	c.tell(link.Message{Checkpoint: news}, false, true)
+}
+
+func (c *Coordinator) keepCheckpoint(news *link.Checkpoint) {
+	c.checkpoints.Forget(news.Inputs)
+	c.checkpoints.Put(news.Inputs, news.Data)
+}
+
+// checkpoint returns the latest for some inputs, or an empty one.
+func (c *Coordinator) checkpoint(inputs journal.Inputs) (checkpoint engine.Checkpoint) {
+	data, err := c.checkpoints.Get(inputs, func() ([]byte, error) { return nil, errors.New("there is none") })
+	if err != nil || checkpoint.UnmarshalBinary(data) != nil {
+		return engine.Checkpoint{}
+	}
+	return checkpoint
+}

@@ -1,0 +1,34 @@
+package coordinator
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestThePaceOfProgressTellsWhatIsLeftWhileSolving(t *testing.T) {
+	const census, verdicts, steps = time.Second, 4 * time.Second, 100
+	for _, solver := range []time.Duration{10 * time.Second, 10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			var shown float64
+			m := meter{tell: func(fraction float64) { shown = fraction }}
+			m.round(censusPart)(1)
+			solved, step := m.solving(census), solver/steps
+			for i := 1; i <= steps; i++ {
+				before := shown
+				time.Sleep(step)
+				solved(float64(i) / steps)
+				got, want := step.Seconds()*(1-shown)/(shown-before), (solver - time.Duration(i)*step + verdicts).Seconds()
+				if math.Abs(got/want-1) > 0.01 {
+					t.Fatalf("at %d%% of %v, the pace says that %.1f s are left, not %.1f", i, solver, got, want)
+				}
+			}
+			before := shown
+			m.round(verdictsPart)(1)
+			if shown <= before || shown >= 1 {
+				t.Errorf("the verdicts took it from %v to %v", before, shown)
+			}
+		})
+	}
+}
