@@ -62,3 +62,12 @@ func (r Run) DecidedAt() string {
 	}
 	return " at " + r.Phases[phase].Step
 }
+
+// RecordsSuffix ends the name of a background run whose records somebody is about to read.
+const RecordsSuffix = "-records"
+
+// KeepsRecords reports whether workers should keep a run's verdict blocks, which they can always compute again.
+// A sweep's would evict those that people read. A back-out's branches are compared as soon as they are sealed.
+func (r Run) KeepsRecords() bool {
+	return !r.Background || r.Parent != "" || strings.HasSuffix(r.Name, RecordsSuffix)
+}

@@ -196,7 +196,7 @@ func TestBlocksSurviveDamageAndTheirWorkers(t *testing.T) {
 	})
 }
 
-func TestOnlyABranchKeepsItsBlocksInTheBackground(t *testing.T) {
+func TestOnlyRunsThatWillBeReadKeepTheirBlocksInTheBackground(t *testing.T) {
 	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
 		p, resolvers := parsePlan(t, servicetest.Plan), must(population.Parse("population.yaml", []byte(fourShards)))(t)
 		must(c.service.Rehearse(c.ctx, service.RehearseRequest{
@@ -211,6 +211,14 @@ func TestOnlyABranchKeepsItsBlocksInTheBackground(t *testing.T) {
 		}))(t)
 		if rebuilt := c.readBlocks(c.finish("branch")); rebuilt != 0 {
 			t.Errorf("rebuilt %d blocks of a branch", rebuilt)
+		}
+		const trial = "trial" + journal.RecordsSuffix
+		must(c.service.Rehearse(c.ctx, service.RehearseRequest{
+			Run: trial, Plan: must(json.Marshal(p))(t), Population: must(service.Upload(c.ctx, c.service, resolvers))(t),
+			Seed: 1, Background: true,
+		}))(t)
+		if rebuilt := c.readBlocks(c.finish(trial)); rebuilt != 0 {
+			t.Errorf("rebuilt %d blocks of a trial that asked for its records", rebuilt)
 		}
 	})
 }

@@ -104,8 +104,7 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run lead.Co
 func (c *Coordinator) drive(ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, progress func(float64)) error {
 	order := link.Order{
 		Inputs: run.Inputs, Priority: run.Priority, Blobs: c.blobs.small(ctx, run.Plan, run.Population),
-		// A sweep's blocks would evict those that people read. A back-out's branches are compared as soon as they are sealed.
-		Keep: !run.Background || run.Parent != "",
+		Keep: run.KeepsRecords(),
 	}
 	var spreading sync.WaitGroup
 	defer spreading.Wait() // A checkpoint must not follow the rehearsal's release.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
@@ -33,12 +34,25 @@ func NewScratch(purpose string) *Scratch {
 
 // Rehearse takes a population whose chunks the journal holds through a whole plan.
 func (s *Scratch) Rehearse(ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64) (report.Report, error) {
+	return s.rehearse(ctx, p, m, seed, "")
+}
+
+// RehearseAndKeep is Rehearse for a caller who will read the run's records, which then need not be computed twice.
+func (s *Scratch) RehearseAndKeep(
+	ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64,
+) (report.Report, error) {
+	return s.rehearse(ctx, p, m, seed, journal.RecordsSuffix)
+}
+
+func (s *Scratch) rehearse(
+	ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64, suffix string,
+) (report.Report, error) {
 	document, err := json.Marshal(p)
 	if err != nil {
 		return report.Report{}, err
 	}
 	return complete(ctx, s.Service, service.RehearseRequest{
-		Run: fmt.Sprint(s.Name, "-", s.rehearsals.Add(1)), Sweep: s.Name, Background: true,
+		Run: fmt.Sprint(s.Name, "-", s.rehearsals.Add(1), suffix), Sweep: s.Name, Background: true,
 		Plan: document, Population: m.Encode(), Seed: seed,
 	})
 }
