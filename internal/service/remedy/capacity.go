@@ -100,7 +100,7 @@ func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
 			floors[l] = max(floors[l], pick(l, phase.Sites[l.site].UDP, phase.Sites[l.site].TCP).Needed)
 		}
 	}
-	ample, err := s.try(ctx, t.withPlan(s.withCapacity(t.plan, floors)))
+	ample, err := s.examine(ctx, t.withPlan(s.withCapacity(t.plan, floors)))
 	return cmp.Or(ample, t), err
 }
 

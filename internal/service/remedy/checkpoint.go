@@ -27,9 +27,10 @@ func (s *search) afterCheckpoint(ctx context.Context) (ok bool, err error) {
 	if step.At <= 0 || step.At >= p.End || !s.allows(&p) {
 		return false, nil
 	}
-	s.plan, s.past, s.closest = &p, s.past+1, nil
+	s.plan, s.past = &p, s.past+1
+	s.closest, s.lesson = nil, nil
 	s.holdTo(nil)
-	s.begin("adding a checkpoint", s.to)
-	s.base, err = s.try(ctx, change{plan: s.plan})
+	s.begin("adding a checkpoint", 0)
+	s.base, err = s.examine(ctx, change{plan: s.plan})
 	return err == nil, err
 }

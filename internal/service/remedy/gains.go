@@ -53,7 +53,7 @@ func (g *gains) fetch(ctx context.Context, key seedPhase) (pair phasePair, err e
 }
 
 func (g *gains) fetchOf(ctx context.Context, t *trial, key seedPhase) (*records.Run, *records.Phase, error) {
-	r, err := g.rehearse(ctx, t.plan, t.manifest, key.seed)
+	r, err := g.rehearseBy(ctx, g.scratch.RehearseAndKeep, t.plan, t.manifest, key.seed)
 	if err != nil {
 		return nil, nil, err
 	}

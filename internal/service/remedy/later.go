@@ -147,7 +147,7 @@ func (s *search) shortestMove(ctx context.Context, from *trial, m move, least, t
 		if !s.keepsRules(p, through) {
 			return false, ctx.Err()
 		}
-		t, err := s.tryDates(ctx, from.withPlan(p), through)
+		t, err := s.tryDates(ctx, from, p, through)
 		if t.goThrough(through) {
 			found = t
 		}

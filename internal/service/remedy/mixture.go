@@ -13,7 +13,7 @@ import (
 // ample capacity, every owner mending, and then other dates. Then it takes back the owners and
 // the capacity that are not needed.
 func (s *search) mixture(ctx context.Context, from *trial) (*trial, error) {
-	t, err := s.try(ctx, from.withPlan(s.keepingRules(from.plan)))
+	t, err := s.examine(ctx, from.withPlan(s.keepingRules(from.plan)))
 	if err != nil || t == nil || t.breaksRules() {
 		return nil, err
 	}
@@ -23,7 +23,8 @@ func (s *search) mixture(ctx context.Context, from *trial) (*trial, error) {
 		}
 	}
 	for _, redate := range []func(context.Context, *trial) (*trial, error){s.smallerResponse, s.earliestDelay} {
-		if t.isGo() || t == from { // From the run itself, both have been tried.
+		// From the run itself, both have been tried. And no screen can tell which dates would meet a bar.
+		if t.isGo() || t == from || s.shortOfBarAlone(t) {
 			break
 		}
 		found, err := redate(ctx, t)
@@ -41,7 +42,7 @@ func (s *search) mixture(ctx context.Context, from *trial) (*trial, error) {
 
 func (s *search) trim(ctx context.Context, best *trial) (*trial, error) {
 	s.left = s.allowance
-	unmended, err := s.try(ctx, change{plan: best.plan})
+	unmended, err := s.examine(ctx, change{plan: best.plan})
 	if err != nil {
 		return nil, err
 	}

@@ -21,9 +21,12 @@ func (s *search) mendEveryone(ctx context.Context, from *trial) (*trial, error) 
 		if err != nil {
 			return nil, err
 		}
-		next, err := s.try(ctx, change{from.plan, slices.Sorted(maps.Keys(tasks)), tasks})
+		next, err := s.examine(ctx, change{from.plan, slices.Sorted(maps.Keys(tasks)), tasks})
 		if err != nil || next == nil || next == all {
 			return all, err
+		}
+		if s.shortOfBarAlone(all) && 2*shortfall(next.Report) > shortfall(all.Report) {
+			return next, nil // Each round finds less to mend than the one before.
 		}
 		all = next
 	}
@@ -160,7 +163,7 @@ func (s *search) dropOwners(ctx context.Context, best *trial, demands []*demand)
 
 // withoutIdleOwners leaves out of a trial that is not a go the owners whose mending brings it no closer.
 func (s *search) withoutIdleOwners(ctx context.Context, t *trial) (*trial, error) {
-	unmended, err := s.try(ctx, change{plan: t.plan})
+	unmended, err := s.examine(ctx, change{plan: t.plan})
 	if err != nil || unmended == nil || unmended == t {
 		return t, err
 	}

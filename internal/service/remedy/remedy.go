@@ -65,21 +65,6 @@ const (
 	Wait Lever = "checkpoint"
 )
 
-// A lever's search returns a go that builds on a trial, or nil if it finds none.
-type lever struct {
-	name   Lever
-	doing  string
-	search func(s *search, ctx context.Context, from *trial) (*trial, error)
-}
-
-var levers = []lever{
-	{Owners, "mending owners", (*search).fewestOwners},
-	{Later, "trying later dates", (*search).earliestDelay},
-	{Capacity, "adding capacity", (*search).leastCapacity},
-	{Response, "avoiding large responses", (*search).smallerResponse},
-	{Mixture, "mixing remedies", (*search).mixture},
-}
-
 // Query says what to find besides the options.
 type Query struct {
 	// Letters asks for a letter to each owner that an option has mend its resolvers.
@@ -93,7 +78,7 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 		return nil, err
 	}
 	s.begin("rehearsing the plan as it is", 0)
-	if s.base, err = s.try(ctx, change{plan: s.plan}); err != nil {
+	if s.base, err = s.examine(ctx, change{plan: s.plan}); err != nil {
 		return nil, err
 	}
 	result := &Result{
@@ -123,7 +108,7 @@ func (s *search) findOptions(ctx context.Context, result *Result, query Query) e
 	if err := s.findScreen(ctx, screenSize); err != nil {
 		return err
 	}
-	err := s.pullLevers(ctx, levers, result, query)
+	err := s.pullLevers(ctx, result, query)
 	if err != nil || len(result.Options) > 0 || !s.run.Actual || s.closest.blocked() != s.run.Saved {
 		return err
 	}
@@ -132,16 +117,16 @@ func (s *search) findOptions(ctx context.Context, result *Result, query Query) e
 	}
 	result.NotEnough = []Lever{}
 	if s.base.isGo() {
-		return s.pullLevers(ctx, []lever{{Wait, s.doing, (*search).mixture}}, result, query)
+		return s.pullTogether(ctx, []lever{{Wait, s.progress.doing, (*search).mixture}}, result, query)
 	}
-	return s.pullLevers(ctx, levers, result, query)
+	return s.pullLevers(ctx, result, query)
 }
 
 // findWhatIsLeft says what came closest, and what is not known.
 func (s *search) findWhatIsLeft(ctx context.Context, result *Result) (err error) {
 	open := s.base
 	if len(result.Options) == 0 && s.closest.key != s.base.key {
-		s.begin("trimming the closest", 1)
+		s.begin("trimming the closest", 0)
 		closest, err := s.withoutIdleOwners(ctx, s.closest)
 		if err != nil {
 			return err
@@ -172,39 +157,3 @@ func (s *search) describeClosest(ctx context.Context, t *trial) (*Option, error)
 	return o, err
 }
 
-func (s *search) pullLevers(ctx context.Context, levers []lever, result *Result, query Query) error {
-	for i, l := range levers {
-		if l.name == Mixture && len(result.Options) > 0 {
-			break
-		}
-		s.begin(l.doing, float64(i+1)/float64(len(levers)))
-		before := s.scratch.Rehearsals()
-		found, err := s.beyondLuck(ctx, l)
-		if err != nil {
-			return err
-		}
-		var option *Option
-		if found != nil && !result.offers(found) {
-			if option, err = s.offer(ctx, found, query); err != nil {
-				return err
-			}
-		}
-		if option != nil {
-			result.Options = append(result.Options, option)
-			option.Lever, option.Folder = l.name, fmt.Sprint(len(result.Options))
-		} else if found == nil && s.scratch.Rehearsals() > before {
-			result.NotEnough = append(result.NotEnough, l.name)
-		}
-	}
-	return nil
-}
-
-// offers reports whether two levers have come to the same change.
-func (r *Result) offers(t *trial) bool {
-	for _, option := range r.Options {
-		if option.trial.key == t.key {
-			return true
-		}
-	}
-	return false
-}

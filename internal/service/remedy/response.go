@@ -23,7 +23,7 @@ func (s *search) smallerResponse(ctx context.Context, from *trial) (*trial, erro
 			return nil, nil
 		}
 		for _, m := range s.movesToSmallerResponse(ctx, t.plan, e) {
-			found, err := s.tryDates(ctx, t.withPlan(m.of(t.plan)), e.next)
+			found, err := s.tryDates(ctx, t, m.of(t.plan), e.next)
 			if err != nil {
 				return nil, err
 			} else if !found.goThrough(e.next) {

@@ -16,7 +16,7 @@ func TestAPartOfThePopulationRulesOutOnlyDatesThatMissByFar(t *testing.T) {
 	}
 	for days, want := range map[int]string{5: "screened out", 31: "no-go", 34: "go"} {
 		got := "screened out"
-		if tried := must.Have(s.tryDates(t.Context(), change{plan: delayOf(s.plan, 1, days).of(s.plan)}, 3)); tried != nil {
+		if tried := must.Have(s.tryDates(t.Context(), s.base, delayOf(s.plan, 1, days).of(s.plan), 3)); tried != nil {
 			got = string(tried.Decision)
 		}
 		if got != want {

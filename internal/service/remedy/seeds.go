@@ -24,6 +24,8 @@ const (
 	mostRounds, mostDearRounds = 10, 4
 	// In the first ownRounds it may ask more of the run's own seed.
 	ownRounds = 2
+	// It asks for so much more than is lacking, since a search gains more with the seeds that it sees than with others.
+	extraPercent = 50
 )
 
 // A bar is a seed with which a change must be a go, and the users that each phase must then have to spare.
@@ -78,13 +80,13 @@ func (l luck) lacking(phase int) int64 {
 // higherBars returns the ways to ask more of a trial's successor, the cheapest first. There is none if it is safe.
 func (l luck) higherBars(t *trial, ownToo, othersToo bool) (bars []bar) {
 	worst := l.worst()
-	if own := l.cushion(t.own); own != nil && ownToo {
+	if own := l.cushion(t.own, extraPercent); own != nil && ownToo {
 		bars = append(bars, bar{t.own.Seed, own})
 	}
 	if !othersToo {
 		return bars
 	}
-	if cushion := l.cushion(worst); cushion != nil {
+	if cushion := l.cushion(worst, extraPercent); cushion != nil {
 		bars = append(bars, bar{worst.Seed, cushion})
 	}
 	if worst.Decision != report.Go {
@@ -94,14 +96,14 @@ func (l luck) higherBars(t *trial, ownToo, othersToo bool) (bars []bar) {
 }
 
 // cushion returns the margins that one seed would need for all to be safe from chance, or nil if they are.
-// It asks for half as much again as is lacking, since a search gains more with the seeds that it sees than with others.
-func (l luck) cushion(r report.Report) (cushion []int64) {
+// It asks for some percent more than is lacking.
+func (l luck) cushion(r report.Report, extra int64) (cushion []int64) {
 	for i, phase := range r.Phases {
 		if users := l.lacking(i); users > 0 && phase.Limit != nil {
 			if cushion == nil {
 				cushion = make([]int64, len(r.Phases))
 			}
-			cushion[i] = min(room(phase)+users+users/2, phase.Limit.Allowed())
+			cushion[i] = min(room(phase)+users+users*extra/100, phase.Limit.Allowed())
 		}
 	}
 	return cushion
@@ -139,9 +141,9 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 // seed cannot show that much, the worst of the others must too.
 func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err error) {
 	defer s.holdTo(nil)
-	found, err := s.pull(ctx, l)
+	found, err := s.pullFirst(ctx, l)
 	for round := 0; found != nil && err == nil; round++ {
-		s.scratch.Show(s.to, "trying other seeds")
+		s.show(1, "trying other seeds")
 		others, failure := s.trySeeds(ctx, found, false)
 		if failure != nil {
 			return nil, failure
@@ -153,11 +155,27 @@ func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err erro
 		if round == mostRounds || s.dear() && round == mostDearRounds {
 			break
 		}
+		if cushion := others.cushion(found.own, 0); cushion != nil && s.bars == nil {
+			s.lesson = &bar{s.run.Seed, cushion}
+		}
 		// Each other seed makes every later trial cost another rehearsal, so a dear search keeps them as a last resort.
 		higher := others.higherBars(found, round < ownRounds, !s.dear() || l.name == Mixture)
 		found, err = s.pullHarder(ctx, l, found, higher)
 	}
 	return best, err
+}
+
+// pullFirst is a lever's first pull. Where rehearsals are dear, it begins with the margin that an earlier
+// lever has shown to be needed, and does not pay for a choice that other seeds would only undo.
+func (s *search) pullFirst(ctx context.Context, l lever) (*trial, error) {
+	if s.dear() && s.lesson != nil {
+		s.holdTo([]bar{*s.lesson})
+		if found, err := s.pull(ctx, l); found != nil || err != nil {
+			return found, err
+		}
+		s.holdTo(nil)
+	}
+	return s.pull(ctx, l)
 }
 
 // pullHarder returns a lever's answer to the first of some bars that it can meet by another change, or nil.
@@ -176,11 +194,17 @@ func (s *search) pullHarder(ctx context.Context, l lever, last *trial, higher []
 // pull has a lever search from the run as it is, with a new allowance.
 func (s *search) pull(ctx context.Context, l lever) (*trial, error) {
 	s.left, s.cutShort = s.allowance, false
-	from, err := s.try(ctx, change{plan: s.plan})
+	from, err := s.examine(ctx, change{plan: s.plan})
 	if err != nil || from == nil {
 		return nil, err
 	}
 	return l.search(s, ctx, from)
+}
+
+// shortOfBarAlone reports whether rehearsals are dear, and a trial is a go that only lacks a margin for other seeds.
+// Long shots are then not worth their cost.
+func (s *search) shortOfBarAlone(t *trial) bool {
+	return s.dear() && t.own.Decision == report.Go && !t.isGo()
 }
 
 // holdTo judges every change anew. What has been rehearsed is not rehearsed again.

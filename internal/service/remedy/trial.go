@@ -6,9 +6,10 @@ import (
 	"crypto/sha256"
 	"math"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service/records"
@@ -27,7 +28,7 @@ const (
 	mostRehearsals    = 150
 )
 
-// A search is the state of one call to Find.
+// A search is the state of one call to Find, or of one lever in it: see fork.
 type search struct {
 	scratch *sweep.Scratch
 	run     journal.Run
@@ -46,16 +47,18 @@ type search struct {
 	bars          []bar
 	trials        map[inputs]*trial
 	base, closest *trial
-	// reports holds a report.Report for each rehearsal so far.
-	reports sync.Map
+	// reports holds that of each rehearsal so far, by whichever lever.
+	reports *memo.Memo[rehearsal, report.Report]
+	// paid marks the changes that have been counted against an allowance, or screened.
+	paid map[inputs]bool
+	// lesson is the margin that the run's own seed would have needed, for a lever's first answer to be safe from chance.
+	lesson *bar
 
 	// The lever in use may spend allowance rehearsals, and has left of them.
 	allowance, left int
-	// from and to are its part of the progress bar.
-	from, to float64
-	doing    string
 	// cutShort is set once it has asked for more.
 	cutShort bool
+	progress progress
 }
 
 func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*search, error) {
@@ -64,6 +67,8 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 		return nil, err
 	}
 	s := &search{scratch: scratch, run: run, plan: job.Plan(), planned: job.Plan(), trials: map[inputs]*trial{}}
+	s.reports, s.paid = memo.New[rehearsal, report.Report](math.MaxInt32), map[inputs]bool{}
+	s.progress.whole = new(atomic.Int64)
 	if s.plan.Limits == nil {
 		return nil, fault.BadInputf("the plan of run %s has no limits, so nothing can make it a go", run.Name).
 			WithFix("add some, such as limits: {users_failing: 0.5%%}, and rehearse it again")
@@ -90,9 +95,10 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 // dear reports whether the population is so large that a search can afford only the fewest rehearsals.
 func (s *search) dear() bool { return s.allowance == fewestRehearsals }
 
-// begin gives a search a new allowance.
-func (s *search) begin(doing string, to float64) {
-	s.doing, s.from, s.to, s.left, s.cutShort = doing, s.to, to, s.allowance, false
+// begin gives a search a new allowance, and a share of the progress bar.
+func (s *search) begin(doing string, share float64) {
+	s.left, s.cutShort = s.allowance, false
+	s.progress = progress{whole: s.progress.whole, doing: doing, share: share}
 }
 
 // present is the moment before which the plan may not change.
@@ -137,6 +143,18 @@ type trial struct {
 
 // try judges a change, once only. It returns nil if the change is not allowed or the allowance is spent.
 func (s *search) try(ctx context.Context, c change) (*trial, error) {
+	return s.tryBy(ctx, s.scratch.Rehearse, c)
+}
+
+// examine is try for a change whose records will be read.
+func (s *search) examine(ctx context.Context, c change) (*trial, error) {
+	return s.tryBy(ctx, s.scratch.RehearseAndKeep, c)
+}
+
+// A rehearser is one of the ways in which a sweep.Scratch rehearses.
+type rehearser func(context.Context, *plan.Plan, *population.Manifest, uint64) (report.Report, error)
+
+func (s *search) tryBy(ctx context.Context, by rehearser, c change) (*trial, error) {
 	if !s.allows(c.plan) {
 		return nil, nil
 	}
@@ -148,32 +166,39 @@ func (s *search) try(ctx context.Context, c change) (*trial, error) {
 	if known := s.trials[t.key]; known != nil {
 		return known, nil
 	}
-	if _, known := s.reports.Load(rehearsal{t.key, s.run.Seed}); !known {
+	if !s.paid[t.key] {
 		if s.left == 0 {
 			s.cutShort = true
 			return nil, nil
 		}
-		s.scratch.Show(s.to-(s.to-s.from)*float64(s.left)/float64(s.allowance), s.doing)
+		s.show(1-float64(s.left)/float64(s.allowance), s.progress.doing)
+		s.paid[t.key] = true
 		s.left--
 	}
-	if err := s.judge(ctx, t); err != nil {
+	if err := s.judge(ctx, by, t); err != nil {
 		return nil, err
 	}
 	s.trials[t.key] = t
-	if s.bars == nil && (s.closest == nil || shortfall(t.own) < shortfall(s.closest.own)) {
-		s.closest = t
+	if s.bars == nil {
+		s.noteClosest(t)
 	}
 	return t, nil
 }
 
+func (s *search) noteClosest(t *trial) {
+	if s.closest == nil || shortfall(t.own) < shortfall(s.closest.own) {
+		s.closest = t
+	}
+}
+
 // judge fills in a trial's reports.
-func (s *search) judge(ctx context.Context, t *trial) (err error) {
-	if t.own, err = s.rehearse(ctx, t.plan, t.manifest, s.run.Seed); err != nil {
+func (s *search) judge(ctx context.Context, by rehearser, t *trial) (err error) {
+	if t.own, err = s.rehearseBy(ctx, by, t.plan, t.manifest, s.run.Seed); err != nil {
 		return err
 	}
 	t.Report = t.own
 	for _, b := range slices.Backward(s.bars) {
-		other, err := s.rehearse(ctx, t.plan, t.manifest, b.seed)
+		other, err := s.rehearseBy(ctx, by, t.plan, t.manifest, b.seed)
 		if err != nil {
 			return err
 		}
@@ -192,20 +217,22 @@ type rehearsal struct {
 
 // rehearse is safe for concurrent use, and does each rehearsal once.
 func (s *search) rehearse(ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64) (report.Report, error) {
-	key := rehearsal{inputs{p.Hash(), m.Hash()}, seed}
-	if known, ok := s.reports.Load(key); ok {
-		return known.(report.Report), nil
-	}
-	r, err := s.scratch.Rehearse(ctx, p, m, seed)
-	if err != nil {
-		return r, err
-	}
-	for i, phase := range r.Phases {
-		r.Phases[i].Limit = cmp.Or(phase.Stressed, phase.Limit) // Where there are two, the harder one decides.
-	}
-	r = ahead(r, s.past)
-	s.reports.Store(key, r)
-	return r, nil
+	return s.rehearseBy(ctx, s.scratch.Rehearse, p, m, seed)
+}
+
+func (s *search) rehearseBy(
+	ctx context.Context, by rehearser, p *plan.Plan, m *population.Manifest, seed uint64,
+) (report.Report, error) {
+	return s.reports.Get(rehearsal{inputs{p.Hash(), m.Hash()}, seed}, func() (report.Report, error) {
+		r, err := by(ctx, p, m, seed)
+		if err != nil {
+			return r, err
+		}
+		for i, phase := range r.Phases {
+			r.Phases[i].Limit = cmp.Or(phase.Stressed, phase.Limit) // Where there are two, the harder one decides.
+		}
+		return ahead(r, s.past), nil
+	})
 }
 
 // ahead returns a report as the gate sees it. The phases that are past keep their places, but decide nothing.
