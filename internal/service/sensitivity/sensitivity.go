@@ -130,7 +130,7 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 
 func (s *study) trySeeds(ctx context.Context) error {
 	s.Seeds = make([]Seed, s.query.Seeds)
-	err := s.each(ctx, 0, len(s.Seeds), "trying other seeds", func(ctx context.Context, i int) error {
+	err := s.each(ctx, stage{0, "trying other seeds", inFlight}, len(s.Seeds), func(ctx context.Context, i int) error {
 		r, err := s.scratch.Rehearse(ctx, s.plan, s.manifest, s.seed+uint64(i))
 		if s.Seeds[i] = (Seed{r.Seed, read(r)}); i == 0 {
 			s.base = r
@@ -153,7 +153,7 @@ func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error 
 	for _, a := range assumptions {
 		s.Effects = append(s.Effects, &Effect{Name: a.Path, Value: a.Value, assumption: a})
 	}
-	err := s.each(ctx, 2, 2*len(assumptions), "varying assumptions", func(ctx context.Context, i int) error {
+	err := s.each(ctx, stage{2, "varying assumptions", inFlight}, 2*len(assumptions), func(ctx context.Context, i int) error {
 		e, side := s.Effects[i/2], i%2
 		value := e.assumption.Scaled(s.factors()[side])
 		r, err := s.rehearseWith(ctx, e.assumption, value)

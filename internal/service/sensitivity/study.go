@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service/analysis"
 	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
@@ -38,6 +39,8 @@ type study struct {
 	manifest *population.Manifest
 	seed     uint64
 	base     report.Report
+	// cutoffs are those of base, once a screen needs them.
+	cutoffs []engine.Cutoffs
 }
 
 func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (s *study, err error) {
@@ -52,15 +55,22 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 
 func (s *study) factors() [2]float64 { return [2]float64{1 / s.Factor, s.Factor} }
 
-// each calls do for 0 to n-1, a few at once, and shows that as the progress of one stage.
-func (s *study) each(ctx context.Context, stage, n int, doing string, do func(context.Context, int) error) error {
+// A stage is one part of the progress bar, and how many of its pieces are under way at once.
+type stage struct {
+	number int
+	doing  string
+	atOnce int
+}
+
+// each calls do for 0 to n-1, and shows that as the progress of a stage.
+func (s *study) each(ctx context.Context, at stage, n int, do func(context.Context, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(inFlight)
+	group.SetLimit(at.atOnce)
 	var done atomic.Int64
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		group.Go(func() error {
 			err := do(ctx, i)
-			s.scratch.Show((float64(stage)+float64(done.Add(1))/float64(n))/stages, doing)
+			s.scratch.Show((float64(at.number)+float64(done.Add(1))/float64(n))/stages, at.doing)
 			return err
 		})
 	}
@@ -99,17 +109,13 @@ func (s *study) assumptions() (ofMends, ofGroups []sweep.Assumption, err error) 
 
 // rehearseWith rehearses the whole population with another value for one of its assumptions.
 func (s *study) rehearseWith(ctx context.Context, a sweep.Assumption, value string) (report.Report, error) {
-	return s.rehearseIn(ctx, part{s.plan, s.manifest, 1, s.base}, a, value)
-}
-
-func (s *study) rehearseIn(ctx context.Context, p part, a sweep.Assumption, value string) (report.Report, error) {
 	if value == a.Value {
-		return p.base, nil
+		return s.base, nil
 	}
-	m, err := s.with(p.manifest, a, value)
+	m, err := s.with(s.manifest, a, value)
 	var r report.Report
 	if err == nil {
-		r, err = s.scratch.Rehearse(ctx, p.plan, m, s.seed)
+		r, err = s.scratch.Rehearse(ctx, s.plan, m, s.seed)
 	}
 	if err != nil {
 		return r, fmt.Errorf("with %s=%s: %w", a.Path, value, err)

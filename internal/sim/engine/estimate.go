@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+
+	"halvard.example/rollcall/report"
+)
+
+// Estimate judges the job's resolvers against the cut-offs of another rehearsal of its plan, as if nothing that they
+// do could change the load. That takes one pass on one thread, with no count of load and no blocks.
+//
+// The reports have no digests and no sites. They may guide a search, but decide nothing.
+func (j *Job) Estimate(ctx context.Context, cutoffs []Cutoffs) ([]report.Phase, error) {
+	if len(cutoffs) != j.Phases() {
+		return nil, fmt.Errorf("there are cut-offs for %d of %d phases", len(cutoffs), j.Phases())
+	}
+	scene, err := j.scene(cutoffs)
+	if err != nil {
+		return nil, err
+	}
+	t := j.newThread(ctx, &Task{cutoffs: cutoffs}, scene, Options{})
+	t.player.Counter = nil
+	for index := range j.Shards() {
+		shard, err := j.roster.Shard(index)
+		if err == nil {
+			err = t.fill(shard, j.Phases(), t.tally(shard))
+		}
+		if err != nil {
+			return nil, err
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	phases := make([]report.Phase, j.Phases())
+	for i, frame := range j.frames {
+		phases[i] = frame.Complete(t.result.tallies[i], j.roster.Groups())
+	}
+	return phases, nil
+}

@@ -1,0 +1,30 @@
+package engine_test
+
+import (
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+)
+
+func TestAnEstimateFromTheJobsOwnCutoffsIsExact(t *testing.T) {
+	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
+		want, cutoffs, err := newJob(t, p, pop, seed).Run(t.Context(), engine.Options{Threads: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := newJob(t, p, pop, seed).Estimate(t.Context(), cutoffs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ofLoad := cmpopts.IgnoreFields(report.Phase{}, "Digest", "Sites", "Decision", "Unconfirmed", "Stressed")
+		if diff := cmp.Diff(want, got, ofLoad); diff != "" {
+			t.Error(diff)
+		}
+	})
+}
