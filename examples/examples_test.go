@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
@@ -50,6 +51,17 @@ func expect(t *testing.T, what string, got, least, most int64) {
 	t.Helper()
 	if got < least || got > most {
 		t.Errorf("%s: got %d, want %d to %d", what, got, least, most)
+	}
+}
+
+func TestHalvardWithLimitsIsOtherwiseTheSamePlan(t *testing.T) {
+	limited := must.Have(plan.Read("halvard/plan-with-limits.yaml"))
+	if limited.Limits == nil {
+		t.Fatal("it has no limits")
+	}
+	limited.Limits = nil
+	if limited.Hash() != must.Have(plan.Read("halvard/plan.yaml")).Hash() {
+		t.Error("the two plans have drifted apart")
 	}
 }
 

@@ -28,8 +28,14 @@ At first an amendment that left a phase no-go was forgotten, so padding that fel
 without a mark. Only a rehearsal of the exempt change alone on the older inputs could tell whether the `go` needs both. Instead
 the phase stays noted until it is a `go`. That costs a needless reason when the earlier amendment did not help.
 
-One gap remains. An amendment made while every phase is a `go` turns nothing, even if it makes room for bad news that comes with it
-or after it. Reports show it only if it loosens the limits or drops resolvers.
+An amendment made while every phase is a `go` turns nothing, but added users make room for bad news that comes later. Marking
+every addition would cry wolf at each new office, and a threshold would let padding just under it through. So each sealed `go`
+notes the fewest users with which it would stand, and an amendment that raised the users is a turn once some `go` needs more
+than there were before. That figure comes from the rule with the least margin and from the worst minute, and counts the
+newcomers' own failures too. Other hopeful changes made while all is a `go` still leave no mark, except installs that are still to come.
+
+Evidence from the future cannot be refused by the clock, because drills record a whole rollover in advance. The gate instead
+compares the evidence with the date of the step, and asks the clock only if the step itself is not ahead of it.
 
 `--seal` stays optional. Requiring it would break every runbook written from the released manual, and a script would only
 copy it from the report. What it was to guard against, an amendment that nobody noticed, now closes the gate by itself.

@@ -15,14 +15,19 @@ type Seed struct {
 	Step   string `json:"step"`
 	Margin *int64 `json:"margin,omitempty"`
 	Reason string `json:"reason"`
+	// Forecast is the decision of the phases that a real rollover has yet to begin.
+	Forecast Decision `json:"forecast,omitempty"`
 }
 
-// SeedOf sums up the phases of one seed. There must be at least one.
-func SeedOf(seed uint64, run string, phases []Phase) Seed {
-	decisive := Decisive(phases)
+// SeedOf sums up the phases of one seed, of which at least one has begun, and its forecast.
+func SeedOf(seed uint64, run string, phases, forecast []Phase) Seed {
+	decisive := Decisive(slices.Concat(phases, forecast))
 	s := Seed{Seed: seed, Run: run, Decision: decisive.Decision, Step: decisive.Step, Reason: decisive.Reason()}
 	if decisive.Limit != nil {
 		s.Margin = new(decisive.Limit.Margin)
+	}
+	if len(forecast) > 0 {
+		s.Forecast = Decisive(forecast).Decision
 	}
 	return s
 }
@@ -46,4 +51,18 @@ func (r Report) SeedsReason() string {
 	worst := r.WorstSeed()
 	return fmt.Sprintf("It is a go on %d of %d seeds, and seed %d is the worst. %s",
 		len(gone), len(r.Seeds), worst.Seed, worst.Reason)
+}
+
+// SeedsForecast returns the worst forecast on any of the Seeds, and says on how many it is a go.
+func (r Report) SeedsForecast() (worst Decision, reason string) {
+	worst = Go
+	gone, blame := 0, ""
+	for _, s := range r.Seeds {
+		if s.Forecast == Go {
+			gone++
+		} else if worst.Worse(s.Forecast) != worst {
+			worst, blame = s.Forecast, fmt.Sprintf(" Run %s shows why not on seed %d.", s.Run, s.Seed)
+		}
+	}
+	return worst, fmt.Sprintf("The steps to come are a go on %d of %d seeds.%s", gone, len(r.Seeds), blame)
 }

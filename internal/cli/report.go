@@ -18,7 +18,8 @@ func (a *app) reportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "report RUN",
 		Short: "Show who fails in each phase, and why",
-		Long:  "Show who fails in each phase, and why. On a cluster it also works while the run is being computed.",
+		Long: `Show a run's decision, why, and how many fail in each phase. --phase shows one phase in full.
+On a cluster it also works while the run is being computed.`,
 		Example: `  rollcall report first
   rollcall report first --phase switch
   rollcall report first --html first.html`,
@@ -66,6 +67,7 @@ func (a *app) printReport(ctx context.Context, svc service.Service, run journal.
 func (a *app) drawReport(s *screen, run journal.Run, result report.Report, detailed bool) {
 	reportView{screen: s, Report: result, detailed: detailed, unfinished: run.Saved+1 < len(run.Phases)}.draw()
 	if next := run.Saved + 1; !detailed && run.Seal != "" && run.NeedsReason() != "" {
+		s.line()
 		s.textf("The next step, %s, is irreversible. It needs --reason, because %s.",
 			run.Phases[next].Step, run.NeedsReason())
 	}
@@ -73,10 +75,10 @@ func (a *app) drawReport(s *screen, run journal.Run, result report.Report, detai
 		s.heading("Stopped")
 		s.textf("  %s", result.Stopped)
 	}
-	a.suggest(s, afterReport(run, result)...)
+	a.suggest(s, afterReport(run, result, detailed)...)
 }
 
-func afterReport(run journal.Run, result report.Report) []suggestion {
+func afterReport(run journal.Run, result report.Report, detailed bool) []suggestion {
 	var next []suggestion
 	if len(result.Seeds) > 0 && result.WorstSeed().Run != run.Name && result.Decision != report.Go {
 		seed := result.WorstSeed()
@@ -93,10 +95,12 @@ func afterReport(run journal.Run, result report.Report) []suggestion {
 		}
 		next = append(next, owners)
 	}
-	if failing && len(result.Phases) > 1 {
-		next = append(next, try("that phase in full", "report", run.Name, "--phase", worst.Step))
+	if !failing {
+		worst = report.Decisive(slices.Concat(result.Phases, result.Forecast))
 	}
-	if failing {
+	if !detailed {
+		next = append(next, try("causes, groups and load", "report", run.Name, "--phase", worst.Step))
+	} else if failing {
 		next = append(next, try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails"))
 	}
 	return append(next, nextStep(run, result))

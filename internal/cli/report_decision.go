@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -15,12 +14,11 @@ func (v reportView) decision() {
 	title := "Decision"
 	if v.detailed {
 		title += " for " + v.Phases[0].Step
-	} else if v.unfinished {
+	} else if v.unfinished && (len(v.Seeds) == 0 || len(v.Forecast) == 0) {
 		title += " so far"
 	}
 	if len(v.Seeds) > 0 && !v.detailed {
-		v.line(strong(title+": "), decisionCell(v.Decision))
-		v.textf("  %s", v.SeedsReason())
+		v.seeds(title)
 	} else {
 		v.ruling(title, report.Decisive(v.Phases))
 		if len(v.Forecast) > 0 {
@@ -40,6 +38,17 @@ func (v reportView) decision() {
 	v.line()
 }
 
+// seeds gives the worst decision on any seed, which includes the forecast, and then the forecast alone.
+func (v reportView) seeds(title string) {
+	v.line(strong(title+": "), decisionCell(v.Decision))
+	v.textf("  %s", v.SeedsReason())
+	if len(v.Forecast) > 0 {
+		worst, reason := v.SeedsForecast()
+		v.line(strong("Forecast: "), decisionCell(worst))
+		v.textf("  %s", reason)
+	}
+}
+
 func (v reportView) ruling(title string, decisive report.Phase) {
 	v.line(strong(title+": "), decisionCell(decisive.Decision))
 	v.textf("  %s", decisive.Reason())
@@ -56,31 +65,26 @@ func (v reportView) forecast() {
 	}
 }
 
-// limits shows, in users, what decided each phase that has a decision to explain.
-func (v reportView) limits() {
-	var rows [][]any
-	for _, p := range slices.Concat(v.Phases, v.Forecast) {
-		if l := p.Limit; l != nil && (v.detailed || p.Decision != report.Go) {
-			if len(p.CheckErrors) > 0 && l.Margin >= 0 {
-				rows = append(rows, []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", "", decisionCell(p.Decision)})
-				continue
-			} else if p.Unconfirmed != nil && l.Margin >= 0 {
-				at := display.Time(p.Unconfirmed.At)
-				rows = append(rows, []any{p.Step, "load not confirmed", at, "", "", "", decisionCell(p.Decision)})
-				continue
-			}
-			rows = append(rows, []any{
-				p.Step, string(l.Rule), display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.Allowed(),
-				decisionCell(p.Decision),
-			})
-		}
+// limits shows, in users, what decided a phase.
+func (v reportView) limits(p report.Phase) {
+	l := p.Limit
+	if l == nil {
+		return
 	}
-	if len(rows) > 0 {
-		v.heading("Users against the plan's limits")
-		v.table([]string{"step", "rule", "from", ">failing at once", ">unknown", ">allowed", "decision"}, rows)
+	row := []any{p.Step, string(l.Rule), display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.Allowed()}
+	switch {
+	case l.Margin < 0:
+	case len(p.CheckErrors) > 0:
+		row = []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", ""}
+	case p.Unconfirmed != nil:
+		row = []any{p.Step, "load not confirmed", display.Time(p.Unconfirmed.At), "", "", ""}
 	}
-	if p := v.Phases[0]; v.detailed && p.Limit != nil && p.Limit.WorstUsers > 0 {
-		v.textf("  The worst minute is from %s, with %s failing.", display.Time(p.Limit.WorstAt), display.Plural(p.Limit.WorstUsers, "user"))
+	v.heading("Users against the plan's limits")
+	v.table([]string{"step", "rule", "from", ">failing at once", ">unknown", ">allowed", "decision"},
+		[][]any{append(row, decisionCell(p.Decision))})
+	if l.WorstUsers > 0 {
+		v.textf("  The worst minute is from %s, with %s failing.",
+			display.Time(l.WorstAt), display.Plural(l.WorstUsers, "user"))
 	}
 }
 

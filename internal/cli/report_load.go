@@ -11,54 +11,27 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-func (v reportView) responses() {
-	var rows [][]any
-	var largest int
-	for _, p := range v.Phases {
-		largest = max(largest, p.ResponseBytes)
-		if p.ResponseBytes > check.CommonBuffer || p.FellBackToTCP > 0 {
-			rows = append(rows, []any{p.Step, p.ResponseBytes, p.FellBackToTCP, failedOnSize(p.Causes)})
-		}
-	}
-	if largest == 0 {
+func (v reportView) responses(p report.Phase) {
+	if p.ResponseBytes == 0 {
 		return
 	}
 	v.heading("Response size")
-	if len(rows) == 0 {
+	if p.ResponseBytes <= check.CommonBuffer && p.FellBackToTCP == 0 {
 		v.textf("  At most %s bytes, which fits the common buffer of %s.",
-			display.Count(largest), display.Count(check.CommonBuffer))
+			display.Count(p.ResponseBytes), display.Count(check.CommonBuffer))
 		return
 	}
-	v.table([]string{"step", ">largest, in bytes", ">fell back to TCP", ">failed on size"}, rows)
+	v.table([]string{"step", ">largest, in bytes", ">fell back to TCP", ">failed on size"},
+		[][]any{{p.Step, p.ResponseBytes, p.FellBackToTCP, failedOnSize(p.Causes)}})
 }
 
 func failedOnSize(causes map[string]int64) int64 {
 	return causes[verdict.ResponseTooLarge.String()] + causes[verdict.FragmentsLost.String()]
 }
 
-// phasesWithLoad returns the phases whose load is worth its room. Where no site has a capacity, only the highest peak is.
-func (v reportView) phasesWithLoad() []report.Phase {
-	if v.detailed {
-		return v.Phases
-	}
-	phases := slices.DeleteFunc(slices.Clone(v.Phases), func(p report.Phase) bool { return !underStrain(p) })
-	limited := func(site report.Site) bool { return site.UDP.Capacity != nil || site.TCP.Capacity != nil }
-	if len(phases) == 0 || slices.ContainsFunc(phases[0].Sites, limited) {
-		return phases
-	}
-	return []report.Phase{slices.MaxFunc(phases, func(a, b report.Phase) int { return byPeak(busiestSite(a), busiestSite(b)) })}
-}
-
 func busiestSite(phase report.Phase) report.Site { return slices.MaxFunc(phase.Sites, byPeak) }
 
 func byPeak(a, b report.Site) int { return cmp.Compare(a.UDP.Peak+a.TCP.Peak, b.UDP.Peak+b.TCP.Peak) }
-
-// underStrain reports whether a phase has a storm or an overloaded site.
-func underStrain(phase report.Phase) bool {
-	return slices.ContainsFunc(phase.Sites, func(site report.Site) bool {
-		return len(site.UDP.Bursts)+len(site.TCP.Bursts) > 0 || site.UDP.SaturatedSeconds+site.TCP.SaturatedSeconds > 0
-	})
-}
 
 func (v reportView) load(phase report.Phase) {
 	if len(phase.Sites) == 0 || !phase.Complete {
@@ -148,18 +121,11 @@ func (v reportView) bursts(site report.Site) {
 	var rows [][]any
 	var others report.Bursts
 	add := func(transport string, load report.Load) {
-		highest := slices.SortedStableFunc(slices.Values(load.Bursts), func(a, b report.Burst) int {
-			return cmp.Compare(b.Peak, a.Peak)
-		})
-		shown := top(v, highest, burstsInOverview)
-		for _, b := range shown {
+		for _, b := range load.Bursts {
 			rows = append(rows, []any{
 				b.From.Format(time.DateTime), transport, display.Duration(b.Seconds), b.Peak, peakTime(b.Peak, b.PeakAt),
 				alarming(b.Dropped, bad),
 			})
-		}
-		for _, b := range highest[len(shown):] {
-			others.AddOne(b)
 		}
 		others.Add(load.MoreBursts)
 	}
@@ -207,7 +173,7 @@ func (v reportView) strainedGroups(phase report.Phase) {
 		return cmp.Or(cmp.Compare(b.Causes[overload], a.Causes[overload]), cmp.Compare(b.FellBackToTCP, a.FellBackToTCP))
 	})
 	var rows [][]any
-	for _, g := range top(v, groups, groupsInOverview) {
+	for _, g := range groups {
 		mean, longest := "", ""
 		if failed := g.Causes[overload]; failed > 0 {
 			mean, longest = display.Duration(g.Durations[overload].Seconds/failed), display.Duration(g.Durations[overload].Longest)

@@ -11,15 +11,7 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// How much the overview of a whole run shows. The view of one phase shows everything.
-const (
-	causesInOverview   = 3
-	remediesInOverview = 5
-	groupsInOverview   = 4
-	burstsInOverview   = 3
-)
-
-// A reportView draws some of a report's phases.
+// A reportView draws a whole run on one screen, or one phase in full.
 type reportView struct {
 	*screen
 	report.Report
@@ -34,28 +26,20 @@ func (v reportView) draw() {
 		display.Plural(v.Resolvers, "resolver"), display.Plural(v.Users, "user"), v.Seed))
 	v.decision()
 	v.counts(v.Phases)
-	v.headline()
 	v.forecast()
-	v.limits()
+	v.headline()
 	v.unconfirmed()
-	v.failures()
-	v.risks()
-	if v.detailed {
-		v.details(v.Phases[0])
+	if !v.detailed {
+		return
 	}
-	v.remedies()
-	v.responses()
-	for _, phase := range v.phasesWithLoad() {
-		v.load(phase)
-	}
-}
-
-// top returns as many of the items as the view has room for.
-func top[T any](v reportView, items []T, inOverview int) []T {
-	if v.detailed {
-		return items
-	}
-	return display.First(items, inOverview)
+	phase := v.Phases[0]
+	v.limits(phase)
+	v.failures(phase)
+	v.risks(phase)
+	v.details(phase)
+	v.remedies(phase)
+	v.responses(phase)
+	v.load(phase)
 }
 
 // listCounts writes "lost-state 1,200, late-start 40".
@@ -80,6 +64,8 @@ func (v reportView) headline() {
 		v.textf("The worst step is %s, with %s newly failing.", worst.Step, display.Plural(worst.NewlyFailing, "resolver"))
 		v.textf("Failures in that phase reach %s (%s), and the main cause is %s.", display.Plural(worst.UsersFailing, "user"),
 			display.Percent(worst.UsersFailing, v.Users), worst.CausesByUsers()[0])
+	case !failing && len(v.Forecast) > 0:
+		v.textf("No resolver is known to fail so far.")
 	case !failing:
 		v.textf("No resolver is known to fail.")
 	}
@@ -101,27 +87,13 @@ func alarming(n int64, tint func(string) tinted) any {
 	return tint(display.Count(n))
 }
 
-func (v reportView) failures() {
+func (v reportView) failures(p report.Phase) {
 	var rows [][]any
-	for _, p := range v.Phases {
-		lead := []any{p.Step, p.NewlyFailing, p.FailingAtEnd}
-		causes := p.CausesByUsers()
-		shown := causes
-		if len(causes) > causesInOverview+1 {
-			shown = top(v, causes, causesInOverview)
-		}
-		for _, cause := range shown {
-			rows = append(rows, append(lead, cause, p.Causes[cause], p.UsersByCause[cause],
-				display.Duration(p.Durations[cause].Seconds/p.Causes[cause]), p.MainGroup(cause)))
-			lead = []any{"", "", ""}
-		}
-		if rest := causes[len(shown):]; len(rest) > 0 {
-			var resolvers, users int64
-			for _, cause := range rest {
-				resolvers, users = resolvers+p.Causes[cause], users+p.UsersByCause[cause]
-			}
-			rows = append(rows, append(lead, faint(display.Plural(len(rest), "other cause")), resolvers, users, "", ""))
-		}
+	lead := []any{p.Step, p.NewlyFailing, p.FailingAtEnd}
+	for _, cause := range p.CausesByUsers() {
+		rows = append(rows, append(lead, cause, p.Causes[cause], p.UsersByCause[cause],
+			display.Duration(p.Durations[cause].Seconds/p.Causes[cause]), p.MainGroup(cause)))
+		lead = []any{"", "", ""}
 	}
 	if len(rows) > 0 {
 		v.heading("Who fails, and why")
@@ -129,16 +101,11 @@ func (v reportView) failures() {
 	}
 }
 
-func (v reportView) risks() {
-	var rows [][]any
-	for _, p := range v.Phases {
-		if p.AtRisk > 0 {
-			rows = append(rows, []any{p.Step, p.AtRisk, p.UsersAtRisk, listCounts(p.Risks)})
-		}
-	}
-	if len(rows) > 0 {
+func (v reportView) risks(p report.Phase) {
+	if p.AtRisk > 0 {
 		v.heading("At risk: validating now, but without the next signing key")
-		v.table([]string{"at the end of", ">resolvers", ">users", "why"}, rows)
+		v.table([]string{"at the end of", ">resolvers", ">users", "why"},
+			[][]any{{p.Step, p.AtRisk, p.UsersAtRisk, listCounts(p.Risks)}})
 	}
 }
 
@@ -159,18 +126,16 @@ func (v reportView) details(p report.Phase) {
 	}
 }
 
-// remedies explains the causes that leave resolvers at risk or hurt the most users in any phase.
-func (v reportView) remedies() {
+// remedies explains the causes that hurt users or leave resolvers at risk, the weightiest first.
+func (v reportView) remedies(p report.Phase) {
 	weight := map[string]int64{}
-	for _, p := range v.Phases {
-		for cause := range p.Causes {
-			weight[cause] = max(weight[cause], p.UsersByCause[cause])
-		}
-		for cause, resolvers := range p.Risks {
-			weight[cause] = max(weight[cause], resolvers)
-		}
+	for cause := range p.Causes {
+		weight[cause] = p.UsersByCause[cause]
 	}
-	drawRemedies(v.screen, top(v, report.Ranked(weight), remediesInOverview))
+	for cause, resolvers := range p.Risks {
+		weight[cause] = max(weight[cause], resolvers)
+	}
+	drawRemedies(v.screen, report.Ranked(weight))
 }
 
 func drawRemedies(s *screen, causes []string) {

@@ -26,9 +26,7 @@ func (v *view) Headlines() []*headline {
 	case v.Plan.Limits == nil:
 		return []*headline{v.withoutLimits()}
 	case len(v.Report.Seeds) > 0:
-		h := headlineOf("decision", report.Phase{Step: v.Report.WorstSeed().Step, Decision: v.Report.Decision})
-		h.Reason = v.Report.SeedsReason()
-		return []*headline{h}
+		return v.seedHeadlines()
 	}
 	present := headlineOf("decision", report.Decisive(v.Report.Phases))
 	if present.decision == report.Go && v.Run.Saved < len(v.Plan.Steps) {
@@ -43,6 +41,19 @@ func (v *view) Headlines() []*headline {
 		return []*headline{outlook, present}
 	}
 	return []*headline{present, outlook}
+}
+
+// seedHeadlines give the worst decision on any seed, which includes the forecast, and then the forecast alone.
+func (v *view) seedHeadlines() []*headline {
+	whole := headlineOf("decision", report.Phase{Step: v.Report.WorstSeed().Step, Decision: v.Report.Decision})
+	whole.Reason = v.Report.SeedsReason()
+	if len(v.Report.Forecast) == 0 {
+		return []*headline{whole}
+	}
+	worst, reason := v.Report.SeedsForecast()
+	return []*headline{whole, {
+		ID: "forecast", Class: decisionBadge(worst).Class, Title: "Forecast: " + string(worst), Reason: reason,
+	}}
 }
 
 func headlineOf(id string, deciding report.Phase) *headline {

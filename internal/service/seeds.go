@@ -47,7 +47,8 @@ func (l *Local) seedsOf(ctx context.Context, run journal.Run, own []report.Phase
 	if len(run.Seeds) == 0 {
 		return nil, nil
 	}
-	seeds := []report.Seed{report.SeedOf(run.Seed, run.Name, own)}
+	begun := run.Saved + 1
+	seeds := []report.Seed{report.SeedOf(run.Seed, run.Name, own[:begun], own[begun:])}
 	for _, s := range run.Seeds {
 		phases := make([]report.Phase, len(own))
 		for i, phase := range s.Phases[:len(own)] {
@@ -60,7 +61,7 @@ func (l *Local) seedsOf(ctx context.Context, run journal.Run, own []report.Phase
 				return nil, err
 			}
 		}
-		seeds = append(seeds, report.SeedOf(s.Seed, s.Run, phases))
+		seeds = append(seeds, report.SeedOf(s.Seed, s.Run, phases[:begun], phases[begun:]))
 	}
 	return seeds, nil
 }

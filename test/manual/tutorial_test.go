@@ -11,14 +11,21 @@ import (
 	"github.com/google/go-cmp/cmp"
 )
 
-var update = flag.Bool("update", false, "rewrite the output shown in docs/tutorial.md")
+var update = flag.Bool("update", false, "rewrite the output shown in docs/tutorial.md and docs/journal.md")
 
-// TestTutorialPrintsWhatItShows runs the tutorial's console blocks in a copy of its example.
+func TestTutorialPrintsWhatItShows(t *testing.T) { checkTranscript(t, "docs/tutorial.md", "walk") }
+
+func TestTutorialOfTheRecordPrintsWhatItShows(t *testing.T) {
+	checkTranscript(t, "docs/journal.md", "record")
+}
+
+// checkTranscript runs a page's console blocks in a copy of its example.
 // An output that ends in a line of "..." is compared, and rewritten, only as far as it is shown.
-func TestTutorialPrintsWhatItShows(t *testing.T) {
+func checkTranscript(t *testing.T, name, example string) {
+	t.Helper()
 	t.Parallel()
-	p, dir := readPage(t, "docs/tutorial.md"), t.TempDir()
-	if err := os.CopyFS(dir, os.DirFS(repository+"/examples/walk")); err != nil {
+	p, dir := readPage(t, name), t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(repository+"/examples/"+example)); err != nil {
 		t.Fatal(err)
 	}
 	shown, status := strings.Join(p.parts, fence), 0
@@ -44,7 +51,8 @@ func TestTutorialPrintsWhatItShows(t *testing.T) {
 			t.Fatal(err)
 		}
 	} else if diff := cmp.Diff(shown, printed); diff != "" {
-		t.Errorf("the tutorial is out of date; run go test ./test/manual -run Tutorial -update, and read its prose again\n%s", diff)
+		t.Errorf("%s is out of date; run go test ./test/manual -run Tutorial -update, and read its prose again\n%s",
+			name, diff)
 	}
 }
 
