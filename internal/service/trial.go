@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/journal"
@@ -28,23 +29,26 @@ func (l *Local) TryStep(ctx context.Context, request StepRequest) (Trial, error)
 	request.PerformedAt, request.RequestID = request.PerformedAt.Truncate(time.Second).UTC(), ""
 	trial := Trial{Run: request.Run, Step: request.Step}
 	var changed *draft
-	try := func(ctx context.Context, d *draft, command journal.Command) (after journal.Run, err error) {
+	try := func(ctx context.Context, d *draft, command journal.Command) (_ journal.Run, err error) {
 		changed = d
-		after, trial.Entries, err = l.store.Try(ctx, command)
-		return after, err
+		trial.Entries, err = l.store.Try(ctx, command)
+		return journal.Run{}, err
 	}
 	var phase int
 	judged, err := l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
-		after, err := l.step(ctx, run, request, try)
+		if _, err := l.step(ctx, run, request, try); err != nil {
+			return run, err
+		}
 		phase, _ = run.Find(request.Step)
-		if err != nil || after.Phases[phase].Latest() != nil && !after.AwaitsSeeds() {
-			return after, err
+		if changed == nil && !slices.Contains(run.ReportsFor(phase), nil) {
+			return run, nil
 		}
 		return l.forecastTrial(ctx, run, changed, phase)
 	})
 	if err != nil {
 		return trial, err
 	}
+	trial.Entries = append([]journal.Entry{}, trial.Entries...)
 	for i := range trial.Entries {
 		trial.Entries[i].Hash = ""
 	}
