@@ -57,7 +57,7 @@ What is left in the slow cases is real: a resolver behind a starved site fails a
 - The first run took four minutes. A forwarder with a bogus set inherited its cache's TTL, so no two retries were alike.
 - Lasting overload first had a rule of its own for spilling to other sites (f826914). Risks by route replaced it.
 - Forwarders' restarts looked like their main cost. Traces showed outages, their own and their caches'.
-- Letting a cache's TTL hide the signatures' date (d5aee3d) halved the worst resolver of `expired-copies`, but saved 4% of the mean. It was dropped.
+- Letting a cache's TTL hide the signatures' date (d5aee3d) halved the worst resolver of `expired-copies`, but saved 4% of the mean. It was dropped, [wrongly](signature-ends.md).
 - 600 random cases are too few. Two wrong skips passed them (814e8f3, 924cdbe), and the first let BIND validate through an outage.
   A third, a slow probe that began during a slow fetch, showed once in a million (088d8e1).
   Run `go test ./internal/sim/fastforward -cases 20000` after any change to a rule.
