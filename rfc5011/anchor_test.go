@@ -139,7 +139,7 @@ func TestEachOfManyKeysHasItsOwnTimerInEachCopy(t *testing.T) {
 	if s.Observe(&all, true, 31*day); s.Trusted != a|late || s.HoldDownEnd(31*day) != 35*day {
 		t.Errorf("on day 31 it has %+v, with a hold-down until %d", s.States, s.HoldDownEnd(31*day))
 	}
-	if got := earlier.records.get(keyset.MaxKeys - 1); got != (record{}) {
+	if got := earlier.records.get(keyset.MaxKeys - 1); got != (record{}) || earlier.stamps.get(keyset.MaxKeys-1) != 0 {
 		t.Errorf("the copy has changed to %+v", got)
 	}
 }

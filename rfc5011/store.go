@@ -16,6 +16,7 @@ import (
 type Store struct {
 	profile   *profile.Profile
 	records   records
+	stamps    stamps
 	supported keyset.Keys
 	States
 }
@@ -171,7 +172,7 @@ func (s *Store) NextDeadline(now int64) int64 {
 func (s *Store) firstAfter(keys keyset.Keys, now, wait int64) int64 {
 	first := keyset.Never
 	for key := range each(keys) {
-		if end := int64(s.records.get(key).since) + wait; end > now {
+		if end := s.stamps.get(key) + wait; end > now {
 			first = min(first, end)
 		}
 	}
@@ -182,7 +183,7 @@ func (s *Store) firstAfter(keys keyset.Keys, now, wait int64) int64 {
 func (s *Store) older(keys keyset.Keys, now, age int64) keyset.Keys {
 	var old keyset.Keys
 	for key := range each(keys) {
-		if now-int64(s.records.get(key).since) >= age {
+		if now-s.stamps.get(key) >= age {
 			old |= 1 << key
 		}
 	}
@@ -190,11 +191,8 @@ func (s *Store) older(keys keyset.Keys, now, age int64) keyset.Keys {
 }
 
 func (s *Store) stamp(keys keyset.Keys, now int64) {
-	const longAgo = -1 << 30 // older than any timer, and within 32 bits
 	for key := range each(keys) {
-		r := s.records.get(key)
-		r.since = int32(max(now, longAgo))
-		s.records.set(key, r)
+		s.stamps.set(key, int32(max(now, longAgo)))
 	}
 }
 

@@ -59,6 +59,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (events, steps in
 	want := must.Have(reference.Rehearse(t.Context(), timeline, roster))
 
 	root := fastforward.NewRoot(resolver.NewWorld(timeline))
+	root.LearnAtOnce()
 	calendar := overload.NewCalendar(timeline, roster.Len())
 	var census, served overload.Count
 	counter := fastforward.Player{Scene: &fastforward.Scene{Root: root, Shares: calendar.Ample, Until: root.End, Cache: roster.Cache}}

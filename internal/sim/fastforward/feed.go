@@ -14,8 +14,10 @@ type feed struct {
 type outlook struct {
 	until int64
 	// ranges holds every value that each measure takes until then.
-	ranges [resolver.Measures]resolver.Range
+	ranges ranges
 }
+
+type ranges = [resolver.Measures]resolver.Range
 
 // lookAhead fills in the outlooks. A run goes on into a stretch only if joins says that it may.
 func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
@@ -43,7 +45,7 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 }
 
 // alikeUntil returns until when the feed, now in the given stretch, has sets with the same keys and with measures in the consulted ranges.
-func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *resolver.Consulted) int64 {
+func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *ranges) int64 {
 	o := &f.outlooks[stretch]
 	if f.stretches[stretch].Set == resolver.NoSet || o.within(c) {
 		return o.until
@@ -52,7 +54,7 @@ func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *resolver
 		s := &f.stretches[i]
 		set, from, until := &w.Sets[s.Set], max(s.From, now), s.To
 		for m := range resolver.Measures {
-			switch value, wanted := m.Of(set, from), c.Ranges[m]; {
+			switch value, wanted := m.Of(set, from), c[m]; {
 			case value < wanted.Least || value > wanted.Most:
 				return from
 			case m.Of(set, until-1) < wanted.Least: // A date comes a second nearer each second.
@@ -65,9 +67,9 @@ func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *resolver
 	}
 }
 
-func (o *outlook) within(c *resolver.Consulted) bool {
+func (o *outlook) within(c *ranges) bool {
 	for m := range o.ranges {
-		if o.ranges[m].Least < c.Ranges[m].Least || o.ranges[m].Most > c.Ranges[m].Most {
+		if o.ranges[m].Least < c[m].Least || o.ranges[m].Most > c[m].Most {
 			return false
 		}
 	}

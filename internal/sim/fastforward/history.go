@@ -12,6 +12,8 @@ type history struct {
 	services []resolver.Service
 	notices  []int64
 	rhythms  []rhythm
+	// views holds the number of the view in each stretch.
+	views []uint16
 }
 
 // rhythm is renewals of the cached set: at first, and so many more times a period apart. Each copy lasts for life.
@@ -56,7 +58,17 @@ func (h *history) renew(next rhythm) {
 	h.rhythms = append(h.rhythms, next)
 }
 
-func (h *history) complete(w *resolver.World) {
+func (h *history) complete(root *Root) {
+	w := root.World
+	h.views = make([]uint16, len(h.stretches))
+	var last view
+	for i := range h.stretches {
+		if v := (view{h.services[i], w.FirstLike(h.stretches[i].Set)}); i > 0 && v == last {
+			h.views[i] = h.views[i-1]
+		} else {
+			h.views[i], last = root.automaton.number(v), v
+		}
+	}
 	h.notices = append(h.notices, keyset.Never)
 	h.lookAhead(w, func(i int) bool { return h.services[i] == h.services[i-1] })
 }
@@ -67,11 +79,15 @@ type reader struct {
 	stretch, rhythm, notice int
 }
 
-// Offer implements resolver.Upstream.
-func (r *reader) Offer(now int64, offer *resolver.Offer) {
+func (r *reader) seek(now int64) {
 	if r.stretches[r.stretch].To <= now {
 		r.stretch = gallop(r.stretch+1, len(r.stretches), func(i int) bool { return r.stretches[i].From <= now })
 	}
+}
+
+// Offer implements resolver.Upstream.
+func (r *reader) Offer(now int64, offer *resolver.Offer) {
+	r.seek(now)
 	*offer = resolver.Offer{Service: r.services[r.stretch], Set: r.stretches[r.stretch].Set}
 	if offer.Set != resolver.NoSet {
 		r.rhythm = gallop(r.rhythm, len(r.rhythms), func(i int) bool { return r.rhythms[i].first <= now })

@@ -19,11 +19,16 @@ type Player struct {
 	EveryRestart bool
 	// Interrupted, unless nil, is called every few milliseconds. An error ends Play.
 	Interrupted func() error
-	// Steps counts the events that were not passed over.
-	Steps int64
+	// Steps counts the events and skips that took any work. Of those events, Edges took one of the automaton.
+	Steps, Edges int64
 
 	r      resolver.Resolver
 	proofs proofs
+	place
+	// classes holds those of the automaton classesOf that it has met, and shape is room for locate.
+	classes   map[resolver.Class]*class
+	classesOf *automaton
+	shape     resolver.Shape
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
@@ -49,7 +54,8 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 	}
 	r.Start(&around, key, b)
-	p.proofs.reset(&r.State)
+	p.proofs.reset()
+	p.enrol()
 	p.findNotice(-1)
 	p.show(-1)
 
@@ -58,17 +64,8 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 			r.Notice(now)
 			p.findNotice(now)
 		}
-		before := r.Timers.Fetch
-		event := r.Step()
-		if r.Consulted.Until <= now {
-			now = p.walk(now)
-			p.proofs.resume(&r.State, now)
-		} else {
-			p.examine(event, now, &before)
-		}
-		if r.Next() > now {
-			p.show(now)
-			p.skip(now)
+		if !p.follow(now) {
+			p.step(now)
 		}
 		if p.Steps++; p.Steps%stepsPerInterruption == 0 && p.Interrupted != nil {
 			if err := p.Interrupted(); err != nil {
@@ -77,9 +74,32 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		}
 	}
 	if r.Finish(s.Until); p.history != nil {
-		p.history.complete(s.World)
+		p.history.complete(s.Root)
 	}
 	return nil
+}
+
+// step has the rules play the next event, and skips what it can after that.
+func (p *Player) step(now int64) {
+	r := &p.r
+	p.proofs.catchUp(&r.State)
+	before, was := r.Timers.Fetch, r.Mark()
+	event := r.Step()
+	if r.Consulted.Until <= now {
+		now = p.walk(now)
+		p.proofs.resume(&r.State, now)
+	} else {
+		p.examine(event, now, &before)
+	}
+	if is := r.Mark(); is.Mends != was.Mends {
+		p.enrol()
+	} else if is != was || p.proofs.changedAt == now {
+		p.until = keyset.Always
+	}
+	if r.Next() > now {
+		p.show(now)
+		p.skip(now)
+	}
 }
 
 // examine follows an event that can be repeated, and makes a proof of it if it changed nothing.

@@ -1,9 +1,6 @@
 package fastforward
 
 import (
-	"math/bits"
-	"unsafe"
-
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -35,8 +32,10 @@ type proofs struct {
 	states [2]resolver.State
 	// present and proven are places in states.
 	present, proven int
-	changedAt       int64
-	of              [resolver.Life]proof
+	// stale is set while the present one has yet to be copied from the resolver.
+	stale     bool
+	changedAt int64
+	of        [resolver.Life]proof
 	// begun holds, for a fetch under way, when it began and until when its beginning would go the same way.
 	begun [resolver.Fetches]keyset.Span
 	// begunSpared is set if that beginning was outside the resolver's risks.
@@ -47,10 +46,9 @@ type proofs struct {
 
 var nothingBegun = [resolver.Fetches]keyset.Span{{From: keyset.Always}, {From: keyset.Always}}
 
-func (ps *proofs) reset(state *resolver.State) {
-	ps.states[0], ps.present, ps.proven, ps.changedAt = *state, 0, 1, keyset.Always
-	ps.begun, ps.aligned = nothingBegun, keyset.Always
-	ps.forget()
+func (ps *proofs) reset() {
+	ps.leave(keyset.Always, true)
+	ps.begun = nothingBegun
 }
 
 func (ps *proofs) forget() {
@@ -80,10 +78,28 @@ func (ps *proofs) resume(state *resolver.State, now int64) {
 	ps.changedAt, ps.begun, ps.aligned = now, nothingBegun, keyset.Always
 }
 
-// identical is ==. Most states are the same to the byte, which is four times as quick to find out.
-func identical(a, b *resolver.State) bool {
-	type bytes = [unsafe.Sizeof(*a)]byte
-	return *(*bytes)(unsafe.Pointer(a)) == *(*bytes)(unsafe.Pointer(b)) || *a == *b //nolint:gosec // Both are only read, within their size.
+// claim makes the proofs those of the present State.
+func (ps *proofs) claim() {
+	if ps.present != ps.proven {
+		ps.proven = ps.present
+		ps.forget()
+	}
+}
+
+// leave notes an event that took an edge, and whether that voids the proofs.
+func (ps *proofs) leave(now int64, changed bool) {
+	ps.changedAt, ps.aligned = now, keyset.Always
+	if changed {
+		ps.proven, ps.stale = ps.present, true
+		ps.forget()
+	}
+}
+
+// catchUp must come before each event that the rules play.
+func (ps *proofs) catchUp(state *resolver.State) {
+	if ps.stale {
+		ps.states[ps.present], ps.stale = *state, false
+	}
 }
 
 // settled is how long after a change or a restart an event can be a proof. One that writes
@@ -137,10 +153,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 			p.followRhythm(&made, c.TTLLeft, now, t.Fetch[event].Due)
 		}
 	}
-	if ps.present != ps.proven {
-		ps.proven = ps.present
-		ps.forget()
-	}
+	ps.claim()
 	ps.of[event] = made
 }
 
@@ -159,19 +172,11 @@ func (p *Player) followRhythm(made *proof, left resolver.Range, now, due int64) 
 // sameUntil returns until when all that the last event consulted stays as it was, apart from the root's trouble.
 func (p *Player) sameUntil(now int64) int64 {
 	c, root := &p.r.Consulted, p.Scene.Root
-	alike, same := keyset.Never, c.SetsUntil
-	follow := func(f *feed, stretch int) {
-		alike, same = min(alike, f.alikeUntil(root.World, stretch, now, c)), min(same, f.stretches[stretch].To)
-	}
-	for sites := c.Sites; sites != 0; sites &= sites - 1 {
-		site := bits.TrailingZeros64(sites)
-		follow(&root.sites[site], root.Served[site].At(now))
-	}
-	if c.Upstreams {
-		for i, upstream := range p.r.Upstreams {
-			if upstream != nil {
-				follow(&p.readers[i].feed, p.readers[i].stretch)
-			}
+	alike, same := root.sitesUntil(c, now)
+	for i, upstream := range p.r.Upstreams {
+		if reader := &p.readers[i]; c.Upstreams && upstream != nil {
+			alike = min(alike, reader.alikeUntil(root.World, reader.stretch, now, &c.Ranges))
+			same = min(same, reader.stretches[reader.stretch].To)
 		}
 	}
 	// A cache's clients may care about any difference between two sets.

@@ -1,28 +1,43 @@
 package fastforward
 
 import (
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 )
 
-// Root is a world, with the outlook of each site. It is safe for concurrent use.
+// Root is a world, with the outlook of each site and what has been learned of its resolvers. It is safe for concurrent use.
 type Root struct {
 	*resolver.World
-	sites []feed
+	sites     []feed
+	automaton *automaton
 }
 
 // NewRoot indexes a world.
 func NewRoot(w *resolver.World) *Root {
-	root := &Root{World: w, sites: make([]feed, len(w.Sites))}
+	root := &Root{World: w, sites: make([]feed, len(w.Sites)), automaton: newAutomaton()}
 	for i, served := range w.Served {
 		root.sites[i].stretches = served.Stretches
 		root.sites[i].lookAhead(w, func(int) bool { return true })
 	}
 	return root
+}
+
+// sitesUntil returns until when the sites that an event read serve sets that are alike to it,
+// and until when its comparisons hold for the very sets that they serve now.
+func (root *Root) sitesUntil(c *resolver.Consulted, now int64) (alike, same int64) {
+	alike, same = keyset.Never, c.SetsUntil
+	for sites := c.Sites; sites != 0; sites &= sites - 1 {
+		site := bits.TrailingZeros64(sites)
+		f, stretch := &root.sites[site], root.Served[site].At(now)
+		alike, same = min(alike, f.alikeUntil(root.World, stretch, now, &c.Ranges)), min(same, f.stretches[stretch].To)
+	}
+	return alike, same
 }
 
 // Scene is all that resolvers share during one pass: the root, what it answers, and the

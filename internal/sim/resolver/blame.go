@@ -59,12 +59,17 @@ func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause
 		return verdict.ReadOnlyState
 	case r.blame.forgotten&wanted != 0:
 		return verdict.LostState
-	case r.behaviour.Born > published:
+	case r.bornAfter(published):
 		return verdict.LateStart
 	case r.blame.missed&wanted != 0:
 		return verdict.MissedSightings
 	}
 	return verdict.ShortOverlap
+}
+
+func (r *Resolver) bornAfter(moment int64) bool {
+	r.particular()
+	return r.behaviour.Born > moment
 }
 
 // publishedSince returns since when one of the keys has been in the set without a break, as of an era.

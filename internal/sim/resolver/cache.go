@@ -31,6 +31,8 @@ type cache struct {
 	staleZSK bool
 	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
 	stalling bool
+	// hurried is set if probeRetry is by what was left of a signature.
+	hurried bool
 	// flooding is set if the last set that it received makes it repeat the query (flood_when_revoked).
 	flooding bool
 }

@@ -15,6 +15,8 @@ type clock struct {
 	origin int64
 	// wander is more than it drifts in the whole plan.
 	wander int64
+	// doubt is how far the clocks that a stand-in's stands for may be from it.
+	doubt int64
 	// early and late are the program's tolerances before inception and after expiry (skew).
 	early, late int64
 }
@@ -71,7 +73,11 @@ func (c *clock) timeOf(elapsed int64) int64 {
 func (r *Resolver) hasLeft(set *keyset.KeySet, now, seconds int64) bool {
 	c, bound := &r.clock, seconds+r.date(now)-now
 	if c.driftPPB == 0 {
-		return r.atLeast(Expiration, set, now, bound)
+		has := r.atLeast(Expiration, set, now, bound+c.doubt)
+		if !has && c.doubt > 0 && r.atLeast(Expiration, set, now, bound-c.doubt) {
+			r.particular()
+		}
+		return has
 	}
 	distance := Expiration.Of(set, now) - bound
 	margin, within := r.driftMargin(now, distance), &r.Consulted.Ranges[Expiration]

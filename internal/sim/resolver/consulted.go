@@ -98,7 +98,24 @@ func (r *Resolver) reached(now, moment int64) bool {
 func (r *Resolver) changesAt(moment int64) { r.Consulted.Until = min(r.Consulted.Until, moment) }
 
 // unrepeatable says that the event may go differently in any other second.
-func (r *Resolver) unrepeatable() { r.Consulted.Until = keyset.Always }
+func (r *Resolver) unrepeatable() {
+	r.particular()
+	r.byLuck()
+}
+
+// particular says that the event may go differently for another member of its Class that has the same Shape.
+func (r *Resolver) particular() {
+	if r.trial != nil {
+		r.trial.own = true
+	}
+}
+
+// byLuck says that the event depends on the resolver's Luck in this very second. A stand-in has that from its Cue.
+func (r *Resolver) byLuck() {
+	if r.trial == nil {
+		r.Consulted.Until = keyset.Always
+	}
+}
 
 // served returns the key set that a root site serves.
 func (r *Resolver) served(site int, now int64) int32 {

@@ -44,8 +44,13 @@ func (r *Resolver) scheduleLife(now int64) {
 		l.unreadable, l.zoneChange = r.World.unreadable(r.profile, max(now, 0))
 	}
 	c.staleZSK = now < c.oldDataUntil || now >= c.newDataFrom
-	next := min(r.schedules.next, l.crashAt, l.zoneChange, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
-	next = min(next, r.nextMend())
+	r.Timers.Life = min(r.schedules.next, r.unscheduled(now))
+}
+
+// unscheduled returns when the first Life event is due that is none of its schedules', given the last second that is done.
+func (r *Resolver) unscheduled(now int64) int64 {
+	l, c := &r.life, &r.cache
+	next := min(l.crashAt, l.zoneChange, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next, r.nextMend())
 	shunsUntil, fallsBackAt := cmp.Or(r.forwarding.shunsUntil, keyset.Never), cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
 	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt} {
 		if edge > now {
@@ -53,7 +58,7 @@ func (r *Resolver) scheduleLife(now int64) {
 		}
 	}
 	_, timeoutsChange := r.mayTimeOut(now)
-	r.Timers.Life = min(next, timeoutsChange)
+	return min(next, timeoutsChange)
 }
 
 // live handles whatever scheduleLife or Notice has made due.

@@ -23,7 +23,7 @@ func (r *Resolver) findPath() {
 			r.route.TCPFrom = uint8(p.TCPAfterTimeouts)
 		}
 	}
-	if len(b.Upstreams) == 0 || b.ForwardFirst {
+	if r.trial == nil && (len(b.Upstreams) == 0 || b.ForwardFirst) {
 		r.risks = r.Shares.Risks(r.route)
 	}
 	r.allLostPPB = b.LossPPB
@@ -87,17 +87,19 @@ func (r *Resolver) compete(kind Event, first, now int64, got *reply) int64 {
 	if r.Wire != nil {
 		return r.send(kind, first, now)
 	}
-	r.risks = r.risks.From(now)
-	switch risks := r.risks; {
-	case len(risks) == 0 || risks[0].From > now || risks[0].Spares(r.Lots(kind), now):
+	if r.trial != nil {
+		r.trial.Competed, r.trial.Rival = true, kind
+	}
+	switch luck := r.Luck(kind, now); {
+	case luck == Spared:
 		r.Consulted.Spared = true
 		return first
-	case risks[0].Missed == 0:
+	case luck == Burst:
 		return r.tryEach(kind, first, now, &r.World.Sets[got.set])
 	case r.Timers.Fetch[kind].Stage == Waiting:
 		return first
 	}
-	r.unrepeatable()
+	r.byLuck()
 	r.outcomes[kind] = outcome{trouble: verdict.Overload, snag: verdict.Overload, drawn: true}
 	return int64(r.route.Tries)
 }
@@ -142,15 +144,25 @@ func (r *Resolver) tryEach(kind Event, first, now int64, set *keyset.KeySet) int
 	return int64(route.Tries)
 }
 
-// retry sets a timer whose fetch got no answer. Where chance decided that, it waits until a later one gets through.
+// retry sets a timer whose fetch got no answer.
+func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
+	switch {
+	case !got.drawn:
+		r.Timers.Fetch[kind] = Fetch{Due: now + pause}
+	case r.trial != nil:
+		r.Timers.Fetch[kind] = Fetch{Due: now + pause, Stage: Waiting}
+	default:
+		r.retryAtRandom(kind, now, pause)
+	}
+}
+
+// retryAtRandom is retry where chance decided. The timer waits until a later fetch gets through.
 // But a long pause is kept to the second unless the overload is lasting, so that the losers of a burst come back as one.
 // A program that does not jitter its probes always keeps their pause.
-func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
+func (r *Resolver) retryAtRandom(kind Event, now, pause int64) {
 	f := &r.Timers.Fetch[kind]
-	if *f = (Fetch{Due: now + pause}); !got.drawn {
-		return
-	}
-	r.unrepeatable()
+	*f = Fetch{Due: now + pause}
+	r.byLuck()
 	key := draw.Key(r.key.For(purposeWait).At(now*int64(Fetches) + int64(kind)))
 	risks := r.risks.From(now)
 	switch lasting := len(risks) > 0 && risks[0].Contains(now) && risks[0].Missed != 0; {
@@ -203,6 +215,9 @@ func (r *Resolver) pace(kind Event) int64 {
 		pace = r.cache.probeGap
 	case r.cache.trouble != verdict.NoCause:
 		pace = r.route.Budget() + r.profile.RetryWhenFailing
+	}
+	if pace > slowPace {
+		r.particular()
 	}
 	if gap := r.behaviour.Restarts.MeanGap; gap > 0 {
 		pace = min(pace, gap)

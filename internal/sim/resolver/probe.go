@@ -77,7 +77,7 @@ func (r *Resolver) refreshInterval(now int64, got *reply) interval {
 	ttl := r.probedTTL(set.TTL)
 	usual := r.probeInterval(ttl, keyset.Never)
 	if r.profile.ProbeIgnoresExpiry || ttl <= shortest || r.hasLeft(set, now, ttl) {
-		r.cache.probeRetry = rfc5011.RetryTime(ttl, keyset.Never)
+		r.cache.probeRetry, r.cache.hurried = rfc5011.RetryTime(ttl, keyset.Never), false
 		return interval{usual, usual}
 	}
 	left := set.Expiration - r.date(now)
@@ -87,6 +87,7 @@ func (r *Resolver) refreshInterval(now int64, got *reply) interval {
 		usual = r.probeInterval(ttl, left)
 	}
 	r.cache.probeRetry = rfc5011.RetryTime(ttl, left)
+	r.cache.hurried = r.cache.probeRetry > input.Hour
 	return interval{r.probeInterval(ttl, left), usual}
 }
 
@@ -111,6 +112,9 @@ func (r *Resolver) probedTTL(ttl int64) int64 {
 // scheduleProbe sets the next probe. Jitter is drawn for the first of a series,
 // and the later ones keep the mean interval (probe_jitter, wakes_at_hold_down).
 func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
+	if r.trial != nil {
+		r.trial.probe, r.trial.firstProbe = next, first
+	}
 	r.cache.probeGap = r.meanInterval(next.usual)
 	gap := r.meanInterval(next.now)
 	if first && gap < next.now {

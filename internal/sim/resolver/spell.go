@@ -90,9 +90,16 @@ func (r *Resolver) noteAnswer(kind Event, now int64, stage Stage) {
 	if stage == Trying {
 		a.slip, a.drawn = slip{now - end.began, end.site, end.overTCP}, end.drawn
 	} else {
-		a.somewhere = stage == Waiting || len(r.risks) > 0 && r.risks[0].Contains(now) && r.risks[0].Missed != 0
+		a.somewhere = stage == Waiting || r.inLastingOverload(now)
 	}
 	r.entry.answer = a
+	if r.trial != nil {
+		r.trial.answer = a
+	}
+}
+
+func (r *Resolver) inLastingOverload(now int64) bool {
+	return len(r.risks) > 0 && r.risks[0].Contains(now) && r.risks[0].Missed != 0
 }
 
 // noteEvent follows an event, given the fetch timers before it.

@@ -14,6 +14,8 @@ type World struct {
 	// eras holds the first of each run of sets with the same keys, and eraOf each set's place in that list.
 	eras  []*keyset.KeySet
 	eraOf []int32
+	// firstOfEra holds the place of each of eras among the sets.
+	firstOfEra []int32
 	// discord holds the times in which it may matter which site is asked.
 	discord []keyset.Span
 	// oneSiteOut holds the times in which any of several sites that resolvers choose from is out.
@@ -60,7 +62,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	for i := range t.Sets {
 		set := &t.Sets[i]
 		if i == 0 || !set.SameKeys(&t.Sets[i-1]) {
-			w.eras = append(w.eras, set)
+			w.eras, w.firstOfEra = append(w.eras, set), append(w.firstOfEra, int32(i))
 		}
 		w.eraOf = append(w.eraOf, int32(len(w.eras)-1))
 		if i == 0 || set.Bytes != t.Sets[i-1].Bytes {
@@ -102,6 +104,14 @@ func (s *Served) At(now int64) int {
 
 // SetAt returns the set of a second.
 func (s *Served) SetAt(now int64) int32 { return s.Stretches[s.At(now)].Set }
+
+// FirstLike returns the first set of the run with the same keys as a given one, or NoSet for that.
+func (w *World) FirstLike(set int32) int32 {
+	if set == NoSet {
+		return NoSet
+	}
+	return w.firstOfEra[w.eraOf[set]]
+}
 
 // HomeOf draws the root site that a resolver asks first, unless it has only one.
 func (w *World) HomeOf(key draw.Key) int {

@@ -1,0 +1,202 @@
+package fastforward
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"halvard.example/rollcall/internal/sim/resolver"
+)
+
+// automaton holds what stand-ins have found out, for all threads and both passes. Its nodes are shapes, and its edges
+// are events. It only grows, and is read without a lock. Each edge is exact, so results never depend on which it has.
+type automaton struct {
+	mutex   sync.Mutex
+	classes map[resolver.Class]*class
+	views   map[view]uint16
+	// room is the bytes that it may still take. Once they are gone, the rules play whatever it lacks.
+	room atomic.Int64
+	// quorum is how many members a class must have had before anything is learned for it.
+	quorum int64
+}
+
+const (
+	mostBytes = 24 << 20
+	// usualQuorum is about where learning begins to pay.
+	usualQuorum = 32
+	// mostNodes and mostLessons keep one class, and one cue of a node, from taking all the room or time.
+	mostNodes   = 2048
+	mostLessons = 2048
+)
+
+func newAutomaton() *automaton {
+	a := &automaton{classes: map[resolver.Class]*class{}, views: map[view]uint16{}, quorum: usualQuorum}
+	a.room.Store(mostBytes)
+	return a
+}
+
+// take reports whether there is room for so many bytes.
+func (a *automaton) take(bytes uintptr) bool {
+	return a.room.Load() > 0 && a.room.Add(-int64(bytes)) > 0
+}
+
+type class struct {
+	resolver.Class
+	members atomic.Int64
+	// buckets is nil until the class has its quorum.
+	buckets atomic.Pointer[buckets]
+
+	mutex sync.Mutex
+	nodes int
+}
+
+type buckets [256]atomic.Pointer[node]
+
+// class returns nil if there is no room for another.
+func (a *automaton) class(key resolver.Class) *class {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	c := a.classes[key]
+	// Classes that never reach their quorum must leave room for those that do.
+	if c == nil && len(a.classes) < mostClasses && a.take(2*unsafe.Sizeof(*c)) {
+		c = &class{Class: key}
+		a.classes[key] = c
+	}
+	return c
+}
+
+const mostClasses = 1 << 14
+
+// join counts a member, and reports whether the class has its quorum.
+func (a *automaton) join(c *class) bool {
+	if c.buckets.Load() == nil && c.members.Add(1) >= a.quorum && a.take(unsafe.Sizeof(buckets{})) {
+		c.buckets.CompareAndSwap(nil, new(buckets))
+	}
+	return c.buckets.Load() != nil
+}
+
+type node struct {
+	// edges holds those of each cue, sorted by view and then by their end. A list is replaced, never changed.
+	edges [resolver.Cues]atomic.Pointer[edges]
+	hash  uint64
+	next  *node
+	shape resolver.Shape
+}
+
+// node returns that of a shape, or nil if there is no room for it.
+func (a *automaton) node(c *class, shape *resolver.Shape) *node {
+	hash := xxh3.Hash(bytesOf(shape))
+	bucket := &c.buckets.Load()[hash%uint64(len(buckets{}))]
+	if n := bucket.Load().find(hash, shape); n != nil || a.room.Load() <= 0 {
+		return n
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	n := bucket.Load().find(hash, shape)
+	if n == nil && c.nodes < mostNodes && a.take(unsafe.Sizeof(*n)) {
+		n = &node{hash: hash, next: bucket.Load(), shape: *shape}
+		bucket.Store(n)
+		c.nodes++
+	}
+	return n
+}
+
+func (n *node) find(hash uint64, shape *resolver.Shape) *node {
+	for n != nil && (n.hash != hash || !identical(&n.shape, shape)) {
+		n = n.next
+	}
+	return n
+}
+
+// An edge is how an event goes from some second until another, while a resolver's caches give it a certain view.
+type edge struct {
+	// to is nil if the rules must play the event.
+	to *node
+	resolver.Effect
+	// idle is set if it leads back to its own node, and asks if it depends on the caches' sets being within ranges.
+	idle, asks bool
+	ranges     ranges
+}
+
+type edges struct {
+	list []placed
+	// lessons counts the stand-ins that were played for them.
+	lessons int
+}
+
+type placed struct {
+	views       views
+	from, until int64
+	*edge
+}
+
+// search returns the place of the first edge for some views that ends after a second.
+func (es *edges) search(views views, now int64) int {
+	low, high := 0, len(es.list)
+	for low < high {
+		middle := int(uint(low+high) / 2)
+		if e := &es.list[middle]; e.views < views || e.views == views && e.until <= now {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// add puts an edge among those of a cue, in place of any that is the same but begins later.
+// A nil one only counts as a lesson.
+func (a *automaton) add(c *class, slot *atomic.Pointer[edges], e placed) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var grown edges
+	if known := slot.Load(); known != nil {
+		grown = *known
+	}
+	if grown.lessons++; e.edge != nil {
+		size := len(grown.list)
+		grown.list = slices.DeleteFunc(slices.Clone(grown.list), func(old placed) bool {
+			return old.views == e.views && old.from >= e.from && old.until <= e.until && *old.edge == *e.edge
+		})
+		grown.list = slices.Insert(grown.list, grown.search(e.views, e.until), e)
+		a.room.Add(int64(size-len(grown.list)) * int64(unsafe.Sizeof(e)+unsafe.Sizeof(*e.edge)))
+	}
+	slot.Store(&grown)
+}
+
+// A view is all that an edge may take for granted of a shared cache. Its number is never zero, which is for an opaque one.
+type view struct {
+	resolver.Service
+	// keys is the first set with the same keys as the one that it hands out.
+	keys int32
+}
+
+// views holds the number of each of a resolver's views.
+type views uint64
+
+// unknownView is the number of all for which there was no room.
+const unknownView = 1<<16 - 1
+
+func (a *automaton) number(v view) uint16 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	n, known := a.views[v]
+	if !known {
+		if n = uint16(len(a.views) + 1); n < unknownView {
+			a.views[v] = n
+		}
+	}
+	return n
+}
+
+func bytesOf[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)) //nolint:gosec // They are only read.
+}
+
+// identical is ==. Most equal values are the same to the byte, which is four times as quick to find out.
+func identical[T comparable](a, b *T) bool {
+	return string(bytesOf(a)) == string(bytesOf(b)) || *a == *b
+}

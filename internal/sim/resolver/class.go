@@ -1,0 +1,105 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
+)
+
+// Class is the part of a behaviour that a stand-in has. Two of them can be compared.
+type Class struct {
+	profile *profile.Profile
+	// Its members' clocks are never further than clockDoubt from clockOffset.
+	clockOffset, clockDoubt int32
+	// restartGap is zero, unless it sets the pace of fetches that may be lost.
+	restartGap int32
+	// edns is the least buffer that carries the same replies, or zero if all arrive at the first try.
+	edns int32
+
+	home, upstreams uint8
+	updates         population.Updates
+	validation      population.Validation
+	state           population.State
+
+	pinned, forwardFirst, tcp, fragments, lossy bool
+	anchorsAsDS, setsClock                      bool
+	mended                                      bool
+	repaired, refreshedAtStart, refreshedOften  bool
+}
+
+// slowPace is the longest usual gap between fetches for which a Class tells how often its members restart.
+const slowPace = 15 * input.Day
+
+// Class returns the resolver's, which only a mend changes. It has none if its disk turns read-only during the plan.
+func (r *Resolver) Class() (c Class, ok bool) {
+	b := r.behaviour
+	c = Class{
+		profile: r.profile, home: r.route.Home, pinned: r.route.Pinned,
+		updates: b.Updates, validation: b.Validation, state: b.State, anchorsAsDS: b.AnchorsAsDS,
+		upstreams: uint8(len(r.Upstreams)), forwardFirst: b.ForwardFirst,
+		tcp: b.TCP, fragments: b.Fragments || b.EDNS <= keyset.UnfragmentedBytes, lossy: r.allLostPPB > 0,
+		mended:   len(r.mends) > 0,
+		repaired: b.RepairAfter > 0, refreshedAtStart: b.AnchorRefresh.AtStart, refreshedOften: b.AnchorRefresh.Every > 0,
+	}
+	if !c.tcp || !c.fragments {
+		c.edns = r.World.leastBufferLike(int32(b.EDNS))
+	}
+	if c.lossy && b.Restarts.MeanGap < slowPace {
+		c.restartGap = int32(b.Restarts.MeanGap)
+	}
+
+	offset := b.ClockOffset
+	if b.ClockSetAfter > 0 {
+		c.setsClock, offset = offset != 0, 0
+	}
+	const step, furthest = 1 << 13, 1 << 29
+	if offset != 0 || r.clock.wander != 0 {
+		c.clockOffset = int32((offset + step) &^ (2*step - 1))
+		c.clockDoubt = int32(step + (r.clock.wander+step-1)&^(step-1))
+	}
+	return c, abs(offset)+r.clock.wander < furthest && (b.State != population.ReadOnly || b.ReadOnlyFrom <= 0)
+}
+
+// behaviour returns that of the class's stand-in.
+func (c *Class) behaviour() *population.Behaviour {
+	b := &population.Behaviour{
+		Profile: c.profile, Site: int(c.home), Born: keyset.Always, ReadOnlyFrom: keyset.Always,
+		Updates: c.updates, Validation: c.validation, State: c.state, AnchorsAsDS: c.anchorsAsDS,
+		Upstreams: make([]int, c.upstreams), ForwardFirst: c.forwardFirst,
+		TCP: c.tcp, Fragments: c.fragments, EDNS: int(c.edns), ClockOffset: int64(c.clockOffset),
+	}
+	b.Restarts.MeanGap, b.AnchorRefresh.AtStart = int64(c.restartGap), c.refreshedAtStart
+	// Whatever reads more of these than that they are set is unrepeatable, or writes one of a State's dates.
+	if c.lossy {
+		b.LossPPB = draw.Billion
+	}
+	if c.setsClock {
+		b.ClockSetAfter, b.ClockOffset = 1, 1
+	}
+	if c.mended {
+		b.Mends = []population.Mended{{At: keyset.Never}}
+	}
+	if c.repaired {
+		b.RepairAfter = 1
+	}
+	if c.refreshedOften {
+		b.AnchorRefresh.Every = 1
+	}
+	return b
+}
+
+// leastBufferLike returns the least UDP buffer with which each set fares as it does with a given one.
+func (w *World) leastBufferLike(buffer int32) int32 {
+	least := int32(1)
+	if buffer > keyset.UnfragmentedBytes {
+		least = keyset.UnfragmentedBytes + 1
+	}
+	for i := range w.sizes {
+		if bytes := w.sizes[i].bytes; bytes <= buffer {
+			least = max(least, bytes)
+		}
+	}
+	return least
+}

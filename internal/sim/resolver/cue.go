@@ -1,0 +1,168 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+// Cue is an event, with all that a resolver's own timers, schedules and luck contribute to it.
+type Cue uint8
+
+// The cue of a fetch is its Event, and any of these.
+const (
+	// alone is set if the timer of the other kind of fetch is not.
+	alone Cue = 2 << iota
+	// waited is set if it is Waiting, and lost if it is the end of one that overload has defeated.
+	waited
+	lost
+)
+
+// The other cues follow those of fetches.
+const (
+	// Restarted is a Restart. All after it are Life events.
+	Restarted = lost + waited + iota
+	noticed
+	restartedOnce
+	switchedOff
+	// backAtRandom is the end of an outage that was not planned.
+	backAtRandom
+
+	// Defeated is added to a cue if overload defeats the fetch that it leads to.
+	Defeated
+	// Cues is their number.
+	Cues = 2 * Defeated
+)
+
+// Event returns the cue's kind of event.
+func (c Cue) Event() Event {
+	switch c %= Defeated; {
+	case c < Restarted:
+		return Event(c & 1)
+	case c == Restarted:
+		return Restart
+	}
+	return Life
+}
+
+// Usual reports whether the cue is one that may come again and again: a Restart, or the beginning of an Idle fetch.
+func (c Cue) Usual() bool { return c < waited || c == Restarted }
+
+// Cue returns that of the resolver's next event, which is due now, unless no stand-in can play it.
+func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
+	t, kind := &r.Timers, Refetch
+	switch now {
+	case t.Life:
+		cue, ok = r.cueOfLife(now)
+		return cue, ok && (cue == noticed || !r.fruitless())
+	case t.Restart.Next:
+		return Restarted, !r.fruitless()
+	case t.Fetch[Probe].Due:
+		kind = Probe
+	}
+	switch cue = r.CueOfFetch(kind); t.Fetch[kind].Stage {
+	case Waiting:
+		return cue | waited, true
+	case Trying:
+		end := &r.outcomes[kind]
+		return cue | lost, end.trouble == verdict.Overload && end.drawn
+	}
+	return cue, true
+}
+
+// CueOfFetch returns that of a fetch which begins when its timer is Idle.
+func (r *Resolver) CueOfFetch(kind Event) Cue {
+	if r.Timers.Fetch[1-kind].Due == keyset.Never {
+		return Cue(kind) | alone
+	}
+	return Cue(kind)
+}
+
+// fruitless reports whether its first fetch is still going wrong.
+func (r *Resolver) fruitless() bool {
+	return !r.cache.filled && (r.Timers.Fetch[Refetch].Stage == Trying || r.Timers.Fetch[Probe].Stage == Trying)
+}
+
+// cueOfLife looks at what the schedules are about to do, and leaves them as they were.
+func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
+	b, was := r.behaviour, r.schedules
+	switch {
+	case r.unscheduled(now-1) <= now:
+		return 0, false
+	case now < was.next:
+		return noticed, true
+	case was.install < len(b.Installs) && b.Installs[was.install].At <= now:
+		return 0, false
+	}
+	wasOn, halt := r.life.on, r.Timers.Halt
+	restarted := r.advanceSchedules(now)
+	switch {
+	case !r.life.on:
+		cue = switchedOff
+	case !wasOn && !b.PlannedOutages:
+		cue = backAtRandom
+	default:
+		cue = restartedOnce
+	}
+	r.schedules, r.life.on = was, wasOn
+	r.Timers.Halt = halt
+	return cue, restarted || cue != restartedOnce || !wasOn
+}
+
+// Luck is how the root treats a fetch.
+type Luck uint8
+
+// A Spared fetch is answered at once, and a Beaten one loses every try. In a Burst or an outage, each must be played.
+const (
+	Spared Luck = iota
+	Beaten
+	Burst
+)
+
+// Luck returns that of a fetch which begins now.
+func (r *Resolver) Luck(kind Event, now int64) Luck {
+	r.risks = r.risks.From(now)
+	switch risks := r.risks; {
+	case len(risks) == 0 || risks[0].From > now || risks[0].Spares(r.Lots(kind), now):
+		return Spared
+	case risks[0].Missed == 0:
+		return Burst
+	}
+	return Beaten
+}
+
+var certainDefeat = overload.Risks{{Span: keyset.Span{From: keyset.Always, To: keyset.Never}, Missed: overload.All}}
+
+// takeCue gives a stand-in the timers, schedules and luck that lead to a cue.
+func (r *Resolver) takeCue(cue Cue, now int64) {
+	if cue >= Defeated {
+		r.risks, cue = certainDefeat, cue-Defeated
+	}
+	t, b := &r.Timers, r.behaviour
+	*t = Timers{Fetch: [Fetches]Fetch{untouched, untouched}, Expires: someTime, Life: someTime, Halt: keyset.Never}
+	t.Restart.Next, r.schedules.next = keyset.Never, keyset.Never
+	r.outcomes = [Fetches]outcome{{began: passed}, {began: passed}}
+	switch kind := cue.Event(); {
+	case kind == Restart:
+		t.Restart.Next = now
+	case cue == noticed:
+		t.Life = now
+	case kind == Life:
+		t.Life, r.schedules.next = now, now
+		b.PlannedOutages = cue != backAtRandom
+		if b.Restarts.Times = []int64{now}; cue == switchedOff {
+			b.Outages = []keyset.Span{{From: now, To: keyset.Never}}
+		}
+	default:
+		t.Fetch[kind].Due = now
+		if cue&alone != 0 {
+			t.Fetch[1-kind].Due = keyset.Never
+		}
+		if cue&waited != 0 {
+			t.Fetch[kind].Stage = Waiting
+		} else if cue&lost != 0 {
+			t.Fetch[kind].Stage = Trying
+			r.outcomes[kind].trouble, r.outcomes[kind].drawn = verdict.Overload, true
+		}
+	}
+}

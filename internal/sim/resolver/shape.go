@@ -1,0 +1,121 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+)
+
+// Shape is a State without the times in it. It only says which of them have passed. Two shapes can be compared.
+type Shape struct {
+	state State
+	// frozen is what a read-only disk holds, if readOnly is set.
+	frozen rfc5011.Store
+	// overdue holds the keys whose timers have run out.
+	overdue keyset.Keys
+	// seen is the first set with the keys of the last that it received, if its owner may go by that, or else NoSet.
+	seen     int32
+	readOnly bool
+	// dated is set if any of its dates is.
+	dated bool
+}
+
+// dates lists the times in a State, apart from those of its anchors. One that is not set is 0, Never or Always.
+func (s *State) dates() [14]*int64 {
+	return [...]*int64{
+		&s.life.crashAt, &s.life.clockSetAt, &s.evidence.next,
+		&s.cache.ttlEnds, &s.cache.oldDataUntil, &s.cache.newDataFrom,
+		&s.forwarding.silentSince, &s.forwarding.shunsUntil, &s.forwarding.fallsBackAt,
+		&s.losses[Refetch].until, &s.losses[Probe].until,
+		&s.upkeep.repairAt, &s.upkeep.refreshAt, &s.upkeep.sighting.since,
+	}
+}
+
+// In a Shape, each date that is set is one of these. No rule would ever work one of them out.
+const (
+	passed = keyset.Always / 2
+	ahead  = keyset.Never / 2
+)
+
+func isSet(date int64) bool { return date != 0 && date != keyset.Never && date != keyset.Always }
+
+// Shape fills in the resolver's. It has none while it remembers anything else that is its own.
+func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
+	frozen := r.life.frozen
+	if !r.life.born || r.evidence.awaited || r.life.clockSetAt != keyset.Never || r.cache.hurried ||
+		frozen != nil && (frozen.Timed() || frozen.Dated()) {
+		return false
+	}
+	*s = Shape{state: r.State, seen: NoSet}
+	s.overdue = s.state.store.Undate(r.clock.elapsed(now))
+	s.state.cache.choice = Choice{} // It matters only in a shared cache, for which nothing stands in.
+	if frozen != nil {
+		s.frozen, s.readOnly = *frozen, true
+		s.state.life.frozen = nil
+	}
+	if r.behaviour.RepairAfter > 0 || len(r.mends) > 0 {
+		s.seen = r.World.FirstLike(r.seen)
+	}
+	for _, date := range s.state.dates() {
+		switch {
+		case !isSet(*date):
+		case *date <= now:
+			*date, s.dated = passed, true
+		default:
+			*date, s.dated = ahead, true
+		}
+	}
+	return true
+}
+
+// ShapeUntil returns until when the resolver keeps its Shape if nothing happens to it. That may be now.
+func (r *Resolver) ShapeUntil(now int64, s *Shape) int64 {
+	until := keyset.Never
+	if r.store.Timed() {
+		until = r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(now))) - clockRounding
+	}
+	if s.dated {
+		for _, date := range r.dates() {
+			if *date > now {
+				until = min(until, *date)
+			}
+		}
+	}
+	return until
+}
+
+// Mark is what a resolver's Class and Shape depend on, besides its State and the time.
+type Mark struct {
+	Mends uint8
+	seen  int32
+}
+
+// Mark returns the resolver's.
+func (r *Resolver) Mark() Mark { return Mark{r.life.mends, r.seen} }
+
+// assume gives the resolver a Shape. Where that has a date, the resolver keeps its own.
+func (r *Resolver) assume(s *Shape) {
+	next := &s.state
+	if s.dated {
+		dated := s.state
+		own := r.dates()
+		for i, date := range dated.dates() {
+			if isSet(*date) {
+				*date = *own[i]
+			}
+		}
+		r.assumeState(&dated)
+	} else {
+		r.assumeState(next)
+	}
+	if s.readOnly {
+		r.life.frozen = &s.frozen
+	}
+	r.seen = s.seen
+}
+
+func (r *Resolver) assumeState(next *State) {
+	store := r.store
+	r.State = *next
+	store.Become(&next.store)
+	r.store = store
+}

@@ -1,0 +1,78 @@
+package rfc5011
+
+import "halvard.example/rollcall/keyset"
+
+// Stores that differ only in their times act alike, for as long as the same timers have run out in each.
+// This file lets one store stand in for all of those.
+
+const (
+	// longAgo is older than any timer, and farAhead later than any plan. Both fit in 32 bits.
+	longAgo  = -1 << 30
+	farAhead = 1 << 30
+)
+
+var allFarAhead = func() (ss stamps) {
+	for key := range keyset.MaxKeys {
+		ss.set(key, farAhead)
+	}
+	return ss
+}()
+
+// Dated reports whether the store holds any time.
+func (s *Store) Dated() bool { return s.stamps != stamps{} }
+
+// Undate takes all times from the store, and returns the keys whose timers had run out.
+func (s *Store) Undate(now int64) (overdue keyset.Keys) {
+	if s.Timed() {
+		overdue = s.older(s.Pending, now, s.profile.AddHoldDown) | s.older(s.awaitingRemoval(), now, s.profile.RemoveHoldDown)
+		if s.profile.KeepsMissingFor > 0 {
+			overdue |= s.older(s.Missing, now, s.profile.KeepsMissingFor)
+		}
+	}
+	s.stamps = stamps{}
+	return overdue
+}
+
+// StandIn gives an undated store timers that have run out for the overdue keys, and never will for the others.
+func (s *Store) StandIn(overdue keyset.Keys) {
+	s.stamps = allFarAhead
+	s.stamp(overdue, longAgo)
+}
+
+// Dating is what an event does to the times of a store.
+type Dating struct {
+	// Stamped holds the keys whose timers start.
+	Stamped keyset.Keys
+	// Cleared is set if the store began afresh before that.
+	Cleared bool
+}
+
+// Dating returns what has been done to a stand-in's times. It fails if any was set to another time than now.
+func (s *Store) Dating(now int64) (d Dating, ok bool) {
+	for key := range keyset.MaxKeys {
+		switch s.stamps.get(key) {
+		case longAgo, farAhead:
+		case 0:
+			d.Cleared = true
+		case now:
+			d.Stamped |= 1 << key
+		default:
+			return d, false
+		}
+	}
+	return d, true
+}
+
+// Become makes the store like an undated one, but for its times.
+func (s *Store) Become(undated *Store) {
+	s.profile, s.records = undated.profile, undated.records
+	s.supported, s.States = undated.supported, undated.States
+}
+
+// Date does to the store's times what was done to a stand-in's.
+func (s *Store) Date(d Dating, now int64) {
+	if d.Cleared {
+		s.stamps = stamps{}
+	}
+	s.stamp(d.Stamped, now)
+}
