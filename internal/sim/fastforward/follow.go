@@ -14,7 +14,12 @@ type place struct {
 	until int64
 	// skippedTo is the second of the next event, if no proof covers that.
 	skippedTo int64
+	// idled counts the skips since its shape changed.
+	idled int
 }
+
+// An edge ends wherever the clock of any member might tell. So after mostIdling skips, a resolver tries a proof of its own.
+const mostIdling = 4
 
 // enrol finds the resolver's class.
 func (p *Player) enrol() {
@@ -72,6 +77,10 @@ func (p *Player) follow(now int64) bool {
 		return false
 	}
 	if e.idle && cue.Usual() && now != p.skippedTo {
+		if p.idled++; p.idled > mostIdling && p.class.Doubtful() {
+			p.idled = 0
+			return false
+		}
 		p.borrow(now)
 		p.skip(now)
 		if p.skippedTo = r.Next(); p.skippedTo != now {
@@ -95,6 +104,7 @@ func (p *Player) take(cue resolver.Cue, e *edge, now int64) {
 	}
 	if !e.idle {
 		r.Record(now)
+		p.idled = 0
 	}
 	p.proofs.leave(now, !e.idle || redated || newSpell)
 }

@@ -54,13 +54,29 @@ func (r *Resolver) Class() (c Class, ok bool) {
 	if b.ClockSetAfter > 0 {
 		c.setsClock, offset = offset != 0, 0
 	}
-	const step, furthest = 1 << 13, 1 << 29
-	if offset != 0 || r.clock.wander != 0 {
-		c.clockOffset = int32((offset + step) &^ (2*step - 1))
-		c.clockDoubt = int32(step + (r.clock.wander+step-1)&^(step-1))
-	}
+	const furthest = 1 << 29
+	centre, doubt := roundClock(offset, r.clock.wander)
+	c.clockOffset, c.clockDoubt = int32(centre), int32(doubt)
 	return c, abs(offset)+r.clock.wander < furthest && (b.State != population.ReadOnly || b.ReadOnlyFrom <= 0)
 }
+
+// roundClock returns a round offset near a clock's, and a round bound on how far it gets from that.
+// The finer steps keep ordinary clocks within the hour by which signers usually backdate a signature.
+func roundClock(offset, wander int64) (centre, doubt int64) {
+	const fine, coarse = 1 << 9, 1 << 13
+	switch {
+	case offset == 0 && wander == 0:
+		return 0, 0
+	case abs(offset) <= fine && wander == 0:
+		return 0, fine
+	case abs(offset) <= fine && wander <= 6*fine:
+		return 0, 7 * fine
+	}
+	return (offset + coarse) &^ (2*coarse - 1), coarse + (wander+coarse-1)&^(coarse-1)
+}
+
+// Doubtful reports whether its members' clocks differ.
+func (c *Class) Doubtful() bool { return c.clockDoubt > 0 }
 
 // behaviour returns that of the class's stand-in.
 func (c *Class) behaviour() *population.Behaviour {
