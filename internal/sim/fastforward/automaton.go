@@ -147,6 +147,17 @@ func (es *edges) search(views views, now int64) int {
 	return low
 }
 
+// at returns the edge that holds at a second for a resolver without caches, or nil.
+func (es *edges) at(now int64) *placed {
+	if es == nil {
+		return nil
+	}
+	if i := es.search(0, now); i < len(es.list) && es.list[i].from <= now {
+		return &es.list[i]
+	}
+	return nil
+}
+
 // add puts an edge among those of a cue, in place of any that is the same but begins later.
 // A nil one only counts as a lesson.
 func (a *automaton) add(c *class, slot *atomic.Pointer[edges], e placed) {

@@ -128,7 +128,7 @@ func (p *Player) edge(cue resolver.Cue, now int64) (e *edge, until int64) {
 	if a.room.Load() <= 0 || known != nil && known.lessons >= mostLessons {
 		return nil, now
 	}
-	learned := p.lesson(cue, now)
+	learned := p.lesson(cue, known, now)
 	learned.views = views
 	if until = p.holdsUntil(&learned, now); until <= now {
 		a.add(p.class, slot, placed{})
@@ -174,42 +174,6 @@ func (p *Player) holdsUntil(e *placed, now int64) int64 {
 		}
 	}
 	return until
-}
-
-// lesson has stand-ins play an event. Where a change at the root makes no difference to it, one edge spans that.
-func (p *Player) lesson(cue resolver.Cue, now int64) placed {
-	const mostSpans = 64
-	learned := p.standIn(cue, now)
-	for range mostSpans {
-		if learned.asks || learned.until <= now || learned.until >= p.Scene.End || len(p.r.Upstreams) > 0 {
-			break
-		}
-		next := p.standIn(cue, learned.until)
-		if *next.edge != *learned.edge || next.until <= next.from {
-			break
-		}
-		learned.until = next.until
-	}
-	return learned
-}
-
-func (p *Player) standIn(cue resolver.Cue, now int64) placed {
-	effect, next, consulted, ok := p.class.StandIn(p.Scene.World, p.r.Upstreams, &p.node.shape, cue, now)
-	e := &edge{asks: consulted.Upstreams}
-	if e.asks {
-		e.ranges = consulted.Ranges
-	}
-	if ok {
-		e.Effect, e.idle = effect, identical(next, &p.node.shape)
-		if e.to = p.node; !e.idle {
-			e.to = p.Scene.automaton.node(p.class, next)
-		}
-	}
-	alike, same := p.Scene.sitesUntil(&consulted, now)
-	if !consulted.ThisSet {
-		same = max(same, alike)
-	}
-	return placed{from: now, until: min(consulted.Until, same), edge: e}
 }
 
 // borrow makes a proof of each edge that leads back to the resolver's node, where it has none of its own.

@@ -29,6 +29,7 @@ type Player struct {
 	classes   map[resolver.Class]*class
 	classesOf *automaton
 	shape     resolver.Shape
+	standIn   *resolver.StandIn
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream

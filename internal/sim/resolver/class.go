@@ -18,7 +18,8 @@ type Class struct {
 	// edns is the least buffer that carries the same replies, or zero if all arrive at the first try.
 	edns int32
 
-	home, upstreams uint8
+	// site is zero unless it is pinned.
+	site, upstreams uint8
 	updates         population.Updates
 	validation      population.Validation
 	state           population.State
@@ -36,12 +37,15 @@ const slowPace = 15 * input.Day
 func (r *Resolver) Class() (c Class, ok bool) {
 	b := r.behaviour
 	c = Class{
-		profile: r.profile, home: r.route.Home, pinned: r.route.Pinned,
+		profile: r.profile, pinned: r.route.Pinned,
 		updates: b.Updates, validation: b.Validation, state: b.State, anchorsAsDS: b.AnchorsAsDS,
 		upstreams: uint8(len(r.Upstreams)), forwardFirst: b.ForwardFirst,
 		tcp: b.TCP, fragments: b.Fragments || b.EDNS <= keyset.UnfragmentedBytes, lossy: r.allLostPPB > 0,
 		mended:   len(r.mends) > 0,
 		repaired: b.RepairAfter > 0, refreshedAtStart: b.AnchorRefresh.AtStart, refreshedOften: b.AnchorRefresh.Every > 0,
+	}
+	if c.pinned {
+		c.site = r.route.Home
 	}
 	if !c.tcp || !c.fragments {
 		c.edns = r.World.leastBufferLike(int32(b.EDNS))
@@ -57,7 +61,9 @@ func (r *Resolver) Class() (c Class, ok bool) {
 	const furthest = 1 << 29
 	centre, doubt := roundClock(offset, r.clock.wander)
 	c.clockOffset, c.clockDoubt = int32(centre), int32(doubt)
-	return c, abs(offset)+r.clock.wander < furthest && (b.State != population.ReadOnly || b.ReadOnlyFrom <= 0)
+	hasHome := c.pinned || r.World.Sites[r.route.Home].Share > 0
+	return c, hasHome && abs(offset)+r.clock.wander < furthest &&
+		(b.State != population.ReadOnly || b.ReadOnlyFrom <= 0)
 }
 
 // roundClock returns a round offset near a clock's, and a round bound on how far it gets from that.
@@ -78,12 +84,25 @@ func roundClock(offset, wander int64) (centre, doubt int64) {
 // Doubtful reports whether its members' clocks differ.
 func (c *Class) Doubtful() bool { return c.clockDoubt > 0 }
 
-// behaviour returns that of the class's stand-in.
-func (c *Class) behaviour() *population.Behaviour {
-	b := &population.Behaviour{
-		Profile: c.profile, Site: int(c.home), Born: keyset.Always, ReadOnlyFrom: keyset.Always,
+// Homes returns a bit for each site that a member may ask first.
+func (c *Class) Homes(w *World) (sites uint64) {
+	if c.pinned {
+		return 1 << c.site
+	}
+	for i := range w.Sites {
+		if w.Sites[i].Share > 0 {
+			sites |= 1 << i
+		}
+	}
+	return sites
+}
+
+// describe fills in the behaviour of the class's stand-in.
+func (c *Class) describe(b *population.Behaviour, home int) {
+	*b = population.Behaviour{
+		Profile: c.profile, Site: home, Born: keyset.Always, ReadOnlyFrom: keyset.Always,
 		Updates: c.updates, Validation: c.validation, State: c.state, AnchorsAsDS: c.anchorsAsDS,
-		Upstreams: make([]int, c.upstreams), ForwardFirst: c.forwardFirst,
+		Upstreams: someUpstreams[:c.upstreams], ForwardFirst: c.forwardFirst,
 		TCP: c.tcp, Fragments: c.fragments, EDNS: int(c.edns), ClockOffset: int64(c.clockOffset),
 	}
 	b.Restarts.MeanGap, b.AnchorRefresh.AtStart = int64(c.restartGap), c.refreshedAtStart
@@ -95,7 +114,7 @@ func (c *Class) behaviour() *population.Behaviour {
 		b.ClockSetAfter, b.ClockOffset = 1, 1
 	}
 	if c.mended {
-		b.Mends = []population.Mended{{At: keyset.Never}}
+		b.Mends = neverMended
 	}
 	if c.repaired {
 		b.RepairAfter = 1
@@ -103,8 +122,12 @@ func (c *Class) behaviour() *population.Behaviour {
 	if c.refreshedOften {
 		b.AnchorRefresh.Every = 1
 	}
-	return b
 }
+
+var (
+	someUpstreams [population.MaxUpstreams]int
+	neverMended   = []population.Mended{{At: keyset.Never}}
+)
 
 // leastBufferLike returns the least UDP buffer with which each set fares as it does with a given one.
 func (w *World) leastBufferLike(buffer int32) int32 {

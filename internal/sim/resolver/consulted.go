@@ -105,14 +105,14 @@ func (r *Resolver) unrepeatable() {
 
 // particular says that the event may go differently for another member of its Class that has the same Shape.
 func (r *Resolver) particular() {
-	if r.trial != nil {
-		r.trial.own = true
+	if r.standIn != nil {
+		r.standIn.own = true
 	}
 }
 
 // byLuck says that the event depends on the resolver's Luck in this very second. A stand-in has that from its Cue.
 func (r *Resolver) byLuck() {
-	if r.trial == nil {
+	if r.standIn == nil {
 		r.Consulted.Until = keyset.Always
 	}
 }

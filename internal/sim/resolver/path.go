@@ -23,7 +23,7 @@ func (r *Resolver) findPath() {
 			r.route.TCPFrom = uint8(p.TCPAfterTimeouts)
 		}
 	}
-	if r.trial == nil && (len(b.Upstreams) == 0 || b.ForwardFirst) {
+	if r.standIn == nil && (len(b.Upstreams) == 0 || b.ForwardFirst) {
 		r.risks = r.Shares.Risks(r.route)
 	}
 	r.allLostPPB = b.LossPPB
@@ -87,8 +87,8 @@ func (r *Resolver) compete(kind Event, first, now int64, got *reply) int64 {
 	if r.Wire != nil {
 		return r.send(kind, first, now)
 	}
-	if r.trial != nil {
-		r.trial.Competed, r.trial.Rival = true, kind
+	if r.standIn != nil {
+		r.standIn.Competed, r.standIn.Rival = true, kind
 	}
 	switch luck := r.Luck(kind, now); {
 	case luck == Spared:
@@ -149,7 +149,7 @@ func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 	switch {
 	case !got.drawn:
 		r.Timers.Fetch[kind] = Fetch{Due: now + pause}
-	case r.trial != nil:
+	case r.standIn != nil:
 		r.Timers.Fetch[kind] = Fetch{Due: now + pause, Stage: Waiting}
 	default:
 		r.retryAtRandom(kind, now, pause)

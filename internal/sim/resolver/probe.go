@@ -112,8 +112,8 @@ func (r *Resolver) probedTTL(ttl int64) int64 {
 // scheduleProbe sets the next probe. Jitter is drawn for the first of a series,
 // and the later ones keep the mean interval (probe_jitter, wakes_at_hold_down).
 func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
-	if r.trial != nil {
-		r.trial.probe, r.trial.firstProbe = next, first
+	if r.standIn != nil {
+		r.standIn.probe, r.standIn.firstProbe = next, first
 	}
 	r.cache.probeGap = r.meanInterval(next.usual)
 	gap := r.meanInterval(next.now)

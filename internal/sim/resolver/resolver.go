@@ -44,8 +44,8 @@ type Resolver struct {
 	entry              entry
 	// accord is a time in which it is known not to matter which site is asked.
 	accord keyset.Span
-	// trial is nil, unless it is a stand-in.
-	trial *trial
+	// standIn is nil, unless it is one.
+	standIn *StandIn
 	// offer and replies are room for pollUpstreams, which would otherwise allocate the one and clear the other.
 	offer   Offer
 	replies [population.MaxUpstreams]reply

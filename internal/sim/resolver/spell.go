@@ -93,8 +93,8 @@ func (r *Resolver) noteAnswer(kind Event, now int64, stage Stage) {
 		a.somewhere = stage == Waiting || r.inLastingOverload(now)
 	}
 	r.entry.answer = a
-	if r.trial != nil {
-		r.trial.answer = a
+	if r.standIn != nil {
+		r.standIn.answer = a
 	}
 }
 

@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -14,13 +15,6 @@ import (
 var untouched = Fetch{Due: ahead}
 
 const someTime = ahead + 1
-
-// trial is what the rules tell a stand-in.
-type trial struct {
-	Effect
-	// own is set if the event depended on something that a stand-in lacks.
-	own bool
-}
 
 // Effect is what an event does, apart from changing a Shape. Two of them can be compared.
 type Effect struct {
@@ -68,47 +62,74 @@ const (
 	byRetryRule
 )
 
-// StandIn plays one event for all members of the class that have a shape. It returns what it consulted even if it fails,
-// which it does where they would not all fare alike.
-func (c *Class) StandIn(w *World, upstreams []Upstream, from *Shape, cue Cue, now int64) (
-	effect Effect, next *Shape, consulted Consulted, ok bool,
-) {
-	r := c.standIn(w, upstreams, from)
-	r.takeCue(cue, now)
+// StandIn plays events for whole classes. It can be used again, and its zero value is ready.
+type StandIn struct {
+	// Effect and Next are what the last event led to.
+	Effect
+	Next Shape
+
+	// own is set if the event depended on something that a stand-in lacks.
+	own       bool
+	r         Resolver
+	behaviour population.Behaviour
+}
+
+// Part is what a StandIn plays: one event of any member of a Class that has some Shape and asks some site first.
+type Part struct {
+	World     *World
+	Upstreams []Upstream
+	Class     *Class
+	Shape     *Shape
+	Home      int
+	Cue       Cue
+}
+
+// Play reports whether all who have that part fare alike. In either case it returns what that depends on.
+func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
+	r := s.cast(part)
+	r.takeCue(part.Cue, now)
 	before := r.Timers.Fetch
-	r.openTrialEntry(now)
+	r.openStandInEntry(now)
 	r.Step()
 
-	next, e := new(Shape), &r.trial.Effect
-	e.Dating, ok = r.store.Dating(r.clock.elapsed(now))
-	ok = ok && !r.trial.own && r.Shape(now, next) && !(r.Consulted.ThisSet && r.Consulted.Upstreams)
-	for i, date := range r.dates() {
-		ok = ok && (!isSet(*date) || *date == *from.state.dates()[i])
+	c = &r.Consulted
+	s.Dating, alike = r.store.Dating(r.clock.elapsed(now))
+	if !alike || s.own || c.ThisSet && c.Upstreams {
+		return c, false
 	}
-	ok = ok && r.readEffect(now, &before, cue)
-	return *e, next, r.Consulted, ok
+	were := part.Shape.state.dates()
+	for i, date := range r.dates() {
+		if isSet(*date) && *date != *were[i] {
+			return c, false
+		}
+	}
+	return c, r.Shape(now, &s.Next) && r.readEffect(now, &before, part.Cue)
 }
 
 // standInOrigin keeps a stand-in's elapsed time from being zero, until it loses its state.
 const standInOrigin = -1
 
-func (c *Class) standIn(w *World, upstreams []Upstream, s *Shape) *Resolver {
-	r := &Resolver{Surroundings: Surroundings{World: w, Upstreams: upstreams}, profile: c.profile, trial: new(trial)}
-	r.behave(c.behaviour())
-	r.mends = r.behaviour.Mends
+func (s *StandIn) cast(part *Part) *Resolver {
+	c, r := part.Class, &s.r
+	s.Effect, s.own = Effect{}, false
+	c.describe(&s.behaviour, part.Home)
+	*r = Resolver{profile: c.profile, mends: s.behaviour.Mends, standIn: s}
+	r.World, r.Upstreams = part.World, part.Upstreams
+	r.behave(&s.behaviour)
 	r.route.Pinned, r.started = c.pinned, keyset.Always
 	r.clock.doubt, r.clock.origin = int64(c.clockDoubt), standInOrigin
-	r.assume(s)
-	for i, date := range s.state.dates() {
-		*r.dates()[i] = *date
+	r.assume(part.Shape)
+	own := r.dates()
+	for i, date := range part.Shape.state.dates() {
+		*own[i] = *date
 	}
-	r.store.StandIn(s.overdue)
+	r.store.StandIn(part.Shape.overdue)
 	return r
 }
 
 // readEffect completes a stand-in's Effect from what its event has changed.
 func (r *Resolver) readEffect(now int64, before *[Fetches]Fetch, cue Cue) (ok bool) {
-	e, t, c := &r.trial.Effect, &r.Timers, &r.Consulted
+	e, t, c := &r.standIn.Effect, &r.Timers, &r.Consulted
 	e.InRhythm, e.Forgets = !c.NewSpell, r.clock.origin != standInOrigin
 	e.started, e.rescheduled = r.started == now, t.Life != someTime
 	e.atRandom = cue%Defeated == backAtRandom
@@ -121,7 +142,7 @@ func (r *Resolver) readEffect(now int64, before *[Fetches]Fetch, cue Cue) (ok bo
 	for kind, f := range t.Fetch {
 		s, end := &e.timers[kind], r.outcomes[kind]
 		if e.tried[kind] = end.began != passed; e.tried[kind] {
-			end.began = 0
+			end.began, end.site = 0, 0
 			e.outcomes[kind] = end
 		}
 		switch {
@@ -257,8 +278,8 @@ func (nobody) Wants(*overload.Member) bool                            { return t
 func (nobody) Demand(*overload.Member, *overload.Demand, keyset.Span) {}
 func (nobody) Spell(*overload.Member, *overload.Spell)                {}
 
-// openTrialEntry puts a stand-in into a spell that foretells each fetch for which it has a timer.
-func (r *Resolver) openTrialEntry(now int64) {
+// openStandInEntry puts a stand-in into a spell that foretells each fetch for which it has a timer.
+func (r *Resolver) openStandInEntry(now int64) {
 	r.Counter, r.entry.counted = nobody{}, true
 	r.entry.demand = r.Demand()
 	r.openSpell(now)

@@ -1,0 +1,89 @@
+package fastforward
+
+import (
+	"math/bits"
+
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+)
+
+// lesson has stand-ins play an event of the resolver's node, given the edges that its cue already has.
+// Where a change at the root makes no difference to the event, one edge spans that.
+func (p *Player) lesson(cue resolver.Cue, known *edges, now int64) placed {
+	const mostSpans = 256
+	e, until := p.playForAll(cue, now)
+	// Readers cannot look ahead.
+	for spans := 0; len(p.r.Upstreams) == 0 && now < until && until < p.Scene.End && spans < mostSpans; spans++ {
+		if later := known.at(until); later != nil {
+			if *later.edge == e {
+				return placed{from: now, until: later.until, edge: later.edge}
+			}
+			break
+		}
+		next, nextUntil := p.playForAll(cue, until)
+		if next != e || nextUntil <= until {
+			break
+		}
+		until = nextUntil
+	}
+	return placed{from: now, until: until, edge: new(e)}
+}
+
+// playForAll returns the edge of an event, whichever site a member asks first, and until when that holds.
+func (p *Player) playForAll(cue resolver.Cue, now int64) (e edge, until int64) {
+	if p.standIn == nil {
+		p.standIn = new(resolver.StandIn)
+	}
+	root := p.Scene.Root
+	part := resolver.Part{World: root.World, Upstreams: p.r.Upstreams, Class: &p.class.Class, Shape: &p.node.shape, Cue: cue}
+	until = keyset.Never
+	for homes, first := p.class.Homes(root.World), true; homes != 0; first = false {
+		part.Home = bits.TrailingZeros64(homes)
+		consulted, alike := p.standIn.Play(&part, now)
+		if played := p.edgeOf(consulted, alike); first {
+			e = played
+		} else if played != e {
+			e = edge{}
+		}
+		covered := root.standsFor(part.Home, homes, consulted, now)
+		if consulted.Sites != 0 {
+			consulted.Sites |= covered
+		}
+		holds, same := root.sitesUntil(consulted, now)
+		if consulted.ThisSet {
+			holds = same
+		}
+		until, homes = min(until, consulted.Until, max(holds, same)), homes&^covered
+	}
+	return e, until
+}
+
+// standsFor returns those of some homes from which an event would have read the same sets as it did from one.
+func (root *Root) standsFor(home int, homes uint64, c *resolver.Consulted, now int64) (covered uint64) {
+	switch {
+	case c.Sites == 0:
+		return homes
+	case c.Sites != 1<<home:
+		return 1 << home
+	}
+	for set := root.Served[home].SetAt(now); homes != 0; homes &= homes - 1 {
+		if site := bits.TrailingZeros64(homes); root.Served[site].SetAt(now) == set {
+			covered |= 1 << site
+		}
+	}
+	return covered
+}
+
+// edgeOf returns that of the event which the stand-in has just played.
+func (p *Player) edgeOf(c *resolver.Consulted, alike bool) (e edge) {
+	if e.asks = c.Upstreams; e.asks {
+		e.ranges = c.Ranges
+	}
+	if next := &p.standIn.Next; alike {
+		e.Effect, e.idle = p.standIn.Effect, identical(next, &p.node.shape)
+		if e.to = p.node; !e.idle {
+			e.to = p.Scene.automaton.node(p.class, next)
+		}
+	}
+	return e
+}
