@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -119,17 +120,21 @@ func (r row) updatedBy(update row) (updated row, differing fieldSet) {
 	if given[fieldObservedAt] != "" && given[fieldAnchors] != "" {
 		is[fieldLearned] = "" // A new look that found nothing learned must not lend its date to an old one that did.
 	}
-	if given[fieldUpdates] != "" && given[fieldUpdates] != was[fieldUpdates] {
-		is[fieldCandidates] = "" // They belong to an opaque resolver.
+	if given[fieldUpdates] != "" {
+		is[fieldCandidates] = "" // They say in what way it is opaque, and a row without any knows of none.
 	}
-	encoded := make([]byte, 0, len(r.cells)+len(update.cells))
+	for f, value := range given {
+		is[f] = cmp.Or(value, is[f])
+	}
+	if is[fieldAssumed] != was[fieldAssumed] {
+		// What an importer had to assume is no news where the stored row has the answer.
+		unchanged := is
+		unchanged[fieldAssumed] = was[fieldAssumed]
+		if slices.Equal(assumedIn(is.encode()), assumedIn(unchanged.encode())) {
+			is = unchanged
+		}
+	}
 	for f := range is {
-		if given[f] != "" {
-			is[f] = given[f]
-		}
-		if is[f] != "" {
-			encoded = appendCell(encoded, f, is[f])
-		}
 		if is[f] != was[f] {
 			differing |= 1 << f
 		}
@@ -138,11 +143,24 @@ func (r row) updatedBy(update row) (updated row, differing fieldSet) {
 		r.group = update.group
 		differing |= groupBit
 	}
-	r.cells, r.origin = string(encoded), update.origin
+	r.cells, r.origin = is.encode(), update.origin
 	return r, differing
 }
 
-func (r row) byField() (values [fieldCount]string) {
+// fieldValues holds a row's stored values. That of a field which is not given is empty.
+type fieldValues [fieldCount]string
+
+func (v *fieldValues) encode() string {
+	encoded := make([]byte, 0, 256) // Most rows fit, and then this stays on the stack.
+	for f, value := range v {
+		if value != "" {
+			encoded = appendCell(encoded, f, value)
+		}
+	}
+	return string(encoded)
+}
+
+func (r row) byField() (values fieldValues) {
 	for f, value := range cells(r.cells) {
 		values[f] = value
 	}

@@ -21,8 +21,10 @@ func updated(t *testing.T, stored, update string) (*population.Population, []pop
 
 func TestAnUpdateGivesWhatTheEditedInventoryWould(t *testing.T) {
 	for _, c := range []struct{ name, stored, update, want, changes string }{
-		{"only what is given", "id,group,owner,users,tcp\nb,isp,B,5,no\nd,isp,D,7,", "id,users,tcp\nd,7,\nb,6,\na,,\ne,2,",
-			"id,group,owner,users,tcp\na,,,,\nb,isp,B,6,no\nd,isp,D,7,\ne,,,2,", "[{a true []} {b false [users]} {e true []}]"},
+		{"only what is given", "id,group,owner,users,tcp\nb,isp,B,5,no\nd,isp,D,7,",
+			"id,users,tcp\nd,7,\nb,6,\na,,\ne,2,",
+			"id,group,owner,users,tcp\na,,,,\nb,isp,B,6,no\nd,isp,D,7,\ne,,,2,",
+			"[{a true []} {b false [users]} {e true []}]"},
 		{"a group", "id,group\na,isp", "id,group\na,cloud", "id,group\na,cloud", "[{a false [group]}]"},
 		{"blank software", "id,software\na,bind", "id,software\na,\nb,", "id,software\na,bind\nb,", "[{b true []}]"},
 		{"another upstream", "id,upstream\na,\nb,\nc,a", "id,upstream\nc,b", "id,upstream\na,\nb,\nc,b",
@@ -30,6 +32,10 @@ func TestAnUpdateGivesWhatTheEditedInventoryWould(t *testing.T) {
 		{"a look that finds nothing learned", "id,anchors,learned,observed_at\na,K1,K2,50d",
 			"id,anchors,learned,observed_at\na,K1,,60d", "id,anchors,observed_at\na,K1,60d",
 			"[{a false [learned observed_at]}]"},
+		{"opaque in any way", "id,updates,candidates\na,opaque,[{updates: manual}]", "id,updates\na,opaque",
+			"id,updates\na,opaque", "[{a false [candidates]}]"},
+		{"an assumption that is answered", "id,users\na,5", "id,assumed\na,users", "id,users\na,5", "[]"},
+		{"one that is not", "id\na", "id,assumed\na,upstream", "id,assumed\na,upstream", "[{a false [assumed]}]"},
 		{"no longer opaque", "id,updates,candidates\na,opaque,[{updates: manual}]", "id,updates\na,automatic",
 			"id,updates\na,automatic", "[{a false [candidates updates]}]"},
 	} {

@@ -151,7 +151,9 @@ func (a *app) revise(ctx context.Context, svc service.Service, name string, file
 }
 
 // printUpdate prints who changed, and then the report.
-func (a *app) printUpdate(ctx context.Context, svc service.Service, run journal.Run, changes []population.Change) error {
+func (a *app) printUpdate(
+	ctx context.Context, svc service.Service, run journal.Run, changes []population.Change,
+) error {
 	result, err := service.ReportOf(ctx, svc, run)
 	if err != nil {
 		return err

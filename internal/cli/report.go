@@ -80,11 +80,12 @@ func (a *app) drawReport(s *screen, run journal.Run, result report.Report, detai
 
 func afterReport(run journal.Run, result report.Report, detailed bool) []suggestion {
 	var next []suggestion
-	if len(result.Seeds) > 0 && result.WorstSeed().Run != run.Name && result.Decision != report.Go {
+	ownIsGo := result.Decision == report.Go || len(result.Seeds) > 0 && result.Seeds[0].Decision == report.Go
+	if ownIsGo && result.Decision != report.Go {
 		seed := result.WorstSeed()
 		next = append(next, try("the worst seed", "report", seed.Run, "--phase", seed.Step))
 	}
-	if run.Complete() && result.Decision != report.Go && result.Phases[0].Limit != nil {
+	if run.Complete() && !ownIsGo && result.Phases[0].Limit != nil {
 		next = append(next, try("what would make it a go", "remedy", run.Name, "--output", "options"))
 	}
 	worst, failing := result.Worst()

@@ -64,6 +64,8 @@ func (v reportView) headline() {
 		v.textf("The worst step is %s, with %s newly failing.", worst.Step, display.Plural(worst.NewlyFailing, "resolver"))
 		v.textf("Failures in that phase reach %s (%s), and the main cause is %s.", display.Plural(worst.UsersFailing, "user"),
 			display.Percent(worst.UsersFailing, v.Users), worst.CausesByUsers()[0])
+	case !failing && len(v.Seeds) > 0:
+		v.textf("On seed %d, no resolver is known to have failed.", v.Seed)
 	case !failing && len(v.Forecast) > 0:
 		v.textf("No resolver is known to fail so far.")
 	case !failing:

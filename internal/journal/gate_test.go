@@ -136,7 +136,8 @@ func TestEvidenceThatCameBeforeItsDateStaysAPromise(t *testing.T) {
 			amend := journal.Amend{Outline: o, After: r.run().Position(), Exempt: true}
 			must.Have(r.apply(journal.Command{At: day(days[0]), Amend: &amend}))
 		}
-		step := journal.Step{ID: "revoke", After: r.run().Position(), PerformedAt: day(20), Seal: r.sealAll(report.Go).Seal}
+		step := journal.Step{ID: "revoke", After: r.run().Position(), PerformedAt: day(20)}
+		step.Seal = r.sealAll(report.Go).Seal
 		if _, err := r.apply(journal.Command{At: day(20), Step: &step}); (err != nil) != c.refused {
 			t.Errorf("%v: got %v", c.amendments, err)
 		}

@@ -29,10 +29,11 @@ func (l *Local) TryStep(ctx context.Context, request StepRequest) (Trial, error)
 	request.PerformedAt, request.RequestID = request.PerformedAt.Truncate(time.Second).UTC(), ""
 	trial := Trial{Run: request.Run, Step: request.Step}
 	var changed *draft
-	try := func(ctx context.Context, d *draft, command journal.Command) (_ journal.Run, err error) {
+	try := func(ctx context.Context, d *draft, command journal.Command) (journal.Run, error) {
 		changed = d
-		trial.Entries, err = l.store.Try(ctx, command)
-		return journal.Run{}, err
+		after, entries, err := l.store.Try(ctx, command)
+		trial.Entries = append([]journal.Entry{}, entries...)
+		return after, err
 	}
 	var phase int
 	judged, err := l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
@@ -48,7 +49,6 @@ func (l *Local) TryStep(ctx context.Context, request StepRequest) (Trial, error)
 	if err != nil {
 		return trial, err
 	}
-	trial.Entries = append([]journal.Entry{}, trial.Entries...)
 	for i := range trial.Entries {
 		trial.Entries[i].Hash = ""
 	}

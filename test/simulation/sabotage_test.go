@@ -112,7 +112,7 @@ var bugs = []bug{
 	},
 	{
 		name: "keep a seal across an amendment", file: "journal/register.go",
-		from: " && b.Phases[i].Key == phases[i].Key {", to: " {",
+		from: " && earlier[i].Key == phases[i].Key {", to: " {",
 		caughtAs: "promise [24]",
 	},
 	{

@@ -43,7 +43,8 @@ func TestARealRolloverIsKeptWithForms(t *testing.T) {
 	}
 	correction := func(id, date string) map[string]string {
 		return map[string]string{
-			"step": "publish", "correct": "true", "performed_at": date + "T00:00:00Z", "reason": "typo", "request_id": id,
+			"step": "publish", "correct": "true", "performed_at": date + "T00:00:00Z", "reason": "typo",
+			"request_id": id,
 		}
 	}
 	update := func(id, rows string) map[string]string {
