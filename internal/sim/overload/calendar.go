@@ -48,6 +48,9 @@ func NewCalendar(t *keyset.Timeline, resolvers int) *Calendar {
 	// But it never needs more than 65,536 of one site's resolvers.
 	ofSite := func(home int) int { return log2(int64(resolvers) * t.Sites[home].Share / draw.Billion >> 15) }
 	c.census = newSample(t, 512, ofSite, log2(int64(resolvers>>17)))
+	if resolvers < 1<<19 { // A sample would be half of them.
+		c.census = newSample(t, 1, func(int) int { return 0 }, 0)
+	}
 	// The other notices 2.6 times the capacity in one second, or 1.2 times in a minute, if 32,768 resolvers allow that.
 	c.served = newSample(t, 32, func(int) int { return log2(int64(resolvers >> 14)) }, 16)
 	c.served.floods = 8

@@ -48,6 +48,8 @@ type class struct {
 	poolRegular, poolStarts, relieved float64
 	// joining is the rate at which the others begin to wait, and echoing how many will come back without jitter and with it.
 	joining float64
+	// growth is by how many the waiting grew. The step is implicit, so the next tick allows for as many again.
+	growth float64
 	echoing [2]float64
 }
 
@@ -175,16 +177,22 @@ func (c *class) reprobeGap() float64 { return max(float64(c.Probes.Pause)+c.rout
 // reprobeStep is the time from one failed probe to the next.
 func (c *class) reprobeStep() int32 { return c.Probes.Pause + int32(c.Budget()) }
 
-// race returns the rates at which one who is probing probes again, and at which its cache expires.
+// race returns the rates at which one who is probing probes again, and at which a cache that lasts so long expires.
 // They are such that the right share is answered first.
-func (c *class) race() (reprobe, expiry float64) {
-	missed, retries := c.route.missed, c.Grace/c.reprobeStep()
+func (c *class) race(lasts int32) (reprobe, expiry float64) {
+	missed, retries := c.route.missed, lasts/c.reprobeStep()
 	expires, made := power(missed, int64(retries)), float64(retries)
 	if missed < 1 {
 		made = (1 - expires) / (1 - missed)
 	}
-	stays := max(times(made, c.reprobeGap())+times(expires, float64(c.Grace%c.reprobeStep())), 1)
+	stays := max(times(made, c.reprobeGap())+times(expires, float64(lasts%c.reprobeStep())), 1)
 	return made / stays, expires / stays
+}
+
+// refetching returns the rate at which the copy of one who is overdue expires.
+func (c *class) refetching() float64 {
+	_, expiry := c.race(int32(c.ttl()))
+	return expiry
 }
 
 // dueAtExpiry returns how far the pause before its next probe has run when a cache expires.
@@ -203,8 +211,8 @@ func (c *class) afterProbes() float64 {
 	if c.probing+c.overdue == 0 {
 		return 0
 	}
-	reprobe, expiry := c.race()
-	clients := max(c.overdue-c.waiting, 0) / float64(c.ttl())
+	reprobe, expiry := c.race(c.Grace)
+	clients := times(max(c.overdue-c.waiting, 0), c.refetching())
 	return times(c.probing, reprobe+times(expiry, 1+c.dueAtExpiry())) + c.overdue/c.reprobeGap() + clients
 }
 
@@ -245,7 +253,8 @@ func (c *class) advancePool(seconds float64, bySecond bool) {
 	c.asking, c.fromPool = c.asking+failing, c.fromPool+failing
 	c.joining = failing / seconds
 	before := c.waiting + failing
-	c.waiting = before / (1 + times(seconds, answered+restarts))
+	after := before / (1 + times(seconds, answered+restarts))
+	c.waiting, c.growth = after, max(after-c.waiting, 0)
 	c.relieved = times(times(seconds, answered), c.waiting)
 	c.releaseClients(before - c.waiting - c.relieved)
 }
@@ -253,7 +262,7 @@ func (c *class) advancePool(seconds float64, bySecond bool) {
 // advanceProbing takes on the pool's failed probes and failed starts, and returns how many begin to fail their users.
 func (c *class) advanceProbing(seconds, failed, unstarted float64) (failing float64) {
 	missed, restarts := c.route.missed, c.restartRate()
-	reprobe, expiry := c.race()
+	reprobe, expiry := c.race(c.Grace)
 	before := c.probing + failed
 	c.probing = before / (1 + times(seconds, times(1-missed, reprobe)+expiry+restarts))
 	expired := times(times(seconds, expiry), c.probing)
@@ -271,7 +280,7 @@ func (c *class) advanceProbing(seconds, failed, unstarted float64) (failing floa
 	c.comeBackToPool(before - c.overdue)
 	c.callOffClients(before-c.overdue, before+c.overdueInStep)
 
-	expiring := times(seconds, missed) / float64(c.ttl())
+	expiring := times(times(seconds, missed), c.refetching())
 	refetched := times(expiring, max(c.overdue-c.waiting, 0))
 	return failing + refetched/(1+expiring/(1+times(seconds, 1-missed)/c.retryGap()))
 }

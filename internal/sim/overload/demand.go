@@ -80,7 +80,7 @@ const (
 
 func (r Rate) perSecond() float64 { return times(float64(r), 1/float64(PerSecond)) }
 
-func rateOf(perSecond float64) Rate { return Rate(times(perSecond, float64(PerSecond))) }
+func rateOf(perSecond float64) Rate { return Rate(rounded(times(perSecond, float64(PerSecond)))) }
 
 // Demand is what one resolver asks of the root for some time. The zero value is nothing.
 type Demand struct {

@@ -21,7 +21,8 @@ func (s *solver) standsOut(home uint8) bool {
 func (s *solver) leastBump(home uint8) float64 {
 	site := &s.sites[home]
 	if s.row.drops(int(home)) {
-		flood := times(s.traffic.floods[home][keyset.UDP], 1.0/32)
+		floods := s.traffic.floods[home]
+		flood := times(floods[bit(s.row.services[home].shares[keyset.UDP] == All)], 1.0/8)
 		return nobody + max(times(site.steady, 0.25), min(flood, times(4, site.steady)))
 	}
 	return nobody + min(times(site.steady, 0.5), times(2, math.Sqrt(times(site.weight, site.steady))))
@@ -34,7 +35,9 @@ func (s *solver) passOnAnswers(c *class, e errand, tick keyset.Span, amount floa
 	}
 	switch e.stage {
 	case retrying, waited:
-		c.asking = max(c.asking-times(amount, c.askingShare(amount)), 0)
+		if c.busy > 0 {
+			c.asking = max(c.asking-times(amount, c.askingShare(amount)), 0)
+		}
 	case overdue:
 		c.callOffClients(amount, c.overdue+c.overdueInStep)
 		c.overdueInStep -= amount
@@ -83,6 +86,9 @@ func (s *solver) takeProbes(c *class, amount float64) float64 {
 
 // echo makes a cohort of those who were answered in a tick. Jitter spreads the first gap of a series.
 func (s *solver) echo(c *class, tick keyset.Span, amount float64, jittered bool) {
+	if amount <= 0 {
+		return
+	}
 	later := int64(c.Period)
 	if !s.pace.bySecond {
 		later += c.route.delay()

@@ -93,7 +93,7 @@ func (c *class) offer(now int64, bySecond bool) {
 	r.fetches += c.afterProbes()
 	r.asking += times(c.asking, c.busy)
 	if !bySecond {
-		r.fetches += c.waiting / c.retryGap()
+		r.fetches += (c.waiting + min(c.growth, times(c.waiting, hardly))) / c.retryGap()
 	} else if c.waiting > 0 {
 		c.queue(errand{stage: waited}).arriving = c.waiting / (float64(c.Pause) + 1)
 	}
