@@ -162,9 +162,10 @@ func (s *solver) observe(site int, span keyset.Span, base [keyset.Transports]rea
 }
 
 // enough returns a capacity that a load passes in one second of a hundred million at most. It allows for
-// chance, for the census's sample, and for a few resolvers in step who are too few to be a surge.
+// chance, for the census's sample, and for resolvers in step who are too few to be a surge, with their probes.
+// A quarter more allows for bursts that are sharper than their cohorts.
 func enough(load, weight float64) float64 {
-	return load + times(5.6, math.Sqrt(times(load, weight))) + times(fewestInSurge, weight)
+	return times(load, 1.25) + times(5.6, math.Sqrt(times(load, weight))) + times(2*(fewestInSurge-1), weight)
 }
 
 // The report shows this many seconds around a peak.

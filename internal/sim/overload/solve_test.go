@@ -33,8 +33,8 @@ func TestAFloodGetsTheCapacityOverTheLoad(t *testing.T) {
 
 	calm, over := loads[0][0].UDP, loads[1][0].UDP
 	got := []int64{calm.Dropped, calm.Needed, over.Offered, over.Dropped, over.Peak, over.Needed, over.Sustained, over.SaturatedSeconds, over.DailyServed[0]}
-	// What is needed is the mean, 5.6 times its square root, and 4.
-	if diff := cmp.Diff([]int64{0, 135, 160 * input.Day, 60 * input.Day, 160, 235, 160, input.Day, 100 * input.Day}, got); diff != "" {
+	// What is needed is a quarter more than the mean, 5.6 times its square root, and 6.
+	if diff := cmp.Diff([]int64{0, 157, 160 * input.Day, 60 * input.Day, 160, 277, 160, input.Day, 100 * input.Day}, got); diff != "" {
 		t.Errorf("figures (-want +got):\n%s", diff)
 	}
 }
@@ -50,8 +50,8 @@ func TestABurstLosesTheCapacityInEachTryAndComesBackAfterItsPause(t *testing.T) 
 	} {
 		expectShare(t, shares, 0, second, want)
 	}
-	// The steady load is a small fraction of one query. The need is 5.6 times the root of the peak more, and 4.
-	if load := loads[0][0].UDP; load.Peak < 1000 || load.Peak > 1001 || load.Needed != 1182 || !load.PeakExact {
+	// The steady load is a small fraction of one query. The need is 1,250, 5.6 times the root of the peak, and 6.
+	if load := loads[0][0].UDP; load.Peak < 1000 || load.Peak > 1001 || load.Needed != 1434 || !load.PeakExact {
 		t.Errorf("the peak is %d and the need %d, want 1000", load.Peak, load.Needed)
 	}
 }
@@ -79,12 +79,12 @@ func TestTheCapacityThatIsNeededDropsNothing(t *testing.T) {
 		_, loads := solve(t, calendar, &census.Count)
 		return loads[0][0].UDP.Needed, loads[0][0].UDP.Dropped
 	}
-	// The burst, 25 steady fetches, 5.6 times the root of those, and a clump too small to be followed.
-	const want = 500 + 25 + 128 + 4
+	// The burst, 25 steady fetches, a quarter more, 5.6 times the root of those, and a clump too small to be followed.
+	const want = 500 + 25 + 131 + 128 + 6
 	if needed, dropped := run("100"); needed < want || needed > want+1 || dropped == 0 {
 		t.Errorf("needs %d and drops %d", needed, dropped)
 	}
-	if _, dropped := run("658"); dropped != 0 {
+	if _, dropped := run("791"); dropped != 0 {
 		t.Errorf("drops %d with the capacity that it needs", dropped)
 	}
 }

@@ -88,6 +88,7 @@ func (r *Resolver) warmUp() {
 			probed = -1 - ages.Below(1, probeCycle)
 		}
 		timers[Probe].Due = min(probed+probeCycle, r.holdDownWake(probed))
+		r.entry.atRandom = r.entry.atRandom && timers[Probe].Due == probed+probeCycle
 	}
 	for kind := range timers {
 		// A timer that would have run out already is somewhere in its cycle.
