@@ -2,8 +2,11 @@ package check
 
 import "halvard.example/rollcall/internal/base/input"
 
+// EndsTooSoon is the Rule of a plan that ends before its last change has reached every cache.
+const EndsTooSoon = "ends-too-soon"
+
 // endsTooSoon is no fault of the rollover, so it is not an Error. But it keeps a rehearsal from showing a go.
-var endsTooSoon = rule{"ends-too-soon", Warning, "RFC 7583 section 3.3"}
+var endsTooSoon = rule{EndsTooSoon, Warning, "RFC 7583 section 3.3"}
 
 // BarsGo reports whether the finding leaves its phase undecided at best.
 func (f Finding) BarsGo() bool { return f.Severity == Error || f.Rule == endsTooSoon.name }

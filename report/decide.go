@@ -128,6 +128,7 @@ func (f *Frame) judge(p *Phase, t *Tally) {
 		possible.peak = known.peak
 	}
 
+	p.CheckErrors = f.errorsFor(p, t)
 	decisive, margin := known.tightest(t.Users)
 	level, blamed := (*stretch).known, verdict.Cause.IsFailure
 	if margin.Sign() < 0 {
@@ -135,7 +136,7 @@ func (f *Frame) judge(p *Phase, t *Tally) {
 		margin.Sub(margin, decisive.stretch.unknown().exactly())
 	} else if decisive, margin = possible.tightest(t.Users); margin.Sign() < 0 {
 		level, blamed = (*stretch).possible, verdict.Cause.IsUnknown
-	} else if len(f.checkErrors) == 0 {
+	} else if len(p.CheckErrors) == 0 {
 		p.Decision = Go
 	}
 	if margin.Sign() < 0 && decisive.rule == RuleSustained {

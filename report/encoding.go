@@ -102,6 +102,7 @@ func (t *Tally) Equal(other *Tally) bool {
 func (t *Tally) eachTotal(visit func(*int64)) {
 	visit(&t.Users)
 	visit(&t.usersOffline)
+	visit(&t.fresh)
 	visitAll(visit, t.UsersByCause[:], t.Risks[:], t.Trusting[:])
 }
 

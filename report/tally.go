@@ -17,8 +17,8 @@ type Tally struct {
 	Trusting            [keyset.MaxKeys]int64
 	Users               int64
 
-	usersOffline int64
-	changes      changes
+	usersOffline, fresh int64
+	changes             changes
 }
 
 // GroupTally is one group's part of a Tally.
@@ -103,6 +103,7 @@ func count(yes bool) int64 {
 
 // Merge adds another tally of the same phase.
 func (t *Tally) Merge(other *Tally) {
+	t.fresh += other.fresh
 	for group, part := range other.Groups {
 		sum := t.Group(group)
 		sum.add(part.Counts)

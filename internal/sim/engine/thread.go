@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/overload"
@@ -77,7 +78,11 @@ func (t *thread) count(shard *population.Shard) error {
 // tally returns what counts each resolver of a shard, once it is judged.
 func (t *thread) tally(shard *population.Shard) func(i int) {
 	first, group, parts := t.task.firstPhase, -1, make([]*report.GroupTally, len(t.result.tallies))
+	freshAfter, endsTooSoon := t.job.frames[t.job.Phases()-1].FreshAfter()
 	return func(i int) {
+		if endsTooSoon && t.restartsAfter(freshAfter) {
+			t.result.tallies[len(parts)-1].AddFresh()
+		}
 		if next := shard.Group(i); next != group {
 			group = next
 			for k, tally := range t.result.tallies {
@@ -95,4 +100,11 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 			}
 		}
 	}
+}
+
+// restartsAfter reports whether the resolver at hand surely asks the root anew between a second and the plan's end.
+func (t *thread) restartsAfter(second int64) bool {
+	return len(t.drawn.Behaviours) > 0 && !slices.ContainsFunc(t.drawn.Behaviours, func(b population.Behaviour) bool {
+		return len(b.Upstreams) > 0 || b.Restarts.Before(t.job.root.End) < second
+	})
 }

@@ -49,7 +49,7 @@ type class struct {
 	// joining is the rate at which the others begin to wait, and echoing how many will come back without jitter and with it.
 	joining float64
 	// growth is by how many the waiting grew. The step is implicit, so the next tick allows for as many again.
-	growth float64
+	growth  float64
 	echoing [2]float64
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/keyset"
 )
@@ -13,9 +14,11 @@ import (
 // Shares says what share of its queries each site answers in each second. It is safe for concurrent use.
 type Shares struct {
 	timeline *keyset.Timeline
-	// from holds the start of each row, and then the end of the last. services holds the rows, one after another.
-	from     []int32
-	services []service
+	// from holds the start of each row, and then the end of the last. places holds where each is in services.
+	from, places []int32
+	services     []service
+	// known holds the places of some rows by their hash, while rows are being added. Many recur.
+	known map[uint64]int32
 	// rowOfBlock holds the row in force at the start of each block of time.
 	rowOfBlock []int32
 	// sizes holds one byte and then every size of reply, in order. troubled is set for each site that ever leaves a query unanswered.
@@ -28,14 +31,28 @@ type Shares struct {
 const blockBits = 8
 
 func (s *Shares) row(i int) []service {
-	return s.services[i*len(s.timeline.Sites):][:len(s.timeline.Sites)]
+	return s.services[s.places[i]:][:len(s.timeline.Sites)]
 }
 
 // add begins a row, unless the last one says the same and may go on.
 func (s *Shares) add(from int64, row []service, cut bool) {
-	if last := len(s.from) - 1; last < 0 || cut || !slices.Equal(s.row(last), row) {
-		s.from, s.services = append(s.from, int32(from)), append(s.services, row...)
+	const mostKnown = 1 << 12
+	if last := len(s.from) - 1; last >= 0 && !cut && slices.Equal(s.row(last), row) {
+		return
 	}
+	var hash uint64
+	for _, one := range row {
+		hash = draw.Key(hash).At(int64(one.shares[keyset.UDP])<<31 + int64(one.shares[keyset.TCP]) + int64(one.bytes))
+	}
+	place, known := s.known[hash]
+	if !known || !slices.Equal(s.services[place:][:len(row)], row) {
+		if s.known == nil || len(s.known) == mostKnown {
+			s.known = map[uint64]int32{}
+		}
+		place = int32(len(s.services))
+		s.known[hash], s.services = place, append(s.services, row...)
+	}
+	s.from, s.places = append(s.from, int32(from)), append(s.places, place)
 }
 
 // finish indexes the rows. From the end on, every site answers everything.
@@ -53,7 +70,7 @@ func (s *Shares) finish(end int64) *Shares {
 			}
 		}
 	}
-	s.rowOfBlock = append(s.rowOfBlock, int32(len(s.from)-1))
+	s.rowOfBlock, s.known = append(s.rowOfBlock, int32(len(s.from)-1)), nil
 	return s
 }
 

@@ -163,7 +163,7 @@ func (s *solver) run(ctx context.Context, progress func(float64)) error {
 	const ticksPerLook = 256
 	for ticks := 0; s.now < s.calendar.End; ticks++ {
 		s.tick()
-		if len(s.shares.services) > mostServices {
+		if len(s.shares.services)+len(s.shares.from) > mostServices {
 			return errRestless
 		}
 		if ticks%ticksPerLook != 0 {

@@ -1,0 +1,27 @@
+package report
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/check"
+)
+
+// A plan that ends within a TTL of its last change cannot show what that change does to the resolvers that still
+// hold an older copy. But a restart empties the cache, so it is long enough for a population that all restarts.
+
+// FreshAfter returns the second from which a restart surely brings the zone's last change.
+// It reports false unless the phase is the last of a plan that ends too soon.
+func (f *Frame) FreshAfter() (second int64, matters bool) {
+	return f.phase.From + f.plan.Propagation(), slices.Contains(f.checkErrors, check.EndsTooSoon)
+}
+
+// AddFresh counts a resolver that asks the root itself, and restarts after the frame's FreshAfter.
+func (t *Tally) AddFresh() { t.fresh++ }
+
+// errorsFor returns the rules of package check that the plan breaks for the resolvers of a phase.
+func (f *Frame) errorsFor(p *Phase, t *Tally) []string {
+	if t.fresh == 0 || t.fresh < p.Validates+p.Fails+p.Unknown {
+		return f.checkErrors
+	}
+	return slices.DeleteFunc(slices.Clone(f.checkErrors), func(rule string) bool { return rule == check.EndsTooSoon })
+}
