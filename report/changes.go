@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -71,10 +72,18 @@ func (e edge) change() change {
 	}
 }
 
-// A page holds the sum of its edges and its changes. Neither list is in order.
+// A page holds the sum of its edges, its changes and what is packed. No list is in order.
 type page struct {
 	edges   []edge
 	changes []change
+	// packed holds changes as they came from other processes, so that each is read once however many merges it meets.
+	packed [][]byte
+}
+
+// settle leaves only the sums.
+func (p *page) settle() {
+	p.changes = sum(p.changes, p)
+	p.edges, p.packed = p.edges[:0], nil
 }
 
 // changes holds a phase's pages. Minute 0 is the one in which the phase begins.
@@ -100,7 +109,7 @@ func (c *changes) add(minute, left int64, cause verdict.Cause, ceases bool, user
 func (p *page) makeRoom() {
 	const fewestEdges, growth = 8, 4
 	if len(p.edges) >= max(mostEdges, 2*len(p.changes)) {
-		p.changes, p.edges = sum(p.changes, p), p.edges[:0]
+		p.settle()
 		return
 	}
 	p.edges = append(make([]edge, 0, max(growth*len(p.edges), fewestEdges)), p.edges...)
@@ -117,12 +126,16 @@ func (c *changes) merge(other changes) {
 	for index := range other {
 		p, more := c.page(index), &other[index]
 		if len(more.changes) == 0 && len(p.edges)+len(more.edges) <= mostEdges {
-			p.edges = append(p.edges, more.edges...)
+			p.edges, p.packed = append(p.edges, more.edges...), append(p.packed, more.packed...)
 		} else {
-			p.changes, p.edges = sum(p.changes, p, more), p.edges[:0]
+			p.changes = sum(p.changes, p, more)
+			p.edges, p.packed = p.edges[:0], nil
 		}
 	}
 }
+
+// settle sums every page, on all cores.
+func (c changes) settle() { parallel.For(len(c), func(index int) { c[index].settle() }) }
 
 // all yields the sum for each minute and cause that is not zero, in order.
 func (c changes) all() iter.Seq2[int64, *change] {
@@ -160,7 +173,6 @@ func (g *grid) add(c *change) {
 // sum returns the sums of some pages for the same minutes, in order. It reuses room, which may be one page's changes.
 func sum(room []change, pages ...*page) []change {
 	g, _ := grids.Get().(*grid)
-	defer grids.Put(g)
 	for _, p := range pages {
 		for _, e := range p.edges {
 			c := e.change()
@@ -168,6 +180,9 @@ func sum(room []change, pages ...*page) []change {
 		}
 		for i := range p.changes {
 			g.add(&p.changes[i])
+		}
+		for _, data := range p.packed {
+			g.addPacked(data)
 		}
 	}
 	sums := room[:0]
@@ -186,6 +201,7 @@ func sum(room []change, pages ...*page) []change {
 			}
 		}
 	}
+	grids.Put(g)
 	return sums
 }
 

@@ -6,15 +6,17 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
 
 // A tally travels only between processes of one model version, and is never stored.
-// It is a list of varints: its totals, its groups, and then the sum of its changes in order.
+// It is a list of varints: its totals, its groups, and then the pages that have changes, each with its place and size.
 
 // MarshalBinary encodes the tally. The bytes depend only on what was counted, not on the order or on merging.
 func (t *Tally) MarshalBinary() ([]byte, error) {
@@ -33,18 +35,61 @@ func (t *Tally) MarshalBinary() ([]byte, error) {
 			}
 		}
 	}
-	const longestChange = 5 * binary.MaxVarintLen64
-	var previous int64
-	for minute, c := range t.changes.all() {
-		if cap(data)-len(data) < longestChange {
-			data = slices.Grow(data, len(data)) // append would grow by only a quarter.
+	pages := make([][]byte, len(t.changes))
+	parallel.For(len(pages), func(index int) { pages[index] = t.changes[index].pack() })
+	size := 0
+	for _, packed := range pages {
+		size += len(packed) + 2*binary.MaxVarintLen32
+	}
+	data = slices.Grow(data, size)
+	for index, packed := range pages {
+		if len(packed) > 0 {
+			write(new(int64(index)))
+			write(new(int64(len(packed))))
+			data = append(data, packed...)
 		}
-		for _, n := range [...]int64{(minute-previous)*causeSlots + int64(c.cause), c.count.resolvers, c.count.users, c.seconds.resolvers, c.seconds.users} {
-			data = binary.AppendVarint(data, n)
-		}
-		previous = minute
 	}
 	return data, nil
+}
+
+// A packer is room for packing one page.
+type packer struct {
+	sums []change
+	data []byte
+}
+
+var packers = sync.Pool{New: func() any { return new(packer) }}
+
+// pack returns the page's sums in order.
+func (p *page) pack() []byte {
+	room, _ := packers.Get().(*packer)
+	defer packers.Put(room)
+	room.sums = sum(room.sums, p)
+	data, previous := room.data[:0], uint16(0)
+	for _, c := range room.sums {
+		data = binary.AppendUvarint(data, uint64(c.minute-previous)*causeSlots+uint64(c.cause))
+		for _, n := range [...]int64{c.count.resolvers, c.count.users, c.seconds.resolvers, c.seconds.users} {
+			data = binary.AppendVarint(data, n)
+		}
+		previous = c.minute
+	}
+	room.data = data
+	return slices.Clone(data)
+}
+
+// addPacked adds what pack wrote. It panics at anything else, which only a bug can bring: links have checksums.
+func (g *grid) addPacked(data []byte) {
+	in := varint.Reader[[]byte]{Rest: data}
+	var c change
+	for len(in.Rest) > 0 {
+		place := in.Uint()
+		c.minute, c.cause = c.minute+uint16(place/causeSlots), verdict.Cause(place%causeSlots)
+		c.shift = shift{headcount{in.Int(), in.Int()}, headcount{in.Int(), in.Int()}}
+		if in.Damaged {
+			panic(errDamagedTally)
+		}
+		g.add(&c)
+	}
 }
 
 var errDamagedTally = errors.New("damaged tally")
@@ -63,29 +108,10 @@ func (t *Tally) UnmarshalBinary(data []byte) error {
 			part.addCause(causeTally{verdict.Cause(in.UpTo(next(), int(verdict.Causes)-1)), next(), Duration{next(), next()}})
 		}
 	}
-	// A page's changes are gathered, so that they are stored at their final size.
-	var gathered []change
-	var minute int64
-	store := func() {
-		if len(gathered) > 0 {
-			t.changes.page(int(minute / pageMinutes)).changes = slices.Clone(gathered)
-		}
-		gathered = gathered[:0]
+	for in.Rest = slices.Clone(in.Rest); len(in.Rest) > 0 && !in.Damaged; {
+		p := t.changes.page(in.UpTo(next(), int(plan.MaxLength/input.Minute/pageMinutes)))
+		p.packed = append(p.packed, in.Take(next()))
 	}
-	for len(in.Rest) > 0 && !in.Damaged {
-		place := next()
-		later, cause := minute+place/causeSlots, place%causeSlots
-		if place < 0 || cause >= int64(verdict.Causes) || later > plan.MaxLength/input.Minute {
-			return errDamagedTally
-		}
-		if later/pageMinutes != minute/pageMinutes {
-			store()
-		}
-		minute = later
-		by := shift{headcount{in.Int(), in.Int()}, headcount{in.Int(), in.Int()}}
-		gathered = append(gathered, change{by, uint16(minute % pageMinutes), verdict.Cause(cause)})
-	}
-	store()
 	if in.Damaged {
 		return errDamagedTally
 	}

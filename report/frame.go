@@ -90,6 +90,7 @@ func (f *Frame) empty() Phase {
 
 // Complete returns the phase's report from the tally of every resolver. The caller adds the digest and the sites.
 func (f *Frame) Complete(t *Tally, groupNames []string) Phase {
+	t.changes.settle()
 	p := f.empty()
 	p.Complete = true
 	for index, part := range t.Groups {
