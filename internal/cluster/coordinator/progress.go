@@ -8,7 +8,7 @@ import (
 
 // Each round takes a part of the progress that is left. The verdicts leave a little for any retrial.
 const (
-	censusPart   = 0.2
+	censusPart   = 0.1
 	verdictsPart = 0.98
 )
 

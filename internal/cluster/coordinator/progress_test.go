@@ -8,7 +8,7 @@ import (
 )
 
 func TestThePaceOfProgressTellsWhatIsLeftWhileSolving(t *testing.T) {
-	const census, verdicts, steps = time.Second, 4 * time.Second, 100
+	const census, verdicts, steps = time.Second, 9 * time.Second, 100
 	for _, solver := range []time.Duration{10 * time.Second, 10 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			var shown float64
