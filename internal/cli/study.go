@@ -22,6 +22,9 @@ func study[Result any](
 	scratch, tidy := sweep.NewScratch(kind), false
 	err = a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 		run, err := svc.Run(ctx, name)
+		if err == nil {
+			err = run.CheckOwnSeedDecides()
+		}
 		if err != nil {
 			return err
 		}

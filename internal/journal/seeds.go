@@ -65,6 +65,25 @@ func (r Run) DecisionOf(phase int) report.Decision {
 	return worst
 }
 
+// CheckOwnSeedDecides refuses a run that a study of its own seed would call a go, although another seed is not.
+func (r Run) CheckOwnSeedDecides() error {
+	current := 0
+	if r.Actual {
+		current = r.Saved
+	}
+	spoils := func(p Phase) bool { return p.Latest() != nil && p.Latest().Decision != report.Go }
+	if slices.ContainsFunc(r.Phases[current:], spoils) {
+		return nil
+	}
+	for _, s := range r.Seeds {
+		if slices.ContainsFunc(s.Phases[current:], spoils) {
+			return fault.Refusedf("run %s is a go on its own seed, but not on seed %d", r.Name, s.Seed).
+				WithFix("name run %s instead", s.Run)
+		}
+	}
+	return nil
+}
+
 func twinName(run string, seed uint64) string { return fmt.Sprintf("%s-seed-%d", run, seed) }
 
 // checkTwins refuses a new run whose twins could not have their names.
