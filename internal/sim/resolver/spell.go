@@ -171,6 +171,8 @@ func (r *Resolver) onTime(kind Event, now int64, started bool) bool {
 func (r *Resolver) keepsRhythm(event Event, now int64, before *[Fetches]Fetch) bool {
 	e, timers := &r.entry, &r.Timers.Fetch
 	switch {
+	case e.spell.Tries == 0: // It asks nothing of the root that counts.
+		return true
 	case e.spell.Period == 0:
 		return !e.answer.heeded
 	case event == Life:
