@@ -33,7 +33,8 @@ type Class struct {
 // slowPace is the longest usual gap between fetches for which a Class tells how often its members restart.
 const slowPace = 15 * input.Day
 
-// Class returns the resolver's, which only a mend changes. It has none if its disk turns read-only during the plan.
+// Class returns the resolver's, which only a mend changes. It has none if its disk turns read-only during the plan,
+// or if it meets a signature's end in each signing cycle. Then so many events are its own that a search is a loss.
 func (r *Resolver) Class() (c Class, ok bool) {
 	b := r.behaviour
 	c = Class{
@@ -62,7 +63,8 @@ func (r *Resolver) Class() (c Class, ok bool) {
 	centre, doubt := roundClock(offset, r.clock.wander)
 	c.clockOffset, c.clockDoubt = int32(centre), int32(doubt)
 	hasHome := c.pinned || r.World.Sites[r.route.Home].Share > 0
-	return c, hasHome && abs(offset)+r.clock.wander < furthest &&
+	meetsEnds := offset > r.World.spare && offset < r.World.validity
+	return c, hasHome && !meetsEnds && abs(offset)+r.clock.wander < furthest &&
 		(b.State != population.ReadOnly || b.ReadOnlyFrom <= 0)
 }
 

@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
@@ -26,6 +28,8 @@ type World struct {
 	zoneAlgorithms profile.Algorithms
 	// fastest and slowest are propagation delays, and validity is the life of any signature.
 	fastest, slowest, validity int64
+	// spare is how far a clock may usually be ahead, before signatures end sooner by it than the TTL does.
+	spare int64
 }
 
 type size struct {
@@ -72,11 +76,22 @@ func NewWorld(t *keyset.Timeline) *World {
 			w.sizes = append(w.sizes, size{keyset.Span{From: set.From, To: keyset.Never}, int32(set.Bytes)})
 		}
 	}
+	w.spare = w.usualSpare()
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}
 	return w
+}
+
+// usualSpare returns the median of the time that signatures have beyond the TTL when their set is last served.
+func (w *World) usualSpare() int64 {
+	spares := []int64{keyset.Never}
+	for i, next := range w.Sets[1:] {
+		spares = append(spares, w.Sets[i].Expiration-w.Sets[i].TTL-next.From-w.slowest)
+	}
+	slices.Sort(spares)
+	return spares[len(spares)/2]
 }
 
 func servedBy(t *keyset.Timeline, site int) (s Served) {
