@@ -36,9 +36,22 @@ func (c *Coordinator) keepCheckpoint(news *link.Checkpoint) {
 	c.checkpoints.Put(news.Inputs, news.Data)
 }
 
+// brief sends a peer that has just joined the checkpoints of the runs that are led here. The lock is held.
+func (c *Coordinator) brief(peer *member) {
+	for _, led := range c.leading {
+		if data, err := c.encodedCheckpoint(led.inputs); err == nil {
+			peer.link.Send(link.Message{Checkpoint: &link.Checkpoint{Inputs: led.inputs, Data: data}})
+		}
+	}
+}
+
+func (c *Coordinator) encodedCheckpoint(inputs journal.Inputs) ([]byte, error) {
+	return c.checkpoints.Get(inputs, func() ([]byte, error) { return nil, errors.New("there is none") })
+}
+
 // checkpoint returns the latest for some inputs, or an empty one.
 func (c *Coordinator) checkpoint(inputs journal.Inputs) (checkpoint engine.Checkpoint) {
-	data, err := c.checkpoints.Get(inputs, func() ([]byte, error) { return nil, errors.New("there is none") })
+	data, err := c.encodedCheckpoint(inputs)
 	if err != nil || checkpoint.UnmarshalBinary(data) != nil {
 		return engine.Checkpoint{}
 	}

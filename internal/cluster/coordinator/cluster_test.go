@@ -145,10 +145,12 @@ func (c *cluster) dialer(serve func(*coordinator.Coordinator, context.Context, *
 }
 
 // impostor joins the first coordinator as a worker, and leaves it to the test to answer.
-func (c *cluster) impostor(model string) *link.Link {
+func (c *cluster) impostor(model string) *link.Link { return c.impostorAt(c.names[0], model) }
+
+func (c *cluster) impostorAt(name, model string) *link.Link {
 	near, far := link.Pipe()
 	c.t.Cleanup(near.Close)
-	go c.node(c.names[0]).ServeWorker(c.ctx, far)
+	go c.node(name).ServeWorker(c.ctx, far)
 	near.Send(link.Message{Status: &link.Status{Node: link.Node{Name: "impostor", Model: model, Protocol: link.Protocol, Threads: 1}}})
 	return near
 }

@@ -280,26 +280,37 @@ func TestFinishedShardsOutliveACoordinator(t *testing.T) {
 }
 
 func TestASuccessorDoesNotCountOrSolveAgain(t *testing.T) {
-	inCluster(t, 2, 1, func(t *testing.T, c *cluster) {
-		stuck := c.impostor(jobs.Model)
-		c.awaitWorkers(2)
-		time.Sleep(time.Second / 4)
-		c.submitExample()
-		census := c.nextAssign(stuck)
-		stuck.Send(link.Message{Reply: &link.Reply{Ticket: census.Ticket, Failure: link.Failure(errors.New("not now"))}})
-		if c.nextAssign(stuck).Task.IsCensus() {
-			t.Fatal("the verdicts have not begun")
-		}
-		time.Sleep(time.Second / 4)
-		c.node("worker-0").stop()
-		c.node(c.run("run").Coordinator).stop()
-		stuck.Close()
-		c.startWorker("fresh")
-		c.finishExample()
-		if shards := c.metric("fresh", "worker_shards_total", "round"); shards != 4 {
-			t.Errorf("%d shards were computed after the loss, and the verdicts have 4", shards)
-		}
-	})
+	for _, restarted := range []bool{false, true} {
+		inCluster(t, 2, 1, func(t *testing.T, c *cluster) {
+			time.Sleep(time.Second / 4) // for the coordinators to hear that both are able
+			c.node("worker-0").stop()
+			c.submitExample()
+			c.until("the claim", func() bool { return c.run("run").Coordinator != "" })
+			leader := c.run("run").Coordinator
+			stuck := c.impostorAt(leader, jobs.Model)
+			census := c.nextAssign(stuck)
+			c.startWorker("early")
+			c.awaitWorkers(2)
+			stuck.Send(link.Message{Reply: &link.Reply{Ticket: census.Ticket, Failure: link.Failure(errors.New("not now"))}})
+			for a := census; a.Key == census.Key; {
+				a = c.nextAssign(stuck)
+			}
+			c.node("early").stop()
+			for _, name := range c.names {
+				if restarted && name != leader {
+					c.node(name).stop()
+					c.startCoordinator(name)
+				}
+			}
+			time.Sleep(time.Second / 2)
+			c.node(leader).stop()
+			c.startWorker("late")
+			c.finishExample()
+			if shards := c.metric("late", "worker_shards_total", "round"); shards != 4 {
+				t.Errorf("restarted %t: %d shards were computed after the loss, and the verdicts have 4", restarted, shards)
+			}
+		})
+	}
 }
 
 func TestRepeatedErrorStopsOnlyItsRun(t *testing.T) {
