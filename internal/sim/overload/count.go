@@ -16,8 +16,10 @@ type Count struct {
 	numbers map[source]int32
 	// levels holds the changes of each source's level in order of time, apart from those that are pending.
 	levels  [][]change
-	pending map[moment]level
-	series  []series
+	pending []sourceChange
+	// places finds the pending change of a moment.
+	places map[moment]int32
+	series []series
 	// tidied is how many series were left when equal ones were last joined.
 	tidied int
 	// batches holds the series that came from other processes.
@@ -160,7 +162,7 @@ func (c *Count) number(s source) int32 {
 	number, known := c.numbers[s]
 	if !known {
 		if c.numbers == nil {
-			c.numbers, c.pending = map[source]int32{}, map[moment]level{}
+			c.numbers, c.places = map[source]int32{}, map[moment]int32{}
 		}
 		number = int32(len(c.sources))
 		c.numbers[s] = number
@@ -185,9 +187,18 @@ func (c *Count) raise(calendar *Calendar, s source, l level, weight int64, span 
 }
 
 func (c *Count) shift(m moment, by level) {
-	if by != (level{}) {
-		c.pending[m] = c.pending[m].plus(by)
+	if by == (level{}) {
+		return
 	}
+	if place, known := c.places[m]; known {
+		c.pending[place].level = c.pending[place].plus(by)
+		return
+	}
+	if len(c.pending) == cap(c.pending) {
+		c.pending = slices.Grow(c.pending, len(c.pending)) // append would grow by only a quarter.
+	}
+	c.places[m] = int32(len(c.pending))
+	c.pending = append(c.pending, sourceChange{m.source, change{m.at, by}})
 }
 
 // settle sorts the pending changes into the levels.
@@ -196,12 +207,16 @@ func (c *Count) settle() {
 		return
 	}
 	added := make([][]change, len(c.sources))
-	for m, l := range c.pending {
-		added[m.source] = append(added[m.source], change{m.at, l})
+	sizes := make([]int, len(c.sources))
+	for i := range c.pending {
+		sizes[c.pending[i].source]++
 	}
-	c.pending = map[moment]level{}
+	for _, one := range sortChanges(c.pending) {
+		added[one.source] = append(slices.Grow(added[one.source], sizes[one.source]), one.change)
+		sizes[one.source] = 0
+	}
+	c.pending, c.places = nil, map[moment]int32{}
 	for i, changes := range added {
-		slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 		c.levels[i] = mergeChanges(c.levels[i], changes)
 	}
 }
@@ -236,21 +251,32 @@ type sourceChange struct {
 }
 
 // allChanges returns those of all sources, in order of time.
-func (c *Count) allChanges() (all []sourceChange) {
+func (c *Count) allChanges() []sourceChange {
 	c.settle()
+	total := 0
+	for _, changes := range c.levels {
+		total += len(changes)
+	}
+	all := make([]sourceChange, 0, total)
 	for i, changes := range c.levels {
 		for _, one := range changes {
 			all = append(all, sourceChange{int32(i), one})
 		}
 	}
-	slices.SortFunc(all, func(a, b sourceChange) int {
+	return sortChanges(all)
+}
+
+func sortChanges(all []sourceChange) []sourceChange {
+	return inOrderOfTime(all, func(c *sourceChange) int32 { return c.at }, func(a, b sourceChange) int {
 		return cmp.Compare(int64(a.at)<<32|int64(a.source), int64(b.at)<<32|int64(b.source))
 	})
-	return all
 }
 
 func (c *Count) addSeries(s series) {
 	const worthSorting = 1 << 16
+	if len(c.series) == cap(c.series) {
+		c.series = slices.Grow(c.series, len(c.series))
+	}
 	c.series = append(c.series, s)
 	if len(c.series) > 2*c.tidied+worthSorting {
 		c.tidy()
@@ -264,9 +290,8 @@ func (c *Count) tidy() {
 
 // tidySeries sorts series and joins the equal ones, so that it no longer shows who counted which.
 func tidySeries(all []series) []series {
-	slices.SortFunc(all, compareSeries)
 	joined := all[:0]
-	for _, s := range all {
+	for _, s := range inOrderOfTime(all, func(s *series) int32 { return s.first }, compareSeries) {
 		if last := len(joined) - 1; last >= 0 && compareSeries(joined[last], s) == 0 {
 			joined[last].count += s.count
 			joined[last].squares += s.squares

@@ -79,6 +79,8 @@ func pack(all []series, sources int) (b batch) {
 	for s := range sources {
 		b.sources = append(b.sources, int32(s))
 	}
+	const usualBytes = 10
+	b.data = make([]byte, 0, usualBytes*len(all))
 	var last int32
 	for _, s := range all {
 		b.data = appendUints(b.data, uint64(s.first-last), uint64(s.source), uint64(s.every)<<roleBits|uint64(s.role))

@@ -16,7 +16,7 @@ type lane struct {
 	transport keyset.Transport
 	candidate uint8
 	sources   []source
-	// series and changes are those that are still to come, in order of time.
+	// series, which are the site's, and changes are those that are still to come, in order of time.
 	series  []series
 	changes []sourceChange
 
@@ -25,10 +25,15 @@ type lane struct {
 	parts      []float64
 	partsUntil int64
 	levels     []level
-	active     []series
-	folds      map[rhythm]*fold
+	// singles holds the stretch's series of one fetch, and active the others, of which some may be over.
+	singles, active []*series
+	// folds bounds the active series. ending holds those that they are to lose at each multiple of longestBin.
+	// They have lost those before ended.
+	ending [][]*series
+	ended  int64
+	folds  map[rhythm]*fold
 
-	cells    []cell
+	stretch  stretch
 	findings []report.Unconfirmed
 }
 
@@ -75,19 +80,29 @@ func (l *lane) partOf(s *source, row *Row, t *traffic) float64 {
 	return 1
 }
 
-// admit bfolds the active series up to date.
+// admit brings the series up to date.
 func (l *lane) admit(span keyset.Span) {
-	l.active = slices.DeleteFunc(l.active, func(s series) bool {
-		over := int64(s.end) <= span.From
-		if over {
+	if l.ending == nil {
+		l.ending = make([][]*series, l.calendar.End/longestBin+2)
+	}
+	for ; l.ended*longestBin <= span.From; l.ended++ {
+		for _, s := range l.ending[l.ended] {
 			l.fold(s, -1)
 		}
-		return over
-	})
+		l.ending[l.ended] = nil
+	}
+	l.singles = l.singles[:0]
 	for ; len(l.series) > 0 && int64(l.series[0].first) < span.To; l.series = l.series[1:] {
-		s := l.series[0]
-		if from := &l.sources[s.source]; int(from.Home) == l.site && l.counts(from) && int64(s.end) > span.From {
-			l.active = append(l.active, s)
+		s := &l.series[0]
+		switch from := &l.sources[s.source]; {
+		case !l.counts(from) || int64(s.end) <= span.From:
+		case from.Period == once && s.every == 0:
+			if l.parts[s.source] != 0 && span.Contains(int64(s.first)) {
+				l.singles = append(l.singles, s)
+			}
+		default:
+			bin := min(int64(s.end), l.calendar.End)/longestBin + 1
+			l.active, l.ending[bin] = append(l.active, s), append(l.ending[bin], s)
 			l.fold(s, 1)
 		}
 	}
@@ -106,7 +121,7 @@ type fold struct {
 	source int32
 }
 
-func (l *lane) fold(s series, sign int64) {
+func (l *lane) fold(s *series, sign int64) {
 	from := &l.sources[s.source]
 	key, second := rhythm{from.Period, s.every, from.Buffer - int32(from.TCPFrom)}, s.first
 	if s.every != 0 {
@@ -138,6 +153,15 @@ func (l *lane) bound(steps []step) float64 {
 	for _, s := range steps {
 		rates = max(rates, s.answered+s.somewhere+s.flood)
 	}
+	var most, together int64
+	for i, s := range l.singles {
+		if i > 0 && l.singles[i-1].first != s.first {
+			together = 0
+		}
+		together += s.count
+		most = max(most, together)
+	}
+	rates += float64(most)
 	if sum := rates + l.foldsBound(); sum <= float64(l.capacity) {
 		return sum
 	}
@@ -213,11 +237,26 @@ func (l *lane) steps(span keyset.Span) []step {
 	return steps
 }
 
-// unroll returns what was served in each second of a stretch.
-func (l *lane) unroll(span keyset.Span, steps []step) []cell {
-	l.cells = slices.Grow(l.cells[:0], int(span.To-span.From))[:span.To-span.From]
-	clear(l.cells)
-	lasting := l.addSeries(span, false)
+// unroll enters what was served in the lane's stretch.
+func (l *lane) unroll(span keyset.Span, steps []step) {
+	l.active = slices.DeleteFunc(l.active, func(s *series) bool { return int64(s.end) <= span.From })
+	l.findLoads(span, steps)
+	l.stretch.begin(span, l.capacity)
+	for _, s := range l.singles {
+		l.stretch.add(int64(s.first), float64(s.count), s.weight(), l.sources[s.source].Pinned)
+	}
+	for _, s := range l.active {
+		if l.parts[s.source] != 0 {
+			l.addSeries(span, s)
+		}
+	}
+}
+
+func (s *series) weight() float64 { return float64(s.squares) / float64(s.count) }
+
+func (l *lane) findLoads(span keyset.Span, steps []step) {
+	somewhere, pinned := l.lastingOfSeries(span)
+	l.stretch.loads = l.stretch.loads[:0]
 	var row Row
 	for at := span.From; at < span.To; {
 		l.shares.At(at, &row)
@@ -225,22 +264,35 @@ func (l *lane) unroll(span keyset.Span, steps []step) []cell {
 		if l.transport == keyset.TCP {
 			served = times(served, row.services[l.site].shares[keyset.UDP].chance())
 		}
-		for end := min(row.Until, span.To); at < end; at++ {
+		for end := min(row.Until, span.To); at < end; {
 			for len(steps) > 1 && steps[1].from <= at {
 				steps = steps[1:]
 			}
-			s, c := &steps[0], &l.cells[at-span.From]
-			rate := s.answered + times(home, s.somewhere) + times(served, s.flood)
-			c.served, c.squares = times(home, c.served)+rate, times(home, c.squares)+rate
-			c.lasting = max(times(home, lasting)+s.lasting+times(times(served, served), s.floodLasting), 0)
+			s := &steps[0]
+			l.stretch.loads = append(l.stretch.loads, steadyLoad{
+				from: at, home: home, rate: s.answered + times(home, s.somewhere) + times(served, s.flood),
+				lasting: pinned + max(times(home, somewhere)+s.lasting+times(times(served, served), s.floodLasting), 0),
+			})
+			at = end
+			if len(steps) > 1 {
+				at = min(end, steps[1].from)
+			}
 		}
 	}
-	if lasting = l.addSeries(span, true); lasting > 0 {
-		for i := range l.cells {
-			l.cells[i].lasting += lasting
+}
+
+// lastingOfSeries returns the variance that comes of sampling the series that recur within a window:
+// of those that another site may have answered, and of those that are pinned.
+func (l *lane) lastingOfSeries(span keyset.Span) (somewhere, pinned float64) {
+	var lasting [2]float64
+	for _, s := range l.active {
+		from := &l.sources[s.source]
+		period := int64(from.Period)
+		if l.parts[s.source] != 0 && period < longestWindow && int64(s.first)+period < min(int64(s.end), span.To) {
+			lasting[bit(from.Pinned)] += float64(s.squares-s.count) / float64(period*period)
 		}
 	}
-	return l.cells
+	return lasting[0], lasting[1]
 }
 
 // homePart returns how many of the answers that may have come from any site came from this one. Tries alternate
@@ -260,29 +312,18 @@ func (l *lane) homePart(row *Row) float64 {
 	return here / max(here+times(1-here, elsewhere), 0x1p-40)
 }
 
-// addSeries adds the fetches of the series that are pinned, or of the others.
-// It returns the variance that comes of sampling those that recur within a window.
-func (l *lane) addSeries(span keyset.Span, pinned bool) (lasting float64) {
-	for i := range l.active {
-		s := &l.active[i]
-		from := &l.sources[s.source]
-		if l.parts[s.source] == 0 || from.Pinned != pinned {
-			continue
-		}
-		period, end := int64(from.Period), min(int64(s.end), span.To)
-		if period < longestWindow && int64(s.first)+period < end {
-			lasting += float64(s.squares-s.count) / float64(period*period)
-		}
-		first, every, life := int64(s.first), int64(s.every), int64(s.life)
-		if every == 0 {
-			every, life = once, once
-		}
-		for turn := first + max(span.From-first, 0)/every*every; turn < end; turn += every {
-			for at := (population.Cycle{First: turn, Every: period}).From(span.From); at < min(turn+life, end); at += period {
-				c := &l.cells[at-span.From]
-				c.served, c.squares = c.served+float64(s.count), c.squares+float64(s.squares)
-			}
+func (l *lane) addSeries(span keyset.Span, s *series) {
+	from := &l.sources[s.source]
+	period, end := int64(from.Period), min(int64(s.end), span.To)
+	every, life := int64(s.every), int64(s.life)
+	if every == 0 {
+		every, life = once, once
+	}
+	first, weight := int64(s.first), s.weight()
+	for turn := first + max(span.From-first, 0)/every*every; turn < end; turn += every {
+		cycle := population.Cycle{First: turn, Every: period}
+		for at := cycle.From(span.From); at < min(turn+life, end); at += period {
+			l.stretch.add(at, float64(s.count), weight, from.Pinned)
 		}
 	}
-	return lasting
 }
