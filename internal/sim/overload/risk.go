@@ -147,7 +147,8 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 			if at/perSecond >= row.Until {
 				s.At(at/perSecond, &row)
 			}
-			if missed = times(missed, 1-row.chance(r, try)); lot >= missed {
+			missed = times(missed, 1-s.chance(&row, r, try))
+			if lot >= missed {
 				return at / perSecond
 			}
 			at += int64(r.Gap) * perSecond
@@ -158,6 +159,38 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 	}
 }
 
+// An awayPage holds, for some services and by Way, the chance of a try that leaves that site in that row.
+type awayPage [awayServices][OverUDP | OverTCP]float64
+
+const awayServices = 32
+
+// chance is Row.chance for a row that At has filled in. It goes through the other sites only once for all resolvers.
+func (s *Shares) chance(row *Row, r *Route, try int) float64 {
+	way := r.Way(try, int(row.services[r.Home].bytes))
+	if try%2 == 0 || r.Pinned {
+		return row.Share(int(r.Home), way).chance()
+	}
+	home := row.place + int(r.Home)
+	page := s.away[home/awayServices].Load()
+	if page == nil {
+		page = s.findAway(home - home%awayServices)
+		s.away[home/awayServices].Store(page)
+	}
+	return page[home%awayServices][way-1]
+}
+
+func (s *Shares) findAway(first int) *awayPage {
+	page, sites := new(awayPage), s.timeline.Sites
+	for i := range min(awayServices, len(s.services)-first) {
+		home := (first + i) % len(sites)
+		row := Row{services: s.services[first+i-home:][:len(sites)], sites: sites}
+		for way := range page[i] {
+			page[i][way] = row.chanceOver(Way(way+1), &Route{Home: uint8(home)}, 1)
+		}
+	}
+	return page
+}
+
 // fewCycles is so few fetches and pauses that they are played one by one.
 const fewCycles = 2
 
@@ -166,7 +199,10 @@ func (s *Shares) answerer(r *Route, at int64, key draw.Key) Answer {
 	var row Row
 	s.At(at, &row)
 	key = draw.Key(key.At(at))
-	missed, _ := row.round(r)
+	missed := 1.0
+	for try := 0; try < int(r.Tries) && missed > 0; try++ {
+		missed = times(missed, 1-s.chance(&row, r, try))
+	}
 	left, untried := times(float64(key.At(0)>>32)/(1<<32), 1-missed), 1.0
 	answer := Answer{Site: r.Home, Way: OverUDP}
 	for try := 0; try < int(r.Tries) && left > 0; try++ {
@@ -182,7 +218,7 @@ func (s *Shares) answerer(r *Route, at int64, key draw.Key) Answer {
 				answer, left = Answer{Site: uint8(site), Way: r.Way(try, 0)}, left-times(untried, chance)
 			}
 		}
-		untried = times(untried, 1-row.chance(r, try))
+		untried = times(untried, 1-s.chance(&row, r, try))
 	}
 	return answer
 }

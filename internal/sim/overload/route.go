@@ -77,6 +77,8 @@ type Row struct {
 	From, Until int64
 	services    []service
 	sites       []keyset.Site
+	// place is that of its services among those of its Shares.
+	place int
 }
 
 // Share returns the part of the tries of one way that get their reply from a site.
@@ -132,7 +134,10 @@ func (row *Row) Site(r *Route, try int, way Way, key draw.Key) int {
 
 // chance returns that of an answer to one of a route's tries.
 func (row *Row) chance(r *Route, try int) float64 {
-	way := r.Way(try, int(row.services[r.Home].bytes))
+	return row.chanceOver(r.Way(try, int(row.services[r.Home].bytes)), r, try)
+}
+
+func (row *Row) chanceOver(way Way, r *Route, try int) float64 {
 	if total, answering := row.elsewhere(r, try, way); total > 0 {
 		return answering / float64(total)
 	}

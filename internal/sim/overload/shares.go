@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/varint"
@@ -19,16 +20,15 @@ type Shares struct {
 	services     []service
 	// known holds the places of some rows by their hash, while rows are being added. Many recur.
 	known map[uint64]int32
-	// rowOfBlock holds the row in force at the start of each block of time.
-	rowOfBlock []int32
+	index rowIndex
 	// sizes holds one byte and then every size of reply, in order. troubled is set for each site that ever leaves a query unanswered.
 	sizes    []uint32
 	troubled []bool
 	// risks holds a function for each Route that has been asked about.
 	risks sync.Map
+	// away holds the pages that have been needed, in the order of services.
+	away []atomic.Pointer[awayPage]
 }
-
-const blockBits = 8
 
 func (s *Shares) row(i int) []service {
 	return s.services[s.places[i]:][:len(s.timeline.Sites)]
@@ -60,9 +60,6 @@ func (s *Shares) finish(end int64) *Shares {
 	s.add(end, slices.Repeat([]service{{shares: [...]Share{All, All}}}, len(s.timeline.Sites)), true)
 	s.sizes, s.troubled = []uint32{1}, make([]bool, len(s.timeline.Sites))
 	for i := range len(s.from) - 1 {
-		for int64(len(s.rowOfBlock))<<blockBits < int64(s.from[i+1]) {
-			s.rowOfBlock = append(s.rowOfBlock, int32(i))
-		}
 		for site, now := range s.row(i) {
 			s.troubled[site] = s.troubled[site] || now.shares != [...]Share{All, All}
 			if place, known := slices.BinarySearch(s.sizes, now.bytes); !known {
@@ -70,7 +67,8 @@ func (s *Shares) finish(end int64) *Shares {
 			}
 		}
 	}
-	s.rowOfBlock, s.known = append(s.rowOfBlock, int32(len(s.from)-1)), nil
+	s.index, s.known = newRowIndex(s.from), nil
+	s.away = make([]atomic.Pointer[awayPage], len(s.services)/awayServices+1)
 	return s
 }
 
@@ -118,29 +116,16 @@ func followPlan(t *keyset.Timeline, now int64, row []service, capacity load) (un
 
 // At fills in the row of a second that is not negative.
 func (s *Shares) At(second int64, row *Row) {
-	last := len(s.from) - 1
-	if second >= int64(s.from[last]) {
-		*row = Row{From: int64(s.from[last]), Until: keyset.Never, services: s.row(last), sites: s.timeline.Sites}
-		return
-	}
-	block := second >> blockBits
-	low, high := int(s.rowOfBlock[block]), int(s.rowOfBlock[block+1])
-	// In a burst each second has a row, so the last that it can be is the likeliest.
-	if high = min(high, low+int(second)-int(s.from[low])); int64(s.from[high]) <= second {
-		low = high
-	}
-	for low < high {
-		if middle := (low + high + 1) / 2; int64(s.from[middle]) <= second {
-			low = middle
-		} else {
-			high = middle - 1
-		}
-	}
-	s.fill(low, row)
+	s.fill(s.index.find(second), row)
 }
 
 func (s *Shares) fill(i int, row *Row) {
-	*row = Row{From: int64(s.from[i]), Until: int64(s.from[i+1]), services: s.row(i), sites: s.timeline.Sites}
+	row.From, row.Until = int64(s.from[i]), keyset.Never
+	if i+1 < len(s.from) {
+		row.Until = int64(s.from[i+1])
+	}
+	row.services, row.sites = s.row(i), s.timeline.Sites
+	row.place = int(s.places[i])
 }
 
 // The stored form of one phase's shares, in varints:
