@@ -28,8 +28,8 @@ A worker pauses less urgent work, so a run that waits for memory must not count 
 other.
 
 A wrong guess: we held the solver inside a command to the budget too. A run with 64 sites, which 76e6ec1 finishes under
-a budget of 96 MiB, turned out to hold 120 MiB, and was stopped. Inside a command the solver now takes its turn, but is
-not stopped once it is alone.
+a budget of 96 MiB, turned out to hold 120 MiB, and was stopped. For a while it was exempt. Since recurring rows of
+shares are stored once, that run fits, and the exemption is gone.
 
 The first soak run read only the resident memory. It was level at about 120 MiB of 128, but so would a slow leak have
 been, since the collector works harder near the limit. The row `soak` now also reads what the collections leave.

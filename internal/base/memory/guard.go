@@ -55,8 +55,6 @@ type Job struct {
 	ID any
 	// Priority is lowest for the most urgent.
 	Priority int
-	// Spared work takes its turn like any other, but may exceed the budget once it is alone.
-	Spared bool
 }
 
 // A call is one call of Do.
@@ -224,7 +222,7 @@ func (g *Guard) last() (tries []*try, blamed bool) {
 			continue
 		}
 		holding[c.ID] = true
-		if spared := c.Spared && c.ID == order[0]; !c.try.interrupted && !spared {
+		if !c.try.interrupted {
 			working[c.ID] = append(working[c.ID], c.try)
 		}
 	}

@@ -98,9 +98,6 @@ func TestCachesAndThreadsGiveWayBeforeAJobIsBlamed(t *testing.T) {
 		if tried, err := m.do(Job{}, 1, 70, time.Second); err != nil || len(tried) != 1 {
 			t.Errorf("beside a cache, work was tried on %v: %v", tried, err)
 		}
-		if _, err := m.do(Job{Spared: true}, 1, 120, time.Second); err != nil {
-			t.Errorf("spared work: %v", err)
-		}
 		// A coordinator and a worker in one process.
 		go func() { _, _ = m.do(Job{}, 4, 20, time.Second) }()
 		if tried, err := m.do(Job{}, 1, 30, 2*time.Second); err != nil || len(tried) != 1 {

@@ -43,8 +43,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Memory, unless nil, keeps the process within its budget.
 	Memory *memory.Guard
-	// Embedded is set inside an operator's command. It leaves the runs alone for which nobody is
-	// waiting, and lets a run that is alone solve its load beyond the budget, since that harms no other.
+	// Embedded is set inside an operator's command. It leaves the runs alone for which nobody is waiting.
 	Embedded bool
 }
 

@@ -29,7 +29,7 @@ func (c *Coordinator) seals(ctx context.Context, run lead.Computation, progress 
 		return nil, err
 	}
 	defer leave()
-	job := memory.Job{ID: run.Inputs, Priority: int(run.Priority), Spared: c.config.Embedded}
+	job := memory.Job{ID: run.Inputs, Priority: int(run.Priority)}
 	err = c.config.Memory.Do(ctx, job, 1, func(ctx context.Context, _ int) error {
 		return parallel.Catch(func() (err error) {
 			seals, err = c.findOrCompute(ctx, run, progress)

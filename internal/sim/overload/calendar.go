@@ -77,8 +77,6 @@ func turningPoints(t *keyset.Timeline) (points []int64) {
 	return points
 }
 
-func (c *Calendar) bins() int { return len(c.edges) - 1 }
-
 // bin returns the bin of a second of the plan.
 func (c *Calendar) bin(second int64) int {
 	bin := int(c.binOfBlock[second/longestBin])

@@ -2,16 +2,19 @@
 //
 // In each second, a site's UDP and its TCP each serve the same share of all the queries
 // that they are offered: first tries, retries and floods alike. That share is the capacity
-// over the load, or all of it. A rehearsal finds the shares in three steps.
+// over the load, or all of it. A rehearsal finds the shares, and tests them, in four steps.
 //
-//  1. Every resolver runs against a root that answers everything, and enters what it asks
-//     in a [Census]: how often it fetches, how it retries, and when it is in step with others.
-//  2. [Solve] follows those counts through time. What a site drops is tried again, here or
+//  1. A sample of the resolvers runs against a root that answers everything while it is in service.
+//     A [Census] counts what they ask, and in which seconds.
+//  2. [Solve] follows that count through time. What a site drops is tried again, here or
 //     elsewhere, then waits, and once served comes back a TTL after its answer.
-//  3. Every resolver runs again, and draws against the [Shares] alone.
+//  3. Every resolver runs, and draws against the [Shares] alone. [Served] counts the answers that they get.
+//  4. [Check] compares that count with the capacity, since the second step is not exact.
 //
 // So a rehearsal has two passes however many storms it holds, the second step costs the
 // same for any number of resolvers, and any one of them can be replayed alone.
+//
+// To read the package, begin with demand.go, which says what is counted, and then the essay above the type solver.
 //
 // Counts are integers, so they add up in any order. Solve and [Shares.Wait] use floating
 // point, but only operations that IEEE 754 rounds exactly, and every product goes through

@@ -1,0 +1,54 @@
+# Counting load, and checking it
+
+## Problem
+
+At 76e6ec1 the census guessed who was in step: those just restarted, those who recovered, and a few more. Fifteen small inputs
+were a `go` by the rule and a `no-go` when every query was played. A TTL that was lowered and raised again failed 67% of the
+users, and the report showed none. Each guess could be mended, but nothing said which was missing next.
+
+## Options
+
+| Design | Finding |
+|---|---|
+| Mend the guesses one by one | Three mends cured 4 of the 15, and one took `halvard` to 4.2 GB. |
+| Repeat whole passes, each with the last one's count | A pass corrects one try of a burst. After three, 6 of the 15 were still `go`. |
+| Count everybody, folded by period | 44% to 540% on top of the verdicts, and wide columns hide bursts of a second. |
+| Have the skipper log what it skips | It ties the count to one way of skipping, and the plain scheduler would count otherwise. |
+| **Watch the timers** (1309c81) | Chosen. |
+
+The first three figures are from prototypes at 76e6ec1. The fourth design was not built.
+
+## The choice
+
+`resolver/spell.go` knows no rule. After each event it asks whether the timers did what the present *spell* foretold: the next fetch
+a period later, at the same site, after the same delay. If not, another spell begins. Both passes tell a counter their spells, so the
+census and the check cannot miss a rule, and a skipper need only play every event that begins one. The first pass now has outages,
+loss and random restarts.
+
+With the old solver behind it, this made 12 of the 15 a `no-go`. The other three are caused by overload itself, and are `undecided`:
+the check finds two, and the rule of four times the harm covers the third.
+
+The check unrolls the second pass's spells only where a bound on a stretch of 18 hours passes the capacity.
+
+### What the census lists
+
+A spell's fetches are always in a level, which is a rate. They are also listed with their seconds, unless the timer is known to be spread
+evenly (`resolver/spread.go`). That is the one inference left, and the check does not use it.
+
+| Census of | Sampled by capacity | Also even timers left out, and at most 65,536 of a site |
+|---|--:|--:|
+| `halvard` | 10.5 MB, 13.5 core-s | 2.9 MB, 4.4 core-s |
+| `random-4` | 80 MB, 79 core-s | 4.0 MB, 6.0 core-s |
+| `twenty-million` | 14 MB, 31 core-s | 3.2 MB, 16 core-s |
+
+The last column also has coarser levels for brief failures that come by chance. These are single runs on a busy machine.
+
+## Failures and wrong guesses
+
+- The sample was first sized by capacity alone, at 512 resolvers to a full second. Most random workloads have one small TCP capacity, so nearly everybody was counted.
+- The check first counted up to 131,072 resolvers. An inventory of 200,000 rows then held 185 MiB of series in a node of 128.
+- Busy resolvers were first averaged over their class. A hundred providers among 100,000 boxes then added nothing, and the rule showed a fifth of the harm.
+- When a whole population changed class, its changing fetches were listed on top of its level, which doubled the load for one period.
+- A sample of half of 500,000 moved the storm example by 0.1%, to either side. Populations that small are now counted whole.
+- Letting every small run play every query would remove the last false `go`s of the random inputs, which are at sites of 2 to 5 queries a second.
+  It was not built: it takes seconds on one core, helps no population of a realistic size, and would leave the comparison testing itself.
