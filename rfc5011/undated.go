@@ -21,6 +21,14 @@ var allFarAhead = func() (ss stamps) {
 // Dated reports whether the store holds any time.
 func (s *Store) Dated() bool { return s.stamps != stamps{} }
 
+// Timers returns the keys that have one, whether or not it has run out.
+func (s *Store) Timers() keyset.Keys {
+	if s.profile.KeepsMissingFor > 0 {
+		return s.Pending | s.awaitingRemoval() | s.Missing
+	}
+	return s.Pending | s.awaitingRemoval()
+}
+
 // Undate takes all times from the store, and returns the keys whose timers had run out.
 func (s *Store) Undate(now int64) (overdue keyset.Keys) {
 	if s.Timed() {

@@ -80,7 +80,7 @@ func (a *automaton) join(c *class) bool {
 
 type node struct {
 	// edges holds those of each cue, sorted by view and then by their end. A list is replaced, never changed.
-	edges [resolver.Cues]atomic.Pointer[edges]
+	edges [rounds + 1]atomic.Pointer[edges]
 	hash  uint64
 	next  *node
 	shape resolver.Shape
@@ -115,16 +115,23 @@ func (n *node) find(hash uint64, shape *resolver.Shape) *node {
 type edge struct {
 	// to is nil if the rules must play the event.
 	to *node
+	// repeats is set if it can be a proof. Then a fetch has a period, and a restart sets some timers.
+	// It holds until lead seconds before the resolver's shape changes.
+	repeats bool
+	sets    [resolver.Fetches]bool
+	// asks is set if it depends on the caches' sets being within ranges.
+	asks         bool
+	period, lead int32
 	resolver.Effect
-	// idle is set if it leads back to its own node, and asks if it depends on the caches' sets being within ranges.
-	idle, asks bool
-	ranges     ranges
+	ranges ranges
 }
 
 type edges struct {
 	list []placed
 	// lessons counts the stand-ins that were played for them.
 	lessons int
+	// few holds a short list, which is then found without another wait for memory.
+	few [3]placed
 }
 
 type placed struct {
@@ -175,6 +182,9 @@ func (a *automaton) add(c *class, slot *atomic.Pointer[edges], e placed) {
 		grown.list = slices.Insert(grown.list, grown.search(e.views, e.until), e)
 		a.room.Add(int64(size-len(grown.list)) * int64(unsafe.Sizeof(e)+unsafe.Sizeof(*e.edge)))
 	}
+	if len(grown.list) <= len(grown.few) {
+		grown.list = append(grown.few[:0], grown.list...)
+	}
 	slot.Store(&grown)
 }
 
@@ -189,7 +199,10 @@ type view struct {
 type views uint64
 
 // unknownView is the number of all for which there was no room.
-const unknownView = 1<<16 - 1
+const (
+	unknownView        = 1<<16 - 1
+	unknownViews views = unknownView
+)
 
 func (a *automaton) number(v view) uint16 {
 	a.mutex.Lock()

@@ -14,12 +14,16 @@ type place struct {
 	until int64
 	// skippedTo is the second of the next event, if no proof covers that.
 	skippedTo int64
-	// idled counts the skips since its shape changed.
-	idled int
+	// idled counts the skips since its shape changed, and misses the searches that found no edge, less those that did.
+	idled, misses int
 }
 
-// An edge ends wherever the clock of any member might tell. So after mostIdling skips, a resolver tries a proof of its own.
-const mostIdling = 4
+const (
+	// An edge ends wherever the clock of any member might tell. So after mostIdling skips, a resolver tries its own proof.
+	mostIdling = 4
+	// One that meets a signature's end in each cycle finds few edges. It stops looking after mostMisses.
+	mostMisses = 24
+)
 
 // enrol finds the resolver's class.
 func (p *Player) enrol() {
@@ -56,86 +60,86 @@ func (p *Player) locate(now int64) bool {
 // follow takes the resolver along the edge of its next event, or past that and others. It reports whether there is one.
 func (p *Player) follow(now int64) bool {
 	r := &p.r
-	if p.class == nil || !p.locate(now) {
+	if p.class == nil {
 		return false
 	}
 	cue, ok := r.Cue(now)
 	if !ok {
 		return false
 	}
-	e, _ := p.edge(cue, now)
+	var e *edge
+	var until int64
+	if p.locate(now) {
+		e, until = p.edge(cue, now)
+	}
 	if e != nil && e.Competed {
 		switch r.Luck(e.Rival, now) {
 		case resolver.Beaten:
 			cue += resolver.Defeated
-			e, _ = p.edge(cue, now)
+			e, until = p.edge(cue, now)
 		case resolver.Burst:
 			return false
 		}
 	}
 	if e == nil {
+		if p.misses++; p.misses > mostMisses {
+			p.class = nil
+		}
 		return false
 	}
-	if e.idle && cue.Usual() && now != p.skippedTo {
+	if e.repeats && now != p.skippedTo {
 		if p.idled++; p.idled > mostIdling && p.class.Doubtful() {
 			p.idled = 0
 			return false
 		}
-		p.borrow(now)
+		p.borrow(cue.Event(), e, until, now)
 		p.skip(now)
 		if p.skippedTo = r.Next(); p.skippedTo != now {
 			return true
 		}
 	}
-	p.take(cue, e, now)
+	p.take(cue.Event(), e, now)
+	if cue == resolver.Restarted && e.Dating.Cleared && p.until != keyset.Never {
+		p.skipRounds(now)
+	}
 	return true
 }
 
-func (p *Player) take(cue resolver.Cue, e *edge, now int64) {
-	r, next := &p.r, &e.to.shape
-	if e.idle {
-		next = nil
-	}
-	newSpell := r.Follow(cue, &e.Effect, next, now)
+func (p *Player) take(event resolver.Event, e *edge, now int64) {
+	r, moves := &p.r, e.to != p.node
+	newSpell := r.Follow(event, &e.Effect, &e.to.shape, now)
 	p.Edges++
+	p.misses--
 	redated := e.Forgets || e.Dating.Stamped != 0
-	if p.node = e.to; redated || !e.idle && p.until != keyset.Never {
+	if p.node = e.to; redated || moves && p.until != keyset.Never {
 		p.until = r.ShapeUntil(now, &e.to.shape)
 	}
-	if !e.idle {
-		r.Record(now)
+	if moves {
 		p.idled = 0
 	}
-	p.proofs.leave(now, !e.idle || redated || newSpell)
+	p.proofs.leave(now, redated || newSpell)
 }
 
 // edge returns that of a cue, and until when it holds. It is nil if the rules must play the event.
 func (p *Player) edge(cue resolver.Cue, now int64) (e *edge, until int64) {
-	views, ok := p.views(now)
-	if !ok {
-		return nil, now
+	var seen views
+	if len(p.r.Upstreams) > 0 {
+		if seen = p.views(now); seen == unknownViews {
+			return nil, now
+		}
 	}
-	slot := &p.node.edges[cue]
-	known := slot.Load()
+	known := p.node.edges[cue].Load()
 	if known != nil {
-		for i := known.search(views, now); i < len(known.list) && known.list[i].views == views; i++ {
-			if until := p.holdsUntil(&known.list[i], now); until > now {
-				return known.list[i].shared(), until
+		for _, e := range known.list[known.search(seen, now):] {
+			if e.views != seen {
+				break
+			}
+			if until := p.holdsUntil(&e, now); until > now {
+				return e.shared(), until
 			}
 		}
 	}
-	a := p.Scene.automaton
-	if a.room.Load() <= 0 || known != nil && known.lessons >= mostLessons {
-		return nil, now
-	}
-	learned := p.lesson(cue, known, now)
-	learned.views = views
-	if until = p.holdsUntil(&learned, now); until <= now {
-		a.add(p.class, slot, placed{})
-		return nil, now
-	}
-	a.add(p.class, slot, learned)
-	return learned.shared(), until
+	return p.learnEdge(cue, known, seen, now)
 }
 
 func (e *edge) shared() *edge {
@@ -146,18 +150,18 @@ func (e *edge) shared() *edge {
 }
 
 // views brings the resolver's readers up to a second, and returns what they show.
-func (p *Player) views(now int64) (all views, known bool) {
+func (p *Player) views(now int64) (all views) {
 	for i, upstream := range p.r.Upstreams {
 		if all <<= 16; upstream != nil {
 			reader := &p.readers[i]
 			reader.seek(now)
 			if reader.views[reader.stretch] == unknownView {
-				return 0, false
+				return unknownViews
 			}
 			all |= views(reader.views[reader.stretch])
 		}
 	}
-	return all, true
+	return all
 }
 
 // holdsUntil returns until when an edge with the right views holds for the resolver. That is now if it does not.
@@ -166,57 +170,59 @@ func (p *Player) holdsUntil(e *placed, now int64) int64 {
 		return now
 	}
 	until := e.until
-	if e.asks {
-		for i, upstream := range p.r.Upstreams {
-			if reader := &p.readers[i]; upstream != nil {
-				until = min(until, reader.alikeUntil(p.Scene.World, reader.stretch, now, &e.ranges))
-			}
+	for i, upstream := range p.r.Upstreams {
+		if reader := &p.readers[i]; upstream != nil && e.asks {
+			until = min(until, reader.alikeUntil(p.Scene.World, reader.stretch, now, &e.ranges))
 		}
 	}
 	return until
 }
 
-// borrow makes a proof of each edge that leads back to the resolver's node, where it has none of its own.
-func (p *Player) borrow(now int64) {
+// borrow makes a proof of each edge that repeats, where the resolver has none yet. It is given that of the next event.
+func (p *Player) borrow(next resolver.Event, e *edge, until, now int64) {
 	r, ps := &p.r, &p.proofs
+	ps.claim(p.node)
 	if !r.InRhythm(now) {
 		return
 	}
-	ps.claim()
-	t, horizon := &r.Timers, min(r.Timers.Life, p.notice, p.Scene.Until)
-	for kind := range resolver.Fetches {
-		if t.Fetch[kind].Due == keyset.Never || t.Fetch[kind].Due < ps.of[kind].until {
-			continue
-		}
-		if e, made := p.proofOf(r.CueOfFetch(kind), now); e != nil {
-			period, steady := r.Period(kind, &e.Effect)
-			made.period, made.postpones = period, e.Dating.Stamped
-			made.renews, made.life = e.Renewed, e.Lifetime
-			if e.Inherited != resolver.None { // It is left to realign to fit this to the cache's rhythm.
-				made.cache, made.longest = e.Inherited, e.Longest
-				made.onlyAt = keyset.Always
-			}
-			if steady {
-				ps.of[kind] = made
-			}
-		}
-	}
-	if t.Restart.Next < horizon && t.Restart.Next >= ps.of[resolver.Restart].until {
-		if e, made := p.proofOf(resolver.Restarted, now); e != nil && r.Resets(&e.Effect) {
-			for kind, f := range t.Fetch {
-				made.sets[kind] = f.Due != keyset.Never
-			}
-			ps.of[resolver.Restart] = made
+	t := &r.Timers
+	horizon := min(t.Life, p.notice, p.Scene.Until)
+	for event, due := range [...]int64{t.Fetch[resolver.Refetch].Due, t.Fetch[resolver.Probe].Due, t.Restart.Next} {
+		switch event := resolver.Event(event); {
+		case due < ps.of[event].until, due == keyset.Never, event == resolver.Restart && due >= horizon:
+		case event == next:
+			p.prove(event, e, until)
+		default:
+			other, otherUntil := p.edge(r.UsualCue(event), now)
+			p.prove(event, other, otherUntil)
 		}
 	}
 }
 
-// proofOf begins the proof of a cue's event, if its edge changes nothing.
-func (p *Player) proofOf(cue resolver.Cue, now int64) (*edge, proof) {
-	e, until := p.edge(cue, now)
-	if e == nil || !e.idle || !e.InRhythm && p.r.Counted() {
-		return nil, proof{}
+// prove makes a proof of an edge, if it can.
+func (p *Player) prove(event resolver.Event, e *edge, until int64) {
+	if e == nil || !e.repeats || !e.InRhythm && p.r.Counted() {
+		return
 	}
-	until = min(until, p.until-p.r.Lead(&e.Effect))
-	return e, proof{until: until, spared: e.Competed, steadyUntil: keyset.Never, onlyAt: keyset.Never}
+	sets := p.setTimers()
+	if event == resolver.Restart && e.sets != sets {
+		return
+	}
+	made := &p.proofs.of[event]
+	*made = proof{
+		until: min(until, p.until-int64(e.lead)), spared: e.Competed, steadyUntil: keyset.Never, onlyAt: keyset.Never,
+		period: int64(e.period), renews: e.Renewed, life: int64(e.Lifetime), sets: sets,
+	}
+	if event != resolver.Restart {
+		made.postpones = e.Dating.Stamped
+	}
+	if event != resolver.Restart && e.Inherited != resolver.None { // It is left to realign to fit this to the cache's rhythm.
+		made.cache, made.longest = int(e.Inherited), made.life
+		made.onlyAt = keyset.Always
+	}
+}
+
+func (p *Player) setTimers() [resolver.Fetches]bool {
+	timers := &p.r.Timers.Fetch
+	return [...]bool{timers[resolver.Refetch].Due != keyset.Never, timers[resolver.Probe].Due != keyset.Never}
 }

@@ -1,11 +1,33 @@
 package fastforward
 
 import (
+	"math"
 	"math/bits"
 
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
+
+// learnEdge adds the edge that a cue lacks, if there is room, and returns it as edge does.
+func (p *Player) learnEdge(cue resolver.Cue, known *edges, seen views, now int64) (e *edge, until int64) {
+	a, slot := p.Scene.automaton, &p.node.edges[cue]
+	if a.room.Load() <= 0 || known != nil && known.lessons >= mostLessons {
+		return nil, now
+	}
+	var learned placed
+	if cue == rounds {
+		learned = p.findRounds(now)
+	} else {
+		learned = p.lesson(cue, known, now)
+	}
+	learned.views = seen
+	if until = p.holdsUntil(&learned, now); until <= now {
+		a.add(p.class, slot, placed{})
+		return nil, now
+	}
+	a.add(p.class, slot, learned)
+	return learned.shared(), until
+}
 
 // lesson has stand-ins play an event of the resolver's node, given the edges that its cue already has.
 // Where a change at the root makes no difference to the event, one edge spans that.
@@ -40,7 +62,7 @@ func (p *Player) playForAll(cue resolver.Cue, now int64) (e edge, until int64) {
 	for homes, first := p.class.Homes(root.World), true; homes != 0; first = false {
 		part.Home = bits.TrailingZeros64(homes)
 		consulted, alike := p.standIn.Play(&part, now)
-		if played := p.edgeOf(consulted, alike); first {
+		if played := p.edgeOf(cue, consulted, alike); first {
 			e = played
 		} else if played != e {
 			e = edge{}
@@ -75,15 +97,27 @@ func (root *Root) standsFor(home int, homes uint64, c *resolver.Consulted, now i
 }
 
 // edgeOf returns that of the event which the stand-in has just played.
-func (p *Player) edgeOf(c *resolver.Consulted, alike bool) (e edge) {
+func (p *Player) edgeOf(cue resolver.Cue, c *resolver.Consulted, alike bool) (e edge) {
 	if e.asks = c.Upstreams; e.asks {
 		e.ranges = c.Ranges
 	}
-	if next := &p.standIn.Next; alike {
-		e.Effect, e.idle = p.standIn.Effect, identical(next, &p.node.shape)
-		if e.to = p.node; !e.idle {
-			e.to = p.Scene.automaton.node(p.class, next)
-		}
+	if !alike {
+		return e
+	}
+	e.Effect, e.to = p.standIn.Effect, p.node
+	if next := &p.standIn.Next; !identical(next, &p.node.shape) {
+		e.to = p.Scene.automaton.node(p.class, next)
+		return e
+	}
+	e.lead = int32(p.class.Lead(&e.Effect))
+	switch {
+	case cue == resolver.Restarted:
+		e.sets, e.repeats = e.Sets()
+		// Only the last of many restarts is played, so that one must undo any timers that the others start.
+		e.repeats = e.repeats && (e.Dating.Stamped == 0 || e.Dating.Cleared)
+	case cue.Usual():
+		period, steady := p.class.Period(cue.Event(), &e.Effect)
+		e.period, e.repeats = int32(period), steady && period <= math.MaxInt32
 	}
 	return e
 }

@@ -83,7 +83,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 // step has the rules play the next event, and skips what it can after that.
 func (p *Player) step(now int64) {
 	r := &p.r
-	p.proofs.catchUp(&r.State)
+	p.proofs.catchUp(&r.State, p.node)
 	before, was := r.Timers.Fetch, r.Mark()
 	event := r.Step()
 	if r.Consulted.Until <= now {

@@ -32,7 +32,9 @@ type proofs struct {
 	states [2]resolver.State
 	// present and proven are places in states.
 	present, proven int
-	// stale is set while the present one has yet to be copied from the resolver.
+	// node is that of the proven one, or nil if it is not known.
+	node *node
+	// stale is set after an edge, when the present one has yet to be copied from the resolver.
 	stale     bool
 	changedAt int64
 	of        [resolver.Life]proof
@@ -78,26 +80,29 @@ func (ps *proofs) resume(state *resolver.State, now int64) {
 	ps.changedAt, ps.begun, ps.aligned = now, nothingBegun, keyset.Always
 }
 
-// claim makes the proofs those of the present State.
-func (ps *proofs) claim() {
-	if ps.present != ps.proven {
+// claim makes the proofs those of the present State, whose node is given if it is known.
+func (ps *proofs) claim(n *node) {
+	if ps.present != ps.proven || ps.stale && (ps.node != n || n == nil) {
 		ps.proven = ps.present
 		ps.forget()
 	}
+	ps.node = n
 }
 
-// leave notes an event that took an edge, and whether that voids the proofs.
-func (ps *proofs) leave(now int64, changed bool) {
-	ps.changedAt, ps.aligned = now, keyset.Always
-	if changed {
-		ps.proven, ps.stale = ps.present, true
+// leave notes an event that took an edge. The proofs are kept for a return to their node, unless it voids them.
+func (ps *proofs) leave(now int64, voids bool) {
+	if voids || ps.present != ps.proven {
+		ps.proven, ps.node = ps.present, nil
 		ps.forget()
 	}
+	ps.changedAt, ps.aligned = now, keyset.Always
+	ps.stale = true
 }
 
-// catchUp must come before each event that the rules play.
-func (ps *proofs) catchUp(state *resolver.State) {
+// catchUp must come before each event that the rules play, with the node that the last edge led to.
+func (ps *proofs) catchUp(state *resolver.State, n *node) {
 	if ps.stale {
+		ps.claim(n)
 		ps.states[ps.present], ps.stale = *state, false
 	}
 }
@@ -153,7 +158,9 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 			p.followRhythm(&made, c.TTLLeft, now, t.Fetch[event].Due)
 		}
 	}
-	ps.claim()
+	if ps.present != ps.proven {
+		ps.claim(nil)
+	}
 	ps.of[event] = made
 }
 

@@ -68,9 +68,11 @@ func (p *Player) skipLives(now, horizon int64) bool {
 	default:
 		return false
 	}
-	t.Fetch = [resolver.Fetches]resolver.Fetch{{Due: keyset.Never}, {Due: keyset.Never}}
+	t.Fetch = noFetches
 	return true
 }
+
+var noFetches = [resolver.Fetches]resolver.Fetch{{Due: keyset.Never}, {Due: keyset.Never}}
 
 // skipFetches moves each fetch timer on by whole periods, to the first fetch of any kind that no proof covers.
 func (p *Player) skipFetches(horizon int64) {

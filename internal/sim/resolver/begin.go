@@ -60,7 +60,7 @@ func (r *Resolver) warmUp() {
 	ttl := w.Sets[r.served(home, -1)].TTL
 	first, cycle, probeCycle := Refetch, max(r.profile.CappedTTL(ttl), 1), int64(0)
 	if r.automatic {
-		probeCycle = r.meanInterval(r.probeInterval(r.probedTTL(ttl), keyset.Never))
+		probeCycle = meanInterval(r.profile, r.probeInterval(r.probedTTL(ttl), keyset.Never))
 		first, cycle = Probe, min(cycle, probeCycle)
 	}
 	fetched := -1 - ages.Below(0, cycle)

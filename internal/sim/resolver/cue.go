@@ -56,26 +56,35 @@ func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 		cue, ok = r.cueOfLife(now)
 		return cue, ok && (cue == noticed || !r.fruitless())
 	case t.Restart.Next:
-		return Restarted, !r.fruitless()
+		return Restarted, !r.fruitless() && !r.inBurst(now)
 	case t.Fetch[Probe].Due:
 		kind = Probe
 	}
-	switch cue = r.CueOfFetch(kind); t.Fetch[kind].Stage {
+	switch cue = r.UsualCue(kind); t.Fetch[kind].Stage {
 	case Waiting:
-		return cue | waited, true
+		cue |= waited
 	case Trying:
 		end := &r.outcomes[kind]
 		return cue | lost, end.trouble == verdict.Overload && end.drawn
 	}
-	return cue, true
+	return cue, !r.inBurst(now)
 }
 
-// CueOfFetch returns that of a fetch which begins when its timer is Idle.
-func (r *Resolver) CueOfFetch(kind Event) Cue {
-	if r.Timers.Fetch[1-kind].Due == keyset.Never {
-		return Cue(kind) | alone
+// inBurst spares the search for an Effect that the resolver's Luck would rule out.
+func (r *Resolver) inBurst(now int64) bool {
+	risks := r.risks.From(now)
+	return len(risks) > 0 && risks[0].From <= now && risks[0].Missed == 0
+}
+
+// UsualCue returns that of a Restart, or of a fetch which begins when its timer is Idle.
+func (r *Resolver) UsualCue(event Event) Cue {
+	switch {
+	case event == Restart:
+		return Restarted
+	case r.Timers.Fetch[1-event].Due == keyset.Never:
+		return Cue(event) | alone
 	}
-	return Cue(kind)
+	return Cue(event)
 }
 
 // fruitless reports whether its first fetch is still going wrong.

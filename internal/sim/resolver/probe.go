@@ -115,8 +115,8 @@ func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
 	if r.standIn != nil {
 		r.standIn.probe, r.standIn.firstProbe = next, first
 	}
-	r.cache.probeGap = r.meanInterval(next.usual)
-	gap := r.meanInterval(next.now)
+	r.cache.probeGap = meanInterval(r.profile, next.usual)
+	gap := meanInterval(r.profile, next.now)
 	if first && gap < next.now {
 		gap = next.now - r.key.For(purposeJitter).Below(now, 2*(next.now-gap)+1)
 	}
@@ -128,8 +128,8 @@ func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
 	r.Timers.Fetch[Probe] = Fetch{Due: due}
 }
 
-func (r *Resolver) meanInterval(interval int64) int64 {
-	return interval - interval*r.profile.ProbeJitterPPB/(2*draw.Billion)
+func meanInterval(p *profile.Profile, interval int64) int64 {
+	return interval - interval*p.ProbeJitterPPB/(2*draw.Billion)
 }
 
 func (r *Resolver) holdDownWake(now int64) int64 {

@@ -7,9 +7,6 @@ import (
 
 // Shape is a State without the times in it. It only says which of them have passed. Two shapes can be compared.
 type Shape struct {
-	state State
-	// frozen is what a read-only disk holds, if readOnly is set.
-	frozen rfc5011.Store
 	// overdue holds the keys whose timers have run out.
 	overdue keyset.Keys
 	// seen is the first set with the keys of the last that it received, if its owner may go by that, or else NoSet.
@@ -17,10 +14,15 @@ type Shape struct {
 	readOnly bool
 	// dated is set if any of its dates is.
 	dated bool
+	state State
+	// frozen is what a read-only disk holds, if readOnly is set.
+	frozen rfc5011.Store
 }
 
+const datesInState = 14
+
 // dates lists the times in a State, apart from those of its anchors. One that is not set is 0, Never or Always.
-func (s *State) dates() [14]*int64 {
+func (s *State) dates() [datesInState]*int64 {
 	return [...]*int64{
 		&s.life.crashAt, &s.life.clockSetAt, &s.evidence.next,
 		&s.cache.ttlEnds, &s.cache.oldDataUntil, &s.cache.newDataFrom,
@@ -92,30 +94,86 @@ type Mark struct {
 // Mark returns the resolver's.
 func (r *Resolver) Mark() Mark { return Mark{r.life.mends, r.seen} }
 
-// assume gives the resolver a Shape. Where that has a date, the resolver keeps its own.
-func (r *Resolver) assume(s *Shape) {
-	next := &s.state
-	if s.dated {
-		dated := s.state
-		own := r.dates()
-		for i, date := range dated.dates() {
-			if isSet(*date) {
-				*date = *own[i]
-			}
-		}
-		r.assumeState(&dated)
-	} else {
-		r.assumeState(next)
+// Running returns the shapes to which this one can come as one of its keys' timers runs out.
+func (s *Shape) Running() (later []Shape) {
+	for keys := s.state.store.Timers() &^ s.overdue; keys != 0; keys &= keys - 1 {
+		next := *s
+		next.overdue |= keys & -keys
+		later = append(later, next)
 	}
-	if s.readOnly {
-		r.life.frozen = &s.frozen
-	}
-	r.seen = s.seen
+	return later
 }
 
-func (r *Resolver) assumeState(next *State) {
-	store := r.store
-	r.State = *next
-	store.Become(&next.store)
-	r.store = store
+// Dated reports whether the shape has any date, apart from those of its anchors.
+func (s *Shape) Dated() bool { return s.dated }
+
+// parts says where two shapes differ. Most events change little, and copying all would cost more than the rest of them.
+type parts uint8
+
+const (
+	inStore parts = 1 << iota
+	inLife
+	inCache
+	inForwarding
+	inBlame
+	elsewhere
+
+	everywhere = 2*elsewhere - 1
+)
+
+func (s *Shape) differences(other *Shape) (p parts) {
+	a, b := &s.state, &other.state
+	for i, differs := range [...]bool{
+		a.store != b.store, a.life != b.life || s.frozen != other.frozen || s.readOnly != other.readOnly, a.cache != b.cache, a.forwarding != b.forwarding,
+		a.blame != b.blame, a.losses != b.losses || a.upkeep != b.upkeep || a.evidence != b.evidence || s.seen != other.seen,
+	} {
+		if differs {
+			p |= 1 << i
+		}
+	}
+	return p
+}
+
+// assume gives the resolver some parts of a Shape. Where that has a date, the resolver keeps its own.
+func (r *Resolver) assume(s *Shape, p parts) {
+	if !s.dated {
+		r.assumeUndated(s, p)
+		return
+	}
+	var own [datesInState]int64
+	dates := r.dates()
+	for i, date := range dates {
+		own[i] = *date
+	}
+	r.assumeUndated(s, p)
+	for i, date := range dates {
+		if isSet(*date) {
+			*date = own[i]
+		}
+	}
+}
+
+func (r *Resolver) assumeUndated(s *Shape, p parts) {
+	next := &s.state
+	if p&inStore != 0 {
+		r.store.Become(&next.store)
+	}
+	if p&inLife != 0 {
+		if r.life = next.life; s.readOnly {
+			r.life.frozen = &s.frozen
+		}
+	}
+	if p&inCache != 0 {
+		r.cache = next.cache
+	}
+	if p&inForwarding != 0 {
+		r.forwarding = next.forwarding
+	}
+	if p&inBlame != 0 {
+		r.blame = next.blame
+	}
+	if p&elsewhere != 0 {
+		r.losses, r.upkeep = next.losses, next.upkeep
+		r.evidence, r.seen = next.evidence, s.seen
+	}
 }

@@ -1,0 +1,209 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+	"halvard.example/rollcall/verdict"
+)
+
+// Effect is what an event does, apart from leading to another Shape. Two of them can be compared.
+// Following one is mostly waiting for memory, so it is small, and begins with what is always read.
+type Effect struct {
+	// Rival is the kind of fetch that asked the root, if Competed is set. Then the event depends on its Luck.
+	Competed bool
+	Rival    Event
+	// Shows is set if it must be recorded.
+	Shows bool
+	// InRhythm is set if it began no spell, in a resolver that is InRhythm.
+	InRhythm bool
+	// Forgets is set if the resolver lost the state of its anchors.
+	Forgets bool
+
+	started, rescheduled, atRandom bool
+	changes                        parts
+
+	// Renewed and Inherited are as in Consulted. Lifetime is the set's, or the longest that it may inherit.
+	Renewed   bool
+	Inherited int8
+	Lifetime  int32
+	Dating    rfc5011.Dating
+
+	timers [Fetches]setting
+	// probe and firstProbe are the arguments of scheduleProbe.
+	firstProbe bool
+	probe      interval
+	answer     answer
+}
+
+// A setting is how a timer is set.
+type setting struct {
+	after int32
+	how   how
+	stage Stage
+	// tried is set if the fetch made its tries. They were defeated by overload, or else met with trouble or none.
+	tried, defeated bool
+	trouble         verdict.Cause
+}
+
+type how uint8
+
+const (
+	kept how = iota
+	cleared
+	// later is so many seconds after the event.
+	later
+	atExpiry
+	// byProbeRule is as scheduleProbe does it, and byRetryRule as retryAtRandom does with a pause of so many seconds.
+	byProbeRule
+	byRetryRule
+)
+
+// readTimers finds out how a stand-in's event has set its timers, and reports whether any other resolver can do the same.
+func (r *Resolver) readTimers(now int64, before *[Fetches]Fetch) (ok bool) {
+	e, t, c := &r.standIn.Effect, &r.Timers, &r.Consulted
+	e.started, e.rescheduled = r.started == now, t.Life != someTime
+	e.Renewed, e.Inherited = t.Expires != someTime, int8(c.Inherited)
+	lifetime := c.Longest
+	if e.Renewed && c.Inherited == None {
+		lifetime = t.Expires - now
+	}
+	e.Lifetime = int32(lifetime)
+	for kind, f := range t.Fetch {
+		s, end := &e.timers[kind], &r.outcomes[kind]
+		if end.began != passed {
+			*s = setting{tried: true, defeated: end.drawn, trouble: end.trouble}
+		}
+		switch {
+		case f.Stage == Trying && !end.drawn: // A Player proves such a slow fetch whole.
+			return false
+		case f == before[kind] && f.Due != now:
+		case f.Due == keyset.Never:
+			s.how = cleared
+		case f.Due == someTime, f.Stage == Idle && c.Inherited != None && Event(kind) == Refetch:
+			s.how = atExpiry
+		case f.Stage == Idle && Event(kind) == Probe:
+			s.how = byProbeRule
+		case f.Due-now != int64(int32(f.Due-now)):
+			return false
+		case f.Stage == Waiting:
+			s.how, s.after = byRetryRule, int32(f.Due-now)
+		default:
+			s.how, s.after = later, int32(f.Due-now)
+			s.stage = f.Stage
+		}
+	}
+	inherits := c.Longest > 0 && e.Renewed && e.timers[Refetch].how == atExpiry
+	return lifetime == int64(e.Lifetime) && (c.Inherited == None || inherits)
+}
+
+// Follow handles the resolver's next event as a stand-in did, and records it. It reports whether that began a spell.
+func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now int64) (newSpell bool) {
+	t := &r.Timers
+	r.Account.reach(r, now)
+	before := t.Fetch
+	if event == Life && now >= r.schedules.next {
+		if r.advanceSchedules(now); !r.life.on {
+			t.Restart.Next = keyset.Never
+		}
+	}
+	if e.started {
+		r.restarts.Seek(&t.Restart, now+1)
+		r.started = now
+	}
+	if e.changes != 0 {
+		r.assume(next, e.changes)
+	}
+	if e.Forgets {
+		r.clock.origin = r.clock.run(now)
+	}
+	if e.Dating != (rfc5011.Dating{}) {
+		r.store.Date(e.Dating, r.clock.elapsed(now))
+	}
+	if e.Renewed {
+		r.followExpiry(e, now)
+	}
+	r.followTimer(Refetch, e, now)
+	r.followTimer(Probe, e, now)
+	if e.rescheduled {
+		r.scheduleLife(now)
+	}
+	if e.Shows {
+		r.Record(now)
+	}
+	if !r.entry.counted {
+		return false
+	}
+	r.Consulted.NewSpell = false
+	r.entry.answer, r.entry.atRandom = e.answer, e.atRandom
+	if e.answer.got && !e.answer.somewhere {
+		r.entry.answer.somewhere = r.inLastingOverload(now)
+	}
+	r.noteEvent(event, now, &before)
+	return r.Consulted.NewSpell
+}
+
+func (r *Resolver) followExpiry(e *Effect, now int64) {
+	lifetime := int64(e.Lifetime)
+	if e.Inherited != None {
+		r.Upstreams[e.Inherited].Offer(now, &r.offer)
+		lifetime, _ = r.Inherit(lifetime, r.offer.Expires-now)
+	}
+	r.Timers.Expires = now + lifetime
+}
+
+func (r *Resolver) followTimer(kind Event, e *Effect, now int64) {
+	f, s := &r.Timers.Fetch[kind], &e.timers[kind]
+	if s.tried {
+		r.outcomes[kind] = outcome{trouble: s.trouble, snag: s.trouble, drawn: s.defeated}
+	}
+	switch s.how {
+	case cleared:
+		*f = Fetch{Due: keyset.Never}
+	case later:
+		*f = Fetch{Due: now + int64(s.after), Stage: s.stage}
+	case atExpiry:
+		*f = Fetch{Due: max(r.Timers.Expires, now+1)}
+	case byProbeRule:
+		r.scheduleProbe(now, e.probe, e.firstProbe)
+	case byRetryRule:
+		r.retryAtRandom(kind, now, int64(s.after))
+	}
+}
+
+// Period returns the time from a fetch to the next of its kind, if that is all that it does to the timers.
+// It is zero for one that inherits its TTL.
+func (c *Class) Period(kind Event, e *Effect) (period int64, steady bool) {
+	switch s := &e.timers[kind]; {
+	case e.timers[1-kind].how != kept, e.rescheduled:
+	case e.Inherited != None:
+		return 0, kind == Refetch
+	case s.how == later:
+		return int64(s.after), s.stage == Idle
+	case s.how == byProbeRule:
+		return meanInterval(c.profile, e.probe.now), !e.firstProbe
+	}
+	return 0, false
+}
+
+// Lead returns how long before a hold-down ends an event sets its timers differently (wakes_at_hold_down).
+func (c *Class) Lead(e *Effect) int64 {
+	if c.profile.WakesAtHoldDown && e.timers[Probe].how == byProbeRule {
+		return e.probe.now
+	}
+	return 0
+}
+
+// Sets reports for each timer whether the event sets it, and whether all that it sets are for a new fetch.
+func (e *Effect) Sets() (timers [Fetches]bool, idle bool) {
+	idle = true
+	for kind, s := range e.timers {
+		timers[kind], idle = s.how > cleared, idle && s.how != byRetryRule && s.stage == Idle
+	}
+	return timers, idle
+}
+
+// StartsLike reports whether two starts that lead to the same Shape leave nothing of what came before, and set the same timers.
+func (e *Effect) StartsLike(other *Effect) bool {
+	return e.Dating.Cleared && e.Dating == other.Dating && e.Forgets == other.Forgets &&
+		e.timers == other.timers && e.probe == other.probe && e.Lifetime == other.Lifetime
+}
