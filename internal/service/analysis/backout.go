@@ -24,7 +24,8 @@ import (
 // backOutStep is the id of the step that both of a back-out's rehearsals end with.
 const backOutStep = "back-out"
 
-const backOutsAtOnce = 2
+// backOutsAtOnce keeps the workers busy with some back-outs while others are being compared.
+const backOutsAtOnce = 4
 
 // shortestWatch leaves time for caches to expire after a back-out near the plan's end.
 const shortestWatch = 7 * input.Day
@@ -145,15 +146,19 @@ func tryBackOut(ctx context.Context, svc service.Service, run *records.Run, at i
 func (b *BackOut) weigh(ctx context.Context, held, backedOut *records.Run, examples int) error {
 	last := len(held.Phases) - 1
 	step := held.Phases[last].Step
-	whole, err := Compare(ctx, held, backedOut, DiffQuery{Phase: step, ByTime: true, Examples: examples})
-	if err != nil {
+	compare := func(into **PhaseDiff, query DiffQuery) error {
+		diff, err := Compare(ctx, held, backedOut, query)
+		if err == nil {
+			*into = diff.Phases[0]
+		}
 		return err
 	}
-	atEnd, err := Compare(ctx, held, backedOut, DiffQuery{Phase: step, AtEnd: true, Examples: examples})
-	if err != nil {
+	var both errgroup.Group
+	both.Go(func() error { return compare(&b.Effect, DiffQuery{Phase: step, ByTime: true, Examples: examples}) })
+	both.Go(func() error { return compare(&b.AtEnd, DiffQuery{Phase: step, AtEnd: true, Examples: examples}) })
+	if err := both.Wait(); err != nil {
 		return err
 	}
-	b.Effect, b.AtEnd = whole.Phases[0], atEnd.Phases[0]
 	without, err := held.Report(ctx, last)
 	if err != nil {
 		return err

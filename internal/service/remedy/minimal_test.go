@@ -61,7 +61,15 @@ func TestNoFewerOwnersWouldDo(t *testing.T) {
 		}
 		found := len(leastFor(t, Owners, largeWhenRevoked, inventory(0)).Owners)
 		if sizes[fewest] = true; found != fewest {
-			t.Errorf("case %d: %d owners are offered, and trying every set finds %d", number, found, fewest)
+			t.Errorf("case %d: %d owners are found, and trying every set finds %d", number, found, fewest)
+		}
+		// No draw decides who fails here, so other seeds are no reason to ask for more.
+		var offered int
+		if o := find(t, largeWhenRevoked, inventory(0)).option(Owners); o != nil {
+			offered = len(o.Owners)
+		}
+		if offered != fewest {
+			t.Errorf("case %d: %d owners are offered, and trying every set finds %d", number, offered, fewest)
 		}
 	}
 	if len(sizes) < int(count(2, 4)) {
@@ -81,7 +89,19 @@ func TestNoEarlierScheduleWouldDo(t *testing.T) {
 		if o := leastFor(t, Later, limited, fleet); o.Days != earliest {
 			t.Errorf("case %d: trying every day finds %d, and the search %d", number, earliest, o.Days)
 		}
+		// With this delay the last install falls within the grace, whatever the seed.
+		certain := int64(7 + 17*number)
+		if o := find(t, limited, fleet).option(Later); o == nil || o.Days < earliest || o.Days > certain {
+			t.Errorf("case %d: the option is %+v, want from %d to %d days", number, o, earliest, certain)
+		}
 	}
+}
+
+func added(o *Option) (perSecond int64) {
+	for _, a := range o.Capacity {
+		perSecond += a.To - a.From
+	}
+	return perSecond
 }
 
 func TestNoLessCapacityWouldDo(t *testing.T) {
@@ -100,12 +120,14 @@ func TestNoLessCapacityWouldDo(t *testing.T) {
 				least, west = min(least, int64(east+west-4)), west-1
 			}
 		}
-		var added int64
-		for _, a := range leastFor(t, Capacity, planWith(2, 2), fleet).Capacity {
-			added += a.To - a.From
+		if found := added(leastFor(t, Capacity, planWith(2, 2), fleet)); found != least {
+			t.Errorf("case %d: %d more a second are found, and trying every pair finds %d", number, found, least)
 		}
-		if added != least {
-			t.Errorf("case %d: %d more a second are offered, and trying every pair finds %d", number, added, least)
+		if !*thorough {
+			continue
+		}
+		if offered := added(find(t, planWith(2, 2), fleet).option(Capacity)); offered < least || offered > least+least/4 {
+			t.Errorf("case %d: %d more a second are offered for other seeds, where one needs %d", number, offered, least)
 		}
 	}
 }
