@@ -107,7 +107,11 @@ func (p *Player) follow(now int64) bool {
 
 func (p *Player) take(event resolver.Event, e *edge, now int64) {
 	r, moves := &p.r, e.to != p.node
-	newSpell := r.Follow(event, &e.Effect, &e.to.shape, now)
+	var inherited int64
+	if e.Inherited != resolver.None {
+		inherited = p.readers[e.Inherited].expires(now)
+	}
+	newSpell := r.Follow(event, &e.Effect, &e.to.shape, now, inherited)
 	p.Edges++
 	p.misses--
 	redated := e.Forgets || e.Dating.Stamped != 0
@@ -153,12 +157,11 @@ func (e *edge) shared() *edge {
 func (p *Player) views(now int64) (all views) {
 	for i, upstream := range p.r.Upstreams {
 		if all <<= 16; upstream != nil {
-			reader := &p.readers[i]
-			reader.seek(now)
-			if reader.views[reader.stretch] == unknownView {
+			view := p.readers[i].viewAt(now).view
+			if view == unknownView {
 				return unknownViews
 			}
-			all |= views(reader.views[reader.stretch])
+			all |= views(view)
 		}
 	}
 	return all
@@ -171,8 +174,8 @@ func (p *Player) holdsUntil(e *placed, now int64) int64 {
 	}
 	until := e.until
 	for i, upstream := range p.r.Upstreams {
-		if reader := &p.readers[i]; upstream != nil && e.asks {
-			until = min(until, reader.alikeUntil(p.Scene.World, reader.stretch, now, &e.ranges))
+		if upstream != nil && e.asks {
+			until = min(until, p.readers[i].withinUntil(p.Scene.World, now, &e.ranges))
 		}
 	}
 	return until

@@ -12,8 +12,8 @@ type history struct {
 	services []resolver.Service
 	notices  []int64
 	rhythms  []rhythm
-	// views holds the number of the view in each stretch.
-	views []uint16
+	// views sums up the stretches, which most clients then never have to read.
+	views []viewed
 }
 
 // rhythm is renewals of the cached set: at first, and so many more times a period apart. Each copy lasts for life.
@@ -60,23 +60,25 @@ func (h *history) renew(next rhythm) {
 
 func (h *history) complete(root *Root) {
 	w := root.World
-	h.views = make([]uint16, len(h.stretches))
-	var last view
-	for i := range h.stretches {
-		if v := (view{h.services[i], w.FirstLike(h.stretches[i].Set)}); i > 0 && v == last {
-			h.views[i] = h.views[i-1]
-		} else {
-			h.views[i], last = root.automaton.number(v), v
-		}
-	}
 	h.notices = append(h.notices, keyset.Never)
 	h.lookAhead(w, func(i int) bool { return h.services[i] == h.services[i-1] })
+	for i, s := range h.stretches {
+		if last := len(h.views) - 1; last < 0 || h.views[last].until <= s.From {
+			h.views = append(h.views, viewed{h.outlooks[i], root.automaton.number(view{h.services[i], w.FirstLike(s.Set)})})
+		}
+	}
+}
+
+// viewed is a time in which a cache gives one view.
+type viewed struct {
+	outlook
+	view uint16
 }
 
 // reader is one client's place in a history. It only moves forwards.
 type reader struct {
 	*history
-	stretch, rhythm, notice int
+	stretch, rhythm, notice, view int
 }
 
 func (r *reader) seek(now int64) {
@@ -90,9 +92,30 @@ func (r *reader) Offer(now int64, offer *resolver.Offer) {
 	r.seek(now)
 	*offer = resolver.Offer{Service: r.services[r.stretch], Set: r.stretches[r.stretch].Set}
 	if offer.Set != resolver.NoSet {
-		r.rhythm = gallop(r.rhythm, len(r.rhythms), func(i int) bool { return r.rhythms[i].first <= now })
-		offer.Expires = r.rhythms[r.rhythm].expires(now)
+		offer.Expires = r.expires(now)
 	}
+}
+
+// expires returns when the cache's copy does, if it has one.
+func (r *reader) expires(now int64) int64 {
+	r.rhythm = gallop(r.rhythm, len(r.rhythms), func(i int) bool { return r.rhythms[i].first <= now })
+	return r.rhythms[r.rhythm].expires(now)
+}
+
+func (r *reader) viewAt(now int64) *viewed {
+	for r.views[r.view].until <= now {
+		r.view++
+	}
+	return &r.views[r.view]
+}
+
+// withinUntil returns until when the cache keeps its view, with sets whose measures are within some ranges.
+func (r *reader) withinUntil(w *resolver.World, now int64, wanted *ranges) int64 {
+	if v := r.viewAt(now); v.within(wanted) {
+		return v.until
+	}
+	r.seek(now)
+	return r.alikeUntil(w, r.stretch, now, wanted)
 }
 
 // gallop returns the last place below end that has begun, given one that has. It looks near that one first.

@@ -30,9 +30,7 @@ func (p *Player) realign(horizon int64) bool {
 		f.Stage != resolver.Idle || proof.postpones != 0 || p.history != nil {
 		return false
 	}
-	var offer resolver.Offer
-	p.readers[proof.cache].Offer(now, &offer)
-	life, left := p.r.Inherit(proof.longest, offer.Expires-now)
+	life, left := p.r.Inherit(proof.longest, p.readers[proof.cache].expires(now)-now)
 	t.Expires, f.Due = now+life, now+max(life, 1)
 	proof.took, proof.period, proof.life = 0, f.Due-now, life
 	p.followRhythm(proof, left, now, f.Due)
@@ -144,10 +142,17 @@ func (p *proof) holdsUntil(safeUntil int64) int64 {
 // firstAtRisk returns the first fetch of a series that is not spared, or the horizon if that is sooner.
 func (p *Player) firstAtRisk(kind resolver.Event, period, horizon int64) int64 {
 	due := p.r.Timers.Fetch[kind].Due
-	for risks := p.r.Risks().From(due); len(risks) > 0 && max(risks[0].From, due) < horizon; risks = risks.From(due) {
-		risk, lots := &risks[0], p.r.Lots(kind)
+	risks := p.r.Risks().From(due)
+	if len(risks) == 0 || risks[0].From >= horizon {
+		return horizon
+	}
+	for lots := p.r.Lots(kind); len(risks) > 0 && max(risks[0].From, due) < horizon; risks = risks.From(due) {
+		risk := &risks[0]
+		if gap := risk.From - due; gap > period {
+			due += (gap - 1) / period * period
+		}
 		if due < risk.From {
-			due += ((risk.From-due-1)/period + 1) * period
+			due += period
 		}
 		for end := min(risk.To, horizon); due < end; due += period {
 			if !risk.Spares(lots, due) {

@@ -146,14 +146,16 @@ func (r *Resolver) watchZoneKeys(now int64) {
 		// Data signed by a key that this set no longer has was served until lastOldData, and cached for the longest TTL.
 		if recently {
 			lastOldData := signed.From + w.slowest
-			if r.Consulted.ThisSet = true; !r.reached(now, lastOldData) || r.started < lastOldData {
+			r.thisSet()
+			if !r.reached(now, lastOldData) || r.started < lastOldData {
 				oldDataUntil = lastOldData + dataTTL
 			}
 		}
 		// Data signed by a key that this set does not yet have is served from newData on.
 		if soon {
 			newData := signed.To + w.fastest
-			if r.Consulted.ThisSet = true; newData > now {
+			r.thisSet()
+			if newData > now {
 				r.unrepeatable()
 			}
 			if newData <= now || newData < r.Timers.Expires {
@@ -174,6 +176,7 @@ func (r *Resolver) zoneSigned(set *keyset.KeySet, now, ago, ahead int64) (signed
 		signed = keyset.Span{From: set.ZoneSince, To: set.ZoneUntil}
 		return signed, r.atLeast(ZoneSince, set, now, 1-ago), !r.atLeast(ZoneUntil, set, now, ahead)
 	}
-	signed, r.Consulted.ThisSet = r.World.ZoneSigned(set, r.profile.Algorithms.Has), true
+	r.thisSet()
+	signed = r.World.ZoneSigned(set, r.profile.Algorithms.Has)
 	return signed, !r.reached(now, signed.From+ago), r.reached(now, signed.To-ahead+1)
 }

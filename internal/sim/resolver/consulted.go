@@ -117,6 +117,14 @@ func (r *Resolver) byLuck() {
 	}
 }
 
+// thisSet says that the set which it received matters beyond its keys and measures.
+func (r *Resolver) thisSet() {
+	r.Consulted.ThisSet = true
+	if len(r.Upstreams) > 0 { // Other members have other caches.
+		r.particular()
+	}
+}
+
 // served returns the key set that a root site serves.
 func (r *Resolver) served(site int, now int64) int32 {
 	r.Consulted.Sites |= 1 << site

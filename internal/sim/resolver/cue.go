@@ -72,8 +72,16 @@ func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 
 // inBurst spares the search for an Effect that the resolver's Luck would rule out.
 func (r *Resolver) inBurst(now int64) bool {
-	risks := r.risks.From(now)
-	return len(risks) > 0 && risks[0].From <= now && risks[0].Missed == 0
+	risk := r.riskAt(now)
+	return risk != nil && risk.Missed == 0
+}
+
+// riskAt returns the risk that holds a second, or nil. No earlier second may be asked about afterwards.
+func (r *Resolver) riskAt(now int64) *overload.Risk {
+	if r.risks = r.risks.From(now); len(r.risks) == 0 || r.risks[0].From > now {
+		return nil
+	}
+	return &r.risks[0]
 }
 
 // UsualCue returns that of a Restart, or of a fetch which begins when its timer is Idle.
@@ -96,7 +104,7 @@ func (r *Resolver) fruitless() bool {
 func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 	b, was := r.behaviour, r.schedules
 	switch {
-	case r.unscheduled(now-1) <= now:
+	case r.due.unscheduled <= now:
 		return 0, false
 	case now < was.next:
 		return noticed, true
@@ -130,11 +138,10 @@ const (
 
 // Luck returns that of a fetch which begins now.
 func (r *Resolver) Luck(kind Event, now int64) Luck {
-	r.risks = r.risks.From(now)
-	switch risks := r.risks; {
-	case len(risks) == 0 || risks[0].From > now || risks[0].Spares(r.Lots(kind), now):
+	switch risk := r.riskAt(now); {
+	case risk == nil || risk.Spares(r.Lots(kind), now):
 		return Spared
-	case risks[0].Missed == 0:
+	case risk.Missed == 0:
 		return Burst
 	}
 	return Beaten

@@ -97,7 +97,8 @@ func (r *Resolver) readTimers(now int64, before *[Fetches]Fetch) (ok bool) {
 }
 
 // Follow handles the resolver's next event as a stand-in did, and records it. It reports whether that began a spell.
-func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now int64) (newSpell bool) {
+// If it inherits a TTL, it is given when its cache's copy expires.
+func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited int64) (newSpell bool) {
 	t := &r.Timers
 	r.Account.reach(r, now)
 	before := t.Fetch
@@ -120,12 +121,18 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now int64) (newSp
 		r.store.Date(e.Dating, r.clock.elapsed(now))
 	}
 	if e.Renewed {
-		r.followExpiry(e, now)
+		lifetime := int64(e.Lifetime)
+		if e.Inherited != None {
+			lifetime, _ = r.Inherit(lifetime, inherited-now)
+		}
+		t.Expires = now + lifetime
 	}
 	r.followTimer(Refetch, e, now)
 	r.followTimer(Probe, e, now)
-	if e.rescheduled {
+	if e.rescheduled && next.dated {
 		r.scheduleLife(now)
+	} else if e.rescheduled {
+		r.setLife(r.due.undated)
 	}
 	if e.Shows {
 		r.Record(now)
@@ -140,15 +147,6 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now int64) (newSp
 	}
 	r.noteEvent(event, now, &before)
 	return r.Consulted.NewSpell
-}
-
-func (r *Resolver) followExpiry(e *Effect, now int64) {
-	lifetime := int64(e.Lifetime)
-	if e.Inherited != None {
-		r.Upstreams[e.Inherited].Offer(now, &r.offer)
-		lifetime, _ = r.Inherit(lifetime, r.offer.Expires-now)
-	}
-	r.Timers.Expires = now + lifetime
 }
 
 func (r *Resolver) followTimer(kind Event, e *Effect, now int64) {

@@ -34,6 +34,12 @@ type schedules struct {
 	next                     int64
 }
 
+// due is what scheduleLife last found, apart from the schedules.
+type due struct {
+	// unscheduled is the first Life event, and undated the first that is not at one of its State's dates.
+	unscheduled, undated int64
+}
+
 // Restarts returns the schedule through which Timers.Restart moves.
 func (r *Resolver) Restarts() *population.Restarts { return &r.restarts }
 
@@ -44,21 +50,21 @@ func (r *Resolver) scheduleLife(now int64) {
 		l.unreadable, l.zoneChange = r.World.unreadable(r.profile, max(now, 0))
 	}
 	c.staleZSK = now < c.oldDataUntil || now >= c.newDataFrom
-	r.Timers.Life = min(r.schedules.next, r.unscheduled(now))
-}
-
-// unscheduled returns when the first Life event is due that is none of its schedules', given the last second that is done.
-func (r *Resolver) unscheduled(now int64) int64 {
-	l, c := &r.life, &r.cache
-	next := min(l.crashAt, l.zoneChange, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next, r.nextMend())
+	_, timeoutsChange := r.mayTimeOut(now)
+	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange)
+	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
 	shunsUntil, fallsBackAt := cmp.Or(r.forwarding.shunsUntil, keyset.Never), cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
 	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt} {
 		if edge > now {
 			next = min(next, edge)
 		}
 	}
-	_, timeoutsChange := r.mayTimeOut(now)
-	return min(next, timeoutsChange)
+	r.setLife(next)
+}
+
+// setLife sets that timer, given when the first Life event is due that is none of its schedules'.
+func (r *Resolver) setLife(unscheduled int64) {
+	r.due.unscheduled, r.Timers.Life = unscheduled, min(r.schedules.next, unscheduled)
 }
 
 // live handles whatever scheduleLife or Notice has made due.

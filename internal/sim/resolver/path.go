@@ -164,15 +164,14 @@ func (r *Resolver) retryAtRandom(kind Event, now, pause int64) {
 	*f = Fetch{Due: now + pause}
 	r.byLuck()
 	key := draw.Key(r.key.For(purposeWait).At(now*int64(Fetches) + int64(kind)))
-	risks := r.risks.From(now)
-	switch lasting := len(risks) > 0 && risks[0].Contains(now) && risks[0].Missed != 0; {
+	switch lasting := r.inLastingOverload(now); {
 	case kind == Probe && r.profile.ProbeJitterPPB == 0:
 	case kind == Refetch && pause >= overload.LongPause && (r.Wire != nil || !lasting):
 	case r.Wire != nil:
 		f.Due = pauseAtRandom(now, pause, key)
 	default:
 		until := min(r.Timers.Restart.Next, r.Timers.Halt)
-		f.Due, f.Stage = max(r.Shares.Wait(&r.route, risks, now, until, pause, key), now+1), Waiting
+		f.Due, f.Stage = max(r.Shares.Wait(&r.route, r.risks, now, until, pause, key), now+1), Waiting
 	}
 }
 

@@ -32,6 +32,7 @@ type Resolver struct {
 
 	restarts  population.Restarts
 	schedules schedules
+	due       due
 	outcomes  [Fetches]outcome
 	// set is the key set in its cache, handsOn the one that it gives forwarders (keeps_first_reply), and seen the last that it received.
 	set, handsOn, seen int32

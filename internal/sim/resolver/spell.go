@@ -99,7 +99,8 @@ func (r *Resolver) noteAnswer(kind Event, now int64, stage Stage) {
 }
 
 func (r *Resolver) inLastingOverload(now int64) bool {
-	return len(r.risks) > 0 && r.risks[0].Contains(now) && r.risks[0].Missed != 0
+	risk := r.riskAt(now)
+	return risk != nil && risk.Missed != 0
 }
 
 // noteEvent follows an event, given the fetch timers before it.

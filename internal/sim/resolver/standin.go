@@ -47,7 +47,7 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 
 	c = &r.Consulted
 	s.Dating, alike = r.store.Dating(r.clock.elapsed(now))
-	if !alike || s.own || c.ThisSet && c.Upstreams {
+	if !alike || s.own {
 		return c, false
 	}
 	were := part.Shape.state.dates()
