@@ -27,6 +27,7 @@ Each was timed beside the one before. Records and both counts of load stayed the
 | **Inherit the TTL first,** and ask about the signature only as far as that | 4e0bb93 | A third off `expired-copies`, together with an allocation in each fetch from a cache. |
 | **Walk:** after an event that cannot be repeated, compare no states until one promises a skip | b467246 | 22% off `expired-copies`, and up to 12% off `bad-clocks`. |
 | **Work out when a drifting clock shows the date,** where proofs kept half their distance from it | 1aa3952 | 28% of the events of `bad-clocks`. |
+| **Keep a clock that meets a signature's end in each cycle out of the automaton** | ae806f2 | A tenth of such events found an edge, and the search had doubled the cost of `expired-copies`. Leaving after 24 misses cost 11% to 28% more than never entering. |
 | Also walk whenever proofs have long been fruitless | 8b2ce1b | A fifth more events, for 9% and nothing. Removed. |
 | Prove that asking and validating change nothing, and play only the half of a fetch that sets the timers | cfff116, 4059465 | 8%, or 15% with the last, and nothing on `bad-clocks`. It had to know about loss, overload and sizes again. Removed. |
 | Jump over signing cycles that repeat exactly | Only counted | 0.1% and 24% of the events lie in a cycle that begins as the last two did. Drift, jitter and the caches' own rhythms see to that. |
@@ -35,9 +36,18 @@ Each was timed beside the one before. Records and both counts of load stayed the
 
 ## Choice
 
-The first three. The two that were only counted cover mostly healthy resolvers, and neither could take more than a quarter.
+The first four. The two that were only counted cover mostly healthy resolvers, and neither could take more than a quarter.
 Those that fail need their timers to the second, since the timers say when each failure begins and ends.
 And `check` warns of a plan like that of `expired-copies` (`signature-margin`), so it should not shape the engine.
+
+## Result
+
+**Both targets were missed.** At full size, in one run each on a busy machine, `bad-clocks` took 335 core-seconds and `expired-copies` 512.
+Of the first, 36 go on the draws of fetches that come every 5 seconds in lasting overload, and 25 on the minute curves.
+The second is 2.6 billion events, at about 180 ns with their proofs.
+
+A smaller population gains nothing, since a far larger share of it is in the two counts of load. With a twentieth of the resolvers and
+of the capacity, `expired-copies` takes 45 core-seconds, as it did at 76e6ec1, and `bad-clocks` 70 where it took 43.
 
 ## Wrong guesses
 
