@@ -1,6 +1,7 @@
 package population
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
@@ -76,7 +77,8 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	g, batchesBefore := gathering{reader: r}, len(r.batches)
 	const recentBits = 12
 	idle := sync.Pool{New: func() any { return newBatch(recentBits) }}
-	readErr := eachBlock(input.Text(content), f, func(block []byte, linesBefore int) bool {
+	text := input.Text(bufio.NewReaderSize(content, blockBytes/4)) // By itself it would read a page at a time.
+	readErr := eachBlock(text, f, func(block []byte, linesBefore int) bool {
 		workers.Go(func() error {
 			b := idle.Get().(*batch)
 			defer idle.Put(b)
