@@ -2,6 +2,9 @@ package overload
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/keyset"
@@ -15,8 +18,7 @@ import (
 // It also counts each other candidate of the opaque resolvers in place of the first.
 func Check(ctx context.Context, calendar *Calendar, shares *Shares, count *Count) ([]report.Unconfirmed, error) {
 	count = count.sorted()
-	ofSite := count.seriesBySite(len(calendar.Sites))
-	changes, candidates := count.allChanges(), 1
+	ofSite, candidates := count.seriesBySite(len(calendar.Sites)), 1
 	for _, s := range count.sources {
 		candidates = max(candidates, int(s.candidate)+1)
 	}
@@ -26,19 +28,62 @@ func Check(ctx context.Context, calendar *Calendar, shares *Shares, count *Count
 			for transport := range keyset.Transports {
 				lanes = append(lanes, &lane{
 					calendar: calendar, shares: shares, site: site, transport: transport, candidate: uint8(candidate),
-					sources: count.sources, series: ofSite[site], changes: changes,
+					sources: count.sources, series: ofSite[site],
 				})
 			}
 		}
 	}
-	if err := parallel.Try(len(lanes), func(i int) error { return lanes[i].check(ctx) }); err != nil {
-		return nil, err
-	}
+	seasons := seasonsOf(calendar, count)
+	found, ended := make([][]report.Unconfirmed, len(seasons)*len(lanes)), make([]atomic.Int64, len(lanes))
+	err := parallel.Try(len(found), func(i int) (err error) {
+		season, number := &seasons[i/len(lanes)], i%len(lanes)
+		if at := ended[number].Load(); at > 0 && at <= season.From {
+			return nil
+		}
+		l := *lanes[number]
+		found[i], err = l.check(ctx, season)
+		if l.candidate == 0 && len(found[i]) > 0 {
+			ended[number].Store(season.To)
+		}
+		return err
+	})
 	var findings []report.Unconfirmed
-	for _, l := range lanes {
-		findings = append(findings, l.findings...)
+	for number, l := range lanes {
+		var all []report.Unconfirmed
+		for i := number; i < len(found); i += len(lanes) {
+			all = append(all, found[i]...)
+		}
+		findings = append(findings, slices.CompactFunc(all, l.repeats)...)
 	}
-	return findings, nil
+	return findings, err
+}
+
+// repeats reports whether two findings of a lane count as one. After a finding about the first candidate no later
+// phase is confirmed anyway. One about another candidate holds for its phase.
+func (l *lane) repeats(a, b report.Unconfirmed) bool {
+	phase := func(u report.Unconfirmed) int { return l.calendar.PhaseAt(u.At.Unix() - l.calendar.Start.Unix()) }
+	return l.candidate == 0 || phase(a) == phase(b)
+}
+
+// A season is a part of the plan that can be checked by itself. Often only a few lanes are near their capacity.
+type season struct {
+	keyset.Span
+	// levels holds each source's level before the season, and changes those from then on.
+	levels  []level
+	changes []sourceChange
+}
+
+func seasonsOf(calendar *Calendar, count *Count) (seasons []season) {
+	const length = 128 * longestBin
+	levels, changes := make([]level, len(count.sources)), count.allChanges()
+	for from := int64(0); from < calendar.End; from += length {
+		for ; len(changes) > 0 && int64(changes[0].at) < from; changes = changes[1:] {
+			levels[changes[0].source] = levels[changes[0].source].plus(changes[0].level)
+		}
+		span := keyset.Span{From: from, To: min(from+length, calendar.End)}
+		seasons = append(seasons, season{span, slices.Clone(levels), changes})
+	}
+	return seasons
 }
 
 // seriesBySite returns the tidy series that each site answered.
@@ -59,12 +104,16 @@ func (c *Count) seriesBySite(sites int) [][]series {
 	return ofSite
 }
 
-// check goes through the plan in stretches in which nothing changes for the lane. Most are cleared by a bound.
-func (l *lane) check(ctx context.Context) error {
-	defer func() { *l = lane{findings: l.findings} }() // The other lanes need the memory.
-	for from := int64(0); from < l.calendar.End; {
+var stretches = sync.Pool{New: func() any { return new(stretch) }}
+
+// check goes through a season in stretches in which nothing changes for the lane. Most are cleared by a bound.
+func (l *lane) check(ctx context.Context, s *season) (findings []report.Unconfirmed, _ error) {
+	l.levels, l.changes = slices.Clone(s.levels), s.changes
+	l.stretch = stretches.Get().(*stretch)
+	defer stretches.Put(l.stretch)
+	for from := s.From; from < s.To; {
 		if err := ctx.Err(); err != nil {
-			return err
+			return nil, err
 		}
 		span := l.enter(from)
 		from = span.To
@@ -81,16 +130,16 @@ func (l *lane) check(ctx context.Context) error {
 		if !over {
 			continue
 		}
-		l.note(worst)
+		findings = append(findings, l.finding(worst))
 		if l.candidate == 0 {
-			return nil // No later phase is confirmed anyway.
+			break
 		}
 		from = l.calendar.Phases[l.calendar.PhaseAt(span.From)].To
 	}
-	return nil
+	return findings, nil
 }
 
-func (l *lane) note(w excessWindow) {
+func (l *lane) finding(w excessWindow) report.Unconfirmed {
 	found := report.Unconfirmed{
 		Kind: report.OtherCandidate, Site: l.calendar.Sites[l.site].Name, Transport: transportNames[l.transport],
 		At: l.calendar.time(w.from), Seconds: w.seconds,
@@ -101,7 +150,7 @@ func (l *lane) note(w excessWindow) {
 		found.Kind = report.OverCapacity
 		found.Served, found.Capacity = rounded(w.served), l.capacity*w.seconds
 	}
-	l.findings = append(l.findings, found)
+	return found
 }
 
 var transportNames = [...]string{keyset.UDP: "udp", keyset.TCP: "tcp"}

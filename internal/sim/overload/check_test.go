@@ -91,3 +91,23 @@ func TestCheckFindsWhatWasServedOverTheCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckFollowsLoadThroughALongPlan(t *testing.T) {
+	const day = input.Day
+	daily, flooding := patient.Class, overload.Class{Route: threeTries}
+	daily.Period = int32(day)
+	calendar := calendarUntil("500d", "{name: a, udp_per_second: 5000, changes: [{at: 250d, udp_per_second: 10}]}")
+	early := keyset.Span{From: 60, To: 61}
+	for why, c := range map[string]crowd{
+		"an echo":            {count: 100, class: daily, starts: early},
+		"a flood":            {count: 100, class: flooding, starts: early, flood: overload.PerSecond},
+		"a second candidate": {count: 100, class: daily, starts: early, candidate: 1},
+	} {
+		var count overload.Count
+		c.enter(overload.NewServed(calendar, calendar.Ample, &count), calendar.End)
+		got := must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count))
+		if len(got) != 1 || (got[0].At.Unix()-calendar.Start.Unix())/day != 250 {
+			t.Errorf("%s: got %v, want one finding on day 250", why, got)
+		}
+	}
+}

@@ -5,10 +5,9 @@ import (
 
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/report"
 )
 
-// A lane is one transport of one site, as Check follows it through a count.
+// A lane is one transport of one site, as Check follows it through a season.
 type lane struct {
 	calendar  *Calendar
 	shares    *Shares
@@ -33,8 +32,7 @@ type lane struct {
 	ended  int64
 	folds  map[rhythm]*fold
 
-	stretch  stretch
-	findings []report.Unconfirmed
+	stretch *stretch
 }
 
 // enter begins a stretch, in which the phase, the lane's capacity, and all outages and sizes of reply stay the same.
@@ -95,7 +93,7 @@ func (l *lane) admit(span keyset.Span) {
 	for ; len(l.series) > 0 && int64(l.series[0].first) < span.To; l.series = l.series[1:] {
 		s := &l.series[0]
 		switch from := &l.sources[s.source]; {
-		case !l.counts(from) || int64(s.end) <= span.From:
+		case int64(s.end) <= span.From || !l.counts(from):
 		case from.Period == once && s.every == 0:
 			if l.parts[s.source] != 0 && span.Contains(int64(s.first)) {
 				l.singles = append(l.singles, s)
@@ -213,13 +211,10 @@ func (l *lane) addTo(s *step, source int32, by level) {
 
 // steps takes the levels through a stretch.
 func (l *lane) steps(span keyset.Span) []step {
-	if l.levels == nil {
-		l.levels = make([]level, len(l.sources))
-	}
 	steps := []step{{from: span.From}}
-	for i, level := range l.levels {
-		if l.parts[i] != 0 {
-			l.addTo(&steps[0], int32(i), level)
+	for i, part := range l.parts {
+		if part != 0 && l.levels[i] != (level{}) {
+			l.addTo(&steps[0], int32(i), l.levels[i])
 		}
 	}
 	for ; len(l.changes) > 0 && int64(l.changes[0].at) < span.To; l.changes = l.changes[1:] {
@@ -242,17 +237,26 @@ func (l *lane) unroll(span keyset.Span, steps []step) {
 	l.active = slices.DeleteFunc(l.active, func(s *series) bool { return int64(s.end) <= span.From })
 	l.findLoads(span, steps)
 	l.stretch.begin(span, l.capacity)
+	l.addAll(span, false)
+	l.stretch.settleHomes()
+	l.addAll(span, true)
+}
+
+// addAll adds the fetches of the series that are pinned, or of the others.
+func (l *lane) addAll(span keyset.Span, pinned bool) {
 	for _, s := range l.singles {
-		l.stretch.add(int64(s.first), float64(s.count), s.weight(), l.sources[s.source].Pinned)
+		if l.sources[s.source].Pinned == pinned {
+			l.stretch.add(int64(s.first), int64(s.first)+1, once, s.fetched())
+		}
 	}
 	for _, s := range l.active {
-		if l.parts[s.source] != 0 {
+		if l.parts[s.source] != 0 && l.sources[s.source].Pinned == pinned {
 			l.addSeries(span, s)
 		}
 	}
 }
 
-func (s *series) weight() float64 { return float64(s.squares) / float64(s.count) }
+func (s *series) fetched() fetched { return fetched{float64(s.count), float64(s.squares)} }
 
 func (l *lane) findLoads(span keyset.Span, steps []step) {
 	somewhere, pinned := l.lastingOfSeries(span)
@@ -319,11 +323,9 @@ func (l *lane) addSeries(span keyset.Span, s *series) {
 	if every == 0 {
 		every, life = once, once
 	}
-	first, weight := int64(s.first), s.weight()
+	first := int64(s.first)
 	for turn := first + max(span.From-first, 0)/every*every; turn < end; turn += every {
 		cycle := population.Cycle{First: turn, Every: period}
-		for at := cycle.From(span.From); at < min(turn+life, end); at += period {
-			l.stretch.add(at, float64(s.count), weight, from.Pinned)
-		}
+		l.stretch.add(cycle.From(span.From), min(turn+life, end), period, s.fetched())
 	}
 }

@@ -72,7 +72,7 @@ type slice struct {
 
 // extremes bounds the seconds of some time.
 type extremes struct {
-	// fetches is their sum, busiest the most in one second, and lightest the least weight of any.
+	// fetches is their sum, busiest the most in one second, and lightest the least mean weight in a second.
 	fetches, busiest, lightest float64
 	// rate is the highest steady one, and leastLasting the least of the seconds' lasting variances.
 	rate, leastLasting float64
@@ -163,24 +163,43 @@ func (s *stretch) loadAt(at int64) *steadyLoad {
 	return &s.loads[load]
 }
 
-// add enters fetches of some mean weight. Unless they are pinned, another site may have answered them.
-func (s *stretch) add(at int64, count, weight float64, pinned bool) {
-	if !pinned {
-		count = times(count, s.loadAt(at).home)
+// add enters fetches in some seconds a period apart. Those that are not pinned come before settleHomes, and the
+// others after it.
+func (s *stretch) add(first, end, period int64, f fetched) {
+	for at := first - s.From; at < end-s.From; at += period {
+		second := &s.fetches[at]
+		if second.squares == 0 {
+			s.busy = append(s.busy, uint16(at))
+		}
+		second.count, second.squares = second.count+f.count, second.squares+f.squares
 	}
-	squares := times(count, weight)
-	second, in := &s.fetches[at-s.From], &s.slices[(at-s.From)/sliceSeconds]
-	if second.count == 0 {
-		s.busy = append(s.busy, uint16(at-s.From))
+}
+
+// settleHomes leaves, of the fetches so far, the part that this site answered.
+func (s *stretch) settleHomes() {
+	if !slices.ContainsFunc(s.loads[:len(s.loads)-1], func(l steadyLoad) bool { return l.home != 1 }) {
+		return
 	}
-	second.count, second.squares = second.count+count, second.squares+squares
-	in.served, in.squares = in.served+count, in.squares+squares
-	in.fetches += count
-	in.busiest, in.lightest = greater(in.busiest, second.count), lesser(in.lightest, weight)
+	s.busy = slices.DeleteFunc(s.busy, func(at uint16) bool {
+		second, home := &s.fetches[at], s.loadAt(s.From+int64(at)).home
+		*second = fetched{times(home, second.count), times(home, second.squares)}
+		return second.squares == 0
+	})
+}
+
+// sumFetches enters them in their slices.
+func (s *stretch) sumFetches() {
+	for _, at := range s.busy {
+		second, in := s.fetches[at], &s.slices[at/sliceSeconds]
+		in.served, in.squares = in.served+second.count, in.squares+second.squares
+		in.fetches += second.count
+		in.busiest, in.lightest = greater(in.busiest, second.count), lesser(in.lightest, second.squares/second.count)
+	}
 }
 
 // worstWindow returns the one that is furthest over the capacity, if any is by more than chance.
 func (s *stretch) worstWindow() (excessWindow, bool) {
+	s.sumFetches()
 	s.worst = excessWindow{over: deviations}
 	s.cells = s.cells[:0]
 	for i := range (s.To - s.From) / sliceSeconds {

@@ -3,6 +3,7 @@ package overload
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"halvard.example/rollcall/keyset"
@@ -25,17 +26,23 @@ func randomStretch(r *rand.Rand, s *stretch) []cell {
 			cells[at-span.From], homes[at-span.From] = cell{load.rate, load.rate, load.lasting}, load.home
 		}
 	}
-	for range r.IntN(1 << r.IntN(7)) {
+	addBursts(r, s, cells, homes)
+	s.settleHomes()
+	addBursts(r, s, cells, slices.Repeat([]float64{1}, len(cells)))
+	return cells
+}
+
+func addBursts(r *rand.Rand, s *stretch, cells []cell, homes []float64) {
+	for range r.IntN(1 << r.IntN(6)) {
 		from, seconds := r.IntN(len(cells)), 1<<r.IntN(10)
-		weight, pinned := float64(int(1)<<r.IntN(7)), r.IntN(2) == 0
+		weight := float64(int(1) << r.IntN(7))
 		for range r.IntN(1 << r.IntN(7)) {
 			i := min(from+r.IntN(seconds), len(cells)-1)
-			s.add(span.From+int64(i), weight, weight, pinned)
-			count := weight * max(homes[i], float64(bit(pinned)))
+			s.add(s.From+int64(i), s.To, once, fetched{weight, weight * weight})
+			count := weight * homes[i]
 			cells[i] = cells[i].plus(cell{served: count, squares: count * weight})
 		}
 	}
-	return cells
 }
 
 func TestAStretchFindsTheWorstOfAllWindows(t *testing.T) {
