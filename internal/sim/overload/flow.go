@@ -22,7 +22,7 @@ func (s *solver) leastBump(home uint8) float64 {
 	site := &s.sites[home]
 	if s.row.drops(int(home)) {
 		floods := s.traffic.floods[home]
-		flood := times(floods[bit(s.row.services[home].shares[keyset.UDP] == All)], 1.0/8)
+		flood := times(floods[s.row.tighter(int(home))], 1.0/8)
 		return max(times(site.weight, 0.5), times(site.steady, 0.25), min(flood, times(4, site.steady)))
 	}
 	return nobody + min(times(site.steady, 0.5), times(2, math.Sqrt(times(site.weight, site.steady))))

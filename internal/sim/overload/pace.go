@@ -47,13 +47,13 @@ func (p *pace) played(tick keyset.Span) {
 // findShares settles the shares of a tick that begins now, and returns when it ends, which is no later than until.
 func (s *solver) findShares(until int64) int64 {
 	p := &s.pace
-	if p.bySecond && (s.now-p.anchoredAt >= sharpSeconds || s.idle()) {
+	if p.bySecond && (s.now-p.anchoredAt >= sharpSeconds && !s.burstIsDropped() || s.idle()) {
 		s.endSeconds()
 		p.bySecond, p.stride = false, sharpSeconds/2
 	}
 	dropping := s.settle()
 	moved := p.moved()
-	if !p.bySecond && moved > much {
+	if !p.bySecond && (moved > much || s.burstIsDropped()) {
 		s.restoreChances()
 		s.beginSeconds()
 		p.bySecond, p.anchoredAt = true, s.now
@@ -86,6 +86,22 @@ func (s *solver) findShares(until int64) int64 {
 	}
 	p.stride = min(p.stride, sharpSeconds)
 	return until
+}
+
+// burstIsDropped reports whether brief cohorts are much of the load of a site that drops some of it.
+// Their second tries come after they are over, even if the share has hardly moved.
+func (s *solver) burstIsDropped() bool {
+	var brief [maxSites]float64
+	for _, g := range s.arriving {
+		home := g.class.Home
+		if g.To-g.From <= sharpSeconds && s.row.drops(int(home)) {
+			brief[home] += g.amount / float64(g.To-s.now)
+			if times(brief[home], 3) > s.traffic.offered[home][keyset.UDP] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // drainsIn returns how long it takes for a class's waiting to fall by a seventh, if they are much of their site's load.

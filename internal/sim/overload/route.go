@@ -160,6 +160,14 @@ func (row *Row) drops(site int) bool {
 	return shares[keyset.UDP].drawn() || shares[keyset.TCP].drawn()
 }
 
+// tighter returns the transport of which a site serves the lesser share.
+func (row *Row) tighter(site int) keyset.Transport {
+	if shares := &row.services[site].shares; shares[keyset.TCP] < shares[keyset.UDP] {
+		return keyset.TCP
+	}
+	return keyset.UDP
+}
+
 // cutsOff reports whether none of the sites that a route may ask is in service.
 func (row *Row) cutsOff(r *Route) bool {
 	way := r.Way(0, int(row.services[r.Home].bytes))

@@ -233,25 +233,29 @@ func (s *solver) releaseStranded() {
 	}
 }
 
-// noteLasting finds the times in which the rule lets those with a long fixed pause wait at random, pause after pause.
-// Real ones gather into clumps then, between which the site is idle.
+// noteLasting finds the times in which the rule is known to be hopeful. It lets those with a long fixed pause wait at
+// random, pause after pause, where real ones gather into clumps between which the site is idle. And at a very small
+// site any few who meet are such a clump.
 func (s *solver) noteLasting(tick keyset.Span) {
-	const manyPauses = 8 * LongPause
-	var waiting [maxSites]float64
+	const manyPauses, verySmall = 8 * LongPause, 4
+	var exact, all [maxSites]float64
 	for _, c := range s.stirring {
-		if c.route.missed > 0 && c.Pause >= LongPause && !c.probesOnly {
-			waiting[c.Home] += c.waiting
+		if c.route.missed > 0 && !c.probesOnly {
+			all[c.Home] += c.waiting
+			exact[c.Home] += times(c.waiting, float64(bit(c.Pause >= LongPause)))
 		}
 	}
 	for i := range s.sites {
 		home := &s.sites[i]
-		if waiting[i] < 1 {
-			home.waitingSince = keyset.Never
-			continue
-		}
 		home.waitingSince = min(home.waitingSince, tick.From)
-		if tick.To-home.waitingSince >= manyPauses {
+		if exact[i] < 1 {
+			home.waitingSince = keyset.Never
+		}
+		switch capacity := s.capacity[i][s.row.tighter(i)]; {
+		case tick.To-home.waitingSince >= manyPauses:
 			s.extendLasting(i, keyset.Span{From: max(home.waitingSince, s.phase.From), To: tick.To})
+		case all[i] >= 1 && capacity <= verySmall && tick.To-tick.From > 1:
+			s.extendLasting(i, tick)
 		}
 	}
 }
@@ -260,14 +264,10 @@ func (s *solver) noteLasting(tick keyset.Span) {
 func (s *solver) extendLasting(site int, span keyset.Span) {
 	last := len(s.lasting) - 1
 	if last < 0 || s.lasting[last].At.Before(s.calendar.time(s.phase.From)) {
-		transport, shares := keyset.UDP, &s.row.services[site].shares
-		if shares[keyset.TCP] < shares[keyset.UDP] {
-			transport = keyset.TCP
-		}
 		last++
 		s.lasting = append(s.lasting, report.Unconfirmed{
-			Kind: report.LastingOverload, Site: s.calendar.Sites[site].Name, Transport: transportNames[transport],
-			At: s.calendar.time(span.From),
+			Kind: report.LastingOverload, Site: s.calendar.Sites[site].Name, At: s.calendar.time(span.From),
+			Transport: transportNames[s.row.tighter(site)],
 		})
 	}
 	s.lasting[last].Seconds = s.calendar.time(span.To).Unix() - s.lasting[last].At.Unix()
