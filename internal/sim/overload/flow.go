@@ -51,16 +51,19 @@ func (s *solver) passOnAnswers(c *class, e errand, tick keyset.Span, amount floa
 		}
 		return
 	}
+	stays := s.standsOut(c.Home) && tick.To-tick.From <= int64(c.Period)
 	switch {
 	case c.Period == once:
 		c.leave(-amount)
-	case !s.standsOut(c.Home) || tick.To-tick.From > int64(c.Period):
+	case !stays:
 		c.comeBackToPool(amount)
-	case e.stage == regular:
-		c.echoing[0] += amount
 	default: // A series of probes begins at a start, and again after a failure.
-		c.echoing[bit(c.Jitter > 0)] += amount
-		if p := c.probes; p != nil && (e.stage == starting || c.Probes.Resume) {
+		c.echoing[bit(c.Jitter > 0 && e.stage != regular)] += amount
+	}
+	// A surge that is spread over a short period still crowds the longer one of its probes.
+	p := c.probes
+	if p != nil && (e.stage == starting || e.stage != regular && c.Probes.Resume) {
+		if stays || tick.To < c.surgedAt+int64(p.Period)/2 {
 			s.echo(p, tick, s.takeProbes(c, amount), p.Jitter > 0)
 		}
 	}

@@ -254,7 +254,7 @@ func (s *solver) noteLasting(tick keyset.Span) {
 		switch capacity := s.capacity[i][s.row.tighter(i)]; {
 		case tick.To-home.waitingSince >= manyPauses:
 			s.extendLasting(i, keyset.Span{From: max(home.waitingSince, s.phase.From), To: tick.To})
-		case all[i] >= 1 && capacity <= verySmall && tick.To-tick.From > 1:
+		case all[i] >= 0.25 && capacity <= verySmall && !s.pace.bySecond:
 			s.extendLasting(i, tick)
 		}
 	}

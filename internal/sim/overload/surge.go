@@ -192,7 +192,11 @@ func (s *solver) crowds(site int, count, seconds, usual float64) bool {
 // findSurges cuts some seconds into spans in each of which series begin evenly, as far as chance lets one tell.
 // It appends those that stand out.
 func (s *solver) findSurges(found []keyset.Span, site int, seconds []int64, from int64, usual float64) []keyset.Span {
-	const deviations = 4.5
+	// Cutting a short span costs little, and few of its cuts can look large by chance.
+	deviations := 4.5
+	if len(seconds) <= sharpSeconds/4 {
+		deviations = 2
+	}
 	var total, before int64
 	for _, count := range seconds {
 		total += count

@@ -42,6 +42,16 @@ func (r *Resolver) byChance(event Event, now int64) bool {
 	return r.started == now && (r.entry.atRandom || event == Restart && len(r.restarts.Cycles) == 0)
 }
 
+// spreadIfOnTime is for an event that has set both timers. A set that was about to expire brings them into step.
+func (r *Resolver) spreadIfOnTime(atRandom bool, now int64) {
+	r.entry.spread.set(atRandom)
+	for kind := range Fetches {
+		if r.entry.answer.got && !r.onTime(kind, now, true) {
+			r.entry.spread.over[kind] = 0
+		}
+	}
+}
+
 // followSpread keeps a timer's spread through an event that begins a spell, if the event left the timer alone or set it
 // a period after its own usual time. Anything else may have brought it into step with others.
 // It reports whether the event's own second was a random one.
@@ -59,7 +69,7 @@ func (r *Resolver) followSpread(event Event, now int64, before *[Fetches]Fetch) 
 	s.failedByChance = 0
 	switch {
 	case r.byChance(event, now):
-		s.set(true)
+		r.spreadIfOnTime(true, now)
 		if e.demand.Period == 0 {
 			s.failedByChance = now
 		}
@@ -68,8 +78,9 @@ func (r *Resolver) followSpread(event Event, now int64, before *[Fetches]Fetch) 
 		s.set(false)
 		return false
 	case failedAt != 0:
-		s.set(now-failedAt < overload.Brief && !waited && r.cache.trouble == verdict.NoCause)
-		return s.over[Refetch] > 0
+		atRandom = now-failedAt < overload.Brief && !waited && r.cache.trouble == verdict.NoCause
+		r.spreadIfOnTime(atRandom, now)
+		return atRandom
 	}
 	atRandom = event < Fetches && s.over[event] > 0 && !a.drawn && !waited
 	for kind := range Fetches {
