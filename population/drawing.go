@@ -62,10 +62,24 @@ func (d *drawing) begin(r *Resolver) {
 	*r = Resolver{Key: d.key, Users: d.users(), Opaque: d.opaque(), Behaviours: r.Behaviours[:0]}
 }
 
-func (d *drawing) resolver(r *Resolver) {
+func (d *drawing) resolver(r *Resolver) { d.eachBehaviour(r, true) }
+
+// settingsOf is resolver without the schedules.
+func (d *drawing) settingsOf(r *Resolver) { d.eachBehaviour(r, false) }
+
+func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
+	add := func(as *drawing) {
+		b := r.addBehaviour()
+		as.settings(b)
+		if withSchedules {
+			as.schedules(b)
+		} else {
+			b.Installs = b.Installs[:0] // A mend may add to them.
+		}
+	}
 	d.begin(r)
 	if !r.Opaque {
-		d.behaviour(r.addBehaviour())
+		add(d)
 		return
 	}
 	candidates := d.field(fieldCandidates)
@@ -73,7 +87,7 @@ func (d *drawing) resolver(r *Resolver) {
 		if c := d.child(candidates, i); c.given() {
 			overlaid := d.overlay(d.recipe, c.term)
 			as := drawing{program: d.program, roster: d.roster, recipe: &overlaid, key: d.key}
-			as.behaviour(r.addBehaviour())
+			add(&as)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package population
 
 import (
-	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -28,21 +27,33 @@ var mendTerms = recordOf("{from: 30d, add_keys: [K2], share: 90%}",
 
 const termFrom, termAddKeys, termShare = 0, 1, 2
 
-// settings says how each setting that a mend may give reaches a resolver.
-var settings = map[int]func(b, promised *Behaviour){
-	fieldRepairAfter: func(b, promised *Behaviour) { b.RepairAfter = promised.RepairAfter },
-	fieldValidation:  func(b, promised *Behaviour) { b.Validation = promised.Validation },
-	fieldState:       func(b, promised *Behaviour) { b.State = promised.State },
-	fieldClockOffset: func(b, promised *Behaviour) { b.ClockOffset = promised.ClockOffset },
-	fieldClockDrift:  func(b, promised *Behaviour) { b.ClockDriftPPB = promised.ClockDriftPPB },
-	fieldTCP:         func(b, promised *Behaviour) { b.TCP = promised.TCP },
-	fieldFragments:   func(b, promised *Behaviour) { b.Fragments = promised.Fragments },
-	fieldLoss:        func(b, promised *Behaviour) { b.LossPPB = promised.LossPPB },
-}
+// mendable lists, in order, the fields of a resolver that a mend may give. All but two are settings: see Behaviour.set.
+var mendable = slices.Sorted(slices.Values([]int{
+	fieldAnchors, fieldInstalls, fieldRepairAfter, fieldValidation, fieldState,
+	fieldClockOffset, fieldClockDrift, fieldTCP, fieldFragments, fieldLoss,
+}))
 
-// mendable lists, in order, the fields of a resolver that a mend may give.
-var mendable = slices.Sorted(slices.Values(
-	slices.AppendSeq([]int{fieldAnchors, fieldInstalls}, maps.Keys(settings))))
+// set takes over one field of a mend, if that is a setting.
+func (b *Behaviour) set(field int, promised *Behaviour) {
+	switch field {
+	case fieldRepairAfter:
+		b.RepairAfter = promised.RepairAfter
+	case fieldValidation:
+		b.Validation = promised.Validation
+	case fieldState:
+		b.State = promised.State
+	case fieldClockOffset:
+		b.ClockOffset = promised.ClockOffset
+	case fieldClockDrift:
+		b.ClockDriftPPB = promised.ClockDriftPPB
+	case fieldTCP:
+		b.TCP = promised.TCP
+	case fieldFragments:
+		b.Fragments = promised.Fragments
+	case fieldLoss:
+		b.LossPPB = promised.LossPPB
+	}
+}
 
 // readMend reads one item of a file's mends.
 func (r *reader) readMend(v input.Value) {

@@ -1,7 +1,6 @@
 package population
 
 import (
-	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -21,10 +20,17 @@ type promise struct {
 // Every mend has the same draws, so a resolver is mended at one visit, and the same ones are left out each time.
 var purposeMend = draw.NewPurpose("population.mends")
 
-// promises appends those made for a resolver, in order of date.
-func (s *Shard) promises(all []promise, i int, key draw.Key) []promise {
+// mendsFor returns a bit for each mend that names a resolver's owner.
+func (s *Shard) mendsFor(i int, key draw.Key) uint64 {
+	if len(s.roster.mends) == 0 {
+		return 0
+	}
 	var buf [64]byte
-	mends := s.roster.mendsOf[string(s.appendContact(buf[:0], i, key))]
+	return s.roster.mendsOf[string(s.appendContact(buf[:0], i, key))]
+}
+
+// promises appends what some mends promise for one resolver, in order of date.
+func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 	for m := 0; mends>>m != 0; m++ {
 		if mends>>m&1 == 0 {
 			continue
@@ -38,20 +44,26 @@ func (s *Shard) promises(all []promise, i int, key draw.Key) []promise {
 			}
 			p.from, p.keys = d.number(d.child(terms, termFrom), keyset.Always), d.keys(d.child(terms, termAddKeys), 0)
 		}
-		if p.from < s.roster.timeline.End {
+		if p.from >= s.roster.timeline.End {
+			continue
+		}
+		if len(p.fields) > 0 {
 			d.behaviour(&p.values)
-			all = append(all, p)
+		}
+		all = append(all, p)
+		for k := len(all) - 1; k > 0 && all[k-1].from > all[k].from; k-- {
+			all[k-1], all[k] = all[k], all[k-1]
 		}
 	}
-	slices.SortStableFunc(all, func(a, b promise) int { return cmp.Compare(a.from, b.from) })
 	return all
 }
 
-// mend applies the mends of its owner to a resolver that has been drawn.
+// mend applies some mends to a resolver that has been drawn.
 // It returns the first second in which any makes a difference, or keyset.Never.
-func (s *Shard) mend(i int, r *Resolver) (first int64) {
+func (s *Shard) mend(i int, r *Resolver, mends uint64) (first int64) {
 	first = keyset.Never
-	promises := s.promises(nil, i, r.Key)
+	var room [4]promise // Few owners promise more, and millions of resolvers must not each allocate.
+	promises := s.promises(room[:0], mends, r.Key)
 	var forwarders uint64
 	if r.Opaque && len(promises) > 0 {
 		d := s.drawing(i, r.Key)
@@ -63,11 +75,11 @@ func (s *Shard) mend(i int, r *Resolver) (first int64) {
 		}
 		b := &r.Behaviours[k]
 		// Installs come first, since each Mended has a copy of the behaviour.
-		for _, p := range promises {
-			first = min(first, p.install(b))
+		for p := range promises {
+			first = min(first, promises[p].install(b))
 		}
-		for _, p := range promises {
-			first = min(first, p.change(b))
+		for p := range promises {
+			first = min(first, promises[p].change(b))
 		}
 	}
 	return first
@@ -109,8 +121,8 @@ func (p *promise) change(b *Behaviour) (at int64) {
 	m.Then.Mends = nil
 	for _, f := range p.fields {
 		// How soon an owner repairs a failure is the one thing that no observation shows.
-		if set := settings[f]; set != nil && (!outranked || f == fieldRepairAfter) {
-			set(&m.Then, &p.values)
+		if !outranked || f == fieldRepairAfter {
+			m.Then.set(f, &p.values)
 		}
 	}
 	if outranked {

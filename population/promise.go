@@ -32,16 +32,20 @@ func (r *Roster) Promises() (Promises, error) {
 	err := r.eachShard(func(s *Shard) {
 		part, names := Promises{From: keyset.Never}, map[string]bool{}
 		var drawn Resolver
+		var owner []byte
 		for i := range s.Len() {
-			owner := s.Contact(i)
-			if r.mendsOf[owner] == 0 {
+			d := s.drawing(i, s.key(i))
+			mends := s.mendsFor(i, d.key)
+			if mends == 0 {
 				continue
 			}
-			d := s.drawing(i, s.key(i))
-			d.resolver(&drawn)
-			if from := s.mend(i, &drawn); from != keyset.Never {
+			d.settingsOf(&drawn)
+			if from := s.mend(i, &drawn, mends); from != keyset.Never {
 				part.add(Promises{Resolvers: 1, Users: drawn.Users, From: from})
-				names[owner] = true
+				owner = s.appendContact(owner[:0], i, d.key)
+				if !names[string(owner)] {
+					names[string(owner)] = true
+				}
 			}
 		}
 		mu.Lock()

@@ -83,3 +83,17 @@ func TestANewMendMayNotActInThePast(t *testing.T) {
 		}
 	}
 }
+
+func TestMendsCostNoAllocations(t *testing.T) {
+	roster := mendedClocks("{owners: [port, mill], from: 30d, clock_offset: 0s}, {owners: [port], from: 20d, tcp: false}")
+	shard := must.Have(roster.Shard(0))
+	var drawn population.Resolver
+	allocations := testing.AllocsPerRun(10, func() {
+		for i := range shard.Len() {
+			shard.Draw(i, &drawn)
+		}
+	})
+	if allocations > 0 || len(drawn.Behaviours[0].Mends) != 1 {
+		t.Errorf("it takes %v allocations to draw mends such as %+v", allocations, drawn.Behaviours[0].Mends)
+	}
+}

@@ -75,8 +75,8 @@ func (s *Shard) Len() int { return s.length }
 func (s *Shard) Draw(i int, r *Resolver) {
 	d := s.drawing(i, s.key(i))
 	d.resolver(r)
-	if len(s.roster.mends) > 0 {
-		s.mend(i, r)
+	if mends := s.mendsFor(i, d.key); mends != 0 {
+		s.mend(i, r, mends)
 	}
 }
 
@@ -84,17 +84,19 @@ func (s *Shard) Draw(i int, r *Resolver) {
 // When wanted sees r, its anchors, installs, outages and restarts may still be those of another.
 func (s *Shard) DrawIf(i int, r *Resolver, wanted func() bool) bool {
 	d := s.drawing(i, s.key(i))
-	if len(s.roster.mends) > 0 || d.opaque() {
-		s.Draw(i, r)
-		return wanted()
+	d.settingsOf(r)
+	mends := s.mendsFor(i, d.key)
+	if mends != 0 {
+		s.mend(i, r, mends)
 	}
-	d.begin(r)
-	b := r.addBehaviour()
-	d.settings(b)
-	if !wanted() {
+	switch {
+	case !wanted():
 		return false
+	case mends != 0 || r.Opaque:
+		s.Draw(i, r)
+	default:
+		d.schedules(&r.Behaviours[0])
 	}
-	d.schedules(b)
 	return true
 }
 
