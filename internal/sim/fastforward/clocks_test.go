@@ -55,11 +55,11 @@ func TestSkippingChangesNothingNearTheEndOfSignatures(t *testing.T) {
 			Groups:    fmt.Sprintf(wrongClocks, program(), program(), program(), drift),
 			Inventory: "id,users\nrow0,1\n",
 		}
-		events, steps, err := compare(t, c, seed)
+		work, err := compare(t, c, seed)
 		if err != nil {
 			t.Fatalf("case %d: %v\n%s", seed, err, c)
 		}
-		stepped, played = stepped+events, played+steps
+		stepped, played = stepped+work.events, played+work.steps
 	}
 	t.Logf("%d events, of which %d were played", stepped, played)
 	// Nearly all are retries, a few seconds apart, of those who reject a set or only just tolerate it.

@@ -26,10 +26,12 @@ var (
 
 // Every resolver of every case is compared to the plan's end: its records, each time that it fails, and its load.
 func TestSkippingChangesNothing(t *testing.T) {
-	var taken, stepped, played atomic.Int64
+	var taken, stepped, played, followed, reached atomic.Int64
 	t.Cleanup(func() {
-		if t.Logf("%d events, of which %d were played", stepped.Load(), played.Load()); *cases >= 100 && played.Load() > stepped.Load()*3/4 {
-			t.Error("too little was skipped for this test to mean anything")
+		t.Logf("%d events, in %d steps, of which %d took an edge, in %d cases",
+			stepped.Load(), played.Load(), followed.Load(), reached.Load())
+		if *cases >= 100 && (played.Load() > stepped.Load()*3/4 || reached.Load() < int64(*cases)*3/4) {
+			t.Error("too little was skipped, or learned, for this test to mean anything")
 		}
 	})
 	for range runtime.GOMAXPROCS(0) {
@@ -41,25 +43,35 @@ func TestSkippingChangesNothing(t *testing.T) {
 				if seed%200 == 0 {
 					c = populationtest.Sized(seed, 3)
 				}
-				events, steps, err := compare(t, c, seed)
+				if seed%3 == 0 {
+					c = c.Flooded(seed)
+				}
+				work, err := compare(t, c, seed)
 				if err != nil {
 					t.Fatalf("case %d: %v\n%s", seed, err, c.Plan)
 				}
-				stepped.Add(events)
-				played.Add(steps)
+				stepped.Add(work.events)
+				played.Add(work.steps)
+				followed.Add(work.edges)
+				reached.Add(min(work.edges, 1))
 			}
 		})
 	}
 }
 
-func compare(t *testing.T, c populationtest.Case, seed uint64) (events, steps int64, err error) {
+// work is the events of the plain scheduler, and the Steps and Edges of the players.
+type work struct{ events, steps, edges int64 }
+
+func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err error) {
 	p, pop := c.Load(t)
 	timeline := must.Have(keyset.Build(p))
 	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
 	want := must.Have(reference.Rehearse(t.Context(), timeline, roster))
 
 	root := fastforward.NewRoot(resolver.NewWorld(timeline))
-	root.LearnAtOnce()
+	if seed%7 != 0 { // In the others, a class begins to learn while its members are being played, if it ever does.
+		root.LearnAtOnce()
+	}
 	calendar := overload.NewCalendar(timeline, roster.Len())
 	var census, served overload.Count
 	counter := fastforward.Player{Scene: &fastforward.Scene{Root: root, Shares: calendar.Ample, Until: root.End, Cache: roster.Cache}}
@@ -74,10 +86,10 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (events, steps in
 				b, single := &drawn.Behaviours[k], &want.Accounts[shard.First+i][k]
 				judge.Candidate, judge.Candidates = k, len(drawn.Behaviours)
 				if err := judge.Play(drawn.Key, b); err != nil {
-					return 0, 0, err
+					return w, err
 				}
 				if got := judge.Account; !slices.Equal(got.Records, single.Records) || !slices.Equal(got.Failures, single.Failures) {
-					return 0, 0, fmt.Errorf("%s, %+v\n%+v\nstepped %v\n        %v\nskipped %v\n        %v",
+					return w, fmt.Errorf("%s, %+v\n%+v\nstepped %v\n        %v\nskipped %v\n        %v",
 						shard.AppendID(nil, i), *b, *b.Profile, single.Records, single.Failures, got.Records, got.Failures)
 				}
 				if k == 0 {
@@ -92,5 +104,5 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (events, steps in
 	if err == nil && !bytes.Equal(served.Append(nil), want.Served.Append(nil)) {
 		err = fmt.Errorf("the count of what was served differs:\n%s", c.Groups)
 	}
-	return want.Events, counter.Steps + judge.Steps, err
+	return work{want.Events, counter.Steps + judge.Steps, counter.Edges + judge.Edges}, err
 }

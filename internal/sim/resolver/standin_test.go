@@ -1,0 +1,133 @@
+package resolver
+
+import (
+	"flag"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
+)
+
+// StandInCases is read by the test that has the random cases.
+var StandInCases = flag.Uint64("stand-in-cases", 90, "random cases in which to compare stand-ins with the rules")
+
+// An Audit holds each event of some resolvers to what a stand-in makes of it. Any difference
+// is a rule that read something which a stand-in lacks, and did not say so.
+type Audit struct {
+	// Compared counts the events for which a stand-in would do, by their Cue.
+	Compared [Cues]int
+
+	standIn StandIn
+	// lessons holds what stand-ins did earlier, which must hold for as long as they said.
+	lessons map[lessonKey]*lesson
+}
+
+type lessonKey struct {
+	class Class
+	shape Shape
+	cue   Cue
+	home  uint8
+}
+
+type lesson struct {
+	effect Effect
+	next   Shape
+	holds  keyset.Span
+}
+
+// Step is the resolver's Step.
+func (a *Audit) Step(r *Resolver) error {
+	now, follower := r.Next(), *r
+	cue, l := a.find(&follower, now)
+	if r.Step(); l == nil {
+		return nil
+	}
+	a.Compared[cue]++
+	var offer Offer
+	if l.effect.Inherited != None {
+		r.Upstreams[l.effect.Inherited].Offer(now, &offer)
+	}
+	follower.Follow(cue.Event(), &l.effect, &l.next, now, offer.Expires)
+	if want, got := remembered(r), remembered(&follower); !reflect.DeepEqual(got, want) {
+		return fmt.Errorf("cue %d in second %d:\nthe rules  %+v\na stand-in %+v", cue, now, want, got)
+	}
+	return nil
+}
+
+func remembered(r *Resolver) []any {
+	state := r.State
+	state.cache.choice = Choice{}
+	return []any{state, r.Timers, r.clock, r.started, r.schedules}
+}
+
+func (a *Audit) find(r *Resolver, now int64) (Cue, *lesson) {
+	var shape Shape
+	class, hasClass := r.Class()
+	cue, hasCue := r.Cue(now)
+	if !hasClass || !hasCue || !r.Shape(now, &shape) || r.ShapeUntil(now, &shape) <= now {
+		return cue, nil
+	}
+	l := a.learn(r, lessonKey{class, shape, cue, r.route.Home}, now)
+	if l == nil || !l.effect.Competed {
+		return cue, l
+	}
+	switch r.Luck(l.effect.Rival, now) {
+	case Beaten:
+		return cue + Defeated, a.learn(r, lessonKey{class, shape, cue + Defeated, r.route.Home}, now)
+	case Burst:
+		return cue, nil
+	}
+	return cue, l
+}
+
+func (a *Audit) learn(r *Resolver, key lessonKey, now int64) *lesson {
+	if l := a.lessons[key]; l != nil && l.holds.Contains(now) {
+		return l
+	}
+	part := Part{r.World, r.Upstreams, &key.class, &key.shape, int(key.home), key.cue}
+	c, alike := a.standIn.Play(&part, now)
+	if !alike {
+		return nil
+	}
+	l := &lesson{a.standIn.Effect, a.standIn.Next, keyset.Span{From: now, To: min(c.Until, c.SetsUntil)}}
+	for _, served := range r.World.Served {
+		l.holds.To = min(l.holds.To, served.Stretches[served.At(now)].To)
+	}
+	if a.lessons == nil {
+		a.lessons = map[lessonKey]*lesson{}
+	}
+	if !c.Upstreams {
+		a.lessons[key] = l
+	}
+	return l
+}
+
+// A new field of a behaviour goes into Class, unless only events that are particular read it. Then it is listed here.
+func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
+	own := []string{
+		"Users", "Anchors", "Learned", "HasLearned", "ObservedAt", "Observed", "Installs", "Outages", "PlannedOutages",
+		"ClockDriftPPB", "Strict",
+	}
+	var described []population.Behaviour
+	for _, setsClock := range []bool{false, true} {
+		class := Class{
+			profile: new(profile.Profile), clockOffset: 1, restartGap: 1, edns: 1, upstreams: 1, updates: 1, validation: 1, state: 1,
+			forwardFirst: true, tcp: true, fragments: true, lossy: true, anchorsAsDS: true, setsClock: setsClock,
+			mended: true, repaired: true, refreshedAtStart: true, refreshedOften: true,
+		}
+		described = append(described, population.Behaviour{})
+		class.describe(&described[len(described)-1], 1)
+	}
+	for field := range reflect.TypeFor[population.Behaviour]().Fields() {
+		inClass := slices.ContainsFunc(described, func(b population.Behaviour) bool {
+			return !reflect.ValueOf(b).FieldByIndex(field.Index).IsZero()
+		})
+		if inClass == slices.Contains(own, field.Name) {
+			t.Errorf("%s: in the class: %t, and listed as a resolver's own: %[2]t", field.Name, inClass)
+		}
+	}
+}
