@@ -16,8 +16,10 @@ type Count struct {
 	numbers map[source]int32
 	// levels holds the changes of each source's level in order of time, apart from those that are pending.
 	levels  [][]change
-	pending pending
-	series  []series
+	pending []sourceChange
+	// places finds the pending change of a moment.
+	places map[moment]int32
+	series []series
 	// tidied is how many series were left when equal ones were last joined.
 	tidied int
 	// batches holds the series that came from other processes.
@@ -109,6 +111,8 @@ func (l level) scaled(by Rate, shift uint8) level {
 	}
 }
 
+type moment struct{ source, at int32 }
+
 type change struct {
 	at int32
 	level
@@ -158,7 +162,7 @@ func (c *Count) number(s source) int32 {
 	number, known := c.numbers[s]
 	if !known {
 		if c.numbers == nil {
-			c.numbers = map[source]int32{}
+			c.numbers, c.places = map[source]int32{}, map[moment]int32{}
 		}
 		number = int32(len(c.sources))
 		c.numbers[s] = number
@@ -177,29 +181,41 @@ func (c *Count) raise(calendar *Calendar, s source, l level, weight int64, span 
 		}
 		slot, signed := calendar.slot(at, span, p), Rate(weight)*Rate(1-2*i)
 		within := l.scaled(Rate((slot.To-at)<<partBits/(slot.To-slot.From)), partBits)
-		first := within.scaled(signed, 0)
-		rest := l.plus(within.scaled(-1, 0)).scaled(signed, 0)
-		c.pending.add(number, int32(slot.From), &first)
-		c.pending.add(number, int32(slot.To), &rest)
+		c.shift(moment{number, int32(slot.From)}, within.scaled(signed, 0))
+		c.shift(moment{number, int32(slot.To)}, l.plus(within.scaled(-1, 0)).scaled(signed, 0))
 	}
+}
+
+func (c *Count) shift(m moment, by level) {
+	if by == (level{}) {
+		return
+	}
+	if place, known := c.places[m]; known {
+		c.pending[place].level = c.pending[place].plus(by)
+		return
+	}
+	if len(c.pending) == cap(c.pending) {
+		c.pending = slices.Grow(c.pending, len(c.pending)) // append would grow by only a quarter.
+	}
+	c.places[m] = int32(len(c.pending))
+	c.pending = append(c.pending, sourceChange{m.source, change{m.at, by}})
 }
 
 // settle sorts the pending changes into the levels.
 func (c *Count) settle() {
-	if c.pending.used == 0 {
+	if len(c.pending) == 0 {
 		return
 	}
-	sums := c.pending.take()
-	added, sizes := make([][]change, len(c.sources)), make([]int, len(c.sources))
-	for i := range sums {
-		sizes[sums[i].source]++
+	added := make([][]change, len(c.sources))
+	sizes := make([]int, len(c.sources))
+	for i := range c.pending {
+		sizes[c.pending[i].source]++
 	}
-	for i, size := range sizes {
-		added[i] = make([]change, 0, size)
+	for _, one := range sortChanges(c.pending) {
+		added[one.source] = append(slices.Grow(added[one.source], sizes[one.source]), one.change)
+		sizes[one.source] = 0
 	}
-	for _, one := range sortChanges(sums) {
-		added[one.source] = append(added[one.source], one.change)
-	}
+	c.pending, c.places = nil, map[moment]int32{}
 	for i, changes := range added {
 		c.levels[i] = mergeChanges(c.levels[i], changes)
 	}
