@@ -13,8 +13,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sync/errgroup"
-
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/lab/rig"
 )
 
@@ -36,28 +35,25 @@ func Run(ctx context.Context, r *rig.Rig, cases []Case, options Options) (*Repor
 		}
 	}
 	results := make([]Result, len(cases))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(options.Parallel, 1))
-	for i, c := range cases {
-		group.Go(func() error {
-			histories, log, err := r.Run(ctx, c.Trial)
-			switch {
-			case errors.Is(err, rig.ErrStopped):
-				results[i] = c.result()
-				results[i].Error = err.Error()
-			case err != nil:
-				return err
-			default:
-				results[i] = c.compare(histories[len(histories)-1])
-			}
-			results[i].Caveats = append(results[i].Caveats, c.releaseCaveats(r.Release())...)
-			if options.Done != nil {
-				options.Done()
-			}
-			return c.keep(options.Keep, histories, log)
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err := parallel.Limited(ctx, len(cases), options.Parallel, func(ctx context.Context, i int) error {
+		c := cases[i]
+		histories, log, err := r.Run(ctx, c.Trial)
+		switch {
+		case errors.Is(err, rig.ErrStopped):
+			results[i] = c.result()
+			results[i].Error = err.Error()
+		case err != nil:
+			return err
+		default:
+			results[i] = c.compare(histories[len(histories)-1])
+		}
+		results[i].Caveats = append(results[i].Caveats, c.releaseCaveats(r.Release())...)
+		if options.Done != nil {
+			options.Done()
+		}
+		return c.keep(options.Keep, histories, log)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return summarise(results), nil

@@ -4,8 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 
-	"golang.org/x/sync/errgroup"
-
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/population"
 )
 
@@ -27,14 +26,16 @@ func Upload(ctx context.Context, s Service, p *population.Population) (Document,
 	// A few small batches in flight keep the network and the disks busy at once,
 	// and let other operators' writes in between.
 	const batchBytes, inFlight = 2 << 20, 4
-	uploads, ctx := errgroup.WithContext(ctx)
-	uploads.SetLimit(inFlight)
+	var batches [][][]byte
 	for len(missing) > 0 {
 		var batch [][]byte
 		for size := 0; size < batchBytes && len(missing) > 0; missing = missing[1:] {
 			batch, size = append(batch, chunks[missing[0]]), size+len(chunks[missing[0]])
 		}
-		uploads.Go(func() error { return s.PutBlobs(ctx, batch) })
+		batches = append(batches, batch)
 	}
-	return p.Manifest.Encode(), uploads.Wait()
+	err = parallel.Limited(ctx, len(batches), inFlight, func(ctx context.Context, i int) error {
+		return s.PutBlobs(ctx, batches[i])
+	})
+	return p.Manifest.Encode(), err
 }

@@ -4,6 +4,7 @@ package parallel
 
 import (
 	"cmp"
+	"context"
 	"runtime"
 	"sync/atomic"
 
@@ -35,4 +36,23 @@ func Try(n int, do func(i int) error) error {
 	errs := make([]error, n)
 	For(n, func(i int) { errs[i] = do(i) })
 	return cmp.Or(errs...)
+}
+
+// Limited is for work that waits on a disk or a network. It calls do for 0 to n-1, at most limit at a time. The first
+// error cancels the context of the calls under way, keeps the rest from starting, and is returned.
+func Limited(ctx context.Context, n, limit int, do func(ctx context.Context, i int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for range min(n, max(limit, 1)) {
+		group.Go(func() error {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				if err := do(ctx, i); err != nil {
+					next.Store(int64(n))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }

@@ -13,9 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
@@ -255,18 +254,13 @@ func (n *Node) barrier(ctx context.Context) (uint64, error) {
 // PutBlobs returns once a majority holds each blob under its SHA-256 hash.
 // Every replica holds them by the time it applies a command proposed after that.
 func (n *Node) PutBlobs(ctx context.Context, blobs [][]byte) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(blobsInFlight)
-	for _, blob := range blobs {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			_, err := n.call(ctx, func(c *Core, done func(any, error)) { c.PutBlob(blob, done) })
+	return parallel.Limited(ctx, len(blobs), blobsInFlight, func(ctx context.Context, i int) error {
+		if err := ctx.Err(); err != nil {
 			return err
-		})
-	}
-	return group.Wait()
+		}
+		_, err := n.call(ctx, func(c *Core, done func(any, error)) { c.PutBlob(blobs[i], done) })
+		return err
+	})
 }
 
 // Blob returns this replica's copy of a blob. After ErrNoBlob, a Barrier may bring it.

@@ -19,9 +19,9 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
-	"golang.org/x/sync/errgroup"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
@@ -87,25 +87,22 @@ func collect(ctx context.Context, blobs jobs.Blobs, history journal.History) (Ev
 // fill gives each hash in a map its blob.
 func fill[Blob string | []byte](ctx context.Context, blobs jobs.Blobs, byHash map[string]Blob) error {
 	const inFlight = 8
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(inFlight)
+	hashes := slices.Sorted(maps.Keys(byHash))
 	var mu sync.Mutex
-	for _, hash := range slices.Sorted(maps.Keys(byHash)) {
-		group.Go(func() error {
-			data, err := blobs.Blob(ctx, hash)
-			if err != nil {
-				return err
-			}
-			if journal.Hash(data) != hash {
-				return fault.Refusedf("what is kept as %s does not have that hash", hash)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			byHash[hash] = Blob(data)
-			return nil
-		})
-	}
-	return group.Wait()
+	return parallel.Limited(ctx, len(hashes), inFlight, func(ctx context.Context, i int) error {
+		hash := hashes[i]
+		data, err := blobs.Blob(ctx, hash)
+		if err != nil {
+			return err
+		}
+		if journal.Hash(data) != hash {
+			return fault.Refusedf("what is kept as %s does not have that hash", hash)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		byHash[hash] = Blob(data)
+		return nil
+	})
 }
 
 // Blob implements jobs.Blobs.
