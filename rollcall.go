@@ -52,8 +52,11 @@ func Rehearse(ctx context.Context, p *plan.Plan, resolvers *population.Populatio
 		return nil, err
 	}
 	r := &Result{job: job, blocks: map[engine.Key][][]byte{}}
-	r.Run, r.Seed, r.Resolvers = p.Name, seed, int64(job.Roster().Len())
-	if r.Users, err = job.Roster().Users(); err != nil {
+	r.Run = p.Name
+	r.Seed = seed
+	r.Resolvers = int64(job.Roster().Len())
+	r.Users, err = job.Roster().Users()
+	if err != nil {
 		return nil, err
 	}
 	for phase := range job.Phases() {
@@ -65,7 +68,8 @@ func Rehearse(ctx context.Context, p *plan.Plan, resolvers *population.Populatio
 		defer keeping.Unlock()
 		r.blocks[key][shard] = slices.Clone(block)
 	}
-	if r.Phases, _, err = job.Run(ctx, engine.Options{Threads: runtime.GOMAXPROCS(0), Keep: keep}); err != nil {
+	r.Phases, _, err = job.Run(ctx, engine.Options{Threads: runtime.GOMAXPROCS(0), Keep: keep})
+	if err != nil {
 		return nil, err
 	}
 	r.Decide()

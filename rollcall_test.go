@@ -22,13 +22,17 @@ const textbookPlan, textbookPopulation = "examples/textbook/plan.yaml", "example
 
 func TestRehearseGivesTheCommandsReport(t *testing.T) {
 	var stdout, stderr bytes.Buffer
-	args := []string{"rehearse", textbookPlan, "--population", textbookPopulation, "--seed", "7", "--json", "--data", t.TempDir()}
+	args := []string{
+		"rehearse", textbookPlan, "--population", textbookPopulation, "--seed", "7", "--json", "--data", t.TempDir(),
+	}
 	if code := cli.Main(args, &stdout, &stderr); code != 0 {
 		t.Fatalf("exit code %d: %s", code, &stderr)
 	}
-	result := must.Have(rollcall.Rehearse(t.Context(), must.Have(plan.Read(textbookPlan)), must.Have(population.Read(textbookPopulation)), 7))
+	result := must.Have(rollcall.Rehearse(t.Context(), must.Have(plan.Read(textbookPlan)),
+		must.Have(population.Read(textbookPopulation)), 7))
 	var want, got any
-	if err := errors.Join(json.Unmarshal(stdout.Bytes(), &want), json.Unmarshal(must.Have(json.Marshal(result)), &got)); err != nil {
+	err := errors.Join(json.Unmarshal(stdout.Bytes(), &want), json.Unmarshal(must.Have(json.Marshal(result)), &got))
+	if err != nil {
 		t.Fatal(err)
 	}
 	if diff := cmp.Diff(want, got); diff != "" {
@@ -37,7 +41,8 @@ func TestRehearseGivesTheCommandsReport(t *testing.T) {
 }
 
 func TestRecordsCoverEveryShard(t *testing.T) {
-	resolvers := must.Have(population.Parse("p.yaml", []byte("groups: [{name: a, count: 4100}, {name: b, count: 3, updates: manual}]")))
+	resolvers := must.Have(population.Parse("p.yaml",
+		[]byte("groups: [{name: a, count: 4100}, {name: b, count: 3, updates: manual}]")))
 	result := must.Have(rollcall.Rehearse(t.Context(), must.Have(plan.Read(textbookPlan)), resolvers, 1))
 	counts := map[string]int{}
 	for _, record := range must.Have(result.Records("switch")) {
@@ -57,12 +62,14 @@ func TestRecordsCoverEveryShard(t *testing.T) {
 func TestRehearseReturnsErrors(t *testing.T) {
 	textbook := must.Have(plan.Read(textbookPlan))
 	stranger := must.Have(population.Parse("p.yaml", []byte("groups:\n  - {name: a, count: 1, anchors: [K9]}")))
-	if _, err := rollcall.Rehearse(t.Context(), textbook, stranger, 1); err == nil || !strings.Contains(err.Error(), "p.yaml:2") {
+	if _, err := rollcall.Rehearse(t.Context(), textbook, stranger, 1); err == nil ||
+		!strings.Contains(err.Error(), "p.yaml:2") {
 		t.Errorf("a key that the plan lacks gives %v", err)
 	}
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := rollcall.Rehearse(cancelled, textbook, must.Have(population.Read(textbookPopulation)), 1); !errors.Is(err, context.Canceled) {
+	if _, err := rollcall.Rehearse(cancelled, textbook, must.Have(population.Read(textbookPopulation)),
+		1); !errors.Is(err, context.Canceled) {
 		t.Errorf("a cancelled rehearsal gives %v", err)
 	}
 }

@@ -75,7 +75,9 @@ func Plan(p *plan.Plan) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{plan: p, timeline: timeline, states: p.States(), Result: Result{Findings: []Finding{}, Waits: []Wait{}}}
+	c := &checker{
+		plan: p, timeline: timeline, states: p.States(), Result: Result{Findings: []Finding{}, Waits: []Wait{}},
+	}
 	c.standing = c.standings()
 	c.switches()
 	c.retirements()
@@ -129,7 +131,8 @@ type gap struct {
 func (c *checker) require(r rule, g gap, needed int64, purpose string) {
 	planned := g.to - g.from
 	c.Waits = append(c.Waits, Wait{
-		Rule: r.name, Step: c.stepAt(g.to), Severity: r.severity, Key: g.key, NeededSeconds: needed, PlannedSeconds: planned,
+		Rule: r.name, Step: c.stepAt(g.to), Severity: r.severity, Key: g.key, NeededSeconds: needed,
+		PlannedSeconds: planned,
 	})
 	if planned < needed {
 		story := fmt.Sprintf(g.story, g.key, input.FormatDuration(planned))

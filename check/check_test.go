@@ -59,7 +59,9 @@ func TestRules(t *testing.T) {
 	)
 	oneAlgorithm := []string{"C: {algorithm: 13}", "C: {algorithm: 15}"}
 	twoAlgorithms := func(series string) []string {
-		return []string{"publish: A, sign: A", "publish: [A, C], sign: [A, C]", zsk, "zsk: [" + series + ", {algorithm: 13}]"}
+		return []string{
+			"publish: A, sign: A", "publish: [A, C], sign: [A, C]", zsk, "zsk: [" + series + ", {algorithm: 13}]",
+		}
 	}
 	for _, c := range []struct {
 		name, steps string
@@ -70,32 +72,59 @@ func TestRules(t *testing.T) {
 			[]string{"warning replay-safe-add switch 63d"}},
 		{"a second less is not", publish + "{id: switch, at: 42d19m59s, sign: B}", nil,
 			[]string{"error ksk-pre-publication switch 42d20m", "warning replay-safe-add switch 63d"}},
-		{"the draft's example", publish + "{id: switch, at: 46d, sign: B}", []string{"48h", "1d", "21d", "10d", "every: 10d", "every: 5d"},
+		{"the draft's example", publish + "{id: switch, at: 46d, sign: B}", []string{
+			"48h", "1d", "21d", "10d", "every: 10d", "every: 5d",
+		},
 			[]string{"warning replay-safe-add switch 51d"}},
-		{"a TTL that was just lowered is still cached", "{id: publish, at: 10d, publish: B, dnskey_ttl: 1h}, {id: switch, at: 40d, sign: B}", nil,
+		{"a TTL that was just lowered is still cached",
+			"{id: publish, at: 10d, publish: B, dnskey_ttl: 1h}, {id: switch, at: 40d, sign: B}", nil,
 			[]string{"error ksk-pre-publication switch 41d1h20m", "warning replay-safe-add switch 63d"}},
-		{"a new key may sign beside the old at once", "{id: both, at: 10d, publish: B, sign: [A, B]}, {id: revoke, at: 40d, revoke: A}", nil,
+		{"a new key may sign beside the old at once",
+			"{id: both, at: 10d, publish: B, sign: [A, B]}, {id: revoke, at: 40d, revoke: A}", nil,
 			[]string{"error ksk-pre-publication revoke 42d20m", "warning replay-safe-add revoke 63d"}},
-		{"a removal restarts the hold-down", publish + "{id: out, at: 20d, remove: B}, {id: in, at: 50d, publish: B}, {id: switch, at: 80d, sign: B}", nil,
+		{"a removal restarts the hold-down",
+			publish +
+				"{id: out, at: 20d, remove: B}, {id: in, at: 50d, publish: B}, {id: switch, at: 80d, sign: B}", nil,
 			[]string{"error ksk-pre-publication switch 82d20m", "warning replay-safe-add switch 103d"}},
 		{"so does revoking the key that vouched for it",
-			"{id: publish, at: 10d, publish: C}, {id: revoke, at: 30d, sign: B, revoke: A}, {id: switch, at: 45d, sign: C}",
-			[]string{"publish: A", "publish: [A, B], published_since: {B: -52d}", "C: {algorithm: 13}", "C: {algorithm: 15}"},
-			[]string{"error ksk-pre-publication switch 62d20m", "warning revoke-before-dead revoke 32d20m", "warning replay-safe-add switch 83d"}},
-		{"a missing key is still trusted", publish + "{id: switch, at: 70d, sign: B, remove: A}, {id: back, at: 71d, publish: A, sign: A}", nil, nil},
-		{"a standby key", "{id: switch, at: 1d, sign: B}", []string{"publish: A", "publish: [A, B], published_since: {B: -52d}"}, nil},
+			"{id: publish, at: 10d, publish: C}, {id: revoke, at: 30d, sign: B, revoke: A}, {id: switch, at: 45d, " +
+				"sign: C}",
+			[]string{
+				"publish: A", "publish: [A, B], published_since: {B: -52d}", "C: {algorithm: 13}", "C: {algorithm: 15}",
+			},
+			[]string{
+				"error ksk-pre-publication switch 62d20m", "warning revoke-before-dead revoke 32d20m",
+				"warning replay-safe-add switch 83d",
+			}},
+		{"a missing key is still trusted",
+			publish + "{id: switch, at: 70d, sign: B, remove: A}, {id: back, at: 71d, publish: A, sign: A}", nil, nil},
+		{"a standby key", "{id: switch, at: 1d, sign: B}", []string{
+			"publish: A", "publish: [A, B], published_since: {B: -52d}",
+		}, nil},
 		{"a hasty removal", revoke + "{id: remove, at: 101d, remove: A}", nil,
-			[]string{"error ksk-removal remove 101d20m", "warning replay-safe-removal remove 123d", "warning remove-hold-down remove 130d"}},
-		{"no revocation", publish + "{id: switch, at: 70d, sign: B, remove: A}", nil, []string{"warning never-revoked switch"}},
-		{"revoking the only signer", publish + "{id: revoke, at: 70d, revoke: A}", nil, []string{"error trust-point-deletion revoke"}},
+			[]string{
+				"error ksk-removal remove 101d20m", "warning replay-safe-removal remove 123d",
+				"warning remove-hold-down remove 130d",
+			}},
+		{"no revocation", publish + "{id: switch, at: 70d, sign: B, remove: A}", nil,
+			[]string{"warning never-revoked switch"}},
+		{"revoking the only signer", publish + "{id: revoke, at: 70d, revoke: A}", nil,
+			[]string{"error trust-point-deletion revoke"}},
 		{"a short overlap", "", []string{zsk, "max_ttl: 6d, zsk: {algorithm: 15, rolls: [50d], overlap: 2d}"},
 			[]string{"error zsk-pre-publication baseline 50d20m", "error zsk-removal baseline 56d20m"}},
-		{"a short double signature", "", []string{zsk, "zsk: [{algorithm: 15, until: 51d}, {algorithm: 15, from: 50d}]"},
+		{"a short double signature", "", []string{
+			zsk, "zsk: [{algorithm: 15, until: 51d}, {algorithm: 15, from: 50d}]",
+		},
 			[]string{"error zsk-pre-publication baseline 52d20m", "error zsk-removal baseline 52d20m"}},
-		{"an idle algorithm", "{id: publish, at: 10d, publish: C}", nil, []string{"error algorithm-not-signing publish"}},
-		{"an algorithm for the key set alone", "{id: publish, at: 10d, publish: C, sign: [A, C]}", nil, []string{"warning algorithm-partly-signing publish"}},
-		{"a whole new algorithm", "{id: publish, at: 10d, publish: C, sign: [A, C]}", []string{zsk, "zsk: [{algorithm: 15}, {algorithm: 13, from: 10d}]"}, nil},
-		{"signatures that lapse at the far site", "", []string{"21d", "10d"}, []string{"error signature-lapse baseline"}},
+		{"an idle algorithm", "{id: publish, at: 10d, publish: C}", nil,
+			[]string{"error algorithm-not-signing publish"}},
+		{"an algorithm for the key set alone", "{id: publish, at: 10d, publish: C, sign: [A, C]}",
+			nil, []string{"warning algorithm-partly-signing publish"}},
+		{"a whole new algorithm", "{id: publish, at: 10d, publish: C, sign: [A, C]}", []string{
+			zsk, "zsk: [{algorithm: 15}, {algorithm: 13, from: 10d}]",
+		}, nil},
+		{"signatures that lapse at the far site", "", []string{"21d", "10d"},
+			[]string{"error signature-lapse baseline"}},
 		{"signatures that expire in caches", "", []string{"21d", "11d"}, []string{"warning signature-margin baseline"}},
 		{"large responses", "{id: publish, at: 10d, publish: B}, {id: both, at: 20d, sign: [A, B]}",
 			[]string{"15}}", "8, bits: 4096}}", "15}", "8}"},
@@ -104,36 +133,52 @@ func TestRules(t *testing.T) {
 		{"a long TTL", publish + "{id: switch, at: 80d, sign: B}", []string{"48h", "40d", "21d", "60d"},
 			[]string{"error ksk-pre-publication switch 80d20m", "warning replay-safe-add switch 140d"}},
 		// 10d + 20m + 1d + 50d + 15d.
-		{"a TTL raised before every resolver has seen the key", publish + "{id: raise, at: 10d1h, dnskey_ttl: 50d}, {id: switch, at: 57d, sign: B}",
-			[]string{"21d", "90d"}, []string{"error ksk-pre-publication switch 76d20m", "warning replay-safe-add switch 152d"}},
+		{"a TTL raised before every resolver has seen the key",
+			publish + "{id: raise, at: 10d1h, dnskey_ttl: 50d}, {id: switch, at: 57d, sign: B}",
+			[]string{"21d", "90d"}, []string{
+				"error ksk-pre-publication switch 76d20m", "warning replay-safe-add switch 152d",
+			}},
 		{"a signer in its own hold-down vouches for nothing",
-			"{id: both, at: 10d, publish: B, sign: [A, B]}, {id: third, at: 40d, publish: C}, {id: revoke, at: 65d, revoke: A}, " +
-				"{id: switch, at: 95d, sign: C}", oneAlgorithm, []string{"error ksk-pre-publication switch 97d20m", "warning replay-safe-add switch 118d"}},
+			"{id: both, at: 10d, publish: B, sign: [A, B]}, {id: third, at: 40d, publish: C}, {id: revoke, at: 65d, " +
+				"revoke: A}, " +
+				"{id: switch, at: 95d, sign: C}", oneAlgorithm, []string{
+				"error ksk-pre-publication switch 97d20m", "warning replay-safe-add switch 118d",
+			}},
 		// B is trusted from 42d20m, and C 32d20m after that.
-		{"a hold-down waits for a trusted signer", publish + "{id: third, at: 20d, publish: C, sign: B}, {id: switch, at: 60d, sign: C}", oneAlgorithm,
+		{"a hold-down waits for a trusted signer",
+			publish + "{id: third, at: 20d, publish: C, sign: B}, {id: switch, at: 60d, sign: C}", oneAlgorithm,
 			[]string{"error ksk-pre-publication third 42d20m", "error ksk-pre-publication switch 74d40m",
 				"warning replay-safe-add third 63d", "warning replay-safe-add switch 95d20m"}},
-		{"a revocation while caches hold the old signature", publish + "{id: switch, at: 70d, sign: B}, {id: revoke, at: 72d, revoke: A}", nil,
+		{"a revocation while caches hold the old signature",
+			publish + "{id: switch, at: 70d, sign: B}, {id: revoke, at: 72d, revoke: A}", nil,
 			[]string{"warning revoke-before-dead revoke 72d20m"}},
-		{"double signatures need no such wait", "{id: both, at: 10d, publish: B, sign: [A, B]}, {id: revoke, at: 70d, revoke: A}", nil, nil},
-		{"each algorithm waits for its own key", publish + "{id: switch, at: 15d, sign: [B, C]}", twoAlgorithms("{algorithm: 15}"),
+		{"double signatures need no such wait",
+			"{id: both, at: 10d, publish: B, sign: [A, B]}, {id: revoke, at: 70d, revoke: A}", nil, nil},
+		{"each algorithm waits for its own key", publish + "{id: switch, at: 15d, sign: [B, C]}",
+			twoAlgorithms("{algorithm: 15}"),
 			[]string{"error ksk-pre-publication switch 42d20m", "warning replay-safe-add switch 63d"}},
-		{"a revoked key does not sign for its algorithm", publish + "{id: revoke, at: 80d, revoke: A}", twoAlgorithms("{algorithm: 15}"),
+		{"a revoked key does not sign for its algorithm", publish + "{id: revoke, at: 80d, revoke: A}",
+			twoAlgorithms("{algorithm: 15}"),
 			[]string{"error algorithm-not-signing revoke"}},
-		{"nor does it announce it", "{id: revoke, at: 80d, revoke: A}", twoAlgorithms("{algorithm: 15, until: 80d}"), nil},
+		{"nor does it announce it", "{id: revoke, at: 80d, revoke: A}",
+			twoAlgorithms("{algorithm: 15, until: 80d}"), nil},
 		{"each algorithm rolls its own zone key", "", twoAlgorithms("{algorithm: 15, rolls: [50d], overlap: 1h}"),
 			[]string{"error zsk-pre-publication baseline 51d23h20m", "error zsk-removal baseline 52d20m"}},
-		{"small RSASHA512 keys", "", []string{"15}}", "10, bits: 1023}}", "A: {algorithm: 15}", "A: {algorithm: 10, bits: 512}"},
+		{"small RSASHA512 keys", "", []string{
+			"15}}", "10, bits: 1023}}", "A: {algorithm: 15}", "A: {algorithm: 10, bits: 512}",
+		},
 			[]string{"error key-size baseline", "error key-size baseline"}},
 		{"a rehearsed fault breaks no rule", publish + "{id: switch, at: 70d, sign: B}", []string{
-			zsk, zsk + ", faults: [{from: 5d, for: 40d, kind: signer-stopped}, {from: 80d, for: 1d, kind: bad-signatures}]",
+			zsk, zsk +
+				", faults: [{from: 5d, for: 40d, kind: signer-stopped}, {from: 80d, for: 1d, kind: bad-signatures}]",
 			"name: near", "name: near, frozen: [{from: 90d, for: 30d}]"}, nil},
 		{"1,414 bytes", "{id: publish, at: 10d, publish: [B, C]}", []string{"15}", "8}", "13}", "8}"},
 			[]string{"warning response-size publish", "warning fragmentation publish"}},
 	} {
 		p, result := judge(t, c.steps, c.edits...)
 		got := summary(p, result)
-		if wantOK := len(c.want) == 0 || strings.HasPrefix(c.want[0], "warning"); !slices.Equal(got, c.want) || result.OK != wantOK {
+		wantOK := len(c.want) == 0 || strings.HasPrefix(c.want[0], "warning")
+		if !slices.Equal(got, c.want) || result.OK != wantOK {
 			t.Errorf("%s: ok is %v\n got %q\nwant %q", c.name, result.OK, got, c.want)
 		}
 	}
@@ -155,14 +200,16 @@ func TestZoneKeyFindingsCiteTheirMethod(t *testing.T) {
 func keyWhere(salt string, matches func(dnskey.Key) bool) dnskey.Key {
 	for i := 0; ; i++ {
 		raw := sha256.Sum256(fmt.Append(nil, salt, i))
-		if key := (dnskey.Key{Algorithm: dns.ED25519, PublicKey: base64.StdEncoding.EncodeToString(raw[:])}); matches(key) {
+		key := (dnskey.Key{Algorithm: dns.ED25519, PublicKey: base64.StdEncoding.EncodeToString(raw[:])})
+		if matches(key) {
 			return key
 		}
 	}
 }
 
 func TestKeyTagCollisions(t *testing.T) {
-	const steps = "{id: publish, at: 10d, publish: B}, {id: switch, at: 70d, sign: B}, {id: revoke, at: 100d, revoke: A}"
+	const steps = "{id: publish, at: 10d, publish: B}, {id: switch, at: 70d, sign: B}, {id: revoke, at: 100d, " +
+		"revoke: A}"
 	a := keyWhere("a", func(dnskey.Key) bool { return true })
 	for tag, want := range map[uint16]string{
 		a.Tag():            "warning key-tag-collision publish",
@@ -170,7 +217,8 @@ func TestKeyTagCollisions(t *testing.T) {
 		a.Tag() + 1:        "",
 	} {
 		b := keyWhere("b", func(key dnskey.Key) bool { return key.Tag() == tag })
-		p, result := judge(t, steps, "A: {algorithm: 15}", "A: {dnskey: "+a.RData()+"}", "B: {algorithm: 15}", "B: {dnskey: "+b.RData()+"}")
+		p, result := judge(t, steps, "A: {algorithm: 15}", "A: {dnskey: "+a.RData()+"}", "B: {algorithm: 15}",
+			"B: {dnskey: "+b.RData()+"}")
 		if got := append(summary(p, result), ""); got[0] != want {
 			t.Errorf("tag %d beside %d: got %q, want %q", tag, a.Tag(), got, want)
 		}

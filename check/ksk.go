@@ -106,8 +106,9 @@ func (c *checker) retirements() {
 			if since, revoked := revokedAt[key]; revoked {
 				c.removal(gap{key, since, step.At, "%s is removed %s after it is revoked"})
 			} else if c.abandoned(key, i) {
-				c.report(neverRevoked, step.At, "%s leaves the set and is never revoked, so resolvers may trust it for good. "+
-					"Revoke it before you remove it", key)
+				c.report(neverRevoked, step.At,
+					"%s leaves the set and is never revoked, so resolvers may trust it for good. "+
+						"Revoke it before you remove it", key)
 			}
 		}
 	}
@@ -119,7 +120,9 @@ func (c *checker) revocation(key string, step int) {
 	for phase := step; phase >= 0 && successors != 0; phase-- {
 		if signers := c.signers(phase); signers&c.timeline.Named(key) != 0 && signers&successors == 0 {
 			replaced := c.timeline.Phases[phase].To
-			c.require(earlyRevocation, gap{key, replaced, c.plan.Steps[step].At, "%s is revoked %s after another key takes over"},
+			c.require(earlyRevocation, gap{
+				key, replaced, c.plan.Steps[step].At, "%s is revoked %s after another key takes over",
+			},
 				c.plan.Propagation()+c.cachedTTL(replaced-1), "for the sets that only it signed to leave the caches")
 			return
 		}
@@ -128,12 +131,15 @@ func (c *checker) revocation(key string, step int) {
 
 func (c *checker) removal(revoked gap) {
 	c.require(revokedRemoval, revoked, c.noticeWait(revoked.from), "for propagation and one probe by every resolver")
-	c.require(replayRemove, revoked, c.replayWait(revoked.from), "to outlast an attacker who hides the revocation by replay")
+	c.require(replayRemove, revoked, c.replayWait(revoked.from),
+		"to outlast an attacker who hides the revocation by replay")
 	c.require(removeHoldDown, revoked, rfc5011.HoldDown, "to cover the remove hold-down")
 }
 
 // abandoned reports whether a key that the given step removes may be trusted, and never returns.
 func (c *checker) abandoned(key string, step int) bool {
-	returns := slices.ContainsFunc(c.plan.Steps[step:], func(s plan.Step) bool { return slices.Contains(s.Publish, key) })
+	returns := slices.ContainsFunc(c.plan.Steps[step:], func(s plan.Step) bool {
+		return slices.Contains(s.Publish, key)
+	})
 	return !returns && c.standing[step][slices.Index(c.plan.KeyNames(), key)].mayBeTrusted(c.plan.Steps[step].At)
 }

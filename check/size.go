@@ -47,7 +47,8 @@ func (c *checker) keySizes() {
 	judge := func(name string, key dnskey.Key, at int64) {
 		const leastBits = 1024
 		if key.Algorithm == dns.RSASHA512 && key.Bits < leastBits {
-			c.report(smallKey, max(at, 0), "%s has %d bits, and an RSASHA512 key needs at least %d", name, key.Bits, leastBits)
+			c.report(smallKey, max(at, 0), "%s has %d bits, and an RSASHA512 key needs at least %d",
+				name, key.Bits, leastBits)
 		}
 	}
 	for k, key := range c.timeline.Keys {

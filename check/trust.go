@@ -47,7 +47,9 @@ func (c *checker) standings() (all [][]standing) {
 // advance takes key k through a phase. A key that is trusted stays so. A hold-down
 // starts again if the key is removed, or if every key that vouched for it is revoked.
 func (c *checker) advance(before []standing, k, phase int) standing {
-	s, span, state := before[k], c.timeline.Phases[phase].Span, c.states[phase]
+	s := before[k]
+	span := c.timeline.Phases[phase].Span
+	state := c.states[phase]
 	switch {
 	case s.trusted <= span.From:
 		return s
@@ -59,13 +61,17 @@ func (c *checker) advance(before []standing, k, phase int) standing {
 		s.vouchers[i] &^= c.timeline.Named(state.Revoked...)
 	}
 	if slices.Contains(s.vouchers, 0) {
-		s.vouched, s.trusted, s.vouchers = keyset.Never, keyset.Never, nil
+		s.vouched = keyset.Never
+		s.trusted = keyset.Never
+		s.vouchers = nil
 	}
 	at, vouchers := c.firstVouched(before, k, phase)
 	switch {
 	case at >= span.To:
 	case s.vouched == keyset.Never:
-		s.vouched, s.trusted, s.vouchers = at, at+c.trustWait(at), []keyset.Keys{vouchers}
+		s.vouched = at
+		s.trusted = at + c.trustWait(at)
+		s.vouchers = []keyset.Keys{vouchers}
 	case at < s.vouched+c.noticeWait(s.vouched):
 		s.vouchers = append(s.vouchers, vouchers)
 	}

@@ -25,7 +25,8 @@ func (c *checker) zoneKeyRolls() {
 	whole := keyset.Span{To: c.plan.End}
 	for _, old := range c.timeline.ZoneKeys {
 		if at := old.Signing.To; whole.Contains(at) {
-			next := successor(old, c.timeline.SigningZoneKeys(at), func(k keyset.ZoneKey) int64 { return k.Published.From })
+			next := successor(old, c.timeline.SigningZoneKeys(at),
+				func(k keyset.ZoneKey) int64 { return k.Published.From })
 			if since := next.Published.From; since != keyset.Always {
 				published := gap{next.Name, since, at, "%s takes over the zone's data %s after it is published"}
 				c.require(byMethod(zskPrePublication, old, next), published, c.plan.Propagation()+c.cachedTTL(since-1),
@@ -33,7 +34,8 @@ func (c *checker) zoneKeyRolls() {
 			}
 		}
 		if at := old.Published.To; whole.Contains(at) {
-			next := successor(old, c.timeline.PublishedZoneKeys(at), func(k keyset.ZoneKey) int64 { return k.Signing.From })
+			next := successor(old, c.timeline.PublishedZoneKeys(at),
+				func(k keyset.ZoneKey) int64 { return k.Signing.From })
 			if since := next.Signing.From; since != keyset.Always {
 				retired := gap{old.Name, since, at, "%s is removed %s after the next key begins to sign"}
 				c.require(byMethod(zskRemoval, old, next), retired, c.plan.Propagation()+c.plan.Zone.MaxTTL,
@@ -88,7 +90,9 @@ func (c *checker) use(algorithm uint8, at int64) (u use) {
 	if signers == 0 {
 		return u // The graver trust-point-deletion says it all.
 	}
-	u.hasKSK, u.hasRevoked, u.signsSet = set.Published&keys != 0, set.Revoked&keys != 0, signers&keys != 0
+	u.hasKSK = set.Published&keys != 0
+	u.hasRevoked = set.Revoked&keys != 0
+	u.signsSet = signers&keys != 0
 	for _, key := range c.timeline.PublishedZoneKeys(at) {
 		if key.Algorithm == algorithm {
 			u.hasZSK = true
@@ -108,24 +112,29 @@ type misuse struct {
 func (u use) misuse() misuse {
 	switch {
 	case u.hasKSK && !u.signsSet:
-		return misuse{algorithmIdle, "%s an %s key-signing key is published, but that algorithm does not sign the key set. " +
-			"Sign with it for as long as it is published: a revoked key's signature does not count"}
+		return misuse{algorithmIdle,
+			"%s an %s key-signing key is published, but that algorithm does not sign the key set. " +
+				"Sign with it for as long as it is published: a revoked key's signature does not count"}
 	case u.hasZSK && !u.hasKSK && !u.hasRevoked && !u.signsData:
 		return misuse{algorithmIdle, "%s an %s zone-signing key is published, but that algorithm signs nothing. " +
 			"Let the two series overlap, so that both sign"}
 	case (u.signsSet || u.hasZSK) && !u.signsData:
-		return misuse{algorithmPartial, "%s %s signs the key set but not the zone's data, which strict validators refuse. " +
-			"Let a zone-signing key of that algorithm sign for the same time"}
+		return misuse{algorithmPartial,
+			"%s %s signs the key set but not the zone's data, which strict validators refuse. " +
+				"Let a zone-signing key of that algorithm sign for the same time"}
 	case u.signsData && !u.signsSet && !u.hasRevoked:
-		return misuse{algorithmPartial, "%s %s signs the zone's data but not the key set, which strict validators refuse. " +
-			"Let a key-signing key of that algorithm sign for the same time"}
+		return misuse{algorithmPartial,
+			"%s %s signs the zone's data but not the key set, which strict validators refuse. " +
+				"Let a key-signing key of that algorithm sign for the same time"}
 	}
 	return misuse{}
 }
 
 // signatures reports the first set that is served or cached past its expiry. One setting cures them all.
 func (c *checker) signatures() {
-	sets, lapse, thin := c.timeline.Sets, keyset.Never, keyset.Never
+	sets := c.timeline.Sets
+	lapse := keyset.Never
+	thin := keyset.Never
 	var longestTTL int64
 	for i, set := range sets {
 		servedUntil := c.plan.End

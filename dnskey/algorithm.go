@@ -76,7 +76,8 @@ var punctuation = strings.NewReplacer("-", "", "_", "", "/", "", " ", "")
 // ParseAlgorithm reads a mnemonic such as RSASHA256 or RSA/SHA-256, or a number such as 8.
 func ParseAlgorithm(text string) (uint8, error) {
 	for _, a := range algorithms {
-		if strings.EqualFold(punctuation.Replace(text), punctuation.Replace(a.name)) || text == strconv.Itoa(int(a.number)) {
+		if strings.EqualFold(punctuation.Replace(text), punctuation.Replace(a.name)) ||
+			text == strconv.Itoa(int(a.number)) {
 			return a.number, nil
 		}
 	}

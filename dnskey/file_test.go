@@ -43,7 +43,8 @@ func TestEveryFormGivesTheSameKey(t *testing.T) {
 			t.Fatalf("%q: got %v, %v", text, entries, err)
 		}
 		e := entries[0]
-		if !e.Same(want) || e.Tag() != 3613 || (e.PublicKey != "") != whole || e.Revoked != strings.Contains(text, "revoked") {
+		if !e.Same(want) || e.Tag() != 3613 || (e.PublicKey != "") != whole ||
+			e.Revoked != strings.Contains(text, "revoked") {
 			t.Errorf("%q: got %+v", text, e)
 		}
 	}
@@ -64,7 +65,8 @@ func TestFilesThatWillNotDo(t *testing.T) {
 		"$INCLUDE /etc/hostname":                                   "not a DNS record",
 		"Private-key-format: v1.2\nPrivateKey: " + public[4:]:      "private key",
 	} {
-		if _, err := Parse("f", []byte(text)); fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), want) {
+		_, err := Parse("f", []byte(text))
+		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
 	}
@@ -99,14 +101,16 @@ func TestEachListingOfAKeyHasItsOwnDates(t *testing.T) {
 
 func TestRevokedKeyInXML(t *testing.T) {
 	ds := Key{Algorithm: dns.ED25519, PublicKey: public}.Record(Revoked).ToDS(dns.SHA256)
-	text := strings.NewReplacer("3613", fmt.Sprint(ds.KeyTag), ">257<", ">385<").Replace(anchorXML(ds.Digest, wholeKeyXML))
+	text := strings.NewReplacer("3613", fmt.Sprint(ds.KeyTag), ">257<", ">385<").
+		Replace(anchorXML(ds.Digest, wholeKeyXML))
 	if entries, err := Parse("f", []byte(text)); err != nil || !entries[0].Revoked || entries[0].Tag() != 3613 {
 		t.Errorf("got %v, %v", entries, err)
 	}
 }
 
 func TestKeysThatCannotBeUsedLeaveTheOthers(t *testing.T) {
-	future := "<KeyDigest><KeyTag>1</KeyTag><Algorithm>23</Algorithm><DigestType>2</DigestType></KeyDigest></TrustAnchor>"
+	future :=
+		"<KeyDigest><KeyTag>1</KeyTag><Algorithm>23</Algorithm><DigestType>2</DigestType></KeyDigest></TrustAnchor>"
 	for _, text := range []string{
 		strings.Replace(anchorXML(digest, ""), "</TrustAnchor>", future, 1),
 		". DS 1 15 6 AB\nexample. DNSKEY 257 3 15 " + public + "\n. DNSKEY 257 3 ED25519 " + public,

@@ -70,7 +70,8 @@ func FromDNSKEY(record *dns.DNSKEY) (Key, error) {
 		whole = bits >= minRSABits && bits <= maxRSABits
 	}
 	if err != nil || !whole {
-		return Key{}, fault.BadInputf("this is not a whole %s public key in base64", a.name).WithFix("copy the record again")
+		return Key{}, fault.BadInputf("this is not a whole %s public key in base64", a.name).
+			WithFix("copy the record again")
 	}
 	return Key{Algorithm: a.number, Bits: bits, PublicKey: base64.StdEncoding.EncodeToString(raw)}, nil
 }
@@ -97,10 +98,12 @@ func FromDS(record *dns.DS) (Key, error) {
 	}
 	want, known := digestLens[record.DigestType]
 	if !known {
-		return Key{}, fault.BadInputf("digest type %d is %w", record.DigestType, errUnsupported).WithFix("use type 1, 2 or 4")
+		return Key{}, fault.BadInputf("digest type %d is %w", record.DigestType, errUnsupported).
+			WithFix("use type 1, 2 or 4")
 	}
 	if raw, err := hex.DecodeString(record.Digest); err != nil || len(raw) != want {
-		return Key{}, fault.BadInputf("the digest is not %d hexadecimal digits", 2*want).WithFix("copy the record again")
+		return Key{}, fault.BadInputf("the digest is not %d hexadecimal digits", 2*want).
+			WithFix("copy the record again")
 	}
 	key.Digest = Digest{Tag: record.KeyTag, Type: record.DigestType, Hex: strings.ToUpper(record.Digest)}
 	return key, nil

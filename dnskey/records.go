@@ -35,7 +35,8 @@ func ParseRData(recordType, rdata string) (Key, error) {
 // pasted undoes what mail and web pages do to the white space of a record.
 var pasted = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
 
-// namedAlgorithm matches a DNSKEY record up to an algorithm's mnemonic, which RFC 4034 section 2.2 allows and miekg/dns does not.
+// namedAlgorithm matches a DNSKEY record up to an algorithm's mnemonic, which RFC 4034 section 2.2
+// allows and miekg/dns does not.
 var namedAlgorithm = regexp.MustCompile(`DNSKEY[ \t(]+[0-9]+[ \t]+3[ \t]+([A-Za-z][A-Za-z0-9-]+)`)
 
 func numberAlgorithm(record string) string {
@@ -52,8 +53,9 @@ func scanRecords(file string, data []byte) (contents Contents, err error) {
 	text := namedAlgorithm.ReplaceAllStringFunc(pasted.Replace(string(data)), numberAlgorithm)
 	// A few bytes of it make 65,000 records, and none of them a key for the root.
 	if before, _, found := strings.Cut(strings.ToUpper(text), "$GENERATE"); found {
-		return Contents{}, fault.BadInputf("$GENERATE has no place in a file of keys").At(file, 1+strings.Count(before, "\n")).
-			WithFix("keep only the root's own DNSKEY or DS records")
+		return Contents{},
+			fault.BadInputf("$GENERATE has no place in a file of keys").At(file, 1+strings.Count(before, "\n")).
+				WithFix("keep only the root's own DNSKEY or DS records")
 	}
 	source := strings.NewReader(text)
 	// The parser takes bytes one at a time, so it stands at the end of the record that it returned.
@@ -64,9 +66,11 @@ func scanRecords(file string, data []byte) (contents Contents, err error) {
 	parser.SetDefaultTTL(0)
 	records := 0
 	for record, more := parser.Next(); more; record, more = parser.Next() {
-		if records++; records > maxRecords || len(contents.Entries)+len(contents.Unsupported) > maxEntries {
-			return Contents{}, here(fault.BadInputf("the file is over the limit of %d records or %d keys", maxRecords, maxEntries).
-				WithFix("keep only the root's own DNSKEY or DS records"))
+		records++
+		if records > maxRecords || len(contents.Entries)+len(contents.Unsupported) > maxEntries {
+			return Contents{},
+				here(fault.BadInputf("the file is over the limit of %d records or %d keys", maxRecords, maxEntries).
+					WithFix("keep only the root's own DNSKEY or DS records"))
 		}
 		// A whole root zone also has the DS records of its delegations.
 		if header := record.Header(); header.Name != "." {

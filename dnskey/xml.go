@@ -102,17 +102,21 @@ func (d keyDigest) entry() (entry Entry, err error) {
 		return entry, err
 	}
 	entry.addPeriod(period{from, until})
-	entry.Key, err = FromDS(&dns.DS{KeyTag: d.KeyTag, Algorithm: d.Algorithm, DigestType: d.DigestType, Digest: string(d.Digest)})
+	entry.Key, err = FromDS(&dns.DS{
+		KeyTag: d.KeyTag, Algorithm: d.Algorithm, DigestType: d.DigestType, Digest: string(d.Digest),
+	})
 	if err != nil || d.PublicKey == "" {
 		return entry, err
 	}
-	if entry.Key, err = FromDNSKEY(&dns.DNSKEY{Algorithm: d.Algorithm, PublicKey: string(d.PublicKey)}); err != nil {
+	entry.Key, err = FromDNSKEY(&dns.DNSKEY{Algorithm: d.Algorithm, PublicKey: string(d.PublicKey)})
+	if err != nil {
 		return entry, err
 	}
 	// The tag and digest cover the flags, so they change when the key is revoked (RFC 9718 section 4.1.2).
 	entry.Revoked = d.Flags == Revoked
 	ds := entry.Record(d.Flags).ToDS(d.DigestType)
-	if d.Flags != KSK && !entry.Revoked || ds == nil || ds.KeyTag != d.KeyTag || !strings.EqualFold(ds.Digest, string(d.Digest)) {
+	if d.Flags != KSK && !entry.Revoked || ds == nil || ds.KeyTag != d.KeyTag ||
+		!strings.EqualFold(ds.Digest, string(d.Digest)) {
 		return entry, fault.BadInputf("the digest of key %d does not match its public key and flags", d.KeyTag).
 			WithFix("do not trust this file; fetch it again from its publisher")
 	}

@@ -8,7 +8,9 @@ import (
 
 // The cache has no users of its own, so only its client can keep the phase from being a go.
 func TestAClientOfAnOpaqueCacheIsNeverCountedSafe(t *testing.T) {
-	for _, candidates := range []string{"[]", "[{updates: automatic}, {updates: manual}]", "[{updates: manual}, {updates: automatic}]"} {
+	for _, candidates := range []string{
+		"[]", "[{updates: automatic}, {updates: manual}]", "[{updates: manual}, {updates: automatic}]",
+	} {
 		phases, _ := rehearseSmall(t, `
   - {name: box, count: 1, users: 0, forwarding: strict, updates: opaque, candidates: `+candidates+`}
   - {name: client, count: 1, upstream: box}`)
@@ -26,7 +28,8 @@ func TestTheTimeBeforeAnObservationIsNeverCountedSafe(t *testing.T) {
 		"90d":  {goes, goes, open, goes, goes},
 		"120d": {goes, goes, open, open, goes},
 	} {
-		phases, _ := rehearseSmall(t, "  - {name: seen, count: 1, updates: manual, anchors: [K1, K2], observed_at: "+day+"}")
+		phases, _ := rehearseSmall(t,
+			"  - {name: seen, count: 1, updates: manual, anchors: [K1, K2], observed_at: "+day+"}")
 		for i, phase := range phases {
 			if phase.Decision != want[i] {
 				t.Errorf("observed at %s, %s is %s, not %s", day, phase.Step, phase.Decision, want[i])

@@ -57,26 +57,34 @@ var fieldCases = []struct{ why, fields, want string }{
 	{"no anchor at all", "anchors: []", "validation-off@0s validation-off@10d validation-off@60d validation-off@100d"},
 
 	{"a learned key needs no sighting", "learned: [K1, K2], offline: [{at: 5d, for: 54d}]", "ok ok ok ok"},
-	{"lost state forgets it", "learned: [K1, K2], state: lost, restarts: [{at: 50d}]", "ok risk lost-state@61d validation-off@100d"},
-	{"so does read-only state", "state: read-only, restarts: [{at: 50d}]", "ok risk read-only-state@61d validation-off@100d"},
+	{"lost state forgets it", "learned: [K1, K2], state: lost, restarts: [{at: 50d}]",
+		"ok risk lost-state@61d validation-off@100d"},
+	{"so does read-only state", "state: read-only, restarts: [{at: 50d}]",
+		"ok risk read-only-state@61d validation-off@100d"},
 	{"but not until it restarts", "state: read-only", "ok ok ok ok"},
 
 	{"nobody edits it", "updates: manual, restarts: [{at: 59d}]", "ok risk stale-anchor@61d stale-anchor@100d"},
 	{"installed in time", "updates: package, installs: [{at: 59d, anchors: [K1, K2]}]", "ok ok ok ok"},
 	{"installed late", "updates: package, installs: [{at: 70d, anchors: [K1, K2]}]", "ok risk stale-anchor ok"},
-	{"an install drops the old key early", "updates: package, installs: [{at: 50d, anchors: [K2]}]", "ok stale-anchor@50d ok ok"},
-	{"lost state falls back on the new image", "state: lost, installs: [{at: 20d, anchors: [K1, K2]}], restarts: [{at: 59d}]", "ok ok ok ok"},
+	{"an install drops the old key early", "updates: package, installs: [{at: 50d, anchors: [K2]}]",
+		"ok stale-anchor@50d ok ok"},
+	{"lost state falls back on the new image",
+		"state: lost, installs: [{at: 20d, anchors: [K1, K2]}], restarts: [{at: 59d}]", "ok ok ok ok"},
 
 	{"a sighting on each side of the hold-down is enough", "offline: [{at: 15d, for: 40d}]", "ok ok ok ok"},
-	{"its first sighting is a day late", "offline: [{at: 9d, for: 22d}]", "ok risk missed-sightings@61d validation-off@100d"},
-	{"its last sighting comes after the switch", "offline: [{at: 15d, for: 46d}]", "ok ok missed-sightings@61d validation-off@100d"},
+	{"its first sighting is a day late", "offline: [{at: 9d, for: 22d}]",
+		"ok risk missed-sightings@61d validation-off@100d"},
+	{"its last sighting comes after the switch", "offline: [{at: 15d, for: 46d}]",
+		"ok ok missed-sightings@61d validation-off@100d"},
 	{"away for a whole phase", "offline: [{at: 59d, for: 42d}]", "ok ok offline ok"},
 
 	{"behind by less than the inception offset", "clock_offset: -30m, restarts: [{at: 20d}]", "ok ok ok ok"},
 	{"behind by more, just after a signing", "clock_offset: -2h, restarts: [{at: 20d}]", "ok clock-error@20d ok ok"},
 	{"ahead by less than the 11 days left at a signing", "clock_offset: 10d", "ok ok ok ok"},
-	{"ahead by more than the validity", "clock_offset: 30d", "clock-error@0s clock-error@10d clock-error@60d clock-error@100d"},
-	{"drift passes an hour on day 42", "clock_drift_ppm: -1000, restarts: [{every: 10d}]", "ok clock-error@50d clock-error@60d clock-error@100d"},
+	{"ahead by more than the validity", "clock_offset: 30d",
+		"clock-error@0s clock-error@10d clock-error@60d clock-error@100d"},
+	{"drift passes an hour on day 42", "clock_drift_ppm: -1000, restarts: [{every: 10d}]",
+		"ok clock-error@50d clock-error@60d clock-error@100d"},
 
 	{"the revoked set needs TCP", "tcp: false, restarts: [{at: 100d}]", "ok ok ok response-too-large@100d6s"},
 	{"it just fits", "tcp: false, edns: 1425", "ok ok ok ok"},
@@ -84,7 +92,8 @@ var fieldCases = []struct{ why, fields, want string }{
 	{"a small buffer with TCP", "edns: 512", "ok ok ok ok"},
 	{"only the largest set is fragmented", "edns: 4096, fragments: false", "ok ok ok ok fragments-lost"},
 	{"a modest buffer takes it over TCP instead", "edns: 1232, fragments: false", "ok ok ok ok ok"},
-	{"every packet is lost", "loss: 100%, restarts: [{at: 0d}]", "packet-loss@6s packet-loss@10d packet-loss@60d packet-loss@100d"},
+	{"every packet is lost", "loss: 100%, restarts: [{at: 0d}]",
+		"packet-loss@6s packet-loss@10d packet-loss@60d packet-loss@100d"},
 
 	{"it fails as soon as its cache is off", "upstream: resting", "ok upstream-down@20d ok ok"},
 	{"forward-first outlives its cache", "upstream: resting, forward_first: true", "ok ok ok ok"},
@@ -93,15 +102,20 @@ var fieldCases = []struct{ why, fields, want string }{
 	{"nor to the clients of its clients", "upstream: middle", "ok ok upstream-failing upstream-failing@100d"},
 	{"forward-first gets round it", "upstream: strict, forward_first: true", "ok ok ok ok"},
 
-	{"a prompt site serves the switch at once", "site: good, updates: manual, restarts: [{at: 60d}]", "ok risk stale-anchor@60d stale-anchor@100d"},
-	{"a slow site still serves the old set", "site: slow, updates: manual, restarts: [{at: 60d}]", "ok risk stale-anchor@62d stale-anchor@100d"},
+	{"a prompt site serves the switch at once", "site: good, updates: manual, restarts: [{at: 60d}]",
+		"ok risk stale-anchor@60d stale-anchor@100d"},
+	{"a slow site still serves the old set", "site: slow, updates: manual, restarts: [{at: 60d}]",
+		"ok risk stale-anchor@62d stale-anchor@100d"},
 	{"its only site is out", "site: down, restarts: [{at: 21d}]", "ok root-outage@21d6s ok ok"},
 	{"its only site has no TCP", "site: no-tcp, restarts: [{at: 101d}]", "ok ok ok root-outage@101d6s"},
 
 	{"nothing is known of it", "updates: opaque", "opaque opaque opaque opaque"},
-	{"its candidates agree", "updates: opaque, candidates: [{updates: automatic}, {updates: manual, anchors: [K1, K2]}]", "ok ok ok ok"},
-	{"they part at the switch", "updates: opaque, candidates: [{updates: automatic}, {updates: manual}]", "ok risk opaque opaque"},
-	{"both fail, and the first gives the cause", "updates: opaque, candidates: [{updates: manual}, {born: 0d, state: lost, restarts: [{at: 50d}]}]",
+	{"its candidates agree",
+		"updates: opaque, candidates: [{updates: automatic}, {updates: manual, anchors: [K1, K2]}]", "ok ok ok ok"},
+	{"they part at the switch", "updates: opaque, candidates: [{updates: automatic}, {updates: manual}]",
+		"ok risk opaque opaque"},
+	{"both fail, and the first gives the cause",
+		"updates: opaque, candidates: [{updates: manual}, {born: 0d, state: lost, restarts: [{at: 50d}]}]",
 		"ok risk stale-anchor stale-anchor@100d"},
 }
 
@@ -161,7 +175,8 @@ func TestEachFieldOnItsOwn(t *testing.T) {
 }
 
 func TestASiteServesItsCapacityOnAverage(t *testing.T) {
-	// One a second: each of the three tries serves about one of the thousand, and the others retry after about 15 minutes.
+	// One a second: each of the three tries serves about one of the thousand, and the others retry
+	// after about 15 minutes.
 	phases, _ := rehearseSmall(t, "  - {name: herd, count: 1000, site: tiny, born: 20d}")
 	publish := phases[1]
 	expect(t, "overloaded", publish.Causes["overload"], 991, 999)
@@ -228,7 +243,8 @@ steps: [{id: switch, at: 24d, sign: [K2]}]
 
 func TestTheOrderOfCandidatesCannotGiveAGo(t *testing.T) {
 	const mended, stuck = "{updates: package, installs: [{at: 62d12h, anchors: [K2]}]}", "{updates: manual}"
-	for candidates, want := range map[string]report.Decision{mended + ", " + stuck: report.Undecided, stuck + ", " + mended: report.Undecided} {
+	for candidates, want := range map[string]report.Decision{mended + ", " + stuck: report.Undecided,
+		stuck + ", " + mended: report.Undecided} {
 		phases, _ := rehearseSmall(t, "  - {name: case, count: 1, updates: opaque, candidates: ["+candidates+"]}")
 		if got := phases[2].Decision; got != want {
 			t.Errorf("candidates %s: the switch is %s, want %s", candidates, got, want)
@@ -267,7 +283,8 @@ keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
 initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
 steps: [{id: switch, at: 2d, sign: [K2]}]
 `
-	phases, _ := rehearseText(t, longPublished, "  - {name: case, count: 10000, state: lost, restarts: [{mean_gap: 30d}]}")
+	phases, _ := rehearseText(t, longPublished,
+		"  - {name: case, count: 10000, state: lost, restarts: [{mean_gap: 30d}]}")
 	// All fail who restart in the 30 days before the switch or the 8 after: 1 - e^(-38/30) of them.
 	expect(t, "failing at the switch", phases[1].Fails, 7000, 7400)
 }

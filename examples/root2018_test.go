@@ -27,7 +27,8 @@ const (
 
 func TestRoot2018HasTheRealResponseSizes(t *testing.T) {
 	phases := rehearse(t, rootPlan, rootPopulation)
-	for step, bytes := range map[string]int64{"baseline": 1139, "publish": 1414, "switch": 1414, "revoke": 1425, "remove": 1139} {
+	for step, bytes := range map[string]int64{"baseline": 1139, "publish": 1414, "switch": 1414,
+		"revoke": 1425, "remove": 1139} {
 		expect(t, "the largest response in "+step, int64(phases[step].ResponseBytes), bytes, bytes)
 	}
 }
@@ -70,7 +71,8 @@ func TestRoot2018Uptake(t *testing.T) {
 // A stranded resolver fails at the moment when its cache turns over.
 func TestRoot2018CacheTurnover(t *testing.T) {
 	c := chart{
-		name: "turnover", title: "Caches holding the new signature, in %", top: 100, rows: tableAfter(t, "## Cache turnover"),
+		name: "turnover", title: "Caches holding the new signature, in %", top: 100, rows: tableAfter(t,
+			"## Cache turnover"),
 		width: 54, ticks: map[int]string{0: "switch", 12: "12 h", 24: "24 h", 36: "36 h", 48: "48 h"},
 		place: func(label string) int { return int(number(t, label)) },
 	}
@@ -97,7 +99,8 @@ func TestRoot2018Queries(t *testing.T) {
 	}
 	first, usual := dateOf(t, "2018-10-01"), queries(dateOf(t, "2018-10-10"))
 	chart{
-		name: "queries", title: "Daily DNSKEY queries, in multiples of 2018-10-10", top: 80, rows: tableAfter(t, "## Queries"),
+		name: "queries", title: "Daily DNSKEY queries, in multiples of 2018-10-10", top: 80,
+		rows:  tableAfter(t, "## Queries"),
 		width: 181, ticks: map[int]string{10: "switch", 102: "revoke", 172: "remove"},
 		model: func(x int) float64 { return queries(first.AddDate(0, 0, x)) / usual },
 		place: func(label string) int { return int(dateOf(t, label).Sub(first) / day) },
@@ -194,13 +197,15 @@ func (c chart) draw() (svg []byte) {
 	add(`<rect width="560" height="230" fill="#fff"/><text x="10" y="20" font-weight="bold">%s</text>`, c.title)
 	add(`<text x="400" y="20" fill="%s">— model</text><text x="466" y="20" fill="%s">● measured</text>`, blue, orange)
 	for value := 0.0; value <= c.top; value += c.top / 4 {
-		add(`<path d="M%.0f %.0fH%.0f" stroke="#ddd"/><text x="34" y="%.0f" text-anchor="end">%.0f</text>`, left, y(value), right, y(value)+4, value)
+		add(`<path d="M%.0f %.0fH%.0f" stroke="#ddd"/><text x="34" y="%.0f" text-anchor="end">%.0f</text>`,
+			left, y(value), right, y(value)+4, value)
 	}
 	var line []string
 	for step := range c.width + 1 {
 		line = append(line, fmt.Sprintf("%.0f,%.0f", x(step), y(c.model(step))))
 		if tick, ok := c.ticks[step]; ok {
-			add(`<path d="M%.0f %.0fv5" stroke="#333"/><text x="%.0[1]f" y="219" text-anchor="middle">%[3]s</text>`, x(step), bottom, tick)
+			add(`<path d="M%.0f %.0fv5" stroke="#333"/><text x="%.0[1]f" y="219" text-anchor="middle">%[3]s</text>`,
+				x(step), bottom, tick)
 		}
 	}
 	add(`<polyline points="%s" fill="none" stroke="%s" stroke-width="2"/>`, strings.Join(line, " "), blue)

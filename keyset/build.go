@@ -94,14 +94,18 @@ func resumed(stopped []Span, at int64) int64 {
 	return at
 }
 
-// sign makes a set at each turn of the signing cycle and at each change. A signer that has been stopped catches up at once.
+// sign makes a set at each turn of the signing cycle and at each change. A signer that has been
+// stopped catches up at once.
 func (t *Timeline) sign(zone plan.Zone, states []plan.State, served Span) error {
 	var last KeySet
 	var lastZoneKeys []ZoneKey
 	var bytes int
-	stopped, bad, due := faults(zone, plan.SignerStopped), faults(zone, plan.BadSignatures), false
+	stopped := faults(zone, plan.SignerStopped)
+	bad := faults(zone, plan.BadSignatures)
+	due := false
 	for _, at := range t.moments(zone, served) {
-		if due = due || at%zone.ResignEvery == 0; resumed(stopped, at) > at {
+		due = due || at%zone.ResignEvery == 0
+		if resumed(stopped, at) > at {
 			continue
 		}
 		zoneKeys := t.PublishedZoneKeys(at)
@@ -114,16 +118,21 @@ func (t *Timeline) sign(zone plan.Zone, states []plan.State, served Span) error 
 			continue
 		}
 		set := content
-		set.From, set.Inception, set.Expiration = at, at-zone.InceptionOffset, at+zone.SignatureValidity
+		set.From = at
+		set.Inception = at - zone.InceptionOffset
+		set.Expiration = at + zone.SignatureValidity
 		if changed {
 			var err error
-			if bytes, err = t.size(set); err != nil {
+			bytes, err = t.size(set)
+			if err != nil {
 				return err
 			}
 		}
 		set.Bytes = bytes
 		t.Sets = append(t.Sets, set)
-		last, lastZoneKeys, due = content, zoneKeys, false
+		last = content
+		lastZoneKeys = zoneKeys
+		due = false
 	}
 	return nil
 }

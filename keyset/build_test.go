@@ -38,7 +38,8 @@ func (t *Timeline) on(days int64) KeySet { return t.Sets[t.SetAt(days*day)] }
 func TestSizesAreThoseOfThePublicRoot(t *testing.T) {
 	timeline := build("{algorithm: 8, rolls: [20d, 70d, 130d]}", `{id: publish, at: 40d, publish: B}, {id: switch, at: 90d, sign: B},
 		{id: revoke, at: 100d, revoke: A}, {id: remove, at: 150d, remove: A}`)
-	for days, want := range map[int64]int{0: 864, 10: 1139, 30: 864, 40: 1139, 60: 1414, 90: 1139, 100: 1425, 120: 1700, 140: 1425, 150: 864} {
+	for days, want := range map[int64]int{0: 864, 10: 1139, 30: 864, 40: 1139, 60: 1414, 90: 1139,
+		100: 1425, 120: 1700, 140: 1425, 150: 864} {
 		if got := timeline.on(days).Bytes; got != want {
 			t.Errorf("day %d: %d bytes, want %d", days, got, want)
 		}
@@ -83,7 +84,8 @@ func TestRealKeysGiveThePredictedSizeAndValidSignatures(t *testing.T) {
 	rrset := msg.Answer[:6]
 	for i, record := range msg.Answer[6:] {
 		sig := record.(*dns.RRSIG)
-		if err := sig.Verify(rrset[1+i].(*dns.DNSKEY), rrset); err != nil || !sig.ValidityPeriod(timeline.Start.AddDate(0, 0, 31)) {
+		if err := sig.Verify(rrset[1+i].(*dns.DNSKEY), rrset); err != nil ||
+			!sig.ValidityPeriod(timeline.Start.AddDate(0, 0, 31)) {
 			t.Errorf("signature %d: %v", i, err)
 		}
 	}
@@ -98,7 +100,10 @@ func TestOnlyTheCycleAndChangesSignTheSet(t *testing.T) {
 			TTL: ttl, Bytes: bytes, ZoneSince: Always, ZoneUntil: Never,
 		}
 	}
-	want := []KeySet{set(-10*day, 1, 2*day, 864), set(0, 3, 2*day, 1139), set(5*day, 3, input.Hour, 1139), set(10*day, 3, input.Hour, 1139)}
+	want := []KeySet{
+		set(-10*day, 1, 2*day, 864), set(0, 3, 2*day, 1139), set(5*day, 3, input.Hour, 1139), set(10*day,
+			3, input.Hour, 1139),
+	}
 	if diff := cmp.Diff(want, timeline.Sets[:4]); diff != "" {
 		t.Error(diff)
 	}
@@ -111,7 +116,8 @@ func TestBeforeTheStart(t *testing.T) {
 	timeline := must.Have(Build(parse(rsa, `
 initial: {publish: [A, B], sign: A, published_since: {B: -1d}}
 sites: [{name: far, propagation: 9d, outages: [{from: 3d, for: 1d, transport: tcp}, {from: 1d, for: 2d}]}]`)))
-	if first := timeline.Sets[0]; first.From != -20*day || timeline.on(-2).Published != 1 || timeline.on(-1).Published != 3 {
+	first := timeline.Sets[0]
+	if first.From != -20*day || timeline.on(-2).Published != 1 || timeline.on(-1).Published != 3 {
 		t.Errorf("got %+v", timeline.Sets[:4])
 	}
 	want := [Transports][]Span{UDP: {{day, 3 * day}}, TCP: {{day, 4 * day}}}
@@ -128,7 +134,9 @@ func TestNextSigners(t *testing.T) {
 	for _, phase := range timeline.Phases {
 		got = append(got, fmt.Sprint(phase.Step, timeline.Names(phase.NextSigners)))
 	}
-	want := []string{"baseline[]", "publish[B]", "both[B]", "switch[B]", "back[B]", "revoke[C]", "remove[C]", "second[C]", "drop[]"}
+	want := []string{
+		"baseline[]", "publish[B]", "both[B]", "switch[B]", "back[B]", "revoke[C]", "remove[C]", "second[C]", "drop[]",
+	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -150,7 +158,8 @@ func TestZoneKeySeries(t *testing.T) {
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)
 	}
-	if set := timeline.on(53); set.ZoneSince != 50*day || set.ZoneUntil != 110*day || len(timeline.SigningZoneKeys(130*day)) != 2 {
+	set := timeline.on(53)
+	if set.ZoneSince != 50*day || set.ZoneUntil != 110*day || len(timeline.SigningZoneKeys(130*day)) != 2 {
 		t.Errorf("got %+v", set)
 	}
 }
@@ -173,7 +182,8 @@ func randomSteps(random *rand.Rand, p *plan.Plan) {
 func TestThePastDoesNotDependOnLaterStepsOrTheEnd(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 11))
 	for range 20 {
-		zsk := fmt.Sprintf("{algorithm: 8, first_roll: %dd, roll_every: %dd, overlap: %dh}", random.IntN(60)-30, 9+random.IntN(40), random.IntN(300))
+		zsk := fmt.Sprintf("{algorithm: 8, first_roll: %dd, roll_every: %dd, overlap: %dh}",
+			random.IntN(60)-30, 9+random.IntN(40), random.IntN(300))
 		p := parse(zsk, "initial: {publish: A, sign: A}")
 		randomSteps(random, p)
 		whole := must.Have(Build(p))

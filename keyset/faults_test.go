@@ -10,7 +10,8 @@ import (
 )
 
 func TestAStoppedSignerCatchesUpWhenItResumes(t *testing.T) {
-	timeline := build("{algorithm: 8, rolls: [40d], overlap: 10d}, faults: [{from: 15d, for: 20d, kind: signer-stopped}]",
+	timeline := build(
+		"{algorithm: 8, rolls: [40d], overlap: 10d}, faults: [{from: 15d, for: 20d, kind: signer-stopped}]",
 		"{id: publish, at: 22d, publish: B}")
 	if set := timeline.on(34); set.From != 10*day || set.Published != timeline.Named("A") {
 		t.Errorf("during the stop the root serves %+v", set)
@@ -56,7 +57,9 @@ sites: [{name: s, propagation: 1d, udp_per_second: 9, frozen: [{from: -25d, for:
 			t.Errorf("got %v, want %v", got, c)
 		}
 	}
-	for _, c := range [][4]int64{{0, 4 * day, 9, 5 * day}, {0, 5 * day, 3, Never}, {1, 0, Unlimited, 6 * day}, {1, 6 * day, 0, Never}} {
+	for _, c := range [][4]int64{
+		{0, 4 * day, 9, 5 * day}, {0, 5 * day, 3, Never}, {1, 0, Unlimited, 6 * day}, {1, 6 * day, 0, Never},
+	} {
 		if capacity, until := timeline.Sites[0].CapacityAt(Transport(c[0]), c[1]); capacity != c[2] || until != c[3] {
 			t.Errorf("%v: capacity %d until %d", c, capacity, until)
 		}
@@ -67,7 +70,8 @@ func TestEachAlgorithmRollsByItself(t *testing.T) {
 	timeline := build("[{algorithm: 8, rolls: [30d], overlap: 1h}, {algorithm: 13}]", "")
 	set := timeline.on(25)
 	for algorithm, until := range map[uint8]int64{8: 30 * day, 13: Never, 15: Never} {
-		if got := timeline.ZoneSigned(&set, func(a uint8) bool { return a == algorithm }); got != (Span{Always, until}) {
+		got := timeline.ZoneSigned(&set, func(a uint8) bool { return a == algorithm })
+		if got != (Span{Always, until}) {
 			t.Errorf("algorithm %d signs in %v", algorithm, got)
 		}
 	}

@@ -57,7 +57,8 @@ func (t *Timeline) ZoneSigned(set *KeySet, verifies func(algorithm uint8) bool) 
 	if signed.From == Never {
 		return Span{From: Always, To: Never}
 	}
-	if !slices.ContainsFunc(t.ZoneKeys, func(key ZoneKey) bool { return key.Signing.Contains(signed.From-1) && verifies(key.Algorithm) }) {
+	if !slices.ContainsFunc(t.ZoneKeys,
+		func(key ZoneKey) bool { return key.Signing.Contains(signed.From-1) && verifies(key.Algorithm) }) {
 		signed.From = Always // It could use no earlier data, so it has cached none.
 	}
 	return signed

@@ -10,7 +10,8 @@ import (
 // CheckAmendment refuses a plan that would rewrite the history of one whose first savedSteps steps are saved.
 //
 // The name, the end, the limits, the unsaved steps, the keys that only they use, and what
-// the zone and the sites do from the last saved step on may change. The unsaved steps stay after the saved ones because a valid plan is in order.
+// the zone and the sites do from the last saved step on may change. The unsaved steps stay after
+// the saved ones because a valid plan is in order.
 func CheckAmendment(old, amended *Plan, savedSteps int) error {
 	amended, err := amended.Validated()
 	if err != nil {
@@ -31,7 +32,8 @@ func CheckAmendment(old, amended *Plan, savedSteps int) error {
 		{"start", "", before.Start == after.Start},
 		{"zone", "add faults or change rolls", slices.Equal(old.zoneBefore(present), amended.zoneBefore(present))},
 		{"initial", "", reflect.DeepEqual(before.Initial, after.Initial)},
-		{"sites", "add outages, frozen or changes", slices.Equal(old.sitesBefore(present), amended.sitesBefore(present))},
+		{"sites", "add outages, frozen or changes",
+			slices.Equal(old.sitesBefore(present), amended.sitesBefore(present))},
 	} {
 		if part.same {
 			continue

@@ -37,7 +37,8 @@ func TestOnlyAChangeOfTheZoneBeginsAGrace(t *testing.T) {
 }
 
 func TestLimitsAreStoredWhole(t *testing.T) {
-	l := must.Have(must.Have(withLimits("{users_failing: 1%, peak: 0%, for: 5m, except: [overload, clock-error]}")).Validated()).Limits
+	l := must.Have(must.Have(withLimits("{users_failing: 1%, peak: 0%, for: 5m, except: [overload, clock-error]}")).
+		Validated()).Limits
 	if l.Peak() != 0 || l.For != 300 || !slices.Equal(l.Except, []string{"clock-error", "overload"}) {
 		t.Errorf("got %+v", l)
 	}
@@ -49,8 +50,10 @@ func TestLimitsAreStoredWhole(t *testing.T) {
 }
 
 func TestOnlyAKnownCauseCanBeExcepted(t *testing.T) {
-	for cause, want := range map[string]string{"clock-eror": "clock-error", "opaque": "opaque", "not-computed": "not-computed"} {
-		if _, err := withLimits("{users_failing: 1%, except: [" + cause + "]}"); err == nil || !strings.Contains(err.Error(), want) {
+	for cause, want := range map[string]string{"clock-eror": "clock-error", "opaque": "opaque",
+		"not-computed": "not-computed"} {
+		_, err := withLimits("{users_failing: 1%, except: [" + cause + "]}")
+		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %v", cause, err)
 		}
 	}

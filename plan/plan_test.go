@@ -56,7 +56,8 @@ func TestEveryFieldSurvivesBothWrittenForms(t *testing.T) {
 			t.Errorf("%s\nfrom\n%s", diff, text)
 		}
 	}
-	if p.Keys["K2"].Tag() != 3613 || p.Keys["null"].Bits != 3072 || p.Sites[2].Share != input.Whole/4 || *p.Sites[0].TCPPerSecond != 0 {
+	if p.Keys["K2"].Tag() != 3613 || p.Keys["null"].Bits != 3072 || p.Sites[2].Share != input.Whole/4 ||
+		*p.Sites[0].TCPPerSecond != 0 {
 		t.Errorf("misread: %+v", p)
 	}
 }
@@ -100,7 +101,8 @@ func TestImpossiblePlansAreBadInput(t *testing.T) {
 		{"resign_every: 10d", "resign_every: 1s", "key sets, over the limit"},
 		{"resign_every: 10d", "resign_every: 0s", "out of range"},
 		{"{algorithm: RSASHA256}", "{algorithm: 8, roll_every: 1m, overlap: 1s}", "key sets, over the limit"},
-		{"{algorithm: RSASHA256}", "[{algorithm: 8, until: 9d}, {algorithm: 13, from: 10d}]", "no zone-signing key signs at 2027-01-10"},
+		{"{algorithm: RSASHA256}", "[{algorithm: 8, until: 9d}, {algorithm: 13, from: 10d}]",
+			"no zone-signing key signs at 2027-01-10"},
 		{"{algorithm: RSASHA256}", "{algorithm: 8, rolls: [9d, 8d]}", "order of time"},
 		{"bits: 3072", "bits: 8192", ":11: bits: an RSA key cannot have 8192 bits"},
 		{"ED25519}", "ED25519, bits: 2048}", "have 256 bits"},
@@ -127,8 +129,10 @@ func manyKeys(count int) (text string) {
 }
 
 func TestRoundedSharesAreMadeWhole(t *testing.T) {
-	p := must.Have(edited(t, "steps:", "sites: [{name: a, share: 33%}, {name: b, share: 33%}, {name: c, share: 33%}]\nsteps:"))
-	if total := p.Sites[0].Share + p.Sites[1].Share + p.Sites[2].Share; total != input.Whole || p.Sites[0].Share != input.Whole/3 {
+	p := must.Have(edited(t, "steps:",
+		"sites: [{name: a, share: 33%}, {name: b, share: 33%}, {name: c, share: 33%}]\nsteps:"))
+	total := p.Sites[0].Share + p.Sites[1].Share + p.Sites[2].Share
+	if total != input.Whole || p.Sites[0].Share != input.Whole/3 {
 		t.Errorf("got %+v", p.Sites)
 	}
 }
@@ -142,13 +146,15 @@ func TestKeyFilesThatWillNotDo(t *testing.T) {
 		string(must.Have(os.ReadFile("testdata/two.keys"))): "pick exactly one with tag",
 	} {
 		dir := t.TempDir()
-		for name, text := range map[string]string{"k": content, "p.yaml": strings.Replace(textbook, "{algorithm: ED25519}", "{file: k}", 1)} {
+		for name, text := range map[string]string{"k": content,
+			"p.yaml": strings.Replace(textbook, "{algorithm: ED25519}", "{file: k}", 1)} {
 			if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
 				t.Fatal(err)
 			}
 		}
 		_, err := Read(filepath.Join(dir, "p.yaml"))
-		if text := fmt.Sprint(err); !strings.Contains(text, "p.yaml:12:") || !strings.Contains(text, want) || strings.Contains(text, material) {
+		if text := fmt.Sprint(err); !strings.Contains(text, "p.yaml:12:") || !strings.Contains(text, want) ||
+			strings.Contains(text, material) {
 			t.Errorf("got %v, want %q and no secret", err, want)
 		}
 	}
@@ -166,13 +172,16 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 		{"end: 200d", "end: 300d\nlimits: {users_failing: 1%}", ""},
 		{"name: textbook", "name: later", ""},
 		{"ED25519", "ED448", ""},
-		{"  - {id: revoke", "  - {id: back, at: 61d, sign: [K1]}\n  - {id: again, at: 62d, sign: [K2]}\n  - {id: revoke", ""},
-		{"steps:", "sites: [{name: root, outages: [{from: 60d, for: 1d}], frozen: [{from: 61d, for: 1d}]}]\nsteps:", ""},
+		{"  - {id: revoke",
+			"  - {id: back, at: 61d, sign: [K1]}\n  - {id: again, at: 62d, sign: [K2]}\n  - {id: revoke", ""},
+		{"steps:",
+			"sites: [{name: root, outages: [{from: 60d, for: 1d}], frozen: [{from: 61d, for: 1d}]}]\nsteps:", ""},
 		{"steps:", "sites: [{name: root, changes: [{at: 60d, udp_per_second: 1}]}]\nsteps:", ""},
 		{"resign_every: 10d", "resign_every: 10d\n  faults: [{from: 60d, for: 1d, kind: bad-signatures}]", ""},
 		{"zsk: {", "zsk: {rolls: [70d], overlap: 10d, ", ""},
 		{"zsk: {", "zsk: {rolls: [70d], overlap: 11d, ", fault.Refused},
-		{"resign_every: 10d", "resign_every: 10d\n  faults: [{from: 59d, for: 2d, kind: signer-stopped}]", fault.Refused},
+		{"resign_every: 10d", "resign_every: 10d\n  faults: [{from: 59d, for: 2d, kind: signer-stopped}]",
+			fault.Refused},
 		{"steps:", "sites: [{name: root, changes: [{at: 59d, udp_per_second: 1}]}]\nsteps:", fault.Refused},
 		{"steps:", "sites: [{name: root, frozen: [{from: 59d, for: 2d}]}]\nsteps:", fault.Refused},
 		{"at: 60d", "at: 61d", fault.Refused},
@@ -215,7 +224,9 @@ func TestStepToUndoesStates(t *testing.T) {
 	p := must.Have(Read("testdata/every-field.yaml"))
 	states := p.States()
 	for i, want := range p.Steps {
-		want.ID, want.At, want.Destroy = "", 0, nil
+		want.ID = ""
+		want.At = 0
+		want.Destroy = nil
 		if diff := cmp.Diff(want, states[i].StepTo(states[i+1])); diff != "" {
 			t.Errorf("step %d: %s", i, diff)
 		}

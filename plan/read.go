@@ -51,7 +51,8 @@ func (r *reader) read(name string, data []byte) (*Plan, error) {
 	checkKind(doc.Root())
 	fields := doc.Root().Fields("name", "start", "end", "zone", "keys", "initial", "sites", "steps", "limits", "format")
 	for _, section := range []func(input.Fields){r.header, r.sites, r.zone, r.keys, r.initial, r.steps, r.limits} {
-		if section(fields); doc.Err() != nil {
+		section(fields)
+		if doc.Err() != nil {
 			return nil, doc.Err()
 		}
 	}
@@ -65,7 +66,8 @@ func checkKind(document input.Value) {
 		case entry.Name == "groups":
 			entry.Key.Failf("this is a population, not a plan").WithFix("give it with --population")
 		case entry.Name == "format" && entry.Value.Int() > formatVersion:
-			entry.Value.Failf("the plan has format %d and this release reads format %d", entry.Value.Int(), formatVersion).
+			entry.Value.Failf("the plan has format %d and this release reads format %d",
+				entry.Value.Int(), formatVersion).
 				WithFix("use a newer release of Rollcall")
 		}
 	}
@@ -81,7 +83,8 @@ func (r *reader) header(fields input.Fields) {
 	if r.Start.Before(time.Unix(0, 0)) || r.Start.Year() > 2999 {
 		start.Failf("the year %d is not between 1970 and 2999", r.Start.Year())
 	}
-	switch r.End = r.time(end); {
+	r.End = r.time(end)
+	switch {
 	case r.End <= 0:
 		end.Failf("the plan must end after its start, %s", r.Date(0)).WithFix("give a later date")
 	case r.End > MaxLength:
@@ -113,7 +116,8 @@ func (r *reader) initial(fields input.Fields) {
 	for _, name := range without(r.Initial.Publish, r.Initial.Sign) {
 		at, ok := since[name]
 		if !ok {
-			initial.Get("publish").Failf("key %s is published but does not sign, and the plan does not say since when", name).
+			initial.Get("publish").Failf("key %s is published but does not sign, and the plan does not say since when",
+				name).
 				WithFix("add published_since: {%s: -60d} with its real date", name)
 		}
 		r.Initial.PublishedSince[name] = at

@@ -22,13 +22,15 @@ func (r *reader) keys(fields input.Fields) {
 	r.Keys = map[string]dnskey.Key{}
 	for _, entry := range entries {
 		// Inventories and exports list keys in one cell.
-		if strings.ContainsFunc(label(entry.Key), func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' }) {
+		if strings.ContainsFunc(label(entry.Key),
+			func(r rune) bool { return unicode.IsSpace(r) || r == ',' || r == ';' }) {
 			entry.Key.Failf("the name %s has a space, comma or semicolon", input.Quote(entry.Name)).
 				WithFix("use a name like KSK-2024")
 		}
 		key := r.key(entry.Value)
 		if twin, ok := r.NameOf(key); ok {
-			entry.Key.Failf("%s and %s are the same key", twin, entry.Name).WithFix("check which file or tag each should name")
+			entry.Key.Failf("%s and %s are the same key", twin, entry.Name).
+				WithFix("check which file or tag each should name")
 		}
 		r.Keys[entry.Name] = key
 	}
@@ -66,7 +68,8 @@ func (r *reader) key(value input.Value) dnskey.Key {
 		}
 		return dnskey.ParseRData(strings.ToUpper(sources[0]), text)
 	})
-	if algorithm := fields.Get("algorithm"); algorithm.Present() && input.Read(algorithm, dnskey.ParseAlgorithm) != key.Algorithm {
+	algorithm := fields.Get("algorithm")
+	if algorithm.Present() && input.Read(algorithm, dnskey.ParseAlgorithm) != key.Algorithm {
 		algorithm.Failf("the key itself is %s", dnskey.AlgorithmName(key.Algorithm)).WithFix("leave out algorithm")
 	}
 	if bits != 0 {

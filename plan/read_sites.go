@@ -9,7 +9,8 @@ import (
 func (r *reader) sites(fields input.Fields) {
 	var unshared []int
 	for i, value := range limited(fields.Get("sites"), MaxSites) {
-		site := value.Fields("name", "share", "udp_per_second", "tcp_per_second", "propagation", "outages", "frozen", "changes")
+		site := value.Fields("name", "share", "udp_per_second", "tcp_per_second", "propagation",
+			"outages", "frozen", "changes")
 		name := label(site.Need("name"))
 		if slices.ContainsFunc(r.Sites, func(s Site) bool { return s.Name == name }) {
 			site.Get("name").Failf("two sites are called %q", name).WithFix("give each its own name")
@@ -99,12 +100,15 @@ func (r *reader) frozen(value input.Value) (periods []Period) {
 func (r *reader) changes(value input.Value) (changes []Change) {
 	for i, item := range limited(value, MaxOutages) {
 		fields := item.Fields("at", "udp_per_second", "tcp_per_second")
-		change := Change{r.time(fields.Need("at")), capacity(fields.Get("udp_per_second")), capacity(fields.Get("tcp_per_second"))}
+		change := Change{
+			r.time(fields.Need("at")), capacity(fields.Get("udp_per_second")), capacity(fields.Get("tcp_per_second")),
+		}
 		if change.UDPPerSecond == nil && change.TCPPerSecond == nil {
 			item.Failf("the change gives no capacity").WithFix("add udp_per_second or tcp_per_second")
 		}
 		if i > 0 && change.At <= changes[i-1].At {
-			item.Failf("%s is not after the change before it", r.Date(change.At)).WithFix("list the changes in order of time")
+			item.Failf("%s is not after the change before it", r.Date(change.At)).
+				WithFix("list the changes in order of time")
 		}
 		changes = append(changes, change)
 	}

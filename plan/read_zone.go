@@ -23,7 +23,9 @@ func (r *reader) zone(fields input.Fields) {
 	}
 	for _, value := range limited(zone.Get("faults"), MaxOutages) {
 		fault := value.Fields("from", "for", "kind")
-		r.Zone.Faults = append(r.Zone.Faults, Fault{r.period(fault), fault.Need("kind").OneOf(SignerStopped, BadSignatures)})
+		r.Zone.Faults = append(r.Zone.Faults, Fault{
+			r.period(fault), fault.Need("kind").OneOf(SignerStopped, BadSignatures),
+		})
 	}
 	if gap := r.firstUnsigned(); gap < r.End {
 		zone.Get("zsk").Failf("no zone-signing key signs at %s", r.Date(gap)).
@@ -50,7 +52,8 @@ func (r *reader) series(value input.Value) Series {
 	first, rolls := fields.Get("first_roll"), fields.Get("rolls")
 	switch {
 	case rolls.Present() && (first.Present() || series.RollEvery > 0):
-		rolls.Failf("the series has both exact and regular rolls").WithFix("keep either rolls, or first_roll and roll_every")
+		rolls.Failf("the series has both exact and regular rolls").
+			WithFix("keep either rolls, or first_roll and roll_every")
 	case series.RollEvery > 0:
 		series.FirstRoll = *cmp.Or(series.From, new(int64)) + series.RollEvery
 		if first.Present() {

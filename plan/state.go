@@ -74,15 +74,18 @@ func (s State) impossible(step Step) (action string, reason *fault.Error) {
 			"has been revoked, which cannot be undone", "publish a new key instead"},
 		{"sign", among(step.Sign, s.destroyed), "has been destroyed", "destroy it later, or sign with another key"},
 		{"sign", among(step.Sign, s.everRevoked),
-			"has been revoked, which cannot be undone", "leave it out: a revoked key signs anyway while it is published"},
+			"has been revoked, which cannot be undone",
+			"leave it out: a revoked key signs anyway while it is published"},
 		{"sign", without(step.Sign, inSet), "is not published", "publish it in this step or an earlier one"},
-		{"revoke", among(step.Revoke, s.destroyed), "has been destroyed, so it cannot sign its revocation", "destroy it later"},
+		{"revoke", among(step.Revoke, s.destroyed), "has been destroyed, so it cannot sign its revocation",
+			"destroy it later"},
 		{"revoke", without(step.Revoke, inSet), "is not published", "also publish it in this step"},
 		{"remove", without(step.Remove, inSet), "is not published", "leave it out"},
 		{"remove", among(step.Remove, union(step.Publish, step.Sign, step.Revoke)),
 			"leaves the set in the very step that uses it", "remove it in a later step"},
 		{"destroy", among(step.Destroy, s.destroyed), "has already been destroyed", "leave it out"},
-		{"destroy", among(step.Destroy, signing), "still signs the key set, as even a revoked key does", "remove it first"},
+		{"destroy", among(step.Destroy, signing), "still signs the key set, as even a revoked key does",
+			"remove it first"},
 	} {
 		if len(rule.culprits) > 0 {
 			return rule.action, fault.BadInputf("in step %q, key %s %s", step.ID, rule.culprits[0], rule.problem).

@@ -146,7 +146,9 @@ func (p *Plan) file() planFile {
 		file.Zone.ZSK = append(file.Zone.ZSK, p.seriesFile(series))
 	}
 	for _, f := range p.Zone.Faults {
-		file.Zone.Faults = append(file.Zone.Faults, periodFile{From: p.Date(f.From), For: input.FormatDuration(f.For), Kind: f.Kind})
+		file.Zone.Faults = append(file.Zone.Faults, periodFile{
+			From: p.Date(f.From), For: input.FormatDuration(f.For), Kind: f.Kind,
+		})
 	}
 	for name, at := range p.Initial.PublishedSince {
 		file.Initial.PublishedSince[name] = p.Date(at)
@@ -157,7 +159,8 @@ func (p *Plan) file() planFile {
 	for _, s := range p.Steps {
 		file.Steps = append(file.Steps, stepFile{
 			ID: s.ID, At: p.Date(s.At), Publish: union(s.Publish), Sign: union(s.Sign),
-			Revoke: union(s.Revoke), Remove: union(s.Remove), Destroy: union(s.Destroy), DNSKEYTTL: unlessZero(s.DNSKEYTTL),
+			Revoke: union(s.Revoke), Remove: union(s.Remove), Destroy: union(s.Destroy),
+			DNSKEYTTL: unlessZero(s.DNSKEYTTL),
 		})
 	}
 	file.Limits = p.Limits.file()
@@ -197,7 +200,9 @@ func (p *Plan) seriesFile(series Series) seriesFile {
 		file.FirstRoll, file.RollEvery = p.Date(series.FirstRoll), input.FormatDuration(series.RollEvery)
 	}
 	for _, roll := range series.Rolls {
-		file.Rolls = append(file.Rolls, rollFile{From: p.Date(roll.From), At: p.Date(roll.At), Until: p.Date(roll.Until)})
+		file.Rolls = append(file.Rolls, rollFile{
+			From: p.Date(roll.From), At: p.Date(roll.At), Until: p.Date(roll.Until),
+		})
 	}
 	return file
 }

@@ -87,7 +87,10 @@ func unbound() *Profile {
 	p.MaxTTL = day
 	p.BogusTTL = minute
 	p.RetryWhenFailing = 5
-	p.SkewPPB, p.MinSkew, p.MaxSkew, p.SkewAtExpiry = tenth, hour, day, true
+	p.SkewPPB = tenth
+	p.MinSkew = hour
+	p.MaxSkew = day
+	p.SkewAtExpiry = true
 	p.MaxReply = 1232
 	p.Tries = 5
 	p.TriesWhenBogus = 5
@@ -199,7 +202,9 @@ func resolved() *Profile {
 	p.DropsCDWhenOff = true
 	p.MaxTTL = 2 * hour
 	p.RetryWhenFailing = 10
-	p.SkewPPB, p.MaxSkew, p.SkewAtExpiry = tenth, 70*minute, true
+	p.SkewPPB = tenth
+	p.MaxSkew = 70 * minute
+	p.SkewAtExpiry = true
 	p.Tries, p.TryGap = MaxTries, 5
 	p.EDNS = 1472
 	return p

@@ -59,15 +59,20 @@ type number struct {
 func (n number) String() string { return strconv.Itoa(*n.field) }
 
 func (n number) Set(text string) error {
-	parsed, err := parseWithin(text, n.least, n.most, input.ParseInt, func(i int64) string { return strconv.FormatInt(i, 10) })
+	parsed, err := parseWithin(text, n.least, n.most, input.ParseInt, func(i int64) string {
+		return strconv.FormatInt(i, 10)
+	})
 	*n.field = int(parsed)
 	return err
 }
 
-func parseWithin(text string, least, most int64, parse func(string) (int64, error), format func(int64) string) (int64, error) {
+func parseWithin(
+	text string, least, most int64, parse func(string) (int64, error), format func(int64) string,
+) (int64, error) {
 	parsed, err := parse(text)
 	if err == nil && (parsed < least || parsed > most) {
-		err = fault.BadInputf("%s is out of range", input.Quote(text)).WithFix("use %s to %s", format(least), format(most))
+		err = fault.BadInputf("%s is out of range", input.Quote(text)).
+			WithFix("use %s to %s", format(least), format(most))
 	}
 	return parsed, err
 }

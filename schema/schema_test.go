@@ -24,10 +24,12 @@ func validate(t *testing.T, schema, text []byte) error {
 		t.Fatal(err)
 	}
 	compiler := jsonschema.NewCompiler()
-	if err := compiler.AddResource("schema.json", must.Have(jsonschema.UnmarshalJSON(bytes.NewReader(schema)))); err != nil {
+	if err := compiler.AddResource("schema.json",
+		must.Have(jsonschema.UnmarshalJSON(bytes.NewReader(schema)))); err != nil {
 		t.Fatal(err)
 	}
-	return compiler.MustCompile("schema.json").Validate(must.Have(jsonschema.UnmarshalJSON(bytes.NewReader(must.Have(json.Marshal(document))))))
+	return compiler.MustCompile("schema.json").
+		Validate(must.Have(jsonschema.UnmarshalJSON(bytes.NewReader(must.Have(json.Marshal(document))))))
 }
 
 func shipped(t *testing.T, name string) []string {
@@ -78,7 +80,8 @@ func TestSchemasCatchMistakes(t *testing.T) {
 		{Population, "population", "value: lost", "value: wiped"},
 		{Population, "population", "{software: bind, updates: automatic}", "{software: bind, users: 2}"},
 	} {
-		text := strings.Replace(string(must.Have(os.ReadFile("../examples/halvard/"+c.file+".yaml"))), c.right, c.wrong, 1)
+		text := strings.Replace(string(must.Have(os.ReadFile("../examples/halvard/"+c.file+".yaml"))),
+			c.right, c.wrong, 1)
 		if validate(t, c.schema, []byte(text)) == nil {
 			t.Errorf("the %s schema accepts %q", c.file, c.wrong)
 		}

@@ -27,7 +27,8 @@ func rehearseRandomInventory(t *testing.T, data, name string, random *rand.Rand)
 	if err := os.WriteFile(file, text, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	rollcall(t, "rehearse", "../../examples/textbook/plan.yaml", "--population", file, "--name", name, "--through", "switch", "--data", data)
+	rollcall(t, "rehearse", "../../examples/textbook/plan.yaml", "--population", file, "--name", name,
+		"--through", "switch", "--data", data)
 	return decode[[]export.Verdict](t, "verdicts", name, "--data", data)
 }
 
@@ -66,14 +67,18 @@ func TestDiffEqualsAJoinOfTwoExports(t *testing.T) {
 	}
 	var got []string
 	for _, row := range rows[1:] {
-		if id, change, phase := row[0], row[4], row[5]; phase == "" {
+		id := row[0]
+		change := row[4]
+		phase := row[5]
+		if phase == "" {
 			got = append(got, id+" "+change)
 		} else {
 			got = append(got, fmt.Sprint([2]string{id, phase}, row[6], row[8]))
 		}
 	}
 	slices.Sort(got)
-	if want = slices.Compact(want); len(want) < 1000 || !slices.Equal(want, got) {
+	want = slices.Compact(want)
+	if len(want) < 1000 || !slices.Equal(want, got) {
 		t.Errorf("got %d changes, want %d", len(got), len(want))
 	}
 }
@@ -95,7 +100,8 @@ func TestOwnersEqualsASumOverTheExport(t *testing.T) {
 	ranking := decode[struct{ Owners []owner }](t, "owners", "run", "--data", data).Owners
 	got := map[string]int64{}
 	for i, o := range ranking {
-		if got[o.Owner] = o.Users; i > 0 && o.Harm > ranking[i-1].Harm {
+		got[o.Owner] = o.Users
+		if i > 0 && o.Harm > ranking[i-1].Harm {
 			t.Errorf("%v ranks below %v", o, ranking[i-1])
 		}
 	}

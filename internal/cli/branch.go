@@ -24,7 +24,8 @@ plan's end. Without --plan it keeps the run's plan, which makes it a forecast.`,
 		Args:              arguments("RUN"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if _, request.Plan, err = readOptionalPlan(planFile); err != nil {
+			_, request.Plan, err = readOptionalPlan(planFile)
+			if err != nil {
 				return err
 			}
 			request.Run = args[0]
@@ -55,7 +56,8 @@ func (a *app) branch(ctx context.Context, svc service.Service, request service.B
 	if request.Rehearse && !noWait {
 		return a.finishRehearsal(ctx, svc, run)
 	}
-	if run, err = a.awaitIfAdvancing(ctx, svc, run, noWait); err != nil {
+	run, err = a.awaitIfAdvancing(ctx, svc, run, noWait)
+	if err != nil {
 		return err
 	}
 	_, err = a.printReport(ctx, svc, run, "")

@@ -48,7 +48,8 @@ func showCheck(s *screen, p *plan.Plan, result *check.Result) {
 		verdict = bad(display.Plural(result.Count(check.Error), "error"))
 	}
 	s.line(strong(p.Name), ": ", verdict, ", ", display.Plural(result.Count(check.Warning), "warning"))
-	s.line(faint(display.Time(p.Start) + " to " + display.Time(p.Time(p.End)) + ", " + display.Plural(len(p.Steps), "step")))
+	s.line(faint(display.Time(p.Start) + " to " + display.Time(p.Time(p.End)) + ", " +
+		display.Plural(len(p.Steps), "step")))
 	showWaits(s, result.Waits)
 	showResponses(s, result.Responses)
 	showFindings(s, result.Findings)
@@ -73,7 +74,8 @@ func showWaits(s *screen, waits []check.Wait) {
 			margin = bySeverity(w.Severity, input.FormatDuration(short)+" short")
 		}
 		rows = append(rows, []any{
-			w.Step, w.Key, w.Rule, input.FormatDuration(w.NeededSeconds), input.FormatDuration(w.PlannedSeconds), margin,
+			w.Step, w.Key, w.Rule, input.FormatDuration(w.NeededSeconds),
+			input.FormatDuration(w.PlannedSeconds), margin,
 		})
 	}
 	if len(rows) > 0 {
@@ -99,7 +101,9 @@ func showResponses(s *screen, responses []check.Response) {
 		} else if size > check.CommonBuffer {
 			fit = warning("needs TCP or a large buffer")
 		}
-		rows = append(rows, []any{size, display.Time(bySize[size][0].From), len(bySize[size]), display.Duration(seconds), fit})
+		rows = append(rows, []any{
+			size, display.Time(bySize[size][0].From), len(bySize[size]), display.Duration(seconds), fit,
+		})
 	}
 	s.heading("Response sizes")
 	s.table([]string{">bytes", "first", ">periods", ">in all", ""}, rows)
@@ -120,7 +124,8 @@ func showFindings(s *screen, findings []check.Finding) {
 	for _, rule := range rules {
 		group := byRule[rule]
 		s.line()
-		s.line(bySeverity(group[0].Severity, string(group[0].Severity)), " ", strong(group[0].Rule), " ", faint("("+group[0].Source+")"))
+		s.line(bySeverity(group[0].Severity, string(group[0].Severity)), " ", strong(group[0].Rule),
+			" ", faint("("+group[0].Source+")"))
 		for _, finding := range display.First(group, mostPerRule) {
 			s.textf("  %s: %s", finding.Step, finding.Message)
 			if finding.Earliest != nil {

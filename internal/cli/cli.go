@@ -115,5 +115,6 @@ func (a *app) printJSON(document any) error {
 
 // notef writes a line of progress or advice to standard error.
 func (a *app) notef(format string, args ...any) {
-	_, _ = fmt.Fprintln(a.stderr, display.SafeLines(fmt.Sprintf(format, args...))) // There is nowhere else to report to.
+	// There is nowhere else to report to.
+	_, _ = fmt.Fprintln(a.stderr, display.SafeLines(fmt.Sprintf(format, args...)))
 }

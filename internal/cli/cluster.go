@@ -105,7 +105,8 @@ type memberRow struct {
 // printMembers lists the named members, or all.
 func (a *app) printMembers(home *folder.Folder, names ...string) (err error) {
 	if len(names) == 0 {
-		if names, err = home.Members(); err != nil {
+		names, err = home.Members()
+		if err != nil {
 			return err
 		}
 	}

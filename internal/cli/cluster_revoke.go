@@ -55,9 +55,11 @@ func (a *app) revokeMember(ctx context.Context, dir, name, note string) error {
 	})
 	switch {
 	case fault.KindOf(err) == fault.Refused && revoke.Role == string(pki.Operator):
-		return fault.From(err).WithFix("first add another: rollcall cluster issue %s NAME --role operator", display.Argument(dir))
+		return fault.From(err).WithFix("first add another: rollcall cluster issue %s NAME --role operator",
+			display.Argument(dir))
 	case fault.KindOf(err) == fault.Refused:
-		return fault.From(err).WithFix("first issue the revoked replicas new certificates, or restore a backup into a new cluster")
+		return fault.From(err).WithFix(
+			"first issue the revoked replicas new certificates, or restore a backup into a new cluster")
 	case err != nil:
 		return err
 	}

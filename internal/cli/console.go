@@ -25,11 +25,14 @@ loopback, can read what your certificate can.`,
 		Args: arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if len(logs) > 0 {
-				if cfg.Signals.Log, err = signals.Read(logs); err != nil {
+				cfg.Signals.Log, err = signals.Read(logs)
+				if err != nil {
 					return err
 				}
 			}
-			cfg.Patience, cfg.Release, cfg.Ready = cmp.Or(a.timeout, service.Patience), buildVersion(), a.announceConsole
+			cfg.Patience = cmp.Or(a.timeout, service.Patience)
+			cfg.Release = buildVersion()
+			cfg.Ready = a.announceConsole
 			return a.connect(cmd.Context(), func(ctx context.Context, svc service.Service) error {
 				if err := console.Serve(ctx, svc, cfg); err != nil || cmd.Context().Err() != nil {
 					return err
@@ -39,7 +42,8 @@ loopback, can read what your certificate can.`,
 		},
 	}
 	cmd.Flags().Uint16Var(&cfg.Port, "port", 0, "listen on this `PORT` of 127.0.0.1 (default a free one)")
-	cmd.Flags().StringArrayVar(&logs, "signals", nil, "set the key-tag signals in this `FILE` beside each run; may be repeated")
+	cmd.Flags().StringArrayVar(&logs, "signals", nil,
+		"set the key-tag signals in this `FILE` beside each run; may be repeated")
 	addKeyFlag(cmd, &cfg.Signals.Tags)
 	return cmd
 }

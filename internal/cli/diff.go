@@ -48,8 +48,10 @@ then keeps its restarts and outages, and each change is the effect of the inputs
 		},
 	}
 	cmd.Flags().StringVar(&query.Phase, "phase", "", "compare only the phase of this `STEP`")
-	cmd.Flags().BoolVar(&query.AtEnd, "at-end", false, "compare who is failing at each phase's end, and ignore interruptions")
-	cmd.Flags().BoolVar(&query.ByTime, "by-time", false, "also count those that fail in both runs, for more or less time")
+	cmd.Flags().BoolVar(&query.AtEnd, "at-end", false,
+		"compare who is failing at each phase's end, and ignore interruptions")
+	cmd.Flags().BoolVar(&query.ByTime, "by-time", false,
+		"also count those that fail in both runs, for more or less time")
 	out.addFlags(cmd)
 	return cmd
 }
@@ -61,7 +63,8 @@ func (a *app) diff(ctx context.Context, before, after *records.Run, query analys
 	var diff *analysis.Diff
 	list := func(w io.Writer, format export.Format) (err error) {
 		query.List = export.NewWriter[analysis.Change](w, format)
-		if diff, err = analysis.Compare(ctx, before, after, query); err != nil {
+		diff, err = analysis.Compare(ctx, before, after, query)
+		if err != nil {
 			return err
 		}
 		return query.List.Close()
@@ -125,7 +128,8 @@ func drawDiff(s *screen, diff *analysis.Diff, otherSeed bool) {
 		}
 		changed += p.Changed.Resolvers
 		rows = append(rows, []any{p.Step, alarming(p.Repaired.Resolvers, good), p.Repaired.Users,
-			alarming(p.Broken.Resolvers, bad), p.Broken.Users, p.Changed.Resolvers - p.Repaired.Resolvers - p.Broken.Resolvers})
+			alarming(p.Broken.Resolvers, bad), p.Broken.Users,
+			p.Changed.Resolvers - p.Repaired.Resolvers - p.Broken.Resolvers})
 	}
 	if changed == 0 {
 		s.textf("Nobody changed verdict in %s compared.", display.Plural(len(diff.Phases), "phase"))

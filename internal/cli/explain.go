@@ -132,7 +132,8 @@ func afterStory(run string, told *story.Story) []suggestion {
 		next = append(next, try("its shared cache", "explain", run, told.Behaviours[0].Upstream))
 	}
 	if told.Owner != "" && len(told.Remedies) > 0 {
-		next = append(next, try("its owner's other failures", "verdicts", run, "--owner", told.Owner, "--verdict", "fails"))
+		next = append(next,
+			try("its owner's other failures", "verdicts", run, "--owner", told.Owner, "--verdict", "fails"))
 	}
 	return next
 }

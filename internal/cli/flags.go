@@ -18,7 +18,8 @@ func require(cmd *cobra.Command, names ...string) {
 
 // offer gives shell completion the values of a flag.
 func offer(cmd *cobra.Command, flag string, values []string) {
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag,
+		cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
 }
 
 // A parsedFlag is a flag that one of Rollcall's own parsers reads, so that a bad value is a usage error.

@@ -39,7 +39,8 @@ A private key is refused. The subcommands make inventories of resolvers.`,
 		},
 	}
 	cmd.AddCommand(a.importStateCommand(), a.importSignalsCommand())
-	cmd.Flags().StringVar(&base, "plan", "", "take the names of keys, and a ceremony's sites and limits, from this `PLAN`")
+	cmd.Flags().StringVar(&base, "plan", "",
+		"take the names of keys, and a ceremony's sites and limits, from this `PLAN`")
 	cmd.Flags().StringVar(&at, "at", "", "keep the trust anchors that are valid at this `DATE` (default now)")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")
 	writesFiles(cmd, "output")
@@ -49,7 +50,8 @@ A private key is refused. The subcommands make inventories of resolvers.`,
 func planOptions(base, at string) (options importer.PlanOptions, err error) {
 	options.At = time.Now()
 	if at != "" {
-		if options.At, err = input.ParseDate(at); err != nil {
+		options.At, err = input.ParseDate(at)
+		if err != nil {
 			return options, fault.BadInputf("--at: %w", err)
 		}
 	}

@@ -21,13 +21,15 @@ func (a *app) importStateCommand() *cobra.Command {
 	read := func(arguments []string, options importer.InventoryOptions) (_ *importer.Inventory, err error) {
 		options.Now, options.Upstreams = time.Now(), upstreams
 		if observed != "" {
-			if options.Observed, err = input.ParseDate(observed); err != nil {
+			options.Observed, err = input.ParseDate(observed)
+			if err != nil {
 				return nil, fault.BadInputf("--observed: %w", err)
 			}
 		}
 		var hosts []importer.Host
 		if fleet != "" {
-			if hosts, err = importer.HostsIn(fleet); err != nil {
+			hosts, err = importer.HostsIn(fleet)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -35,7 +37,8 @@ func (a *app) importStateCommand() *cobra.Command {
 			hosts = append(hosts, importer.HostNamed(argument))
 		}
 		if len(hosts) == 0 {
-			return nil, fault.BadInputf("there is nothing to import").WithFix("name a host's file or folder, or use --hosts")
+			return nil, fault.BadInputf("there is nothing to import").
+				WithFix("name a host's file or folder, or use --hosts")
 		}
 		return importer.ReadHosts(hosts, options)
 	}
@@ -62,7 +65,8 @@ A row's id is its folder's name, or its file's unless that is one of these.`,
   rollcall import state ns1=named.conf --observed 2027-04-01 --set owner=Campus --set users=4000`,
 	})
 	cmd.Flags().StringVar(&fleet, "hosts", "", "take each folder or file in this `DIR` as one host")
-	cmd.Flags().StringVar(&observed, "observed", "", "the `DATE` on which the files were copied (default their own timers, or the plan's start)")
+	cmd.Flags().StringVar(&observed, "observed", "",
+		"the `DATE` on which the files were copied (default their own timers, or the plan's start)")
 	cmd.Flags().StringToStringVar(&upstreams, "upstream", nil,
 		"name a forwarder in another inventory as `ADDRESS=ID`, or vouch for it as ADDRESS=sound; may be repeated")
 	return cmd
@@ -94,16 +98,19 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 		if output != "" && !strings.EqualFold(filepath.Ext(output), ".csv") {
 			return fault.BadInputf("--output: the inventory is written as CSV").WithFix("end the name with .csv")
 		}
-		if options.Fields, err = fieldSettings(fields); err != nil {
+		options.Fields, err = fieldSettings(fields)
+		if err != nil {
 			return err
 		}
 		if planPath != "" {
-			if options.Plan, err = plan.Read(planPath); err != nil {
+			options.Plan, err = plan.Read(planPath)
+			if err != nil {
 				return err
 			}
 		}
 		if tablePath != "" {
-			if options.Table, err = population.ReadTable(tablePath); err != nil {
+			options.Table, err = population.ReadTable(tablePath)
+			if err != nil {
 				return err
 			}
 		}

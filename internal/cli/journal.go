@@ -54,8 +54,10 @@ member's folder and in authority/ of the data folder.`,
 	flags := cmd.Flags()
 	flags.StringVar(&options.export, "export", "", "also write the signed record to this JSON `FILE`")
 	flags.StringVar(&options.verify, "verify", "", "check an exported `FILE` against its hashes and its signature")
-	flags.StringVar(&options.ca, "ca", "", "require the signature of the cluster whose public certificate is this `FILE`")
-	flags.BoolVar(&options.rehearse, "rehearse", false, "compute the export's reports again, and require the same digests")
+	flags.StringVar(&options.ca, "ca", "",
+		"require the signature of the cluster whose public certificate is this `FILE`")
+	flags.BoolVar(&options.rehearse, "rehearse", false,
+		"compute the export's reports again, and require the same digests")
 	flags.StringVar(&options.inputs, "inputs", "", "also write the run's latest plan and population into this `DIR`")
 	flags.StringVar(&options.head, "head", "", "require that the chain passes through this `HASH`")
 	flags.IntVar(&options.report, "report", 0, "print the report sealed by entry `N`, even a superseded one")

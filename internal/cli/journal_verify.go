@@ -39,11 +39,15 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 	if err != nil {
 		return err
 	}
-	v := verification{OK: true, Run: record.Run, Entries: len(record.Entries), Head: record.Head, Trusted: trusted != nil}
-	if v.Signer, err = record.Verify(trusted); err == nil {
+	v := verification{
+		OK: true, Run: record.Run, Entries: len(record.Entries), Head: record.Head, Trusted: trusted != nil,
+	}
+	v.Signer, err = record.Verify(trusted)
+	if err == nil {
 		err = checkHead(record.History, options.head)
 	}
-	if v.Signed = v.Signer != nil; err == nil && options.rehearse {
+	v.Signed = v.Signer != nil
+	if err == nil && options.rehearse {
 		v.Rehearsed, err = limited(ctx, a, "rehearsing it again", record.Rehearse)
 	}
 	if err != nil {
@@ -92,16 +96,20 @@ func (v verification) draw(s *screen) {
 	s.line(good("Intact: "), "run ", v.Run, ", up to entry ", v.Entries, ".")
 	switch {
 	case v.Trusted:
-		s.line(good("Signed: "), "by ", v.Signer.Name, " of cluster ", v.Signer.Cluster, ", at ", display.Time(v.Signer.SignedAt), ".")
+		s.line(good("Signed: "), "by ", v.Signer.Name, " of cluster ", v.Signer.Cluster, ", at ",
+			display.Time(v.Signer.SignedAt), ".")
 	case v.Signed:
-		s.line(warning("Signer not checked: "), "anybody could have made this record. Give the cluster's ca.pem with --ca.")
+		s.line(warning("Signer not checked: "),
+			"anybody could have made this record. Give the cluster's ca.pem with --ca.")
 	default:
-		s.line(warning("Unsigned: "), "anybody could have written this export anew. Give --head a head that you noted earlier.")
+		s.line(warning("Unsigned: "),
+			"anybody could have written this export anew. Give --head a head that you noted earlier.")
 	}
 	if r := v.Rehearsed; r != nil {
 		s.line(good("Rehearsed again: "), display.Plural(len(r.Same), "report"), " with the same digest and decision.")
 		if len(r.OtherModel) > 0 {
-			s.line(warning("Not rehearsed: "), display.Plural(len(r.OtherModel), "report"), " of another release's model.")
+			s.line(warning("Not rehearsed: "), display.Plural(len(r.OtherModel), "report"),
+				" of another release's model.")
 		}
 	}
 	s.line("Head: ", v.Head)

@@ -54,7 +54,8 @@ With no plan and no run, it generates hard scenarios of its own.`,
 		RunE: func(cmd *cobra.Command, args []string) error { return a.runLab(cmd, args, &f) },
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVar(&f.populations, "population", nil, "take resolvers from this `FILE` through PLAN; may be repeated")
+	flags.StringArrayVar(&f.populations, "population", nil,
+		"take resolvers from this `FILE` through PLAN; may be repeated")
 	flags.StringVar(&f.run, "run", "", "take resolvers from this finished `RUN`")
 	flags.StringArrayVar(&f.resolvers, "resolver", nil,
 		"try the resolver with this `ID`; may be repeated (default: a varied sample)")
@@ -67,7 +68,8 @@ With no plan and no run, it generates hard scenarios of its own.`,
 	flags.IntVar(&f.options.Parallel, "parallel", 0, "resolvers to try at once (default: one for each core)")
 	flags.StringVar(&f.keep, "keep", "", "save each resolver's log, and a scenario's files, in `DIR`")
 	writesFolder(cmd, "keep")
-	cmd.PersistentFlags().StringVar(&f.keys, "keys", "", "keep the throwaway keys in `DIR` (default: in your cache folder)")
+	cmd.PersistentFlags().StringVar(&f.keys, "keys", "",
+		"keep the throwaway keys in `DIR` (default: in your cache folder)")
 	for _, generating := range []string{"software", "scenario"} {
 		for _, choosing := range []string{"population", "run", "resolver"} {
 			cmd.MarkFlagsMutuallyExclusive(generating, choosing)
@@ -143,7 +145,8 @@ func (a *app) labCases(cmd *cobra.Command, args []string, f *labFlags) (cases []
 		})
 		return cases, err
 	case len(f.resolvers) > 0:
-		return nil, fault.BadInputf("--resolver needs somewhere to look").WithFix("add --run, or a plan and --population")
+		return nil, fault.BadInputf("--resolver needs somewhere to look").
+			WithFix("add --run, or a plan and --population")
 	}
 	return f.generatedCases(cmd.Context())
 }
@@ -176,7 +179,8 @@ func (f *labFlags) casesOfRun(ctx context.Context, svc service.Service) ([]lab.C
 	rehearsal := &lab.Rehearsal{Timeline: run.Job.Timeline(), Roster: run.Job.Roster()}
 	for number, step := range run.Steps() {
 		if !run.Sealed(number) {
-			return nil, fault.Refusedf("the report for %s is not complete yet", step).WithFix("wait for it, then ask again")
+			return nil, fault.Refusedf("the report for %s is not complete yet", step).
+				WithFix("wait for it, then ask again")
 		}
 		phases, err := run.Fetch(ctx, []int{number})
 		if err != nil {
@@ -194,7 +198,8 @@ func (f *labFlags) choose(rehearsal *lab.Rehearsal) ([]lab.Case, error) {
 	cases := make([]lab.Case, len(f.resolvers))
 	for i, id := range f.resolvers {
 		var err error
-		if cases[i], err = rehearsal.Case(id); err != nil {
+		cases[i], err = rehearsal.Case(id)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -218,7 +223,8 @@ func (f *labFlags) generatedCases(ctx context.Context) ([]lab.Case, error) {
 		}
 		number, err := strconv.Atoi(digits)
 		if err != nil {
-			return fault.BadInputf("%s is not a scenario's name", input.Quote(names[i])).WithFix("write it like knot-17")
+			return fault.BadInputf("%s is not a scenario's name", input.Quote(names[i])).
+				WithFix("write it like knot-17")
 		}
 		cases[i], err = lab.Generate(f.seed, release, software, number).Case()
 		return err

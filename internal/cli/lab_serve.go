@@ -139,7 +139,9 @@ func describeRoot(z *zone.Zone, timeline *keyset.Timeline, address netip.AddrPor
 		})
 	}
 	for _, phase := range timeline.Phases {
-		served.Steps = append(served.Steps, servedStep{phase.Step, timeline.Start.Add(time.Duration(phase.From) * time.Second)})
+		served.Steps = append(served.Steps, servedStep{
+			phase.Step, timeline.Start.Add(time.Duration(phase.From) * time.Second),
+		})
 	}
 	return served
 }
@@ -148,7 +150,8 @@ func oneLine(record dns.RR) string { return strings.ReplaceAll(record.String(), 
 
 func (r servedRoot) draw(s *screen) {
 	s.heading("Serving the root on " + r.Address)
-	s.textf("Make this the device's only root server or forwarder. It validates if %s resolves with the AD bit.", r.Probe)
+	s.textf("Make this the device's only root server or forwarder. It validates if %s resolves with the AD bit.",
+		r.Probe)
 	s.heading("Trust anchor (throwaway)")
 	var keys, steps [][]any
 	for _, key := range r.Keys {

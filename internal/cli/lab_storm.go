@@ -70,7 +70,8 @@ func (f *labFlags) prepareStorm(args []string, options *storm.Options) (err erro
 	case options.Processes < 1 || options.Processes > storm.MaxProcesses:
 		return fault.BadInputf("--processes is %d", options.Processes).WithFix("use 1 to %d", storm.MaxProcesses)
 	}
-	if options.Program, err = storm.FindProgram(f.unpacked()); err != nil {
+	options.Program, err = storm.FindProgram(f.unpacked())
+	if err != nil {
 		return err
 	}
 	options.Keyring, err = f.keyring()
@@ -91,7 +92,8 @@ func stormOfRun(ctx context.Context, svc service.Service, name string) (inputs s
 		return inputs, err
 	}
 	inputs.Chunks, inputs.Seed = jobs.Chunks(ctx, svc), run.Seed
-	if inputs.Plan, err = jobs.Plan(ctx, svc, run.Plan); err != nil {
+	inputs.Plan, err = jobs.Plan(ctx, svc, run.Plan)
+	if err != nil {
 		return inputs, err
 	}
 	inputs.Manifest, err = jobs.Manifest(ctx, svc, run.Population)
@@ -157,7 +159,9 @@ func drawReplay(s *screen, r *storm.Result) {
 		rows = append(rows, row(i+1, second))
 	}
 	total := r.Total()
-	s.table([]string{">second", ">UDP", ">model", ">sent", ">answered", ">TCP", ">model", ">sent", ">answered", ">busy"},
+	s.table([]string{
+		">second", ">UDP", ">model", ">sent", ">answered", ">TCP", ">model", ">sent", ">answered", ">busy",
+	},
 		append(rows, row("all", total)))
 	s.line()
 	s.textf("  %s UDP answers were truncated, and sent their client to TCP.", display.Count(total.Truncated))

@@ -49,7 +49,9 @@ func drawLabResult(s *screen, result lab.Result) {
 	}
 	var rows [][]any
 	for _, phase := range result.Phases {
-		rows = append(rows, []any{phase.Step, labAgreement(phase.Difference), labOutcome(phase.Model), labOutcome(phase.Real)})
+		rows = append(rows, []any{
+			phase.Step, labAgreement(phase.Difference), labOutcome(phase.Model), labOutcome(phase.Real),
+		})
 		if phase.Model.Cause != "" || phase.Real.Cause != "" {
 			rows = append(rows, []any{"", "", labTiming(phase.Model), labTiming(phase.Real)})
 		}

@@ -40,7 +40,8 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if given.Log, err = signals.Read(args[1:]); err != nil {
+			given.Log, err = signals.Read(args[1:])
+			if err != nil {
 				return err
 			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
@@ -110,7 +111,8 @@ func drawComparison(s *screen, result *observe.Comparison, all bool) {
 	if all {
 		mostDays, mostListed = len(result.Days), len(result.Gaps)+len(result.Contradictions)
 	}
-	s.line(strong("Run "+result.Run), fmt.Sprintf(": %s on %s", display.Plural(result.Sources, "source"), display.Plural(len(result.Days), "day")))
+	s.line(strong("Run "+result.Run),
+		fmt.Sprintf(": %s on %s", display.Plural(result.Sources, "source"), display.Plural(len(result.Days), "day")))
 	s.textf("%s", result.Finding())
 	for _, gap := range display.First(result.Gaps, mostListed) {
 		s.textf("  %s", gap)
@@ -125,7 +127,10 @@ func drawComparison(s *screen, result *observe.Comparison, all bool) {
 	days := spread(result.Days, mostDays)
 	for _, day := range days {
 		for k, share := range day.Keys {
-			row := []any{"", "", share.Key, display.Percent(share.Sources, day.Sources), day.Forecast(share), warning(share.Parts)}
+			row := []any{
+				"", "", share.Key, display.Percent(share.Sources, day.Sources), day.Forecast(share),
+				warning(share.Parts),
+			}
 			if k == 0 {
 				row[0], row[1] = display.Time(day.Date), day.Sources
 			}

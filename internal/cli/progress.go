@@ -30,7 +30,9 @@ func (a *app) startBar(label string) *progressBar {
 		mpb.AppendDecorators(
 			decor.Percentage(decor.WC{W: 5}),
 			decor.Elapsed(decor.ET_STYLE_GO, decor.WCSyncSpace),
-			decor.Any(func(decor.Statistics) string { return display.Safe(p.label.Load().(string)) }, decor.WCSyncSpace)))
+			decor.Any(func(decor.Statistics) string {
+				return display.Safe(p.label.Load().(string))
+			}, decor.WCSyncSpace)))
 	return p
 }
 

@@ -57,7 +57,9 @@ It exits 3 only if the plan has limits and some phase, or with --actual its fore
 	return cmd
 }
 
-func (a *app) rehearse(cmd *cobra.Command, planFile string, populationFiles []string, request service.RehearseRequest) error {
+func (a *app) rehearse(
+	cmd *cobra.Command, planFile string, populationFiles []string, request service.RehearseRequest,
+) error {
 	if err := cmp.Or(checkOptionalName(request.Run), journal.CheckNote(request.Note)); err != nil {
 		return err
 	}
@@ -68,7 +70,8 @@ func (a *app) rehearse(cmd *cobra.Command, planFile string, populationFiles []st
 	if err := checkPhase(p, request.Through); err != nil {
 		return err
 	}
-	if request.Plan, err = json.Marshal(p); err != nil {
+	request.Plan, err = json.Marshal(p)
+	if err != nil {
 		return err
 	}
 	if rules, err := check.Plan(p); err == nil && !rules.OK {
@@ -76,7 +79,8 @@ func (a *app) rehearse(cmd *cobra.Command, planFile string, populationFiles []st
 			display.Plural(rules.Count(check.Error), "rule"), display.Argument(planFile))
 	}
 	return a.withNewService(cmd, func(ctx context.Context, svc service.Service) error {
-		if request.Population, err = service.Upload(ctx, svc, resolvers); err != nil {
+		request.Population, err = service.Upload(ctx, svc, resolvers)
+		if err != nil {
 			return err
 		}
 		run, err := service.Resending(ctx, svc, resolvers, func() (journal.Run, error) {
@@ -132,7 +136,9 @@ func checkPhase(p *plan.Plan, name string) error {
 
 // register starts or resumes a run. An operator who gave no name, moved a date and asked
 // again finds the plan's name taken, and gets one that is derived from the inputs.
-func register(ctx context.Context, svc service.Service, request service.RehearseRequest, planName string) (journal.Run, error) {
+func register(
+	ctx context.Context, svc service.Service, request service.RehearseRequest, planName string,
+) (journal.Run, error) {
 	run, err := svc.Rehearse(ctx, request)
 	if request.Run != "" || request.Actual || fault.KindOf(err) != fault.Refused {
 		return run, err

@@ -47,15 +47,16 @@ count, and nothing is asked for a day that has passed. It exits 3 if it finds no
 }
 
 func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) error {
-	result, err := study(a, cmd, remedy.Study, name, func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*remedy.Result, error) {
-		result, err := remedy.Find(ctx, scratch, run, query)
-		if err != nil {
-			return nil, err
-		}
-		result.Output = dir
-		// Even no options replace those of an earlier search, which would pass for this one's.
-		return result, a.output.Folder(dir, func(draft string) error { return result.Write(ctx, draft) })
-	})
+	result, err := study(a, cmd, remedy.Study, name,
+		func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*remedy.Result, error) {
+			result, err := remedy.Find(ctx, scratch, run, query)
+			if err != nil {
+				return nil, err
+			}
+			result.Output = dir
+			// Even no options replace those of an earlier search, which would pass for this one's.
+			return result, a.output.Folder(dir, func(draft string) error { return result.Write(ctx, draft) })
+		})
 	if err != nil {
 		return err
 	}

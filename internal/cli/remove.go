@@ -35,7 +35,9 @@ kept, which "rollcall runs --deleted" shows. The record of a real rollover is ne
 	})
 }
 
-func (a *app) runRequestCommand(do func(context.Context, service.Service, service.RunRequest) error, cmd *cobra.Command) *cobra.Command {
+func (a *app) runRequestCommand(
+	do func(context.Context, service.Service, service.RunRequest) error, cmd *cobra.Command,
+) *cobra.Command {
 	var request service.RunRequest
 	cmd.Args, cmd.ValidArgsFunction = arguments("RUN"), a.completeRuns(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -94,7 +94,9 @@ func (v reportView) counts(phases []report.Phase) {
 		rows = append(rows, []any{p.Step, p.From.Format(time.DateOnly), p.Validates, alarming(p.Fails, bad), p.Unknown,
 			alarming(p.AtRisk, warning), p.UsersFailing, phaseDecision(p)})
 	}
-	v.table([]string{"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users affected", "decision"}, rows)
+	v.table([]string{
+		"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users affected", "decision",
+	}, rows)
 }
 
 func phaseDecision(phase report.Phase) tinted {

@@ -45,7 +45,9 @@ func (v reportView) load(phase report.Phase) {
 			rows = append(rows, laneRow("", "TCP", site.TCP))
 		}
 	}
-	v.table([]string{"site", "", ">capacity", ">needed", ">peak", "at", ">queries in all", ">dropped", "overloaded"}, rows)
+	v.table([]string{
+		"site", "", ">capacity", ">needed", ">peak", "at", ">queries in all", ">dropped", "overloaded",
+	}, rows)
 	v.line(faint("  Needed would have dropped nothing, had every site had enough. Each TCP query is a fallback."))
 	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return estimated(s.UDP) || estimated(s.TCP) }) {
 		v.line(faint("  ~ is a mean rate, where no single second was counted above it."))
@@ -123,7 +125,8 @@ func (v reportView) bursts(site report.Site) {
 	add := func(transport string, load report.Load) {
 		for _, b := range load.Bursts {
 			rows = append(rows, []any{
-				b.From.Format(time.DateTime), transport, display.Duration(b.Seconds), b.Peak, peakTime(b.Peak, b.PeakAt),
+				b.From.Format(time.DateTime), transport, display.Duration(b.Seconds), b.Peak,
+				peakTime(b.Peak, b.PeakAt),
 				alarming(b.Dropped, bad),
 			})
 		}
@@ -170,13 +173,15 @@ func (v reportView) strainedGroups(phase report.Phase) {
 		return g.FellBackToTCP+g.Causes[overload]+failedOnSize(g.Causes) == 0
 	})
 	slices.SortStableFunc(groups, func(a, b report.Group) int {
-		return cmp.Or(cmp.Compare(b.Causes[overload], a.Causes[overload]), cmp.Compare(b.FellBackToTCP, a.FellBackToTCP))
+		return cmp.Or(cmp.Compare(b.Causes[overload], a.Causes[overload]),
+			cmp.Compare(b.FellBackToTCP, a.FellBackToTCP))
 	})
 	var rows [][]any
 	for _, g := range groups {
 		mean, longest := "", ""
 		if failed := g.Causes[overload]; failed > 0 {
-			mean, longest = display.Duration(g.Durations[overload].Seconds/failed), display.Duration(g.Durations[overload].Longest)
+			mean = display.Duration(g.Durations[overload].Seconds / failed)
+			longest = display.Duration(g.Durations[overload].Longest)
 		}
 		rows = append(rows, []any{
 			g.Name, g.FellBackToTCP, failedOnSize(g.Causes), alarming(g.Causes[overload], bad), mean, longest,

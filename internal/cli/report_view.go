@@ -61,8 +61,10 @@ func (v reportView) headline() {
 	last := v.Phases[len(v.Phases)-1]
 	switch {
 	case failing && !v.detailed:
-		v.textf("The worst step is %s, with %s newly failing.", worst.Step, display.Plural(worst.NewlyFailing, "resolver"))
-		v.textf("Failures in that phase reach %s (%s), and the main cause is %s.", display.Plural(worst.UsersFailing, "user"),
+		v.textf("The worst step is %s, with %s newly failing.",
+			worst.Step, display.Plural(worst.NewlyFailing, "resolver"))
+		v.textf("Failures in that phase reach %s (%s), and the main cause is %s.",
+			display.Plural(worst.UsersFailing, "user"),
 			display.Percent(worst.UsersFailing, v.Users), worst.CausesByUsers()[0])
 	case !failing && len(v.Seeds) > 0:
 		v.textf("On seed %d, no resolver is known to have failed.", v.Seed)
@@ -99,7 +101,9 @@ func (v reportView) failures(p report.Phase) {
 	}
 	if len(rows) > 0 {
 		v.heading("Who fails, and why")
-		v.table([]string{"step", ">new", ">at its end", "cause", ">resolvers", ">users", ">mean time", "mostly in"}, rows)
+		v.table([]string{
+			"step", ">new", ">at its end", "cause", ">resolvers", ">users", ">mean time", "mostly in",
+		}, rows)
 	}
 }
 

@@ -28,7 +28,8 @@ func (a *app) addCommands(root *cobra.Command) {
 
 	addGroup(root, "Compare with real resolvers", a.labCommand())
 
-	addGroup(root, "Run a cluster", a.upCommand(), a.statusCommand(), a.clusterCommand(), a.serveCommand(), a.restoreCommand())
+	addGroup(root, "Run a cluster", a.upCommand(), a.statusCommand(), a.clusterCommand(), a.serveCommand(),
+		a.restoreCommand())
 }
 
 func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {

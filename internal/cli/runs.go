@@ -34,7 +34,9 @@ func (a *app) runsCommand() *cobra.Command {
 				shown := slices.DeleteFunc(append([]journal.Run{}, runs...), func(r journal.Run) bool {
 					return !r.Listed() && !all
 				})
-				return a.print(map[string]any{"runs": shown}, func(s *screen) { drawRuns(s, shown, len(runs)-len(shown)) })
+				return a.print(map[string]any{"runs": shown}, func(s *screen) {
+					drawRuns(s, shown, len(runs)-len(shown))
+				})
 			})
 		},
 	}

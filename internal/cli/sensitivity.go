@@ -50,7 +50,8 @@ A share is scaled by its odds, so 3% becomes 1.52% and 5.83%. A range is scaled 
 			})
 		},
 	}
-	cmd.Flags().Var(parsed(&query.Factor, parseFactor).or("2"), "factor", "divide and multiply each value by this `NUMBER`")
+	cmd.Flags().Var(parsed(&query.Factor, parseFactor).or("2"), "factor",
+		"divide and multiply each value by this `NUMBER`")
 	cmd.Flags().Var(parsed(&query.Seeds, parseSeedCount).or("5"), "seeds", "try `N` seeds, from the run's own on")
 	return cmd
 }
@@ -70,8 +71,9 @@ func parseSeedCount(text string) (int, error) {
 }
 
 func drawSensitivity(s *screen, result *sensitivity.Result) {
-	s.line(strong("Run "+result.Run), ": ", decisionCell(result.Decision), fmt.Sprintf(", with %s (%s) failing in its worst minute",
-		display.Plural(result.WorstUsers, "user"), display.Percent(result.WorstUsers, result.Users)))
+	s.line(strong("Run "+result.Run), ": ", decisionCell(result.Decision),
+		fmt.Sprintf(", with %s (%s) failing in its worst minute",
+			display.Plural(result.WorstUsers, "user"), display.Percent(result.WorstUsers, result.Users)))
 	s.textf("%s", result.OnChance())
 	for _, e := range display.First(result.Effects, effectsShown) {
 		verdict := faint(e.Verdict())
@@ -81,7 +83,8 @@ func drawSensitivity(s *screen, result *sensitivity.Result) {
 		s.line()
 		s.line(strong(e.Label()), " = ", e.Value, ": ", verdict)
 		for _, p := range []sensitivity.Point{e.Down, e.Up} {
-			s.line(fmt.Sprintf("  %s %13s at %s", tornadoBar(result, p.WorstUsers), display.Count(p.WorstUsers), p.Value))
+			s.line(fmt.Sprintf("  %s %13s at %s",
+				tornadoBar(result, p.WorstUsers), display.Count(p.WorstUsers), p.Value))
 		}
 	}
 	if rest := len(result.Effects) - effectsShown; rest > 0 || result.OnTheRest() != "" {

@@ -66,9 +66,11 @@ func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 			"listen on this `HOST:PORT` (default: the node's address in the cluster file)")
 		return cmd
 	}
-	flags.StringVar(&options.listen, "listen", "", "serve metrics and health checks on this `HOST:PORT` (default: no port)")
+	flags.StringVar(&options.listen, "listen", "",
+		"serve metrics and health checks on this `HOST:PORT` (default: no port)")
 	flags.StringVar(&options.name, "name", "", "the worker's own `NAME` (default: from the host name and data folder)")
-	flags.StringVar(&options.turns, "turns", "", "take turns with the workers that share this `FILE`, which \"up\" makes")
+	flags.StringVar(&options.turns, "turns", "",
+		"take turns with the workers that share this `FILE`, which \"up\" makes")
 	flags.IntVar(&options.threads, "threads", 0, "compute on this many threads (default: one for each core)")
 	flags.Int64Var(&options.diskMiB, "disk-mib", 0, "keep at most this many MiB of verdict blocks (default 1024)")
 	return cmd
@@ -78,20 +80,24 @@ func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, 
 	if options.threads < 0 || options.diskMiB < 0 || options.diskMiB > 1<<40 {
 		return cfg, fault.BadInputf("--threads and --disk-mib must be positive")
 	}
-	if cfg.Member, err = a.nodeMember(role); err != nil {
+	cfg.Member, err = a.nodeMember(role)
+	if err != nil {
 		return cfg, err
 	}
-	if cfg.Dir, err = filepath.Abs(a.data); err != nil {
+	cfg.Dir, err = filepath.Abs(a.data)
+	if err != nil {
 		return cfg, err
 	}
 	cfg.Name = cfg.Identity.Name
 	if role == pki.Worker {
-		if cfg.Name, err = workerName(options.name, cfg.Dir); err != nil {
+		cfg.Name, err = workerName(options.name, cfg.Dir)
+		if err != nil {
 			return cfg, err
 		}
 	}
 	if options.turns != "" {
-		if cfg.Turns, err = turns.Open(options.turns); err != nil {
+		cfg.Turns, err = turns.Open(options.turns)
+		if err != nil {
 			return cfg, fault.BadInputf("--turns: %w", err)
 		}
 	}
@@ -117,7 +123,8 @@ func (a *app) nodeMember(role pki.Role) (*config.Member, error) {
 	}
 	id := member.Identity
 	if id.Role != role {
-		return nil, fault.BadInputf("this is the file of the %s %q, not of a %s", id.Role, id.Name, role).At(a.cluster, 0)
+		return nil, fault.BadInputf("this is the file of the %s %q, not of a %s", id.Role, id.Name, role).
+			At(a.cluster, 0)
 	}
 	if role != pki.Worker && !slices.Contains(member.Peers(), id.Peer) {
 		return nil, fault.BadInputf("the cluster has no %s named %q", role, id.Name).At(a.cluster, 0)

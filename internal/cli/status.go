@@ -58,7 +58,8 @@ func (s *screen) status(status service.Status) {
 	for _, n := range status.Nodes {
 		led = led || n.Leader && n.Role == node.Kind(pki.Replica)
 		if n.Up && n.Role == node.Kind(pki.Worker) {
-			if healthyWorkers++; healthyWorkers > workersShown {
+			healthyWorkers++
+			if healthyWorkers > workersShown {
 				continue
 			}
 		}

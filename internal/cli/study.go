@@ -17,7 +17,8 @@ const tidyingUp = 700 * time.Millisecond
 // study runs a search about a run behind a progress bar, and keeps its result for the console.
 // However the search ends, its own runs are deleted.
 func study[Result any](
-	a *app, cmd *cobra.Command, kind, name string, find func(context.Context, *sweep.Scratch, journal.Run) (Result, error),
+	a *app, cmd *cobra.Command, kind, name string,
+	find func(context.Context, *sweep.Scratch, journal.Run) (Result, error),
 ) (result Result, err error) {
 	scratch, tidy := sweep.NewScratch(kind), false
 	err = a.withService(cmd, func(ctx context.Context, svc service.Service) error {
@@ -31,7 +32,8 @@ func study[Result any](
 		bar := a.startBar("rehearsing")
 		defer bar.stop()
 		scratch.Service, scratch.Progress = svc, bar.set
-		if result, err = find(ctx, scratch, run); err != nil {
+		result, err = find(ctx, scratch, run)
+		if err != nil {
 			return err
 		}
 		if err := service.KeepResult(ctx, svc, run, kind, result); err != nil {

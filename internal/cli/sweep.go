@@ -73,7 +73,8 @@ func (o *sweepOptions) addFlags(cmd *cobra.Command) {
 	flags.AddFlag(&pflag.Flag{Name: "seed", Value: flags.Lookup("seeds").Value, Hidden: true}) // as rehearse spells it
 	flags.Var(repeated(&o.grid.Dates, sweep.ParseAxis), "at", "try these dates for a step: `STEP=VALUES`")
 	flags.Var(repeated(&o.grid.Fields, sweep.ParseAxis), "vary", "try these values for a field: `PATH=VALUES`")
-	flags.BoolVar(&o.grid.MoveLater, "move-later", false, "move the later steps and the end along (the default in a search)")
+	flags.BoolVar(&o.grid.MoveLater, "move-later", false,
+		"move the later steps and the end along (the default in a search)")
 	flags.StringVar(&o.runner.Phase, "phase", "", "show the figures of this `STEP` (default: the worst phase)")
 	flags.Var(parsed(&o.runner.InFlight, parseNatural[int]).or("4"), "parallel", "submit `N` rehearsals at once")
 	o.out.addFlags(cmd)
@@ -122,7 +123,9 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
-	return a.printSweep(o, outcomes, map[string]any{"sweep": o.runner.Name, "seeds": o.runner.Seeds, "variants": outcomes}, func(s *screen) {
+	return a.printSweep(o, outcomes, map[string]any{
+		"sweep": o.runner.Name, "seeds": o.runner.Seeds, "variants": outcomes,
+	}, func(s *screen) {
 		if len(outcomes) == 1 {
 			drawSeeds(s, outcomes[0])
 		} else {
@@ -161,7 +164,8 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 	o.runner.Name = base.SweepName()
 	result := searchResult{Sweep: o.runner.Name, Seeds: o.runner.Seeds}
 	err = a.withRunner(cmd, o, search.Plan(), func(ctx context.Context) (err error) {
-		if result.Found, err = search.Run(ctx, &o.runner); err != nil || result.Earliest == nil {
+		result.Found, err = search.Run(ctx, &o.runner)
+		if err != nil || result.Earliest == nil {
 			return err
 		}
 		return a.keepFound(ctx, o, base, &result)
@@ -169,7 +173,8 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
-	if err := a.printSweep(o, result.Tried, result, func(s *screen) { a.drawSearch(s, result, &o.runner) }); err != nil {
+	if err := a.printSweep(o, result.Tried, result,
+		func(s *screen) { a.drawSearch(s, result, &o.runner) }); err != nil {
 		return err
 	}
 	if result.Earliest == nil {

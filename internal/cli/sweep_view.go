@@ -154,7 +154,8 @@ func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
 
 func (a *app) drawNothingFound(s *screen, result searchResult) {
 	s.heading("No date found for " + result.Step)
-	s.textf("  From %s to %s the search tried %s, and passed over %s.", display.Time(result.From), display.Time(result.Until),
+	s.textf("  From %s to %s the search tried %s, and passed over %s.",
+		display.Time(result.From), display.Time(result.Until),
 		display.Plural(len(result.Tried), "date"), display.Count(result.Untried))
 	closest := slices.MinFunc(result.Tried, func(a, b *sweep.Outcome) int {
 		return cmp.Compare(a.UsersAtLimit.Max, b.UsersAtLimit.Max)

@@ -22,7 +22,8 @@ type tableOutput struct {
 func (o *tableOutput) addFlags(cmd *cobra.Command) {
 	cmd.Flags().Var(parsed(&o.format, export.ParseFormat), "format",
 		"write the full list in this `FORMAT`: csv, jsonl, json or parquet")
-	cmd.Flags().StringVarP(&o.file, "output", "o", "", "write the full list to this `FILE`, whose ending gives the format")
+	cmd.Flags().StringVarP(&o.file, "output", "o", "",
+		"write the full list to this `FILE`, whose ending gives the format")
 	writesFiles(cmd, "output")
 	offer(cmd, "format", export.Formats)
 }
@@ -37,7 +38,9 @@ func (o tableOutput) replacesView() bool { return o.format != "" && o.file == ""
 func (a *app) writeTable(out tableOutput, write func(io.Writer, export.Format) error) error {
 	if out.file != "" {
 		byEnding, _ := export.ParseFormat(strings.TrimPrefix(filepath.Ext(out.file), ".")) // Any other ending gets CSV.
-		return a.writeFile(out.file, func(w io.Writer) error { return write(w, cmp.Or(out.format, byEnding, export.CSV)) })
+		return a.writeFile(out.file, func(w io.Writer) error {
+			return write(w, cmp.Or(out.format, byEnding, export.CSV))
+		})
 	}
 	format := cmp.Or(out.format, export.CSV)
 	if a.json && out.format == "" {

@@ -21,14 +21,17 @@ func rollcall(t *testing.T, args ...string) *bytes.Buffer {
 func TestTextbookGivesItsExpectedVerdicts(t *testing.T) {
 	const example = "../../examples/textbook/"
 	data := t.TempDir()
-	rollcall(t, "rehearse", example+"plan.yaml", "--population", example+"population.yaml", "--seed", "1", "--data", data)
+	rollcall(t, "rehearse", example+"plan.yaml", "--population", example+"population.yaml", "--seed",
+		"1", "--data", data)
 	records, err := csv.NewReader(rollcall(t, "verdicts", "textbook", "--data", data)).ReadAll()
 	if err != nil {
 		t.Fatal(err)
 	}
 	seen := map[[2]string][]string{}
 	for _, record := range records {
-		group, phase, verdict := record[1], record[3], record[4]
+		group := record[1]
+		phase := record[3]
+		verdict := record[4]
 		if key := [2]string{group, phase}; !slices.Contains(seen[key], verdict) {
 			seen[key] = append(seen[key], verdict)
 		}

@@ -35,16 +35,20 @@ folder carries on with the same runs.`,
 			if !cmd.Flags().Changed("coordinators") {
 				cfg.Coordinators = 0
 			}
-			if cfg.Program, err = os.Executable(); err != nil {
+			cfg.Program, err = os.Executable()
+			if err != nil {
 				return err
 			}
-			cfg.Dir, cfg.Timeout, cfg.Ready = a.data, a.timeout, a.announceCluster
+			cfg.Dir = a.data
+			cfg.Timeout = a.timeout
+			cfg.Ready = a.announceCluster
 			cfg.Ended = func(node string, why error) { a.notef("%s ended (%v); starting it again.", node, why) }
 			return up.Run(cmd.Context(), cfg)
 		},
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&cfg.Replicas, "replicas", up.DefaultReplicas, "journal replicas; a folder keeps the number it began with")
+	flags.IntVar(&cfg.Replicas, "replicas", up.DefaultReplicas,
+		"journal replicas; a folder keeps the number it began with")
 	flags.IntVar(&cfg.Coordinators, "coordinators", up.DefaultCoordinators,
 		"coordinators; a folder keeps its number unless told")
 	flags.IntVar(&cfg.Workers, "workers", up.DefaultWorkers, "workers, which share this machine's cores")

@@ -31,7 +31,9 @@ const noteEvery = 10 * time.Second
 
 // await waits for a run's reports behind a progress bar. It gives up once they have
 // not advanced for limit. If that is zero it only says so, and waits for as long as it takes.
-func (a *app) await(ctx context.Context, svc service.Service, run journal.Run, limit time.Duration) (journal.Run, error) {
+func (a *app) await(
+	ctx context.Context, svc service.Service, run journal.Run, limit time.Duration,
+) (journal.Run, error) {
 	waited, err := a.watch(ctx, svc, run, cmp.Or(limit, patience(ctx)))
 	if limit == 0 && errors.Is(err, service.ErrStalled) {
 		a.notef("Still waiting, but %v.", err)
@@ -42,7 +44,9 @@ func (a *app) await(ctx context.Context, svc service.Service, run journal.Run, l
 
 // awaitSaved is await after a write. If the run is stopped meanwhile, it
 // prints the report, since exit code 3 without one says that nothing was saved.
-func (a *app) awaitSaved(ctx context.Context, svc service.Service, run journal.Run, limit time.Duration) (journal.Run, error) {
+func (a *app) awaitSaved(
+	ctx context.Context, svc service.Service, run journal.Run, limit time.Duration,
+) (journal.Run, error) {
 	run, err := a.await(ctx, svc, run, limit)
 	if fault.KindOf(err) == fault.Refused && run.Stopped() != nil {
 		_, unprinted := a.printReport(ctx, svc, run, "")
@@ -51,7 +55,9 @@ func (a *app) awaitSaved(ctx context.Context, svc service.Service, run journal.R
 	return run, err
 }
 
-func (a *app) watch(ctx context.Context, svc service.Service, run journal.Run, limit time.Duration) (journal.Run, error) {
+func (a *app) watch(
+	ctx context.Context, svc service.Service, run journal.Run, limit time.Duration,
+) (journal.Run, error) {
 	if !run.Computing() {
 		return run, run.Stopped()
 	}
@@ -82,7 +88,8 @@ func progressLabel(run journal.Run) string {
 		return run.Name + ": waiting for its other seeds"
 	}
 	phases := max(run.Target, run.Saved) + 1
-	return fmt.Sprintf("%s: %d of %s sealed", run.Name, min(run.FirstUnsealed(), phases), display.Plural(phases, "phase"))
+	return fmt.Sprintf("%s: %d of %s sealed",
+		run.Name, min(run.FirstUnsealed(), phases), display.Plural(phases, "phase"))
 }
 
 // currentRun reads a run for a command that shows it. A cluster's run is shown as it

@@ -17,7 +17,8 @@ import (
 	"halvard.example/rollcall/internal/service/servicetest"
 )
 
-// A tab is a page of headless Chromium. Anything that it logs but an error page's status, such as a breach of the content policy, fails the test.
+// A tab is a page of headless Chromium. Anything that it logs but an error page's status, such as a
+// breach of the content policy, fails the test.
 type tab struct {
 	t   *testing.T
 	ctx context.Context
@@ -32,7 +33,8 @@ func startBrowser(t *testing.T) context.Context {
 		t.Skip("chromium is not on PATH")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU,
-		chromedp.WSURLReadTimeout(2*time.Minute), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.WSURLReadTimeout(2*time.Minute), chromedp.Flag("disable-quic", true),
+		chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	ctx, stop := context.WithTimeout(context.WithoutCancel(t.Context()), 5*time.Minute)
 	t.Cleanup(stop)
@@ -187,12 +189,14 @@ func liveProgress(t *testing.T, b tab, cluster *servicetest.Cluster) {
 
 func recordWithoutScript(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	sealed := rehearse(t, cluster, "first", limited, servicetest.Population)
-	if _, err := chromedp.Call(b.ctx, emulation.SetScriptExecutionDisabled, emulation.SetScriptExecutionDisabledParams{Value: true}); err != nil {
+	if _, err := chromedp.Call(b.ctx, emulation.SetScriptExecutionDisabled,
+		emulation.SetScriptExecutionDisabledParams{Value: true}); err != nil {
 		t.Fatal(err)
 	}
 	b.openRecord(cluster, "first")
 	text := b.text()
-	demand(t, "the record", text, sealed.Plan, sealed.Population, sealed.Head, "seed 4711", "Model version\n"+sealed.Model,
+	demand(t, "the record", text, sealed.Plan, sealed.Population, sealed.Head, "seed 4711",
+		"Model version\n"+sealed.Model,
 		"No-go at switch", "bank", "stuck-1", "It starts failing")
 	for _, phase := range sealed.Phases {
 		demand(t, "the record", text, phase.Seal.Digest)
@@ -210,7 +214,8 @@ func textStaysText(t *testing.T, b tab, cluster *servicetest.Cluster) {
 		closer = markup + `</script></svg><u id=injected>`
 	)
 	quoted := func(text string) string { return fmt.Sprintf("%q", text) }
-	plan := strings.NewReplacer("id: switch", "id: "+quoted(markup)).Replace(limited) + "sites: [{share: 100%, name: " + quoted(markup) + "}]\n"
+	plan := strings.NewReplacer("id: switch", "id: "+quoted(markup)).
+		Replace(limited) + "sites: [{share: 100%, name: " + quoted(markup) + "}]\n"
 	population := "groups: [{count: 3, updates: manual, name: " + quoted(markup) + ", owner: " + quoted(closer) + "}]\n"
 	register(t, cluster, service.RehearseRequest{Run: markup, Note: closer + "\u202e"}, plan, population)
 	cluster.Compute(t, markup)

@@ -258,7 +258,8 @@ func peakIsDrawnWhenItHappened(t *testing.T, b tab, cluster *servicetest.Cluster
 }
 
 func unconfirmedLoadIsPlaced(t *testing.T, b tab, cluster *servicetest.Cluster) {
-	rehearse(t, cluster, "ample", strings.ReplaceAll(stormPlan, "second: 2", "second: 999")+"limits: {users_failing: 5%}",
+	rehearse(t, cluster, "ample",
+		strings.ReplaceAll(stormPlan, "second: 2", "second: 999")+"limits: {users_failing: 5%}",
 		stormPopulation)
 	at := time.Date(2027, 6, 2, 8, 0, 0, 0, time.UTC)
 	finding := report.Unconfirmed{Kind: report.OverCapacity, Site: "islands", Transport: "tcp", At: at, Seconds: 7200}

@@ -39,7 +39,9 @@ type view struct {
 
 // steadily calls read again if the run moved on meanwhile, so that a page never
 // shows the reports of one moment under the journal head of another.
-func steadily[T any](ctx context.Context, svc service.Service, name string, read func(*view) (T, error)) (result T, err error) {
+func steadily[T any](
+	ctx context.Context, svc service.Service, name string, read func(*view) (T, error),
+) (result T, err error) {
 	run, err := svc.Run(ctx, name)
 	if err != nil {
 		return result, err
@@ -50,7 +52,8 @@ func steadily[T any](ctx context.Context, svc service.Service, name string, read
 			result, readErr = read(v)
 		}
 		head := run.Head
-		if run, err = svc.Run(ctx, name); err != nil {
+		run, err = svc.Run(ctx, name)
+		if err != nil {
 			return result, err
 		}
 		if run.Head == head {
@@ -61,19 +64,24 @@ func steadily[T any](ctx context.Context, svc service.Service, name string, read
 
 func load(ctx context.Context, svc service.Service, run journal.Run) (v *view, err error) {
 	v = &view{Run: run}
-	if v.Report, err = svc.Report(ctx, run.Name); err != nil {
+	v.Report, err = svc.Report(ctx, run.Name)
+	if err != nil {
 		return nil, err
 	}
-	if v.History, err = svc.Journal(ctx, run.Name); err != nil {
+	v.History, err = svc.Journal(ctx, run.Name)
+	if err != nil {
 		return nil, err
 	}
-	if v.Plan, err = jobs.Plan(ctx, svc, run.Plan); err != nil {
+	v.Plan, err = jobs.Plan(ctx, svc, run.Plan)
+	if err != nil {
 		return nil, err
 	}
-	if v.timeline, err = keyset.Build(v.Plan); err != nil {
+	v.timeline, err = keyset.Build(v.Plan)
+	if err != nil {
 		return nil, err
 	}
-	if v.Check, err = check.Plan(v.Plan); err != nil {
+	v.Check, err = check.Plan(v.Plan)
+	if err != nil {
 		return nil, err
 	}
 	v.Steps = v.steps()

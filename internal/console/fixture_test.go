@@ -69,7 +69,9 @@ func crowded() string {
 		fmt.Fprintf(&plan, "  - {name: %c-root, share: 7%%, udp_per_second: 1000}\n", site)
 	}
 	plan.WriteString("steps:\n")
-	actions := map[int]string{0: ", publish: [K2]", 40: ", sign: [K2]", 41: ", revoke: [K1]", 42: ", remove: [K1]", 63: ", destroy: [K1]"}
+	actions := map[int]string{
+		0: ", publish: [K2]", 40: ", sign: [K2]", 41: ", revoke: [K1]", 42: ", remove: [K1]", 63: ", destroy: [K1]",
+	}
 	for i := range 64 {
 		fmt.Fprintf(&plan, "  - {id: ceremony-number-%d, at: %dd%s}\n", i, i, actions[i])
 	}

@@ -64,7 +64,9 @@ func headlineOf(id string, deciding report.Phase) *headline {
 	if deciding.Decision == report.Go {
 		return h
 	}
-	h.Title = map[report.Decision]string{report.NoGo: "No-go at ", report.Undecided: "Undecided at "}[deciding.Decision] + deciding.Step
+	h.Title = map[report.Decision]string{
+		report.NoGo: "No-go at ", report.Undecided: "Undecided at ",
+	}[deciding.Decision] + deciding.Step
 	if l := deciding.Limit; l != nil && l.Margin < 0 {
 		cause := verdict.CauseNamed(l.Cause)
 		h.Remedy = cause.Meaning() + " " + cause.Remedy()

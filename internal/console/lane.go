@@ -38,7 +38,9 @@ func (l *lane) add(s step, load report.Load) {
 		l.Tightest = p
 	}
 	l.phases = append(l.phases, p)
-	l.Offered, l.Dropped, l.OverloadedSeconds = l.Offered+p.Offered, l.Dropped+p.Dropped, l.OverloadedSeconds+p.OverloadedSeconds
+	l.Offered += p.Offered
+	l.Dropped += p.Dropped
+	l.OverloadedSeconds += p.OverloadedSeconds
 }
 
 func (p phaseLoad) tighterThan(other phaseLoad) bool {
@@ -64,7 +66,8 @@ func (p phaseLoad) Meter() *chart.Meter {
 	if p.Capacity == nil {
 		return nil
 	}
-	return chart.NewMeter(max(p.Needed, p.Limit())).Add("accent", min(p.Needed, p.Limit())).Add("bad", p.Lacking()).Against(p.Limit())
+	return chart.NewMeter(max(p.Needed, p.Limit())).Add("accent", min(p.Needed, p.Limit())).Add("bad", p.Lacking()).
+		Against(p.Limit())
 }
 
 // days returns the mean of each day, as a level. Served is the same as offered where nothing was dropped.
@@ -78,7 +81,8 @@ func (p phaseLoad) days() (offered, served []chart.Point) {
 			answered = p.DailyServed[i]
 		}
 		rate := func(n int64) float64 { return float64(n) / length.Seconds() }
-		about := tip(display.Time(from), chart.Compact(rate(queries))+" a second offered on average", display.Percent(queries-answered, queries)+" dropped")
+		about := tip(display.Time(from), chart.Compact(rate(queries))+" a second offered on average",
+			display.Percent(queries-answered, queries)+" dropped")
 		// A point just inside each end is the nearest one all day.
 		for _, at := range []time.Time{from.Add(length / 100), from.Add(length - length/100)} {
 			offered = append(offered, chart.Point{At: at, Value: rate(queries), Tip: about})
@@ -154,7 +158,8 @@ func (p phaseLoad) busiestSeconds(title string) *chart.Chart {
 			within = min(queries, p.Limit())
 		}
 		period := chart.Window{From: second(i), To: second(i + 1)}
-		about := tip(second(i).Format(time.DateTime), display.Count(queries)+" offered", display.Count(queries-within)+" over capacity")
+		about := tip(second(i).Format(time.DateTime), display.Count(queries)+" offered",
+			display.Count(queries-within)+" over capacity")
 		c.Bar("second", period, 0, float64(within), about)
 		c.Bar("second over", period, float64(within), float64(queries), about)
 	}

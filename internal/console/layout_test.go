@@ -64,8 +64,10 @@ func (b tab) fits(name string) {
 func everythingFits(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	rehearse(t, cluster, "crowded", crowded(), servicetest.Population)
 	rehearse(t, cluster, "storm", stormPlan, stormPopulation)
-	rehearse(t, cluster, "one-step", stepless+"steps: [{id: publish, at: 10d, publish: [K2]}]\n", servicetest.Population)
-	rehearse(t, cluster, "billions", limited, strings.ReplaceAll(servicetest.Population, "manual", "manual, users: 812345678"))
+	rehearse(t, cluster, "one-step", stepless+"steps: [{id: publish, at: 10d, publish: [K2]}]\n",
+		servicetest.Population)
+	rehearse(t, cluster, "billions", limited,
+		strings.ReplaceAll(servicetest.Population, "manual", "manual, users: 812345678"))
 	for _, name := range []string{"crowded", "storm", "one-step", "billions"} {
 		b.openRecord(cluster, name)
 		b.fits(name)

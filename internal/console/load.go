@@ -68,7 +68,9 @@ func (v *view) siteLoads() []siteLoad {
 	for _, s := range v.Computed() {
 		for i, site := range s.Sites {
 			if i == len(sites) {
-				sites = append(sites, siteLoad{[2]lane{{Site: site.Name, Transport: "UDP"}, {Site: site.Name, Transport: "TCP"}}})
+				sites = append(sites, siteLoad{
+					[2]lane{{Site: site.Name, Transport: "UDP"}, {Site: site.Name, Transport: "TCP"}},
+				})
 			}
 			sites[i].Lanes[0].add(s, site.UDP)
 			sites[i].Lanes[1].add(s, site.TCP)
@@ -92,7 +94,8 @@ func (v *view) Load() loadPanel {
 		}
 	}
 	for _, l := range lanes {
-		l.Chart = chart.New(l.Transport+" queries a second at "+l.Site, 84, v.window(), chart.Logarithmic(float64(highest)), 4)
+		l.Chart = chart.New(l.Transport+" queries a second at "+l.Site, 84, v.window(),
+			chart.Logarithmic(float64(highest)), 4)
 		v.shade(l.Chart)
 		for _, d := range v.Doubts() {
 			if d.Site == l.Site && strings.EqualFold(d.Transport, l.Transport) {
@@ -117,7 +120,9 @@ func (p *loadPanel) listBursts(lanes []*lane) {
 			p.Others.Add(phase.MoreBursts)
 		}
 	}
-	slices.SortStableFunc(all, func(a, b burst) int { return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak)) })
+	slices.SortStableFunc(all, func(a, b burst) int {
+		return cmp.Or(cmp.Compare(b.Dropped, a.Dropped), cmp.Compare(b.Peak, a.Peak))
+	})
 	p.Bursts = display.First(all, burstsShown)
 	for _, b := range all[len(p.Bursts):] {
 		p.Others.AddOne(b.Burst)

@@ -142,7 +142,8 @@ func (p *pages) ready(ctx context.Context) error {
 // coordinating returns an error if no coordinator is up, so that nobody can fetch records.
 func (p *pages) coordinating(ctx context.Context) error {
 	status, err := p.svc.Status(ctx)
-	if err != nil || slices.ContainsFunc(status.Nodes, func(n service.Node) bool { return n.Role == "coordinator" && n.Up }) {
+	if err != nil ||
+		slices.ContainsFunc(status.Nodes, func(n service.Node) bool { return n.Role == "coordinator" && n.Up }) {
 		return err
 	}
 	return fault.Unavailablef("no coordinator is up")
@@ -273,7 +274,9 @@ func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query url.V
 		return err
 	}
 	w.Header().Set("Content-Type", "application/json")
-	return json.NewEncoder(w).Encode(map[string]any{"version": strconv.FormatUint(progress.Run.Version, 10), "fraction": progress.Fraction})
+	return json.NewEncoder(w).Encode(map[string]any{
+		"version": strconv.FormatUint(progress.Run.Version, 10), "fraction": progress.Fraction,
+	})
 }
 
 type runList struct {

@@ -19,7 +19,8 @@ import (
 // texts returns the text of each element that a selector finds.
 func (b tab) texts(selector string) []string {
 	b.t.Helper()
-	return run(b, chromedp.Evaluate[[]string]("[...document.querySelectorAll(`"+selector+"`)].map(e => e.textContent.trim())"))
+	return run(b,
+		chromedp.Evaluate[[]string]("[...document.querySelectorAll(`"+selector+"`)].map(e => e.textContent.trim())"))
 }
 
 func sitesSayWhatIsKnown(t *testing.T, b tab, cluster *servicetest.Cluster) {
@@ -28,11 +29,14 @@ func sitesSayWhatIsKnown(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	rehearse(t, cluster, "storm", stormPlan, stormPopulation)
 	address := serve(t, cluster)
 	for name, want := range map[string][2]string{
-		"unlimited": {"quiet", "no capacity is set"}, "ample": {"good", "all within capacity"}, "storm": {"bad", "for up to"},
+		"unlimited": {
+			"quiet", "no capacity is set",
+		}, "ample": {"good", "all within capacity"}, "storm": {"bad", "for up to"},
 	} {
 		b.do(chromedp.Navigate(address + link("run", "run", name)))
 		demand(t, name, strings.Join(b.texts(".tiles > :last-child."+want[0]), ""), want[1])
-		if headings := b.texts("thead th"); slices.Contains(headings, "Over") || name == "storm" && !slices.Contains(headings, "Transport") {
+		headings := b.texts("thead th")
+		if slices.Contains(headings, "Over") || name == "storm" && !slices.Contains(headings, "Transport") {
 			t.Errorf("%s has the headings %q", name, headings)
 		}
 	}
@@ -40,13 +44,15 @@ func sitesSayWhatIsKnown(t *testing.T, b tab, cluster *servicetest.Cluster) {
 
 // Sixty resolvers restart together every day for 120 days, and the site serves 50 a second.
 func everyWaveIsCounted(t *testing.T, b tab, cluster *servicetest.Cluster) {
-	rehearse(t, cluster, "waves", servicetest.Plan+"sites: [{name: islands, udp_per_second: 50, tcp_per_second: 999}]\n",
+	rehearse(t, cluster, "waves",
+		servicetest.Plan+"sites: [{name: islands, udp_per_second: 50, tcp_per_second: 999}]\n",
 		"groups: [{name: fleet, count: 60, updates: manual, anchors: [K1, K2], restarts: {every: 1d, offset: 1h}}]")
 	b.openRecord(cluster, "waves")
 	var bursts, dropped, needed int64
 	for _, phase := range must.Have(cluster.Report(t.Context(), "waves")).Phases {
 		for _, load := range []report.Load{phase.Sites[0].UDP, phase.Sites[0].TCP} {
-			if bursts += int64(len(load.Bursts)); load.MoreBursts != nil {
+			bursts += int64(len(load.Bursts))
+			if load.MoreBursts != nil {
 				bursts += load.MoreBursts.Count
 			}
 			dropped, needed = dropped+load.Dropped, max(needed, load.Needed)

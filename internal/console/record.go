@@ -41,7 +41,9 @@ func Record(ctx context.Context, svc service.Service, name, release string) ([]b
 }
 
 // RecordWithSignals is Record with a comparison, which may be nil, of that run and real signals.
-func RecordWithSignals(ctx context.Context, svc service.Service, name, release string, comparison *observe.Comparison) ([]byte, error) {
+func RecordWithSignals(
+	ctx context.Context, svc service.Service, name, release string, comparison *observe.Comparison,
+) ([]byte, error) {
 	return writeRecord(ctx, svc, name, release, signalsGiven{comparison: comparison})
 }
 
@@ -57,10 +59,12 @@ func writeRecord(ctx context.Context, svc service.Service, name, release string,
 		if given.comparison != nil {
 			r.Signals = &signalsView{given.comparison, v}
 		}
-		if r.CloseUp, err = v.closeUp(); err != nil {
+		r.CloseUp, err = v.closeUp()
+		if err != nil {
 			return nil, err
 		}
-		if r.studies, err = loadStudies(ctx, svc, v); err != nil {
+		r.studies, err = loadStudies(ctx, svc, v)
+		if err != nil {
 			return nil, err
 		}
 		if err := jobs.CheckModel(v.Run.Inputs); err != nil {

@@ -37,7 +37,8 @@ func TestOnlyTheSecretAddressAnswers(t *testing.T) {
 		{"a write", "POST", address + "run?run=confidential", "", 405},
 	} {
 		got := ask(t, c.method, c.address, c.host)
-		if shown := strings.Contains(got.body, "confidential"); got.status != c.status || shown != (c.status == http.StatusOK) {
+		shown := strings.Contains(got.body, "confidential")
+		if got.status != c.status || shown != (c.status == http.StatusOK) {
 			t.Errorf("%s: status %d, want %d; the run is shown: %v", c.name, got.status, c.status, shown)
 		}
 		demand(t, c.name, got.header.Get("Content-Security-Policy"), "default-src 'none'", "frame-ancestors 'none'")
@@ -61,9 +62,14 @@ func TestPages(t *testing.T) {
 	}{
 		{"", 200, []string{"first", "no-go", "no limits", "go so far", "1 run that other commands made"}},
 		{"?all", 200, []string{"swept", "computing"}},
-		{"run?run=first", 200, []string{"No-go at switch", "10 users are failing", "users_failing allows 3", "stale-anchor", "Update its package", "step irreversible safe"}},
+		{"run?run=first", 200, []string{
+			"No-go at switch", "10 users are failing", "users_failing allows 3", "stale-anchor",
+			"Update its package", "step irreversible safe",
+		}},
 		{"run?run=first&phase=switch", 200, []string{"Close-up: switch", "<th>stuck</th>"}},
-		{"run?run=storm", 200, []string{"No limits set", "<dd>1 of 1</dd>", "Peak at 2027-06-30 00:00:00", "60 offered"}},
+		{"run?run=storm", 200, []string{
+			"No limits set", "<dd>1 of 1</dd>", "Peak at 2027-06-30 00:00:00", "60 offered",
+		}},
 		{"run?run=halfway", 200, []string{"Go so far", "no report yet", "step irreversible planned"}},
 		{"run?run=halfway&phase=revoke", 200, []string{"Close-up: revoke", "no report yet"}},
 		{"run?run=swept", 200, []string{"Computing", "no report yet"}},
@@ -74,7 +80,9 @@ func TestPages(t *testing.T) {
 		{"search?run=first&owner=isp", 200, []string{"Resolvers of isp", "1 to 30 of 30"}},
 		{"search?run=first&owner=is", 200, []string{"No id, group or owner"}},
 		{"search?run=first&q=nobody", 200, []string{"No id, group or owner contains"}},
-		{"resolver?run=first&id=stuck-2", 200, []string{"It starts failing (stale-anchor)", "What would have saved it"}},
+		{"resolver?run=first&id=stuck-2", 200, []string{
+			"It starts failing (stale-anchor)", "What would have saved it",
+		}},
 		{"journal?run=first", 200, []string{run.Head, run.Plan, "before revoke", "safe-point"}},
 		{"record?run=first", 200, []string{run.Head, "by Rollcall test"}},
 		{"record?run=swept", 200, []string{"Incomplete", "not sealed"}},

@@ -102,13 +102,15 @@ func (s *signalsView) Chart(k int) *chart.Chart {
 	}
 	for _, d := range s.Days {
 		share := d.Keys[k]
-		about := tip(display.Time(d.Date), "signalled by "+display.Percent(share.Sources, d.Sources)+" of "+display.Plural(d.Sources, "source"),
+		about := tip(display.Time(d.Date),
+			"signalled by "+display.Percent(share.Sources, d.Sources)+" of "+display.Plural(d.Sources, "source"),
 			"forecast "+d.Forecast(share))
 		if d.Sources == 0 || d.Resolvers == 0 {
 			continue
 		}
 		const thinnest = 0.015 // A forecast without a range must still show.
-		c.Bar("published", chart.Window{From: d.Date, To: d.Date.Add(day)}, share.ForecastLow-thinnest, share.ForecastHigh+thinnest, about)
+		c.Bar("published", chart.Window{From: d.Date, To: d.Date.Add(day)}, share.ForecastLow-thinnest,
+			share.ForecastHigh+thinnest, about)
 		tone := " accent"
 		if share.Parts != "" {
 			tone = " bad"

@@ -31,14 +31,18 @@ type step struct {
 func (v *view) steps() []step {
 	steps := make([]step, len(v.timeline.Phases))
 	for i, phase := range v.timeline.Phases {
-		s := step{Action: "before the first step", Saved: i < len(v.Report.Phases), SafePoint: v.hasSafePoint(phase.Step)}
+		s := step{
+			Action: "before the first step", Saved: i < len(v.Report.Phases), SafePoint: v.hasSafePoint(phase.Step),
+		}
 		s.Standing = phaseStanding(v.Run, v.Plan, i)
 		if s.Saved {
 			s.Phase = v.Report.Phases[i]
 		} else if ahead := i - len(v.Report.Phases); ahead < len(v.Report.Forecast) {
 			s.Phase, s.Forecast = v.Report.Forecast[ahead], true
 		} else {
-			s.Step, s.From, s.To = phase.Step, v.Plan.Time(phase.From), v.Plan.Time(phase.To)
+			s.Step = phase.Step
+			s.From = v.Plan.Time(phase.From)
+			s.To = v.Plan.Time(phase.To)
 		}
 		if i > 0 {
 			s.Action, s.Irreversible = action(v.Plan.Steps[i-1]), v.Plan.Steps[i-1].Irreversible()
@@ -146,7 +150,8 @@ func runStanding(run journal.Run, p *plan.Plan) badge {
 
 // Verdicts shows how the step's resolvers divide.
 func (s step) Verdicts() *chart.Meter {
-	return chart.NewMeter(s.Validates+s.Fails+s.Unknown).Add("bad", s.Fails).Add("quiet", s.Unknown).Add("good", s.Validates)
+	return chart.NewMeter(s.Validates+s.Fails+s.Unknown).Add("bad", s.Fails).Add("quiet", s.Unknown).
+		Add("good", s.Validates)
 }
 
 // LimitMeter shows a step's users against what its deciding rule allows.
@@ -164,7 +169,8 @@ func (s step) Breach() bool { return s.Limit.Rule == report.RuleSustained && s.L
 func (s step) RuleInWords() string {
 	return map[report.Rule]string{
 		"":              "in one second only", // Model 1 looked at no more.
-		report.RulePeak: "at the peak", report.RuleSustained: "outside a grace", report.RuleLastMinute: "in the last minute",
+		report.RulePeak: "at the peak", report.RuleSustained: "outside a grace",
+		report.RuleLastMinute: "in the last minute",
 	}[s.Limit.Rule]
 }
 

@@ -22,7 +22,8 @@ type studies struct {
 func loadStudies(ctx context.Context, svc service.Service, v *view) (s studies, err error) {
 	run := v.Run
 	s.Name = run.Name
-	if s.Remedies, err = service.KeptResult[remedy.Result](ctx, svc, run, remedy.Study); err != nil {
+	s.Remedies, err = service.KeptResult[remedy.Result](ctx, svc, run, remedy.Study)
+	if err != nil {
 		return s, err
 	}
 	result, err := service.KeptResult[sensitivity.Result](ctx, svc, run, sensitivity.Study)
@@ -114,7 +115,8 @@ func newTornado(result *sensitivity.Result, limits []limit) *tornado {
 		for i, p := range []sensitivity.Point{e.Down, e.Up} {
 			bar := t.box(t.WorstUsers, p.WorstUsers)
 			bar.Class, bar.Y = []string{"down", "up"}[i], chart.Percent(18+32*i)
-			bar.Tip = tip("At "+p.Value, display.Plural(p.WorstUsers, "user")+" in the worst minute", string(p.Decision))
+			bar.Tip = tip("At "+p.Value, display.Plural(p.WorstUsers, "user")+" in the worst minute",
+				string(p.Decision))
 			row.Bars = append(row.Bars, bar)
 		}
 		if e.BeyondChance || e.Turn != nil {

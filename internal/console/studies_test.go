@@ -43,14 +43,19 @@ func remediesAppear(t *testing.T, b tab, cluster *servicetest.Cluster) {
 
 	scratch := scratchOn(cluster)
 	keep(t, scratch, run, remedy.Study, must.Have(remedy.Find(t.Context(), scratch, run, remedy.Query{})))
-	wanted := []string{"Mend the resolvers of 1 owner by 2027-05-30", "<u>bank</u>", "margin of 5 users", "switch and what follows 7 days later"}
+	wanted := []string{
+		"Mend the resolvers of 1 owner by 2027-05-30", "<u>bank</u>", "margin of 5 users",
+		"switch and what follows 7 days later",
+	}
 	b.do(chromedp.WaitReady(chromedp.CSS(".option")))
 	demand(t, "the open page", b.text(), wanted...)
 	b.fits("the remedies")
 	b.openRecord(cluster, "first")
 	demand(t, "the record", b.text(), wanted...)
 
-	must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "first", Plan: servicetest.Text(strings.Replace(limited, "5%", "4%", 1))}))
+	must.Have(cluster.Amend(t.Context(), service.AmendRequest{
+		Run: "first", Plan: servicetest.Text(strings.Replace(limited, "5%", "4%", 1)),
+	}))
 	b.do(chromedp.Navigate(address + "remedy?run=first"))
 	demand(t, "after an amendment", b.text(), "None have been sought for the run as it stands")
 }
@@ -87,7 +92,8 @@ func remediesSayWhoAndHow(t *testing.T, b tab, cluster *servicetest.Cluster) {
 
 func tornadoAppears(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	first := rehearse(t, cluster, "first", limited,
-		"groups: [{name: router, count: 500, updates: package, loss: 0.1%, installs: {at: 5d, anchors: [K1, K2], share: 93%}}]")
+		"groups: [{name: router, count: 500, updates: package, loss: 0.1%, installs: {at: 5d, anchors: [K1, K2], "+
+			"share: 93%}}]")
 	scratch := scratchOn(cluster)
 	keep(t, scratch, first, sensitivity.Study,
 		must.Have(sensitivity.Find(t.Context(), scratch, first, sensitivity.Query{Factor: 2, Seeds: 3})))
@@ -122,7 +128,8 @@ func firstBars(b tab) [4]float64 {
 func decisionLeads(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	const (
 		sites = "sites: [{name: islands, udp_per_second: 2}]\n"
-		fleet = "groups: [{name: fleet, count: 60, restarts: {at: 30d}}, {name: stuck, count: 1, users: 40, updates: manual}]"
+		fleet = "groups: [{name: fleet, count: 60, restarts: {at: 30d}}, {name: stuck, count: 1, users: 40, " +
+			"updates: manual}]"
 	)
 	lenient := servicetest.Plan + sites + "limits: {users_failing: 5%, peak: 100%, for: 1d}\n"
 	rehearse(t, cluster, "switch", lenient, fleet)

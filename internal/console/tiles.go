@@ -76,7 +76,10 @@ func (v *view) overloadTile() tile {
 			}
 		}
 	}
-	t := tile{"good", "Sites overloaded", display.Count(overloaded) + " of " + display.Count(len(sites)), "all within capacity"}
+	t := tile{
+		"good", "Sites overloaded", display.Count(overloaded) + " of " + display.Count(len(sites)),
+		"all within capacity",
+	}
 	switch {
 	case overloaded > 0:
 		t.Class, t.Note = "bad", "for up to "+display.Duration(longest)

@@ -131,7 +131,8 @@ func (v *view) drawKeys(c *chart.Chart, keys []string) {
 				last++
 			}
 			if period := (chart.Window{From: v.Steps[first].From, To: v.Steps[last].To}); role != "" {
-				c.Span("key "+role, lane, period, role, tip(name+" "+role, describeKey(v.Plan.Keys[name]), between(period)))
+				c.Span("key "+role, lane, period, role,
+					tip(name+" "+role, describeKey(v.Plan.Keys[name]), between(period)))
 			}
 			first = last + 1
 		}
@@ -182,7 +183,8 @@ func (m measure) words(n int64) string {
 // UsersChart shows the users failing, and the times that decide each phase.
 func (v *view) UsersChart() *chart.Chart {
 	users := measure{
-		"user", v.Run.Users, func(s step) int64 { return s.UsersFailing }, func(p report.Point) int64 { return p.Users },
+		"user", v.Run.Users, func(s step) int64 { return s.UsersFailing },
+		func(p report.Point) int64 { return p.Users },
 	}
 	limited := slices.DeleteFunc(v.Computed(), func(s step) bool { return s.Limit == nil })
 	if len(limited) == 0 {
@@ -226,8 +228,9 @@ func (v *view) failuresChart(m measure, least int64) *chart.Chart {
 	for _, s := range v.Computed() {
 		c.Bar("total "+m.noun+"s", s.window(), 0, float64(m.inPhase(s)), "")
 		for _, p := range s.Curve {
-			points = append(points, chart.Point{At: p.At, Value: float64(m.atOnce(p)), Tip: tip(p.At.Format(time.DateTime),
-				m.words(m.atOnce(p))+" failing at once", display.Count(m.inPhase(s))+" affected in "+s.Name())})
+			points = append(points,
+				chart.Point{At: p.At, Value: float64(m.atOnce(p)), Tip: tip(p.At.Format(time.DateTime),
+					m.words(m.atOnce(p))+" failing at once", display.Count(m.inPhase(s))+" affected in "+s.Name())})
 		}
 	}
 	c.Curve(m.noun+"s", chart.Thin(points, 800))

@@ -16,13 +16,15 @@ const longestSilence = 15 * 24 * time.Hour
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-// date sets when a row's keys were observed. An undated row stands for the plan's start, which misleads once the keys have changed.
+// date sets when a row's keys were observed. An undated row stands for the plan's start, which
+// misleads once the keys have changed.
 func (im *inventoryImport) date(row *hostRow, observed time.Time) {
 	switch p := im.Plan; {
 	case !observed.IsZero():
 		row.cells["observed_at"] = input.FormatDate(observed)
 	case p != nil && len(p.Steps) > 0 && p.Time(p.Steps[0].At).Before(im.Now) && row.given["observed_at"] == "":
-		row.notes = append(row.notes, "its files have no date, so they stand for the plan's start (if they are newer, use --observed)")
+		row.notes = append(row.notes,
+			"its files have no date, so they stand for the plan's start (if they are newer, use --observed)")
 	}
 }
 
@@ -53,7 +55,8 @@ func (im *inventoryImport) stuck(state *host.State, saved time.Time, held []stri
 	// Files stand for the present unless the user dates them, or the plan begins in the past.
 	copied := im.Observed
 	if copied.IsZero() {
-		if copied = im.Now; im.Plan != nil && im.Plan.Start.Before(copied) {
+		copied = im.Now
+		if im.Plan != nil && im.Plan.Start.Before(copied) {
 			copied = im.Plan.Start
 		}
 	}
@@ -73,7 +76,8 @@ func (im *inventoryImport) stuck(state *host.State, saved time.Time, held []stri
 	}
 	earlier := im.publishedAt(recently)
 	for _, name := range im.publishedAt(recently.Add(longestSilence)) {
-		if slices.Contains(earlier, name) && !slices.Contains(held, name) && !slices.Contains(im.Plan.Initial.Sign, name) {
+		if slices.Contains(earlier, name) && !slices.Contains(held, name) &&
+			!slices.Contains(im.Plan.Initial.Sign, name) {
 			return "it has not noticed " + name + " after more than 15 days"
 		}
 	}

@@ -41,7 +41,9 @@ func troubledMachines() (archives []string) {
 		cache = "-- cache/etc/unbound/unbound.conf --\ninterface: 192.0.2.1\ntrust-anchor: \". DNSKEY $OLD\"\n"
 	)
 	for _, state := range []string{healthyState, stuckState} {
-		for _, site := range []string{"", `module-config: "iterator"`, "forward-zone: name: . forward-addr: 192.0.2.1"} {
+		for _, site := range []string{
+			"", `module-config: "iterator"`, "forward-zone: name: . forward-addr: 192.0.2.1",
+		} {
 			archives = append(archives, unbound+"-- a/var/lib/unbound/root.key --\n"+state+
 				"-- a/etc/unbound/site.conf --\nserver:\n"+site+"\n"+cache)
 		}

@@ -48,18 +48,22 @@ func fuzzHost(f *testing.F, name, samples string, hostile ...string) {
 func many(text string) string { return strings.Repeat(text, 20_000) }
 
 func FuzzUnbound(f *testing.F) {
-	fuzzHost(f, "unbound.conf", "unbound", many("include: *\n"), many("include: unbound.conf\n"), many("trust-anchor: '. DS $OLDDS'\n"),
+	fuzzHost(f, "unbound.conf", "unbound", many("include: *\n"), many("include: unbound.conf\n"),
+		many("trust-anchor: '. DS $OLDDS'\n"),
 		many("trust-anchor: '$GENERATE 1-65000 a$ A 192.0.2.1'\n"), "cache-max-ttl: 4294967295")
 }
 
 func FuzzBIND(f *testing.F) {
-	fuzzHost(f, "named.conf", "bind", many("a {"), many(strings.Repeat("a;", 100)), many(`include "named.conf";`), many("view a {};"),
+	fuzzHost(f, "named.conf", "bind", many("a {"), many(strings.Repeat("a;", 100)), many(`include "named.conf";`),
+		many("view a {};"),
 		strings.Repeat("view a {};", 100)+"trust-anchors {"+many(". static-ds $OLDDS;")+"};")
 }
 
 func FuzzKnotLua(f *testing.F) {
-	fuzzHost(f, "kresd.conf", "knot", "a = "+many("{")+many("}"), "a = b"+many(".c"), "a = "+many(strings.Repeat("{", 200)), "a = {1}\n"+many("a={a,a}\n"),
-		strings.Repeat("dofile('kresd.conf')\n", 5000), "a = todname('.')\n"+strings.Repeat("a = policy.all(a, a)\n", 5000)+"policy.add(a)")
+	fuzzHost(f, "kresd.conf", "knot", "a = "+many("{")+many("}"), "a = b"+many(".c"),
+		"a = "+many(strings.Repeat("{", 200)), "a = {1}\n"+many("a={a,a}\n"),
+		strings.Repeat("dofile('kresd.conf')\n", 5000), "a = todname('.')\n"+strings.Repeat("a = policy.all(a, a)\n",
+			5000)+"policy.add(a)")
 }
 
 func FuzzKnotYAML(f *testing.F) { fuzzHost(f, "config.yaml", "knot", "a: &a [*a]", many("[")) }

@@ -112,7 +112,8 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	}
 	doubts := r.Doubts
 	if r.NeedsEveryAlgorithm && r.Validation != host.Off && im.changesAlgorithm() {
-		doubts = append(doubts, "it wants a signature for every algorithm among its anchors, which a row cannot describe")
+		doubts = append(doubts,
+			"it wants a signature for every algorithm among its anchors, which a row cannot describe")
 	}
 
 	// A row with doubts still shows the keys that were found, for its owner to complete.
@@ -164,7 +165,8 @@ func (im *inventoryImport) name(row *hostRow, key dnskey.Key) string {
 
 func (im *inventoryImport) anchorNames(row *hostRow, keys []dnskey.Key) (names []string) {
 	for _, key := range keys {
-		if names = append(names, im.name(row, key)); key.PublicKey == "" {
+		names = append(names, im.name(row, key))
+		if key.PublicKey == "" {
 			row.cells["anchor_form"] = "ds"
 		}
 	}
@@ -196,7 +198,8 @@ func (im *inventoryImport) describeAnchors(row *hostRow, r *host.Resolver) (reas
 	}
 	im.date(row, im.Observed)
 	if r.Updates == "" {
-		return "its records do not show how they are updated (if you know, use --set updates=automatic or manual)", eitherWay
+		return "its records do not show how they are updated (if you know, use --set updates=automatic or manual)",
+			eitherWay
 	}
 	return "", nil
 }
@@ -237,7 +240,8 @@ func (im *inventoryImport) describeBuiltIn(r *host.Resolver, known []string) (re
 	return depends, candidates
 }
 
-// describeState is for a resolver whose own record of its keys is at hand. It says why that is no proof that it tracks them, if it is not.
+// describeState is for a resolver whose own record of its keys is at hand. It says why that is no
+// proof that it tracks them, if it is not.
 func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason string) {
 	var trusted []string
 	pending := map[string]time.Time{}
@@ -290,7 +294,8 @@ func learnedList(trusted []string, pending map[string]time.Time) string {
 	}
 	for _, name := range slices.Sorted(maps.Keys(pending)) {
 		since := input.FormatDate(pending[name])
-		words, items = append(words, name+"@"+since), append(items, map[string]string{"key": name, "pending_since": since})
+		words = append(words, name+"@"+since)
+		items = append(items, map[string]string{"key": name, "pending_since": since})
 	}
 	if short := nameList(words); short[0] != '[' && strings.Count(short, "@") == len(pending) {
 		return short

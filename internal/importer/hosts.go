@@ -59,7 +59,8 @@ func HostsIn(folder string) ([]Host, error) {
 		}
 	}
 	if len(hosts) == 0 {
-		return nil, fault.BadInputf("the folder is empty").At(folder, 0).WithFix("put each host's files in a folder of their own in it")
+		return nil, fault.BadInputf("the folder is empty").At(folder, 0).
+			WithFix("put each host's files in a folder of their own in it")
 	}
 	return hosts, nil
 }
@@ -105,7 +106,8 @@ func checkIDs(hosts []Host) error {
 			if filepath.Dir(other) == filepath.Dir(h.Path) {
 				fix += ", or name their folder to read both as one resolver"
 			}
-			return fault.BadInputf("its id would be %s, like that of %s", input.Quote(h.ID), other).At(h.Path, 0).WithFix("%s", fix)
+			return fault.BadInputf("its id would be %s, like that of %s", input.Quote(h.ID), other).At(h.Path, 0).
+				WithFix("%s", fix)
 		}
 		if err := checkNotFormula(h.ID); err != nil {
 			return err.At(h.Path, 0).WithFix("give it another id with ID=FILE")
@@ -137,11 +139,13 @@ func (im *inventoryImport) noteRows(rows []*hostRow) {
 		im.notef("%s: %s.", who, text)
 	}
 	if more := len(texts) - mostNotes; more > 0 {
-		im.notef("Left out %s. The column %q says why each opaque row is so.", display.Plural(more, "rarer note"), noteColumn)
+		im.notef("Left out %s. The column %q says why each opaque row is so.",
+			display.Plural(more, "rarer note"), noteColumn)
 	}
 }
 
-// noteOtherKeys lists the keys that the plan lacks. If it has none of the hosts' keys and does not give its own, they may be the same.
+// noteOtherKeys lists the keys that the plan lacks. If it has none of the hosts' keys and does not
+// give its own, they may be the same.
 func (im *inventoryImport) noteOtherKeys(rows []*hostRow) error {
 	holders, anyNamed := map[uint16]int{}, false
 	for _, row := range rows {
@@ -154,9 +158,11 @@ func (im *inventoryImport) noteOtherKeys(rows []*hostRow) error {
 		return nil
 	}
 	tags := CommonFirst(holders)
-	if !anyNamed && slices.ContainsFunc(im.Plan.Initial.Sign, func(name string) bool { return !im.Plan.Keys[name].Real() }) {
+	if !anyNamed &&
+		slices.ContainsFunc(im.Plan.Initial.Sign, func(name string) bool { return !im.Plan.Keys[name].Real() }) {
 		return im.NoneNamed(tags)
 	}
-	im.notef("These keys take no part in the rollover, so a resolver with no other fails: %s. Use --key TAG=NAME to name one.", listTags(tags))
+	im.notef("These keys take no part in the rollover, so a resolver with no other fails: %s. "+
+		"Use --key TAG=NAME to name one.", listTags(tags))
 	return nil
 }

@@ -67,7 +67,8 @@ func wantedRows(text string, got map[string]importer.Cells) map[string]importer.
 		"note=", "# note=")
 	want := map[string]importer.Cells{}
 	for line := range strings.Lines(text) {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
 			continue
 		}
 		parts := strings.Split(strings.ReplaceAll(shorthand.Replace(line), "| note=", "| # note="), " | ")
@@ -99,7 +100,8 @@ include: "more/*.conf"
 	for _, err := range []error{
 		os.Symlink("../secret/anchor.conf", filepath.Join(outer, "link/anchor.conf")),
 		os.Symlink("../secret", filepath.Join(outer, "linked-folder/more")),
-		os.WriteFile(filepath.Join(outer, "absolute/unbound.conf"), []byte("include: "+outer+"/secret/anchor.conf"), 0o600),
+		os.WriteFile(filepath.Join(outer, "absolute/unbound.conf"),
+			[]byte("include: "+outer+"/secret/anchor.conf"), 0o600),
 	} {
 		if err != nil {
 			t.Fatal(err)
@@ -118,7 +120,8 @@ include: "more/*.conf"
 
 func TestTheDateOfTheCopyDecidesWhoIsStuck(t *testing.T) {
 	// 1790000000 is 2026-09-21T14:13:20Z, before the new key appears.
-	path := saveWithKeys(t, "root.key", ";;id: . 1\n;;last_success: 1790000000\n. DNSKEY $OLD ;;state=2 ;;lastchange=1\n")
+	path := saveWithKeys(t, "root.key",
+		";;id: . 1\n;;last_success: 1790000000\n. DNSKEY $OLD ;;state=2 ;;lastchange=1\n")
 	for _, c := range []struct{ observed, now, want string }{
 		{now: "2026-09-22", want: "automatic 2026-09-21T14:13:20Z"},
 		{now: "2027-02-01", want: "opaque 2026-09-21T14:13:20Z"},

@@ -218,7 +218,8 @@ func jsonText(value any) string {
 // meantForInventory names the subcommand that reads a file, or returns nil if none does.
 func meantForInventory(file source) error {
 	if _, err := signals.Parse("", bytes.NewReader(file.data)); err == nil {
-		return fault.BadInputf("this is a log of key-tag signals").At(file.path, 0).WithFix("use `rollcall import signals`")
+		return fault.BadInputf("this is a log of key-tag signals").At(file.path, 0).
+			WithFix("use `rollcall import signals`")
 	}
 	if chain, err := host.Read(file.path, time.Time{}); err == nil && chain[0].Software != "" {
 		return fault.BadInputf("this is a file of the resolver %s", chain[0].Software).At(file.path, 0).

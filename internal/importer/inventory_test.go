@@ -26,8 +26,10 @@ func withKeys(text string) string {
 		key := dns.DNSKEY{Hdr: dns.RR_Header{Name: "."}, Flags: dnskey.KSK, Protocol: 3, Algorithm: dns.ED25519,
 			PublicKey: base64.StdEncoding.EncodeToString(bytes.Repeat([]byte{byte(i + 1)}, 32))}
 		ds := key.ToDS(dns.SHA256)
-		pairs = append(pairs, name+"TAG", fmt.Sprint(ds.KeyTag), name+"HEX", fmt.Sprintf("%04x", ds.KeyTag), name+"KEY", key.PublicKey,
-			name+"DS", fmt.Sprintf("%d 15 2 %s", ds.KeyTag, ds.Digest), name+"CSV", fmt.Sprintf("%d,15,2,%s", ds.KeyTag, ds.Digest),
+		pairs = append(pairs, name+"TAG", fmt.Sprint(ds.KeyTag), name+"HEX", fmt.Sprintf("%04x", ds.KeyTag),
+			name+"KEY", key.PublicKey,
+			name+"DS", fmt.Sprintf("%d 15 2 %s", ds.KeyTag, ds.Digest), name+"CSV", fmt.Sprintf("%d,15,2,%s",
+				ds.KeyTag, ds.Digest),
 			name, "257 3 15 "+key.PublicKey)
 	}
 	return strings.NewReplacer(pairs...).Replace(text)
@@ -89,7 +91,8 @@ func TestSignalsNeverMakeAHealthyResolver(t *testing.T) {
 	p := rolloverPlan(t)
 	inventory, err := importer.ReadSignals([]string{
 		saveWithKeys(t, "later.dat", "date source tags count\n"+
-			"2027-01-03 flapping $OLDTAG,$NEWTAG 1\n2027-01-03 promoted _ta-$OLDHEX-$NEWHEX.\n2027-01-03 relapsed $OLDTAG 1\n"),
+			"2027-01-03 flapping $OLDTAG,$NEWTAG 1\n2027-01-03 promoted _ta-$OLDHEX-$NEWHEX.\n"+
+			"2027-01-03 relapsed $OLDTAG 1\n"),
 		saveWithKeys(t, "earlier.dat", `
 2027-01-01 behind $OLDTAG,$OTHERTAG 2
 2027-01-01 flapping $OLDTAG,$NEWTAG 1
@@ -120,7 +123,8 @@ func TestSignalsNeverMakeAHealthyResolver(t *testing.T) {
 
 func TestBadResolverFiles(t *testing.T) {
 	const unboundTop = "; autotrust trust anchor file\n;;id: . 1\n;;last_queried: 1798761600\n"
-	signals, states := importer.ReadSignals, func(paths []string, options importer.InventoryOptions) (*importer.Inventory, error) {
+	signals := importer.ReadSignals
+	states := func(paths []string, options importer.InventoryOptions) (*importer.Inventory, error) {
 		return importer.ReadHosts([]importer.Host{importer.HostNamed(paths[0])}, options)
 	}
 	for _, c := range []struct {
@@ -132,7 +136,8 @@ func TestBadResolverFiles(t *testing.T) {
 		{states, "; . DNSKEY $NEW ; AddPend:", "no timer", 1},
 		{states, "@ IN SOA . . 6 0 0 0 0\n KEYDATA 20270102000000 20200101000000 1970", "KEYDATA record lacks", 2},
 		{states, ";BIND LOG V9.2\n\x00\x00", "this is the journal", 0},
-		{states, "next scheduled event: never\n name: .\n keyid: 1\n next refresh: Fri", "state or timer is missing", 3},
+		{states, "next scheduled event: never\n name: .\n keyid: 1\n next refresh: Fri",
+			"state or timer is missing", 3},
 		{states, "server:\n edns-buffer-size: big", `"big" is not a value of edns-buffer-size`, 2},
 		{states, "server:\n trust-anchor: \". DS 1", "quoted text has no end", 2},
 		{states, "clearTA('.')\naddTA('.',,)", "not valid Lua", 2},
@@ -149,7 +154,8 @@ func TestBadResolverFiles(t *testing.T) {
 		{signals, "", "no signals", 0},
 	} {
 		_, err := c.read([]string{saveWithKeys(t, "file", c.text)}, optionsFor(rolloverPlan(t)))
-		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), c.want) || fault.From(err).Line != c.line {
+		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), c.want) ||
+			fault.From(err).Line != c.line {
 			t.Errorf("got %v, want %q on line %d", err, c.want, c.line)
 		}
 	}

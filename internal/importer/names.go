@@ -26,7 +26,8 @@ type KeyNames struct {
 func (n KeyNames) Check() error {
 	for _, tag := range slices.Sorted(maps.Keys(n.Tags)) {
 		if _, err := strconv.ParseUint(tag, 10, 16); err != nil {
-			return fault.BadInputf("--key: %s is not a key tag", input.Quote(tag)).WithFix("write it like --key 20326=K1")
+			return fault.BadInputf("--key: %s is not a key tag", input.Quote(tag)).
+				WithFix("write it like --key 20326=K1")
 		}
 		if n.Plan != nil && !slices.Contains(n.Plan.KeyNames(), n.Tags[tag]) {
 			return input.Unknown("key", n.Tags[tag], n.Plan.KeyNames())

@@ -68,7 +68,8 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	}
 	im.notef("Each is opaque: it may follow RFC 5011 or be stuck. It gets a verdict where both would agree.")
 	if len(leftOut) > 0 {
-		im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.", listTags(leftOut))
+		im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.",
+			listTags(leftOut))
 	}
 	return im.finish()
 }
@@ -132,7 +133,8 @@ func (im *inventoryImport) signalledKeys(log *signals.Log) (names map[uint16]str
 	return names, leftOut, nil
 }
 
-// current drops the signals of sets that a source had left behind by the day on which it first signalled its latest ones.
+// current drops the signals of sets that a source had left behind by the day on which it first
+// signalled its latest ones.
 func current(own []signals.Signal) []signals.Signal {
 	lastDay := own[len(own)-1].Day
 	onLastDay := slices.IndexFunc(own, func(s signals.Signal) bool { return s.Day == lastDay })

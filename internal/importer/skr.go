@@ -88,8 +88,9 @@ func readBundles(files []source) (bundles []bundle, err error) {
 			return nil, fault.BadInputf("%s has a different key set for %s", last.file, unixDate(next.inception)).
 				At(next.file, next.line).WithFix("a ceremony signs alternatives: import only one of them")
 		case next.inception > last.expiration:
-			return nil, fault.BadInputf("nothing is signed from %s to %s", unixDate(last.expiration), unixDate(next.inception)).
-				At(next.file, next.line).WithFix("add the response that follows %s", last.file)
+			return nil,
+				fault.BadInputf("nothing is signed from %s to %s", unixDate(last.expiration), unixDate(next.inception)).
+					At(next.file, next.line).WithFix("add the response that follows %s", last.file)
 		}
 	}
 	return bundles, nil
@@ -102,10 +103,12 @@ func parseBundles(file source) (bundles []bundle, err error) {
 	}
 	switch {
 	case len(document.Bundles) == 0 && document.Request != nil:
-		return nil, fault.BadInputf("this is a key signing request (KSR), which holds no key-signing keys").At(file.path, 0).
-			WithFix("give the ceremony's signed response (SKR)")
+		return nil,
+			fault.BadInputf("this is a key signing request (KSR), which holds no key-signing keys").At(file.path, 0).
+				WithFix("give the ceremony's signed response (SKR)")
 	case len(document.Bundles) == 0:
-		return nil, fault.BadInputf("the response holds no bundles").At(file.path, 0).WithFix("check that the file is whole")
+		return nil, fault.BadInputf("the response holds no bundles").At(file.path, 0).
+			WithFix("check that the file is whole")
 	case document.Domain != ".":
 		return nil, fault.From(dnskey.NotRoot(document.Domain)).At(file.path, 0)
 	}
@@ -136,12 +139,15 @@ func (b *bundle) verify(x bundleXML) error {
 		records, rrset = append(records, record), append(rrset, record)
 		b.members = append(b.members, member{key: key, flags: k.Value.Flags})
 	}
-	b.inception, b.expiration, b.ttl = int64(x.Inception), int64(x.Expiration), int64(x.Signatures[0].Value.OriginalTTL)
+	b.inception = int64(x.Inception)
+	b.expiration = int64(x.Expiration)
+	b.ttl = int64(x.Signatures[0].Value.OriginalTTL)
 	for _, s := range x.Signatures {
 		sig := s.Value.record()
 		signer := slices.IndexFunc(records, func(key *dns.DNSKEY) bool { return sig.Verify(key, rrset) == nil })
 		if signer < 0 {
-			return b.damaged(s.Line, "the signature by key %d for %s does not verify", sig.KeyTag, unixDate(b.inception))
+			return b.damaged(s.Line, "the signature by key %d for %s does not verify",
+				sig.KeyTag, unixDate(b.inception))
 		}
 		if s.Value.SignatureInception != x.Inception || s.Value.SignatureExpiration != x.Expiration {
 			return b.damaged(s.Line, "the signature's dates are not those of its bundle")

@@ -34,10 +34,12 @@ func (im *planImport) ceremonies(files []source) error {
 	if im.Base != nil {
 		im.borrow(p)
 	}
-	if im.text.Plan, err = p.Validated(); err != nil {
+	im.text.Plan, err = p.Validated()
+	if err != nil {
 		return fault.BadInputf("the responses do not make a possible plan: %w", err).At(first.file, 0)
 	}
-	im.notef("Verified the signatures of %d key sets against the keys in them. Compare the key tags with your own record.",
+	im.notef(
+		"Verified the signatures of %d key sets against the keys in them. Compare the key tags with your own record.",
 		len(bundles))
 	im.notef("A response does not say when a zone-signing key begins to sign, so check each roll's `at`.")
 	text, err := im.text.Plan.YAML()

@@ -25,7 +25,9 @@ import (
 func ceremonyKey(name byte) (dnskey.Key, ed25519.PrivateKey) {
 	seed := sha256.Sum256([]byte{name})
 	private := ed25519.NewKeyFromSeed(seed[:])
-	return dnskey.Key{Algorithm: dns.ED25519, Bits: 256, PublicKey: base64.StdEncoding.EncodeToString(private[32:])}, private
+	return dnskey.Key{
+		Algorithm: dns.ED25519, Bits: 256, PublicKey: base64.StdEncoding.EncodeToString(private[32:]),
+	}, private
 }
 
 // response signs a bundle for each slot of ten days, from the given slot on. A slot lists its keys:
@@ -38,7 +40,8 @@ func response(t testing.TB, firstSlot int, slots ...string) string {
 		from := time.Date(2027, 1, 1+10*(firstSlot+i), 0, 0, 0, 0, time.UTC)
 		until := from.AddDate(0, 0, 21)
 		inception, expiration := from.Format(time.RFC3339), until.Format(time.RFC3339)
-		fmt.Fprintf(&text, "<ResponseBundle><Inception>%s</Inception><Expiration>%s</Expiration>\n", inception, expiration)
+		fmt.Fprintf(&text, "<ResponseBundle><Inception>%s</Inception><Expiration>%s</Expiration>\n",
+			inception, expiration)
 		var rrset []dns.RR
 		for word := range strings.FieldsSeq(slot) {
 			key, _ := ceremonyKey(word[0])
@@ -49,7 +52,8 @@ func response(t testing.TB, firstSlot int, slots ...string) string {
 				record.Flags = dnskey.Revoked
 			}
 			rrset = append(rrset, record)
-			fmt.Fprintf(&text, "<Key><Flags>%d</Flags><Protocol>3</Protocol><Algorithm>15</Algorithm><PublicKey>%s</PublicKey></Key>\n",
+			fmt.Fprintf(&text, "<Key><Flags>%d</Flags><Protocol>3</Protocol>"+
+				"<Algorithm>15</Algorithm><PublicKey>%s</PublicKey></Key>\n",
 				record.Flags, key.PublicKey)
 		}
 		for k, word := range strings.Fields(slot) {
@@ -64,9 +68,10 @@ func response(t testing.TB, firstSlot int, slots ...string) string {
 			if err := sig.Sign(private, rrset); err != nil {
 				t.Fatal(err)
 			}
-			fmt.Fprintf(&text, "<Signature><Algorithm>15</Algorithm><OriginalTTL>172800</OriginalTTL><KeyTag>%d</KeyTag>"+
-				"<SignatureInception>%s</SignatureInception><SignatureExpiration>%s</SignatureExpiration>"+
-				"<SignatureData>%s</SignatureData></Signature>\n", sig.KeyTag, inception, expiration, sig.Signature)
+			fmt.Fprintf(&text,
+				"<Signature><Algorithm>15</Algorithm><OriginalTTL>172800</OriginalTTL><KeyTag>%d</KeyTag>"+
+					"<SignatureInception>%s</SignatureInception><SignatureExpiration>%s</SignatureExpiration>"+
+					"<SignatureData>%s</SignatureData></Signature>\n", sig.KeyTag, inception, expiration, sig.Signature)
 		}
 		text.WriteString("</ResponseBundle>\n")
 	}
@@ -95,15 +100,20 @@ func TestResponsesBecomeSteps(t *testing.T) {
 		want  []string
 	}{
 		{"a rollover in files out of order, one of them twice", []string{
-			response(t, 3, "1 2 A B*", "2 A! B*", "2 B*"), response(t, 0, "1 A*", "1 A* B", "1 2 A* B"), response(t, 0, "1 A*"),
+			response(t, 3, "1 2 A B*", "2 A! B*", "2 B*"), response(t, 0, "1 A*", "1 A* B", "1 2 A* B"),
+			response(t, 0, "1 A*"),
 		}, []string{
 			"{id: publish, at: 2027-01-11, publish: [B]}", "{id: switch, at: 2027-01-31, sign: [B]}",
 			"{id: revoke, at: 2027-02-10, revoke: [A]}", "{id: remove, at: 2027-02-20, remove: [A]}",
 			"{from: 2027-01-21, at: 2027-01-31, until: 2027-02-10}",
 		}},
 		{"a start in the middle of the revocation", []string{response(t, 0, "1 A! B*", "1 B*", "1 A! B*")},
-			[]string{"{id: revoke, at: 2027-01-01, revoke: [A]}", "{id: revoke-2, at: 2027-01-21, publish: [A], revoke: [A]}"}},
-		{"a standby key in a single bundle", []string{response(t, 0, "1 2 A* B")}, []string{"published_since: {B: 2027-01-01}"}},
+			[]string{
+				"{id: revoke, at: 2027-01-01, revoke: [A]}",
+				"{id: revoke-2, at: 2027-01-21, publish: [A], revoke: [A]}",
+			}},
+		{"a standby key in a single bundle", []string{response(t, 0, "1 2 A* B")},
+			[]string{"published_since: {B: 2027-01-01}"}},
 	} {
 		text, err := importTexts(t, c.files...)
 		if err != nil {
@@ -120,8 +130,10 @@ func TestResponsesBecomeSteps(t *testing.T) {
 func TestResponsesThatWillNotDo(t *testing.T) {
 	good := response(t, 0, "1 A*", "1 A* B")
 	for want, files := range map[string][]string{
-		"0.xml:5: the signature by key":       {strings.Replace(good, "<Flags>256", "<Flags>257", 1)},
-		"not those of its bundle":             {strings.Replace(good, "<Inception>2027-01-11", "<Inception>2027-01-12", 1)},
+		"0.xml:5: the signature by key": {strings.Replace(good, "<Flags>256", "<Flags>257", 1)},
+		"not those of its bundle": {
+			strings.Replace(good, "<Inception>2027-01-11", "<Inception>2027-01-12", 1),
+		},
 		"2 keys and 0 signatures":             {response(t, 0, "1 A")},
 		"import only one of them":             {good, response(t, 1, "1 A*")},
 		"nothing is signed from 2027-02-01":   {good, response(t, 9, "1 A* B")},
@@ -130,7 +142,8 @@ func TestResponsesThatWillNotDo(t *testing.T) {
 		"cannot read this XML":                {good[:len(good)/2]},
 		"import the two kinds apart":          {good, ". IN DS 1 8 1 2BB183AF5F22588179A53B0A98631FAD1A292118"},
 	} {
-		if _, err := importTexts(t, files...); fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), want) {
+		_, err := importTexts(t, files...)
+		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -154,7 +167,8 @@ func TestThePublicRootsCeremoniesOf2017(t *testing.T) {
 		got = append(got, fmt.Sprint(input.FormatDate(r.From)[5:], " ", r.Bytes))
 	}
 	want := []string{"01-01 1139", "01-11 864", "03-21 1139", "04-11 864", "06-20 1139", "09-19 1414"}
-	if !result.OK || !slices.Equal(got, want) || !strings.Contains(text.YAML, "{id: publish, at: 2017-07-11, publish: [K20326]}") {
+	if !result.OK || !slices.Equal(got, want) ||
+		!strings.Contains(text.YAML, "{id: publish, at: 2017-07-11, publish: [K20326]}") {
 		t.Errorf("ok is %v and the sizes are %q for\n%s", result.OK, got, text.YAML)
 	}
 }

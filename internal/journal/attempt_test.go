@@ -12,7 +12,9 @@ func TestAnswersHoldAcrossARestart(t *testing.T) {
 	ledger := journal.NewLedger()
 	register := func(run string, since uint64) journal.Command {
 		o := outline(journal.Inputs{Plan: "publish"})
-		return journal.Command{Run: run, Attempt: journal.Attempt{Intent: run, Since: since}, Register: &journal.Register{Outline: o}}
+		return journal.Command{
+			Run: run, Attempt: journal.Attempt{Intent: run, Since: since}, Register: &journal.Register{Outline: o},
+		}
 	}
 	withdraw := func(run string, since uint64) journal.Command {
 		return journal.Command{Run: run, Attempt: journal.Attempt{Intent: run, Since: since}, Withdraw: true}

@@ -40,7 +40,8 @@ func (h History) Verify() error {
 		return fault.Refusedf("entry %d of run %q is not its head: later entries are missing, or the head was changed",
 			len(h.Entries), h.Run)
 	}
-	if last := lastSafePoint(h.Entries); (last == nil) != (h.LastSafePoint == nil) || last != nil && *last != *h.LastSafePoint {
+	last := lastSafePoint(h.Entries)
+	if (last == nil) != (h.LastSafePoint == nil) || last != nil && *last != *h.LastSafePoint {
 		return fault.Refusedf("the last safe point of run %q is not the one in its entries", h.Run)
 	}
 	return nil
@@ -92,7 +93,8 @@ func checkMembers(document []byte, decoded History) error {
 func (l *Ledger) Verify() error {
 	for _, run := range l.Runs() {
 		history, err := l.History(run.Name)
-		if err = cmp.Or(err, history.Verify()); err != nil {
+		err = cmp.Or(err, history.Verify())
+		if err != nil {
 			return err
 		}
 		for _, entry := range history.Entries {
@@ -100,7 +102,8 @@ func (l *Ledger) Verify() error {
 				continue
 			}
 			if sealed, err := l.Attachment(entry.Seal.Report); err != nil || Hash(sealed) != entry.Seal.Report {
-				return fault.Refusedf("the report that entry %d of run %q seals is missing or damaged", entry.Seq, run.Name)
+				return fault.Refusedf("the report that entry %d of run %q seals is missing or damaged",
+					entry.Seq, run.Name)
 			}
 		}
 	}

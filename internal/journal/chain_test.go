@@ -20,7 +20,9 @@ func rehearsed(t *testing.T) (*journal.Ledger, journal.History) {
 	t.Helper()
 	ledger := journal.NewLedger()
 	o := outline(journal.Inputs{Plan: "publish,revoke!", Population: "p", Model: "1"})
-	apply(ledger, journal.Command{Run: "r", Actor: "ann", Note: "first try", Register: &journal.Register{Outline: o, Target: 2}})
+	apply(ledger, journal.Command{
+		Run: "r", Actor: "ann", Note: "first try", Register: &journal.Register{Outline: o, Target: 2},
+	})
 	run := apply(ledger, journal.Command{Run: "r", Claim: &journal.Claim{Coordinator: "c1"}}).Run
 	if outcome := apply(ledger, offer("r", 1, computed(run))); outcome.Err != nil || outcome.Run.Saved != 2 {
 		t.Fatalf("the rehearsal did not end: %+v", outcome)
@@ -97,10 +99,12 @@ func TestReadHistoryRefusesRepeatedAndUnknownMembers(t *testing.T) {
 }
 
 func TestNewerFormatsAreRefused(t *testing.T) {
-	if err := journal.NewLedger().Restore(maps.All(map[string][]byte{"format": []byte("4")})); err == nil || !strings.Contains(err.Error(), "newer release") {
+	if err := journal.NewLedger().Restore(maps.All(map[string][]byte{"format": []byte("4")})); err == nil ||
+		!strings.Contains(err.Error(), "newer release") {
 		t.Errorf("restoring format 4: %v", err)
 	}
-	if _, err := journal.ReadHistory([]byte(`{"format": 2, "more": true}`)); err == nil || !strings.Contains(err.Error(), "newer release") {
+	if _, err := journal.ReadHistory([]byte(`{"format": 2, "more": true}`)); err == nil ||
+		!strings.Contains(err.Error(), "newer release") {
 		t.Errorf("reading an export of format 2: %v", err)
 	}
 	defer func() {
@@ -117,9 +121,12 @@ func TestLongNoteSavesNothing(t *testing.T) {
 	amended := run.Inputs
 	amended.Population = "q"
 	outcome := apply(ledger, journal.Command{
-		Run: "r", Note: strings.Repeat("x", journal.MaxNoteBytes+1), Amend: &journal.Amend{Outline: outline(amended), After: run.Position()},
+		Run: "r", Note: strings.Repeat("x", journal.MaxNoteBytes+1), Amend: &journal.Amend{
+			Outline: outline(amended), After: run.Position(),
+		},
 	})
-	if run, _ = ledger.Run("r"); fault.KindOf(outcome.Err) != fault.BadInput || run.Head != history.Head {
+	run, _ = ledger.Run("r")
+	if fault.KindOf(outcome.Err) != fault.BadInput || run.Head != history.Head {
 		t.Errorf("got %v and head %s, want bad input and head %s", outcome.Err, run.Head, history.Head)
 	}
 }

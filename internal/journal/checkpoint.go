@@ -104,7 +104,8 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 	switch kind, name, _ := strings.Cut(key, "/"); {
 	case key == formatKey:
 		format, err := strconv.Atoi(string(value))
-		if l.format = format; format > CommandFormat {
+		l.format = format
+		if format > CommandFormat {
 			return newerFormat("the journal", format, CommandFormat)
 		}
 		return err

@@ -20,7 +20,8 @@ func (r Run) CheckCorrection(c Correction, reason string) error {
 	phase, _ := r.Find(c.Step)
 	switch {
 	case c.PerformedAt.IsZero() || strings.TrimSpace(reason) == "":
-		return fault.BadInputf("a correction needs the right date and a reason").WithFix("give --performed and --reason")
+		return fault.BadInputf("a correction needs the right date and a reason").
+			WithFix("give --performed and --reason")
 	case !r.Actual:
 		return fault.Refusedf("run %s is a rehearsal, and has no dates performed", r.Name).
 			WithFix("try another date with `rollcall branch`")

@@ -45,12 +45,15 @@ func (d Deletion) key() string { return fmt.Sprintf("%s%016x", deletionPrefix, d
 
 // delete returns the hashes of the blobs that nothing needs any more.
 func (l *Ledger) delete(c Command) (unused []string, err error) {
-	note := Deletion{Name: c.Run, Runs: c.Delete.Runs, Actor: c.Actor, DeletedAt: c.At, Note: c.Note, RequestID: c.RequestID}
+	note := Deletion{
+		Name: c.Run, Runs: c.Delete.Runs, Actor: c.Actor, DeletedAt: c.At, Note: c.Note, RequestID: c.RequestID,
+	}
 	staying, leaving := maps.Clone(l.runs), map[string]*book{}
 	for _, name := range note.Runs {
 		b := l.runs[name]
 		switch {
-		case b == nil, name != c.Run && !b.Background: // Since the request was made, it has gone or somebody has adopted it.
+		case b == nil, name != c.Run && !b.Background:
+			// Since the request was made, it has gone or somebody has adopted it.
 			return nil, ErrStale
 		case b.SeedOf != "" && !slices.Contains(note.Runs, b.SeedOf):
 			return nil, b.refuseAsTwin()
@@ -72,14 +75,17 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 
 	l.version++
 	note.Version = l.version
-	l.runs, l.deletions, l.dirty[note.key()] = staying, append(l.deletions, note), true
+	l.runs = staying
+	l.deletions = append(l.deletions, note)
+	l.dirty[note.key()] = true
 	l.remember(c, c.Run)
 	for name := range leaving {
 		l.dirty[runPrefix+name] = true
 	}
 	sweepOut(l.attachments, kept.attachments, attachmentPrefix, l.dirty)
 	sweepOut(l.results, kept.results, resultPrefix, l.dirty)
-	unused = slices.Concat(c.Delete.Chunks, slices.Sorted(maps.Keys(freed.plans)), slices.Sorted(maps.Keys(freed.populations)))
+	unused = slices.Concat(c.Delete.Chunks, slices.Sorted(maps.Keys(freed.plans)),
+		slices.Sorted(maps.Keys(freed.populations)))
 	return slices.DeleteFunc(unused, func(hash string) bool { return kept.plans[hash] || kept.populations[hash] }), nil
 }
 

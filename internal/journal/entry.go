@@ -47,7 +47,8 @@ type Entry struct {
 	Through string `json:"through,omitempty"`
 	// PerformedAt is when a step of an actual rollover was carried out.
 	PerformedAt time.Time `json:"performed_at,omitzero"`
-	// Reason says why an irreversible step was taken without a go, why an amendment was made, or why an alarm was raised.
+	// Reason says why an irreversible step was taken without a go, why an amendment was made, or
+	// why an alarm was raised.
 	Reason string `json:"reason,omitempty"`
 	// Seal is the report that was sealed, or that a safe point rests on.
 	Seal *Sealed `json:"seal,omitempty"`

@@ -26,7 +26,8 @@ func outline(inputs journal.Inputs) journal.Outline {
 		o.Phases = append(o.Phases, journal.Phase{
 			Step:         strings.TrimSuffix(id, "!"),
 			Irreversible: strings.HasSuffix(id, "!"),
-			Key:          fmt.Sprint(inputs.Model, "/", inputs.Population, "/", inputs.Seed, "/", steps[:i+1], "/", end),
+			Key: fmt.Sprint(inputs.Model, "/", inputs.Population, "/", inputs.Seed, "/",
+				steps[:i+1], "/", end),
 		})
 	}
 	return o

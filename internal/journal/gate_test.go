@@ -25,7 +25,9 @@ func newRollover(format int, plan string) rollover {
 }
 
 func (r rollover) apply(c journal.Command) (journal.Run, error) {
-	c.Format, c.Run, c.Note = r.format, "real", "note"
+	c.Format = r.format
+	c.Run = "real"
+	c.Note = "note"
 	outcome, _ := r.Apply(must.Have(json.Marshal(c))).(journal.Outcome)
 	return outcome.Run, outcome.Err
 }
@@ -111,7 +113,8 @@ func TestCommandsOfFormat2ReplayWithoutTurns(t *testing.T) {
 	}
 	// The fingerprints of that format lack the decision, which is no contradiction.
 	r.format = journal.CommandFormat
-	if run = r.sealAll(report.Go); run.Alarm != "" {
+	run = r.sealAll(report.Go)
+	if run.Alarm != "" {
 		t.Error(run.Alarm)
 	}
 }

@@ -72,7 +72,8 @@ func (l *Ledger) Apply(encoded []byte) any {
 	if command.Format > CommandFormat {
 		panic(newerFormat("the journal's log", command.Format, CommandFormat))
 	}
-	if err = cmp.Or(err, command.checkLimits()); err != nil {
+	err = cmp.Or(err, command.checkLimits())
+	if err != nil {
 		return Outcome{Err: err}
 	}
 
@@ -188,7 +189,9 @@ func (l *Ledger) noSuchRun(name string) error {
 		return deletion.notFound(name)
 	}
 	// A sweep's runs would bury the ones that people named.
-	named := slices.DeleteFunc(slices.Sorted(maps.Keys(l.runs)), func(run string) bool { return l.runs[run].Background })
+	named := slices.DeleteFunc(slices.Sorted(maps.Keys(l.runs)), func(run string) bool {
+		return l.runs[run].Background
+	})
 	err := input.Unknown("run", name, named)
 	err.Kind = fault.NotFound
 	if err.Fix == "" {
@@ -218,7 +221,9 @@ func (l *Ledger) Runs() []Run {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	runs := make([]Run, 0, len(l.runs))
-	for _, b := range slices.SortedFunc(maps.Values(l.runs), func(a, b *book) int { return cmp.Compare(a.Created, b.Created) }) {
+	for _, b := range slices.SortedFunc(maps.Values(l.runs), func(a, b *book) int {
+		return cmp.Compare(a.Created, b.Created)
+	}) {
 		runs = append(runs, b.state())
 	}
 	return runs
@@ -247,7 +252,8 @@ func (l *Ledger) History(name string) (History, error) {
 		return History{}, l.noSuchRun(name)
 	}
 	return History{
-		Format: Format, Run: name, Entries: slices.Clone(b.Entries), LastSafePoint: lastSafePoint(b.Entries), Head: b.Head,
+		Format: Format, Run: name, Entries: slices.Clone(b.Entries), LastSafePoint: lastSafePoint(b.Entries),
+		Head: b.Head,
 	}, nil
 }
 

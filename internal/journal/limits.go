@@ -27,9 +27,11 @@ const (
 func CheckName(name string) error {
 	first, _ := utf8.DecodeRuneInString(name)
 	awkward := func(r rune) bool { return !unicode.IsPrint(r) || r == '/' || r == '\\' || r == utf8.RuneError }
-	if len(name) > MaxNameBytes || !unicode.In(first, unicode.Letter, unicode.Digit) || strings.ContainsFunc(name, awkward) {
+	if len(name) > MaxNameBytes || !unicode.In(first, unicode.Letter, unicode.Digit) ||
+		strings.ContainsFunc(name, awkward) {
 		return fault.BadInputf("%s cannot name a run", input.Quote(name)).
-			WithFix("start with a letter or digit, and use at most %d bytes of printable text without slashes", MaxNameBytes)
+			WithFix("start with a letter or digit, and use at most %d bytes of printable text without slashes",
+				MaxNameBytes)
 	}
 	return nil
 }

@@ -34,7 +34,8 @@ func TestPromisesHoldInAnyOrder(t *testing.T) {
 				twin = restart(t, twin, disk)
 			}
 			history, _ := w.ledger.History(command.Run)
-			if saved := histories[command.Run]; len(history.Entries) < len(saved) || len(saved) > 0 && !history.Holds(saved[len(saved)-1].Hash) {
+			saved := histories[command.Run]
+			if len(history.Entries) < len(saved) || len(saved) > 0 && !history.Holds(saved[len(saved)-1].Hash) {
 				t.Fatalf("seed %d: a saved entry of %s disappeared", seed, command.Run)
 			}
 			histories[command.Run] = history.Entries
@@ -91,13 +92,21 @@ func (w *world) newCommand() journal.Command {
 	case err != nil && name != "r0":
 		parent, _ := w.ledger.Run("r0")
 		shared := w.random.IntN(parent.Saved + 2)
-		c.Branch = &journal.Branch{Register: journal.Register{Outline: w.varied(parent.Inputs, shared)}, Parent: "r0", ParentInputs: parent.Inputs, Shared: shared}
+		c.Branch = &journal.Branch{
+			Register: journal.Register{
+				Outline: w.varied(parent.Inputs, shared),
+			}, Parent: "r0", ParentInputs: parent.Inputs, Shared: shared,
+		}
 	case err != nil || choice == 0:
 		c.Register = &journal.Register{Outline: outline(run.Inputs), Target: w.random.IntN(4)}
 	case choice < 3:
-		c.Step = &journal.Step{ID: run.Phases[min(run.Saved+w.random.IntN(3), len(run.Phases)-1)].Step, After: run.Position()}
+		c.Step = &journal.Step{
+			ID: run.Phases[min(run.Saved+w.random.IntN(3), len(run.Phases)-1)].Step, After: run.Position(),
+		}
 	case choice < 5:
-		c.Amend, c.RequestID = &journal.Amend{Outline: w.varied(run.Inputs, run.Saved), After: run.Position()}, fmt.Sprint(len(w.sent))
+		c.Amend, c.RequestID = &journal.Amend{
+			Outline: w.varied(run.Inputs, run.Saved), After: run.Position(),
+		}, fmt.Sprint(len(w.sent))
 	case choice < 6:
 		c.Claim = &journal.Claim{Coordinator: fmt.Sprint("c", w.random.IntN(2)), After: run.Epoch}
 	default:
@@ -130,7 +139,8 @@ func audit(run journal.Run, history journal.History, seen map[string]int) error 
 		}
 	}
 	if a.saved != run.Saved || a.complete(run.Inputs) != run.Complete() {
-		return fmt.Errorf("the entries say %d steps, complete %t, but the run does not", a.saved, a.complete(run.Inputs))
+		return fmt.Errorf("the entries say %d steps, complete %t, but the run does not",
+			a.saved, a.complete(run.Inputs))
 	}
 	if run.Complete() && run.Target != run.Saved {
 		return fmt.Errorf("the run rests at %d, short of its target %d", run.Saved, run.Target)
@@ -190,11 +200,15 @@ func (a *auditor) readStep(entry journal.Entry) error {
 }
 
 func (a *auditor) has(kind journal.Kind, step string) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(a.inForce)), func(e journal.Entry) bool { return e.Kind == kind && e.Step == step })
+	return slices.ContainsFunc(slices.Collect(maps.Values(a.inForce)), func(e journal.Entry) bool {
+		return e.Kind == kind && e.Step == step
+	})
 }
 
 func (a *auditor) complete(inputs journal.Inputs) bool {
-	return !slices.ContainsFunc(outline(inputs).Phases[:a.saved+1], func(p journal.Phase) bool { return !a.has(journal.KindReport, p.Step) })
+	return !slices.ContainsFunc(outline(inputs).Phases[:a.saved+1], func(p journal.Phase) bool {
+		return !a.has(journal.KindReport, p.Step)
+	})
 }
 
 // current reports whether a fresh run of the inputs would give the sealed report.

@@ -63,7 +63,9 @@ func (l *Ledger) revoke(c Command) error {
 		return fault.Refusedf("without %s, fewer than %d %ss would be left", r.Member, r.Needed, r.Role)
 	}
 	for _, key := range fresh {
-		l.revocations[key] = Revocation{Key: key, Member: r.Member, Role: r.Role, Actor: c.Actor, SavedAt: c.At, Note: c.Note}
+		l.revocations[key] = Revocation{
+			Key: key, Member: r.Member, Role: r.Role, Actor: c.Actor, SavedAt: c.At, Note: c.Note,
+		}
 		l.dirty[revocationPrefix+key] = true
 	}
 	return nil

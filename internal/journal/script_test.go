@@ -85,13 +85,17 @@ func (a arguments) number(name string, otherwise uint64) uint64 {
 }
 
 func (s *stage) perform(words []string) []string {
-	actor, verb, name, args := words[0], words[1], words[2], arguments{}
+	actor := words[0]
+	verb := words[1]
+	name := words[2]
+	args := arguments{}
 	for _, word := range words[3:] {
 		key, value, _ := strings.Cut(word, "=")
 		args[key] = cmp.Or(value, key)
 	}
 	seen, stale := s.noted[actor]
-	if delete(s.noted, actor); !stale {
+	delete(s.noted, actor)
+	if !stale {
 		seen, _ = s.ledger.Run(name)
 	}
 	if verb == "look" {
@@ -99,7 +103,10 @@ func (s *stage) perform(words []string) []string {
 		return nil
 	}
 	command := build(actor, verb, seen, args)
-	command.Run, command.Actor, command.Note, command.RequestID = cmp.Or(args["name"], name), actor, args["note"], args["request"]
+	command.Run = cmp.Or(args["name"], name)
+	command.Actor = actor
+	command.Note = args["note"]
+	command.RequestID = args["request"]
 	before, _ := s.ledger.History(command.Run)
 	outcome := apply(s.ledger, command)
 	if outcome.Err != nil {
@@ -130,7 +137,9 @@ func build(actor, verb string, seen journal.Run, args arguments) journal.Command
 		return journal.Command{Register: &register}
 	case "branch":
 		at, _ := seen.Find(args["at"])
-		return journal.Command{Branch: &journal.Branch{Register: register, Parent: seen.Name, ParentInputs: seen.Inputs, Shared: at - 1}}
+		return journal.Command{
+			Branch: &journal.Branch{Register: register, Parent: seen.Name, ParentInputs: seen.Inputs, Shared: at - 1},
+		}
 	case "amend":
 		return journal.Command{Amend: &journal.Amend{
 			Outline: o, After: seen.Position(), Reason: args["reason"], Exempt: args["exempt"] != "",
@@ -140,7 +149,10 @@ func build(actor, verb string, seen journal.Run, args arguments) journal.Command
 		return journal.Command{Delete: &journal.Delete{Runs: []string{seen.Name}}}
 	case "step":
 		performed, _ := time.Parse(time.DateOnly, args["performed"])
-		step := journal.Step{ID: args["id"], After: seen.Position(), PerformedAt: performed, Reason: args["reason"], Forecast: args["forecast"]}
+		step := journal.Step{
+			ID: args["id"], After: seen.Position(), PerformedAt: performed, Reason: args["reason"],
+			Forecast: args["forecast"],
+		}
 		step.Seal = cmp.Or(args["seal"], seen.Seal)
 		if args["plan"] != "" {
 			step.Dated = &o

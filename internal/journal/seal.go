@@ -44,7 +44,8 @@ func (l *Ledger) alarm(b *book, c Command) error {
 }
 
 func (l *Ledger) stop(b *book, c Command, reason string) {
-	if b.Alarm = fmt.Sprintf("%.*s", MaxNoteBytes, reason); reason == "" {
+	b.Alarm = fmt.Sprintf("%.*s", MaxNoteBytes, reason)
+	if reason == "" {
 		b.Alarm = "no reason was given"
 	}
 	b.append(c.At, Entry{Kind: KindAlarm, Actor: b.Coordinator, Epoch: b.Epoch, Reason: b.Alarm})

@@ -30,7 +30,8 @@ func (l *Ledger) step(b *book, c Command) error {
 			return err
 		}
 	}
-	if !b.saveStep(c.At, Entry{Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason}) {
+	if !b.saveStep(c.At,
+		Entry{Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason}) {
 		return fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
 			request.ID, b.Phases[b.Saved].Step).
 			WithFix("%s, and ask again", b.howToComplete())
@@ -45,7 +46,8 @@ func (b *book) howToComplete() string {
 	case b.Halted == "":
 		return "wait until `rollcall report` shows it complete"
 	case b.Saved == 0:
-		return fmt.Sprintf("the run has stopped (%s), so resume it with the `rollcall rehearse` that began it", b.Halted)
+		return fmt.Sprintf("the run has stopped (%s), so resume it with the `rollcall rehearse` that began it",
+			b.Halted)
 	}
 	return fmt.Sprintf("the run has stopped (%s), so resume it with `rollcall step %s %s`",
 		b.Halted, display.Argument(b.Name), display.Argument(b.Phases[b.Saved].Step))
@@ -95,7 +97,8 @@ func (b *book) checkRecord(c Command) error {
 }
 
 // ErrNoForecast refuses an irreversible step on another date than planned, whose Step names no Forecast.
-var ErrNoForecast = fault.Refusedf("the step is irreversible, and nothing has been forecast for the date on which it was performed")
+var ErrNoForecast = fault.Refusedf(
+	"the step is irreversible, and nothing has been forecast for the date on which it was performed")
 
 // redate moves the next step to the date on which it was performed. That changes the current phase and
 // all later ones, so an irreversible step must bring their reports with it, and pass the gate on those too.
@@ -113,7 +116,8 @@ func (l *Ledger) redate(b *book, c Command) error {
 		return nil // saveStep refuses it.
 	}
 	forecast := l.runs[request.Forecast]
-	if forecast == nil || forecast.Alarm != "" || forecast.Inputs != request.Dated.Inputs || forecast.FirstUnsealed() < len(forecast.Phases) {
+	if forecast == nil || forecast.Alarm != "" || forecast.Inputs != request.Dated.Inputs ||
+		forecast.FirstUnsealed() < len(forecast.Phases) {
 		return ErrNoForecast
 	}
 	if forecast.AwaitsSeeds() || !slices.Equal(forecast.OtherSeeds(), b.OtherSeeds()) {

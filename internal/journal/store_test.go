@@ -16,7 +16,8 @@ import (
 func register(t testing.TB, store *journal.Store, name string, target int) journal.Run {
 	t.Helper()
 	o := outline(journal.Inputs{Plan: "publish,switch,review,revoke!,remove,destroy!", Population: name, Model: "1"})
-	if _, err := store.Write(t.Context(), journal.Command{Run: name, Register: &journal.Register{Outline: o, Target: target}}); err != nil {
+	if _, err := store.Write(t.Context(),
+		journal.Command{Run: name, Register: &journal.Register{Outline: o, Target: target}}); err != nil {
 		t.Fatal(err)
 	}
 	run, err := store.Claim(t.Context(), journal.Claim{Run: name, Coordinator: "c1"})
@@ -40,7 +41,8 @@ func TestWatchersWakeAtTheSeal(t *testing.T) {
 			}
 		})
 		began := time.Now()
-		if sealed, err := store.Watch(ctx, "r", run.Version); err != nil || !sealed.Complete() || time.Since(began) != computing {
+		if sealed, err := store.Watch(ctx, "r", run.Version); err != nil || !sealed.Complete() ||
+			time.Since(began) != computing {
 			t.Errorf("after %v: complete %t, %v", time.Since(began), sealed.Complete(), err)
 		}
 		changes, _ := store.Changes(ctx, pending.Version)
@@ -77,7 +79,8 @@ func BenchmarkRehearsalWrites(b *testing.B) {
 		store := onDisk(b)
 		for i := 0; b.Loop(); i++ {
 			run := register(b, store, fmt.Sprint(i), 6)
-			if _, err := store.Seal(b.Context(), journal.Sealing{Run: run.Name, Epoch: 1, Seals: computed(run)}); err != nil {
+			_, err := store.Seal(b.Context(), journal.Sealing{Run: run.Name, Epoch: 1, Seals: computed(run)})
+			if err != nil {
 				b.Fatal(err)
 			}
 		}
@@ -95,7 +98,9 @@ func writeEach(b *testing.B, store *journal.Store, run journal.Run) {
 	var err error
 	for i, seal := range computed(run) {
 		if i > 0 {
-			run, err = store.Write(b.Context(), journal.Command{Run: run.Name, Step: &journal.Step{ID: seal.Report.Step, After: run.Position()}})
+			run, err = store.Write(b.Context(), journal.Command{
+				Run: run.Name, Step: &journal.Step{ID: seal.Report.Step, After: run.Position()},
+			})
 		}
 		if err == nil {
 			run, err = store.Seal(b.Context(), journal.Sealing{Run: run.Name, Epoch: 1, Seals: []journal.Seal{seal}})

@@ -49,7 +49,8 @@ func (c *calendar) isClear(at int64) bool {
 // book draws a clear moment within a range. It gives up if the range is crowded.
 func (c *calendar) book(low, high int64) (at int64, ok bool) {
 	for range 50 {
-		if at = c.between(low, max(low, high)); c.isClear(at) {
+		at = c.between(low, max(low, high))
+		if c.isClear(at) {
 			c.moments = append(c.moments, at)
 			return at, true
 		}
@@ -75,7 +76,8 @@ func (c *calendar) extend(from, length int64) int64 {
 
 // bookSpan books a beginning and an end, both before the limit.
 func (c *calendar) bookSpan(shortest, longest, limit int64) (from, length int64, ok bool) {
-	if from, ok = c.book(0, limit-shortest); !ok {
+	from, ok = c.book(0, limit-shortest)
+	if !ok {
 		return 0, 0, false
 	}
 	to, ok := c.book(from+shortest, min(from+longest, limit))

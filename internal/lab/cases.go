@@ -97,7 +97,8 @@ func (r *Rehearsal) shard(number int) (*population.Shard, [][]verdict.Record, er
 	}
 	records := make([][]verdict.Record, len(r.Sealed))
 	for phase, read := range r.Sealed {
-		if records[phase], err = read(shard); err != nil {
+		records[phase], err = read(shard)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -146,8 +147,10 @@ func (r *Rehearsal) addLinks(c *Case, resolver *population.Resolver, positions m
 		}
 		link.Upstreams[i] = positions[index]
 	}
-	if c.Links = append(c.Links, link); len(c.Links) > rig.MostLinks {
-		return fault.BadInputf("%s depends on more than the %d caches that the lab takes", input.Quote(c.Name), rig.MostLinks-1).
+	c.Links = append(c.Links, link)
+	if len(c.Links) > rig.MostLinks {
+		return fault.BadInputf("%s depends on more than the %d caches that the lab takes",
+			input.Quote(c.Name), rig.MostLinks-1).
 			WithFix("choose one of its caches instead")
 	}
 	return nil
@@ -161,7 +164,8 @@ func checkRunnable(id string, resolver *population.Resolver, end int64) error {
 	}
 	b := &resolver.Behaviours[0]
 	if !slices.Contains(rig.Programs(), profile.Program(b.Profile.Name)) {
-		return fault.BadInputf("%s depends on the profile %s, which has no real program", input.Quote(id), b.Profile.Name).
+		return fault.BadInputf("%s depends on the profile %s, which has no real program",
+			input.Quote(id), b.Profile.Name).
 			WithFix("choose a resolver that runs one of %s", strings.Join(rig.Programs(), ", "))
 	}
 	if starts := len(b.Restarts.During(keyset.Span{To: end})) + len(b.Outages); starts > mostStarts {

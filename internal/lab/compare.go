@@ -101,7 +101,8 @@ func (c *Case) compare(history rig.History) Result {
 			}
 		}
 		lastCause, lastSeen := c.modelCauseAt(phase.To-1), history.At(phase.To-1)
-		if difference.Agrees() && model.FailingAtEnd && (lastCause == verdict.ValidationOff) != (lastSeen == rig.Insecure) {
+		if difference.Agrees() && model.FailingAtEnd &&
+			(lastCause == verdict.ValidationOff) != (lastSeen == rig.Insecure) {
 			difference = OtherManner
 		}
 		bothWereFailing = model.FailingAtEnd && actual.FailingAtEnd
@@ -131,7 +132,8 @@ func faresBetter(model, actual verdict.Record, tolerance int64) bool {
 		return true
 	}
 	return model.Verdict == verdict.Fails && (actual.Verdict == verdict.Validates ||
-		actual.FirstFailure >= model.FirstFailure-tolerance && actual.SecondsFailing <= model.SecondsFailing+tolerance &&
+		actual.FirstFailure >= model.FirstFailure-tolerance &&
+			actual.SecondsFailing <= model.SecondsFailing+tolerance &&
 			(model.FailingAtEnd || !actual.FailingAtEnd))
 }
 
@@ -154,7 +156,9 @@ func observe(history rig.History, phase keyset.Span) (record verdict.Record, fir
 		case from >= to:
 		case change.Status.Failing():
 			if record.Verdict != verdict.Fails {
-				record.Verdict, record.FirstFailure, first = verdict.Fails, from, change.Status
+				record.Verdict = verdict.Fails
+				record.FirstFailure = from
+				first = change.Status
 			}
 			record.SecondsFailing += to - from
 			record.FailingAtEnd = to == phase.To
@@ -198,7 +202,9 @@ func afterRecovery(r verdict.Record, failures []keyset.Span, phase keyset.Span, 
 func (c *Case) outcome(r verdict.Record, cause, lastCause string) Outcome {
 	o := Outcome{Verdict: r.Verdict.String()}
 	if r.Verdict == verdict.Fails {
-		o.Cause, o.SecondsFailing, o.FailingAtEnd = cause, r.SecondsFailing, r.FailingAtEnd
+		o.Cause = cause
+		o.SecondsFailing = r.SecondsFailing
+		o.FailingAtEnd = r.FailingAtEnd
 		o.FirstFailure = c.Timeline.Start.Add(time.Duration(r.FirstFailure) * time.Second).UTC()
 		if r.FailingAtEnd {
 			o.CauseAtEnd = lastCause

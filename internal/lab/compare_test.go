@@ -10,7 +10,9 @@ import (
 func TestComparison(t *testing.T) {
 	// The model has this Unbound fail from day 60 to day 75.
 	wiped := situation{resolver: "state: lost, restarts: [{at: 45d}]"}
-	backedOut := situation{resolver: "updates: manual", steps: publish + "," + switchOver + ", {id: back-out, at: 70d, sign: [K1]}"}
+	backedOut := situation{
+		resolver: "updates: manual", steps: publish + "," + switchOver + ", {id: back-out, at: 70d, sign: [K1]}",
+	}
 	// It has this one bogus from day 70, and answering without validation once K1 is revoked.
 	stranded := situation{resolver: "state: lost, restarts: [{at: 70d}]"}
 	failing := func(edges ...int64) rig.History {
@@ -30,12 +32,15 @@ func TestComparison(t *testing.T) {
 		{"the same", wiped, failing(60*day+hour, 75*day), nil, 0},
 		{"never fails", wiped, failing(), []Difference{OtherVerdict}, 0},
 		{"starts days later", wiped, failing(63*day, 75*day), []Difference{OtherStart}, 0},
-		{"recovers for most of the time", wiped, failing(60*day+hour, 62*day, 74*day, 75*day), []Difference{OtherLength}, 0},
-		{"stays bogus where the model stops validating", stranded, failing(70 * day), []Difference{OtherManner, OtherManner}, 0},
+		{"recovers for most of the time", wiped, failing(60*day+hour, 62*day, 74*day, 75*day),
+			[]Difference{OtherLength}, 0},
+		{"stays bogus where the model stops validating", stranded, failing(70 * day),
+			[]Difference{OtherManner, OtherManner}, 0},
 		{"fails briefly elsewhere", wiped, failing(20*day, 20*day+hour, 60*day, 75*day), []Difference{OtherVerdict}, 1},
 		{"never recovers", wiped, failing(60 * day), []Difference{OtherEnd, OtherVerdict, OtherVerdict}, 1},
 		{"recovers a minute before the model", backedOut, failing(60*day+hour, 70*day), []Difference{SlowRecovery}, 0},
-		{"fails again after recovering", backedOut, failing(60*day+hour, 70*day, 90*day, 91*day), []Difference{OtherStart}, 0},
+		{"fails again after recovering", backedOut, failing(60*day+hour, 70*day, 90*day, 91*day),
+			[]Difference{OtherStart}, 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := test.situation.caseFor(t, rig.Release{}, "unbound")
@@ -50,7 +55,8 @@ func TestComparison(t *testing.T) {
 				t.Errorf("differences %v, want %v", got, test.want)
 			}
 			agrees := len(test.want) == 0 || test.want[0] == SlowRecovery
-			if tally := summarise([]Result{result}).Software[0]; (tally.Agree == 1) != agrees || tally.Missed != test.missed {
+			tally := summarise([]Result{result}).Software[0]
+			if (tally.Agree == 1) != agrees || tally.Missed != test.missed {
 				t.Errorf("tally %+v, want agreement %t and %d missed", tally, agrees, test.missed)
 			}
 		})

@@ -60,8 +60,11 @@ func (f fate) unvalidatedBy(days int64) fate {
 // matches allows each moment to be out by the plan's TTL, within which a resolver notices a change.
 func (f fate) matches(got fate) bool {
 	near := func(want, got int64) bool { return got > want-day && got <= want+2*day }
-	return slices.EqualFunc(f.failures, got.failures, func(w, g keyset.Span) bool { return near(w.From, g.From) && near(w.To, g.To) }) &&
-		f.down == got.down && (f.unvalidatedFrom == 0) == (got.unvalidatedFrom == 0) && got.unvalidatedFrom <= f.unvalidatedFrom
+	return slices.EqualFunc(f.failures, got.failures, func(w, g keyset.Span) bool {
+		return near(w.From, g.From) && near(w.To, g.To)
+	}) &&
+		f.down == got.down && (f.unvalidatedFrom == 0) == (got.unvalidatedFrom == 0) &&
+		got.unvalidatedFrom <= f.unvalidatedFrom
 }
 
 func (f fate) check(t *testing.T, got fate) {
@@ -89,7 +92,8 @@ func modelFate(c Case) fate {
 		set := c.Timeline.Sets[c.Timeline.SetAt(r.FirstFailure)]
 		return r.Cause == verdict.ReadOnlyState && r.Trusts&set.Signers&^set.Revoked != 0
 	})
-	if i := slices.IndexFunc(c.modelFailures, func(f verdict.Failure) bool { return f.Cause == verdict.ValidationOff }); i >= 0 {
+	i := slices.IndexFunc(c.modelFailures, func(f verdict.Failure) bool { return f.Cause == verdict.ValidationOff })
+	if i >= 0 {
 		f.unvalidatedFrom = c.modelFailures[i].From
 	}
 	return f

@@ -39,7 +39,8 @@ func Generate(seed uint64, release rig.Release, software string, number int) Sce
 	}
 	// News takes up to a TTL to reach a resolver. Each cache on the way can hold it back for half as long again.
 	ttl := max(g.ttl, g.newTTL)
-	if g.longestLook = 12 * hour; software == "bind" { // The others cap the TTL at a day.
+	g.longestLook = 12 * hour
+	if software == "bind" { // The others cap the TTL at a day.
 		g.longestLook = rfc5011.QueryInterval(ttl, keyset.Never)
 	}
 	g.calendar = calendar{dice: d, margin: g.lag + ttl + int64(len(g.caches))*ttl/2 + 6*hour, moments: []int64{0}}

@@ -42,7 +42,9 @@ func (g *generator) rootTrouble() trouble {
 }
 
 func (g *generator) twoSites(second string) trouble {
-	return trouble{sites: fmt.Sprintf("sites: [{name: sound, share: 30%%}, {name: troubled, share: 70%%, %s}]\n", second)}
+	return trouble{
+		sites: fmt.Sprintf("sites: [{name: sound, share: 30%%}, {name: troubled, share: 70%%, %s}]\n", second),
+	}
 }
 
 func (g *generator) period(shortest, longest int64) (fields string, ok bool) {

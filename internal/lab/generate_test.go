@@ -54,7 +54,8 @@ func momentsOf(c Case) []int64 {
 	for _, link := range c.Links {
 		moments = append(append(moments, link.Born, link.ReadOnlyFrom), link.Restarts.Times...)
 		for _, outage := range link.Outages {
-			if moments = append(moments, outage.From); outage.To-outage.From >= day {
+			moments = append(moments, outage.From)
+			if outage.To-outage.From >= day {
 				moments = append(moments, outage.To)
 			}
 		}

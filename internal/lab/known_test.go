@@ -71,7 +71,10 @@ var anchorSituations = []situation{
 		name: "off from day 5 to 48", resolver: "offline: [{at: 5d, for: 43d}]",
 		want: three(failsFrom(60).until(78), failsFrom(60), failsFrom(60)),
 	},
-	{name: "off from day 15 to 65", resolver: "offline: [{at: 15d, for: 50d}]", want: three(validates, validates, failsFrom(65))},
+	{
+		name: "off from day 15 to 65", resolver: "offline: [{at: 15d, for: 50d}]", want: three(validates,
+			validates, failsFrom(65)),
+	},
 	{name: "off from day 45 to 125", resolver: "offline: [{at: 45d, for: 80d}]", want: allThree(validates)},
 	{name: "static K1", resolver: "updates: manual", want: allSix(failsFrom(60))},
 	{name: "static K1 and K2", resolver: "updates: manual, anchors: [K1, K2]", want: allSix(validates)},
@@ -85,7 +88,10 @@ var anchorSituations = []situation{
 		want:  three(failsFrom(60).until(65), failsFrom(60), failsFrom(60)),
 	},
 	{name: "TCP refused", resolver: "tcp: false", want: three(tooLarge, failsFrom(81).until(120), tooLarge)},
-	{name: "state read-only from the start", resolver: "state: read-only, restarts: [{at: 50d}]", want: allThree(downFrom(0))},
+	{
+		name: "state read-only from the start", resolver: "state: read-only, restarts: [{at: 50d}]",
+		want: allThree(downFrom(0)),
+	},
 	{
 		name: "state read-only from day 5", resolver: "state: read-only, read_only_from: 5d, restarts: [{at: 50d}]",
 		want: three(downFrom(5), downFrom(50), downFrom(5)),
@@ -98,23 +104,35 @@ var anchorSituations = []situation{
 	{name: "clock 15 days behind", resolver: "clock_offset: -15d", want: allThree(failsFrom(0))},
 	{name: "clock 2 days ahead", resolver: "clock_offset: 2d", want: allThree(validates)},
 
-	{name: "behind an Unbound stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: unbound, updates: manual", want: pastStuckCache},
-	{name: "behind a BIND stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: bind, updates: manual", want: pastStuckCache},
-	{name: "behind a Knot stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: knot, updates: manual", want: pastStuckCache},
+	{
+		name: "behind an Unbound stuck on K1", resolver: "anchors: [K1, K2]",
+		cache: "software: unbound, updates: manual", want: pastStuckCache,
+	},
+	{
+		name: "behind a BIND stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: bind, updates: manual",
+		want: pastStuckCache,
+	},
+	{
+		name: "behind a Knot stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: knot, updates: manual",
+		want: pastStuckCache,
+	},
 
 	{
 		name: "first started on day 55 of a switch that is backed out", resolver: "born: 55d",
-		steps: publish + ", {id: switch, at: 50d, sign: [K2]}, {id: back-out, at: 60d, sign: [K1]}, {id: again, at: 110d, sign: [K2]}",
-		want:  three(failsFrom(55).until(60), failsFrom(55).until(60).andFrom(110), failsFrom(55).until(60)),
+		steps: publish + ", {id: switch, at: 50d, sign: [K2]}, {id: back-out, at: 60d, sign: [K1]}, {id: again, at: " +
+			"110d, sign: [K2]}",
+		want: three(failsFrom(55).until(60), failsFrom(55).until(60).andFrom(110), failsFrom(55).until(60)),
 	},
 	{
-		name: "first started after the switch, then given K2 by a package", resolver: "born: 65d, installs: [{at: 70d, anchors: [K1, K2]}]",
-		want: three(failsFrom(65).unvalidatedBy(120), failsFrom(65).until(70), failsFrom(65)),
+		name:     "first started after the switch, then given K2 by a package",
+		resolver: "born: 65d, installs: [{at: 70d, anchors: [K1, K2]}]",
+		want:     three(failsFrom(65).unvalidatedBy(120), failsFrom(65).until(70), failsFrom(65)),
 	},
 	{
-		name: "shipped with K2's digest early, and restarted", resolver: "anchors: [K1, K2], anchor_form: ds, born: 1d, restarts: [{at: 15d}]",
-		steps: publish + ", {id: switch, at: 25d, sign: [K2]}",
-		want:  three(failsFrom(25).until(40), failsFrom(25), validates),
+		name:     "shipped with K2's digest early, and restarted",
+		resolver: "anchors: [K1, K2], anchor_form: ds, born: 1d, restarts: [{at: 15d}]",
+		steps:    publish + ", {id: switch, at: 25d, sign: [K2]}",
+		want:     three(failsFrom(25).until(40), failsFrom(25), validates),
 	},
 	{
 		name: "static anchors and a read-only state", resolver: "updates: manual, anchors: [K1, K2], state: read-only",
@@ -125,9 +143,11 @@ var anchorSituations = []situation{
 		want: fates{"bind": failsFrom(60)},
 	},
 	{
-		name: "state read-only from day 20, and an early switch that is backed out", resolver: "state: read-only, read_only_from: 20d",
-		steps: publish + ", {id: switch, at: 25d, sign: [K2]}, {id: back-out, at: 30d, sign: [K1]}, {id: again, at: 90d, sign: [K2]}",
-		want:  fates{"bind": failsFrom(25).until(30).andFrom(90)},
+		name:     "state read-only from day 20, and an early switch that is backed out",
+		resolver: "state: read-only, read_only_from: 20d",
+		steps: publish + ", {id: switch, at: 25d, sign: [K2]}, {id: back-out, at: 30d, sign: [K1]}, {id: again, at: " +
+			"90d, sign: [K2]}",
+		want: fates{"bind": failsFrom(25).until(30).andFrom(90)},
 	},
 	{
 		name: "TCP refused, behind a cache that is off from day 20 to 25", resolver: "tcp: false, anchors: [K1, K2]",
@@ -137,30 +157,43 @@ var anchorSituations = []situation{
 	{name: "K2 signs from day 43", steps: publish + ", {id: switch, at: 43d, sign: [K2]}", want: allThree(validates)},
 	{
 		name: "K2 signs from day 38, and it is restarted on day 50", resolver: "restarts: [{at: 50d}]",
-		steps: publish + ", {id: switch, at: 38d, sign: [K2]}", want: three(failsFrom(38).until(40), failsFrom(38), failsFrom(38)),
+		steps: publish + ", {id: switch, at: 38d, sign: [K2]}", want: three(failsFrom(38).until(40),
+			failsFrom(38), failsFrom(38)),
 	},
 	{
-		name: "stuck on K1, then given K2 by a package", resolver: "offline: [{at: 5d, for: 60d}], installs: [{at: 70d, anchors: [K1, K2]}]",
-		steps: publish + "," + switchOver, want: allThree(failsFrom(65)),
+		name:     "stuck on K1, then given K2 by a package",
+		resolver: "offline: [{at: 5d, for: 60d}], installs: [{at: 70d, anchors: [K1, K2]}]",
+		steps:    publish + "," + switchOver, want: allThree(failsFrom(65)),
 	},
 	{
-		name: "stuck on K1, and restarted after its revocation", resolver: "offline: [{at: 5d, for: 60d}], restarts: [{at: 90d}]",
-		want: three(failsFrom(65).unvalidatedBy(120), failsFrom(65).unvalidatedBy(120), failsFrom(65)),
+		name:     "stuck on K1, and restarted after its revocation",
+		resolver: "offline: [{at: 5d, for: 60d}], restarts: [{at: 90d}]",
+		want:     three(failsFrom(65).unvalidatedBy(120), failsFrom(65).unvalidatedBy(120), failsFrom(65)),
 	},
 	{
 		name: "sees K2 withdrawn, and is off until after the switch", resolver: "offline: [{at: 30d, for: 40d}]",
-		steps: publish + ", {id: withdraw, at: 25d, remove: [K2]}, {id: republish, at: 35d, publish: [K2]}," + switchOver,
-		want:  three(failsFrom(70), validates, failsFrom(70)),
+		steps: publish + ", {id: withdraw, at: 25d, remove: [K2]}, {id: republish, at: 35d, publish: [K2]}," +
+			switchOver,
+		want: three(failsFrom(70), validates, failsFrom(70)),
 	},
 	{
-		name: "sees K2 once, and is off until after the switch", resolver: "offline: [{at: 5d, for: 10d}, {at: 15d2h, for: 50d}]",
-		steps: publish + "," + switchOver, want: three(failsFrom(65), validates, failsFrom(65)),
+		name:     "sees K2 once, and is off until after the switch",
+		resolver: "offline: [{at: 5d, for: 10d}, {at: 15d2h, for: 50d}]",
+		steps:    publish + "," + switchOver, want: three(failsFrom(65), validates, failsFrom(65)),
 	},
 	{
-		name: "clock 12 hours behind signatures that are always new", resolver: "anchors: [K1, K2], clock_offset: -12h", resignEvery: "6h",
-		want: fates{"unbound": validates, "bind": failsFrom(0), "knot": failsFrom(0), "powerdns": failsFrom(0), "dnsmasq": failsFrom(0), "resolved": failsFrom(0)},
+		name: "clock 12 hours behind signatures that are always new", resolver: "anchors: [K1, K2], clock_offset: -12h",
+		resignEvery: "6h",
+		want: fates{
+			"unbound": validates, "bind": failsFrom(0), "knot": failsFrom(0), "powerdns": failsFrom(0),
+			"dnsmasq": failsFrom(0), "resolved": failsFrom(0),
+		},
 	},
-	{name: "TCP refused, static anchors", resolver: "tcp: false, anchors: [K1, K2]", want: fates{"powerdns": tooLarge, "dnsmasq": tooLarge}},
+	{
+		name: "TCP refused, static anchors", resolver: "tcp: false, anchors: [K1, K2]", want: fates{
+			"powerdns": tooLarge, "dnsmasq": tooLarge,
+		},
+	},
 	{
 		name: "fragments lost", resolver: "anchors: [K1, K2], edns: 4096, fragments: false", newKey: rsa3072,
 		want: fates{
@@ -172,13 +205,26 @@ var anchorSituations = []situation{
 		name: "a large buffer and no TCP, behind Unbound", resolver: largeBuffer, cache: "software: unbound",
 		want: fates{"unbound-1.17": validates, "unbound": tooLarge},
 	},
-	{name: "a large buffer and no TCP, behind BIND", resolver: largeBuffer, cache: "software: bind", want: fates{"bind": tooLarge}},
-	{name: "a large buffer and no TCP, behind Knot", resolver: largeBuffer, cache: "software: knot", want: fates{"bind": tooLarge}},
 	{
-		name: "a large buffer and no TCP, behind PowerDNS", resolver: largeBuffer, cache: "software: powerdns, anchors: [K1, K2]",
-		want: fates{"bind": tooLarge},
+		name: "a large buffer and no TCP, behind BIND", resolver: largeBuffer, cache: "software: bind", want: fates{
+			"bind": tooLarge,
+		},
 	},
-	{name: "behind a PowerDNS stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: powerdns", want: fates{"bind": validates}},
+	{
+		name: "a large buffer and no TCP, behind Knot", resolver: largeBuffer, cache: "software: knot", want: fates{
+			"bind": tooLarge,
+		},
+	},
+	{
+		name: "a large buffer and no TCP, behind PowerDNS", resolver: largeBuffer,
+		cache: "software: powerdns, anchors: [K1, K2]",
+		want:  fates{"bind": tooLarge},
+	},
+	{
+		name: "behind a PowerDNS stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: powerdns", want: fates{
+			"bind": validates,
+		},
+	},
 }
 
 const largeBuffer = "edns: 4096, tcp: false"

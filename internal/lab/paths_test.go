@@ -6,7 +6,8 @@ const (
 	stuckCache = "software: unbound, updates: manual"
 
 	// K2 is published for 30 days and 12 hours, which keeps every rule at a TTL of two hours.
-	shortenedTTL = "{id: shorten, at: 3d, dnskey_ttl: 2h}, {id: publish, at: 10d2h, publish: [K2]}, {id: switch, at: 40d14h, sign: [K2]}"
+	shortenedTTL = "{id: shorten, at: 3d, dnskey_ttl: 2h}, {id: publish, at: 10d2h, publish: [K2]}, {id: switch, " +
+		"at: 40d14h, sign: [K2]}"
 	// The first site stops following the signer, and its signatures run out on day 41.
 	frozenSite = "sites: [{name: stale, share: 99.999%, frozen: [{from: 25d, for: 25d}]}, {name: fresh, share: 0.001%}]"
 )
@@ -21,7 +22,9 @@ var besideStuckCache = fates{
 var pathSituations = []situation{
 	{
 		name: "behind an Unbound that holds only the digest of a key that is revoked", resolver: bothKeys,
-		cache: "software: unbound, anchor_form: ds, state: lost, restarts: [{at: 70d}]", want: fates{"dnsmasq": failsFrom(70)},
+		cache: "software: unbound, anchor_form: ds, state: lost, restarts: [{at: 70d}]", want: fates{
+			"dnsmasq": failsFrom(70),
+		},
 	},
 	{
 		name: "behind an Unbound that holds only a key that is revoked", resolver: bothKeys,
@@ -35,36 +38,46 @@ var pathSituations = []situation{
 		name: "started at hour 20 before the TTL is shortened", resolver: "born: 1d20h", steps: shortenedTTL,
 		want: three(validates, validates, failsFrom(40)),
 	},
-	{name: "started at hour 6 before the TTL is shortened", resolver: "born: 1d6h", steps: shortenedTTL, want: allThree(validates)},
 	{
-		name: "started with a digest before the TTL is shortened", resolver: "born: 1d20h, anchor_form: ds", steps: shortenedTTL,
+		name: "started at hour 6 before the TTL is shortened", resolver: "born: 1d6h", steps: shortenedTTL,
 		want: allThree(validates),
 	},
 	{
+		name: "started with a digest before the TTL is shortened", resolver: "born: 1d20h, anchor_form: ds",
+		steps: shortenedTTL,
+		want:  allThree(validates),
+	},
+	{
 		name: "K2 withdrawn for 14 hours", resolver: "born: 1d20h",
-		steps: publish + ", {id: withdraw, at: 25d, remove: [K2]}, {id: republish, at: 25d14h, publish: [K2]}, {id: switch, at: 50d, sign: [K2]}",
-		want:  three(failsFrom(50).until(56), validates, failsFrom(50)),
+		steps: publish + ", {id: withdraw, at: 25d, remove: [K2]}, {id: republish, at: 25d14h, publish: [K2]}, {id: " +
+			"switch, at: 50d, sign: [K2]}",
+		want: three(failsFrom(50).until(56), validates, failsFrom(50)),
 	},
 	{
-		name: "its cache is off for 6 hours", resolver: bothKeys, cache: "software: bind, offline: [{at: 20d6h, for: 6h}]",
-		want: allSix(failsFrom(20).until(20)),
+		name: "its cache is off for 6 hours", resolver: bothKeys,
+		cache: "software: bind, offline: [{at: 20d6h, for: 6h}]",
+		want:  allSix(failsFrom(20).until(20)),
 	},
 	{
-		name: "its cache is off for 2 minutes", resolver: bothKeys, cache: "software: bind, offline: [{at: 20d6h, for: 2m}]",
-		want: allSix(failsFrom(20).until(20)),
+		name: "its cache is off for 2 minutes", resolver: bothKeys,
+		cache: "software: bind, offline: [{at: 20d6h, for: 2m}]",
+		want:  allSix(failsFrom(20).until(20)),
 	},
 	{
-		name: "forwards first to a cache that is off for days", resolver: "forward_first: true", cache: "software: bind, offline: [{at: 20d, for: 5d}]",
-		want: fates{"unbound": failsFrom(20).until(20), "bind": validates},
+		name: "forwards first to a cache that is off for days", resolver: "forward_first: true",
+		cache: "software: bind, offline: [{at: 20d, for: 5d}]",
+		want:  fates{"unbound": failsFrom(20).until(20), "bind": validates},
 	},
 	{
-		name: "one of two caches is off", resolver: bothKeys, cache: "software: bind, offline: [{at: 20d, for: 5d}]", otherCache: soundCache,
-		want: allSix(validates),
+		name: "one of two caches is off", resolver: bothKeys, cache: "software: bind, offline: [{at: 20d, for: 5d}]",
+		otherCache: soundCache,
+		want:       allSix(validates),
 	},
 	{
 		name: "two caches are off in overlapping days", resolver: bothKeys,
-		cache: "software: bind, offline: [{at: 20d, for: 10d}]", otherCache: "software: knot, offline: [{at: 25d, for: 10d}]",
-		want: allSix(failsFrom(25).until(30)),
+		cache:      "software: bind, offline: [{at: 20d, for: 10d}]",
+		otherCache: "software: knot, offline: [{at: 25d, for: 10d}]",
+		want:       allSix(failsFrom(25).until(30)),
 	},
 	{
 		name: "the second of two caches is stuck on K1", resolver: bothKeys, cache: soundCache, otherCache: stuckCache,
@@ -76,17 +89,22 @@ var pathSituations = []situation{
 	},
 	{name: "behind a dnsmasq stuck on K1", resolver: bothKeys, cache: "software: dnsmasq", want: pastStuckCache},
 	{
-		name: "behind a permissive Unbound stuck on K1", resolver: bothKeys, cache: stuckCache + ", validation: permissive",
-		want: fates{"bind": validates, "dnsmasq": validates},
+		name: "behind a permissive Unbound stuck on K1", resolver: bothKeys,
+		cache: stuckCache + ", validation: permissive",
+		want:  fates{"bind": validates, "dnsmasq": validates},
 	},
 	{
-		name: "TCP refused, behind a cache that a root outage leaves waiting", resolver: "tcp: false", cache: "software: powerdns, " + bothKeys,
+		name: "TCP refused, behind a cache that a root outage leaves waiting", resolver: "tcp: false",
+		cache: "software: powerdns, " + bothKeys,
 		steps: publish, sites: "sites: [{name: only, share: 100%, outages: [{from: 20d, for: 5d}]}]",
 		want: fates{"knot": failsFrom(20).orWithLuck(failsFrom(20).until(25)), "bind": failsFrom(20).until(25)},
 	},
 	{
-		name: "fragments lost, and a root outage", resolver: bothKeys + ", edns: 4096, fragments: false", newKey: rsa3072,
-		sites: "sites: [{name: only, share: 100%, outages: [{from: 100d, for: 5d}]}]", want: fates{"bind": failsFrom(100).until(105)},
+		name: "fragments lost, and a root outage", resolver: bothKeys + ", edns: 4096, fragments: false",
+		newKey: rsa3072,
+		sites:  "sites: [{name: only, share: 100%, outages: [{from: 100d, for: 5d}]}]", want: fates{
+			"bind": failsFrom(100).until(105),
+		},
 	},
 	{
 		name: "one of two sites is frozen until its signatures run out", resolver: bothKeys, sites: frozenSite,
@@ -98,11 +116,13 @@ var pathSituations = []situation{
 		want:  fates{"knot": failsFrom(45)},
 	},
 	{
-		name: "restarted with a clock that is months behind for an hour", resolver: "clock_offset: -200d, clock_set_after: 1h, restarts: [{at: 5d}]",
-		want: three(failsFrom(5).until(5), failsFrom(5), failsFrom(5).until(5)),
+		name:     "restarted with a clock that is months behind for an hour",
+		resolver: "clock_offset: -200d, clock_set_after: 1h, restarts: [{at: 5d}]",
+		want:     three(failsFrom(5).until(5), failsFrom(5), failsFrom(5).until(5)),
 	},
 	{
-		name: "its only site is frozen until its signatures run out", resolver: bothKeys + ", site: stale", sites: frozenSite,
-		want: allSix(failsFrom(41).until(50)),
+		name: "its only site is frozen until its signatures run out", resolver: bothKeys + ", site: stale",
+		sites: frozenSite,
+		want:  allSix(failsFrom(41).until(50)),
 	},
 }

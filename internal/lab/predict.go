@@ -23,9 +23,10 @@ func newModel(timeline *keyset.Timeline) *model {
 
 // predict returns the model's records for the last link, and the times in which it fails.
 func (m *model) predict(links []rig.Link) ([]verdict.Record, []verdict.Failure) {
-	scene := &fastforward.Scene{Root: m.root, Shares: m.shares, Until: m.root.End, Cache: func(i int) (*population.Resolver, error) {
-		return &population.Resolver{Key: links[i].Key, Behaviours: []population.Behaviour{links[i].Behaviour}}, nil
-	}}
+	scene := &fastforward.Scene{Root: m.root, Shares: m.shares, Until: m.root.End,
+		Cache: func(i int) (*population.Resolver, error) {
+			return &population.Resolver{Key: links[i].Key, Behaviours: []population.Behaviour{links[i].Behaviour}}, nil
+		}}
 	accounts, subject := make([]resolver.Account, 1), &links[len(links)-1]
 	player := fastforward.Player{Scene: scene, Account: &accounts[0]}
 	_ = player.Play(subject.Key, &subject.Behaviour) // Only a cache that cannot be had would fail it.

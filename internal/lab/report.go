@@ -56,6 +56,7 @@ func (t *Tally) add(r Result) {
 	count(&t.SlowRecoveries, r.Agrees && inSomePhase(func(p Phase) bool { return p.Difference == SlowRecovery }))
 	count(&t.Lucky, r.Lucky)
 	count(&t.Missed, inSomePhase(func(p Phase) bool {
-		return p.Model.Verdict == verdict.Validates.String() && p.Real.Verdict == verdict.Fails.String() && !p.Difference.Agrees()
+		return p.Model.Verdict == verdict.Validates.String() && p.Real.Verdict == verdict.Fails.String() &&
+			!p.Difference.Agrees()
 	}))
 }

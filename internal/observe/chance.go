@@ -13,7 +13,8 @@ const falseAlarms = 0.01
 //
 // The sources and the run's resolvers are both finite samples, so each day and key gets Fisher's exact
 // test, against whichever end of the forecast's range is nearer. The same sources signal day after day,
-// so the tests are far from independent, and the risk is divided among them by Bonferroni's rule, which needs no independence.
+// so the tests are far from independent, and the risk is divided among them by Bonferroni's rule,
+// which needs no independence.
 func (c *Comparison) judge() {
 	threshold := falseAlarms / float64(2*len(c.Days)*len(c.Keys))
 	c.Gaps = []Gap{}
@@ -25,7 +26,8 @@ func (c *Comparison) judge() {
 			}
 			share := &day.Keys[k]
 			share.Signalled = float64(share.Sources) / float64(day.Sources)
-			share.ForecastLow, share.ForecastHigh = float64(share.Least)/float64(day.Resolvers), float64(share.Most)/float64(day.Resolvers)
+			share.ForecastLow = float64(share.Least) / float64(day.Resolvers)
+			share.ForecastHigh = float64(share.Most) / float64(day.Resolvers)
 			lacking := day.Sources - (share.Sources - share.Mixed)
 			switch {
 			case atMost(share.Sources, day.Sources, share.Least, day.Resolvers) < threshold:
@@ -36,10 +38,12 @@ func (c *Comparison) judge() {
 			if share.Parts != "" && share.Parts != parted {
 				c.Gaps = append(c.Gaps, Gap{Key: share.Key, Parts: share.Parts, From: day.Date})
 			}
-			if parted = share.Parts; parted != "" {
+			parted = share.Parts
+			if parted != "" {
 				gap := &c.Gaps[len(c.Gaps)-1]
 				gap.To, gap.Days = day.Date, gap.Days+1
-				gap.Widest = max(gap.Widest, 100*(share.ForecastLow-share.Signalled), 100*(share.Signalled-share.ForecastHigh))
+				gap.Widest = max(gap.Widest, 100*(share.ForecastLow-share.Signalled),
+					100*(share.Signalled-share.ForecastHigh))
 			}
 		}
 	}
@@ -47,7 +51,8 @@ func (c *Comparison) judge() {
 }
 
 // atMost is the one-sided p-value of Fisher's exact test: the chance that a sample of n has no more than k hits,
-// given that it and another sample, with otherK of otherN, come from one population. It is 1 unless the first has the smaller share.
+// given that it and another sample, with otherK of otherN, come from one population. It is 1 unless
+// the first has the smaller share.
 func atMost(k, n, otherK, otherN int64) float64 {
 	if k*otherN >= otherK*n {
 		return 1
@@ -56,7 +61,8 @@ func atMost(k, n, otherK, otherN int64) float64 {
 	var sum float64
 	for x := k; x >= max(0, hits-otherN); x-- {
 		term := math.Exp(logChoose(n, x) + logChoose(otherN, hits-x) - logChoose(n+otherN, hits))
-		if sum += term; term <= sum*1e-12 { // The terms only shrink from here.
+		sum += term
+		if term <= sum*1e-12 { // The terms only shrink from here.
 			break
 		}
 	}

@@ -39,7 +39,8 @@ func gapsIn(comparisons int, signalled, forecast float64) (found int) {
 			share := Share{Sources: draw(400, signalled), Least: holding, Most: holding}
 			c.Days = append(c.Days, Day{Sources: 400, Resolvers: 2000, Keys: []Share{share}})
 		}
-		if c.judge(); len(c.Gaps) > 0 {
+		c.judge()
+		if len(c.Gaps) > 0 {
 			found++
 		}
 	}

@@ -122,7 +122,8 @@ func (c *comparing) forecast(ctx context.Context, cutoffs []engine.Cutoffs) (_ [
 	}
 	p := c.run.Job.Plan()
 	c.slack = 2*rfc5011.QueryInterval(p.Zone.DNSKEYTTL, keyset.Never) + p.Propagation()
-	if c.relays, err = findRelays(ctx, c.run.Job.Roster()); err != nil {
+	c.relays, err = findRelays(ctx, c.run.Job.Roster())
+	if err != nil {
 		return nil, err
 	}
 
@@ -240,11 +241,15 @@ func (c *comparing) contradiction(l life, heard []stretch, source int) (found Co
 		if lacking|holding == 0 {
 			return
 		}
-		if found.Days++; found.Days == 1 {
+		found.Days++
+		if found.Days == 1 {
 			found.From = c.date(day)
 		}
-		found.To, lacks, holds = c.date(day), lacks|lacking, holds|holding
+		found.To = c.date(day)
+		lacks |= lacking
+		holds |= holding
 	})
-	found.Lacks, found.Holds = append([]string{}, c.timeline.Names(lacks)...), append([]string{}, c.timeline.Names(holds)...)
+	found.Lacks = append([]string{}, c.timeline.Names(lacks)...)
+	found.Holds = append([]string{}, c.timeline.Names(holds)...)
 	return found
 }

@@ -23,8 +23,10 @@ import (
 )
 
 // Caveat goes with every comparison.
-const Caveat = "Signalling sources are not a random sample of resolvers. Only some software signals, several resolvers " +
-	"can share an address, and one can have many. So a gap may come from who signals, and agreement says nothing about those that do not."
+const Caveat = "Signalling sources are not a random sample of resolvers. Only some software signals, " +
+	"several resolvers " +
+	"can share an address, and one can have many. So a gap may come from who signals, " +
+	"and agreement says nothing about those that do not."
 
 // Signals is a log, and the names of its tags where the plan's keys are not real ones.
 type Signals struct {
@@ -212,7 +214,9 @@ func (c *comparing) nameKeys(names importer.KeyNames) error {
 func (c *comparing) chooseDays() (outside int, err error) {
 	p := c.run.Job.Plan()
 	earliest, latest := signals.DayOf(p.Start), signals.DayOf(p.Time(c.end-1))
-	first, last, others := latest+1, earliest-1, map[signals.Day]bool{}
+	first := latest + 1
+	last := earliest - 1
+	others := map[signals.Day]bool{}
 	for i := range c.log.Sources {
 		for _, signal := range c.log.Of(i) {
 			if signal.Day < earliest || signal.Day > latest {
@@ -224,7 +228,8 @@ func (c *comparing) chooseDays() (outside int, err error) {
 	}
 	if first > last {
 		return 0, fault.BadInputf("no signal is from the time that run %s has computed, %s to %s",
-			c.run.Name, display.Time(p.Start), display.Time(p.Time(c.end))).WithFix("give signals of those days, or another run")
+			c.run.Name, display.Time(p.Start), display.Time(p.Time(c.end))).
+			WithFix("give signals of those days, or another run")
 	}
 	c.first, c.days = first, int(last-first)+1
 	return len(others), nil

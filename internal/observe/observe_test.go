@@ -45,7 +45,9 @@ func compareWith(t *testing.T, plan, population, log string) (*observe.Compariso
 	if err != nil {
 		t.Fatal(err)
 	}
-	return observe.Compare(t.Context(), run, observe.Signals{Log: parsed, Tags: map[string]string{"1": "K1", "2": "K2"}})
+	return observe.Compare(t.Context(), run, observe.Signals{
+		Log: parsed, Tags: map[string]string{"1": "K1", "2": "K2"},
+	})
 }
 
 // day has 200 sources, of which some signal K2.
@@ -71,7 +73,8 @@ func TestSharesBesideTheForecast(t *testing.T) {
 	for _, d := range result.Days {
 		k2 := d.Keys[1]
 		got = append(got, fmt.Sprintf("%s: %d (%d mixed) of %d+%d against %d..%d of %d %s",
-			display.Time(d.Date), k2.Sources, k2.Mixed, d.Sources, d.OtherSources, k2.Least, k2.Most, d.Resolvers, k2.Parts))
+			display.Time(d.Date), k2.Sources, k2.Mixed, d.Sources, d.OtherSources, k2.Least, k2.Most,
+			d.Resolvers, k2.Parts))
 	}
 	for _, gap := range result.Gaps {
 		got = append(got, gap.String())
@@ -108,7 +111,10 @@ func TestWhoContradictsTheirOwnForecast(t *testing.T) {
 	for _, c := range result.Contradictions {
 		got = append(got, c.ID+" "+c.Claim())
 	}
-	want := []string{"stuck-1 holds K2 on 2027-05-21", "modern-3 lacks K2 from 2027-05-21 to 2027-05-26", "modern-4 lacks K1 and K2 on 2027-05-21"}
+	want := []string{
+		"stuck-1 holds K2 on 2027-05-21", "modern-3 lacks K2 from 2027-05-21 to 2027-05-26",
+		"modern-4 lacks K1 and K2 on 2027-05-21",
+	}
 	if diff := cmp.Diff(want, got); diff != "" || result.Registered != 7 {
 		t.Errorf("%d registered\n%s", result.Registered, diff)
 	}
@@ -159,7 +165,8 @@ steps: [{id: drop, at: 20d, sign: [K2], remove: [K1]}]`
 }
 
 func TestSignalsThatDoNotFitTheRun(t *testing.T) {
-	for log, want := range map[string]string{"2020-01-01 a 1": "no signal is from the time", "2027-04-05 a 9": "none of these keys: 9"} {
+	for log, want := range map[string]string{"2020-01-01 a 1": "no signal is from the time",
+		"2027-04-05 a 9": "none of these keys: 9"} {
 		if _, err := compare(t, log); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v", log, err)
 		}

@@ -66,7 +66,8 @@ func (d Day) Forecast(share Share) string {
 }
 
 func (g Gap) String() string {
-	return fmt.Sprintf("%s is %s the forecast %s, by up to %.1f points.", g.Key, g.Parts, period(g.From, g.To), g.Widest)
+	return fmt.Sprintf("%s is %s the forecast %s, by up to %.1f points.",
+		g.Key, g.Parts, period(g.From, g.To), g.Widest)
 }
 
 // Claim says what the resolver signalled against its forecast, and when.

@@ -47,7 +47,8 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 		return journal.Run{}, err
 	}
 	if present(request.Update) {
-		if d, err = l.updated(ctx, d, run, request.Update); err != nil {
+		d, err = l.updated(ctx, d, run, request.Update)
+		if err != nil {
 			return journal.Run{}, err
 		}
 	}
@@ -71,7 +72,8 @@ func (l *Local) updated(ctx context.Context, d draft, run journal.Run, update Do
 		return d, err
 	}
 	file, _ := asFile(update, "update.csv")
-	if d.posted, _, err = roster.Update(ctx, population.Source(file)); err == nil {
+	d.posted, _, err = roster.Update(ctx, population.Source(file))
+	if err == nil {
 		d.manifest = d.posted.Manifest
 	}
 	return d, err

@@ -82,7 +82,8 @@ func (w *sweepWatcher) watch(sweep string, a anchor) {
 		if w.ctx.Err() != nil {
 			return
 		}
-		if run = progress.Run; err != nil || !run.Background {
+		run = progress.Run
+		if err != nil || !run.Background {
 			// It was deleted or adopted, so the next run to join takes its place.
 			w.mu.Lock()
 			defer w.mu.Unlock()

@@ -29,7 +29,8 @@ func withDates(p *plan.Plan, dates map[string]time.Time) *plan.Plan {
 func checkDate(p *plan.Plan, index int) error {
 	step := p.Steps[index]
 	refusal := func(relation, other string, at int64) *fault.Error {
-		return fault.Refusedf("the step %s was performed on %s, which is %s %s, %s", step.ID, p.Date(step.At), relation, other, p.Date(at))
+		return fault.Refusedf("the step %s was performed on %s, which is %s %s, %s",
+			step.ID, p.Date(step.At), relation, other, p.Date(at))
 	}
 	switch {
 	case step.At < 0:
@@ -40,7 +41,8 @@ func checkDate(p *plan.Plan, index int) error {
 		return refusal("not before", "the step "+p.Steps[index+1].ID, p.Steps[index+1].At).
 			WithFix("check the date, or first move the later steps with `rollcall amend`")
 	case step.At >= p.End:
-		return refusal("not before", "the plan's end", p.End).WithFix("check the date, or first move the end with `rollcall amend`")
+		return refusal("not before", "the plan's end", p.End).
+			WithFix("check the date, or first move the end with `rollcall amend`")
 	}
 	return nil
 }
@@ -71,7 +73,9 @@ func datesOf(history journal.History, start time.Time) map[string]time.Time {
 // asPerformed gives the first steps of a real rollover the dates on which they were performed, in its
 // saved plan and in a new one. The new one may still have any date that was planned for such a step,
 // as an operator's own file will. Another date it keeps, to be refused as a change to the past.
-func (l *Local) asPerformed(ctx context.Context, run journal.Run, steps int, saved, amended *plan.Plan) (_, _ *plan.Plan, err error) {
+func (l *Local) asPerformed(
+	ctx context.Context, run journal.Run, steps int, saved, amended *plan.Plan,
+) (_, _ *plan.Plan, err error) {
 	history, err := l.Journal(ctx, run.Name)
 	if err != nil {
 		return nil, nil, err

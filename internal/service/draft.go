@@ -35,7 +35,8 @@ type draft struct {
 func readDraft(planDocument, populationDocument Document) (d draft, err error) {
 	if present(planDocument) {
 		file, _ := asFile(planDocument, "plan")
-		if d.plan, err = plan.Parse(file.Name, file.Data); err != nil {
+		d.plan, err = plan.Parse(file.Name, file.Data)
+		if err != nil {
 			return d, err
 		}
 	}
@@ -44,13 +45,15 @@ func readDraft(planDocument, populationDocument Document) (d draft, err error) {
 	}
 	file, isFile := asFile(populationDocument, "population.yaml")
 	if !isFile {
-		if d.manifest, err = population.DecodeManifest(file.Data); err != nil {
+		d.manifest, err = population.DecodeManifest(file.Data)
+		if err != nil {
 			return d, fault.BadInputf("the population is not a manifest: %w", err).
 				WithFix("send the text of a population file as a JSON string")
 		}
 		return d, nil
 	}
-	if d.posted, err = population.Parse(file.Name, file.Data); err == nil {
+	d.posted, err = population.Parse(file.Name, file.Data)
+	if err == nil {
 		d.manifest = d.posted.Manifest
 	}
 	return d, err
@@ -82,7 +85,8 @@ func (l *Local) over(ctx context.Context, d draft, run journal.Run, steps int) (
 	}
 	d.plan, d.manifest = cmp.Or(d.plan, saved.plan), cmp.Or(d.manifest, saved.manifest)
 	if run.Actual {
-		if saved.plan, d.plan, err = l.asPerformed(ctx, run, steps, saved.plan, d.plan); err != nil {
+		saved.plan, d.plan, err = l.asPerformed(ctx, run, steps, saved.plan, d.plan)
+		if err != nil {
 			return d, err
 		}
 	}
@@ -96,7 +100,8 @@ func (d draft) forRun(run journal.Run) draft {
 }
 
 func (l *Local) savedDraft(ctx context.Context, inputs journal.Inputs) (d draft, err error) {
-	if d.plan, err = jobs.Plan(ctx, l.store, inputs.Plan); err == nil {
+	d.plan, err = jobs.Plan(ctx, l.store, inputs.Plan)
+	if err == nil {
 		d.manifest, err = jobs.Manifest(ctx, l.store, inputs.Population)
 	}
 	return d, err
@@ -135,7 +140,8 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 			outline.LastObserved = d.plan.Time(observed)
 		}
 	}
-	if outline.Users, err = usersOf(job); err != nil {
+	outline.Users, err = usersOf(job)
+	if err != nil {
 		return outline, err
 	}
 	if outline.Users == 0 && d.plan.Limits != nil {

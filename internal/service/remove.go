@@ -43,7 +43,8 @@ func family(ledger *journal.Ledger, name string) (members, others []journal.Run,
 		}
 		in := map[string]bool{}
 		for _, run := range runs { // A parent comes before its branches.
-			if in[run.Name] = named(run) || run.Background && in[run.Parent]; in[run.Name] {
+			in[run.Name] = named(run) || run.Background && in[run.Parent]
+			if in[run.Name] {
 				members = append(members, run)
 			} else {
 				others = append(others, run)
@@ -51,7 +52,8 @@ func family(ledger *journal.Ledger, name string) (members, others []journal.Run,
 		}
 		return members, others, nil
 	}
-	if _, err = ledger.Run(name); err == nil {
+	_, err = ledger.Run(name)
+	if err == nil {
 		return family(ledger, name) // It has just been registered.
 	}
 	return nil, nil, err
@@ -130,7 +132,8 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 	}
 }
 
-// deletionOf finds the inventory chunks that no other run needs, among them those of writes that were refused or never came.
+// deletionOf finds the inventory chunks that no other run needs, among them those of writes that
+// were refused or never came.
 func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, runs []journal.Run) (*journal.Delete, error) {
 	deletion := new(journal.Delete)
 	for _, run := range runs {

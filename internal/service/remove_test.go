@@ -16,7 +16,9 @@ import (
 )
 
 func shortRehearsal(name string) service.RehearseRequest {
-	return service.RehearseRequest{Run: name, Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population)}
+	return service.RehearseRequest{
+		Run: name, Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
+	}
 }
 
 func TestCancelHoldsUntilTheRunIsAskedForAgain(t *testing.T) {
@@ -24,7 +26,8 @@ func TestCancelHoldsUntilTheRunIsAskedForAgain(t *testing.T) {
 	must.Have(c.Rehearse(ctx, shortRehearsal("run")))
 	cancel := service.RunRequest{Run: "run", RequestID: "once"}
 	run := must.Have(c.Cancel(ctx, cancel))
-	if _, err := service.Await(ctx, c, run, service.Wait{}); fault.KindOf(err) != fault.Refused || !strings.Contains(err.Error(), "cancelled by ann") {
+	if _, err := service.Await(ctx, c, run, service.Wait{}); fault.KindOf(err) != fault.Refused ||
+		!strings.Contains(err.Error(), "cancelled by ann") {
 		t.Errorf("waiting for it: %v", err)
 	}
 	if _, err := c.Store.Claim(ctx, journal.Claim{Run: "run", Coordinator: "c"}); err == nil {
@@ -34,7 +37,8 @@ func TestCancelHoldsUntilTheRunIsAskedForAgain(t *testing.T) {
 	if !must.Have(c.Cancel(ctx, cancel)).Pending() {
 		t.Error("a late copy of the request cancelled it again")
 	}
-	if run := c.Compute(t, "run"); !run.Complete() || must.Have(c.Cancel(ctx, service.RunRequest{Run: "run"})).Head != run.Head {
+	if run := c.Compute(t, "run"); !run.Complete() ||
+		must.Have(c.Cancel(ctx, service.RunRequest{Run: "run"})).Head != run.Head {
 		t.Error("it did not finish, or cancelling changed a finished run")
 	}
 }
@@ -78,7 +82,8 @@ func TestDeleteFreesOnlyWhatNoOtherRunNeeds(t *testing.T) {
 		t.Errorf("the other run lost %v", missing)
 	}
 	must.Have(c.Explain(ctx, "run-1", "a"))
-	if _, err := c.Report(ctx, "run-0"); fault.KindOf(err) != fault.NotFound || !strings.Contains(err.Error(), "deleted by ann") {
+	if _, err := c.Report(ctx, "run-0"); fault.KindOf(err) != fault.NotFound ||
+		!strings.Contains(err.Error(), "deleted by ann") {
 		t.Errorf("its report: %v", err)
 	}
 

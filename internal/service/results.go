@@ -48,7 +48,8 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 			result.Forecast = append(result.Forecast, shown)
 		}
 	}
-	if result.Seeds, err = l.seedsOf(ctx, run, slices.Concat(result.Phases, result.Forecast)); err != nil {
+	result.Seeds, err = l.seedsOf(ctx, run, slices.Concat(result.Phases, result.Forecast))
+	if err != nil {
 		return report.Report{}, err
 	}
 	result.Decide()
@@ -143,7 +144,8 @@ func (l *Local) firstCutoffs(ctx context.Context, run journal.Run, phases int) (
 	}
 	cutoffs = make([]engine.Cutoffs, phases)
 	for phase := range cutoffs {
-		if cutoffs[phase], err = l.sealedCutoffs(ctx, run, phase); err != nil {
+		cutoffs[phase], err = l.sealedCutoffs(ctx, run, phase)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -57,7 +57,8 @@ func (l *Local) seedsOf(ctx context.Context, run journal.Run, own []report.Phase
 				continue
 			}
 			var err error
-			if phases[i], err = l.SealedReport(ctx, phase.Forecast.Report); err != nil {
+			phases[i], err = l.SealedReport(ctx, phase.Forecast.Report)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -35,7 +35,9 @@ func wantKind(t *testing.T, err error, kind fault.Kind, words string) {
 }
 
 func request(name, plan, through string) service.RehearseRequest {
-	return service.RehearseRequest{Run: name, Plan: text(plan), Population: text(servicetest.Population), Seed: 1, Through: through}
+	return service.RehearseRequest{
+		Run: name, Plan: text(plan), Population: text(servicetest.Population), Seed: 1, Through: through,
+	}
 }
 
 // atSwitch returns a cluster whose run "r" stands before revoke with a complete report.
@@ -58,12 +60,14 @@ func TestReportAccountsForEverybodyBeforeAndAfterTheSeal(t *testing.T) {
 	c, ctx := servicetest.New(), t.Context()
 	must.Have(c.Rehearse(ctx, request("", servicetest.Plan, "")))
 	partial := must.Have(c.Report(ctx, "short"))
-	if p := partial.Phases[0]; len(partial.Phases) != 1 || p.Complete || p.Unknown != 40 || p.Validates != 0 || p.Decision == report.Go {
+	if p := partial.Phases[0]; len(partial.Phases) != 1 || p.Complete || p.Unknown != 40 ||
+		p.Validates != 0 || p.Decision == report.Go {
 		t.Errorf("before the seal: %+v", partial)
 	}
 	c.Compute(t, "short")
 	whole := must.Have(c.Report(ctx, "short"))
-	if p := whole.Phases[2]; len(whole.Phases) != 4 || whole.Resolvers != 40 || whole.Users != 70 || p.Validates != 30 || p.Fails != 10 {
+	if p := whole.Phases[2]; len(whole.Phases) != 4 || whole.Resolvers != 40 || whole.Users != 70 ||
+		p.Validates != 30 || p.Fails != 10 {
 		t.Errorf("after the seal: %+v", whole)
 	}
 }
@@ -73,15 +77,20 @@ func TestBadInputSavesNothing(t *testing.T) {
 		spoil func(*service.RehearseRequest)
 		words string
 	}{
-		"no plan":       {func(r *service.RehearseRequest) { r.Plan = nil }, "needs a plan"},
-		"unknown field": {func(r *service.RehearseRequest) { r.Plan = text(servicetest.Plan + "limts: {}\n") }, "plan:17"},
+		"no plan": {func(r *service.RehearseRequest) { r.Plan = nil }, "needs a plan"},
+		"unknown field": {
+			func(r *service.RehearseRequest) { r.Plan = text(servicetest.Plan + "limts: {}\n") }, "plan:17",
+		},
 		"unknown key": {func(r *service.RehearseRequest) {
 			r.Population = text("groups:\n  - {name: a, count: 1, anchors: [K9]}\n")
 		}, "K9"},
 		"key file": {func(r *service.RehearseRequest) {
-			r.Plan = text(strings.Replace(servicetest.Plan, "K2: {algorithm: RSASHA256, bits: 2048}", "K2: {file: k2.key}", 1))
+			r.Plan = text(strings.Replace(servicetest.Plan, "K2: {algorithm: RSASHA256, bits: 2048}",
+				"K2: {file: k2.key}", 1))
 		}, "file"},
-		"no manifest":  {func(r *service.RehearseRequest) { r.Population = service.Document(`{"groups": 7}`) }, "not a manifest"},
+		"no manifest": {
+			func(r *service.RehearseRequest) { r.Population = service.Document(`{"groups": 7}`) }, "not a manifest",
+		},
 		"unknown step": {func(r *service.RehearseRequest) { r.Through = "swich" }, `did you mean "switch"`},
 		"name":         {func(r *service.RehearseRequest) { r.Run = "a/b" }, "cannot name a run"},
 		"note":         {func(r *service.RehearseRequest) { r.Note = strings.Repeat("n", 5000) }, "limit is 4000"},
@@ -112,7 +121,8 @@ func TestAmendedAndBranchedRunsEqualFreshOnes(t *testing.T) {
 		wantKind(t, err, fault.Refused, "not complete")
 		must.Have(c.Rehearse(ctx, request(name, laterRevoke, "")))
 		c.Compute(t, name)
-		if diff := cmp.Diff(must.Have(c.Report(ctx, "fresh")).Phases, must.Have(c.Report(ctx, name)).Phases); diff != "" {
+		diff := cmp.Diff(must.Have(c.Report(ctx, "fresh")).Phases, must.Have(c.Report(ctx, name)).Phases)
+		if diff != "" {
 			t.Errorf("%s differs from a fresh run:\n%s", name, diff)
 		}
 	}
@@ -121,7 +131,9 @@ func TestAmendedAndBranchedRunsEqualFreshOnes(t *testing.T) {
 func TestNewLimitsDecideAnewAndOldSealsStayReadable(t *testing.T) {
 	c, ctx := atSwitch(t), t.Context()
 	old := must.Have(c.Run(ctx, "r")).Phases[2].Seal
-	must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(servicetest.Plan + "limits: {users_failing: 1%, after: 72h}\n")}))
+	must.Have(c.Amend(ctx, service.AmendRequest{
+		Run: "r", Plan: text(servicetest.Plan + "limits: {users_failing: 1%, after: 72h}\n"),
+	}))
 	if len(must.Have(c.Blocks(ctx, "r", "switch", old.Digest))) == 0 {
 		t.Error("the superseded seal has no blocks")
 	}
@@ -229,14 +241,16 @@ func TestRunOfAnotherModel(t *testing.T) {
 	wantKind(t, err, fault.Refused, "--new-model")
 
 	must.Have(c.Amend(ctx, service.AmendRequest{Run: "old", NewModel: true}))
-	if entries := must.Have(c.Journal(ctx, "old")).Entries; entries[1].Kind != journal.KindModelChange || entries[1].Model != r.Model {
+	entries := must.Have(c.Journal(ctx, "old")).Entries
+	if entries[1].Kind != journal.KindModelChange || entries[1].Model != r.Model {
 		t.Errorf("the entries are %+v", entries)
 	}
 }
 
 func TestExplain(t *testing.T) {
 	c := atSwitch(t)
-	if story := must.Have(json.Marshal(must.Have(c.Explain(t.Context(), "r", "stuck-1")))); !strings.Contains(string(story), "stale-anchor") {
+	story := must.Have(json.Marshal(must.Have(c.Explain(t.Context(), "r", "stuck-1"))))
+	if !strings.Contains(string(story), "stale-anchor") {
 		t.Errorf("the story lacks its cause: %s", story)
 	}
 }

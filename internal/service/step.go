@@ -41,9 +41,11 @@ func (l *Local) save(ctx context.Context, d *draft, command journal.Command) (jo
 }
 
 func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, decide decider) (journal.Run, error) {
-	command := journal.Command{Run: run.Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Step: &journal.Step{
-		ID: request.Step, After: run.Position(), PerformedAt: request.PerformedAt, Reason: request.Reason, Seal: request.Seal,
-	}}
+	command := journal.Command{Run: run.Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID,
+		Step: &journal.Step{
+			ID: request.Step, After: run.Position(), PerformedAt: request.PerformedAt, Reason: request.Reason,
+			Seal: request.Seal,
+		}}
 	phase, _ := run.Find(request.Step)
 	if phase <= run.Saved && !request.Correct {
 		return decide(ctx, nil, command)
@@ -71,7 +73,8 @@ func (l *Local) correct(
 	step := command.Step
 	correction := journal.Correction{Step: step.ID, PerformedAt: step.PerformedAt}
 	phase, err := findPhase(run.Phases, step.ID)
-	if err = cmp.Or(err, run.CheckCorrection(correction, step.Reason)); err != nil {
+	err = cmp.Or(err, run.CheckCorrection(correction, step.Reason))
+	if err != nil {
 		return journal.Run{}, err
 	}
 	d, err := l.savedDraft(ctx, run.Inputs)
@@ -87,7 +90,8 @@ func (l *Local) correct(
 	amend.Loosens = []string{
 		fmt.Sprintf("corrected the date of %s from %s to %s", step.ID, was, d.plan.Date(d.plan.Steps[phase-1].At)),
 	}
-	if amend.Outline, err = l.outline(ctx, d.forRun(run), run.Seed); err != nil {
+	amend.Outline, err = l.outline(ctx, d.forRun(run), run.Seed)
+	if err != nil {
 		return journal.Run{}, err
 	}
 	command.Step, command.Amend = nil, &amend
@@ -97,7 +101,8 @@ func (l *Local) correct(
 // checkInputs refuses a request that names other inputs than the run has.
 func checkInputs(run journal.Run, named *journal.Inputs) error {
 	if named != nil && *named != run.Inputs {
-		return fault.Refusedf("run %s no longer has the inputs that the request names", run.Name).WithFix("read its report again")
+		return fault.Refusedf("run %s no longer has the inputs that the request names", run.Name).
+			WithFix("read its report again")
 	}
 	return nil
 }
@@ -146,7 +151,8 @@ func (l *Local) forecast(
 	ctx context.Context, run journal.Run, d draft, outline journal.Outline, phase int,
 ) (journal.Run, error) {
 	step, shared := d.plan.Steps[phase-1], phase-1
-	name := fmt.Sprintf("%.40s-forecast-%.8s", run.Name, journal.Hash(fmt.Append(nil, run.Name, shared, outline.Inputs)))
+	name := fmt.Sprintf("%.40s-forecast-%.8s",
+		run.Name, journal.Hash(fmt.Append(nil, run.Name, shared, outline.Inputs)))
 	branch, err := l.write(aside(ctx), d, journal.Command{
 		Run: name, Note: step.ID + " on " + display.Time(d.plan.Time(step.At)),
 		Branch: &journal.Branch{

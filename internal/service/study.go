@@ -34,7 +34,9 @@ func (l *Local) keepStudy(ctx context.Context, request StudyRequest) (journal.Ru
 	if err != nil {
 		return journal.Run{}, err
 	}
-	return l.store.Write(ctx, journal.Command{Run: request.Run, Actor: actor(ctx), RequestID: request.RequestID, KeepStudy: keep})
+	return l.store.Write(ctx, journal.Command{
+		Run: request.Run, Actor: actor(ctx), RequestID: request.RequestID, KeepStudy: keep,
+	})
 }
 
 // KeepResult keeps the result of a search that began when the run stood as given.

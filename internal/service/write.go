@@ -31,15 +31,18 @@ func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.
 			WithFix("save each step with `rollcall step` once it is performed")
 	}
 	d.actual = request.Actual
-	if request.Seed, d.seeds, err = request.splitSeeds(); err != nil {
+	request.Seed, d.seeds, err = request.splitSeeds()
+	if err != nil {
 		return journal.Run{}, err
 	}
 	register := journal.Register{Actual: request.Actual, Background: request.Background, Sweep: request.Sweep}
-	if register.Outline, err = l.outline(ctx, d, request.Seed); err != nil {
+	register.Outline, err = l.outline(ctx, d, request.Seed)
+	if err != nil {
 		return journal.Run{}, err
 	}
 	if !request.Actual {
-		if register.Target, err = findTarget(register.Phases, request.Through); err != nil {
+		register.Target, err = findTarget(register.Phases, request.Through)
+		if err != nil {
 			return journal.Run{}, err
 		}
 	}
@@ -76,13 +79,16 @@ func actor(ctx context.Context) string {
 }
 
 // follow decides a write on a run's latest state, and decides it anew if another write came first.
-func (l *Local) follow(ctx context.Context, name string, decide func(journal.Run) (journal.Run, error)) (journal.Run, error) {
+func (l *Local) follow(
+	ctx context.Context, name string, decide func(journal.Run) (journal.Run, error),
+) (journal.Run, error) {
 	for {
 		run, err := l.store.Run(ctx, name)
 		if err != nil {
 			return run, err
 		}
-		if run, err = decide(run); !errors.Is(err, journal.ErrStale) {
+		run, err = decide(run)
+		if !errors.Is(err, journal.ErrStale) {
 			return run, err
 		}
 	}
@@ -104,7 +110,9 @@ func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run,
 	})
 }
 
-func (l *Local) branch(ctx context.Context, parent journal.Run, changes draft, request BranchRequest) (journal.Run, error) {
+func (l *Local) branch(
+	ctx context.Context, parent journal.Run, changes draft, request BranchRequest,
+) (journal.Run, error) {
 	shared, err := findPhase(parent.Phases[1:], request.At)
 	if err != nil {
 		return journal.Run{}, err
@@ -115,13 +123,17 @@ func (l *Local) branch(ctx context.Context, parent journal.Run, changes draft, r
 	}
 	branch := journal.Branch{Parent: parent.Name, ParentInputs: parent.Inputs, Shared: shared}
 	branch.Background, branch.Sweep = request.Background, request.Sweep
-	if branch.Outline, err = l.outline(ctx, d, parent.Seed); err != nil {
+	branch.Outline, err = l.outline(ctx, d, parent.Seed)
+	if err != nil {
 		return journal.Run{}, err
 	}
 	if request.Rehearse || request.Through != "" {
-		if branch.Target, err = findTarget(branch.Phases, request.Through); err != nil {
+		branch.Target, err = findTarget(branch.Phases, request.Through)
+		if err != nil {
 			return journal.Run{}, err
 		}
 	}
-	return l.write(ctx, d, journal.Command{Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch})
+	return l.write(ctx, d, journal.Command{
+		Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch,
+	})
 }

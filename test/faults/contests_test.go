@@ -86,7 +86,9 @@ func TestAReplicaThatForgotAStepDoesNotVote(t *testing.T) {
 			s := newStage(t)
 			s.do(rehearsal("run", 0))
 			replicas := s.Replicas(s.ctx)
-			leader, forgetful, lagging := replicas[0], replicas[1], replicas[2]
+			leader := replicas[0]
+			forgetful := replicas[1]
+			lagging := replicas[2]
 			forgetful.CopyDisk()
 			heal := lagging.Lag()
 			s.do(record.Call{Kind: record.Step, Run: "run", Phase: 1})

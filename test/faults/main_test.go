@@ -26,10 +26,11 @@ var (
 	binaryFlag     = flag.String("binary", "", "test this rollcall binary (default: build one)")
 	planFlag       = flag.String("plan", "", "rehearse this plan, which has no key files")
 	populationFlag = flag.String("population", "", "rehearse this population")
-	referenceFlag  = flag.String("reference", "", "keep the fault-free runs in this folder, for later tests with the same binary")
-	seedFlag       = flag.Uint64("seed", 1, "the first seed")
-	durationFlag   = flag.Duration("duration", 10*time.Second, "how long the clients keep a cluster under load")
-	patienceFlag   = flag.Duration("patience", time.Minute, "how long a healed cluster may take to finish its runs")
+	referenceFlag  = flag.String("reference", "",
+		"keep the fault-free runs in this folder, for later tests with the same binary")
+	seedFlag     = flag.Uint64("seed", 1, "the first seed")
+	durationFlag = flag.Duration("duration", 10*time.Second, "how long the clients keep a cluster under load")
+	patienceFlag = flag.Duration("patience", time.Minute, "how long a healed cluster may take to finish its runs")
 )
 
 // bench is what every test needs.
@@ -46,16 +47,19 @@ func newBench(t *testing.T, folder string, seed uint64) *bench {
 	b := &bench{binary: absolute(t, *binaryFlag)}
 	if b.binary == "" {
 		b.binary = filepath.Join(dir, "rollcall")
-		if output, err := exec.Command("go", "build", "-o", b.binary, "../../cmd/rollcall").CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-o", b.binary, "../../cmd/rollcall").
+			CombinedOutput(); err != nil {
 			t.Fatalf("building rollcall: %v\n%s", err, output)
 		}
 	}
 	var err error
-	b.files, err = clients.NewFiles(dir, cmp.Or(*planFlag, folder+"/plan.yaml"), cmp.Or(*populationFlag, folder+"/population.yaml"))
+	b.files, err = clients.NewFiles(dir, cmp.Or(*planFlag, folder+"/plan.yaml"),
+		cmp.Or(*populationFlag, folder+"/population.yaml"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	b.truth = clients.NewReference(b.binary, cmp.Or(absolute(t, *referenceFlag), filepath.Join(dir, "reference")), b.files, seed)
+	b.truth = clients.NewReference(b.binary, cmp.Or(absolute(t, *referenceFlag), filepath.Join(dir, "reference")),
+		b.files, seed)
 	return b
 }
 

@@ -13,9 +13,12 @@ import (
 
 var (
 	clusterFlag = flag.String("cluster", "", "an operator's file for a cluster that somebody else runs and breaks")
-	siteFlag    = flag.String("site", "", "with -cluster, the folder of `cluster init`, to issue and revoke guests' certificates")
-	seedsFlag   = flag.Int("seeds", 3, "with -cluster, rehearse this many seeds in turn; each needs up to 32 fault-free runs")
-	callFlag    = flag.Duration("call-timeout", 10*time.Second, "with -cluster, the time for one call; the clients' pauses grow with it")
+	siteFlag    = flag.String("site", "",
+		"with -cluster, the folder of `cluster init`, to issue and revoke guests' certificates")
+	seedsFlag = flag.Int("seeds", 3,
+		"with -cluster, rehearse this many seeds in turn; each needs up to 32 fault-free runs")
+	callFlag = flag.Duration("call-timeout", 10*time.Second,
+		"with -cluster, the time for one call; the clients' pauses grow with it")
 )
 
 // TestOutside puts the usual load on a cluster whose faults come from outside. They must be over,
@@ -29,7 +32,9 @@ func TestOutside(t *testing.T) {
 		t.Fatal(err)
 	}
 	b := newBench(t, "testdata", *seedFlag)
-	load := &clients.Load{Session: b.newSession(*callFlag, member), Seed: *seedFlag, Seeds: seedRange(*seedFlag, *seedsFlag)}
+	load := &clients.Load{
+		Session: b.newSession(*callFlag, member), Seed: *seedFlag, Seeds: seedRange(*seedFlag, *seedsFlag),
+	}
 	load.Site = *siteFlag
 
 	t.Logf("the load begins at %s", load.Start.UTC().Format(time.StampMilli))

@@ -20,7 +20,8 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
-var everyRoundFlag = flag.String("every-round", "", "rehearse the plan and population in this `folder` under `rollcall up`, with a fault in every round")
+var everyRoundFlag = flag.String("every-round", "",
+	"rehearse the plan and population in this `folder` under `rollcall up`, with a fault in every round")
 
 var rounds = []string{"census", "verdicts"}
 
@@ -33,7 +34,10 @@ func TestEveryRound(t *testing.T) {
 	b, dir := newBench(t, *everyRoundFlag, *seedFlag), evidenceDir(t)
 	member := b.up(t, dir, 3, 16)
 	session := b.newSession(*patienceFlag, member)
-	s := &striker{t: t, member: member, operator: session.Client("operator", 0), seed: *seedFlag, random: rand.New(rand.NewPCG(*seedFlag, 0))}
+	s := &striker{
+		t: t, member: member, operator: session.Client("operator", 0), seed: *seedFlag,
+		random: rand.New(rand.NewPCG(*seedFlag, 0)),
+	}
 
 	lengths := s.measure()
 	for _, role := range []string{"worker", "coordinator"} {
@@ -92,7 +96,8 @@ func (s *striker) hit(role string, signal syscall.Signal, round int, delay time.
 			}
 		})
 		if hit {
-			s.t.Logf("a %s %v, %v into the %s: %.1f s", role, signal, delay.Round(time.Millisecond), rounds[round], took.Seconds())
+			s.t.Logf("a %s %v, %v into the %s: %.1f s",
+				role, signal, delay.Round(time.Millisecond), rounds[round], took.Seconds())
 			return
 		}
 		delay /= 2
@@ -133,7 +138,10 @@ func (s *striker) rehearse(meanwhile func(context.Context), afterwards ...func(c
 
 	s.seed++
 	last := s.operator.Files.Script.Last()
-	call := record.Call{Kind: record.Rehearse, Run: fmt.Sprint(s.operator.Prefix, "-", s.seed), Phase: last, Inputs: record.Inputs{Seed: s.seed}}
+	call := record.Call{
+		Kind: record.Rehearse, Run: fmt.Sprint(s.operator.Prefix, "-", s.seed), Phase: last,
+		Inputs: record.Inputs{Seed: s.seed},
+	}
 	running, finish := context.WithCancel(ctx)
 	done := make(chan *record.Call, 1)
 	go func() {
@@ -165,7 +173,8 @@ func (s *striker) choose(ctx context.Context, role string, leader rig.NodeStatus
 	return nodes[s.random.IntN(len(nodes))]
 }
 
-// strike makes one fault. A frozen node wakes in a later round or under another leader, with results and orders that are out of date.
+// strike makes one fault. A frozen node wakes in a later round or under another leader, with
+// results and orders that are out of date.
 func (s *striker) strike(ctx context.Context, victim, leader rig.NodeStatus, signal syscall.Signal) (struck bool) {
 	if ctx.Err() != nil || victim.PID <= 0 || syscall.Kill(victim.PID, signal) != nil {
 		return false
@@ -220,7 +229,8 @@ func (s *striker) look(ctx context.Context, coordinator rig.NodeStatus) (ended i
 // nodes is rig.Status without the cost of a process, which is that of a short round.
 func (s *striker) nodes(ctx context.Context) []rig.NodeStatus {
 	var status struct{ Nodes []rig.NodeStatus }
-	if _, body, err := s.member.Get(ctx, s.member.Replicas[0], "/v1/status"); err != nil || json.Unmarshal(body, &status) != nil {
+	_, body, err := s.member.Get(ctx, s.member.Replicas[0], "/v1/status")
+	if err != nil || json.Unmarshal(body, &status) != nil {
 		return nil
 	}
 	return status.Nodes

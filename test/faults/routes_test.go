@@ -78,12 +78,14 @@ func (s *stage) askAll(ctx context.Context, replica rig.Replica, paths []string)
 	for _, path := range paths {
 		asking.Go(func() {
 			status, body, err := s.Operators[0].Get(ctx, replica.Address, path)
-			for ; err != nil || status == http.StatusServiceUnavailable; status, body, err = s.Operators[0].Get(ctx, replica.Address, path) {
+			for ; err != nil || status == http.StatusServiceUnavailable; status, body, err = s.Operators[0].Get(ctx,
+				replica.Address, path) {
 				if !clients.Sleep(ctx, 20*time.Millisecond) {
 					return
 				}
 			}
-			if body, _, _ = bytes.Cut(body, []byte(`"signature"`)); path == "/v1/backup" { // each replica makes its own
+			body, _, _ = bytes.Cut(body, []byte(`"signature"`))
+			if path == "/v1/backup" { // each replica makes its own
 				body = nil
 			}
 			mu.Lock()
@@ -110,8 +112,10 @@ func (s *stage) readRoutes(name string) []string {
 	if err != nil || json.Unmarshal(body, &run) != nil || len(run.Phases) == 0 {
 		s.t.Fatalf("no run: %v: %s", err, body)
 	}
-	fill := strings.NewReplacer("{run}", name, "{other}", name, "reports/{hash}", "reports/"+run.Phases[0].Seal.Report, "{hash}", run.Plan,
-		"/explain", "/explain?resolver="+clients.Newcomer, "/blocks", "/blocks?phase=baseline&digest="+run.Phases[0].Seal.Digest)
+	fill := strings.NewReplacer("{run}", name, "{other}", name, "reports/{hash}",
+		"reports/"+run.Phases[0].Seal.Report, "{hash}", run.Plan,
+		"/explain", "/explain?resolver="+clients.Newcomer, "/blocks",
+		"/blocks?phase=baseline&digest="+run.Phases[0].Seal.Digest)
 
 	paths := map[string]bool{}
 	pages, _ := filepath.Glob("../../docs/*.md") // the pattern is sound

@@ -32,7 +32,9 @@ func (b *bench) runSchedule(t *testing.T, seed uint64) {
 	dir := evidenceDir(t)
 	cluster := b.startCluster(t, dir, 3+2*int(seed%2))
 	// All schedules rehearse the same seeds, so they share their fault-free runs.
-	load := &clients.Load{Session: b.newSession(3*time.Second, cluster.Operators...), Seed: seed, Seeds: seedRange(1, 100)}
+	load := &clients.Load{
+		Session: b.newSession(3*time.Second, cluster.Operators...), Seed: seed, Seeds: seedRange(1, 100),
+	}
 	load.Site = cluster.Site()
 
 	storm, calm := context.WithTimeout(t.Context(), *durationFlag)
@@ -76,5 +78,6 @@ func settle(t *testing.T, load *clients.Load) {
 	if err := load.Settle(ctx); err != nil {
 		t.Error(err)
 	}
-	t.Logf("settled in %.1f s; the load began at %s", time.Since(healed).Seconds(), load.Start.UTC().Format(time.StampMilli))
+	t.Logf("settled in %.1f s; the load began at %s",
+		time.Since(healed).Seconds(), load.Start.UTC().Format(time.StampMilli))
 }

@@ -147,7 +147,9 @@ func TestACancellationUnsavesNothing(t *testing.T) {
 	}
 	resume := s.StopComputing()
 	var waiting sync.WaitGroup
-	for _, write := range []record.Call{{Kind: record.Step, Run: "stepped", Phase: 1}, addNewcomers("amended"), rehearsal("new", 1)} {
+	for _, write := range []record.Call{
+		{Kind: record.Step, Run: "stepped", Phase: 1}, addNewcomers("amended"), rehearsal("new", 1),
+	} {
 		waiting.Go(func() { s.Command(s.ctx, write) })
 		for saved := false; !saved && clients.Sleep(s.ctx, 20*time.Millisecond); {
 			report := s.Command(s.ctx, record.Call{Kind: record.ReadReport, Run: write.Run}).Report
@@ -175,11 +177,13 @@ func TestAbandonedRunsHarmNoOther(t *testing.T) {
 	outsider := s.newSession(*patienceFlag, s.Operators[0]).Client("outsider", 0)
 	large := []string{"large-1", "large-2", "large-3"}
 	for i, run := range large {
-		rehearse := command("rehearse", "testdata/plan.yaml", "--population", crowd, "--name", run, "--seed", fmt.Sprint(i))
+		rehearse := command("rehearse", "testdata/plan.yaml", "--population", crowd, "--name", run,
+			"--seed", fmt.Sprint(i))
 		if err := rehearse.Start(); err != nil {
 			t.Fatal(err)
 		}
-		for outsider.Command(s.ctx, record.Call{Kind: record.ReadReport, Run: run}).Report == nil && s.ctx.Err() == nil {
+		for outsider.Command(s.ctx, record.Call{Kind: record.ReadReport, Run: run}).Report == nil &&
+			s.ctx.Err() == nil {
 			continue
 		}
 		_, _ = rehearse.Process.Kill(), rehearse.Wait() // its client walks away
@@ -188,7 +192,8 @@ func TestAbandonedRunsHarmNoOther(t *testing.T) {
 	last := s.files.Script.Last()
 	s.do(rehearsal("small", last))
 	for _, run := range large {
-		if report := s.expect(record.Done, outsider.Command(s.ctx, record.Call{Kind: record.ReadReport, Run: run})).Report; report.Complete() {
+		report := s.expect(record.Done, outsider.Command(s.ctx, record.Call{Kind: record.ReadReport, Run: run})).Report
+		if report.Complete() {
 			t.Errorf("the small rehearsal waited for %s", run)
 		}
 		s.expect(record.Done, outsider.Command(s.ctx, record.Call{Kind: record.Delete, Run: run}))
@@ -198,7 +203,8 @@ func TestAbandonedRunsHarmNoOther(t *testing.T) {
 	s.conclude("small")
 }
 
-// Revoke is late. Destroy is put off, and then performed on its first date after all, so both steps end up with one plan.
+// Revoke is late. Destroy is put off, and then performed on its first date after all, so both steps
+// end up with one plan.
 func TestTwoStepsThatLeadToOnePlanAreBothRecorded(t *testing.T) {
 	s := newStage(t)
 	script := s.files.Script
@@ -213,7 +219,11 @@ func TestTwoStepsThatLeadToOnePlanAreBothRecorded(t *testing.T) {
 	for phase := 1; phase < destroy; phase++ {
 		perform(phase, map[int]record.Timing{revoke: record.AnHourLate}[phase])
 	}
-	s.do(record.Call{Kind: record.Amend, Run: "real", Inputs: record.Inputs{Plan: script.Late(revoke) | script.Late(destroy), Population: record.Keep}})
+	s.do(record.Call{
+		Kind: record.Amend, Run: "real", Inputs: record.Inputs{
+			Plan: script.Late(revoke) | script.Late(destroy), Population: record.Keep,
+		},
+	})
 	perform(destroy, record.OnTime)
 	s.conclude("real")
 }

@@ -60,7 +60,8 @@ func TestSweeps(t *testing.T) {
 			oneAtATime.Lock()
 			defer oneAtATime.Unlock()
 			for i, got := range lists {
-				if want, code, message := sweep(t.Context(), 1+seedsPerSweep*i, "--data", alone); code != 0 || !bytes.Equal(got, want) {
+				if want, code, message := sweep(t.Context(), 1+seedsPerSweep*i, "--data", alone); code != 0 ||
+					!bytes.Equal(got, want) {
 					t.Errorf("under faults:\n%s\nalone, with exit code %d:\n%s%s", got, code, want, message)
 				}
 			}

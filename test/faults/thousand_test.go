@@ -22,7 +22,8 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
-var workersFlag = flag.Int("workers", 0, "start this many workers with `rollcall up`, and kill coordinators while they report")
+var workersFlag = flag.Int("workers", 0,
+	"start this many workers with `rollcall up`, and kill coordinators while they report")
 
 const killsPerRehearsal = 4
 
@@ -42,7 +43,9 @@ func TestManyWorkers(t *testing.T) {
 	run := session.Prefix
 	done := make(chan *record.Call, 1)
 	go func() {
-		done <- operator.Command(ctx, record.Call{Kind: record.Rehearse, Run: run, Phase: last, Inputs: record.Inputs{Seed: *seedFlag}})
+		done <- operator.Command(ctx, record.Call{
+			Kind: record.Rehearse, Run: run, Phase: last, Inputs: record.Inputs{Seed: *seedFlag},
+		})
 	}()
 	random := rand.New(rand.NewPCG(*seedFlag, 0))
 	leadersKilled := 0
@@ -50,7 +53,8 @@ func TestManyWorkers(t *testing.T) {
 		// Each kill comes later in the work than the last, which begins again after it.
 		fraction := awaitFraction(ctx, t, member, run, (float64(kill)+0.2+0.8*random.Float64())/(killsPerRehearsal+1))
 		killed, leaders := b.killCoordinators(ctx, t, member, random)
-		t.Logf("%.1f s: at %.0f%%, killed %v, of which %d led", time.Since(session.Start).Seconds(), 100*fraction, killed, leaders)
+		t.Logf("%.1f s: at %.0f%%, killed %v, of which %d led",
+			time.Since(session.Start).Seconds(), 100*fraction, killed, leaders)
 		leadersKilled += leaders
 	}
 	if leadersKilled == 0 {
@@ -62,7 +66,8 @@ func TestManyWorkers(t *testing.T) {
 	t.Logf("%.1f s: the rehearsal has ended", time.Since(session.Start).Seconds())
 
 	for phase := range last + 1 {
-		if answer := operator.Command(ctx, record.Call{Kind: record.ReadVerdicts, Run: run, Phase: phase}); answer.Outcome != record.Done {
+		if answer := operator.Command(ctx,
+			record.Call{Kind: record.ReadVerdicts, Run: run, Phase: phase}); answer.Outcome != record.Done {
 			t.Errorf("no export: %v", answer)
 		}
 	}
@@ -122,7 +127,9 @@ func awaitFraction(ctx context.Context, t *testing.T, member *clients.Member, ru
 }
 
 // killCoordinators kills the one that leads, and a third of the others, which pass results on to it.
-func (b *bench) killCoordinators(ctx context.Context, t *testing.T, member *clients.Member, random *rand.Rand) (killed []string, leaders int) {
+func (b *bench) killCoordinators(
+	ctx context.Context, t *testing.T, member *clients.Member, random *rand.Rand,
+) (killed []string, leaders int) {
 	t.Helper()
 	for _, node := range rig.Status(ctx, b.binary, member.File) {
 		if node.Role == "coordinator" && node.Up && node.PID > 0 && (node.Leader || random.IntN(3) == 0) {

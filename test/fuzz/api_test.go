@@ -19,7 +19,8 @@ import (
 // FuzzRequest posts a body to each of the public routes in turn, in a cluster that has one run.
 func FuzzRequest(f *testing.F) {
 	run := service.RehearseRequest{
-		Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population), Through: "publish",
+		Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
+		Through: "publish",
 	}
 	another := run
 	another.Run = "another"
@@ -31,7 +32,8 @@ func FuzzRequest(f *testing.F) {
 		f.Add(string(must.Have(json.Marshal(request))), false)
 	}
 	f.Add("\x00\x00\x00\x02ab", false)
-	f.Add("--b\r\nContent-Disposition: form-data; name=\"population\"; filename=\"i.csv\"\r\n\r\nid\nx\r\n--b--\r\n", true)
+	f.Add("--b\r\nContent-Disposition: form-data; name=\"population\"; filename=\"i.csv\"\r\n\r\nid\nx\r\n--b--\r\n",
+		true)
 	f.Fuzz(func(t *testing.T, body string, form bool) {
 		bounded(t)
 		ctx := wire.WithCaller(service.WithActor(t.Context(), "ann"), pki.Peer{Name: "ann", Role: pki.Operator})
@@ -43,11 +45,13 @@ func FuzzRequest(f *testing.F) {
 			if !isPost || strings.HasSuffix(path, "/deletion") { // That would leave nothing for the later routes.
 				continue
 			}
-			request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, path, strings.NewReader(body)), httptest.NewRecorder()
+			request := httptest.NewRequestWithContext(ctx, http.MethodPost, path, strings.NewReader(body))
+			response := httptest.NewRecorder()
 			if form {
 				request.Header.Set("Content-Type", "multipart/form-data; boundary=b")
 			}
-			if mux.ServeHTTP(response, request); response.Code >= http.StatusInternalServerError {
+			mux.ServeHTTP(response, request)
+			if response.Code >= http.StatusInternalServerError {
 				t.Fatalf("%s answers %d: %s", path, response.Code, response.Body)
 			}
 		}

@@ -15,7 +15,9 @@ import (
 )
 
 func FuzzValues(f *testing.F) {
-	for _, text := range []string{"45d12h", "-1.5 weeks", "2027-07-12T16:00:00+02:00", "12 Jul 2027 4:00 PM", "0,5%", "1.5e5", "150,000"} {
+	for _, text := range []string{
+		"45d12h", "-1.5 weeks", "2027-07-12T16:00:00+02:00", "12 Jul 2027 4:00 PM", "0,5%", "1.5e5", "150,000",
+	} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -102,8 +104,9 @@ func FuzzCSV(f *testing.F) {
 }
 
 func FuzzJSONLines(f *testing.F) {
-	fuzzPopulation(f, "i.jsonl", `{"id": "a\u00e9", "users": 4, "anchors": ["K1"], "offline": [{"at": "1d", "for": "2h"}]}`+"\n"+
-		`{"id": "b", "upstream": "aé", "tcp": {"mix": [{"share": "100%", "value": false}]}, "site": null, "#": {}}`)
+	fuzzPopulation(f, "i.jsonl",
+		`{"id": "a\u00e9", "users": 4, "anchors": ["K1"], "offline": [{"at": "1d", "for": "2h"}]}`+"\n"+
+			`{"id": "b", "upstream": "aé", "tcp": {"mix": [{"share": "100%", "value": false}]}, "site": null, "#": {}}`)
 }
 
 func fuzzPopulation(f *testing.F, name string, seeds ...string) {

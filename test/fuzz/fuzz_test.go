@@ -39,8 +39,10 @@ func bounded(t *testing.T) {
 				return
 			case <-time.After(20 * time.Millisecond):
 			}
-			if metrics.Read(heap); heap[0].Value.Uint64() > mostBytes || time.Since(start) > mostTime {
-				panic(fmt.Sprintf("%s has taken %v and %d MiB", t.Name(), time.Since(start), heap[0].Value.Uint64()>>20))
+			metrics.Read(heap)
+			if heap[0].Value.Uint64() > mostBytes || time.Since(start) > mostTime {
+				panic(fmt.Sprintf("%s has taken %v and %d MiB",
+					t.Name(), time.Since(start), heap[0].Value.Uint64()>>20))
 			}
 		}
 	}()

@@ -20,14 +20,18 @@ import (
 
 // Checksums would stop nearly every input at the door, so the fuzzer works on what they cover.
 var (
-	compressor   = must.Have(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)))
+	compressor = must.Have(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1)))
 	decompressor = must.Have(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)))
 )
 
 func FuzzStoredPopulation(f *testing.F) {
 	pop := must.Have(population.Combine(
-		population.Source{Name: "p.yaml", Data: []byte(sampleGroups)}, population.Source{Name: "i.csv", Data: []byte(sampleRows)}))
-	f.Add(pop.Manifest.Encode(), must.Have(decompressor.DecodeAll(pop.Chunks[pop.Manifest.Inventory[0].Hash][1:], nil)), []byte{})
+		population.Source{
+			Name: "p.yaml", Data: []byte(sampleGroups),
+		}, population.Source{Name: "i.csv", Data: []byte(sampleRows)}))
+	f.Add(pop.Manifest.Encode(),
+		must.Have(decompressor.DecodeAll(pop.Chunks[pop.Manifest.Inventory[0].Hash][1:], nil)), []byte{})
 	for _, group := range pop.Manifest.Groups {
 		f.Add(pop.Manifest.Encode(), []byte{}, group.Fields)
 	}
@@ -63,7 +67,8 @@ func FuzzVerdictBlock(f *testing.F) {
 		if verdict.ReadBlock(block, keys, records) != nil {
 			return
 		}
-		if err := verdict.ReadBlock(verdict.AppendBlock(nil, nil, keys, records), keys, again); err != nil || !slices.Equal(records, again) {
+		err := verdict.ReadBlock(verdict.AppendBlock(nil, nil, keys, records), keys, again)
+		if err != nil || !slices.Equal(records, again) {
 			t.Errorf("%+v reads back as %+v with the error %v", records, again, err)
 		}
 	})

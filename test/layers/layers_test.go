@@ -83,8 +83,10 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		for _, spec := range file.Imports {
 			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
-			if imported = path.Clean("./" + imported); ours {
-				if imports++; !mayImport(path.Dir(name), imported) {
+			imported = path.Clean("./" + imported)
+			if ours {
+				imports++
+				if !mayImport(path.Dir(name), imported) {
 					t.Errorf("%s may not import %s", name, imported)
 				}
 			}

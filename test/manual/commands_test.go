@@ -74,7 +74,8 @@ checked() { "$@" >/dev/null 2>stderr || { [ $? = 3 ] && grep -q 'limit is not me
 // a script that sets the scene, and the files that the page takes for granted.
 func TestPagesRun(t *testing.T) {
 	eachPage(t, manual, func(t *testing.T, p page) {
-		scene, err := txtar.ParseFile(filepath.Join("testdata", strings.TrimSuffix(filepath.Base(p.path), ".md")+".txtar"))
+		scene, err := txtar.ParseFile(filepath.Join("testdata",
+			strings.TrimSuffix(filepath.Base(p.path), ".md")+".txtar"))
 		if errors.Is(err, fs.ErrNotExist) {
 			t.Skip("the page has no scene")
 		}
@@ -82,12 +83,14 @@ func TestPagesRun(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, tool := range []string{"curl", "jq"} {
-			if _, err := exec.LookPath(tool); err != nil && strings.Contains(strings.Join(p.commands(), " "), tool+" ") {
+			if _, err := exec.LookPath(tool); err != nil &&
+				strings.Contains(strings.Join(p.commands(), " "), tool+" ") {
 				t.Skip(err)
 			}
 		}
 		dir := t.TempDir()
-		if err := errors.Join(txtar.Write(scene, dir), os.CopyFS(dir+"/examples", os.DirFS(repository+"/examples"))); err != nil {
+		if err := errors.Join(txtar.Write(scene, dir),
+			os.CopyFS(dir+"/examples", os.DirFS(repository+"/examples"))); err != nil {
 			t.Fatal(err)
 		}
 		script := prologue + "{\n" + string(scene.Comment) + ":; } >/dev/null\nset -v\n"

@@ -26,7 +26,8 @@ func TestRelativeLinksResolve(t *testing.T) {
 			}
 			if _, err := os.Stat(target); err != nil {
 				t.Errorf("%s: %v", match[1], err)
-			} else if anchor != "" && !slices.Contains(readPage(t, strings.TrimPrefix(target, repository)).anchors(), anchor) {
+			} else if anchor != "" &&
+				!slices.Contains(readPage(t, strings.TrimPrefix(target, repository)).anchors(), anchor) {
 				t.Errorf("%s: no heading has that anchor", match[1])
 			}
 		}
@@ -35,7 +36,8 @@ func TestRelativeLinksResolve(t *testing.T) {
 
 func (p page) anchors() (anchors []string) {
 	for _, match := range heading.FindAllStringSubmatch(p.prose(), -1) {
-		anchors = append(anchors, strings.ReplaceAll(notInAnchors.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+		anchors = append(anchors,
+			strings.ReplaceAll(notInAnchors.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
 	}
 	return anchors
 }

@@ -14,7 +14,8 @@ func TestAFetchFailsOnlyIfEveryTryIsLost(t *testing.T) {
 	p := must.Have(plan.Parse("plan", withUsualFields(t, []byte("end: 1d\nsteps: []"))))
 	people := must.Have(population.Parse("population.yaml",
 		[]byte("groups: [{name: lossy, count: 2000, updates: manual, born: 1h, loss: 65%}]")))
-	phases, _, err := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1)).Run(t.Context(), engine.Options{Threads: 1})
+	phases, _, err := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1)).
+		Run(t.Context(), engine.Options{Threads: 1})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -117,7 +117,8 @@ func (o outcome) check(want string) (complaints []string) {
 			named[c.group] = true
 			excused[c] = excused[c] || claim[0] == "fails" || claim[0] == "unknown"
 			if record, ok := o.records[c]; !ok || !o.holds(claim, record) {
-				complaints = append(complaints, fmt.Sprintf("%v: want %s, got %s", c, strings.Join(claim, " "), o.describe(record)))
+				complaints = append(complaints,
+					fmt.Sprintf("%v: want %s, got %s", c, strings.Join(claim, " "), o.describe(record)))
 			}
 		}
 	}

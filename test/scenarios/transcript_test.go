@@ -67,7 +67,8 @@ func play(t *testing.T, script string) string {
 		if words := strings.Fields(command); words[0] == "start" {
 			r.start(t, words[1], words[2:])
 		} else {
-			transcript.WriteString("  " + r.perform(t, must.Have(input.ParseDuration(words[0])), words[1], words[2:]) + "\n")
+			transcript.WriteString("  " + r.perform(t, must.Have(input.ParseDuration(words[0])),
+				words[1], words[2:]) + "\n")
 		}
 	}
 	return transcript.String()

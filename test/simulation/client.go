@@ -19,7 +19,9 @@ type client struct {
 
 // call runs serve on a replica. Its answer, or else a timeout, reaches done exactly once.
 func call[T any](c *client, serve func(r *replicaNode, answer func(T, error)), done func(T, error)) {
-	r, life, finished := c.cluster.replicas[c.place], c.life, false
+	r := c.cluster.replicas[c.place]
+	life := c.life
+	finished := false
 	finish := func(value T, err error) {
 		if finished || c.life != life {
 			return

@@ -227,10 +227,14 @@ func (c *coordinator) beat(*session) heartbeat {
 	return news
 }
 
-func (c *coordinator) assign(s *session, ticket dispatch.Ticket, t task, priority dispatch.Priority, shards dispatch.Range) {
+func (c *coordinator) assign(
+	s *session, ticket dispatch.Ticket, t task, priority dispatch.Priority, shards dispatch.Range,
+) {
 	id := c.pool.Start(dispatch.Round{Task: t.key(), Shards: shards, Priority: priority, Local: true})
 	c.rounds[id] = &round{
-		task: t, priority: priority, relayed: attempt{s, ticket}, done: func(sum result, err error) { s.answer(ticket, sum, err) },
+		task: t, priority: priority, relayed: attempt{s, ticket}, done: func(sum result, err error) {
+			s.answer(ticket, sum, err)
+		},
 	}
 	c.act()
 }

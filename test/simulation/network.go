@@ -49,7 +49,9 @@ type linkEnd struct {
 }
 
 func connect(a, b *process, aBroke, bBroke func()) *link {
-	l := &link{ends: [2]linkEnd{{process: a, life: a.life, onBreak: aBroke}, {process: b, life: b.life, onBreak: bBroke}}}
+	l := &link{
+		ends: [2]linkEnd{{process: a, life: a.life, onBreak: aBroke}, {process: b, life: b.life, onBreak: bBroke}},
+	}
 	for _, p := range []*process{a, b} {
 		p.links = append(slices.DeleteFunc(p.links, func(old *link) bool { return old.broken }), l)
 	}

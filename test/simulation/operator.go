@@ -52,7 +52,9 @@ func (o *operator) decide(runs []journal.Run) {
 			})
 		}
 	}
-	open := slices.DeleteFunc(slices.Clone(runs), func(r journal.Run) bool { return r.Saved == len(r.Phases)-1 && r.Halted == "" })
+	open := slices.DeleteFunc(slices.Clone(runs), func(r journal.Run) bool {
+		return r.Saved == len(r.Phases)-1 && r.Halted == ""
+	})
 	switch {
 	case !o.cluster.finishing && o.chance(3):
 		o.revoke(pick(o.world, o.cluster.operators))
@@ -102,7 +104,9 @@ func (o *operator) unique(kind string) string {
 }
 
 func (o *operator) register() {
-	in := journal.Inputs{Plan: firstPlan, Population: o.unique("population"), Seed: o.random.Uint64N(3), Model: modelVersion}
+	in := journal.Inputs{
+		Plan: firstPlan, Population: o.unique("population"), Seed: o.random.Uint64N(3), Model: modelVersion,
+	}
 	request := journal.Register{Outline: outline(in), Target: o.random.IntN(3), Background: o.chance(20)}
 	if o.chance(25) {
 		in.Plan = realPlan

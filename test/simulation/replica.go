@@ -39,7 +39,10 @@ func newReplicaNode(c *cluster, members []string, place int) *replicaNode {
 }
 
 func (r *replicaNode) open() {
-	r.machine, r.watchers, r.flushing, r.doomed = r.cluster.audit.newMachine(r.name), nil, false, false
+	r.machine = r.cluster.audit.newMachine(r.name)
+	r.watchers = nil
+	r.flushing = false
+	r.doomed = false
 	var err error
 	r.core, err = replica.NewCore(replica.CoreConfig{
 		Identity: replica.Identity{Cluster: "simulated", Name: r.name, Members: r.members},

@@ -157,7 +157,8 @@ var bugs = []bug{
 	},
 	{
 		name: "catch up without a marker", file: "journal/replica/gate.go",
-		from: "if c.caughtUp || c.requests.marking {", to: "if c.caughtUp = c.caughtUp || c.raft.BasicStatus().Lead != 0; c.caughtUp || c.requests.marking {",
+		from:     "if c.caughtUp || c.requests.marking {",
+		to:       "if c.caughtUp = c.caughtUp || c.raft.BasicStatus().Lead != 0; c.caughtUp || c.requests.marking {",
 		caughtAs: lostOrForked,
 	},
 	{
@@ -195,7 +196,8 @@ func TestEachBugIsCaught(t *testing.T) {
 			if b.script != "" {
 				target = []string{"-run", b.script, "../../internal/journal/replica"}
 			}
-			command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-overlay", b.overlay(t)}, target...)...)
+			command := exec.CommandContext(t.Context(), "go",
+				append([]string{"test", "-vet=off", "-overlay", b.overlay(t)}, target...)...)
 			output, _ := command.CombinedOutput() // It must fail, and the output says whether for the right reason.
 			found := violation.Find(output)
 			if !regexp.MustCompile(b.caughtAs).Match(found) {
@@ -214,7 +216,8 @@ func (b bug) overlay(t *testing.T) string {
 	source, err := os.ReadFile(path)
 	check(t, err)
 	if n := strings.Count(string(source), b.from); n != 1 {
-		t.Fatalf("the bug %q must replace one place in %s, but matches %d; update it in sabotage_test.go", b.name, b.file, n)
+		t.Fatalf("the bug %q must replace one place in %s, but matches %d; update it in sabotage_test.go",
+			b.name, b.file, n)
 	}
 	dir := t.TempDir()
 	altered, overlay := filepath.Join(dir, "altered.go"), filepath.Join(dir, "overlay.json")

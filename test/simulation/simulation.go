@@ -47,7 +47,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		if cause := recover(); cause != nil {
 			w.violate("panic: %v\n%s", cause, debug.Stack())
 		}
-		outcome.Violation, outcome.Fingerprint, outcome.Counts = w.violation, w.digest.Sum64(), w.counts
+		outcome.Violation = w.violation
+		outcome.Fingerprint = w.digest.Sum64()
+		outcome.Counts = w.counts
 	}()
 
 	c := newCluster(w)
@@ -117,7 +119,8 @@ func (c *cluster) unfinished() string {
 	runs := c.audit.ledger.Runs()
 	for _, run := range runs {
 		if run.Saved < len(run.Phases)-1 || !run.Complete() {
-			return fmt.Sprintf("%s stands at step %d in epoch %d of %s", run.Name, run.Saved, run.Epoch, run.Coordinator)
+			return fmt.Sprintf("%s stands at step %d in epoch %d of %s",
+				run.Name, run.Saved, run.Epoch, run.Coordinator)
 		}
 	}
 	if len(runs) == 0 {

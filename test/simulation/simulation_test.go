@@ -21,7 +21,8 @@ var (
 	schedules = flag.Int("schedules", 60, "how many schedules to play")
 	firstSeed = flag.Uint64("seed", 1, "the seed of the first schedule")
 	tell      = flag.Bool("story", false, "print what happens in each schedule")
-	lookFor   = flag.String("look-for", "", "a regular expression: pass over other violations, when one bug causes several kinds")
+	lookFor   = flag.String("look-for", "",
+		"a regular expression: pass over other violations, when one bug causes several kinds")
 )
 
 func TestSchedules(t *testing.T) {
@@ -44,7 +45,8 @@ func TestSchedules(t *testing.T) {
 				t.Logf("seed %d:\n%s", seed, &story)
 			}
 			if outcome.Violation != nil && wanted.MatchString(outcome.Violation.Error()) {
-				return fmt.Errorf("seed %d %w\nreplay it with -run TestSchedules -schedules 1 -story -seed %[1]d", seed, outcome.Violation)
+				return fmt.Errorf("seed %d %w\nreplay it with -run TestSchedules -schedules 1 -story -seed %[1]d",
+					seed, outcome.Violation)
 			}
 			for kind, n := range outcome.Counts {
 				counts[kind] += n
@@ -60,7 +62,8 @@ func TestSchedules(t *testing.T) {
 		t.Fatal(err)
 	}
 	slices.Sort(settled)
-	t.Logf("%d schedules settled in a median of %s, at worst %s (seed %d)", len(settled), settled[len(settled)/2], slices.Max(settled), slowest)
+	t.Logf("%d schedules settled in a median of %s, at worst %s (seed %d)",
+		len(settled), settled[len(settled)/2], slices.Max(settled), slowest)
 	for _, kind := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[kind], kind)
 	}
@@ -74,7 +77,8 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 	t.Helper()
 	for _, kind := range []string{
 		"crash", "pause", "cut off", "rollback", "power loss", "write refused", "stop", "transfer", "result ignored",
-		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point", "range given back", "result reused",
+		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point",
+		"range given back", "result reused",
 		"cancel", "resume", "delete", "name reused", "revoke", "revoked write", "late copy", "other note",
 	} {
 		if counts[kind] == 0 {

@@ -56,7 +56,8 @@ func (a *agenda) Pop() any {
 }
 
 func (w *world) schedule(delay time.Duration, do func()) {
-	if w.scheduled++; w.scheduled > mostEvents {
+	w.scheduled++
+	if w.scheduled > mostEvents {
 		w.violate("no progress: messages are feeding on each other")
 	}
 	heap.Push(&w.agenda, &event{w.now + delay, w.scheduled, do})
@@ -138,7 +139,9 @@ func (p *process) start() {
 
 // crash ends the process. After a power loss its peers only notice when their links time out.
 func (p *process) crash(powerLoss bool) {
-	p.up, p.pausedUntil, p.backlog = false, 0, nil
+	p.up = false
+	p.pausedUntil = 0
+	p.backlog = nil
 	var notice time.Duration
 	if powerLoss {
 		notice = linkTimeout

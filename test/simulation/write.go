@@ -73,7 +73,9 @@ func (r *replicaNode) attempt(w *write, answer func(journal.Run, error)) {
 			step := *c.Step
 			step.After, c.Step = run.Position(), &step
 		}
-		withdrawal := journal.Command{Run: c.Run, Key: c.Key, RequestID: c.RequestID, Attempt: c.Attempt, Withdraw: true}
+		withdrawal := journal.Command{
+			Run: c.Run, Key: c.Key, RequestID: c.RequestID, Attempt: c.Attempt, Withdraw: true,
+		}
 		r.soon(func() {
 			r.propose(c, w, func(run journal.Run, refusal error) {
 				if refusal == nil || fault.KindOf(refusal) == fault.Unavailable {

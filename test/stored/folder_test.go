@@ -115,7 +115,8 @@ func TestEverySealHasItsReportAndCutoffs(t *testing.T) {
 				if entry.Kind != journal.KindReport {
 					continue
 				}
-				if cutoffs, err := ledger.Attachment(entry.Seal.CutoffsHash); err != nil || journal.Hash(cutoffs) != entry.Seal.CutoffsHash {
+				cutoffs, err := ledger.Attachment(entry.Seal.CutoffsHash)
+				if err != nil || journal.Hash(cutoffs) != entry.Seal.CutoffsHash {
 					t.Errorf("entry %d of %s has lost its cut-offs: %v", entry.Seq, name, err)
 				}
 			}
@@ -139,7 +140,8 @@ func TestAWorkersBlocksHoldTheVerdictsThatWereSealed(t *testing.T) {
 				got[record.Verdict]++
 			}
 			hash := sha256.Sum256(block)
-			if journal.Hash(hash[:]) != want.Digest || got[verdict.Validates] != want.Validates || got[verdict.Fails] != want.Fails {
+			if journal.Hash(hash[:]) != want.Digest || got[verdict.Validates] != want.Validates ||
+				got[verdict.Fails] != want.Fails {
 				t.Errorf("the block of %s counts %v, and its report %+v", want.Step, got, want.Counts)
 			}
 		}
@@ -152,7 +154,8 @@ func TestVerdictsAreTheStoredOnesOrRefused(t *testing.T) {
 		var stdout, stderr bytes.Buffer
 		code := cli.Main([]string{"verdicts", "amended", "--phase", "baseline", "--data", u.data()}, &stdout, &stderr)
 		if must.Have(u.ledger(t).Run("amended")).Model == jobs.Model {
-			if diff := cmp.Diff(resolvers(u.shown("amended").read(verdictsFile)), resolvers(stdout.Bytes())); diff != "" {
+			diff := cmp.Diff(resolvers(u.shown("amended").read(verdictsFile)), resolvers(stdout.Bytes()))
+			if diff != "" {
 				t.Errorf("the verdicts differ from those that were stored:\n%s%s", diff, &stderr)
 			}
 		} else if code != 3 || !strings.Contains(stderr.String(), "--new-model") {
@@ -173,10 +176,12 @@ func TestEveryRunMovesOnToThisModel(t *testing.T) {
 			stored := must.Have(audit.Read(t.Context(), bytes.NewReader(u.shown(name).read(exportFile))))
 			record := filepath.Join(t.TempDir(), "record.json")
 			rollcall(t, u.data(), "journal", name, "--export", record)
-			rollcall(t, u.data(), "journal", "--verify", record, "--head", stored.Head, "--ca", u.path("data/authority/ca.pem"))
+			rollcall(t, u.data(), "journal", "--verify", record, "--head", stored.Head, "--ca",
+				u.path("data/authority/ca.pem"))
 		}
 		rollcall(t, u.data(), "step", "branch", "revoke")
-		rollcall(t, u.data(), "step", "real", "revoke", "--performed", "2027-04-11T10:00:00Z", "--note", "Ceremony 3", "--reason", "agreed")
+		rollcall(t, u.data(), "step", "real", "revoke", "--performed", "2027-04-11T10:00:00Z", "--note",
+			"Ceremony 3", "--reason", "agreed")
 
 		// That record now has seals of two models, forecasts and a performed date.
 		record := filepath.Join(t.TempDir(), "record.json")

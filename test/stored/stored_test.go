@@ -73,7 +73,8 @@ func (r release) restored(t *testing.T) (data string) {
 
 func TestAnExportVerifies(t *testing.T) {
 	eachRelease(t, func(t *testing.T, r release) {
-		if said := rollcall(t, t.TempDir(), "journal", "--verify", r.path(exportFile)); !bytes.Contains(said, []byte("Unsigned")) {
+		said := rollcall(t, t.TempDir(), "journal", "--verify", r.path(exportFile))
+		if !bytes.Contains(said, []byte("Unsigned")) {
 			t.Errorf("it is not said to be unsigned: %s", said)
 		}
 	})

@@ -59,7 +59,8 @@ func TestWriteANewRelease(t *testing.T) {
 		check(t, os.WriteFile(shown.path(verdictsFile), released("verdicts "+name+" --phase baseline"), 0o600))
 	}
 
-	file := must.Have(os.OpenFile(filepath.Join(archives, *newRelease+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600))
+	file := must.Have(os.OpenFile(filepath.Join(archives, *newRelease+".zip"),
+		os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600))
 	archive := zip.NewWriter(file)
 	check(t, errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close(), file.Close()))
 }

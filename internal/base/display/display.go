@@ -96,7 +96,9 @@ func HasCommand(text string) bool {
 	for i := range len(text) {
 		// Every cell of an export passes here, and nearly all are printable ASCII.
 		if c := text[i]; c < ' ' || c > '~' {
-			return strings.ContainsFunc(text[i:], func(r rune) bool { return unicode.IsControl(r) && r != '\t' && r != '\n' })
+			return strings.ContainsFunc(text[i:], func(r rune) bool {
+				return unicode.IsControl(r) && r != '\t' && r != '\n'
+			})
 		}
 	}
 	return false

@@ -48,7 +48,9 @@ func TestExponential(t *testing.T) {
 }
 
 func TestLognormal(t *testing.T) {
-	mean, deviation := moments(func(n int64) float64 { return math.Log(float64(testKey.Lognormal(n, 1e9, 3*One/2)) / 1e9) })
+	mean, deviation := moments(func(n int64) float64 {
+		return math.Log(float64(testKey.Lognormal(n, 1e9, 3*One/2)) / 1e9)
+	})
 	near(t, "mean of logarithms", mean, 0, 0.01)
 	near(t, "deviation of logarithms", deviation, 1.5, 0.01)
 	if got := testKey.Lognormal(0, 86400, 0); got != 86400 {

@@ -37,7 +37,8 @@ func TestErrorCrossesTheNetworkUnchanged(t *testing.T) {
 	for _, sent := range []error{cause, fmt.Errorf("amending: %w", cause)} {
 		data, _ := json.Marshal(From(sent))
 		var received Error
-		if err := json.Unmarshal(data, &received); err != nil || received.Error() != sent.Error() || received.Kind != BadInput {
+		err := json.Unmarshal(data, &received)
+		if err != nil || received.Error() != sent.Error() || received.Kind != BadInput {
 			t.Errorf("%q arrived as %s (%v)", sent, data, err)
 		}
 	}

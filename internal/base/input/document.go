@@ -141,7 +141,8 @@ func checkSize(file string, root *yaml.Node) *fault.Error {
 		return ok
 	}
 	if !fits(root, 0) {
-		return fault.BadInputf("the document is over the limit of %d values or %d levels", maxNodes, maxDepth).At(file, 0).
+		return fault.BadInputf("the document is over the limit of %d values or %d levels", maxNodes, maxDepth).
+			At(file, 0).
 			WithFix("look for an alias that refers to itself or is repeated many times")
 	}
 	return nil

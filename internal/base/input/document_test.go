@@ -21,8 +21,10 @@ func TestDocumentsAsPeopleSaveThem(t *testing.T) {
 		t.Fatal(err)
 	}
 	accepts(t, readTTL, map[string]int64{
-		"max_ttl: 1h": Hour, "\ufeffMax-TTL: 1h": Hour, utf16: Hour, "{\n\t\"max_ttl\": \"1h\"\n}": Hour, "---\nmax_ttl: 1h\n---\n": Hour,
-		"name: &n 1h\nmax_ttl: *n": Hour, "<<: {max_ttl: 2h}\nmax_ttl: 1h": Hour, "<<: [{max_ttl: 1h}, {max_ttl: 2h}]": Hour,
+		"max_ttl: 1h": Hour, "\ufeffMax-TTL: 1h": Hour, utf16: Hour, "{\n\t\"max_ttl\": \"1h\"\n}": Hour,
+		"---\nmax_ttl: 1h\n---\n":  Hour,
+		"name: &n 1h\nmax_ttl: *n": Hour, "<<: {max_ttl: 2h}\nmax_ttl: 1h": Hour,
+		"<<: [{max_ttl: 1h}, {max_ttl: 2h}]": Hour,
 	})
 }
 

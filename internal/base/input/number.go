@@ -70,7 +70,8 @@ func ParseInt(text string) (int64, error) {
 	}
 	digits, negative := cutSign(strings.TrimSpace(text))
 	if pointGrouped.MatchString(digits) {
-		return 0, fault.BadInputf("the point in %s could mark thousands or decimals", Quote(text)).WithFix("write digits only")
+		return 0, fault.BadInputf("the point in %s could mark thousands or decimals", Quote(text)).
+			WithFix("write digits only")
 	}
 	if grouped.MatchString(digits) {
 		digits = groupMarks.Replace(digits)
@@ -188,7 +189,8 @@ func cutNumber(text string) (number, rest string) {
 
 func cutSign(text string) (rest string, negative bool) {
 	for _, minus := range []string{"-", "\u2212"} {
-		if rest, negative = strings.CutPrefix(text, minus); negative {
+		rest, negative = strings.CutPrefix(text, minus)
+		if negative {
 			return rest, true
 		}
 	}

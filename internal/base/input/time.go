@@ -78,7 +78,8 @@ func ParseDuration(text string) (int64, error) {
 	var total, unit int64
 	for first := true; first || rest != ""; first = false {
 		var number, name string
-		if number, name, rest = cutTerm(rest); number != "" && mayBeMonths(name, unit) {
+		number, name, rest = cutTerm(rest)
+		if number != "" && mayBeMonths(name, unit) {
 			return 0, fault.BadInputf("the duration %s may mean months, and %w", Quote(text), errMonths).
 				WithFix("write days like 90d, or minutes like 3m")
 		}
@@ -91,7 +92,8 @@ func ParseDuration(text string) (int64, error) {
 			return 0, fault.BadInputf("the duration %s is over the limit of %d years", Quote(text), MaxDuration/Year)
 		}
 		if !exact {
-			return 0, fault.BadInputf("the duration %s is not a whole number of seconds", Quote(text)).WithFix("round it")
+			return 0, fault.BadInputf("the duration %s is not a whole number of seconds", Quote(text)).
+				WithFix("round it")
 		}
 		total += seconds
 	}

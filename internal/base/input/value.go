@@ -22,7 +22,8 @@ func (v Value) child(node *yaml.Node, field string) Value {
 	child := Value{doc: v.doc, field: field, line: v.line}
 	if node != nil {
 		child.line = node.Line
-		if node = resolve(node); !isNull(node) {
+		node = resolve(node)
+		if !isNull(node) {
 			child.node = node
 		}
 	}
@@ -194,7 +195,8 @@ func (v Value) Fields(known ...string) Fields {
 			continue
 		}
 		if other, twice := fields.values[name]; twice {
-			entry.Key.Failf("%s is given twice", Quote(name)).WithFix("remove this one or the one on line %d", other.line)
+			entry.Key.Failf("%s is given twice", Quote(name)).
+				WithFix("remove this one or the one on line %d", other.line)
 		}
 		entry.Value.field = name
 		fields.values[name] = entry.Value

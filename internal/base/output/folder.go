@@ -21,10 +21,12 @@ func (g Guard) CheckFolder(path string) error {
 
 // locateFolder also returns the earlier output that is to be replaced.
 func (g Guard) locateFolder(path string) (target string, earlier []item, err error) {
-	if target, err = g.locate(path); err != nil || !exists(target) {
+	target, err = g.locate(path)
+	if err != nil || !exists(target) {
 		return target, nil, err
 	}
-	if earlier, err = list(target); err != nil {
+	earlier, err = list(target)
+	if err != nil {
 		return "", nil, cannotWrite(path, err)
 	}
 	if len(earlier) == 0 {
@@ -74,7 +76,8 @@ func (g Guard) Folder(path string, fill func(draft string) error) error {
 		return err
 	}
 	fresh, err := list(draft.Name())
-	if err = errors.Join(err, g.mark(draft.Name(), fresh), syncTree(draft.Name())); err != nil {
+	err = errors.Join(err, g.mark(draft.Name(), fresh), syncTree(draft.Name()))
+	if err != nil {
 		return cannotWrite(path, err)
 	}
 	// Somebody may have saved a file there meanwhile.
@@ -84,8 +87,11 @@ func (g Guard) Folder(path string, fill func(draft string) error) error {
 	}
 	if exists(target) {
 		err = exchangeContents(draft.Name(), target, fresh, earlier)
-	} else if err = writeReceipt(draft.Name(), draft.Name(), fresh); err == nil {
-		err = os.Rename(draft.Name(), target)
+	} else {
+		err = writeReceipt(draft.Name(), draft.Name(), fresh)
+		if err == nil {
+			err = os.Rename(draft.Name(), target)
+		}
 	}
 	if err != nil {
 		return cannotWrite(path, err)

@@ -55,7 +55,8 @@ func followLinks(path string) (string, error) {
 		return target, err
 	}
 	parent, name := filepath.Split(path)
-	if parent, err = followLinks(parent[:max(len(parent)-1, 1)]); err != nil {
+	parent, err = followLinks(parent[:max(len(parent)-1, 1)])
+	if err != nil {
 		return "", err
 	}
 	return filepath.Join(parent, name), nil

@@ -39,7 +39,8 @@ func TestInOrderCommitsNothingAfterAnError(t *testing.T) {
 	last := -1
 	err := InOrder(t.Context(), 1000, func(i int) (Commit, error) {
 		return func() error {
-			if last = i; i == 40 {
+			last = i
+			if i == 40 {
 				return failure
 			}
 			return nil

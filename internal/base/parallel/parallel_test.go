@@ -19,7 +19,8 @@ func TestLimitedKeepsToItsLimit(t *testing.T) {
 				calls[i]++
 				return nil
 			})
-			if took := time.Since(began); err != nil || took != want || slices.Min(calls) != 1 || slices.Max(calls) != 1 {
+			took := time.Since(began)
+			if err != nil || took != want || slices.Min(calls) != 1 || slices.Max(calls) != 1 {
 				t.Errorf("with a limit of %d: calls %v in %s, and the error %v", limit, calls, took, err)
 			}
 		})

@@ -32,7 +32,8 @@ func (r *Reader[T]) Uint() (n uint64) {
 		if i == last && b > 1 {
 			break
 		}
-		if n |= uint64(b&0x7f) << (7 * i); b < 0x80 {
+		n |= uint64(b&0x7f) << (7 * i)
+		if b < 0x80 {
 			r.Rest = r.Rest[i+1:]
 			return n
 		}

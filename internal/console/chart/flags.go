@@ -50,11 +50,14 @@ func Raise(flags []Flag) Flags {
 		}
 		flag.Label = shorten(flag.Label, longest)
 		room := extent{flag.X, flag.X + textWidth(flag.Label)}
-		if flag.Leftwards = room.right > 101; flag.Leftwards {
+		flag.Leftwards = room.right > 101
+		if flag.Leftwards {
 			room = extent{flag.X - textWidth(flag.Label), flag.X}
 		}
 		row := slices.IndexFunc(rows[:], func(taken []extent) bool {
-			return !slices.ContainsFunc(taken, func(e extent) bool { return e.left < room.right && room.left < e.right })
+			return !slices.ContainsFunc(taken, func(e extent) bool {
+				return e.left < room.right && room.left < e.right
+			})
 		})
 		if row < 0 {
 			flag.Label = ""

@@ -12,7 +12,8 @@ import (
 
 // scan reads the root's keys from records or XML. A line of 0 means that text is the whole file.
 func (r *reading) scan(text, file string, line int) (keys []dnskey.Key) {
-	if r.folder.scans++; r.folder.scans > maxScans {
+	r.folder.scans++
+	if r.folder.scans > maxScans {
 		r.doubtf("it is over the limit of %d anchors or anchor files", maxScans)
 		return nil
 	}
@@ -112,7 +113,8 @@ func (r *reading) readAnchorFile(file source) {
 		}
 	}
 	if r.State == nil && len(r.Anchors) == 0 {
-		r.doubtf("%s has no key for the root, so it may not validate, or may have a key in its configuration", file.name)
+		r.doubtf("%s has no key for the root, so it may not validate, or may have a key in its configuration",
+			file.name)
 	}
 }
 
@@ -136,7 +138,9 @@ func (s *State) plausible() bool {
 	for _, key := range s.Keys {
 		times = append(times, key.Since)
 	}
-	return !slices.ContainsFunc(times, func(t time.Time) bool { return !t.IsZero() && (t.Year() < 1969 || t.Year() > 2106) })
+	return !slices.ContainsFunc(times, func(t time.Time) bool {
+		return !t.IsZero() && (t.Year() < 1969 || t.Year() > 2106)
+	})
 }
 
 // HeldKey is a trusted or pending key. BIND's status shows only its tag and algorithm, so it need not be Real.
@@ -167,7 +171,8 @@ func stateFormatOf(text string) *stateFormat {
 func (r *reading) useStates(states []*State) {
 	standing := func(s *State) (tags []int) {
 		for _, key := range s.Keys {
-			if tags = append(tags, int(key.Tag())); key.Pending {
+			tags = append(tags, int(key.Tag()))
+			if key.Pending {
 				tags[len(tags)-1] -= 1 << 16
 			}
 		}

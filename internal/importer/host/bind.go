@@ -22,7 +22,8 @@ var bind = program{
 	read: readBIND,
 }
 
-// readBIND follows named.conf(5). Each view that recurses is a resolver of its own, and one row can stand only for views that agree.
+// readBIND follows named.conf(5). Each view that recurses is a resolver of its own, and one row can
+// stand only for views that agree.
 func readBIND(r *reading, main source) {
 	var global, options []setting
 	var views [][]setting
@@ -71,14 +72,16 @@ func readBIND(r *reading, main source) {
 	if r.broken != nil {
 		first.broken = r.broken
 	}
-	if *r = *first; r.Updates == Automatic && r.Validation != Off {
+	*r = *first
+	if r.Updates == Automatic && r.Validation != Off {
 		r.findBINDState()
 	}
 }
 
 // bindStatements are those of the top level, besides options, view and include.
 var bindStatements = []string{
-	"acl", "controls", "dlz", "dnssec-policy", "dyndb", "http", "key", "key-store", "logging", "lwres", "managed-keys", "masters",
+	"acl", "controls", "dlz", "dnssec-policy", "dyndb", "http", "key", "key-store", "logging", "lwres",
+	"managed-keys", "masters",
 	"parental-agents", "plugin", "primaries", "remote-servers", "server", "statistics-channels", "template", "tls",
 	"trust-anchors", "trusted-keys", "zone",
 }
@@ -98,7 +101,9 @@ func (r *reading) withIncludes(settings []setting) (whole []setting) {
 		if _, copied := r.folder.locate(s.file, s.arg(0)); !copied && hasName(s.arg(0), bindStockFiles...) {
 			continue
 		}
-		r.include(s, s.arg(0), func(file source) { whole = append(whole, r.withIncludes(r.parse(file, parseBraces))...) })
+		r.include(s, s.arg(0), func(file source) {
+			whole = append(whole, r.withIncludes(r.parse(file, parseBraces))...)
+		})
 	}
 	return whole
 }
@@ -144,7 +149,8 @@ func (r *reading) readBINDView(main string, scopes ...[]setting) (recurses bool)
 			}
 		},
 		"disable-ds-digests": func(s setting) { // Without SHA-256, every delegation from the root is insecure.
-			if s.is(".") && slices.ContainsFunc(names(s.block), func(name string) bool { return slices.Contains([]string{"2", "sha-256", "sha256"}, name) }) {
+			if s.is(".") && slices.ContainsFunc(names(s.block),
+				func(name string) bool { return slices.Contains([]string{"2", "sha-256", "sha256"}, name) }) {
 				r.unmodelled(s)
 			}
 		},

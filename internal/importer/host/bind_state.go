@@ -35,7 +35,8 @@ func (r *reading) findBINDState() {
 	if len(status) > 0 {
 		stored = status
 	}
-	if r.useStates(stored); r.State == nil && found != "" {
+	r.useStates(stored)
+	if r.State == nil && found != "" {
 		r.doubtf("%s has no key for the root, although the configuration tracks one", found)
 	}
 }
@@ -108,7 +109,8 @@ func readBINDState(r *reading, file source) []*State {
 		state.NextProbe, states = refresh, []*State{state}
 		// BIND probes when a hold-down ends, so a timer that has not run out is no earlier than the next probe.
 		comments := strings.Join(record.comments, " ")
-		pending := strings.Contains(comments, "trust pending") || !strings.Contains(comments, "trusted since") && !trustedFrom.Before(refresh)
+		pending := strings.Contains(comments, "trust pending") ||
+			!strings.Contains(comments, "trusted since") && !trustedFrom.Before(refresh)
 		if pending {
 			trustedFrom = trustedFrom.Add(-holdDown)
 		}
@@ -122,7 +124,8 @@ func readBINDState(r *reading, file source) []*State {
 var bindStatus = stateFormat{
 	software: "bind",
 	matches: func(text string) bool {
-		return strings.Contains(text, "next scheduled event:") || strings.Contains(text, "keyid:") && strings.Contains(text, "next refresh:")
+		return strings.Contains(text, "next scheduled event:") ||
+			strings.Contains(text, "keyid:") && strings.Contains(text, "next refresh:")
 	},
 	read: readBINDStatus,
 }
@@ -135,7 +138,8 @@ func readBINDStatus(r *reading, file source) (states []*State) {
 		zone     string
 		keyLine  int // of a key whose standing has not been given yet
 		notWhole = func(line int) {
-			r.check(fault.BadInputf("the key's tag, state or timer is missing").WithFix("copy the whole output again"), file.name, line)
+			r.check(fault.BadInputf("the key's tag, state or timer is missing").WithFix("copy the whole output again"),
+				file.name, line)
 		}
 	)
 	for i, line := range strings.Split(file.text, "\n") {
@@ -153,7 +157,8 @@ func readBINDStatus(r *reading, file source) (states []*State) {
 			if err != nil || keyLine != 0 {
 				notWhole(i + 1)
 			}
-			if key, keyLine = (dnskey.Key{Digest: dnskey.Digest{Tag: uint16(tag)}}), i+1; state == nil {
+			key, keyLine = (dnskey.Key{Digest: dnskey.Digest{Tag: uint16(tag)}}), i+1
+			if state == nil {
 				state = &State{}
 				states = append(states, state)
 			}

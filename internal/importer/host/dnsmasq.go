@@ -149,7 +149,8 @@ func (d *dnsmasqReading) readResolvConf(s setting) bool {
 	return err == nil
 }
 
-// includeDnsmasqDirectory reads conf-dir=DIRECTORY[,ENDING...]. An ending with a star is wanted, and one without is not.
+// includeDnsmasqDirectory reads conf-dir=DIRECTORY[,ENDING...]. An ending with a star is wanted,
+// and one without is not.
 func (r *reading) includeDnsmasqDirectory(s setting, read func(source)) {
 	directory, endings, _ := strings.Cut(s.arg(0), ",")
 	wanted, unwanted := []string{}, []string{"*~", "*#"}

@@ -72,7 +72,9 @@ func openFolder(name string) (*folder, error) {
 		case err != nil:
 			return fmt.Errorf("%s cannot be listed", name)
 		case len(f.files)+len(f.dirs) == maxEntries:
-			return fmt.Errorf("the folder is over the limit of %d files for one host (for a folder of hosts, use --hosts)", maxEntries)
+			return fmt.Errorf(
+				"the folder is over the limit of %d files for one host (for a folder of hosts, use --hosts)",
+				maxEntries)
 		case !entry.IsDir():
 			f.files = append(f.files, name)
 		case name != "." && entry.Name()[0] == '.':
@@ -99,7 +101,8 @@ func (f *folder) close() {
 }
 
 func (f *folder) read(name string) (source, error) {
-	if f.opened++; f.opened > maxOpened || f.bytes > maxHostBytes {
+	f.opened++
+	if f.opened > maxOpened || f.bytes > maxHostBytes {
 		return source{}, fmt.Errorf("the host is over the limit of %d files or %d MiB", maxOpened, maxHostBytes>>20)
 	}
 	target := f.target(name)
@@ -194,7 +197,9 @@ func (f *folder) locate(from, onHost string) (name string, ok bool) {
 	for _, candidate := range slices.Concat(f.files, f.dirs) {
 		if rooted := "/" + candidate; strings.HasSuffix(onHost, rooted) || strings.HasSuffix(rooted, onHost) {
 			if shared := min(len(rooted), len(onHost)); shared >= best {
-				name, ok, best = candidate, shared > best, shared
+				name = candidate
+				ok = shared > best
+				best = shared
 			}
 		}
 	}
@@ -221,7 +226,8 @@ func (f *folder) has(name string) bool {
 	return err == nil
 }
 
-// expand is locate for a path whose last part may have wildcards. Those may match nothing, but their directory must be there.
+// expand is locate for a path whose last part may have wildcards. Those may match nothing, but
+// their directory must be there.
 func (f *folder) expand(from, pattern string) (names []string, ok bool) {
 	pattern = withSlashes(pattern)
 	if !strings.ContainsAny(pattern, "*?[{") {

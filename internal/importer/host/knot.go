@@ -99,7 +99,8 @@ func (k *knotReading) addFile(s setting, readOnly bool) {
 		if len(keys) == 0 {
 			return
 		}
-		if k.forgetAnchors(); readOnly {
+		k.forgetAnchors()
+		if readOnly {
 			k.trust(keys, staticUpdates(s.arg(0)))
 		} else {
 			k.track(file)
@@ -122,7 +123,8 @@ func (k *knotReading) checkInsecure() {
 func (k *knotReading) addPolicy(s setting) {
 	for _, rule := range s.block {
 		isRoot := func(s setting) bool { return slices.Contains(s.args, ".") || slices.Contains(s.args, "\x00") }
-		everything := rule.name == "policy.all" || rule.name == "policy.suffix" && (isRoot(rule) || slices.ContainsFunc(rule.block, isRoot))
+		everything := rule.name == "policy.all" ||
+			rule.name == "policy.suffix" && (isRoot(rule) || slices.ContainsFunc(rule.block, isRoot))
 		if !everything || len(rule.block) == 0 {
 			continue
 		}
@@ -143,7 +145,8 @@ func (k *knotReading) forward(servers []string, validates bool) {
 	if k.routed {
 		return
 	}
-	if k.routed, k.Forwarders = true, servers; !validates {
+	k.routed, k.Forwarders = true, servers
+	if !validates {
 		k.Validation = Off
 	}
 }
@@ -167,7 +170,8 @@ func (k *knotReading) readYAML(main source) {
 	}
 	table{
 		"dnssec": func(s setting) {
-			if dnssec.apply("", s.block); len(s.args) > 0 {
+			dnssec.apply("", s.block)
+			if len(s.args) > 0 {
 				enable(s)
 			}
 		},
@@ -234,7 +238,8 @@ func readKnotState(r *reading, file source) []*State {
 		record = strings.TrimSpace(record)
 		switch standing, due := knotStanding(record), timeAfter(record, "AddPend:"); {
 		case standing == "AddPend" && due.IsZero():
-			r.check(fault.BadInputf("the pending key has no timer").WithFix("copy the file again, with whole lines"), file.name, i+1)
+			r.check(fault.BadInputf("the pending key has no timer").WithFix("copy the file again, with whole lines"),
+				file.name, i+1)
 		case standing == "AddPend":
 			r.hold(state, record, file.name, i+1, due.Add(-holdDown), true)
 		case record != "" && !commented && (standing == "" || standing == "Valid" || standing == "Missing"):

@@ -26,7 +26,9 @@ type script struct {
 }
 
 // indirection is the words with which Lua reaches code or names that the text does not show.
-var indirection = []string{"dofile", "load", "loadfile", "loadstring", "require", "getfenv", "setfenv", "rawget", "_G", "_ENV"}
+var indirection = []string{
+	"dofile", "load", "loadfile", "loadstring", "require", "getfenv", "setfenv", "rawget", "_G", "_ENV",
+}
 
 func (r *reading) newScript(calls table, sensitive ...string) *script {
 	x := &script{r, calls, slices.Concat(sensitive, indirection), map[string]setting{}}
@@ -49,7 +51,8 @@ func (x *script) read(file source) {
 	}
 	for i, statement := range statements {
 		if i < len(statements)-1 && mayLeave(statement) {
-			x.doubtf("%s:%d may skip the rest of the file, which only running it would show", file.name, statement.Line())
+			x.doubtf("%s:%d may skip the rest of the file, which only running it would show",
+				file.name, statement.Line())
 		}
 		x.statement(statement, setting{file: file.name, line: statement.Line()})
 	}
@@ -126,7 +129,9 @@ func (x *script) constant(expression ast.Expr, s *setting) bool {
 		s.args, s.block = append(s.args, value.args...), append(s.block, value.block...)
 		return known && len(s.args)+len(s.block) <= mostValues
 	case *ast.TableExpr:
-		return !slices.ContainsFunc(e.Fields, func(field *ast.Field) bool { return field.Key == nil && !x.constant(field.Value, s) })
+		return !slices.ContainsFunc(e.Fields, func(field *ast.Field) bool {
+			return field.Key == nil && !x.constant(field.Value, s)
+		})
 	case *ast.FuncCallExpr:
 		call, known := x.call(e, *s)
 		s.block = append(s.block, call)

@@ -60,7 +60,8 @@ func (p *powerDNSReading) validate() {
 	case p.mode.is("off", "false", "process-no-validate"):
 		p.Validation = Off
 	case p.mode.is("", "process", "log-fail"):
-		p.remark("PowerDNS in the mode process or log-fail enforces validation only for clients that ask for it, and all are taken to ask")
+		p.remark("PowerDNS in the mode process or log-fail enforces validation only for clients that ask for it, " +
+			"and all are taken to ask")
 	case !p.mode.is("validate"):
 		p.badValue(p.mode)
 	}

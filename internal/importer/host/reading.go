@@ -183,7 +183,8 @@ func (r *reading) onHost(name string) string {
 }
 
 func (r *reading) eachFile(s setting, pattern string, doubts *[]string, read func(source)) {
-	if r.folder.opened++; r.folder.opened > maxOpened { // A search costs about as much as opening a file.
+	r.folder.opened++
+	if r.folder.opened > maxOpened { // A search costs about as much as opening a file.
 		r.doubtf("it is over the limit of %d files", maxOpened)
 		return
 	}

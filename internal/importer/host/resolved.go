@@ -74,7 +74,8 @@ func readResolved(r *reading, main source) {
 
 func isDNSSECMode(s setting) bool { return s.isOn() || s.isOff() || s.is("allow-downgrade") }
 
-// dropIns returns some of the folder's files in the order of their names. Of two with one name, that in /etc hides the other.
+// dropIns returns some of the folder's files in the order of their names. Of two with one name,
+// that in /etc hides the other.
 func (r *reading) dropIns(pattern string) (files []source) {
 	names := r.folder.matching(pattern)
 	// The list is sorted by path, which has etc before run and usr.

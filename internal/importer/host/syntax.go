@@ -156,12 +156,14 @@ func parseColons(file source) (settings []setting, err error) {
 		// An IPv6 address has colons too.
 		if colon && !t.quoted && (t.first || len(name) > len("ffff") || strings.EqualFold(name, "name")) {
 			settings = append(settings, setting{name: strings.ToLower(name), file: file.name, line: t.line})
-			if t.text = value; value == "" {
+			t.text = value
+			if value == "" {
 				continue
 			}
 		}
 		if len(settings) == 0 {
-			return nil, fault.BadInputf(`the line is not like "name: value"`).At("", t.line).WithFix(`start comments with "#"`)
+			return nil, fault.BadInputf(`the line is not like "name: value"`).At("", t.line).
+				WithFix(`start comments with "#"`)
 		}
 		last := &settings[len(settings)-1]
 		last.args = append(last.args, t.text)
@@ -174,7 +176,9 @@ const maxNesting = 64
 
 // parseBraces reads BIND's `name value { ... };`.
 func parseBraces(file source) ([]setting, error) {
-	tokens, err := syntax{comments: []string{"#", "//"}, blockComments: true, quotes: `"`, marks: "{};"}.tokens(file.text)
+	tokens, err := syntax{
+		comments: []string{"#", "//"}, blockComments: true, quotes: `"`, marks: "{};",
+	}.tokens(file.text)
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +189,8 @@ func parseBraces(file source) ([]setting, error) {
 			if top := len(stack) - 1; !between {
 				stack[top-1].block, stack = append(stack[top-1].block, stack[top]), stack[:top]
 			}
-			if between = t.isMark(";"); !between && len(stack) == 1 {
+			between = t.isMark(";")
+			if !between && len(stack) == 1 {
 				return nil, cutOff("brace closes nothing", t.line)
 			}
 			continue
@@ -195,7 +200,8 @@ func parseBraces(file source) ([]setting, error) {
 		} else if top := &stack[len(stack)-1]; !t.isMark("{") {
 			top.args = append(top.args, t.text)
 		}
-		if between = t.isMark("{"); len(stack) > maxNesting {
+		between = t.isMark("{")
+		if len(stack) > maxNesting {
 			return nil, cutOff("blocks are nested too deeply", t.line)
 		}
 	}

@@ -29,7 +29,8 @@ type unboundZone struct {
 	first bool
 }
 
-// replacesRoot reports whether the resolver depends on another source of the root zone. A copy with a fallback (RFC 8806) is none.
+// replacesRoot reports whether the resolver depends on another source of the root zone. A copy with
+// a fallback (RFC 8806) is none.
 func (z unboundZone) replacesRoot() bool {
 	return z.name == "." && !z.first && (z.clause.name == "auth-zone" || z.clause.name == "stub-zone")
 }
@@ -63,7 +64,9 @@ func readUnbound(r *reading, main source) {
 		"include-toplevel": include,
 		"directory":        r.setDirectory,
 
-		"module-config":          func(s setting) { validator = strings.Contains(strings.ToLower(strings.Join(s.args, " ")), "validator") },
+		"module-config": func(s setting) {
+			validator = strings.Contains(strings.ToLower(strings.Join(s.args, " ")), "validator")
+		},
 		"val-permissive-mode":    func(s setting) { permissive = r.flag(s) },
 		"harden-dnssec-stripped": func(s setting) { stripped = !r.flag(s) },
 		"harden-algo-downgrade":  func(s setting) { r.NeedsEveryAlgorithm = r.flag(s) },
@@ -136,7 +139,8 @@ func (r *reading) loadUnboundAnchors(settings []setting) {
 
 // isUnboundKeyList reports whether text is a trusted-keys statement under comments that BIND would refuse.
 func isUnboundKeyList(text string) bool {
-	return strings.HasPrefix(strings.TrimSpace(text), ";") && strings.HasPrefix(opening(firstLine(text, ";")), "trusted-keys")
+	return strings.HasPrefix(strings.TrimSpace(text), ";") &&
+		strings.HasPrefix(opening(firstLine(text, ";")), "trusted-keys")
 }
 
 // readKeyList reads a file of BIND's trusted-keys statements as Unbound does.
@@ -156,7 +160,8 @@ func (r *reading) readKeyList(file source, updates string) {
 	}}.apply("", r.parse(source{file.name, kept.String()}, parseBraces))
 }
 
-// Packages ship files that were made from Unbound's state and keep its remarks. Only a running Unbound writes the header.
+// Packages ship files that were made from Unbound's state and keep its remarks. Only a running
+// Unbound writes the header.
 var unboundState = stateFormat{
 	software: "unbound",
 	matches: func(text string) bool {
@@ -167,21 +172,25 @@ var unboundState = stateFormat{
 
 func readUnboundState(r *reading, file source) []*State {
 	const addPending, valid, missing = 1, 2, 3
-	state := &State{LastProbe: timeAfter(file.text, ";;last_queried:"), LastSuccess: timeAfter(file.text, ";;last_success:")}
+	state := &State{
+		LastProbe: timeAfter(file.text, ";;last_queried:"), LastSuccess: timeAfter(file.text, ";;last_success:"),
+	}
 	_, id, _ := strings.Cut(file.text, ";;id:")
 	if zone := strings.Fields(firstLine(id, ";")); len(zone) > 0 && zone[0] != "." {
 		return nil
 	}
 	blank := !strings.Contains(file.text, ";;REVOKED")
 	for i, line := range strings.Split(file.text, "\n") {
-		if line = strings.TrimSpace(line); line == "" || line[0] == ';' || strings.Contains(line, "RRSIG") && !strings.Contains(line, ";;") {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == ';' || strings.Contains(line, "RRSIG") && !strings.Contains(line, ";;") {
 			continue
 		}
 		blank = false
 		switch code, since := numberAfter(line, ";;state="), timeAfter(line, ";;lastchange="); {
 		case code < 0 && strings.Contains(line, "DNSKEY"), code >= 0 && since.IsZero():
 			// Taking a cut-off line for a trusted key would hide a hold-down.
-			r.check(fault.BadInputf("the key's state or timer is missing").WithFix("copy the file again, with whole lines"), file.name, i+1)
+			r.check(fault.BadInputf("the key's state or timer is missing").
+				WithFix("copy the file again, with whole lines"), file.name, i+1)
 		case code < 0, code == addPending, code == valid, code == missing:
 			r.hold(state, line, file.name, i+1, since, code == addPending)
 		}

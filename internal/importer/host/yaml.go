@@ -67,7 +67,8 @@ func isBlank(text, comment string) bool { return firstLine(text, comment) == "" 
 
 func firstLine(text, comment string) string {
 	for line := range strings.Lines(text) {
-		if line = strings.TrimSpace(line); line != "" && line != "---" && !strings.HasPrefix(line, comment) {
+		line = strings.TrimSpace(line)
+		if line != "" && line != "---" && !strings.HasPrefix(line, comment) {
 			return line
 		}
 	}
@@ -77,5 +78,6 @@ func firstLine(text, comment string) string {
 // isYAML tells a program's YAML from its older syntax.
 func isYAML(file source) bool {
 	first := opening(firstLine(file.text, "#"))
-	return hasName(file.name, "*.yml", "*.yaml", "*.json") || !strings.HasPrefix(first, "--") && strings.HasSuffix(first, ":")
+	return hasName(file.name, "*.yml", "*.yaml", "*.json") ||
+		!strings.HasPrefix(first, "--") && strings.HasSuffix(first, ":")
 }

@@ -92,7 +92,8 @@ func (r *reader) read(name string, text io.Reader) error {
 	)
 	for lines.Scan() {
 		number++
-		if words = split(words[:0], lines.Bytes()); len(words) == 0 || words[0][0] == '#' {
+		words = split(words[:0], lines.Bytes())
+		if len(words) == 0 || words[0][0] == '#' {
 			continue
 		}
 		err := r.add(words)
@@ -135,7 +136,9 @@ func anyLineEnd(data []byte, atEOF bool) (advance int, line []byte, err error) {
 // split appends a line's columns. Commas stand between tags, so they end a column only in a line of
 // CSV, which has one after the date. There a list of tags is in quotes.
 func split(words [][]byte, line []byte) [][]byte {
-	start, csv, quoted := 0, false, false
+	start := 0
+	csv := false
+	quoted := false
 	for i, c := range line {
 		if c == ',' && !quoted && (len(words) == 0 || len(words) == 1 && i == start) {
 			csv = true
@@ -171,7 +174,8 @@ func (r *reader) add(words [][]byte) *fault.Error {
 			return fault.From(err)
 		}
 		if date.Year() < 1970 || date.Year() > 2106 {
-			return fault.BadInputf("the date %s is not between 1970 and 2106", input.Quote(string(words[0]))).WithFix("check the year")
+			return fault.BadInputf("the date %s is not between 1970 and 2106", input.Quote(string(words[0]))).
+				WithFix("check the year")
 		}
 		r.lastDate, r.lastDay = append(r.lastDate[:0], words[0]...), DayOf(date)
 	}
@@ -191,7 +195,8 @@ func (r *reader) add(words [][]byte) *fault.Error {
 }
 
 func overLimit(limit int, what string) *fault.Error {
-	return fault.BadInputf("the signals are over the limit of %s %s", display.Count(limit), what).WithFix("give fewer days")
+	return fault.BadInputf("the signals are over the limit of %s %s", display.Count(limit), what).
+		WithFix("give fewer days")
 }
 
 func (r *reader) source(word []byte) (int32, *fault.Error) {
@@ -238,7 +243,9 @@ func (r *reader) set(word []byte) (int32, *fault.Error) {
 func parseTags(text string) (tags []uint16, ok bool) {
 	separator, base := ",", 10
 	if label, isName := strings.CutPrefix(strings.ToLower(text), "_ta-"); isName {
-		text, separator, base = strings.TrimSuffix(label, "."), "-", 16
+		text = strings.TrimSuffix(label, ".")
+		separator = "-"
+		base = 16
 	}
 	for word := range strings.SplitSeq(text, separator) {
 		tag, err := strconv.ParseUint(word, base, 16)

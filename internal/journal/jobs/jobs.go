@@ -42,7 +42,8 @@ var Model = fmt.Sprint(engine.Version)
 func CheckModel(inputs journal.Inputs) error {
 	if inputs.Model != Model {
 		return fault.Refusedf("the run was computed by model %s, and this release has model %s", inputs.Model, Model).
-			WithFix("use the release that computed it, or seal new reports beside the old with `rollcall amend RUN --new-model`")
+			WithFix("use the release that computed it, or seal new reports beside the old with `rollcall amend RUN " +
+				"--new-model`")
 	}
 	return nil
 }
@@ -67,7 +68,9 @@ func Manifest(ctx context.Context, blobs Blobs, hash string) (*population.Manife
 
 // Chunks reads inventory chunks under ctx.
 func Chunks(ctx context.Context, blobs Blobs) population.ChunkSource {
-	return population.ChunkFunc(func(hash [32]byte) ([]byte, error) { return blobs.Blob(ctx, hex.EncodeToString(hash[:])) })
+	return population.ChunkFunc(func(hash [32]byte) ([]byte, error) {
+		return blobs.Blob(ctx, hex.EncodeToString(hash[:]))
+	})
 }
 
 func read(ctx context.Context, blobs Blobs, hash string) ([]byte, error) {

@@ -14,7 +14,9 @@ import (
 // New returns an empty journal.
 func New() *journal.Store {
 	ledger := journal.NewLedger()
-	return journal.NewStore(ledger, &memoryLog{ledger: ledger, changed: make(chan struct{}), blobs: map[[32]byte][]byte{}})
+	return journal.NewStore(ledger, &memoryLog{
+		ledger: ledger, changed: make(chan struct{}), blobs: map[[32]byte][]byte{},
+	})
 }
 
 type memoryLog struct {

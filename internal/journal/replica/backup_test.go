@@ -62,10 +62,12 @@ func TestARestoreNeedsANewIdentityAndAnEmptyFolder(t *testing.T) {
 	c := startCluster(t, "old", 1)
 	c.propose(0, "saved")
 	backup := c.backup(0)
-	if err := replica.Restore(bytes.NewReader(backup), t.TempDir(), identity("old", 0, 1)); fault.KindOf(err) != fault.Refused {
+	if err := replica.Restore(bytes.NewReader(backup), t.TempDir(),
+		identity("old", 0, 1)); fault.KindOf(err) != fault.Refused {
 		t.Errorf("restoring into the same cluster gave %v", err)
 	}
-	if err := replica.Restore(bytes.NewReader(backup), c.members[0].dir, identity("new", 0, 1)); fault.KindOf(err) != fault.Refused {
+	if err := replica.Restore(bytes.NewReader(backup), c.members[0].dir,
+		identity("new", 0, 1)); fault.KindOf(err) != fault.Refused {
 		t.Errorf("restoring over a journal gave %v", err)
 	}
 }

@@ -65,7 +65,8 @@ func (b *blobs) get(hash [32]byte) ([]byte, error) {
 	blob, ok := b.fresh[key]
 	b.mu.Unlock()
 	var err error
-	if blob = slices.Clone(blob); !ok {
+	blob = slices.Clone(blob)
+	if !ok {
 		blob, err = disk.Get(b.disk, key)
 	}
 	if err == nil && blob == nil {

@@ -111,7 +111,8 @@ func (c *Core) receiveFetch(p *peer, f *Fetch) {
 		p.snapshotDue = c.ticks + offerTicks
 	}
 	page, err := readPage(c.cfg.Disk, f, c.cfg.PageBytes)
-	if c.stopOn(err); err == nil {
+	c.stopOn(err)
+	if err == nil {
 		c.send(p, Message{Page: page, bulk: true})
 	}
 }
@@ -125,7 +126,8 @@ func readPage(d disk.Disk, f *Fetch, limit int) (*Page, error) {
 			page.Next = key
 			return false
 		}
-		if _, found[key] = slices.BinarySearch(f.Held, key); !found[key] {
+		_, found[key] = slices.BinarySearch(f.Held, key)
+		if !found[key] {
 			page.Records = append(page.Records, disk.Record{Key: key, Value: slices.Clone(value)})
 			size += len(key) + len(value)
 		}

@@ -176,7 +176,8 @@ func (c *cluster) replace(i int) {
 func (c *cluster) retry(request func() error) {
 	c.t.Helper()
 	err := request()
-	for deadline := time.Now().Add(time.Minute); fault.KindOf(err) == fault.Unavailable && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(time.Minute); fault.KindOf(err) == fault.Unavailable &&
+		time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 		err = request()
 	}

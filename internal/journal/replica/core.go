@@ -77,7 +77,8 @@ type peer struct {
 // NewCore starts a replica from whatever its disk holds.
 func NewCore(cfg CoreConfig) (*Core, error) {
 	var err error
-	if cfg.Identity, err = cfg.Identity.normal(); err != nil {
+	cfg.Identity, err = cfg.Identity.normal()
+	if err != nil {
 		return nil, err
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
@@ -92,7 +93,8 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 			c.peers = append(c.peers, &peer{id: id, name: name})
 		}
 	}
-	if c.store, err = loadStore(cfg.Disk, cfg.Identity, cfg.Machine); err != nil {
+	c.store, err = loadStore(cfg.Disk, cfg.Identity, cfg.Machine)
+	if err != nil {
 		return nil, err
 	}
 	c.applied, c.appliedTerm = c.store.checkpoint.Index, c.store.checkpoint.Term
@@ -228,8 +230,13 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 func (c *Core) step(m *raftpb.Message) { _ = c.raft.Step(m) }
 
 func (c *Core) send(to *peer, m Message) {
-	m.Group, m.From, m.To, m.Format = c.group, c.cfg.Identity.Name, to.name, c.cfg.Format
-	m.FromBoot, m.ToBoot, m.Recovering = c.boot, to.boot, !c.caughtUp
+	m.Group = c.group
+	m.From = c.cfg.Identity.Name
+	m.To = to.name
+	m.Format = c.cfg.Format
+	m.FromBoot = c.boot
+	m.ToBoot = to.boot
+	m.Recovering = !c.caughtUp
 	c.cfg.Send(m)
 }
 
@@ -329,7 +336,8 @@ func (c *Core) apply(e *raftpb.Entry) {
 	switch p.kind {
 	case commandEntry:
 		var freed bool
-		if result, freed = c.store.blobs.dropAfter(func() any { return c.cfg.Machine.Apply(p.body) }); freed {
+		result, freed = c.store.blobs.dropAfter(func() any { return c.cfg.Machine.Apply(p.body) })
+		if freed {
 			c.store.freed = true
 		}
 	case blobEntry:

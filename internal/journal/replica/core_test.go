@@ -110,7 +110,8 @@ func TestAnOldDiskIsNotSentTheBlobsItHas(t *testing.T) {
 		return false
 	}
 	s.run("ABC")
-	have, want := must.Have(disk.List(s.actors["C"].disk, "4/blob/")), must.Have(disk.List(s.actors["A"].disk, "4/blob/"))
+	have := must.Have(disk.List(s.actors["C"].disk, "4/blob/"))
+	want := must.Have(disk.List(s.actors["A"].disk, "4/blob/"))
 	if len(have) < len(want) || sent < 90 || sent > 110 {
 		t.Errorf("%d records were sent, and C has %d of %d blobs", sent, len(have), len(want))
 	}

@@ -32,7 +32,9 @@ type electionTimer struct {
 }
 
 func (t *electionTimer) set(random *rand.Rand, patience int) {
-	t.silence, t.patience, t.due = 0, patience, patience+random.IntN(patience/2+3)
+	t.silence = 0
+	t.patience = patience
+	t.due = patience + random.IntN(patience/2+3)
 }
 
 func (t *electionTimer) hurry(random *rand.Rand)   { t.set(random, 1) }

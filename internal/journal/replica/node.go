@@ -82,7 +82,8 @@ func Start(cfg Config) (*Node, error) {
 		}
 	}
 	path := filepath.Join(cfg.Dir, FileName)
-	if n.file, err = openFile(path, id); err != nil {
+	n.file, err = openFile(path, id)
+	if err != nil {
 		return nil, describe(path, err)
 	}
 	var seed [32]byte
@@ -119,7 +120,8 @@ func describe(path string, err error) error {
 	switch {
 	case errors.Is(err, disk.ErrDamaged):
 		return fault.New(fault.Internal, "%w", err).At(path, 0).
-			WithFix("move the file away: a replica then catches up from its cluster, and a lone journal needs its backup")
+			WithFix(
+				"move the file away: a replica then catches up from its cluster, and a lone journal needs its backup")
 	case errors.Is(err, disk.ErrLocked), errors.Is(err, disk.ErrFull):
 		return fault.Unavailablef("%w", err).At(path, 0)
 	default:

@@ -106,7 +106,8 @@ func TestAFolderServesOneProcessAndOneIdentity(t *testing.T) {
 		{Cluster: "own", Name: "r0", Members: []string{"r0", "r1", "r2"}},
 	} {
 		cfg.Identity = other
-		if _, err := replica.Start(cfg); fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), "belongs to") {
+		if _, err := replica.Start(cfg); fault.KindOf(err) != fault.BadInput ||
+			!strings.Contains(err.Error(), "belongs to") {
 			t.Errorf("%v gave %v", other, err)
 		}
 	}

@@ -91,7 +91,8 @@ func (c *Core) propose(kind entryKind, body []byte, done func(any, error)) {
 	}
 	// Refusing here, before a write fails, keeps the leader in office and reads working.
 	err := c.cfg.Disk.Room(len(body))
-	if c.noteRoom(err); err != nil {
+	c.noteRoom(err)
+	if err != nil {
 		done(nil, c.refusal(err))
 		return
 	}

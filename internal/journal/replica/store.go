@@ -153,7 +153,8 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine) (*store, error) {
 func checkLog(at position, entries []*raftpb.Entry) error {
 	last := at.Checkpoint.Index
 	for _, e := range entries {
-		if last++; e.GetIndex() != last {
+		last++
+		if e.GetIndex() != last {
 			return fmt.Errorf("%w: entry %d of the log is missing", disk.ErrDamaged, last)
 		}
 	}
@@ -185,7 +186,10 @@ func restoreMachine(machine StateMachine, state []disk.Record) error {
 
 // reset empties the log in memory, which then continues from a checkpoint.
 func (s *store) reset(checkpoint point) error {
-	s.checkpoint, s.earlier, s.appliedBytes, s.unsaved = checkpoint, nil, 0, map[string][]byte{}
+	s.checkpoint = checkpoint
+	s.earlier = nil
+	s.appliedBytes = 0
+	s.unsaved = map[string][]byte{}
 	return s.ApplySnapshot(&raftpb.Snapshot{
 		Metadata: &raftpb.SnapshotMetadata{ConfState: s.voters, Index: &checkpoint.Index, Term: &checkpoint.Term},
 	})
@@ -252,7 +256,9 @@ func (s *store) saveCheckpoint(machine StateMachine, at point) error {
 	}
 	s.blobs.saved()
 	clear(s.unsaved)
-	s.checkpoint, s.appliedBytes, s.earlier = at, 0, append(s.earlier, at.Index)
+	s.checkpoint = at
+	s.appliedBytes = 0
+	s.earlier = append(s.earlier, at.Index)
 	if _, err := s.CreateSnapshot(at.Index, s.voters, nil); err != nil || len(s.earlier) <= keptCheckpoints {
 		return err
 	}

@@ -89,7 +89,9 @@ func (s *sender) enqueue(m Message) {
 func (s *sender) take() (address string, messages []Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	messages, s.queue, s.queued = s.queue, nil, 0
+	messages = s.queue
+	s.queue = nil
+	s.queued = 0
 	return s.address, messages
 }
 
@@ -157,7 +159,8 @@ func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 			return
 		}
 		var b batch
-		if err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, maxBatch)).Decode(&b); err != nil || len(b.Messages) == 0 {
+		if err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, maxBatch)).
+			Decode(&b); err != nil || len(b.Messages) == 0 {
 			http.Error(w, "the body is not a batch of messages", http.StatusBadRequest)
 			return
 		}

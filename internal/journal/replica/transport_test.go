@@ -27,7 +27,9 @@ func TestAnUploadGetsThroughASlowLink(t *testing.T) {
 	c := newCluster(t, "slow", 3)
 	for i, m := range c.members {
 		cfg := c.config(i)
-		cfg.Client = func(string) *http.Client { return &http.Client{Transport: slowLink{certificate(cfg.Identity.Name)}} }
+		cfg.Client = func(string) *http.Client {
+			return &http.Client{Transport: slowLink{certificate(cfg.Identity.Name)}}
+		}
 		m.machine = &list{}
 		m.running.Store(must.Have(replica.Start(cfg)))
 	}
@@ -48,8 +50,10 @@ func TestOnlyThisClustersReplicasAreHeard(t *testing.T) {
 		want              int
 	}{
 		{"a peer", "r1", replica.Message{Group: ours, To: "r0"}, http.StatusNoContent},
-		{"the certificate names the sender", "r1", replica.Message{Group: ours, From: "nobody", To: "r0"}, http.StatusNoContent},
-		{"a stranger with a peer's name in the message", "worker", replica.Message{Group: ours, From: "r1", To: "r0"}, http.StatusForbidden},
+		{"the certificate names the sender", "r1", replica.Message{Group: ours, From: "nobody", To: "r0"},
+			http.StatusNoContent},
+		{"a stranger with a peer's name in the message", "worker", replica.Message{Group: ours, From: "r1", To: "r0"},
+			http.StatusForbidden},
 		{"the replica's own name", "r0", replica.Message{Group: ours, To: "r0"}, http.StatusForbidden},
 		{"another cluster", "r1", replica.Message{Group: "theirs (r0, r1, r2)", To: "r0"}, http.StatusConflict},
 		{"other members", "r1", replica.Message{Group: "ours (r0, r1)", To: "r0"}, http.StatusConflict},
@@ -57,7 +61,8 @@ func TestOnlyThisClustersReplicasAreHeard(t *testing.T) {
 	} {
 		var body bytes.Buffer
 		check(t, gob.NewEncoder(&body).Encode(struct{ Messages []replica.Message }{[]replica.Message{test.message}}))
-		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, replica.Path, &body), httptest.NewRecorder()
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, replica.Path, &body)
+		response := httptest.NewRecorder()
 		request.Header.Set("Certificate", test.certificate)
 		c.members[0].ServeHTTP(response, request)
 		if response.Code != test.want {

@@ -29,7 +29,8 @@ func (c *Core) declineForOlderPeer() {
 		if p.kind != commandEntry || p.sent.term != 0 {
 			return nil
 		}
-		return fault.Unavailablef("journal replica %s takes no writes while %s runs an older release", c.cfg.Identity.Name, older).
+		return fault.Unavailablef("journal replica %s takes no writes while %s runs an older release",
+			c.cfg.Identity.Name, older).
 			WithFix("upgrade %s", older)
 	})
 }

@@ -48,7 +48,8 @@ func newClock(path string, start time.Time, link *Link) (*clock, error) {
 	if err != nil {
 		return nil, err
 	}
-	page := (*clockPage)(unsafe.Pointer(&memory[0])) //nolint:gosec // The mapping has the page's size and is never unmapped.
+	//nolint:gosec // The mapping has the page's size and is never unmapped.
+	page := (*clockPage)(unsafe.Pointer(&memory[0]))
 	return &clock{page, start, link}, nil
 }
 

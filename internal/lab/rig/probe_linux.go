@@ -32,7 +32,8 @@ func (b *bench) examine(r *resolver) (Status, error) {
 	case r.status().answers() && status == Error:
 		// A step brings its own timers and our query together in one instant, which real traffic would rarely hit.
 		b.moveClocks(b.now + 10*time.Second)
-		if err = b.settle(); err == nil {
+		err = b.settle()
+		if err == nil {
 			return b.probe(r)
 		}
 	}

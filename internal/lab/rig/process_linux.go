@@ -85,7 +85,8 @@ func (p *process) children() (ids []int) {
 	if !p.forks {
 		return nil
 	}
-	list, _ := os.ReadFile(fmt.Sprintf("/proc/%[1]d/task/%[1]d/children", p.command.Process.Pid)) // Empty once it has exited.
+	// Empty once it has exited.
+	list, _ := os.ReadFile(fmt.Sprintf("/proc/%[1]d/task/%[1]d/children", p.command.Process.Pid))
 	for field := range bytes.FieldsSeq(list) {
 		id, _ := strconv.Atoi(string(field))
 		ids = append(ids, id)

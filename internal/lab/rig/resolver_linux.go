@@ -117,7 +117,8 @@ func (r *resolver) settings(now int64) *settings {
 	for _, index := range r.Upstreams {
 		s.Upstreams = append(s.Upstreams, resolverAddress(index))
 	}
-	if s.Servers = s.Upstreams; len(s.Servers) == 0 {
+	s.Servers = s.Upstreams
+	if len(s.Servers) == 0 {
 		s.Servers = s.Root[:min(len(s.Root), len(OpenSites(r.order.Timeline)))]
 	}
 	if !r.hasState && (now < 0 || r.State != population.Lost) {

@@ -58,7 +58,8 @@ func New(ctx context.Context, unpacked string, keyring zone.Keyring) (*Rig, erro
 	for _, i := range rand.Perm(len(allowed)) { // Two labs on one machine should not begin on the same.
 		r.freeProcessors <- allowed[i]
 	}
-	if r.equipment.Shim, err = compileShim(ctx); err == nil && unpacked != "" {
+	r.equipment.Shim, err = compileShim(ctx)
+	if err == nil && unpacked != "" {
 		r.equipment.Unpacked, err = filepath.Abs(unpacked)
 	}
 	return r, err
@@ -138,7 +139,9 @@ func (r *Rig) runInSandbox(ctx context.Context, trial Trial, log *os.File) (hist
 		return nil, err
 	}
 	command := sandboxCommand(ctx)
-	command.Stdin, command.Stdout, command.Stderr = &in, &out, log
+	command.Stdin = &in
+	command.Stdout = &out
+	command.Stderr = log
 	if err := command.Start(); err != nil {
 		return nil, fault.Refusedf("cannot isolate the resolvers in namespaces of their own: %v", err).
 			WithFix("run the lab where unprivileged user namespaces are allowed; `unshare -Urnm true` tests that")

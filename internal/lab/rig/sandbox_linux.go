@@ -144,7 +144,8 @@ func mountFolders(o *order) error {
 	}
 	if o.Unpacked != "" {
 		// The programs look for their libraries and scripts at compiled-in paths.
-		if err := unix.Mount("overlay", "/usr", "overlay", unix.MS_RDONLY, "lowerdir="+o.Unpacked+"/usr:/usr"); err != nil {
+		if err := unix.Mount("overlay", "/usr", "overlay", unix.MS_RDONLY,
+			"lowerdir="+o.Unpacked+"/usr:/usr"); err != nil {
 			return fmt.Errorf("laying %s/usr over /usr: %w", o.Unpacked, err)
 		}
 	}

@@ -93,7 +93,8 @@ func (b *bench) answer(wire []byte, p path) []byte {
 	site := &b.Timeline.Sites[index]
 	logf := func(outcome any) {
 		b.logf("root: %s asks %s for %s %s over %s: %v",
-			p.asker.address, site.Name, question.Name, dns.Type(question.Qtype), [...]string{"UDP", "TCP"}[p.over], outcome)
+			p.asker.address, site.Name, question.Name, dns.Type(question.Qtype),
+			[...]string{"UDP", "TCP"}[p.over], outcome)
 	}
 	// If every site is out, the probe's name is spared. It stands for those whose delegation the resolver has cached.
 	spared := question.Qtype != dns.TypeDNSKEY && !p.asker.reachesRoot(b.Timeline, p.over, b.second())

@@ -40,7 +40,8 @@ func (s *server) measure(load []demand) (udp, tcp Capacity, err error) {
 	defer closeAll(clients)
 	udp = s.saturate(func(asker int, n int64) error {
 		client := clients[asker]
-		if err := errors.Join(client.SetReadDeadline(time.Now().Add(answerTimeout)), client.send(0, n, mix)); err != nil {
+		if err := errors.Join(client.SetReadDeadline(time.Now().Add(answerTimeout)),
+			client.send(0, n, mix)); err != nil {
 			return err
 		}
 		_, _, err := client.receive()

@@ -105,7 +105,8 @@ func (s *server) askOverTCP(toConnect, toAnswer time.Duration) (size int, err er
 	}
 	answer := make([]byte, 2+s.responseBytes)
 	got, err := io.ReadAtLeast(conn, answer, 2)
-	if size = int(binary.BigEndian.Uint16(answer)); err == nil && size == s.responseBytes {
+	size = int(binary.BigEndian.Uint16(answer))
+	if err == nil && size == s.responseBytes {
 		_, err = io.ReadFull(conn, answer[got:])
 	}
 	return size, err

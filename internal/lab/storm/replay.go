@@ -67,7 +67,9 @@ func (s *server) replay(load []demand) ([]Second, error) {
 
 	for i, d := range load {
 		c := &r.counts[i]
-		seconds[i].UDP, seconds[i].TCP, seconds[i].Truncated = c.udp.traffic(d.udp), c.tcp.traffic(d.tcp), c.truncated.Load()
+		seconds[i].UDP = c.udp.traffic(d.udp)
+		seconds[i].TCP = c.tcp.traffic(d.tcp)
+		seconds[i].Truncated = c.truncated.Load()
 	}
 	return seconds, context.Cause(s.alive)
 }

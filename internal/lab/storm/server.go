@@ -34,7 +34,8 @@ func FindProgram(folder string) (Program, error) {
 	var p Program
 	if folder != "" {
 		var err error
-		if folder, err = filepath.Abs(folder); err != nil {
+		folder, err = filepath.Abs(folder)
+		if err != nil {
 			return p, err
 		}
 		p.libraries, _ = filepath.Glob(filepath.Join(folder, "usr/lib/*-linux-*"))
@@ -71,7 +72,8 @@ func start(ctx context.Context, o Options, timeline *keyset.Timeline, now int64)
 		return nil, err
 	}
 	s := &server{responseBytes: timeline.Sets[timeline.SetAt(now)].Bytes, processes: o.Processes}
-	if s.address, err = freeAddress(); err != nil {
+	s.address, err = freeAddress()
+	if err != nil {
 		return nil, err
 	}
 	folder, err := os.MkdirTemp("", "rollcall-storm")
@@ -80,7 +82,8 @@ func start(ctx context.Context, o Options, timeline *keyset.Timeline, now int64)
 	}
 	err = errors.Join(
 		os.WriteFile(filepath.Join(folder, "root.zone"), zoneFile(z, now), 0o600),
-		os.WriteFile(filepath.Join(folder, "nsd.conf"), fmt.Appendf(nil, configuration, s.address.Port(), o.Processes), 0o600),
+		os.WriteFile(filepath.Join(folder, "nsd.conf"),
+			fmt.Appendf(nil, configuration, s.address.Port(), o.Processes), 0o600),
 	)
 	if err == nil {
 		err = s.launch(ctx, o.Program, folder)
@@ -102,7 +105,8 @@ func freeAddress() (address netip.AddrPort, err error) {
 	for range attempts {
 		address = netip.AddrPortFrom(loopback, uint16(lowest+rand.IntN(ports)))
 		var listener *zone.Listener
-		if listener, err = zone.Listen(address); err == nil {
+		listener, err = zone.Listen(address)
+		if err == nil {
 			return address, listener.Close()
 		}
 	}
@@ -142,7 +146,9 @@ func (s *server) launch(ctx context.Context, program Program, folder string) err
 		_ = command.Wait() // Its state and its log say more.
 		end(fmt.Errorf("NSD stopped (%v): %s", command.ProcessState, strings.TrimSpace(log.text.String())))
 	}()
-	s.pid, s.alive, s.started = command.Process.Pid, alive, log.started
+	s.pid = command.Process.Pid
+	s.alive = alive
+	s.started = log.started
 	s.stop = func() {
 		end(nil)
 		<-exited

@@ -59,7 +59,8 @@ type Result struct {
 	AsPlanned  Prediction `json:"as_planned"`
 	AsMeasured Prediction `json:"as_measured"`
 	Seconds    []Second   `json:"seconds"`
-	// GeneratorLimited is set if the replay sent clearly less than was due, or lost answers while the server had time to spare.
+	// GeneratorLimited is set if the replay sent clearly less than was due, or lost answers while
+	// the server had time to spare.
 	GeneratorLimited bool `json:"generator_limited"`
 }
 
@@ -116,12 +117,14 @@ func Run(ctx context.Context, in Inputs, o Options) (*Result, error) {
 		Phase: phases[at.phase].Step, Site: at.in(phases).Name, From: from,
 		ResponseBytes: s.responseBytes, Processes: o.Processes, AsPlanned: at.predict(phases),
 	}
-	if r.UDP, r.TCP, err = s.measure(load); err != nil {
+	r.UDP, r.TCP, err = s.measure(load)
+	if err != nil {
 		return nil, err
 	}
 	// Retries depend on capacity, and the capacity left for TCP on the retries over UDP. Two rounds come close.
 	for range 2 {
-		if _, phases, err = in.withCapacity(at.site, r.UDP.PerSecond, r.tcpBeside(load)).rehearse(ctx); err != nil {
+		_, phases, err = in.withCapacity(at.site, r.UDP.PerSecond, r.tcpBeside(load)).rehearse(ctx)
+		if err != nil {
 			return nil, err
 		}
 		r.AsMeasured = at.predict(phases)
@@ -130,7 +133,8 @@ func Run(ctx context.Context, in Inputs, o Options) (*Result, error) {
 			r.From, load = began, again
 		}
 	}
-	if r.Seconds, err = s.replay(load); err != nil {
+	r.Seconds, err = s.replay(load)
+	if err != nil {
 		return nil, err
 	}
 	r.judge(*r.AsMeasured.TCPPerSecond)

@@ -99,7 +99,8 @@ func TestOnlyATightBufferIsTruncated(t *testing.T) {
 	defer closeAll(clients)
 	var got []bool
 	for n := range int64(6) {
-		err := errors.Join(clients[0].SetDeadline(time.Now().Add(time.Minute)), clients[0].send(7, n, demand{udp: 6, tcp: 2}))
+		err := errors.Join(clients[0].SetDeadline(time.Now().Add(time.Minute)),
+			clients[0].send(7, n, demand{udp: 6, tcp: 2}))
 		id, truncated, lost := clients[0].receive()
 		if err != nil || lost != nil || id != 7 {
 			t.Fatalf("query %d: id %d, %v, %v", n, id, err, lost)
@@ -119,7 +120,8 @@ func TestAnImpossibleRateIsBlamedOnTheGenerator(t *testing.T) {
 	defer s.stop()
 	const attempts = 1e9
 	var r Result
-	if r.Seconds, err = s.replay([]demand{{udp: attempts}}); err != nil {
+	r.Seconds, err = s.replay([]demand{{udp: attempts}})
+	if err != nil {
 		t.Fatal(err)
 	}
 	r.judge(0)
@@ -177,12 +179,15 @@ func TestWindow(t *testing.T) {
 		from int64
 		want []demand
 	}{
-		"UDP alone":           {report.Site{UDP: burst(5, 70, 80)}, 5, []demand{{70, 0}, {80, 0}}},
-		"retries outlast UDP": {report.Site{UDP: burst(4, 9, 50), TCP: burst(5, 50, 30)}, 5, []demand{{50, 50}, {0, 30}}},
+		"UDP alone": {report.Site{UDP: burst(5, 70, 80)}, 5, []demand{{70, 0}, {80, 0}}},
+		"retries outlast UDP": {
+			report.Site{UDP: burst(4, 9, 50), TCP: burst(5, 50, 30)}, 5, []demand{{50, 50}, {0, 30}},
+		},
 		"UDP peaks elsewhere": {report.Site{UDP: burst(900, 99), TCP: burst(5, 50)}, 5, []demand{{50, 50}}},
 		"too long":            {report.Site{UDP: burst(5, 1, 2, 9, 8, 7, 1)}, 7, []demand{{9, 0}, {8, 0}, {7, 0}}},
 	} {
-		if from, got := window(c.site, 3); from.Unix() != c.from || !cmp.Equal(got, c.want, cmp.AllowUnexported(demand{})) {
+		if from, got := window(c.site, 3); from.Unix() != c.from ||
+			!cmp.Equal(got, c.want, cmp.AllowUnexported(demand{})) {
 			t.Errorf("%s: got %v from second %d", name, got, from.Unix())
 		}
 	}

@@ -59,7 +59,8 @@ func (r reply) lookUp(id rrsetID) {
 		// The addresses go without signatures, as the real root's do.
 		for _, server := range r.zone.data[id] {
 			name := server.(*dns.NS).Ns
-			r.Extra = slices.Concat(r.Extra, r.zone.data[rrsetID{name, dns.TypeA}], r.zone.data[rrsetID{name, dns.TypeAAAA}])
+			r.Extra = slices.Concat(r.Extra, r.zone.data[rrsetID{name, dns.TypeA}],
+				r.zone.data[rrsetID{name, dns.TypeAAAA}])
 		}
 	}
 }

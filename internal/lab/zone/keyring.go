@@ -97,9 +97,13 @@ func (ring Keyring) keyWithFreeTags(name string, like dnskey.Key, taken map[uint
 		if err != nil {
 			return key{}, fmt.Errorf("throwaway key for %s: %w", name, err)
 		}
-		zsk, ksk, revoked := k.as(dnskey.ZSK).KeyTag(), k.as(dnskey.KSK).KeyTag(), k.as(dnskey.Revoked).KeyTag()
+		zsk := k.as(dnskey.ZSK).KeyTag()
+		ksk := k.as(dnskey.KSK).KeyTag()
+		revoked := k.as(dnskey.Revoked).KeyTag()
 		if !taken[zsk] && !taken[ksk] && !taken[revoked] {
-			taken[zsk], taken[ksk], taken[revoked] = true, true, true
+			taken[zsk] = true
+			taken[ksk] = true
+			taken[revoked] = true
 			return k, nil
 		}
 	}

@@ -25,10 +25,12 @@ func Listen(address netip.AddrPort) (*Listener, error) {
 	var err error
 	for range attempts {
 		l := new(Listener)
-		if l.tcp, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address)); err != nil {
+		l.tcp, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+		if err != nil {
 			break
 		}
-		if l.udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(l.Address())); err == nil {
+		l.udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(l.Address()))
+		if err == nil {
 			return l, nil
 		}
 		_ = l.tcp.Close()

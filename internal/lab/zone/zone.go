@@ -114,7 +114,9 @@ func (z *Zone) add(rr dns.RR) {
 }
 
 func (z *Zone) addData(addresses []netip.Addr) {
-	z.add(&dns.SOA{Hdr: header(".", dns.TypeSOA, negativeTTL), Ns: Server(0), Mbox: "lab.", Serial: 1, Minttl: negativeTTL})
+	z.add(&dns.SOA{
+		Hdr: header(".", dns.TypeSOA, negativeTTL), Ns: Server(0), Mbox: "lab.", Serial: 1, Minttl: negativeTTL,
+	})
 	for number, address := range addresses {
 		z.add(&dns.NS{Hdr: header(".", dns.TypeNS, serverTTL), Ns: Server(number)})
 		z.add(addressRecord(Server(number), address, serverTTL))
@@ -207,7 +209,9 @@ func (z *Zone) dataSignature(id signatureID) (dns.RR, error) {
 	if signature, ok := z.dataSignatures[id]; ok {
 		return signature, nil
 	}
-	records, zsk, start := z.data[id.rrsetID], z.keys[id.zsk], z.timeline.Start.Unix()
+	records := z.data[id.rrsetID]
+	zsk := z.keys[id.zsk]
+	start := z.timeline.Start.Unix()
 	signature := &dns.RRSIG{
 		Hdr:        dns.RR_Header{Ttl: records[0].Header().Ttl},
 		Algorithm:  zsk.record.Algorithm,

@@ -88,14 +88,16 @@ func TestDenialCoversTheName(t *testing.T) {
 			t.Errorf("%s should be denied by the record of %s:\n%v", name, owner, reply)
 		}
 	}
-	if reply := z.Answer(query(Probe(0), dns.TypeTXT, 1232), 0, keyset.UDP); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
+	if reply := z.Answer(query(Probe(0), dns.TypeTXT, 1232), 0, keyset.UDP); reply.Rcode != dns.RcodeSuccess ||
+		len(reply.Answer) > 0 {
 		t.Errorf("a missing type should give an empty answer:\n%v", reply)
 	}
 }
 
 func TestKeysLastFromOneStartToTheNext(t *testing.T) {
 	ring := Keyring(t.TempDir())
-	if first, second := textbook(t, ring).Anchors(1)[0], textbook(t, ring).Anchors(1)[0]; first.PublicKey != second.PublicKey {
+	first, second := textbook(t, ring).Anchors(1)[0], textbook(t, ring).Anchors(1)[0]
+	if first.PublicKey != second.PublicKey {
 		t.Error("the anchor changed")
 	}
 }

@@ -36,7 +36,10 @@ func ask(mux *wire.Mux, role pki.Role, request *http.Request) *httptest.Response
 }
 
 func rehearsal(name string) service.RehearseRequest {
-	return service.RehearseRequest{Run: name, Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population), Through: "switch"}
+	return service.RehearseRequest{
+		Run: name, Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
+		Through: "switch",
+	}
 }
 
 func TestEachRouteAdmitsOnlyItsRoles(t *testing.T) {
@@ -72,7 +75,8 @@ func TestClientsOverTLS(t *testing.T) {
 	if pending := must.Have(coordinator.Changes(ctx, 0)).Runs; len(pending) != 1 || pending[0].CreatedBy != "ann" {
 		t.Errorf("the pending runs are %+v, want ann's", pending)
 	}
-	if _, err := coordinator.Claim(ctx, journal.Claim{Run: name, Coordinator: "coordinator-1"}); fault.KindOf(err) != fault.Forbidden {
+	if _, err := coordinator.Claim(ctx,
+		journal.Claim{Run: name, Coordinator: "coordinator-1"}); fault.KindOf(err) != fault.Forbidden {
 		t.Errorf("a claim in another's name gave %v", err)
 	}
 	epoch := must.Have(coordinator.Claim(ctx, journal.Claim{Run: name, Coordinator: "coordinator-2"})).Epoch
@@ -118,10 +122,13 @@ func form(t *testing.T, fields map[string]string) *http.Request {
 
 func TestRehearseFromAForm(t *testing.T) {
 	_, mux := mounted()
-	fields := map[string]string{"run": "7", "seed": "42", "plan=@plan.yaml": servicetest.Plan, "population=@fleet.csv": "id,users\na,2\nb,3\n"}
+	fields := map[string]string{
+		"run": "7", "seed": "42", "plan=@plan.yaml": servicetest.Plan, "population=@fleet.csv": "id,users\na,2\nb,3\n",
+	}
 	var run journal.Run
 	response := ask(mux, pki.Operator, form(t, fields))
-	if err := json.Unmarshal(response.Body.Bytes(), &run); err != nil || run.Name != "7" || run.Seed != 42 || run.Users != 5 {
+	if err := json.Unmarshal(response.Body.Bytes(), &run); err != nil || run.Name != "7" || run.Seed != 42 ||
+		run.Users != 5 {
 		t.Errorf("got %d %s", response.Code, response.Body)
 	}
 
@@ -134,7 +141,8 @@ func TestRehearseFromAForm(t *testing.T) {
 	fields["population=@fleet.csv"] = "id,users\na,2\na,3\n"
 	var failure struct{ Error fault.Error }
 	response = ask(mux, pki.Operator, form(t, fields))
-	if err := json.Unmarshal(response.Body.Bytes(), &failure); err != nil || failure.Error.File != "fleet.csv" || failure.Error.Line != 3 {
+	if err := json.Unmarshal(response.Body.Bytes(), &failure); err != nil || failure.Error.File != "fleet.csv" ||
+		failure.Error.Line != 3 {
 		t.Errorf("a repeated id got %d %s", response.Code, response.Body)
 	}
 }
@@ -142,7 +150,8 @@ func TestRehearseFromAForm(t *testing.T) {
 func TestAnswers(t *testing.T) {
 	cluster, mux := mounted()
 	_, err := cluster.Rehearse(t.Context(), rehearsal("r"))
-	if err = errors.Join(err, cluster.Compute(t, "r").Stopped()); err != nil {
+	err = errors.Join(err, cluster.Compute(t, "r").Stopped())
+	if err != nil {
 		t.Fatal(err)
 	}
 	for _, test := range []struct {
@@ -153,7 +162,8 @@ func TestAnswers(t *testing.T) {
 		{"GET /v1/runs/r/progress?after=0", "", 200, `"fraction":1`},
 		{"GET /v1/runs/r/progress?after=soon", "", 400, "whole number"},
 		{"GET /v1/runs/r/explain?resolver=stuck-3", "", 200, "stale-anchor"},
-		{"GET /v1/runs/r/verdicts?phase=switch&verdict=fails", "", 200, "stuck-10,stuck,bank,switch,fails,stale-anchor"},
+		{"GET /v1/runs/r/verdicts?phase=switch&verdict=fails", "", 200,
+			"stuck-10,stuck,bank,switch,fails,stale-anchor"},
 		{"GET /v1/runs/r/verdicts?format=jsonl&group=modern", "", 200, `{"resolver":"modern-1"`},
 		{"GET /v1/runs/r/verdicts?format=parquet", "", 200, "PAR1"},
 		{"GET /v1/runs/r/verdicts?verdikt=fails", "", 400, `did you mean \"verdict\"`},
@@ -167,9 +177,11 @@ func TestAnswers(t *testing.T) {
 		{"POST /v1/blobs", "\x05abc", 400, "cut short"},
 	} {
 		method, target, _ := strings.Cut(test.request, " ")
-		response := ask(mux, pki.Operator, httptest.NewRequestWithContext(t.Context(), method, target, strings.NewReader(test.body)))
+		response := ask(mux, pki.Operator,
+			httptest.NewRequestWithContext(t.Context(), method, target, strings.NewReader(test.body)))
 		if response.Code != test.status || !strings.Contains(response.Body.String(), test.want) {
-			t.Errorf("%s: got %d %.300s, want %d with %s", test.request, response.Code, response.Body, test.status, test.want)
+			t.Errorf("%s: got %d %.300s, want %d with %s",
+				test.request, response.Code, response.Body, test.status, test.want)
 		}
 	}
 }
@@ -197,7 +209,8 @@ func TestRefusedStepIsNotSavedByALateCopy(t *testing.T) {
 	}
 
 	cluster.Compute(t, "r")
-	late := ask(mux, pki.Operator, httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/runs/r/steps", bytes.NewReader(<-kept)))
+	late := ask(mux, pki.Operator,
+		httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/runs/r/steps", bytes.NewReader(<-kept)))
 	if saved := must.Have(operator.Run(ctx, "r")).Saved; saved != 2 {
 		t.Errorf("the operator was refused, yet the late copy got %d and %d steps are saved", late.Code, saved)
 	}

@@ -32,15 +32,19 @@ func MountCompute(mux *wire.Mux, compute service.Compute) {
 	}
 	mux.Handle("POST /internal/compute/blocks", replicas, answerPhase(joinedBlocks))
 	mux.Handle("POST /internal/compute/cutoffs", replicas, answerPhase(compute.Cutoffs))
-	mux.Handle("POST /internal/compute/discard", replicas.Limit(maxRequestBytes), answer(func(r *http.Request) (keys hashList, err error) {
-		if err = wire.ReadJSON(r, &keys); err == nil {
-			err = compute.Discard(r.Context(), keys.Hashes)
-		}
-		return hashList{}, err
-	}))
+	mux.Handle("POST /internal/compute/discard", replicas.Limit(maxRequestBytes),
+		answer(func(r *http.Request) (keys hashList, err error) {
+			err = wire.ReadJSON(r, &keys)
+			if err == nil {
+				err = compute.Discard(r.Context(), keys.Hashes)
+			}
+			return hashList{}, err
+		}))
 }
 
-func answerPhase(ask func(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error)) wire.Handler {
+func answerPhase(
+	ask func(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error),
+) wire.Handler {
 	return answerBytes(func(r *http.Request) ([]byte, error) {
 		var request phaseRequest
 		if err := wire.ReadJSON(r, &request); err != nil {

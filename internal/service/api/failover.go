@@ -86,7 +86,8 @@ func (p *peers) call(ctx context.Context, method, path string, body []byte) ([]b
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e := exchange{
-		peers: p, method: method, path: path, body: body, news: make(chan news), nodes: make([]standing, len(p.addresses)),
+		peers: p, method: method, path: path, body: body, news: make(chan news), nodes: make([]standing,
+			len(p.addresses)),
 	}
 	e.sendFrom(ctx, int(p.preferred.Load()))
 	return e.await(ctx)
@@ -115,7 +116,8 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 			return n.body, n.err
 		default:
 			failure = fault.Unavailablef("no %s could answer: %w", e.what, n.err).WithFix(fix)
-			if e.passOver(ctx, n); !bounded && time.Since(began) > giveUpAfter && e.hopeless() {
+			e.passOver(ctx, n)
+			if !bounded && time.Since(began) > giveUpAfter && e.hopeless() {
 				return nil, failure
 			}
 		}

@@ -46,7 +46,8 @@ func (l *slowLink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		l.mux.ServeHTTP(w, r)
 		return
 	}
-	l.held <- httptest.NewRequestWithContext(l.t.Context(), r.Method, r.URL.String(), bytes.NewReader(must.Have(io.ReadAll(r.Body))))
+	l.held <- httptest.NewRequestWithContext(l.t.Context(), r.Method, r.URL.String(),
+		bytes.NewReader(must.Have(io.ReadAll(r.Body))))
 	(*l.giveUp.Swap(nil))()
 	<-r.Context().Done()
 }
@@ -76,7 +77,8 @@ func (l *slowLink) heal(run string) {
 func ceremony(c *api.Client, step string, day int) write {
 	return func(ctx context.Context) (journal.Run, error) {
 		return c.Step(ctx, service.StepRequest{
-			Run: "r", Step: step, Note: "ceremony", Reason: "it must be", PerformedAt: time.Date(2027, 4, 1+day, 0, 0, 0, 0, time.UTC),
+			Run: "r", Step: step, Note: "ceremony", Reason: "it must be", PerformedAt: time.Date(2027,
+				4, 1+day, 0, 0, 0, 0, time.UTC),
 		})
 	}
 }
@@ -92,7 +94,8 @@ func TestARevocationIsNotSavedOnAReportThatNobodyRead(t *testing.T) {
 			must.Have(ceremony(link.Client, "switch", 60)(ctx))
 
 			revoke := ceremony(link.Client, "revoke", 80)
-			if link.lose(revoke); repeated {
+			link.lose(revoke)
+			if repeated {
 				if _, err := revoke(ctx); fault.KindOf(err) != fault.Refused {
 					t.Fatalf("the closed gate gave %v", err)
 				}
@@ -103,7 +106,8 @@ func TestARevocationIsNotSavedOnAReportThatNobodyRead(t *testing.T) {
 	}
 }
 
-// In each story a write gets no answer, its repeat does, and then the run changes so that the first copy would take effect.
+// In each story a write gets no answer, its repeat does, and then the run changes so that the first
+// copy would take effect.
 func TestAnAnswerIsFinalForEveryEarlierCopy(t *testing.T) {
 	later := servicetest.Text(strings.Replace(servicetest.Plan, "at: 80d", "at: 90d", 1))
 	step := func(c *api.Client, id string) write {
@@ -121,7 +125,9 @@ func TestAnAnswerIsFinalForEveryEarlierCopy(t *testing.T) {
 		answer  fault.Kind
 		writes  func(c *api.Client) (repeated, then write)
 	}{
-		"a step out of turn": {"r", fault.Refused, func(c *api.Client) (write, write) { return step(c, "switch"), step(c, "publish") }},
+		"a step out of turn": {
+			"r", fault.Refused, func(c *api.Client) (write, write) { return step(c, "switch"), step(c, "publish") },
+		},
 		"a branch from an unsaved step": {"b", fault.Refused, func(c *api.Client) (write, write) {
 			return func(ctx context.Context) (journal.Run, error) {
 				return c.Branch(ctx, service.BranchRequest{Run: "r", At: "switch", Name: "b"})
@@ -131,11 +137,15 @@ func TestAnAnswerIsFinalForEveryEarlierCopy(t *testing.T) {
 			return amend(c, later), amend(c, servicetest.Text(servicetest.Plan))
 		}},
 		"the deletion of a run that is then made": {"new", fault.NotFound, func(c *api.Client) (write, write) {
-			return func(ctx context.Context) (journal.Run, error) { return c.Delete(ctx, service.RunRequest{Run: "new"}) },
+			return func(ctx context.Context) (journal.Run, error) {
+					return c.Delete(ctx, service.RunRequest{Run: "new"})
+				},
 				func(ctx context.Context) (journal.Run, error) { return c.Rehearse(ctx, rehearsal("new")) }
 		}},
 		"the cancellation of a run that is then resumed": {"r", "", func(c *api.Client) (write, write) {
-			return func(ctx context.Context) (journal.Run, error) { return c.Cancel(ctx, service.RunRequest{Run: "r"}) }, step(c, "publish")
+			return func(ctx context.Context) (journal.Run, error) {
+				return c.Cancel(ctx, service.RunRequest{Run: "r"})
+			}, step(c, "publish")
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -43,7 +43,8 @@ func (rr recordRoutes) verdicts(w http.ResponseWriter, r *http.Request) error {
 		Verdict: q.text("verdict"), Cause: q.text("cause"), AtRisk: q.flag("at_risk"),
 	}
 	format, err := export.ParseFormat(cmp.Or(q.text("format"), string(export.CSV)))
-	if err = cmp.Or(q.err(), err); err != nil {
+	err = cmp.Or(q.err(), err)
+	if err != nil {
 		return err
 	}
 	run, err := rr.open(r, "run")

@@ -82,7 +82,8 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))
 	}))
 	mux.Handle("GET /v1/reports/{hash}", readers, answer(func(r *http.Request) (report.Phase, error) {
-		if _, err := s.Blob(r.Context(), r.PathValue("hash")); err != nil { // Reports are cached, and its run may have been deleted.
+		// Reports are cached, and its run may have been deleted.
+		if _, err := s.Blob(r.Context(), r.PathValue("hash")); err != nil {
 			return report.Phase{}, err
 		}
 		return s.SealedReport(r.Context(), r.PathValue("hash"))
@@ -98,8 +99,10 @@ func answerRun[T any](ask func(ctx context.Context, run string) (T, error)) wire
 }
 
 func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
-	mux.Handle("POST /v1/runs", operators, command(s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/steps", operators, command(s.Step, func(r *service.StepRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs", operators,
+		command(s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/steps", operators,
+		command(s.Step, func(r *service.StepRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/dry-runs", operators,
 		command(s.TryStep, func(r *service.StepRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/signals", operators,
@@ -108,7 +111,8 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		command(s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/branches", operators,
 		command(s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/studies", operators, command(s.KeepStudy, func(r *service.StudyRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/studies", operators,
+		command(s.KeepStudy, func(r *service.StudyRequest) *string { return &r.Run }))
 	named := func(r *service.RunRequest) *string { return &r.Run }
 	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(s.Cancel, named))
 	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(s.Delete, named))
@@ -116,7 +120,8 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		return s.Withdraw(fromSender(r), r.PathValue("id"))
 	}))
 	mux.Handle("POST /v1/blobs/missing", operators, answer(func(r *http.Request) (list hashList, err error) {
-		if err = wire.ReadJSON(r, &list); err == nil {
+		err = wire.ReadJSON(r, &list)
+		if err == nil {
 			list.Hashes, err = s.MissingBlobs(r.Context(), list.Hashes)
 		}
 		return list, err

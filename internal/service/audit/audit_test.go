@@ -30,7 +30,8 @@ func newSigned(t *testing.T) signed {
 	t.Helper()
 	cluster := servicetest.New()
 	must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
-		Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population), Through: "publish",
+		Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
+		Through: "publish",
 	}))
 	cluster.Compute(t, "r")
 	inventory := must.Have(json.Marshal(service.File{Name: "i.csv", Data: []byte("id,users\n" + rows(40))}))
@@ -40,7 +41,8 @@ func newSigned(t *testing.T) signed {
 	s := signed{cluster: must.Have(pki.NewAuthority())}
 	replica := must.Have(s.cluster.Issue(pki.Peer{Name: "replica-1", Role: pki.Replica}))
 	s.authority = must.Have(pki.ParseCertificate([]byte(replica.AuthorityPEM())))
-	s.Record = must.Have(audit.Gather(t.Context(), service.NewLocal(service.Config{Store: cluster.Store, Signer: replica}), "r"))
+	s.Record = must.Have(audit.Gather(t.Context(),
+		service.NewLocal(service.Config{Store: cluster.Store, Signer: replica}), "r"))
 	return s
 }
 
@@ -81,7 +83,8 @@ func (s signed) reports() (seqs []int) {
 func TestARecordHoldsEveryInputAndRehearsesAgain(t *testing.T) {
 	s := newSigned(t)
 	exported := export(t, s.Record)
-	if signer, err := s.verify(t, exported); err != nil || signer.Name != "replica-1" || signer.Cluster != s.cluster.Cluster() {
+	if signer, err := s.verify(t, exported); err != nil || signer.Name != "replica-1" ||
+		signer.Cluster != s.cluster.Cluster() {
 		t.Fatalf("got signer %+v and %v", signer, err)
 	}
 	read := must.Have(audit.Read(t.Context(), bytes.NewReader(exported)))
@@ -101,7 +104,9 @@ func TestEveryEditIsRefused(t *testing.T) {
 		id := must.Have(cluster.Issue(pki.Peer{Name: "replica-1", Role: role}))
 		r.JWS = must.Have(id.Sign(must.Have(json.Marshal(statement))))
 	}
-	statement, first, other := service.Statement{Run: "r", Head: s.Head}, s.Entries[0], must.Have(pki.NewAuthority())
+	statement := service.Statement{Run: "r", Head: s.Head}
+	first := s.Entries[0]
+	other := must.Have(pki.NewAuthority())
 	for name, edit := range map[string]func(*audit.Record){
 		"a plan changed":        func(r *audit.Record) { r.Plans[first.Plan] += " " },
 		"a plan added":          func(r *audit.Record) { r.Plans[journal.Hash([]byte("{}"))] = "{}" },
@@ -127,8 +132,10 @@ func TestEveryEditIsRefused(t *testing.T) {
 			r.Entries = r.Entries[:last.Seq-1]
 			r.Head = r.Entries[last.Seq-2].Hash
 		},
-		"signed by an operator":     func(r *audit.Record) { resign(r, s.cluster, pki.Operator, statement) },
-		"signed for another run":    func(r *audit.Record) { resign(r, s.cluster, pki.Replica, service.Statement{Run: "q", Head: s.Head}) },
+		"signed by an operator": func(r *audit.Record) { resign(r, s.cluster, pki.Operator, statement) },
+		"signed for another run": func(r *audit.Record) {
+			resign(r, s.cluster, pki.Replica, service.Statement{Run: "q", Head: s.Head})
+		},
 		"signed by another cluster": func(r *audit.Record) { resign(r, other, pki.Replica, statement) },
 		"signed by another cluster, with its certificate": func(r *audit.Record) {
 			resign(r, other, pki.Replica, statement)
@@ -142,7 +149,8 @@ func TestEveryEditIsRefused(t *testing.T) {
 		}
 	}
 	for _, member := range []string{`"approved": true,`, `"signature": "",`, `"run": "r",`, `"Plans": {},`} {
-		if _, err := s.verify(t, bytes.Replace(exported, []byte("{"), []byte("{"+member), 1)); fault.KindOf(err) != fault.Refused {
+		if _, err := s.verify(t,
+			bytes.Replace(exported, []byte("{"), []byte("{"+member), 1)); fault.KindOf(err) != fault.Refused {
 			t.Errorf("with %s added: got %v, want a refusal", member, err)
 		}
 	}
@@ -152,14 +160,17 @@ func TestRehearsingFindsASealThatTheInputsDoNotGive(t *testing.T) {
 	s := newSigned(t)
 	superseded := &s.Entries[s.reports()[0]-1]
 	right := *superseded.Seal
-	for _, wrong := range []journal.Sealed{{Digest: "00", Decision: right.Decision}, {Digest: right.Digest, Decision: "go"}} {
+	for _, wrong := range []journal.Sealed{
+		{Digest: "00", Decision: right.Decision}, {Digest: right.Digest, Decision: "go"},
+	} {
 		superseded.Seal = &wrong
 		if _, err := s.Rehearse(t.Context()); fault.KindOf(err) != fault.Refused {
 			t.Errorf("the seal %+v gives %v, want a refusal", wrong, err)
 		}
 	}
 	superseded.Model = "0"
-	if rehearsed, err := s.Rehearse(t.Context()); err != nil || !slices.Equal(rehearsed.OtherModel, []int{superseded.Seq}) {
+	if rehearsed, err := s.Rehearse(t.Context()); err != nil ||
+		!slices.Equal(rehearsed.OtherModel, []int{superseded.Seq}) {
 		t.Errorf("a seal of another model gives %+v and %v", rehearsed, err)
 	}
 	for i := range s.Entries {

@@ -51,7 +51,8 @@ func Gather(ctx context.Context, svc service.Service, run string) (*Record, erro
 		return nil, err
 	}
 	r := &Record{History: signed.History}
-	if r.Evidence, err = collect(ctx, svc, signed.History); err != nil {
+	r.Evidence, err = collect(ctx, svc, signed.History)
+	if err != nil {
 		return nil, err
 	}
 	r.Signature = signed.Signature
@@ -60,7 +61,10 @@ func Gather(ctx context.Context, svc service.Service, run string) (*Record, erro
 
 // collect reads all that a history names, and checks it against its hashes.
 func collect(ctx context.Context, blobs jobs.Blobs, history journal.History) (Evidence, error) {
-	e := Evidence{Plans: map[string]string{}, Populations: map[string]string{}, Reports: map[string]string{}, Chunks: map[string][]byte{}}
+	e := Evidence{
+		Plans: map[string]string{}, Populations: map[string]string{}, Reports: map[string]string{},
+		Chunks: map[string][]byte{},
+	}
 	for _, entry := range history.Entries {
 		e.Plans[entry.Plan], e.Populations[entry.Population] = "", ""
 		if entry.Seal != nil {

@@ -31,7 +31,8 @@ func (r *Record) Rehearse(ctx context.Context) (*Rehearsed, error) {
 	for _, entry := range r.Entries {
 		inputs := entry.SealedInputs()
 		switch {
-		case entry.Seal == nil || entry.Kind == journal.KindSafePoint: // A safe point repeats the seal that it rests on.
+		case entry.Seal == nil || entry.Kind == journal.KindSafePoint:
+			// A safe point repeats the seal that it rests on.
 			continue
 		case entry.Model != jobs.Model:
 			rehearsed.OtherModel = append(rehearsed.OtherModel, entry.Seq)

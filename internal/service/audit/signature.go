@@ -26,7 +26,8 @@ type Signer struct {
 func (r *Record) Verify(trusted *x509.Certificate) (*Signer, error) {
 	if r.Signature == (service.Signature{}) {
 		if trusted != nil {
-			return nil, fault.Refusedf("the export of run %q is unsigned", r.Run).WithFix("export it again, or check it with --head alone")
+			return nil, fault.Refusedf("the export of run %q is unsigned", r.Run).
+				WithFix("export it again, or check it with --head alone")
 		}
 		return nil, nil
 	}
@@ -39,7 +40,8 @@ func (r *Record) Verify(trusted *x509.Certificate) (*Signer, error) {
 		return nil, fault.Refusedf("the record's authority holds more than a certificate")
 	}
 	if trusted != nil && !trusted.Equal(authority) {
-		return nil, fault.Refusedf("the record was signed under another certificate than that of cluster %q", trusted.Subject.CommonName).
+		return nil, fault.Refusedf("the record was signed under another certificate than that of cluster %q",
+			trusted.Subject.CommonName).
 			WithFix("a restored cluster has a new ca.pem; if you gave the right one, do not trust this record")
 	}
 	payload, cert, err := pki.Verify(r.JWS, authority)
@@ -49,11 +51,14 @@ func (r *Record) Verify(trusted *x509.Certificate) (*Signer, error) {
 	// Any member can sign, but only replicas keep the journal.
 	peer, err := pki.PeerOf(cert)
 	if err != nil || peer.Role != pki.Replica {
-		return nil, fault.Refusedf("the record was signed by %q, which is not a journal replica", cert.Subject.CommonName)
+		return nil, fault.Refusedf("the record was signed by %q, which is not a journal replica",
+			cert.Subject.CommonName)
 	}
 	var statement service.Statement
 	if json.Unmarshal(payload, &statement) != nil || statement.Run != r.Run || statement.Head != r.Head {
 		return nil, fault.Refusedf("the signature is not for these entries of run %q", r.Run)
 	}
-	return &Signer{Cluster: authority.Subject.CommonName, Name: peer.Name, Key: pki.KeyID(cert), SignedAt: statement.SignedAt}, nil
+	return &Signer{
+		Cluster: authority.Subject.CommonName, Name: peer.Name, Key: pki.KeyID(cert), SignedAt: statement.SignedAt,
+	}, nil
 }

@@ -58,7 +58,9 @@ func NewWriter[T Row](w io.Writer, format Format) Writer[T] {
 	case Parquet:
 		return newParquetWriter[T](w)
 	case JSON:
-		return &textWriter[T]{w: w, encode: encodeJSONElements[T], opening: always[T]("[\n"), between: ",\n", closing: "\n]\n"}
+		return &textWriter[T]{
+			w: w, encode: encodeJSONElements[T], opening: always[T]("[\n"), between: ",\n", closing: "\n]\n",
+		}
 	case JSONLines:
 		return &textWriter[T]{w: w, encode: encodeJSONLines[T], opening: always[T]("")}
 	default:

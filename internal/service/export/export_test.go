@@ -16,9 +16,14 @@ import (
 )
 
 var sample = []Verdict{
-	{Resolver: "a-1", Group: "a", Owner: "Acme, \"the\" ISP\nLtd", Phase: "switch", Verdict: "fails", Cause: "lost-state",
-		FirstFailure: new(time.Date(2028, 7, 11, 16, 0, 5, 0, time.UTC)), SecondsFailing: 90, FailingAtEnd: true, Trusts: []string{"K1"}, Users: 7},
-	{Resolver: "a-2", Group: "a", Owner: "=1+1", Phase: "switch", Verdict: "validates", AtRisk: true, Risk: "late-start", Trusts: []string{"K1", "K2"}},
+	{Resolver: "a-1", Group: "a", Owner: "Acme, \"the\" ISP\nLtd", Phase: "switch", Verdict: "fails",
+		Cause:        "lost-state",
+		FirstFailure: new(time.Date(2028, 7, 11, 16, 0, 5, 0, time.UTC)), SecondsFailing: 90,
+		FailingAtEnd: true, Trusts: []string{"K1"}, Users: 7},
+	{
+		Resolver: "a-2", Group: "a", Owner: "=1+1", Phase: "switch", Verdict: "validates", AtRisk: true,
+		Risk: "late-start", Trusts: []string{"K1", "K2"},
+	},
 	{Resolver: "a-3", Group: "a", Phase: "switch", Verdict: "unknown", Cause: "offline", Trusts: []string{}},
 }
 
@@ -58,7 +63,9 @@ a-3,a,,switch,unknown,offline,,0,false,false,,0
 func TestNoCellOfACSVIsAFormula(t *testing.T) {
 	for _, text := range []string{"=A1", "+1", "-1", "@SUM(A1)", "\t=A1", "  =A1"} {
 		var out bytes.Buffer
-		check(t, WriteAll(&out, CSV, []Verdict{{Resolver: text, Group: text, Owner: text, Phase: text, Trusts: []string{text}}}))
+		check(t, WriteAll(&out, CSV, []Verdict{
+			{Resolver: text, Group: text, Owner: text, Phase: text, Trusts: []string{text}},
+		}))
 		rows, err := csv.NewReader(&out).ReadAll()
 		check(t, err)
 		for _, column := range []int{0, 1, 2, 3, 10} {

@@ -40,8 +40,13 @@ func (p *parquetWriter[T]) Prepare(rows []T) (parallel.Commit, error) {
 }
 
 func (p *parquetWriter[T]) startGroup() {
-	group, batches, done := p.file.BeginRowGroup(), p.gathered, make(chan parallel.Commit, 1)
-	p.gathered, p.rows, p.started, p.queue = nil, 0, p.started+1, append(p.queue, done)
+	group := p.file.BeginRowGroup()
+	batches := p.gathered
+	done := make(chan parallel.Commit, 1)
+	p.gathered = nil
+	p.rows = 0
+	p.started++
+	p.queue = append(p.queue, done)
 	go func() {
 		err := fillGroup(group, batches)
 		done <- func() error {

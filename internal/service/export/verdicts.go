@@ -77,15 +77,18 @@ type Selection struct {
 func Select(run *records.Run, filter Filter) (*Selection, error) {
 	s := &Selection{run: run, filter: filter}
 	var err error
-	if s.phases, err = run.Select(filter.Phase); err != nil {
+	s.phases, err = run.Select(filter.Phase)
+	if err != nil {
 		return nil, err
 	}
 	if filter.Group != "" {
-		if s.group, err = run.Group(filter.Group); err != nil {
+		s.group, err = run.Group(filter.Group)
+		if err != nil {
 			return nil, err
 		}
 	}
-	if s.filter.Verdict, err = spelling("verdict", filter.Verdict, VerdictNames()); err != nil {
+	s.filter.Verdict, err = spelling("verdict", filter.Verdict, VerdictNames())
+	if err != nil {
 		return nil, err
 	}
 	s.filter.Cause, err = spelling("cause", filter.Cause, CauseNames())
@@ -202,7 +205,8 @@ func (s *Selection) rows(phase *records.Phase, first, end int) ([]Verdict, error
 		if err != nil {
 			return nil, err
 		}
-		if all, err = phase.RecordsIn(all, shard); err != nil {
+		all, err = phase.RecordsIn(all, shard)
+		if err != nil {
 			return nil, err
 		}
 		matching = matching[:0]

@@ -20,7 +20,9 @@ func TestAnUnsealedPhaseExportsEveryResolverOnceAsNotComputed(t *testing.T) {
 	check(t, err)
 	job, err := engine.NewJob(p, fleet.Manifest, fleet.Chunks, 1)
 	check(t, err)
-	selection, err := Select(&records.Run{Run: journal.Run{Phases: []journal.Phase{{Step: plan.Baseline}}}, Job: job}, Filter{})
+	selection, err := Select(&records.Run{
+		Run: journal.Run{Phases: []journal.Phase{{Step: plan.Baseline}}}, Job: job,
+	}, Filter{})
 	check(t, err)
 	var out bytes.Buffer
 	check(t, selection.Write(t.Context(), NewWriter[Verdict](&out, CSV)))
@@ -29,7 +31,8 @@ func TestAnUnsealedPhaseExportsEveryResolverOnceAsNotComputed(t *testing.T) {
 	seen := map[string]bool{}
 	for _, line := range lines {
 		id, rest, _ := strings.Cut(line, ",")
-		if seen[id] = true; rest != "a,,baseline,unknown,not-computed,,0,false,false,,1" {
+		seen[id] = true
+		if rest != "a,,baseline,unknown,not-computed,,0,false,false,,1" {
 			t.Fatalf("got the record %s", line)
 		}
 	}

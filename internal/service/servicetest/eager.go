@@ -31,14 +31,17 @@ func (e Eager) Branch(ctx context.Context, request service.BranchRequest) (journ
 }
 
 // Start rehearses the text of a plan and the files of a population.
-func (e Eager) Start(t testing.TB, request service.RehearseRequest, plan string, files ...population.Source) journal.Run {
+func (e Eager) Start(
+	t testing.TB, request service.RehearseRequest, plan string, files ...population.Source,
+) journal.Run {
 	t.Helper()
 	resolvers, err := population.Combine(files...)
 	if err == nil {
 		request.Population, err = service.Upload(t.Context(), e, resolvers)
 	}
 	var run journal.Run
-	if request.Plan = Text(plan); err == nil {
+	request.Plan = Text(plan)
+	if err == nil {
 		run, err = e.Rehearse(t.Context(), request)
 	}
 	if err != nil {

@@ -79,7 +79,8 @@ func (c *Cluster) compute(ctx context.Context, name string) (journal.Run, error)
 	if err != nil {
 		return run, err
 	}
-	if run, err = c.Store.Claim(ctx, journal.Claim{Run: name, Coordinator: "coordinator-1", After: run.Epoch}); err != nil {
+	run, err = c.Store.Claim(ctx, journal.Claim{Run: name, Coordinator: "coordinator-1", After: run.Epoch})
+	if err != nil {
 		return run, err
 	}
 	job, err := jobs.Load(ctx, c.Store, run.Inputs)
@@ -114,7 +115,8 @@ func (c coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase in
 	}
 	blocks := make([][]byte, job.Shards())
 	for shard := range blocks {
-		if blocks[shard], err = job.Block(ctx, c.kept(inputs), phase, shard); err != nil {
+		blocks[shard], err = job.Block(ctx, c.kept(inputs), phase, shard)
+		if err != nil {
 			return nil, err
 		}
 	}

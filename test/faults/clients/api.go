@@ -74,7 +74,9 @@ func (m *Member) Get(ctx context.Context, address, path string) (status int, bod
 	return m.send(ctx, http.MethodGet, address, path, nil)
 }
 
-func (m *Member) send(ctx context.Context, method, address, path string, content []byte) (status int, body []byte, err error) {
+func (m *Member) send(
+	ctx context.Context, method, address, path string, content []byte,
+) (status int, body []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, bytes.NewReader(content))
 	if err != nil {
 		return 0, nil, err
@@ -116,7 +118,9 @@ func (m *Member) ask(ctx context.Context, replica string, call *record.Call, pha
 }
 
 // exchange sends one request for a call, and fills in its outcome.
-func (m *Member) exchange(ctx context.Context, call *record.Call, method, replica, path string, content []byte) (body []byte, done bool) {
+func (m *Member) exchange(
+	ctx context.Context, call *record.Call, method, replica, path string, content []byte,
+) (body []byte, done bool) {
 	status, body, err := m.send(ctx, method, replica, path, content)
 	switch {
 	case err != nil:
@@ -124,7 +128,8 @@ func (m *Member) exchange(ctx context.Context, call *record.Call, method, replic
 	case status == http.StatusOK:
 		call.Outcome, call.Message = record.Done, "from "+replica
 	default:
-		call.Outcome, call.Message = outcomeOf(status), fmt.Sprintf("from %s: %d %s", replica, status, bytes.TrimSpace(body))
+		call.Outcome, call.Message = outcomeOf(status), fmt.Sprintf("from %s: %d %s",
+			replica, status, bytes.TrimSpace(body))
 	}
 	return body, call.Outcome == record.Done
 }

@@ -67,7 +67,8 @@ func NewFiles(dir, planFile, populationFile string) (*Files, error) {
 	}
 	day := plan.date(1).AddDate(0, 0, 1).Format(time.DateOnly)
 	signals := fmt.Sprintf("%s %s 1 2\n%[1]s 192.0.2.1 1 2\n", day, Newcomer)
-	return f, errors.Join(os.WriteFile(extra, []byte(newcomers), 0o600), os.WriteFile(f.signals, []byte(signals), 0o600))
+	return f, errors.Join(os.WriteFile(extra, []byte(newcomers), 0o600),
+		os.WriteFile(f.signals, []byte(signals), 0o600))
 }
 
 // Perform returns the call that takes a real rollover's step. Given a report with a seal, it names that.
@@ -77,7 +78,10 @@ func (f *Files) Perform(run string, phase int, timing record.Timing, saw *record
 		record.AnHourLate:     f.plan.date(phase).Add(time.Hour),
 		record.BeforeTheStart: f.plan.Start.Add(-time.Hour),
 	}[timing]
-	call := record.Call{Kind: record.Step, Run: run, Phase: phase, Actual: true, Timing: timing, Performed: date.UTC().Format(time.RFC3339)}
+	call := record.Call{
+		Kind: record.Step, Run: run, Phase: phase, Actual: true, Timing: timing,
+		Performed: date.UTC().Format(time.RFC3339),
+	}
 	if saw != nil && saw.Seal != "" {
 		call.Saw = saw
 	}

@@ -34,7 +34,8 @@ func (p *player) host(ctx context.Context) {
 		}
 	}
 	Sleep(ctx, p.Timeout/6)
-	for p.Revoke(ctx, name, "--timeout", (3*time.Second+p.upTo(p.Timeout)).String()).Outcome == record.Unknown && ctx.Err() == nil {
+	for p.Revoke(ctx, name, "--timeout", (3*time.Second+p.upTo(p.Timeout)).String()).Outcome == record.Unknown &&
+		ctx.Err() == nil {
 		continue
 	}
 	Sleep(ctx, p.Timeout/6)

@@ -168,11 +168,15 @@ func (p *player) chooseWrite(r *race) record.Call {
 	case roll < 2:
 		return record.Call{Kind: record.Amend, Run: r.run, Inputs: record.Inputs{Plan: plan, Population: record.Keep}}
 	case roll < 4:
-		return record.Call{Kind: record.Amend, Run: r.run, Inputs: record.Inputs{Plan: record.Keep, Population: population}}
+		return record.Call{
+			Kind: record.Amend, Run: r.run, Inputs: record.Inputs{Plan: record.Keep, Population: population},
+		}
 	case roll < 5:
 		p.branches++
 		name := fmt.Sprintf("%s-%s-branch-%d", p.Prefix, p.name, p.branches)
-		return record.Call{Kind: record.Branch, Run: name, Parent: r.run, Phase: near, Inputs: record.Inputs{Plan: plan}}
+		return record.Call{
+			Kind: record.Branch, Run: name, Parent: r.run, Phase: near, Inputs: record.Inputs{Plan: plan},
+		}
 	default:
 		return record.Call{Kind: record.Step, Run: r.run, Phase: near}
 	}
@@ -207,7 +211,10 @@ func (p *player) read(ctx context.Context) {
 
 // watch reads the routes that are quickest to answer, and so likeliest to answer too soon.
 func (p *player) watch(ctx context.Context) {
-	kinds := []record.Kind{record.ReadProgress, record.ReadProgress, record.ReadRun, record.ReadRuns, record.ReadSigned, record.ReadDeletions}
+	kinds := []record.Kind{
+		record.ReadProgress, record.ReadProgress, record.ReadRun, record.ReadRuns, record.ReadSigned,
+		record.ReadDeletions,
+	}
 	p.look(ctx, record.Call{Kind: kinds[p.random.IntN(len(kinds))], Run: p.chooseRun()})
 	Sleep(ctx, p.upTo(300*time.Millisecond))
 }

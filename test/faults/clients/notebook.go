@@ -34,7 +34,8 @@ func (p *player) revise(ctx context.Context) {
 	}
 	call := &record.Call{Kind: record.KeepStudy, Run: book.run, Edition: book.kept + 1}
 	request, err := json.Marshal(map[string]any{
-		"kind": studyKind, "of": book.position, "result": call.Edition, "request_id": fmt.Sprint(book.run, "-", call.Edition),
+		"kind": studyKind, "of": book.position, "result": call.Edition, "request_id": fmt.Sprint(book.run,
+			"-", call.Edition),
 	})
 	if err != nil {
 		panic(err)
@@ -42,7 +43,8 @@ func (p *player) revise(ctx context.Context) {
 	briefly, cancel := context.WithTimeout(ctx, p.upTo(p.Timeout))
 	defer cancel()
 	p.record(call, func() {
-		if _, done := p.member.exchange(briefly, call, http.MethodPost, p.anyReplica(), route(call, ""), request); done {
+		_, done := p.member.exchange(briefly, call, http.MethodPost, p.anyReplica(), route(call, ""), request)
+		if done {
 			book.kept++
 		}
 	})
@@ -54,7 +56,8 @@ func (p *player) openNotebook(ctx context.Context) {
 	for creation.Outcome == record.Done && ctx.Err() == nil {
 		briefly, cancel := context.WithTimeout(ctx, p.Timeout/3)
 		status, body, err := p.member.Get(briefly, p.anyReplica(), "/v1/runs/"+book.run)
-		if cancel(); err == nil && status == http.StatusOK && json.Unmarshal(body, &book.position) == nil {
+		cancel()
+		if err == nil && status == http.StatusOK && json.Unmarshal(body, &book.position) == nil {
 			p.load.notebook.Store(book)
 			return
 		}
@@ -91,7 +94,8 @@ func (m *Member) readStudy(ctx context.Context, replica string, call *record.Cal
 	// A document may be freed once a newer one has replaced it.
 	missing := call.Message
 	if fetch("/v1/runs/"+call.Run, &run) {
-		if call.Outcome, call.Message = record.Unknown, missing; run.Studies[studyKind].Document == document {
+		call.Outcome, call.Message = record.Unknown, missing
+		if run.Studies[studyKind].Document == document {
 			call.Outcome = record.Refused
 		}
 	}
@@ -104,7 +108,8 @@ func (l *Load) auditStudy(ctx context.Context) error {
 		return nil
 	}
 	for _, replica := range auditor.member.Replicas {
-		if err := auditor.until(ctx, replica, record.Call{Kind: record.ReadStudy, Run: book.run}, anyAnswer); err != nil {
+		err := auditor.until(ctx, replica, record.Call{Kind: record.ReadStudy, Run: book.run}, anyAnswer)
+		if err != nil {
 			return err
 		}
 	}

@@ -55,7 +55,8 @@ func (p planDocument) variant(script record.Script, number int) planDocument {
 		}
 	}
 	if number&script.OtherLimits() != 0 {
-		if p.Limits = nil; !script.HasLimits {
+		p.Limits = nil
+		if !script.HasLimits {
 			p.Limits = addedLimits
 		}
 	}
@@ -73,7 +74,9 @@ func (p planDocument) date(phase int) time.Time {
 	moment := p.Start
 	for _, part := range durationPart.FindAllStringSubmatch(fmt.Sprint(at), -1) {
 		n, _ := strconv.Atoi(part[1]) // the pattern admits only digits
-		unit := map[string]time.Duration{"d": 24 * time.Hour, "h": time.Hour, "m": time.Minute, "s": time.Second}[part[2]]
+		unit := map[string]time.Duration{
+			"d": 24 * time.Hour, "h": time.Hour, "m": time.Minute, "s": time.Second,
+		}[part[2]]
 		moment = moment.Add(time.Duration(n) * unit)
 	}
 	return moment

@@ -45,7 +45,8 @@ func (r *Reference) Identify(planHash, populationHash string) (plan, population 
 	for ; ; r.unlearned = r.unlearned[1:] {
 		plan, knownPlan := r.plans[planHash]
 		population, knownPopulation := r.populations[populationHash]
-		if ok = knownPlan && knownPopulation; ok || len(r.unlearned) == 0 {
+		ok = knownPlan && knownPopulation
+		if ok || len(r.unlearned) == 0 {
 			return plan, population, ok
 		}
 		in := r.unlearned[0]
@@ -87,7 +88,8 @@ func (r *Reference) Export(in record.Inputs, phase int) *record.Export {
 	defer r.mu.Unlock()
 	if r.exports[key] == nil {
 		e := r.call(record.ReadVerdicts, in, phase).Export
-		if e.Distinct != report.Resolvers || e.Validates != counts.Validates || e.Fails != counts.Fails || e.Unknown != counts.Unknown {
+		if e.Distinct != report.Resolvers || e.Validates != counts.Validates || e.Fails != counts.Fails ||
+			e.Unknown != counts.Unknown {
 			panic(fmt.Sprintf("without any fault, the export %+v contradicts its report %+v", *e, counts))
 		}
 		r.exports[key] = e

@@ -22,7 +22,8 @@ func (p *player) startRollover(ctx context.Context) {
 // officiate reads the record's report, and acts on it once another officer has had time to change it.
 func (p *player) officiate(ctx context.Context) {
 	r := p.load.rollover.Load()
-	if Sleep(ctx, p.upTo(p.Timeout/30)); r == nil {
+	Sleep(ctx, p.upTo(p.Timeout/30))
+	if r == nil {
 		return
 	}
 	saw := p.insist(ctx, record.Call{Kind: record.ReadReport, Run: r.run}).Report
@@ -40,9 +41,15 @@ func (p *player) chooseRecord(run string, saw *record.Report) record.Call {
 	timing := record.OnTime
 	switch roll := p.random.IntN(20); {
 	case roll < 3:
-		return record.Call{Kind: record.Amend, Run: run, Inputs: record.Inputs{Plan: p.random.IntN(script.Plans()), Population: record.Keep}}
+		return record.Call{
+			Kind: record.Amend, Run: run, Inputs: record.Inputs{
+				Plan: p.random.IntN(script.Plans()), Population: record.Keep,
+			},
+		}
 	case roll < 6:
-		return record.Call{Kind: record.Amend, Run: run, Inputs: record.Inputs{Plan: record.Keep, Population: p.random.IntN(2)}}
+		return record.Call{
+			Kind: record.Amend, Run: run, Inputs: record.Inputs{Plan: record.Keep, Population: p.random.IntN(2)},
+		}
 	case roll < 7:
 		timing = record.BeforeTheStart
 	case roll < 14 && script.Late(next) != 0:

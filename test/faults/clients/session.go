@@ -57,7 +57,9 @@ func (c Client) Command(ctx context.Context, call record.Call, flags ...string) 
 	if call.Kind.Writes() {
 		call.Note = c.newNote()
 	}
-	return c.record(&call, func() { c.Files.run(ctx, c.Binary, &call, append(slices.Clip(flags), "--cluster", c.member.File)...) })
+	return c.record(&call, func() {
+		c.Files.run(ctx, c.Binary, &call, append(slices.Clip(flags), "--cluster", c.member.File)...)
+	})
 }
 
 func (s *Session) newNote() string { return fmt.Sprintf("call %d", s.notes.Add(1)) }

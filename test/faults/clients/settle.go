@@ -42,7 +42,9 @@ func (c Client) Audit(ctx context.Context, run string, phases ...int) error {
 	first := c.member.Replicas[0]
 	err := c.until(ctx, first, record.Call{Kind: record.ReadReport, Run: run}, func(answer *record.Call) bool {
 		if answer.Report != nil && answer.Report.Stopped != "" {
-			c.Command(ctx, record.Call{Kind: record.Amend, Run: run, Inputs: record.Inputs{Plan: record.Keep, Population: 1}})
+			c.Command(ctx, record.Call{
+				Kind: record.Amend, Run: run, Inputs: record.Inputs{Plan: record.Keep, Population: 1},
+			})
 		}
 		return answer.Report == nil || answer.Report.Complete() && len(answer.Report.Phases) > c.target(run)
 	})

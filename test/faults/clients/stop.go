@@ -11,7 +11,8 @@ func (p *player) cancel(ctx context.Context) {
 	Sleep(ctx, p.upTo(p.Timeout/5))
 	r, kind := p.load.race.Load(), record.Cancel
 	if p.oneIn(3) {
-		if r = p.load.rollover.Load(); p.oneIn(2) {
+		r = p.load.rollover.Load()
+		if p.oneIn(2) {
 			kind = record.Delete
 		}
 	}
@@ -30,7 +31,9 @@ func (p *player) delete(ctx context.Context) {
 	if p.insist(ctx, creation).Outcome != record.Done {
 		return
 	}
-	p.insist(ctx, record.Call{Kind: record.Amend, Run: run, Inputs: record.Inputs{Plan: record.Keep, Population: 1}}, "--no-wait")
+	p.insist(ctx, record.Call{
+		Kind: record.Amend, Run: run, Inputs: record.Inputs{Plan: record.Keep, Population: 1},
+	}, "--no-wait")
 	if p.oneIn(2) {
 		p.insist(ctx, record.Call{Kind: record.Cancel, Run: run})
 	}

@@ -14,10 +14,15 @@ import (
 // That chain is replayed against the rules for steps, seals and the gate, which gives the run's state
 // after each entry. Last, each answer must fit one of those states, in an order that respects real time.
 func Check(calls []*Call, script Script, truth Truth) []Violation {
-	c := &checker{script: script, truth: truth, byNote: map[string]*Call{}, copies: map[write][]*Call{}, runs: map[string]*history{}}
+	c := &checker{
+		script: script, truth: truth, byNote: map[string]*Call{}, copies: map[write][]*Call{},
+		runs: map[string]*history{},
+	}
 	c.checkGuests(calls)
 	c.checkStudies(calls)
-	calls = slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool { return call.Run == "" || call.Kind.aboutStudy() })
+	calls = slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool {
+		return call.Run == "" || call.Kind.aboutStudy()
+	})
 	for _, call := range calls {
 		c.gather(call)
 	}

@@ -13,7 +13,9 @@ import (
 
 // The made-up rollover has three resolvers. Its odd plans move the irreversible step, and plans 2 and 3
 // have limits, which only plan 2 meets.
-var script = Script{Phases: []string{"baseline", "switch", "revoke"}, Irreversible: []bool{false, false, true}, Movable: []int{2}}
+var script = Script{
+	Phases: []string{"baseline", "switch", "revoke"}, Irreversible: []bool{false, false, true}, Movable: []int{2},
+}
 
 type truth struct{}
 
@@ -27,7 +29,9 @@ func (truth) Report(in Inputs) *Report {
 	for phase, step := range script.Phases {
 		digest := fmt.Sprint(step, "-", min(phase, in.Plan%2))
 		decision := map[bool]string{true: "go"}[in.Plan == 2 || in.Plan == 3 && phase == 0]
-		report.Phases = append(report.Phases, Phase{Step: step, Complete: true, Validates: 2, Fails: 1, Digest: digest, Decision: decision})
+		report.Phases = append(report.Phases, Phase{
+			Step: step, Complete: true, Validates: 2, Fails: 1, Digest: digest, Decision: decision,
+		})
 	}
 	return report
 }
@@ -89,7 +93,10 @@ func honestStory() *story {
 	s.add("amend", Call{Kind: Amend, Inputs: Inputs{Plan: 1, Population: Keep}})
 	s.add("too soon", Call{Kind: Step, Phase: 2, Outcome: Refused})
 	s.add("partial", Call{Kind: ReadReport, Report: &Report{Resolvers: 3, Phases: partial}})
-	s.add("partial export", Call{Kind: ReadVerdicts, Phase: 1, Export: export("a unknown not-computed", "b unknown not-computed", "c unknown not-computed")})
+	s.add("partial export", Call{
+		Kind: ReadVerdicts, Phase: 1, Export: export("a unknown not-computed", "b unknown not-computed",
+			"c unknown not-computed"),
+	})
 	s.add("complete", Call{Kind: ReadReport, Report: &Report{Resolvers: 3, Phases: sealed[:2], Seal: "seal"}})
 	s.add("export", Call{Kind: ReadVerdicts, Phase: 1, Export: export("c fails", "a validates", "b validates")})
 	s.add("revoke", Call{Kind: Step, Phase: 2})
@@ -101,7 +108,8 @@ func honestStory() *story {
 
 func (s *story) add(name string, call Call) *Call {
 	call.Client, call.Note = name, name
-	if call.Outcome = cmp.Or(call.Outcome, Done); call.Guest == "" && call.Kind != ReadRevocations {
+	call.Outcome = cmp.Or(call.Outcome, Done)
+	if call.Guest == "" && call.Kind != ReadRevocations {
 		call.Run = cmp.Or(call.Run, "run")
 	}
 	call.Sent = time.Duration(len(s.calls)) * time.Minute
@@ -189,7 +197,9 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.drop(9, 9)
 		},
 		"a step is refused with a colleague's copy": func(s *story) {
-			call := s.add("colleague", Call{Kind: Step, Phase: 2, Outcome: Refused, Message: "has been refused or withdrawn"})
+			call := s.add("colleague", Call{
+				Kind: Step, Phase: 2, Outcome: Refused, Message: "has been refused or withdrawn",
+			})
 			s.calls["too soon"].Answered = s.calls["export"].Answered
 			call.Sent, call.Answered = s.calls["export"].Sent, s.calls["export"].Answered
 		},
@@ -197,7 +207,8 @@ func TestHonestRecordsPass(t *testing.T) {
 		"many slow readers overlap": func(s *story) {
 			for i := range 60 {
 				call := s.add(fmt.Sprint("reader ", i), Call{Kind: ReadJournal})
-				call.Sent, call.Answered, s.lengths[call] = time.Duration(i), time.Hour, 4-i/15
+				call.Sent, call.Answered = time.Duration(i), time.Hour
+				s.lengths[call] = 4 - i/15
 			}
 		},
 	} {
@@ -219,7 +230,8 @@ type doctoring struct {
 
 func (d doctoring) expect(t *testing.T, violations []Violation) {
 	t.Helper()
-	if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise == d.promise && strings.Contains(v.Detail, d.says) }) {
+	if !slices.ContainsFunc(violations,
+		func(v Violation) bool { return v.Promise == d.promise && strings.Contains(v.Detail, d.says) }) {
 		t.Errorf("%s: want %q with %q, got %v", d.name, d.promise, d.says, violations)
 	}
 }
@@ -238,7 +250,9 @@ func TestDoctoredJournalsFail(t *testing.T) {
 			s.insert(10, Entry{Kind: "amend", Note: "late", Plan: "plan-0"})
 		}},
 		{"a digest is wrong", Identical, "fault-free digest", func(s *story) { s.entry(2).Seal.Digest = "other" }},
-		{"a stale result is sealed", Identical, "fault-free digest", func(s *story) { s.entry(7).Seal = s.entry(4).Seal }},
+		{"a stale result is sealed", Identical, "fault-free digest", func(s *story) {
+			s.entry(7).Seal = s.entry(4).Seal
+		}},
 		{"a phase is sealed twice", Counted, "a second time", func(s *story) { s.insert(3, *s.entry(2)) }},
 		{"the gate is open", Gated, "incomplete report", func(s *story) { s.drop(7, 8) }},
 		{"there is no safe point", Gated, "no current safe point", func(s *story) { s.drop(8, 8) }},
@@ -249,8 +263,12 @@ func TestDoctoredJournalsFail(t *testing.T) {
 			s.drop(8, 8)
 		}},
 		{"a deposed coordinator writes", OneChain, "deposed", func(s *story) { s.entry(7).Epoch = 1 }},
-		{"a branch has no root", OneChain, "parent's history", func(s *story) { s.journals["twig"][0].ParentHead = "other" }},
-		{"an alarm stops the run", OnlyTime, "of a kind", func(s *story) { s.insert(10, Entry{Kind: "alarm", Plan: "plan-1"}) }},
+		{"a branch has no root", OneChain, "parent's history", func(s *story) {
+			s.journals["twig"][0].ParentHead = "other"
+		}},
+		{"an alarm stops the run", OnlyTime, "of a kind", func(s *story) {
+			s.insert(10, Entry{Kind: "alarm", Plan: "plan-1"})
+		}},
 	} {
 		s := honestStory()
 		d.doctor(s)
@@ -272,22 +290,29 @@ func TestDoctoredAnswersFail(t *testing.T) {
 			s.add("again", Call{Kind: Step, Phase: 2})
 			s.delay("again", "revoke")
 		}},
-		{"the gate's report has no seal", Identical, "fault-free report", func(s *story) { s.calls["complete"].Report.Seal = "" }},
-		{"a partial report has a seal", Identical, "fault-free report", func(s *story) { s.calls["partial"].Report.Seal = "seal" }},
+		{"the gate's report has no seal", Identical, "fault-free report", func(s *story) {
+			s.calls["complete"].Report.Seal = ""
+		}},
+		{"a partial report has a seal", Identical, "fault-free report", func(s *story) {
+			s.calls["partial"].Report.Seal = "seal"
+		}},
 		{"a partial report is a go", Gated, "is a go", func(s *story) { s.calls["partial"].Report.Decision = "go" }},
 		{"a step is refused with a copy that was answered before", Saved, "at most 6", func(s *story) {
 			s.add("colleague", Call{Kind: Step, Phase: 2, Outcome: Refused, Message: "has been refused or withdrawn"})
 			s.delay("colleague", "complete")
 		}},
 		{"a step is refused with a copy that succeeded", Saved, "at most 0", func(s *story) {
-			call := s.add("colleague", Call{Kind: Step, Phase: 1, Outcome: Refused, Message: "has been refused or withdrawn"})
+			call := s.add("colleague", Call{
+				Kind: Step, Phase: 1, Outcome: Refused, Message: "has been refused or withdrawn",
+			})
 			call.Sent, call.Answered = s.calls["switch"].Sent, s.calls["switch"].Answered
 		}},
 		{"a report is stale", Saved, "at most 6", func(s *story) { s.delay("partial", "complete") }},
 		{"a refusal is stale", Saved, "at most 6", func(s *story) { s.delay("too soon", "complete") }},
 		{"a run vanishes", Saved, "at most 0", func(s *story) { s.delay("missing", "switch") }},
 		{"a step is seen before it is sent", Saved, "at most 8", func(s *story) {
-			s.calls["last journal"].Sent, s.calls["last journal"].Answered = s.calls["export"].Sent, s.calls["export"].Answered
+			s.calls["last journal"].Sent = s.calls["export"].Sent
+			s.calls["last journal"].Answered = s.calls["export"].Answered
 		}},
 		{"a branch is seen before its parent got that far", Saved, "at least 9", func(s *story) {
 			s.delay("branch", "switch")
@@ -302,18 +327,34 @@ func TestDoctoredAnswersFail(t *testing.T) {
 			entry := &s.calls["last journal"].Journal.Entries[6]
 			entry.text = strings.Replace(entry.text, `"actor":""`, `"actor":"somebody"`, 1)
 		}},
-		{"the last safe point is wrong", Gated, "last safe point", func(s *story) { s.calls["last journal"].Journal.LastSafePoint = "" }},
-		{"a result counts twice", Counted, "4 of 3", func(s *story) { s.calls["complete"].Report.Phases[1].Validates++ }},
-		{"a partial report drops a resolver", Counted, "2 of 3", func(s *story) { s.calls["partial"].Report.Phases[1].Unknown-- }},
+		{"the last safe point is wrong", Gated, "last safe point", func(s *story) {
+			s.calls["last journal"].Journal.LastSafePoint = ""
+		}},
+		{"a result counts twice", Counted, "4 of 3", func(s *story) {
+			s.calls["complete"].Report.Phases[1].Validates++
+		}},
+		{"a partial report drops a resolver", Counted, "2 of 3", func(s *story) {
+			s.calls["partial"].Report.Phases[1].Unknown--
+		}},
 		{"a partial report guesses", Identical, "fault-free report", func(s *story) {
 			s.calls["partial"].Report.Phases[1] = Phase{Step: "switch", Validates: 3}
 		}},
-		{"a report differs beyond its counts", Identical, "fault-free report", func(s *story) { s.calls["complete"].Report.Phases[1].whole++ }},
-		{"an id is exported twice", Counted, "Distinct:2", func(s *story) { s.calls["export"].Export = export("a validates", "a validates", "c fails") }},
-		{"an export is cut short", Identical, "fault-free export", func(s *story) { s.calls["export"].Export = export("a validates", "b validates") }},
-		{"two resolvers swap verdicts", Identical, "fault-free export", func(s *story) { s.calls["export"].Export = export("a fails", "b validates", "c validates") }},
+		{"a report differs beyond its counts", Identical, "fault-free report", func(s *story) {
+			s.calls["complete"].Report.Phases[1].whole++
+		}},
+		{"an id is exported twice", Counted, "Distinct:2", func(s *story) {
+			s.calls["export"].Export = export("a validates", "a validates", "c fails")
+		}},
+		{"an export is cut short", Identical, "fault-free export", func(s *story) {
+			s.calls["export"].Export = export("a validates", "b validates")
+		}},
+		{"two resolvers swap verdicts", Identical, "fault-free export", func(s *story) {
+			s.calls["export"].Export = export("a fails", "b validates", "c validates")
+		}},
 		{"a repeated step is refused", Saved, "at most 0", func(s *story) { s.calls["repeat"].Outcome = Refused }},
-		{"a repeated rehearsal is refused", OnlyTime, "no reason", func(s *story) { s.add("again", Call{Kind: Rehearse, Outcome: Refused}) }},
+		{"a repeated rehearsal is refused", OnlyTime, "no reason", func(s *story) {
+			s.add("again", Call{Kind: Rehearse, Outcome: Refused})
+		}},
 		{"a repeated branch is refused", Saved, "at most 0", func(s *story) {
 			s.add("again", Call{Kind: Branch, Run: "twig", Parent: "run", Phase: 1, Outcome: Refused})
 		}},

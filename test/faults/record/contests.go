@@ -136,7 +136,8 @@ func (c contest) checkAnswer(write *Call) {
 		}
 	}
 	for _, repeat := range c.calls {
-		if write.Request != "" && repeat.Request == write.Request && write.Outcome == Done && repeat.Outcome == Refused {
+		if write.Request != "" && repeat.Request == write.Request && write.Outcome == Done &&
+			repeat.Outcome == Refused {
 			c.broke(Final, "one request has two answers: %v and %v", write, repeat)
 		}
 	}
@@ -166,7 +167,9 @@ func (j *Journal) count(kind string) (count int) {
 // checkClosed demands that a write which is not saved at some moment never will be.
 func (c contest) checkClosed(write *Call, moment time.Duration, promise Promise, why string) {
 	reads := c.witnesses(write)
-	lacking := slices.ContainsFunc(reads, func(read *Call) bool { return read.Sent > moment && read.traces(write) == 0 })
+	lacking := slices.ContainsFunc(reads, func(read *Call) bool {
+		return read.Sent > moment && read.traces(write) == 0
+	})
 	if lacking && slices.ContainsFunc(reads, func(read *Call) bool { return read.traces(write) > 0 }) {
 		c.broke(promise, "%v was saved after %s", write, why)
 	}

@@ -20,10 +20,13 @@ func (c *checker) placeAnswer(h *history, call *Call) {
 			return s.exists && (s.unseen || h.entries[n-1].Hash == call.Standing.Head) && c.standingFits(call, s)
 		})
 	case call.Kind == ReadDeletions:
-		c.sight(h, call, Stopped, "is wrong about the run", func(_ int, s state) bool { return s.deleted == (len(call.Deletions) > 0) })
+		c.sight(h, call, Stopped, "is wrong about the run", func(_ int, s state) bool {
+			return s.deleted == (len(call.Deletions) > 0)
+		})
 	case call.Answer != "":
 		c.sight(h, call, Identical, "is not the fault-free answer", func(_ int, s state) bool {
-			return s.exists && len(s.seals) == len(c.script.Phases) && call.Answer == c.truth.Answer(call.Kind, s.inputs)
+			return s.exists && len(s.seals) == len(c.script.Phases) &&
+				call.Answer == c.truth.Answer(call.Kind, s.inputs)
 		})
 	}
 }

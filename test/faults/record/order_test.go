@@ -66,7 +66,8 @@ func TestPruningChangesNoVerdict(t *testing.T) {
 			t.Fatalf("history %d: the pruned model says %t", i, got)
 		}
 		var c checker
-		if c.checkOrder(h); (c.violations == nil) != want {
+		c.checkOrder(h)
+		if (c.violations == nil) != want {
 			t.Fatalf("history %d: linearizable is %t, but the check says %v", i, want, c.violations)
 		}
 	}
@@ -79,7 +80,8 @@ func TestHundredsOfOverlappingCallsAreOrdered(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 20 {
 		var c checker
-		if c.checkOrder(randomHistory(random, 400, 0)); c.violations != nil {
+		c.checkOrder(randomHistory(random, 400, 0))
+		if c.violations != nil {
 			t.Fatal(c.violations)
 		}
 	}

@@ -121,20 +121,26 @@ func (c *checker) nameTaken(call *Call, parent state) bool {
 		branch.states[1].inputs != inherited(call, parent)
 }
 
-// placeRefusal finds a reason for a refusal. If an earlier copy of the write was saved, the reason must hold afterwards.
+// placeRefusal finds a reason for a refusal. If an earlier copy of the write was saved, the reason
+// must hold afterwards.
 func (c *checker) placeRefusal(call *Call) {
 	h, least := c.runs[call.Run], 0
 	promise, problem := OnlyTime, "had no reason to be refused"
 	for _, earlier := range c.copies[call.write()] {
-		if length := c.savedAt(earlier); call.Kind != Branch && earlier.Outcome == Unknown && earlier.Answered <= call.Sent && length > least {
-			least, promise, problem = length, Final, "was refused, and yet the earlier "+earlier.String()+" was saved"
+		if length := c.savedAt(earlier); call.Kind != Branch && earlier.Outcome == Unknown &&
+			earlier.Answered <= call.Sent && length > least {
+			least = length
+			promise = Final
+			problem = "was refused, and yet the earlier " + earlier.String() + " was saved"
 		}
 	}
 	if call.Kind == Branch {
 		h = c.runs[call.Parent]
 	}
 	withdrawn := least == 0 && c.withdrawnByAnother(call)
-	c.sight(h, call, promise, problem, func(length int, s state) bool { return withdrawn || length >= least && c.mayRefuse(call, s) })
+	c.sight(h, call, promise, problem, func(length int, s state) bool {
+		return withdrawn || length >= least && c.mayRefuse(call, s)
+	})
 }
 
 // withdrawnByAnother reports whether a write may have been refused only because a copy of it was, meanwhile.

@@ -14,11 +14,14 @@ func (c *checker) replay(h *history) {
 	applied := map[*Call]bool{}
 	for i, entry := range h.entries {
 		r := &replayer{checker: c, run: h.name, entry: entry, state: h.states[i]}
-		r.seals, r.forecasts, r.safePoints = maps.Clone(r.seals), maps.Clone(r.forecasts), slices.Clone(r.safePoints)
+		r.seals = maps.Clone(r.seals)
+		r.forecasts = maps.Clone(r.forecasts)
+		r.safePoints = slices.Clone(r.safePoints)
 		if entry.Seq != i+1 || entry.Hash != entry.link(h.name, previous) {
 			r.fail(OneChain, "does not continue the hash chain")
 		}
-		if r.cause = c.cause(h.name, entry); r.cause != nil {
+		r.cause = c.cause(h.name, entry)
+		if r.cause != nil {
 			r.checkCause(applied[r.cause])
 			applied[r.cause] = true
 		}
@@ -113,7 +116,9 @@ func (r *replayer) create(inputs Inputs) {
 		r.fail(Saved, "begins a run that nobody asked for")
 		return
 	}
-	r.state = state{exists: true, actual: r.entry.Actual, inputs: inputs, seals: map[int]Entry{}, forecasts: map[int]Entry{}}
+	r.state = state{
+		exists: true, actual: r.entry.Actual, inputs: inputs, seals: map[int]Entry{}, forecasts: map[int]Entry{},
+	}
 	asked := r.cause.Inputs
 	if r.cause.Kind == Branch {
 		// The parent's inputs are checked with the order of calls.
@@ -149,7 +154,8 @@ func (r *replayer) amend(inputs Inputs) {
 	if !r.script.agree(r.inputs.Plan, inputs.Plan, r.saved) {
 		r.fail(Saved, "rewrites a saved step")
 	}
-	loosens := r.script.limited(r.inputs.Plan) && !r.script.limited(inputs.Plan) || inputs.Population < r.inputs.Population
+	loosens := r.script.limited(r.inputs.Plan) && !r.script.limited(inputs.Plan) ||
+		inputs.Population < r.inputs.Population
 	if loosens != (len(r.entry.Loosens) > 0) {
 		r.fail(Visible, "is wrong about what it loosens")
 	}

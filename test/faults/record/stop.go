@@ -15,7 +15,8 @@ func (r *replayer) resume() {
 	r.cancelled = nil
 	for _, call := range r.byNote {
 		asks := call.Run == r.run && call.Kind.Writes() && call.Kind != Cancel && call.Kind != Delete
-		if asks && cancellation != nil && call.Actor == r.entry.Actor && call.Outcome != Refused && r.end(call) >= cancellation.Sent {
+		if asks && cancellation != nil && call.Actor == r.entry.Actor && call.Outcome != Refused &&
+			r.end(call) >= cancellation.Sent {
 			return
 		}
 	}

@@ -15,10 +15,16 @@ func stoppedStory() *story {
 	s.add("cancel", Call{Kind: Cancel})
 	s.add("cancel again", Call{Kind: Cancel})
 	s.lengths[s.add("progress", Call{Kind: ReadProgress, Standing: &Standing{Halted: "cancelled"}})] = 2
-	s.add("stopped", Call{Kind: ReadReport, Report: &Report{Resolvers: 3, Stopped: "cancelled", Phases: []Phase{{Step: "baseline", Unknown: 3}}}})
+	s.add("stopped", Call{
+		Kind: ReadReport, Report: &Report{
+			Resolvers: 3, Stopped: "cancelled", Phases: []Phase{{Step: "baseline", Unknown: 3}},
+		},
+	})
 	s.add("switch", Call{Kind: Step, Phase: 1})
 	s.lengths[s.add("last journal", Call{Kind: ReadJournal})] = final
-	s.add("last report", Call{Kind: ReadReport, Report: &Report{Resolvers: 3, Phases: truth{}.Report(Inputs{}).Phases[:2], Seal: "seal"}})
+	s.add("last report", Call{
+		Kind: ReadReport, Report: &Report{Resolvers: 3, Phases: truth{}.Report(Inputs{}).Phases[:2], Seal: "seal"},
+	})
 	s.add("no notes", Call{Kind: ReadDeletions})
 	s.add("delete", Call{Kind: Delete})
 	s.add("gone", Call{Kind: ReadRun, Outcome: Refused})
@@ -36,17 +42,27 @@ func TestDoctoredStopsFail(t *testing.T) {
 		}},
 		{"a cancelled run is sealed", Stopped, "cancelled run", func(s *story) { s.drop(4, 4) }},
 		{"a run resumes itself", Stopped, "resumes", func(s *story) { s.drop(3, 3); delete(s.calls, "switch") }},
-		{"a report hides a cancellation", Saved, "at most 1", func(s *story) { s.calls["stopped"].Report.Stopped = "" }},
+		{"a report hides a cancellation", Saved, "at most 1", func(s *story) {
+			s.calls["stopped"].Report.Stopped = ""
+		}},
 		{"the progress is stale", Saved, "at most 2", func(s *story) { s.delay("progress", "switch") }},
 		{"the progress miscounts steps", Saved, "standing", func(s *story) { s.calls["progress"].Standing.Saved = 2 }},
-		{"an incomplete run is said to be done", Saved, "standing", func(s *story) { s.calls["progress"].Standing.Fraction = 1 }},
+		{"an incomplete run is said to be done", Saved, "standing", func(s *story) {
+			s.calls["progress"].Standing.Fraction = 1
+		}},
 		{"a deleted run is read", Saved, "at most 6", func(s *story) { s.delay("last report", "delete") }},
-		{"a last report is wrong", Identical, "fault-free report", func(s *story) { s.calls["last report"].Report.Phases[1].whole++ }},
+		{"a last report is wrong", Identical, "fault-free report", func(s *story) {
+			s.calls["last report"].Report.Phases[1].whole++
+		}},
 		{"a run goes before it is deleted", Saved, "at most 0", func(s *story) { s.delay("gone", "switch") }},
 		{"the notes are stale", Saved, "at most 6", func(s *story) { s.delay("no notes", "delete") }},
 		{"a deletion leaves no note", Saved, "acknowledged", func(s *story) { s.calls["notes"].Deletions = nil }},
-		{"a note blames another", Saved, "not by the operator", func(s *story) { s.calls["notes"].Deletions[0].Actor = "somebody" }},
-		{"a refused deletion is saved", Final, "by the refused", func(s *story) { s.calls["delete"].Outcome = Refused }},
+		{"a note blames another", Saved, "not by the operator", func(s *story) {
+			s.calls["notes"].Deletions[0].Actor = "somebody"
+		}},
+		{"a refused deletion is saved", Final, "by the refused", func(s *story) {
+			s.calls["delete"].Outcome = Refused
+		}},
 		{"a deleted run comes back", Stopped, "came back", func(s *story) {
 			s.calls["notes"].Deletions = []Deletion{{Note: "delete"}, {Note: "delete again"}}
 		}},
@@ -96,7 +112,9 @@ func TestDoctoredRevocationsFail(t *testing.T) {
 		return s
 	}, []doctoring{
 		{"a revoked guest is let in", ShutOut, "let in", func(s *story) { s.calls["shut out"].Outcome = Done }},
-		{"a guest is shut out early", OnlyTime, "before anybody", func(s *story) { s.calls["welcome"].Outcome = Refused }},
+		{"a guest is shut out early", OnlyTime, "before anybody", func(s *story) {
+			s.calls["welcome"].Outcome = Refused
+		}},
 		{"a revocation is lost", ShutOut, "has lost", func(s *story) { s.delay("empty list", "second try") }},
 		{"a listed revocation is lost", ShutOut, "has lost", func(s *story) { s.delay("empty list", "list") }},
 		{"a revocation comes from nowhere", ShutOut, "was listed", func(s *story) { s.delay("list", "welcome") }},

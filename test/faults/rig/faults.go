@@ -83,7 +83,8 @@ func (e *episode) isolate() { e.cutAnyWay(names(e.victims())) }
 
 // partition leaves the leader in a minority, with operators, a coordinator and a worker to keep it busy.
 func (e *episode) partition() {
-	nodes := slices.Concat(e.leaderFirst(e.replicas)[:e.tolerated()], e.shuffled(e.coordinators)[:1], e.shuffled(e.workers)[:1])
+	nodes := slices.Concat(e.leaderFirst(e.replicas)[:e.tolerated()], e.shuffled(e.coordinators)[:1],
+		e.shuffled(e.workers)[:1])
 	e.cutAnyWay(append(names(nodes), operatorNames[2:]...))
 }
 
@@ -144,7 +145,9 @@ func (e *episode) rollBackDisks() {
 func (e *episode) forgetSavedSteps() {
 	e.take(e.replicas)
 	replicas, f := e.leaderFirst(e.replicas), e.tolerated()
-	leader, forgetful, lagging := replicas[:1], replicas[1:1+f], replicas[1+f:]
+	leader := replicas[:1]
+	forgetful := replicas[1 : 1+f]
+	lagging := replicas[1+f:]
 	// Resets, since messages that were only held back would bring the lagging replicas up to date.
 	heal := e.network.sever(cut{from: names(replicas), to: names(lagging), resets: true})
 	e.note("cut what replicas send to", names(lagging))

@@ -124,7 +124,8 @@ func (n *network) credentials(caller *x509.Certificate) (tls.Certificate, error)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return own, err
 	}
-	authority, err := tls.LoadX509KeyPair(filepath.Join(n.site, "authority", "ca.pem"), filepath.Join(n.site, "authority", "ca-key.pem"))
+	authority, err := tls.LoadX509KeyPair(filepath.Join(n.site, "authority", "ca.pem"),
+		filepath.Join(n.site, "authority", "ca-key.pem"))
 	if err != nil {
 		return own, err
 	}

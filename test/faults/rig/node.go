@@ -53,7 +53,9 @@ func (n *node) start() {
 		return
 	}
 	killed, ended := new(atomic.Bool), make(chan struct{})
-	n.process, n.killed, n.ended = cmd.Process, killed, ended
+	n.process = cmd.Process
+	n.killed = killed
+	n.ended = ended
 	go func() {
 		defer close(ended)
 		_ = cmd.Wait() // the state says more
@@ -111,7 +113,8 @@ func (n *node) wipe() { n.problem(os.RemoveAll(n.data)) }
 func (n *node) copyDisk() {
 	n.pause()
 	defer n.resume()
-	n.problem(errors.Join(os.RemoveAll(n.data+".old"), os.MkdirAll(n.data, 0o700), os.CopyFS(n.data+".old", os.DirFS(n.data))))
+	n.problem(errors.Join(os.RemoveAll(n.data+".old"), os.MkdirAll(n.data, 0o700),
+		os.CopyFS(n.data+".old", os.DirFS(n.data))))
 }
 
 // rollBack gives a stopped node the folder that copyDisk saved.

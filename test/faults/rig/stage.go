@@ -57,8 +57,10 @@ func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
 	coordinator := r.cluster.coordinators[0]
 	text, err := json.Marshal(map[string]any{
 		"version": 1, "ca": "ca.pem", "cert": "cert.pem", "key": "key.pem",
-		"coordinators": []map[string]string{{"name": coordinator.name, "address": r.cluster.relays[coordinator].Addr().String()}},
-		"replicas":     []map[string]string{{"name": r.node.name, "address": r.Address}},
+		"coordinators": []map[string]string{
+			{"name": coordinator.name, "address": r.cluster.relays[coordinator].Addr().String()},
+		},
+		"replicas": []map[string]string{{"name": r.node.name, "address": r.Address}},
 	})
 	if err != nil {
 		return nil, err
@@ -72,7 +74,9 @@ func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
 
 // DelayWrites holds back the large messages that it sends to other replicas.
 func (r Replica) DelayWrites() (deliver func()) {
-	return r.cluster.network.sever(cut{from: []string{r.node.name}, to: names(r.cluster.replicas), over: smallFromReplica})
+	return r.cluster.network.sever(cut{
+		from: []string{r.node.name}, to: names(r.cluster.replicas), over: smallFromReplica,
+	})
 }
 
 // CutOff stops all that the other replicas send it. Clients and coordinators still reach it.

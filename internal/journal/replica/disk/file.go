@@ -145,9 +145,10 @@ func (f *File) holds(id int) bool {
 
 // outOfSpace goes by the error's text, which is all that bbolt keeps of a failure to grow the file.
 func outOfSpace(err error) bool {
-	return err != nil && slices.ContainsFunc([]unix.Errno{unix.ENOSPC, unix.EDQUOT, unix.EFBIG}, func(cause unix.Errno) bool {
-		return strings.HasSuffix(err.Error(), cause.Error())
-	})
+	return err != nil &&
+		slices.ContainsFunc([]unix.Errno{unix.ENOSPC, unix.EDQUOT, unix.EFBIG}, func(cause unix.Errno) bool {
+			return strings.HasSuffix(err.Error(), cause.Error())
+		})
 }
 
 func store(tx *bbolt.Tx, batch []Record) error {

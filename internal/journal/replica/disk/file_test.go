@@ -115,11 +115,21 @@ func TestDamageIsNoticed(t *testing.T) {
 		damage func(file []byte) []byte
 	}{
 		{"a bit anywhere", func(f []byte) []byte { f[random.IntN(used)] ^= 1 << random.IntN(8); return f }},
-		{"a bit of a page's header", func(f []byte) []byte { f[somePage()+random.IntN(48)] ^= 1 << random.IntN(8); return f }},
-		{"a bit of the file's headers", func(f []byte) []byte { f[random.IntN(2)*page+random.IntN(80)] ^= 1 << random.IntN(8); return f }},
+		{"a bit of a page's header", func(f []byte) []byte {
+			f[somePage()+random.IntN(48)] ^= 1 << random.IntN(8)
+			return f
+		}},
+		{"a bit of the file's headers", func(f []byte) []byte {
+			f[random.IntN(2)*page+random.IntN(80)] ^= 1 << random.IntN(8)
+			return f
+		}},
 		{"a page of zeros", func(f []byte) []byte { clear(f[somePage():][:page]); return f }},
 		{"a misplaced page", func(f []byte) []byte { copy(f[somePage():][:page], f[somePage():]); return f }},
-		{"one header over the other", func(f []byte) []byte { to := random.IntN(2); copy(f[to*page:][:page], f[(1-to)*page:]); return f }},
+		{"one header over the other", func(f []byte) []byte {
+			to := random.IntN(2)
+			copy(f[to*page:][:page], f[(1-to)*page:])
+			return f
+		}},
 		{"truncation", func(f []byte) []byte { return f[:random.IntN(used)>>random.IntN(20)] }},
 	} {
 		noticed := 0
@@ -130,7 +140,8 @@ func TestDamageIsNoticed(t *testing.T) {
 			if errors.Is(err, disk.ErrDamaged) {
 				noticed++
 			} else if err != nil || !reflect.DeepEqual(got, want) {
-				t.Fatalf("%s, round %d: got %d of %d records and the error %v", kind.name, round, len(got), len(want), err)
+				t.Fatalf("%s, round %d: got %d of %d records and the error %v",
+					kind.name, round, len(got), len(want), err)
 			}
 		}
 		t.Logf("%s: noticed %d times, harmless %d times", kind.name, noticed, *damageRounds-noticed)

@@ -24,7 +24,8 @@ func (f *File) Shrink() error {
 	_ = os.Remove(draft) // A crash may have left one.
 	smaller, err := openBolt(draft, false)
 	if err == nil {
-		if err = guard(func() error { return bbolt.Compact(smaller, f.db, copyBytes) }); err == nil {
+		err = guard(func() error { return bbolt.Compact(smaller, f.db, copyBytes) })
+		if err == nil {
 			err = os.Rename(draft, f.path)
 		}
 		if err != nil {
