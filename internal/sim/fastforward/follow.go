@@ -25,9 +25,10 @@ const (
 	mostMisses = 24
 )
 
-// enrol finds the resolver's class.
+// enrol finds what the resolver's behaviour has in common with others.
 func (p *Player) enrol() {
 	p.place = place{until: keyset.Always, skippedTo: keyset.Always}
+	p.ceilings, p.scanned = p.Scene.ceilingsOf(p.r.AllRisks()), [resolver.Fetches]scanned{}
 	key, ok := p.r.Class()
 	if !ok || p.Watch != nil || p.history != nil {
 		return
@@ -73,12 +74,11 @@ func (p *Player) follow(now int64) bool {
 		e, until = p.edge(cue, now)
 	}
 	if e != nil && e.Competed {
-		switch r.Luck(e.Rival, now) {
-		case resolver.Beaten:
-			cue += resolver.Defeated
-			e, until = p.edge(cue, now)
-		case resolver.Burst:
+		lucky := cue
+		if cue, ok = r.Compete(lucky, e.Rival, now); !ok {
 			return false
+		} else if cue != lucky {
+			e, until = p.edge(cue, now)
 		}
 	}
 	if e == nil {
@@ -87,7 +87,7 @@ func (p *Player) follow(now int64) bool {
 		}
 		return false
 	}
-	if e.repeats && now != p.skippedTo {
+	if e.repeats && now != p.skippedTo && !(e.Competed && r.InBurst()) {
 		if p.idled++; p.idled > mostIdling && p.class.Doubtful() {
 			p.idled = 0
 			return false

@@ -62,6 +62,7 @@ func (p *Player) playForAll(cue resolver.Cue, now int64) (e edge, until int64) {
 	for homes, first := p.class.Homes(root.World), true; homes != 0; first = false {
 		part.Home = bits.TrailingZeros64(homes)
 		consulted, alike := p.standIn.Play(&part, now)
+		p.rehearsed++
 		if played := p.edgeOf(cue, consulted, alike); first {
 			e = played
 		} else if played != e {

@@ -35,6 +35,11 @@ type Player struct {
 	upstreams [population.MaxUpstreams]resolver.Upstream
 	// notice is the next second in which any of them changes its service.
 	notice int64
+	// rehearsed counts the events that the stand-in has played since Interrupted was last called.
+	rehearsed int
+	// ceilings is nil, unless the resolver has many risks.
+	ceilings *ceilings
+	scanned  [resolver.Fetches]scanned
 	// history is set when the resolver is played as a shared cache.
 	history *history
 }
@@ -68,7 +73,9 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		if !p.follow(now) {
 			p.step(now)
 		}
-		if p.Steps++; p.Steps%stepsPerInterruption == 0 && p.Interrupted != nil {
+		p.Steps++
+		if (p.Steps%stepsPerInterruption == 0 || p.rehearsed > stepsPerInterruption/8) && p.Interrupted != nil {
+			p.rehearsed = 0
 			if err := p.Interrupted(); err != nil {
 				return err
 			}

@@ -16,11 +16,13 @@ type Root struct {
 	*resolver.World
 	sites     []feed
 	automaton *automaton
+	// manyRisks is how many a route must have to be given ceilings.
+	manyRisks int
 }
 
 // NewRoot indexes a world.
 func NewRoot(w *resolver.World) *Root {
-	root := &Root{World: w, sites: make([]feed, len(w.Sites)), automaton: newAutomaton()}
+	root := &Root{World: w, sites: make([]feed, len(w.Sites)), automaton: newAutomaton(), manyRisks: 256}
 	for i, served := range w.Served {
 		root.sites[i].stretches = served.Stretches
 		root.sites[i].lookAhead(w, func(int) bool { return true })
@@ -50,7 +52,7 @@ type Scene struct {
 	// Cache returns the resolver at an index among somebody's upstreams.
 	Cache func(index int) (*population.Resolver, error)
 
-	histories sync.Map
+	histories, ceilings sync.Map
 }
 
 type playedOnce struct {

@@ -138,27 +138,3 @@ func (p *proof) holdsUntil(safeUntil int64) int64 {
 	}
 	return p.until
 }
-
-// firstAtRisk returns the first fetch of a series that is not spared, or the horizon if that is sooner.
-func (p *Player) firstAtRisk(kind resolver.Event, period, horizon int64) int64 {
-	due := p.r.Timers.Fetch[kind].Due
-	risks := p.r.Risks().From(due)
-	if len(risks) == 0 || risks[0].From >= horizon {
-		return horizon
-	}
-	for lots := p.r.Lots(kind); len(risks) > 0 && max(risks[0].From, due) < horizon; risks = risks.From(due) {
-		risk := &risks[0]
-		if gap := risk.From - due; gap > period {
-			due += (gap - 1) / period * period
-		}
-		if due < risk.From {
-			due += period
-		}
-		for end := min(risk.To, horizon); due < end; due += period {
-			if !risk.Spares(lots, due) {
-				return due
-			}
-		}
-	}
-	return horizon
-}

@@ -110,7 +110,7 @@ func (r *Resolver) particular() {
 	}
 }
 
-// byLuck says that the event depends on the resolver's Luck in this very second. A stand-in has that from its Cue.
+// byLuck says that the event depends on the resolver's luck in this very second. A stand-in has that from its Cue.
 func (r *Resolver) byLuck() {
 	if r.standIn == nil {
 		r.Consulted.Until = keyset.Always

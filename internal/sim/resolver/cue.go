@@ -13,15 +13,16 @@ type Cue uint8
 const (
 	// alone is set if the timer of the other kind of fetch is not.
 	alone Cue = 2 << iota
-	// waited is set if it is Waiting, and lost if it is the end of one that overload has defeated.
+	// waited is set if it is Waiting. lost is the end of one that overload has defeated, and late of one that it delayed.
 	waited
 	lost
+	late = waited | lost
 )
 
 // The other cues follow those of fetches.
 const (
 	// Restarted is a Restart. All after it are Life events.
-	Restarted = lost + waited + iota
+	Restarted = 2*lost + iota
 	noticed
 	restartedOnce
 	switchedOff
@@ -56,7 +57,7 @@ func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 		cue, ok = r.cueOfLife(now)
 		return cue, ok && (cue == noticed || !r.fruitless())
 	case t.Restart.Next:
-		return Restarted, !r.fruitless() && !r.inBurst(now)
+		return Restarted, !r.fruitless()
 	case t.Fetch[Probe].Due:
 		kind = Probe
 	}
@@ -65,15 +66,12 @@ func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 		cue |= waited
 	case Trying:
 		end := &r.outcomes[kind]
+		if end.trouble == verdict.NoCause {
+			return cue | late, end.drawn
+		}
 		return cue | lost, end.trouble == verdict.Overload && end.drawn
 	}
-	return cue, !r.inBurst(now)
-}
-
-// inBurst spares the search for an Effect that the resolver's Luck would rule out.
-func (r *Resolver) inBurst(now int64) bool {
-	risk := r.riskAt(now)
-	return risk != nil && risk.Missed == 0
+	return cue, true
 }
 
 // riskAt returns the risk that holds a second, or nil. No earlier second may be asked about afterwards.
@@ -126,25 +124,63 @@ func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 	return cue, restarted || cue != restartedOnce || !wasOn
 }
 
-// Luck is how the root treats a fetch.
-type Luck uint8
+// luck is how the root treats a fetch.
+type luck uint8
 
-// A Spared fetch is answered at once, and a Beaten one loses every try. In a Burst or an outage, each must be played.
+// A spared fetch is answered at once, and a beaten one loses every try. In a burst or an outage, each must be played.
 const (
-	Spared Luck = iota
-	Beaten
-	Burst
+	spared luck = iota
+	beaten
+	inBurst
 )
 
-// Luck returns that of a fetch which begins now.
-func (r *Resolver) Luck(kind Event, now int64) Luck {
+// luck returns that of a fetch which begins now.
+func (r *Resolver) luck(kind Event, now int64) luck {
 	switch risk := r.riskAt(now); {
 	case risk == nil || risk.Spares(r.Lots(kind), now):
-		return Spared
+		return spared
 	case risk.Missed == 0:
-		return Burst
+		return inBurst
 	}
-	return Beaten
+	return beaten
+}
+
+// Compete tries the resolver's luck with the fetch that a cue leads to. It returns the cue whose Effect then applies,
+// and whether any does: a site that is out treats all fetches alike, which is for a proof to find.
+func (r *Resolver) Compete(cue Cue, kind Event, now int64) (_ Cue, ok bool) {
+	r.burst.pending = false
+	switch r.luck(kind, now) {
+	case spared:
+		return cue, true
+	case beaten:
+		return cue + Defeated, true
+	}
+	if differ, _ := keyset.Within(r.World.discord, now); differ { // The size of its reply is then up to the rules.
+		return cue, false
+	}
+	hasWaited := cue < Restarted && cue&late == waited
+	b, set := &r.burst, &r.World.Sets[r.World.Served[r.route.Home].SetAt(now)]
+	b.outcome = r.firstOutcome(0, verdict.NoCause, now)
+	b.unanswered = r.tryEach(&b.outcome, kind, hasWaited, 0, set)
+	b.pending = b.outcome.drawn
+	switch {
+	case b.unanswered == 0:
+	case hasWaited:
+		cue += Defeated - waited
+	default:
+		cue += Defeated
+	}
+	return cue, b.pending
+}
+
+// InBurst reports whether the last fetch that competed did so in a burst, where no proof holds.
+func (r *Resolver) InBurst() bool { return r.burst.pending }
+
+// burst is how the tries went that Compete has played. If pending is set, Follow puts that in place of a stand-in's.
+type burst struct {
+	pending    bool
+	unanswered int64
+	outcome    outcome
 }
 
 var certainDefeat = overload.Risks{{Span: keyset.Span{From: keyset.Always, To: keyset.Never}, Missed: overload.All}}
@@ -174,11 +210,14 @@ func (r *Resolver) takeCue(cue Cue, now int64) {
 		if cue&alone != 0 {
 			t.Fetch[1-kind].Due = keyset.Never
 		}
-		if cue&waited != 0 {
-			t.Fetch[kind].Stage = Waiting
-		} else if cue&lost != 0 {
-			t.Fetch[kind].Stage = Trying
-			r.outcomes[kind].trouble, r.outcomes[kind].drawn = verdict.Overload, true
+		switch f, end := &t.Fetch[kind], &r.outcomes[kind]; cue & late {
+		case waited:
+			f.Stage = Waiting
+		case lost:
+			f.Stage, end.trouble = Trying, verdict.Overload
+			end.drawn = true
+		case late:
+			f.Stage, end.site = Trying, r.route.Home
 		}
 	}
 }

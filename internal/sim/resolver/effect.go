@@ -9,7 +9,7 @@ import (
 // Effect is what an event does, apart from leading to another Shape. Two of them can be compared.
 // Following one is mostly waiting for memory, so it is small, and begins with what is always read.
 type Effect struct {
-	// Rival is the kind of fetch that asked the root, if Competed is set. Then the event depends on its Luck.
+	// Rival is the kind of fetch that asked the root, if Competed is set. Then the event depends on its luck.
 	Competed bool
 	Rival    Event
 	// Shows is set if it must be recorded.
@@ -129,6 +129,11 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited in
 	}
 	r.followTimer(Refetch, e, now)
 	r.followTimer(Probe, e, now)
+	if b := &r.burst; b.pending && e.Competed {
+		if r.outcomes[e.Rival] = b.outcome; b.unanswered > 0 {
+			t.Fetch[e.Rival].Due = now + b.unanswered*r.profile.TryGap
+		}
+	}
 	if e.rescheduled && next.dated {
 		r.scheduleLife(now)
 	} else if e.rescheduled {
@@ -142,8 +147,10 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited in
 	}
 	r.Consulted.NewSpell = false
 	r.entry.answer, r.entry.atRandom = e.answer, e.atRandom
-	if e.answer.got && !e.answer.somewhere {
-		r.entry.answer.somewhere = r.inLastingOverload(now)
+	if a := &r.entry.answer; a.got && event < Fetches {
+		r.placeAnswer(a, now, before[event].Stage)
+	} else if a.got {
+		r.placeAnswer(a, now, Idle)
 	}
 	r.noteEvent(event, now, &before)
 	return r.Consulted.NewSpell

@@ -112,7 +112,7 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	}
 	f, set, all := &r.outcomes[kind], &r.World.Sets[got.set], int64(r.route.Tries)
 	first, snag := r.firstToCarry(set, now, got)
-	*f = outcome{began: now, site: r.route.Home, overTCP: r.route.Way(int(first), 0) == overload.OverTCP, snag: snag}
+	*f = r.firstOutcome(first, snag, now)
 	switch {
 	case first == all:
 		f.trouble = snag
@@ -125,6 +125,11 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 		return r.compete(kind, first, now, got)
 	}
 	return first
+}
+
+// firstOutcome is that of a fetch which begins now, if its home site answers the first try that its path carries.
+func (r *Resolver) firstOutcome(first int64, snag verdict.Cause, now int64) outcome {
+	return outcome{began: now, site: r.route.Home, overTCP: r.route.Way(int(first), 0) == overload.OverTCP, snag: snag}
 }
 
 // conclude acts on the end of a fetch, and sets the timers.

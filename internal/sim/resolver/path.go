@@ -24,7 +24,8 @@ func (r *Resolver) findPath() {
 		}
 	}
 	if r.standIn == nil && (len(b.Upstreams) == 0 || b.ForwardFirst) {
-		r.risks = r.Shares.Risks(r.route)
+		r.allRisks = r.Shares.Risks(r.route)
+		r.risks = r.allRisks
 	}
 	r.allLostPPB = b.LossPPB
 	for try := 1; try < p.Tries && r.allLostPPB > 0; try++ {
@@ -34,6 +35,9 @@ func (r *Resolver) findPath() {
 
 // Risks returns the times in which the root may leave its first try unanswered, from its last fetch on.
 func (r *Resolver) Risks() overload.Risks { return r.risks }
+
+// AllRisks includes those that are over. All who have the same route share the list.
+func (r *Resolver) AllRisks() overload.Risks { return r.allRisks }
 
 // Lots returns its draws for fetches of a kind, by the second.
 func (r *Resolver) Lots(kind Event) draw.Key { return r.key.For(purposeLottery + draw.Purpose(kind)) }
@@ -89,13 +93,16 @@ func (r *Resolver) compete(kind Event, first, now int64, got *reply) int64 {
 	}
 	if r.standIn != nil {
 		r.standIn.Competed, r.standIn.Rival = true, kind
+		if first > 0 { // Compete knows nothing of tries that its own path loses.
+			r.particular()
+		}
 	}
-	switch luck := r.Luck(kind, now); {
-	case luck == Spared:
+	switch fate := r.luck(kind, now); {
+	case fate == spared:
 		r.Consulted.Spared = true
 		return first
-	case luck == Burst:
-		return r.tryEach(kind, first, now, &r.World.Sets[got.set])
+	case fate == inBurst:
+		return r.tryEach(&r.outcomes[kind], kind, r.Timers.Fetch[kind].Stage == Waiting, first, &r.World.Sets[got.set])
 	case r.Timers.Fetch[kind].Stage == Waiting:
 		return first
 	}
@@ -104,9 +111,9 @@ func (r *Resolver) compete(kind Event, first, now int64, got *reply) int64 {
 	return int64(r.route.Tries)
 }
 
-// tryEach is compete in a burst or an outage.
-func (r *Resolver) tryEach(kind Event, first, now int64, set *keyset.KeySet) int64 {
-	f, route, waited := &r.outcomes[kind], &r.route, r.Timers.Fetch[kind].Stage == Waiting
+// tryEach is compete in a burst or an outage. It completes the outcome.
+func (r *Resolver) tryEach(f *outcome, kind Event, waited bool, first int64, set *keyset.KeySet) int64 {
+	route, now := &r.route, f.began
 	var row overload.Row
 	r.Shares.At(now, &row)
 	if r.changesAt(row.Until); route.Buffer > 0 {

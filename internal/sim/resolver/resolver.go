@@ -22,11 +22,11 @@ type Resolver struct {
 	profile   *profile.Profile
 	key       draw.Key
 	// automatic is set while it follows RFC 5011.
-	automatic bool
-	supported keyset.Keys
-	route     overload.Route
-	risks     overload.Risks
-	clock     clock
+	automatic       bool
+	supported       keyset.Keys
+	route           overload.Route
+	risks, allRisks overload.Risks
+	clock           clock
 	// allLostPPB is the chance that every try of a fetch is lost.
 	allLostPPB int64
 
@@ -34,6 +34,7 @@ type Resolver struct {
 	schedules schedules
 	due       due
 	outcomes  [Fetches]outcome
+	burst     burst
 	// set is the key set in its cache, handsOn the one that it gives forwarders (keeps_first_reply), and seen the last that it received.
 	set, handsOn, seen int32
 	// started is when it last started, starts how often it has, and reloaded its anchors just after.

@@ -84,17 +84,22 @@ func (r *Resolver) openEntry() {
 
 // noteAnswer is called before the resolver acts on a reply from the root.
 func (r *Resolver) noteAnswer(kind Event, now int64, stage Stage) {
-	end, c := &r.outcomes[kind], &r.cache
+	c := &r.cache
 	a := answer{kind: kind, got: true, first: !c.filled || c.trouble != verdict.NoCause}
 	a.heeded = !c.bogus() || r.entry.answer.heeded // One event may start it twice.
-	if stage == Trying {
+	if r.standIn != nil {
+		r.standIn.answer = a
+	}
+	r.placeAnswer(&a, now, stage)
+	r.entry.answer = a
+}
+
+// placeAnswer adds how the answer got through.
+func (r *Resolver) placeAnswer(a *answer, now int64, stage Stage) {
+	if end := &r.outcomes[a.kind]; stage == Trying {
 		a.slip, a.drawn = slip{now - end.began, end.site, end.overTCP}, end.drawn
 	} else {
 		a.somewhere = stage == Waiting || r.inLastingOverload(now)
-	}
-	r.entry.answer = a
-	if r.standIn != nil {
-		r.standIn.answer = a
 	}
 }
 

@@ -75,13 +75,10 @@ func (a *Audit) find(r *Resolver, now int64) (Cue, *lesson) {
 	if l == nil || !l.effect.Competed {
 		return cue, l
 	}
-	switch r.Luck(l.effect.Rival, now) {
-	case Beaten:
-		return cue + Defeated, a.learn(r, lessonKey{class, shape, cue + Defeated, r.route.Home}, now)
-	case Burst:
+	if cue, hasCue = r.Compete(cue, l.effect.Rival, now); !hasCue {
 		return cue, nil
 	}
-	return cue, l
+	return cue, a.learn(r, lessonKey{class, shape, cue, r.route.Home}, now)
 }
 
 func (a *Audit) learn(r *Resolver, key lessonKey, now int64) *lesson {
