@@ -20,6 +20,8 @@ We took the third for large populations, and the first where it is cheap. A grou
 overload is missed, and every figure in the chart is from a whole rehearsal. The one that screening missed was within chance. Its place
 went to the caches' outages, which are large at a time when little else fails.
 
+Screening has since become cheaper: see [work that a search need not do](needless-work.md).
+
 ## What counts as an effect
 
 A share is scaled by its odds, so that 3% and 97% move alike and never leave the range. A `uniform` is scaled by its width, since the

@@ -104,9 +104,15 @@ func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
 	return cmp.Or(ample, t), err
 }
 
-// leastCapacity finds the least capacity to add.
+// lacksCapacity reports whether any query is dropped in a phase, or might be.
+func lacksCapacity(p report.Phase) bool {
+	drops := func(s report.Site) bool { return s.UDP.Dropped+s.TCP.Dropped > 0 }
+	return p.Unconfirmed != nil || slices.ContainsFunc(p.Sites, drops) || hasCause(p, []verdict.Cause{verdict.Overload})
+}
+
+// leastCapacity finds the least capacity to add. None can help a trouble that comes before any is lacking.
 func (s *search) leastCapacity(ctx context.Context, from *trial) (*trial, error) {
-	if from.breaksRules() {
+	if from.breaksRules() || !from.isGo() && !slices.ContainsFunc(from.Phases[:from.blocked()+1], lacksCapacity) {
 		return nil, nil
 	}
 	ample, err := s.ampleCapacity(ctx, from)

@@ -1,0 +1,65 @@
+# Work that a search need not do
+
+**Problem.** On the reference workload with a limit of 0.5%, `remedy` and `sensitivity` should each take 20 s on 32 cores, which is
+about 600 core-seconds. `remedy` took 3,540. `backout` on 64 steps should take 5 s.
+
+We logged every rehearsal of a search with its margins and its processor time, and profiled the whole. The machine was busy, and the
+engine was getting faster meanwhile, so the counts of rehearsals are firmer than the core-seconds. Each figure is from one run.
+
+## `remedy`
+
+| Design | Whole rehearsals | Core-seconds | One plain rehearsal then |
+|---|---|---|---|
+| As it was (0008caa) | Not logged; 55 with the screens | 3,540 | Not measured |
+| Records kept, levers side by side, luck learned once (an early form of ab48fa1) | 22 | 1,446 | 50 |
+| Smaller screens and the new solver, with which owners alone suffice (576cb7e) | 19 | 976 | 25 |
+| Mends drawn without allocating (c08a698), on a cluster of eight workers | 19 | 687 | Not measured |
+
+- **Records.** Workers kept no blocks for a search's trials, so each phase that it read was replayed from the plan's start: five
+  replays for one look at a trial. A trial that will be read now says so in its name (13ec656). A field in the ledger would have
+  needed a new format, for what is only a hint.
+- **Luck.** Each lever found the least for one seed, and then spent four rehearsals to learn that others need more. In a large
+  population the mixture now begins with the margin that the owners' search came to.
+- **Screens.** A date is tried on 25,000 resolvers, and only as far as the era that is in trouble. A whole plan cost 9 core-seconds with
+  100,000, and 2 with 25,000.
+- **Side by side.** This saves no processor time. It fills the gaps in which one search reads records, or waits for the solver.
+  Each lever counts its own allowance, so no option depends on timing.
+- **Mends.** With 1,861 mended owners a rehearsal took 54 core-seconds, against 25 without. Every promise went to the heap, and both
+  the census and the count of promises drew schedules that they never read. It now takes 29, and gives the same report.
+
+Of the 19, ten are the other seeds that an option must pass, and four more show how much margin it needs. One tried capacity,
+which is now left out where a phase fails before any query is dropped.
+
+## `sensitivity`
+
+It makes 23 whole rehearsals: four seeds, two for each of eight assumptions, and three in search of a turn. The screen was about 90 more
+of 50,000 resolvers each. A small rehearsal is dear for its size, since its load is counted without sampling and solved like a large one's.
+
+The screen now judges 20,000 resolvers against the run's own cut-offs, in one pass and without the cluster (ca81589). That takes about 20
+core-seconds in all. The search takes 645 on a cluster of eight workers. Seven of the eight assumptions that it chose move the worst
+minute by more than chance. The eighth, the caches' outages, is within chance.
+
+### Keeping the results of groups that a variant leaves alone
+
+Another group's records stay the same only if the cut-offs do. They did in 5 of the 19 variants, since nearly any change moves the load
+in the storm a little. The other groups' census could always be kept, but it is about a seventh of a rehearsal. So we estimate a gain of a
+fifth, for which a task would have to name shards and a coordinator keep results by group. It was not built.
+
+## `backout`
+
+It makes eight rehearsals, which replay the plan's beginning 4.1 times over between them. At a twentieth of the size they took 153
+core-seconds, and 117 when followed for only an hour. So three quarters is history that the run itself has been through.
+
+Playing each resolver once and forking it at each back-out would leave about two fifths. That takes the snapshots that
+[the sweeps](sweeps.md) do without, and one computation that seals several runs, and by that estimate it would still miss 5 s. It was not built.
+The comparisons now run beside the next rehearsals.
+
+## Wrong guesses
+
+- **That a tenth of the size would be a tenth of the cost.** It was a quarter, because so small a census is not sampled. Its search also
+  took another path, so we had to trace the full size.
+- **That a learned margin should be raised by half again,** as a lever's own next bar is. The mixture then asked 2,545 owners, and the
+  first four seeds each had 330,000 users or more to spare. The margin is now handed on as it was measured.
+- **That a sweep would gain from putting each rehearsal on fewer workers,** now that each worker learns its own automaton. Two
+  rehearsals took 93 core-seconds on eight workers and 80 on two, and 83 and 80 without the automaton. On a busy machine that
+  was too little to change the choice in [sweeps](sweeps.md).
