@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -304,12 +305,14 @@ func tidySeries(all []series) []series {
 
 // Merge adds the count of other resolvers.
 func (c *Count) Merge(other *Count) {
-	other.settle()
+	parallel.For(2, func(i int) { [...]*Count{c, other}[i].settle() })
 	numbers := make([]int32, len(other.sources))
 	for i, s := range other.sources {
 		numbers[i] = c.number(s)
-		c.levels[numbers[i]] = mergeChanges(c.levels[numbers[i]], other.levels[i])
 	}
+	parallel.For(len(numbers), func(i int) {
+		c.levels[numbers[i]] = mergeChanges(c.levels[numbers[i]], other.levels[i])
+	})
 	c.series = slices.Grow(c.series, len(other.series))
 	for _, s := range other.series {
 		s.source = numbers[s.source]
