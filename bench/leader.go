@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -29,7 +30,8 @@ func (c cluster) watchLeader(ctx context.Context, r rehearsal) (figure, error) {
 		if n.Role != "coordinator" {
 			continue
 		}
-		log, _ := os.ReadFile(filepath.Join(filepath.Dir(c.clientFile), "logs", n.Name+".log")) // It may have had no say.
+		log, logErr := os.ReadFile(filepath.Join(filepath.Dir(c.clientFile), "logs", n.Name+".log"))
+		err = errors.Join(err, logErr)
 		f.leader.serial = max(f.leader.serial, serialStep(log, time.Now()))
 		f.leader.bytesRead = max(f.leader.bytesRead, sumIn(fmt.Sprintf("/proc/%d/io", n.PID), bytesRead))
 	}

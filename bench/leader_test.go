@@ -14,7 +14,8 @@ func TestSerialStepIsNeverUnderstated(t *testing.T) {
 	)
 	now := time.Date(2030, 1, 1, 0, 0, 20, 0, time.UTC)
 	for log, want := range map[string]float64{
-		claim + census + verdicts + end: 3, claim + verdicts + end: 5, claim + census + end: 8, claim + census: 17, "": 0,
+		claim + census + verdicts + end: 3, claim + verdicts + end: 5,
+		claim + census + end: 8, claim + census: 17, "": 0,
 	} {
 		if got := serialStep([]byte(log), now).Seconds(); got != want {
 			t.Errorf("%v s, not %v, in\n%s", got, want, log)

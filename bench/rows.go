@@ -38,7 +38,9 @@ func sets() map[string][]row {
 			{"cold", cold(example)}, {"cold-2-cores", cold(example, "taskset", "--cpu-list", "0,1")},
 			{"cold-nightly", cold("nightly")},
 		},
-		"what-if": {{"move-revoke", moveRevoke}, {"amend-revoke", amendRevoke}, {"sweep", sweep}, {"during-sweep", duringSweep}},
+		"what-if": {
+			{"move-revoke", moveRevoke}, {"amend-revoke", amendRevoke}, {"sweep", sweep}, {"during-sweep", duringSweep},
+		},
 		"analysis": {
 			{"diff", diff}, {"at-risk", after("many-steps", "verdicts", "--at-risk", "--format", "csv", "--output", outputFile)},
 			{"backout", after("many-steps", "backout")}, {"owners", after("many-steps", "owners")},

@@ -38,7 +38,8 @@ func TestDrawIfShowsAndGivesWhatDrawDoes(t *testing.T) {
 
 func TestRowsAreSortedAndKeepTheirCellsHoweverAlikeTheirIDs(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	for _, prefixes := range [][]string{{"r"}, {"resolver.example."}, {"a", "a1", "northern-region-", "northern-region-é"}} {
+	mixed := []string{"a", "a1", "northern-region-", "northern-region-é"}
+	for _, prefixes := range [][]string{{"r"}, {"resolver.example."}, mixed} {
 		text, users := []byte("id,users,edns\n"), map[string]int64{}
 		for len(users) < 50_000 {
 			id := fmt.Sprint(prefixes[random.IntN(len(prefixes))], random.Int64N(1<<(1+random.IntN(60))))
@@ -53,7 +54,8 @@ func TestRowsAreSortedAndKeepTheirCellsHoweverAlikeTheirIDs(t *testing.T) {
 			shard := must.Have(roster.Shard(number))
 			for i := range shard.Len() {
 				if id := string(shard.AppendID(nil, i)); id != ids[shard.First+i] || shard.Users(i) != users[id] {
-					t.Fatalf("row %d is %s with %d users, want %s", shard.First+i, id, shard.Users(i), ids[shard.First+i])
+					t.Fatalf("row %d is %s with %d users, want %s",
+						shard.First+i, id, shard.Users(i), ids[shard.First+i])
 				}
 			}
 		}

@@ -341,7 +341,8 @@ func TestACrowdIsTalliedAsItsPartsAre(t *testing.T) {
 		}
 		p := w.frames[phase].Complete(whole, []string{"all"})
 		// The definition's products would overflow, so only the worst minute is compared.
-		if _, at, users := w.bySecond(phase, members); !p.Limit.WorstAt.Equal(w.Time(at)) || p.Limit.WorstUsers != users {
+		_, at, users := w.bySecond(phase, members)
+		if !p.Limit.WorstAt.Equal(w.Time(at)) || p.Limit.WorstUsers != users {
 			t.Errorf("phase %d: %+v, want %d users at %s", phase, *p.Limit, users, w.Time(at))
 		}
 	}

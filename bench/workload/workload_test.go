@@ -25,7 +25,9 @@ func resolvers(t *testing.T, w Workload) int {
 func TestNamedWorkloadsAreValid(t *testing.T) {
 	t.Chdir("../..")
 	sets := Sets()
-	sets["others"] = []string{"recurring", "twenty-million", "recurring-tenfold", "later-revoke", "with-limits", "six-years"}
+	sets["others"] = []string{
+		"recurring", "twenty-million", "recurring-tenfold", "later-revoke", "with-limits", "six-years",
+	}
 	for _, names := range sets {
 		for _, name := range names {
 			w, err := Named(name)

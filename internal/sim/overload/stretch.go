@@ -293,7 +293,7 @@ func (s *stretch) try(c cell, from, seconds int64) {
 	if over < s.worst.over {
 		return
 	}
-	if cmp.Or(cmp.Compare(s.worst.over, over), cmp.Compare(seconds, s.worst.seconds), cmp.Compare(from, s.worst.from)) < 0 {
+	if over > s.worst.over || cmp.Or(cmp.Compare(seconds, s.worst.seconds), cmp.Compare(from, s.worst.from)) < 0 {
 		s.worst = excessWindow{from, seconds, c.served, over}
 	}
 }
