@@ -40,3 +40,14 @@ if unobserved. That makes a phase depend on later steps, which are no part of it
 is said to follow RFC 5011 learns before its observation, but only the keys that it is then seen with. Where that leaves it without
 the signing key, it is in doubt as before. The price is that a host which is said to be automatic, and was in truth mended by hand,
 validates before the observation, just as it would with no evidence at all.
+
+## A second look at fixed anchors
+
+A row held one observation, so each update replaced the last. Walking through a rollover from the manual showed two ill effects.
+A resolver that was seen with the new key in April, and again in June, fell into doubt at the switch in May. And one that was seen
+without the key during an outage lost that outage from the record once it was seen mended.
+
+Keeping the older date when the anchors are the same would have been a few lines. But it helps only with the first case, and the newer
+date is what outranks a promise. So a row now keeps its earlier observations in `seen_before`, and the resolver goes from one to the next.
+Of a series that is the same only the first and last are kept, so that monthly updates do not make a row grow. Anchors that follow
+RFC 5011 need no such list, since the state machine already says how they got from one observation to the next.

@@ -59,6 +59,14 @@ func assumedIn(encoded string) (names []string) {
 	return names
 }
 
+// unassumed reports whether a row has lost a hopeful assumption, and gives no value in its place.
+func unassumed(was, is *fieldValues) bool {
+	before, after := assumedIn(was.encode()), assumedIn(is.encode())
+	return slices.ContainsFunc(assumptions, func(a assumption) bool {
+		return a.hopeful && is[a.field] == "" && slices.Contains(before, a.name) && !slices.Contains(after, a.name)
+	})
+}
+
 // countAssumed counts rows by the assumptions that hold for them. It returns nil if there are none.
 func countAssumed(rows []row, listed *column) map[string]int {
 	if len(listed.values) == 0 {

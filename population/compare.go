@@ -19,6 +19,8 @@ type Difference struct {
 	// Altered counts those that differ in any other way, and Fields names what differs in them.
 	Altered int64
 	Fields  []string
+	// Unassumed counts those that have lost a hopeful assumption, with neither an answer nor a newer observation.
+	Unassumed int64
 	// LastInstall is the latest install of any resolver whose installs or candidates differ, unless its own evidence is later.
 	// It is zero if there is none after the plan's start.
 	LastInstall int64
@@ -40,7 +42,8 @@ type fieldSet uint64
 const (
 	groupBit fieldSet = 1 << fieldCount
 	// observation holds the fields that observed_at dates.
-	observation fieldSet = 1<<fieldObservedAt | 1<<fieldLearned | 1<<fieldAnchors | 1<<fieldAnchorForm
+	observation fieldSet = 1<<fieldObservedAt | 1<<fieldLearned | 1<<fieldAnchors | 1<<fieldAnchorForm |
+		1<<fieldSeenBefore
 )
 
 // Compare finds the Difference between two rosters whose plans have the same start.
@@ -82,6 +85,7 @@ func (d *Difference) add(part Difference) {
 	d.LeftUsers += part.LeftUsers
 	d.Observed += part.Observed
 	d.Altered += part.Altered
+	d.Unassumed += part.Unassumed
 	d.fields |= part.fields
 	d.LastInstall = max(d.LastInstall, part.LastInstall)
 }
@@ -122,6 +126,9 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 		default:
 			d.Altered++
 			d.fields |= differing
+			if was.cells[fieldAssumed] != "" && is.observedAt(j) <= was.observedAt(i) && unassumed(&was.cells, &is.cells) {
+				d.Unassumed++
+			}
 			if differing&(1<<fieldInstalls|1<<fieldCandidates) != 0 {
 				d.LastInstall = max(d.LastInstall, is.lastInstall(j))
 			}
@@ -135,7 +142,7 @@ type cellReader struct {
 	*Shard
 	columns *[fieldCount]column
 	// cells holds those of the resolver last asked for, who is in group.
-	cells [fieldCount]string
+	cells fieldValues
 	group int
 }
 

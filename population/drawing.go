@@ -225,6 +225,23 @@ func (d *drawing) installs(b *Behaviour) {
 		}
 	}
 	sortInstalls(b.Installs)
+	d.seenBefore(b, imaged)
+}
+
+// seenBefore leaves out what was seen of an image that was replaced before the plan's start.
+func (d *drawing) seenBefore(b *Behaviour, imaged int64) {
+	b.SeenBefore = b.SeenBefore[:0]
+	list := d.field(fieldSeenBefore)
+	for i := range int(list.count) {
+		entry := d.child(list, i)
+		if !d.applies(entry, installShare) {
+			continue
+		}
+		if at := d.number(d.child(entry, installAt), keyset.Never); at >= imaged && at < b.ObservedAt {
+			b.SeenBefore = append(b.SeenBefore, Install{at, d.keys(d.child(entry, installAnchors), 0)})
+		}
+	}
+	sortInstalls(b.SeenBefore)
 }
 
 func sortInstalls(installs []Install) {

@@ -36,6 +36,8 @@ type Behaviour struct {
 	ObservedAt int64
 	// Observed is set if that date is given, so that it outranks earlier mends.
 	Observed bool
+	// SeenBefore holds the anchors of observations before that one, sorted by time.
+	SeenBefore []Install
 	// Mends is sorted by time.
 	Mends []Mended
 	// Installs is sorted by time.

@@ -114,6 +114,7 @@ const (
 	fieldClockSetAfter
 	fieldMaxTTL
 	fieldAssumed
+	fieldSeenBefore
 	fieldCount
 )
 
@@ -212,6 +213,7 @@ func newResolverFields() [fieldCount]field {
 		fieldClockSetAfter: {name: "clock_set_after", kind: gaps},
 		fieldMaxTTL:        {name: "max_ttl", kind: ttlCap},
 		fieldAssumed:       {name: "assumed", kind: assumedField},
+		fieldSeenBefore:    {name: "seen_before", kind: listOf(install, "[{at: 30d, anchors: [K1]}]")},
 	}
 	fields[fieldCandidates].kind.max = MaxCandidates
 	candidate.fields, candidate.added = slices.Clone(fields[fieldSoftware:]), fieldCount-fieldObservedAt

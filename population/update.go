@@ -52,7 +52,7 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 				return err
 			}
 		}
-		rows, changes[i] = updateRows(rows, news[boundary(i):boundary(i+1)])
+		rows, changes[i] = updateRows(rows, news[boundary(i):boundary(i+1)], r.start)
 		upstreams, err := upstreamsOf(rows)
 		gathered.add(rows, upstreams, nil)
 		return err
@@ -87,7 +87,7 @@ func readUpdates(sources []Source) ([]row, error) {
 }
 
 // updateRows merges two sorted lists of rows.
-func updateRows(stored, news []row) (rows []row, changes []Change) {
+func updateRows(stored, news []row, start int64) (rows []row, changes []Change) {
 	rows = make([]row, 0, max(len(stored), len(news)))
 	names := map[fieldSet][]string{}
 	for _, update := range news {
@@ -98,7 +98,7 @@ func updateRows(stored, news []row) (rows []row, changes []Change) {
 			rows, changes = append(rows, update), append(changes, Change{ID: update.id, Added: true})
 			continue
 		}
-		updated, differing := stored[0].updatedBy(update)
+		updated, differing := stored[0].updatedBy(update, start)
 		rows, stored = append(rows, updated), stored[1:]
 		if differing != 0 {
 			if names[differing] == nil {
@@ -111,7 +111,7 @@ func updateRows(stored, news []row) (rows []row, changes []Change) {
 }
 
 // updatedBy returns the row with the fields that another gives, and which of its fields that changed.
-func (r row) updatedBy(update row) (updated row, differing fieldSet) {
+func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet) {
 	was, given := r.byField(), update.byField()
 	if update.unanswered {
 		given[fieldUpdates] = "" // The stored row has the answer.
@@ -138,6 +138,9 @@ func (r row) updatedBy(update row) (updated row, differing fieldSet) {
 		if is[f] != was[f] {
 			differing |= 1 << f
 		}
+	}
+	if differing&(1<<fieldObservedAt) != 0 && given[fieldSeenBefore] == "" {
+		is[fieldSeenBefore] = sightingsAfter(&was, &is, start)
 	}
 	if update.group != DefaultGroup && update.group != r.group {
 		r.group = update.group

@@ -57,11 +57,14 @@ func (r Report) SeedsReason() string {
 func (r Report) SeedsForecast() (worst Decision, reason string) {
 	worst = Go
 	gone, blame := 0, ""
-	for _, s := range r.Seeds {
+	for i, s := range r.Seeds {
 		if s.Forecast == Go {
 			gone++
 		} else if worst.Worse(s.Forecast) != worst {
-			worst, blame = s.Forecast, fmt.Sprintf(" Run %s shows why not on seed %d.", s.Run, s.Seed)
+			worst, blame = s.Forecast, ""
+			if i > 0 {
+				blame = fmt.Sprintf(" Run %s shows why not on seed %d.", s.Run, s.Seed)
+			}
 		}
 	}
 	return worst, fmt.Sprintf("The steps to come are a go on %d of %d seeds.%s", gone, len(r.Seeds), blame)

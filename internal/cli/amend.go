@@ -166,17 +166,27 @@ func (a *app) printUpdate(
 		document.Changed = []population.Change{}
 	}
 	return a.print(document, func(s *screen) {
-		const mostListed = 8
-		s.textf("The update changes %s.", display.Plural(len(changes), "resolver"))
-		for _, change := range display.First(changes, mostListed) {
-			s.textf("  %s: %s", change.ID, cmp.Or(strings.Join(change.Fields, ", "), "added"))
-		}
-		if len(changes) > mostListed {
-			s.line(faint("  and " + display.Count(len(changes)-mostListed) + " more, which --json lists"))
+		known := slices.DeleteFunc(slices.Clone(changes), func(c population.Change) bool { return c.Added })
+		s.textf("The update changes %s.", display.Plural(len(known), "resolver"))
+		drawChanges(s, known)
+		if len(known) < len(changes) { // A mistyped id must not hide among the others.
+			added := slices.DeleteFunc(slices.Clone(changes), func(c population.Change) bool { return !c.Added })
+			s.textf("It adds %s that the run did not know.", display.Plural(len(added), "resolver"))
+			drawChanges(s, added)
 		}
 		s.line()
 		a.drawReport(s, run, result, false)
 	})
+}
+
+func drawChanges(s *screen, changes []population.Change) {
+	const mostListed = 8
+	for _, change := range display.First(changes, mostListed) {
+		s.textf("  %s: %s", change.ID, cmp.Or(strings.Join(change.Fields, ", "), "added"))
+	}
+	if len(changes) > mostListed {
+		s.line(faint("  and " + display.Count(len(changes)-mostListed) + " more, which --json lists"))
+	}
 }
 
 // readOptionalPlan reads a plan and the document that carries it. Both are nil if no file is named.

@@ -85,7 +85,7 @@ func afterReport(run journal.Run, result report.Report, detailed bool) []suggest
 		seed := result.WorstSeed()
 		next = append(next, try("the worst seed", "report", seed.Run, "--phase", seed.Step))
 	}
-	if run.Complete() && !ownIsGo && result.Phases[0].Limit != nil {
+	if run.Complete() && !ownIsGo && result.Phases[0].Limit != nil && !onlyThePastFails(run) {
 		next = append(next, try("what would make it a go", "remedy", run.Name, "--output", "options"))
 	}
 	worst, failing := result.Worst()
@@ -105,6 +105,16 @@ func afterReport(run journal.Run, result report.Report, detailed bool) []suggest
 		next = append(next, try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails"))
 	}
 	return append(next, nextStep(run, result))
+}
+
+// onlyThePastFails reports whether a real rollover is a go from its current phase on, so that no remedy is needed.
+func onlyThePastFails(run journal.Run) bool {
+	for i := run.Saved; i < len(run.Phases); i++ {
+		if run.DecisionOf(i) != report.Go {
+			return false
+		}
+	}
+	return run.Actual
 }
 
 func nextStep(run journal.Run, result report.Report) suggestion {

@@ -86,10 +86,14 @@ func (a *app) step(
 	if err != nil {
 		return run, err
 	}
+	var date string
+	if !request.PerformedAt.IsZero() { // In words, a slip such as a swapped day and month stands out.
+		date = request.PerformedAt.UTC().Format(" Its date is Monday 2 January 2006, 15:04 UTC.")
+	}
 	if request.Correct {
-		a.notef("The correction is saved.")
+		a.notef("The correction is saved.%s", date)
 	} else {
-		a.notef("Step %s is saved.", request.Step)
+		a.notef("Step %s is saved.%s", request.Step, date)
 	}
 	if noWait {
 		return run, nil

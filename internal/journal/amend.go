@@ -44,6 +44,7 @@ func (b *book) amend(c Command) {
 		entry.PerformedAt = corrects.PerformedAt.UTC()
 	}
 	b.PromisedInstalls = b.PromisedInstalls || request.Promises
+	b.Unassumed = b.Unassumed || request.Unassumes
 	b.Largest, b.Left = b.largest(), b.leftAfter(request)
 	if request.Population != b.Population {
 		b.LastLoss = loss{}

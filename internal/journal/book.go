@@ -70,6 +70,7 @@ func (b *book) saveStep(at time.Time, entry Entry) bool {
 	if next.Irreversible {
 		b.Turned, b.Foreseen = nil, time.Time{}
 		b.DroppedInDoubt, b.PromisedInstalls = false, false
+		b.Unassumed = false
 	}
 	b.Saved++
 	b.Phases[b.Saved].Forecast = nil

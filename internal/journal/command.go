@@ -137,6 +137,8 @@ type Amend struct {
 	Reason string `json:"reason,omitempty"`
 	// Promises is set if it gives resolvers of a real rollover installs that are still to come.
 	Promises bool `json:"promises,omitempty"`
+	// Unassumes is set if it deletes what was assumed of some of them, without an answer.
+	Unassumes bool `json:"unassumes,omitempty"`
 	// Ungates words the irreversible actions that it takes out of a real rollover's plan.
 	Ungates []string `json:"ungates,omitempty"`
 	// Corrects is set if all that it changes is the date of a saved step.

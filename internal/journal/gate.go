@@ -3,6 +3,7 @@ package journal
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,7 +54,7 @@ func (b *book) checkGate(c Command) error {
 		return fault.Refusedf("the step %s names another seal than the reports of run %s now have", request.ID, b.Name).
 			WithFix("read the report, and ask again with its seal")
 	}
-	return demandReason(request, cmp.Or(b.NeedsReason(), b.earlyEvidence(c)))
+	return demandReason(request, together(b.NeedsReason(), b.earlyEvidence(c)))
 }
 
 // clockSlack is how far ahead of the journal's clock a date may be and still count as past, as a local date can.
@@ -88,21 +89,27 @@ func (r Run) NeedsReason() string {
 	if !r.Actual {
 		return ""
 	}
-	switch obstacle := r.obstacleFrom(r.Saved); {
-	case obstacle != "":
-		return obstacle
-	case len(r.Turned) > 0:
-		return "an amendment turned " + strings.Join(r.Turned, ", ") + " into a go"
-	case r.Signals.Lags():
-		return r.Signals.String()
-	case r.Promised || r.PromisedInstalls:
-		return "the go rests on promises"
-	case r.Guessed:
-		return "the go rests on what was assumed for want of input"
-	case r.DroppedInDoubt:
-		return "an amendment dropped resolvers while the run rested on promises or assumptions"
+	var causes []string
+	add := func(applies bool, cause string) {
+		if applies {
+			causes = append(causes, cause)
+		}
 	}
-	return ""
+	obstacle := r.obstacleFrom(r.Saved)
+	add(len(r.Turned) > 0, "an amendment turned "+strings.Join(r.Turned, ", ")+" into a go")
+	if r.Signals.Lags() {
+		causes = append(causes, r.Signals.String())
+	}
+	add(obstacle == "" && (r.Promised || r.PromisedInstalls), "the go rests on promises")
+	add(obstacle == "" && r.Guessed, "the go rests on what was assumed for want of input")
+	add(r.DroppedInDoubt, "an amendment dropped resolvers while the run rested on promises or assumptions")
+	add(r.Unassumed, "an amendment deleted an assumption without answering it")
+	return together(obstacle, together(causes...))
+}
+
+// together joins the causes that are not empty. One reason lets a step past all of them, so all must be named.
+func together(causes ...string) string {
+	return strings.Join(slices.DeleteFunc(causes, func(cause string) bool { return cause == "" }), ", and ")
 }
 
 // obstacleFrom words the first phase that is not a go on some seed, among the current one and those after it.

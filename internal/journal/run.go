@@ -50,6 +50,8 @@ type Run struct {
 	Turned []string `json:"turned,omitempty"`
 	// DroppedInDoubt is set if, since that step, resolvers have left while some rested on promises or assumptions.
 	DroppedInDoubt bool `json:"dropped_in_doubt,omitempty"`
+	// Unassumed is set if, since that step, an amendment has deleted an assumption without answering it.
+	Unassumed bool `json:"unassumed,omitempty"`
 	// PromisedInstalls is set if, since that step, an amendment has brought installs that were still to come.
 	PromisedInstalls bool `json:"promised_installs,omitempty"`
 	// Signals is the standing of the real signals that were saved in the run.

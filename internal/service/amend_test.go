@@ -193,6 +193,33 @@ func TestAPromiseNeedsAReasonUntilItIsSeenKept(t *testing.T) {
 	}
 }
 
+func TestAnAssumptionCannotJustBeDeleted(t *testing.T) {
+	const seen = "groups: [{name: seen, count: 7, assumed: [updates]}]"
+	for answer, want := range map[string]string{
+		"tcp: true":          "deleted what was assumed of 7 resolvers, without an answer",
+		"updates: automatic": "",
+		"observed_at: 3d":    "",
+	} {
+		c := realRollover(t, seen, 2)
+		request := service.AmendRequest{Run: "real", Population: edited(seen, "assumed: [updates]|"+answer)}
+		must.Have(c.Amend(t.Context(), request))
+		needs := c.Compute(t, "real").NeedsReason()
+		shown := shownChanges(must.Have(c.Report(t.Context(), "real")))
+		if !strings.HasPrefix(shown, want) || (shown == "") != (want == "") || (needs == "") != (want == "") {
+			t.Errorf("with %s, the report shows %q and the gate says %q", answer, shown, needs)
+		}
+	}
+}
+
+func TestTheGateNamesEveryCause(t *testing.T) {
+	const mend = "mends: [{owners: [seen], installs: [{at: 30d, anchors: [K1, K2]}]}]"
+	c := realRollover(t, "groups: [{name: seen, count: 7, assumed: [upstream]}]\n"+mend, 2)
+	needs := must.Have(c.Run(t.Context(), "real")).NeedsReason()
+	if !strings.Contains(needs, "promises") || !strings.Contains(needs, "assumed") {
+		t.Errorf("the gate says %q", needs)
+	}
+}
+
 func TestAssumptionsStandBesideTheDecision(t *testing.T) {
 	const guessed = "the go rests on what was assumed for want of input"
 	for assumed, gate := range map[string]string{"users": "", "upstream": guessed} {

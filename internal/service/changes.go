@@ -43,6 +43,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	w.others.add(amend.Model != run.Model, "moved from model %s to model %s", run.Model, amend.Model)
 	if run.Actual {
 		amend.Promises, amend.Ungates = promised, ungated(before.plan, after.plan)
+		amend.Unassumes = resolvers.Unassumed > 0
 		w.loosens.add(promised, "promised installs up to %s, which nobody has seen carried out",
 			after.plan.Date(resolvers.LastInstall))
 		w.loosens.add(len(amend.Ungates) > 0, "changed the plan not to %s", strings.Join(amend.Ungates, " or "))
@@ -151,6 +152,8 @@ func (w *wording) resolvers(run journal.Run, d population.Difference, users int6
 		display.Count(d.Left), display.Plural(run.Resolvers, "resolver"), d.LargestLeaver)
 	lost := max(d.LeftUsers, run.Users-users)
 	w.loosens.add(lost > 0, "dropped %s of %s", display.Count(lost), display.Plural(run.Users, "user"))
+	w.loosens.add(d.Unassumed > 0, "deleted what was assumed of %s, without an answer",
+		display.Plural(d.Unassumed, "resolver"))
 	w.others.add(d.Joined > 0, "added %s", display.Plural(d.Joined, "resolver"))
 	w.others.add(users > run.Users, "raised the users from %s to %s", display.Count(run.Users), display.Count(users))
 	w.others.add(d.Altered > 0, "changed the %s of %s",

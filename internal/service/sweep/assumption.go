@@ -22,7 +22,10 @@ type Assumption struct {
 }
 
 // notAssumed holds the fields that name or count things, or record what was seen.
-var notAssumed = []string{"name", "count", "owner", "users", "software", "anchors", "learned", "observed_at", "site", "upstream", "sigma", "offset"}
+var notAssumed = []string{
+	"name", "count", "owner", "users", "software", "anchors", "learned", "observed_at", "seen_before",
+	"site", "upstream", "sigma", "offset",
+}
 
 // Assumptions lists those of a file of groups, whose plan begins at start.
 func Assumptions(file []byte, start time.Time) ([]Assumption, error) {

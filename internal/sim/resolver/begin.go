@@ -14,7 +14,7 @@ func (r *Resolver) begin() {
 	r.halt()
 	r.life.image, r.Timers.Restart.Next = b.Anchors, keyset.Never
 	r.life.clockSetAt, r.upkeep = keyset.Never, upkeep{repairAt: keyset.Never, refreshAt: keyset.Never}
-	r.awaitEvidence()
+	r.awaitEvidence(0)
 	r.seed()
 	r.advanceSchedules(before)
 

@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/population"
 )
@@ -13,6 +15,9 @@ import (
 // Where it is said to get one in a certain way, by RFC 5011 or by an install, the observation confirms that, and it
 // has the key when it would have had it unobserved. A set that it cannot verify even so is assumed to validate, and
 // that time is in doubt. None of this may depend on later steps, which are no part of an earlier phase's key.
+//
+// Fixed anchors may have been seen before (seen_before). It then goes from one observation to the next, and between
+// two of them holds the keys that both show. That time is open only if they differ.
 type evidence struct {
 	// awaited is set before the observation, and open if it may by then have held other keys.
 	awaited, open bool
@@ -22,15 +27,24 @@ type evidence struct {
 	next int64
 }
 
-// awaitEvidence sets the anchors aside until they are observed.
-func (r *Resolver) awaitEvidence() {
+// awaitEvidence sets the anchors aside until they are next observed after now.
+func (r *Resolver) awaitEvidence(now int64) {
 	b := r.behaviour
 	if r.evidence.next = keyset.Never; b.ObservedAt <= max(b.Born, 0) || b.Validation == population.Off {
 		return
 	}
+	r.evidence = evidence{awaited: true, next: b.ObservedAt}
+	for _, seen := range slices.Backward(r.sightings()) {
+		if seen.At > max(b.Born, now) {
+			r.evidence.next = seen.At
+		}
+	}
 	observed := r.observedKeys()
 	stuck := observed&r.World.InitialSigners != 0 && observed&^(r.World.InitialSigners|r.World.OtherKey()) == 0
-	r.evidence = evidence{awaited: true, open: !stuck || b.State == population.Lost, next: b.ObservedAt}
+	if last, seen := r.seenBy(r.evidence.next - 1); seen {
+		r.life.image, stuck = last, (last^observed)&^r.World.OtherKey() == 0
+	}
+	r.evidence.open = !stuck || b.State == population.Lost
 	hasLearnt := observed&^(r.World.InitialSigners|r.World.OtherKey()) != 0
 	r.automatic = r.automatic && hasLearnt && b.State != population.ReadOnly
 	r.blame.missed = ^observed
@@ -60,8 +74,33 @@ func (r *Resolver) observeUnobserved(kind Event, now int64, got *reply) {
 	r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
 }
 
-// observedKeys returns the keys that it was seen to trust.
-func (r *Resolver) observedKeys() keyset.Keys {
+// sightings returns the observations before the last. They say nothing of anchors that follow RFC 5011.
+func (r *Resolver) sightings() []population.Install {
+	if r.tracksKeys() {
+		return nil
+	}
+	return r.behaviour.SeenBefore
+}
+
+// seenBy returns the anchors of the latest of those observations up to a time, if there is one.
+func (r *Resolver) seenBy(at int64) (anchors keyset.Keys, seen bool) {
+	for _, s := range slices.Backward(r.sightings()) {
+		if s.At <= at {
+			return s.Anchors, true
+		}
+	}
+	return 0, false
+}
+
+// observedKeys returns the keys that it is seen to trust at the observation that it awaits.
+func (r *Resolver) observedKeys() keyset.Keys { return r.keysObservedAt(r.evidence.next) }
+
+// keysObservedAt returns the keys that it is seen to trust at a time, which must be that of an observation or later.
+func (r *Resolver) keysObservedAt(at int64) keyset.Keys {
+	if at < r.behaviour.ObservedAt {
+		anchors, _ := r.seenBy(at)
+		return anchors
+	}
 	keys := r.behaviour.Anchors
 	for _, learned := range r.behaviour.Learned {
 		if learned.PendingSince == keyset.Always && r.tracksKeys() {
@@ -78,6 +117,9 @@ func (r *Resolver) seedUnobserved() {
 	if r.schedules.install > 0 {
 		anchors |= observed & r.life.image
 	}
+	if _, seen := r.seenBy(r.evidence.next - 1); seen {
+		anchors = observed & r.life.image
+	}
 	if r.automatic && r.behaviour.HasLearned { // It began from its image, and may since have seen those keys revoked.
 		anchors |= r.behaviour.Anchors & r.World.InitialSigners
 	}
@@ -88,13 +130,23 @@ func (r *Resolver) seedUnobserved() {
 // observationClears reports whether a phase's last time of doubt ends with the resolver being seen to hold the signing key.
 // Its verdict for that phase is then given from the observation on. The doubt still counts for the decision.
 func (r *Resolver) observationClears(doubt, phase keyset.Span) bool {
-	w, at := r.World, r.behaviour.ObservedAt
-	return len(r.Upstreams) == 0 && doubt.To == at && phase.Contains(at) && signers(&w.Sets[w.SetAt(at)])&r.observedKeys() != 0
+	w, at := r.World, doubt.To
+	observed := at == r.behaviour.ObservedAt ||
+		slices.ContainsFunc(r.sightings(), func(s population.Install) bool { return s.At == at })
+	return len(r.Upstreams) == 0 && observed && phase.Contains(at) &&
+		signers(&w.Sets[w.SetAt(at)])&r.keysObservedAt(at) != 0
 }
 
 // adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver,
 // so it keeps its cache, and its next probe is somewhere in its cycle.
 func (r *Resolver) adoptEvidence(now int64) {
+	if now < r.behaviour.ObservedAt {
+		assumed := r.evidence.assumed
+		r.awaitEvidence(now)
+		r.seed()
+		r.evidence.assumed = assumed && signers(&r.World.Sets[r.World.SetAt(now)])&r.life.image == 0
+		return
+	}
 	r.evidence, r.automatic, r.life.frozen = evidence{next: keyset.Never}, r.tracksKeys(), nil
 	if !r.automatic || !r.behaviour.HasLearned {
 		r.life.image = r.behaviour.Anchors

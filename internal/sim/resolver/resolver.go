@@ -239,6 +239,8 @@ type Snapshot struct {
 	Mends int
 	// Unobserved is set before its anchors are observed, and ClockUnset between a start and the setting of its clock.
 	Unobserved, ClockUnset bool
+	// ObservedAt is when its anchors are next observed.
+	ObservedAt int64
 	// MayTimeOut is set while its cache may be too slow for it.
 	MayTimeOut bool
 	// Reloaded is what Anchors was at its last start, before any fetch.
@@ -255,6 +257,7 @@ func (r *Resolver) Snapshot(now int64) Snapshot {
 	s := Snapshot{
 		On: r.life.on, Starts: r.starts, Image: r.life.image, Anchors: r.store.States, Reloaded: r.reloaded, Failure: r.failure(),
 		Repairs: r.repairs, Refreshes: r.refreshes, Unobserved: r.evidence.awaited, ClockUnset: r.life.clockSetAt != keyset.Never,
+		ObservedAt:  r.evidence.next,
 		HoldDownEnd: r.clock.timeOf(r.store.HoldDownEnd(r.clock.elapsed(now))),
 	}
 	s.Mends = int(r.life.mends)

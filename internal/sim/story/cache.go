@@ -84,7 +84,8 @@ func (n *narrator) doubt(s resolver.Snapshot) string {
 		}
 	}
 	if s.Unobserved {
-		return fmt.Sprintf("What is observed on %s does not show whether it holds the signing key now.", n.date(n.behaviour.ObservedAt))
+		return fmt.Sprintf("What is observed on %s does not show whether it holds the signing key now.",
+			n.date(s.ObservedAt))
 	}
 	if s.MayTimeOut {
 		return "A root site is out. A cache that tries it first may answer later than this program waits."

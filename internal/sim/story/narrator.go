@@ -67,6 +67,9 @@ func (n *narrator) tellOutsideHelp(c *change) (replaced bool) {
 	case was.Unobserved && !is.Unobserved:
 		n.tell(c.now, Anchors, "It is observed to trust %s.%s", n.keys(is.Anchors.Trusted), n.holdDown(*is))
 		return true
+	case is.ObservedAt != was.ObservedAt:
+		n.tell(c.now, Anchors, "It is observed to trust %s.", n.keys(is.Image))
+		return true
 	case is.Refreshes != was.Refreshes && !c.cycledPower():
 		n.tell(c.now, Anchors, "A helper brings its anchors up to date, and it now trusts %s.", n.keys(is.Anchors.Trusted))
 		return true

@@ -45,11 +45,22 @@ func (s Setting) remedies(
 		}
 	}
 	for phase, r := range records {
-		if r.Verdict == verdict.Unknown && (r.Cause != verdict.Offline || !drawn.Opaque && phase == last) {
+		if r.Cause == verdict.Opaque && s.awaitsObservation(drawn, phase) {
+			remedies = appendNew(remedies, "Ask its owner when it got the key, and give that date in installs.")
+		} else if r.Verdict == verdict.Unknown && (r.Cause != verdict.Offline || !drawn.Opaque && phase == last) {
 			remedies = appendNew(remedies, r.Cause.Remedy())
 		}
 	}
 	return remedies
+}
+
+// awaitsObservation reports whether nothing but a later observation can have put a resolver in doubt in a phase.
+func (s Setting) awaitsObservation(drawn *population.Resolver, phase int) bool {
+	if drawn.Opaque {
+		return false
+	}
+	b := &drawn.Behaviours[0]
+	return b.Updates != population.Automatic && len(b.Upstreams) == 0 && b.ObservedAt > s.World.Phases[phase].From
 }
 
 // advise says where and when each key that was lacking should have been supplied, and what else to do about each spell.
