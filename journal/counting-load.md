@@ -50,5 +50,14 @@ The last column also has coarser levels for brief failures that come by chance. 
 - Busy resolvers were first averaged over their class. A hundred providers among 100,000 boxes then added nothing, and the rule showed a fifth of the harm.
 - When a whole population changed class, its changing fetches were listed on top of its level, which doubled the load for one period.
 - A sample of half of 500,000 moved the storm example by 0.1%, to either side. Populations that small are now counted whole.
-- Letting every small run play every query would remove the last false `go`s of the random inputs, which are at sites of 2 to 5 queries a second.
-  It was not built: it takes seconds on one core, helps no population of a realistic size, and would leave the comparison testing itself.
+
+## Small runs are played as well
+
+On 1,500 random inputs that the fixes were made with, the rule and its check left 2 `go`s that were a `no-go` when played, beyond the spread
+between seeds, and 6.1% of the rightful `go`s `undecided`. Both false ones were at sites of 2 or 3 queries a second, where a handful of
+resolvers decide. Doubting every such site added needless `undecided`s and did not catch them, since the rule showed no harm to multiply.
+
+So a small run that drops anything is now played query by query too (`engine/replay.go`), with another lottery than the tests use.
+We first set that aside, because it helps no population of a realistic size, and because the comparison on small inputs then mostly
+tests the yardstick against itself. It was built because a false `go` is the worst fault at any size. **For large runs, the figures above
+are the evidence**: they are those of the rule and its check alone.

@@ -100,3 +100,6 @@ func outages(site plan.Site, transport string) (spans []Span) {
 	}
 	return Merge(spans)
 }
+
+// String returns "udp" or "tcp".
+func (t Transport) String() string { return [...]string{UDP: "udp", TCP: "tcp"}[t] }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -39,6 +40,8 @@ const (
 	// OtherCandidate is a window that another candidate of the opaque resolvers could overload.
 	// No phase that it overlaps is a go.
 	OtherCandidate UnconfirmedKind = "other-candidate"
+	// PlayedWorse is a phase of a small run that is no go when every query is played.
+	PlayedWorse UnconfirmedKind = "played-worse"
 )
 
 // HarmFactor is how many times the rule's harm has been seen in lasting overload, when every query was played.
@@ -52,7 +55,8 @@ func (f *Frame) Confirm(p *Phase, t *Tally, findings []Unconfirmed) {
 		return
 	}
 	if p.Unconfirmed == nil {
-		p.Unconfirmed = earliest(findings, OtherCandidate, p.From, p.To)
+		p.Unconfirmed = cmp.Or(
+			earliest(findings, PlayedWorse, p.From, p.To), earliest(findings, OtherCandidate, p.From, p.To))
 	}
 	lasting := earliest(findings, LastingOverload, p.From, p.To)
 	if p.Unconfirmed == nil && lasting != nil {
@@ -107,6 +111,8 @@ func (u Unconfirmed) String() string {
 	switch u.Kind {
 	case LastingOverload:
 		return fmt.Sprintf("%s is overloaded for %s, which can do %d times the harm shown", place, window, HarmFactor)
+	case PlayedWorse:
+		return fmt.Sprintf("%s breaks the limits when every query is played for %s", place, window)
 	case OtherCandidate:
 		return fmt.Sprintf("candidate %d of the opaque resolvers would overload %s for %s", u.Candidate, place, window)
 	default:

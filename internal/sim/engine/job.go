@@ -27,6 +27,7 @@ type Job struct {
 	root     *fastforward.Root
 	calendar *overload.Calendar
 	roster   *population.Roster
+	seed     uint64
 	frames   []*report.Frame
 	keys     []Key
 	// stride spreads a range of positions over the shards.
@@ -46,7 +47,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	}
 	const scenesKept = 2 // the census's and the verdicts'
 	j := &Job{
-		plan: p, root: fastforward.NewRoot(resolver.NewWorld(timeline)), calendar: overload.NewCalendar(timeline, roster.Len()),
+		plan: p, seed: seed, root: fastforward.NewRoot(resolver.NewWorld(timeline)), calendar: overload.NewCalendar(timeline, roster.Len()),
 		roster: roster, stride: strideFor(roster.Shards()), scenes: memo.New[xxh3.Uint128, *fastforward.Scene](scenesKept),
 	}
 	if j.frames, err = report.NewFrames(p, timeline); err != nil {

@@ -96,6 +96,9 @@ func (r *Rehearsal) acceptVerdicts(ctx context.Context, result *Result) error {
 	if err := parallel.Try(len(steps), func(i int) error { return steps[i]() }); err != nil {
 		return err
 	}
+	if err := r.playIfSmall(ctx); err != nil {
+		return err
+	}
 	r.next = nil
 	r.planRetrials()
 	return nil

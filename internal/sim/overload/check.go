@@ -141,7 +141,7 @@ func (l *lane) check(ctx context.Context, s *season) (findings []report.Unconfir
 
 func (l *lane) finding(w excessWindow) report.Unconfirmed {
 	found := report.Unconfirmed{
-		Kind: report.OtherCandidate, Site: l.calendar.Sites[l.site].Name, Transport: transportNames[l.transport],
+		Kind: report.OtherCandidate, Site: l.calendar.Sites[l.site].Name, Transport: l.transport.String(),
 		At: l.calendar.time(w.from), Seconds: w.seconds,
 	}
 	if l.candidate > 0 {
@@ -152,5 +152,3 @@ func (l *lane) finding(w excessWindow) report.Unconfirmed {
 	}
 	return found
 }
-
-var transportNames = [...]string{keyset.UDP: "udp", keyset.TCP: "tcp"}

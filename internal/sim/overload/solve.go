@@ -267,7 +267,7 @@ func (s *solver) extendLasting(site int, span keyset.Span) {
 		last++
 		s.lasting = append(s.lasting, report.Unconfirmed{
 			Kind: report.LastingOverload, Site: s.calendar.Sites[site].Name, At: s.calendar.time(span.From),
-			Transport: transportNames[s.row.tighter(site)],
+			Transport: s.row.tighter(site).String(),
 		})
 	}
 	s.lasting[last].Seconds = s.calendar.time(span.To).Unix() - s.lasting[last].At.Unix()

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"math/rand/v2"
@@ -22,7 +23,14 @@ type Play struct {
 	Candidate int
 	// Unlimited sets every capacity aside.
 	Unlimited bool
+	// Phases, unless zero, is how many are played. Budget, unless zero, ends the play with the last phase that it pays for.
+	// Each event, each query and each SecondsPerUnit of the plan cost one.
+	Phases int
+	Budget int64
 }
+
+// SecondsPerUnit is how many idle seconds take as long to play as a query.
+const SecondsPerUnit = 16
 
 // Yardstick is a rehearsal in which every query was played.
 type Yardstick struct {
@@ -31,6 +39,7 @@ type Yardstick struct {
 	// Queries is indexed by phase, then by site.
 	Queries [][][keyset.Transports]Queries
 
+	phases    int
 	resolvers []population.Resolver
 	accounts  [][]resolver.Account
 }
@@ -55,26 +64,27 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 		chosen := at.behaviour == min(play.Candidate, len(behaviours)-1)
 		n.connect(a.actor, b.LossPPB, chosen && b.Validation != population.Off)
 	}
-	for now := range t.End {
-		n.playSecond(now)
-		if now%1024 == 0 && ctx.Err() != nil {
-			return nil, ctx.Err()
+	phases := 0
+	for ; phases < cmp.Or(play.Phases, len(t.Phases)) && n.playPhase(ctx, t.Phases[phases].Span, play.Budget); phases++ {
+		for _, a := range actors {
+			a.Reach(t.Phases[phases].To)
 		}
 	}
-	for _, a := range actors {
-		a.Finish(t.End)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
-	y := &Yardstick{Queries: n.lottery.queries, resolvers: s.resolvers, accounts: accounts}
+	y := &Yardstick{Queries: n.lottery.queries, phases: phases, resolvers: s.resolvers, accounts: accounts}
 	for _, accounts := range accounts {
-		records := make([]verdict.Record, len(t.Phases))
+		records := make([]verdict.Record, phases)
 		resolver.Judge(records, accounts)
 		y.Records = append(y.Records, records)
 	}
 	return y, nil
 }
 
-// Reports judges each phase by the plan's limits. They have no sites or digest, and all resolvers are one group.
+// Reports judges each phase that was played by the plan's limits. They have no sites or digest, and all resolvers are one group.
 func (y *Yardstick) Reports(frames []*report.Frame) []report.Phase {
+	frames = frames[:y.phases]
 	tallies := make([]report.Tally, len(frames))
 	for i, r := range y.resolvers {
 		var failures [][]verdict.Failure
@@ -94,6 +104,21 @@ func (y *Yardstick) Reports(frames []*report.Frame) []report.Phase {
 	return phases
 }
 
+// Finding says of a phase that playing it breaks the limits, and names the transport that dropped most.
+func (y *Yardstick) Finding(frame *report.Frame, t *keyset.Timeline, phase int) report.Unconfirmed {
+	span, most := t.Phases[phase].Span, int64(-1)
+	found := report.Unconfirmed{Kind: report.PlayedWorse, At: frame.Time(span.From), Seconds: span.To - span.From}
+	for site, transports := range y.Queries[phase] {
+		for transport, q := range transports {
+			if dropped := q.Offered - q.Served; dropped > most {
+				most, found.Site = dropped, t.Sites[site].Name
+				found.Transport = keyset.Transport(transport).String()
+			}
+		}
+	}
+	return found
+}
+
 // network holds the queries that are on their way, by the second in which they reach the root.
 type network struct {
 	// wires is indexed by rank, and alarms holds ranks. awake has a bit for each that may act in the present second.
@@ -105,8 +130,21 @@ type network struct {
 	lottery *lottery
 	// round counts the draws.
 	round int64
+	// spent counts the events and the queries.
+	spent int64
 	// live is room for the tries of one draw.
 	live []try
+}
+
+// playPhase reports whether it came to the end within the budget, and without being cancelled.
+func (n *network) playPhase(ctx context.Context, phase keyset.Span, budget int64) bool {
+	for now := phase.From; now < phase.To; now++ {
+		n.playSecond(now)
+		if budget > 0 && n.spent+now/SecondsPerUnit > budget || now%1024 == 0 && ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // playSecond holds one lottery for all that is due, and more for whatever its answers set off in the same second.
@@ -118,6 +156,7 @@ func (n *network) playSecond(now int64) {
 		if len(floods)+len(tries) == 0 {
 			return
 		}
+		n.spent += int64(len(floods) + len(tries))
 		n.lottery.open(now)
 		live := n.live[:0]
 		for _, f := range floods {
@@ -144,6 +183,7 @@ func (n *network) stepActors(now int64) {
 	if len(ranks) == 0 {
 		return
 	}
+	n.spent += int64(len(ranks))
 	for _, rank := range ranks {
 		n.wake(int(rank))
 	}

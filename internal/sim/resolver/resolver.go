@@ -177,6 +177,9 @@ func (r *Resolver) Step() (event Event) {
 // a fetch or a Restart that left the State as it was, unless that depended on its very second.
 func (r *Resolver) Record(now int64) { r.Account.note(r, now) }
 
+// Reach completes the records of the phases that are over at a second which no event of its own precedes.
+func (r *Resolver) Reach(now int64) { r.Account.reach(r, now) }
+
 // Finish ends the resolver at a second that no event of its own precedes, and completes its results.
 func (r *Resolver) Finish(end int64) {
 	r.Account.reach(r, end)
