@@ -55,8 +55,7 @@ func (f *Frame) Confirm(p *Phase, t *Tally, findings []Unconfirmed) {
 		return
 	}
 	if p.Unconfirmed == nil {
-		p.Unconfirmed = cmp.Or(
-			earliest(findings, PlayedWorse, p.From, p.To), earliest(findings, OtherCandidate, p.From, p.To))
+		p.Unconfirmed = earliest(findings, OtherCandidate, p.From, p.To)
 	}
 	lasting := earliest(findings, LastingOverload, p.From, p.To)
 	if p.Unconfirmed == nil && lasting != nil {
@@ -66,6 +65,7 @@ func (f *Frame) Confirm(p *Phase, t *Tally, findings []Unconfirmed) {
 			p.Unconfirmed = lasting
 		}
 	}
+	p.Unconfirmed = cmp.Or(p.Unconfirmed, earliest(findings, PlayedWorse, p.From, p.To))
 	if p.Unconfirmed != nil {
 		p.Decision = Undecided
 	}

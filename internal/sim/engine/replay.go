@@ -34,12 +34,13 @@ func (r *Rehearsal) playIfSmall(ctx context.Context) error {
 		if !slices.Contains(wanted, i) {
 			continue
 		}
+		if phase.Limit.Margin < 0 {
+			r.findings = append(r.findings, played.Finding(j.frames[i], j.root.Timeline, i))
+			continue
+		}
 		r.findings = slices.DeleteFunc(r.findings, func(u report.Unconfirmed) bool {
 			return u.Kind == report.LastingOverload && !u.At.Before(phase.From) && u.At.Before(phase.To)
 		})
-		if phase.Limit.Margin < 0 {
-			r.findings = append(r.findings, played.Finding(j.frames[i], j.root.Timeline, i))
-		}
 	}
 	return nil
 }

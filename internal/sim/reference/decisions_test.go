@@ -43,7 +43,7 @@ func TestDecisionsAgreeInRandomInputs(t *testing.T) {
 
 // Each of these was once a go by the rule, and is a no-go when played.
 func TestKnownStormsAreNoGo(t *testing.T) {
-	names := list("exact-timers", "fallback-after-overload", "outage-end-rush")
+	names := list("a-handful-decides", "exact-timers", "fallback-after-overload", "outage-end-rush")
 	if *all {
 		names = nil
 		for _, entry := range must.Have(os.ReadDir("testdata")) {
@@ -61,6 +61,10 @@ func TestKnownStormsAreNoGo(t *testing.T) {
 			if decision(c.played) != report.NoGo {
 				t.Errorf("playing it gives %s", decision(c.played))
 			}
+			// A large run is not played, so the rule must do without that wherever it can.
+			if onlyByPlay := slices.ContainsFunc(c.rule, playedWorse); onlyByPlay != (name == "a-handful-decides") {
+				t.Errorf("a go is withheld only because the run was played: %v", onlyByPlay)
+			}
 			for phase, played := range c.played {
 				if played.Decision != report.Go || c.rule[phase].Decision != report.Go {
 					t.Log(c.describe(phase))
@@ -68,6 +72,10 @@ func TestKnownStormsAreNoGo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func playedWorse(p report.Phase) bool {
+	return p.Unconfirmed != nil && p.Unconfirmed.Kind == report.PlayedWorse
 }
 
 func (in inputs) save(t *testing.T, folder string) {
