@@ -32,7 +32,8 @@ func (s *Store) Timers() keyset.Keys {
 // Undate takes all times from the store, and returns the keys whose timers had run out.
 func (s *Store) Undate(now int64) (overdue keyset.Keys) {
 	if s.Timed() {
-		overdue = s.older(s.Pending, now, s.profile.AddHoldDown) | s.older(s.awaitingRemoval(), now, s.profile.RemoveHoldDown)
+		overdue = s.older(s.Pending, now, s.profile.AddHoldDown)
+		overdue |= s.older(s.awaitingRemoval(), now, s.profile.RemoveHoldDown)
 		if s.profile.KeepsMissingFor > 0 {
 			overdue |= s.older(s.Missing, now, s.profile.KeepsMissingFor)
 		}

@@ -26,8 +26,9 @@ type automaton struct {
 const (
 	mostBytes = 24 << 20
 	// usualQuorum is about where learning begins to pay.
-	usualQuorum = 32
-	// mostNodes and mostLessons keep one class, and one cue of a node, from taking all the room or time.
+	usualQuorum = 128
+	// These keep classes without a quorum, one class, and one cue of a node from taking all the room or time.
+	mostClasses = 1 << 14
 	mostNodes   = 2048
 	mostLessons = 2048
 )
@@ -60,15 +61,12 @@ func (a *automaton) class(key resolver.Class) *class {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	c := a.classes[key]
-	// Classes that never reach their quorum must leave room for those that do.
 	if c == nil && len(a.classes) < mostClasses && a.take(2*unsafe.Sizeof(*c)) {
 		c = &class{Class: key}
 		a.classes[key] = c
 	}
 	return c
 }
-
-const mostClasses = 1 << 14
 
 // join counts a member, and reports whether the class has its quorum.
 func (a *automaton) join(c *class) bool {
@@ -174,7 +172,8 @@ func (a *automaton) add(c *class, slot *atomic.Pointer[edges], e placed) {
 	if known := slot.Load(); known != nil {
 		grown = *known
 	}
-	if grown.lessons++; e.edge != nil {
+	grown.lessons++
+	if e.edge != nil {
 		size := len(grown.list)
 		grown.list = slices.DeleteFunc(slices.Clone(grown.list), func(old placed) bool {
 			return old.views == e.views && old.from >= e.from && old.until <= e.until && *old.edge == *e.edge
@@ -188,7 +187,8 @@ func (a *automaton) add(c *class, slot *atomic.Pointer[edges], e placed) {
 	slot.Store(&grown)
 }
 
-// A view is all that an edge may take for granted of a shared cache. Its number is never zero, which is for an opaque one.
+// A view is all that an edge may take for granted of a shared cache. Its number is never zero,
+// which stands for an opaque cache.
 type view struct {
 	resolver.Service
 	// keys is the first set with the same keys as the one that it hands out.
@@ -209,7 +209,8 @@ func (a *automaton) number(v view) uint16 {
 	defer a.mutex.Unlock()
 	n, known := a.views[v]
 	if !known {
-		if n = uint16(len(a.views) + 1); n < unknownView {
+		n = uint16(len(a.views) + 1)
+		if n < unknownView {
 			a.views[v] = n
 		}
 	}

@@ -1,10 +1,11 @@
 // Package fastforward drives the rules of package resolver to the same results as single steps do,
-// at a cost that follows what changes and not how much time passes.
+// at a cost that follows what changes and not how much time passes. It knows none of the rules, and has two ideas.
 //
-// It has one idea. An event that leaves a resolver's State as it was is a proof: for as long as
-// the State stays so, and what the event consulted does, that event will change nothing again.
-// So a [Player] steps a resolver until it has a proof for all that is due, works out how long
-// the proofs last, and moves the timers to there. It knows none of the rules.
+// # Proofs
+//
+// An event that leaves a resolver's State as it was is a proof: for as long as the State stays so, and what the event
+// consulted does, that event will change nothing again. So a [Player] that has a proof for all that is due works out
+// how long the proofs last, and moves the timers to there (skip.go).
 //
 // Timers move in one of two ways. A fetch sets its own timer a fixed period ahead, so any
 // number of fetches is a multiplication. A restart sets all timers anew, so of any number
@@ -12,4 +13,14 @@
 //
 // Two things may differ between the fetches of one proof, and the resolver itself works both
 // out: the TTL that a forwarder inherits, and the start of a hold-down that each fetch postpones.
+//
+// # The automaton
+//
+// Resolvers of one class that have the same shape fare alike. So a stand-in plays each event once for all of them
+// (lesson.go), and the result is an edge from one shape to another (automaton.go). A resolver follows that in place of
+// the rules (follow.go). An edge back to its own shape is a proof that nobody has to make again (borrow.go).
+//
+// The rules play whatever has no edge: an event that depends on a resolver's own clock, dates or draws, and all
+// events of a shared cache, of a resolver that is watched, or of a class with few members. Those make their own
+// proofs (proof.go). A resolver may change between the two ways at any event, and its results are the same.
 package fastforward

@@ -19,7 +19,8 @@ type place struct {
 }
 
 const (
-	// An edge ends wherever the clock of any member might tell. So after mostIdling skips, a resolver tries its own proof.
+	// An edge ends wherever the clock of any member might tell.
+	// So after mostIdling skips, a resolver tries a proof of its own.
 	mostIdling = 4
 	// One that meets a signature's end in each cycle finds few edges. It stops looking after mostMisses.
 	mostMisses = 24
@@ -74,27 +75,32 @@ func (p *Player) follow(now int64) bool {
 		e, until = p.edge(cue, now)
 	}
 	if e != nil && e.Competed {
-		lucky := cue
-		if cue, ok = r.Compete(lucky, e.Rival, now); !ok {
+		outcome, ok := r.Compete(cue, e.Rival, now)
+		if !ok {
 			return false
-		} else if cue != lucky {
+		}
+		if outcome != cue {
+			cue = outcome
 			e, until = p.edge(cue, now)
 		}
 	}
 	if e == nil {
-		if p.misses++; p.misses > mostMisses {
+		p.misses++
+		if p.misses > mostMisses {
 			p.class = nil
 		}
 		return false
 	}
-	if e.repeats && now != p.skippedTo && !(e.Competed && r.InBurst()) {
-		if p.idled++; p.idled > mostIdling && p.class.Doubtful() {
+	if e.repeats && now != p.skippedTo && (!e.Competed || !r.InBurst()) {
+		p.idled++
+		if p.idled > mostIdling && p.class.Doubtful() {
 			p.idled = 0
 			return false
 		}
 		p.borrow(cue.Event(), e, until, now)
 		p.skip(now)
-		if p.skippedTo = r.Next(); p.skippedTo != now {
+		p.skippedTo = r.Next()
+		if p.skippedTo != now {
 			return true
 		}
 	}
@@ -115,7 +121,8 @@ func (p *Player) take(event resolver.Event, e *edge, now int64) {
 	p.Edges++
 	p.misses--
 	redated := e.Forgets || e.Dating.Stamped != 0
-	if p.node = e.to; redated || moves && p.until != keyset.Never {
+	p.node = e.to
+	if redated || moves && p.until != keyset.Never {
 		p.until = r.ShapeUntil(now, &e.to.shape)
 	}
 	if moves {
@@ -128,7 +135,8 @@ func (p *Player) take(event resolver.Event, e *edge, now int64) {
 func (p *Player) edge(cue resolver.Cue, now int64) (e *edge, until int64) {
 	var seen views
 	if len(p.r.Upstreams) > 0 {
-		if seen = p.views(now); seen == unknownViews {
+		seen = p.views(now)
+		if seen == unknownViews {
 			return nil, now
 		}
 	}
@@ -156,7 +164,8 @@ func (e *edge) shared() *edge {
 // views brings the resolver's readers up to a second, and returns what they show.
 func (p *Player) views(now int64) (all views) {
 	for i, upstream := range p.r.Upstreams {
-		if all <<= 16; upstream != nil {
+		all <<= 16
+		if upstream != nil {
 			view := p.readers[i].viewAt(now).view
 			if view == unknownView {
 				return unknownViews
@@ -179,53 +188,4 @@ func (p *Player) holdsUntil(e *placed, now int64) int64 {
 		}
 	}
 	return until
-}
-
-// borrow makes a proof of each edge that repeats, where the resolver has none yet. It is given that of the next event.
-func (p *Player) borrow(next resolver.Event, e *edge, until, now int64) {
-	r, ps := &p.r, &p.proofs
-	ps.claim(p.node)
-	if !r.InRhythm(now) {
-		return
-	}
-	t := &r.Timers
-	horizon := min(t.Life, p.notice, p.Scene.Until)
-	for event, due := range [...]int64{t.Fetch[resolver.Refetch].Due, t.Fetch[resolver.Probe].Due, t.Restart.Next} {
-		switch event := resolver.Event(event); {
-		case due < ps.of[event].until, due == keyset.Never, event == resolver.Restart && due >= horizon:
-		case event == next:
-			p.prove(event, e, until)
-		default:
-			other, otherUntil := p.edge(r.UsualCue(event), now)
-			p.prove(event, other, otherUntil)
-		}
-	}
-}
-
-// prove makes a proof of an edge, if it can.
-func (p *Player) prove(event resolver.Event, e *edge, until int64) {
-	if e == nil || !e.repeats || !e.InRhythm && p.r.Counted() {
-		return
-	}
-	sets := p.setTimers()
-	if event == resolver.Restart && e.sets != sets {
-		return
-	}
-	made := &p.proofs.of[event]
-	*made = proof{
-		until: min(until, p.until-int64(e.lead)), spared: e.Competed, steadyUntil: keyset.Never, onlyAt: keyset.Never,
-		period: int64(e.period), renews: e.Renewed, life: int64(e.Lifetime), sets: sets,
-	}
-	if event != resolver.Restart {
-		made.postpones = e.Dating.Stamped
-	}
-	if event != resolver.Restart && e.Inherited != resolver.None { // It is left to realign to fit this to the cache's rhythm.
-		made.cache, made.longest = int(e.Inherited), made.life
-		made.onlyAt = keyset.Always
-	}
-}
-
-func (p *Player) setTimers() [resolver.Fetches]bool {
-	timers := &p.r.Timers.Fetch
-	return [...]bool{timers[resolver.Refetch].Due != keyset.Never, timers[resolver.Probe].Due != keyset.Never}
 }

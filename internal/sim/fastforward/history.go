@@ -64,7 +64,8 @@ func (h *history) complete(root *Root) {
 	h.lookAhead(w, func(i int) bool { return h.services[i] == h.services[i-1] })
 	for i, s := range h.stretches {
 		if last := len(h.views) - 1; last < 0 || h.views[last].until <= s.From {
-			h.views = append(h.views, viewed{h.outlooks[i], root.automaton.number(view{h.services[i], w.FirstLike(s.Set)})})
+			number := root.automaton.number(view{h.services[i], w.FirstLike(s.Set)})
+			h.views = append(h.views, viewed{h.outlooks[i], number})
 		}
 	}
 }

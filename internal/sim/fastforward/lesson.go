@@ -21,7 +21,8 @@ func (p *Player) learnEdge(cue resolver.Cue, known *edges, seen views, now int64
 		learned = p.lesson(cue, known, now)
 	}
 	learned.views = seen
-	if until = p.holdsUntil(&learned, now); until <= now {
+	until = p.holdsUntil(&learned, now)
+	if until <= now {
 		a.add(p.class, slot, placed{})
 		return nil, now
 	}
@@ -57,7 +58,9 @@ func (p *Player) playForAll(cue resolver.Cue, now int64) (e edge, until int64) {
 		p.standIn = new(resolver.StandIn)
 	}
 	root := p.Scene.Root
-	part := resolver.Part{World: root.World, Upstreams: p.r.Upstreams, Class: &p.class.Class, Shape: &p.node.shape, Cue: cue}
+	part := resolver.Part{
+		World: root.World, Upstreams: p.r.Upstreams, Class: &p.class.Class, Shape: &p.node.shape, Cue: cue,
+	}
 	until = keyset.Never
 	for homes, first := p.class.Homes(root.World), true; homes != 0; first = false {
 		part.Home = bits.TrailingZeros64(homes)
@@ -99,7 +102,8 @@ func (root *Root) standsFor(home int, homes uint64, c *resolver.Consulted, now i
 
 // edgeOf returns that of the event which the stand-in has just played.
 func (p *Player) edgeOf(cue resolver.Cue, c *resolver.Consulted, alike bool) (e edge) {
-	if e.asks = c.Upstreams; e.asks {
+	e.asks = c.Upstreams
+	if e.asks {
 		e.ranges = c.Ranges
 	}
 	if !alike {

@@ -48,7 +48,7 @@ func scan(risks overload.Risks, lots draw.Key, due, period, horizon int64) int64
 	return population.Cycle{First: due, Every: period}.From(horizon)
 }
 
-// ceilings sums up a route that has more risks than fetches. Most fetches can then be spared without looking for theirs.
+// ceilings sums up a route that has more risks than fetches. Most fetches are then spared without a search.
 type ceilings struct {
 	// of holds a byte for each block of time. A lot whose highest byte is no lower is spared throughout.
 	of        []uint8
@@ -84,7 +84,8 @@ func (c *ceilings) scan(risks overload.Risks, lots draw.Key, due, period, horizo
 		if min(uint8(lots.At(due)>>56), noCeiling-1) >= c.of[due>>c.blockBits] {
 			continue
 		}
-		if risks = risks.From(due); risks[0].From <= due && !risks[0].Spares(lots, due) {
+		risks = risks.From(due)
+		if risks[0].From <= due && !risks[0].Spares(lots, due) {
 			return due
 		}
 	}

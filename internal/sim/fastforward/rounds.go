@@ -23,7 +23,8 @@ func (p *Player) skipRounds(now int64) {
 		return
 	}
 	e, until := p.edge(rounds, now)
-	if horizon = min(horizon, until); e == nil || t.Restart.Next >= horizon || e.sets != p.setTimers() {
+	horizon = min(horizon, until)
+	if e == nil || t.Restart.Next >= horizon || e.sets != p.setTimers() {
 		return
 	}
 	r.Restarts().SeekLast(&t.Restart, horizon)
@@ -42,10 +43,10 @@ func (p *Player) findRounds(now int64) placed {
 	if first == nil || first.to != start || !first.repeats || start.shape.Dated() {
 		return none
 	}
-	reached := []*node{start}
+	reached, waiting := []*node{start}, []*node{start}
 	reach := func(n *node) bool {
 		if n != nil && !slices.Contains(reached, n) {
-			reached = append(reached, n)
+			reached, waiting = append(reached, n), append(waiting, n)
 		}
 		return n != nil && len(reached) <= mostShapes
 	}
@@ -62,8 +63,8 @@ func (p *Player) findRounds(now int64) placed {
 		}
 		return idle && !e.Shows && (!sets[1-event] || first.sets[1-event]) && reach(e.to)
 	}
-	for i := 0; i < len(reached); i++ {
-		p.node = reached[i]
+	for len(waiting) > 0 {
+		p.node, waiting = waiting[0], waiting[1:]
 		for event, happens := range [...]bool{first.sets[resolver.Refetch], first.sets[resolver.Probe], true} {
 			if happens && !quiet(resolver.Event(event)) {
 				none.until = min(none.until, max(until, now+1))

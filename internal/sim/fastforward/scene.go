@@ -11,7 +11,8 @@ import (
 	"halvard.example/rollcall/population"
 )
 
-// Root is a world, with the outlook of each site and what has been learned of its resolvers. It is safe for concurrent use.
+// Root is a world, with the outlook of each site and what has been learned of its resolvers.
+// It is safe for concurrent use.
 type Root struct {
 	*resolver.World
 	sites     []feed

@@ -65,7 +65,8 @@ func stepAll(t *testing.T, c populationtest.Case, seed uint64, audit *resolver.A
 		}
 		for a.Next() == now {
 			before := a.State
-			if alike[a]++; alike[a] > mostAlike && alike[a]%16 != 0 {
+			alike[a]++
+			if alike[a] > mostAlike && alike[a]%16 != 0 {
 				a.Step()
 			} else if err := audit.Step(&a.Resolver); err != nil {
 				return err
@@ -91,7 +92,8 @@ func startAll(roster *population.Roster, around resolver.Surroundings) (actors [
 			return a
 		}
 		drawn, a, own := must.Have(roster.Cache(index)), new(actor), around
-		if started[index] = nil; len(drawn.Behaviours) == 0 {
+		started[index] = nil
+		if len(drawn.Behaviours) == 0 {
 			return nil
 		}
 		for _, index := range drawn.Behaviours[0].Upstreams {
@@ -103,7 +105,8 @@ func startAll(roster *population.Roster, around resolver.Surroundings) (actors [
 		}
 		a.Start(&own, drawn.Key, &drawn.Behaviours[0])
 		a.changesService(-1)
-		if actors = append(actors, a); !drawn.Opaque {
+		actors = append(actors, a)
+		if !drawn.Opaque {
 			started[index] = a
 		}
 		return started[index]

@@ -42,8 +42,8 @@ func (r *Resolver) Class() (c Class, ok bool) {
 		updates: b.Updates, validation: b.Validation, state: b.State, anchorsAsDS: b.AnchorsAsDS,
 		upstreams: uint8(len(r.Upstreams)), forwardFirst: b.ForwardFirst,
 		tcp: b.TCP, fragments: b.Fragments || b.EDNS <= keyset.UnfragmentedBytes, lossy: r.allLostPPB > 0,
-		mended:   len(r.mends) > 0,
-		repaired: b.RepairAfter > 0, refreshedAtStart: b.AnchorRefresh.AtStart, refreshedOften: b.AnchorRefresh.Every > 0,
+		mended: len(r.mends) > 0, repaired: b.RepairAfter > 0,
+		refreshedAtStart: b.AnchorRefresh.AtStart, refreshedOften: b.AnchorRefresh.Every > 0,
 	}
 	if c.pinned {
 		c.site = r.route.Home

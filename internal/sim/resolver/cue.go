@@ -13,8 +13,9 @@ type Cue uint8
 const (
 	// alone is set if the timer of the other kind of fetch is not.
 	alone Cue = 2 << iota
-	// waited is set if it is Waiting. lost is the end of one that overload has defeated, and late of one that it delayed.
+	// waited is set if it is Waiting.
 	waited
+	// lost is the end of one that overload has defeated, and late of one that it has delayed.
 	lost
 	late = waited | lost
 )
@@ -37,7 +38,8 @@ const (
 
 // Event returns the cue's kind of event.
 func (c Cue) Event() Event {
-	switch c %= Defeated; {
+	c %= Defeated
+	switch {
 	case c < Restarted:
 		return Event(c & 1)
 	case c == Restarted:
@@ -61,7 +63,8 @@ func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 	case t.Fetch[Probe].Due:
 		kind = Probe
 	}
-	switch cue = r.UsualCue(kind); t.Fetch[kind].Stage {
+	cue = r.UsualCue(kind)
+	switch t.Fetch[kind].Stage {
 	case Waiting:
 		cue |= waited
 	case Trying:
@@ -72,14 +75,6 @@ func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 		return cue | lost, end.trouble == verdict.Overload && end.drawn
 	}
 	return cue, true
-}
-
-// riskAt returns the risk that holds a second, or nil. No earlier second may be asked about afterwards.
-func (r *Resolver) riskAt(now int64) *overload.Risk {
-	if r.risks = r.risks.From(now); len(r.risks) == 0 || r.risks[0].From > now {
-		return nil
-	}
-	return &r.risks[0]
 }
 
 // UsualCue returns that of a Restart, or of a fetch which begins when its timer is Idle.
@@ -124,65 +119,6 @@ func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 	return cue, restarted || cue != restartedOnce || !wasOn
 }
 
-// luck is how the root treats a fetch.
-type luck uint8
-
-// A spared fetch is answered at once, and a beaten one loses every try. In a burst or an outage, each must be played.
-const (
-	spared luck = iota
-	beaten
-	inBurst
-)
-
-// luck returns that of a fetch which begins now.
-func (r *Resolver) luck(kind Event, now int64) luck {
-	switch risk := r.riskAt(now); {
-	case risk == nil || risk.Spares(r.Lots(kind), now):
-		return spared
-	case risk.Missed == 0:
-		return inBurst
-	}
-	return beaten
-}
-
-// Compete tries the resolver's luck with the fetch that a cue leads to. It returns the cue whose Effect then applies,
-// and whether any does: a site that is out treats all fetches alike, which is for a proof to find.
-func (r *Resolver) Compete(cue Cue, kind Event, now int64) (_ Cue, ok bool) {
-	r.burst.pending = false
-	switch r.luck(kind, now) {
-	case spared:
-		return cue, true
-	case beaten:
-		return cue + Defeated, true
-	}
-	if differ, _ := keyset.Within(r.World.discord, now); differ { // The size of its reply is then up to the rules.
-		return cue, false
-	}
-	hasWaited := cue < Restarted && cue&late == waited
-	b, set := &r.burst, &r.World.Sets[r.World.Served[r.route.Home].SetAt(now)]
-	b.outcome = r.firstOutcome(0, verdict.NoCause, now)
-	b.unanswered = r.tryEach(&b.outcome, kind, hasWaited, 0, set)
-	b.pending = b.outcome.drawn
-	switch {
-	case b.unanswered == 0:
-	case hasWaited:
-		cue += Defeated - waited
-	default:
-		cue += Defeated
-	}
-	return cue, b.pending
-}
-
-// InBurst reports whether the last fetch that competed did so in a burst, where no proof holds.
-func (r *Resolver) InBurst() bool { return r.burst.pending }
-
-// burst is how the tries went that Compete has played. If pending is set, Follow puts that in place of a stand-in's.
-type burst struct {
-	pending    bool
-	unanswered int64
-	outcome    outcome
-}
-
 var certainDefeat = overload.Risks{{Span: keyset.Span{From: keyset.Always, To: keyset.Never}, Missed: overload.All}}
 
 // takeCue gives a stand-in the timers, schedules and luck that lead to a cue.
@@ -202,7 +138,8 @@ func (r *Resolver) takeCue(cue Cue, now int64) {
 	case kind == Life:
 		t.Life, r.schedules.next = now, now
 		b.PlannedOutages = cue != backAtRandom
-		if b.Restarts.Times = []int64{now}; cue == switchedOff {
+		b.Restarts.Times = []int64{now}
+		if cue == switchedOff {
 			b.Outages = []keyset.Span{{From: now, To: keyset.Never}}
 		}
 	default:

@@ -11,7 +11,10 @@
 //   - Get key sets from served, receive or askUpstreams. A set's keys, signers and TTL may then be read freely.
 //   - Compare its dates and size only through atLeast and hasLeft, and the time only through reached.
 //   - Call unrepeatable if the outcome depends on anything else, such as a draw or the very second.
+//   - Call particular if it depends on a part of the behaviour that is not in Class, or on the key.
+//   - List each time that State holds in dates.
 //   - Put what happens at a certain time, and not at a fetch, into scheduleLife.
 //
-// That is all that any scheduler needs to know of it.
+// That is all that any scheduler needs to know of it. One may have a [StandIn] play an event for all resolvers of
+// a [Class] that have the same [Shape]. TestAStandInDoesWhatTheRulesDo fails for a rule that breaks this list.
 package resolver

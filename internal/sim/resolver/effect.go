@@ -58,7 +58,7 @@ const (
 	byRetryRule
 )
 
-// readTimers finds out how a stand-in's event has set its timers, and reports whether any other resolver can do the same.
+// readTimers finds out how a stand-in's event has set its timers, and reports whether others can do the same.
 func (r *Resolver) readTimers(now int64, before *[Fetches]Fetch) (ok bool) {
 	e, t, c := &r.standIn.Effect, &r.Timers, &r.Consulted
 	e.started, e.rescheduled = r.started == now, t.Life != someTime
@@ -103,7 +103,8 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited in
 	r.Account.reach(r, now)
 	before := t.Fetch
 	if event == Life && now >= r.schedules.next {
-		if r.advanceSchedules(now); !r.life.on {
+		r.advanceSchedules(now)
+		if !r.life.on {
 			t.Restart.Next = keyset.Never
 		}
 	}
@@ -130,7 +131,8 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited in
 	r.followTimer(Refetch, e, now)
 	r.followTimer(Probe, e, now)
 	if b := &r.burst; b.pending && e.Competed {
-		if r.outcomes[e.Rival] = b.outcome; b.unanswered > 0 {
+		r.outcomes[e.Rival] = b.outcome
+		if t.Fetch[e.Rival].Stage == Trying {
 			t.Fetch[e.Rival].Due = now + b.unanswered*r.profile.TryGap
 		}
 	}
@@ -142,9 +144,11 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited in
 	if e.Shows {
 		r.Record(now)
 	}
-	if !r.entry.counted {
-		return false
-	}
+	return r.entry.counted && r.followCount(event, e, now, &before)
+}
+
+// followCount tells the Counter of an event, and reports whether it began a spell.
+func (r *Resolver) followCount(event Event, e *Effect, now int64, before *[Fetches]Fetch) bool {
 	r.Consulted.NewSpell = false
 	r.entry.answer, r.entry.atRandom = e.answer, e.atRandom
 	if a := &r.entry.answer; a.got && event < Fetches {
@@ -152,7 +156,7 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited in
 	} else if a.got {
 		r.placeAnswer(a, now, Idle)
 	}
-	r.noteEvent(event, now, &before)
+	r.noteEvent(event, now, before)
 	return r.Consulted.NewSpell
 }
 
@@ -207,7 +211,8 @@ func (e *Effect) Sets() (timers [Fetches]bool, idle bool) {
 	return timers, idle
 }
 
-// StartsLike reports whether two starts that lead to the same Shape leave nothing of what came before, and set the same timers.
+// StartsLike reports whether two starts that lead to the same Shape leave nothing of what came before,
+// and set the same timers.
 func (e *Effect) StartsLike(other *Effect) bool {
 	return e.Dating.Cleared && e.Dating == other.Dating && e.Forgets == other.Forgets &&
 		e.timers == other.timers && e.probe == other.probe && e.Lifetime == other.Lifetime

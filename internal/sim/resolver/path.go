@@ -164,8 +164,8 @@ func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 }
 
 // retryAtRandom is retry where chance decided. The timer waits until a later fetch gets through.
-// But a long pause is kept to the second unless the overload is lasting, so that the losers of a burst come back as one.
-// A program that does not jitter its probes always keeps their pause.
+// But a long pause is kept to the second unless the overload is lasting, so that the losers of a burst come back
+// as one. A program that does not jitter its probes always keeps their pause.
 func (r *Resolver) retryAtRandom(kind Event, now, pause int64) {
 	f := &r.Timers.Fetch[kind]
 	*f = Fetch{Due: now + pause}

@@ -123,9 +123,14 @@ const (
 
 func (s *Shape) differences(other *Shape) (p parts) {
 	a, b := &s.state, &other.state
+	// They are in the order of the constants.
 	for i, differs := range [...]bool{
-		a.store != b.store, a.life != b.life || s.frozen != other.frozen || s.readOnly != other.readOnly, a.cache != b.cache, a.forwarding != b.forwarding,
-		a.blame != b.blame, a.losses != b.losses || a.upkeep != b.upkeep || a.evidence != b.evidence || s.seen != other.seen,
+		a.store != b.store,
+		a.life != b.life || s.frozen != other.frozen || s.readOnly != other.readOnly,
+		a.cache != b.cache,
+		a.forwarding != b.forwarding,
+		a.blame != b.blame,
+		a.losses != b.losses || a.upkeep != b.upkeep || a.evidence != b.evidence || s.seen != other.seen,
 	} {
 		if differs {
 			p |= 1 << i
@@ -159,7 +164,8 @@ func (r *Resolver) assumeUndated(s *Shape, p parts) {
 		r.store.Become(&next.store)
 	}
 	if p&inLife != 0 {
-		if r.life = next.life; s.readOnly {
+		r.life = next.life
+		if s.readOnly {
 			r.life.frozen = &s.frozen
 		}
 	}

@@ -106,7 +106,8 @@ func (r *Resolver) InRhythm(now int64) bool {
 		return true
 	}
 	for kind, f := range r.Timers.Fetch {
-		if run, _, _ := r.rhythm(Event(kind)); f.Due != keyset.Never && now < e.spell.Restart && e.spell.Runs[run].Period == 0 {
+		run, _, _ := r.rhythm(Event(kind))
+		if f.Due != keyset.Never && now < e.spell.Restart && e.spell.Runs[run].Period == 0 {
 			return false
 		}
 	}

@@ -43,7 +43,8 @@ type lesson struct {
 func (a *Audit) Step(r *Resolver) error {
 	now, follower := r.Next(), *r
 	cue, l := a.find(&follower, now)
-	if r.Step(); l == nil {
+	r.Step()
+	if l == nil {
 		return nil
 	}
 	a.Compared[cue]++
@@ -75,7 +76,8 @@ func (a *Audit) find(r *Resolver, now int64) (Cue, *lesson) {
 	if l == nil || !l.effect.Competed {
 		return cue, l
 	}
-	if cue, hasCue = r.Compete(cue, l.effect.Rival, now); !hasCue {
+	cue, hasCue = r.Compete(cue, l.effect.Rival, now)
+	if !hasCue {
 		return cue, nil
 	}
 	return cue, a.learn(r, lessonKey{class, shape, cue, r.route.Home}, now)
@@ -112,7 +114,8 @@ func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
 	var described []population.Behaviour
 	for _, setsClock := range []bool{false, true} {
 		class := Class{
-			profile: new(profile.Profile), clockOffset: 1, restartGap: 1, edns: 1, upstreams: 1, updates: 1, validation: 1, state: 1,
+			profile: new(profile.Profile), clockOffset: 1, restartGap: 1, edns: 1, upstreams: 1,
+			updates: 1, validation: 1, state: 1,
 			forwardFirst: true, tcp: true, fragments: true, lossy: true, anchorsAsDS: true, setsClock: setsClock,
 			mended: true, repaired: true, refreshedAtStart: true, refreshedOften: true,
 		}

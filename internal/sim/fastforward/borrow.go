@@ -1,0 +1,56 @@
+package fastforward
+
+import (
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+)
+
+// borrow makes a proof of each edge that repeats, where the resolver has none yet. It is given that of the next event.
+func (p *Player) borrow(next resolver.Event, e *edge, until, now int64) {
+	r, ps := &p.r, &p.proofs
+	ps.claim(p.node)
+	if !r.InRhythm(now) {
+		return
+	}
+	t := &r.Timers
+	horizon := min(t.Life, p.notice, p.Scene.Until)
+	for event, due := range [...]int64{t.Fetch[resolver.Refetch].Due, t.Fetch[resolver.Probe].Due, t.Restart.Next} {
+		switch event := resolver.Event(event); {
+		case due < ps.of[event].until, due == keyset.Never, event == resolver.Restart && due >= horizon:
+		case event == next:
+			p.prove(event, e, until)
+		default:
+			other, otherUntil := p.edge(r.UsualCue(event), now)
+			p.prove(event, other, otherUntil)
+		}
+	}
+}
+
+// prove makes a proof of an edge, if it can.
+func (p *Player) prove(event resolver.Event, e *edge, until int64) {
+	if e == nil || !e.repeats || !e.InRhythm && p.r.Counted() {
+		return
+	}
+	sets := p.setTimers()
+	if event == resolver.Restart && e.sets != sets {
+		return
+	}
+	made := &p.proofs.of[event]
+	*made = proof{
+		until: min(until, p.until-int64(e.lead)), spared: e.Competed, steadyUntil: keyset.Never, onlyAt: keyset.Never,
+		period: int64(e.period), renews: e.Renewed, life: int64(e.Lifetime), sets: sets,
+	}
+	if event != resolver.Restart {
+		made.postpones = e.Dating.Stamped
+	}
+	if event != resolver.Restart && e.Inherited != resolver.None {
+		// It is left to realign to fit this to the cache's rhythm.
+		made.cache, made.longest = int(e.Inherited), made.life
+		made.onlyAt = keyset.Always
+	}
+}
+
+func (p *Player) setTimers() [resolver.Fetches]bool {
+	timers := &p.r.Timers.Fetch
+	return [...]bool{timers[resolver.Refetch].Due != keyset.Never, timers[resolver.Probe].Due != keyset.Never}
+}

@@ -1,0 +1,75 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+// riskAt returns the risk that holds a second, or nil. No earlier second may be asked about afterwards.
+func (r *Resolver) riskAt(now int64) *overload.Risk {
+	r.risks = r.risks.From(now)
+	if len(r.risks) == 0 || r.risks[0].From > now {
+		return nil
+	}
+	return &r.risks[0]
+}
+
+// luck is how the root treats a fetch.
+type luck uint8
+
+// A spared fetch is answered at once, and a beaten one loses every try. In a burst or an outage, each must be played.
+const (
+	spared luck = iota
+	beaten
+	inBurst
+)
+
+// luck returns that of a fetch which begins now.
+func (r *Resolver) luck(kind Event, now int64) luck {
+	switch risk := r.riskAt(now); {
+	case risk == nil || risk.Spares(r.Lots(kind), now):
+		return spared
+	case risk.Missed == 0:
+		return inBurst
+	}
+	return beaten
+}
+
+// Compete tries the resolver's luck with the fetch that a cue leads to. It returns the cue whose Effect then applies,
+// and whether any does: a site that is out treats all fetches alike, which is for a proof to find.
+func (r *Resolver) Compete(cue Cue, kind Event, now int64) (_ Cue, ok bool) {
+	r.burst.pending = false
+	switch r.luck(kind, now) {
+	case spared:
+		return cue, true
+	case beaten:
+		return cue + Defeated, true
+	}
+	if differ, _ := keyset.Within(r.World.discord, now); differ { // The size of its reply is then up to the rules.
+		return cue, false
+	}
+	hasWaited := cue < Restarted && cue&late == waited
+	b, set := &r.burst, &r.World.Sets[r.World.Served[r.route.Home].SetAt(now)]
+	b.outcome = r.firstOutcome(0, verdict.NoCause, now)
+	b.unanswered = r.tryEach(&b.outcome, kind, hasWaited, 0, set)
+	b.pending = b.outcome.drawn
+	switch {
+	case b.unanswered == 0:
+	case hasWaited:
+		cue += Defeated - waited
+	default:
+		cue += Defeated
+	}
+	return cue, b.pending
+}
+
+// InBurst reports whether the last fetch that competed did so in a burst, where no proof holds.
+func (r *Resolver) InBurst() bool { return r.burst.pending }
+
+// burst is how the tries went that Compete has played. If pending is set, Follow puts that in place of a stand-in's.
+type burst struct {
+	pending    bool
+	unanswered int64
+	outcome    outcome
+}
