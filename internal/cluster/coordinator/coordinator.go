@@ -82,8 +82,10 @@ func New(config Config) (*Coordinator, error) {
 	}
 	blobs := newBlobs(config.Journal)
 	c := &Coordinator{
-		config:      config,
-		node:        link.Node{Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol},
+		config: config,
+		node: link.Node{
+			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol,
+		},
 		log:         log,
 		blobs:       blobs,
 		jobs:        jobs.NewCache(blobs),

@@ -117,6 +117,16 @@ func TestRunOutlivesItsCoordinator(t *testing.T) {
 	})
 }
 
+func TestARelayMergesTheResultsOfManyWorkers(t *testing.T) {
+	inCluster(t, 2, 40, func(t *testing.T, c *cluster) {
+		time.Sleep(time.Second / 4) // for the coordinators to hear of each other's workers
+		fortyShards := strings.Replace(fourShards, "6000", "78000", 1)
+		resolvers := must(population.Parse("population.yaml", []byte(fortyShards)))(t)
+		c.submit("run", parsePlan(t, servicetest.Plan), resolvers, 1)
+		c.finishExample()
+	})
+}
+
 func TestWorkersLeaveADeadCoordinator(t *testing.T) {
 	inCluster(t, 2, 6, func(_ *testing.T, c *cluster) {
 		c.node("coordinator-1").stop()
@@ -291,7 +301,8 @@ func TestASuccessorDoesNotCountOrSolveAgain(t *testing.T) {
 			census := c.nextAssign(stuck)
 			c.startWorker("early")
 			c.awaitWorkers(2)
-			stuck.Send(link.Message{Reply: &link.Reply{Ticket: census.Ticket, Failure: link.Failure(errors.New("not now"))}})
+			refusal := &link.Reply{Ticket: census.Ticket, Failure: link.Failure(errors.New("not now"))}
+			stuck.Send(link.Message{Reply: refusal})
 			for a := census; a.Key == census.Key; {
 				a = c.nextAssign(stuck)
 			}
@@ -307,7 +318,7 @@ func TestASuccessorDoesNotCountOrSolveAgain(t *testing.T) {
 			c.startWorker("late")
 			c.finishExample()
 			if shards := c.metric("late", "worker_shards_total", "round"); shards != 4 {
-				t.Errorf("restarted %t: %d shards were computed after the loss, and the verdicts have 4", restarted, shards)
+				t.Errorf("restarted %t: %d shards were computed after the loss, not 4", restarted, shards)
 			}
 		})
 	}

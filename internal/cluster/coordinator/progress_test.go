@@ -19,7 +19,8 @@ func TestThePaceOfProgressTellsWhatIsLeftWhileSolving(t *testing.T) {
 				before := shown
 				time.Sleep(step)
 				solved(float64(i) / steps)
-				got, want := step.Seconds()*(1-shown)/(shown-before), (solver - time.Duration(i)*step + verdicts).Seconds()
+				got := step.Seconds() * (1 - shown) / (shown - before)
+				want := (solver - time.Duration(i)*step + verdicts).Seconds()
 				if math.Abs(got/want-1) > 0.01 {
 					t.Fatalf("at %d%% of %v, the pace says that %.1f s are left, not %.1f", i, solver, got, want)
 				}

@@ -157,7 +157,8 @@ func (c *Coordinator) round(ctx context.Context, run string, order link.Order, t
 		level = slog.LevelInfo
 	}
 	c.log.Log(ctx, level, "finished a round", "run", run, "task", task.String(), "took", took,
-		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(), "task_bytes", len(encoded))
+		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(),
+		"task_bytes", len(encoded))
 	return result, err
 }
 

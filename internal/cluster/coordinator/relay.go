@@ -72,7 +72,8 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 		return err
 	})
 	c.log.Debug("relayed a range", "shards", assign.Shards.Len(), "took", time.Since(began),
-		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(), "bytes_out", len(encoded))
+		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(),
+		"bytes_out", len(encoded))
 	return &link.Answer{Results: [][]byte{encoded}}, err
 }
 

@@ -286,6 +286,17 @@ func TestIdleWorkersHelpBusyOnes(t *testing.T) {
 	}
 }
 
+func TestHelpDoesNotWaitForAHeartbeat(t *testing.T) {
+	w := newWorld(t, 2, 1, 0)
+	w.start()
+	w.deliver()
+	quick, slow := w.assigned[0], w.assigned[1]
+	w.pool.Finish(quick.Member, quick.Ticket, tallyOf(quick.Shards))
+	if got, want := w.pool.Actions().AskBack, []AskBack{{slow.Member, slow.Ticket}}; !slices.Equal(got, want) {
+		t.Errorf("asked %v for shards, want %v", got, want)
+	}
+}
+
 func TestAnIdleRelayHelpsTheLeadersWorkers(t *testing.T) {
 	w := newWorld(t, 1, 1, 2)
 	w.workers[0].shares = true

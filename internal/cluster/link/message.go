@@ -13,7 +13,7 @@ import (
 
 // Protocol is the version of these messages. It must rise with any change that an earlier
 // release would misread, since gob drops unknown fields silently. Node never changes.
-const Protocol = 2
+const Protocol = 3
 
 // Message has one field set, except for heartbeats: Status and Begun going up, Rest and Crowded going down.
 type Message struct {
