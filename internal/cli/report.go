@@ -66,7 +66,7 @@ func (a *app) printReport(ctx context.Context, svc service.Service, run journal.
 
 func (a *app) drawReport(s *screen, run journal.Run, result report.Report, detailed bool) {
 	reportView{screen: s, Report: result, detailed: detailed, unfinished: run.Saved+1 < len(run.Phases)}.draw()
-	if next := run.Saved + 1; !detailed && run.Seal != "" && run.NeedsReason() != "" {
+	if next := run.Saved + 1; !detailed && run.Approval != "" && run.NeedsReason() != "" {
 		s.line()
 		s.textf("The next step, %s, is irreversible. It needs --reason, because %s.",
 			run.Phases[next].Step, run.NeedsReason())

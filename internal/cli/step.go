@@ -65,18 +65,18 @@ while saved signals lag the forecast. Ask with --dry-run before the ceremony.`,
 	flags.Var(parsed(&request.PerformedAt, input.ParseDate), "performed", "the `TIME` at which the step was really carried out")
 	flags.StringVar(&request.Reason, "reason", "",
 		"the `TEXT` that says why an irreversible step goes ahead without a go, or why a date is corrected")
-	flags.StringVar(&request.Seal, "seal", "", "refuse an irreversible step unless the reports still have this `SEAL` (default: as they are now)")
+	flags.StringVar(&request.Approval, "seal", "", "refuse an irreversible step unless the reports still have this `SEAL` (default: as they are now)")
 	return cmd
 }
 
 func (a *app) step(
 	ctx context.Context, svc service.Service, request service.StepRequest, noWait bool,
 ) (run journal.Run, err error) {
-	if request.Seal == "" && !request.PerformedAt.IsZero() {
+	if request.Approval == "" && !request.PerformedAt.IsZero() {
 		if run, err = svc.Run(ctx, request.Run); err != nil {
 			return run, err
 		}
-		request.Seal = run.Seal
+		request.Approval = run.Approval
 	}
 	if noWait {
 		run, err = svc.Step(ctx, request)
@@ -109,7 +109,7 @@ func (a *app) tryStep(ctx context.Context, svc service.Service, request service.
 	if err != nil && !errors.Is(err, service.ErrStalled) {
 		return err
 	}
-	request.Seal = cmp.Or(request.Seal, run.Seal)
+	request.Approval = cmp.Or(request.Approval, run.Approval)
 	trial, err := svc.TryStep(ctx, request)
 	if err != nil {
 		return err

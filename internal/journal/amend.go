@@ -13,7 +13,7 @@ import (
 
 // amend takes effect only at the position against which it was checked, so
 // an amendment and a step that race never both build on the same state.
-func (l *Ledger) amend(b *book, c Command) error {
+func (l *Ledger) amend(b *runRecord, c Command) error {
 	request := *c.Amend
 	if request.After != b.Position() {
 		return ErrStale
@@ -30,7 +30,7 @@ func (l *Ledger) amend(b *book, c Command) error {
 	return nil
 }
 
-func (b *book) amend(c Command) {
+func (b *runRecord) amend(c Command) {
 	request := *c.Amend
 	entry := Entry{
 		Kind: KindAmend, Actor: c.Actor, Note: c.Note,
@@ -84,7 +84,7 @@ func (b *book) amend(c Command) {
 }
 
 // changeInputs adopts an outline, and saves the entry that says so.
-func (b *book) changeInputs(at time.Time, outline Outline, entry Entry) {
+func (b *runRecord) changeInputs(at time.Time, outline Outline, entry Entry) {
 	before := b.state()
 	b.adopt(at, outline)
 	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before)
@@ -95,7 +95,7 @@ func (b *book) changeInputs(at time.Time, outline Outline, entry Entry) {
 func (a Amend) owesReason(format int) bool { return format > 1 && strings.TrimSpace(a.Reason) == "" }
 
 // largest is what a loss is measured against, so that many small ones add up.
-func (b *book) largest() Size {
+func (b *runRecord) largest() Size {
 	return Size{max(b.Largest.Resolvers, b.Resolvers), max(b.Largest.Users, b.Users)}
 }
 
@@ -106,7 +106,7 @@ type loss struct {
 }
 
 // leftAfter adds up those who have left. Going back to the population before brings back all who left it.
-func (b *book) leftAfter(request Amend) Size {
+func (b *runRecord) leftAfter(request Amend) Size {
 	left := b.Left.plus(request.Left)
 	if back := b.LastLoss; back.From == request.Population {
 		left = left.plus(Size{-back.Left.Resolvers, -back.Left.Users})
@@ -120,7 +120,7 @@ func (s Size) plus(other Size) Size {
 
 // checkLoss demands a reason for dropping more than a tenth of the evidence. Those who leave count by their
 // ids, so that newcomers do not hide them. The totals count too, since those who stay may lose users.
-func (b *book) checkLoss(c Command) error {
+func (b *runRecord) checkLoss(c Command) error {
 	request, had := *c.Amend, b.largest()
 	lost := b.leftAfter(request)
 	lost.Resolvers = max(lost.Resolvers, had.Resolvers-request.Resolvers)
@@ -144,7 +144,7 @@ func checkUngated(c Command) error {
 }
 
 // checkKeeps refuses an outline that rewrites any of the run's first steps.
-func (b *book) checkKeeps(outline Outline, steps int) error {
+func (b *runRecord) checkKeeps(outline Outline, steps int) error {
 	same := func(a, b Phase) bool { return a.Step == b.Step && a.Irreversible == b.Irreversible }
 	if steps < 0 || len(outline.Phases) <= steps || !slices.EqualFunc(outline.Phases[:steps+1], b.Phases[:steps+1], same) {
 		return fault.Refusedf("the plan changes steps that run %s has saved", b.Name).
@@ -155,7 +155,7 @@ func (b *book) checkKeeps(outline Outline, steps int) error {
 
 // carriedTarget finds the old target in the new plan. A rehearsal that was
 // on its way to the end still is. One that had arrived stays where it is.
-func (b *book) carriedTarget(before Run) int {
+func (b *runRecord) carriedTarget(before Run) int {
 	switch before.Target {
 	case before.Saved:
 		return b.Saved
@@ -168,7 +168,7 @@ func (b *book) carriedTarget(before Run) int {
 
 // superseded lists the entries that the change from before has made obsolete.
 // A safe point whose step was taken is history, and stays in force.
-func (b *book) superseded(before Run) []int {
+func (b *runRecord) superseded(before Run) []int {
 	var entries []int
 	for i, phase := range before.Phases {
 		switch kept := i < len(b.Phases) && b.Phases[i].Latest() != nil; {

@@ -154,7 +154,7 @@ func (l *Ledger) restoreRun(name string, packed []byte) error {
 	if err != nil {
 		return err
 	}
-	b := new(book)
+	b := new(runRecord)
 	if err := json.Unmarshal(encoded, b); err != nil {
 		return err
 	}

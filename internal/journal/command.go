@@ -40,17 +40,17 @@ type Command struct {
 	// in the journal. After any more, the command fails with ErrStale.
 	Deletions *int `json:"deletions,omitempty"`
 
-	Register *Register `json:"register,omitempty"`
-	Branch   *Branch   `json:"branch,omitempty"`
-	Step     *Step     `json:"step,omitempty"`
-	Amend    *Amend    `json:"amend,omitempty"`
-	Observe  *Observe  `json:"observe,omitempty"`
-	Claim    *Claim    `json:"claim,omitempty"`
-	Offer    *Offer    `json:"offer,omitempty"`
-	Alarm    *Alarm    `json:"alarm,omitempty"`
-	Halt     *Halt     `json:"halt,omitempty"`
-	Delete   *Delete   `json:"delete,omitempty"`
-	Revoke   *Revoke   `json:"revoke,omitempty"`
+	Register *Register      `json:"register,omitempty"`
+	Branch   *Branch        `json:"branch,omitempty"`
+	Step     *Step          `json:"step,omitempty"`
+	Amend    *Amend         `json:"amend,omitempty"`
+	Observe  *Observe       `json:"observe,omitempty"`
+	Claim    *Claim         `json:"claim,omitempty"`
+	Sealing  *PackedSealing `json:"offer,omitempty"`
+	Alarm    *Alarm         `json:"alarm,omitempty"`
+	Halt     *Halt          `json:"halt,omitempty"`
+	Delete   *Delete        `json:"delete,omitempty"`
+	Revoke   *Revoke        `json:"revoke,omitempty"`
 	// KeepStudy changes nothing but the run's Studies.
 	KeepStudy *KeepStudy `json:"keep_study,omitempty"`
 	// Cancel stops the run's computation until an operator next asks for its reports.
@@ -115,8 +115,8 @@ type Step struct {
 	After       Position  `json:"after"`
 	PerformedAt time.Time `json:"performed_at,omitzero"`
 	Reason      string    `json:"reason,omitempty"`
-	// Seal is the run's seal as the operator saw it.
-	Seal string `json:"seal,omitempty"`
+	// Approval is the run's, as the operator saw it.
+	Approval string `json:"seal,omitempty"`
 	// Dated is the run with this step at PerformedAt, unless that is its planned date.
 	Dated *Outline `json:"dated,omitempty"`
 	// Forecast names a run that has rehearsed Dated to its end.
@@ -145,8 +145,8 @@ type Amend struct {
 	Corrects *Correction `json:"corrects,omitempty"`
 }
 
-// An Offer is a Sealing as it travels in the log.
-type Offer struct {
+// A PackedSealing is a Sealing as it travels in the log.
+type PackedSealing struct {
 	Epoch uint64       `json:"epoch"`
 	Seals []PackedSeal `json:"seals"`
 }
@@ -162,8 +162,8 @@ type PackedSeal struct {
 }
 
 // Pack returns the sealing in the form that a Command takes.
-func (s Sealing) Pack() (*Offer, error) {
-	offer := &Offer{Epoch: s.Epoch}
+func (s Sealing) Pack() (*PackedSealing, error) {
+	offer := &PackedSealing{Epoch: s.Epoch}
 	for _, seal := range s.Seals {
 		encoded, err := json.Marshal(seal.Report)
 		if err != nil {

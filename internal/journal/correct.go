@@ -32,7 +32,7 @@ func (r Run) CheckCorrection(c Correction, reason string) error {
 }
 
 // checkCorrection lets a correction be repeated exactly. Otherwise it must change the date.
-func (b *book) checkCorrection(request Amend) error {
+func (b *runRecord) checkCorrection(request Amend) error {
 	c := request.Corrects
 	if c == nil {
 		return nil
@@ -47,7 +47,7 @@ func (b *book) checkCorrection(request Amend) error {
 }
 
 // savedStep returns a step's entry, with the date that its last correction gave it.
-func (b *book) savedStep(step string) Entry {
+func (b *runRecord) savedStep(step string) Entry {
 	entry := b.latest(KindStep, step)
 	if corrected := b.latest(KindCorrection, step); corrected.Seq > 0 {
 		entry.PerformedAt = corrected.PerformedAt

@@ -48,7 +48,7 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 	note := Deletion{
 		Name: c.Run, Runs: c.Delete.Runs, Actor: c.Actor, DeletedAt: c.At, Note: c.Note, RequestID: c.RequestID,
 	}
-	staying, leaving := maps.Clone(l.runs), map[string]*book{}
+	staying, leaving := maps.Clone(l.runs), map[string]*runRecord{}
 	for _, name := range note.Runs {
 		b := l.runs[name]
 		switch {
@@ -92,9 +92,9 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 // needs holds the hashes and keys that some runs refer to, in their superseded entries too.
 type needs struct{ plans, populations, attachments, results map[string]bool }
 
-func needsOf(books map[string]*book) needs {
+func needsOf(records map[string]*runRecord) needs {
 	n := needs{map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
-	for _, b := range books {
+	for _, b := range records {
 		for _, entry := range b.Entries {
 			n.plans[entry.Plan], n.populations[entry.Population] = true, true
 			if entry.Seal != nil {
@@ -121,8 +121,8 @@ func needsOf(books map[string]*book) needs {
 	return n
 }
 
-func (n needs) addForecasts(books map[string]*book) {
-	for _, b := range books {
+func (n needs) addForecasts(records map[string]*runRecord) {
+	for _, b := range records {
 		for _, phase := range b.Phases {
 			if phase.Forecast != nil {
 				n.results[phase.Key] = true
@@ -182,7 +182,7 @@ func (l *Ledger) Deletions() []Deletion {
 func (l *Ledger) Populations(names []string) (theirs, others []string) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	named, rest := map[string]*book{}, maps.Clone(l.runs)
+	named, rest := map[string]*runRecord{}, maps.Clone(l.runs)
 	for _, name := range names {
 		if b := rest[name]; b != nil {
 			named[name] = b

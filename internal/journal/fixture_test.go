@@ -50,7 +50,7 @@ func offer(run string, epoch uint64, seals []journal.Seal) journal.Command {
 	if err != nil {
 		panic(err)
 	}
-	return journal.Command{Run: run, Offer: packed}
+	return journal.Command{Run: run, Sealing: packed}
 }
 
 func apply(ledger *journal.Ledger, command journal.Command) journal.Outcome {

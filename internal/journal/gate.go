@@ -12,11 +12,11 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// sealDigits is the length of a run's seal. Operators type it.
-const sealDigits = 16
+// approvalDigits is the length of a run's approval. Operators type it, and know it as the seal.
+const approvalDigits = 16
 
-// seal names the reports on which the next step would rest, if that is irreversible and they are complete.
-func (b *book) seal() string {
+// approval names the reports on which the next step would rest, if that is irreversible and they are complete.
+func (b *runRecord) approval() string {
 	if !b.next().Irreversible || !b.Complete() {
 		return ""
 	}
@@ -31,12 +31,12 @@ func (b *book) seal() string {
 			}
 		}
 	}
-	return Hash([]byte(strings.Join(names, "\n")))[:sealDigits]
+	return Hash([]byte(strings.Join(names, "\n")))[:approvalDigits]
 }
 
 // checkGate asks of an irreversible step that its operator has seen the reports as they stand, and
 // in the record of an actual rollover that these are a go. Incomplete reports are left to saveStep.
-func (b *book) checkGate(c Command) error {
+func (b *runRecord) checkGate(c Command) error {
 	request := *c.Step
 	if !b.next().Irreversible || !b.Complete() {
 		return nil
@@ -47,10 +47,10 @@ func (b *book) checkGate(c Command) error {
 	case strict && !b.Forecasts:
 		return fault.Refusedf("the step %s is irreversible, and run %s was judged under the earlier rule", request.ID, b.Name).
 			WithFix("judge it anew with `rollcall amend RUN --new-model`")
-	case strict && request.Seal == "":
+	case strict && request.Approval == "":
 		return fault.Refusedf("the step %s is irreversible, and names no seal of complete reports", request.ID).
 			WithFix("read the report, and ask again with its seal")
-	case request.Seal != "" && request.Seal != b.seal():
+	case request.Approval != "" && request.Approval != b.approval():
 		return fault.Refusedf("the step %s names another seal than the reports of run %s now have", request.ID, b.Name).
 			WithFix("read the report, and ask again with its seal")
 	}
@@ -61,7 +61,7 @@ func (b *book) checkGate(c Command) error {
 const clockSlack = 24 * time.Hour
 
 // noteForeseen remembers evidence that comes before its own date, until that is taken back.
-func (b *book) noteForeseen(now time.Time) {
+func (b *runRecord) noteForeseen(now time.Time) {
 	switch {
 	case b.LastObserved.After(now.Add(clockSlack)):
 		b.Foreseen = b.LastObserved
@@ -72,7 +72,7 @@ func (b *book) noteForeseen(now time.Time) {
 
 // earlyEvidence says what a real rollover's step would take for observed, though nobody can have seen it.
 // A drill is recorded ahead of the calendar, so there only the order of its own dates tells.
-func (b *book) earlyEvidence(c Command) string {
+func (b *runRecord) earlyEvidence(c Command) string {
 	performed := c.Step.PerformedAt
 	switch {
 	case !b.Actual:
@@ -132,7 +132,7 @@ func (r Run) obstacleFrom(current int) string {
 }
 
 // obstacleOnDate says why the next step would need a reason on the date that another run has forecast.
-func (b *book) obstacleOnDate(forecast Run) string {
+func (b *runRecord) obstacleOnDate(forecast Run) string {
 	obstacle := forecast.obstacleFrom(b.Saved)
 	for _, u := range b.Unsettled {
 		if padded := u.padded(forecast, b.Saved); obstacle == "" && len(padded) > 0 {

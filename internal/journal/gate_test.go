@@ -48,7 +48,7 @@ func (r rollover) amend(plan, population string, loosens ...string) {
 }
 
 func (r rollover) revoke(seal string) error {
-	step := journal.Step{ID: "revoke", After: r.run().Position(), PerformedAt: time.Unix(1, 0), Seal: seal}
+	step := journal.Step{ID: "revoke", After: r.run().Position(), PerformedAt: time.Unix(1, 0), Approval: seal}
 	_, err := r.apply(journal.Command{Step: &step})
 	return err
 }
@@ -61,10 +61,10 @@ func TestTheSealCoversTheForecast(t *testing.T) {
 	if *now.Phases[0].Seal != *read.Phases[0].Seal {
 		t.Fatal("moving the last step changed the current phase")
 	}
-	if r.revoke(read.Seal) == nil {
+	if r.revoke(read.Approval) == nil {
 		t.Error("the step was saved on a forecast that nobody had read")
 	}
-	if err := r.revoke(now.Seal); err != nil {
+	if err := r.revoke(now.Approval); err != nil {
 		t.Error(err)
 	}
 }
@@ -97,7 +97,7 @@ func TestAnExemptAmendmentCannotFinishAnothersTurnUnseen(t *testing.T) {
 		exempt := journal.Amend{Outline: observed, After: r.run().Position(), Exempt: true}
 		must.Have(r.apply(journal.Command{Amend: &exempt}))
 		run := r.sealAll(report.Go)
-		if err := r.revoke(run.Seal); (err != nil) != padded || (len(run.Amendments) == 1) != padded {
+		if err := r.revoke(run.Approval); (err != nil) != padded || (len(run.Amendments) == 1) != padded {
 			t.Errorf("padded %t: the step gives %v, with the amendments %+v", padded, err, run.Amendments)
 		}
 	}
@@ -108,7 +108,7 @@ func TestCommandsOfFormat2ReplayWithoutTurns(t *testing.T) {
 	r.sealAll(report.NoGo)
 	r.amend("revoke!", "padded")
 	run := r.sealAll(report.Go)
-	if err := r.revoke(run.Seal); err != nil || len(run.Amendments) > 0 {
+	if err := r.revoke(run.Approval); err != nil || len(run.Amendments) > 0 {
 		t.Errorf("the step gives %v, with the amendments %+v", err, run.Amendments)
 	}
 	// The fingerprints of that format lack the decision, which is no contradiction.
@@ -140,7 +140,7 @@ func TestEvidenceThatCameBeforeItsDateStaysAPromise(t *testing.T) {
 			must.Have(r.apply(journal.Command{At: day(days[0]), Amend: &amend}))
 		}
 		step := journal.Step{ID: "revoke", After: r.run().Position(), PerformedAt: day(20)}
-		step.Seal = r.sealAll(report.Go).Seal
+		step.Approval = r.sealAll(report.Go).Approval
 		if _, err := r.apply(journal.Command{At: day(20), Step: &step}); (err != nil) != c.refused {
 			t.Errorf("%v: got %v", c.amendments, err)
 		}

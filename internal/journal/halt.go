@@ -19,7 +19,7 @@ type Halt struct {
 const cancelledBy = "it was cancelled by "
 
 // cancel halts a run at an operator's wish. A run with nothing to compute gets no entry.
-func (l *Ledger) cancel(b *book, c Command) {
+func (l *Ledger) cancel(b *runRecord, c Command) {
 	for _, sweep := range c.CancelSweeps {
 		if c.Format > 2 && slices.Contains(b.Sweeps, sweep) {
 			cancels := map[string]uint64{} // Readers may hold the old map.
@@ -37,7 +37,7 @@ func (l *Ledger) cancel(b *book, c Command) {
 	l.remember(c, b.Name) // A late repeat must not cancel what was resumed since.
 }
 
-func (l *Ledger) halt(b *book, c Command) error {
+func (l *Ledger) halt(b *runRecord, c Command) error {
 	if c.Halt.Version != b.Version {
 		return ErrStale
 	}
@@ -49,7 +49,7 @@ func (l *Ledger) halt(b *book, c Command) error {
 
 // fromCoordinator reports whether a command is one of those that a halted run refuses.
 func (c Command) fromCoordinator() bool {
-	return c.Claim != nil || c.Offer != nil || c.Alarm != nil || c.Halt != nil
+	return c.Claim != nil || c.Sealing != nil || c.Alarm != nil || c.Halt != nil
 }
 
 func (c Command) asksForReports() bool {
@@ -63,7 +63,7 @@ func (l *Ledger) wake(c Command) {
 	}
 }
 
-func (l *Ledger) wakeRun(b *book, c Command) {
+func (l *Ledger) wakeRun(b *runRecord, c Command) {
 	if b.Halted != "" {
 		b.Halted = ""
 		b.append(c.At, Entry{Kind: KindResume, Actor: c.Actor})

@@ -26,7 +26,7 @@ type Ledger struct {
 type contents struct {
 	// version counts the changes to runs and the answers to requests, from 1.
 	version uint64
-	runs    map[string]*book
+	runs    map[string]*runRecord
 	// attachments holds packed reports and small cut-offs by hash. Runs share them.
 	attachments map[string][]byte
 	// results holds a fingerprint of the first report sealed under each key, in any run.
@@ -52,7 +52,7 @@ func NewLedger() *Ledger {
 	return &Ledger{contents: contents{
 		version:     1,
 		format:      1,
-		runs:        map[string]*book{},
+		runs:        map[string]*runRecord{},
 		attachments: map[string][]byte{},
 		results:     map[string]string{},
 		receipts:    map[string]receipt{},
@@ -164,7 +164,7 @@ func (l *Ledger) apply(c Command) error {
 		return l.observe(b, c)
 	case c.Claim != nil:
 		return l.claim(b, c)
-	case c.Offer != nil:
+	case c.Sealing != nil:
 		return l.seal(b, c)
 	case c.Alarm != nil:
 		return l.alarm(b, c)
@@ -177,7 +177,7 @@ func (l *Ledger) apply(c Command) error {
 }
 
 // changed records that a command has changed a run.
-func (l *Ledger) changed(b *book, c Command) {
+func (l *Ledger) changed(b *runRecord, c Command) {
 	l.version++
 	b.Version = l.version
 	l.remember(c, b.Name)
@@ -221,7 +221,7 @@ func (l *Ledger) Runs() []Run {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	runs := make([]Run, 0, len(l.runs))
-	for _, b := range slices.SortedFunc(maps.Values(l.runs), func(a, b *book) int {
+	for _, b := range slices.SortedFunc(maps.Values(l.runs), func(a, b *runRecord) int {
 		return cmp.Compare(a.Created, b.Created)
 	}) {
 		runs = append(runs, b.state())

@@ -36,8 +36,8 @@ func (r Register) check() error {
 	return nil
 }
 
-func (l *Ledger) open(c Command, request Register) *book {
-	b := &book{Run: Run{
+func (l *Ledger) open(c Command, request Register) *runRecord {
+	b := &runRecord{Run: Run{
 		Name: c.Run, Actual: request.Actual, Background: request.Background, CreatedBy: c.Actor, CreatedAt: c.At,
 		Created: l.version, Epoch: l.firstEpoch(c.Run),
 	}}
@@ -49,7 +49,7 @@ func (l *Ledger) open(c Command, request Register) *book {
 }
 
 // join makes a background run part of a sweep, and reports whether it was not yet.
-func (b *book) join(sweep string) bool {
+func (b *runRecord) join(sweep string) bool {
 	joins := b.Background && sweep != "" && !slices.Contains(b.Sweeps, sweep)
 	if joins {
 		b.Sweeps = append(slices.Clip(b.Sweeps), sweep)
@@ -58,7 +58,7 @@ func (b *book) join(sweep string) bool {
 }
 
 // adopt gives the run new inputs.
-func (b *book) adopt(at time.Time, outline Outline) {
+func (b *runRecord) adopt(at time.Time, outline Outline) {
 	b.Inputs, b.Phases = outline.Inputs, keepReports(outline.Phases, b.Phases)
 	b.Resolvers, b.Users = outline.Resolvers, outline.Users
 	b.Basis = outline.Basis
@@ -79,7 +79,7 @@ func keepReports(phases, earlier []Phase) []Phase {
 }
 
 // aim moves the target forward and sets off towards it. It reports whether the target moved.
-func (b *book) aim(c Command, target int) bool {
+func (b *runRecord) aim(c Command, target int) bool {
 	if target <= b.Target {
 		return false
 	}
@@ -89,7 +89,7 @@ func (b *book) aim(c Command, target int) bool {
 	return true
 }
 
-func (l *Ledger) resume(b *book, c Command, request Register) error {
+func (l *Ledger) resume(b *runRecord, c Command, request Register) error {
 	switch {
 	case b.Inputs != request.Inputs:
 		return fault.Refusedf("run %s already exists with another %s", b.Name, differences(b.Inputs, request.Inputs)).
@@ -161,7 +161,7 @@ func (l *Ledger) branch(c Command) error {
 	return nil
 }
 
-func (b *book) checkBranch(request Branch) error {
+func (b *runRecord) checkBranch(request Branch) error {
 	switch {
 	case b.Alarm != "":
 		return b.Stopped()
@@ -177,7 +177,7 @@ func (b *book) checkBranch(request Branch) error {
 
 // inherit copies the parent's first steps, and the seals whose keys the branch shares.
 // The steps pass the branch's own gate. If that stops one, it waits for its report like any other.
-func (b *book) inherit(c Command, parent *book, shared int) {
+func (b *runRecord) inherit(c Command, parent *runRecord, shared int) {
 	for i, phase := range parent.Phases[:shared+1] {
 		if i > 0 {
 			step := parent.savedStep(phase.Step)

@@ -42,8 +42,8 @@ type Run struct {
 	Actual bool `json:"actual"`
 	// Forecasts is set on such a record, which also has a report for each step to come, unless format 1 last judged it.
 	Forecasts bool `json:"forecasts,omitempty"`
-	// Seal names the reports that the next step would rest on. It is empty unless that is irreversible and they are complete.
-	Seal string `json:"seal,omitempty"`
+	// Approval names the reports that the next step would rest on. It is empty unless that is irreversible and they are complete.
+	Approval string `json:"seal,omitempty"`
 	// Amendments lists those that every report shows, of this run or of its parent before it.
 	Amendments []report.Amendment `json:"amendments,omitempty"`
 	// Turned names the steps whose phases an amendment has turned into a go since the last irreversible step.

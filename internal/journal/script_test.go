@@ -153,7 +153,7 @@ func build(actor, verb string, seen journal.Run, args arguments) journal.Command
 			ID: args["id"], After: seen.Position(), PerformedAt: performed, Reason: args["reason"],
 			Forecast: args["forecast"],
 		}
-		step.Seal = cmp.Or(args["seal"], seen.Seal)
+		step.Approval = cmp.Or(args["seal"], seen.Approval)
 		if args["plan"] != "" {
 			step.Dated = &o
 		}

@@ -11,7 +11,7 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-func (l *Ledger) claim(b *book, c Command) error {
+func (l *Ledger) claim(b *runRecord, c Command) error {
 	switch claim := *c.Claim; {
 	case b.Epoch == claim.After+1 && b.Coordinator == claim.Coordinator:
 		return nil
@@ -24,18 +24,18 @@ func (l *Ledger) claim(b *book, c Command) error {
 }
 
 // checkEpoch fences off every coordinator but the one who made the last claim.
-func (b *book) checkEpoch(epoch uint64) error {
+func (b *runRecord) checkEpoch(epoch uint64) error {
 	if epoch == 0 || epoch != b.Epoch {
 		return b.fenced()
 	}
 	return nil
 }
 
-func (b *book) fenced() error {
+func (b *runRecord) fenced() error {
 	return fault.Refusedf("run %s is in epoch %d, led by %q", b.Name, b.Epoch, b.Coordinator)
 }
 
-func (l *Ledger) alarm(b *book, c Command) error {
+func (l *Ledger) alarm(b *runRecord, c Command) error {
 	if err := b.checkEpoch(c.Alarm.Epoch); err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (l *Ledger) alarm(b *book, c Command) error {
 	return nil
 }
 
-func (l *Ledger) stop(b *book, c Command, reason string) {
+func (l *Ledger) stop(b *runRecord, c Command, reason string) {
 	b.Alarm = fmt.Sprintf("%.*s", MaxNoteBytes, reason)
 	if reason == "" {
 		b.Alarm = "no reason was given"
@@ -52,11 +52,11 @@ func (l *Ledger) stop(b *book, c Command, reason string) {
 	l.changed(b, c)
 }
 
-func (l *Ledger) seal(b *book, c Command) error {
-	if err := b.checkEpoch(c.Offer.Epoch); err != nil {
+func (l *Ledger) seal(b *runRecord, c Command) error {
+	if err := b.checkEpoch(c.Sealing.Epoch); err != nil {
 		return err
 	}
-	for _, offered := range c.Offer.Seals {
+	for _, offered := range c.Sealing.Seals {
 		if offered.Phase < 0 || offered.Phase > b.lastReported() || offered.Key != b.Phases[offered.Phase].Key {
 			continue
 		}
@@ -70,14 +70,14 @@ func (l *Ledger) seal(b *book, c Command) error {
 }
 
 // lastReported returns the last phase for which the run takes a report.
-func (b *book) lastReported() int {
+func (b *runRecord) lastReported() int {
 	if b.Forecasts {
 		return len(b.Phases) - 1
 	}
 	return b.Saved
 }
 
-func (l *Ledger) sealOne(b *book, c Command, offered PackedSeal) error {
+func (l *Ledger) sealOne(b *runRecord, c Command, offered PackedSeal) error {
 	phase := b.Phases[offered.Phase]
 	counts, hash, err := offered.open()
 	if err != nil {

@@ -101,12 +101,12 @@ func (l *Ledger) checkTwins(run string, seeds []OtherSeed) error {
 	return nil
 }
 
-func (b *book) refuseAsTwin() error {
+func (b *runRecord) refuseAsTwin() error {
 	return fault.Refusedf("run %s is only a seed of run %s", b.Name, b.SeedOf).WithFix("name that run instead")
 }
 
 // adoptSeeds is adopt for the other seeds. Readers share the list, so it is replaced and not changed.
-func (b *book) adoptSeeds(seeds []OtherSeed) {
+func (b *runRecord) adoptSeeds(seeds []OtherSeed) {
 	seeds = slices.Clone(seeds)
 	for i := range seeds {
 		var earlier []Phase
@@ -151,7 +151,7 @@ func (l *Ledger) followSeeds(c Command) {
 }
 
 // twin returns the run that computes one of a run's other seeds, opened or amended to have its inputs.
-func (l *Ledger) twin(b *book, s OtherSeed, c Command) *book {
+func (l *Ledger) twin(b *runRecord, s OtherSeed, c Command) *runRecord {
 	outline := Outline{Inputs: b.Inputs, Resolvers: b.Resolvers, Users: s.Users, Basis: b.Basis, Phases: s.Phases}
 	outline.Seed = s.Seed
 	twin := l.runs[s.Run]
@@ -172,7 +172,7 @@ func (l *Ledger) twin(b *book, s OtherSeed, c Command) *book {
 }
 
 // enterSeed takes the reports of one of the other seeds. Its entry has the worst of those that the gate looks at.
-func (b *book) enterSeed(c Command, index int, reported []Phase) {
+func (b *runRecord) enterSeed(c Command, index int, reported []Phase) {
 	b.Seeds = slices.Clone(b.Seeds)
 	s := &b.Seeds[index]
 	s.Phases = slices.Clone(s.Phases)

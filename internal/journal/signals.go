@@ -12,7 +12,7 @@ type Observe struct {
 	Signals report.Signals `json:"signals"`
 }
 
-func (l *Ledger) observe(b *book, c Command) error {
+func (l *Ledger) observe(b *runRecord, c Command) error {
 	found := c.Observe.Signals
 	switch {
 	case found.Day.IsZero() || found.Sources <= 0 || len(found.Keys) == 0:

@@ -11,7 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-func (l *Ledger) step(b *book, c Command) error {
+func (l *Ledger) step(b *runRecord, c Command) error {
 	request := *c.Step
 	phase, known := b.Find(request.ID)
 	switch next := b.next(); {
@@ -41,7 +41,7 @@ func (l *Ledger) step(b *book, c Command) error {
 }
 
 // howToComplete says what brings the missing reports. A refused step does not wake a halted run.
-func (b *book) howToComplete() string {
+func (b *runRecord) howToComplete() string {
 	switch {
 	case b.Halted == "":
 		return "wait until `rollcall report` shows it complete"
@@ -53,7 +53,7 @@ func (b *book) howToComplete() string {
 		b.Halted, display.Argument(b.Name), display.Argument(b.Phases[b.Saved].Step))
 }
 
-func (b *book) notNext(asked, next string, known bool) error {
+func (b *runRecord) notNext(asked, next string, known bool) error {
 	err := fault.Refusedf("%s is not the next step of run %s", input.Quote(asked), b.Name)
 	if !known {
 		err = fault.Refusedf("the plan of run %s has no step %s", b.Name, input.Quote(asked))
@@ -66,7 +66,7 @@ func (b *book) notNext(asked, next string, known bool) error {
 
 // checkRepeat refuses a saved step that comes again with other particulars, since
 // its operator would believe them corrected. In a rehearsal, a note is only a remark.
-func (b *book) checkRepeat(c Command) error {
+func (b *runRecord) checkRepeat(c Command) error {
 	var differs string
 	saved := b.savedStep(c.Step.ID)
 	switch {
@@ -88,7 +88,7 @@ func (b *book) checkRepeat(c Command) error {
 }
 
 // checkRecord asks of a step what the record of an actual rollover must hold.
-func (b *book) checkRecord(c Command) error {
+func (b *runRecord) checkRecord(c Command) error {
 	if b.Actual && (c.Step.PerformedAt.IsZero() || strings.TrimSpace(c.Note) == "") {
 		return fault.BadInputf("run %s is the record of an actual rollover", b.Name).
 			WithFix("say when the step was performed and add a note (--performed and --note)")
@@ -102,7 +102,7 @@ var ErrNoForecast = fault.Refusedf(
 
 // redate moves the next step to the date on which it was performed. That changes the current phase and
 // all later ones, so an irreversible step must bring their reports with it, and pass the gate on those too.
-func (l *Ledger) redate(b *book, c Command) error {
+func (l *Ledger) redate(b *runRecord, c Command) error {
 	request := *c.Step
 	if err := b.checkKeeps(*request.Dated, b.Saved+1); err != nil {
 		return err

@@ -149,7 +149,7 @@ func (s *Store) Seal(ctx context.Context, sealing Sealing) (Run, error) {
 	if err != nil {
 		return Run{}, err
 	}
-	return s.Write(ctx, Command{Run: sealing.Run, Offer: offer})
+	return s.Write(ctx, Command{Run: sealing.Run, Sealing: offer})
 }
 
 // Alarm implements Journal.

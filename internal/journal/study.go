@@ -37,7 +37,7 @@ func NewKeepStudy(kind string, of Position, document []byte) (*KeepStudy, error)
 	return &KeepStudy{kind, of, Hash(document), pack(document)}, checkLength("study", string(document), maxStudyBytes)
 }
 
-func (l *Ledger) keepStudy(b *book, c Command) error {
+func (l *Ledger) keepStudy(b *runRecord, c Command) error {
 	s := c.KeepStudy
 	if s.Of != b.Position() {
 		return ErrStale

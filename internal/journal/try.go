@@ -28,7 +28,7 @@ func (l *Ledger) try(c Command) (Run, []Entry, error) {
 	if !ok {
 		return Run{}, nil, l.noSuchRun(c.Run)
 	}
-	b := new(book)
+	b := new(runRecord)
 	if err := json.Unmarshal(mustEncode(original), b); err != nil {
 		return Run{}, nil, err
 	}

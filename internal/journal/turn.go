@@ -59,7 +59,7 @@ func (s standing) turnPhrase() string {
 
 // atStake lists the phases that an outline would change, and that are not a go.
 // In a real rollover, neither is one whose report is still awaited, or amending quickly would hide it.
-func (b *book) atStake(outline Outline) []standing {
+func (b *runRecord) atStake(outline Outline) []standing {
 	var phases []standing
 	for i, phase := range b.Phases {
 		switch decision := b.DecisionOf(i); {
@@ -74,7 +74,7 @@ func (b *book) atStake(outline Outline) []standing {
 }
 
 // settle saves the turns that complete reports show.
-func (b *book) settle(at time.Time) {
+func (b *runRecord) settle(at time.Time) {
 	if len(b.Unsettled) == 0 || !b.Complete() {
 		return
 	}
@@ -107,7 +107,7 @@ func (b *book) settle(at time.Time) {
 
 // decisionFor is empty for a phase without a report, such as one that a branch has yet to reach.
 // If the step was dropped or renamed, the remaining ones answer for it.
-func (b *book) decisionFor(step string) report.Decision {
+func (b *runRecord) decisionFor(step string) report.Decision {
 	phase, kept := b.Find(step)
 	switch {
 	case kept:
@@ -119,7 +119,7 @@ func (b *book) decisionFor(step string) report.Decision {
 }
 
 // saveTurn returns the amendment as reports show it from now on.
-func (b *book) saveTurn(at time.Time, amendment report.Amendment, turned []standing) report.Amendment {
+func (b *runRecord) saveTurn(at time.Time, amendment report.Amendment, turned []standing) report.Amendment {
 	entry := Entry{Kind: KindTurn, Step: turned[0].Step, Actor: amendment.Actor, Amendment: amendment.Entry}
 	for _, s := range turned {
 		entry.Changes = append(entry.Changes, s.turnPhrase())

@@ -68,7 +68,7 @@ func TestAGoForWantOfUsersOpensNoGate(t *testing.T) {
 func revokeWithoutReason(t *testing.T, c *servicetest.Cluster) error {
 	t.Helper()
 	step := performed("revoke", 80)
-	step.Seal = c.Compute(t, "real").Seal
+	step.Approval = c.Compute(t, "real").Approval
 	_, err := c.Step(t.Context(), step)
 	return err
 }
@@ -171,7 +171,7 @@ func TestAPromiseNeedsAReasonUntilItIsSeenKept(t *testing.T) {
 	c := realRollover(t, lateClinic+mend, 2)
 	revoke := func() (journal.Run, error) {
 		request := performed("revoke", 80)
-		request.Seal = must.Have(c.Run(t.Context(), "real")).Seal
+		request.Approval = must.Have(c.Run(t.Context(), "real")).Approval
 		return c.Step(t.Context(), request)
 	}
 	r := must.Have(c.Report(t.Context(), "real"))

@@ -24,7 +24,7 @@ type round struct {
 	task     task
 	priority dispatch.Priority
 	run      string
-	relayed  attempt
+	relayed  sessionTicket
 	done     func(result, error)
 }
 
@@ -96,7 +96,7 @@ func (c *coordinator) actOnLead(actions lead.Actions) bool {
 		if err != nil {
 			c.violate("%s cannot pack its seals: %v", c.name, err)
 		}
-		c.record(journal.Command{Run: sealing.Run, Offer: offer})
+		c.record(journal.Command{Run: sealing.Run, Sealing: offer})
 	}
 	for _, halt := range actions.Halt {
 		c.record(journal.Command{Run: halt.Run, Halt: &halt})
@@ -232,7 +232,7 @@ func (c *coordinator) assign(
 ) {
 	id := c.pool.Start(dispatch.Round{Task: t.key(), Shards: shards, Priority: priority, Local: true})
 	c.rounds[id] = &round{
-		task: t, priority: priority, relayed: attempt{s, ticket}, done: func(sum result, err error) {
+		task: t, priority: priority, relayed: sessionTicket{s, ticket}, done: func(sum result, err error) {
 			s.answer(ticket, sum, err)
 		},
 	}
@@ -240,6 +240,6 @@ func (c *coordinator) assign(
 }
 
 func (c *coordinator) cancel(s *session, ticket dispatch.Ticket) {
-	c.abandon(func(r *round) bool { return r.relayed == attempt{s, ticket} })
+	c.abandon(func(r *round) bool { return r.relayed == sessionTicket{s, ticket} })
 	c.act()
 }

@@ -43,7 +43,7 @@ func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 		r.epoch++
 		r.note("claim", "%s by %s, epoch %d", r.name, command.Claim.Coordinator, r.epoch)
 	}
-	if command.Offer != nil && command.Offer.Epoch != r.epoch {
+	if command.Sealing != nil && command.Sealing.Epoch != r.epoch {
 		r.counts["deposed seal"]++
 	}
 	history, _ := r.ledger.History(r.name) // A run that does not exist has no entries.
@@ -141,9 +141,9 @@ func (r *runAudit) reviewReport(command journal.Command, e journal.Entry) {
 		r.violate("promise 3: %s of %s counts %+v, not %+v", e.Step, r.name, got.Counts, want.Counts)
 	case e.Seal.Digest != want.Digest:
 		r.violate("promise 2: %s of %s has digest %s, not %s", e.Step, r.name, e.Seal.Digest, want.Digest)
-	case command.Offer != nil && command.Offer.Epoch != r.epoch:
+	case command.Sealing != nil && command.Sealing.Epoch != r.epoch:
 		r.violate("fence: %s sealed %s of %s under epoch %d, in epoch %d",
-			command.Actor, e.Step, r.name, command.Offer.Epoch, r.epoch)
+			command.Actor, e.Step, r.name, command.Sealing.Epoch, r.epoch)
 	}
 	if r.reported == nil {
 		r.reported = map[int]string{}

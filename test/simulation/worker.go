@@ -71,7 +71,7 @@ type worker struct {
 	cluster   *cluster
 	threads   int
 	slowUntil time.Duration
-	working   map[attempt]*assignment
+	working   map[sessionTicket]*assignment
 	held      dispatch.Holdings
 }
 
@@ -88,7 +88,7 @@ func (a *assignment) begun(now time.Duration) int {
 	return min(int((now-a.began)/a.perShard)+1, a.shards.Len())
 }
 
-type attempt struct {
+type sessionTicket struct {
 	session *session
 	ticket  dispatch.Ticket
 }
@@ -96,7 +96,7 @@ type attempt struct {
 func newWorker(c *cluster, name string) *worker {
 	w := &worker{cluster: c, threads: 1 + c.random.IntN(3)}
 	w.process = c.newProcess(name, func() {
-		w.working, w.held = map[attempt]*assignment{}, dispatch.Holdings{}
+		w.working, w.held = map[sessionTicket]*assignment{}, dispatch.Holdings{}
 		w.dial()
 	})
 	return w
@@ -129,12 +129,12 @@ func (w *worker) assign(s *session, ticket dispatch.Ticket, t task, _ dispatch.P
 	}
 	work = work/2 + w.upTo(work)
 	a := &assignment{shards: shards, began: w.now, perShard: work / time.Duration(shards.Len())}
-	w.working[attempt{s, ticket}] = a
+	w.working[sessionTicket{s, ticket}] = a
 	if w.chance(10) {
 		w.after(w.upTo(work), func() { w.giveBack(s, ticket) }) // an instalment
 	}
 	w.after(work, func() {
-		delete(w.working, attempt{s, ticket})
+		delete(w.working, sessionTicket{s, ticket})
 		if a.tell != nil {
 			a.tell()
 		}
@@ -155,7 +155,7 @@ func (w *worker) assign(s *session, ticket dispatch.Ticket, t task, _ dispatch.P
 }
 
 func (w *worker) cancel(s *session, ticket dispatch.Ticket) {
-	if a := w.working[attempt{s, ticket}]; a != nil {
+	if a := w.working[sessionTicket{s, ticket}]; a != nil {
 		a.cancelled = true
 	}
 }
@@ -163,7 +163,7 @@ func (w *worker) cancel(s *session, ticket dispatch.Ticket) {
 // giveBack gives up any number of the shards that it has not begun, even of a cancelled
 // attempt. It may say so only just before its result, when others have long been racing it.
 func (w *worker) giveBack(s *session, ticket dispatch.Ticket) {
-	if a := w.working[attempt{s, ticket}]; a != nil && a.tell == nil {
+	if a := w.working[sessionTicket{s, ticket}]; a != nil && a.tell == nil {
 		shards := w.random.IntN(a.shards.Len() - a.begun(w.now) + 1)
 		a.shards.To -= shards
 		a.tell = func() {

@@ -145,7 +145,7 @@ func (w *world) write(n *node, actions Actions) {
 	}
 	for _, sealing := range actions.Seal {
 		offer, _ := sealing.Pack()
-		commands = append(commands, journal.Command{Run: sealing.Run, Offer: offer})
+		commands = append(commands, journal.Command{Run: sealing.Run, Sealing: offer})
 	}
 	for _, alarm := range actions.Alarm {
 		commands = append(commands, journal.Command{Run: alarm.Run, Alarm: &alarm})

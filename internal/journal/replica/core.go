@@ -217,7 +217,7 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 		c.step(m)
 	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		c.gate(p, m, envelope.Recovering)
+		c.screen(p, m, envelope.Recovering)
 	case raftpb.MsgSnap:
 		c.receiveOffer(p, m)
 	default:

@@ -4,7 +4,7 @@
 // and messages, disk writes and results come out. A [Node] runs a Core on a file, a timer and HTTP.
 //
 // Consensus is Raft, as implemented by etcd. Raft trusts a replica's disk, so it can lose a committed
-// entry when a replica returns with an old or empty one. The start-up rule in gate.go closes that hole.
+// entry when a replica returns with an old or empty one. The start-up rule in startup.go closes that hole.
 //
 // The members of a cluster are fixed. To replace one, stop it and start an empty one under its name.
 package replica

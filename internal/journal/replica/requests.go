@@ -29,8 +29,8 @@ type requests struct {
 	marking   bool // one of the proposals is a marker
 }
 
-// attempt is the last sending of a request.
-type attempt struct {
+// lastSent says when a request was last sent.
+type lastSent struct {
 	term uint64 // 0 if there was none
 	tick int
 }
@@ -44,7 +44,7 @@ type proposal struct {
 	serial uint64
 	kind   entryKind
 	data   []byte
-	sent   attempt
+	sent   lastSent
 	since  int // the tick at which it was made, or at which one ahead of it was last applied
 	done   func(any, error)
 }
@@ -57,7 +57,7 @@ func (p *proposal) waited(from, now int) int {
 // read waits until this replica has applied all that was committed when the read began.
 type read struct {
 	token     []byte
-	sent      attempt
+	sent      lastSent
 	confirmed bool
 	index     uint64
 	deadline  int
@@ -135,7 +135,7 @@ func (c *Core) submitRequests() {
 		}
 		return
 	}
-	now := attempt{term: state.GetTerm(), tick: c.ticks}
+	now := lastSent{term: state.GetTerm(), tick: c.ticks}
 	for _, p := range c.requests.proposals {
 		lost := p.sent.term < c.appliedTerm || p.sent.term == 0
 		unanswered := p.sent.term == now.term && state.Lead != c.id && p.waited(p.sent.tick, now.tick) >= resendTicks

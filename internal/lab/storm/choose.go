@@ -52,26 +52,26 @@ func peak(load report.Load) int64 {
 	return load.Peak
 }
 
-// demand is the attempts of one second.
-type demand struct{ udp, tcp int64 }
+// attemptsInSecond is the attempts of one second.
+type attemptsInSecond struct{ udp, tcp int64 }
 
 // truncated is how many of the UDP attempts go on to TCP. Any other TCP attempt is a retry.
-func (d demand) truncated() int64 { return min(d.udp, d.tcp) }
+func (d attemptsInSecond) truncated() int64 { return min(d.udp, d.tcp) }
 
 // window returns a site's busiest seconds, up to a number of them, and when they begin.
-func window(site report.Site, most int) (time.Time, []demand) {
+func window(site report.Site, most int) (time.Time, []attemptsInSecond) {
 	lead := site.TCP
 	if len(lead.Busiest) == 0 {
 		lead = site.UDP
 	}
-	load := make([]demand, len(lead.Busiest))
+	load := make([]attemptsInSecond, len(lead.Busiest))
 	for i := range load {
 		at := lead.BusiestFrom.Add(time.Duration(i) * time.Second)
-		load[i] = demand{attemptsAt(site.UDP, at), attemptsAt(site.TCP, at)}
+		load[i] = attemptsInSecond{attemptsAt(site.UDP, at), attemptsAt(site.TCP, at)}
 	}
 	// A report keeps the seconds around each transport's own peak. If UDP's was at
 	// another time, all that is known of it here is that it led to the TCP attempts.
-	if !slices.ContainsFunc(load, func(d demand) bool { return d.udp > 0 }) {
+	if !slices.ContainsFunc(load, func(d attemptsInSecond) bool { return d.udp > 0 }) {
 		for i := range load {
 			load[i].udp = load[i].tcp
 		}

@@ -28,8 +28,8 @@ const (
 )
 
 // measure finds each transport's capacity. UDP answers are truncated as often as in the storm.
-func (s *server) measure(load []demand) (udp, tcp Capacity, err error) {
-	var mix demand
+func (s *server) measure(load []attemptsInSecond) (udp, tcp Capacity, err error) {
+	var mix attemptsInSecond
 	for _, d := range load {
 		mix.udp, mix.tcp = mix.udp+d.udp, mix.tcp+d.truncated()
 	}

@@ -70,7 +70,7 @@ func closeAll(clients []*udpClient) {
 }
 
 // send asks the n-th query of a second's demand, in which those to be truncated are evenly spread.
-func (c *udpClient) send(id uint16, n int64, d demand) error {
+func (c *udpClient) send(id uint16, n int64, d attemptsInSecond) error {
 	query := c.roomy
 	if n*d.truncated()%d.udp < d.truncated() {
 		query = c.tight

@@ -21,7 +21,7 @@ const (
 // replay sends a storm on schedule, whether or not the server keeps up.
 type replay struct {
 	*server
-	load        []demand
+	load        []attemptsInSecond
 	began       time.Time
 	counts      []secondCounts
 	connections chan struct{}
@@ -39,7 +39,7 @@ func (c *counts) traffic(attempts int64) Traffic {
 	return Traffic{Attempts: attempts, Sent: c.sent.Load(), Answered: c.answered.Load(), Unsent: c.unsent.Load()}
 }
 
-func (s *server) replay(load []demand) ([]Second, error) {
+func (s *server) replay(load []attemptsInSecond) ([]Second, error) {
 	clients, err := s.udpClients(senders)
 	if err != nil {
 		return nil, err

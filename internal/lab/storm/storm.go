@@ -143,7 +143,7 @@ func Run(ctx context.Context, in Inputs, o Options) (*Result, error) {
 
 // tcpBeside returns the TCP capacity that is left at the UDP rate which a storm's queries meet, on average.
 // One process serves both transports, and answers every UDP query before it gets round to connections.
-func (r *Result) tcpBeside(load []demand) int64 {
+func (r *Result) tcpBeside(load []attemptsInSecond) int64 {
 	const least = 0.1
 	var queries, rates float64
 	for _, d := range load {

@@ -100,7 +100,7 @@ func TestOnlyATightBufferIsTruncated(t *testing.T) {
 	var got []bool
 	for n := range int64(6) {
 		err := errors.Join(clients[0].SetDeadline(time.Now().Add(time.Minute)),
-			clients[0].send(7, n, demand{udp: 6, tcp: 2}))
+			clients[0].send(7, n, attemptsInSecond{udp: 6, tcp: 2}))
 		id, truncated, lost := clients[0].receive()
 		if err != nil || lost != nil || id != 7 {
 			t.Fatalf("query %d: id %d, %v, %v", n, id, err, lost)
@@ -120,7 +120,7 @@ func TestAnImpossibleRateIsBlamedOnTheGenerator(t *testing.T) {
 	defer s.stop()
 	const attempts = 1e9
 	var r Result
-	r.Seconds, err = s.replay([]demand{{udp: attempts}})
+	r.Seconds, err = s.replay([]attemptsInSecond{{udp: attempts}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -136,7 +136,7 @@ func TestNothingIsSentOnceTheServerHasStopped(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.stop()
-	seconds, err := s.replay([]demand{{udp: 100, tcp: 200}})
+	seconds, err := s.replay([]attemptsInSecond{{udp: 100, tcp: 200}})
 	if !errors.Is(err, context.Canceled) || seconds[0].UDP.Sent+seconds[0].TCP.Sent != 0 {
 		t.Errorf("got %+v, %v", seconds, err)
 	}
@@ -177,17 +177,17 @@ func TestWindow(t *testing.T) {
 	for name, c := range map[string]struct {
 		site report.Site
 		from int64
-		want []demand
+		want []attemptsInSecond
 	}{
-		"UDP alone": {report.Site{UDP: burst(5, 70, 80)}, 5, []demand{{70, 0}, {80, 0}}},
+		"UDP alone": {report.Site{UDP: burst(5, 70, 80)}, 5, []attemptsInSecond{{70, 0}, {80, 0}}},
 		"retries outlast UDP": {
-			report.Site{UDP: burst(4, 9, 50), TCP: burst(5, 50, 30)}, 5, []demand{{50, 50}, {0, 30}},
+			report.Site{UDP: burst(4, 9, 50), TCP: burst(5, 50, 30)}, 5, []attemptsInSecond{{50, 50}, {0, 30}},
 		},
-		"UDP peaks elsewhere": {report.Site{UDP: burst(900, 99), TCP: burst(5, 50)}, 5, []demand{{50, 50}}},
-		"too long":            {report.Site{UDP: burst(5, 1, 2, 9, 8, 7, 1)}, 7, []demand{{9, 0}, {8, 0}, {7, 0}}},
+		"UDP peaks elsewhere": {report.Site{UDP: burst(900, 99), TCP: burst(5, 50)}, 5, []attemptsInSecond{{50, 50}}},
+		"too long":            {report.Site{UDP: burst(5, 1, 2, 9, 8, 7, 1)}, 7, []attemptsInSecond{{9, 0}, {8, 0}, {7, 0}}},
 	} {
 		if from, got := window(c.site, 3); from.Unix() != c.from ||
-			!cmp.Equal(got, c.want, cmp.AllowUnexported(demand{})) {
+			!cmp.Equal(got, c.want, cmp.AllowUnexported(attemptsInSecond{})) {
 			t.Errorf("%s: got %v from second %d", name, got, from.Unix())
 		}
 	}
@@ -213,7 +213,7 @@ func TestBusiest(t *testing.T) {
 func TestTCPGetsWhatAStormsUDPLeaves(t *testing.T) {
 	r := Result{UDP: Capacity{PerSecond: 200_000}, TCP: Capacity{PerSecond: 30_000}}
 	for peak, want := range map[int64]int64{0: 30_000, 50_000: 22_000, 100_000: 15_000, 900_000: 3_000} {
-		if got := r.tcpBeside([]demand{{udp: peak}, {udp: peak}, {udp: 0}}); got != want {
+		if got := r.tcpBeside([]attemptsInSecond{{udp: peak}, {udp: peak}, {udp: 0}}); got != want {
 			t.Errorf("beside %d over UDP: %d over TCP, want %d", peak, got, want)
 		}
 	}

@@ -17,8 +17,8 @@ const maxOfferBytes = 15 << 20
 
 // offerRequest is a journal.Sealing whose reports are already packed.
 type offerRequest struct {
-	Run   string        `json:"run"`
-	Offer journal.Offer `json:"offer"`
+	Run   string                `json:"run"`
+	Offer journal.PackedSealing `json:"offer"`
 }
 
 // MountJournal serves a replica's journal to coordinators.
@@ -49,7 +49,7 @@ func MountJournal(mux *wire.Mux, store *journal.Store) {
 		return store.Claim(ctx, claim)
 	}
 	seal := func(ctx context.Context, r offerRequest) (journal.Run, error) {
-		return store.Write(ctx, journal.Command{Run: r.Run, Offer: &r.Offer})
+		return store.Write(ctx, journal.Command{Run: r.Run, Sealing: &r.Offer})
 	}
 	mux.Handle("POST /internal/journal/claim", coordinators, write(claim))
 	mux.Handle("POST /internal/journal/seal", coordinators.Limit(maxOfferBytes), write(seal))

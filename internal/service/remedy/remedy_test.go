@@ -245,7 +245,7 @@ func TestAPastNoGoLeavesTheRestToRemedy(t *testing.T) {
 }
 
 func stepRequest(run journal.Run, step string, at time.Time) service.StepRequest {
-	return service.StepRequest{Run: run.Name, Step: step, PerformedAt: at, Note: "done", Reason: "a test", Seal: run.Seal}
+	return service.StepRequest{Run: run.Name, Step: step, PerformedAt: at, Note: "done", Reason: "a test", Approval: run.Approval}
 }
 
 func TestRandomRunsKeepEveryPromise(t *testing.T) {

@@ -1,5 +1,5 @@
 /*
- * Raft under the start-up rule of ../gate.go, with disks that come back old or empty.
+ * Raft under the start-up rule of ../startup.go, with disks that come back old or empty.
  * Run ./check.sh. Defining one of the names in capitals under "Weaker rules" weakens the rule.
  *
  * Checked: committed entries form one chain, no replica mistakes another entry for a committed one,

@@ -71,8 +71,8 @@ func (c *Core) peerBooted(p *peer, boot uint64) {
 	}
 }
 
-// gate passes a vote request or a reply on to Raft, as far as points 3 to 5 allow.
-func (c *Core) gate(p *peer, m *raftpb.Message, senderRecovering bool) {
+// screen passes a vote request or a reply on to Raft, as far as points 3 to 5 allow.
+func (c *Core) screen(p *peer, m *raftpb.Message, senderRecovering bool) {
 	suspect := senderRecovering || !c.caughtUp
 	switch kind := m.GetType(); {
 	case kind == raftpb.MsgVote:
@@ -80,7 +80,7 @@ func (c *Core) gate(p *peer, m *raftpb.Message, senderRecovering bool) {
 			c.step(m)
 		}
 	case kind == raftpb.MsgAppResp:
-		c.gateAcknowledgement(p, m, suspect)
+		c.screenAcknowledgement(p, m, suspect)
 	case m.GetReject():
 		c.step(m)
 	case kind == raftpb.MsgHeartbeatResp:
@@ -89,11 +89,11 @@ func (c *Core) gate(p *peer, m *raftpb.Message, senderRecovering bool) {
 		}
 		c.step(m)
 	default:
-		c.gateGrant(p, m, suspect)
+		c.screenGrant(p, m, suspect)
 	}
 }
 
-func (c *Core) gateGrant(p *peer, m *raftpb.Message, suspect bool) {
+func (c *Core) screenGrant(p *peer, m *raftpb.Message, suspect bool) {
 	// A pre-vote is for the next term. Raft would count a late one from any earlier attempt.
 	wanted := c.raft.BasicStatus().GetTerm()
 	if m.GetType() == raftpb.MsgPreVoteResp {
@@ -116,7 +116,7 @@ func (c *Core) gateGrant(p *peer, m *raftpb.Message, suspect bool) {
 	}
 }
 
-func (c *Core) gateAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
+func (c *Core) screenAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
 	state := c.raft.BasicStatus()
 	term := state.GetTerm()
 	if state.RaftState != raft.StateLeader || m.GetTerm() != term {

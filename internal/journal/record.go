@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A book is all that the ledger keeps about one run.
-type book struct {
+// A runRecord is all that the ledger keeps about one run.
+type runRecord struct {
 	Run
 	Entries []Entry `json:"entries"`
 	// Driver set the target. Steps on the way to it are saved in their name.
@@ -32,15 +32,15 @@ type Size struct {
 }
 
 // state returns a copy of the run that later commands will not change.
-func (b *book) state() Run {
+func (b *runRecord) state() Run {
 	run := b.Run
-	run.Phases, run.Seal = slices.Clone(run.Phases), b.seal()
+	run.Phases, run.Approval = slices.Clone(run.Phases), b.approval()
 	return run
 }
 
 // append adds an entry to the hash chain. Replicas' clocks
 // differ, so an entry is never dated before the one it follows.
-func (b *book) append(at time.Time, entry Entry) {
+func (b *runRecord) append(at time.Time, entry Entry) {
 	entry.Seq, entry.Inputs, entry.SavedAt = len(b.Entries)+1, b.Inputs, at
 	if len(b.Entries) > 0 && at.Before(b.Entries[len(b.Entries)-1].SavedAt) {
 		entry.SavedAt = b.Entries[len(b.Entries)-1].SavedAt
@@ -50,7 +50,7 @@ func (b *book) append(at time.Time, entry Entry) {
 }
 
 // next returns the phase that the plan's next step would begin, or the zero Phase after the last.
-func (b *book) next() Phase {
+func (b *runRecord) next() Phase {
 	if b.Saved+1 == len(b.Phases) {
 		return Phase{}
 	}
@@ -59,7 +59,7 @@ func (b *book) next() Phase {
 
 // saveStep is the gate, and the only way in which a run moves on. It saves the
 // next step and returns true, unless that is irreversible and a report is missing.
-func (b *book) saveStep(at time.Time, entry Entry) bool {
+func (b *runRecord) saveStep(at time.Time, entry Entry) bool {
 	next := b.next()
 	if next.Irreversible && !b.Complete() {
 		return false
@@ -80,7 +80,7 @@ func (b *book) saveStep(at time.Time, entry Entry) bool {
 
 // advance does what follows by itself from a complete report: it settles the amendments
 // before it, and saves the next step on the way to the target, or marks a safe point.
-func (b *book) advance(at time.Time, actor string) {
+func (b *runRecord) advance(at time.Time, actor string) {
 	b.settle(at)
 	if b.Target > b.Saved && b.Complete() {
 		b.saveStep(at, Entry{Actor: b.Driver})
@@ -90,7 +90,7 @@ func (b *book) advance(at time.Time, actor string) {
 
 // markSafePoint saves a safe point if the run stands before an
 // irreversible step with a complete report, and has none for that step.
-func (b *book) markSafePoint(at time.Time, actor string) {
+func (b *runRecord) markSafePoint(at time.Time, actor string) {
 	next := b.next()
 	if last := lastSafePoint(b.Entries); next.Irreversible && b.Complete() && (last == nil || *last != next.Step) {
 		b.append(at, Entry{Kind: KindSafePoint, Step: next.Step, Actor: actor, Seal: b.Phases[b.Saved].Seal})
@@ -98,7 +98,7 @@ func (b *book) markSafePoint(at time.Time, actor string) {
 }
 
 // sealPhase saves the report for a phase, which is a forecast if its step is yet to come.
-func (b *book) sealPhase(at time.Time, phase int, entry Entry) {
+func (b *runRecord) sealPhase(at time.Time, phase int, entry Entry) {
 	if entry.Step = b.Phases[phase].Step; phase <= b.Saved {
 		entry.Kind, b.Phases[phase].Seal = KindReport, entry.Seal
 	} else {
@@ -108,7 +108,7 @@ func (b *book) sealPhase(at time.Time, phase int, entry Entry) {
 }
 
 // latest returns the last entry of a kind for a step, or the zero Entry.
-func (b *book) latest(kind Kind, step string) Entry {
+func (b *runRecord) latest(kind Kind, step string) Entry {
 	for _, entry := range slices.Backward(b.Entries) {
 		if entry.Kind == kind && entry.Step == step {
 			return entry
