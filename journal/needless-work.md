@@ -28,7 +28,8 @@ engine was getting faster meanwhile, so the counts of rehearsals are firmer than
   the census and the count of promises drew schedules that they never read. It now takes 29, and gives the same report.
 
 Of the 19, ten are the other seeds that an option must pass, and four more show how much margin it needs. One tried capacity,
-which is now left out where a phase fails before any query is dropped.
+which is now left out where a phase fails before any query is dropped (6383c96). The option was a go with each of ten further
+seeds, 101 to 110.
 
 ## `sensitivity`
 
@@ -52,7 +53,13 @@ core-seconds, and 117 when followed for only an hour. So three quarters is histo
 
 Playing each resolver once and forking it at each back-out would leave about two fifths. That takes the snapshots that
 [the sweeps](sweeps.md) do without, and one computation that seals several runs, and by that estimate it would still miss 5 s. It was not built.
-The comparisons now run beside the next rehearsals.
+The comparisons now run beside the next rehearsals. With the automaton, the twentieth takes 86 core-seconds. It took 36 at 76e6ec1, which
+followed a back-out for only a week, under an earlier model.
+
+## Sweeps
+
+Moving a date moves the load after it, and a seed changes every draw, so a sweep's rehearsals share only what snapshots could keep.
+A sweep gains what one rehearsal does. Four dates on eight workers took 99 core-seconds at 6383c96, and 142 at 76e6ec1.
 
 ## Wrong guesses
 

@@ -156,4 +156,3 @@ func (s *search) describeClosest(ctx context.Context, t *trial) (*Option, error)
 	o.Reason = fmt.Sprintf("It is a go with the run's seed, but with only %d of %d other seeds.", o.Goes, otherSeeds)
 	return o, err
 }
-

@@ -153,7 +153,8 @@ func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error 
 	for _, a := range assumptions {
 		s.Effects = append(s.Effects, &Effect{Name: a.Path, Value: a.Value, assumption: a})
 	}
-	err := s.each(ctx, stage{2, "varying assumptions", inFlight}, 2*len(assumptions), func(ctx context.Context, i int) error {
+	varying := stage{2, "varying assumptions", inFlight}
+	err := s.each(ctx, varying, 2*len(assumptions), func(ctx context.Context, i int) error {
 		e, side := s.Effects[i/2], i%2
 		value := e.assumption.Scaled(s.factors()[side])
 		r, err := s.rehearseWith(ctx, e.assumption, value)
