@@ -83,8 +83,8 @@ func TestRules(t *testing.T) {
 			"{id: both, at: 10d, publish: B, sign: [A, B]}, {id: revoke, at: 40d, revoke: A}", nil,
 			[]string{"error ksk-pre-publication revoke 42d20m", "warning replay-safe-add revoke 63d"}},
 		{"a removal restarts the hold-down",
-			publish +
-				"{id: out, at: 20d, remove: B}, {id: in, at: 50d, publish: B}, {id: switch, at: 80d, sign: B}", nil,
+			publish + "{id: out, at: 20d, remove: B}, {id: in, at: 50d, publish: B}, {id: switch, at: 80d, sign: B}",
+			nil,
 			[]string{"error ksk-pre-publication switch 82d20m", "warning replay-safe-add switch 103d"}},
 		{"so does revoking the key that vouched for it",
 			"{id: publish, at: 10d, publish: C}, {id: revoke, at: 30d, sign: B, revoke: A}, {id: switch, at: 45d, " +

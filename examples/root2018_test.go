@@ -71,8 +71,8 @@ func TestRoot2018Uptake(t *testing.T) {
 // A stranded resolver fails at the moment when its cache turns over.
 func TestRoot2018CacheTurnover(t *testing.T) {
 	c := chart{
-		name: "turnover", title: "Caches holding the new signature, in %", top: 100, rows: tableAfter(t,
-			"## Cache turnover"),
+		name: "turnover", title: "Caches holding the new signature, in %", top: 100,
+		rows:  tableAfter(t, "## Cache turnover"),
 		width: 54, ticks: map[int]string{0: "switch", 12: "12 h", 24: "24 h", 36: "36 h", 48: "48 h"},
 		place: func(label string) int { return int(number(t, label)) },
 	}

@@ -101,8 +101,8 @@ func TestOnlyTheCycleAndChangesSignTheSet(t *testing.T) {
 		}
 	}
 	want := []KeySet{
-		set(-10*day, 1, 2*day, 864), set(0, 3, 2*day, 1139), set(5*day, 3, input.Hour, 1139), set(10*day,
-			3, input.Hour, 1139),
+		set(-10*day, 1, 2*day, 864), set(0, 3, 2*day, 1139), set(5*day, 3, input.Hour, 1139),
+		set(10*day, 3, input.Hour, 1139),
 	}
 	if diff := cmp.Diff(want, timeline.Sets[:4]); diff != "" {
 		t.Error(diff)

@@ -56,14 +56,16 @@ func (s *Site) CapacityAt(transport Transport, at int64) (capacity, until int64)
 func (t *Timeline) Served(site int, at int64) (set int, until int64) {
 	s := &t.Sites[site]
 	next := sort.Search(len(s.Frozen), func(i int) bool { return s.Frozen[i].To > at })
-	if until = Never; next < len(s.Frozen) {
+	until = Never
+	if next < len(s.Frozen) {
 		frozen := s.Frozen[next]
 		if frozen.Contains(at) {
 			return t.SetAt(frozen.From - 1 - s.Propagation), frozen.To
 		}
 		until = frozen.From
 	}
-	if set = t.SetAt(at - s.Propagation); set+1 < len(t.Sets) {
+	set = t.SetAt(at - s.Propagation)
+	if set+1 < len(t.Sets) {
 		until = min(until, t.Sets[set+1].From+s.Propagation)
 	}
 	return set, until
@@ -73,8 +75,10 @@ func sites(p *plan.Plan) (sites []Site) {
 	for _, s := range p.Sites {
 		site := Site{
 			Name: s.Name, Share: s.Share, Propagation: s.Propagation,
-			Capacity: [Transports]int64{UDP: valueOr(s.UDPPerSecond, Unlimited), TCP: valueOr(s.TCPPerSecond, Unlimited)},
-			Outages:  [Transports][]Span{UDP: outages(s, "udp"), TCP: outages(s, "tcp")},
+			Capacity: [Transports]int64{
+				UDP: valueOr(s.UDPPerSecond, Unlimited), TCP: valueOr(s.TCPPerSecond, Unlimited),
+			},
+			Outages: [Transports][]Span{UDP: outages(s, "udp"), TCP: outages(s, "tcp")},
 		}
 		for _, frozen := range s.Frozen {
 			site.Frozen = append(site.Frozen, Span{From: frozen.From, To: frozen.From + frozen.For})
@@ -83,7 +87,8 @@ func sites(p *plan.Plan) (sites []Site) {
 		for _, change := range s.Changes {
 			for transport, capacity := range [Transports]*int64{UDP: change.UDPPerSecond, TCP: change.TCPPerSecond} {
 				if capacity != nil {
-					site.Changes[transport] = append(site.Changes[transport], Change{At: change.At, Capacity: *capacity})
+					site.Changes[transport] = append(site.Changes[transport],
+						Change{At: change.At, Capacity: *capacity})
 				}
 			}
 		}

@@ -44,7 +44,8 @@ taking a revoke or destroy out of a real rollover's plan.`,
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 1 && len(files.population)+len(files.added)+len(files.updates) == 0 && !request.NewModel {
-				return fault.BadInputf("there is nothing to amend").WithFix("name a PLAN, a --population or an --update")
+				return fault.BadInputf("there is nothing to amend").
+					WithFix("name a PLAN, a --population or an --update")
 			}
 			request.Run = args[0]
 			if len(args) > 1 {
@@ -55,7 +56,8 @@ taking a revoke or destroy out of a real rollover's plan.`,
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&files.population, "population", nil, "the whole new population: "+populationHelp)
-	flags.StringArrayVar(&files.added, "add-population", nil, "keep the population, and add the resolvers of each such `FILE`")
+	flags.StringArrayVar(&files.added, "add-population", nil,
+		"keep the population, and add the resolvers of each such `FILE`")
 	flags.StringArrayVar(&files.updates, "update", nil,
 		"an inventory `FILE` whose rows replace, for the same ids, the fields that they give; new ids are added")
 	flags.StringVar(&request.Reason, "reason", "",
@@ -81,20 +83,23 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 	request.Plan = document
 	var resolvers *population.Population
 	if len(files.population) > 0 {
-		if resolvers, err = a.readPopulation(cmd.Context(), files.population, nil); err != nil {
+		resolvers, err = a.readPopulation(cmd.Context(), files.population, nil)
+		if err != nil {
 			return err
 		}
 	}
 	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 		var revised revision
 		if len(files.added)+len(files.updates) > 0 {
-			if revised, err = a.revise(ctx, svc, request.Run, files); err != nil {
+			revised, err = a.revise(ctx, svc, request.Run, files)
+			if err != nil {
 				return err
 			}
 			resolvers, request.Inputs = revised.population, &revised.of
 		}
 		if resolvers != nil {
-			if request.Population, err = a.uploadFor(ctx, svc, request.Run, p, resolvers); err != nil {
+			request.Population, err = a.uploadFor(ctx, svc, request.Run, p, resolvers)
+			if err != nil {
 				return err
 			}
 		}
@@ -105,7 +110,8 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 			return err
 		}
 		a.notef("The amendment is saved.")
-		if run, err = a.awaitIfAdvancing(ctx, svc, run, noWait); err != nil {
+		run, err = a.awaitIfAdvancing(ctx, svc, run, noWait)
+		if err != nil {
 			return err
 		}
 		if len(files.updates) > 0 {
@@ -212,7 +218,8 @@ func (a *app) uploadFor(
 		return nil, err
 	}
 	if p == nil {
-		if p, err = jobs.Plan(ctx, svc, run.Plan); err != nil {
+		p, err = jobs.Plan(ctx, svc, run.Plan)
+		if err != nil {
 			return nil, err
 		}
 	}

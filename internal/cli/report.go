@@ -42,13 +42,16 @@ On a cluster it also works while the run is being computed.`,
 		},
 	}
 	cmd.Flags().StringVar(&phase, "phase", "", "show only the phase of this `STEP`, with every cause, group and site")
-	cmd.Flags().StringVar(&html, "html", "", "also write the whole run, with charts and hashes, to this self-contained `FILE`")
+	cmd.Flags().StringVar(&html, "html", "",
+		"also write the whole run, with charts and hashes, to this self-contained `FILE`")
 	writesFiles(cmd, "html")
 	return cmd
 }
 
 // printReport prints a run's report, or one phase of it.
-func (a *app) printReport(ctx context.Context, svc service.Service, run journal.Run, step string) (report.Report, error) {
+func (a *app) printReport(
+	ctx context.Context, svc service.Service, run journal.Run, step string,
+) (report.Report, error) {
 	result, err := service.ReportOf(ctx, svc, run)
 	if err != nil {
 		return result, err

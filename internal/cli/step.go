@@ -62,10 +62,12 @@ while saved signals lag the forecast. Ask with --dry-run before the ceremony.`,
 	flags.BoolVar(&request.Correct, "correct", false, "give a saved step the date of --performed, by a later entry")
 	cmd.MarkFlagsMutuallyExclusive("no-wait", "dry-run")
 	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
-	flags.Var(parsed(&request.PerformedAt, input.ParseDate), "performed", "the `TIME` at which the step was really carried out")
+	flags.Var(parsed(&request.PerformedAt, input.ParseDate), "performed",
+		"the `TIME` at which the step was really carried out")
 	flags.StringVar(&request.Reason, "reason", "",
 		"the `TEXT` that says why an irreversible step goes ahead without a go, or why a date is corrected")
-	flags.StringVar(&request.Approval, "seal", "", "refuse an irreversible step unless the reports still have this `SEAL` (default: as they are now)")
+	flags.StringVar(&request.Approval, "seal", "",
+		"refuse an irreversible step unless the reports still have this `SEAL` (default: as they are now)")
 	return cmd
 }
 
@@ -73,7 +75,8 @@ func (a *app) step(
 	ctx context.Context, svc service.Service, request service.StepRequest, noWait bool,
 ) (run journal.Run, err error) {
 	if request.Approval == "" && !request.PerformedAt.IsZero() {
-		if run, err = svc.Run(ctx, request.Run); err != nil {
+		run, err = svc.Run(ctx, request.Run)
+		if err != nil {
 			return run, err
 		}
 		request.Approval = run.Approval

@@ -29,9 +29,8 @@ func sitesSayWhatIsKnown(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	rehearse(t, cluster, "storm", stormPlan, stormPopulation)
 	address := serve(t, cluster)
 	for name, want := range map[string][2]string{
-		"unlimited": {
-			"quiet", "no capacity is set",
-		}, "ample": {"good", "all within capacity"}, "storm": {"bad", "for up to"},
+		"unlimited": {"quiet", "no capacity is set"}, "ample": {"good", "all within capacity"},
+		"storm": {"bad", "for up to"},
 	} {
 		b.do(chromedp.Navigate(address + link("run", "run", name)))
 		demand(t, name, strings.Join(b.texts(".tiles > :last-child."+want[0]), ""), want[1])

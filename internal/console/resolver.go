@@ -94,8 +94,8 @@ func (s storyView) Chart() *chart.Chart {
 		for _, event := range behaviour.Events {
 			if event.Kind != story.Step {
 				c.Dot(string(event.Kind), chart.Point{
-					At: event.At, Value: float64(len(keys) + 1 + i), Tip: tip(event.At.Format(time.DateTime),
-						event.Text),
+					At: event.At, Value: float64(len(keys) + 1 + i),
+					Tip: tip(event.At.Format(time.DateTime), event.Text),
 				})
 			}
 		}

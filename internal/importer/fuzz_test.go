@@ -62,8 +62,8 @@ func FuzzBIND(f *testing.F) {
 func FuzzKnotLua(f *testing.F) {
 	fuzzHost(f, "kresd.conf", "knot", "a = "+many("{")+many("}"), "a = b"+many(".c"),
 		"a = "+many(strings.Repeat("{", 200)), "a = {1}\n"+many("a={a,a}\n"),
-		strings.Repeat("dofile('kresd.conf')\n", 5000), "a = todname('.')\n"+strings.Repeat("a = policy.all(a, a)\n",
-			5000)+"policy.add(a)")
+		strings.Repeat("dofile('kresd.conf')\n", 5000),
+		"a = todname('.')\n"+strings.Repeat("a = policy.all(a, a)\n", 5000)+"policy.add(a)")
 }
 
 func FuzzKnotYAML(f *testing.F) { fuzzHost(f, "config.yaml", "knot", "a: &a [*a]", many("[")) }

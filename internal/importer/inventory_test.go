@@ -28,8 +28,8 @@ func withKeys(text string) string {
 		ds := key.ToDS(dns.SHA256)
 		pairs = append(pairs, name+"TAG", fmt.Sprint(ds.KeyTag), name+"HEX", fmt.Sprintf("%04x", ds.KeyTag),
 			name+"KEY", key.PublicKey,
-			name+"DS", fmt.Sprintf("%d 15 2 %s", ds.KeyTag, ds.Digest), name+"CSV", fmt.Sprintf("%d,15,2,%s",
-				ds.KeyTag, ds.Digest),
+			name+"DS", fmt.Sprintf("%d 15 2 %s", ds.KeyTag, ds.Digest), name+"CSV",
+			fmt.Sprintf("%d,15,2,%s", ds.KeyTag, ds.Digest),
 			name, "257 3 15 "+key.PublicKey)
 	}
 	return strings.NewReplacer(pairs...).Replace(text)

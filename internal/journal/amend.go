@@ -53,7 +53,9 @@ func (b *runRecord) amend(c Command) {
 		b.LastLoss = loss{b.Population, request.Left}
 	}
 	if !request.owesReason(c.Format) && request.Corrects == nil {
-		b.Largest, b.Left, b.LastLoss = Size{}, Size{}, loss{}
+		b.Largest = Size{}
+		b.Left = Size{}
+		b.LastLoss = loss{}
 	}
 	// Such a go turns no phase by losing those in doubt, but it is no surer for that.
 	if request.Left.Resolvers > 0 && (b.Promised || b.Guessed) {
@@ -68,7 +70,8 @@ func (b *runRecord) amend(c Command) {
 
 	entry = b.Entries[len(b.Entries)-1]
 	shown := report.Amendment{
-		At: entry.SavedAt, Actor: c.Actor, Changes: slices.Concat(request.Loosens, request.Changes), Reason: request.Reason,
+		At: entry.SavedAt, Actor: c.Actor, Changes: slices.Concat(request.Loosens, request.Changes),
+		Reason: request.Reason,
 	}
 	if c.Format > 2 { // Earlier commands did not go by outcomes.
 		shown.Entry = entry.Hash
@@ -146,7 +149,8 @@ func checkUngated(c Command) error {
 // checkKeeps refuses an outline that rewrites any of the run's first steps.
 func (b *runRecord) checkKeeps(outline Outline, steps int) error {
 	same := func(a, b Phase) bool { return a.Step == b.Step && a.Irreversible == b.Irreversible }
-	if steps < 0 || len(outline.Phases) <= steps || !slices.EqualFunc(outline.Phases[:steps+1], b.Phases[:steps+1], same) {
+	if steps < 0 || len(outline.Phases) <= steps ||
+		!slices.EqualFunc(outline.Phases[:steps+1], b.Phases[:steps+1], same) {
 		return fault.Refusedf("the plan changes steps that run %s has saved", b.Name).
 			WithFix("branch from the first step that differs")
 	}

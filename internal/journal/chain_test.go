@@ -121,9 +121,8 @@ func TestLongNoteSavesNothing(t *testing.T) {
 	amended := run.Inputs
 	amended.Population = "q"
 	outcome := apply(ledger, journal.Command{
-		Run: "r", Note: strings.Repeat("x", journal.MaxNoteBytes+1), Amend: &journal.Amend{
-			Outline: outline(amended), After: run.Position(),
-		},
+		Run: "r", Note: strings.Repeat("x", journal.MaxNoteBytes+1),
+		Amend: &journal.Amend{Outline: outline(amended), After: run.Position()},
 	})
 	run, _ = ledger.Run("r")
 	if fault.KindOf(outcome.Err) != fault.BadInput || run.Head != history.Head {

@@ -45,7 +45,8 @@ func (b *runRecord) checkGate(c Command) error {
 	strict := b.Actual && c.Format > 1
 	switch {
 	case strict && !b.Forecasts:
-		return fault.Refusedf("the step %s is irreversible, and run %s was judged under the earlier rule", request.ID, b.Name).
+		return fault.Refusedf("the step %s is irreversible, and run %s was judged under the earlier rule",
+			request.ID, b.Name).
 			WithFix("judge it anew with `rollcall amend RUN --new-model`")
 	case strict && request.Approval == "":
 		return fault.Refusedf("the step %s is irreversible, and names no seal of complete reports", request.ID).

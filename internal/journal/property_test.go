@@ -93,9 +93,8 @@ func (w *world) newCommand() journal.Command {
 		parent, _ := w.ledger.Run("r0")
 		shared := w.random.IntN(parent.Saved + 2)
 		c.Branch = &journal.Branch{
-			Register: journal.Register{
-				Outline: w.varied(parent.Inputs, shared),
-			}, Parent: "r0", ParentInputs: parent.Inputs, Shared: shared,
+			Register: journal.Register{Outline: w.varied(parent.Inputs, shared)}, Parent: "r0",
+			ParentInputs: parent.Inputs, Shared: shared,
 		}
 	case err != nil || choice == 0:
 		c.Register = &journal.Register{Outline: outline(run.Inputs), Target: w.random.IntN(4)}

@@ -41,7 +41,9 @@ func (b *runRecord) state() Run {
 // append adds an entry to the hash chain. Replicas' clocks
 // differ, so an entry is never dated before the one it follows.
 func (b *runRecord) append(at time.Time, entry Entry) {
-	entry.Seq, entry.Inputs, entry.SavedAt = len(b.Entries)+1, b.Inputs, at
+	entry.Seq = len(b.Entries) + 1
+	entry.Inputs = b.Inputs
+	entry.SavedAt = at
 	if len(b.Entries) > 0 && at.Before(b.Entries[len(b.Entries)-1].SavedAt) {
 		entry.SavedAt = b.Entries[len(b.Entries)-1].SavedAt
 	}
@@ -99,7 +101,8 @@ func (b *runRecord) markSafePoint(at time.Time, actor string) {
 
 // sealPhase saves the report for a phase, which is a forecast if its step is yet to come.
 func (b *runRecord) sealPhase(at time.Time, phase int, entry Entry) {
-	if entry.Step = b.Phases[phase].Step; phase <= b.Saved {
+	entry.Step = b.Phases[phase].Step
+	if phase <= b.Saved {
 		entry.Kind, b.Phases[phase].Seal = KindReport, entry.Seal
 	} else {
 		entry.Kind, b.Phases[phase].Forecast = KindForecast, entry.Seal

@@ -14,9 +14,8 @@ func TestTwoOperatorsCannotBothBeRevoked(t *testing.T) {
 	ledger := journal.NewLedger()
 	revoke := func(actor, member, other string) error {
 		return apply(ledger, journal.Command{Actor: actor, Revoke: &journal.Revoke{
-			Member: member, Role: "operator", Keys: []string{
-				member + "'s key",
-			}, Others: []string{other + "'s key"}, Needed: 1,
+			Member: member, Role: "operator", Keys: []string{member + "'s key"}, Others: []string{other + "'s key"},
+			Needed: 1,
 		}}).Err
 	}
 	if err := revoke("first", "ann", "bob"); err != nil {

@@ -42,7 +42,8 @@ type Run struct {
 	Actual bool `json:"actual"`
 	// Forecasts is set on such a record, which also has a report for each step to come, unless format 1 last judged it.
 	Forecasts bool `json:"forecasts,omitempty"`
-	// Approval names the reports that the next step would rest on. It is empty unless that is irreversible and they are complete.
+	// Approval names the reports that the next step would rest on. It is empty unless that is
+	// irreversible and they are complete.
 	Approval string `json:"seal,omitempty"`
 	// Amendments lists those that every report shows, of this run or of its parent before it.
 	Amendments []report.Amendment `json:"amendments,omitempty"`

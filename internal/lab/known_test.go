@@ -72,8 +72,8 @@ var anchorSituations = []situation{
 		want: three(failsFrom(60).until(78), failsFrom(60), failsFrom(60)),
 	},
 	{
-		name: "off from day 15 to 65", resolver: "offline: [{at: 15d, for: 50d}]", want: three(validates,
-			validates, failsFrom(65)),
+		name: "off from day 15 to 65", resolver: "offline: [{at: 15d, for: 50d}]",
+		want: three(validates, validates, failsFrom(65)),
 	},
 	{name: "off from day 45 to 125", resolver: "offline: [{at: 45d, for: 80d}]", want: allThree(validates)},
 	{name: "static K1", resolver: "updates: manual", want: allSix(failsFrom(60))},
@@ -157,8 +157,8 @@ var anchorSituations = []situation{
 	{name: "K2 signs from day 43", steps: publish + ", {id: switch, at: 43d, sign: [K2]}", want: allThree(validates)},
 	{
 		name: "K2 signs from day 38, and it is restarted on day 50", resolver: "restarts: [{at: 50d}]",
-		steps: publish + ", {id: switch, at: 38d, sign: [K2]}", want: three(failsFrom(38).until(40),
-			failsFrom(38), failsFrom(38)),
+		steps: publish + ", {id: switch, at: 38d, sign: [K2]}",
+		want:  three(failsFrom(38).until(40), failsFrom(38), failsFrom(38)),
 	},
 	{
 		name:     "stuck on K1, then given K2 by a package",
@@ -190,9 +190,8 @@ var anchorSituations = []situation{
 		},
 	},
 	{
-		name: "TCP refused, static anchors", resolver: "tcp: false, anchors: [K1, K2]", want: fates{
-			"powerdns": tooLarge, "dnsmasq": tooLarge,
-		},
+		name: "TCP refused, static anchors", resolver: "tcp: false, anchors: [K1, K2]",
+		want: fates{"powerdns": tooLarge, "dnsmasq": tooLarge},
 	},
 	{
 		name: "fragments lost", resolver: "anchors: [K1, K2], edns: 4096, fragments: false", newKey: rsa3072,
@@ -206,14 +205,12 @@ var anchorSituations = []situation{
 		want: fates{"unbound-1.17": validates, "unbound": tooLarge},
 	},
 	{
-		name: "a large buffer and no TCP, behind BIND", resolver: largeBuffer, cache: "software: bind", want: fates{
-			"bind": tooLarge,
-		},
+		name: "a large buffer and no TCP, behind BIND", resolver: largeBuffer, cache: "software: bind",
+		want: fates{"bind": tooLarge},
 	},
 	{
-		name: "a large buffer and no TCP, behind Knot", resolver: largeBuffer, cache: "software: knot", want: fates{
-			"bind": tooLarge,
-		},
+		name: "a large buffer and no TCP, behind Knot", resolver: largeBuffer, cache: "software: knot",
+		want: fates{"bind": tooLarge},
 	},
 	{
 		name: "a large buffer and no TCP, behind PowerDNS", resolver: largeBuffer,
@@ -221,9 +218,8 @@ var anchorSituations = []situation{
 		want:  fates{"bind": tooLarge},
 	},
 	{
-		name: "behind a PowerDNS stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: powerdns", want: fates{
-			"bind": validates,
-		},
+		name: "behind a PowerDNS stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: powerdns",
+		want: fates{"bind": validates},
 	},
 }
 

@@ -22,9 +22,8 @@ var besideStuckCache = fates{
 var pathSituations = []situation{
 	{
 		name: "behind an Unbound that holds only the digest of a key that is revoked", resolver: bothKeys,
-		cache: "software: unbound, anchor_form: ds, state: lost, restarts: [{at: 70d}]", want: fates{
-			"dnsmasq": failsFrom(70),
-		},
+		cache: "software: unbound, anchor_form: ds, state: lost, restarts: [{at: 70d}]",
+		want:  fates{"dnsmasq": failsFrom(70)},
 	},
 	{
 		name: "behind an Unbound that holds only a key that is revoked", resolver: bothKeys,
@@ -102,9 +101,8 @@ var pathSituations = []situation{
 	{
 		name: "fragments lost, and a root outage", resolver: bothKeys + ", edns: 4096, fragments: false",
 		newKey: rsa3072,
-		sites:  "sites: [{name: only, share: 100%, outages: [{from: 100d, for: 5d}]}]", want: fates{
-			"bind": failsFrom(100).until(105),
-		},
+		sites:  "sites: [{name: only, share: 100%, outages: [{from: 100d, for: 5d}]}]",
+		want:   fates{"bind": failsFrom(100).until(105)},
 	},
 	{
 		name: "one of two sites is frozen until its signatures run out", resolver: bothKeys, sites: frozenSite,

@@ -57,7 +57,8 @@ func shownChanges(r report.Report) string {
 
 func TestAGoForWantOfUsersOpensNoGate(t *testing.T) {
 	c := realRollover(t, "groups: [{name: stuck, count: 5, users: 0, updates: manual}]", 2)
-	if said := must.Have(c.Run(t.Context(), "real")).Assumptions; len(said) != 1 || !strings.Contains(said[0], "users") {
+	said := must.Have(c.Run(t.Context(), "real")).Assumptions
+	if len(said) != 1 || !strings.Contains(said[0], "users") {
 		t.Errorf("the assumptions are %q", said)
 	}
 	if err := revokeWithoutReason(t, c); err == nil || !strings.Contains(err.Error(), "assumed") {

@@ -23,7 +23,8 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	if err != nil {
 		return amend, err
 	}
-	if amend.Outline, err = l.outlineOf(ctx, after.forRun(run), job, run.Seed); err != nil {
+	amend.Outline, err = l.outlineOf(ctx, after.forRun(run), job, run.Seed)
+	if err != nil {
 		return amend, err
 	}
 	before, err := l.savedDraft(ctx, run.Inputs)

@@ -27,9 +27,8 @@ var (
 
 func FuzzStoredPopulation(f *testing.F) {
 	pop := must.Have(population.Combine(
-		population.Source{
-			Name: "p.yaml", Data: []byte(sampleGroups),
-		}, population.Source{Name: "i.csv", Data: []byte(sampleRows)}))
+		population.Source{Name: "p.yaml", Data: []byte(sampleGroups)},
+		population.Source{Name: "i.csv", Data: []byte(sampleRows)}))
 	f.Add(pop.Manifest.Encode(),
 		must.Have(decompressor.DecodeAll(pop.Chunks[pop.Manifest.Inventory[0].Hash][1:], nil)), []byte{})
 	for _, group := range pop.Manifest.Groups {

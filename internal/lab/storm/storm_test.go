@@ -184,7 +184,9 @@ func TestWindow(t *testing.T) {
 			report.Site{UDP: burst(4, 9, 50), TCP: burst(5, 50, 30)}, 5, []attemptsInSecond{{50, 50}, {0, 30}},
 		},
 		"UDP peaks elsewhere": {report.Site{UDP: burst(900, 99), TCP: burst(5, 50)}, 5, []attemptsInSecond{{50, 50}}},
-		"too long":            {report.Site{UDP: burst(5, 1, 2, 9, 8, 7, 1)}, 7, []attemptsInSecond{{9, 0}, {8, 0}, {7, 0}}},
+		"too long": {
+			report.Site{UDP: burst(5, 1, 2, 9, 8, 7, 1)}, 7, []attemptsInSecond{{9, 0}, {8, 0}, {7, 0}},
+		},
 	} {
 		if from, got := window(c.site, 3); from.Unix() != c.from ||
 			!cmp.Equal(got, c.want, cmp.AllowUnexported(attemptsInSecond{})) {

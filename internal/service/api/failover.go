@@ -86,8 +86,8 @@ func (p *peers) call(ctx context.Context, method, path string, body []byte) ([]b
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e := exchange{
-		peers: p, method: method, path: path, body: body, news: make(chan news), nodes: make([]standing,
-			len(p.addresses)),
+		peers: p, method: method, path: path, body: body, news: make(chan news),
+		nodes: make([]standing, len(p.addresses)),
 	}
 	e.sendFrom(ctx, int(p.preferred.Load()))
 	return e.await(ctx)

@@ -77,8 +77,8 @@ func (l *slowLink) heal(run string) {
 func ceremony(c *api.Client, step string, day int) write {
 	return func(ctx context.Context) (journal.Run, error) {
 		return c.Step(ctx, service.StepRequest{
-			Run: "r", Step: step, Note: "ceremony", Reason: "it must be", PerformedAt: time.Date(2027,
-				4, 1+day, 0, 0, 0, 0, time.UTC),
+			Run: "r", Step: step, Note: "ceremony", Reason: "it must be",
+			PerformedAt: time.Date(2027, 4, 1+day, 0, 0, 0, 0, time.UTC),
 		})
 	}
 }

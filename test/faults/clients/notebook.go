@@ -34,8 +34,8 @@ func (p *player) revise(ctx context.Context) {
 	}
 	call := &record.Call{Kind: record.KeepStudy, Run: book.run, Edition: book.kept + 1}
 	request, err := json.Marshal(map[string]any{
-		"kind": studyKind, "of": book.position, "result": call.Edition, "request_id": fmt.Sprint(book.run,
-			"-", call.Edition),
+		"kind": studyKind, "of": book.position, "result": call.Edition,
+		"request_id": fmt.Sprint(book.run, "-", call.Edition),
 	})
 	if err != nil {
 		panic(err)

@@ -27,9 +27,8 @@ func realStory() *story {
 		result("report", 2, 2, 3),
 		// 14
 		{
-			Kind: "amend", Note: "loosen", Plan: "plan-1", Supersedes: []int{2, 9, 13}, Loosens: []string{
-				"removed the limits",
-			},
+			Kind: "amend", Note: "loosen", Plan: "plan-1", Supersedes: []int{2, 9, 13},
+			Loosens: []string{"removed the limits"},
 		},
 	}}}
 	planned := truth{}.Report(Inputs{Plan: 2}).Phases

@@ -96,8 +96,8 @@ func (c *Cluster) newNodes(title, role string, count int) (nodes []*node) {
 	for i := range count {
 		name := fmt.Sprintf("%s-%d", title, i+1)
 		n := &node{
-			name: name, role: role, data: filepath.Join(c.dir, name), log: filepath.Join(c.dir,
-				name+".log"), problem: c.problem,
+			name: name, role: role, data: filepath.Join(c.dir, name), log: filepath.Join(c.dir, name+".log"),
+			problem: c.problem,
 		}
 		n.command = []string{c.binary, "serve", role, "--cluster", c.memberFile(name), "--data", n.data}
 		nodes = append(nodes, n)
