@@ -50,7 +50,8 @@ func (t trial) onCluster(ctx context.Context, s size, use func(cluster) (figure,
 		return f, err
 	}
 	c := cluster{trial: t, clientFile: filepath.Join(data, "cluster.json")}
-	if c.started, err = c.ready(ctx); err == nil {
+	c.started, err = c.ready(ctx)
+	if err == nil {
 		f, err = use(c)
 	}
 	end()

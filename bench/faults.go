@@ -79,18 +79,21 @@ func (f fault) at(part float64) disturbance {
 // repeatedFaults crashes or freezes any node every 6 seconds. The first fault comes before the usual wait is over.
 func repeatedFaults(ctx context.Context, t trial) (figure, error) {
 	const gap = 6 * time.Second
-	return t.withstand(ctx, "twenty-million", func(ctx context.Context, c cluster, usual time.Duration) (strikes int, err error) {
-		parallel.Sleep(ctx, rand.N(min(gap, usual)))
-		for err == nil && ctx.Err() == nil {
-			turn, end := context.WithTimeout(ctx, gap)
-			var struck int
-			struck, err = fault{func(node) bool { return true }, 1, []harm{crash, freeze}[rand.N(2)]}.strike(turn, c)
-			strikes += struck
-			<-turn.Done()
-			end()
-		}
-		return strikes, err
-	})
+	return t.withstand(ctx, "twenty-million",
+		func(ctx context.Context, c cluster, usual time.Duration) (strikes int, err error) {
+			parallel.Sleep(ctx, rand.N(min(gap, usual)))
+			for err == nil && ctx.Err() == nil {
+				turn, end := context.WithTimeout(ctx, gap)
+				var struck int
+				struck, err = fault{
+					func(node) bool { return true }, 1, []harm{crash, freeze}[rand.N(2)],
+				}.strike(turn, c)
+				strikes += struck
+				<-turn.Done()
+				end()
+			}
+			return strikes, err
+		})
 }
 
 // strike harms random victims as soon as there are any, and returns 1. A coordinator leads only during a rehearsal.
@@ -102,7 +105,8 @@ func (f fault) strike(ctx context.Context, c cluster) (int, error) {
 		} else if err != nil {
 			return 0, err
 		}
-		if nodes = slices.DeleteFunc(nodes, func(n node) bool { return !n.Up || n.PID <= 0 || !f.victims(n) }); len(nodes) < f.count {
+		nodes = slices.DeleteFunc(nodes, func(n node) bool { return !n.Up || n.PID <= 0 || !f.victims(n) })
+		if len(nodes) < f.count {
 			continue
 		}
 		var group errgroup.Group

@@ -53,12 +53,16 @@ func summarise(figures []figure) string {
 	if len(figures) == 0 {
 		return "not run"
 	}
-	ranked := slices.SortedStableFunc(slices.Values(figures), func(a, b figure) int { return cmp.Compare(a.rank(), b.rank()) })
+	ranked := slices.SortedStableFunc(slices.Values(figures), func(a, b figure) int {
+		return cmp.Compare(a.rank(), b.rank())
+	})
 	var waits, notes []string
 	var busy []time.Duration
 	var kilobytes int64
 	for i, f := range figures {
-		waits, busy, kilobytes = append(waits, f.seconds()), append(busy, f.busy), max(kilobytes, f.kilobytes)
+		waits = append(waits, f.seconds())
+		busy = append(busy, f.busy)
+		kilobytes = max(kilobytes, f.kilobytes)
 		if i == 0 || i < few && len(figures) > few {
 			notes = append(notes, ranked[len(ranked)-1-i].note)
 		}

@@ -17,7 +17,8 @@ func TestSummariesKeepTheWorstRuns(t *testing.T) {
 			{wait: 12 * time.Second, usage: usage{20 * time.Second, 1 << 20}},
 			{wait: time.Minute, usage: usage{90 * time.Second, 2 << 20}, givenUp: true, note: "slow"},
 		},
-		"median 10.0s, 95% 19.0s, worst (failed)s, 1 of 20 unfinished, bad w19 w18 w17 w16": append(sample, figure{failed: true, note: "bad"}),
+		"median 10.0s, 95% 19.0s, worst (failed)s, 1 of 20 unfinished, bad w19 w18 w17 w16": append(sample,
+			figure{failed: true, note: "bad"}),
 	} {
 		if got := summarise(figures); got != want {
 			t.Errorf("got %q, want %q", got, want)

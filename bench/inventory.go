@@ -43,7 +43,10 @@ func export(format string) measure {
 			if f, err := c.measure(ctx, r.args()); err != nil {
 				return f, err
 			}
-			return c.measure(ctx, []string{"verdicts", r.name, "--phase", "switch", "--format", format, "--output", filepath.Join(t.scratch, "output")})
+			return c.measure(ctx, []string{
+				"verdicts", r.name, "--phase", "switch", "--format", format, "--output",
+				filepath.Join(t.scratch, "output"),
+			})
 		})
 	}
 }
@@ -62,8 +65,10 @@ func writeInventory(path string, rows int, seed uint64) error {
 			state = "lost"
 		}
 		fmt.Fprintf(out, "r%08x-%d.example,region-%d,owner-%d,%d,%s,%s,mean_gap %dh,%ds,%d,%t\n",
-			random.Uint32(), i, random.IntN(40), int(random.ExpFloat64()*3000), int(random.ExpFloat64()*90), software[random.IntN(len(software))],
-			state, 240+random.IntN(4000), random.IntN(600)-300, 1232+random.IntN(2)*random.IntN(2864), random.IntN(60) > 0)
+			random.Uint32(), i, random.IntN(40), int(random.ExpFloat64()*3000), int(random.ExpFloat64()*90),
+			software[random.IntN(len(software))],
+			state, 240+random.IntN(4000), random.IntN(600)-300, 1232+random.IntN(2)*random.IntN(2864),
+			random.IntN(60) > 0)
 	}
 	return errors.Join(out.Flush(), file.Close())
 }

@@ -39,7 +39,8 @@ func main() {
 	var s settings
 	binaries := flag.String("binary", "bin/rollcall", "the binary to measure, or several with commas, which take turns")
 	flag.BoolVar(&s.verbose, "verbose", false, "also print a line after each run")
-	flag.DurationVar(&s.limit, "limit", time.Minute, "give a command up after this long, and with it that binary's other runs of the row")
+	flag.DurationVar(&s.limit, "limit", time.Minute,
+		"give a command up after this long, and with it that binary's other runs of the row")
 	flag.Float64Var(&s.scale, "scale", 1, "multiply the workloads' counts and capacities by this")
 	flag.IntVar(&s.runs, "runs", 3, "runs of each row")
 	flag.IntVar(&s.strikes, "strikes", 5, "moments at which each fault strikes the example")
@@ -107,7 +108,8 @@ func (s settings) takeTurns(ctx context.Context, r row) [][]figure {
 				f.failed = true
 				fmt.Fprintf(os.Stderr, "%s, %s, seed %d: %.300s\n", r.name, binary, seed, err)
 			}
-			if figures[i] = append(figures[i], f); s.verbose {
+			figures[i] = append(figures[i], f)
+			if s.verbose {
 				fmt.Printf("  %s %s %s\n", r.name, binary, summarise([]figure{f}))
 			}
 		}

@@ -9,14 +9,16 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // outputFile, as a command's last argument, stands for a new file in the scratch folder.
 const outputFile = "FILE"
 
 // rehearsed is like with, but the rehearsal has been run.
-func (t trial) rehearsed(ctx context.Context, workload string, use func(cluster, rehearsal) (figure, error)) (figure, error) {
+func (t trial) rehearsed(
+	ctx context.Context, workload string, use func(cluster, rehearsal) (figure, error),
+) (figure, error) {
 	return t.with(ctx, workload, func(c cluster, r rehearsal) (figure, error) {
 		if f, err := c.measure(ctx, r.args()); err != nil && !isNoGo(err) {
 			f.note = "in the rehearsal"
@@ -74,18 +76,15 @@ func reads(workload string, operators int, command func(run string, i int) []str
 	return func(ctx context.Context, t trial) (figure, error) {
 		return t.rehearsed(ctx, workload, func(c cluster, r rehearsal) (figure, error) {
 			waits := make([]time.Duration, operators*each)
-			group, ctx := errgroup.WithContext(ctx)
-			group.SetLimit(operators)
-			for i := range waits {
-				group.Go(func() error {
-					_, f, err := c.command(ctx, command(r.name, i)...)
-					waits[i] = f.wait
-					return err
-				})
-			}
-			err := group.Wait()
+			err := parallel.Limited(ctx, len(waits), operators, func(ctx context.Context, i int) error {
+				_, f, err := c.command(ctx, command(r.name, i)...)
+				waits[i] = f.wait
+				return err
+			})
 			slices.Sort(waits)
-			return figure{wait: percentile(waits, 99), note: fmt.Sprintf("median %d ms", percentile(waits, 50).Milliseconds())}, err
+			return figure{
+				wait: percentile(waits, 99), note: fmt.Sprintf("median %d ms", percentile(waits, 50).Milliseconds()),
+			}, err
 		})
 	}
 }

@@ -10,7 +10,9 @@ import (
 )
 
 // with prepares a workload, and a cluster of the usual size.
-func (t trial) with(ctx context.Context, workload string, use func(cluster, rehearsal) (figure, error)) (figure, error) {
+func (t trial) with(
+	ctx context.Context, workload string, use func(cluster, rehearsal) (figure, error),
+) (figure, error) {
 	r, err := t.prepare(workload)
 	if err != nil {
 		return figure{}, err

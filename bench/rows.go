@@ -29,7 +29,8 @@ const (
 func sets() map[string][]row {
 	all := map[string][]row{
 		"sizes": {
-			rehearsalRow(example), rehearsalRow("twenty-million"), rehearsalRow("recurring"), rehearsalRow("recurring-tenfold"),
+			rehearsalRow(example), rehearsalRow("twenty-million"), rehearsalRow("recurring"),
+			rehearsalRow("recurring-tenfold"),
 			{"crowd", crowd},
 		},
 		"memory":  {{"soak", soak}},
@@ -42,7 +43,9 @@ func sets() map[string][]row {
 			{"move-revoke", moveRevoke}, {"amend-revoke", amendRevoke}, {"sweep", sweep}, {"during-sweep", duringSweep},
 		},
 		"analysis": {
-			{"diff", diff}, {"at-risk", after("many-steps", "verdicts", "--at-risk", "--format", "csv", "--output", outputFile)},
+			{"diff", diff}, {
+				"at-risk", after("many-steps", "verdicts", "--at-risk", "--format", "csv", "--output", outputFile),
+			},
 			{"backout", after("many-steps", "backout")}, {"owners", after("many-steps", "owners")},
 			{"remedy", after("with-limits", "remedy", "--output", outputFile)},
 			{"sensitivity", after("with-limits", "sensitivity")},
@@ -58,8 +61,12 @@ func sets() map[string][]row {
 		},
 		"faults": {
 			{"worker-crash", atWorst(fault{worker, 1, crash})}, {"worker-freeze", atWorst(fault{worker, 1, freeze})},
-			{"coordinator-crash", atWorst(fault{coordinator, 1, crash})}, {"coordinator-freeze", atWorst(fault{coordinator, 1, freeze})},
-			{"journal-crash", atWorst(fault{journalLeader, 1, crash})}, {"journal-freeze", atWorst(fault{journalLeader, 1, freeze})},
+			{"coordinator-crash", atWorst(fault{coordinator, 1, crash})}, {
+				"coordinator-freeze", atWorst(fault{coordinator, 1, freeze}),
+			},
+			{"journal-crash", atWorst(fault{journalLeader, 1, crash})}, {
+				"journal-freeze", atWorst(fault{journalLeader, 1, freeze}),
+			},
 		},
 		"long-faults": {
 			{"two-workers-lost", atWorst(fault{worker, 2, freeze})}, {"slow-worker", atWorst(fault{worker, 1, crawl})},

@@ -28,7 +28,8 @@ type trial struct {
 }
 
 func (t trial) run(ctx context.Context, r row) (_ figure, err error) {
-	if t.scratch, err = os.MkdirTemp("", "rollcall-bench"); err != nil {
+	t.scratch, err = os.MkdirTemp("", "rollcall-bench")
+	if err != nil {
 		return figure{}, err
 	}
 	f, err := r.measure(ctx, t)
@@ -48,12 +49,16 @@ func (t trial) prepare(name string) (rehearsal, error) {
 		return rehearsal{}, err
 	}
 	folder := filepath.Join(t.scratch, name)
-	r := rehearsal{name, filepath.Join(folder, workload.PlanFile), filepath.Join(folder, workload.PopulationFile), t.seed}
+	r := rehearsal{
+		name, filepath.Join(folder, workload.PlanFile), filepath.Join(folder, workload.PopulationFile), t.seed,
+	}
 	return r, w.Scaled(t.scale).Write(folder)
 }
 
 func (r rehearsal) args(more ...string) []string {
-	return append([]string{"rehearse", r.plan, "--population", r.population, "--seed", fmt.Sprint(r.seed), "--name", r.name, "--json"}, more...)
+	return append([]string{
+		"rehearse", r.plan, "--population", r.population, "--seed", fmt.Sprint(r.seed), "--name", r.name, "--json",
+	}, more...)
 }
 
 // execute runs a program to its end, or to the limit. It returns the program's output, and its own usage.

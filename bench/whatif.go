@@ -24,7 +24,9 @@ func amendRevoke(ctx context.Context, t trial) (figure, error) {
 	})
 }
 
-func (t trial) askAgain(ctx context.Context, through []string, again func(run string, moved rehearsal) [][]string) (figure, error) {
+func (t trial) askAgain(
+	ctx context.Context, through []string, again func(run string, moved rehearsal) [][]string,
+) (figure, error) {
 	moved, err := t.prepare("later-revoke")
 	if err != nil {
 		return figure{}, err
@@ -43,7 +45,8 @@ func (t trial) askAgain(ctx context.Context, through []string, again func(run st
 func (t trial) sweepArgs(r rehearsal) []string {
 	return []string{
 		"sweep", r.plan, "--population", r.population, "--json",
-		"--at", fmt.Sprintf("switch=-%dd..+0d/1d", sweepDates-1), "--seeds", fmt.Sprint(r.seed+1, "..", r.seed+int64(t.seeds)),
+		"--at", fmt.Sprintf("switch=-%dd..+0d/1d", sweepDates-1), "--seeds",
+		fmt.Sprint(r.seed+1, "..", r.seed+int64(t.seeds)),
 	}
 }
 

@@ -87,7 +87,8 @@ func (b *batch) setText(column int, text string) (err *fault.Error) {
 		return nil
 	}
 	if isFlow(column, text) {
-		if n, err = b.flow.read(text); err != nil {
+		n, err = b.flow.read(text)
+		if err != nil {
 			return within(fieldNames[column], err)
 		}
 	}

@@ -163,7 +163,8 @@ func (b *binder) lookUp(what, name string, known []string) int {
 // key looks up an anchor. A key that the plan itself calls OtherKey comes first.
 func (b *binder) key(name string) keyset.Keys {
 	r := b.roster
-	if other := r.timeline.OtherKey(); other != 0 && strings.EqualFold(name, OtherKey) && indexOf(name, r.keyNames) < 0 {
+	other := r.timeline.OtherKey()
+	if other != 0 && strings.EqualFold(name, OtherKey) && indexOf(name, r.keyNames) < 0 {
 		return other
 	}
 	return 1 << b.lookUp("key", name, r.keyNames)
@@ -178,7 +179,8 @@ func (b *binder) caches(text string) term {
 	if _, known := b.findCache(words[0]); !known {
 		return whole
 	}
-	if b.err, b.culprit = nil, ""; len(words) > MaxUpstreams {
+	b.err, b.culprit = nil, ""
+	if len(words) > MaxUpstreams {
 		b.err = fault.BadInputf("the list has %d items, and the limit is %d", len(words), MaxUpstreams).
 			WithFix("keep those that it tries first")
 		return term{}
@@ -227,7 +229,8 @@ func (b *binder) findCache(name string) (t term, known bool) {
 
 func (b *binder) draw(o op, k *kind, depth int) term {
 	t := b.value(k.draws[o], depth+1)
-	if b.in.Damaged = b.in.Damaged || t.op != opList && t.op != opRecord; b.stopped() {
+	b.in.Damaged = b.in.Damaged || t.op != opList && t.op != opRecord
+	if b.stopped() {
 		return term{}
 	}
 	t.op = o

@@ -115,7 +115,8 @@ func pack(rows []row) (Chunk, []byte) {
 	p.raw = out
 	stored := slices.Clone(compressor().EncodeAll(out, []byte{Format}))
 	return Chunk{
-		Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows), Users: p.columns[fieldUsers].users(),
+		Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows),
+		Users:   p.columns[fieldUsers].users(),
 		Assumed: countAssumed(rows, &p.columns[fieldAssumed]),
 	}, stored
 }
@@ -132,14 +133,16 @@ func (p *packer) fillColumns(rows []row) {
 	for f := range p.columns {
 		c := &p.columns[f]
 		c.values, c.picks = c.values[:0], append(c.picks[:0], make([]uint16, len(rows))...)
-		if clear(p.seen[f]); p.seen[f] == nil {
+		clear(p.seen[f])
+		if p.seen[f] == nil {
 			p.seen[f] = map[string]uint16{}
 		}
 	}
 	for i, r := range rows {
 		for f, value := range cells(r.cells) {
 			c := &p.columns[f]
-			if c.picks[i] = p.seen[f][value]; c.picks[i] == 0 {
+			c.picks[i] = p.seen[f][value]
+			if c.picks[i] == 0 {
 				c.values = append(c.values, value)
 				c.picks[i] = uint16(len(c.values))
 				p.seen[f][value] = c.picks[i]

@@ -21,8 +21,8 @@ type Difference struct {
 	Fields  []string
 	// Unassumed counts those that have lost a hopeful assumption, with neither an answer nor a newer observation.
 	Unassumed int64
-	// LastInstall is the latest install of any resolver whose installs or candidates differ, unless its own evidence is later.
-	// It is zero if there is none after the plan's start.
+	// LastInstall is the latest install of any resolver whose installs or candidates differ, unless
+	// its own evidence is later. It is zero if there is none after the plan's start.
 	LastInstall int64
 	// Profiles and Mends are set if those differ.
 	Profiles, Mends bool
@@ -126,7 +126,8 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 		default:
 			d.Altered++
 			d.fields |= differing
-			if was.cells[fieldAssumed] != "" && is.observedAt(j) <= was.observedAt(i) && unassumed(&was.cells, &is.cells) {
+			if was.cells[fieldAssumed] != "" && is.observedAt(j) <= was.observedAt(i) &&
+				unassumed(&was.cells, &is.cells) {
 				d.Unassumed++
 			}
 			if differing&(1<<fieldInstalls|1<<fieldCandidates) != 0 {

@@ -31,12 +31,14 @@ func (f *csvFormat) start(block []byte) (int, *fault.Error) {
 	var titles [][]byte
 	end := 0
 	for text := range bytes.Lines(block) {
-		if end += len(text); len(titles) == mostTitleLines {
+		end += len(text)
+		if len(titles) == mostTitleLines {
 			break
 		}
 		for _, f.separator = range ",;\t|" {
 			f.headings, _ = f.newReader(text).Read()
-			if f.id = slices.IndexFunc(f.headings, isIDHeading); f.id < 0 {
+			f.id = slices.IndexFunc(f.headings, isIDHeading)
+			if f.id < 0 {
 				continue
 			}
 			if err := f.readHeadings(len(titles) + 1); err != nil {
@@ -70,7 +72,8 @@ func (f *csvFormat) checkTitles(titles [][]byte) *fault.Error {
 			resolver = resolver || field != fieldOwner || !strings.Contains(r.id, " ")
 		}
 		if resolver {
-			return fault.BadInputf("%s looks like a resolver, but is above the headings", input.Quote(r.id)).At("", i+1).
+			return fault.BadInputf("%s looks like a resolver, but is above the headings", input.Quote(r.id)).
+				At("", i+1).
 				WithFix("move the headings to the top, or remove this line if it is a title")
 		}
 	}
@@ -80,7 +83,8 @@ func (f *csvFormat) checkTitles(titles [][]byte) *fault.Error {
 func (f *csvFormat) readHeadings(line int) *fault.Error {
 	for i, heading := range f.headings {
 		column, err := columnUnnamed, (*fault.Error)(nil)
-		if f.headings[i] = strings.TrimSpace(heading); f.headings[i] != "" {
+		f.headings[i] = strings.TrimSpace(heading)
+		if f.headings[i] != "" {
 			column, err = columnFor(f.headings[i])
 		}
 		switch {
@@ -90,7 +94,8 @@ func (f *csvFormat) readHeadings(line int) *fault.Error {
 			return fault.BadInputf("there are two columns %s", input.Quote(columnNames[column])).At("", line).
 				WithFix("remove one")
 		}
-		if f.columns = append(f.columns, column); column >= 0 {
+		f.columns = append(f.columns, column)
+		if column >= 0 {
 			f.width = i + 1
 		}
 	}
@@ -99,7 +104,10 @@ func (f *csvFormat) readHeadings(line int) *fault.Error {
 
 func (f *csvFormat) newReader(text []byte) *csv.Reader {
 	r := csv.NewReader(bytes.NewReader(text))
-	r.Comma, r.FieldsPerRecord, r.ReuseRecord, r.TrimLeadingSpace = f.separator, -1, true, f.separator != '\t'
+	r.Comma = f.separator
+	r.FieldsPerRecord = -1
+	r.ReuseRecord = true
+	r.TrimLeadingSpace = f.separator != '\t'
 	return r
 }
 
@@ -109,7 +117,8 @@ func (f *csvFormat) cut(block []byte) int {
 	quotes := bytes.Count(block, quote)
 	for end := len(block); ; {
 		lineBreak := bytes.LastIndexByte(block[:end], '\n')
-		if quotes -= bytes.Count(block[lineBreak+1:end], quote); quotes%2 == 0 || lineBreak < 0 {
+		quotes -= bytes.Count(block[lineBreak+1:end], quote)
+		if quotes%2 == 0 || lineBreak < 0 {
 			return lineBreak + 1
 		}
 		end = lineBreak
@@ -148,10 +157,12 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 	switch {
 	case filled == 0:
 		return nil
-	case f.id < filled && (isIDHeading(record[f.id]) || f.isHeading(record[f.id]) && slices.ContainsFunc(record, isIDHeading)):
+	case f.id < filled &&
+		(isIDHeading(record[f.id]) || f.isHeading(record[f.id]) && slices.ContainsFunc(record, isIDHeading)):
 		return f.checkRepeatedHeadings(record[:filled])
 	case filled > len(f.columns):
-		return fault.BadInputf("the row has %s, and there are %d headings", display.Plural(filled, "cell"), len(f.columns)).
+		return fault.BadInputf("the row has %s, and there are %d headings",
+			display.Plural(filled, "cell"), len(f.columns)).
 			WithFix("put quotes around a cell that holds %q", f.separator)
 	case len(record) < f.width:
 		return fault.BadInputf("the row has %s, and there are %d headings",
@@ -177,7 +188,9 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 }
 
 func (f *csvFormat) isHeading(cell string) bool {
-	return slices.ContainsFunc(f.headings, func(h string) bool { return strings.EqualFold(h, strings.TrimPrefix(cell, byteOrderMark)) })
+	return slices.ContainsFunc(f.headings, func(h string) bool {
+		return strings.EqualFold(h, strings.TrimPrefix(cell, byteOrderMark))
+	})
 }
 
 // checkRepeatedHeadings lets files be joined, if they have the same columns.
@@ -189,7 +202,8 @@ func (f *csvFormat) checkRepeatedHeadings(record []string) *fault.Error {
 		same = heading == f.headings[i] || err == nil && column == f.columns[i]
 	}
 	if !same {
-		return fault.BadInputf("these headings differ from the first ones").WithFix("give each table as a file of its own")
+		return fault.BadInputf("these headings differ from the first ones").
+			WithFix("give each table as a file of its own")
 	}
 	return nil
 }

@@ -79,7 +79,8 @@ func decodeValue(in *cursor, k *kind, depth int) (n node, written bool) {
 func (n *node) flow() string {
 	parts := make([]string, len(n.children))
 	for i := range n.children {
-		if parts[i] = n.children[i].flow(); n.shape == mapping {
+		parts[i] = n.children[i].flow()
+		if n.shape == mapping {
 			parts[i] = n.children[i].name + ": " + parts[i]
 		}
 	}

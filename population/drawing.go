@@ -260,7 +260,9 @@ func (d *drawing) anchorRefresh() AnchorRefresh {
 	if !v.given() {
 		return AnchorRefresh{}
 	}
-	return AnchorRefresh{AtStart: d.number(d.child(v, refreshAtStart), 0) == 1, Every: d.number(d.child(v, refreshEvery), 0)}
+	return AnchorRefresh{
+		AtStart: d.number(d.child(v, refreshAtStart), 0) == 1, Every: d.number(d.child(v, refreshEvery), 0),
+	}
 }
 
 // upstreams draws a list's first item as if it stood alone, so adding a second cache keeps everybody's first.

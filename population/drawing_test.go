@@ -90,7 +90,8 @@ func drawGroup(count int, fields string) map[string]drawn {
 func same(t *testing.T, want, got any) {
 	t.Helper()
 	byName := cmp.Comparer(func(a, b *profile.Profile) bool { return a.Name == b.Name })
-	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), cmp.AllowUnexported(population.Restarts{}), byName); diff != "" {
+	diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), cmp.AllowUnexported(population.Restarts{}), byName)
+	if diff != "" {
 		t.Fatalf("(-want +got):\n%s", diff)
 	}
 }
@@ -108,7 +109,8 @@ func builtin(name string) *profile.Profile {
 }
 
 func defaults() population.Behaviour {
-	return population.Behaviour{Profile: builtin("rfc5011"), Users: 1, Anchors: k1, ReadOnlyFrom: keyset.Always, Born: keyset.Always,
+	return population.Behaviour{Profile: builtin("rfc5011"), Users: 1, Anchors: k1, ReadOnlyFrom: keyset.Always,
+		Born: keyset.Always,
 		EDNS: 1232, TCP: true, Fragments: true, Site: population.None, Strict: builtin("rfc5011").Strict}
 }
 
@@ -150,21 +152,32 @@ func TestFields(t *testing.T) {
 			b.AnchorRefresh = population.AnchorRefresh{AtStart: true, Every: day}
 		},
 		"software: dnsmasq, edns: 512, forwarding: pass": func(b *behaviour) {
-			b.Profile, b.Updates, b.EDNS, b.Strict = builtin("dnsmasq"), population.Package, 512, false
+			b.Profile = builtin("dnsmasq")
+			b.Updates = population.Package
+			b.EDNS = 512
+			b.Strict = false
 		},
 		"learned: [K1, {key: K2, pending_since: 2026-12-31}]": func(b *behaviour) {
-			b.HasLearned, b.Learned = true, []population.Learned{{Key: k1, PendingSince: keyset.Always}, {Key: k2, PendingSince: -day}}
+			b.HasLearned = true
+			b.Learned = []population.Learned{{Key: k1, PendingSince: keyset.Always}, {Key: k2, PendingSince: -day}}
 		},
-		"installs: [{at: 9d, anchors: [K2]}, {at: -1d, anchors: [K1, K2]}, {at: 2d, anchors: [K1]}, {at: 3d, anchors: [], share: 0%}]": func(b *behaviour) {
+		"installs: [{at: 9d, anchors: [K2]}, {at: -1d, anchors: [K1, K2]}, {at: 2d, anchors: [K1]}, {at: 3d, " +
+			"anchors: [], share: 0%}]": func(b *behaviour) {
 			b.Anchors, b.Installs = k1|k2, []population.Install{{At: 2 * day, Anchors: k1}, {At: 9 * day, Anchors: k2}}
 		},
 		"restarts: [{at: 50d}, {every: 30d, offset: -10d}, {at: 1d}, {at: 100d}]": func(b *behaviour) {
-			b.Restarts.Times, b.Restarts.Cycles = []int64{day, 50 * day, 100 * day}, []population.Cycle{{First: -10 * day, Every: 30 * day}}
+			b.Restarts.Times = []int64{day, 50 * day, 100 * day}
+			b.Restarts.Cycles = []population.Cycle{{First: -10 * day, Every: 30 * day}}
 		},
-		"born: 40d, restarts: [{every: 40d}]": func(b *behaviour) { b.Born, b.Restarts.Cycles = 40*day, []population.Cycle{{Every: 40 * day}} },
-		"offline: [{every: 60d, offset: -1h, for: 2h}, {at: 1h, for: 1h}, {at: 5d, for: 0s}, {at: -9d, for: 1d}]": func(b *behaviour) {
+		"born: 40d, restarts: [{every: 40d}]": func(b *behaviour) {
+			b.Born, b.Restarts.Cycles = 40*day, []population.Cycle{{Every: 40 * day}}
+		},
+		"offline: [{every: 60d, offset: -1h, for: 2h}, {at: 1h, for: 1h}, " +
+			"{at: 5d, for: 0s}, {at: -9d, for: 1d}]": func(b *behaviour) {
 			b.PlannedOutages = true
-			b.Outages = []keyset.Span{{From: -9 * day, To: -8 * day}, {From: -hour, To: 2 * hour}, {From: 60*day - hour, To: 60*day + hour}}
+			b.Outages = []keyset.Span{
+				{From: -9 * day, To: -8 * day}, {From: -hour, To: 2 * hour}, {From: 60*day - hour, To: 60*day + hour},
+			}
 		},
 	} {
 		t.Run(fields, func(t *testing.T) {
@@ -193,7 +206,8 @@ profiles:
   box: {base: unbound, edns: 600, algorithms: [RSASHA256, ED25519]}
   slow-box: {base: box, max_ttl: 1h}
 groups: [{name: g, count: 1, software: slow-box}]`)["g-1"].Behaviours[0]
-	if p := b.Profile; p.Name != "slow-box" || b.EDNS != 600 || p.MaxTTL != hour || !p.Algorithms.Has(15) || p.Algorithms.Has(13) {
+	p := b.Profile
+	if p.Name != "slow-box" || b.EDNS != 600 || p.MaxTTL != hour || !p.Algorithms.Has(15) || p.Algorithms.Has(13) {
 		t.Errorf("got %+v", p)
 	}
 }
@@ -218,15 +232,18 @@ func TestDistributions(t *testing.T) {
 		harmonic += math.Pow(float64(rank+1), -1.2)
 	}
 	type behaviour = population.Behaviour
-	near(t, "second owner", share(func(r drawn, _ *behaviour) bool { return r.Owner == "g-owner-2" }), math.Pow(2, -1.2)/harmonic, 0.008)
+	near(t, "second owner", share(func(r drawn, _ *behaviour) bool { return r.Owner == "g-owner-2" }),
+		math.Pow(2, -1.2)/harmonic, 0.008)
 	near(t, "lost", share(func(_ drawn, b *behaviour) bool { return b.State == population.Lost }), 0.1, 0.008)
 	near(t, "highest offset", share(func(_ drawn, b *behaviour) bool { return b.ClockOffset == 2 }), 0.25, 0.012)
-	near(t, "born within a sigma", share(func(_ drawn, b *behaviour) bool { return b.Born < 2718-365*day }), 0.841, 0.012)
+	near(t, "born within a sigma", share(func(_ drawn, b *behaviour) bool { return b.Born < 2718-365*day }),
+		0.841, 0.012)
 	near(t, "restarting", share(func(_ drawn, b *behaviour) bool { return b.Restarts.MeanGap > 0 }), 0.4, 0.012)
 	near(t, "restarts", mean(func(_ drawn, b *behaviour) int {
 		return len(b.Restarts.During(keyset.Span{To: 100 * day}))
 	}), 4, 0.15)
-	near(t, "outages of equal length", share(func(_ drawn, b *behaviour) bool { return b.Outages[1].To-50*day == b.Outages[0].To }), 0.5, 0.015)
+	near(t, "outages of equal length",
+		share(func(_ drawn, b *behaviour) bool { return b.Outages[1].To-50*day == b.Outages[0].To }), 0.5, 0.015)
 }
 
 func TestZipfTotalIsExact(t *testing.T) {
@@ -242,7 +259,8 @@ func TestZipfTotalIsExact(t *testing.T) {
 			harmonic += math.Pow(float64(rank+1), -c.exponent)
 		}
 		for rank := 1; rank <= c.count; rank++ {
-			users, want := all[fmt.Sprint("g-", rank)].Users, float64(c.total)*math.Pow(float64(rank), -c.exponent)/harmonic
+			users := all[fmt.Sprint("g-", rank)].Users
+			want := float64(c.total) * math.Pow(float64(rank), -c.exponent) / harmonic
 			near(t, fmt.Sprint("users of rank ", rank), float64(users), want, 2+want*0.01)
 			sum += users
 		}
@@ -253,13 +271,16 @@ func TestZipfTotalIsExact(t *testing.T) {
 func TestDrawsDependOnlyOnTheResolver(t *testing.T) {
 	const (
 		caches = "  - {name: caches, count: 30, users: {uniform: [0, 9]}}\n"
-		homes  = "  - {name: homes, count: 300, upstream: caches, restarts: [{mean_gap: 9d}], offline: [{mean_gap: 20d, for: {uniform: [1h, 2h]}}]"
+		homes  = "  - {name: homes, count: 300, upstream: caches, restarts: [{mean_gap: 9d}], offline: [{mean_gap: " +
+			"20d, for: {uniform: [1h, 2h]}}]"
 	)
 	before := drawFiles("p.yaml", "groups:\n"+caches+homes+"}")
 
 	longer := testPlan()
 	longer.End, longer.Steps[0].At = 300*day, 70*day
-	after := drawAll(bind(longer, must.Have(combine("p.yaml", "groups:\n"+homes+", loss: {uniform: [0%, 1%]}}\n  - {name: a, count: 7}\n"+caches))))
+	after := drawAll(bind(longer,
+		must.Have(combine("p.yaml",
+			"groups:\n"+homes+", loss: {uniform: [0%, 1%]}}\n  - {name: a, count: 7}\n"+caches))))
 	for id, want := range before {
 		b := &after[id].Behaviours[0]
 		b.LossPPB = 0
@@ -281,7 +302,8 @@ func TestRandomPopulationsKeepTheResolversPromises(t *testing.T) {
 				var fresh population.Resolver
 				shard.Draw(i, &fresh)
 				shard.Draw(i, &reused)
-				if fmt.Sprint(fresh) != fmt.Sprint(reused) || fmt.Sprint(fresh) != fmt.Sprint(*must.Have(roster.Cache(index))) {
+				if fmt.Sprint(fresh) != fmt.Sprint(reused) ||
+					fmt.Sprint(fresh) != fmt.Sprint(*must.Have(roster.Cache(index))) {
 					t.Fatalf("seed %d: resolver %d is drawn in more than one way", seed, index)
 				}
 				found, ok, err := roster.Find(string(shard.AppendID(nil, i)))
@@ -325,7 +347,8 @@ func brokenPromise(roster *population.Roster, p *plan.Plan, b *population.Behavi
 func halvard(count string) (*plan.Plan, *population.Population) {
 	text := string(must.Have(input.ReadFile("../examples/halvard/population.yaml", input.MaxFileBytes)))
 	text = strings.ReplaceAll(text, "000\n", count+"\n")
-	return must.Have(plan.Read("../examples/halvard/plan.yaml")), must.Have(population.Parse("population.yaml", []byte(text)))
+	return must.Have(plan.Read("../examples/halvard/plan.yaml")),
+		must.Have(population.Parse("population.yaml", []byte(text)))
 }
 
 func TestDrawDoesNotAllocate(t *testing.T) {
@@ -341,7 +364,8 @@ func TestDrawDoesNotAllocate(t *testing.T) {
 				}
 			})
 		}
-		// The count includes the runtime's own goroutines. Draws start afresh each time, so theirs would show in all three.
+		// The count includes the runtime's own goroutines. Draws start afresh each time, so theirs
+		// would show in all three.
 		if allocations := min(secondPass(), secondPass(), secondPass()); allocations > 0 {
 			t.Errorf("shard %d allocates %v times", n, allocations)
 		}

@@ -85,7 +85,8 @@ func (e *encoder) scalar(text string, k *kind) *fault.Error {
 func (e *encoder) time(text string) *fault.Error {
 	switch t, err := input.ParseTime(text); {
 	case err != nil && len(text) == 5 && strings.Trim(text, "0123456789") == "":
-		return fault.From(err).WithFix("add s, m, h or d; if this is a spreadsheet's date, format the column as YYYY-MM-DD")
+		return fault.From(err).WithFix(
+			"add s, m, h or d; if this is a spreadsheet's date, format the column as YYYY-MM-DD")
 	case err != nil:
 		return fault.From(err)
 	case t.Absolute:

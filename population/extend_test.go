@@ -24,7 +24,9 @@ func TestExtendEqualsCombiningTheFiles(t *testing.T) {
 		example := populationtest.New(seed)
 		p, pop := example.Load(t)
 		want := must.Have(population.Combine(append([]population.Source{
-			{Name: "groups.yaml", Data: []byte(example.Groups)}, {Name: "inventory.csv", Data: []byte(example.Inventory)},
+			{Name: "groups.yaml", Data: []byte(example.Groups)}, {
+				Name: "inventory.csv", Data: []byte(example.Inventory),
+			},
 		}, more...)...))
 		same(t, want.Manifest, must.Have(bind(p, pop).Extend(t.Context(), more...)).Manifest)
 	}
@@ -96,14 +98,16 @@ func TestGroupsThatOneFileCannotHoldAreWrittenAsSeveral(t *testing.T) {
 	groups := func(prefix string) string {
 		text := []string{"groups:"}
 		for n := range 4500 {
-			text = append(text, fmt.Sprintf("- {name: %s%d, count: 1, owner: %s}", prefix, n, strings.Repeat("o", 1000)))
+			text = append(text,
+				fmt.Sprintf("- {name: %s%d, count: 1, owner: %s}", prefix, n, strings.Repeat("o", 1000)))
 		}
 		return strings.Join(text, "\n")
 	}
 	pop := must.Have(combine("a.yaml", groups("a"), "b.yaml", groups("b"), "c.csv", "id\nns1\n"))
 	dir := t.TempDir()
 	for _, file := range must.Have(bind(testPlan(), pop).Files(t.Context())) {
-		if err := os.WriteFile(filepath.Join(dir, file.Name), file.Data, 0o600); err != nil || len(file.Data) > input.MaxFileBytes {
+		err := os.WriteFile(filepath.Join(dir, file.Name), file.Data, 0o600)
+		if err != nil || len(file.Data) > input.MaxFileBytes {
 			t.Fatalf("%s has %d bytes: %v", file.Name, len(file.Data), err)
 		}
 	}

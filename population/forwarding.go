@@ -93,7 +93,8 @@ func (r *Roster) checkForwarding(caches []int) error {
 	}
 	w := chainWalk{Roster: r, lengths: make(map[target]int, len(starts))}
 	for _, index := range starts {
-		if w.chain(target{value: index}); w.err != nil {
+		w.chain(target{value: index})
+		if w.err != nil {
 			return w.err
 		}
 	}

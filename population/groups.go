@@ -77,7 +77,8 @@ func (r *reader) readGroup(v input.Value) *writtenGroup {
 	if g.Count < 0 {
 		count.Failf("%d is negative", g.Count).WithFix("give the number of resolvers")
 	}
-	if r.generated += g.Count; g.Count > MaxResolvers || r.generated > MaxResolvers {
+	r.generated += g.Count
+	if g.Count > MaxResolvers || r.generated > MaxResolvers {
 		count.Check(tooManyResolvers())
 	}
 	for f, fieldName := range fieldNames {
@@ -110,9 +111,12 @@ func checkName(name string) *fault.Error {
 }
 
 func (r *reader) readProfile(entry input.Entry) {
-	p := &writtenProfile{CustomProfile{Name: entry.Name, Settings: map[string]string{}}, entry.Key.File(), entry.Key.Line()}
+	p := &writtenProfile{
+		CustomProfile{Name: entry.Name, Settings: map[string]string{}}, entry.Key.File(), entry.Key.Line(),
+	}
 	if _, taken := input.Match(p.Name, profile.Names()); taken {
-		entry.Key.Failf("%s is built in", input.Quote(p.Name)).WithFix("choose another name, and give this one as its base")
+		entry.Key.Failf("%s is built in", input.Quote(p.Name)).
+			WithFix("choose another name, and give this one as its base")
 	}
 	known := append([]string{"base"}, settingNames()...)
 	fields := entry.Value.Fields(known...)

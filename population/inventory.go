@@ -114,7 +114,8 @@ func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore in
 		block := append(make([]byte, 0, len(rest)+blockBytes), rest...)
 		n, err := io.ReadFull(text, block[len(rest):cap(block)])
 		last := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-		if block = block[:len(rest)+n]; err != nil && !last {
+		block = block[:len(rest)+n]
+		if err != nil && !last {
 			return input.Unreadable("", err)
 		}
 		replaceLoneReturns(block)
@@ -174,7 +175,9 @@ func (g *gathering) add(rows []row, upstreams map[string]bool, err *fault.Error)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r := g.reader
-	r.batches, r.rowTotal, g.rows = append(r.batches, rows), r.rowTotal+len(rows), g.rows+len(rows)
+	r.batches = append(r.batches, rows)
+	r.rowTotal += len(rows)
+	g.rows += len(rows)
 	for group, count := range counts {
 		r.rowCounts[strings.Clone(group)] += count
 	}

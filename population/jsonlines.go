@@ -19,7 +19,8 @@ func (jsonLines) rows(block []byte, to *batch) *fault.Error {
 	var flow flowReader
 	line := 0
 	for text := range strings.Lines(string(block)) {
-		if line++; strings.TrimSpace(text) == "" {
+		line++
+		if strings.TrimSpace(text) == "" {
 			continue
 		}
 		if err := jsonRow(&flow, strings.TrimSpace(strings.TrimPrefix(text, byteOrderMark)), line, to); err != nil {

@@ -49,7 +49,9 @@ func mixable(k *kind) *kind {
 	branch := &kind{
 		example: "{share: 5%, value: ...}", fields: []field{{"share", plainShare, required}, {"value", k, optional}},
 	}
-	k.draws[opMix] = &kind{item: branch, min: 1, max: maxItems, example: "[{share: 95%, value: ...}, {share: 5%, value: ...}]"}
+	k.draws[opMix] = &kind{
+		item: branch, min: 1, max: maxItems, example: "[{share: 95%, value: ...}, {share: 5%, value: ...}]",
+	}
 	return k
 }
 
@@ -66,7 +68,9 @@ func skewable(k *kind, among, total field) *kind {
 type scale struct{ size, shift *kind }
 
 func newScale(parse func(string) (int64, error), format func(int64) string, limit int64) scale {
-	s := scale{&kind{parse: parse, format: format, max: limit}, &kind{parse: parse, format: format, min: -limit, max: limit}}
+	s := scale{
+		&kind{parse: parse, format: format, max: limit}, &kind{parse: parse, format: format, min: -limit, max: limit},
+	}
 	drawable(s.size, s.size, sigma, s.shift)
 	drawable(s.shift, s.size, sigma, s.shift)
 	return s

@@ -142,7 +142,8 @@ func (m *Manifest) check() error {
 	}
 	sound, rows := m.Format >= groupsFormat && len(m.Groups) > 0 && len(m.Groups) <= MaxGroups, 0
 	for i, g := range m.Groups {
-		sound = sound && min(g.Count, g.Rows) >= 0 && max(g.Count, g.Rows) > 0 && max(g.Count, g.Rows) <= MaxResolvers &&
+		sound = sound && min(g.Count, g.Rows) >= 0 && max(g.Count, g.Rows) > 0 &&
+			max(g.Count, g.Rows) <= MaxResolvers &&
 			(i == 0 || m.Groups[i-1].Name < g.Name)
 		rows += g.Rows
 	}
@@ -174,7 +175,8 @@ func tooManyResolvers() *fault.Error {
 }
 
 func tooManyGroups(groups, phases int) *fault.Error {
-	return fault.BadInputf("the population has %d groups, and the limit for %d phases is %d", groups, phases, MaxGroupPhases/phases).
+	return fault.BadInputf("the population has %d groups, and the limit for %d phases is %d",
+		groups, phases, MaxGroupPhases/phases).
 		WithFix("put what tells resolvers apart in their id or owner")
 }
 

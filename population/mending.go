@@ -111,7 +111,8 @@ func (p *promise) install(b *Behaviour) (first int64) {
 	return first
 }
 
-// change adds the promised keys and settings to a resolver, and returns when, or keyset.Never if it has no use for them.
+// change adds the promised keys and settings to a resolver, and returns when, or keyset.Never if it
+// has no use for them.
 func (p *promise) change(b *Behaviour) (at int64) {
 	was := b
 	if len(b.Mends) > 0 {

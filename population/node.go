@@ -75,9 +75,13 @@ const maxNesting = 64
 
 // read returns a node that is valid until the next call.
 func (r *flowReader) read(text string) (node, *fault.Error) {
-	r.rest, r.err, r.open, r.closed = text, nil, r.open[:0], r.closed[:0]
+	r.rest = text
+	r.err = nil
+	r.open = r.open[:0]
+	r.closed = r.closed[:0]
 	n := r.value(0)
-	if r.skipSpace(); r.rest != "" {
+	r.skipSpace()
+	if r.rest != "" {
 		r.fail("the end")
 	}
 	return n, r.err
@@ -105,7 +109,8 @@ func (r *flowReader) children(end byte, depth int) []node {
 	for r.err == nil && !r.take(end) {
 		var name string
 		if end == '}' {
-			if name, _ = r.scalar(true); !r.take(':') {
+			name, _ = r.scalar(true)
+			if !r.take(':') {
 				r.fail("a name and a colon")
 			}
 		}
@@ -122,7 +127,8 @@ func (r *flowReader) children(end byte, depth int) []node {
 }
 
 func (r *flowReader) scalar(isName bool) (text string, quoted bool) {
-	if r.skipSpace(); r.rest != "" && (r.rest[0] == '"' || r.rest[0] == '\'') {
+	r.skipSpace()
+	if r.rest != "" && (r.rest[0] == '"' || r.rest[0] == '\'') {
 		return strings.TrimSpace(r.quoted()), true
 	}
 	end := 0
@@ -163,7 +169,8 @@ func (r *flowReader) unescape(length int) (text string) {
 }
 
 func (r *flowReader) take(c byte) bool {
-	if r.skipSpace(); r.rest == "" || r.rest[0] != c {
+	r.skipSpace()
+	if r.rest == "" || r.rest[0] != c {
 		return false
 	}
 	r.rest = r.rest[1:]

@@ -73,7 +73,9 @@ type flaw struct {
 }
 
 func (f *flaw) of(index int, name string) error {
-	f.index, f.name, f.err = index, name, within(fieldNames[f.field], f.err)
+	f.index = index
+	f.name = name
+	f.err = within(fieldNames[f.field], f.err)
 	return f
 }
 

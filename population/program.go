@@ -44,7 +44,8 @@ func (p *program) at(r ref, key draw.Key) place {
 	for t.op == opMix {
 		left, branch := key.Below(0, t.value), t.first
 		for ; ; branch++ {
-			if left -= p.terms[p.terms[branch].first+branchShare].value; left < 0 {
+			left -= p.terms[p.terms[branch].first+branchShare].value
+			if left < 0 {
 				break
 			}
 		}

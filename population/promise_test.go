@@ -42,7 +42,9 @@ func TestAnyObservationOutranksAMendWithoutADate(t *testing.T) {
 }
 
 func TestNoObservationShowsHowSoonAnOwnerRepairs(t *testing.T) {
-	m := drawAll(mendedClocks("{owners: [port], from: 20d, repair_after: 1d, add_keys: [K2]}"))["seen-after"].Behaviours[0].Mends[0]
+	m := drawAll(
+		mendedClocks(
+			"{owners: [port], from: 20d, repair_after: 1d, add_keys: [K2]}"))["seen-after"].Behaviours[0].Mends[0]
 	same(t, []any{day, keyset.Keys(0), false}, []any{m.Then.RepairAfter, m.Keys, m.Restarts})
 }
 
@@ -67,7 +69,8 @@ func TestAMendReachesItsShareOfTheResolvers(t *testing.T) {
 }
 
 func TestANewMendMayNotActInThePast(t *testing.T) {
-	known := must.Have(combine("i.csv", clocks, "m.yaml", "mends: [{owners: [port, dock], from: 2d, loss: 0%}]")).Manifest
+	known := must.Have(combine("i.csv", clocks, "m.yaml",
+		"mends: [{owners: [port, dock], from: 2d, loss: 0%}]")).Manifest
 	for mend, allowed := range map[string]bool{
 		"{owners: [port], from: 2d, loss: 0%}":                                   true,
 		"{owners: [mill], from: 2d, loss: 0%}":                                   false,
@@ -85,7 +88,8 @@ func TestANewMendMayNotActInThePast(t *testing.T) {
 }
 
 func TestMendsCostNoAllocations(t *testing.T) {
-	roster := mendedClocks("{owners: [port, mill], from: 30d, clock_offset: 0s}, {owners: [port], from: 20d, tcp: false}")
+	roster := mendedClocks(
+		"{owners: [port, mill], from: 30d, clock_offset: 0s}, {owners: [port], from: 20d, tcp: false}")
 	shard := must.Have(roster.Shard(0))
 	var drawn population.Resolver
 	allocations := testing.AllocsPerRun(10, func() {

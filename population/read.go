@@ -83,11 +83,13 @@ type reader struct {
 
 func newReader(sources ...Source) *reader {
 	return &reader{
-		sources:    slices.Clone(sources),
-		Population: Population{Manifest: &Manifest{Format: groupsFormat}, Chunks: Chunks{}, groups: map[string]*writtenGroup{}},
-		profiles:   map[string]*writtenProfile{},
-		encoder:    newEncoder(),
-		rowCounts:  map[string]int{},
+		sources: slices.Clone(sources),
+		Population: Population{
+			Manifest: &Manifest{Format: groupsFormat}, Chunks: Chunks{}, groups: map[string]*writtenGroup{},
+		},
+		profiles:  map[string]*writtenProfile{},
+		encoder:   newEncoder(),
+		rowCounts: map[string]int{},
 	}
 }
 
@@ -122,7 +124,8 @@ func (r *reader) read(source Source) error {
 		return input.Unreadable(source.Name, err)
 	}
 	if jsonInventory.Match(data) {
-		return fault.BadInputf("this looks like an inventory, which is not read from one JSON document").At(source.Name, 1).
+		return fault.BadInputf("this looks like an inventory, which is not read from one JSON document").
+			At(source.Name, 1).
 			WithFix("put each resolver's object on a line of its own, in a file whose name ends in .jsonl")
 	}
 	return r.readGroups(source.Name, data)

@@ -25,26 +25,32 @@ func TestRowsDrawLikeGroups(t *testing.T) {
 		restarts: [{mean_gap: 9d}, {at: 2027-02-01}], offline: [{every: 7d, offset: 1d, for: {uniform: [1h, 2h]}}],
 		installs: [{at: 5d, anchors: [K1, K2], share: 100%}], tcp: false`)
 	const headings = "id,owner,users,anchors,learned,restarts,offline,installs,tcp\n"
-	same(t, want, drawFiles("short.csv", headings+`g-1,"[Acme], Inc.","1,200",K1 K2,K1 K2@2026-12-30T10:00:00Z,mean_gap 9d; 1 Feb 2027,`+
-		`"{every: 7d, offset: 1d, for: {uniform: [1h, 2h]}}",at 5d anchors K1 K2 share 100%,FALSE`))
-	same(t, want, drawFiles("rows.jsonl", `{"id": "g-1", "owner": "[Acme]\u002c Inc.", "users": 1200, "anchors": ["K1", "K2"], "#note": {},`+
-		`"learned": ["K1", {"key": "K2", "pending_since": "2026-12-30T10:00:00Z"}], "restarts": "[{mean_gap: 9d}, {at: 2027-02-01}]",`+
-		`"offline": [{"every": "7d", "offset": "1d", "for": {"uniform": ["1h", "2h"]}}], "site": null, "born": "",`+
-		`"installs": {"at": "5d", "anchors": "K1 K2"}, "tcp": false}`))
+	same(t, want,
+		drawFiles("short.csv",
+			headings+`g-1,"[Acme], Inc.","1,200",K1 K2,K1 K2@2026-12-30T10:00:00Z,mean_gap 9d; 1 Feb 2027,`+
+				`"{every: 7d, offset: 1d, for: {uniform: [1h, 2h]}}",at 5d anchors K1 K2 share 100%,FALSE`))
+	same(t, want,
+		drawFiles("rows.jsonl",
+			`{"id": "g-1", "owner": "[Acme]\u002c Inc.", "users": 1200, "anchors": ["K1", "K2"], "#note": {},`+
+				`"learned": ["K1", {"key": "K2", "pending_since": "2026-12-30T10:00:00Z"}], "restarts": "[{mean_gap: 9d}, {at: 2027-02-01}]",`+
+				`"offline": [{"every": "7d", "offset": "1d", "for": {"uniform": ["1h", "2h"]}}], "site": null, "born": "",`+
+				`"installs": {"at": "5d", "anchors": "K1 K2"}, "tcp": false}`))
 }
 
 func TestSpreadsheetsReadLikeCleanFiles(t *testing.T) {
 	const clean = "id,group,clock_offset,tcp,born,loss\nb,lab,90s,false,2027-02-01,0.5%\nä,lab,,true,,\n"
 	want := must.Have(combine("clean.csv", clean)).Manifest
 	for name, text := range map[string]string{
-		"semicolons": "sep=;\r\nID;Group;Clock Offset;TCP;Born;Loss\r\nb;lab;1m30s;FALSE;1 Feb 2027;0,5%\r\nä;lab;;TRUE;;\r\n",
+		"semicolons": "sep=;\r\nID;Group;Clock Offset;TCP;Born;Loss\r\nb;lab;1m30s;FALSE;1 Feb 2027;0,5%\r\n" +
+			"ä;lab;;TRUE;;\r\n",
 		"Macintosh":  strings.ReplaceAll(clean, "\n", "\r"),
 		"tabs":       strings.ReplaceAll(clean, ",", "\t"),
 		"title":      "Resolvers, March,,,,\n,,,,,\n" + clean + ",,,,,\n\n",
 		"spaces":     strings.ReplaceAll(clean, ",", " , "),
 		"UTF-8 mark": "\ufeff" + clean,
 		"UTF-16":     must.Have(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)),
-		"reordered":  "loss,born,# note,tcp,clock_offset,group,id,\n,,\"two\nlines\",yes,,lab,ä,\n0.005,2027/02/01,,no,90s,lab,b",
+		"reordered": "loss,born,# note,tcp,clock_offset,group,id,\n,,\"two\nlines\",yes,,lab,ä,\n" +
+			"0.005,2027/02/01,,no,90s,lab,b",
 	} {
 		t.Run(name, func(t *testing.T) { same(t, want, must.Have(combine("saved.CSV", text)).Manifest) })
 	}
@@ -54,7 +60,9 @@ func TestRowsAndGroupsForwardToEachOther(t *testing.T) {
 	all := drawFiles(
 		"p.yaml", "groups: [{name: core, count: 3}, {name: homes, count: 200, upstream: edge}]",
 		"a.csv", "id,group,upstream\nams,edge,core-2\nlon,edge,ams\nlaptop,,lon\n")
-	same(t, [][]string{{"core-2"}, {"ams"}, {"lon"}}, [][]string{all["ams"].Upstreams, all["lon"].Upstreams, all["laptop"].Upstreams})
+	same(t, [][]string{{"core-2"}, {"ams"}, {"lon"}}, [][]string{
+		all["ams"].Upstreams, all["lon"].Upstreams, all["laptop"].Upstreams,
+	})
 	picks := map[string]float64{}
 	for n := 1; n <= 200; n++ {
 		picks[all[fmt.Sprint("homes-", n)].Upstreams[0]]++
@@ -71,9 +79,11 @@ func unlikeRows(count int) (headings string, rows []string) {
 		if i%3 == 1 {
 			upstream = fmt.Sprintf("host%d.example", random.IntN(count/1000)*999)
 		}
-		rows = append(rows, fmt.Sprintf("host%d.example,region%d,\"Owner\n%d\",%d,%s,K1,%ds,\"[{mean_gap: %dh}]\",at %dm for %ds,%s\n",
-			i, i%50, random.IntN(count/20), random.IntN(5000), []string{"bind", "unbound", "knot"}[random.IntN(3)],
-			random.IntN(20_000)-10_000, 200+random.IntN(9000), random.IntN(140_000), 1+random.IntN(90_000), upstream))
+		rows = append(rows,
+			fmt.Sprintf("host%d.example,region%d,\"Owner\n%d\",%d,%s,K1,%ds,\"[{mean_gap: %dh}]\",at %dm for %ds,%s\n",
+				i, i%50, random.IntN(count/20), random.IntN(5000), []string{"bind", "unbound", "knot"}[random.IntN(3)],
+				random.IntN(20_000)-10_000, 200+random.IntN(9000), random.IntN(140_000), 1+random.IntN(90_000),
+				upstream))
 	}
 	return "id,group,owner,users,software,anchors,clock_offset,restarts,offline,upstream\n", rows
 }
@@ -84,7 +94,8 @@ func TestLargeInventory(t *testing.T) {
 	pop := must.Have(combine("a.csv", headings+strings.Join(rows, "")))
 
 	slices.Reverse(rows)
-	split := must.Have(combine("a.csv", headings+strings.Join(rows[:100], ""), "b.csv", headings+strings.Join(rows[100:], "")))
+	split := must.Have(combine("a.csv", headings+strings.Join(rows[:100], ""), "b.csv",
+		headings+strings.Join(rows[100:], "")))
 	same(t, pop.Manifest, split.Manifest)
 
 	loads := 0
@@ -93,7 +104,8 @@ func TestLargeInventory(t *testing.T) {
 	shard := must.Have(roster.Shard(7))
 	var r population.Resolver
 	for i := range shard.Len() {
-		if shard.Draw(i, &r); len(r.Behaviours[0].Upstreams) > 0 {
+		shard.Draw(i, &r)
+		if len(r.Behaviours[0].Upstreams) > 0 {
 			must.Have(roster.Cache(r.Behaviours[0].Upstreams[0]))
 		}
 	}
@@ -124,30 +136,47 @@ func TestBadInputNamesFileLineAndFix(t *testing.T) {
 		chain += fmt.Sprintf("r%d,r%d\n", i+1, i)
 	}
 	for want, files := range map[string][]string{
-		`p.yaml:5: groups: unknown field "restart"; did you mean "restarts"?`:        group("restart: []"),
-		`p.yaml:7: restarts: unknown field "evry"; did you mean "every"?`:            group("restarts:\n      - at: 1d\n      - evry: 1d"),
-		`p.yaml:7: installs: unknown key "K3"; use one of K1, K2`:                    group("installs:\n      - at: 1d\n        anchors: [K3]"),
-		`p.yaml:5: site: unknown site "nort"; did you mean "north"?`:                 group("site: nort"),
-		`p.yaml:5: software: unknown software "unbond"`:                              group("software: unbond"),
-		`p.yaml:5: restarts: expected exactly one of at, every, mean_gap`:            group("restarts: [{at: 1d, every: 2d}]"),
-		`p.yaml:5: restarts: "offset" belongs to "every"`:                            group("restarts: [{at: 1d, offset: 2d}]"),
-		`p.yaml:5: restarts: every: "0s" is out of range`:                            group("restarts: [{every: 0s}]"),
-		`p.yaml:5: restarts: a resolver could have 864001 of these`:                  group("restarts: [{mean_gap: {uniform: [10s, 1d]}}]"),
-		`p.yaml:5: candidates: offline: a resolver could have`:                       group("candidates: [{offline: every 1s for 1s}]\n    updates: opaque"),
-		`p.yaml:5: offline: "for" is missing`:                                        group("offline: [{at: 1d}]"),
-		`p.yaml:5: tcp: mix: the shares add up to 90%`:                               group("tcp: {mix: [{share: 90%, value: true}]}"),
-		`p.yaml:5: tcp: this value cannot be drawn with uniform`:                     group("tcp: {uniform: [true, false]}"),
-		`p.yaml:5: born: uniform: the first bound is above the second`:               group("born: {uniform: [2027-03-01, 1d]}"),
-		`p.yaml:5: users: unknown draw "zipff"`:                                      group("users: {zipff: {total: 1}}"),
-		`p.yaml:5: users: "-1" is out of range`:                                      group("users: -1"),
-		`p.yaml:5: candidates: only an opaque resolver has them`:                     group("candidates: [{software: bind}]"),
-		`p.yaml:5: upstream: unknown cache "a-3"`:                                    group("upstream: a-3"),
-		`p.yaml:5: upstream: forwarding loop: "b" -> "b"`:                            group("upstream: {zipf: {among: b, exponent: 1}}"),
-		`p.yaml:6: name: there is already a group "a"`:                               group("users: 1\n  - {name: a, count: 1}"),
-		`p.yaml:6: count: the population is over the limit`:                          group("users: 1\n  - {name: c, count: 50000000}"),
-		`p.yaml:5: upstream: the list has 5 items`:                                   group("upstream: [a, b, c, d, e]"),
-		`p.yaml:8: max_ttl: "soon" is not a duration`:                                group("users: 1\nprofiles:\n  box:\n    max_ttl: soon"),
-		`p.yaml:5: upstream: forwarding loop: "b" -> "x" -> "b"`:                     append(group("upstream: edge"), "i.csv", "id,group,upstream\nx,edge,b-1\n"),
+		`p.yaml:5: groups: unknown field "restart"; did you mean "restarts"?`: group("restart: []"),
+		`p.yaml:7: restarts: unknown field "evry"; did you mean "every"?`: group(
+			"restarts:\n      - at: 1d\n      - evry: 1d"),
+		`p.yaml:7: installs: unknown key "K3"; use one of K1, K2`: group(
+			"installs:\n      - at: 1d\n        anchors: [K3]"),
+		`p.yaml:5: site: unknown site "nort"; did you mean "north"?`: group("site: nort"),
+		`p.yaml:5: software: unknown software "unbond"`:              group("software: unbond"),
+		`p.yaml:5: restarts: expected exactly one of at, every, mean_gap`: group(
+			"restarts: [{at: 1d, every: 2d}]"),
+		`p.yaml:5: restarts: "offset" belongs to "every"`: group(
+			"restarts: [{at: 1d, offset: 2d}]"),
+		`p.yaml:5: restarts: every: "0s" is out of range`: group("restarts: [{every: 0s}]"),
+		`p.yaml:5: restarts: a resolver could have 864001 of these`: group(
+			"restarts: [{mean_gap: {uniform: [10s, 1d]}}]"),
+		`p.yaml:5: candidates: offline: a resolver could have`: group(
+			"candidates: [{offline: every 1s for 1s}]\n    updates: opaque"),
+		`p.yaml:5: offline: "for" is missing`: group("offline: [{at: 1d}]"),
+		`p.yaml:5: tcp: mix: the shares add up to 90%`: group(
+			"tcp: {mix: [{share: 90%, value: true}]}"),
+		`p.yaml:5: tcp: this value cannot be drawn with uniform`: group(
+			"tcp: {uniform: [true, false]}"),
+		`p.yaml:5: born: uniform: the first bound is above the second`: group(
+			"born: {uniform: [2027-03-01, 1d]}"),
+		`p.yaml:5: users: unknown draw "zipff"`: group(
+			"users: {zipff: {total: 1}}"),
+		`p.yaml:5: users: "-1" is out of range`: group("users: -1"),
+		`p.yaml:5: candidates: only an opaque resolver has them`: group(
+			"candidates: [{software: bind}]"),
+		`p.yaml:5: upstream: unknown cache "a-3"`: group("upstream: a-3"),
+		`p.yaml:5: upstream: forwarding loop: "b" -> "b"`: group(
+			"upstream: {zipf: {among: b, exponent: 1}}"),
+		`p.yaml:6: name: there is already a group "a"`: group(
+			"users: 1\n  - {name: a, count: 1}"),
+		`p.yaml:6: count: the population is over the limit`: group(
+			"users: 1\n  - {name: c, count: 50000000}"),
+		`p.yaml:5: upstream: the list has 5 items`: group(
+			"upstream: [a, b, c, d, e]"),
+		`p.yaml:8: max_ttl: "soon" is not a duration`: group(
+			"users: 1\nprofiles:\n  box:\n    max_ttl: soon"),
+		`p.yaml:5: upstream: forwarding loop: "b" -> "x" -> "b"`: append(group("upstream: edge"),
+			"i.csv", "id,group,upstream\nx,edge,b-1\n"),
 		`p.yaml: the population has no resolvers`:                                    {"p.yaml", "groups: []"},
 		`i.csv:4: duplicate id "x"; remove or rename this row or the one at i.csv:2`: rows("id\nx\ny\nx\n"),
 		`i.csv:3: duplicate id "a-2"`:                                                rows("id\na-3\na-2\n"),
@@ -164,19 +193,24 @@ func TestBadInputNamesFileLineAndFix(t *testing.T) {
 		`i.csv:2: not valid CSV`:                                                     rows("id,owner\nx,\"open\ny,b\n"),
 		`i.csv:2: born: the date "01/02/2027" has its day and month`:                 rows("id,born\nx,01/02/2027\n"),
 		`i.csv:2: owner: "M\xfcller" is not UTF-8 text`:                              rows("id,owner\nx,M\xfcller\n"),
-		`i.csv:2: restarts: expected a comma or ]`:                                   rows("id,restarts\nx,[{at: 1d}\n"),
-		`i.csv:2: users: zipf: a total can be shared out only`:                       rows("id;users\nx;{zipf: {total: 5, exponent: 1}}\n"),
-		`i.csv: the inventory has no rows`:                                           rows("id,users\n"),
-		`i.jsonl:3: the line is not one whole JSON object`:                           lines("{\"id\": \"x\"}\n\n{\"id\": \"y\", \"us"),
-		`i.jsonl:1: "ID" is given twice`:                                             lines(`{"id": "x", "ID": "y"}`),
-		`i.json:1: this looks like an inventory`:                                     {"i.json", `[{"id": "x"}]`},
-		`i.jsonl:1: expected fewer levels of brackets`:                               lines(`{"id": ` + strings.Repeat("[", 100) + "}"),
+		`i.csv:2: restarts: expected a comma or ]`: rows(
+			"id,restarts\nx,[{at: 1d}\n"),
+		`i.csv:2: users: zipf: a total can be shared out only`: rows(
+			"id;users\nx;{zipf: {total: 5, exponent: 1}}\n"),
+		`i.csv: the inventory has no rows`: rows("id,users\n"),
+		`i.jsonl:3: the line is not one whole JSON object`: lines(
+			"{\"id\": \"x\"}\n\n{\"id\": \"y\", \"us"),
+		`i.jsonl:1: "ID" is given twice`:         lines(`{"id": "x", "ID": "y"}`),
+		`i.json:1: this looks like an inventory`: {"i.json", `[{"id": "x"}]`},
+		`i.jsonl:1: expected fewer levels of brackets`: lines(`{"id": ` +
+			strings.Repeat("[", 100) + "}"),
 	} {
 		pop, err := combine(files...)
 		if err == nil {
 			err = pop.Check(testPlan())
 		}
-		if err == nil || !strings.HasPrefix(err.Error(), want) || fault.KindOf(err) != fault.BadInput || fault.From(err).Fix == "" {
+		if err == nil || !strings.HasPrefix(err.Error(), want) || fault.KindOf(err) != fault.BadInput ||
+			fault.From(err).Fix == "" {
 			t.Errorf("got  %v\nwant %s", err, want)
 		}
 	}
@@ -222,7 +256,9 @@ func TestAlteredBytesAreRefusedOrDrawable(t *testing.T) {
 		p, original := populationtest.New(seed).Load(t)
 		raw := must.Have(decoder.DecodeAll(original.Chunks[original.Manifest.Inventory[0].Hash][1:], nil))
 		for range 50 {
-			pop := &population.Population{Manifest: must.Have(population.DecodeManifest(original.Manifest.Encode())), Chunks: original.Chunks}
+			pop := &population.Population{
+				Manifest: must.Have(population.DecodeManifest(original.Manifest.Encode())), Chunks: original.Chunks,
+			}
 			if g := &pop.Manifest.Groups[random.IntN(len(pop.Manifest.Groups))]; len(g.Fields) > 0 {
 				g.Fields = alter(g.Fields)
 			} else {

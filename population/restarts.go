@@ -52,7 +52,8 @@ func (r *Restarts) During(span keyset.Span) (times []int64) {
 				next = min(next, at)
 			}
 		}
-		if from = next; from >= span.To {
+		from = next
+		if from >= span.To {
 			return times
 		}
 		times = append(times, from)
@@ -111,7 +112,8 @@ type RestartCursor struct {
 
 // Seek moves a cursor to the first restart at or after a second.
 func (r *Restarts) Seek(c *RestartCursor, from int64) {
-	if c.Next = r.NextOfCycles(from); r.MeanGap == 0 {
+	c.Next = r.NextOfCycles(from)
+	if r.MeanGap == 0 {
 		return
 	}
 	if c.random.n == 0 || from >= c.random.blockEnd {
@@ -125,7 +127,8 @@ func (r *Restarts) Seek(c *RestartCursor, from int64) {
 
 // SeekLast moves a cursor on to the last restart before a second. Once in millions, it stops at an earlier one.
 func (r *Restarts) SeekLast(c *RestartCursor, before int64) {
-	if c.Next = max(c.Next, r.lastOfCycles(before)); r.MeanGap == 0 || c.random.at >= before {
+	c.Next = max(c.Next, r.lastOfCycles(before))
+	if r.MeanGap == 0 || c.random.at >= before {
 		return
 	}
 	if near := before - gapsPerBlock/4*r.MeanGap; near >= c.random.blockEnd {
@@ -154,7 +157,8 @@ func (r *Restarts) firstOfBlock(second int64) point {
 func (r *Restarts) after(p point) point {
 	for {
 		p.n++
-		if p.at += max(r.key.Exponential(p.blockEnd*math.MaxInt16+p.n, r.MeanGap), 1); p.at < p.blockEnd {
+		p.at += max(r.key.Exponential(p.blockEnd*math.MaxInt16+p.n, r.MeanGap), 1)
+		if p.at < p.blockEnd {
 			return p
 		}
 		p = point{at: p.blockEnd - 1, blockEnd: p.blockEnd + gapsPerBlock*r.MeanGap}

@@ -43,13 +43,16 @@ func TestEveryWayToFindARestartFindsTheSame(t *testing.T) {
 			next, _ := slices.BinarySearch(all, at)
 			var fresh RestartCursor
 			r.Seek(&fresh, at)
-			if r.Seek(&forward, at); forward.Next != all[next] || fresh.Next != all[next] || r.Before(at) != all[next-1] {
-				t.Fatalf("seed %d, second %d: next %d and %d, last %d; want %d and %d", seed, at, forward.Next, fresh.Next, r.Before(at), all[next], all[next-1])
+			r.Seek(&forward, at)
+			if forward.Next != all[next] || fresh.Next != all[next] || r.Before(at) != all[next-1] {
+				t.Fatalf("seed %d, second %d: next %d and %d, last %d; want %d and %d",
+					seed, at, forward.Next, fresh.Next, r.Before(at), all[next], all[next-1])
 			}
 			if n == 0 {
 				leaping = fresh
 			} else if leaping.Next < at {
-				if r.SeekLast(&leaping, at); leaping.Next != all[next-1] {
+				r.SeekLast(&leaping, at)
+				if leaping.Next != all[next-1] {
 					t.Fatalf("seed %d, second %d: SeekLast stops at %d, want %d", seed, at, leaping.Next, all[next-1])
 				}
 				r.Seek(&leaping, leaping.Next+1)

@@ -176,7 +176,9 @@ func (r *Roster) openCaches() ([]*table, error) {
 	for _, t := range tables {
 		for i, id := range t.ids {
 			index, g := r.generated+int(t.numbers[i]), &r.groups[t.groups[i]]
-			r.cacheIDs[id], r.caches[index], g.rows = index, tableRow{t, i}, append(g.rows, index)
+			r.cacheIDs[id] = index
+			r.caches[index] = tableRow{t, i}
+			g.rows = append(g.rows, index)
 		}
 	}
 	return tables, nil

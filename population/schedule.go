@@ -79,7 +79,8 @@ func (d *drawing) outages(b *Behaviour) {
 			}
 		}
 	}
-	if b.Outages = outages; len(outages) > 1 {
+	b.Outages = outages
+	if len(outages) > 1 {
 		b.Outages = keyset.Merge(outages)
 	}
 }

@@ -159,8 +159,9 @@ var (
 		field{"at", times, required}, field{"anchors", keySets, required}, field{"share", shares, optional})
 	learnedEntry = recordOf("K2 or {key: K2, pending_since: -9d}",
 		field{"key", keys, required}, field{"pending_since", times, optional})
-	anchorRefresh = recordOf("{at_start: true, every: 1d}", field{"every", gaps, optional}, field{"at_start", flags, optional})
-	candidate     = recordOf("{software: bind, updates: automatic}")
+	anchorRefresh = recordOf("{at_start: true, every: 1d}", field{"every", gaps, optional},
+		field{"at_start", flags, optional})
+	candidate = recordOf("{software: bind, updates: automatic}")
 
 	resolverFields = newResolverFields()
 	fieldNames     = namesOf(resolverFields[:])
@@ -168,13 +169,17 @@ var (
 
 func newResolverFields() [fieldCount]field {
 	among := field{
-		"among", &kind{parse: input.ParseInt, format: formatDecimal(1), min: 1, max: MaxResolvers, names: groupNames}, required,
+		"among", &kind{
+			parse: input.ParseInt, format: formatDecimal(1), min: 1, max: MaxResolvers, names: groupNames,
+		}, required,
 	}
 	users := skewable(integers.between(0, MaxUsers), field{among.name, among.kind, alternative},
 		field{"total", &kind{parse: input.ParseInt, format: formatDecimal(1), max: MaxUsers}, alternative})
 	cache := skewable(mixable(&kind{names: cacheNames}), field{"among", cacheGroup, required}, field{})
 	upstream := skewable(
-		mixable(&kind{names: cacheNames, item: cache, single: true, max: MaxUpstreams, example: "[caches, spare-caches]"}),
+		mixable(&kind{
+			names: cacheNames, item: cache, single: true, max: MaxUpstreams, example: "[caches, spare-caches]",
+		}),
 		field{"among", cacheGroup, required}, field{})
 	// Each cap makes a profile of its own, so there must be only as many as are written.
 	ttlCap := mixable(&kind{parse: input.ParseDuration, format: input.FormatDuration, max: input.MaxDuration})

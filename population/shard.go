@@ -29,7 +29,9 @@ func (r *Roster) Shard(i int) (*Shard, error) {
 		return nil, fmt.Errorf("there is no shard %d among %d", i, r.Shards())
 	}
 	if first := i * ShardSize; first < r.generated {
-		return &Shard{First: first, roster: r, length: min(ShardSize, r.generated-first), firstGroup: r.groupOf(first)}, nil
+		return &Shard{
+			First: first, roster: r, length: min(ShardSize, r.generated-first), firstGroup: r.groupOf(first),
+		}, nil
 	}
 	if held, ok := r.loaded.Load(i); ok {
 		if s := held.(weak.Pointer[Shard]).Value(); s != nil {
@@ -164,7 +166,9 @@ func (s *Shard) drawing(i int, key draw.Key) drawing {
 		return d
 	}
 	g := &s.roster.groups[s.Group(i)]
-	d.program, d.recipe, d.rank = s.roster.program, &g.recipe, int64(s.First+i-g.first+1)
+	d.program = s.roster.program
+	d.recipe = &g.recipe
+	d.rank = int64(s.First + i - g.first + 1)
 	return d
 }
 

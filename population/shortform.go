@@ -47,7 +47,9 @@ func (e *encoder) shortRecord(n *node, k *kind) []node {
 	if k == anchorRefresh && strings.EqualFold(n.text, "none") {
 		return nil
 	}
-	name, start, end := k.fields[0].name, 0, 0
+	name := k.fields[0].name
+	start := 0
+	end := 0
 	for word := range strings.SplitSeq(n.text, " ") {
 		if next := strings.ToLower(strings.TrimSuffix(word, ":")); k.position(next) >= 0 {
 			e.addField(n, name, n.text[start:end])
@@ -81,7 +83,8 @@ func cacheWords(text string) []string {
 func separatesNames(r rune) bool { return r == ';' || r == ',' || unicode.IsSpace(r) }
 
 func (e *encoder) add(parent *node, name, text string) {
-	if text = strings.Trim(text, " \t\r,"); text != "" {
+	text = strings.Trim(text, " \t\r,")
+	if text != "" {
 		e.spare = append(e.spare, node{shape: scalar, name: name, text: text, line: parent.line})
 	}
 }

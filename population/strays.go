@@ -17,7 +17,9 @@ var totalWords = []string{"total", "totals", "subtotal", "sum", "summe", "gesamt
 
 func isTotalWord(word string) bool {
 	word = strings.TrimSuffix(word, ":")
-	return slices.ContainsFunc(totalWords, func(w string) bool { return len(w) == len(word) && strings.EqualFold(w, word) })
+	return slices.ContainsFunc(totalWords, func(w string) bool {
+		return len(w) == len(word) && strings.EqualFold(w, word)
+	})
 }
 
 func hasTotalWord(text string) bool {
@@ -88,7 +90,9 @@ func checkLastRow(batches [][]row) *fault.Error {
 			}
 		}
 	}
-	shape, others, sum := shapeOf(last.id), 0, int64(0)
+	shape := shapeOf(last.id)
+	others := 0
+	sum := int64(0)
 	for _, rows := range batches {
 		for i := range rows {
 			if &rows[i] == last {
@@ -107,7 +111,9 @@ func checkLastRow(batches [][]row) *fault.Error {
 }
 
 func shapeOf(id string) [3]bool {
-	return [3]bool{strings.ContainsFunc(id, unicode.IsLetter), strings.ContainsAny(id, "0123456789."), strings.Contains(id, " ")}
+	return [3]bool{
+		strings.ContainsFunc(id, unicode.IsLetter), strings.ContainsAny(id, "0123456789."), strings.Contains(id, " "),
+	}
 }
 
 // statedUsers is what a spreadsheet would add up: 0 unless the row has a plain number.

@@ -27,7 +27,8 @@ func TestNoRowAppearsOrVanishes(t *testing.T) {
 		"id,loss\nns1,1\n":                             `2: loss: the share "1" could be a percentage or a fraction`,
 		table + "ns3,5,\x1b[2J\n":                      `4: owner: "\x1b[2J" holds a control character`,
 	} {
-		if _, err := combine("i.csv", text); fault.KindOf(err) != fault.BadInput || !strings.HasPrefix(err.Error(), "i.csv:"+want) {
+		if _, err := combine("i.csv", text); fault.KindOf(err) != fault.BadInput ||
+			!strings.HasPrefix(err.Error(), "i.csv:"+want) {
 			t.Errorf("%q:\ngot  %v\nwant %s", text, err, want)
 		}
 	}
@@ -42,7 +43,8 @@ func TestNoRowAppearsOrVanishes(t *testing.T) {
 			t.Errorf("%q: got %v, want %d resolvers", text, err, want)
 		}
 	}
-	_, err := combine("i.jsonl", `{"id": "a1", "users": 2}`+"\r"+`{"id": "a2", "users": 3}`+"\n"+`{"id": "all", "users": 5}`)
+	_, err := combine("i.jsonl",
+		`{"id": "a1", "users": 2}`+"\r"+`{"id": "a2", "users": 3}`+"\n"+`{"id": "all", "users": 5}`)
 	if err == nil || !strings.HasPrefix(err.Error(), `i.jsonl:3: "all" looks like a row of totals`) {
 		t.Errorf("JSON Lines: got %v", err)
 	}
@@ -50,7 +52,8 @@ func TestNoRowAppearsOrVanishes(t *testing.T) {
 
 func TestMonthsAreRefusedInAFileButStoredMinutesStillOpen(t *testing.T) {
 	const file = "profiles: {box: {max_ttl: 3m}}\ngroups: [{name: a, count: 1, software: box}]"
-	if _, err := combine("p.yaml", strings.Replace(file, "3m", "3M", 1)); err == nil || !strings.Contains(err.Error(), "no months") {
+	_, err := combine("p.yaml", strings.Replace(file, "3m", "3M", 1))
+	if err == nil || !strings.Contains(err.Error(), "no months") {
 		t.Errorf("got %v", err)
 	}
 	pop := must.Have(combine("p.yaml", file))

@@ -48,7 +48,8 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 	err = parallel.Each(ctx, len(changes), func(i int) (err error) {
 		var rows []row
 		if i < len(chunks) {
-			if rows, err = r.unpack(chunks[i], newEncoder()); err != nil {
+			rows, err = r.unpack(chunks[i], newEncoder())
+			if err != nil {
 				return err
 			}
 		}

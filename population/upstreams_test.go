@@ -11,7 +11,8 @@ func TestEverySpellingOfSeveralUpstreams(t *testing.T) {
 	const caches = "id,upstream\na,\nb,\nb c,\n[::1],\n"
 	for cell, want := range map[string][]string{
 		`b a`: {"b", "a"}, `b;a`: {"b", "a"}, `"b, a"`: {"b", "a"}, `"[b, a]"`: {"b", "a"}, `"[""b""]"`: {"b"},
-		`[a]`: {"a"}, "b\u00a0a": {"b", "a"}, `a a`: {"a"}, `b c`: {"b c"}, `[::1]`: {"[::1]"}, `[::1] a`: {"[::1]", "a"},
+		`[a]`: {"a"}, "b\u00a0a": {"b", "a"}, `a a`: {"a"}, `b c`: {"b c"}, `[::1]`: {"[::1]"},
+		`[::1] a`: {"[::1]", "a"},
 	} {
 		same(t, want, drawFiles("i.csv", caches+"client,"+cell+"\n")["client"].Upstreams)
 	}
@@ -25,7 +26,9 @@ func TestASecondUpstreamDiffersAndKeepsTheFirst(t *testing.T) {
 	for id, d := range one {
 		if len(d.Upstreams) > 0 {
 			got := four[id].Upstreams
-			same(t, []any{3, d.Upstreams[0], true}, []any{len(got), got[0], got[0] != got[1] && got[1] != got[2] && got[0] != got[2]})
+			same(t, []any{3, d.Upstreams[0], true}, []any{
+				len(got), got[0], got[0] != got[1] && got[1] != got[2] && got[0] != got[2],
+			})
 		}
 	}
 }

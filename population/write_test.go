@@ -25,7 +25,8 @@ profiles: {"my: own": {base: bind, algorithms: [RSASHA256, ED25519], max_ttl: 1h
 groups: [{name: "null", count: 1, owner: "# a, [b]", software: "my: own", anchors: []}]
 mends: [{owners: ["- x", "~"], tcp: true}]`,
 		"i.csv", "id,owner,anchors,installs\n\"a,\"\"b\",[x] y,none,at 2027-02-01T10:00:00Z anchors K1 K2\n"))
-	same(t, original.Manifest, must.Have(population.Combine(must.Have(bind(testPlan(), original).Files(t.Context()))...)).Manifest)
+	same(t, original.Manifest,
+		must.Have(population.Combine(must.Have(bind(testPlan(), original).Files(t.Context()))...)).Manifest)
 }
 
 func TestAMendReachesOnlyItsOwnersResolvers(t *testing.T) {
@@ -36,7 +37,8 @@ opaque,,bank,,opaque,"[{tcp: false, installs: [{at: 30d, anchors: [K1]}]}]",
 nobodys,boxes,,false,,,at 30d anchors K1
 other,boxes,isp,false,,,at 30d anchors K1
 `
-	mended := must.Have(combine("i.csv", rows, "m.yaml", "mends: [{owners: [boxes, bank], tcp: true, installs: [{at: 20d, anchors: [K1, K2]}]}]"))
+	mended := must.Have(combine("i.csv", rows, "m.yaml",
+		"mends: [{owners: [boxes, bank], tcp: true, installs: [{at: 20d, anchors: [K1, K2]}]}]"))
 	same(t, mended.Manifest, must.Have(must.Have(combine("i.csv", rows)).Manifest.Mended(
 		[]string{"bank", "boxes"}, map[string]string{"tcp": "true", "installs": "[{at: 20d, anchors: [K1, K2]}]"})))
 
@@ -76,7 +78,8 @@ func TestBadMendsAreRefused(t *testing.T) {
 func TestAFileOnDiskBringsInItsInventoriesOnce(t *testing.T) {
 	t.Chdir(t.TempDir())
 	const groups = "inventories: [rows.csv]\ngroups: [{name: g, count: 2, upstream: cache}]\n"
-	for name, text := range map[string]string{"p.yaml": groups, "rows.csv": "id\ncache\n", "up.yaml": "inventories: [../rows.csv]", "self.yaml": "inventories: [self.yaml]"} {
+	for name, text := range map[string]string{"p.yaml": groups, "rows.csv": "id\ncache\n",
+		"up.yaml": "inventories: [../rows.csv]", "self.yaml": "inventories: [self.yaml]"} {
 		if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
@@ -87,7 +90,8 @@ func TestAFileOnDiskBringsInItsInventoriesOnce(t *testing.T) {
 	_, sent := population.Parse("p.yaml", []byte(groups))
 	_, above := population.Read("up.yaml")
 	_, itself := population.Read("self.yaml")
-	for err, want := range map[error]string{sent: "cannot name another", above: "in or below", itself: "not an inventory"} {
+	for err, want := range map[error]string{sent: "cannot name another", above: "in or below",
+		itself: "not an inventory"} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want a message with %q", err, want)
 		}

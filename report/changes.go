@@ -92,7 +92,8 @@ type changes []page
 // add enters an edge, with some seconds left of its minute.
 func (c *changes) add(minute, left int64, cause verdict.Cause, ceases bool, users int64) {
 	p := c.page(int(minute / pageMinutes))
-	e := edge(count(ceases)<<edgeCeasesShift | int64(cause)<<edgeCauseShift | minute%pageMinutes<<edgeMinuteShift | left)
+	e := edge(count(ceases)<<edgeCeasesShift | int64(cause)<<edgeCauseShift |
+		minute%pageMinutes<<edgeMinuteShift | left)
 	if uint64(users) > mostEdgeUsers {
 		wide := e.change()
 		wide.count.users, wide.seconds.users = wide.count.resolvers*users, wide.seconds.resolvers*users

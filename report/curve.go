@@ -45,14 +45,18 @@ func (s *stretch) worseThan(other *stretch) bool {
 func (c *curve) points(peak reading) []Point {
 	shown := c.worst
 	if peak.rule != "" {
-		at, found := slices.BinarySearchFunc(shown, peak.span.From, func(s stretch, from int64) int { return int(s.From - from) })
+		at, found := slices.BinarySearchFunc(shown, peak.span.From,
+			func(s stretch, from int64) int { return int(s.From - from) })
 		if !found {
 			shown = slices.Insert(shown, at, peak.stretch)
 		}
 	}
 	points := make([]Point, len(shown))
 	for i, s := range shown {
-		points[i] = Point{c.frame.Time(s.From), mean{s.failing.resolvers, s.seconds}.roundedUp(), mean{s.failing.users, s.seconds}.roundedUp()}
+		points[i] = Point{
+			c.frame.Time(s.From), mean{s.failing.resolvers, s.seconds}.roundedUp(),
+			mean{s.failing.users, s.seconds}.roundedUp(),
+		}
 	}
 	return points
 }

@@ -24,7 +24,8 @@ type reading struct {
 
 // raise keeps the earlier of two readings with the same level, and the longer if they begin together.
 func (r *reading) raise(other *reading) {
-	if order := other.level.compare(r.level); r.rule == "" || order > 0 || order == 0 && other.span.From <= r.span.From {
+	order := other.level.compare(r.level)
+	if r.rule == "" || order > 0 || order == 0 && other.span.From <= r.span.From {
 		*r = *other
 	}
 }
@@ -62,7 +63,8 @@ func (g *gauge) fallTo(level mean, now int64) (since int64) {
 	since = now
 	for last := len(g.rising) - 1; last >= 0 && g.rising[last].level.compare(level) >= 0; last-- {
 		ended := &g.rising[last]
-		if ended.span.To = now; now-ended.span.From > g.frame.limits.For {
+		ended.span.To = now
+		if now-ended.span.From > g.frame.limits.For {
 			g.sustained.raise(ended)
 		}
 		since, g.rising = ended.span.From, g.rising[:last]
@@ -111,7 +113,9 @@ func (f *Frame) breach(t *Tally, level func(*stretch) mean, at int64) keyset.Spa
 
 // judge draws the phase's curve, and decides it if the plan has limits.
 func (f *Frame) judge(p *Phase, t *Tally) {
-	known, possible, curve := gauge{frame: f}, gauge{frame: f}, newCurve(f)
+	known := gauge{frame: f}
+	possible := gauge{frame: f}
+	curve := newCurve(f)
 	for s := range f.stretches(t) {
 		curve.pass(&s)
 		if f.limits != nil {
@@ -134,10 +138,13 @@ func (f *Frame) judge(p *Phase, t *Tally) {
 	if margin.Sign() < 0 {
 		p.Decision = NoGo
 		margin.Sub(margin, decisive.stretch.unknown().exactly())
-	} else if decisive, margin = possible.tightest(t.Users); margin.Sign() < 0 {
-		level, blamed = (*stretch).possible, verdict.Cause.IsUnknown
-	} else if len(p.CheckErrors) == 0 {
-		p.Decision = Go
+	} else {
+		decisive, margin = possible.tightest(t.Users)
+		if margin.Sign() < 0 {
+			level, blamed = (*stretch).possible, verdict.Cause.IsUnknown
+		} else if len(p.CheckErrors) == 0 {
+			p.Decision = Go
+		}
 	}
 	if margin.Sign() < 0 && decisive.rule == RuleSustained {
 		decisive.span = f.breach(t, level, decisive.span.From)
@@ -147,7 +154,8 @@ func (f *Frame) judge(p *Phase, t *Tally) {
 		Rule: decisive.rule, At: f.Time(decisive.span.From), Seconds: decisive.span.To - decisive.span.From,
 		UsersFailing: failing, UsersUnknown: decisive.stretch.possible().roundedUp() - failing,
 		Cause: f.mainCause(t, decisive.stretch.From, blamed).String(), Margin: roundedDown(margin),
-		UsersAllowed: roundedDown(shareOf(t.Users, f.limits.UsersFailingPPB)), PeakAllowed: roundedDown(shareOf(t.Users, f.limits.Peak())),
-		WorstAt: f.Time(known.peak.span.From), WorstUsers: known.peak.level.roundedUp(), Except: f.limits.Except,
+		UsersAllowed: roundedDown(shareOf(t.Users, f.limits.UsersFailingPPB)),
+		PeakAllowed:  roundedDown(shareOf(t.Users, f.limits.Peak())),
+		WorstAt:      f.Time(known.peak.span.From), WorstUsers: known.peak.level.roundedUp(), Except: f.limits.Except,
 	}
 }

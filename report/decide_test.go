@@ -82,34 +82,48 @@ func TestDecisionsWorkedOutByHand(t *testing.T) {
 		want        string
 	}{
 		{"exactly the limit", "", 2, failing(10, failure(0, 20*day, stale)),
-			"go: The margin in checkpoint is 0 users: 10 users are failing or unknown for 7d from 2027-01-14, outside a grace, where users_failing allows 10."},
+			"go: The margin in checkpoint is 0 users: 10 users are failing or unknown for 7d from 2027-01-14, " +
+				"outside a grace, where users_failing allows 10."},
 		{"the baseline has no grace", "", 0, failing(11, failure(day, day+60, stale)),
-			"no-go: In baseline, 11 users are failing in a breach of 1m from 2027-01-02, outside a grace, mainly of stale-anchor, where users_failing allows 10."},
+			"no-go: In baseline, 11 users are failing in a breach of 1m from 2027-01-02, outside a grace, " +
+				"mainly of stale-anchor, where users_failing allows 10."},
 		{"half a minute counts half", "", 0, failing(20, failure(day, day+30, stale)),
-			"go: The margin in baseline is 0 users: 10 users are failing or unknown for 1m from 2027-01-02, outside a grace, where users_failing allows 10."},
+			"go: The margin in baseline is 0 users: 10 users are failing or unknown for 1m from 2027-01-02, " +
+				"outside a grace, where users_failing allows 10."},
 		{"a checkpoint does not end a grace", "", 2, failing(95, failure(12*day, 13*day, stale)),
-			"go: The margin in checkpoint is 5 users: 95 users are failing or unknown in the minute from 2027-01-13, where peak allows 100."},
+			"go: The margin in checkpoint is 5 users: 95 users are failing or unknown in the minute from " +
+				"2027-01-13, where peak allows 100."},
 		{"nor does it begin one", "", 2, failing(95, failure(12*day, 13*day+60, stale)),
-			"no-go: In checkpoint, 95 users are failing in a breach of 1m from 2027-01-14, outside a grace, mainly of stale-anchor, where users_failing allows 10."},
+			"no-go: In checkpoint, 95 users are failing in a breach of 1m from 2027-01-14, outside a grace, " +
+				"mainly of stale-anchor, where users_failing allows 10."},
 		{"the peak holds in a grace", "", 1, failing(101, failure(11*day, 11*day+60, verdict.Overload)),
-			"no-go: In change, 101 users are failing in the minute from 2027-01-12, mainly of overload, where peak allows 100."},
+			"no-go: In change, 101 users are failing in the minute from 2027-01-12, mainly of overload, " +
+				"where peak allows 100."},
 		{"so does the last minute", "", 1, failing(11, failure(11*day, 12*day, stale)),
-			"no-go: In change, 11 users are failing in the phase's last minute, 2027-01-12 23:59, mainly of stale-anchor, where users_failing allows 10."},
+			"no-go: In change, 11 users are failing in the phase's last minute, 2027-01-12 23:59, " +
+				"mainly of stale-anchor, where users_failing allows 10."},
 		{"exactly as long as allowed", "for: 1h", 2, failing(50, failure(15*day, 15*day+3600, stale)),
 			"go: The margin in checkpoint is 10 users: users_failing allows 10, and none of that is used."},
 		{"a minute longer", "for: 1h", 2, failing(50, failure(15*day, 15*day+3660, stale)),
-			"no-go: In checkpoint, 50 users are failing in a breach of 1h 1m from 2027-01-16, outside a grace, mainly of stale-anchor, where users_failing allows 10."},
-		{"an excepted cause hides no other", "except: [clock-error]", 0, failing(50, failure(0, day, clock), failure(day, 2*day, stale)),
-			"no-go: In baseline, 50 users are failing in a breach of 1d from 2027-01-02, outside a grace, mainly of stale-anchor, " +
+			"no-go: In checkpoint, 50 users are failing in a breach of 1h 1m from 2027-01-16, outside a grace, " +
+				"mainly of stale-anchor, where users_failing allows 10."},
+		{"an excepted cause hides no other", "except: [clock-error]", 0,
+			failing(50, failure(0, day, clock), failure(day, 2*day, stale)),
+			"no-go: In baseline, 50 users are failing in a breach of 1d from 2027-01-02, outside a grace, " +
+				"mainly of stale-anchor, " +
 				"where users_failing allows 10 (not counting clock-error)."},
-		{"a breach is told whole", "", 0, failing(60, failure(30, 90, stale), failure(90, 120, clock), failure(120, 140, stale)),
-			"no-go: In baseline, 60 users are failing in a breach of 3m from 2027-01-01, outside a grace, mainly of stale-anchor, " +
+		{"a breach is told whole", "", 0,
+			failing(60, failure(30, 90, stale), failure(90, 120, clock), failure(120, 140, stale)),
+			"no-go: In baseline, 60 users are failing in a breach of 3m from 2027-01-01, outside a grace, " +
+				"mainly of stale-anchor, " +
 				"where users_failing allows 10."},
 		{"no candidate", "", 0, member{users: 11},
-			"undecided: In baseline, 11 users are unknown (the population leaves it open) and 0 failing in a breach of 10d from 2027-01-01, outside a grace, " +
+			"undecided: In baseline, 11 users are unknown (the population leaves it open) and 0 failing in a breach " +
+				"of 10d from 2027-01-01, outside a grace, " +
 				"where users_failing allows 10."},
 		{"offline", "", 0, member{users: 11, offline: true},
-			"undecided: In baseline, 11 users are unknown (mainly offline) and 0 failing in a breach of 10d from 2027-01-01, outside a grace, " +
+			"undecided: In baseline, 11 users are unknown (mainly offline) and 0 failing in a breach of 10d from " +
+				"2027-01-01, outside a grace, " +
 				"where users_failing allows 10."},
 	} {
 		w := newWorld("2027-01-01", "10d", "12d", "20d", "{users_failing: 1%, "+c.limits+"}")
@@ -131,7 +145,8 @@ steps: [{id: publish, at: 0d, publish: [K2]}, {id: switch, at: 10d, sign: [K2]}]
 limits: {users_failing: 1%}`)
 	r := report.Report{Phases: []report.Phase{w.judge(0, failing(1)), w.judge(1, failing(1)), w.judge(2, failing(1))}}
 	r.Decide()
-	if want := "In switch the plan breaks ksk-pre-publication, as `rollcall check` shows."; r.Decision != report.Undecided || r.Reason != want {
+	want := "In switch the plan breaks ksk-pre-publication, as `rollcall check` shows."
+	if r.Decision != report.Undecided || r.Reason != want {
 		t.Errorf("the run is %s: %s", r.Decision, r.Reason)
 	}
 	if r.Phases[0].Decision != report.Go || r.Phases[1].Decision != report.Go {
@@ -186,12 +201,16 @@ func (w world) bySecond(phase int, members []member) (decision report.Decision, 
 				userSeconds += failing[to]
 			}
 			over := func(ppb int64) bool { return userSeconds*input.Whole > ppb*users*(to-from) }
-			if inARow += max(to-max(from, graceEnd), 0); !over(limits.UsersFailingPPB) {
+			inARow += max(to-max(from, graceEnd), 0)
+			if !over(limits.UsersFailingPPB) {
 				inARow = 0
 			}
-			broken = broken || over(limits.Peak()) || inARow > limits.For || to == span.To && over(limits.UsersFailingPPB)
+			broken = broken || over(limits.Peak()) || inARow > limits.For ||
+				to == span.To && over(limits.UsersFailingPPB)
 			if share := big.NewRat(userSeconds, to-from); share.Cmp(worst) > 0 {
-				worst, worstAt, worstUsers = share, from, (userSeconds+to-from-1)/(to-from)
+				worst = share
+				worstAt = from
+				worstUsers = (userSeconds + to - from - 1) / (to - from)
 			}
 		}
 		return broken
@@ -210,7 +229,8 @@ func randomWorld(r *rand.Rand, end int64) world {
 	return newWorld(fmt.Sprintf("2027-01-01T00:00:%02dZ", r.IntN(2)*r.IntN(60)),
 		fmt.Sprint(change, "s"), fmt.Sprint(change+1+r.Int64N(end/3), "s"), fmt.Sprint(end, "s"),
 		fmt.Sprintf("{users_failing: %d%%, peak: %d%%, after: %ds, for: %ds, except: %s}", r.IntN(40), 20+r.IntN(80),
-			r.Int64N(end/2), r.Int64N(2)*r.Int64N(end/8), []string{"[]", "[overload]", "[offline, clock-error]"}[r.IntN(3)]))
+			r.Int64N(end/2), r.Int64N(2)*r.Int64N(end/8),
+			[]string{"[]", "[overload]", "[offline, clock-error]"}[r.IntN(3)]))
 }
 
 func randomMember(r *rand.Rand, end int64) member {
@@ -258,10 +278,14 @@ func TestMergedTalliesDecideAsTheDefinitionDoes(t *testing.T) {
 
 		p := w.frames[phase].Complete(merged, []string{"all"})
 		decision, worstAt, worstUsers := w.bySecond(phase, members)
-		if l := p.Limit; p.Decision != decision || !l.WorstAt.Equal(w.Time(worstAt)) || l.WorstUsers != worstUsers || (l.Margin >= 0) != (decision == report.Go) {
-			t.Fatalf("seed %d: %s with %+v, want %s with %d users at %s", seed, p.Decision, *l, decision, worstUsers, w.Time(worstAt))
+		l := p.Limit
+		if p.Decision != decision || !l.WorstAt.Equal(w.Time(worstAt)) || l.WorstUsers != worstUsers ||
+			(l.Margin >= 0) != (decision == report.Go) {
+			t.Fatalf("seed %d: %s with %+v, want %s with %d users at %s",
+				seed, p.Decision, *l, decision, worstUsers, w.Time(worstAt))
 		}
-		if !slices.ContainsFunc(p.Curve, func(c report.Point) bool { return c.At.Equal(p.Limit.WorstAt) && c.Users >= worstUsers }) {
+		if !slices.ContainsFunc(p.Curve,
+			func(c report.Point) bool { return c.At.Equal(p.Limit.WorstAt) && c.Users >= worstUsers }) {
 			t.Fatalf("seed %d: the curve misses the worst minute", seed)
 		}
 		seen[fmt.Sprint(decision, " ", p.Limit.Rule)]++
@@ -274,7 +298,9 @@ func TestMergedTalliesDecideAsTheDefinitionDoes(t *testing.T) {
 func TestADamagedTallyIsRefused(t *testing.T) {
 	w := newWorld("2027-01-01", "10d", "12d", "20d", "{users_failing: 1%}")
 	data := must.Have(w.tally(0, []member{failing(1000, failure(5, 500, verdict.Overload))}).MarshalBinary())
-	for _, damaged := range [][]byte{nil, data[:len(data)-1], append(slices.Clone(data), 0xfe, 0xff, 0xff, 0xff, 0x7f, 0, 0, 0, 0)} {
+	for _, damaged := range [][]byte{
+		nil, data[:len(data)-1], append(slices.Clone(data), 0xfe, 0xff, 0xff, 0xff, 0x7f, 0, 0, 0, 0),
+	} {
 		if err := new(report.Tally).UnmarshalBinary(damaged); err == nil {
 			t.Errorf("%d bytes of %d were taken for a tally", len(damaged), len(data))
 		}
@@ -296,7 +322,9 @@ func BenchmarkTally(b *testing.B) {
 				tallies[i] = &report.Tally{Users: 1 << 20}
 				for range 2_000_000 / len(tallies) {
 					from := start(r)
-					tallies[i].AddFailures(w.frames[2], []verdict.Failure{failure(from, from+1+r.Int64N(600), verdict.Overload)}, 7)
+					tallies[i].AddFailures(w.frames[2], []verdict.Failure{
+						failure(from, from+1+r.Int64N(600), verdict.Overload),
+					}, 7)
 				}
 			}
 			return tallies

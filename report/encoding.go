@@ -105,7 +105,9 @@ func (t *Tally) UnmarshalBinary(data []byte) error {
 		part := t.Group(int(next()))
 		part.eachTotal(read)
 		for range in.UpTo(next(), int(verdict.Causes)) {
-			part.addCause(causeTally{verdict.Cause(in.UpTo(next(), int(verdict.Causes)-1)), next(), Duration{next(), next()}})
+			part.addCause(causeTally{
+				verdict.Cause(in.UpTo(next(), int(verdict.Causes)-1)), next(), Duration{next(), next()},
+			})
 		}
 	}
 	for in.Rest = slices.Clone(in.Rest); len(in.Rest) > 0 && !in.Damaged; {

@@ -76,8 +76,9 @@ func (f *Frame) Blank(resolvers, users int64) Phase {
 
 func (f *Frame) empty() Phase {
 	p := Phase{
-		Step: f.phase.Step, From: f.Time(f.phase.From), To: f.Time(f.phase.To), Decision: Undecided, CheckErrors: f.checkErrors,
-		Causes: map[string]int64{}, UsersByCause: map[string]int64{}, UnknownCauses: map[string]int64{},
+		Step: f.phase.Step, From: f.Time(f.phase.From), To: f.Time(f.phase.To), Decision: Undecided,
+		CheckErrors: f.checkErrors,
+		Causes:      map[string]int64{}, UsersByCause: map[string]int64{}, UnknownCauses: map[string]int64{},
 		Risks: map[string]int64{}, Trusting: map[string]int64{},
 		Durations: map[string]Duration{}, Groups: []Group{}, Sites: []Site{}, Curve: []Point{},
 	}
@@ -94,7 +95,9 @@ func (f *Frame) Complete(t *Tally, groupNames []string) Phase {
 	p := f.empty()
 	p.Complete = true
 	for index, part := range t.Groups {
-		group := Group{Name: groupNames[index], Counts: part.Counts, Causes: map[string]int64{}, Durations: map[string]Duration{}}
+		group := Group{
+			Name: groupNames[index], Counts: part.Counts, Causes: map[string]int64{}, Durations: map[string]Duration{},
+		}
 		for _, c := range part.causes {
 			cause := c.cause.String()
 			if c.duration.Seconds > 0 {

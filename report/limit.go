@@ -30,7 +30,8 @@ type Limit struct {
 	// they are the highest level that lasts longer than the plan allows.
 	UsersFailing int64 `json:"users_failing"`
 	UsersUnknown int64 `json:"users_unknown"`
-	// Cause is what most of the failing fail of, or, if the unknown leave the phase undecided, why most of those are unknown.
+	// Cause is what most of the failing fail of, or, if the unknown leave the phase undecided, why
+	// most of those are unknown.
 	Cause string `json:"cause"`
 	// UsersAllowed is what the plan's users_failing allows, and PeakAllowed what its peak does, rounded down.
 	UsersAllowed int64 `json:"users_allowed"`
@@ -84,6 +85,7 @@ func (l Limit) MarshalJSON() ([]byte, error) {
 		return json.Marshal(everyField(l))
 	}
 	return json.Marshal(map[string]any{
-		"earlier_rule": true, "at": l.At, "users_allowed": l.UsersAllowed, "users_failing": l.UsersFailing, "users_unknown": l.UsersUnknown,
+		"earlier_rule": true, "at": l.At, "users_allowed": l.UsersAllowed, "users_failing": l.UsersFailing,
+		"users_unknown": l.UsersUnknown,
 	})
 }

@@ -19,7 +19,8 @@ type Load struct {
 	NeededAt time.Time `json:"needed_at,omitzero"`
 	// Threshold is the load that makes a burst at the phase's start. It is at most the capacity.
 	Threshold int64 `json:"threshold"`
-	// Peak is the queries offered in the busiest second. PeakExact is set if that is part of a burst, and not a mean over hours.
+	// Peak is the queries offered in the busiest second. PeakExact is set if that is part of a
+	// burst, and not a mean over hours.
 	Peak      int64     `json:"peak"`
 	PeakAt    time.Time `json:"peak_at"`
 	PeakExact bool      `json:"peak_exact"`

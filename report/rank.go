@@ -29,7 +29,9 @@ func (r Report) Worst() (worst Phase, ok bool) {
 		added := max(phase.FailingAtEnd-before, 0)
 		worse := cmp.Or(cmp.Compare(added, mostAdded), cmp.Compare(phase.NewlyFailing, worst.NewlyFailing)) > 0
 		if phase.Fails > 0 && (!broken || phase.Decision == NoGo) && (!ok || worse) {
-			worst, mostAdded, ok = phase, added, true
+			worst = phase
+			mostAdded = added
+			ok = true
 		}
 		before = phase.FailingAtEnd
 	}

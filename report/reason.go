@@ -19,19 +19,25 @@ func (p Phase) Reason() string {
 	case l == nil:
 		return "The plan has no limits."
 	case p.EarlierRule():
-		return fmt.Sprintf("In %s, judged under the earlier rule at %s only, %s failing and %s unknown, where the limit allows %s.",
-			p.Step, display.Time(l.At), usersAre(l.UsersFailing), display.Count(l.UsersUnknown), display.Count(l.UsersAllowed))
+		return fmt.Sprintf(
+			"In %s, judged under the earlier rule at %s only, %s failing and %s unknown, where the limit allows %s.",
+			p.Step, display.Time(l.At), usersAre(l.UsersFailing), display.Count(l.UsersUnknown),
+			display.Count(l.UsersAllowed))
 	case p.Decision == NoGo:
-		return fmt.Sprintf("In %s, %s failing %s, mainly of %s, where %s.", p.Step, usersAre(l.UsersFailing), l.when(), l.Cause, l.allowance())
+		return fmt.Sprintf("In %s, %s failing %s, mainly of %s, where %s.",
+			p.Step, usersAre(l.UsersFailing), l.when(), l.Cause, l.allowance())
 	case l.Margin < 0:
 		return fmt.Sprintf("In %s, %s unknown (%s) and %s failing %s, where %s.",
-			p.Step, usersAre(l.UsersUnknown), unknownBecause(l.Cause), display.Count(l.UsersFailing), l.when(), l.allowance())
+			p.Step, usersAre(l.UsersUnknown), unknownBecause(l.Cause), display.Count(l.UsersFailing),
+			l.when(), l.allowance())
 	case len(p.CheckErrors) > 0:
-		return fmt.Sprintf("In %s the plan breaks %s, as `rollcall check` shows.", p.Step, strings.Join(p.CheckErrors, " and "))
+		return fmt.Sprintf("In %s the plan breaks %s, as `rollcall check` shows.",
+			p.Step, strings.Join(p.CheckErrors, " and "))
 	case p.Unconfirmed != nil:
 		return fmt.Sprintf("In %s the load is not confirmed: %s.", p.Step, p.Unconfirmed)
 	case l.UsersFailing+l.UsersUnknown == 0:
-		return fmt.Sprintf("The margin in %s is %s: %s, and none of that is used.", p.Step, display.Plural(l.Margin, "user"), l.allowance())
+		return fmt.Sprintf("The margin in %s is %s: %s, and none of that is used.",
+			p.Step, display.Plural(l.Margin, "user"), l.allowance())
 	}
 	return fmt.Sprintf("The margin in %s is %s: %s failing or unknown %s, where %s.",
 		p.Step, display.Plural(l.Margin, "user"), usersAre(l.UsersFailing+l.UsersUnknown), l.when(), l.allowance())
@@ -55,7 +61,8 @@ func (l Limit) when() string {
 	switch l.Rule {
 	case RuleSustained:
 		if l.Margin < 0 {
-			return fmt.Sprintf("in a breach of %s from %s, outside a grace", display.Duration(l.Seconds), display.Time(l.At))
+			return fmt.Sprintf("in a breach of %s from %s, outside a grace",
+				display.Duration(l.Seconds), display.Time(l.At))
 		}
 		return fmt.Sprintf("for %s from %s, outside a grace", display.Duration(l.Seconds), display.Time(l.At))
 	case RuleLastMinute:

@@ -116,7 +116,8 @@ type Counts struct {
 	UsersFailing int64 `json:"users_failing"`
 	UsersAtRisk  int64 `json:"users_at_risk"`
 	UsersUnknown int64 `json:"users_unknown"`
-	// FellBackToTCP counts the resolvers without an upstream that ran, with TCP, while a set larger than their buffer was signed.
+	// FellBackToTCP counts the resolvers without an upstream that ran, with TCP, while a set larger
+	// than their buffer was signed.
 	FellBackToTCP int64 `json:"fell_back_to_tcp"`
 	// SecondsFailing is the sum over the failing resolvers, LongestFailure the most for one.
 	SecondsFailing int64 `json:"seconds_failing"`

@@ -97,7 +97,8 @@ func (f *Frame) stretches(t *Tally) iter.Seq[stretch] {
 	}
 }
 
-// mainCause returns the counted cause, among the wanted ones, that takes the most user-seconds in the minute of a moment.
+// mainCause returns the counted cause, among the wanted ones, that takes the most user-seconds in
+// the minute of a moment.
 func (f *Frame) mainCause(t *Tally, at int64, wanted func(verdict.Cause) bool) (main verdict.Cause) {
 	target := f.minuteOf(at)
 	length := f.minuteStart(target+1) - f.minuteStart(target)

@@ -110,8 +110,11 @@ func ReadBlock(block []byte, keys []keyset.Key, records []Record) error {
 		rest := in.Rest
 		if len(rest) >= 2 && int(binary.LittleEndian.Uint16(rest)) == shortBytes {
 			records[i], in.Rest = short, rest[2:]
-		} else if records[i] = readRecord(&in, named); len(rest)-len(in.Rest) == 2 {
-			short, shortBytes = records[i], int(binary.LittleEndian.Uint16(rest))
+		} else {
+			records[i] = readRecord(&in, named)
+			if len(rest)-len(in.Rest) == 2 {
+				short, shortBytes = records[i], int(binary.LittleEndian.Uint16(rest))
+			}
 		}
 	}
 	if !in.Done() {

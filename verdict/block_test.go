@@ -22,7 +22,10 @@ func records(old, next keyset.Keys) []verdict.Record {
 	return []verdict.Record{
 		{Verdict: verdict.Validates, Trusts: old | next, UsedTCP: true},
 		{Verdict: verdict.Validates, Trusts: old, Risk: verdict.LostState},
-		{Verdict: verdict.Fails, Cause: verdict.Overload, Trusts: next, FirstFailure: 1 << 27, SecondsFailing: 906, FailingAtEnd: true, NewlyFailing: true},
+		{
+			Verdict: verdict.Fails, Cause: verdict.Overload, Trusts: next, FirstFailure: 1 << 27,
+			SecondsFailing: 906, FailingAtEnd: true, NewlyFailing: true,
+		},
 		{Cause: verdict.Opaque},
 	}
 }
@@ -30,7 +33,8 @@ func records(old, next keyset.Keys) []verdict.Record {
 func TestABlockDoesNotChangeWhenAnAmendmentAddsAKey(t *testing.T) {
 	before := verdict.AppendBlock(nil, []byte("heading"), keys("B", "D"), records(0b01, 0b10))
 	amended := keys("A", "B", "C", "D")
-	if after := verdict.AppendBlock(nil, []byte("heading"), amended, records(0b0010, 0b1000)); !bytes.Equal(before, after) {
+	after := verdict.AppendBlock(nil, []byte("heading"), amended, records(0b0010, 0b1000))
+	if !bytes.Equal(before, after) {
 		t.Errorf("%x became %x", before, after)
 	}
 	got := make([]verdict.Record, 4)

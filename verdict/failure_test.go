@@ -10,7 +10,8 @@ import (
 
 func TestLimitsCanExceptEveryCauseOfFailure(t *testing.T) {
 	for cause := range verdict.Causes {
-		if want := cause.IsFailure() || cause == verdict.Offline; slices.Contains(plan.Exceptable, cause.String()) != want {
+		want := cause.IsFailure() || cause == verdict.Offline
+		if slices.Contains(plan.Exceptable, cause.String()) != want {
 			t.Errorf("plan.Exceptable should hold %q: %v", cause, want)
 		}
 	}

@@ -53,6 +53,7 @@ func compare(days int64, seed uint64) error {
 	if err := errors.Join(engineErr, err); err != nil {
 		return err
 	}
-	fmt.Printf("%d days: plain %.1f s, engine %.2f s, %.1f times\n", days, slow.Seconds(), fast.Seconds(), slow.Seconds()/fast.Seconds())
+	fmt.Printf("%d days: plain %.1f s, engine %.2f s, %.1f times\n",
+		days, slow.Seconds(), fast.Seconds(), slow.Seconds()/fast.Seconds())
 	return nil
 }

@@ -45,7 +45,11 @@ var variations = []variation{
 	{name: "capacity-hundredth", plan: edit{`(per_second: \d+)00`, "$1"}},
 	{name: "islands-tcp-5", plan: edit{`tcp_per_second: 300,`, "tcp_per_second: 5,"}},
 	{name: "islands-udp-20", plan: edit{`udp_per_second: 20000,`, "udp_per_second: 20,"}},
-	{name: "north-out", plan: edit{`propagation: 1m`, "$0, outages: [{from: 2028-10-12, for: 10d}, {from: 100d, for: 60d}]"}},
+	{
+		name: "north-out", plan: edit{
+			`propagation: 1m`, "$0, outages: [{from: 2028-10-12, for: 10d}, {from: 100d, for: 60d}]",
+		},
+	},
 	{name: "all-sites-out", plan: edit{`propagation: \d+m`, "$0, outages: [{from: 2028-07-12, for: 3d}]"}},
 	{name: "bad-clocks", population: edit{`    users: 3\n`, "$0    clock_offset: {uniform: [-20d, 20d]}\n"}},
 	{name: "lossy", population: edit{`loss: 0.2%`, "loss: 15%"}},
@@ -64,9 +68,12 @@ var slowInputs = []variation{
 	{name: "hovering-retries", of: "starved-alone", population: edit{
 		`count: 10000\n    site: atoll\n.*`, "count: 1800\n    site: atoll\n    updates: manual"}},
 	{name: "lossy-chain", of: "lossy-forwarders", plan: edit{`ttl: 1h`, "ttl: 20m"}, population: edit{
-		`  - name: cache\n`, "  - {name: top, count: 100, software: unbound, restarts: [{mean_gap: 30d}]}\n$0    upstream: top\n"}},
+		`  - name: cache\n`,
+		"  - {name: top, count: 100, software: unbound, restarts: [{mean_gap: 30d}]}\n$0    upstream: top\n"}},
 	// A cache whose clock is behind goes on offering a copy whose signature has expired.
-	{name: "expired-copies", of: "minute-ttl", plan: edit{`(?s)ttl: 1m(.*)21d(\s+resign_every:) 10d`, "ttl: 48h${1}3d$2 2d"}, population: edit{
+	{name: "expired-copies", of: "minute-ttl", plan: edit{
+		`(?s)ttl: 1m(.*)21d(\s+resign_every:) 10d`, "ttl: 48h${1}3d$2 2d",
+	}, population: edit{
 		`  - name: top\n`, "$0    clock_offset: {uniform: [-3d, 0s]}\n"}},
 }
 

@@ -13,7 +13,8 @@ func resolvers(t *testing.T, w Workload) int {
 	t.Helper()
 	p, planErr := plan.Parse(PlanFile, []byte(w.Plan))
 	groups, err := population.Parse(PopulationFile, []byte(w.Population))
-	if err = errors.Join(planErr, err); err == nil {
+	err = errors.Join(planErr, err)
+	if err == nil {
 		err = groups.Check(p)
 	}
 	if err != nil {

@@ -43,14 +43,16 @@ func (g *generator) briefMoment() int64 {
 func (g *generator) briefPlan() string {
 	g.keys = []string{"K1", "K2", "K3"}[:2+g.IntN(2)]
 	var text strings.Builder
-	fmt.Fprintf(&text, "name: brief\nstart: 2027-01-01\nend: %s\nzone: %s\nkeys:\n", input.FormatDuration(g.end), g.briefZone())
+	fmt.Fprintf(&text, "name: brief\nstart: 2027-01-01\nend: %s\nzone: %s\nkeys:\n",
+		input.FormatDuration(g.end), g.briefZone())
 	for _, key := range g.keys {
 		fmt.Fprintf(&text, "  %s: {%s}\n", key, g.keyShape())
 	}
 	state := keyState{published: []string{"K1"}, signers: []string{"K1"}, fresh: slices.Clone(g.keys[1:])}
 	if g.chance(40) {
 		state.publish()
-		fmt.Fprintf(&text, "initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -%s}}\n", pick(g, g.span(2, 10, 30), "29d", "90d"))
+		fmt.Fprintf(&text, "initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -%s}}\n",
+			pick(g, g.span(2, 10, 30), "29d", "90d"))
 	} else {
 		text.WriteString("initial: {publish: [K1], sign: [K1]}\n")
 	}
@@ -74,11 +76,14 @@ func (g *generator) briefPlan() string {
 func (g *generator) briefZone() string {
 	resign := g.ticks(12, 24, 50, 300)
 	validity := resign + pick(g, g.tick, g.ttl+g.tick, 2*g.ttl+2*hour, 3*g.ttl+6*hour, 2*resign+8*g.ttl, 20*day, 20*day)
-	rolls := pick(g, "", fmt.Sprintf(", first_roll: %s, roll_every: %s, overlap: %s", g.span(16, 30), g.span(40, 70), g.span(1, 6, 15)),
+	rolls := pick(g, "",
+		fmt.Sprintf(", first_roll: %s, roll_every: %s, overlap: %s", g.span(16, 30), g.span(40, 70), g.span(1, 6, 15)),
 		fmt.Sprintf(", rolls: [%s], overlap: %s", g.span(40), g.span(2, 30)))
 	zsk := fmt.Sprintf("{algorithm: RSASHA256, bits: %d%s}", pick(g, 1024, 2048, 2048), rolls)
 	if g.rsaGap {
-		zsk = fmt.Sprintf("[{algorithm: RSASHA256, until: %s}, {algorithm: ED25519, from: %s}, {algorithm: RSASHA256, from: %s}]", g.span(30), g.span(10), g.span(45))
+		zsk = fmt.Sprintf(
+			"[{algorithm: RSASHA256, until: %s}, {algorithm: ED25519, from: %s}, {algorithm: RSASHA256, from: %s}]",
+			g.span(30), g.span(10), g.span(45))
 	}
 	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s, resign_every: %s%s%s, max_ttl: %s, zsk: %s}",
 		input.FormatDuration(g.ttl), input.FormatDuration(validity), input.FormatDuration(resign),
@@ -93,7 +98,8 @@ func (g *generator) briefSite(name string) string {
 		return fmt.Sprint(pick(g, 0, 1, 3, 10, 10, 20, 20, 40, 40) * (1 + g.resolvers/3000))
 	}
 	outage := func() string {
-		return fmt.Sprintf("{from: %s, for: %s%s}", g.time(), pick(g, "1s", "5s", g.span(1, 2, 10)), g.maybe(40, "transport", pick(g, "udp", "tcp")))
+		return fmt.Sprintf("{from: %s, for: %s%s}",
+			g.time(), pick(g, "1s", "5s", g.span(1, 2, 10)), g.maybe(40, "transport", pick(g, "udp", "tcp")))
 	}
 	return "{name: " + name + g.maybe(60, "udp_per_second", capacity()) + g.maybe(50, "tcp_per_second", capacity()) +
 		g.maybe(50, "propagation", pick(g, "1s", "1m", g.span(1, 3))) + g.maybe(25, "outages", g.some(3, outage)) +
@@ -152,10 +158,12 @@ func (g *generator) briefProfile() string {
 	settings["add_hold_down"], settings["retry_when_failing"] = g.span(2, 5, 12, 30), pick(g, quick, g.span(1, 1, 2, 5))
 	settings["flood_when_revoked"] = pick(g, "0s", "0s", "0s", g.span(1, 2))
 	for _, change := range [][]string{
-		{"max_ttl", g.span(1, 2, 3, 5, 6, 12)}, {"remove_hold_down", g.span(2, 12)}, {"keeps_missing_for", g.span(3, 20)},
+		{"max_ttl", g.span(1, 2, 3, 5, 6, 12)}, {"remove_hold_down", g.span(2, 12)},
+		{"keeps_missing_for", g.span(3, 20)},
 		{"probe_retry", g.span(1, 2, 7)}, {"probe_while_missing", g.span(1, 5)}, {"bogus_ttl", g.span(1, 3)},
 		{"probe_jitter", "0%", "10%", "50%"}, {"tries", "1", "2", "4"}, {"try_gap", "1s", "3s", "1m"},
-		{"tries_when_bogus", "1", "2", "5"}, {"shuns_upstream_for", "0s", g.span(1, 3)}, {"user_query_gap", "0s", g.span(1, 10)},
+		{"tries_when_bogus", "1", "2", "5"}, {"shuns_upstream_for", "0s", g.span(1, 3)},
+		{"user_query_gap", "0s", g.span(1, 10)},
 		{"when_read_only", "continues"}, {"failed_probe", "leaves-cache", "overwrites-cache", "evicts-cache"},
 	} {
 		if g.chance(35) {
@@ -182,9 +190,12 @@ func (g *generator) briefBehaviour(oddness int) map[string]string {
 		{"born", 20, g.drawnTime},
 		{"restarts", 70, g.lists(func() string { return "{" + g.briefSchedule() + "}" })},
 		{"offline", 30, g.lists(func() string {
-			return "{" + g.briefSchedule() + ", for: " + pick(g, "1s", "3s", g.span(1, 2, 20), "{uniform: [0s, 3h]}") + "}"
+			return "{" + g.briefSchedule() + ", for: " + pick(g, "1s", "3s", g.span(1, 2, 20),
+				"{uniform: [0s, 3h]}") + "}"
 		})},
-		{"clock_offset", 20, g.oneOf("90s", "{uniform: [-25d, 25d]}", "{uniform: [-2d, 2d]}", "{uniform: [-2h, 2h]}", g.span(1, 12, 24))},
+		{"clock_offset", 20,
+			g.oneOf("90s", "{uniform: [-25d, 25d]}", "{uniform: [-2d, 2d]}", "{uniform: [-2h, 2h]}",
+				g.span(1, 12, 24))},
 		{"clock_drift_ppm", 12, g.oneOf("50", "{uniform: [-100000, 100000]}")},
 		{"edns", 40, g.oneOf("512", "1232", "4096", "{uniform: [512, 1600]}")},
 		{"tcp", 20, g.oneOf("false", "true")},
@@ -195,7 +206,8 @@ func (g *generator) briefBehaviour(oddness int) map[string]string {
 		{"forward_first", 30, g.oneOf("true", "false")},
 		{"forwarding", 25, g.oneOf("pass", "strict")},
 		{"observed_at", 12, g.drawnTime},
-		{"anchor_refresh", 15, g.oneOf("{at_start: true}", "{every: "+g.span(1, 6, 24)+"}", "{at_start: true, every: "+g.span(3)+"}")},
+		{"anchor_refresh", 15,
+			g.oneOf("{at_start: true}", "{every: "+g.span(1, 6, 24)+"}", "{at_start: true, every: "+g.span(3)+"}")},
 		{"repair_after", 20, g.oneOf("1s", g.span(1, 5, 20), "{uniform: [1h, 2d]}")},
 		{"validation", 10, g.oneOf("permissive", "off")},
 		{"clock_set_after", 30, g.oneOf("1s", "5m", g.span(1, 6))},
@@ -205,6 +217,7 @@ func (g *generator) briefBehaviour(oddness int) map[string]string {
 
 func (g *generator) briefSchedule() string {
 	gap := pick(g, g.span(1, 2, 3, 6, 12, 24), input.FormatDuration(g.ttl), "{uniform: [1h, 2d]}")
-	return pick(g, "at: "+g.drawnTime(), "at: "+g.time(), "every: "+gap+g.maybe(70, "offset", g.drawnTime()), "mean_gap: "+gap) +
+	return pick(g, "at: "+g.drawnTime(), "at: "+g.time(), "every: "+gap+g.maybe(70, "offset", g.drawnTime()),
+		"mean_gap: "+gap) +
 		g.maybe(25, "share", g.share())
 }

@@ -18,7 +18,8 @@ func (g *generator) plan() string {
 	g.keys = []string{"K1", "K2", "K3"}[:2+g.IntN(2)]
 
 	var text strings.Builder
-	fmt.Fprintf(&text, "name: random\nstart: 2027-01-01\nend: %s\nzone: %s\nkeys:\n", input.FormatDuration(g.end), g.zone())
+	fmt.Fprintf(&text, "name: random\nstart: 2027-01-01\nend: %s\nzone: %s\nkeys:\n",
+		input.FormatDuration(g.end), g.zone())
 	for _, key := range g.keys {
 		fmt.Fprintf(&text, "  %s: {%s}\n", key, g.keyShape())
 	}
@@ -61,7 +62,8 @@ func (g *generator) zone() string {
 	zsk := pick(g, "{algorithm: RSASHA256, bits: %d%s}", "{algorithm: RSASHA256, bits: %d%s}",
 		"[{algorithm: RSASHA256, bits: %d%s}, {algorithm: ED25519}]")
 	if g.rsaGap {
-		zsk = "[{algorithm: RSASHA256, bits: %d%s, until: 6d}, {algorithm: ED25519, from: 3d}, {algorithm: RSASHA256, from: 17d}]"
+		zsk = "[{algorithm: RSASHA256, bits: %d%s, until: 6d}, {algorithm: ED25519, from: 3d}, {algorithm: " +
+			"RSASHA256, from: 17d}]"
 	}
 	return fmt.Sprintf("{dnskey_ttl: %s, signature_validity: %s%s%s%s, zsk: "+zsk+"}",
 		input.FormatDuration(g.ttl), signing,
@@ -144,7 +146,8 @@ func (g *generator) site(name string) string {
 // faults now and then returns the zone's field of that name.
 func (g *generator) faults(length func() string) string {
 	return g.maybe(20, "faults", g.some(2, func() string {
-		return fmt.Sprintf("{from: %s, for: %s, kind: %s}", g.time(), length(), pick(g, plan.SignerStopped, plan.BadSignatures))
+		return fmt.Sprintf("{from: %s, for: %s, kind: %s}",
+			g.time(), length(), pick(g, plan.SignerStopped, plan.BadSignatures))
 	}))
 }
 
@@ -155,7 +158,8 @@ func (g *generator) siteChanges(capacity, length func() string) string {
 	slices.Sort(times)
 	var changes []string
 	for _, at := range slices.Compact(times) {
-		changes = append(changes, fmt.Sprintf("{at: %s, %s_per_second: %s}", input.FormatDuration(at), pick(g, "udp", "tcp"), capacity()))
+		changes = append(changes,
+			fmt.Sprintf("{at: %s, %s_per_second: %s}", input.FormatDuration(at), pick(g, "udp", "tcp"), capacity()))
 	}
 	return g.maybe(15, "frozen", frozen) + g.maybe(20, "changes", list(changes...))
 }

@@ -50,7 +50,8 @@ func (g *generator) inventory() string {
 		for _, name := range population.Fields() {
 			record = append(record, fields[name])
 		}
-		if records = append(records, record); isCache {
+		records = append(records, record)
+		if isCache {
 			g.upstreams = append(g.upstreams, record[0])
 		}
 	}
@@ -140,7 +141,8 @@ func (g *generator) behaviour() map[string]string {
 		{"forward_first", 25, g.oneOf("true", "false")},
 		{"forwarding", 25, g.oneOf("pass", "strict")},
 		{"observed_at", 12, g.drawnTime},
-		{"anchor_refresh", 12, g.oneOf("{at_start: true}", "{every: 1d}", "{at_start: true, every: {uniform: [1h, 9d]}}")},
+		{"anchor_refresh", 12,
+			g.oneOf("{at_start: true}", "{every: 1d}", "{at_start: true, every: {uniform: [1h, 9d]}}")},
 		{"repair_after", 15, g.oneOf("1s", "3h", "{lognormal: {median: 1d, sigma: 1}}")},
 		{"validation", 8, g.oneOf("enforcing", "permissive", "off")},
 		{"clock_set_after", 30, g.oneOf("1s", "5m", "{uniform: [1m, 3d]}")},

@@ -98,7 +98,8 @@ func (j *Job) scene(cutoffs []Cutoffs) (*fastforward.Scene, error) {
 	return j.scenes.Get(hash.Sum128(), func() (scene *fastforward.Scene, err error) {
 		scene = &fastforward.Scene{Root: j.root, Shares: j.calendar.Ample, Until: j.root.End, Cache: j.roster.Cache}
 		if len(cutoffs) > 0 {
-			if scene.Shares, err = overload.Decode(j.root.Timeline, cutoffs...); err != nil {
+			scene.Shares, err = overload.Decode(j.root.Timeline, cutoffs...)
+			if err != nil {
 				return nil, err
 			}
 			scene.Until = j.root.Phases[len(cutoffs)-1].To

@@ -28,7 +28,8 @@ limits: {users_failing: 1%}`)))
 	} {
 		text := "groups: [{name: many, count: 50, restarts: [{every: 6h}]}, {name: last, count: 1, " + last + "}]"
 		people := must.Have(population.Parse("population.yaml", []byte(text)))
-		phases, _, err := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1)).Run(t.Context(), engine.Options{Threads: 1})
+		phases, _, err := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1)).
+			Run(t.Context(), engine.Options{Threads: 1})
 		if err != nil || phases[1].Decision != want {
 			t.Errorf("with %s: %s (%v), want %s", last, phases[1].Decision, err, want)
 		}

@@ -42,7 +42,8 @@ profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
   - {name: static, count: 20, software: bind, updates: manual, anchors: [K1, K2], restarts: [{at: 150d}], offline: [{at: 160d, for: 90d}]}`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			compareWithPlain(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte("groups:"+groups))), 1))
+			compareWithPlain(t,
+				newJob(t, p, must.Have(population.Parse("population.yaml", []byte("groups:"+groups))), 1))
 		})
 	}
 }
@@ -105,7 +106,9 @@ func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engin
 		var total engine.Result
 		for position := sent.Shards().To - 1; position >= 0; position-- {
 			options.Begin = func(next int) bool { return next == position } // as if the rest had been ceded
-			part, err := job.Compute(t.Context(), &sent, engine.Range{From: position, To: min(position+2, sent.Shards().To)}, options)
+			part, err := job.Compute(t.Context(), &sent, engine.Range{
+				From: position, To: min(position+2, sent.Shards().To),
+			}, options)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -123,7 +126,9 @@ func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engin
 	return phases, cutoffs, blocks
 }
 
-func transmit(t *testing.T, from interface{ MarshalBinary() ([]byte, error) }, to interface{ UnmarshalBinary([]byte) error }) {
+func transmit(
+	t *testing.T, from interface{ MarshalBinary() ([]byte, error) }, to interface{ UnmarshalBinary([]byte) error },
+) {
 	t.Helper()
 	data, err := from.MarshalBinary()
 	if err == nil {

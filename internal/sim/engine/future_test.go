@@ -15,10 +15,14 @@ import (
 // futures change what a plan does from a moment on, as an amendment may.
 var futures = map[string]func(p *plan.Plan, at int64){
 	"the signer stops": func(p *plan.Plan, at int64) {
-		p.Zone.Faults = append(p.Zone.Faults, plan.Fault{Period: plan.Period{From: at, For: 20 * input.Day}, Kind: plan.SignerStopped})
+		p.Zone.Faults = append(p.Zone.Faults, plan.Fault{
+			Period: plan.Period{From: at, For: 20 * input.Day}, Kind: plan.SignerStopped,
+		})
 	},
 	"signatures are bad": func(p *plan.Plan, at int64) {
-		p.Zone.Faults = append(p.Zone.Faults, plan.Fault{Period: plan.Period{From: at, For: input.Day}, Kind: plan.BadSignatures})
+		p.Zone.Faults = append(p.Zone.Faults, plan.Fault{
+			Period: plan.Period{From: at, For: input.Day}, Kind: plan.BadSignatures,
+		})
 	},
 	"a site goes out": func(p *plan.Plan, at int64) {
 		p.Sites[0].Outages = append(p.Sites[0].Outages, plan.Outage{From: at, For: input.Day})
@@ -73,7 +77,8 @@ func TestTheFutureReachesNoPhaseThatKeepsItsKey(t *testing.T) {
 				t.Fatal(err)
 			}
 			change(amended, at)
-			if amended, err = amended.Validated(); err != nil || pop.Check(amended) != nil {
+			amended, err = amended.Validated()
+			if err != nil || pop.Check(amended) != nil {
 				continue // Not every change suits every case.
 			}
 			after := newJob(t, amended, pop, seed)
@@ -82,7 +87,8 @@ func TestTheFutureReachesNoPhaseThatKeepsItsKey(t *testing.T) {
 				if before.PhaseKey(phase) != after.PhaseKey(phase) {
 					continue
 				}
-				if diff := cmp.Diff(old[phase], fresh[phase]); diff != "" || !slices.Equal(oldCutoffs[phase], freshCutoffs[phase]) {
+				diff := cmp.Diff(old[phase], fresh[phase])
+				if diff != "" || !slices.Equal(oldCutoffs[phase], freshCutoffs[phase]) {
 					t.Errorf("if %s at %d, phase %d has one key and two results:\n%s", name, at, phase, diff)
 				}
 			}

@@ -17,12 +17,15 @@ type Holding struct {
 	Running bool
 }
 
-// A HoldingsVisitor is given a shard's i-th resolver, and the holdings of each of its behaviours. It must not keep them.
+// A HoldingsVisitor is given a shard's i-th resolver, and the holdings of each of its behaviours.
+// It must not keep them.
 type HoldingsVisitor func(i int, drawn *population.Resolver, holdings [][]Holding)
 
 // Holdings replays every resolver up to a second, which lies within the phases whose
 // cut-offs are given. It asks for a visitor for each shard, and works on several at once.
-func (j *Job) Holdings(ctx context.Context, cutoffs []Cutoffs, until int64, visitor func(*population.Shard) HoldingsVisitor) error {
+func (j *Job) Holdings(
+	ctx context.Context, cutoffs []Cutoffs, until int64, visitor func(*population.Shard) HoldingsVisitor,
+) error {
 	scene, err := j.scene(cutoffs)
 	if err != nil {
 		return err

@@ -47,13 +47,17 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	}
 	const scenesKept = 2 // the census's and the verdicts'
 	j := &Job{
-		plan: p, seed: seed, root: fastforward.NewRoot(resolver.NewWorld(timeline)), calendar: overload.NewCalendar(timeline, roster.Len()),
-		roster: roster, stride: strideFor(roster.Shards()), scenes: memo.New[xxh3.Uint128, *fastforward.Scene](scenesKept),
+		plan: p, seed: seed, root: fastforward.NewRoot(resolver.NewWorld(timeline)),
+		calendar: overload.NewCalendar(timeline, roster.Len()),
+		roster:   roster, stride: strideFor(roster.Shards()),
+		scenes: memo.New[xxh3.Uint128, *fastforward.Scene](scenesKept),
 	}
-	if j.frames, err = report.NewFrames(p, timeline); err != nil {
+	j.frames, err = report.NewFrames(p, timeline)
+	if err != nil {
 		return nil, err
 	}
-	if j.keys, err = phaseKeys(p, timeline, j.frames, m, seed); err != nil {
+	j.keys, err = phaseKeys(p, timeline, j.frames, m, seed)
+	if err != nil {
 		return nil, err
 	}
 	return j, nil

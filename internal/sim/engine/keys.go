@@ -22,7 +22,9 @@ func (k Key) String() string { return hex.EncodeToString(k[:]) }
 // PhaseKey returns a phase's key. Of the later steps, only the next signers and the errors of package check reach it.
 func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
 
-func phaseKeys(p *plan.Plan, t *keyset.Timeline, frames []*report.Frame, m *population.Manifest, seed uint64) ([]Key, error) {
+func phaseKeys(
+	p *plan.Plan, t *keyset.Timeline, frames []*report.Frame, m *population.Manifest, seed uint64,
+) ([]Key, error) {
 	common, err := json.Marshal([]any{Version, m.Hash(), seed, p.Start.Unix(), p.Initial, p.Limits})
 	if err != nil {
 		return nil, err
@@ -48,7 +50,9 @@ func phaseKeys(p *plan.Plan, t *keyset.Timeline, frames []*report.Frame, m *popu
 		}
 		previous = sha256.Sum256(slices.Concat(previous[:], own))
 		// Even a baseline without a second in it shows the sites as they are at the start.
-		ending, err := json.Marshal([]any{previous, phase.To, p.HashBefore(max(phase.To, 1)), t.Names(phase.NextSigners), frames[i].CheckErrors()})
+		ending, err := json.Marshal([]any{
+			previous, phase.To, p.HashBefore(max(phase.To, 1)), t.Names(phase.NextSigners), frames[i].CheckErrors(),
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +67,9 @@ func unverifiableKeys(p *plan.Plan, m *population.Manifest) map[string]dnskey.Ke
 	keys := map[string]dnskey.Key{}
 	for name, key := range p.Keys {
 		if !profile.SupportedByAll(key.Algorithm) ||
-			slices.ContainsFunc(m.Profiles, func(c population.CustomProfile) bool { return profile.Excludes(c.Settings, key.Algorithm) }) {
+			slices.ContainsFunc(m.Profiles, func(c population.CustomProfile) bool {
+				return profile.Excludes(c.Settings, key.Algorithm)
+			}) {
 			keys[name] = key
 		}
 	}

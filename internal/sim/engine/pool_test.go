@@ -41,7 +41,8 @@ func TestAnUnreliablePoolChangesNoAnswer(t *testing.T) {
 			if later, _ := workers.rehearse(first); !cmp.Equal(phases[first:], later) {
 				t.Errorf("from phase %d (-whole +later):\n%s", first, cmp.Diff(phases[first:], later))
 			}
-			workers.compareRecords(must.Have(reference.Rehearse(t.Context(), job.Timeline(), job.Roster())), phases, cutoffs)
+			workers.compareRecords(must.Have(reference.Rehearse(t.Context(), job.Timeline(), job.Roster())),
+				phases, cutoffs)
 		})
 	}
 }
@@ -130,7 +131,8 @@ func (p *pool) compareRecords(want *reference.Outcome, phases []report.Phase, cu
 			resolvers := must.Have(job.Roster().Shard(shard))
 			for i, got := range must.Have(job.Records(shard, block)) {
 				if record := want.Records[resolvers.First+i][phase]; record != got {
-					p.t.Fatalf("%s in phase %d (-plain +engine):\n%s", resolvers.AppendID(nil, i), phase, cmp.Diff(record, got))
+					p.t.Fatalf("%s in phase %d (-plain +engine):\n%s",
+						resolvers.AppendID(nil, i), phase, cmp.Diff(record, got))
 				}
 			}
 		}

@@ -12,7 +12,8 @@ import (
 
 // BenchmarkRehearsals is the source of the compiler's profile. After a large change to the model, run:
 //
-//	go test -trimpath -run '^$' -bench Rehearsals -benchtime 1x -cpuprofile cmd/rollcall/default.pgo ./internal/sim/engine
+//	go test -trimpath -run '^$' -bench Rehearsals -benchtime 1x \
+//		-cpuprofile cmd/rollcall/default.pgo ./internal/sim/engine
 func BenchmarkRehearsals(b *testing.B) {
 	for _, folder := range []string{"examples/halvard", "examples/recurring", "bench/cases/lossy-forwarders"} {
 		p := must.Have(plan.Read("../../../" + folder + "/plan.yaml"))

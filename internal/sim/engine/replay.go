@@ -45,7 +45,8 @@ func (r *Rehearsal) playIfSmall(ctx context.Context) error {
 	return nil
 }
 
-// phasesToPlay returns those that are a go by their records, after a drop and within the budget. None depends on a later one.
+// phasesToPlay returns those that are a go by their records, after a drop and within the budget.
+// None depends on a later one.
 func (r *Rehearsal) phasesToPlay() (wanted []int) {
 	if r.job.roster.Len() > mostPlayed {
 		return nil

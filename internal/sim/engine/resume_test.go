@@ -98,7 +98,8 @@ func TestEqualKeysMeanEqualResults(t *testing.T) {
 			if shared != (phase < len(old)-2) {
 				t.Errorf("phase %d of %d: same key is %t after moving the last step", phase, len(old), shared)
 			}
-			if shared && (!cmp.Equal(old[phase], fresh[phase]) || !slices.Equal(oldCutoffs[phase], freshCutoffs[phase])) {
+			if shared &&
+				(!cmp.Equal(old[phase], fresh[phase]) || !slices.Equal(oldCutoffs[phase], freshCutoffs[phase])) {
 				t.Errorf("phase %d has one key and two results", phase)
 			}
 		}

@@ -40,7 +40,9 @@ groups:
   - {name: isp, count: 2000, software: unbound}
   - {name: box, count: 500, users: 0, updates: opaque, candidates: [%s, %s]}`, c.first, c.second)))
 		job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
-		rehearsal, rounds, blocks := job.Rehearse(0), 0, 0
+		rehearsal := job.Rehearse(0)
+		rounds := 0
+		blocks := 0
 		options := engine.Options{Threads: 1, Keep: func(engine.Key, int, []byte) { blocks++ }}
 		for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
 			var sent engine.Task

@@ -11,7 +11,8 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// sheet judges one shard after another. It holds the last one's records by phase, and the hash of what identifies its resolvers.
+// sheet judges one shard after another. It holds the last one's records by phase, and the hash of
+// what identifies its resolvers.
 type sheet struct {
 	job      *Job
 	player   fastforward.Player
@@ -44,7 +45,9 @@ func (s *sheet) behaviour(k int) *population.Behaviour {
 
 // fill judges a shard's resolvers through the first phases, and calls judged after each.
 func (s *sheet) fill(shard *population.Shard, phases int, judged func(i int)) error {
-	s.row, s.byPhase, s.names = resized(s.row, phases), resized(s.byPhase, phases), s.names[:0]
+	s.row = resized(s.row, phases)
+	s.byPhase = resized(s.byPhase, phases)
+	s.names = s.names[:0]
 	for phase := range s.byPhase {
 		s.byPhase[phase] = resized(s.byPhase[phase], shard.Len())
 	}

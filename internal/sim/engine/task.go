@@ -12,7 +12,8 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// Cutoffs is the stored form of one phase's overload.Shares: for each second, the draw above which each site drops a query.
+// Cutoffs is the stored form of one phase's overload.Shares: for each second, the draw above which
+// each site drops a query.
 type Cutoffs = []byte
 
 // Task is one round of a rehearsal. It must be computed exactly once for each of its Shards.

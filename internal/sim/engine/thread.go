@@ -52,7 +52,8 @@ func (t *thread) take(index int) error {
 	}
 	for phase := t.task.firstPhase; phase < t.job.Phases(); phase++ {
 		block := t.block(phase)
-		if t.result.hashes[index] = append(t.result.hashes[index], BlockHash(block)); t.keep != nil {
+		t.result.hashes[index] = append(t.result.hashes[index], BlockHash(block))
+		if t.keep != nil {
 			t.keep(t.job.keys[phase], index, block)
 		}
 	}
@@ -77,7 +78,9 @@ func (t *thread) count(shard *population.Shard) error {
 
 // tally returns what counts each resolver of a shard, once it is judged.
 func (t *thread) tally(shard *population.Shard) func(i int) {
-	first, group, parts := t.task.firstPhase, -1, make([]*report.GroupTally, len(t.result.tallies))
+	first := t.task.firstPhase
+	group := -1
+	parts := make([]*report.GroupTally, len(t.result.tallies))
 	freshAfter, endsTooSoon := t.job.frames[t.job.Phases()-1].FreshAfter()
 	return func(i int) {
 		if endsTooSoon && t.restartsAfter(freshAfter) {
@@ -92,10 +95,12 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 		t.failures = t.failures[:0]
 		troubled := len(t.drawn.Behaviours) == 0
 		for i := range t.drawn.Behaviours {
-			t.failures, troubled = append(t.failures, t.accounts[i].Failures), troubled || len(t.accounts[i].Failures) > 0
+			t.failures = append(t.failures, t.accounts[i].Failures)
+			troubled = troubled || len(t.accounts[i].Failures) > 0
 		}
 		for k, tally := range t.result.tallies {
-			if tally.Add(parts[k], &t.row[first+k], t.drawn.Users); troubled {
+			tally.Add(parts[k], &t.row[first+k], t.drawn.Users)
+			if troubled {
 				tally.AddCandidates(t.job.frames[first+k], t.failures, t.drawn.Users)
 			}
 		}

@@ -6,7 +6,8 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// agenda holds things by the second in which they are due. Those of one second come in the order in which they were added.
+// agenda holds things by the second in which they are due. Those of one second come in the order in
+// which they were added.
 type agenda[T any] struct {
 	entries entries[T]
 	added   int64

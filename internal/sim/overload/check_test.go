@@ -44,7 +44,9 @@ func (c crowd) enter(served *overload.Served, end int64) {
 func TestCheckFindsWhatWasServedOverTheCapacity(t *testing.T) {
 	const hour, day = input.Hour, input.Day
 	from := func(at, seconds int64) keyset.Span { return keyset.Span{From: at, To: at + seconds} }
-	once, hourly, flooding := patient.Class, patient.Class, overload.Class{Route: threeTries}
+	once := patient.Class
+	hourly := patient.Class
+	flooding := overload.Class{Route: threeTries}
 	hourly.Period = int32(hour)
 	truncated := once
 	truncated.Buffer = 1
@@ -68,7 +70,9 @@ func TestCheckFindsWhatWasServedOverTheCapacity(t *testing.T) {
 			crowd{count: 500, class: truncated, starts: from(hour, 1)}, "over-capacity tcp 1 5"},
 		{"small ones do not", "tcp_per_second: 100", crowd{count: 500, class: once, starts: from(hour, 1)}, ""},
 		{"a flood", hundred,
-			crowd{count: 300, class: flooding, starts: from(day, 1), flood: overload.PerSecond}, "over-capacity udp 24 3"},
+			crowd{
+				count: 300, class: flooding, starts: from(day, 1), flood: overload.PerSecond,
+			}, "over-capacity udp 24 3"},
 		{"a flood that fits", hundred,
 			crowd{count: 100, class: flooding, starts: from(day, 1), flood: overload.PerSecond}, ""},
 		{"a second candidate", hundred,

@@ -10,11 +10,13 @@ import (
 type class struct {
 	source
 	route *route
-	// probes is the class that stands for its Probes, if it makes any beside its regular fetches. It has probesOnly set.
+	// probes is the class that stands for its Probes, if it makes any beside its regular fetches.
+	// It has probesOnly set.
 	probes     *class
 	probesOnly bool
 
-	// level is the census's. It gives the members, their regular fetches and their starts in a second, and their mean Busy.
+	// level is the census's. It gives the members, their regular fetches and their starts in a
+	// second, and their mean Busy.
 	level                          level
 	members, regular, starts, busy float64
 	// surging is the rate of the starts that come as surges.
@@ -46,7 +48,8 @@ type class struct {
 
 	// In this tick, poolRegular and poolStarts are the pool's rates, and relieved how many of the waiting are answered.
 	poolRegular, poolStarts, relieved float64
-	// joining is the rate at which the others begin to wait, and echoing how many will come back without jitter and with it.
+	// joining is the rate at which the others begin to wait, and echoing how many will come back
+	// without jitter and with it.
 	joining float64
 	// growth is by how many the waiting grew. The step is implicit, so the next tick allows for as many again.
 	growth  float64

@@ -132,7 +132,9 @@ func mixed(a *ends, ofA float64, b *ends, ofB float64) ends {
 		return *b
 	}
 	var room [2 * endParts]ending
-	all, x, y := room[:0], a.at[a.passed:], b.at[b.passed:]
+	all := room[:0]
+	x := a.at[a.passed:]
+	y := b.at[b.passed:]
 	ofA, ofB = ofA/float64(len(x)), ofB/float64(len(y))
 	for len(x)+len(y) > 0 {
 		if len(y) == 0 || len(x) > 0 && x[0] <= y[0] {
@@ -155,7 +157,8 @@ func (c *class) label(now int64) ends {
 	return c.ends
 }
 
-// expect makes a cohort of some who are being followed. If it is much like the last one in the slot, the two are joined.
+// expect makes a cohort of some who are being followed. If it is much like the last one in the
+// slot, the two are joined.
 func (s *solver) expect(slot **cohort, c *class, e errand, span keyset.Span, amount float64) {
 	if amount <= 0 {
 		return
@@ -207,7 +210,8 @@ func (s *solver) admit() (until int64) {
 			c.surgedAt = s.now
 		}
 		if !c.holds(g.errand) {
-			g.amount = times(times(g.amount, c.stillOverdue/g.stillOverdue), float64(bit(c.stillOverdue <= g.stillOverdue)))
+			g.amount = times(times(g.amount, c.stillOverdue/g.stillOverdue),
+				float64(bit(c.stillOverdue <= g.stillOverdue)))
 		}
 		if g.inPool || g.age(s.now) {
 			g.inPool = false

@@ -16,7 +16,8 @@ func SolveAndCount(calendar *Calendar, census *Count) (ticks, followed int, err 
 		found := s.everybody()
 		for _, c := range s.classes {
 			if math.Abs(found[c]-c.away) > 1e-6*(1+c.members+c.away) {
-				return 0, 0, fmt.Errorf("in second %d, %v of %+v are away, but %v are found", s.now, c.away, c.Class, found[c])
+				return 0, 0, fmt.Errorf("in second %d, %v of %+v are away, but %v are found",
+					s.now, c.away, c.Class, found[c])
 			}
 			followed += int(bit(c.away >= 1))
 		}

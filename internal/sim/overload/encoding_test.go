@@ -21,7 +21,9 @@ func parts(calendar *overload.Calendar) (all []*overload.Count) {
 		census := newCensus(calendar)
 		for range 3 {
 			demand := patient
-			demand.Home, demand.Period, demand.Pause = uint8(random.IntN(2)), 6*3600<<random.IntN(2), 5
+			demand.Home = uint8(random.IntN(2))
+			demand.Period = 6 * 3600 << random.IntN(2)
+			demand.Pause = 5
 			census.fleet(demand, 100, 80_000+random.Int64N(3))
 			census.fleet(demand, 1, 0, population.Cycle{First: 1 + random.Int64N(input.Day), Every: input.Day})
 		}
@@ -52,7 +54,8 @@ func TestCensusesAddUpInAnyOrderAndThroughTheirEncoding(t *testing.T) {
 	slices.Reverse(all)
 	for i, part := range all {
 		var err error
-		if all[i], err = overload.ReadCount(&varint.Reader[[]byte]{Rest: part.Append(nil)}); err != nil {
+		all[i], err = overload.ReadCount(&varint.Reader[[]byte]{Rest: part.Append(nil)})
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -64,7 +67,8 @@ func TestCensusesAddUpInAnyOrderAndThroughTheirEncoding(t *testing.T) {
 	if !slices.EqualFunc(encoded(t, calendar, got), encoded(t, calendar, want), bytes.Equal) {
 		t.Error("the shares differ")
 	}
-	if got.Unpack(); !bytes.Equal(got.Append(nil), want.Append(nil)) {
+	got.Unpack()
+	if !bytes.Equal(got.Append(nil), want.Append(nil)) {
 		t.Error("the counts differ")
 	}
 }
@@ -89,7 +93,8 @@ func TestStoredSharesAreTheSameInEverySecond(t *testing.T) {
 	seen := map[float64]bool{}
 	for second := range calendar.End {
 		for site := range calendar.Sites {
-			if seen[shareAt(want, site, second)] = true; shareAt(got, site, second) != shareAt(want, site, second) {
+			seen[shareAt(want, site, second)] = true
+			if shareAt(got, site, second) != shareAt(want, site, second) {
 				t.Fatalf("site %d differs in second %d", site, second)
 			}
 		}
@@ -103,7 +108,9 @@ func TestDamagedSharesAreRefused(t *testing.T) {
 	calendar := calendarOf(twoSites)
 	phases := encoded(t, calendar, merged(parts(calendar)))
 	first := phases[0]
-	damaged := [][][]byte{{append(slices.Clone(first), 0)}, {append([]byte{1}, first[1:]...)}, {first, phases[1], phases[1]}}
+	damaged := [][][]byte{
+		{append(slices.Clone(first), 0)}, {append([]byte{1}, first[1:]...)}, {first, phases[1], phases[1]},
+	}
 	for n := range first {
 		damaged = append(damaged, [][]byte{first[:n]})
 	}
@@ -116,7 +123,8 @@ func TestDamagedSharesAreRefused(t *testing.T) {
 	for n := range first {
 		changed := slices.Clone(first)
 		changed[n] ^= 0x55
-		if shares, err := overload.Decode(calendar.Timeline, changed); err == nil && shareAt(shares, 1, input.Day) != 1 {
+		if shares, err := overload.Decode(calendar.Timeline, changed); err == nil &&
+			shareAt(shares, 1, input.Day) != 1 {
 			t.Errorf("with byte %d changed, the shares reach beyond their phase", n)
 		}
 	}

@@ -225,7 +225,8 @@ func (s *solver) moveShares() (changed bool) {
 			capacity, offered := s.capacity[site][transport], s.traffic.offered[site][transport]
 			*exact = served(capacity, offered, s.random(site, transport))
 			was := share.chance()
-			if share.drawn() && *exact < 1 && *exact > 0 && math.Abs(*exact-times(was, 1+1.0/192)) <= times(was, 1.0/192) {
+			if share.drawn() && *exact < 1 && *exact > 0 &&
+				math.Abs(*exact-times(was, 1+1.0/192)) <= times(was, 1.0/192) {
 				continue
 			}
 			next := shareOf(*exact)

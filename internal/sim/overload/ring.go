@@ -253,7 +253,8 @@ func (s *solver) disturbs(site int, span keyset.Span) bool {
 	}
 	for transport, more := range s.reserve(site, span) {
 		load := s.traffic.offered[site][transport] + more
-		if more > 0 && (s.row.services[site].shares[transport] != All || load+headroom(load) > s.capacity[site][transport]) {
+		if more > 0 &&
+			(s.row.services[site].shares[transport] != All || load+headroom(load) > s.capacity[site][transport]) {
 			return true
 		}
 	}

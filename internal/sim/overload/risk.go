@@ -78,11 +78,13 @@ func (s *Shares) findRisks(r Route) (risks Risks) {
 		}
 		if risk.To-risk.From > sharpSeconds && row.drawsLots(&r) {
 			missed, busy := row.round(&r)
-			if risk.Missed, risk.busy = Share(times(missed, float64(All))), float32(busy); risk.Missed == 0 {
+			risk.Missed, risk.busy = Share(times(missed, float64(All))), float32(busy)
+			if risk.Missed == 0 {
 				continue
 			}
 		}
-		if last := len(risks) - 1; last >= 0 && risks[last].To == risk.From && risks[last].Missed == 0 && risk.Missed == 0 {
+		last := len(risks) - 1
+		if last >= 0 && risks[last].To == risk.From && risks[last].Missed == 0 && risk.Missed == 0 {
 			risks[last].To = risk.To
 		} else {
 			risks = append(risks, risk)
@@ -124,7 +126,8 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 	var row Row
 	for n, at := int64(0), from*perSecond+perSecond/2; ; n += 2 {
 		at += key.Exponential(n, pause*perSecond)
-		if risks = risks.From(at / perSecond); len(risks) == 0 || risks[0].From > at/perSecond || at/perSecond > until {
+		risks = risks.From(at / perSecond)
+		if len(risks) == 0 || risks[0].From > at/perSecond || at/perSecond > until {
 			return at / perSecond
 		}
 		lot, risk := float64(key.At(n+1)>>32)/(1<<32), &risks[0]
@@ -135,7 +138,8 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 				return at / perSecond
 			}
 			if gap := times(float64(pause)+float64(risk.busy), perSecond) / (1 - missed); gap < float64(draw.Huge) {
-				if answered := at/perSecond + r.Budget() + key.Exponential(-1-n, int64(gap))/perSecond; answered < last {
+				answered := at/perSecond + r.Budget() + key.Exponential(-1-n, int64(gap))/perSecond
+				if answered < last {
 					return answered
 				}
 			}

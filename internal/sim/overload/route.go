@@ -126,7 +126,8 @@ func (row *Row) Site(r *Route, try int, way Way, key draw.Key) int {
 	site := 0
 	for left := key.Below(int64(try), total); ; site++ {
 		weight, _ := row.weight(r, site, way)
-		if left -= weight; left < 0 {
+		left -= weight
+		if left < 0 {
 			return site
 		}
 	}

@@ -149,7 +149,9 @@ func (w *spellWriter) lives(span keyset.Span) {
 		atRandom(1, span)
 		return
 	}
-	shortest := slices.MinFunc(s.Restarts.Cycles, func(a, b population.Cycle) int { return cmp.Compare(a.Every, b.Every) })
+	shortest := slices.MinFunc(s.Restarts.Cycles, func(a, b population.Cycle) int {
+		return cmp.Compare(a.Every, b.Every)
+	})
 	for _, cycle := range s.Restarts.Cycles {
 		w.run(Run{Answer: home, First: cycle.First, Period: int64(everyOf(cycle)), End: span.To}, span)
 		if cycle != shortest {
@@ -174,7 +176,9 @@ func (w *spellWriter) turns(a Answer, rhythm Probes, cycle population.Cycle, lif
 	gap := period + jitter/2 - w.member.key.Below(2, jitter+1)
 	if period > 0 && gap < min(life, span.To-span.From) {
 		first := span.From + gap
-		w.add(a, period, series{first: int32(first), end: int32(span.To), every: everyOf(cycle), life: int32(min(life-gap, once))})
+		w.add(a, period, series{
+			first: int32(first), end: int32(span.To), every: everyOf(cycle), life: int32(min(life-gap, once)),
+		})
 	}
 }
 

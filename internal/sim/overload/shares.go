@@ -21,7 +21,8 @@ type Shares struct {
 	// known holds the places of some rows by their hash, while rows are being added. Many recur.
 	known map[uint64]int32
 	index rowIndex
-	// sizes holds one byte and then every size of reply, in order. troubled is set for each site that ever leaves a query unanswered.
+	// sizes holds one byte and then every size of reply, in order. troubled is set for each site
+	// that ever leaves a query unanswered.
 	sizes    []uint32
 	troubled []bool
 	// risks holds a function for each Route that has been asked about.
@@ -77,7 +78,9 @@ func Alone(t *keyset.Timeline) *Shares { return fixedShares(t, Refused) }
 
 // fixedShares returns shares that no load moves. A transport with no capacity at all has the one given.
 func fixedShares(t *keyset.Timeline, withoutCapacity Share) *Shares {
-	s, row, capacity := &Shares{timeline: t}, make([]service, len(t.Sites)), make(load, len(t.Sites))
+	s := &Shares{timeline: t}
+	row := make([]service, len(t.Sites))
+	capacity := make(load, len(t.Sites))
 	for now := int64(0); now < t.End; {
 		until, phase := followPlan(t, now, row, capacity), t.Phases[t.PhaseAt(now)]
 		for site := range row {
@@ -147,7 +150,8 @@ func (s *Shares) Encode(phase keyset.Span) []byte {
 		for site, now := range s.row(i) {
 			if i == first || now != s.row(i - 1)[site] {
 				count++
-				changes = appendUints(changes, uint64(site), packed(now.shares[keyset.UDP]), packed(now.shares[keyset.TCP]), uint64(now.bytes))
+				changes = appendUints(changes, uint64(site), packed(now.shares[keyset.UDP]),
+					packed(now.shares[keyset.TCP]), uint64(now.bytes))
 			}
 		}
 		data = append(appendUints(data, uint64(s.from[i+1]-s.from[i]), uint64(count)), changes...)
@@ -169,7 +173,9 @@ func Decode(t *keyset.Timeline, phases ...[]byte) (*Shares, error) {
 	if len(phases) > len(t.Phases) {
 		return nil, errDamagedShares
 	}
-	s, row, at := &Shares{timeline: t}, make([]service, len(t.Sites)), int64(0)
+	s := &Shares{timeline: t}
+	row := make([]service, len(t.Sites))
+	at := int64(0)
 	for i, data := range phases {
 		in := varint.Reader[[]byte]{Rest: data}
 		if in.Byte() != sharesFormat {
@@ -182,7 +188,8 @@ func Decode(t *keyset.Timeline, phases ...[]byte) (*Shares, error) {
 				*site = service{shares: [...]Share{unpacked(in.Uint()), unpacked(in.Uint())}, bytes: uint32(in.Uint())}
 			}
 			s.add(at, row, true)
-			if at += seconds; seconds == 0 || at > t.End {
+			at += seconds
+			if seconds == 0 || at > t.End {
 				return nil, errDamagedShares
 			}
 		}

@@ -13,7 +13,9 @@ func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(f
 
 // randomDemand draws from every way of fetching, probing and retrying that the solver tells apart.
 func randomDemand(random *rand.Rand) (d overload.Demand) {
-	d.Route = overload.Route{Home: uint8(random.IntN(2)), Pinned: random.IntN(4) == 0, Tries: pick[uint8](random, 3, 10), Gap: 2}
+	d.Route = overload.Route{
+		Home: uint8(random.IntN(2)), Pinned: random.IntN(4) == 0, Tries: pick[uint8](random, 3, 10), Gap: 2,
+	}
 	d.Period, d.Pause = pick[int32](random, 200, 3600, 30_000), pick[int32](random, 2, 60, 900)
 	d.Busy = pick(random, 0, overload.PerSecond/4)
 	probes := overload.Probes{Pause: 3600, Resume: random.IntN(2) == 0}

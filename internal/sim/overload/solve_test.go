@@ -32,9 +32,13 @@ func TestAFloodGetsTheCapacityOverTheLoad(t *testing.T) {
 	expectShare(t, shares, 0, input.Day, 100.0/160)
 
 	calm, over := loads[0][0].UDP, loads[1][0].UDP
-	got := []int64{calm.Dropped, calm.Needed, over.Offered, over.Dropped, over.Peak, over.Needed, over.Sustained, over.SaturatedSeconds, over.DailyServed[0]}
+	got := []int64{
+		calm.Dropped, calm.Needed, over.Offered, over.Dropped, over.Peak, over.Needed, over.Sustained,
+		over.SaturatedSeconds, over.DailyServed[0],
+	}
 	// What is needed is a quarter more than the mean, 5.6 times its square root, and 6.
-	if diff := cmp.Diff([]int64{0, 157, 160 * input.Day, 60 * input.Day, 160, 277, 160, input.Day, 100 * input.Day}, got); diff != "" {
+	diff := cmp.Diff([]int64{0, 157, 160 * input.Day, 60 * input.Day, 160, 277, 160, input.Day, 100 * input.Day}, got)
+	if diff != "" {
 		t.Errorf("figures (-want +got):\n%s", diff)
 	}
 }

@@ -80,8 +80,9 @@ type extremes struct {
 
 func (e *extremes) joined(o *extremes) extremes {
 	return extremes{
-		fetches: e.fetches + o.fetches, busiest: greater(e.busiest, o.busiest), lightest: lesser(e.lightest, o.lightest),
-		rate: greater(e.rate, o.rate), leastLasting: lesser(e.leastLasting, o.leastLasting),
+		fetches: e.fetches + o.fetches, busiest: greater(e.busiest, o.busiest),
+		lightest: lesser(e.lightest, o.lightest),
+		rate:     greater(e.rate, o.rate), leastLasting: lesser(e.leastLasting, o.leastLasting),
 	}
 }
 

@@ -51,7 +51,9 @@ func newSolverInput(calendar *Calendar, census *Count) *solverInput {
 	in.singles = make([]single, places[len(counts)])
 	for one := range census.allSeries {
 		if block := one.first / blockSeconds; one.every == 0 && counts[block] >= fewestInSurge {
-			in.singles[places[block]] = single{one.first, one.end, int32(one.count), one.source<<roleBits | int32(one.role)}
+			in.singles[places[block]] = single{
+				one.first, one.end, int32(one.count), one.source<<roleBits | int32(one.role),
+			}
 			places[block]++
 		}
 	}

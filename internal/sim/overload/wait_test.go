@@ -19,7 +19,9 @@ func waits(t *testing.T, site string, load overload.Rate, from int64) (all []flo
 	census.flood(load, 0)
 	shares, _ := solve(t, calendar, &census.Count)
 	for i := range uint64(20_000) {
-		all = append(all, float64(shares.Wait(&threeTries, shares.Risks(threeTries), from, keyset.Never, pause, draw.NewKey(i, nil))-from))
+		all = append(all,
+			float64(shares.Wait(&threeTries, shares.Risks(threeTries), from, keyset.Never, pause,
+				draw.NewKey(i, nil))-from))
 	}
 	return all
 }
@@ -61,7 +63,8 @@ func TestAWaitOutlastsAnOutageByAboutAPause(t *testing.T) {
 	const outage = 3600
 	var late float64
 	for _, wait := range all {
-		if late += (wait - outage) / float64(len(all)); wait < outage {
+		late += (wait - outage) / float64(len(all))
+		if wait < outage {
 			t.Fatalf("answered after %.0f s, in the outage", wait)
 		}
 	}

@@ -20,7 +20,9 @@ func findWindows(sources []source, cycles []series) (windows []windowInput) {
 	type place struct{ site, every, offset int32 }
 	byPlace := map[place][]series{}
 	for _, change := range tidySeries(cycles) {
-		p := place{int32(sources[change.source].Home), change.every, change.first % change.every / blockSeconds * blockSeconds}
+		p := place{
+			int32(sources[change.source].Home), change.every, change.first % change.every / blockSeconds * blockSeconds,
+		}
 		byPlace[p] = append(byPlace[p], change)
 	}
 	for p, changes := range byPlace {
@@ -133,7 +135,9 @@ func (s *solver) rework(w *window) {
 				amount += count
 			}
 			if amount > 0 {
-				g := cohort{Span: span, class: s.classes[c.source], errand: errand{stage: starting}, amount: float64(amount)}
+				g := cohort{
+					Span: span, class: s.classes[c.source], errand: errand{stage: starting}, amount: float64(amount),
+				}
 				w.surges = append(w.surges, turnSurge{g, c.restarts.perSecond() / float64(c.count)})
 			}
 		}

@@ -36,7 +36,8 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 	if err != nil {
 		return nil, err
 	}
-	if outcome.Solution, err = overload.Solve(ctx, calendar, &outcome.Census, nil); err != nil {
+	outcome.Solution, err = overload.Solve(ctx, calendar, &outcome.Census, nil)
+	if err != nil {
 		return nil, err
 	}
 	outcome.Accounts, err = s.play(ctx, outcome.Shares, overload.NewServed(calendar, outcome.Shares, &outcome.Served))
@@ -96,7 +97,9 @@ type actor struct {
 }
 
 // play handles every event of every resolver, and returns their accounts.
-func (s *scheduler) play(ctx context.Context, shares *overload.Shares, counter overload.Counter) ([][]resolver.Account, error) {
+func (s *scheduler) play(
+	ctx context.Context, shares *overload.Shares, counter overload.Counter,
+) ([][]resolver.Account, error) {
 	accounts, all := s.start(shares, counter)
 	for all.next() < s.world.End {
 		a := all[0].actor
@@ -122,7 +125,9 @@ func (s *scheduler) play(ctx context.Context, shares *overload.Shares, counter o
 	return accounts, nil
 }
 
-func (s *scheduler) start(shares *overload.Shares, counter overload.Counter) (accounts [][]resolver.Account, all queue) {
+func (s *scheduler) start(
+	shares *overload.Shares, counter overload.Counter,
+) (accounts [][]resolver.Account, all queue) {
 	caches := make([]*actor, len(s.resolvers))
 	for _, r := range s.resolvers {
 		accounts = append(accounts, make([]resolver.Account, len(r.Behaviours)))
@@ -139,7 +144,8 @@ func (s *scheduler) start(shares *overload.Shares, counter overload.Counter) (ac
 			}
 			around.Upstreams = append(around.Upstreams, upstream)
 		}
-		if a.Start(&around, r.Key, b); !r.Opaque {
+		a.Start(&around, r.Key, b)
+		if !r.Opaque {
 			caches[at.resolver] = a
 		}
 		a.changesService(-1)

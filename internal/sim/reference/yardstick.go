@@ -23,8 +23,8 @@ type Play struct {
 	Candidate int
 	// Unlimited sets every capacity aside.
 	Unlimited bool
-	// Phases, unless zero, is how many are played. Budget, unless zero, ends the play with the last phase that it pays for.
-	// Each event, each query and each SecondsPerUnit of the plan cost one.
+	// Phases, unless zero, is how many are played. Budget, unless zero, ends the play with the last
+	// phase that it pays for. Each event, each query and each SecondsPerUnit of the plan cost one.
 	Phases int
 	Budget int64
 }
@@ -65,7 +65,8 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 		n.connect(a.actor, b.LossPPB, chosen && b.Validation != population.Off)
 	}
 	phases := 0
-	for ; phases < cmp.Or(play.Phases, len(t.Phases)) && n.playPhase(ctx, t.Phases[phases].Span, play.Budget); phases++ {
+	for ; phases < cmp.Or(play.Phases, len(t.Phases)) &&
+		n.playPhase(ctx, t.Phases[phases].Span, play.Budget); phases++ {
 		for _, a := range actors {
 			a.Reach(t.Phases[phases].To)
 		}
@@ -82,7 +83,8 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 	return y, nil
 }
 
-// Reports judges each phase that was played by the plan's limits. They have no sites or digest, and all resolvers are one group.
+// Reports judges each phase that was played by the plan's limits. They have no sites or digest, and
+// all resolvers are one group.
 func (y *Yardstick) Reports(frames []*report.Frame) []report.Phase {
 	frames = frames[:y.phases]
 	tallies := make([]report.Tally, len(frames))

@@ -25,14 +25,16 @@ type trouble struct {
 }
 
 func (s Setting) replayCache(index int) (cache sharedCache, err error) {
-	if cache.id, err = s.Roster.ID(index); err != nil {
+	cache.id, err = s.Roster.ID(index)
+	if err != nil {
 		return cache, err
 	}
 	drawn, err := s.Roster.Cache(index)
 	if err != nil {
 		return cache, err
 	}
-	if cache.opaque = drawn.Opaque; cache.opaque {
+	cache.opaque = drawn.Opaque
+	if cache.opaque {
 		return cache, nil
 	}
 	last := verdict.NoCause
@@ -61,19 +63,23 @@ func (n *narrator) blame(now int64, cause verdict.Cause) string {
 		}
 		switch last := cache.troubles[begun-1]; last.cause {
 		case verdict.NoCause:
-			recoveries = append(recoveries, fmt.Sprintf("Its shared cache %s came back on %s, but it does not get through to it.",
-				cache.id, n.date(last.from)))
+			recoveries = append(recoveries,
+				fmt.Sprintf("Its shared cache %s came back on %s, but it does not get through to it.",
+					cache.id, n.date(last.from)))
 		case verdict.Offline:
-			reasons = append(reasons, fmt.Sprintf("Its shared cache %s went offline on %s.", cache.id, n.date(last.from)))
+			reasons = append(reasons,
+				fmt.Sprintf("Its shared cache %s went offline on %s.", cache.id, n.date(last.from)))
 		default:
-			reasons = append(reasons, fmt.Sprintf("Its shared cache %s began failing on %s (%s).", cache.id, n.date(last.from), last.cause))
+			reasons = append(reasons,
+				fmt.Sprintf("Its shared cache %s began failing on %s (%s).", cache.id, n.date(last.from), last.cause))
 			lesson := advice{cause, fmt.Sprintf("For the owner of %s: %s", cache.id, last.cause.Remedy())}
 			if !slices.Contains(n.lessons, lesson) {
 				n.lessons = append(n.lessons, lesson)
 			}
 		}
 	}
-	return cmp.Or(strings.Join(reasons, " "), strings.Join(recoveries, " "), "No shared cache has a key set to give it.")
+	return cmp.Or(strings.Join(reasons, " "), strings.Join(recoveries, " "),
+		"No shared cache has a key set to give it.")
 }
 
 // doubt says why it is open whether the resolver validates.

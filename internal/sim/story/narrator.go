@@ -71,7 +71,8 @@ func (n *narrator) tellOutsideHelp(c *change) (replaced bool) {
 		n.tell(c.now, Anchors, "It is observed to trust %s.", n.keys(is.Image))
 		return true
 	case is.Refreshes != was.Refreshes && !c.cycledPower():
-		n.tell(c.now, Anchors, "A helper brings its anchors up to date, and it now trusts %s.", n.keys(is.Anchors.Trusted))
+		n.tell(c.now, Anchors, "A helper brings its anchors up to date, and it now trusts %s.",
+			n.keys(is.Anchors.Trusted))
 		return true
 	case is.Repairs != was.Repairs:
 		n.tell(c.now, Anchors, "Its owner repairs it, by adding %s.", n.keys(is.Anchors.Trusted&^was.Anchors.Trusted))
@@ -181,7 +182,8 @@ func (n *narrator) tellAnchors(now int64, before, after resolver.Snapshot) {
 
 func (n *narrator) tellFailure(now int64, s resolver.Snapshot) {
 	if inDoubt := s.Failure == verdict.Opaque; inDoubt != n.inDoubt {
-		if n.inDoubt = inDoubt; inDoubt {
+		n.inDoubt = inDoubt
+		if inDoubt {
 			n.tell(now, Anchors, "Whether it validates is open. %s", n.doubt(s))
 		}
 	}
@@ -189,7 +191,8 @@ func (n *narrator) tellFailure(now int64, s resolver.Snapshot) {
 	case s.Failure == n.failure, n.inDoubt && n.failure == verdict.NoCause:
 		return
 	case n.inDoubt:
-		n.tell(now, Recovery, "It is no longer known to fail, %s after it began to.", display.Duration(now-n.failingSince))
+		n.tell(now, Recovery, "It is no longer known to fail, %s after it began to.",
+			display.Duration(now-n.failingSince))
 		s.Failure = verdict.NoCause
 	case s.Failure == verdict.NoCause:
 		n.tell(now, Recovery, "It validates again, %s after it began to fail.", display.Duration(now-n.failingSince))

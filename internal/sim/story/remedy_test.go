@@ -14,7 +14,8 @@ import (
 )
 
 func TestSoftwareThatCannotVerifyTheNewKeyIsOnlyToldToUpgrade(t *testing.T) {
-	const rsaOnly = "profiles: {old: {base: unbound, algorithms: [RSASHA256]}}\ngroups: [{name: old, count: 1, software: old}]"
+	const rsaOnly = "profiles: {old: {base: unbound, algorithms: [RSASHA256]}}\ngroups: [{name: old, count: 1, " +
+		"software: old}]"
 	stories, _ := tellAll(t, must.Have(plan.Read("../../../examples/rsa-to-ecdsa/plan.yaml")),
 		must.Have(population.Parse("old.yaml", []byte(rsaOnly))))
 	if got, want := stories[0].Remedies, []string{verdict.UnsupportedAlgorithm.Remedy()}; !slices.Equal(got, want) {
@@ -31,8 +32,10 @@ keys: {K1: {algorithm: RSASHA256}}
 initial: {publish: [K1], sign: [K1]}
 sites: [{name: only, frozen: [%s]}]`
 	for want, text := range map[string]string{
-		"expired on 2027-01-22. The signer has signed nothing since 2027-01-01.": fmt.Sprintf(planText, "{from: 5d, for: 30d, kind: signer-stopped}", ""),
-		"expired on 2027-01-22. The signer has a newer one":                      fmt.Sprintf(planText, "", "{from: 5d, for: 30d}"),
+		"expired on 2027-01-22. The signer has signed nothing since 2027-01-01.": fmt.Sprintf(planText,
+			"{from: 5d, for: 30d, kind: signer-stopped}", ""),
+		"expired on 2027-01-22. The signer has a newer one": fmt.Sprintf(planText,
+			"", "{from: 5d, for: 30d}"),
 	} {
 		stories, _ := tellAll(t, must.Have(plan.Parse("plan.yaml", []byte(text))),
 			must.Have(population.Parse("one.yaml", []byte("groups: [{name: one, count: 1}]"))))

@@ -26,12 +26,14 @@ func (s Setting) replay(key draw.Key, b *population.Behaviour, account *resolver
 	player := fastforward.Player{Scene: s.Scene, Account: account, EveryRestart: true, Interrupted: s.Interrupted}
 	player.Watch = func(now int64, r *resolver.Resolver) {
 		if now < 0 {
-			if c.after = r.Snapshot(0); r.Next() == 0 {
+			c.after = r.Snapshot(0)
+			if r.Next() == 0 {
 				return
 			}
 		}
 		c = change{now: max(now, 0), before: c.after, after: r.Snapshot(max(now, 0))}
-		if c.booted = c.before; c.after.Starts != c.before.Starts {
+		c.booted = c.before
+		if c.after.Starts != c.before.Starts {
 			c.booted, c.booted.Anchors = c.after, c.after.Reloaded
 		}
 		see(&c)

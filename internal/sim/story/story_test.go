@@ -23,7 +23,9 @@ import (
 var update = flag.Bool("update", false, "rewrite testdata/stories.txt")
 
 // tellAll rehearses a plan, and returns every resolver's story and the records of each phase.
-func tellAll(t *testing.T, p *plan.Plan, pop *population.Population) (stories []*story.Story, records [][]verdict.Record) {
+func tellAll(
+	t *testing.T, p *plan.Plan, pop *population.Population,
+) (stories []*story.Story, records [][]verdict.Record) {
 	t.Helper()
 	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
 	_, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
@@ -123,7 +125,9 @@ func TestStoriesAgreeWithTheRecords(t *testing.T) {
 		stories, records := tellAll(t, p, pop)
 		for index, s := range stories {
 			for phase, told := range s.Phases {
-				if r := records[phase][index]; told.Verdict != r.Verdict.String() || told.Cause != r.Cause.String() || told.SecondsFailing != r.SecondsFailing {
+				r := records[phase][index]
+				if told.Verdict != r.Verdict.String() || told.Cause != r.Cause.String() ||
+					told.SecondsFailing != r.SecondsFailing {
 					t.Errorf("seed %d, %s: the story has %+v, and the record %+v", seed, s.Resolver, told, r)
 				}
 			}
@@ -151,7 +155,9 @@ func checkTimeline(s *story.Story) error {
 	if !slices.IsSortedFunc(events, func(a, b story.Event) int { return a.At.Compare(b.At) }) {
 		return fmt.Errorf("events out of order: %v", events)
 	}
-	turns := slices.DeleteFunc(slices.Clone(events), func(e story.Event) bool { return e.Kind != story.Failure && e.Kind != story.Recovery })
+	turns := slices.DeleteFunc(slices.Clone(events), func(e story.Event) bool {
+		return e.Kind != story.Failure && e.Kind != story.Recovery
+	})
 	for i := 1; i < len(turns); i++ {
 		if turns[i].At.Equal(turns[i-1].At) {
 			return fmt.Errorf("%v and %v share a second", turns[i-1], turns[i])

@@ -13,7 +13,9 @@ import (
 
 // describe names a behaviour's software, and whatever else could matter to its verdict.
 func (n *narrator) describe(b *population.Behaviour) []string {
-	parts := []string{b.Profile.Name, [...]string{"follows RFC 5011", "updated by package", "updated by hand"}[b.Updates]}
+	parts := []string{
+		b.Profile.Name, [...]string{"follows RFC 5011", "updated by package", "updated by hand"}[b.Updates],
+	}
 	add := func(applies bool, format string, args ...any) {
 		if applies {
 			parts = append(parts, fmt.Sprintf(format, args...))

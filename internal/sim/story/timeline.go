@@ -38,7 +38,8 @@ func (t *timeline) add(event Event) {
 }
 
 func (t *timeline) addHarmlessRestart(at time.Time) {
-	if t.restarts++; t.restarts == 1 {
+	t.restarts++
+	if t.restarts == 1 {
 		t.firstRestart = at
 	}
 	t.lastRestart = at
@@ -54,9 +55,12 @@ func (t *timeline) keep(event Event) {
 	if t.inARow < keptInARow {
 		t.inARow++
 		t.events = append(t.events, event)
-	} else if t.latest = append(t.latest, event); len(t.latest) > keptAtEnd {
-		t.latest = t.latest[1:]
-		t.leftOut++
+	} else {
+		t.latest = append(t.latest, event)
+		if len(t.latest) > keptAtEnd {
+			t.latest = t.latest[1:]
+			t.leftOut++
+		}
 	}
 }
 
