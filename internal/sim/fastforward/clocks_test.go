@@ -67,3 +67,11 @@ func TestSkippingChangesNothingNearTheEndOfSignatures(t *testing.T) {
 		t.Error("too little was skipped")
 	}
 }
+
+// In this case a mend gives a resolver a disk that turns read-only later on, between two of its restarts.
+func TestSkippingStopsWhereAMendedDiskTurnsReadOnly(t *testing.T) {
+	const seed = 7020269
+	if _, err := compare(t, populationtest.Brief(seed, 12), seed); err != nil {
+		t.Fatal(err)
+	}
+}

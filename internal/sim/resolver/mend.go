@@ -44,6 +44,9 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 		r.losses = [Fetches]loss{}
 	}
 	r.forwarding.stranded = r.forwarding.stranded && b.TCP == was.TCP
+	if b.State == population.ReadOnly && b.ReadOnlyFrom > now {
+		r.schedules.next = min(r.schedules.next, b.ReadOnlyFrom)
+	}
 
 	known := r.store.Trusted | r.store.Pending
 	switch {
