@@ -126,5 +126,6 @@ func syntaxError(file string, err error) error {
 		line, _ = strconv.Atoi(parts[2])
 	}
 	return fault.BadInputf("not a DNS record (%s)", cause).At(file, line).
-		WithFix(`write records like ". IN DNSKEY 257 3 8 AwEA..." or ". IN DS 20326 8 2 E06D...", and start comments with ";"`)
+		WithFix(`write records like ". IN DNSKEY 257 3 8 AwEA..." or ". IN DS 20326 8 2 E06D...", ` +
+			`and start comments with ";"`)
 }

@@ -26,8 +26,9 @@ func (a *app) clusterInitCommand() *cobra.Command {
 		Long: `Writes DIR/members/NAME for each replica and coordinator, one for all workers to share, an
 operator and a viewer. Copy each folder to its member only. DIR/authority can issue any
 role, so it stays with you.`,
-		Example: `  rollcall cluster init site --replica a:7100,b:7100,c:7100,d:7100,e:7100 --coordinator f:7200,g:7200`,
-		Args:    arguments("DIR"),
+		Example: `  rollcall cluster init site --replica a:7100,b:7100,c:7100,d:7100,e:7100 ` +
+			`--coordinator f:7200,g:7200`,
+		Args: arguments("DIR"),
 		RunE: func(_ *cobra.Command, args []string) error {
 			home, err := folder.CreateRemote(args[0], replicas, coordinators)
 			if err != nil {

@@ -27,7 +27,8 @@ func (a *app) deleteCommand() *cobra.Command {
 	return a.runRequestCommand(a.delete, &cobra.Command{
 		Use:   "delete RUN",
 		Short: "Remove a rehearsal or a sweep, and free its disk space",
-		Long: `Remove a rehearsal or a sweep, and free its disk space. The name "` + service.AllSweeps + `" stands for all sweeps.
+		Long: `Remove a rehearsal or a sweep, and free its disk space. The name "` + service.AllSweeps +
+			`" stands for all sweeps.
 
 Its back-outs go with it, and the branches that people named stay. A note of who deleted it is
 kept, which "rollcall runs --deleted" shows. The record of a real rollover is never deleted.`,

@@ -17,11 +17,13 @@ import (
 	"halvard.example/rollcall/internal/service/servicetest"
 )
 
-// open rehearses servicetest.Plan, which publishes K2 on day 10, switches on day 60, revokes on day 80 and ends on day 120.
+// open rehearses servicetest.Plan, which publishes K2 on day 10, switches on day 60, revokes on day
+// 80 and ends on day 120.
 func open(t *testing.T, actual bool, plan, population string) (service.Service, *records.Run) {
 	t.Helper()
 	svc := servicetest.Eager{Cluster: servicetest.New()}
-	run := svc.Start(t, service.RehearseRequest{Run: "r", Seed: 2, Actual: actual}, plan, servicetest.Groups(population))
+	run := svc.Start(t, service.RehearseRequest{Run: "r", Seed: 2, Actual: actual}, plan,
+		servicetest.Groups(population))
 	return svc, must.Have(records.Open(t.Context(), svc, run))
 }
 
@@ -35,7 +37,8 @@ func checkRows(t *testing.T, ranking *analysis.Owners, want ...string) {
 	t.Helper()
 	var got []string
 	for _, o := range ranking.Owners {
-		got = append(got, fmt.Sprint(o.Name, " ", o.Users, " ", o.Behind.Users, " ", o.Typical.Group, " ", o.Typical.Cause))
+		got = append(got,
+			fmt.Sprint(o.Name, " ", o.Users, " ", o.Behind.Users, " ", o.Typical.Group, " ", o.Typical.Cause))
 		if main := o.Causes[0]; main.Cause != o.Typical.Cause || main.Remedy != o.Typical.Remedy {
 			t.Errorf("%s has the main cause %s, and a typical resolver with %s", o.Name, main.Cause, o.Typical.Cause)
 		}

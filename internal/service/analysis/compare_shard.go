@@ -31,9 +31,13 @@ func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*s
 		if err != nil {
 			return nil, err
 		}
-		part := &shardDiff{comparison: c, run: run, shard: shard, sums: make([]phaseSums, len(c.phases)), users: make([]int64, shard.Len())}
+		part := &shardDiff{
+			comparison: c, run: run, shard: shard, sums: make([]phaseSums, len(c.phases)),
+			users: make([]int64, shard.Len()),
+		}
 		list := func() error { return nil }
-		if err = find(part); err == nil && len(part.changes) > 0 {
+		err = find(part)
+		if err == nil && len(part.changes) > 0 {
 			list, err = c.List.Prepare(part.changes)
 		}
 		return func() error {
@@ -53,7 +57,8 @@ func (d *shardDiff) addUp() {
 		}
 		for _, e := range sums.examples {
 			if len(phase.Examples) < d.Examples || e.users > phase.Examples[len(phase.Examples)-1].Users {
-				phase.Examples = keepTop(phase.Examples, d.change(e.position, phase.Step, e.shift), d.Examples, func(c Change) int64 { return c.Users })
+				phase.Examples = keepTop(phase.Examples, d.change(e.position, phase.Step, e.shift),
+					d.Examples, func(c Change) int64 { return c.Users })
 			}
 		}
 	}
@@ -72,7 +77,8 @@ func (d *shardDiff) usersOf(i int) int64 {
 
 // inOneRun counts a resolver that only one of the runs has.
 func (d *shardDiff) inOneRun(i int, kind string, tally *Tally) {
-	if tally.add(d.usersOf(i)); d.List != nil {
+	tally.add(d.usersOf(i))
+	if d.List != nil {
 		d.changes = append(d.changes, Change{Resolver: d.run.Describe(d.shard, i), Kind: kind})
 	}
 }
@@ -103,7 +109,8 @@ func (d *shardDiff) findChangedOrAdded() error {
 		if pair.after.SameAs(pair.before, d.shard) {
 			continue
 		}
-		if after, err = pair.after.RecordsIn(after, d.shard); err != nil {
+		after, err = pair.after.RecordsIn(after, d.shard)
+		if err != nil {
 			return err
 		}
 		var read *population.Shard
@@ -112,7 +119,8 @@ func (d *shardDiff) findChangedOrAdded() error {
 				continue
 			}
 			if read == nil || place.shard.First != read.First {
-				if before, err = pair.before.RecordsIn(before, place.shard); err != nil {
+				before, err = pair.before.RecordsIn(before, place.shard)
+				if err != nil {
 					return err
 				}
 				read = place.shard

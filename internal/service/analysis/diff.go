@@ -25,7 +25,8 @@ type DiffQuery struct {
 	Phase string
 	// AtEnd compares who is failing at each phase's end, instead of the verdicts for the whole phase.
 	AtEnd bool
-	// ByTime also counts a resolver that fails in both runs: as broken if it fails for longer, and as repaired if for less.
+	// ByTime also counts a resolver that fails in both runs: as broken if it fails for longer, and
+	// as repaired if for less.
 	ByTime bool
 	// Examples is how many resolvers to name for each phase.
 	Examples int
@@ -83,7 +84,9 @@ type Change struct {
 
 // Header implements export.Row.
 func (Change) Header() []string {
-	return []string{"resolver", "group", "owner", "users", "change", "phase", "before", "before_cause", "after", "after_cause"}
+	return []string{
+		"resolver", "group", "owner", "users", "change", "phase", "before", "before_cause", "after", "after_cause",
+	}
 }
 
 // AppendCells implements export.Row.

@@ -89,7 +89,8 @@ func findTroubles(run *records.Run, phases []*records.Phase, number int, least T
 	}
 	byPhase := make([][]verdict.Record, len(phases))
 	for k, phase := range phases {
-		if byPhase[k], err = phase.Records(shard); err != nil {
+		byPhase[k], err = phase.Records(shard)
+		if err != nil {
 			return nil, err
 		}
 	}

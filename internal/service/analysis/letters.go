@@ -28,7 +28,8 @@ var letter = template.Must(template.New("letter").Funcs(template.FuncMap{
 	"safe": display.Safe, "count": display.Count[int64], "plural": display.Plural[int64], "time": display.Time,
 }).Parse(letterText))
 
-// Letters tells each of some owners which of their resolvers are in trouble, and what to do. A letter names no other owner.
+// Letters tells each of some owners which of their resolvers are in trouble, and what to do. A
+// letter names no other owner.
 type Letters struct {
 	Run    journal.Run
 	Plan   *plan.Plan
@@ -82,7 +83,8 @@ func (l *Letters) Write(ctx context.Context, dir string) error {
 			"Run": l.Run, "Plan": l.Plan, "Keys": keys, "Asks": l.Asks[owner.Name],
 			"Owner": owner, "Own": owner.Resolvers - owner.Behind.Resolvers,
 		})
-		if err = errors.Join(err, columns.Flush()); err != nil {
+		err = errors.Join(err, columns.Flush())
+		if err != nil {
 			return err
 		}
 		return os.WriteFile(filepath.Join(dir, fileName(i+1, len(l.Owners), owner.Name)), text.Bytes(), 0o600)
@@ -116,7 +118,9 @@ func (o *Owners) Rows() []OwnerRow {
 	var rows []OwnerRow
 	for i, owner := range o.Owners {
 		for _, c := range owner.Causes {
-			rows = append(rows, OwnerRow{int64(i + 1), owner.Name, owner.Users, c.Cause, c.Resolvers, c.Users, c.Remedy})
+			rows = append(rows, OwnerRow{
+				int64(i + 1), owner.Name, owner.Users, c.Cause, c.Resolvers, c.Users, c.Remedy,
+			})
 		}
 	}
 	return rows

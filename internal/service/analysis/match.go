@@ -35,7 +35,8 @@ func match(shard *population.Shard, other *population.Roster) ([]place, error) {
 			if !ok {
 				continue
 			}
-			if next.shard, err = other.Shard(other.ShardOf(index)); err != nil {
+			next.shard, err = other.Shard(other.ShardOf(index))
+			if err != nil {
 				return nil, err
 			}
 			next.position = index - next.shard.First

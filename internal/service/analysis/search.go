@@ -28,13 +28,16 @@ func (q SearchQuery) closeness(f *Finding) int {
 	if q.Text == "" {
 		return 0
 	}
-	return slices.IndexFunc([]string{f.Group, f.Owner}, func(name string) bool { return strings.EqualFold(name, q.Text) }) + 1
+	return slices.IndexFunc([]string{f.Group, f.Owner}, func(name string) bool {
+		return strings.EqualFold(name, q.Text)
+	}) + 1
 }
 
 // first sorts findings, and returns up to n of them. Equal ones keep the population's order.
 func (q SearchQuery) first(findings []Finding, n int) []Finding {
 	slices.SortStableFunc(findings, func(a, b Finding) int {
-		return cmp.Or(cmp.Compare(q.closeness(&b), q.closeness(&a)), cmp.Compare(b.Trouble, a.Trouble), cmp.Compare(b.Users, a.Users))
+		return cmp.Or(cmp.Compare(q.closeness(&b), q.closeness(&a)), cmp.Compare(b.Trouble, a.Trouble),
+			cmp.Compare(b.Users, a.Users))
 	})
 	return findings[:min(len(findings), n)]
 }
@@ -66,7 +69,8 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 		findings = query.first(findings, wanted)
 		return func() error {
 			result.merge(all)
-			if kept = append(kept, findings...); len(kept)/2 > wanted {
+			kept = append(kept, findings...)
+			if len(kept)/2 > wanted {
 				kept = query.first(kept, wanted)
 			}
 			return nil

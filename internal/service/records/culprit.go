@@ -20,7 +20,8 @@ func (p *Phase) Culprit(shard *population.Shard, i int, record verdict.Record) (
 			return index, err
 		}
 		index, cause = cache, failure
-		if client, err = p.run.Job.Roster().Cache(cache); err != nil {
+		client, err = p.run.Job.Roster().Cache(cache)
+		if err != nil {
 			return index, err
 		}
 	}

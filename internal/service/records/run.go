@@ -11,10 +11,9 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
@@ -105,15 +104,11 @@ const PhasesAtOnce = 8
 // Fetch returns the records of some phases. Those of an incomplete phase are all not-computed.
 func (r *Run) Fetch(ctx context.Context, numbers []int) ([]*Phase, error) {
 	phases := make([]*Phase, len(numbers))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(PhasesAtOnce)
-	for i, number := range numbers {
-		group.Go(func() (err error) {
-			phases[i], err = r.fetch(ctx, number)
-			return err
-		})
-	}
-	return phases, group.Wait()
+	err := parallel.Limited(ctx, len(numbers), PhasesAtOnce, func(ctx context.Context, i int) (err error) {
+		phases[i], err = r.fetch(ctx, numbers[i])
+		return err
+	})
+	return phases, err
 }
 
 // Stream sends the records of some phases in order, and fetches a few at a time.

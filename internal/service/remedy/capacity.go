@@ -73,7 +73,8 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 		if now := s.capacities(p, l)[0]; s.present() == 0 && s.fixed == 0 {
 			raise(pick(l, &site.UDPPerSecond, &site.TCPPerSecond))
 		} else if now != nil && *now < floor {
-			i, exists := slices.BinarySearchFunc(site.Changes, s.present(), func(c plan.Change, at int64) int { return int(c.At - at) })
+			i, exists := slices.BinarySearchFunc(site.Changes, s.present(),
+				func(c plan.Change, at int64) int { return int(c.At - at) })
 			if !exists {
 				site.Changes = slices.Insert(site.Changes, i, plan.Change{At: s.present()})
 			}
@@ -88,7 +89,8 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 	return &q
 }
 
-// ampleCapacity gives every lane what it needs to drop nothing, if overload is among a trial's troubles. It never returns nil.
+// ampleCapacity gives every lane what it needs to drop nothing, if overload is among a trial's
+// troubles. It never returns nil.
 func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
 	unconfirmed := slices.ContainsFunc(t.Phases, func(p report.Phase) bool { return p.Unconfirmed != nil })
 	if !t.suffers(verdict.Overload) && !unconfirmed {
@@ -132,7 +134,9 @@ func (s *search) trimCapacity(ctx context.Context, best *trial) (*trial, error) 
 	for _, l := range lanesOf(s.plan) {
 		was := s.lowest(s.plan, l)
 		if is := s.lowest(best.plan, l); is > was {
-			lanes, tooLittle[l], floors[l] = append(lanes, l), was-1, is
+			lanes = append(lanes, l)
+			tooLittle[l] = was - 1
+			floors[l] = is
 		}
 	}
 	var err error
@@ -159,7 +163,8 @@ func (s *search) trimCapacity(ctx context.Context, best *trial) (*trial, error) 
 	for round := 0; len(lanes) > 0 && err == nil && !s.cutShort; round++ {
 		lanes = slices.DeleteFunc(lanes, func(l lane) bool {
 			less := maps.Clone(floors)
-			if less[l] = (tooLittle[l] + floors[l] + 1) / 2; round == 0 {
+			less[l] = (tooLittle[l] + floors[l] + 1) / 2
+			if round == 0 {
 				less[l] = tooLittle[l] + 1
 			}
 			if !suffices(less) {

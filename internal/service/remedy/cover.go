@@ -98,7 +98,8 @@ func newCovering(demands []*demand) *covering {
 
 // mostUsefulFirst prefers, of two that would do, the one that leaves the wider margin.
 func mostUsefulFirst(a, b *offer) int {
-	return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(slices.Max(b.gains), slices.Max(a.gains)), cmp.Compare(a.name, b.name))
+	return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(slices.Max(b.gains), slices.Max(a.gains)),
+		cmp.Compare(a.name, b.name))
 }
 
 // take counts an offer against what is lacking, or with a sign of -1 takes that back.
@@ -123,7 +124,8 @@ func (c *covering) greedy() (chosen []*offer) {
 				top.worth += float64(min(top.gains[i], users)) / float64(c.needed[i])
 			}
 		}
-		if heap.Fix(&queue, 0); queue[0] == top && top.worth > 0 {
+		heap.Fix(&queue, 0)
+		if queue[0] == top && top.worth > 0 {
 			chosen = append(chosen, heap.Pop(&queue).(*offer))
 			top.take(lacking, 1)
 		} else if queue[0] == top {
@@ -131,7 +133,8 @@ func (c *covering) greedy() (chosen []*offer) {
 		}
 	}
 	for i, o := range slices.Backward(chosen) {
-		if o.take(lacking, -1); met(lacking) {
+		o.take(lacking, -1)
+		if met(lacking) {
 			chosen[i] = nil
 		} else {
 			o.take(lacking, 1)

@@ -37,7 +37,9 @@ func (s *search) offer(ctx context.Context, t *trial, query Query) (*Option, err
 	if err != nil {
 		return nil, err
 	}
-	o.Rough, o.Goes, o.OtherSeeds = t.rough, t.goes, otherSeeds
+	o.Rough = t.rough
+	o.Goes = t.goes
+	o.OtherSeeds = otherSeeds
 	run, err := s.open(ctx, t)
 	if err != nil {
 		return nil, err
@@ -65,7 +67,9 @@ func (s *search) offer(ctx context.Context, t *trial, query Query) (*Option, err
 }
 
 // rehearseAsWritten reads files as `rehearse` would. If they are the trial's very inputs, it has their report already.
-func (s *search) rehearseAsWritten(ctx context.Context, t *trial, planText []byte, sources []population.Source) (report.Report, error) {
+func (s *search) rehearseAsWritten(
+	ctx context.Context, t *trial, planText []byte, sources []population.Source,
+) (report.Report, error) {
 	p, err := plan.Parse(PlanFile, planText)
 	if err != nil {
 		return report.Report{}, err
@@ -84,7 +88,8 @@ func (s *search) rehearseAsWritten(ctx context.Context, t *trial, planText []byt
 		return s.rehearse(ctx, p, resolvers.Manifest, s.run.Seed)
 	})
 	if err == nil && (result.Resolvers != t.own.Resolvers || result.Users != t.own.Users) {
-		err = fmt.Errorf("the population as written has %d resolvers and %d users, not those of the run", result.Resolvers, result.Users)
+		err = fmt.Errorf("the population as written has %d resolvers and %d users, not those of the run",
+			result.Resolvers, result.Users)
 	}
 	return result, err
 }

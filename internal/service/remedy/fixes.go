@@ -44,7 +44,8 @@ var fixes = [...]struct {
 }{
 	addKeys: {
 		causes: wantOfKey,
-		ask:    "Add %s to the trust anchors by hand, in the image or configuration and in any stored state, and restart",
+		ask: "Add %s to the trust anchors by hand, in the image or configuration and in any stored state, " +
+			"and restart",
 	},
 	repairSoon: {
 		causes: wantOfKey, afterKeys: true, fields: map[string]string{"repair_after": "1d"},
@@ -147,7 +148,8 @@ func (s *search) mended(c change) (m *population.Manifest, err error) {
 	for _, a := range assignments {
 		from := s.lastDay(c.plan, a.task)
 		fields := map[string]string{
-			"from": fmt.Sprintf("{uniform: [%s, %s]}", input.FormatDate(from), input.FormatDate(from.Add(day-time.Second))),
+			"from": fmt.Sprintf("{uniform: [%s, %s]}",
+				input.FormatDate(from), input.FormatDate(from.Add(day-time.Second))),
 		}
 		maps.Copy(fields, fixes[a.fix].fields)
 		if a.fix == addKeys {
@@ -157,7 +159,8 @@ func (s *search) mended(c change) (m *population.Manifest, err error) {
 			}
 			fields["add_keys"] = "[" + strings.Join(quoted, ", ") + "]"
 		}
-		if m, err = m.Mended(a.owners, fields); err != nil {
+		m, err = m.Mended(a.owners, fields)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -54,7 +54,8 @@ func decideWith(t *testing.T, seed uint64, p *plan.Plan, files ...population.Sou
 func find(t *testing.T, planText string, files ...population.Source) *Result {
 	t.Helper()
 	svc := servicetest.Eager{Cluster: servicetest.New()}
-	return findFor(t, svc, svc.Start(t, service.RehearseRequest{Run: "first", Seed: seed}, planText, files...), parse(planText))
+	return findFor(t, svc, svc.Start(t, service.RehearseRequest{Run: "first", Seed: seed}, planText, files...),
+		parse(planText))
 }
 
 // findFor also holds every option to what is promised of all: its files are a
@@ -83,7 +84,10 @@ func findFor(t *testing.T, svc servicetest.Eager, run journal.Run, p *plan.Plan)
 		if r.Decision != report.Go || r.Resolvers != run.Resolvers || r.Users != run.Users || r.Reason != o.Reason {
 			t.Errorf("%s: %s for %d resolvers and %d users. %s", o.Summary, r.Decision, r.Resolvers, r.Users, r.Reason)
 		}
-		if written.Steps, written.End, written.Sites = p.Steps, p.End, p.Sites; written.Hash() != p.Hash() {
+		written.Steps = p.Steps
+		written.End = p.End
+		written.Sites = p.Sites
+		if written.Hash() != p.Hash() {
 			t.Errorf("%s: it changes more than dates and sites", o.Summary)
 		}
 	}
@@ -105,7 +109,8 @@ func newTestSearch(t *testing.T, planText string, files ...population.Source) *s
 func leastFor(t *testing.T, name Lever, planText string, files ...population.Source) *Option {
 	t.Helper()
 	s := newTestSearch(t, planText, files...)
-	found := must.Have(s.pull(t.Context(), levers[slices.IndexFunc(levers, func(l lever) bool { return l.name == name })]))
+	found := must.Have(s.pull(t.Context(),
+		levers[slices.IndexFunc(levers, func(l lever) bool { return l.name == name })]))
 	if found == nil {
 		t.Fatalf("%s finds nothing", name)
 	}

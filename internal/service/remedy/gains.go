@@ -14,7 +14,8 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// gains estimates what each owner's mending is worth, from the records of a run in which nobody mends and one in which all do.
+// gains estimates what each owner's mending is worth, from the records of a run in which nobody
+// mends and one in which all do.
 type gains struct {
 	*search
 	before, after *trial
@@ -42,10 +43,12 @@ func (g *gains) fetch(ctx context.Context, key seedPhase) (pair phasePair, err e
 	if pair, known := g.pairs[key]; known {
 		return pair, nil
 	}
-	if _, pair.after, err = g.fetchOf(ctx, g.after, key); err != nil {
+	_, pair.after, err = g.fetchOf(ctx, g.after, key)
+	if err != nil {
 		return pair, err
 	}
-	if pair.run, pair.before, err = g.fetchOf(ctx, g.before, key); err != nil {
+	pair.run, pair.before, err = g.fetchOf(ctx, g.before, key)
+	if err != nil {
 		return pair, err
 	}
 	g.pairs[key] = pair
@@ -65,7 +68,8 @@ func (g *gains) fetchOf(ctx context.Context, t *trial, key seedPhase) (*records.
 	return run, phases[0], err
 }
 
-// decisiveMoment returns the worst known minute of the time on which a phase was decided, or else the middle of that time.
+// decisiveMoment returns the worst known minute of the time on which a phase was decided, or else
+// the middle of that time.
 func decisiveMoment(phase report.Phase) time.Time {
 	from, length := phase.Limit.At, time.Duration(phase.Limit.Seconds)*time.Second
 	worst := report.Point{At: from.Add(length / 2)}

@@ -109,13 +109,15 @@ func (s *search) stepsToDelay(t *trial) []int {
 			break
 		}
 	}
-	if limit := t.Phases[blocked].Limit; limit != nil && limit.Rule == report.RuleLastMinute && blocked < len(t.plan.Steps) {
+	limit := t.Phases[blocked].Limit
+	if limit != nil && limit.Rule == report.RuleLastMinute && blocked < len(t.plan.Steps) {
 		steps = append(steps, blocked)
 	}
 	return slices.DeleteFunc(slices.Compact(steps), func(step int) bool { return step < s.fixed })
 }
 
-// daysToKeepRules returns the shortest delay of a step and all after it, from least days on, that keeps the rules through a phase.
+// daysToKeepRules returns the shortest delay of a step and all after it, from least days on, that
+// keeps the rules through a phase.
 func (s *search) daysToKeepRules(p *plan.Plan, step, through, least int) (days int, ok bool) {
 	count := longestDelayOf(p) + 1 - least
 	i, _ := sweep.Earliest(count, count/7+2, func(i int) (bool, error) {
@@ -140,7 +142,9 @@ func (s *search) delay(ctx context.Context, from *trial, step, through int) (*tr
 }
 
 // shortestMove tries a move with from least days up to its own, for a go up to and including a phase.
-func (s *search) shortestMove(ctx context.Context, from *trial, m move, least, through, probes int) (found *trial, err error) {
+func (s *search) shortestMove(
+	ctx context.Context, from *trial, m move, least, through, probes int,
+) (found *trial, err error) {
 	_, err = sweep.Earliest(m.days+1-least, probes, func(i int) (bool, error) {
 		m.days = least + i
 		p := m.of(from.plan)

@@ -29,7 +29,8 @@ var troubles = []trouble{
 }
 
 // While K1 is revoked, the response is over 1,232 bytes.
-var largeWhenRevoked = strings.Replace(limited, "zsk: {algorithm: RSASHA256, bits: 2048}", "zsk: {algorithm: RSASHA256, bits: 2048, rolls: [90d], overlap: 5d}", 1)
+var largeWhenRevoked = strings.Replace(limited, "zsk: {algorithm: RSASHA256, bits: 2048}",
+	"zsk: {algorithm: RSASHA256, bits: 2048, rolls: [90d], overlap: 5d}", 1)
 
 func TestNoFewerOwnersWouldDo(t *testing.T) {
 	t.Parallel()
@@ -55,12 +56,14 @@ func TestNoFewerOwnersWouldDo(t *testing.T) {
 		}
 		fewest := owners + 1
 		for set := range uint(1 << owners) {
-			if bits.OnesCount(set) < fewest && decide(t, parse(largeWhenRevoked), inventory(set)).Decision == report.Go {
+			if bits.OnesCount(set) < fewest &&
+				decide(t, parse(largeWhenRevoked), inventory(set)).Decision == report.Go {
 				fewest = bits.OnesCount(set)
 			}
 		}
 		found := len(leastFor(t, Owners, largeWhenRevoked, inventory(0)).Owners)
-		if sizes[fewest] = true; found != fewest {
+		sizes[fewest] = true
+		if found != fewest {
 			t.Errorf("case %d: %d owners are found, and trying every set finds %d", number, found, fewest)
 		}
 		// No draw decides who fails here, so other seeds are no reason to ask for more.
@@ -84,7 +87,9 @@ func TestNoEarlierScheduleWouldDo(t *testing.T) {
   - {name: slow, count: 40, updates: package, installs: [{at: {uniform: [20d, %dd]}, anchors: [K1, K2]}]}`, 70+17*number))
 		earliest := int64(0)
 		for p := parse(limited); decide(t, p, fleet).Decision != report.Go; earliest++ {
-			p.Steps[1].At, p.Steps[2].At, p.End = p.Steps[1].At+input.Day, p.Steps[2].At+input.Day, p.End+input.Day
+			p.Steps[1].At += input.Day
+			p.Steps[2].At += input.Day
+			p.End += input.Day
 		}
 		if o := leastFor(t, Later, limited, fleet); o.Days != earliest {
 			t.Errorf("case %d: trying every day finds %d, and the search %d", number, earliest, o.Days)
@@ -111,8 +116,9 @@ func TestNoLessCapacityWouldDo(t *testing.T) {
   - {name: east, count: %d, site: east, restarts: {at: 30d}}
   - {name: west, count: %d, site: west, restarts: {at: 30d}}`, 30+11*number, 70-9*number))
 		planWith := func(east, west int) string {
-			return servicetest.Plan + fmt.Sprintf("limits: {users_failing: 1%%}\nsites: [{name: east, udp_per_second: %d}, "+
-				"{name: west, udp_per_second: %d}, {name: idle, udp_per_second: 2}]\n", east, west)
+			return servicetest.Plan +
+				fmt.Sprintf("limits: {users_failing: 1%%}\nsites: [{name: east, udp_per_second: %d}, "+
+					"{name: west, udp_per_second: %d}, {name: idle, udp_per_second: 2}]\n", east, west)
 		}
 		least := int64(1000)
 		for east, west := 2, 30; east <= 30; east++ { // With more in the east, the west needs no more.
@@ -126,8 +132,10 @@ func TestNoLessCapacityWouldDo(t *testing.T) {
 		if !*thorough {
 			continue
 		}
-		if offered := added(find(t, planWith(2, 2), fleet).option(Capacity)); offered < least || offered > least+least/4 {
-			t.Errorf("case %d: %d more a second are offered for other seeds, where one needs %d", number, offered, least)
+		offered := added(find(t, planWith(2, 2), fleet).option(Capacity))
+		if offered < least || offered > least+least/4 {
+			t.Errorf("case %d: %d more a second are offered for other seeds, where one needs %d",
+				number, offered, least)
 		}
 	}
 }
@@ -137,21 +145,24 @@ func TestNoShorterMoveClearsTheOverlap(t *testing.T) {
 	// The revoked key is published from day 80 to day 100, and two ZSKs for five days either side of a roll.
 	noTCP := groups("groups: [{name: firewalled, count: 10, tcp: false}]")
 	for roll, want := range map[int]string{78: "Take revoke 2 days later.", 103: "Take remove 1 day earlier."} {
-		text := strings.NewReplacer("bits: 2048}\nkeys", fmt.Sprintf("bits: 2048, rolls: [%dd], overlap: 5d}\nkeys", roll),
+		text := strings.NewReplacer("bits: 2048}\nkeys",
+			fmt.Sprintf("bits: 2048, rolls: [%dd], overlap: 5d}\nkeys", roll),
 			"K2: {algorithm: RSASHA256, bits: 2048}", "K2: {algorithm: RSASHA256, bits: 1024}",
 			", peak: 100%", "", "limits:", "  - {id: remove, at: 100d, remove: [K1]}\nlimits:").Replace(limited)
 		shortest := int64(1000)
 		for days := int64(-15); days <= 15; days++ {
 			for step := 2; step <= 3; step++ {
 				p := parse(text)
-				if p.Steps[step].At += days * input.Day; decide(t, p, noTCP).Decision == report.Go {
+				p.Steps[step].At += days * input.Day
+				if decide(t, p, noTCP).Decision == report.Go {
 					shortest = min(shortest, max(days, -days))
 				}
 			}
 		}
 		result := find(t, text, noTCP)
 		if o := result.option(Response); o == nil || o.Days != shortest || o.Summary != want {
-			t.Errorf("with a roll on day %d: trying every move finds %d days, and the options are\n%s", roll, shortest, summaries(result))
+			t.Errorf("with a roll on day %d: trying every move finds %d days, and the options are\n%s",
+				roll, shortest, summaries(result))
 		}
 	}
 }

@@ -17,8 +17,11 @@ func (s *search) mixture(ctx context.Context, from *trial) (*trial, error) {
 	if err != nil || t == nil || t.breaksRules() {
 		return nil, err
 	}
-	for _, pull := range []func(context.Context, *trial) (*trial, error){s.ampleCapacity, s.mendEveryone, s.ampleCapacity} {
-		if t, err = pull(ctx, t); err != nil {
+	for _, pull := range []func(context.Context, *trial) (*trial, error){
+		s.ampleCapacity, s.mendEveryone, s.ampleCapacity,
+	} {
+		t, err = pull(ctx, t)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -138,7 +138,8 @@ func (s *search) causeToMend(r verdict.Record, signers keyset.Keys) verdict.Caus
 	switch {
 	case s.mendable[r.Cause]:
 		return r.Cause
-	case r.FailingAtEnd && r.Trusts&signers == 0 && r.Cause != verdict.UpstreamFailing && s.mendable[verdict.StaleAnchor]:
+	case r.FailingAtEnd && r.Trusts&signers == 0 && r.Cause != verdict.UpstreamFailing &&
+		s.mendable[verdict.StaleAnchor]:
 		return verdict.StaleAnchor // A record has only the cause of the first failure, which may have been brief.
 	}
 	return verdict.NoCause

@@ -97,7 +97,9 @@ type Addition struct {
 // describe says how a trial differs from the run.
 func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 	o := &Option{Owners: []Owner{}, Asks: []Ask{}, Moves: []Move{}, Capacity: []Addition{}, trial: t}
-	o.Decision, o.Reason, o.Margin = t.own.Decision, t.own.Reason, math.MaxInt64
+	o.Decision = t.own.Decision
+	o.Reason = t.own.Reason
+	o.Margin = math.MaxInt64
 	for _, phase := range t.own.Phases[s.past:] {
 		o.Margin = min(o.Margin, room(phase))
 	}
@@ -110,7 +112,8 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 			o.Checkpoint = &Checkpoint{step.ID, s.plan.Time(step.At)}
 		} else if was := s.planned.Steps[i].At; step.At != was {
 			days := (step.At - was) / input.Day
-			o.Moves, o.Days = append(o.Moves, Move{step.ID, s.plan.Time(was), s.plan.Time(step.At), days}), max(o.Days, days, -days)
+			o.Moves = append(o.Moves, Move{step.ID, s.plan.Time(was), s.plan.Time(step.At), days})
+			o.Days = max(o.Days, days, -days)
 		}
 	}
 	if t.plan.End > s.planned.End+o.Days*input.Day {
@@ -129,7 +132,8 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 func (o *Option) summarise() string {
 	var parts []string
 	if len(o.Asks) > 0 {
-		parts = append(parts, fmt.Sprintf("mend the resolvers of %s by %s", display.Plural(len(o.Owners), "owner"), display.Time(o.Asks[0].By)))
+		parts = append(parts, fmt.Sprintf("mend the resolvers of %s by %s",
+			display.Plural(len(o.Owners), "owner"), display.Time(o.Asks[0].By)))
 	}
 	if c := o.Checkpoint; c != nil {
 		parts = append(parts, fmt.Sprintf("take a checkpoint, %s, on %s", c.Step, display.Time(c.At)))
@@ -156,7 +160,8 @@ func (o *Option) summarise() string {
 		added, sites[a.Site] = added+a.To-a.From, true
 	}
 	if added > 0 {
-		parts = append(parts, fmt.Sprintf("add %s a second to the capacity of %s", display.Count(added), display.Plural(len(sites), "site")))
+		parts = append(parts, fmt.Sprintf("add %s a second to the capacity of %s",
+			display.Count(added), display.Plural(len(sites), "site")))
 	}
 	sentence := strings.Join(parts, ", and ")
 	if sentence == "" {

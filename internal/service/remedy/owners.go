@@ -55,14 +55,16 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 	seen := map[*trial]bool{}
 	for last := from; last != nil && !seen[last] && s.left > s.allowance/5; {
 		seen[last] = true
-		if demands, err = gains.learn(ctx, demands, last, int64(len(seen))); err != nil {
+		demands, err = gains.learn(ctx, demands, last, int64(len(seen)))
+		if err != nil {
 			return nil, err
 		}
 		owners := cover(demands)
 		if len(owners) >= len(best.owners) {
 			break
 		}
-		if last, err = s.try(ctx, change{from.plan, owners, best.tasks}); err != nil {
+		last, err = s.try(ctx, change{from.plan, owners, best.tasks})
+		if err != nil {
 			return nil, err
 		}
 		if last.isGo() {
@@ -73,7 +75,8 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 			return best, nil
 		}
 	}
-	if best, err = s.dropOwners(ctx, best, demands); err != nil {
+	best, err = s.dropOwners(ctx, best, demands)
+	if err != nil {
 		return nil, err
 	}
 	return s.dropTasks(ctx, best)
@@ -113,7 +116,8 @@ func (s *search) dropTasks(ctx context.Context, best *trial) (*trial, error) {
 // A coarse search asks for so small a part of the allowed users more than is lacking.
 const coarseness = 20
 
-// learn brings the demands into line with a trial. Later rounds ask for more than is lacking, so that the search cannot crawl.
+// learn brings the demands into line with a trial. Later rounds ask for more than is lacking, so
+// that the search cannot crawl.
 func (g *gains) learn(ctx context.Context, demands []*demand, t *trial, round int64) ([]*demand, error) {
 	for _, d := range demands {
 		if phase := t.Phases[d.phase]; phase.Decision == report.Go && d.seed == t.Seed {
@@ -137,10 +141,13 @@ func (g *gains) learn(ctx context.Context, demands []*demand, t *trial, round in
 	return demands, nil
 }
 
-// dropOwners leaves out those that the estimates chose in vain: the least useful first, and more at a time while that works.
+// dropOwners leaves out those that the estimates chose in vain: the least useful first, and more at
+// a time while that works.
 func (s *search) dropOwners(ctx context.Context, best *trial, demands []*demand) (*trial, error) {
 	owners := slices.Clone(best.owners)
-	slices.SortStableFunc(owners, func(a, b string) int { return cmp.Compare(usefulness(a, demands), usefulness(b, demands)) })
+	slices.SortStableFunc(owners, func(a, b string) int {
+		return cmp.Compare(usefulness(a, demands), usefulness(b, demands))
+	})
 	for needed, count := 0, 1; needed < len(owners); {
 		count = min(count, len(owners)-needed)
 		fewer := slices.Delete(slices.Clone(owners), needed, needed+count)
@@ -149,7 +156,9 @@ func (s *search) dropOwners(ctx context.Context, best *trial, demands []*demand)
 		case err != nil || t == nil:
 			return best, err
 		case t.isGo():
-			best, owners, count = t, fewer, 4*count
+			best = t
+			owners = fewer
+			count = 4 * count
 		case count > 1:
 			count /= 2
 		case len(owners)-needed > s.left: // Too many to try singly, and the least useful is needed.
@@ -171,7 +180,9 @@ func (s *search) withoutIdleOwners(ctx context.Context, t *trial) (*trial, error
 	if err != nil {
 		return nil, err
 	}
-	owners := slices.DeleteFunc(slices.Clone(t.owners), func(owner string) bool { return usefulness(owner, demands) == 0 })
+	owners := slices.DeleteFunc(slices.Clone(t.owners), func(owner string) bool {
+		return usefulness(owner, demands) == 0
+	})
 	fewer, err := s.try(ctx, change{t.plan, owners, t.tasks})
 	if fewer == nil || shortfall(fewer.own) > shortfall(t.own) {
 		return t, err

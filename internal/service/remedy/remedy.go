@@ -78,7 +78,8 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 		return nil, err
 	}
 	s.begin("rehearsing the plan as it is", 0)
-	if s.base, err = s.examine(ctx, change{plan: s.plan}); err != nil {
+	s.base, err = s.examine(ctx, change{plan: s.plan})
+	if err != nil {
 		return nil, err
 	}
 	result := &Result{
@@ -131,14 +132,16 @@ func (s *search) findWhatIsLeft(ctx context.Context, result *Result) (err error)
 		if err != nil {
 			return err
 		}
-		if result.Closest, err = s.describeClosest(ctx, closest); err != nil {
+		result.Closest, err = s.describeClosest(ctx, closest)
+		if err != nil {
 			return err
 		}
 		if s.base.Decision == report.NoGo {
 			open = closest
 		}
 	}
-	if result.Ownerless, err = s.ownerless(ctx, s.base); err != nil {
+	result.Ownerless, err = s.ownerless(ctx, s.base)
+	if err != nil {
 		return err
 	}
 	result.TestFirst, err = s.testFirst(ctx, open)
@@ -152,7 +155,9 @@ func (s *search) describeClosest(ctx context.Context, t *trial) (*Option, error)
 		return o, err
 	}
 	luck, err := s.trySeeds(ctx, t, true)
-	o.Decision, o.Goes, o.OtherSeeds = report.Undecided, luck.goes(), otherSeeds
+	o.Decision = report.Undecided
+	o.Goes = luck.goes()
+	o.OtherSeeds = otherSeeds
 	o.Reason = fmt.Sprintf("It is a go with the run's seed, but with only %d of %d other seeds.", o.Goes, otherSeeds)
 	return o, err
 }

@@ -45,16 +45,22 @@ func TestOptions(t *testing.T) {
 		{"a group stands in for an owner", limited, "groups: [{name: stuck, count: 3, updates: manual}]",
 			"owners: Mend the resolvers of 1 owner by 2027-05-30.", "stuck"},
 		{"a key in the image settles a maker's candidates", limited,
-			"groups: [{name: box, count: 3, owner: maker, updates: opaque, candidates: [{updates: automatic}, {updates: manual}]}]",
+			"groups: [{name: box, count: 3, owner: maker, updates: opaque, candidates: [{updates: automatic}, " +
+				"{updates: manual}]}]",
 			"owners: Mend the resolvers of 1 owner by 2027-05-30.", "maker"},
-		{"only time mends a timing rule", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: ready, count: 3, anchors: [K1, K2]}]",
+		{"only time mends a timing rule", strings.Replace(limited, "at: 60d", "at: 40d", 1),
+			"groups: [{name: ready, count: 3, anchors: [K1, K2]}]",
 			"later: Take switch and what follows 2 days later.", ""},
-		{"a timing rule and a stale key", strings.Replace(limited, "at: 60d", "at: 40d", 1), "groups: [{name: stuck, count: 3, updates: manual}]",
-			"mixture: Mend the resolvers of 1 owner by 2027-05-12, and take switch and what follows 2 days later.", "stuck"},
-		{"a plan that ends too soon", strings.Replace(limited, "end: 120d", "end: 81d", 1), "groups: [{name: sound, count: 3}]",
+		{"a timing rule and a stale key", strings.Replace(limited, "at: 60d", "at: 40d", 1),
+			"groups: [{name: stuck, count: 3, updates: manual}]",
+			"mixture: Mend the resolvers of 1 owner by 2027-05-12, and take switch and what follows 2 days later.",
+			"stuck"},
+		{"a plan that ends too soon", strings.Replace(limited, "end: 120d", "end: 81d", 1),
+			"groups: [{name: sound, count: 3}]",
 			"mixture: Let the plan run until 2027-06-22.", ""},
 		{"no one lever is enough", limited + starved, stormAndStale,
-			"mixture: Mend the resolvers of 1 owner by 2027-05-30, and add 18 a second to the capacity of 1 site.", "bank"},
+			"mixture: Mend the resolvers of 1 owner by 2027-05-30, and add 18 a second to the capacity of 1 site.",
+			"bank"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -110,7 +116,8 @@ func TestEachOwnerIsAskedOnlyForWhatTheirTroublesNeed(t *testing.T) {
 func TestNobodyIsAskedForWhatTheLimitsLeaveOut(t *testing.T) {
 	t.Parallel()
 	text := strings.Replace(limited, "limits: {", "limits: {except: [clock-error], ", 1)
-	fleet := groups("groups: [{name: g, count: 8, updates: manual, clock_offset: {mix: [{share: 50%, value: 30d}, {share: 50%}]}}]")
+	fleet := groups("groups: [{name: g, count: 8, updates: manual, clock_offset: {mix: [{share: 50%, value: 30d}, " +
+		"{share: 50%}]}}]")
 	if got := asksOf(find(t, text, fleet).option(Owners), "g"); got != "05-30 Add K2" {
 		t.Errorf("got %q", got)
 	}
@@ -119,7 +126,8 @@ func TestNobodyIsAskedForWhatTheLimitsLeaveOut(t *testing.T) {
 func TestTheLastSecondOfTheLastDayIsInTime(t *testing.T) {
 	t.Parallel()
 	text := strings.NewReplacer("at: 60d", "at: 60d9h", "after: 72h, peak: 100%", "after: 0s").Replace(limited)
-	const group = "groups: [{name: g, count: 4, software: knot, learned: [K1], observed_at: 50d, restarts: {every: 1h}}]\n"
+	const group = "groups: [{name: g, count: 4, software: knot, learned: [K1], observed_at: 50d, restarts: " +
+		"{every: 1h}}]\n"
 	ask := find(t, text, groups(group)).option(Owners).Asks[0]
 	for lateBy, want := range map[time.Duration]report.Decision{0: report.Go, 12 * time.Hour: report.NoGo} {
 		done := input.FormatDate(ask.By.Add(day - time.Second + lateBy))
@@ -134,7 +142,8 @@ func TestRowsWithoutAnOwnerAreNotMended(t *testing.T) {
 	t.Parallel()
 	const inventory = "id,group,owner,users,updates\nsound,,,80,\na,scan,,10,manual\nb,scan,,10,manual\n"
 	result := find(t, limited, rows(inventory))
-	if len(result.Options) > 0 || result.Ownerless.Resolvers != 2 || !strings.Contains(result.Outcome(), "find their owners") {
+	if len(result.Options) > 0 || result.Ownerless.Resolvers != 2 ||
+		!strings.Contains(result.Outcome(), "find their owners") {
 		t.Errorf("%s\n%s", result.Outcome(), summaries(result))
 	}
 	if o := find(t, limited, rows(strings.ReplaceAll(inventory, "scan,", "scan,mill"))).option(Owners); o == nil {
@@ -145,8 +154,10 @@ func TestRowsWithoutAnOwnerAreNotMended(t *testing.T) {
 func TestOptionsHoldWithSeedsThatTheSearchNeverSaw(t *testing.T) {
 	t.Parallel()
 	for lever, fleet := range map[Lever]string{
-		Later:  "owner: maker, updates: package, installs: [{at: {lognormal: {median: 45d, sigma: 0.4}}, anchors: [K1, K2]}]",
-		Owners: "owner: {zipf: {among: 25, exponent: 0.6}}, updates: {mix: [{share: 12%, value: manual}, {share: 88%}]}",
+		Later: "owner: maker, updates: package, installs: [{at: {lognormal: {median: 45d, sigma: 0.4}}, anchors: " +
+			"[K1, K2]}]",
+		Owners: "owner: {zipf: {among: 25, exponent: 0.6}}, updates: {mix: [{share: 12%, value: manual}, " +
+			"{share: 88%}]}",
 	} {
 		o := find(t, limited, groups("groups: [{name: g, count: 120, "+fleet+"}]")).option(lever)
 		if o == nil {
@@ -168,13 +179,15 @@ const unknowns = `groups:
 func TestWhereNothingHelpsItShowsTheClosestAndWhomToTest(t *testing.T) {
 	t.Parallel()
 	result := find(t, limited, groups(unknowns))
-	if len(result.Options) > 0 || result.Closest == nil || result.Closest.Decision != report.Undecided || result.Closest.Margin != -8 {
+	if len(result.Options) > 0 || result.Closest == nil || result.Closest.Decision != report.Undecided ||
+		result.Closest.Margin != -8 {
 		t.Fatalf("got %d options, and the closest is %+v", len(result.Options), result.Closest)
 	}
 	if got := names(result.Closest.Owners); !slices.Equal(got, []string{"bank"}) {
 		t.Errorf("the closest has %q mend, want the bank", got)
 	}
-	if got := result.TestFirst; len(got) != 1 || got[0].Name != "big-maker" || got[0].Resolvers != 2 || got[0].Users != 10 {
+	if got := result.TestFirst; len(got) != 1 || got[0].Name != "big-maker" || got[0].Resolvers != 2 ||
+		got[0].Users != 10 {
 		t.Errorf("test first: %+v, want the 10 users of big-maker", got)
 	}
 }
@@ -189,13 +202,15 @@ func TestARealRolloverKeepsItsPast(t *testing.T) {
 		steps []string
 		want  string
 	}{
-		{"", []string{"publish"}, "owners: Mend the resolvers of 1 owner by 2027-05-30.\nlater: Take switch and what follows 1 day later."},
+		{"", []string{"publish"},
+			"owners: Mend the resolvers of 1 owner by 2027-05-30.\nlater: Take switch and what follows 1 day later."},
 		{starved, []string{"publish"}, "mixture"},
 		{"", []string{"publish", "switch"}, "owners: Mend the resolvers of 1 owner by 2027-05-31."},
 		{"", []string{"publish", "switch", "revoke"}, ""},
 	} {
 		svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(limited+c.sites)
-		run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, limited+c.sites, groups(fleet))
+		run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, limited+c.sites,
+			groups(fleet))
 		for i, step := range c.steps {
 			must.Have(svc.Step(t.Context(), stepRequest(run, step, p.Time(p.Steps[i].At))))
 			run = svc.Compute(t, "real")
@@ -215,7 +230,8 @@ func TestARealRolloverKeepsItsPast(t *testing.T) {
 func TestARemedyBeginsAtTheLatestObservation(t *testing.T) {
 	t.Parallel()
 	// The switch was on day 60 and the mill has failed since. Somebody else's resolver was looked at on day 70.
-	const inventory = "id,owner,users,updates,learned,observed_at\nsound,,89,,,\nm,mill,10,manual,,\nseen,,1,,K1 K2,70d5h\n"
+	const inventory = "id,owner,users,updates,learned,observed_at\nsound,,89,,,\nm,mill,10,manual,,\n" +
+		"seen,,1,,K1 K2,70d5h\n"
 	svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(limited)
 	run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, limited, rows(inventory))
 	for _, step := range p.Steps[:2] {
@@ -233,19 +249,23 @@ func TestAPastNoGoLeavesTheRestToRemedy(t *testing.T) {
 	text := strings.Replace(limited, "  - {id: revoke, at: 80d, revoke: [K1]}",
 		"  - {id: undo, at: 66d, sign: [K1]}\n  - {id: redo, at: 90d, sign: [K2]}", 1)
 	svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(text)
-	run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, text, groups(servicetest.Population))
+	run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, text,
+		groups(servicetest.Population))
 	for _, step := range p.Steps[:3] {
 		must.Have(svc.Step(t.Context(), stepRequest(run, step.ID, p.Time(step.At))))
 		run = svc.Compute(t, "real")
 	}
 	result := findFor(t, svc, run, p)
-	if got := summaries(result); got != "owners: Mend the resolvers of 1 owner by 2027-06-29." || result.Past != "switch" {
+	got := summaries(result)
+	if got != "owners: Mend the resolvers of 1 owner by 2027-06-29." || result.Past != "switch" {
 		t.Errorf("past %q, and %s", result.Past, got)
 	}
 }
 
 func stepRequest(run journal.Run, step string, at time.Time) service.StepRequest {
-	return service.StepRequest{Run: run.Name, Step: step, PerformedAt: at, Note: "done", Reason: "a test", Approval: run.Approval}
+	return service.StepRequest{
+		Run: run.Name, Step: step, PerformedAt: at, Note: "done", Reason: "a test", Approval: run.Approval,
+	}
 }
 
 func TestRandomRunsKeepEveryPromise(t *testing.T) {

@@ -60,7 +60,8 @@ func (s *search) rehearsePart(ctx context.Context, c change, last int) ([]report
 		return nil, err
 	}
 	var r report.Report
-	if m, err = sweep.Thinned(m, s.oneIn); err == nil {
+	m, err = sweep.Thinned(m, s.oneIn)
+	if err == nil {
 		p := sweep.ThinnedSites(c.plan, s.oneIn)
 		if last < len(p.Steps) {
 			p.Steps, p.End = p.Steps[:last], p.Steps[last].At

@@ -6,8 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/report"
 )
 
@@ -114,16 +113,12 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 	var all luck
 	for _, count := range []int{firstSeeds, otherSeeds - firstSeeds} {
 		batch := make(luck, count)
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(seedsAtOnce)
-		for i := range batch {
+		err := parallel.Limited(ctx, count, seedsAtOnce, func(ctx context.Context, i int) (err error) {
 			seed := s.run.Seed + uint64(len(all)+i+1)
-			group.Go(func() (err error) {
-				batch[i], err = s.rehearse(ctx, t.plan, t.manifest, seed)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
+			batch[i], err = s.rehearse(ctx, t.plan, t.manifest, seed)
+			return err
+		})
+		if err != nil {
 			return nil, err
 		}
 		all = append(all, batch...)

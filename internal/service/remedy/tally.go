@@ -20,7 +20,9 @@ func inTrouble(_ *population.Shard, _ int, r verdict.Record) bool {
 }
 
 // tallyOwners counts each owner's resolvers that have a wanted record in one of some phases.
-func tallyOwners(ctx context.Context, run *records.Run, numbers []int, wanted filter) (map[string]analysis.Tally, error) {
+func tallyOwners(
+	ctx context.Context, run *records.Run, numbers []int, wanted filter,
+) (map[string]analysis.Tally, error) {
 	phases, err := run.Fetch(ctx, numbers)
 	if err != nil {
 		return nil, err
@@ -39,7 +41,8 @@ func tallyOwners(ctx context.Context, run *records.Run, numbers []int, wanted fi
 			}
 			for i, record := range all {
 				if !counted[i] && wanted(shard, i, record) {
-					counted[i], found = true, append(found, Owner{shard.Contact(i), analysis.Tally{Resolvers: 1, Users: shard.Users(i)}})
+					counted[i] = true
+					found = append(found, Owner{shard.Contact(i), analysis.Tally{Resolvers: 1, Users: shard.Users(i)}})
 				}
 			}
 		}
@@ -72,6 +75,8 @@ func (s *search) listOwners(ctx context.Context, t *trial, names []string, wante
 	for i, name := range names {
 		owners[i] = Owner{name, tallies[name]}
 	}
-	slices.SortFunc(owners, func(a, b Owner) int { return cmp.Or(cmp.Compare(b.Users, a.Users), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(owners, func(a, b Owner) int {
+		return cmp.Or(cmp.Compare(b.Users, a.Users), cmp.Compare(a.Name, b.Name))
+	})
 	return owners, err
 }

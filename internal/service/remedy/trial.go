@@ -51,7 +51,8 @@ type search struct {
 	reports *memo.Memo[rehearsal, report.Report]
 	// paid marks the changes that have been counted against an allowance, or screened.
 	paid map[inputs]bool
-	// lesson is the margin that the run's own seed would have needed, for a lever's first answer to be safe from chance.
+	// lesson is the margin that the run's own seed would have needed, for a lever's first answer to
+	// be safe from chance.
 	lesson *bar
 
 	// The lever in use may spend allowance rehearsals, and has left of them.
@@ -82,7 +83,8 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	if run.Actual {
 		s.past = run.Saved
 	}
-	if s.now, err = job.Roster().LastObserved(); err != nil {
+	s.now, err = job.Roster().LastObserved()
+	if err != nil {
 		return nil, err
 	}
 	if s.fixed > 0 {
@@ -193,7 +195,8 @@ func (s *search) noteClosest(t *trial) {
 
 // judge fills in a trial's reports.
 func (s *search) judge(ctx context.Context, by rehearser, t *trial) (err error) {
-	if t.own, err = s.rehearseBy(ctx, by, t.plan, t.manifest, s.run.Seed); err != nil {
+	t.own, err = s.rehearseBy(ctx, by, t.plan, t.manifest, s.run.Seed)
+	if err != nil {
 		return err
 	}
 	t.Report = t.own
@@ -203,7 +206,8 @@ func (s *search) judge(ctx context.Context, by rehearser, t *trial) (err error) 
 			return err
 		}
 		other = cushioned(other, b.cushion)
-		if cmp.Or(cmp.Compare(firstBlocked(other), t.blocked()), cmp.Compare(shortfall(t.Report), shortfall(other))) < 0 {
+		if cmp.Or(cmp.Compare(firstBlocked(other), t.blocked()),
+			cmp.Compare(shortfall(t.Report), shortfall(other))) < 0 {
 			t.Report = other
 		}
 	}
@@ -216,7 +220,9 @@ type rehearsal struct {
 }
 
 // rehearse is safe for concurrent use, and does each rehearsal once.
-func (s *search) rehearse(ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64) (report.Report, error) {
+func (s *search) rehearse(
+	ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64,
+) (report.Report, error) {
 	return s.rehearseBy(ctx, s.scratch.Rehearse, p, m, seed)
 }
 
@@ -298,7 +304,8 @@ func room(p report.Phase) int64 {
 	return p.Limit.Margin
 }
 
-// shortfall says how far a report is from a go: the users too many in its worst phase, or more if it breaks a timing rule.
+// shortfall says how far a report is from a go: the users too many in its worst phase, or more if
+// it breaks a timing rule.
 func shortfall(r report.Report) (users int64) {
 	for _, p := range r.Phases {
 		users = max(users, -room(p))

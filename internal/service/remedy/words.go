@@ -9,8 +9,9 @@ import (
 )
 
 var leverNames = map[Lever]string{
-	Owners: "mending owners", Later: "a later schedule", Capacity: "more capacity", Response: "a smaller response", Mixture: "a mixture",
-	Wait: "a checkpoint",
+	Owners: "mending owners", Later: "a later schedule", Capacity: "more capacity", Response: "a smaller response",
+	Mixture: "a mixture",
+	Wait:    "a checkpoint",
 }
 
 // Outcome says what the search came to.
@@ -22,7 +23,8 @@ func (r *Result) Outcome() string {
 	case len(r.Options) == 0:
 		text = fmt.Sprintf("Nothing that was tried in %s makes it a go.", display.Plural(r.Rehearsals, "rehearsal"))
 	default:
-		text = fmt.Sprintf("%s found %s.", display.Plural(r.Rehearsals, "rehearsal"), display.Plural(len(r.Options), "option"))
+		text = fmt.Sprintf("%s found %s.",
+			display.Plural(r.Rehearsals, "rehearsal"), display.Plural(len(r.Options), "option"))
 	}
 	var levers []string
 	for _, lever := range r.NotEnough {

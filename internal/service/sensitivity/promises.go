@@ -40,7 +40,8 @@ func withCompliance(m *population.Manifest, share string, seed uint64) (*populat
 	fewer := *m
 	fewer.Mends = slices.Clone(m.Mends)
 	for i, mend := range fewer.Mends {
-		fewer.Mends[i].Owners = slices.DeleteFunc(slices.Clone(mend.Owners), func(o string) bool { return !complies[o] })
+		fewer.Mends[i].Owners = slices.DeleteFunc(slices.Clone(mend.Owners),
+			func(o string) bool { return !complies[o] })
 	}
 	return &fewer, nil
 }

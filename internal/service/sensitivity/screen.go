@@ -43,7 +43,8 @@ func (s *study) partFor(ctx context.Context, group string) (p part, err error) {
 	whole := s.manifest.Around(group)
 	p.oneIn = int64(whole.Len() / screenSize)
 	if p.oneIn > 1 {
-		if p.manifest, err = sweep.Thinned(whole, p.oneIn); err == nil {
+		p.manifest, err = sweep.Thinned(whole, p.oneIn)
+		if err == nil {
 			p.phases, err = s.estimate(ctx, p.manifest)
 		}
 		if fault.KindOf(err) != fault.BadInput { // It may lack a cache that is named.

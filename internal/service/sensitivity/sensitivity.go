@@ -113,8 +113,10 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	if err != nil {
 		return nil, err
 	}
-	if room := int(max(resolversToVary/run.Resolvers/2, fewestVaried)); len(assumptions) > room && len(s.manifest.Inventory) == 0 {
-		if assumptions, err = s.screen(ctx, assumptions, room); err != nil {
+	room := int(max(resolversToVary/run.Resolvers/2, fewestVaried))
+	if len(assumptions) > room && len(s.manifest.Inventory) == 0 {
+		assumptions, err = s.screen(ctx, assumptions, room)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -132,7 +134,8 @@ func (s *study) trySeeds(ctx context.Context) error {
 	s.Seeds = make([]Seed, s.query.Seeds)
 	err := s.each(ctx, stage{0, "trying other seeds", inFlight}, len(s.Seeds), func(ctx context.Context, i int) error {
 		r, err := s.scratch.Rehearse(ctx, s.plan, s.manifest, s.seed+uint64(i))
-		if s.Seeds[i] = (Seed{r.Seed, read(r)}); i == 0 {
+		s.Seeds[i] = (Seed{r.Seed, read(r)})
+		if i == 0 {
 			s.base = r
 		}
 		return err
@@ -162,7 +165,8 @@ func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error 
 		return err
 	})
 	for _, e := range s.Effects {
-		lowest, highest := min(e.Down.WorstUsers, s.WorstUsers, e.Up.WorstUsers), max(e.Down.WorstUsers, s.WorstUsers, e.Up.WorstUsers)
+		lowest := min(e.Down.WorstUsers, s.WorstUsers, e.Up.WorstUsers)
+		highest := max(e.Down.WorstUsers, s.WorstUsers, e.Up.WorstUsers)
 		e.Swing, e.BeyondChance = highest-lowest, max(highest-s.WorstUsers, s.WorstUsers-lowest) > s.Chance
 	}
 	slices.SortStableFunc(s.Effects, func(a, b *Effect) int { return cmp.Compare(b.Swing, a.Swing) })

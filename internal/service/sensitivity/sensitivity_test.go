@@ -38,7 +38,8 @@ func TestTheShareThatDecidesComesFirstWithItsTurn(t *testing.T) {
 	scratch, run := start(t, limited, fleet)
 	result := must.Have(Find(t.Context(), scratch, run, usual))
 	first := result.Effects[0]
-	if result.Decision != report.Go || len(result.Effects) != 4 || first.Name != "groups.router.installs.share" || !first.BeyondChance {
+	if result.Decision != report.Go || len(result.Effects) != 4 || first.Name != "groups.router.installs.share" ||
+		!first.BeyondChance {
 		t.Fatalf("the run is %s, and the first of %d effects is %+v", result.Decision, len(result.Effects), first)
 	}
 	// Of 800 routers, 18.2% and 5.3% are 146 and 42, give or take three standard deviations.
@@ -47,7 +48,8 @@ func TestTheShareThatDecidesComesFirstWithItsTurn(t *testing.T) {
 		t.Errorf("down is %+v, and up is %+v", down, up)
 	}
 	turns, holds := must.Have(input.ParseShare(first.Turn.Value)), must.Have(input.ParseShare(first.Turn.Holds))
-	if first.Turn.Decision != report.NoGo || first.Turn.WorstUsers <= 100 || first.Turn.WorstUsers > 102 || holds <= turns || holds-turns > input.Whole/1000 {
+	if first.Turn.Decision != report.NoGo || first.Turn.WorstUsers <= 100 || first.Turn.WorstUsers > 102 ||
+		holds <= turns || holds-turns > input.Whole/1000 {
 		t.Errorf("the turn is %+v, want it just over 100 users", first.Turn)
 	}
 	for _, e := range result.Effects[1:] {

@@ -8,8 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service/analysis"
@@ -46,7 +45,8 @@ type study struct {
 func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (s *study, err error) {
 	s = &study{query: query, scratch: scratch, seed: run.Seed}
 	s.Result = &Result{Run: run.Name, Users: run.Users, Factor: query.Factor, Effects: []*Effect{}, Minor: []Minor{}}
-	if s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan); err != nil {
+	s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan)
+	if err != nil {
 		return nil, err
 	}
 	s.manifest, err = jobs.Manifest(ctx, scratch.Service, run.Population)
@@ -64,18 +64,15 @@ type stage struct {
 
 // each calls do for 0 to n-1, and shows that as the progress of a stage.
 func (s *study) each(ctx context.Context, at stage, n int, do func(context.Context, int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(at.atOnce)
 	var done atomic.Int64
-	for i := 0; i < n && ctx.Err() == nil; i++ {
-		group.Go(func() error {
-			err := do(ctx, i)
-			s.scratch.Show((float64(at.number)+float64(done.Add(1))/float64(n))/stages, at.doing)
+	return parallel.Limited(ctx, n, at.atOnce, func(ctx context.Context, i int) error {
+		if err := ctx.Err(); err != nil {
 			return err
-		})
-	}
-	interrupted := ctx.Err()
-	return cmp.Or(group.Wait(), interrupted)
+		}
+		err := do(ctx, i)
+		s.scratch.Show((float64(at.number)+float64(done.Add(1))/float64(n))/stages, at.doing)
+		return err
+	})
 }
 
 // assumptions lists those of the population's mends, and of its groups.
@@ -102,7 +99,9 @@ func (s *study) assumptions() (ofMends, ofGroups []sweep.Assumption, err error) 
 			harm[g.Name] = max(harm[g.Name], g.UsersFailing)
 		}
 	}
-	slices.SortStableFunc(ofGroups, func(a, b sweep.Assumption) int { return cmp.Compare(harm[b.Group], harm[a.Group]) })
+	slices.SortStableFunc(ofGroups, func(a, b sweep.Assumption) int {
+		return cmp.Compare(harm[b.Group], harm[a.Group])
+	})
 	s.Omitted = max(len(ofGroups)-mostAssumptions, 0)
 	return ofMends, ofGroups[:len(ofGroups)-s.Omitted], err
 }
@@ -131,7 +130,8 @@ func (s *study) with(m *population.Manifest, a sweep.Assumption, value string) (
 	if err != nil {
 		return nil, err
 	}
-	if file, err = sweep.Edit(file, sweep.Setting{Name: a.Path, Value: value}); err != nil {
+	file, err = sweep.Edit(file, sweep.Setting{Name: a.Path, Value: value})
+	if err != nil {
 		return nil, err
 	}
 	return m.WithYAML(file)

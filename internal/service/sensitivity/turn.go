@@ -53,7 +53,9 @@ func (s *study) findTurn(ctx context.Context, e *Effect, tries int) error {
 		near, reach := e.Up, max(farthest, s.Factor*s.Factor)
 		holds, turned = s.Factor, reach
 		if e.margins[0] < e.margins[1] == (s.Decision == report.Go) {
-			near, holds, turned = e.Down, 1/s.Factor, 1/reach
+			near = e.Down
+			holds = 1 / s.Factor
+			turned = 1 / reach
 		}
 		far, err := at(turned)
 		if fault.KindOf(err) == fault.BadInput { // So far out, it is past some limit on a population.

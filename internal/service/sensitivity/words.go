@@ -31,12 +31,14 @@ func (r *Result) OnChance() string {
 	worst := make([]int64, len(r.Seeds))
 	var others int
 	for i, seed := range r.Seeds {
-		if worst[i] = seed.WorstUsers; seed.Decision != r.Decision {
+		worst[i] = seed.WorstUsers
+		if seed.Decision != r.Decision {
 			others++
 		}
 	}
 	text := fmt.Sprintf("On %s the worst minute has %s to %s, so chance can explain a change of up to %s.",
-		display.Plural(len(r.Seeds), "seed"), display.Count(slices.Min(worst)), display.Plural(slices.Max(worst), "user"), display.Count(r.Chance))
+		display.Plural(len(r.Seeds), "seed"), display.Count(slices.Min(worst)),
+		display.Plural(slices.Max(worst), "user"), display.Count(r.Chance))
 	if others > 0 {
 		text += fmt.Sprintf(" The decision itself rests on chance: it is another on %d of them.", others)
 	}
@@ -47,11 +49,13 @@ func (r *Result) OnChance() string {
 func (r *Result) OnTheRest() string {
 	var sentences []string
 	if len(r.Minor) > 0 {
-		sentences = append(sentences, fmt.Sprintf("%s, tried on their own groups alone, moved no phase's worst minute by more than about %s.",
-			display.Plural(len(r.Minor), "more assumption"), display.Plural(r.Minor[0].Users, "user")))
+		sentences = append(sentences,
+			fmt.Sprintf("%s, tried on their own groups alone, moved no phase's worst minute by more than about %s.",
+				display.Plural(len(r.Minor), "more assumption"), display.Plural(r.Minor[0].Users, "user")))
 	}
 	if r.Omitted > 0 {
-		sentences = append(sentences, display.Count(r.Omitted)+" more, of the groups that hurt the fewest users, were not tried.")
+		sentences = append(sentences,
+			display.Count(r.Omitted)+" more, of the groups that hurt the fewest users, were not tried.")
 	}
 	if len(r.Effects) == 0 {
 		sentences = append(sentences, "The population has no generated group with a share, a rate or a delay to vary.")
@@ -63,7 +67,8 @@ func (r *Result) OnTheRest() string {
 func (r *Result) Span() (lowest, highest int64) {
 	lowest, highest = max(r.WorstUsers-r.Chance, 0), r.WorstUsers+r.Chance
 	for _, e := range r.Effects {
-		lowest, highest = min(lowest, e.Down.WorstUsers, e.Up.WorstUsers), max(highest, e.Down.WorstUsers, e.Up.WorstUsers)
+		lowest = min(lowest, e.Down.WorstUsers, e.Up.WorstUsers)
+		highest = max(highest, e.Down.WorstUsers, e.Up.WorstUsers)
 	}
 	return lowest, highest
 }

@@ -172,7 +172,8 @@ func (f *finder) scaleTime(low, value string) func(float64) string {
 				unit = larger
 			}
 		}
-		scaled = math.Copysign(min(max(math.Round(math.Abs(scaled)/unit), 1)*unit, float64(input.MaxDuration/2)), scaled)
+		scaled = math.Copysign(min(max(math.Round(math.Abs(scaled)/unit), 1)*unit, float64(input.MaxDuration/2)),
+			scaled)
 		return input.Time{Seconds: to.Seconds - width + int64(scaled), Absolute: to.Absolute}.String()
 	}
 }

@@ -38,8 +38,10 @@ func ParseSeeds(text string) ([]uint64, error) {
 	}
 	seeds := make([]uint64, len(values))
 	for i, value := range values {
-		if seeds[i], err = strconv.ParseUint(value, 10, 64); err != nil {
-			return nil, fault.BadInputf("%s is not a seed", input.Quote(value)).WithFix("write seeds like 1..5 or 1,7,42")
+		seeds[i], err = strconv.ParseUint(value, 10, 64)
+		if err != nil {
+			return nil, fault.BadInputf("%s is not a seed", input.Quote(value)).
+				WithFix("write seeds like 1..5 or 1,7,42")
 		}
 	}
 	return seeds, nil

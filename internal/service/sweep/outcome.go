@@ -19,8 +19,8 @@ type Outcome struct {
 	UsersFailing Spread `json:"users_failing"`
 	FailingAtEnd Spread `json:"failing_at_end"`
 	AtRisk       Spread `json:"at_risk"`
-	// UsersAtLimit counts the users that are failing or unknown in the time that comes nearest to a limit, or is farthest over.
-	// UsersAllowed is what that limit allows, on the seed that fares worst.
+	// UsersAtLimit counts the users that are failing or unknown in the time that comes nearest to a limit, or is
+	// farthest over. UsersAllowed is what that limit allows, on the seed that fares worst.
 	UsersAtLimit Spread      `json:"users_at_limit,omitzero"`
 	UsersAllowed *int64      `json:"users_allowed,omitempty"`
 	Runs         []Rehearsal `json:"runs"`
@@ -148,7 +148,8 @@ func Rows(outcomes []*Outcome) []Row {
 				}
 				rows = append(rows, Row{
 					outcome.Settings, run.Seed, run.Run, p.Step, p.Validates, p.Fails, p.Unknown, p.NewlyFailing,
-					p.FailingAtEnd, p.AtRisk, p.UsersFailing, p.UsersAtRisk, p.UsersUnknown, string(p.Decision), unconfirmed,
+					p.FailingAtEnd, p.AtRisk, p.UsersFailing, p.UsersAtRisk, p.UsersUnknown,
+					string(p.Decision), unconfirmed,
 				})
 			}
 		}

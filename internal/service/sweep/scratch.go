@@ -33,7 +33,9 @@ func NewScratch(purpose string) *Scratch {
 }
 
 // Rehearse takes a population whose chunks the journal holds through a whole plan.
-func (s *Scratch) Rehearse(ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64) (report.Report, error) {
+func (s *Scratch) Rehearse(
+	ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64,
+) (report.Report, error) {
 	return s.rehearse(ctx, p, m, seed, "")
 }
 
@@ -72,7 +74,8 @@ func (s *Scratch) Discard(ctx context.Context) error {
 	if s.Rehearsals() == 0 {
 		return nil
 	}
-	if _, err := s.Service.Delete(ctx, service.RunRequest{Run: s.Name}); err != nil && fault.KindOf(err) != fault.NotFound {
+	_, err := s.Service.Delete(ctx, service.RunRequest{Run: s.Name})
+	if err != nil && fault.KindOf(err) != fault.NotFound {
 		return err
 	}
 	return nil

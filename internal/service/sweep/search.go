@@ -109,12 +109,14 @@ func (s *Search) setRange() error {
 	}
 	from, until := low, planned+2*input.Year
 	if s.From != "" {
-		if from, err = resolve(p, planned, s.From); err != nil {
+		from, err = resolve(p, planned, s.From)
+		if err != nil {
 			return err
 		}
 	}
 	if s.Until != "" {
-		if until, err = resolve(p, planned, s.Until); err != nil {
+		until, err = resolve(p, planned, s.Until)
+		if err != nil {
 			return err
 		}
 	}
@@ -145,7 +147,9 @@ func (s *Search) skipBrokenRules() error {
 			continue
 		}
 		skipped := (finding.Earliest.Unix() - s.date(0).Unix() + s.Stride - 1) / s.Stride
-		s.first, s.count, s.heldBack = s.first+skipped*s.Stride, s.count-int(skipped), finding.Rule
+		s.first += skipped * s.Stride
+		s.count -= int(skipped)
+		s.heldBack = finding.Rule
 		if s.count <= 0 {
 			return fault.Refusedf("every date in the range breaks the rule %s", finding.Rule).
 				WithFix("search until %s or later", input.FormatDate(*finding.Earliest))

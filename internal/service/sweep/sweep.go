@@ -13,8 +13,7 @@ import (
 	"fmt"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/population"
@@ -45,7 +44,8 @@ type Runner struct {
 
 // Run rehearses every variant with every seed, and returns one Outcome for each variant.
 func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, error) {
-	if r.asked += len(variants) * len(r.Seeds); r.asked > MaxRehearsals {
+	r.asked += len(variants) * len(r.Seeds)
+	if r.asked > MaxRehearsals {
 		return nil, tooMany()
 	}
 	outcomes := make([]*Outcome, len(variants))
@@ -55,18 +55,13 @@ func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, erro
 			return nil, err
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(r.InFlight, 1))
-	for i, v := range variants {
-		for j, seed := range r.Seeds {
-			group.Go(func() (err error) {
-				outcomes[i].Runs[j], err = r.rehearse(ctx, v, seed, "")
-				r.count()
-				return err
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
+	err := parallel.Limited(ctx, len(variants)*len(r.Seeds), r.InFlight, func(ctx context.Context, n int) (err error) {
+		i, j := n/len(r.Seeds), n%len(r.Seeds)
+		outcomes[i].Runs[j], err = r.rehearse(ctx, variants[i], r.Seeds[j], "")
+		r.count()
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	for _, outcome := range outcomes {
@@ -94,7 +89,8 @@ func (r *Runner) upload(ctx context.Context, resolvers *population.Population) (
 func (r *Runner) count() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.done++; r.Progress != nil {
+	r.done++
+	if r.Progress != nil {
 		r.Progress(r.done, r.asked)
 	}
 }
@@ -109,7 +105,9 @@ func (r *Runner) rehearse(ctx context.Context, v *Variant, seed uint64, name str
 	}
 	if name == "" {
 		inputs := sha256.Sum256(fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, engine.Version))
-		request.Run, request.Sweep, request.Background = fmt.Sprintf("sweep-%x", inputs[:6]), r.Name, true
+		request.Run = fmt.Sprintf("sweep-%x", inputs[:6])
+		request.Sweep = r.Name
+		request.Background = true
 	}
 	result, err := service.Resending(ctx, r.Service, v.Population, func() (report.Report, error) {
 		return complete(ctx, r.Service, request)

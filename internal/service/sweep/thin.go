@@ -32,7 +32,8 @@ func Thinned(m *population.Manifest, oneIn int64) (*population.Manifest, error) 
 			divide(users, oneIn, 0)
 		}
 	}
-	if file, err = dump(root); err != nil {
+	file, err = dump(root)
+	if err != nil {
 		return nil, err
 	}
 	return m.WithYAML(file)

@@ -58,7 +58,8 @@ func ReadBase(planFile string, populationFiles []string) (*Base, error) {
 	for _, file := range resolvers.Sources() {
 		b.sources = append(b.sources, population.Source{Name: file})
 	}
-	if b.plan, err = loadFile(planFile); err != nil {
+	b.plan, err = loadFile(planFile)
+	if err != nil {
 		return nil, err
 	}
 	return b, inlineKeys(b.plan, p)
@@ -126,7 +127,8 @@ func (b *Base) Variants(grid Grid, seeds int) ([]*Variant, error) {
 	variants := make([]*Variant, len(combinations))
 	for i, settings := range combinations {
 		var err error
-		if variants[i], err = b.variant(settings[:len(grid.Dates)], settings[len(grid.Dates):], grid.MoveLater); err != nil {
+		variants[i], err = b.variant(settings[:len(grid.Dates)], settings[len(grid.Dates):], grid.MoveLater)
+		if err != nil {
 			return nil, err
 		}
 	}

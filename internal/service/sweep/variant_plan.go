@@ -41,7 +41,8 @@ func (v *Variant) editPlan(root *yaml.Node, dates, fields []Setting, moveLater b
 }
 
 func (v *Variant) readPlan(root *yaml.Node) (err error) {
-	if v.File, err = dump(root); err == nil {
+	v.File, err = dump(root)
+	if err == nil {
 		v.Plan, err = plan.Parse("plan", v.File)
 	}
 	return err
@@ -63,7 +64,8 @@ func reschedule(p *plan.Plan, dates []Setting, moveLater bool) ([]int64, error) 
 		at := step.At + carried
 		if value, ok := wanted[i]; ok {
 			var err error
-			if at, err = resolve(p, at, value); err != nil {
+			at, err = resolve(p, at, value)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -74,7 +76,8 @@ func reschedule(p *plan.Plan, dates []Setting, moveLater bool) ([]int64, error) 
 			}
 			return nil, problem
 		}
-		if times = append(times, at); moveLater {
+		times = append(times, at)
+		if moveLater {
 			carried = at - step.At
 		}
 	}

@@ -99,7 +99,9 @@ func TestAVariantEqualsTheFileEditedByHand(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if p := made[1].Plan; p.Zone.DNSKEYTTL != 12*input.Hour || p.Zone.MaxTTL != 12*input.Hour || p.Limits.UsersFailingPPB != input.Whole/100 {
+	p := made[1].Plan
+	if p.Zone.DNSKEYTTL != 12*input.Hour || p.Zone.MaxTTL != 12*input.Hour ||
+		p.Limits.UsersFailingPPB != input.Whole/100 {
 		t.Errorf("the second plan has %+v and %+v", p.Zone, p.Limits)
 	}
 	byHand, err := population.Parse("population.yaml", []byte(`
