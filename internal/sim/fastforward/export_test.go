@@ -3,3 +3,7 @@ package fastforward
 // LearnAtOnce has stand-ins play for a class from its first member on, so that small populations reach the automaton.
 // They are given ceilings too.
 func (root *Root) LearnAtOnce() { root.automaton.quorum, root.manyRisks = 0, 2 }
+
+// LimitTo leaves the automaton so many bytes, and Room returns what is left of them.
+func (root *Root) LimitTo(bytes int64) { root.automaton.room.Store(bytes) }
+func (root *Root) Room() int64         { return root.automaton.room.Load() }

@@ -131,3 +131,30 @@ func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
 		}
 	}
 }
+
+// A time that is left out of dates would be taken for part of a Shape, and handed on to resolvers at other times.
+func TestEachNumberInAStateIsADateOrKnownNotToBe(t *testing.T) {
+	shared := []string{"zoneChange", "period", "jitter", "grace", "probeGap", "probeRetry", "pace"}
+	var state State
+	for _, date := range state.dates() {
+		*date = ahead
+	}
+	var visit func(name string, v reflect.Value)
+	visit = func(name string, v reflect.Value) {
+		switch v.Kind() { //nolint:exhaustive // No other kind can hold a time.
+		case reflect.Struct:
+			for field, value := range v.Fields() {
+				visit(field.Name, value)
+			}
+		case reflect.Array:
+			for _, element := range v.Seq2() {
+				visit(name, element)
+			}
+		case reflect.Int64:
+			if (v.Int() == ahead) == slices.Contains(shared, name) {
+				t.Errorf("%s must be either among the dates, or listed here", name)
+			}
+		}
+	}
+	visit("State", reflect.ValueOf(state))
+}

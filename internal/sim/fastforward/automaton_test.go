@@ -1,0 +1,68 @@
+package fastforward_test
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"sync"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/population/populationtest"
+)
+
+func TestResultsDependNeitherOnThreadsNorOnOrderNorOnRoom(t *testing.T) {
+	const little, plenty, threads = 40_000, 1 << 30, 4
+	filled := 0
+	for seed := range uint64(12) {
+		p, pop := populationtest.Brief(seed+1, 200).Load(t)
+		timeline := must.Have(keyset.Build(p))
+		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
+		sceneWith := func(room int64) *fastforward.Scene {
+			root := fastforward.NewRoot(resolver.NewWorld(timeline))
+			root.LearnAtOnce()
+			root.LimitTo(room)
+			return &fastforward.Scene{Root: root, Shares: overload.Alone(timeline), Until: root.End, Cache: roster.Cache}
+		}
+		want := playShuffled(sceneWith(0), roster, 0)
+		for _, room := range []int64{little, plenty} {
+			scene := sceneWith(room)
+			var group sync.WaitGroup
+			for order := range uint64(threads) {
+				group.Go(func() {
+					if got := playShuffled(scene, roster, order); !reflect.DeepEqual(got, want) {
+						t.Errorf("case %d differs with %d bytes, in order %d", seed+1, room, order)
+					}
+				})
+			}
+			group.Wait()
+			// Each thread may finish the lesson that it has begun.
+			if left := scene.Room(); left < -threads*8192 {
+				t.Errorf("case %d has left %d of %d bytes", seed+1, left, room)
+			} else if left < 0 {
+				filled++
+			}
+		}
+	}
+	if filled < 6 {
+		t.Errorf("only %d cases ran out of room", filled)
+	}
+}
+
+// playShuffled returns the account of each resolver's first behaviour.
+func playShuffled(scene *fastforward.Scene, roster *population.Roster, order uint64) []resolver.Account {
+	accounts, player := make([]resolver.Account, roster.Len()), fastforward.Player{Scene: scene}
+	for _, i := range rand.New(rand.NewPCG(order, 0)).Perm(len(accounts)) {
+		if drawn := must.Have(roster.Cache(i)); len(drawn.Behaviours) > 0 {
+			player.Account = &accounts[i]
+			if err := player.Play(drawn.Key, &drawn.Behaviours[0]); err != nil {
+				panic(err)
+			}
+		}
+	}
+	return accounts
+}
