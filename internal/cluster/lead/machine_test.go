@@ -220,6 +220,24 @@ func TestCoordinatorsWhoCannotHearEachOtherStillFinish(t *testing.T) {
 	}
 }
 
+func TestADeposedLeaderTakesOverAtOnceFromASuccessorThatCrashes(t *testing.T) {
+	w := newWorld(t, 2)
+	w.takes = 300
+	w.register("run", false)
+	w.wait(2)
+	first := w.leader("run")
+	first.frozen = true
+	w.wait(dispatch.Silence + 2)
+	second := w.leader("run")
+	first.frozen = false
+	w.wait(2)
+	second.frozen = true
+	first.Lose(second.name)
+	if w.wait(2); first == second || w.leader("run") != first {
+		t.Errorf("%s led, then %s, and now %s", first.name, second.name, w.run("run").Coordinator)
+	}
+}
+
 func TestAmendmentRestartsTheComputation(t *testing.T) {
 	w := newWorld(t, 1)
 	w.register("run", false)

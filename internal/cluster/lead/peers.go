@@ -26,6 +26,7 @@ type peer struct {
 	Standing
 	name  string
 	heard int // tick
+	lost  int // tick at which its link last broke
 }
 
 // InTouch reports whether the journal has been answering this coordinator.
@@ -60,7 +61,7 @@ func (m *Machine) Hear(name string, standing Standing) {
 // Lose notes that a peer's link has broken, which spares the wait for its silence.
 func (m *Machine) Lose(name string) {
 	if p := m.peer(name); p != nil {
-		p.heard = m.now - dispatch.Silence
+		p.heard, p.lost = m.now-dispatch.Silence, m.now
 		m.decide()
 	}
 }
@@ -77,7 +78,7 @@ func (m *Machine) myTurn(r *run, able bool) bool {
 	if len(m.peers) < m.peerCount && m.now <= dispatch.Silence {
 		return false // It has only just started, and the leader may be well.
 	}
-	if r.deposed > 0 && m.now-r.seen < truce<<min(r.deposed-1, 6) {
+	if m.keepsTruce(r) {
 		return false
 	}
 	return !slices.ContainsFunc(m.peers, func(p *peer) bool {
@@ -90,6 +91,15 @@ func (m *Machine) myTurn(r *run, able bool) bool {
 			return p.name == r.Coordinator || p.Able && !able || rank(r.Name, p.name) > rank(r.Name, m.name)
 		}
 	})
+}
+
+// keepsTruce reports whether a deposed leader still leaves a run alone. The first truce ends with
+// the successor's link, since that is far likelier to be a crash than the beginning of a duel.
+func (m *Machine) keepsTruce(r *run) bool {
+	if successor := m.peer(r.Coordinator); r.deposed == 1 && successor != nil && successor.lost >= r.seen {
+		return false
+	}
+	return r.deposed > 0 && m.now-r.seen < truce<<min(r.deposed-1, 6)
 }
 
 // rank spreads runs over coordinators, and lets each work out alone whose turn it is.

@@ -60,6 +60,7 @@ type computation struct {
 	running  bool // it holds less urgent work back
 	finished bool
 	room     *memo.Claim // of its answer, once it has finished
+	orphaned time.Time   // when the last asker left
 	released bool        // it is dropped as soon as nobody is asking for it
 }
 
@@ -118,9 +119,10 @@ func (d *desk) leave(c *computation, asker dispatch.Priority) {
 		d.drop(c)
 	case !c.finished:
 		c.priority = orphaned
+		c.orphaned = time.Now()
 		time.AfterFunc(orphanLife, func() {
 			d.change(func() {
-				if len(c.askers) == 0 && !c.finished {
+				if len(c.askers) == 0 && !c.finished && time.Since(c.orphaned) >= orphanLife {
 					d.drop(c)
 				}
 			})

@@ -124,6 +124,23 @@ func TestAComputationOutlivesItsLink(t *testing.T) {
 	})
 }
 
+func TestAComputationOutlivesOneLinkAfterAnother(t *testing.T) {
+	withDesk(t, func(t *testing.T, d *slowDesk) {
+		for range 4 {
+			l := d.connect(t)
+			l.Send(assign("task", 8, dispatch.Foreground))
+			time.Sleep(time.Second / 2)
+			l.Close()
+			time.Sleep(orphanLife / 2)
+		}
+		l := d.connect(t)
+		l.Send(assign("task", 8, dispatch.Foreground))
+		if nextReply(l); d.computed.Load() != 80 {
+			t.Errorf("eight shards took %d tenths of work", d.computed.Load())
+		}
+	})
+}
+
 func TestFinishedWorkGivesWayWhenMemoryIsShort(t *testing.T) {
 	withDesk(t, func(t *testing.T, d *slowDesk) {
 		var forgotten []string
