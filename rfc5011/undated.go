@@ -29,6 +29,9 @@ func (s *Store) Timers() keyset.Keys {
 	return s.Pending | s.awaitingRemoval()
 }
 
+// Postdated reports whether any hold-down is kept as one that has yet to start. To start it again would shorten it.
+func (s *Store) Postdated(now int64) bool { return s.older(s.Pending, now, 0) != s.Pending }
+
 // Undate takes all times from the store, and returns the keys whose timers had run out.
 func (s *Store) Undate(now int64) (overdue keyset.Keys) {
 	if s.Timed() {

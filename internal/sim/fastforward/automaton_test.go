@@ -66,3 +66,11 @@ func playShuffled(scene *fastforward.Scene, roster *population.Roster, order uin
 	}
 	return accounts
 }
+
+// A long TTL lengthens this resolver's hold-down. The key is then withdrawn, which starts it again at its usual length.
+func TestAHoldDownThatStartsAgainMayEndSooner(t *testing.T) {
+	const seed = 5159676
+	if _, err := compare(t, populationtest.Brief(seed, 12).Flooded(seed), seed); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -73,7 +73,11 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 func (r *Resolver) ShapeUntil(now int64, s *Shape) int64 {
 	until := keyset.Never
 	if r.store.Timed() {
-		until = r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(now))) - clockRounding
+		elapsed := r.clock.elapsed(now)
+		if r.store.Postdated(elapsed) { // Those who skip rely on a deadline only ever moving away.
+			return now
+		}
+		until = r.clock.timeOf(r.store.NextDeadline(elapsed)) - clockRounding
 	}
 	if s.dated {
 		for _, date := range r.dates() {
