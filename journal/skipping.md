@@ -13,7 +13,7 @@ taught to several of them, and the plain scheduler shared some. Model 2 needed m
 | Skip nothing | About 250 core-seconds a pass for 2 million healthy resolvers. This is `reference`. |
 | **One idea:** an event that leaves the state as it was will do so again, until something that it consulted changes | Built in 8124f48. See below. |
 | The same, with proofs shared between resolvers | It would spare the second event after each change: about 15%, counted from traces. Not built. |
-| Compile each class of resolver into a timed automaton | Guessed at 0.3 to 0.55 of the old processor time. Every rule would be written twice. Not built. |
+| Compile each class of resolver into a timed automaton | Guessed at 0.3 to 0.55 of the old processor time. Every rule would be written twice. Later [learned from the rules](automaton.md) instead. |
 
 ## Choice
 
@@ -37,7 +37,7 @@ It is slower on quiet rehearsals. These are three alternating runs on 32 idle co
 - Those that ask the root are played twice, once for the census. That is 30% of `halvard`.
 - A forwarder now notices each outage of its cache, which model 1 wrongly passed over.
 
-The target of 0.4 of the old time is below what these 20 events cost. It needs the automaton, or one pass in place of two.
+The target of 0.4 of the old time is below what these 20 events cost. It needs [the automaton](automaton.md), or one pass in place of two.
 
 ## What made it quicker
 

@@ -74,3 +74,11 @@ func TestAHoldDownThatStartsAgainMayEndSooner(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// This resolver loses its state just after a hold-down has run out, at a restart that the rules play.
+func TestATimerThatHasRunOutRunsAgainAfterAStart(t *testing.T) {
+	const seed = 5254223
+	if _, err := compare(t, populationtest.Brief(seed, 60), seed); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -99,7 +99,12 @@ func (p *Player) step(now int64) {
 	} else {
 		p.examine(event, now, &before)
 	}
-	if is := r.Mark(); is.Mends != was.Mends {
+	is := r.Mark()
+	if is.Origin != was.Origin && p.proofs.node != nil { // A borrowed proof holds for a shape, and not for a State.
+		p.proofs.node = nil
+		p.proofs.forget()
+	}
+	if is.Mends != was.Mends {
 		p.enrol()
 	} else if is != was || p.proofs.changedAt == now {
 		p.until = keyset.Always

@@ -92,11 +92,13 @@ func (r *Resolver) ShapeUntil(now int64, s *Shape) int64 {
 // Mark is what a resolver's Class and Shape depend on, besides its State and the time.
 type Mark struct {
 	Mends uint8
-	seen  int32
+	// Origin moves when it loses its state. Its timers then run again, even if the State is the same.
+	Origin int64
+	seen   int32
 }
 
 // Mark returns the resolver's.
-func (r *Resolver) Mark() Mark { return Mark{r.life.mends, r.seen} }
+func (r *Resolver) Mark() Mark { return Mark{r.life.mends, r.clock.origin, r.seen} }
 
 // Running returns the shapes to which this one can come as one of its keys' timers runs out.
 func (s *Shape) Running() (later []Shape) {
