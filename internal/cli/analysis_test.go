@@ -12,7 +12,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/service/export"
+	"halvard.example/rollcall/internal/study/export"
 )
 
 // rehearseRandomInventory runs most of 6,000 ids, each with random settings, and returns the exported records.

@@ -9,7 +9,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/analysis"
+	"halvard.example/rollcall/internal/study/analysis"
 )
 
 func (a *app) backoutCommand() *cobra.Command {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -13,7 +14,6 @@ import (
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/service/api"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 

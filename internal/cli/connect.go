@@ -12,7 +12,7 @@ import (
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/internal/study/records"
 )
 
 // withService calls use with the cluster that --cluster names, or else with the

@@ -11,9 +11,9 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/analysis"
-	"halvard.example/rollcall/internal/service/export"
-	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/export"
+	"halvard.example/rollcall/internal/study/records"
 )
 
 // transitionsShown is how many kinds of change the terminal shows for each phase.

@@ -21,7 +21,7 @@ import (
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 )

@@ -12,8 +12,8 @@ import (
 	"halvard.example/rollcall/internal/console"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/observe"
 )
 
 func (a *app) observeCommand() *cobra.Command {

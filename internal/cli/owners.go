@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/internal/service/analysis"
-	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
 )
 

@@ -17,7 +17,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"

@@ -11,8 +11,8 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/service/remedy"
-	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/internal/study/remedy"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/report"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/service/sensitivity"
-	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/internal/study/sensitivity"
+	"halvard.example/rollcall/internal/study/sweep"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/internal/study/sweep"
 )
 
 // tidyingUp bounds the time that an interrupted search takes to delete its runs.

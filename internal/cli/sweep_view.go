@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/report"
 )
 

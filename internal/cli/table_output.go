@@ -10,7 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/service/export"
+	"halvard.example/rollcall/internal/study/export"
 )
 
 // tableOutput says where a command's full list goes, and in which format.

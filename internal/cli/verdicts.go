@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/service/export"
-	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/internal/study/export"
+	"halvard.example/rollcall/internal/study/records"
 )
 
 func (a *app) verdictsCommand() *cobra.Command {

@@ -18,10 +18,10 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/analysis"
-	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/plan"
 )
 

@@ -7,8 +7,8 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/report"
 )
 

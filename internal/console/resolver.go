@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/service/analysis"
 	"halvard.example/rollcall/internal/sim/story"
+	"halvard.example/rollcall/internal/study/analysis"
 )
 
 // An ownersView is one page of the ranking of owners. Its Ranking is nil while no report is complete.

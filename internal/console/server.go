@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/observe"
 )
 
 // Config says how to serve the console.

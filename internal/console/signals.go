@@ -9,8 +9,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/observe"
-	"halvard.example/rollcall/internal/service/records"
+	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/records"
 )
 
 const contradictionsShown = 25

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/importer/signals"
-	"halvard.example/rollcall/internal/observe"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/observe"
 )
 
 func TestSignalsShowInTheConsoleAndItsRecord(t *testing.T) {

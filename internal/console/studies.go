@@ -8,8 +8,8 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/remedy"
-	"halvard.example/rollcall/internal/service/sensitivity"
+	"halvard.example/rollcall/internal/study/remedy"
+	"halvard.example/rollcall/internal/study/sensitivity"
 )
 
 // studies holds what `remedy` and `sensitivity` have found for a run as it stands. Either may be nil.

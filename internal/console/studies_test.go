@@ -9,10 +9,10 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/remedy"
-	"halvard.example/rollcall/internal/service/sensitivity"
 	"halvard.example/rollcall/internal/service/servicetest"
-	"halvard.example/rollcall/internal/service/sweep"
+	"halvard.example/rollcall/internal/study/remedy"
+	"halvard.example/rollcall/internal/study/sensitivity"
+	"halvard.example/rollcall/internal/study/sweep"
 )
 
 func scratchOn(cluster *servicetest.Cluster) *sweep.Scratch {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/api"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"

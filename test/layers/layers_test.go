@@ -20,20 +20,22 @@ var public = []string{"dnskey", "plan", "keyset", "profile", "rfc5011", "check",
 // layers says what else each folder's packages may import, besides each other and internal/base.
 // A package follows the rule of the nearest folder at or above it that has one.
 var layers = map[string][]string{
-	"internal/base":         nil,
-	"schema":                nil,
-	"internal/transport":    nil,
-	"internal/sim":          public,
-	".":                     above("internal/sim"),
-	"internal/importer":     above("internal/sim"),
-	"internal/lab":          above("internal/sim"),
-	"internal/journal":      public,
-	"internal/journal/jobs": above("internal/sim", "internal/journal"),
-	"internal/cluster":      above("internal/sim", "internal/journal"),
-	"internal/service":      above("internal/sim", "internal/journal", "internal/transport"),
-	"internal/observe":      above("internal/sim", "internal/journal", "internal/service", "internal/importer"),
-	"internal/console":      above("internal/sim", "internal/journal", "internal/service", "internal/observe"),
-	"internal/deploy":       {"internal/journal", "internal/transport", "internal/cluster", "internal/service"},
+	"internal/base":          nil,
+	"schema":                 nil,
+	"internal/transport":     nil,
+	"internal/sim":           public,
+	".":                      above("internal/sim"),
+	"internal/importer":      above("internal/sim"),
+	"internal/lab":           above("internal/sim"),
+	"internal/journal":       public,
+	"internal/journal/jobs":  above("internal/sim", "internal/journal"),
+	"internal/cluster":       above("internal/sim", "internal/journal"),
+	"internal/service":       above("internal/sim", "internal/journal", "internal/transport"),
+	"internal/study":         above("internal/sim", "internal/journal", "internal/service"),
+	"internal/study/observe": above("internal/sim", "internal/journal", "internal/service", "internal/study", "internal/importer"),
+	"internal/api":           above("internal/sim", "internal/journal", "internal/transport", "internal/service", "internal/study"),
+	"internal/console":       above("internal/sim", "internal/journal", "internal/service", "internal/study"),
+	"internal/deploy":        {"internal/journal", "internal/transport", "internal/cluster", "internal/service", "internal/api"},
 }
 
 // unbound folders may import anything.
@@ -101,7 +103,8 @@ func TestImportsPointDown(t *testing.T) {
 func TestTheRulesRefuse(t *testing.T) {
 	for pkg, imported := range map[string]string{
 		"plan": "keyset", "internal/base/input": "plan", "internal/journal/replica": "internal/sim/engine",
-		"internal/service/api": "internal/deploy/node", "internal/unlisted": "plan",
+		"internal/api": "internal/deploy/node", "internal/unlisted": "plan",
+		"internal/service": "internal/study/sweep", "internal/study/remedy": "internal/api",
 	} {
 		if mayImport(pkg, imported) {
 			t.Errorf("%s may import %s", pkg, imported)

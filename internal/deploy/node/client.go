@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/api"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )

@@ -5,11 +5,11 @@ import (
 	"io"
 	"slices"
 
+	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/cluster/coordinator"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/api"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )

@@ -4,12 +4,12 @@ import (
 	"net/http"
 	"testing"
 
+	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/api"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"

@@ -8,11 +8,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/service/api"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
-	"halvard.example/rollcall/internal/service/api"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )

@@ -3,10 +3,10 @@ package node
 import (
 	"context"
 
+	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/deploy/config"
-	"halvard.example/rollcall/internal/service/api"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/export"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+var contentTypes = map[export.Format]string{
+	export.CSV:       "text/csv; charset=utf-8",
+	export.JSONLines: "application/jsonl",
+	export.JSON:      "application/json",
+	export.Parquet:   "application/vnd.apache.parquet",
+}
+
+// recordRoutes answers questions about single resolvers' records, for clients that
+// cannot decode verdict blocks. The command line runs the same code on its own machine.
+type recordRoutes struct{ service service.Service }
+
+func (rr recordRoutes) mount(mux *wire.Mux, readers wire.Rule) {
+	mux.Handle("GET /v1/runs/{run}/verdicts", readers, rr.verdicts)
+	mux.Handle("GET /v1/runs/{run}/owners", readers, answer(rr.owners))
+	mux.Handle("GET /v1/runs/{run}/diff/{other}", readers, answer(rr.diff))
+}
+
+func (rr recordRoutes) open(r *http.Request, wildcard string) (*records.Run, error) {
+	run, err := rr.service.Run(r.Context(), r.PathValue(wildcard))
+	if err != nil {
+		return nil, err
+	}
+	return records.Open(r.Context(), rr.service, run)
+}
+
+func (rr recordRoutes) verdicts(w http.ResponseWriter, r *http.Request) error {
+	q := readQuery(r)
+	filter := export.Filter{
+		Phase: q.text("phase"), Group: q.text("group"), Owner: q.text("owner"),
+		Verdict: q.text("verdict"), Cause: q.text("cause"), AtRisk: q.flag("at_risk"),
+	}
+	format, err := export.ParseFormat(cmp.Or(q.text("format"), string(export.CSV)))
+	err = cmp.Or(q.err(), err)
+	if err != nil {
+		return err
+	}
+	run, err := rr.open(r, "run")
+	if err != nil {
+		return err
+	}
+	selection, err := export.Select(run, filter)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", contentTypes[format])
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	return selection.Write(r.Context(), export.NewWriter[export.Verdict](w, format))
+}
+
+func (rr recordRoutes) owners(r *http.Request) (*analysis.Owners, error) {
+	q := readQuery(r)
+	asked := analysis.OwnersQuery{Phase: q.text("phase"), Lasting: q.flag("lasting"), Examples: q.examples()}
+	if err := q.err(); err != nil {
+		return nil, err
+	}
+	run, err := rr.open(r, "run")
+	if err != nil {
+		return nil, err
+	}
+	return analysis.FindOwners(r.Context(), run, asked)
+}
+
+func (rr recordRoutes) diff(r *http.Request) (*analysis.Diff, error) {
+	q := readQuery(r)
+	asked := analysis.DiffQuery{Phase: q.text("phase"), AtEnd: q.flag("at_end"), Examples: q.examples()}
+	if err := q.err(); err != nil {
+		return nil, err
+	}
+	before, err := rr.open(r, "run")
+	if err != nil {
+		return nil, err
+	}
+	after, err := rr.open(r, "other")
+	if err != nil {
+		return nil, err
+	}
+	return analysis.Compare(r.Context(), before, after, asked)
+}

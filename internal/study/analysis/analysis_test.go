@@ -1,0 +1,119 @@
+package analysis_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/records"
+)
+
+// open rehearses servicetest.Plan, which publishes K2 on day 10, switches on day 60, revokes on day
+// 80 and ends on day 120.
+func open(t *testing.T, actual bool, plan, population string) (service.Service, *records.Run) {
+	t.Helper()
+	svc := servicetest.Eager{Cluster: servicetest.New()}
+	run := svc.Start(t, service.RehearseRequest{Run: "r", Seed: 2, Actual: actual}, plan,
+		servicetest.Groups(population))
+	return svc, must.Have(records.Open(t.Context(), svc, run))
+}
+
+func owners(t *testing.T, actual bool, population string) *analysis.Owners {
+	t.Helper()
+	_, run := open(t, actual, servicetest.Plan, population)
+	return must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{Examples: analysis.All}))
+}
+
+func checkRows(t *testing.T, ranking *analysis.Owners, want ...string) {
+	t.Helper()
+	var got []string
+	for _, o := range ranking.Owners {
+		got = append(got,
+			fmt.Sprint(o.Name, " ", o.Users, " ", o.Behind.Users, " ", o.Typical.Group, " ", o.Typical.Cause))
+		if main := o.Causes[0]; main.Cause != o.Typical.Cause || main.Remedy != o.Typical.Remedy {
+			t.Errorf("%s has the main cause %s, and a typical resolver with %s", o.Name, main.Cause, o.Typical.Cause)
+		}
+	}
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestUsersBehindAChainCountForTheCacheAtFault(t *testing.T) {
+	checkRows(t, owners(t, false, `groups:
+  - {name: top, count: 1, owner: carrier, users: 0, updates: manual, forwarding: strict}
+  - {name: middle, count: 2, owner: reseller, users: 1, anchors: [K1, K2], upstream: top, forwarding: strict}
+  - {name: home, count: 30, owner: people, users: 10, anchors: [K1, K2], upstream: middle}
+  - {name: own-fault, count: 1, owner: people, users: 7, updates: manual}`),
+		"carrier 302 302 top stale-anchor", "people 7 0 own-fault stale-anchor")
+}
+
+func TestHarmLeadsAndTheRowAgreesWithItsTypicalResolver(t *testing.T) {
+	ranking := owners(t, false, `groups:
+  - {name: cache, count: 1, users: 0, anchors: [K1, K2], offline: [{at: 20d, for: 10m}]}
+  - {name: blink, count: 50, owner: large, users: 100, upstream: cache}
+  - {name: wink, count: 20, owner: small, users: 100, upstream: cache}
+  - {name: stuck, count: 2, owner: small, users: 5, updates: manual, upstream: cache}
+  - {name: box, count: 3, users: 4, updates: opaque}`)
+	checkRows(t, ranking, "small 2010 0 stuck stale-anchor", "large 5000 0 blink upstream-down")
+	if days := ranking.Owners[0].Typical.SecondsFailing / input.Day; days < 58 || days > 60 {
+		t.Errorf("the typical resolver fails for %d days, want the 58 to 60 after the switch", days)
+	}
+	if want := (analysis.Tally{Resolvers: 3, Users: 12}); ranking.Unknown != want {
+		t.Errorf("unknown: %+v", ranking.Unknown)
+	}
+}
+
+func TestOwnersOfARealRolloverIncludeTheForecast(t *testing.T) {
+	ranking := owners(t, true, servicetest.Population)
+	checkRows(t, ranking, "bank 10 0 stuck stale-anchor")
+	if got := fmt.Sprint(ranking.Forecast, ranking.Owners[0].Typical.Forecast); got != "[publish switch revoke] true" {
+		t.Errorf("marked as forecast: %s", got)
+	}
+}
+
+func TestALetterIdentifiesTheNewKey(t *testing.T) {
+	ds := "1234 8 2 " + strings.Repeat("AB", 32)
+	realKey := strings.Replace(servicetest.Plan, "K2: {algorithm: RSASHA256, bits: 2048}", "K2: {ds: "+ds+"}", 1)
+	for plan, want := range map[string]string{
+		realKey:          "K2, the new key, has the key tag 1234:\n    . IN DS " + ds,
+		servicetest.Plan: "K2, the new key, is of the algorithm RSASHA256. The plan does not have its key tag",
+	} {
+		_, run := open(t, false, plan, servicetest.Population)
+		ranking, dir := must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{})), t.TempDir()
+		letters := analysis.Letters{Run: run.Run, Plan: run.Job.Plan(), Owners: ranking.Owners}
+		if err := letters.Write(t.Context(), dir); err != nil {
+			t.Fatal(err)
+		}
+		if text := string(must.Have(os.ReadFile(filepath.Join(dir, "1-bank.txt")))); !strings.Contains(text, want) {
+			t.Errorf("want %q in\n%s", want, text)
+		}
+	}
+}
+
+func TestABackOutCountsAllTheHarmThatFollowsIt(t *testing.T) {
+	svc, run := open(t, false, servicetest.Plan, `groups:
+  - {name: stuck, count: 1, users: 1, updates: manual}
+  - {name: recovers, count: 1, users: 10, updates: manual, installs: [{at: 60d, anchors: [K2]}], repair_after: 5h}
+  - {name: arrives-later, count: 1, users: 100, updates: manual, anchors: [K2], born: 100d}
+  - name: fails-anyway
+    count: 1
+    users: 1000
+    updates: manual
+    installs: [{at: 60d, anchors: [K2]}, {at: 110d, anchors: [other]}]`)
+	at := must.Have(input.ParseTime("70d"))
+	b := must.Have(analysis.BackOuts(t.Context(), svc, run, analysis.BackOutQuery{At: &at}))[0]
+	got := []int64{b.Effect.Repaired.Users, b.Effect.Broken.Users, b.AtEnd.Broken.Users, b.HoldWorstUsers, b.WorstUsers}
+	if diff := cmp.Diff([]int64{1, 1110, 100, 1001, 1100}, got); diff != "" {
+		t.Error(diff)
+	}
+}

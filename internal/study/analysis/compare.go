@@ -1,0 +1,114 @@
+package analysis
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/verdict"
+)
+
+// A comparison is the state of one call to Compare. It takes each shard through
+// all the phases at once, because loading an inventory's shard is most of the work.
+type comparison struct {
+	DiffQuery
+	before, after *records.Run
+	phases        []phasePair
+	// kept marks the resolvers of the earlier run that the later one has too.
+	kept []bool
+	diff *Diff
+}
+
+type phasePair struct {
+	before, after *records.Phase
+	sums          *PhaseDiff
+}
+
+// Compare finds who changed verdict between two runs, and who was added or retired.
+func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (*Diff, error) {
+	c := &comparison{
+		DiffQuery: query, before: before, after: after, kept: make([]bool, before.Job.Roster().Len()),
+		diff: &Diff{Before: before.Name, After: after.Name, Phases: []*PhaseDiff{}, Skipped: []string{}},
+	}
+	if err := c.pairPhases(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.collect(ctx, after, (*shardDiff).findChangedOrAdded); err != nil {
+		return nil, err
+	}
+	if slices.Contains(c.kept, false) {
+		if err := c.collect(ctx, before, (*shardDiff).findRetired); err != nil {
+			return nil, err
+		}
+	}
+	for _, phase := range c.diff.Phases {
+		slices.SortStableFunc(phase.Transitions, func(a, b *Transition) int { return largestFirst(a.Tally, b.Tally) })
+	}
+	return c.diff, nil
+}
+
+// pairPhases fetches the phases that are complete in both runs, unless their digests show them to be the same.
+func (c *comparison) pairPhases(ctx context.Context) error {
+	numbers, err := c.after.Select(c.Phase)
+	if err != nil {
+		return err
+	}
+	var fromBefore, fromAfter []int
+	for _, later := range numbers {
+		step := c.after.Phases[later].Step
+		earlier := slices.Index(c.before.Steps(), step)
+		if earlier < 0 || !c.before.Sealed(earlier) || !c.after.Sealed(later) {
+			c.diff.Skipped = append(c.diff.Skipped, step)
+			continue
+		}
+		was, is := c.before.Phases[earlier].Seal, c.after.Phases[later].Seal
+		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{
+			Step: step, DecisionBefore: was.Decision, DecisionAfter: is.Decision,
+			Transitions: []*Transition{}, Examples: []Change{},
+		})
+		if c.before.Population != c.after.Population || was.Digest != is.Digest {
+			fromBefore, fromAfter = append(fromBefore, earlier), append(fromAfter, later)
+		}
+	}
+	for _, step := range c.before.Steps() {
+		if c.Phase == "" && !slices.Contains(c.after.Steps(), step) {
+			c.diff.Skipped = append(c.diff.Skipped, step)
+		}
+	}
+	return c.fetch(ctx, fromBefore, fromAfter)
+}
+
+func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) error {
+	var before, after []*records.Phase
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) { before, err = c.before.Fetch(ctx, fromBefore); return err })
+	group.Go(func() (err error) { after, err = c.after.Fetch(ctx, fromAfter); return err })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i := range after {
+		sums := slices.IndexFunc(c.diff.Phases, func(p *PhaseDiff) bool { return p.Step == after[i].Step })
+		c.phases = append(c.phases, phasePair{before[i], after[i], c.diff.Phases[sums]})
+	}
+	return nil
+}
+
+// shift compares a resolver's two records as the query sees them.
+func (c *comparison) shift(before, after *verdict.Record) (s shift, changed bool) {
+	s = shift{was: c.standing(before), is: c.standing(after)}
+	if c.ByTime && s.was.verdict == verdict.Fails && s.is.verdict == verdict.Fails {
+		s.eased = after.SecondsFailing < before.SecondsFailing
+		return s, after.SecondsFailing != before.SecondsFailing
+	}
+	return s, s.was.verdict != s.is.verdict
+}
+
+// standing returns a record as the query sees it.
+func (c *comparison) standing(record *verdict.Record) standing {
+	if c.AtEnd && record.Verdict == verdict.Fails && !record.FailingAtEnd {
+		return standing{verdict: verdict.Validates}
+	}
+	return standing{record.Verdict, record.Cause}
+}

@@ -1,0 +1,168 @@
+package analysis
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// A shardDiff is one shard's part of a Diff. Only the changes that are named or listed are ever spelt out.
+type shardDiff struct {
+	*comparison
+	run   *records.Run
+	shard *population.Shard
+
+	added, retired Tally
+	// sums has one for each of the comparison's phases.
+	sums    []phaseSums
+	changes []Change
+	// users holds each resolver's plus one, once they have been drawn.
+	users []int64
+}
+
+// collect has find fill in each shard's part, and adds the parts up and lists them in order.
+func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*shardDiff) error) error {
+	return parallel.InOrder(ctx, run.Job.Shards(), func(number int) (parallel.Commit, error) {
+		shard, err := run.Job.Roster().Shard(number)
+		if err != nil {
+			return nil, err
+		}
+		part := &shardDiff{
+			comparison: c, run: run, shard: shard, sums: make([]phaseSums, len(c.phases)),
+			users: make([]int64, shard.Len()),
+		}
+		list := func() error { return nil }
+		err = find(part)
+		if err == nil && len(part.changes) > 0 {
+			list, err = c.List.Prepare(part.changes)
+		}
+		return func() error {
+			part.addUp()
+			return list()
+		}, err
+	})
+}
+
+func (d *shardDiff) addUp() {
+	d.diff.Added.merge(d.added)
+	d.diff.Retired.merge(d.retired)
+	for i, sums := range d.sums {
+		phase := d.phases[i].sums
+		for _, s := range sums.shifts {
+			phase.add(s.shift, s.Tally)
+		}
+		for _, e := range sums.examples {
+			if len(phase.Examples) < d.Examples || e.users > phase.Examples[len(phase.Examples)-1].Users {
+				phase.Examples = keepTop(phase.Examples, d.change(e.position, phase.Step, e.shift),
+					d.Examples, func(c Change) int64 { return c.Users })
+			}
+		}
+	}
+}
+
+func (d *shardDiff) change(i int, step string, s shift) Change {
+	return Change{Resolver: d.run.Describe(d.shard, i), Kind: s.kind(), Phase: step, Move: s.move()}
+}
+
+func (d *shardDiff) usersOf(i int) int64 {
+	if d.users[i] == 0 {
+		d.users[i] = d.shard.Users(i) + 1
+	}
+	return d.users[i] - 1
+}
+
+// inOneRun counts a resolver that only one of the runs has.
+func (d *shardDiff) inOneRun(i int, kind string, tally *Tally) {
+	tally.add(d.usersOf(i))
+	if d.List != nil {
+		d.changes = append(d.changes, Change{Resolver: d.run.Describe(d.shard, i), Kind: kind})
+	}
+}
+
+func (d *shardDiff) findRetired() error {
+	for i := range d.shard.Len() {
+		if !d.kept[d.shard.First+i] {
+			d.inOneRun(i, Retired, &d.retired)
+		}
+	}
+	return nil
+}
+
+func (d *shardDiff) findChangedOrAdded() error {
+	earlier, err := match(d.shard, d.before.Job.Roster())
+	if err != nil {
+		return err
+	}
+	for i, place := range earlier {
+		if place.shard == nil {
+			d.inOneRun(i, Added, &d.added)
+		} else {
+			d.kept[place.index()] = true
+		}
+	}
+	var before, after []verdict.Record
+	for number, pair := range d.phases {
+		if pair.after.SameAs(pair.before, d.shard) {
+			continue
+		}
+		after, err = pair.after.RecordsIn(after, d.shard)
+		if err != nil {
+			return err
+		}
+		var read *population.Shard
+		for i, place := range earlier {
+			if place.shard == nil {
+				continue
+			}
+			if read == nil || place.shard.First != read.First {
+				before, err = pair.before.RecordsIn(before, place.shard)
+				if err != nil {
+					return err
+				}
+				read = place.shard
+			}
+			if s, changed := d.shift(&before[place.position], &after[i]); changed {
+				d.count(number, i, s)
+			}
+		}
+	}
+	return nil
+}
+
+func (d *shardDiff) count(phase, i int, s shift) {
+	d.sums[phase].add(example{i, d.usersOf(i), s}, d.Examples)
+	if d.List != nil {
+		d.changes = append(d.changes, d.change(i, d.phases[phase].after.Step, s))
+	}
+}
+
+// phaseSums is one shard's changes in one phase.
+type phaseSums struct {
+	shifts   []shiftTally
+	examples []example
+}
+
+type shiftTally struct {
+	shift
+	Tally
+}
+
+// An example is a change of the resolver at a position in its shard.
+type example struct {
+	position int
+	users    int64
+	shift    shift
+}
+
+func (p *phaseSums) add(e example, examples int) {
+	at := slices.IndexFunc(p.shifts, func(t shiftTally) bool { return t.shift == e.shift })
+	if at < 0 {
+		at, p.shifts = len(p.shifts), append(p.shifts, shiftTally{shift: e.shift})
+	}
+	p.shifts[at].add(e.users)
+	p.examples = keepTop(p.examples, e, examples, func(e example) int64 { return e.users })
+}

@@ -1,0 +1,251 @@
+package analysis
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/verdict"
+)
+
+// OwnersQuery says which troubles to count.
+type OwnersQuery struct {
+	// Phase is the only phase to look at. Empty means every complete one.
+	Phase string
+	// Lasting leaves out the resolvers that are only interrupted.
+	Lasting bool
+	// Examples is how many resolvers to list for each owner, or All.
+	Examples int
+}
+
+// All asks for every resolver of each owner.
+const All = -1
+
+// Owners ranks the owners of failing and at-risk resolvers.
+type Owners struct {
+	Run string `json:"run"`
+	// Phases names the phases that were looked at, and Forecast those of them that a real rollover has yet to reach.
+	Phases   []string `json:"phases"`
+	Forecast []string `json:"forecast,omitempty"`
+	// Count is the number of owners with a resolver in trouble.
+	Count int `json:"owner_count"`
+	// Tally sums them all.
+	Tally
+	// Unknown counts the other resolvers that have no verdict in some phase.
+	Unknown Tally `json:"unknown"`
+	// Owners has those who do the most harm first.
+	Owners []*Owner `json:"owners"`
+	// LookAlikes pairs the names that differ only in case, spacing or punctuation, and may be one owner.
+	LookAlikes [][2]string `json:"look_alikes,omitempty"`
+}
+
+// An Owner is the troubles that one owner can mend. Each resolver counts once, under its worst.
+type Owner struct {
+	// Name is empty for the resolvers that have no owner.
+	Name string `json:"owner"`
+	Harm
+	Broken      Tally `json:"broken"`
+	AtRisk      Tally `json:"at_risk"`
+	Interrupted Tally `json:"interrupted"`
+	// Behind is the part of all these that fails only because a cache of this owner does, whoever owns it.
+	Behind Tally `json:"behind"`
+	// Causes has the most harmful first. Resolvers behind a cache count under the cache's cause.
+	Causes []*OwnerCause `json:"causes"`
+	// Findings has the resolvers with the most users first, without those behind a cache.
+	Findings []Finding `json:"findings"`
+	// Typical has the first of the Causes, and fails for about the median time.
+	Typical Finding `json:"typical"`
+
+	finder typicalFinder
+}
+
+// Harm is some resolvers, and the time that their users lose.
+type Harm struct {
+	Tally
+	// UserDays is users times days spent failing, rounded up. One at risk counts for the rest of the plan.
+	UserDays int64 `json:"user_days"`
+
+	userSeconds float64
+}
+
+func (f *Finding) harm() Harm {
+	return Harm{Tally: Tally{1, f.Users}, userSeconds: float64(float64(f.Users) * float64(f.atStake))}
+}
+
+func (h *Harm) merge(other Harm) {
+	h.Tally.merge(other.Tally)
+	h.userSeconds += other.userSeconds
+	h.UserDays = int64(math.Ceil(h.userSeconds / float64(input.Day)))
+}
+
+func mostHarmFirst(a, b Harm) int {
+	return cmp.Or(cmp.Compare(b.userSeconds, a.userSeconds), largestFirst(a.Tally, b.Tally))
+}
+
+// An OwnerCause counts an owner's resolvers with one cause.
+type OwnerCause struct {
+	Cause string `json:"cause"`
+	Harm
+	Meaning string `json:"meaning"`
+	Remedy  string `json:"remedy"`
+}
+
+// A ranking is the state of one call to FindOwners.
+type ranking struct {
+	OwnersQuery
+	run     *records.Run
+	phases  []*records.Phase
+	byName  map[string]*Owner
+	unknown Tally
+	// behind holds the harm to each failing cache's clients, by the cache's index and their trouble.
+	behind map[int]*[Broken + 1]Harm
+}
+
+// FindOwners ranks a run's owners by the harm that their failing and at-risk resolvers do to users.
+func FindOwners(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, error) {
+	phases, err := completePhases(ctx, run, query.Phase)
+	if err != nil {
+		return nil, err
+	}
+	r := &ranking{
+		OwnersQuery: query, run: run, phases: phases,
+		byName: map[string]*Owner{}, behind: map[int]*[Broken + 1]Harm{},
+	}
+	if err := r.eachFinding(ctx, func(int) bool { return true }, r.count); err != nil {
+		return nil, err
+	}
+	withCaches := map[int]bool{}
+	for cache := range r.behind {
+		withCaches[run.Job.Roster().ShardOf(cache)] = true
+	}
+	if err := r.eachFinding(ctx, func(shard int) bool { return withCaches[shard] }, r.countBehind); err != nil {
+		return nil, err
+	}
+	return r.result(), nil
+}
+
+// eachFinding visits those of the wanted shards, in order.
+func (r *ranking) eachFinding(ctx context.Context, wanted func(shard int) bool, visit func(Finding)) error {
+	return parallel.InOrder(ctx, r.run.Job.Shards(), func(shard int) (_ parallel.Commit, err error) {
+		var findings []Finding
+		if wanted(shard) {
+			findings, err = findTroubles(r.run, r.phases, shard, Unknown)
+		}
+		return func() error {
+			for _, finding := range findings {
+				visit(finding)
+			}
+			return nil
+		}, err
+	})
+}
+
+func (r *ranking) count(f Finding) {
+	switch {
+	case f.Trouble == Unknown:
+		r.unknown.add(f.Users)
+	case f.Trouble == Interrupted && r.Lasting:
+	case f.culprit != f.index:
+		if r.behind[f.culprit] == nil {
+			r.behind[f.culprit] = new([Broken + 1]Harm)
+		}
+		r.behind[f.culprit][f.Trouble].merge(f.harm())
+	default:
+		o := r.owner(f.Owner)
+		o.add(f, f.Trouble, f.harm())
+		if r.Examples == All {
+			o.Findings = append(o.Findings, f)
+		} else {
+			o.Findings = keepTop(o.Findings, f, r.Examples, func(f Finding) int64 { return f.Users })
+		}
+	}
+}
+
+// countBehind puts the harm to a cache's clients on its owner.
+func (r *ranking) countBehind(cache Finding) {
+	if r.behind[cache.index] == nil {
+		return
+	}
+	o := r.owner(cache.Owner)
+	for trouble, harm := range r.behind[cache.index] {
+		if harm.Resolvers > 0 {
+			o.add(cache, Trouble(trouble), harm)
+			o.Behind.merge(harm.Tally)
+		}
+	}
+}
+
+func (r *ranking) owner(name string) *Owner {
+	if r.byName[name] == nil {
+		r.byName[name] = &Owner{Name: name, Findings: []Finding{}}
+	}
+	return r.byName[name]
+}
+
+// add counts some harm for which one of the owner's resolvers answers.
+func (o *Owner) add(f Finding, trouble Trouble, harm Harm) {
+	o.merge(harm)
+	o.finder.see(f, harm.Tally)
+	switch trouble {
+	case Broken:
+		o.Broken.merge(harm.Tally)
+	case AtRisk:
+		o.AtRisk.merge(harm.Tally)
+	default:
+		o.Interrupted.merge(harm.Tally)
+	}
+	at := slices.IndexFunc(o.Causes, func(c *OwnerCause) bool { return c.Cause == f.Cause })
+	if at < 0 {
+		at = len(o.Causes)
+		o.Causes = append(o.Causes, &OwnerCause{Cause: f.Cause, Meaning: f.cause.Meaning(), Remedy: f.Remedy})
+	}
+	o.Causes[at].merge(harm)
+}
+
+func (r *ranking) result() *Owners {
+	result := &Owners{Run: r.run.Name, Count: len(r.byName), Unknown: r.unknown}
+	for _, phase := range r.phases {
+		result.Phases = append(result.Phases, phase.Step)
+		if phase.Forecast {
+			result.Forecast = append(result.Forecast, phase.Step)
+		}
+	}
+	result.Owners = slices.AppendSeq([]*Owner{}, maps.Values(r.byName))
+	slices.SortFunc(result.Owners, func(a, b *Owner) int {
+		return cmp.Or(mostHarmFirst(a.Harm, b.Harm), cmp.Compare(a.Name, b.Name))
+	})
+	for _, o := range result.Owners {
+		result.merge(o.Tally)
+		slices.SortStableFunc(o.Causes, func(a, b *OwnerCause) int { return mostHarmFirst(a.Harm, b.Harm) })
+		slices.SortStableFunc(o.Findings, func(a, b Finding) int { return cmp.Compare(b.Users, a.Users) })
+		o.Typical = o.finder.typical(verdict.CauseNamed(o.Causes[0].Cause), o.Causes[0].Resolvers)
+		o.finder = typicalFinder{}
+	}
+	result.LookAlikes = lookAlikes(result.Owners)
+	return result
+}
+
+func lookAlikes(owners []*Owner) (pairs [][2]string) {
+	seen := map[string]string{}
+	for _, owner := range owners {
+		words := strings.FieldsFunc(strings.ToLower(norm.NFKC.String(owner.Name)), func(r rune) bool {
+			return unicode.IsSpace(r) || unicode.IsPunct(r)
+		})
+		plain := strings.Join(words, " ")
+		if other, ok := seen[plain]; ok {
+			pairs = append(pairs, [2]string{other, owner.Name})
+		} else {
+			seen[plain] = owner.Name
+		}
+	}
+	return pairs
+}

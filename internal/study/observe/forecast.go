@@ -1,0 +1,255 @@
+package observe
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/rfc5011"
+)
+
+// standing is the keys that are held throughout some time, and those held at any moment of it.
+type standing struct{ always, ever keyset.Keys }
+
+func (s *standing) add(always, ever keyset.Keys) { s.always, s.ever = s.always&always, s.ever|ever }
+
+// life is one resolver's holdings, for each of its behaviours.
+type life struct {
+	*population.Resolver
+	holdings [][]engine.Holding
+	timeline *keyset.Timeline
+}
+
+// omitsMissing reports whether a program may leave out of its signals a trusted key that is no longer published.
+// Knot does, and a custom profile may be based on it.
+func omitsMissing(p *profile.Profile) bool {
+	_, builtIn := profile.Builtin(p.Name)
+	return !builtIn || profile.Program(p.Name) == "knot"
+}
+
+// publishedThroughout returns the keys that are in every set from one second up to another.
+func (l life) publishedThroughout(from, to int64) keyset.Keys {
+	keys := ^keyset.Keys(0)
+	for _, set := range l.timeline.Sets[l.timeline.SetAt(from):] {
+		if set.From >= to {
+			break
+		}
+		keys &= set.Published
+	}
+	return keys
+}
+
+// during returns which of the known keys a resolver holds from one second up to another, over all its candidates.
+// For the shares, only the time counts in which it would signal one of them.
+func (l life) during(from, to int64, known keyset.Keys, signalling bool) standing {
+	held := standing{always: known}
+	if len(l.Behaviours) == 0 {
+		held.add(0, known)
+	}
+	for k, holdings := range l.holdings {
+		b := &l.Behaviours[k]
+		switch {
+		// The programs that cannot follow RFC 5011 do not implement RFC 8145 either.
+		case signalling && (!b.Profile.TracksKeys || b.Validation == population.Off):
+			continue
+		case b.Validation == population.Off:
+			held.add(0, 0)
+			continue
+		case b.ObservedAt > max(from, 0):
+			held.add(0, known)
+		}
+		if omitsMissing(b.Profile) {
+			held.always &= l.publishedThroughout(from, to)
+		}
+		after := sort.Search(len(holdings), func(i int) bool { return holdings[i].From > from })
+		for _, h := range holdings[max(after-1, 0):] {
+			if h.From >= to {
+				break
+			}
+			if keys := h.Trusts & known; !signalling || h.Running && keys != 0 {
+				held.add(keys, keys)
+			}
+		}
+	}
+	return held
+}
+
+// A tally is the forecast for some resolvers. It records by how much each
+// count changes from one day to the next, so its cost follows changes and not days.
+type tally struct {
+	resolvers   []int64
+	least, most [][]int64 // by key
+
+	registered     int
+	contradictions []Contradiction
+}
+
+func (c *comparing) newTally() *tally {
+	t := &tally{resolvers: make([]int64, c.days+1)}
+	for range c.keys {
+		t.least, t.most = append(t.least, make([]int64, c.days+1)), append(t.most, make([]int64, c.days+1))
+	}
+	return t
+}
+
+// fill adds the tally's counts to the days.
+func (t *tally) fill(days []Day) {
+	var resolvers int64
+	least, most := make([]int64, len(t.least)), make([]int64, len(t.most))
+	for i := range days {
+		resolvers += t.resolvers[i]
+		days[i].Resolvers += resolvers
+		for k := range least {
+			least[k], most[k] = least[k]+t.least[k][i], most[k]+t.most[k][i]
+			days[i].Keys[k].Least += least[k]
+			days[i].Keys[k].Most += most[k]
+		}
+	}
+}
+
+// forecast returns one tally for each shard and one for the caches, in no particular order.
+func (c *comparing) forecast(ctx context.Context, cutoffs []engine.Cutoffs) (_ []*tally, err error) {
+	c.sources = make(map[string]int, len(c.log.Sources))
+	for i, name := range c.log.Sources {
+		c.sources[name] = i
+	}
+	p := c.run.Job.Plan()
+	c.slack = 2*rfc5011.QueryInterval(p.Zone.DNSKEYTTL, keyset.Never) + p.Propagation()
+	c.relays, err = findRelays(ctx, c.run.Job.Roster())
+	if err != nil {
+		return nil, err
+	}
+
+	var mutex sync.Mutex
+	tallies := []*tally{c.newTally()}
+	newVisitor := func(shard *population.Shard) engine.HoldingsVisitor {
+		mutex.Lock()
+		defer mutex.Unlock()
+		tallies = append(tallies, c.newTally())
+		return c.visitor(tallies[len(tallies)-1], shard)
+	}
+	if err := c.run.Job.Holdings(ctx, cutoffs, c.second(c.days)+c.slack, newVisitor); err != nil {
+		return nil, err
+	}
+	return tallies, c.settleRelays(tallies[0])
+}
+
+func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVisitor {
+	var id []byte
+	var stretches []stretch
+	return func(i int, drawn *population.Resolver, holdings [][]engine.Holding) {
+		describe := func() records.Resolver { return c.run.Describe(shard, i) }
+		if r := c.relays[shard.First+i]; r != nil {
+			r.resolver, r.life = describe(), life{Resolver: new(population.Resolver), timeline: c.timeline}
+			shard.Draw(i, r.life.Resolver)
+			for _, own := range holdings {
+				r.life.holdings = append(r.life.holdings, slices.Clone(own))
+			}
+			return
+		}
+		l := life{drawn, holdings, c.timeline}
+		stretches = c.stretches(stretches[:0], l)
+		if !c.passOn(drawn, stretches) {
+			c.count(t, stretches)
+		}
+		id = shard.AppendID(id[:0], i)
+		if source, ok := c.sources[string(id)]; ok {
+			c.check(t, source, l, nil, describe)
+		}
+	}
+}
+
+// turningDays appends, in order, every day that may differ from the one before, and the day after the last.
+func (c *comparing) turningDays(days []int, l life) []int {
+	days = append(days, 0, c.days)
+	add := func(second int64) {
+		if since := second - c.second(0); since >= 0 {
+			day := int(since / input.Day)
+			days = append(days, min(day, c.days), min(day+1, c.days))
+		}
+	}
+	for k, holdings := range l.holdings {
+		add(l.Behaviours[k].ObservedAt)
+		for _, h := range holdings {
+			add(h.From)
+		}
+		if omitsMissing(l.Behaviours[k].Profile) {
+			for _, phase := range c.timeline.Phases {
+				add(phase.From)
+			}
+		}
+	}
+	slices.Sort(days)
+	return slices.Compact(days)
+}
+
+// stretches appends those in which a resolver signals.
+func (c *comparing) stretches(stretches []stretch, l life) []stretch {
+	var few [16]int
+	turns := c.turningDays(few[:0], l)
+	for i, day := range turns[:len(turns)-1] {
+		s := stretch{from: day, to: turns[i+1], standing: l.during(c.second(day), c.second(day+1), c.known, true)}
+		if s.ever == 0 {
+			continue
+		}
+		if len(upstreamsOf(l.Resolver)) > 0 {
+			s.loosely = l.during(c.second(s.from)-c.slack, c.second(s.to)+c.slack, c.known, false)
+		}
+		stretches = append(stretches, s)
+	}
+	return stretches
+}
+
+func (c *comparing) count(t *tally, stretches []stretch) {
+	for _, s := range stretches {
+		add := func(changes []int64, keys keyset.Keys) {
+			if keys != 0 {
+				changes[s.from]++
+				changes[s.to]--
+			}
+		}
+		add(t.resolvers, s.ever)
+		for k, key := range c.keys {
+			add(t.least[k], s.always&s.ever&key)
+			add(t.most[k], s.ever&key)
+		}
+	}
+}
+
+// check sets a source's signals beside the forecast of the resolver that has its name, and of those behind that.
+func (c *comparing) check(t *tally, source int, l life, heard []stretch, describe func() records.Resolver) {
+	t.registered++
+	if found := c.contradiction(l, heard, source); found.Days > 0 {
+		found.Resolver = describe()
+		t.contradictions = append(t.contradictions, found)
+	}
+}
+
+func (c *comparing) contradiction(l life, heard []stretch, source int) (found Contradiction) {
+	var lacks, holds keyset.Keys
+	c.eachDay(source, func(day int, signalled standing) {
+		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
+		allowOthers(&allowed, heard, day)
+		lacking, holding := allowed.always&^signalled.ever, signalled.ever&^allowed.ever
+		if lacking|holding == 0 {
+			return
+		}
+		found.Days++
+		if found.Days == 1 {
+			found.From = c.date(day)
+		}
+		found.To = c.date(day)
+		lacks |= lacking
+		holds |= holding
+	})
+	found.Lacks = append([]string{}, c.timeline.Names(lacks)...)
+	found.Holds = append([]string{}, c.timeline.Names(holds)...)
+	return found
+}

@@ -1,0 +1,289 @@
+// Package observe sets real RFC 8145 key-tag signals beside a run's forecast.
+//
+// The forecast of who holds which key is not stored, so every resolver is replayed, under the
+// run's sealed cut-offs, up to the last day of the signals.
+package observe
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
+)
+
+// Caveat goes with every comparison.
+const Caveat = "Signalling sources are not a random sample of resolvers. Only some software signals, " +
+	"several resolvers " +
+	"can share an address, and one can have many. So a gap may come from who signals, " +
+	"and agreement says nothing about those that do not."
+
+// Signals is a log, and the names of its tags where the plan's keys are not real ones.
+type Signals struct {
+	Log  *signals.Log
+	Tags map[string]string
+}
+
+// Comparison is signals beside the forecast.
+type Comparison struct {
+	Run string `json:"run"`
+	// Keys are those of the plan whose tags are known.
+	Keys []string `json:"keys"`
+	// Days has each day with a signal, within the run's complete phases. DaysOutside counts the rest.
+	Days        []Day `json:"days"`
+	DaysOutside int   `json:"days_outside"`
+	// Gaps has each stretch of those days on which a key's share parts from the forecast, the widest first.
+	Gaps []Gap `json:"gaps"`
+	// Sources counts the log's, and Registered those whose name is a resolver's id.
+	Sources    int `json:"sources"`
+	Registered int `json:"registered"`
+	// Contradictions has the resolver with the most users first.
+	Contradictions []Contradiction `json:"contradictions"`
+	Caveat         string          `json:"caveat"`
+	// Signals is the finding that can be saved in the run. It is nil if no day could be compared.
+	Signals *report.Signals `json:"signals,omitempty"`
+}
+
+// Day is one day in UTC.
+type Day struct {
+	Date time.Time `json:"date"`
+	// Sources counts those that signalled some key of the plan, and OtherSources the rest.
+	Sources      int64 `json:"sources"`
+	OtherSources int64 `json:"other_sources"`
+	// Resolvers counts those that the forecast has running with some key of the plan, and able to signal.
+	// A cache and those that signal through it count as one.
+	Resolvers int64 `json:"resolvers"`
+	// Keys is in the order of Comparison.Keys.
+	Keys []Share `json:"keys"`
+}
+
+// Share is who holds one key on one day.
+type Share struct {
+	Key string `json:"key"`
+	// Sources signalled it. Mixed counts those of them that also signalled without it.
+	Sources int64 `json:"sources"`
+	Mixed   int64 `json:"mixed"`
+	// Least resolvers hold it all day, whichever candidate they are. Most may hold it at some time.
+	Least int64 `json:"forecast_least"`
+	Most  int64 `json:"forecast_most"`
+	// These three are the same as fractions.
+	Signalled    float64 `json:"signalled_share"`
+	ForecastLow  float64 `json:"forecast_low_share"`
+	ForecastHigh float64 `json:"forecast_high_share"`
+	// Parts is Below or Above if chance does not explain the difference.
+	Parts string `json:"parts,omitempty"`
+}
+
+// The ways in which signals can part from the forecast.
+const (
+	Below = "below"
+	Above = "above"
+)
+
+// Gap is a stretch of days on which a key's share parts from the forecast in one way.
+type Gap struct {
+	Key   string    `json:"key"`
+	Parts string    `json:"parts"`
+	From  time.Time `json:"from"`
+	To    time.Time `json:"to"`
+	Days  int       `json:"days"`
+	// Widest is the largest difference, in percentage points.
+	Widest float64 `json:"widest_points"`
+}
+
+// Contradiction is a registered resolver whose signals are not what its own forecast allows.
+type Contradiction struct {
+	records.Resolver
+	// Lacks are keys that it should have signalled, and Holds keys that it should not have had.
+	Lacks []string  `json:"lacks"`
+	Holds []string  `json:"holds"`
+	From  time.Time `json:"from"`
+	To    time.Time `json:"to"`
+	Days  int       `json:"days"`
+}
+
+// comparing is a Comparison in the making.
+type comparing struct {
+	run      *records.Run
+	timeline *keyset.Timeline
+	log      *signals.Log
+	// keys has one bit for each of the comparison's keys, and known has them all.
+	keys  []keyset.Keys
+	known keyset.Keys
+	// sets holds the known keys in each of the log's sets.
+	sets []keyset.Keys
+	// The days compared run from first, and lie before the second end of the plan.
+	first signals.Day
+	days  int
+	end   int64
+	// slack is how much sooner or later a real hold-down may begin and end, since a resolver's timers are drawn.
+	slack int64
+	// sources gives each of the log's by its name, and relays each cache by its index.
+	sources map[string]int
+	relays  map[int]*relay
+}
+
+// Compare sets signals beside the complete phases of a run.
+func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison, error) {
+	if err := jobs.CheckModel(run.Inputs); err != nil {
+		return nil, err
+	}
+	c := &comparing{run: run, timeline: run.Job.Timeline(), log: given.Log}
+	if err := c.nameKeys(importer.KeyNames{Plan: run.Job.Plan(), Tags: given.Tags}); err != nil {
+		return nil, err
+	}
+	cutoffs, err := run.Cutoffs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.end = c.timeline.Phases[len(cutoffs)-1].To
+	outside, err := c.chooseDays()
+	if err != nil {
+		return nil, err
+	}
+	tallies, err := c.forecast(ctx, cutoffs)
+	if err != nil {
+		return nil, err
+	}
+	result := &Comparison{
+		Run: run.Name, Keys: c.timeline.Names(c.known), Days: c.countSources(), DaysOutside: outside,
+		Sources: len(c.log.Sources), Contradictions: []Contradiction{}, Caveat: Caveat,
+	}
+	for _, t := range tallies {
+		t.fill(result.Days)
+		result.Registered += t.registered
+		result.Contradictions = append(result.Contradictions, t.contradictions...)
+	}
+	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })
+	result.judge()
+	result.Signals = result.standing()
+	slices.SortFunc(result.Contradictions, func(a, b Contradiction) int {
+		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
+	})
+	return result, nil
+}
+
+func (c *comparing) nameKeys(names importer.KeyNames) error {
+	if err := names.Check(); err != nil {
+		return err
+	}
+	tags, bits := importer.CommonFirst(c.log.Holders()), map[uint16]keyset.Keys{}
+	for _, tag := range tags {
+		name, err := names.OfTag(tag)
+		if err != nil {
+			return err
+		}
+		bits[tag] = c.timeline.Named(name)
+		c.known |= bits[tag]
+	}
+	if c.known == 0 {
+		return names.NoneNamed(tags)
+	}
+	// That nobody signals a key is news too, if we would have recognised it.
+	for name, key := range names.Plan.Keys {
+		if key.Real() {
+			c.known |= c.timeline.Named(name)
+		}
+	}
+	for _, name := range names.Tags {
+		c.known |= c.timeline.Named(name)
+	}
+	for _, name := range c.timeline.Names(c.known) {
+		c.keys = append(c.keys, c.timeline.Named(name))
+	}
+	c.sets = make([]keyset.Keys, len(c.log.Sets))
+	for i, set := range c.log.Sets {
+		for _, tag := range set {
+			c.sets[i] |= bits[tag]
+		}
+	}
+	return nil
+}
+
+// chooseDays sets the days to compare, and counts the days with signals that the forecast does not reach.
+func (c *comparing) chooseDays() (outside int, err error) {
+	p := c.run.Job.Plan()
+	earliest, latest := signals.DayOf(p.Start), signals.DayOf(p.Time(c.end-1))
+	first := latest + 1
+	last := earliest - 1
+	others := map[signals.Day]bool{}
+	for i := range c.log.Sources {
+		for _, signal := range c.log.Of(i) {
+			if signal.Day < earliest || signal.Day > latest {
+				others[signal.Day] = true
+			} else {
+				first, last = min(first, signal.Day), max(last, signal.Day)
+			}
+		}
+	}
+	if first > last {
+		return 0, fault.BadInputf("no signal is from the time that run %s has computed, %s to %s",
+			c.run.Name, display.Time(p.Start), display.Time(p.Time(c.end))).
+			WithFix("give signals of those days, or another run")
+	}
+	c.first, c.days = first, int(last-first)+1
+	return len(others), nil
+}
+
+// second returns the second of the plan at which a compared day begins.
+func (c *comparing) second(day int) int64 {
+	return (int64(c.first)+int64(day))*input.Day - c.timeline.Start.Unix()
+}
+
+func (c *comparing) date(day int) time.Time { return (c.first + signals.Day(day)).Time() }
+
+// eachDay visits the compared days on which a source signalled, with the keys
+// in all of that day's signals and those in any. Signals without a known key add nothing.
+func (c *comparing) eachDay(source int, visit func(day int, held standing)) {
+	own := c.log.Of(source)
+	for len(own) > 0 {
+		today, held := own[0].Day, standing{always: c.known}
+		for ; len(own) > 0 && own[0].Day == today; own = own[1:] {
+			if keys := c.sets[own[0].Set]; keys != 0 {
+				held.add(keys, keys)
+			}
+		}
+		if day := int(today - c.first); day >= 0 && day < c.days {
+			visit(day, held)
+		}
+	}
+}
+
+func (c *comparing) countSources() []Day {
+	days, names := make([]Day, c.days), c.timeline.Names(c.known)
+	for i := range days {
+		days[i].Date = c.date(i)
+		for _, name := range names {
+			days[i].Keys = append(days[i].Keys, Share{Key: name})
+		}
+	}
+	for source := range c.log.Sources {
+		c.eachDay(source, func(i int, held standing) {
+			day := &days[i]
+			if held.ever == 0 {
+				day.OtherSources++
+				return
+			}
+			day.Sources++
+			for k, key := range c.keys {
+				if held.ever&key != 0 {
+					day.Keys[k].Sources++
+				}
+				if held.ever&^held.always&key != 0 {
+					day.Keys[k].Mixed++
+				}
+			}
+		})
+	}
+	return days
+}

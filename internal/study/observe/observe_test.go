@@ -1,0 +1,174 @@
+package observe_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/records"
+)
+
+// K2 appears on 11 April 2027, so a resolver that follows RFC 5011 trusts it from 11 or 12 May.
+const population = `groups:
+  - {name: modern, count: 300}
+  - {name: stuck, count: 50, updates: manual, users: 7}
+  - {name: unsure, count: 40, updates: opaque, candidates: [{updates: automatic}, {updates: manual}]}
+  - {name: updated, count: 10, updates: package, installs: [{at: 2027-05-21T12:00:00Z, anchors: [K1, K2]}]}
+  - {name: silent, count: 500, software: dnsmasq}
+  - {name: asleep, count: 100, offline: [{at: 2027-05-16, for: 20d}]}
+`
+
+func compare(t *testing.T, log string) (*observe.Comparison, error) {
+	t.Helper()
+	return compareWith(t, servicetest.Plan, population, log)
+}
+
+func compareWith(t *testing.T, plan, population, log string) (*observe.Comparison, error) {
+	t.Helper()
+	cluster := servicetest.New()
+	request := service.RehearseRequest{Run: "r", Plan: servicetest.Text(plan), Population: servicetest.Text(population)}
+	if _, err := cluster.Rehearse(service.WithActor(t.Context(), "ada"), request); err != nil {
+		t.Fatal(err)
+	}
+	run, err := records.Open(t.Context(), cluster, cluster.Compute(t, "r"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	parsed, err := signals.Parse("log", strings.NewReader(log))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return observe.Compare(t.Context(), run, observe.Signals{
+		Log: parsed, Tags: map[string]string{"1": "K1", "2": "K2"},
+	})
+}
+
+// day has 200 sources, of which some signal K2.
+func day(date string, withK2 int) string {
+	var log strings.Builder
+	for i := range 200 {
+		tags := "1"
+		if i < withK2 {
+			tags = "1,2"
+		}
+		fmt.Fprintf(&log, "%s source-%d %s\n", date, i, tags)
+	}
+	return log.String()
+}
+
+func TestSharesBesideTheForecast(t *testing.T) {
+	result, err := compare(t, day("2026-06-01", 0)+day("2027-04-20", 60)+day("2027-05-20", 160)+day("2027-05-21", 100)+
+		day("2027-05-22", 110)+"2027-05-22 source-0 1\n2027-05-22 stranger 9\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, d := range result.Days {
+		k2 := d.Keys[1]
+		got = append(got, fmt.Sprintf("%s: %d (%d mixed) of %d+%d against %d..%d of %d %s",
+			display.Time(d.Date), k2.Sources, k2.Mixed, d.Sources, d.OtherSources, k2.Least, k2.Most,
+			d.Resolvers, k2.Parts))
+	}
+	for _, gap := range result.Gaps {
+		got = append(got, gap.String())
+	}
+	want := []string{
+		"2027-04-20: 60 (0 mixed) of 200+0 against 0..0 of 500 above",
+		"2027-05-20: 160 (0 mixed) of 200+0 against 300..340 of 400 ",
+		"2027-05-21: 100 (0 mixed) of 200+0 against 300..350 of 400 below",
+		"2027-05-22: 110 (1 mixed) of 200+1 against 310..350 of 400 below",
+		"K2 is above the forecast on 2027-04-20, by up to 30.0 points.",
+		"K2 is below the forecast from 2027-05-21 to 2027-05-22, by up to 25.0 points.",
+	}
+	if diff := cmp.Diff(want, got); diff != "" || result.DaysOutside != 1 {
+		t.Errorf("%d days outside\n%s", result.DaysOutside, diff)
+	}
+}
+
+func TestWhoContradictsTheirOwnForecast(t *testing.T) {
+	result, err := compare(t, `
+2027-04-20 modern-1 1
+2027-05-21 modern-1 1,2
+2027-05-12 modern-2 1
+2027-05-21 modern-3 1
+2027-05-26 modern-3 1
+2027-05-21 stuck-1 1,2
+2027-05-21 unsure-1 1
+2027-05-21 unsure-2 1,2
+2027-05-21 modern-4 9
+2027-05-21 elsewhere 1`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, c := range result.Contradictions {
+		got = append(got, c.ID+" "+c.Claim())
+	}
+	want := []string{
+		"stuck-1 holds K2 on 2027-05-21", "modern-3 lacks K2 from 2027-05-21 to 2027-05-26",
+		"modern-4 lacks K1 and K2 on 2027-05-21",
+	}
+	if diff := cmp.Diff(want, got); diff != "" || result.Registered != 7 {
+		t.Errorf("%d registered\n%s", result.Registered, diff)
+	}
+}
+
+func TestSignalsComeFromTheLastCache(t *testing.T) {
+	result, err := compareWith(t, servicetest.Plan, `groups:
+  - {name: outer, count: 1, software: powerdns, updates: manual, anchors: [K1, K2]}
+  - {name: inner, count: 1, software: dnsmasq, updates: manual, anchors: [K1, K2], upstream: outer}
+  - {name: stuck, count: 30, updates: manual, upstream: inner}
+  - {name: campus, count: 1}
+  - {name: desk, count: 30, upstream: campus}
+  - {name: silent, count: 30, software: dnsmasq, upstream: campus}
+`, "2027-05-25 outer-1 1\n2027-05-25 campus-1 1\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if day := result.Days[0]; day.Resolvers != 2 || day.Keys[1].Least != 1 || day.Keys[1].Most != 1 {
+		t.Errorf("got %+v", day)
+	}
+	if found := result.Contradictions; len(found) != 1 || found[0].ID != "campus-1" || result.Registered != 2 {
+		t.Errorf("got %+v", found)
+	}
+}
+
+func TestOnlyKnotMayLeaveOutAMissingKey(t *testing.T) {
+	const plan = `
+name: unrevoked
+start: 2027-01-01
+end: 60d
+zone: {dnskey_ttl: 24h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
+initial: {publish: [K1, K2], sign: [K1, K2]}
+steps: [{id: drop, at: 20d, sign: [K2], remove: [K1]}]`
+	result, err := compareWith(t, plan,
+		"groups: [{name: knot, count: 2, software: knot-5.7}, {name: bind, count: 1, software: bind-9.18}]",
+		"2027-01-05 knot-1 2\n2027-02-01 knot-2 2\n2027-02-01 bind-1 2\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, c := range result.Contradictions {
+		got = append(got, c.ID)
+	}
+	if diff := cmp.Diff([]string{"bind-1", "knot-1"}, got); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestSignalsThatDoNotFitTheRun(t *testing.T) {
+	for log, want := range map[string]string{"2020-01-01 a 1": "no signal is from the time",
+		"2027-04-05 a 9": "none of these keys: 9"} {
+		if _, err := compare(t, log); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", log, err)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+// Package remedy looks for the smallest changes that turn a run into a go.
+//
+// There are four levers: owners mend their resolvers, steps come later, sites gain capacity, or a
+// step moves clear of a large response. Each has a search of its own, in the file of its name, and
+// mixture.go combines them if none is enough. No lever can touch a limit or remove a resolver.
+//
+// Estimates decide only what to rehearse next. An option is offered once
+// its files have been written, read back, rehearsed and found to be a go,
+// and seeds.go has found that it does not rest on the luck of one seed.
+package remedy
+
+import (
+	"context"
+	"fmt"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/report"
+)
+
+// Study is the name under which a Result is kept with its run.
+const Study = "remedy"
+
+// Result is what a search found.
+type Result struct {
+	Run  string `json:"run"`
+	Seed uint64 `json:"seed"`
+	// Output is the folder into which the options were written, as it was named.
+	Output string `json:"output,omitempty"`
+	// Actual is set for a real rollover. Only its current phase and its forecast then count.
+	Actual bool `json:"actual,omitempty"`
+	// Decision and Reason are those of the run's plan as it stands.
+	Decision report.Decision `json:"decision"`
+	Reason   string          `json:"reason"`
+	// Amendments are the run's own that made a go easier to get. Every option rests on them too.
+	Amendments []report.Amendment `json:"amendments,omitempty"`
+	// Past names a phase of a real rollover that is over and was not a go. No option can change it.
+	Past string `json:"past,omitempty"`
+	// Options are each a go in every phase. There are none for a run that is one already.
+	Options []*Option `json:"options"`
+	// NotEnough names the levers that had something to try, and found no go.
+	NotEnough []Lever `json:"not_enough"`
+	// Closest is the best that was tried, if there is no option and anything helped at all.
+	Closest *Option `json:"closest,omitempty"`
+	// TestFirst is the fewest owners whose unknown resolvers, if they all proved sound, would
+	// leave the run within its limits, or else Closest.
+	TestFirst []Owner `json:"test_first,omitempty"`
+	// Ownerless counts an inventory's resolvers in trouble that name no owner. No option mends them.
+	Ownerless  analysis.Tally `json:"ownerless"`
+	Rehearsals int            `json:"rehearsals"`
+}
+
+// Lever is a kind of change.
+type Lever string
+
+// The levers, in the order of their options.
+const (
+	Owners   Lever = "owners"
+	Later    Lever = "later"
+	Capacity Lever = "capacity"
+	Response Lever = "response"
+	Mixture  Lever = "mixture"
+	// Wait is a checkpoint alone, for resolvers that have recovered.
+	Wait Lever = "checkpoint"
+)
+
+// Query says what to find besides the options.
+type Query struct {
+	// Letters asks for a letter to each owner that an option has mend its resolvers.
+	Letters bool
+}
+
+// Find searches for options. It leaves the run as it is, and its own rehearsals in scratch.
+func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (*Result, error) {
+	s, err := newSearch(ctx, scratch, run)
+	if err != nil {
+		return nil, err
+	}
+	s.begin("rehearsing the plan as it is", 0)
+	s.base, err = s.examine(ctx, change{plan: s.plan})
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{
+		Run: run.Name, Seed: run.Seed, Actual: run.Actual, Decision: s.base.Decision, Reason: s.base.Reason,
+		Amendments: run.Amendments, Past: pastTrouble(run), Options: []*Option{}, NotEnough: []Lever{},
+	}
+	if !s.base.isGo() {
+		err = s.findOptions(ctx, result, query)
+	}
+	if err == nil && !s.base.isGo() {
+		err = s.findWhatIsLeft(ctx, result)
+	}
+	result.Rehearsals = scratch.Rehearsals()
+	return result, err
+}
+
+func pastTrouble(run journal.Run) string {
+	for _, phase := range run.Phases[:run.Saved] {
+		if run.Actual && phase.Seal != nil && phase.Seal.Decision != report.Go {
+			return phase.Step
+		}
+	}
+	return ""
+}
+
+func (s *search) findOptions(ctx context.Context, result *Result, query Query) error {
+	if err := s.findScreen(ctx, screenSize); err != nil {
+		return err
+	}
+	err := s.pullLevers(ctx, result, query)
+	if err != nil || len(result.Options) > 0 || !s.run.Actual || s.closest.blocked() != s.run.Saved {
+		return err
+	}
+	if ok, err := s.afterCheckpoint(ctx); !ok {
+		return err
+	}
+	result.NotEnough = []Lever{}
+	if s.base.isGo() {
+		return s.pullTogether(ctx, []lever{{Wait, s.progress.doing, (*search).mixture}}, result, query)
+	}
+	return s.pullLevers(ctx, result, query)
+}
+
+// findWhatIsLeft says what came closest, and what is not known.
+func (s *search) findWhatIsLeft(ctx context.Context, result *Result) (err error) {
+	open := s.base
+	if len(result.Options) == 0 && s.closest.key != s.base.key {
+		s.begin("trimming the closest", 0)
+		closest, err := s.withoutIdleOwners(ctx, s.closest)
+		if err != nil {
+			return err
+		}
+		result.Closest, err = s.describeClosest(ctx, closest)
+		if err != nil {
+			return err
+		}
+		if s.base.Decision == report.NoGo {
+			open = closest
+		}
+	}
+	result.Ownerless, err = s.ownerless(ctx, s.base)
+	if err != nil {
+		return err
+	}
+	result.TestFirst, err = s.testFirst(ctx, open)
+	return err
+}
+
+// describeClosest does not call it a go if only some seeds make it one.
+func (s *search) describeClosest(ctx context.Context, t *trial) (*Option, error) {
+	o, err := s.describe(ctx, t)
+	if err != nil || !t.isGo() {
+		return o, err
+	}
+	luck, err := s.trySeeds(ctx, t, true)
+	o.Decision = report.Undecided
+	o.Goes = luck.goes()
+	o.OtherSeeds = otherSeeds
+	o.Reason = fmt.Sprintf("It is a go with the run's seed, but with only %d of %d other seeds.", o.Goes, otherSeeds)
+	return o, err
+}

@@ -1,0 +1,82 @@
+package remedy
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// A filter picks records. Each is that of a shard's i-th resolver.
+type filter func(shard *population.Shard, i int, r verdict.Record) bool
+
+func inTrouble(_ *population.Shard, _ int, r verdict.Record) bool {
+	return r.Verdict == verdict.Fails || r.Cause == verdict.Opaque
+}
+
+// tallyOwners counts each owner's resolvers that have a wanted record in one of some phases.
+func tallyOwners(
+	ctx context.Context, run *records.Run, numbers []int, wanted filter,
+) (map[string]analysis.Tally, error) {
+	phases, err := run.Fetch(ctx, numbers)
+	if err != nil {
+		return nil, err
+	}
+	tallies := map[string]analysis.Tally{}
+	return tallies, parallel.InOrder(ctx, run.Job.Shards(), func(number int) (parallel.Commit, error) {
+		shard, err := run.Job.Roster().Shard(number)
+		if err != nil {
+			return nil, err
+		}
+		counted, found := make([]bool, shard.Len()), []Owner{}
+		for _, phase := range phases {
+			all, err := phase.Records(shard)
+			if err != nil {
+				return nil, err
+			}
+			for i, record := range all {
+				if !counted[i] && wanted(shard, i, record) {
+					counted[i] = true
+					found = append(found, Owner{shard.Contact(i), analysis.Tally{Resolvers: 1, Users: shard.Users(i)}})
+				}
+			}
+		}
+		return func() error {
+			for _, owner := range found {
+				sum := tallies[owner.Name]
+				tallies[owner.Name] = analysis.Tally{Resolvers: sum.Resolvers + 1, Users: sum.Users + owner.Users}
+			}
+			return nil
+		}, nil
+	})
+}
+
+// ownersWith is tallyOwners for the phases of a trial that are not a go.
+func (s *search) ownersWith(ctx context.Context, t *trial, wanted filter) (map[string]analysis.Tally, error) {
+	run, err := s.open(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	return tallyOwners(ctx, run, t.blockedPhases(), wanted)
+}
+
+// listOwners counts the wanted records of some owners, and puts those with the most users first.
+func (s *search) listOwners(ctx context.Context, t *trial, names []string, wanted filter) ([]Owner, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	tallies, err := s.ownersWith(ctx, t, wanted)
+	owners := make([]Owner, len(names))
+	for i, name := range names {
+		owners[i] = Owner{name, tallies[name]}
+	}
+	slices.SortFunc(owners, func(a, b Owner) int {
+		return cmp.Or(cmp.Compare(b.Users, a.Users), cmp.Compare(a.Name, b.Name))
+	})
+	return owners, err
+}

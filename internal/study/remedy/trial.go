@@ -1,0 +1,344 @@
+package remedy
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// A lever may rehearse this many resolvers in all, within these numbers of rehearsals.
+// It is counted and not timed, so that every machine finds the same options.
+const (
+	resolversPerLever = 12_000_000
+	fewestRehearsals  = 14
+	mostRehearsals    = 150
+)
+
+// A search is the state of one call to Find, or of one lever in it: see fork.
+type search struct {
+	scratch *sweep.Scratch
+	run     journal.Run
+	// plan is the one that the levers change: planned, or that with a checkpoint.
+	plan, planned *plan.Plan
+	manifest      *population.Manifest
+	mendable      [verdict.Causes]bool
+	// fixed counts the steps that may not move, and past the phases that need not be a go.
+	fixed, past int
+	// now is the latest second that the run knows to have come, by a fixed step or an observation.
+	now int64
+
+	// oneIn says how small a part of the population screens dates. It is zero if none does.
+	oneIn int64
+	// bars are what a change must meet beyond a go with the run's own seed.
+	bars          []bar
+	trials        map[inputs]*trial
+	base, closest *trial
+	// reports holds that of each rehearsal so far, by whichever lever.
+	reports *memo.Memo[rehearsal, report.Report]
+	// paid marks the changes that have been counted against an allowance, or screened.
+	paid map[inputs]bool
+	// lesson is the margin that the run's own seed would have needed, for a lever's first answer to
+	// be safe from chance.
+	lesson *bar
+
+	// The lever in use may spend allowance rehearsals, and has left of them.
+	allowance, left int
+	// cutShort is set once it has asked for more.
+	cutShort bool
+	progress progress
+}
+
+func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*search, error) {
+	job, err := jobs.Load(ctx, scratch.Service, run.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	s := &search{scratch: scratch, run: run, plan: job.Plan(), planned: job.Plan(), trials: map[inputs]*trial{}}
+	s.reports, s.paid = memo.New[rehearsal, report.Report](math.MaxInt32), map[inputs]bool{}
+	s.progress.whole = new(atomic.Int64)
+	if s.plan.Limits == nil {
+		return nil, fault.BadInputf("the plan of run %s has no limits, so nothing can make it a go", run.Name).
+			WithFix("add some, such as limits: {users_failing: 0.5%%}, and rehearse it again")
+	}
+	s.mendable = mendableCauses(s.plan.Limits.Except)
+	s.allowance = int(min(max(resolversPerLever/run.Resolvers, fewestRehearsals), mostRehearsals))
+	// A rehearsal that has run to its end is a what-if as a whole. Any other run goes on from its saved steps.
+	if run.Actual || run.Saved < len(s.plan.Steps) {
+		s.fixed = run.Saved
+	}
+	if run.Actual {
+		s.past = run.Saved
+	}
+	s.now, err = job.Roster().LastObserved()
+	if err != nil {
+		return nil, err
+	}
+	if s.fixed > 0 {
+		s.now = max(s.now, s.plan.Steps[s.fixed-1].At)
+	}
+	s.manifest, err = jobs.Manifest(ctx, scratch.Service, run.Population)
+	return s, err
+}
+
+// dear reports whether the population is so large that a search can afford only the fewest rehearsals.
+func (s *search) dear() bool { return s.allowance == fewestRehearsals }
+
+// begin gives a search a new allowance, and a share of the progress bar.
+func (s *search) begin(doing string, share float64) {
+	s.left, s.cutShort = s.allowance, false
+	s.progress = progress{whole: s.progress.whole, doing: doing, share: share}
+}
+
+// present is the moment before which the plan may not change.
+func (s *search) present() int64 {
+	if s.fixed == 0 && !s.run.Actual {
+		return 0
+	}
+	return max(s.now, 0)
+}
+
+// A change is a plan to follow in place of the run's, and the owners who do their tasks.
+type change struct {
+	plan   *plan.Plan
+	owners []string
+	// tasks may also have those of owners who are not asked. It is replaced, never changed.
+	tasks map[string][]task
+}
+
+func (c change) withPlan(p *plan.Plan) change {
+	c.plan = p
+	return c
+}
+
+// inputs tells changes apart, by the hashes of their plan and population.
+type inputs struct {
+	plan       string
+	population [sha256.Size]byte
+}
+
+// A trial is a change and how it came out.
+type trial struct {
+	change
+	key      inputs
+	manifest *population.Manifest
+	// own is the report with the run's seed. Report is that or one of the search's bars, whichever is blocked first.
+	own report.Report
+	report.Report
+	// goes counts the other seeds with which it is a go, once they have been tried. See Option.Rough for rough.
+	goes  int
+	rough bool
+}
+
+// try judges a change, once only. It returns nil if the change is not allowed or the allowance is spent.
+func (s *search) try(ctx context.Context, c change) (*trial, error) {
+	return s.tryBy(ctx, s.scratch.Rehearse, c)
+}
+
+// examine is try for a change whose records will be read.
+func (s *search) examine(ctx context.Context, c change) (*trial, error) {
+	return s.tryBy(ctx, s.scratch.RehearseAndKeep, c)
+}
+
+// A rehearser is one of the ways in which a sweep.Scratch rehearses.
+type rehearser func(context.Context, *plan.Plan, *population.Manifest, uint64) (report.Report, error)
+
+func (s *search) tryBy(ctx context.Context, by rehearser, c change) (*trial, error) {
+	if !s.allows(c.plan) {
+		return nil, nil
+	}
+	manifest, err := s.mended(c)
+	if err != nil || manifest == nil {
+		return nil, err
+	}
+	t := &trial{change: c, key: inputs{c.plan.Hash(), manifest.Hash()}, manifest: manifest}
+	if known := s.trials[t.key]; known != nil {
+		return known, nil
+	}
+	if !s.paid[t.key] {
+		if s.left == 0 {
+			s.cutShort = true
+			return nil, nil
+		}
+		s.show(1-float64(s.left)/float64(s.allowance), s.progress.doing)
+		s.paid[t.key] = true
+		s.left--
+	}
+	if err := s.judge(ctx, by, t); err != nil {
+		return nil, err
+	}
+	s.trials[t.key] = t
+	if s.bars == nil {
+		s.noteClosest(t)
+	}
+	return t, nil
+}
+
+func (s *search) noteClosest(t *trial) {
+	if s.closest == nil || shortfall(t.own) < shortfall(s.closest.own) {
+		s.closest = t
+	}
+}
+
+// judge fills in a trial's reports.
+func (s *search) judge(ctx context.Context, by rehearser, t *trial) (err error) {
+	t.own, err = s.rehearseBy(ctx, by, t.plan, t.manifest, s.run.Seed)
+	if err != nil {
+		return err
+	}
+	t.Report = t.own
+	for _, b := range slices.Backward(s.bars) {
+		other, err := s.rehearseBy(ctx, by, t.plan, t.manifest, b.seed)
+		if err != nil {
+			return err
+		}
+		other = cushioned(other, b.cushion)
+		if cmp.Or(cmp.Compare(firstBlocked(other), t.blocked()),
+			cmp.Compare(shortfall(t.Report), shortfall(other))) < 0 {
+			t.Report = other
+		}
+	}
+	return nil
+}
+
+type rehearsal struct {
+	inputs
+	seed uint64
+}
+
+// rehearse is safe for concurrent use, and does each rehearsal once.
+func (s *search) rehearse(
+	ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64,
+) (report.Report, error) {
+	return s.rehearseBy(ctx, s.scratch.Rehearse, p, m, seed)
+}
+
+func (s *search) rehearseBy(
+	ctx context.Context, by rehearser, p *plan.Plan, m *population.Manifest, seed uint64,
+) (report.Report, error) {
+	return s.reports.Get(rehearsal{inputs{p.Hash(), m.Hash()}, seed}, func() (report.Report, error) {
+		r, err := by(ctx, p, m, seed)
+		if err != nil {
+			return r, err
+		}
+		for i, phase := range r.Phases {
+			r.Phases[i].Limit = cmp.Or(phase.Stressed, phase.Limit) // Where there are two, the harder one decides.
+		}
+		return ahead(r, s.past), nil
+	})
+}
+
+// ahead returns a report as the gate sees it. The phases that are past keep their places, but decide nothing.
+func ahead(r report.Report, past int) report.Report {
+	phases := slices.Clone(r.Phases)
+	r.Phases = phases[past:]
+	r.Decide()
+	for i := range past {
+		phases[i] = report.Phase{Step: phases[i].Step, Decision: report.Go, Sites: phases[i].Sites}
+	}
+	r.Phases = phases
+	return r
+}
+
+// allows reports whether a plan is valid, leaves alone what the run has saved, and moves no step into the past.
+func (s *search) allows(p *plan.Plan) bool {
+	for _, step := range p.Steps[s.fixed:] {
+		if i := s.planned.StepIndex(step.ID); step.At < s.present() && (i < 0 || step.At != s.planned.Steps[i].At) {
+			return false
+		}
+	}
+	if s.fixed > 0 {
+		return plan.CheckAmendment(s.planned, p, s.fixed) == nil
+	}
+	_, err := p.Validated()
+	return err == nil
+}
+
+// isGo is false for a change that was not rehearsed.
+func (t *trial) isGo() bool { return t != nil && t.Decision == report.Go }
+
+// blocked returns the first phase that is not a go, or the number of phases.
+func (t *trial) blocked() int { return firstBlocked(t.Report) }
+
+func firstBlocked(r report.Report) (phase int) {
+	for phase < len(r.Phases) && r.Phases[phase].Decision == report.Go {
+		phase++
+	}
+	return phase
+}
+
+// blockedPhases returns all that are not a go.
+func (t *trial) blockedPhases() (numbers []int) {
+	for number, phase := range t.Phases {
+		if phase.Decision != report.Go {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+func (t *trial) breaksRules() bool { return breaksRules(t.Report) }
+
+func breaksRules(r report.Report) bool {
+	return slices.ContainsFunc(r.Phases, func(p report.Phase) bool { return len(p.CheckErrors) > 0 })
+}
+
+// room is how many more users could fail in a phase that is a go, or else minus how many are too many.
+func room(p report.Phase) int64 {
+	if p.Limit == nil { // It is past, or has too many users to add up.
+		return 0
+	}
+	return p.Limit.Margin
+}
+
+// shortfall says how far a report is from a go: the users too many in its worst phase, or more if
+// it breaks a timing rule.
+func shortfall(r report.Report) (users int64) {
+	for _, p := range r.Phases {
+		users = max(users, -room(p))
+	}
+	if breaksRules(r) {
+		users += math.MaxInt64 / 2
+	}
+	return users
+}
+
+// suffers reports whether a phase that is not a go has resolvers with one of the causes.
+func (t *trial) suffers(causes ...verdict.Cause) bool {
+	return slices.ContainsFunc(t.Phases, func(p report.Phase) bool {
+		return p.Decision != report.Go && hasCause(p, causes)
+	})
+}
+
+// hasCause leaves out the causes that the limits do not count.
+func hasCause(p report.Phase, causes []verdict.Cause) bool {
+	return slices.ContainsFunc(causes, func(c verdict.Cause) bool {
+		cause := c.String()
+		return p.Causes[cause]+p.UnknownCauses[cause] > 0 && (p.Limit == nil || !slices.Contains(p.Limit.Except, cause))
+	})
+}
+
+func (s *search) open(ctx context.Context, t *trial) (*records.Run, error) {
+	return s.openRun(ctx, t.Run)
+}
+
+func (s *search) openRun(ctx context.Context, name string) (*records.Run, error) {
+	run, err := s.scratch.Service.Run(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return records.Open(ctx, s.scratch.Service, run)
+}

@@ -1,0 +1,123 @@
+package sensitivity
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+)
+
+// screenSize is the most resolvers of a group and its neighbours on which an assumption is screened, roughly.
+const screenSize = 20_000
+
+// A part is one in so many of some resolvers, and their phases as they are.
+type part struct {
+	manifest *population.Manifest
+	oneIn    int64
+	phases   []report.Phase
+}
+
+// estimate judges a part on this machine, under the load of the whole population as it is.
+// A rehearsal of so few would spend most of its time on counting and solving their load.
+func (s *study) estimate(ctx context.Context, m *population.Manifest) ([]report.Phase, error) {
+	job, err := engine.NewJob(s.plan, m, population.Chunks{}, s.seed)
+	if err != nil {
+		return nil, err
+	}
+	return job.Estimate(ctx, s.cutoffs)
+}
+
+// partFor returns a group and its neighbours, thinned if they are many and can be.
+func (s *study) partFor(ctx context.Context, group string) (p part, err error) {
+	whole := s.manifest.Around(group)
+	p.oneIn = int64(whole.Len() / screenSize)
+	if p.oneIn > 1 {
+		p.manifest, err = sweep.Thinned(whole, p.oneIn)
+		if err == nil {
+			p.phases, err = s.estimate(ctx, p.manifest)
+		}
+		if fault.KindOf(err) != fault.BadInput { // It may lack a cache that is named.
+			return p, err
+		}
+	}
+	p = part{manifest: whole, oneIn: 1}
+	p.phases, err = s.estimate(ctx, whole)
+	return p, err
+}
+
+// changes returns by how many users another value moves the worst minute of each phase, as far as a part can show.
+func (s *study) changes(ctx context.Context, p part, a sweep.Assumption, value string) ([]int64, error) {
+	m, err := s.with(p.manifest, a, value)
+	var phases []report.Phase
+	if err == nil {
+		phases, err = s.estimate(ctx, m)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("with %s=%s: %w", a.Path, value, err)
+	}
+	changes := make([]int64, len(phases))
+	for i, phase := range phases {
+		change := p.oneIn * (analysis.WorstUsers(phase) - analysis.WorstUsers(p.phases[i]))
+		changes[i] = max(change, -change)
+	}
+	return changes, nil
+}
+
+func (s *study) fetchCutoffs(ctx context.Context) error {
+	run, err := s.scratch.Service.Run(ctx, s.base.Run)
+	if err != nil {
+		return err
+	}
+	base, err := records.Open(ctx, s.scratch.Service, run)
+	if err == nil {
+		s.cutoffs, err = base.Cutoffs(ctx)
+	}
+	return err
+}
+
+// screen returns the given number of assumptions that do most to their own groups, and lists the rest as minor.
+func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep int) ([]sweep.Assumption, error) {
+	if err := s.fetchCutoffs(ctx); err != nil {
+		return nil, err
+	}
+	parts := memo.New[string, part](len(assumptions))
+	var mu sync.Mutex
+	// moves holds each one's largest change in any phase. Its weight is that, less the phase's distance from the worst.
+	moves, weights := map[string]int64{}, map[string]int64{}
+	screening := stage{1, "trying each group alone", runtime.GOMAXPROCS(0)}
+	err := s.each(ctx, screening, 2*len(assumptions), func(ctx context.Context, i int) error {
+		a := assumptions[i/2]
+		p, err := parts.Get(a.Group, func() (part, error) { return s.partFor(ctx, a.Group) })
+		if err != nil {
+			return err
+		}
+		changes, err := s.changes(ctx, p, a, a.Scaled(s.factors()[i%2]))
+		mu.Lock()
+		defer mu.Unlock()
+		for number, change := range changes {
+			distance := s.WorstUsers - analysis.WorstUsers(s.base.Phases[number])
+			moves[a.Path] = max(moves[a.Path], change)
+			weights[a.Path] = max(weights[a.Path], change-distance)
+		}
+		return err
+	})
+	slices.SortStableFunc(assumptions, func(a, b sweep.Assumption) int {
+		return cmp.Or(cmp.Compare(weights[b.Path], weights[a.Path]), cmp.Compare(moves[b.Path], moves[a.Path]))
+	})
+	for _, a := range assumptions[keep:] {
+		s.Minor = append(s.Minor, Minor{a.Path, a.Value, moves[a.Path]})
+	}
+	slices.SortStableFunc(s.Minor, func(a, b Minor) int { return cmp.Compare(b.Users, a.Users) })
+	return assumptions[:keep], err
+}

@@ -1,0 +1,174 @@
+// Package sensitivity finds the assumptions about generated groups and promises on which a run's decision rests.
+//
+// It scales each share, rate and delay down and up with the run's own seed, and ranks them by what that
+// does to the worst minute. Other seeds show how much of that chance alone could do. Where that would take
+// too long, each is first tried on its own group, and only the strongest on the whole population.
+package sensitivity
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/report"
+)
+
+// Study is the name under which a Result is kept with its run.
+const Study = "sensitivity"
+
+// Query says how hard to look.
+type Query struct {
+	// Factor is how many times smaller and larger each value is made. It is more than 1.
+	Factor float64
+	// Seeds is how many to try, the run's own included. It is at least 2.
+	Seeds int
+}
+
+// Result ranks a run's assumptions.
+type Result struct {
+	Run    string  `json:"run"`
+	Users  int64   `json:"users"`
+	Factor float64 `json:"factor"`
+	// Reading is that of the run's whole plan as it stands.
+	Reading
+	// Seeds has the run's own first.
+	Seeds []Seed `json:"seeds"`
+	// Chance is twice the standard deviation of the worst minute across the seeds, in users.
+	Chance int64 `json:"chance"`
+	// Effects has the largest first.
+	Effects []*Effect `json:"assumptions"`
+	// Minor holds those that did least to their own groups, and were not tried on the whole population.
+	Minor []Minor `json:"minor"`
+	// Omitted counts the assumptions beyond the most that are tried.
+	Omitted    int `json:"omitted"`
+	Rehearsals int `json:"rehearsals"`
+}
+
+// A Reading is what one rehearsal came to.
+type Reading struct {
+	// WorstUsers is the users failing in the worst minute of any phase.
+	WorstUsers int64           `json:"worst_users"`
+	Decision   report.Decision `json:"decision"`
+}
+
+// A Seed is the reading with other draws.
+type Seed struct {
+	Seed uint64 `json:"seed"`
+	Reading
+}
+
+// A Point is the reading with another value.
+type Point struct {
+	Value string `json:"value"`
+	Reading
+}
+
+// An Effect is what one assumption does.
+type Effect struct {
+	// Name is its path, as `sweep --vary` takes it, unless it is the share of owners who comply.
+	Name  string `json:"name"`
+	Value string `json:"value"`
+	Down  Point  `json:"down"`
+	Up    Point  `json:"up"`
+	// Swing is the span of the worst minute from Down through the run's own value to Up, in users.
+	Swing int64 `json:"swing"`
+	// BeyondChance is set if either side moves the worst minute by more than Result.Chance.
+	BeyondChance bool `json:"beyond_chance"`
+	// Turn is nil if no value that was tried changes the decision.
+	Turn *Turn `json:"turn,omitempty"`
+	// HoldsUntil is the farthest value that was tried in vain for a turn, if any beyond Down and Up was.
+	HoldsUntil string `json:"holds_until,omitempty"`
+
+	assumption sweep.Assumption
+	// margins are the run's margins at Down and Up.
+	margins [2]int64
+}
+
+// A Turn lies between a value at which the decision holds, and the nearest that was found to change it.
+type Turn struct {
+	Holds string `json:"holds_at"`
+	Point
+}
+
+// Minor is an assumption that moves its own group's worst minute in any phase by about Users at most.
+type Minor struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+	Users int64  `json:"users"`
+}
+
+// Find studies a run. It leaves the run as it is, and its own rehearsals in scratch.
+func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (*Result, error) {
+	s, err := newStudy(ctx, scratch, run, query)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.trySeeds(ctx); err != nil {
+		return nil, err
+	}
+	promises, assumptions, err := s.assumptions()
+	if err != nil {
+		return nil, err
+	}
+	room := int(max(resolversToVary/run.Resolvers/2, fewestVaried))
+	if len(assumptions) > room && len(s.manifest.Inventory) == 0 {
+		assumptions, err = s.screen(ctx, assumptions, room)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := s.vary(ctx, append(promises, assumptions...)); err != nil {
+		return nil, err
+	}
+	if s.plan.Limits != nil {
+		err = s.findTurns(ctx)
+	}
+	s.Rehearsals = scratch.Rehearsals()
+	return s.Result, err
+}
+
+func (s *study) trySeeds(ctx context.Context) error {
+	s.Seeds = make([]Seed, s.query.Seeds)
+	err := s.each(ctx, stage{0, "trying other seeds", inFlight}, len(s.Seeds), func(ctx context.Context, i int) error {
+		r, err := s.scratch.Rehearse(ctx, s.plan, s.manifest, s.seed+uint64(i))
+		s.Seeds[i] = (Seed{r.Seed, read(r)})
+		if i == 0 {
+			s.base = r
+		}
+		return err
+	})
+	var mean, squares float64
+	for _, seed := range s.Seeds {
+		mean += float64(seed.WorstUsers) / float64(len(s.Seeds))
+	}
+	for _, seed := range s.Seeds {
+		squares += math.Pow(float64(seed.WorstUsers)-mean, 2)
+	}
+	s.Reading, s.Chance = s.Seeds[0].Reading, int64(math.Round(2*math.Sqrt(squares/float64(len(s.Seeds)-1))))
+	return err
+}
+
+// vary rehearses the whole population with each assumption scaled down and up.
+func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error {
+	for _, a := range assumptions {
+		s.Effects = append(s.Effects, &Effect{Name: a.Path, Value: a.Value, assumption: a})
+	}
+	varying := stage{2, "varying assumptions", inFlight}
+	err := s.each(ctx, varying, 2*len(assumptions), func(ctx context.Context, i int) error {
+		e, side := s.Effects[i/2], i%2
+		value := e.assumption.Scaled(s.factors()[side])
+		r, err := s.rehearseWith(ctx, e.assumption, value)
+		*[]*Point{&e.Down, &e.Up}[side], e.margins[side] = Point{value, read(r)}, margin(r)
+		return err
+	})
+	for _, e := range s.Effects {
+		lowest := min(e.Down.WorstUsers, s.WorstUsers, e.Up.WorstUsers)
+		highest := max(e.Down.WorstUsers, s.WorstUsers, e.Up.WorstUsers)
+		e.Swing, e.BeyondChance = highest-lowest, max(highest-s.WorstUsers, s.WorstUsers-lowest) > s.Chance
+	}
+	slices.SortStableFunc(s.Effects, func(a, b *Effect) int { return cmp.Compare(b.Swing, a.Swing) })
+	return err
+}

@@ -1,0 +1,127 @@
+package sensitivity
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+)
+
+const (
+	limited = servicetest.Plan + "limits: {users_failing: 10%}\n"
+	// Of 1,000 users, about 80 never get the new key, and 100 may fail.
+	fleet = `groups:
+  - {name: cache, count: 2, users: 0, restarts: {mean_gap: 50d}}
+  - {name: office, count: 200, upstream: cache, loss: 0.1%}
+  - {name: router, count: 800, updates: package, installs: [{at: 5d, anchors: [K1, K2], share: 90%}]}`
+)
+
+var usual = Query{Factor: 2, Seeds: 5}
+
+func start(t *testing.T, plan, population string) (*sweep.Scratch, journal.Run) {
+	t.Helper()
+	svc, scratch := servicetest.Eager{Cluster: servicetest.New()}, sweep.NewScratch("test")
+	scratch.Service = svc
+	return scratch, svc.Start(t, service.RehearseRequest{Run: "first", Seed: 3}, plan, servicetest.Groups(population))
+}
+
+func TestTheShareThatDecidesComesFirstWithItsTurn(t *testing.T) {
+	scratch, run := start(t, limited, fleet)
+	result := must.Have(Find(t.Context(), scratch, run, usual))
+	first := result.Effects[0]
+	if result.Decision != report.Go || len(result.Effects) != 4 || first.Name != "groups.router.installs.share" ||
+		!first.BeyondChance {
+		t.Fatalf("the run is %s, and the first of %d effects is %+v", result.Decision, len(result.Effects), first)
+	}
+	// Of 800 routers, 18.2% and 5.3% are 146 and 42, give or take three standard deviations.
+	if down, up := first.Down, first.Up; down.Value != "81.8%" || up.Value != "94.74%" ||
+		down.WorstUsers < 113 || down.WorstUsers > 179 || up.WorstUsers < 23 || up.WorstUsers > 61 {
+		t.Errorf("down is %+v, and up is %+v", down, up)
+	}
+	turns, holds := must.Have(input.ParseShare(first.Turn.Value)), must.Have(input.ParseShare(first.Turn.Holds))
+	if first.Turn.Decision != report.NoGo || first.Turn.WorstUsers <= 100 || first.Turn.WorstUsers > 102 ||
+		holds <= turns || holds-turns > input.Whole/1000 {
+		t.Errorf("the turn is %+v, want it just over 100 users", first.Turn)
+	}
+	for _, e := range result.Effects[1:] {
+		if e.BeyondChance || e.Turn != nil || e.Swing != 0 {
+			t.Errorf("%s has an effect: %+v", e.Name, e)
+		}
+	}
+	// The deviation of 800 draws at 10% is 8.5.
+	if result.Chance < 4 || result.Chance > 40 || result.Seeds[4].Seed != 7 {
+		t.Errorf("chance is %d users on the seeds %+v", result.Chance, result.Seeds)
+	}
+}
+
+func TestATurnBeyondTheFactorIsFound(t *testing.T) {
+	scratch, run := start(t, limited, strings.Replace(fleet, "90%", "60%", 1))
+	turn := must.Have(Find(t.Context(), scratch, run, usual)).Effects[0].Turn
+	if turn == nil || turn.Decision != report.Go || turn.WorstUsers > 100 || turn.WorstUsers < 95 {
+		t.Errorf("the turn is %+v, want a go with just under 100 users", turn)
+	}
+}
+
+func TestScreeningKeepsTheStrongest(t *testing.T) {
+	scratch, run := start(t, limited, fleet)
+	s := must.Have(newStudy(t.Context(), scratch, run, usual))
+	if err := s.trySeeds(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	_, assumptions, err := s.assumptions()
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept := must.Have(s.screen(t.Context(), assumptions, 1))
+	if len(kept) != 1 || kept[0].Path != "groups.router.installs.share" || len(s.Minor) != 3 || s.Minor[0].Users != 0 {
+		t.Errorf("kept %+v, and left %+v", kept, s.Minor)
+	}
+	var part []string
+	for _, g := range s.manifest.Around("cache").Groups {
+		part = append(part, g.Name)
+	}
+	if !slices.Equal(part, []string{"cache", "office"}) {
+		t.Errorf("the cache is tried with %q, want its clients only", part)
+	}
+}
+
+func TestItVariesHowManyOwnersComply(t *testing.T) {
+	// Ten owners have 20 of 1,000 users each, and 90 may fail. So six of them must comply.
+	inventory, owners := "id,owner,users,updates\nsound,,800,\n", strings.Fields("a b c d e f g h i j")
+	for _, owner := range owners {
+		for _, n := range "1234" {
+			inventory += fmt.Sprintf("%s%c,%s,5,manual\n", owner, n, owner)
+		}
+	}
+	mends := "mends: [{owners: [" + strings.Join(owners, ", ") + "], from: 50d, add_keys: [K2]}]"
+	svc, scratch := servicetest.Eager{Cluster: servicetest.New()}, sweep.NewScratch("test")
+	scratch.Service = svc
+	run := svc.Start(t, service.RehearseRequest{Run: "first"}, strings.Replace(limited, "10%", "9%", 1),
+		servicetest.Groups(mends), population.Source{Name: "rows.csv", Data: []byte(inventory)})
+	turns := map[string]*Turn{}
+	for _, e := range must.Have(Find(t.Context(), scratch, run, Query{Factor: 4, Seeds: 2})).Effects {
+		turns[e.Name] = e.Turn
+	}
+	if turn := turns["mends.owners-who-comply"]; turn == nil || turn.Value != "50%" || turn.WorstUsers != 100 {
+		t.Errorf("for the owners it turns at %+v, want five of ten", turn)
+	}
+	if turn := turns["mends.1.share"]; turn == nil || turn.Decision != report.NoGo || turn.WorstUsers > 100 {
+		t.Errorf("for their resolvers it turns at %+v, want just over 90 users", turn)
+	}
+}
+
+func TestWithoutLimitsThereAreEffectsButNoTurns(t *testing.T) {
+	scratch, run := start(t, servicetest.Plan, fleet)
+	if first := must.Have(Find(t.Context(), scratch, run, usual)).Effects[0]; first.Swing < 50 || first.Turn != nil {
+		t.Errorf("the first effect is %+v", first)
+	}
+}

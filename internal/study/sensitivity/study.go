@@ -1,0 +1,157 @@
+package sensitivity
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/report"
+)
+
+// The work is counted in resolvers rehearsed, and not timed, so that every machine gives the same answer.
+const (
+	resolversToVary, fewestVaried       = 32_000_000, 8
+	resolversToTurn, fewestTurningTries = 24_000_000, 12
+
+	mostAssumptions = 200
+	inFlight        = 4
+	stages          = 4
+)
+
+// A study is the state of one call to Find.
+type study struct {
+	*Result
+	query    Query
+	scratch  *sweep.Scratch
+	plan     *plan.Plan
+	manifest *population.Manifest
+	seed     uint64
+	base     report.Report
+	// cutoffs are those of base, once a screen needs them.
+	cutoffs []engine.Cutoffs
+}
+
+func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (s *study, err error) {
+	s = &study{query: query, scratch: scratch, seed: run.Seed}
+	s.Result = &Result{Run: run.Name, Users: run.Users, Factor: query.Factor, Effects: []*Effect{}, Minor: []Minor{}}
+	s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan)
+	if err != nil {
+		return nil, err
+	}
+	s.manifest, err = jobs.Manifest(ctx, scratch.Service, run.Population)
+	return s, err
+}
+
+func (s *study) factors() [2]float64 { return [2]float64{1 / s.Factor, s.Factor} }
+
+// A stage is one part of the progress bar, and how many of its pieces are under way at once.
+type stage struct {
+	number int
+	doing  string
+	atOnce int
+}
+
+// each calls do for 0 to n-1, and shows that as the progress of a stage.
+func (s *study) each(ctx context.Context, at stage, n int, do func(context.Context, int) error) error {
+	var done atomic.Int64
+	return parallel.Limited(ctx, n, at.atOnce, func(ctx context.Context, i int) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		err := do(ctx, i)
+		s.scratch.Show((float64(at.number)+float64(done.Add(1))/float64(n))/stages, at.doing)
+		return err
+	})
+}
+
+// assumptions lists those of the population's mends, and of its groups.
+// If those are too many, it keeps the ones of the groups that hurt the most users.
+func (s *study) assumptions() (ofMends, ofGroups []sweep.Assumption, err error) {
+	file, err := s.manifest.YAML()
+	if err != nil || len(file) == 0 {
+		return nil, nil, err
+	}
+	all, err := sweep.Assumptions(file, s.plan.Start)
+	if len(promisers(s.manifest, s.seed)) > 1 {
+		ofMends = append(ofMends, compliance)
+	}
+	for _, a := range all {
+		if a.Group == "" {
+			ofMends = append(ofMends, a)
+		} else {
+			ofGroups = append(ofGroups, a)
+		}
+	}
+	harm := map[string]int64{}
+	for _, phase := range s.base.Phases {
+		for _, g := range phase.Groups {
+			harm[g.Name] = max(harm[g.Name], g.UsersFailing)
+		}
+	}
+	slices.SortStableFunc(ofGroups, func(a, b sweep.Assumption) int {
+		return cmp.Compare(harm[b.Group], harm[a.Group])
+	})
+	s.Omitted = max(len(ofGroups)-mostAssumptions, 0)
+	return ofMends, ofGroups[:len(ofGroups)-s.Omitted], err
+}
+
+// rehearseWith rehearses the whole population with another value for one of its assumptions.
+func (s *study) rehearseWith(ctx context.Context, a sweep.Assumption, value string) (report.Report, error) {
+	if value == a.Value {
+		return s.base, nil
+	}
+	m, err := s.with(s.manifest, a, value)
+	var r report.Report
+	if err == nil {
+		r, err = s.scratch.Rehearse(ctx, s.plan, m, s.seed)
+	}
+	if err != nil {
+		return r, fmt.Errorf("with %s=%s: %w", a.Path, value, err)
+	}
+	return r, nil
+}
+
+func (s *study) with(m *population.Manifest, a sweep.Assumption, value string) (*population.Manifest, error) {
+	if a.Path == compliance.Path {
+		return withCompliance(m, value, s.seed)
+	}
+	file, err := m.YAML()
+	if err != nil {
+		return nil, err
+	}
+	file, err = sweep.Edit(file, sweep.Setting{Name: a.Path, Value: value})
+	if err != nil {
+		return nil, err
+	}
+	return m.WithYAML(file)
+}
+
+func read(r report.Report) Reading {
+	reading := Reading{Decision: r.Decision}
+	for _, phase := range r.Phases {
+		reading.WorstUsers = max(reading.WorstUsers, analysis.WorstUsers(phase))
+	}
+	return reading
+}
+
+// margin is the least of any phase.
+func margin(r report.Report) int64 {
+	users := int64(math.MaxInt64)
+	for _, phase := range r.Phases {
+		if phase.Limit != nil {
+			users = min(users, phase.Limit.Margin)
+		}
+	}
+	return users
+}
