@@ -19,6 +19,6 @@ A refusal is saved as a withdrawal, and only the withdrawal's answer is passed o
 
 **The date.** The date performed becomes the step's date, which changes the very reports that the gate looks at. A revocation planned for 40 days after the switch and performed five minutes after it must not pass on the planned date's forecast. Amending the date first would leave a refused command's change in the record. So the step rehearses its real date in a branch, and one write then moves the date, copies the branch's reports, marks the safe point and saves the step, or does nothing.
 
-**How it is checked.** `internal/service/api/late_test.go` holds one write back until its sender gives up, and delivers it after the repeat has been answered and the run has changed. On 33345c2 the late copy was saved in all five of its stories that do not need `cancel` or `delete`.
+**How it is checked.** `internal/api/late_test.go` holds one write back until its sender gives up, and delivers it after the repeat has been answered and the run has changed. On 33345c2 the late copy was saved in all five of its stories that do not need `cancel` or `delete`.
 
 **Left open.** A program that posts without `since`, and repeats under a new request id, has no way to tell the journal which copy is the older if the first is held up before it reaches a replica. The seal still protects a real rollover. Other layers also went on refusing by themselves: see [one-outcome.md](one-outcome.md).

@@ -19,7 +19,7 @@ the stuck hosts while adding two offices, because only totals were compared.
 ## Choice
 
 The fourth (`journal/turn.go`). The service decides only whether an amendment is exempt, and words what changed. For that it
-matches the two populations by id (`population/compare.go`), which also counts those who leave.
+matches the two populations by id (`internal/population/compare.go`), which also counts those who leave.
 
 A phase without a report counts as not a `go` in a real rollover. Otherwise bad evidence could be saved and replaced before
 its report arrived. In a rehearsal it does not count, since people amend those while they run and no gate depends on it.

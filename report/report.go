@@ -124,6 +124,9 @@ type Counts struct {
 	LongestFailure int64 `json:"longest_failure"`
 }
 
+// MaxGroups is the most groups that a phase lists.
+const MaxGroups = 50
+
 // Group is one group's part of a phase.
 type Group struct {
 	Name string `json:"name"`
@@ -136,10 +139,6 @@ type Group struct {
 type Duration struct {
 	Seconds int64 `json:"seconds"`
 	Longest int64 `json:"longest"`
-}
-
-func (d Duration) plus(other Duration) Duration {
-	return Duration{d.Seconds + other.Seconds, max(d.Longest, other.Longest)}
 }
 
 // Point is the mean number failing in the minute from At, rounded up.

@@ -1,13 +1,11 @@
 package report
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/verdict"
 )
 
 // Unconfirmed is a place and a time at which the root may have dropped more queries than the verdicts allow for.
@@ -46,63 +44,6 @@ const (
 
 // HarmFactor is how many times the rule's harm has been seen in lasting overload, when every query was played.
 const HarmFactor = 4
-
-// Confirm holds a complete phase to what the whole run has found of its load, in any order.
-// A go that the findings put in doubt becomes undecided. Any other decision stays.
-func (f *Frame) Confirm(p *Phase, t *Tally, findings []Unconfirmed) {
-	p.Unconfirmed = earliest(findings, OverCapacity, time.Time{}, p.To)
-	if p.Decision != Go {
-		return
-	}
-	if p.Unconfirmed == nil {
-		p.Unconfirmed = earliest(findings, OtherCandidate, p.From, p.To)
-	}
-	lasting := earliest(findings, LastingOverload, p.From, p.To)
-	if p.Unconfirmed == nil && lasting != nil {
-		stressed := f.withMoreOverload(t)
-		p.Stressed = stressed.Limit
-		if stressed.Decision != Go {
-			p.Unconfirmed = lasting
-		}
-	}
-	p.Unconfirmed = cmp.Or(p.Unconfirmed, earliest(findings, PlayedWorse, p.From, p.To))
-	if p.Unconfirmed != nil {
-		p.Decision = Undecided
-	}
-}
-
-// earliest returns the first finding of a kind whose window overlaps a span, or nil.
-func earliest(findings []Unconfirmed, kind UnconfirmedKind, from, to time.Time) (first *Unconfirmed) {
-	for _, u := range findings {
-		overlaps := u.At.Before(to) && u.At.Unix()+u.Seconds > from.Unix()
-		if u.Kind == kind && overlaps && (first == nil || u.At.Before(first.At)) {
-			first = &u
-		}
-	}
-	return first
-}
-
-// withMoreOverload judges a phase with HarmFactor times the users that overload fails
-// in each minute. Those behind a failing cache count among them, since overload may be why it fails.
-func (f *Frame) withMoreOverload(t *Tally) Phase {
-	if t.Users > MaxUsers/HarmFactor {
-		return Phase{Decision: Undecided}
-	}
-	worse := *t
-	worse.changes = make(changes, len(t.changes))
-	for i := range t.changes {
-		sums := sum(nil, &t.changes[i])
-		worse.changes[i].changes = sums
-		for j, c := range sums {
-			if c.cause == verdict.Overload || c.cause == verdict.UpstreamFailing {
-				sums[j].shift = shift{c.count.times(HarmFactor), c.seconds.times(HarmFactor)}
-			}
-		}
-	}
-	judged := f.empty()
-	f.judge(&judged, &worse)
-	return judged
-}
 
 // String says where and when the load was not confirmed, and why. It is a sentence without its capital and full stop.
 func (u Unconfirmed) String() string {

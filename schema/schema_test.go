@@ -12,8 +12,8 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // validate checks YAML the way an editor does: as the JSON that it stands for.

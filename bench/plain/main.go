@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 func main() {

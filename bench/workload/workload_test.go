@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // resolvers reads a workload as the product does, and counts them.

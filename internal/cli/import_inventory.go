@@ -11,8 +11,8 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 func (a *app) importStateCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // writeInputs writes a run's latest plan and population as files that rehearse takes, unless dir is empty.

@@ -20,10 +20,10 @@ import (
 	"halvard.example/rollcall/internal/lab"
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/lab/zone"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // mostLabCases bounds --count. A case takes a second or two.

@@ -7,9 +7,9 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // limited holds work that the command does itself, such as reading an inventory, to --timeout and to the

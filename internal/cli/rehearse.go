@@ -16,10 +16,10 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

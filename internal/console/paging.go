@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 const rowsOnPage = 100

@@ -13,7 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/importer"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // survives reports whether a row, and all that it forwards to, would certainly validate once the new key signs.

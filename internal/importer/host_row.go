@@ -11,7 +11,7 @@ import (
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/host"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/profile"
 )
 

@@ -15,8 +15,8 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/host"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // InventoryOptions says how resolvers' files become rows.

@@ -15,8 +15,8 @@ import (
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // withKeys fills in $OLD and $NEW with a DNSKEY's data, and $OLDDS, $OLDTAG and so on with what follows from it.

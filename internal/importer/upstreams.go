@@ -8,7 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/importer/host"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // Sound is what the user calls a forwarder that they vouch for. It is left out of the rehearsal.

@@ -8,9 +8,9 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )

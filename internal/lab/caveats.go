@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/lab/rig"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )

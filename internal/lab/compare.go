@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )

@@ -2,11 +2,11 @@ package lab
 
 import (
 	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

@@ -6,7 +6,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // Amend implements Service.

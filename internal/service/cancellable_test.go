@@ -8,9 +8,9 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
-	"halvard.example/rollcall/population"
 )
 
 func TestCancelEndsASweepThatIsBetweenTwoRuns(t *testing.T) {

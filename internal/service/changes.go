@@ -11,8 +11,8 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // amendment compares a run with what a draft would make of it. The ledger judges it by its outcome,

@@ -11,10 +11,11 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 
@@ -166,9 +167,9 @@ func phasesOf(job *engine.Job) []journal.Phase {
 
 func usersOf(job *engine.Job) (int64, error) {
 	users, err := job.Roster().Users()
-	if users > report.MaxUsers {
+	if users > judge.MaxUsers {
 		return 0, fault.BadInputf("the population has %s, and the limit is %s",
-			display.Plural(users, "user"), display.Count(report.MaxUsers)).WithFix("check the field users")
+			display.Plural(users, "user"), display.Count(judge.MaxUsers)).WithFix("check the field users")
 	}
 	return users, err
 }

@@ -10,9 +10,9 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
-	"halvard.example/rollcall/population"
 )
 
 func shortRehearsal(name string) service.RehearseRequest {

@@ -6,7 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // sendChunks is the fix by which a client knows that its write lacked an inventory chunk.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // uploadLife is how long an uploaded chunk may wait for the write that names it.

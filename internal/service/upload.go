@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // Upload saves those of a population's inventory chunks that the

@@ -8,10 +8,10 @@ import (
 	"halvard.example/rollcall/check"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
 )
 
 func FuzzValues(f *testing.F) {

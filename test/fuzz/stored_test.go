@@ -12,9 +12,10 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/judge"
+	"halvard.example/rollcall/internal/sim/verdictblock"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -57,16 +58,16 @@ func FuzzStoredPopulation(f *testing.F) {
 
 func FuzzVerdictBlock(f *testing.F) {
 	keys := []keyset.Key{{Name: "K1"}, {Name: "K2"}, {Name: "K3"}}
-	f.Add(verdict.AppendBlock(nil, []byte("heading"), keys, []verdict.Record{
+	f.Add(verdictblock.Append(nil, []byte("heading"), keys, []verdict.Record{
 		{Verdict: verdict.Fails, Cause: verdict.Overload, FirstFailure: 900, SecondsFailing: 70, Trusts: 5},
 		{Verdict: verdict.Validates, Risk: verdict.LostState, Trusts: 1},
 	}))
 	f.Fuzz(func(t *testing.T, block []byte) {
 		records, again := make([]verdict.Record, 2), make([]verdict.Record, 2)
-		if verdict.ReadBlock(block, keys, records) != nil {
+		if verdictblock.Read(block, keys, records) != nil {
 			return
 		}
-		err := verdict.ReadBlock(verdict.AppendBlock(nil, nil, keys, records), keys, again)
+		err := verdictblock.Read(verdictblock.Append(nil, nil, keys, records), keys, again)
 		if err != nil || !slices.Equal(records, again) {
 			t.Errorf("%+v reads back as %+v with the error %v", records, again, err)
 		}
@@ -74,12 +75,12 @@ func FuzzVerdictBlock(f *testing.F) {
 }
 
 func FuzzTally(f *testing.F) {
-	var tally report.Tally
+	var tally judge.Tally
 	tally.Add(tally.Group(3), &verdict.Record{Verdict: verdict.Fails, Cause: verdict.Overload, SecondsFailing: 70}, 5)
 	f.Add(append(must.Have(tally.MarshalBinary()), 2, 2, 2, 2, 2))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		bounded(t)
-		var read, again report.Tally
+		var read, again judge.Tally
 		if read.UnmarshalBinary(data) != nil {
 			return
 		}

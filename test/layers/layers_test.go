@@ -14,8 +14,8 @@ import (
 
 const module = "halvard.example/rollcall"
 
-// public lists the packages that other programs may import. Each may import those before it.
-var public = []string{"dnskey", "plan", "keyset", "profile", "rfc5011", "check", "population", "verdict", "report"}
+// public lists the packages that other programs may import, and the one behind population. Each may import those before it.
+var public = []string{"dnskey", "plan", "keyset", "profile", "rfc5011", "check", "internal/population", "population", "verdict", "report"}
 
 // layers says what else each folder's packages may import, besides each other and internal/base.
 // A package follows the rule of the nearest folder at or above it that has one.
@@ -39,7 +39,7 @@ var layers = map[string][]string{
 }
 
 // unbound folders may import anything.
-var unbound = []string{"internal/cli", "cmd", "bench", "test", "tools", "examples", "population/populationtest"}
+var unbound = []string{"internal/cli", "cmd", "bench", "test", "tools", "examples", "internal/population/populationtest"}
 
 // forbidden holds the exceptions within a layer.
 var forbidden = map[string][]string{

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 func TestWholeFilesShownAreValid(t *testing.T) {

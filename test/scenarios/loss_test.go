@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // Each resolver fetches once. All three tries are lost for 0.65³ of them: 549 of 2,000, give or take 20.

@@ -22,6 +22,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service/audit"
+	"halvard.example/rollcall/internal/sim/verdictblock"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
@@ -134,7 +135,7 @@ func TestAWorkersBlocksHoldTheVerdictsThatWereSealed(t *testing.T) {
 		for i, want := range shown.Phases {
 			block := blocks.Read(store.Key(must.Have(hex.DecodeString(actual.Phases[i].Key))))[0]
 			records := make([]verdict.Record, actual.Resolvers)
-			check(t, verdict.ReadBlock(block, []keyset.Key{{Name: "K1"}, {Name: "K2"}}, records))
+			check(t, verdictblock.Read(block, []keyset.Key{{Name: "K1"}, {Name: "K2"}}, records))
 			got := map[verdict.Verdict]int64{}
 			for _, record := range records {
 				got[record.Verdict]++

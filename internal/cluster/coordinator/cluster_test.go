@@ -23,9 +23,9 @@ import (
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/journaltest"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // A cluster is real coordinators and workers in one process, joined by byte streams.

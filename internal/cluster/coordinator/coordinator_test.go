@@ -16,10 +16,10 @@ import (
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

@@ -8,10 +8,10 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
 )
 
 var cases = flag.Uint64("cases", 8, "random cases to compare with the plain scheduler")

@@ -17,9 +17,9 @@ import (
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // connect returns a coordinator's end of a link on which serve is at work.

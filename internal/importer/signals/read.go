@@ -16,7 +16,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // Limits on all the files together.

@@ -8,9 +8,9 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // Blobs reads what the journal holds by hash. Both journal.Journal and service.Service do.

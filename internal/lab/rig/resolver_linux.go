@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/lab/zone"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // resolver is one link of the trial: its folder, its clock and, while it runs, its process.

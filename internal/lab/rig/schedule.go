@@ -3,9 +3,9 @@ package rig
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // warmUp is how long before the start an already running resolver is switched on.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 func TestScheduleStopsAtEventsAndLooksCloselyAfterThem(t *testing.T) {

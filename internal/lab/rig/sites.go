@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // MostSites is how many of a root's sites the lab can give an address.

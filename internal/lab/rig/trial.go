@@ -16,8 +16,8 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/lab/zone"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
 )
 

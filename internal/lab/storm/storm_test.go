@@ -14,9 +14,9 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/lab/labtest"
 	"halvard.example/rollcall/internal/lab/zone"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

@@ -24,8 +24,8 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/population"
 )
 
 // A Record is a run's history with its evidence. An unsigned export has the history alone.

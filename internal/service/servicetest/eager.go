@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/population"
 )
 
 // Eager is a Cluster that computes each rehearsal as soon as it is registered.

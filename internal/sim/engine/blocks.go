@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/verdictblock"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -56,5 +57,5 @@ func (j *Job) Records(shard int, block []byte) ([]verdict.Record, error) {
 	if block == nil {
 		return records, nil
 	}
-	return records, verdict.ReadBlock(block, j.root.Keys, records)
+	return records, verdictblock.Read(block, j.root.Keys, records)
 }

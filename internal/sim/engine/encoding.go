@@ -8,8 +8,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/base/varint"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/overload"
-	"halvard.example/rollcall/report"
 )
 
 // Tasks and results travel only between processes of one Version, and are never stored.
@@ -98,9 +98,9 @@ func (r *Result) UnmarshalBinary(data []byte) error {
 	for phase := range tallies {
 		tallies[phase] = in.Take(int64(in.Uint()))
 	}
-	r.tallies = make([]*report.Tally, len(tallies))
+	r.tallies = make([]*judge.Tally, len(tallies))
 	err = parallel.Try(len(tallies), func(phase int) error {
-		r.tallies[phase] = new(report.Tally)
+		r.tallies[phase] = new(judge.Tally)
 		return r.tallies[phase].UnmarshalBinary(tallies[phase])
 	})
 	if err != nil {

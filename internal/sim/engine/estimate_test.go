@@ -6,9 +6,9 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // futures change what a plan does from a moment on, as an amendment may.

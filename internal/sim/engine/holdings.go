@@ -4,10 +4,10 @@ import (
 	"context"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // A Holding is the keys that a resolver trusts, from one second until that of the next Holding.

@@ -9,12 +9,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 
@@ -28,7 +29,7 @@ type Job struct {
 	calendar *overload.Calendar
 	roster   *population.Roster
 	seed     uint64
-	frames   []*report.Frame
+	frames   []*judge.Frame
 	keys     []Key
 	// stride spreads a range of positions over the shards.
 	stride int
@@ -52,7 +53,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 		roster:   roster, stride: strideFor(roster.Shards()),
 		scenes: memo.New[xxh3.Uint128, *fastforward.Scene](scenesKept),
 	}
-	j.frames, err = report.NewFrames(p, timeline)
+	j.frames, err = judge.NewFrames(p, timeline)
 	if err != nil {
 		return nil, err
 	}

@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
-	"halvard.example/rollcall/report"
 )
 
 // Key is the hash of everything that determines a phase's records and report.
@@ -23,7 +23,7 @@ func (k Key) String() string { return hex.EncodeToString(k[:]) }
 func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
 
 func phaseKeys(
-	p *plan.Plan, t *keyset.Timeline, frames []*report.Frame, m *population.Manifest, seed uint64,
+	p *plan.Plan, t *keyset.Timeline, frames []*judge.Frame, m *population.Manifest, seed uint64,
 ) ([]Key, error) {
 	common, err := json.Marshal([]any{Version, m.Hash(), seed, p.Start.Unix(), p.Initial, p.Limits})
 	if err != nil {

@@ -11,9 +11,9 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
-	"halvard.example/rollcall/population/populationtest"
 	"halvard.example/rollcall/report"
 )
 

@@ -10,10 +10,10 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
 )
 
 func newJob(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) *engine.Job {

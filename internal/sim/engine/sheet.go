@@ -5,9 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/sim/verdictblock"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -80,6 +81,6 @@ func (s *sheet) fill(shard *population.Shard, phases int, judged func(i int)) er
 func (s *sheet) block(phase int) []byte {
 	heading := binary.AppendVarint(slices.Clone(s.identity[:]), s.job.plan.Start.Unix())
 	heading = append(heading, s.job.root.Phases[phase].Step...)
-	s.scratch = verdict.AppendBlock(s.scratch[:0], heading, s.job.root.Keys, s.byPhase[phase])
+	s.scratch = verdictblock.Append(s.scratch[:0], heading, s.job.root.Keys, s.byPhase[phase])
 	return slices.Clone(s.scratch)
 }

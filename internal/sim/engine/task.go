@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/overload"
-	"halvard.example/rollcall/report"
 )
 
 // Cutoffs is the stored form of one phase's overload.Shares: for each second, the draw above which
@@ -48,7 +48,7 @@ type Result struct {
 	load overload.Count
 	// hashes holds each shard's block hashes, and tallies the counts, by phase from the task's first.
 	hashes  map[int][][32]byte
-	tallies []*report.Tally
+	tallies []*judge.Tally
 }
 
 // Positions counts the positions that the result covers.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/overload"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -34,7 +34,7 @@ func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scen
 	}
 	t.player.Counter = overload.NewServed(j.calendar, scene.Shares, &t.result.load)
 	for range j.frames[task.firstPhase:] {
-		t.result.tallies = append(t.result.tallies, new(report.Tally))
+		t.result.tallies = append(t.result.tallies, new(judge.Tally))
 	}
 	return t
 }
@@ -80,7 +80,7 @@ func (t *thread) count(shard *population.Shard) error {
 func (t *thread) tally(shard *population.Shard) func(i int) {
 	first := t.task.firstPhase
 	group := -1
-	parts := make([]*report.GroupTally, len(t.result.tallies))
+	parts := make([]*judge.GroupTally, len(t.result.tallies))
 	freshAfter, endsTooSoon := t.job.frames[t.job.Phases()-1].FreshAfter()
 	return func(i int) {
 		if endsTooSoon && t.restartsAfter(freshAfter) {

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"halvard.example/rollcall/population/populationtest"
+	"halvard.example/rollcall/internal/population/populationtest"
 )
 
 // The TTL and the signatures are of about the same length, so every resolver meets a signature's end in each cycle.

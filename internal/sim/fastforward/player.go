@@ -2,9 +2,9 @@ package fastforward
 
 import (
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // Player plays one resolver after another through a scene. Use one for each goroutine.

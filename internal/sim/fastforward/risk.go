@@ -5,9 +5,9 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
-	"halvard.example/rollcall/population"
 )
 
 // firstAtRisk returns the first fetch of a series that is not spared, or the horizon if that is sooner.

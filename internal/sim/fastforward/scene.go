@@ -5,10 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // Root is a world, with the outlook of each site and what has been learned of its resolvers.

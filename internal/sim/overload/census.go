@@ -1,8 +1,8 @@
 package overload
 
 import (
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // Census is the Counter of the first pass, in which every site that is in service answers everything.

@@ -8,9 +8,9 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // A crowd is made-up resolvers that a root answered at once, whatever its capacity.

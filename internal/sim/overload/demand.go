@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // A Counter is told all that a resolver asks of the root. Both passes tell one in the same way:

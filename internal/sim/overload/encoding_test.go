@@ -8,8 +8,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/varint"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
-	"halvard.example/rollcall/population"
 )
 
 const twoSites = "{name: a, udp_per_second: 10, outages: [{from: 30h, for: 1h}]}, {name: b, udp_per_second: 3}"

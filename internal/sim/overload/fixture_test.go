@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

@@ -3,8 +3,8 @@ package overload
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // A lane is one transport of one site, as Check follows it through a season.

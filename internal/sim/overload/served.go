@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // Served is the Counter of the second pass. It counts the answers that the resolvers got, each in its own second and

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
-	"halvard.example/rollcall/population"
 )
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }

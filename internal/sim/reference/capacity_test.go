@@ -7,11 +7,11 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 func named(name string) trial {

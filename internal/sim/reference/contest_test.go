@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
@@ -20,7 +21,7 @@ type contest struct {
 	inputs
 	seed   uint64
 	job    *engine.Job
-	frames []*report.Frame
+	frames []*judge.Frame
 	// candidates is the most that any resolver has.
 	candidates int
 	rule       []report.Phase
@@ -32,7 +33,7 @@ func newContest(ctx context.Context, in inputs, seed uint64) *contest {
 	p := must.Have(plan.Parse("plan.yaml", []byte(in.plan)))
 	people := must.Have(population.Parse("population.yaml", []byte(in.population)))
 	c := &contest{inputs: in, seed: seed, job: must.Have(engine.NewJob(p, people.Manifest, people.Chunks, seed))}
-	c.frames, c.candidates = must.Have(report.NewFrames(p, c.job.Timeline())), mostCandidates(c.job.Roster())
+	c.frames, c.candidates = must.Have(judge.NewFrames(p, c.job.Timeline())), mostCandidates(c.job.Roster())
 	var err error
 	if c.rule, _, err = c.job.Run(ctx, engine.Options{Threads: 1}); err != nil {
 		panic(err)

@@ -7,10 +7,10 @@ import (
 	"context"
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

@@ -6,10 +6,11 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
@@ -85,9 +86,9 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 
 // Reports judges each phase that was played by the plan's limits. They have no sites or digest, and
 // all resolvers are one group.
-func (y *Yardstick) Reports(frames []*report.Frame) []report.Phase {
+func (y *Yardstick) Reports(frames []*judge.Frame) []report.Phase {
 	frames = frames[:y.phases]
-	tallies := make([]report.Tally, len(frames))
+	tallies := make([]judge.Tally, len(frames))
 	for i, r := range y.resolvers {
 		var failures [][]verdict.Failure
 		for _, account := range y.accounts[i] {
@@ -107,7 +108,7 @@ func (y *Yardstick) Reports(frames []*report.Frame) []report.Phase {
 }
 
 // Finding says of a phase that playing it breaks the limits, and names the transport that dropped most.
-func (y *Yardstick) Finding(frame *report.Frame, t *keyset.Timeline, phase int) report.Unconfirmed {
+func (y *Yardstick) Finding(frame *judge.Frame, t *keyset.Timeline, phase int) report.Unconfirmed {
 	span, most := t.Phases[phase].Span, int64(-1)
 	found := report.Unconfirmed{Kind: report.PlayedWorse, At: frame.Time(span.From), Seconds: span.To - span.From}
 	for site, transports := range y.Queries[phase] {

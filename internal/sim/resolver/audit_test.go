@@ -5,11 +5,11 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
 )
 
 // This is the test that a rule fails if it forgets to declare what it read. It sees a difference in the event that

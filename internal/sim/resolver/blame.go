@@ -1,8 +1,8 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

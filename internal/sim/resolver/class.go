@@ -3,8 +3,8 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
 )
 

@@ -2,8 +2,8 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // clock is a resolver's own idea of the time. Signatures are checked against its

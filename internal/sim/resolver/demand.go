@@ -4,9 +4,9 @@ import (
 	"cmp"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"

@@ -3,8 +3,8 @@ package resolver
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // evidence is how a resolver stands with anchors that are observed after the plan's start (observed_at).

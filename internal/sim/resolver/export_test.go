@@ -1,6 +1,6 @@
 package resolver
 
-import "halvard.example/rollcall/population"
+import "halvard.example/rollcall/internal/population"
 
 // StepAndListen is Step for a resolver without caches. It also tells which site's reply it acted on, if any.
 // It goes by the rules' own state, and by nothing that they note for a Counter.

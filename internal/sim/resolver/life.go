@@ -3,8 +3,8 @@ package resolver
 import (
 	"cmp"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"

@@ -1,8 +1,8 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // nextMend returns when the owner next keeps a promise, or keyset.Never.

@@ -1,8 +1,8 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // recall gives an automatic resolver what it would have learned, and kept, before the plan's start.

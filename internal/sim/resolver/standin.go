@@ -1,9 +1,9 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 // A stand-in is a resolver made of a Class, a Shape and a Cue, and of nothing else. It plays an event by the same rules

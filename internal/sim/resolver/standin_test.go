@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/profile"
 )
 

@@ -2,8 +2,8 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )

@@ -7,9 +7,9 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

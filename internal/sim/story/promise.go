@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // tellPromise tells what an owner's mend changes, and goes on with the behaviour that follows it.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

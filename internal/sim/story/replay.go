@@ -2,9 +2,9 @@ package story
 
 import (
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
-	"halvard.example/rollcall/population"
 )
 
 // A change is one second of a resolver's life. A verdict counts only the state at the

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

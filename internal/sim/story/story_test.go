@@ -12,11 +12,11 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/story"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
 	"halvard.example/rollcall/verdict"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/verdict"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

@@ -3,7 +3,7 @@ package analysis
 import (
 	"bytes"
 
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 // A place is where a resolver stands in a population. Its shard is nil if the resolver is absent.

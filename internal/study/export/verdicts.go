@@ -11,9 +11,9 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 func TestAnUnsealedPhaseExportsEveryResolverOnceAsNotComputed(t *testing.T) {

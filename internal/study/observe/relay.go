@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
-	"halvard.example/rollcall/population"
 )
 
 // A key-tag signal is an ordinary query (RFC 8145 section 5), so a forwarder's reaches the root from the address of

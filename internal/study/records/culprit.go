@@ -1,7 +1,7 @@
 package records
 
 import (
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/verdict"
 )
 

@@ -16,9 +16,10 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/sim/verdictblock"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
@@ -153,7 +154,7 @@ func (p *Phase) RecordsIn(room []verdict.Record, shard *population.Shard) ([]ver
 		return slices.Repeat([]verdict.Record{{Cause: verdict.NotComputed}}, shard.Len()), nil
 	}
 	records := slices.Grow(room[:0], shard.Len())[:shard.Len()]
-	return records, verdict.ReadBlock(block, p.run.Job.Timeline().Keys, records)
+	return records, verdictblock.Read(block, p.run.Job.Timeline().Keys, records)
 }
 
 func (p *Phase) block(shard *population.Shard) []byte {

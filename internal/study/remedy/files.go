@@ -6,10 +6,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service/servicetest"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

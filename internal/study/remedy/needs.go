@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )

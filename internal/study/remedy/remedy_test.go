@@ -10,10 +10,10 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population/populationtest"
 	"halvard.example/rollcall/report"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/verdict"
 )
 

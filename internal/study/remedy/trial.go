@@ -12,10 +12,10 @@ import (
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )

@@ -7,8 +7,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/sweep"
-	"halvard.example/rollcall/population"
 )
 
 // compliance is the part of the owners named in mends who do as they promised.

@@ -10,11 +10,11 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/sweep"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

@@ -9,10 +9,10 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/sweep"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

@@ -11,11 +11,11 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

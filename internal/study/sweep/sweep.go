@@ -14,9 +14,9 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
-	"halvard.example/rollcall/population"
 	"halvard.example/rollcall/report"
 )
 

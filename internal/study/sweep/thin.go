@@ -7,8 +7,8 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // fewestToThin keeps small groups whole, since each of their resolvers may matter.

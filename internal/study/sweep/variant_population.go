@@ -9,8 +9,8 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 func (b *Base) population(settings []Setting, p *plan.Plan) (*population.Population, error) {

@@ -10,7 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 func TestValues(t *testing.T) {

@@ -1,4 +1,4 @@
-package report
+package judge
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -15,7 +16,7 @@ const MaxUsers = math.MaxInt64 / (2 * input.Minute)
 
 // A reading is the part of a phase that comes nearest to breaking one rule, or breaks it by the most.
 type reading struct {
-	rule Rule
+	rule report.Rule
 	// level is the failing share that holds throughout the span. It is lowest in the stretch.
 	level   mean
 	span    keyset.Span
@@ -41,13 +42,13 @@ type gauge struct {
 func (g *gauge) pass(s *stretch, level mean) {
 	f := g.frame
 	if g.peak.rule == "" || level.compare(g.peak.level) > 0 {
-		g.peak = reading{RulePeak, level, keyset.Span{From: s.From, To: f.minuteStart(f.minuteOf(s.From) + 1)}, *s}
+		g.peak = reading{report.RulePeak, level, keyset.Span{From: s.From, To: f.minuteStart(f.minuteOf(s.From) + 1)}, *s}
 	}
 	if s.To > f.graceEnd {
 		g.hold(s, level)
 	}
 	if s.To == f.phase.To {
-		g.atEnd = reading{RuleLastMinute, level, keyset.Span{From: f.minuteStart(f.minuteOf(s.To - 1)), To: s.To}, *s}
+		g.atEnd = reading{report.RuleLastMinute, level, keyset.Span{From: f.minuteStart(f.minuteOf(s.To - 1)), To: s.To}, *s}
 		g.fallTo(mean{0, 1}, s.To)
 	}
 }
@@ -55,7 +56,7 @@ func (g *gauge) pass(s *stretch, level mean) {
 // hold follows the level outside the grace. A minute in which the grace ends counts for the seconds after it.
 func (g *gauge) hold(s *stretch, level mean) {
 	from := max(s.From, g.frame.graceEnd)
-	g.rising = append(g.rising, reading{RuleSustained, level, keyset.Span{From: g.fallTo(level, from)}, *s})
+	g.rising = append(g.rising, reading{report.RuleSustained, level, keyset.Span{From: g.fallTo(level, from)}, *s})
 }
 
 // fallTo ends the levels that are at least as high as a new one, and returns since when the new one has held.
@@ -82,8 +83,8 @@ func (g *gauge) tightest(users int64) (reading, *big.Rat) {
 	return least, margin(least)
 }
 
-func (f *Frame) allowedPPB(rule Rule) int64 {
-	if rule == RulePeak {
+func (f *Frame) allowedPPB(rule report.Rule) int64 {
+	if rule == report.RulePeak {
 		return f.limits.Peak()
 	}
 	return f.limits.UsersFailingPPB
@@ -112,7 +113,7 @@ func (f *Frame) breach(t *Tally, level func(*stretch) mean, at int64) keyset.Spa
 }
 
 // judge draws the phase's curve, and decides it if the plan has limits.
-func (f *Frame) judge(p *Phase, t *Tally) {
+func (f *Frame) judge(p *report.Phase, t *Tally) {
 	known := gauge{frame: f}
 	possible := gauge{frame: f}
 	curve := newCurve(f)
@@ -128,7 +129,7 @@ func (f *Frame) judge(p *Phase, t *Tally) {
 		return
 	}
 	if f.phase.From == f.phase.To { // the baseline of a plan whose first step is at its start
-		known.peak = reading{RulePeak, mean{0, 1}, f.phase.Span, stretch{seconds: 1}}
+		known.peak = reading{report.RulePeak, mean{0, 1}, f.phase.Span, stretch{seconds: 1}}
 		possible.peak = known.peak
 	}
 
@@ -136,21 +137,21 @@ func (f *Frame) judge(p *Phase, t *Tally) {
 	decisive, margin := known.tightest(t.Users)
 	level, blamed := (*stretch).known, verdict.Cause.IsFailure
 	if margin.Sign() < 0 {
-		p.Decision = NoGo
+		p.Decision = report.NoGo
 		margin.Sub(margin, decisive.stretch.unknown().exactly())
 	} else {
 		decisive, margin = possible.tightest(t.Users)
 		if margin.Sign() < 0 {
 			level, blamed = (*stretch).possible, verdict.Cause.IsUnknown
 		} else if len(p.CheckErrors) == 0 {
-			p.Decision = Go
+			p.Decision = report.Go
 		}
 	}
-	if margin.Sign() < 0 && decisive.rule == RuleSustained {
+	if margin.Sign() < 0 && decisive.rule == report.RuleSustained {
 		decisive.span = f.breach(t, level, decisive.span.From)
 	}
 	failing := decisive.stretch.known().roundedUp()
-	p.Limit = &Limit{
+	p.Limit = &report.Limit{
 		Rule: decisive.rule, At: f.Time(decisive.span.From), Seconds: decisive.span.To - decisive.span.From,
 		UsersFailing: failing, UsersUnknown: decisive.stretch.possible().roundedUp() - failing,
 		Cause: f.mainCause(t, decisive.stretch.From, blamed).String(), Margin: roundedDown(margin),

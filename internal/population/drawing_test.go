@@ -12,10 +12,10 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
 	"halvard.example/rollcall/profile"
 )
 
@@ -345,9 +345,9 @@ func brokenPromise(roster *population.Roster, p *plan.Plan, b *population.Behavi
 }
 
 func halvard(count string) (*plan.Plan, *population.Population) {
-	text := string(must.Have(input.ReadFile("../examples/halvard/population.yaml", input.MaxFileBytes)))
+	text := string(must.Have(input.ReadFile("../../examples/halvard/population.yaml", input.MaxFileBytes)))
 	text = strings.ReplaceAll(text, "000\n", count+"\n")
-	return must.Have(plan.Read("../examples/halvard/plan.yaml")),
+	return must.Have(plan.Read("../../examples/halvard/plan.yaml")),
 		must.Have(population.Parse("population.yaml", []byte(text)))
 }
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 )
 
 func TestWrittenFilesReadBackAsTheSamePopulation(t *testing.T) {

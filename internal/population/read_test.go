@@ -15,9 +15,9 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
 )
 
 func TestRowsDrawLikeGroups(t *testing.T) {
@@ -293,7 +293,7 @@ func BenchmarkDrawInventory(b *testing.B) {
 }
 
 func TestDocsDescribeEveryFieldWithExamplesThatWork(t *testing.T) {
-	page := string(must.Have(os.ReadFile("../docs/populations.md")))
+	page := string(must.Have(os.ReadFile("../../docs/populations.md")))
 	for _, field := range population.Fields() {
 		if !strings.Contains(page, "`"+field+"`") {
 			t.Errorf("the docs lack the field %s", field)

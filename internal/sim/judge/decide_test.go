@@ -1,4 +1,4 @@
-package report_test
+package judge_test
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -19,7 +20,7 @@ import (
 type world struct {
 	*plan.Plan
 	phases []keyset.Phase
-	frames []*report.Frame
+	frames []*judge.Frame
 }
 
 func newWorld(start, change, checkpoint, end, limits string) world {
@@ -36,7 +37,7 @@ limits: %s`, start, end, change, checkpoint, limits))
 func worldOf(text string) world {
 	p := must.Have(plan.Parse("plan", []byte(text)))
 	timeline := must.Have(keyset.Build(p))
-	return world{p, timeline.Phases, must.Have(report.NewFrames(p, timeline))}
+	return world{p, timeline.Phases, must.Have(judge.NewFrames(p, timeline))}
 }
 
 // A member is a resolver, with the failures of each behaviour that it might have.
@@ -54,8 +55,8 @@ func failing(users int64, failures ...verdict.Failure) member {
 	return member{users: users, candidates: [][]verdict.Failure{failures}}
 }
 
-func (w world) tally(phase int, members []member) *report.Tally {
-	tally := new(report.Tally)
+func (w world) tally(phase int, members []member) *judge.Tally {
+	tally := new(judge.Tally)
 	for _, m := range members {
 		if m.offline {
 			tally.Add(tally.Group(0), &verdict.Record{Cause: verdict.Offline}, m.users)
@@ -263,10 +264,10 @@ func TestMergedTalliesDecideAsTheDefinitionDoes(t *testing.T) {
 		for i := range members {
 			members[i] = randomMember(r, end)
 		}
-		whole, merged := w.tally(phase, members), new(report.Tally)
+		whole, merged := w.tally(phase, members), new(judge.Tally)
 		r.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		for part := range slices.Chunk(members, 1+r.IntN(5)) {
-			sent := new(report.Tally)
+			sent := new(judge.Tally)
 			if err := sent.UnmarshalBinary(must.Have(w.tally(phase, part).MarshalBinary())); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
@@ -301,7 +302,7 @@ func TestADamagedTallyIsRefused(t *testing.T) {
 	for _, damaged := range [][]byte{
 		nil, data[:len(data)-1], append(slices.Clone(data), 0xfe, 0xff, 0xff, 0xff, 0x7f, 0, 0, 0, 0),
 	} {
-		if err := new(report.Tally).UnmarshalBinary(damaged); err == nil {
+		if err := new(judge.Tally).UnmarshalBinary(damaged); err == nil {
 			t.Errorf("%d bytes of %d were taken for a tally", len(damaged), len(data))
 		}
 	}
@@ -316,10 +317,10 @@ func BenchmarkTally(b *testing.B) {
 		"switch":    func(r *rand.Rand) int64 { return r.Int64N(2 * input.Day) },
 		"storms":    func(r *rand.Rand) int64 { return r.Int64N(360)*12*input.Hour + r.Int64N(600) },
 	} {
-		fill := func() []*report.Tally {
-			r, tallies := rand.New(rand.NewPCG(1, 1)), make([]*report.Tally, 32)
+		fill := func() []*judge.Tally {
+			r, tallies := rand.New(rand.NewPCG(1, 1)), make([]*judge.Tally, 32)
 			for i := range tallies {
-				tallies[i] = &report.Tally{Users: 1 << 20}
+				tallies[i] = &judge.Tally{Users: 1 << 20}
 				for range 2_000_000 / len(tallies) {
 					from := start(r)
 					tallies[i].AddFailures(w.frames[2], []verdict.Failure{
@@ -329,7 +330,7 @@ func BenchmarkTally(b *testing.B) {
 			}
 			return tallies
 		}
-		tallies, merged := fill(), new(report.Tally)
+		tallies, merged := fill(), new(judge.Tally)
 		b.Run(name+"/add", func(b *testing.B) {
 			for b.Loop() {
 				fill()
@@ -337,7 +338,7 @@ func BenchmarkTally(b *testing.B) {
 		})
 		b.Run(name+"/merge", func(b *testing.B) {
 			for b.Loop() {
-				merged = new(report.Tally)
+				merged = new(judge.Tally)
 				for _, tally := range tallies {
 					merged.Merge(tally)
 				}
@@ -360,7 +361,7 @@ func TestACrowdIsTalliedAsItsPartsAre(t *testing.T) {
 		members[i].users <<= r.IntN(40)
 	}
 	for phase := range w.phases {
-		whole, merged := w.tally(phase, members), new(report.Tally)
+		whole, merged := w.tally(phase, members), new(judge.Tally)
 		for part := range slices.Chunk(members, 7) {
 			merged.Merge(w.tally(phase, part))
 		}

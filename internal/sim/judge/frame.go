@@ -1,4 +1,5 @@
-package report
+// Package judge sums the records of a phase, holds them to the plan's limits, and writes the phase's report.
+package judge
 
 import (
 	"cmp"
@@ -9,11 +10,9 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
-
-// MaxGroups is the most groups that a phase lists.
-const MaxGroups = 50
 
 // Frame is what is known of a phase's report before any resolver is simulated.
 type Frame struct {
@@ -67,20 +66,20 @@ func (f *Frame) minuteStart(minute int64) int64 {
 func (f *Frame) Time(second int64) time.Time { return f.plan.Time(second) }
 
 // Blank returns the phase's report before any result has arrived.
-func (f *Frame) Blank(resolvers, users int64) Phase {
+func (f *Frame) Blank(resolvers, users int64) report.Phase {
 	p := f.empty()
 	p.Unknown, p.UsersUnknown = resolvers, users
 	p.UnknownCauses[verdict.NotComputed.String()] = resolvers
 	return p
 }
 
-func (f *Frame) empty() Phase {
-	p := Phase{
-		Step: f.phase.Step, From: f.Time(f.phase.From), To: f.Time(f.phase.To), Decision: Undecided,
+func (f *Frame) empty() report.Phase {
+	p := report.Phase{
+		Step: f.phase.Step, From: f.Time(f.phase.From), To: f.Time(f.phase.To), Decision: report.Undecided,
 		CheckErrors: f.checkErrors,
 		Causes:      map[string]int64{}, UsersByCause: map[string]int64{}, UnknownCauses: map[string]int64{},
 		Risks: map[string]int64{}, Trusting: map[string]int64{},
-		Durations: map[string]Duration{}, Groups: []Group{}, Sites: []Site{}, Curve: []Point{},
+		Durations: map[string]report.Duration{}, Groups: []report.Group{}, Sites: []report.Site{}, Curve: []report.Point{},
 	}
 	first := f.timeline.SetAt(min(f.phase.From, f.phase.To-1))
 	for _, set := range f.timeline.Sets[first : f.timeline.SetAt(f.phase.To-1)+1] {
@@ -90,18 +89,18 @@ func (f *Frame) empty() Phase {
 }
 
 // Complete returns the phase's report from the tally of every resolver. The caller adds the digest and the sites.
-func (f *Frame) Complete(t *Tally, groupNames []string) Phase {
+func (f *Frame) Complete(t *Tally, groupNames []string) report.Phase {
 	t.changes.settle()
 	p := f.empty()
 	p.Complete = true
 	for index, part := range t.Groups {
-		group := Group{
-			Name: groupNames[index], Counts: part.Counts, Causes: map[string]int64{}, Durations: map[string]Duration{},
+		group := report.Group{
+			Name: groupNames[index], Counts: part.Counts, Causes: map[string]int64{}, Durations: map[string]report.Duration{},
 		}
 		for _, c := range part.causes {
 			cause := c.cause.String()
 			if c.duration.Seconds > 0 {
-				group.Durations[cause], p.Durations[cause] = c.duration, p.Durations[cause].plus(c.duration)
+				group.Durations[cause], p.Durations[cause] = c.duration, addDurations(p.Durations[cause], c.duration)
 			}
 			if c.cause.IsFailure() {
 				group.Causes[cause], p.Causes[cause] = c.resolvers, p.Causes[cause]+c.resolvers
@@ -110,11 +109,11 @@ func (f *Frame) Complete(t *Tally, groupNames []string) Phase {
 				p.UnknownCauses[cause] += c.resolvers
 			}
 		}
-		p.add(part.Counts)
+		addCounts(&p.Counts, part.Counts)
 		p.Groups = append(p.Groups, group)
 	}
 	slices.SortFunc(p.Groups, byHarm)
-	p.Groups = slices.Clone(p.Groups[:min(len(p.Groups), MaxGroups)]) // A copy lets the rest be collected.
+	p.Groups = slices.Clone(p.Groups[:min(len(p.Groups), report.MaxGroups)]) // A copy lets the rest be collected.
 	name(p.UsersByCause, t.UsersByCause[:], verdict.Cause.IsFailure)
 	name(p.Risks, t.Risks[:], verdict.Cause.IsFailure)
 	for i, key := range f.timeline.Keys {
@@ -137,7 +136,7 @@ func name(named map[string]int64, counts []int64, wanted func(verdict.Cause) boo
 	}
 }
 
-func byHarm(a, b Group) int {
+func byHarm(a, b report.Group) int {
 	return cmp.Or(
 		cmp.Compare(b.UsersFailing, a.UsersFailing), cmp.Compare(b.Fails, a.Fails),
 		cmp.Compare(b.UsersAtRisk, a.UsersAtRisk), cmp.Compare(b.AtRisk, a.AtRisk),

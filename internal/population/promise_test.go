@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/population"
 )
 
 const clocks = `id,owner,users,clock_offset,observed_at

@@ -1,4 +1,4 @@
-package report_test
+package judge_test
 
 import (
 	"strings"

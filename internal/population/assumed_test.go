@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 func manifestOf(t *testing.T, name, text string) *population.Manifest {

@@ -1,4 +1,5 @@
-package verdict
+// Package verdictblock reads and writes the bytes in which records are stored and sent.
+package verdictblock
 
 import (
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
 )
 
 // A block holds one shard's records for one phase:
@@ -16,7 +18,7 @@ import (
 //
 // Its bytes depend only on what the records say, so its hash can stand for them.
 // That is why it names keys, whose bits shift when an amendment adds one.
-const blockFormat = 1
+const format = 1
 
 const (
 	verdictBits  = 0b11
@@ -26,13 +28,13 @@ const (
 	atRisk
 )
 
-// AppendBlock appends a block. The heading identifies the phase and the resolvers.
-func AppendBlock(block, heading []byte, keys []keyset.Key, records []Record) []byte {
+// Append appends a block. The heading identifies the phase and the resolvers.
+func Append(block, heading []byte, keys []keyset.Key, records []verdict.Record) []byte {
 	var named keyset.Keys
 	for i := range records {
 		named |= records[i].Trusts
 	}
-	block = appendText(append(block, blockFormat), heading)
+	block = appendText(append(block, format), heading)
 	block = append(block, byte(bits.OnesCount32(uint32(named))))
 	for i := range keys {
 		if named&(1<<i) != 0 {
@@ -49,17 +51,17 @@ func appendText(block, text []byte) []byte {
 	return append(binary.AppendUvarint(block, uint64(len(text))), text...)
 }
 
-func appendRecord(block []byte, r *Record, named keyset.Keys) []byte {
+func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 	flags := byte(r.Verdict) | flag(r.FailingAtEnd, failingAtEnd) | flag(r.NewlyFailing, newlyFailing) |
 		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk)
 	block = binary.AppendUvarint(append(block, flags), uint64(squeeze(r.Trusts, named)))
 	if r.AtRisk() {
 		block = append(block, byte(r.Risk))
 	}
-	if r.Verdict != Validates {
+	if r.Verdict != verdict.Validates {
 		block = append(block, byte(r.Cause))
 	}
-	if r.Verdict == Fails {
+	if r.Verdict == verdict.Fails {
 		block = binary.AppendUvarint(block, uint64(r.FirstFailure))
 		block = binary.AppendUvarint(block, uint64(r.SecondsFailing))
 	}
@@ -87,10 +89,10 @@ func squeeze(keys, named keyset.Keys) (squeezed keyset.Keys) {
 // ErrDamaged is returned for bytes that are not a block of the expected records.
 var ErrDamaged = errors.New("damaged verdict block")
 
-// ReadBlock fills records from a block that holds exactly that many.
-func ReadBlock(block []byte, keys []keyset.Key, records []Record) error {
+// Read fills records from a block that holds exactly that many.
+func Read(block []byte, keys []keyset.Key, records []verdict.Record) error {
 	in := varint.Reader[[]byte]{Rest: block}
-	if in.Uint() != blockFormat {
+	if in.Uint() != format {
 		return ErrDamaged
 	}
 	in.Take(int64(in.Uint()))
@@ -104,7 +106,7 @@ func ReadBlock(block []byte, keys []keyset.Key, records []Record) error {
 		named[i] = 1 << bit
 	}
 	// Most records are two bytes long, and the same as the last of that length.
-	var short Record
+	var short verdict.Record
 	shortBytes := -1
 	for i := range records {
 		rest := in.Rest
@@ -123,10 +125,10 @@ func ReadBlock(block []byte, keys []keyset.Key, records []Record) error {
 	return nil
 }
 
-func readRecord(in *varint.Reader[[]byte], named []keyset.Keys) Record {
+func readRecord(in *varint.Reader[[]byte], named []keyset.Keys) verdict.Record {
 	flags, trusts := in.Uint(), in.Uint()
-	r := Record{
-		Verdict:      Verdict(flags & verdictBits),
+	r := verdict.Record{
+		Verdict:      verdict.Verdict(flags & verdictBits),
 		FailingAtEnd: flags&failingAtEnd != 0, NewlyFailing: flags&newlyFailing != 0, UsedTCP: flags&usedTCP != 0,
 	}
 	for i, key := range named {
@@ -135,14 +137,14 @@ func readRecord(in *varint.Reader[[]byte], named []keyset.Keys) Record {
 		}
 	}
 	if flags&atRisk != 0 {
-		r.Risk = Cause(in.Uint())
+		r.Risk = verdict.Cause(in.Uint())
 	}
-	if r.Verdict != Validates {
-		r.Cause = Cause(in.Uint())
+	if r.Verdict != verdict.Validates {
+		r.Cause = verdict.Cause(in.Uint())
 	}
-	if r.Verdict == Fails {
+	if r.Verdict == verdict.Fails {
 		r.FirstFailure, r.SecondsFailing = int64(in.Uint()), int64(in.Uint())
 	}
-	in.Damaged = in.Damaged || r.Verdict > Fails || r.Cause >= Causes || r.Risk >= Causes
+	in.Damaged = in.Damaged || r.Verdict > verdict.Fails || r.Cause >= verdict.Causes || r.Risk >= verdict.Causes
 	return r
 }

@@ -1,4 +1,4 @@
-package report
+package judge
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -106,7 +107,7 @@ func (t *Tally) UnmarshalBinary(data []byte) error {
 		part.eachTotal(read)
 		for range in.UpTo(next(), int(verdict.Causes)) {
 			part.addCause(causeTally{
-				verdict.Cause(in.UpTo(next(), int(verdict.Causes)-1)), next(), Duration{next(), next()},
+				verdict.Cause(in.UpTo(next(), int(verdict.Causes)-1)), next(), report.Duration{Seconds: next(), Longest: next()},
 			})
 		}
 	}
@@ -135,7 +136,7 @@ func (t *Tally) eachTotal(visit func(*int64)) {
 }
 
 func (g *GroupTally) eachTotal(visit func(*int64)) {
-	for _, sum := range g.sums() {
+	for _, sum := range summable(&g.Counts) {
 		visit(sum)
 	}
 	visit(&g.LongestFailure)

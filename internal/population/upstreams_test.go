@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 func TestEverySpellingOfSeveralUpstreams(t *testing.T) {

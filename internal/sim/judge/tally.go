@@ -1,10 +1,11 @@
-package report
+package judge
 
 import (
 	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -23,7 +24,7 @@ type Tally struct {
 
 // GroupTally is one group's part of a Tally.
 type GroupTally struct {
-	Counts
+	report.Counts
 	// causes holds, in order, only those that occur: there may be very many groups, and most have one or none.
 	causes []causeTally
 }
@@ -31,7 +32,7 @@ type GroupTally struct {
 type causeTally struct {
 	cause     verdict.Cause
 	resolvers int64
-	duration  Duration
+	duration  report.Duration
 }
 
 func (g *GroupTally) addCause(c causeTally) {
@@ -43,7 +44,7 @@ func (g *GroupTally) addCause(c causeTally) {
 		g.causes = slices.Insert(g.causes, i, causeTally{cause: c.cause})
 	}
 	sum := &g.causes[i]
-	sum.resolvers, sum.duration = sum.resolvers+c.resolvers, sum.duration.plus(c.duration)
+	sum.resolvers, sum.duration = sum.resolvers+c.resolvers, addDurations(sum.duration, c.duration)
 }
 
 // Group returns a group's part, for Add.
@@ -84,7 +85,7 @@ func (t *Tally) Add(group *GroupTally, r *verdict.Record, users int64) {
 		t.usersOffline += users * count(r.Cause == verdict.Offline)
 	case verdict.Fails:
 		t.UsersByCause[r.Cause] += users
-		group.addCause(causeTally{r.Cause, 1, Duration{r.SecondsFailing, r.SecondsFailing}})
+		group.addCause(causeTally{r.Cause, 1, report.Duration{Seconds: r.SecondsFailing, Longest: r.SecondsFailing}})
 		group.Fails++
 		group.UsersFailing += users
 		group.NewlyFailing += count(r.NewlyFailing)
@@ -106,7 +107,7 @@ func (t *Tally) Merge(other *Tally) {
 	t.fresh += other.fresh
 	for group, part := range other.Groups {
 		sum := t.Group(group)
-		sum.add(part.Counts)
+		addCounts(&sum.Counts, part.Counts)
 		for _, c := range part.causes {
 			sum.addCause(c)
 		}
@@ -125,18 +126,22 @@ func addEach(sums, terms []int64) {
 	}
 }
 
-// sums returns the counts that add up, which is all but LongestFailure.
-func (c *Counts) sums() [11]*int64 {
+// summable returns the counts that add up, which is all but LongestFailure.
+func summable(c *report.Counts) [11]*int64 {
 	return [...]*int64{
 		&c.Validates, &c.Fails, &c.Unknown, &c.NewlyFailing, &c.FailingAtEnd, &c.AtRisk,
 		&c.UsersFailing, &c.UsersAtRisk, &c.UsersUnknown, &c.FellBackToTCP, &c.SecondsFailing,
 	}
 }
 
-func (c *Counts) add(other Counts) {
-	terms := other.sums()
-	for i, sum := range c.sums() {
+func addCounts(c *report.Counts, other report.Counts) {
+	terms := summable(&other)
+	for i, sum := range summable(c) {
 		*sum += *terms[i]
 	}
 	c.LongestFailure = max(c.LongestFailure, other.LongestFailure)
+}
+
+func addDurations(d, other report.Duration) report.Duration {
+	return report.Duration{Seconds: d.Seconds + other.Seconds, Longest: max(d.Longest, other.Longest)}
 }

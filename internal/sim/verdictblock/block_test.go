@@ -1,4 +1,4 @@
-package verdict_test
+package verdictblock_test
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/sim/verdictblock"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -31,14 +32,14 @@ func records(old, next keyset.Keys) []verdict.Record {
 }
 
 func TestABlockDoesNotChangeWhenAnAmendmentAddsAKey(t *testing.T) {
-	before := verdict.AppendBlock(nil, []byte("heading"), keys("B", "D"), records(0b01, 0b10))
+	before := verdictblock.Append(nil, []byte("heading"), keys("B", "D"), records(0b01, 0b10))
 	amended := keys("A", "B", "C", "D")
-	after := verdict.AppendBlock(nil, []byte("heading"), amended, records(0b0010, 0b1000))
+	after := verdictblock.Append(nil, []byte("heading"), amended, records(0b0010, 0b1000))
 	if !bytes.Equal(before, after) {
 		t.Errorf("%x became %x", before, after)
 	}
 	got := make([]verdict.Record, 4)
-	if err := verdict.ReadBlock(before, amended, got); err != nil {
+	if err := verdictblock.Read(before, amended, got); err != nil {
 		t.Fatal(err)
 	}
 	if diff := cmp.Diff(records(0b0010, 0b1000), got); diff != "" {
@@ -47,10 +48,10 @@ func TestABlockDoesNotChangeWhenAnAmendmentAddsAKey(t *testing.T) {
 }
 
 func TestABlockOfAnotherLengthIsDamaged(t *testing.T) {
-	block := verdict.AppendBlock(nil, nil, keys("B", "D"), records(1, 2))
+	block := verdictblock.Append(nil, nil, keys("B", "D"), records(1, 2))
 	for length := range len(block) + 2 {
-		err := verdict.ReadBlock(append(block, 0)[:length], keys("B", "D"), make([]verdict.Record, 4))
-		if errors.Is(err, verdict.ErrDamaged) != (length != len(block)) {
+		err := verdictblock.Read(append(block, 0)[:length], keys("B", "D"), make([]verdict.Record, 4))
+		if errors.Is(err, verdictblock.ErrDamaged) != (length != len(block)) {
 			t.Errorf("%d bytes of %d: %v", length, len(block), err)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/profile"
 )
 

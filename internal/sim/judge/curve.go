@@ -1,6 +1,10 @@
-package report
+package judge
 
-import "slices"
+import (
+	"slices"
+
+	"halvard.example/rollcall/report"
+)
 
 const curveParts = 48
 
@@ -42,7 +46,7 @@ func (s *stretch) worseThan(other *stretch) bool {
 }
 
 // points returns the curve. It includes the peak that the limits saw, which an excepted cause may dwarf.
-func (c *curve) points(peak reading) []Point {
+func (c *curve) points(peak reading) []report.Point {
 	shown := c.worst
 	if peak.rule != "" {
 		at, found := slices.BinarySearchFunc(shown, peak.span.From,
@@ -51,11 +55,12 @@ func (c *curve) points(peak reading) []Point {
 			shown = slices.Insert(shown, at, peak.stretch)
 		}
 	}
-	points := make([]Point, len(shown))
+	points := make([]report.Point, len(shown))
 	for i, s := range shown {
-		points[i] = Point{
-			c.frame.Time(s.From), mean{s.failing.resolvers, s.seconds}.roundedUp(),
-			mean{s.failing.users, s.seconds}.roundedUp(),
+		points[i] = report.Point{
+			At:        c.frame.Time(s.From),
+			Resolvers: mean{s.failing.resolvers, s.seconds}.roundedUp(),
+			Users:     mean{s.failing.users, s.seconds}.roundedUp(),
 		}
 	}
 	return points

@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 // Case is the text of a plan, of generated groups, and of an inventory in CSV.

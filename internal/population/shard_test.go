@@ -11,8 +11,8 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"halvard.example/rollcall/internal/base/must"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 )
 
 func TestDrawIfShowsAndGivesWhatDrawDoes(t *testing.T) {

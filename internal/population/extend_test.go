@@ -11,8 +11,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
-	"halvard.example/rollcall/population"
-	"halvard.example/rollcall/population/populationtest"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 )
 
 func TestExtendEqualsCombiningTheFiles(t *testing.T) {

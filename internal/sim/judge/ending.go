@@ -1,9 +1,10 @@
-package report
+package judge
 
 import (
 	"slices"
 
 	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/report"
 )
 
 // A plan that ends within a TTL of its last change cannot show what that change does to the resolvers that still
@@ -19,7 +20,7 @@ func (f *Frame) FreshAfter() (second int64, matters bool) {
 func (t *Tally) AddFresh() { t.fresh++ }
 
 // errorsFor returns the rules of package check that the plan breaks for the resolvers of a phase.
-func (f *Frame) errorsFor(p *Phase, t *Tally) []string {
+func (f *Frame) errorsFor(p *report.Phase, t *Tally) []string {
 	if t.fresh == 0 || t.fresh < p.Validates+p.Fails+p.Unknown {
 		return f.checkErrors
 	}

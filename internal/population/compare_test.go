@@ -10,7 +10,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"halvard.example/rollcall/internal/base/must"
-	"halvard.example/rollcall/population"
+	"halvard.example/rollcall/internal/population"
 )
 
 func wantDifference(t *testing.T, want population.Difference, earlier, later []string) {

@@ -6,14 +6,14 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/population"
 )
 
 func updated(t *testing.T, stored, update string) (*population.Population, []population.Change, error) {
 	t.Helper()
-	p := must.Have(plan.Read("../examples/textbook/plan.yaml"))
+	p := must.Have(plan.Read("../../examples/textbook/plan.yaml"))
 	before := must.Have(population.Parse("stored.csv", []byte(stored)))
 	roster := must.Have(population.Bind(before.Manifest, before.Chunks, p, must.Have(keyset.Build(p)), 1))
 	return roster.Update(t.Context(), population.Source{Name: "update.csv", Data: []byte(update)})

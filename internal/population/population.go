@@ -1,0 +1,104 @@
+// Package population says who takes part in a rehearsal.
+//
+// Read turns files of generated groups and inventories of real resolvers into a
+// Population, which needs no plan and is what the journal stores. Bind joins
+// that to a plan and a seed, and gives a Roster from which any Shard of
+// resolvers can be drawn without the others.
+//
+// A value takes the same path whether it is written in a group or in a row:
+//
+//	text  --encoder-->  bytes  --binder-->  terms  --drawing-->  Resolver
+//
+// The table of kinds in schema.go says which values each field takes.
+package population
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+)
+
+// Population is a manifest with the chunks that it names.
+type Population struct {
+	Manifest *Manifest
+	Chunks   Chunks
+
+	// Where things were written, for messages.
+	files     []string
+	generated int
+	groups    map[string]*writtenGroup
+	rows      []origin
+}
+
+// origin is a line of one of the files that were read.
+type origin struct{ file, line int32 }
+
+// Check finds every error that the population has against a plan. Call it before saving either.
+func (p *Population) Check(against *plan.Plan) error {
+	timeline, err := keyset.Build(against)
+	if err != nil {
+		return err
+	}
+	roster, err := Bind(p.Manifest, p.Chunks, against, timeline, 0)
+	if err == nil {
+		err = roster.Verify()
+	}
+	return p.locate(err)
+}
+
+// checkAlone finds every error that needs no plan.
+func (p *Population) checkAlone() error {
+	roster := &Roster{manifest: p.Manifest, chunks: p.Chunks}
+	err := roster.prepare()
+	if err == nil {
+		err = roster.Verify()
+	}
+	return p.locate(err)
+}
+
+// flaw is an error in a stored value, which no longer knows its file and line.
+type flaw struct {
+	// index is the resolver's, and name its id or, if it is generated, its group.
+	index int
+	name  string
+	field int
+	// culprit is the word at fault, if there is one.
+	culprit string
+	err     *fault.Error
+}
+
+func (f *flaw) of(index int, name string) error {
+	f.index = index
+	f.name = name
+	f.err = within(fieldNames[f.field], f.err)
+	return f
+}
+
+func (f *flaw) Error() string { return fmt.Sprintf("%s: %v", input.Quote(f.name), f.err) }
+func (f *flaw) Unwrap() error { return f.err }
+
+// locate gives a flaw the file and line at which its value was written.
+func (p *Population) locate(err error) error {
+	f, ok := errors.AsType[*flaw](err)
+	if !ok || p.files == nil {
+		return err
+	}
+	if f.index >= p.generated {
+		at := p.rows[f.index-p.generated]
+		if at.line == 0 { // It was stored before.
+			return err
+		}
+		return f.err.At(p.files[at.file], int(at.line))
+	}
+	g := p.groups[f.name]
+	if g.line == 0 {
+		return err
+	}
+	value := &g.fields[f.field]
+	return f.err.At(g.file, cmp.Or(value.lineOf(f.culprit), value.line, g.line))
+}
