@@ -83,3 +83,5 @@ each resolver's own draws.
 - A postponed hold-down seemed always to end later. One that a long TTL had lengthened ends sooner. One case in about 160,000 showed it.
 - The same `State` seemed to mean the same shape. A resolver that loses its state counts its times from its last start, so a restart
   can leave the one and change the other. That gave a false `validates`, in one case of 250,000.
+- Those two were so rare because a wrong state seldom shows in a record. So I made a build that checks each node and proof against
+  the rules as it goes. It found a third at once, in 115 of 8,000 cases: a cache that missed a short run of other keys kept its view.

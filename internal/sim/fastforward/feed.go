@@ -34,7 +34,8 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 		if i+1 == len(f.stretches) || f.stretches[i+1].From >= w.End {
 			continue
 		}
-		if next := f.stretches[i+1].Set; next != resolver.NoSet && set.SameKeys(&w.Sets[next]) && joins(i+1) {
+		// A cache may miss a short run of other keys. The same keys after that have another past, by which blame goes.
+		if w.FirstLike(f.stretches[i+1].Set) == w.FirstLike(s.Set) && joins(i+1) {
 			later := &f.outlooks[i+1]
 			o.until = later.until
 			for m, r := range later.ranges {
