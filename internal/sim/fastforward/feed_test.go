@@ -13,11 +13,12 @@ const withdrawnAgain = `
 name: withdrawn-again
 start: 2030-01-01
 end: 4d
+zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
 keys:
   K1: {algorithm: ED25519}
   K2: {algorithm: ED25519}
 initial: {publish: [K1], sign: [K1]}
-sites: [{name: only}]
+sites: [{name: only, udp_per_second: 100, tcp_per_second: 100}]
 steps:
   - {id: publish, at: 1d, publish: [K2]}
   - {id: withdraw, at: 1d1h, remove: [K2]}
