@@ -139,10 +139,10 @@ func rehearseText(t *testing.T, planText, groups string) (phases []report.Phase,
 	check(err)
 	job, err := engine.NewJob(p, pop.Manifest, pop.Chunks, 1)
 	check(err)
-	phases, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	phases, shares, err := job.Run(t.Context(), engine.Options{Threads: 1})
 	check(err)
 	for phase := range phases {
-		block, err := job.Block(t.Context(), cutoffs, phase, 0)
+		block, err := job.Block(t.Context(), shares, phase, 0)
 		check(err)
 		records, err := job.Records(0, block)
 		check(err)

@@ -166,8 +166,8 @@ func (c *Client) Blocks(ctx context.Context, name, step, digest string) ([][]byt
 	return splitBlobs(joined)
 }
 
-// Cutoffs implements service.Service.
-func (c *Client) Cutoffs(ctx context.Context, name string) ([][]byte, error) {
+// Shares implements service.Service.
+func (c *Client) Shares(ctx context.Context, name string) ([][]byte, error) {
 	joined, err := c.replicas.call(ctx, http.MethodGet, runPath(name)+"/cutoffs", nil)
 	if err != nil {
 		return nil, err

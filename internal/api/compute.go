@@ -31,7 +31,7 @@ func MountCompute(mux *wire.Mux, compute service.Compute) {
 		return joinBlobs(blocks), err
 	}
 	mux.Handle("POST /internal/compute/blocks", replicas, answerPhase(joinedBlocks))
-	mux.Handle("POST /internal/compute/cutoffs", replicas, answerPhase(compute.Cutoffs))
+	mux.Handle("POST /internal/compute/cutoffs", replicas, answerPhase(compute.Shares))
 	mux.Handle("POST /internal/compute/discard", replicas.Limit(maxRequestBytes),
 		answer(func(r *http.Request) (keys hashList, err error) {
 			err = wire.ReadJSON(r, &keys)
@@ -78,8 +78,8 @@ func (c *ComputeClient) Blocks(ctx context.Context, inputs journal.Inputs, phase
 	return splitBlobs(joined)
 }
 
-// Cutoffs implements service.Compute.
-func (c *ComputeClient) Cutoffs(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error) {
+// Shares implements service.Compute.
+func (c *ComputeClient) Shares(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error) {
 	return c.ask(ctx, "/internal/compute/cutoffs", phaseRequest{inputs, phase, hash})
 }
 

@@ -75,8 +75,8 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		return joinBlobs(blocks), err
 	}))
 	mux.Handle("GET /v1/runs/{run}/cutoffs", readers, answerBytes(func(r *http.Request) ([]byte, error) {
-		cutoffs, err := s.Cutoffs(r.Context(), r.PathValue("run"))
-		return joinBlobs(cutoffs), err
+		shares, err := s.Shares(r.Context(), r.PathValue("run"))
+		return joinBlobs(shares), err
 	}))
 	mux.Handle("GET /v1/runs/{run}/explain", readers, answer(func(r *http.Request) (*engine.Story, error) {
 		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))

@@ -154,11 +154,11 @@ type PackedSealing struct {
 // A PackedSeal holds its report as compressed JSON. The ledger hashes and keeps
 // those bytes as they are, so a seal does not depend on the release that reads it.
 type PackedSeal struct {
-	Phase       int    `json:"phase"`
-	Key         string `json:"key"`
-	Report      []byte `json:"report"`
-	CutoffsHash string `json:"cutoffs_hash"`
-	Cutoffs     []byte `json:"cutoffs,omitempty"`
+	Phase      int    `json:"phase"`
+	Key        string `json:"key"`
+	Report     []byte `json:"report"`
+	SharesHash string `json:"cutoffs_hash"`
+	Shares     []byte `json:"cutoffs,omitempty"`
 }
 
 // Pack returns the sealing in the form that a Command takes.
@@ -169,9 +169,9 @@ func (s Sealing) Pack() (*PackedSealing, error) {
 		if err != nil {
 			return nil, err
 		}
-		packed := PackedSeal{Phase: seal.Phase, Key: seal.Key, Report: pack(encoded), CutoffsHash: seal.CutoffsHash}
-		if len(seal.Cutoffs) <= MaxCutoffsBytes {
-			packed.Cutoffs = seal.Cutoffs
+		packed := PackedSeal{Phase: seal.Phase, Key: seal.Key, Report: pack(encoded), SharesHash: seal.SharesHash}
+		if len(seal.Shares) <= MaxSharesBytes {
+			packed.Shares = seal.Shares
 		}
 		offer.Seals = append(offer.Seals, packed)
 	}

@@ -98,7 +98,7 @@ func needsOf(records map[string]*runRecord) needs {
 		for _, entry := range b.Entries {
 			n.plans[entry.Plan], n.populations[entry.Population] = true, true
 			if entry.Seal != nil {
-				n.attachments[entry.Seal.Report], n.attachments[entry.Seal.CutoffsHash] = true, true
+				n.attachments[entry.Seal.Report], n.attachments[entry.Seal.SharesHash] = true, true
 			}
 		}
 		for _, s := range b.Seeds {
@@ -113,7 +113,7 @@ func needsOf(records map[string]*runRecord) needs {
 		}
 		for _, phase := range b.Phases {
 			if phase.Seal != nil {
-				n.attachments[phase.Seal.Report], n.attachments[phase.Seal.CutoffsHash] = true, true
+				n.attachments[phase.Seal.Report], n.attachments[phase.Seal.SharesHash] = true, true
 				n.results[phase.Key] = true
 			}
 		}

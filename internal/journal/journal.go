@@ -22,7 +22,7 @@ type Journal interface {
 	Changes(ctx context.Context, after uint64) (Changes, error)
 	// Run reads a run's latest state.
 	Run(ctx context.Context, name string) (Run, error)
-	// Blob reads a plan, a manifest, an inventory chunk or small cut-offs by their Hash.
+	// Blob reads a plan, a manifest, an inventory chunk or small shares by their Hash.
 	Blob(ctx context.Context, hash string) ([]byte, error)
 	// Claim makes a coordinator the run's leader under a new epoch, or is refused.
 	Claim(ctx context.Context, claim Claim) (Run, error)
@@ -65,11 +65,11 @@ type Seal struct {
 	Phase  int          `json:"phase"`
 	Key    string       `json:"key"`
 	Report report.Phase `json:"report"`
-	// CutoffsHash is the Hash of the phase's cut-offs.
-	CutoffsHash string `json:"cutoffs_hash"`
-	// Cutoffs may be left out. The journal keeps those of up to MaxCutoffsBytes,
+	// SharesHash is the Hash of the phase's shares.
+	SharesHash string `json:"cutoffs_hash"`
+	// Shares may be left out. The journal keeps those of up to MaxSharesBytes,
 	// so that a resolver can be explained while no coordinator is up.
-	Cutoffs []byte `json:"cutoffs,omitempty"`
+	Shares []byte `json:"cutoffs,omitempty"`
 }
 
 // Alarm reports that a run cannot be trusted to go on, as when one key gave two results.

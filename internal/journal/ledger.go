@@ -27,7 +27,7 @@ type contents struct {
 	// version counts the changes to runs and the answers to requests, from 1.
 	version uint64
 	runs    map[string]*runRecord
-	// attachments holds packed reports and small cut-offs by hash. Runs share them.
+	// attachments holds packed reports and small shares by hash. Runs share them.
 	attachments map[string][]byte
 	// results holds a fingerprint of the first report sealed under each key, in any run.
 	results map[string]string
@@ -257,7 +257,7 @@ func (l *Ledger) History(name string) (History, error) {
 	}, nil
 }
 
-// Attachment returns a sealed report's JSON, or cut-offs that were kept, by hash.
+// Attachment returns a sealed report's JSON, or shares that were kept, by hash.
 func (l *Ledger) Attachment(hash string) ([]byte, error) {
 	l.mu.RLock()
 	packed, ok := l.attachments[hash]

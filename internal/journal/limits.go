@@ -19,8 +19,8 @@ const (
 	MaxNoteBytes = 4000
 	// MaxBlobBytes bounds a plan, a manifest, or an inventory chunk.
 	MaxBlobBytes = 15 << 20
-	// MaxCutoffsBytes bounds the cut-offs that are kept beside a seal.
-	MaxCutoffsBytes = 32 << 10
+	// MaxSharesBytes bounds the shares that are kept beside a seal.
+	MaxSharesBytes = 32 << 10
 )
 
 // CheckName reports why a run cannot have this name.

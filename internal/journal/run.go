@@ -101,10 +101,10 @@ type Phase struct {
 // Sealed identifies a complete report.
 type Sealed struct {
 	// Report is the Hash of the report's JSON.
-	Report      string          `json:"report"`
-	Digest      string          `json:"digest"`
-	Decision    report.Decision `json:"decision"`
-	CutoffsHash string          `json:"cutoffs_hash"`
+	Report     string          `json:"report"`
+	Digest     string          `json:"digest"`
+	Decision   report.Decision `json:"decision"`
+	SharesHash string          `json:"cutoffs_hash"`
 	// FewestUsers is how many users the run must have for a go to stand: see report.Limit.FewestUsers.
 	FewestUsers int64 `json:"fewest_users,omitempty"`
 }

@@ -101,10 +101,10 @@ func (l *Ledger) sealOne(b *runRecord, c Command, offered PackedSeal) error {
 
 	l.results[phase.Key], l.dirty[resultPrefix+phase.Key] = result, true
 	l.attach(hash, offered.Report)
-	if Hash(offered.Cutoffs) == offered.CutoffsHash {
-		l.attach(offered.CutoffsHash, pack(offered.Cutoffs))
+	if Hash(offered.Shares) == offered.SharesHash {
+		l.attach(offered.SharesHash, pack(offered.Shares))
 	}
-	sealed := &Sealed{Report: hash, Digest: counts.Digest, Decision: counts.Decision, CutoffsHash: offered.CutoffsHash}
+	sealed := &Sealed{Report: hash, Digest: counts.Digest, Decision: counts.Decision, SharesHash: offered.SharesHash}
 	if c.Format > 2 && counts.Decision == report.Go {
 		sealed.FewestUsers = max(counts.Limit.FewestUsers(b.Users), counts.Stressed.FewestUsers(b.Users))
 	}

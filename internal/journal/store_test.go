@@ -54,21 +54,21 @@ func TestWatchersWakeAtTheSeal(t *testing.T) {
 	})
 }
 
-func TestOnlySmallCutoffsAreKept(t *testing.T) {
+func TestOnlySmallSharesAreKept(t *testing.T) {
 	store := journaltest.New()
 	seals := computed(register(t, store, "r", 1))
-	for i, size := range []int{journal.MaxCutoffsBytes, journal.MaxCutoffsBytes + 1} {
-		seals[i].Cutoffs = make([]byte, size)
-		seals[i].CutoffsHash = journal.Hash(seals[i].Cutoffs)
+	for i, size := range []int{journal.MaxSharesBytes, journal.MaxSharesBytes + 1} {
+		seals[i].Shares = make([]byte, size)
+		seals[i].SharesHash = journal.Hash(seals[i].Shares)
 	}
 	if _, err := store.Seal(t.Context(), journal.Sealing{Run: "r", Epoch: 1, Seals: seals}); err != nil {
 		t.Fatal(err)
 	}
-	if kept, err := store.Blob(t.Context(), seals[0].CutoffsHash); len(kept) != journal.MaxCutoffsBytes {
-		t.Errorf("got %d bytes of small cut-offs: %v", len(kept), err)
+	if kept, err := store.Blob(t.Context(), seals[0].SharesHash); len(kept) != journal.MaxSharesBytes {
+		t.Errorf("got %d bytes of small shares: %v", len(kept), err)
 	}
-	if _, err := store.Blob(t.Context(), seals[1].CutoffsHash); err == nil {
-		t.Error("large cut-offs were kept")
+	if _, err := store.Blob(t.Context(), seals[1].SharesHash); err == nil {
+		t.Error("large shares were kept")
 	}
 }
 

@@ -14,8 +14,8 @@ type Compute interface {
 	Progress(ctx context.Context, run string) (float64, error)
 	// Blocks returns a phase's verdict blocks in shard order, checked against its sealed digest.
 	Blocks(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([][]byte, error)
-	// Cutoffs returns a phase's cut-offs, checked against their sealed hash.
-	Cutoffs(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error)
+	// Shares returns a phase's shares, checked against their sealed hash.
+	Shares(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error)
 	// Discard removes what the coordinators and workers keep under some phases' keys.
 	Discard(ctx context.Context, keys []string) error
 }

@@ -24,7 +24,7 @@ type Config struct {
 //
 // It parses and checks what operators send, reduces it to an outline for the ledger,
 // and leaves every decision to that. It needs coordinators only for verdict blocks and
-// large cut-offs, so reports and journals stay readable while they are all down.
+// large shares, so reports and journals stay readable while they are all down.
 type Local struct {
 	store   *journal.Store
 	compute Compute
@@ -36,7 +36,7 @@ type Local struct {
 	// Each of these is keyed by all that determines its values, so none can go stale.
 	jobs    *jobs.Cache
 	reports *memo.Memo[string, report.Phase]
-	cutoffs *memo.Memo[string, engine.Cutoffs]
+	shares  *memo.Memo[string, engine.Shares]
 }
 
 // NewLocal returns the service of a replica.
@@ -45,7 +45,7 @@ func NewLocal(config Config) *Local {
 		store: config.Store, compute: config.Compute, signer: config.Signer, nodes: config.Nodes,
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),
-		cutoffs: memo.NewShared[string](128, memo.Bytes[engine.Cutoffs]),
+		shares:  memo.NewShared[string](128, memo.Bytes[engine.Shares]),
 	}
 }
 

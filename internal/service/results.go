@@ -121,48 +121,48 @@ func (l *Local) Explain(ctx context.Context, name, resolver string) (*engine.Sto
 	if err != nil {
 		return nil, err
 	}
-	cutoffs, err := l.firstCutoffs(ctx, run, run.Reported())
+	shares, err := l.firstShares(ctx, run, run.Reported())
 	if err != nil {
 		return nil, err
 	}
-	return job.Explain(ctx, cutoffs, run.Saved+1, resolver)
+	return job.Explain(ctx, shares, run.Saved+1, resolver)
 }
 
-// Cutoffs implements Service.
-func (l *Local) Cutoffs(ctx context.Context, name string) ([]engine.Cutoffs, error) {
+// Shares implements Service.
+func (l *Local) Shares(ctx context.Context, name string) ([]engine.Shares, error) {
 	run, err := l.store.Run(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	return l.firstCutoffs(ctx, run, run.FirstUnsealed())
+	return l.firstShares(ctx, run, run.FirstUnsealed())
 }
 
-// firstCutoffs returns those of the first few phases, each of which has a seal or a forecast.
-func (l *Local) firstCutoffs(ctx context.Context, run journal.Run, phases int) (cutoffs []engine.Cutoffs, err error) {
+// firstShares returns those of the first few phases, each of which has a seal or a forecast.
+func (l *Local) firstShares(ctx context.Context, run journal.Run, phases int) (shares []engine.Shares, err error) {
 	if phases == 0 {
 		return nil, run.NoReport()
 	}
-	cutoffs = make([]engine.Cutoffs, phases)
-	for phase := range cutoffs {
-		cutoffs[phase], err = l.sealedCutoffs(ctx, run, phase)
+	shares = make([]engine.Shares, phases)
+	for phase := range shares {
+		shares[phase], err = l.sealedShares(ctx, run, phase)
 		if err != nil {
 			return nil, err
 		}
 	}
-	return cutoffs, nil
+	return shares, nil
 }
 
-func (l *Local) sealedCutoffs(ctx context.Context, run journal.Run, phase int) (engine.Cutoffs, error) {
-	hash := run.Phases[phase].Latest().CutoffsHash
-	return l.cutoffs.Get(hash, func() (engine.Cutoffs, error) {
-		cutoffs, err := l.store.Blob(ctx, hash)
+func (l *Local) sealedShares(ctx context.Context, run journal.Run, phase int) (engine.Shares, error) {
+	hash := run.Phases[phase].Latest().SharesHash
+	return l.shares.Get(hash, func() (engine.Shares, error) {
+		shares, err := l.store.Blob(ctx, hash)
 		if fault.KindOf(err) == fault.NotFound {
-			cutoffs, err = l.compute.Cutoffs(ctx, run.Inputs, phase, hash)
+			shares, err = l.compute.Shares(ctx, run.Inputs, phase, hash)
 		}
-		if err == nil && journal.Hash(cutoffs) != hash {
-			return nil, fmt.Errorf("the cut-offs of phase %s do not match their seal", run.Phases[phase].Step)
+		if err == nil && journal.Hash(shares) != hash {
+			return nil, fmt.Errorf("the shares of phase %s do not match their seal", run.Phases[phase].Step)
 		}
-		return cutoffs, err
+		return shares, err
 	})
 }
 

@@ -93,14 +93,14 @@ type outcome struct {
 
 func rehearse(t *testing.T, job *engine.Job) outcome {
 	t.Helper()
-	_, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	_, shares, err := job.Run(t.Context(), engine.Options{Threads: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	o := outcome{job.Timeline(), map[cell]verdict.Record{}}
 	shard := must.Have(job.Roster().Shard(0))
 	for number, phase := range o.timeline.Phases {
-		block := must.Have(job.Block(t.Context(), cutoffs, number, 0))
+		block := must.Have(job.Block(t.Context(), shares, number, 0))
 		for i, record := range must.Have(job.Records(0, block)) {
 			o.records[cell{job.Roster().Groups()[shard.Group(i)], phase.Step}] = record
 		}

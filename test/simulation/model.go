@@ -13,7 +13,7 @@ import (
 )
 
 // A stand-in for the model of the resolvers, with the same shape and none of the cost. A verdict is a hash
-// of the phase's key, the resolver, and the sum of the round before, as a real one depends on cut-offs.
+// of the phase's key, the resolver, and the sum of the round before, as a real one depends on shares.
 
 const (
 	modelVersion      = "stand-in"

@@ -107,7 +107,7 @@ func TestAFolderAndItsBackupShowEveryRunAsItWasSaved(t *testing.T) {
 	})
 }
 
-func TestEverySealHasItsReportAndCutoffs(t *testing.T) {
+func TestEverySealHasItsReportAndShares(t *testing.T) {
 	eachArchive(t, func(t *testing.T, u unpacked) {
 		ledger := u.ledger(t)
 		check(t, ledger.Verify())
@@ -116,9 +116,9 @@ func TestEverySealHasItsReportAndCutoffs(t *testing.T) {
 				if entry.Kind != journal.KindReport {
 					continue
 				}
-				cutoffs, err := ledger.Attachment(entry.Seal.CutoffsHash)
-				if err != nil || journal.Hash(cutoffs) != entry.Seal.CutoffsHash {
-					t.Errorf("entry %d of %s has lost its cut-offs: %v", entry.Seq, name, err)
+				shares, err := ledger.Attachment(entry.Seal.SharesHash)
+				if err != nil || journal.Hash(shares) != entry.Seal.SharesHash {
+					t.Errorf("entry %d of %s has lost its shares: %v", entry.Seq, name, err)
 				}
 			}
 		}

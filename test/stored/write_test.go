@@ -46,7 +46,7 @@ func TestWriteANewRelease(t *testing.T) {
 	released("rehearse plan.yaml --population inventory.csv --name real --actual")
 	released("step real publish --performed 2027-01-11T14:05:00Z --note Ceremony-1")
 	released("step real switch --performed 2027-03-02T09:00:00Z --note Ceremony-2")
-	// This one overloads a site, so it has cut-offs.
+	// This one overloads a site, so it has shares.
 	released("rehearse plan.yaml --population storm.yaml --name storm --through switch --seed 18446744073709551615")
 	released("sweep plan.yaml --population inventory.csv --seeds 2..3")
 

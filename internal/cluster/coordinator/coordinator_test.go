@@ -233,15 +233,15 @@ func TestOnlyRunsThatWillBeReadKeepTheirBlocksInTheBackground(t *testing.T) {
 	})
 }
 
-func TestLostCutoffsAreComputedAgain(t *testing.T) {
+func TestLostSharesAreComputedAgain(t *testing.T) {
 	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
 		c.submitExample()
 		run := c.finish("run")
 		c.node(first).stop()
 		must(0, os.RemoveAll(filepath.Join(c.dir, first)))(t)
 		c.startCoordinator(first)
-		hash := run.Phases[2].Seal.CutoffsHash
-		if cutoffs := must(c.node(first).Cutoffs(c.ctx, run.Inputs, 2, hash))(t); journal.Hash(cutoffs) != hash {
+		hash := run.Phases[2].Seal.SharesHash
+		if shares := must(c.node(first).Shares(c.ctx, run.Inputs, 2, hash))(t); journal.Hash(shares) != hash {
 			t.Error("they differ from the sealed ones")
 		}
 	})
@@ -254,8 +254,8 @@ func TestNothingIsHandedOutAgainstTheSeal(t *testing.T) {
 		if _, err := c.node(first).Blocks(c.ctx, run.Inputs, 0, "another digest"); !errors.Is(err, dispatch.ErrConflict) {
 			t.Errorf("blocks: got %v", err)
 		}
-		if _, err := c.node(first).Cutoffs(c.ctx, run.Inputs, 0, "another hash"); !errors.Is(err, dispatch.ErrConflict) {
-			t.Errorf("cut-offs: got %v", err)
+		if _, err := c.node(first).Shares(c.ctx, run.Inputs, 0, "another hash"); !errors.Is(err, dispatch.ErrConflict) {
+			t.Errorf("shares: got %v", err)
 		}
 	})
 }

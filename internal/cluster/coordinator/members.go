@@ -30,7 +30,7 @@ type member struct {
 	task   string // the key of the last one that it was sent
 }
 
-// assign leaves out a task that the member has just been sent, since its cut-offs can take megabytes.
+// assign leaves out a task that the member has just been sent, since its shares can take megabytes.
 func (m *member) assign(a *link.Assign) {
 	if a.Key == m.task {
 		a.Task, a.Blobs = nil, nil

@@ -18,7 +18,7 @@ const (
 	recentOutcomes    = 128
 )
 
-// outcomes keeps each computed phase's report and cut-offs by its key, sealed or not.
+// outcomes keeps each computed phase's report and shares by its key, sealed or not.
 type outcomes struct {
 	disk   *store.Store
 	recent *memo.Memo[string, journal.Seal]
@@ -29,14 +29,14 @@ func openOutcomes(dir string, log *slog.Logger) (*outcomes, error) {
 	if err != nil {
 		return nil, err
 	}
-	weigh := func(seal journal.Seal) int { return cap(seal.Cutoffs) + memo.AsJSON(seal.Report) }
+	weigh := func(seal journal.Seal) int { return cap(seal.Shares) + memo.AsJSON(seal.Report) }
 	return &outcomes{disk, memo.NewShared[string](recentOutcomes, weigh)}, nil
 }
 
 func (o *outcomes) get(key string) (journal.Seal, bool) {
 	seal, err := o.recent.Get(key, func() (seal journal.Seal, err error) {
 		err = json.Unmarshal(o.disk.Read(diskKey(key))[0], &seal)
-		if err != nil || seal.Key != key || journal.Hash(seal.Cutoffs) != seal.CutoffsHash {
+		if err != nil || seal.Key != key || journal.Hash(seal.Shares) != seal.SharesHash {
 			return journal.Seal{}, errors.New("the outcome is missing or damaged")
 		}
 		return seal, nil
@@ -68,17 +68,17 @@ func (o *outcomes) learn(data []byte) {
 	}
 }
 
-// restore reads a sealed phase back from the journal, which has its cut-offs only if they are small.
+// restore reads a sealed phase back from the journal, which has its shares only if they are small.
 func (o *outcomes) restore(ctx context.Context, j journal.Journal, index int, phase journal.Phase) (journal.Seal, bool) {
 	ctx, cancel := context.WithTimeout(ctx, journalTimeout)
 	defer cancel()
-	seal := journal.Seal{Phase: index, Key: phase.Key, CutoffsHash: phase.Seal.CutoffsHash}
+	seal := journal.Seal{Phase: index, Key: phase.Key, SharesHash: phase.Seal.SharesHash}
 	report, err := j.Blob(ctx, phase.Seal.Report)
 	if err != nil || json.Unmarshal(report, &seal.Report) != nil {
 		return seal, false
 	}
-	if seal.CutoffsHash != journal.Hash(nil) {
-		if seal.Cutoffs, err = j.Blob(ctx, seal.CutoffsHash); err != nil {
+	if seal.SharesHash != journal.Hash(nil) {
+		if seal.Shares, err = j.Blob(ctx, seal.SharesHash); err != nil {
 			return seal, false
 		}
 	}

@@ -21,23 +21,23 @@ import (
 // workerWait is how long a reader waits for a first worker before the coordinator does the work itself.
 const workerWait = 2 * time.Second
 
-// Cutoffs returns a phase's cut-offs, checked against their sealed hash. Lost ones are computed again.
-func (c *Coordinator) Cutoffs(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error) {
-	cutoffs, err := c.cutoffs(ctx, inputs)
+// Shares returns a phase's shares, checked against their sealed hash. Lost ones are computed again.
+func (c *Coordinator) Shares(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error) {
+	shares, err := c.shares(ctx, inputs)
 	switch {
 	case err != nil:
 		return nil, err
-	case phase < 0 || phase >= len(cutoffs):
+	case phase < 0 || phase >= len(shares):
 		return nil, fault.BadInputf("the plan has no phase %d", phase)
-	case journal.Hash(cutoffs[phase]) != hash:
-		return nil, fmt.Errorf("the cut-offs of phase %d do not match their sealed hash %s: %w", phase, hash, dispatch.ErrConflict)
+	case journal.Hash(shares[phase]) != hash:
+		return nil, fmt.Errorf("the shares of phase %d do not match their sealed hash %s: %w", phase, hash, dispatch.ErrConflict)
 	}
-	return cutoffs[phase], nil
+	return shares[phase], nil
 }
 
-func (c *Coordinator) cutoffs(ctx context.Context, inputs journal.Inputs) ([]engine.Cutoffs, error) {
+func (c *Coordinator) shares(ctx context.Context, inputs journal.Inputs) ([]engine.Shares, error) {
 	seals, err := c.seals(ctx, lead.Computation{Run: journal.Run{Inputs: inputs}}, func(float64) {})
-	return cutoffsOf(seals), err
+	return sharesOf(seals), err
 }
 
 // Blocks returns a phase's verdict blocks in shard order, checked against its sealed digest.
@@ -116,7 +116,7 @@ func withAll(a, b map[int][]byte) map[int][]byte {
 }
 
 func (c *Coordinator) rebuild(ctx context.Context, job *engine.Job, inputs journal.Inputs, order link.Rebuild) (_ map[int][]byte, err error) {
-	if order.Cutoffs, err = c.cutoffs(ctx, inputs); err != nil {
+	if order.Shares, err = c.shares(ctx, inputs); err != nil {
 		return nil, err
 	}
 	if c.threads() == 0 {

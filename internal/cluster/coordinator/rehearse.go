@@ -86,11 +86,11 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run lead.Co
 	if err := c.drive(ctx, run, rehearsal, progress); err != nil {
 		return nil, err
 	}
-	phases, cutoffs := rehearsal.Outcome()
+	phases, shares := rehearsal.Outcome()
 	for i, phase := range phases {
 		seal := journal.Seal{
 			Phase: len(seals), Key: job.PhaseKey(len(seals)).String(), Report: phase,
-			Cutoffs: cutoffs[i], CutoffsHash: journal.Hash(cutoffs[i]),
+			Shares: shares[i], SharesHash: journal.Hash(shares[i]),
 		}
 		if err := c.keep(seal); err != nil {
 			return nil, err
@@ -182,12 +182,12 @@ func (c *Coordinator) keep(seal journal.Seal) error {
 	return nil
 }
 
-func cutoffsOf(seals []journal.Seal) []engine.Cutoffs {
-	cutoffs := make([]engine.Cutoffs, len(seals))
+func sharesOf(seals []journal.Seal) []engine.Shares {
+	shares := make([]engine.Shares, len(seals))
 	for i, seal := range seals {
-		cutoffs[i] = seal.Cutoffs
+		shares[i] = seal.Shares
 	}
-	return cutoffs
+	return shares
 }
 
 // A turn lets one caller compute some inputs while others wait to reuse the outcome.

@@ -101,9 +101,9 @@ type Order struct {
 
 // Rebuild asks for verdict blocks to be computed again. The assigned range indexes Shards.
 type Rebuild struct {
-	Phase   int
-	Cutoffs []engine.Cutoffs
-	Shards  []int
+	Phase  int
+	Shares []engine.Shares
+	Shards []int
 }
 
 // Assign hands over part of an order.

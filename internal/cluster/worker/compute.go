@@ -125,7 +125,7 @@ func Rebuild(ctx context.Context, job *engine.Job, order link.Rebuild, threads i
 				return ctx.Err()
 			}
 			return parallel.Catch(func() error {
-				block, err := job.Block(ctx, order.Cutoffs, order.Phase, shard)
+				block, err := job.Block(ctx, order.Shares, order.Phase, shard)
 				mu.Lock()
 				defer mu.Unlock()
 				blocks[shard] = block

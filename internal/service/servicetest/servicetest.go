@@ -50,8 +50,8 @@ type Cluster struct {
 	*service.Local
 	Store *journal.Store
 
-	// cutoffs holds those of each phase by the inputs that gave them.
-	cutoffs sync.Map
+	// shares holds those of each phase by the inputs that gave them.
+	shares sync.Map
 }
 
 // New returns a cluster without runs.
@@ -87,15 +87,15 @@ func (c *Cluster) compute(ctx context.Context, name string) (journal.Run, error)
 	if err != nil {
 		return run, err
 	}
-	phases, cutoffs, err := job.Run(ctx, engine.Options{Threads: 1})
+	phases, shares, err := job.Run(ctx, engine.Options{Threads: 1})
 	if err != nil {
 		return run, err
 	}
-	c.cutoffs.Store(run.Inputs, cutoffs)
+	c.shares.Store(run.Inputs, shares)
 	sealing := journal.Sealing{Run: name, Epoch: run.Epoch}
 	for i, phase := range phases {
 		sealing.Seals = append(sealing.Seals, journal.Seal{
-			Phase: i, Key: run.Phases[i].Key, Report: phase, CutoffsHash: journal.Hash(cutoffs[i]),
+			Phase: i, Key: run.Phases[i].Key, Report: phase, SharesHash: journal.Hash(shares[i]),
 		})
 	}
 	return c.Store.Seal(ctx, sealing)
@@ -123,12 +123,12 @@ func (c coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase in
 	return blocks, nil
 }
 
-func (c coordinator) Cutoffs(_ context.Context, inputs journal.Inputs, phase int, _ string) ([]byte, error) {
+func (c coordinator) Shares(_ context.Context, inputs journal.Inputs, phase int, _ string) ([]byte, error) {
 	return c.kept(inputs)[phase], nil
 }
 
-func (c coordinator) kept(inputs journal.Inputs) []engine.Cutoffs {
-	kept, _ := c.cutoffs.Load(inputs)
-	cutoffs, _ := kept.([]engine.Cutoffs)
-	return cutoffs
+func (c coordinator) kept(inputs journal.Inputs) []engine.Shares {
+	kept, _ := c.shares.Load(inputs)
+	shares, _ := kept.([]engine.Shares)
+	return shares
 }

@@ -24,15 +24,15 @@ func Digest(blockHashes [][sha256.Size]byte) string {
 	return hex.EncodeToString(digest.Sum(nil))
 }
 
-// Block computes one verdict block again, from the cut-offs of its phase and all before.
-func (j *Job) Block(ctx context.Context, cutoffs []Cutoffs, phase, shard int) ([]byte, error) {
+// Block computes one verdict block again, from the shares of its phase and all before.
+func (j *Job) Block(ctx context.Context, shares []Shares, phase, shard int) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if phase < 0 || phase >= min(len(cutoffs), j.Phases()) {
-		return nil, fmt.Errorf("phase %d has no cut-offs", phase)
+	if phase < 0 || phase >= min(len(shares), j.Phases()) {
+		return nil, fmt.Errorf("phase %d has no shares", phase)
 	}
-	scene, err := j.scene(cutoffs[:phase+1])
+	scene, err := j.scene(shares[:phase+1])
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,8 @@ import (
 
 // solution is what the solver has found for one census. Nobody changes it.
 type solution struct {
-	// Cutoffs and Loads are indexed by phase.
-	Cutoffs     []Cutoffs
+	// Shares and Loads are indexed by phase.
+	Shares      []Shares
 	Loads       [][]report.Site
 	Unconfirmed []report.Unconfirmed
 }

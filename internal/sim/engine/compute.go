@@ -47,7 +47,7 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 	if positions.From < 0 || positions.From > positions.To || positions.To > j.Shards() {
 		return nil, fmt.Errorf("positions %v are not among the job's %d", positions, j.Shards())
 	}
-	scene, err := j.scene(task.cutoffs)
+	scene, err := j.scene(task.shares)
 	if err != nil {
 		return nil, err
 	}
@@ -88,21 +88,21 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 	return &result, nil
 }
 
-// scene returns the scene of the phases whose cut-offs are given, or without any that of the census.
+// scene returns the scene of the phases whose shares are given, or without any that of the census.
 // The last few are kept, and with them their shared caches.
-func (j *Job) scene(cutoffs []Cutoffs) (*fastforward.Scene, error) {
+func (j *Job) scene(shares []Shares) (*fastforward.Scene, error) {
 	hash := xxh3.New()
-	for _, phase := range cutoffs {
+	for _, phase := range shares {
 		_, _ = hash.Write(phase) // It cannot fail.
 	}
 	return j.scenes.Get(hash.Sum128(), func() (scene *fastforward.Scene, err error) {
 		scene = &fastforward.Scene{Root: j.root, Shares: j.calendar.Ample, Until: j.root.End, Cache: j.roster.Cache}
-		if len(cutoffs) > 0 {
-			scene.Shares, err = overload.Decode(j.root.Timeline, cutoffs...)
+		if len(shares) > 0 {
+			scene.Shares, err = overload.Decode(j.root.Timeline, shares...)
 			if err != nil {
 				return nil, err
 			}
-			scene.Until = j.root.Phases[len(cutoffs)-1].To
+			scene.Until = j.root.Phases[len(shares)-1].To
 		}
 		return scene, nil
 	})

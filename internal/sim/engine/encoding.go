@@ -29,9 +29,9 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
-	data := appendCounts(nil, t.shards, t.firstPhase, t.candidate, len(t.cutoffs))
-	for _, cutoffs := range t.cutoffs {
-		data = appendField(data, cutoffs)
+	data := appendCounts(nil, t.shards, t.firstPhase, t.candidate, len(t.shares))
+	for _, shares := range t.shares {
+		data = appendField(data, shares)
 	}
 	return data, nil
 }
@@ -41,7 +41,7 @@ func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
 	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), candidate: int(in.Uint())}
 	for range in.Count() {
-		t.cutoffs = append(t.cutoffs, in.Take(int64(in.Uint())))
+		t.shares = append(t.shares, in.Take(int64(in.Uint())))
 	}
 	if !in.Done() || t.candidate < 0 {
 		return errDamaged

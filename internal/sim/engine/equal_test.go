@@ -54,11 +54,11 @@ func compareWithPlain(t *testing.T, job *engine.Job) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	phases, cutoffs, blocks := rehearse(t, job, 0)
+	phases, shares, blocks := rehearse(t, job, 0)
 	for phase := range phases {
 		for shard := range job.Shards() {
 			block := blocks[blockKey{job.PhaseKey(phase), shard}]
-			again, err := job.Block(t.Context(), cutoffs, phase, shard)
+			again, err := job.Block(t.Context(), shares, phase, shard)
 			if err != nil || !cmp.Equal(block, again) {
 				t.Errorf("phase %d, shard %d: the recomputed block differs (%v)", phase, shard, err)
 			}
@@ -90,7 +90,7 @@ type blockKey struct {
 }
 
 // rehearse computes each shard apart, and sends every task and result through its encoding.
-func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engine.Cutoffs, map[blockKey][]byte) {
+func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engine.Shares, map[blockKey][]byte) {
 	t.Helper()
 	var mutex sync.Mutex
 	blocks := map[blockKey][]byte{}
@@ -122,8 +122,8 @@ func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engin
 			t.Fatal(err)
 		}
 	}
-	phases, cutoffs := rehearsal.Outcome()
-	return phases, cutoffs, blocks
+	phases, shares := rehearsal.Outcome()
+	return phases, shares, blocks
 }
 
 func transmit(

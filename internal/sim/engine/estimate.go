@@ -7,19 +7,19 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// Estimate judges the job's resolvers against the cut-offs of another rehearsal of its plan, as if nothing that they
+// Estimate judges the job's resolvers against the shares of another rehearsal of its plan, as if nothing that they
 // do could change the load. That takes one pass on one thread, with no count of load and no blocks.
 //
 // The reports have no digests and no sites. They may guide a search, but decide nothing.
-func (j *Job) Estimate(ctx context.Context, cutoffs []Cutoffs) ([]report.Phase, error) {
-	if len(cutoffs) != j.Phases() {
-		return nil, fmt.Errorf("there are cut-offs for %d of %d phases", len(cutoffs), j.Phases())
+func (j *Job) Estimate(ctx context.Context, shares []Shares) ([]report.Phase, error) {
+	if len(shares) != j.Phases() {
+		return nil, fmt.Errorf("there are shares for %d of %d phases", len(shares), j.Phases())
 	}
-	scene, err := j.scene(cutoffs)
+	scene, err := j.scene(shares)
 	if err != nil {
 		return nil, err
 	}
-	t := j.newThread(ctx, &Task{cutoffs: cutoffs}, scene, Options{})
+	t := j.newThread(ctx, &Task{shares: shares}, scene, Options{})
 	t.player.Counter = nil
 	for index := range j.Shards() {
 		shard, err := j.roster.Shard(index)

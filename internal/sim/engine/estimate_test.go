@@ -12,13 +12,13 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-func TestAnEstimateFromTheJobsOwnCutoffsIsExact(t *testing.T) {
+func TestAnEstimateFromTheJobsOwnSharesIsExact(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
-		want, cutoffs, err := newJob(t, p, pop, seed).Run(t.Context(), engine.Options{Threads: 1})
+		want, shares, err := newJob(t, p, pop, seed).Run(t.Context(), engine.Options{Threads: 1})
 		if err != nil {
 			t.Fatal(err)
 		}
-		got, err := newJob(t, p, pop, seed).Estimate(t.Context(), cutoffs)
+		got, err := newJob(t, p, pop, seed).Estimate(t.Context(), shares)
 		if err != nil {
 			t.Fatal(err)
 		}

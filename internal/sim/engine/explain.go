@@ -11,9 +11,9 @@ import (
 // Story is one resolver's timeline in plain words.
 type Story = story.Story
 
-// Explain replays one resolver through the phases whose cut-offs are given.
+// Explain replays one resolver through the phases whose shares are given.
 // The first begun of them are those whose steps have been taken, and the rest are told as a forecast.
-func (j *Job) Explain(ctx context.Context, cutoffs []Cutoffs, begun int, id string) (*Story, error) {
+func (j *Job) Explain(ctx context.Context, shares []Shares, begun int, id string) (*Story, error) {
 	index, found, err := j.roster.Find(id)
 	if err != nil {
 		return nil, err
@@ -22,13 +22,13 @@ func (j *Job) Explain(ctx context.Context, cutoffs []Cutoffs, begun int, id stri
 		return nil, fault.NotFoundf("the population has no resolver %s", input.Quote(id)).
 			WithFix("a generated resolver's id is GROUP-N, from 1; `rollcall verdicts` lists them all")
 	}
-	if len(cutoffs) == 0 || len(cutoffs) > j.Phases() {
+	if len(shares) == 0 || len(shares) > j.Phases() {
 		return nil, fault.Unavailablef("no phase of the run is complete yet")
 	}
-	scene, err := j.scene(cutoffs)
+	scene, err := j.scene(shares)
 	if err != nil {
 		return nil, err
 	}
-	setting := story.Setting{Scene: scene, Roster: j.roster, Phases: len(cutoffs), Begun: begun, Interrupted: ctx.Err}
+	setting := story.Setting{Scene: scene, Roster: j.roster, Phases: len(shares), Begun: begun, Interrupted: ctx.Err}
 	return story.Tell(setting, index)
 }

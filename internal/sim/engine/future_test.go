@@ -70,7 +70,7 @@ func TestTheFutureReachesNoPhaseThatKeepsItsKey(t *testing.T) {
 			at, p.Steps[0].At = 0, 0
 		}
 		before := newJob(t, p, pop, seed)
-		old, oldCutoffs, _ := rehearse(t, before, 0)
+		old, oldShares, _ := rehearse(t, before, 0)
 		for name, change := range futures {
 			amended, err := p.Validated()
 			if err != nil {
@@ -82,13 +82,13 @@ func TestTheFutureReachesNoPhaseThatKeepsItsKey(t *testing.T) {
 				continue // Not every change suits every case.
 			}
 			after := newJob(t, amended, pop, seed)
-			fresh, freshCutoffs, _ := rehearse(t, after, 0)
+			fresh, freshShares, _ := rehearse(t, after, 0)
 			for phase := range min(len(old), len(fresh)) {
 				if before.PhaseKey(phase) != after.PhaseKey(phase) {
 					continue
 				}
 				diff := cmp.Diff(old[phase], fresh[phase])
-				if diff != "" || !slices.Equal(oldCutoffs[phase], freshCutoffs[phase]) {
+				if diff != "" || !slices.Equal(oldShares[phase], freshShares[phase]) {
 					t.Errorf("if %s at %d, phase %d has one key and two results:\n%s", name, at, phase, diff)
 				}
 			}

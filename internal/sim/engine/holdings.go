@@ -22,11 +22,11 @@ type Holding struct {
 type HoldingsVisitor func(i int, drawn *population.Resolver, holdings [][]Holding)
 
 // Holdings replays every resolver up to a second, which lies within the phases whose
-// cut-offs are given. It asks for a visitor for each shard, and works on several at once.
+// shares are given. It asks for a visitor for each shard, and works on several at once.
 func (j *Job) Holdings(
-	ctx context.Context, cutoffs []Cutoffs, until int64, visitor func(*population.Shard) HoldingsVisitor,
+	ctx context.Context, shares []Shares, until int64, visitor func(*population.Shard) HoldingsVisitor,
 ) error {
-	scene, err := j.scene(cutoffs)
+	scene, err := j.scene(shares)
 	if err != nil {
 		return err
 	}

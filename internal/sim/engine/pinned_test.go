@@ -32,12 +32,12 @@ func TestTheModelGivesTheReportsPinnedForItsVersion(t *testing.T) {
 		p := must.Have(plan.Read("testdata/" + name + "-plan.yaml"))
 		people := must.Have(population.Read("testdata/" + name + "-population.yaml"))
 		job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
-		phases, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 2})
+		phases, shares, err := job.Run(t.Context(), engine.Options{Threads: 2})
 		if err != nil {
 			t.Fatal(err)
 		}
 		for i, phase := range phases {
-			got.WriteString(pin(name, phase, cutoffs[i]))
+			got.WriteString(pin(name, phase, shares[i]))
 		}
 		all = append(all, phases...)
 	}
@@ -56,7 +56,7 @@ func TestTheModelGivesTheReportsPinnedForItsVersion(t *testing.T) {
 }
 
 // pin spells out a phase's main figures. Its hashes cover every byte, and show which part has changed.
-func pin(name string, p report.Phase, cutoffs engine.Cutoffs) string {
+func pin(name string, p report.Phase, shares engine.Shares) string {
 	hash := func(part any) [sha256.Size]byte { return sha256.Sum256(must.Have(json.Marshal(part))) }
 	return fmt.Sprintf(`
 %s, %s: %s, with %d validating, %d failing and %d unknown
@@ -66,7 +66,7 @@ func pin(name string, p report.Phase, cutoffs engine.Cutoffs) string {
   limit    %x
   report   %x
 `, name, p.Step, p.Decision, p.Validates, p.Fails, p.Unknown,
-		p.Digest, sha256.Sum256(cutoffs), hash(p.Sites), hash(p.Limit), hash(p))
+		p.Digest, sha256.Sum256(shares), hash(p.Sites), hash(p.Limit), hash(p))
 }
 
 func demandEveryRule(t *testing.T, phases []report.Phase) {

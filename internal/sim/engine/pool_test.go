@@ -36,13 +36,13 @@ func TestAnUnreliablePoolChangesNoAnswer(t *testing.T) {
 				}
 			}()
 			job := workers.jobs[0]
-			phases, cutoffs := workers.rehearse(0)
+			phases, shares := workers.rehearse(0)
 			first := workers.random.IntN(len(phases))
 			if later, _ := workers.rehearse(first); !cmp.Equal(phases[first:], later) {
 				t.Errorf("from phase %d (-whole +later):\n%s", first, cmp.Diff(phases[first:], later))
 			}
 			workers.compareRecords(must.Have(reference.Rehearse(t.Context(), job.Timeline(), job.Roster())),
-				phases, cutoffs)
+				phases, shares)
 		})
 	}
 }
@@ -57,7 +57,7 @@ type pool struct {
 	blocks map[blockKey][]byte
 }
 
-func (p *pool) rehearse(first int) ([]report.Phase, []engine.Cutoffs) {
+func (p *pool) rehearse(first int) ([]report.Phase, []engine.Shares) {
 	rehearsal := p.jobs[0].Rehearse(first)
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
 		var sent engine.Task
@@ -118,14 +118,14 @@ func (p *pool) keep(key engine.Key, shard int, block []byte) {
 	p.blocks[blockKey{key, shard}] = block
 }
 
-func (p *pool) compareRecords(want *reference.Outcome, phases []report.Phase, cutoffs []engine.Cutoffs) {
+func (p *pool) compareRecords(want *reference.Outcome, phases []report.Phase, shares []engine.Shares) {
 	job := p.jobs[0]
 	for phase := range phases {
 		var hashes [][32]byte
 		for shard := range job.Shards() {
 			block, kept := p.blocks[blockKey{job.PhaseKey(phase), shard}]
 			if !kept { // its worker was lost
-				block = must.Have(job.Block(p.t.Context(), cutoffs, phase, shard))
+				block = must.Have(job.Block(p.t.Context(), shares, phase, shard))
 			}
 			hashes = append(hashes, engine.BlockHash(block))
 			resolvers := must.Have(job.Roster().Shard(shard))

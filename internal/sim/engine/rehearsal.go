@@ -45,7 +45,7 @@ func (j *Job) Resume(firstPhase int, from Checkpoint) *Rehearsal {
 func (r *Rehearsal) advance() {
 	r.next = &Task{shards: r.job.Shards(), candidate: r.candidate}
 	if s, solved := r.solved[r.candidate]; solved {
-		r.next.cutoffs, r.next.firstPhase = s.Cutoffs, r.firstPhase
+		r.next.shares, r.next.firstPhase = s.Shares, r.firstPhase
 		r.findings = slices.Clone(s.Unconfirmed)
 	}
 }
@@ -79,9 +79,9 @@ func (r *Rehearsal) acceptCensus(ctx context.Context, result *Result, solving fu
 		return err
 	}
 	phases := r.job.root.Phases
-	cutoffs := make([]Cutoffs, len(phases))
-	parallel.For(len(phases), func(i int) { cutoffs[i] = found.Shares.Encode(phases[i].Span) })
-	r.solved[r.candidate] = solution{cutoffs, found.Loads, found.Unconfirmed}
+	shares := make([]Shares, len(phases))
+	parallel.For(len(phases), func(i int) { shares[i] = found.Shares.Encode(phases[i].Span) })
+	r.solved[r.candidate] = solution{shares, found.Loads, found.Unconfirmed}
 	r.advance()
 	return nil
 }
@@ -104,9 +104,9 @@ func (r *Rehearsal) acceptVerdicts(ctx context.Context, result *Result) error {
 	return nil
 }
 
-// check holds what was served to the cut-offs that the verdicts were computed under.
+// check holds what was served to the shares that the verdicts were computed under.
 func (r *Rehearsal) check(ctx context.Context) error {
-	shares, err := overload.Decode(r.job.root.Timeline, r.next.cutoffs...)
+	shares, err := overload.Decode(r.job.root.Timeline, r.next.shares...)
 	if err != nil {
 		return err
 	}
@@ -138,13 +138,13 @@ func (r *Rehearsal) confirmed(findings []report.Unconfirmed) []report.Phase {
 	return phases
 }
 
-// Outcome returns the report and the cut-offs of each phase from the first. Next must have returned false.
-func (r *Rehearsal) Outcome() (phases []report.Phase, cutoffs []Cutoffs) {
-	return r.confirmed(r.findings), r.solved[r.candidate].Cutoffs[r.firstPhase:]
+// Outcome returns the report and the shares of each phase from the first. Next must have returned false.
+func (r *Rehearsal) Outcome() (phases []report.Phase, shares []Shares) {
+	return r.confirmed(r.findings), r.solved[r.candidate].Shares[r.firstPhase:]
 }
 
 // Run computes a whole rehearsal in this process.
-func (j *Job) Run(ctx context.Context, options Options) ([]report.Phase, []Cutoffs, error) {
+func (j *Job) Run(ctx context.Context, options Options) ([]report.Phase, []Shares, error) {
 	rehearsal := j.Rehearse(0)
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
 		result, err := j.Compute(ctx, task, task.Shards(), options)
@@ -155,6 +155,6 @@ func (j *Job) Run(ctx context.Context, options Options) ([]report.Phase, []Cutof
 			return nil, nil, err
 		}
 	}
-	phases, cutoffs := rehearsal.Outcome()
-	return phases, cutoffs, nil
+	phases, shares := rehearsal.Outcome()
+	return phases, shares, nil
 }

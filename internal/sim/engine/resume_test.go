@@ -44,14 +44,14 @@ func eachCase(t *testing.T, check func(t *testing.T, p *plan.Plan, pop *populati
 
 func TestStartingAtALaterPhaseGivesTheSameReports(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
-		want, cutoffs, _ := rehearse(t, newJob(t, p, pop, seed), 0)
+		want, shares, _ := rehearse(t, newJob(t, p, pop, seed), 0)
 		first := len(want) / 2
 		got, later, _ := rehearse(t, newJob(t, p, pop, seed), first)
 		if diff := cmp.Diff(want[first:], got); diff != "" {
 			t.Errorf("from phase %d (-whole +later):\n%s", first, diff)
 		}
-		if !cmp.Equal(cutoffs[first:], later) {
-			t.Error("the cut-offs differ")
+		if !cmp.Equal(shares[first:], later) {
+			t.Error("the shares differ")
 		}
 	})
 }
@@ -69,8 +69,8 @@ func TestResumingFromACheckpointGivesTheSameReportsWithoutACensus(t *testing.T) 
 					censuses++
 				}
 			}
-			phases, cutoffs := r.Outcome()
-			return string(must.Have(json.Marshal([]any{phases, cutoffs}))), censuses
+			phases, shares := r.Outcome()
+			return string(must.Have(json.Marshal([]any{phases, shares}))), censuses
 		}
 		first := job.Rehearse(0)
 		want, _ := finish(first)
@@ -91,15 +91,15 @@ func TestEqualKeysMeanEqualResults(t *testing.T) {
 			moved.Steps[last].At += 30_000
 		}
 		before, after := newJob(t, p, pop, seed), newJob(t, &moved, pop, seed)
-		old, oldCutoffs, _ := rehearse(t, before, 0)
-		fresh, freshCutoffs, _ := rehearse(t, after, 0)
+		old, oldShares, _ := rehearse(t, before, 0)
+		fresh, freshShares, _ := rehearse(t, after, 0)
 		for phase := range old {
 			shared := before.PhaseKey(phase) == after.PhaseKey(phase)
 			if shared != (phase < len(old)-2) {
 				t.Errorf("phase %d of %d: same key is %t after moving the last step", phase, len(old), shared)
 			}
 			if shared &&
-				(!cmp.Equal(old[phase], fresh[phase]) || !slices.Equal(oldCutoffs[phase], freshCutoffs[phase])) {
+				(!cmp.Equal(old[phase], fresh[phase]) || !slices.Equal(oldShares[phase], freshShares[phase])) {
 				t.Errorf("phase %d has one key and two results", phase)
 			}
 		}

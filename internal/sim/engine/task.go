@@ -12,15 +12,15 @@ import (
 	"halvard.example/rollcall/internal/sim/overload"
 )
 
-// Cutoffs is the stored form of one phase's overload.Shares: for each second, the draw above which
+// Shares is the stored form of one phase's overload.Shares. Stored names and routes call it cut-offs.
 // each site drops a query.
-type Cutoffs = []byte
+type Shares = []byte
 
 // Task is one round of a rehearsal. It must be computed exactly once for each of its Shards.
 type Task struct {
 	shards int
-	// cutoffs holds those of every phase. Without them, the task is the census.
-	cutoffs []Cutoffs
+	// shares holds those of every phase. Without them, the task is the census.
+	shares []Shares
 	// firstPhase is the first that is to be judged.
 	firstPhase int
 	// candidate is the one of each opaque resolver that takes the place of its first. No block of such a task is kept.
@@ -31,7 +31,7 @@ type Task struct {
 func (t *Task) Shards() Range { return Range{To: t.shards} }
 
 // IsCensus reports whether the round counts the load, rather than computing verdicts.
-func (t *Task) IsCensus() bool { return len(t.cutoffs) == 0 }
+func (t *Task) IsCensus() bool { return len(t.shares) == 0 }
 
 // String names the round, for logs.
 func (t *Task) String() string {

@@ -106,12 +106,12 @@ groups:
 // lastRecord returns the first resolver's record of the last phase, on which both schedulers must agree.
 func lastRecord(t *testing.T, job *engine.Job) verdict.Record {
 	t.Helper()
-	_, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	_, shares, err := job.Run(t.Context(), engine.Options{Threads: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	last := job.Phases() - 1
-	got := must.Have(job.Records(0, must.Have(job.Block(t.Context(), cutoffs, last, 0))))[0]
+	got := must.Have(job.Records(0, must.Have(job.Block(t.Context(), shares, last, 0))))[0]
 	if slow := must.Have(reference.Rehearse(t.Context(), job.Timeline(), job.Roster())).Records[0][last]; got != slow {
 		t.Errorf("the engine gives %+v, the plain scheduler %+v", got, slow)
 	}

@@ -28,18 +28,18 @@ func tellAll(
 ) (stories []*story.Story, records [][]verdict.Record) {
 	t.Helper()
 	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
-	_, cutoffs, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	_, shares, err := job.Run(t.Context(), engine.Options{Threads: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	for index := range job.Roster().Len() {
 		id := must.Have(job.Roster().ID(index))
-		stories = append(stories, must.Have(job.Explain(t.Context(), cutoffs, job.Phases(), id)))
+		stories = append(stories, must.Have(job.Explain(t.Context(), shares, job.Phases(), id)))
 	}
 	records = make([][]verdict.Record, job.Phases())
 	for phase := range records {
 		for shard := range job.Shards() {
-			block := must.Have(job.Block(t.Context(), cutoffs, phase, shard))
+			block := must.Have(job.Block(t.Context(), shares, phase, shard))
 			records[phase] = append(records[phase], must.Have(job.Records(shard, block))...)
 		}
 	}

@@ -115,7 +115,7 @@ func (t *tally) fill(days []Day) {
 }
 
 // forecast returns one tally for each shard and one for the caches, in no particular order.
-func (c *comparing) forecast(ctx context.Context, cutoffs []engine.Cutoffs) (_ []*tally, err error) {
+func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*tally, err error) {
 	c.sources = make(map[string]int, len(c.log.Sources))
 	for i, name := range c.log.Sources {
 		c.sources[name] = i
@@ -135,7 +135,7 @@ func (c *comparing) forecast(ctx context.Context, cutoffs []engine.Cutoffs) (_ [
 		tallies = append(tallies, c.newTally())
 		return c.visitor(tallies[len(tallies)-1], shard)
 	}
-	if err := c.run.Job.Holdings(ctx, cutoffs, c.second(c.days)+c.slack, newVisitor); err != nil {
+	if err := c.run.Job.Holdings(ctx, shares, c.second(c.days)+c.slack, newVisitor); err != nil {
 		return nil, err
 	}
 	return tallies, c.settleRelays(tallies[0])

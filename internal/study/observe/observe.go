@@ -1,7 +1,7 @@
 // Package observe sets real RFC 8145 key-tag signals beside a run's forecast.
 //
 // The forecast of who holds which key is not stored, so every resolver is replayed, under the
-// run's sealed cut-offs, up to the last day of the signals.
+// run's sealed shares, up to the last day of the signals.
 package observe
 
 import (
@@ -142,16 +142,16 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	if err := c.nameKeys(importer.KeyNames{Plan: run.Job.Plan(), Tags: given.Tags}); err != nil {
 		return nil, err
 	}
-	cutoffs, err := run.Cutoffs(ctx)
+	shares, err := run.Shares(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c.end = c.timeline.Phases[len(cutoffs)-1].To
+	c.end = c.timeline.Phases[len(shares)-1].To
 	outside, err := c.chooseDays()
 	if err != nil {
 		return nil, err
 	}
-	tallies, err := c.forecast(ctx, cutoffs)
+	tallies, err := c.forecast(ctx, shares)
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (s *study) estimate(ctx context.Context, m *population.Manifest) ([]report.
 	if err != nil {
 		return nil, err
 	}
-	return job.Estimate(ctx, s.cutoffs)
+	return job.Estimate(ctx, s.shares)
 }
 
 // partFor returns a group and its neighbours, thinned if they are many and can be.
@@ -74,21 +74,21 @@ func (s *study) changes(ctx context.Context, p part, a sweep.Assumption, value s
 	return changes, nil
 }
 
-func (s *study) fetchCutoffs(ctx context.Context) error {
+func (s *study) fetchShares(ctx context.Context) error {
 	run, err := s.scratch.Service.Run(ctx, s.base.Run)
 	if err != nil {
 		return err
 	}
 	base, err := records.Open(ctx, s.scratch.Service, run)
 	if err == nil {
-		s.cutoffs, err = base.Cutoffs(ctx)
+		s.shares, err = base.Shares(ctx)
 	}
 	return err
 }
 
 // screen returns the given number of assumptions that do most to their own groups, and lists the rest as minor.
 func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep int) ([]sweep.Assumption, error) {
-	if err := s.fetchCutoffs(ctx); err != nil {
+	if err := s.fetchShares(ctx); err != nil {
 		return nil, err
 	}
 	parts := memo.New[string, part](len(assumptions))

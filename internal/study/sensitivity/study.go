@@ -38,8 +38,8 @@ type study struct {
 	manifest *population.Manifest
 	seed     uint64
 	base     report.Report
-	// cutoffs are those of base, once a screen needs them.
-	cutoffs []engine.Cutoffs
+	// shares are those of base, once a screen needs them.
+	shares []engine.Shares
 }
 
 func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (s *study, err error) {
