@@ -20,7 +20,7 @@ func revokedKeysPath(reader pki.Role) string {
 
 // A RevokeRequest asks to shut a member out.
 type RevokeRequest struct {
-	journal.Revoke
+	journal.ShutOut
 	Note string `json:"note,omitempty"`
 }
 
@@ -44,7 +44,7 @@ func MountRevocations(mux *wire.Mux, store *journal.Store) {
 		if err := wire.ReadJSON(r, &request); err != nil {
 			return revocationList{}, err
 		}
-		command := journal.Command{Actor: wire.Caller(r.Context()).Name, Note: request.Note, Revoke: &request.Revoke}
+		command := journal.Command{Actor: wire.Caller(r.Context()).Name, Note: request.Note, ShutOut: &request.ShutOut}
 		if _, err := store.Write(r.Context(), command); err != nil {
 			return revocationList{}, err
 		}

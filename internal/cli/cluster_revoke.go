@@ -50,7 +50,7 @@ func (a *app) revokeMember(ctx context.Context, dir, name, note string) error {
 	}
 	var all []journal.Revocation
 	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) (err error) {
-		all, err = client.Revoke(ctx, api.RevokeRequest{Revoke: revoke, Note: note})
+		all, err = client.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
 		return err
 	})
 	switch {

@@ -50,7 +50,7 @@ type Command struct {
 	Alarm    *Alarm         `json:"alarm,omitempty"`
 	Halt     *Halt          `json:"halt,omitempty"`
 	Delete   *Delete        `json:"delete,omitempty"`
-	Revoke   *Revoke        `json:"revoke,omitempty"`
+	ShutOut  *ShutOut       `json:"revoke,omitempty"`
 	// KeepStudy changes nothing but the run's Studies.
 	KeepStudy *KeepStudy `json:"keep_study,omitempty"`
 	// Cancel stops the run's computation until an operator next asks for its reports.

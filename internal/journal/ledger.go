@@ -102,8 +102,8 @@ func (l *Ledger) decide(c Command) Outcome {
 	if err := l.checkKey(c); err != nil {
 		return Outcome{Err: err}
 	}
-	if c.Revoke != nil {
-		return Outcome{Err: l.revoke(c)}
+	if c.ShutOut != nil {
+		return Outcome{Err: l.shutOut(c)}
 	}
 	if outcome, ok := l.overtaken(c); ok {
 		return outcome

@@ -10,8 +10,8 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 )
 
-// Revoke shuts a member's keys out of the cluster, for good. It belongs to no run.
-type Revoke struct {
+// ShutOut shuts a member's keys out of the cluster, for good. It belongs to no run.
+type ShutOut struct {
 	Member string   `json:"member"`
 	Role   string   `json:"role"`
 	Keys   []string `json:"keys"`
@@ -52,9 +52,9 @@ func (l *Ledger) checkKey(c Command) error {
 	return nil
 }
 
-func (l *Ledger) revoke(c Command) error {
+func (l *Ledger) shutOut(c Command) error {
 	revoked := func(key string) bool { return l.revocations[key].Key != "" }
-	r := c.Revoke
+	r := c.ShutOut
 	fresh := slices.DeleteFunc(slices.Clone(r.Keys), revoked)
 	if len(fresh) > 0 && len(slices.DeleteFunc(slices.Clone(r.Others), revoked)) < r.Needed {
 		if r.Needed == 1 {

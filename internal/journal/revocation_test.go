@@ -13,7 +13,7 @@ import (
 func TestTwoOperatorsCannotBothBeRevoked(t *testing.T) {
 	ledger := journal.NewLedger()
 	revoke := func(actor, member, other string) error {
-		return apply(ledger, journal.Command{Actor: actor, Revoke: &journal.Revoke{
+		return apply(ledger, journal.Command{Actor: actor, ShutOut: &journal.ShutOut{
 			Member: member, Role: "operator", Keys: []string{member + "'s key"}, Others: []string{other + "'s key"},
 			Needed: 1,
 		}}).Err

@@ -146,8 +146,8 @@ func (o *operator) delete(run journal.Run) {
 
 // revoke shuts out an operator, who gets a new key on hearing of it.
 func (o *operator) revoke(member *operator) {
-	revoke := journal.Revoke{Member: member.name, Keys: []string{member.key}}
-	o.write(journal.Command{Revoke: &revoke}, func(journal.Run, error) { o.rest() })
+	revoke := journal.ShutOut{Member: member.name, Keys: []string{member.key}}
+	o.write(journal.Command{ShutOut: &revoke}, func(journal.Run, error) { o.rest() })
 }
 
 // perform records the next step of a real rollover, in this operator's own words.

@@ -94,9 +94,9 @@ func (r *replicaNode) soon(call func()) { r.after(r.latency(), func() { r.use(ca
 // reviewWrite holds a command that has just been applied to what its operator has been told so far.
 func (a *audit) reviewWrite(p *proposal, before []journal.Run) {
 	c, w := p.command, p.write
-	if c.Revoke != nil && p.outcome.Err == nil {
-		a.revoked[c.Revoke.Keys[0]] = true
-		a.note("revoke", "%s", c.Revoke.Keys[0])
+	if c.ShutOut != nil && p.outcome.Err == nil {
+		a.revoked[c.ShutOut.Keys[0]] = true
+		a.note("revoke", "%s", c.ShutOut.Keys[0])
 	}
 	if errors.Is(p.outcome.Err, journal.ErrForgotten) {
 		a.violate("the journal has forgotten %s already", c.RequestID)

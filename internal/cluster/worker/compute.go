@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -28,7 +26,7 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Atte
 	for _, blob := range assign.Blobs {
 		w.inputs.add(blob)
 	}
-	return w.desk.answer(ctx, assign, attempt, w.compute)
+	return w.computations.answer(ctx, assign, attempt, w.compute)
 }
 
 // compute turns a panic or a lack of memory into the error of this one computation.
@@ -43,14 +41,14 @@ func (w *Worker) compute(ctx context.Context, c *computation) (answer link.Answe
 	}
 	job := memory.Job{ID: c.Inputs, Priority: int(c.Priority)}
 	err = w.memory.Do(ctx, job, w.node.Threads, func(trying context.Context, threads int) error {
-		w.desk.change(func() { c.running = true })
+		w.computations.change(func() { c.running = true })
 		err := parallel.Catch(func() (err error) {
 			answer, err = w.carryOut(trying, c, threads)
 			return err
 		})
 		if err != nil && ctx.Err() == nil {
 			w.jobs.Forget(c.Inputs)
-			w.desk.change(func() { c.running = false }) // It must not pause the work for which it may now wait.
+			w.computations.change(func() { c.running = false }) // It must not pause the work for which it may now wait.
 		}
 		return err
 	})
@@ -117,21 +115,18 @@ func (w *Worker) rebuild(ctx context.Context, job *engine.Job, c *computation, t
 func Rebuild(ctx context.Context, job *engine.Job, order link.Rebuild, threads int) (map[int][]byte, error) {
 	var mu sync.Mutex
 	blocks := make(map[int][]byte, len(order.Shards))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(threads)
-	for _, shard := range order.Shards {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			return parallel.Catch(func() error {
-				block, err := job.Block(ctx, order.Shares, order.Phase, shard)
-				mu.Lock()
-				defer mu.Unlock()
-				blocks[shard] = block
-				return err
-			})
+	err := parallel.Limited(ctx, len(order.Shards), threads, func(ctx context.Context, i int) error {
+		shard := order.Shards[i]
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return parallel.Catch(func() error {
+			block, err := job.Block(ctx, order.Shares, order.Phase, shard)
+			mu.Lock()
+			defer mu.Unlock()
+			blocks[shard] = block
+			return err
 		})
-	}
-	return blocks, group.Wait()
+	})
+	return blocks, err
 }

@@ -46,14 +46,14 @@ type Config struct {
 
 // Worker serves one coordinator at a time.
 type Worker struct {
-	node   link.Node
-	log    *slog.Logger
-	blocks *store.Store
-	inputs *inputs
-	jobs   *jobs.Cache
-	desk   desk
-	memory *memory.Guard
-	turns  *turns.Pool
+	node         link.Node
+	log          *slog.Logger
+	blocks       *store.Store
+	inputs       *inputs
+	jobs         *jobs.Cache
+	computations computations
+	memory       *memory.Guard
+	turns        *turns.Pool
 	// engaged is set from an order to compute until the end of that rehearsal.
 	engaged atomic.Bool
 	shards  *prometheus.CounterVec
@@ -74,7 +74,7 @@ func New(config Config) (*Worker, error) {
 		},
 		log: log, turns: config.Turns, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
 	}
-	w.desk.forget, w.desk.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
+	w.computations.forget, w.computations.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
 	w.measure(promauto.With(config.Metrics))
 	return w, nil
 }
@@ -90,19 +90,19 @@ func (w *Worker) measure(metrics promauto.Factory) {
 
 // Close stops the computations, and writes the verdict blocks that are still in memory.
 func (w *Worker) Close() {
-	w.desk.clear()
+	w.computations.clear()
 	w.blocks.Close()
 }
 
 // serve works for the coordinator at the other end of a link until the link or ctx ends.
 func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
-	told := w.desk.holdings()
+	told := w.computations.holdings()
 	l.Send(link.Message{Status: &link.Status{Node: w.node, Held: told}})
 	w.engaged.Store(len(told) > 0)
 	w.inputs.use(l)
 	return link.Attendant{
 		Status: func() *link.Status {
-			held := w.desk.holdings()
+			held := w.computations.holdings()
 			if maps.EqualFunc(held, told, slices.Equal) {
 				return nil
 			}
@@ -122,6 +122,6 @@ func (w *Worker) receive(m link.Message) {
 		w.inputs.deliver(m.Blob)
 	case m.Release != nil:
 		w.engaged.Store(false)
-		w.desk.release(*m.Release)
+		w.computations.release(*m.Release)
 	}
 }

@@ -60,13 +60,13 @@ func TestAPanicIsOneAssignmentsError(t *testing.T) {
 	}
 }
 
-// A slowDesk takes a second for each shard, and counts them.
-type slowDesk struct {
-	desk
+// A slowComputations takes a second for each shard, and counts them.
+type slowComputations struct {
+	computations
 	computed atomic.Int64
 }
 
-func (d *slowDesk) connect(t *testing.T) *link.Link {
+func (d *slowComputations) connect(t *testing.T) *link.Link {
 	compute := func(ctx context.Context, c *computation) (link.Answer, error) {
 		d.change(func() { c.running = true })
 		for range 10 * c.Shards.Len() {
@@ -90,9 +90,9 @@ func (d *slowDesk) connect(t *testing.T) *link.Link {
 	})
 }
 
-func withDesk(t *testing.T, test func(*testing.T, *slowDesk)) {
+func withComputations(t *testing.T, test func(*testing.T, *slowComputations)) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &slowDesk{desk: desk{forget: func(journal.Inputs) {}, jobs: map[journal.Inputs]*job{}}}
+		d := &slowComputations{computations: computations{forget: func(journal.Inputs) {}, jobs: map[journal.Inputs]*job{}}}
 		defer d.clear()
 		test(t, d)
 	})
@@ -104,7 +104,7 @@ func assign(key string, shards int, priority dispatch.Priority) link.Message {
 }
 
 func TestAComputationOutlivesItsLink(t *testing.T) {
-	withDesk(t, func(t *testing.T, d *slowDesk) {
+	withComputations(t, func(t *testing.T, d *slowComputations) {
 		began := time.Now()
 		for _, stay := range []time.Duration{time.Second, 0, 0} {
 			l := d.connect(t)
@@ -125,7 +125,7 @@ func TestAComputationOutlivesItsLink(t *testing.T) {
 }
 
 func TestAComputationOutlivesOneLinkAfterAnother(t *testing.T) {
-	withDesk(t, func(t *testing.T, d *slowDesk) {
+	withComputations(t, func(t *testing.T, d *slowComputations) {
 		for range 4 {
 			l := d.connect(t)
 			l.Send(assign("task", 8, dispatch.Foreground))
@@ -142,7 +142,7 @@ func TestAComputationOutlivesOneLinkAfterAnother(t *testing.T) {
 }
 
 func TestFinishedWorkGivesWayWhenMemoryIsShort(t *testing.T) {
-	withDesk(t, func(t *testing.T, d *slowDesk) {
+	withComputations(t, func(t *testing.T, d *slowComputations) {
 		var forgotten []string
 		d.forget = func(inputs journal.Inputs) { forgotten = append(forgotten, inputs.Plan) }
 		l := d.connect(t)
@@ -161,7 +161,7 @@ func TestFinishedWorkGivesWayWhenMemoryIsShort(t *testing.T) {
 }
 
 func TestWorkThatNobodyAsksForSoonEnds(t *testing.T) {
-	withDesk(t, func(t *testing.T, d *slowDesk) {
+	withComputations(t, func(t *testing.T, d *slowComputations) {
 		l := d.connect(t)
 		l.Send(assign("task", 100, dispatch.Foreground))
 		l.Send(link.Message{Cancel: 100})
@@ -172,7 +172,7 @@ func TestWorkThatNobodyAsksForSoonEnds(t *testing.T) {
 }
 
 func TestLessUrgentWorkIsPaused(t *testing.T) {
-	withDesk(t, func(t *testing.T, d *slowDesk) {
+	withComputations(t, func(t *testing.T, d *slowComputations) {
 		l := d.connect(t)
 		l.Send(assign("abandoned", 1, dispatch.Unattended))
 		l.Send(assign("sweep", 2, dispatch.Background))

@@ -16,19 +16,19 @@ import (
 
 // Revocation returns the command that shuts out every certificate that a member has had.
 // It leaves the cluster one operator, and a majority of its replicas.
-func (f *Folder) Revocation(name string) (journal.Revoke, error) {
+func (f *Folder) Revocation(name string) (journal.ShutOut, error) {
 	names, err := f.Members()
 	if err != nil {
-		return journal.Revoke{}, err
+		return journal.ShutOut{}, err
 	}
 	if !slices.Contains(names, name) {
-		return journal.Revoke{}, input.Unknown("member", name, names)
+		return journal.ShutOut{}, input.Unknown("member", name, names)
 	}
 	peer, key, err := f.certificate(name)
 	if err != nil {
-		return journal.Revoke{}, err
+		return journal.ShutOut{}, err
 	}
-	revoke := journal.Revoke{Member: name, Role: string(peer.Role), Keys: []string{key}}
+	revoke := journal.ShutOut{Member: name, Role: string(peer.Role), Keys: []string{key}}
 	earlier, err := os.ReadDir(f.earlierKeys(name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return revoke, err

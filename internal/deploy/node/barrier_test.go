@@ -76,7 +76,7 @@ func TestNoRouteAnswersFromADiskThatHasNotCaughtUp(t *testing.T) {
 
 	frames, _ = startReplicas(t, home, "replica-1")
 	// The check of certificates would hold every call back, and so hide a route that does not wait by itself.
-	frames[0].door.readAt.Store(new(time.Now().Add(time.Hour)))
+	frames[0].revoked.readAt.Store(new(time.Now().Add(time.Hour)))
 	paths := strings.NewReplacer("{run}", run.Name, "{other}", run.Name, "{hash}", run.Plan)
 	var asking sync.WaitGroup
 	for _, pattern := range frames[0].mux.Patterns() {

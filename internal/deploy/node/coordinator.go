@@ -37,7 +37,7 @@ func newCoordinator(f *frame) (part, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.door.read = api.AskRevokedKeys(replicas, pki.Coordinator, config.Addresses(f.Replicas))
+	f.revoked.read = api.AskRevokedKeys(replicas, pki.Coordinator, config.Addresses(f.Replicas))
 	api.MountRevokedKeys(f.mux, pki.Worker, func(context.Context) ([]string, error) { return f.Identity.Revoked.Keys(), nil })
 	api.MountCompute(f.mux, c)
 	f.mux.Handle("GET "+workerPath, wire.Allow(pki.Worker), acceptLink(c.ServeWorker))

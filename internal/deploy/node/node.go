@@ -73,7 +73,7 @@ type frame struct {
 	metrics *prometheus.Registry
 	memory  *memory.Guard
 	part    part
-	door    doorkeeper
+	revoked revocationList
 }
 
 // Run runs a node until ctx ends. It returns an error only if the node fails.
@@ -88,7 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 func assemble(cfg Config) (f *frame, err error) {
 	cfg.Log = cfg.Log.With("node", cfg.Name)
 	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry(), memory: memory.Process()}
-	f.door.id = cfg.Identity
+	f.revoked.id = cfg.Identity
 	f.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	f.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rollcall_cache_bytes", Help: "Memory that is kept only to save time, as estimated.",
@@ -117,10 +117,10 @@ func (f *frame) run(stop context.Context) error {
 	f.Log.Info("started", "cluster", f.Identity.Cluster(), "data", f.Dir, "address", f.address())
 	group, ctx := errgroup.WithContext(stop)
 	group.Go(func() error { return f.part.run(ctx) })
-	group.Go(func() error { return f.door.awaitOwnRevocation(ctx) })
+	group.Go(func() error { return f.revoked.awaitOwnRevocation(ctx) })
 	if f.Listener != nil {
-		group.Go(func() error { return f.door.follow(ctx) })
-		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, f.door.guard(f.mux), f.Log) })
+		group.Go(func() error { return f.revoked.follow(ctx) })
+		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, f.revoked.guard(f.mux), f.Log) })
 	}
 	if err := group.Wait(); stop.Err() == nil {
 		return err

@@ -49,13 +49,13 @@ func newReplica(f *frame) (part, error) {
 	}
 	store := journal.NewStore(ledger, log)
 	f.Identity.Revoked.Add(revokedKeys(ledger)...)
-	f.door.read = func(ctx context.Context) ([]string, error) {
+	f.revoked.read = func(ctx context.Context) ([]string, error) {
 		err := log.Barrier(ctx)
 		return revokedKeys(ledger), err
 	}
-	f.door.lastWord = api.AnswerRevoked(store)
+	f.revoked.lastWord = api.AnswerRevoked(store)
 	api.MountRevocations(f.mux, store)
-	api.MountRevokedKeys(f.mux, pki.Coordinator, f.door.read)
+	api.MountRevokedKeys(f.mux, pki.Coordinator, f.revoked.read)
 	api.MountJournal(f.mux, store)
 	api.Mount(f.mux, service.NewLocal(service.Config{
 		Store:   store,

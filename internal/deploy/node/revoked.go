@@ -26,10 +26,10 @@ const (
 // withoutQuorum are the paths that must work while the journal does not. They go by the last list that was read.
 var withoutQuorum = []string{replica.Path, selfPath, "/v1/status", "/healthz", "/metrics"}
 
-// A doorkeeper keeps a node's list of revoked keys up to date: a replica's from the journal, a
+// A revocationList keeps a node's revoked keys up to date: a replica's from the journal, a
 // coordinator's from the replicas, and a worker's from the coordinators. A node that has lost its
 // disk or its network cannot tell what it has missed, so it admits nobody by an old list.
-type doorkeeper struct {
+type revocationList struct {
 	id   *pki.Identity
 	read api.RevokedKeys
 	// lastWord is set on a replica, whose ledger knows what has become of a revoked caller's writes.
@@ -38,50 +38,50 @@ type doorkeeper struct {
 	readAt atomic.Pointer[time.Time]
 }
 
-func (d *doorkeeper) reread(ctx context.Context) error {
+func (l *revocationList) reread(ctx context.Context) error {
 	began := time.Now()
-	keys, err := d.read(ctx)
+	keys, err := l.read(ctx)
 	if err == nil {
-		d.id.Revoked.Add(keys...)
-		d.readAt.Store(&began)
+		l.id.Revoked.Add(keys...)
+		l.readAt.Store(&began)
 	}
 	return err
 }
 
 // follow reads the list until ctx ends.
-func (d *doorkeeper) follow(ctx context.Context) error {
+func (l *revocationList) follow(ctx context.Context) error {
 	for ok := true; ok; ok = parallel.Sleep(ctx, rereadAfter) {
-		_ = d.reread(ctx) // Callers hear of a failure once the list is too old.
+		_ = l.reread(ctx) // Callers hear of a failure once the list is too old.
 	}
 	return nil
 }
 
 // awaitOwnRevocation stops a node that has become useless, so that its next start can pick up a new key.
-func (d *doorkeeper) awaitOwnRevocation(ctx context.Context) error {
+func (l *revocationList) awaitOwnRevocation(ctx context.Context) error {
 	revoked := make(chan struct{})
-	defer d.id.Revoked.AfterFunc(d.id.KeyID(), func() { close(revoked) })()
+	defer l.id.Revoked.AfterFunc(l.id.KeyID(), func() { close(revoked) })()
 	select {
 	case <-revoked:
-		return wire.ErrRevoked(d.id.Name)
+		return wire.ErrRevoked(l.id.Name)
 	case <-ctx.Done():
 		return nil
 	}
 }
 
-func (d *doorkeeper) guard(next http.Handler) http.Handler {
-	return wire.ShutOut(&d.id.Revoked, d.refresh, d.lastWord, next)
+func (l *revocationList) guard(next http.Handler) http.Handler {
+	return wire.ShutOut(&l.id.Revoked, l.refresh, l.lastWord, next)
 }
 
 // refresh reads the list again if it is too old to admit a request by.
-func (d *doorkeeper) refresh(r *http.Request) error {
-	at := d.readAt.Load()
+func (l *revocationList) refresh(r *http.Request) error {
+	at := l.readAt.Load()
 	if at != nil && time.Since(*at) < RevokedWithin || slices.Contains(withoutQuorum, r.URL.Path) {
 		return nil
 	}
-	err := d.reread(r.Context())
+	err := l.reread(r.Context())
 	if err != nil && fault.KindOf(err) != fault.Unavailable {
 		// This node's trouble is not the caller's, who can turn to another.
-		return fault.Unavailablef("%s cannot check certificates: %v", d.id.Name, err)
+		return fault.Unavailablef("%s cannot check certificates: %v", l.id.Name, err)
 	}
 	return err
 }

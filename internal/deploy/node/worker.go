@@ -18,7 +18,7 @@ type workerPart struct {
 }
 
 func newWorker(f *frame) (part, error) {
-	f.door.read = api.AskRevokedKeys(wire.NewClient(f.Identity, pki.Coordinator), pki.Worker, config.Addresses(f.Coordinators))
+	f.revoked.read = api.AskRevokedKeys(wire.NewClient(f.Identity, pki.Coordinator), pki.Worker, config.Addresses(f.Coordinators))
 	w, err := worker.New(worker.Config{
 		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns, Log: f.Log, Metrics: f.metrics,
 		Memory: f.memory,

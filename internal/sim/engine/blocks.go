@@ -40,7 +40,7 @@ func (j *Job) Block(ctx context.Context, shares []Shares, phase, shard int) ([]b
 	if err != nil {
 		return nil, err
 	}
-	s := sheet{job: j, player: fastforward.Player{Scene: scene, Interrupted: ctx.Err}}
+	s := shardRecords{job: j, player: fastforward.Player{Scene: scene, Interrupted: ctx.Err}}
 	if err := s.fill(resolvers, phase+1, func(int) {}); err != nil {
 		return nil, err
 	}

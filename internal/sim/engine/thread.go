@@ -13,7 +13,7 @@ import (
 
 // thread is one goroutine's part in a task.
 type thread struct {
-	sheet
+	shardRecords
 	task   *Task
 	keep   func(key Key, shard int, block []byte)
 	result Result
@@ -22,7 +22,7 @@ type thread struct {
 }
 
 func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scene, options Options) *thread {
-	t := &thread{sheet: sheet{job: j, candidate: task.candidate}, task: task}
+	t := &thread{shardRecords: shardRecords{job: j, candidate: task.candidate}, task: task}
 	if task.candidate == 0 {
 		t.keep = options.Keep
 	}

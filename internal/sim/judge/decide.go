@@ -31,15 +31,15 @@ func (r *reading) raise(other *reading) {
 	}
 }
 
-// A gauge takes a reading for each rule from a phase's stretches, as they pass in order.
-type gauge struct {
+// A limitGauge takes a reading for each rule from a phase's stretches, as they pass in order.
+type limitGauge struct {
 	frame                  *Frame
 	peak, sustained, atEnd reading
 	// rising holds the levels that have held without a break up to now, each from its span's start.
 	rising []reading
 }
 
-func (g *gauge) pass(s *stretch, level mean) {
+func (g *limitGauge) pass(s *stretch, level mean) {
 	f := g.frame
 	if g.peak.rule == "" || level.compare(g.peak.level) > 0 {
 		g.peak = reading{report.RulePeak, level, keyset.Span{From: s.From, To: f.minuteStart(f.minuteOf(s.From) + 1)}, *s}
@@ -54,13 +54,13 @@ func (g *gauge) pass(s *stretch, level mean) {
 }
 
 // hold follows the level outside the grace. A minute in which the grace ends counts for the seconds after it.
-func (g *gauge) hold(s *stretch, level mean) {
+func (g *limitGauge) hold(s *stretch, level mean) {
 	from := max(s.From, g.frame.graceEnd)
 	g.rising = append(g.rising, reading{report.RuleSustained, level, keyset.Span{From: g.fallTo(level, from)}, *s})
 }
 
 // fallTo ends the levels that are at least as high as a new one, and returns since when the new one has held.
-func (g *gauge) fallTo(level mean, now int64) (since int64) {
+func (g *limitGauge) fallTo(level mean, now int64) (since int64) {
 	since = now
 	for last := len(g.rising) - 1; last >= 0 && g.rising[last].level.compare(level) >= 0; last-- {
 		ended := &g.rising[last]
@@ -74,7 +74,7 @@ func (g *gauge) fallTo(level mean, now int64) (since int64) {
 }
 
 // tightest returns the reading with the least margin, and that margin in users. It is negative if the rule is broken.
-func (g *gauge) tightest(users int64) (reading, *big.Rat) {
+func (g *limitGauge) tightest(users int64) (reading, *big.Rat) {
 	margin := func(r reading) *big.Rat {
 		return new(big.Rat).Sub(shareOf(users, g.frame.allowedPPB(r.rule)), r.level.exactly())
 	}
@@ -114,8 +114,8 @@ func (f *Frame) breach(t *Tally, level func(*stretch) mean, at int64) keyset.Spa
 
 // judge draws the phase's curve, and decides it if the plan has limits.
 func (f *Frame) judge(p *report.Phase, t *Tally) {
-	known := gauge{frame: f}
-	possible := gauge{frame: f}
+	known := limitGauge{frame: f}
+	possible := limitGauge{frame: f}
 	curve := newCurve(f)
 	for s := range f.stretches(t) {
 		curve.pass(&s)

@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// A demand is a number of users that the chosen owners' gains must add up to.
-type demand struct {
+// An userDemand is a number of users that the chosen owners' gains must add up to.
+type userDemand struct {
 	// seed and phase say where it was found.
 	seed  uint64
 	phase int
@@ -16,7 +16,7 @@ type demand struct {
 	gains map[string]int64
 }
 
-func (d *demand) gainOf(owners []string) (users int64) {
+func (d *userDemand) gainOf(owners []string) (users int64) {
 	for _, owner := range owners {
 		users += d.gains[owner]
 	}
@@ -24,7 +24,7 @@ func (d *demand) gainOf(owners []string) (users int64) {
 }
 
 // usefulness is the sum of the parts of each demand that an owner meets.
-func usefulness(owner string, demands []*demand) (sum float64) {
+func usefulness(owner string, demands []*userDemand) (sum float64) {
 	for _, d := range demands {
 		if d.users > 0 {
 			sum += float64(min(d.gains[owner], d.users)) / float64(d.users)
@@ -41,7 +41,7 @@ const (
 
 // cover returns few owners who together meet every demand, or come as near as all of them can.
 // If there are few to choose from, they are the fewest.
-func cover(demands []*demand) []string {
+func cover(demands []*userDemand) []string {
 	c := newCovering(demands)
 	c.best = c.greedy()
 	if len(c.best) < exactOwners {
@@ -58,13 +58,13 @@ func cover(demands []*demand) []string {
 type covering struct {
 	needed []int64
 	// offers has the most useful first.
-	offers  []*offer
-	best    []*offer
+	offers  []*ownerOffer
+	best    []*ownerOffer
 	choices int
 }
 
-// An offer is what one owner gains.
-type offer struct {
+// An ownerOffer is what one owner gains.
+type ownerOffer struct {
 	name  string
 	gains []int64
 	// worth is its usefulness when that was last worked out. It only falls as others are chosen.
@@ -73,12 +73,12 @@ type offer struct {
 	most []int64
 }
 
-func newCovering(demands []*demand) *covering {
-	c, byName := &covering{needed: make([]int64, len(demands))}, map[string]*offer{}
+func newCovering(demands []*userDemand) *covering {
+	c, byName := &covering{needed: make([]int64, len(demands))}, map[string]*ownerOffer{}
 	for i, d := range demands {
 		for name, gain := range d.gains {
 			if byName[name] == nil {
-				byName[name] = &offer{name: name, gains: make([]int64, len(demands)), worth: usefulness(name, demands)}
+				byName[name] = &ownerOffer{name: name, gains: make([]int64, len(demands)), worth: usefulness(name, demands)}
 			}
 			byName[name].gains[i] = gain
 			c.needed[i] += gain
@@ -97,13 +97,13 @@ func newCovering(demands []*demand) *covering {
 }
 
 // mostUsefulFirst prefers, of two that would do, the one that leaves the wider margin.
-func mostUsefulFirst(a, b *offer) int {
+func mostUsefulFirst(a, b *ownerOffer) int {
 	return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(slices.Max(b.gains), slices.Max(a.gains)),
 		cmp.Compare(a.name, b.name))
 }
 
 // take counts an offer against what is lacking, or with a sign of -1 takes that back.
-func (o *offer) take(lacking []int64, sign int64) {
+func (o *ownerOffer) take(lacking []int64, sign int64) {
 	for i, gain := range o.gains {
 		lacking[i] -= sign * gain
 	}
@@ -114,7 +114,7 @@ func met(lacking []int64) bool {
 }
 
 // greedy takes the most useful offer again and again, and then gives back those that later ones made needless.
-func (c *covering) greedy() (chosen []*offer) {
+func (c *covering) greedy() (chosen []*ownerOffer) {
 	lacking, queue := slices.Clone(c.needed), offerQueue(slices.Clone(c.offers))
 	for !met(lacking) {
 		top := queue[0]
@@ -126,7 +126,7 @@ func (c *covering) greedy() (chosen []*offer) {
 		}
 		heap.Fix(&queue, 0)
 		if queue[0] == top && top.worth > 0 {
-			chosen = append(chosen, heap.Pop(&queue).(*offer))
+			chosen = append(chosen, heap.Pop(&queue).(*ownerOffer))
 			top.take(lacking, 1)
 		} else if queue[0] == top {
 			heap.Pop(&queue)
@@ -140,11 +140,11 @@ func (c *covering) greedy() (chosen []*offer) {
 			o.take(lacking, 1)
 		}
 	}
-	return slices.DeleteFunc(chosen, func(o *offer) bool { return o == nil })
+	return slices.DeleteFunc(chosen, func(o *ownerOffer) bool { return o == nil })
 }
 
 // improve looks for a choice smaller than the best, by adding offers from the given one on.
-func (c *covering) improve(first int, chosen []*offer, lacking []int64) {
+func (c *covering) improve(first int, chosen []*ownerOffer, lacking []int64) {
 	if met(lacking) {
 		c.best = slices.Clone(chosen)
 		return
@@ -164,12 +164,12 @@ func (c *covering) improve(first int, chosen []*offer, lacking []int64) {
 }
 
 // An offerQueue is a heap with the most useful offer on top.
-type offerQueue []*offer
+type offerQueue []*ownerOffer
 
 func (q offerQueue) Len() int           { return len(q) }
 func (q offerQueue) Less(i, j int) bool { return mostUsefulFirst(q[i], q[j]) < 0 }
 func (q offerQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *offerQueue) Push(o any)        { *q = append(*q, o.(*offer)) }
+func (q *offerQueue) Push(o any)        { *q = append(*q, o.(*ownerOffer)) }
 
 func (q *offerQueue) Pop() any {
 	last := (*q)[len(*q)-1]

@@ -82,14 +82,14 @@ func decisiveMoment(phase report.Phase) time.Time {
 }
 
 // at returns each owner's gain at one moment of a phase.
-func (g *gains) at(ctx context.Context, seed uint64, number int, at time.Time) (*demand, error) {
+func (g *gains) at(ctx context.Context, seed uint64, number int, at time.Time) (*userDemand, error) {
 	pair, err := g.fetch(ctx, seedPhase{seed, number})
 	if err != nil {
 		return nil, err
 	}
 	timeline, roster := pair.run.Job.Timeline(), pair.run.Job.Roster()
 	m := moment{timeline, timeline.Phases[number].To, at.Unix() - timeline.Start.Unix()}
-	d, byCache := &demand{seed: seed, phase: number, gains: map[string]int64{}}, map[int]int64{}
+	d, byCache := &userDemand{seed: seed, phase: number, gains: map[string]int64{}}, map[int]int64{}
 	err = parallel.InOrder(ctx, roster.Shards(), func(i int) (parallel.Commit, error) {
 		shard, err := roster.Shard(i)
 		if err != nil {

@@ -171,9 +171,9 @@ func TestCoverIsTheSmallest(t *testing.T) {
 	for number := range uint64(300) {
 		random := rand.New(rand.NewPCG(number, 1))
 		const owners = 10
-		demands := make([]*demand, 1+random.IntN(4))
+		demands := make([]*userDemand, 1+random.IntN(4))
 		for i := range demands {
-			demands[i] = &demand{gains: map[string]int64{}}
+			demands[i] = &userDemand{gains: map[string]int64{}}
 			for owner := range owners {
 				gain := random.Int64N(2) * random.Int64N(100)
 				demands[i].gains[fmt.Sprint(owner)], demands[i].users = gain, demands[i].users+gain*random.Int64N(2)

@@ -51,7 +51,7 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 	}
 	gains := s.newGains(from, best)
 	gains.coarse = s.dear() && len(best.owners) > exactOwners
-	var demands []*demand
+	var demands []*userDemand
 	seen := map[*trial]bool{}
 	for last := from; last != nil && !seen[last] && s.left > s.allowance/5; {
 		seen[last] = true
@@ -118,7 +118,7 @@ const coarseness = 20
 
 // learn brings the demands into line with a trial. Later rounds ask for more than is lacking, so
 // that the search cannot crawl.
-func (g *gains) learn(ctx context.Context, demands []*demand, t *trial, round int64) ([]*demand, error) {
+func (g *gains) learn(ctx context.Context, demands []*userDemand, t *trial, round int64) ([]*userDemand, error) {
 	for _, d := range demands {
 		if phase := t.Phases[d.phase]; phase.Decision == report.Go && d.seed == t.Seed {
 			d.users = min(d.users, d.gainOf(t.owners)-room(phase))
@@ -143,7 +143,7 @@ func (g *gains) learn(ctx context.Context, demands []*demand, t *trial, round in
 
 // dropOwners leaves out those that the estimates chose in vain: the least useful first, and more at
 // a time while that works.
-func (s *search) dropOwners(ctx context.Context, best *trial, demands []*demand) (*trial, error) {
+func (s *search) dropOwners(ctx context.Context, best *trial, demands []*userDemand) (*trial, error) {
 	owners := slices.Clone(best.owners)
 	slices.SortStableFunc(owners, func(a, b string) int {
 		return cmp.Compare(usefulness(a, demands), usefulness(b, demands))
@@ -200,7 +200,7 @@ func (s *search) testFirst(ctx context.Context, t *trial) ([]Owner, error) {
 	if err != nil {
 		return nil, err
 	}
-	var demands []*demand
+	var demands []*userDemand
 	for number, phase := range t.Phases {
 		if room(phase) >= 0 {
 			continue
@@ -209,7 +209,7 @@ func (s *search) testFirst(ctx context.Context, t *trial) ([]Owner, error) {
 		if err != nil {
 			return nil, err
 		}
-		d := &demand{users: -room(phase), gains: map[string]int64{}}
+		d := &userDemand{users: -room(phase), gains: map[string]int64{}}
 		for owner, tally := range tallies {
 			d.gains[owner] = tally.Users
 		}

@@ -12,9 +12,9 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// sheet judges one shard after another. It holds the last one's records by phase, and the hash of
+// shardRecords judges one shard after another. It holds the last one's records by phase, and the hash of
 // what identifies its resolvers.
-type sheet struct {
+type shardRecords struct {
 	job      *Job
 	player   fastforward.Player
 	byPhase  [][]verdict.Record
@@ -33,7 +33,7 @@ type sheet struct {
 func resized[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
 
 // behaviour returns one of the resolver at hand.
-func (s *sheet) behaviour(k int) *population.Behaviour {
+func (s *shardRecords) behaviour(k int) *population.Behaviour {
 	first := min(s.candidate, len(s.drawn.Behaviours)-1)
 	switch k {
 	case 0:
@@ -45,7 +45,7 @@ func (s *sheet) behaviour(k int) *population.Behaviour {
 }
 
 // fill judges a shard's resolvers through the first phases, and calls judged after each.
-func (s *sheet) fill(shard *population.Shard, phases int, judged func(i int)) error {
+func (s *shardRecords) fill(shard *population.Shard, phases int, judged func(i int)) error {
 	s.row = resized(s.row, phases)
 	s.byPhase = resized(s.byPhase, phases)
 	s.names = s.names[:0]
@@ -78,7 +78,7 @@ func (s *sheet) fill(shard *population.Shard, phases int, judged func(i int)) er
 }
 
 // block returns a phase's block. Its heading covers the columns of an export that the records leave out.
-func (s *sheet) block(phase int) []byte {
+func (s *shardRecords) block(phase int) []byte {
 	heading := binary.AppendVarint(slices.Clone(s.identity[:]), s.job.plan.Start.Unix())
 	heading = append(heading, s.job.root.Phases[phase].Step...)
 	s.scratch = verdictblock.Append(s.scratch[:0], heading, s.job.root.Keys, s.byPhase[phase])

@@ -25,15 +25,15 @@ const (
 // orphaned is the priority of a computation that nobody is asking for.
 const orphaned = dispatch.Unattended + 1
 
-// A desk holds a worker's computations, running and finished. They belong to the worker and not
+// computations holds all that a worker computes, running and finished. They belong to the worker and not
 // to a link, so a new coordinator that asks for the same range of the same task finds it there.
-type desk struct {
+type computations struct {
 	// forget drops what else the worker keeps for some inputs.
 	forget func(journal.Inputs)
 
-	mu           sync.Mutex
-	computations []*computation // oldest first
-	jobs         map[journal.Inputs]*job
+	mu   sync.Mutex
+	all  []*computation // oldest first
+	jobs map[journal.Inputs]*job
 }
 
 // A job is what the computations for the same inputs share. They pause
@@ -54,7 +54,7 @@ type computation struct {
 	answer link.Answer // set before done is closed, as is err
 	err    error
 
-	// The desk's lock guards the rest.
+	// The lock of computations guards the rest.
 	askers   []dispatch.Priority
 	priority dispatch.Priority
 	running  bool // it holds less urgent work back
@@ -64,25 +64,25 @@ type computation struct {
 	released bool        // it is dropped as soon as nobody is asking for it
 }
 
-// answer returns the outcome of an assignment. It calls compute unless the desk has that in hand.
-func (d *desk) answer(
+// answer returns the outcome of an assignment. It calls compute unless that is in hand already.
+func (cs *computations) answer(
 	ctx context.Context, assign *link.Assign, attempt *link.Attempt, compute func(context.Context, *computation) (link.Answer, error),
 ) (*link.Answer, error) {
 	var c *computation
-	d.change(func() {
+	cs.change(func() {
 		same := func(c *computation) bool {
 			return assign.Key != "" && c.Key == assign.Key && attempt.Follow(c.progress)
 		}
-		if i := slices.IndexFunc(d.computations, same); i >= 0 {
-			c = d.computations[i]
+		if i := slices.IndexFunc(cs.all, same); i >= 0 {
+			c = cs.all[i]
 		} else {
-			c = d.start(context.WithoutCancel(ctx), assign, attempt, compute)
+			c = cs.start(context.WithoutCancel(ctx), assign, attempt, compute)
 		}
 		c.askers, c.released = append(c.askers, assign.Priority), assign.Key == ""
 		c.priority = slices.Min(c.askers)
 		c.job.expiry.Reset(jobExpiry)
 	})
-	defer d.change(func() { d.leave(c, assign.Priority) })
+	defer cs.change(func() { cs.leave(c, assign.Priority) })
 	select {
 	case <-c.done:
 		return new(c.answer), c.err
@@ -91,39 +91,39 @@ func (d *desk) answer(
 	}
 }
 
-func (d *desk) start(
+func (cs *computations) start(
 	ctx context.Context, assign *link.Assign, attempt *link.Attempt, compute func(context.Context, *computation) (link.Answer, error),
 ) *computation {
-	if d.jobs[assign.Inputs] == nil {
-		d.jobs[assign.Inputs] = &job{expiry: time.AfterFunc(jobExpiry, func() { d.release(assign.Inputs) })}
+	if cs.jobs[assign.Inputs] == nil {
+		cs.jobs[assign.Inputs] = &job{expiry: time.AfterFunc(jobExpiry, func() { cs.release(assign.Inputs) })}
 	}
-	c := &computation{Assign: assign, progress: attempt.Progress(), job: d.jobs[assign.Inputs], done: make(chan struct{})}
+	c := &computation{Assign: assign, progress: attempt.Progress(), job: cs.jobs[assign.Inputs], done: make(chan struct{})}
 	ctx, c.stop = context.WithCancel(ctx)
-	d.computations = append(d.computations, c)
+	cs.all = append(cs.all, c)
 	go func() {
 		defer c.stop()
 		c.answer, c.err = compute(ctx, c)
-		d.finish(c)
+		cs.finish(c)
 		close(c.done)
-		time.AfterFunc(linger, func() { d.change(func() { c.running = false }) })
+		time.AfterFunc(linger, func() { cs.change(func() { c.running = false }) })
 	}()
 	return c
 }
 
-func (d *desk) leave(c *computation, asker dispatch.Priority) {
+func (cs *computations) leave(c *computation, asker dispatch.Priority) {
 	i := slices.Index(c.askers, asker)
 	switch c.askers = slices.Delete(c.askers, i, i+1); {
 	case len(c.askers) > 0:
 		c.priority = slices.Min(c.askers)
 	case c.released:
-		d.drop(c)
+		cs.drop(c)
 	case !c.finished:
 		c.priority = orphaned
 		c.orphaned = time.Now()
 		time.AfterFunc(orphanLife, func() {
-			d.change(func() {
+			cs.change(func() {
 				if len(c.askers) == 0 && !c.finished && time.Since(c.orphaned) >= orphanLife {
-					d.drop(c)
+					cs.drop(c)
 				}
 			})
 		})
@@ -131,57 +131,57 @@ func (d *desk) leave(c *computation, asker dispatch.Priority) {
 }
 
 // release drops all that nobody is asking for of some inputs.
-func (d *desk) release(inputs journal.Inputs) {
-	d.change(func() {
-		for _, c := range slices.Clone(d.computations) {
+func (cs *computations) release(inputs journal.Inputs) {
+	cs.change(func() {
+		for _, c := range slices.Clone(cs.all) {
 			if c.Inputs == inputs {
-				d.dismiss(c)
+				cs.dismiss(c)
 			}
 		}
 	})
 }
 
-func (d *desk) drop(c *computation) {
+func (cs *computations) drop(c *computation) {
 	c.stop()
 	c.room.Release()
-	d.computations = slices.DeleteFunc(d.computations, func(other *computation) bool { return other == c })
-	if d.jobs[c.Inputs] == c.job && !slices.ContainsFunc(d.computations, func(other *computation) bool { return other.job == c.job }) {
+	cs.all = slices.DeleteFunc(cs.all, func(other *computation) bool { return other == c })
+	if cs.jobs[c.Inputs] == c.job && !slices.ContainsFunc(cs.all, func(other *computation) bool { return other.job == c.job }) {
 		c.job.expiry.Stop()
-		delete(d.jobs, c.Inputs)
-		d.forget(c.Inputs)
+		delete(cs.jobs, c.Inputs)
+		cs.forget(c.Inputs)
 	}
 }
 
 // finish keeps an answer for the next coordinator that asks, for as long as the caches have room.
-func (d *desk) finish(c *computation) {
+func (cs *computations) finish(c *computation) {
 	bytes := 0
 	for _, result := range c.answer.Results {
 		bytes += cap(result)
 	}
-	room := memo.Shared.Claim(int64(bytes), func() { d.change(func() { d.dismiss(c) }) })
-	d.change(func() {
+	room := memo.Shared.Claim(int64(bytes), func() { cs.change(func() { cs.dismiss(c) }) })
+	cs.change(func() {
 		c.finished, c.room = true, room
-		if c.err != nil || !slices.Contains(d.computations, c) {
-			d.drop(c)
+		if c.err != nil || !slices.Contains(cs.all, c) {
+			cs.drop(c)
 		}
 	})
 }
 
 // dismiss drops a computation as soon as nobody is asking for it.
-func (d *desk) dismiss(c *computation) {
+func (cs *computations) dismiss(c *computation) {
 	c.released = true
 	if len(c.askers) == 0 {
-		d.drop(c)
+		cs.drop(c)
 	}
 }
 
 // change makes a change, and then pauses every job that is less urgent than some other.
-func (d *desk) change(change func()) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (cs *computations) change(change func()) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
 	change()
 	first, own := orphaned, map[*job]dispatch.Priority{}
-	for _, c := range d.computations {
+	for _, c := range cs.all {
 		if !c.running {
 			continue
 		}
@@ -196,11 +196,11 @@ func (d *desk) change(change func()) {
 }
 
 // holdings is for coordinators, one of which may be taking a run over.
-func (d *desk) holdings() dispatch.Holdings {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (cs *computations) holdings() dispatch.Holdings {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
 	held := dispatch.Holdings{}
-	for _, c := range d.computations {
+	for _, c := range cs.all {
 		if c.Key != "" {
 			held[c.Key] = append(held[c.Key], c.progress.Shards())
 		}
@@ -209,10 +209,10 @@ func (d *desk) holdings() dispatch.Holdings {
 }
 
 // clear stops every computation.
-func (d *desk) clear() {
-	d.change(func() {
-		for len(d.computations) > 0 {
-			d.drop(d.computations[0])
+func (cs *computations) clear() {
+	cs.change(func() {
+		for len(cs.all) > 0 {
+			cs.drop(cs.all[0])
 		}
 	})
 }
