@@ -14,32 +14,41 @@ import (
 
 const module = "halvard.example/rollcall"
 
-// public lists the packages that other programs may import, and the one behind population. Each may import those before it.
-var public = []string{"dnskey", "plan", "keyset", "profile", "rfc5011", "check", "internal/population", "population", "verdict", "report"}
+// public lists the packages that other programs may import, and the one behind population. Each may
+// import those before it.
+var public = []string{
+	"dnskey", "plan", "keyset", "profile", "rfc5011", "check", "internal/population", "population", "verdict", "report",
+}
 
 // layers says what else each folder's packages may import, besides each other and internal/base.
 // A package follows the rule of the nearest folder at or above it that has one.
 var layers = map[string][]string{
-	"internal/base":          nil,
-	"schema":                 nil,
-	"internal/transport":     nil,
-	"internal/sim":           public,
-	".":                      above("internal/sim"),
-	"internal/importer":      above("internal/sim"),
-	"internal/lab":           above("internal/sim"),
-	"internal/journal":       public,
-	"internal/journal/jobs":  above("internal/sim", "internal/journal"),
-	"internal/cluster":       above("internal/sim", "internal/journal"),
-	"internal/service":       above("internal/sim", "internal/journal", "internal/transport"),
-	"internal/study":         above("internal/sim", "internal/journal", "internal/service"),
-	"internal/study/observe": above("internal/sim", "internal/journal", "internal/service", "internal/study", "internal/importer"),
-	"internal/api":           above("internal/sim", "internal/journal", "internal/transport", "internal/service", "internal/study"),
-	"internal/console":       above("internal/sim", "internal/journal", "internal/service", "internal/study"),
-	"internal/deploy":        {"internal/journal", "internal/transport", "internal/cluster", "internal/service", "internal/api"},
+	"internal/base":         nil,
+	"schema":                nil,
+	"internal/transport":    nil,
+	"internal/sim":          public,
+	".":                     above("internal/sim"),
+	"internal/importer":     above("internal/sim"),
+	"internal/lab":          above("internal/sim"),
+	"internal/journal":      public,
+	"internal/journal/jobs": above("internal/sim", "internal/journal"),
+	"internal/cluster":      above("internal/sim", "internal/journal"),
+	"internal/service":      above("internal/sim", "internal/journal", "internal/transport"),
+	"internal/study":        above("internal/sim", "internal/journal", "internal/service"),
+	"internal/study/observe": above("internal/sim", "internal/journal", "internal/service",
+		"internal/study", "internal/importer"),
+	"internal/api": above("internal/sim", "internal/journal", "internal/transport",
+		"internal/service", "internal/study"),
+	"internal/console": above("internal/sim", "internal/journal", "internal/service", "internal/study"),
+	"internal/deploy": {
+		"internal/journal", "internal/transport", "internal/cluster", "internal/service", "internal/api",
+	},
 }
 
 // unbound folders may import anything.
-var unbound = []string{"internal/cli", "cmd", "bench", "test", "tools", "examples", "internal/population/populationtest"}
+var unbound = []string{
+	"internal/cli", "cmd", "bench", "test", "tools", "examples", "internal/population/populationtest",
+}
 
 // forbidden holds the exceptions within a layer.
 var forbidden = map[string][]string{

@@ -33,7 +33,9 @@ func (f *Frame) Confirm(p *report.Phase, t *Tally, findings []report.Unconfirmed
 }
 
 // earliest returns the first finding of a kind whose window overlaps a span, or nil.
-func earliest(findings []report.Unconfirmed, kind report.UnconfirmedKind, from, to time.Time) (first *report.Unconfirmed) {
+func earliest(
+	findings []report.Unconfirmed, kind report.UnconfirmedKind, from, to time.Time,
+) (first *report.Unconfirmed) {
 	for _, u := range findings {
 		overlaps := u.At.Before(to) && u.At.Unix()+u.Seconds > from.Unix()
 		if u.Kind == kind && overlaps && (first == nil || u.At.Before(first.At)) {

@@ -42,13 +42,17 @@ type limitGauge struct {
 func (g *limitGauge) pass(s *stretch, level mean) {
 	f := g.frame
 	if g.peak.rule == "" || level.compare(g.peak.level) > 0 {
-		g.peak = reading{report.RulePeak, level, keyset.Span{From: s.From, To: f.minuteStart(f.minuteOf(s.From) + 1)}, *s}
+		g.peak = reading{
+			report.RulePeak, level, keyset.Span{From: s.From, To: f.minuteStart(f.minuteOf(s.From) + 1)}, *s,
+		}
 	}
 	if s.To > f.graceEnd {
 		g.hold(s, level)
 	}
 	if s.To == f.phase.To {
-		g.atEnd = reading{report.RuleLastMinute, level, keyset.Span{From: f.minuteStart(f.minuteOf(s.To - 1)), To: s.To}, *s}
+		g.atEnd = reading{
+			report.RuleLastMinute, level, keyset.Span{From: f.minuteStart(f.minuteOf(s.To - 1)), To: s.To}, *s,
+		}
 		g.fallTo(mean{0, 1}, s.To)
 	}
 }

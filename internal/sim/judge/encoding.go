@@ -107,7 +107,8 @@ func (t *Tally) UnmarshalBinary(data []byte) error {
 		part.eachTotal(read)
 		for range in.UpTo(next(), int(verdict.Causes)) {
 			part.addCause(causeTally{
-				verdict.Cause(in.UpTo(next(), int(verdict.Causes)-1)), next(), report.Duration{Seconds: next(), Longest: next()},
+				verdict.Cause(in.UpTo(next(), int(verdict.Causes)-1)), next(),
+				report.Duration{Seconds: next(), Longest: next()},
 			})
 		}
 	}

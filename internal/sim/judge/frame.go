@@ -79,7 +79,8 @@ func (f *Frame) empty() report.Phase {
 		CheckErrors: f.checkErrors,
 		Causes:      map[string]int64{}, UsersByCause: map[string]int64{}, UnknownCauses: map[string]int64{},
 		Risks: map[string]int64{}, Trusting: map[string]int64{},
-		Durations: map[string]report.Duration{}, Groups: []report.Group{}, Sites: []report.Site{}, Curve: []report.Point{},
+		Durations: map[string]report.Duration{}, Groups: []report.Group{}, Sites: []report.Site{},
+		Curve: []report.Point{},
 	}
 	first := f.timeline.SetAt(min(f.phase.From, f.phase.To-1))
 	for _, set := range f.timeline.Sets[first : f.timeline.SetAt(f.phase.To-1)+1] {
@@ -95,7 +96,8 @@ func (f *Frame) Complete(t *Tally, groupNames []string) report.Phase {
 	p.Complete = true
 	for index, part := range t.Groups {
 		group := report.Group{
-			Name: groupNames[index], Counts: part.Counts, Causes: map[string]int64{}, Durations: map[string]report.Duration{},
+			Name: groupNames[index], Counts: part.Counts, Causes: map[string]int64{},
+			Durations: map[string]report.Duration{},
 		}
 		for _, c := range part.causes {
 			cause := c.cause.String()

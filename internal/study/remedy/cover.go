@@ -78,7 +78,9 @@ func newCovering(demands []*userDemand) *covering {
 	for i, d := range demands {
 		for name, gain := range d.gains {
 			if byName[name] == nil {
-				byName[name] = &ownerOffer{name: name, gains: make([]int64, len(demands)), worth: usefulness(name, demands)}
+				byName[name] = &ownerOffer{
+					name: name, gains: make([]int64, len(demands)), worth: usefulness(name, demands),
+				}
 			}
 			byName[name].gains[i] = gain
 			c.needed[i] += gain
