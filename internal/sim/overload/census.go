@@ -87,6 +87,9 @@ func (c *Census) Spell(m *Member, s *Spell) {
 				roles[0], runs[1] = afterStart, Run{}
 			}
 		}
+		if o := s.Opening; opens && o.Way != 0 && !o.Regular && !o.Extra { // It is the first of the probes.
+			runs[1].Answer, runs[1].First = o.Answer, s.From
+		}
 		for i, run := range runs {
 			run, some := run.within(keyset.Span{From: part.From, To: min(part.To, s.Restart)})
 			if some && !s.AtRandom[i] {
