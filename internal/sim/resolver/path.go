@@ -178,7 +178,7 @@ func (r *Resolver) retryAtRandom(kind Event, now, pause int64) {
 		f.Due = pauseAtRandom(now, pause, key)
 	default:
 		until := min(r.Timers.Restart.Next, r.Timers.Halt)
-		f.Due, f.Stage = max(r.Shares.Wait(&r.route, r.risks, now, until, pause, key), now+1), Waiting
+		f.Due, f.Stage = r.Shares.Wait(&r.route, r.risks, now, until, pause, key), Waiting
 	}
 }
 
