@@ -147,6 +147,8 @@ type Opening struct {
 	Extra bool
 	// AtRandom is set if its second was drawn for this resolver alone.
 	AtRandom bool
+	// Nth says which try got through Somewhere, from 1, or is zero if that is not known.
+	Nth uint8
 }
 
 // Answer says where a fetch got through. The zero value is nowhere.

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -121,26 +122,27 @@ func (row *Row) answersNone(r *Route) bool {
 //
 // While its risk stays the same, the time to that answer is drawn at once, so lasting
 // saturation costs what its successes cost. It looks no further than until, when the wait would be broken off anyway.
-func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.Key) int64 {
+// It also returns which try of its fetch that is, from 1, or zero if it did not play each.
+func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.Key) (second int64, nth uint8) {
 	const perSecond = 256 // Whole seconds would round away a short pause.
 	var row Row
 	for n, at := int64(0), from*perSecond+perSecond/2; ; n += 2 {
 		at += key.Exponential(n, pause*perSecond)
 		risks = risks.From(at / perSecond)
 		if len(risks) == 0 || risks[0].From > at/perSecond || at/perSecond > until {
-			return at / perSecond
+			return at / perSecond, 0
 		}
 		lot, risk := float64(key.At(n+1)>>32)/(1<<32), &risks[0]
 		if last := risk.To - r.Budget(); risk.Missed != 0 && at/perSecond+fewCycles*(r.Budget()+pause) < last {
 			// It is as if fetches had no memory. Otherwise it takes up its pause again shortly before the risk ends.
 			missed := risk.Missed.chance()
 			if lot >= missed {
-				return at / perSecond
+				return at / perSecond, 0
 			}
 			if gap := times(float64(pause)+float64(risk.busy), perSecond) / (1 - missed); gap < float64(draw.Huge) {
 				answered := at/perSecond + r.Budget() + key.Exponential(-1-n, int64(gap))/perSecond
 				if answered < last {
-					return answered
+					return answered, 0
 				}
 			}
 			at = last * perSecond
@@ -153,7 +155,7 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 			}
 			missed = times(missed, 1-s.chance(&row, r, try))
 			if lot >= missed {
-				return at / perSecond
+				return at / perSecond, uint8(try + 1)
 			}
 			at += int64(r.Gap) * perSecond
 		}
@@ -198,18 +200,18 @@ func (s *Shares) findAway(first int) *awayPage {
 // fewCycles is so few fetches and pauses that they are played one by one.
 const fewCycles = 2
 
-// answerer draws which of a route's tries was the one that got through in a second, and where.
-func (s *Shares) answerer(r *Route, at int64, key draw.Key) Answer {
+// answerer draws where a route's nth try got through in a second. If nth is zero, it draws which try that was too.
+func (s *Shares) answerer(r *Route, at int64, nth uint8, key draw.Key) Answer {
 	var row Row
 	s.At(at, &row)
 	key = draw.Key(key.At(at))
-	missed := 1.0
-	for try := 0; try < int(r.Tries) && missed > 0; try++ {
+	missed, first, end := 1.0, max(int(nth)-1, 0), int(cmp.Or(nth, r.Tries))
+	for try := first; try < end && missed > 0; try++ {
 		missed = times(missed, 1-s.chance(&row, r, try))
 	}
 	left, untried := times(float64(key.At(0)>>32)/(1<<32), 1-missed), 1.0
 	answer := Answer{Site: r.Home, Way: OverUDP}
-	for try := 0; try < int(r.Tries) && left > 0; try++ {
+	for try := first; try < end && left > 0; try++ {
 		way := r.Way(try, int(row.services[r.Home].bytes))
 		total, _ := row.elsewhere(r, try, way)
 		for site := range row.sites {

@@ -117,7 +117,7 @@ const once = 1 << 29
 func (w *spellWriter) opening() {
 	s, answer := w.spell, w.spell.Opening.Answer
 	if answer.Somewhere {
-		answer = w.shares.answerer(&s.Route, s.From, w.member.key)
+		answer = w.shares.answerer(&s.Route, s.From, s.Opening.Nth, w.member.key)
 	}
 	w.add(answer, once, series{first: int32(s.From), end: int32(s.From + 1)})
 }

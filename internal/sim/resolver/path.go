@@ -178,7 +178,8 @@ func (r *Resolver) retryAtRandom(kind Event, now, pause int64) {
 		f.Due = pauseAtRandom(now, pause, key)
 	default:
 		until := min(r.Timers.Restart.Next, r.Timers.Halt)
-		f.Due, f.Stage = r.Shares.Wait(&r.route, r.risks, now, until, pause, key), Waiting
+		f.Due, r.entry.nth[kind] = r.Shares.Wait(&r.route, r.risks, now, until, pause, key)
+		f.Stage = Waiting
 	}
 }
 

@@ -47,6 +47,8 @@ type entry struct {
 	spell  overload.Spell
 	// slips holds how each kind of fetch is expected to go.
 	slips [Fetches]slip
+	// nth holds which try will get through, for each kind of fetch that is Waiting.
+	nth [Fetches]uint8
 	// answer is the one that the present event has got from the root.
 	answer answer
 	// atRandom is set by an event whose second was drawn for this resolver alone.
@@ -69,6 +71,8 @@ type answer struct {
 	heeded, first bool
 	// drawn is set if chance delayed it, and somewhere if no try was played.
 	drawn, somewhere bool
+	// nth is the try that ended its wait, as overload.Opening has it.
+	nth uint8
 }
 
 func (r *Resolver) openEntry() {
@@ -96,10 +100,13 @@ func (r *Resolver) noteAnswer(kind Event, now int64, stage Stage) {
 
 // placeAnswer adds how the answer got through.
 func (r *Resolver) placeAnswer(a *answer, now int64, stage Stage) {
-	if end := &r.outcomes[a.kind]; stage == Trying {
+	switch end := &r.outcomes[a.kind]; stage {
+	case Trying:
 		a.slip, a.drawn = slip{now - end.began, end.site, end.overTCP}, end.drawn
-	} else {
-		a.somewhere = stage == Waiting || r.inLastingOverload(now)
+	case Waiting:
+		a.somewhere, a.nth = true, r.entry.nth[a.kind]
+	case Idle:
+		a.somewhere = r.inLastingOverload(now)
 	}
 }
 
@@ -228,7 +235,7 @@ func (r *Resolver) opening(now int64) overload.Opening {
 	if r.cache.byProbes {
 		regular = Probe
 	}
-	o := overload.Opening{Answer: r.answerOf(a.slip, a.somewhere), Start: a.first}
+	o := overload.Opening{Answer: r.answerOf(a.slip, a.somewhere), Start: a.first, Nth: a.nth}
 	fetches := r.entry.demand.Period > 0
 	o.Regular = fetches && r.onTime(regular, now, a.first)
 	o.Extra = !o.Regular && (!fetches || a.kind == regular || !r.onTime(a.kind, now, a.first))
