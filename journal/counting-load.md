@@ -57,7 +57,8 @@ On 1,500 random inputs that the fixes were made with, the rule and its check lef
 between seeds, and 6.1% of the rightful `go`s `undecided`. Both false ones were at sites of 2 or 3 queries a second, where a handful of
 resolvers decide. Doubting every such site added needless `undecided`s and did not catch them, since the rule showed no harm to multiply.
 
-So a small run that drops anything is now played query by query too (`engine/replay.go`), with another lottery than the tests use.
+So a small run that may drop anything is now played query by query too (`engine/replay.go`), with another lottery than the tests use.
+At first only the first candidate was played, and only where the rule showed a drop. That left 4 of 3,000 `go`s which another candidate's load spoiled.
 We first set that aside, because it helps no population of a realistic size, and because the comparison on small inputs then mostly
 tests the yardstick against itself. It was built because a false `go` is the worst fault at any size. **For large runs, the figures above
 are the evidence**: they are those of the rule and its check alone.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Holds the overload rule to playing every query: in every staged case, and in 1,000 random inputs.
+# Holds the overload rule to playing every query: in every staged case, and in 3,000 random inputs.
 set -euo pipefail
 
-go test ./internal/sim/reference -timeout 60m -all -cases 1000
+go test ./internal/sim/reference -timeout 60m -all -cases 3000

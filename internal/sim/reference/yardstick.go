@@ -107,6 +107,14 @@ func (y *Yardstick) Reports(frames []*judge.Frame) []report.Phase {
 	return phases
 }
 
+// Candidates returns the most that any resolver has.
+func (y *Yardstick) Candidates() (most int) {
+	for i := range y.resolvers {
+		most = max(most, len(y.resolvers[i].Behaviours))
+	}
+	return most
+}
+
 // Finding says of a phase that playing it breaks the limits, and names the transport that dropped most.
 func (y *Yardstick) Finding(frame *judge.Frame, t *keyset.Timeline, phase int) report.Unconfirmed {
 	span, most := t.Phases[phase].Span, int64(-1)
