@@ -12,7 +12,7 @@ import (
 )
 
 // The boxes lack the new key. As BIND they then send 26 queries a minute each, 217 a second in all, and as PowerDNS
-// next to none. At a capacity of 150 a fetch of five tries is seldom lost, and at 10 mostly.
+// next to none. At a capacity of 150 a fetch of five tries is seldom lost, and at 5 mostly.
 func TestAnotherCandidatesLoadCountsOnlyIfItTurnsTheDecision(t *testing.T) {
 	const quiet, loud = "{software: powerdns, updates: manual}", "{software: bind, updates: manual}"
 	for _, c := range []struct {
@@ -23,8 +23,8 @@ func TestAnotherCandidatesLoadCountsOnlyIfItTurnsTheDecision(t *testing.T) {
 	}{
 		{1000, quiet, loud, report.Go, 2},
 		{150, quiet, loud, report.Go, 4},
-		{10, quiet, loud, report.Undecided, 4},
-		{10, loud, quiet, report.NoGo, 2},
+		{5, quiet, loud, report.Undecided, 4},
+		{5, loud, quiet, report.NoGo, 2},
 	} {
 		p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, `
 start: 2030-01-01
