@@ -17,13 +17,14 @@ import (
 type shardRecords struct {
 	job      *Job
 	player   fastforward.Player
+	lineup   lineup
 	byPhase  [][]verdict.Record
 	identity [sha256.Size]byte
 
 	// candidate changes places with the first of an opaque resolver. One that has too few gives its last.
 	candidate int
 	// drawn is the resolver at hand, accounts those of its behaviours, and row its records.
-	drawn    population.Resolver
+	drawn    *population.Resolver
 	accounts [population.MaxCandidates]resolver.Account
 	row      []verdict.Record
 
@@ -52,9 +53,9 @@ func (s *shardRecords) fill(shard *population.Shard, phases int, judged func(i i
 	for phase := range s.byPhase {
 		s.byPhase[phase] = resized(s.byPhase[phase], shard.Len())
 	}
-	groups := s.job.roster.Groups()
-	for i := range shard.Len() {
-		shard.Draw(i, &s.drawn)
+	s.lineup.draw(shard, nil)
+	for i, drawn := range s.lineup.all {
+		s.drawn = drawn
 		for k := range s.drawn.Behaviours {
 			s.player.Account = &s.accounts[k]
 			s.player.Candidate, s.player.Candidates = k, len(s.drawn.Behaviours)
@@ -67,7 +68,10 @@ func (s *shardRecords) fill(shard *population.Shard, phases int, judged func(i i
 			s.byPhase[phase][i] = record
 		}
 		judged(i)
-
+	}
+	groups := s.job.roster.Groups()
+	for i := range shard.Len() {
+		s.drawn = &s.lineup.drawn[i]
 		s.scratch = shard.AppendID(s.scratch[:0], i)
 		s.names = appendField(appendField(s.names, s.scratch), groups[shard.Group(i)])
 		s.scratch = shard.AppendOwner(s.scratch[:0], i, s.drawn.Key)

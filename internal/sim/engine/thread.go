@@ -62,13 +62,12 @@ func (t *thread) take(index int) error {
 
 // count enters a shard in the census. Only a resolver's first behaviour adds load.
 func (t *thread) count(shard *population.Shard) error {
-	wanted := func() bool {
+	t.lineup.draw(shard, func(drawn *population.Resolver) bool {
+		t.drawn = drawn
 		return len(t.drawn.Behaviours) > 0 && t.player.Wants(t.job.root.World, t.drawn.Key, t.behaviour(0))
-	}
-	for i := range shard.Len() {
-		if !shard.DrawIf(i, &t.drawn, wanted) {
-			continue
-		}
+	})
+	for _, drawn := range t.lineup.all {
+		t.drawn = drawn
 		if err := t.player.Play(t.drawn.Key, t.behaviour(0)); err != nil {
 			return err
 		}
