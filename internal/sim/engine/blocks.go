@@ -41,7 +41,7 @@ func (j *Job) Block(ctx context.Context, shares []Shares, phase, shard int) ([]b
 		return nil, err
 	}
 	s := shardRecords{job: j, player: fastforward.Player{Scene: scene, Interrupted: ctx.Err}}
-	if err := s.fill(resolvers, phase+1, func(int) {}); err != nil {
+	if err := s.fill(resolvers, phase, phase+1, func(int) {}); err != nil {
 		return nil, err
 	}
 	return s.block(phase), nil

@@ -24,7 +24,7 @@ func (j *Job) Estimate(ctx context.Context, shares []Shares) ([]report.Phase, er
 	for index := range j.Shards() {
 		shard, err := j.roster.Shard(index)
 		if err == nil {
-			err = t.fill(shard, j.Phases(), t.tally(shard))
+			err = t.fill(shard, j.Phases(), j.Phases(), t.tally(shard)) // It keeps no records.
 		}
 		if err != nil {
 			return nil, err

@@ -7,15 +7,11 @@ import (
 	"halvard.example/rollcall/profile"
 )
 
-// A lineup holds the drawn resolvers of a shard, with like ones together. They take the same edges of the automaton,
-// which is far larger than a processor's cache. No result depends on the order in which resolvers are played.
-type lineup struct {
-	// drawn is by place in the shard.
-	drawn []population.Resolver
-	// kinds holds those that have been met, and members the places of each one's resolvers.
-	kinds   []kind
-	members [][]int
-}
+// The automaton of a long plan is far larger than a processor's cache, so following it is mostly waiting for memory.
+// Like resolvers take the same edges, and wait less when they are played together. No result depends on the order.
+
+// longPlan is the number of phases from which that saves more than it costs to find out who is alike.
+const longPlan = 16
 
 // A kind is what most decides which edges a resolver takes.
 type kind struct {
@@ -23,49 +19,34 @@ type kind struct {
 	state   population.State
 }
 
-// mostKinds bounds the search for one. Any further kinds stand with the last.
-const mostKinds = 32
-
-// draw lines up those of a shard's resolvers that are wanted.
-func (l *lineup) draw(shard *population.Shard, wanted func(*population.Resolver) bool) {
-	l.drawn, l.kinds = resized(l.drawn, shard.Len()), l.kinds[:0]
-	l.members = resized(l.members, mostKinds)
-	for i := range l.members {
-		l.members[i] = l.members[i][:0]
+// lineUp returns the places of a shard's resolvers, in the order in which to play them.
+func (s *shardRecords) lineUp(shard *population.Shard) []int {
+	s.order = resized(s.order, shard.Len())
+	for i := range s.order {
+		s.order[i] = i
 	}
-	for i := range l.drawn {
-		r := &l.drawn[i]
-		if wanted == nil {
-			shard.Draw(i, r)
-		} else if !shard.DrawIf(i, r, func() bool { return wanted(r) }) {
-			continue
+	if s.job.Phases() < longPlan {
+		return s.order
+	}
+	var kinds [][]int
+	numbers := map[kind]int{}
+	for i := range shard.Len() {
+		k := s.kindOf(shard, i)
+		number, known := numbers[k]
+		if !known {
+			number = len(kinds)
+			numbers[k], kinds = number, append(kinds, nil)
 		}
-		number := l.number(r)
-		l.members[number] = append(l.members[number], i)
+		kinds[number] = append(kinds[number], i)
 	}
+	return slices.Concat(kinds...)
 }
 
-func (l *lineup) number(r *population.Resolver) int {
-	var k kind
-	if len(r.Behaviours) > 0 {
-		k = kind{r.Behaviours[0].Profile, r.Behaviours[0].State}
+// kindOf draws a resolver's settings, but none of its schedules.
+func (s *shardRecords) kindOf(shard *population.Shard, i int) kind {
+	shard.DrawIf(i, &s.drawn, func() bool { return false })
+	if len(s.drawn.Behaviours) == 0 {
+		return kind{}
 	}
-	if number := slices.Index(l.kinds, k); number >= 0 {
-		return number
-	}
-	if len(l.kinds) < mostKinds {
-		l.kinds = append(l.kinds, k)
-	}
-	return len(l.kinds) - 1
-}
-
-// all yields each resolver with its place in the shard.
-func (l *lineup) all(yield func(int, *population.Resolver) bool) {
-	for _, places := range l.members {
-		for _, i := range places {
-			if !yield(i, &l.drawn[i]) {
-				return
-			}
-		}
-	}
+	return kind{s.behaviour(0).Profile, s.behaviour(0).State}
 }

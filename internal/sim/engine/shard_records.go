@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -17,18 +18,25 @@ import (
 type shardRecords struct {
 	job      *Job
 	player   fastforward.Player
-	lineup   lineup
 	byPhase  [][]verdict.Record
 	identity [sha256.Size]byte
 
 	// candidate changes places with the first of an opaque resolver. One that has too few gives its last.
 	candidate int
 	// drawn is the resolver at hand, accounts those of its behaviours, and row its records.
-	drawn    *population.Resolver
+	drawn    population.Resolver
 	accounts [population.MaxCandidates]resolver.Account
 	row      []verdict.Record
 
+	// order is room for lineUp, and who holds what identify needs of each resolver.
+	order          []int
+	who            []who
 	names, scratch []byte
+}
+
+type who struct {
+	key   draw.Key
+	users int64
 }
 
 func resized[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
@@ -45,17 +53,17 @@ func (s *shardRecords) behaviour(k int) *population.Behaviour {
 	return &s.drawn.Behaviours[k]
 }
 
-// fill judges a shard's resolvers through the first phases, and calls judged after each.
-func (s *shardRecords) fill(shard *population.Shard, phases int, judged func(i int)) error {
+// fill judges a shard's resolvers through the first phases, and calls judged after each, in any order.
+// It keeps the records from the phase first on.
+func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged func(i int)) error {
 	s.row = resized(s.row, phases)
 	s.byPhase = resized(s.byPhase, phases)
-	s.names = s.names[:0]
-	for phase := range s.byPhase {
+	s.who = resized(s.who, shard.Len())
+	for phase := first; phase < phases; phase++ {
 		s.byPhase[phase] = resized(s.byPhase[phase], shard.Len())
 	}
-	s.lineup.draw(shard, nil)
-	for i, drawn := range s.lineup.all {
-		s.drawn = drawn
+	for _, i := range s.lineUp(shard) {
+		shard.Draw(i, &s.drawn)
 		for k := range s.drawn.Behaviours {
 			s.player.Account = &s.accounts[k]
 			s.player.Candidate, s.player.Candidates = k, len(s.drawn.Behaviours)
@@ -64,21 +72,27 @@ func (s *shardRecords) fill(shard *population.Shard, phases int, judged func(i i
 			}
 		}
 		resolver.Judge(s.row, s.accounts[:len(s.drawn.Behaviours)])
-		for phase, record := range s.row {
-			s.byPhase[phase][i] = record
+		for phase := first; phase < phases; phase++ {
+			s.byPhase[phase][i] = s.row[phase]
 		}
+		s.who[i] = who{s.drawn.Key, s.drawn.Users}
 		judged(i)
 	}
+	s.identify(shard)
+	return nil
+}
+
+// identify hashes the columns of an export that say who each resolver is.
+func (s *shardRecords) identify(shard *population.Shard) {
+	s.names = s.names[:0]
 	groups := s.job.roster.Groups()
-	for i := range shard.Len() {
-		s.drawn = &s.lineup.drawn[i]
+	for i, who := range s.who {
 		s.scratch = shard.AppendID(s.scratch[:0], i)
 		s.names = appendField(appendField(s.names, s.scratch), groups[shard.Group(i)])
-		s.scratch = shard.AppendOwner(s.scratch[:0], i, s.drawn.Key)
-		s.names = binary.AppendVarint(appendField(s.names, s.scratch), s.drawn.Users)
+		s.scratch = shard.AppendOwner(s.scratch[:0], i, who.key)
+		s.names = binary.AppendVarint(appendField(s.names, s.scratch), who.users)
 	}
 	s.identity = sha256.Sum256(s.names)
-	return nil
 }
 
 // block returns a phase's block. Its heading covers the columns of an export that the records leave out.

@@ -47,7 +47,7 @@ func (t *thread) take(index int) error {
 	if t.task.IsCensus() {
 		return t.count(shard)
 	}
-	if err := t.fill(shard, t.job.Phases(), t.tally(shard)); err != nil {
+	if err := t.fill(shard, t.task.firstPhase, t.job.Phases(), t.tally(shard)); err != nil {
 		return err
 	}
 	for phase := t.task.firstPhase; phase < t.job.Phases(); phase++ {
@@ -62,12 +62,13 @@ func (t *thread) take(index int) error {
 
 // count enters a shard in the census. Only a resolver's first behaviour adds load.
 func (t *thread) count(shard *population.Shard) error {
-	t.lineup.draw(shard, func(drawn *population.Resolver) bool {
-		t.drawn = drawn
+	wanted := func() bool {
 		return len(t.drawn.Behaviours) > 0 && t.player.Wants(t.job.root.World, t.drawn.Key, t.behaviour(0))
-	})
-	for _, drawn := range t.lineup.all {
-		t.drawn = drawn
+	}
+	for _, i := range t.lineUp(shard) {
+		if !shard.DrawIf(i, &t.drawn, wanted) {
+			continue
+		}
 		if err := t.player.Play(t.drawn.Key, t.behaviour(0)); err != nil {
 			return err
 		}
