@@ -5,36 +5,35 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 
 | The model | Decides |
 |---|---|
-| [overload](overload.md) | One rule for the root's capacity, and how far it agrees with playing every query |
+| [overload](overload.md) | Why one rule, of counts and shares, settles the root's capacity |
+| [counting-load](counting-load.md) | How load is counted from the resolvers' timers, and checked against what was served |
+| [solver](solver.md) | How the shares are solved without following every echo |
+| [yardstick](yardstick.md) | How the rule's decisions are compared with playing every query |
 | [skipping](skipping.md) | How the rules are kept apart from skipping time, and what that costs |
+| [automaton](automaton.md) | How resolvers share an automaton that is learned from the rules |
+| [signature-ends](signature-ends.md) | What is done for resolvers that meet a signature's end in each signing cycle |
+| [around-the-resolver](around-the-resolver.md) | How drawing, tallies, the check of the load and reading an inventory were made cheaper |
 | [timeline](timeline.md) | How responses are sized without keys |
 | [dated-evidence](dated-evidence.md) | What evidence says about the time before it was taken |
 | [choosing-upstreams](choosing-upstreams.md) | Which upstream a forwarder ends up with |
+| [worst-server](worst-server.md) | What becomes of a resolver that may ask any of several servers |
 | [failing-share](failing-share.md) | How the failing share of every minute is counted and judged |
-
-| The first engine, since replaced | Decides |
-|---|---|
-| [timers](timers.md) | How a resolver's quiet stretches are stepped over |
-| [forwarders](forwarders.md) | How fetches that follow a cache's expiries are stepped over |
-| [overload-proof](overload-proof.md) | How most of a plan is shown to be free of overload |
-| [overload-settlement](overload-settlement.md) | How the overloaded seconds are settled |
-| [background-load](background-load.md) | How steady retries and floods are counted |
-| [speed](speed.md) | Where the time of a rehearsal goes |
-| [amending](amending.md) | Whether a moved date starts from a checkpoint |
-| [restarts](restarts.md) | How frequent restarts are skipped, and measured in one pass |
-| [past-figures](past-figures.md) | Nothing: the first release's timings, simulations and lab runs |
 
 | Inputs and answers | Decides |
 |---|---|
 | [inventories](inventories.md) | How two million rows are read, stored and drawn |
+| [chunks-by-id](chunks-by-id.md) | How one more row is stored without storing the rest again |
 | [guarding-files](guarding-files.md) | What is refused because it would be lost or misread |
 | [reading-configurations](reading-configurations.md) | How six programs' configurations are read |
+| [missing-evidence](missing-evidence.md) | What the importer makes of evidence that is missing |
 | [key-tag-signals](key-tag-signals.md) | What a key-tag signal is taken to prove |
 | [signals-beside-the-forecast](signals-beside-the-forecast.md) | How a gap is told from chance |
 | [comparing-runs](comparing-runs.md) | How `diff` pairs resolvers without holding them |
 | [earliest-date](earliest-date.md) | How to search dates when later is not always safer |
 | [remedy](remedy.md) | How `remedy` finds the least that will do |
+| [promises](promises.md) | How a mend gets a date, so that a remedy holds as it is asked |
 | [sensitivity](sensitivity.md) | How many assumptions are varied quickly |
+| [needless-work](needless-work.md) | Which work a search, a sweep or a back-out need not do |
 
 | The replicated journal | Decides |
 |---|---|
@@ -42,8 +41,11 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [checkpoints](checkpoints.md) | How the log is bounded, and damage noticed |
 | [steps-saved-by-the-ledger](steps-saved-by-the-ledger.md) | Who saves a rehearsal's steps |
 | [waiting-at-the-gate](waiting-at-the-gate.md) | Whether `step` waits for a missing report |
+| [gate-by-outcomes](gate-by-outcomes.md) | Which amendments make the gate ask for a reason |
+| [several-seeds](several-seeds.md) | How a real rollover is held to several seeds |
 | [retrying-writes](retrying-writes.md) | How a client gets past a frozen replica without saving twice |
 | [final-refusals](final-refusals.md) | How a refusal holds for every earlier copy |
+| [one-outcome](one-outcome.md) | Why only the ledger may say that nothing was saved |
 | [deleting-runs](deleting-runs.md) | How a run that shares its data is deleted |
 | [audit-signature](audit-signature.md) | How the audit record is signed |
 | [revocation](revocation.md) | How a member is shut out |
@@ -56,6 +58,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [cost-of-a-fault](cost-of-a-fault.md) | How little a lost worker or coordinator can cost |
 | [results-on-the-workers](results-on-the-workers.md) | How finished work outlives a coordinator |
 | [abandoned-runs](abandoned-runs.md) | What becomes of runs that nobody awaits, or that do not fit |
+| [memory-budget](memory-budget.md) | How caches and runs share a node's memory |
 | [sweeps](sweeps.md) | How a sweep's rehearsals share the workers |
 | [crowded-workers](crowded-workers.md) | How a thousand workers share one machine |
 | [fault-simulation](fault-simulation.md) | How faults are simulated so that a seed replays them |
@@ -68,3 +71,29 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [lab-rules](lab-rules.md) | Which rules the model learned from real resolvers |
 | [lab-paths](lab-paths.md) | How the lab tries several upstreams, stale sites and signers' faults |
 | [storm-replay](storm-replay.md) | How a server's limit is told from the load generator's |
+
+## Replaced designs
+
+| The first engine | Decided |
+|---|---|
+| [timers](timers.md) | How a resolver's quiet stretches are stepped over |
+| [forwarders](forwarders.md) | How fetches that follow a cache's expiries are stepped over |
+| [overload-proof](overload-proof.md) | How most of a plan is shown to be free of overload |
+| [overload-settlement](overload-settlement.md) | How the overloaded seconds are settled |
+| [background-load](background-load.md) | How steady retries and floods are counted |
+| [speed](speed.md) | Where the time of a rehearsal goes |
+| [amending](amending.md) | Whether a moved date starts from a checkpoint |
+| [restarts](restarts.md) | How frequent restarts are skipped, and measured in one pass |
+| [past-figures](past-figures.md) | Nothing: the first release's timings, simulations and lab runs |
+
+These files still hold, but for one part each.
+
+| File | The part that was replaced | Now in |
+|---|---|---|
+| [overload](overload.md) | A census that guessed who is in step, a solver that followed every second, and a test of mean harm alone | [counting-load](counting-load.md), [solver](solver.md), [yardstick](yardstick.md) |
+| [skipping](skipping.md) | Each resolver making all its own proofs | [automaton](automaton.md) |
+| [inventories](inventories.md) | A chunk for each shard | [chunks-by-id](chunks-by-id.md) |
+| [remedy](remedy.md) | Mends without a date | [promises](promises.md) |
+| [final-refusals](final-refusals.md) | Layers that refused a write by themselves | [one-outcome](one-outcome.md) |
+| [abandoned-runs](abandoned-runs.md#memory) | A guard that interrupted the oldest run | [memory-budget](memory-budget.md) |
+| [lab-paths](lab-paths.md#chance) | Keeping a program's choice of server out of the lab | [worst-server](worst-server.md) |
