@@ -43,8 +43,9 @@ type class struct {
 	// ends describes those who are being followed, of whom fromPool have not been mixed into it yet.
 	ends               ends
 	followed, fromPool float64
-	// echoes holds the last cohorts that were made of it without jitter, with it, and of clients who are apart.
-	echoes [3]*cohort
+	// echoes holds the last cohorts that were made of it without jitter, with it, of clients who are apart,
+	// and of those whose first try was dropped.
+	echoes [4]*cohort
 
 	// In this tick, poolRegular and poolStarts are the pool's rates, and relieved how many of the waiting are answered.
 	poolRegular, poolStarts, relieved float64
