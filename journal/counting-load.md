@@ -50,6 +50,14 @@ The last column also has coarser levels for brief failures that come by chance. 
 - Busy resolvers were first averaged over their class. A hundred providers among 100,000 boxes then added nothing, and the rule showed a fifth of the harm.
 - When a whole population changed class, its changing fetches were listed on top of its level, which doubled the load for one period.
 - A sample of half of 500,000 moved the storm example by 0.1%, to either side. Populations that small are now counted whole.
+- A start whose first fetch was a probe, close to a signature's end, was in no series. The check caught it, and `needed` was a third of the load.
+- A random pause lasted at least a second in the rules, and could be none in the solver. So two seconds' answers came in one, and the check objected.
+
+## What the census still misses
+
+It is taken while every site answers. So it cannot see a burst that drops bring about in other resolvers: where a cache's own fetch is dropped,
+its forward-first clients fall back ten seconds later than it says. The check finds that, and the phase is `undecided`. Of 33 needless
+`undecided`s in 1,000 inputs, 30 came from the check, and 13 had such clients.
 
 ## Small runs are played as well
 

@@ -47,8 +47,18 @@ to matter is not put to sleep. And those of one class who are answered in one ti
 
 ## What is still slow
 
-Where a flood holds a site just at its capacity for months, each small echo moves the share by a tenth in alternate seconds, and makes a
-tick. `random-2`, `random-13` and `ttl-5m` take about a million ticks of 10 µs. Every cheaper answer that was tried is hopeful.
+Where a flood holds a site just at its capacity for months, each small echo moves the share and makes a tick of 10 µs.
+The benchmark showed `ttl-5m` at over 20 s, against 4.9 s at 76e6ec1. One bump came back unchanged in each of 17,000 periods, though a tenth of
+it was dropped each time: in a long tick its mean delay was rounded to no seconds. Now those whose first try is dropped return a gap later (dc49b37),
+and the bump wears down as it does when played. On a busy machine:
+
+| Workload | Before | After |
+|---|---|---|
+| `ttl-5m` | 12.5 s, 724,000 rows of shares | 4.3 s, 51,000 rows |
+| `random-2` | over 8 s | 2.5 s |
+| `random-13` | over 8 s | 11 s, in 1.2 million ticks |
+
+A bump that has worn down to just under the capacity stays awake, which is most of what is left of `ttl-5m`.
 Solving slices of time on the workers was not built.
 
 ## Against playing every query
