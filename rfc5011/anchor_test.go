@@ -47,12 +47,15 @@ func TestStateTableOfRFC5011(t *testing.T) {
 		{"the hold-down is 30 days", []sighting{{0, signedByA}, {29, signedByA}}, States{Trusted: a, Pending: b}},
 		{"AddTime", learned, States{Trusted: a | b}},
 		{"AddTime needs a verified set", []sighting{{0, signedByA}, {30, signedByB}}, States{Trusted: a, Pending: b}},
-		{"KeyRem of a pending key", []sighting{{0, signedByA}, {1, onlyA}, {30, signedByA}}, States{Trusted: a, Pending: b}},
+		{"KeyRem of a pending key", []sighting{{0, signedByA}, {1, onlyA}, {30, signedByA}},
+			States{Trusted: a, Pending: b}},
 		{"KeyRem of a valid key", append(learned, sighting{31, onlyB}), States{Trusted: a | b, Missing: a}},
 		{"KeyPres", append(learned, sighting{31, onlyB}, sighting{32, signedByA}), States{Trusted: a | b}},
 		{"RevBit", append(learned, sighting{31, aRevoked}), States{Trusted: b, Revoked: a}},
-		{"RemTime", append(learned, sighting{31, aRevoked}, sighting{40, onlyB}, sighting{70, onlyB}), States{Trusted: b}},
-		{"RemTime counts from the absence", append(learned, sighting{31, aRevoked}, sighting{99, aRevoked}), States{Trusted: b, Revoked: a}},
+		{"RemTime", append(learned, sighting{31, aRevoked}, sighting{40, onlyB}, sighting{70, onlyB}),
+			States{Trusted: b}},
+		{"RemTime counts from the absence", append(learned, sighting{31, aRevoked}, sighting{99, aRevoked}),
+			States{Trusted: b, Revoked: a}},
 		{"trust point deletion", []sighting{{0, onlyA}, {1, aRevoked}}, States{Revoked: a, Off: true}},
 	} {
 		s := storeOf("rfc5011", a)
@@ -68,7 +71,8 @@ func TestStateTableOfRFC5011(t *testing.T) {
 func TestUnboundKeepsADSWhoseKeyIsRevoked(t *testing.T) {
 	s := storeOf("unbound", a)
 	s.Seed(s.profile, all, a, true)
-	if s.Observe(&aRevoked, true, 0); s.Off || s.Trusted != a || s.Verifies(&aRevoked) {
+	s.Observe(&aRevoked, true, 0)
+	if s.Off || s.Trusted != a || s.Verifies(&aRevoked) {
 		t.Errorf("it should stay bogus, but has %+v", s.States)
 	}
 }
@@ -79,14 +83,19 @@ func TestKnotStoresEachKeyWithTheTTLThatItCameWith(t *testing.T) {
 	for i, step := range []struct {
 		set       keyset.KeySet
 		ttl, want int64
-	}{{onlyA, 2 * hour, configured}, {signedByA, 2 * day, day}, {signedByA, 2 * hour, day}, {onlyA, day, configured}, {signedByA, 2 * hour, 2 * hour}} {
+	}{
+		{onlyA, 2 * hour, configured}, {signedByA, 2 * day, day}, {signedByA, 2 * hour, day},
+		{onlyA, day, configured}, {signedByA, 2 * hour, 2 * hour},
+	} {
 		step.set.TTL = step.ttl
-		if s.Observe(&step.set, true, int64(i)); s.StoredTTL(configured) != step.want {
+		s.Observe(&step.set, true, int64(i))
+		if s.StoredTTL(configured) != step.want {
 			t.Errorf("set %d: the shortest TTL is %d, want %d", i, s.StoredTTL(configured), step.want)
 		}
 	}
 	s.Seed(s.profile, all, a, true)
-	if s.Observe(&keyset.KeySet{Published: a, Signers: a, TTL: 2 * day}, true, 0); s.StoredTTL(configured) != day {
+	s.Observe(&keyset.KeySet{Published: a, Signers: a, TTL: 2 * day}, true, 0)
+	if s.StoredTTL(configured) != day {
 		t.Errorf("a DS is replaced by a key with the TTL %d, want the cap of a day", s.StoredTTL(configured))
 	}
 }
@@ -119,11 +128,13 @@ func TestASetThatChangedNothingChangesNothingBeforeTheDeadline(t *testing.T) {
 			set.Revoked = someKeys() &^ set.Published
 			set.Signers = someKeys()&set.Published | set.Revoked
 			before := s.States
-			if s.Observe(&set, true, now); s.States != before {
+			s.Observe(&set, true, now)
+			if s.States != before {
 				continue
 			}
 			repeat := *s
-			if repeat.Observe(&set, true, min(s.NextDeadline(now)-1, now+500*day)); repeat.States != s.States {
+			repeat.Observe(&set, true, min(s.NextDeadline(now)-1, now+500*day))
+			if repeat.States != s.States {
 				t.Fatalf("seed %d, %s: %+v became %+v", seed, software, s.States, repeat.States)
 			}
 		}
@@ -136,7 +147,8 @@ func TestEachOfManyKeysHasItsOwnTimerInEachCopy(t *testing.T) {
 	s.Observe(&keyset.KeySet{Published: a | late, Signers: a}, true, day)
 	earlier, all := *s, keyset.KeySet{Published: a | late | last, Signers: a}
 	s.Observe(&all, true, 5*day)
-	if s.Observe(&all, true, 31*day); s.Trusted != a|late || s.HoldDownEnd(31*day) != 35*day {
+	s.Observe(&all, true, 31*day)
+	if s.Trusted != a|late || s.HoldDownEnd(31*day) != 35*day {
 		t.Errorf("on day 31 it has %+v, with a hold-down until %d", s.States, s.HoldDownEnd(31*day))
 	}
 	if got := earlier.records.get(keyset.MaxKeys - 1); got != (record{}) || earlier.stamps.get(keyset.MaxKeys-1) != 0 {

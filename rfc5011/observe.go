@@ -79,7 +79,8 @@ func (s *Store) revoke(set *keyset.KeySet, now int64) {
 func (s *Store) dropVouchers(revoked keyset.Keys, now int64) {
 	for key := range each(s.held(s.Pending, now)) {
 		vouchers := s.records.get(key).vouchers &^ revoked
-		if s.setVouchers(key, vouchers); vouchers == 0 {
+		s.setVouchers(key, vouchers)
+		if vouchers == 0 {
 			s.forgetPending(1 << key)
 		}
 	}

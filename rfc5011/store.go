@@ -67,7 +67,8 @@ func (s *Store) Trust(keys keyset.Keys) {
 
 // accept trusts keys that the program has found for itself.
 func (s *Store) accept(keys keyset.Keys, now int64) {
-	if s.Trust(keys); s.profile.DistrustsLaterKeys {
+	s.Trust(keys)
+	if s.profile.DistrustsLaterKeys {
 		s.stamp(keys, now)
 	}
 }
@@ -82,7 +83,9 @@ func (s *Store) StartBehind(date, now int64) {
 	if date >= 0 {
 		later &^= s.older(s.Trusted, date, 0)
 	}
-	s.Trusted, s.Missing, s.Pending = s.Trusted&^later, s.Missing&^later, s.Pending|later
+	s.Trusted &^= later
+	s.Missing &^= later
+	s.Pending |= later
 	s.stamp(later, now)
 }
 
@@ -93,7 +96,8 @@ func (s *Store) Hold(keys keyset.Keys, set *keyset.KeySet, since int64) {
 	s.startHoldDown(keys, set.Signers, set.TTL, since)
 }
 
-// startHoldDown makes keys pending (sections 2.2 and 2.4.1). A hold-down that the TTL lengthens is kept as one that starts later.
+// startHoldDown makes keys pending (sections 2.2 and 2.4.1). A hold-down that the TTL lengthens is
+// kept as one that starts later.
 func (s *Store) startHoldDown(keys, vouchers keyset.Keys, ttl, now int64) {
 	s.Pending |= keys
 	s.stamp(keys, now+s.profile.HoldDown(ttl)-s.profile.AddHoldDown)
@@ -147,7 +151,8 @@ func (s *Store) Restart(now int64) {
 // stored returns the trusted keys that outlive a restart.
 func (s *Store) stored() keyset.Keys { return s.Trusted &^ s.unsaved }
 
-// Verifies reports whether a trusted key signs the set. A revoked key vouches only for its own revocation (section 2.1).
+// Verifies reports whether a trusted key signs the set. A revoked key vouches only for its own
+// revocation (section 2.1).
 func (s *Store) Verifies(set *keyset.KeySet) bool {
 	return set.Signers&^set.Revoked&s.Trusted != 0
 }

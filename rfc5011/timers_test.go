@@ -17,7 +17,10 @@ func TestTimers(t *testing.T) {
 		{48 * h, 20 * h, 10 * h, 2 * h, 30 * d},
 		{48 * h, -1, h, h, 30 * d},
 	} {
-		got := [3]int64{rfc5011.QueryInterval(c.ttl, c.signatureLeft), rfc5011.RetryTime(c.ttl, c.signatureLeft), rfc5011.AddHoldDown(c.ttl)}
+		got := [3]int64{
+			rfc5011.QueryInterval(c.ttl, c.signatureLeft), rfc5011.RetryTime(c.ttl, c.signatureLeft),
+			rfc5011.AddHoldDown(c.ttl),
+		}
 		if want := [3]int64{c.query, c.retry, c.holdDown}; got != want {
 			t.Errorf("TTL %d, signature %d: got %v, want %v", c.ttl, c.signatureLeft, got, want)
 		}

@@ -124,7 +124,9 @@ func (c *cluster) startCoordinator(name string) {
 
 func (c *cluster) startWorker(name string) {
 	n := &node{metrics: prometheus.NewRegistry()}
-	w := must(worker.New(worker.Config{Name: name, Dir: filepath.Join(c.dir, name), Threads: 1, Metrics: n.metrics}))(c.t)
+	w := must(worker.New(worker.Config{
+		Name: name, Dir: filepath.Join(c.dir, name), Threads: 1, Metrics: n.metrics,
+	}))(c.t)
 	c.start(name, n, func(ctx context.Context) error {
 		defer w.Close()
 		return w.Run(ctx, c.names, c.dialer((*coordinator.Coordinator).ServeWorker))
@@ -151,7 +153,9 @@ func (c *cluster) impostorAt(name, model string) *link.Link {
 	near, far := link.Pipe()
 	c.t.Cleanup(near.Close)
 	go c.node(name).ServeWorker(c.ctx, far)
-	near.Send(link.Message{Status: &link.Status{Node: link.Node{Name: "impostor", Model: model, Protocol: link.Protocol, Threads: 1}}})
+	near.Send(link.Message{
+		Status: &link.Status{Node: link.Node{Name: "impostor", Model: model, Protocol: link.Protocol, Threads: 1}},
+	})
 	return near
 }
 
@@ -179,7 +183,8 @@ func (c *cluster) awaitWorkers(count int) {
 	for _, name := range c.names {
 		n := c.node(name)
 		c.until("the workers", func() bool {
-			return n.ctx.Err() != nil || len(slices.DeleteFunc(n.Workers(), func(w link.Node) bool { return !w.Up })) == count
+			return n.ctx.Err() != nil ||
+				len(slices.DeleteFunc(n.Workers(), func(w link.Node) bool { return !w.Up })) == count
 		})
 	}
 }
@@ -187,7 +192,8 @@ func (c *cluster) awaitWorkers(count int) {
 func (c *cluster) submit(name string, p *plan.Plan, pop *population.Population, seed uint64) {
 	c.t.Helper()
 	must(c.service.Rehearse(c.ctx, service.RehearseRequest{
-		Run: name, Seed: seed, Plan: must(json.Marshal(p))(c.t), Population: must(service.Upload(c.ctx, c.service, pop))(c.t),
+		Run: name, Seed: seed, Plan: must(json.Marshal(p))(c.t),
+		Population: must(service.Upload(c.ctx, c.service, pop))(c.t),
 	}))(c.t)
 }
 

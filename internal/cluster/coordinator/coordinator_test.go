@@ -36,7 +36,8 @@ func parsePlan(t *testing.T, text string) *plan.Plan {
 }
 
 func (c *cluster) submitExample() {
-	c.submit("run", parsePlan(c.t, servicetest.Plan), must(population.Parse("population.yaml", []byte(fourShards)))(c.t), 1)
+	c.submit("run", parsePlan(c.t, servicetest.Plan),
+		must(population.Parse("population.yaml", []byte(fourShards)))(c.t), 1)
 }
 
 func digests(run journal.Run) (all []string) {
@@ -52,7 +53,8 @@ func (c *cluster) finishExample() journal.Run {
 	const name = "run"
 	run, alone := c.finish(name), servicetest.New()
 	must(alone.Rehearse(c.ctx, service.RehearseRequest{
-		Run: name, Seed: 1, Plan: must(c.store.Blob(c.ctx, run.Plan))(c.t), Population: must(c.store.Blob(c.ctx, run.Population))(c.t),
+		Run: name, Seed: 1, Plan: must(c.store.Blob(c.ctx, run.Plan))(c.t),
+		Population: must(c.store.Blob(c.ctx, run.Population))(c.t),
 	}))(c.t)
 	if got, want := digests(run), digests(alone.Compute(c.t, name)); !slices.Equal(got, want) {
 		c.t.Errorf("the digests are %v, want %v", got, want)
@@ -81,7 +83,9 @@ func TestWorkOfAFaultyWorkerIsDoneByOthers(t *testing.T) {
 		"dead":   func(_ *cluster, l *link.Link, _ *link.Assign) { l.Close() },
 		"frozen": func(*cluster, *link.Link, *link.Assign) {},
 		"failing": func(_ *cluster, l *link.Link, a *link.Assign) {
-			l.Send(link.Message{Reply: &link.Reply{Ticket: a.Ticket, Failure: link.Failure(errors.New("out of order"))}})
+			l.Send(link.Message{
+				Reply: &link.Reply{Ticket: a.Ticket, Failure: link.Failure(errors.New("out of order"))},
+			})
 		},
 		"slow": func(c *cluster, l *link.Link, _ *link.Assign) {
 			go func() {
@@ -131,7 +135,9 @@ func TestWorkersLeaveADeadCoordinator(t *testing.T) {
 	inCluster(t, 2, 6, func(_ *testing.T, c *cluster) {
 		c.node("coordinator-1").stop()
 		c.until("the move", func() bool {
-			return len(slices.DeleteFunc(c.node(first).Workers(), func(w link.Node) bool { return !w.Up || w.Coordinator != first })) == 6
+			return len(slices.DeleteFunc(c.node(first).Workers(), func(w link.Node) bool {
+				return !w.Up || w.Coordinator != first
+			})) == 6
 		})
 	})
 }
@@ -210,22 +216,25 @@ func TestOnlyRunsThatWillBeReadKeepTheirBlocksInTheBackground(t *testing.T) {
 	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
 		p, resolvers := parsePlan(t, servicetest.Plan), must(population.Parse("population.yaml", []byte(fourShards)))(t)
 		must(c.service.Rehearse(c.ctx, service.RehearseRequest{
-			Run: "swept", Plan: must(json.Marshal(p))(t), Population: must(service.Upload(c.ctx, c.service, resolvers))(t), Background: true,
+			Run: "swept", Plan: must(json.Marshal(p))(t),
+			Population: must(service.Upload(c.ctx, c.service, resolvers))(t), Background: true,
 		}))(t)
 		if rebuilt := c.readBlocks(c.finish("swept")); rebuilt < 4 {
 			t.Errorf("rebuilt only %d blocks of a sweep's run", rebuilt)
 		}
 		p.End++
 		must(c.service.Branch(c.ctx, service.BranchRequest{
-			Run: "swept", At: p.Steps[0].ID, Name: "branch", Plan: must(json.Marshal(p))(t), Rehearse: true, Background: true,
+			Run: "swept", At: p.Steps[0].ID, Name: "branch", Plan: must(json.Marshal(p))(t),
+			Rehearse: true, Background: true,
 		}))(t)
 		if rebuilt := c.readBlocks(c.finish("branch")); rebuilt != 0 {
 			t.Errorf("rebuilt %d blocks of a branch", rebuilt)
 		}
 		const trial = "trial" + journal.RecordsSuffix
 		must(c.service.Rehearse(c.ctx, service.RehearseRequest{
-			Run: trial, Plan: must(json.Marshal(p))(t), Population: must(service.Upload(c.ctx, c.service, resolvers))(t),
-			Seed: 1, Background: true,
+			Run: trial, Plan: must(json.Marshal(p))(t),
+			Population: must(service.Upload(c.ctx, c.service, resolvers))(t),
+			Seed:       1, Background: true,
 		}))(t)
 		if rebuilt := c.readBlocks(c.finish(trial)); rebuilt != 0 {
 			t.Errorf("rebuilt %d blocks of a trial that asked for its records", rebuilt)
@@ -251,7 +260,8 @@ func TestNothingIsHandedOutAgainstTheSeal(t *testing.T) {
 	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
 		c.submitExample()
 		run := c.finish("run")
-		if _, err := c.node(first).Blocks(c.ctx, run.Inputs, 0, "another digest"); !errors.Is(err, dispatch.ErrConflict) {
+		if _, err := c.node(first).Blocks(c.ctx, run.Inputs, 0, "another digest"); !errors.Is(err,
+			dispatch.ErrConflict) {
 			t.Errorf("blocks: got %v", err)
 		}
 		if _, err := c.node(first).Shares(c.ctx, run.Inputs, 0, "another hash"); !errors.Is(err, dispatch.ErrConflict) {
@@ -331,12 +341,15 @@ func TestRepeatedErrorStopsOnlyItsRun(t *testing.T) {
 			for m, err := broken.Receive(); err == nil; m, err = broken.Receive() {
 				reply := link.Message{}
 				if m.Assign != nil {
-					reply.Reply = &link.Reply{Ticket: m.Assign.Ticket, Failure: link.Failure(errors.New("panic: planted"))}
+					reply.Reply = &link.Reply{
+						Ticket: m.Assign.Ticket, Failure: link.Failure(errors.New("panic: planted")),
+					}
 				}
 				broken.Send(reply)
 			}
 		}()
-		c.submit("bad", parsePlan(t, servicetest.Plan), must(population.Parse("population.yaml", []byte(fourShards)))(t), 2)
+		c.submit("bad", parsePlan(t, servicetest.Plan),
+			must(population.Parse("population.yaml", []byte(fourShards)))(t), 2)
 		c.until("the halt", func() bool { return !c.run("bad").Pending() })
 		if err := c.run("bad").Stopped(); !strings.Contains(fmt.Sprint(err), "impostor: panic: planted") {
 			t.Errorf("got %v", err)
@@ -354,8 +367,12 @@ func TestTheAlarmsAdviceWorks(t *testing.T) {
 		c.node(first).stop()
 		c.submitExample()
 		run := must(c.store.Claim(c.ctx, journal.Claim{Run: "run", Coordinator: "faulty"}))(t)
-		wrong := report.Phase{Step: journal.Baseline, Complete: true, Digest: "wrong", Counts: report.Counts{Validates: run.Resolvers}}
-		must(c.store.Seal(c.ctx, journal.Sealing{Run: "run", Epoch: run.Epoch, Seals: []journal.Seal{{Key: run.Phases[0].Key, Report: wrong}}}))(t)
+		wrong := report.Phase{
+			Step: journal.Baseline, Complete: true, Digest: "wrong", Counts: report.Counts{Validates: run.Resolvers},
+		}
+		must(c.store.Seal(c.ctx, journal.Sealing{
+			Run: "run", Epoch: run.Epoch, Seals: []journal.Seal{{Key: run.Phases[0].Key, Report: wrong}},
+		}))(t)
 		c.startCoordinator(first)
 		c.until("the alarm", func() bool { return c.run("run").Alarm != "" })
 		time.Sleep(time.Second)

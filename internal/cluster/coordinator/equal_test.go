@@ -48,7 +48,8 @@ func (c *cluster) differences(run journal.Run, job *engine.Job, want *reference.
 		for shard, block := range must(c.node(first).Blocks(c.ctx, run.Inputs, phase, sealed.Seal.Digest))(c.t) {
 			for _, got := range must(job.Records(shard, block))(c.t) {
 				if want := want.Records[resolver][phase]; got != want {
-					return fmt.Sprintf("resolver %d in phase %d (-plain +cluster):\n%s", resolver, phase, cmp.Diff(want, got))
+					return fmt.Sprintf("resolver %d in phase %d (-plain +cluster):\n%s",
+						resolver, phase, cmp.Diff(want, got))
 				}
 				resolver++
 			}

@@ -138,7 +138,9 @@ func (c *Coordinator) distrust(run journal.Run) {
 	}
 }
 
-func startWrite[T any](ctx context.Context, c *Coordinator, run string, write func(context.Context, T) (journal.Run, error), request T) {
+func startWrite[T any](
+	ctx context.Context, c *Coordinator, run string, write func(context.Context, T) (journal.Run, error), request T,
+) {
 	c.metrics.journalWrites.Inc()
 	c.tasks.Go(func() {
 		call, cancel := context.WithTimeout(ctx, journalTimeout)

@@ -63,7 +63,8 @@ func (c *Coordinator) serve(ctx context.Context, l *link.Link, peer bool) {
 	c.changePool(func() { c.join(m, hello.Status) })
 	for err == nil {
 		var message link.Message
-		if message, err = l.Receive(); err == nil {
+		message, err = l.Receive()
+		if err == nil {
 			c.receive(ctx, m, message)
 		}
 	}
@@ -143,7 +144,8 @@ func (c *Coordinator) receive(ctx context.Context, m *member, message link.Messa
 	case reply == nil:
 	case reply.Conflict:
 		c.changePool(func() {
-			c.pool.Fail(m.id, reply.Ticket, fmt.Errorf("among the workers of %s: %w", m.status.Name, dispatch.ErrConflict))
+			c.pool.Fail(m.id, reply.Ticket,
+				fmt.Errorf("among the workers of %s: %w", m.status.Name, dispatch.ErrConflict))
 		})
 	case reply.Failure != nil:
 		c.changePool(func() { c.pool.Fail(m.id, reply.Ticket, fmt.Errorf("%s: %w", m.status.Name, reply.Failure)) })
@@ -160,7 +162,8 @@ func (c *Coordinator) sendBlob(ctx context.Context, l *link.Link, hash string) {
 // checkMembers sends the heartbeats that are due and notes who has been heard.
 // Silence grows only in a tick that counts. The lock is held.
 func (c *Coordinator) checkMembers(tick int, counts bool) {
-	if c.idle++; len(c.rounds) > 0 {
+	c.idle++
+	if len(c.rounds) > 0 {
 		c.idle = 0
 	}
 	wasResting := c.resting
@@ -194,7 +197,8 @@ func (c *Coordinator) heartbeat(m *member) link.Message {
 }
 
 func (c *Coordinator) missed(m *member) {
-	switch m.silent++; m.silent {
+	m.silent++
+	switch m.silent {
 	case dispatch.Silence:
 		c.log.Warn("a node has fallen silent", "peer", m.status.Name)
 	case link.DeadTicks:
@@ -215,7 +219,8 @@ func (c *Coordinator) Workers() []link.Node {
 	return withoutEchoes(workers)
 }
 
-// withoutEchoes lists a worker that has moved or restarted once. Shorter names come first, so worker-10 follows worker-9.
+// withoutEchoes lists a worker that has moved or restarted once. Shorter names come first, so
+// worker-10 follows worker-9.
 func withoutEchoes(workers []link.Node) []link.Node {
 	up := map[string]bool{}
 	for _, w := range workers {
@@ -225,7 +230,9 @@ func withoutEchoes(workers []link.Node) []link.Node {
 	slices.SortFunc(workers, func(a, b link.Node) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.PID, b.PID))
 	})
-	return slices.CompactFunc(workers, func(a, b link.Node) bool { return a.Name == b.Name && (!a.Up || a.PID == b.PID) })
+	return slices.CompactFunc(workers, func(a, b link.Node) bool {
+		return a.Name == b.Name && (!a.Up || a.PID == b.PID)
+	})
 }
 
 func (c *Coordinator) ownWorkers() (workers []link.Node) {

@@ -33,9 +33,12 @@ func (c *Coordinator) measure(registry prometheus.Registerer) {
 	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts(opts(name, help)) }
 
 	c.metrics = metrics{
-		phases:        factory.NewCounterVec(counter("phases_total", "Phases computed, or reused because their key was known."), []string{"source"}),
-		rebuilt:       factory.NewCounter(counter("blocks_rebuilt_total", "Verdict blocks computed again because no worker had them intact.")),
-		journalWrites: factory.NewCounter(counter("journal_writes_total", "Claims, seals, alarms and halts sent to the journal.")),
+		phases: factory.NewCounterVec(counter("phases_total",
+			"Phases computed, or reused because their key was known."), []string{"source"}),
+		rebuilt: factory.NewCounter(counter("blocks_rebuilt_total",
+			"Verdict blocks computed again because no worker had them intact.")),
+		journalWrites: factory.NewCounter(counter("journal_writes_total",
+			"Claims, seals, alarms and halts sent to the journal.")),
 		rounds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "rollcall_coordinator_round_seconds", Help: "Time from sharing out a round to its last result.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
@@ -43,8 +46,14 @@ func (c *Coordinator) measure(registry prometheus.Registerer) {
 	}
 	gauge("threads", "Threads of this coordinator's own live workers.", func() int { return c.pool.Threads(true) })
 	gauge("runs_computing", "Runs that this coordinator is computing.", func() int { return len(c.leading) })
-	total("ranges_reassigned_total", "Ranges taken over from a dead, silent or failing node.", func() int { return c.pool.Stats().Reassigned })
-	total("ranges_raced_total", "Ranges of a slow node that others were given too.", func() int { return c.pool.Stats().Raced })
-	total("ranges_ceded_total", "Ranges that a busy worker passed on to an idle one.", func() int { return c.pool.Stats().GivenBack })
+	total("ranges_reassigned_total", "Ranges taken over from a dead, silent or failing node.", func() int {
+		return c.pool.Stats().Reassigned
+	})
+	total("ranges_raced_total", "Ranges of a slow node that others were given too.", func() int {
+		return c.pool.Stats().Raced
+	})
+	total("ranges_ceded_total", "Ranges that a busy worker passed on to an idle one.", func() int {
+		return c.pool.Stats().GivenBack
+	})
 	total("results_ignored_total", "Results that came late or twice.", func() int { return c.pool.Stats().Ignored })
 }

@@ -69,7 +69,9 @@ func (o *outcomes) learn(data []byte) {
 }
 
 // restore reads a sealed phase back from the journal, which has its shares only if they are small.
-func (o *outcomes) restore(ctx context.Context, j journal.Journal, index int, phase journal.Phase) (journal.Seal, bool) {
+func (o *outcomes) restore(
+	ctx context.Context, j journal.Journal, index int, phase journal.Phase,
+) (journal.Seal, bool) {
 	ctx, cancel := context.WithTimeout(ctx, journalTimeout)
 	defer cancel()
 	seal := journal.Seal{Phase: index, Key: phase.Key, SharesHash: phase.Seal.SharesHash}
@@ -78,7 +80,8 @@ func (o *outcomes) restore(ctx context.Context, j journal.Journal, index int, ph
 		return seal, false
 	}
 	if seal.SharesHash != journal.Hash(nil) {
-		if seal.Shares, err = j.Blob(ctx, seal.SharesHash); err != nil {
+		seal.Shares, err = j.Blob(ctx, seal.SharesHash)
+		if err != nil {
 			return seal, false
 		}
 	}

@@ -12,7 +12,8 @@ func TestTimeSlowsAfterAStallAndRecovers(t *testing.T) {
 	now := time.Unix(0, 0)
 	counted := func(ticks int) (n int) {
 		for range ticks {
-			if now = now.Add(dispatch.TickEvery); p.counts(now) {
+			now = now.Add(dispatch.TickEvery)
+			if p.counts(now) {
 				n++
 			}
 		}
@@ -23,6 +24,7 @@ func TestTimeSlowsAfterAStallAndRecovers(t *testing.T) {
 	stalled := counted(20)
 	counted(160)
 	if later := counted(20); before != 20 || stalled > 4 || later != 20 {
-		t.Errorf("of 20 ticks, %d counted before a stall, %d just after and %d ten seconds later", before, stalled, later)
+		t.Errorf("of 20 ticks, %d counted before a stall, %d just after and %d ten seconds later",
+			before, stalled, later)
 	}
 }

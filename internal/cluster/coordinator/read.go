@@ -30,7 +30,8 @@ func (c *Coordinator) Shares(ctx context.Context, inputs journal.Inputs, phase i
 	case phase < 0 || phase >= len(shares):
 		return nil, fault.BadInputf("the plan has no phase %d", phase)
 	case journal.Hash(shares[phase]) != hash:
-		return nil, fmt.Errorf("the shares of phase %d do not match their sealed hash %s: %w", phase, hash, dispatch.ErrConflict)
+		return nil, fmt.Errorf("the shares of phase %d do not match their sealed hash %s: %w",
+			phase, hash, dispatch.ErrConflict)
 	}
 	return shares[phase], nil
 }
@@ -64,7 +65,8 @@ func (c *Coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase i
 		}
 		c.log.Warn("verdict blocks do not match their seal", "key", key.String(), "stored", len(have))
 	}
-	return nil, fmt.Errorf("the recomputed verdicts of phase %d do not match its sealed digest %s: %w", phase, digest, dispatch.ErrConflict)
+	return nil, fmt.Errorf("the recomputed verdicts of phase %d do not match its sealed digest %s: %w",
+		phase, digest, dispatch.ErrConflict)
 }
 
 // Discard removes what the coordinators and workers keep under some phases' keys.
@@ -86,7 +88,9 @@ func (c *Coordinator) Discard(ctx context.Context, keys []string) error {
 }
 
 // complete lists a phase's blocks, rebuilding those that are not at hand.
-func (c *Coordinator) complete(ctx context.Context, job *engine.Job, inputs journal.Inputs, phase int, have map[int][]byte) ([][]byte, error) {
+func (c *Coordinator) complete(
+	ctx context.Context, job *engine.Job, inputs journal.Inputs, phase int, have map[int][]byte,
+) ([][]byte, error) {
 	order := link.Rebuild{Phase: phase}
 	for shard := range job.Shards() {
 		if have[shard] == nil {
@@ -115,14 +119,19 @@ func withAll(a, b map[int][]byte) map[int][]byte {
 	return all
 }
 
-func (c *Coordinator) rebuild(ctx context.Context, job *engine.Job, inputs journal.Inputs, order link.Rebuild) (_ map[int][]byte, err error) {
-	if order.Shares, err = c.shares(ctx, inputs); err != nil {
+func (c *Coordinator) rebuild(
+	ctx context.Context, job *engine.Job, inputs journal.Inputs, order link.Rebuild,
+) (_ map[int][]byte, err error) {
+	order.Shares, err = c.shares(ctx, inputs)
+	if err != nil {
 		return nil, err
 	}
 	if c.threads() == 0 {
 		return worker.Rebuild(ctx, job, order, runtime.GOMAXPROCS(0))
 	}
-	answer, err := c.share(ctx, work{order: link.Order{Inputs: inputs, Rebuild: &order}, shards: dispatch.Range{To: len(order.Shards)}})
+	answer, err := c.share(ctx, work{
+		order: link.Order{Inputs: inputs, Rebuild: &order}, shards: dispatch.Range{To: len(order.Shards)},
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,9 @@ const longRound = 100 * time.Millisecond
 // seals returns the outcome of every phase of a run's plan. It computes only those from
 // the first unknown key on. Of the run, only the Inputs are required.
 // It calls progress, one call at a time, with or without the lock.
-func (c *Coordinator) seals(ctx context.Context, run lead.Computation, progress func(float64)) (seals []journal.Seal, err error) {
+func (c *Coordinator) seals(
+	ctx context.Context, run lead.Computation, progress func(float64),
+) (seals []journal.Seal, err error) {
 	leave, err := c.takeTurn(ctx, turn{run.Inputs, run.Priority})
 	if err != nil {
 		return nil, err
@@ -39,7 +41,9 @@ func (c *Coordinator) seals(ctx context.Context, run lead.Computation, progress 
 	return seals, err
 }
 
-func (c *Coordinator) findOrCompute(ctx context.Context, run lead.Computation, progress func(float64)) ([]journal.Seal, error) {
+func (c *Coordinator) findOrCompute(
+	ctx context.Context, run lead.Computation, progress func(float64),
+) ([]journal.Seal, error) {
 	job, err := c.jobs.Get(ctx, run.Inputs)
 	if err != nil {
 		return nil, err
@@ -48,13 +52,15 @@ func (c *Coordinator) findOrCompute(ctx context.Context, run lead.Computation, p
 	seals := c.known(ctx, job, run)
 	reused := len(seals)
 	if reused < job.Phases() {
-		if seals, err = c.rehearse(ctx, job, run, seals, progress); err != nil {
+		seals, err = c.rehearse(ctx, job, run, seals, progress)
+		if err != nil {
 			return nil, err
 		}
 	}
 	if run.Name != "" {
 		c.metrics.phases.WithLabelValues("reused").Add(float64(reused))
-		c.log.Info("rehearsed", "run", run.Name, "phases_reused", reused, "phases_computed", len(seals)-reused, "took", time.Since(began))
+		c.log.Info("rehearsed", "run", run.Name, "phases_reused", reused, "phases_computed",
+			len(seals)-reused, "took", time.Since(began))
 	}
 	return seals, nil
 }
@@ -76,7 +82,9 @@ func (c *Coordinator) known(ctx context.Context, job *engine.Job, run lead.Compu
 }
 
 // rehearse computes the phases that follow the known ones, and appends them.
-func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run lead.Computation, seals []journal.Seal, progress func(float64)) ([]journal.Seal, error) {
+func (c *Coordinator) rehearse(
+	ctx context.Context, job *engine.Job, run lead.Computation, seals []journal.Seal, progress func(float64),
+) ([]journal.Seal, error) {
 	defer func() {
 		if !errors.Is(context.Cause(ctx), errStillNeeded) {
 			c.release(run.Inputs, true)
@@ -101,7 +109,9 @@ func (c *Coordinator) rehearse(ctx context.Context, job *engine.Job, run lead.Co
 }
 
 // drive takes a rehearsal through its rounds. Those that an earlier leader has done, the workers answer at once.
-func (c *Coordinator) drive(ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, progress func(float64)) error {
+func (c *Coordinator) drive(
+	ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, progress func(float64),
+) error {
 	order := link.Order{
 		Inputs: run.Inputs, Priority: run.Priority, Blobs: c.blobs.small(ctx, run.Plan, run.Population),
 		Keep: run.KeepsRecords(),
@@ -133,7 +143,9 @@ func (c *Coordinator) drive(ctx context.Context, run lead.Computation, rehearsal
 }
 
 // round returns a task's result. It tells progress the share of the task that is done.
-func (c *Coordinator) round(ctx context.Context, run string, order link.Order, task *engine.Task, progress func(float64)) (*engine.Result, error) {
+func (c *Coordinator) round(
+	ctx context.Context, run string, order link.Order, task *engine.Task, progress func(float64),
+) (*engine.Result, error) {
 	encoded, err := task.MarshalBinary()
 	if err != nil {
 		return nil, err

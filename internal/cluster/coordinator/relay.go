@@ -80,7 +80,9 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 func (c *Coordinator) status() *link.Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	status := &link.Status{Node: c.node, Standing: c.machine.Standing(), Workers: c.ownWorkers(), Progress: map[string]float64{}}
+	status := &link.Status{
+		Node: c.node, Standing: c.machine.Standing(), Workers: c.ownWorkers(), Progress: map[string]float64{},
+	}
 	status.Held = c.pool.Held()
 	// Without the journal it could not fetch its workers' inputs.
 	if c.machine.InTouch() {

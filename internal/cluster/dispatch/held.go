@@ -63,11 +63,14 @@ func (p *Pool[R]) heldShares(pc *piece[R]) (shares []share) {
 			// A worker's result cannot be split, but a relay's range is that of many workers.
 			part := Range{max(held.From, pc.shards.From), min(held.To, pc.shards.To)}
 			if part.Len() > 0 && (part == held || m.relay) {
-				shares = append(shares, share{shards: part, holder: m, among: math.MaxInt16}) // No growth of the pool moves it.
+				// No growth of the pool moves it.
+				shares = append(shares, share{shards: part, holder: m, among: math.MaxInt16})
 			}
 		}
 	}
-	slices.SortStableFunc(shares, func(a, b share) int { return cmp.Or(a.shards.From-b.shards.From, b.shards.To-a.shards.To) })
+	slices.SortStableFunc(shares, func(a, b share) int {
+		return cmp.Or(a.shards.From-b.shards.From, b.shards.To-a.shards.To)
+	})
 	return shares
 }
 

@@ -51,7 +51,8 @@ func choose(members []*member, held map[*member]int, shards int, priority Priori
 	slices.SortStableFunc(members, func(a, b *member) int {
 		order := cmp.Compare(held[a]*b.threads, held[b]*a.threads)
 		if few {
-			order = cmp.Or(order, cmp.Compare(a.loadUpTo(priority)*b.threads, b.loadUpTo(priority)*a.threads), cmp.Compare(a.shunned, b.shunned))
+			order = cmp.Or(order, cmp.Compare(a.loadUpTo(priority)*b.threads, b.loadUpTo(priority)*a.threads),
+				cmp.Compare(a.shunned, b.shunned))
 		}
 		return order
 	})
@@ -126,7 +127,9 @@ func (p *Pool[R]) hurry(r *round[R]) {
 			return
 		}
 		p.end(r, nil)
-	case p.regrouping(), slices.ContainsFunc(p.rounds, func(other *round[R]) bool { return other.Priority < r.Priority }):
+	case p.regrouping(), slices.ContainsFunc(p.rounds, func(other *round[R]) bool {
+		return other.Priority < r.Priority
+	}):
 		r.progress = p.now // Nobody is slow who is only waiting.
 	default:
 		p.recut(r)
@@ -162,7 +165,8 @@ func (p *Pool[R]) spread(r *round[R]) {
 	members := p.preferred(r)
 	threads := sumThreads(members)
 	open := filter(r.root.awaited(nil), func(pc *piece[R]) bool {
-		return pc.running && threads >= 2*pc.among && pc.shards.Len() > pc.holder.threads && 2*pc.begun < pc.shards.Len()
+		return pc.running && threads >= 2*pc.among && pc.shards.Len() > pc.holder.threads &&
+			2*pc.begun < pc.shards.Len()
 	})
 	for _, pc := range open {
 		p.cancel(pc)

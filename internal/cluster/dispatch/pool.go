@@ -188,7 +188,8 @@ func (p *Pool[R]) Hear(id MemberID) {
 func (p *Pool[R]) Update(id MemberID, threads int, held Holdings) {
 	if m := p.byID[id]; m != nil {
 		grown := threads > m.threads
-		if m.threads, m.held = threads, held; grown {
+		m.threads, m.held = threads, held
+		if grown {
 			p.repair()
 		}
 	}
@@ -201,7 +202,8 @@ func (p *Pool[R]) Leave(id MemberID) {
 		return
 	}
 	wasLive := p.live(m)
-	if m.gone = true; wasLive {
+	m.gone = true
+	if wasLive {
 		p.awaitWorkersOf(m)
 	}
 	delete(p.byID, id)
@@ -251,7 +253,9 @@ func (p *Pool[R]) preferred(r *round[R]) []*member {
 
 // idle lists the trusted members that have nothing to do that is as urgent as a round.
 func (p *Pool[R]) idle(r *round[R], local bool) []*member {
-	return filter(p.eligible(local), func(m *member) bool { return m.loadUpTo(r.Priority) == 0 && p.trusted(m) && !r.failed[m] })
+	return filter(p.eligible(local), func(m *member) bool {
+		return m.loadUpTo(r.Priority) == 0 && p.trusted(m) && !r.failed[m]
+	})
 }
 
 func (p *Pool[R]) trusted(m *member) bool { return p.live(m) && m.shunned <= p.now }

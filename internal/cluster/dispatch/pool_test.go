@@ -117,7 +117,8 @@ func (w *world) tick() {
 				w.giveBack(task)
 			}
 			w.pool.Advance(worker.id, task.Ticket, task.Shards.Len()-int(task.left))
-			if task.left -= worker.speed / float64(len(worker.tasks)); task.left <= 0 {
+			task.left -= worker.speed / float64(len(worker.tasks))
+			if task.left <= 0 {
 				w.pool.Finish(worker.id, task.Ticket, tallyOf(task.Shards))
 			}
 		}
@@ -129,7 +130,9 @@ func (w *world) tick() {
 
 func (w *world) giveBack(task *fakeTask) {
 	shards := max(int(task.left)-1, 0) / 2
-	task.Shards.To, task.left, task.asked = task.Shards.To-shards, task.left-float64(shards), false
+	task.Shards.To -= shards
+	task.left -= float64(shards)
+	task.asked = false
 	for i, a := range w.assigned {
 		if a.Ticket == task.Ticket {
 			w.assigned[i].Shards = task.Shards
@@ -178,7 +181,9 @@ func storm(t *testing.T, seed uint64) []Assign {
 		case event == 0:
 			shards := Range{3, 4 + random.IntN(3)*20}
 			ranges = append(ranges, shards)
-			ids = append(ids, w.pool.Start(Round{Task: "task", Shards: shards, Priority: Priority(random.IntN(3)), Local: random.IntN(3) == 0}))
+			ids = append(ids, w.pool.Start(Round{
+				Task: "task", Shards: shards, Priority: Priority(random.IntN(3)), Local: random.IntN(3) == 0,
+			}))
 		case event == 1:
 			worker := w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0)
 			worker.deaf, worker.shares = random.IntN(2) == 0, seed%2 == 0
@@ -198,7 +203,8 @@ func storm(t *testing.T, seed uint64) []Assign {
 	for i, id := range ids {
 		w.await(id, ranges[i])
 	}
-	if len(w.pool.pieces) > 0 || slices.ContainsFunc(w.pool.members, func(m *member) bool { return m.loadUpTo(Unattended) != 0 }) {
+	if len(w.pool.pieces) > 0 ||
+		slices.ContainsFunc(w.pool.members, func(m *member) bool { return m.loadUpTo(Unattended) != 0 }) {
 		t.Fatalf("seed %d: work is left on the books after the last round", seed)
 	}
 	return w.assigned

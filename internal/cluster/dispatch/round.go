@@ -145,7 +145,9 @@ func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
 		p.stats.Ignored++
 	} else {
 		pc.byHolder = true
-		r.answered, r.progress, r.pace = true, p.now, p.now-r.started
+		r.answered = true
+		r.progress = p.now
+		r.pace = p.now - r.started
 	}
 	p.settle(pc, result)
 	if r.finished() {

@@ -137,7 +137,9 @@ func (m *Machine) Written(name string, state journal.Run, err error) {
 	if r == nil {
 		return
 	}
-	r.writing, r.claiming, r.notBefore = false, false, m.now+retryWrite
+	r.writing = false
+	r.claiming = false
+	r.notBefore = m.now + retryWrite
 	switch fault.KindOf(err) {
 	case "":
 		r.writingSince = 0
@@ -173,7 +175,8 @@ func (m *Machine) Computed(name string, seals []journal.Seal, err error) {
 	case fault.KindOf(err) == fault.Unavailable: // It is not the run's fault.
 		m.backOff(r)
 	default:
-		if r.failures++; r.failures < maxFailures {
+		r.failures++
+		if r.failures < maxFailures {
 			m.backOff(r)
 		} else {
 			r.halt = err.Error()
@@ -198,7 +201,11 @@ func (m *Machine) update(state journal.Run) {
 		return
 	}
 	if r.Inputs != state.Inputs || state.Halted != "" {
-		r.seals, r.alarm, r.halt, r.failures, r.setbacks = nil, "", "", 0, 0
+		r.seals = nil
+		r.alarm = ""
+		r.halt = ""
+		r.failures = 0
+		r.setbacks = 0
 	}
 	r.notBefore, r.writingSince = 0, 0
 	if r.Coordinator == m.name && state.Coordinator != m.name && state.Pending() {
@@ -227,7 +234,8 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 	priority := m.priority(r)
 	due := m.wanted(r) && (priority != dispatch.Unattended || !m.OnlyAwaited)
 	mine := due && (r.Coordinator == m.name || r.claiming)
-	if c := r.computing; c != nil && !r.abandoned && (!mine || c.Inputs != r.Inputs || busy.displaces(c.Priority, priority)) {
+	c := r.computing
+	if c != nil && !r.abandoned && (!mine || c.Inputs != r.Inputs || busy.displaces(c.Priority, priority)) {
 		r.abandoned = true
 		m.actions.Abandon = append(m.actions.Abandon, r.Name)
 	}
@@ -255,5 +263,7 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 }
 
 func (m *Machine) beginWrite(r *run) {
-	r.writing, r.writtenOver, r.writingSince = true, r.Version, cmp.Or(r.writingSince, m.now)
+	r.writing = true
+	r.writtenOver = r.Version
+	r.writingSince = cmp.Or(r.writingSince, m.now)
 }

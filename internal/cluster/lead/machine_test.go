@@ -45,7 +45,9 @@ type computation struct {
 func newWorld(t *testing.T, coordinators int) *world {
 	w := &world{t: t, ledger: journal.NewLedger(), takes: 40, abandoned: map[string]bool{}}
 	for i := range coordinators {
-		w.nodes = append(w.nodes, &node{Machine: New(fmt.Sprint("coordinator-", i), model, coordinators-1), threads: threads})
+		w.nodes = append(w.nodes, &node{
+			Machine: New(fmt.Sprint("coordinator-", i), model, coordinators-1), threads: threads,
+		})
 	}
 	w.wait(2)
 	return w
@@ -60,7 +62,9 @@ func outline(plan string) journal.Outline {
 
 func sealsOf(run journal.Run) (seals []journal.Seal) {
 	for i, phase := range run.Phases {
-		counts := report.Phase{Step: phase.Step, Complete: true, Digest: "of " + phase.Key, Counts: report.Counts{Validates: resolvers}}
+		counts := report.Phase{
+			Step: phase.Step, Complete: true, Digest: "of " + phase.Key, Counts: report.Counts{Validates: resolvers},
+		}
 		seals = append(seals, journal.Seal{Phase: i, Key: phase.Key, Report: counts})
 	}
 	return seals
@@ -83,7 +87,9 @@ func (w *world) must(command journal.Command) {
 }
 
 func (w *world) register(name string, background bool) {
-	w.must(journal.Command{Run: name, Register: &journal.Register{Outline: outline("plan"), Target: 1, Background: background}})
+	w.must(journal.Command{
+		Run: name, Register: &journal.Register{Outline: outline("plan"), Target: 1, Background: background},
+	})
 }
 
 func (w *world) run(name string) journal.Run {
@@ -125,7 +131,8 @@ func (w *world) tick(n *node) {
 	actions := n.Actions()
 	var going []computation
 	for _, c := range n.computing {
-		if c.left--; c.left > 0 && !slices.Contains(actions.Abandon, c.run.Name) {
+		c.left--
+		if c.left > 0 && !slices.Contains(actions.Abandon, c.run.Name) {
 			going = append(going, c)
 		} else {
 			n.Computed(c.run.Name, sealsOf(c.run), nil)
@@ -203,7 +210,8 @@ func TestAnotherCoordinatorTakesOver(t *testing.T) {
 			w.finish("run", test.ticks+w.takes+4, 2)
 			head := w.run("run").Head
 			old.frozen = false
-			if w.wait(100); w.run("run").Head != head {
+			w.wait(100)
+			if w.run("run").Head != head {
 				t.Error("the old leader wrote to the run")
 			}
 		})
@@ -215,7 +223,8 @@ func TestCoordinatorsWhoCannotHearEachOtherStillFinish(t *testing.T) {
 	w.split, w.takes = true, 300
 	w.wait(dispatch.Silence)
 	w.register("run", false)
-	if w.wait(2000); w.run("run").Pending() {
+	w.wait(2000)
+	if w.run("run").Pending() {
 		t.Errorf("they are still duelling in epoch %d", w.run("run").Epoch)
 	}
 }
@@ -233,7 +242,8 @@ func TestADeposedLeaderTakesOverAtOnceFromASuccessorThatCrashes(t *testing.T) {
 	w.wait(2)
 	second.frozen = true
 	first.Lose(second.name)
-	if w.wait(2); first == second || w.leader("run") != first {
+	w.wait(2)
+	if first == second || w.leader("run") != first {
 		t.Errorf("%s led, then %s, and now %s", first.name, second.name, w.run("run").Coordinator)
 	}
 }
@@ -242,7 +252,9 @@ func TestAmendmentRestartsTheComputation(t *testing.T) {
 	w := newWorld(t, 1)
 	w.register("run", false)
 	w.wait(30)
-	w.must(journal.Command{Run: "run", Amend: &journal.Amend{Outline: outline("later"), After: w.run("run").Position()}})
+	w.must(journal.Command{
+		Run: "run", Amend: &journal.Amend{Outline: outline("later"), After: w.run("run").Position()},
+	})
 	w.finish("run", w.takes+4, 1)
 	if digest := w.run("run").Phases[1].Seal.Digest; digest != "of later" {
 		t.Errorf("sealed the digest %q", digest)
@@ -268,7 +280,8 @@ func TestConflictStopsTheRun(t *testing.T) {
 	w.register("run", false)
 	w.wait(5)
 	w.nodes[0].Computed("run", nil, dispatch.ErrConflict)
-	if w.wait(100); !strings.Contains(w.run("run").Alarm, "two different results") || w.run("run").FirstUnsealed() != 0 {
+	w.wait(100)
+	if !strings.Contains(w.run("run").Alarm, "two different results") || w.run("run").FirstUnsealed() != 0 {
 		t.Errorf("got %+v", w.run("run"))
 	}
 }
@@ -277,7 +290,8 @@ func TestRunOfAnotherModelIsLeftAlone(t *testing.T) {
 	w := newWorld(t, 1)
 	w.nodes[0].model = "newer"
 	w.register("run", false)
-	if w.wait(100); w.run("run").Epoch != 0 {
+	w.wait(100)
+	if w.run("run").Epoch != 0 {
 		t.Error("it was claimed")
 	}
 }
@@ -327,8 +341,10 @@ func TestNothingQueuesBehindAbandonedRuns(t *testing.T) {
 		w.register("run", background)
 		w.wait(4)
 		n := w.leader("run")
-		if !slices.ContainsFunc(n.computing, func(c computation) bool { return c.run.Name == "run" }) || len(n.computing) > 1+maxUnattended {
-			t.Errorf("background %t: %d runs are computing, and the awaited one must be among them", background, len(n.computing))
+		if !slices.ContainsFunc(n.computing, func(c computation) bool { return c.run.Name == "run" }) ||
+			len(n.computing) > 1+maxUnattended {
+			t.Errorf("background %t: %d runs are computing, and the awaited one must be among them",
+				background, len(n.computing))
 		}
 	}
 }
@@ -340,7 +356,8 @@ func TestOnlyAwaitedRunsAreComputedInsideACommand(t *testing.T) {
 	w.register("named", false)
 	w.nodes = []*node{{Machine: New("embedded", model, 0), threads: threads}}
 	w.nodes[0].OnlyAwaited = true
-	if w.finish("named", w.takes+4, 1); w.run("other").Epoch != 0 {
+	w.finish("named", w.takes+4, 1)
+	if w.run("other").Epoch != 0 {
 		t.Error("it took up a run that nobody named")
 	}
 }
@@ -358,10 +375,12 @@ func TestRepeatedErrorHaltsTheRunUntilItIsAskedFor(t *testing.T) {
 		}
 		w.wait(1)
 	}
-	if fail(5, fault.Unavailablef("no quorum")); !w.run("run").Pending() {
+	fail(5, fault.Unavailablef("no quorum"))
+	if !w.run("run").Pending() {
 		t.Fatal("the journal's absence was held against the run")
 	}
-	if fail(maxFailures, errors.New("panic: index out of range")); !strings.Contains(w.run("run").Halted, "index out of range") {
+	fail(maxFailures, errors.New("panic: index out of range"))
+	if !strings.Contains(w.run("run").Halted, "index out of range") {
 		t.Fatalf("got %+v", w.run("run"))
 	}
 	w.takes = 10

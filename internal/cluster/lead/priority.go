@@ -29,7 +29,8 @@ const (
 // Await notes that somebody is waiting for a run.
 func (m *Machine) Await(run string) {
 	_, known := m.awaited[run]
-	if m.awaited[run], m.asked[run] = m.now, m.now; !known {
+	m.awaited[run], m.asked[run] = m.now, m.now
+	if !known {
 		m.decide()
 	}
 }
@@ -74,7 +75,8 @@ func (m *Machine) underWay() workload {
 }
 
 func (w *workload) add(c *Computation) {
-	if w.runs[c.Priority]++; c.Priority == dispatch.Background {
+	w.runs[c.Priority]++
+	if c.Priority == dispatch.Background {
 		w.backlog += c.Resolvers
 	}
 }

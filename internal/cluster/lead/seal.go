@@ -33,9 +33,11 @@ func contradiction(state journal.Run, seals []journal.Seal) string {
 	for i, phase := range state.Phases {
 		switch seal := seals[i]; {
 		case seal.Key != phase.Key:
-			return fmt.Sprintf("phase %s has key %s in the journal, but its inputs give %s", phase.Step, phase.Key, seal.Key)
+			return fmt.Sprintf("phase %s has key %s in the journal, but its inputs give %s",
+				phase.Step, phase.Key, seal.Key)
 		case phase.Seal != nil && phase.Seal.Digest != seal.Report.Digest:
-			return fmt.Sprintf("phase %s was sealed with digest %s, but now gives %s", phase.Step, phase.Seal.Digest, seal.Report.Digest)
+			return fmt.Sprintf("phase %s was sealed with digest %s, but now gives %s",
+				phase.Step, phase.Seal.Digest, seal.Report.Digest)
 		}
 	}
 	return ""

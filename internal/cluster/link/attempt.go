@@ -111,7 +111,8 @@ func (p *Progress) giveBack(parts int, least time.Duration, tell func(shards int
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	left, given := p.shards.Len()-p.begun, 0
-	if p.attempts == 1 && !p.relayed && p.begun > 0 && time.Since(p.started)/time.Duration(p.begun)*time.Duration(left) >= least {
+	if p.attempts == 1 && !p.relayed && p.begun > 0 &&
+		time.Since(p.started)/time.Duration(p.begun)*time.Duration(left) >= least {
 		given = (left + parts - 1) / parts
 	}
 	p.shards.To -= given

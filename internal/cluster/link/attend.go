@@ -147,7 +147,9 @@ func (s *session) giveBack(ticket dispatch.Ticket) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if at := s.attempts[ticket]; at != nil {
-		at.Progress().giveBack(2, leastShared, func(shards int) { s.link.Send(Message{GivenBack: &GivenBack{ticket, shards}}) })
+		at.Progress().giveBack(2, leastShared, func(shards int) {
+			s.link.Send(Message{GivenBack: &GivenBack{ticket, shards}})
+		})
 	}
 }
 
@@ -169,7 +171,8 @@ func (s *session) keepAlive(ctx context.Context) error {
 		case <-s.beats.C:
 		}
 		s.link.Send(s.beat())
-		if silent += BeatTicks; s.link.Heard() {
+		silent += BeatTicks
+		if s.link.Heard() {
 			silent = 0
 		}
 	}
@@ -184,7 +187,8 @@ func (s *session) beat() Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ticket, at := range s.attempts {
-		if m.Begun[ticket] = at.Progress().count(); at.instalmentDue(m.Begun[ticket]) {
+		m.Begun[ticket] = at.Progress().count()
+		if at.instalmentDue(m.Begun[ticket]) {
 			s.handIn(ticket, at)
 		}
 	}

@@ -74,7 +74,8 @@ func TestAttendantAnswersUntilTheCoordinatorFallsSilent(t *testing.T) {
 				coordinator.Send(Message{})
 				silentFrom := time.Now()
 				err := <-ended
-				if took := time.Since(silentFrom); !errors.Is(err, ErrSilent) || took < 800*time.Millisecond || took > time.Second {
+				took := time.Since(silentFrom)
+				if !errors.Is(err, ErrSilent) || took < 800*time.Millisecond || took > time.Second {
 					t.Errorf("ended with %v after %v of silence", err, took)
 				}
 			})
@@ -104,7 +105,8 @@ func TestAttendantGivesBackOnlyShardsThatItHasNotBegun(t *testing.T) {
 			var m Message
 			for m.GivenBack == nil && m.Reply == nil {
 				var err error
-				if m, err = near.Receive(); err != nil {
+				m, err = near.Receive()
+				if err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -146,7 +148,8 @@ func TestAWorkerNamesACoordinatorOfAnotherRelease(t *testing.T) {
 		worker.Choosy = true
 		near, far := Pipe()
 		near.Send(Message{Hello: hello})
-		if err := worker.Attend(t.Context(), far); !errors.Is(err, ErrMismatch) || !strings.Contains(err.Error(), want) {
+		err := worker.Attend(t.Context(), far)
+		if !errors.Is(err, ErrMismatch) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s named", err, want)
 		}
 	}

@@ -70,7 +70,9 @@ func Open(dir string, budget int64, log *slog.Logger) (*Store, error) {
 			continue
 		}
 		if n, _ := strconv.Atoi(version); n > format {
-			return nil, fmt.Errorf("%s has format %d, but this release reads only format %d; upgrade, or delete the folder", dir, n, format)
+			return nil,
+				fmt.Errorf("%s has format %d, but this release reads only format %d; upgrade, or delete the folder",
+					dir, n, format)
 		}
 		if info, err := entry.Info(); err == nil {
 			s.note(entry.Name(), info.Size(), info.ModTime())

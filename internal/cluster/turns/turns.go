@@ -57,11 +57,13 @@ func Open(path string) (*Pool, error) {
 	if info.Size() < slotBytes {
 		return nil, errors.New(path + " holds no turns")
 	}
-	memory, err := syscall.Mmap(int(file.Fd()), 0, int(info.Size()), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	memory, err := syscall.Mmap(int(file.Fd()), 0, int(info.Size()), syscall.PROT_READ|syscall.PROT_WRITE,
+		syscall.MAP_SHARED)
 	if err != nil {
 		return nil, err
 	}
-	first := (*atomic.Int64)(unsafe.Pointer(&memory[0]))          //nolint:gosec // A mapping starts on a page, so it is aligned.
+	//nolint:gosec // A mapping starts on a page, so it is aligned.
+	first := (*atomic.Int64)(unsafe.Pointer(&memory[0]))
 	return &Pool{unsafe.Slice(first, len(memory)/slotBytes)}, nil //nolint:gosec // It stays within the mapping.
 }
 
@@ -72,7 +74,8 @@ func (p *Pool) Take(ctx context.Context) (release func(), err error) {
 		for i := range p.slots {
 			// A time too far ahead was written before the clock was set back.
 			until := p.slots[i].Load()
-			if free := until < now || until > now+2*int64(term); free && p.slots[i].CompareAndSwap(until, now+int64(term)) {
+			free := until < now || until > now+2*int64(term)
+			if free && p.slots[i].CompareAndSwap(until, now+int64(term)) {
 				return hold(&p.slots[i], now+int64(term)), nil
 			}
 		}

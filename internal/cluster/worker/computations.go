@@ -66,7 +66,8 @@ type computation struct {
 
 // answer returns the outcome of an assignment. It calls compute unless that is in hand already.
 func (cs *computations) answer(
-	ctx context.Context, assign *link.Assign, attempt *link.Attempt, compute func(context.Context, *computation) (link.Answer, error),
+	ctx context.Context, assign *link.Assign, attempt *link.Attempt,
+	compute func(context.Context, *computation) (link.Answer, error),
 ) (*link.Answer, error) {
 	var c *computation
 	cs.change(func() {
@@ -92,12 +93,15 @@ func (cs *computations) answer(
 }
 
 func (cs *computations) start(
-	ctx context.Context, assign *link.Assign, attempt *link.Attempt, compute func(context.Context, *computation) (link.Answer, error),
+	ctx context.Context, assign *link.Assign, attempt *link.Attempt,
+	compute func(context.Context, *computation) (link.Answer, error),
 ) *computation {
 	if cs.jobs[assign.Inputs] == nil {
 		cs.jobs[assign.Inputs] = &job{expiry: time.AfterFunc(jobExpiry, func() { cs.release(assign.Inputs) })}
 	}
-	c := &computation{Assign: assign, progress: attempt.Progress(), job: cs.jobs[assign.Inputs], done: make(chan struct{})}
+	c := &computation{
+		Assign: assign, progress: attempt.Progress(), job: cs.jobs[assign.Inputs], done: make(chan struct{}),
+	}
 	ctx, c.stop = context.WithCancel(ctx)
 	cs.all = append(cs.all, c)
 	go func() {
@@ -112,7 +116,8 @@ func (cs *computations) start(
 
 func (cs *computations) leave(c *computation, asker dispatch.Priority) {
 	i := slices.Index(c.askers, asker)
-	switch c.askers = slices.Delete(c.askers, i, i+1); {
+	c.askers = slices.Delete(c.askers, i, i+1)
+	switch {
 	case len(c.askers) > 0:
 		c.priority = slices.Min(c.askers)
 	case c.released:
@@ -145,7 +150,8 @@ func (cs *computations) drop(c *computation) {
 	c.stop()
 	c.room.Release()
 	cs.all = slices.DeleteFunc(cs.all, func(other *computation) bool { return other == c })
-	if cs.jobs[c.Inputs] == c.job && !slices.ContainsFunc(cs.all, func(other *computation) bool { return other.job == c.job }) {
+	if cs.jobs[c.Inputs] == c.job &&
+		!slices.ContainsFunc(cs.all, func(other *computation) bool { return other.job == c.job }) {
 		c.job.expiry.Stop()
 		delete(cs.jobs, c.Inputs)
 		cs.forget(c.Inputs)

@@ -74,7 +74,9 @@ func (w *Worker) carryOut(ctx context.Context, c *computation, threads int) (lin
 	}
 }
 
-func (w *Worker) round(ctx context.Context, job *engine.Job, c *computation, threads int) (answer link.Answer, err error) {
+func (w *Worker) round(
+	ctx context.Context, job *engine.Job, c *computation, threads int,
+) (answer link.Answer, err error) {
 	options := engine.Options{Threads: threads, Begin: c.progress.Begin, Yield: func() {
 		for c.job.paused.Load() && ctx.Err() == nil {
 			parallel.Sleep(ctx, linger/4)

@@ -35,7 +35,9 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 	addresses = slices.SortedFunc(slices.Values(addresses), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
 	})
-	for next, patience, mismatches := 0, dispatch.Silence, 0; ; {
+	next, mismatches := 0, 0
+	patience := dispatch.Silence
+	for {
 		l, at, err := dial.Reach(ctx, addresses, next, func(err error) {
 			w.log.Warn("cannot reach any coordinator; still trying", "error", err)
 		})
@@ -50,7 +52,8 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 		} else {
 			patience = dispatch.Silence
 		}
-		if mismatches++; !errors.Is(err, link.ErrMismatch) {
+		mismatches++
+		if !errors.Is(err, link.ErrMismatch) {
 			mismatches = 0
 			parallel.Sleep(ctx, shortestStay-time.Since(began))
 		} else if mismatches%len(addresses) == 0 {
@@ -60,7 +63,9 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 }
 
 // stay serves one coordinator, and returns which to try next and why.
-func (w *Worker) stay(ctx context.Context, l *link.Link, addresses []string, at int, dial link.Dialer, patience int) (next int, err error) {
+func (w *Worker) stay(
+	ctx context.Context, l *link.Link, addresses []string, at int, dial link.Dialer, patience int,
+) (next int, err error) {
 	visit, leave := context.WithCancel(ctx)
 	defer leave()
 	if at != 0 {

@@ -50,7 +50,8 @@ func TestAPanicIsOneAssignmentsError(t *testing.T) {
 		Inputs: journal.Inputs{Plan: journal.Hash(p), Population: journal.Hash(manifest), Model: jobs.Model},
 		Blobs:  [][]byte{p, manifest}, Rebuild: &link.Rebuild{},
 	}
-	l.Send(link.Message{Assign: &link.Assign{Order: order, Ticket: 1, Shards: dispatch.Range{To: 5}}}) // It lists no shards.
+	// It lists no shards.
+	l.Send(link.Message{Assign: &link.Assign{Order: order, Ticket: 1, Shards: dispatch.Range{To: 5}}})
 	if reply := nextReply(l); reply.Failure == nil || !strings.Contains(reply.Failure.Message, "panic: runtime error") {
 		t.Errorf("got %+v", reply)
 	}
@@ -92,7 +93,9 @@ func (d *slowComputations) connect(t *testing.T) *link.Link {
 
 func withComputations(t *testing.T, test func(*testing.T, *slowComputations)) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &slowComputations{computations: computations{forget: func(journal.Inputs) {}, jobs: map[journal.Inputs]*job{}}}
+		d := &slowComputations{
+			computations: computations{forget: func(journal.Inputs) {}, jobs: map[journal.Inputs]*job{}},
+		}
 		defer d.clear()
 		test(t, d)
 	})
@@ -100,7 +103,9 @@ func withComputations(t *testing.T, test func(*testing.T, *slowComputations)) {
 
 func assign(key string, shards int, priority dispatch.Priority) link.Message {
 	order := link.Order{Inputs: journal.Inputs{Plan: key}, Key: key, Priority: priority}
-	return link.Message{Assign: &link.Assign{Order: order, Ticket: dispatch.Ticket(shards), Shards: dispatch.Range{To: shards}}}
+	return link.Message{
+		Assign: &link.Assign{Order: order, Ticket: dispatch.Ticket(shards), Shards: dispatch.Range{To: shards}},
+	}
 }
 
 func TestAComputationOutlivesItsLink(t *testing.T) {
@@ -109,16 +114,19 @@ func TestAComputationOutlivesItsLink(t *testing.T) {
 		for _, stay := range []time.Duration{time.Second, 0, 0} {
 			l := d.connect(t)
 			l.Send(assign("task", 4, dispatch.Foreground))
-			if time.Sleep(stay); stay == 0 {
+			time.Sleep(stay)
+			if stay == 0 {
 				nextReply(l)
 			}
 			l.Close()
 			time.Sleep(stay)
 		}
 		if took := time.Since(began); took != 4*time.Second || d.computed.Load() != 40 {
-			t.Errorf("three coordinators had four shards computed in %v, with %d tenths of work", took, d.computed.Load())
+			t.Errorf("three coordinators had four shards computed in %v, with %d tenths of work",
+				took, d.computed.Load())
 		}
-		if d.release(journal.Inputs{Plan: "task"}); len(d.holdings()) > 0 {
+		d.release(journal.Inputs{Plan: "task"})
+		if len(d.holdings()) > 0 {
 			t.Error("it holds results of a rehearsal that has ended")
 		}
 	})
@@ -135,7 +143,8 @@ func TestAComputationOutlivesOneLinkAfterAnother(t *testing.T) {
 		}
 		l := d.connect(t)
 		l.Send(assign("task", 8, dispatch.Foreground))
-		if nextReply(l); d.computed.Load() != 80 {
+		nextReply(l)
+		if d.computed.Load() != 80 {
 			t.Errorf("eight shards took %d tenths of work", d.computed.Load())
 		}
 	})
@@ -165,7 +174,8 @@ func TestWorkThatNobodyAsksForSoonEnds(t *testing.T) {
 		l := d.connect(t)
 		l.Send(assign("task", 100, dispatch.Foreground))
 		l.Send(link.Message{Cancel: 100})
-		if time.Sleep(3 * orphanLife); d.computed.Load() > int64(orphanLife/(time.Second/10)) || len(d.holdings()) > 0 {
+		time.Sleep(3 * orphanLife)
+		if d.computed.Load() > int64(orphanLife/(time.Second/10)) || len(d.holdings()) > 0 {
 			t.Errorf("it did %d tenths of a shard", d.computed.Load())
 		}
 	})

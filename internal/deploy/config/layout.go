@@ -90,7 +90,8 @@ func (l Layout) Validate() error {
 	names, addresses := map[string]bool{}, map[string]bool{}
 	for _, node := range slices.Concat(l.Replicas, l.Coordinators) {
 		if !dialable(node.Address) {
-			return fault.BadInputf("the address %q of %s is not a HOST:PORT that other nodes can dial", node.Address, node.Name)
+			return fault.BadInputf("the address %q of %s is not a HOST:PORT that other nodes can dial",
+				node.Address, node.Name)
 		}
 		if names[node.Name] || addresses[node.Address] {
 			return fault.BadInputf("%s at %s repeats another node's name or address", node.Name, node.Address)

@@ -47,7 +47,9 @@ func AsAdmin(ctx context.Context, home *folder.Folder, use func(context.Context,
 	return as(ctx, home, member, func(ctx context.Context, s session) error { return use(ctx, s.Client) })
 }
 
-func as(ctx context.Context, home *folder.Folder, member *config.Member, use func(context.Context, session) error) error {
+func as(
+	ctx context.Context, home *folder.Folder, member *config.Member, use func(context.Context, session) error,
+) error {
 	// Ports may change when the nodes change hands, so the client dials names.
 	for i, replica := range member.Replicas {
 		member.Replicas[i].Address = replica.Name
@@ -159,7 +161,8 @@ func (h *host) takeOver() error {
 	if err != nil {
 		return err
 	}
-	if h.log, err = lease.OpenLog("embedded"); err != nil {
+	h.log, err = lease.OpenLog("embedded")
+	if err != nil {
 		return err
 	}
 	return h.start(layout)

@@ -62,7 +62,8 @@ func Open(dir string) (*Folder, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if f.authority, err = pki.LoadAuthority(f.Path("authority")); err != nil {
+	f.authority, err = pki.LoadAuthority(f.Path("authority"))
+	if err != nil {
 		return nil, fault.BadInputf("%w: %w", ErrNoAuthority, err).At(dir, 0).
 			WithFix(`put it back, or save the runs with "rollcall backup" and restore them into a new folder`)
 	}
@@ -73,7 +74,9 @@ func Open(dir string) (*Folder, error) {
 // given size if it is none yet.
 func OpenOrCreate(dir string, replicas, coordinators int) (*Folder, error) {
 	if !Exists(dir) {
-		layout := config.Layout{Replicas: unplaced(pki.Replica, replicas), Coordinators: unplaced(pki.Coordinator, coordinators)}
+		layout := config.Layout{
+			Replicas: unplaced(pki.Replica, replicas), Coordinators: unplaced(pki.Coordinator, coordinators),
+		}
 		if err := create(dir, state{Layout: layout}); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
@@ -106,9 +109,11 @@ func create(dir string, initial state) error {
 		return fs.ErrExist
 	}
 	if _, err := os.Stat(f.Path("nodes")); err == nil {
-		return fault.BadInputf("%s has nodes/ but no %s", dir, layoutFile).WithFix("put that file back, or choose another folder")
+		return fault.BadInputf("%s has nodes/ but no %s", dir, layoutFile).
+			WithFix("put that file back, or choose another folder")
 	}
-	if f.authority, err = pki.NewAuthority(); err != nil {
+	f.authority, err = pki.NewAuthority()
+	if err != nil {
 		return err
 	}
 	if err := f.authority.Save(f.Path("authority")); err != nil {
@@ -158,7 +163,8 @@ func (f *Folder) readState() (s state, err error) {
 	case err != nil:
 		return s, fault.BadInputf("cannot read the cluster's layout: %w", err).At(path, 0)
 	case s.Version != version:
-		return s, fault.BadInputf("the folder has format version %d, and this release reads version %d", s.Version, version).At(path, 0)
+		return s, fault.BadInputf("the folder has format version %d, and this release reads version %d",
+			s.Version, version).At(path, 0)
 	case len(s.Replicas) == 0 || len(s.Coordinators) == 0:
 		return s, fault.BadInputf("the layout lacks replicas or coordinators").At(path, 0)
 	}

@@ -21,7 +21,9 @@ import (
 
 func remote(t *testing.T) *folder.Folder {
 	t.Helper()
-	return must.Have(folder.CreateRemote(t.TempDir(), []string{"a.example:7100", "b.example:7100", "192.0.2.3:7100"}, []string{"d.example:7200"}))
+	return must.Have(folder.CreateRemote(t.TempDir(), []string{
+		"a.example:7100", "b.example:7100", "192.0.2.3:7100",
+	}, []string{"d.example:7200"}))
 }
 
 func TestOpenCreatesNothing(t *testing.T) {
@@ -95,7 +97,8 @@ func TestMemberFolderIsPortableAndLacksTheAuthority(t *testing.T) {
 	home := remote(t)
 	secret := must.Have(os.ReadFile(home.Path("authority", "ca-key.pem")))
 	names := must.Have(home.Members())
-	if want := []string{"coordinator-1", "operator", "replica-1", "replica-2", "replica-3", "viewer", "worker"}; !slices.Equal(names, want) {
+	want := []string{"coordinator-1", "operator", "replica-1", "replica-2", "replica-3", "viewer", "worker"}
+	if !slices.Equal(names, want) {
 		t.Errorf("got the members %v", names)
 	}
 	for _, name := range names {
@@ -103,7 +106,8 @@ func TestMemberFolderIsPortableAndLacksTheAuthority(t *testing.T) {
 		if err := os.Rename(home.Path("members", name), elsewhere); err != nil {
 			t.Fatal(err)
 		}
-		if id := must.Have(config.Load(filepath.Join(elsewhere, "cluster.json"))).Identity; id.Name != name || !strings.HasPrefix(name, string(id.Role)) {
+		id := must.Have(config.Load(filepath.Join(elsewhere, "cluster.json"))).Identity
+		if id.Name != name || !strings.HasPrefix(name, string(id.Role)) {
 			t.Errorf("%s holds the certificate of %v", name, id.Peer)
 		}
 		for _, file := range must.Have(os.ReadDir(elsewhere)) {
@@ -116,7 +120,9 @@ func TestMemberFolderIsPortableAndLacksTheAuthority(t *testing.T) {
 
 func TestMoveTellsEveryMember(t *testing.T) {
 	home := remote(t)
-	if err := errors.Join(home.Enroll(pki.Peer{Name: "ada", Role: pki.Viewer}), home.Move("replica-2", "spare.example:7100")); err != nil {
+	err := errors.Join(home.Enroll(pki.Peer{Name: "ada", Role: pki.Viewer}),
+		home.Move("replica-2", "spare.example:7100"))
+	if err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range must.Have(home.Members()) {
@@ -155,7 +161,8 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	home := remote(t)
 	member := home.MemberFile("viewer")
 	for _, path := range []string{member, home.Path("layout.json")} {
-		newer := bytes.Replace(must.Have(os.ReadFile(path)), []byte(`"version": 1`), []byte(`"version": 2, "novelty": true`), 1)
+		newer := bytes.Replace(must.Have(os.ReadFile(path)), []byte(`"version": 1`),
+			[]byte(`"version": 2, "novelty": true`), 1)
 		if err := os.WriteFile(path, newer, 0o600); err != nil {
 			t.Fatal(err)
 		}

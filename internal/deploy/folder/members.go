@@ -19,7 +19,9 @@ var clientFiles = map[pki.Role]string{pki.Operator: "cluster.json", pki.Viewer: 
 // CreateRemote makes dir the folder of a new cluster whose replicas and
 // coordinators listen at the given addresses, and enrolls every member.
 func CreateRemote(dir string, replicas, coordinators []string) (*Folder, error) {
-	layout := config.Layout{Replicas: placed(pki.Replica, replicas), Coordinators: placed(pki.Coordinator, coordinators)}
+	layout := config.Layout{
+		Replicas: placed(pki.Replica, replicas), Coordinators: placed(pki.Coordinator, coordinators),
+	}
 	if err := layout.Validate(); err != nil {
 		return nil, err
 	}
@@ -76,7 +78,8 @@ func (f *Folder) Enroll(peer pki.Peer) error {
 		return fault.BadInputf("%w", err)
 	}
 	if _, revoked := f.Revoked(peer.Name); f.enrolled(peer.Name) && !revoked {
-		return fault.BadInputf("%s is a member already", peer.Name).WithFix("use %s, or choose another name", f.MemberFile(peer.Name))
+		return fault.BadInputf("%s is a member already", peer.Name).
+			WithFix("use %s, or choose another name", f.MemberFile(peer.Name))
 	}
 	return f.issue(peer)
 }

@@ -10,7 +10,8 @@ import (
 )
 
 func TestARevocationCoversTheKeyThatANodeHadBeforeItMoved(t *testing.T) {
-	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, []string{"127.0.0.1:4"}))
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"},
+		[]string{"127.0.0.1:4"}))
 	key := func() string { return must.Have(config.Load(home.MemberFile("replica-3"))).Identity.KeyID() }
 	before := key()
 	if err := home.Move("replica-3", "127.0.0.1:5"); err != nil {

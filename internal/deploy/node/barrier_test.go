@@ -104,7 +104,8 @@ func expectNoAnswer(t *testing.T, client *wire.Client, method, address, path str
 	// A write may find fault with its empty request before it looks at the journal.
 	allowed, body := []fault.Kind{fault.Unavailable}, []byte(nil)
 	if method == "POST" {
-		if allowed = append(allowed, fault.BadInput, fault.Forbidden); path != "/v1/blobs" {
+		allowed = append(allowed, fault.BadInput, fault.Forbidden)
+		if path != "/v1/blobs" {
 			body = []byte("{}")
 		}
 	}

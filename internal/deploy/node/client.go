@@ -52,7 +52,8 @@ func (c *Client) AwaitReady(ctx context.Context, names []string) (service.Status
 		reports, replicas := askAll(ctx, c.surveys, c.layout), len(c.layout.Replicas)
 		status := service.Status{Nodes: combine(reports, replicas)}
 		if ready(status, names) {
-			if firstReady = cmp.Or(firstReady, time.Now()); agreeOnWorkers(reports[replicas:]) || time.Since(firstReady) > agreeWithin {
+			firstReady = cmp.Or(firstReady, time.Now())
+			if agreeOnWorkers(reports[replicas:]) || time.Since(firstReady) > agreeWithin {
 				return status, nil
 			}
 		}
@@ -77,7 +78,8 @@ func agreeOnWorkers(coordinators []selfReport) bool {
 	var views [][]service.Node
 	for _, report := range coordinators {
 		if report.Up {
-			views = append(views, slices.DeleteFunc(slices.Clone(report.Workers), func(w service.Node) bool { return !w.Up }))
+			views = append(views,
+				slices.DeleteFunc(slices.Clone(report.Workers), func(w service.Node) bool { return !w.Up }))
 		}
 	}
 	return len(slices.CompactFunc(views, slices.Equal)) <= 1

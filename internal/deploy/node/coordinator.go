@@ -27,7 +27,9 @@ type coordinatorPart struct {
 
 func newCoordinator(f *frame) (part, error) {
 	replicas := wire.NewClient(f.Identity, pki.Replica)
-	peers := slices.DeleteFunc(slices.Clone(f.Coordinators), func(peer config.Endpoint) bool { return peer.Name == f.Name })
+	peers := slices.DeleteFunc(slices.Clone(f.Coordinators), func(peer config.Endpoint) bool {
+		return peer.Name == f.Name
+	})
 	c, err := coordinator.New(coordinator.Config{
 		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: f.memory, Embedded: f.Embedded,
 		Journal: api.NewJournalClient(replicas, config.Addresses(f.Replicas)),
@@ -38,7 +40,9 @@ func newCoordinator(f *frame) (part, error) {
 		return nil, err
 	}
 	f.revoked.read = api.AskRevokedKeys(replicas, pki.Coordinator, config.Addresses(f.Replicas))
-	api.MountRevokedKeys(f.mux, pki.Worker, func(context.Context) ([]string, error) { return f.Identity.Revoked.Keys(), nil })
+	api.MountRevokedKeys(f.mux, pki.Worker, func(context.Context) ([]string, error) {
+		return f.Identity.Revoked.Keys(), nil
+	})
 	api.MountCompute(f.mux, c)
 	f.mux.Handle("GET "+workerPath, wire.Allow(pki.Worker), acceptLink(c.ServeWorker))
 	f.mux.Handle("GET "+peerPath, wire.Allow(pki.Coordinator), acceptLink(c.ServePeer))

@@ -89,7 +89,8 @@ func assemble(cfg Config) (f *frame, err error) {
 	cfg.Log = cfg.Log.With("node", cfg.Name)
 	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry(), memory: memory.Process()}
 	f.revoked.id = cfg.Identity
-	f.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	f.metrics.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	f.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rollcall_cache_bytes", Help: "Memory that is kept only to save time, as estimated.",
 	}, func() float64 {
@@ -146,9 +147,10 @@ func (f *frame) mountMonitoring() {
 		}
 		return wire.WriteJSON(w, report.Node)
 	})
-	f.mux.Handle("GET "+selfPath, wire.Allow(pki.Operator, pki.Viewer, pki.Replica), func(w http.ResponseWriter, _ *http.Request) error {
-		return wire.WriteJSON(w, f.report())
-	})
+	f.mux.Handle("GET "+selfPath, wire.Allow(pki.Operator, pki.Viewer, pki.Replica),
+		func(w http.ResponseWriter, _ *http.Request) error {
+			return wire.WriteJSON(w, f.report())
+		})
 }
 
 func (f *frame) report() selfReport {

@@ -33,7 +33,9 @@ func TestARevokedKeyIsToldThatItsWriteWasSaved(t *testing.T) {
 	}
 	must.Have(post("before"))
 	admin := api.NewClient(clientOf(t, home, pki.Admin), []string{address})
-	must.Have(admin.Revoke(ctx, api.RevokeRequest{ShutOut: journal.ShutOut{Member: "eve", Keys: []string{eve.KeyID()}}}))
+	must.Have(admin.Revoke(ctx, api.RevokeRequest{
+		ShutOut: journal.ShutOut{Member: "eve", Keys: []string{eve.KeyID()}},
+	}))
 	if err := frames[0].revoked.reread(ctx); err != nil {
 		t.Fatal(err)
 	}

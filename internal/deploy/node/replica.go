@@ -33,7 +33,8 @@ func newReplica(f *frame) (part, error) {
 	}
 	ledger := journal.NewLedger()
 	log, err := startReplica(replica.Config{
-		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat, Addresses: urls, Log: f.Log,
+		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat,
+		Addresses: urls, Log: f.Log,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 		},
@@ -133,9 +134,11 @@ func (r *replicaPart) measure(metrics prometheus.Registerer) {
 		})
 	}
 	gauge("term", "The Raft term, which rises with each election.", func(s replica.Status) uint64 { return s.Term })
-	gauge("applied_index", "The last log entry that this replica applied.", func(s replica.Status) uint64 { return s.Applied })
+	gauge("applied_index", "The last log entry that this replica applied.",
+		func(s replica.Status) uint64 { return s.Applied })
 	flag("is_leader", "1 if this replica leads.", func(s replica.Status) bool { return s.Leader == s.Name })
 	flag("has_leader", "1 if this replica knows of a leader.", func(s replica.Status) bool { return s.Leader != "" })
 	flag("caught_up", "1 once this replica may vote and answer.", func(s replica.Status) bool { return s.CaughtUp })
-	flag("disk_failing", "1 if this replica's last write failed.", func(s replica.Status) bool { return s.DiskError != "" })
+	flag("disk_failing", "1 if this replica's last write failed.",
+		func(s replica.Status) bool { return s.DiskError != "" })
 }

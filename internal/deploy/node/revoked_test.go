@@ -16,7 +16,9 @@ func TestANodeThatIsCutOffAdmitsNobodyByAnOldList(t *testing.T) {
 		path     string
 		admitted bool
 	}{{0, "/v1/runs", true}, {RevokedWithin, "/v1/runs", false}, {time.Hour, "/healthz", true}} {
-		d := revocationList{read: func(context.Context) ([]string, error) { return nil, fault.Unavailablef("no quorum") }}
+		d := revocationList{
+			read: func(context.Context) ([]string, error) { return nil, fault.Unavailablef("no quorum") },
+		}
 		d.readAt.Store(new(time.Now().Add(-c.age)))
 		err := d.refresh(httptest.NewRequestWithContext(t.Context(), http.MethodGet, c.path, nil))
 		if (err == nil) != c.admitted {

@@ -135,7 +135,8 @@ func TestReplicaRefusesAnotherClustersData(t *testing.T) {
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	run := func() error {
-		member := must.Have(must.Have(folder.OpenOrCreate(t.TempDir(), 1, 1)).Admit(pki.Peer{Name: "replica-1", Role: pki.Replica}))
+		member := must.Have(must.Have(folder.OpenOrCreate(t.TempDir(), 1, 1)).
+			Admit(pki.Peer{Name: "replica-1", Role: pki.Replica}))
 		return Run(stopped, Config{Member: member, Name: "replica-1", Dir: dir, Log: slog.New(slog.DiscardHandler)})
 	}
 	if err := run(); err != nil {
@@ -149,7 +150,9 @@ func TestReplicaRefusesAnotherClustersData(t *testing.T) {
 func TestSurveyNamesNoDeposedLeader(t *testing.T) {
 	up := func(name string, term uint64, leader bool) selfReport {
 		report := selfReport{Term: term}
-		report.Name, report.Up, report.Leader = name, true, leader
+		report.Name = name
+		report.Up = true
+		report.Leader = leader
 		return report
 	}
 	for name, test := range map[string]struct {
@@ -177,7 +180,8 @@ func TestAClusterIsNotReadyWhileACoordinatorKnowsOnlyItsOwnWorkers(t *testing.T)
 	knowing := func(workers ...service.Node) selfReport {
 		return selfReport{Node: service.Node{Up: true}, Workers: workers}
 	}
-	if agreeOnWorkers([]selfReport{knowing(one), knowing(two)}) || agreeOnWorkers([]selfReport{knowing(one, two), knowing(two)}) {
+	if agreeOnWorkers([]selfReport{knowing(one), knowing(two)}) ||
+		agreeOnWorkers([]selfReport{knowing(one, two), knowing(two)}) {
 		t.Error("it is ready, though a coordinator has yet to hear of a worker")
 	}
 	if !agreeOnWorkers([]selfReport{knowing(one, two), {}, knowing(one, two, service.Node{Name: "gone"})}) {

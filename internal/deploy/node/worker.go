@@ -18,9 +18,11 @@ type workerPart struct {
 }
 
 func newWorker(f *frame) (part, error) {
-	f.revoked.read = api.AskRevokedKeys(wire.NewClient(f.Identity, pki.Coordinator), pki.Worker, config.Addresses(f.Coordinators))
+	f.revoked.read = api.AskRevokedKeys(wire.NewClient(f.Identity, pki.Coordinator), pki.Worker,
+		config.Addresses(f.Coordinators))
 	w, err := worker.New(worker.Config{
-		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns, Log: f.Log, Metrics: f.metrics,
+		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns,
+		Log: f.Log, Metrics: f.metrics,
 		Memory: f.memory,
 	})
 	return workerPart{w, config.Addresses(f.Coordinators), dialCoordinator(f.Identity, workerPath)}, err

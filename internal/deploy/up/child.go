@@ -70,7 +70,8 @@ func (c *child) keepAlive(ctx context.Context, changed func(ended error), hopele
 			pause = 0
 			continue
 		}
-		if pause = min(max(2*pause, firstPause), longestPause); pause == longestPause {
+		pause = min(max(2*pause, firstPause), longestPause)
+		if pause == longestPause {
 			hopeless(fmt.Errorf("%s keeps stopping (%w): %s", c.name, err, lastLine(c.home.LogPath(c.name))))
 		}
 		select {

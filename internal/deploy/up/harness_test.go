@@ -112,7 +112,8 @@ func (c cluster) nodes(t *testing.T) []service.Node {
 	t.Helper()
 	var status service.Status
 	p := start(t, "status", "--json", c.flag)
-	if p.wait(); json.Unmarshal(p.stdout.Bytes(), &status) != nil {
+	p.wait()
+	if json.Unmarshal(p.stdout.Bytes(), &status) != nil {
 		t.Fatalf("status printed %q and %q", &p.stdout, &p.stderr)
 	}
 	return status.Nodes
@@ -124,7 +125,8 @@ func (c cluster) healthy(t *testing.T, old ...service.Node) (nodes []service.Nod
 	eventually(t, "every node is up", func() bool {
 		nodes = c.nodes(t)
 		return !slices.ContainsFunc(nodes, func(n service.Node) bool {
-			return !n.Up || n.Detail != "" || slices.ContainsFunc(old, func(o service.Node) bool { return o.PID == n.PID })
+			return !n.Up || n.Detail != "" ||
+				slices.ContainsFunc(old, func(o service.Node) bool { return o.PID == n.PID })
 		})
 	})
 	return nodes
@@ -153,7 +155,9 @@ func ended(nodes []service.Node) bool {
 // rehearseArgs rehearses the textbook example as the run "first".
 func rehearseArgs(more ...string) []string {
 	const example = "../../../examples/textbook/"
-	return append([]string{"rehearse", example + "plan.yaml", "--population", example + "population.yaml", "--seed=1", "--name=first"}, more...)
+	return append([]string{
+		"rehearse", example + "plan.yaml", "--population", example + "population.yaml", "--seed=1", "--name=first",
+	}, more...)
 }
 
 func digests(t *testing.T, args ...string) (all []string) {

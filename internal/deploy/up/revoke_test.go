@@ -25,7 +25,8 @@ func copyMember(t *testing.T, dir, name string) string {
 func expectRevoked(t *testing.T, flag string) {
 	t.Helper()
 	p := start(t, "runs", flag, "--timeout=2m")
-	if p.expect(t, 3); !strings.Contains(p.stderr.String(), "was revoked") {
+	p.expect(t, 3)
+	if !strings.Contains(p.stderr.String(), "was revoked") {
 		t.Errorf("the refusal says %q", &p.stderr)
 	}
 }
@@ -57,7 +58,9 @@ func TestARevocationOutlivesRestartsAndLostDisks(t *testing.T) {
 	// Each node refuses her, though one replica and both coordinators have lost their disks.
 	eventually(t, "every node refuses the old certificate", func() bool {
 		thief := cluster{flag: stolen}
-		return !slices.ContainsFunc(thief.nodes(t), func(n service.Node) bool { return !strings.Contains(n.Detail, "was revoked") })
+		return !slices.ContainsFunc(thief.nodes(t), func(n service.Node) bool {
+			return !strings.Contains(n.Detail, "was revoked")
+		})
 	})
 
 	start(t, "cluster", "issue", dir, "alice").expect(t, 0)

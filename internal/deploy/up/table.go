@@ -55,7 +55,9 @@ func (t *table) keepWritten(ctx context.Context) {
 		}
 		content := processes{Supervisor: os.Getpid()}
 		for _, c := range t.children {
-			content.Nodes = append(content.Nodes, service.Node{Name: c.name, Role: c.role, PID: int(c.pid.Load()), Data: t.home.Data(c.name)})
+			content.Nodes = append(content.Nodes, service.Node{
+				Name: c.name, Role: c.role, PID: int(c.pid.Load()), Data: t.home.Data(c.name),
+			})
 		}
 		if atomicfile.WriteJSON(t.path, content) != nil {
 			_ = os.Remove(t.path) // No table is better than an old one.

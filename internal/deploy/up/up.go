@@ -99,10 +99,13 @@ func acquire(ctx context.Context, cfg Config) (*folder.Lease, error) {
 	}
 	// New, empty replicas could outvote the ones that hold the history.
 	if had := len(layout.Replicas); cfg.Replicas != 0 && cfg.Replicas != had {
-		return nil, fault.BadInputf("the journal in %s has %s, not %d", cfg.Dir, display.Plural(had, "replica"), cfg.Replicas).
-			WithFix("leave --replicas out, or move it to a new folder with `rollcall backup` and `rollcall restore`")
+		return nil,
+			fault.BadInputf("the journal in %s has %s, not %d", cfg.Dir, display.Plural(had, "replica"), cfg.Replicas).
+				WithFix(
+					"leave --replicas out, or move it to a new folder with `rollcall backup` and `rollcall restore`")
 	}
-	for deadline := time.Now().Add(leasePatience); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(leasePatience); ctx.Err() == nil &&
+		time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		if lease, err := home.Lease(); !errors.Is(err, folder.ErrInUse) {
 			return lease, err
 		}
@@ -113,14 +116,17 @@ func acquire(ctx context.Context, cfg Config) (*folder.Lease, error) {
 // plan lists the processes to run.
 func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, error) {
 	newChild := func(name string, role pki.Role, member string, args ...string) *child {
-		command := []string{cfg.Program, "serve", node.Kind(role), "--cluster", lease.MemberFile(member), "--data", lease.Data(name)}
+		command := []string{
+			cfg.Program, "serve", node.Kind(role), "--cluster", lease.MemberFile(member), "--data", lease.Data(name),
+		}
 		return &child{name: name, role: node.Kind(role), command: append(command, args...), home: lease.Folder}
 	}
 	var children []*child
 	for _, peer := range layout.Peers() {
 		c := newChild(peer.Name, peer.Role, peer.Name)
 		var err error
-		if c.port, err = lease.Listener(peer.Name).File(); err != nil {
+		c.port, err = lease.Listener(peer.Name).File()
+		if err != nil {
 			return nil, err
 		}
 		children = append(children, c)
@@ -156,7 +162,8 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 	defer giveUp(nil)
 
 	if cfg.Timeout > 0 {
-		late := fault.Unavailablef("the cluster was not ready after %v", cfg.Timeout).WithFix("see %s", home.Path("logs"))
+		late := fault.Unavailablef("the cluster was not ready after %v", cfg.Timeout).
+			WithFix("see %s", home.Path("logs"))
 		defer time.AfterFunc(cfg.Timeout, func() { giveUp(late) }).Stop()
 	}
 

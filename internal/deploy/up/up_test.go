@@ -100,13 +100,16 @@ func TestViewerReadsAndCannotWrite(t *testing.T) {
 	start(t, "cluster", "issue", dir, "ada", "--role=operator").expect(t, 0)
 	want := digests(t, rehearseArgs("--cluster", filepath.Join(dir, "members", "ada", "cluster.json"))...)
 	expectDigests(t, want, "report", "first", viewer)
-	if history := start(t, "journal", "first", "--json", c.flag).expect(t, 0); !bytes.Contains(history, []byte(`"actor": "ada"`)) {
+	history := start(t, "journal", "first", "--json", c.flag).expect(t, 0)
+	if !bytes.Contains(history, []byte(`"actor": "ada"`)) {
 		t.Errorf("the journal does not say who took the steps:\n%s", history)
 	}
 }
 
 func TestRestoreMakesAClusterThatOldMembersCannotReach(t *testing.T) {
-	old, restored, backup := t.TempDir(), filepath.Join(t.TempDir(), "new"), filepath.Join(t.TempDir(), "backup")
+	old := t.TempDir()
+	restored := filepath.Join(t.TempDir(), "new")
+	backup := filepath.Join(t.TempDir(), "backup")
 	want := digests(t, rehearseArgs("--data", old)...)
 	start(t, "backup", backup, "--data", old).expect(t, 0)
 	start(t, "restore", backup, "--data", old).expect(t, 3)
@@ -117,7 +120,8 @@ func TestRestoreMakesAClusterThatOldMembersCannotReach(t *testing.T) {
 
 	// A backup cannot be slipped under one replica of a cluster at work.
 	c.healthy(t)
-	start(t, "restore", backup, "--cluster", filepath.Join(restored, "members", "replica-1", "cluster.json"), "--data", t.TempDir()).expect(t, 3)
+	start(t, "restore", backup, "--cluster", filepath.Join(restored, "members", "replica-1", "cluster.json"),
+		"--data", t.TempDir()).expect(t, 3)
 
 	// An operator of the old cluster is pointed at the new one's addresses.
 	start(t, "cluster", "issue", old, "ada", "--role=operator").expect(t, 0)
@@ -168,7 +172,8 @@ func TestUpSaysWhyANodeCannotStart(t *testing.T) {
 	}
 	p := start(t, "up", "--data", dir, "--workers=2", "--timeout=2m")
 	p.expect(t, 1)
-	if got := p.stderr.String(); !strings.Contains(got, "worker-2 keeps stopping") || !strings.Contains(got, "not a directory") {
+	got := p.stderr.String()
+	if !strings.Contains(got, "worker-2 keeps stopping") || !strings.Contains(got, "not a directory") {
 		t.Errorf("up said:\n%s", got)
 	}
 }

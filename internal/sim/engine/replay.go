@@ -10,8 +10,8 @@ import (
 )
 
 // The overload rule deals in expected amounts, which say least about a few resolvers at a small site. But there it is
-// cheap to play every query. So a small run in which anything may be dropped is played as well, as far as a budget goes.
-// That never changes a record. It settles whether a go may stand, in place of the allowance for lasting overload.
+// cheap to play every query. So a small run in which anything may be dropped is played as well, as far as a budget
+// goes. That never changes a record. It settles whether a go may stand, in place of the allowance for lasting overload.
 
 const (
 	// mostPlayed is resolvers, and playBudget is in the units of reference.Play.Budget: about a second's work.
@@ -75,5 +75,6 @@ func (r *Rehearsal) phasesToPlay() (wanted []int) {
 func shortOfRoom(site *keyset.Site, load report.Site, from int64) bool {
 	udp, _ := site.CapacityAt(keyset.UDP, from)
 	tcp, _ := site.CapacityAt(keyset.TCP, from)
-	return load.UDP.OverloadedSeconds+load.TCP.OverloadedSeconds > 0 || min(udp, tcp) < max(load.UDP.Needed, load.TCP.Needed)
+	return load.UDP.OverloadedSeconds+load.TCP.OverloadedSeconds > 0 ||
+		min(udp, tcp) < max(load.UDP.Needed, load.TCP.Needed)
 }

@@ -26,7 +26,9 @@ func TestResultsDependNeitherOnThreadsNorOnOrderNorOnRoom(t *testing.T) {
 			root := fastforward.NewRoot(resolver.NewWorld(timeline))
 			root.LearnAtOnce()
 			root.LimitTo(room)
-			return &fastforward.Scene{Root: root, Shares: overload.Alone(timeline), Until: root.End, Cache: roster.Cache}
+			return &fastforward.Scene{
+				Root: root, Shares: overload.Alone(timeline), Until: root.End, Cache: roster.Cache,
+			}
 		}
 		want := playShuffled(sceneWith(0), roster, 0)
 		for _, room := range []int64{little, plenty} {

@@ -74,9 +74,16 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	}
 	calendar := overload.NewCalendar(timeline, roster.Len())
 	var census, served overload.Count
-	counter := fastforward.Player{Scene: &fastforward.Scene{Root: root, Shares: calendar.Ample, Until: root.End, Cache: roster.Cache}}
-	judge := fastforward.Player{Scene: &fastforward.Scene{Root: root, Shares: want.Shares, Until: root.End, Cache: roster.Cache}, Account: new(resolver.Account)}
-	counter.Counter, judge.Counter = overload.NewCensus(calendar, &census), overload.NewServed(calendar, want.Shares, &served)
+	counter := fastforward.Player{
+		Scene: &fastforward.Scene{Root: root, Shares: calendar.Ample, Until: root.End, Cache: roster.Cache},
+	}
+	judge := fastforward.Player{
+		Scene: &fastforward.Scene{
+			Root: root, Shares: want.Shares, Until: root.End, Cache: roster.Cache,
+		}, Account: new(resolver.Account),
+	}
+	counter.Counter, judge.Counter = overload.NewCensus(calendar, &census),
+		overload.NewServed(calendar, want.Shares, &served)
 	for number := range roster.Shards() {
 		shard := must.Have(roster.Shard(number))
 		for i := range shard.Len() {
@@ -88,9 +95,11 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 				if err := judge.Play(drawn.Key, b); err != nil {
 					return w, err
 				}
-				if got := judge.Account; !slices.Equal(got.Records, single.Records) || !slices.Equal(got.Failures, single.Failures) {
+				got := judge.Account
+				if !slices.Equal(got.Records, single.Records) || !slices.Equal(got.Failures, single.Failures) {
 					return w, fmt.Errorf("%s, %+v\n%+v\nstepped %v\n        %v\nskipped %v\n        %v",
-						shard.AppendID(nil, i), *b, *b.Profile, single.Records, single.Failures, got.Records, got.Failures)
+						shard.AppendID(nil, i), *b, *b.Profile, single.Records, single.Failures,
+						got.Records, got.Failures)
 				}
 				if k == 0 {
 					err = counter.Play(drawn.Key, b)

@@ -24,7 +24,8 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 	f.outlooks = make([]outlook, len(f.stretches))
 	for i := len(f.stretches) - 1; i >= 0; i-- {
 		s, o := &f.stretches[i], &f.outlooks[i]
-		if o.until = s.To; s.Set == resolver.NoSet {
+		o.until = s.To
+		if s.Set == resolver.NoSet {
 			continue
 		}
 		set := &w.Sets[s.Set]
@@ -39,13 +40,16 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 			later := &f.outlooks[i+1]
 			o.until = later.until
 			for m, r := range later.ranges {
-				o.ranges[m] = resolver.Range{Least: min(o.ranges[m].Least, r.Least), Most: max(o.ranges[m].Most, r.Most)}
+				o.ranges[m] = resolver.Range{
+					Least: min(o.ranges[m].Least, r.Least), Most: max(o.ranges[m].Most, r.Most),
+				}
 			}
 		}
 	}
 }
 
-// alikeUntil returns until when the feed, now in the given stretch, has sets with the same keys and with measures in the consulted ranges.
+// alikeUntil returns until when the feed, now in the given stretch, has sets with the same keys and
+// with measures in the consulted ranges.
 func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *ranges) int64 {
 	o := &f.outlooks[stretch]
 	if f.stretches[stretch].Set == resolver.NoSet || o.within(c) {
@@ -53,7 +57,9 @@ func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *ranges) 
 	}
 	for i := stretch; ; i++ {
 		s := &f.stretches[i]
-		set, from, until := &w.Sets[s.Set], max(s.From, now), s.To
+		set := &w.Sets[s.Set]
+		from := max(s.From, now)
+		until := s.To
 		for m := range resolver.Measures {
 			switch value, wanted := m.Of(set, from), c[m]; {
 			case value < wanted.Least || value > wanted.Most:

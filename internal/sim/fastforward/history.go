@@ -8,7 +8,8 @@ import (
 // history is what a shared cache offered in each second of a pass.
 type history struct {
 	feed
-	// services holds the Service in each stretch, and notices the seconds in which that changes, ending with keyset.Never.
+	// services holds the Service in each stretch, and notices the seconds in which that changes,
+	// ending with keyset.Never.
 	services []resolver.Service
 	notices  []int64
 	rhythms  []rhythm
@@ -33,14 +34,18 @@ func (h *history) note(now int64, offer *resolver.Offer) {
 	last := len(h.stretches) - 1
 	if last < 0 || offer.Set != h.stretches[last].Set || offer.Service != h.services[last] {
 		if last >= 0 {
-			if h.stretches[last].To = now; offer.Service != h.services[last] {
+			h.stretches[last].To = now
+			if offer.Service != h.services[last] {
 				h.notices = append(h.notices, now)
 			}
 		}
-		h.stretches = append(h.stretches, resolver.Stretch{Span: keyset.Span{From: now, To: keyset.Never}, Set: offer.Set})
+		h.stretches = append(h.stretches, resolver.Stretch{
+			Span: keyset.Span{From: now, To: keyset.Never}, Set: offer.Set,
+		})
 		h.services = append(h.services, offer.Service)
 	}
-	if last := len(h.rhythms) - 1; last < 0 || offer.Set != resolver.NoSet && offer.Expires != h.rhythms[last].expires(now) {
+	if last := len(h.rhythms) - 1; last < 0 ||
+		offer.Set != resolver.NoSet && offer.Expires != h.rhythms[last].expires(now) {
 		h.renew(rhythm{first: now, life: offer.Expires - now})
 	}
 }
@@ -50,7 +55,8 @@ func (h *history) renew(next rhythm) {
 	if n := len(h.rhythms); n > 0 {
 		r := &h.rhythms[n-1]
 		gap := next.first - r.last()
-		if r.life == next.life && gap > 0 && (r.more == 0 || r.period == gap) && (next.more == 0 || next.period == gap) {
+		if r.life == next.life && gap > 0 && (r.more == 0 || r.period == gap) &&
+			(next.more == 0 || next.period == gap) {
 			r.period, r.more = gap, r.more+1+next.more
 			return
 		}

@@ -48,14 +48,16 @@ type Player struct {
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 	s, r := p.Scene, &p.r
 	around := resolver.Surroundings{
-		World: s.World, Shares: s.Shares, Upstreams: p.upstreams[:len(b.Upstreams)], Account: p.Account, Counting: p.Counting,
+		World: s.World, Shares: s.Shares, Upstreams: p.upstreams[:len(b.Upstreams)], Account: p.Account,
+		Counting: p.Counting,
 	}
 	for i, index := range b.Upstreams {
 		h, err := s.history(index, p.Interrupted)
 		if err != nil {
 			return err
 		}
-		if p.readers[i], p.upstreams[i] = (reader{history: h}), nil; h != nil {
+		p.readers[i], p.upstreams[i] = (reader{history: h}), nil
+		if h != nil {
 			p.upstreams[i] = &p.readers[i]
 		}
 	}
@@ -81,7 +83,8 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 			}
 		}
 	}
-	if r.Finish(s.Until); p.history != nil {
+	r.Finish(s.Until)
+	if p.history != nil {
 		p.history.complete(s.Root)
 	}
 	return nil
@@ -158,7 +161,8 @@ func (p *Player) show(now int64) {
 		p.r.Offer(now, &offer)
 		// The set that a cache hands on is no part of its State, so a proof from before may be for another.
 		stretches := len(p.history.stretches)
-		if p.history.note(now, &offer); len(p.history.stretches) > stretches {
+		p.history.note(now, &offer)
+		if len(p.history.stretches) > stretches {
 			p.proofs.forget()
 		}
 	}

@@ -17,9 +17,11 @@ type proof struct {
 	// life is how long a fetch caches the set for, if it renews it.
 	life   int64
 	renews bool
-	// postpones holds the keys whose hold-down each fetch starts again. That one change is allowed, since it only moves a deadline away.
+	// postpones holds the keys whose hold-down each fetch starts again. That one change is allowed,
+	// since it only moves a deadline away.
 	postpones keyset.Keys
-	// A Refetch that inherits its TTL from the reader at cache has a lifetime of at most longest. For any other that is zero.
+	// A Refetch that inherits its TTL from the reader at cache has a lifetime of at most longest.
+	// For any other that is zero.
 	longest int64
 	cache   int
 	// sets says which fetch timers a restart sets.
@@ -77,7 +79,9 @@ func (ps *proofs) follow(state *resolver.State, now int64) bool {
 // resume takes up a State again after events that were not followed.
 func (ps *proofs) resume(state *resolver.State, now int64) {
 	ps.follow(state, now)
-	ps.changedAt, ps.begun, ps.aligned = now, nothingBegun, keyset.Always
+	ps.changedAt = now
+	ps.begun = nothingBegun
+	ps.aligned = keyset.Always
 }
 
 // claim makes the proofs those of the present State, whose node is given if it is known.
@@ -113,7 +117,9 @@ const settled = 3
 
 // learn makes a proof of an event that has just left the State as it was, if it can.
 func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetches]resolver.Fetch) {
-	ps, t, c := &p.proofs, &p.r.Timers, &p.r.Consulted
+	ps := &p.proofs
+	t := &p.r.Timers
+	c := &p.r.Consulted
 	aligned := ps.aligned
 	ps.aligned = keyset.Always
 	made := proof{until: c.Until, steadyUntil: keyset.Never, onlyAt: keyset.Never}
@@ -123,7 +129,8 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 			return
 		}
 		for kind, f := range t.Fetch {
-			if made.sets[kind] = f.Due != keyset.Never; f.Stage != resolver.Idle {
+			made.sets[kind] = f.Due != keyset.Never
+			if f.Stage != resolver.Idle {
 				return
 			}
 		}
@@ -136,13 +143,16 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 		case f.Stage == resolver.Trying:
 			ps.begun[event].From = keyset.Always
 			return
-		case f.Stage != resolver.Idle, stage == resolver.Waiting, f.Due == keyset.Never, t.Fetch[other] != before[other]:
+		case f.Stage != resolver.Idle, stage == resolver.Waiting, f.Due == keyset.Never,
+			t.Fetch[other] != before[other]:
 			return
 		case stage == resolver.Trying:
 			began, made.until = ps.begun[event].From, min(made.until, ps.begun[event].To)
 			made.spared = ps.begunSpared[event]
 		}
-		made.took, made.period, made.life = now-began, f.Due-began, t.Expires-now
+		made.took = now - began
+		made.period = f.Due - began
+		made.life = t.Expires - now
 		made.renews, made.postpones = c.Renewed, c.Postponed
 	}
 	if began < ps.changedAt+settled || made.until <= now {
@@ -151,8 +161,10 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 
 	made.until, made.spared = min(made.until, p.sameUntil(now)), made.spared || c.Spared
 	if event != resolver.Restart {
-		if ps.aligned = aligned; c.Inherited != resolver.None {
-			if made.cache = c.Inherited; event == resolver.Refetch && made.took == 0 {
+		ps.aligned = aligned
+		if c.Inherited != resolver.None {
+			made.cache = c.Inherited
+			if event == resolver.Refetch && made.took == 0 {
 				made.longest = c.Longest
 			}
 			p.followRhythm(&made, c.TTLLeft, now, t.Fetch[event].Due)
@@ -168,8 +180,10 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 func (p *Player) followRhythm(made *proof, left resolver.Range, now, due int64) {
 	reader, aligned := &p.readers[made.cache], p.proofs.aligned
 	if left.Least == left.Most {
-		// One that keeps a set less long than its cache does makes several fetches for each of the cache's. They repeat as one.
-		if p.proofs.aligned = due; p.history == nil && aligned <= now-made.took && reader.beatsEvery(aligned, due-aligned) {
+		// One that keeps a set less long than its cache does makes several fetches for each of the
+		// cache's. They repeat as one.
+		p.proofs.aligned = due
+		if p.history == nil && aligned <= now-made.took && reader.beatsEvery(aligned, due-aligned) {
 			made.took, made.period = now-aligned, due-aligned
 		}
 	}

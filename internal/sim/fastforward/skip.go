@@ -32,7 +32,9 @@ func (p *Player) realign(horizon int64) bool {
 	}
 	life, left := p.r.Inherit(proof.longest, p.readers[proof.cache].expires(now)-now)
 	t.Expires, f.Due = now+life, now+max(life, 1)
-	proof.took, proof.period, proof.life = 0, f.Due-now, life
+	proof.took = 0
+	proof.period = f.Due - now
+	proof.life = life
 	p.followRhythm(proof, left, now, f.Due)
 	return true
 }
@@ -82,7 +84,9 @@ func (p *Player) skipFetches(horizon int64) {
 			continue
 		}
 		limit := min(proof.until, proof.steadyUntil) - proof.took
-		if covered[kind] = f.Due < limit && f.Stage == resolver.Idle && (proof.onlyAt == keyset.Never || proof.onlyAt == f.Due); covered[kind] {
+		covered[kind] = f.Due < limit && f.Stage == resolver.Idle &&
+			(proof.onlyAt == keyset.Never || proof.onlyAt == f.Due)
+		if covered[kind] {
 			horizon = min(horizon, limit)
 		} else {
 			horizon = f.Due
@@ -102,7 +106,8 @@ func (p *Player) skipFetches(horizon int64) {
 		}
 		skipped := rhythm{first: f.Due + proof.took, period: proof.period, life: proof.life}
 		skipped.more = (horizon - 1 - skipped.first) / proof.period
-		if f.Due += (skipped.more + 1) * proof.period; proof.onlyAt != keyset.Never {
+		f.Due += (skipped.more + 1) * proof.period
+		if proof.onlyAt != keyset.Never {
 			proof.onlyAt = f.Due
 		}
 		if proof.postpones != 0 && skipped.last() > postponedAt {
@@ -111,7 +116,8 @@ func (p *Player) skipFetches(horizon int64) {
 			p.proofs.states[p.proofs.present] = p.r.State
 		}
 		if proof.renews {
-			if t.Expires = skipped.last() + proof.life; p.history != nil {
+			t.Expires = skipped.last() + proof.life
+			if p.history != nil {
 				p.history.renew(skipped)
 			}
 		}

@@ -84,12 +84,15 @@ func (c trial) compare(t *testing.T) {
 // agree demands means within 5%, or within the spread between seeds.
 func (c trial) agree(t *testing.T, what string, rule, played []float64) {
 	t.Helper()
-	got, want, report := mean(rule), mean(played), t.Logf
+	got := mean(rule)
+	want := mean(played)
+	report := t.Logf
 	spread := max(slices.Max(played)-slices.Min(played), slices.Max(rule)-slices.Min(rule))
 	if got < want-max(want*max(c.under, 0.05), spread) || got > want+max(want*max(c.over, 0.05), spread) {
 		report = t.Errorf
 	}
-	report("%s: %.0f by the rule, %.0f played (%+.1f%%, spread %.0f)", what, got, want, 100*(got-want)/max(want, 1), spread)
+	report("%s: %.0f by the rule, %.0f played (%+.1f%%, spread %.0f)",
+		what, got, want, 100*(got-want)/max(want, 1), spread)
 }
 
 func mean(figures []float64) (mean float64) {

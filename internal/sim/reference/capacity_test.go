@@ -45,7 +45,8 @@ func TestTheLotteryReachesEachCapacityAndNeverPassesIt(t *testing.T) {
 	timeline, roster := named("timeouts spill into TCP").bind(t, 1)
 	for transport, queries := range playedQueries(t, timeline, roster)[0] {
 		if capacity := timeline.Sites[0].Capacity[transport]; queries.MostServed != capacity {
-			t.Errorf("transport %d served %d in one second, with a capacity of %d", transport, queries.MostServed, capacity)
+			t.Errorf("transport %d served %d in one second, with a capacity of %d",
+				transport, queries.MostServed, capacity)
 		}
 	}
 }
@@ -78,7 +79,8 @@ func TestRetriesKeepASiteDownLongAfterTheStorm(t *testing.T) {
 
 // Each resolver draws alone, so nothing but the rule's being right holds their answers to the capacity.
 func TestReplayedResolversAreServedAtCapacityOnAverage(t *testing.T) {
-	for _, name := range list("a starved site", "an echo meets less capacity", "two fleets of one class", "an outage ends") {
+	for _, name := range list("a starved site", "an echo meets less capacity", "two fleets of one class",
+		"an outage ends") {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			timeline, roster := named(name).bind(t, 1)
@@ -87,7 +89,9 @@ func TestReplayedResolversAreServedAtCapacityOnAverage(t *testing.T) {
 			var row overload.Row
 			for second, answers := range answersBySecond(timeline, roster, shares) {
 				const clearlyOverloaded = overload.All / 2
-				if shares.At(int64(second), &row); row.Share(0, overload.OverUDP) > overload.Refused && row.Share(0, overload.OverUDP) < clearlyOverloaded {
+				shares.At(int64(second), &row)
+				if row.Share(0, overload.OverUDP) > overload.Refused &&
+					row.Share(0, overload.OverUDP) < clearlyOverloaded {
 					capacity, _ := timeline.Sites[0].CapacityAt(keyset.UDP, int64(second))
 					served, room = served+answers, room+float64(capacity)
 				}
@@ -102,7 +106,8 @@ func TestReplayedResolversAreServedAtCapacityOnAverage(t *testing.T) {
 
 // answersBySecond replays resolvers that make no probes. Each answer renews the cache.
 func answersBySecond(timeline *keyset.Timeline, roster *population.Roster, shares *overload.Shares) []float64 {
-	answers, around := make([]float64, timeline.End), resolver.Surroundings{World: resolver.NewWorld(timeline), Shares: shares}
+	answers := make([]float64, timeline.End)
+	around := resolver.Surroundings{World: resolver.NewWorld(timeline), Shares: shares}
 	var drawn population.Resolver
 	var r resolver.Resolver
 	for i := range roster.Shards() {
@@ -111,7 +116,8 @@ func answersBySecond(timeline *keyset.Timeline, roster *population.Roster, share
 			shard.Draw(j, &drawn)
 			for r.Start(&around, drawn.Key, &drawn.Behaviours[0]); r.Next() < timeline.End; {
 				now, expires := r.Next(), r.Timers.Expires
-				if r.Step(); r.Timers.Expires > max(expires, now) {
+				r.Step()
+				if r.Timers.Expires > max(expires, now) {
 					answers[now]++
 				}
 			}

@@ -35,7 +35,8 @@ func newContest(ctx context.Context, in inputs, seed uint64) *contest {
 	c := &contest{inputs: in, seed: seed, job: must.Have(engine.NewJob(p, people.Manifest, people.Chunks, seed))}
 	c.frames, c.candidates = must.Have(judge.NewFrames(p, c.job.Timeline())), mostCandidates(c.job.Roster())
 	var err error
-	if c.rule, _, err = c.job.Run(ctx, engine.Options{Threads: 1}); err != nil {
+	c.rule, _, err = c.job.Run(ctx, engine.Options{Threads: 1})
+	if err != nil {
 		panic(err)
 	}
 	c.rule = withoutTail(c.rule)

@@ -151,7 +151,9 @@ func (g generator) software() string {
 }
 
 func (g generator) population() string {
-	text, groups, cached := generatedProfiles, 1+g.IntN(4), g.IntN(100) < 35
+	text := generatedProfiles
+	groups := 1 + g.IntN(4)
+	cached := g.IntN(100) < 35
 	if cached {
 		text += fmt.Sprintf("  - {name: cache, count: %d, users: 0, software: %s, anchors: [K1, K2]%s%s%s}\n",
 			g.between(1, 30), g.software(), g.restarts(), g.sometimes(50, ", offline: [{at: %s}]", g.spell()),

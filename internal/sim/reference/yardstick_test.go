@@ -100,6 +100,7 @@ func TestACandidateWithoutLoadStillMeetsTheOverload(t *testing.T) {
 	alone, _ := failing(group)
 	both, either := failing(group + ", updates: opaque, candidates: [{}, {}]")
 	if each := both + either/2; either == 0 || math.Abs(each-alone) > alone/20 {
-		t.Errorf("%.0f fail as both candidates and %.0f as one, where %.0f fail without candidates", both, either, alone)
+		t.Errorf("%.0f fail as both candidates and %.0f as one, where %.0f fail without candidates",
+			both, either, alone)
 	}
 }

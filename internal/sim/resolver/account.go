@@ -17,7 +17,8 @@ type Ending struct {
 type Account struct {
 	// Records has one element for each phase that has ended.
 	Records []Ending
-	// Failures holds the times in which it was failing, in order. Those in which that cannot be known have the cause Opaque.
+	// Failures holds the times in which it was failing, in order. Those in which that cannot be
+	// known have the cause Opaque.
 	Failures []verdict.Failure
 
 	current  Ending
@@ -30,7 +31,10 @@ type Account struct {
 
 func (c *Account) open(r *Resolver) {
 	if c != nil {
-		*c = Account{Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To, on: r.life.on, failure: r.failure()}
+		*c = Account{
+			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
+			on: r.life.on, failure: r.failure(),
+		}
 	}
 }
 
@@ -63,7 +67,8 @@ func (c *Account) settle(r *Resolver, now int64) {
 // credit adds the time up to the given second to the current phase.
 func (c *Account) credit(r *Resolver, until int64) {
 	record, span := &c.current, keyset.Span{From: c.since, To: until}
-	if c.since = until; !c.on {
+	c.since = until
+	if !c.on {
 		return
 	}
 	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure != verdict.ReadOnlyState {
@@ -77,13 +82,16 @@ func (c *Account) credit(r *Resolver, until int64) {
 		return
 	case c.failure != verdict.Opaque:
 		if record.Verdict != verdict.Fails {
-			record.Verdict, record.Cause, record.FirstFailure = verdict.Fails, c.failure, span.From
+			record.Verdict = verdict.Fails
+			record.Cause = c.failure
+			record.FirstFailure = span.From
 		}
 		record.SecondsFailing += span.To - span.From
 	case record.Verdict != verdict.Fails:
 		record.Verdict, record.Cause = verdict.Unknown, verdict.Opaque
 	}
-	if last := len(c.Failures) - 1; last >= 0 && c.Failures[last].To == span.From && c.Failures[last].Cause == c.failure {
+	last := len(c.Failures) - 1
+	if last >= 0 && c.Failures[last].To == span.From && c.Failures[last].Cause == c.failure {
 		c.Failures[last].To = until
 	} else {
 		c.Failures = append(c.Failures, verdict.Failure{Span: span, Cause: c.failure})
@@ -127,7 +135,8 @@ func Judge(records []verdict.Record, accounts []Account) {
 		for i := 1; i < len(accounts); i++ {
 			record = reconcile(record, accounts[i].Records[phase])
 		}
-		record.NewlyFailing = record.Verdict == verdict.Fails && (phase == 0 || records[phase-1].Verdict != verdict.Fails)
+		record.NewlyFailing = record.Verdict == verdict.Fails &&
+			(phase == 0 || records[phase-1].Verdict != verdict.Fails)
 		records[phase] = record.Record
 	}
 }
@@ -135,14 +144,19 @@ func Judge(records []verdict.Record, accounts []Account) {
 // reconcile keeps the first candidate's details for as long as the others reach its verdict.
 // It is known to trust only the keys that all of them do.
 func reconcile(first, other Ending) Ending {
-	serving, risk, trusts := first.serving && other.serving, first.Risk, first.Trusts&other.Trusts
+	serving := first.serving && other.serving
+	risk := first.Risk
+	trusts := first.Trusts & other.Trusts
 	if risk == verdict.NoCause {
 		risk = other.Risk
 	}
 	if first.Verdict != other.Verdict || other.Cause == verdict.Opaque {
 		first = opaque
 	}
-	if first.serving, first.Risk, first.Trusts = serving, risk, trusts; !serving {
+	first.serving = serving
+	first.Risk = risk
+	first.Trusts = trusts
+	if !serving {
 		first.Risk = verdict.NoCause
 	}
 	return first

@@ -91,7 +91,9 @@ func startAll(roster *population.Roster, around resolver.Surroundings) (actors [
 		if a, known := started[index]; known {
 			return a
 		}
-		drawn, a, own := must.Have(roster.Cache(index)), new(actor), around
+		drawn := must.Have(roster.Cache(index))
+		a := new(actor)
+		own := around
 		started[index] = nil
 		if len(drawn.Behaviours) == 0 {
 			return nil

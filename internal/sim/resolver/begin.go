@@ -10,7 +10,10 @@ import (
 func (r *Resolver) begin() {
 	const before = -1
 	b := r.behaviour
-	r.set, r.seen, r.started, r.cache.probeRetry = NoSet, NoSet, b.Born, input.Hour
+	r.set = NoSet
+	r.seen = NoSet
+	r.started = b.Born
+	r.cache.probeRetry = input.Hour
 	r.halt()
 	r.life.image, r.Timers.Restart.Next = b.Anchors, keyset.Never
 	r.life.clockSetAt, r.upkeep = keyset.Never, upkeep{repairAt: keyset.Never, refreshAt: keyset.Never}
@@ -56,9 +59,13 @@ func (r *Resolver) loadLearned() {
 
 // warmUp gives a running resolver a cached key set of random age, and timers to match.
 func (r *Resolver) warmUp() {
-	w, ages, home := r.World, r.key.For(purposeAge), int(r.route.Home)
+	w := r.World
+	ages := r.key.For(purposeAge)
+	home := int(r.route.Home)
 	ttl := w.Sets[r.served(home, -1)].TTL
-	first, cycle, probeCycle := Refetch, max(r.profile.CappedTTL(ttl), 1), int64(0)
+	first := Refetch
+	cycle := max(r.profile.CappedTTL(ttl), 1)
+	probeCycle := int64(0)
 	if r.automatic {
 		probeCycle = meanInterval(r.profile, r.probeInterval(r.probedTTL(ttl), keyset.Never))
 		first, cycle = Probe, min(cycle, probeCycle)

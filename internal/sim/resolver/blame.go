@@ -75,7 +75,8 @@ func (r *Resolver) bornAfter(moment int64) bool {
 // publishedSince returns since when one of the keys has been in the set without a break, as of an era.
 func (w *World) publishedSince(keys keyset.Keys, era int) int64 {
 	for ; era > 0; era-- {
-		if keys &= w.eras[era-1].Published; keys == 0 {
+		keys &= w.eras[era-1].Published
+		if keys == 0 {
 			return w.eras[era].From
 		}
 	}

@@ -39,8 +39,14 @@ type cache struct {
 
 func (c *cache) empty() {
 	c.choice = Choice{}
-	c.filled, c.held, c.byProbes, c.staleZSK = false, false, false, false
-	c.oldDataUntil, c.newDataFrom, c.ttlEnds, c.stalling = keyset.Always, keyset.Never, keyset.Always, false
+	c.filled = false
+	c.held = false
+	c.byProbes = false
+	c.staleZSK = false
+	c.oldDataUntil = keyset.Always
+	c.newDataFrom = keyset.Never
+	c.ttlEnds = keyset.Always
+	c.stalling = false
 }
 
 func (c *cache) secure() bool { return c.held && c.trouble == verdict.NoCause }
@@ -59,9 +65,14 @@ func (c *cache) bogus() bool {
 // hold puts a reply in the cache for a lifetime, and sets when a client will next cause a fetch.
 func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime int64) {
 	c, p := &r.cache, r.profile
-	c.filled, c.held, c.byProbes, c.trouble, r.set = true, got.set != NoSet, false, trouble, got.set
+	c.filled = true
+	c.held = got.set != NoSet
+	c.byProbes = false
+	c.trouble = trouble
+	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
-	if r.handsOn = got.set; got.retried && now < c.ttlEnds {
+	r.handsOn = got.set
+	if got.retried && now < c.ttlEnds {
 		r.handsOn = got.rejected
 	}
 	switch {
@@ -143,7 +154,8 @@ func (r *Resolver) watchZoneKeys(now int64) {
 		set := &w.Sets[r.set]
 		dataTTL := r.profile.CappedTTL(w.DataTTL)
 		signed, recently, soon := r.zoneSigned(set, now, w.slowest+dataTTL, r.profile.CappedTTL(set.TTL)-w.fastest)
-		// Data signed by a key that this set no longer has was served until lastOldData, and cached for the longest TTL.
+		// Data signed by a key that this set no longer has was served until lastOldData, and cached
+		// for the longest TTL.
 		if recently {
 			lastOldData := signed.From + w.slowest
 			r.thisSet()
@@ -169,8 +181,9 @@ func (r *Resolver) watchZoneKeys(now int64) {
 	}
 }
 
-// zoneSigned returns the time in which the zone's data is signed by a key of a set that the resolver can use, and whether that
-// began less than so long ago, and ends less than so far ahead. Each algorithm rolls by itself (RFC 7583 section 5).
+// zoneSigned returns the time in which the zone's data is signed by a key of a set that the
+// resolver can use, and whether that began less than so long ago, and ends less than so far ahead.
+// Each algorithm rolls by itself (RFC 7583 section 5).
 func (r *Resolver) zoneSigned(set *keyset.KeySet, now, ago, ahead int64) (signed keyset.Span, recently, soon bool) {
 	if r.World.zoneAlgorithms&^r.profile.Algorithms == 0 {
 		signed = keyset.Span{From: set.ZoneSince, To: set.ZoneUntil}

@@ -60,7 +60,8 @@ const clockRounding = 3
 // timeOf returns about when the clock shows an elapsed time.
 func (c *clock) timeOf(elapsed int64) int64 {
 	const beyondAnyPlan = 1 << 32
-	switch elapsed += c.origin; {
+	elapsed += c.origin
+	switch {
 	case elapsed >= beyondAnyPlan:
 		return keyset.Never
 	case c.driftPPB == 0:
@@ -106,7 +107,8 @@ func (r *Resolver) driftMargin(now, distance int64) int64 {
 	return margin
 }
 
-// timely reports whether a set's signatures are valid by the resolver's clock (RFC 4035 section 5.3.1, skew, waits_for_clock).
+// timely reports whether a set's signatures are valid by the resolver's clock (RFC 4035 section
+// 5.3.1, skew, waits_for_clock).
 func (r *Resolver) timely(set *keyset.KeySet, now int64) bool {
 	if r.profile.WaitsForClock && r.life.clockSetAt != keyset.Never {
 		return true

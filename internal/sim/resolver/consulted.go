@@ -44,7 +44,10 @@ type Range struct{ Least, Most int64 }
 
 var anything = Range{math.MinInt64, math.MaxInt64}
 
-var nothingConsulted = Consulted{Until: keyset.Never, SetsUntil: keyset.Never, Ranges: [Measures]Range{anything, anything, anything, anything}, Inherited: None}
+var nothingConsulted = Consulted{
+	Until: keyset.Never, SetsUntil: keyset.Never, Ranges: [Measures]Range{anything, anything, anything, anything},
+	Inherited: None,
+}
 
 // Measure is a number in which key sets with the same keys differ.
 type Measure uint8
@@ -76,7 +79,8 @@ func (m Measure) Of(set *keyset.KeySet, now int64) int64 {
 func (r *Resolver) atLeast(m Measure, set *keyset.KeySet, now, bound int64) bool {
 	within := &r.Consulted.Ranges[m]
 	if value := m.Of(set, now); value >= bound {
-		if within.Least = max(within.Least, bound); m != Bytes {
+		within.Least = max(within.Least, bound)
+		if m != Bytes {
 			r.Consulted.SetsUntil = min(r.Consulted.SetsUntil, now+value-bound+1)
 		}
 		return true

@@ -19,7 +19,9 @@ func (r *Resolver) Demand() (d overload.Demand) {
 	if !r.life.on || r.life.crashed || forwards || r.behaviour.Validation == population.Off {
 		return d
 	}
-	d.Route, d.Pause, d.Loss = r.route, int32(p.RetryWhenFailing), overload.LossOf(r.behaviour.LossPPB)
+	d.Route = r.route
+	d.Pause = int32(p.RetryWhenFailing)
+	d.Loss = overload.LossOf(r.behaviour.LossPPB)
 	switch unanswered := rateWhenUnanswered(r.behaviour); {
 	case c.trouble == verdict.NoCause:
 		d.Busy = unanswered - ownTries(p)

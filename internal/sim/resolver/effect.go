@@ -60,7 +60,9 @@ const (
 
 // readTimers finds out how a stand-in's event has set its timers, and reports whether others can do the same.
 func (r *Resolver) readTimers(now int64, before *[Fetches]Fetch) (ok bool) {
-	e, t, c := &r.standIn.Effect, &r.Timers, &r.Consulted
+	e := &r.standIn.Effect
+	t := &r.Timers
+	c := &r.Consulted
 	e.started, e.rescheduled = r.started == now, t.Life != someTime
 	e.Renewed, e.Inherited = t.Expires != someTime, int8(c.Inherited)
 	lifetime := c.Longest

@@ -30,7 +30,8 @@ type evidence struct {
 // awaitEvidence sets the anchors aside until they are next observed after now.
 func (r *Resolver) awaitEvidence(now int64) {
 	b := r.behaviour
-	if r.evidence.next = keyset.Never; b.ObservedAt <= max(b.Born, 0) || b.Validation == population.Off {
+	r.evidence.next = keyset.Never
+	if b.ObservedAt <= max(b.Born, 0) || b.Validation == population.Off {
 		return
 	}
 	r.evidence = evidence{awaited: true, next: b.ObservedAt}
@@ -65,7 +66,8 @@ func (r *Resolver) learnable(set keyset.KeySet) keyset.KeySet {
 func (r *Resolver) observeUnobserved(kind Event, now int64, got *reply) {
 	set := &r.World.Sets[got.set]
 	// Where it may have seen another reply than this one, it is not sure to learn from it.
-	plain := got.disputed == 0 && !got.retried && !r.forwarding.rejecting && (!r.forwarding.relaying || got.upstream == None)
+	plain := got.disputed == 0 && !got.retried && !r.forwarding.rejecting &&
+		(!r.forwarding.relaying || got.upstream == None)
 	if r.automatic && plain {
 		learnable := r.learnable(*set)
 		r.observe(kind, &learnable, got.timely, now)
@@ -127,8 +129,8 @@ func (r *Resolver) seedUnobserved() {
 	r.store.Off = r.store.Off && !r.evidence.open
 }
 
-// observationClears reports whether a phase's last time of doubt ends with the resolver being seen to hold the signing key.
-// Its verdict for that phase is then given from the observation on. The doubt still counts for the decision.
+// observationClears reports whether a phase's last time of doubt ends with the resolver being seen to hold the signing
+// key. Its verdict for that phase is then given from the observation on. The doubt still counts for the decision.
 func (r *Resolver) observationClears(doubt, phase keyset.Span) bool {
 	w, at := r.World, doubt.To
 	observed := at == r.behaviour.ObservedAt ||
@@ -147,11 +149,14 @@ func (r *Resolver) adoptEvidence(now int64) {
 		r.evidence.assumed = assumed && signers(&r.World.Sets[r.World.SetAt(now)])&r.life.image == 0
 		return
 	}
-	r.evidence, r.automatic, r.life.frozen = evidence{next: keyset.Never}, r.tracksKeys(), nil
+	r.evidence = evidence{next: keyset.Never}
+	r.automatic = r.tracksKeys()
+	r.life.frozen = nil
 	if !r.automatic || !r.behaviour.HasLearned {
 		r.life.image = r.behaviour.Anchors
 	}
-	if r.seed(); r.automatic {
+	r.seed()
+	if r.automatic {
 		r.loadLearned()
 	}
 	r.freezeIfReadOnly(now)

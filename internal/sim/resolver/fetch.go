@@ -51,7 +51,8 @@ type reply struct {
 	choice   Choice
 	// drawn is set if it was chance that no try got an answer.
 	drawn bool
-	// upstream is the cache that it came from, or None. That cache's copy lasts until expires, and it sends at most maxReply bytes over UDP.
+	// upstream is the cache that it came from, or None. That cache's copy lasts until expires, and
+	// it sends at most maxReply bytes over UDP.
 	upstream int
 	expires  int64
 	maxReply int
@@ -88,7 +89,8 @@ func (r *Resolver) fetch(kind Event, now int64) {
 	r.conclude(kind, now, &got)
 }
 
-// asksRoot fills in what the resolver's first try would get if nothing went wrong on the way, and reports whether that is from the root.
+// asksRoot fills in what the resolver's first try would get if nothing went wrong on the way, and
+// reports whether that is from the root.
 func (r *Resolver) asksRoot(now int64, got *reply) bool {
 	if len(r.Upstreams) > 0 {
 		r.askUpstreams(now, got)
@@ -110,7 +112,9 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	if got.set == NoSet {
 		return 0
 	}
-	f, set, all := &r.outcomes[kind], &r.World.Sets[got.set], int64(r.route.Tries)
+	f := &r.outcomes[kind]
+	set := &r.World.Sets[got.set]
+	all := int64(r.route.Tries)
 	first, snag := r.firstToCarry(set, now, got)
 	*f = r.firstOutcome(first, snag, now)
 	switch {
@@ -120,7 +124,9 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 		// It fails whether or not this reply arrives, and retries too often for one loss to matter.
 		r.losses[kind] = loss{}
 	case r.losesEveryTry(kind, now):
-		f.trouble, f.snag, first = verdict.PacketLoss, verdict.PacketLoss, all
+		f.trouble = verdict.PacketLoss
+		f.snag = verdict.PacketLoss
+		first = all
 	case got.upstream == None:
 		return r.compete(kind, first, now, got)
 	}

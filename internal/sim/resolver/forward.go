@@ -36,7 +36,8 @@ type Service struct {
 	Down bool
 	// Failing is set when it has no set to hand on, and Slow if its clients' queries time out before it says so.
 	Failing, Slow bool
-	// Bogus is set when it hands on a set that it cannot validate, to those who disable checking (RFC 4035 section 3.2.2).
+	// Bogus is set when it hands on a set that it cannot validate, to those who disable checking
+	// (RFC 4035 section 3.2.2).
 	Bogus bool
 	// CachesErrors is set when a client that has once asked it with checking gets that error from then on.
 	CachesErrors bool
@@ -234,7 +235,8 @@ func (r *Resolver) disablesChecking() bool {
 	return !r.profile.NeedsValidUpstream && (!r.store.Off || !r.profile.DropsCDWhenOff)
 }
 
-// shuns reports whether the resolver is still not asking caches that are back. It waits as long as they were silent, up to a limit.
+// shuns reports whether the resolver is still not asking caches that are back. It waits as long as
+// they were silent, up to a limit.
 func (r *Resolver) shuns(now int64, trouble verdict.Cause) bool {
 	f, longest := &r.forwarding, r.profile.ShunsUpstreamFor
 	switch {
@@ -266,7 +268,8 @@ func (r *Resolver) followUpstreams(now int64) {
 	if got.choice != (Choice{}) && r.cache.held {
 		r.cache.choice = got.choice // Its clients' queries for the key set may reach any of its caches.
 	}
-	if lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing; lacking && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {
+	lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing
+	if lacking && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {
 		r.Timers.Fetch[Refetch] = Fetch{Due: now}
 	}
 }

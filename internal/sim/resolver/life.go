@@ -17,7 +17,8 @@ type life struct {
 	crashAt int64
 	// clockSetAt is when its clock will be set, while it is waiting for that (clock_set_after).
 	clockSetAt int64
-	// unreadable is set while the zone's data is signed only with algorithms that it lacks. That may change at zoneChange.
+	// unreadable is set while the zone's data is signed only with algorithms that it lacks. That
+	// may change at zoneChange.
 	zoneChange int64
 	image      keyset.Keys
 	unreadable bool
@@ -29,7 +30,8 @@ type life struct {
 
 // schedules is how far a resolver has come through its single restarts, its outages and its installs.
 type schedules struct {
-	// restart, outage and install index the first of each that is not over. next is the first second in which any is due.
+	// restart, outage and install index the first of each that is not over. next is the first
+	// second in which any is due.
 	restart, outage, install int
 	next                     int64
 }
@@ -53,7 +55,8 @@ func (r *Resolver) scheduleLife(now int64) {
 	_, timeoutsChange := r.mayTimeOut(now)
 	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange)
 	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
-	shunsUntil, fallsBackAt := cmp.Or(r.forwarding.shunsUntil, keyset.Never), cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
+	shunsUntil := cmp.Or(r.forwarding.shunsUntil, keyset.Never)
+	fallsBackAt := cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
 	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt} {
 		if edge > now {
 			next = min(next, edge)
@@ -132,7 +135,8 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 		}
 		restarted = true
 	}
-	if r.life.on = now >= b.Born; !r.life.on {
+	r.life.on = now >= b.Born
+	if !r.life.on {
 		s.next = min(s.next, b.Born)
 	}
 	for ; s.outage < len(b.Outages); s.outage++ {
@@ -144,7 +148,8 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 			break
 		}
 	}
-	if r.Timers.Halt = s.next; b.State == population.ReadOnly && b.ReadOnlyFrom > now {
+	r.Timers.Halt = s.next
+	if b.State == population.ReadOnly && b.ReadOnlyFrom > now {
 		s.next = min(s.next, b.ReadOnlyFrom)
 	}
 	return restarted
@@ -198,7 +203,8 @@ func (r *Resolver) halt() {
 
 // boot starts the machine, or starts it again.
 func (r *Resolver) boot(now int64) {
-	if r.awaitClock(now); r.life.clockSetAt != keyset.Never {
+	r.awaitClock(now)
+	if r.life.clockSetAt != keyset.Never {
 		r.scheduleLife(now)
 	}
 	r.startDaemon(now)
@@ -209,9 +215,12 @@ func (r *Resolver) startDaemon(now int64) {
 	r.noteFruitlessLife()
 	r.halt()
 	r.restarts.Seek(&r.Timers.Restart, now+1)
-	r.life.born, r.started, r.starts = true, now, r.starts+1
+	r.life.born = true
+	r.started = now
+	r.starts++
 	r.forwarding.stranded = r.forwarding.stranded && r.behaviour.State != population.Lost
-	if r.freezeIfReadOnly(now); r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues {
+	r.freezeIfReadOnly(now)
+	if r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues {
 		r.life.crashed = true
 		return
 	}

@@ -11,12 +11,15 @@ import (
 // findPath works out what only a mend changes about the resolver's way to the root.
 func (r *Resolver) findPath() {
 	b, p := r.behaviour, r.profile
-	r.route = overload.Route{Home: uint8(b.Site), Pinned: b.Site != population.None, Tries: uint8(p.Tries), Gap: int32(p.TryGap)}
+	r.route = overload.Route{
+		Home: uint8(b.Site), Pinned: b.Site != population.None, Tries: uint8(p.Tries), Gap: int32(p.TryGap),
+	}
 	if !r.route.Pinned {
 		r.route.Home = uint8(r.World.HomeOf(r.key))
 	}
 	if b.TCP {
-		if r.route.Buffer = int32(b.EDNS); !b.Fragments {
+		r.route.Buffer = int32(b.EDNS)
+		if !b.Fragments {
 			r.route.Buffer = min(r.route.Buffer, keyset.UnfragmentedBytes)
 		}
 		if p.TCPAfterTimeouts < p.Tries {
@@ -42,9 +45,12 @@ func (r *Resolver) AllRisks() overload.Risks { return r.allRisks }
 // Lots returns its draws for fetches of a kind, by the second.
 func (r *Resolver) Lots(kind Event) draw.Key { return r.key.For(purposeLottery + draw.Purpose(kind)) }
 
-// firstToCarry returns the first try whose reply the resolver's own path lets through, or the number of tries, and why no earlier one.
+// firstToCarry returns the first try whose reply the resolver's own path lets through, or the
+// number of tries, and why no earlier one.
 func (r *Resolver) firstToCarry(set *keyset.KeySet, now int64, got *reply) (try int64, snag verdict.Cause) {
-	b, buffer, all := r.behaviour, int64(r.behaviour.EDNS), int64(r.route.Tries)
+	b := r.behaviour
+	buffer := int64(r.behaviour.EDNS)
+	all := int64(r.route.Tries)
 	if got.maxReply > 0 {
 		buffer = min(buffer, int64(got.maxReply))
 	}
@@ -73,7 +79,8 @@ func (r *Resolver) reachesRoot(now int64) bool {
 		site := &r.World.Sites[i]
 		if i == int(r.route.Home) || !r.route.Pinned && site.Share > 0 {
 			out, until := keyset.Within(site.Outages[keyset.UDP], now)
-			if r.changesAt(until); !out {
+			r.changesAt(until)
+			if !out {
 				return true
 			}
 		}
@@ -116,7 +123,8 @@ func (r *Resolver) tryEach(f *outcome, kind Event, waited bool, first int64, set
 	route, now := &r.route, f.began
 	var row overload.Row
 	r.Shares.At(now, &row)
-	if r.changesAt(row.Until); route.Buffer > 0 {
+	r.changesAt(row.Until)
+	if route.Buffer > 0 {
 		r.atLeast(Bytes, set, now, int64(route.Buffer)+1)
 	}
 	// Where it turns when home is out is a habit. Where it turns after a drop is drawn anew.
@@ -136,7 +144,8 @@ func (r *Resolver) tryEach(f *outcome, kind Event, waited bool, first int64, set
 			r.unrepeatable()
 			turns, f.drawn = lots, true
 		}
-		if share == overload.All || share > overload.Refused && (waited || overload.Share(lots.At(-1-try)>>32) < share) {
+		if share == overload.All ||
+			share > overload.Refused && (waited || overload.Share(lots.At(-1-try)>>32) < share) {
 			f.site, f.overTCP = uint8(site), way == overload.OverTCP
 			return try
 		}
@@ -200,7 +209,8 @@ func (r *Resolver) losesEveryTry(kind Event, now int64) bool {
 		return l.lost
 	}
 	key := draw.Key(r.key.For(purposeLoss).At(now*int64(Fetches) + int64(kind)))
-	if l.lost = !l.lost; pace != l.pace {
+	l.lost = !l.lost
+	if pace != l.pace {
 		l.lost = key.Chance(0, r.allLostPPB)
 	}
 	turns := r.allLostPPB

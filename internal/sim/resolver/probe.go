@@ -16,7 +16,8 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	unverified, next := !secure && got.set != NoSet, interval{c.probeRetry, c.probeRetry}
 	stalling := unverified && p.StallsWithoutState && (r.store.Seeded() || r.life.frozen != nil)
 	stalled := stalling && c.stalling
-	switch c.stalling = stalling; {
+	c.stalling = stalling
+	switch {
 	case secure:
 		next = r.refreshInterval(now, got)
 	case stalling:
@@ -44,14 +45,18 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 		byProbes = lifetime >= next.now
 	}
 	switch {
-	case first, byProbes, secure && (c.byProbes || !c.secure() || got.upstream != None && !r.World.eras[c.era].SameKeys(&r.World.Sets[got.set])),
+	case first, byProbes, secure &&
+		(c.byProbes || !c.secure() || got.upstream != None && !r.World.eras[c.era].SameKeys(&r.World.Sets[got.set])),
 		!secure && c.secure() && r.probeDisplaces(got):
 		if !byProbes {
 			lifetime = r.lifetime(now, got, trouble)
 		}
-		if r.hold(now, got, trouble, lifetime); byProbes {
+		r.hold(now, got, trouble, lifetime)
+		if byProbes {
 			r.Timers.Fetch[Refetch].Due = keyset.Never
-			c.byProbes, c.period, c.jitter = true, c.probeGap, 2*(next.usual-c.probeGap)
+			c.byProbes = true
+			c.period = c.probeGap
+			c.jitter = 2 * (next.usual - c.probeGap)
 			if p.FailedProbe != profile.EvictsCache {
 				c.grace = max(p.CappedTTL(r.World.Sets[got.set].TTL)-c.probeGap-r.route.Budget(), 1)
 			}
@@ -70,7 +75,8 @@ func (r *Resolver) probeDisplaces(got *reply) bool {
 // interval is the time until the next probe: now, and the one that repeats. They differ as a signature nears its end.
 type interval struct{ now, usual int64 }
 
-// refreshInterval is RFC 5011's queryInterval after a validated fetch. It also notes the retryTime (probe_ignores_expiry).
+// refreshInterval is RFC 5011's queryInterval after a validated fetch. It also notes the retryTime
+// (probe_ignores_expiry).
 func (r *Resolver) refreshInterval(now int64, got *reply) interval {
 	const shortest = 2 * input.Hour // No shorter TTL or signature changes either time.
 	set := &r.World.Sets[got.set]

@@ -57,7 +57,8 @@ func (r *Resolver) lastStart() int64 {
 
 // learnUntil includes the last fetch, which may lie before the timeline's first set.
 func (r *Resolver) learnUntil(set keyset.KeySet, born, fetched, probeCycle int64) {
-	if set = r.publishedBy(set, fetched); fetched >= born {
+	set = r.publishedBy(set, fetched)
+	if fetched >= born {
 		r.learnEarlierKeys(&set, born, fetched, probeCycle)
 		r.store.Observe(&set, true, fetched)
 	}

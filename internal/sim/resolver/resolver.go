@@ -35,7 +35,8 @@ type Resolver struct {
 	due       due
 	outcomes  [Fetches]outcome
 	burst     burst
-	// set is the key set in its cache, handsOn the one that it gives forwarders (keeps_first_reply), and seen the last that it received.
+	// set is the key set in its cache, handsOn the one that it gives forwarders
+	// (keeps_first_reply), and seen the last that it received.
 	set, handsOn, seen int32
 	// started is when it last started, starts how often it has, and reloaded its anchors just after.
 	started  int64
@@ -217,8 +218,8 @@ func (r *Resolver) trouble() verdict.Cause {
 	return verdict.NoCause
 }
 
-// lenientFailure is the failure of one that answers unvalidated where it cannot validate (RFC 5011 section 5, validation).
-// Its users notice only if no server answers it at all.
+// lenientFailure is the failure of one that answers unvalidated where it cannot validate (RFC 5011
+// section 5, validation). Its users notice only if no server answers it at all.
 func (r *Resolver) lenientFailure() verdict.Cause {
 	switch trouble := r.trouble(); {
 	case trouble == verdict.RootOutage, !r.store.Off && !trouble.IsFailure():
@@ -258,8 +259,10 @@ type Snapshot struct {
 // Snapshot describes the resolver after its event in the given second.
 func (r *Resolver) Snapshot(now int64) Snapshot {
 	s := Snapshot{
-		On: r.life.on, Starts: r.starts, Image: r.life.image, Anchors: r.store.States, Reloaded: r.reloaded, Failure: r.failure(),
-		Repairs: r.repairs, Refreshes: r.refreshes, Unobserved: r.evidence.awaited, ClockUnset: r.life.clockSetAt != keyset.Never,
+		On: r.life.on, Starts: r.starts, Image: r.life.image, Anchors: r.store.States, Reloaded: r.reloaded,
+		Failure: r.failure(),
+		Repairs: r.repairs, Refreshes: r.refreshes, Unobserved: r.evidence.awaited,
+		ClockUnset:  r.life.clockSetAt != keyset.Never,
 		ObservedAt:  r.evidence.next,
 		HoldDownEnd: r.clock.timeOf(r.store.HoldDownEnd(r.clock.elapsed(now))),
 	}

@@ -152,7 +152,8 @@ func (r *Resolver) tellDemand(now int64) {
 func (r *Resolver) tellSpell(now int64, probed bool) {
 	s := &r.entry.spell
 	if s.Tries > 0 && (s.Period > 0 || s.Opening.Way != 0) {
-		s.To, s.Runs[0].End, s.Runs[1].End = max(now, s.From+1), now, now
+		s.To = max(now, s.From+1)
+		s.Runs[0].End, s.Runs[1].End = now, now
 		if probes := &s.Runs[1]; probed && probes.Period > 0 && (now-probes.First)%probes.Period == 0 {
 			s.To, probes.End = now+1, now+1
 		}

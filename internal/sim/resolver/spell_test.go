@@ -112,5 +112,6 @@ func firstDifference(stepped, spelled map[answer]int) string {
 			}
 		}
 	}
-	return fmt.Sprintf("%+v has %d answers in single steps, and %d in the spells", first, stepped[first], spelled[first])
+	return fmt.Sprintf("%+v has %d answers in single steps, and %d in the spells",
+		first, stepped[first], spelled[first])
 }

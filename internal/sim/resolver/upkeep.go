@@ -10,7 +10,8 @@ import (
 
 // upkeep is what mends a resolver's anchors from outside: its owner (repair_after), or a helper (anchor_refresh).
 type upkeep struct {
-	// repairAt is when the owner will step in, and refreshAt when the helper will next find work. Each may be keyset.Never.
+	// repairAt is when the owner will step in, and refreshAt when the helper will next find work.
+	// Each may be keyset.Never.
 	repairAt, refreshAt int64
 	// wanted holds the keys that the owner will have to add.
 	wanted keyset.Keys
@@ -38,7 +39,9 @@ func (r *Resolver) planUpkeep(now int64) {
 }
 
 func (r *Resolver) replanUpkeep(now int64) {
-	b, u, was := r.behaviour, &r.upkeep, r.upkeep
+	b := r.behaviour
+	u := &r.upkeep
+	was := r.upkeep
 	if b.RepairAfter > 0 {
 		u.wanted = r.wantedKeys()
 	}
@@ -48,7 +51,9 @@ func (r *Resolver) replanUpkeep(now int64) {
 		u.repairAt = max(now, 0) + b.RepairAfter
 	}
 	if b.AnchorRefresh.Every > 0 && (!u.planned || u.refreshAt <= now || u.refreshFor != r.store.Trusted) {
-		u.refreshAt, u.refreshFor, u.planned = r.nextRefresh(now), r.store.Trusted, true
+		u.refreshAt = r.nextRefresh(now)
+		u.refreshFor = r.store.Trusted
+		u.planned = true
 	}
 	if *u != was {
 		r.unrepeatable()
@@ -63,7 +68,8 @@ func (r *Resolver) doUpkeep(now int64) {
 		r.fetchFirst(now)
 	}
 	if now >= r.upkeep.repairAt {
-		if r.upkeep.repairAt = keyset.Never; r.wantedKeys() != 0 {
+		r.upkeep.repairAt = keyset.Never
+		if r.wantedKeys() != 0 {
 			r.repair(now)
 		}
 	}
@@ -72,7 +78,8 @@ func (r *Resolver) doUpkeep(now int64) {
 // wantedKeys returns the keys for want of which it is failing, if it could use them and has the time.
 func (r *Resolver) wantedKeys() keyset.Keys {
 	untrusted := r.cache.trouble != verdict.NoCause && r.cache.trouble == r.blame.untrusted
-	if !r.life.on || r.life.crashed || r.life.clockSetAt != keyset.Never || r.seen == NoSet || !untrusted && !r.store.Off {
+	if !r.life.on || r.life.crashed || r.life.clockSetAt != keyset.Never || r.seen == NoSet ||
+		!untrusted && !r.store.Off {
 		return 0
 	}
 	return signers(&r.World.Sets[r.seen]) & r.supported &^ (r.store.Trusted | r.store.Revoked)
@@ -87,8 +94,9 @@ func (r *Resolver) repair(now int64) {
 	r.startDaemon(now)
 }
 
-// refresh replaces anchors that no longer verify with the keys that are published and not revoked, and reports whether it did.
-// Like unbound-anchor, it can do nothing on a read-only disk, and leaves a trust point alone that revocation has deleted.
+// refresh replaces anchors that no longer verify with the keys that are published and not revoked,
+// and reports whether it did. Like unbound-anchor, it can do nothing on a read-only disk, and
+// leaves a trust point alone that revocation has deleted.
 func (r *Resolver) refresh(now int64) bool {
 	b := r.behaviour
 	set := &r.World.Sets[r.served(int(r.route.Home), now)]
@@ -96,7 +104,8 @@ func (r *Resolver) refresh(now int64) bool {
 		return false
 	}
 	r.store.Seed(r.profile, r.supported, set.Published, false)
-	if r.store.Resume(); !r.automatic && b.State == population.Kept {
+	r.store.Resume()
+	if !r.automatic && b.State == population.Kept {
 		r.life.image = set.Published // Static anchors have no other place to be kept in.
 	}
 	r.refreshes++

@@ -54,7 +54,8 @@ func (r *Resolver) verifies(set *keyset.KeySet) bool {
 	return r.store.Verifies(set) || r.evidence.open && set.Signers&^set.Revoked&r.supported != 0
 }
 
-// lacksAlgorithm reports whether it has an anchor of an algorithm with which none of them signs a set (needs_every_algorithm).
+// lacksAlgorithm reports whether it has an anchor of an algorithm with which none of them signs a
+// set (needs_every_algorithm).
 func (r *Resolver) lacksAlgorithm(set *keyset.KeySet) bool {
 	return r.World.algorithmsOf(r.store.Trusted) != r.World.algorithmsOf(r.store.Trusted&signers(set))
 }
@@ -78,7 +79,8 @@ func (r *Resolver) observe(kind Event, set *keyset.KeySet, timely bool, now int6
 	}
 }
 
-// Postpone does to a State of the resolver's what a fetch with those keys in Consulted.Postponed does in the given second.
+// Postpone does to a State of the resolver's what a fetch with those keys in Consulted.Postponed
+// does in the given second.
 func (r *Resolver) Postpone(state *State, keys keyset.Keys, now int64) {
 	state.store.Postpone(keys, r.clock.elapsed(now))
 }

@@ -32,7 +32,8 @@ groups:
 
 	rsa     = "{algorithm: RSASHA256}"
 	toECDSA = "[{algorithm: RSASHA256, until: 50d}, {algorithm: ECDSAP256SHA256, from: 20d}]"
-	andBack = "[{algorithm: RSASHA256, until: 50d}, {algorithm: ECDSAP256SHA256, from: 20d}, {algorithm: RSASHA256, from: 70d}]"
+	andBack = "[{algorithm: RSASHA256, until: 50d}, {algorithm: ECDSAP256SHA256, from: 20d}, {algorithm: RSASHA256, " +
+		"from: 70d}]"
 	publish = "{id: publish, at: 10d, publish: [C]}, "
 	revoke  = "{id: revoke, at: 30d, sign: [B], revoke: [A]}, "
 	// A restart makes the resolver fetch at once, so no case depends on a drawn cache age.
@@ -52,19 +53,25 @@ func TestTheLastPhase(t *testing.T) {
 		{"a TTL over 30 days lengthens the hold-down", "60d", rsa, publish + "{id: switch, at: 50d, sign: [C]}", atOnce,
 			fails(verdict.ShortOverlap, 50*day, 100*day)},
 		{"to that TTL", "30d12h", rsa, publish + "{id: switch, at: 50d, sign: [C]}", atOnce, validates},
-		{"but not in Unbound", "60d", rsa, publish + "{id: switch, at: 50d, sign: [C]}", atOnce + ", software: unbound", validates},
+		{"but not in Unbound", "60d", rsa, publish + "{id: switch, at: 50d, sign: [C]}",
+			atOnce + ", software: unbound", validates},
 
-		{"revoking the key that vouched restarts a hold-down", "2d", rsa, publish + revoke + "{id: switch, at: 50d, sign: [C]}", atOnce,
+		{"revoking the key that vouched restarts a hold-down", "2d", rsa,
+			publish + revoke + "{id: switch, at: 50d, sign: [C]}", atOnce,
 			fails(verdict.ShortOverlap, 50*day, 100*day)},
-		{"which then runs its course", "2d", rsa, publish + revoke + "{id: switch, at: 61d, sign: [C]}", atOnce, validates},
+		{"which then runs its course", "2d", rsa, publish + revoke + "{id: switch, at: 61d, sign: [C]}",
+			atOnce, validates},
 		{"unless another vouched too", "2d", rsa,
-			"{id: publish, at: 10d, publish: [C], sign: [A, B]}, " + revoke + "{id: switch, at: 50d, sign: [C]}", atOnce, validates},
+			"{id: publish, at: 10d, publish: [C], sign: [A, B]}, " + revoke + "{id: switch, at: 50d, sign: [C]}",
+			atOnce, validates},
 
 		{"zone data in an algorithm that it lacks", "2d", toECDSA, "{id: look, at: 10d}", "software: rsa-only",
 			fails(verdict.UnsupportedAlgorithm, 50*day, 100*day)},
-		{"until its own signs again", "2d", andBack, "{id: look, at: 10d}", "software: rsa-only, restarts: [{every: 3d}]",
+		{"until its own signs again", "2d", andBack, "{id: look, at: 10d}",
+			"software: rsa-only, restarts: [{every: 3d}]",
 			fails(verdict.UnsupportedAlgorithm, 50*day, 70*day)},
-		{"a client that needs such a cache to validate", "2d", toECDSA, "{id: look, at: 60d}", "software: dnsmasq, upstream: rsa-cache",
+		{"a client that needs such a cache to validate", "2d", toECDSA, "{id: look, at: 60d}",
+			"software: dnsmasq, upstream: rsa-cache",
 			fails(verdict.UpstreamFailing, 60*day, 100*day)},
 		{"zone data in an algorithm that it has", "2d", toECDSA, "{id: look, at: 10d}", "software: rfc5011", validates},
 
@@ -75,7 +82,10 @@ func TestTheLastPhase(t *testing.T) {
 			p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, planText, c.ttl, c.zsk, c.steps)))
 			people := must.Have(population.Parse("population.yaml", fmt.Appendf(nil, populationText, c.fields)))
 			got := lastRecord(t, must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1)))
-			got = verdict.Record{Verdict: got.Verdict, Cause: got.Cause, FirstFailure: got.FirstFailure, SecondsFailing: got.SecondsFailing}
+			got = verdict.Record{
+				Verdict: got.Verdict, Cause: got.Cause, FirstFailure: got.FirstFailure,
+				SecondsFailing: got.SecondsFailing,
+			}
 			if got != c.want {
 				t.Errorf("got %+v, want %+v", got, c.want)
 			}

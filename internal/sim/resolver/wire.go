@@ -17,7 +17,8 @@ type Wire interface {
 // send leaves a fetch to the wire. Unless that reports otherwise, no site is in service.
 func (r *Resolver) send(kind Event, first, now int64) (unanswered int64) {
 	f := &r.outcomes[kind]
-	if f.trouble = verdict.RootOutage; f.snag == verdict.NoCause {
+	f.trouble = verdict.RootOutage
+	if f.snag == verdict.NoCause {
 		f.snag = verdict.RootOutage
 	}
 	r.Wire.Send(kind, &r.route, first, now)
@@ -28,10 +29,13 @@ func (r *Resolver) send(kind Event, first, now int64) (unanswered int64) {
 func (r *Resolver) Hear(kind Event, site int, at int64, answered bool) {
 	f := &r.outcomes[kind]
 	if answered {
-		r.Timers.Fetch[kind].Due, f.site, f.trouble = at, uint8(site), verdict.NoCause
+		r.Timers.Fetch[kind].Due = at
+		f.site = uint8(site)
+		f.trouble = verdict.NoCause
 		return
 	}
-	if f.trouble, f.drawn = verdict.Overload, true; f.snag == verdict.RootOutage {
+	f.trouble, f.drawn = verdict.Overload, true
+	if f.snag == verdict.RootOutage {
 		f.snag = verdict.Overload
 	}
 }

@@ -132,7 +132,8 @@ func (w *World) FirstLike(set int32) int32 {
 func (w *World) HomeOf(key draw.Key) int {
 	left := key.For(purposeSite).Below(0, draw.Billion)
 	for i := range w.Sites {
-		if left -= w.Sites[i].Share; left < 0 {
+		left -= w.Sites[i].Share
+		if left < 0 {
 			return i
 		}
 	}
@@ -171,7 +172,8 @@ func (w *World) algorithmsOf(keys keyset.Keys) (algorithms profile.Algorithms) {
 	return algorithms
 }
 
-// unreadable reports whether the zone's data is signed only with algorithms that a program lacks, and when that may change.
+// unreadable reports whether the zone's data is signed only with algorithms that a program lacks,
+// and when that may change.
 func (w *World) unreadable(p *profile.Profile, now int64) (unreadable bool, until int64) {
 	if w.zoneAlgorithms&^p.Algorithms == 0 {
 		return false, keyset.Never

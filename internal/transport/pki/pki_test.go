@@ -12,7 +12,9 @@ import (
 )
 
 func filesIn(dir string) pki.Files {
-	return pki.Files{CA: filepath.Join(dir, "ca.pem"), Cert: filepath.Join(dir, "cert.pem"), Key: filepath.Join(dir, "key.pem")}
+	return pki.Files{
+		CA: filepath.Join(dir, "ca.pem"), Cert: filepath.Join(dir, "cert.pem"), Key: filepath.Join(dir, "key.pem"),
+	}
 }
 
 var ada = pki.Peer{Name: "ada", Role: pki.Operator}
@@ -50,9 +52,12 @@ func TestFilesOfTwoClustersDoNotMix(t *testing.T) {
 }
 
 func TestCertificateHoldsOnAWrongClock(t *testing.T) {
-	server := must.Have(must.Have(pki.NewAuthority()).Issue(pki.Peer{Name: "replica-1", Role: pki.Replica}, "r1.example")).ServerTLS()
+	server := must.Have(must.Have(pki.NewAuthority()).
+		Issue(pki.Peer{Name: "replica-1", Role: pki.Replica}, "r1.example")).ServerTLS()
 	for _, years := range []int{-15, 0, 15} {
-		options := x509.VerifyOptions{Roots: server.ClientCAs, DNSName: "r1.example", CurrentTime: time.Now().AddDate(years, 0, 0)}
+		options := x509.VerifyOptions{
+			Roots: server.ClientCAs, DNSName: "r1.example", CurrentTime: time.Now().AddDate(years, 0, 0),
+		}
 		if _, err := server.Certificates[0].Leaf.Verify(options); err != nil {
 			t.Errorf("with the clock %d years off: %v", years, err)
 		}
@@ -69,7 +74,8 @@ func TestPeopleCannotServe(t *testing.T) {
 func TestOddNamesAndRolesAreRefused(t *testing.T) {
 	authority := must.Have(pki.NewAuthority())
 	for _, peer := range []pki.Peer{
-		{Name: "", Role: pki.Viewer}, {Name: "../ada", Role: pki.Viewer}, {Name: "ada\n", Role: pki.Viewer}, {Name: "ada", Role: "root"},
+		{Name: "", Role: pki.Viewer}, {Name: "../ada", Role: pki.Viewer}, {Name: "ada\n", Role: pki.Viewer},
+		{Name: "ada", Role: "root"},
 	} {
 		if _, err := authority.Issue(peer); err == nil {
 			t.Errorf("%q was issued a certificate", peer)

@@ -45,7 +45,8 @@ var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 // Validate reports why no certificate can be issued to p.
 func (p Peer) Validate() error {
 	if !plainName.MatchString(p.Name) {
-		return fmt.Errorf("the name %q must be 1 to 64 letters, digits or . _ @ - and start with a letter or digit", p.Name)
+		return fmt.Errorf("the name %q must be 1 to 64 letters, digits or . _ @ - and start with a letter or digit",
+			p.Name)
 	}
 	if !slices.Contains(Roles(), p.Role) {
 		return fmt.Errorf("the role %q is not one of %v", p.Role, Roles())

@@ -17,7 +17,8 @@ import (
 func (id *Identity) Sign(payload []byte) (string, error) {
 	chain := []string{base64.StdEncoding.EncodeToString(id.pair.Leaf.Raw)}
 	signer, err := jose.NewSigner(
-		jose.SigningKey{Algorithm: jose.ES256, Key: id.pair.PrivateKey}, new(jose.SignerOptions).WithHeader("x5c", chain))
+		jose.SigningKey{Algorithm: jose.ES256, Key: id.pair.PrivateKey},
+		new(jose.SignerOptions).WithHeader("x5c", chain))
 	if err != nil {
 		return "", err
 	}

@@ -121,7 +121,8 @@ func (c *Client) JSON(ctx context.Context, method, address, path string, in, out
 	var body []byte
 	if in != nil {
 		var err error
-		if body, err = json.Marshal(in); err != nil {
+		body, err = json.Marshal(in)
+		if err != nil {
 			return err
 		}
 	}

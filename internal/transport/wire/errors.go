@@ -46,7 +46,8 @@ func readError(status int, body answer) error {
 	var decoded errorBody
 	if json.Unmarshal(data, &decoded) != nil || decoded.Error == nil {
 		if status == http.StatusNotFound {
-			return fault.NotFoundf("the node at %s does not know this request", body.address).WithFix("check that it runs this release")
+			return fault.NotFoundf("the node at %s does not know this request", body.address).
+				WithFix("check that it runs this release")
 		}
 		return fault.New(fault.Internal, "the node answered %d %s", status, http.StatusText(status))
 	}

@@ -91,7 +91,8 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (r Rule) admit(w http.ResponseWriter, request *http.Request) error {
 	if caller := Caller(request.Context()); !slices.Contains(r.Roles, caller.Role) {
-		return forbidden("%q has the role %s, but %s is only for %v", caller.Name, caller.Role, request.Pattern, r.Roles)
+		return forbidden("%q has the role %s, but %s is only for %v",
+			caller.Name, caller.Role, request.Pattern, r.Roles)
 	}
 	if request.ContentLength > r.MaxBytes {
 		return &http.MaxBytesError{Limit: r.MaxBytes}

@@ -68,7 +68,9 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // dialTLS returns a dialer whose connections end when the server's key is revoked.
-func dialTLS(revoked *pki.Revoked, config *tls.Config) func(ctx context.Context, network, address string) (net.Conn, error) {
+func dialTLS(
+	revoked *pki.Revoked, config *tls.Config,
+) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()

@@ -40,7 +40,8 @@ func TestAServerShutsOutARevokedCaller(t *testing.T) {
 	if _, err := client.Stream(t.Context(), http.MethodGet, address, "/", nil); fault.KindOf(err) != fault.Forbidden {
 		t.Errorf("a new call gives %v, want it forbidden", err)
 	}
-	must.Have(cluster.Client("alice", pki.Operator, pki.Replica).Stream(t.Context(), http.MethodGet, address, "/", nil)).Close()
+	must.Have(cluster.Client("alice", pki.Operator, pki.Replica).
+		Stream(t.Context(), http.MethodGet, address, "/", nil)).Close()
 }
 
 func TestAServerAdmitsNobodyUntilItsListIsFresh(t *testing.T) {
@@ -56,7 +57,8 @@ func TestAServerAdmitsNobodyUntilItsListIsFresh(t *testing.T) {
 	}
 	address := cluster.Serve("replica-1", pki.Replica, wire.ShutOut(&revoked, refresh, nil, endless))
 	client := wire.NewClient(alice, pki.Replica)
-	if _, err := client.Stream(t.Context(), http.MethodGet, address, "/cut-off", nil); fault.KindOf(err) != fault.Unavailable {
+	if _, err := client.Stream(t.Context(), http.MethodGet, address, "/cut-off",
+		nil); fault.KindOf(err) != fault.Unavailable {
 		t.Errorf("without a list: %v", err)
 	}
 	if _, err := client.Stream(t.Context(), http.MethodGet, address, "/", nil); fault.KindOf(err) != fault.Forbidden {

@@ -10,7 +10,8 @@ import (
 
 const (
 	upgradeProtocol = "rollcall"
-	switching       = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n\r\n"
+	switching       = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " +
+		upgradeProtocol + "\r\n\r\n"
 )
 
 // Upgrade turns a GET of path into a two-way byte stream, whose other end is

@@ -78,7 +78,8 @@ func TestServerRefusesStrangers(t *testing.T) {
 
 func TestErrorKeepsKindPlaceAndFix(t *testing.T) {
 	sent := fault.BadInputf("no such key").At("plan.yaml", 7).WithFix("add it to keys")
-	cluster, address := serve(t, wire.Allow(pki.Operator), func(http.ResponseWriter, *http.Request) error { return sent })
+	cluster, address := serve(t, wire.Allow(pki.Operator),
+		func(http.ResponseWriter, *http.Request) error { return sent })
 	_, err := cluster.Client("ada", pki.Operator, pki.Replica).Bytes(t.Context(), http.MethodPost, address, "/", nil)
 	if fault.KindOf(err) != fault.BadInput || err.Error() != sent.Error() {
 		t.Errorf("got %v, want %v", err, sent)
@@ -86,10 +87,11 @@ func TestErrorKeepsKindPlaceAndFix(t *testing.T) {
 }
 
 func TestLargeRequestIsRefused(t *testing.T) {
-	cluster, address := serve(t, wire.Allow(pki.Operator).Limit(10), func(_ http.ResponseWriter, r *http.Request) error {
-		_, err := wire.ReadBytes(r)
-		return err
-	})
+	cluster, address := serve(t, wire.Allow(pki.Operator).Limit(10),
+		func(_ http.ResponseWriter, r *http.Request) error {
+			_, err := wire.ReadBytes(r)
+			return err
+		})
 	client := cluster.Client("ada", pki.Operator, pki.Replica)
 	if _, err := client.Bytes(t.Context(), http.MethodPost, address, "/", make([]byte, 10)); err != nil {
 		t.Errorf("a request at the limit: %v", err)
@@ -123,9 +125,11 @@ func TestHalfAnAnswerIsNoAnswer(t *testing.T) {
 	for _, status := range []int{http.StatusOK, http.StatusServiceUnavailable} {
 		cluster, address := serve(t, wire.Allow(pki.Operator), func(w http.ResponseWriter, _ *http.Request) error {
 			w.WriteHeader(status)
-			return errors.Join(wire.WriteBytes(w, []byte(`{"err`)), http.NewResponseController(w).Flush(), errors.New("the power failed"))
+			return errors.Join(wire.WriteBytes(w, []byte(`{"err`)), http.NewResponseController(w).Flush(),
+				errors.New("the power failed"))
 		})
-		_, err := cluster.Client("ada", pki.Operator, pki.Replica).Bytes(t.Context(), http.MethodPost, address, "/", nil)
+		_, err := cluster.Client("ada", pki.Operator, pki.Replica).
+			Bytes(t.Context(), http.MethodPost, address, "/", nil)
 		if !errors.Is(err, wire.ErrUnreachable) {
 			t.Errorf("status %d: got %v", status, err)
 		}
@@ -194,7 +198,8 @@ func TestUpgradedStreamOutlivesItsDial(t *testing.T) {
 	}))
 	cluster := wiretest.New(t)
 	address := cluster.Serve("coordinator-1", pki.Coordinator, mux)
-	if _, err := cluster.Client("ada", pki.Viewer, pki.Coordinator).Upgrade(t.Context(), address, "/echo"); fault.KindOf(err) != fault.Forbidden {
+	if _, err := cluster.Client("ada", pki.Viewer, pki.Coordinator).
+		Upgrade(t.Context(), address, "/echo"); fault.KindOf(err) != fault.Forbidden {
 		t.Errorf("a viewer: got %v, want forbidden", err)
 	}
 
@@ -232,7 +237,8 @@ func TestUpgradeKeepsTheFirstByteOfAQuickClient(t *testing.T) {
 		_, _ = io.Copy(stream, stream)
 	}))
 	cluster := wiretest.New(t)
-	address, client := cluster.Serve("coordinator-1", pki.Coordinator, mux), cluster.Client("worker", pki.Worker, pki.Coordinator)
+	address := cluster.Serve("coordinator-1", pki.Coordinator, mux)
+	client := cluster.Client("worker", pki.Worker, pki.Coordinator)
 	var crowd sync.WaitGroup
 	for range 16 {
 		crowd.Go(func() {
