@@ -102,7 +102,8 @@ func (s *solver) echo(c *class, tick keyset.Span, amount float64, jittered bool)
 		span.From, span.To = (span.From-jitter/2+grid/2)/grid*grid, (span.To+jitter/2+grid/2)/grid*grid
 		span.From, slot = max(span.From, tick.To), &c.echoes[1]
 	} else if r := c.route; !s.pace.bySecond && later == int64(c.Period) && tick.To-tick.From <= sharpSeconds {
-		// The mean delay rounds to nothing. But the few who are late wear a bump down, which would else come back for ever.
+		// The mean delay rounds to nothing. But the few who are late wear a bump down, which would
+		// else come back for ever.
 		late, gap := times(amount, 1-r.chances[0]), int64(r.Gap)
 		s.expect(&c.echoes[3], c, errand{stage: regular}, keyset.Span{From: span.From + gap, To: span.To + gap}, late)
 		amount -= late

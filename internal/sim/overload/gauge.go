@@ -10,8 +10,8 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// gauge turns ticks into the reports' figures of load.
-type gauge struct {
+// loadGauge turns ticks into the reports' figures of load.
+type loadGauge struct {
 	calendar *Calendar
 	// phases holds those that are over.
 	phases [][]report.Site
@@ -50,14 +50,14 @@ type reading struct {
 	rough            bool
 }
 
-func newGauge(c *Calendar) *gauge {
-	return &gauge{calendar: c, meters: make([][keyset.Transports]meter, len(c.Sites))}
+func newGauge(c *Calendar) *loadGauge {
+	return &loadGauge{calendar: c, meters: make([][keyset.Transports]meter, len(c.Sites))}
 }
 
-func (g *gauge) phase() keyset.Span { return g.calendar.Phases[len(g.phases)].Span }
+func (g *loadGauge) phase() keyset.Span { return g.calendar.Phases[len(g.phases)].Span }
 
 // reach ends the days and phases that are over.
-func (g *gauge) reach(now int64) {
+func (g *loadGauge) reach(now int64) {
 	if now < g.dayEnd {
 		return
 	}
@@ -69,7 +69,7 @@ func (g *gauge) reach(now int64) {
 }
 
 // count adds to the queries of the present day.
-func (g *gauge) count(site int, transport keyset.Transport, offered, dropped float64) {
+func (g *loadGauge) count(site int, transport keyset.Transport, offered, dropped float64) {
 	m := &g.meters[site][transport]
 	for len(m.dailyOffered) <= g.day {
 		m.dailyOffered, m.dailyDropped = append(m.dailyOffered, 0), append(m.dailyDropped, 0)
@@ -90,7 +90,8 @@ func (s *solver) measure(tick keyset.Span) {
 		for transport := range keyset.Transports {
 			base[transport] = s.measureLane(site, transport, tick)
 			m := &s.gauge.meters[site][transport]
-			asleep = asleep || reserve[transport] > 0 && base[transport].offered+reserve[transport] > min(m.threshold, m.peak)
+			asleep = asleep ||
+				reserve[transport] > 0 && base[transport].offered+reserve[transport] > min(m.threshold, m.peak)
 		}
 		if !asleep {
 			s.observe(site, tick, base, [keyset.Transports]float64{}, false)
@@ -128,7 +129,8 @@ func (s *solver) measureSleepers(site int, block keyset.Span, base [keyset.Trans
 	reserve, look := s.reserve(site, block), false
 	for transport, more := range reserve {
 		m, most := &s.gauge.meters[site][transport], base[transport].offered+more
-		look = look || more > 0 && (m.looks < firstLooks && most > m.threshold || m.looks < mostLooks && most > times(nearly, m.peak))
+		look = look || more > 0 &&
+			(m.looks < firstLooks && most > m.threshold || m.looks < mostLooks && most > times(nearly, m.peak))
 	}
 	if !look {
 		s.observe(site, block, base, reserve, reserve[keyset.UDP] > 0)
@@ -151,7 +153,9 @@ func (s *solver) measureSleepers(site int, block keyset.Span, base [keyset.Trans
 	}
 }
 
-func (s *solver) observe(site int, span keyset.Span, base [keyset.Transports]reading, more [keyset.Transports]float64, rough bool) {
+func (s *solver) observe(
+	site int, span keyset.Span, base [keyset.Transports]reading, more [keyset.Transports]float64, rough bool,
+) {
 	for transport, r := range base {
 		r.Span, r.rough = span, rough
 		if more[transport] > 0x1p-20 {
@@ -206,13 +210,13 @@ func (m *meter) observe(r reading, weight float64) {
 	}
 }
 
-func (g *gauge) finish() {
+func (g *loadGauge) finish() {
 	for len(g.phases) < len(g.calendar.Phases) {
 		g.endPhase()
 	}
 }
 
-func (g *gauge) endPhase() {
+func (g *loadGauge) endPhase() {
 	sites := make([]report.Site, len(g.meters))
 	for i := range sites {
 		sites[i] = report.Site{Name: g.calendar.Sites[i].Name, UDP: g.read(i, keyset.UDP), TCP: g.read(i, keyset.TCP)}
@@ -226,7 +230,7 @@ func rounded(x float64) int64 { return int64(math.Round(x)) }
 // roundedUp forgives the last bits of a sum.
 func roundedUp(x float64) int64 { return int64(math.Ceil(x - 0x1p-20)) }
 
-func (g *gauge) read(site int, transport keyset.Transport) report.Load {
+func (g *loadGauge) read(site int, transport keyset.Transport) report.Load {
 	m, phase := &g.meters[site][transport], g.phase()
 	if !m.measured {
 		capacity, _ := g.calendar.Sites[site].CapacityAt(transport, phase.From)
@@ -275,7 +279,7 @@ func (m *meter) aroundPeak() (from int64, seconds []int64) {
 }
 
 // listBursts lists the worst, and sums up the others.
-func (g *gauge) listBursts(bursts []burst) (listed []report.Burst, more *report.Bursts) {
+func (g *loadGauge) listBursts(bursts []burst) (listed []report.Burst, more *report.Bursts) {
 	const mostListed = 12
 	slices.SortStableFunc(bursts, func(a, b burst) int {
 		return cmp.Or(cmp.Compare(b.dropped, a.dropped), cmp.Compare(b.peak, a.peak))

@@ -205,7 +205,9 @@ func (s *Shares) answerer(r *Route, at int64, nth uint8, key draw.Key) Answer {
 	var row Row
 	s.At(at, &row)
 	key = draw.Key(key.At(at))
-	missed, first, end := 1.0, max(int(nth)-1, 0), int(cmp.Or(nth, r.Tries))
+	missed := 1.0
+	first := max(int(nth)-1, 0)
+	end := int(cmp.Or(nth, r.Tries))
 	for try := first; try < end && missed > 0; try++ {
 		missed = times(missed, 1-s.chance(&row, r, try))
 	}

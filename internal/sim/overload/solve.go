@@ -91,7 +91,8 @@ type solver struct {
 
 	now   int64
 	phase keyset.Span
-	// changes holds those of the levels that are to come. They take effect in batches, of which the next is at nextLevels.
+	// changes holds those of the levels that are to come. They take effect in batches, of which the
+	// next is at nextLevels.
 	changes    []sourceChange
 	nextLevels int64
 	surges     surges
@@ -112,7 +113,7 @@ type solver struct {
 	pace    pace
 
 	shares  *Shares
-	gauge   *gauge
+	gauge   *loadGauge
 	lasting []report.Unconfirmed
 }
 
@@ -125,7 +126,8 @@ type site struct {
 	rings  []*ring
 	// All cohorts that begin before wokenUntil are awake.
 	wokenUntil int64
-	// In this tick, answered is the rate at which they are, and losing that at which those in cohorts use up their tries.
+	// In this tick, answered is the rate at which they are, and losing that at which those in
+	// cohorts use up their tries.
 	answered, losing float64
 	// Some have been waiting at random, in place of a long fixed pause, since waitingSince. It may be keyset.Never.
 	waitingSince int64
