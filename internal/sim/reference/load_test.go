@@ -12,13 +12,12 @@ import (
 
 // loadErrors holds how far the rule's load is known to be out, where that is more than 5% of the queries.
 var loadErrors = map[string]float64{
-	"a starved site spills, with fixed pauses": 0.31, // the only one that is too low
+	"a starved site spills, with fixed pauses": 0.3, // the only one that is too low
 	"chance overloads a small site":            0.3,
 	"retries over UDP starve TCP":              0.3,
 	"retries keep a site down":                 0.2,
 	"a starved site of BIND's probes":          0.55,
 	"BIND's probes beside a short TTL":         0.15,
-	"a slow echo of BIND's probes":             0.06,
 	"an outage ends":                           0.2,
 }
 
