@@ -89,23 +89,13 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 		}
 	}
 	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+		var run journal.Run
 		var revised revision
 		if len(files.added)+len(files.updates) > 0 {
-			revised, err = a.revise(ctx, svc, request.Run, files)
-			if err != nil {
-				return err
-			}
-			resolvers, request.Inputs = revised.population, &revised.of
+			run, revised, err = a.saveRevision(ctx, svc, request, p, files)
+		} else {
+			run, err = a.saveAmendment(ctx, svc, request, p, resolvers)
 		}
-		if resolvers != nil {
-			request.Population, err = a.uploadFor(ctx, svc, request.Run, p, resolvers)
-			if err != nil {
-				return err
-			}
-		}
-		run, err := service.Resending(ctx, svc, resolvers, func() (journal.Run, error) {
-			return svc.Amend(ctx, request)
-		})
 		if err != nil {
 			return err
 		}
@@ -122,19 +112,52 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 	})
 }
 
+// saveAmendment saves a request with its population, which is nil if that stays as it is.
+func (a *app) saveAmendment(
+	ctx context.Context, svc service.Service, request service.AmendRequest,
+	p *plan.Plan, resolvers *population.Population,
+) (_ journal.Run, err error) {
+	if resolvers != nil {
+		request.Population, err = a.uploadFor(ctx, svc, request.Run, p, resolvers)
+		if err != nil {
+			return journal.Run{}, err
+		}
+	}
+	return service.Resending(ctx, svc, resolvers, func() (journal.Run, error) { return svc.Amend(ctx, request) })
+}
+
+// saveRevision starts again if another write changes the run's inputs first. A refusal
+// would be wrong then, since this may be the repeat of a command that was saved.
+func (a *app) saveRevision(
+	ctx context.Context, svc service.Service, request service.AmendRequest, p *plan.Plan, files amendedFiles,
+) (journal.Run, revision, error) {
+	base, err := svc.Run(ctx, request.Run)
+	for err == nil {
+		revised, reviseErr := a.revise(ctx, svc, base, files)
+		if reviseErr != nil {
+			return journal.Run{}, revision{}, reviseErr
+		}
+		was := base
+		request.Inputs = &was.Inputs
+		saved, refusal := a.saveAmendment(ctx, svc, request, p, revised.population)
+		if refusal == nil || fault.KindOf(refusal) != fault.Refused {
+			return saved, revised, refusal
+		}
+		base, err = svc.Run(ctx, request.Run)
+		if err == nil && (base.Created != was.Created || base.Inputs == was.Inputs) {
+			err = refusal
+		}
+	}
+	return journal.Run{}, revision{}, err
+}
+
 // A revision is a run's population with more files, or with updates.
 type revision struct {
 	population *population.Population
-	// of are the inputs from which it was made.
-	of      journal.Inputs
-	changes []population.Change
+	changes    []population.Change
 }
 
-func (a *app) revise(ctx context.Context, svc service.Service, name string, files amendedFiles) (revision, error) {
-	run, err := svc.Run(ctx, name)
-	if err != nil {
-		return revision{}, err
-	}
+func (a *app) revise(ctx context.Context, svc service.Service, run journal.Run, files amendedFiles) (revision, error) {
 	inputs := run.Inputs
 	inputs.Model = jobs.Model // A population reads the same under every model.
 	job, err := jobs.Load(ctx, svc, inputs)
@@ -146,7 +169,6 @@ func (a *app) revise(ctx context.Context, svc service.Service, name string, file
 		sources = append(sources, population.Source{Name: file})
 	}
 	return limited(ctx, a, "reading the population", func(ctx context.Context) (r revision, err error) {
-		r.of = run.Inputs
 		if len(files.updates) > 0 {
 			r.population, r.changes, err = job.Roster().Update(ctx, sources...)
 		} else {
