@@ -18,6 +18,12 @@ type Signals struct {
 	Lagging []string `json:"lagging,omitempty"`
 }
 
+// Equal reports whether two findings say the same.
+func (s Signals) Equal(other Signals) bool {
+	return s.Day.Equal(other.Day) && s.Sources == other.Sources &&
+		slices.Equal(s.Keys, other.Keys) && slices.Equal(s.Lagging, other.Lagging)
+}
+
 // Lags reports whether any key lags. It is false of nil.
 func (s *Signals) Lags() bool { return s != nil && len(s.Lagging) > 0 }
 
