@@ -14,7 +14,7 @@ func readAnswer(call *record.Call, answer []byte) {
 	var err error
 	call.Outcome = record.Done
 	switch call.Kind {
-	case record.Delete, record.Sweep, record.Revoke, record.Visit:
+	case record.Delete, record.Sweep, record.Revoke, record.Visit, record.SaveSignals:
 	case record.ReadVerdicts:
 		call.Export, err = record.ReadExport(bytes.NewReader(answer))
 	case record.ReadJournal, record.ReadSigned:

@@ -77,6 +77,16 @@ type Report struct {
 	Amendments []Amendment `json:"amendments"`
 	Phases     []Phase     `json:"phases"`
 	Forecast   []Phase     `json:"forecast"`
+
+	Seeds []SeedOutcome `json:"seeds,omitempty"`
+}
+
+// SeedOutcome is what a report says of one of its run's seeds.
+type SeedOutcome struct {
+	Seed     uint64 `json:"seed"`
+	Decision string `json:"decision"`
+	Forecast string `json:"forecast"`
+	Reason   string `json:"reason"`
 }
 
 // Amendment is one that a report shows because it made a go easier to get.

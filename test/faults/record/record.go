@@ -20,6 +20,12 @@ const (
 	Delete   Kind = "delete"
 	Sweep    Kind = "sweep" // its Run is the sweep's name
 
+	// These keep a real rollover's books, and only CheckBooks knows them.
+	RehearseSeeds Kind = "rehearse-seeds"
+	Update        Kind = "amend-update"
+	Correct       Kind = "step-correct"
+	SaveSignals   Kind = "observe-save"
+
 	ReadJournal   Kind = "journal"
 	ReadSigned    Kind = "signed-journal"
 	ReadReport    Kind = "report"
