@@ -17,6 +17,8 @@ type automaton struct {
 	mutex   sync.Mutex
 	classes map[resolver.Class]*class
 	views   map[view]uint16
+	// nodes holds those of all classes, by their hash. It is nil until a class has its quorum.
+	nodes atomic.Pointer[buckets]
 	// room is the bytes that it may still take. Once they are gone, the rules play whatever it lacks.
 	room atomic.Int64
 	// quorum is how many members a class must have had before anything is learned for it.
@@ -47,14 +49,15 @@ func (a *automaton) take(bytes uintptr) bool {
 type class struct {
 	resolver.Class
 	members atomic.Int64
-	// buckets is nil until the class has its quorum.
-	buckets atomic.Pointer[buckets]
+	// seed makes the hashes of its nodes its own.
+	seed uint64
 
 	mutex sync.Mutex
 	nodes int
 }
 
-type buckets [256]atomic.Pointer[node]
+// buckets has two for each node that there is room for, since each step along a chain is a wait for memory.
+type buckets [1 << 16]atomic.Pointer[node]
 
 // class returns nil if there is no room for another.
 func (a *automaton) class(key resolver.Class) *class {
@@ -62,7 +65,7 @@ func (a *automaton) class(key resolver.Class) *class {
 	defer a.mutex.Unlock()
 	c := a.classes[key]
 	if c == nil && len(a.classes) < mostClasses && a.take(2*unsafe.Sizeof(*c)) {
-		c = &class{Class: key}
+		c = &class{Class: key, seed: uint64(len(a.classes))}
 		a.classes[key] = c
 	}
 	return c
@@ -70,10 +73,13 @@ func (a *automaton) class(key resolver.Class) *class {
 
 // join counts a member, and reports whether the class has its quorum.
 func (a *automaton) join(c *class) bool {
-	if c.buckets.Load() == nil && c.members.Add(1) >= a.quorum && a.take(unsafe.Sizeof(buckets{})) {
-		c.buckets.CompareAndSwap(nil, new(buckets))
+	if c.members.Load() < a.quorum && c.members.Add(1) < a.quorum {
+		return false
 	}
-	return c.buckets.Load() != nil
+	if a.nodes.Load() == nil {
+		a.nodes.CompareAndSwap(nil, new(buckets))
+	}
+	return true
 }
 
 type node struct {
@@ -81,29 +87,32 @@ type node struct {
 	edges [rounds + 1]atomic.Pointer[edges]
 	hash  uint64
 	next  *node
+	class *class
 	shape resolver.Shape
 }
 
 // node returns that of a shape, or nil if there is no room for it.
 func (a *automaton) node(c *class, shape *resolver.Shape) *node {
-	hash := xxh3.Hash(bytesOf(shape))
-	bucket := &c.buckets.Load()[hash%uint64(len(buckets{}))]
-	if n := bucket.Load().find(hash, shape); n != nil || a.room.Load() <= 0 {
+	hash := xxh3.Hash(bytesOf(shape)) + c.seed
+	bucket := &a.nodes.Load()[hash%uint64(len(buckets{}))]
+	if n := bucket.Load().find(hash, c, shape); n != nil || a.room.Load() <= 0 {
 		return n
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	n := bucket.Load().find(hash, shape)
+	n := bucket.Load().find(hash, c, shape)
 	if n == nil && c.nodes < mostNodes && a.take(unsafe.Sizeof(*n)) {
-		n = &node{hash: hash, next: bucket.Load(), shape: *shape}
-		bucket.Store(n)
+		n = &node{hash: hash, next: bucket.Load(), class: c, shape: *shape}
+		for !bucket.CompareAndSwap(n.next, n) { // Another class may add to the same bucket.
+			n.next = bucket.Load()
+		}
 		c.nodes++
 	}
 	return n
 }
 
-func (n *node) find(hash uint64, shape *resolver.Shape) *node {
-	for n != nil && (n.hash != hash || !identical(&n.shape, shape)) {
+func (n *node) find(hash uint64, c *class, shape *resolver.Shape) *node {
+	for n != nil && (n.hash != hash || n.class != c || !identical(&n.shape, shape)) {
 		n = n.next
 	}
 	return n
