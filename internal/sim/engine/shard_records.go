@@ -56,7 +56,12 @@ func (s *shardRecords) behaviour(k int) *population.Behaviour {
 // fill judges a shard's resolvers through the first phases, and calls judged after each, in any order.
 // It keeps the records from the phase first on.
 func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged func(i int)) error {
-	s.open(shard, first, phases)
+	s.row = resized(s.row, phases)
+	s.byPhase = resized(s.byPhase, phases)
+	s.who = resized(s.who, shard.Len())
+	for phase := first; phase < phases; phase++ {
+		s.byPhase[phase] = resized(s.byPhase[phase], shard.Len())
+	}
 	for _, i := range s.lineUp(shard) {
 		shard.Draw(i, &s.drawn)
 		for k := range s.drawn.Behaviours {
@@ -66,7 +71,11 @@ func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged f
 				return err
 			}
 		}
-		s.enter(i, first, phases)
+		resolver.Judge(s.row, s.accounts[:len(s.drawn.Behaviours)])
+		for phase := first; phase < phases; phase++ {
+			s.byPhase[phase][i] = s.row[phase]
+		}
+		s.who[i] = who{s.drawn.Key, s.drawn.Users}
 		judged(i)
 	}
 	s.identify(shard)
@@ -92,21 +101,4 @@ func (s *shardRecords) block(phase int) []byte {
 	heading = append(heading, s.job.root.Phases[phase].Step...)
 	s.scratch = verdictblock.Append(s.scratch[:0], heading, s.job.root.Keys, s.byPhase[phase])
 	return slices.Clone(s.scratch)
-}
-
-func (s *shardRecords) open(shard *population.Shard, first, phases int) {
-	s.row = resized(s.row, phases)
-	s.byPhase = resized(s.byPhase, phases)
-	s.who = resized(s.who, shard.Len())
-	for phase := first; phase < phases; phase++ {
-		s.byPhase[phase] = resized(s.byPhase[phase], shard.Len())
-	}
-}
-
-func (s *shardRecords) enter(i, first, phases int) {
-	resolver.Judge(s.row, s.accounts[:len(s.drawn.Behaviours)])
-	for phase := first; phase < phases; phase++ {
-		s.byPhase[phase][i] = s.row[phase]
-	}
-	s.who[i] = who{s.drawn.Key, s.drawn.Users}
 }

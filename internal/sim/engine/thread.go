@@ -50,12 +50,6 @@ func (t *thread) take(index int) error {
 	if err := t.fill(shard, t.task.firstPhase, t.job.Phases(), t.tally(shard)); err != nil {
 		return err
 	}
-	t.hand(index)
-	return nil
-}
-
-// hand gives in the blocks of the shard that was judged last.
-func (t *thread) hand(index int) {
 	for phase := t.task.firstPhase; phase < t.job.Phases(); phase++ {
 		block := t.block(phase)
 		t.result.hashes[index] = append(t.result.hashes[index], BlockHash(block))
@@ -63,6 +57,7 @@ func (t *thread) hand(index int) {
 			t.keep(t.job.keys[phase], index, block)
 		}
 	}
+	return nil
 }
 
 // count enters a shard in the census. Only a resolver's first behaviour adds load.

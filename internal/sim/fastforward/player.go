@@ -46,14 +46,6 @@ type Player struct {
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
-	if err := p.Start(key, b); err != nil {
-		return err
-	}
-	return p.Complete()
-}
-
-// Start puts one behaviour at the start of the plan.
-func (p *Player) Start(key draw.Key, b *population.Behaviour) error {
 	s, r := p.Scene, &p.r
 	around := resolver.Surroundings{
 		World: s.World, Shares: s.Shares, Upstreams: p.upstreams[:len(b.Upstreams)], Account: p.Account,
@@ -74,12 +66,7 @@ func (p *Player) Start(key draw.Key, b *population.Behaviour) error {
 	p.enrol()
 	p.findNotice(-1)
 	p.show(-1)
-	return nil
-}
 
-// Advance plays the events before the end of the scene.
-func (p *Player) Advance() error {
-	s, r := p.Scene, &p.r
 	for now := min(r.Next(), p.notice); now < s.Until; now = min(r.Next(), p.notice) {
 		if now == p.notice {
 			r.Notice(now)
@@ -95,15 +82,6 @@ func (p *Player) Advance() error {
 				return err
 			}
 		}
-	}
-	return nil
-}
-
-// Complete plays what is left of the scene, and completes the results.
-func (p *Player) Complete() error {
-	s, r := p.Scene, &p.r
-	if err := p.Advance(); err != nil {
-		return err
 	}
 	r.Finish(s.Until)
 	if p.history != nil {
