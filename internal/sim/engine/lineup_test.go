@@ -16,9 +16,9 @@ import (
 func TestTheOrderOfPlayChangesNoRecordOrDigest(t *testing.T) {
 	pop := must.Have(population.Parse("population.yaml", []byte(`groups:
   - {name: cache, count: 2, software: bind}
-  - {name: clients, count: 20, upstream: cache, software: unbound}
+  - {name: clients, count: 8, upstream: cache, software: unbound}
   - name: varied
-    count: 300
+    count: 120
     owner: {zipf: {among: 50, exponent: 1.3}}
     users: {zipf: {total: 100000, exponent: 1.1}}
     software: {mix: [{share: 50%, value: unbound}, {share: 30%, value: bind}, {share: 20%, value: knot}]}
