@@ -51,10 +51,50 @@ fifth, for which a task would have to name shards and a coordinator keep results
 It makes eight rehearsals, which replay the plan's beginning 4.1 times over between them. At a twentieth of the size they took 153
 core-seconds, and 117 when followed for only an hour. So three quarters is history that the run itself has been through.
 
-Playing each resolver once and forking it at each back-out would leave about two fifths. That takes the snapshots that
-[the sweeps](sweeps.md) do without, and one computation that seals several runs, and by that estimate it would still miss 5 s. It was not built.
-The comparisons now run beside the next rehearsals. With the automaton, the twentieth takes 86 core-seconds. It took 36 at 76e6ec1, which
-followed a back-out for only a week, under an earlier model.
+The comparisons run beside the next rehearsals. At full size, the verdicts are four fifths of the cost, the census an eighth, and
+the solver, the check and the comparisons together about a twentieth. So leaving out `needed`, or the check of the shared history, could not
+matter. Nor does keeping the run's own results help further. Its phases are reused already, but a resolver must still be played through
+them to reach its state.
+
+### Forking each resolver
+
+We built this in the engine (43f70b4, removed in 4d8ad6d). Each resolver is played through the run's plan once, in both passes, and is
+copied into each branch at the first phase whose key differs. Its `BenchmarkBackOuts` rehearses the eight branches both ways, once.
+
+| Resolvers | Core-seconds apart | Forked | Branches whose reports differ |
+|---|---|---|---|
+| 100,000 | 46 | 27 | 0 of 8 |
+| 600,000, before the two changes below | 181 | 93 | 0 of 8 |
+| 100,000, with a hundredth of the capacity | 184 | 211 | 8 of 8 |
+
+It nearly halves the cost where little is dropped, but it is wrong under overload. A resolver looks ahead: it holds the list of its risks
+for the whole plan, and one that is waiting has already drawn the second in which it will get through. The copy keeps the trunk's answers.
+We did not trace the differences further. To be right, every rule that looks ahead would have to say so and look again after a fork, shared caches
+would have to be forked too, and the cluster would have to compute several runs in one round. Half of the present cost would still be
+over the 160 core-seconds that 5 s allows, so we removed it.
+
+### Waiting less for memory
+
+The automaton of 64 steps has 16,000 nodes and fills its 24 MiB. A third of the time went into finding nodes and edges, nearly all of it at
+the first read of each. Each row gives two rehearsals of 600,000 resolvers, run beside the design that it is compared with.
+
+| Design | Core-seconds before | After | |
+|---|---|---|---|
+| One table for the nodes of all classes, in place of 256 buckets for each (8803bce) | 44, 45 | 42, 41 | Kept |
+| Four times the room, with more buckets | 45, 47 | 47, 47 | No gain |
+| Draw a whole shard, and play like resolvers together (5c50b97) | 39, 42 | 37, 36 | It took `halvard` from 21 to 24. |
+| Line them up from their settings, in plans of 16 phases or more (a6b2eac) | 44, 45 | 38, 38 | Kept |
+
+Neither of the two that we kept changes a byte of `backout --json` at full size, where sites are overloaded.
+
+| `backout`, in core-seconds, side by side without a cluster | 76e6ec1 | Before these two | After |
+|---|---|---|---|
+| A twentieth, three runs | 21 to 23 | 56 to 61 | 51 to 54 |
+| Full size, one run | 403 | 473 | 365 |
+
+So the target of 5 s is missed: 365 core-seconds are at least 11 s on 32 cores. 76e6ec1 followed a back-out for only a week, under an
+earlier model. The twentieth misleads, as the tenth did for `remedy`. Its census is not sampled and each branch learns its own automaton, so
+more than half of its cost is the census.
 
 ## Sweeps
 
