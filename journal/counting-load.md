@@ -70,3 +70,6 @@ At first only the first candidate was played, and only where the rule showed a d
 We first set that aside, because it helps no population of a realistic size, and because the comparison on small inputs then mostly
 tests the yardstick against itself. It was built because a false `go` is the worst fault at any size. **For large runs, the figures above
 are the evidence**: they are those of the rule and its check alone.
+
+An idle second was first charged a sixteenth of a query. A plan of 200 days for 4,200 resolvers then took 2 s in place of 0.2 s, and on a crowded
+machine the fault test saw a `remedy` make no progress. A fifth of the budget mended that, but let one false `go` of 3,000 through. A second now costs as much as a query.

@@ -61,7 +61,7 @@ func (r *Rehearsal) phasesToPlay() (wanted []int) {
 			offered += load.UDP.Offered
 			short = short || shortOfRoom(&r.job.root.Sites[site], load, phase.From)
 		}
-		if offered+phase.To/reference.SecondsPerUnit > playBudget {
+		if offered+phase.To > playBudget {
 			break
 		}
 		if short && i >= r.firstPhase && r.phases[i-r.firstPhase].Decision == report.Go {

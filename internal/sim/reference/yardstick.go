@@ -25,13 +25,10 @@ type Play struct {
 	// Unlimited sets every capacity aside.
 	Unlimited bool
 	// Phases, unless zero, is how many are played. Budget, unless zero, ends the play with the last
-	// phase that it pays for. Each event, each query and each SecondsPerUnit of the plan cost one.
+	// phase that it pays for. Each event, each query and each second of the plan cost one.
 	Phases int
 	Budget int64
 }
-
-// SecondsPerUnit is how many idle seconds take as long to play as a query.
-const SecondsPerUnit = 16
 
 // Yardstick is a rehearsal in which every query was played.
 type Yardstick struct {
@@ -151,7 +148,7 @@ type network struct {
 func (n *network) playPhase(ctx context.Context, phase keyset.Span, budget int64) bool {
 	for now := phase.From; now < phase.To; now++ {
 		n.playSecond(now)
-		if budget > 0 && n.spent+now/SecondsPerUnit > budget || now%1024 == 0 && ctx.Err() != nil {
+		if budget > 0 && n.spent+now > budget || now%1024 == 0 && ctx.Err() != nil {
 			return false
 		}
 	}
