@@ -15,6 +15,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/plan"
@@ -65,22 +66,19 @@ type BackOut struct {
 	HoldWorstUsers int64 `json:"hold_worst_users"`
 }
 
-// BackOuts tries a back-out at each moment that the query asks for. It adds two runs for each, and leaves the run as it is.
+// BackOuts tries a back-out at each moment that the query asks for. It adds two runs for each, and
+// leaves the run as it is.
 func BackOuts(ctx context.Context, svc service.Service, run *records.Run, query BackOutQuery) ([]BackOut, error) {
 	moments, err := query.moments(run)
 	if err != nil {
 		return nil, err
 	}
 	results := make([]BackOut, len(moments))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(backOutsAtOnce)
-	for i, at := range moments {
-		group.Go(func() (err error) {
-			results[i], err = tryBackOut(ctx, svc, run, at, query)
-			return err
-		})
-	}
-	return results, group.Wait()
+	err = parallel.Limited(ctx, len(moments), backOutsAtOnce, func(ctx context.Context, i int) (err error) {
+		results[i], err = tryBackOut(ctx, svc, run, moments[i], query)
+		return err
+	})
+	return results, err
 }
 
 func (q BackOutQuery) moments(run *records.Run) (moments []int64, err error) {
@@ -88,7 +86,8 @@ func (q BackOutQuery) moments(run *records.Run) (moments []int64, err error) {
 	if q.At != nil {
 		at := q.At.After(p.Start)
 		if at < 0 || at > p.End {
-			return nil, fault.BadInputf("%s is outside the plan", q.At).WithFix("use a time from %s to %s", p.Date(0), p.Date(p.End))
+			return nil, fault.BadInputf("%s is outside the plan", q.At).
+				WithFix("use a time from %s to %s", p.Date(0), p.Date(p.End))
 		}
 		return []int64{at}, nil
 	}
@@ -106,7 +105,9 @@ func (q BackOutQuery) moments(run *records.Run) (moments []int64, err error) {
 	return moments, nil
 }
 
-func tryBackOut(ctx context.Context, svc service.Service, run *records.Run, at int64, query BackOutQuery) (BackOut, error) {
+func tryBackOut(
+	ctx context.Context, svc service.Service, run *records.Run, at int64, query BackOutQuery,
+) (BackOut, error) {
 	p := run.Job.Plan()
 	result := BackOut{At: p.Time(at)}
 	position := sort.Search(len(p.Steps), func(i int) bool { return p.Steps[i].At >= at })
@@ -227,7 +228,8 @@ func rehearseInstead(
 	if err != nil {
 		return nil, err
 	}
-	if rehearsal, err = service.Await(ctx, svc, rehearsal, service.Wait{}); err != nil {
+	rehearsal, err = service.Await(ctx, svc, rehearsal, service.Wait{})
+	if err != nil {
 		return nil, err
 	}
 	return records.Open(ctx, svc, rehearsal)
