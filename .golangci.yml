@@ -19,6 +19,7 @@ linters:
     - godox
     - gosec
     - intrange
+    - lll
     - misspell
     - modernize
     - nilnesserr
@@ -46,6 +47,9 @@ linters:
         - G404 # Seeded generators are the point of a simulation.
         - G702 # As G204.
         - G703 # As G304.
+    lll:
+      line-length: 120
+      tab-width: 4
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -58,6 +62,9 @@ linters:
       - linters: [errcheck]
         path: _test\.go
         text: '\.Close`'
+      # Tests quote input files and expected output in raw strings, which cannot be broken.
+      - linters: [lll]
+        path: _test\.go
       # Files that tests write hold no secrets.
       - linters: [gosec]
         path: _test\.go

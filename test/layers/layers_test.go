@@ -1,7 +1,9 @@
-// Package layers holds the tree to the direction of imports that docs/architecture.md describes.
+// Package layers holds the tree to the direction of imports that docs/architecture.md describes, and
+// to statements that do one thing each.
 package layers
 
 import (
+	"go/ast"
 	"go/parser"
 	"go/token"
 	"io/fs"
@@ -79,33 +81,47 @@ func mayImport(pkg, imported string) bool {
 	}
 }
 
-func TestImportsPointDown(t *testing.T) {
-	tree, imports := os.DirFS("../.."), 0
-	err := fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && name != "." && strings.HasPrefix(entry.Name(), ".") {
+// eachFile parses every Go file of the module.
+func eachFile(t *testing.T, mode parser.Mode, visit func(name string, positions *token.FileSet, file *ast.File)) {
+	t.Helper()
+	positions, files := token.NewFileSet(), 0
+	err := fs.WalkDir(os.DirFS("../.."), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && name != "." && (name[0] == '.' || entry.Name() == "node_modules") {
 			return fs.SkipDir
 		}
-		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+		if err != nil || path.Ext(name) != ".go" {
 			return err
 		}
-		file, err := parser.ParseFile(token.NewFileSet(), "../../"+name, nil, parser.ImportsOnly)
+		file, err := parser.ParseFile(positions, "../../"+name, nil, mode)
 		if err != nil {
 			return err
 		}
-		for _, spec := range file.Imports {
-			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
-			imported = path.Clean("./" + imported)
-			if ours {
-				imports++
-				if !mayImport(path.Dir(name), imported) {
-					t.Errorf("%s may not import %s", name, imported)
-				}
-			}
-		}
+		files++
+		visit(name, positions, file)
 		return nil
 	})
-	if err != nil || imports == 0 {
-		t.Fatalf("found %d imports and the error %v", imports, err)
+	if err != nil || files == 0 {
+		t.Fatalf("found %d files and the error %v", files, err)
+	}
+}
+
+func TestImportsPointDown(t *testing.T) {
+	imports := 0
+	eachFile(t, parser.ImportsOnly, func(name string, _ *token.FileSet, file *ast.File) {
+		for _, spec := range file.Imports {
+			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
+			if !ours || strings.HasSuffix(name, "_test.go") {
+				continue
+			}
+			imports++
+			imported = path.Clean("./" + imported)
+			if !mayImport(path.Dir(name), imported) {
+				t.Errorf("%s may not import %s", name, imported)
+			}
+		}
+	})
+	if imports == 0 {
+		t.Fatal("found no imports")
 	}
 }
 
