@@ -17,12 +17,12 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	switch {
 	case found.Day.IsZero() || found.Sources <= 0 || len(found.Keys) == 0:
 		return fault.BadInputf("a finding needs a day, its sources and the keys that were compared")
-	case b.lastSaved(c):
-		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
-		return nil
 	case c.Observe.Of != b.Inputs:
 		return fault.Refusedf("run %s has been amended since the signals were compared with it", b.Name).
 			WithFix("compare them again")
+	case b.lastSaved(c):
+		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
+		return nil
 	}
 	b.Signals = b.Signals.Then(found)
 	b.append(c.At, Entry{Kind: KindSignals, Actor: c.Actor, Note: c.Note, Signals: &found})

@@ -10,8 +10,6 @@ var bookEntries = map[Kind]string{
 	RehearseSeeds: "register", Step: "step", Update: "amend", Correct: "correction", SaveSignals: "signals",
 }
 
-const noForecast = "has no complete report yet"
-
 // CheckBooks returns every violation in a record of real rollovers with several seeds, whose clerks update rows,
 // correct a date and save signals. All copies of a write share their note, whether a command or a request carries
 // them. Each rollover ends with a read of its journal and of its complete report.
@@ -77,7 +75,7 @@ func (b books) wasOvertaken(write *Call, final []Entry) bool {
 		amends := other.Kind == Update || other.Kind == Correct
 		return amends && other.Sent < write.Answered && countSaved(final, other) > 0
 	}
-	unfinished := says(noForecast)
+	unfinished := says("has no complete report yet")
 	// The second answer is for the repeat of a request that got the first.
 	amended := (says("has been amended since") || says("has been refused or withdrawn")) &&
 		slices.ContainsFunc(b.calls, rival)
@@ -91,7 +89,7 @@ func (b books) checkWrite(write *Call, final []Entry) {
 		b.broke(Saved, "%v was saved %d times", write, times)
 	case write.Outcome == Done && times == 0:
 		b.broke(Saved, "%v is not in the last journal", write)
-	case write.Outcome == Refused && times > 0 && !b.couldNotCompare(write):
+	case write.Outcome == Refused && times > 0 && !b.repeatsCommand(write):
 		b.broke(Final, "%v is in the last journal", write)
 	}
 	for _, read := range b.reads {
@@ -101,10 +99,10 @@ func (b books) checkWrite(write *Call, final []Entry) {
 	}
 }
 
-// couldNotCompare reports whether a command gave up before it had a finding, although an earlier one may have saved it.
-func (b books) couldNotCompare(write *Call) bool {
+// repeatsCommand reports whether an earlier command may have saved the finding, against a forecast that is now gone.
+func (b books) repeatsCommand(write *Call) bool {
 	earlier := func(c *Call) bool { return c.Note == write.Note && c.Outcome == Unknown && c.Answered <= write.Sent }
-	return strings.Contains(write.Message, noForecast) && slices.ContainsFunc(b.calls, earlier)
+	return write.Kind == SaveSignals && write.Request == "" && slices.ContainsFunc(b.calls, earlier)
 }
 
 // saved returns one copy of each saved write, in the journal's order.
