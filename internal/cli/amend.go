@@ -126,8 +126,8 @@ func (a *app) saveAmendment(
 	return service.Resending(ctx, svc, resolvers, func() (journal.Run, error) { return svc.Amend(ctx, request) })
 }
 
-// saveRevision starts again if another write changes the run's inputs first. A refusal
-// would be wrong then, since this may be the repeat of a command that was saved.
+// saveRevision starts again if another write changes the run's inputs first, or if an equal one is refused
+// and takes this one with it. A refusal would be wrong then, since this may be the repeat of a command that was saved.
 func (a *app) saveRevision(
 	ctx context.Context, svc service.Service, request service.AmendRequest, p *plan.Plan, files amendedFiles,
 ) (journal.Run, revision, error) {
@@ -144,7 +144,8 @@ func (a *app) saveRevision(
 			return saved, revised, refusal
 		}
 		base, err = svc.Run(ctx, request.Run)
-		if err == nil && (base.Created != was.Created || base.Inputs == was.Inputs) {
+		raced := base.Inputs != was.Inputs || fault.From(refusal).Message == journal.ErrWithdrawn.Message
+		if err == nil && (base.Created != was.Created || !raced) {
 			err = refusal
 		}
 	}

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+// A racedService lets a rival act while the first amendment is on its way.
+type racedService struct {
+	service.Service
+	rival func(context.Context, service.AmendRequest)
+}
+
+func (s *racedService) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
+	ctx = service.WithSince(ctx, must.Have(s.Version(ctx)))
+	if rival := s.rival; rival != nil {
+		s.rival = nil
+		rival(ctx, request)
+	}
+	return s.Service.Amend(ctx, request)
+}
+
+func TestAnUpdateOutlivesItsRivals(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "update.csv")
+	if err := os.WriteFile(file, []byte("id,users\nmine,7\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		rival func(service.AmendRequest) service.AmendRequest
+		added int64
+	}{
+		"another update is saved": {func(service.AmendRequest) service.AmendRequest {
+			return service.AmendRequest{Run: "r", Update: servicetest.Text("id,users\ntheirs,7\n")}
+		}, 2},
+		"the same is refused for outdated inputs": {func(same service.AmendRequest) service.AmendRequest {
+			same.Inputs = &journal.Inputs{}
+			return same
+		}, 1},
+	} {
+		c := servicetest.New()
+		before := must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+			Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
+		}))
+		raced := &racedService{c, func(ctx context.Context, own service.AmendRequest) {
+			_, _ = c.Amend(ctx, test.rival(own)) // The count below shows its outcome.
+		}}
+		files := amendedFiles{updates: []string{file}}
+		after, _, err := new(app).saveRevision(t.Context(), raced, service.AmendRequest{Run: "r"}, nil, files)
+		if err != nil || after.Resolvers != before.Resolvers+test.added {
+			t.Errorf("%s: %d resolvers became %d: %v", name, before.Resolvers, after.Resolvers, err)
+		}
+	}
+}
