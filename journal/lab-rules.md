@@ -45,6 +45,7 @@ longer counts as held out.
 |---|---|
 | `saves_only_published` | BIND trusts a key that was shipped early only in memory. A restart during its hold-down loses it. |
 | `stalls_without_state` | A new BIND that cannot verify its first reply asks once more and never again. After a back-out it validates, learns nothing, and fails at the second switch. So does one on a read-only disk. |
+| `stalls_at_removal` | If the probe that should forget a revoked key gets no reply, BIND logs "del not exact" and probes no more. It was the one missed failure of seed 84457 on Debian 13. In 17 variants on both releases, only the removal mattered, and not the end of a hold-down. A bogus reply does not do it, and a restart mends it. |
 | `stateless_until_verified` | Until then BIND has no state, so a package update does rescue it. |
 | `retries_only_silence` | After an unverified reply BIND waits a whole refresh interval, not an hour. |
 | `learns_only_what_it_writes` | BIND keeps running on a read-only disk, but no key becomes pending. |

@@ -121,6 +121,7 @@ func bind() *Profile {
 	p.ProbeRetry = hour
 	p.RetriesOnlySilence = true
 	p.StallsWithoutState = true
+	p.StallsAtRemoval = true
 	p.ProbeWhileMissing = hour
 	p.WakesAtHoldDown = true
 	p.KeepsFirstReply = true

@@ -48,6 +48,7 @@ type Profile struct {
 	ProbeRetry           int64
 	RetriesOnlySilence   bool
 	StallsWithoutState   bool
+	StallsAtRemoval      bool
 	ProbeWhileMissing    int64
 	WakesAtHoldDown      bool
 	KeepsFirstReply      bool

@@ -127,6 +127,9 @@ var settings = []Setting{
 	{"stalls_without_state", "While it has no state, or cannot write it, two replies that it cannot verify, " +
 		"an hour apart, stop its probes until the next restart.",
 		func(p *Profile) value { return flag{&p.StallsWithoutState} }},
+	{"stalls_at_removal", "If the probe that should forget a revoked key gets no reply, " +
+		"its probes stop until the next restart.",
+		func(p *Profile) value { return flag{&p.StallsAtRemoval} }},
 	{"probe_while_missing", "The probe interval while a trusted key is unpublished; 0s is the usual one.",
 		func(p *Profile) value { return duration{&p.ProbeWhileMissing, 0, year} }},
 	{"wakes_at_hold_down", "It also probes at the moment when a hold-down ends.",

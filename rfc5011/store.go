@@ -162,6 +162,11 @@ func (s *Store) HoldDownEnd(now int64) int64 {
 	return s.firstAfter(s.Pending, now, s.profile.AddHoldDown)
 }
 
+// RemovalDue reports whether a revoked key's remove hold-down is over.
+func (s *Store) RemovalDue(now int64) bool {
+	return s.older(s.awaitingRemoval(), now, s.profile.RemoveHoldDown) != 0
+}
+
 // Timed reports whether any timer matters. One may even while Off is set, since a start can promote a key.
 func (s *Store) Timed() bool { return s.Pending|s.Missing|s.Revoked != 0 }
 

@@ -15,8 +15,11 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	first, secure := !c.filled, trouble == verdict.NoCause
 	unverified, next := !secure && got.set != NoSet, interval{c.probeRetry, c.probeRetry}
 	stalling := unverified && p.StallsWithoutState && (r.store.Seeded() || r.life.frozen != nil)
-	stalled := stalling && c.stalling
+	stalled := stalling && c.stalling || got.set == NoSet && r.stallsAtRemoval(now)
 	c.stalling = stalling
+	if stalled {
+		r.blame.missed |= r.supported &^ r.store.Trusted
+	}
 	switch {
 	case secure:
 		next = r.refreshInterval(now, got)
@@ -64,6 +67,15 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	case c.byProbes:
 		c.byProbes, r.Timers.Fetch[Refetch] = false, Fetch{Due: max(r.Timers.Expires, now+1)}
 	}
+}
+
+// stallsAtRemoval reports whether a probe without a reply is its last before a restart (stalls_at_removal).
+func (r *Resolver) stallsAtRemoval(now int64) bool {
+	if !r.profile.StallsAtRemoval || r.store.Revoked == 0 {
+		return false
+	}
+	r.watchHoldDowns(now)
+	return r.store.RemovalDue(r.clock.elapsed(now))
 }
 
 // probeDisplaces reports whether a probe that failed takes the cached set with it (failed_probe).
