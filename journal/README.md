@@ -84,7 +84,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [speed](speed.md) | Where the time of a rehearsal goes |
 | [amending](amending.md) | Whether a moved date starts from a checkpoint |
 | [restarts](restarts.md) | How frequent restarts are skipped, and measured in one pass |
-| [past-figures](past-figures.md) | Nothing: the first release's timings, simulations and lab runs |
+| [past-figures](past-figures.md) | Nothing: the earlier releases' timings, simulations and lab runs |
 
 These files still hold, but for one part each.
 

@@ -1,6 +1,6 @@
-# Figures of the first release
+# Figures of earlier releases
 
-These runs were made with model 1, whose engine has since been replaced. [The manual](../docs/evidence.md) has the present figures.
+[The last section](#release-76e6ec1-against-010) is for release 76e6ec1. The other runs were made with model 1, whose engine has since been replaced. [The manual](../docs/evidence.md) has the present figures.
 
 On 32 cores, the example's 2 million resolvers go through two years in 1.8 to 2.5 s, against a target of 3 s.
 Of 27 uneven cases, 18 always took less than their target of 10 s, and five had runs of over 20 s. [Each miss](#misses) has its cause below.
@@ -220,3 +220,24 @@ These are all the disagreements of the five runs that the repairs do not explain
 | 2028 | `bind-832` | With no TCP and forwarding first, it fails for the first 9 seconds of the phase in which the key set shrinks. | Validates. |
 | 2028 | `unbound-773` | Validates. | Fails one probe, at the moment when the top one of its two caches restarts. |
 | 2028 | `bind-872` | Validates. | Failed one probe behind two caches, and none when run again. |
+
+## Release 76e6ec1 against 0.1.0
+
+On 32 cores of an AMD EPYC, in turn with release 0.1.0. Every run is listed, in seconds.
+
+| Row | 76e6ec1 | 0.1.0 |
+|---|---|---|
+| `halvard` | 2.6, 3.0, 2.8; 1.5 GiB | 2.7, 2.2, 2.4; 2.5 GiB |
+| `cold`: the same without a cluster | 3.0, 3.5, 3.0 | 2.3, 2.3, 2.4 |
+| `cold-2-cores` | 18, 21, 19; 0.2 GiB | 14; 1.3 GiB |
+| `twenty-million` | 22, 26, 23; 7.9 GiB | 20, 16, 17; 14.5 GiB |
+| `recurring` | 11.4, 11.9, 10.6; 3.7 GiB | Given up at 20 |
+| `recurring-tenfold` | 82; 12 GiB | |
+| `move-revoke` | 2.6, 2.9, 2.4 | 1.8, 1.8, 1.8 |
+| `diff`, `at-risk`, `backout`, on 64 steps | 2.5, 2.8, 27 | |
+| `rollcall sensitivity` on `halvard` | 75 | |
+| `faults`: the extra wait for the worst of six kinds | 1.1 | |
+
+The 34 rows of `cases`, `variations` and `slow-inputs` ran once each. The median took 5.3 s, and 23 took under 10 s.
+The slowest are `bad-clocks` (over 30 s), `early-switch` (over 25 s), `expired-copies` (28 s) and `capacity-hundredth` (22 s): **time follows how often resolvers fail and recover**.
+Short TTLs with frequent bursts are slow too, as one core solves each second of them. Five `random` cases took 5, 8, 11, 15 and over 60 s.
