@@ -362,6 +362,22 @@ func TestOnlyAwaitedRunsAreComputedInsideACommand(t *testing.T) {
 	}
 }
 
+func TestWaitingForARunKeepsItsOtherSeedsComputing(t *testing.T) {
+	m := New("embedded", model, 0)
+	m.OnlyAwaited = true
+	o := outline("plan")
+	m.See(journal.Changes{Version: 1, Runs: []journal.Run{{
+		Name: "run-seed-2", SeedOf: "run", Background: true, Inputs: o.Inputs, Phases: o.Phases, Version: 1,
+	}}})
+	for range 3 * attention {
+		m.Await("run")
+		m.Tick(threads)
+	}
+	if actions := m.Actions(); len(actions.Compute) != 1 || len(actions.Abandon) > 0 {
+		t.Errorf("it began %d computations, and abandoned %v", len(actions.Compute), actions.Abandon)
+	}
+}
+
 func TestRepeatedErrorHaltsTheRunUntilItIsAskedFor(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.nodes[0]

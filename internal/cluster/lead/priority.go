@@ -43,8 +43,10 @@ func (m *Machine) forgetWaiters() {
 func (m *Machine) askedAbout() []string { return slices.Sorted(maps.Keys(m.asked)) }
 
 func (m *Machine) priority(r *run) dispatch.Priority {
-	switch _, awaited := m.awaited[r.Name]; {
-	case !awaited:
+	_, awaited := m.awaited[r.Name]
+	_, awaitedAsSeed := m.awaited[r.SeedOf] // Whoever waits for a run waits for its other seeds too.
+	switch {
+	case !awaited && !awaitedAsSeed:
 		return dispatch.Unattended
 	case r.Background:
 		return dispatch.Background
