@@ -33,8 +33,9 @@ Seeds 301 to 306 guided the rules. Seeds 303 to 306 were filtered for troubled s
 | 303 | A forward-first Unbound waited for minutes on a cache that was slow, but not off. | It falls back late then too (b3bbd04). |
 | 305 | A BIND that validated nothing handed on a frozen site's expired set. | Such a cache may hold either set (b3bbd04). |
 | 84719 | A Knot without TCP never recovered, after one of its two caches had been off. | Any silent cache strands it (300b915). |
+| 61543 | An Unbound handed a frozen site's expired set to a BIND, which had set the CD bit, before it asked the other site. Both releases do. | `hands_on_first_reply`. It is rare, so the client is `unknown`. A story had expected it to validate. |
 
-Seed 84719 was meant to be held out, as was 71203, which had no missed failure. [The manual](../docs/evidence.md#real-resolvers)
+Seed 84719 was meant to be held out, as were 84457 (see [lab-rules](lab-rules.md)) and 61543. Seeds 71203, 52817, 96341 and 30977 had no missed failure. [The manual](../docs/evidence.md#real-resolvers)
 has the runs that followed the last repair.
 
 ## Wrong guesses

@@ -94,6 +94,7 @@ func unbound() *Profile {
 	p.MaxReply = 1232
 	p.Tries = 5
 	p.TriesWhenBogus = 5
+	p.HandsOnFirstReply = true
 	p.IgnoresRevokedDS = true
 	p.DropsCDWhenOff = true
 	p.AsksWithoutCDFirst = true

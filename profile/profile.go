@@ -52,6 +52,7 @@ type Profile struct {
 	ProbeWhileMissing    int64
 	WakesAtHoldDown      bool
 	KeepsFirstReply      bool
+	HandsOnFirstReply    bool
 	FailedProbe          ProbeRule
 	ClientFetchesAreSeen bool
 

@@ -137,6 +137,9 @@ var settings = []Setting{
 	{"keeps_first_reply", "Its anchors see only the first reply to a probe, even if another server has a valid set. " +
 		"Its forwarders get a set that expires in its cache until the TTL ends.",
 		func(p *Profile) value { return flag{&p.KeepsFirstReply} }},
+	{"hands_on_first_reply", "A client that disables checking may get its first reply, though that is unsound " +
+		"and another server has a valid set. Such a client is unknown meanwhile.",
+		func(p *Profile) value { return flag{&p.HandsOnFirstReply} }},
 	{"failed_probe", "What a failed probe does to the cached key set.",
 		func(p *Profile) value {
 			return oneOf(&p.FailedProbe, "leaves-cache", "overwrites-cache", "evicts-cache")

@@ -13,7 +13,7 @@ type Site struct {
 type Load struct {
 	// Capacity is the queries served each second, at its lowest in the phase. It is absent for a site without a limit.
 	Capacity *int64 `json:"capacity,omitempty"`
-	// Needed is a capacity that would have dropped nothing, if every other site had had enough too.
+	// Needed is a capacity that should have dropped nothing, if every other site had had enough too.
 	// NeededAt is when it takes that much.
 	Needed   int64     `json:"needed,omitempty"`
 	NeededAt time.Time `json:"needed_at,omitzero"`

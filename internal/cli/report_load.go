@@ -48,7 +48,7 @@ func (v reportView) load(phase report.Phase) {
 	v.table([]string{
 		"site", "", ">capacity", ">needed", ">peak", "at", ">queries in all", ">dropped", "overloaded",
 	}, rows)
-	v.line(faint("  Needed would have dropped nothing, had every site had enough. Each TCP query is a fallback."))
+	v.line(faint("  Needed should have dropped nothing, had every site had enough. Each TCP query is a fallback."))
 	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return estimated(s.UDP) || estimated(s.TCP) }) {
 		v.line(faint("  ~ is a mean rate, where no single second was counted above it."))
 	}

@@ -29,6 +29,8 @@ type cache struct {
 	// byProbes is set while probes renew the set before it expires.
 	byProbes bool
 	staleZSK bool
+	// leaks is set if a client may have got the unsound reply that came before its set (hands_on_first_reply).
+	leaks bool
 	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
 	stalling bool
 	// hurried is set if probeRetry is by what was left of a signature.
@@ -71,7 +73,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	c.trouble = trouble
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
-	r.handsOn = got.set
+	r.handsOn, c.leaks = got.set, got.afterUnsound && p.HandsOnFirstReply
 	if got.retried && now < c.ttlEnds {
 		r.handsOn = got.rejected
 	}

@@ -159,6 +159,7 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 	default:
 		chosen = *best
 		chosen.rejected, chosen.retried = worst.set, least < most && least != tooLarge
+		chosen.afterUnsound = chosen.retried && least == unsound
 	}
 	chosen.disputed = disputed | published&absent
 	chosen.choice = r.choiceAmong(replies, useless < tries && most == valid && !r.store.Off, now)

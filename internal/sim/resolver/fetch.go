@@ -46,6 +46,8 @@ type reply struct {
 	// rejected is a bogus set that came first, from another server, if retried is set.
 	rejected int32
 	retried  bool
+	// afterUnsound is set if that set was unsound.
+	afterUnsound bool
 	// disputed holds the keys that only some servers' valid replies publish, and choice what else it may have got.
 	disputed keyset.Keys
 	choice   Choice

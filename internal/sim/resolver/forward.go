@@ -41,6 +41,8 @@ type Service struct {
 	Bogus bool
 	// CachesErrors is set when a client that has once asked it with checking gets that error from then on.
 	CachesErrors bool
+	// Leaks is set when a client that disables checking may get an unsound set instead. How often is not known.
+	Leaks bool
 	// InDoubt is set when it depends on an opaque cache, or on anchors that are not yet observed.
 	InDoubt bool
 }
@@ -66,6 +68,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 		offer.Bogus, offer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
 		if r.cache.held {
 			offer.Set, offer.Expires = r.handsOn, r.Timers.Expires
+			offer.Leaks = r.cache.leaks
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}
@@ -166,6 +169,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		}
 		a.inDoubt, a.slow = a.inDoubt || offer.InDoubt, a.slow || offer.Slow
 		a.roams = a.roams || offer.Roams
+		a.inDoubt = a.inDoubt || offer.Leaks && !r.store.Off && r.disablesChecking() && !r.profile.AsksWithoutCDFirst
 		*got = reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if offer.Choice != (Choice{}) {
