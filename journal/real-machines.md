@@ -1,6 +1,6 @@
 # The second model on real machines
 
-The two-pass engine had only run as processes on one machine. Does it hold on 200 and 1,000?
+The two-pass engine had only run as processes on one machine. Does it hold on 200 and 1,000? The runs of [the third model](#the-third-model-on-real-machines) follow at the end.
 
 Its answers held, after two fixes. Its speed held only in part. The recurring storm takes 2.5 s, but **20 million take longer than with 33345c2**: 1.6 times as long on 200 workers, and twice as long on 976.
 
@@ -67,3 +67,86 @@ What is left is serial. On 976 workers the census took 0.7 s and the verdicts 0.
 | 48acbb1 | 150 s | 30,410 | None | 62 of 62 |
 
 The violation was a step that was refused because its forecast's name was taken by a branch from another step. The checker read that refusal as a journal that had lost an entry. Since 0af720f the name includes the step. The check was not repeated at dceda17.
+
+## The third model on real machines
+
+Does a rehearsal gain from more machines, now that the census is small? It gains more than before, and less than was asked. **20 million take 3 s on 200 workers, where 76e6ec1 takes 8 s**, and a lost leader costs little. But the efficiency against four workers is 37%, and a quarter of the unseen random cases take over 10 s.
+
+### Method
+
+The machines are of the same kind as above, with a least round trip of 3 ms. They were slower that day, and their speed drifted: the same 200 were a quarter quicker half an hour later. So compare only runs that were made together. A thousand machines could not be had, so the largest cluster had 687 workers, on 701 machines in all. Of the 200 workers, 192 had a one-core machine each, and eight shared one of eight cores. One of the ten coordinators shared the client's machine. The four workers had machines of their own, with three replicas and two coordinators.
+
+Both releases ran on the same machines, in turn, with the same seeds. The new one is e71a9d3, built without its profile and logging at the debug level. The load check is on.
+
+### Waits
+
+| Case | e71a9d3 | 76e6ec1 | Target | Result |
+|---|---|---|---|---|
+| `halvard` on 200, with its load confirmed | 1.86, 1.44, 1.53 | 1.99, 1.50, 1.88 | | |
+| `nightly` on 200 | 1.59, 2.17, 1.73 | Not run | | |
+| `twenty-million` on 200 | 3.52, 2.80, 2.95 | 7.96, 6.84, 7.92 | | 2.7 times as fast |
+| The same on 4 | 54.1, 62.3, 46.4 | 83.9, 87.1, 84.9 | 70% efficiency on 200 | **Missed**: 37% by the medians, against 21% |
+| `twenty-million` on 687 | 1.58, 1.47, 1.46 | 4.50, 4.14, 5.17 | On 1,000, three times as fast | Met on 687, just: 3.1 times by the medians |
+| The same on 200 again, a minute later | 2.25, 2.15, 2.25 | 5.11, 5.60, 5.26 | 1,000 twice as fast as 200 | **Missed** on 687: 1.5 times, against 1.2 |
+| `halvard` on 687 | 0.85, 0.94, 0.79 | 1.11, 1.17, 1.16 | | |
+| Results that reach the leader for 20 million on 200 | Census 7.0, 7.4, 7.3 MB, and verdicts 41, 43, 44 MB | Not measured | 6 MB | **Missed** |
+| The same rehearsal, with its leader killed three times | 3.76, 3.49, 3.38 | 12.18, 11.57, 12.76 | 3 s more | Met: 0.5 s more by the medians, against 4.3 |
+| The same, with a fault about every 6 s | 3.38, 2.57, 3.09, 3.94, 4.26, 4.89, 3.82, 2.57, 2.69, 3.94, 5.51, 3.73 | 7.61, 6.23, 6.87, 7.23 | Twice the wait | Met, narrowly: 1.9 times the median |
+| `random-21` to `-70` on 200, once each | Median 2.92, and 38 within 10 s | Median 7.7, and 29 within 10 s | Median 3 s, and 45 in 10 s | Met the first, **missed** the second |
+| Leaders replaced without a fault | None in those 50, or in the other runs without faults | | None | Met |
+
+- Each leader was killed 0.7 s after its claim, or 1.8 s for 76e6ec1, and started again a second later. No successor took the census again. The target was set for a rehearsal of 16 s, and these are shorter.
+- The twelve repeated faults lasted about 3 s each. They were six power cuts and two partitions of a coordinator, three partitions of a replica, and one power cut of a worker.
+- On 4 and on 200 workers, each seed of `twenty-million` gave the same digests. Five runs were repeated on one machine with the same digests: `halvard`, `nightly`, one of 20 million in peace, one with its leaders killed, and the slowest under repeated faults.
+- A leader that was held to one core of a busy machine kept its run in seven of seven rehearsals, of which the longest solve took 7 s.
+
+The random cases took these times, in order from 21. A dash is a run that was stopped, at 30 s for e71a9d3 and at 10 s for 76e6ec1. The two releases ran one after the other here, and not in turn. Idle machines were being added during the last 18 runs of 76e6ec1.
+
+| Release | Seconds |
+|---|---|
+| e71a9d3 | 15.4, 1.7, 1.0, 1.8, 1.6, 1.5, 2.4, –, 0.8, 3.7, 2.6, 16.5, 5.1, –, 1.4, 1.6, –, 2.4, 8.8, 5.6, 13.9, 1.6, 1.4, 1.4, 10.0, 2.2, 4.9, 2.1, 4.3, 21.2, 4.5, 1.6, –, 1.3, 1.7, 3.2, 2.0, –, 2.3, 6.9, 13.9, 2.1, 4.5, 2.3, 19.3, 3.8, –, 2.1, 5.3, 1.0 |
+| 76e6ec1 | –, 4.6, 2.4, 5.7, 2.2, 4.9, 3.8, –, 1.3, –, 5.3, –, –, –, –, 2.0, –, 2.2, –, 8.1, –, 3.5, 1.5, 2.6, –, –, –, 3.1, –, –, 3.1, 1.9, –, 2.2, 2.5, 3.9, 5.0, –, 2.7, 9.8, –, 2.8, 7.7, 9.6, –, 7.8, –, –, 6.2, 4.7 |
+
+Of the twelve that took over 10 s, three were held up by the solver: 28 for 21 s, and 34 and 53 for over 29 s. The solver's median was 0.38 s. In the others the verdicts took longest, and up to 233 MB of them reached the leader.
+
+### Where 20 million spend 2.8 s on 200 workers
+
+| Part | Seconds |
+|---|---|
+| The command starts and saves its inputs, and a coordinator claims the run | 0.20 |
+| The census, with its merging | 0.23 |
+| Solving | 0.13 |
+| The verdicts, on the workers: 280 core-seconds | 1.50 |
+| Merging them, and sending 43 MB to the leader | 0.26 |
+| Checking the load, and completing the reports | 0.26 |
+| Sealing, and printing the report | 0.22 |
+
+Only the two rounds shrink with more workers: on 687 they took 0.95 s of 1.47. For 70% efficiency the whole wait would have to be 1.5 s, which the verdicts alone take. They cost about a third more on 200 workers than on four. One cause is that each worker plays the histories of the shared caches for itself: that was 31% of a profile of one worker's part in a thousand.
+
+### Designs
+
+The processor times are from one machine, for the results of 20 million cut 200 ways.
+
+| Commit | Design | Effect |
+|---|---|---|
+| d4b0d92 | Merge each result as it comes. Ask a busy worker for shards without waiting for its heartbeat. Send a task once on each link. Compare double answers outside the lock that heartbeats need | With the next row, the leader ends its merging 3 to 18 ms after the last result. The parts were not timed singly |
+| 720c8c5 | Keep a tally's pages encoded through every merge, and sum each once | Ten relays take 0.68 core-seconds, not 2.86, and the leader 0.08, not 0.77. About 0.1 of that moves to completing the reports |
+| b86e330, 2b6cc88 | Send the solved shares to every peer, and to one that comes back. Check the load while the reports are completed | A successor begins with the verdicts |
+| c15e363 | Count an orphaned computation's 3 s from its latest loss, and end a first truce when the successor's link breaks | `halvard` on five workers with three leaders killed took 8.2 s before, once, and 4.7 to 5.9 s after, against 5.2 s in peace |
+
+| Not built | Why |
+|---|---|
+| Compressing results | Nearly all the bytes are the tallies' changes by minute. The fastest level of zstd saved 36 to 74% in eight cases, at about 150 MB/s, which is no quicker than sending them |
+| Having each coordinator complete some phases and check some sites | It is the only way seen to bring the leader near 6 MB. It needs a further round with its own recovery, and could save at most the 0.5 s that merging and checking take. It matters more for the random cases |
+| Digests that workers can add up | The hashes of the blocks are 2.2 MB of the 43, and the digest's form is released |
+| Deleting [the turns of a crowd](crowded-workers.md) | The fault test of 1,000 workers runs them all on one machine |
+
+### What went wrong, and what is left
+
+- The solved shares first went only to the peers that were up. In the first trial with real processes, a killed leader came back, led again, and took the census anew.
+- The timer that ends an orphaned computation was started at its first loss, and ended it 0.3 s after its third. That repeated 14 core-seconds of 20. No test had lost more than one leader.
+- A relay still gives no shards back. When one of its two workers died, the other did both shares while three workers elsewhere were idle, and 5 s became 8.
+- The two slowest runs under repeated faults followed the healing of a coordinator's partition. In one, that coordinator claimed a run before it had heard its peers. In the other, the workers were still computing the previous run's verdicts. Neither was fixed.
+- While the solver works, the estimate takes the verdicts to be nine times the census. In one heavy case it therefore said 13 s when 57 were left. It was right to within a half from the next line on.
+
+The machines cost 438 core-hours, of which 133 were charged for four starts that were refused. For that reason the designs were tried only on one machine before these runs.
