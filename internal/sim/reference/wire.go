@@ -73,11 +73,12 @@ func (n *network) connect(a *actor, lossPPB int64, loads bool) {
 	w.setAlarm()
 }
 
-// step handles the resolver's events of a second, if it has any.
+// step handles the resolver's events of a second, if it has any. A first try that is answered takes no time, so
+// whatever follows one in the same second waits for the next round: the resolver's other events, and its clients'.
 func (w *wire) step(now int64) {
 	a := w.actor
 	for a.Next() <= now {
-		if slices.ContainsFunc(a.Upstreams, w.isUnsettled) {
+		if w.unsettled == w.round || slices.ContainsFunc(a.Upstreams, w.isUnsettled) {
 			w.unsettled = w.round
 			break
 		}
@@ -97,8 +98,7 @@ func (w *wire) step(now int64) {
 	w.setAlarm()
 }
 
-// isUnsettled reports whether a cache has yet to hear the fate of a first try. One that is answered takes no time,
-// so its clients wait for the next round of the same second.
+// isUnsettled reports whether a cache has yet to hear the fate of a first try.
 func (n *network) isUnsettled(cache resolver.Upstream) bool {
 	a, known := cache.(*actor)
 	return known && n.wires[a.rank].unsettled == n.round

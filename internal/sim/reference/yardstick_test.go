@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -58,9 +57,6 @@ func TestTheYardsticksLoadsWorkedOutByHand(t *testing.T) {
 
 var capacityOrOutage = regexp.MustCompile(`, (changes|outages): \[.*?\]|, \w+_per_second: \d+`)
 
-// knownDifferences are the inputs up to 3,000 in which a few resolvers' records do differ. Each is a fault.
-var knownDifferences = []uint64{977, 1277, 1504, 1951, 2141, 2311, 2658}
-
 // Where nothing is dropped, carrying each try by itself must change nobody's record.
 func TestWithoutLimitsTheYardstickGivesTheEnginesCounts(t *testing.T) {
 	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
@@ -69,13 +65,9 @@ func TestWithoutLimitsTheYardstickGivesTheEnginesCounts(t *testing.T) {
 			in := generate(seed)
 			in.plan = capacityOrOutage.ReplaceAllString(in.plan, "")
 			c := newContest(t.Context(), in, 1)
-			complain := t.Errorf
-			if slices.Contains(knownDifferences, seed) {
-				complain = t.Logf
-			}
 			for i, rule := range c.rule {
 				if played := c.played[i]; played.Counts != rule.Counts {
-					complain("in %s:\nplayed %+v\nrule   %+v", rule.Step, played.Counts, rule.Counts)
+					t.Errorf("in %s:\nplayed %+v\nrule   %+v", rule.Step, played.Counts, rule.Counts)
 				}
 			}
 		})
