@@ -82,7 +82,7 @@ func ReportOf(ctx context.Context, s Service, run journal.Run) (report.Report, e
 }
 
 // computing reports whether a coordinator is leading a run and some worker can take work.
-// Checking the load is one piece of work, which shows no progress until it ends.
+// One shard, or one season of the solver or the check, shows no progress until it ends.
 func computing(ctx context.Context, s Service) bool {
 	status, err := s.Status(ctx)
 	leads := func(n Node) bool { return n.Role == "coordinator" && n.Up && n.Leader }

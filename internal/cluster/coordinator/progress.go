@@ -6,16 +6,17 @@ import (
 	"halvard.example/rollcall/internal/cluster/dispatch"
 )
 
-// Each round takes a part of the progress that is left. The verdicts leave a little for any retrial.
+// Each round takes a part of the progress that is left. The verdicts leave some for the check and any retrial.
 const (
 	censusPart   = 0.1
-	verdictsPart = 0.98
+	verdictsPart = 0.9
 )
 
 // A meter turns the stages of a rehearsal into one fraction from 0 to 1, which never falls.
 //
-// The rounds are shared out and the solver is not, so its part of the wait may be anything from none to nearly all.
-// While it works, the fraction therefore moves at the pace that would reach 1 when the rehearsal is expected to end.
+// The rounds are shared out, and the solver and the check of the load are not, so their part of the wait may be
+// anything from none to nearly all. While they work, the fraction therefore moves at the pace that would
+// reach 1 when the rehearsal is expected to end.
 type meter struct {
 	// tell is given each new fraction.
 	tell     func(float64)
@@ -28,17 +29,18 @@ func (m *meter) round(part float64) func(share float64) {
 	return func(share float64) { m.raise(from + (1-from)*part*share) }
 }
 
-// solving returns what takes the share of the plan that is solved, after a census that took so long.
-func (m *meter) solving(census time.Duration) func(share float64) {
+// accepting returns what takes the share that is done of the leader's work on a round, which had some part and
+// took so long. All that follows is expected to go at the round's pace.
+func (m *meter) accepting(part float64, took time.Duration) func(share float64) {
 	began := time.Now()
-	last, verdicts := began, census.Seconds()*(1-censusPart)/censusPart
+	last, later := began, took.Seconds()*(1-part)/part
 	return func(share float64) {
 		step := time.Since(last)
 		if step < dispatch.TickEvery || share == 0 {
 			return
 		}
 		last = last.Add(step)
-		left := last.Sub(began).Seconds()*(1-share)/share + verdicts
+		left := last.Sub(began).Seconds()*(1-share)/share + later
 		m.raise(m.fraction + (1-m.fraction)*step.Seconds()/(step.Seconds()+left))
 	}
 }

@@ -14,7 +14,7 @@ func TestThePaceOfProgressTellsWhatIsLeftWhileSolving(t *testing.T) {
 			var shown float64
 			m := meter{tell: func(fraction float64) { shown = fraction }}
 			m.round(censusPart)(1)
-			solved, step := m.solving(census), solver/steps
+			solved, step := m.accepting(censusPart, census), solver/steps
 			for i := 1; i <= steps; i++ {
 				before := shown
 				time.Sleep(step)
@@ -32,4 +32,23 @@ func TestThePaceOfProgressTellsWhatIsLeftWhileSolving(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestProgressMovesThroughALongCheck(t *testing.T) {
+	const verdicts, check, steps = 9 * time.Second, 8 * time.Second, 40
+	synctest.Test(t, func(t *testing.T) {
+		var shown float64
+		m := meter{tell: func(fraction float64) { shown = fraction }}
+		m.round(censusPart)(1)
+		m.round(verdictsPart)(1)
+		checked := m.accepting(verdictsPart, verdicts)
+		for i := 1; i <= steps; i++ {
+			before := shown
+			time.Sleep(check / steps)
+			checked(float64(i) / steps)
+			if shown <= before || shown >= 1 {
+				t.Fatalf("step %d of the check took it from %v to %v", i, before, shown)
+			}
+		}
+	})
 }

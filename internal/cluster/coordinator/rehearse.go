@@ -130,7 +130,7 @@ func (c *Coordinator) drive(
 		}
 		order.Blobs = nil
 		merged := time.Now()
-		if err := rehearsal.Accept(ctx, result, meter.solving(merged.Sub(began))); err != nil {
+		if err := rehearsal.Accept(ctx, result, meter.accepting(part, merged.Sub(began))); err != nil {
 			return err
 		}
 		c.log.Debug("accepted a round", "run", run.Name, "task", task.String(), "took", time.Since(merged))

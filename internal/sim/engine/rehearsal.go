@@ -59,22 +59,22 @@ func (r *Rehearsal) Next() (*Task, bool) {
 }
 
 // Accept takes the merged result of the task that Next returned, and uses it up.
-// While it solves a census it tells solving, which may be nil, what share of the plan it has done.
-func (r *Rehearsal) Accept(ctx context.Context, result *Result, solving func(share float64)) error {
+// While it solves a census or checks the load, it tells progress, which may be nil, what share of that it has done.
+func (r *Rehearsal) Accept(ctx context.Context, result *Result, progress func(share float64)) error {
 	if len(r.retrials) > 0 {
-		return r.acceptRetrial(ctx, result, solving)
+		return r.acceptRetrial(ctx, result, progress)
 	}
 	if whole := r.next.Shards(); whole.To > 0 && !slices.Equal(result.covered, []Range{whole}) {
 		return fmt.Errorf("the result covers positions %v, not %v", result.covered, whole)
 	}
 	if r.next.IsCensus() {
-		return r.acceptCensus(ctx, result, solving)
+		return r.acceptCensus(ctx, result, progress)
 	}
-	return r.acceptVerdicts(ctx, result)
+	return r.acceptVerdicts(ctx, result, progress)
 }
 
-func (r *Rehearsal) acceptCensus(ctx context.Context, result *Result, solving func(share float64)) error {
-	found, err := overload.Solve(ctx, r.job.calendar, &result.load, solving)
+func (r *Rehearsal) acceptCensus(ctx context.Context, result *Result, progress func(share float64)) error {
+	found, err := overload.Solve(ctx, r.job.calendar, &result.load, progress)
 	if err != nil {
 		return err
 	}
@@ -87,10 +87,10 @@ func (r *Rehearsal) acceptCensus(ctx context.Context, result *Result, solving fu
 }
 
 // acceptVerdicts checks the load while it completes the reports.
-func (r *Rehearsal) acceptVerdicts(ctx context.Context, result *Result) error {
+func (r *Rehearsal) acceptVerdicts(ctx context.Context, result *Result, progress func(share float64)) error {
 	r.verdicts = result
 	steps := []func() error{
-		func() error { return r.check(ctx) },
+		func() error { return r.check(ctx, progress) },
 		func() error { r.judge(); return nil },
 	}
 	if err := parallel.Try(len(steps), func(i int) error { return steps[i]() }); err != nil {
@@ -105,12 +105,12 @@ func (r *Rehearsal) acceptVerdicts(ctx context.Context, result *Result) error {
 }
 
 // check holds what was served to the shares that the verdicts were computed under.
-func (r *Rehearsal) check(ctx context.Context) error {
+func (r *Rehearsal) check(ctx context.Context, progress func(share float64)) error {
 	shares, err := overload.Decode(r.job.root.Timeline, r.next.shares...)
 	if err != nil {
 		return err
 	}
-	found, err := overload.Check(ctx, r.job.calendar, shares, &r.verdicts.load)
+	found, err := overload.Check(ctx, r.job.calendar, shares, &r.verdicts.load, progress)
 	r.findings = append(r.findings, found...)
 	return err
 }

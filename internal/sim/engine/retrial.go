@@ -33,9 +33,9 @@ func (r *Rehearsal) planRetrials() {
 }
 
 // acceptRetrial takes a result of the first retrial. Once that is over, it drops the findings that it has cleared.
-func (r *Rehearsal) acceptRetrial(ctx context.Context, result *Result, solving func(share float64)) error {
+func (r *Rehearsal) acceptRetrial(ctx context.Context, result *Result, progress func(share float64)) error {
 	retrial := r.retrials[0]
-	if err := retrial.Accept(ctx, result, solving); err != nil || retrial.next != nil {
+	if err := retrial.Accept(ctx, result, progress); err != nil || retrial.next != nil {
 		return err
 	}
 	for _, phase := range retrial.confirmed(retrial.ownFindings()) {

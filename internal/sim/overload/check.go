@@ -16,7 +16,10 @@ import (
 // hopeful.
 //
 // It also counts each other candidate of the opaque resolvers in place of the first.
-func Check(ctx context.Context, calendar *Calendar, shares *Shares, count *Count) ([]report.Unconfirmed, error) {
+// It tells progress, which may be nil, what share of its work it has done, one call at a time.
+func Check(
+	ctx context.Context, calendar *Calendar, shares *Shares, count *Count, progress func(share float64),
+) ([]report.Unconfirmed, error) {
 	count = count.sorted()
 	ofSite, candidates := count.seriesBySite(len(calendar.Sites)), 1
 	for _, s := range count.sources {
@@ -35,7 +38,9 @@ func Check(ctx context.Context, calendar *Calendar, shares *Shares, count *Count
 	}
 	seasons := seasonsOf(calendar, count)
 	found, ended := make([][]report.Unconfirmed, len(seasons)*len(lanes)), make([]atomic.Int64, len(lanes))
+	finished := countDown(len(found), progress)
 	err := parallel.Try(len(found), func(i int) (err error) {
+		defer finished()
 		season, number := &seasons[i/len(lanes)], i%len(lanes)
 		if at := ended[number].Load(); at > 0 && at <= season.From {
 			return nil
@@ -56,6 +61,21 @@ func Check(ctx context.Context, calendar *Calendar, shares *Shares, count *Count
 		findings = append(findings, slices.CompactFunc(all, l.repeats)...)
 	}
 	return findings, err
+}
+
+// countDown returns what any goroutine calls when it has finished one of so many pieces of work.
+func countDown(pieces int, progress func(share float64)) (finished func()) {
+	if progress == nil {
+		return func() {}
+	}
+	var mu sync.Mutex
+	done := 0
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		done++
+		progress(float64(done) / float64(pieces))
+	}
 }
 
 // repeats reports whether two findings of a lane count as one. After a finding about the first candidate no later

@@ -85,7 +85,7 @@ func TestCheckFindsWhatWasServedOverTheCapacity(t *testing.T) {
 		var count overload.Count
 		c.crowd.enter(overload.NewServed(calendar, calendar.Ample, &count), calendar.End)
 		var got []string
-		for _, u := range must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count)) {
+		for _, u := range must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count, nil)) {
 			at := (u.At.Unix() - calendar.Start.Unix()) / hour
 			times := float64(u.Served) / float64(max(u.Capacity, 1))
 			got = append(got, fmt.Sprintf("%s %s %d %.0f", u.Kind, u.Transport, at, times))
@@ -109,7 +109,7 @@ func TestCheckFollowsLoadThroughALongPlan(t *testing.T) {
 	} {
 		var count overload.Count
 		c.enter(overload.NewServed(calendar, calendar.Ample, &count), calendar.End)
-		got := must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count))
+		got := must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count, nil))
 		if len(got) != 1 || (got[0].At.Unix()-calendar.Start.Unix())/day != 250 {
 			t.Errorf("%s: got %v, want one finding on day 250", why, got)
 		}
