@@ -190,7 +190,10 @@ func (n *network) pour(f *flood, now int64, tries []try) []try {
 	f.owed %= overload.PerSecond
 	switch {
 	case n.lottery.cutOff(f.route):
-		now = n.lottery.until - 1 // Nothing arrives before then.
+		// Nothing arrives until a site is back. The flood keeps its rhythm, or all would then be in step.
+		last := n.lottery.until - 1
+		f.owed = (f.owed + f.rate%overload.PerSecond*overload.Rate(last-now)) % overload.PerSecond
+		now = last
 	case f.asker == nil:
 		n.lottery.enterFlood(f, queries)
 	default:
