@@ -83,7 +83,7 @@ func (c *Census) Spell(m *Member, s *Spell) {
 		if opens && s.Opening.Regular {
 			runs[0].Answer, runs[0].First = s.Opening.Answer, s.From
 			runs[0].Period = int64(s.Period)
-			if s.Opening.Start { // Solve knows when the probes come after that.
+			if s.Opening.Start && s.probesFollowStart() { // Solve knows when they come.
 				roles[0], runs[1] = afterStart, Run{}
 			}
 		}
@@ -100,6 +100,13 @@ func (c *Census) Spell(m *Member, s *Spell) {
 			}
 		}
 	}
+}
+
+// probesFollowStart reports whether any probes begin a period after the spell does, as far as their jitter allows.
+func (s *Spell) probesFollowStart() bool {
+	probes := &s.Runs[1]
+	off := probes.First - probes.Period - s.From
+	return probes.Period == 0 || max(off, -off) <= int64(s.Probes.Jitter)/2+1
 }
 
 // began returns when a fetch began, as far as Solve is concerned: it takes two tries to reach another site.

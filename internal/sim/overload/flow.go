@@ -64,7 +64,7 @@ func (s *solver) passOnAnswers(c *class, e errand, tick keyset.Span, amount floa
 	p := c.probes
 	if p != nil && (e.stage == starting || e.stage != regular && c.Probes.Resume) {
 		if stays || tick.To < c.surgedAt+int64(p.Period)/2 {
-			s.echo(p, tick, s.takeProbes(c, amount), p.Jitter > 0)
+			s.echo(p, tick, s.takeProbes(c, e, amount), p.Jitter > 0)
 		}
 	}
 }
@@ -79,9 +79,14 @@ func (c *class) askingShare(answered float64) float64 {
 }
 
 // takeProbes takes the probes of some members from their pool, and returns how many. The others are in step already.
-func (s *solver) takeProbes(c *class, amount float64) float64 {
+// But a start ends any earlier series of probes, and may come before the level has its members.
+func (s *solver) takeProbes(c *class, e errand, amount float64) float64 {
 	p := c.probes
-	amount = max(min(amount, p.members-p.away), 0)
+	if e.stage == starting {
+		p.surgedAt = s.now
+	} else {
+		amount = max(min(amount, p.members-p.away), 0)
+	}
 	p.leave(amount)
 	p.ends, p.followed = c.label(s.now), max(p.followed, nobody)
 	return amount
@@ -208,6 +213,6 @@ func (f *failure) retryFirstProbe() {
 	case c.clientsApart():
 		f.reprobeOverdue()
 	case p != nil && !c.Probes.Resume && !f.trickle:
-		f.again(1, p, errand{stage: retrying}, p.Pause, f.takeProbes(c, f.queue.lost))
+		f.again(1, p, errand{stage: retrying}, p.Pause, f.takeProbes(c, f.queue.errand, f.queue.lost))
 	}
 }
