@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -51,46 +50,6 @@ func (t *Tally) MarshalBinary() ([]byte, error) {
 		}
 	}
 	return data, nil
-}
-
-// A packer is room for packing one page.
-type packer struct {
-	sums []change
-	data []byte
-}
-
-var packers = sync.Pool{New: func() any { return new(packer) }}
-
-// pack returns the page's sums in order.
-func (p *page) pack() []byte {
-	room, _ := packers.Get().(*packer)
-	defer packers.Put(room)
-	room.sums = sum(room.sums, p)
-	data, previous := room.data[:0], uint16(0)
-	for _, c := range room.sums {
-		data = binary.AppendUvarint(data, uint64(c.minute-previous)*causeSlots+uint64(c.cause))
-		for _, n := range [...]int64{c.count.resolvers, c.count.users, c.seconds.resolvers, c.seconds.users} {
-			data = binary.AppendVarint(data, n)
-		}
-		previous = c.minute
-	}
-	room.data = data
-	return slices.Clone(data)
-}
-
-// addPacked adds what pack wrote. It panics at anything else, which only a bug can bring: links have checksums.
-func (g *grid) addPacked(data []byte) {
-	in := varint.Reader[[]byte]{Rest: data}
-	var c change
-	for len(in.Rest) > 0 {
-		place := in.Uint()
-		c.minute, c.cause = c.minute+uint16(place/causeSlots), verdict.Cause(place%causeSlots)
-		c.shift = shift{headcount{in.Int(), in.Int()}, headcount{in.Int(), in.Int()}}
-		if in.Damaged {
-			panic(errDamagedTally)
-		}
-		g.add(&c)
-	}
 }
 
 var errDamagedTally = errors.New("damaged tally")
