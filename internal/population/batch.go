@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -134,7 +135,7 @@ func (b *batch) endRow(line int) *fault.Error {
 
 // sorted returns the rows by id. Their text lies in that order too, so that later steps read memory in long runs.
 func (b *batch) sorted() []row {
-	text := string(b.out)
+	text := unsafe.String(unsafe.SliceData(b.out), len(b.out)) //nolint:gosec // All of it is copied below.
 	b.written = slices.Grow(b.written[:0], len(b.bounds))[:len(b.bounds)]
 	var start int32
 	for i, end := range b.bounds {

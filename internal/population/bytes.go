@@ -33,9 +33,9 @@ func (c *cursor) text() string { return c.Take(c.Int()) }
 func cells(encoded string) iter.Seq2[int, string] {
 	return func(yield func(int, string) bool) {
 		for c := cursorAt(encoded); c.Rest != ""; {
-			field := int(c.Byte())
-			length := int(c.Byte()) | int(c.Byte())<<8 | int(c.Byte())<<16 | int(c.Byte())<<24
-			if !yield(field, c.Take(int64(length))) {
+			var head [5]byte
+			c.Rest = c.Rest[copy(head[:], c.Rest):]
+			if !yield(int(head[0]), c.Take(int64(binary.LittleEndian.Uint32(head[1:])))) {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -12,24 +13,32 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// A chunk is its format's version in one byte, followed by a zstd frame of:
+// A chunk is its format's version in one byte, followed by zstd frames that together hold:
 //
-//	the id of each row
+//	the ids of the rows, as in texts.go
 //	the names of the rows' groups
 //	each row's group, and its position in the inventory's chunk that holds its id
-//	for each field, its distinct values and then which of them each row has
+//	for each field, its distinct values in the order of their first use, and then which of them each row has
 //
 // The columns from fieldObservedAt on are left out if they and all after them are empty.
 // Most columns have few distinct values, and each is bound only once.
+// Saving an inventory is mostly waiting for the replicas' disks, so chunks are worth keeping small.
 //
 // Nothing in a chunk depends on rows far from its own, so populations that differ a little share most chunks.
 // Format 1 has no names, and gives positions among all the population's groups and rows instead.
+
+// A row's value is stored as its pick plus one, or as one of these. Format 1 stores the pick.
+const (
+	noValue = iota
+	nextValue
+)
 
 const maxChunkBytes = 256 << 20
 
 var (
 	compressor = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<18))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<18),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false))
 		return encoder // only bad options fail
 	})
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
@@ -54,9 +63,15 @@ type column struct {
 // packer holds the memory that packing or unpacking one chunk after another reuses.
 type packer struct {
 	columns [fieldCount]column
-	seen    [fieldCount]map[string]uint16
-	raw     []byte
+	// seen finds each column's picks by the hash of their value.
+	seen [fieldCount][seenSlots]uint16
+	ids  []string
+	// raw holds the bytes that have yet to be compressed into stored.
+	raw, stored []byte
 }
+
+// seenSlots is a power of two, with room for twice the values that a column can have.
+const seenSlots = 4096
 
 var packers = sync.Pool{New: func() any { return new(packer) }}
 
@@ -79,41 +94,21 @@ func pack(rows []row) (Chunk, []byte) {
 	defer packers.Put(p)
 	p.fillColumns(rows)
 
-	out := p.raw[:0]
-	var groupNames []string
-	for i, r := range rows {
-		out = appendText(out, r.id)
-		if i == 0 || r.group != rows[i-1].group {
-			groupNames = append(groupNames, r.group)
-		}
+	p.raw, p.stored = p.raw[:0], append(p.stored[:0], Format)
+	p.ids = p.ids[:0]
+	for i := range rows {
+		p.ids = append(p.ids, rows[i].id)
 	}
-	slices.Sort(groupNames)
-	groupNames = slices.Compact(groupNames)
-	out = binary.AppendVarint(out, int64(len(groupNames)))
-	for _, name := range groupNames {
-		out = appendText(out, name)
-	}
-	previous := 0
-	for _, r := range rows {
-		group, _ := slices.BinarySearch(groupNames, r.group)
-		out = binary.AppendVarint(binary.AppendVarint(out, int64(group)), int64(int(r.number)-previous))
-		previous = int(r.number)
-	}
+	p.addTexts(p.ids)
+	p.addPlaces(rows)
 	columns := p.columns[:]
 	for len(columns) > fieldObservedAt && len(columns[len(columns)-1].values) == 0 {
 		columns = columns[:len(columns)-1]
 	}
-	for _, c := range columns {
-		out = binary.AppendVarint(out, int64(len(c.values)))
-		for _, value := range c.values {
-			out = appendText(out, value)
-		}
-		for i := 0; i < len(rows) && len(c.values) > 0; i++ {
-			out = binary.AppendVarint(out, int64(c.picks[i]))
-		}
+	for i := range columns {
+		p.addColumn(&columns[i])
 	}
-	p.raw = out
-	stored := slices.Clone(compressor().EncodeAll(out, []byte{Format}))
+	stored := slices.Clone(compressor().EncodeAll(p.raw, p.stored))
 	return Chunk{
 		Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows),
 		Users:   p.columns[fieldUsers].users(),
@@ -121,7 +116,58 @@ func pack(rows []row) (Chunk, []byte) {
 	}, stored
 }
 
-// decompress returns what a chunk's frame holds.
+// endSection ends a frame, unless it would be too short to pay for its table.
+// Each has a code of its own, and sections differ in which bytes are common.
+func (p *packer) endSection() {
+	const shortestFrame = 500
+	if len(p.raw) >= shortestFrame {
+		p.raw, p.stored = p.raw[:0], compressor().EncodeAll(p.raw, p.stored)
+	}
+}
+
+func (p *packer) addPlaces(rows []row) {
+	groups := map[string]int64{}
+	for i := range rows {
+		if i == 0 || rows[i].group != rows[i-1].group {
+			groups[rows[i].group] = 0
+		}
+	}
+	p.raw = binary.AppendVarint(p.raw, int64(len(groups)))
+	for i, name := range slices.Sorted(maps.Keys(groups)) {
+		p.raw, groups[name] = appendText(p.raw, name), int64(i)
+	}
+	p.endSection()
+	for i := range rows {
+		p.raw = binary.AppendVarint(p.raw, groups[rows[i].group])
+	}
+	p.endSection()
+	var previous int32
+	for i := range rows {
+		p.raw, previous = binary.AppendVarint(p.raw, int64(rows[i].number-previous)), rows[i].number
+	}
+	p.endSection()
+}
+
+func (p *packer) addColumn(c *column) {
+	p.raw = binary.AppendVarint(p.raw, int64(len(c.values)))
+	if len(c.values) == 0 {
+		return
+	}
+	p.addTexts(c.values)
+	var used uint16
+	for _, pick := range c.picks {
+		code := int64(pick) + 1
+		if pick == 0 {
+			code = noValue
+		} else if pick > used {
+			code, used = nextValue, pick
+		}
+		p.raw = binary.AppendVarint(p.raw, code)
+	}
+	p.endSection()
+}
+
+// decompress returns what a chunk's frames hold.
 func decompress(stored []byte) (raw string, err error) {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
@@ -132,21 +178,30 @@ func decompress(stored []byte) (raw string, err error) {
 func (p *packer) fillColumns(rows []row) {
 	for f := range p.columns {
 		c := &p.columns[f]
+		if len(c.values) > 0 {
+			clear(p.seen[f][:])
+		}
 		c.values, c.picks = c.values[:0], append(c.picks[:0], make([]uint16, len(rows))...)
-		clear(p.seen[f])
-		if p.seen[f] == nil {
-			p.seen[f] = map[string]uint16{}
+	}
+	for i := range rows {
+		for f, value := range cells(rows[i].cells) {
+			p.columns[f].picks[i] = p.pickFor(f, value)
 		}
 	}
-	for i, r := range rows {
-		for f, value := range cells(r.cells) {
-			c := &p.columns[f]
-			c.picks[i] = p.seen[f][value]
-			if c.picks[i] == 0 {
-				c.values = append(c.values, value)
-				c.picks[i] = uint16(len(c.values))
-				p.seen[f][value] = c.picks[i]
-			}
+}
+
+// pickFor finds a value in a column, or adds it.
+func (p *packer) pickFor(field int, value string) uint16 {
+	c := &p.columns[field]
+	for slot := xxh3.HashString(value); ; slot++ {
+		pick := &p.seen[field][slot%seenSlots]
+		if *pick == 0 {
+			c.values = append(c.values, value)
+			*pick = uint16(len(c.values))
+			return *pick
+		}
+		if c.values[*pick-1] == value {
+			return *pick
 		}
 	}
 }

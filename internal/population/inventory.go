@@ -78,8 +78,9 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	const recentBits = 12
 	idle := sync.Pool{New: func() any { return newBatch(recentBits) }}
 	text := input.Text(bufio.NewReaderSize(content, blockBytes/4)) // By itself it would read a page at a time.
-	readErr := eachBlock(text, f, func(block []byte, linesBefore int) bool {
+	readErr := eachBlock(text, f, func(block []byte, linesBefore int, done func()) bool {
 		workers.Go(func() error {
+			defer done()
 			b := idle.Get().(*batch)
 			defer idle.Put(b)
 			b.begin(origin{int32(file), int32(linesBefore)})
@@ -107,11 +108,13 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	return nil
 }
 
-// eachBlock calls visit with each block of whole rows until it returns false.
-func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore int) bool) *fault.Error {
+// eachBlock calls visit with each block of whole rows until it returns false. A block is valid until done is called.
+func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore int, done func()) bool) *fault.Error {
 	var rest []byte
+	rooms := sync.Pool{New: func() any { return new([2 * blockBytes]byte) }}
 	for lines, first := 0, true; ; first = false {
-		block := append(make([]byte, 0, len(rest)+blockBytes), rest...)
+		room := rooms.Get().(*[2 * blockBytes]byte)
+		block := append(room[:0:len(rest)+blockBytes], rest...)
 		n, err := io.ReadFull(text, block[len(rest):cap(block)])
 		last := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 		block = block[:len(rest)+n]
@@ -134,10 +137,11 @@ func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore in
 			return fault.BadInputf("a row is over the limit of %d MiB", blockBytes>>20).At("", lines+1).
 				WithFix("look for a stray quote")
 		}
-		if !visit(block[:end], lines) || last {
+		linesBefore := lines
+		lines, rest = lines+bytes.Count(block[:end], newline), append(rest[:0], block[end:]...)
+		if !visit(block[:end], linesBefore, func() { rooms.Put(room) }) || last {
 			return nil
 		}
-		lines, rest = lines+bytes.Count(block[:end], newline), block[end:]
 	}
 }
 

@@ -3,12 +3,14 @@ package population
 import (
 	"slices"
 	"sort"
+	"sync"
 )
 
 // An excerpt is the rows from first up to end of an open chunk.
 type excerpt struct {
 	// columns is at the next column to be read.
 	columns          cursor
+	format           byte
 	rows, first, end int
 }
 
@@ -22,7 +24,9 @@ func (r *Roster) openRows(from, to int) (*table, error) {
 		}
 		start, rows := r.chunkStarts[i], len(chunk.ids)
 		first, end := max(from-start, 0), min(to-start, rows)
-		t.excerpts = append(t.excerpts, excerpt{chunk.excerpts[0].columns, rows, first, end})
+		part := chunk.excerpts[0]
+		part.first, part.end = first, end
+		t.excerpts = append(t.excerpts, part)
 		t.ids = append(t.ids, chunk.ids[first:end]...)
 		t.groups = append(t.groups, chunk.groups[first:end]...)
 		t.numbers = append(t.numbers, chunk.numbers[first:end]...)
@@ -34,8 +38,8 @@ func (r *Roster) openRows(from, to int) (*table, error) {
 // It has only the values that the rows use, in the order of their first use, and no picks if there are none.
 func (t *table) eachColumn(visit func(field int, c *column) error) error {
 	excerpts := slices.Clone(t.excerpts)
-	s := splicer{stored: make([]string, 0, ShardSize), own: make([]uint16, ShardSize+1)}
-	s.values, s.picks = make([]string, 0, len(t.ids)), make([]uint16, 0, len(t.ids))
+	s := splicers.Get().(*splicer)
+	defer splicers.Put(s)
 	for f := range fieldCount {
 		s.values, s.picks = s.values[:0], s.picks[:0]
 		for i := range excerpts {
@@ -63,9 +67,11 @@ func (t *table) eachColumn(visit func(field int, c *column) error) error {
 type splicer struct {
 	column
 	// stored holds the values of an excerpt's chunk, and own the joined column's pick for each of the chunk's.
-	stored []string
-	own    []uint16
+	stored [ShardSize]string
+	own    [ShardSize + 1]uint16
 }
+
+var splicers = sync.Pool{New: func() any { return new(splicer) }}
 
 func (s *splicer) skipRows(e *excerpt) { s.picks = append(s.picks, make([]uint16, e.end-e.first)...) }
 
@@ -76,13 +82,20 @@ func (s *splicer) copyRows(e *excerpt) {
 		s.skipRows(e)
 		return
 	}
-	s.stored = s.stored[:0]
-	for range count {
-		s.stored = append(s.stored, in.text())
-	}
+	in.texts(s.stored[:count], e.format)
 	clear(s.own[:count+1])
+	used := 0
 	for row := range e.rows {
-		pick := in.upTo(count)
+		pick := in.upTo(count + 1)
+		switch {
+		case e.format == 1 || pick == noValue:
+		case pick == nextValue:
+			used++
+			pick = used
+		default:
+			pick--
+		}
+		pick = in.UpTo(int64(pick), count)
 		if row < e.first || row >= e.end {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync"
 )
 
 // table is a chunk, or the rows of a shard, in memory.
@@ -36,9 +37,9 @@ func (r *Roster) open(c Chunk) (*table, error) {
 	in := cursorAt(raw)
 	in.Damaged = err != nil
 	t := &table{ids: make([]string, c.Rows), groups: make([]int32, c.Rows), numbers: make([]int32, c.Rows)}
-	for i := range t.ids {
-		t.ids[i] = in.text()
-		in.Damaged = in.Damaged || i > 0 && t.ids[i-1] >= t.ids[i]
+	in.texts(t.ids, stored[0])
+	for i, id := range t.ids[1:] {
+		in.Damaged = in.Damaged || t.ids[i] >= id
 	}
 	if stored[0] == 1 {
 		r.readFormat1Places(t, &in)
@@ -48,7 +49,7 @@ func (r *Roster) open(c Chunk) (*table, error) {
 	if in.Damaged || t.ids[0] != c.FirstID {
 		return nil, damaged()
 	}
-	t.excerpts = []excerpt{{columns: in, rows: c.Rows, end: c.Rows}}
+	t.excerpts = []excerpt{{columns: in, format: stored[0], rows: c.Rows, end: c.Rows}}
 	return t, nil
 }
 
@@ -64,12 +65,14 @@ func (r *Roster) readPlaces(t *table, in *cursor) {
 		in.Damaged = true
 		return
 	}
+	for i := range t.groups {
+		t.groups[i] = groups[in.upTo(len(groups)-1)]
+	}
 	position := 0
 	for i, id := range t.ids {
 		for home+1 < len(chunks) && chunks[home+1].FirstID <= id {
 			home++
 		}
-		t.groups[i] = groups[in.upTo(len(groups)-1)]
 		position = in.UpTo(int64(position)+in.Int(), chunks[home].Rows-1)
 		t.numbers[i] = int32(r.chunkStarts[home] + position)
 	}
@@ -127,16 +130,17 @@ func (c *column) pick(row int) uint16 {
 	return c.picks[row]
 }
 
+// termRooms holds the memory in which a table is bound, since its size is only known afterwards.
+var termRooms = sync.Pool{New: func() any { return new([]term) }}
+
 // bind gives each row of a table its recipe.
 func (r *Roster) bind(t *table) error {
 	b := newBinder(r)
 	t.program, t.recipes = b.program, make([]recipe, len(t.ids))
-	const bytesPerTerm = 3
-	stored := 0
-	for _, e := range t.excerpts {
-		stored += len(e.columns.Rest) * (e.end - e.first) / e.rows
-	}
-	b.terms = slices.Grow(b.terms, stored/bytesPerTerm)
+	room := termRooms.Get().(*[]term)
+	defer termRooms.Put(room)
+	b.terms = append((*room)[:0], b.terms...)
+	defer func() { *room, b.terms = b.terms, slices.Clone(b.terms) }()
 	refs := make([]ref, 1, len(t.ids)+1)
 	return t.eachColumn(func(f int, c *column) error {
 		refs = refs[:1]

@@ -1,0 +1,71 @@
+package population
+
+import (
+	"encoding/binary"
+	"strings"
+)
+
+// The texts of one column mostly differ in the middle alone, as do r17.example and r9.example, or two schedules of
+// restarts. So a list of them is stored as what all begin with, what all end with, and each one's middle: first
+// the lengths of those, and then their bytes.
+
+// addTexts stores a list whose length the reader will know.
+func (p *packer) addTexts(texts []string) {
+	head, tail := sharedEnds(texts)
+	p.raw = appendText(appendText(p.raw, head), tail)
+	for _, text := range texts {
+		p.raw = binary.AppendVarint(p.raw, int64(len(text)-len(head)-len(tail)))
+	}
+	p.endSection()
+	for _, text := range texts {
+		p.raw = append(p.raw, text[len(head):len(text)-len(tail)]...)
+	}
+	p.endSection()
+}
+
+// sharedEnds returns the longest head that some texts share, and then the longest tail of what is left.
+func sharedEnds(texts []string) (head, tail string) {
+	head = texts[0]
+	for _, text := range texts {
+		for !strings.HasPrefix(text, head) {
+			head = head[:len(head)-1]
+		}
+	}
+	tail = texts[0][len(head):]
+	for _, text := range texts {
+		for !strings.HasSuffix(text[len(head):], tail) {
+			tail = tail[1:]
+		}
+	}
+	return head, tail
+}
+
+// texts fills a list with what addTexts stored. Format 1 has each one whole, after its length.
+func (c *cursor) texts(list []string, format byte) {
+	if format == 1 {
+		for i := range list {
+			list[i] = c.text()
+		}
+		return
+	}
+	head, tail := c.text(), c.text()
+	lengths, middleBytes := *c, 0
+	for range list {
+		middleBytes += c.upTo(len(c.Rest))
+	}
+	middles, size := c.Take(int64(middleBytes)), middleBytes+len(list)*(len(head)+len(tail))
+	if c.Damaged || size > maxChunkBytes {
+		c.Damaged = true
+		clear(list)
+		return
+	}
+	var all strings.Builder
+	all.Grow(size)
+	for i := range list {
+		start, length := all.Len(), lengths.upTo(len(middles))
+		all.WriteString(head)
+		all.WriteString(middles[:length])
+		all.WriteString(tail)
+		list[i], middles = all.String()[start:], middles[length:]
+	}
+}
