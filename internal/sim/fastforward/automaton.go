@@ -54,6 +54,7 @@ type class struct {
 
 	mutex sync.Mutex
 	nodes int
+	lulls []*lull
 }
 
 // buckets has two for each node that there is room for, since each step along a chain is a wait for memory.
@@ -84,7 +85,9 @@ func (a *automaton) join(c *class) bool {
 
 type node struct {
 	// edges holds those of each cue, sorted by view and then by their end. A list is replaced, never changed.
-	edges [rounds + 1]atomic.Pointer[edges]
+	edges [resolver.Cues]atomic.Pointer[edges]
+	// lulls holds the edges into those, by their entrance.
+	lulls [entrances]atomic.Pointer[edges]
 	hash  uint64
 	next  *node
 	class *class
@@ -127,8 +130,12 @@ type edge struct {
 	repeats bool
 	sets    [resolver.Fetches]bool
 	// asks is set if it depends on the caches' sets being within ranges.
-	asks         bool
+	asks bool
+	// atRisk is set if the lull holds only outside the resolver's risks.
+	atRisk       bool
 	period, lead int32
+	// lull is nil, unless it is an edge into one. Then it is also that of any start there, unless to is nil.
+	lull *lull
 	resolver.Effect
 	ranges ranges
 }
@@ -166,8 +173,10 @@ func (es *edges) at(now int64) *placed {
 	if es == nil {
 		return nil
 	}
-	if i := es.search(0, now); i < len(es.list) && es.list[i].from <= now {
-		return &es.list[i]
+	for i := es.search(0, now); i < len(es.list); i++ {
+		if es.list[i].from <= now {
+			return &es.list[i]
+		}
 	}
 	return nil
 }

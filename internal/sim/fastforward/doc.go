@@ -1,5 +1,5 @@
 // Package fastforward drives the rules of package resolver to the same results as single steps do,
-// at a cost that follows what changes and not how much time passes. It knows none of the rules, and has two ideas.
+// at a cost that follows what changes and not how much time passes. It knows none of the rules.
 //
 // # Proofs
 //
@@ -23,4 +23,11 @@
 // The rules play whatever has no edge: an event that depends on a resolver's own clock, dates or draws, and all
 // events of a shared cache, of a resolver that is watched, or of a class with few members. Those make their own
 // proofs (proof.go). A resolver may change between the two ways at any event, and its results are the same.
+//
+// # Lulls
+//
+// For most of a plan it does not matter when a resolver fetches, restarts or is switched off: whichever shapes that
+// leads it through, it fares alike in all of them. Such a set of shapes is a lull (lull.go). A change at the root or in
+// a cache leads from one lull to the next, so lulls form an automaton too. A resolver that no Counter watches coasts
+// through them without any event, up to the last start before its timers matter again (coast.go).
 package fastforward

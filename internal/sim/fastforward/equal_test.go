@@ -26,11 +26,12 @@ var (
 
 // Every resolver of every case is compared to the plan's end: its records, each time that it fails, and its load.
 func TestSkippingChangesNothing(t *testing.T) {
-	var taken, stepped, played, followed, reached atomic.Int64
+	var taken, stepped, played, followed, reached, legs atomic.Int64
 	t.Cleanup(func() {
-		t.Logf("%d events, in %d steps, of which %d took an edge, in %d cases",
-			stepped.Load(), played.Load(), followed.Load(), reached.Load())
-		if *cases >= 100 && (played.Load() > stepped.Load()*3/4 || reached.Load() < int64(*cases)*3/4) {
+		t.Logf("%d events, in %d steps, of which %d took an edge, in %d cases; %d legs were coasted",
+			stepped.Load(), played.Load(), followed.Load(), reached.Load(), legs.Load())
+		if *cases >= 100 && (played.Load() > stepped.Load()*3/4 || reached.Load() < int64(*cases)*3/4 ||
+			legs.Load() < int64(*cases)) {
 			t.Error("too little was skipped, or learned, for this test to mean anything")
 		}
 	})
@@ -52,6 +53,7 @@ func TestSkippingChangesNothing(t *testing.T) {
 				}
 				stepped.Add(work.events)
 				played.Add(work.steps)
+				legs.Add(work.legs)
 				followed.Add(work.edges)
 				reached.Add(min(work.edges, 1))
 			}
@@ -59,8 +61,8 @@ func TestSkippingChangesNothing(t *testing.T) {
 	}
 }
 
-// work is the events of the plain scheduler, and the Steps and Edges of the players.
-type work struct{ events, steps, edges int64 }
+// work is the events of the plain scheduler, and the Steps, Edges and Legs of the players.
+type work struct{ events, steps, edges, legs int64 }
 
 func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err error) {
 	p, pop := c.Load(t)
@@ -82,6 +84,8 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 			Root: root, Shares: want.Shares, Until: root.End, Cache: roster.Cache,
 		}, Account: new(resolver.Account),
 	}
+	// In a large population most resolvers are not counted, and only those coast.
+	uncounted := fastforward.Player{Scene: judge.Scene, Account: new(resolver.Account)}
 	counter.Counter, judge.Counter = overload.NewCensus(calendar, &census),
 		overload.NewServed(calendar, want.Shares, &served)
 	for number := range roster.Shards() {
@@ -92,14 +96,16 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 			for k := range drawn.Behaviours {
 				b, single := &drawn.Behaviours[k], &want.Accounts[shard.First+i][k]
 				judge.Candidate, judge.Candidates = k, len(drawn.Behaviours)
-				if err := judge.Play(drawn.Key, b); err != nil {
-					return w, err
-				}
-				got := judge.Account
-				if !slices.Equal(got.Records, single.Records) || !slices.Equal(got.Failures, single.Failures) {
-					return w, fmt.Errorf("%s, %+v\n%+v\nstepped %v\n        %v\nskipped %v\n        %v",
-						shard.AppendID(nil, i), *b, *b.Profile, single.Records, single.Failures,
-						got.Records, got.Failures)
+				for _, player := range []*fastforward.Player{&judge, &uncounted} {
+					if err := player.Play(drawn.Key, b); err != nil {
+						return w, err
+					}
+					got := player.Account
+					if !slices.Equal(got.Records, single.Records) || !slices.Equal(got.Failures, single.Failures) {
+						return w, fmt.Errorf("%s, counted: %v, %+v\n%+v\nstepped %v\n        %v\nskipped %v\n        %v",
+							shard.AppendID(nil, i), player == &judge, *b, *b.Profile, single.Records, single.Failures,
+							got.Records, got.Failures)
+					}
 				}
 				if k == 0 {
 					err = counter.Play(drawn.Key, b)
@@ -113,5 +119,5 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	if err == nil && !bytes.Equal(served.Append(nil), want.Served.Append(nil)) {
 		err = fmt.Errorf("the count of what was served differs:\n%s", c.Groups)
 	}
-	return work{want.Events, counter.Steps + judge.Steps, counter.Edges + judge.Edges}, err
+	return work{want.Events, counter.Steps + judge.Steps, counter.Edges + judge.Edges, uncounted.Legs}, err
 }

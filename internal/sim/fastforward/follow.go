@@ -1,6 +1,8 @@
 package fastforward
 
 import (
+	"sync/atomic"
+
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -14,6 +16,8 @@ type place struct {
 	until int64
 	// skippedTo is the second of the next event, if no proof covers that.
 	skippedTo int64
+	// lookedTo is where the lulls end that it last looked through.
+	lookedTo int64
 	// idled counts the skips since its shape changed, and misses the searches that found no edge, less those that did.
 	idled, misses int
 }
@@ -45,6 +49,9 @@ func (p *Player) enrol() {
 	}
 	if c != nil && a.join(c) {
 		p.class = c
+	}
+	if p.r.Counted() || p.EveryRestart {
+		p.lookedTo = keyset.Never
 	}
 }
 
@@ -91,6 +98,9 @@ func (p *Player) follow(now int64) bool {
 		}
 		return false
 	}
+	if now >= p.lookedTo && (e.repeats || cue == resolver.Restarted && e.Dating.Cleared) && p.coast(now) {
+		return true
+	}
 	if e.repeats && now != p.skippedTo && (!e.Competed || !r.InBurst()) {
 		p.idled++
 		if p.idled > mostIdling && p.class.Doubtful() {
@@ -105,9 +115,6 @@ func (p *Player) follow(now int64) bool {
 		}
 	}
 	p.take(cue.Event(), e, now)
-	if cue == resolver.Restarted && e.Dating.Cleared && p.until != keyset.Never {
-		p.skipRounds(now)
-	}
 	return true
 }
 
@@ -132,33 +139,41 @@ func (p *Player) take(event resolver.Event, e *edge, now int64) {
 }
 
 // edge returns that of a cue, and until when it holds. It is nil if the rules must play the event.
-func (p *Player) edge(cue resolver.Cue, now int64) (e *edge, until int64) {
-	var seen views
-	if len(p.r.Upstreams) > 0 {
-		seen = p.views(now)
-		if seen == unknownViews {
-			return nil, now
-		}
+func (p *Player) edge(cue resolver.Cue, now int64) (*edge, int64) {
+	if e, until := p.placed(cue, now); e != nil && e.to != nil {
+		return e.edge, until
 	}
-	known := p.node.edges[cue].Load()
-	if known != nil {
-		for _, e := range known.list[known.search(seen, now):] {
-			if e.views != seen {
-				break
-			}
-			if until := p.holdsUntil(&e, now); until > now {
-				return e.shared(), until
-			}
-		}
-	}
-	return p.learnEdge(cue, known, seen, now)
+	return nil, now
 }
 
-func (e *edge) shared() *edge {
-	if e.to == nil {
-		return nil
+// placed is edge, but also returns one which says that the rules must play the event.
+func (p *Player) placed(cue resolver.Cue, now int64) (e *placed, until int64) {
+	slot := &p.node.edges[cue]
+	if e, until := p.find(slot, now); e != nil {
+		return e, until
 	}
-	return e
+	return p.learnEdge(slot, now, func() placed { return p.lesson(cue, slot.Load(), now) })
+}
+
+// find returns the edge in a slot that holds for the resolver, if there is one, and until when.
+func (p *Player) find(slot *atomic.Pointer[edges], now int64) (*placed, int64) {
+	known := slot.Load()
+	if known == nil {
+		return nil, now
+	}
+	if len(p.r.Upstreams) == 0 {
+		if e := known.at(now); e != nil {
+			return e, e.until
+		}
+		return nil, now
+	}
+	seen := p.views(now)
+	for i := known.search(seen, now); i < len(known.list) && known.list[i].views == seen; i++ {
+		if until := p.holdsUntil(&known.list[i], now); until > now {
+			return &known.list[i], until
+		}
+	}
+	return nil, now
 }
 
 // views brings the resolver's readers up to a second, and returns what they show.

@@ -3,23 +3,19 @@ package fastforward
 import (
 	"math"
 	"math/bits"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
 
-// learnEdge adds the edge that a cue lacks, if there is room, and returns it as edge does.
-func (p *Player) learnEdge(cue resolver.Cue, known *edges, seen views, now int64) (e *edge, until int64) {
-	a, slot := p.Scene.automaton, &p.node.edges[cue]
-	if a.room.Load() <= 0 || known != nil && known.lessons >= mostLessons {
+// learnEdge adds the edge that a slot lacks, if there is room, and returns it as find does.
+func (p *Player) learnEdge(slot *atomic.Pointer[edges], now int64, learn func() placed) (e *placed, until int64) {
+	a, known, seen := p.Scene.automaton, slot.Load(), p.views(now)
+	if a.room.Load() <= 0 || known != nil && known.lessons >= mostLessons || seen == unknownViews {
 		return nil, now
 	}
-	var learned placed
-	if cue == rounds {
-		learned = p.findRounds(now)
-	} else {
-		learned = p.lesson(cue, known, now)
-	}
+	learned := learn()
 	learned.views = seen
 	until = p.holdsUntil(&learned, now)
 	if until <= now {
@@ -27,7 +23,7 @@ func (p *Player) learnEdge(cue resolver.Cue, known *edges, seen views, now int64
 		return nil, now
 	}
 	a.add(p.class, slot, learned)
-	return learned.shared(), until
+	return &learned, until
 }
 
 // lesson has stand-ins play an event of the resolver's node, given the edges that its cue already has.

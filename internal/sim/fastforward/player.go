@@ -21,6 +21,8 @@ type Player struct {
 	Interrupted func() error
 	// Steps counts the events and skips that took any work. Of those events, Edges took one of the automaton.
 	Steps, Edges int64
+	// Legs counts the lulls through which resolvers have coasted.
+	Legs int64
 
 	r      resolver.Resolver
 	proofs proofs
@@ -33,6 +35,8 @@ type Player struct {
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
+	// legs is room for coast.
+	legs []leg
 	// notice is the next second in which any of them changes its service.
 	notice int64
 	// rehearsed counts the events that the stand-in has played since Interrupted was last called.

@@ -46,18 +46,20 @@ func (c *Account) reach(r *Resolver, now int64) {
 }
 
 func (c *Account) note(r *Resolver, now int64) {
-	if c == nil {
-		return
+	if c != nil {
+		c.enter(r, now, r.failure())
 	}
-	if failure := r.failure(); c.on != r.life.on || c.failure != failure {
-		if now > c.since {
-			c.credit(r, now)
-		}
+}
+
+// enter notes the resolver's failure from a second on, and whether it is on.
+func (c *Account) enter(r *Resolver, now int64, failure verdict.Cause) {
+	if c != nil && (c.on != r.life.on || c.failure != failure) {
+		c.settle(r, now)
 		c.on, c.failure = r.life.on, failure
 	}
 }
 
-// settle credits the time up to a second in which the resolver's behaviour changes.
+// settle credits the time up to a second in which something changes.
 func (c *Account) settle(r *Resolver, now int64) {
 	if c != nil && now > c.since {
 		c.credit(r, now)

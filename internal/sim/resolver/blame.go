@@ -16,8 +16,17 @@ type blame struct {
 	untrusted verdict.Cause
 }
 
+// missKeys notes that it cannot see the keys that are published now.
 func (r *Resolver) missKeys(now int64) {
-	r.blame.missed |= r.World.Sets[r.served(int(r.route.Home), now)].Published &^ r.store.Trusted
+	if r.mayTrackKeys() {
+		r.miss(r.World.Sets[r.served(int(r.route.Home), now)].Published)
+	}
+}
+
+func (r *Resolver) miss(keys keyset.Keys) {
+	if r.mayTrackKeys() {
+		r.blame.missed |= keys &^ r.store.Trusted
+	}
 }
 
 // blameUntrusted returns why the resolver trusts none of a set's signers.

@@ -92,7 +92,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 			c.period = min(c.period, p.RetryWhenFailing) // Only its tolerance lets the set through.
 		}
 	}
-	if got.set != NoSet && got.upstream != None {
+	if got.set != NoSet && got.upstream != None && r.mayTrackKeys() {
 		c.era = r.World.eraOf[got.set]
 	}
 	r.watchZoneKeys(now)

@@ -44,10 +44,10 @@ type Range struct{ Least, Most int64 }
 
 var anything = Range{math.MinInt64, math.MaxInt64}
 
-var nothingConsulted = Consulted{
-	Until: keyset.Never, SetsUntil: keyset.Never, Ranges: [Measures]Range{anything, anything, anything, anything},
-	Inherited: None,
-}
+// AnyRanges holds every value of each measure.
+var AnyRanges = [Measures]Range{anything, anything, anything, anything}
+
+var nothingConsulted = Consulted{Until: keyset.Never, SetsUntil: keyset.Never, Ranges: AnyRanges, Inherited: None}
 
 // Measure is a number in which key sets with the same keys differ.
 type Measure uint8

@@ -12,8 +12,9 @@ type Effect struct {
 	// Rival is the kind of fetch that asked the root, if Competed is set. Then the event depends on its luck.
 	Competed bool
 	Rival    Event
-	// Shows is set if it must be recorded.
-	Shows bool
+	// Shows is set if it must be recorded, and Failure is the resolver's after it.
+	Shows   bool
+	Failure verdict.Cause
 	// InRhythm is set if it began no spell, in a resolver that is InRhythm.
 	InRhythm bool
 	// Forgets is set if the resolver lost the state of its anchors.
@@ -138,7 +139,7 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited in
 			t.Fetch[e.Rival].Due = now + b.unanswered*r.profile.TryGap
 		}
 	}
-	if e.rescheduled && next.dated {
+	if e.rescheduled && next.Dated() {
 		r.scheduleLife(now)
 	} else if e.rescheduled {
 		r.setLife(r.due.undated)
@@ -211,11 +212,4 @@ func (e *Effect) Sets() (timers [Fetches]bool, idle bool) {
 		timers[kind], idle = s.how > cleared, idle && s.how != byRetryRule && s.stage == Idle
 	}
 	return timers, idle
-}
-
-// StartsLike reports whether two starts that lead to the same Shape leave nothing of what came before,
-// and set the same timers.
-func (e *Effect) StartsLike(other *Effect) bool {
-	return e.Dating.Cleared && e.Dating == other.Dating && e.Forgets == other.Forgets &&
-		e.timers == other.timers && e.probe == other.probe && e.Lifetime == other.Lifetime
 }

@@ -142,6 +142,9 @@ func (r *Resolver) tracksKeys() bool {
 	return b.Updates == population.Automatic && r.profile.TracksKeys && b.Validation != population.Off
 }
 
+// mayTrackKeys reports whether it follows RFC 5011, or may come to. Any other need not remember what only that reads.
+func (r *Resolver) mayTrackKeys() bool { return r.tracksKeys() || len(r.mends) > 0 }
+
 // Next returns the second of the resolver's next event.
 func (r *Resolver) Next() int64 {
 	t := &r.Timers

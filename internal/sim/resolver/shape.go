@@ -12,8 +12,8 @@ type Shape struct {
 	// seen is the first set with the keys of the last that it received, if its owner may go by that, or else NoSet.
 	seen     int32
 	readOnly bool
-	// dated is set if any of its dates is.
-	dated bool
+	// dated has a bit for each of its dates that is set.
+	dated uint16
 	state State
 	// frozen is what a read-only disk holds, if readOnly is set.
 	frozen rfc5011.Store
@@ -57,13 +57,13 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 	if r.behaviour.RepairAfter > 0 || len(r.mends) > 0 {
 		s.seen = r.World.FirstLike(r.seen)
 	}
-	for _, date := range s.state.dates() {
+	for i, date := range s.state.dates() {
 		switch {
 		case !isSet(*date):
 		case *date <= now:
-			*date, s.dated = passed, true
+			*date, s.dated = passed, s.dated|1<<i
 		default:
-			*date, s.dated = ahead, true
+			*date, s.dated = ahead, s.dated|1<<i
 		}
 	}
 	return true
@@ -79,7 +79,7 @@ func (r *Resolver) ShapeUntil(now int64, s *Shape) int64 {
 		}
 		until = r.clock.timeOf(r.store.NextDeadline(elapsed)) - clockRounding
 	}
-	if s.dated {
+	if s.Dated() {
 		for _, date := range r.dates() {
 			if *date > now {
 				until = min(until, *date)
@@ -111,7 +111,20 @@ func (s *Shape) Running() (later []Shape) {
 }
 
 // Dated reports whether the shape has any date, apart from those of its anchors.
-func (s *Shape) Dated() bool { return s.dated }
+func (s *Shape) Dated() bool { return s.dated != 0 }
+
+// DatedLike reports whether two shapes have the same dates.
+func (s *Shape) DatedLike(other *Shape) bool { return s.dated == other.dated }
+
+// On reports whether the resolver should be serving.
+func (s *Shape) On() bool { return s.state.life.on }
+
+// RecordsLike reports whether two shapes agree in all that an Account reads of them at the end of a phase.
+func (s *Shape) RecordsLike(other *Shape) bool {
+	a, b := &s.state, &other.state
+	return a.store.Trusted == b.store.Trusted && a.blame == b.blame && a.evidence == b.evidence &&
+		s.readOnly == other.readOnly
+}
 
 // parts says where two shapes differ. Most events change little, and copying all would cost more than the rest of them.
 type parts uint8
@@ -147,7 +160,7 @@ func (s *Shape) differences(other *Shape) (p parts) {
 
 // assume gives the resolver some parts of a Shape. Where that has a date, the resolver keeps its own.
 func (r *Resolver) assume(s *Shape, p parts) {
-	if !s.dated {
+	if !s.Dated() {
 		r.assumeUndated(s, p)
 		return
 	}

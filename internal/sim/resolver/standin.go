@@ -59,7 +59,8 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	if !r.Shape(now, &s.Next) || !r.readTimers(now, &before) {
 		return c, false
 	}
-	s.Shows = r.failure() != failure || r.life.on != part.Shape.state.life.on
+	s.Failure = r.failure()
+	s.Shows = s.Failure != failure || r.life.on != part.Shape.state.life.on
 	s.InRhythm, s.Forgets = !c.NewSpell, r.clock.origin != standInOrigin
 	s.changes, s.atRandom = s.Next.differences(part.Shape), part.Cue%Defeated == backAtRandom
 	return c, true

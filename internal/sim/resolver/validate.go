@@ -13,7 +13,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		return got.trouble
 	}
 	set := &r.World.Sets[got.set]
-	r.blame.missed |= got.disputed &^ r.store.Trusted
+	r.miss(got.disputed)
 	switch {
 	case r.evidence.awaited:
 		r.observeUnobserved(kind, now, got)
@@ -38,7 +38,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	case !got.timely && !r.atLeast(Expiration, set, now, -r.clock.late):
 		return verdict.SignatureExpired
 	case !got.timely:
-		r.blame.missed |= set.Published &^ r.store.Trusted
+		r.miss(set.Published)
 		return verdict.ClockError
 	case !r.verifies(set):
 		return r.blameUntrusted(got.set)

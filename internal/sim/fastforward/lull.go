@@ -1,0 +1,188 @@
+package fastforward
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+// A lull is all the places that a resolver may have come to, whatever its timers and its outages were, if it fares
+// alike in each. Lulls are the nodes of a second automaton, in which a step is a change at the root or in a cache.
+type lull struct {
+	// onward holds the edges to the next lull, and noticed those where a Notice comes first.
+	onward, noticed atomic.Pointer[edges]
+	traits
+	members []member
+}
+
+type traits struct {
+	// failure is that of all members that are on, and not about to fetch.
+	failure verdict.Cause
+	// outages is set if the resolver may be switched off.
+	outages bool
+	// redated is set once an event may have set its anchors' times. Then any of their timers may run out at any time.
+	redated bool
+	// varied is set once a phase's record would depend on the member.
+	varied bool
+}
+
+type member struct {
+	node *node
+	resolver.Timing
+	failure verdict.Cause
+}
+
+const mostMembers = 48
+
+// A search finds the members of the next lull.
+type search struct {
+	*Player
+	now int64
+	lull
+	// first is a member of the last lull.
+	first *resolver.Shape
+	// found is the edge so far. It holds where all those that the search has taken do.
+	found placed
+	// start is the first edge of a start. Others may be unlike it, or keep the anchors' times.
+	start         *edge
+	unlike, keeps bool
+}
+
+// findLull returns the edge from a lull to the next. It leads to none if timers then matter, and is that of a start if
+// all starts in the next are alike.
+func (p *Player) findLull(from *lull, noticed bool, now int64) placed {
+	defer func(n *node) { p.node = n }(p.node)
+	s := search{Player: p, now: now, first: &from.members[0].node.shape}
+	s.traits = from.traits
+	s.found = placed{from: keyset.Always, until: keyset.Never, edge: &edge{asks: len(p.r.Upstreams) > 0}}
+	s.found.ranges = resolver.AnyRanges
+	if !s.begin(from, noticed) || !s.complete() {
+		*s.found.edge = edge{asks: s.found.asks, ranges: s.found.ranges}
+		return s.found
+	}
+	slices.SortFunc(s.members, compareMembers)
+	s.found.lull = p.Scene.automaton.lull(p.class, &s.lull)
+	if !s.unlike && s.start != nil {
+		s.found.to, s.found.Effect = s.start.to, s.start.Effect
+	}
+	return s.found
+}
+
+// begin takes over the members of the last lull.
+func (s *search) begin(from *lull, noticed bool) (ok bool) {
+	if noticed {
+		s.failure = verdict.Causes
+	}
+	for _, m := range from.members {
+		switch {
+		case m.Urgent:
+		case noticed && !s.takeEach(m, resolver.NoticeCues(&m.node.shape, s.outages)), !noticed && !s.reach(m):
+			return false
+		}
+	}
+	return true
+}
+
+// complete adds all that the members can come to.
+func (s *search) complete() (ok bool) {
+	for followed, aged := 0, 0; followed < len(s.members) || s.redated && aged < len(s.members); {
+		if followed < len(s.members) {
+			m := s.members[followed]
+			followed++
+			if !s.takeEach(m, m.Cues(&m.node.shape, s.outages)) {
+				return false
+			}
+			continue
+		}
+		m := s.members[aged]
+		aged++
+		for _, later := range m.node.shape.Running() {
+			m.node = s.Scene.automaton.node(s.class, &later)
+			if m.node == nil || !s.reach(m) {
+				return false
+			}
+		}
+	}
+	// Members that differ both in their records and after a start will not meet again.
+	return (!s.redated || !s.keeps) && (!s.varied || !s.unlike)
+}
+
+// takeEach adds the members to which some cues lead from one.
+func (s *search) takeEach(from member, cues []resolver.Cue) (ok bool) {
+	for _, cue := range cues {
+		s.node = from.node
+		e, _ := s.placed(cue, s.now)
+		s.narrow(e)
+		if e == nil || e.to == nil {
+			return false
+		}
+		timing, idle := from.After(&e.Effect)
+		if !idle || !s.reach(member{e.to, timing, e.Failure}) {
+			return false
+		}
+		s.redated = s.redated || e.Dating.Cleared || e.Dating.Stamped != 0
+		s.found.atRisk = s.found.atRisk || e.Competed
+		if cue.Starts() {
+			s.start = cmp.Or(s.start, e.edge)
+			s.unlike = s.unlike || e.to != s.start.to || !e.StartsLike(&s.start.Effect)
+			s.keeps = s.keeps || !e.Dating.Cleared
+		}
+	}
+	return true
+}
+
+// narrow limits what is found to where an edge holds. Without one, it holds nowhere.
+func (s *search) narrow(e *placed) {
+	f := &s.found
+	if e == nil {
+		f.until = s.now
+		return
+	}
+	f.from, f.until = max(f.from, e.from), min(f.until, e.until)
+	for m, r := range e.ranges {
+		if e.asks {
+			f.ranges[m] = resolver.Range{Least: max(f.ranges[m].Least, r.Least), Most: min(f.ranges[m].Most, r.Most)}
+		}
+	}
+}
+
+// reach adds a member, and reports whether it is still a lull.
+func (s *search) reach(m member) (ok bool) {
+	if slices.Contains(s.members, m) {
+		return true
+	}
+	shape := &m.node.shape
+	s.members, s.varied = append(s.members, m), s.varied || !shape.RecordsLike(s.first)
+	shows := shape.On() && !m.Urgent
+	if shows && s.failure == verdict.Causes {
+		s.failure = m.failure
+	}
+	return (!shows || m.failure == s.failure) && shape.DatedLike(s.first) && len(s.members) <= mostMembers
+}
+
+// compareMembers gives most equal sets one order. For the others there are two lulls.
+func compareMembers(a, b member) int {
+	return cmp.Or(cmp.Compare(a.node.hash, b.node.hash), slices.Compare(bytesOf(&a.Timing), bytesOf(&b.Timing)))
+}
+
+// lull returns the class's own that is like the given one, or nil if there is no room for it.
+func (a *automaton) lull(c *class, like *lull) *lull {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, l := range c.lulls {
+		if l.traits == like.traits && slices.Equal(l.members, like.members) {
+			return l
+		}
+	}
+	if len(c.lulls) == mostNodes || !a.take(unsafe.Sizeof(*like)+uintptr(len(like.members))*unsafe.Sizeof(member{})) {
+		return nil
+	}
+	l := &lull{traits: like.traits, members: slices.Clone(like.members)}
+	c.lulls = append(c.lulls, l)
+	return l
+}
