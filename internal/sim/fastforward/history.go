@@ -17,6 +17,14 @@ type history struct {
 	views []viewed
 }
 
+// newHistory has room for each set that the root serves, unless a cache may well miss most, and for a few outages.
+func newHistory(w *resolver.World) *history {
+	const mostSets, spare = 256, 16
+	h := &history{services: make([]resolver.Service, 0, min(len(w.Sets), mostSets)+spare)}
+	h.stretches = make([]resolver.Stretch, 0, cap(h.services))
+	return h
+}
+
 // rhythm is renewals of the cached set: at first, and so many more times a period apart. Each copy lasts for life.
 type rhythm struct{ first, period, more, life int64 }
 
@@ -33,21 +41,39 @@ func (r *rhythm) expires(now int64) int64 {
 func (h *history) note(now int64, offer *resolver.Offer) {
 	last := len(h.stretches) - 1
 	if last < 0 || offer.Set != h.stretches[last].Set || offer.Service != h.services[last] {
-		if last >= 0 {
-			h.stretches[last].To = now
-			if offer.Service != h.services[last] {
-				h.notices = append(h.notices, now)
-			}
-		}
-		h.stretches = append(h.stretches, resolver.Stretch{
-			Span: keyset.Span{From: now, To: keyset.Never}, Set: offer.Set,
-		})
-		h.services = append(h.services, offer.Service)
+		h.begin(now, offer.Set, offer.Service)
 	}
 	if last := len(h.rhythms) - 1; last < 0 ||
 		offer.Set != resolver.NoSet && offer.Expires != h.rhythms[last].expires(now) {
 		h.renew(rhythm{first: now, life: offer.Expires - now})
 	}
+}
+
+// begin starts a stretch.
+func (h *history) begin(now int64, set int32, service resolver.Service) {
+	if last := len(h.stretches) - 1; last >= 0 {
+		h.stretches[last].To = now
+		if service != h.services[last] {
+			h.notices = append(h.notices, now)
+		}
+	}
+	h.stretches = append(h.stretches, resolver.Stretch{Span: keyset.Span{From: now, To: keyset.Never}, Set: set})
+	h.services = append(h.services, service)
+}
+
+// mirror records the sets that some renewals brought from a root site, and returns the last.
+func (h *history) mirror(site *feed, renewals rhythm) (set int32) {
+	at := 0
+	for now := renewals.first; now <= renewals.last(); {
+		at = gallop(at, len(site.stretches), func(i int) bool { return site.stretches[i].From <= now })
+		set = site.stretches[at].Set
+		if last := len(h.stretches) - 1; h.stretches[last].Set != set && h.stretches[last].Set != resolver.NoSet {
+			h.begin(now, set, h.services[last])
+		}
+		lasts := min(site.stretches[at].To-1, renewals.last()) - now
+		now += (lasts/renewals.period + 1) * renewals.period
+	}
+	return set
 }
 
 // renew records renewals that come after all others. Where they keep up the last rhythm, they join it.

@@ -1,6 +1,8 @@
 package fastforward
 
 import (
+	"math/bits"
+
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -17,6 +19,8 @@ type proof struct {
 	// life is how long a fetch caches the set for, if it renews it.
 	life   int64
 	renews bool
+	// mirrored is the root site whose set a shared cache then hands on, if it asked no other server.
+	mirrored *feed
 	// postpones holds the keys whose hold-down each fetch starts again. That one change is allowed,
 	// since it only moves a deadline away.
 	postpones keyset.Keys
@@ -154,6 +158,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 		made.period = f.Due - began
 		made.life = t.Expires - now
 		made.renews, made.postpones = c.Renewed, c.Postponed
+		made.mirrored = p.mirrored()
 	}
 	if began < ps.changedAt+settled || made.until <= now {
 		return
@@ -200,9 +205,18 @@ func (p *Player) sameUntil(now int64) int64 {
 			same = min(same, reader.stretches[reader.stretch].To)
 		}
 	}
-	// A cache's clients may care about any difference between two sets.
-	if c.ThisSet || p.history != nil {
+	// A cache's clients may care about any difference between two sets, so it must be known which it hands on.
+	if c.ThisSet || p.history != nil && p.mirrored() == nil {
 		return min(c.Until, same)
 	}
 	return min(c.Until, max(alike, same))
+}
+
+// mirrored returns the root site that a shared cache's last event read, if that is the only server that it asked.
+func (p *Player) mirrored() *feed {
+	sites := p.r.Consulted.Sites
+	if p.history == nil || len(p.r.Upstreams) > 0 || bits.OnesCount64(sites) != 1 {
+		return nil
+	}
+	return &p.Scene.sites[bits.TrailingZeros64(sites)]
 }

@@ -80,7 +80,7 @@ func (s *Scene) history(index int, interrupted func() error) (*history, error) {
 			return nil, err
 		}
 		if !cache.Opaque {
-			p := &Player{Scene: s, Interrupted: interrupted, history: new(history)}
+			p := &Player{Scene: s, Interrupted: interrupted, history: newHistory(s.World)}
 			if err := p.Play(cache.Key, &cache.Behaviours[0]); err != nil {
 				return nil, err
 			}

@@ -120,6 +120,9 @@ func (p *Player) skipFetches(horizon int64) {
 			if p.history != nil {
 				p.history.renew(skipped)
 			}
+			if proof.mirrored != nil {
+				p.r.HandOn(p.history.mirror(proof.mirrored, skipped))
+			}
 		}
 	}
 }

@@ -47,6 +47,9 @@ type Service struct {
 	InDoubt bool
 }
 
+// HandOn says which of several alike sets the last renewal brought, after renewals that were skipped.
+func (r *Resolver) HandOn(set int32) { r.handsOn = set }
+
 // Offer is what the resolver answers as a shared cache.
 func (r *Resolver) Offer(_ int64, offer *Offer) {
 	*offer = Offer{Set: NoSet, Service: Service{MaxReply: uint16(r.profile.MaxReply), InDoubt: r.inDoubt()}}
