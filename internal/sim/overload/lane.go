@@ -20,10 +20,11 @@ type lane struct {
 	changes []sourceChange
 
 	// capacity holds throughout the present stretch, and so does parts: how much of each source's load comes here.
-	capacity   int64
-	parts      []float64
-	partsUntil int64
-	levels     []level
+	// That is the same in all stretches whose sites serve alike, and partsAt holds it by their place in the shares.
+	capacity int64
+	parts    []float64
+	partsAt  map[int][]float64
+	levels   []level
 	// singles holds the stretch's series of one fetch, and active the others, of which some may be over.
 	singles, active []*series
 	// folds bounds the active series. ending holds those that they are to lose at each multiple of longestBin.
@@ -43,17 +44,23 @@ func (l *lane) enter(from int64) keyset.Span {
 	l.capacity, until = t.Sites[l.site].CapacityAt(l.transport, from)
 	var row Row
 	t.Ample.At(from, &row)
-	span := keyset.Span{From: from, To: min(to, until, row.Until)}
-	if row.Until == l.partsUntil {
-		return span
+	l.parts = l.partsAt[row.place]
+	if l.parts == nil {
+		l.findParts(&row)
 	}
-	l.partsUntil = row.Until
-	l.parts = slices.Grow(l.parts[:0], len(l.sources))[:len(l.sources)]
-	traffic := newTraffic(len(t.Sites))
+	return keyset.Span{From: from, To: min(to, until, row.Until)}
+}
+
+func (l *lane) findParts(row *Row) {
+	if l.partsAt == nil {
+		l.partsAt = map[int][]float64{}
+	}
+	l.parts = make([]float64, len(l.sources))
+	l.partsAt[row.place] = l.parts
+	traffic := newTraffic(len(l.calendar.Sites))
 	for i := range l.sources {
-		l.parts[i] = l.partOf(&l.sources[i], &row, traffic)
+		l.parts[i] = l.partOf(&l.sources[i], row, traffic)
 	}
-	return span
 }
 
 // counts reports whether a source is the candidate that the lane is about, or the last of a resolver that has fewer.
