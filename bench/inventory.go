@@ -32,7 +32,9 @@ func importInventory(ctx context.Context, t trial) (figure, error) {
 		if f, err := c.measure(ctx, small.args()); err != nil {
 			return f, err
 		}
-		return c.measure(ctx, []string{"amend", r.name, "--population", r.population, "--no-wait"})
+		return c.measure(ctx, []string{
+			"amend", r.name, "--population", r.population, "--reason", "a new inventory", "--no-wait",
+		})
 	})
 }
 
