@@ -76,7 +76,7 @@ func (o *sweepOptions) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&o.grid.MoveLater, "move-later", false,
 		"move the later steps and the end along (the default in a search)")
 	flags.StringVar(&o.runner.Phase, "phase", "", "show the figures of this `STEP` (default: the worst phase)")
-	flags.Var(parsed(&o.runner.InFlight, parseNatural[int]).or("4"), "parallel", "submit `N` rehearsals at once")
+	flags.Var(parsed(&o.runner.InFlight, parseNatural[int]).or("8"), "parallel", "submit `N` rehearsals at once")
 	o.out.addFlags(cmd)
 	flags.StringVar(&o.goal.Step, "earliest", "", "search for the earliest date of this `STEP`")
 	flags.StringVar(&o.goal.From, "from", "", "search from this `TIME` (default: as early as the RFCs allow)")

@@ -177,6 +177,7 @@ func (c *Coordinator) round(
 // release frees the memory of a rehearsal, here or in the whole cluster.
 func (c *Coordinator) release(inputs journal.Inputs, everywhere bool) {
 	c.checkpoints.Forget(inputs)
+	c.changePool(func() { c.pool.Release(fmt.Sprint(inputs)) })
 	c.tell(link.Message{Release: &inputs}, true, everywhere)
 }
 

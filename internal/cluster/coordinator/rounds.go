@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -61,7 +62,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	var id dispatch.RoundID
 	c.changePool(func() {
 		id = c.pool.Start(dispatch.Round{
-			Task: w.order.Key, Shards: w.shards, Priority: w.order.Priority,
+			Task: w.order.Key, Job: fmt.Sprint(w.order.Inputs), Shards: w.shards, Priority: w.order.Priority,
 			Local: w.local, Poll: w.order.Collect != nil || w.order.Discard != nil,
 		})
 		c.rounds[id], c.idle = round, 0

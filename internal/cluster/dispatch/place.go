@@ -20,23 +20,26 @@ const leastRecut = 4
 
 // divide splits a piece so that its takers end up with unfinished shards in proportion
 // to their threads. A result has a large fixed cost, so each gets one range.
-func (p *Pool[R]) divide(pc *piece[R], members []*member) {
+func (p *Pool[R]) divide(pc *piece[R], members []*member) { p.dividePart(pc, pc.shards, members) }
+
+// dividePart is divide for some of a piece's shards.
+func (p *Pool[R]) dividePart(pc *piece[R], shards Range, members []*member) {
 	held := map[*member]int{}
 	for _, other := range pc.round.root.awaited(nil) {
 		if other.running {
 			held[other.holder] += other.shards.Len() - other.begun
 		}
 	}
-	takers := choose(members, held, pc.shards.Len(), pc.round.Priority)
-	threads, work := sumThreads(takers), pc.shards.Len()
+	takers := choose(members, held, shards.Len(), pc.round.Priority)
+	threads, work := sumThreads(takers), shards.Len()
 	for _, m := range takers {
 		work += held[m]
 	}
-	from, among := pc.shards.From, p.Threads(pc.round.Local)
+	from, among := shards.From, p.Threads(pc.round.Local)
 	threadsSoFar, heldSoFar := 0, 0
 	for _, m := range takers {
 		threadsSoFar, heldSoFar = threadsSoFar+m.threads, heldSoFar+held[m]
-		to := min(pc.shards.From+(work*threadsSoFar+threads-1)/threads-heldSoFar, pc.shards.To)
+		to := min(shards.From+(work*threadsSoFar+threads-1)/threads-heldSoFar, shards.To)
 		if to > from {
 			p.assign(pc, share{Range{from, to}, m, among})
 			from = to
@@ -109,10 +112,11 @@ func (p *Pool[R]) reassign(r *round[R]) {
 		if len(members) == 0 {
 			return
 		}
-		p.divide(pc, members)
 		if pc == r.root {
+			p.shareOut(r, members)
 			r.started = p.now
 		} else {
+			p.divide(pc, members)
 			p.stats.Reassigned++
 		}
 		r.progress = p.now

@@ -145,6 +145,7 @@ type Pool[R Result[R]] struct {
 	byID    map[MemberID]*member
 	rounds  []*round[R]
 	pieces  map[Ticket]*piece[R]
+	jobs    map[string]*job
 	serial  uint64
 	actions Actions[R]
 	stats   Stats
@@ -154,7 +155,7 @@ type Pool[R Result[R]] struct {
 
 // NewPool returns a pool without members.
 func NewPool[R Result[R]]() *Pool[R] {
-	return &Pool[R]{byID: map[MemberID]*member{}, pieces: map[Ticket]*piece[R]{}}
+	return &Pool[R]{byID: map[MemberID]*member{}, pieces: map[Ticket]*piece[R]{}, jobs: map[string]*job{}}
 }
 
 // Actions returns what has been decided since the last call.
@@ -222,6 +223,7 @@ func (p *Pool[R]) Threads(local bool) int {
 // Tick moves time on by TickEvery.
 func (p *Pool[R]) Tick() {
 	p.now++
+	p.expireJobs()
 	for _, m := range p.members {
 		if p.now-m.heard == Silence {
 			p.awaitWorkersOf(m)

@@ -183,6 +183,7 @@ func storm(t *testing.T, seed uint64) []Assign {
 			ranges = append(ranges, shards)
 			ids = append(ids, w.pool.Start(Round{
 				Task: "task", Shards: shards, Priority: Priority(random.IntN(3)), Local: random.IntN(3) == 0,
+				Job: string(rune('a' + len(ids)%5)),
 			}))
 		case event == 1:
 			worker := w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0)

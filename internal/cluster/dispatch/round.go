@@ -27,7 +27,9 @@ const (
 // Round is work to share out.
 type Round struct {
 	// Task names the work in Holdings.
-	Task     string
+	Task string
+	// Job is the same for all rounds of one rehearsal.
+	Job      string
 	Shards   Range
 	Priority Priority
 	// Local keeps the round from relays. It is set for work that is itself being relayed.

@@ -19,7 +19,7 @@ const (
 // Limits on the runs that one coordinator computes at once. The others wait their turn.
 const (
 	maxForeground = 8
-	minBackground = 2
+	minBackground = 4
 	maxBackground = 32
 	maxUnattended = 2
 	// backlogPerThread is how many resolvers of background work keep one thread busy.
@@ -89,7 +89,7 @@ func (w *workload) displaces(was, is dispatch.Priority) bool {
 	return is < was || is > was && w.urgent < is
 }
 
-// admits lets a second background run fill the gaps between the rounds of the first, and more if they are small.
+// admits lets a few background runs share out the workers and fill each other's gaps, and more if they are small.
 func (w *workload) admits(priority dispatch.Priority, threads int) bool {
 	switch running := w.runs[priority]; priority {
 	case dispatch.Foreground:

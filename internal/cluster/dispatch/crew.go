@@ -1,0 +1,87 @@
+package dispatch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Each worker that takes part in a rehearsal learns its automaton and plays its shared caches anew. On eight workers
+// that is a tenth to a quarter of all the work. So rehearsals in the background, which come several at a time, do not
+// each go to every worker. Each goes to a crew whose size follows its part of the work in hand, and whoever runs out
+// helps: see help.go.
+
+const (
+	// jobsPerWorker lets one job fill the gaps between the rounds of another.
+	jobsPerWorker = 2
+	// betweenRounds is how many ticks a job counts as in hand without a round, unless it is released.
+	betweenRounds = 60
+)
+
+// A job is a rehearsal in the background.
+type job struct {
+	shards int
+	// seen is the last tick at which it had a round.
+	seen int
+	// crew holds the workers of its last round.
+	crew []*member
+}
+
+// Release notes that a job will have no more rounds.
+func (p *Pool[R]) Release(name string) { delete(p.jobs, name) }
+
+func (p *Pool[R]) expireJobs() {
+	for _, r := range p.rounds {
+		if j := p.jobs[r.Job]; j != nil {
+			j.seen = p.now
+		}
+	}
+	maps.DeleteFunc(p.jobs, func(_ string, j *job) bool { return p.now-j.seen > betweenRounds })
+}
+
+// shareOut divides a whole round. Relays get their usual part, and choose their own crews for it.
+func (p *Pool[R]) shareOut(r *round[R], members []*member) {
+	if r.Priority != Background || r.Shards.Len() < sumThreads(members) {
+		p.divide(r.root, members)
+		return
+	}
+	relays := filter(members, func(m *member) bool { return m.relay })
+	workers := filter(members, func(m *member) bool { return !m.relay })
+	own := Range{r.Shards.From, r.Shards.From + r.Shards.Len()*sumThreads(workers)/sumThreads(members)}
+	j := cmp.Or(p.jobs[r.Job], new(job))
+	p.jobs[r.Job] = j
+	j.shards, j.seen = own.Len(), p.now
+	j.crew = p.crewFor(j, workers)
+	p.dividePart(r.root, own, j.crew)
+	p.dividePart(r.root, Range{own.To, r.Shards.To}, relays)
+}
+
+// crewFor picks the workers on whom the other jobs count least. A place in the job's last crew is worth a little more.
+func (p *Pool[R]) crewFor(own *job, workers []*member) []*member {
+	// work is in shards, and booked in shards for each thread.
+	work, booked := own.shards, map[*member]float64{}
+	for _, name := range slices.Sorted(maps.Keys(p.jobs)) {
+		other := p.jobs[name]
+		if other == own {
+			continue
+		}
+		work += other.shards
+		threads := max(sumThreads(other.crew), 1)
+		for _, m := range other.crew {
+			booked[m] += float64(other.shards) / float64(threads)
+		}
+	}
+	threads := sumThreads(workers)
+	for _, m := range own.crew {
+		booked[m] -= float64(own.shards) / float64(max(2*threads, 1))
+	}
+	slices.SortStableFunc(workers, func(a, b *member) int { return cmp.Compare(booked[a], booked[b]) })
+	taken := 0
+	for i, m := range workers {
+		if taken*work >= jobsPerWorker*threads*own.shards {
+			return workers[:i]
+		}
+		taken += m.threads
+	}
+	return workers
+}
