@@ -2,9 +2,9 @@ package population
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -13,54 +13,40 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// Promises counts the resolvers that mends change. A mend that a later observation outranks changes none.
-type Promises struct {
-	// Owners is sorted.
-	Owners           []string
-	Resolvers, Users int64
-	// From is the first second in which any acts: keyset.Always if it has no date, and keyset.Never if there is none.
-	From int64
-}
-
-// Promises returns what a rehearsal of the population takes on trust.
-func (r *Roster) Promises() (Promises, error) {
-	sum, owners := Promises{From: keyset.Never}, map[string]bool{}
+// Promised reports whether a mend changes any resolver, so that a rehearsal takes something on trust.
+// A mend that a later observation outranks changes none.
+func (r *Roster) Promised() (bool, error) {
 	if len(r.mends) == 0 {
-		return sum, nil
+		return false, nil
 	}
-	var mu sync.Mutex
-	err := r.eachShard(func(s *Shard) {
-		part, names := Promises{From: keyset.Never}, map[string]bool{}
-		var drawn Resolver
-		var owner []byte
-		for i := range s.Len() {
-			d := s.drawing(i, s.key(i))
-			mends := s.mendsFor(i, d.key)
-			if mends == 0 {
-				continue
-			}
-			d.settingsOf(&drawn)
-			if from := s.mend(i, &drawn, mends); from != keyset.Never {
-				part.add(Promises{Resolvers: 1, Users: drawn.Users, From: from})
-				owner = s.appendContact(owner[:0], i, d.key)
-				if !names[string(owner)] {
-					names[string(owner)] = true
-				}
-			}
+	var found atomic.Bool
+	err := parallel.Try(r.Shards(), func(i int) error {
+		if found.Load() {
+			return nil
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		sum.add(part)
-		maps.Copy(owners, names)
+		s, err := r.Shard(i)
+		if err == nil && s.promised() {
+			found.Store(true)
+		}
+		return err
 	})
-	sum.Owners = slices.Sorted(maps.Keys(owners))
-	return sum, err
+	return found.Load(), err
 }
 
-func (p *Promises) add(other Promises) {
-	p.Resolvers += other.Resolvers
-	p.Users += other.Users
-	p.From = min(p.From, other.From)
+func (s *Shard) promised() bool {
+	var drawn Resolver
+	for i := range s.Len() {
+		d := s.drawing(i, s.key(i))
+		mends := s.mendsFor(i, d.key)
+		if mends == 0 {
+			continue
+		}
+		d.settingsOf(&drawn)
+		if s.mend(i, &drawn, mends) != keyset.Never {
+			return true
+		}
+	}
+	return false
 }
 
 // LastObserved returns the latest date of anybody's evidence, or keyset.Always if none has one.

@@ -31,14 +31,24 @@ func TestALaterObservationOutranksAPromise(t *testing.T) {
 		m := b.Mends[0]
 		same(t, []int64{7200, 20 * day, 0}, []int64{b.ClockOffset, m.At, m.Then.ClockOffset})
 	}
-	same(t, population.Promises{Owners: []string{"port"}, Resolvers: 2, Users: 11, From: 20 * day},
-		must.Have(roster.Promises()))
+	same(t, true, must.Have(roster.Promised()))
 	same(t, 25*day, must.Have(roster.LastObserved()))
 }
 
 func TestAnyObservationOutranksAMendWithoutADate(t *testing.T) {
-	same(t, population.Promises{Owners: []string{"port"}, Resolvers: 1, Users: 1, From: keyset.Always},
-		must.Have(mendedClocks("{owners: [port], clock_offset: 0s}").Promises()))
+	drawn := drawAll(mendedClocks("{owners: [port], clock_offset: 0s}"))
+	for id, offset := range map[string]int64{"never-seen": 0, "seen-before": 7200, "seen-after": 7200, "others": 7200} {
+		same(t, []any{id, offset}, []any{id, drawn[id].Behaviours[0].ClockOffset})
+	}
+}
+
+func TestAMendThatChangesNobodyPromisesNothing(t *testing.T) {
+	const rows = "id,owner,clock_offset,observed_at\nseen,port,2h,25d\nsound,dock,,\nlast,mill,2h,\n"
+	for owner, promised := range map[string]bool{"port": false, "dock": false, "mill": true} {
+		p := must.Have(combine("i.csv", rows, "m.yaml",
+			"groups: [{name: g, count: 9000}]\nmends: [{owners: ["+owner+"], from: 20d, clock_offset: 0s}]"))
+		same(t, []any{owner, promised}, []any{owner, must.Have(bind(testPlan(), p).Promised())})
+	}
 }
 
 func TestNoObservationShowsHowSoonAnOwnerRepairs(t *testing.T) {
@@ -63,7 +73,11 @@ a,port,opaque,"[{updates: manual}, {updates: manual, assumed: [upstream]}, {upda
 func TestAMendReachesItsShareOfTheResolvers(t *testing.T) {
 	p := must.Have(combine("p.yaml",
 		"groups: [{name: g, count: 1000}]\nmends: [{owners: [g], from: 3d, add_keys: [K2], share: 30%}]"))
-	if n := must.Have(bind(testPlan(), p).Promises()).Resolvers; n < 250 || n > 350 {
+	n := 0
+	for _, drawn := range drawAll(bind(testPlan(), p)) {
+		n += len(drawn.Behaviours[0].Mends)
+	}
+	if n < 250 || n > 350 {
 		t.Errorf("%d of 1,000 are mended, want about 300", n)
 	}
 }

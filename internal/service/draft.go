@@ -125,12 +125,12 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 		Resolvers: int64(job.Roster().Len()),
 		Phases:    phasesOf(job),
 	}
-	promises, err := job.Roster().Promises()
+	promised, err := job.Roster().Promised()
 	if err != nil {
 		return outline, err
 	}
 	outline.Basis = report.Basis{
-		Promised: promises.Resolvers > 0, Guessed: d.manifest.Guessed(), Assumptions: d.manifest.Assumptions(),
+		Promised: promised, Guessed: d.manifest.Guessed(), Assumptions: d.manifest.Assumptions(),
 	}
 	if d.actual {
 		observed, err := job.Roster().LastObserved()

@@ -46,7 +46,7 @@ func decideWith(t *testing.T, seed uint64, p *plan.Plan, files ...population.Sou
 		t.Fatal(err)
 	}
 	r := report.Report{Phases: phases, Resolvers: int64(job.Roster().Len()), Users: must.Have(job.Roster().Users())}
-	r.Promised = must.Have(job.Roster().Promises()).Resolvers > 0
+	r.Promised = must.Have(job.Roster().Promised())
 	r.Decide()
 	return r
 }

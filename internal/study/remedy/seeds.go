@@ -15,8 +15,7 @@ const otherSeeds, enoughSeeds = 10, 9
 
 const (
 	// firstSeeds are tried first. Most changes that rest on luck show it there.
-	firstSeeds  = 4
-	seedsAtOnce = 4
+	firstSeeds = 4
 	// A margin is safe from chance if its mean is so many standard deviations above zero.
 	safeDeviations = 2.5
 	// A lever searches again mostRounds times at most, or mostDearRounds in a large population.
@@ -113,7 +112,7 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 	var all luck
 	for _, count := range []int{firstSeeds, otherSeeds - firstSeeds} {
 		batch := make(luck, count)
-		err := parallel.Limited(ctx, count, seedsAtOnce, func(ctx context.Context, i int) (err error) {
+		err := parallel.Limited(ctx, count, count, func(ctx context.Context, i int) (err error) {
 			seed := s.run.Seed + uint64(len(all)+i+1)
 			batch[i], err = s.rehearse(ctx, t.plan, t.manifest, seed)
 			return err
