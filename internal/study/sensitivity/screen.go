@@ -95,7 +95,7 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 	var mu sync.Mutex
 	// moves holds each one's largest change in any phase. Its weight is that, less the phase's distance from the worst.
 	moves, weights := map[string]int64{}, map[string]int64{}
-	screening := stage{1, "trying each group alone", runtime.GOMAXPROCS(0)}
+	screening := stage{0, "trying each group alone", runtime.GOMAXPROCS(0)}
 	err := s.each(ctx, screening, 2*len(assumptions), func(ctx context.Context, i int) error {
 		a := assumptions[i/2]
 		p, err := parts.Get(a.Group, func() (part, error) { return s.partFor(ctx, a.Group) })

@@ -106,9 +106,6 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	if err != nil {
 		return nil, err
 	}
-	if err := s.trySeeds(ctx); err != nil {
-		return nil, err
-	}
 	promises, assumptions, err := s.assumptions()
 	if err != nil {
 		return nil, err
@@ -130,45 +127,49 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	return s.Result, err
 }
 
-func (s *study) trySeeds(ctx context.Context) error {
-	s.Seeds = make([]Seed, s.query.Seeds)
-	err := s.each(ctx, stage{0, "trying other seeds", inFlight}, len(s.Seeds), func(ctx context.Context, i int) error {
-		r, err := s.scratch.Rehearse(ctx, s.plan, s.manifest, s.seed+uint64(i))
-		s.Seeds[i] = (Seed{r.Seed, read(r)})
-		if i == 0 {
-			s.base = r
-		}
-		return err
-	})
+// chanceOf returns twice the standard deviation of some seeds' worst minutes.
+func chanceOf(seeds []Seed) int64 {
 	var mean, squares float64
-	for _, seed := range s.Seeds {
-		mean += float64(seed.WorstUsers) / float64(len(s.Seeds))
+	for _, seed := range seeds {
+		mean += float64(seed.WorstUsers) / float64(len(seeds))
 	}
-	for _, seed := range s.Seeds {
+	for _, seed := range seeds {
 		squares += math.Pow(float64(seed.WorstUsers)-mean, 2)
 	}
-	s.Reading, s.Chance = s.Seeds[0].Reading, int64(math.Round(2*math.Sqrt(squares/float64(len(s.Seeds)-1))))
-	return err
+	return int64(math.Round(2 * math.Sqrt(squares/float64(len(seeds)-1))))
 }
 
-// vary rehearses the whole population with each assumption scaled down and up.
+// vary rehearses the whole population with each assumption scaled down and up, and with the other seeds.
+// They share one queue, so that the workers run out only once.
 func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error {
 	for _, a := range assumptions {
 		s.Effects = append(s.Effects, &Effect{Name: a.Path, Value: a.Value, assumption: a})
 	}
-	varying := stage{2, "varying assumptions", inFlight}
-	err := s.each(ctx, varying, 2*len(assumptions), func(ctx context.Context, i int) error {
+	s.Seeds = make([]Seed, s.query.Seeds)
+	s.Seeds[0] = Seed{s.seed, s.Reading}
+	sides, varying := 2*len(assumptions), stage{1, "varying assumptions and seeds", inFlight}
+	err := s.each(ctx, varying, sides+len(s.Seeds)-1, func(ctx context.Context, i int) error {
+		if i >= sides {
+			return s.trySeed(ctx, i-sides+1)
+		}
 		e, side := s.Effects[i/2], i%2
 		value := e.assumption.Scaled(s.factors()[side])
 		r, err := s.rehearseWith(ctx, e.assumption, value)
 		*[]*Point{&e.Down, &e.Up}[side], e.margins[side] = Point{value, read(r)}, margin(r)
 		return err
 	})
+	s.Chance = chanceOf(s.Seeds)
 	for _, e := range s.Effects {
 		lowest := min(e.Down.WorstUsers, s.WorstUsers, e.Up.WorstUsers)
 		highest := max(e.Down.WorstUsers, s.WorstUsers, e.Up.WorstUsers)
 		e.Swing, e.BeyondChance = highest-lowest, max(highest-s.WorstUsers, s.WorstUsers-lowest) > s.Chance
 	}
 	slices.SortStableFunc(s.Effects, func(a, b *Effect) int { return cmp.Compare(b.Swing, a.Swing) })
+	return err
+}
+
+func (s *study) trySeed(ctx context.Context, i int) error {
+	r, err := s.scratch.Rehearse(ctx, s.plan, s.manifest, s.seed+uint64(i))
+	s.Seeds[i] = Seed{r.Seed, read(r)}
 	return err
 }

@@ -74,9 +74,6 @@ func TestATurnBeyondTheFactorIsFound(t *testing.T) {
 func TestScreeningKeepsTheStrongest(t *testing.T) {
 	scratch, run := start(t, limited, fleet)
 	s := must.Have(newStudy(t.Context(), scratch, run, usual))
-	if err := s.trySeeds(t.Context()); err != nil {
-		t.Fatal(err)
-	}
 	_, assumptions, err := s.assumptions()
 	if err != nil {
 		t.Fatal(err)

@@ -25,8 +25,8 @@ const (
 	resolversToTurn, fewestTurningTries = 24_000_000, 12
 
 	mostAssumptions = 200
-	inFlight        = 4
-	stages          = 4
+	inFlight        = 8
+	stages          = 3
 )
 
 // A study is the state of one call to Find.
@@ -50,6 +50,11 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 		return nil, err
 	}
 	s.manifest, err = jobs.Manifest(ctx, scratch.Service, run.Population)
+	if err != nil {
+		return nil, err
+	}
+	s.base, err = scratch.Rehearse(ctx, s.plan, s.manifest, s.seed)
+	s.Reading = read(s.base)
 	return s, err
 }
 

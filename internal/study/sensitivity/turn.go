@@ -30,7 +30,7 @@ func (s *study) findTurns(ctx context.Context) error {
 	room := max(resolversToTurn/s.manifest.Len(), fewestTurningTries)
 	effects := slices.Concat(turning, others)
 	effects = effects[:min(len(effects), room/fewestTries)]
-	finding := stage{3, "finding where the decision turns", inFlight}
+	finding := stage{2, "finding where the decision turns", inFlight}
 	return s.each(ctx, finding, len(effects), func(ctx context.Context, i int) error {
 		return s.findTurn(ctx, effects[i], min(room/len(effects), mostTries))
 	})
