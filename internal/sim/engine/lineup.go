@@ -7,13 +7,17 @@ import (
 	"halvard.example/rollcall/profile"
 )
 
-// The automaton of a long plan is far larger than a processor's cache, so following it is mostly waiting for memory.
-// Like resolvers take the same edges, and wait less when they are played together. No result depends on the order.
+// The automaton of a long plan, the risks of an overloaded site and the history of a failing cache are each larger
+// than a processor's cache, so following them is mostly waiting for memory. Like resolvers read the same parts, and
+// wait less when they are played together. No result depends on the order.
 
-// longPlan is the number of phases from which that saves more than it costs to find out who is alike.
-const longPlan = 16
+// From so many phases, or rows of shares, that saves more than it costs to find out who is alike.
+const (
+	longPlan = 16
+	manyRows = 256
+)
 
-// A kind is what most decides which edges a resolver takes.
+// A kind is what most decides what a resolver reads.
 type kind struct {
 	profile *profile.Profile
 	state   population.State
@@ -25,28 +29,45 @@ func (s *shardRecords) lineUp(shard *population.Shard) []int {
 	for i := range s.order {
 		s.order[i] = i
 	}
-	if s.job.Phases() < longPlan {
+	overloaded := s.player.Scene.Shares.Rows() >= manyRows
+	if s.job.Phases() < longPlan && !overloaded {
 		return s.order
 	}
-	var kinds [][]int
+	// Each place is sorted with its server and the number of its kind above it.
+	const placeBits = 16
 	numbers := map[kind]int{}
-	for i := range shard.Len() {
-		k := s.kindOf(shard, i)
+	for i := range s.order {
+		k, server := s.kindOf(shard, i)
 		number, known := numbers[k]
 		if !known {
-			number = len(kinds)
-			numbers[k], kinds = number, append(kinds, nil)
+			number = len(numbers)
+			numbers[k] = number
 		}
-		kinds[number] = append(kinds[number], i)
+		if overloaded {
+			number |= server << placeBits
+		}
+		s.order[i] |= number << placeBits
 	}
-	return slices.Concat(kinds...)
+	slices.Sort(s.order)
+	for i := range s.order {
+		s.order[i] %= 1 << placeBits
+	}
+	return s.order
 }
 
-// kindOf draws a resolver's settings, but none of its schedules.
-func (s *shardRecords) kindOf(shard *population.Shard, i int) kind {
+// kindOf draws a resolver's settings, but none of its schedules. It also numbers the site or cache that it asks first.
+func (s *shardRecords) kindOf(shard *population.Shard, i int) (k kind, server int) {
 	shard.DrawIf(i, &s.drawn, func() bool { return false })
 	if len(s.drawn.Behaviours) == 0 {
-		return kind{}
+		return kind{}, 0
 	}
-	return kind{s.behaviour(0).Profile, s.behaviour(0).State}
+	b := s.behaviour(0)
+	k = kind{b.Profile, b.State}
+	switch {
+	case len(b.Upstreams) > 0:
+		return k, len(s.job.root.Sites) + b.Upstreams[0]
+	case b.Site != population.None:
+		return k, b.Site
+	}
+	return k, s.job.root.HomeOf(s.drawn.Key)
 }

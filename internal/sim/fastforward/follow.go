@@ -33,7 +33,7 @@ const (
 // enrol finds what the resolver's behaviour has in common with others.
 func (p *Player) enrol() {
 	p.place = place{until: keyset.Always, skippedTo: keyset.Always}
-	p.ceilings, p.scanned = p.Scene.ceilingsOf(p.r.AllRisks()), [resolver.Fetches]scanned{}
+	p.survey, p.scanned = nil, [resolver.Fetches]scanned{}
 	key, ok := p.r.Class()
 	if !ok || p.Watch != nil || p.history != nil {
 		return

@@ -3,6 +3,7 @@ package fastforward
 import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -41,9 +42,10 @@ type Player struct {
 	notice int64
 	// rehearsed counts the events that the stand-in has played since Interrupted was last called.
 	rehearsed int
-	// ceilings is nil, unless the resolver has many risks.
-	ceilings *ceilings
-	scanned  [resolver.Fetches]scanned
+	// survey is nil until it is needed. grave holds those of its risks that are not over.
+	survey  *survey
+	grave   overload.Risks
+	scanned [resolver.Fetches]scanned
 	// history is set when the resolver is played as a shared cache.
 	history *history
 }

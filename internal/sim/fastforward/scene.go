@@ -53,7 +53,7 @@ type Scene struct {
 	// Cache returns the resolver at an index among somebody's upstreams.
 	Cache func(index int) (*population.Resolver, error)
 
-	histories, ceilings sync.Map
+	histories, surveys sync.Map
 }
 
 type playedOnce struct {

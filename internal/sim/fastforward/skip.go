@@ -94,7 +94,7 @@ func (p *Player) skipFetches(horizon int64) {
 	}
 	for kind := range t.Fetch {
 		if proof := &p.proofs.of[kind]; covered[kind] && proof.spared {
-			horizon = p.firstAtRisk(resolver.Event(kind), proof.period, horizon)
+			horizon = p.firstAtRisk(resolver.Event(kind), proof, horizon)
 		}
 	}
 	horizon = p.betweenFetches(horizon)

@@ -22,8 +22,8 @@ type Risk struct {
 }
 
 // Spares reports whether the fetch of a second is known to be answered, by a resolver's lots for that kind of fetch.
-func (r *Risk) Spares(lots draw.Key, second int64) bool {
-	return r.Missed != 0 && Share(lots.At(second)>>32) > r.Missed
+func (r *Risk) Spares(lots Lots, second int64) bool {
+	return r.Missed != 0 && lots.Spare(second, r.Missed)
 }
 
 // Risks is in order of time.
@@ -34,6 +34,11 @@ func (risks Risks) From(second int64) Risks {
 	if len(risks) == 0 || risks[0].To > second {
 		return risks
 	}
+	return risks.after(second)
+}
+
+// after is From, once the first is known to be over.
+func (risks Risks) after(second int64) Risks {
 	over := 1
 	for 2*over <= len(risks) && risks[2*over-1].To <= second {
 		over *= 2
@@ -111,12 +116,6 @@ func (row *Row) drawsLots(r *Route) bool {
 	return false
 }
 
-// answersNone reports whether no try of a route can get through.
-func (row *Row) answersNone(r *Route) bool {
-	missed, _ := row.round(r)
-	return missed == 1
-}
-
 // Wait returns when a resolver whose tries were all dropped gets its answer. From the given second on
 // it pauses at random, with the given mean, makes all its tries again, and so on until one gets through.
 //
@@ -125,7 +124,7 @@ func (row *Row) answersNone(r *Route) bool {
 // It also returns which try of its fetch that is, from 1, or zero if it did not play each.
 func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.Key) (second int64, nth uint8) {
 	const perSecond = 256 // Whole seconds would round away a short pause.
-	var row Row
+	odds := s.oddsOf(r)
 	for n, at := int64(0), from*perSecond+perSecond/2; ; n += 2 {
 		at += key.Exponential(n, pause*perSecond)
 		risks = risks.From(at / perSecond)
@@ -150,51 +149,17 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 		}
 		missed := 1.0
 		for try := range int(r.Tries) {
-			if at/perSecond >= row.Until {
-				s.At(at/perSecond, &row)
-			}
-			missed = times(missed, 1-s.chance(&row, r, try))
+			odds.seek(at / perSecond)
+			missed = times(missed, 1-odds.chance(try))
 			if lot >= missed {
 				return at / perSecond, uint8(try + 1)
 			}
 			at += int64(r.Gap) * perSecond
 		}
-		if last := (row.Until - r.Budget()) * perSecond; last > at && missed == 1 && row.answersNone(r) {
+		if last := (odds.until - r.Budget()) * perSecond; last > at && missed == 1 && odds.answersNone() {
 			at = last
 		}
 	}
-}
-
-// An awayPage holds, for some services and by Way, the chance of a try that leaves that site in that row.
-type awayPage [awayServices][OverUDP | OverTCP]float64
-
-const awayServices = 32
-
-// chance is Row.chance for a row that At has filled in. It goes through the other sites only once for all resolvers.
-func (s *Shares) chance(row *Row, r *Route, try int) float64 {
-	way := r.Way(try, int(row.services[r.Home].bytes))
-	if try%2 == 0 || r.Pinned {
-		return row.Share(int(r.Home), way).chance()
-	}
-	home := row.place + int(r.Home)
-	page := s.away[home/awayServices].Load()
-	if page == nil {
-		page = s.findAway(home - home%awayServices)
-		s.away[home/awayServices].Store(page)
-	}
-	return page[home%awayServices][way-1]
-}
-
-func (s *Shares) findAway(first int) *awayPage {
-	page, sites := new(awayPage), s.timeline.Sites
-	for i := range min(awayServices, len(s.services)-first) {
-		home := (first + i) % len(sites)
-		row := Row{services: s.services[first+i-home:][:len(sites)], sites: sites}
-		for way := range page[i] {
-			page[i][way] = row.chanceOver(Way(way+1), &Route{Home: uint8(home)}, 1)
-		}
-	}
-	return page
 }
 
 // fewCycles is so few fetches and pauses that they are played one by one.
@@ -204,12 +169,14 @@ const fewCycles = 2
 func (s *Shares) answerer(r *Route, at int64, nth uint8, key draw.Key) Answer {
 	var row Row
 	s.At(at, &row)
+	odds := s.oddsOf(r)
+	odds.seek(at)
 	key = draw.Key(key.At(at))
 	missed := 1.0
 	first := max(int(nth)-1, 0)
 	end := int(cmp.Or(nth, r.Tries))
 	for try := first; try < end && missed > 0; try++ {
-		missed = times(missed, 1-s.chance(&row, r, try))
+		missed = times(missed, 1-odds.chance(try))
 	}
 	left, untried := times(float64(key.At(0)>>32)/(1<<32), 1-missed), 1.0
 	answer := Answer{Site: r.Home, Way: OverUDP}
@@ -226,7 +193,7 @@ func (s *Shares) answerer(r *Route, at int64, nth uint8, key draw.Key) Answer {
 				answer, left = Answer{Site: uint8(site), Way: r.Way(try, 0)}, left-times(untried, chance)
 			}
 		}
-		untried = times(untried, 1-s.chance(&row, r, try))
+		untried = times(untried, 1-odds.chance(try))
 	}
 	return answer
 }

@@ -27,13 +27,16 @@ type Shares struct {
 	troubled []bool
 	// risks holds a function for each Route that has been asked about.
 	risks sync.Map
-	// away holds the pages that have been needed, in the order of services.
-	away []atomic.Pointer[awayPage]
+	// odds holds the pages that have been needed, by home site and then in order of time.
+	odds []atomic.Pointer[oddsPage]
 }
 
 func (s *Shares) row(i int) []service {
 	return s.services[s.places[i]:][:len(s.timeline.Sites)]
 }
+
+// Rows counts the times in which nothing changes.
+func (s *Shares) Rows() int { return len(s.from) }
 
 // add begins a row, unless the last one says the same and may go on.
 func (s *Shares) add(from int64, row []service, cut bool) {
@@ -69,7 +72,7 @@ func (s *Shares) finish(end int64) *Shares {
 		}
 	}
 	s.index, s.known = newRowIndex(s.from), nil
-	s.away = make([]atomic.Pointer[awayPage], len(s.services)/awayServices+1)
+	s.odds = make([]atomic.Pointer[oddsPage], len(s.timeline.Sites)*s.pagesPerSite())
 	return s
 }
 

@@ -51,6 +51,11 @@ func (c *cache) empty() {
 	c.stalling = false
 }
 
+// gaps returns the usual one between fetches of each kind that succeed.
+func (c *cache) gaps() [Fetches]int64 {
+	return [...]int64{Refetch: max(c.period, 1), Probe: max(c.probeGap, 1)}
+}
+
 func (c *cache) secure() bool { return c.held && c.trouble == verdict.NoCause }
 
 // bogus reports whether its trouble lies in the set that it gets, and not in getting one.

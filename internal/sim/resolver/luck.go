@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -25,13 +26,25 @@ const (
 	inBurst
 )
 
-// luck returns that of a fetch which begins now.
-func (r *Resolver) luck(kind Event, now int64) luck {
-	switch risk := r.riskAt(now); {
-	case risk == nil || risk.Spares(r.Lots(kind), now):
+func (r *Resolver) lotsKey(kind Event) draw.Key {
+	return r.key.For(purposeLottery + draw.Purpose(kind))
+}
+
+// Lots returns its draws for the next fetch of a kind, if its own path holds that up for so many seconds.
+func (r *Resolver) Lots(kind Event, heldUp int64) overload.Lots {
+	return overload.Lots{Key: r.lotsKey(kind), Pace: r.cache.gaps()[kind] + heldUp}
+}
+
+// luck returns that of a fetch which begins now, given the first try that its path carries.
+func (r *Resolver) luck(kind Event, first, now int64) luck {
+	risk := r.riskAt(now)
+	switch {
+	case risk == nil:
 		return spared
 	case risk.Missed == 0:
 		return inBurst
+	case risk.Spares(overload.Lots{Key: r.lotsKey(kind), Pace: r.gaps[kind] + first*r.profile.TryGap}, now):
+		return spared
 	}
 	return beaten
 }
@@ -39,8 +52,8 @@ func (r *Resolver) luck(kind Event, now int64) luck {
 // Compete tries the resolver's luck with the fetch that a cue leads to. It returns the cue whose Effect then applies,
 // and whether any does: a site that is out treats all fetches alike, which is for a proof to find.
 func (r *Resolver) Compete(cue Cue, kind Event, now int64) (_ Cue, ok bool) {
-	r.burst.pending = false
-	switch r.luck(kind, now) {
+	r.burst.pending, r.gaps = false, r.cache.gaps()
+	switch r.luck(kind, 0, now) {
 	case spared:
 		return cue, true
 	case beaten:

@@ -42,9 +42,6 @@ func (r *Resolver) Risks() overload.Risks { return r.risks }
 // AllRisks includes those that are over. All who have the same route share the list.
 func (r *Resolver) AllRisks() overload.Risks { return r.allRisks }
 
-// Lots returns its draws for fetches of a kind, by the second.
-func (r *Resolver) Lots(kind Event) draw.Key { return r.key.For(purposeLottery + draw.Purpose(kind)) }
-
 // firstToCarry returns the first try whose reply the resolver's own path lets through, or the
 // number of tries, and why no earlier one.
 func (r *Resolver) firstToCarry(set *keyset.KeySet, now int64, got *reply) (try int64, snag verdict.Cause) {
@@ -104,7 +101,7 @@ func (r *Resolver) compete(kind Event, first, now int64, got *reply) int64 {
 			r.particular()
 		}
 	}
-	switch fate := r.luck(kind, now); {
+	switch fate := r.luck(kind, first, now); {
 	case fate == spared:
 		r.Consulted.Spared = true
 		return first
@@ -129,7 +126,7 @@ func (r *Resolver) tryEach(f *outcome, kind Event, waited bool, first int64, set
 	}
 	// Where it turns when home is out is a habit. Where it turns after a drop is drawn anew.
 	turns, trouble := r.key.For(purposeSite), verdict.RootOutage
-	lots := draw.Key(r.Lots(kind).At(now))
+	lots := draw.Key(r.lotsKey(kind).At(now))
 	for try := first; try < int64(route.Tries); try++ {
 		if at := now + try*int64(route.Gap); at >= row.Until {
 			r.Shares.At(at, &row)

@@ -35,6 +35,8 @@ type Resolver struct {
 	due       due
 	outcomes  [Fetches]outcome
 	burst     burst
+	// gaps holds its cache's as the present event began.
+	gaps [Fetches]int64
 	// set is the key set in its cache, handsOn the one that it gives forwarders
 	// (keeps_first_reply), and seen the last that it received.
 	set, handsOn, seen int32
@@ -155,7 +157,7 @@ func (r *Resolver) Next() int64 {
 func (r *Resolver) Step() (event Event) {
 	now, t := r.Next(), &r.Timers
 	r.Account.reach(r, now)
-	r.Consulted = nothingConsulted
+	r.Consulted, r.gaps = nothingConsulted, r.cache.gaps()
 	before := t.Fetch
 	switch now {
 	case t.Life:
