@@ -3,11 +3,13 @@ package analysis
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -81,15 +83,19 @@ func completePhases(ctx context.Context, run *records.Run, step string) ([]*reco
 	return run.Fetch(ctx, numbers)
 }
 
+// recordRoom lends out room for a shard's records in every phase, which is megabytes in a long plan.
+var recordRoom = sync.Pool{New: func() any { return new([plan.MaxSteps + 1][]verdict.Record) }}
+
 // findTroubles returns a finding for each of a shard's resolvers whose trouble is at least the given one.
 func findTroubles(run *records.Run, phases []*records.Phase, number int, least Trouble) ([]Finding, error) {
 	shard, err := run.Job.Roster().Shard(number)
 	if err != nil {
 		return nil, err
 	}
-	byPhase := make([][]verdict.Record, len(phases))
+	byPhase := recordRoom.Get().(*[plan.MaxSteps + 1][]verdict.Record)
+	defer recordRoom.Put(byPhase)
 	for k, phase := range phases {
-		byPhase[k], err = phase.Records(shard)
+		byPhase[k], err = phase.RecordsIn(byPhase[k], shard)
 		if err != nil {
 			return nil, err
 		}

@@ -46,7 +46,7 @@ type Row interface {
 // A Writer writes one table.
 type Writer[T Row] interface {
 	// Prepare formats a batch, and may be called from many goroutines at once.
-	// The commit writes the batch, and may keep the rows. Commits must run one at a time.
+	// The rows are the caller's again when it returns. The commit writes the batch. Commits must run one at a time.
 	Prepare(rows []T) (parallel.Commit, error)
 	// Close completes the table. It does not close the destination.
 	Close() error

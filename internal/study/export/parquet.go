@@ -3,6 +3,7 @@ package export
 import (
 	"io"
 	"runtime"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -29,6 +30,7 @@ func newParquetWriter[T Row](w io.Writer) *parquetWriter[T] {
 }
 
 func (p *parquetWriter[T]) Prepare(rows []T) (parallel.Commit, error) {
+	rows = slices.Clone(rows)
 	return func() error {
 		p.gathered, p.rows = append(p.gathered, rows), p.rows+len(rows)
 		if p.rows < groupRows(p.started) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,8 +19,8 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// shardsPerBatch makes a full batch one row group of Parquet.
-const shardsPerBatch = 8
+// shardsPerBatch keeps a batch within a core's cache.
+const shardsPerBatch = 2
 
 // A Verdict is one resolver's record for one phase.
 type Verdict struct {
@@ -182,23 +183,27 @@ func (s *Selection) phasesWithMatches(ctx context.Context) (numbers []int, err e
 	return numbers, nil
 }
 
+// rowRoom lends out room for a full batch.
+var rowRoom = sync.Pool{New: func() any { return new(make([]Verdict, 0, shardsPerBatch*population.ShardSize)) }}
+
 func (s *Selection) writePhase(ctx context.Context, table Writer[Verdict], phase *records.Phase) error {
 	shards := s.run.Job.Shards()
 	batches := (shards + shardsPerBatch - 1) / shardsPerBatch
 	return parallel.InOrder(ctx, batches, func(batch int) (parallel.Commit, error) {
-		rows, err := s.rows(phase, batch*shardsPerBatch, min((batch+1)*shardsPerBatch, shards))
+		rows := rowRoom.Get().(*[]Verdict)
+		defer rowRoom.Put(rows)
+		var err error
+		*rows, err = s.appendRows((*rows)[:0], phase, batch*shardsPerBatch, min((batch+1)*shardsPerBatch, shards))
 		if err != nil {
 			return nil, err
 		}
-		return table.Prepare(rows)
+		return table.Prepare(*rows)
 	})
 }
 
-// rows spells out the selected records of the shards from first up to end.
-func (s *Selection) rows(phase *records.Phase, first, end int) ([]Verdict, error) {
-	var rows []Verdict
+// appendRows spells out the selected records of the shards from first up to end.
+func (s *Selection) appendRows(rows []Verdict, phase *records.Phase, first, end int) ([]Verdict, error) {
 	var all []verdict.Record
-	var matching []int
 	trusts := map[keyset.Keys][]string{0: {}}
 	for number := first; number < end; number++ {
 		shard, err := s.run.Job.Roster().Shard(number)
@@ -209,17 +214,10 @@ func (s *Selection) rows(phase *records.Phase, first, end int) ([]Verdict, error
 		if err != nil {
 			return nil, err
 		}
-		matching = matching[:0]
-		for i := range all {
-			if s.matches(shard, i, &all[i]) {
-				matching = append(matching, i)
+		for i, record := range all {
+			if !s.matches(shard, i, &all[i]) {
+				continue
 			}
-		}
-		if len(matching) > cap(rows)-len(rows) { // Expect a few more than as many from each shard to come.
-			rows = slices.Grow(rows, min(len(matching)*9/8, population.ShardSize)*(end-number))
-		}
-		for _, i := range matching {
-			record := all[i]
 			if trusts[record.Trusts] == nil {
 				trusts[record.Trusts] = s.run.Job.Timeline().Names(record.Trusts)
 			}
