@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -73,6 +74,10 @@ func AnswerRevoked(store *journal.Store) wire.LastWord {
 		oneAtATime.Lock()
 		defer oneAtATime.Unlock()
 		outcome, known := store.Recall(journal.Command{RequestID: requestID(w, r)})
+		if fault.KindOf(outcome.Err) == fault.Unavailable {
+			wire.WriteError(w, outcome.Err)
+			return true
+		}
 		if !known || outcome.Err != nil {
 			return false
 		}

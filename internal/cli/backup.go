@@ -87,7 +87,10 @@ func readBackup(backup io.Reader) ([]journal.Run, error) {
 	if err := replica.ReadBackup(backup, ledger); err != nil {
 		return nil, err
 	}
-	return ledger.Runs(), ledger.Verify()
+	if err := ledger.Verify(); err != nil {
+		return nil, err
+	}
+	return ledger.Runs()
 }
 
 func (a *app) printBackup(path string, runs []journal.Run) error {

@@ -75,7 +75,7 @@ func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 // losesWording reports whether the record of a real rollover holds the same write in other words.
 // In a rehearsal, a note is only a remark.
 func (l *Ledger) losesWording(c Command, a answer) bool {
-	b := l.runs[a.Run]
+	b := l.run(a.Run)
 	return b != nil && b.Actual && c.Attempt.Wording != "" && c.Attempt.Wording != a.Wording
 }
 

@@ -2,14 +2,14 @@ package journal_test
 
 import (
 	"errors"
-	"maps"
 	"testing"
 
 	"halvard.example/rollcall/internal/journal"
 )
 
 func TestAnswersHoldAcrossARestart(t *testing.T) {
-	ledger := journal.NewLedger()
+	store := newStored(t)
+	ledger := store.Ledger
 	register := func(run string, since uint64) journal.Command {
 		o := outline(journal.Inputs{Plan: "publish"})
 		return journal.Command{
@@ -23,11 +23,8 @@ func TestAnswersHoldAcrossARestart(t *testing.T) {
 	apply(ledger, register("saved", before))
 	apply(ledger, withdraw("refused", before))
 
-	records, restarted := map[string][]byte{}, journal.NewLedger()
-	ledger.Checkpoint(func(key string, value []byte) { records[key] = value })
-	if err := restarted.Restore(maps.All(records)); err != nil || restarted.Version() != ledger.Version() {
-		t.Fatalf("the version went from %d to %d: %v", ledger.Version(), restarted.Version(), err)
-	}
+	store.restart(t)
+	restarted := store.Ledger
 	if err := apply(restarted, register("refused", before)).Err; !errors.Is(err, journal.ErrWithdrawn) {
 		t.Errorf("a late copy of the refused write gave %v", err)
 	}

@@ -91,7 +91,7 @@ func checkMembers(document []byte, decoded History) error {
 
 // Verify checks every run's hash chain, and that each report it names is held unchanged.
 func (l *Ledger) Verify() error {
-	for _, run := range l.Runs() {
+	for _, run := range l.Summaries() {
 		history, err := l.History(run.Name)
 		err = cmp.Or(err, history.Verify())
 		if err != nil {
@@ -101,7 +101,11 @@ func (l *Ledger) Verify() error {
 			if entry.Seal == nil {
 				continue
 			}
-			if sealed, err := l.Attachment(entry.Seal.Report); err != nil || Hash(sealed) != entry.Seal.Report {
+			sealed, err := l.Attachment(entry.Seal.Report)
+			if fault.KindOf(err) == fault.Unavailable {
+				return err
+			}
+			if err != nil || Hash(sealed) != entry.Seal.Report {
 				return fault.Refusedf("the report that entry %d of run %q seals is missing or damaged",
 					entry.Seq, run.Name)
 			}

@@ -3,7 +3,6 @@ package journal_test
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // rehearsed returns a ledger whose run "r" has reached the end of its plan.
@@ -99,8 +99,9 @@ func TestReadHistoryRefusesRepeatedAndUnknownMembers(t *testing.T) {
 }
 
 func TestNewerFormatsAreRefused(t *testing.T) {
-	if err := journal.NewLedger().Restore(maps.All(map[string][]byte{"format": []byte("4")})); err == nil ||
-		!strings.Contains(err.Error(), "newer release") {
+	records := disk.NewSection(disk.NewMemory(), "")
+	records.Put("format", []byte("4"))
+	if err := journal.NewLedger().Restore(records); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Errorf("restoring format 4: %v", err)
 	}
 	if _, err := journal.ReadHistory([]byte(`{"format": 2, "more": true}`)); err == nil ||

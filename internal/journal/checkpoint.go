@@ -1,13 +1,15 @@
 package journal
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
-	"iter"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // The keys of the records in which a ledger is stored.
@@ -17,41 +19,32 @@ const (
 	forgottenKey     = "forgotten"
 	forgottenIDsKey  = "forgotten-ids"
 	runPrefix        = "run/"
-	attachmentPrefix = "attachment/"
-	resultPrefix     = "result/"
-	requestPrefix    = "request/" // a receipt of format 1 or 2
+	attachmentPrefix = "attachment/" // a packed report or small shares, by hash; runs share them
+	resultPrefix     = "result/"     // a fingerprint of the first report sealed under a key, in any run
+	requestPrefix    = "request/"    // a receipt of format 1 or 2
 	receiptPrefix    = "receipt/"
 	answerPrefix     = "answer/"
 	deletionPrefix   = "deletion/"
 	revocationPrefix = "revocation/"
 )
 
-// Checkpoint puts every record that has changed since the last Checkpoint or Restore.
-func (l *Ledger) Checkpoint(put func(key string, value []byte)) {
+// Checkpoint puts all that has changed into the records, and lets go of the runs that were in use.
+func (l *Ledger) Checkpoint() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	put(formatKey, []byte(strconv.Itoa(l.format)))
+	l.records.Put(formatKey, []byte(strconv.Itoa(l.format)))
 	if l.format > 2 {
-		put(versionKey, mustEncode(l.version))
-		put(forgottenKey, mustEncode(l.forgotten.before))
+		l.records.Put(versionKey, mustEncode(l.version))
+		l.records.Put(forgottenKey, mustEncode(l.forgotten.before))
 	}
-	for _, key := range slices.Sorted(maps.Keys(l.dirty)) {
-		put(key, l.record(key))
+	for key := range l.dirty {
+		l.records.Put(key, l.record(key))
 	}
-	clear(l.dirty)
+	l.dirty, l.active = map[string]bool{}, map[string]*runRecord{}
 }
 
 // record returns nil for what has been deleted.
 func (l *Ledger) record(key string) []byte {
-	if hash, ok := strings.CutPrefix(key, attachmentPrefix); ok {
-		return l.attachments[hash]
-	}
-	if phaseKey, ok := strings.CutPrefix(key, resultPrefix); ok {
-		if result, held := l.results[phaseKey]; held {
-			return []byte(result)
-		}
-		return nil
-	}
 	if id, ok := strings.CutPrefix(key, requestPrefix); ok {
 		if l.format > 2 {
 			return nil
@@ -73,7 +66,7 @@ func (l *Ledger) record(key string) []byte {
 	if strings.HasPrefix(key, deletionPrefix) {
 		return mustEncode(l.deletions[slices.IndexFunc(l.deletions, func(d Deletion) bool { return d.key() == key })])
 	}
-	if b := l.runs[strings.TrimPrefix(key, runPrefix)]; b != nil {
+	if b := l.active[strings.TrimPrefix(key, runPrefix)]; b != nil {
 		return pack(mustEncode(b))
 	}
 	return nil
@@ -86,13 +79,25 @@ func encodeIfHeld[V any](records map[string]V, key string) []byte {
 	return nil
 }
 
-// Restore replaces the ledger's state by that of the records.
-func (l *Ledger) Restore(records iter.Seq2[string, []byte]) error {
+// Restore replaces the ledger's state by that of the records, which it goes on using.
+func (l *Ledger) Restore(records *disk.Section) error {
 	restored := NewLedger()
-	for key, value := range records {
-		if err := restored.restoreRecord(key, value); err != nil {
-			return fmt.Errorf("restoring %s: %w", key, err)
+	restored.records = records
+	var runs []string
+	for _, key := range records.Keys("") {
+		switch kind, name, _ := strings.Cut(key, "/"); kind + "/" {
+		case attachmentPrefix, resultPrefix:
+		case runPrefix:
+			runs = append(runs, name)
+		default:
+			value := records.Get(key)
+			if err := cmp.Or(records.Err(), restored.restoreRecord(key, value)); err != nil {
+				return fmt.Errorf("restoring %s: %w", key, err)
+			}
 		}
+	}
+	if err := restored.summarise(runs); err != nil {
+		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -137,28 +142,26 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 		err := json.Unmarshal(value, &a)
 		l.answers[name], l.version = a, max(l.version, a.Version)
 		return err
-	case kind+"/" == attachmentPrefix:
-		l.attachments[name] = slices.Clone(value)
-	case kind+"/" == resultPrefix:
-		l.results[name] = string(value)
 	case kind+"/" == requestPrefix:
 		l.receipts[name] = receipt{Run: string(value)}
-	case kind+"/" == runPrefix:
-		return l.restoreRun(name, value)
 	}
 	return nil
 }
 
-func (l *Ledger) restoreRun(name string, packed []byte) error {
-	encoded, err := unpack(packed)
-	if err != nil {
+// summarise reads each run once.
+func (l *Ledger) summarise(names []string) error {
+	summaries := make([]*Summary, len(names))
+	parallel.For(len(names), func(i int) {
+		if b := new(runRecord); l.decode(names[i], b) {
+			summaries[i] = b.summary()
+		}
+	})
+	if err := l.records.Err(); err != nil {
 		return err
 	}
-	b := new(runRecord)
-	if err := json.Unmarshal(encoded, b); err != nil {
-		return err
+	for i, s := range summaries {
+		l.runs[names[i]], l.version = s, max(l.version, s.version)
 	}
-	l.runs[name], l.version = b, max(l.version, b.Version)
 	return nil
 }
 

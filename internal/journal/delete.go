@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -48,25 +49,21 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 	note := Deletion{
 		Name: c.Run, Runs: c.Delete.Runs, Actor: c.Actor, DeletedAt: c.At, Note: c.Note, RequestID: c.RequestID,
 	}
-	staying, leaving := maps.Clone(l.runs), map[string]*runRecord{}
+	leaving, staying := l.split(note.Runs)
 	for _, name := range note.Runs {
-		b := l.runs[name]
+		s := leaving[name]
 		switch {
-		case b == nil, name != c.Run && !b.Background:
+		case s == nil, name != c.Run && !s.Background:
 			// Since the request was made, it has gone or somebody has adopted it.
 			return nil, ErrStale
-		case b.SeedOf != "" && !slices.Contains(note.Runs, b.SeedOf):
-			return nil, b.refuseAsTwin()
-		case b.Actual:
+		case s.SeedOf != "" && !slices.Contains(note.Runs, s.SeedOf):
+			return nil, refuseTwin(name, s.SeedOf)
+		case s.actual:
 			return nil, fault.Refusedf("run %s is the record of an actual rollover, which is never deleted", name)
 		}
-		leaving[name], note.Epoch = b, max(note.Epoch, b.Epoch)
-		delete(staying, name)
+		note.Epoch = max(note.Epoch, s.epoch)
 	}
 	kept, freed := needsOf(staying), needsOf(leaving)
-	if c.Format > 2 { // Earlier commands dropped the fingerprints of forecasts.
-		kept.addForecasts(staying)
-	}
 	for population := range kept.populations {
 		if len(c.Delete.Chunks) > 0 && !slices.Contains(c.Delete.Kept, population) {
 			return nil, ErrStale
@@ -80,62 +77,23 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 	l.dirty[note.key()] = true
 	l.remember(c, c.Run)
 	for name := range leaving {
+		delete(l.active, name)
 		l.dirty[runPrefix+name] = true
 	}
-	sweepOut(l.attachments, kept.attachments, attachmentPrefix, l.dirty)
-	sweepOut(l.results, kept.results, resultPrefix, l.dirty)
+	l.sweepOut(kept, c.Format)
 	unused = slices.Concat(c.Delete.Chunks, slices.Sorted(maps.Keys(freed.plans)),
 		slices.Sorted(maps.Keys(freed.populations)))
 	return slices.DeleteFunc(unused, func(hash string) bool { return kept.plans[hash] || kept.populations[hash] }), nil
 }
 
-// needs holds the hashes and keys that some runs refer to, in their superseded entries too.
-type needs struct{ plans, populations, attachments, results map[string]bool }
-
-func needsOf(records map[string]*runRecord) needs {
-	n := needs{map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
-	for _, b := range records {
-		for _, entry := range b.Entries {
-			n.plans[entry.Plan], n.populations[entry.Population] = true, true
-			if entry.Seal != nil {
-				n.attachments[entry.Seal.Report], n.attachments[entry.Seal.SharesHash] = true, true
-			}
-		}
-		for _, s := range b.Seeds {
-			for _, phase := range s.Phases {
-				if phase.Forecast != nil {
-					n.attachments[phase.Forecast.Report] = true
-				}
-			}
-		}
-		for _, study := range b.Studies {
-			n.attachments[study.Document] = true
-		}
-		for _, phase := range b.Phases {
-			if phase.Seal != nil {
-				n.attachments[phase.Seal.Report], n.attachments[phase.Seal.SharesHash] = true, true
-				n.results[phase.Key] = true
-			}
-		}
-	}
-	return n
-}
-
-func (n needs) addForecasts(records map[string]*runRecord) {
-	for _, b := range records {
-		for _, phase := range b.Phases {
-			if phase.Forecast != nil {
-				n.results[phase.Key] = true
-			}
-		}
-	}
-}
-
-func sweepOut[V any](records map[string]V, kept map[string]bool, prefix string, dirty map[string]bool) {
-	for key := range records {
-		if !kept[key] {
-			delete(records, key)
-			dirty[prefix+key] = true
+// sweepOut drops the attachments and results that no run needs.
+func (l *Ledger) sweepOut(kept needs, format int) {
+	for _, key := range slices.Concat(l.records.Keys(attachmentPrefix), l.records.Keys(resultPrefix)) {
+		phaseKey, isResult := strings.CutPrefix(key, resultPrefix)
+		// Earlier commands dropped the fingerprints of forecasts.
+		forecast := isResult && format > 2 && kept.has(forecastPrefix+phaseKey)
+		if !kept.has(key) && !forecast {
+			l.records.Put(key, nil)
 		}
 	}
 }
@@ -181,13 +139,24 @@ func (l *Ledger) Deletions() []Deletion {
 // Populations returns every population that the named runs have ever had, and those of all the others.
 func (l *Ledger) Populations(names []string) (theirs, others []string) {
 	l.mu.RLock()
-	defer l.mu.RUnlock()
-	named, rest := map[string]*runRecord{}, maps.Clone(l.runs)
-	for _, name := range names {
-		if b := rest[name]; b != nil {
-			named[name] = b
-			delete(rest, name)
+	named, rest := l.split(names)
+	l.mu.RUnlock()
+	return slices.Sorted(maps.Keys(needsOf(named).populations)), slices.Sorted(maps.Keys(needsOf(rest).populations))
+}
+
+// OwnKeys returns the keys of some runs' phases that no other run can use.
+func (l *Ledger) OwnKeys(runs []*Summary) []string {
+	var names, keys []string
+	for _, run := range l.readAhead(runs) {
+		names = append(names, run.Name)
+		for _, phase := range run.Phases {
+			keys = append(keys, phase.Key)
 		}
 	}
-	return slices.Sorted(maps.Keys(needsOf(named).populations)), slices.Sorted(maps.Keys(needsOf(rest).populations))
+	l.mu.RLock()
+	_, rest := l.split(names)
+	l.mu.RUnlock()
+	others := needsOf(rest)
+	slices.Sort(keys)
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return others.has(phasePrefix + key) })
 }

@@ -1,11 +1,14 @@
 package journal_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
+	"testing"
 	"time"
 
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 	"halvard.example/rollcall/report"
 )
 
@@ -51,6 +54,32 @@ func offer(run string, epoch uint64, seals []journal.Seal) journal.Command {
 		panic(err)
 	}
 	return journal.Command{Run: run, Sealing: packed}
+}
+
+// stored is a ledger with its records.
+type stored struct {
+	*journal.Ledger
+	records *disk.Section
+}
+
+func newStored(t *testing.T) *stored {
+	t.Helper()
+	s := &stored{journal.NewLedger(), disk.NewSection(disk.NewMemory(), "")}
+	if err := s.Restore(s.records); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// restart takes a checkpoint, and begins anew from it.
+func (s *stored) restart(t *testing.T) {
+	t.Helper()
+	s.Checkpoint()
+	version := s.Version()
+	s.Ledger = journal.NewLedger()
+	if err := errors.Join(s.records.Save(), s.Restore(s.records)); err != nil || s.Version() != version {
+		t.Fatalf("the version went from %d to %d: %v", version, s.Version(), err)
+	}
 }
 
 func apply(ledger *journal.Ledger, command journal.Command) journal.Outcome {

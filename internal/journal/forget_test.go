@@ -3,35 +3,13 @@ package journal_test
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"testing"
 
 	"halvard.example/rollcall/internal/journal"
 )
 
-// A checkpointed ledger keeps its records as a replica's disk does.
-type checkpointed struct {
-	*journal.Ledger
-	records map[string][]byte
-}
-
-func (c *checkpointed) restart(t *testing.T) {
-	t.Helper()
-	c.Checkpoint(func(key string, value []byte) {
-		c.records[key] = value
-		if value == nil {
-			delete(c.records, key)
-		}
-	})
-	version := c.Version()
-	c.Ledger = journal.NewLedger()
-	if err := c.Restore(maps.All(c.records)); err != nil || c.Version() != version {
-		t.Fatalf("the version went from %d to %d: %v", version, c.Version(), err)
-	}
-}
-
 func TestOldRequestsAreForgottenAndNeverActAgain(t *testing.T) {
-	ledger := &checkpointed{journal.NewLedger(), map[string][]byte{}}
+	ledger := newStored(t)
 	register := func(run, id string, since uint64) journal.Command {
 		return journal.Command{
 			Run: run, RequestID: id, Attempt: journal.Attempt{Intent: run, Since: since},
@@ -61,8 +39,8 @@ func TestOldRequestsAreForgottenAndNeverActAgain(t *testing.T) {
 		t.Errorf("a request that an earlier release withdrew gives %v", err)
 	}
 	withdraw(40_000)
-	if most := 2*(65_536+4_096) + 10; len(ledger.records) > most {
-		t.Errorf("100,000 requests left %d records, want at most %d", len(ledger.records), most)
+	if most, left := 2*(65_536+4_096)+10, len(ledger.records.Keys("")); left > most {
+		t.Errorf("100,000 requests left %d records, want at most %d", left, most)
 	}
 	now := ledger.Version()
 	for name, late := range map[string]journal.Command{
@@ -72,8 +50,8 @@ func TestOldRequestsAreForgottenAndNeverActAgain(t *testing.T) {
 		"an id of format 2":        register("d", "of-format-2", now),
 		"a withdrawal":             {RequestID: "undated", Withdraw: true},
 	} {
-		if err := apply(ledger.Ledger, late).Err; !errors.Is(err, journal.ErrForgotten) || len(ledger.Runs()) > 0 {
-			t.Errorf("%s gives %v, and leaves %d runs", name, err, len(ledger.Runs()))
+		if err := apply(ledger.Ledger, late).Err; !errors.Is(err, journal.ErrForgotten) || len(ledger.Summaries()) > 0 {
+			t.Errorf("%s gives %v, and leaves %d runs", name, err, len(ledger.Summaries()))
 		}
 	}
 	for i, id := range []string{journal.NewRequestID(now), "another undated", ""} {

@@ -59,7 +59,7 @@ func (c Command) asksForReports() bool {
 // wake lets a halted run go on, after a command that asks for its reports.
 func (l *Ledger) wake(c Command) {
 	if c.asksForReports() {
-		l.wakeRun(l.runs[c.Run], c)
+		l.wakeRun(l.active[c.Run], c)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // A Ledger is the journal's state machine. One goroutine applies commands while any may read.
@@ -17,6 +19,10 @@ import (
 // Each command is checked in full before anything changes, so a refused one leaves no trace.
 // Whoever tells an operator of a refusal withdraws the Attempt first: only the ledger
 // knows what has become of a write's other copies, so only it may say that nothing was saved.
+//
+// Runs and reports live in its records on the disk. A command works on a copy of each run that it
+// touches, which stays in memory until the next checkpoint. No decision depends on what is cached.
+// If a record cannot be read, the command has no outcome, and the ledger fails from then on.
 type Ledger struct {
 	mu sync.RWMutex
 	contents
@@ -26,11 +32,14 @@ type Ledger struct {
 type contents struct {
 	// version counts the changes to runs and the answers to requests, from 1.
 	version uint64
-	runs    map[string]*runRecord
-	// attachments holds packed reports and small shares by hash. Runs share them.
-	attachments map[string][]byte
-	// results holds a fingerprint of the first report sealed under each key, in any run.
-	results map[string]string
+	// records is the stored state. What the other fields hold gets there with a checkpoint.
+	records *disk.Section
+	// runs has a summary of every run, as of the end of the last command.
+	runs map[string]*Summary
+	// active holds the runs that commands have touched since the last checkpoint.
+	active map[string]*runRecord
+	// cache holds other runs that somebody has read.
+	cache *memo.Memo[runVersion, Run]
 	// receipts holds what has become of each request, by its id.
 	receipts map[string]receipt
 	// answers holds what has become of each write, by its Attempt's Intent.
@@ -47,14 +56,15 @@ type contents struct {
 	dirty map[string]bool
 }
 
-// NewLedger returns a ledger without runs.
+// NewLedger returns a ledger without runs, which keeps its records in memory until Restore gives it others.
 func NewLedger() *Ledger {
 	return &Ledger{contents: contents{
 		version:     1,
 		format:      1,
-		runs:        map[string]*runRecord{},
-		attachments: map[string][]byte{},
-		results:     map[string]string{},
+		records:     disk.NewSection(disk.NewMemory(), ""),
+		runs:        map[string]*Summary{},
+		active:      map[string]*runRecord{},
+		cache:       memo.NewShared[runVersion](cachedRuns, weigh),
 		receipts:    map[string]receipt{},
 		revocations: map[string]Revocation{},
 		answers:     map[string]answer{},
@@ -79,6 +89,20 @@ func (l *Ledger) Apply(encoded []byte) any {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	outcome := l.answer(command)
+	for name, b := range l.active {
+		if s := l.runs[name]; s == nil || s.version != b.Version {
+			l.runs[name] = b.summary()
+		}
+	}
+	if err := l.failure(); err != nil {
+		return Outcome{Err: err}
+	}
+	return outcome
+}
+
+// answer gives a command its outcome, or the one that its request id was given before.
+func (l *Ledger) answer(command Command) Outcome {
 	if l.format < 3 && command.Format >= 3 {
 		l.dateReceipts()
 	}
@@ -130,7 +154,8 @@ func (l *Ledger) decide(c Command) Outcome {
 }
 
 func (l *Ledger) apply(c Command) error {
-	b, exists := l.runs[c.Run]
+	b := l.run(c.Run)
+	exists := b != nil
 	switch {
 	case c.Withdraw:
 		l.remember(c, withdrawn)
@@ -139,7 +164,7 @@ func (l *Ledger) apply(c Command) error {
 	case exists && c.Cancel:
 		l.cancel(b, c)
 		for _, name := range c.CancelAlso {
-			if other := l.runs[name]; other != nil && other.Background {
+			if other := l.run(name); other != nil && other.Background {
 				l.cancel(other, c)
 			}
 		}
@@ -149,7 +174,7 @@ func (l *Ledger) apply(c Command) error {
 	case c.Deletions != nil && *c.Deletions != len(l.deletions):
 		return ErrStale
 	case exists && b.SeedOf != "" && (c.asksForReports() || c.Observe != nil):
-		return b.refuseAsTwin()
+		return refuseTwin(b.Name, b.SeedOf)
 	case c.Register != nil:
 		return l.register(c)
 	case c.Branch != nil:
@@ -174,6 +199,15 @@ func (l *Ledger) apply(c Command) error {
 		return l.halt(b, c)
 	}
 	return errors.New("the command has no action")
+}
+
+// run returns the record of a run for a command to work on, or nil.
+func (l *Ledger) run(name string) *runRecord {
+	b := l.peek(name)
+	if b != nil {
+		l.active[name] = b
+	}
+	return b
 }
 
 // changed records that a command has changed a run.
@@ -204,71 +238,3 @@ func newerFormat(what string, format, known int) error {
 	return fault.BadInputf("%s has format %d, and this release reads only format %d", what, format, known).
 		WithFix("use a newer release of Rollcall")
 }
-
-// Run returns a run's state.
-func (l *Ledger) Run(name string) (Run, error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	b, ok := l.runs[name]
-	if !ok {
-		return Run{}, l.noSuchRun(name)
-	}
-	return b.state(), nil
-}
-
-// Runs returns every run, oldest first.
-func (l *Ledger) Runs() []Run {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	runs := make([]Run, 0, len(l.runs))
-	for _, b := range slices.SortedFunc(maps.Values(l.runs), func(a, b *runRecord) int {
-		return cmp.Compare(a.Created, b.Created)
-	}) {
-		runs = append(runs, b.state())
-	}
-	return runs
-}
-
-// Changes returns the runs that changed after a version, or the pending runs if that is zero.
-func (l *Ledger) Changes(after uint64) Changes {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	changes := Changes{Version: max(l.version, after), Runs: l.deletedSince(after)}
-	for _, b := range l.runs {
-		if b.Version > after && (after > 0 || b.Pending()) {
-			changes.Runs = append(changes.Runs, b.state())
-		}
-	}
-	slices.SortStableFunc(changes.Runs, func(a, b Run) int { return cmp.Compare(a.Version, b.Version) })
-	return changes
-}
-
-// History returns a run's entries.
-func (l *Ledger) History(name string) (History, error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	b, ok := l.runs[name]
-	if !ok {
-		return History{}, l.noSuchRun(name)
-	}
-	return History{
-		Format: Format, Run: name, Entries: slices.Clone(b.Entries), LastSafePoint: lastSafePoint(b.Entries),
-		Head: b.Head,
-	}, nil
-}
-
-// Attachment returns a sealed report's JSON, or shares that were kept, by hash.
-func (l *Ledger) Attachment(hash string) ([]byte, error) {
-	l.mu.RLock()
-	packed, ok := l.attachments[hash]
-	l.mu.RUnlock()
-	if !ok {
-		return nil, noSuchBlob(hash)
-	}
-	return unpack(packed)
-}
-
-// ErrNoBlob is in the error for a hash that the journal does not know.
-var ErrNoBlob = errors.New("the journal holds nothing with the hash")
-
-func noSuchBlob(hash string) error { return fault.NotFoundf("%w %.64q", ErrNoBlob, hash) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -21,17 +22,17 @@ func TestPromisesHoldInAnyOrder(t *testing.T) {
 	seen := map[string]int{}
 	for seed := range uint64(150) {
 		w := &world{random: rand.New(rand.NewPCG(seed, 0)), ledger: journal.NewLedger()}
-		twin, disk := journal.NewLedger(), map[string][]byte{}
+		twin := newStored(t)
 		histories := map[string][]journal.Entry{}
 		for range 120 {
 			command := w.nextCommand()
-			version := w.ledger.Changes(0).Version
-			if outcome := apply(w.ledger, command); outcome.Err != nil && w.ledger.Changes(0).Version != version {
+			version := w.ledger.Version()
+			if outcome := apply(w.ledger, command); outcome.Err != nil && w.ledger.Version() != version {
 				t.Fatalf("seed %d: a refused command changed the ledger: %v", seed, outcome.Err)
 			}
-			apply(twin, command)
+			apply(twin.Ledger, command)
 			if w.random.IntN(20) == 0 {
-				twin = restart(t, twin, disk)
+				twin.restart(t)
 			}
 			history, _ := w.ledger.History(command.Run)
 			saved := histories[command.Run]
@@ -40,10 +41,10 @@ func TestPromisesHoldInAnyOrder(t *testing.T) {
 			}
 			histories[command.Run] = history.Entries
 		}
-		if diff := cmp.Diff(w.ledger.Runs(), twin.Runs()); diff != "" {
+		if diff := cmp.Diff(must.Have(w.ledger.Runs()), must.Have(twin.Runs())); diff != "" {
 			t.Fatalf("seed %d: the restarted ledger differs:\n%s", seed, diff)
 		}
-		for _, run := range w.ledger.Runs() {
+		for _, run := range must.Have(w.ledger.Runs()) {
 			history, _ := twin.History(run.Name)
 			if err := audit(run, history, seen); err != nil {
 				t.Fatalf("seed %d, run %s: %v\n%s", seed, run.Name, err, strings.Join(describe(history.Entries), "\n"))
@@ -55,16 +56,6 @@ func TestPromisesHoldInAnyOrder(t *testing.T) {
 			t.Errorf("only %d cases of: %s", seen[event], event)
 		}
 	}
-}
-
-func restart(t *testing.T, ledger *journal.Ledger, disk map[string][]byte) *journal.Ledger {
-	t.Helper()
-	ledger.Checkpoint(func(key string, value []byte) { disk[key] = slices.Clone(value) })
-	restarted := journal.NewLedger()
-	if err := restarted.Restore(maps.All(disk)); err != nil {
-		t.Fatal(err)
-	}
-	return restarted
 }
 
 type world struct {

@@ -71,13 +71,17 @@ func (l *Ledger) Recall(c Command) (outcome Outcome, ok bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	c.Format = CommandFormat
-	return l.recall(c)
+	outcome, ok = l.recall(c)
+	if err := l.failure(); err != nil {
+		return Outcome{Err: err}, true
+	}
+	return outcome, ok
 }
 
 // stateSince returns the run that had a name at a version, or the news that it has been deleted since.
 // At version zero, it is whichever run had the name last.
 func (l *Ledger) stateSince(name string, version uint64) Run {
-	if b, ok := l.runs[name]; ok && (version == 0 || b.Created < version) {
+	if b := l.peek(name); b != nil && (version == 0 || b.Created < version) {
 		return b.state()
 	}
 	for _, d := range l.deletionsAfter(version - 1) {

@@ -15,7 +15,7 @@ func (l *Ledger) register(c Command) error {
 	if err := cmp.Or(CheckName(c.Run), request.check()); err != nil {
 		return err
 	}
-	if b, exists := l.runs[c.Run]; exists {
+	if b := l.run(c.Run); b != nil {
 		return l.resume(b, c, request)
 	}
 	if err := l.checkTwins(c.Run, request.Seeds); err != nil {
@@ -44,7 +44,7 @@ func (l *Ledger) open(c Command, request Register) *runRecord {
 	b.Forecasts = b.Actual && c.Format > 1
 	b.join(request.Sweep)
 	b.adopt(c.At, request.Outline)
-	l.runs[c.Run] = b
+	l.active[c.Run] = b
 	return b
 }
 
@@ -131,11 +131,11 @@ func (l *Ledger) branch(c Command) error {
 	if err := cmp.Or(CheckName(c.Run), request.check()); err != nil {
 		return err
 	}
-	parent, ok := l.runs[request.Parent]
-	if !ok {
+	parent := l.run(request.Parent)
+	if parent == nil {
 		return l.noSuchRun(request.Parent)
 	}
-	if b, exists := l.runs[c.Run]; exists {
+	if b := l.run(c.Run); b != nil {
 		if b.Parent != parent.Name {
 			return fault.Refusedf("run %s already exists and is no branch of %s", b.Name, parent.Name).
 				WithFix("choose a new name")

@@ -1,7 +1,6 @@
 package journal_test
 
 import (
-	"maps"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -11,7 +10,8 @@ import (
 )
 
 func TestTwoOperatorsCannotBothBeRevoked(t *testing.T) {
-	ledger := journal.NewLedger()
+	store := newStored(t)
+	ledger := store.Ledger
 	revoke := func(actor, member, other string) error {
 		return apply(ledger, journal.Command{Actor: actor, ShutOut: &journal.ShutOut{
 			Member: member, Role: "operator", Keys: []string{member + "'s key"}, Others: []string{other + "'s key"},
@@ -28,12 +28,8 @@ func TestTwoOperatorsCannotBothBeRevoked(t *testing.T) {
 		t.Errorf("a repeat: %v", err)
 	}
 
-	records, restored := map[string][]byte{}, journal.NewLedger()
-	ledger.Checkpoint(func(key string, value []byte) { records[key] = value })
-	if err := restored.Restore(maps.All(records)); err != nil {
-		t.Fatal(err)
-	}
-	got := restored.Revocations()
+	store.restart(t)
+	got := store.Revocations()
 	if len(got) != 1 || got[0].Key != "ann's key" || got[0].Actor != "first" || !cmp.Equal(got, ledger.Revocations()) {
 		t.Errorf("after a checkpoint the revocations are %+v", got)
 	}

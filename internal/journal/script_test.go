@@ -14,6 +14,7 @@ import (
 	gocmp "github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/report"
 )
@@ -60,7 +61,7 @@ func play(t *testing.T, script string) string {
 			}
 		}
 	}
-	for _, run := range s.ledger.Runs() {
+	for _, run := range must.Have(s.ledger.Runs()) {
 		history, _ := s.ledger.History(run.Name)
 		if err := history.Verify(); err != nil {
 			t.Error(err)

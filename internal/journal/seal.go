@@ -92,14 +92,14 @@ func (l *Ledger) sealOne(b *runRecord, c Command, offered PackedSeal) error {
 		result += " and the decision " + string(counts.Decision)
 	}
 	// A fingerprint that an earlier format left ends before the decision.
-	if first, known := l.results[phase.Key]; known && !strings.HasPrefix(result, first) {
+	if first := l.records.Get(resultPrefix + phase.Key); !strings.HasPrefix(result, string(first)) {
 		return fmt.Errorf("has %s, but the same inputs gave %s before", result, first)
 	}
 	if !b.Awaits(offered.Phase) {
 		return nil
 	}
 
-	l.results[phase.Key], l.dirty[resultPrefix+phase.Key] = result, true
+	l.records.Put(resultPrefix+phase.Key, []byte(result))
 	l.attach(hash, offered.Report)
 	if Hash(offered.Shares) == offered.SharesHash {
 		l.attach(offered.SharesHash, pack(offered.Shares))
@@ -115,8 +115,8 @@ func (l *Ledger) sealOne(b *runRecord, c Command, offered PackedSeal) error {
 }
 
 func (l *Ledger) attach(hash string, packed []byte) {
-	if _, held := l.attachments[hash]; !held {
-		l.attachments[hash], l.dirty[attachmentPrefix+hash] = packed, true
+	if l.records.Get(attachmentPrefix+hash) == nil {
+		l.records.Put(attachmentPrefix+hash, packed)
 	}
 }
 

@@ -101,8 +101,8 @@ func (l *Ledger) checkTwins(run string, seeds []OtherSeed) error {
 	return nil
 }
 
-func (b *runRecord) refuseAsTwin() error {
-	return fault.Refusedf("run %s is only a seed of run %s", b.Name, b.SeedOf).WithFix("name that run instead")
+func refuseTwin(name, seedOf string) error {
+	return fault.Refusedf("run %s is only a seed of run %s", name, seedOf).WithFix("name that run instead")
 }
 
 // adoptSeeds is adopt for the other seeds. Readers share the list, so it is replaced and not changed.
@@ -120,9 +120,9 @@ func (b *runRecord) adoptSeeds(seeds []OtherSeed) {
 
 // followSeeds brings a run and its twins into step, after a command for any of them.
 func (l *Ledger) followSeeds(c Command) {
-	b := l.runs[c.Run]
+	b := l.run(c.Run)
 	if b != nil && b.SeedOf != "" {
-		b = l.runs[b.SeedOf]
+		b = l.run(b.SeedOf)
 	}
 	if b == nil {
 		return
@@ -154,7 +154,7 @@ func (l *Ledger) followSeeds(c Command) {
 func (l *Ledger) twin(b *runRecord, s OtherSeed, c Command) *runRecord {
 	outline := Outline{Inputs: b.Inputs, Resolvers: b.Resolvers, Users: s.Users, Basis: b.Basis, Phases: s.Phases}
 	outline.Seed = s.Seed
-	twin := l.runs[s.Run]
+	twin := l.run(s.Run)
 	switch {
 	case twin == nil:
 		c.Run = s.Run

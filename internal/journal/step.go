@@ -115,7 +115,7 @@ func (l *Ledger) redate(b *runRecord, c Command) error {
 	if !b.Complete() {
 		return nil // saveStep refuses it.
 	}
-	forecast := l.runs[request.Forecast]
+	forecast := l.run(request.Forecast)
 	if forecast == nil || forecast.Alarm != "" || forecast.Inputs != request.Dated.Inputs ||
 		forecast.FirstUnsealed() < len(forecast.Phases) {
 		return ErrNoForecast

@@ -95,10 +95,10 @@ func (s *Store) Watch(ctx context.Context, name string, after uint64) (Run, erro
 
 // Changes implements Journal.
 func (s *Store) Changes(ctx context.Context, after uint64) (Changes, error) {
-	if err := s.await(ctx, func() bool { return s.ledger.Changes(after).Version > after }); err != nil {
+	if err := s.await(ctx, func() bool { return s.ledger.Version() > after }); err != nil {
 		return Changes{}, err
 	}
-	return s.ledger.Changes(after), nil
+	return s.ledger.Changes(after)
 }
 
 // await waits until ready, for LongPoll at most, and then for every write that was

@@ -45,7 +45,7 @@ func (l *Ledger) keepStudy(b *runRecord, c Command) error {
 	if _, replaces := b.Studies[s.Kind]; !replaces && len(b.Studies) >= maxStudiesOfRun {
 		return fault.Refusedf("run %s has %d kinds of study, which is the limit", b.Name, maxStudiesOfRun)
 	}
-	l.attachments[s.Hash], l.dirty[attachmentPrefix+s.Hash] = s.Packed, true
+	l.records.Put(attachmentPrefix+s.Hash, s.Packed)
 	studies := map[string]Study{} // Readers may hold the old map.
 	maps.Copy(studies, b.Studies)
 	studies[s.Kind], b.Studies = Study{s.Hash, s.Of}, studies

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -24,9 +25,9 @@ func (s *Store) Try(ctx context.Context, c Command) (Run, []Entry, error) {
 func (l *Ledger) try(c Command) (Run, []Entry, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	original, ok := l.runs[c.Run]
-	if !ok {
-		return Run{}, nil, l.noSuchRun(c.Run)
+	original := l.peek(c.Run)
+	if original == nil {
+		return Run{}, nil, cmp.Or(l.failure(), l.noSuchRun(c.Run))
 	}
 	b := new(runRecord)
 	if err := json.Unmarshal(mustEncode(original), b); err != nil {
@@ -34,9 +35,11 @@ func (l *Ledger) try(c Command) (Run, []Entry, error) {
 	}
 	// A step or an amendment only reads other runs.
 	scratch := NewLedger()
-	scratch.runs = maps.Clone(l.runs)
-	scratch.runs[c.Run] = b
-	if err := scratch.apply(c); err != nil {
+	scratch.records, scratch.runs = l.records, l.runs
+	maps.Copy(scratch.active, l.active)
+	scratch.active[c.Run] = b
+	refusal := scratch.apply(c)
+	if err := cmp.Or(l.failure(), refusal); err != nil {
 		return Run{}, nil, err
 	}
 	return b.state(), b.Entries[len(original.Entries):], nil

@@ -55,7 +55,7 @@ func (l *Local) Runs(ctx context.Context) ([]journal.Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ledger.Runs(), nil
+	return ledger.Runs()
 }
 
 // Run implements Service.

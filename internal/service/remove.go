@@ -31,12 +31,12 @@ const AllSweeps = "sweeps"
 const discardTimeout = time.Second
 
 // family returns the run or the sweep's runs that a name stands for, and the background branches of those.
-func family(ledger *journal.Ledger, name string) (members, others []journal.Run, err error) {
-	runs := ledger.Runs()
-	for _, named := range []func(journal.Run) bool{
-		func(r journal.Run) bool { return r.Name == name },
-		func(r journal.Run) bool { return r.Background && slices.Contains(r.Sweeps, name) },
-		func(r journal.Run) bool { return r.Background && r.SeedOf == "" && name == AllSweeps },
+func family(ledger *journal.Ledger, name string) (members []*journal.Summary, err error) {
+	runs := ledger.Summaries()
+	for _, named := range []func(*journal.Summary) bool{
+		func(r *journal.Summary) bool { return r.Name == name },
+		func(r *journal.Summary) bool { return r.Background && slices.Contains(r.Sweeps, name) },
+		func(r *journal.Summary) bool { return r.Background && r.SeedOf == "" && name == AllSweeps },
 	} {
 		if !slices.ContainsFunc(runs, named) {
 			continue
@@ -46,17 +46,15 @@ func family(ledger *journal.Ledger, name string) (members, others []journal.Run,
 			in[run.Name] = named(run) || run.Background && in[run.Parent]
 			if in[run.Name] {
 				members = append(members, run)
-			} else {
-				others = append(others, run)
 			}
 		}
-		return members, others, nil
+		return members, nil
 	}
 	_, err = ledger.Run(name)
 	if err == nil {
 		return family(ledger, name) // It has just been registered.
 	}
-	return nil, nil, err
+	return nil, err
 }
 
 // Cancel implements Service. For a sweep it returns the first of its runs.
@@ -71,7 +69,7 @@ func (l *Local) cancel(ctx context.Context, request RunRequest) (journal.Run, er
 	if err != nil {
 		return journal.Run{}, err
 	}
-	members, _, err := family(ledger, request.Run)
+	members, err := family(ledger, request.Run)
 	if err != nil {
 		return journal.Run{}, err
 	}
@@ -109,7 +107,7 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 			return journal.Run{}, err
 		}
 		deletions := len(ledger.Deletions())
-		members, others, err := family(ledger, request.Run)
+		members, err := family(ledger, request.Run)
 		if err != nil {
 			return journal.Run{}, err
 		}
@@ -120,11 +118,12 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 		if err != nil {
 			return journal.Run{}, err
 		}
+		keys := ledger.OwnKeys(members)
 		run, err := l.store.Write(ctx, journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Delete: deletion,
 		})
 		if run.Deleted {
-			l.discard(ctx, members, others)
+			l.discard(ctx, keys)
 		}
 		if !errors.Is(err, journal.ErrStale) {
 			return run, err
@@ -134,7 +133,9 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 
 // deletionOf finds the inventory chunks that no other run needs, among them those of writes that
 // were refused or never came.
-func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, runs []journal.Run) (*journal.Delete, error) {
+func (l *Local) deletionOf(
+	ctx context.Context, ledger *journal.Ledger, runs []*journal.Summary,
+) (*journal.Delete, error) {
 	deletion := new(journal.Delete)
 	for _, run := range runs {
 		deletion.Runs = append(deletion.Runs, run.Name)
@@ -169,24 +170,11 @@ func (l *Local) chunksOf(ctx context.Context, populations []string) (map[string]
 	return chunks, nil
 }
 
-// discard has the reports and verdict blocks removed that only the deleted runs could use.
-func (l *Local) discard(ctx context.Context, deleted, others []journal.Run) {
-	keys := map[string]bool{}
-	for _, run := range deleted {
-		for _, phase := range run.Phases {
-			keys[phase.Key] = true
-		}
-	}
-	for _, run := range others {
-		for _, phase := range run.Phases {
-			if run.Alarm == "" {
-				delete(keys, phase.Key)
-			}
-		}
-	}
+// discard has the reports and verdict blocks of some phases removed.
+func (l *Local) discard(ctx context.Context, keys []string) {
 	ctx, cancel := context.WithTimeout(ctx, discardTimeout)
 	defer cancel()
-	_ = l.compute.Discard(ctx, slices.Sorted(maps.Keys(keys))) // What stays is evicted in time, under a disk budget.
+	_ = l.compute.Discard(ctx, keys) // What stays is evicted in time, under a disk budget.
 }
 
 // Deletions implements Service.

@@ -98,7 +98,8 @@ func FuzzBackup(f *testing.F) {
 		bounded(t)
 		ledger := journal.NewLedger()
 		if replica.ReadBackup(bytes.NewReader(compressor.EncodeAll(plain, nil)), ledger) == nil {
-			_, _ = ledger.Runs(), ledger.Verify() // Either answer will do, but not a panic.
+			_, _ = ledger.Runs()
+			_ = ledger.Verify() // Either answer will do, but not a panic.
 		}
 	})
 }

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"iter"
 	"math/bits"
 	"reflect"
 	"slices"
 	"strconv"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -82,7 +82,7 @@ func (a *audit) commit(p *proposal, encoded []byte) {
 		a.violate("promise 1: one proposal was applied twice")
 	}
 	p.applied, a.order = true, append(a.order, p)
-	before := a.ledger.Runs()
+	before := must.Have(a.ledger.Runs())
 	p.outcome, _ = a.ledger.Apply(encoded).(journal.Outcome)
 	a.reviewWrite(p, before)
 	a.counts["command"]++
@@ -137,13 +137,13 @@ func (a *audit) compareLedgers(replicas []*replicaNode) {
 		return
 	}
 	for _, r := range replicas {
-		if len(r.machine.ledger.Runs()) != len(a.ledger.Runs()) {
+		if len(must.Have(r.machine.ledger.Runs())) != len(must.Have(a.ledger.Runs())) {
 			a.violate("promise 1: %s ends with a run that was deleted, or without one that was not", r.name)
 		}
 		if r.machine.ledger.Version() != a.ledger.Version() {
 			a.violate("promise 1: %s ends at another version", r.name)
 		}
-		for _, run := range a.ledger.Runs() {
+		for _, run := range must.Have(a.ledger.Runs()) {
 			want, _ := a.ledger.History(run.Name)
 			got, err := r.machine.ledger.History(run.Name)
 			if err != nil || got.Verify() != nil || got.Head != want.Head {
@@ -159,7 +159,7 @@ type machine struct {
 	name    string
 	ledger  *journal.Ledger
 	applied int
-	started bool
+	records *disk.Section
 }
 
 const appliedKey = "applied"
@@ -185,24 +185,17 @@ func (m *machine) Apply(data []byte) any {
 }
 
 // Checkpoint implements replica.StateMachine.
-func (m *machine) Checkpoint(put func(string, []byte)) {
-	m.ledger.Checkpoint(put)
-	put(appliedKey, []byte(strconv.Itoa(m.applied)))
+func (m *machine) Checkpoint() {
+	m.ledger.Checkpoint()
+	m.records.Put(appliedKey, []byte(strconv.Itoa(m.applied)))
 }
 
-// Restore implements replica.StateMachine.
-func (m *machine) Restore(records iter.Seq2[string, []byte]) error {
-	if m.started {
+// Restore implements replica.StateMachine. The ledger passes over a record that it does not know.
+func (m *machine) Restore(records *disk.Section) error {
+	if m.records != nil {
 		m.audit.note("transfer", "%s installs a checkpoint", m.name)
 	}
-	m.applied, m.started = 0, true
-	return m.ledger.Restore(func(yield func(string, []byte) bool) {
-		for key, value := range records {
-			if key == appliedKey {
-				m.applied, _ = strconv.Atoi(string(value))
-			} else if !yield(key, value) {
-				return
-			}
-		}
-	})
+	m.records = records
+	m.applied, _ = strconv.Atoi(string(records.Get(appliedKey)))
+	return m.ledger.Restore(records)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -79,13 +80,15 @@ func read[T any](r *replicaNode, look func(*journal.Ledger) T, answer func(T, er
 
 // runs lists them all, with the journal's version.
 func (c *client) runs(done func(journal.Changes, error)) {
-	look := func(l *journal.Ledger) journal.Changes { return journal.Changes{Version: l.Version(), Runs: l.Runs()} }
+	look := func(l *journal.Ledger) journal.Changes {
+		return journal.Changes{Version: l.Version(), Runs: must.Have(l.Runs())}
+	}
 	call(c, func(r *replicaNode, answer func(journal.Changes, error)) { read(r, look, answer) }, done)
 }
 
 // changes is the long poll of journal.Store.
 func (c *client) changes(after uint64, done func(journal.Changes, error)) {
-	look := func(l *journal.Ledger) journal.Changes { return l.Changes(after) }
+	look := func(l *journal.Ledger) journal.Changes { return must.Have(l.Changes(after)) }
 	call(c, func(r *replicaNode, answer func(journal.Changes, error)) {
 		if after == 0 {
 			read(r, look, answer)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -116,7 +117,7 @@ func (c *cluster) unfinished() string {
 			return r.name + " has not caught up"
 		}
 	}
-	runs := c.audit.ledger.Runs()
+	runs := must.Have(c.audit.ledger.Runs())
 	for _, run := range runs {
 		if run.Saved < len(run.Phases)-1 || !run.Complete() {
 			return fmt.Sprintf("%s stands at step %d in epoch %d of %s",

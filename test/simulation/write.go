@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -110,7 +111,7 @@ func (a *audit) reviewWrite(p *proposal, before []journal.Run) {
 	if w.answered {
 		a.counts["late copy"]++
 	}
-	if heads(before) == heads(a.ledger.Runs()) {
+	if heads(before) == heads(must.Have(a.ledger.Runs())) {
 		return
 	}
 	switch {

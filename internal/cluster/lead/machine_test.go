@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/report"
@@ -114,7 +115,7 @@ func (w *world) wait(ticks int) {
 func (w *world) tick(n *node) {
 	n.Tick(n.threads)
 	if n == w.nodes[len(w.nodes)-1] || w.split {
-		for _, run := range w.ledger.Changes(0).Runs {
+		for _, run := range must.Have(w.ledger.Changes(0)).Runs {
 			if !w.abandoned[run.Name] {
 				n.Await(run.Name)
 			}
@@ -126,7 +127,7 @@ func (w *world) tick(n *node) {
 		}
 	}
 	if !n.noJournal {
-		n.See(w.ledger.Changes(n.Version()))
+		n.See(must.Have(w.ledger.Changes(n.Version())))
 	}
 	actions := n.Actions()
 	var going []computation
@@ -319,7 +320,7 @@ func TestComputingBeginsWithTheClaim(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.nodes[0]
 	w.register("run", false)
-	n.See(w.ledger.Changes(n.Version()))
+	n.See(must.Have(w.ledger.Changes(n.Version())))
 	if actions := n.Actions(); len(actions.Claim) != 1 || len(actions.Compute) != 1 {
 		t.Fatalf("got %+v", actions)
 	}

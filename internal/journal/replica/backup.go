@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"encoding/json"
@@ -19,53 +20,109 @@ import (
 )
 
 // A backup is a zstd stream, with its checksum, of gob values: a backupHeader, then pages of records.
-// The first page holds the position, the committed log and the state. The others hold blobs.
+// The first page holds the position and the committed log. The state follows, and then the blobs.
 type backupHeader struct {
 	Format  int
 	Cluster string
 	Pages   int
 }
 
-const blobsPerBackupPage = 64
+const recordsPerBackupPage = 64
 
 // Backup writes a copy of the journal that holds everything acknowledged before the call.
 // The replica goes on working meanwhile.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
-	applied, err := n.barrier(ctx)
+	n.core.backups.Add(1)
+	defer n.core.backups.Add(-1)
+	if err := n.Barrier(ctx); err != nil {
+		return err
+	}
+	taken, err := n.call(ctx, func(c *Core, done func(any, error)) { done(c.moment(), c.failure) })
 	if err != nil {
 		return err
 	}
-	first, blobKeys, err := committedRecords(n.file, applied)
-	if err != nil {
-		return n.unreadable(err)
+	m := taken.(moment)
+	state, stateErr := n.file.Keys(m.place)
+	blobs, blobsErr := n.file.Keys(blobPrefix)
+	if err := cmp.Or(stateErr, blobsErr, m.check(n.file)); err != nil {
+		return n.backupFailed(err)
 	}
+	return n.writeBackup(ctx, w, m, slices.Concat(state, blobs))
+}
+
+func (n *Node) writeBackup(ctx context.Context, w io.Writer, m moment, keys []string) error {
 	compressor, err := zstd.NewWriter(w, zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
 	encoder := gob.NewEncoder(compressor)
-	pages := slices.Collect(slices.Chunk(blobKeys, blobsPerBackupPage))
+	pages := slices.Collect(slices.Chunk(keys, recordsPerBackupPage))
 	header := backupHeader{formatVersion, n.identity.Cluster, 1 + len(pages)}
-	if err := errors.Join(encoder.Encode(header), encoder.Encode(Page{Records: first})); err != nil {
+	if err := errors.Join(encoder.Encode(header), encoder.Encode(Page{Records: m.first})); err != nil {
 		return err
 	}
-	for _, keys := range pages { // Blobs never change, so unless one is dropped they can be read at leisure.
-		var page Page
-		for _, key := range keys {
-			blob, err := disk.Get(n.file, key)
-			if err != nil {
-				return n.unreadable(err)
-			}
-			if blob == nil {
-				return fault.Unavailablef("a run was deleted during the backup").WithFix("repeat it")
-			}
-			page.Records = append(page.Records, disk.Record{Key: key, Value: blob})
+	for _, keys := range pages {
+		page, err := m.read(n.file, keys)
+		if err != nil {
+			return n.backupFailed(err)
 		}
 		if err := errors.Join(encoder.Encode(page), ctx.Err()); err != nil {
 			return err
 		}
 	}
 	return compressor.Close()
+}
+
+var errOvertaken = fault.Unavailablef("the journal changed too much during the backup").WithFix("repeat it")
+
+func (n *Node) backupFailed(err error) error {
+	if errors.Is(err, errOvertaken) {
+		return err
+	}
+	return n.unreadable(err)
+}
+
+// A moment is where a replica stood when a backup began. The state changes only with the next
+// checkpoint, and a blob only by being dropped, so until then both can be read at leisure.
+type moment struct {
+	checkpoint point
+	place      string        // of the state
+	first      []disk.Record // the position, and the log as far as it was applied
+}
+
+func (c *Core) moment() moment {
+	s := c.store
+	log, err := disk.List(s.disk, logPrefix)
+	c.stopOn(err)
+	log = slices.DeleteFunc(log, func(r disk.Record) bool { return r.Key > logKey(c.applied) })
+	at := jsonRecord(positionKey, position{Term: s.hard.GetTerm(), Commit: c.applied, Checkpoint: s.checkpoint})
+	return moment{s.checkpoint, placeOfState(s.format), slices.Insert(log, 0, at)}
+}
+
+// check returns errOvertaken if the state is no longer that of the moment.
+func (m moment) check(d disk.Disk) error {
+	at, err := readPosition(d)
+	if err == nil && at.Checkpoint != m.checkpoint {
+		return errOvertaken
+	}
+	return err
+}
+
+func (m moment) read(d disk.Disk, keys []string) (page Page, err error) {
+	for _, key := range keys {
+		value, err := disk.Get(d, key)
+		if value == nil {
+			return page, cmp.Or[error](err, errOvertaken)
+		}
+		if strings.HasPrefix(key, m.place) {
+			key = moved(key, m.place, statePrefix)
+		}
+		page.Records = append(page.Records, disk.Record{Key: key, Value: value})
+	}
+	if strings.HasPrefix(keys[0], m.place) {
+		err = m.check(d)
+	}
+	return page, err
 }
 
 // ClusterOf returns the cluster of the replica whose file is in dir. The replica must not be running.
@@ -84,27 +141,6 @@ func ClusterOf(dir string) (string, error) {
 		err = json.Unmarshal(data, &owner)
 	}
 	return owner.Cluster, err
-}
-
-// committedRecords reads a disk at one moment, leaving out entries that may not be committed.
-// Of the blobs it returns only the keys.
-func committedRecords(d disk.Disk, applied uint64) (records []disk.Record, blobKeys []string, err error) {
-	var at position
-	var decodeErr error
-	err = d.Scan(positionKey, func(key string, value []byte) bool {
-		switch {
-		case key == positionKey:
-			decodeErr = json.Unmarshal(value, &at)
-			at.Vote, at.Commit = 0, max(at.Commit, applied)
-			records = append(records, jsonRecord(positionKey, at))
-		case key <= logKey(at.Commit), strings.HasPrefix(key, statePrefix):
-			records = append(records, disk.Record{Key: key, Value: slices.Clone(value)})
-		case strings.HasPrefix(key, blobPrefix):
-			blobKeys = append(blobKeys, key)
-		}
-		return true
-	})
-	return records, blobKeys, errors.Join(err, decodeErr)
 }
 
 // Restore creates a replica's file in dir from a backup. The identity must name a new cluster:
@@ -154,7 +190,7 @@ func unpack(backup io.Reader, d disk.Disk, id Identity) error {
 	if err := decoder.Decode(&header); err != nil {
 		return badBackup(err)
 	}
-	if err := checkFormat(header.Format); err != nil {
+	if err := checkFormat(header.Format, formatVersion); err != nil {
 		return err
 	}
 	if header.Cluster == id.Cluster {
@@ -172,7 +208,7 @@ func unpack(backup io.Reader, d disk.Disk, id Identity) error {
 	if _, err := io.Copy(io.Discard, decompressor); err != nil { // The checksum comes last.
 		return badBackup(err)
 	}
-	return d.Write([]disk.Record{identityRecord(id)})
+	return d.Write([]disk.Record{identityRecord(formatVersion, id)})
 }
 
 func badBackup(cause error) error {

@@ -18,7 +18,7 @@ import (
 const (
 	// checkpointBytes of entries bring on a checkpoint, however few they are.
 	checkpointBytes = 4 << 20
-	// A checkpoint that is being pulled stays in place until the log is this many times its usual length.
+	// A checkpoint that is being pulled or backed up stays until the log is this many times its usual length.
 	transferStretch = 16
 	// offerTicks is how long a leader waits for a follower to pull, before it makes a new offer.
 	offerTicks = 20
@@ -41,13 +41,11 @@ type Page struct {
 	Dropped    []string // the keys among Held that the checkpoint no longer has
 }
 
-// download is a checkpoint on its way here. Blobs go straight to disk. State records wait in memory,
-// to replace the old ones in one write.
+// download is a checkpoint on its way here. Each page goes straight to disk, the state into its spare place.
 type download struct {
 	source  *peer
 	offer   *raftpb.Message
 	next    string
-	state   []disk.Record
 	dropped []disk.Record // deletions of blobs
 }
 
@@ -55,16 +53,33 @@ func offered(m *raftpb.Message) uint64 { return m.GetSnapshot().GetMetadata().Ge
 
 func (c *Core) checkpointIfDue() {
 	stretch := 1
-	if slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 }) {
+	if c.backups.Load() > 0 || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 }) {
 		stretch = transferStretch
 	}
 	entries := int(c.applied - c.store.checkpoint.Index)
 	due := entries >= stretch*c.cfg.CheckpointEvery || c.store.appliedBytes >= stretch*checkpointBytes ||
 		c.store.freed && stretch == 1 && entries > 0
-	if due && c.wrote(c.store.saveCheckpoint(c.cfg.Machine, point{c.applied, c.appliedTerm})) && c.store.freed {
+	if !due || !c.wrote(c.store.saveCheckpoint(c.cfg.Machine, point{c.applied, c.appliedTerm})) {
+		return
+	}
+	if c.download == nil {
+		c.clearSpare() // A download may have been given up.
+	}
+	if c.store.freed && c.failure == nil {
 		c.store.freed = false
 		c.stopOn(c.cfg.Disk.Shrink())
 	}
+}
+
+// clearSpare empties the place of the state that is not in use, and reports whether it could.
+func (c *Core) clearSpare() bool {
+	keys, err := c.cfg.Disk.Keys(placeOfState(c.store.otherFormat()))
+	c.stopOn(err)
+	batch := make([]disk.Record, len(keys))
+	for i, key := range keys {
+		batch[i].Key = key
+	}
+	return err == nil && (len(batch) == 0 || c.wrote(c.cfg.Disk.Write(batch)))
 }
 
 // tickTransfers withdraws the offers that nobody is pulling. Raft makes a new one if it is still needed,
@@ -87,6 +102,10 @@ func (c *Core) receiveOffer(p *peer, m *raftpb.Message) {
 		return
 	}
 	if d := c.download; d == nil || d.source != p || offered(d.offer) != offered(m) {
+		c.download = nil
+		if !c.clearSpare() {
+			return
+		}
 		c.download = &download{source: p, next: statePrefix}
 	}
 	c.download.offer = m
@@ -110,14 +129,39 @@ func (c *Core) receiveFetch(p *peer, f *Fetch) {
 	if p.snapshotDue != 0 {
 		p.snapshotDue = c.ticks + offerTicks
 	}
-	page, err := readPage(c.cfg.Disk, f, c.cfg.PageBytes)
+	page, err := c.store.readPage(f, c.cfg.PageBytes)
 	c.stopOn(err)
 	if err == nil {
 		c.send(p, Message{Page: page, bulk: true})
 	}
 }
 
-func readPage(d disk.Disk, f *Fetch, limit int) (*Page, error) {
+func (s *store) readPage(f *Fetch, limit int) (*Page, error) {
+	if f.From >= blobPrefix {
+		return readBlobs(s.disk, f, limit)
+	}
+	page := &Page{Checkpoint: f.Checkpoint, From: f.From, Next: blobPrefix}
+	place, size := placeOfState(s.format), 0
+	err := s.disk.Scan(moved(f.From, statePrefix, place), func(key string, value []byte) bool {
+		if !strings.HasPrefix(key, place) {
+			return false
+		}
+		key = moved(key, place, statePrefix)
+		if size >= limit {
+			page.Next = key
+			return false
+		}
+		page.Records = append(page.Records, disk.Record{Key: key, Value: slices.Clone(value)})
+		size += len(key) + len(value)
+		return true
+	})
+	return page, err
+}
+
+// moved gives a key another prefix.
+func moved(key, from, to string) string { return to + strings.TrimPrefix(key, from) }
+
+func readBlobs(d disk.Disk, f *Fetch, limit int) (*Page, error) {
 	page := &Page{Checkpoint: f.Checkpoint, From: f.From}
 	size, found := 0, map[string]bool{}
 	err := d.Scan(f.From, func(key string, value []byte) bool {
@@ -158,21 +202,22 @@ func (c *Core) receivePage(p *peer, page *Page) {
 	if d == nil || d.source != p || page.Checkpoint != offered(d.offer) || page.From != d.next {
 		return
 	}
-	var state, blobs []disk.Record
+	var batch []disk.Record
 	for _, r := range page.received() {
 		if strings.HasPrefix(r.Key, statePrefix) {
-			state = append(state, r)
+			r.Key = moved(r.Key, statePrefix, placeOfState(c.store.otherFormat()))
+			batch = append(batch, r)
 		} else if strings.HasPrefix(r.Key, blobPrefix) {
-			blobs = append(blobs, r)
+			batch = append(batch, r)
 		}
 	}
-	if len(blobs) > 0 && !c.wrote(c.cfg.Disk.Write(blobs)) {
+	if len(batch) > 0 && !c.wrote(c.cfg.Disk.Write(batch)) {
 		return
 	}
 	for _, key := range page.Dropped {
 		d.dropped = append(d.dropped, disk.Record{Key: key})
 	}
-	d.state, d.next = append(d.state, state...), page.Next
+	d.next = page.Next
 	if d.next != "" {
 		c.fetch()
 		return
@@ -186,12 +231,14 @@ func (c *Core) receivePage(p *peer, page *Page) {
 func (c *Core) install(ready raft.Ready) bool {
 	meta := ready.Snapshot.GetMetadata()
 	at := point{meta.GetIndex(), meta.GetTerm()}
-	if !c.wrote(c.store.install(ready.HardState, at, slices.Concat(c.download.state, c.download.dropped))) {
+	if !c.wrote(c.store.install(ready.HardState, at, c.download.dropped)) {
 		return false
 	}
 	c.applied, c.appliedTerm = at.Index, at.Term
-	c.stopOn(c.cfg.Disk.Shrink())
-	c.stopOn(restoreMachine(c.cfg.Machine, c.download.state))
+	c.stopOn(c.store.restore(c.cfg.Machine))
+	if c.failure == nil && c.clearSpare() {
+		c.stopOn(c.cfg.Disk.Shrink())
+	}
 	c.cfg.Log.Info("installed a checkpoint", "from", c.download.source.name, "applied", at.Index)
 	c.failProposals(func(p *proposal) error {
 		if p.sent.term == 0 {

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -16,10 +15,12 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // list is a state machine that appends each new command, and answers with the command's place, from 1.
 type list struct {
+	records  *disk.Section
 	mu       sync.Mutex
 	commands []string
 	applied  int // repeats included
@@ -31,6 +32,9 @@ func (l *list) Apply(command []byte) any {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.applied++
+	if string(command) == "misread" {
+		l.records.Fail(disk.ErrDamaged)
+	}
 	if hashes, ok := strings.CutPrefix(string(command), "drop "); ok {
 		return dropping(hashes)
 	}
@@ -41,18 +45,18 @@ func (l *list) Apply(command []byte) any {
 	return len(l.commands)
 }
 
-func (l *list) Checkpoint(put func(string, []byte)) {
+func (l *list) Checkpoint() {
 	for ; l.saved < len(l.commands); l.saved++ {
-		put(fmt.Sprintf("%08d", l.saved), []byte(l.commands[l.saved]))
+		l.records.Put(fmt.Sprintf("%08d", l.saved), []byte(l.commands[l.saved]))
 	}
 }
 
-func (l *list) Restore(records iter.Seq2[string, []byte]) error {
+func (l *list) Restore(records *disk.Section) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.commands = nil
-	for _, command := range records {
-		l.commands = append(l.commands, string(command))
+	l.commands, l.records = nil, records
+	for _, key := range records.Keys("") {
+		l.commands = append(l.commands, string(records.Get(key)))
 	}
 	l.saved = len(l.commands)
 	l.restored++

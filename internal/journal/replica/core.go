@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -53,6 +54,7 @@ type Core struct {
 	timer    electionTimer
 	requests requests
 	download *download
+	backups  atomic.Int32 // how many are reading the checkpoint; any goroutine may change it
 
 	applied, appliedTerm uint64
 	diskFull             bool  // the last write was refused
@@ -242,6 +244,7 @@ func (c *Core) send(to *peer, m Message) {
 
 // Flush saves, sends and applies all that is ready. After an error the Core is of no more use.
 func (c *Core) Flush() error {
+	c.stopOn(c.store.state.Err())
 	for c.failure == nil {
 		c.submitRequests()
 		if !c.raft.HasReady() {
@@ -266,6 +269,9 @@ func (c *Core) handle(ready raft.Ready) {
 	c.sendRaft(ready.Messages, func(m *raftpb.Message) bool { return !early || !isFromLeader(m) })
 	for _, e := range ready.CommittedEntries {
 		c.apply(e)
+		if c.failure != nil {
+			return
+		}
 	}
 	c.confirmReads(ready.ReadStates)
 	c.raft.Advance(ready)
@@ -344,7 +350,8 @@ func (c *Core) apply(e *raftpb.Entry) {
 		c.store.blobs.add(p.body)
 	case markerEntry: // It matters only to its proposer.
 	}
-	if p.boot == c.boot {
+	c.stopOn(c.store.state.Err()) // The command may have gone by a record that could not be read.
+	if p.boot == c.boot && c.failure == nil {
 		c.finishProposal(p.serial, result)
 	}
 }

@@ -108,7 +108,10 @@ func openFile(path string, id Identity) (*disk.File, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
-	err = disk.Create(path, func(d disk.Disk) error { return claim(d, id) })
+	err = disk.Create(path, func(d disk.Disk) error {
+		_, err := claim(d, id)
+		return err
+	})
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
@@ -240,17 +243,10 @@ func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
 
 // Barrier returns once the state machine reflects every command that any replica acknowledged before the call.
 func (n *Node) Barrier(ctx context.Context) error {
-	_, err := n.barrier(ctx)
-	return err
-}
-
-// barrier also returns the index of the last applied entry.
-func (n *Node) barrier(ctx context.Context) (uint64, error) {
-	value, err := n.call(ctx, func(c *Core, done func(any, error)) {
-		c.Barrier(func(err error) { done(c.applied, err) })
+	_, err := n.call(ctx, func(c *Core, done func(any, error)) {
+		c.Barrier(func(err error) { done(nil, err) })
 	})
-	applied, _ := value.(uint64)
-	return applied, err
+	return err
 }
 
 // PutBlobs returns once a majority holds each blob under its SHA-256 hash.

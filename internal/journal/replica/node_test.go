@@ -116,7 +116,7 @@ func TestAFolderServesOneProcessAndOneIdentity(t *testing.T) {
 func TestANewerFormatIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	check(t, disk.Create(filepath.Join(dir, replica.FileName), func(d disk.Disk) error {
-		return d.Write([]disk.Record{{Key: "0/identity", Value: []byte(`{"format":2}`)}})
+		return d.Write([]disk.Record{{Key: "0/identity", Value: []byte(`{"format":3}`)}})
 	}))
 	_, err := replica.Start(replica.Config{Identity: identity("new", 0, 1), Dir: dir, Machine: &list{}})
 	if err == nil || !strings.Contains(err.Error(), "newer release") {

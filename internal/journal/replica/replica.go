@@ -12,7 +12,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -41,11 +40,11 @@ type StateMachine interface {
 	// Apply carries out a committed command, identically on every replica.
 	// The result goes to whoever proposed the command.
 	Apply(command []byte) any
-	// Checkpoint puts each record that has changed since the last Checkpoint or Restore.
-	// A nil value deletes its record. A value must not be modified afterwards.
-	Checkpoint(put func(key string, value []byte))
-	// Restore replaces the whole state by the given records, which come in key order.
-	Restore(records iter.Seq2[string, []byte]) error
+	// Checkpoint puts every change that it has not yet put into its records. They are then saved.
+	Checkpoint()
+	// Restore replaces the whole state by that of the records, which the machine may go on reading and changing.
+	// Once it returns, nothing may read the earlier ones. The replica stops as soon as a read has failed.
+	Restore(records *disk.Section) error
 }
 
 // Freeing may be implemented by a result of Apply, to have the disk space of deleted data given back.

@@ -4,9 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,16 +13,24 @@ import (
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
-// formatVersion is that of the records on disk and in backups.
-const formatVersion = 1
-
-// The keys on disk. State and blobs sort last and together: they are what a checkpoint consists of.
 const (
-	identityKey = "0/identity"
-	positionKey = "1/position"
-	logPrefix   = "2/log/"
-	statePrefix = "3/state/"
-	blobPrefix  = "4/blob/"
+	// formatVersion is that of the records on disk and in backups.
+	formatVersion = 1
+	// swappedVersion is that of a disk whose state is under swappedPrefix, where earlier releases would miss it.
+	swappedVersion = 2
+)
+
+// The keys on disk. State and blobs sort last: they are what a checkpoint consists of.
+//
+// The state has two places. A checkpoint from another replica is downloaded into the spare one, and
+// then one small write swaps their roles. In pages and backups the state always has statePrefix.
+const (
+	identityKey   = "0/identity"
+	positionKey   = "1/position"
+	logPrefix     = "2/log/"
+	statePrefix   = "3/state/"
+	swappedPrefix = "3/swapped/"
+	blobPrefix    = "4/blob/"
 )
 
 // keptCheckpoints is how many checkpoints back the log reaches in memory, for followers that lag.
@@ -56,7 +61,10 @@ type position struct {
 // store is a replica's durable state. Raft reads the copy in memory, which changes only after the disk has.
 type store struct {
 	*raft.MemoryStorage
+	id     Identity
 	disk   disk.Disk
+	format int
+	state  *disk.Section
 	blobs  *blobs
 	voters *raftpb.ConfState
 
@@ -64,9 +72,8 @@ type store struct {
 	checkpoint point
 	earlier    []uint64 // the last few checkpoints
 
-	freed        bool              // something was deleted since the checkpoint
-	appliedBytes int               // since the checkpoint
-	unsaved      map[string][]byte // state records of a checkpoint that the disk refused
+	freed        bool // something was deleted since the checkpoint
+	appliedBytes int  // since the checkpoint
 }
 
 // jsonRecord encodes a struct of numbers and strings, which cannot fail.
@@ -75,40 +82,51 @@ func jsonRecord(key string, value any) disk.Record {
 	return disk.Record{Key: key, Value: data}
 }
 
-func identityRecord(id Identity) disk.Record {
-	return jsonRecord(identityKey, storedIdentity{formatVersion, id})
+func identityRecord(format int, id Identity) disk.Record {
+	return jsonRecord(identityKey, storedIdentity{format, id})
 }
+
+// placeOfState returns the prefix of the state on a disk of some format.
+func placeOfState(format int) string {
+	if format == swappedVersion {
+		return swappedPrefix
+	}
+	return statePrefix
+}
+
+// otherFormat is the disk's format after the next swap.
+func (s *store) otherFormat() int { return formatVersion + swappedVersion - s.format }
 
 func positionRecord(hard *raftpb.HardState, checkpoint point) disk.Record {
 	return jsonRecord(positionKey, position{hard.GetTerm(), hard.GetVote(), hard.GetCommit(), checkpoint})
 }
 
-// claim marks an empty disk as this replica's, and refuses anybody else's.
-func claim(d disk.Disk, id Identity) error {
+// claim marks an empty disk as this replica's, and refuses anybody else's. It returns the disk's format.
+func claim(d disk.Disk, id Identity) (format int, err error) {
 	data, err := disk.Get(d, identityKey)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if data == nil {
-		return d.Write([]disk.Record{identityRecord(id), positionRecord(nil, point{})})
+		return formatVersion, d.Write([]disk.Record{identityRecord(formatVersion, id), positionRecord(nil, point{})})
 	}
 	var owner storedIdentity
 	if err := json.Unmarshal(data, &owner); err != nil {
-		return err
+		return 0, err
 	}
-	if err := checkFormat(owner.Format); err != nil {
-		return err
+	if err := checkFormat(owner.Format, swappedVersion); err != nil {
+		return 0, err
 	}
 	if owner.group() != id.group() || owner.Name != id.Name {
-		return fault.BadInputf("the journal belongs to replica %q of cluster %q, not to %q of %q",
+		return 0, fault.BadInputf("the journal belongs to replica %q of cluster %q, not to %q of %q",
 			owner.Name, owner.group(), id.Name, id.group()).WithFix("give this replica a data folder of its own")
 	}
-	return nil
+	return owner.Format, nil
 }
 
-func checkFormat(version int) error {
-	if version != formatVersion {
-		return fault.BadInputf("the journal has format %d, and this program reads format %d", version, formatVersion).
+func checkFormat(version, newest int) error {
+	if version < formatVersion || version > newest {
+		return fault.BadInputf("the journal has format %d, and this program reads format %d", version, newest).
 			WithFix("use a newer release")
 	}
 	return nil
@@ -116,25 +134,21 @@ func checkFormat(version int) error {
 
 // loadStore reads a disk, and restores the machine to the checkpoint on it.
 func loadStore(d disk.Disk, id Identity, machine StateMachine) (*store, error) {
-	if err := claim(d, id); err != nil {
+	format, err := claim(d, id)
+	if err != nil {
 		return nil, err
 	}
-	data, positionErr := disk.Get(d, positionKey)
+	at, positionErr := readPosition(d)
 	entries, logErr := loadEntries(d)
-	state, stateErr := disk.List(d, statePrefix)
-	if err := errors.Join(positionErr, logErr, stateErr); err != nil {
-		return nil, err
-	}
-	var at position
-	if err := json.Unmarshal(data, &at); err != nil {
+	if err := errors.Join(positionErr, logErr); err != nil {
 		return nil, err
 	}
 	if err := checkLog(at, entries); err != nil {
 		return nil, err
 	}
 	s := &store{
-		MemoryStorage: raft.NewMemoryStorage(), disk: d, blobs: &blobs{disk: d, fresh: map[string][]byte{}},
-		voters: &raftpb.ConfState{},
+		MemoryStorage: raft.NewMemoryStorage(), id: id, disk: d, format: format,
+		blobs: &blobs{disk: d, fresh: map[string][]byte{}}, voters: &raftpb.ConfState{},
 	}
 	for i := range id.Members {
 		s.voters.Voters = append(s.voters.Voters, uint64(i+1))
@@ -146,7 +160,15 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine) (*store, error) {
 		at.Commit = s.lastIndex() // One disk is a majority.
 	}
 	s.hard = &raftpb.HardState{Term: &at.Term, Vote: &at.Vote, Commit: &at.Commit}
-	return s, restoreMachine(machine, state)
+	return s, s.restore(machine)
+}
+
+func readPosition(d disk.Disk) (at position, err error) {
+	data, err := disk.Get(d, positionKey)
+	if err == nil {
+		err = json.Unmarshal(data, &at)
+	}
+	return at, err
 }
 
 // checkLog refuses what Raft would panic at: a log with a gap, or a commit index outside it.
@@ -174,14 +196,9 @@ func loadEntries(d disk.Disk) ([]*raftpb.Entry, error) {
 	return entries, err
 }
 
-func restoreMachine(machine StateMachine, state []disk.Record) error {
-	return machine.Restore(func(yield func(string, []byte) bool) {
-		for _, r := range state {
-			if !yield(strings.TrimPrefix(r.Key, statePrefix), r.Value) {
-				return
-			}
-		}
-	})
+func (s *store) restore(machine StateMachine) error {
+	s.state = disk.NewSection(s.disk, placeOfState(s.format))
+	return machine.Restore(s.state)
 }
 
 // reset empties the log in memory, which then continues from a checkpoint.
@@ -189,7 +206,6 @@ func (s *store) reset(checkpoint point) error {
 	s.checkpoint = checkpoint
 	s.earlier = nil
 	s.appliedBytes = 0
-	s.unsaved = map[string][]byte{}
 	return s.ApplySnapshot(&raftpb.Snapshot{
 		Metadata: &raftpb.SnapshotMetadata{ConfState: s.voters, Index: &checkpoint.Index, Term: &checkpoint.Term},
 	})
@@ -246,16 +262,12 @@ func dropEntries(after, through uint64) (batch []disk.Record) {
 
 // saveCheckpoint replaces the log up to the machine's last entry by the records that those entries changed.
 func (s *store) saveCheckpoint(machine StateMachine, at point) error {
-	machine.Checkpoint(func(key string, value []byte) { s.unsaved[statePrefix+key] = value })
+	machine.Checkpoint()
 	batch := append(dropEntries(s.checkpoint.Index, at.Index), positionRecord(s.hard, at))
-	for _, key := range slices.Sorted(maps.Keys(s.unsaved)) {
-		batch = append(batch, disk.Record{Key: key, Value: s.unsaved[key]})
-	}
-	if err := s.disk.Write(append(batch, s.blobs.unsaved()...)); err != nil {
+	if err := s.state.Save(append(batch, s.blobs.unsaved()...)...); err != nil {
 		return err
 	}
 	s.blobs.saved()
-	clear(s.unsaved)
 	s.checkpoint = at
 	s.appliedBytes = 0
 	s.earlier = append(s.earlier, at.Index)
@@ -267,26 +279,17 @@ func (s *store) saveCheckpoint(machine StateMachine, at point) error {
 	return s.Compact(oldest)
 }
 
-// install replaces the log and the state records by another replica's checkpoint.
-func (s *store) install(hard *raftpb.HardState, at point, state []disk.Record) error {
+// install replaces the log and the state by another replica's checkpoint, which is in the spare place.
+func (s *store) install(hard *raftpb.HardState, at point, droppedBlobs []disk.Record) error {
 	// Entries that follow the checkpoint are saved later, so they cannot be marked as committed yet.
 	hard = proto.CloneOf(s.orCurrent(hard))
 	hard.Commit = &at.Index
-	batch := append(dropEntries(s.checkpoint.Index, s.lastIndex()), positionRecord(hard, at))
-	err := s.disk.Scan(statePrefix, func(key string, _ []byte) bool {
-		if !strings.HasPrefix(key, statePrefix) {
-			return false
-		}
-		batch = append(batch, disk.Record{Key: key})
-		return true
-	})
-	if err != nil {
+	batch := dropEntries(s.checkpoint.Index, s.lastIndex())
+	batch = append(batch, positionRecord(hard, at), identityRecord(s.otherFormat(), s.id))
+	if err := s.disk.Write(append(batch, droppedBlobs...)); err != nil {
 		return err
 	}
-	if err := s.disk.Write(append(batch, state...)); err != nil {
-		return err
-	}
-	s.hard = hard
+	s.hard, s.format = hard, s.otherFormat()
 	s.blobs.saved() // They came with the checkpoint.
 	return s.reset(at)
 }

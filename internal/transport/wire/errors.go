@@ -26,7 +26,8 @@ func forbidden(format string, args ...any) error {
 	return fault.New(fault.Forbidden, format, args...)
 }
 
-func writeError(w http.ResponseWriter, err error) {
+// WriteError answers with the status and the words of an error.
+func WriteError(w http.ResponseWriter, err error) {
 	failure := fault.From(err)
 	status := failure.Kind.HTTPStatus()
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {

@@ -65,9 +65,9 @@ func (m *Mux) Handle(pattern string, rule Rule, handler Handler) {
 			panic(http.ErrAbortHandler)
 		case r.Context().Err() != nil && fault.KindOf(err) == fault.Internal:
 			// The node is being taken apart under the handler. Another node can answer.
-			writeError(w, fault.Unavailablef("the node is stopping: %w", err))
+			WriteError(w, fault.Unavailablef("the node is stopping: %w", err))
 		default:
-			writeError(w, err)
+			WriteError(w, err)
 		}
 	})
 }
@@ -81,7 +81,7 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
 		peer, err := pki.PeerOf(r.TLS.VerifiedChains[0][0])
 		if err != nil {
-			writeError(w, forbidden("%v", err))
+			WriteError(w, forbidden("%v", err))
 			return
 		}
 		r = r.WithContext(WithCaller(r.Context(), peer))

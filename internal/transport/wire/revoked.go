@@ -44,7 +44,7 @@ func ShutOut(revoked *pki.Revoked, refresh func(*http.Request) error, last LastW
 			err = ErrRevoked(cert.Subject.CommonName)
 		}
 		if err != nil {
-			writeError(w, err)
+			WriteError(w, err)
 			return
 		}
 		conn := r.Context().Value(connKey{}).(*tls.Conn).NetConn()

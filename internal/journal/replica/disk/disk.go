@@ -27,6 +27,8 @@ type Disk interface {
 	// Scan visits, in order and as of one moment, the records from the given key on,
 	// until visit returns false. A value is only valid during its visit.
 	Scan(from string, visit func(key string, value []byte) bool) error
+	// Keys lists, in order, the keys that start with prefix. It does not read large values.
+	Keys(prefix string) ([]string, error)
 	// Room returns ErrFull unless a write of about this many bytes would leave some space.
 	Room(bytes int) error
 	// Shrink gives the space of deleted records back, if that is worth it. It must not overlap a Write.

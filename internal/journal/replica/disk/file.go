@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -222,6 +223,41 @@ func read(bucket *bbolt.Bucket, key []byte) ([]byte, uint64, error) {
 
 // Scan implements Disk.
 func (f *File) Scan(from string, visit func(key string, value []byte) bool) error {
+	return f.view(from, func(bucket *bbolt.Bucket) error {
+		cursor := bucket.Cursor()
+		for key, _ := cursor.Seek([]byte(from)); key != nil; key, _ = cursor.Next() {
+			value, _, err := read(bucket, key)
+			if err != nil || !visit(string(key), value) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Keys implements Disk.
+func (f *File) Keys(prefix string) (keys []string, err error) {
+	err = f.view(prefix, func(bucket *bbolt.Bucket) error {
+		cursor := bucket.Cursor()
+		for key, small := cursor.Seek([]byte(prefix)); key != nil; key, small = cursor.Next() {
+			if small != nil {
+				if _, _, err := read(bucket, key); err != nil {
+					return err
+				}
+			}
+			if !bytes.HasPrefix(key, []byte(prefix)) {
+				break
+			}
+			keys = append(keys, string(key))
+		}
+		return nil
+	})
+	return keys, err
+}
+
+// view lets look read the records from a key on. If that key is missing, it first checks the
+// record before the gap, because damage to a key could otherwise pass for its absence.
+func (f *File) view(from string, look func(*bbolt.Bucket) error) error {
 	f.replacing.RLock()
 	defer f.replacing.RUnlock()
 	return guard(func() error {
@@ -230,25 +266,34 @@ func (f *File) Scan(from string, visit func(key string, value []byte) bool) erro
 			if bucket == nil {
 				return nil
 			}
-			cursor := bucket.Cursor()
-			for key, _ := cursor.Seek([]byte(from)); key != nil; key, _ = cursor.Next() {
-				value, _, err := read(bucket, key)
-				if err != nil || !visit(string(key), value) {
+			if key := beforeGap(bucket.Cursor(), []byte(from)); key != nil {
+				if _, _, err := read(bucket, key); err != nil {
 					return err
 				}
 			}
-			return nil
+			return look(bucket)
 		})
 	})
 }
 
+// beforeGap returns the key that comes before a missing one, or nil.
+func beforeGap(cursor *bbolt.Cursor, wanted []byte) (key []byte) {
+	switch found, _ := cursor.Seek(wanted); {
+	case found == nil:
+		key, _ = cursor.Last()
+	case !bytes.Equal(found, wanted):
+		key, _ = cursor.Prev()
+	}
+	return key
+}
+
 // Room implements Disk.
-func (f *File) Room(bytes int) error {
+func (f *File) Room(size int) error {
 	var space unix.Statfs_t
 	if err := unix.Statfs(f.path, &space); err != nil {
 		return err
 	}
-	if float64(space.Bavail)*float64(space.Bsize) < float64(reserve+amplification*bytes) {
+	if float64(space.Bavail)*float64(space.Bsize) < float64(reserve+amplification*size) {
 		return ErrFull
 	}
 	return nil

@@ -157,3 +157,29 @@ func check(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+func TestAKeyThatIsDamagedInUseIsNotTakenForMissing(t *testing.T) {
+	for _, damaged := range []string{"result/a", "result/z"} {
+		path := filepath.Join(t.TempDir(), "journal.db")
+		check(t, disk.Create(path, func(d disk.Disk) error {
+			one := []byte("1")
+			return d.Write([]disk.Record{
+				{Key: "result/f", Value: one}, {Key: "result/m", Value: one}, {Key: "result/t", Value: one},
+			})
+		}))
+		file, err := disk.Open(path)
+		check(t, err)
+		whole, err := os.ReadFile(path)
+		check(t, err)
+		raw, err := os.OpenFile(path, os.O_WRONLY, 0)
+		check(t, err)
+		_, err = raw.WriteAt([]byte(damaged), int64(bytes.Index(whole, []byte("result/m"))))
+		check(t, errors.Join(err, raw.Close()))
+		_, getErr := disk.Get(file, "result/m")
+		_, keysErr := file.Keys("result/")
+		if !errors.Is(getErr, disk.ErrDamaged) || !errors.Is(keysErr, disk.ErrDamaged) {
+			t.Errorf("as %s, reading it gives %v and listing it %v", damaged, getErr, keysErr)
+		}
+		check(t, file.Close())
+	}
+}

@@ -11,6 +11,7 @@ import (
 type Memory struct {
 	mu       sync.Mutex
 	records  map[string][]byte
+	sorted   []string // its keys, or nil if they have to be sorted anew
 	size     int
 	capacity int
 }
@@ -45,6 +46,7 @@ func (m *Memory) Write(batch []Record) error {
 	if needed > m.capacity {
 		return ErrFull
 	}
+	m.sorted = nil
 	for _, r := range batch {
 		m.size += len(r.Value) - len(m.records[r.Key])
 		if r.Value == nil {
@@ -60,12 +62,25 @@ func (m *Memory) Write(batch []Record) error {
 func (m *Memory) Scan(from string, visit func(key string, value []byte) bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, key := range slices.Sorted(maps.Keys(m.records)) {
-		if key >= from && !visit(key, m.records[key]) {
+	if m.sorted == nil {
+		m.sorted = slices.Sorted(maps.Keys(m.records))
+	}
+	first, _ := slices.BinarySearch(m.sorted, from)
+	for _, key := range m.sorted[first:] {
+		if !visit(key, m.records[key]) {
 			break
 		}
 	}
 	return nil
+}
+
+// Keys implements Disk.
+func (m *Memory) Keys(prefix string) (keys []string, err error) {
+	records, err := List(m, prefix)
+	for _, r := range records {
+		keys = append(keys, r.Key)
+	}
+	return keys, err
 }
 
 // Room implements Disk.

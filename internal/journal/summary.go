@@ -1,0 +1,141 @@
+package journal
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"unique"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A Summary is all that stays in memory of a run that is not in use. It has what the ledger asks of
+// every run at once, so that neither a coordinator's poll nor a deletion has to read them all.
+// It is never stored or changed. Its fields are those of the Run.
+type Summary struct {
+	Name, Parent, SeedOf string
+	Background           bool
+	Sweeps               []string
+
+	actual, pending         bool
+	created, version, epoch uint64
+	// plans and populations are the hashes of all that the run has ever had.
+	plans, populations []unique.Handle[string]
+	// needs marks the records that it refers to, in its superseded entries too.
+	needs []mark
+}
+
+// A mark stands for a key in an eighth of the room. Two keys with one mark would only keep something for too long.
+type mark uint64
+
+// Marks with these prefixes are for the key of a phase, and have no record of their own.
+const (
+	forecastPrefix = "forecast/" // It has a forecast.
+	phasePrefix    = "phase/"    // Nodes may hold what they have computed for it.
+)
+
+func markOf(key string) mark { return mark(xxh3.HashString(key)) }
+
+func (b *runRecord) summary() *Summary {
+	s := &Summary{
+		Name: b.Name, Parent: b.Parent, SeedOf: b.SeedOf, Background: b.Background, Sweeps: b.Sweeps,
+		actual: b.Actual, pending: b.Pending(), created: b.Created, version: b.Version, epoch: b.Epoch,
+		needs: b.needs(),
+	}
+	for _, entry := range b.Entries {
+		s.plans, s.populations = withHash(s.plans, entry.Plan), withHash(s.populations, entry.Population)
+	}
+	return s
+}
+
+func withHash(hashes []unique.Handle[string], hash string) []unique.Handle[string] {
+	if handle := unique.Make(hash); !slices.Contains(hashes, handle) {
+		return append(hashes, handle)
+	}
+	return hashes
+}
+
+func (b *runRecord) needs() []mark {
+	var marks []mark
+	need := func(prefix string, names ...string) {
+		for _, name := range names {
+			marks = append(marks, markOf(prefix+name))
+		}
+	}
+	for _, entry := range b.Entries {
+		if entry.Seal != nil {
+			need(attachmentPrefix, entry.Seal.Report, entry.Seal.SharesHash)
+		}
+	}
+	for _, s := range b.Seeds {
+		for _, phase := range s.Phases {
+			if phase.Forecast != nil {
+				need(attachmentPrefix, phase.Forecast.Report)
+			}
+		}
+	}
+	for _, study := range b.Studies {
+		need(attachmentPrefix, study.Document)
+	}
+	for _, phase := range b.Phases {
+		if phase.Seal != nil {
+			need(attachmentPrefix, phase.Seal.Report, phase.Seal.SharesHash)
+			need(resultPrefix, phase.Key)
+		}
+		if phase.Forecast != nil {
+			need(forecastPrefix, phase.Key)
+		}
+		if b.Alarm == "" {
+			need(phasePrefix, phase.Key)
+		}
+	}
+	slices.Sort(marks)
+	return slices.Clone(slices.Compact(marks))
+}
+
+// needs holds what some runs refer to.
+type needs struct {
+	plans, populations map[string]bool
+	marks              map[mark]bool
+}
+
+func needsOf(runs map[string]*Summary) needs {
+	n := needs{map[string]bool{}, map[string]bool{}, map[mark]bool{}}
+	for _, s := range runs {
+		for _, hash := range s.plans {
+			n.plans[hash.Value()] = true
+		}
+		for _, hash := range s.populations {
+			n.populations[hash.Value()] = true
+		}
+		for _, m := range s.needs {
+			n.marks[m] = true
+		}
+	}
+	return n
+}
+
+func (n needs) has(key string) bool { return n.marks[markOf(key)] }
+
+// split parts the named runs from all the others.
+func (l *Ledger) split(names []string) (named, others map[string]*Summary) {
+	named, others = map[string]*Summary{}, maps.Clone(l.runs)
+	for _, name := range names {
+		if s := others[name]; s != nil {
+			named[name] = s
+			delete(others, name)
+		}
+	}
+	return named, others
+}
+
+func (l *Ledger) oldestFirst() []*Summary {
+	return slices.SortedFunc(maps.Values(l.runs), func(a, b *Summary) int { return cmp.Compare(a.created, b.created) })
+}
+
+// Summaries returns those of all runs, oldest first.
+func (l *Ledger) Summaries() []*Summary {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.oldestFirst()
+}
