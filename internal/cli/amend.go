@@ -133,7 +133,10 @@ func (a *app) saveRevision(
 ) (journal.Run, revision, error) {
 	base, err := svc.Run(ctx, request.Run)
 	for err == nil {
-		revised, reviseErr := a.revise(ctx, svc, base, files)
+		revised, reviseErr := a.revise(ctx, svc, base.Inputs, files)
+		if fault.KindOf(reviseErr) == fault.BadInput && len(files.added) > 0 {
+			request.Population, reviseErr = a.addedBefore(ctx, svc, base, files, reviseErr)
+		}
 		if reviseErr != nil {
 			return journal.Run{}, revision{}, reviseErr
 		}
@@ -152,14 +155,43 @@ func (a *app) saveRevision(
 	return journal.Run{}, revision{}, err
 }
 
+// addedBefore tells the repeat of an addition from one whose ids or names are taken. If one of the run's last few
+// changes of population added just these files, it returns the population as it stands, and otherwise the mistake.
+func (a *app) addedBefore(
+	ctx context.Context, svc service.Service, run journal.Run, files amendedFiles, mistake error,
+) (service.Document, error) {
+	const mostChanges = 4 // Each takes as long to try as the addition itself.
+	history, err := svc.Journal(ctx, run.Name)
+	if err != nil {
+		return nil, err
+	}
+	same := func(a, b journal.Entry) bool { return a.Population == b.Population }
+	changes := slices.CompactFunc(history.Entries, same)
+	for i := len(changes) - 1; i > max(0, len(changes)-1-mostChanges); i-- {
+		earlier := run.Inputs
+		earlier.Population = changes[i-1].Population
+		revised, err := a.revise(ctx, svc, earlier, files)
+		switch {
+		case err == nil && journal.Hash(revised.population.Manifest.Encode()) == changes[i].Population:
+			return svc.Blob(ctx, run.Population)
+		case err == nil:
+			return nil, mistake
+		case fault.KindOf(err) != fault.BadInput:
+			return nil, err
+		}
+	}
+	return nil, mistake
+}
+
 // A revision is a run's population with more files, or with updates.
 type revision struct {
 	population *population.Population
 	changes    []population.Change
 }
 
-func (a *app) revise(ctx context.Context, svc service.Service, run journal.Run, files amendedFiles) (revision, error) {
-	inputs := run.Inputs
+func (a *app) revise(
+	ctx context.Context, svc service.Service, inputs journal.Inputs, files amendedFiles,
+) (revision, error) {
 	inputs.Model = jobs.Model // A population reads the same under every model.
 	job, err := jobs.Load(ctx, svc, inputs)
 	if err != nil {
