@@ -141,7 +141,20 @@ func signal(t *testing.T, signal syscall.Signal, nodes ...service.Node) {
 		if err := syscall.Kill(n.PID, signal); err != nil {
 			t.Fatal(err)
 		}
+		if signal == syscall.SIGSTOP {
+			eventually(t, n.Name+" has stopped", func() bool { return stopped(n.PID) })
+		}
 	}
+}
+
+// stopped reports whether every thread of a process is, where the system tells. One thread takes
+// SIGSTOP and then stops the others. While it waits for a disk or a processor, they go on answering.
+func stopped(pid int) bool {
+	threads, _ := filepath.Glob("/proc/" + strconv.Itoa(pid) + "/task/*/stat")
+	return !slices.ContainsFunc(threads, func(thread string) bool {
+		stat, err := os.ReadFile(thread)
+		return err == nil && !bytes.Contains(stat, []byte(") T "))
+	})
 }
 
 // ended reports whether every node's process is over. An orphan may linger as a zombie.
