@@ -86,13 +86,41 @@ func (a *audit) commit(p *proposal, encoded []byte) {
 	p.outcome, _ = a.ledger.Apply(encoded).(journal.Outcome)
 	a.reviewWrite(p, before)
 	a.counts["command"]++
-	if a.runs[p.command.Run] == nil {
-		a.runs[p.command.Run] = &runAudit{audit: a, name: p.command.Run}
-	}
-	a.runs[p.command.Run].review(p.command, p.outcome)
+	a.run(p.command.Run).review(p.command, p.outcome)
+	a.reviewTwins(p)
 	p.savedIDs = a.runs[p.command.Run].savedIDs
 	if p.outcome.Run.Deleted { // It is a repeat of a write to an earlier run.
 		p.savedIDs = a.runs[p.command.Run].deletedIDs
+	}
+}
+
+func (a *audit) run(name string) *runAudit {
+	if a.runs[name] == nil {
+		a.runs[name] = &runAudit{audit: a, name: name}
+	}
+	return a.runs[name]
+}
+
+// reviewTwins follows a command into the runs that it changes besides its own: the twins
+// that compute a run's other seeds, and the run that takes a twin's reports.
+func (a *audit) reviewTwins(p *proposal) {
+	c, run := p.command, p.outcome.Run
+	if c.Delete != nil && p.outcome.Err == nil {
+		for _, name := range c.Delete.Runs {
+			a.run(name).reviewDeletion(c, run.Version)
+		}
+	}
+	if run.SeedOf != "" {
+		run, _ = a.ledger.Run(run.SeedOf)
+		a.run(run.Name).reviewHistory(c, run.Epoch)
+	}
+	for _, name := range twinsOf(run) {
+		twin, err := a.ledger.Run(name)
+		twin.Seed = run.Seed
+		if err != nil || twin.Inputs != run.Inputs {
+			a.violate("promise 2: %s has other inputs than its run, or is gone", name)
+		}
+		a.run(name).reviewHistory(c, twin.Epoch)
 	}
 }
 

@@ -38,8 +38,14 @@ func (p plan) step(phase int) (id string, irreversible bool) {
 	return strings.CutSuffix(id, "!")
 }
 
-// shardCount follows from the population's name, which is all there is to it.
-func shardCount(in journal.Inputs) int { return 6 + int(xxh3.HashString(in.Population)%20) }
+// A population is only a name. Each update adds its own after a "+", and brings no more resolvers.
+const updateMark = "+"
+
+// shardCount follows from the population's first name.
+func shardCount(in journal.Inputs) int {
+	first, _, _ := strings.Cut(in.Population, updateMark)
+	return 6 + int(xxh3.HashString(first)%20)
+}
 
 // phaseKey covers the steps up to the phase's own, and the one that ends it.
 func phaseKey(in journal.Inputs, phase int) string {
@@ -47,13 +53,18 @@ func phaseKey(in journal.Inputs, phase int) string {
 	return fmt.Sprintf("%016x", xxh3.HashStringSeed(in.Population+steps[:phase+1].String(), in.Seed))
 }
 
-func outline(in journal.Inputs) journal.Outline {
+// outline is that of a run which is also judged on some other seeds.
+func outline(in journal.Inputs, seeds ...uint64) journal.Outline {
 	resolvers := int64(shardCount(in) * resolversPerShard)
 	o := journal.Outline{Inputs: in, Resolvers: resolvers, Users: resolvers}
 	p := planOf(in)
 	for phase := range len(p) + 1 {
 		id, irreversible := p.step(phase)
 		o.Phases = append(o.Phases, journal.Phase{Step: id, Irreversible: irreversible, Key: phaseKey(in, phase)})
+	}
+	for _, seed := range seeds {
+		in.Seed = seed
+		o.Seeds = append(o.Seeds, journal.OtherSeed{Seed: seed, Users: resolvers, Phases: outline(in).Phases})
 	}
 	return o
 }

@@ -11,7 +11,7 @@ import (
 const (
 	firstPlan = "publish@1,switch@2,revoke!@3,remove@4,destroy!@5"
 	// realPlan is for records of real rollovers, whose steps the operators race with different notes.
-	realPlan = "publish@1,review@2,switch@3"
+	realPlan = "publish@1,review@2,switch@3,revoke!@4"
 )
 
 // operator reads the runs, thinks for a moment, and acts on what it read, which may be stale by then.
@@ -53,7 +53,7 @@ func (o *operator) decide(runs []journal.Run) {
 		}
 	}
 	open := slices.DeleteFunc(slices.Clone(runs), func(r journal.Run) bool {
-		return r.Saved == len(r.Phases)-1 && r.Halted == ""
+		return r.SeedOf != "" || r.Saved == len(r.Phases)-1 && r.Halted == ""
 	})
 	switch {
 	case !o.cluster.finishing && o.chance(3):
@@ -64,12 +64,14 @@ func (o *operator) decide(runs []journal.Run) {
 		o.register()
 	case len(open) == 0:
 		o.rest()
+	case open[len(open)-1].Actual && !o.cluster.finishing && o.chance(50):
+		pick(o.world, []func(journal.Run){o.correct, o.observe, o.update})(open[len(open)-1])
 	case open[len(open)-1].Actual:
 		o.perform(open[len(open)-1])
 	case o.cluster.finishing, open[len(open)-1].Halted != "":
 		o.rehearseToEnd(pick(o.world, open))
 	default:
-		actions := []func(journal.Run){o.step, o.step, o.step, o.step, o.amend, o.amend, o.amend}
+		actions := []func(journal.Run){o.step, o.step, o.step, o.step, o.amend, o.amend, o.amend, o.update}
 		if len(open) < 3 {
 			actions = append(actions, o.branch)
 		}
@@ -107,10 +109,11 @@ func (o *operator) register() {
 	in := journal.Inputs{
 		Plan: firstPlan, Population: o.unique("population"), Seed: o.random.Uint64N(3), Model: modelVersion,
 	}
-	request := journal.Register{Outline: outline(in), Target: o.random.IntN(3), Background: o.chance(20)}
+	seeds := pick(o.world, [][]uint64{nil, nil, nil, {3}, {3, 4}})
+	request := journal.Register{Outline: outline(in, seeds...), Target: o.random.IntN(3), Background: o.chance(20)}
 	if o.chance(25) {
 		in.Plan = realPlan
-		request = journal.Register{Outline: outline(in), Actual: true}
+		request = journal.Register{Outline: outline(in, seeds...), Actual: true}
 	}
 	command := journal.Command{Run: o.unique("run"), Register: &request}
 	o.upload(in.Population, func() { o.ask(journal.Run{}, "register", command) })
@@ -120,7 +123,8 @@ func (o *operator) register() {
 func (o *operator) reuseName() {
 	run := o.cluster.deleted[0]
 	o.cluster.deleted = o.cluster.deleted[1:]
-	request := journal.Register{Outline: outline(run.Inputs), Target: max(0, run.Saved-o.random.IntN(2))}
+	target := max(0, run.Saved-o.random.IntN(2))
+	request := journal.Register{Outline: outline(run.Inputs, run.OtherSeeds()...), Target: target}
 	o.ask(journal.Run{}, "register anew", journal.Command{Run: run.Name, Register: &request})
 }
 
@@ -129,32 +133,33 @@ func (o *operator) rehearseToEnd(run journal.Run) {
 		o.perform(run)
 		return
 	}
-	request := journal.Register{Outline: outline(run.Inputs), Target: len(run.Phases) - 1}
+	request := journal.Register{Outline: outline(run.Inputs, run.OtherSeeds()...), Target: len(run.Phases) - 1}
 	o.ask(journal.Run{}, fmt.Sprint("rehearse ", run.Inputs), journal.Command{Run: run.Name, Register: &request})
 }
 
 func (o *operator) cancel(run journal.Run) {
-	o.ask(run, "cancel", journal.Command{Run: run.Name, Cancel: true})
+	o.ask(run, "cancel", journal.Command{Run: run.Name, Cancel: true, CancelAlso: twinsOf(run)})
 }
 
 func (o *operator) delete(run journal.Run) {
 	if o.chance(70) {
 		o.cluster.deleted = append(o.cluster.deleted, run)
 	}
-	o.ask(run, "delete", journal.Command{Run: run.Name, Delete: &journal.Delete{Runs: []string{run.Name}}})
+	request := journal.Delete{Runs: append(twinsOf(run), run.Name)}
+	o.ask(run, "delete", journal.Command{Run: run.Name, Delete: &request})
+}
+
+func twinsOf(run journal.Run) (names []string) {
+	for _, s := range run.Seeds {
+		names = append(names, s.Run)
+	}
+	return names
 }
 
 // revoke shuts out an operator, who gets a new key on hearing of it.
 func (o *operator) revoke(member *operator) {
 	revoke := journal.ShutOut{Member: member.name, Keys: []string{member.key}}
 	o.write(journal.Command{ShutOut: &revoke}, func(journal.Run, error) { o.rest() })
-}
-
-// perform records the next step of a real rollover, in this operator's own words.
-func (o *operator) perform(run journal.Run) {
-	phase := min(run.Saved+1, len(run.Phases)-1)
-	step := journal.Step{ID: run.Phases[phase].Step, After: run.Position(), PerformedAt: time.Unix(int64(phase), 0)}
-	o.ask(run, "step "+step.ID, journal.Command{Run: run.Name, Note: "seen by " + o.name, Step: &step})
 }
 
 // step does not wait for a complete report, and now and then asks for a step that is not next.
@@ -174,7 +179,7 @@ func (o *operator) amend(run journal.Run) {
 	} else {
 		in.Plan = o.rewrite(planOf(in), run.Saved).String()
 	}
-	request := journal.Amend{Outline: outline(in), After: run.Position()}
+	request := journal.Amend{Outline: outline(in, run.OtherSeeds()...), After: run.Position()}
 	command := journal.Command{Run: run.Name, Amend: &request}
 	o.upload(in.Population, func() { o.ask(run, fmt.Sprint("amend ", in), command) })
 }

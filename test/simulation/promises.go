@@ -15,6 +15,7 @@ import (
 type runAudit struct {
 	*audit
 	name string
+	recordAudit
 
 	hashes    []string // of the entries so far
 	saved     plan
@@ -46,6 +47,11 @@ func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 	if command.Sealing != nil && command.Sealing.Epoch != r.epoch {
 		r.counts["deposed seal"]++
 	}
+	r.reviewHistory(command, outcome.Run.Epoch)
+}
+
+// reviewHistory looks at the run's new entries. The epoch counts only if the run is new.
+func (r *runAudit) reviewHistory(command journal.Command, epoch uint64) {
 	history, _ := r.ledger.History(r.name) // A run that does not exist has no entries.
 	known := len(r.hashes)
 	if len(history.Entries) < known || known > 0 && history.Entries[known-1].Hash != r.hashes[known-1] {
@@ -53,7 +59,7 @@ func (r *runAudit) review(command journal.Command, outcome journal.Outcome) {
 		return
 	}
 	if known == 0 {
-		r.epoch = outcome.Run.Epoch
+		r.epoch = epoch
 		if r.deleted > 0 && len(history.Entries) > 0 {
 			r.counts["name reused"]++
 		}
@@ -88,6 +94,10 @@ func (r *runAudit) reviewDeletion(command journal.Command, version uint64) {
 }
 
 func (r *runAudit) reviewEntry(command journal.Command, e journal.Entry) {
+	if e.Kind == journal.KindCorrection {
+		r.reviewCorrection(e)
+	}
+	r.reviewRecord(command, e)
 	p := planOf(e.Inputs)
 	if len(p) < len(r.saved) || !slices.Equal(p[:len(r.saved)], r.saved) {
 		r.violate("promise 1: the plan of %s became %s after the steps %s were saved", r.name, p, r.saved)
@@ -96,7 +106,7 @@ func (r *runAudit) reviewEntry(command journal.Command, e journal.Entry) {
 	switch e.Kind {
 	case journal.KindStep:
 		r.reviewStep(e)
-	case journal.KindReport:
+	case journal.KindReport, journal.KindForecast:
 		r.reviewReport(command, e)
 	case journal.KindSafePoint:
 		r.safePoint = e.Step + e.Seal.Digest
@@ -122,12 +132,17 @@ func (r *runAudit) reviewStep(e journal.Entry) {
 		r.violate("promise 4: %s saved %s without a complete, current report", r.name, id)
 	case r.safePoint != id+rightReport(e.Inputs, current).Digest:
 		r.violate("promise 4: %s saved %s without a safe point on the current report", r.name, id)
+	case r.actual:
+		r.reviewRealGate(e)
 	}
 	r.saved, r.savedIDs = p[:current+1], append(r.savedIDs, e.Step)
 }
 
 func (r *runAudit) reviewReport(command journal.Command, e journal.Entry) {
 	phase := slices.Index(r.savedIDs, e.Step) + 1 // The baseline is not a step, and comes out as 0.
+	if e.Kind == journal.KindForecast {
+		phase = slices.IndexFunc(outline(e.Inputs).Phases, func(p journal.Phase) bool { return p.Step == e.Step })
+	}
 	want := rightReport(e.Inputs, phase)
 	var got report.Phase
 	encoded, err := r.ledger.Attachment(e.Seal.Report)

@@ -106,6 +106,33 @@ var bugs = []bug{
 		caughtAs: "lost note",
 	},
 	{
+		name: "correct a step that is not saved", file: "journal/correct.go",
+		from: "case phase < 1 || phase > r.Saved:", to: "case phase < 1:",
+		caughtAs: "no saved step",
+	},
+	{
+		name: "apply an update to a population that has changed", file: "journal/amend.go",
+		from:     "if request.After != b.Position() {",
+		to:       "if request.After != b.Position() && !(request.Exempt && request.Plan == b.Plan) {",
+		caughtAs: "lost update",
+	},
+	{
+		name: "pass the gate while signals lag", file: "journal/gate.go",
+		from: "if r.Signals.Lags() {", to: "if false {",
+		caughtAs: "signals lagged",
+	},
+	{
+		name: "keep the other seeds' reports across an amendment", file: "journal/seeds.go",
+		from:     "keepReports(seeds[i].Phases, earlier)",
+		to:       "slices.Concat(earlier, seeds[i].Phases[min(len(earlier), len(seeds[i].Phases)):])",
+		caughtAs: "other seeds",
+	},
+	{
+		name: "leave a twin with the old inputs", file: "journal/seeds.go",
+		from: "case twin.Inputs != outline.Inputs:", to: "case false:",
+		caughtAs: "other inputs|wrong report",
+	},
+	{
 		name: "drop the gate", file: "journal/record.go",
 		from: "if next.Irreversible && !b.Complete() {", to: "if next.Irreversible && false {",
 		caughtAs: "promise 4",

@@ -119,7 +119,7 @@ func (c *cluster) unfinished() string {
 	}
 	runs := must.Have(c.audit.ledger.Runs())
 	for _, run := range runs {
-		if run.Saved < len(run.Phases)-1 || !run.Complete() {
+		if run.Saved < len(run.Phases)-1 && run.SeedOf == "" || !run.Complete() || run.AwaitsSeeds() {
 			return fmt.Sprintf("%s stands at step %d in epoch %d of %s",
 				run.Name, run.Saved, run.Epoch, run.Coordinator)
 		}

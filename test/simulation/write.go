@@ -69,10 +69,13 @@ func (r *replicaNode) attempt(w *write, answer func(journal.Run, error)) {
 		if c.Attempt.Since == 0 {
 			c.Attempt.Since = version
 		}
-		// A step is decided on the run as it stands when the copy arrives.
-		if run, err := r.machine.ledger.Run(c.Run); err == nil && c.Step != nil {
+		// A step or an update is decided on the run as it stands when the copy arrives.
+		switch run, err := r.machine.ledger.Run(c.Run); {
+		case err == nil && c.Step != nil:
 			step := *c.Step
 			step.After, c.Step = run.Position(), &step
+		case err == nil && isUpdate(c):
+			c.Amend = updated(run, c.Note)
 		}
 		withdrawal := journal.Command{
 			Run: c.Run, Key: c.Key, RequestID: c.RequestID, Attempt: c.Attempt, Withdraw: true,
@@ -152,6 +155,9 @@ func (a *audit) answered(w *write, err error) {
 	}
 	if w.about.Actual && w.command.Step != nil {
 		a.reviewNote(w.command, err)
+	}
+	if w.about.Actual && err == nil {
+		a.reviewAcknowledged(w.command)
 	}
 	for ; w != nil; w = w.earlier {
 		w.answered = true
