@@ -82,6 +82,8 @@ type Machine struct {
 	actions     Actions
 	// awaited holds the tick at which each run was last asked about, and asked those asked about here.
 	awaited, asked map[string]int
+	// isolated is the last tick in which it was cut off. Until listensUntil it then waits to hear from its peers.
+	isolated, listensUntil int
 
 	// OnlyAwaited leaves the runs alone for which nobody is waiting.
 	OnlyAwaited bool
@@ -128,6 +130,7 @@ func (m *Machine) Tick(threads int) {
 	m.now++
 	m.threads = threads
 	m.forgetWaiters()
+	m.noteIsolation()
 	m.decide()
 }
 

@@ -34,6 +34,7 @@ type world struct {
 type node struct {
 	*Machine
 	frozen, noJournal bool
+	deaf              bool // to its peers
 	threads           int
 	computing         []computation
 }
@@ -122,7 +123,7 @@ func (w *world) tick(n *node) {
 		}
 	}
 	for _, other := range w.nodes {
-		if other != n && !other.frozen && !w.split {
+		if other != n && !other.frozen && !other.deaf && !w.split {
 			other.Hear(n.name, n.Standing())
 		}
 	}
@@ -216,6 +217,30 @@ func TestAnotherCoordinatorTakesOver(t *testing.T) {
 				t.Error("the old leader wrote to the run")
 			}
 		})
+	}
+}
+
+func TestACoordinatorThatWasCutOffListensBeforeItClaims(t *testing.T) {
+	const away = 40
+	for _, leaderIsWell := range []bool{true, false} {
+		w := newWorld(t, 3)
+		w.takes = 300
+		w.register("run", false)
+		w.wait(5)
+		leader := w.leader("run")
+		others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == leader })
+		cut := others[0]
+		cut.deaf, cut.noJournal = true, true
+		w.wait(away)
+		cut.noJournal = false
+		if !leaderIsWell {
+			leader.frozen, others[1].frozen = true, true
+			w.finish("run", outOfTouch+w.takes+4, 2)
+			continue
+		}
+		w.wait(away / 2)
+		cut.deaf = false
+		w.finish("run", w.takes, 1)
 	}
 }
 

@@ -78,7 +78,7 @@ func (m *Machine) myTurn(r *run, able bool) bool {
 	if len(m.peers) < m.peerCount && m.now <= dispatch.Silence {
 		return false // It has only just started, and the leader may be well.
 	}
-	if m.keepsTruce(r) {
+	if m.keepsTruce(r) || m.awaitsPeers() {
 		return false
 	}
 	return !slices.ContainsFunc(m.peers, func(p *peer) bool {
@@ -91,6 +91,24 @@ func (m *Machine) myTurn(r *run, able bool) bool {
 			return p.name == r.Coordinator || p.Able && !able || rank(r.Name, p.name) > rank(r.Name, m.name)
 		}
 	})
+}
+
+// noteIsolation keeps a coordinator that is cut off from claiming runs whose leaders are well. It takes itself to be
+// so if it hears neither the journal nor any of several peers. Its links come back one by one, and each may take as
+// long again, since TCP doubles its pauses.
+func (m *Machine) noteIsolation() {
+	const quiet = dispatch.Silence / 2
+	away := m.now - m.touched
+	heard := func(p *peer) bool { return m.now-p.heard < quiet }
+	if away >= quiet && len(m.peers) > 1 && !slices.ContainsFunc(m.peers, heard) {
+		m.isolated, m.listensUntil = m.now, m.now+min(away, outOfTouch)
+	}
+}
+
+// awaitsPeers reports whether this coordinator has lately been cut off, and has yet to learn how some peer is.
+func (m *Machine) awaitsPeers() bool {
+	return m.now < m.listensUntil &&
+		slices.ContainsFunc(m.peers, func(p *peer) bool { return max(p.heard, p.lost) < m.isolated })
 }
 
 // keepsTruce reports whether a deposed leader still leaves a run alone. The first truce ends with
