@@ -232,6 +232,9 @@ func TestACoordinatorThatWasCutOffListensBeforeItClaims(t *testing.T) {
 		cut := others[0]
 		cut.deaf, cut.noJournal = true, true
 		w.wait(away)
+		if cut.byName["run"].claiming {
+			t.Fatal("it has sent a claim, which will arrive when the partition heals")
+		}
 		cut.noJournal = false
 		if !leaderIsWell {
 			leader.frozen, others[1].frozen = true, true

@@ -1,18 +1,42 @@
 package overload
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
 
 	"halvard.example/rollcall/internal/base/varint"
 )
 
+// Like resolvers have like rates, so compressing halves a count. Neither constructor can fail with these options.
+var (
+	compressors = sync.Pool{New: func() any {
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17),
+			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
+		return compressor
+	}}
+	decompressor, _ = zstd.NewReader(nil)
+)
+
 // Append appends the count for another process. It is never stored.
 func (c *Count) Append(data []byte) []byte {
+	compressor, _ := compressors.Get().(*zstd.Encoder)
+	defer compressors.Put(compressor)
+	var compressed bytes.Buffer // It takes every write.
+	compressor.Reset(&compressed)
+	_, _ = compressor.Write(c.encode())
+	_ = compressor.Close()
+	return append(appendUints(data, uint64(compressed.Len())), compressed.Bytes()...)
+}
+
+func (c *Count) encode() []byte {
 	c = c.sorted()
 	c.tidy()
-	data = appendUints(data, uint64(len(c.sources)))
+	data := appendUints(nil, uint64(len(c.sources)))
 	for i, s := range c.sources {
 		for _, n := range s.numbers() {
 			data = appendUints(data, uint64(n))
@@ -134,6 +158,14 @@ var errDamagedCount = errors.New("damaged count of load")
 
 // ReadCount reads what Append wrote.
 func ReadCount(in *varint.Reader[[]byte]) (*Count, error) {
+	data, err := decompressor.DecodeAll(in.Take(int64(in.Uint())), nil)
+	if err != nil {
+		return nil, errDamagedCount
+	}
+	return decodeCount(&varint.Reader[[]byte]{Rest: data})
+}
+
+func decodeCount(in *varint.Reader[[]byte]) (*Count, error) {
 	c := new(Count)
 	for range in.Count() {
 		var numbers sourceNumbers
@@ -154,7 +186,7 @@ func ReadCount(in *varint.Reader[[]byte]) (*Count, error) {
 		}
 		c.batches = append(c.batches, b)
 	}
-	if in.Damaged {
+	if !in.Done() {
 		return nil, errDamagedCount
 	}
 	return c, nil
