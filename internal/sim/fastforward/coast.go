@@ -20,7 +20,7 @@ type leg struct {
 func (p *Player) coast(now int64) bool {
 	r := &p.r
 	horizon, outages := r.Routine()
-	horizon = min(horizon, p.Scene.Until)
+	horizon = min(horizon, p.classUntil, p.Scene.Until)
 	if len(r.Upstreams) == 0 {
 		horizon = min(horizon, p.nextRisk(now))
 	}
@@ -152,7 +152,7 @@ func (p *Player) land(start population.RestartCursor, e *edge) {
 	p.r.Land(start, &e.to.shape)
 	p.findNotice(now)
 	p.take(resolver.Restart, e, now)
-	p.until, p.idled = p.r.ShapeUntil(now, &e.to.shape), 0
+	p.until, p.idled = p.shapeUntil(now, &e.to.shape), 0
 	p.proofs.reset()
 	p.proofs.changedAt = now
 }

@@ -9,8 +9,9 @@ import (
 
 // place is where a Player's resolver stands in the automaton.
 type place struct {
-	// class is nil if the rules play all of its events.
-	class *class
+	// class is nil if the rules play all of its events. It holds before classUntil.
+	class      *class
+	classUntil int64
 	// node is that of its shape, or nil, before until.
 	node  *node
 	until int64
@@ -31,10 +32,11 @@ const (
 )
 
 // enrol finds what the resolver's behaviour has in common with others.
-func (p *Player) enrol() {
+func (p *Player) enrol(now int64) {
 	p.place = place{until: keyset.Always, skippedTo: keyset.Always}
 	p.survey, p.scanned = nil, [resolver.Fetches]scanned{}
-	key, ok := p.r.Class()
+	key, until, ok := p.r.Class(now)
+	p.classUntil = until
 	if !ok || p.Watch != nil || p.history != nil {
 		return
 	}
@@ -60,15 +62,22 @@ func (p *Player) locate(now int64) bool {
 	if now >= p.until {
 		p.node, p.until = nil, keyset.Never
 		if p.r.Shape(now, &p.shape) {
-			p.node, p.until = p.Scene.automaton.node(p.class, &p.shape), p.r.ShapeUntil(now, &p.shape)
+			p.node, p.until = p.Scene.automaton.node(p.class, &p.shape), p.shapeUntil(now, &p.shape)
 		}
 	}
 	return p.node != nil && now < p.until
 }
 
+func (p *Player) shapeUntil(now int64, shape *resolver.Shape) int64 {
+	return min(p.r.ShapeUntil(now, shape), p.classUntil)
+}
+
 // follow takes the resolver along the edge of its next event, or past that and others. It reports whether there is one.
 func (p *Player) follow(now int64) bool {
 	r := &p.r
+	if now >= p.classUntil {
+		p.enrol(now)
+	}
 	if p.class == nil {
 		return false
 	}
@@ -130,7 +139,7 @@ func (p *Player) take(event resolver.Event, e *edge, now int64) {
 	redated := e.Forgets || e.Dating.Stamped != 0
 	p.node = e.to
 	if redated || moves && p.until != keyset.Never {
-		p.until = r.ShapeUntil(now, &e.to.shape)
+		p.until = p.shapeUntil(now, &e.to.shape)
 	}
 	if moves {
 		p.idled = 0

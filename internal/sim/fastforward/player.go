@@ -69,7 +69,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 	}
 	r.Start(&around, key, b)
 	p.proofs.reset()
-	p.enrol()
+	p.enrol(0)
 	p.findNotice(-1)
 	p.show(-1)
 
@@ -114,7 +114,7 @@ func (p *Player) step(now int64) {
 		p.proofs.forget()
 	}
 	if is.Mends != was.Mends {
-		p.enrol()
+		p.enrol(now)
 	} else if is != was || p.proofs.changedAt == now {
 		p.until = keyset.Always
 	}

@@ -8,7 +8,8 @@ import (
 
 // blame is what a resolver's past says about why it lacks a key.
 type blame struct {
-	// forgotten holds the keys that a restart erased, and missed those published while it could not see them.
+	// forgotten holds the keys that a restart erased, and missed those published while it could not see them,
+	// and not trusted since.
 	forgotten, missed keyset.Keys
 	// setBack holds the keys that it ceased to trust because it started with its clock behind.
 	setBack keyset.Keys

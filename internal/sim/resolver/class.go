@@ -33,9 +33,10 @@ type Class struct {
 // slowPace is the longest usual gap between fetches for which a Class tells how often its members restart.
 const slowPace = 15 * input.Day
 
-// Class returns the resolver's, which only a mend changes. It has none if its disk turns read-only during the plan,
-// or if it meets a signature's end in each signing cycle. Then so many events are its own that a search is a loss.
-func (r *Resolver) Class() (c Class, ok bool) {
+// Class returns the resolver's from a second on, and until when it keeps that unless it is mended.
+// It has none if its disk turns read-only during the plan, or if it meets a signature's end in each signing cycle.
+// Then so many events are its own that a search is a loss.
+func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	b := r.behaviour
 	c = Class{
 		profile: r.profile, pinned: r.route.Pinned,
@@ -60,27 +61,43 @@ func (r *Resolver) Class() (c Class, ok bool) {
 		c.setsClock, offset = offset != 0, 0
 	}
 	const furthest = 1 << 29
-	centre, doubt := roundClock(offset, r.clock.wander)
-	c.clockOffset, c.clockDoubt = int32(centre), int32(doubt)
+	errors, until := r.clock.errors(offset, now)
+	if c.setsClock { // Once it is set, a stand-in's has no offset.
+		errors.Most = max(errors.Most, -errors.Least)
+		errors.Least = -errors.Most
+	}
+	c.clockOffset, c.clockDoubt = int32((errors.Least+errors.Most)/2), int32((errors.Most-errors.Least)/2)
 	hasHome := c.pinned || r.World.Sites[r.route.Home].Share > 0
 	meetsEnds := offset > r.World.spare && offset < r.World.validity
-	return c, hasHome && !meetsEnds && abs(offset)+r.clock.wander < furthest &&
+	return c, until, hasHome && !meetsEnds && abs(offset)+r.clock.wander < furthest &&
 		(b.State != population.ReadOnly || b.ReadOnlyFrom <= 0)
 }
 
-// roundClock returns a round offset near a clock's, and a round bound on how far it gets from that.
+// errors returns a round range that holds the error of a clock with some offset, from a second on and until another.
 // The finer steps keep ordinary clocks within the hour by which signers usually backdate a signature.
-func roundClock(offset, wander int64) (centre, doubt int64) {
-	const fine, coarse = 1 << 9, 1 << 13
+func (c *clock) errors(offset, now int64) (within Range, until int64) {
+	const fine, ordinary, coarse = 1 << 9, 7 << 9, 1 << 13
 	switch {
-	case offset == 0 && wander == 0:
-		return 0, 0
-	case abs(offset) <= fine && wander == 0:
-		return 0, fine
-	case abs(offset) <= fine && wander <= 6*fine:
-		return 0, 7 * fine
+	case c.wander == 0 && offset == 0:
+		return Range{}, keyset.Never
+	case c.wander == 0 && abs(offset) <= fine:
+		return Range{-fine, fine}, keyset.Never
+	case abs(offset)+c.wander <= ordinary:
+		return Range{-ordinary, ordinary}, keyset.Never
+	case c.wander > 0 && abs(offset) <= ordinary/2:
+		leaves := (ordinary - clockRounding - abs(offset)) * draw.Billion / abs(c.driftPPB)
+		if now < leaves {
+			return Range{-ordinary, ordinary}, leaves
+		}
 	}
-	return (offset + coarse) &^ (2*coarse - 1), coarse + (wander+coarse-1)&^(coarse-1)
+	within = Range{offset - clockRounding, offset + c.wander}
+	if c.driftPPB < 0 {
+		within = Range{offset - c.wander, offset + clockRounding}
+	}
+	if within.Least < 0 && within.Least >= -ordinary {
+		return Range{-ordinary, within.Most&^(coarse-1) + coarse}, keyset.Never
+	}
+	return Range{within.Least &^ (coarse - 1), within.Most&^(coarse-1) + coarse}, keyset.Never
 }
 
 // Doubtful reports whether its members' clocks differ.

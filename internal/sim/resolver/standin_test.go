@@ -67,7 +67,7 @@ func remembered(r *Resolver) []any {
 
 func (a *Audit) find(r *Resolver, now int64) (Cue, *lesson) {
 	var shape Shape
-	class, hasClass := r.Class()
+	class, _, hasClass := r.Class(now)
 	cue, hasCue := r.Cue(now)
 	if !hasClass || !hasCue || !r.Shape(now, &shape) || r.ShapeUntil(now, &shape) <= now {
 		return cue, nil

@@ -46,6 +46,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		return verdict.UnsupportedAlgorithm
 	}
 	r.blame.untrusted = verdict.NoCause
+	r.blame.missed &^= r.store.Trusted
 	return verdict.NoCause
 }
 
