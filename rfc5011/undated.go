@@ -32,8 +32,8 @@ func (s *Store) Timers() keyset.Keys {
 // Postdated reports whether any hold-down is kept as one that has yet to start. To start it again would shorten it.
 func (s *Store) Postdated(now int64) bool { return s.older(s.Pending, now, 0) != s.Pending }
 
-// Undate takes all times from the store, and returns the keys whose timers had run out.
-func (s *Store) Undate(now int64) (overdue keyset.Keys) {
+// Overdue returns the keys whose timers have run out.
+func (s *Store) Overdue(now int64) (overdue keyset.Keys) {
 	if s.Timed() {
 		overdue = s.older(s.Pending, now, s.profile.AddHoldDown)
 		overdue |= s.older(s.awaitingRemoval(), now, s.profile.RemoveHoldDown)
@@ -41,6 +41,12 @@ func (s *Store) Undate(now int64) (overdue keyset.Keys) {
 			overdue |= s.older(s.Missing, now, s.profile.KeepsMissingFor)
 		}
 	}
+	return overdue
+}
+
+// Undate takes all times from the store, and returns the keys whose timers had run out.
+func (s *Store) Undate(now int64) (overdue keyset.Keys) {
+	overdue = s.Overdue(now)
 	s.stamps = stamps{}
 	return overdue
 }

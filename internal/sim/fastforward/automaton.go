@@ -1,12 +1,11 @@
 package fastforward
 
 import (
+	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/sim/resolver"
 )
@@ -88,15 +87,19 @@ type node struct {
 	edges [resolver.Cues]atomic.Pointer[edges]
 	// lulls holds the edges into those, by their entrance.
 	lulls [entrances]atomic.Pointer[edges]
+	// aged is the last node that a resolver has come to from here, as one of its timers ran out.
+	aged  atomic.Pointer[node]
 	hash  uint64
 	next  *node
 	class *class
 	shape resolver.Shape
 }
 
+var hashSeed = maphash.MakeSeed()
+
 // node returns that of a shape, or nil if there is no room for it.
 func (a *automaton) node(c *class, shape *resolver.Shape) *node {
-	hash := xxh3.Hash(bytesOf(shape)) + c.seed
+	hash := maphash.Bytes(hashSeed, bytesOf(shape)) + c.seed
 	bucket := &a.nodes.Load()[hash%uint64(len(buckets{}))]
 	if n := bucket.Load().find(hash, c, shape); n != nil || a.room.Load() <= 0 {
 		return n
@@ -129,6 +132,10 @@ type edge struct {
 	// It holds until lead seconds before the resolver's shape changes.
 	repeats bool
 	sets    [resolver.Fetches]bool
+	// steady is set if it ends a fetch, and does nothing but set that timer. One that only begins a fetch repeats if
+	// the edge of the cue ending is steady.
+	steady bool
+	ending resolver.Cue
 	// asks is set if it depends on the caches' sets being within ranges.
 	asks bool
 	// atRisk is set if the lull holds only outside the resolver's risks.

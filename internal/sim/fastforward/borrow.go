@@ -18,18 +18,27 @@ func (p *Player) borrow(next resolver.Event, e *edge, until, now int64) {
 		switch event := resolver.Event(event); {
 		case due < ps.of[event].until, due == keyset.Never, event == resolver.Restart && due >= horizon:
 		case event == next:
-			p.prove(event, e, until)
+			p.prove(event, e, until, now)
 		default:
 			other, otherUntil := p.edge(r.UsualCue(event), now)
-			p.prove(event, other, otherUntil)
+			p.prove(event, other, otherUntil, now)
 		}
 	}
 }
 
 // prove makes a proof of an edge, if it can.
-func (p *Player) prove(event resolver.Event, e *edge, until int64) {
+func (p *Player) prove(event resolver.Event, e *edge, until, now int64) {
 	if e == nil || !e.repeats || !e.InRhythm && p.r.Counted() {
 		return
+	}
+	var took int64
+	if e.ending != 0 {
+		end, endUntil := p.edge(e.ending, now)
+		if end == nil || !end.steady || !end.InRhythm && p.r.Counted() {
+			return
+		}
+		_, took = e.Blocked(p.r.UsualCue(event))
+		e, until = end, min(until, endUntil)
 	}
 	sets := p.setTimers()
 	if event == resolver.Restart && e.sets != sets {
@@ -38,7 +47,7 @@ func (p *Player) prove(event resolver.Event, e *edge, until int64) {
 	made := &p.proofs.of[event]
 	*made = proof{
 		until: min(until, p.until-int64(e.lead)), spared: e.Competed, steadyUntil: keyset.Never, onlyAt: keyset.Never,
-		period: int64(e.period), renews: e.Renewed, life: int64(e.Lifetime), sets: sets,
+		took: took, period: took + int64(e.period), renews: e.Renewed, life: int64(e.Lifetime), sets: sets,
 	}
 	if event != resolver.Restart {
 		made.postpones = e.Dating.Stamped

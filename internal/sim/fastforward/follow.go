@@ -60,12 +60,30 @@ func (p *Player) enrol(now int64) {
 // locate finds the resolver's node, if it may have moved, and reports whether it has one.
 func (p *Player) locate(now int64) bool {
 	if now >= p.until {
-		p.node, p.until = nil, keyset.Never
-		if p.r.Shape(now, &p.shape) {
-			p.node, p.until = p.Scene.automaton.node(p.class, &p.shape), p.shapeUntil(now, &p.shape)
-		}
+		p.relocate(now)
 	}
 	return p.node != nil && now < p.until
+}
+
+func (p *Player) relocate(now int64) {
+	// Unless the rules have changed its State, only a timer can have run out.
+	aging := p.node
+	if p.until == keyset.Always || aging != nil && aging.shape.Dated() {
+		aging = nil
+	}
+	if aging != nil {
+		if aged := aging.aged.Load(); aged != nil && p.r.HasAged(&aged.shape, now) {
+			p.node, p.until = aged, p.shapeUntil(now, &aged.shape)
+			return
+		}
+	}
+	p.node, p.until = nil, keyset.Never
+	if p.r.Shape(now, &p.shape) {
+		p.node, p.until = p.Scene.automaton.node(p.class, &p.shape), p.shapeUntil(now, &p.shape)
+	}
+	if aging != nil && aging != p.node {
+		aging.aged.Store(p.node)
+	}
 }
 
 func (p *Player) shapeUntil(now int64, shape *resolver.Shape) int64 {
@@ -82,7 +100,8 @@ func (p *Player) follow(now int64) bool {
 		return false
 	}
 	cue, ok := r.Cue(now)
-	if !ok {
+	// A blocked fetch that the rules began is theirs to end, so that it can become a proof.
+	if !ok || cue.EndsBlocked() && !p.proofs.stale {
 		return false
 	}
 	var e *edge

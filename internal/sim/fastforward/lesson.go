@@ -116,9 +116,13 @@ func (p *Player) edgeOf(cue resolver.Cue, c *resolver.Consulted, alike bool) (e 
 		e.sets, e.repeats = e.Sets()
 		// Only the last of many restarts is played, so that one must undo any timers that the others start.
 		e.repeats = e.repeats && (e.Dating.Stamped == 0 || e.Dating.Cleared)
-	case cue.Usual():
+	case cue.Event() < resolver.Fetches:
 		period, steady := p.class.Period(cue.Event(), &e.Effect)
-		e.period, e.repeats = int32(period), steady && period <= math.MaxInt32
+		e.period, e.steady = int32(period), steady && period <= math.MaxInt32
+		if cue.Usual() {
+			e.ending, _ = e.Blocked(cue)
+			e.repeats = e.steady || e.ending != 0
+		}
 	}
 	return e
 }

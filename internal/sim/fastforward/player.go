@@ -52,10 +52,21 @@ type Player struct {
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
+	wanted, onlyFailing := p.WantsOnlyFailing(p.Scene.World, key, b)
+	// Most of those who are counted in case they flood never do, and counting would keep them from coasting.
+	if !wanted || onlyFailing && p.Account != nil {
+		if err := p.play(key, b, resolver.Counting{}); err != nil || !wanted || !p.Account.MayFlood() {
+			return err
+		}
+	}
+	return p.play(key, b, p.Counting)
+}
+
+func (p *Player) play(key draw.Key, b *population.Behaviour, counting resolver.Counting) error {
 	s, r := p.Scene, &p.r
 	around := resolver.Surroundings{
 		World: s.World, Shares: s.Shares, Upstreams: p.upstreams[:len(b.Upstreams)], Account: p.Account,
-		Counting: p.Counting,
+		Counting: counting,
 	}
 	for i, index := range b.Upstreams {
 		h, err := s.history(index, p.Interrupted)

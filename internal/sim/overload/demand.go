@@ -14,6 +14,8 @@ import (
 type Counter interface {
 	// Wants reports whether a resolver is in the sample at any time.
 	Wants(m *Member) bool
+	// WantsFetches reports whether more than its floods may count, if it loses so many of a billion replies.
+	WantsFetches(m *Member, lossPPB int64) bool
 	// Demand and Spell are each told of every second of a resolver's life once, in order of time.
 	Demand(m *Member, d *Demand, span keyset.Span)
 	Spell(m *Member, s *Spell)

@@ -105,6 +105,11 @@ func (s *sample) Wants(m *Member) bool {
 	return m.depth+s.denser(m.loudest) >= s.epochs[len(s.epochs)-1].shifts[m.home]
 }
 
+// WantsFetches implements Counter. Those that are asked for again count like a flood.
+func (s *sample) WantsFetches(m *Member, lossPPB int64) bool {
+	return m.depth >= s.epochs[len(s.epochs)-1].shifts[m.home] || LossOf(lossPPB) > 0
+}
+
 // weights yields the parts of a span in which a member is counted, and how many it stands for.
 // The shift is lessened by denser, which may be negative.
 func (s *sample) weights(m *Member, span keyset.Span, denser int) iter.Seq2[keyset.Span, int64] {

@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -21,7 +23,8 @@ type Account struct {
 	// known have the cause Opaque.
 	Failures []verdict.Failure
 
-	current  Ending
+	// current is the record of the present phase. It lies just beyond Records.
+	current  *Ending
 	phaseEnd int64
 	// on and failure have held since the second since.
 	since   int64
@@ -35,6 +38,9 @@ func (c *Account) open(r *Resolver) {
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
 			on: r.life.on, failure: r.failure(),
 		}
+		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
+		clear(c.Records[:cap(c.Records)])
+		c.current = &c.Records[:1][0]
 	}
 }
 
@@ -68,7 +74,7 @@ func (c *Account) settle(r *Resolver, now int64) {
 
 // credit adds the time up to the given second to the current phase.
 func (c *Account) credit(r *Resolver, until int64) {
-	record, span := &c.current, keyset.Span{From: c.since, To: until}
+	record, span := c.current, keyset.Span{From: c.since, To: until}
 	c.since = until
 	if !c.on {
 		return
@@ -103,7 +109,7 @@ func (c *Account) credit(r *Resolver, until int64) {
 func (c *Account) endPhase(r *Resolver) {
 	w, index := r.World, len(c.Records)
 	c.credit(r, c.phaseEnd)
-	record := &c.current
+	record := c.current
 	if record.Verdict == verdict.Unknown && record.Cause == verdict.NoCause {
 		record.Cause = verdict.Offline
 	}
@@ -116,9 +122,9 @@ func (c *Account) endPhase(r *Resolver) {
 	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 && !r.evidence.open {
 		record.Risk = r.diagnose(next, int(w.eraOf[w.SetAt(c.phaseEnd-1)]), c.phaseEnd)
 	}
-	c.Records = append(c.Records, *record)
+	c.Records = c.Records[:index+1]
 
-	c.current, c.phaseEnd = Ending{}, keyset.Never
+	c.current, c.phaseEnd = &c.Records[:index+2][index+1], keyset.Never
 	if index+1 < len(w.Phases) {
 		c.phaseEnd = w.Phases[index+1].To
 	}
@@ -130,16 +136,18 @@ var opaque = Ending{Record: verdict.Record{Cause: verdict.Opaque}}
 // behaviours: one, or one for each candidate of an opaque resolver.
 func Judge(records []verdict.Record, accounts []Account) {
 	for phase := range records {
-		record := opaque
+		record := &opaque
 		if len(accounts) > 0 {
-			record = accounts[0].Records[phase]
+			record = &accounts[0].Records[phase]
 		}
+		var reconciled Ending
 		for i := 1; i < len(accounts); i++ {
-			record = reconcile(record, accounts[i].Records[phase])
+			reconciled = reconcile(*record, accounts[i].Records[phase])
+			record = &reconciled
 		}
-		record.NewlyFailing = record.Verdict == verdict.Fails &&
-			(phase == 0 || records[phase-1].Verdict != verdict.Fails)
 		records[phase] = record.Record
+		records[phase].NewlyFailing = record.Verdict == verdict.Fails &&
+			(phase == 0 || records[phase-1].Verdict != verdict.Fails)
 	}
 }
 

@@ -18,12 +18,17 @@ const (
 	// lost is the end of one that overload has defeated, and late of one that it has delayed.
 	lost
 	late = waited | lost
+	// truncated and fragmented are the ends of those whose reply its own path does not let through.
+	truncated  = 2 * lost
+	fragmented = truncated | waited
+
+	stages = late | fragmented
 )
 
 // The other cues follow those of fetches.
 const (
 	// Restarted is a Restart. All after it are Life events.
-	Restarted = 2*lost + iota
+	Restarted = truncated + lost + iota
 	noticed
 	restartedOnce
 	switchedOff
@@ -51,6 +56,9 @@ func (c Cue) Event() Event {
 // Usual reports whether the cue is one that may come again and again: a Restart, or the beginning of an Idle fetch.
 func (c Cue) Usual() bool { return c < waited || c == Restarted }
 
+// EndsBlocked reports whether the cue is the end of a fetch whose reply its path does not let through.
+func (c Cue) EndsBlocked() bool { return c >= truncated && c < Restarted }
+
 // Cue returns that of the resolver's next event, which is due now, unless no stand-in can play it.
 func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 	t, kind := &r.Timers, Refetch
@@ -72,9 +80,23 @@ func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 		if end.trouble == verdict.NoCause {
 			return cue | late, end.drawn
 		}
+		if ending := blockedBy(end.trouble); ending != 0 {
+			return cue | ending, true
+		}
 		return cue | lost, end.trouble == verdict.Overload && end.drawn
 	}
 	return cue, true
+}
+
+// blockedBy returns the end of a fetch with some trouble, if that lies on its own path, or else zero.
+func blockedBy(trouble verdict.Cause) Cue {
+	switch trouble { //nolint:exhaustive // All others lie elsewhere.
+	case verdict.ResponseTooLarge:
+		return truncated
+	case verdict.FragmentsLost:
+		return fragmented
+	}
+	return 0
 }
 
 // UsualCue returns that of a Restart, or of a fetch which begins when its timer is Idle.
@@ -147,12 +169,16 @@ func (r *Resolver) takeCue(cue Cue, now int64) {
 		if cue&alone != 0 {
 			t.Fetch[1-kind].Due = keyset.Never
 		}
-		switch f, end := &t.Fetch[kind], &r.outcomes[kind]; cue & late {
+		switch f, end := &t.Fetch[kind], &r.outcomes[kind]; cue & stages {
 		case waited:
 			f.Stage = Waiting
 		case lost:
 			f.Stage, end.trouble = Trying, verdict.Overload
 			end.drawn = true
+		case truncated:
+			f.Stage, end.trouble = Trying, verdict.ResponseTooLarge
+		case fragmented:
+			f.Stage, end.trouble = Trying, verdict.FragmentsLost
 		case late:
 			f.Stage, end.site = Trying, r.route.Home
 		}

@@ -77,7 +77,7 @@ func (r *Resolver) readTimers(now int64, before *[Fetches]Fetch) (ok bool) {
 			*s = setting{tried: true, defeated: end.drawn, trouble: end.trouble}
 		}
 		switch {
-		case f.Stage == Trying && !end.drawn: // A Player proves such a slow fetch whole.
+		case f.Stage == Trying && !end.drawn && blockedBy(end.trouble) == 0: // A Player proves such a slow fetch whole.
 			return false
 		case f == before[kind] && f.Due != now:
 		case f.Due == keyset.Never:
@@ -195,6 +195,17 @@ func (c *Class) Period(kind Event, e *Effect) (period int64, steady bool) {
 		return meanInterval(c.profile, e.probe.now), !e.firstProbe
 	}
 	return 0, false
+}
+
+// Blocked returns the cue that ends a fetch, and after how long, if all that its beginning does to the timers is to
+// wait for a reply that its path does not let through. Otherwise the cue is zero.
+func (e *Effect) Blocked(begin Cue) (end Cue, took int64) {
+	kind := begin.Event()
+	s := &e.timers[kind]
+	if s.stage != Trying || blockedBy(s.trouble) == 0 || e.timers[1-kind].how != kept || e.rescheduled {
+		return 0, 0
+	}
+	return begin | blockedBy(s.trouble), int64(s.after)
 }
 
 // Lead returns how long before a hold-down ends an event sets its timers differently (wakes_at_hold_down).

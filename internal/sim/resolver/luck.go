@@ -62,7 +62,7 @@ func (r *Resolver) Compete(cue Cue, kind Event, now int64) (_ Cue, ok bool) {
 	if differ, _ := keyset.Within(r.World.discord, now); differ { // The size of its reply is then up to the rules.
 		return cue, false
 	}
-	hasWaited := cue < Restarted && cue&late == waited
+	hasWaited := cue < Restarted && cue&stages == waited
 	b, set := &r.burst, &r.World.Sets[r.World.Served[r.route.Home].SetAt(now)]
 	b.outcome = r.firstOutcome(0, verdict.NoCause, now)
 	b.unanswered = r.tryEach(&b.outcome, kind, hasWaited, 0, set)

@@ -47,7 +47,8 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 		frozen != nil && (frozen.Timed() || frozen.Dated()) {
 		return false
 	}
-	*s = Shape{state: r.State, seen: NoSet}
+	*s = Shape{seen: NoSet}
+	s.state = r.State
 	s.overdue = s.state.store.Undate(r.clock.elapsed(now))
 	s.state.cache.choice = Choice{} // It matters only in a shared cache, for which nothing stands in.
 	if frozen != nil {
@@ -67,6 +68,11 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 		}
 	}
 	return true
+}
+
+// HasAged reports whether the same timers of its anchors have run out as in a Shape.
+func (r *Resolver) HasAged(s *Shape, now int64) bool {
+	return r.store.Overdue(r.clock.elapsed(now)) == s.overdue
 }
 
 // ShapeUntil returns until when the resolver keeps its Shape if nothing happens to it. That may be now.

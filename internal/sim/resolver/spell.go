@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
@@ -23,6 +25,18 @@ type Counting struct {
 func (c *Counting) Wants(w *World, key draw.Key, b *population.Behaviour) bool {
 	var member overload.Member
 	return c.describe(&member, w, key, b)
+}
+
+// WantsOnlyFailing reports whether a behaviour is counted, but adds nothing unless its Account says that it MayFlood.
+func (c *Counting) WantsOnlyFailing(w *World, key draw.Key, b *population.Behaviour) (wanted, onlyFailing bool) {
+	var member overload.Member
+	wanted = c.describe(&member, w, key, b)
+	return wanted, wanted && b.Profile.FloodWhenRevoked == 0 && !c.Counter.WantsFetches(&member, b.LossPPB)
+}
+
+// MayFlood reports whether it ever failed in a way that makes it send more than its fetches.
+func (c *Account) MayFlood() bool {
+	return slices.ContainsFunc(c.Failures, func(f verdict.Failure) bool { return f.Cause != verdict.Overload })
 }
 
 func (c *Counting) describe(member *overload.Member, w *World, key draw.Key, b *population.Behaviour) (wanted bool) {

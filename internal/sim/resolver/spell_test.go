@@ -29,7 +29,9 @@ type unroller struct {
 	estimated []keyset.Span
 }
 
-func (*unroller) Wants(*overload.Member) bool                            { return true }
+func (*unroller) Wants(*overload.Member) bool { return true }
+
+func (*unroller) WantsFetches(*overload.Member, int64) bool              { return true }
 func (*unroller) Demand(*overload.Member, *overload.Demand, keyset.Span) {}
 
 func (u *unroller) Spell(_ *overload.Member, s *overload.Spell) {
