@@ -87,12 +87,15 @@ type Phase struct {
 	Decision Decision         `json:"decision"`
 	// Limit is present when the plan has limits.
 	Limit *Limit `json:"limit,omitempty"`
-	// Stressed is Limit with HarmFactor times the harm of overload, where a phase has to bear that to be a go.
+	// Stressed is Limit with more overload, where a phase has to bear that to be a go: HarmFactor times its harm,
+	// worse luck, or the Surplus.
 	Stressed *Limit `json:"limit_with_more_overload,omitempty"`
 	// CheckErrors names the rules of package check that the plan breaks in the phase.
 	CheckErrors []string `json:"check_errors,omitempty"`
 	// Unconfirmed says where and when the load up to the phase's end was not confirmed. Such a phase is never Go.
 	Unconfirmed *Unconfirmed `json:"load_unconfirmed,omitempty"`
+	// Surplus is load that the records leave out, in a phase that is still a go when it is added.
+	Surplus *Unconfirmed `json:"load_surplus,omitempty"`
 	// Digest covers the phase's per-resolver records. It is empty until the phase is complete.
 	Digest string `json:"digest"`
 

@@ -30,7 +30,7 @@ type UnconfirmedKind string
 
 const (
 	// OverCapacity is a window in which the resolvers got more answers than the site can give.
-	// Some of them would have fetched at other times ever after, so no later phase is a go either.
+	// Some of them would have fetched at other times ever after, so it puts each later phase in doubt too.
 	OverCapacity UnconfirmedKind = "over-capacity"
 	// LastingOverload is a window in which the overload rule is known to be hopeful.
 	// A go that it overlaps stands only if it would with HarmFactor times the harm of overload.
@@ -38,6 +38,9 @@ const (
 	// OtherCandidate is a window that another candidate of the opaque resolvers could overload.
 	// No phase that it overlaps is a go.
 	OtherCandidate UnconfirmedKind = "other-candidate"
+	// ThinMargin is a phase in which a site drops queries, so that chance decides who fails.
+	// Its go stands only if it would with worse luck.
+	ThinMargin UnconfirmedKind = "thin-margin"
 	// PlayedWorse is a phase of a small run that is no go when every query is played.
 	PlayedWorse UnconfirmedKind = "played-worse"
 )
@@ -52,6 +55,9 @@ func (u Unconfirmed) String() string {
 	switch u.Kind {
 	case LastingOverload:
 		return fmt.Sprintf("%s is overloaded for %s, which can do %d times the harm shown", place, window, HarmFactor)
+	case ThinMargin:
+		return fmt.Sprintf("%s drops queries in the %s, and the bad luck of a few resolvers could use up the margin",
+			place, window)
 	case PlayedWorse:
 		return fmt.Sprintf("%s breaks the limits when every query is played for %s", place, window)
 	case OtherCandidate:

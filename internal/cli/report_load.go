@@ -85,8 +85,8 @@ func (v reportView) unconfirmed() {
 	var rows [][]any
 	var last string
 	for _, p := range slices.Concat(v.Phases, v.Forecast) {
-		if p.Unconfirmed != nil && p.Unconfirmed.String() != last {
-			last = p.Unconfirmed.String()
+		if load := cmp.Or(p.Unconfirmed, p.Surplus); load != nil && load.String() != last {
+			last = load.String()
 			rows = append(rows, []any{p.Step, last})
 		}
 	}

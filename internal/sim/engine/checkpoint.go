@@ -22,7 +22,7 @@ type Checkpoint struct {
 }
 
 // Checkpoint returns what has been solved so far. It stays as it is when the rehearsal goes on.
-func (r *Rehearsal) Checkpoint() Checkpoint { return Checkpoint{maps.Clone(r.solved)} }
+func (r *Rehearsal) Checkpoint() Checkpoint { return Checkpoint{maps.Clone(r.first.solved)} }
 
 // MarshalBinary encodes the checkpoint for a process of the same Version.
 func (c Checkpoint) MarshalBinary() ([]byte, error) { return json.Marshal(c.byCandidate) }

@@ -33,7 +33,9 @@ type Job struct {
 	keys     []Key
 	// stride spreads a range of positions over the shards.
 	stride int
-	scenes *memo.Memo[xxh3.Uint128, *fastforward.Scene]
+	// unplayed is set by NeverPlay.
+	unplayed bool
+	scenes   *memo.Memo[xxh3.Uint128, *fastforward.Scene]
 }
 
 // NewJob binds a population to a plan. It is cheap: resolvers are drawn when they are computed.

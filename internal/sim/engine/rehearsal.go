@@ -2,32 +2,30 @@ package engine
 
 import (
 	"context"
-	"fmt"
 	"maps"
-	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/report"
 )
 
-// Rehearsal takes a job through the two passes of package overload: the census, and then the verdicts.
+// Rehearsal takes a job through a trial, which gives its records, and then through whatever it takes to settle
+// whether each go may stand. No phase's outcome depends on a later phase, or on which is the first.
 type Rehearsal struct {
-	job        *Job
-	firstPhase int
-	next       *Task
-	// solved is by candidate, and is shared with the retrials.
-	solved map[int]solution
-	// findings holds the solver's, and then those of the check.
-	findings []report.Unconfirmed
-	verdicts *Result
-	// phases holds the reports from firstPhase on, once there are verdicts.
-	phases []report.Phase
-
-	// candidate is zero, unless the rehearsal is a retrial. Then retrials is empty.
-	candidate int
+	first trial
+	// doubts is indexed like the first trial's phases, once it has any.
+	doubts []doubts
 	// retrials holds those that are still to be done.
-	retrials []*Rehearsal
+	retrials []*retrial
+}
+
+// doubts is what stands between one phase's records and its decision.
+type doubts struct {
+	findings []report.Unconfirmed
+	// played is set if it is a go when every query is played.
+	played bool
+	// surplus is the check's finding, if a retrial has cleared that. withSurplus is its limit there.
+	surplus     *report.Unconfirmed
+	withSurplus *report.Limit
 }
 
 // Rehearse starts on the phases from firstPhase to the plan's end.
@@ -35,27 +33,18 @@ func (j *Job) Rehearse(firstPhase int) *Rehearsal { return j.Resume(firstPhase, 
 
 // Resume is Rehearse, but leaves out each census that a checkpoint of the same job has solved.
 func (j *Job) Resume(firstPhase int, from Checkpoint) *Rehearsal {
-	r := &Rehearsal{job: j, firstPhase: firstPhase, solved: map[int]solution{}}
-	maps.Copy(r.solved, from.byCandidate)
-	r.advance()
+	r := &Rehearsal{first: trial{job: j, firstPhase: firstPhase, solved: map[int]solution{}}}
+	maps.Copy(r.first.solved, from.byCandidate)
+	r.first.begin()
 	return r
-}
-
-// advance sets the next task: the verdicts if the load is solved, and otherwise the census.
-func (r *Rehearsal) advance() {
-	r.next = &Task{shards: r.job.Shards(), candidate: r.candidate}
-	if s, solved := r.solved[r.candidate]; solved {
-		r.next.shares, r.next.firstPhase = s.Shares, r.firstPhase
-		r.findings = slices.Clone(s.Unconfirmed)
-	}
 }
 
 // Next returns the next round's task, until the outcome is known.
 func (r *Rehearsal) Next() (*Task, bool) {
 	if len(r.retrials) > 0 {
-		return r.retrials[0].Next()
+		return r.retrials[0].next, true
 	}
-	return r.next, r.next != nil
+	return r.first.next, r.first.next != nil
 }
 
 // Accept takes the merged result of the task that Next returned, and uses it up.
@@ -64,83 +53,35 @@ func (r *Rehearsal) Accept(ctx context.Context, result *Result, progress func(sh
 	if len(r.retrials) > 0 {
 		return r.acceptRetrial(ctx, result, progress)
 	}
-	if whole := r.next.Shards(); whole.To > 0 && !slices.Equal(result.covered, []Range{whole}) {
-		return fmt.Errorf("the result covers positions %v, not %v", result.covered, whole)
-	}
-	if r.next.IsCensus() {
-		return r.acceptCensus(ctx, result, progress)
-	}
-	return r.acceptVerdicts(ctx, result, progress)
-}
-
-func (r *Rehearsal) acceptCensus(ctx context.Context, result *Result, progress func(share float64)) error {
-	found, err := overload.Solve(ctx, r.job.calendar, &result.load, progress)
-	if err != nil {
+	if err := r.first.accept(ctx, result, progress); err != nil || r.first.next != nil {
 		return err
 	}
-	phases := r.job.root.Phases
-	shares := make([]Shares, len(phases))
-	parallel.For(len(phases), func(i int) { shares[i] = found.Shares.Encode(phases[i].Span) })
-	r.solved[r.candidate] = solution{shares, found.Loads, found.Unconfirmed}
-	r.advance()
-	return nil
-}
-
-// acceptVerdicts checks the load while it completes the reports.
-func (r *Rehearsal) acceptVerdicts(ctx context.Context, result *Result, progress func(share float64)) error {
-	r.verdicts = result
-	steps := []func() error{
-		func() error { return r.check(ctx, progress) },
-		func() error { r.judge(); return nil },
-	}
-	if err := parallel.Try(len(steps), func(i int) error { return steps[i]() }); err != nil {
-		return err
+	for range r.first.phases {
+		r.doubts = append(r.doubts, doubts{findings: r.first.findings})
 	}
 	if err := r.playIfSmall(ctx); err != nil {
 		return err
 	}
-	r.next = nil
-	r.planRetrials()
-	return nil
-}
-
-// check holds what was served to the shares that the verdicts were computed under.
-func (r *Rehearsal) check(ctx context.Context, progress func(share float64)) error {
-	shares, err := overload.Decode(r.job.root.Timeline, r.next.shares...)
-	if err != nil {
-		return err
-	}
-	found, err := overload.Check(ctx, r.job.calendar, shares, &r.verdicts.load, progress)
-	r.findings = append(r.findings, found...)
-	return err
-}
-
-// judge turns the verdicts into reports, whose load has yet to be confirmed.
-func (r *Rehearsal) judge() {
-	j := r.job
-	r.phases = make([]report.Phase, len(r.verdicts.tallies))
-	parallel.For(len(r.phases), func(k int) {
-		hashes := make([][32]byte, j.Shards())
-		for shard := range hashes {
-			hashes[shard] = r.verdicts.hashes[shard][k]
-		}
-		r.phases[k] = j.frames[r.firstPhase+k].Complete(r.verdicts.tallies[k], j.roster.Groups())
-		r.phases[k].Digest, r.phases[k].Sites = Digest(hashes), r.solved[r.candidate].Loads[r.firstPhase+k]
-	})
-}
-
-// confirmed returns the reports, held to some findings of their load.
-func (r *Rehearsal) confirmed(findings []report.Unconfirmed) []report.Phase {
-	phases := slices.Clone(r.phases)
-	parallel.For(len(phases), func(k int) {
-		r.job.frames[r.firstPhase+k].Confirm(&phases[k], r.verdicts.tallies[k], findings)
-	})
-	return phases
+	return r.planRetrials(ctx)
 }
 
 // Outcome returns the report and the shares of each phase from the first. Next must have returned false.
 func (r *Rehearsal) Outcome() (phases []report.Phase, shares []Shares) {
-	return r.confirmed(r.findings), r.solved[r.candidate].Shares[r.firstPhase:]
+	phases = make([]report.Phase, len(r.doubts))
+	parallel.For(len(phases), func(k int) {
+		d, phase := &r.doubts[k], &phases[k]
+		*phase = r.first.confirmed(k, d.findings)
+		phase.Surplus, phase.Stressed = d.surplus, harder(phase.Stressed, d.withSurplus)
+	})
+	return phases, r.first.solution.Shares[r.first.firstPhase:]
+}
+
+// harder returns the limit with the lesser margin. Either may be nil.
+func harder(a, b *report.Limit) *report.Limit {
+	if a == nil || b != nil && b.Margin < a.Margin {
+		return b
+	}
+	return a
 }
 
 // Run computes a whole rehearsal in this process.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -11,60 +12,118 @@ import (
 
 // The overload rule deals in expected amounts, which say least about a few resolvers at a small site. But there it is
 // cheap to play every query. So a small run in which anything may be dropped is played as well, as far as a budget
-// goes. That never changes a record. It settles whether a go may stand, in place of the allowance for lasting overload.
+// goes. That never changes a record. It settles whether a go may stand, in place of the allowances for lasting overload
+// and for chance.
 
 const (
 	// mostPlayed is resolvers, and playBudget is in the units of reference.Play.Budget: about a second's work.
 	mostPlayed = 20_000
 	playBudget = 5_000_000
+	// lotteries is how many a phase must be a go in, if its margin is thin.
+	lotteries = 4
 )
 
-// playIfSmall replaces the solver's doubts with what playing every query shows, with each candidate's load in turn.
+// NeverPlay has the job decided like one that is too large to be played, so that small inputs can test that too.
+// It must come before any other use.
+func (j *Job) NeverPlay() { j.unplayed = true }
+
+// playIfSmall replaces the allowances with what playing every query shows, with each candidate's load in turn.
 func (r *Rehearsal) playIfSmall(ctx context.Context) error {
-	j, wanted := r.job, r.phasesToPlay()
-	for candidate, candidates := r.candidate, r.candidate+1; candidate < candidates && len(wanted) > 0; candidate++ {
-		played, err := reference.PlayEveryQuery(ctx, j.root.Timeline, j.roster, reference.Play{
-			Seed: ^j.seed, Candidate: candidate, Phases: wanted[len(wanted)-1] + 1, Budget: playBudget,
+	wanted := r.phasesToPlay()
+	for candidate, candidates := 0, 1; candidate < candidates && len(wanted) > 0; candidate++ {
+		first, err := r.play(ctx, wanted, candidate, 0)
+		if err != nil {
+			return err
+		}
+		candidates = first.Candidates()
+		wanted = r.goes(first, wanted)
+		thin := slices.DeleteFunc(slices.Clone(wanted), func(i int) bool { return !r.isThin(first, i) })
+		if len(thin) == 0 {
+			continue
+		}
+		others := make([]played, lotteries-1)
+		err = parallel.Try(len(others), func(i int) (err error) {
+			others[i], err = r.play(ctx, thin, candidate, 1+i)
+			return err
 		})
 		if err != nil {
 			return err
 		}
-		if r.candidate == 0 {
-			candidates = played.Candidates()
+		standing := thin
+		for _, other := range others {
+			standing = r.goes(other, standing)
 		}
-		phases := played.Reports(j.frames)
 		wanted = slices.DeleteFunc(wanted, func(i int) bool {
-			worse := i < len(phases) && phases[i].Limit.Margin < 0
-			if worse {
-				r.findings = append(r.findings, played.Finding(j.frames[i], j.root.Timeline, i))
-			}
-			return worse || i >= len(phases)
+			return slices.Contains(thin, i) && !slices.Contains(standing, i)
 		})
 	}
-	r.findings = slices.DeleteFunc(r.findings, func(u report.Unconfirmed) bool {
-		return u.Kind == report.LastingOverload &&
-			slices.ContainsFunc(wanted, func(i int) bool { return isGoAt(r.phases[i-r.firstPhase], u) })
-	})
+	for _, i := range wanted {
+		d := &r.doubts[i-r.first.firstPhase]
+		d.played, d.findings = true, without(d.findings, allowances...)
+	}
 	return nil
+}
+
+// allowances are the kinds of finding that playing settles.
+var allowances = []report.UnconfirmedKind{report.LastingOverload, report.ThinMargin}
+
+// played is one lottery, and its reports from the plan's first phase on, as far as the budget went.
+type played struct {
+	*reference.Yardstick
+	phases []report.Phase
+}
+
+// play holds one lottery up to the last of some phases.
+func (r *Rehearsal) play(ctx context.Context, phases []int, candidate, lottery int) (played, error) {
+	j := r.first.job
+	y, err := reference.PlayEveryQuery(ctx, j.root.Timeline, j.roster, reference.Play{
+		Seed: ^j.seed - uint64(lottery), Candidate: candidate, Phases: slices.Max(phases) + 1, Budget: playBudget,
+	})
+	if err != nil {
+		return played{}, err
+	}
+	return played{y, y.Reports(j.frames)}, nil
+}
+
+// goes returns those of some phases that a lottery shows to be a go. Any that it shows not to be gets a finding.
+func (r *Rehearsal) goes(p played, phases []int) (goes []int) {
+	j := r.first.job
+	for _, i := range phases {
+		switch d := &r.doubts[i-r.first.firstPhase]; {
+		case i >= len(p.phases):
+		case p.phases[i].Limit.Margin < 0:
+			d.findings = append(slices.Clip(d.findings), p.Finding(j.frames[i], j.root.Timeline, i))
+		default:
+			goes = append(goes, i)
+		}
+	}
+	return goes
+}
+
+// isThin reports whether another lottery might turn a phase, going by the records and by a first one.
+func (r *Rehearsal) isThin(p played, phase int) bool {
+	k := phase - r.first.firstPhase
+	tally := r.first.verdicts.tallies[k]
+	return tally.IsThin(r.first.phases[k].Limit) || tally.IsThin(p.phases[phase].Limit)
 }
 
 // phasesToPlay returns those that are a go by their records, once a site has been short of room, and within the budget.
 // None depends on a later one.
 func (r *Rehearsal) phasesToPlay() (wanted []int) {
-	if r.job.roster.Len() > mostPlayed {
+	if r.first.job.roster.Len() > mostPlayed || r.first.job.unplayed {
 		return nil
 	}
 	offered, short := int64(0), false
-	for i, loads := range r.solved[r.candidate].Loads {
-		phase := r.job.root.Phases[i]
+	for i, loads := range r.first.solution.Loads {
+		phase := r.first.job.root.Phases[i]
 		for site, load := range loads {
 			offered += load.UDP.Offered
-			short = short || shortOfRoom(&r.job.root.Sites[site], load, phase.From)
+			short = short || shortOfRoom(&r.first.job.root.Sites[site], load, phase.From)
 		}
 		if offered+phase.To > playBudget {
 			break
 		}
-		if short && i >= r.firstPhase && r.phases[i-r.firstPhase].Decision == report.Go {
+		if short && i >= r.first.firstPhase && r.first.phases[i-r.first.firstPhase].Decision == report.Go {
 			wanted = append(wanted, i)
 		}
 	}

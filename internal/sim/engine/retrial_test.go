@@ -2,7 +2,11 @@ package engine_test
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"testing"
+
+	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
@@ -40,27 +44,64 @@ groups:
   - {name: isp, count: 2000, software: unbound}
   - {name: box, count: 500, users: 0, updates: opaque, candidates: [%s, %s]}`, c.first, c.second)))
 		job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
-		rehearsal := job.Rehearse(0)
-		rounds := 0
-		blocks := 0
-		options := engine.Options{Threads: 1, Keep: func(engine.Key, int, []byte) { blocks++ }}
-		for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-			var sent engine.Task
-			if err := sent.UnmarshalBinary(must.Have(task.MarshalBinary())); err != nil {
-				t.Fatal(err)
-			}
-			result := must.Have(job.Compute(t.Context(), &sent, sent.Shards(), options))
-			if err := rehearsal.Accept(t.Context(), result, nil); err != nil {
-				t.Fatal(err)
-			}
-			rounds++
-		}
-		phases, _ := rehearsal.Outcome()
+		phases, rounds := rehearseInRounds(t, job, 0)
 		if phases[0].Decision != report.Go || phases[1].Decision != c.want || rounds != c.rounds {
 			t.Errorf("%+v: %s after %d rounds. %s", c, phases[1].Decision, rounds, phases[1].Reason())
 		}
-		if want := job.Phases() * job.Shards(); blocks != want {
-			t.Errorf("%+v: %d blocks were kept, want %d", c, blocks, want)
+	}
+}
+
+// rehearseInRounds sends each task as a cluster would. Only the first trial may keep its blocks.
+func rehearseInRounds(t *testing.T, job *engine.Job, firstPhase int) (phases []report.Phase, rounds int) {
+	t.Helper()
+	rehearsal, blocks := job.Rehearse(firstPhase), 0
+	options := engine.Options{Threads: 1, Keep: func(engine.Key, int, []byte) { blocks++ }}
+	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
+		var sent engine.Task
+		transmit(t, task, &sent)
+		result := must.Have(job.Compute(t.Context(), &sent, sent.Shards(), options))
+		if err := rehearsal.Accept(t.Context(), result, nil); err != nil {
+			t.Fatal(err)
+		}
+		rounds++
+	}
+	phases, _ = rehearsal.Outcome()
+	if want := len(phases) * job.Shards(); blocks != want {
+		t.Errorf("%d blocks were kept, want %d", blocks, want)
+	}
+	return phases, rounds
+}
+
+// In the records few clients fail. With their surplus many do, but not for long.
+func TestASurplusCountsOnlyIfItTurnsTheDecision(t *testing.T) {
+	text := string(must.Have(os.ReadFile("testdata/surplus-plan.yaml")))
+	people := must.Have(population.Read("testdata/surplus-population.yaml"))
+	for _, c := range []struct {
+		why, from, to string
+		// want holds each phase's decision, with a plus if it has a surplus and a star if its load is not confirmed.
+		want     string
+		retrials bool
+	}{
+		{"the limits bear it", "", "", "go go+ go+ ", true},
+		{"they bear it only once it is over", "peak: 100%", "peak: 3%", "go undecided* go+ ", true},
+		{"no go is at stake", "limits:", "#", "undecided undecided* undecided* ", false},
+		{"the check passes", "udp_per_second: 20", "udp_per_second: 2000", "go go go ", false},
+	} {
+		p := must.Have(plan.Parse("plan.yaml", []byte(strings.Replace(text, c.from, c.to, 1))))
+		job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
+		job.NeverPlay()
+		phases, rounds := rehearseInRounds(t, job, 0)
+		got := ""
+		for _, phase := range phases {
+			got += fmt.Sprint(phase.Decision, map[bool]string{true: "+"}[phase.Surplus != nil],
+				map[bool]string{true: "*"}[phase.Unconfirmed != nil], " ")
+		}
+		if got != c.want || (rounds > 2) != c.retrials {
+			t.Errorf("%s: got %q after %d rounds, want %q", c.why, got, rounds, c.want)
+		}
+		later, _ := rehearseInRounds(t, job, 2)
+		if diff := cmp.Diff(phases[2:], later); diff != "" {
+			t.Errorf("%s: from the last phase (-whole +later):\n%s", c.why, diff)
 		}
 	}
 }

@@ -23,8 +23,10 @@ type Task struct {
 	shares []Shares
 	// firstPhase is the first that is to be judged.
 	firstPhase int
-	// candidate is the one of each opaque resolver that takes the place of its first. No block of such a task is kept.
+	// candidate is the one of each opaque resolver that takes the place of its first.
 	candidate int
+	// retrial is set if the verdicts are not the run's. No block of such a task is kept.
+	retrial bool
 }
 
 // Shards returns the positions for which the task must be computed.

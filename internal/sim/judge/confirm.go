@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/report"
-	"halvard.example/rollcall/verdict"
 )
 
 // Confirm holds a complete phase to what the whole run has found of its load, in any order.
@@ -24,6 +23,12 @@ func (f *Frame) Confirm(p *report.Phase, t *Tally, findings []report.Unconfirmed
 		p.Stressed = stressed.Limit
 		if stressed.Decision != report.Go {
 			p.Unconfirmed = lasting
+		}
+	}
+	dropping := earliest(findings, report.ThinMargin, p.From, p.To)
+	if p.Unconfirmed == nil && dropping != nil && p.Limit.WorstUsers > 0 {
+		if unlucky := f.withChance(t); unlucky.Decision != report.Go {
+			p.Unconfirmed, p.Stressed = dropping, unlucky.Limit
 		}
 	}
 	p.Unconfirmed = cmp.Or(p.Unconfirmed, earliest(findings, report.PlayedWorse, p.From, p.To))
@@ -45,8 +50,7 @@ func earliest(
 	return first
 }
 
-// withMoreOverload judges a phase with HarmFactor times the users that overload fails
-// in each minute. Those behind a failing cache count among them, since overload may be why it fails.
+// withMoreOverload judges a phase with HarmFactor times the users that overload fails in each minute.
 func (f *Frame) withMoreOverload(t *Tally) report.Phase {
 	if t.Users > MaxUsers/report.HarmFactor {
 		return report.Phase{Decision: report.Undecided}
@@ -57,7 +61,7 @@ func (f *Frame) withMoreOverload(t *Tally) report.Phase {
 		sums := sum(nil, &t.changes[i])
 		worse.changes[i].changes = sums
 		for j, c := range sums {
-			if c.cause == verdict.Overload || c.cause == verdict.UpstreamFailing {
+			if followsOverload(c.cause) {
 				sums[j].shift = shift{c.count.times(report.HarmFactor), c.seconds.times(report.HarmFactor)}
 			}
 		}

@@ -92,7 +92,8 @@ func (t *Tally) eachTotal(visit func(*int64)) {
 	visit(&t.Users)
 	visit(&t.usersOffline)
 	visit(&t.fresh)
-	visitAll(visit, t.UsersByCause[:], t.Risks[:], t.Trusting[:])
+	visit(&t.resolvers)
+	visitAll(visit, t.UsersByCause[:], t.Risks[:], t.Trusting[:], t.squares[:])
 }
 
 func (g *GroupTally) eachTotal(visit func(*int64)) {

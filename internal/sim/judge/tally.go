@@ -18,8 +18,12 @@ type Tally struct {
 	Trusting            [keyset.MaxKeys]int64
 	Users               int64
 
-	usersOffline, fresh int64
-	changes             changes
+	resolvers, usersOffline, fresh int64
+	// squares is of each resolver's users.
+	squares sumOfSquares
+	changes changes
+	// doubtsChance is set in the copy that Frame.withChance judges.
+	doubtsChance bool
 }
 
 // GroupTally is one group's part of a Tally.
@@ -65,7 +69,9 @@ func (t *Tally) Group(group int) *GroupTally {
 // One that was offline for the whole phase is in doubt throughout, and needs none of those:
 // its users never failed, but nothing shows that it would have served them.
 func (t *Tally) Add(group *GroupTally, r *verdict.Record, users int64) {
+	t.resolvers++
 	t.Users += users
+	t.squares.add(users)
 	for keys := r.Trusts; keys != 0; keys &= keys - 1 {
 		t.Trusting[bits.TrailingZeros32(uint32(keys))]++
 	}
@@ -115,6 +121,8 @@ func (t *Tally) Merge(other *Tally) {
 	addEach(t.UsersByCause[:], other.UsersByCause[:])
 	addEach(t.Risks[:], other.Risks[:])
 	addEach(t.Trusting[:], other.Trusting[:])
+	addEach(t.squares[:], other.squares[:])
+	t.resolvers += other.resolvers
 	t.Users += other.Users
 	t.usersOffline += other.usersOffline
 	t.changes.merge(other.changes)

@@ -126,7 +126,7 @@ func (c *Count) seriesBySite(sites int) [][]series {
 
 var stretches = sync.Pool{New: func() any { return new(stretch) }}
 
-// check goes through a season in stretches in which nothing changes for the lane. Most are cleared by a bound.
+// check goes through a season in stretches in which nothing changes for the lane.
 func (l *lane) check(ctx context.Context, s *season) (findings []report.Unconfirmed, _ error) {
 	l.levels, l.changes = slices.Clone(s.levels), s.changes
 	l.stretch = stretches.Get().(*stretch)
@@ -137,16 +137,7 @@ func (l *lane) check(ctx context.Context, s *season) (findings []report.Unconfir
 		}
 		span := l.enter(from)
 		from = span.To
-		if l.capacity == keyset.Unlimited {
-			continue
-		}
-		l.admit(span)
-		steps := l.steps(span)
-		if l.bound(steps) <= times(tolerance, float64(l.capacity)) {
-			continue
-		}
-		l.unroll(span, steps)
-		worst, over := l.stretch.worstWindow()
+		worst, over := l.worstWindow(span)
 		if !over {
 			continue
 		}
@@ -157,6 +148,20 @@ func (l *lane) check(ctx context.Context, s *season) (findings []report.Unconfir
 		from = l.calendar.Phases[l.calendar.PhaseAt(span.From)].To
 	}
 	return findings, nil
+}
+
+// worstWindow goes through the stretch that the lane has entered. Most are cleared by a bound.
+func (l *lane) worstWindow(span keyset.Span) (_ excessWindow, over bool) {
+	if l.capacity == keyset.Unlimited {
+		return excessWindow{}, false
+	}
+	l.admit(span)
+	steps := l.steps(span)
+	if l.bound(steps) <= times(tolerance, float64(l.capacity)) {
+		return excessWindow{}, false
+	}
+	l.unroll(span, steps)
+	return l.stretch.worstWindow()
 }
 
 func (l *lane) finding(w excessWindow) report.Unconfirmed {

@@ -35,6 +35,8 @@ type stretch struct {
 	busy    []uint16
 	cells   []cell
 
+	// over holds the windows that are over the capacity by more than chance.
+	over  []excessWindow
 	worst excessWindow
 }
 
@@ -202,7 +204,7 @@ func (s *stretch) sumFetches() {
 func (s *stretch) worstWindow() (excessWindow, bool) {
 	s.sumFetches()
 	s.worst = excessWindow{over: deviations}
-	s.cells = s.cells[:0]
+	s.cells, s.over = s.cells[:0], s.over[:0]
 	for i := range (s.To - s.From) / sliceSeconds {
 		s.cells = append(s.cells, s.slices[i].cell)
 	}
@@ -291,6 +293,9 @@ func (s *stretch) try(c cell, from, seconds int64) {
 	allowed := times(s.allowed, float64(seconds))
 	lasting := times(times(c.lasting, float64(seconds)), allowed/c.served)
 	over := (c.served - allowed) / spread(c.squares/c.served, allowed, lasting)
+	if over >= deviations {
+		s.over = append(s.over, excessWindow{from, seconds, c.served, over})
+	}
 	if over < s.worst.over {
 		return
 	}

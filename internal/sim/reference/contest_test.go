@@ -22,9 +22,7 @@ type contest struct {
 	seed   uint64
 	job    *engine.Job
 	frames []*judge.Frame
-	// candidates is the most that any resolver has.
-	candidates int
-	rule       []report.Phase
+	rule   []report.Phase
 	// played has each phase's worst over the candidates that might add load, and first has the first candidate's.
 	played, first []report.Phase
 }
@@ -33,7 +31,10 @@ func newContest(ctx context.Context, in inputs, seed uint64) *contest {
 	p := must.Have(plan.Parse("plan.yaml", []byte(in.plan)))
 	people := must.Have(population.Parse("population.yaml", []byte(in.population)))
 	c := &contest{inputs: in, seed: seed, job: must.Have(engine.NewJob(p, people.Manifest, people.Chunks, seed))}
-	c.frames, c.candidates = must.Have(judge.NewFrames(p, c.job.Timeline())), mostCandidates(c.job.Roster())
+	c.frames = must.Have(judge.NewFrames(p, c.job.Timeline()))
+	if *unplayed {
+		c.job.NeverPlay()
+	}
 	var err error
 	c.rule, _, err = c.job.Run(ctx, engine.Options{Threads: 1})
 	if err != nil {
@@ -42,19 +43,6 @@ func newContest(ctx context.Context, in inputs, seed uint64) *contest {
 	c.rule = withoutTail(c.rule)
 	c.played, c.first = c.judge(ctx, seed)
 	return c
-}
-
-func mostCandidates(roster *population.Roster) int {
-	most := 1
-	var drawn population.Resolver
-	for i := range roster.Shards() {
-		shard := must.Have(roster.Shard(i))
-		for j := range shard.Len() {
-			shard.Draw(j, &drawn)
-			most = max(most, len(drawn.Behaviours))
-		}
-	}
-	return most
 }
 
 func (c *contest) play(ctx context.Context, play reference.Play) *reference.Yardstick {
@@ -71,9 +59,10 @@ func withoutTail(phases []report.Phase) []report.Phase {
 
 // judge plays one lottery with each candidate's load. A phase on which they disagree is undecided.
 func (c *contest) judge(ctx context.Context, lottery uint64) (worst, first []report.Phase) {
-	first = c.reports(ctx, reference.Play{Seed: lottery})
+	played := c.play(ctx, reference.Play{Seed: lottery})
+	first = withoutTail(played.Reports(c.frames))
 	worst = slices.Clone(first)
-	for candidate := 1; candidate < c.candidates; candidate++ {
+	for candidate := 1; candidate < played.Candidates(); candidate++ {
 		for i, p := range c.reports(ctx, reference.Play{Seed: lottery, Candidate: candidate}) {
 			if p.Decision != worst[i].Decision {
 				p.Decision, worst[i].Decision = report.Undecided, report.Undecided

@@ -19,6 +19,7 @@ var (
 	cases     = flag.Uint64("cases", 12, "random inputs whose decisions are compared")
 	firstCase = flag.Uint64("first-case", 1, "seed of the first random input")
 	write     = flag.String("write", "", "folder that gets the files of each random input, under its seed")
+	unplayed  = flag.Bool("unplayed", false, "decide each input like a large one, by the rule and its check alone")
 	all       = flag.Bool("all", false, "play every staged case, and not only a few")
 )
 

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -156,8 +157,8 @@ func (s *Selection) Unconfirmed(ctx context.Context) ([]report.Unconfirmed, erro
 		if err != nil {
 			return nil, err
 		}
-		if p.Unconfirmed != nil && !slices.Contains(found, *p.Unconfirmed) {
-			found = append(found, *p.Unconfirmed)
+		if load := cmp.Or(p.Unconfirmed, p.Surplus); load != nil && !slices.Contains(found, *load) {
+			found = append(found, *load)
 		}
 	}
 	return found, nil
