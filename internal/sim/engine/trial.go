@@ -57,11 +57,8 @@ func (t *trial) accept(ctx context.Context, result *Result, progress func(share 
 		return t.solve(ctx, &result.load, progress)
 	}
 	t.verdicts, t.next = result, nil
-	steps := []func() error{
-		func() error { return t.check(ctx, progress) },
-		func() error { t.judge(); return nil },
-	}
-	return parallel.Try(len(steps), func(i int) error { return steps[i]() })
+	t.judge()
+	return t.check(ctx, progress)
 }
 
 func (t *trial) solve(ctx context.Context, census *overload.Count, progress func(share float64)) error {
@@ -104,12 +101,17 @@ func (j *Job) thinMargins(loads [][]report.Site) (findings []report.Unconfirmed)
 }
 
 // check holds what was served to the shares that the verdicts were computed under.
+// Another candidate's load can only keep a phase from being a go, so it is counted in no other.
 func (t *trial) check(ctx context.Context, progress func(share float64)) error {
 	shares, err := overload.Decode(t.job.root.Timeline, t.solution.Shares...)
 	if err != nil {
 		return err
 	}
-	found, err := overload.Check(ctx, t.job.calendar, shares, &t.verdicts.load, progress)
+	others := make([]bool, t.job.Phases())
+	for k := range t.phases {
+		others[t.firstPhase+k] = t.candidate == 0 && t.phases[k].Decision == report.Go
+	}
+	found, err := overload.Check(ctx, t.job.calendar, shares, &t.verdicts.load, others, progress)
 	t.findings = append(t.findings, found...)
 	return err
 }

@@ -15,15 +15,19 @@ import (
 // worst window of the first stretch in which the site served more than chance can explain. Then the shares were too
 // hopeful.
 //
-// It also counts each other candidate of the opaque resolvers in place of the first.
+// In the phases for which others is set, it also counts each other candidate of the opaque resolvers in place of the
+// first. That is most of its work, since their load was not solved for, and so is often near the capacity.
 // It tells progress, which may be nil, what share of its work it has done, one call at a time.
 func Check(
-	ctx context.Context, calendar *Calendar, shares *Shares, count *Count, progress func(share float64),
+	ctx context.Context, calendar *Calendar, shares *Shares, count *Count, others []bool, progress func(share float64),
 ) ([]report.Unconfirmed, error) {
 	count = count.sorted()
 	ofSite, candidates := count.seriesBySite(len(calendar.Sites)), 1
 	for _, s := range count.sources {
 		candidates = max(candidates, int(s.candidate)+1)
+	}
+	if !slices.Contains(others, true) {
+		candidates = 1
 	}
 	var lanes []*lane
 	for candidate := range candidates {
@@ -46,7 +50,7 @@ func Check(
 			return nil
 		}
 		l := *lanes[number]
-		found[i], err = l.check(ctx, season)
+		found[i], err = l.check(ctx, season, others)
 		if l.candidate == 0 && len(found[i]) > 0 {
 			ended[number].Store(season.To)
 		}
@@ -127,13 +131,17 @@ func (c *Count) seriesBySite(sites int) [][]series {
 var stretches = sync.Pool{New: func() any { return new(stretch) }}
 
 // check goes through a season in stretches in which nothing changes for the lane.
-func (l *lane) check(ctx context.Context, s *season) (findings []report.Unconfirmed, _ error) {
+func (l *lane) check(ctx context.Context, s *season, others []bool) (findings []report.Unconfirmed, _ error) {
 	l.levels, l.changes = slices.Clone(s.levels), s.changes
 	l.stretch = stretches.Get().(*stretch)
 	defer stretches.Put(l.stretch)
 	for from := s.From; from < s.To; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
+		}
+		if phase := l.calendar.PhaseAt(from); l.candidate > 0 && !others[phase] {
+			from = l.calendar.Phases[phase].To
+			continue
 		}
 		span := l.enter(from)
 		from = span.To

@@ -2,6 +2,7 @@ package overload_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
 )
 
 // A crowd is made-up resolvers that a root answered at once, whatever its capacity.
@@ -85,7 +87,7 @@ func TestCheckFindsWhatWasServedOverTheCapacity(t *testing.T) {
 		var count overload.Count
 		c.crowd.enter(overload.NewServed(calendar, calendar.Ample, &count), calendar.End)
 		var got []string
-		for _, u := range must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count, nil)) {
+		for _, u := range must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count, inAll(calendar), nil)) {
 			at := (u.At.Unix() - calendar.Start.Unix()) / hour
 			times := float64(u.Served) / float64(max(u.Capacity, 1))
 			got = append(got, fmt.Sprintf("%s %s %d %.0f", u.Kind, u.Transport, at, times))
@@ -95,6 +97,8 @@ func TestCheckFindsWhatWasServedOverTheCapacity(t *testing.T) {
 		}
 	}
 }
+
+func inAll(calendar *overload.Calendar) []bool { return slices.Repeat([]bool{true}, len(calendar.Phases)) }
 
 func TestCheckFollowsLoadThroughALongPlan(t *testing.T) {
 	const day = input.Day
@@ -109,9 +113,24 @@ func TestCheckFollowsLoadThroughALongPlan(t *testing.T) {
 	} {
 		var count overload.Count
 		c.enter(overload.NewServed(calendar, calendar.Ample, &count), calendar.End)
-		got := must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count, nil))
+		got := must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count, inAll(calendar), nil))
 		if len(got) != 1 || (got[0].At.Unix()-calendar.Start.Unix())/day != 250 {
 			t.Errorf("%s: got %v, want one finding on day 250", why, got)
+		}
+	}
+}
+
+func TestOtherCandidatesAreCountedOnlyWhereAsked(t *testing.T) {
+	hourly := patient.Class
+	hourly.Period = int32(input.Hour)
+	calendar := calendarUntil("3d", "{name: a, udp_per_second: 10}")
+	for candidate, want := range [...]report.UnconfirmedKind{report.OverCapacity, report.OtherCandidate} {
+		var count overload.Count
+		c := crowd{count: 100, class: hourly, starts: keyset.Span{From: 60, To: 61}, candidate: candidate}
+		c.enter(overload.NewServed(calendar, calendar.Ample, &count), calendar.End)
+		got := must.Have(overload.Check(t.Context(), calendar, calendar.Ample, &count, []bool{false, true}, nil))
+		if len(got) != 1 || got[0].Kind != want || calendar.PhaseAt(got[0].At.Unix()-calendar.Start.Unix()) != candidate {
+			t.Errorf("got %v, want one finding of %s, in phase %d", got, want, candidate)
 		}
 	}
 }
