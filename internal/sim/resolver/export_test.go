@@ -6,15 +6,14 @@ import "halvard.example/rollcall/internal/population"
 // It goes by the rules' own state, and by nothing that they note for a Counter.
 func (r *Resolver) StepAndListen() (site uint8, heeded bool) {
 	before := *r
-	// A copy that has seen no set shows whether one arrives. But it is not mended, since that goes by the last one.
+	// A copy that has seen no set shows whether one arrives.
 	watch := *r
 	watch.seen, watch.Account = NoSet, nil
 	watch.entry.counted = false
 	watch.Step()
 
 	event := r.Step()
-	mended := r.repairs > before.repairs || r.refreshes > before.refreshes
-	arrived := watch.seen != NoSet || mended && r.starts > before.starts && r.cache.held
+	arrived := watch.seen != NoSet
 	site = r.route.Home
 	if event < Fetches && before.Timers.Fetch[event].Stage == Trying {
 		site = r.outcomes[event].site

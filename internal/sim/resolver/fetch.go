@@ -144,7 +144,7 @@ func (r *Resolver) firstOutcome(first int64, snag verdict.Cause, now int64) outc
 func (r *Resolver) conclude(kind Event, now int64, got *reply) {
 	trouble := r.validate(kind, now, got)
 	if got.set != NoSet {
-		r.seen = got.set
+		r.see(got.set)
 		r.cache.flooding = r.profile.FloodWhenRevoked > 0 && r.World.Sets[got.set].Revoked != 0
 	}
 	if kind == Probe {

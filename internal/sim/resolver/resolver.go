@@ -38,7 +38,7 @@ type Resolver struct {
 	// gaps holds its cache's as the present event began.
 	gaps [Fetches]int64
 	// set is the key set in its cache, handsOn the one that it gives forwarders
-	// (keeps_first_reply), and seen the last that it received.
+	// (keeps_first_reply), and seen the last that it received. No rule reads that one.
 	set, handsOn, seen int32
 	// started is when it last started, starts how often it has, and reloaded its anchors just after.
 	started  int64

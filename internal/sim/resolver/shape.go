@@ -8,9 +8,7 @@ import (
 // Shape is a State without the times in it. It only says which of them have passed. Two shapes can be compared.
 type Shape struct {
 	// overdue holds the keys whose timers have run out.
-	overdue keyset.Keys
-	// seen is the first set with the keys of the last that it received, if its owner may go by that, or else NoSet.
-	seen     int32
+	overdue  keyset.Keys
 	readOnly bool
 	// dated has a bit for each of its dates that is set.
 	dated uint16
@@ -47,16 +45,13 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 		frozen != nil && (frozen.Timed() || frozen.Dated()) {
 		return false
 	}
-	*s = Shape{seen: NoSet}
+	*s = Shape{}
 	s.state = r.State
 	s.overdue = s.state.store.Undate(r.clock.elapsed(now))
 	s.state.cache.choice = Choice{} // It matters only in a shared cache, for which nothing stands in.
 	if frozen != nil {
 		s.frozen, s.readOnly = *frozen, true
 		s.state.life.frozen = nil
-	}
-	if r.behaviour.RepairAfter > 0 || len(r.mends) > 0 {
-		s.seen = r.World.FirstLike(r.seen)
 	}
 	for i, date := range s.state.dates() {
 		switch {
@@ -100,11 +95,10 @@ type Mark struct {
 	Mends uint8
 	// Origin moves when it loses its state. Its timers then run again, even if the State is the same.
 	Origin int64
-	seen   int32
 }
 
 // Mark returns the resolver's.
-func (r *Resolver) Mark() Mark { return Mark{r.life.mends, r.clock.origin, r.seen} }
+func (r *Resolver) Mark() Mark { return Mark{r.life.mends, r.clock.origin} }
 
 // Running returns the shapes to which this one can come as one of its keys' timers runs out.
 func (s *Shape) Running() (later []Shape) {
@@ -155,7 +149,7 @@ func (s *Shape) differences(other *Shape) (p parts) {
 		a.cache != b.cache,
 		a.forwarding != b.forwarding,
 		a.blame != b.blame,
-		a.losses != b.losses || a.upkeep != b.upkeep || a.evidence != b.evidence || s.seen != other.seen,
+		a.losses != b.losses || a.upkeep != b.upkeep || a.evidence != b.evidence,
 	} {
 		if differs {
 			p |= 1 << i
@@ -205,6 +199,6 @@ func (r *Resolver) assumeUndated(s *Shape, p parts) {
 	}
 	if p&elsewhere != 0 {
 		r.losses, r.upkeep = next.losses, next.upkeep
-		r.evidence, r.seen = next.evidence, s.seen
+		r.evidence = next.evidence
 	}
 }

@@ -15,6 +15,8 @@ type upkeep struct {
 	repairAt, refreshAt int64
 	// wanted holds the keys that the owner will have to add.
 	wanted keyset.Keys
+	// signers holds those of the last set that it received, if its owner may ever go by that.
+	signers keyset.Keys
 	// refreshFor holds the anchors for which refreshAt was worked out, if it has been planned.
 	refreshFor keyset.Keys
 	planned    bool
@@ -30,6 +32,14 @@ type sighting struct {
 }
 
 var purposeRefresh = draw.NewPurpose("anchor refresh")
+
+// see notes a set that it has received.
+func (r *Resolver) see(set int32) {
+	r.seen = set
+	if r.behaviour.RepairAfter > 0 || len(r.mends) > 0 {
+		r.upkeep.signers = signers(&r.World.Sets[set])
+	}
+}
 
 // planUpkeep brings both times up to date after an event.
 func (r *Resolver) planUpkeep(now int64) {
@@ -78,11 +88,10 @@ func (r *Resolver) doUpkeep(now int64) {
 // wantedKeys returns the keys for want of which it is failing, if it could use them and has the time.
 func (r *Resolver) wantedKeys() keyset.Keys {
 	untrusted := r.cache.trouble != verdict.NoCause && r.cache.trouble == r.blame.untrusted
-	if !r.life.on || r.life.crashed || r.life.clockSetAt != keyset.Never || r.seen == NoSet ||
-		!untrusted && !r.store.Off {
+	if !r.life.on || r.life.crashed || r.life.clockSetAt != keyset.Never || !untrusted && !r.store.Off {
 		return 0
 	}
-	return signers(&r.World.Sets[r.seen]) & r.supported &^ (r.store.Trusted | r.store.Revoked)
+	return r.upkeep.signers & r.supported &^ (r.store.Trusted | r.store.Revoked)
 }
 
 // repair puts the signing keys into the image and the stored state, and restarts the daemon.
