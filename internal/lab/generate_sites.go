@@ -19,9 +19,9 @@ func (g *generator) rootTrouble() trouble {
 		if outage, ok := g.period(3*day, 20*day); ok {
 			return g.twoSites(fmt.Sprintf("outages: [{%s}]", outage))
 		}
-	case chance < 10 && len(g.caches) == 0:
+	case chance < 10:
 		g.expires = true
-		g.pinned = false // The steps would reach it, or a cache, at times that the calendar knows nothing of.
+		g.pinned = false // The steps would reach it at times that the calendar knows nothing of.
 		return g.twoSites("propagation: " + duration(g.validity+5*day))
 	case chance < 15:
 		if freeze, ok := g.standstill(); ok {

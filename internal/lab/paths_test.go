@@ -1,5 +1,11 @@
 package lab
 
+import (
+	"testing"
+
+	"halvard.example/rollcall/internal/lab/rig"
+)
+
 const (
 	bothKeys   = "anchors: [K1, K2]"
 	soundCache = "software: bind"
@@ -123,4 +129,15 @@ var pathSituations = []situation{
 		sites: frozenSite,
 		want:  allSix(failsFrom(41).until(50)),
 	},
+}
+
+// The sound site's set is too large for the first cache, so all that it can hand on is the frozen site's. A real Knot
+// failed for some days behind such a pair. Which days is a matter of luck, so only the model is held to them here.
+func TestACacheHandsOnTheExpiredSetThatFitsItsPath(t *testing.T) {
+	s := situation{
+		resolver: bothKeys, newKey: rsa3072, steps: publish,
+		cache: "software: unbound, validation: permissive, tcp: false", otherCache: soundCache,
+		sites: "sites: [{name: stale, frozen: [{from: 5d, for: 25d}]}, {name: fresh}]",
+	}
+	failsFrom(21).until(30).check(t, modelFate(s.caseFor(t, rig.Releases[1], "knot")))
 }

@@ -111,6 +111,22 @@ func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 		}
 	}
 	*got = r.choose(replies, r.profile.TriesWhenBogus, now)
+	if r.carries(got, now) {
+		return
+	}
+	// It fails either way. But an unsound set that is small enough to arrive can fail its clients as well.
+	for i := range replies {
+		if other := &replies[i]; r.worth(other, now) == unsound && r.carries(other, now) {
+			*got = *other
+			return
+		}
+	}
+}
+
+// carries reports whether the resolver's own path lets a reply through on any try.
+func (r *Resolver) carries(got *reply, now int64) bool {
+	first, _ := r.firstToCarry(&r.World.Sets[got.set], now, got)
+	return first < int64(r.route.Tries)
 }
 
 // askUndecided sets a cache's reply beside the others that it may as well be holding. Asking it again brings no other.
