@@ -131,7 +131,7 @@ func (c *class) rateOf(l level) float64 {
 func (c *class) readLevel() {
 	l := &c.level
 	c.members, c.regular = l.members.perSecond(), l.fetches.perSecond()
-	c.starts, c.route.settled = l.restarts.perSecond(), false
+	c.starts, c.route.resting.known = l.restarts.perSecond(), false
 	if c.members > 0 {
 		c.busy = l.queries.perSecond() / c.members
 	}
@@ -141,7 +141,12 @@ func (c *class) readLevel() {
 }
 
 // leave takes an amount from the pool. A negative one returns to it.
-func (c *class) leave(amount float64) { c.away, c.route.settled = c.away+amount, false }
+func (c *class) leave(amount float64) {
+	c.away += amount
+	if !c.stirred {
+		c.route.resting.known = false
+	}
+}
 
 // clientsApart reports whether its members' probes and their clients' fetches are retried without regard to each other.
 // Then a member is where its probe is, and what stands for its clients is not among those away.
@@ -311,10 +316,32 @@ func (c *class) releaseClients(amount float64) {
 	}
 }
 
-// calm reports whether all its members are in the pool or in cohorts.
-func (c *class) calm() bool {
-	stillAsking := c.kind == stranded && c.asking >= nobody
-	return len(c.queues) == 0 && c.route.missed == 0 && c.waiting+c.probing+c.overdue < nobody && !stillAsking
+// retries returns the rate of the fetches of those who are waiting.
+func (c *class) retries() float64 {
+	return (c.waiting + min(c.growth, times(c.waiting, hardly))) / c.retryGap()
+}
+
+// waitingUsers returns how many are waiting for more than a probe, and how many of those have a long fixed pause.
+func (c *class) waitingUsers() (waiting, pausing float64) {
+	if c.probesOnly {
+		return 0, 0
+	}
+	return c.waiting, times(c.waiting, float64(bit(c.Pause >= LongPause)))
+}
+
+// calm reports whether all its members are in the pool, in cohorts or in queues.
+func (c *class) calm() bool { return c.waiting+c.probing+c.overdue+c.asking == 0 }
+
+// calmDown returns the last traces of a failure to the pool, once every fetch is answered. It must have no queue.
+func (c *class) calmDown() {
+	if c.route.missed > 0 || c.waiting+c.probing+c.overdue >= nobody {
+		return
+	}
+	c.releaseClients(c.waiting)
+	c.comeBackToPool(c.probing + c.overdue)
+	c.waiting, c.asking = 0, 0
+	c.probing, c.overdue = 0, 0
+	c.followed, c.fromPool = 0, 0
 }
 
 // power returns x^n, with the same bits on every processor.

@@ -205,6 +205,7 @@ func (s *solver) admit() (until int64) {
 	for s.due.next() <= s.now {
 		g := s.due.take()
 		c := g.class
+		s.stir(c)
 		if g.inPool {
 			c.leave(g.amount)
 			c.surgedAt = s.now
@@ -221,7 +222,6 @@ func (s *solver) admit() (until int64) {
 			}
 			c.followed += g.amount
 			s.arriving = append(s.arriving, g)
-			s.stir(c)
 		}
 	}
 	for _, c := range s.stirring {
@@ -245,10 +245,4 @@ func (s *solver) advanceCohorts(tick keyset.Span) {
 		g.amount = times(g.amount, float64(g.To-tick.To)/float64(g.To-tick.From))
 		return g.To == tick.To
 	})
-}
-
-func (s *solver) stir(c *class) {
-	if !c.stirred {
-		c.stirred, s.stirring = true, append(s.stirring, c)
-	}
 }

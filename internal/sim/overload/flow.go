@@ -97,23 +97,26 @@ func (s *solver) echo(c *class, tick keyset.Span, amount float64, jittered bool)
 	if amount <= 0 {
 		return
 	}
-	later := int64(c.Period)
-	if !s.pace.bySecond {
-		later += c.route.delay()
+	period, r := int64(c.Period), c.route
+	expect := func(slot int, later int64, amount float64) {
+		span := keyset.Span{From: tick.From + later, To: tick.To + later}
+		if jitter := int64(c.Jitter); jittered {
+			grid := max(jitter/8, 1)
+			span.From, span.To = (span.From-jitter/2+grid/2)/grid*grid, (span.To+jitter/2+grid/2)/grid*grid
+			span.From, slot = max(span.From, tick.To), 1
+		}
+		s.expect(&c.echoes[slot], c, errand{stage: regular}, span, amount)
 	}
-	span, slot := keyset.Span{From: tick.From + later, To: tick.To + later}, &c.echoes[0]
-	if jitter := int64(c.Jitter); jittered {
-		grid := max(jitter/8, 1)
-		span.From, span.To = (span.From-jitter/2+grid/2)/grid*grid, (span.To+jitter/2+grid/2)/grid*grid
-		span.From, slot = max(span.From, tick.To), &c.echoes[1]
-	} else if r := c.route; !s.pace.bySecond && later == int64(c.Period) && tick.To-tick.From <= sharpSeconds {
-		// The mean delay rounds to nothing. But the few who are late wear a bump down, which would
-		// else come back for ever.
-		late, gap := times(amount, 1-r.chances[0]), int64(r.Gap)
-		s.expect(&c.echoes[3], c, errand{stage: regular}, keyset.Span{From: span.From + gap, To: span.To + gap}, late)
-		amount -= late
+	switch {
+	case s.pace.bySecond:
+		expect(0, period, amount)
+	case jittered || tick.To-tick.From > sharpSeconds:
+		expect(0, period+rounded(r.delay()), amount)
+	default: // Those who are late wear a bump down, which would else come back for ever.
+		late := r.late()
+		expect(3, period+rounded(min(max(r.delay()/max(late, 0x1p-60), float64(r.Gap)), float64(r.Budget()))), times(amount, late))
+		expect(0, period, amount-times(amount, late))
 	}
-	s.expect(slot, c, errand{stage: regular}, span, amount)
 }
 
 // passOnFailures has those of a queue who used up their tries in a tick come again.
@@ -127,7 +130,7 @@ func (s *solver) passOnFailures(c *class, q *queue, tick keyset.Span) {
 	}
 	f := failure{solver: s, class: c, queue: q, tick: tick, failed: failed}
 	// A trickle can make no burst, and following it to the second would cut every tick short.
-	f.trickle = s.sites[c.Home].losing < nobody+times(s.traffic.offered[c.Home][keyset.UDP], 1.0/64)
+	f.trickle = s.sites[c.Home].losing < nobody+times(s.traffic.offered[c.Home][keyset.UDP], 1.0/64) || q.lost < nobody
 	switch {
 	case q.stage == regular && c.Grace > 0:
 		f.reprobe(c.Grace)

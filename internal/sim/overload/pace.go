@@ -2,6 +2,7 @@ package overload
 
 import (
 	"math"
+	"slices"
 
 	"halvard.example/rollcall/keyset"
 )
@@ -64,21 +65,24 @@ func (s *solver) findShares(until int64) int64 {
 		return s.now + 1
 	case moved > hardly:
 		p.stride = max(min(p.stride, p.last)/2, 2)
-	default: // That they hardly moved in a tick that was cut short says nothing of a long one.
+	case moved > hardly/8: // That they hardly moved in a tick that was cut short says nothing of a long one.
 		p.stride = min(max(p.stride, 2*p.last, 2), longestBin)
+	default:
+		p.stride = min(max(p.stride, 4*p.last, 2), longestBin)
 	}
 	for _, c := range s.stirring {
 		if c.waiting+c.probing+c.overdue >= nobody || c.route.missed > 0 {
 			dropping = true
 		}
 		until = min(until, s.now+s.drainsIn(c))
-		if c.kind == stranded {
+		if c.kind == stranded && c.asking >= nobody {
 			until = min(until, s.now+1+int64(1/max(c.busy, nobody)))
 		}
 	}
 	for _, r := range s.routes {
-		if r.settledUntil < until && r.owesMuch() {
-			until = r.settledUntil
+		dropping = dropping || r.resting.troubled
+		if r.roundEnd < until && s.owesMuch(r) {
+			until = r.roundEnd
 		}
 	}
 	if dropping {
@@ -115,9 +119,11 @@ func (s *solver) drainsIn(c *class) int64 {
 }
 
 // owesMuch reports whether the end of a round will move a route's load by enough to end a tick.
-func (r *route) owesMuch() bool {
+func (s *solver) owesMuch(r *route) bool {
 	for _, c := range r.classes {
-		if math.Abs(c.owed) > nobody+times(max(c.members-c.away+c.owed, 0), 1.0/16) {
+		owed := math.Abs(c.owed)
+		if owed > nobody+times(max(c.members-c.away+c.owed, 0), 1.0/16) &&
+			owed > times(float64(c.Period), s.negligible(r.Home)) {
 			return true
 		}
 	}
@@ -126,10 +132,10 @@ func (r *route) owesMuch() bool {
 
 // idle reports whether nobody is in the middle of their tries, and nobody can lose them all.
 func (s *solver) idle() bool {
+	if slices.ContainsFunc(s.routes, func(r *route) bool { return r.missed > 0 && r.fetches+r.tries[0] > 0 }) {
+		return false
+	}
 	for _, c := range s.stirring {
-		if c.route.missed > 0 {
-			return false
-		}
 		for _, q := range c.queues {
 			if q.inTries > 0 {
 				return false

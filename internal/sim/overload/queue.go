@@ -87,13 +87,16 @@ func (s *solver) endSeconds() {
 	}
 }
 
-// offer adds the class's fetches of this tick to its route's, apart from the pool's.
+// offer adds the fetches of a class that is stirring to its route's.
 func (c *class) offer(now int64, bySecond bool) {
 	r := c.route
-	r.fetches += c.afterProbes()
+	r.fetches += c.poolFetches(now) + c.afterProbes()
 	r.asking += times(c.asking, c.busy)
+	if c.owed != 0 {
+		r.roundEnd = min(r.roundEnd, c.roundEnd)
+	}
 	if !bySecond {
-		r.fetches += (c.waiting + min(c.growth, times(c.waiting, hardly))) / c.retryGap()
+		r.fetches += c.retries()
 	} else if c.waiting > 0 {
 		c.queue(errand{stage: waited}).arriving = c.waiting / (float64(c.Pause) + 1)
 	}
@@ -141,12 +144,7 @@ func (s *solver) advance(tick keyset.Span) {
 		s.sites[i].answered, s.sites[i].losing = 0, 0
 	}
 	for _, r := range s.routes {
-		s.sites[r.Home].answered += times(r.pools, 1-r.missed)
-		for i := 0; r.missed > 0 && i < len(r.classes); i++ {
-			if c := r.classes[i]; c.members > 0 {
-				s.stir(c)
-			}
-		}
+		s.sites[r.Home].answered += times(r.resting.fetches, 1-r.missed)
 	}
 	for _, c := range s.stirring {
 		s.advanceClass(c, tick)
@@ -157,20 +155,17 @@ func (s *solver) advance(tick keyset.Span) {
 			s.passOnFailures(c, q, tick)
 			q.answered, q.lost = 0, 0
 		}
-		s.passOnAnswers(c, errand{stage: waited}, tick, c.relieved)
-		s.echo(c, tick, c.echoing[0], false)
-		s.echo(c, tick, c.echoing[1], true)
-		c.finishTick(tick)
+		s.finishTick(c, tick)
 	}
 	s.advanceCohorts(tick)
+	for _, r := range s.routes {
+		s.advanceResting(r, tick)
+	}
 	s.stirring = slices.DeleteFunc(s.stirring, func(c *class) bool {
-		c.stirred = !c.calm()
-		if !c.stirred {
-			c.releaseClients(c.waiting)
-			c.comeBackToPool(c.probing + c.overdue)
-			c.waiting, c.asking = 0, 0
-			c.probing, c.overdue = 0, 0
-			c.followed, c.fromPool = 0, 0
+		if rest := &c.route.resting; len(c.queues) == 0 && rest.behind == 0 && !s.isRestless(c) {
+			c.calmDown()
+			c.stirred, rest.known = false, false
+			rest.troubled = rest.troubled || !c.calm()
 		}
 		return !c.stirred
 	})
@@ -196,12 +191,20 @@ func (s *solver) advanceClass(c *class, tick keyset.Span) {
 		}
 	}
 	c.advancePool(seconds, s.pace.bySecond)
-	home.answered += c.relieved / seconds
+	home.answered += c.relieved/seconds + times(c.poolRegular+c.poolStarts, 1-c.route.missed)
 }
 
-// finishTick drops the queues that are empty, and keeps the amounts within what the census allows.
-func (c *class) finishTick(tick keyset.Span) {
+// finishTick has those of a class who were answered come back.
+func (s *solver) finishTick(c *class, tick keyset.Span) {
+	s.passOnAnswers(c, errand{stage: waited}, tick, c.relieved)
+	s.echo(c, tick, c.echoing[0], false)
+	s.echo(c, tick, c.echoing[1], true)
 	c.echoing = [2]float64{}
+	c.tidy(tick)
+}
+
+// tidy drops the queues that are empty, and keeps the amounts within what the census allows.
+func (c *class) tidy(tick keyset.Span) {
 	seconds, inQueues := float64(tick.To-tick.From), 0.0
 	c.queues = slices.DeleteFunc(c.queues, func(q *queue) bool {
 		inQueues += q.inTries

@@ -189,19 +189,23 @@ func (r *ring) peakOf(in *slot) float64 {
 		return times(in.peak, float64(bit(in.known)))
 	}
 	var changes [blockSeconds + 1]float64
+	first, last := int64(blockSeconds), int64(0)
 	for i := range in.cohorts {
 		g := &in.cohorts[i]
 		from, rate := g.From%r.period%blockSeconds, times(g.rate(), g.class.route.triesWhenAnswered())
 		changes[from] += rate
 		changes[from+g.To-g.From] -= rate
+		first, last = min(first, from), max(last, from)
 	}
-	var rate float64
-	in.peak, in.known = 0, true
-	for _, change := range changes {
+	var rate, peak float64
+	for _, change := range changes[first : last+1] {
 		rate += change
-		in.peak = max(in.peak, rate)
+		if rate > peak { // The built-in max takes several times as long.
+			peak = rate
+		}
 	}
-	return in.peak
+	in.peak, in.known = peak, true
+	return peak
 }
 
 // peak returns at least the most that its cohorts send in any second of a span. A long one stands for all time.
@@ -252,9 +256,11 @@ func (s *solver) disturbs(site int, span keyset.Span) bool {
 		return slices.ContainsFunc(s.sites[site].rings, func(r *ring) bool { return r.holdsAny(span) })
 	}
 	for transport, more := range s.reserve(site, span) {
-		load := s.traffic.offered[site][transport] + more
-		if more > 0 &&
-			(s.row.services[site].shares[transport] != All || load+headroom(load) > s.capacity[site][transport]) {
+		if more == 0 {
+			continue
+		}
+		load := s.traffic.offered[site][transport] + more + headroom(s.random(site, keyset.Transport(transport))+more)
+		if s.row.services[site].shares[transport] != All || load > s.capacity[site][transport] {
 			return true
 		}
 	}

@@ -229,8 +229,8 @@ func (s *solver) followPlan() (newPhase bool) {
 func (s *solver) releaseStranded() {
 	for _, c := range s.classes {
 		if c.kind == stranded && c.members > 0 && s.row.cutsOff(&c.Route) {
-			c.asking = c.members
 			s.stir(c)
+			c.asking = c.members
 		}
 	}
 }
@@ -241,10 +241,15 @@ func (s *solver) releaseStranded() {
 func (s *solver) noteLasting(tick keyset.Span) {
 	const manyPauses, verySmall = 8 * LongPause, 4
 	var exact, all [maxSites]float64
+	for _, r := range s.routes {
+		if r.missed > 0 {
+			all[r.Home], exact[r.Home] = all[r.Home]+r.resting.waiting, exact[r.Home]+r.resting.pausing
+		}
+	}
 	for _, c := range s.stirring {
-		if c.route.missed > 0 && !c.probesOnly {
-			all[c.Home] += c.waiting
-			exact[c.Home] += times(c.waiting, float64(bit(c.Pause >= LongPause)))
+		if c.route.missed > 0 {
+			waiting, pausing := c.waitingUsers()
+			all[c.Home], exact[c.Home] = all[c.Home]+waiting, exact[c.Home]+pausing
 		}
 	}
 	for i := range s.sites {

@@ -127,10 +127,9 @@ type route struct {
 	// loss is as in a Class.
 	loss    float64
 	classes []*class
-	// pools is the rate of their pools' fetches. It holds while settled is set, and before settledUntil.
-	pools        float64
-	settled      bool
-	settledUntil int64
+	resting rest
+	// roundEnd is when the first of their pools' rounds ends.
+	roundEnd int64
 
 	// In this tick, fetches is the rate of those whose tries are all offered at once, and asking what their users add.
 	fetches, asking float64
@@ -142,8 +141,7 @@ type route struct {
 
 	// chances holds each try's of an answer, and unanswered the chance that a fetch has none after it.
 	chances, unanswered []float64
-	// missed is the chance that a fetch gets no answer, and busy the mean seconds that it takes.
-	missed, busy, askingChance float64
+	outlook
 }
 
 func newRoute(r Route, loss float64) *route {
@@ -152,20 +150,13 @@ func newRoute(r Route, loss float64) *route {
 	return &route{Route: r, loss: loss, tries: all[:n], chances: all[n : 2*n], unanswered: all[2*n:]}
 }
 
-// beginTick leaves only the pools' fetches.
+// beginTick leaves only the load of the classes that rest.
 func (r *route) beginTick(now int64) {
-	if !r.settled || now >= r.settledUntil {
-		r.pools, r.settledUntil = 0, keyset.Never
-		r.settled = r.busy == 0
-		for _, c := range r.classes {
-			r.pools += c.poolFetches(now)
-			if c.owed != 0 {
-				r.settledUntil = min(r.settledUntil, c.roundEnd)
-			}
-		}
+	if !r.resting.known || now >= r.resting.roundEnd {
+		r.addUpResting(now)
 	}
-	r.fetches, r.asking = r.pools, 0
-	r.exact = 0
+	r.fetches, r.asking = r.resting.fetches, r.resting.asking
+	r.exact, r.roundEnd = 0, r.resting.roundEnd
 	if r.bySecond {
 		r.bySecond = false
 		clear(r.tries)
@@ -203,9 +194,17 @@ func (r *route) offer(t *traffic) {
 }
 
 // delay returns the mean seconds that a fetch takes if it is answered.
-func (r *route) delay() int64 {
+func (r *route) delay() float64 {
 	if r.busy == 0 || r.missed == 1 {
 		return 0
 	}
-	return rounded(min(max(r.busy-times(r.missed, float64(r.Budget())), 0)/(1-r.missed), float64(r.Budget())))
+	return min(max(r.busy-times(r.missed, float64(r.Budget())), 0)/(1-r.missed), float64(r.Budget()))
+}
+
+// late returns the part of the fetches that are answered whose first try is not.
+func (r *route) late() float64 {
+	if r.busy == 0 || r.missed == 1 {
+		return 0
+	}
+	return max(1-r.chances[0]/(1-r.missed), 0)
 }

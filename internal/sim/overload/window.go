@@ -149,7 +149,7 @@ func (s *solver) rework(w *window) {
 func (s *solver) countSurging(w *window, sign float64) {
 	for _, g := range w.surges {
 		g.class.surging += times(sign, g.amount) / float64(w.every)
-		g.class.route.settled = false
+		g.class.route.resting.known = false
 	}
 }
 
