@@ -30,4 +30,10 @@
 // leads it through, it fares alike in all of them. Such a set of shapes is a lull (lull.go). A change at the root or in
 // a cache leads from one lull to the next, so lulls form an automaton too. A resolver that no Counter watches coasts
 // through them without any event, up to the last start before its timers matter again (coast.go).
+//
+// # Overload
+//
+// Where a site drops queries, a proof holds only for fetches that their lots spare. A survey of the route's risks finds
+// the first that they do not (risk.go). From a defeat on, a resolver that no Counter watches struggles: it goes from
+// edge to edge with only its fetch timers, until anything else happens to it (struggle.go).
 package fastforward

@@ -143,6 +143,9 @@ func (p *Player) follow(now int64) bool {
 		}
 	}
 	p.take(cue.Event(), e, now)
+	if cue >= resolver.Defeated && len(r.Upstreams) == 0 && !r.Counted() {
+		p.struggle(now)
+	}
 	return true
 }
 

@@ -22,6 +22,8 @@ type Player struct {
 	Interrupted func() error
 	// Steps counts the events and skips that took any work. Of those events, Edges took one of the automaton.
 	Steps, Edges int64
+	// Struggles counts those of the edges that were taken in a struggle.
+	Struggles int64
 	// Legs counts the lulls through which resolvers have coasted.
 	Legs int64
 
@@ -33,6 +35,7 @@ type Player struct {
 	classesOf *automaton
 	shape     resolver.Shape
 	standIn   *resolver.StandIn
+	stations  map[*node]*station
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream

@@ -61,14 +61,21 @@ func (c Cue) EndsBlocked() bool { return c >= truncated && c < Restarted }
 
 // Cue returns that of the resolver's next event, which is due now, unless no stand-in can play it.
 func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
-	t, kind := &r.Timers, Refetch
+	t := &r.Timers
 	switch now {
 	case t.Life:
 		cue, ok = r.cueOfLife(now)
 		return cue, ok && (cue == noticed || !r.fruitless())
 	case t.Restart.Next:
 		return Restarted, !r.fruitless()
-	case t.Fetch[Probe].Due:
+	}
+	return r.FetchCue(now)
+}
+
+// FetchCue is Cue, where the next event is known to be a fetch.
+func (r *Resolver) FetchCue(now int64) (cue Cue, ok bool) {
+	t, kind := &r.Timers, Refetch
+	if now == t.Fetch[Probe].Due {
 		kind = Probe
 	}
 	cue = r.UsualCue(kind)

@@ -124,21 +124,7 @@ func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited in
 	if e.Dating != (rfc5011.Dating{}) {
 		r.store.Date(e.Dating, r.clock.elapsed(now))
 	}
-	if e.Renewed {
-		lifetime := int64(e.Lifetime)
-		if e.Inherited != None {
-			lifetime, _ = r.Inherit(lifetime, inherited-now)
-		}
-		t.Expires = now + lifetime
-	}
-	r.followTimer(Refetch, e, now)
-	r.followTimer(Probe, e, now)
-	if b := &r.burst; b.pending && e.Competed {
-		r.outcomes[e.Rival] = b.outcome
-		if t.Fetch[e.Rival].Stage == Trying {
-			t.Fetch[e.Rival].Due = now + b.unanswered*r.profile.TryGap
-		}
-	}
+	r.followTimers(e, now, inherited)
 	if e.rescheduled && next.Dated() {
 		r.scheduleLife(now)
 	} else if e.rescheduled {
@@ -161,6 +147,25 @@ func (r *Resolver) followCount(event Event, e *Effect, now int64, before *[Fetch
 	}
 	r.noteEvent(event, now, before)
 	return r.Consulted.NewSpell
+}
+
+func (r *Resolver) followTimers(e *Effect, now, inherited int64) {
+	t := &r.Timers
+	if e.Renewed {
+		lifetime := int64(e.Lifetime)
+		if e.Inherited != None {
+			lifetime, _ = r.Inherit(lifetime, inherited-now)
+		}
+		t.Expires = now + lifetime
+	}
+	r.followTimer(Refetch, e, now)
+	r.followTimer(Probe, e, now)
+	if b := &r.burst; b.pending && e.Competed {
+		r.outcomes[e.Rival] = b.outcome
+		if t.Fetch[e.Rival].Stage == Trying {
+			t.Fetch[e.Rival].Due = now + b.unanswered*r.profile.TryGap
+		}
+	}
 }
 
 func (r *Resolver) followTimer(kind Event, e *Effect, now int64) {

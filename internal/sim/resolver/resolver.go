@@ -37,6 +37,8 @@ type Resolver struct {
 	burst     burst
 	// gaps holds its cache's as the present event began.
 	gaps [Fetches]int64
+	// behind is where its State is, while it struggles.
+	behind parts
 	// set is the key set in its cache, handsOn the one that it gives forwarders
 	// (keeps_first_reply), and seen the last that it received. No rule reads that one.
 	set, handsOn, seen int32
