@@ -10,7 +10,7 @@ import (
 )
 
 // A phase may have three million minutes, and every thread of every worker tallies it. So a tally holds nothing for a
-// minute in which nobody starts or stops failing, and a failure of any length is two edges of one word each.
+// minute in which nobody starts or stops failing, and a failure of any length is two edges of one word each, at most.
 // Edges are appended in any order to pages of 1,024 minutes. Once a page has many, they are summed by minute and
 // cause, so a storm's millions of failures take no more room than its minutes.
 // Sums of integers do not depend on their order, so neither does the result.
@@ -51,25 +51,37 @@ type change struct {
 	cause  verdict.Cause
 }
 
-// An edge is one resolver starting or ceasing to fail. From the top down it holds its users, whether it ceases,
-// its cause, its minute in the page, and the seconds that are left of that minute.
+// An edge is one resolver starting to fail, ceasing to, or both. From the top down it holds its users, its turn,
+// its cause, its minute in the page, and some seconds: those that it fails if it is brief, or else those that are left.
 type edge uint64
+
+// A turn is what happens at an edge.
+type turn int64
+
+// A brief failure starts and ceases in the same minute.
+const (
+	starts turn = iota
+	ceases
+	brief
+)
 
 const (
 	edgeMinuteShift = 6
 	edgeCauseShift  = 16
-	edgeCeasesShift = 22
-	edgeUsersShift  = 23
+	edgeTurnShift   = 22
+	edgeUsersShift  = 24
 	mostEdgeUsers   = 1<<(64-edgeUsersShift) - 1
 )
 
-func (e edge) change() change {
-	sign := 1 - 2*int64(e>>edgeCeasesShift&1)
-	count := headcount{sign, sign * int64(e>>edgeUsersShift)}
-	return change{
-		shift:  shift{count, count.times(int64(e % (1 << edgeMinuteShift)))},
-		minute: uint16(e >> edgeMinuteShift % pageMinutes), cause: verdict.Cause(e >> edgeCauseShift % causeSlots),
-	}
+func (e edge) minute() uint16       { return uint16(e >> edgeMinuteShift % pageMinutes) }
+func (e edge) cause() verdict.Cause { return verdict.Cause(e >> edgeCauseShift % causeSlots) }
+
+// shift has no branch, since edges come in no order that a processor could foretell.
+func (e edge) shift(users int64) shift {
+	t := turn(e >> edgeTurnShift)
+	sign, lasts := 1-2*int64(t&ceases), 1-int64(t&brief/brief)
+	who := headcount{sign, sign * users}
+	return shift{who.times(lasts), who.times(int64(e % (1 << edgeMinuteShift)))}
 }
 
 // A page holds the sum of its edges, its changes and what is packed. No list is in order.
@@ -89,15 +101,12 @@ func (p *page) settle() {
 // changes holds a phase's pages. Minute 0 is the one in which the phase begins.
 type changes []page
 
-// add enters an edge, with some seconds left of its minute.
-func (c *changes) add(minute, left int64, cause verdict.Cause, ceases bool, users int64) {
+// add enters an edge.
+func (c *changes) add(minute, seconds int64, cause verdict.Cause, t turn, users int64) {
 	p := c.page(int(minute / pageMinutes))
-	e := edge(count(ceases)<<edgeCeasesShift | int64(cause)<<edgeCauseShift |
-		minute%pageMinutes<<edgeMinuteShift | left)
+	e := edge(int64(t)<<edgeTurnShift | int64(cause)<<edgeCauseShift | minute%pageMinutes<<edgeMinuteShift | seconds)
 	if uint64(users) > mostEdgeUsers {
-		wide := e.change()
-		wide.count.users, wide.seconds.users = wide.count.resolvers*users, wide.seconds.resolvers*users
-		p.changes = append(p.changes, wide)
+		p.changes = append(p.changes, change{e.shift(users), e.minute(), cause})
 		return
 	}
 	if len(p.edges) == cap(p.edges) {
@@ -164,11 +173,12 @@ type grid struct {
 
 var grids = sync.Pool{New: func() any { return new(grid) }}
 
-func (g *grid) add(c *change) {
-	g.shifts[c.cause][c.minute] = g.shifts[c.cause][c.minute].plus(c.shift)
-	g.used += int(^g.causes[c.minute] >> c.cause & 1)
-	g.causes[c.minute] |= 1 << c.cause
-	g.minutes[c.minute/64] |= 1 << (c.minute % 64)
+func (g *grid) add(minute uint16, cause verdict.Cause, s shift) {
+	total := &g.shifts[cause][minute]
+	*total = total.plus(s)
+	g.used += int(^g.causes[minute] >> cause & 1)
+	g.causes[minute] |= 1 << cause
+	g.minutes[minute/64] |= 1 << (minute % 64)
 }
 
 // sum returns the sums of some pages for the same minutes, in order. It reuses room, which may be one page's changes.
@@ -176,11 +186,11 @@ func sum(room []change, pages ...*page) []change {
 	g, _ := grids.Get().(*grid)
 	for _, p := range pages {
 		for _, e := range p.edges {
-			c := e.change()
-			g.add(&c)
+			g.add(e.minute(), e.cause(), e.shift(int64(e>>edgeUsersShift)))
 		}
 		for i := range p.changes {
-			g.add(&p.changes[i])
+			c := &p.changes[i]
+			g.add(c.minute, c.cause, c.shift)
 		}
 		for _, data := range p.packed {
 			g.addPacked(data)

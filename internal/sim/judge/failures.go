@@ -86,13 +86,15 @@ func (t *Tally) addSpan(frame *Frame, span keyset.Span, cause verdict.Cause, use
 	if from >= to {
 		return
 	}
-	t.addEdge(frame, from, cause, false, users)
-	if to < frame.phase.To {
-		t.addEdge(frame, to, cause, true, users)
+	minute := frame.minuteOf(from)
+	end := frame.minuteStart(minute + 1)
+	if to < end {
+		t.changes.add(minute, to-from, cause, brief, users)
+		return
 	}
-}
-
-func (t *Tally) addEdge(frame *Frame, at int64, cause verdict.Cause, ceases bool, users int64) {
-	minute := frame.minuteOf(at)
-	t.changes.add(minute, frame.minuteStart(minute+1)-at, cause, ceases, users)
+	t.changes.add(minute, end-from, cause, starts, users)
+	if to < frame.phase.To {
+		minute = frame.minuteOf(to)
+		t.changes.add(minute, frame.minuteStart(minute+1)-to, cause, ceases, users)
+	}
 }

@@ -130,6 +130,6 @@ func (g *grid) addList(in *varint.Reader[[]byte]) {
 				c.seconds.users += in.Int()
 			}
 		}
-		g.add(&c)
+		g.add(c.minute, c.cause, c.shift)
 	}
 }

@@ -16,7 +16,7 @@ func TestAPackedPageHasTheSameSums(t *testing.T) {
 		var c changes
 		for range 1 + random.IntN(1<<random.IntN(14)) {
 			c.add(random.Int64N(minutes), 1+random.Int64N(60), verdict.Cause(random.IntN(causes)),
-				random.IntN(2) == 0, users[random.IntN(len(users))])
+				turn(random.IntN(3)), users[random.IntN(len(users))])
 		}
 		if want, got := sum(nil, &c[0]), sum(nil, &page{packed: [][]byte{c[0].pack()}}); !slices.Equal(got, want) {
 			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
@@ -28,7 +28,7 @@ func TestAnEdgeOfALikeResolverTakesTwoBytes(t *testing.T) {
 	const edges = 100
 	var c changes
 	for i := range int64(edges) {
-		c.add(10*i, 1+i%60, verdict.Overload, i%2 == 1, 5000)
+		c.add(10*i, 1+i%60, verdict.Overload, turn(i%2), 5000)
 	}
 	if size := len(c[0].pack()); size > 2*edges+4 {
 		t.Errorf("%d edges took %d bytes", edges, size)
