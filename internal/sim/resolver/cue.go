@@ -81,7 +81,7 @@ func (r *Resolver) FetchCue(now int64) (cue Cue, ok bool) {
 	cue = r.UsualCue(kind)
 	switch t.Fetch[kind].Stage {
 	case Waiting:
-		return cue | waited, !r.losesAfterWaiting(kind, now)
+		cue |= waited
 	case Trying:
 		end := &r.outcomes[kind]
 		if end.trouble == verdict.NoCause {

@@ -176,7 +176,7 @@ func (r *Resolver) retryAtRandom(kind Event, now, pause int64) {
 	f := &r.Timers.Fetch[kind]
 	*f = Fetch{Due: now + pause}
 	r.byLuck()
-	key := r.drawsOf(purposeWait, kind, now)
+	key := draw.Key(r.key.For(purposeWait).At(now*int64(Fetches) + int64(kind)))
 	switch lasting := r.inLastingOverload(now); {
 	case kind == Probe && r.profile.ProbeJitterPPB == 0:
 	case kind == Refetch && pause >= overload.LongPause && (r.Wire != nil || !lasting):
@@ -201,15 +201,11 @@ func (r *Resolver) losesEveryTry(kind Event, now int64) bool {
 	if r.allLostPPB == 0 {
 		return false
 	}
-	if r.Timers.Fetch[kind].Stage == Waiting {
-		r.byLuck()
-		return r.standIn == nil && r.losesAfterWaiting(kind, now)
-	}
 	l, pace := &r.losses[kind], r.pace(kind)
 	if pace == l.pace && !r.reached(now, l.until) {
 		return l.lost
 	}
-	key := r.drawsOf(purposeLoss, kind, now)
+	key := draw.Key(r.key.For(purposeLoss).At(now*int64(Fetches) + int64(kind)))
 	l.lost = !l.lost
 	if pace != l.pace {
 		l.lost = key.Chance(0, r.allLostPPB)
@@ -223,16 +219,6 @@ func (r *Resolver) losesEveryTry(kind Event, now int64) bool {
 	l.until, l.pace = now+more*pace+min(more, 1)*pace/2, pace
 	r.unrepeatable()
 	return l.lost
-}
-
-// losesAfterWaiting draws for the fetch that ends a wait. That keeps no pace, and so belongs to no run.
-func (r *Resolver) losesAfterWaiting(kind Event, now int64) bool {
-	return r.allLostPPB > 0 && r.drawsOf(purposeLoss, kind, now).Chance(0, r.allLostPPB)
-}
-
-// drawsOf returns those of one fetch.
-func (r *Resolver) drawsOf(purpose draw.Purpose, kind Event, now int64) draw.Key {
-	return draw.Key(r.key.For(purpose).At(now*int64(Fetches) + int64(kind)))
 }
 
 // pace returns the usual gap between fetches of a kind, as things stand.
