@@ -67,27 +67,44 @@ type scanned struct {
 
 // from returns the first fetch that is not before a second, given any earlier one.
 func (s *series) from(due, second int64) int64 {
-	if second-due > s.period {
-		return population.Cycle{First: due, Every: s.period}.From(second)
-	}
-	if due < second {
-		due += s.period
-	}
-	return due
+	return population.Cycle{First: due, Every: s.period}.From(second)
 }
 
 // scan returns a fetch before which all are spared. It is not spared itself, or it is not before the horizon.
 func (s *series) scan(risks overload.Risks, due, horizon int64) int64 {
-	for risks = risks.From(due); len(risks) > 0 && max(risks[0].From, due) < horizon; risks = risks[1:].From(due) {
-		risk := &risks[0]
-		due = s.from(due, risk.From)
-		for end := min(risk.To, horizon); due < end; due += s.period {
-			if !risk.Spares(s.lots, due) {
+	for risks, due = s.meet(risks, due, horizon); len(risks) > 0; risks, due = s.meet(risks[1:], due, horizon) {
+		for end := min(risks[0].To, horizon); due < end; due += s.period {
+			if !risks[0].Spares(s.lots, due) {
 				return due
 			}
 		}
 	}
 	return s.from(due, horizon)
+}
+
+// meet returns the first fetch that falls in a risk, and the risks from that one on. If none does before the horizon,
+// it returns no risks, and a fetch before which there is none that does.
+func (s *series) meet(risks overload.Risks, due, horizon int64) (overload.Risks, int64) {
+	// Where risks come about as often as fetches do, a step is quicker than a search or a division.
+	const few = 4
+	period := s.period
+	for i := 0; i < len(risks) && due < horizon; i++ {
+		risk := &risks[i]
+		switch ahead := risk.From - due; {
+		case risk.From >= horizon:
+			return nil, due
+		case ahead > period:
+			due = s.from(due, risk.From)
+		case ahead > 0:
+			due += period
+		case i+few < len(risks) && risks[i+few].To <= due:
+			i = len(risks) - len(risks[i:].From(due)) - 1
+		}
+		if due < risk.To {
+			return risks[i:], due
+		}
+	}
+	return nil, due
 }
 
 // A survey sums up the risks of a route, so that most fetches are spared without a search. A risk is slight if it

@@ -96,13 +96,19 @@ func (row *Row) Share(site int, way Way) Share {
 	return max(Share(uint64(udp)*uint64(tcp)>>32), Refused+1)
 }
 
-// weight returns how strongly a site draws the retries of those from elsewhere, and the share of them that it answers.
-func (row *Row) weight(r *Route, site int, way Way) (int64, Share) {
-	share := row.Share(site, way)
-	if site == int(r.Home) || share == Out {
-		return 0, Out
+// pull returns how strongly a site draws the retries of those from elsewhere.
+func (row *Row) pull(r *Route, site int, way Way) int64 {
+	shares := &row.services[site].shares
+	if site == int(r.Home) ||
+		way&OverUDP != 0 && shares[keyset.UDP] == Out || way&OverTCP != 0 && shares[keyset.TCP] == Out {
+		return 0
 	}
-	return row.sites[site].Share, share
+	return row.sites[site].Share
+}
+
+// weight returns a site's pull, and the share of those retries that it answers.
+func (row *Row) weight(r *Route, site int, way Way) (int64, Share) {
+	return row.pull(r, site, way), row.Share(site, way)
 }
 
 // elsewhere returns the weight of all the sites to which a try may go in place of home, and how much of that answers.
@@ -119,18 +125,23 @@ func (row *Row) elsewhere(r *Route, try int, way Way) (total int64, answering fl
 
 // Site draws where a try goes.
 func (row *Row) Site(r *Route, try int, way Way, key draw.Key) int {
-	total, _ := row.elsewhere(r, try, way)
+	if try%2 == 0 || r.Pinned {
+		return int(r.Home)
+	}
+	var total int64
+	for site := range row.sites {
+		total += row.pull(r, site, way)
+	}
 	if total == 0 {
 		return int(r.Home)
 	}
-	site := 0
-	for left := key.Below(int64(try), total); ; site++ {
-		weight, _ := row.weight(r, site, way)
-		left -= weight
-		if left < 0 {
-			return site
-		}
+	// It counts the sites that the draw passes, since a processor could not foretell where a search would stop.
+	passed, left := 0, key.Below(int64(try), total)
+	for site := range row.sites {
+		left -= row.pull(r, site, way)
+		passed += int(bit(left >= 0))
 	}
+	return passed
 }
 
 // chance returns that of an answer to one of a route's tries.
