@@ -77,29 +77,31 @@ func (s *Shard) Len() int { return s.length }
 func (s *Shard) Draw(i int, r *Resolver) {
 	d := s.drawing(i, s.key(i))
 	d.resolver(r)
-	if mends := s.mendsFor(i, d.key); mends != 0 {
-		s.mend(i, r, mends)
-	}
+	s.applyMends(i, r)
 }
 
 // DrawIf is Draw for a caller that needs only some resolvers, and reports whether this is one of them.
-// When wanted sees r, its anchors, installs, outages and restarts may still be those of another.
+// When wanted sees r, it has no mends, and its anchors, installs, outages and restarts may still be those of another.
+// No mend changes a resolver's software, users, upstreams or site.
 func (s *Shard) DrawIf(i int, r *Resolver, wanted func() bool) bool {
 	d := s.drawing(i, s.key(i))
 	d.settingsOf(r)
-	mends := s.mendsFor(i, d.key)
-	if mends != 0 {
-		s.mend(i, r, mends)
-	}
 	switch {
 	case !wanted():
 		return false
-	case mends != 0 || r.Opaque:
-		s.Draw(i, r)
+	case r.Opaque:
+		d.resolver(r)
 	default:
 		d.schedules(&r.Behaviours[0])
 	}
+	s.applyMends(i, r)
 	return true
+}
+
+func (s *Shard) applyMends(i int, r *Resolver) {
+	if mends := s.mendsFor(i, r.Key); mends != 0 {
+		s.mend(i, r, mends)
+	}
 }
 
 // Group returns the position of a resolver's group in Roster.Groups.

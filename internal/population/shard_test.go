@@ -18,7 +18,10 @@ import (
 func TestDrawIfShowsAndGivesWhatDrawDoes(t *testing.T) {
 	whole := cmp.Options{cmpopts.EquateEmpty(), cmp.AllowUnexported(population.Restarts{})}
 	early := cmpopts.IgnoreFields(population.Behaviour{}, "Anchors", "Installs", "Outages",
-		"PlannedOutages", "Restarts")
+		"PlannedOutages", "Restarts",
+		// A mend may change these.
+		"Mends", "Learned", "RepairAfter", "Validation", "State", "ClockOffset", "ClockDriftPPB", "TCP", "Fragments",
+		"LossPPB")
 	for seed := range uint64(20) {
 		shard := must.Have(bind(populationtest.New(seed).Load(t)).Shard(0))
 		var want, got population.Resolver
