@@ -13,7 +13,6 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/overload"
-	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -50,7 +49,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	}
 	const scenesKept = 2 // the census's and the verdicts'
 	j := &Job{
-		plan: p, seed: seed, root: fastforward.NewRoot(resolver.NewWorld(timeline)),
+		plan: p, seed: seed, root: rootFor(p, timeline),
 		calendar: overload.NewCalendar(timeline, roster.Len()),
 		roster:   roster, stride: strideFor(roster.Shards()),
 		scenes: memo.New[xxh3.Uint128, *fastforward.Scene](scenesKept),

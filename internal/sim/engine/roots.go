@@ -1,0 +1,33 @@
+package engine
+
+import (
+	"maps"
+	"sync"
+	"weak"
+
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+)
+
+// What a root has learned holds for any population and seed, and changes no result. So the jobs of one plan share it,
+// as the seeds of a sweep and the variants of a search are. It is kept only until the last of them is collected.
+var roots = struct {
+	sync.Mutex
+	byPlan map[string]weak.Pointer[fastforward.Root]
+}{byPlan: map[string]weak.Pointer[fastforward.Root]{}}
+
+// rootFor returns the root of another job of a plan, if that has room to learn more, or else a new one.
+func rootFor(p *plan.Plan, timeline *keyset.Timeline) *fastforward.Root {
+	hash := p.Hash()
+	roots.Lock()
+	defer roots.Unlock()
+	if root := roots.byPlan[hash].Value(); root != nil && root.Roomy() {
+		return root
+	}
+	maps.DeleteFunc(roots.byPlan, func(_ string, root weak.Pointer[fastforward.Root]) bool { return root.Value() == nil })
+	root := fastforward.NewRoot(resolver.NewWorld(timeline))
+	roots.byPlan[hash] = weak.Make(root)
+	return root
+}
