@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
@@ -43,12 +45,16 @@ func (g *gains) fetch(ctx context.Context, key seedPhase) (pair phasePair, err e
 	if pair, known := g.pairs[key]; known {
 		return pair, nil
 	}
-	_, pair.after, err = g.fetchOf(ctx, g.after, key)
-	if err != nil {
-		return pair, err
-	}
-	pair.run, pair.before, err = g.fetchOf(ctx, g.before, key)
-	if err != nil {
+	var both errgroup.Group
+	both.Go(func() (err error) {
+		_, pair.after, err = g.fetchOf(ctx, g.after, key)
+		return err
+	})
+	both.Go(func() (err error) {
+		pair.run, pair.before, err = g.fetchOf(ctx, g.before, key)
+		return err
+	})
+	if err := both.Wait(); err != nil {
 		return pair, err
 	}
 	g.pairs[key] = pair

@@ -110,7 +110,11 @@ func (l luck) cushion(r report.Report, extra int64) (cushion []int64) {
 // trySeeds rehearses a trial with other seeds. Unless it is to be thorough, it stops once too many have failed.
 func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, error) {
 	var all luck
-	for _, count := range []int{firstSeeds, otherSeeds - firstSeeds} {
+	batches := []int{firstSeeds, otherSeeds - firstSeeds}
+	if thorough || s.dear() && s.bars != nil { // With a margin for them, they will seldom fail.
+		batches = []int{otherSeeds}
+	}
+	for _, count := range batches {
 		batch := make(luck, count)
 		err := parallel.Limited(ctx, count, count, func(ctx context.Context, i int) (err error) {
 			seed := s.run.Seed + uint64(len(all)+i+1)
