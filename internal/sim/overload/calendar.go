@@ -32,6 +32,11 @@ func NewCalendar(t *keyset.Timeline, resolvers int) *Calendar {
 	for _, phase := range t.Phases {
 		edges = append(edges, phase.From)
 	}
+	for i := range t.Sites { // Those whom an outage holds up go on together.
+		for _, outage := range slices.Concat(t.Sites[i].Outages[:]...) {
+			edges = append(edges, outage.To)
+		}
+	}
 	for at := int64(0); at < t.End; at += longestBin {
 		edges = append(edges, at)
 	}

@@ -1,6 +1,8 @@
 package overload
 
 import (
+	"iter"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 )
@@ -39,9 +41,51 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 	}
 	for s, rate := range d.floods {
 		for part, weight := range c.weights(m, span, c.denser(rate)) {
-			c.count.raise(c.calendar, s, level{queries: rate}, weight, part, d.floodPrecision(span))
+			c.count.raise(c.calendar, s, d.floodLevel(rate, weight, span), weight, part, d.floodPrecision(span))
 		}
 	}
+	// No spell has the seconds of these tries, so the bound takes all who make them to be in step.
+	for span := range d.withoutTCP(c.calendar, span) {
+		l := level{queries: d.Unanswered + d.Busy, most: PerSecond + d.Busy}
+		for part, weight := range c.weights(m, span, c.denser(l.queries)) {
+			c.count.raise(c.calendar, d.truncated(), l, weight, part, precision{})
+		}
+	}
+}
+
+// withoutTCP yields the parts of a span in which it is cut off although its home site answers over UDP.
+// Each of its tries then gets a truncated reply.
+func (d *Demand) withoutTCP(calendar *Calendar, span keyset.Span) iter.Seq[keyset.Span] {
+	return func(yield func(keyset.Span) bool) {
+		outages := &calendar.Sites[d.Home].Outages
+		for at := span.From; at < span.To && d.Unanswered > 0 && d.Buffer > 0; {
+			noUDP, udpUntil := keyset.Within(outages[keyset.UDP], at)
+			noTCP, tcpUntil := keyset.Within(outages[keyset.TCP], at)
+			part := keyset.Span{From: at, To: min(span.To, udpUntil, tcpUntil)}
+			if noTCP && !noUDP && !yield(part) {
+				return
+			}
+			at = part.To
+		}
+	}
+}
+
+// truncated is the source of those tries, which take only UDP.
+func (d *Demand) truncated() source {
+	return source{Class: Class{Route: Route{Home: d.Home, Pinned: true, Tries: 1}}, kind: floods}
+}
+
+// inNoCertainSecond reports whether a demand is brief and came by chance.
+func (d *Demand) inNoCertainSecond(span keyset.Span) bool {
+	return d.ByChance && span.To-span.From < Brief
+}
+
+// floodLevel gives a flood a bound, or a variance if its slots are too long for one.
+func (d *Demand) floodLevel(rate Rate, weight int64, span keyset.Span) level {
+	if !d.inNoCertainSecond(span) {
+		return level{queries: rate, most: rate}
+	}
+	return level{queries: rate, variance: rateOf(times(times(rate.perSecond(), rate.perSecond()), float64(weight)))}
 }
 
 // precisionOf returns that of a level of fetches with some period.
@@ -49,7 +93,7 @@ func precisionOf(period int64) precision { return precision{period / 2, 16 * per
 
 // floodPrecision is fine enough for a flood to meet the bursts of its time, unless it is brief and came by chance.
 func (d *Demand) floodPrecision(span keyset.Span) precision {
-	if d.ByChance && span.To-span.From < Brief {
+	if d.inNoCertainSecond(span) {
 		return precision{longestBin, longestBin}
 	}
 	return precision{longest: 1 << 10}
@@ -119,7 +163,8 @@ func (c *Census) began(s *Spell, a Answer, answered int64) int32 {
 
 // single counts a fetch that is part of no rhythm. It has no level, so it is left out unless it is in a surge.
 func (c *Census) single(s *Spell, weight int64) {
-	class := Class{Route: s.Route, Period: once, Pause: s.Pause, Loss: s.Loss}
+	class := s.path()
+	class.Period, class.Pause = once, s.Pause
 	first := c.began(s, s.Opening.Answer, s.From)
 	c.count.addSeries(series{source: c.count.number(source{Class: class}), first: first, end: first, count: weight})
 }

@@ -64,7 +64,9 @@ func (s *solver) addClasses(sources []source) {
 	}
 	for _, c := range s.classes {
 		if p := c.Probes; p.Period > 0 {
-			probes := Class{Route: c.Route, Period: p.Period, Jitter: p.Jitter, Pause: p.Pause, Loss: c.Loss}
+			probes := c.path()
+			probes.Period, probes.Jitter = p.Period, p.Jitter
+			probes.Pause = p.Pause
 			c.probes = &class{source: source{Class: probes}, probesOnly: true, surgedAt: keyset.Always}
 			s.classes = append(s.classes, c.probes)
 		}
@@ -75,9 +77,10 @@ func (s *solver) addClasses(sources []source) {
 			s.floods = append(s.floods, c)
 			continue
 		}
-		key := Class{Route: c.Route, Loss: c.Loss}
+		key := c.path()
 		if routes[key] == nil {
 			routes[key] = newRoute(c.Route, c.loss())
+			routes[key].fragmented = s.fragmentedWays(&key)
 			s.routes = append(s.routes, routes[key])
 		}
 		c.route = routes[key]
@@ -113,6 +116,9 @@ func (s *solver) applyLevels() {
 		}
 		c := s.classes[next.source]
 		moved[c.Home] += c.rateOf(next.level)
+		if !s.limited {
+			moved[c.Home] += s.allowFor(c, &next.level)
+		}
 		capacity := min(s.capacity[c.Home][keyset.UDP], s.capacity[c.Home][keyset.TCP])
 		if math.Abs(moved[c.Home]) > nobody+max(load[c.Home]/64, min(load[c.Home]/8, capacity/256)) {
 			s.nextLevels = int64(next.at)

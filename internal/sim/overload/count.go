@@ -50,13 +50,13 @@ const (
 )
 
 // sourceNumbers is a source as a list.
-type sourceNumbers [19]int32
+type sourceNumbers [20]int32
 
 func (s *source) numbers() sourceNumbers {
 	return sourceNumbers{
 		int32(s.Home), bit(s.Pinned), int32(s.Tries), int32(s.TCPFrom), s.Gap, s.Buffer,
 		s.Period, s.Jitter, s.Pause, s.Grace, s.Probes.Period, s.Probes.Jitter, s.Probes.Pause, bit(s.Probes.Resume),
-		int32(s.Loss), int32(s.kind), int32(s.candidate), bit(s.last), int32(s.Busyness),
+		int32(s.Loss), int32(s.kind), int32(s.candidate), bit(s.last), int32(s.Busyness), int32(s.Fragmented),
 	}
 }
 
@@ -74,6 +74,7 @@ func sourceOf(n sourceNumbers) source {
 	probes := Probes{Period: n[10], Jitter: n[11], Pause: n[12], Resume: n[13] == 1}
 	class := Class{Route: route, Period: n[6], Jitter: n[7], Pause: n[8], Grace: n[9], Probes: probes}
 	class.Loss, class.Busyness = uint8(n[14]), uint8(n[18])
+	class.Fragmented = uint8(n[19])
 	return source{Class: class, kind: sourceKind(n[15]), candidate: uint8(n[16]), last: n[17] == 1}
 }
 
@@ -89,18 +90,20 @@ type level struct {
 	restarts, fetches, probes Rate
 	// queries is the rate of a flood. For members it is the sum of their Busy.
 	queries Rate
-	// variance is that of queries, which the sample brings about.
+	// variance is that of queries, which the sample brings about. In a census it is that of floods which come by chance.
 	variance Rate
+	// most is a bound on the other floods of a census, which holds in every second of a slot.
+	most Rate
 }
 
-func (l *level) numbers() [6]*Rate {
-	return [...]*Rate{&l.members, &l.restarts, &l.fetches, &l.probes, &l.queries, &l.variance}
+func (l *level) numbers() [7]*Rate {
+	return [...]*Rate{&l.members, &l.restarts, &l.fetches, &l.probes, &l.queries, &l.variance, &l.most}
 }
 
 func (l level) plus(o level) level {
 	return level{
 		l.members + o.members, l.restarts + o.restarts, l.fetches + o.fetches, l.probes + o.probes,
-		l.queries + o.queries, l.variance + o.variance,
+		l.queries + o.queries, l.variance + o.variance, l.most + o.most,
 	}
 }
 
@@ -108,7 +111,7 @@ func (l level) plus(o level) level {
 func (l level) scaled(by Rate, shift uint8) level {
 	return level{
 		l.members * by >> shift, l.restarts * by >> shift, l.fetches * by >> shift, l.probes * by >> shift,
-		l.queries * by >> shift, l.variance * by >> shift,
+		l.queries * by >> shift, l.variance * by >> shift, l.most * by >> shift,
 	}
 }
 
@@ -182,6 +185,9 @@ func (c *Count) raise(calendar *Calendar, s source, l level, weight int64, span 
 		}
 		slot, signed := calendar.slot(at, span, p), Rate(weight)*Rate(1-2*i)
 		within := l.scaled(Rate((slot.To-at)<<partBits/(slot.To-slot.From)), partBits)
+		if i == 0 || at > slot.From {
+			within.most = l.most * Rate(1-i) // It covers the whole of both slots.
+		}
 		c.shift(moment{number, int32(slot.From)}, within.scaled(signed, 0))
 		c.shift(moment{number, int32(slot.To)}, l.plus(within.scaled(-1, 0)).scaled(signed, 0))
 	}

@@ -37,6 +37,8 @@ type Class struct {
 	Probes Probes
 	// Loss is the percentage of replies that never arrive, and are asked for again. Get it from LossOf.
 	Loss uint8
+	// Fragmented is how many tries it loses to fragmentation, whenever the reply is larger than its Buffer.
+	Fragmented uint8
 	// Busyness keeps apart those whose Demand.Busy differs much. Get it from BusynessOf.
 	Busyness uint8
 }
@@ -60,6 +62,9 @@ func LossOf(ppb int64) uint8 {
 
 // BusynessOf goes up by one as a rate grows fourfold, from one query in 16 seconds.
 func BusynessOf(busy Rate) uint8 { return uint8(bits.Len64(uint64(16*busy/PerSecond))+1) / 2 }
+
+// path returns the part of a class that says where the tries of a fetch go.
+func (c *Class) path() Class { return Class{Route: c.Route, Loss: c.Loss, Fragmented: c.Fragmented} }
 
 func (c *Class) loss() float64 { return float64(c.Loss) / 100 }
 
@@ -97,6 +102,8 @@ type Demand struct {
 	// Flood goes to its home site. Each round of Turns of the others goes from site to site.
 	Flood, InTurn Rate
 	Turns         uint8
+	// Unanswered is the rate of its own tries while an outage cuts it off.
+	Unanswered Rate
 	// ByChance is set if it began with a lost packet or a restart at random, and so in no certain second.
 	ByChance bool
 }

@@ -101,6 +101,9 @@ func (s *solver) measure(tick keyset.Span) {
 			s.measureSleepers(site, block, base)
 		}
 	}
+	if !s.limited {
+		s.allowForRepeats(tick)
+	}
 }
 
 func (s *solver) measureLane(site int, transport keyset.Transport, tick keyset.Span) reading {
@@ -110,6 +113,9 @@ func (s *solver) measureLane(site int, transport keyset.Transport, tick keyset.S
 	if !m.measured {
 		m.measured, m.peakAt = true, tick.From
 		m.capacity, m.firstThreshold = capacity, m.threshold
+		if last := len(s.gauge.phases) - 1; last >= 0 && loadOver(&s.gauge.phases[last][site], transport).Peak > 0 {
+			m.need(0, tick.From, &s.sites[site]) // Some tries of the last phase may be under way.
+		}
 	}
 	m.capacity = min(m.capacity, capacity)
 	if s.row.services[site].shares[transport] == Out {
@@ -121,6 +127,10 @@ func (s *solver) measureLane(site int, transport keyset.Transport, tick keyset.S
 	m.overloaded += seconds * int64(bit(dropped > 0))
 	s.gauge.count(site, transport, times(offered, float64(seconds)), times(dropped, float64(seconds)))
 	return reading{offered: offered, dropped: dropped}
+}
+
+func loadOver(site *report.Site, transport keyset.Transport) *report.Load {
+	return [...]*report.Load{keyset.UDP: &site.UDP, keyset.TCP: &site.TCP}[transport]
 }
 
 // measureSleepers adds up a block second by second if it may hold the peak, or one of a phase's first bursts.
@@ -161,26 +171,17 @@ func (s *solver) observe(
 		if more[transport] > 0x1p-20 {
 			r.offered += more[transport]
 		}
-		s.gauge.meters[site][transport].observe(r, s.sites[site].weight)
+		s.gauge.meters[site][transport].observe(r, &s.sites[site])
 	}
-}
-
-// enough returns a capacity that a load passes in one second of a hundred million at most. It allows for
-// chance, for the census's sample, and for resolvers in step who are too few to be a surge, with their probes.
-// A quarter more allows for bursts that are sharper than their cohorts.
-func enough(load, weight float64) float64 {
-	return times(load, 1.25) + times(5.6, math.Sqrt(times(load, weight))) + times(2*(fewestInSurge-1), weight)
 }
 
 // The report shows this many seconds around a peak.
 const beforePeak, afterPeak = 30, 90
 
-func (m *meter) observe(r reading, weight float64) {
+func (m *meter) observe(r reading, home *site) {
 	const lull = 15 * input.Minute
 	if r.offered > 0 && r.offered > times(m.peak, 0.5) {
-		if needed := enough(r.offered, weight); needed > m.needed {
-			m.needed, m.neededAt = needed, r.From
-		}
+		m.need(r.offered, r.From, home)
 	}
 	if r.rough {
 		r.offered = min(r.offered, m.peak)

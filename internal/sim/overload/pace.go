@@ -186,8 +186,8 @@ func (s *solver) offer() {
 		t.forgetFloods()
 		t.begin(&s.row)
 		for _, c := range s.floods {
-			if c.level.queries > 0 {
-				t.flood(&c.source, c.level.queries.perSecond())
+			if rate := s.floodRate(c); rate > 0 {
+				t.flood(&c.source, rate)
 			}
 		}
 		t.keepFloods()

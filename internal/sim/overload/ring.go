@@ -14,6 +14,8 @@ const blockSeconds = 256
 type ring struct {
 	period int64
 	buffer int32
+	// repeats is the most that any of its cohorts asks again although answered. Only needed allows for that.
+	repeats repeats
 	// slots holds blockSeconds of the period each. No cohort reaches beyond its slot.
 	slots    []slot
 	sleepers int
@@ -35,9 +37,9 @@ type slot struct {
 const mostRings = 64
 
 func (s *solver) ringOf(c *class) *ring {
-	home := &s.sites[c.Home]
+	home, again := &s.sites[c.Home], s.repeatsOf(c)
 	for _, r := range home.rings {
-		if r.period == int64(c.Period) && r.buffer == c.Buffer {
+		if r.period == int64(c.Period) && r.buffer == c.Buffer && r.repeats.admits(again) {
 			return r
 		}
 	}
@@ -46,6 +48,7 @@ func (s *solver) ringOf(c *class) *ring {
 	}
 	slots := make([]slot, (c.Period+blockSeconds-1)/blockSeconds)
 	r := &ring{period: int64(c.Period), buffer: c.Buffer, slots: slots, nextEnd: keyset.Never, swept: s.now}
+	r.repeats = again
 	home.rings = append(home.rings, r)
 	return r
 }

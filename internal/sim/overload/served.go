@@ -30,6 +30,9 @@ func (c *Served) Demand(m *Member, d *Demand, span keyset.Span) {
 	for s, rate := range d.floods {
 		c.rate(m, s, rate, span, d.floodPrecision(span))
 	}
+	for part := range d.withoutTCP(c.calendar, span) {
+		c.rate(m, d.truncated(), d.Unanswered+d.Busy, part, precision{})
+	}
 	if d.Period == 0 || d.Loss == 0 {
 		return
 	}

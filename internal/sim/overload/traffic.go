@@ -66,7 +66,11 @@ func (t *traffic) begin(row *Row) {
 
 // send offers one of a route's tries at some rate, and returns the chance that it is answered.
 func (t *traffic) send(r *Route, try int, rate float64) float64 {
-	s := &t.sites[r.Home][r.Way(try, int(t.row.services[r.Home].bytes))]
+	return t.sendOver(r.Way(try, int(t.row.services[r.Home].bytes)), r, try, rate)
+}
+
+func (t *traffic) sendOver(way Way, r *Route, try int, rate float64) float64 {
+	s := &t.sites[r.Home][way]
 	if try%2 == 0 || r.Pinned || s.others == 0 {
 		s.toHere += rate
 		return s.here
@@ -127,7 +131,9 @@ type route struct {
 	// loss is as in a Class.
 	loss    float64
 	classes []*class
-	resting rest
+	// fragmented holds the ways of the tries that follow the first, when a reply is too large for one packet.
+	fragmented []Way
+	resting    rest
 	// roundEnd is when the first of their pools' rounds ends.
 	roundEnd int64
 
@@ -185,6 +191,9 @@ func (r *route) offer(t *traffic) {
 		r.chances[try] = t.send(&r.Route, try, rate)
 		left = times(left, 1-r.chances[try])
 		r.unanswered[try], r.busy = left, r.busy+times(left, float64(r.Gap))
+	}
+	if len(r.fragmented) > 0 {
+		r.offerFragmented(t)
 	}
 	r.missed = left
 	if left == 1 && t.row.cutsOff(&r.Route) { // The census has all that an outage does.

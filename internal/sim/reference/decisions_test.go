@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -92,11 +91,6 @@ func (in inputs) save(t *testing.T, folder string) {
 	}
 }
 
-// knownShortfalls are the staged storms, and the random inputs up to 3,000, in which needed is still too low.
-// Each is a fault. Most are bursts of resolvers that fail or fall back, which the census does not list.
-var knownShortfalls = strings.Fields(`lossy-retries 57 349 358 536 589 692 846 892 919 1059 1284 1489 1504 1910 1949 1954
-	2016 2023 2060 2098 2108 2179 2216 2270 2465 2548 2594`)
-
 // faults is what one contest found wrong.
 type faults struct{ falseGo, shortfall bool }
 
@@ -107,12 +101,8 @@ func examine(t *testing.T, c *contest, wrong []int) faults {
 	for _, phase := range wrong {
 		t.Errorf("a false go in %s", c.describe(phase))
 	}
-	complain := t.Errorf
-	if slices.Contains(knownShortfalls, path.Base(t.Name())) {
-		complain = t.Logf
-	}
 	for _, shortfall := range shortfalls {
-		complain("needed is not enough: %s", shortfall)
+		t.Errorf("needed is not enough: %s", shortfall)
 	}
 	return faults{len(wrong) > 0, len(shortfalls) > 0}
 }

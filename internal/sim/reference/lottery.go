@@ -146,6 +146,9 @@ func (l *lottery) aim(t *try) {
 	if t.number%2 == 1 || t.busy != nil && l.sites[t.site].down&overload.OverUDP != 0 {
 		t.site = l.elsewhere(t.route, t.way)
 	}
+	if t.number < t.first && t.way&overload.OverUDP != 0 {
+		t.way = overload.OverUDP // Its reply is lost, so nothing sends it on to TCP.
+	}
 	t.out, t.unanswered = l.sites[t.site].down&t.way != 0, false
 }
 

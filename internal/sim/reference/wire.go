@@ -22,6 +22,8 @@ type wire struct {
 	failed int64
 	// unsettled is the last round in which it sent a first try, or waited for one of its caches'.
 	unsettled int64
+	// retries holds when the latest try of each kind of fetch is due, if it is not the first.
+	retries [resolver.Fetches]int64
 	// alarm is when it will next be woken.
 	alarm        int64
 	home, inTurn *flood
@@ -67,7 +69,7 @@ func (n *network) connect(a *actor, lossPPB int64, loads bool) {
 	w := &n.wires[a.rank]
 	*w = wire{network: n, actor: a, lossPPB: lossPPB, loads: loads, failed: keyset.Always, alarm: keyset.Never}
 	w.home, w.inTurn = &flood{}, &flood{}
-	w.busy = &flood{}
+	w.busy, w.retries = &flood{}, [...]int64{keyset.Never, keyset.Never}
 	a.Wire = w
 	w.followUnheeded(0)
 	w.setAlarm()
@@ -98,10 +100,14 @@ func (w *wire) step(now int64) {
 	w.setAlarm()
 }
 
-// isUnsettled reports whether a cache has yet to hear the fate of a first try.
+// isUnsettled reports whether a cache has yet to hear the fate of a try in this second.
 func (n *network) isUnsettled(cache resolver.Upstream) bool {
 	a, known := cache.(*actor)
-	return known && n.wires[a.rank].unsettled == n.round
+	if !known {
+		return false
+	}
+	w := &n.wires[a.rank]
+	return w.unsettled == n.round || n.round == n.firstRound && slices.Contains(w.retries[:], n.now)
 }
 
 // setAlarm makes sure that the resolver is woken by its next event. Waking it sooner does no harm.
@@ -148,6 +154,7 @@ func (w *wire) conclude(t try, now int64) {
 	case t.number+1 < t.route.Tries:
 		t.number++
 		w.tries.add(next, t)
+		w.retries[t.kind] = next
 	default:
 		w.failed = next
 	}

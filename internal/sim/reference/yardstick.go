@@ -136,8 +136,8 @@ type network struct {
 	tries   wheel[try]
 	floods  wheel[*flood]
 	lottery *lottery
-	// round counts the draws.
-	round int64
+	// round counts the draws, and firstRound is the first in the second now.
+	round, firstRound, now int64
 	// spent counts the events and the queries.
 	spent int64
 	// live is room for the tries of one draw.
@@ -157,6 +157,7 @@ func (n *network) playPhase(ctx context.Context, phase keyset.Span, budget int64
 
 // playSecond holds one lottery for all that is due, and more for whatever its answers set off in the same second.
 func (n *network) playSecond(now int64) {
+	n.now, n.firstRound = now, n.round+1
 	for {
 		n.round++
 		n.stepActors(now)

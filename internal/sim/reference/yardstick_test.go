@@ -59,7 +59,11 @@ var capacityOrOutage = regexp.MustCompile(`, (changes|outages): \[.*?\]|, \w+_pe
 
 // Where nothing is dropped, carrying each try by itself must change nobody's record.
 func TestWithoutLimitsTheYardstickGivesTheEnginesCounts(t *testing.T) {
+	seeds := []uint64{2311, 2658} // In these a probe and a client's fetch fall due in one second.
 	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			in := generate(seed)
@@ -102,5 +106,15 @@ func TestACandidateWithoutLoadStillMeetsTheOverload(t *testing.T) {
 	if each := both + either/2; either == 0 || math.Abs(each-alone) > alone/20 {
 		t.Errorf("%.0f fail as both candidates and %.0f as one, where %.0f fail without candidates",
 			both, either, alone)
+	}
+}
+
+// Each of the 900 lacks the key, and asks once in 900 s. An outage must not bring those queries into step.
+func TestAFloodKeepsItsRhythmThroughAnOutage(t *testing.T) {
+	c := trial{ttl: "1h", end: "3h", sites: list("name: a, outages: [{from: 90m, for: 20m}]"),
+		groups: list("count: 900, updates: manual, anchors: [K3], software: rfc5011")}
+	timeline, roster := c.bind(t, 1)
+	if q := play(t, timeline, roster, reference.Play{}).Queries[1][0][keyset.UDP]; q.MostOffered > int64(*scale)*20 {
+		t.Errorf("after the outage: %+v", q)
 	}
 }

@@ -22,6 +22,7 @@ func (r *Resolver) Demand() (d overload.Demand) {
 	d.Route = r.route
 	d.Pause = int32(p.RetryWhenFailing)
 	d.Loss = overload.LossOf(r.behaviour.LossPPB)
+	d.Fragmented = r.triesFragmented()
 	switch unanswered := rateWhenUnanswered(r.behaviour); {
 	case c.trouble == verdict.NoCause:
 		d.Busy = unanswered - ownTries(p)
@@ -29,6 +30,9 @@ func (r *Resolver) Demand() (d overload.Demand) {
 		r.describeFetches(&d)
 	case c.trouble == verdict.Overload, c.trouble == verdict.RootOutage: // Its own tries are played.
 		d.Busy = unanswered - ownTries(p)
+		if c.trouble == verdict.RootOutage {
+			d.Unanswered = ownTries(p)
+		}
 	case !c.bogus():
 		d.Flood = unanswered
 	case p.TriesWhenBogus > 1 && !r.route.Pinned:
@@ -41,6 +45,17 @@ func (r *Resolver) Demand() (d overload.Demand) {
 	}
 	d.Flood = min(d.Flood, overload.MostQueries-d.InTurn)
 	return d
+}
+
+// triesFragmented returns how many tries it loses before it gets a reply that is too large for one packet.
+func (r *Resolver) triesFragmented() uint8 {
+	switch b := r.behaviour; {
+	case b.Fragments || b.EDNS <= keyset.UnfragmentedBytes || !b.TCP:
+		return 0
+	case r.profile.ShrinksOnTimeout:
+		return 1
+	}
+	return r.route.TCPFrom
 }
 
 // describeFetches fills in the rhythm of a resolver that is not failing.

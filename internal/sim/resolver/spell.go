@@ -117,6 +117,7 @@ func (r *Resolver) placeAnswer(a *answer, now int64, stage Stage) {
 	switch end := &r.outcomes[a.kind]; stage {
 	case Trying:
 		a.slip, a.drawn = slip{now - end.began, end.site, end.overTCP}, end.drawn
+		a.heeded = a.heeded || end.snag == verdict.RootOutage // All who wait for a site get their answers together.
 	case Waiting:
 		a.somewhere, a.nth = true, r.entry.nth[a.kind]
 	case Idle:
@@ -141,6 +142,9 @@ func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
 	}
 	if e.demand.Class != e.spell.Class || !r.keepsRhythm(event, now, before) {
 		r.tellSpell(now, event == Refetch && before[Probe].Due > now)
+		if e.spell.Tries > 0 && e.demand.Tries == 0 && r.life.on && !r.life.crashed && r.started != now {
+			r.tellLastTries(before)
+		}
 		atRandom := r.followSpread(event, now, before)
 		r.openSpell(now)
 		e.spell.Opening.AtRandom = atRandom
@@ -172,6 +176,22 @@ func (r *Resolver) tellSpell(now int64, probed bool) {
 			s.To, probes.End = now+1, now+1
 		}
 		r.Counter.Spell(&r.entry.member, s)
+	}
+}
+
+// tellLastTries is for one that has turned back to its caches. A fetch that was waiting for a site is still answered.
+func (r *Resolver) tellLastTries(before *[Fetches]Fetch) {
+	e := &r.entry
+	for kind, f := range before {
+		end := &r.outcomes[kind]
+		if f.Stage != Trying || end.snag != verdict.RootOutage || end.trouble != verdict.NoCause || f.Due >= r.World.End {
+			continue
+		}
+		answer := r.answerOf(slip{f.Due - end.began, end.site, end.overTCP}, false)
+		r.Counter.Spell(&e.member, &overload.Spell{
+			Span: keyset.Span{From: f.Due, To: f.Due + 1}, Class: overload.Class{Route: r.route},
+			Opening: overload.Opening{Answer: answer, Extra: true}, Restart: keyset.Never, Restarts: &r.restarts,
+		})
 	}
 }
 

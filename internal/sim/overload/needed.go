@@ -1,0 +1,140 @@
+package overload
+
+import (
+	"math"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// What a site needs is the peak of a solver without limits. Its shares decide nothing, so where the other solver takes
+// a mean it takes a bound. This file holds all in which the two differ.
+
+// rareDeviations is how far chance lifts a load in one second of a hundred million.
+const rareDeviations = 5.6
+
+// need makes room for a load. It allows for chance, for the census's sample, and for resolvers in step who are too few
+// to be a surge, with their probes. Those hide among all the site's fetches, even if few of these take the transport.
+// A quarter more allows for bursts that are sharper than their cohorts.
+func (m *meter) need(load float64, at int64, home *site) {
+	chance := times(rareDeviations, math.Sqrt(times(max(load, home.steady), home.weight)))
+	if needed := times(load, 1.25) + chance + times(2*(fewestInSurge-1), home.weight); needed > m.needed {
+		m.needed, m.neededAt = needed, at
+	}
+}
+
+// floodRate returns what a class of floods sends. A level is a mean over its slot, which can hide a flood's height.
+func (s *solver) floodRate(c *class) float64 {
+	mean := c.level.queries.perSecond()
+	if s.limited {
+		return mean
+	}
+	byChance := times(rareDeviations, math.Sqrt(max(c.level.variance.perSecond(), 0)))
+	return max(mean, c.level.most.perSecond()) + byChance
+}
+
+// allowFor makes room for a change of level that may be too small to take up, so that no site which is asked
+// needs nothing. It returns how much more the change moves the bound than the mean.
+func (s *solver) allowFor(c *class, change *level) float64 {
+	way := c.Way(0, int(s.row.services[c.Home].bytes))
+	for transport := range keyset.Transports {
+		if m := &s.gauge.meters[c.Home][transport]; m.needed == 0 && way&(1<<transport) != 0 {
+			m.need(0, s.now, &s.sites[c.Home])
+		}
+	}
+	if change.most == 0 {
+		return 0
+	}
+	return (change.most - change.queries).perSecond()
+}
+
+// fragmentedWays returns those of the tries that follow a first whose reply is lost in fragments. All else takes the
+// fetch to be answered at home. So only the bound has its TCP a second time, where the last try goes to another site.
+func (s *solver) fragmentedWays(c *Class) (ways []Way) {
+	for try := 1; try <= int(c.Fragmented); try++ {
+		way := OverUDP
+		if try == int(c.Fragmented) {
+			way = c.Way(try, math.MaxInt32)
+			if s.limited || try%2 == 0 || c.Pinned || len(s.sites) == 1 {
+				way &= OverUDP
+			}
+		}
+		if way != 0 {
+			ways = append(ways, way)
+		}
+	}
+	return ways
+}
+
+// offerFragmented sends those tries. They are only load.
+func (r *route) offerFragmented(t *traffic) {
+	if t.row.services[r.Home].bytes <= uint32(r.Buffer) {
+		return
+	}
+	for i, way := range r.fragmented {
+		t.sendOver(way, &r.Route, i+1, times(r.fetches+r.tries[0], r.chances[0]))
+	}
+}
+
+// repeats describes sleepers who ask again although they are answered. A ring counts only what they send home.
+type repeats struct {
+	// loss is the part of their queries that is a second try, at most.
+	loss       float64
+	fragmented bool
+}
+
+func (s *solver) repeatsOf(c *class) repeats {
+	if s.limited {
+		return repeats{}
+	}
+	loss := c.loss() / (1 + c.loss())
+	return repeats{times(loss, float64(bit(!c.Pinned && len(s.sites) > 1))), c.Fragmented > 0}
+}
+
+// admits takes others in, unless only one side has repeats of some kind.
+func (r *repeats) admits(other repeats) bool {
+	if r.fragmented != other.fragmented || (r.loss > 0) != (other.loss > 0) {
+		return false
+	}
+	r.loss = max(r.loss, other.loss)
+	return true
+}
+
+// allowForRepeats makes room for the second tries of the sleepers, as if they came with each site's own peak.
+func (s *solver) allowForRepeats(tick keyset.Span) {
+	var repeated [maxSites][keyset.Transports]float64
+	some := false
+	for home := range s.sites {
+		for _, r := range s.sites[home].rings {
+			if r.repeats != (repeats{}) {
+				s.addRepeats(repeated[:], uint8(home), r, r.peak(tick))
+				some = true
+			}
+		}
+	}
+	for site := 0; some && site < len(s.sites); site++ {
+		for transport, more := range repeated[site] {
+			if more > 0 && s.row.services[site].shares[transport] != Out {
+				m := &s.gauge.meters[site][transport]
+				own := s.traffic.offered[site][transport] + s.reserve(site, tick)[transport]
+				m.need(min(own, m.peak)+more, tick.From, &s.sites[site])
+			}
+		}
+	}
+}
+
+func (s *solver) addRepeats(to load, home uint8, r *ring, peak float64) {
+	overTCP := s.needsTCP(home, r)
+	fragmented := times(peak, float64(bit(r.repeats.fragmented && overTCP)))
+	add := func(site int, rate float64) {
+		to[site][keyset.UDP] += rate
+		to[site][keyset.TCP] += times(rate, float64(bit(overTCP)))
+	}
+	to[home][keyset.UDP] += fragmented // It may have no other site.
+	route := Route{Home: home}
+	total, _ := s.row.elsewhere(&route, 1, OverUDP)
+	for site := range s.sites {
+		if weight, _ := s.row.weight(&route, site, OverUDP); weight > 0 {
+			add(site, times(times(peak, r.repeats.loss)+fragmented, float64(weight)/float64(total)))
+		}
+	}
+}

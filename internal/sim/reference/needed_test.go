@@ -1,0 +1,28 @@
+package reference_test
+
+import "testing"
+
+// In each of these random inputs, the busiest second has a kind of load that a mean over time would hide.
+func TestNeededAllowsFor(t *testing.T) {
+	for kind, seed := range map[string]uint64{
+		"probes that meet the fetches of a fleet":             2016,
+		"probes at the end of a hold-down":                    1910,
+		"a flood that ends in a burst":                        2179,
+		"a flood that is brief":                               2594,
+		"second tries of an echo, after loss":                 1504,
+		"tries that are lost in fragments":                    4995,
+		"such tries at another site":                          2216,
+		"truncated replies while TCP is out":                  892,
+		"such replies to a fleet that restarts":               1949,
+		"those who reject the set, and wait for a site":       10014,
+		"those who wait for a site, and turn back to a cache": 349,
+		"a clump that is small beside UDP, and takes TCP":     5248,
+		"a single query":                                      1059,
+		"a try from the phase before":                         3096,
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			examine(t, newContest(t.Context(), generate(seed), 1), nil)
+		})
+	}
+}
