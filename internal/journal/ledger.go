@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
@@ -163,8 +164,9 @@ func (l *Ledger) apply(c Command) error {
 		return ErrWithdrawn
 	case exists && c.Cancel:
 		l.cancel(b, c)
+		l.takeUp(c.CancelAlso)
 		for _, name := range c.CancelAlso {
-			if other := l.run(name); other != nil && other.Background {
+			if other := l.active[name]; other != nil && other.Background {
 				l.cancel(other, c)
 			}
 		}
@@ -208,6 +210,17 @@ func (l *Ledger) run(name string) *runRecord {
 		l.active[name] = b
 	}
 	return b
+}
+
+// takeUp makes those of many runs active that exist, and reads them on all cores.
+func (l *Ledger) takeUp(names []string) {
+	found := make([]*runRecord, len(names))
+	parallel.For(len(names), func(i int) { found[i] = l.peek(names[i]) })
+	for i, b := range found {
+		if b != nil {
+			l.active[names[i]] = b
+		}
+	}
 }
 
 // changed records that a command has changed a run.
