@@ -80,6 +80,7 @@ type cluster struct {
 	calm      time.Duration // when the last fault so far will end
 	finishing bool          // operators only drive the runs to their ends
 	deleted   []journal.Run // runs whose names are to be used again
+	heldUp    []*write      // answered, and with a copy still on its way
 	serial    int           // makes names unique
 }
 

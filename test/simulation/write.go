@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -42,11 +43,31 @@ func (o *operator) send(w *write) {
 			return
 		}
 		o.cluster.audit.answered(w, err)
+		o.holdUp(w)
 		if kind == fault.Forbidden {
 			o.key = o.unique("key")
 		}
 		o.rest()
 	})
+}
+
+// holdUp keeps copies of an answered write on their way, and lets some of those from before arrive.
+// They all do once their run has been cancelled or deleted, since a write that changed nothing then would.
+func (o *operator) holdUp(w *write) {
+	ends := w.command.Cancel || w.command.Delete != nil
+	o.cluster.heldUp = slices.DeleteFunc(o.cluster.heldUp, func(late *write) bool {
+		arrives := ends && late.command.Run == w.command.Run || o.chance(10)
+		if arrives {
+			r := pick(o.world, o.cluster.replicas)
+			o.post(r.process, func() { r.use(func() { r.attempt(late, func(journal.Run, error) {}) }) })
+		}
+		return arrives
+	})
+	if w.earlier != nil {
+		o.cluster.heldUp = append(o.cluster.heldUp, w.earlier)
+	} else if w.command.Attempt.Since == 0 || o.chance(10) {
+		o.cluster.heldUp = append(o.cluster.heldUp, w)
+	}
 }
 
 // repeat sends a write again, now and then as a new process would: under another id.
