@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"sync"
 
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 )
@@ -67,7 +66,10 @@ type scanned struct {
 
 // from returns the first fetch that is not before a second, given any earlier one.
 func (s *series) from(due, second int64) int64 {
-	return population.Cycle{First: due, Every: s.period}.From(second)
+	if due >= second {
+		return due
+	}
+	return second + s.period - 1 - (second-due-1)%s.period
 }
 
 // scan returns a fetch before which all are spared. It is not spared itself, or it is not before the horizon.

@@ -51,9 +51,12 @@ func (c *cache) empty() {
 	c.stalling = false
 }
 
-// gaps returns the usual one between fetches of each kind that succeed.
-func (c *cache) gaps() [Fetches]int64 {
-	return [...]int64{Refetch: max(c.period, 1), Probe: max(c.probeGap, 1)}
+// gap returns the usual one between fetches of a kind that succeed.
+func (c *cache) gap(kind Event) int64 {
+	if kind == Probe {
+		return max(c.probeGap, 1)
+	}
+	return max(c.period, 1)
 }
 
 func (c *cache) secure() bool { return c.held && c.trouble == verdict.NoCause }

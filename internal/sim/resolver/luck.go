@@ -32,8 +32,11 @@ func (r *Resolver) lotsKey(kind Event) draw.Key {
 
 // Lots returns its draws for the next fetch of a kind, if its own path holds that up for so many seconds.
 func (r *Resolver) Lots(kind Event, heldUp int64) overload.Lots {
-	return overload.Lots{Key: r.lotsKey(kind), Pace: r.cache.gaps()[kind] + heldUp}
+	return overload.Lots{Key: r.lotsKey(kind), Pace: r.cache.gap(kind) + heldUp}
 }
+
+// noteGaps must come before each event. Then no Lots depend on what the event itself has changed.
+func (r *Resolver) noteGaps() { r.gaps[Refetch], r.gaps[Probe] = r.cache.gap(Refetch), r.cache.gap(Probe) }
 
 // luck returns that of a fetch which begins now, given the first try that its path carries.
 func (r *Resolver) luck(kind Event, first, now int64) luck {
@@ -52,7 +55,8 @@ func (r *Resolver) luck(kind Event, first, now int64) luck {
 // Compete tries the resolver's luck with the fetch that a cue leads to. It returns the cue whose Effect then applies,
 // and whether any does: a site that is out treats all fetches alike, which is for a proof to find.
 func (r *Resolver) Compete(cue Cue, kind Event, now int64) (_ Cue, ok bool) {
-	r.burst.pending, r.gaps = false, r.cache.gaps()
+	r.burst.pending = false
+	r.noteGaps()
 	switch r.luck(kind, 0, now) {
 	case spared:
 		return cue, true

@@ -159,7 +159,8 @@ func (r *Resolver) Next() int64 {
 func (r *Resolver) Step() (event Event) {
 	now, t := r.Next(), &r.Timers
 	r.Account.reach(r, now)
-	r.Consulted, r.gaps = nothingConsulted, r.cache.gaps()
+	r.Consulted = nothingConsulted
+	r.noteGaps()
 	before := t.Fetch
 	switch now {
 	case t.Life:
