@@ -126,6 +126,7 @@ func bind() *Profile {
 	p.ProbeWhileMissing = hour
 	p.WakesAtHoldDown = true
 	p.KeepsFirstReply = true
+	p.HandsOnFirstReply = true
 	p.FallsBackWhenBogus = true
 	p.FailedProbe = OverwritesCache
 	p.ClientFetchesAreSeen = false

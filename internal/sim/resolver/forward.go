@@ -71,7 +71,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 		offer.Bogus, offer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
 		if r.cache.held {
 			offer.Set, offer.Expires = r.handsOn, r.Timers.Expires
-			offer.Leaks = r.cache.leaks
+			offer.Leaks = r.cache.leaks || f.leaks
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}
@@ -98,8 +98,8 @@ type forwarding struct {
 	relaying bool
 	// inDoubt is set while it depends on one that is opaque, or that may be too slow for it.
 	inDoubt bool
-	// roams is set if any of them Roams.
-	roams bool
+	// roams is set if any of them Roams, and leaks if any Leaks. It passes on the CD bit of its own clients.
+	roams, leaks bool
 	// slow is set while it is cut off, and one of them is Slow.
 	slow bool
 	// stranded is set once it will ask them only over TCP, which does not get through (stays_on_tcp).
@@ -137,7 +137,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 		(!answers.failing || !r.profile.TakesFirstError)
 	mayTimeOut, until := r.mayTimeOut(now)
 	r.changesAt(until)
-	f.roams = answers.roams
+	f.roams, f.leaks = answers.roams, answers.leaks
 	f.inDoubt = cutOff == verdict.NoCause && (answers.inDoubt || answers.roams && mayTimeOut)
 	if f.relaying {
 		*got = answers.relayed
@@ -154,8 +154,8 @@ type answers struct {
 	refused bool
 	// failing is set if any cache gives an error whatever it is asked, slow if any is Slow, and roams if any Roams.
 	failing, slow, roams bool
-	// down is set if any cache is Down.
-	down bool
+	// down is set if any cache is Down, and leaks if any Leaks.
+	down, leaks bool
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
 }
@@ -171,7 +171,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			upstream.Offer(now, offer)
 		}
 		a.inDoubt, a.slow = a.inDoubt || offer.InDoubt, a.slow || offer.Slow
-		a.roams = a.roams || offer.Roams
+		a.roams, a.leaks = a.roams || offer.Roams, a.leaks || offer.Leaks
 		a.inDoubt = a.inDoubt || offer.Leaks && !r.store.Off && r.disablesChecking() && !r.profile.AsksWithoutCDFirst
 		*got = reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
