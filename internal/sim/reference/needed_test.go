@@ -6,6 +6,7 @@ import "testing"
 func TestNeededAllowsFor(t *testing.T) {
 	for kind, seed := range map[string]uint64{
 		"probes that meet the fetches of a fleet":             2016,
+		"such probes, after an earlier series has ended":      20421,
 		"probes at the end of a hold-down":                    1910,
 		"a flood that ends in a burst":                        2179,
 		"a flood that is brief":                               2594,
