@@ -32,19 +32,19 @@ const recordsPerBackupPage = 64
 // Backup writes a copy of the journal that holds everything acknowledged before the call.
 // The replica goes on working meanwhile.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
-	n.core.backups.Add(1)
-	defer n.core.backups.Add(-1)
+	ctx, end := context.WithCancel(ctx)
+	defer end()
 	if err := n.Barrier(ctx); err != nil {
 		return err
 	}
-	taken, err := n.call(ctx, func(c *Core, done func(any, error)) { done(c.moment(), c.failure) })
-	if err != nil {
+	taken, err := n.call(ctx, func(c *Core, done func(any, error)) { done(c.moment(ctx)) })
+	if taken == nil { // It got no turn.
 		return err
 	}
 	m := taken.(moment)
 	state, stateErr := n.file.Keys(m.place)
 	blobs, blobsErr := n.file.Keys(blobPrefix)
-	if err := cmp.Or(stateErr, blobsErr, m.check(n.file)); err != nil {
+	if err := cmp.Or(err, stateErr, blobsErr, m.check(n.file)); err != nil {
 		return n.backupFailed(err)
 	}
 	return n.writeBackup(ctx, w, m, slices.Concat(state, blobs))
@@ -90,13 +90,14 @@ type moment struct {
 	first      []disk.Record // the position, and the log as far as it was applied
 }
 
-func (c *Core) moment() moment {
+// moment puts the next checkpoint off while ctx lasts.
+func (c *Core) moment(ctx context.Context) (moment, error) {
 	s := c.store
+	s.backups = append(s.backups, ctx)
 	log, err := disk.List(s.disk, logPrefix)
-	c.stopOn(err)
 	log = slices.DeleteFunc(log, func(r disk.Record) bool { return r.Key > logKey(c.applied) })
 	at := jsonRecord(positionKey, position{Term: s.hard.GetTerm(), Commit: c.applied, Checkpoint: s.checkpoint})
-	return moment{s.checkpoint, placeOfState(s.format), slices.Insert(log, 0, at)}
+	return moment{s.checkpoint, placeOfState(s.format), slices.Insert(log, 0, at)}, err
 }
 
 // check returns errOvertaken if the state is no longer that of the moment.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -52,8 +53,9 @@ type download struct {
 func offered(m *raftpb.Message) uint64 { return m.GetSnapshot().GetMetadata().GetIndex() }
 
 func (c *Core) checkpointIfDue() {
+	c.store.backups = slices.DeleteFunc(c.store.backups, func(ctx context.Context) bool { return ctx.Err() != nil })
 	stretch := 1
-	if c.backups.Load() > 0 || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 }) {
+	if len(c.store.backups) > 0 || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 }) {
 		stretch = transferStretch
 	}
 	entries := int(c.applied - c.store.checkpoint.Index)

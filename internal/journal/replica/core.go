@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -54,7 +53,6 @@ type Core struct {
 	timer    electionTimer
 	requests requests
 	download *download
-	backups  atomic.Int32 // how many are reading the checkpoint; any goroutine may change it
 
 	applied, appliedTerm uint64
 	diskFull             bool  // the last write was refused

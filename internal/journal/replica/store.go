@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -71,6 +72,8 @@ type store struct {
 	hard       *raftpb.HardState
 	checkpoint point
 	earlier    []uint64 // the last few checkpoints
+	// backups has a context for each backup of this checkpoint, which ends with it.
+	backups []context.Context
 
 	freed        bool // something was deleted since the checkpoint
 	appliedBytes int  // since the checkpoint
@@ -204,7 +207,7 @@ func (s *store) restore(machine StateMachine) error {
 // reset empties the log in memory, which then continues from a checkpoint.
 func (s *store) reset(checkpoint point) error {
 	s.checkpoint = checkpoint
-	s.earlier = nil
+	s.earlier, s.backups = nil, nil
 	s.appliedBytes = 0
 	return s.ApplySnapshot(&raftpb.Snapshot{
 		Metadata: &raftpb.SnapshotMetadata{ConfState: s.voters, Index: &checkpoint.Index, Term: &checkpoint.Term},
@@ -268,7 +271,7 @@ func (s *store) saveCheckpoint(machine StateMachine, at point) error {
 		return err
 	}
 	s.blobs.saved()
-	s.checkpoint = at
+	s.checkpoint, s.backups = at, nil
 	s.appliedBytes = 0
 	s.earlier = append(s.earlier, at.Index)
 	if _, err := s.CreateSnapshot(at.Index, s.voters, nil); err != nil || len(s.earlier) <= keptCheckpoints {
