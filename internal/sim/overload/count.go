@@ -257,20 +257,35 @@ type sourceChange struct {
 	change
 }
 
-// allChanges returns those of all sources, in order of time.
+// allChanges returns those of all sources, in order of time. There can be millions, so it sorts spans side by side.
 func (c *Count) allChanges() []sourceChange {
+	const spanBits = 20
 	c.settle()
-	total := 0
+	total, last := 0, int32(0)
 	for _, changes := range c.levels {
 		total += len(changes)
-	}
-	all := make([]sourceChange, 0, total)
-	for i, changes := range c.levels {
-		for _, one := range changes {
-			all = append(all, sourceChange{int32(i), one})
+		if len(changes) > 0 {
+			last = max(last, changes[len(changes)-1].at)
 		}
 	}
-	return sortChanges(all)
+	all := make([]sourceChange, total)
+	parallel.For(int(last>>spanBits)+1, func(span int) {
+		from, some := 0, make([][]change, len(c.levels))
+		for i, changes := range c.levels {
+			bySpan := func(c change, span int) int { return int(c.at>>spanBits) - span }
+			first, _ := slices.BinarySearchFunc(changes, span, bySpan)
+			end, _ := slices.BinarySearchFunc(changes, span+1, bySpan)
+			from, some[i] = from+first, changes[first:end]
+		}
+		part := all[from:from]
+		for i, changes := range some {
+			for _, one := range changes {
+				part = append(part, sourceChange{int32(i), one})
+			}
+		}
+		copy(part, sortChanges(part))
+	})
+	return all
 }
 
 func sortChanges(all []sourceChange) []sourceChange {

@@ -15,7 +15,9 @@ import (
 // calendarOf returns that of a plan of two days, whose second phase begins after one.
 func calendarOf(sites string) *overload.Calendar { return calendarUntil("2d", sites) }
 
-func calendarUntil(end, sites string) *overload.Calendar {
+func calendarUntil(end, sites string) *overload.Calendar { return calendarWithStep("1d", end, sites) }
+
+func calendarWithStep(step, end, sites string) *overload.Calendar {
 	p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, `
 name: small
 start: 2030-01-01
@@ -24,8 +26,8 @@ zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algori
 keys: {K1: {algorithm: RSASHA256, bits: 1024}}
 initial: {publish: [K1], sign: [K1]}
 sites: [%s]
-steps: [{id: later, at: 1d}]
-`, end, sites)))
+steps: [{id: later, at: %s}]
+`, end, sites, step)))
 	return overload.NewCalendar(must.Have(keyset.Build(p)), 1000)
 }
 

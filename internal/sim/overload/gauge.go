@@ -13,8 +13,8 @@ import (
 // loadGauge turns ticks into the reports' figures of load.
 type loadGauge struct {
 	calendar *Calendar
-	// phases holds those that are over.
-	phases [][]report.Site
+	// phases holds the meters of those that are over.
+	phases [][][keyset.Transports]meter
 	meters [][keyset.Transports]meter
 	// day counts from the present phase's start, and ends at dayEnd.
 	day    int
@@ -23,7 +23,8 @@ type loadGauge struct {
 
 // meter is one transport of one site in the present phase.
 type meter struct {
-	measured bool
+	// followsLoad is set if the lane was asked before the meter took over.
+	measured, followsLoad bool
 	// capacity is the least so far, and firstThreshold what threshold was at the phase's start.
 	capacity, threshold, firstThreshold float64
 	peak, needed, sustained             float64
@@ -113,7 +114,7 @@ func (s *solver) measureLane(site int, transport keyset.Transport, tick keyset.S
 	if !m.measured {
 		m.measured, m.peakAt = true, tick.From
 		m.capacity, m.firstThreshold = capacity, m.threshold
-		if last := len(s.gauge.phases) - 1; last >= 0 && loadOver(&s.gauge.phases[last][site], transport).Peak > 0 {
+		if m.followsLoad {
 			m.need(0, tick.From, &s.sites[site]) // Some tries of the last phase may be under way.
 		}
 	}
@@ -127,10 +128,6 @@ func (s *solver) measureLane(site int, transport keyset.Transport, tick keyset.S
 	m.overloaded += seconds * int64(bit(dropped > 0))
 	s.gauge.count(site, transport, times(offered, float64(seconds)), times(dropped, float64(seconds)))
 	return reading{offered: offered, dropped: dropped}
-}
-
-func loadOver(site *report.Site, transport keyset.Transport) *report.Load {
-	return [...]*report.Load{keyset.UDP: &site.UDP, keyset.TCP: &site.TCP}[transport]
 }
 
 // measureSleepers adds up a block second by second if it may hold the peak, or one of a phase's first bursts.
@@ -175,11 +172,13 @@ func (s *solver) observe(
 	}
 }
 
+// lull is the longest pause within a burst.
+const lull = 15 * input.Minute
+
 // The report shows this many seconds around a peak.
 const beforePeak, afterPeak = 30, 90
 
 func (m *meter) observe(r reading, home *site) {
-	const lull = 15 * input.Minute
 	if r.offered > 0 && r.offered > times(m.peak, 0.5) {
 		m.need(r.offered, r.From, home)
 	}
@@ -211,19 +210,34 @@ func (m *meter) observe(r reading, home *site) {
 	}
 }
 
-func (g *loadGauge) finish() {
+// finish returns the figures by phase, and then by site.
+func (g *loadGauge) finish() (loads [][]report.Site) {
 	for len(g.phases) < len(g.calendar.Phases) {
 		g.endPhase()
 	}
+	for phase := range g.phases {
+		sites := make([]report.Site, len(g.meters))
+		for i := range sites {
+			sites[i].Name = g.calendar.Sites[i].Name
+			sites[i].UDP, sites[i].TCP = g.read(phase, i, keyset.UDP), g.read(phase, i, keyset.TCP)
+		}
+		loads = append(loads, sites)
+	}
+	return loads
 }
 
-func (g *loadGauge) endPhase() {
-	sites := make([]report.Site, len(g.meters))
-	for i := range sites {
-		sites[i] = report.Site{Name: g.calendar.Sites[i].Name, UDP: g.read(i, keyset.UDP), TCP: g.read(i, keyset.TCP)}
+func (g *loadGauge) endPhase() { g.phases, g.meters = append(g.phases, g.meters), g.nextMeters() }
+
+// nextMeters returns those that take over from the present ones.
+func (g *loadGauge) nextMeters() [][keyset.Transports]meter {
+	next := make([][keyset.Transports]meter, len(g.meters))
+	for site := range next {
+		for transport := range keyset.Transports {
+			m := &g.meters[site][transport]
+			next[site][transport].followsLoad = m.peak > 0 || m.followsLoad && !m.measured
+		}
 	}
-	g.phases = append(g.phases, sites)
-	clear(g.meters)
+	return next
 }
 
 func rounded(x float64) int64 { return int64(math.Round(x)) }
@@ -231,8 +245,8 @@ func rounded(x float64) int64 { return int64(math.Round(x)) }
 // roundedUp forgives the last bits of a sum.
 func roundedUp(x float64) int64 { return int64(math.Ceil(x - 0x1p-20)) }
 
-func (g *loadGauge) read(site int, transport keyset.Transport) report.Load {
-	m, phase := &g.meters[site][transport], g.phase()
+func (g *loadGauge) read(number, site int, transport keyset.Transport) report.Load {
+	m, phase := &g.phases[number][site][transport], g.calendar.Phases[number].Span
 	if !m.measured {
 		capacity, _ := g.calendar.Sites[site].CapacityAt(transport, phase.From)
 		m.capacity, m.peakAt = float64(capacity), phase.From

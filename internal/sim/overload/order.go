@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -9,14 +10,16 @@ import (
 // There can be millions, so it deals them into short runs of time before it compares any.
 func inOrderOfTime[T any](list []T, time func(*T) int32, compare func(a, b T) int) []T {
 	const perRun = 4
-	var last uint32
+	first, last := int32(math.MaxInt32), int32(0)
 	for i := range list {
-		last = max(last, uint32(max(time(&list[i]), 0)))
+		at := max(time(&list[i]), 0)
+		first, last = min(first, at), max(last, at)
 	}
-	shift := max(bits.Len32(last)-bits.Len(uint(len(list)/perRun)), 0)
-	runs, places := make([]int32, len(list)), make([]int32, last>>shift+2)
+	length := uint32(max(last-first, 0))
+	shift := max(bits.Len32(length)-bits.Len(uint(len(list)/perRun)), 0)
+	runs, places := make([]int32, len(list)), make([]int32, length>>shift+2)
 	for i := range list {
-		runs[i] = max(time(&list[i]), 0) >> shift
+		runs[i] = (max(time(&list[i]), 0) - first) >> shift
 		places[runs[i]+1]++
 	}
 	for run := 1; run < len(places); run++ {

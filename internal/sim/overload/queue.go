@@ -144,7 +144,9 @@ func (s *solver) advance(tick keyset.Span) {
 		s.sites[i].answered, s.sites[i].losing = 0, 0
 	}
 	for _, r := range s.routes {
-		s.sites[r.Home].answered += times(r.resting.fetches, 1-r.missed)
+		home := &s.sites[r.Home]
+		home.answered += times(r.resting.fetches, 1-r.missed)
+		home.unanswered += times(times(r.fetches+r.tries[0], r.missed), float64(tick.To-tick.From))
 	}
 	for _, c := range s.stirring {
 		s.advanceClass(c, tick)

@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,13 +27,13 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 	// What a site would have needed is the peak of the same plan with capacity to spare.
 	actual, ample := newSolver(in, true), newSolver(in, false)
 	var group errgroup.Group
-	group.Go(func() error { return actual.run(ctx, progress) })
-	group.Go(func() error { return ample.run(ctx, nil) })
+	group.Go(func() error { return actual.solve(ctx, secondsOf(calendar.End, progress)) })
+	group.Go(func() error { return ample.solve(ctx, func(int64) {}) })
 	if err := group.Wait(); err != nil {
 		return Solution{}, err
 	}
-	loads := actual.gauge.phases
-	for phase, sites := range ample.gauge.phases {
+	loads := actual.gauge.finish()
+	for phase, sites := range ample.gauge.finish() {
 		for i, site := range sites {
 			udp, tcp := &loads[phase][i].UDP, &loads[phase][i].TCP
 			udp.Needed, udp.NeededAt = site.UDP.Needed, site.UDP.NeededAt
@@ -40,6 +41,20 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 		}
 	}
 	return Solution{actual.shares.finish(calendar.End), loads, actual.lasting}, nil
+}
+
+// secondsOf returns what adds up the seconds that are solved, and tells progress their share of all.
+func secondsOf(all int64, progress func(share float64)) func(seconds int64) {
+	var mutex sync.Mutex
+	var sum int64
+	return func(seconds int64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		sum += seconds
+		if progress != nil {
+			progress(float64(sum) / float64(all))
+		}
+	}
 }
 
 // A solver finds the share of its queries that each site serves, by following amounts of resolvers through time.
@@ -78,8 +93,12 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 // in every period. But an echo that is answered at once only comes back in the same seconds of the next period. So
 // cohorts sleep in a ring as long as their period, and cost nothing until they could help to overload their site.
 // The cost therefore follows the contention, and not the length of the plan or the number of resolvers.
+//
+// Classes that are too small to move a share sit out short ticks: see rest. And where restarts bring
+// contention back each night, several solvers share the plan: see leg.
 type solver struct {
 	calendar *Calendar
+	input    *solverInput
 	// limited is unset if every capacity is set aside.
 	limited bool
 
@@ -90,6 +109,7 @@ type solver struct {
 	floods, stirring []*class
 
 	now   int64
+	ticks int
 	phase keyset.Span
 	// changes holds those of the levels that are to come. They take effect in batches, of which the
 	// next is at nextLevels.
@@ -129,6 +149,8 @@ type site struct {
 	// In this tick, answered is the rate at which they are, and losing that at which those in
 	// cohorts use up their tries.
 	answered, losing float64
+	// unanswered is how many of their fetches have been in the present day.
+	unanswered float64
 	// Some have been waiting at random, in place of a long fixed pause, since waitingSince. It may be keyset.Never.
 	waitingSince int64
 }
@@ -139,7 +161,7 @@ const nobody = 0.01
 func newSolver(in *solverInput, limited bool) *solver {
 	sites := len(in.calendar.Sites)
 	s := &solver{
-		calendar: in.calendar, limited: limited, changes: in.changes,
+		calendar: in.calendar, input: in, limited: limited, changes: in.changes,
 		sites: make([]site, sites), capacity: make(load, sites), traffic: newTraffic(sites),
 		row:    Row{services: make([]service, sites), sites: in.calendar.Sites},
 		shares: &Shares{timeline: in.calendar.Timeline}, gauge: newGauge(in.calendar),
@@ -151,7 +173,8 @@ func newSolver(in *solverInput, limited bool) *solver {
 		s.pace.anchor[i] = [...]float64{1, 1}
 	}
 	s.addClasses(in.sources)
-	s.surges.begin(in)
+	s.surges = surges{sources: in.sources, singles: in.singles}
+	s.openWindows(0)
 	return s
 }
 
@@ -161,25 +184,29 @@ const mostServices = 1 << 24
 var errRestless = errors.New("the root's load changes in too many seconds to follow; " +
 	"rehearse a shorter plan, or give its sites more capacity")
 
-func (s *solver) run(ctx context.Context, progress func(float64)) error {
-	const ticksPerLook = 256
-	for ticks := 0; s.now < s.calendar.End; ticks++ {
-		s.tick()
-		if len(s.shares.services)+len(s.shares.from) > mostServices {
+func (s *Shares) tooMany() bool { return len(s.services)+len(s.from) > mostServices }
+
+// playDays plays whole days until it has reached a second, or the plan's end. It tells played, which may be nil,
+// the length of each.
+func (s *solver) playDays(ctx context.Context, until int64, played func(seconds int64)) error {
+	for s.now < min(until, s.calendar.End) {
+		from := s.now
+		for i := range s.sites {
+			s.sites[i].unanswered = 0
+		}
+		for s.tick(); s.now < s.gauge.dayEnd && ctx.Err() == nil; {
+			s.tick()
+		}
+		if s.shares.tooMany() {
 			return errRestless
 		}
-		if ticks%ticksPerLook != 0 {
-			continue
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if progress != nil {
-			progress(float64(s.now) / float64(s.calendar.End))
+		if played != nil {
+			played(s.now - from)
 		}
 	}
-	s.sweepRings(true)
-	s.gauge.finish()
 	return nil
 }
 
@@ -198,12 +225,12 @@ func (s *solver) tick() {
 	s.noteLasting(tick)
 	s.advance(tick)
 	s.pace.played(tick)
-	s.now = tick.To
+	s.now, s.ticks = tick.To, s.ticks+1
+	s.sweepRings(s.now == s.gauge.dayEnd)
 }
 
 // followPlan takes up whatever the timeline and the census's levels change in this second.
 func (s *solver) followPlan() (newPhase bool) {
-	s.sweepRings(s.now == s.gauge.dayEnd)
 	if s.now >= s.phase.To {
 		s.phase, newPhase = s.calendar.Phases[s.calendar.PhaseAt(s.now)].Span, true
 	}
@@ -267,15 +294,20 @@ func (s *solver) noteLasting(tick keyset.Span) {
 	}
 }
 
-// extendLasting keeps one finding for each phase, from the first such second to the last.
 func (s *solver) extendLasting(site int, span keyset.Span) {
-	last := len(s.lasting) - 1
-	if last < 0 || s.lasting[last].At.Before(s.calendar.time(s.phase.From)) {
-		last++
-		s.lasting = append(s.lasting, report.Unconfirmed{
-			Kind: report.LastingOverload, Site: s.calendar.Sites[site].Name, At: s.calendar.time(span.From),
-			Transport: s.row.tighter(site).String(),
-		})
+	s.addLasting(report.Unconfirmed{
+		Kind: report.LastingOverload, Site: s.calendar.Sites[site].Name, Transport: s.row.tighter(site).String(),
+		At: s.calendar.time(span.From), Seconds: span.To - span.From,
+	})
+}
+
+// addLasting keeps one finding for each phase, from the first such second to the last.
+func (s *solver) addLasting(found report.Unconfirmed) {
+	phase := func(u *report.Unconfirmed) int { return s.calendar.PhaseAt(u.At.Unix() - s.calendar.Start.Unix()) }
+	if len(s.lasting) == 0 || phase(&s.lasting[len(s.lasting)-1]) != phase(&found) {
+		s.lasting = append(s.lasting, found)
+		return
 	}
-	s.lasting[last].Seconds = s.calendar.time(span.To).Unix() - s.lasting[last].At.Unix()
+	last := &s.lasting[len(s.lasting)-1]
+	last.Seconds = found.At.Unix() + found.Seconds - last.At.Unix()
 }

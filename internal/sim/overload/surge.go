@@ -11,56 +11,6 @@ import (
 // A surge is series of the census that begin closer together than chance would have them. Each becomes a cohort.
 // All other series are left to the pool. This file finds the surges, block by block, as the solver comes to them.
 
-// solverInput is a census in order of time. Two solvers can share it.
-type solverInput struct {
-	calendar *Calendar
-	sources  []source
-	changes  []sourceChange
-	// singles holds the series that happen once, by block. Those of blocks with too few for a surge are left out.
-	singles []single
-	// windows holds the others.
-	windows []windowInput
-}
-
-type single struct {
-	first, end, count int32
-	// kind is the source, followed by the bits of the role.
-	kind int32
-}
-
-// fewestInSurge is how many of the sample it takes.
-const fewestInSurge = 4
-
-func newSolverInput(calendar *Calendar, census *Count) *solverInput {
-	census = census.sorted()
-	in := &solverInput{calendar: calendar, sources: census.sources, changes: census.allChanges()}
-	var cycles []series
-	// This is a counting sort, since there can be millions.
-	places, counts := make([]int32, calendar.End/blockSeconds+2), make([]int32, calendar.End/blockSeconds+1)
-	for one := range census.allSeries {
-		if one.every != 0 {
-			cycles = append(cycles, one)
-			continue
-		}
-		places[one.first/blockSeconds+1]++
-		counts[one.first/blockSeconds] += int32(one.count)
-	}
-	for block, count := range counts {
-		places[block+1] = places[block] + places[block+1]*bit(count >= fewestInSurge)
-	}
-	in.singles = make([]single, places[len(counts)])
-	for one := range census.allSeries {
-		if block := one.first / blockSeconds; one.every == 0 && counts[block] >= fewestInSurge {
-			in.singles[places[block]] = single{
-				one.first, one.end, int32(one.count), one.source<<roleBits | int32(one.role),
-			}
-			places[block]++
-		}
-	}
-	in.windows = findWindows(in.sources, cycles)
-	return in
-}
-
 // surges is a solver's place in its input.
 type surges struct {
 	sources []source
@@ -68,16 +18,11 @@ type surges struct {
 	singles []single
 	begun   int64
 	windows agenda[*window]
+	// cycling is set once a short cycle has made a surge.
+	cycling bool
 	// seconds and members are room for the work on one block.
 	seconds [blockSeconds]int64
 	members []single
-}
-
-func (u *surges) begin(in *solverInput) {
-	u.sources, u.singles = in.sources, in.singles
-	for i := range in.windows {
-		u.windows.add(in.windows[i].firstBlock(), &window{windowInput: in.windows[i]})
-	}
 }
 
 // beginSurges makes cohorts of the surges that come before a horizon, or up to the first. It returns when that begins.

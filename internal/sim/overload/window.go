@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -11,6 +12,8 @@ import (
 type windowInput struct {
 	site                  int
 	every, offset, length int64
+	// crowdedFrom is when enough for a surge first restart in it.
+	crowdedFrom int64
 	// changes holds those of the number who restart in it, in order of time.
 	changes []series
 }
@@ -26,14 +29,17 @@ func findWindows(sources []source, cycles []series) (windows []windowInput) {
 		byPlace[p] = append(byPlace[p], change)
 	}
 	for p, changes := range byPlace {
-		var count, most int64
-		for _, change := range changes {
+		var count int64
+		crowded := slices.IndexFunc(changes, func(change series) bool {
 			count += change.count
-			most = max(most, count)
-		}
-		if most >= fewestInSurge {
+			return count >= fewestInSurge
+		})
+		if crowded >= 0 {
 			every, offset := int64(p.every), int64(p.offset)
-			windows = append(windows, windowInput{int(p.site), every, offset, min(blockSeconds, every-offset), changes})
+			windows = append(windows, windowInput{
+				site: int(p.site), every: every, offset: offset, length: min(blockSeconds, every-offset),
+				crowdedFrom: int64(changes[crowded].first), changes: changes,
+			})
 		}
 	}
 	slices.SortFunc(windows, func(a, b windowInput) int {
@@ -44,6 +50,17 @@ func findWindows(sources []source, cycles []series) (windows []windowInput) {
 
 // firstBlock returns the start of the window in the turn of its next change.
 func (w *windowInput) firstBlock() int64 { return int64(w.changes[0].first)/w.every*w.every + w.offset }
+
+// openWindows has a solver follow the cycles that are at least so long, from their next turn on.
+func (s *solver) openWindows(shortest int64) {
+	for _, w := range s.input.windows {
+		if w.every < shortest {
+			continue
+		}
+		start := population.Cycle{First: w.offset, Every: w.every}.From(s.now)
+		s.surges.windows.add(max(start, w.firstBlock()), &window{windowInput: w})
+	}
+}
 
 // A window follows who restarts in a windowInput. It works out their surges once, and begins them in every turn.
 type window struct {
@@ -92,6 +109,7 @@ func (s *solver) turn(w *window, from int64) {
 			part := g.cut(block.To)
 			part.ends = g.endsOfTurn(part.Span, w.every)
 			s.surge(part)
+			s.surges.cycling = s.surges.cycling || w.every <= longestShortCycle
 		}
 	}
 	switch {

@@ -1,0 +1,87 @@
+package overload
+
+import (
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"halvard.example/rollcall/internal/base/parallel"
+)
+
+// solverInput is a census in order of time. Any number of solvers can share it.
+type solverInput struct {
+	calendar *Calendar
+	sources  []source
+	changes  []sourceChange
+	// singles holds the series that happen once, by block. Those of blocks with too few for a surge are left out.
+	singles []single
+	// windows holds the others.
+	windows []windowInput
+}
+
+type single struct {
+	first, end, count int32
+	// kind is the source, followed by the bits of the role.
+	kind int32
+}
+
+// fewestInSurge is how many of the sample it takes.
+const fewestInSurge = 4
+
+func newSolverInput(calendar *Calendar, census *Count) *solverInput {
+	census = census.sorted()
+	in := &solverInput{calendar: calendar, sources: census.sources}
+	steps := []func(){
+		func() { in.changes = census.allChanges() },
+		func() { in.sortSeries(census.seriesInParts()) },
+	}
+	parallel.For(len(steps), func(i int) { steps[i]() })
+	return in
+}
+
+// seriesInParts divides allSeries into parts that can be read at the same time.
+func (c *Count) seriesInParts() (parts []iter.Seq[series]) {
+	for some := range slices.Chunk(c.series, 1<<16) {
+		parts = append(parts, slices.Values(some))
+	}
+	for _, b := range c.batches {
+		parts = append(parts, func(yield func(series) bool) { b.read(yield) })
+	}
+	return parts
+}
+
+// sortSeries is a counting sort, since there can be millions. Nothing depends on their order within a block.
+func (in *solverInput) sortSeries(parts []iter.Seq[series]) {
+	// While they are counted, next is the number of a block's series. Then it is the place of the next one.
+	blocks := make([]struct{ next, resolvers atomic.Int32 }, in.calendar.End/blockSeconds+1)
+	cycles := make([][]series, len(parts))
+	parallel.For(len(parts), func(i int) {
+		for one := range parts[i] {
+			if one.every != 0 {
+				cycles[i] = append(cycles[i], one)
+				continue
+			}
+			block := &blocks[one.first/blockSeconds]
+			block.next.Add(1)
+			if block.resolvers.Load() < fewestInSurge {
+				block.resolvers.Add(int32(one.count))
+			}
+		}
+	})
+	var total int32
+	for i := range blocks {
+		if block := &blocks[i]; block.resolvers.Load() >= fewestInSurge {
+			total += block.next.Swap(total)
+		}
+	}
+	in.singles = make([]single, total)
+	parallel.For(len(parts), func(i int) {
+		for one := range parts[i] {
+			if block := &blocks[one.first/blockSeconds]; one.every == 0 && block.resolvers.Load() >= fewestInSurge {
+				kind := one.source<<roleBits | int32(one.role)
+				in.singles[block.next.Add(1)-1] = single{one.first, one.end, int32(one.count), kind}
+			}
+		}
+	})
+	in.windows = findWindows(in.sources, slices.Concat(cycles...))
+}
