@@ -82,3 +82,17 @@ func TestAJobHasEveryWorkerOnceTheOthersAreOver(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobGoesOnWhenItsCrewIsLost(t *testing.T) {
+	w := newWorld(t, 3, 2, 10)
+	relay := w.join(2, 10, true)
+	w.await(w.startJob("job"), thousand)
+	for range 3 {
+		w.kill(0)
+	}
+	id := w.startJob("job")
+	if got := w.takers(id)[relay.id]; got != 1000 {
+		t.Errorf("the relay got %d shards, want all", got)
+	}
+	w.await(id, thousand)
+}
