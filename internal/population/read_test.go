@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -98,8 +99,8 @@ func TestLargeInventory(t *testing.T) {
 		headings+strings.Join(rows[100:], "")))
 	same(t, pop.Manifest, split.Manifest)
 
-	loads := 0
-	counted := population.ChunkFunc(func(hash [32]byte) ([]byte, error) { loads++; return pop.Chunks.Chunk(hash) })
+	var loads atomic.Int64
+	counted := population.ChunkFunc(func(hash [32]byte) ([]byte, error) { loads.Add(1); return pop.Chunks.Chunk(hash) })
 	roster := must.Have(population.Bind(pop.Manifest, counted, testPlan(), must.Have(keyset.Build(testPlan())), 1))
 	shard := must.Have(roster.Shard(7))
 	var r population.Resolver
@@ -117,7 +118,7 @@ func TestLargeInventory(t *testing.T) {
 		}
 		first += c.Rows
 	}
-	same(t, []int{count, count / population.ShardSize, needed}, []int{roster.Len(), roster.Shards(), loads})
+	same(t, []int{count, count / population.ShardSize, needed}, []int{roster.Len(), roster.Shards(), int(loads.Load())})
 	same(t, count, len(drawAll(roster)))
 
 	rows[count-5] = strings.Replace(rows[count-5], ",K1,", ",K7,", 1)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // An excerpt is the rows from first up to end of an open chunk.
@@ -16,13 +18,19 @@ type excerpt struct {
 
 // openRows returns a table of the inventory's rows from one number up to another, whichever chunks hold them.
 func (r *Roster) openRows(from, to int) (*table, error) {
+	firstChunk := sort.SearchInts(r.chunkStarts, from+1) - 1
+	chunks := make([]*table, sort.SearchInts(r.chunkStarts, to)-firstChunk)
+	// A worker has to ask for each, so it asks for all at once.
+	err := parallel.Try(len(chunks), func(i int) (err error) {
+		chunks[i], err = r.openInventory(firstChunk + i)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
 	t := &table{ids: make([]string, 0, to-from), groups: make([]int32, 0, to-from), numbers: make([]int32, 0, to-from)}
-	for i := sort.SearchInts(r.chunkStarts, from+1) - 1; i < len(r.chunkStarts) && r.chunkStarts[i] < to; i++ {
-		chunk, err := r.openInventory(i)
-		if err != nil {
-			return nil, err
-		}
-		start, rows := r.chunkStarts[i], len(chunk.ids)
+	for i, chunk := range chunks {
+		start, rows := r.chunkStarts[firstChunk+i], len(chunk.ids)
 		first, end := max(from-start, 0), min(to-start, rows)
 		part := chunk.excerpts[0]
 		part.first, part.end = first, end
