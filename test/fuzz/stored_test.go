@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -84,7 +85,11 @@ func FuzzTally(f *testing.F) {
 		if read.UnmarshalBinary(data) != nil {
 			return
 		}
-		if err := again.UnmarshalBinary(must.Have(read.MarshalBinary())); err != nil || !again.Equal(&read) {
+		data, err := read.MarshalBinary()
+		if err != nil && strings.Contains(err.Error(), "damaged tally") { // Its pages are read only when they are used.
+			return
+		}
+		if err := again.UnmarshalBinary(must.Have(data, err)); err != nil || !again.Equal(&read) {
 			t.Errorf("it does not read back: %v", err)
 		}
 	})

@@ -36,7 +36,13 @@ func (t *Tally) MarshalBinary() ([]byte, error) {
 		}
 	}
 	pages := make([][]byte, len(t.changes))
-	parallel.For(len(pages), func(index int) { pages[index] = t.changes[index].pack() })
+	err := parallel.Catch(func() error { // A page that came packed is read only now.
+		parallel.For(len(pages), func(index int) { pages[index] = t.changes[index].pack() })
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	size := 0
 	for _, packed := range pages {
 		size += len(packed) + 2*binary.MaxVarintLen32
@@ -83,9 +89,9 @@ func (t *Tally) UnmarshalBinary(data []byte) error {
 
 // Equal reports whether two tallies have counted the same.
 func (t *Tally) Equal(other *Tally) bool {
-	a, _ := t.MarshalBinary()
-	b, _ := other.MarshalBinary()
-	return bytes.Equal(a, b)
+	a, err := t.MarshalBinary()
+	b, otherErr := other.MarshalBinary()
+	return err == nil && otherErr == nil && bytes.Equal(a, b)
 }
 
 func (t *Tally) eachTotal(visit func(*int64)) {

@@ -107,11 +107,11 @@ func (g *grid) addPacked(data []byte) {
 }
 
 func (g *grid) addList(in *varint.Reader[[]byte]) {
-	c := change{cause: verdict.Cause(in.Byte())}
+	c := change{cause: verdict.Cause(in.UpTo(int64(in.Byte()), int(verdict.Causes)-1))}
 	var users int64
 	for {
 		head := in.Uint()
-		c.minute += uint16(head >> formBits)
+		c.minute = uint16(in.UpTo(int64(c.minute)+int64(head>>formBits), pageMinutes-1))
 		switch form := form(head % (1 << formBits)); form {
 		case endOfList:
 			return
