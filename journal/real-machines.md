@@ -1,6 +1,6 @@
 # The second model on real machines
 
-The two-pass engine had only run as processes on one machine. Does it hold on 200 and 1,000? The runs of [the third model](#the-third-model-on-real-machines) follow at the end.
+The two-pass engine had only run as processes on one machine. Does it hold on 200 and 1,000? The runs of [the third model](#the-third-model-on-real-machines) follow, and then [what was done about its fixed costs](#fewer-bytes-and-smaller-fixed-costs).
 
 Its answers held, after two fixes. Its speed held only in part. The recurring storm takes 2.5 s, but **20 million take longer than with 33345c2**: 1.6 times as long on 200 workers, and twice as long on 976.
 
@@ -150,3 +150,42 @@ The processor times are from one machine, for the results of 20 million cut 200 
 - While the solver works, the estimate takes the verdicts to be nine times the census. In one heavy case it therefore said 13 s when 57 were left. It was right to within a half from the next line on.
 
 The machines cost 438 core-hours, of which 133 were charged for four starts that were refused. For that reason the designs were tried only on one machine before these runs.
+
+## Fewer bytes and smaller fixed costs
+
+Two things kept 20 million from gaining more on 200 workers: 50 MB went to the leader, and much of the wait did not shrink with more machines.
+
+### What the bytes are
+
+These are the megabytes of `twenty-million` at 4024f06, when its shards are cut 200 ways, ten ways, and not at all. The leader gets the first kind from its own 20 workers, and the second from each of nine peers.
+
+| Part | One worker's | One coordinator's | All merged |
+|---|---|---|---|
+| The census | 0.053 | 0.66 | 3.2 |
+| The tallies' changes by minute | 0.39 | 3.3 | 10.1 |
+| The count of what was served | 0.014 | 0.19 | 1.3 |
+| The hashes of the blocks | 0.011 | 0.22 | 2.2 |
+
+Merging shrinks the tallies little, since two years have a million minutes, and in most of them somebody starts or stops failing. The limits and the curve need each minute exactly. So even a leader that got one merged total would get 17 MB.
+
+### Designs
+
+Processor times are from one busy machine.
+
+| Commit | Design | Effect |
+|---|---|---|
+| f440644 | Pack a tally's page as a list for each cause. One resolver's start or end takes two bytes, if it has as many users as the last | One coordinator's tallies take 1.67 MB, not 3.26. zstd had made 1.87 of the old form, and makes nothing of the new |
+| b7c43ae | Compress counts of load | One coordinator's census takes 0.34 MB, not 0.66 |
+| 3744682 | Let a shared cache that asks one root site skip from one signing to the next, and enter the sets that it got by arithmetic | The caches' histories were 29% of one worker's part in 200, and then 14%. They are 20% since other resolvers became cheaper |
+| d786c24 | Judge first, and count the other candidates of opaque resolvers only in phases that are a go | For `halvard`, which has three candidates and no limits, the check follows 10 lanes and not 30 |
+| 197811b | Work out where each flood goes once for all stretches whose sites serve alike | That step fell from 25% to 14% of the leader's work on a few random cases |
+| 7bce6dd | A coordinator that hears neither the journal nor any of several peers claims nothing, and afterwards listens for as long as it was away | It no longer deposes a leader that is well. The claim that did so had been made *during* the partition, and had waited in a connection. The first fix only waited after the healing, and its test showed that |
+| 565d357 | Tell of the check's progress | The fraction moves until the reports are sealed |
+
+| Not built | Why |
+|---|---|
+| Sending bounds for each hour, and asking for the minutes only where they are in doubt | The curve shows the worst minute in each of 48 parts of a phase. Where failures are steady, every hour might hold that one, and the sum of 200 workers' bounds is far looser than the noise of the total |
+| Having each coordinator complete some phases | By the table above, the leader would still get 8 MB, more than half of it from its own workers. One phase holds a quarter of the changes at 20 million, and about 70 to 80% in the two random cases that were looked at, so the busiest coordinator would gain little. It would save about 0.1 s, for a further round with its own recovery |
+| Letting relays give shards back | In the logs of eight heavy random cases, the slowest group ended 8 to 18% after the mean in seven, and 63% after it in one. But a worker has five shards there, so when the first group is idle, most of what the others have left is begun |
+| Sending the caches' histories to the workers | Each worker needs about a quarter of the 20,000, and cannot know which before it draws its resolvers. Reading one would cost much of the 35 µs that playing it does |
+| Collecting garbage at five times the live heap | A fifth less processor time on the leader of `halvard`, but that is where memory is shortest |

@@ -13,6 +13,7 @@
 //
 // Two things may differ between the fetches of one proof, and the resolver itself works both
 // out: the TTL that a forwarder inherits, and the start of a hold-down that each fetch postpones.
+// A shared cache's clients may also care which of several alike sets it has. Its history works that out (history.go).
 //
 // # The automaton
 //

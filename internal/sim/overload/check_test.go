@@ -98,7 +98,9 @@ func TestCheckFindsWhatWasServedOverTheCapacity(t *testing.T) {
 	}
 }
 
-func inAll(calendar *overload.Calendar) []bool { return slices.Repeat([]bool{true}, len(calendar.Phases)) }
+func inAll(calendar *overload.Calendar) []bool {
+	return slices.Repeat([]bool{true}, len(calendar.Phases))
+}
 
 func TestCheckFollowsLoadThroughALongPlan(t *testing.T) {
 	const day = input.Day
