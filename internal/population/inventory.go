@@ -114,7 +114,8 @@ func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore in
 	rooms := sync.Pool{New: func() any { return new([2 * blockBytes]byte) }}
 	for lines, first := 0, true; ; first = false {
 		room := rooms.Get().(*[2 * blockBytes]byte)
-		block := append(room[:0:len(rest)+blockBytes], rest...)
+		block := room[: len(rest) : len(rest)+blockBytes]
+		copy(block, rest)
 		n, err := io.ReadFull(text, block[len(rest):cap(block)])
 		last := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 		block = block[:len(rest)+n]

@@ -26,7 +26,9 @@ func rootFor(p *plan.Plan, timeline *keyset.Timeline) *fastforward.Root {
 	if root := roots.byPlan[hash].Value(); root != nil && root.Roomy() {
 		return root
 	}
-	maps.DeleteFunc(roots.byPlan, func(_ string, root weak.Pointer[fastforward.Root]) bool { return root.Value() == nil })
+	maps.DeleteFunc(roots.byPlan, func(_ string, root weak.Pointer[fastforward.Root]) bool {
+		return root.Value() == nil
+	})
 	root := fastforward.NewRoot(resolver.NewWorld(timeline))
 	roots.byPlan[hash] = weak.Make(root)
 	return root
