@@ -22,7 +22,7 @@ type wire struct {
 	failed int64
 	// unsettled is the last round in which it sent a first try, or waited for one of its caches'.
 	unsettled int64
-	// retries holds when the latest try of each kind of fetch is due, if it is not the first.
+	// retries holds when the latest try of each kind of fetch is due, if it follows an outage or a lost reply.
 	retries [resolver.Fetches]int64
 	// alarm is when it will next be woken.
 	alarm        int64
@@ -80,7 +80,7 @@ func (n *network) connect(a *actor, lossPPB int64, loads bool) {
 func (w *wire) step(now int64) {
 	a := w.actor
 	for a.Next() <= now {
-		if w.unsettled == w.round || slices.ContainsFunc(a.Upstreams, w.isUnsettled) {
+		if w.unsettled == w.round && !w.fetchesAnyway(now) || slices.ContainsFunc(a.Upstreams, w.isUnsettled) {
 			w.unsettled = w.round
 			break
 		}
@@ -98,6 +98,23 @@ func (w *wire) step(now int64) {
 		w.alarm = keyset.Never
 	}
 	w.setAlarm()
+}
+
+// fetchesAnyway reports whether its next event begins a client's fetch, whatever the answer to its probe.
+// That one does not wait, since a later round gets only what is left of a site's second.
+func (w *wire) fetchesAnyway(now int64) bool {
+	r := &w.actor.Resolver
+	t := &r.Timers
+	if min(t.Life, t.Restart.Next) <= now || t.Fetch[resolver.Probe].Stage != resolver.Trying ||
+		t.Fetch[resolver.Refetch].Stage != resolver.Idle {
+		return false
+	}
+	answered := *r
+	answered.Account = nil
+	route, _ := r.Unheeded()
+	answered.Hear(resolver.Probe, int(route.Home), now, true)
+	answered.Step()
+	return answered.State == r.State && answered.Timers.Fetch[resolver.Refetch] == t.Fetch[resolver.Refetch]
 }
 
 // isUnsettled reports whether a cache has yet to hear the fate of a try in this second.
@@ -154,7 +171,9 @@ func (w *wire) conclude(t try, now int64) {
 	case t.number+1 < t.route.Tries:
 		t.number++
 		w.tries.add(next, t)
-		w.retries[t.kind] = next
+		if !t.dropped {
+			w.retries[t.kind] = next
+		}
 	default:
 		w.failed = next
 	}

@@ -59,7 +59,7 @@ var capacityOrOutage = regexp.MustCompile(`, (changes|outages): \[.*?\]|, \w+_pe
 
 // Where nothing is dropped, carrying each try by itself must change nobody's record.
 func TestWithoutLimitsTheYardstickGivesTheEnginesCounts(t *testing.T) {
-	seeds := []uint64{2311, 2658} // In these a probe and a client's fetch fall due in one second.
+	seeds := []uint64{2311, 2658} // In these a probe is answered in the second in which a lost fetch ends.
 	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
 		seeds = append(seeds, seed)
 	}
