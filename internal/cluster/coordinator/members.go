@@ -104,8 +104,13 @@ func (c *Coordinator) update(m *member, status *link.Status) {
 }
 
 // hear passes a sign of life on. Any bytes will do: a heartbeat may be stuck behind a large result.
+//
+// While the coordinator is adrift, a peer counts as silent for the pool. The first link to come back
+// would otherwise be given all of a round that nobody needs, ahead of the runs that are wanted now.
 func (c *Coordinator) hear(m *member) {
-	c.pool.Hear(m.id)
+	if !m.peer || !c.machine.Adrift() {
+		c.pool.Hear(m.id)
+	}
 	if m.peer && m.status.Mismatch() == "" {
 		c.machine.Hear(m.status.Name, m.status.Standing)
 	}

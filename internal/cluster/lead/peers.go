@@ -105,6 +105,10 @@ func (m *Machine) noteIsolation() {
 	}
 }
 
+// Adrift reports whether this coordinator has been cut off, and has had no news from the journal since.
+// Others have then most likely finished its runs.
+func (m *Machine) Adrift() bool { return m.isolated > m.touched }
+
 // awaitsPeers reports whether this coordinator has lately been cut off, and has yet to learn how some peer is.
 func (m *Machine) awaitsPeers() bool {
 	return m.now < m.listensUntil &&
