@@ -180,6 +180,7 @@ Processor times are from one busy machine.
 | d786c24 | Judge first, and count the other candidates of opaque resolvers only in phases that are a go | For `halvard`, which has three candidates and no limits, the check follows 10 lanes and not 30 |
 | 197811b | Work out where each flood goes once for all stretches whose sites serve alike | That step fell from 25% to 14% of the leader's work on a few random cases |
 | 7bce6dd | A coordinator that hears neither the journal nor any of several peers claims nothing, and afterwards listens for as long as it was away | It no longer deposes a leader that is well. The claim that did so had been made *during* the partition, and had waited in a connection. The first fix only waited after the healing, and its test showed that |
+| 9afd626 | Such a coordinator gives its peers no work until it has heard the journal | The first peer to come back no longer gets a whole round of a run that is over |
 | 565d357 | Tell of the check's progress | The fraction moves until the reports are sealed |
 
 | Not built | Why |
