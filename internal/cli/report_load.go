@@ -94,6 +94,9 @@ func (v reportView) unconfirmed() {
 		v.heading("Load that is not confirmed, so that more may fail than is shown")
 		v.table([]string{"step", "where and when"}, rows)
 	}
+	if slices.ContainsFunc(slices.Concat(v.Phases, v.Forecast), func(p report.Phase) bool { return p.Surplus != nil }) {
+		v.textf("  Each go was rehearsed again with that load added, and still holds.")
+	}
 }
 
 // steadyLoad shows how much of the load is floods, and the retries of resolvers that fail whatever the root answers.

@@ -50,13 +50,14 @@ func (d doubt) window() chart.Window {
 // Doubts lists each finding once, though every later phase may repeat it.
 func (v *view) Doubts() (doubts []doubt) {
 	for _, s := range v.Computed() {
-		if s.Unconfirmed == nil {
+		load := cmp.Or(s.Unconfirmed, s.Surplus)
+		if load == nil {
 			continue
 		}
-		i := slices.IndexFunc(doubts, func(d doubt) bool { return d.String() == s.Unconfirmed.String() })
+		i := slices.IndexFunc(doubts, func(d doubt) bool { return d.String() == load.String() })
 		if i < 0 {
 			i = len(doubts)
-			doubts = append(doubts, doubt{Unconfirmed: *s.Unconfirmed})
+			doubts = append(doubts, doubt{Unconfirmed: *load})
 		}
 		doubts[i].Steps = append(doubts[i].Steps, s.Name())
 	}
