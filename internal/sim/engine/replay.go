@@ -16,9 +16,12 @@ import (
 // and for chance.
 
 const (
-	// mostPlayed is resolvers, and playBudget is in the units of reference.Play.Budget: about a second's work.
-	mostPlayed = 20_000
-	playBudget = 5_000_000
+	// mostPlayed is resolvers. No play is begun that would take more than mostForeseen by the solver's figures, in the
+	// units of reference.Play.Budget. That is about a second's work. But each failure brings events that those figures
+	// leave out, and failures are what it is played for. So a play is broken off only at playBudget.
+	mostPlayed   = 20_000
+	mostForeseen = 5_000_000
+	playBudget   = 4 * mostForeseen
 	// lotteries is how many a phase must be a go in, if its margin is thin.
 	lotteries = 4
 )
@@ -120,7 +123,7 @@ func (r *Rehearsal) phasesToPlay() (wanted []int) {
 			offered += load.UDP.Offered
 			short = short || shortOfRoom(&r.first.job.root.Sites[site], load, phase.From)
 		}
-		if offered+phase.To > playBudget {
+		if offered+phase.To > mostForeseen {
 			break
 		}
 		if short && i >= r.first.firstPhase && r.first.phases[i-r.first.firstPhase].Decision == report.Go {
