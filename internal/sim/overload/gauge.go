@@ -98,8 +98,15 @@ func (s *solver) measure(tick keyset.Span) {
 			s.observe(site, tick, base, [keyset.Transports]float64{}, false)
 			continue
 		}
-		for block := range blocksOf(tick) {
-			s.measureSleepers(site, block, base)
+		for from := tick.From; from < tick.To; {
+			span := keyset.Span{From: from, To: s.emptyUntil(site, keyset.Span{From: from, To: tick.To})}
+			if span.To > from {
+				s.observe(site, span, base, [keyset.Transports]float64{}, false)
+			} else {
+				span.To = min(from-from%blockSeconds+blockSeconds, tick.To)
+				s.measureSleepers(site, span, base)
+			}
+			from = span.To
 		}
 	}
 	if !s.limited {

@@ -241,6 +241,25 @@ func (r *ring) holdsAny(span keyset.Span) bool {
 	return false
 }
 
+// emptyUntil returns how far the whole blocks go, from the start of a span, in which none of a site's sleepers fetch.
+func (s *solver) emptyUntil(site int, span keyset.Span) int64 {
+	until := span.To
+	for _, r := range s.sites[site].rings {
+		at := span.From % r.period
+		i := int(at / blockSeconds)
+		for begins := span.From - at%blockSeconds; begins < until; i = (i + 1) % len(r.slots) {
+			if len(r.slots[i].cohorts) > 0 {
+				until = begins - begins%blockSeconds
+			}
+			begins += min(blockSeconds, r.period-int64(i)*blockSeconds)
+		}
+		if until <= span.From {
+			return span.From
+		}
+	}
+	return until
+}
+
 // reserve returns at least the most that a site's sleepers send in any second of a span.
 func (s *solver) reserve(site int, span keyset.Span) (most [keyset.Transports]float64) {
 	for _, r := range s.sites[site].rings {

@@ -23,7 +23,9 @@ type traffic struct {
 }
 
 // siteTraffic is indexed by Way.
-type siteTraffic [ways]struct {
+type siteTraffic [ways]wayTraffic
+
+type wayTraffic struct {
 	// here is the chance that the site answers, and elsewhere that another does, if others has any weight.
 	here, elsewhere, weight, others float64
 	// toHere and toOthers are the tries of those whose home it is.
@@ -70,13 +72,17 @@ func (t *traffic) send(r *Route, try int, rate float64) float64 {
 }
 
 func (t *traffic) sendOver(way Way, r *Route, try int, rate float64) float64 {
-	s := &t.sites[r.Home][way]
-	if try%2 == 0 || r.Pinned || s.others == 0 {
-		s.toHere += rate
-		return s.here
+	over := &t.sites[r.Home][way]
+	return over.send(try%2 == 1 && !r.Pinned && over.others != 0, rate)
+}
+
+func (w *wayTraffic) send(away bool, rate float64) float64 {
+	if away {
+		w.toOthers += rate
+		return w.elsewhere
 	}
-	s.toOthers += rate
-	return s.elsewhere
+	w.toHere += rate
+	return w.here
 }
 
 // sendAround offers queries that go to another site only if home is out of service.
@@ -177,8 +183,10 @@ func (r *route) offer(t *traffic) {
 	if r.asking > 0 {
 		r.askingChance = t.sendAround(r.Route, r.asking)
 	}
-	left, repeats := 1.0, r.fetches+r.tries[0]
-	r.busy = 0
+	// This is send for each try in turn. It is most of the cost of a tick, so it looks up the way only where that changes.
+	var over *wayTraffic
+	var away bool
+	left, repeats, unanswered := 1.0, r.fetches+r.tries[0], 0.0
 	for try := range r.chances {
 		rate := times(r.fetches, left) + r.tries[try]
 		if try > 0 { // Those who lose a reply ask again.
@@ -188,10 +196,16 @@ func (r *route) offer(t *traffic) {
 				break
 			}
 		}
-		r.chances[try] = t.send(&r.Route, try, rate)
-		left = times(left, 1-r.chances[try])
-		r.unanswered[try], r.busy = left, r.busy+times(left, float64(r.Gap))
+		if try == 0 || try == int(r.TCPFrom) {
+			over = &t.sites[r.Home][r.Way(try, int(t.row.services[r.Home].bytes))]
+			away = !r.Pinned && over.others != 0
+		}
+		chance := over.send(away && try%2 == 1, rate)
+		left = times(left, 1-chance)
+		r.chances[try], r.unanswered[try] = chance, left
+		unanswered += left
 	}
+	r.busy = times(unanswered, float64(r.Gap))
 	if len(r.fragmented) > 0 {
 		r.offerFragmented(t)
 	}
