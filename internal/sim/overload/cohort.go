@@ -54,14 +54,19 @@ func (c *class) holds(e errand) bool { return e.stage < lapsed || !c.clientsApar
 func (g *cohort) age(now int64) bool {
 	if gone := times(g.amount, 1-g.ends.reach(now)); gone > 0 {
 		g.amount -= gone
-		if g.class.holds(g.errand) {
-			g.class.leave(-gone)
-		}
-		if g.errand.stage == overdue {
-			g.class.overdueInStep -= gone
-		}
+		g.class.release(g.errand, gone)
 	}
 	return g.amount > 0
+}
+
+// release returns some who were on an errand to the pool.
+func (c *class) release(e errand, amount float64) {
+	if c.holds(e) {
+		c.leave(-amount)
+	}
+	if e.stage == overdue {
+		c.overdueInStep -= amount
+	}
 }
 
 // ends says when the resolvers of a cohort cease to keep its rhythm. An equal part does at each of some times.
@@ -158,8 +163,9 @@ func (c *class) label(now int64) ends {
 }
 
 // expect makes a cohort of some who are being followed. If it is much like the last one in the
-// slot, the two are joined.
+// slot, the two are joined. A mere trace, which would cut ticks as short as any other, joins the pool.
 func (s *solver) expect(slot **cohort, c *class, e errand, span keyset.Span, amount float64) {
+	const trace = nobody / 8
 	if amount <= 0 {
 		return
 	}
@@ -174,6 +180,10 @@ func (s *solver) expect(slot **cohort, c *class, e errand, span keyset.Span, amo
 			return
 		}
 		s.close(last)
+	}
+	if amount < trace {
+		c.release(e, amount)
+		return
 	}
 	*slot = &cohort{Span: span, class: c, errand: e, amount: amount, ends: c.label(s.now), stillOverdue: c.stillOverdue}
 	s.open = append(s.open, *slot)
