@@ -277,7 +277,23 @@ func (s *solver) disturbs(site int, span keyset.Span) bool {
 	if s.row.services[site].shares[keyset.UDP] != All || s.row.drops(site) {
 		return slices.ContainsFunc(s.sites[site].rings, func(r *ring) bool { return r.holdsAny(span) })
 	}
-	for transport, more := range s.reserve(site, span) {
+	if !s.overloads(site, s.reserve(site, span)) {
+		return false
+	}
+	if span.To-span.From > blockSeconds {
+		return true
+	}
+	// The peaks of several rings seldom come in one second.
+	var most [keyset.Transports]float64
+	for transport, seconds := range s.sleepersIn(site, span) {
+		most[transport] = slices.Max(seconds[:span.To-span.From])
+	}
+	return s.overloads(site, most)
+}
+
+// overloads reports whether a site may leave any query unanswered, if it gets so many more in a second.
+func (s *solver) overloads(site int, added [keyset.Transports]float64) bool {
+	for transport, more := range added {
 		if more == 0 {
 			continue
 		}
