@@ -73,11 +73,12 @@ type Surroundings struct {
 
 // State is all that a resolver remembers, apart from its timers. Two of them can be compared.
 type State struct {
-	store      rfc5011.Store
-	life       life
+	// What changes most often comes first, where a comparison soon finds it.
+	losses     [Fetches]loss
 	cache      cache
 	forwarding forwarding
-	losses     [Fetches]loss
+	life       life
+	store      rfc5011.Store
 	blame      blame
 	upkeep     upkeep
 	evidence   evidence
