@@ -49,6 +49,14 @@ The second is 2.6 billion events, at about 180 ns with their proofs.
 A smaller population gains nothing, since a far larger share of it is in the two counts of load. With a twentieth of the resolvers and
 of the capacity, `expired-copies` takes 45 core-seconds, as it did at 76e6ec1, and `bad-clocks` 70 where it took 43.
 
+## A later look
+
+Most steps that are left in `bad-clocks` belong to [overload](many-defeats.md). A resolver whose tolerance lets an expired set through
+fetches it every 5 seconds, and so loses about 500 fetches. Drawing for 64 fetches at once (9a72a22) shortened the search for
+those. I also let such a resolver into the automaton from each defeat on. Its clock puts it in one of hundreds of classes, most of which
+stay below their quorum in one worker, and the verdicts took 9% longer. That was not kept.
+On a cluster `bad-clocks` then took 344 core-seconds, and over 3 seconds between its passes. Both targets are still missed.
+
 ## Wrong guesses
 
 - Letting a cache's TTL hide the signature's date had been tried before, and dropped for saving 4% ([skipping](skipping.md)).
