@@ -56,8 +56,45 @@ The last column also has coarser levels for brief failures that come by chance. 
 ## What the census still misses
 
 It is taken while every site answers. So it cannot see a burst that drops bring about in other resolvers: where a cache's own fetch is dropped,
-its forward-first clients fall back ten seconds later than it says. The check finds that, and the phase is `undecided`. Of 33 needless
-`undecided`s in 1,000 inputs, 30 came from the check, and 13 had such clients.
+its forward-first clients fall back ten seconds later than it says. The check finds that. Of 33 needless
+`undecided`s in 1,000 inputs, 30 came from the check, and 13 had such clients. The others had little in common.
+
+## A retrial with the surplus
+
+Inputs 100,000 to 101,999 had 52 needless `undecided`s, most with a margin far above any harm. These were the options.
+
+| Design | Finding |
+|---|---|
+| Mend the census for each kind | Not built. The commonest kind is under half of them. |
+| Bound the worst harm of a surplus | Not built. Those who are dropped come back in step and crowd others, so we saw no sound bound. |
+| Let playing overrule the check | Not built. It helps no large run, and the comparison would only test the yardstick against itself. |
+| Add each window's surplus as a flat flood, and repeat | 20 were left after four rounds. The losers all came back in the second when the flood ended. |
+| **The same, with a flood that dies down in steps** (53f5a92) | 12 were left after four rounds, and 10 after six. |
+
+Repeating passes had failed as a correction, since each round mends one try of a burst. Two things differ here. The flood covers the later tries
+too, and it may be too much, because it only has to show that the limits hold under some shares that pass the check. For the same reason it never makes a `no-go`,
+and its records are not kept. The report names the surplus instead.
+
+Also flooding the other sites, or leaving out long windows that a short one explains, changed the count by one at most. What is left is mostly clumps with a fixed
+pause of over a minute, of which each round still finds one. A surplus among 1.6 million resolvers took the run from 5.6 to 15 core-seconds. Where the check passes, nothing is added.
+
+## Chance
+
+A rehearsal is one draw of a lottery. With retrials and without playing, inputs 100,000 to 102,999 had 6 false `go`s, mostly with a margin of a few resolvers.
+
+| A `go` must bear, where n resolvers fail by overload | False `go`s | Rightful ones `undecided` |
+|---|--:|--:|
+| Nothing more | 6 | 1.8% |
+| 4√(n + 2) more, wherever a query is dropped | 1 | 24.5% |
+| 4√n more | 3 | 6.9% |
+
+The second was my first choice. But most drops cost a retry and fail nobody, so it doubted every small margin. The third withheld a rightful `go` from a burst that
+used 61% of its limit: with 30 failing, independent draws vary more than a real site does, whose capacity is exact. So the rule is 2n more, and a dozen at most (53f5a92).
+Only that one was committed.
+
+On 5,000 other inputs, from 200,000 on, it left 12 false `go`s and 6.3% `undecided` without playing. None of the 12 followed a retrial with a surplus. In five the rule
+fails nobody at all, and in others it shows up to 60 times too few. Lowering the check's threshold from 7 standard deviations to 3.5 caught only two of them,
+so they are not mainly a matter of unnoticed load.
 
 ## Small runs are played as well
 
@@ -68,8 +105,11 @@ resolvers decide. Doubting every such site added needless `undecided`s and did n
 So a small run that may drop anything is now played query by query too (`engine/replay.go`), with another lottery than the tests use.
 At first only the first candidate was played, and only where the rule showed a drop. That left 4 of 3,000 `go`s which another candidate's load spoiled.
 We first set that aside, because it helps no population of a realistic size, and because the comparison on small inputs then mostly
-tests the yardstick against itself. It was built because a false `go` is the worst fault at any size. **For large runs, the figures above
-are the evidence**: they are those of the rule and its check alone.
+tests the yardstick against itself. It was built because a false `go` is the worst fault at any size. **For large runs, the figures without playing
+are the evidence.** The test's flag `-unplayed` gives them.
+
+One lottery lets a phase through that is a `go` in one of ten, once in ten times. So a thin margin now takes four.
 
 An idle second was first charged a sixteenth of a query. A plan of 200 days for 4,200 resolvers then took 2 s in place of 0.2 s, and on a crowded
 machine the fault test saw a `remedy` make no progress. A fifth of the budget mended that, but let one false `go` of 3,000 through. A second now costs as much as a query.
+That budget then broke off a storm of few queries and many failures, in which the rule showed 31% too little, and left one false `go` in 6,000. A play that has begun may now take four times as much (d8b5cd1).
