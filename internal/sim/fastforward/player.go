@@ -55,9 +55,9 @@ type Player struct {
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
-	wanted, onlyFailing := p.WantsOnlyFailing(p.Scene.World, key, b)
+	wanted := p.Wants(p.Scene.World, key, b)
 	// Most of those who are counted in case they flood never do, and counting would keep them from coasting.
-	if !wanted || onlyFailing && p.Account != nil {
+	if !wanted || p.Account != nil && !p.WantsFetches(b) {
 		if err := p.play(key, b, resolver.Counting{}); err != nil || !wanted || !p.Account.MayFlood() {
 			return err
 		}

@@ -19,19 +19,18 @@ type Counting struct {
 	Counter overload.Counter
 	// Candidate is the behaviour's place among the resolver's Candidates.
 	Candidate, Candidates int
+	// member is room for Wants.
+	member overload.Member
 }
 
 // Wants reports whether a behaviour is counted.
 func (c *Counting) Wants(w *World, key draw.Key, b *population.Behaviour) bool {
-	var member overload.Member
-	return c.describe(&member, w, key, b)
+	return c.describe(&c.member, w, key, b)
 }
 
-// WantsOnlyFailing reports whether a behaviour is counted, but adds nothing unless its Account says that it MayFlood.
-func (c *Counting) WantsOnlyFailing(w *World, key draw.Key, b *population.Behaviour) (wanted, onlyFailing bool) {
-	var member overload.Member
-	wanted = c.describe(&member, w, key, b)
-	return wanted, wanted && b.Profile.FloodWhenRevoked == 0 && !c.Counter.WantsFetches(&member, b.LossPPB)
+// WantsFetches follows Wants. Unless it reports true, the behaviour adds nothing while its Account denies MayFlood.
+func (c *Counting) WantsFetches(b *population.Behaviour) bool {
+	return b.Profile.FloodWhenRevoked > 0 || c.Counter.WantsFetches(&c.member, b.LossPPB)
 }
 
 // MayFlood reports whether it ever failed in a way that makes it send more than its fetches.
