@@ -29,6 +29,20 @@ func (s *Store) Timers() keyset.Keys {
 	return s.Pending | s.awaitingRemoval()
 }
 
+// Longest returns the whole length of the longest timer, leaving out those of some keys. It is zero without any.
+func (s *Store) Longest(except keyset.Keys) (longest int64) {
+	if s.Pending&^except != 0 {
+		longest = s.profile.AddHoldDown
+	}
+	if s.awaitingRemoval()&^except != 0 {
+		longest = max(longest, s.profile.RemoveHoldDown)
+	}
+	if s.Missing&^except != 0 {
+		longest = max(longest, s.profile.KeepsMissingFor)
+	}
+	return longest
+}
+
 // Postdated reports whether any hold-down is kept as one that has yet to start. To start it again would shorten it.
 func (s *Store) Postdated(now int64) bool { return s.older(s.Pending, now, 0) != s.Pending }
 

@@ -139,7 +139,9 @@ type edge struct {
 	// asks is set if it depends on the caches' sets being within ranges.
 	asks bool
 	// atRisk is set if the lull holds only outside the resolver's risks.
-	atRisk       bool
+	atRisk bool
+	// unsettled is set if its anchors' times matter there, and are not known.
+	unsettled    bool
 	period, lead int32
 	// lull is nil, unless it is an edge into one. Then it is also that of any start there, unless to is nil.
 	lull *lull

@@ -1,8 +1,7 @@
 package fastforward
 
 import (
-	"slices"
-	"sync/atomic"
+	"cmp"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -13,6 +12,8 @@ import (
 type leg struct {
 	keyset.Span
 	*edge
+	// settled is the Shape that stands for the resolver's from here on, if the last lull has just settled.
+	settled *resolver.Shape
 }
 
 // coast looks ahead through the resolver's lulls, and takes it to the scene's end or to its last start in them.
@@ -32,20 +33,24 @@ func (p *Player) coast(now int64) bool {
 	if len(p.legs) == 0 {
 		return false
 	}
-	last := p.legs[len(p.legs)-1]
-	p.lookedTo = last.To
-	if last.To == p.Scene.Until && !last.lull.varied {
+	if last := p.legs[len(p.legs)-1]; last.To == p.Scene.Until && !last.lull.varied {
 		p.passLegs(last.To)
 		r.Stop()
 		p.notice = keyset.Never
 		return true
 	}
 	start := population.RestartCursor{Next: keyset.Never}
-	for _, leg := range slices.Backward(p.legs) {
-		if leg.to != nil && start.Next >= leg.To {
+	p.lookedTo = p.legs[0].To
+	for i := len(p.legs) - 1; i >= 0; i-- {
+		leg := &p.legs[i]
+		if leg.to == nil {
+			continue
+		}
+		p.lookedTo = max(p.lookedTo, leg.To)
+		if start.Next >= leg.To {
 			start = r.LastStart(leg.To)
 		}
-		if leg.to != nil && start.Next > leg.From {
+		if start.Next > leg.From {
 			p.land(start, leg.edge)
 			return true
 		}
@@ -69,38 +74,63 @@ func (p *Player) lookAhead(span keyset.Span, outages bool) {
 	}
 	readers, notice := p.readers, p.notice
 	var in *lull
-	for now := span.From; now < span.To; {
-		slot, noticed := &p.node.lulls[entrance(timing, outages)], now == p.notice
+	var settled *resolver.Shape
+	slot := &p.node.lulls[entrance(timing, outages)]
+	for now := span.From; now < span.To; slot = &in.onward {
+		noticed := now == p.notice
 		if noticed {
 			slot = &in.noticed
 			p.findNotice(now)
-		} else if in != nil {
-			slot = &in.onward
 		}
 		e, until := p.find(slot, now)
 		if e == nil {
-			from := in
-			if from == nil {
-				failure := p.r.Failure()
-				from = &lull{traits: traits{failure: failure, outages: outages}, members: []member{{p.node, timing, failure}}}
-			}
-			e, until = p.learnLull(slot, from, noticed, now)
+			from := cmp.Or(in, p.lullOfOne(timing, outages))
+			e, until = p.learnEdge(slot, now, func() placed { return p.findLull(from, noticed, now) })
 		}
 		if e == nil || e.lull == nil {
 			break
 		}
-		in, span.To = e.lull, min(span.To, p.limit(e.edge, now, until))
 		until = min(until, p.notice, span.To)
-		if until > now {
-			p.legs = append(p.legs, leg{keyset.Span{From: now, To: until}, e.edge})
+		limit := p.limit(e.edge, now)
+		next := leg{keyset.Span{From: now, To: min(until, limit)}, e.edge, settled}
+		in, settled = e.lull, nil
+		if e.unsettled && next.settled == nil { // One that is stirred up again at once would never come to rest.
+			if rest, at := p.settle(in, next.Span); rest != nil {
+				in, settled = rest, &rest.members[0].node.shape
+				next.To = at
+			}
 		}
-		now = until
+		if next.To > now {
+			p.legs = append(p.legs, next)
+		}
+		if next.To >= limit {
+			break
+		}
+		now = next.To
 	}
 	p.readers, p.notice = readers, notice
 }
 
-func (p *Player) learnLull(slot *atomic.Pointer[edges], from *lull, noticed bool, now int64) (*placed, int64) {
-	return p.learnEdge(slot, now, func() placed { return p.findLull(from, noticed, now) })
+// lullOfOne returns the resolver's own place as a lull.
+func (p *Player) lullOfOne(timing resolver.Timing, outages bool) *lull {
+	failure := p.r.Failure()
+	return &lull{traits: traits{failure: failure, outages: outages}, members: []member{{p.node, timing, failure}}}
+}
+
+// settle returns what is left of a lull, and from when, if it settles within a span.
+func (p *Player) settle(in *lull, span keyset.Span) (rest *lull, at int64) {
+	e, until := p.find(&in.settles, span.From)
+	if e == nil {
+		e, until = p.learnEdge(&in.settles, span.From, func() placed { return p.findSettled(in, span.From) })
+	}
+	if e == nil || e.lull == nil {
+		return nil, 0
+	}
+	at = p.r.Undisturbed(span.From, int64(e.period))
+	if at >= min(until, span.To) {
+		return nil, 0
+	}
+	return e.lull, at
 }
 
 // entrances is the number of ways from a node into a lull, and entrance picks one.
@@ -115,8 +145,8 @@ func entrance(t resolver.Timing, outages bool) (n int) {
 	return n
 }
 
-// limit returns when something of the resolver's own ends all coasting, if that is in a leg from now until some time.
-func (p *Player) limit(e *edge, now, until int64) int64 {
+// limit returns when something of the resolver's own would end all coasting, in a leg that begins now.
+func (p *Player) limit(e *edge, now int64) int64 {
 	limit := keyset.Never
 	if !e.lull.redated || p.node.shape.Dated() {
 		limit = p.until
@@ -127,9 +157,6 @@ func (p *Player) limit(e *edge, now, until int64) int64 {
 	if e.atRisk {
 		limit = min(limit, p.nextRisk(now))
 	}
-	if limit > min(until, p.notice) {
-		return keyset.Never
-	}
 	return limit
 }
 
@@ -137,8 +164,13 @@ func (p *Player) limit(e *edge, now, until int64) int64 {
 func (p *Player) passLegs(until int64) {
 	from := p.legs[0].From
 	p.Legs += int64(len(p.legs))
-	for i, leg := range p.legs {
-		if i+1 == len(p.legs) || p.legs[i+1].lull.failure != leg.lull.failure {
+	for i := range p.legs {
+		leg := &p.legs[i]
+		if leg.settled != nil && leg.From < until {
+			p.r.Settle(leg.settled, leg.From)
+			p.Settled++
+		}
+		if i+1 == len(p.legs) || p.legs[i+1].lull.failure != leg.lull.failure || p.legs[i+1].settled != nil {
 			p.r.Coast(keyset.Span{From: from, To: min(leg.To, until)}, leg.lull.failure)
 			from = leg.To
 		}

@@ -31,6 +31,7 @@
 // leads it through, it fares alike in all of them. Such a set of shapes is a lull (lull.go). A change at the root or in
 // a cache leads from one lull to the next, so lulls form an automaton too. A resolver that no Counter watches coasts
 // through them without any event, up to the last start before its timers matter again (coast.go).
+// That takes it through a hold-down too, if it then runs for so long that it is sure to be done (settle.go).
 //
 // # Overload
 //

@@ -26,12 +26,14 @@ var (
 
 // Every resolver of every case is compared to the plan's end: its records, each time that it fails, and its load.
 func TestSkippingChangesNothing(t *testing.T) {
-	var taken, stepped, played, followed, reached, legs, struggles atomic.Int64
+	var taken, stepped, played, followed, reached, legs, settled, struggles atomic.Int64
 	t.Cleanup(func() {
-		t.Logf("%d events, in %d steps, of which %d took an edge, in %d cases; %d legs were coasted, %d edges struggled",
-			stepped.Load(), played.Load(), followed.Load(), reached.Load(), legs.Load(), struggles.Load())
+		t.Logf("%d events, in %d steps, of which %d took an edge, in %d cases",
+			stepped.Load(), played.Load(), followed.Load(), reached.Load())
+		t.Logf("%d legs were coasted, %d lulls settled, and %d edges struggled",
+			legs.Load(), settled.Load(), struggles.Load())
 		if *cases >= 100 && (played.Load() > stepped.Load()*3/4 || reached.Load() < int64(*cases)*3/4 ||
-			min(legs.Load(), struggles.Load()) < int64(*cases)) {
+			min(legs.Load(), 10*settled.Load(), struggles.Load()) < int64(*cases)) {
 			t.Error("too little was skipped, or learned, for this test to mean anything")
 		}
 	})
@@ -54,6 +56,7 @@ func TestSkippingChangesNothing(t *testing.T) {
 				stepped.Add(work.events)
 				played.Add(work.steps)
 				legs.Add(work.legs)
+				settled.Add(work.settled)
 				struggles.Add(work.struggles)
 				followed.Add(work.edges)
 				reached.Add(min(work.edges, 1))
@@ -62,8 +65,8 @@ func TestSkippingChangesNothing(t *testing.T) {
 	}
 }
 
-// work is the events of the plain scheduler, and the Steps, Edges, Legs and Struggles of the players.
-type work struct{ events, steps, edges, legs, struggles int64 }
+// work is the events of the plain scheduler, and the Steps, Edges, Legs, Settled and Struggles of the players.
+type work struct{ events, steps, edges, legs, settled, struggles int64 }
 
 func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err error) {
 	p, pop := c.Load(t)
@@ -121,6 +124,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 		err = fmt.Errorf("the count of what was served differs:\n%s", c.Groups)
 	}
 	return work{
-		want.Events, counter.Steps + judge.Steps, counter.Edges + judge.Edges, uncounted.Legs, uncounted.Struggles,
+		want.Events, counter.Steps + judge.Steps, counter.Edges + judge.Edges,
+		uncounted.Legs, uncounted.Settled, uncounted.Struggles,
 	}, err
 }

@@ -16,6 +16,8 @@ import (
 type lull struct {
 	// onward holds the edges to the next lull, and noticed those where a Notice comes first.
 	onward, noticed atomic.Pointer[edges]
+	// settles holds those to what is left of it in the end.
+	settles atomic.Pointer[edges]
 	traits
 	members []member
 }
@@ -29,6 +31,8 @@ type traits struct {
 	redated bool
 	// varied is set once a phase's record would depend on the member.
 	varied bool
+	// waits holds the furthest that any event has set each fetch timer.
+	waits [resolver.Fetches]int32
 }
 
 type member struct {
@@ -44,6 +48,7 @@ type search struct {
 	*Player
 	now int64
 	lull
+	moves []move
 	// first is a member of the last lull.
 	first *resolver.Shape
 	// found is the edge so far. It holds where all those that the search has taken do.
@@ -56,20 +61,36 @@ type search struct {
 // findLull returns the edge from a lull to the next. It leads to none if timers then matter, and is that of a start if
 // all starts in the next are alike.
 func (p *Player) findLull(from *lull, noticed bool, now int64) placed {
-	defer func(n *node) { p.node = n }(p.node)
-	s := search{Player: p, now: now, first: &from.members[0].node.shape}
+	s := p.newSearch(from, now)
+	if !s.run(from, noticed) {
+		return s.nothing()
+	}
+	slices.SortFunc(s.members, compareMembers)
+	s.found.lull, s.found.unsettled = p.Scene.automaton.lull(p.class, &s.lull), s.redated && s.keeps
+	if !s.unlike && !s.found.unsettled && s.start != nil {
+		s.found.to, s.found.Effect = s.start.to, s.start.Effect
+	}
+	return s.found
+}
+
+func (p *Player) newSearch(from *lull, now int64) *search {
+	s := &search{Player: p, now: now, first: &from.members[0].node.shape}
 	s.traits = from.traits
 	s.found = placed{from: keyset.Always, until: keyset.Never, edge: &edge{asks: len(p.r.Upstreams) > 0}}
 	s.found.ranges = resolver.AnyRanges
-	if !s.begin(from, noticed) || !s.complete() {
-		*s.found.edge = edge{asks: s.found.asks, ranges: s.found.ranges}
-		return s.found
-	}
-	slices.SortFunc(s.members, compareMembers)
-	s.found.lull = p.Scene.automaton.lull(p.class, &s.lull)
-	if !s.unlike && s.start != nil {
-		s.found.to, s.found.Effect = s.start.to, s.start.Effect
-	}
+	return s
+}
+
+// run reports whether there is a next lull that is of any use.
+func (s *search) run(from *lull, noticed bool) (ok bool) {
+	defer func(n *node) { s.node = n }(s.node)
+	// Members that differ both in their records and after a start will not meet again, unless they settle.
+	return s.begin(from, noticed) && s.complete() && (!s.varied || !s.unlike || s.redated && s.keeps)
+}
+
+// nothing returns an edge that leads to no lull.
+func (s *search) nothing() placed {
+	*s.found.edge = edge{asks: s.found.asks, ranges: s.found.ranges}
 	return s.found
 }
 
@@ -99,17 +120,17 @@ func (s *search) complete() (ok bool) {
 			}
 			continue
 		}
-		m := s.members[aged]
+		from := s.members[aged]
 		aged++
-		for _, later := range m.node.shape.Running() {
-			m.node = s.Scene.automaton.node(s.class, &later)
-			if m.node == nil || !s.reach(m) {
+		for _, later := range from.node.shape.Running() {
+			to := member{s.Scene.automaton.node(s.class, &later), from.Timing, from.failure}
+			if to.node == nil || !s.reach(to) {
 				return false
 			}
+			s.noteMove(from, to, move{})
 		}
 	}
-	// Members that differ both in their records and after a start will not meet again.
-	return (!s.redated || !s.keeps) && (!s.varied || !s.unlike)
+	return true
 }
 
 // takeEach adds the members to which some cues lead from one.
@@ -122,11 +143,16 @@ func (s *search) takeEach(from member, cues []resolver.Cue) (ok bool) {
 			return false
 		}
 		timing, idle := from.After(&e.Effect)
-		if !idle || !s.reach(member{e.to, timing, e.Failure}) {
+		to := member{e.to, timing, e.Failure}
+		if !idle || !s.reach(to) {
 			return false
 		}
+		s.noteMove(from, to, move{cue: cue, edge: e.edge})
 		s.redated = s.redated || e.Dating.Cleared || e.Dating.Stamped != 0
 		s.found.atRisk = s.found.atRisk || e.Competed
+		for kind := range resolver.Fetches {
+			s.waits[kind] = max(s.waits[kind], e.Wait(kind))
+		}
 		if cue.Starts() {
 			s.start = cmp.Or(s.start, e.edge)
 			s.unlike = s.unlike || e.to != s.start.to || !e.StartsLike(&s.start.Effect)
@@ -134,6 +160,13 @@ func (s *search) takeEach(from member, cues []resolver.Cue) (ok bool) {
 		}
 	}
 	return true
+}
+
+func (s *search) noteMove(from, to member, m move) {
+	if from.node.shape.On() && to.node.shape.On() {
+		m.from, m.to = slices.Index(s.members, from), slices.Index(s.members, to)
+		s.moves = append(s.moves, m)
+	}
 }
 
 // narrow limits what is found to where an edge holds. Without one, it holds nowhere.

@@ -24,8 +24,8 @@ type Player struct {
 	Steps, Edges int64
 	// Struggles counts those of the edges that were taken in a struggle.
 	Struggles int64
-	// Legs counts the lulls through which resolvers have coasted.
-	Legs int64
+	// Legs counts the lulls through which resolvers have coasted, and Settled those that settled.
+	Legs, Settled int64
 
 	r      resolver.Resolver
 	proofs proofs

@@ -79,6 +79,53 @@ func (e *Effect) StartsLike(other *Effect) bool {
 		e.Renewed == other.Renewed && e.Lifetime == other.Lifetime && e.Inherited == other.Inherited
 }
 
+// Touches reports whether the event sets or clears a timer.
+func (e *Effect) Touches(kind Event) bool { return e.timers[kind].how != kept }
+
+// Wait returns the furthest that the event sets a timer ahead, or for a Refetch the expiry that may set it later.
+func (e *Effect) Wait(kind Event) int32 {
+	if kind == Probe {
+		return max(e.timers[Probe].after, int32(e.probe.now), 1)
+	}
+	return max(e.timers[Refetch].after, e.Lifetime, 1)
+}
+
+// Runs returns the longest that a member's timers run in a Shape, in true seconds, or zero if none does.
+func (c *Class) Runs(s *Shape) int64 {
+	longest := s.state.store.Longest(s.overdue)
+	if longest == 0 {
+		return 0
+	}
+	return longest + 2*int64(c.clockDoubt) + clockRounding
+}
+
+// IgnoresOldTimes reports whether its members never read when a key without a timer came to its state.
+func (c *Class) IgnoresOldTimes() bool { return !c.setsClock && !c.mended }
+
+// Undisturbed returns when the resolver will first have run for so long without an outage, from a second on.
+// That time begins only once its present timers are over.
+func (r *Resolver) Undisturbed(from, seconds int64) int64 {
+	from = max(from, r.Timers.Expires)
+	for _, f := range r.Timers.Fetch {
+		if f.Due != keyset.Never {
+			from = max(from, f.Due)
+		}
+	}
+	for _, outage := range r.behaviour.Outages[r.schedules.outage:] {
+		if outage.From > from+seconds {
+			break
+		}
+		from = max(from, outage.To)
+	}
+	return from + seconds
+}
+
+// Settle has a Shape stand for the State of a resolver that coasts, from a second on.
+func (r *Resolver) Settle(s *Shape, now int64) {
+	r.Account.reach(r, now)
+	r.assume(s, everywhere)
+}
+
 // Failure returns why the resolver is not serving its users, as its Account has it.
 func (r *Resolver) Failure() verdict.Cause { return r.failure() }
 

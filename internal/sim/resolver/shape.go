@@ -116,6 +116,9 @@ func (s *Shape) Dated() bool { return s.dated != 0 }
 // DatedLike reports whether two shapes have the same dates.
 func (s *Shape) DatedLike(other *Shape) bool { return s.dated == other.dated }
 
+// Timed reports whether any of its anchors has a timer, run out or not.
+func (s *Shape) Timed() bool { return s.state.store.Timers() != 0 }
+
 // On reports whether the resolver should be serving.
 func (s *Shape) On() bool { return s.state.life.on }
 
