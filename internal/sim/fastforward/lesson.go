@@ -11,7 +11,8 @@ import (
 
 // learnEdge adds the edge that a slot lacks, if there is room, and returns it as find does.
 func (p *Player) learnEdge(slot *atomic.Pointer[edges], now int64, learn func() placed) (e *placed, until int64) {
-	a, known, seen := p.Scene.automaton, slot.Load(), p.views(now)
+	a := p.Scene.automaton
+	known, seen := slot.Load(), p.views(now)
 	if a.room.Load() <= 0 || known != nil && known.lessons >= mostLessons || seen == unknownViews {
 		return nil, now
 	}
