@@ -45,7 +45,7 @@ Processor seconds of the solver, without reading its census, in single runs on a
 The mends: an echo must lift its site above the mean, since one that fills its period is no different from the pool. A cohort too thin
 to matter is not put to sleep. And those of one class who are answered in one tick make one cohort.
 
-## What is still slow
+## A bump that never wore down
 
 Where a flood holds a site just at its capacity for months, each small echo moves the share and makes a tick of 10 µs.
 The benchmark showed `ttl-5m` at over 20 s, against 4.9 s at 76e6ec1. One bump came back unchanged in each of 17,000 periods, though a tenth of
@@ -58,8 +58,49 @@ and the bump wears down as it does when played. On a busy machine:
 | `random-2` | over 8 s | 2.5 s |
 | `random-13` | over 8 s | 11 s, in 1.2 million ticks |
 
-A bump that has worn down to just under the capacity stays awake, which is most of what is left of `ttl-5m`.
-Solving slices of time on the workers was not built.
+That mended only a bump whose mean delay was under half a second. Any other still moved as a whole, which the next section mends.
+
+## Short ticks by the million
+
+At 4024f06 the step had a median of 0.44 s on 50 random workloads, and no bound. Counting ticks and printing their causes showed four things.
+
+- Each tick took a step for every class of each site that dropped anything: 750 of them in `random-21`, most with a handful of members.
+- In `ttl-5m` a bump of 171 met a share of 19% in each period, moved by its mean delay, and came back whole.
+- In `random-53` a class with a period of five seconds ended a tick with each of its rounds, though it moved no share.
+- Most other slow workloads had nightly or weekly restarts. Without those, `random-34` took 9,500 ticks in place of 1.7 million.
+
+| Design | Finding |
+|---|---|
+| Count only the random part of the load in the headroom that wakes a site | Up to a fifth fewer ticks. Kept (bddf01b). |
+| **Small classes rest**, and bumps wear down in every short tick (bddf01b) | About twice as fast on one core, and ten times in the two workloads above, and fewer rows. It is a better constant, and no bound. |
+| **Legs of 24 days, side by side** (d99ba9e) | The wait is that of a scout without the short cycles, and of one leg, if there are cores for all. On one core it takes 3% to 43% longer than one solver, in three workloads. |
+| Coarser ticks once a budget is spent | Not built. A burst in one tick is either its mean, which was hopeful in 70 of 134 cases in a prototype, or its peak, whose median error was 660%. |
+| Charge the sleepers' peak as a lasting load | Not built. A resolver that is pinned to its site would then fail all day for a burst of seconds. |
+
+Ticks and rows do not depend on the machine. The seconds are processor time, in single runs on a busy machine, and the last column includes the solver without limits.
+
+| Workload | Ticks at 4024f06 | At bddf01b | Rows at 4024f06 | Now | Seconds at 4024f06 | Now |
+|---|--:|--:|--:|--:|--:|--:|
+| `ttl-5m` | 540,000 | 33,000 | 51,000 | 9,500 | 4.9 | 0.5 |
+| `random-13` | 1,214,000 | 294,000 | 273,000 | 116,000 | 18 | 4.8, in legs |
+| `random-28` | 493,000 | 456,000 | 224,000 | 219,000 | 19 | 9.3, in legs |
+| `random-34` | 1,685,000 | over 800,000 | 860,000 | 807,000 | 79 | 35, in legs |
+| `random-53` | 371,000 | 59,000 | 26,000 | 17,000 | 48 | 4.4 |
+| `random-109` | 74,000 | 45,000 | 22,000 | 13,000 | 4.3 | 1.5 |
+| `random-145` | 126,000 | 79,000 | 46,000 | 34,000 | 5.2 | 4.0, in legs |
+
+In 24 slow workloads the fetches that go unanswered stayed within 1.6% of those at 4024f06. In 13, legs dropped within 0.1% of what one solver does.
+In `random-14`, `random-39`, `recurring` and `ttl-5m` no decision changed, and the resolvers that overload fails stayed within 1.2% wherever they are over a thousand.
+Their seconds of failure moved by up to a quarter, in both directions. The lots had been drawn anew meanwhile, and the two causes were not told apart.
+
+Legs were first made to agree within 3% on either side. That threw away 12 of 30 in `random-28`, where a fresh leg is 6% to 8% gloomier.
+They may now be an eighth gloomier, and 1/64 more hopeful. None was then thrown away in 52 other workloads.
+
+### What is still slow
+
+There is no hard bound. On a leader with few cores the legs take their turns, and nothing divides the scout.
+In `random-128` a nightly fleet meets a shortage of TCP in every period, and a month takes 200,000 ticks. In `random-53` and `random-138` single bursts take
+some seconds of the scout. Solving legs on the workers was not built.
 
 ## Against playing every query
 

@@ -172,7 +172,7 @@ func (s *solver) expect(slot **cohort, c *class, e errand, span keyset.Span, amo
 	if last := *slot; last != nil && !last.closed {
 		rate := amount / float64(span.To-span.From)
 		if last.Span == span || last.To == span.From && s.alike(c, last.rate(), rate) {
-			if last.Span == span && amount > last.amount { // A few who are about to end must not take a burst with them.
+			if last.Span == span && amount > last.amount { // A few who are about to end must not end a burst.
 				ends := c.label(s.now)
 				last.ends = mixed(&last.ends, last.amount, &ends, amount)
 			}

@@ -90,7 +90,8 @@ type level struct {
 	restarts, fetches, probes Rate
 	// queries is the rate of a flood. For members it is the sum of their Busy.
 	queries Rate
-	// variance is that of queries, which the sample brings about. In a census it is that of floods which come by chance.
+	// variance is that of queries, which the sample brings about.
+	// In a census it is that of floods which come by chance.
 	variance Rate
 	// most is a bound on the other floods of a census, which holds in every second of a slot.
 	most Rate

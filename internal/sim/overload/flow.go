@@ -114,7 +114,8 @@ func (s *solver) echo(c *class, tick keyset.Span, amount float64, jittered bool)
 		expect(0, period+rounded(r.delay()), amount)
 	default: // Those who are late wear a bump down, which would else come back for ever.
 		late := r.late()
-		expect(3, period+rounded(min(max(r.delay()/max(late, 0x1p-60), float64(r.Gap)), float64(r.Budget()))), times(amount, late))
+		by := min(max(r.delay()/max(late, 0x1p-60), float64(r.Gap)), float64(r.Budget()))
+		expect(3, period+rounded(by), times(amount, late))
 		expect(0, period, amount-times(amount, late))
 	}
 }

@@ -1,6 +1,8 @@
 package overload
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/keyset"
 )
 
@@ -13,7 +15,7 @@ func (g *loadGauge) fresh() *loadGauge {
 
 // join takes over what another has measured, which was fresh where this one stopped.
 func (g *loadGauge) join(later *loadGauge) {
-	phases := append(later.phases[len(g.phases):], later.meters)
+	phases := append(slices.Clone(later.phases[len(g.phases):]), later.meters)
 	for site := range g.meters {
 		for transport := range keyset.Transports {
 			g.meters[site][transport].join(&phases[0][site][transport])

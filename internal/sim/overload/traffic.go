@@ -183,7 +183,7 @@ func (r *route) offer(t *traffic) {
 	if r.asking > 0 {
 		r.askingChance = t.sendAround(r.Route, r.asking)
 	}
-	// This is send for each try in turn. It is most of the cost of a tick, so it looks up the way only where that changes.
+	// This is much of the cost of a tick, so it looks up the way only where that changes.
 	var over *wayTraffic
 	var away bool
 	left, repeats, unanswered := 1.0, r.fetches+r.tries[0], 0.0
