@@ -4,7 +4,7 @@
 
 `ttl-5m` and `minute-ttl-tenth` were slower than at 76e6ec1, and 19 of `random-101` to `random-150` took over 12 seconds.
 I solved each one's shares once, played a part of its shards under them, and counted the steps and failures of each group.
-Of those 19 I profiled 15. The cost came in four kinds.
+That covered 16 of the 19. The cost came in four kinds.
 
 | Kind | Cases | What was counted |
 |---|---|---|
