@@ -36,8 +36,10 @@ Seeds 301 to 306 guided the rules. Seeds 303 to 306 were filtered for troubled s
 | 61543 | An Unbound handed a frozen site's expired set to a BIND, which had set the CD bit, before it asked the other site. Both releases do. | `hands_on_first_reply`. It is rare, so the client is `unknown`. A story had expected it to validate. |
 | 401 | An Unbound without TCP could get only a lagging site's small, expired set, and handed it to a Knot that had a sound cache too. | A reply that fits the path and is unsound comes before one that is too large. |
 | 402 | BIND 9.18 handed on a lagging site's expired set as Unbound does, once through a dnsmasq. Four of 150 scenarios missed that. In 48 chains of caches, 5 of the 16 below it failed, and none below BIND 9.20. | It has `hands_on_first_reply`, and every cache passes the doubt on. |
+| 403 | Knot 5.6 did so too. And an Unbound got such a set from BIND, after its other cache's error had made it disable checking. | Knot has the setting. Unbound is in doubt while any of its caches gives errors. |
+| 404 | BIND 9.20, which I had just exempted, handed the set to another BIND's probe. That restarted its hold-down, and it failed for good at the switch. | No release is exempt, and such a client's hold-down starts again at each probe. |
 
-Seeds 401 and 402 were drawn only from caches below a site that is always past its signatures, which the generator had left out until then.
+Seeds 401 to 404 were drawn only from caches below a site that is always past its signatures, which the generator had left out until then.
 Seed 84719 was meant to be held out, as were 84457 (see [lab-rules](lab-rules.md)) and 61543. Seeds 71203, 52817, 96341 and 30977 had no missed failure. [The manual](../docs/evidence.md#real-resolvers)
 has the runs that followed the last repair.
 

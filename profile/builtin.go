@@ -156,6 +156,7 @@ func knot() *Profile {
 	p.Tries = 5
 	p.TCPAfterTimeouts = 2
 	p.StaysOnTCP = true
+	p.HandsOnFirstReply = true
 	p.NeedsValidUpstream = true
 	p.AsksAnyUpstream = true
 	p.TriesWhenBogus = 5

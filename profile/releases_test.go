@@ -30,7 +30,6 @@ func TestAProgramIsNoBetterThanAnyOfItsReleases(t *testing.T) {
 		rest.MaxReply = min(release.MaxReply, program.MaxReply)
 		rest.NeedsValidUpstream = release.NeedsValidUpstream || program.NeedsValidUpstream
 		rest.TakesFirstError = release.TakesFirstError || program.TakesFirstError
-		rest.HandsOnFirstReply = release.HandsOnFirstReply || program.HandsOnFirstReply
 		rest.ShrinksOnTimeout = release.ShrinksOnTimeout && program.ShrinksOnTimeout
 		if rest != *program {
 			t.Errorf("%s is not known to be at least as good as %s", release.Name, program.Name)

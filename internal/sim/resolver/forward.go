@@ -138,7 +138,9 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	mayTimeOut, until := r.mayTimeOut(now)
 	r.changesAt(until)
 	f.roams, f.leaks = answers.roams, answers.leaks
-	f.inDoubt = cutOff == verdict.NoCause && (answers.inDoubt || answers.roams && mayTimeOut)
+	unchecked := !r.store.Off && r.disablesChecking() && (!r.profile.AsksWithoutCDFirst || answers.objects)
+	f.inDoubt = cutOff == verdict.NoCause &&
+		(answers.inDoubt || answers.roams && mayTimeOut || answers.leaks && unchecked)
 	if f.relaying {
 		*got = answers.relayed
 	} else if cutOff != verdict.NoCause {
@@ -156,6 +158,8 @@ type answers struct {
 	failing, slow, roams bool
 	// down is set if any cache is Down, and leaks if any Leaks.
 	down, leaks bool
+	// objects is set if any cache gives an error to a query that has checking enabled.
+	objects bool
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
 }
@@ -172,7 +176,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		}
 		a.inDoubt, a.slow = a.inDoubt || offer.InDoubt, a.slow || offer.Slow
 		a.roams, a.leaks = a.roams || offer.Roams, a.leaks || offer.Leaks
-		a.inDoubt = a.inDoubt || offer.Leaks && !r.store.Off && r.disablesChecking() && !r.profile.AsksWithoutCDFirst
+		a.objects = a.objects || offer.Bogus || offer.Failing
 		*got = reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if offer.Choice != (Choice{}) {

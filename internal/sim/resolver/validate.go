@@ -14,6 +14,12 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	}
 	set := &r.World.Sets[got.set]
 	r.miss(got.disputed)
+	var postponed keyset.Keys
+	if kind == Probe && r.forwarding.leaks && got.upstream != None && r.profile.UnverifiedResetsTimers &&
+		r.disablesChecking() && !r.evidence.awaited { // Any probe may get the unsound set, which restarts a hold-down.
+		r.observe(kind, set, false, now)
+		postponed = r.Consulted.Postponed
+	}
 	switch {
 	case r.evidence.awaited:
 		r.observeUnobserved(kind, now, got)
@@ -30,6 +36,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	default:
 		r.observe(kind, set, got.timely, now)
 	}
+	r.Consulted.Postponed |= postponed
 	switch {
 	case r.store.Off: // RFC 5011 section 5
 		r.Timers.Fetch[Probe] = Fetch{Due: keyset.Never}
