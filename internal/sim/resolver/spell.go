@@ -183,7 +183,8 @@ func (r *Resolver) tellLastTries(before *[Fetches]Fetch) {
 	e := &r.entry
 	for kind, f := range before {
 		end := &r.outcomes[kind]
-		if f.Stage != Trying || end.snag != verdict.RootOutage || end.trouble != verdict.NoCause || f.Due >= r.World.End {
+		waited := f.Stage == Trying && end.snag == verdict.RootOutage && end.trouble == verdict.NoCause
+		if !waited || f.Due >= r.World.End {
 			continue
 		}
 		answer := r.answerOf(slip{f.Due - end.began, end.site, end.overTCP}, false)
