@@ -36,7 +36,9 @@ func (r *Resolver) Lots(kind Event, heldUp int64) overload.Lots {
 }
 
 // noteGaps must come before each event. Then no Lots depend on what the event itself has changed.
-func (r *Resolver) noteGaps() { r.gaps[Refetch], r.gaps[Probe] = r.cache.gap(Refetch), r.cache.gap(Probe) }
+func (r *Resolver) noteGaps() {
+	r.gaps[Refetch], r.gaps[Probe] = r.cache.gap(Refetch), r.cache.gap(Probe)
+}
 
 // luck returns that of a fetch which begins now, given the first try that its path carries.
 func (r *Resolver) luck(kind Event, first, now int64) luck {
