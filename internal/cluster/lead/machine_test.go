@@ -291,17 +291,20 @@ func TestAmendmentRestartsTheComputation(t *testing.T) {
 }
 
 func TestForegroundDoesNotQueueBehindASweep(t *testing.T) {
-	w := newWorld(t, 1)
-	for i := range 100 {
-		w.register(fmt.Sprint("sweep-", i), true)
+	for threads, atOnce := range map[int]int{manyThreads - 1: 2, manyThreads: 4} {
+		w := newWorld(t, 1)
+		w.nodes[0].threads = threads
+		for i := range 100 {
+			w.register(fmt.Sprint("sweep-", i), true)
+		}
+		w.wait(10)
+		if n := len(w.nodes[0].computing); n != atOnce {
+			t.Errorf("%d large background runs are computing at once on %d threads", n, threads)
+		}
+		w.register("run", false)
+		w.finish("run", w.takes+4, 1)
+		w.finish("sweep-99", 50*(w.takes+4), 1)
 	}
-	w.wait(10)
-	if n := len(w.nodes[0].computing); n != minBackground {
-		t.Errorf("%d large background runs are computing at once", n)
-	}
-	w.register("run", false)
-	w.finish("run", w.takes+4, 1)
-	w.finish("sweep-99", 50*(w.takes+4), 1)
 }
 
 func TestConflictStopsTheRun(t *testing.T) {

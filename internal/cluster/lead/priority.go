@@ -19,9 +19,11 @@ const (
 // Limits on the runs that one coordinator computes at once. The others wait their turn.
 const (
 	maxForeground = 8
-	minBackground = 4
+	minBackground = 2
 	maxBackground = 32
 	maxUnattended = 2
+	// A cluster of manyThreads or more has twice minBackground, so that each can go to fewer workers.
+	manyThreads = 16
 	// backlogPerThread is how many resolvers of background work keep one thread busy.
 	backlogPerThread = 8000
 )
@@ -95,7 +97,11 @@ func (w *workload) admits(priority dispatch.Priority, threads int) bool {
 	case dispatch.Foreground:
 		return running < maxForeground
 	case dispatch.Background:
-		return running < minBackground || running < maxBackground && w.backlog < int64(threads)*backlogPerThread
+		least := minBackground
+		if threads >= manyThreads {
+			least *= 2
+		}
+		return running < least || running < maxBackground && w.backlog < int64(threads)*backlogPerThread
 	default:
 		return running < maxUnattended
 	}
