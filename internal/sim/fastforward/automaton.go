@@ -50,6 +50,8 @@ type class struct {
 	members atomic.Int64
 	// seed makes the hashes of its nodes its own.
 	seed uint64
+	// usual holds the first Plain nodes at which its members were found. Most of them begin at those.
+	usual [4]atomic.Pointer[node]
 
 	mutex sync.Mutex
 	nodes int
@@ -115,6 +117,24 @@ func (a *automaton) node(c *class, shape *resolver.Shape) *node {
 		c.nodes++
 	}
 	return n
+}
+
+// usualNode returns the one that has a State, if any does.
+func (c *class) usualNode(state *resolver.State) *node {
+	for i := range c.usual {
+		if n := c.usual[i].Load(); n == nil || string(bytesOf(state)) == string(bytesOf(n.shape.State())) {
+			return n
+		}
+	}
+	return nil
+}
+
+func (c *class) noteUsual(n *node) {
+	for i := 0; i < len(c.usual) && n != nil && n.shape.Plain(); i++ {
+		if known := c.usual[i].Load(); known == n || known == nil && c.usual[i].CompareAndSwap(nil, n) {
+			return
+		}
+	}
 }
 
 func (n *node) find(hash uint64, c *class, shape *resolver.Shape) *node {

@@ -154,7 +154,7 @@ func (p *Player) limit(e *edge, now int64) int64 {
 	if e.lull.varied {
 		limit = min(limit, p.Scene.Phases[p.Scene.PhaseAt(now)].To)
 	}
-	if e.atRisk {
+	if e.atRisk && len(p.r.Upstreams) > 0 { // Any other looks no further than that.
 		limit = min(limit, p.nextRisk(now))
 	}
 	return limit

@@ -77,9 +77,10 @@ func (p *Player) relocate(now int64) {
 			return
 		}
 	}
-	p.node, p.until = nil, keyset.Never
-	if p.r.Shape(now, &p.shape) {
+	p.node, p.until = p.class.usualNode(&p.r.State), p.classUntil
+	if p.node == nil && p.r.Shape(now, &p.shape) {
 		p.node, p.until = p.Scene.automaton.node(p.class, &p.shape), p.shapeUntil(now, &p.shape)
+		p.class.noteUsual(p.node)
 	}
 	if aging != nil && aging != p.node {
 		aging.aged.Store(p.node)
@@ -98,6 +99,10 @@ func (p *Player) follow(now int64) bool {
 	}
 	if p.class == nil {
 		return false
+	}
+	if now == r.Timers.Life && r.Install(now) {
+		p.node, p.until = nil, keyset.Always
+		p.proofs.leave(now, true)
 	}
 	cue, ok := r.Cue(now)
 	// A blocked fetch that the rules began is theirs to end, so that it can become a proof.

@@ -39,6 +39,7 @@ type Player struct {
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
+	recent    *[recentCaches]recent
 	// legs is room for coast.
 	legs []leg
 	// notice is the next second in which any of them changes its service.
@@ -52,6 +53,15 @@ type Player struct {
 	// history is set when the resolver is played as a shared cache.
 	history *history
 }
+
+// recent is a history that a Player has used.
+type recent struct {
+	scene   *Scene
+	index   int
+	history *history
+}
+
+const recentCaches = 1 << 11
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
@@ -72,7 +82,7 @@ func (p *Player) play(key draw.Key, b *population.Behaviour, counting resolver.C
 		Counting: counting,
 	}
 	for i, index := range b.Upstreams {
-		h, err := s.history(index, p.Interrupted)
+		h, err := p.historyOf(index)
 		if err != nil {
 			return err
 		}
@@ -108,6 +118,25 @@ func (p *Player) play(key draw.Key, b *population.Behaviour, counting resolver.C
 		p.history.complete(s.Root)
 	}
 	return nil
+}
+
+// historyOf is Scene.history, which is slow to look one up.
+func (p *Player) historyOf(index int) (*history, error) {
+	if p.history != nil { // A cache has a Player of its own.
+		return p.Scene.history(index, p.Interrupted)
+	}
+	if p.recent == nil {
+		p.recent = new([recentCaches]recent)
+	}
+	known := &p.recent[index%recentCaches]
+	if known.scene != p.Scene || known.index != index {
+		h, err := p.Scene.history(index, p.Interrupted)
+		if err != nil {
+			return nil, err
+		}
+		*known = recent{p.Scene, index, h}
+	}
+	return known.history, nil
 }
 
 // step has the rules play the next event, and skips what it can after that.

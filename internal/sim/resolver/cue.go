@@ -122,6 +122,21 @@ func (r *Resolver) fruitless() bool {
 	return !r.cache.filled && (r.Timers.Fetch[Refetch].Stage == Trying || r.Timers.Fetch[Probe].Stage == Trying)
 }
 
+// Install does to the State what the installs that are due will do, and reports whether it did. Doing that twice does
+// no harm, and the rest of their event is a start like any other. It must come before the Cue of a Life event.
+func (r *Resolver) Install(now int64) bool {
+	due := r.behaviour.Installs[r.schedules.install:]
+	if len(due) == 0 || due[0].At > now || r.due.unscheduled <= now {
+		return false
+	}
+	r.Account.reach(r, now)
+	for ; len(due) > 0 && due[0].At <= now; due = due[1:] {
+		r.install(due[0].Anchors)
+	}
+	r.Record(now)
+	return true
+}
+
 // cueOfLife looks at what the schedules are about to do, and leaves them as they were.
 func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 	b, was := r.behaviour, r.schedules
@@ -130,8 +145,6 @@ func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 		return 0, false
 	case now < was.next:
 		return noticed, true
-	case was.install < len(b.Installs) && b.Installs[was.install].At <= now:
-		return 0, false
 	}
 	wasOn, halt := r.life.on, r.Timers.Halt
 	restarted := r.advanceSchedules(now)

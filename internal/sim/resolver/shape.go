@@ -65,6 +65,12 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 	return true
 }
 
+// Plain reports whether the shape is a whole State, without times or a disk that is read-only.
+func (s *Shape) Plain() bool { return !s.Dated() && !s.Timed() && !s.readOnly }
+
+// State returns what the shape has of one. It must not be changed.
+func (s *Shape) State() *State { return &s.state }
+
 // HasAged reports whether the same timers of its anchors have run out as in a Shape.
 func (r *Resolver) HasAged(s *Shape, now int64) bool {
 	return r.store.Overdue(r.clock.elapsed(now)) == s.overdue

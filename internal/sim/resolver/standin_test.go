@@ -68,6 +68,7 @@ func remembered(r *Resolver) []any {
 func (a *Audit) find(r *Resolver, now int64) (Cue, *lesson) {
 	var shape Shape
 	class, _, hasClass := r.Class(now)
+	r.Install(now)
 	cue, hasCue := r.Cue(now)
 	if !hasClass || !hasCue || !r.Shape(now, &shape) || r.ShapeUntil(now, &shape) <= now {
 		return cue, nil
