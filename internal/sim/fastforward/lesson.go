@@ -83,11 +83,15 @@ func (p *Player) playForAll(cue resolver.Cue, now int64) (e edge, until int64) {
 
 // standsFor returns those of some homes from which an event would have read the same sets as it did from one.
 func (root *Root) standsFor(home int, homes uint64, c *resolver.Consulted, now int64) (covered uint64) {
-	switch {
-	case c.Sites == 0:
+	if c.Sites == 0 {
 		return homes
-	case c.Sites != 1<<home:
-		return 1 << home
+	}
+	if c.Sites != 1<<home {
+		// It has asked all sites that are in service. From any of those it would have had the same choice.
+		if out, _ := keyset.Within(root.Sites[home].Outages[keyset.UDP], now); out || c.Sites&(1<<home) == 0 {
+			return 1 << home
+		}
+		homes &= c.Sites
 	}
 	for set := root.Served[home].SetAt(now); homes != 0; homes &= homes - 1 {
 		if site := bits.TrailingZeros64(homes); root.Served[site].SetAt(now) == set {
