@@ -3,24 +3,26 @@ package engine
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
 
-// The automaton of a long plan, the risks of an overloaded site and the history of a failing cache are each larger
-// than a processor's cache, so following them is mostly waiting for memory. Like resolvers read the same parts, and
-// wait less when they are played together. No result depends on the order.
+// The automaton, the risks of an overloaded site and the histories of caches are each larger than a processor's cache,
+// so following them is mostly waiting for memory. Like resolvers read the same parts and take the same branches, so
+// they are quicker when they are played together. No result depends on the order.
 
-// From so many phases, or rows of shares, that saves more than it costs to find out who is alike.
-const (
-	longPlan = 16
-	manyRows = 256
-)
+// From so many rows of shares, those who ask the same site are put together too.
+const manyRows = 256
 
 // A kind is what most decides what a resolver reads.
 type kind struct {
 	profile *profile.Profile
 	state   population.State
+	// upstreams is their number, and the others say that its path or its clock is unusual.
+	upstreams      int
+	narrow, skewed bool
 }
 
 // lineUp returns the places of a shard's resolvers, in the order in which to play them.
@@ -30,9 +32,6 @@ func (s *shardRecords) lineUp(shard *population.Shard) []int {
 		s.order[i] = i
 	}
 	overloaded := s.player.Scene.Shares.Rows() >= manyRows
-	if s.job.Phases() < longPlan && !overloaded {
-		return s.order
-	}
 	// Each place is sorted with its server and the number of its kind above it.
 	const placeBits = 16
 	numbers := map[kind]int{}
@@ -43,7 +42,7 @@ func (s *shardRecords) lineUp(shard *population.Shard) []int {
 			number = len(numbers)
 			numbers[k] = number
 		}
-		if overloaded {
+		if overloaded || k.upstreams > 0 {
 			number |= server << placeBits
 		}
 		s.order[i] |= number << placeBits
@@ -62,7 +61,11 @@ func (s *shardRecords) kindOf(shard *population.Shard, i int) (k kind, server in
 		return kind{}, 0
 	}
 	b := s.behaviour(0)
-	k = kind{b.Profile, b.State}
+	k = kind{
+		profile: b.Profile, state: b.State, upstreams: len(b.Upstreams),
+		narrow: !b.TCP || !b.Fragments && b.EDNS > keyset.UnfragmentedBytes,
+		skewed: max(b.ClockOffset, -b.ClockOffset) > input.Hour,
+	}
 	switch {
 	case len(b.Upstreams) > 0:
 		return k, len(s.job.root.Sites) + b.Upstreams[0]

@@ -65,7 +65,7 @@ func (t *thread) count(shard *population.Shard) error {
 	wanted := func() bool {
 		return len(t.drawn.Behaviours) > 0 && t.player.Wants(t.job.root.World, t.drawn.Key, t.behaviour(0))
 	}
-	for _, i := range t.lineUp(shard) {
+	for i := range shard.Len() {
 		if !shard.DrawIf(i, &t.drawn, wanted) {
 			continue
 		}
