@@ -91,14 +91,14 @@ func (p *Player) shapeUntil(now int64, shape *resolver.Shape) int64 {
 	return min(p.r.ShapeUntil(now, shape), p.classUntil)
 }
 
-// follow takes the resolver along the edge of its next event, or past that and others. It reports whether there is one.
-func (p *Player) follow(now int64) bool {
+// cue returns that of the resolver's next event, unless the rules must play it.
+func (p *Player) cue(now int64) (_ resolver.Cue, ok bool) {
 	r := &p.r
 	if now >= p.classUntil {
 		p.enrol(now)
 	}
 	if p.class == nil {
-		return false
+		return 0, false
 	}
 	if now == r.Timers.Life && r.Install(now) {
 		p.node, p.until = nil, keyset.Always
@@ -106,7 +106,14 @@ func (p *Player) follow(now int64) bool {
 	}
 	cue, ok := r.Cue(now)
 	// A blocked fetch that the rules began is theirs to end, so that it can become a proof.
-	if !ok || cue.EndsBlocked() && !p.proofs.stale {
+	return cue, ok && (!cue.EndsBlocked() || p.proofs.stale)
+}
+
+// follow takes the resolver along the edge of its next event, or past that and others. It reports whether there is one.
+func (p *Player) follow(now int64) bool {
+	r := &p.r
+	cue, ok := p.cue(now)
+	if !ok {
 		return false
 	}
 	var e *edge

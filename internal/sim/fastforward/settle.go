@@ -38,11 +38,12 @@ func (p *Player) findSettled(from *lull, now int64) placed {
 	settled.redated, settled.varied = false, false
 	for i, stay := range s.stays() {
 		m := s.members[i]
+		stamps := func(m move) bool { return m.from == i && m.stamps() }
 		switch {
 		case !m.node.shape.On():
 		case stay.leaves != keyset.Never:
 			takes = max(takes, stay.leaves+1)
-		case m.node.shape.Timed() || slices.ContainsFunc(s.moves, func(m move) bool { return m.from == i && m.stamps() }):
+		case m.node.shape.Timed() || slices.ContainsFunc(s.moves, stamps):
 			return s.nothing()
 		default:
 			settled.members = append(settled.members, m)
