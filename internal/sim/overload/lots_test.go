@@ -14,7 +14,7 @@ func TestLotsDefeatEachFetchByItselfWithTheChanceGiven(t *testing.T) {
 	for _, chance := range []float64{0.002, 0.031, 0.032, 0.4} {
 		for _, gaps := range [][2]int64{{1, 1}, {300, 300}, {300, 302}, {3600, 5}} {
 			pace, period := gaps[0], gaps[1]
-			missed := overload.Share(chance*float64(overload.All))
+			missed := overload.Share(chance * float64(overload.All))
 			var defeats, pairs float64
 			for i := range uint64(resolvers) {
 				lots, last := overload.Lots{Key: draw.NewKey(i, nil), Pace: pace}, false
