@@ -30,6 +30,7 @@ which made their ratio repeat to about 2%. The figures are the processor time of
 | A bit for each second of a burst, and a ceiling for each hour | Not kept | No gain that stood out from the noise. It still looks at each fetch. |
 | Struggle from any fetch in a risk, and not only from a defeat | Not kept | Nothing. |
 | Leave out packet loss that is unlikely ever to cost a fetch | Only bounded | At most 9%, in one case of six. It would have been a second rule for loss. |
+| End a walk as soon as a lossy resolver has drawn a long run without loss | Not kept | 5% off `lossy-chain`, and nothing elsewhere, for two more special cases. |
 | One draw against a cumulative hazard | Not built | A series' hazard depends on its phase, which each defeat moves. The sums would be needed for every phase of every period. |
 
 ## Choice
@@ -53,7 +54,7 @@ They include the other changes of that day, to the [automaton](automaton.md) and
 | `lossy-chain` | 143 | 137 |
 
 **Not every rehearsal can take 10 seconds.** A failure still costs half a microsecond or more, in draws, in branches that no
-processor can foretell, and in its tally. `random-103`, `random-106`, `random-138` and `random-142` have from 3 to 7 billion each.
+processor can foretell, and in its tally. `random-103`, `random-106`, `random-138` and `random-142` have from 2.5 to 7 billion each.
 To be quicker, they would have to play a sample of the resolvers, and a record for each would be lost.
 
 ## Wrong guesses
