@@ -43,6 +43,39 @@ declared in a `for` clause, which Go copies on every turn. Plain loops gave 570 
 A row of an inventory costs about 1,000 ns with only one restart, of which 70% is loading and binding its chunk.
 That misses our aim of drawing rows nearly as fast as groups. It adds about 1.4 core-seconds to a pass over two million.
 
+## The wait for a rehearsal of two million rows
+
+It should be 1.8 times shorter than at 76e6ec1, and was no shorter. This is one run's timeline after the change below.
+Other jobs were using the 32 cores, so only the proportions hold.
+
+| Part | Seconds | Core-seconds | What it waits for |
+|---|--:|--:|---|
+| Parsing, sorting, packing and checking in the command | 1.55 | 11 to 20 | Cores, fresh memory and the garbage collector |
+| Saving on five replicas that share a disk | 0.95 | About 9 | Each replica's one writing goroutine, and the disk |
+| The replica's own check, and the registration | 0.45 | About 3 | Cores |
+| The census, with fetching and binding every chunk | 0.90 | About 7 | Cores, and round trips |
+| The solver, the verdicts, the check and the report | 1.35 | About 23 | Cores |
+
+More than half passes before the first resolver is played, and no part is over a third. So no one design could be enough.
+
+| Design | Result | |
+|---|---|---|
+| A reader that lays its text out in order (a903423) | 7.5 to 4.7 core-seconds for a million rows: see [around the resolver](around-the-resolver.md) | Kept |
+| Smaller chunks, and buffers that are used again (e5bc895) | 58.2 MB became 38.7. Reading and checking went from 13.3 core-seconds to 11.1. | Kept |
+| Ask for a shard's chunks together (b59dba5) | One round trip for each shard, and not three. It was too small to measure on one machine. | Kept |
+| Put off the second write of each chunk, from the log to a record of its own | Without any checkpoint, saving 38 MB took 1.17 to 1.40 s, against 1.38 to 1.69 s. | Not built: a sixth of one part was not worth a new state in the replica. |
+| Read a column's picks in one loop, without moving the cursor | 1.3 to 1.6 core-seconds for a pass, against 1.4 | Not committed |
+| Collect garbage less often (`GOGC=400` for every process) | 44 and 48 core-seconds in all, against 55 and 62. A busy machine lengthens each collection, so an idle one will gain less. | Not built: a heap could grow to five times what is in use. |
+
+A column's texts mostly differ only in the middle, so a chunk now stores their shared ends once. Most rows of a column with many
+values bring a new one, and that is now one code instead of a number that never repeats. Each section has its own zstd frame, and so its own
+Huffman table. Opening a chunk costs a little more for that.
+
+The target is missed. In three alternating runs the whole took 67, 58 and 59 core-seconds, against 74, 65 and 60 at 76e6ec1.
+
+We had guessed that the second write was half of the saving, and that the automaton would halve the two passes. It gains little on these
+rows, which restart seldom and have no caches or outages.
+
 ## What spreadsheets taught us
 
 Rewriting a sample file in 79 ways found one misreading that mattered: a last row labelled `Total` became a resolver

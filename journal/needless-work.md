@@ -96,10 +96,34 @@ So the target of 5 s is missed: 365 core-seconds are at least 11 s on 32 cores. 
 earlier model. The twentieth misleads, as the tenth did for `remedy`. Its census is not sampled and each branch learns its own automaton, so
 more than half of its cost is the census.
 
+### On a cluster
+
+Those figures are from one process. On eight workers `backout` took 721 core-seconds, of which 141 went into learning: each worker
+learned each branch's automaton. With [crews](sweeps.md#crews) that fell to 96 of 596. Letting a lesson look less far ahead halved
+the learning, and lost it all again in events that the rules then had to play, so we did not commit that.
+
+With the engine's later gains, `backout` took 551 core-seconds on that cluster, and 76e6ec1 took 565. The target is still missed by far.
+
+## A second look at the searches
+
+| Work | Why it was needless | Before | After |
+|---|---|---|---|
+| Registering a population with mends drew all its resolvers (5e0ea8c) | The report only says whether anybody is mended. The search now stops at the first. | The replicas spent 64 core-seconds in `remedy` | 47, in a run that lasted longer |
+| The census drew each resolver's mends (3bddea4) | No mend changes who is counted. | 16 of the workers' 600 core-seconds | Only for those counted |
+| Each variant and seed learned the automaton anew (c5f965b) | It depends only on the plan: see [sweeps](sweeps.md#one-automaton-for-a-plan). | 47 of the same 600 | Once for each worker |
+| `sensitivity` waited for its seeds before it varied anything (f9a226f) | Nothing that it varies depends on them. | Three queues of four at a time | Two of eight |
+| `remedy` tried four seeds and then six (957cb75) | Once a margin has been added for them, they seldom fail. | Three waves | One queue |
+
+Each search still makes the same whole rehearsals, about 19 for `remedy` and 22 for `sensitivity`, and those are nine tenths of
+its cost. Afterwards they took 643 and 600 core-seconds on a machine at a load of 90, which inflates processor time.
+
+We did not stop rehearsals at the phase that matters. `sensitivity` reports the worst minute of any phase, and `remedy` learns a margin for
+every phase from its first seeds, so neither has a rehearsal that needs only one.
+
 ## Sweeps
 
-Moving a date moves the load after it, and a seed changes every draw, so a sweep's rehearsals share only what snapshots could keep.
-A sweep gains what one rehearsal does. Four dates on eight workers took 99 core-seconds at 6383c96, and 142 at 76e6ec1.
+Moving a date moves the load after it, and a seed changes every draw, so a sweep's rehearsals could share records only through snapshots.
+What they can share is each worker's fixed cost: see [sweeps](sweeps.md).
 
 ## Wrong guesses
 
@@ -107,6 +131,5 @@ A sweep gains what one rehearsal does. Four dates on eight workers took 99 core-
   took another path, so we had to trace the full size.
 - **That a learned margin should be raised by half again,** as a lever's own next bar is. The mixture then asked 2,545 owners, and the
   first four seeds each had 330,000 users or more to spare. The margin is now handed on as it was measured.
-- **That a sweep would gain from putting each rehearsal on fewer workers,** now that each worker learns its own automaton. Two
-  rehearsals took 93 core-seconds on eight workers and 80 on two, and 83 and 80 without the automaton. On a busy machine that
-  was too little to change the choice in [sweeps](sweeps.md).
+- **That two rehearsals would show what fewer workers gain.** They took 93 core-seconds on eight workers and 80 on two, which we took for
+  noise. The profile of `backout` on a cluster showed the cost plainly.

@@ -30,8 +30,50 @@ The rate is steady, and the whole cluster spent 0.24 core-seconds on each rehear
 
 The machine's own speed drifted by more than any design differs from another.
 
-**Choice.** The first stays. It is as fast, needs the least memory, and suits any number of workers and any size of population.
+**Choice.** The first stayed, until workers had an automaton to learn. It was as fast, needed the least memory, and suited any number of workers and any size of population.
 The target was reached by making each rehearsal cheaper: see [speed](speed.md).
+
+## A second target
+
+A sweep of dates and seeds should then be 2.5 times as quick as at 76e6ec1. Each worker now had a fixed cost for each rehearsal:
+it learns the automaton, and plays the shared caches. On eight workers that was a tenth of their time.
+
+The machine was busy, so we compare that cost's share of one profile, which the load hardly changes.
+
+### Crews
+
+Each rehearsal in the background goes to a part of the workers, and idle workers help the others (890fe8f).
+
+| Design | Fixed cost in a sweep of dates | Learning in `backout` |
+|---|--:|--:|
+| Four in flight, each on all eight workers | 10.4% | 21.5% |
+| Four in flight, with crews sized by the shards under way (not committed) | Not measured | 19.0% |
+| Four in flight, with crews sized by the rehearsals in hand (not committed) | 8.3% | Not measured |
+| Eight in flight, with crews twice that size | 6.7% | 17.8% |
+
+With one rehearsal to a worker, the crew was idle while its leader solved or checked. It then helped others, and learned their
+automata after all. With two, one fills the other's gaps. A cluster of fewer than 16 threads still computes two at a time for each coordinator.
+
+The gain should grow with the number of workers, but we could not measure it. With 24 or 48 of them on the busy machine, nodes starved and
+lost their connections. One such run did find a division by zero in a draft, on a coordinator that had lost all its workers.
+
+### One automaton for a plan
+
+Nothing that is learned depends on the seed or the population, so the jobs of one plan share it while it has room (c5f965b). In a
+sweep of 12 seeds, learning fell from 11.3 of the workers' 245 core-seconds to 2.7 of 240, and the output was the same to the byte. A sweep
+of dates with one seed gains nothing from this.
+
+### What was left
+
+| Idea | Why not |
+|---|---|
+| Keep a seed's drawn resolvers for its other dates | Drawing is 6%, and two million take hundreds of megabytes to hold and read back. |
+| Leave out ids, owners and blocks | They are 2%, and the digests need them. A sweep's runs are ordinary ones, whose reports others reuse. |
+| Share the census up to the moved step | The whole census is 13%, and resolvers must be played up to that step in any case. |
+| Snapshots | Forking a resolver was wrong under overload: see [needless work](needless-work.md#forking-each-resolver). |
+
+Sixteen dates then took 404 core-seconds, against 718 at 76e6ec1. That is 1.8 times, in one run each under different loads, and most
+of it comes from the engine.
 
 ## Wrong guesses
 
