@@ -44,6 +44,7 @@ groups:
   - {name: isp, count: 2000, software: unbound}
   - {name: box, count: 500, users: 0, updates: opaque, candidates: [%s, %s]}`, c.first, c.second)))
 		job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
+		job.NeverPlay()
 		phases, rounds := rehearseInRounds(t, job, 0)
 		if phases[0].Decision != report.Go || phases[1].Decision != c.want || rounds != c.rounds {
 			t.Errorf("%+v: %s after %d rounds. %s", c, phases[1].Decision, rounds, phases[1].Reason())

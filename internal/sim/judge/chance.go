@@ -38,7 +38,8 @@ func (t *Tally) chance(s *stretch) int64 {
 	// Those who fail may be larger than most, and large ones may have been spared.
 	weight := max(t.weight(), float64(s.unlucky.users)/float64(s.unlucky.resolvers))
 	failing := float64(s.unlucky.resolvers) / float64(s.seconds)
-	return int64(min(weight*min(moreForEach*failing, mostMore), float64(t.Users)))
+	more := int64(weight * min(moreForEach*failing, mostMore))
+	return min(more, t.Users-s.possible().roundedUp())
 }
 
 // followsOverload reports whether the lottery may be behind a cause. It may be why a cache fails.

@@ -46,3 +46,15 @@ func TestAGoMustBearTheBadLuckOfAFewResolvers(t *testing.T) {
 		}
 	}
 }
+
+func TestChanceCannotFailMoreThanEverybody(t *testing.T) {
+	const day = input.Day
+	w := newWorld("2027-01-01", "10d", "12d", "20d", "{users_failing: 1%, for: 1d, peak: 100%}")
+	members := slices.Repeat([]member{failing(10, failure(11*day, 11*day+600, verdict.Overload))}, 20)
+	p := w.judge(1, members...)
+	dropping := report.Unconfirmed{Kind: report.ThinMargin, At: w.Time(10 * day), Seconds: 2 * day}
+	w.frames[1].Confirm(&p, w.tally(1, members), []report.Unconfirmed{dropping})
+	if p.Decision != report.Go {
+		t.Error(p.Reason())
+	}
+}
