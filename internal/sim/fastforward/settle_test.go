@@ -48,7 +48,7 @@ groups:
 
 func TestCoastingChangesNothingNearTheEndOfHoldDowns(t *testing.T) {
 	var settled int64
-	for n := range *cases/10 + 1 {
+	for n := range *cases/5 + 1 {
 		seed := *firstCase + n
 		random := rand.New(rand.NewPCG(seed, 5011))
 		oneOf := func(options ...string) string { return options[random.IntN(len(options))] }

@@ -30,7 +30,7 @@ func (c *Counting) Wants(w *World, key draw.Key, b *population.Behaviour) bool {
 
 // WantsFetches follows Wants. Unless it reports true, the behaviour adds nothing while its Account denies MayFlood.
 func (c *Counting) WantsFetches(b *population.Behaviour) bool {
-	return b.Profile.FloodWhenRevoked > 0 || c.Counter.WantsFetches(&c.member, b.LossPPB)
+	return b.Profile.FloodWhenRevoked > 0 || len(b.Mends) > 0 || c.Counter.WantsFetches(&c.member, b.LossPPB)
 }
 
 // MayFlood reports whether it ever failed in a way that makes it send more than its fetches.
