@@ -23,7 +23,10 @@ import (
 var everyRoundFlag = flag.String("every-round", "",
 	"rehearse the plan and population in this `folder` under `rollcall up`, with a fault in every round")
 
-var rounds = []string{"census", "verdicts"}
+// rounds names those of a rehearsal. Only a go that is in doubt takes more than usualRounds.
+var rounds = []string{"census", "verdicts", "third round", "fourth round", "fifth round", "sixth round"}
+
+const usualRounds = 2
 
 // TestEveryRound kills and freezes a worker and the leading coordinator as each round begins, and in
 // its middle. It needs a large population, since only long rounds are raced, given back and held.
@@ -67,17 +70,17 @@ func (s *striker) measure() (lengths []time.Duration) {
 	var leader rig.NodeStatus
 	s.rehearse(func(ctx context.Context) {
 		leader = s.awaitLeader(ctx, 0)
-		for round := range rounds {
+		for round := range usualRounds {
 			began := time.Now()
 			s.awaitRound(ctx, leader, round+1)
 			lengths = append(lengths, time.Since(began))
 		}
 	}, func(ctx context.Context) {
-		if ended, _ := s.look(ctx, leader); ended != len(rounds) {
-			s.t.Fatalf("a rehearsal has %d rounds, not %v", ended, rounds)
+		if ended, _ := s.look(ctx, leader); ended != usualRounds {
+			s.t.Fatalf("a rehearsal has %d rounds, not %d", ended, usualRounds)
 		}
 	})
-	s.t.Logf("%v take %v", rounds, lengths)
+	s.t.Logf("%v take %v", rounds[:usualRounds], lengths)
 	return lengths
 }
 

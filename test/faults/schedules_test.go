@@ -16,27 +16,21 @@ import (
 
 var schedulesFlag = flag.Int("schedules", 2, "run this many fault schedules, -parallel at a time")
 
+// Odd seeds have five replicas, and even ones three.
 func TestSchedules(t *testing.T) {
 	b := newBench(t, "testdata", 1)
 	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			b.runSchedule(t, seed)
+			dir := evidenceDir(t)
+			b.runSchedule(t, b.startCluster(t, dir, 3+2*int(seed%2)), seed, dir)
 		})
 	}
 }
 
 // runSchedule breaks a cluster under load, heals it, demands progress and checks the record.
-// Odd seeds have five replicas, and even ones three.
-func (b *bench) runSchedule(t *testing.T, seed uint64) {
-	dir := evidenceDir(t)
-	cluster := b.startCluster(t, dir, 3+2*int(seed%2))
-	// All schedules rehearse the same seeds, so they share their fault-free runs.
-	load := &clients.Load{
-		Session: b.newSession(3*time.Second, cluster.Operators...), Seed: seed, Seeds: seedRange(1, 100),
-	}
-	load.Site = cluster.Site()
-
+func (b *bench) runSchedule(t *testing.T, cluster *rig.Cluster, seed uint64, dir string) {
+	load := b.newLoad(cluster, seed)
 	storm, calm := context.WithTimeout(t.Context(), *durationFlag)
 	defer calm()
 	var working sync.WaitGroup
@@ -51,6 +45,15 @@ func (b *bench) runSchedule(t *testing.T, seed uint64) {
 	b.judge(t, load.Session, dir)
 }
 
+func (b *bench) newLoad(cluster *rig.Cluster, seed uint64) *clients.Load {
+	// All schedules rehearse the same seeds, so they share their fault-free runs.
+	load := &clients.Load{
+		Session: b.newSession(3*time.Second, cluster.Operators...), Seed: seed, Seeds: seedRange(1, 100),
+	}
+	load.Site = cluster.Site()
+	return load
+}
+
 func (b *bench) startCluster(t *testing.T, dir string, replicas int) *rig.Cluster {
 	t.Helper()
 	cluster, err := rig.Start(b.binary, dir, replicas)
@@ -62,12 +65,17 @@ func (b *bench) startCluster(t *testing.T, dir string, replicas int) *rig.Cluste
 			t.Error(err)
 		}
 	})
+	awaitReady(t, cluster)
+	return cluster
+}
+
+func awaitReady(t *testing.T, cluster *rig.Cluster) {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), *patienceFlag)
 	defer cancel()
 	if err := cluster.AwaitReady(ctx); err != nil {
 		t.Fatal(err)
 	}
-	return cluster
 }
 
 func settle(t *testing.T, load *clients.Load) {

@@ -7,11 +7,12 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"os/exec"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"halvard.example/rollcall/test/faults/clients"
 )
 
 var sweepsFlag = flag.Int("sweeps", 1, "run a sweep under this many fault schedules, -parallel at a time")
@@ -24,11 +25,7 @@ func TestSweeps(t *testing.T) {
 	sweep := func(ctx context.Context, first int, where ...string) (list []byte, code int, message string) {
 		args := []string{"sweep", "testdata/plan.yaml", "--population", "testdata/population.yaml", "--format", "csv",
 			"--seeds", fmt.Sprint(first, "..", first+seedsPerSweep-1), "--at", "revoke=+0d,+1d"}
-		var stderr bytes.Buffer
-		cmd := exec.CommandContext(ctx, b.binary, slices.Concat(args, where)...)
-		cmd.Stderr = &stderr
-		list, _ = cmd.Output() // the exit code says more
-		return list, cmd.ProcessState.ExitCode(), stderr.String()
+		return clients.Outside(ctx, b.binary, slices.Concat(args, where)...)
 	}
 	alone := t.TempDir()
 	var oneAtATime sync.Mutex

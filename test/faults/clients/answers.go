@@ -15,6 +15,8 @@ func readAnswer(call *record.Call, answer []byte) {
 	call.Outcome = record.Done
 	switch call.Kind {
 	case record.Delete, record.Sweep, record.Revoke, record.Visit, record.SaveSignals:
+	case record.Backup:
+		err = json.Unmarshal(answer, &struct{ Heads *map[string]string }{&call.Heads})
 	case record.ReadVerdicts:
 		call.Export, err = record.ReadExport(bytes.NewReader(answer))
 	case record.ReadJournal, record.ReadSigned:

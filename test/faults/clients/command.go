@@ -13,6 +13,15 @@ import (
 	"halvard.example/rollcall/test/faults/record"
 )
 
+// Outside runs a command that no record follows, and returns what it printed.
+func Outside(ctx context.Context, binary string, args ...string) (output []byte, exitCode int, message string) {
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.Stderr = &stderr
+	output, _ = cmd.Output() // the exit code says more
+	return output, cmd.ProcessState.ExitCode(), stderr.String()
+}
+
 // runCommand makes a call with the rollcall binary, in dir, and fills in its answer. Ending ctx kills the command.
 func runCommand(ctx context.Context, binary, dir string, call *record.Call, args ...string) {
 	cmd := exec.CommandContext(ctx, binary, args...)

@@ -49,6 +49,9 @@ const (
 	Revoke          Kind = "revoke"
 	Visit           Kind = "visit" // a read by the guest
 	ReadRevocations Kind = "revocations"
+
+	// Backup is about every run at once, and only CheckBackups knows it.
+	Backup Kind = "backup"
 )
 
 // Writes reports whether calls of this kind can change a run.
@@ -117,6 +120,8 @@ type Call struct {
 	Deletions      []Deletion `json:",omitempty"`
 	Revoked        []string   `json:",omitempty"`
 	Answer         string     `json:",omitempty"` // to a question about a finished run, without the run's name
+
+	Heads map[string]string `json:",omitempty"` // of the runs in a backup
 }
 
 // write is what all copies of one write have in common.
@@ -162,6 +167,7 @@ const (
 	Kept      Promise = "a study that was kept stays"
 	Identity  Promise = "a run is more than its name"
 	Fits      Promise = "runs that fit one by one all finish"
+	BackedUp  Promise = "a backup holds all that was saved"
 	OnlyTime  Promise = "a fault costs only time"
 )
 

@@ -36,6 +36,9 @@ type cut struct {
 	from, to []string
 	over     int  // it lets messages of up to so many bytes pass, unless they queue behind a larger one
 	resets   bool // break the connection; otherwise deliver late, when the cut ends
+	// ration is how many bytes of larger messages it still lets pass. It calls spent, unless nil, when it stops one.
+	ration int
+	spent  func()
 }
 
 // sever adds a cut, and returns the function that ends it.
@@ -56,9 +59,17 @@ func (n *network) cutBetween(from, to string, bytes int) (*cut, <-chan struct{})
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, c := range n.cuts {
-		if slices.Contains(c.from, from) && slices.Contains(c.to, to) && bytes > c.over {
-			return c, n.changed
+		if !slices.Contains(c.from, from) || !slices.Contains(c.to, to) || bytes <= c.over {
+			continue
 		}
+		c.ration -= bytes
+		if c.ration >= 0 {
+			continue
+		}
+		if c.spent != nil {
+			c.spent()
+		}
+		return c, n.changed
 	}
 	return nil, nil
 }

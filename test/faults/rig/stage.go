@@ -3,11 +3,13 @@
 package rig
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/test/faults/clients"
 )
@@ -44,6 +46,16 @@ func (c *Cluster) LimitMemory(budget string) {
 		n.env = []string{"GOMEMLIMIT=" + budget}
 	}
 	start(nodes...)
+}
+
+// UpgradeComputing restarts one coordinator with another release, then the workers, then the other coordinator.
+func (c *Cluster) UpgradeComputing(binary string) {
+	for _, n := range slices.Concat(c.coordinators[:1], c.workers, c.coordinators[1:]) {
+		kill(n)
+		n.command[0] = binary
+		start(n)
+	}
+	c.binary = binary
 }
 
 // LoseAnswers breaks an operator's connections whenever a replica sends more than its version.
@@ -83,6 +95,25 @@ func (r Replica) DelayWrites() (deliver func()) {
 func (r Replica) CutOff() (heal func()) {
 	return r.cluster.network.sever(cut{from: names(r.cluster.replicas), to: []string{r.node.name}})
 }
+
+// Ration lets the other replicas send it so many bytes, and then holds back the rest. Heartbeats do not count.
+func (r Replica) Ration(size int) (spent <-chan struct{}, heal func()) {
+	stopped := make(chan struct{})
+	return stopped, r.cluster.network.sever(cut{
+		from: names(r.cluster.replicas), to: []string{r.node.name}, over: smallFromReplica,
+		ration: size, spent: sync.OnceFunc(func() { close(stopped) }),
+	})
+}
+
+// Installed counts the checkpoints that it has received whole, in all its lives.
+func (r Replica) Installed() int {
+	log, err := os.ReadFile(r.node.log)
+	r.cluster.problem(err)
+	return bytes.Count(log, []byte("installed a checkpoint"))
+}
+
+// Upgrade restarts it with another release.
+func (r Replica) Upgrade(binary string) { r.restart(func(n *node) { n.command[0] = binary }) }
 
 // Stop kills it.
 func (r Replica) Stop() (restart func()) {

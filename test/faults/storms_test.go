@@ -1,0 +1,99 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"halvard.example/rollcall/test/faults/clients"
+	"halvard.example/rollcall/test/faults/record"
+)
+
+var stormsFlag = flag.Int("storms", 1, "rehearse each kind of overload under this many fault schedules")
+
+// TestStorms has the faults of TestSchedules, and inputs whose load takes further rounds, or is solved in legs.
+// The seeds of a plan share what the workers have learned, and an amendment computes only the last phases again.
+// The reference does neither, and has other cores.
+func TestStorms(t *testing.T) {
+	for _, folder := range []string{"doubtful", "nightly"} {
+		b := newBench(t, "testdata/"+folder, 1)
+		for _, seed := range seedRange(*seedFlag, *stormsFlag) {
+			t.Run(fmt.Sprint(folder, "-", seed), func(t *testing.T) {
+				t.Parallel()
+				b.runStorm(t, seed)
+			})
+		}
+	}
+}
+
+func (b *bench) runStorm(t *testing.T, seed uint64) {
+	dir := evidenceDir(t)
+	cluster := b.startCluster(t, dir, 3+2*int(seed%2))
+	session := b.newSession(*patienceFlag, cluster.Operators...)
+	ctx, cancel := context.WithTimeout(t.Context(), *durationFlag+*patienceFlag)
+	defer cancel()
+	storm, calm := context.WithTimeout(ctx, *durationFlag)
+	defer calm()
+	var working sync.WaitGroup
+	const operators = 2
+	for n := range operators {
+		working.Go(func() {
+			for runSeed := uint64(1 + n); storm.Err() == nil; runSeed += operators {
+				if err := rehearseAndAmend(ctx, session.Client("operator", n), runSeed); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	t.Log(cluster.Break(storm, seed, session.Start))
+	working.Wait()
+	b.judge(t, session, dir)
+}
+
+// rehearseAndAmend puts the last step off, takes it, and exports the first storm and the end.
+func rehearseAndAmend(ctx context.Context, operator clients.Client, seed uint64) error {
+	run, last := fmt.Sprint("run-", seed), operator.Files.Script.Last()
+	late := record.Inputs{Plan: operator.Files.Script.Late(last), Population: record.Keep}
+	for _, call := range []record.Call{
+		{Kind: record.Rehearse, Run: run, Phase: last - 1, Inputs: record.Inputs{Seed: seed}},
+		{Kind: record.Amend, Run: run, Inputs: late},
+		{Kind: record.Step, Run: run, Phase: last},
+	} {
+		answer := operator.Command(ctx, call)
+		for answer.Outcome == record.Unknown && ctx.Err() == nil {
+			answer = operator.Command(ctx, call)
+		}
+		if answer.Outcome != record.Done {
+			return fmt.Errorf("no progress: %v", answer)
+		}
+	}
+	return operator.Audit(ctx, run, 1, last)
+}
+
+// TestEveryFurtherRound kills a worker and the leading coordinator in each round that settles a go in doubt.
+func TestEveryFurtherRound(t *testing.T) {
+	t.Parallel()
+	b, dir := newBench(t, "testdata/doubtful", *seedFlag), evidenceDir(t)
+	member := b.up(t, dir, 3, 3)
+	session := b.newSession(*patienceFlag, member)
+	s := &striker{
+		t: t, member: member, operator: session.Client("operator", 0), seed: *seedFlag,
+		random: rand.New(rand.NewPCG(*seedFlag, 0)),
+	}
+	for round := usualRounds; round < len(rounds); round++ {
+		s.hit("worker", syscall.SIGKILL, round, 0)
+		s.hit("coordinator", syscall.SIGKILL, round, 0)
+	}
+	isGo := func(c *record.Call) bool { return c.Report != nil && c.Report.Decision == "go" }
+	if !slices.ContainsFunc(session.Calls(), isGo) {
+		t.Error("no doubt was settled")
+	}
+	b.judge(t, session, dir)
+}

@@ -1,0 +1,154 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/test/faults/clients"
+	"halvard.example/rollcall/test/faults/record"
+	"halvard.example/rollcall/test/faults/rig"
+)
+
+var (
+	transfersFlag = flag.Int("transfers", 1, "break the downloads of a large journal under this many schedules")
+	oldFlag       = flag.String("old-binary", "", "upgrade a cluster of this earlier release")
+)
+
+// TestTransfers has the clients of TestSchedules and one who takes backups, on a journal of many pages.
+// First a replica's downloads of it are broken off, and then come the usual faults.
+func TestTransfers(t *testing.T) {
+	b := newBench(t, "testdata", 1)
+	for _, seed := range seedRange(*seedFlag, *transfersFlag) {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			b.runTransfers(t, seed)
+		})
+	}
+}
+
+func (b *bench) runTransfers(t *testing.T, seed uint64) {
+	dir := evidenceDir(t)
+	cluster := b.startCluster(t, dir, 5)
+	victim := cluster.Replicas(t.Context())[1]
+	victim.CopyDisk()
+	stored := addBallast(t, b.binary, cluster.Operators[0])
+
+	load := b.newLoad(cluster, seed)
+	busy, rest := context.WithCancel(t.Context())
+	var working sync.WaitGroup
+	defer working.Wait()
+	defer rest()
+	var backups []*record.Call
+	working.Go(func() { load.Run(busy) })
+	working.Go(func() { backups = load.Client("keeper", 0).BackUp(busy, filepath.Join(dir, "backup")) })
+	random := rand.New(rand.NewPCG(seed, 2))
+	// Each checkpoint that it receives goes to the other of two places on its disk.
+	for _, spoil := range []func(){victim.RollBack, victim.Wipe} {
+		breakDownloads(t, cluster, victim, spoil, random)
+	}
+	storm, calm := context.WithTimeout(busy, *durationFlag)
+	defer calm()
+	t.Log(cluster.Break(storm, seed, load.Start))
+	rest()
+	working.Wait()
+
+	settle(t, load)
+	for _, replica := range cluster.Replicas(t.Context()) {
+		stored.expectOn(replica, b.binary)
+	}
+	for _, violation := range record.CheckBackups(backups, load.Calls()) {
+		t.Error(violation)
+	}
+	if !slices.ContainsFunc(backups, func(c *record.Call) bool { return c.Outcome == record.Done }) {
+		t.Error("no backup succeeded")
+	}
+	t.Log(summarize(backups))
+	b.judge(t, load.Session, dir)
+}
+
+// breakDownloads spoils a replica's disk. Whenever it has received some of a checkpoint, it is killed, or else the
+// leader who sends that. Each time it gets further, until it has caught up.
+func breakDownloads(t *testing.T, cluster *rig.Cluster, victim rig.Replica, spoil func(), random *rand.Rand) {
+	t.Helper()
+	const page = 1 << 20
+	installed, broken := victim.Installed(), 0
+	for ration := page + random.IntN(page); victim.Installed() == installed; ration += random.IntN(2 * page) {
+		spent, heal := victim.Ration(ration)
+		if broken == 0 {
+			spoil()
+		}
+		await(t, "a download", func() bool { return isClosed(spent) || victim.Installed() > installed })
+		struck := victim
+		if random.IntN(2) == 0 {
+			struck = cluster.Replicas(t.Context())[0]
+		}
+		restart := struck.Stop()
+		heal()
+		restart()
+		broken++
+	}
+	t.Logf("%d kills during a download", broken)
+	if broken < 2 {
+		t.Error("the checkpoint is too small")
+	}
+	awaitReady(t, cluster)
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), *patienceFlag)
+	defer cancel()
+	for !done() {
+		if !clients.Sleep(ctx, 10*time.Millisecond) {
+			t.Fatal("no progress: waiting for ", what)
+		}
+	}
+}
+
+// TestUpgrade follows docs/cluster.md. Meanwhile a replica of each release loses its disk, and the other has to fill it.
+func TestUpgrade(t *testing.T) {
+	if *oldFlag == "" {
+		t.Skip("needs -old-binary")
+	}
+	t.Parallel()
+	b, dir := newBench(t, "testdata", 1), evidenceDir(t)
+	old := &bench{binary: absolute(t, *oldFlag)}
+	cluster := old.startCluster(t, dir, 3)
+	stored := addBallast(t, old.binary, cluster.Operators[0])
+	replicas := cluster.Replicas(t.Context())
+	slices.Reverse(replicas) // The leader is the last.
+	for _, step := range []func(){
+		func() { replicas[0].Upgrade(b.binary) }, replicas[0].Wipe,
+		func() { replicas[1].Upgrade(b.binary) }, replicas[2].Wipe,
+		func() { replicas[2].Upgrade(b.binary) },
+		func() { cluster.UpgradeComputing(b.binary) },
+	} {
+		step()
+		awaitReady(t, cluster)
+		for _, replica := range replicas {
+			stored.expectOn(replica, b.binary)
+		}
+	}
+	b.runSchedule(t, cluster, *seedFlag, dir)
+	for _, replica := range replicas {
+		stored.expectOn(replica, b.binary)
+	}
+}
