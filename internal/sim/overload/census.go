@@ -40,8 +40,9 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 		}
 	}
 	for s, rate := range d.floods {
+		uncertain := d.inNoCertainSecond(c.calendar, span)
 		for part, weight := range c.weights(m, span, c.denser(rate)) {
-			c.count.raise(c.calendar, s, d.floodLevel(rate, weight, span), weight, part, d.floodPrecision(span))
+			c.count.raise(c.calendar, s, floodLevel(rate, weight, uncertain), weight, part, floodPrecision(uncertain))
 		}
 	}
 	// No spell has the seconds of these tries, so the bound takes all who make them to be in step.
@@ -76,13 +77,14 @@ func (d *Demand) truncated() source {
 }
 
 // inNoCertainSecond reports whether a demand is brief and came by chance.
-func (d *Demand) inNoCertainSecond(span keyset.Span) bool {
-	return d.ByChance && span.To-span.From < Brief
+// One that lasts to the end of its phase is not, since only a later phase could tell.
+func (d *Demand) inNoCertainSecond(calendar *Calendar, span keyset.Span) bool {
+	return d.ByChance && span.To-span.From < Brief && span.To < calendar.Phases[calendar.PhaseAt(span.From)].To
 }
 
 // floodLevel gives a flood a bound, or a variance if its slots are too long for one.
-func (d *Demand) floodLevel(rate Rate, weight int64, span keyset.Span) level {
-	if !d.inNoCertainSecond(span) {
+func floodLevel(rate Rate, weight int64, uncertain bool) level {
+	if !uncertain {
 		return level{queries: rate, most: rate}
 	}
 	return level{queries: rate, variance: rateOf(times(times(rate.perSecond(), rate.perSecond()), float64(weight)))}
@@ -92,8 +94,8 @@ func (d *Demand) floodLevel(rate Rate, weight int64, span keyset.Span) level {
 func precisionOf(period int64) precision { return precision{period / 2, 16 * period} }
 
 // floodPrecision is fine enough for a flood to meet the bursts of its time, unless it is brief and came by chance.
-func (d *Demand) floodPrecision(span keyset.Span) precision {
-	if d.inNoCertainSecond(span) {
+func floodPrecision(uncertain bool) precision {
+	if uncertain {
 		return precision{longestBin, longestBin}
 	}
 	return precision{longest: 1 << 10}
