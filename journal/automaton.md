@@ -33,7 +33,7 @@ so a second test goes through the fields of `State`, and a third through those o
 |---|---|---|
 | Ordinary clocks get narrow classes | 2e93929 | See the wrong guesses. |
 | One edge for all home sites | c3db856 | A class for each site multiplied the lessons and the memory by the number of sites. |
-| Of the rounds of a resolver that loses its state, only the last restart counts | 3b27ab8 | A container of `halvard`: 85 steps to 30. |
+| Of the rounds of a resolver that loses its state, only the last restart counts | 3b27ab8 | A container of `halvard`: 85 steps to 30. Lulls have since replaced this. |
 | A forwarder's edge is chosen by its caches' service and keys, and not by the time | 8cc1971, 12096e4 | One edge serves the clients of all caches. |
 | A resolver plays its own tries in a burst, and an edge does the rest | f5779ab | `recurring` had gained nothing, and `random-1` had lost in its fleets. |
 | Draws that are known to spare a series are not drawn again | f5779ab | `random-2`: 634 core-seconds to 151. It needs no automaton, and the profile of one showed it. |
@@ -67,7 +67,7 @@ Whole rehearsals ran side by side, on two threads each. These are core-seconds.
 | `giant-caches` | 55 | 82 | 38 |
 | `many-steps`, scaled to a tenth | 38 | 83 | 70 |
 
-**The target is missed.** Nine events in ten no longer reach the rules, but an edge costs half of what an event did. The profile is flat:
+**This design missed the target,** and [lulls](lulls.md) were built on it. Nine events in ten no longer reach the rules, but an edge costs half of what an event did. The profile is flat:
 finding and following edges, moving timers, the warm-up, drawing and counting each take a tenth or two. In overload, what is left is
 each resolver's own draws.
 
