@@ -40,8 +40,9 @@ func (c cluster) watchLeader(ctx context.Context, r rehearsal) (figure, error) {
 
 // serialStep reads a coordinator's log, which leaves out short rounds. Where one is missing, the answer is too long
 // rather than too short: it counts from the claim, or until the run's end, or until now if that has not come.
+// Where a run was given up during its verdicts, it counts until the census was solved.
 func serialStep(log []byte, now time.Time) time.Duration {
-	from := now
+	from, until := now, now
 	for line := range bytes.Lines(log) {
 		var entry struct {
 			Time      time.Time
@@ -52,6 +53,8 @@ func serialStep(log []byte, now time.Time) time.Duration {
 			continue
 		}
 		switch {
+		case entry.Msg == "accepted a round":
+			until = entry.Time
 		case entry.Msg == "claiming a run", entry.Task == "census":
 			from = entry.Time
 		case entry.Task == "verdicts":
@@ -60,7 +63,7 @@ func serialStep(log []byte, now time.Time) time.Duration {
 			return entry.Time.Sub(from)
 		}
 	}
-	return now.Sub(from)
+	return until.Sub(from)
 }
 
 func summariseLeaders(figures []figure) string {

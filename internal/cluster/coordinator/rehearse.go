@@ -133,7 +133,8 @@ func (c *Coordinator) drive(
 		if err := rehearsal.Accept(ctx, result, meter.accepting(part, merged.Sub(began))); err != nil {
 			return err
 		}
-		c.log.Debug("accepted a round", "run", run.Name, "task", task.String(), "took", time.Since(merged))
+		c.log.Log(ctx, roundLevel(order, time.Since(began)), "accepted a round", "run", run.Name,
+			"task", task.String(), "took", time.Since(merged))
 		if task.IsCensus() && len(c.config.Peers) > 0 {
 			checkpoint := rehearsal.Checkpoint()
 			spreading.Go(func() { c.spread(run.Inputs, checkpoint) })
@@ -164,14 +165,19 @@ func (c *Coordinator) round(
 	progress(1)
 	shared := time.Now()
 	result, err := sum.Result()
-	level, took := slog.LevelDebug, time.Since(began)
-	if order.Priority == dispatch.Foreground && took > longRound {
-		level = slog.LevelInfo
-	}
-	c.log.Log(ctx, level, "finished a round", "run", run, "task", task.String(), "took", took,
+	took := time.Since(began)
+	c.log.Log(ctx, roundLevel(order, took), "finished a round", "run", run, "task", task.String(), "took", took,
 		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(),
 		"task_bytes", len(encoded))
 	return result, err
+}
+
+// roundLevel shows by default only the long rounds that somebody is waiting for.
+func roundLevel(order link.Order, took time.Duration) slog.Level {
+	if order.Priority == dispatch.Foreground && took > longRound {
+		return slog.LevelInfo
+	}
+	return slog.LevelDebug
 }
 
 // release frees the memory of a rehearsal, here or in the whole cluster.
