@@ -186,7 +186,8 @@ func (r *route) offer(t *traffic) {
 	// This is much of the cost of a tick, so it looks up the way only where that changes.
 	var over *wayTraffic
 	var away bool
-	left, repeats, unanswered := 1.0, r.fetches+r.tries[0], 0.0
+	var unanswered float64
+	left, repeats := 1.0, r.fetches+r.tries[0]
 	for try := range r.chances {
 		rate := times(r.fetches, left) + r.tries[try]
 		if try > 0 { // Those who lose a reply ask again.
