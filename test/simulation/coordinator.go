@@ -26,6 +26,8 @@ type round struct {
 	run      string
 	relayed  sessionTicket
 	done     func(result, error)
+	// parts holds those that came ahead of the round's end. A leader adds up these, and a relay those at the end.
+	parts []result
 }
 
 func newCoordinator(cl *cluster, name string) *coordinator {
@@ -152,13 +154,27 @@ func (c *coordinator) actOnPool(actions dispatch.Actions[result]) bool {
 			s.send(c.process, func() { s.helper.cancel(s, a.Ticket) })
 		}
 	}
+	for _, part := range actions.Part {
+		if r := c.rounds[part.Round]; r != nil {
+			r.parts = append(r.parts, part.Result)
+		}
+	}
 	for _, done := range actions.Done {
 		if r := c.rounds[done.Round]; r != nil {
 			delete(c.rounds, done.Round)
-			r.done(make(result, len(r.task.before)).Join(done.Parts...), done.Err())
+			c.endRound(r, done)
 		}
 	}
 	return len(actions.Done) > 0
+}
+
+func (c *coordinator) endRound(r *round, done dispatch.Done[result]) {
+	none := make(result, len(r.task.before))
+	sum, err := none.Join(done.Parts...), done.Err()
+	if err == nil && sum.Conflicts(none.Join(r.parts...)) {
+		c.violate("promise 3: the parts of a round do not add up to its result")
+	}
+	r.done(sum, err)
 }
 
 func (c *coordinator) abandon(unwanted func(*round) bool) {

@@ -56,6 +56,12 @@ var bugs = []bug{
 		caughtAs: "promises? [23]",
 	},
 	{
+		name: "hand the leader a repeated result", file: "cluster/dispatch/round.go",
+		from:     "			r.doubles = append(r.doubles, double[R]{pc.shards, pc.result, result})\n",
+		to:       "			p.actions.Part = append(p.actions.Part, Part[R]{r.id, result})\n",
+		caughtAs: "promises? [23]",
+	},
+	{
 		name: "count a result that leaves out shards given back", file: "cluster/dispatch/help.go",
 		from: "		p.withdraw(pc)\n", to: "",
 		caughtAs: "promises? [23]",

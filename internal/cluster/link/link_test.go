@@ -85,7 +85,7 @@ func TestAttendantAnswersUntilTheCoordinatorFallsSilent(t *testing.T) {
 
 func TestAttendantGivesBackOnlyShardsThatItHasNotBegun(t *testing.T) {
 	const eachShard = 30 * time.Millisecond
-	for askedAt, want := range map[int]int{2: 9, 15: 3, 19: 0} {
+	for askedAt, want := range map[int]int{2: 9, 15: 3, 18: 1, 19: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			worker := attendant
 			worker.Do = func(_ context.Context, assign *Assign, attempt *Attempt) (*Answer, error) {

@@ -18,7 +18,8 @@ func CheckBackups(backups, calls []*Call) (violations []Violation) {
 		switch backup.Outcome {
 		case Done:
 			if i := slices.IndexFunc(journals, backup.contradicts); i >= 0 {
-				detail := fmt.Sprintf("%v has the head %q, against %v", backup, backup.Heads[journals[i].Run], journals[i])
+				read := journals[i]
+				detail := fmt.Sprintf("%v has the head %q, against %v", backup, backup.Heads[read.Run], read)
 				violations = append(violations, Violation{BackedUp, detail})
 			}
 		case Refused, Broken:
