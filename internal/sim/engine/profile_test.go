@@ -15,7 +15,9 @@ import (
 //	go test -trimpath -run '^$' -bench Rehearsals -benchtime 1x \
 //		-cpuprofile cmd/rollcall/default.pgo ./internal/sim/engine
 func BenchmarkRehearsals(b *testing.B) {
-	for _, folder := range []string{"examples/halvard", "examples/recurring", "bench/cases/lossy-forwarders"} {
+	for _, folder := range []string{
+		"examples/halvard", "examples/recurring", "bench/cases/lossy-forwarders", "bench/cases/giant-caches",
+	} {
 		p := must.Have(plan.Read("../../../" + folder + "/plan.yaml"))
 		pop := must.Have(population.Read("../../../" + folder + "/population.yaml"))
 		b.Run(p.Name, func(b *testing.B) {
