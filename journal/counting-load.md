@@ -109,6 +109,7 @@ tests the yardstick against itself. It was built because a false `go` is the wor
 are the evidence.** The test's flag `-unplayed` gives them.
 
 One lottery lets a phase through that is a `go` in one of ten, once in ten times. So a thin margin now takes four.
+So does any population with a shared cache: in one input of 6,000, a margin that looked ample hung on one cache with 819 clients.
 
 An idle second was first charged a sixteenth of a query. A plan of 200 days for 4,200 resolvers then took 2 s in place of 0.2 s, and on a crowded
 machine the fault test saw a `remedy` make no progress. A fifth of the budget mended that, but let one false `go` of 3,000 through. A second now costs as much as a query.

@@ -104,10 +104,11 @@ func (r *Rehearsal) goes(p played, phases []int) (goes []int) {
 }
 
 // isThin reports whether another lottery might turn a phase, going by the records and by a first one.
+// No margin is safe from the luck of a shared cache, which decides for all its clients.
 func (r *Rehearsal) isThin(p played, phase int) bool {
 	k := phase - r.first.firstPhase
 	tally := r.first.verdicts.tallies[k]
-	return tally.IsThin(r.first.phases[k].Limit) || tally.IsThin(p.phases[phase].Limit)
+	return p.HasClients() || tally.IsThin(r.first.phases[k].Limit) || tally.IsThin(p.phases[phase].Limit)
 }
 
 // phasesToPlay returns those that are a go by their records, once a site has been short of room, and within the budget.

@@ -112,6 +112,18 @@ func (y *Yardstick) Candidates() (most int) {
 	return most
 }
 
+// HasClients reports whether any resolver asks a shared cache.
+func (y *Yardstick) HasClients() bool {
+	for i := range y.resolvers {
+		for k := range y.resolvers[i].Behaviours {
+			if len(y.resolvers[i].Behaviours[k].Upstreams) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Finding says of a phase that playing it breaks the limits, and names the transport that dropped most.
 func (y *Yardstick) Finding(frame *judge.Frame, t *keyset.Timeline, phase int) report.Unconfirmed {
 	span, most := t.Phases[phase].Span, int64(-1)
