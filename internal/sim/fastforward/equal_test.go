@@ -111,6 +111,9 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 							got.Records, got.Failures)
 					}
 				}
+				if !uncounted.StrugglesKeepDates() {
+					return w, fmt.Errorf("%s struggled along an edge that changes a date", shard.AppendID(nil, i))
+				}
 				if k == 0 {
 					err = counter.Play(drawn.Key, b)
 				}

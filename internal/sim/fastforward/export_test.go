@@ -7,3 +7,17 @@ func (root *Root) LearnAtOnce() { root.automaton.quorum, root.manyRisks = 0, 2 }
 // LimitTo leaves the automaton so many bytes, and Room returns what is left of them.
 func (root *Root) LimitTo(bytes int64) { root.automaton.room.Store(bytes) }
 func (root *Root) Room() int64         { return root.automaton.room.Load() }
+
+// StrugglesKeepDates reports whether each edge that the Player has at hand for a struggle keeps a resolver's dates.
+func (p *Player) StrugglesKeepDates() bool {
+	for _, at := range p.stations {
+		for _, passages := range at.passages {
+			for _, way := range passages {
+				if way.edge != nil && !way.to.shape.DatedLike(&at.node.shape) {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}

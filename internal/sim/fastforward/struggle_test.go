@@ -72,3 +72,32 @@ func TestSkippingChangesNothingInLongOverload(t *testing.T) {
 		t.Error("too few struggled for this test to mean anything")
 	}
 }
+
+const withdrawnKey = `name: withdrawn
+start: 2030-01-01
+end: 40d
+zone: {dnskey_ttl: 12h, resign_every: 7d, signature_validity: 21d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+sites: [{name: east, udp_per_second: 8}]
+steps:
+  - {id: publish, at: 1d, publish: [K2]}
+  - {id: withdraw, at: 30d, remove: [K2]}
+`
+
+const floodedLearners = `profiles:
+  waker: {base: unbound, wakes_at_hold_down: true}
+  flooder: {base: bind, user_query_gap: 1s, bogus_ttl: 0s, retry_when_failing: 6h}
+groups:
+  - {name: flood, count: 1, software: flooder, updates: manual, anchors: [other], users: 50}
+  - {name: learner, count: 30, software: waker}
+`
+
+// A resolver that struggled on with its old anchors would still wake at the end of the hold-down.
+func TestAStruggleEndsWhereAPendingKeyIsWithdrawn(t *testing.T) {
+	c := populationtest.Case{Plan: withdrawnKey, Groups: floodedLearners, Inventory: "id,users\nrow0,1\n"}
+	work, err := compare(t, c, 1)
+	if err != nil || work.struggles == 0 {
+		t.Fatalf("%d edges were taken in a struggle: %v", work.struggles, err)
+	}
+}
