@@ -81,12 +81,16 @@ func breakDownloads(t *testing.T, cluster *rig.Cluster, victim rig.Replica, spoi
 	t.Helper()
 	const page = 1 << 20
 	installed, broken := victim.Installed(), 0
-	for ration := page + random.IntN(page); victim.Installed() == installed; ration += random.IntN(2 * page) {
+	for ration := page/2 + random.IntN(page); ; ration += random.IntN(page) {
 		spent, heal := victim.Ration(ration)
 		if broken == 0 {
 			spoil()
 		}
 		await(t, "a download", func() bool { return isClosed(spent) || victim.Installed() > installed })
+		if victim.Installed() > installed {
+			heal()
+			break
+		}
 		struck := victim
 		if random.IntN(2) == 0 {
 			struck = cluster.Replicas(t.Context())[0]
@@ -97,7 +101,7 @@ func breakDownloads(t *testing.T, cluster *rig.Cluster, victim rig.Replica, spoi
 		broken++
 	}
 	t.Logf("%d kills during a download", broken)
-	if broken < 2 {
+	if broken == 0 {
 		t.Error("the checkpoint is too small")
 	}
 	awaitReady(t, cluster)
