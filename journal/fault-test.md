@@ -70,3 +70,19 @@ It found that a command whose write was saved, and whose run was then cancelled 
 The new rules were wrong three times. They expected a forecast to become the report in the step's own write, where a coordinator seals it anew. They took a real rollover's `decision` to cover its forecast, where it covers the saved steps. And they did not allow for a write being refused together with a colleague's copy that gave no reason (seed 1005), which is the price of finality.
 
 Five more bugs were compiled in. The staged tests catch a refusal that is not final, a seal that is not checked and a `progress` without its barrier. The schedules catch a revoked key that is let in (1 of 1) and a branch that forgets what its parent loosened (2 of 6). The first of these passed at first: the link held back all over 300 bytes, a heartbeat has some 650, and so the step never left its follower. That test now shows that the follower still answers reads.
+
+## Storms and long journals
+
+Model 3 and the replica's new store added paths that the schedules never took. Their rehearsals end after two rounds, and their journal fits one page of a checkpoint. Their three shards are fewer than the workers' threads, so no sweep's rehearsal went to a part of the workers: a counter compiled in showed none in `TestSweeps`, against 100 in `TestWideSweeps`.
+
+| Problem | Choice |
+|---|---|
+| A download takes some milliseconds, so a random kill misses it. | The relay lets a ration of bytes through to the replica, and tells the test when it is spent. Each ration is larger than the last, so the kills move through the download. |
+| A backup is about every run at once, and has no place in one run's order. | It is checked apart. Its head for each run must be no earlier than any journal read before it, and within any read after it. |
+| A further round is rare in random inputs. | One input has a surplus and a second candidate, and takes at least six rounds. The kills are aimed by the coordinator's count of rounds. |
+
+Three bugs were compiled in, and each failed its test at the first try: a download that drops the first record of each page, a backup without the log since the checkpoint, and a successor that skips the further rounds.
+
+One fault in the product came from a test without any fault. The engine's check that no phase depends on a later one draws inputs that seldom overload a site. With the storms of `internal/sim/reference` in their place, 3 of 600 gave an earlier phase another digest when the plan ended sooner. The census smoothed a flood that began by chance if it was brief, and took its length from a span that could end in a later phase. On a cluster that is one key with two results, and so an alarm. A flood that lasts to the end of its phase is now never brief (73e3373). After that, 2,200 storms with shorter plans or other futures showed no difference. Neither did 500 inputs rehearsed after up to three other populations had taught the same root, nor 60 nightly storms solved on one core and on three.
+
+The simulation added up only the results that come with a round's end, as a relay does. A leader adds them up as they come, so it now checks both.

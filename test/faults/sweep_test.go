@@ -19,13 +19,19 @@ var sweepsFlag = flag.Int("sweeps", 1, "run a sweep under this many fault schedu
 
 // TestSweeps is about background work, which is admitted, paused and handed over by rules of its own.
 // Under faults, a sweep may only end without an answer. Repeated, it must give the list that it gives alone.
-func TestSweeps(t *testing.T) {
+func TestSweeps(t *testing.T) { sweepUnderFaults(t) }
+
+// Only rehearsals with more shards than the workers have threads each go to a part of the workers.
+func TestWideSweeps(t *testing.T) { sweepUnderFaults(t, "--population", "testdata/bystanders.yaml") }
+
+func sweepUnderFaults(t *testing.T, flags ...string) {
+	t.Helper()
 	b := newBench(t, "testdata", 1)
 	const seedsPerSweep = 6
 	sweep := func(ctx context.Context, first int, where ...string) (list []byte, code int, message string) {
 		args := []string{"sweep", "testdata/plan.yaml", "--population", "testdata/population.yaml", "--format", "csv",
 			"--seeds", fmt.Sprint(first, "..", first+seedsPerSweep-1), "--at", "revoke=+0d,+1d"}
-		return clients.Outside(ctx, b.binary, slices.Concat(args, where)...)
+		return clients.Outside(ctx, b.binary, slices.Concat(args, flags, where)...)
 	}
 	alone := t.TempDir()
 	var oneAtATime sync.Mutex

@@ -1,0 +1,1 @@
+groups: [{name: bystander, count: 24000}]
