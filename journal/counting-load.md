@@ -51,6 +51,9 @@ The last column also has coarser levels for brief failures that come by chance. 
 - When a whole population changed class, its changing fetches were listed on top of its level, which doubled the load for one period.
 - A sample of half of 500,000 moved the storm example by 0.1%, to either side. Populations that small are now counted whole.
 - A start whose first fetch was a probe, close to a signature's end, was in no series. The check caught it, and `needed` was a third of the load.
+- Every brief flood that came by chance was first averaged over 18 hours, in the check too. At a site with room for their mean but not for their peaks, the rule showed
+  3,550 users failing and playing 222,700 (`loud-floods-meet`). Counting them finely in the check alone withheld the `go`. Doing so in the census too gave 178,400.
+  A mean now stands only for a flood of which the site has room for more than 32.
 - A random pause lasted at least a second in the rules, and could be none in the solver. So two seconds' answers came in one, and the check objected.
 
 ## What the census still misses

@@ -40,7 +40,7 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 		}
 	}
 	for s, rate := range d.floods {
-		uncertain := d.inNoCertainSecond(c.calendar, span)
+		uncertain := d.inNoCertainSecond(c.calendar, rate, span)
 		for part, weight := range c.weights(m, span, c.denser(rate)) {
 			c.count.raise(c.calendar, s, floodLevel(rate, weight, uncertain), weight, part, floodPrecision(uncertain))
 		}
@@ -76,10 +76,26 @@ func (d *Demand) truncated() source {
 	return source{Class: Class{Route: Route{Home: d.Home, Pinned: true, Tries: 1}}, kind: floods}
 }
 
-// inNoCertainSecond reports whether a demand is brief and came by chance.
-// One that lasts to the end of its phase is not, since only a later phase could tell.
-func (d *Demand) inNoCertainSecond(calendar *Calendar, span keyset.Span) bool {
-	return d.ByChance && span.To-span.From < Brief && span.To < calendar.Phases[calendar.PhaseAt(span.From)].To
+// inNoCertainSecond reports whether a mean may stand for a flood that is brief, came by chance, and is small.
+// One that lasts to the end of its phase is not brief, since only a later phase could tell.
+func (d *Demand) inNoCertainSecond(calendar *Calendar, rate Rate, span keyset.Span) bool {
+	return d.ByChance && span.To-span.From < Brief && span.To < calendar.Phases[calendar.PhaseAt(span.From)].To &&
+		!d.fewFillSite(calendar, rate, span.From)
+}
+
+// fewFillSite reports whether its site has room for only a few floods of some rate. Chance can bring those together.
+func (d *Demand) fewFillSite(calendar *Calendar, rate Rate, at int64) bool {
+	const few = 32
+	var row Row
+	calendar.Ample.At(at, &row)
+	way := d.Way(0, int(row.services[d.Home].bytes))
+	for transport := range keyset.Transports {
+		capacity, _ := calendar.Sites[d.Home].CapacityAt(transport, at)
+		if way&(1<<transport) != 0 && int64(few*rate/PerSecond) >= capacity {
+			return true
+		}
+	}
+	return false
 }
 
 // floodLevel gives a flood a bound, or a variance if its slots are too long for one.
@@ -93,7 +109,7 @@ func floodLevel(rate Rate, weight int64, uncertain bool) level {
 // precisionOf returns that of a level of fetches with some period.
 func precisionOf(period int64) precision { return precision{period / 2, 16 * period} }
 
-// floodPrecision is fine enough for a flood to meet the bursts of its time, unless it is brief and came by chance.
+// floodPrecision is fine enough for a flood to meet the bursts of its time, unless a mean may stand for it.
 func floodPrecision(uncertain bool) precision {
 	if uncertain {
 		return precision{longestBin, longestBin}

@@ -28,7 +28,7 @@ func NewServed(calendar *Calendar, shares *Shares, count *Count) *Served {
 // Demand implements Counter.
 func (c *Served) Demand(m *Member, d *Demand, span keyset.Span) {
 	for s, rate := range d.floods {
-		c.rate(m, s, rate, span, floodPrecision(d.inNoCertainSecond(c.calendar, span)))
+		c.rate(m, s, rate, span, floodPrecision(d.inNoCertainSecond(c.calendar, rate, span)))
 	}
 	for part := range d.withoutTCP(c.calendar, span) {
 		c.rate(m, d.truncated(), d.Unanswered+d.Busy, part, precision{})

@@ -44,7 +44,7 @@ func TestDecisionsAgreeInRandomInputs(t *testing.T) {
 
 // Each of these was once a go by the rule, and is a no-go when played.
 func TestKnownStormsAreNoGo(t *testing.T) {
-	names := list("a-handful-decides", "exact-timers", "fallback-after-overload", "outage-end-rush")
+	names := list("a-handful-decides", "exact-timers", "fallback-after-overload", "loud-floods-meet", "outage-end-rush")
 	if *all {
 		names = nil
 		for _, entry := range must.Have(os.ReadDir("testdata")) {
