@@ -127,11 +127,17 @@ func (r *Rehearsal) phasesToPlay() (wanted []int) {
 		if offered+phase.To > mostForeseen {
 			break
 		}
-		if short && i >= r.first.firstPhase && r.first.phases[i-r.first.firstPhase].Decision == report.Go {
+		k := i - r.first.firstPhase
+		if k >= 0 && r.first.phases[k].Decision == report.Go && (short || r.otherCandidateOverloads(k)) {
 			wanted = append(wanted, i)
 		}
 	}
 	return wanted
+}
+
+// otherCandidateOverloads reports whether a site is short of room in a phase with any but the first candidate's load.
+func (r *Rehearsal) otherCandidateOverloads(k int) bool {
+	return r.first.confirmed(k, ofKind(r.first.findings, report.OtherCandidate)).Unconfirmed != nil
 }
 
 // shortOfRoom reports whether a site drops queries in a phase, or might by chance or if they all came over TCP.

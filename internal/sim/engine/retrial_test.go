@@ -106,3 +106,18 @@ func TestASurplusCountsOnlyIfItTurnsTheDecision(t *testing.T) {
 		}
 	}
 }
+
+// As their second candidate the boxes lose every large reply, and flood the site. The rule lets that pass.
+func TestASmallRunIsPlayedIfOnlyAnotherCandidateOverloads(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", must.Have(os.ReadFile("testdata/candidate-plan.yaml"))))
+	people := must.Have(population.Read("testdata/candidate-population.yaml"))
+	for played, want := range map[bool]report.Decision{false: report.Go, true: report.Undecided} {
+		job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
+		if !played {
+			job.NeverPlay()
+		}
+		if phases, _ := rehearseInRounds(t, job, 4); phases[0].Decision != want {
+			t.Errorf("played: %v. It is %s, want %s. %s", played, phases[0].Decision, want, phases[0].Reason())
+		}
+	}
+}
