@@ -111,6 +111,8 @@ We first set that aside, because it helps no population of a realistic size, and
 tests the yardstick against itself. It was built because a false `go` is the worst fault at any size. **For large runs, the figures without playing
 are the evidence.** The test's flag `-unplayed` gives them.
 
+Whether a site was short of room still went by the first candidate alone. Input 710034 was therefore not played, and its retrial let a false `go` through (fc210e2).
+
 One lottery lets a phase through that is a `go` in one of ten, once in ten times. So a thin margin now takes four.
 So does any population with a shared cache: in one input of 6,000, a margin that looked ample hung on one cache with 819 clients.
 

@@ -57,3 +57,6 @@ These figures are for inputs 30,001 to 33,000, which no fix was made with. Both 
 
 The census lists a fetch that loses tries to fragments in the second of its answer, which is one or two after its first try. Where that first try meets another burst,
 `needed` can be too low: 637 for 645 in input 22899. The solver with limits does not see a sleeping echo's second tries.
+
+In input 710163 `needed` is 10 for a peak of 70. A frozen site there serves a small expired set, and its resolvers lose the other sites' large one to fragments.
+The likely cause is that the rule goes by the size of the home site's reply.
