@@ -99,6 +99,9 @@ On 5,000 other inputs, from 200,000 on, it left 12 false `go`s and 6.3% `undecid
 fails nobody at all, and in others it shows up to 60 times too few. Lowering the check's threshold from 7 standard deviations to 3.5 caught only two of them,
 so they are not mainly a matter of unnoticed load.
 
+At 85d8049, 3,000 more from 510,000 on gave 10 false `go`s and 6.0% `undecided` without playing. In nine the rule fails nobody. One of them (511414) did follow a retrial,
+so a check that passes with the surplus is no more a proof than one that passes at once. With playing, 6,000 inputs from 500,000 on gave no false `go`, and 1.8% `undecided`.
+
 ## Small runs are played as well
 
 On 1,500 random inputs that the fixes were made with, the rule and its check left 2 `go`s that were a `no-go` when played, beyond the spread
