@@ -8,9 +8,12 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [overload](overload.md) | Why one rule, of counts and shares, settles the root's capacity |
 | [counting-load](counting-load.md) | How load is counted from the resolvers' timers, and checked against what was served |
 | [solver](solver.md) | How the shares are solved without following every echo |
+| [needed](needed.md) | How the capacity that a site needs is made enough |
 | [yardstick](yardstick.md) | How the rule's decisions are compared with playing every query |
 | [skipping](skipping.md) | How the rules are kept apart from skipping time, and what that costs |
 | [automaton](automaton.md) | How resolvers share an automaton that is learned from the rules |
+| [lulls](lulls.md) | How a resolver coasts while its timers make no difference |
+| [many-defeats](many-defeats.md) | What is done for resolvers that overload defeats hundreds of times |
 | [signature-ends](signature-ends.md) | What is done for resolvers that meet a signature's end in each signing cycle |
 | [around-the-resolver](around-the-resolver.md) | How drawing, tallies, the check of the load and reading an inventory were made cheaper |
 | [timeline](timeline.md) | How responses are sized without keys |
