@@ -2,6 +2,7 @@ package fastforward_test
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"runtime"
@@ -111,15 +112,13 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 							got.Records, got.Failures)
 					}
 				}
-				if !uncounted.StrugglesKeepDates() {
-					return w, fmt.Errorf("%s struggled along an edge that changes a date", shard.AppendID(nil, i))
-				}
 				if k == 0 {
 					err = counter.Play(drawn.Key, b)
 				}
 			}
 		}
 	}
+	err = errors.Join(err, uncounted.CheckStruggles())
 	if err == nil && !bytes.Equal(census.Append(nil), want.Census.Append(nil)) {
 		err = fmt.Errorf("the census differs:\n%s", c.Groups)
 	}
