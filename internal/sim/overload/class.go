@@ -80,7 +80,7 @@ func (s *solver) addClasses(sources []source) {
 		key := c.path()
 		if routes[key] == nil {
 			routes[key] = newRoute(c.Route, c.loss())
-			routes[key].fragmented = s.fragmentedWays(&key)
+			routes[key].fragmented, routes[key].anySite = s.fragmentedWays(&key), !s.limited && !c.Pinned
 			s.routes = append(s.routes, routes[key])
 		}
 		c.route = routes[key]

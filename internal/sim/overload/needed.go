@@ -2,6 +2,7 @@ package overload
 
 import (
 	"math"
+	"slices"
 
 	"halvard.example/rollcall/keyset"
 )
@@ -65,13 +66,49 @@ func (s *solver) fragmentedWays(c *Class) (ways []Way) {
 	return ways
 }
 
+// tooLarge reports whether the reply of a home site, or else of any site, is larger than a buffer.
+// While sites disagree, a resolver may go by another's set. Only the bound allows for that.
+func (row *Row) tooLarge(buffer int32, home uint8, anySite bool) bool {
+	larger := func(s service) bool { return s.bytes > uint32(buffer) }
+	return larger(row.services[home]) || anySite && slices.ContainsFunc(row.services, larger)
+}
+
+func (r *route) losesFragments(row *Row) bool {
+	return len(r.fragmented) > 0 && row.tooLarge(r.Buffer, r.Home, r.anySite)
+}
+
 // offerFragmented sends those tries. They are only load.
 func (r *route) offerFragmented(t *traffic) {
-	if t.row.services[r.Home].bytes <= uint32(r.Buffer) {
-		return
-	}
 	for i, way := range r.fragmented {
 		t.sendOver(way, &r.Route, i+1, times(r.fetches+r.tries[0], r.chances[0]))
+	}
+}
+
+// A crest is the most that a site was lately offered over UDP, apart from fetches that lose fragments.
+type crest struct {
+	load float64
+	// to is when that ended.
+	to int64
+}
+
+// allowForEarlyTries makes room for the first tries of fetches that lose fragments.
+// The census may list such a fetch in the second of its answer, so they can have met any load just before.
+func (s *solver) allowForEarlyTries(tick keyset.Span) {
+	var early [maxSites]float64
+	var longest int64
+	for _, r := range s.routes {
+		if r.losesFragments(&s.row) {
+			early[r.Home] += r.fetches + r.tries[0]
+			longest = max(longest, r.Budget())
+		}
+	}
+	for site := range s.sites {
+		home, others := &s.sites[site], s.traffic.offered[site][keyset.UDP]-early[site]
+		if others >= home.crest.load || tick.From >= home.crest.to+longest {
+			home.crest = crest{others, tick.To}
+		} else if early[site] > 0 && s.row.services[site].shares[keyset.UDP] != Out {
+			s.gauge.meters[site][keyset.UDP].need(home.crest.load+early[site], tick.From, home)
+		}
 	}
 }
 
@@ -123,8 +160,8 @@ func (s *solver) allowForRepeats(tick keyset.Span) {
 }
 
 func (s *solver) addRepeats(to load, home uint8, r *ring, peak float64) {
-	overTCP := s.needsTCP(home, r)
-	fragmented := times(peak, float64(bit(r.repeats.fragmented && overTCP)))
+	losesFragments := r.repeats.fragmented && s.row.tooLarge(r.buffer, home, true)
+	overTCP, fragmented := losesFragments || s.needsTCP(home, r), times(peak, float64(bit(losesFragments)))
 	add := func(site int, rate float64) {
 		to[site][keyset.UDP] += rate
 		to[site][keyset.TCP] += times(rate, float64(bit(overTCP)))

@@ -164,7 +164,7 @@ func (s *solver) countLaps(r *ring, g *cohort) {
 func (r *route) triesWhenAnswered() float64 { return min(1/(1-r.loss), float64(r.Tries)) }
 
 func (s *solver) needsTCP(home uint8, r *ring) bool {
-	return r.buffer > 0 && s.row.services[home].bytes > uint32(r.buffer)
+	return r.buffer > 0 && s.row.tooLarge(r.buffer, home, false)
 }
 
 // slotsOf yields those that a span of a block or less touches.

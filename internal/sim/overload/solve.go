@@ -153,6 +153,7 @@ type site struct {
 	unanswered float64
 	// Some have been waiting at random, in place of a long fixed pause, since waitingSince. It may be keyset.Never.
 	waitingSince int64
+	crest        crest
 }
 
 // nobody is an amount, or a rate, too small to follow.

@@ -139,7 +139,9 @@ type route struct {
 	classes []*class
 	// fragmented holds the ways of the tries that follow the first, when a reply is too large for one packet.
 	fragmented []Way
-	resting    rest
+	// anySite is set if that may be any site's reply.
+	anySite bool
+	resting rest
 	// roundEnd is when the first of their pools' rounds ends.
 	roundEnd int64
 
@@ -207,7 +209,7 @@ func (r *route) offer(t *traffic) {
 		unanswered += left
 	}
 	r.busy = times(unanswered, float64(r.Gap))
-	if len(r.fragmented) > 0 {
+	if r.losesFragments(t.row) {
 		r.offerFragmented(t)
 	}
 	r.missed = left

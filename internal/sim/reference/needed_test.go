@@ -13,6 +13,8 @@ func TestNeededAllowsFor(t *testing.T) {
 		"second tries of an echo, after loss":                 1504,
 		"tries that are lost in fragments":                    4995,
 		"such tries at another site":                          2216,
+		"such tries, for the set of another site":             710163,
+		"such tries, which meet a burst before their answer":  22899,
 		"truncated replies while TCP is out":                  892,
 		"such replies to a fleet that restarts":               1949,
 		"those who reject the set, and wait for a site":       10014,
