@@ -53,10 +53,15 @@ These figures are for inputs 30,001 to 33,000, which no fix was made with. Both 
   and a staged case played a fifth more harm. Now it waits only if the probe's answer could change it (68438cd).
 - The bound of one query a second for each resolver that is cut off first applied to every outage, and to all who had fallen back. `needed` was then up to 22 times the peak.
 
+## Two later shortfalls
+
+Both came of tries that are lost in fragments, and the solver without limits now takes a bound for each.
+
+- In input 710163 `needed` was 10 for a peak of 70. A frozen site served a small expired set, so its resolvers went by the other sites' large one. The rule went by the size at home.
+- In input 22899 it was 637 for 645. The census lists such a fetch in the second of its answer, and its first try had met another burst.
+
+Of inputs from 720,000 on, the first 1,975 that lose fragments had no shortfall before or after. The sum of an input's `needed` grew by 5% at most.
+
 ## What is still missed
 
-The census lists a fetch that loses tries to fragments in the second of its answer, which is one or two after its first try. Where that first try meets another burst,
-`needed` can be too low: 637 for 645 in input 22899. The solver with limits does not see a sleeping echo's second tries.
-
-In input 710163 `needed` is 10 for a peak of 70. A frozen site there serves a small expired set, and its resolvers lose the other sites' large one to fragments.
-The likely cause is that the rule goes by the size of the home site's reply.
+The second bound does not count sleeping echoes. The solver with limits has neither bound, and does not see a sleeping echo's second tries.
