@@ -107,17 +107,18 @@ func TestASurplusCountsOnlyIfItTurnsTheDecision(t *testing.T) {
 	}
 }
 
-// As their second candidate the boxes lose every large reply, and flood the site. The rule lets that pass.
+// As their second candidate the boxes lose every large reply, and flood the site. Playing shows that without a retrial.
 func TestASmallRunIsPlayedIfOnlyAnotherCandidateOverloads(t *testing.T) {
 	p := must.Have(plan.Parse("plan.yaml", must.Have(os.ReadFile("testdata/candidate-plan.yaml"))))
 	people := must.Have(population.Read("testdata/candidate-population.yaml"))
-	for played, want := range map[bool]report.Decision{false: report.Go, true: report.Undecided} {
+	for _, played := range []bool{false, true} {
 		job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
 		if !played {
 			job.NeverPlay()
 		}
-		if phases, _ := rehearseInRounds(t, job, 4); phases[0].Decision != want {
-			t.Errorf("played: %v. It is %s, want %s. %s", played, phases[0].Decision, want, phases[0].Reason())
+		phases, rounds := rehearseInRounds(t, job, 4)
+		if p := phases[0]; p.Decision != report.Undecided || (rounds == 2) != played {
+			t.Errorf("played: %v. It is %s after %d rounds. %s", played, p.Decision, rounds, p.Reason())
 		}
 	}
 }

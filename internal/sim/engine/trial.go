@@ -79,7 +79,7 @@ func (t *trial) solve(ctx context.Context, census *overload.Count, progress func
 	return nil
 }
 
-// thinMargins returns a finding for each phase in which queries are dropped. It names the transport that drops most.
+// thinMargins returns a finding for each phase in which a site is short of room. It names the transport that most is.
 func (j *Job) thinMargins(loads [][]report.Site) (findings []report.Unconfirmed) {
 	for i, phase := range j.root.Phases {
 		found := report.Unconfirmed{Kind: report.ThinMargin, At: j.plan.Time(phase.From)}
@@ -87,8 +87,8 @@ func (j *Job) thinMargins(loads [][]report.Site) (findings []report.Unconfirmed)
 		var most int64
 		for _, site := range loads[i] {
 			for transport, load := range [...]report.Load{keyset.UDP: site.UDP, keyset.TCP: site.TCP} {
-				if load.Dropped > most {
-					most = load.Dropped
+				if short := max(load.Dropped, load.OverloadedSeconds); short > most {
+					most = short
 					found.Site, found.Transport = site.Name, keyset.Transport(transport).String()
 				}
 			}

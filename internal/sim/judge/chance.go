@@ -3,7 +3,9 @@ package judge
 import (
 	"math"
 	"math/bits"
+	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
@@ -11,9 +13,13 @@ import (
 // Where a site drops queries, a lottery decides who fails, and a rehearsal shows one draw of it. A few who fail say
 // little of how many would in another. So a go must bear two more for each resolver that the lottery fails, up to a
 // dozen in all. That is next to nothing among many equals, and much where a few resolvers hold many users.
+//
+// A site that is over its capacity for long gives chance many turns, and the few who fail then add to its load.
+// There a go must bear the whole dozen, even if this draw fails nobody. What the limits tolerate is not long.
 const (
-	moreForEach = 2
-	mostMore    = 12
+	longOverload = input.Minute
+	moreForEach  = 2
+	mostMore     = 12
 )
 
 // A sumOfSquares is exact, so tallies add up in any order. It holds the sums of the low 32 bits, and of the others.
@@ -32,13 +38,10 @@ func (t *Tally) weight() float64 {
 
 // chance returns how many more users might fail in another draw, in each minute of a stretch.
 func (t *Tally) chance(s *stretch) int64 {
-	if s.unlucky.resolvers == 0 {
-		return 0
-	}
 	// Those who fail may be larger than most, and large ones may have been spared.
-	weight := max(t.weight(), float64(s.unlucky.users)/float64(s.unlucky.resolvers))
+	weight := max(t.weight(), float64(s.unlucky.users)/float64(max(s.unlucky.resolvers, 1)))
 	failing := float64(s.unlucky.resolvers) / float64(s.seconds)
-	more := int64(weight * min(moreForEach*failing, mostMore))
+	more := int64(weight * min(max(moreForEach*failing, t.fewestMore), mostMore))
 	return min(more, t.Users-s.possible().roundedUp())
 }
 
@@ -47,10 +50,19 @@ func followsOverload(cause verdict.Cause) bool {
 	return cause == verdict.Overload || cause == verdict.UpstreamFailing
 }
 
-// withChance judges a phase with the users in doubt whom another draw might fail.
-func (f *Frame) withChance(t *Tally) report.Phase {
+// withChance judges a go again, with the users in doubt whom another draw might fail.
+func (f *Frame) withChance(p *report.Phase, t *Tally) report.Phase {
 	unlucky := *t
 	unlucky.doubtsChance = true
+	long := slices.ContainsFunc(p.Sites, func(s report.Site) bool {
+		return max(s.UDP.OverloadedSeconds, s.TCP.OverloadedSeconds) >= max(longOverload, f.limits.For)
+	})
+	switch {
+	case long && !f.excepted[verdict.Overload]:
+		unlucky.fewestMore = mostMore
+	case p.Limit.WorstUsers == 0:
+		return *p
+	}
 	judged := f.empty()
 	f.judge(&judged, &unlucky)
 	judged.Limit.Cause = verdict.Overload.String()

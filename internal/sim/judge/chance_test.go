@@ -58,3 +58,22 @@ func TestChanceCannotFailMoreThanEverybody(t *testing.T) {
 		t.Error(p.Reason())
 	}
 }
+
+// Nobody fails in this draw, and 1% may.
+func TestLongOverloadTakesADozenResolversOfMargin(t *testing.T) {
+	for _, c := range []struct {
+		resolvers  int
+		overloaded int64
+		want       report.Decision
+	}{{1100, 59, report.Go}, {1100, 60, report.Undecided}, {1200, 60, report.Go}} {
+		w := newWorld("2027-01-01", "10d", "12d", "20d", "{users_failing: 1%}")
+		members := slices.Repeat([]member{failing(10)}, c.resolvers)
+		p := w.judge(1, members...)
+		p.Sites = []report.Site{{TCP: report.Load{OverloadedSeconds: c.overloaded}}}
+		dropping := report.Unconfirmed{Kind: report.ThinMargin, At: p.From, Seconds: input.Day}
+		w.frames[1].Confirm(&p, w.tally(1, members), []report.Unconfirmed{dropping})
+		if p.Decision != c.want {
+			t.Errorf("%+v: %s", c, p.Reason())
+		}
+	}
+}

@@ -26,8 +26,8 @@ func (f *Frame) Confirm(p *report.Phase, t *Tally, findings []report.Unconfirmed
 		}
 	}
 	dropping := earliest(findings, report.ThinMargin, p.From, p.To)
-	if p.Unconfirmed == nil && dropping != nil && p.Limit.WorstUsers > 0 {
-		if unlucky := f.withChance(t); unlucky.Decision != report.Go {
+	if p.Unconfirmed == nil && dropping != nil {
+		if unlucky := f.withChance(p, t); unlucky.Decision != report.Go {
 			p.Unconfirmed, p.Stressed = dropping, unlucky.Limit
 		}
 	}

@@ -22,8 +22,9 @@ type Tally struct {
 	// squares is of each resolver's users.
 	squares sumOfSquares
 	changes changes
-	// doubtsChance is set in the copy that Frame.withChance judges.
+	// doubtsChance is set in the copy that Frame.withChance judges, which bears at least fewestMore resolvers.
 	doubtsChance bool
+	fewestMore   float64
 }
 
 // GroupTally is one group's part of a Tally.

@@ -44,7 +44,9 @@ func TestDecisionsAgreeInRandomInputs(t *testing.T) {
 
 // Each of these was once a go by the rule, and is a no-go when played.
 func TestKnownStormsAreNoGo(t *testing.T) {
-	names := list("a-handful-decides", "exact-timers", "fallback-after-overload", "loud-floods-meet", "outage-end-rush")
+	names := list(
+		"a-handful-decides", "exact-timers", "fallback-after-overload", "loud-floods-meet", "one-cache-decides",
+		"outage-end-rush")
 	if *all {
 		names = nil
 		for _, entry := range must.Have(os.ReadDir("testdata")) {
@@ -63,7 +65,7 @@ func TestKnownStormsAreNoGo(t *testing.T) {
 				t.Errorf("playing it gives %s", decision(c.played))
 			}
 			// A large run is not played, so the rule must do without that wherever it can.
-			if onlyByPlay := slices.ContainsFunc(c.rule, playedWorse); onlyByPlay != (name == "a-handful-decides") {
+			if onlyByPlay := slices.ContainsFunc(c.rule, playedWorse); onlyByPlay != (name == "one-cache-decides") {
 				t.Errorf("a go is withheld only because the run was played: %v", onlyByPlay)
 			}
 			for phase, played := range c.played {
