@@ -102,6 +102,10 @@ so they are not mainly a matter of unnoticed load.
 At 85d8049, 3,000 more from 510,000 on gave 10 false `go`s and 6.0% `undecided` without playing. In nine the rule fails nobody. One of them (511414) did follow a retrial,
 so a check that passes with the surplus is no more a proof than one that passes at once. With playing, 6,000 inputs from 500,000 on gave no false `go`, and 1.8% `undecided`.
 
+Most of those ten had a site that was over its capacity for minutes. There a `go` must now bear the whole dozen even if nobody fails (b9437e5). That left 4 of the ten, and 1 false `go` in
+3,000 fresh inputs from 610,000 on. The price is high where a margin is a few resolvers: 21% of those inputs' rightful `go`s are `undecided` without playing. It is nothing where the limits allow hundreds to fail.
+With playing it rose to 3.0%, mostly in floods that were too many queries to play. Playing those too, up to twenty million, brought the same inputs back to 1.9%.
+
 ## Small runs are played as well
 
 On 1,500 random inputs that the fixes were made with, the rule and its check left 2 `go`s that were a `no-go` when played, beyond the spread

@@ -16,12 +16,11 @@ import (
 // and for chance.
 
 const (
-	// mostPlayed is resolvers. No play is begun that would take more than mostForeseen by the solver's figures, in the
-	// units of reference.Play.Budget. That is about a second's work. But each failure brings events that those figures
-	// leave out, and failures are what it is played for. So a play is broken off only at playBudget.
-	mostPlayed   = 20_000
-	mostForeseen = 5_000_000
-	playBudget   = 4 * mostForeseen
+	// mostPlayed is resolvers, and mostSeconds is of the plan. playBudget is in the units of reference.Play.Budget:
+	// a few seconds' work. No play is begun that has more queries than that by the solver's figures.
+	mostPlayed  = 20_000
+	mostSeconds = 5_000_000
+	playBudget  = 20_000_000
 	// lotteries is how many a phase must be a go in, if its margin is thin.
 	lotteries = 4
 )
@@ -124,7 +123,7 @@ func (r *Rehearsal) phasesToPlay() (wanted []int) {
 			offered += load.UDP.Offered
 			short = short || shortOfRoom(&r.first.job.root.Sites[site], load, phase.From)
 		}
-		if offered+phase.To > mostForeseen {
+		if phase.To > mostSeconds || offered > playBudget {
 			break
 		}
 		k := i - r.first.firstPhase
