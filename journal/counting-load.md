@@ -75,8 +75,18 @@ Inputs 100,000 to 101,999 had 52 needless `undecided`s, most with a margin far a
 | **The same, with a flood that dies down in steps** (53f5a92) | 12 were left after four rounds, and 10 after six. |
 
 Repeating passes had failed as a correction, since each round mends one try of a burst. Two things differ here. The flood covers the later tries
-too, and it may be too much, because it only has to show that the limits hold under some shares that pass the check. For the same reason it never makes a `no-go`,
-and its records are not kept. The report names the surplus instead.
+too, and it may be too much, because it only has to show that the limits hold under some shares that pass the check. For the same reason it never makes its phase a `no-go`.
+
+At first the retrial's records were thrown away, and the report only named the surplus. That was wrong. A review found a `go` whose records showed 2,074 users failing,
+where playing gave 68,147: the decision was right, but the verdicts were those that had failed the check. These were the remedies, on inputs 600,000 to 601,199.
+
+| A failed check | Rightful goes `undecided` |
+|---|--:|
+| Is never cleared | 6.1% |
+| Is cleared if the retrial's records are the same | 5.0% |
+| **Leads to corrected shares, phase by phase, and the run takes their records** (`engine/correction.go`) | 2.8% |
+
+The first two were tried with a switch, and not committed. The third costs one more pass, which stores the blocks.
 
 Also flooding the other sites, or leaving out long windows that a short one explains, changed the count by one at most. What is left is mostly clumps with a fixed
 pause of over a minute, of which each round still finds one. A surplus among 1.6 million resolvers took the run from 5.6 to 15 core-seconds. Where the check passes, nothing is added.

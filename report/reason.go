@@ -35,9 +35,6 @@ func (p Phase) Reason() string {
 			p.Step, strings.Join(p.CheckErrors, " and "))
 	case p.Unconfirmed != nil:
 		return fmt.Sprintf("In %s the load is not confirmed: %s.", p.Step, p.Unconfirmed)
-	case p.Surplus != nil && p.Stressed != nil:
-		return fmt.Sprintf("The margin in %s is %s once a surplus is added to the load: at first, %s.",
-			p.Step, display.Plural(min(l.Margin, p.Stressed.Margin), "user"), p.Surplus)
 	case l.UsersFailing+l.UsersUnknown == 0:
 		return fmt.Sprintf("The margin in %s is %s: %s, and none of that is used.",
 			p.Step, display.Plural(l.Margin, "user"), l.allowance())

@@ -88,14 +88,12 @@ type Phase struct {
 	// Limit is present when the plan has limits.
 	Limit *Limit `json:"limit,omitempty"`
 	// Stressed is Limit with more overload, where a phase has to bear that to be a go: HarmFactor times its harm,
-	// worse luck, or the Surplus.
+	// or worse luck.
 	Stressed *Limit `json:"limit_with_more_overload,omitempty"`
 	// CheckErrors names the rules of package check that the plan breaks in the phase.
 	CheckErrors []string `json:"check_errors,omitempty"`
 	// Unconfirmed says where and when the load up to the phase's end was not confirmed. Such a phase is never Go.
 	Unconfirmed *Unconfirmed `json:"load_unconfirmed,omitempty"`
-	// Surplus is load that the records leave out, in a phase that is still a go when it is added.
-	Surplus *Unconfirmed `json:"load_surplus,omitempty"`
 	// Digest covers the phase's per-resolver records. It is empty until the phase is complete.
 	Digest string `json:"digest"`
 

@@ -85,7 +85,7 @@ func (v reportView) unconfirmed() {
 	var rows [][]any
 	var last string
 	for _, p := range slices.Concat(v.Phases, v.Forecast) {
-		if load := cmp.Or(p.Unconfirmed, p.Surplus); load != nil && load.String() != last {
+		if load := p.Unconfirmed; load != nil && load.String() != last {
 			last = load.String()
 			rows = append(rows, []any{p.Step, last})
 		}
@@ -93,9 +93,6 @@ func (v reportView) unconfirmed() {
 	if len(rows) > 0 {
 		v.heading("Load that is not confirmed, so that more may fail than is shown")
 		v.table([]string{"step", "where and when"}, rows)
-	}
-	if slices.ContainsFunc(slices.Concat(v.Phases, v.Forecast), func(p report.Phase) bool { return p.Surplus != nil }) {
-		v.textf("  Each go was rehearsed again with that load added, and still holds.")
 	}
 }
 

@@ -50,7 +50,7 @@ func (d doubt) window() chart.Window {
 // Doubts lists each finding once, though every later phase may repeat it.
 func (v *view) Doubts() (doubts []doubt) {
 	for _, s := range v.Computed() {
-		load := cmp.Or(s.Unconfirmed, s.Surplus)
+		load := s.Unconfirmed
 		if load == nil {
 			continue
 		}

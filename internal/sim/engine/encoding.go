@@ -29,11 +29,11 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
-	retrial := 0
-	if t.retrial {
-		retrial = 1
+	provisional := 0
+	if t.provisional {
+		provisional = 1
 	}
-	data := appendCounts(nil, t.shards, t.firstPhase, t.candidate, retrial, len(t.shares))
+	data := appendCounts(nil, t.shards, t.firstPhase, t.candidate, provisional, len(t.shares))
 	for _, shares := range t.shares {
 		data = appendField(data, shares)
 	}
@@ -43,7 +43,7 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
-	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), candidate: int(in.Uint()), retrial: in.Uint() == 1}
+	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), candidate: int(in.Uint()), provisional: in.Uint() == 1}
 	for range in.Count() {
 		t.shares = append(t.shares, in.Take(int64(in.Uint())))
 	}

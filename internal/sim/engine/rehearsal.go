@@ -12,6 +12,9 @@ import (
 // whether each go may stand. No phase's outcome depends on a later phase, or on which is the first.
 type Rehearsal struct {
 	first trial
+	// correction is set while one is under way, and corrected once the first trial has taken its shares.
+	correction *correction
+	corrected  bool
 	// doubts is indexed like the first trial's phases, once it has any.
 	doubts []doubts
 	// retrials holds those that are still to be done.
@@ -23,9 +26,6 @@ type doubts struct {
 	findings []report.Unconfirmed
 	// played is set if it is a go when every query is played.
 	played bool
-	// surplus is the check's finding, if a retrial has cleared that. withSurplus is its limit there.
-	surplus     *report.Unconfirmed
-	withSurplus *report.Limit
 }
 
 // Rehearse starts on the phases from firstPhase to the plan's end.
@@ -41,7 +41,10 @@ func (j *Job) Resume(firstPhase int, from Checkpoint) *Rehearsal {
 
 // Next returns the next round's task, until the outcome is known.
 func (r *Rehearsal) Next() (*Task, bool) {
-	if len(r.retrials) > 0 {
+	switch {
+	case r.correction != nil:
+		return r.correction.next, true
+	case len(r.retrials) > 0:
 		return r.retrials[0].next, true
 	}
 	return r.first.next, r.first.next != nil
@@ -50,38 +53,59 @@ func (r *Rehearsal) Next() (*Task, bool) {
 // Accept takes the merged result of the task that Next returned, and uses it up.
 // While it solves a census or checks the load, it tells progress, which may be nil, what share of that it has done.
 func (r *Rehearsal) Accept(ctx context.Context, result *Result, progress func(share float64)) error {
-	if len(r.retrials) > 0 {
+	switch {
+	case r.correction != nil:
+		if err := r.correction.accept(ctx, result, progress); err != nil {
+			return err
+		}
+		return r.correct(ctx, progress)
+	case len(r.retrials) > 0:
 		return r.acceptRetrial(ctx, result, progress)
 	}
 	if err := r.first.accept(ctx, result, progress); err != nil || r.first.next != nil {
 		return err
 	}
+	if !r.corrected {
+		r.correction = newCorrection(&r.first)
+	}
+	if r.correction != nil {
+		return r.correct(ctx, progress)
+	}
+	return r.doubt(ctx)
+}
+
+// correct takes the correction a step further. If it ends with new shares, the run's verdicts are computed under them.
+func (r *Rehearsal) correct(ctx context.Context, progress func(share float64)) error {
+	c := r.correction
+	if err := c.advance(ctx, progress); err != nil || c.next != nil {
+		return err
+	}
+	r.correction = nil
+	if c.passed == nil {
+		return r.doubt(ctx)
+	}
+	r.corrected = true
+	r.first.follow(*c.passed)
+	return nil
+}
+
+// doubt begins to settle whether each go may stand, once the records are final.
+func (r *Rehearsal) doubt(ctx context.Context) error {
 	for range r.first.phases {
 		r.doubts = append(r.doubts, doubts{findings: r.first.findings})
 	}
 	if err := r.playIfSmall(ctx); err != nil {
 		return err
 	}
-	return r.planRetrials(ctx)
+	r.planRetrials()
+	return nil
 }
 
 // Outcome returns the report and the shares of each phase from the first. Next must have returned false.
 func (r *Rehearsal) Outcome() (phases []report.Phase, shares []Shares) {
 	phases = make([]report.Phase, len(r.doubts))
-	parallel.For(len(phases), func(k int) {
-		d, phase := &r.doubts[k], &phases[k]
-		*phase = r.first.confirmed(k, d.findings)
-		phase.Surplus, phase.Stressed = d.surplus, harder(phase.Stressed, d.withSurplus)
-	})
+	parallel.For(len(phases), func(k int) { phases[k] = r.first.confirmed(k, r.doubts[k].findings) })
 	return phases, r.first.solution.Shares[r.first.firstPhase:]
-}
-
-// harder returns the limit with the lesser margin. Either may be nil.
-func harder(a, b *report.Limit) *report.Limit {
-	if a == nil || b != nil && b.Margin < a.Margin {
-		return b
-	}
-	return a
 }
 
 // Run computes a whole rehearsal in this process.

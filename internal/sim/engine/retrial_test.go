@@ -52,11 +52,13 @@ groups:
 	}
 }
 
-// rehearseInRounds sends each task as a cluster would. Only the first trial may keep its blocks.
+// rehearseInRounds sends each task as a cluster would. The blocks that are kept last must be the run's.
 func rehearseInRounds(t *testing.T, job *engine.Job, firstPhase int) (phases []report.Phase, rounds int) {
 	t.Helper()
-	rehearsal, blocks := job.Rehearse(firstPhase), 0
-	options := engine.Options{Threads: 1, Keep: func(engine.Key, int, []byte) { blocks++ }}
+	rehearsal, kept := job.Rehearse(firstPhase), map[engine.Key][][32]byte{}
+	options := engine.Options{Threads: 1, Keep: func(key engine.Key, shard int, block []byte) {
+		kept[key] = append(kept[key][:shard], engine.BlockHash(block))
+	}}
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
 		var sent engine.Task
 		transmit(t, task, &sent)
@@ -67,24 +69,29 @@ func rehearseInRounds(t *testing.T, job *engine.Job, firstPhase int) (phases []r
 		rounds++
 	}
 	phases, _ = rehearsal.Outcome()
-	if want := len(phases) * job.Shards(); blocks != want {
-		t.Errorf("%d blocks were kept, want %d", blocks, want)
+	if len(kept) != len(phases) {
+		t.Errorf("blocks were kept for %d phases, want %d", len(kept), len(phases))
+	}
+	for k, phase := range phases {
+		if engine.Digest(kept[job.PhaseKey(firstPhase+k)]) != phase.Digest {
+			t.Errorf("the blocks that were kept for %s are not those of its report", phase.Step)
+		}
 	}
 	return phases, rounds
 }
 
-// In the records few clients fail. With their surplus many do, but not for long.
-func TestASurplusCountsOnlyIfItTurnsTheDecision(t *testing.T) {
+// Under the first shares no client fails. With their surplus many do, but not for long.
+func TestAGoHasTheRecordsThatPassedTheCheck(t *testing.T) {
 	text := string(must.Have(os.ReadFile("testdata/surplus-plan.yaml")))
 	people := must.Have(population.Read("testdata/surplus-population.yaml"))
 	for _, c := range []struct {
 		why, from, to string
-		// want holds each phase's decision, with a plus if it has a surplus and a star if its load is not confirmed.
-		want     string
-		retrials bool
+		// want holds each phase's decision, with a plus if users fail and a star if its load is not confirmed.
+		want        string
+		corrections bool
 	}{
-		{"the limits bear it", "", "", "go go+ go+ ", true},
-		{"they bear it only once it is over", "peak: 100%", "peak: 3%", "go undecided* go+ ", true},
+		{"the limits bear it", "", "", "go go+ go ", true},
+		{"they do not", "peak: 100%", "peak: 3%", "go undecided* undecided* ", true},
 		{"no go is at stake", "limits:", "#", "undecided undecided* undecided* ", false},
 		{"the check passes", "udp_per_second: 20", "udp_per_second: 2000", "go go go ", false},
 	} {
@@ -94,15 +101,18 @@ func TestASurplusCountsOnlyIfItTurnsTheDecision(t *testing.T) {
 		phases, rounds := rehearseInRounds(t, job, 0)
 		got := ""
 		for _, phase := range phases {
-			got += fmt.Sprint(phase.Decision, map[bool]string{true: "+"}[phase.Surplus != nil],
+			usersFail := phase.Limit != nil && phase.Limit.WorstUsers > 0
+			got += fmt.Sprint(phase.Decision, map[bool]string{true: "+"}[usersFail],
 				map[bool]string{true: "*"}[phase.Unconfirmed != nil], " ")
 		}
-		if got != c.want || (rounds > 2) != c.retrials {
+		if got != c.want || (rounds > 2) != c.corrections {
 			t.Errorf("%s: got %q after %d rounds, want %q", c.why, got, rounds, c.want)
 		}
-		later, _ := rehearseInRounds(t, job, 2)
-		if diff := cmp.Diff(phases[2:], later); diff != "" {
-			t.Errorf("%s: from the last phase (-whole +later):\n%s", c.why, diff)
+		for first := 1; first < len(phases); first++ {
+			later, _ := rehearseInRounds(t, job, first)
+			if diff := cmp.Diff(phases[first:], later); diff != "" {
+				t.Errorf("%s: from phase %d (-whole +later):\n%s", c.why, first, diff)
+			}
 		}
 	}
 }

@@ -13,7 +13,6 @@ import (
 )
 
 // Shares is the stored form of one phase's overload.Shares. Stored names and routes call it cut-offs.
-// each site drops a query.
 type Shares = []byte
 
 // Task is one round of a rehearsal. It must be computed exactly once for each of its Shards.
@@ -25,8 +24,8 @@ type Task struct {
 	firstPhase int
 	// candidate is the one of each opaque resolver that takes the place of its first.
 	candidate int
-	// retrial is set if the verdicts are not the run's. No block of such a task is kept.
-	retrial bool
+	// provisional is set if the verdicts are not the run's. No block of such a task is kept.
+	provisional bool
 }
 
 // Shards returns the positions for which the task must be computed.

@@ -23,7 +23,7 @@ type thread struct {
 
 func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scene, options Options) *thread {
 	t := &thread{shardRecords: shardRecords{job: j, candidate: task.candidate}, task: task}
-	if !task.retrial {
+	if !task.provisional {
 		t.keep = options.Keep
 	}
 	t.player = fastforward.Player{Scene: scene, Interrupted: func() error { return options.pause(ctx) }}

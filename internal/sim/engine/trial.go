@@ -17,6 +17,8 @@ type trial struct {
 	firstPhase int
 	// candidate is the one of each opaque resolver that adds load.
 	candidate int
+	// provisional is set if its verdicts are not the run's.
+	provisional bool
 	// solved holds what each candidate's census comes to without a surplus. All of a rehearsal's trials share it.
 	solved map[int]solution
 	// surplus is nil, unless a check has failed. Then census is kept too, once it has been taken again.
@@ -45,7 +47,7 @@ func (t *trial) follow(s solution) {
 	t.solution, t.findings = s, slices.Clone(s.Unconfirmed)
 	t.next = &Task{
 		shards: t.job.Shards(), shares: s.Shares, firstPhase: t.firstPhase, candidate: t.candidate,
-		retrial: t.candidate > 0 || t.surplus != nil,
+		provisional: t.provisional,
 	}
 }
 
@@ -137,13 +139,13 @@ func (t *trial) confirmed(k int, findings []report.Unconfirmed) report.Phase {
 	return phase
 }
 
-// beginAgain adds to the load what was served beyond the capacity, and sets the next task.
-func (t *trial) beginAgain(ctx context.Context, progress func(share float64)) error {
+// beginAgain adds to the load what was served beyond the capacity before a second, and sets the next task.
+func (t *trial) beginAgain(ctx context.Context, until int64, progress func(share float64)) error {
 	shares, err := overload.Decode(t.job.root.Timeline, t.solution.Shares...)
 	if err != nil {
 		return err
 	}
-	surplus, err := overload.Surplus(ctx, t.job.calendar, shares, &t.verdicts.load)
+	surplus, err := overload.Surplus(ctx, t.job.calendar, shares, &t.verdicts.load, until)
 	if err != nil {
 		return err
 	}

@@ -7,11 +7,11 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// Surplus returns floods that stand for all that Check finds over the capacity with the first candidate's load.
-// Added to the census, they make Solve leave room for resolvers that it did not foresee.
+// Surplus returns floods that stand for all that Check finds over the capacity with the first candidate's load,
+// up to a phase's end. Added to the census, they make Solve leave room for resolvers that it did not foresee.
 //
 // They are meant to be too much. They need not be right, since the new shares are checked like any others.
-func Surplus(ctx context.Context, calendar *Calendar, shares *Shares, served *Count) (*Count, error) {
+func Surplus(ctx context.Context, calendar *Calendar, shares *Shares, served *Count, until int64) (*Count, error) {
 	served = served.sorted()
 	ofSite, changes := served.seriesBySite(len(calendar.Sites)), served.allChanges()
 	parts := make([]Count, len(calendar.Sites)*int(keyset.Transports))
@@ -21,7 +21,7 @@ func Surplus(ctx context.Context, calendar *Calendar, shares *Shares, served *Co
 			calendar: calendar, shares: shares, site: site, transport: transport, sources: served.sources,
 			series: ofSite[site], changes: changes, levels: make([]level, len(served.sources)), stretch: new(stretch),
 		}
-		for from := int64(0); from < calendar.End && ctx.Err() == nil; {
+		for from := int64(0); from < until && ctx.Err() == nil; {
 			span := l.enter(from)
 			if _, over := l.worstWindow(span); over {
 				l.addSurplus(&parts[i])

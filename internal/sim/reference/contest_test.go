@@ -157,9 +157,6 @@ func (c *contest) describe(phase int) string {
 	if rule.Unconfirmed != nil {
 		text += "\n  " + rule.Unconfirmed.String()
 	}
-	if rule.Surplus != nil {
-		text += "\n  " + rule.Reason()
-	}
 	return text
 }
 

@@ -40,17 +40,34 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 	if err != nil {
 		return nil, err
 	}
-	outcome.Accounts, err = s.play(ctx, outcome.Shares, overload.NewServed(calendar, outcome.Shares, &outcome.Served))
-	if err != nil {
+	return outcome, s.judge(ctx, calendar, outcome)
+}
+
+// RehearseUnder is the last step of Rehearse alone, for a run whose shares were corrected.
+func RehearseUnder(
+	ctx context.Context, timeline *keyset.Timeline, roster *population.Roster, shares *overload.Shares,
+) (*Outcome, error) {
+	s := scheduler{world: resolver.NewWorld(timeline)}
+	if err := s.draw(roster); err != nil {
 		return nil, err
 	}
+	outcome := &Outcome{Solution: overload.Solution{Shares: shares}}
+	return outcome, s.judge(ctx, overload.NewCalendar(timeline, roster.Len()), outcome)
+}
+
+// judge completes an outcome that has its shares.
+func (s *scheduler) judge(ctx context.Context, calendar *overload.Calendar, outcome *Outcome) (err error) {
+	outcome.Accounts, err = s.play(ctx, outcome.Shares, overload.NewServed(calendar, outcome.Shares, &outcome.Served))
+	if err != nil {
+		return err
+	}
 	for _, accounts := range outcome.Accounts {
-		records := make([]verdict.Record, len(timeline.Phases))
+		records := make([]verdict.Record, len(calendar.Phases))
 		resolver.Judge(records, accounts)
 		outcome.Records = append(outcome.Records, records)
 	}
 	outcome.Events = s.events
-	return outcome, nil
+	return nil
 }
 
 type scheduler struct {

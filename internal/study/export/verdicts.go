@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -157,7 +156,7 @@ func (s *Selection) Unconfirmed(ctx context.Context) ([]report.Unconfirmed, erro
 		if err != nil {
 			return nil, err
 		}
-		if load := cmp.Or(p.Unconfirmed, p.Surplus); load != nil && !slices.Contains(found, *load) {
+		if load := p.Unconfirmed; load != nil && !slices.Contains(found, *load) {
 			found = append(found, *load)
 		}
 	}
