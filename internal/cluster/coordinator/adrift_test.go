@@ -21,7 +21,8 @@ type farJournal struct {
 
 func (j *farJournal) Changes(ctx context.Context, after uint64) (journal.Changes, error) {
 	changes, err := j.Journal.Changes(ctx, after)
-	for j.cut.Load() && parallel.Sleep(ctx, time.Millisecond) {
+	for j.cut.Load() && ctx.Err() == nil {
+		parallel.Sleep(ctx, time.Millisecond)
 	}
 	return changes, err
 }

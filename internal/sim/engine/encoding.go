@@ -43,7 +43,9 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
-	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), candidate: int(in.Uint()), provisional: in.Uint() == 1}
+	*t = Task{
+		shards: int(in.Uint()), firstPhase: int(in.Uint()), candidate: int(in.Uint()), provisional: in.Uint() == 1,
+	}
 	for range in.Count() {
 		t.shares = append(t.shares, in.Take(int64(in.Uint())))
 	}
