@@ -35,13 +35,7 @@ func TestEveryRound(t *testing.T) {
 		t.Skip("needs -every-round")
 	}
 	b, dir := newBench(t, *everyRoundFlag, *seedFlag), evidenceDir(t)
-	member := b.up(t, dir, 3, 16)
-	session := b.newSession(*patienceFlag, member)
-	s := &striker{
-		t: t, member: member, operator: session.Client("operator", 0), seed: *seedFlag,
-		random: rand.New(rand.NewPCG(*seedFlag, 0)),
-	}
-
+	s := b.newStriker(t, b.up(t, dir, 3, 16))
 	lengths := s.measure()
 	for _, role := range []string{"worker", "coordinator"} {
 		for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
@@ -52,7 +46,7 @@ func TestEveryRound(t *testing.T) {
 			s.keepHitting(role, signal, slices.Min(lengths)/2)
 		}
 	}
-	b.judge(t, session, dir)
+	b.judge(t, s.operator.Session, dir)
 }
 
 // striker rehearses with one new seed after another, and harms nodes meanwhile.
@@ -63,6 +57,14 @@ type striker struct {
 	random   *rand.Rand
 	seed     uint64
 	before   map[int]int // the rounds that each coordinator had ended when this rehearsal began, by process
+}
+
+func (b *bench) newStriker(t *testing.T, member *clients.Member) *striker {
+	t.Helper()
+	return &striker{
+		t: t, member: member, operator: b.newSession(*patienceFlag, member).Client("operator", 0), seed: *seedFlag,
+		random: rand.New(rand.NewPCG(*seedFlag, 0)),
+	}
 }
 
 // measure times the rounds without a fault, and fails if the engine has others.
