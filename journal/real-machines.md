@@ -190,3 +190,32 @@ Processor times are from one busy machine.
 | Letting relays give shards back | In the logs of eight heavy random cases, the slowest group ended 8 to 18% after the mean in seven, and 63% after it in one. But a worker has five shards there, so when the first group is idle, most of what the others have left is begun |
 | Sending the caches' histories to the workers | Each worker needs about a quarter of the 20,000, and cannot know which before it draws its resolvers. Reading one would cost much of the 35 µs that playing it does |
 | Collecting garbage at five times the live heap | A fifth less processor time on the leader of `halvard`, but that is where memory is shortest |
+
+### What could be measured
+
+**None of these designs has run on separate machines.** Three requests for machines, of 57, 221 and 21, were refused, and were charged 100 core-hours. So the waits on 200 workers and more, and their efficiency, are still those of e71a9d3 above, which missed their targets. Resolvers have become cheaper since, which shortens the wait on four workers more than that on 200, so there is no reason to think that 70% is met.
+
+The figures below are from one machine of 32 cores, with a load of 70 or more from other work. They compare af188dc, built with its profile and logging at the debug level, with 76e6ec1. The releases took turns on `twenty-million` with seeds 1 to 3, each time on new processes, with five replicas and workers of one thread.
+
+| Case | af188dc | 76e6ec1 | Target | Result |
+|---|---|---|---|---|
+| All that the leader read, with 200 workers and ten coordinators | 33, 30, 31 MB | 151, 143, 143 MB | 6 MB | **Missed** |
+| Of that, the census | 4.1, 4.1, 4.0 MB | | | It was 7 at e71a9d3 |
+| And the verdicts | 27, 25, 26 MB | | | They were 43 |
+| Those 200 workers' processor time | 187, 171, 171 s | 391, 401, 356 s | | |
+| The wait with six workers and three coordinators | 20.3, 21.1, 18.0 s | 55.2, 51.2, 55.3 s | | |
+| The same, with the leader killed three times | 23.7, 19.7, 19.1 s | 51.9, 57.9, 57.8 s | 3 s more | Met in two. **Missed** in the first, with 3.4 s more |
+| The same, with a fault every 6 s | 20.4, 21.3, 19.0 s | 58.8, 52.4, 54.7 s | Twice the wait | Met: 1.06 times at most |
+| Leaders replaced without a fault | None in six runs | None in six | None | Met |
+
+- The leaders were killed a quarter of the usual wait apart, and started again a second later. No successor of af188dc took the census again. Equal runs differ by several seconds on that machine, which is as much as the target allows.
+- The repeated faults were crashes and freezes of a random node, of 3 s each. No link was cut. They cost less against a wait of 20 s than they would against one of 2 s on 200 workers.
+- In each release, every run of a seed had the same digests.
+- Workers hand in what they have every 2 s, and the verdicts of the 200 took over 10 s here. So they sent more results than on machines of their own, and somewhat more bytes.
+
+The serial step of `random-201` to `-250` was timed once each, in one process of four threads, from the merged census to the verdicts' task. Its median was 0.38 s against a target of 0.3, and 12 took over the 2 s that were allowed. Two were given up at 20 s, and are dashes below. The busy machine does not explain that miss, since each of the eight slowest used over 11 core-seconds. Their whole wait on 200 workers was not measured.
+
+| From 201 on | Seconds |
+|---|---|
+| Waited | 0.11, 0.27, 2.18, 0.27, 7.77, 0.13, 4.37, 1.57, 0.67, 0.38, 0.25, 10.37, 1.12, 0.24, 0.33, 8.48, –, 0.07, 0.66, 2.72, 0.11, 0.83, 0.31, 10.20, 0.18, 0.38, 0.25, –, 0.09, 0.28, 7.17, 0.48, 0.76, 3.49, 0.08, 0.20, 0.30, 0.07, 0.14, 0.31, 0.86, 0.66, 0.72, 0.08, 0.26, 0.04, 0.07, 0.40, 8.37, 0.77 |
+| Processor time | 0.17, 0.57, 6.36, 0.71, 15.08, 0.35, 12.44, 4.21, 1.57, 0.83, 0.61, 11.37, 3.08, 0.47, 1.03, 19.77, –, 0.13, 1.07, 6.96, 0.17, 2.38, 0.36, 35.61, 0.47, 0.51, 0.42, –, 0.17, 0.42, 23.60, 1.29, 1.11, 7.52, 0.15, 0.29, 0.78, 0.09, 0.29, 0.62, 1.91, 1.78, 0.91, 0.17, 0.40, 0.08, 0.13, 0.94, 21.97, 1.85 |
