@@ -86,3 +86,16 @@ Three bugs were compiled in, and each failed its test at the first try: a downlo
 One fault in the product came from a test without any fault. The engine's check that no phase depends on a later one draws inputs that seldom overload a site. With the storms of `internal/sim/reference` in their place, 3 of 600 gave an earlier phase another digest when the plan ended sooner. The census smoothed a flood that began by chance if it was brief, and took its length from a span that could end in a later phase. On a cluster that is one key with two results, and so an alarm. A flood that lasts to the end of its phase is now never brief (73e3373). After that, 2,200 storms with shorter plans or other futures showed no difference. Neither did 500 inputs rehearsed after up to three other populations had taught the same root, nor 60 nightly storms solved on one core and on three.
 
 The simulation added up only the results that come with a round's end, as a relay does. A leader adds them up as they come, so it now checks both.
+
+A correction of the shares stores a phase's blocks a second time under the same key, so a worker that misses it keeps verdicts that failed the check. Without a fault, 15 exports never met such a block, since the same workers get the same shards. One test therefore freezes a worker through the correction, and lets only that worker answer. The sealed digest rejects its blocks, and the phase is computed again.
+
+### The whole check for model 3
+
+Each run had `-schedules 60 -sweeps 4 -crowds 4 -transfers 4 -parallel 5`, the upgrade from 76e6ec1, every staged story, 1,500 simulated schedules and the 33 deliberate bugs. Faults are the kills, pauses, cuts, delays and spoiled disks that the schedules logged, with one for each direction of a cut.
+
+| Commit | `-seed` | `-storms` | Schedules | Faults | Kills in a download | Calls | Violations | Load on 32 cores |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| af188dc | 7000 | 4 | 204 | 4,634 | 40 | 98,301 | 0 | 37 to 246 |
+| 456d97b | 8000 | 10 | 216 | 5,108 | 31 | 107,647 | 0 | 6 to 114 |
+
+No test failed or was repeated in either, and every deliberate bug was caught. `EveryRound`, `ManyWorkers` and `Outside` were not run.
