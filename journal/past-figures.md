@@ -241,3 +241,11 @@ On 32 cores of an AMD EPYC, in turn with release 0.1.0. Every run is listed, in 
 The 34 rows of `cases`, `variations` and `slow-inputs` ran once each. The median took 5.3 s, and 23 took under 10 s.
 The slowest are `bad-clocks` (over 30 s), `early-switch` (over 25 s), `expired-copies` (28 s) and `capacity-hundredth` (22 s): **time follows how often resolvers fail and recover**.
 Short TTLs with frequent bursts are slow too, as one core solves each second of them. Five `random` cases took 5, 8, 11, 15 and over 60 s.
+
+## Between 76e6ec1 and this release
+
+At e71a9d3, the medians of three runs in turn with 76e6ec1 were 1.86 s against 2.53 for `halvard`, 10.3 against 16.9 for `cold-2-cores`, 10.1 against 21.9 for `twenty-million`, 4.20 against 4.33 for `rehearse-inventory` and 2.65 against 3.79 for `giant-caches`. `nightly` took 2.04 s, and 76e6ec1 was given up at 20.
+Two rows were slower, in one run each: `ttl-5m` was given up at 12 s against 4.89 s, and `minute-ttl-tenth` took 12.0 s against 7.91 s.
+
+At 246a39b, once each, `recurring` took 6.77 s, `early-switch` 9.77, `capacity-hundredth` 11.9 and `bad-clocks` 19.3. At 2d3510b, `remedy` took 37.0 s, `sensitivity` 31.9 and `backout` 27.7.
+The 50 workloads from `random-101` had a median of 7.1 s at 246a39b. Nineteen were given up at 12 s, against 27 in 76e6ec1, and two were slower. In the rest, the serial step had a median of 0.44 s and took 5.23 s at worst.
