@@ -100,9 +100,9 @@ func TestReadHistoryRefusesRepeatedAndUnknownMembers(t *testing.T) {
 
 func TestNewerFormatsAreRefused(t *testing.T) {
 	records := disk.NewSection(disk.NewMemory(), "")
-	records.Put("format", []byte("4"))
+	records.Put("format", []byte("5"))
 	if err := journal.NewLedger().Restore(records); err == nil || !strings.Contains(err.Error(), "newer release") {
-		t.Errorf("restoring format 4: %v", err)
+		t.Errorf("restoring format 5: %v", err)
 	}
 	if _, err := journal.ReadHistory([]byte(`{"format": 2, "more": true}`)); err == nil ||
 		!strings.Contains(err.Error(), "newer release") {
@@ -110,10 +110,10 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	}
 	defer func() {
 		if recover() == nil {
-			t.Error("a command of format 4 was passed over")
+			t.Error("a command of format 5 was passed over")
 		}
 	}()
-	journal.NewLedger().Apply([]byte(`{"format":4}`))
+	journal.NewLedger().Apply([]byte(`{"format":5}`))
 }
 
 func TestLongNoteSavesNothing(t *testing.T) {
