@@ -67,13 +67,21 @@ func (r *Result) Count(severity Severity) (count int) {
 }
 
 // Plan applies every rule to the plan as it is meant to go. The faults of
-// the signer and of sites are there to be rehearsed, and break no rule.
+// the signer and of sites are there to be rehearsed, and break no rule. They may only call for a later end.
 func Plan(p *plan.Plan) (*Result, error) {
-	intended := *p
-	intended.Zone.Faults, p = nil, &intended
-	timeline, err := keyset.Build(p)
+	zone := p.Zone
+	rehearsed, err := keyset.Build(p)
 	if err != nil {
 		return nil, err
+	}
+	timeline := rehearsed
+	if len(zone.Faults) > 0 {
+		p = new(*p)
+		p.Zone.Faults = nil
+		timeline, err = keyset.Build(p)
+		if err != nil {
+			return nil, err
+		}
 	}
 	c := &checker{
 		plan: p, timeline: timeline, states: p.States(), Result: Result{Findings: []Finding{}, Waits: []Wait{}},
@@ -87,7 +95,7 @@ func Plan(p *plan.Plan) (*Result, error) {
 	c.sizes()
 	c.keySizes()
 	c.keyTags()
-	c.ending()
+	c.ending(zone, rehearsed)
 	slices.SortStableFunc(c.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.Severity, b.Severity), a.At.Compare(b.At)) // "error" sorts before "warning"
 	})

@@ -1,6 +1,10 @@
 package check
 
-import "halvard.example/rollcall/internal/base/input"
+import (
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+)
 
 // EndsTooSoon is the Rule of a plan that ends before its last change has reached every cache.
 const EndsTooSoon = "ends-too-soon"
@@ -13,19 +17,38 @@ func (f Finding) BarsGo() bool { return f.Severity == Error || f.Rule == endsToo
 
 // ending checks that the plan lasts until its last change has reached every cache.
 // Until then some resolvers live on the set before it, and a rehearsal cannot show what it does to them.
-func (c *checker) ending() {
-	for phase := len(c.states) - 1; phase > 0; phase-- {
-		if c.states[phase].SameZone(c.states[phase-1]) {
-			continue
-		}
-		step := c.plan.Steps[phase-1]
-		needed := c.plan.Propagation() + c.cachedTTL(step.At-1)
-		if planned := c.plan.End - step.At; planned < needed {
-			finding := c.report(endsTooSoon, c.plan.End-1,
-				"The plan ends %s after %s. It takes %s for propagation and the key set's TTL, so give a later end",
-				input.FormatDuration(planned), step.ID, input.FormatDuration(needed))
-			finding.At, finding.Earliest = c.plan.Time(c.plan.End), new(c.plan.Time(step.At+needed))
-		}
+// Faults can hold a change back, so this rule alone takes the zone and its timeline as they are rehearsed.
+func (c *checker) ending(zone plan.Zone, rehearsed *keyset.Timeline) {
+	phase := len(c.states) - 1
+	for phase > 0 && c.states[phase].SameZone(c.states[phase-1]) {
+		phase--
+	}
+	if phase == 0 {
 		return
 	}
+	step := c.plan.Steps[phase-1]
+	intended := step.At + c.plan.Propagation() + c.cachedTTL(step.At-1)
+	met := rehearsed.SoundFrom(zone, max(intended, olderSetsExpire(zone, rehearsed, step.At))-1) + 1
+	if c.plan.End >= met {
+		return
+	}
+	purpose := "propagation and the key set's TTL"
+	if met > intended {
+		purpose = "the faults that hide that step to end, and for " + purpose
+	}
+	finding := c.report(endsTooSoon, c.plan.End-1, "The plan ends %s after %s. It takes %s for %s, so give a later end",
+		input.FormatDuration(c.plan.End-step.At), step.ID, input.FormatDuration(met-step.At), purpose)
+	finding.At, finding.Earliest = c.plan.Time(c.plan.End), new(c.plan.Time(met))
+}
+
+// olderSetsExpire returns when the last set from before a change has left the caches.
+func olderSetsExpire(zone plan.Zone, t *keyset.Timeline, changed int64) int64 {
+	last := t.SetAt(changed - 1)
+	expire := t.Arrival(zone, changed) + t.Sets[last].TTL
+	for i, next := range t.Sets[1 : last+1] {
+		if t.Sets[i].TTL > next.TTL {
+			expire = max(expire, t.Arrival(zone, next.From)+t.Sets[i].TTL)
+		}
+	}
+	return expire
 }

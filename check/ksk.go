@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/rfc5011"
@@ -13,6 +14,7 @@ var (
 	replayAdd       = rule{"replay-safe-add", Warning, replayDraft}
 	noAnchorLeft    = rule{"trust-point-deletion", Error, "RFC 5011 section 5"}
 	earlyRevocation = rule{"revoke-before-dead", Warning, "RFC 7583 section 3.3.4.2"}
+	overtaken       = rule{"revoke-before-propagation", Error, "RFC 5011 section 2.1"}
 	revokedRemoval  = rule{"ksk-removal", Error, "RFC 7583 section 3.3.4.2"}
 	replayRemove    = rule{"replay-safe-removal", Warning, replayDraft}
 	removeHoldDown  = rule{"remove-hold-down", Warning, "RFC 5011 section 6.2"}
@@ -100,6 +102,7 @@ func (c *checker) retirements() {
 			if !slices.Contains(c.states[i].Revoked, key) {
 				revokedAt[key] = step.At
 				c.revocation(key, i)
+				c.overtaking(key, i)
 			}
 		}
 		for _, key := range step.Remove {
@@ -124,6 +127,31 @@ func (c *checker) revocation(key string, step int) {
 				key, replaced, c.plan.Steps[step].At, "%s is revoked %s after another key takes over",
 			},
 				c.plan.Propagation()+c.cachedTTL(replaced-1), "for the sets that only it signed to leave the caches")
+			return
+		}
+	}
+}
+
+// overtaking checks that no site still serves a set which rests on the key, once another serves its revocation.
+func (c *checker) overtaking(key string, step int) {
+	at, lag := c.plan.Steps[step].At, c.timeline.Lag()
+	var usable keyset.Keys
+	for k, s := range c.standing[step] {
+		if s.trusted <= at {
+			usable |= 1 << k
+		}
+	}
+	usable &^= c.timeline.Named(c.plan.Steps[step].Revoke...)
+	if c.signers(step+1)&usable == 0 {
+		return // A graver finding says it all.
+	}
+	for phase := step; phase >= 0 && c.timeline.Phases[phase].To+lag > at; phase-- {
+		signers := c.signers(phase) &^ c.timeline.Named(c.states[step].Revoked...)
+		if signers&c.timeline.Named(key) != 0 && signers&usable == 0 {
+			finding := c.report(overtaken, at, "%s is revoked while the slowest site, which is %s behind the fastest, "+
+				"serves a set that no other trusted key signs. Resolvers that have seen the revocation reject that set",
+				key, input.FormatDuration(lag))
+			finding.Earliest = new(c.plan.Time(c.timeline.Phases[phase].To + lag))
 			return
 		}
 	}

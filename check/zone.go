@@ -22,23 +22,27 @@ var (
 // zoneKeyRolls checks that a cached key set and cached zone data always have a key in common.
 // Looking at what remains when a key goes covers double signatures as well as pre-publication.
 func (c *checker) zoneKeyRolls() {
-	whole := keyset.Span{To: c.plan.End}
+	// A roll before the start counts for as long as the caches remember it.
+	whole := keyset.Span{From: c.timeline.Sets[0].From, To: c.plan.End}
 	for _, old := range c.timeline.ZoneKeys {
 		if at := old.Signing.To; whole.Contains(at) {
 			next := successor(old, c.timeline.SigningZoneKeys(at),
 				func(k keyset.ZoneKey) int64 { return k.Published.From })
-			if since := next.Published.From; since != keyset.Always {
+			since := next.Published.From
+			needed := c.plan.Propagation() + c.cachedTTL(since-1)
+			if since != keyset.Always && max(at, since+needed-1) >= 0 {
 				published := gap{next.Name, since, at, "%s takes over the zone's data %s after it is published"}
-				c.require(byMethod(zskPrePublication, old, next), published, c.plan.Propagation()+c.cachedTTL(since-1),
+				c.require(byMethod(zskPrePublication, old, next), published, needed,
 					"for propagation and the key set's TTL, so give a longer overlap")
 			}
 		}
 		if at := old.Published.To; whole.Contains(at) {
 			next := successor(old, c.timeline.PublishedZoneKeys(at),
 				func(k keyset.ZoneKey) int64 { return k.Signing.From })
-			if since := next.Signing.From; since != keyset.Always {
+			since, needed := next.Signing.From, c.plan.Propagation()+c.plan.Zone.MaxTTL
+			if since != keyset.Always && max(at, since+needed-1) >= 0 {
 				retired := gap{old.Name, since, at, "%s is removed %s after the next key begins to sign"}
-				c.require(byMethod(zskRemoval, old, next), retired, c.plan.Propagation()+c.plan.Zone.MaxTTL,
+				c.require(byMethod(zskRemoval, old, next), retired, needed,
 					"for propagation and the longest TTL of zone data, so give a longer overlap")
 			}
 		}

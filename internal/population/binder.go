@@ -21,6 +21,8 @@ type binder struct {
 	// count is the size of the generated group being bound, and zero in an inventory.
 	count  int64
 	shapes map[zipfShape]int64
+	// keys holds those of the plan that it has met.
+	keys keyset.Keys
 
 	in  cursor
 	err *fault.Error
@@ -167,7 +169,9 @@ func (b *binder) key(name string) keyset.Keys {
 	if other != 0 && strings.EqualFold(name, OtherKey) && indexOf(name, r.keyNames) < 0 {
 		return other
 	}
-	return 1 << b.lookUp("key", name, r.keyNames)
+	key := keyset.Keys(1) << b.lookUp("key", name, r.keyNames)
+	b.keys |= key
+	return key
 }
 
 // caches looks up text that is one upstream's name or, failing that, the names of several.

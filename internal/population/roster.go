@@ -36,6 +36,8 @@ type Roster struct {
 	// program holds the recipes of groups and mends.
 	program *program
 	mends   []boundMend
+	// namedKeys holds the keys that those name.
+	namedKeys keyset.Keys
 	// mendsOf has a bit for each of an owner's mends.
 	mendsOf          map[string]uint64
 	generated, total int
@@ -200,7 +202,17 @@ func (r *Roster) bindGroups() error {
 			r.groups[i].recipe[f] = bound
 		}
 	}
-	return r.bindMends(b)
+	err := r.bindMends(b)
+	r.namedKeys = b.keys
+	return err
+}
+
+// MayName returns the keys of the plan that the population may name. An inventory may name any.
+func (r *Roster) MayName() keyset.Keys {
+	if len(r.manifest.Inventory) > 0 {
+		return ^keyset.Keys(0)
+	}
+	return r.namedKeys
 }
 
 // Verify loads every chunk, and returns the first error that any Shard would.

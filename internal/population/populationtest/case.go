@@ -27,7 +27,9 @@ func New(seed uint64) Case { return Sized(seed, 40) }
 // Sized returns a case of about that many resolvers. Over population.ShardSize, the groups span shards.
 // The inventory is always a shard of its own.
 func Sized(seed uint64, resolvers int) Case {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 5011)), resolvers: resolvers, rsaGap: seed%5 == 4}
+	g := &generator{
+		Rand: rand.New(rand.NewPCG(seed, 5011)), resolvers: resolvers, rsaGap: seed%5 == 4, unusual: seed%7 == 6,
+	}
 	return g.withMends(Case{Plan: g.plan(), Groups: g.groups(), Inventory: g.inventory()}, seed)
 }
 
@@ -74,6 +76,8 @@ type generator struct {
 	resolvers int
 	// rsaGap is set if no RSA key signs the zone's data for a while, and the custom profiles know only RSA.
 	rsaGap bool
+	// unusual is set if the case may have more keys and sites than most, and values that few users write.
+	unusual bool
 
 	// tick is zero unless the case is brief.
 	end, ttl, tick int64
@@ -104,6 +108,14 @@ func (g *generator) moment() int64 {
 		g.moments = append(g.moments, g.Int64N(g.end))
 	}
 	return pick(g, g.moments...) + pick[int64](g, 0, 0, 0, 0, 1, -1, 2, minute, g.ttl, -g.ttl, 30*day, -30*day)
+}
+
+// rarely returns the usual value, or in an unusual case any of them.
+func rarely[T any](g *generator, usual T, others ...T) T {
+	if !g.unusual {
+		return usual
+	}
+	return pick(g, append(others, usual)...)
 }
 
 func (g *generator) time() string { return input.FormatDuration(g.moment()) }

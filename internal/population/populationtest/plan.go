@@ -15,11 +15,11 @@ func (g *generator) plan() string {
 	if g.ttl < hour {
 		g.end = min(g.end, 45*day) // keeps the plain scheduler quick
 	}
-	g.keys = []string{"K1", "K2", "K3"}[:2+g.IntN(2)]
+	g.keys = []string{"K1", "K2", "K3", "K4", "K5", "K6"}[:2+g.IntN(rarely(g, 2, 5))]
 
 	var text strings.Builder
-	fmt.Fprintf(&text, "name: random\nstart: 2027-01-01\nend: %s\nzone: %s\nkeys:\n",
-		input.FormatDuration(g.end), g.zone())
+	fmt.Fprintf(&text, "name: random\nstart: %s\nend: %s\nzone: %s\nkeys:\n",
+		rarely(g, "2027-01-01", "2027-01-01T13:07:41Z"), input.FormatDuration(g.end), g.zone())
 	for _, key := range g.keys {
 		fmt.Fprintf(&text, "  %s: {%s}\n", key, g.keyShape())
 	}
@@ -36,13 +36,17 @@ func (g *generator) plan() string {
 		fmt.Fprintf(&text, "  - {id: step%d, at: %s%s}\n", i+1, input.FormatDuration(at), g.step(&state))
 	}
 	text.WriteString("sites:\n")
-	for i := range 1 + g.IntN(3) {
+	for i := range 1 + g.IntN(rarely(g, 3, 7)) {
 		g.sites = append(g.sites, fmt.Sprintf("site%d", i+1))
-		fmt.Fprintf(&text, "  - %s\n", g.site(g.sites[i]))
+		share := ""
+		if i > 0 {
+			share = rarely(g, "", "", ", share: 0%")
+		}
+		fmt.Fprintf(&text, "  - %s\n", g.site(g.sites[i]+share))
 	}
 	if g.chance(40) {
 		fmt.Fprintf(&text, "limits: {users_failing: %s, after: %s}\n",
-			pick(g, "0.5%", "20%", "70%"), pick(g, "1h", "72h", "20d"))
+			pick(g, "0.5%", "20%", "70%"), pick(g, "1h", "72h", "20d")+rarely(g, "", ", for: 45s"))
 	}
 	return text.String()
 }
@@ -59,6 +63,7 @@ func (g *generator) zone() string {
 		"3d, resign_every: 1d", "4d, resign_every: 100h")
 	rolls := pick(g, "", "", ", first_roll: 3d, roll_every: 30d, overlap: 10d",
 		", roll_every: 9d, overlap: 3h", ", rolls: [4d], overlap: 1d")
+	rolls = rarely(g, rolls, ", rolls: [-1h], overlap: 3h", ", rolls: [-2d, 3d], overlap: 1d")
 	zsk := pick(g, "{algorithm: RSASHA256, bits: %d%s}", "{algorithm: RSASHA256, bits: %d%s}",
 		"[{algorithm: RSASHA256, bits: %d%s}, {algorithm: ED25519}]")
 	if g.rsaGap {
@@ -110,7 +115,7 @@ func (g *generator) step(s *keyState) string {
 		return g.maybe(60, "dnskey_ttl", input.FormatDuration(pick(g, max(g.ttl/4, 10*minute), 3*g.ttl)))
 	case len(s.revoked) > 0 && g.chance(70):
 		return ", remove: " + move(&s.revoked, &s.removed, s.revoked[0])
-	case len(s.published) == 1 && len(s.fresh) > 0:
+	case len(s.fresh) > 0 && (len(s.published) == 1 || rarely(g, false, false, true)):
 		return ", publish: " + s.publish()
 	case len(idle) > 0 && g.chance(10):
 		return ", remove: " + move(&s.published, &s.fresh, pick(g, idle...))
@@ -140,7 +145,7 @@ func (g *generator) site(name string) string {
 	}
 	return "{name: " + name + g.maybe(45, "udp_per_second", capacity()) + g.maybe(45, "tcp_per_second", capacity()) +
 		g.maybe(60, "propagation", pick(g, "1s", "1m", "3h", "2d")) + g.maybe(35, "outages", g.some(3, outage)) +
-		g.siteChanges(capacity, g.oneOf("1s", "9h", "4d", "25d")) + "}"
+		g.siteChanges(capacity, g.oneOf("1s", rarely(g, "9h", "50m"), "4d", "25d")) + "}"
 }
 
 // faults now and then returns the zone's field of that name.

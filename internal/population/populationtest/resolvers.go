@@ -70,7 +70,7 @@ func (g *generator) profile() string {
 	}
 	for _, change := range [][]string{
 		{"algorithms", "RSASHA256"}, {"max_ttl", "1h", "1d"}, {"retry_when_failing", "5m", "2h"},
-		{"flood_when_revoked", "10m", "1h"}, {"add_hold_down", "1d", "10d"}, {"tries", "1", "4"},
+		{"flood_when_revoked", "10m", "1h"}, {"add_hold_down", rarely(g, "1d", "0s"), "10d"}, {"tries", "1", "4"},
 	} {
 		if g.chance(25) {
 			settings[change[0]] = pick(g, change[1:]...)
@@ -118,7 +118,7 @@ func (g *generator) resolver(opaque bool) map[string]string {
 }
 
 func (g *generator) behaviour() map[string]string {
-	return g.fieldsOf(100, []field{
+	fields := g.fieldsOf(100, []field{
 		{"software", 80, g.oneOf(g.software...)},
 		{"updates", 25, g.oneOf("automatic", "package", "manual")},
 		{"anchors", 25, g.anchors},
@@ -148,6 +148,10 @@ func (g *generator) behaviour() map[string]string {
 		{"clock_set_after", 30, g.oneOf("1s", "5m", "{uniform: [1m, 3d]}")},
 		{"max_ttl", 8, g.oneOf("0s", "1h", "3d")},
 	})
+	if fields["observed_at"] != "" && rarely(g, false, true) {
+		fields["seen_before"] = g.some(2, g.install)
+	}
+	return fields
 }
 
 // field is one that a behaviour has with some chance.

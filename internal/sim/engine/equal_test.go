@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -46,6 +47,16 @@ profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
 				newJob(t, p, must.Have(population.Parse("population.yaml", []byte("groups:"+groups))), 1))
 		})
 	}
+}
+
+func TestAHoldDownOfNoLengthEndsAsInThePlainScheduler(t *testing.T) {
+	p := must.Have(plan.Read("../../../examples/textbook/plan.yaml"))
+	p.Steps[1].At = p.Steps[0].At + input.Day
+	compareWithPlain(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte(`
+groups: [{name: box, count: 20, software: box}]
+profiles:
+  box: {add_hold_down: 0s, unverified_resets_timers: true, promotes_unverified: true,
+    client_fetches_are_seen: false, max_ttl: 1h, retries_only_silence: true}`))), 1))
 }
 
 func compareWithPlain(t *testing.T, job *engine.Job) {

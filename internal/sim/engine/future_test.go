@@ -1,15 +1,21 @@
 package engine_test
 
 import (
+	"flag"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // futures change what a plan does from a moment on, as an amendment may.
@@ -41,6 +47,24 @@ var futures = map[string]func(p *plan.Plan, at int64){
 			}
 		}
 	},
+	"freezes and faults end": func(p *plan.Plan, at int64) {
+		eachUnderWay(p, at, func(period *plan.Period) { period.For = at - period.From })
+	},
+	"freezes and faults go on": func(p *plan.Plan, at int64) {
+		eachUnderWay(p, at, func(period *plan.Period) { period.For += 9 * input.Day })
+	},
+	"unpublished keys are spelled otherwise": func(p *plan.Plan, at int64) {
+		for _, name := range unpublished(p, at) {
+			rename(p, name, strings.ToLower(name))
+		}
+	},
+	"unpublished keys have another algorithm": func(p *plan.Plan, at int64) {
+		for _, name := range unpublished(p, at) {
+			p.Keys[name] = dnskey.Key{Algorithm: 14}
+		}
+	},
+	"a spare key is too weak": func(p *plan.Plan, _ int64) { p.Keys["spare"] = dnskey.Key{Algorithm: 10, Bits: 512} },
+	"the plan goes on":        func(p *plan.Plan, _ int64) { p.End += 5 * input.Day },
 	"the zone's algorithm changes": func(p *plan.Plan, at int64) {
 		p.Zone.ZSK[0].Until = &at
 		p.Zone.ZSK = append(p.Zone.ZSK, plan.Series{Algorithm: 16, From: &at})
@@ -62,36 +86,138 @@ func changeCapacity(site *plan.Site, at, perSecond int64) {
 		plan.Change{At: at, UDPPerSecond: &perSecond, TCPPerSecond: &perSecond})
 }
 
+// eachUnderWay visits the freezes and faults that have begun before a moment, and last until then.
+func eachUnderWay(p *plan.Plan, at int64, change func(*plan.Period)) {
+	visit := func(period *plan.Period) {
+		if period.From < at && period.From+period.For >= at {
+			change(period)
+		}
+	}
+	for i := range p.Zone.Faults {
+		visit(&p.Zone.Faults[i].Period)
+	}
+	for _, site := range p.Sites {
+		for i := range site.Frozen {
+			visit(&site.Frozen[i])
+		}
+	}
+}
+
+func unpublished(p *plan.Plan, at int64) []string {
+	return slices.DeleteFunc(p.KeyNames(), func(name string) bool {
+		return slices.Contains(p.Initial.Publish, name) || slices.ContainsFunc(p.Steps, func(s plan.Step) bool {
+			return s.At < at && slices.Contains(s.Publish, name)
+		})
+	})
+}
+
+func rename(p *plan.Plan, from, to string) {
+	p.Keys[to] = p.Keys[from]
+	delete(p.Keys, from)
+	for _, step := range p.Steps {
+		for _, names := range [][]string{step.Publish, step.Sign, step.Revoke, step.Remove, step.Destroy} {
+			if i := slices.Index(names, from); i >= 0 {
+				names[i] = to
+			}
+		}
+	}
+}
+
+var everyFuture = flag.Bool("every-future", false, "try every change at every step, and not each at one")
+
 // An amended run keeps the phases whose keys stay, and must still equal a fresh run.
 func TestTheFutureReachesNoPhaseThatKeepsItsKey(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
-		at := p.Steps[int(seed)%len(p.Steps)].At
 		if seed%4 == 0 { // The baseline is then empty.
-			at, p.Steps[0].At = 0, 0
+			p.Steps[0].At = 0
 		}
-		before := newJob(t, p, pop, seed)
-		old, oldShares, _ := rehearse(t, before, 0)
-		for name, change := range futures {
-			amended, err := p.Validated()
-			if err != nil {
-				t.Fatal(err)
-			}
-			change(amended, at)
-			amended, err = amended.Validated()
-			if err != nil || pop.Check(amended) != nil {
-				continue // Not every change suits every case.
-			}
-			after := newJob(t, amended, pop, seed)
-			fresh, freshShares, _ := rehearse(t, after, 0)
-			for phase := range min(len(old), len(fresh)) {
-				if before.PhaseKey(phase) != after.PhaseKey(phase) {
-					continue
-				}
-				diff := cmp.Diff(old[phase], fresh[phase])
-				if diff != "" || !slices.Equal(oldShares[phase], freshShares[phase]) {
-					t.Errorf("if %s at %d, phase %d has one key and two results:\n%s", name, at, phase, diff)
+		before := outcomeOf(t, p, pop, seed)
+		for i, name := range slices.Sorted(maps.Keys(futures)) {
+			for step := range p.Steps {
+				if *everyFuture || name == "the plan ends" || step == (int(seed)+i)%len(p.Steps) {
+					before.compareWithFuture(t, name, p.Steps[step].At)
 				}
 			}
 		}
 	})
+}
+
+// Random cases seldom meet these.
+func TestTheFutureReachesNoPhaseInRareCases(t *testing.T) {
+	const common = `
+start: 2027-01-01
+end: 12d
+zone: {dnskey_ttl: 1h, signature_validity: 10d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+steps: [{id: review, at: 10d30m}]
+limits: {users_failing: 5%}
+`
+	for future, c := range map[string]struct{ sites, fields string }{
+		"freezes and faults go on": {
+			"sites: [{name: east}, {name: west, share: 3%, frozen: [{from: 9d23h50m, for: 50m}]}]", "software: dnsmasq",
+		},
+		"unpublished keys are spelled otherwise": {"", "anchors: [K1, K2]"},
+	} {
+		p := must.Have(plan.Parse("plan.yaml", []byte(common+c.sites)))
+		pop := must.Have(population.Parse("population.yaml", []byte("groups: [{name: g, count: 100, "+c.fields+"}]")))
+		outcomeOf(t, p, pop, 1).compareWithFuture(t, future, p.Steps[0].At)
+	}
+}
+
+// An outcome is a rehearsal with its inputs.
+type outcome struct {
+	job    *engine.Job
+	pop    *population.Population
+	seed   uint64
+	phases []report.Phase
+	shares []engine.Shares
+}
+
+func outcomeOf(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) outcome {
+	t.Helper()
+	o := outcome{job: newJob(t, p, pop, seed), pop: pop, seed: seed}
+	o.phases, o.shares, _ = rehearse(t, o.job, 0)
+	return o
+}
+
+func (old outcome) compareWithFuture(t *testing.T, future string, at int64) {
+	t.Helper()
+	amended := must.Have(old.job.Plan().Validated())
+	futures[future](amended, at)
+	amended, err := amended.Validated()
+	if err != nil || old.pop.Check(amended) != nil {
+		return // Not every change suits every case.
+	}
+	fresh := outcomeOf(t, amended, old.pop, old.seed)
+	for phase := range min(len(old.phases), len(fresh.phases)) {
+		if old.job.PhaseKey(phase) != fresh.job.PhaseKey(phase) {
+			continue
+		}
+		diff := cmp.Diff(old.phases[phase], fresh.phases[phase])
+		if diff != "" || !slices.Equal(old.shares[phase], fresh.shares[phase]) {
+			t.Errorf("if %s at %d, phase %d has one key and two results:\n%s", future, at, phase, diff)
+		}
+	}
+}
+
+// How the load of a phase is settled may depend on whether the phases before it can be a go.
+func TestABrokenRuleChangesTheKeysOfLaterPhases(t *testing.T) {
+	p := must.Have(plan.Read("../../../examples/textbook/plan.yaml"))
+	pop := must.Have(population.Parse("population.yaml", []byte("groups: [{name: g, count: 1}]")))
+	weak := must.Have(p.Validated())
+	futures["a spare key is too weak"](weak, 0)
+	if newJob(t, p, pop, 1).PhaseKey(1) == newJob(t, weak, pop, 1).PhaseKey(1) {
+		t.Error("an error in the baseline leaves the next phase its key")
+	}
+}
+
+func TestAKeyThatNoGroupNamesLeavesEarlierPhasesTheirKeys(t *testing.T) {
+	p := must.Have(plan.Read("../../../examples/textbook/plan.yaml"))
+	pop := must.Have(population.Parse("population.yaml", []byte("groups: [{name: g, count: 1, anchors: [K1, K2]}]")))
+	amended := must.Have(p.Validated())
+	futures["a step publishes a key more"](amended, p.Steps[1].At)
+	if newJob(t, p, pop, 1).PhaseKey(1) != newJob(t, amended, pop, 1).PhaseKey(1) {
+		t.Error("the phase would be computed again")
+	}
 }

@@ -58,7 +58,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	if err != nil {
 		return nil, err
 	}
-	j.keys, err = phaseKeys(p, timeline, j.frames, m, seed)
+	j.keys, err = j.phaseKeys(m)
 	if err != nil {
 		return nil, err
 	}

@@ -110,6 +110,12 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 // restartsAfter reports whether the resolver at hand surely asks the root anew between a second and the plan's end.
 func (t *thread) restartsAfter(second int64) bool {
 	return len(t.drawn.Behaviours) > 0 && !slices.ContainsFunc(t.drawn.Behaviours, func(b population.Behaviour) bool {
-		return len(b.Upstreams) > 0 || b.Restarts.Before(t.job.root.End) < second
+		lastOn := t.job.root.End
+		for _, outage := range b.Outages {
+			if outage.Contains(lastOn - 1) {
+				lastOn = outage.From
+			}
+		}
+		return len(b.Upstreams) > 0 || b.Born >= lastOn || b.Restarts.Before(lastOn) < second
 	})
 }

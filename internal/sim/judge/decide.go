@@ -57,7 +57,7 @@ func (g *limitGauge) pass(s *stretch, level mean) {
 	}
 }
 
-// hold follows the level outside the grace. A minute in which the grace ends counts for the seconds after it.
+// hold follows the level outside the grace.
 func (g *limitGauge) hold(s *stretch, level mean) {
 	from := max(s.From, g.frame.graceEnd)
 	g.rising = append(g.rising, reading{report.RuleSustained, level, keyset.Span{From: g.fallTo(level, from)}, *s})

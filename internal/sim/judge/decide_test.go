@@ -135,6 +135,17 @@ func TestDecisionsWorkedOutByHand(t *testing.T) {
 	}
 }
 
+func TestTheMinuteInWhichAGraceEndsIsOutsideIt(t *testing.T) {
+	w := newWorld("2027-01-01", "1d30s", "5d", "6d", "{users_failing: 1%, after: 1h, for: 45s}")
+	const minute = input.Day + input.Hour
+	for until, want := range map[int64]report.Decision{minute: report.Go, minute + 60: report.NoGo} {
+		got := w.judge(1, failing(980), failing(20, failure(minute-600, until, verdict.StaleAnchor))).Decision
+		if got != want {
+			t.Errorf("a failure until %d is %s, want %s", until, got, want)
+		}
+	}
+}
+
 func TestAnErrorOfCheckLeavesItsPhaseUndecided(t *testing.T) {
 	w := worldOf(`
 start: 2027-01-01
@@ -202,7 +213,9 @@ func (w world) bySecond(phase int, members []member) (decision report.Decision, 
 				userSeconds += failing[to]
 			}
 			over := func(ppb int64) bool { return userSeconds*input.Whole > ppb*users*(to-from) }
-			inARow += max(to-max(from, graceEnd), 0)
+			if graceEnd < to+int64(60-w.Time(to).Second())%60 {
+				inARow += to - from
+			}
 			if !over(limits.UsersFailingPPB) {
 				inARow = 0
 			}

@@ -11,9 +11,11 @@ import (
 // hold an older copy. But a restart empties the cache, so it is long enough for a population that all restarts.
 
 // FreshAfter returns the second from which a restart surely brings the zone's last change.
-// It reports false unless the phase is the last of a plan that ends too soon.
+// It reports false unless the phase is the last of a plan that ends too soon, with the root in order.
 func (f *Frame) FreshAfter() (second int64, matters bool) {
-	return f.phase.From + f.plan.Propagation(), slices.Contains(f.checkErrors, check.EndsTooSoon)
+	t, zone := f.timeline, f.plan.Zone
+	matters = slices.Contains(f.checkErrors, check.EndsTooSoon) && t.SoundFrom(zone, t.End-1) < t.End
+	return t.Arrival(zone, f.phase.From), matters
 }
 
 // AddFresh counts a resolver that asks the root itself, and restarts after the frame's FreshAfter.

@@ -22,7 +22,8 @@ type Frame struct {
 	// origin is the start of the clock minute in which the phase begins.
 	origin int64
 
-	limits      *plan.Limits
+	limits *plan.Limits
+	// graceEnd is the start of the clock minute in which the grace ends.
 	graceEnd    int64
 	excepted    [verdict.Causes]bool
 	checkErrors []string
@@ -38,6 +39,7 @@ func NewFrames(p *plan.Plan, t *keyset.Timeline) ([]*Frame, error) {
 	for i, phase := range t.Phases {
 		f := &Frame{plan: p, timeline: t, phase: phase, limits: p.Limits, graceEnd: p.GraceEnd(i)}
 		f.origin = phase.From - int64(p.Time(phase.From).Second())
+		f.graceEnd -= int64(p.Time(f.graceEnd).Second())
 		for cause := range verdict.Causes {
 			f.excepted[cause] = p.Limits != nil && slices.Contains(p.Limits.Except, cause.String())
 		}

@@ -14,7 +14,8 @@ import (
 type Choice struct{ Oldest, Newest int32 }
 
 // findDiscord returns the times in which it may matter which site is asked: while their keys
-// differ, and while one lags so far that its signatures' dates may be judged differently.
+// differ, and while one lags so far that its signatures' dates may be judged differently. Any lag that comes
+// from a freeze counts, since nobody knows yet how long that will last.
 func (w *World) findDiscord() []keyset.Span {
 	const harmlessLag = input.Hour
 	// spread holds for each set the time from when the first site has it until all do.
@@ -39,9 +40,13 @@ func (w *World) findDiscord() []keyset.Span {
 		}
 	}
 	var discord []keyset.Span
+	lag := w.Lag()
 	for set := 1; set < len(spread); set++ {
 		s := spread[set]
-		if s.From < s.To && (w.eraOf[set] != w.eraOf[set-1] || s.To-harmlessLag > s.From) {
+		if w.eraOf[set] == w.eraOf[set-1] && lag <= harmlessLag {
+			s.From += lag
+		}
+		if s.From < s.To {
 			discord = append(discord, s)
 		}
 	}

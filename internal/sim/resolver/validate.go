@@ -83,6 +83,9 @@ func (r *Resolver) observe(kind Event, set *keyset.KeySet, timely bool, now int6
 			set = &known
 		}
 		r.Consulted.Postponed = r.store.Observe(set, timely, r.clock.elapsed(now))
+		if r.Consulted.Postponed != 0 && r.profile.AddHoldDown == 0 {
+			r.unrepeatable() // The deadline has moved to this very second, so watchHoldDowns finds none ahead.
+		}
 		r.watchHoldDowns(now)
 	}
 }
