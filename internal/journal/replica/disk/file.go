@@ -123,10 +123,17 @@ func (f *File) Close() error { return f.db.Close() }
 func (f *File) Write(batch []Record) error {
 	var id int
 	err := guard(func() error {
-		return f.db.Update(func(tx *bbolt.Tx) error {
-			id = tx.ID()
-			return store(tx, batch)
-		})
+		// Not Update: after a panic, that walks the damaged tree in a goroutine beyond the guard's reach.
+		tx, err := f.db.Begin(true)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = tx.Rollback() }() // After a commit it does nothing.
+		id = tx.ID()
+		if err := store(tx, batch); err != nil {
+			return err
+		}
+		return tx.Commit()
 	})
 	if outOfSpace(err) && !f.holds(id) {
 		return ErrFull

@@ -44,12 +44,20 @@ func verify(path string) error {
 		return err
 	}
 	defer func() { _ = db.Close() }()
-	if err := verifyHeaders(path); err != nil {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	if err := verifyHeaders(file); err != nil {
 		return err
 	}
 	return db.View(func(tx *bbolt.Tx) error {
 		if info, err := os.Stat(path); err != nil || info.Size() < tx.Size() {
 			return errors.Join(err, fmt.Errorf("%w: it is cut short", ErrDamaged))
+		}
+		if err := verifyTree(file, uint64(tx.Cursor().Bucket().Root()), tx.Size()); err != nil {
+			return err
 		}
 		return verifyRecords(tx)
 	})
@@ -57,12 +65,7 @@ func verify(path string) error {
 
 // verifyHeaders demands that both headers are whole. If the newer one is damaged,
 // bbolt falls back to the older without a word, and so forgets the last write.
-func verifyHeaders(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
+func verifyHeaders(file io.Reader) error {
 	for number := range uint64(2) {
 		page := make([]byte, pageSize)
 		if _, err := io.ReadFull(file, page); err != nil {
@@ -93,9 +96,6 @@ func verifyRecords(tx *bbolt.Tx) error {
 	}
 	if total != 0 {
 		return fmt.Errorf("%w: records are missing", ErrDamaged)
-	}
-	if pages := tx.Cursor().Bucket().Stats(); int64(pages.BranchAlloc+pages.LeafAlloc) > tx.Size() {
-		return fmt.Errorf("%w: its pages overlap", ErrDamaged)
 	}
 	return nil
 }
