@@ -16,40 +16,81 @@ type Signals struct {
 	// Keys were compared. Fewer sources held those in Lagging than was forecast, by more than chance explains.
 	Keys    []string `json:"keys"`
 	Lagging []string `json:"lagging,omitempty"`
+	// Parts is set if several findings lag. The other fields then hold their last day, most sources and all keys.
+	Parts []Signals `json:"findings,omitempty"`
 }
 
 // Equal reports whether two findings say the same.
 func (s Signals) Equal(other Signals) bool {
-	return s.Day.Equal(other.Day) && s.Sources == other.Sources &&
-		slices.Equal(s.Keys, other.Keys) && slices.Equal(s.Lagging, other.Lagging)
+	return s.Day.Equal(other.Day) && s.Sources == other.Sources && slices.Equal(s.Keys, other.Keys) &&
+		slices.Equal(s.Lagging, other.Lagging) && slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
 }
 
 // Lags reports whether any key lags. It is false of nil.
 func (s *Signals) Lags() bool { return s != nil && len(s.Lagging) > 0 }
 
-// Then returns what stands once next is known too. The receiver may be nil.
+// Standing returns what stands after some findings, which are given in the order in which they became known.
+// That is every lag that no news has lifted or, without any, the finding of the last day. It is nil without findings.
 //
-// Few sources show no gap whatever they hold, and withholding evidence must not help.
-// So a lag gives way to good news only if that covers the same keys with at least half as many sources.
-func (s *Signals) Then(next Signals) *Signals {
-	switch {
-	case s == nil:
-		return &next
-	case !s.Lags():
-		if next.Day.Before(s.Day) && (!next.Lags() || 2*s.Sources >= next.Sources) {
-			return s
+// Few sources show no gap whatever they hold, and withholding evidence must not help. So a key's lag gives way
+// only to a finding in which that key does not lag, which is as recent, and has at least half as many sources.
+func Standing(findings []Signals) *Signals {
+	var days, lags []Signals
+	for _, found := range findings {
+		if len(found.Parts) == 0 {
+			days = append(days, found)
 		}
-		return &next
+		days = append(days, found.Parts...)
 	}
-	unseen := func(key string) bool { return !slices.Contains(next.Keys, key) }
-	if next.Day.Before(s.Day) || 2*next.Sources < s.Sources || slices.ContainsFunc(s.Lagging, unseen) {
-		return s
+	if len(days) == 0 {
+		return nil
 	}
-	return &next
+	slices.SortStableFunc(days, func(a, b Signals) int { return a.Day.Compare(b.Day) })
+	for i, day := range days {
+		if left := day.leftAfter(days[i+1:]); left.Lags() {
+			lags = append(lags, left)
+		}
+	}
+	switch len(lags) {
+	case 0:
+		return &days[len(days)-1]
+	case 1:
+		return &lags[0]
+	}
+	all := &Signals{Day: lags[len(lags)-1].Day, Parts: lags}
+	for _, lag := range lags {
+		all.Sources = max(all.Sources, lag.Sources)
+		all.Keys, all.Lagging = union(all.Keys, lag.Keys), union(all.Lagging, lag.Lagging)
+	}
+	return all
+}
+
+// leftAfter returns the finding without the keys whose lag later ones lift, or repeat with as many sources.
+func (s Signals) leftAfter(later []Signals) Signals {
+	settled := func(key string) bool {
+		return slices.Contains(s.Lagging, key) && slices.ContainsFunc(later, func(news Signals) bool {
+			if slices.Contains(news.Lagging, key) {
+				return news.Sources >= s.Sources
+			}
+			return slices.Contains(news.Keys, key) && news.Sources >= s.Sources-s.Sources/2
+		})
+	}
+	left := s
+	left.Keys = slices.DeleteFunc(slices.Clone(s.Keys), settled)
+	left.Lagging = slices.DeleteFunc(slices.Clone(s.Lagging), settled)
+	return left
+}
+
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 func (s Signals) String() string {
 	signals := fmt.Sprintf("the signals of %s on %s", display.Plural(s.Sources, "source"), display.Time(s.Day))
+	if len(s.Parts) > 0 {
+		signals = fmt.Sprintf("the signals of up to %s, in %s up to %s,",
+			display.Plural(s.Sources, "source"), display.Plural(len(s.Parts), "finding"), display.Time(s.Day))
+	}
 	if s.Lags() {
 		return signals + " lag the forecast for " + strings.Join(s.Lagging, " and ")
 	}

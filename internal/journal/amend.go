@@ -61,11 +61,16 @@ func (b *runRecord) amend(c Command) {
 	if request.Left.Resolvers > 0 && (b.Promised || b.Guessed) {
 		b.DroppedInDoubt = true
 	}
+	if c.Format > 3 {
+		b.LastDecided = b.lastDecided()
+		b.Signals = report.Standing(b.findings()) // An earlier format may have dropped a lag.
+	}
 	open := unsettled{AtStake: b.atStake(request.Outline)}
 	if b.Actual && request.Users > b.Users {
 		open.UsersBefore = new(b.Users)
 	}
 	b.changeInputs(c.At, request.Outline, entry)
+	b.noteTimely(c)
 	b.Forecasts = b.Actual && c.Format > 1
 
 	entry = b.Entries[len(b.Entries)-1]
@@ -76,6 +81,9 @@ func (b *runRecord) amend(c Command) {
 	if c.Format > 2 { // Earlier commands did not go by outcomes.
 		shown.Entry = entry.Hash
 		if !request.Exempt && open.matters() {
+			if c.Format > 3 {
+				b.shareCredit(open.AtStake)
+			}
 			open.Amendment = shown
 			b.Unsettled = append(slices.Clip(b.Unsettled), open)
 		}

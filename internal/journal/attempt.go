@@ -18,7 +18,7 @@ type Attempt struct {
 	Intent string `json:"intent"`
 	// Since is the journal's version when the attempt began.
 	Since uint64 `json:"since"`
-	// Wording is a hash of a step's note and reason, which a repeat may change. It is empty without them.
+	// Wording is a hash of the note and reason of a step or a finding, which a repeat may change. It is empty without them.
 	Wording string `json:"wording,omitempty"`
 }
 
@@ -54,6 +54,9 @@ func attemptOf(ctx context.Context) Attempt {
 func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	a, known := l.answers[c.Attempt.Intent]
 	done := known && a.Done > c.Attempt.Since
+	if c.Format > 3 && c.Observe != nil && c.Attempt.Wording != a.Wording {
+		done = false // The same finding in other words is a write of its own.
+	}
 	switch {
 	case done && l.losesWording(c, a):
 		l.remember(c, withdrawn)
@@ -92,8 +95,38 @@ func (l *Ledger) checkSameRun(c Command) error {
 		if slices.Contains(d.Runs, name) {
 			return d.notFound(name)
 		}
+		if namesake := l.namesakeHit(c, d); namesake != "" {
+			return d.notFound(namesake)
+		}
 	}
 	return nil
+}
+
+// namesakeHit returns a name from a deletion that another run or sweep has taken,
+// if the command would delete or cancel that one.
+func (l *Ledger) namesakeHit(c Command, d Deletion) string {
+	if c.Format < 4 || c.Delete == nil && !c.Cancel {
+		return ""
+	}
+	runs, sweeps := c.CancelAlso, c.CancelSweeps
+	if c.Delete != nil {
+		runs = c.Delete.Runs
+		if !slices.Contains(runs, c.Run) {
+			sweeps = []string{c.Run}
+		}
+	}
+	for _, sweep := range d.Sweeps {
+		if slices.Contains(sweeps, sweep) && slices.Contains(sweepsOf(l.runs), sweep) {
+			return sweep
+		}
+	}
+	named := among(slices.Sorted(slices.Values(runs)))
+	for _, run := range d.Runs {
+		if named(run) && l.runs[run] != nil {
+			return run
+		}
+	}
+	return ""
 }
 
 // answered notes that an attempt was carried out or withdrawn.

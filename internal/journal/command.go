@@ -62,6 +62,9 @@ type Command struct {
 	// Withdraw makes sure that no command with this RequestID, and no earlier copy of this Attempt, takes effect
 	// from now on. Its outcome is the run if one has in the meantime, and otherwise ErrWithdrawn.
 	Withdraw bool `json:"withdraw,omitempty"`
+
+	// dryRun is set on a command that is only tried, and so is never encoded.
+	dryRun bool
 }
 
 // An Outline is all that the ledger needs to know of a plan and a population.
@@ -121,6 +124,9 @@ type Step struct {
 	Dated *Outline `json:"dated,omitempty"`
 	// Forecast names a run that has rehearsed Dated to its end.
 	Forecast string `json:"forecast,omitempty"`
+	// Foreseen is some evidence that was entered before its date and has not been taken back: see Arrivals.
+	// A step with a Reason need not look for any.
+	Foreseen *Evidence `json:"foreseen,omitempty"`
 }
 
 // Amend gives a run other inputs.

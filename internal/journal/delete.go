@@ -29,6 +29,8 @@ type Deletion struct {
 	DeletedAt time.Time `json:"deleted_at"`
 	Note      string    `json:"note"`
 	RequestID string    `json:"request_id,omitempty"`
+	// Sweeps are those that it left without a run.
+	Sweeps []string `json:"sweeps,omitempty"`
 	// Version is that of the journal just afterwards, and Epoch the highest of the runs'.
 	Version uint64 `json:"version"`
 	Epoch   uint64 `json:"epoch"`
@@ -56,12 +58,15 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 		case s == nil, name != c.Run && !s.Background:
 			// Since the request was made, it has gone or somebody has adopted it.
 			return nil, ErrStale
-		case s.SeedOf != "" && !slices.Contains(note.Runs, s.SeedOf):
+		case s.SeedOf != "" && !slices.Contains(note.Runs, s.SeedOf) && (c.Format < 4 || l.ownerOf(l.peek(name)) != nil):
 			return nil, refuseTwin(name, s.SeedOf)
 		case s.actual:
 			return nil, fault.Refusedf("run %s is the record of an actual rollover, which is never deleted", name)
 		}
 		note.Epoch = max(note.Epoch, s.epoch)
+	}
+	if c.Format > 3 {
+		note.Sweeps = slices.DeleteFunc(sweepsOf(leaving), among(sweepsOf(staying)))
 	}
 	kept, freed := needsOf(staying), needsOf(leaving)
 	for population := range kept.populations {
@@ -84,6 +89,24 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 	unused = slices.Concat(c.Delete.Chunks, slices.Sorted(maps.Keys(freed.plans)),
 		slices.Sorted(maps.Keys(freed.populations)))
 	return slices.DeleteFunc(unused, func(hash string) bool { return kept.plans[hash] || kept.populations[hash] }), nil
+}
+
+// sweepsOf lists, in order, the sweeps that some runs are part of.
+func sweepsOf(runs map[string]*Summary) (sweeps []string) {
+	for _, s := range runs {
+		if s.Background {
+			sweeps = append(sweeps, s.Sweeps...)
+		}
+	}
+	slices.Sort(sweeps)
+	return slices.Compact(sweeps)
+}
+
+func among(sorted []string) func(string) bool {
+	return func(name string) bool {
+		_, found := slices.BinarySearch(sorted, name)
+		return found
+	}
 }
 
 // sweepOut drops the attachments and results that no run needs.

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/report"
 )
@@ -56,33 +54,6 @@ func (b *runRecord) checkGate(c Command) error {
 			WithFix("read the report, and ask again with its seal")
 	}
 	return demandReason(request, together(b.NeedsReason(), b.earlyEvidence(c)))
-}
-
-// clockSlack is how far ahead of the journal's clock a date may be and still count as past, as a local date can.
-const clockSlack = 24 * time.Hour
-
-// noteForeseen remembers evidence that comes before its own date, until that is taken back.
-func (b *runRecord) noteForeseen(now time.Time) {
-	switch {
-	case b.LastObserved.After(now.Add(clockSlack)):
-		b.Foreseen = b.LastObserved
-	case b.LastObserved.Before(b.Foreseen):
-		b.Foreseen = time.Time{}
-	}
-}
-
-// earlyEvidence says what a real rollover's step would take for observed, though nobody can have seen it.
-// A drill is recorded ahead of the calendar, so there only the order of its own dates tells.
-func (b *runRecord) earlyEvidence(c Command) string {
-	performed := c.Step.PerformedAt
-	switch {
-	case !b.Actual:
-	case b.LastObserved.After(performed):
-		return "some evidence is dated " + display.Time(b.LastObserved) + ", which is after the step"
-	case !b.Foreseen.IsZero() && !performed.After(c.At.Add(clockSlack)):
-		return "evidence dated " + display.Time(b.Foreseen) + " was entered before that date"
-	}
-	return ""
 }
 
 // NeedsReason says why the next irreversible step of a real rollover would need a reason, or returns "".

@@ -119,7 +119,7 @@ func TestCommandsOfFormat2ReplayWithoutTurns(t *testing.T) {
 	}
 }
 
-func TestEvidenceThatCameBeforeItsDateStaysAPromise(t *testing.T) {
+func TestCommandsOfFormat3ReplayWithOneDateForEarlyEvidence(t *testing.T) {
 	day := func(n int) time.Time { return time.Date(2027, 4, n, 0, 0, 0, 0, time.UTC) }
 	// Each amendment is the day on which it is entered, and that of its latest evidence.
 	for _, c := range []struct {
@@ -131,7 +131,7 @@ func TestEvidenceThatCameBeforeItsDateStaysAPromise(t *testing.T) {
 		{[][2]int{{5, 10}, {15, 14}}, true},
 		{[][2]int{{5, 10}, {6, 4}}, false},
 	} {
-		r := newRollover(journal.CommandFormat, "revoke!")
+		r := newRollover(3, "revoke!")
 		r.sealAll(report.Go)
 		for _, days := range c.amendments {
 			o := outline(journal.Inputs{Plan: "revoke!", Population: day(days[1]).String()})

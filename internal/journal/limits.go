@@ -21,6 +21,8 @@ const (
 	MaxBlobBytes = 15 << 20
 	// MaxSharesBytes bounds the shares that are kept beside a seal.
 	MaxSharesBytes = 32 << 10
+	// maxFindingBytes has room for a lag on each day of the longest plan.
+	maxFindingBytes = 512 << 10
 )
 
 // CheckName reports why a run cannot have this name.
@@ -49,7 +51,8 @@ func (c Command) checkLimits() error {
 	}
 	if c.Observe != nil {
 		keys := strings.Join(slices.Concat(c.Observe.Signals.Keys, c.Observe.Signals.Lagging), " ")
-		err = cmp.Or(err, checkLength("list of keys", keys, MaxNoteBytes))
+		parts := string(mustEncode(c.Observe.Signals.Parts))
+		err = cmp.Or(err, checkLength("list of keys", keys, MaxNoteBytes), checkLength("finding", parts, maxFindingBytes))
 	}
 	return err
 }

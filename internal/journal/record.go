@@ -21,7 +21,11 @@ type runRecord struct {
 	LastLoss loss `json:"last_loss,omitzero"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.
 	Unsettled []unsettled `json:"unsettled,omitempty"`
-	// Foreseen is the date of evidence that was entered before that date had come, since the last irreversible step.
+	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment.
+	LastDecided []standing `json:"last_decided,omitempty"`
+	// Timely lists the entries that gave a real rollover inputs without evidence from the future.
+	Timely []int `json:"timely,omitempty"`
+	// Foreseen is the date of evidence that was entered before that date had come, for steps up to format 3.
 	Foreseen time.Time `json:"foreseen,omitzero"`
 }
 

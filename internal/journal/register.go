@@ -23,6 +23,7 @@ func (l *Ledger) register(c Command) error {
 	}
 	b := l.open(c, request)
 	b.append(c.At, Entry{Kind: KindRegister, Actor: c.Actor, Note: c.Note, Actual: b.Actual, Seeds: b.OtherSeeds()})
+	b.noteTimely(c)
 	b.aim(c, request.Target)
 	l.changed(b, c)
 	return nil
@@ -151,8 +152,12 @@ func (l *Ledger) branch(c Command) error {
 	}
 	b := l.open(c, request.Register)
 	b.Parent, b.Shared = parent.Name, request.Shared
-	b.Amendments, b.Unsettled = parent.Amendments, parent.Unsettled
-	b.Largest, b.Left = parent.Largest, parent.Left
+	amended := parent
+	if c.Format > 3 {
+		amended = cmp.Or(l.ownerOf(parent), parent)
+	}
+	b.Amendments, b.Unsettled = amended.Amendments, amended.Unsettled
+	b.Largest, b.Left = amended.Largest, amended.Left
 	b.append(c.At, Entry{Kind: KindBranch, Actor: c.Actor, Note: c.Note, Parent: parent.Name, ParentHead: parent.Head})
 	b.inherit(c, parent, request.Shared)
 	b.aim(c, max(request.Target, request.Shared))

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -148,6 +149,27 @@ func (l *Ledger) followSeeds(c Command) {
 			l.changed(b, c)
 		}
 	}
+	if c.Format > 3 {
+		l.showAmendments(b, c)
+	}
+}
+
+// showAmendments gives each twin the amendments that its run shows.
+func (l *Ledger) showAmendments(b *runRecord, c Command) {
+	for _, s := range b.Seeds {
+		if twin := l.run(s.Run); !bytes.Equal(mustEncode(twin.Amendments), mustEncode(b.Amendments)) {
+			twin.Amendments = b.Amendments
+			l.changed(twin, c)
+		}
+	}
+}
+
+// ownerOf returns the run for which a twin computes a seed, or nil. Format 3 could delete that and leave the twin.
+func (l *Ledger) ownerOf(twin *runRecord) *runRecord {
+	if owner := l.peek(twin.SeedOf); owner != nil && owner.Created <= twin.Created {
+		return owner
+	}
+	return nil
 }
 
 // twin returns the run that computes one of a run's other seeds, opened or amended to have its inputs.

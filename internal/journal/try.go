@@ -19,6 +19,7 @@ func (s *Store) Try(ctx context.Context, c Command) (Run, []Entry, error) {
 		return Run{}, nil, err
 	}
 	c.Format, c.At = CommandFormat, time.Now().Truncate(time.Millisecond).UTC()
+	c.dryRun = true
 	return ledger.try(c)
 }
 

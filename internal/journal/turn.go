@@ -42,7 +42,7 @@ func (u unsettled) padded(r Run, from int) (phases []standing) {
 type standing struct {
 	Step string          `json:"step"`
 	Was  report.Decision `json:"was,omitempty"`
-	// Withstood is set if the amendment alone did not make it a go.
+	// Withstood is set if the amendment alone did not make it a go, or another came before that was known.
 	Withstood bool `json:"withstood,omitempty"`
 }
 
@@ -57,12 +57,47 @@ func (s standing) turnPhrase() string {
 	return fmt.Sprintf("%s %s from %s into a go", verb, s.Step, cmp.Or(string(s.Was), "incomplete"))
 }
 
-// atStake lists the phases that an outline would change, and that are not a go.
-// In a real rollover, neither is one whose report is still awaited, or amending quickly would hide it.
+// lastDecided lists the phases that are not a go or, if their reports are awaited, were none before.
+func (b *runRecord) lastDecided() (phases []standing) {
+	for i, phase := range b.Phases {
+		decision := cmp.Or(b.DecisionOf(i), decisionIn(b.LastDecided, phase.Step))
+		if decision != "" && decision != report.Go {
+			phases = append(phases, standing{Step: phase.Step, Was: decision})
+		}
+	}
+	return phases
+}
+
+func decisionIn(phases []standing, step string) report.Decision {
+	if i := slices.IndexFunc(phases, func(s standing) bool { return s.Step == step }); i >= 0 {
+		return phases[i].Was
+	}
+	return ""
+}
+
+// shareCredit notes that another amendment changes some phases, so that no earlier one turns them alone.
+func (b *runRecord) shareCredit(changed []standing) {
+	b.Unsettled = slices.Clone(b.Unsettled) // Branches share the lists.
+	for i, u := range b.Unsettled {
+		b.Unsettled[i].AtStake = slices.Clone(u.AtStake)
+		for j, s := range u.AtStake {
+			if slices.ContainsFunc(changed, func(other standing) bool { return other.Step == s.Step }) {
+				b.Unsettled[i].AtStake[j].Withstood = true
+			}
+		}
+	}
+}
+
+// atStake lists the phases that an outline would change, and that are not a go. Amending quickly must hide none.
+// So one whose report is awaited counts with its last decision in a rehearsal, and as no go in a real rollover.
 func (b *runRecord) atStake(outline Outline) []standing {
 	var phases []standing
 	for i, phase := range b.Phases {
-		switch decision := b.DecisionOf(i); {
+		decision := b.DecisionOf(i)
+		if !b.Actual {
+			decision = cmp.Or(decision, decisionIn(b.LastDecided, phase.Step))
+		}
+		switch {
 		case i < len(outline.Phases) && outline.Phases[i].Key == phase.Key:
 		case decision != "" && decision != report.Go:
 			phases = append(phases, standing{Step: phase.Step, Was: decision})

@@ -21,7 +21,7 @@ type Difference struct {
 	Fields  []string
 	// Unassumed counts those that have lost a hopeful assumption, with neither an answer nor a newer observation.
 	Unassumed int64
-	// LastInstall is the latest install of any resolver whose installs or candidates differ, unless
+	// LastInstall is the latest install of any resolver that joins, or whose installs or candidates differ, unless
 	// its own evidence is later. It is zero if there is none after the plan's start.
 	LastInstall int64
 	// Profiles and Mends are set if those differ.
@@ -65,7 +65,37 @@ func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
 	}
 	d.Joined = int64(later.Len()-earlier.Len()) + d.Left
 	d.Fields = d.fields.names()
+	if err != nil || d.Joined == 0 {
+		return d, err
+	}
+	promised, err := lastInstallOfNewcomers(ctx, earlier, later)
+	d.LastInstall = max(d.LastInstall, promised)
 	return d, err
+}
+
+func lastInstallOfNewcomers(ctx context.Context, earlier, later *Roster) (int64, error) {
+	last := make([]int64, later.Shards())
+	err := parallel.Each(ctx, len(last), func(number int) error {
+		s, err := later.Shard(number)
+		if err != nil {
+			return err
+		}
+		known := finder{roster: earlier}
+		var room Resolver
+		for i := range s.Len() {
+			if at := s.lastInstall(i, &room); at > last[number] {
+				_, found, err := known.find(string(s.AppendID(nil, i)))
+				if err != nil {
+					return err
+				}
+				if !found {
+					last[number] = at
+				}
+			}
+		}
+		return nil
+	})
+	return slices.Max(last), err
 }
 
 func (s fieldSet) names() (names []string) {
@@ -95,11 +125,12 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 	if err != nil {
 		return err
 	}
-	is := new(cellReader)
+	is, theirs := new(cellReader), finder{roster: later}
 	var id []byte
+	var room Resolver
 	for i := range s.Len() {
 		id = s.AppendID(id[:0], i)
-		index, stays, err := later.Find(string(id))
+		j, stays, err := theirs.find(string(id))
 		if err != nil {
 			return err
 		}
@@ -108,30 +139,25 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 			d.add(Difference{Left: 1, LeftUsers: users, LargestLeaver: string(id), leaverUsers: users})
 			continue
 		}
-		// Ids come mostly in the same order in both, so this seldom happens.
-		if is.Shard == nil || index < is.First || index >= is.First+is.Len() {
-			next, err := later.Shard(later.ShardOf(index))
-			if err == nil {
-				is, err = newCellReader(next)
-			}
+		if is.Shard != theirs.Shard {
+			is, err = newCellReader(theirs.Shard)
 			if err != nil {
 				return err
 			}
 		}
-		j := index - is.First
 		switch differing := was.differing(i, is, j); {
 		case differing == 0:
-		case differing&^observation == 0 && is.observedAt(j) > was.observedAt(i):
+		case differing&^observation == 0 && is.statedDate(j) > was.statedDate(i):
 			d.Observed++
 		default:
 			d.Altered++
 			d.fields |= differing
-			if was.cells[fieldAssumed] != "" && is.observedAt(j) <= was.observedAt(i) &&
+			if was.cells[fieldAssumed] != "" && is.statedDate(j) <= was.statedDate(i) &&
 				unassumed(&was.cells, &is.cells) {
 				d.Unassumed++
 			}
 			if differing&(1<<fieldInstalls|1<<fieldCandidates) != 0 {
-				d.LastInstall = max(d.LastInstall, is.lastInstall(j))
+				d.LastInstall = max(d.LastInstall, is.lastInstall(j, &room))
 			}
 		}
 	}
@@ -189,16 +215,20 @@ func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet
 	return fields
 }
 
-func (r *cellReader) observedAt(i int) int64 {
+func (r *cellReader) statedDate(i int) int64 {
 	d := r.drawing(i, r.key(i))
 	return d.fieldOr(fieldObservedAt, 0)
 }
 
-func (r *cellReader) lastInstall(i int) (last int64) {
-	var drawn Resolver
-	d := r.drawing(i, r.key(i))
-	observed := d.observedAt(&drawn)
-	for _, b := range drawn.Behaviours {
+// lastInstall returns the i-th resolver's last install after both its evidence and the plan's start, or zero.
+func (s *Shard) lastInstall(i int, room *Resolver) (last int64) {
+	d := s.drawing(i, 0)
+	if d.recipe[fieldInstalls]|d.recipe[fieldCandidates] == 0 {
+		return 0
+	}
+	d.key = s.key(i)
+	observed := d.observedAt(room)
+	for _, b := range room.Behaviours {
 		if n := len(b.Installs); n > 0 && b.Installs[n-1].At > observed {
 			last = max(last, b.Installs[n-1].At)
 		}

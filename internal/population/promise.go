@@ -57,12 +57,7 @@ func (r *Roster) LastObserved() (int64, error) {
 		latest := keyset.Always
 		var drawn Resolver
 		for i := range s.Len() {
-			d := s.drawing(i, 0)
-			if d.recipe[fieldObservedAt]|d.recipe[fieldLearned]|d.recipe[fieldCandidates] == 0 {
-				continue
-			}
-			d.key = s.key(i)
-			latest = max(latest, d.observedAt(&drawn))
+			latest = max(latest, s.observedAt(i, &drawn))
 		}
 		mu.Lock()
 		defer mu.Unlock()

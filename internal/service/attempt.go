@@ -40,7 +40,7 @@ type wish struct {
 	run, requestID string
 	// intent is what the write asks for, without the note and the reason, which its repeat might change.
 	intent []any
-	// note and reason are given only for a step. Any other write may be repeated in other words, at once or later.
+	// note and reason are given only for a step or a finding. Any other write may be repeated in other words.
 	note, reason string
 }
 

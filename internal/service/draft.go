@@ -137,7 +137,7 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 		if err != nil {
 			return outline, err
 		}
-		if observed > 0 {
+		if observed != keyset.Always {
 			outline.LastObserved = d.plan.Time(observed)
 		}
 	}

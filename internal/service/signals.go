@@ -22,7 +22,7 @@ type SignalsRequest struct {
 func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journal.Run, error) {
 	observe := &journal.Observe{Of: request.Inputs, Signals: request.Signals}
 	observe.Signals.Day = observe.Signals.Day.UTC()
-	w := wish{run: request.Run, requestID: request.RequestID, intent: []any{"signals", observe}}
+	w := wish{run: request.Run, requestID: request.RequestID, note: request.Note, intent: []any{"signals", observe}}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		return l.store.Write(ctx, journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Observe: observe,

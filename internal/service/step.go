@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -56,6 +57,13 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 	// No coordinator of this release would ever seal the step's report.
 	if err := jobs.CheckModel(run.Inputs); err != nil {
 		return journal.Run{}, err
+	}
+	if run.Actual && phase == run.Saved+1 && run.Phases[phase].Irreversible && strings.TrimSpace(request.Reason) == "" {
+		var err error
+		command.Step.Foreseen, err = l.foreseen(ctx, run)
+		if err != nil {
+			return journal.Run{}, err
+		}
 	}
 	switch {
 	case request.Correct:

@@ -195,7 +195,8 @@ func (c *comparing) stretches(stretches []stretch, l life) []stretch {
 	var few [16]int
 	turns := c.turningDays(few[:0], l)
 	for i, day := range turns[:len(turns)-1] {
-		s := stretch{from: day, to: turns[i+1], standing: l.during(c.second(day), c.second(day+1), c.known, true)}
+		s := stretch{from: day, to: turns[i+1]}
+		s.standing = l.during(c.second(day), c.second(day+1), c.known|c.unnamed, true)
 		if s.ever == 0 {
 			continue
 		}
@@ -237,7 +238,7 @@ func (c *comparing) contradiction(l life, heard []stretch, source int) (found Co
 	c.eachDay(source, func(day int, signalled standing) {
 		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
 		allowOthers(&allowed, heard, day)
-		lacking, holding := allowed.always&^signalled.ever, signalled.ever&^allowed.ever
+		lacking, holding := allowed.always&^signalled.ever, signalled.ever&c.known&^allowed.ever
 		if lacking|holding == 0 {
 			return
 		}

@@ -57,7 +57,7 @@ type Comparison struct {
 // Day is one day in UTC.
 type Day struct {
 	Date time.Time `json:"date"`
-	// Sources counts those that signalled some key of the plan, and OtherSources the rest.
+	// Sources counts those that signalled what may be a key of the plan, and OtherSources the rest.
 	Sources      int64 `json:"sources"`
 	OtherSources int64 `json:"other_sources"`
 	// Resolvers counts those that the forecast has running with some key of the plan, and able to signal.
@@ -120,7 +120,9 @@ type comparing struct {
 	// keys has one bit for each of the comparison's keys, and known has them all.
 	keys  []keyset.Keys
 	known keyset.Keys
-	// sets holds the known keys in each of the log's sets.
+	// unnamed has the keys published so far whose tags are not known. Any unknown tag may be theirs.
+	unnamed keyset.Keys
+	// sets holds the known keys in each of the log's sets, and the unnamed ones if it has another tag.
 	sets []keyset.Keys
 	// The days compared run from first, and lie before the second end of the plan.
 	first signals.Day
@@ -139,7 +141,8 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 		return nil, err
 	}
 	c := &comparing{run: run, timeline: run.Job.Timeline(), log: given.Log}
-	if err := c.nameKeys(importer.KeyNames{Plan: run.Job.Plan(), Tags: given.Tags}); err != nil {
+	bits, err := c.nameKeys(importer.KeyNames{Plan: run.Job.Plan(), Tags: given.Tags})
+	if err != nil {
 		return nil, err
 	}
 	shares, err := run.Shares(ctx)
@@ -151,6 +154,7 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	if err != nil {
 		return nil, err
 	}
+	c.readSets(bits)
 	tallies, err := c.forecast(ctx, shares)
 	if err != nil {
 		return nil, err
@@ -173,21 +177,22 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	return result, nil
 }
 
-func (c *comparing) nameKeys(names importer.KeyNames) error {
+// nameKeys sets the keys to compare, and returns the key that each of the log's tags stands for, if any.
+func (c *comparing) nameKeys(names importer.KeyNames) (map[uint16]keyset.Keys, error) {
 	if err := names.Check(); err != nil {
-		return err
+		return nil, err
 	}
 	tags, bits := importer.CommonFirst(c.log.Holders()), map[uint16]keyset.Keys{}
 	for _, tag := range tags {
 		name, err := names.OfTag(tag)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		bits[tag] = c.timeline.Named(name)
 		c.known |= bits[tag]
 	}
 	if c.known == 0 {
-		return names.NoneNamed(tags)
+		return nil, names.NoneNamed(tags)
 	}
 	// That nobody signals a key is news too, if we would have recognised it.
 	for name, key := range names.Plan.Keys {
@@ -201,13 +206,23 @@ func (c *comparing) nameKeys(names importer.KeyNames) error {
 	for _, name := range c.timeline.Names(c.known) {
 		c.keys = append(c.keys, c.timeline.Named(name))
 	}
+	return bits, nil
+}
+
+// readSets turns the log's tags into keys. A source that signals only an unnamed key lacks the named ones, so it
+// must count against them.
+func (c *comparing) readSets(bits map[uint16]keyset.Keys) {
+	for _, set := range c.timeline.Sets {
+		if set.From < c.second(c.days) {
+			c.unnamed |= set.Published &^ c.known
+		}
+	}
 	c.sets = make([]keyset.Keys, len(c.log.Sets))
 	for i, set := range c.log.Sets {
 		for _, tag := range set {
-			c.sets[i] |= bits[tag]
+			c.sets[i] |= cmp.Or(bits[tag], c.unnamed)
 		}
 	}
-	return nil
 }
 
 // chooseDays sets the days to compare, and counts the days with signals that the forecast does not reach.

@@ -32,7 +32,8 @@ func (c *Comparison) Finding() string {
 }
 
 // standing returns how the signals stand against the forecast after the last day, or nil if no day was compared.
-func (c *Comparison) standing() (so *report.Signals) {
+func (c *Comparison) standing() *report.Signals {
+	var findings []report.Signals
 	for _, day := range c.Days {
 		if day.Sources == 0 || day.Resolvers == 0 {
 			continue
@@ -43,9 +44,9 @@ func (c *Comparison) standing() (so *report.Signals) {
 				found.Lagging = append(found.Lagging, share.Key)
 			}
 		}
-		so = so.Then(found)
+		findings = append(findings, found)
 	}
-	return so
+	return report.Standing(findings)
 }
 
 // Parts reports whether any key's share parts from the forecast.

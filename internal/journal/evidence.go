@@ -1,0 +1,94 @@
+package journal
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+)
+
+// Evidence that is entered before its own date is a promise, and stays one until its resolver is given an earlier
+// date. The ledger reads no population. So it lists those that a run has had, the service looks through them for such
+// a resolver, and a step brings what it found.
+
+// clockSlack is how far ahead of the journal's clock a date may be and still count as past, as a local date can.
+const clockSlack = 24 * time.Hour
+
+// An Arrival is a population as it entered a run.
+type Arrival struct {
+	Inputs
+	// Horizon is the latest date that evidence could have had then. It is zero if it is known to have none that is later.
+	Horizon time.Time
+}
+
+// Arrivals lists a run's populations in order, from the first that may have brought evidence before its date.
+func (l *Ledger) Arrivals(name string) (arrivals []Arrival, _ error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	b := l.peek(name)
+	if b == nil {
+		return nil, cmp.Or(l.failure(), l.noSuchRun(name))
+	}
+	for i, entry := range b.Entries {
+		switch {
+		case i > 0 && entry.Population == b.Entries[i-1].Population:
+		case !slices.Contains(b.Timely, entry.Seq):
+			arrivals = append(arrivals, Arrival{entry.Inputs, entry.SavedAt.Add(clockSlack)})
+		case len(arrivals) > 0:
+			arrivals = append(arrivals, Arrival{Inputs: entry.Inputs})
+		}
+	}
+	return arrivals, l.failure()
+}
+
+// noteTimely follows the entry that gives a run its inputs. It spares Arrivals a population without early evidence.
+func (b *runRecord) noteTimely(c Command) {
+	entry := b.Entries[len(b.Entries)-1]
+	if c.Format > 3 && b.Actual && !b.LastObserved.After(entry.SavedAt.Add(clockSlack)) {
+		b.Timely = append(slices.Clip(b.Timely), entry.Seq)
+	}
+}
+
+// noteForeseen is the rule up to format 3, which remembered one date for all evidence.
+func (b *runRecord) noteForeseen(now time.Time) {
+	switch {
+	case b.LastObserved.After(now.Add(clockSlack)):
+		b.Foreseen = b.LastObserved
+	case b.LastObserved.Before(b.Foreseen):
+		b.Foreseen = time.Time{}
+	}
+}
+
+// earlyEvidence says what a real rollover's step would take for observed, though nobody can have seen it.
+func (b *runRecord) earlyEvidence(c Command) string {
+	if !b.Actual {
+		return ""
+	}
+	var late, early string
+	if b.LastObserved.After(c.Step.PerformedAt) {
+		late = "some evidence is dated " + display.Time(b.LastObserved) + ", which is after the step"
+	}
+	switch found := c.Step.Foreseen; {
+	case b.isDrill(c):
+	case found != nil:
+		early = "the evidence of " + found.ID + ", dated " + display.Time(found.Date) + ", was entered before that date"
+	case c.Format < 4 && !b.Foreseen.IsZero():
+		early = "evidence dated " + display.Time(b.Foreseen) + " was entered before that date"
+	}
+	return together(late, early)
+}
+
+// isDrill reports whether a step is recorded ahead of the calendar, where only the order of its own dates tells.
+// Every timely dry run is ahead of it too, so that is a drill's only if the step before it still is.
+func (b *runRecord) isDrill(c Command) bool {
+	horizon := c.At.Add(clockSlack)
+	before := b.savedStep(b.Phases[b.Saved].Step)
+	return c.Step.PerformedAt.After(horizon) && (!c.dryRun || before.PerformedAt.After(horizon))
+}
+
+// Evidence names one resolver's observation.
+type Evidence struct {
+	ID   string    `json:"id"`
+	Date time.Time `json:"date"`
+}
