@@ -12,8 +12,8 @@ import (
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
-// maxOfferBytes bounds the packed reports of one write.
-const maxOfferBytes = 15 << 20
+// maxOfferBytes bounds the packed reports of one write, and the request around them.
+const maxOfferBytes = journal.MaxOfferBytes + 1<<20
 
 // offerRequest is a journal.Sealing whose reports are already packed.
 type offerRequest struct {

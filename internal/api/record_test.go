@@ -57,7 +57,9 @@ func TestARealRolloverIsKeptWithForms(t *testing.T) {
 		post("/real/amendments", http.StatusOK, update("third", "a,10\nc,100"))
 		post("/real/amendments", http.StatusOK, update("fourth", "a,20"))
 	}
-	signals["request_id"] = "of another forecast"
+	signals["request_id"] = "a repeat of what is saved"
+	post("/real/signals", http.StatusOK, signals)
+	signals["request_id"], signals["note"] = "of another forecast", "not yet saved"
 	post("/real/signals", http.StatusConflict, signals)
 
 	var kinds []journal.Kind

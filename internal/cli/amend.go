@@ -136,6 +136,9 @@ func (a *app) saveRevision(
 		revised, reviseErr := a.revise(ctx, svc, base.Inputs, files)
 		if fault.KindOf(reviseErr) == fault.BadInput && len(files.added) > 0 {
 			request.Population, reviseErr = a.addedBefore(ctx, svc, base, files, reviseErr)
+		} else if revised.repeats {
+			revised.population = nil
+			request.Population, reviseErr = svc.Blob(ctx, base.Population)
 		}
 		if reviseErr != nil {
 			return journal.Run{}, revision{}, reviseErr
@@ -155,21 +158,28 @@ func (a *app) saveRevision(
 	return journal.Run{}, revision{}, err
 }
 
-// addedBefore tells the repeat of an addition from one whose ids or names are taken. If one of the run's last few
+// addedBefore tells the repeat of an addition from one whose ids or names are taken. If one of the run's
 // changes of population added just these files, it returns the population as it stands, and otherwise the mistake.
 func (a *app) addedBefore(
 	ctx context.Context, svc service.Service, run journal.Run, files amendedFiles, mistake error,
 ) (service.Document, error) {
-	const mostChanges = 4 // Each takes as long to try as the addition itself.
 	history, err := svc.Journal(ctx, run.Name)
 	if err != nil {
 		return nil, err
 	}
 	same := func(a, b journal.Entry) bool { return a.Population == b.Population }
 	changes := slices.CompactFunc(history.Entries, same)
-	for i := len(changes) - 1; i > max(0, len(changes)-1-mostChanges); i-- {
+	for i := len(changes) - 1; i > 0; i-- {
 		earlier := run.Inputs
 		earlier.Population = changes[i-1].Population
+		// Each takes as long to try as the addition itself, and most only bring evidence.
+		grew, err := populationGrew(ctx, svc, earlier.Population, changes[i].Population)
+		if err != nil {
+			return nil, err
+		}
+		if !grew {
+			continue
+		}
 		revised, err := a.revise(ctx, svc, earlier, files)
 		switch {
 		case err == nil && journal.Hash(revised.population.Manifest.Encode()) == changes[i].Population:
@@ -183,10 +193,21 @@ func (a *app) addedBefore(
 	return nil, mistake
 }
 
+func populationGrew(ctx context.Context, svc service.Service, from, to string) (bool, error) {
+	before, err := jobs.Manifest(ctx, svc, from)
+	if err != nil {
+		return false, err
+	}
+	after, err := jobs.Manifest(ctx, svc, to)
+	return err == nil && after.Items() > before.Items(), err
+}
+
 // A revision is a run's population with more files, or with updates.
 type revision struct {
 	population *population.Population
 	changes    []population.Change
+	// repeats is set if the files only add mends that the population has already.
+	repeats bool
 }
 
 func (a *app) revise(
@@ -206,6 +227,7 @@ func (a *app) revise(
 			r.population, r.changes, err = job.Roster().Update(ctx, sources...)
 		} else {
 			r.population, err = job.Roster().Extend(ctx, sources...)
+			r.repeats = err == nil && job.Roster().RepeatedBy(r.population.Manifest)
 		}
 		return r, err
 	})

@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/records"
 )
 
 func (a *app) observeCommand() *cobra.Command {
@@ -44,14 +45,12 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			if err != nil {
 				return err
 			}
-			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				run, err := a.openRecords(ctx, svc, args[0])
-				if err != nil {
-					return err
-				}
-				result, err := observe.Compare(ctx, run, given)
-				if err == nil && save {
-					err = a.saveSignals(ctx, svc, run.Run, result, note)
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) (err error) {
+				var result *observe.Comparison
+				if save {
+					result, err = a.compareAndSave(ctx, svc, args[0], given, note)
+				} else {
+					result, err = a.compareSignals(ctx, svc, args[0], given)
 				}
 				if err == nil && html != "" {
 					err = a.writeSignals(ctx, svc, result, html)
@@ -73,6 +72,57 @@ chance, an irreversible step of a real rollover needs --reason.`,
 	cmd.Flags().StringVar(&html, "html", "", "also write the run's record, with a chart of the signals, to this `FILE`")
 	writesFiles(cmd, "html")
 	return cmd
+}
+
+func (a *app) compareSignals(
+	ctx context.Context, svc service.Service, name string, given observe.Signals,
+) (*observe.Comparison, error) {
+	run, err := a.openRecords(ctx, svc, name)
+	if err != nil {
+		return nil, err
+	}
+	return observe.Compare(ctx, run, given)
+}
+
+// compareAndSave waits for a forecast that is being computed, and starts again if an amendment replaces it.
+// A refusal would be wrong then, since this may be the repeat of a command that was saved.
+func (a *app) compareAndSave(
+	ctx context.Context, svc service.Service, name string, given observe.Signals, note string,
+) (*observe.Comparison, error) {
+	run, err := svc.Run(ctx, name)
+	for err == nil {
+		result, refusal := a.saveComparison(ctx, svc, run, given, note)
+		if fault.KindOf(refusal) != fault.Refused {
+			return result, refusal
+		}
+		was := run
+		run, err = svc.Run(ctx, name)
+		raced := run.Head != was.Head || fault.From(refusal).Message == journal.ErrWithdrawn.Message
+		if err == nil && (run.Created != was.Created || !raced) {
+			err = refusal
+		}
+	}
+	return nil, err
+}
+
+func (a *app) saveComparison(
+	ctx context.Context, svc service.Service, run journal.Run, given observe.Signals, note string,
+) (_ *observe.Comparison, err error) {
+	if run.Pending() {
+		run, err = a.await(ctx, svc, run, patience(ctx))
+		if err != nil && (!errors.Is(err, service.ErrStalled) || run.Reported() == 0) {
+			return nil, err
+		}
+	}
+	opened, err := records.Open(ctx, svc, run)
+	if err != nil {
+		return nil, err
+	}
+	result, err := observe.Compare(ctx, opened, given)
+	if err != nil {
+		return nil, err
+	}
+	return result, a.saveSignals(ctx, svc, run, result, note)
 }
 
 func (a *app) saveSignals(

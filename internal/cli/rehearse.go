@@ -95,11 +95,7 @@ func (a *app) rehearse(
 
 // finishRehearsal waits for a run to reach its target, prints its report and holds it to the plan's limits.
 func (a *app) finishRehearsal(ctx context.Context, svc service.Service, run journal.Run) error {
-	run, err := a.awaitSaved(ctx, svc, run, 0)
-	if err != nil {
-		return err
-	}
-	result, err := a.printReport(ctx, svc, run, "")
+	run, result, err := a.awaitReport(ctx, svc, run)
 	if err != nil {
 		return err
 	}

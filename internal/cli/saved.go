@@ -16,9 +16,9 @@ type writeWitness struct {
 }
 
 // explain keeps a command that has saved something from ending with the exit code that says it has not.
-// A certificate can be revoked at any time, also while its holder waits for the report.
+// While it waits for the report, its certificate can be revoked and its run deleted.
 func (w *writeWitness) explain(err error) error {
-	if w.saved.Load() && fault.KindOf(err) == fault.Forbidden {
+	if kind := fault.KindOf(err); w.saved.Load() && (kind == fault.Forbidden || kind == fault.NotFound) {
 		return fault.Unavailablef("the write is saved, but then %s", fault.From(err).Message).
 			WithFix("%s", fault.From(err).Fix)
 	}

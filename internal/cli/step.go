@@ -47,7 +47,12 @@ while saved signals lag the forecast. Ask with --dry-run before the ceremony.`,
 				if err != nil {
 					return err
 				}
-				result, err := a.printReport(ctx, svc, run, "")
+				var result report.Report
+				if noWait {
+					result, err = a.printReport(ctx, svc, run, "")
+				} else {
+					run, result, err = a.awaitReport(ctx, svc, run)
+				}
 				if err != nil {
 					return err
 				}
@@ -63,7 +68,7 @@ while saved signals lag the forecast. Ask with --dry-run before the ceremony.`,
 	cmd.MarkFlagsMutuallyExclusive("no-wait", "dry-run")
 	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
 	flags.Var(parsed(&request.PerformedAt, input.ParseDate), "performed",
-		"the `TIME` at which the step was really carried out")
+		"the `TIME` at which a real rollover's step was carried out")
 	flags.StringVar(&request.Reason, "reason", "",
 		"the `TEXT` that says why an irreversible step goes ahead without a go, or why a date is corrected")
 	flags.StringVar(&request.Approval, "seal", "",
@@ -98,10 +103,7 @@ func (a *app) step(
 	} else {
 		a.notef("Step %s is saved.%s", request.Step, date)
 	}
-	if noWait {
-		return run, nil
-	}
-	return a.awaitSaved(ctx, svc, run, 0)
+	return run, nil
 }
 
 func (a *app) tryStep(ctx context.Context, svc service.Service, request service.StepRequest) error {

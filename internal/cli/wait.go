@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/report"
 )
 
 // patience is how long to wait for a report that the command can do without, once it has stopped advancing.
@@ -42,17 +43,38 @@ func (a *app) await(
 	return waited, err
 }
 
-// awaitSaved is await after a write. If the run is stopped meanwhile, it
-// prints the report, since exit code 3 without one says that nothing was saved.
+// awaitSaved is await after a write. If the reports will not come, it
+// prints those that there are, since exit code 3 without a report says that nothing was saved.
 func (a *app) awaitSaved(
 	ctx context.Context, svc service.Service, run journal.Run, limit time.Duration,
 ) (journal.Run, error) {
 	run, err := a.await(ctx, svc, run, limit)
-	if fault.KindOf(err) == fault.Refused && run.Stopped() != nil {
+	if fault.KindOf(err) == fault.Refused {
 		_, unprinted := a.printReport(ctx, svc, run, "")
 		err = cmp.Or(unprinted, err)
 	}
 	return run, err
+}
+
+// awaitReport waits for a run's reports after a write, and prints them. It returns them with the state that they
+// are of, so it waits again if somebody has changed the run in between.
+func (a *app) awaitReport(
+	ctx context.Context, svc service.Service, run journal.Run,
+) (journal.Run, report.Report, error) {
+	for {
+		awaited, err := a.awaitSaved(ctx, svc, run, 0)
+		if err != nil {
+			return awaited, report.Report{}, err
+		}
+		result, latest, err := service.ReportAndState(ctx, svc, awaited)
+		if err != nil {
+			return awaited, result, err
+		}
+		if latest.Head == awaited.Head {
+			return latest, result, a.print(result, func(s *screen) { a.drawReport(s, latest, result, false) })
+		}
+		run = latest
+	}
 }
 
 func (a *app) watch(

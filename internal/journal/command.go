@@ -167,9 +167,13 @@ type PackedSeal struct {
 	Shares     []byte `json:"cutoffs,omitempty"`
 }
 
+// MaxOfferBytes bounds the JSON of a PackedSealing, so that it fits a request and a command.
+const MaxOfferBytes = 14 << 20
+
 // Pack returns the sealing in the form that a Command takes.
+// It leaves out the last seals if they do not fit, and the run then still awaits those.
 func (s Sealing) Pack() (*PackedSealing, error) {
-	offer := &PackedSealing{Epoch: s.Epoch}
+	offer, size := &PackedSealing{Epoch: s.Epoch}, 0
 	for _, seal := range s.Seals {
 		encoded, err := json.Marshal(seal.Report)
 		if err != nil {
@@ -179,7 +183,16 @@ func (s Sealing) Pack() (*PackedSealing, error) {
 		if len(seal.Shares) <= MaxSharesBytes {
 			packed.Shares = seal.Shares
 		}
-		offer.Seals = append(offer.Seals, packed)
+		size += len(mustEncode(packed))
+		switch {
+		case size <= MaxOfferBytes:
+			offer.Seals = append(offer.Seals, packed)
+		case len(offer.Seals) > 0:
+			return offer, nil
+		default:
+			return nil, fault.BadInputf("the report for %s has %d bytes as stored, and the limit is %d",
+				seal.Report.Step, size, MaxOfferBytes)
+		}
 	}
 	return offer, nil
 }

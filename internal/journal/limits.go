@@ -26,12 +26,22 @@ const (
 )
 
 // CheckName reports why a run cannot have this name.
-func CheckName(name string) error {
+func CheckName(name string) error { return checkName(name, "run") }
+
+// CheckSweep reports why a sweep cannot have this name. The empty one stands for no sweep.
+func CheckSweep(name string) error {
+	if name == "" {
+		return nil
+	}
+	return checkName(name, "sweep")
+}
+
+func checkName(name, of string) error {
 	first, _ := utf8.DecodeRuneInString(name)
 	awkward := func(r rune) bool { return !unicode.IsPrint(r) || r == '/' || r == '\\' || r == utf8.RuneError }
 	if len(name) > MaxNameBytes || !unicode.In(first, unicode.Letter, unicode.Digit) ||
 		strings.ContainsFunc(name, awkward) {
-		return fault.BadInputf("%s cannot name a run", input.Quote(name)).
+		return fault.BadInputf("%s cannot name a %s", input.Quote(name), of).
 			WithFix("start with a letter or digit, and use at most %d bytes of printable text without slashes",
 				MaxNameBytes)
 	}
@@ -40,6 +50,18 @@ func CheckName(name string) error {
 
 // CheckNote reports why the journal would not keep this note.
 func CheckNote(note string) error { return checkLength("note", note, MaxNoteBytes) }
+
+// checkNewLimits has the limits that only a command's sender checks, since older logs may hold commands beyond them.
+func (c Command) checkNewLimits() error {
+	err := cmp.Or(c.checkLimits(), checkLength("actor's name", c.Actor, MaxNoteBytes))
+	if r := c.ShutOut; r != nil {
+		err = cmp.Or(err, checkLength("member's name", r.Member+r.Role, MaxNoteBytes))
+		for _, key := range r.Keys {
+			err = cmp.Or(err, checkLength("key", key, MaxNoteBytes))
+		}
+	}
+	return err
+}
 
 func (c Command) checkLimits() error {
 	err := cmp.Or(CheckNote(c.Note), checkLength("request id", c.RequestID, MaxNameBytes))

@@ -14,10 +14,6 @@ type Observe struct {
 	Signals report.Signals `json:"signals"`
 }
 
-// ErrAmendedSince refuses a finding about a forecast that the run no longer has.
-var ErrAmendedSince = fault.Refusedf("the run has been amended since the signals were compared with it").
-	WithFix("compare them again")
-
 func (l *Ledger) observe(b *runRecord, c Command) error {
 	found := c.Observe.Signals
 	nested := func(part report.Signals) bool { return len(part.Parts) > 0 }
@@ -28,7 +24,8 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
 		return nil
 	case c.Observe.Of != b.Inputs:
-		return ErrAmendedSince
+		return fault.Refusedf("run %s has been amended since the signals were compared with it", b.Name).
+			WithFix("compare them again")
 	}
 	b.append(c.At, Entry{Kind: KindSignals, Actor: c.Actor, Note: c.Note, Signals: &found})
 	if c.Format > 3 {

@@ -44,7 +44,7 @@ func NewStore(ledger *Ledger, log Log) *Store { return &Store{ledger, log} }
 
 // Write dates a command and returns the run as the command left it.
 func (s *Store) Write(ctx context.Context, command Command) (Run, error) {
-	if err := command.checkLimits(); err != nil {
+	if err := command.checkNewLimits(); err != nil {
 		return Run{}, err
 	}
 	command.At, command.Attempt = time.Now().Truncate(time.Millisecond), attemptOf(ctx)

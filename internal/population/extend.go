@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -38,6 +39,31 @@ func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, er
 		return nil, err
 	}
 	return to.combine()
+}
+
+// RepeatedBy reports whether an extension adds nothing but mends that the roster has, in the same order.
+// Mends have no names, so Extend cannot refuse them as it does a repeat of anything else.
+func (r *Roster) RepeatedBy(extended *Manifest) bool {
+	known := r.manifest.Mends
+	added := extended.Mends[len(known):]
+	if extended.Items() != r.manifest.Items()+len(added) {
+		return false
+	}
+	for from := 0; from+len(added) <= len(known); from++ {
+		if reflect.DeepEqual(known[from:from+len(added)], added) {
+			return true
+		}
+	}
+	return false
+}
+
+// Items counts the resolvers, profiles and mends. Every extension raises it.
+func (m *Manifest) Items() int {
+	items := len(m.Profiles) + len(m.Mends)
+	for _, g := range m.Groups {
+		items += int(g.Count + g.Rows)
+	}
+	return items
 }
 
 // reopen returns a reader that has all of the roster but its rows, and has yet to read some files.

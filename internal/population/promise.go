@@ -74,6 +74,9 @@ func (d *drawing) observedAt(room *Resolver) int64 {
 		if b := &room.Behaviours[i]; b.Observed {
 			at = max(at, b.ObservedAt)
 		}
+		for _, learned := range room.Behaviours[i].Learned {
+			at = max(at, learned.PendingSince) // It dates the evidence also if it is before the plan's start.
+		}
 	}
 	return at
 }

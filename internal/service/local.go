@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"io"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/journal"
@@ -80,13 +81,22 @@ func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress,
 		return Progress{}, err
 	}
 	const almostDone = 0.99 // Computed is not yet sealed.
-	progress := Progress{Run: run}
+	progress := Progress{Run: run, OtherModel: run.Computing() && run.Model != jobs.Model && l.onlyThisRelease(ctx)}
 	if run.Complete() && !run.AwaitsSeeds() {
 		progress.Fraction = 1
 	} else if len(answer) > 0 || after == 0 { // A first look has no earlier fraction to go on showing.
 		progress.Fraction = min(<-answer, almostDone)
 	}
 	return progress, nil
+}
+
+// onlyThisRelease reports whether the coordinators are known to have this release. In an upgrade, some have not.
+func (l *Local) onlyThisRelease(ctx context.Context) bool {
+	nodes, err := l.nodes(ctx)
+	nodes = slices.DeleteFunc(nodes, func(n Node) bool { return n.Role != "coordinator" })
+	up := func(n Node) bool { return n.Up }
+	unusual := func(n Node) bool { return n.Up && n.Detail != "" }
+	return err == nil && (len(nodes) == 0 || slices.ContainsFunc(nodes, up)) && !slices.ContainsFunc(nodes, unusual)
 }
 
 // Journal implements Service.

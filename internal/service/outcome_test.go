@@ -48,7 +48,7 @@ func TestOfTwoWordingsOfARealStepOneIsRefused(t *testing.T) {
 		ctx := atOnce(t, c)
 		step := service.StepRequest{
 			Run: "r", Step: "publish", Note: "Ann was there", RequestID: "ann",
-			PerformedAt: time.Date(2027, 4, 11, 9, 0, 0, 0, time.UTC),
+			PerformedAt: time.Date(2027, 4, 11, 0, 0, 0, 0, time.UTC),
 		}
 		saved := must.Have(c.Step(ctx, step))
 		step.Note, step.Reason = second.note, second.reason

@@ -70,8 +70,27 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 		return l.correct(ctx, run, command, decide)
 	case run.Actual && phase == run.Saved+1 && !request.PerformedAt.IsZero():
 		return l.stepAsPerformed(ctx, run, command, decide)
+	case phase == run.Saved+1 && !request.PerformedAt.IsZero():
+		if err := l.checkPlannedDate(ctx, run, request.PerformedAt); err != nil {
+			return journal.Run{}, err
+		}
 	}
 	return decide(ctx, nil, command)
+}
+
+// checkPlannedDate refuses any other date for a rehearsal's next step than the one that its verdicts use.
+func (l *Local) checkPlannedDate(ctx context.Context, run journal.Run, performed time.Time) error {
+	p, err := jobs.Plan(ctx, l.store, run.Plan)
+	if err != nil {
+		return err
+	}
+	if step := p.Steps[run.Saved]; !p.Time(step.At).Equal(performed) {
+		return fault.BadInputf("run %s is a rehearsal, so the step %s keeps its planned date, %s",
+			run.Name, step.ID, p.Date(step.At)).
+			WithFix("leave out --performed, or first move the step with `rollcall amend`; " +
+				"the record of a real rollover begins with `rollcall rehearse --actual`")
+	}
+	return nil
 }
 
 // correct makes an amendment of a step's command, which moves that saved step to another date.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/report"
@@ -39,6 +40,11 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 		if err != nil {
 			return last.Run, err
 		}
+		if next.OtherModel {
+			return next.Run, fault.Refusedf("run %s lacks reports of model %s, which no coordinator computes",
+				run.Name, next.Run.Model).
+				WithFix("judge it anew with `rollcall amend %s --new-model`", display.Argument(run.Name))
+		}
 		if wait.Show != nil {
 			wait.Show(next)
 		}
@@ -60,25 +66,32 @@ func replaced(run journal.Run) error {
 		WithFix("see who deleted it with `rollcall runs --deleted`")
 }
 
-// checkPresent fails if a run has been deleted. If it has not, all that was read under its name so far was its own.
-func checkPresent(ctx context.Context, s Service, run journal.Run) error {
+// stateOf fails if a run has been deleted. If it has not, all that was read under its name so far was its own.
+func stateOf(ctx context.Context, s Service, run journal.Run) (journal.Run, error) {
 	named, err := s.Run(ctx, run.Name)
 	if err == nil && named.Replaces(run) {
-		return replaced(run)
+		return named, replaced(run)
 	}
-	return err
+	return named, err
 }
 
 // ReportOf returns this very run's report, and never that of a later run with its name.
 func ReportOf(ctx context.Context, s Service, run journal.Run) (report.Report, error) {
+	result, _, err := ReportAndState(ctx, s, run)
+	return result, err
+}
+
+// ReportAndState is ReportOf, and also returns the run's state from just afterwards.
+// If that has the given head, the report is that of the given state.
+func ReportAndState(ctx context.Context, s Service, run journal.Run) (report.Report, journal.Run, error) {
 	result, err := s.Report(ctx, run.Name)
 	if err == nil {
-		err = checkPresent(ctx, s, run)
+		run, err = stateOf(ctx, s, run)
 	}
 	if err != nil {
-		return report.Report{}, err
+		return report.Report{}, journal.Run{}, err
 	}
-	return result, nil
+	return result, run, nil
 }
 
 // computing reports whether a coordinator is leading a run and some worker can take work.
@@ -111,10 +124,10 @@ func StepWhenReady(ctx context.Context, s Service, request StepRequest, wait Wai
 	if _, err := Await(ctx, s, run, wait); errors.Is(err, ErrStalled) || ctx.Err() != nil {
 		return saved, refusal
 	}
-	// The ledger refuses the step if the run is deleted after this version, and checkPresent if it was before.
+	// The ledger refuses the step if the run is deleted after this version, and stateOf if it was before.
 	since, err := s.Version(ctx)
 	if err == nil {
-		err = checkPresent(ctx, s, run)
+		_, err = stateOf(ctx, s, run)
 	}
 	if err != nil {
 		return saved, refusal

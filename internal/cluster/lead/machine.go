@@ -156,6 +156,9 @@ func (m *Machine) Written(name string, state journal.Run, err error) {
 		// The trouble is this run's, and must not make the coordinator look cut off.
 		r.writingSince = 0
 		m.backOff(r)
+		if r.seals != nil && fault.KindOf(err) == fault.BadInput { // The same reports would be turned away again.
+			r.seals, r.halt = nil, err.Error()
+		}
 	default:
 	}
 	m.decide()

@@ -18,8 +18,8 @@ const Path = "/replica/v1/messages"
 const (
 	// queueBytes bounds the messages that wait for one peer. Further ones are lost, as they may be anyway.
 	queueBytes = 8 << 20
-	// maxBatch is the most that a full queue can amount to.
-	maxBatch = 2*queueBytes + MaxCommand
+	// maxBatch is the most that a full queue can amount to. A page holds whole records, which grow with each command.
+	maxBatch = 2*queueBytes + 1<<30
 	// A post is given up after postTimeout, plus the time that its body takes at slowestLink.
 	postTimeout = 2 * time.Second
 	slowestLink = 128 << 10 // bytes per second

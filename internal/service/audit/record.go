@@ -26,6 +26,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/report"
 )
 
 // A Record is a run's history with its evidence. An unsigned export has the history alone.
@@ -150,7 +151,35 @@ func Read(ctx context.Context, exported io.Reader) (*Record, error) {
 	if err == nil && !r.holdsJust(named) {
 		err = fault.Refusedf("the record holds a plan, population, chunk or report that no entry names as such")
 	}
+	if err == nil {
+		err = r.checkSeals()
+	}
 	return r, err
+}
+
+// checkSeals demands that each seal says what its report does, and that a safe point rests on a sealed report.
+func (r *Record) checkSeals() error {
+	sealed := map[journal.Sealed]bool{}
+	for _, entry := range r.Entries {
+		switch {
+		case entry.Seal == nil:
+		case entry.Kind != journal.KindSafePoint:
+			var text struct {
+				Step     string          `json:"step"`
+				Digest   string          `json:"digest"`
+				Decision report.Decision `json:"decision"`
+			}
+			err := json.Unmarshal([]byte(r.Reports[entry.Seal.Report]), &text)
+			if err != nil || text.Step != entry.Step || text.Digest != entry.Seal.Digest ||
+				text.Decision != entry.Seal.Decision {
+				return fault.Refusedf("the report that entry %d seals says something else than its seal", entry.Seq)
+			}
+			sealed[*entry.Seal] = true
+		case !sealed[*entry.Seal]:
+			return fault.Refusedf("the safe point in entry %d rests on no report that was sealed", entry.Seq)
+		}
+	}
+	return nil
 }
 
 // holdsJust reports whether each blob stands where the other evidence has it, and nothing else does.

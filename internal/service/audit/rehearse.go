@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"encoding/json"
 	"runtime"
 	"slices"
 
@@ -21,7 +22,7 @@ type Rehearsed struct {
 }
 
 // Rehearse computes every sealed report again from the record's own inputs, superseded ones too.
-// It is refused if a digest or a decision differs, or if no report could be compared.
+// It is refused if any differs in any way, or if no report could be compared.
 func (r *Record) Rehearse(ctx context.Context) (*Rehearsed, error) {
 	if len(r.Plans) == 0 {
 		return nil, fault.Refusedf("the export holds no plan or population to rehearse").WithFix("export the run again")
@@ -74,5 +75,10 @@ func compare(entry journal.Entry, phases []report.Phase) error {
 		return fault.Refusedf("entry %d seals %s as %s with digest %s, but its inputs give %s with digest %s",
 			entry.Seq, entry.Step, entry.Seal.Decision, entry.Seal.Digest, got.Decision, got.Digest)
 	}
-	return nil
+	text, err := json.Marshal(phases[i])
+	if err == nil && journal.Hash(text) != entry.Seal.Report {
+		return fault.Refusedf("entry %d seals a report for %s whose text is not what its inputs give",
+			entry.Seq, entry.Step)
+	}
+	return err
 }

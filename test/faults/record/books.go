@@ -89,7 +89,7 @@ func (b books) checkWrite(write *Call, final []Entry) {
 		b.broke(Saved, "%v was saved %d times", write, times)
 	case write.Outcome == Done && times == 0:
 		b.broke(Saved, "%v is not in the last journal", write)
-	case write.Outcome == Refused && times > 0 && !b.repeatsCommand(write):
+	case write.Outcome == Refused && times > 0:
 		b.broke(Final, "%v is in the last journal", write)
 	}
 	for _, read := range b.reads {
@@ -97,12 +97,6 @@ func (b books) checkWrite(write *Call, final []Entry) {
 			b.broke(Saved, "%v is missing from %v", write, read)
 		}
 	}
-}
-
-// repeatsCommand reports whether an earlier command may have saved the finding, against a forecast that is now gone.
-func (b books) repeatsCommand(write *Call) bool {
-	earlier := func(c *Call) bool { return c.Note == write.Note && c.Outcome == Unknown && c.Answered <= write.Sent }
-	return write.Kind == SaveSignals && write.Request == "" && slices.ContainsFunc(b.calls, earlier)
 }
 
 // saved returns one copy of each saved write, in the journal's order.

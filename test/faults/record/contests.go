@@ -124,12 +124,11 @@ func (c contest) checkIdentity(write *Call) {
 
 // checkAnswer holds what a write's sender was told against what was saved.
 func (c contest) checkAnswer(write *Call) {
-	deletedMeanwhile := write.Kind == Rehearse && write.ExitCode == 2 && c.doomed(write, write.Answered)
 	for _, read := range c.witnesses(write) {
 		switch traces := read.traces(write); {
 		case traces > 1:
 			c.broke(Final, "%v was saved twice", write)
-		case traces == 1 && write.Outcome == Refused && !deletedMeanwhile:
+		case traces == 1 && write.Outcome == Refused:
 			c.broke(Final, "%v was refused, and yet it is saved", write)
 		case traces == 0 && write.Outcome == Done && read.Sent > write.Answered && !read.excuses(write):
 			c.broke(Saved, "%v was acknowledged, but %v lacks it", write, read)

@@ -43,7 +43,7 @@ func (s *story) repeat(name, original string) { s.add(name, *s.calls[original]).
 func TestDoctoredNamesakesFail(t *testing.T) {
 	first := Inputs{Seed: 1}
 	tryContest(t, func(s *story) {
-		s.add("waiter", Call{Kind: Rehearse, Inputs: first, Outcome: Refused, ExitCode: 2}).Answered = never - 1
+		s.add("waiter", Call{Kind: Rehearse, Inputs: first, Outcome: Unknown, ExitCode: 4}).Answered = never - 1
 		s.add("step", Call{Kind: Step, Phase: 1, Inputs: first, Request: "a"})
 		s.add("same step", Call{Kind: Step, Phase: 1, Inputs: first, Request: "b"})
 		s.read("journal", 1, "step")
@@ -60,8 +60,8 @@ func TestDoctoredNamesakesFail(t *testing.T) {
 		{"a waiter prints its namesake's report", Identity, "report of seed 2", func(s *story) {
 			s.calls["waiter"].Outcome, s.calls["waiter"].Report = Done, &Report{Seed: 2}
 		}},
-		{"a waiter that saved its run exits with 3", Final, "yet it is saved", func(s *story) {
-			s.calls["waiter"].ExitCode = 3
+		{"a waiter that saved its run exits with 2", Final, "yet it is saved", func(s *story) {
+			s.calls["waiter"].Outcome, s.calls["waiter"].ExitCode = Refused, 2
 		}},
 		{"an answered request acts on a namesake", Identity, "another run", func(s *story) {
 			s.show("last journal", "late copy")
