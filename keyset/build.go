@@ -16,7 +16,7 @@ func Build(p *plan.Plan) (*Timeline, error) {
 		return nil, err
 	}
 	t := &Timeline{Start: p.Start, Keys: keys(p), DataTTL: p.Zone.MaxTTL, Sites: sites(p), End: p.End}
-	t.InitialSigners = t.Named(p.Initial.Sign...)
+	t.InitialSigners, t.ResignEvery = t.Named(p.Initial.Established()...), p.Zone.ResignEvery
 	states := p.States()
 	t.Phases = t.phases(p, states)
 
@@ -26,13 +26,38 @@ func Build(p *plan.Plan) (*Timeline, error) {
 	if err := t.sign(p.Zone, states, served); err != nil {
 		return nil, err
 	}
-	return t, nil
+	return t, t.sizeEarlierSets()
+}
+
+func (t *Timeline) sizeEarlierSets() (err error) {
+	for i := range t.Keys {
+		if key := &t.Keys[i]; err == nil && Always < key.PublishedSince && key.PublishedSince <= t.Sets[0].From {
+			key.BytesBefore, err = t.size(t.AsOf(t.Sets[0], key.PublishedSince-1))
+		}
+	}
+	return err
+}
+
+// AsOf returns a set from before the plan's start without the keys that appeared after a moment.
+func (t *Timeline) AsOf(set KeySet, at int64) KeySet {
+	for i := range t.Keys {
+		key := &t.Keys[i]
+		if at >= key.PublishedSince {
+			continue
+		}
+		set.Published &^= 1 << i
+		set.Signers &^= 1 << i
+		if key.BytesBefore > 0 {
+			set.Bytes = min(set.Bytes, key.BytesBefore)
+		}
+	}
+	return set
 }
 
 func keys(p *plan.Plan) (keys []Key) {
 	for _, name := range p.KeyNames() {
 		key := Key{Name: name, Key: p.Keys[name], PublishedSince: Never}
-		if since, standby := p.Initial.PublishedSince[name]; standby {
+		if since, dated := p.Initial.PublishedSince[name]; dated {
 			key.PublishedSince = since
 		} else if slices.Contains(p.Initial.Sign, name) {
 			key.PublishedSince = Always
@@ -166,10 +191,8 @@ func (t *Timeline) content(at int64, state plan.State, zoneKeys []ZoneKey) KeySe
 		TTL: state.TTL, ZoneSince: Never, ZoneUntil: Always,
 	}
 	set.Signers = t.Named(state.Signers...) | set.Revoked
-	for i, key := range t.Keys {
-		if at < 0 && at < key.PublishedSince {
-			set.Published &^= 1 << i
-		}
+	if at < 0 {
+		set = t.AsOf(set, at)
 	}
 	for _, key := range zoneKeys {
 		set.ZoneSince, set.ZoneUntil = min(set.ZoneSince, key.Signing.From), max(set.ZoneUntil, key.Signing.To)

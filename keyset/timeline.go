@@ -33,8 +33,10 @@ type Key struct {
 	Name string
 	dnskey.Key
 	// PublishedSince is when a key of the initial set first appeared: Always
-	// for an initial signer, and Never for a key outside the initial set.
+	// for one of InitialSigners, and Never for a key outside the initial set.
 	PublishedSince int64
+	// BytesBefore is the size of the response without the key and any newer one, if that is before the first set.
+	BytesBefore int
 }
 
 // ZoneKey is one zone-signing key. It signs the zone's data, never the key set.
@@ -95,14 +97,16 @@ type Timeline struct {
 	Keys []Key
 	// ZoneKeys holds those that appear in Sets.
 	ZoneKeys []ZoneKey
-	// InitialSigners is what a resolver's image holds by default.
+	// InitialSigners is what a resolver's image holds by default: the signers at the start, without any that is new.
 	InitialSigners Keys
 	// Sets is sorted by From. It continues the signing cycle backwards from the
 	// start, so that Sets[0] is at least a TTL and a propagation delay older.
 	Sets []KeySet
 	// DataTTL is the longest TTL of signed zone data.
 	DataTTL int64
-	Sites   []Site
+	// ResignEvery is the signing cycle.
+	ResignEvery int64
+	Sites       []Site
 	// Phases has the baseline, which is empty if a step is at the very start, and then one for each step.
 	Phases []Phase
 	End    int64

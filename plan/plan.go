@@ -99,8 +99,16 @@ type Roll struct{ At, From, Until int64 }
 // Initial is the key set at the start.
 type Initial struct {
 	Publish, Sign []string
-	// PublishedSince has a time for each key that is published but does not sign.
+	// PublishedSince has a time for each key that is published but does not sign, or that signs beside an older one.
 	PublishedSince map[string]int64
+}
+
+// Established returns the signers that resolvers are taken to have had all along: those without a PublishedSince.
+func (i Initial) Established() []string {
+	return slices.DeleteFunc(slices.Clone(i.Sign), func(name string) bool {
+		_, dated := i.PublishedSince[name]
+		return dated
+	})
 }
 
 // Site is one place that serves the root.

@@ -122,6 +122,19 @@ func (r *reader) initial(fields input.Fields) {
 		}
 		r.Initial.PublishedSince[name] = at
 	}
+	// The signers that have been there longest are what resolvers start from, so only the others' dates count.
+	oldest := Never
+	for _, name := range r.Initial.Sign {
+		if _, dated := since[name]; !dated {
+			since[name] = Always
+		}
+		oldest = min(oldest, since[name])
+	}
+	for _, name := range r.Initial.Sign {
+		if since[name] > oldest {
+			r.Initial.PublishedSince[name] = since[name]
+		}
+	}
 }
 
 func (r *reader) steps(fields input.Fields) {

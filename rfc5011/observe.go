@@ -9,7 +9,7 @@ import (
 // if the resolver's clock lies within its signatures' validity.
 // It returns the keys whose hold-down was running, and has started again.
 func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) (postponed keyset.Keys) {
-	if s.Off || !s.Timed() && !s.seeded && set.Revoked&s.Trusted == 0 && set.Published&s.supported == s.stored() {
+	if s.Off || !s.Timed() && !s.seeded && set.Revoked&s.Trusted == 0 && set.Published&s.supported == s.Stored() {
 		return 0 // Nothing is new, and nothing is waiting.
 	}
 	if s.profile.PromotesUnverified {
@@ -103,12 +103,12 @@ func (s *Store) learn(set *keyset.KeySet, now int64) (postponed keyset.Keys) {
 		s.seenTwice |= s.Pending & published
 	}
 	s.promote(s.Pending&published, now)
-	if added := published &^ (s.stored() | s.Pending | s.Revoked); added != 0 {
+	if added := published &^ (s.Stored() | s.Pending | s.Revoked); added != 0 {
 		s.startHoldDown(added, set.Signers&s.Trusted, set.TTL, now)
 	}
 
-	s.stamp(s.stored()&^published&^s.Missing, now)
-	s.Missing = s.stored() &^ published
+	s.stamp(s.Stored()&^published&^s.Missing, now)
+	s.Missing = s.Stored() &^ published
 	if s.profile.KeepsMissingFor > 0 && s.Trusted != s.Missing {
 		expired := s.older(s.Missing, now, s.profile.KeepsMissingFor)
 		s.Trusted &^= expired
@@ -147,6 +147,11 @@ func (s *Store) firstStart(published keyset.Keys, ttl, now int64) {
 	if s.profile.TrustsAllAtFirstStart {
 		s.accept(published, now)
 	}
+	s.save(published)
+}
+
+// save stores the configured anchors, as far as the program does so with those that are not published.
+func (s *Store) save(published keyset.Keys) {
 	if s.profile.DropsUnpublishedDS {
 		s.Trusted &^= s.digests &^ published
 	}

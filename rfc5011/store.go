@@ -57,11 +57,25 @@ func (s *Store) Seeded() bool { return s.seeded }
 // Resume marks the state as one that an earlier run of the program stored.
 func (s *Store) Resume() { s.seeded, s.digests = false, 0 }
 
+// ResumeWith is Resume, if only some of the configured anchors were published when they were stored.
+// Any other that the program did not store keeps the hold-down that it has in an earlier state.
+func (s *Store) ResumeWith(published keyset.Keys, earlier *Store) {
+	configured := s.Trusted
+	s.save(published)
+	waiting := earlier.Pending & configured &^ s.Stored()
+	s.Pending |= waiting
+	s.seenTwice |= earlier.seenTwice & waiting
+	for key := range each(waiting) {
+		s.records.set(key, earlier.records.get(key))
+		s.stamp(1<<key, earlier.stamps.get(key))
+	}
+}
+
 // Trust adds keys as if their hold-down had ended (the AddTime event).
 func (s *Store) Trust(keys keyset.Keys) {
 	s.Trusted |= keys & s.supported &^ s.Revoked
 	s.unsaved &^= keys
-	s.forgetPending(s.stored())
+	s.forgetPending(s.Stored())
 	s.Off = s.Off && s.Trusted == 0
 }
 
@@ -139,7 +153,7 @@ func (s *Store) MissingSince(since int64) { s.stamp(s.Missing, since) }
 
 // Restart reloads the stored state (promotes_at_start, when_all_revoked).
 func (s *Store) Restart(now int64) {
-	s.Trusted, s.unsaved = s.stored(), 0
+	s.Trusted, s.unsaved = s.Stored(), 0
 	if s.profile.PromotesAtStart {
 		s.accept(s.older(s.Pending, now, s.profile.AddHoldDown), now)
 	}
@@ -148,8 +162,8 @@ func (s *Store) Restart(now int64) {
 	}
 }
 
-// stored returns the trusted keys that outlive a restart.
-func (s *Store) stored() keyset.Keys { return s.Trusted &^ s.unsaved }
+// Stored returns the trusted keys that outlive a restart.
+func (s *Store) Stored() keyset.Keys { return s.Trusted &^ s.unsaved }
 
 // Verifies reports whether a trusted key signs the set. A revoked key vouches only for its own
 // revocation (section 2.1).

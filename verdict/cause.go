@@ -77,7 +77,8 @@ var descriptions = [Causes]description{
 		"Let it fall back to the root, or make the cache redundant."},
 	UpstreamFailing: {"upstream-failing", "Its shared cache could not fetch the key set, or withheld it.",
 		"Repair the cache."},
-	BadSignatures: {"bad-signatures", "The root served the key set with signatures that no key verifies.",
+	BadSignatures: {"bad-signatures",
+		"The root served the key set with signatures that no key verifies, or only with those of revoked keys.",
 		"Verify each key set before it leaves the signer."},
 }
 

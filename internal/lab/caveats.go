@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
@@ -24,6 +25,10 @@ var linkCaveats = []struct {
 		return l.AnchorRefresh != population.AnchorRefresh{} || l.RepairAfter > 0
 	}},
 	{"The lab takes its anchors as observed at the start.", func(l rig.Link) bool { return l.ObservedAt != 0 }},
+	{"The lab carries out no mend that has a date.", func(l rig.Link) bool { return len(l.Mends) > 0 }},
+	{"The lab plays no birth or outage that is dated before the start.", func(l rig.Link) bool {
+		return keyset.Always < l.Born && l.Born < 0 || len(l.Outages) > 0 && l.Outages[0].From < 0
+	}},
 	{"Only Unbound can be permissive.", func(l rig.Link) bool {
 		return l.Validation == population.Permissive && l.Program != "unbound"
 	}},

@@ -207,7 +207,6 @@ func (d *drawing) learned(b *Behaviour) {
 	}
 }
 
-// installs also applies those before the plan's start to the image.
 func (d *drawing) installs(b *Behaviour) {
 	b.Installs = b.Installs[:0]
 	list, imaged := d.field(fieldInstalls), keyset.Always
@@ -218,10 +217,11 @@ func (d *drawing) installs(b *Behaviour) {
 		}
 		at := d.number(d.child(entry, installAt), keyset.Never)
 		anchors := d.keys(d.child(entry, installAnchors), d.roster.timeline.InitialSigners)
-		if at >= 0 && at < d.roster.timeline.End {
+		if at < d.roster.timeline.End {
 			b.Installs = append(b.Installs, Install{at, anchors})
-		} else if at < 0 && at >= imaged {
-			imaged, b.Anchors = at, anchors
+		}
+		if at < 0 {
+			imaged = max(imaged, at)
 		}
 	}
 	sortInstalls(b.Installs)

@@ -163,7 +163,9 @@ func TestFields(t *testing.T) {
 		},
 		"installs: [{at: 9d, anchors: [K2]}, {at: -1d, anchors: [K1, K2]}, {at: 2d, anchors: [K1]}, {at: 3d, " +
 			"anchors: [], share: 0%}]": func(b *behaviour) {
-			b.Anchors, b.Installs = k1|k2, []population.Install{{At: 2 * day, Anchors: k1}, {At: 9 * day, Anchors: k2}}
+			b.Installs = []population.Install{
+				{At: -day, Anchors: k1 | k2}, {At: 2 * day, Anchors: k1}, {At: 9 * day, Anchors: k2},
+			}
 		},
 		"restarts: [{at: 50d}, {every: 30d, offset: -10d}, {at: 1d}, {at: 100d}]": func(b *behaviour) {
 			b.Restarts.Times = []int64{day, 50 * day, 100 * day}

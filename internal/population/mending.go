@@ -88,7 +88,7 @@ func (s *Shard) mend(i int, r *Resolver, mends uint64) (first int64) {
 // outranked reports whether the resolver was observed after something was to be done to it.
 func (b *Behaviour) outranked(promised int64) bool { return b.Observed && b.ObservedAt > promised }
 
-// install adds the promised installs to a resolver's own. Anchors are one more, unless they are there at the start.
+// install adds the promised installs to a resolver's own. Anchors are one more.
 func (p *promise) install(b *Behaviour) (first int64) {
 	first = keyset.Never
 	installs := p.values.Installs
@@ -97,18 +97,32 @@ func (p *promise) install(b *Behaviour) (first int64) {
 	}
 	for _, install := range installs {
 		install.At = max(install.At, p.from)
-		switch {
-		case b.outranked(install.At):
+		if b.outranked(install.At) {
 			continue
-		case install.At < 0:
-			b.Anchors = install.Anchors
-		default:
-			b.Installs = append(b.Installs, install)
 		}
 		first = min(first, install.At)
+		if install.At == keyset.Always {
+			install.At = b.afterFirstImage()
+		}
+		b.Installs = append(b.Installs, install)
 	}
 	sortInstalls(b.Installs)
 	return first
+}
+
+// afterFirstImage returns the date of an install that has none: after the resolver has made a state of its own image,
+// and after its own installs, as far as those come before the plan's start.
+func (b *Behaviour) afterFirstImage() int64 {
+	at := keyset.Always
+	if b.Born < 0 {
+		at = min(b.Born+1, -1)
+	}
+	for _, install := range b.Installs {
+		if install.At < 0 {
+			at = max(at, install.At)
+		}
+	}
+	return at
 }
 
 // change adds the promised keys and settings to a resolver, and returns when, or keyset.Never if it
@@ -133,7 +147,7 @@ func (p *promise) change(b *Behaviour) (at int64) {
 	switch {
 	case !m.Restarts && m.Then.RepairAfter == was.RepairAfter:
 		return keyset.Never
-	case m.At >= 0:
+	case m.At > keyset.Always:
 		b.Mends = append(b.Mends, m)
 	default:
 		*b = m.Then
@@ -151,9 +165,15 @@ func (b *Behaviour) configuredAs(other *Behaviour) bool {
 
 // addKeys puts keys into the image and the stored state with which the resolver starts.
 func (b *Behaviour) addKeys(keys keyset.Keys) {
+	accepted, _ := b.Stored()
 	b.Anchors |= keys
+	for i := range b.Installs {
+		if b.Installs[i].At < 0 {
+			b.Installs[i].Anchors |= keys
+		}
+	}
 	b.Learned = slices.DeleteFunc(b.Learned, func(l Learned) bool { return l.Key&keys != 0 })
-	for ; keys != 0 && b.HasLearned; keys &= keys - 1 {
+	for ; keys != 0 && accepted != 0; keys &= keys - 1 {
 		b.Learned = append(b.Learned, Learned{keys & -keys, keyset.Always})
 	}
 }

@@ -25,11 +25,11 @@ type Behaviour struct {
 	// Users is the resolver's, whose queries it answers.
 	Users   int64
 	Updates Updates
-	// Anchors is what the image holds at the start. Like every set of anchors, it may include Timeline.OtherKey.
+	// Anchors is what the image holds before any install. Like every set of anchors, it may include Timeline.OtherKey.
 	Anchors keyset.Keys
 	// AnchorsAsDS is set when the image holds digests instead of whole keys.
 	AnchorsAsDS bool
-	// Learned is the stored state at the start. It counts only if HasLearned is set.
+	// Learned is the stored state at ObservedAt. It counts only if HasLearned is set.
 	Learned    []Learned
 	HasLearned bool
 	// ObservedAt is when Learned, or Anchors if nothing is learned, was observed.
@@ -38,9 +38,8 @@ type Behaviour struct {
 	Observed bool
 	// SeenBefore holds the anchors of observations before that one, sorted by time.
 	SeenBefore []Install
-	// Mends is sorted by time.
-	Mends []Mended
-	// Installs is sorted by time.
+	// Mends and Installs are sorted by time. Some may lie before the plan's start.
+	Mends         []Mended
 	Installs      []Install
 	AnchorRefresh AnchorRefresh
 	// RepairAfter is how long it fails for want of a key before its owner steps in. Zero is never.
@@ -130,7 +129,7 @@ type Learned struct {
 	PendingSince int64
 }
 
-// Mended is an owner keeping a promise. One made for a time before the plan's start is part of the Behaviour itself.
+// Mended is an owner keeping a promise. One without a date is part of the Behaviour itself.
 type Mended struct {
 	At int64
 	// Keys join its image and its stored state.

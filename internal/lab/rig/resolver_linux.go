@@ -129,19 +129,23 @@ func (r *resolver) settings(now int64) *settings {
 
 // storedAtStart returns its first state, or nothing if it starts from its image alone.
 func (r *resolver) storedAtStart() []storedKey {
+	state := population.Behaviour{Learned: r.learned(r.order.Timeline)}
+	if len(state.Learned) == 0 && !r.HasLearned {
+		return nil
+	}
+	accepted, pending := state.Stored()
+	switch {
+	case !r.HasLearned: // It has made its state from its image, and gone on from there.
+		accepted |= r.Anchors
+	case accepted == 0:
+		accepted = r.Anchors &^ pending
+	}
 	var stored []storedKey
-	accepted := r.Anchors
-	learned := r.learned(r.order.Timeline)
-	for _, l := range learned {
-		if l.PendingSince == keyset.Always {
-			accepted |= l.Key
-		} else if l.Key&r.Anchors == 0 {
+	for _, l := range state.Learned {
+		if l.Key&accepted == 0 {
 			seen := r.clock.reads(seconds(l.PendingSince))
 			stored = append(stored, storedKey{r.zone.Anchors(l.Key)[0], true, seen, seen.Add(seconds(holdDown))})
 		}
-	}
-	if len(learned) == 0 && !r.HasLearned {
-		return nil
 	}
 	longAgo := r.clock.reads(seconds(-holdDown))
 	for _, key := range r.zone.Anchors(accepted) {

@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -100,7 +101,9 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 		}
 		for k, tally := range t.result.tallies {
 			tally.Add(parts[k], &t.row[first+k], t.drawn.Users)
-			if troubled {
+			if t.drawn.Opaque && resolver.PartlyOffline(t.accounts[:len(t.failures)], first+k) {
+				tally.AddPartlyOffline(t.job.frames[first+k], t.failures, t.drawn.Users)
+			} else if troubled {
 				tally.AddCandidates(t.job.frames[first+k], t.failures, t.drawn.Users)
 			}
 		}

@@ -15,7 +15,11 @@ type history struct {
 	rhythms  []rhythm
 	// views sums up the stretches, which most clients then never have to read.
 	views []viewed
+	gaps  []resolver.Gap
 }
+
+// Gaps implements resolver.Upstream.
+func (h *history) Gaps() []resolver.Gap { return h.gaps }
 
 // newHistory has room for each set that the root serves, unless a cache may well miss most, and for a few outages.
 func newHistory(w *resolver.World) *history {

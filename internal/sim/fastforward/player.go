@@ -115,6 +115,7 @@ func (p *Player) play(key draw.Key, b *population.Behaviour, counting resolver.C
 	}
 	r.Finish(s.Until)
 	if p.history != nil {
+		p.history.gaps = r.Gaps()
 		p.history.complete(s.Root)
 	}
 	return nil

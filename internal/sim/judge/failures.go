@@ -41,6 +41,15 @@ func (t *Tally) AddCandidates(frame *Frame, candidates [][]verdict.Failure, user
 	}
 }
 
+// AddPartlyOffline is AddCandidates if some of them never ran in the phase. Nothing shows that those would have
+// served its users, so it is in doubt throughout, unless the limits leave being offline out.
+func (t *Tally) AddPartlyOffline(frame *Frame, candidates [][]verdict.Failure, users int64) {
+	if !frame.excepted[verdict.Offline] {
+		candidates = nil
+	}
+	t.AddCandidates(frame, candidates, users)
+}
+
 func (t *Tally) addDisagreeing(frame *Frame, candidates [][]verdict.Failure, users int64) {
 	var room [8][]verdict.Failure
 	ahead := append(room[:0], candidates...)

@@ -94,7 +94,11 @@ func (y *Yardstick) Reports(frames []*judge.Frame) []report.Phase {
 		for phase, frame := range frames {
 			tally := &tallies[phase]
 			tally.Add(tally.Group(0), &y.Records[i][phase], r.Users)
-			tally.AddCandidates(frame, failures, r.Users)
+			if resolver.PartlyOffline(y.accounts[i], phase) {
+				tally.AddPartlyOffline(frame, failures, r.Users)
+			} else {
+				tally.AddCandidates(frame, failures, r.Users)
+			}
 		}
 	}
 	phases := make([]report.Phase, len(frames))

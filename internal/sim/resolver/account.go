@@ -151,6 +151,17 @@ func Judge(records []verdict.Record, accounts []Account) {
 	}
 }
 
+// PartlyOffline reports whether some of a resolver's candidates never ran in a phase, and others did.
+func PartlyOffline(accounts []Account, phase int) bool {
+	offline := 0
+	for i := range accounts {
+		if accounts[i].Records[phase].Cause == verdict.Offline {
+			offline++
+		}
+	}
+	return 0 < offline && offline < len(accounts)
+}
+
 // reconcile keeps the first candidate's details for as long as the others reach its verdict.
 // It is known to trust only the keys that all of them do.
 func reconcile(first, other Ending) Ending {

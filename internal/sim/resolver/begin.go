@@ -3,7 +3,6 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
 )
 
 // begin sets up the state that the resolver has in the last second before the plan.
@@ -19,19 +18,18 @@ func (r *Resolver) begin() {
 	r.life.clockSetAt, r.upkeep = keyset.Never, upkeep{repairAt: keyset.Never, refreshAt: keyset.Never}
 	r.awaitEvidence(0)
 	r.seed()
-	r.advanceSchedules(before)
+	r.recall()
 
-	if r.automatic && (r.startsFromLearned() || r.observedEarlier()) {
-		r.loadLearned()
-	}
-	if b.Born <= before {
-		r.life.born, r.starts = true, 1
-		if b.ClockSetAfter > 0 && r.lastStart()+b.ClockSetAfter > 0 {
+	if r.life.born {
+		r.starts = 1
+		if r.behaviour.ClockSetAfter > 0 && r.lastStart()+r.behaviour.ClockSetAfter > 0 {
 			r.awaitClock(r.lastStart())
 		}
-		r.warmUp()
+		if r.life.on && !r.life.crashed {
+			r.warmUp()
+		}
+		r.life.crashed = r.life.crashed || r.life.crashAt != keyset.Never
 		r.freezeIfReadOnly(0)
-		r.life.crashed = r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues
 		if !r.life.on || r.life.crashed {
 			r.halt()
 		} else if len(r.Upstreams) > 0 {
@@ -45,16 +43,12 @@ func (r *Resolver) begin() {
 	r.planUpkeep(before)
 }
 
-func (r *Resolver) loadLearned() {
-	r.store.Resume()
-	for _, learned := range r.behaviour.Learned {
-		if learned.PendingSince == keyset.Always {
-			r.store.Trust(learned.Key)
-		} else {
-			firstSeen := &r.World.Sets[r.World.SetAt(min(learned.PendingSince, r.behaviour.ObservedAt-1))]
-			r.store.Hold(learned.Key, firstSeen, r.clock.elapsed(learned.PendingSince))
-		}
-	}
+// lastStart returns the daemon's last start before the plan's.
+func (r *Resolver) lastStart() int64 { return max(r.started, r.restarts.Before(0)) }
+
+// probeCycle returns the mean gap between probes that get a set with some TTL.
+func (r *Resolver) probeCycle(ttl int64) int64 {
+	return meanInterval(r.profile, r.probeInterval(r.probedTTL(ttl), keyset.Never))
 }
 
 // warmUp gives a running resolver a cached key set of random age, and timers to match.
@@ -67,24 +61,15 @@ func (r *Resolver) warmUp() {
 	cycle := max(r.profile.CappedTTL(ttl), 1)
 	probeCycle := int64(0)
 	if r.automatic {
-		probeCycle = meanInterval(r.profile, r.probeInterval(r.probedTTL(ttl), keyset.Never))
+		probeCycle = r.probeCycle(ttl)
 		first, cycle = Probe, min(cycle, probeCycle)
 	}
 	fetched := -1 - ages.Below(0, cycle)
 	var got reply
 	r.receive(home, fetched, &got)
-	if !r.life.on {
-		// It has seen nothing since it went off, and has no cache to fill.
-		fetched += r.behaviour.Outages[r.schedules.outage].From
-	}
-	if r.automatic && (!r.startsFromLearned() || r.observedEarlier()) {
-		r.recall(r.learnable(w.Sets[got.set]), fetched, probeCycle)
-	}
-	if !r.life.on {
-		return
-	}
-
+	recalled := r.store // That has had this fetch, and whatever came after it.
 	r.conclude(first, fetched, &got)
+	r.store = recalled
 	timers := &r.Timers.Fetch
 	// Copies that end with their signature are in step, whatever their age.
 	r.entry.atRandom = r.cache.byProbes || timers[Refetch].Due == fetched+r.cache.period

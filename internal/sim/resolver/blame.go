@@ -39,6 +39,9 @@ func (r *Resolver) blameUntrusted(set int32) verdict.Cause {
 		for at > 0 && signers(w.eras[at-1])&held == 0 {
 			at--
 		}
+		for signers(w.eras[at]) == 0 {
+			at++
+		}
 		r.blame.untrusted = r.diagnose(signers(w.eras[at]), at, w.eras[at].From)
 		if at == 0 && r.blame.untrusted != verdict.UnsupportedAlgorithm && r.blame.untrusted != verdict.ClockError {
 			r.blame.untrusted = verdict.StaleAnchor

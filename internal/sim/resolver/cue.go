@@ -131,7 +131,7 @@ func (r *Resolver) Install(now int64) bool {
 	}
 	r.Account.reach(r, now)
 	for ; len(due) > 0 && due[0].At <= now; due = due[1:] {
-		r.install(due[0].Anchors)
+		r.install(due[0])
 	}
 	r.Record(now)
 	return true

@@ -1,10 +1,12 @@
 package resolver
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
 )
 
 // evidence is how a resolver stands with anchors that are observed after the plan's start (observed_at).
@@ -50,9 +52,6 @@ func (r *Resolver) awaitEvidence(now int64) {
 	r.automatic = r.automatic && hasLearnt && b.State != population.ReadOnly
 	r.blame.missed = ^observed
 }
-
-// startsFromLearned reports whether its stored state is known for the plan's start, or for a time before.
-func (r *Resolver) startsFromLearned() bool { return r.behaviour.HasLearned && !r.evidence.awaited }
 
 // learnable hides from a resolver, until it is observed, the new keys that it is then seen to lack.
 func (r *Resolver) learnable(set keyset.KeySet) keyset.KeySet {
@@ -103,13 +102,17 @@ func (r *Resolver) keysObservedAt(at int64) keyset.Keys {
 		anchors, _ := r.seenBy(at)
 		return anchors
 	}
-	keys := r.behaviour.Anchors
-	for _, learned := range r.behaviour.Learned {
-		if learned.PendingSince == keyset.Always && r.tracksKeys() {
-			keys |= learned.Key
-		}
+	b := r.behaviour
+	accepted, pending := b.Stored()
+	switch {
+	case accepted != 0 && r.tracksKeys(): // A program that has a state ignores its image.
+		return accepted
+	case accepted != 0: // Fixed anchors are the image's, and it was seen to have no others than these.
+		return cmp.Or(accepted&(b.Anchors|b.ImageAt(b.ObservedAt-1)), r.World.OtherKey())
+	case r.tracksKeys():
+		return b.Anchors &^ pending
 	}
-	return keys
+	return b.Anchors
 }
 
 // seedUnobserved gives it the anchors that it starts from before the observation.
@@ -151,19 +154,66 @@ func (r *Resolver) adoptEvidence(now int64) {
 	}
 	r.evidence = evidence{next: keyset.Never}
 	r.automatic = r.tracksKeys()
-	r.life.frozen = nil
-	if !r.automatic || !r.behaviour.HasLearned {
-		r.life.image = r.behaviour.Anchors
-	}
-	r.seed()
-	if r.automatic {
-		r.loadLearned()
-	}
-	r.freezeIfReadOnly(now)
+	r.takeObserved(now)
 	set := &r.World.Sets[r.served(int(r.route.Home), now)]
-	r.blame.missed, r.blame.forgotten = set.Published&^r.store.Trusted, 0
 	if r.automatic && !r.store.Off && r.life.on && !r.life.crashed {
 		r.resumeProbes(now, set)
+	}
+}
+
+// takeObserved gives the resolver the anchors of its last observation.
+func (r *Resolver) takeObserved(now int64) {
+	b, forecast := r.behaviour, r.store
+	trusted := r.keysObservedAt(b.ObservedAt)
+	accepted, _ := b.Stored()
+	if !b.HasLearned || !r.automatic && (b.Observed || accepted != 0) {
+		r.life.image = trusted
+	}
+	r.seed()
+	if r.automatic && (r.life.born || b.HasLearned) {
+		stored := trusted
+		if accepted == 0 && r.life.born {
+			stored = r.storable(&forecast, trusted, now)
+		}
+		r.store.Seed(r.profile, r.supported, trusted, b.AnchorsAsDS)
+		r.store.ResumeWith(stored, &forecast)
+		r.holdLearned()
+	}
+	r.life.frozen = nil
+	r.freezeIfReadOnly(now)
+	if r.life.born && b.Observed {
+		r.blame.missed, r.blame.forgotten = 0, 0
+		r.miss(r.World.publishedAt(now))
+	}
+}
+
+// storable returns the keys that the resolver can have stored, where only its image is observed. A date on that does
+// not store a key that was shipped early: it must have been published at the first start, or been learned since.
+func (r *Resolver) storable(forecast *rfc5011.Store, image keyset.Keys, now int64) keyset.Keys {
+	w, first := r.World, r.behaviour.Born
+	signing := signers(&w.Sets[w.SetAt(now)]) & w.publishedAt(now)
+	if signing&image == 0 { // It has had no set to make a state from.
+		return image
+	}
+	if r.behaviour.State == population.Lost {
+		first = r.started
+	}
+	if first == keyset.Always {
+		first = min(now, -1)
+	}
+	if !forecast.Seeded() {
+		signing |= forecast.Stored()
+	}
+	return signing | w.publishedAt(first)
+}
+
+// holdLearned starts the hold-downs that were seen to be running.
+func (r *Resolver) holdLearned() {
+	for _, learned := range r.behaviour.Learned {
+		if learned.PendingSince != keyset.Always {
+			firstSeen := &r.World.Sets[r.World.SetAt(min(learned.PendingSince, r.behaviour.ObservedAt-1))]
+			r.store.Hold(learned.Key, firstSeen, r.clock.elapsed(learned.PendingSince))
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 type Upstream interface {
 	// Offer fills in what the cache answers once its own events of that second are over.
 	Offer(now int64, offer *Offer)
+	Gaps() []Gap
 }
 
 // Offer is what a shared cache can answer at one moment.
@@ -177,7 +178,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		a.inDoubt, a.slow = a.inDoubt || offer.InDoubt, a.slow || offer.Slow
 		a.roams, a.leaks = a.roams || offer.Roams, a.leaks || offer.Leaks
 		a.objects = a.objects || offer.Bogus || offer.Failing
-		*got = reply{set: offer.Set, upstream: i, expires: offer.Expires, maxReply: int(offer.MaxReply)}
+		*got = r.replyOf(offer, i)
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if offer.Choice != (Choice{}) {
 			r.askUndecided(got, offer.Choice, now)
@@ -205,6 +206,11 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 	default:
 		*got = noReply(verdict.UpstreamDown)
 	}
+}
+
+// replyOf returns what one of its caches would send the resolver.
+func (r *Resolver) replyOf(offer *Offer, cache int) reply {
+	return reply{set: offer.Set, upstream: cache, expires: offer.Expires, maxReply: int(offer.MaxReply)}
 }
 
 // askAnyUpstream returns what comes of asking whichever of several caches (asks_any_upstream).

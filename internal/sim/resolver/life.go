@@ -125,7 +125,7 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 			s.next = install.At
 			break
 		}
-		r.install(install.Anchors)
+		r.install(install)
 		restarted = true
 	}
 	for ; s.restart < len(b.Restarts.Times); s.restart++ {
@@ -156,13 +156,24 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 }
 
 // install replaces the image's anchors. Whether they reach the stored state is up to the program (installs_reseed).
-func (r *Resolver) install(anchors keyset.Keys) {
-	r.life.image = anchors
+func (r *Resolver) install(install population.Install) {
+	if b := r.behaviour; b.Observed && install.At < b.ObservedAt && b.ObservedAt <= b.Born {
+		return // It has had from the outset what was observed afterwards.
+	}
+	r.life.image = install.Anchors
 	switch {
-	case !r.life.born:
+	case !r.life.born && (r.store.Seeded() || !r.automatic):
 		r.seed()
 	case r.automatic && r.profile.InstallsReseed:
-		r.storeKeys(anchors)
+		r.storeKeys(install.Anchors)
+	}
+}
+
+// addKeys puts keys into both the image and the stored state, as an owner does by hand.
+func (r *Resolver) addKeys(keys keyset.Keys) {
+	if keys != 0 {
+		r.life.image |= keys
+		r.storeKeys(keys)
 	}
 }
 
@@ -219,8 +230,7 @@ func (r *Resolver) startDaemon(now int64) {
 	r.started = now
 	r.starts++
 	r.forwarding.stranded = r.forwarding.stranded && r.behaviour.State != population.Lost
-	r.freezeIfReadOnly(now)
-	if r.life.frozen != nil && r.profile.WhenReadOnly != profile.Continues {
+	if !r.canStart(now) {
 		r.life.crashed = true
 		return
 	}
@@ -269,6 +279,7 @@ func (r *Resolver) reloadAnchors(now int64) {
 	if r.automatic {
 		r.watchHoldDowns(now)
 		r.store.Restart(r.clock.elapsed(now))
+		r.miss(known &^ r.store.Pending &^ r.blame.forgotten) // It had not stored them, nor begun to learn them.
 	}
 	if trusted := r.store.Trusted; r.automatic && r.life.clockSetAt != keyset.Never {
 		r.store.StartBehind(r.date(now), r.clock.elapsed(now))

@@ -13,19 +13,9 @@ func (r *Resolver) nextMend() int64 {
 	return keyset.Never
 }
 
-// keepPromises carries out the mends that are due. From then on the resolver has another behaviour.
+// keepPromises carries out the mends that are due, and restarts the resolver if they call for that.
 func (r *Resolver) keepPromises(now int64) {
-	restarts := false
-	for ; now >= r.nextMend(); r.life.mends++ {
-		m := &r.mends[r.life.mends]
-		r.reconfigure(&m.Then, now)
-		if m.Keys != 0 {
-			r.life.image |= m.Keys
-			r.storeKeys(m.Keys)
-		}
-		restarts = restarts || m.Restarts
-	}
-	if !restarts {
+	if !r.carryOutMends(now) {
 		return
 	}
 	r.life.crashed = false
@@ -34,11 +24,24 @@ func (r *Resolver) keepPromises(now int64) {
 	}
 }
 
+// carryOutMends gives the resolver the behaviour and the keys that are due.
+func (r *Resolver) carryOutMends(now int64) (restarts bool) {
+	for ; now >= r.nextMend(); r.life.mends++ {
+		m := &r.mends[r.life.mends]
+		r.reconfigure(&m.Then, now)
+		r.addKeys(m.Keys)
+		restarts = restarts || m.Restarts
+	}
+	return restarts
+}
+
 // reconfigure changes the resolver's behaviour. What it had not stored by then stays lost.
 func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	r.Account.settle(r, now)
 	was, elapsed := r.behaviour, r.clock.elapsed(now)
+	learning := r.automatic && r.evidence.awaited
 	r.behave(b)
+	r.automatic = r.automatic || learning
 	r.clock.origin = r.clock.run(now) - elapsed
 	if b.LossPPB != was.LossPPB {
 		r.losses = [Fetches]loss{}

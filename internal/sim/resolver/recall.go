@@ -1,105 +1,303 @@
 package resolver
 
 import (
+	"slices"
+
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
 )
 
-// recall gives an automatic resolver what it would have learned, and kept, before the plan's start.
-func (r *Resolver) recall(set keyset.KeySet, fetched, probeCycle int64) {
-	b, since := r.behaviour, r.behaviour.Born
-	if b.State == population.Lost {
-		since = r.lastStart()
+// Where a plan starts must change no verdict. So all that is dated before the start acts at its own date, by the rules
+// that it would follow afterwards. Only the anchors have a past: nothing else lasts, and no verdict is given there.
+
+// A Gap is a time before the plan's start in which a shared cache gave its clients no valid key set.
+type Gap struct {
+	keyset.Span
+	// Bogus is set if it still handed the set on to those who disable checking.
+	Bogus bool
+}
+
+// Gaps returns the resolver's, in order.
+func (r *Resolver) Gaps() []Gap { return r.pastGaps }
+
+// dawn stands for keyset.Always on a clock. It is longer ago than any timer runs.
+const dawn = -1 << 30
+
+// A past is a resolver on its way to the plan's start.
+type past struct {
+	*Resolver
+	// observedAt is when its anchors are observed, if no later than the start, or else keyset.Never.
+	observedAt int64
+	// shipped holds the keys of an image of unknown age that are published by the start, or by its observation.
+	// Such an image is taken to be no older than they are.
+	shipped keyset.Keys
+	// lag is how long its caches go on handing on a set that the root has replaced.
+	lag int64
+	// probes come at this time of their cycle, and at each start.
+	probes population.Cycle
+}
+
+// recall takes the resolver through its life before the plan's start.
+func (r *Resolver) recall() {
+	p := past{Resolver: r, observedAt: keyset.Never}
+	if b := r.behaviour; !r.evidence.awaited && (b.Observed || b.HasLearned) {
+		p.observedAt = min(b.ObservedAt, 0)
 	}
-	if r.observedEarlier() && since > b.ObservedAt {
+	if len(r.Upstreams) > 0 {
+		p.lag = 1 + r.key.For(purposeAge).Below(-1, max(r.World.Sets[0].TTL, 1))
+	}
+	for now := keyset.Always; now < 0; {
+		started := p.live(now)
+		next := p.nextMoment(now)
+		p.run(keyset.Span{From: now, To: next}, started)
+		now = next
+	}
+	if p.observedAt == 0 {
+		r.takeObserved(0)
+		for _, m := range r.mends[:r.life.mends] { // A state without a date does not outrank them.
+			r.addKeys(m.Keys)
+		}
+	}
+	if last, seen := r.seenBy(r.evidence.next - 1); seen && r.evidence.awaited {
+		r.life.image = last
 		r.seed()
 	}
-	if since > b.Born {
-		r.blame.forgotten |= r.publishedBy(set, since).Published &^ r.store.Trusted
+}
+
+// live does what is dated at a moment, in the order of Resolver.live, and reports whether the daemon starts.
+func (p *past) live(now int64) (started bool) {
+	if now == p.observedAt {
+		p.takeObserved(now)
 	}
-	if r.observedEarlier() && since <= b.ObservedAt {
-		// It went on from what was observed at its next probe, which may have been a whole cycle away.
-		since = min(b.ObservedAt+probeCycle, fetched)
-		r.blame.missed |= r.publishedBy(set, b.ObservedAt).Published &^ r.store.Trusted
+	wasOn := p.life.on
+	started = p.advanceSchedules(now) || !wasOn || p.lastRestart(now+1) == now
+	p.freezeIfReadOnly(now)
+	if p.life.on && !wasOn && p.life.born {
+		p.miss(p.World.publishedAt(now))
 	}
-	if b.State == population.ReadOnly && b.ReadOnlyFrom > keyset.Always && b.ReadOnlyFrom < 0 {
-		r.learnUntil(set, since, min(b.ReadOnlyFrom, fetched), probeCycle)
-		r.freezeIfReadOnly(0)
-		if r.profile.LearnsOnlyWhatItWrites {
-			return
+	started = started && p.start(now)
+	if now < p.nextMend() {
+		return started
+	}
+	if started {
+		p.run(keyset.Span{From: now, To: now + 1}, true)
+	}
+	if !p.carryOutMends(now) {
+		return started
+	}
+	p.life.crashed = false
+	return p.start(now)
+}
+
+// start is startDaemon, and reports whether the resolver is on.
+func (p *past) start(now int64) bool {
+	if !p.life.on {
+		return false
+	}
+	p.life.born, p.started = true, now
+	p.life.crashed = !p.canStart(now)
+	switch {
+	case p.life.crashed:
+	case now > dawn:
+		p.reloadAnchors(now)
+	case now > keyset.Always && (!p.automatic || p.behaviour.State == population.Lost):
+		p.seed()
+	}
+	return true
+}
+
+// lastRestart returns the last one before a second, or keyset.Always if no restart can change its anchors.
+// Of several between two other moments, only the last leaves a trace.
+func (p *past) lastRestart(before int64) int64 {
+	matters := p.behaviour.State != population.Kept || p.automatic && p.life.image&^p.World.InitialSigners != 0
+	if !matters || before <= dawn {
+		return keyset.Always
+	}
+	return p.restarts.Before(before)
+}
+
+// nextMoment returns the first after now at which anything happens to the resolver, the root or its caches.
+func (p *past) nextMoment(now int64) int64 {
+	next := min(0, p.schedules.next, p.nextMend())
+	consider := func(moments ...int64) {
+		for _, moment := range moments {
+			if moment > now {
+				next = min(next, moment)
+			}
 		}
-		if restarted := r.lastStart(); restarted > b.ReadOnlyFrom {
-			since = max(since, restarted)
-			r.blame.forgotten |= r.publishedBy(set, since).Published &^ r.store.Trusted
+	}
+	consider(p.observedAt)
+	for _, moment := range p.World.pastMoments {
+		consider(moment, moment+p.lag)
+	}
+	for _, upstream := range p.Upstreams {
+		if upstream != nil {
+			for _, gap := range upstream.Gaps() {
+				consider(gap.From, gap.To)
+			}
 		}
 	}
-	if r.life.on {
-		r.learnEarlierKeys(&set, since, fetched, probeCycle)
-	} else {
-		r.learnUntil(set, since, fetched, probeCycle)
-	}
+	consider(p.lastRestart(next))
+	return next
 }
 
-// observedEarlier reports whether its anchors are evidence from its life before the plan's start (observed_at).
-func (r *Resolver) observedEarlier() bool {
-	return r.behaviour.Born < r.behaviour.ObservedAt && r.behaviour.ObservedAt < 0
-}
-
-// lastStart returns the daemon's last start before the plan's.
-func (r *Resolver) lastStart() int64 {
-	b := r.behaviour
-	last := max(b.Born, b.Restarts.Before(0))
-	if r.schedules.outage > 0 {
-		last = max(last, b.Outages[r.schedules.outage-1].To)
-	}
-	return last
-}
-
-// learnUntil includes the last fetch, which may lie before the timeline's first set.
-func (r *Resolver) learnUntil(set keyset.KeySet, born, fetched, probeCycle int64) {
-	set = r.publishedBy(set, fetched)
-	if fetched >= born {
-		r.learnEarlierKeys(&set, born, fetched, probeCycle)
-		r.store.Observe(&set, true, fetched)
-	}
-}
-
-// publishedBy returns an initial set as it was at an earlier time.
-func (r *Resolver) publishedBy(set keyset.KeySet, at int64) keyset.KeySet {
-	for i := range r.World.Keys {
-		if r.World.Keys[i].PublishedSince > at {
-			set.Published &^= 1 << i
-		}
-	}
-	return set
-}
-
-// learnEarlierKeys gives the store what it would have learned from a fresh start at born until before a fetch.
-func (r *Resolver) learnEarlierKeys(set *keyset.KeySet, born, fetched, probeCycle int64) {
-	if !r.store.Verifies(set) {
+// run takes it through a time in which nothing changes but its anchors.
+func (p *past) run(span keyset.Span, started bool) {
+	if !p.life.on || p.life.crashed {
+		p.noteGap(Gap{Span: span})
 		return
 	}
-	keys := r.World.Keys
-	atBirth := *set
-	for i := range keys {
-		// An image of unknown age is taken to be no older than the published keys that it holds.
-		inImage := born == keyset.Always && r.store.Trusted&(1<<i) != 0
-		if keys[i].PublishedSince > born && !inImage {
-			atBirth.Published &^= 1 << i
+	set, timely, arrives := p.replyAt(max(span.From, dawn))
+	if p.automatic {
+		set = p.learnable(set)
+		switch {
+		case span.From == keyset.Always:
+			p.firstRun(set)
+		case arrives:
+			p.probe(set, timely, span, started)
+		}
+		if !arrives || !timely {
+			p.miss(set.Published)
 		}
 	}
-	r.store.Observe(&atBirth, true, born)
-	if born == keyset.Always {
-		r.store.MissingSince(fetched) // A key that was shipped early has not been waiting for ever.
+	bogus := p.behaviour.Validation == population.Enforcing && !p.store.Off && (!timely || !p.verifies(&set))
+	if !arrives || bogus {
+		p.noteGap(Gap{span, arrives && !p.behaviour.Strict})
 	}
-	for i := range keys {
-		key := set.Published &^ atBirth.Published & (1 << i)
-		seen := keys[i].PublishedSince + r.key.For(purposeAge).Below(-1, probeCycle)
-		if away, back := keyset.Within(r.behaviour.Outages, seen); away && key != 0 {
-			seen, r.blame.missed = back, r.blame.missed|key
+}
+
+func (p *past) noteGap(gap Gap) {
+	if last := len(p.pastGaps) - 1; last >= 0 && p.pastGaps[last].To == gap.From && p.pastGaps[last].Bogus == gap.Bogus {
+		p.pastGaps[last].To = gap.To
+	} else {
+		p.pastGaps = append(p.pastGaps, gap)
+	}
+}
+
+// firstRun gives one that has always been running the state that it once made of its image.
+func (p *past) firstRun(set keyset.KeySet) {
+	p.shipped = p.store.Trusted & p.World.publishedAt(min(p.observedAt, -1))
+	set.Published |= p.shipped
+	p.store.Observe(&set, true, dawn)
+	p.store.MissingSince(-1) // A key that was shipped early has not been waiting for ever.
+}
+
+// probe shows a set to its anchors at each probe in a span that can change them.
+func (p *past) probe(set keyset.KeySet, timely bool, span keyset.Span, started bool) {
+	set.Published |= p.shipped & p.store.Trusted
+	if p.probes.Every == 0 {
+		cycle := p.probeCycle(set.TTL)
+		last := -1 - p.key.For(purposeAge).Below(0, cycle)
+		p.probes = population.Cycle{First: last + dawn/cycle*cycle, Every: cycle}
+	}
+	now := max(span.From, dawn)
+	if !started {
+		now = p.probes.From(now)
+	}
+	for now < span.To {
+		before, next := p.store.States, now+1
+		p.observe(Probe, &set, timely, now)
+		switch postponed := p.Consulted.Postponed; {
+		case p.life.crashAt != keyset.Never:
+			p.life.crashed, p.life.crashAt = true, keyset.Never
+			p.noteGap(Gap{Span: keyset.Span{From: now, To: span.To}})
+			return
+		case p.store.States != before:
+		case postponed != 0:
+			p.Postpone(&p.State, postponed, max(now, p.probes.From(span.To-p.probes.Every)))
+			return
+		default:
+			next = min(max(next, p.clock.timeOf(p.store.NextDeadline(p.clock.elapsed(now)))), span.To)
 		}
-		if key != 0 && seen < fetched {
-			r.store.Hold(key, set, seen)
+		now = min(p.probes.From(next), max(p.holdDownWake(now), now+1))
+	}
+}
+
+// replyAt returns what a probe gets at a moment before the start, which may lie before the timeline's first set.
+func (p *past) replyAt(now int64) (set keyset.KeySet, timely, arrives bool) {
+	w, home := p.World, int(p.route.Home)
+	var got reply
+	p.receive(home, max(now, w.Sets[0].From), &got)
+	set = w.AsOf(w.Sets[got.set], now-w.Sites[home].Propagation-p.lag)
+	set.Published &^= got.disputed
+	if len(p.Upstreams) == 0 || p.behaviour.ForwardFirst {
+		arrives = p.reachesRoot(now) && p.carried(&set, &got)
+	}
+	for i, upstream := range p.Upstreams {
+		arrives = arrives || upstream == nil || p.handedOn(i, &set, now)
+	}
+	return set, now <= set.Expiration && p.keptTime(&set), arrives && p.allLostPPB < draw.Billion
+}
+
+// handedOn reports whether a set reached the resolver through one of its caches.
+func (p *past) handedOn(cache int, set *keyset.KeySet, now int64) bool {
+	if slices.ContainsFunc(p.Upstreams[cache].Gaps(), func(gap Gap) bool {
+		return gap.Contains(now) && (!gap.Bogus || !p.disablesChecking())
+	}) {
+		return false
+	}
+	p.Upstreams[cache].Offer(-1, &p.offer)
+	got := p.replyOf(&p.offer, cache)
+	return p.carried(set, &got)
+}
+
+// carried is carries, for a set that need not be one of the timeline's.
+func (p *past) carried(set *keyset.KeySet, got *reply) bool {
+	first, _ := p.firstToCarry(set, -1, got)
+	return first < int64(p.route.Tries)
+}
+
+// keptTime reports whether its clock let it learn from sets like the given one. One that rejects them for a part of
+// each signing cycle still does, unless that starts its hold-downs again.
+func (p *past) keptTime(set *keyset.KeySet) bool {
+	ahead, cycle := p.date(0), p.World.ResignEvery
+	least, most := set.Inception-set.From-p.clock.early, set.Expiration-set.From+p.clock.late
+	if p.profile.UnverifiedResetsTimers {
+		return ahead == 0 || least <= ahead && ahead+cycle <= most
+	}
+	return least <= ahead+cycle && ahead <= most
+}
+
+// canStart reports whether the daemon starts on its disk as that is now (when_read_only).
+func (r *Resolver) canStart(now int64) bool {
+	r.freezeIfReadOnly(now)
+	return r.life.frozen == nil || r.profile.WhenReadOnly == profile.Continues
+}
+
+// publishedAt returns the keys in the set that leaves the signer at any moment, however early.
+func (w *World) publishedAt(at int64) keyset.Keys {
+	set := w.Sets[w.SetAt(at)]
+	if at < 0 {
+		set = w.AsOf(set, at)
+	}
+	return set.Published
+}
+
+// findPastMoments returns those before the start at which the root changes in a way that anchors may notice.
+func (w *World) findPastMoments() (moments []int64) {
+	for i := range w.Sites {
+		site := &w.Sites[i]
+		for _, key := range w.Keys {
+			if key.PublishedSince > keyset.Always {
+				moments = append(moments, key.PublishedSince+site.Propagation)
+			}
+		}
+		for _, outage := range site.Outages[keyset.UDP] {
+			moments = append(moments, outage.From, outage.To)
+		}
+		stretches := w.Served[i].Stretches
+		for k, s := range stretches[:w.Served[i].At(-1)+1] {
+			set := &w.Sets[s.Set]
+			if set.Expiration+1 < s.To {
+				moments = append(moments, set.Expiration+1, s.To)
+			}
+			if k > 0 && w.eraOf[s.Set] != w.eraOf[stretches[k-1].Set] {
+				moments = append(moments, s.From)
+			}
 		}
 	}
+	slices.Sort(moments)
+	return slices.DeleteFunc(slices.Compact(moments), func(at int64) bool { return at >= 0 })
 }

@@ -49,6 +49,7 @@ type Resolver struct {
 	// repairs and refreshes count the times that its anchors were mended.
 	repairs, refreshes int
 	entry              entry
+	pastGaps           []Gap
 	// accord is a time in which it is known not to matter which site is asked.
 	accord keyset.Span
 	// standIn is nil, unless it is one.

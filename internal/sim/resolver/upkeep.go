@@ -96,9 +96,7 @@ func (r *Resolver) wantedKeys() keyset.Keys {
 
 // repair puts the signing keys into the image and the stored state, and restarts the daemon.
 func (r *Resolver) repair(now int64) {
-	keys := r.wantedKeys() | signers(&r.World.Sets[r.World.SetAt(now)])
-	r.life.image |= keys
-	r.storeKeys(keys)
+	r.addKeys(r.wantedKeys() | signers(&r.World.Sets[r.World.SetAt(now)]))
 	r.repairs++
 	r.startDaemon(now)
 }
@@ -131,8 +129,7 @@ func (r *Resolver) track(now int64) bool {
 	case keys != seen.keys || r.schedules.install != seen.installs:
 		*seen = sighting{keys, now, r.schedules.install}
 	case keys != 0 && now >= seen.since+rfc5011.AddHoldDown(set.TTL):
-		r.life.image |= keys
-		r.storeKeys(keys)
+		r.addKeys(keys)
 		r.refreshes++
 		*seen = sighting{}
 		return true

@@ -40,7 +40,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	switch {
 	case r.store.Off: // RFC 5011 section 5
 		r.Timers.Fetch[Probe] = Fetch{Due: keyset.Never}
-	case set.BadSigners != 0:
+	case set.Signers&^set.Revoked == 0: // A revoked key vouches only for its own revocation (RFC 5011 section 2.1).
 		return verdict.BadSignatures
 	case !got.timely && !r.atLeast(Expiration, set, now, -r.clock.late):
 		return verdict.SignatureExpired

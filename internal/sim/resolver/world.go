@@ -22,6 +22,8 @@ type World struct {
 	discord []keyset.Span
 	// oneSiteOut holds the times in which any of several sites that resolvers choose from is out.
 	oneSiteOut []keyset.Span
+	// pastMoments holds those before the start at which anchors may notice a change.
+	pastMoments []int64
 	// sizes holds the size of the sets as they are signed, each time it changes.
 	sizes []size
 	// zoneAlgorithms holds those of all the zone-signing keys.
@@ -78,6 +80,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	}
 	w.spare = w.usualSpare()
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
+	w.pastMoments = w.findPastMoments()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}

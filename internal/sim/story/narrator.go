@@ -35,8 +35,8 @@ type narrator struct {
 	lessons []advice
 }
 
-func (n *narrator) narrate(key draw.Key, account *resolver.Account) ([]Event, error) {
-	err := n.replay(key, n.behaviour, account, func(c *change) {
+func (n *narrator) narrate(key draw.Key, b *population.Behaviour, account *resolver.Account) ([]Event, error) {
+	err := n.replay(key, b, account, func(c *change) {
 		if c.now == 0 {
 			n.tellOpening(c.before)
 		}

@@ -144,8 +144,11 @@ func Tell(setting Setting, index int) (*Story, error) {
 			}
 			n.caches = append(n.caches, cache)
 		}
+		for i := 0; i < len(n.promises) && n.promises[i].At < 0; i++ {
+			n.behaviour = &n.promises[i].Then
+		}
 		description := strings.Join(n.describe(n.behaviour), ", ")
-		events, err := n.narrate(drawn.Key, &accounts[k])
+		events, err := n.narrate(drawn.Key, &drawn.Behaviours[k], &accounts[k])
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,141 @@
+package resolver_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/verdict"
+)
+
+var propertyCases = flag.Uint64("property-cases", 40, "random cases for each property of the verdicts")
+
+// dice draws the dates of a case. They are four days apart, so a hold-down never ends within a probe of another.
+type dice struct{ *rand.Rand }
+
+const stride = 4
+
+func date(strides int) string { return dateOfDay(strides * stride) }
+
+// dayAfter is for a step, which must not race with what happens to a resolver.
+func dayAfter(strides int) string { return dateOfDay(strides*stride + 1) }
+
+func dateOfDay(days int) string {
+	return time.Date(2027, time.January, 1+days, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
+}
+
+func (d dice) between(first, last int) int { return first + d.IntN(last-first+1) }
+
+func (d dice) oneOf(options ...string) string { return options[d.IntN(len(options))] }
+
+// maybe returns further fields of a record, or nothing.
+func (d dice) maybe(percent int, format string, args ...any) string {
+	if d.IntN(100) >= percent {
+		return ""
+	}
+	return ", " + fmt.Sprintf(format, args...)
+}
+
+const propertyPlan = `
+start: %s
+end: %s
+zone: {dnskey_ttl: 6h, signature_validity: 21d, resign_every: 4d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}, C: {algorithm: RSASHA256}}
+initial: %s
+steps: [%s]
+`
+
+// verdictsOf returns each resolver's id, and its records by the phase's step.
+func verdictsOf(t *testing.T, planText, people string) (ids []string, records map[string][]verdict.Record) {
+	t.Helper()
+	p, err := plan.Parse("plan.yaml", []byte(planText))
+	if err != nil {
+		t.Fatalf("%v\n%s", err, planText)
+	}
+	pop, err := population.Parse("population.yaml", []byte(people))
+	if err != nil {
+		t.Fatalf("%v\n%s", err, people)
+	}
+	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
+	_, shares, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	records = map[string][]verdict.Record{}
+	for i, phase := range job.Timeline().Phases {
+		records[phase.Step] = must.Have(job.Records(0, must.Have(job.Block(t.Context(), shares, i, 0))))
+	}
+	for i := range job.Roster().Len() {
+		ids = append(ids, must.Have(job.Roster().ID(i)))
+	}
+	return ids, records
+}
+
+func TestMovingTheStartChangesNoVerdict(t *testing.T) {
+	seen := map[verdict.Verdict]int{}
+	for seed := range *propertyCases {
+		d := dice{rand.New(rand.NewPCG(seed, 1))}
+		published := d.between(3, 8)
+		start := published + d.between(1, 12)
+		switched := start + d.between(2, 6)
+		signers := d.oneOf("[A]", "[A]", "[A, B]")
+		steps := fmt.Sprintf("{id: look, at: %s}, {id: switch, at: %s, sign: [B]}", dayAfter(start), dayAfter(switched))
+		publish := fmt.Sprintf("{id: publish, at: %s, publish: [B], sign: %s}, ", dayAfter(published), signers)
+		early := fmt.Sprintf(propertyPlan, date(0), date(switched+3), "{publish: [A], sign: [A]}", publish+steps)
+		late := fmt.Sprintf(propertyPlan, date(start), date(switched+3),
+			fmt.Sprintf("{publish: [A, B], sign: %s, published_since: {B: %s}}", signers, dayAfter(published)), steps)
+		people := d.datedPopulation(start)
+
+		ids, want := verdictsOf(t, early, people)
+		_, got := verdictsOf(t, late, people)
+		for _, step := range []string{"look", "switch"} {
+			for i, id := range ids {
+				a, b := want[step][i], got[step][i]
+				seen[a.Verdict]++
+				if a.Verdict != b.Verdict || a.FailingAtEnd != b.FailingAtEnd || a.AtRisk() != b.AtRisk() {
+					t.Fatalf("case %d, %s in %s: %+v, but from the later start %+v\n%s%s",
+						seed, id, step, a, b, late, people)
+				}
+			}
+		}
+	}
+	if min(seen[verdict.Validates], seen[verdict.Fails]) < int(*propertyCases) {
+		t.Errorf("the verdicts are too much alike to show anything: %v", seen)
+	}
+}
+
+// datedPopulation has lives in which everything has a date, up to a start.
+func (d dice) datedPopulation(start int) string {
+	when := func() string { return date(d.between(1, start)) }
+	var groups, mends strings.Builder
+	for i := range 24 {
+		fields := "software: " + d.oneOf("rfc5011", "unbound", "bind", "knot", "powerdns") +
+			d.maybe(15, "updates: manual") +
+			d.maybe(50, "offline: [{at: %s, for: %dd}]", when(), stride*d.between(1, 9)) +
+			d.maybe(30, "restarts: [{at: %s}, {at: %s}]", when(), when()) +
+			d.maybe(30, "installs: [{at: %s, anchors: [A, B]}]", when()) +
+			d.maybe(30, "%s", d.oneOf("born: "+when(), "born: "+when()+", anchors: [A, B], anchor_form: ds"))
+		if i > 2 {
+			fields += d.maybe(25, "upstream: g%d", d.IntN(3))
+		}
+		fault, cure, _ := strings.Cut(d.oneOf("state: lost|state: kept", "validation: 'off'|validation: enforcing",
+			"read_only_from: "+when()+"|state: kept", "state: read-only|state: kept", "loss: 100%|loss: 0%",
+			"clock_offset: 40d|clock_offset: 0s", "edns: 1000, tcp: false|tcp: true", "tcp: true|add_keys: [B]"), "|")
+		switch d.IntN(3) {
+		case 0:
+			fields += ", " + fault
+			fmt.Fprintf(&mends, "  - {owners: [g%d], from: %s, %s}\n", i, when(), cure)
+		case 1:
+			fields += d.maybe(70, "learned: %s", d.oneOf("[A]", "[A, B]", "[]")) + ", observed_at: " + when()
+		}
+		fmt.Fprintf(&groups, "  - {name: g%d, count: 1, %s}\n", i, fields)
+	}
+	return "groups:\n" + groups.String() + "mends:\n" + mends.String()
+}
