@@ -125,7 +125,7 @@ func (im *inventoryImport) notef(format string, args ...any) {
 
 // checkNotFormula refuses text that a spreadsheet would run. Escaping it would change an id.
 func checkNotFormula(text string) *fault.Error {
-	if strings.IndexAny(strings.TrimSpace(text), "=+-@") == 0 {
+	if display.IsFormula(strings.TrimSpace(text)) {
 		return fault.BadInputf("a spreadsheet would take %s for a formula", input.Quote(text))
 	}
 	return nil

@@ -1,10 +1,12 @@
 package population
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // An assumption is a field whose default stands in for input that nobody had. An importer names
@@ -138,23 +140,20 @@ func (d *drawing) assumedForwarders() (bits uint64) {
 	return bits
 }
 
-// answers notes what one row of an inventory says about how its resolver follows the root's keys.
-// The default, a flawless RFC 5011 resolver, must not stand in for a question that nobody answered.
-type answers struct{ softwareBlank, updatesGiven bool }
-
-func (a *answers) note(column int, blank bool) {
-	switch column {
-	case fieldSoftware:
-		a.softwareBlank = blank
-	case fieldUpdates:
-		a.updatesGiven = !blank
-	}
+// settleUnanswered makes the rows of one file opaque that say neither what they run nor how they update, if the
+// file asks for the software. The default, a flawless RFC 5011 resolver, must not stand in for a missing answer.
+func settleUnanswered(batches [][]row, asked bool) {
+	cell := string(appendCell(nil, fieldUpdates, opaqueValue))
+	parallel.For(len(batches), func(b int) {
+		for i := range batches[b] {
+			r := &batches[b][i]
+			r.unanswered = asked && r.given&(1<<fieldSoftware|1<<fieldUpdates) == 0
+			if r.unanswered {
+				r.cells += cell
+			}
+		}
+	})
 }
 
-// settle makes the current row opaque if it leaves its software blank and does not say how it updates.
-func (a *answers) settle(to *batch) {
-	if a.softwareBlank && !a.updatesGiven {
-		_ = to.setText(fieldUpdates, "opaque") // It is one of the field's values.
-		to.unanswered = true
-	}
-}
+// opaqueValue is how "updates: opaque" is stored.
+var opaqueValue = string(binary.AppendVarint([]byte{byte(opNumber)}, opaque))

@@ -27,8 +27,10 @@ type batch struct {
 	// recent holds cells that have been encoded, by a hash of their column and text. Most columns have few values.
 	recent    []recentCell
 	id, group string
-	// unanswered is that of the current row.
-	unanswered bool
+	// given is that of the current row.
+	given fieldSet
+	// asksSoftware is set once a row has had that column, even an empty one.
+	asksSoftware bool
 }
 
 // A recentCell says where a column's text is encoded in the batch's bytes.
@@ -41,7 +43,7 @@ type recentCell struct {
 // rowBounds says where a row's cells, id and group end in the batch's bytes.
 type rowBounds struct {
 	cells, id, group, line int32
-	unanswered             bool
+	given                  fieldSet
 }
 
 // newBatch returns one that remembers 2^recentBits cells.
@@ -55,7 +57,19 @@ func (b *batch) begin(before origin) {
 	clear(b.upstreams)
 	b.out, b.bounds = b.out[:0], b.bounds[:0]
 	b.id, b.group = "", ""
-	b.before = before
+	b.before, b.given = before, 0
+}
+
+// note records that the current row has a column, and whether it fills that in.
+func (b *batch) note(column int, blank bool) {
+	b.asksSoftware = b.asksSoftware || column == fieldSoftware
+	switch {
+	case blank || column < 0:
+	case column < fieldCount:
+		b.given |= 1 << column
+	case column == columnGroup:
+		b.given |= groupBit
+	}
 }
 
 // set gives the current row a value in one column.
@@ -103,7 +117,8 @@ func isFlow(column int, text string) bool {
 	if text == "null" && column != fieldOwner {
 		return true
 	}
-	if column == fieldUpstream && text[0] == '[' && strings.HasSuffix(text, "]") && strings.ContainsAny(text, `,"{`) {
+	if column == fieldUpstream && text[0] == '[' && strings.HasSuffix(text, "]") &&
+		(strings.ContainsAny(text, `,"{`) || text == "[]" || text == "[null]") {
 		return true
 	}
 	if column == fieldOwner || column == fieldUpstream {
@@ -127,9 +142,9 @@ func (b *batch) endRow(line int) *fault.Error {
 	b.out = append(append(b.out, id...), group...)
 	b.id, b.group = "", ""
 	b.bounds = append(b.bounds, rowBounds{
-		end, end + int32(len(id)), int32(len(b.out)), b.before.line + int32(line), b.unanswered,
+		end, end + int32(len(id)), int32(len(b.out)), b.before.line + int32(line), b.given,
 	})
-	b.unanswered = false
+	b.given = 0
 	return nil
 }
 
@@ -140,7 +155,7 @@ func (b *batch) sorted() []row {
 	var start int32
 	for i, end := range b.bounds {
 		b.written[i] = row{cells: text[start:end.cells], id: text[end.cells:end.id], group: text[end.id:end.group],
-			origin: origin{b.before.file, end.line}, unanswered: end.unanswered}
+			origin: origin{b.before.file, end.line}, given: end.given}
 		start = end.group
 	}
 	rows := make([]row, len(b.written))

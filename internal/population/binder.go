@@ -165,9 +165,13 @@ func (b *binder) lookUp(what, name string, known []string) int {
 // key looks up an anchor. A key that the plan itself calls OtherKey comes first.
 func (b *binder) key(name string) keyset.Keys {
 	r := b.roster
-	other := r.timeline.OtherKey()
-	if other != 0 && strings.EqualFold(name, OtherKey) && indexOf(name, r.keyNames) < 0 {
-		return other
+	if strings.EqualFold(name, OtherKey) && indexOf(name, r.keyNames) < 0 {
+		if r.timeline.OtherKey() == 0 {
+			b.err = fault.BadInputf("%q counts as a key, and the plan already has the limit of %d",
+				OtherKey, keyset.MaxKeys).WithFix("remove a key from the plan, or leave this anchor out")
+			b.culprit = name
+		}
+		return r.timeline.OtherKey()
 	}
 	key := keyset.Keys(1) << b.lookUp("key", name, r.keyNames)
 	b.keys |= key
@@ -177,6 +181,10 @@ func (b *binder) key(name string) keyset.Keys {
 // caches looks up text that is one upstream's name or, failing that, the names of several.
 func (b *binder) caches(text string) term {
 	whole, words := b.cache(text), cacheWords(text)
+	if b.err != nil && strings.EqualFold(text, "none") {
+		b.err, b.culprit = nil, ""
+		return term{op: opList}
+	}
 	if b.err == nil || len(words) == 0 {
 		return whole
 	}

@@ -169,9 +169,8 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 			display.Plural(len(record), "cell"), len(f.columns)).
 			WithFix("end it with %q for each empty cell, or remove it if it is not a resolver", f.separator)
 	}
-	var answered answers
 	for i, text := range record[:max(filled, f.width)] {
-		answered.note(f.columns[i], text == "")
+		to.note(f.columns[i], text == "")
 		if text == "" {
 			continue
 		}
@@ -179,11 +178,10 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 			return fault.BadInputf("%s is in a column without a heading", input.Quote(text)).
 				WithFix("name the column, or # to have it ignored")
 		}
-		if err := to.setText(f.columns[i], text); err != nil {
+		if err := to.setText(f.columns[i], unguarded(text)); err != nil {
 			return err
 		}
 	}
-	answered.settle(to)
 	return to.endRow(line)
 }
 
@@ -220,4 +218,25 @@ func (f *csvFormat) swallowsRows(record []string) bool {
 		}
 	}
 	return whole > 1
+}
+
+// guarded marks a cell as text, as spreadsheets do, if one would run it or if it would pass for a heading.
+func guarded(cell string) string {
+	if needsGuard(cell) {
+		return "'" + cell
+	}
+	return cell
+}
+
+// unguarded undoes guarded.
+func unguarded(cell string) string {
+	if cell[0] == '\'' && needsGuard(cell) {
+		return strings.TrimSpace(cell[1:])
+	}
+	return cell
+}
+
+func needsGuard(cell string) bool {
+	cell = strings.TrimLeft(cell, "'")
+	return display.IsFormula(cell) || isIDHeading(cell)
 }

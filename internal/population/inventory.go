@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +33,8 @@ type row struct {
 	origin
 	// number is its position in its chunk of the inventory.
 	number int32
+	// given holds the fields and the group that its file fills in, even with their defaults.
+	given fieldSet
 	// unanswered is set if it is opaque only because it left its software blank.
 	unanswered bool
 }
@@ -75,6 +78,7 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	g, batchesBefore := gathering{reader: r}, len(r.batches)
+	var asksSoftware atomic.Bool
 	const recentBits = 12
 	idle := sync.Pool{New: func() any { return newBatch(recentBits) }}
 	text := input.Text(bufio.NewReaderSize(content, blockBytes/4)) // By itself it would read a page at a time.
@@ -88,6 +92,7 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 			if err != nil {
 				err.Line += linesBefore
 			}
+			asksSoftware.CompareAndSwap(false, b.asksSoftware)
 			g.add(b.sorted(), b.upstreams, err)
 			return nil
 		})
@@ -102,9 +107,11 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	if g.rows == 0 {
 		return fault.BadInputf("the inventory has no rows").At(r.files[file], 0).WithFix("add one for each resolver")
 	}
-	if err := cmp.Or(checkLastRow(r.batches[batchesBefore:]), checkCaptions(r.batches[batchesBefore:])); err != nil {
+	batches := r.batches[batchesBefore:]
+	if err := cmp.Or(checkTotals(batches), checkCaptions(batches)); err != nil {
 		return err.At(r.files[file], err.Line)
 	}
+	settleUnanswered(batches, asksSoftware.Load())
 	return nil
 }
 

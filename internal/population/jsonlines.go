@@ -40,7 +40,6 @@ func jsonRow(flow *flowReader, text string, line int, to *batch) *fault.Error {
 		return err
 	}
 	var seen [columnCount]bool
-	var answered answers
 	for i := range object.children {
 		value := &object.children[i]
 		column, err := columnFor(value.name)
@@ -48,7 +47,7 @@ func jsonRow(flow *flowReader, text string, line int, to *batch) *fault.Error {
 			return err
 		}
 		blank := value.shape == null || value.shape == scalar && value.text == ""
-		answered.note(column, blank)
+		to.note(column, blank)
 		switch {
 		case column == columnIgnored || blank:
 			continue
@@ -65,6 +64,5 @@ func jsonRow(flow *flowReader, text string, line int, to *batch) *fault.Error {
 			return err
 		}
 	}
-	answered.settle(to)
 	return to.endRow(line)
 }

@@ -1,6 +1,8 @@
 package population
 
 import (
+	"cmp"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -46,24 +48,36 @@ func checkStray(id string) *fault.Error {
 	return nil
 }
 
-// checkCaptions refuses rows that have only an id of several words, if every other row has a field and a one-word id.
-func checkCaptions(batches [][]row) *fault.Error {
-	var first *row
-	others := false
-	for _, rows := range batches {
-		for i := range rows {
-			r := &rows[i]
-			switch bare := r.cells == "" && r.group == DefaultGroup; {
-			case bare != strings.Contains(r.id, " "):
-				return nil
-			case !bare:
-				others = true
-			case first == nil || r.line < first.line:
-				first = r
+// eachRow visits the rows of a file in no particular order.
+func eachRow(batches [][]row) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		for _, rows := range batches {
+			for i := range rows {
+				if !yield(&rows[i]) {
+					return
+				}
 			}
 		}
 	}
-	if first == nil || !others {
+}
+
+func (r *row) isPhrase() bool { return strings.Contains(r.id, " ") }
+
+// checkCaptions refuses a row that has only an id of several words, if most others have a field and a one-word id.
+func checkCaptions(batches [][]row) *fault.Error {
+	var first *row
+	lead := 0
+	for r := range eachRow(batches) {
+		switch {
+		case r.given != 0 && !r.isPhrase():
+			lead++
+		case r.given != 0 || !r.isPhrase():
+			lead--
+		case first == nil || r.line < first.line:
+			first = r
+		}
+	}
+	if first == nil || lead <= 0 {
 		return nil
 	}
 	return caption(first.id).At("", int(first.line))
@@ -79,35 +93,96 @@ func totalsRow(label string) *fault.Error {
 		WithFix("remove it, or give the resolver an id like the others'")
 }
 
-// checkLastRow finds a row of totals whatever its label: it comes last, its id is
-// unlike all the others, and it has exactly as many users as they have together.
-func checkLastRow(batches [][]row) *fault.Error {
-	var last *row
-	for _, rows := range batches {
-		for i := range rows {
-			if last == nil || rows[i].line > last.line {
-				last = &rows[i]
-			}
-		}
-	}
-	shape := shapeOf(last.id)
-	others := 0
-	sum := int64(0)
-	for _, rows := range batches {
-		for i := range rows {
-			if &rows[i] == last {
-				continue
-			}
-			if shapeOf(rows[i].id) == shape {
-				return nil
-			}
-			others, sum = others+1, sum+rows[i].statedUsers()
-		}
-	}
-	if others < 2 || sum == 0 || sum != last.statedUsers() {
+// checkTotals finds a row of totals whatever its label.
+func checkTotals(batches [][]row) *fault.Error {
+	if asWritten(batches) {
 		return nil
 	}
-	return totalsRow(last.id).At("", int(last.line))
+	if found := cmp.Or(lastIfTotal(batches), labelledSum(batches)); found != nil {
+		return totalsRow(found.id).At("", int(found.line))
+	}
+	return nil
+}
+
+// asWritten reports whether all rows name their group and are in order of id, as Roster.Files writes them.
+// A sheet that has totals is not like that.
+func asWritten(batches [][]row) bool {
+	for _, rows := range batches {
+		for i := range rows {
+			if rows[i].given&groupBit == 0 || i > 0 && rows[i].line < rows[i-1].line {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// lastIfTotal returns the last row that has users, if its id is unlike those above it and it has their sum.
+func lastIfTotal(batches [][]row) *row {
+	var last *row
+	for r := range eachRow(batches) {
+		if r.given&(1<<fieldUsers) != 0 && (last == nil || r.line > last.line) {
+			last = r
+		}
+	}
+	if last == nil {
+		return nil
+	}
+	shape := shapeOf(last.id)
+	var above tally
+	for r := range eachRow(batches) {
+		switch {
+		case r.line >= last.line, r.given == 0 && r.isPhrase():
+		case shapeOf(r.id) == shape:
+			return nil
+		default:
+			above.add(r)
+		}
+	}
+	if !above.isSummedBy(last) {
+		return nil
+	}
+	return last
+}
+
+// labelledSum returns the first row whose id has several words, which says nothing but its users and its owner,
+// and which has the sum of the rows of one word: of all, or of those right above or below it.
+func labelledSum(batches [][]row) *row {
+	suspect := func(r *row) bool { return r.isPhrase() && r.given&^(1<<fieldOwner|groupBit) == 1<<fieldUsers }
+	var all tally
+	suspects := false
+	for r := range eachRow(batches) {
+		suspects = suspects || suspect(r)
+		if !r.isPhrase() {
+			all.add(r)
+		}
+	}
+	if !suspects || all.rows == 0 {
+		return nil
+	}
+	rows := slices.SortedFunc(eachRow(batches), func(a, b *row) int { return cmp.Compare(a.line, b.line) })
+	sumsBlock := func(at, step int) bool {
+		var block tally
+		for i := at + step; i >= 0 && i < len(rows) && !rows[i].isPhrase(); i += step {
+			block.add(rows[i])
+		}
+		return block.isSummedBy(rows[at])
+	}
+	for i, r := range rows {
+		if suspect(r) && (all.isSummedBy(r) || sumsBlock(i, -1) || sumsBlock(i, 1)) {
+			return r
+		}
+	}
+	return nil
+}
+
+// A tally adds up some rows as a spreadsheet would.
+type tally struct{ rows, users int64 }
+
+func (t *tally) add(r *row) { t.rows, t.users = t.rows+1, t.users+r.statedUsers() }
+
+func (t *tally) isSummedBy(r *row) bool {
+	return t.rows > 1 && t.users > 0 && t.users == r.statedUsers()
 }
 
 func shapeOf(id string) [3]bool {

@@ -12,20 +12,26 @@ func TestNoRowAppearsOrVanishes(t *testing.T) {
 	const rows = "ns1,600,Campus\nns2,400,Library\n"
 	const table = "id,users,owner\n" + rows
 	for text, want := range map[string]string{
-		table + "Total users,999,\n":                   `4: "Total users" looks like a row of totals`,
-		table + "2,1000,Total\n":                       `4: "2" looks like a row of totals`,
-		table + "Yhteensä,1000,\n":                     `4: "Yhteensä" looks like a row of totals`,
-		"id\nns1\n(1 row)\n":                           `3: "(1 row)" looks like a row of totals`,
-		table + "Exported on Monday,,\n":               `4: "Exported on Monday" looks like a caption`,
-		table + "#ns3,5,Campus\n":                      `4: "#ns3" looks like a comment`,
-		"id,owner\n---,---\nns1,Campus\n":              `2: "---" looks like a caption`,
-		"campus,5,\n" + table:                          `1: "campus" looks like a resolver, but is above the headings`,
-		"a.example\nid\nns1\n":                         `1: "a.example" looks like a resolver, but is above`,
-		"id,owner\nns1,a\nowner,id\nb,ns2\n":           `3: these headings differ`,
-		"id,users,owner\nns1,6,\"Campus\nns2,4,19\"\n": `2: a quoted cell holds what look like further rows`,
-		"id,#note\nns1,\"new\nns2,\nns3,19\"\n":        `2: a quoted cell holds what look like further rows`,
-		"id,loss\nns1,1\n":                             `2: loss: the share "1" could be a percentage or a fraction`,
-		table + "ns3,5,\x1b[2J\n":                      `4: owner: "\x1b[2J" holds a control character`,
+		table + "Total users,999,\n":                     `4: "Total users" looks like a row of totals`,
+		table + "2,1000,Total\n":                         `4: "2" looks like a row of totals`,
+		table + "Yhteensä,1000,\n":                       `4: "Yhteensä" looks like a row of totals`,
+		table + "Alle,1000,\n,,\nExported on Monday,,\n": `4: "Alle" looks like a row of totals`,
+		table + "Alle,1000,\n2027-01-05,,\n":             `4: "Alle" looks like a row of totals`,
+		table + "The north,1000,\nns3,5,\n":              `4: "The north" looks like a row of totals`,
+		"id,users,owner\nAll of them,1000,\n" + rows:     `2: "All of them" looks like a row of totals`,
+		"id,software\nThe north,\nns1,bind\n":            `2: "The north" looks like a caption`,
+		table + "Main resolver,5,\nThe north,,\n":        `5: "The north" looks like a caption`,
+		"id\nns1\n(1 row)\n":                             `3: "(1 row)" looks like a row of totals`,
+		table + "Exported on Monday,,\n":                 `4: "Exported on Monday" looks like a caption`,
+		table + "#ns3,5,Campus\n":                        `4: "#ns3" looks like a comment`,
+		"id,owner\n---,---\nns1,Campus\n":                `2: "---" looks like a caption`,
+		"campus,5,\n" + table:                            `1: "campus" looks like a resolver, but is above the headings`,
+		"a.example\nid\nns1\n":                           `1: "a.example" looks like a resolver, but is above`,
+		"id,owner\nns1,a\nowner,id\nb,ns2\n":             `3: these headings differ`,
+		"id,users,owner\nns1,6,\"Campus\nns2,4,19\"\n":   `2: a quoted cell holds what look like further rows`,
+		"id,#note\nns1,\"new\nns2,\nns3,19\"\n":          `2: a quoted cell holds what look like further rows`,
+		"id,loss\nns1,1\n":                               `2: loss: the share "1" could be a percentage or a fraction`,
+		table + "ns3,5,\x1b[2J\n":                        `4: owner: "\x1b[2J" holds a control character`,
 	} {
 		if _, err := combine("i.csv", text); fault.KindOf(err) != fault.BadInput ||
 			!strings.HasPrefix(err.Error(), "i.csv:"+want) {
@@ -33,6 +39,8 @@ func TestNoRowAppearsOrVanishes(t *testing.T) {
 		}
 	}
 	for text, want := range map[string]int{
+		"Our resolvers,\n,\nid,software\nns1,bind\n":         1,
+		"id,users\nHead office,5\nOld branch,\n":             2,
 		table + "ns3,1000,Total\n":                           3,
 		table + "\ufeffID,Users,Owner\nns3,5,\n":             3,
 		table + "Main resolver,5,\n#7,1,\n":                  4,
@@ -60,4 +68,15 @@ func TestMonthsAreRefusedInAFileButStoredMinutesStillOpen(t *testing.T) {
 	want := drawAll(bind(testPlan(), pop))
 	pop.Manifest.Profiles[0].Settings["max_ttl"] = "3M"
 	same(t, want, drawAll(bind(testPlan(), pop)))
+}
+
+func TestJSONLinesThatLeaveTheSoftwareOutEqualTheirTable(t *testing.T) {
+	for table, lines := range map[string]string{
+		"id,software,updates\na,bind,\nb,,\nc,,manual": `{"id": "a", "software": "bind"}
+{"id": "b"}
+{"id": "c", "updates": "manual"}`,
+		"id,users\na,5": `{"id": "a", "users": 5}`,
+	} {
+		same(t, must.Have(combine("i.csv", table)).Manifest, must.Have(combine("i.jsonl", lines)).Manifest)
+	}
 }

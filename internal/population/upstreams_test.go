@@ -1,10 +1,13 @@
 package population_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/plan"
 )
 
 func TestEverySpellingOfSeveralUpstreams(t *testing.T) {
@@ -15,6 +18,45 @@ func TestEverySpellingOfSeveralUpstreams(t *testing.T) {
 		`[::1] a`: {"[::1]", "a"},
 	} {
 		same(t, want, drawFiles("i.csv", caches+"client,"+cell+"\n")["client"].Upstreams)
+	}
+}
+
+func TestEverySpellingOfNoUpstream(t *testing.T) {
+	for _, cell := range []string{"none", "None", "[]", "null"} {
+		same(t, 0, len(drawFiles("i.csv", "id,upstream\nclient,"+cell+"\n")["client"].Upstreams))
+	}
+	same(t, []string{"none"}, drawFiles("i.csv", "id,upstream\nnone,\nclient,none\n")["client"].Upstreams)
+}
+
+func TestANewcomerCannotTakeOverTheNameOfAnUpstream(t *testing.T) {
+	const clients = "id,upstream\nclient,cache\nother,caches-2"
+	for _, c := range []struct {
+		caches, newcomer string
+		refused          bool
+	}{
+		{"id,group\nc1,cache", "id\ncache", true},
+		{"id\ncache", "id,group\nlibrary,cache", true},
+		{"id\ncache", "id,group\nlibrary,caches-2", true},
+		{"id,group\nc1,cache", "id,group\nc2,cache", false},
+		{"id,group\ncache,cache", "id\nlibrary", false},
+	} {
+		roster := bind(testPlan(),
+			must.Have(combine("a.csv", clients, "b.csv", c.caches, "c.yaml", "groups: [{name: caches, count: 2}]")))
+		_, err := roster.Extend(t.Context(), population.Source{Name: "new.csv", Data: []byte(c.newcomer)})
+		if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "both a resolver's id and a group") {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestOtherIsRefusedWithItsReasonIfThePlanHasNoRoom(t *testing.T) {
+	p := testPlan()
+	for i := 0; len(p.Keys) < plan.MaxKeys; i++ {
+		p.Keys[fmt.Sprint("spare", i)] = p.Keys["K1"]
+	}
+	err := must.Have(combine("i.csv", "id,anchors\na,K1 other")).Check(p)
+	if err == nil || !strings.Contains(err.Error(), "limit of 32") {
+		t.Errorf("got %v", err)
 	}
 }
 

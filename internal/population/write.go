@@ -196,14 +196,14 @@ func (r *Roster) writeChunk(c Chunk, fields []int) ([]byte, error) {
 			if err != nil {
 				return nil, err
 			}
-			texts[f] = append(texts[f], cellText(&value))
+			texts[f] = append(texts[f], guarded(cellText(&value)))
 		}
 	}
 	var out bytes.Buffer
 	var cells []string
 	table := csv.NewWriter(&out)
 	for i, id := range t.ids {
-		cells = append(cells[:0], id, r.groupNames[t.groups[i]])
+		cells = append(cells[:0], guarded(id), guarded(r.groupNames[t.groups[i]]))
 		for _, f := range fields {
 			cells = append(cells, texts[f][columns[f].pick(i)])
 		}
@@ -224,7 +224,12 @@ func cellText(n *node) string {
 	switch {
 	case n.shape == scalar:
 		return n.text
-	case n.name != fieldNames[fieldUpstream] && n.shape == sequence && len(words) > 0 && len(words) == len(n.children):
+	case n.shape != sequence || len(n.children) == 0:
+	case n.name == fieldNames[fieldUpstream]:
+		if !isFlow(fieldUpstream, n.flow()) { // A name may have brackets of its own, but not quotes inside them.
+			return `["` + n.children[0].text + `"]`
+		}
+	case len(words) == len(n.children):
 		return strings.Join(words, " ")
 	}
 	return n.flow()

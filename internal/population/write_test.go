@@ -1,10 +1,17 @@
 package population_test
 
 import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -16,6 +23,45 @@ func TestWrittenFilesReadBackAsTheSamePopulation(t *testing.T) {
 		again := must.Have(population.Combine(must.Have(bind(p, original).Files(t.Context()))...))
 		same(t, original.Manifest, again.Manifest)
 		same(t, original.Manifest, must.Have(original.Manifest.WithYAML(must.Have(original.Manifest.YAML()))))
+	}
+}
+
+// Each row is a file of its own, so whatever is accepted by itself meets all the rest only when it is written.
+func TestWhateverRowsAreAcceptedReadBackFromCellsThatNoSpreadsheetRuns(t *testing.T) {
+	names := []string{
+		"a", "hq", "ns1.example", "ns2.example", "Head office", "=1+1", "'=x", "''", "+49", "-x", "@home", "' =y", "[a]",
+		"[]", "none", "null", "id", "owner", "7", "a,b", `"q"`, "{x}", "#7", "a;b", "x|y", "two\nlines, a, b, c, d, e",
+	}
+	accepted := 0
+	for seed := range uint64(600) {
+		random := rand.New(rand.NewPCG(seed, 32))
+		pick := func(values ...any) any { return values[random.IntN(len(values))] }
+		name := func() string { return names[random.IntN(len(names))] }
+		var files []string
+		first := name()
+		for i, id := range []string{first, name(), name()} {
+			row := map[string]any{"id": id, "users": pick(nil, 100, 100, 200), "group": pick(nil, nil, name())}
+			row["owner"], row["clock_offset"] = pick(nil, name()), pick(nil, "-2h")
+			if i > 0 {
+				row["upstream"] = pick(nil, "none", []string{}, first, []string{first}, []any{nil}, []any{first, nil})
+			}
+			files = append(files, fmt.Sprint(i, ".jsonl"), string(must.Have(json.Marshal(row))))
+		}
+		original, err := combine(files...)
+		if err != nil {
+			continue
+		}
+		accepted++
+		written := must.Have(bind(testPlan(), original).Files(t.Context()))[0]
+		again, err := population.Combine(written)
+		cells := slices.Concat(must.Have(csv.NewReader(bytes.NewReader(written.Data)).ReadAll())...)
+		if err != nil || again.Manifest.Hash() != original.Manifest.Hash() ||
+			slices.ContainsFunc(cells, display.IsFormula) {
+			t.Fatalf("%q is written as\n%s%v", files, written.Data, err)
+		}
+	}
+	if accepted < 150 {
+		t.Errorf("only %d populations were accepted", accepted)
 	}
 }
 

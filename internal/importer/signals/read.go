@@ -205,7 +205,7 @@ func (r *reader) source(word []byte) (int32, *fault.Error) {
 		return i, nil
 	}
 	name := string(word)
-	if strings.IndexAny(strings.TrimSpace(name), "=+-@") == 0 {
+	if display.IsFormula(name) {
 		return 0, fault.BadInputf("a spreadsheet would take %s for a formula", input.Quote(name)).
 			WithFix("give an address or a name as the source")
 	}

@@ -82,7 +82,7 @@ func inert(cells []string) []string {
 			cell = display.SafeLines(cell)
 			cells[i] = cell
 		}
-		if text := strings.TrimLeft(cell, " "); text != "" && strings.IndexByte("=+-@\t\r\n", text[0]) >= 0 {
+		if display.IsFormula(cell) {
 			cells[i] = "'" + cell
 		}
 	}

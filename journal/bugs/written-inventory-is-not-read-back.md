@@ -1,0 +1,15 @@
+# Rollcall refused inventories that it wrote, or wrote formulas into them
+
+Found by: the review of d138f83. The new property test found the id `id`.
+
+**How it showed.** `journal --inputs` and `remedy` write rows in order of id. A head office with as many users as its branches then came last, and was refused as totals (written-inventory-refused, remedy-refuses-own-inventory). An empty list of upstreams was read back as a name (upstream-list-written-wrong). An owner `=1+1` was written bare (formula-in-written-inventory).
+
+**Cause.** The writer knew none of the reader's guesses.
+
+**Fix.** Sums are not looked for in a file whose rows all name their group and are in order of id. Lists of upstreams are written so that they read as lists. A cell that a spreadsheet would run, or that would pass for a heading, gets an apostrophe, which the reader drops.
+
+**Not taken.** Refusing such names would not help runs that are already saved. Moving the suspect row does not work once subtotals are found in any place.
+
+**Test.** `TestWhateverRowsAreAcceptedReadBackFromCellsThatNoSpreadsheetRuns`.
+
+**Cost.** A negative duration is written as `'-2h`.
