@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
@@ -56,5 +58,33 @@ func TestAnUpdateOutlivesItsRivals(t *testing.T) {
 		if err != nil || after.Resolvers != before.Resolvers+test.added {
 			t.Errorf("%s: %d resolvers became %d: %v", name, before.Resolvers, after.Resolvers, err)
 		}
+	}
+}
+
+func TestARepeatedAdditionSavesNothingHoweverLate(t *testing.T) {
+	c := servicetest.New()
+	must.Have(c.Rehearse(t.Context(), noGo(false)))
+	add := func(name, content string) (journal.Run, error) {
+		file := filepath.Join(t.TempDir(), name)
+		if err := os.WriteFile(file, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		files := amendedFiles{added: []string{file}}
+		run, _, err := new(app).saveRevision(t.Context(), c, service.AmendRequest{Run: "r"}, nil, files)
+		return run, err
+	}
+	var heads [2]string
+	for round := range heads {
+		must.Have(add("promise.yaml", "mends: [{owners: [bank], from: 30d, add_keys: [K2]}]"))
+		must.Have(add("promise.yaml", "mends: [{owners: [bank], from: 40d, add_keys: [K2]}]"))
+		for i := range 6 {
+			heads[round] = must.Have(add("hosts.csv", fmt.Sprintf("id,users\nhost-%d,7\n", i))).Head
+		}
+	}
+	if heads[0] != heads[1] {
+		t.Error("the repeats changed the run")
+	}
+	if _, err := add("hosts.csv", "id,users\nhost-0,8\n"); fault.KindOf(err) != fault.BadInput {
+		t.Errorf("another row with a taken id gives %v", err)
 	}
 }

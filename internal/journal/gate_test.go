@@ -146,3 +146,36 @@ func TestCommandsOfFormat3ReplayWithOneDateForEarlyEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestALagThatFormat3DroppedStandsAfterTheNextAmendment(t *testing.T) {
+	r := newRollover(3, "revoke!")
+	for _, found := range []report.Signals{
+		{Day: time.Unix(2, 0), Sources: 400, Keys: []string{"K1"}},
+		{Day: time.Unix(1, 0), Sources: 400, Keys: []string{"K1", "K2"}, Lagging: []string{"K2"}},
+	} {
+		must.Have(r.apply(journal.Command{Observe: &journal.Observe{Of: r.run().Inputs, Signals: found}}))
+	}
+	if r.run().Signals.Lags() {
+		t.Error("commands of format 3 were applied by a later rule")
+	}
+	r.format = journal.CommandFormat
+	r.amend("revoke!", "of the new model")
+	if !r.run().Signals.Lags() {
+		t.Error("the lag is still lost")
+	}
+}
+
+func TestASeedThatHasLostItsRunCanBeDeleted(t *testing.T) {
+	r := rollover{journal.NewLedger(), 3}
+	o := outline(journal.Inputs{Plan: "publish"})
+	o.Seeds = []journal.OtherSeed{{Seed: 2, Phases: o.Phases}}
+	must.Have(r.apply(journal.Command{Register: &journal.Register{Outline: o}}))
+	twin := journal.Command{Run: "real-seed-2", Delete: &journal.Delete{Runs: []string{"real-seed-2"}}}
+	if apply(r.Ledger, twin).Err == nil {
+		t.Error("a seed was deleted without its run")
+	}
+	must.Have(r.apply(journal.Command{Delete: &journal.Delete{Runs: []string{"real"}}}))
+	if err := apply(r.Ledger, twin).Err; err != nil {
+		t.Error(err)
+	}
+}

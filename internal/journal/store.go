@@ -37,17 +37,19 @@ const LongPoll = 250 * time.Millisecond
 type Store struct {
 	ledger *Ledger
 	log    Log
+	// Now is the clock by which it dates commands.
+	Now func() time.Time
 }
 
 // NewStore joins a ledger and the log that applies commands to it.
-func NewStore(ledger *Ledger, log Log) *Store { return &Store{ledger, log} }
+func NewStore(ledger *Ledger, log Log) *Store { return &Store{ledger, log, time.Now} }
 
 // Write dates a command and returns the run as the command left it.
 func (s *Store) Write(ctx context.Context, command Command) (Run, error) {
 	if err := command.checkNewLimits(); err != nil {
 		return Run{}, err
 	}
-	command.At, command.Attempt = time.Now().Truncate(time.Millisecond), attemptOf(ctx)
+	command.At, command.Attempt = s.Now().Truncate(time.Millisecond), attemptOf(ctx)
 	command.Key = keyOf(ctx)
 	encoded, err := command.Encode()
 	if err != nil {

@@ -18,7 +18,7 @@ func (s *Store) Try(ctx context.Context, c Command) (Run, []Entry, error) {
 	if err != nil {
 		return Run{}, nil, err
 	}
-	c.Format, c.At = CommandFormat, time.Now().Truncate(time.Millisecond).UTC()
+	c.Format, c.At = CommandFormat, s.Now().Truncate(time.Millisecond).UTC()
 	c.dryRun = true
 	return ledger.try(c)
 }

@@ -3,7 +3,6 @@ package service_test
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
@@ -37,8 +36,7 @@ func realRollover(t *testing.T, resolvers string, steps int) *servicetest.Cluste
 }
 
 func performed(step string, day int) service.StepRequest {
-	at := time.Date(2027, 4, 1+day, 0, 0, 0, 0, time.UTC)
-	return service.StepRequest{Run: "real", Step: step, Note: "done", PerformedAt: at}
+	return service.StepRequest{Run: "real", Step: step, Note: "done", PerformedAt: planDay(day)}
 }
 
 // edited replaces some text, given as "old|new". An empty edit changes nothing.

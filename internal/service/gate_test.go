@@ -113,3 +113,59 @@ func TestARealRolloverNeedsAGoOnEverySeed(t *testing.T) {
 	c.Compute(t, "real-seed-3")
 	wantKind(t, revokeWithoutReason(t, c), fault.Refused, "an amendment turned switch")
 }
+
+func TestQuickAmendmentsOfARehearsalHideNoTurn(t *testing.T) {
+	for name, harmless := range map[string]service.AmendRequest{
+		"exempt": {Plan: edited(limitedPlan, "at: 80d|at: 81d")},
+		"other":  {Population: edited(servicetest.Population, "isp|carrier")},
+	} {
+		c := servicetest.New()
+		must.Have(c.Rehearse(t.Context(), request("r", limitedPlan, "switch")))
+		c.Compute(t, "r")
+		harmless.Run = "r"
+		must.Have(c.Amend(t.Context(), harmless))
+		decisive := service.AmendRequest{Run: "r", Population: edited(servicetest.Population, "manual|automatic")}
+		must.Have(c.Amend(t.Context(), decisive))
+		shown := c.Compute(t, "r").Amendments
+		for i, a := range shown {
+			changes, last := strings.Join(a.Changes, "; "), i == len(shown)-1
+			if strings.Contains(changes, "updates") != last || strings.Contains(changes, "turned switch") != last {
+				t.Errorf("%s: amendment %d shows %q", name, i, changes)
+			}
+		}
+		if len(shown) == 0 {
+			t.Errorf("%s: no amendment is shown", name)
+		}
+	}
+}
+
+func TestASeedAndItsBranchesShowTheRunsAmendments(t *testing.T) {
+	c := servicetest.New()
+	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "real", Plan: text(limitedPlan), Population: text(lucky), Actual: true, Seeds: []uint64{2, 3},
+	}))
+	c.Compute(t, "real")
+	c.Compute(t, "real-seed-3")
+	amendResolvers(t, c, text("groups: [{name: all, count: 2}]"))
+	branch := func(name string) {
+		must.Have(c.Branch(t.Context(),
+			service.BranchRequest{Run: "real-seed-3", At: "publish", Name: name, Rehearse: true}))
+		c.Compute(t, name)
+	}
+	branch("before-the-turn")
+	c.Compute(t, "real-seed-3")
+	branch("after-it")
+	for _, name := range []string{"real-seed-3", "before-the-turn", "after-it"} {
+		if shown := shownChanges(must.Have(c.Report(t.Context(), name))); !strings.Contains(shown, "turned switch") {
+			t.Errorf("%s shows %q", name, shown)
+		}
+	}
+}
+
+func TestARehearsalTakesNoDateThatItWouldNotUse(t *testing.T) {
+	c := servicetest.New()
+	must.Have(c.Rehearse(t.Context(), request("real", limitedPlan, "baseline")))
+	_, err := c.Step(t.Context(), performed("publish", 50))
+	wantKind(t, err, fault.BadInput, "keeps its planned date, 2027-04-11")
+	must.Have(c.Step(t.Context(), performed("publish", 10)))
+}

@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/report"
 )
 
 // atOnce returns a context whose writes all begin now, in whichever order they arrive.
@@ -149,4 +151,68 @@ func TestARealRolloverMayBeRegisteredTwiceAtOnceWithOtherNotes(t *testing.T) {
 			t.Errorf("%s: %v", note, err)
 		}
 	}
+}
+
+func TestEachWordingOfAFindingIsSavedOnce(t *testing.T) {
+	c := realRollover(t, soundClinic, 1)
+	ctx, before := atOnce(t, c), must.Have(c.Run(t.Context(), "real"))
+	save := func(ctx context.Context, note string) {
+		found := report.Signals{Day: planDay(20), Sources: 40, Keys: []string{"K2"}}
+		must.Have(c.SaveSignals(ctx, service.SignalsRequest{Run: "real", Inputs: before.Inputs, Signals: found, Note: note}))
+	}
+	for _, note := range []string{"north", "south", "north"} {
+		save(ctx, note)
+	}
+	amendResolvers(t, c, text(lateClinic))
+	save(t.Context(), "north")
+	var notes []string
+	for _, entry := range must.Have(c.Journal(ctx, "real")).Entries {
+		if entry.Kind == journal.KindSignals {
+			notes = append(notes, entry.Note)
+		}
+	}
+	if !slices.Equal(notes, []string{"north", "south"}) {
+		t.Errorf("the findings have the notes %q", notes)
+	}
+}
+
+func TestALateWriteSparesANewSweepOfTheSameName(t *testing.T) {
+	for _, again := range []string{"trial", "renamed"} {
+		c := servicetest.New()
+		sweep := func(prefix string) {
+			for _, suffix := range []string{"-1", "-2"} {
+				request := shortRehearsal(prefix + suffix)
+				request.Background, request.Sweep = true, "trial"
+				must.Have(c.Rehearse(t.Context(), request))
+			}
+		}
+		sweep("trial")
+		late := atOnce(t, c)
+		must.Have(c.Delete(t.Context(), service.RunRequest{Run: service.AllSweeps}))
+		sweep(again)
+		_, err := c.Delete(late, service.RunRequest{Run: "trial"})
+		wantKind(t, err, fault.NotFound, "was deleted")
+		_, err = c.Cancel(late, service.RunRequest{Run: "trial"})
+		wantKind(t, err, fault.NotFound, "was deleted")
+		if runs := must.Have(c.Runs(t.Context())); len(runs) != 2 || !runs[0].Pending() {
+			t.Errorf("%s: %d runs are left, or they were cancelled", again, len(runs))
+		}
+
+		// It still takes the rest of a sweep that has only lost a run meanwhile.
+		late = atOnce(t, c)
+		must.Have(c.Delete(t.Context(), service.RunRequest{Run: again + "-1"}))
+		must.Have(c.Delete(late, service.RunRequest{Run: "trial"}))
+	}
+}
+
+func TestNobodyWaitsForTheReportsOfAnotherModel(t *testing.T) {
+	c := servicetest.New()
+	old := must.Have(c.Rehearse(t.Context(), shortRehearsal("r")))
+	old.Model = "3"
+	register := journal.Register{Outline: journal.Outline{Inputs: old.Inputs, Phases: old.Phases}}
+	old = must.Have(c.Store.Write(t.Context(), journal.Command{Run: "old", Register: &register}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := service.Await(ctx, c, old, service.Wait{})
+	wantKind(t, err, fault.Refused, "--new-model")
 }

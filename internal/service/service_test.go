@@ -93,6 +93,7 @@ func TestBadInputSavesNothing(t *testing.T) {
 		},
 		"unknown step": {func(r *service.RehearseRequest) { r.Through = "swich" }, `did you mean "switch"`},
 		"name":         {func(r *service.RehearseRequest) { r.Run = "a/b" }, "cannot name a run"},
+		"sweep":        {func(r *service.RehearseRequest) { r.Sweep = strings.Repeat("s", 201) }, "cannot name a sweep"},
 		"note":         {func(r *service.RehearseRequest) { r.Note = strings.Repeat("n", 5000) }, "limit is 4000"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -29,6 +29,8 @@ type world struct {
 	split  bool // the coordinators cannot hear each other
 	// abandoned holds the runs for which nobody waits.
 	abandoned map[string]bool
+	// tooLarge makes the journal turn every seal away.
+	tooLarge bool
 }
 
 type node struct {
@@ -153,6 +155,10 @@ func (w *world) write(n *node, actions Actions) {
 		commands = append(commands, journal.Command{Run: claim.Run, Claim: &claim})
 	}
 	for _, sealing := range actions.Seal {
+		if w.tooLarge {
+			n.Written(sealing.Run, journal.Run{}, fault.BadInputf("the report is too large"))
+			continue
+		}
 		offer, _ := sealing.Pack()
 		commands = append(commands, journal.Command{Run: sealing.Run, Sealing: offer})
 	}
@@ -434,4 +440,14 @@ func TestRepeatedErrorHaltsTheRunUntilItIsAskedFor(t *testing.T) {
 	w.takes = 10
 	w.register("run", false)
 	w.finish("run", 20, 1)
+}
+
+func TestAReportThatTheJournalTurnsAwayHaltsItsRun(t *testing.T) {
+	w := newWorld(t, 2)
+	w.tooLarge = true
+	w.register("run", false)
+	w.wait(100)
+	if halted := w.run("run").Halted; !strings.Contains(halted, "too large") {
+		t.Errorf("the run is halted by %q", halted)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -178,5 +179,35 @@ func TestRehearsingFindsASealThatTheInputsDoNotGive(t *testing.T) {
 	}
 	if _, err := s.Rehearse(t.Context()); fault.KindOf(err) != fault.Refused {
 		t.Errorf("with nothing to compare: got %v, want a refusal", err)
+	}
+}
+
+// forged returns an unsigned record in which the first report has another text, with hashes to match.
+func forged(t *testing.T, old, replacement string) []byte {
+	t.Helper()
+	r := newSigned(t)
+	seal := r.Entries[r.reports()[0]-1].Seal
+	text := strings.Replace(r.Reports[seal.Report], old, replacement, 1)
+	delete(r.Reports, seal.Report)
+	seal.Report = journal.Hash([]byte(text))
+	r.Reports[seal.Report] = text
+	r.Signature, r.Head = service.Signature{}, ""
+	for i := range r.Entries {
+		entry := &r.Entries[i]
+		entry.Hash = ""
+		entry.Hash = journal.Hash(fmt.Appendf(nil, "r\n%s\n%s", r.Head, must.Have(json.Marshal(entry))))
+		r.Head = entry.Hash
+	}
+	return export(t, r.Record)
+}
+
+func TestAReportsTextMustFitItsSealAndItsInputs(t *testing.T) {
+	_, err := audit.Read(t.Context(), bytes.NewReader(forged(t, `"decision":"undecided"`, `"decision":"go"`)))
+	if fault.KindOf(err) != fault.Refused {
+		t.Errorf("another decision than the seal's gives %v", err)
+	}
+	record := must.Have(audit.Read(t.Context(), bytes.NewReader(forged(t, `"validates":40`, `"validates":39`))))
+	if _, err := record.Rehearse(t.Context()); fault.KindOf(err) != fault.Refused {
+		t.Errorf("other counts than the inputs give: %v", err)
 	}
 }

@@ -32,6 +32,11 @@ func compare(t *testing.T, log string) (*observe.Comparison, error) {
 
 func compareWith(t *testing.T, plan, population, log string) (*observe.Comparison, error) {
 	t.Helper()
+	return compareNaming(t, map[string]string{"1": "K1", "2": "K2"}, plan, population, log)
+}
+
+func compareNaming(t *testing.T, tags map[string]string, plan, population, log string) (*observe.Comparison, error) {
+	t.Helper()
 	cluster := servicetest.New()
 	request := service.RehearseRequest{Run: "r", Plan: servicetest.Text(plan), Population: servicetest.Text(population)}
 	if _, err := cluster.Rehearse(service.WithActor(t.Context(), "ada"), request); err != nil {
@@ -45,9 +50,7 @@ func compareWith(t *testing.T, plan, population, log string) (*observe.Compariso
 	if err != nil {
 		t.Fatal(err)
 	}
-	return observe.Compare(t.Context(), run, observe.Signals{
-		Log: parsed, Tags: map[string]string{"1": "K1", "2": "K2"},
-	})
+	return observe.Compare(t.Context(), run, observe.Signals{Log: parsed, Tags: tags})
 }
 
 // day has 200 sources, of which some signal K2.
@@ -169,6 +172,22 @@ func TestSignalsThatDoNotFitTheRun(t *testing.T) {
 		"2027-04-05 a 9": "none of these keys: 9"} {
 		if _, err := compare(t, log); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v", log, err)
+		}
+	}
+}
+
+func TestNamingOneKeyHidesNoLag(t *testing.T) {
+	for withK2, lags := range map[int]bool{100: true, 160: false} {
+		both, err := compare(t, day("2027-05-21", withK2))
+		if err != nil {
+			t.Fatal(err)
+		}
+		one, err := compareNaming(t, map[string]string{"2": "K2"}, servicetest.Plan, population, day("2027-05-21", withK2))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if diff := cmp.Diff(both.Days[0].Keys[1], one.Days[0].Keys[0]); diff != "" || one.Signals.Lags() != lags {
+			t.Errorf("with %d of 200 sources, %s\n%s", withK2, one.Signals, diff)
 		}
 	}
 }

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/report"
+)
+
+// An interruptedService computes a run while somebody waits for it.
+// A rival acts once, just before the first report is read or the first finding is saved.
+type interruptedService struct {
+	*servicetest.Cluster
+	t     *testing.T
+	rival func()
+}
+
+func (s *interruptedService) Watch(_ context.Context, name string, _ uint64) (service.Progress, error) {
+	return service.Progress{Run: s.Compute(s.t, name)}, nil
+}
+
+func (s *interruptedService) interrupt() {
+	if rival := s.rival; rival != nil {
+		s.rival = nil
+		rival()
+	}
+}
+
+func (s *interruptedService) Report(ctx context.Context, name string) (report.Report, error) {
+	s.interrupt()
+	return s.Cluster.Report(ctx, name)
+}
+
+func (s *interruptedService) SaveSignals(ctx context.Context, request service.SignalsRequest) (journal.Run, error) {
+	s.interrupt()
+	return s.Cluster.SaveSignals(ctx, request)
+}
+
+// amendedMeanwhile returns a service whose rival amends the run "r", which is a no-go before and after.
+func amendedMeanwhile(t *testing.T) *interruptedService {
+	s := &interruptedService{Cluster: servicetest.New(), t: t}
+	s.rival = func() {
+		must.Have(s.Amend(t.Context(), service.AmendRequest{Run: "r", Update: servicetest.Text("id,users\nnew,1\n")}))
+	}
+	return s
+}
+
+func noGo(actual bool) service.RehearseRequest {
+	return service.RehearseRequest{
+		Run: "r", Plan: servicetest.Text(servicetest.Plan + "limits: {users_failing: 1%, after: 72h}\n"),
+		Population: servicetest.Text(servicetest.Population), Actual: actual,
+	}
+}
+
+func quietApp() *app { return &app{stdout: io.Discard, stderr: io.Discard, json: true} }
+
+func TestANoGoThatIsAmendedDuringTheWaitIsStillRefused(t *testing.T) {
+	s := amendedMeanwhile(t)
+	err := quietApp().finishRehearsal(t.Context(), s, must.Have(s.Rehearse(t.Context(), noGo(true))))
+	if fault.KindOf(err) != fault.Refused || !strings.Contains(err.Error(), "switch is no-go") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWriteWhoseRunIsDeletedDuringTheWaitSaysThatItWasSaved(t *testing.T) {
+	s := amendedMeanwhile(t)
+	s.rival = func() { must.Have(s.Delete(t.Context(), service.RunRequest{Run: "r"})) }
+	witness := &writeWitness{Service: s}
+	run := must.Have(witness.Rehearse(t.Context(), noGo(false)))
+	err := witness.explain(quietApp().finishRehearsal(t.Context(), witness, run))
+	if fault.KindOf(err) != fault.Unavailable || !strings.Contains(err.Error(), "is saved, but then r was deleted") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFindingIsComparedAgainAfterAnAmendment(t *testing.T) {
+	s := amendedMeanwhile(t)
+	must.Have(s.Rehearse(t.Context(), noGo(false)))
+	given := observe.Signals{
+		Log:  must.Have(signals.Parse("log", strings.NewReader("2027-05-21 source 1,2\n"))),
+		Tags: map[string]string{"1": "K1", "2": "K2"},
+	}
+	_, err := quietApp().compareAndSave(t.Context(), s, "r", given, "")
+	if err != nil || must.Have(s.Run(t.Context(), "r")).Signals == nil {
+		t.Errorf("the finding is not saved: %v", err)
+	}
+}
