@@ -35,6 +35,9 @@ func (l *list) Apply(command []byte) any {
 	if string(command) == "misread" {
 		l.records.Fail(disk.ErrDamaged)
 	}
+	if string(command) == "swell" { // Many commands can add up to such a record.
+		command = randomBlobs(1, 3*replica.MaxCommand)[0]
+	}
 	if hashes, ok := strings.CutPrefix(string(command), "drop "); ok {
 		return dropping(hashes)
 	}
