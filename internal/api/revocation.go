@@ -113,10 +113,15 @@ func MountRevokedKeys(mux *wire.Mux, role pki.Role, read RevokedKeys) {
 	}))
 }
 
-// AskRevokedKeys reads the list for a node of a role, from any of the nodes at these addresses.
-func AskRevokedKeys(client *wire.Client, role pki.Role, addresses []string) RevokedKeys {
-	nodes := newPeers(client, addresses, "node that lists revoked keys", revokedKeysPath(role))
-	return func(ctx context.Context) ([]string, error) {
-		return get[[]string](ctx, nodes, revokedKeysPath(role))
+// AskRevokedKeys asks one replica for the list, by the route for the asker's role, and says who answered.
+func AskRevokedKeys(
+	ctx context.Context, client *wire.Client, role pki.Role, address string,
+) (keys []string, witness wire.Witness, err error) {
+	if role.IsNode() {
+		witness, err = client.Question(ctx, address, revokedKeysPath(role), &keys)
+		return keys, witness, err
 	}
+	var list revocationList
+	witness, err = client.Question(ctx, address, revocationsPath, &list)
+	return journal.KeysOf(list.Revocations), witness, err
 }

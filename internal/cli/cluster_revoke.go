@@ -51,7 +51,17 @@ func (a *app) revokeMember(ctx context.Context, dir, name, note string) error {
 	var all []journal.Revocation
 	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) (err error) {
 		all, err = client.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
-		return err
+		if err == nil {
+			err = home.MarkRevoked(name, journal.KeysOf(all))
+		}
+		if err != nil || revoke.Role != string(pki.Replica) {
+			return err
+		}
+		if err := client.AwaitShutOut(ctx, revoke.Keys); err != nil {
+			return fault.Unavailablef("the revocation is saved, but too few other replicas know of it: %w", err).
+				WithFix("start them, and repeat the command")
+		}
+		return nil
 	})
 	switch {
 	case fault.KindOf(err) == fault.Refused && revoke.Role == string(pki.Operator):
@@ -61,9 +71,6 @@ func (a *app) revokeMember(ctx context.Context, dir, name, note string) error {
 		return fault.From(err).WithFix(
 			"first issue the revoked replicas new certificates, or restore a backup into a new cluster")
 	case err != nil:
-		return err
-	}
-	if err := home.MarkRevoked(name); err != nil {
 		return err
 	}
 	if !parallel.Sleep(ctx, node.RevokedWithin) {

@@ -79,3 +79,11 @@ func (l *Ledger) Revocations() []Revocation {
 		return cmp.Or(a.SavedAt.Compare(b.SavedAt), cmp.Compare(a.Key, b.Key))
 	})
 }
+
+// KeysOf returns the key of each revocation.
+func KeysOf(revocations []Revocation) (keys []string) {
+	for _, revocation := range revocations {
+		keys = append(keys, revocation.Key)
+	}
+	return keys
+}

@@ -52,8 +52,13 @@ func load(path string) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, err := pki.LoadIdentity(resolve(filepath.Dir(path), f.Files))
-	return &Member{Identity: id, Layout: f.Layout}, err
+	files := resolve(filepath.Dir(path), f.Files)
+	id, err := pki.LoadIdentity(files)
+	if err != nil {
+		return nil, err
+	}
+	id.Revoked.Add(LoadRevoked(filepath.Dir(files.CA))...)
+	return &Member{Identity: id, Layout: f.Layout}, nil
 }
 
 func read(path string) (f file, err error) {

@@ -120,6 +120,9 @@ func (f *Folder) issue(peer pki.Peer) error {
 	if err := f.noteKey(peer.Name); err != nil {
 		return err
 	}
+	if err := f.handOutRevoked(peer.Name); err != nil {
+		return err
+	}
 	if err := member.Save(f.MemberFile(peer.Name), "."); err != nil {
 		return err
 	}

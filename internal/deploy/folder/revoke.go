@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/transport/pki"
 )
@@ -77,7 +79,25 @@ func (f *Folder) noteKey(name string) error {
 func (f *Folder) revokedMark(name string) string { return f.Path("members", name, "revoked") }
 
 // MarkRevoked notes that the journal has shut a member out, after which [Folder.Enroll] takes its name again.
-func (f *Folder) MarkRevoked(name string) error { return atomicfile.Write(f.revokedMark(name), nil) }
+// It also puts all the journal's revoked keys into the folder of each other member, and of any later one.
+func (f *Folder) MarkRevoked(name string, keys []string) error {
+	names, err := f.Members()
+	err = cmp.Or(err, config.SaveRevoked(f.Path("authority"), keys))
+	for _, other := range names {
+		if other != name {
+			err = cmp.Or(err, f.handOutRevoked(other))
+		}
+	}
+	return cmp.Or(err, atomicfile.Write(f.revokedMark(name), nil))
+}
+
+func (f *Folder) handOutRevoked(name string) error {
+	keys := config.LoadRevoked(f.Path("authority"))
+	if len(keys) == 0 {
+		return nil
+	}
+	return config.SaveRevoked(f.Path("members", name), keys)
+}
 
 // Revoked returns who a member was, if it is marked as revoked.
 func (f *Folder) Revoked(name string) (pki.Peer, bool) {

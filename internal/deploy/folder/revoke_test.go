@@ -7,6 +7,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 func TestARevocationCoversTheKeyThatANodeHadBeforeItMoved(t *testing.T) {
@@ -20,5 +21,21 @@ func TestARevocationCoversTheKeyThatANodeHadBeforeItMoved(t *testing.T) {
 	revoke := must.Have(home.Revocation("replica-3"))
 	if !slices.Equal(revoke.Keys, []string{key(), before}) || len(revoke.Others) != 2 || revoke.Needed != 2 {
 		t.Errorf("got %+v, want both its keys, and both other replicas needed", revoke)
+	}
+}
+
+func TestMembersFoldersListTheRevokedKeys(t *testing.T) {
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1"}, []string{"127.0.0.1:2"}))
+	keys := must.Have(home.Revocation("viewer")).Keys
+	if err := home.MarkRevoked("viewer", keys); err != nil {
+		t.Fatal(err)
+	}
+	if err := home.Enroll(pki.Peer{Name: "later", Role: pki.Viewer}); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"replica-1", "later"} {
+		if !must.Have(config.Load(home.MemberFile(name))).Identity.Revoked.Has(keys[0]) {
+			t.Errorf("%s does not know of the revocation", name)
+		}
 	}
 }

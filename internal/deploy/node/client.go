@@ -14,12 +14,17 @@ import (
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
+// shutOutWithin is as long as any call waits for a cluster that makes no progress.
+const shutOutWithin = 30 * time.Second
+
 // A Client is a person's connection to a cluster. It implements service.Service.
 type Client struct {
 	*api.Client
 	layout config.Layout
 	// Requests go to replicas only; a survey also reaches coordinators.
 	requests, surveys *wire.Client
+	jury              *jury
+	revoked           revocationList
 }
 
 // Connect returns a client that acts as member. It dials the addresses in
@@ -29,13 +34,42 @@ func Connect(member *config.Member, locate wire.Locator) *Client {
 		layout:   member.Layout,
 		requests: wire.NewClient(member.Identity, pki.Replica),
 		surveys:  wire.NewClient(member.Identity, pki.Replica, pki.Coordinator),
+		jury:     majorityJury(member),
+	}
+	c.revoked.id, c.revoked.read = member.Identity, c.jury.hear
+	if len(member.Replicas) > 1 { // A lone replica cannot be revoked.
+		c.requests.After(c.checkReplicas)
 	}
 	if locate != nil {
+		c.jury.client.Via(locate)
 		c.requests.Via(locate)
 		c.surveys.Via(locate)
 	}
 	c.Client = api.NewClient(c.requests, config.Addresses(member.Replicas))
 	return c
+}
+
+// checkReplicas holds a call back until it is known which replicas are revoked.
+func (c *Client) checkReplicas(ctx context.Context) error {
+	err := c.revoked.awaitFresh(ctx)
+	if id := c.revoked.id; id.Revoked.Has(id.KeyID()) && c.revoked.readAt.Load() != nil {
+		return nil // The call may repeat a write that was saved in time, which only the journal can tell.
+	}
+	return err
+}
+
+// AwaitShutOut returns once a majority of the replicas, not counting any with these keys, knows all that is saved.
+// A replica may have helped to save its own revocation, and its thief could then mislead those that missed it.
+func (c *Client) AwaitShutOut(ctx context.Context, keys []string) error {
+	c.revoked.id.Revoked.Add(keys...)
+	ctx, cancel := context.WithTimeout(ctx, shutOutWithin)
+	defer cancel()
+	for saved := time.Now(); ; {
+		err := c.revoked.awaitRead(ctx, saved)
+		if err == nil || !parallel.Sleep(ctx, askAgainAfter) {
+			return err
+		}
+	}
 }
 
 // Status asks the nodes themselves, so it works even with every replica down.
@@ -89,4 +123,5 @@ func agreeOnWorkers(coordinators []selfReport) bool {
 func (c *Client) Close() {
 	c.requests.Close()
 	c.surveys.Close()
+	c.jury.dismiss()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/cluster/coordinator"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/deploy/config"
@@ -22,11 +23,15 @@ const (
 
 type coordinatorPart struct {
 	*coordinator.Coordinator
+	*revocationList
 	replicas *wire.Client
+	jury     *jury
 }
 
 func newCoordinator(f *frame) (part, error) {
-	replicas := wire.NewClient(f.Identity, pki.Replica)
+	replicas := wire.NewClient(f.Identity, pki.Replica).After(f.revoked.check)
+	jury := majorityJury(f.Member)
+	f.revoked.read = jury.hear
 	peers := slices.DeleteFunc(slices.Clone(f.Coordinators), func(peer config.Endpoint) bool {
 		return peer.Name == f.Name
 	})
@@ -34,25 +39,27 @@ func newCoordinator(f *frame) (part, error) {
 		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: f.memory, Embedded: f.Embedded,
 		Journal: api.NewJournalClient(replicas, config.Addresses(f.Replicas)),
 		Peers:   config.Addresses(peers),
-		Dial:    dialCoordinator(f.Identity, peerPath),
+		Dial:    dialCoordinator(&f.revoked, peerPath),
 	})
 	if err != nil {
 		return nil, err
 	}
-	f.revoked.read = api.AskRevokedKeys(replicas, pki.Coordinator, config.Addresses(f.Replicas))
-	api.MountRevokedKeys(f.mux, pki.Worker, func(context.Context) ([]string, error) {
-		return f.Identity.Revoked.Keys(), nil
-	})
 	api.MountCompute(f.mux, c)
 	f.mux.Handle("GET "+workerPath, wire.Allow(pki.Worker), acceptLink(c.ServeWorker))
 	f.mux.Handle("GET "+peerPath, wire.Allow(pki.Coordinator), acceptLink(c.ServePeer))
-	return coordinatorPart{c, replicas}, nil
+	return coordinatorPart{c, &f.revoked, replicas, jury}, nil
 }
 
-func dialCoordinator(id *pki.Identity, path string) link.Dialer {
-	client := wire.NewClient(id, pki.Coordinator)
+// dialCoordinator returns a dialer whose links are used only once the list shows that the other end is not revoked.
+// It reads the list when somebody has answered, so that dialling a dead coordinator costs the replicas nothing.
+func dialCoordinator(list *revocationList, path string) link.Dialer {
+	client := wire.NewClient(list.id, pki.Coordinator)
 	return func(ctx context.Context, address string) (io.ReadWriteCloser, error) {
-		return client.Upgrade(ctx, address, path)
+		stream, err := client.Upgrade(ctx, address, path, list.check)
+		if err != nil && fault.KindOf(err) == fault.Forbidden {
+			list.reread() // This node may be revoked, which only the replicas can tell it.
+		}
+		return stream, err
 	}
 }
 
@@ -62,6 +69,8 @@ func acceptLink(serve func(context.Context, *link.Link)) wire.Handler {
 
 func (c coordinatorPart) run(ctx context.Context) error {
 	defer c.replicas.Close()
+	defer c.jury.dismiss()
+	go c.follow(ctx, rereadAfter)
 	return c.Run(ctx)
 }
 

@@ -3,7 +3,7 @@
 //
 //	replica      keeps the journal, and serves operators and coordinators
 //	coordinator  leads runs, and serves workers, its peers and replicas
-//	worker       dials the coordinators, and needs no port of its own
+//	worker       dials the coordinators, asks the replicas who is revoked, and needs no port of its own
 //
 // A node runs the same way in its own process and inside an embedded command.
 package node
@@ -62,6 +62,8 @@ func Kind(role pki.Role) string {
 type part interface {
 	// run works until ctx ends or the part fails, and then releases everything.
 	run(ctx context.Context) error
+	// admit fails a request unless the node knows well enough whose keys are revoked.
+	admit(*http.Request) error
 	// describe completes what the node says about itself.
 	describe(*selfReport)
 }
@@ -74,6 +76,8 @@ type frame struct {
 	memory  *memory.Guard
 	part    part
 	revoked revocationList
+	// lastWord is set on a replica, whose ledger knows what has become of a revoked caller's writes.
+	lastWord wire.LastWord
 }
 
 // Run runs a node until ctx ends. It returns an error only if the node fails.
@@ -120,8 +124,8 @@ func (f *frame) run(stop context.Context) error {
 	group.Go(func() error { return f.part.run(ctx) })
 	group.Go(func() error { return f.revoked.awaitOwnRevocation(ctx) })
 	if f.Listener != nil {
-		group.Go(func() error { return f.revoked.follow(ctx) })
-		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, f.revoked.guard(f.mux), f.Log) })
+		guarded := wire.ShutOut(&f.Identity.Revoked, f.part.admit, f.lastWord, f.mux)
+		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, guarded, f.Log) })
 	}
 	if err := group.Wait(); stop.Err() == nil {
 		return err

@@ -3,6 +3,7 @@ package node
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
@@ -36,7 +37,7 @@ func TestARevokedKeyIsToldThatItsWriteWasSaved(t *testing.T) {
 	must.Have(admin.Revoke(ctx, api.RevokeRequest{
 		ShutOut: journal.ShutOut{Member: "eve", Keys: []string{eve.KeyID()}},
 	}))
-	if err := frames[0].revoked.reread(ctx); err != nil {
+	if err := frames[0].revoked.awaitRead(ctx, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 

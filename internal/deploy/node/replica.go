@@ -24,6 +24,9 @@ type replicaPart struct {
 	log              *replica.Node
 	alone            bool
 	compute, surveys *wire.Client
+	revoked          *revocationList
+	kept             *keptKeys
+	peers            *peerCheck
 }
 
 func newReplica(f *frame) (part, error) {
@@ -44,19 +47,22 @@ func newReplica(f *frame) (part, error) {
 	}
 	r := &replicaPart{
 		log:     log,
+		revoked: &f.revoked,
 		alone:   len(f.Replicas) == 1,
 		compute: wire.NewClient(f.Identity, pki.Coordinator),
 		surveys: wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
 	}
 	store := journal.NewStore(ledger, log)
-	f.Identity.Revoked.Add(revokedKeys(ledger)...)
-	f.revoked.read = func(ctx context.Context) ([]string, error) {
+	r.kept = keepKeys(f, ledger)
+	r.peers = newPeerCheck(f.Member, func() bool { return log.Status().CaughtUp })
+	read := func(ctx context.Context) ([]string, error) {
 		err := log.Barrier(ctx)
-		return revokedKeys(ledger), err
+		return r.kept.keys(), err
 	}
-	f.revoked.lastWord = api.AnswerRevoked(store)
+	f.revoked.read, f.lastWord = read, api.AnswerRevoked(store)
 	api.MountRevocations(f.mux, store)
-	api.MountRevokedKeys(f.mux, pki.Coordinator, f.revoked.read)
+	api.MountRevokedKeys(f.mux, pki.Coordinator, read)
+	api.MountRevokedKeys(f.mux, pki.Worker, read)
 	api.MountJournal(f.mux, store)
 	api.Mount(f.mux, service.NewLocal(service.Config{
 		Store:   store,
@@ -92,11 +98,33 @@ func replicaIdentity(member *config.Member) replica.Identity {
 func (r *replicaPart) run(ctx context.Context) error {
 	defer r.compute.Close()
 	defer r.surveys.Close()
-	select {
-	case <-ctx.Done():
-	case <-r.log.Done():
+	defer r.peers.jury.dismiss()
+	reread := time.NewTicker(rereadAfter)
+	defer reread.Stop()
+	for {
+		r.revoked.reread()
+		if !r.alone && !r.revoked.fresh() {
+			r.peers.reread() // If this replica is revoked, that is how it hears of it.
+		}
+		r.kept.save()
+		select {
+		case <-reread.C:
+		case <-ctx.Done():
+			return r.log.Close()
+		case <-r.log.Done():
+			return r.log.Close()
+		}
 	}
-	return r.log.Close()
+}
+
+func (r *replicaPart) admit(request *http.Request) error {
+	switch {
+	case request.URL.Path != replica.Path:
+		return r.revoked.admit(request)
+	case r.alone || r.revoked.fresh():
+		return nil
+	}
+	return r.peers.admit(request)
 }
 
 func (r *replicaPart) status() replica.Status {
@@ -110,6 +138,7 @@ func (r *replicaPart) status() replica.Status {
 func (r *replicaPart) describe(report *selfReport) {
 	status := r.status()
 	report.Leader, report.Term = status.Leader == status.Name, status.Term
+	report.Revoked, report.Recovering = r.kept.keys(), !status.CaughtUp
 	switch {
 	case status.DiskError != "":
 		report.Detail = "cannot write: " + status.DiskError

@@ -4,56 +4,124 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
 const (
-	// RevokedWithin is the greatest age of a list of revoked keys by which a node admits a caller.
+	// RevokedWithin is the greatest age of a list of revoked keys by which a member admits a caller or calls a replica.
 	RevokedWithin = 2 * time.Second
 	// rereadAfter keeps the list young enough that callers seldom wait for it.
 	rereadAfter = time.Second
 )
 
 // withoutQuorum are the paths that must work while the journal does not. They go by the last list that was read.
-var withoutQuorum = []string{replica.Path, selfPath, "/v1/status", "/healthz", "/metrics"}
+var withoutQuorum = []string{selfPath, "/v1/status", "/healthz", "/metrics"}
 
-// A revocationList keeps a node's revoked keys up to date: a replica's from the journal, a
-// coordinator's from the replicas, and a worker's from the coordinators. A node that has lost its
-// disk or its network cannot tell what it has missed, so it admits nobody by an old list.
+// A revocationList keeps a member's revoked keys up to date: a replica's from the journal, and any other's from a
+// jury. A member that has lost its disk or its network cannot tell what it has missed, so it trusts no old list.
 type revocationList struct {
-	id   *pki.Identity
+	id *pki.Identity
+	// read gives up by itself within seconds.
 	read api.RevokedKeys
-	// lastWord is set on a replica, whose ledger knows what has become of a revoked caller's writes.
-	lastWord wire.LastWord
 	// readAt is when the last read that succeeded began.
 	readAt atomic.Pointer[time.Time]
+
+	mu      sync.Mutex
+	reading *reading // nil unless one is under way
 }
 
-func (l *revocationList) reread(ctx context.Context) error {
-	began := time.Now()
-	keys, err := l.read(ctx)
+// A reading is one read of the list, which all who need it wait for.
+type reading struct {
+	began time.Time
+	done  chan struct{}
+	err   error
+}
+
+// reread begins a read, unless one is under way.
+func (l *revocationList) reread() *reading {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.reading == nil {
+		l.reading = &reading{began: time.Now(), done: make(chan struct{})}
+		go l.finish(l.reading)
+	}
+	return l.reading
+}
+
+func (l *revocationList) finish(r *reading) {
+	defer close(r.done)
+	keys, err := l.read(context.Background())
 	if err == nil {
 		l.id.Revoked.Add(keys...)
-		l.readAt.Store(&began)
+		l.readAt.Store(&r.began)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r.err, l.reading = err, nil
+}
+
+func (l *revocationList) readSince(moment time.Time) bool {
+	at := l.readAt.Load()
+	return at != nil && at.After(moment)
+}
+
+func (l *revocationList) fresh() bool { return l.readSince(time.Now().Add(-RevokedWithin)) }
+
+// awaitRead returns once a read that began after the moment has succeeded.
+func (l *revocationList) awaitRead(ctx context.Context, moment time.Time) error {
+	for asked := time.Now(); !l.readSince(moment); {
+		r := l.reread()
+		select {
+		case <-r.done:
+		case <-ctx.Done():
+			return fault.Unavailablef("%s has yet to learn who is revoked: %w", l.id.Name, ctx.Err())
+		}
+		// A read that was about to fail when it was joined says little about the present.
+		if r.err != nil && (!r.began.Before(asked) || time.Since(asked) > rereadAfter) {
+			return r.err
+		}
+	}
+	return nil
+}
+
+// awaitFresh returns once the list is young enough to go by.
+func (l *revocationList) awaitFresh(ctx context.Context) error {
+	if !l.readSince(time.Now().Add(-rereadAfter)) {
+		l.reread()
+	}
+	return l.awaitRead(ctx, time.Now().Add(-RevokedWithin))
+}
+
+// check is awaitFresh for a node, whose trouble is not its caller's: that can turn to another.
+func (l *revocationList) check(ctx context.Context) error {
+	err := l.awaitFresh(ctx)
+	if err != nil && fault.KindOf(err) != fault.Unavailable {
+		return fault.Unavailablef("%s cannot check certificates: %v", l.id.Name, err)
 	}
 	return err
 }
 
-// follow reads the list until ctx ends.
-func (l *revocationList) follow(ctx context.Context) error {
-	for ok := true; ok; ok = parallel.Sleep(ctx, rereadAfter) {
-		_ = l.reread(ctx) // Callers hear of a failure once the list is too old.
+// admit fails a request, unless the list is young enough for it.
+func (l *revocationList) admit(r *http.Request) error {
+	if slices.Contains(withoutQuorum, r.URL.Path) {
+		return nil
 	}
-	return nil
+	return l.check(r.Context())
+}
+
+// follow reads the list at intervals until ctx ends. Callers hear of a failure once the list is too old.
+func (l *revocationList) follow(ctx context.Context, every time.Duration) {
+	for ok := true; ok; ok = parallel.Sleep(ctx, every) {
+		l.reread()
+	}
 }
 
 // awaitOwnRevocation stops a node that has become useless, so that its next start can pick up a new key.
@@ -66,30 +134,4 @@ func (l *revocationList) awaitOwnRevocation(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
-}
-
-func (l *revocationList) guard(next http.Handler) http.Handler {
-	return wire.ShutOut(&l.id.Revoked, l.refresh, l.lastWord, next)
-}
-
-// refresh reads the list again if it is too old to admit a request by.
-func (l *revocationList) refresh(r *http.Request) error {
-	at := l.readAt.Load()
-	if at != nil && time.Since(*at) < RevokedWithin || slices.Contains(withoutQuorum, r.URL.Path) {
-		return nil
-	}
-	err := l.reread(r.Context())
-	if err != nil && fault.KindOf(err) != fault.Unavailable {
-		// This node's trouble is not the caller's, who can turn to another.
-		return fault.Unavailablef("%s cannot check certificates: %v", l.id.Name, err)
-	}
-	return err
-}
-
-// revokedKeys returns the keys in a replica's own ledger, which may lag.
-func revokedKeys(ledger *journal.Ledger) (keys []string) {
-	for _, revocation := range ledger.Revocations() {
-		keys = append(keys, revocation.Key)
-	}
-	return keys
 }

@@ -40,6 +40,9 @@ type selfReport struct {
 	Release string `json:"release"`
 	// Term is a replica's Raft term.
 	Term uint64 `json:"term,omitempty"`
+	// Revoked lists the keys that a replica last knew to be revoked, and Recovering is set until it has caught up.
+	Revoked    []string `json:"revoked,omitempty"`
+	Recovering bool     `json:"recovering,omitempty"`
 	// Workers are those that a coordinator knows of.
 	Workers []service.Node `json:"workers,omitempty"`
 }

@@ -2,35 +2,50 @@ package node
 
 import (
 	"context"
+	"net/http"
+	"time"
 
-	"halvard.example/rollcall/internal/api"
-	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/deploy/config"
-	"halvard.example/rollcall/internal/transport/pki"
-	"halvard.example/rollcall/internal/transport/wire"
 )
+
+// workerRereadAfter is long, since there may be a thousand workers. They also read the list for each new link.
+const workerRereadAfter = 30 * time.Second
 
 type workerPart struct {
 	*worker.Worker
 	coordinators []string
-	dial         link.Dialer
+	revoked      *revocationList
+	jury         *jury
 }
 
 func newWorker(f *frame) (part, error) {
-	f.revoked.read = api.AskRevokedKeys(wire.NewClient(f.Identity, pki.Coordinator), pki.Worker,
-		config.Addresses(f.Coordinators))
+	jury := majorityJury(f.Member)
+	f.revoked.read = func(ctx context.Context) ([]string, error) {
+		defer jury.client.Close()
+		return jury.hear(ctx)
+	}
 	w, err := worker.New(worker.Config{
 		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns,
 		Log: f.Log, Metrics: f.metrics,
 		Memory: f.memory,
 	})
-	return workerPart{w, config.Addresses(f.Coordinators), dialCoordinator(f.Identity, workerPath)}, err
+	return workerPart{w, config.Addresses(f.Coordinators), &f.revoked, jury}, err
 }
 
 func (w workerPart) run(ctx context.Context) error {
 	defer w.Close()
-	return w.Run(ctx, w.coordinators, w.dial)
+	defer w.jury.dismiss()
+	go w.revoked.follow(ctx, workerRereadAfter)
+	return w.Run(ctx, w.coordinators, dialCoordinator(w.revoked, workerPath))
+}
+
+// admit goes by the last list if no fresh one is to be had at once: a worker serves only what needs no quorum.
+func (w workerPart) admit(r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), answerWithin/2)
+	defer cancel()
+	_ = w.revoked.awaitFresh(ctx)
+	return nil
 }
 
 // describe adds nothing: whether a worker is of use is for its coordinator to say.

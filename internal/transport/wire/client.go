@@ -27,7 +27,8 @@ const (
 // server falling silent. Failures of the network are of the unavailable kind.
 type Client struct {
 	transport transport
-	upgrades  transport // speaks HTTP/1.1, which alone can hand over a connection
+	upgrades  transport                   // speaks HTTP/1.1, which alone can hand over a connection
+	ready     func(context.Context) error // may be nil
 }
 
 // NewClient presents id, and talks only to servers that hold one of the roles.
@@ -54,6 +55,12 @@ func (c *Client) Via(locate Locator) *Client {
 		}
 		return dial(ctx, network, address)
 	}
+	return c
+}
+
+// After makes a new client wait for ready before each call, and fail the call with its error. It returns the client.
+func (c *Client) After(ready func(context.Context) error) *Client {
+	c.ready = ready
 	return c
 }
 
@@ -90,13 +97,9 @@ func (c *Client) Close() {
 // Stream sends body, which may be nil, to path at address (host:port) and
 // returns the answer as it arrives. The caller closes it.
 func (c *Client) Stream(ctx context.Context, method, address, path string, body io.Reader) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
+	response, err := c.send(ctx, method, address, path, body) //nolint:bodyclose // It is closed as answer.
 	if err != nil {
 		return nil, err
-	}
-	response, err := c.transport.RoundTrip(request) //nolint:bodyclose // It is closed as answer.
-	if err != nil {
-		return nil, unreachable(address, err)
 	}
 	answer := answer{response.Body, address}
 	if response.StatusCode >= http.StatusMultipleChoices {
@@ -104,6 +107,23 @@ func (c *Client) Stream(ctx context.Context, method, address, path string, body 
 		return nil, readError(response.StatusCode, answer)
 	}
 	return answer, nil
+}
+
+func (c *Client) send(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
+	if c.ready != nil {
+		if err := c.ready(ctx); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, unreachable(address, err)
+	}
+	return response, nil
 }
 
 // Bytes sends body and returns the whole answer.

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http"
 
@@ -53,7 +54,7 @@ func ShutOut(revoked *pki.Revoked, refresh func(*http.Request) error, last LastW
 	})
 }
 
-// A transport tells its identity when a server says that it was revoked.
+// A transport takes no answer from a revoked key, whose connection may not have been closed yet.
 type transport struct {
 	*http.Transport
 	id *pki.Identity
@@ -61,10 +62,21 @@ type transport struct {
 
 func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.Transport.RoundTrip(request)
-	if err == nil && response.Header.Get(revokedHeader) != "" {
-		t.id.Revoked.Add(t.id.KeyID())
+	if err != nil {
+		return nil, err
 	}
-	return response, err
+	if err := t.checkKey(response); err != nil {
+		_ = response.Body.Close() // Nobody reads it.
+		return nil, err
+	}
+	return response, nil
+}
+
+func (t transport) checkKey(response *http.Response) error {
+	if cert := response.TLS.PeerCertificates[0]; t.id.Revoked.Has(pki.KeyID(cert)) {
+		return fmt.Errorf("the certificate of %s was revoked", cert.Subject.CommonName)
+	}
+	return nil
 }
 
 // dialTLS returns a dialer whose connections end when the server's key is revoked.

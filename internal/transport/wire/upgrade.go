@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -16,8 +17,11 @@ const (
 
 // Upgrade turns a GET of path into a two-way byte stream, whose other end is
 // [Accept]. The context bounds only the connecting. The stream has no pings:
-// its users must notice silence themselves.
-func (c *Client) Upgrade(ctx context.Context, address, path string) (io.ReadWriteCloser, error) {
+// its users must notice silence themselves. Once the server has agreed, refresh
+// may bring the list of revoked keys up to date, or fail the call.
+func (c *Client) Upgrade(
+	ctx context.Context, address, path string, refresh func(context.Context) error,
+) (io.ReadWriteCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
 	if err != nil {
 		return nil, err
@@ -29,11 +33,19 @@ func (c *Client) Upgrade(ctx context.Context, address, path string) (io.ReadWrit
 		return nil, unreachable(address, err)
 	}
 	// The body is writable exactly when the server has switched protocols.
-	if stream, ok := response.Body.(io.ReadWriteCloser); ok {
-		return stream, nil
+	stream, ok := response.Body.(io.ReadWriteCloser)
+	if !ok {
+		defer response.Body.Close()
+		return nil, readError(response.StatusCode, answer{response.Body, address})
 	}
-	defer response.Body.Close()
-	return nil, readError(response.StatusCode, answer{response.Body, address})
+	if refresh != nil {
+		err = refresh(ctx)
+	}
+	if err := cmp.Or(err, c.upgrades.checkKey(response)); err != nil {
+		_ = stream.Close() // Nothing was written to it.
+		return nil, unreachable(address, err)
+	}
+	return stream, nil
 }
 
 // Accept returns a handler that passes each stream opened by [Client.Upgrade]

@@ -199,12 +199,12 @@ func TestUpgradedStreamOutlivesItsDial(t *testing.T) {
 	cluster := wiretest.New(t)
 	address := cluster.Serve("coordinator-1", pki.Coordinator, mux)
 	if _, err := cluster.Client("ada", pki.Viewer, pki.Coordinator).
-		Upgrade(t.Context(), address, "/echo"); fault.KindOf(err) != fault.Forbidden {
+		Upgrade(t.Context(), address, "/echo", nil); fault.KindOf(err) != fault.Forbidden {
 		t.Errorf("a viewer: got %v, want forbidden", err)
 	}
 
 	dial, cancel := context.WithCancel(t.Context())
-	stream, err := cluster.Client("worker", pki.Worker, pki.Coordinator).Upgrade(dial, address, "/echo")
+	stream, err := cluster.Client("worker", pki.Worker, pki.Coordinator).Upgrade(dial, address, "/echo", nil)
 	cancel()
 	if err != nil {
 		t.Fatal(err)
@@ -243,7 +243,7 @@ func TestUpgradeKeepsTheFirstByteOfAQuickClient(t *testing.T) {
 	for range 16 {
 		crowd.Go(func() {
 			for range 30 {
-				stream, err := client.Upgrade(t.Context(), address, "/echo")
+				stream, err := client.Upgrade(t.Context(), address, "/echo", nil)
 				if err != nil {
 					t.Error(err)
 					return

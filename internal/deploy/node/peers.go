@@ -1,0 +1,90 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+const (
+	// holdMessages is how long a peer's messages wait for the list. Their sender gives up a little later.
+	holdMessages = 1500 * time.Millisecond
+	// headStart is how long a replica asks only at the addresses in its cluster file, since
+	// whoever holds revoked keys of several replicas can announce an address for each.
+	headStart = time.Second
+)
+
+// A peerCheck keeps revoked keys from Raft while a replica cannot read the journal: after a start, a pause or a
+// partition. It needs Raft to read the journal again, so it asks its peers for the lists that they last had.
+type peerCheck struct {
+	revocationList
+	jury *jury
+
+	mu        sync.Mutex
+	announced map[string]string // each key's latest address
+}
+
+func newPeerCheck(member *config.Member, caughtUp func() bool) *peerCheck {
+	j := newJury(member)
+	p := &peerCheck{jury: j, announced: map[string]string{}}
+	p.id, p.read = member.Identity, j.hear
+	others := slices.DeleteFunc(slices.Clone(member.Replicas), func(e config.Endpoint) bool {
+		return e.Name == p.id.Name
+	})
+	started := time.Now()
+	j.addresses = func() []string {
+		if time.Since(started) < headStart {
+			return config.Addresses(others)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return slices.AppendSeq(config.Addresses(others), maps.Values(p.announced))
+	}
+	j.question = func(ctx context.Context, address string, t *testimony) (wire.Witness, error) {
+		var report selfReport
+		witness, err := j.client.Question(ctx, address, selfPath, &report)
+		if witness.Name == p.id.Name {
+			return wire.Witness{}, fault.Unavailablef("%s is no peer of itself", witness.Name)
+		}
+		t.revoked, t.recovering = report.Revoked, report.Recovering
+		return witness, err
+	}
+	// As in the start-up rule, a quorum is a majority of caught-up replicas, or all replicas.
+	j.quorum = func(heard []testimony) bool {
+		sure := len(slices.DeleteFunc(slices.Clone(heard), func(t testimony) bool { return t.recovering }))
+		if caughtUp() {
+			sure++
+		}
+		return sure >= j.majority() || len(heard) >= len(others)
+	}
+	return p
+}
+
+// admit holds a post of Raft's back until the list is fresh.
+func (p *peerCheck) admit(r *http.Request) error {
+	cert := r.TLS.PeerCertificates[0]
+	if peer, _ := pki.PeerOf(cert); peer.Role != pki.Replica {
+		return nil // The route's rule refuses it.
+	}
+	var read bytes.Buffer
+	if address := replica.Announced(io.TeeReader(r.Body, &read)); address != "" {
+		p.mu.Lock()
+		p.announced[pki.KeyID(cert)] = address
+		p.mu.Unlock()
+	}
+	r.Body = io.NopCloser(io.MultiReader(&read, r.Body))
+	ctx, cancel := context.WithTimeout(r.Context(), holdMessages)
+	defer cancel()
+	return p.check(ctx)
+}

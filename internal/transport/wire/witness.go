@@ -1,0 +1,39 @@
+package wire
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// maxTestimony bounds an answer from a server that is not trusted yet.
+const maxTestimony = 16 << 20
+
+// A Witness is a server that has answered, as its certificate names it.
+type Witness struct {
+	Name, Key string
+	// ShutsOut is set if it says that the caller's key is revoked.
+	ShutsOut bool
+}
+
+// Question gets JSON from a server whose own key may be revoked, and says who answered, also with a refusal.
+func (c *Client) Question(ctx context.Context, address, path string, out any) (Witness, error) {
+	response, err := c.send(ctx, http.MethodGet, address, path, nil)
+	if err != nil {
+		return Witness{}, err
+	}
+	defer response.Body.Close()
+	cert := response.TLS.PeerCertificates[0]
+	witness := Witness{cert.Subject.CommonName, pki.KeyID(cert), response.Header.Get(revokedHeader) != ""}
+	if response.StatusCode != http.StatusOK {
+		return witness, readError(response.StatusCode, answer{response.Body, address})
+	}
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxTestimony)).Decode(out); err != nil {
+		return witness, fault.Unavailablef("reading the answer of %s: %w", address, err)
+	}
+	return witness, nil
+}
