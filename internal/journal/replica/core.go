@@ -288,6 +288,9 @@ func (c *Core) sendRaft(messages []*raftpb.Message, wanted func(*raftpb.Message)
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
 			c.timer.backOff(c.cfg.Random)
 		}
+		if c.tooNewFor(to, m) {
+			continue
+		}
 		data, err := proto.Marshal(m)
 		c.stopOn(err)
 		c.send(to, Message{Raft: data, bulk: m.GetType() == raftpb.MsgApp})

@@ -127,7 +127,7 @@ func (c *Core) Barrier(done func(error)) {
 // submitRequests sends the leader each request that it may not have.
 func (c *Core) submitRequests() {
 	c.mark()
-	c.declineForOlderPeer()
+	held := c.declineForOlderPeer()
 	state := c.raft.BasicStatus()
 	if state.Lead == raft.None {
 		if c.alone() && len(c.requests.proposals) > 0 && state.RaftState == raft.StateFollower {
@@ -139,7 +139,7 @@ func (c *Core) submitRequests() {
 	for _, p := range c.requests.proposals {
 		lost := p.sent.term < c.appliedTerm || p.sent.term == 0
 		unanswered := p.sent.term == now.term && state.Lead != c.id && p.waited(p.sent.tick, now.tick) >= resendTicks
-		if (lost || unanswered) && (c.caughtUp || p.kind == markerEntry) {
+		if (lost || unanswered) && (c.caughtUp || p.kind == markerEntry) && (!held || p.kind != commandEntry) {
 			p.sent = now
 			c.submit(state.Lead, p)
 		}
@@ -175,7 +175,7 @@ func (c *Core) receiveForward(p *peer, f *Forward) error {
 	}
 	a.oldest = max(a.oldest, f.Oldest)
 	maps.DeleteFunc(a.serials, func(serial uint64, _ bool) bool { return serial < a.oldest })
-	if e.serial < a.oldest || a.serials[e.serial] {
+	if e.serial < a.oldest || a.serials[e.serial] || c.tooNewToAppend(p, f.Entry) {
 		return nil
 	}
 	a.serials[e.serial] = true

@@ -1,36 +1,109 @@
 package replica
 
-import "halvard.example/rollcall/internal/base/fault"
+import (
+	"go.etcd.io/raft/v3/raftpb"
 
-// A replica stops at a command in a format that it does not know, rather than apply it differently.
-// So that an upgrade does not stop the replicas that are still to be upgraded, a newer one follows
-// and leads as usual, but leaves it to them to take commands. Its clients turn to them by themselves.
+	"halvard.example/rollcall/internal/base/fault"
+)
 
-// goneTicks is the silence after which an older peer is no longer waited for.
-const goneTicks = 3 * greetingTicks
+// A replica stops at a command in a format that it does not know, rather than apply it differently. So that an upgrade
+// does not stop those that are still to be upgraded:
+//
+//  1. A newer replica follows and leads as usual, but leaves it to the older ones to take commands. Its clients turn
+//     to them by themselves. A leader also drops a newer follower's commands, since that may not hear every peer.
+//  2. Silence is no sign of an upgrade. An older peer is given up only after a long one, and only by a newer majority.
+//  3. If it returns after all, it is sent nothing that it cannot read. It lags until it is upgraded.
 
-// olderPeer names a running peer that could not apply this replica's commands, if there is one.
-func (c *Core) olderPeer() string {
-	for _, p := range c.peers {
-		if p.boot != 0 && p.format < c.cfg.Format && c.ticks-p.heard < goneTicks {
-			return p.name
-		}
-	}
-	return ""
+const (
+	// goneTicks is the silence after which an older peer is no longer waited for.
+	goneTicks = 20 * greetingTicks
+	// unheardTicks is how long after its start a replica waits to hear which release a peer runs.
+	unheardTicks = 2 * greetingTicks
+)
+
+// Formatted may be implemented by a StateMachine whose commands have formats.
+type Formatted interface {
+	// Format is that of the newest command that the machine has applied, and so of its checkpoints.
+	Format() int
+	// FormatOf returns the format of a command.
+	FormatOf(command []byte) int
 }
 
-// declineForOlderPeer fails the commands that have not been sent anywhere.
-func (c *Core) declineForOlderPeer() {
-	older := c.olderPeer()
-	if older == "" {
-		return
+func (c *Core) appliedFormat() int {
+	if machine, ok := c.cfg.Machine.(Formatted); ok {
+		return machine.Format()
 	}
-	c.failProposals(func(p *proposal) error {
-		if p.kind != commandEntry || p.sent.term != 0 {
-			return nil
+	return 0
+}
+
+// formatOf returns the format that a replica must know to apply an entry.
+func (c *Core) formatOf(data []byte) int {
+	machine, formatted := c.cfg.Machine.(Formatted)
+	if e, ok := decodeEntry(data); ok && formatted && e.kind == commandEntry {
+		return machine.FormatOf(e.body)
+	}
+	return 0
+}
+
+// olderPeer returns a peer for whose sake no command of that format may enter the log yet, if there is one.
+func (c *Core) olderPeer(format int) *peer {
+	var gone *peer
+	able := 1
+	for _, p := range c.peers {
+		switch {
+		case p.format >= format:
+			able++
+		case c.appliedFormat() >= format:
+			return nil // It is too late to spare anybody.
+		case p.boot == 0 && c.ticks < unheardTicks, p.boot != 0 && c.ticks-p.heard < goneTicks:
+			return p
+		default:
+			gone = p
 		}
-		return fault.Unavailablef("journal replica %s takes no writes while %s runs an older release",
-			c.cfg.Identity.Name, older).
-			WithFix("upgrade %s", older)
-	})
+	}
+	if able > len(c.cfg.Identity.Members)/2 {
+		return nil
+	}
+	return gone
+}
+
+// declineForOlderPeer fails this replica's commands if an older peer is left, and reports whether they must wait.
+func (c *Core) declineForOlderPeer() bool {
+	if len(c.requests.proposals) == 0 {
+		return false
+	}
+	older := c.olderPeer(c.cfg.Format)
+	if older != nil && older.boot != 0 {
+		c.failProposals(func(p *proposal) error {
+			if p.kind != commandEntry || p.sent.term != 0 {
+				return nil
+			}
+			return fault.Unavailablef("journal replica %s takes no writes while %s runs an older release",
+				c.cfg.Identity.Name, older.name).
+				WithFix("upgrade %s", older.name)
+		})
+	}
+	return older != nil
+}
+
+// tooNewToAppend reports whether a leader must drop an entry that a follower has forwarded.
+func (c *Core) tooNewToAppend(from *peer, data []byte) bool {
+	if from.format <= c.cfg.Format && c.olderPeer(from.format) == nil {
+		return false
+	}
+	format := c.formatOf(data)
+	return format > c.cfg.Format || c.olderPeer(format) != nil
+}
+
+// tooNewFor reports whether a message would bring a peer something that it cannot read.
+func (c *Core) tooNewFor(p *peer, m *raftpb.Message) bool {
+	if p.format >= c.cfg.Format {
+		return false
+	}
+	for _, e := range m.GetEntries() {
+		if m.GetType() == raftpb.MsgApp && c.formatOf(e.GetData()) > p.format {
+			return true
+		}
+	}
+	return m.GetType() == raftpb.MsgSnap && c.appliedFormat() > p.format
 }
