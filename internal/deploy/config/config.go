@@ -90,6 +90,15 @@ func (m *Member) Save(path, certs string) error {
 	return atomicfile.WriteJSON(path, file{Version, files, m.Layout})
 }
 
+// CertsOf returns the folder that was given to [Member.Save] for the file at path, or nothing if it is no cluster file.
+func CertsOf(path string) string {
+	f, err := read(path)
+	if err != nil {
+		return ""
+	}
+	return filepath.Dir(f.Cert)
+}
+
 // SetLayout changes the layout in the cluster file at path.
 func SetLayout(path string, layout Layout) error {
 	f, err := read(path)

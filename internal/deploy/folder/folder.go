@@ -17,6 +17,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
@@ -28,6 +29,8 @@ import (
 const (
 	version    = 1
 	layoutFile = "layout.json"
+	// draftFile is there while a cluster is being created. An authority beside it has issued nothing, and may be replaced.
+	draftFile = ".creating"
 )
 
 // A Folder is the home of one cluster.
@@ -57,6 +60,10 @@ func Open(dir string) (*Folder, error) {
 		return nil, err
 	}
 	if _, err := f.readState(); errors.Is(err, fs.ErrNotExist) {
+		if f.has("authority") && !f.has(draftFile) {
+			return nil, fault.BadInputf("%s has authority/ but no %s", dir, layoutFile).
+				WithFix("put that file and members/ back beside it")
+		}
 		return nil, fault.NotFoundf("%s holds no Rollcall data", dir).
 			WithFix("name the folder with --data, or a cluster with --cluster")
 	} else if err != nil {
@@ -108,9 +115,11 @@ func create(dir string, initial state) error {
 	if Exists(dir) {
 		return fs.ErrExist
 	}
-	if _, err := os.Stat(f.Path("nodes")); err == nil {
-		return fault.BadInputf("%s has nodes/ but no %s", dir, layoutFile).
-			WithFix("put that file back, or choose another folder")
+	if err := f.checkUnused(dir); err != nil {
+		return err
+	}
+	if err := atomicfile.Write(f.Path(draftFile), nil); err != nil {
+		return err
 	}
 	f.authority, err = pki.NewAuthority()
 	if err != nil {
@@ -119,7 +128,32 @@ func create(dir string, initial state) error {
 	if err := f.authority.Save(f.Path("authority")); err != nil {
 		return err
 	}
-	return f.writeState(initial)
+	if err := f.writeState(initial); err != nil {
+		return err
+	}
+	return os.Remove(f.Path(draftFile))
+}
+
+// checkUnused refuses a folder without a layout that holds anything which a new cluster would replace.
+func (f *Folder) checkUnused(dir string) error {
+	taken := []string{"nodes/", "members/", clientFiles[pki.Operator], clientFiles[pki.Viewer]}
+	if !f.has(draftFile) {
+		taken = append(taken, "authority/")
+	}
+	i := slices.IndexFunc(taken, f.has)
+	if i < 0 {
+		return nil
+	}
+	fix := "put that file back, or choose another folder"
+	if filepath.Ext(taken[i]) == ".json" {
+		fix = "name that file with --cluster to use its cluster, or choose another folder"
+	}
+	return fault.BadInputf("%s has %s but no %s", dir, taken[i], layoutFile).WithFix("%s", fix)
+}
+
+func (f *Folder) has(name string) bool {
+	_, err := os.Lstat(f.Path(name))
+	return err == nil
 }
 
 // NodeName names the n-th node of a role, counting from 1.

@@ -133,6 +133,10 @@ func (f *Folder) issue(peer pki.Peer) error {
 // Scripts wait for cluster.json, so it comes last.
 func (f *Folder) WriteClientFiles() error {
 	for _, role := range []pki.Role{pki.Viewer, pki.Operator} {
+		if f.foreignClientFile(role) {
+			return fault.BadInputf("%s was not written for this folder's cluster", f.ClientFile(role)).
+				WithFix("move it away, or choose another folder")
+		}
 		member, err := config.Load(f.MemberFile(string(role)))
 		if err != nil {
 			return err
@@ -142,6 +146,11 @@ func (f *Folder) WriteClientFiles() error {
 		}
 	}
 	return nil
+}
+
+// foreignClientFile reports whether somebody has put a file of their own in the place of a client file.
+func (f *Folder) foreignClientFile(role pki.Role) bool {
+	return f.has(clientFiles[role]) && config.CertsOf(f.ClientFile(role)) != filepath.Join("members", string(role))
 }
 
 // ClientFile returns where [Folder.WriteClientFiles] puts the operator's or the viewer's file.
@@ -176,7 +185,10 @@ func (f *Folder) Move(name, address string) error {
 // client files, which are out of date. The folder's own record comes last, so
 // that an interrupted change is made again.
 func (f *Folder) publish(s state) error {
-	for _, name := range clientFiles {
+	for role, name := range clientFiles {
+		if f.foreignClientFile(role) {
+			continue
+		}
 		if err := os.Remove(f.Path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
