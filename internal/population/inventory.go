@@ -13,10 +13,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // DefaultGroup is the group of a row that names none.
@@ -75,7 +74,7 @@ type format interface {
 // readInventory cuts a file into blocks of whole rows, and encodes those on all cores.
 func (r *reader) readInventory(content io.Reader, f format) error {
 	file := len(r.files) - 1
-	var workers errgroup.Group
+	workers := parallel.NewGroup()
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	g, batchesBefore := gathering{reader: r}, len(r.batches)
 	var asksSoftware atomic.Bool

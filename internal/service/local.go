@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -72,9 +73,13 @@ func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress,
 	answer := make(chan float64, 1)
 	go func() {
 		defer close(answer)
-		if fraction, err := l.compute.Progress(asking, name); err == nil {
-			answer <- fraction
-		}
+		_ = parallel.Catch(func() error { // The run is worth having without its progress.
+			fraction, err := l.compute.Progress(asking, name)
+			if err == nil {
+				answer <- fraction
+			}
+			return err
+		})
 	}()
 	run, err := l.store.Watch(ctx, name, after)
 	if err != nil {

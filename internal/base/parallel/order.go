@@ -3,8 +3,6 @@ package parallel
 import (
 	"context"
 	"runtime"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // maxInFlight bounds the work that InOrder holds in memory on a machine with many cores.
@@ -16,7 +14,7 @@ type Commit func() error
 // InOrder calls prepare for 0 to n-1, several at once, and runs the commits
 // that it returns one at a time and in order. It stops at the first error.
 func InOrder(ctx context.Context, n int, prepare func(i int) (Commit, error)) error {
-	group, running := errgroup.WithContext(ctx)
+	group, running := WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, maxInFlight))
 	previous := make(chan struct{})
 	close(previous)
@@ -39,7 +37,7 @@ func InOrder(ctx context.Context, n int, prepare func(i int) (Commit, error)) er
 			close(done)
 			return nil
 		}
-		group.Go(func() error { return Catch(take) })
+		group.Go(take)
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -7,22 +7,18 @@ import (
 	"context"
 	"runtime"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // For calls do for 0 to n-1, on all cores. A panic comes out in the caller.
 func For(n int, do func(i int)) {
 	var next atomic.Int64
-	var workers errgroup.Group
+	workers := NewGroup()
 	for range min(n, runtime.GOMAXPROCS(0)) {
 		workers.Go(func() error {
-			return Catch(func() error {
-				for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-					do(i)
-				}
-				return nil
-			})
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				do(i)
+			}
+			return nil
 		})
 	}
 	if err := workers.Wait(); err != nil {
@@ -41,7 +37,7 @@ func Try(n int, do func(i int) error) error {
 // Limited is for work that waits on a disk or a network. It calls do for 0 to n-1, at most limit at a time. The first
 // error cancels the context of the calls under way, keeps the rest from starting, and is returned.
 func Limited(ctx context.Context, n, limit int, do func(ctx context.Context, i int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := WithContext(ctx)
 	var next atomic.Int64
 	for range min(n, max(limit, 1)) {
 		group.Go(func() error {

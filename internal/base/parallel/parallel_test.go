@@ -45,3 +45,10 @@ func TestLimitedStopsAtTheFirstError(t *testing.T) {
 		}
 	})
 }
+
+func TestAPanicInLimitedIsAnError(t *testing.T) {
+	err := Limited(t.Context(), 4, 2, func(context.Context, int) error { panic("a bug") })
+	if p, ok := errors.AsType[*Panic](err); !ok || p.Value != "a bug" {
+		t.Errorf("got %v", err)
+	}
+}

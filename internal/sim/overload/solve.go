@@ -5,8 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -26,7 +25,7 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 	in := newSolverInput(calendar, census)
 	// What a site would have needed is the peak of the same plan with capacity to spare.
 	actual, ample := newSolver(in, true), newSolver(in, false)
-	var group errgroup.Group
+	group := parallel.NewGroup()
 	group.Go(func() error { return actual.solve(ctx, secondsOf(calendar.End, progress)) })
 	group.Go(func() error { return ample.solve(ctx, func(int64) {}) })
 	if err := group.Wait(); err != nil {

@@ -4,8 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
 )
@@ -82,7 +81,7 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 
 func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) error {
 	var before, after []*records.Phase
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := parallel.WithContext(ctx)
 	group.Go(func() (err error) { before, err = c.before.Fetch(ctx, fromBefore); return err })
 	group.Go(func() (err error) { after, err = c.after.Fetch(ctx, fromAfter); return err })
 	if err := group.Wait(); err != nil {

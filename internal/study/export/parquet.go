@@ -50,7 +50,7 @@ func (p *parquetWriter[T]) startGroup() {
 	p.started++
 	p.queue = append(p.queue, done)
 	go func() {
-		err := fillGroup(group, batches)
+		err := parallel.Catch(func() error { return fillGroup(group, batches) })
 		done <- func() error {
 			if err == nil {
 				_, err = group.Commit()

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
@@ -126,7 +124,7 @@ func (s *Selection) Write(ctx context.Context, table Writer[Verdict]) error {
 	}
 	// The next phases are on their way while one is written.
 	fetched := make(chan *records.Phase, records.PhasesAtOnce)
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := parallel.WithContext(ctx)
 	group.Go(func() error {
 		defer close(fetched)
 		return s.run.Stream(ctx, numbers, fetched)
