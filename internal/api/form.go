@@ -7,6 +7,9 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"reflect"
+	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -14,23 +17,18 @@ import (
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
-// readRequest reads an operator's request from JSON, or from a form as `curl -F` sends it.
-func readRequest(r *http.Request, request any) error {
-	// A browser presents its certificate to whichever page posts a form.
-	if err := new(http.CrossOriginProtection).Check(r); err != nil {
-		return fault.New(fault.Forbidden, "%w", err)
-	}
-	if form, err := r.MultipartReader(); err == nil {
-		encoded, err := formAsJSON(form)
+// decodeRequest reads an operator's request from JSON, or from a form as `curl -F` sends it.
+func decodeRequest[Request any](r *http.Request, body []byte, request *Request) (err error) {
+	if form := formOf(r.Header, bytes.NewReader(body)); form != nil {
+		body, err = formAsJSON(form, reflect.TypeFor[Request]())
 		if err != nil {
 			return err
 		}
-		r.Body = io.NopCloser(bytes.NewReader(encoded))
 	}
-	return wire.ReadJSON(r, request)
+	return wire.DecodeJSON(r, body, request)
 }
 
-func formAsJSON(form *multipart.Reader) ([]byte, error) {
+func formAsJSON(form *multipart.Reader, request reflect.Type) ([]byte, error) {
 	const mostFields = 32
 	fields := map[string]any{}
 	for len(fields) <= mostFields {
@@ -49,23 +47,30 @@ func formAsJSON(form *multipart.Reader) ([]byte, error) {
 		if _, repeated := fields[name]; repeated {
 			return nil, fault.BadInputf("the form has the field %s twice", input.Quote(name))
 		}
-		fields[name] = formValue(name, part.FileName(), value)
+		fields[name] = formValue(request, name, part.FileName(), value)
 	}
 	return json.Marshal(fields)
 }
 
 // formValue gives a field the JSON type that the request has for it. A value
 // that does not fit stays a string, and the decoder then says what is wrong.
-func formValue(name, file string, value []byte) any {
+func formValue(request reflect.Type, name, file string, value []byte) any {
 	switch name {
 	case "plan", "population", "update":
 		if file != "" {
 			return service.File{Name: file, Data: value}
 		}
-	case "seed", "actual", "background", "new_model", "rehearse", "inputs", "seeds", "correct", "signals":
-		if json.Valid(value) {
+	default:
+		if !isText(request, name) && json.Valid(value) {
 			return json.RawMessage(value)
 		}
 	}
 	return string(value)
+}
+
+func isText(request reflect.Type, name string) bool {
+	return slices.ContainsFunc(reflect.VisibleFields(request), func(field reflect.StructField) bool {
+		tag, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		return strings.EqualFold(tag, name) && field.Type.Kind() == reflect.String
+	})
 }

@@ -2,10 +2,10 @@ package api
 
 import (
 	"context"
-	"encoding/json"
+	"io"
 	"net/http"
 	"strings"
-	"sync"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -61,19 +61,16 @@ func fromSender(r *http.Request) context.Context {
 	return journal.WithKey(r.Context(), pki.KeyID(r.TLS.PeerCertificates[0]))
 }
 
-// AnswerRevoked returns what a replica tells a caller whose key its ledger has revoked, or false to refuse the call.
+// AnswerRevoked returns what a replica tells a caller whose key is revoked, or false to refuse the call.
 //
 // The caller may be repeating a write that was saved just before, and a refusal would deny that. The ledger applies
 // nothing of the key after its revocation, so what it recalls is final. The answer shows only the run's name.
 func AnswerRevoked(store *journal.Store) wire.LastWord {
-	var oneAtATime sync.Mutex // Those who are shut out get little of the replica's memory.
 	return func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Method != http.MethodPost || !strings.HasPrefix(r.URL.Path, "/v1/runs") {
 			return false
 		}
-		oneAtATime.Lock()
-		defer oneAtATime.Unlock()
-		outcome, known := store.Recall(journal.Command{RequestID: requestID(w, r)})
+		outcome, known := recall(store, w, r)
 		if fault.KindOf(outcome.Err) == fault.Unavailable {
 			wire.WriteError(w, outcome.Err)
 			return true
@@ -86,14 +83,23 @@ func AnswerRevoked(store *journal.Store) wire.LastWord {
 	}
 }
 
-// requestID returns that of any write, or nothing if it has none or cannot be read.
-func requestID(w http.ResponseWriter, r *http.Request) (id string) {
-	var fields map[string]json.RawMessage
-	r.Body = http.MaxBytesReader(w, r.Body, maxRequestBytes)
-	if readRequest(r, &fields) != nil || json.Unmarshal(fields["request_id"], &id) != nil {
-		return ""
+// recall looks up the id of a revoked caller's write. Such callers share nothing, so none can hold up another.
+func recall(store *journal.Store, w http.ResponseWriter, r *http.Request) (outcome journal.Outcome, known bool) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(time.Minute)) // Every real connection can.
+	body := http.MaxBytesReader(w, r.Body, maxRequestBytes)
+	id := findRequestID(r.Header, body)
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		return journal.Outcome{Err: fault.Unavailablef("reading the request: %w", err)}, true
 	}
-	return id
+	if id == "" {
+		return outcome, false
+	}
+	// A replica may hear of a revocation before its own ledger has the writes that came first.
+	ledger, err := store.Read(r.Context())
+	if err != nil {
+		return journal.Outcome{Err: err}, true
+	}
+	return ledger.Recall(journal.Command{RequestID: id})
 }
 
 // Revoke saves a revocation, and returns all that there are. It needs an admin's certificate.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -100,22 +101,22 @@ func answerRun[T any](ask func(ctx context.Context, run string) (T, error)) wire
 
 func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 	mux.Handle("POST /v1/runs", operators,
-		command(s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
+		command(s, s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/steps", operators,
-		command(s.Step, func(r *service.StepRequest) *string { return &r.Run }))
+		command(s, s.Step, func(r *service.StepRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/dry-runs", operators,
-		command(s.TryStep, func(r *service.StepRequest) *string { return &r.Run }))
+		command(nil, s.TryStep, func(r *service.StepRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/signals", operators,
-		command(s.SaveSignals, func(r *service.SignalsRequest) *string { return &r.Run }))
+		command(s, s.SaveSignals, func(r *service.SignalsRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/amendments", operators,
-		command(s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
+		command(s, s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/branches", operators,
-		command(s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
+		command(s, s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/studies", operators,
-		command(s.KeepStudy, func(r *service.StudyRequest) *string { return &r.Run }))
+		command(s, s.KeepStudy, func(r *service.StudyRequest) *string { return &r.Run }))
 	named := func(r *service.RunRequest) *string { return &r.Run }
-	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(s.Cancel, named))
-	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(s.Delete, named))
+	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(s, s.Cancel, named))
+	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(s, s.Delete, named))
 	mux.Handle("POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
 		return s.Withdraw(fromSender(r), r.PathValue("id"))
 	}))
@@ -145,14 +146,22 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 
 // command makes a handler of an operator's write. The run's name
 // comes from the path if it is there, and the actor from the certificate.
+// A request that cannot be read uses up its id in s, which is nil for a route that saves nothing.
 func command[Request, Answer any](
-	save func(context.Context, Request) (Answer, error), run func(*Request) *string,
+	s service.Service, save func(context.Context, Request) (Answer, error), run func(*Request) *string,
 ) wire.Handler {
 	return answer(func(r *http.Request) (none Answer, _ error) {
 		var request Request
 		q := readQuery(r)
 		ctx := service.WithSince(fromSender(r), q.number("since"))
-		if err := cmp.Or(q.failure, readRequest(r, &request)); err != nil {
+		body, err := wire.ReadBytes(r)
+		if err != nil {
+			return none, err
+		}
+		if err := cmp.Or(q.failure, decodeRequest(r, body, &request)); err != nil {
+			if s != nil {
+				err = service.Refuse(ctx, s, findRequestID(r.Header, bytes.NewReader(body)), err)
+			}
 			return none, err
 		}
 		if name := r.PathValue("run"); name != "" {

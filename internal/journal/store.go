@@ -51,9 +51,9 @@ func (s *Store) Write(ctx context.Context, command Command) (Run, error) {
 	}
 	command.At, command.Attempt = s.Now().Truncate(time.Millisecond), attemptOf(ctx)
 	command.Key = keyOf(ctx)
-	encoded, err := command.Encode()
+	encoded, err := command.encodeRequest()
 	if err != nil {
-		return Run{}, fault.BadInputf("the request cannot be saved: %w", err)
+		return Run{}, err
 	}
 	applied, err := s.log.Propose(ctx, encoded)
 	if err != nil {
@@ -64,6 +64,15 @@ func (s *Store) Write(ctx context.Context, command Command) (Run, error) {
 		return Run{}, fault.Unavailablef("the write was saved, but its outcome was lost").WithFix("repeat it")
 	}
 	return outcome.Run, outcome.Err
+}
+
+// encodeRequest is Encode for a command that somebody has asked for, who is to blame if that fails.
+func (c Command) encodeRequest() ([]byte, error) {
+	encoded, err := c.Encode()
+	if err != nil {
+		return nil, fault.BadInputf("the request cannot be saved: %w", err)
+	}
+	return encoded, nil
 }
 
 // Read returns the ledger once it holds every write that was acknowledged before the call.

@@ -14,6 +14,9 @@ func (s *Store) Try(ctx context.Context, c Command) (Run, []Entry, error) {
 	if err := c.checkLimits(); err != nil {
 		return Run{}, nil, err
 	}
+	if _, err := c.encodeRequest(); err != nil {
+		return Run{}, nil, err
+	}
 	ledger, err := s.Read(ctx)
 	if err != nil {
 		return Run{}, nil, err

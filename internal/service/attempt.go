@@ -54,12 +54,19 @@ func (l *Local) attempt(
 ) (journal.Run, error) {
 	attempt, err := l.begin(ctx, w)
 	if err != nil {
-		return journal.Run{}, err
+		return journal.Run{}, Refuse(ctx, l, w.requestID, err)
 	}
 	ctx = journal.WithAttempt(ctx, attempt)
 	withdrawal := journal.Command{Run: w.run, RequestID: w.requestID, Attempt: attempt, Withdraw: true}
-	if outcome, ok := l.store.Recall(withdrawal); ok {
-		return outcome.Run, outcome.Err
+	if _, answered := l.store.Recall(withdrawal); answered {
+		// The answer shows the run as it is now, which only a quorum knows.
+		ledger, err := l.store.Read(ctx)
+		if err != nil {
+			return journal.Run{}, err
+		}
+		if outcome, ok := ledger.Recall(withdrawal); ok {
+			return outcome.Run, outcome.Err
+		}
 	}
 	saved, refusal := write(ctx)
 	refusal = askForChunks(refusal)
@@ -84,6 +91,22 @@ func (l *Local) begin(ctx context.Context, w wish) (attempt journal.Attempt, err
 	}
 	attempt.Since, err = Since(ctx, l)
 	return attempt, err
+}
+
+// Refuse returns the refusal of a request that is too malformed to be attempted, once its id is used up.
+func Refuse(ctx context.Context, s Service, requestID string, refusal error) error {
+	if requestID == "" || !savesNothing(refusal) {
+		return refusal
+	}
+	run, err := s.Withdraw(ctx, requestID)
+	switch {
+	case err == nil:
+		return fault.BadInputf("the request id was already used for run %s, and this request is another: %w",
+			run.Name, refusal)
+	case savesNothing(err):
+		return refusal
+	}
+	return err
 }
 
 // savesNothing reports whether an error promises that its write was not saved. The other kinds leave that open.

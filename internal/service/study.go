@@ -15,6 +15,7 @@ type StudyRequest struct {
 	// Of is where the run stood when the search began. The request is refused if it has moved on.
 	Of     journal.Position `json:"of"`
 	Result json.RawMessage  `json:"result"`
+	Note   string           `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 }
@@ -35,7 +36,7 @@ func (l *Local) keepStudy(ctx context.Context, request StudyRequest) (journal.Ru
 		return journal.Run{}, err
 	}
 	return l.store.Write(ctx, journal.Command{
-		Run: request.Run, Actor: actor(ctx), RequestID: request.RequestID, KeepStudy: keep,
+		Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, KeepStudy: keep,
 	})
 }
 

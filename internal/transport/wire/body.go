@@ -25,6 +25,11 @@ func ReadJSON(r *http.Request, v any) error {
 	if err != nil {
 		return err
 	}
+	return DecodeJSON(r, body, v)
+}
+
+// DecodeJSON is ReadJSON for a body that has been read.
+func DecodeJSON(r *http.Request, body []byte, v any) error {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(v); err != nil {

@@ -1,7 +1,8 @@
 // Package wire is the HTTP plumbing between the members of a cluster.
 //
 // Every connection is mutual TLS. A [Mux] serves a route only to the roles its
-// [Rule] lists, and bounds the request's size. A handler's error crosses the
+// [Rule] lists, takes no post from a web page of another site, and bounds the request's size.
+// A handler's error crosses the
 // network with its fault kind, so a caller treats a remote failure exactly as
 // it would a local one. Rollcall's own clients speak HTTP/2, whose pings expose
 // a frozen or unplugged peer within seconds; curl may use either version.
@@ -93,6 +94,10 @@ func (r Rule) admit(w http.ResponseWriter, request *http.Request) error {
 	if caller := Caller(request.Context()); !slices.Contains(r.Roles, caller.Role) {
 		return forbidden("%q has the role %s, but %s is only for %v",
 			caller.Name, caller.Role, request.Pattern, r.Roles)
+	}
+	// A browser presents its certificate to whichever page posts a form.
+	if err := new(http.CrossOriginProtection).Check(request); err != nil {
+		return forbidden("%w", err)
 	}
 	if request.ContentLength > r.MaxBytes {
 		return &http.MaxBytesError{Limit: r.MaxBytes}

@@ -1,0 +1,124 @@
+package api_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+func postText(ctx context.Context, path, body string) *http.Request {
+	return httptest.NewRequestWithContext(ctx, http.MethodPost, path, strings.NewReader(body))
+}
+
+func rehearsalWithID(name, id string) string {
+	request := rehearsal(name)
+	request.RequestID = id
+	return string(must.Have(json.Marshal(request)))
+}
+
+func TestNoRouteTakesAPostFromAnotherSite(t *testing.T) {
+	_, mux := mounted()
+	for _, pattern := range mux.Patterns() {
+		if path, ok := strings.CutPrefix(pattern, "POST /v1/"); ok {
+			request := postText(t.Context(), "/v1/"+path, "")
+			request.Header.Set("Sec-Fetch-Site", "cross-site")
+			if status := ask(mux, pki.Operator, request).Code; status != http.StatusForbidden {
+				t.Errorf("%s answers %d", pattern, status)
+			}
+		}
+	}
+}
+
+func TestAMalformedWriteUsesUpItsID(t *testing.T) {
+	ctx := t.Context()
+	for name, malformed := range map[string]*http.Request{
+		"an unknown field": postText(ctx, "/v1/runs", `{"sed": 1, "request_id": "mine"}`),
+		"a wrong type":     postText(ctx, "/v1/runs", `{"seed": "a\\\"", "request_id": "\u006dine"}`),
+		"no JSON":          postText(ctx, "/v1/runs", `{"request_id": "mine", "plan": {"request_id": "inner"},,`),
+		"a wrong query":    postText(ctx, "/v1/runs?since=then", rehearsalWithID("a", "mine")),
+		"a form":           form(t, map[string]string{"sed": "1", "request_id": "mine"}),
+		"a date past 9999": postText(ctx, "/v1/runs/a/steps",
+			`{"step": "publish", "performed_at": "9999-12-31T23:59:59-01:00", "request_id": "mine"}`),
+	} {
+		_, mux := mounted()
+		first := ask(mux, pki.Operator, malformed).Code
+		then := ask(mux, pki.Operator, postText(ctx, "/v1/runs", rehearsalWithID("a", "mine"))).Code
+		if first != http.StatusBadRequest || then != http.StatusConflict {
+			t.Errorf("%s gets %d, and the corrected request %d", name, first, then)
+		}
+	}
+}
+
+func TestADryRunRefusesADateThatCannotBeSaved(t *testing.T) {
+	cluster, mux := mounted()
+	request := rehearsal("a")
+	request.Through = "baseline"
+	must.Have(cluster.Rehearse(t.Context(), request))
+	response := ask(mux, pki.Operator, postText(t.Context(), "/v1/runs/a/dry-runs",
+		`{"step": "publish", "performed_at": "9999-12-31T23:59:59-01:00"}`))
+	if response.Code != http.StatusBadRequest {
+		t.Errorf("got %d %s", response.Code, response.Body)
+	}
+}
+
+func TestAStudyIsKeptFromAForm(t *testing.T) {
+	cluster, mux := mounted()
+	run := must.Have(cluster.Rehearse(t.Context(), rehearsal("a")))
+	request := form(t, map[string]string{
+		"kind": "remedy", "of": string(must.Have(json.Marshal(run.Position()))), "result": "{}", "note": "7",
+	})
+	request.URL.Path += "/a/studies"
+	if response := ask(mux, pki.Operator, request); response.Code != http.StatusOK {
+		t.Errorf("got %d %s", response.Code, response.Body)
+	}
+}
+
+// In the journal of these tests, a context that has ended stands for a lost quorum.
+func TestARepeatIsAnsweredOnlyWithAQuorum(t *testing.T) {
+	_, mux := mounted()
+	cutOff, cut := context.WithCancel(t.Context())
+	cut()
+	for _, c := range []struct {
+		ctx  context.Context
+		want int
+	}{{t.Context(), http.StatusOK}, {cutOff, http.StatusServiceUnavailable}, {t.Context(), http.StatusOK}} {
+		response := ask(mux, pki.Operator, postText(c.ctx, "/v1/runs?since=1", rehearsalWithID("a", "mine")))
+		if response.Code != c.want {
+			t.Errorf("got %d, want %d", response.Code, c.want)
+		}
+	}
+}
+
+func TestOneRevokedKeyCannotHoldUpTheAnswerToAnother(t *testing.T) {
+	cluster, ctx := servicetest.New(), t.Context()
+	request := rehearsal("a")
+	request.RequestID = "mine"
+	must.Have(cluster.Rehearse(ctx, request))
+	lastWord := api.AnswerRevoked(cluster.Store)
+
+	endless, stalled := io.Pipe()
+	defer stalled.Close()
+	go lastWord(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/runs", endless))
+	must.Have(fmt.Fprint(stalled, "{"))
+	answered := make(chan bool, 1)
+	go func() { answered <- lastWord(httptest.NewRecorder(), postText(ctx, "/v1/runs", rehearsalWithID("a", "mine"))) }()
+	select {
+	case saved := <-answered:
+		if !saved {
+			t.Error("the repeat was refused")
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the repeat got no answer")
+	}
+}
