@@ -112,7 +112,9 @@ func TestOneRevokedKeyCannotHoldUpTheAnswerToAnother(t *testing.T) {
 	go lastWord(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/runs", endless))
 	must.Have(fmt.Fprint(stalled, "{"))
 	answered := make(chan bool, 1)
-	go func() { answered <- lastWord(httptest.NewRecorder(), postText(ctx, "/v1/runs", rehearsalWithID("a", "mine"))) }()
+	go func() {
+		answered <- lastWord(httptest.NewRecorder(), postText(ctx, "/v1/runs", rehearsalWithID("a", "mine")))
+	}()
 	select {
 	case saved := <-answered:
 		if !saved {
