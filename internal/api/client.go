@@ -7,7 +7,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -208,18 +211,33 @@ func (c *Client) Status(ctx context.Context) (service.Status, error) {
 	return get[service.Status](ctx, c.replicas, "/v1/status")
 }
 
-// Backup implements service.Service. It finds a replica that can serve, but
-// cannot turn to another once part of the backup has been written.
+// Backup implements service.Service.
+// If a replica fails, it turns to the next, unless w has taken bytes that it cannot Reset.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	if err := c.Ready(ctx); err != nil {
-		return err
+	const mostTries, pause = 10, 300 * time.Millisecond // enough for a replica to mend its blobs
+	for tries := 1; ; tries++ {
+		if err := c.Ready(ctx); err != nil {
+			return err
+		}
+		node := c.replicas.preferred.Load()
+		written, err := c.backupFrom(ctx, c.replicas.addresses[node], w)
+		buffer, resets := w.(interface{ Reset() })
+		if fault.KindOf(err) != fault.Unavailable || written > 0 && !resets || tries == mostTries ||
+			!parallel.Sleep(ctx, pause) {
+			return err
+		}
+		if resets {
+			buffer.Reset()
+		}
+		c.replicas.preferred.Store((node + 1) % int64(len(c.replicas.addresses)))
 	}
-	address := c.replicas.addresses[c.replicas.preferred.Load()]
+}
+
+func (c *Client) backupFrom(ctx context.Context, address string, w io.Writer) (written int64, err error) {
 	backup, err := c.replicas.client.Stream(ctx, http.MethodGet, address, "/v1/backup", nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer backup.Close()
-	_, err = io.Copy(w, backup)
-	return err
+	return io.Copy(w, backup)
 }

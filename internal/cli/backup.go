@@ -11,10 +11,11 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -35,27 +36,25 @@ The copy is verified before it is written. "rollcall restore" starts a new clust
 			if err := a.output.CheckFile(args[0]); err != nil {
 				return err
 			}
-			take := func(ctx context.Context, svc service.Service) error { return a.takeBackup(ctx, svc, args[0]) }
-			if err := a.withService(cmd, take); !errors.Is(err, folder.ErrNoAuthority) {
-				return err
-			}
-			home, err := folder.Salvage(a.data)
-			if err != nil {
-				return err
-			}
-			ctx, cancel := a.bounded(cmd.Context())
-			defer cancel()
-			return embedded.With(ctx, home, take)
+			return a.takeBackup(cmd, args[0])
 		},
 	}
-	cmd.Flags().BoolVar(&verify, "verify", false, "check FILE and every hash chain in it, without a cluster")
+	cmd.Flags().BoolVar(&verify, "verify", false, "check FILE, its hash chains and all that they name, without a cluster")
 	writesFiles(cmd)
 	return cmd
 }
 
-func (a *app) takeBackup(ctx context.Context, svc service.Service, path string) error {
+func (a *app) takeBackup(cmd *cobra.Command, path string) error {
 	var backup bytes.Buffer
-	if err := svc.Backup(ctx, &backup); err != nil {
+	take := func(ctx context.Context, svc service.Service) error {
+		backup.Reset()
+		return svc.Backup(ctx, &backup)
+	}
+	err := a.withService(cmd, take)
+	if a.cluster == "" && (errors.Is(err, folder.ErrNoAuthority) || isReadOnly(err)) {
+		err = a.withSalvaged(cmd, take)
+	}
+	if err != nil {
 		return err
 	}
 	runs, err := readBackup(bytes.NewReader(backup.Bytes()))
@@ -68,26 +67,48 @@ func (a *app) takeBackup(ctx context.Context, svc service.Service, path string) 
 	return a.printBackup(path, runs)
 }
 
-func (a *app) verifyBackup(path string) error {
-	backup, err := os.Open(path)
+// withSalvaged calls use with a copy of the journal in a data folder that cannot be run as it is.
+func (a *app) withSalvaged(cmd *cobra.Command, use func(context.Context, service.Service) error) error {
+	scratch, err := os.MkdirTemp("", "rollcall-backup-")
 	if err != nil {
-		return fault.BadInputf("%w", err)
+		return err
 	}
-	defer backup.Close()
-	runs, err := readBackup(backup)
+	defer os.RemoveAll(scratch) //nolint:errcheck // The backup is none the worse for it.
+	home, err := folder.Salvage(a.data, scratch)
 	if err != nil {
-		return fault.From(err).At(path, 0)
+		return err
+	}
+	ctx, cancel := a.bounded(cmd.Context())
+	defer cancel()
+	return embedded.With(ctx, home, use)
+}
+
+func (a *app) verifyBackup(path string) error {
+	runs, err := readBackupFile(path, io.Discard)
+	if err != nil {
+		return err
 	}
 	return a.printBackup(path, runs)
 }
 
+// readBackupFile is readBackup for a file, all of which it also gives to keep.
+func readBackupFile(path string, keep io.Writer) ([]journal.Run, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, input.Unreadable(path, err)
+	}
+	defer file.Close()
+	runs, err := readBackup(io.TeeReader(file, keep))
+	if err != nil {
+		return nil, fault.From(err).At(path, 0)
+	}
+	return runs, nil
+}
+
 // readBackup verifies a backup and returns its runs.
 func readBackup(backup io.Reader) ([]journal.Run, error) {
-	ledger := journal.NewLedger()
-	if err := replica.ReadBackup(backup, ledger); err != nil {
-		return nil, err
-	}
-	if err := ledger.Verify(); err != nil {
+	ledger, err := jobs.ReadBackup(backup)
+	if err != nil {
 		return nil, err
 	}
 	return ledger.Runs()

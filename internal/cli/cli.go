@@ -79,6 +79,7 @@ func usageError(cmd *cobra.Command, err error) error {
 
 // fail reports err and returns its exit code.
 func (a *app) fail(err error) int {
+	err = blameDisk(err)
 	code := fault.ExitCode(err)
 	a.notef("rollcall: %v", err)
 	if a.json && !a.printed {

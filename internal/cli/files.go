@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/output"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal/replica"
@@ -37,7 +41,7 @@ func writesFolder(cmd *cobra.Command, flag string) {
 // checkOutputs sets the rules for a command's outputs, and refuses any that would break them.
 func (a *app) checkOutputs(cmd *cobra.Command) (err error) {
 	force, _ := cmd.Flags().GetBool("force") // A command that writes nothing has no such flag.
-	a.output = output.Guard{Command: cmd.CommandPath(), Force: force, IsData: isDataFolder}
+	a.output = output.Guard{Command: cmd.CommandPath(), Force: force, IsData: isDataFolder, OnStdout: a.yieldStdout}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		path := flag.Value.String()
 		if err != nil || path == "" {
@@ -49,6 +53,31 @@ func (a *app) checkOutputs(cmd *cobra.Command) (err error) {
 			err = a.output.CheckFile(path)
 		}
 	})
+	return err
+}
+
+// yieldStdout leaves standard output to a file that the operator has sent there.
+func (a *app) yieldStdout() {
+	a.stdout = a.stderr
+	if stderr, err := os.Stderr.Stat(); err == nil && output.IsStdout(stderr) {
+		a.stdout = io.Discard
+	}
+}
+
+func isReadOnly(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
+}
+
+// blameDisk keeps a disk that is full or may not be used from passing for an internal error.
+func blameDisk(err error) error {
+	switch {
+	case fault.KindOf(err) != fault.Internal:
+		return err
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
+		return fault.Unavailablef("%w", err).WithFix("free some space and try again")
+	case errors.Is(err, syscall.EACCES), errors.Is(err, syscall.EROFS):
+		return fault.BadInputf("%w", err).WithFix("run this as a user who may write there, or on a copy")
+	}
 	return err
 }
 

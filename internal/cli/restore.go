@@ -1,21 +1,17 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/deploy/up"
-	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -33,20 +29,16 @@ first start, run this on each of them with the --cluster and --data of "rollcall
   rollcall restore journal.backup --cluster replica-1/cluster.json --data /var/lib/rollcall/journal`,
 		Args: arguments("BACKUP"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			backup, err := os.Open(args[0])
+			var backup bytes.Buffer // A pipe can be read only once.
+			_, err := readBackupFile(args[0], &backup)
 			if err != nil {
-				return input.Unreadable(args[0], err)
-			}
-			defer backup.Close()
-			// A damaged backup must leave nothing behind.
-			if err := replica.ReadBackup(backup, journal.NewLedger()); err != nil {
-				return fault.From(err).At(args[0], 0)
+				return err
 			}
 			var cluster string
 			if cmd.Flags().Changed("cluster") {
-				cluster, err = a.restoreReplica(cmd.Context(), backup)
+				cluster, err = a.restoreReplica(cmd.Context(), backup.Bytes())
 			} else {
-				cluster, err = a.restoreFolder(cmd.Context(), backup, replicas)
+				cluster, err = a.restoreFolder(cmd.Context(), backup.Bytes(), replicas)
 			}
 			if err != nil {
 				return err
@@ -60,38 +52,33 @@ first start, run this on each of them with the --cluster and --data of "rollcall
 	return cmd
 }
 
-func (a *app) restoreReplica(ctx context.Context, backup io.ReadSeeker) (cluster string, err error) {
+func (a *app) restoreReplica(ctx context.Context, backup []byte) (cluster string, err error) {
 	member, err := a.nodeMember(pki.Replica)
 	if err != nil {
 		return "", err
 	}
-	return member.Identity.Cluster(), node.Restore(ctx, member, a.data, backup)
+	return member.Identity.Cluster(), node.Restore(ctx, member, a.data, bytes.NewReader(backup))
 }
 
-func (a *app) restoreFolder(ctx context.Context, backup io.ReadSeeker, replicas int) (cluster string, err error) {
+func (a *app) restoreFolder(ctx context.Context, backup []byte, replicas int) (cluster string, err error) {
 	if err := config.CheckSize(replicas, 1); err != nil {
 		return "", err
 	}
-	if folder.Exists(a.data) {
-		return "", fault.Refusedf("%s already holds a journal", a.data).WithFix("name a new folder with --data")
-	}
-	home, err := folder.OpenOrCreate(a.data, replicas, min(replicas, up.DefaultCoordinators))
+	coordinators := min(replicas, up.DefaultCoordinators)
+	home, err := folder.CreateFilled(a.data, replicas, coordinators, func(draft *folder.Folder) error {
+		for i := range replicas {
+			member, err := draft.Admit(pki.Peer{Name: folder.NodeName(pki.Replica, i+1), Role: pki.Replica})
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			if err := node.Restore(ctx, member, draft.Data(member.Identity.Name), bytes.NewReader(backup)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	if err != nil {
 		return "", err
-	}
-	lease, err := home.Lease()
-	if err != nil {
-		return "", err
-	}
-	defer lease.Close()
-	for i := range replicas {
-		member, err := home.Admit(pki.Peer{Name: folder.NodeName(pki.Replica, i+1), Role: pki.Replica})
-		if err != nil {
-			return "", err
-		}
-		if err := node.Restore(ctx, member, home.Data(member.Identity.Name), backup); err != nil {
-			return "", err
-		}
 	}
 	return home.Cluster(), nil
 }

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,10 @@ type Log interface {
 	PutBlobs(ctx context.Context, blobs [][]byte) error
 	HasBlob(hash [32]byte) bool
 	Blob(hash [32]byte) ([]byte, error)
+	// Vouch returns once a majority holds each of the blobs that this replica holds. The others it returns.
+	Vouch(ctx context.Context, hashes [][32]byte) (missing [][32]byte, err error)
+	// Arrival is the latest time at which a blob can have been put through another replica.
+	Arrival(hash [32]byte) time.Time
 	// FindBlobs returns the hashes of the blobs that match. Match must not keep what it is given.
 	FindBlobs(match func(blob []byte) bool) ([][32]byte, error)
 	Backup(ctx context.Context, w io.Writer) error
@@ -187,18 +192,18 @@ func (s *Store) Blob(ctx context.Context, hash string) ([]byte, error) {
 }
 
 func (s *Store) localBlob(hash string) ([]byte, error) {
-	if sum, held := s.holds(hash); held {
-		data, err := s.log.Blob(sum)
-		if err == nil || s.log.HasBlob(sum) { // Or else it has just been deleted.
+	if sum, ok := parseHash(hash); ok {
+		if data, err := s.log.Blob(sum); err == nil || fault.KindOf(err) == fault.Unavailable {
 			return data, err
 		}
 	}
 	return s.ledger.Attachment(hash)
 }
 
-func (s *Store) holds(hash string) (sum [32]byte, held bool) {
-	sum, ok := parseHash(hash)
-	return sum, ok && s.log.HasBlob(sum)
+// Arrival is the latest time at which a blob can have been put through another replica.
+func (s *Store) Arrival(hash string) time.Time {
+	sum, _ := parseHash(hash)
+	return s.log.Arrival(sum)
 }
 
 // MissingBlobs returns those of the hashes that the journal does not hold.
@@ -208,7 +213,7 @@ func (s *Store) MissingBlobs(ctx context.Context, hashes []string) ([]string, er
 	}
 	missing := []string{}
 	for _, hash := range hashes {
-		if _, held := s.holds(hash); !held {
+		if sum, ok := parseHash(hash); !ok || !s.log.HasBlob(sum) {
 			missing = append(missing, hash)
 		}
 	}
@@ -224,21 +229,37 @@ func (s *Store) FindBlobs(match func(blob []byte) bool) (hashes []string, err er
 	return hashes, err
 }
 
-// PutBlobs returns once a majority holds the blobs.
+// PutBlobs returns once a majority holds the blobs. Even those that are there already
+// go through the log, so that every replica knows of their Arrival.
 func (s *Store) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	if err := checkSizes(blobs); err != nil {
+		return err
+	}
 	if err := s.log.Barrier(ctx); err != nil {
 		return err
 	}
-	return s.putMissing(ctx, blobs)
+	return s.log.PutBlobs(ctx, blobs)
 }
 
-func (s *Store) putMissing(ctx context.Context, blobs [][]byte) error {
-	var fresh [][]byte
+func checkSizes(blobs [][]byte) error {
 	for _, blob := range blobs {
 		if len(blob) > MaxBlobBytes {
 			return fault.BadInputf("a blob has %d bytes, and the limit is %d", len(blob), MaxBlobBytes)
 		}
-		if _, held := s.holds(Hash(blob)); !held {
+	}
+	return nil
+}
+
+func (s *Store) putMissing(ctx context.Context, blobs [][]byte) error {
+	if err := checkSizes(blobs); err != nil {
+		return err
+	}
+	var fresh [][]byte
+	for _, blob := range blobs {
+		missing, err := s.log.Vouch(ctx, [][32]byte{sha256.Sum256(blob)})
+		if err != nil {
+			return err
+		} else if len(missing) > 0 {
 			fresh = append(fresh, blob)
 		}
 	}
@@ -258,7 +279,7 @@ func (s *Store) WriteWith(ctx context.Context, command Command, blobs [][]byte, 
 			return Run{}, err
 		}
 		var run Run
-		err := s.checkHeld(uploaded)
+		err := s.checkHeld(ctx, uploaded)
 		if err == nil {
 			run, err = s.Write(ctx, command)
 		}
@@ -269,13 +290,12 @@ func (s *Store) WriteWith(ctx context.Context, command Command, blobs [][]byte, 
 	}
 }
 
-func (s *Store) checkHeld(blobs [][32]byte) error {
-	for _, sum := range blobs {
-		if !s.log.HasBlob(sum) {
-			return noSuchBlob(hex.EncodeToString(sum[:]))
-		}
+func (s *Store) checkHeld(ctx context.Context, blobs [][32]byte) error {
+	missing, err := s.log.Vouch(ctx, blobs)
+	if err == nil && len(missing) > 0 {
+		return noSuchBlob(hex.EncodeToString(missing[0][:]))
 	}
-	return nil
+	return err
 }
 
 // Backup writes a copy of the whole journal.

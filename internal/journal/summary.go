@@ -139,3 +139,11 @@ func (l *Ledger) Summaries() []*Summary {
 	defer l.mu.RUnlock()
 	return l.oldestFirst()
 }
+
+// Inputs returns the hashes of every plan and population that any run has ever had.
+func (l *Ledger) Inputs() (plans, populations [][32]byte) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	all := needsOf(l.runs)
+	return parseHashes(slices.Sorted(maps.Keys(all.plans))), parseHashes(slices.Sorted(maps.Keys(all.populations)))
+}

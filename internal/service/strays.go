@@ -12,39 +12,50 @@ import (
 // uploadLife is how long an uploaded chunk may wait for the write that names it.
 const uploadLife = 10 * time.Minute
 
-// uploads knows the chunks that clients of this replica are about to name, so that deletions spare them.
-// A deletion through another replica does not, which costs such a client a second upload: see Resending.
+// uploads knows what clients of this replica have last done with each chunk, so that deletions spare those
+// which they are about to name. Of the other replicas' clients, the log tells when they uploaded one.
 type uploads struct {
-	mu    sync.Mutex
-	until map[string]time.Time
+	mu   sync.Mutex
+	last map[string]use
 }
 
-func (u *uploads) expect(hashes ...string) {
+type use struct {
+	at      time.Time
+	settled bool // A write that named the chunk has been saved or refused.
+}
+
+func (u *uploads) note(settled bool, hashes []string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.until == nil {
-		u.until = map[string]time.Time{}
+	if u.last == nil {
+		u.last = map[string]use{}
 	}
 	now := time.Now()
-	maps.DeleteFunc(u.until, func(_ string, until time.Time) bool { return until.Before(now) })
+	maps.DeleteFunc(u.last, func(_ string, last use) bool { return now.Sub(last.at) > uploadLife })
 	for _, hash := range hashes {
-		u.until[hash] = now.Add(uploadLife)
+		u.last[hash] = use{now, settled}
 	}
 }
 
-// settle notes that a write which named some chunks has been saved or refused.
+func (u *uploads) expect(hashes ...string) { u.note(false, hashes) }
+
 func (u *uploads) settle(chunks [][32]byte) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for _, sum := range chunks {
-		delete(u.until, hex.EncodeToString(sum[:]))
+	hashes := make([]string, len(chunks))
+	for i, sum := range chunks {
+		hashes[i] = hex.EncodeToString(sum[:])
 	}
+	u.note(true, hashes)
 }
 
-func (u *uploads) expects(hash string) bool {
+// expects reports whether a write may yet name a chunk, given when the log last brought it.
+func (u *uploads) expects(hash string, arrival time.Time) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return time.Now().Before(u.until[hash])
+	last := u.last[hash]
+	if arrival.After(last.at) {
+		last = use{at: arrival}
+	}
+	return !last.settled && time.Since(last.at) < uploadLife
 }
 
 // idleChunks returns the stored chunks that no upload is waiting to name, whether or not a run needs them.
@@ -52,7 +63,7 @@ func (l *Local) idleChunks() (map[string]bool, error) {
 	hashes, err := l.store.FindBlobs(population.IsChunk)
 	idle := map[string]bool{}
 	for _, hash := range hashes {
-		if !l.uploads.expects(hash) {
+		if !l.uploads.expects(hash, l.store.Arrival(hash)) {
 			idle[hash] = true
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/verdictblock"
@@ -101,10 +101,9 @@ func FuzzBackup(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, plain []byte) {
 		bounded(t)
-		ledger := journal.NewLedger()
-		if replica.ReadBackup(bytes.NewReader(compressor.EncodeAll(plain, nil)), ledger) == nil {
+		// Either answer will do, but not a panic.
+		if ledger, _ := jobs.ReadBackup(bytes.NewReader(compressor.EncodeAll(plain, nil))); ledger != nil {
 			_, _ = ledger.Runs()
-			_ = ledger.Verify() // Either answer will do, but not a panic.
 		}
 	})
 }

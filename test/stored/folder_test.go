@@ -20,7 +20,6 @@ import (
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service/audit"
 	"halvard.example/rollcall/internal/sim/verdictblock"
 	"halvard.example/rollcall/keyset"
@@ -51,8 +50,8 @@ func (u unpacked) runs() (names []string) {
 
 func (u unpacked) ledger(t *testing.T) *journal.Ledger {
 	t.Helper()
-	ledger := journal.NewLedger()
-	check(t, replica.ReadBackup(bytes.NewReader(u.read(backupFile)), ledger))
+	ledger, err := jobs.ReadBackup(bytes.NewReader(u.read(backupFile)))
+	check(t, err)
 	return ledger
 }
 

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"syscall"
+
+	"halvard.example/rollcall/internal/base/atomicfile"
 )
 
 // A draft is a hidden file or folder that becomes an output once it is whole. Its writer holds
@@ -19,7 +21,7 @@ var draftName = regexp.MustCompile(`^` + regexp.QuoteMeta(draftPrefix) + `[A-Z2-
 
 // newDraft clears dir of abandoned drafts, and returns a new one that is locked until it is closed.
 func newDraft(dir string, create func(path string) (*os.File, error)) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o750); err != nil {
+	if err := atomicfile.MakeFolder(dir, 0o750); err != nil {
 		return nil, err
 	}
 	removeAbandonedDrafts(dir)

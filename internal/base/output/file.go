@@ -13,7 +13,7 @@ import (
 
 // CheckFile returns the refusal that File would, so that a command can give it before any long work.
 func (g Guard) CheckFile(path string) error {
-	if isStream(path) {
+	if g.isStream(path) {
 		return nil
 	}
 	_, err := g.locateFile(path)
@@ -39,7 +39,7 @@ func (g Guard) locateFile(path string) (string, error) {
 // A new file gets perm, less the umask; a replaced one is no more open than it was.
 // A pipe, a terminal or standard output is written to as it is.
 func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) error {
-	if isStream(path) {
+	if g.isStream(path) {
 		return stream(path, write)
 	}
 	target, err := g.locateFile(path)
@@ -83,13 +83,22 @@ func (g Guard) publish(draft, target string) error {
 	return os.Rename(draft, target)
 }
 
-func isStream(path string) bool {
+func (g Guard) isStream(path string) bool {
 	info, err := os.Stat(path)
 	if err != nil {
 		return false
 	}
+	device := info.Mode()&fs.ModeCharDevice != 0
+	if IsStdout(info) && !device && g.OnStdout != nil {
+		g.OnStdout()
+	}
+	return device || info.Mode()&fs.ModeNamedPipe != 0 || IsStdout(info)
+}
+
+// IsStdout reports whether a file is the one that standard output goes to.
+func IsStdout(file fs.FileInfo) bool {
 	stdout, _ := os.Stdout.Stat() // Without it, nothing is the same file.
-	return info.Mode()&(fs.ModeCharDevice|fs.ModeNamedPipe) != 0 || os.SameFile(info, stdout)
+	return os.SameFile(file, stdout)
 }
 
 func stream(path string, write func(io.Writer) error) error {

@@ -20,6 +20,8 @@ type Guard struct {
 	Force bool
 	// IsData reports whether a folder is one that nothing may be written into, at any depth. It may be nil.
 	IsData func(dir string) bool
+	// OnStdout is called if a file is standard output, to which nothing else may then be written. It may be nil.
+	OnStdout func()
 }
 
 // locate returns where a write to path would land, once links are followed.

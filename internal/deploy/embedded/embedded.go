@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/user"
 	"sync"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
@@ -79,10 +80,17 @@ type session struct {
 	host *host
 }
 
+const statusPatience = 5 * time.Second
+
 // Status lets the nodes that this command has only just started find each other first.
 func (s session) Status(ctx context.Context) (service.Status, error) {
 	if names := s.host.running(); names != nil {
-		return s.AwaitReady(ctx, names)
+		// They may never get there, as on a full disk, and that is then the news.
+		patience, cancel := context.WithTimeout(ctx, statusPatience)
+		defer cancel()
+		if status, err := s.AwaitReady(patience, names); err == nil {
+			return status, nil
+		}
 	}
 	return s.Client.Status(ctx)
 }

@@ -36,7 +36,9 @@ func (f *Folder) Lease() (*Lease, error) {
 			WithFix("reach it with --cluster %s", f.MemberFile(string(pki.Operator)))
 	}
 	lock, err := os.OpenFile(f.Path("lock"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
+	if err != nil && f.leased() { // One who may only read the folder can still join whoever runs it.
+		return nil, ErrInUse
+	} else if err != nil {
 		return nil, err
 	}
 	if err := flock(lock, syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
@@ -45,6 +47,15 @@ func (f *Folder) Lease() (*Lease, error) {
 		return nil, err
 	}
 	return &Lease{Folder: f, lock: lock, listeners: map[string]*net.TCPListener{}}, nil
+}
+
+func (f *Folder) leased() bool {
+	lock, err := os.Open(f.Path("lock"))
+	if err != nil {
+		return false
+	}
+	defer lock.Close()
+	return errors.Is(syscall.Flock(int(lock.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
 // Listen opens a loopback port for each replica and coordinator, and records

@@ -11,16 +11,28 @@ import (
 // ErrNoAuthority means that a folder's certificate authority is lost or damaged.
 var ErrNoAuthority = errors.New("the certificate authority cannot be read")
 
-// Salvage opens a folder that has lost its authority, so that its journal can be backed up.
+// Salvage copies the journal of a folder that is read-only or has lost its authority into an empty one,
+// from which it can be backed up.
 // A stand-in, which exists only in memory, takes the name of the cluster from a replica's file.
-// No node of another process would accept it, and those hold their files locked.
-func Salvage(dir string) (*Folder, error) {
-	f, err := at(dir)
+func Salvage(dir, scratch string) (*Folder, error) {
+	original, err := at(dir)
 	if err != nil {
 		return nil, err
 	}
-	layout, err := f.Layout()
-	for _, node := range layout.Replicas {
+	s, err := original.readState()
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{dir: scratch}
+	for _, node := range s.Replicas {
+		if err := replica.Copy(original.Data(node.Name), f.Data(node.Name)); err != nil {
+			return nil, err
+		}
+	}
+	if err := f.writeState(s); err != nil {
+		return nil, err
+	}
+	for _, node := range s.Replicas {
 		cluster, unreadable := replica.ClusterOf(f.Data(node.Name))
 		if unreadable == nil {
 			f.authority, err = pki.NewNamedAuthority(cluster)

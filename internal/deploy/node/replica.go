@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -37,7 +38,7 @@ func newReplica(f *frame) (part, error) {
 	ledger := journal.NewLedger()
 	log, err := startReplica(replica.Config{
 		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat,
-		Addresses: urls, Log: f.Log,
+		Needs: jobs.Needs(ledger), Addresses: urls, Log: f.Log,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 		},

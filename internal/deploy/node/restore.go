@@ -16,16 +16,13 @@ import (
 // Restore fills the empty data folder of a replica from a backup. The replica
 // must belong to a new cluster, so that two histories never meet: a backup of
 // its own cluster is refused, and so is a cluster whose journal is at work.
-func Restore(ctx context.Context, member *config.Member, dir string, backup io.ReadSeeker) error {
+func Restore(ctx context.Context, member *config.Member, dir string, backup io.Reader) error {
 	client := wire.NewClient(member.Identity, pki.Replica)
 	defer client.Close()
 	others := survey(ctx, client, config.Layout{Replicas: member.Replicas})
 	if i := slices.IndexFunc(others, func(n service.Node) bool { return n.Up && n.Detail != catchingUp }); i >= 0 {
 		return fault.Refusedf("%s already has a history of its own", others[i].Name).
 			WithFix("restore into a new cluster; a replica that lost its disk only needs starting, and catches up")
-	}
-	if _, err := backup.Seek(0, io.SeekStart); err != nil {
-		return err
 	}
 	return replica.Restore(backup, dir, replicaIdentity(member))
 }

@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"slices"
 	"sync"
+	"time"
 
 	"halvard.example/rollcall/internal/journal"
 )
@@ -64,6 +66,12 @@ func (m *memoryLog) HasBlob(hash [32]byte) bool {
 	_, err := m.Blob(hash)
 	return err == nil
 }
+
+func (m *memoryLog) Vouch(_ context.Context, hashes [][32]byte) (missing [][32]byte, _ error) {
+	return slices.DeleteFunc(slices.Clone(hashes), m.HasBlob), nil
+}
+
+func (*memoryLog) Arrival([32]byte) time.Time { return time.Time{} }
 
 func (m *memoryLog) Blob(hash [32]byte) ([]byte, error) {
 	m.mu.Lock()

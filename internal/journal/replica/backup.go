@@ -37,6 +37,9 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	if err := n.Barrier(ctx); err != nil {
 		return err
 	}
+	if err := n.checkBlobs(); err != nil {
+		return err
+	}
 	taken, err := n.call(ctx, func(c *Core, done func(any, error)) { done(c.moment(ctx)) })
 	if taken == nil { // It got no turn.
 		return err
@@ -48,6 +51,31 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return n.backupFailed(err)
 	}
 	return n.writeBackup(ctx, w, m, slices.Concat(state, blobs))
+}
+
+// checkBlobs refuses a backup that would lack a blob. Peers may have it, and then soon this replica.
+func (n *Node) checkBlobs() error {
+	err := n.core.checkBlobs()
+	switch {
+	case errors.Is(err, disk.ErrDamaged):
+		return n.unreadable(err)
+	case errors.Is(err, ErrIncomplete) && !n.core.alone():
+		return fault.Unavailablef("replica %s: %w", n.identity.Name, err).WithFix("%s", fault.From(err).Fix)
+	}
+	return err
+}
+
+func (c *Core) checkBlobs() error {
+	if c.cfg.Needs == nil {
+		return nil
+	}
+	_, missing, err := c.store.blobs.survey(c.cfg.Needs)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	return fault.Refusedf("%w: %d in all, such as %x", ErrIncomplete, len(missing), missing[0]).
+		WithFix("`rollcall journal RUN --export` fails for each such run; " +
+			"rehearse its files again under any name to put them back, or delete it")
 }
 
 func (n *Node) writeBackup(ctx context.Context, w io.Writer, m moment, keys []string) error {
@@ -69,6 +97,9 @@ func (n *Node) writeBackup(ctx context.Context, w io.Writer, m moment, keys []st
 		if err := errors.Join(encoder.Encode(page), ctx.Err()); err != nil {
 			return err
 		}
+	}
+	if err := n.file.Verify(); err != nil { // Only this shows a record that has gone missing.
+		return n.unreadable(err)
 	}
 	return compressor.Close()
 }
@@ -126,6 +157,15 @@ func (m moment) read(d disk.Disk, keys []string) (page Page, err error) {
 	return page, err
 }
 
+// Copy copies the file of a replica that is not running, if it has one, into a new folder. It only reads the first.
+func Copy(from, to string) error {
+	path := filepath.Join(from, FileName)
+	if err := disk.Copy(path, filepath.Join(to, FileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return describe(path, err)
+	}
+	return nil
+}
+
 // ClusterOf returns the cluster of the replica whose file is in dir. The replica must not be running.
 func ClusterOf(dir string) (string, error) {
 	path := filepath.Join(dir, FileName)
@@ -156,12 +196,15 @@ func Restore(backup io.Reader, dir string, id Identity) error {
 	err = disk.Create(path, func(d disk.Disk) error { return unpack(backup, d, id) })
 	if errors.Is(err, fs.ErrExist) {
 		return fault.Refusedf("there is a journal here already").At(path, 0).WithFix("restore into an empty folder")
+	} else if errors.Is(err, disk.ErrFull) {
+		return fault.Unavailablef("%w", err).At(dir, 0).WithFix("free some space and try again")
 	}
 	return err
 }
 
 // ReadBackup checks a backup and brings a state machine to the state in it, without a cluster or a disk.
-func ReadBackup(backup io.Reader, machine StateMachine) (err error) {
+// Unless needs is nil, the backup must hold every blob that it lists.
+func ReadBackup(backup io.Reader, machine StateMachine, needs Needs) (err error) {
 	// A machine panics at a command that it cannot follow, such as a newer release's, so that its replica halts.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -173,7 +216,12 @@ func ReadBackup(backup io.Reader, machine StateMachine) (err error) {
 	if err := unpack(backup, memory, id); err != nil {
 		return err
 	}
-	_, err = NewCore(CoreConfig{Identity: id, Disk: memory, Machine: machine, Random: rand.New(rand.NewPCG(0, 0))})
+	core, err := NewCore(CoreConfig{
+		Identity: id, Disk: memory, Machine: machine, Needs: needs, Random: rand.New(rand.NewPCG(0, 0)),
+	})
+	if err == nil {
+		err = core.checkBlobs()
+	}
 	if errors.Is(err, disk.ErrDamaged) {
 		return badBackup(err)
 	}
@@ -209,7 +257,15 @@ func unpack(backup io.Reader, d disk.Disk, id Identity) error {
 	if _, err := io.Copy(io.Discard, decompressor); err != nil { // The checksum comes last.
 		return badBackup(err)
 	}
-	return d.Write([]disk.Record{identityRecord(formatVersion, id)})
+	at, err := readPosition(d)
+	if err != nil {
+		return badBackup(err)
+	}
+	var origin Origin
+	if at.Commit > 0 {
+		origin = Origin{header.Cluster, at.Commit}
+	}
+	return d.Write([]disk.Record{identityRecord(formatVersion, id), jsonRecord(originKey, origin)})
 }
 
 func badBackup(cause error) error {

@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -16,16 +20,29 @@ import (
 // show before it is committed: a client that finds it here would skip an upload that a majority never got.
 type blobs struct {
 	disk disk.Disk
+	now  func() time.Time
 
 	mu    sync.Mutex
-	fresh map[string][]byte // applied since the checkpoint; nil for one that was dropped
+	fresh map[[32]byte][]byte // applied since the checkpoint; nil for one that was dropped
+	// doubted has a bit for each peer that is known to hold the blob too. See mend.go.
+	doubted map[[32]byte]uint64
+	// arrived is when the log last brought each blob. The others were here at found.
+	arrived map[[32]byte]time.Time
+	found   time.Time
 }
 
+func newBlobs(d disk.Disk, now func() time.Time) *blobs {
+	return &blobs{disk: d, now: now, fresh: map[[32]byte][]byte{}, arrived: map[[32]byte]time.Time{}, found: now()}
+}
+
+func hashIn(key string) [32]byte { return [32]byte([]byte(key[len(blobPrefix):])) }
+
 func (b *blobs) add(blob []byte) {
-	key := blobKey(sha256.Sum256(blob))
+	hash := sha256.Sum256(blob)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.fresh[key] = blob
+	b.fresh[hash], b.arrived[hash] = blob, b.now()
+	delete(b.doubted, hash)
 }
 
 // dropAfter applies a command and drops the blobs that it leaves unused.
@@ -39,16 +56,28 @@ func (b *blobs) dropAfter(apply func() any) (result any, freed bool) {
 		unused, freed = f.Freed()
 	}
 	for _, hash := range unused {
-		b.fresh[blobKey(hash)] = nil
+		b.forget(hash)
 	}
 	return result, freed
+}
+
+func (b *blobs) drop(hash [32]byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.forget(hash)
+}
+
+func (b *blobs) forget(hash [32]byte) {
+	b.fresh[hash] = nil
+	delete(b.doubted, hash)
+	delete(b.arrived, hash)
 }
 
 func (b *blobs) unsaved() (records []disk.Record) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, key := range slices.Sorted(maps.Keys(b.fresh)) {
-		records = append(records, disk.Record{Key: key, Value: b.fresh[key]})
+	for _, hash := range sortedHashes(b.fresh) {
+		records = append(records, disk.Record{Key: blobKey(hash), Value: b.fresh[hash]})
 	}
 	return records
 }
@@ -59,15 +88,23 @@ func (b *blobs) saved() {
 	clear(b.fresh)
 }
 
-func (b *blobs) get(hash [32]byte) ([]byte, error) {
-	key := blobKey(hash)
+// replaced follows the installation of a checkpoint, which has brought its own blobs.
+func (b *blobs) replaced() {
 	b.mu.Lock()
-	blob, ok := b.fresh[key]
+	defer b.mu.Unlock()
+	clear(b.fresh)
+	clear(b.arrived)
+	b.found = b.now()
+}
+
+func (b *blobs) get(hash [32]byte) ([]byte, error) {
+	b.mu.Lock()
+	blob, ok := b.fresh[hash]
 	b.mu.Unlock()
 	var err error
 	blob = slices.Clone(blob)
 	if !ok {
-		blob, err = disk.Get(b.disk, key)
+		blob, err = disk.Get(b.disk, blobKey(hash))
 	}
 	if err == nil && blob == nil {
 		return nil, ErrNoBlob
@@ -75,34 +112,145 @@ func (b *blobs) get(hash [32]byte) ([]byte, error) {
 	return blob, err
 }
 
-func (b *blobs) find(match func([]byte) bool) (hashes [][32]byte, err error) {
+func (b *blobs) cloneFresh() map[[32]byte][]byte {
 	b.mu.Lock()
-	fresh := maps.Clone(b.fresh)
-	b.mu.Unlock()
-	visit := func(key string, blob []byte) {
-		if blob != nil && match(blob) {
-			hashes = append(hashes, [32]byte([]byte(key[len(blobPrefix):])))
-		}
+	defer b.mu.Unlock()
+	return maps.Clone(b.fresh)
+}
+
+// list returns the hashes of all blobs, without reading the large ones.
+func (b *blobs) list() (map[[32]byte]bool, error) {
+	fresh, held := b.cloneFresh(), map[[32]byte]bool{}
+	keys, err := b.disk.Keys(blobPrefix)
+	for _, key := range keys {
+		held[hashIn(key)] = true
 	}
-	for key, blob := range fresh {
-		visit(key, blob)
+	for hash, blob := range fresh {
+		held[hash] = blob != nil
+	}
+	maps.DeleteFunc(held, func(_ [32]byte, here bool) bool { return !here })
+	return held, err
+}
+
+func (b *blobs) find(match func([]byte) bool) (hashes [][32]byte, err error) {
+	fresh := b.cloneFresh()
+	for hash, blob := range fresh {
+		if blob != nil && match(blob) {
+			hashes = append(hashes, hash)
+		}
 	}
 	err = b.disk.Scan(blobPrefix, func(key string, blob []byte) bool {
 		if !strings.HasPrefix(key, blobPrefix) {
 			return false
 		}
-		if _, newer := fresh[key]; !newer {
-			visit(key, blob)
+		if _, newer := fresh[hashIn(key)]; !newer && match(blob) {
+			hashes = append(hashes, hashIn(key))
 		}
 		return true
 	})
 	return hashes, err
 }
 
-// FindBlobs returns the hashes of this replica's blobs that match. Match must not keep what it is given.
-func (n *Node) FindBlobs(match func(blob []byte) bool) ([][32]byte, error) {
-	return n.core.store.blobs.find(match)
+// survey returns the blobs that a machine needs, and those of them that are not here.
+func (b *blobs) survey(needs Needs) (needed map[[32]byte]bool, missing [][32]byte, err error) {
+	hashes, err := needs(b.get)
+	held, listErr := b.list()
+	needed = map[[32]byte]bool{}
+	for _, hash := range hashes {
+		if !needed[hash] && !held[hash] {
+			missing = append(missing, hash)
+		}
+		needed[hash] = true
+	}
+	return needed, missing, errors.Join(err, listErr)
+}
+
+func (b *blobs) doubtAll() error {
+	held, err := b.list()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.doubted = map[[32]byte]uint64{}
+	for hash := range held {
+		b.doubted[hash] = 0
+	}
+	return err
+}
+
+func (b *blobs) inDoubt(hash [32]byte) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, doubted := b.doubted[hash]
+	return doubted
+}
+
+// unconfirmed lists the doubted blobs that a peer has not said it holds.
+func (b *blobs) unconfirmed(peer uint64) [][32]byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(sortedHashes(b.doubted), func(hash [32]byte) bool { return b.doubted[hash]>>peer&1 != 0 })
+}
+
+// confirm notes that one of so many peers holds some blobs.
+func (b *blobs) confirm(hashes [][32]byte, peer uint64, peers int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, hash := range hashes {
+		if holders, doubted := b.doubted[hash]; doubted {
+			b.doubted[hash] = holders | 1<<peer
+		}
+		if bits.OnesCount64(b.doubted[hash]) == peers {
+			delete(b.doubted, hash)
+		}
+	}
 }
 
 // Blob returns the committed blob with the given SHA-256 hash, or ErrNoBlob. Any goroutine may call it.
 func (c *Core) Blob(hash [32]byte) ([]byte, error) { return c.store.blobs.get(hash) }
+
+// Blobs lists the hashes of the committed blobs, in order. Any goroutine may call it.
+func (c *Core) Blobs() ([][32]byte, error) {
+	held, err := c.store.blobs.list()
+	return sortedHashes(held), err
+}
+
+// FindBlobs returns the hashes of this replica's blobs that match. Match must not keep what it is given.
+func (n *Node) FindBlobs(match func(blob []byte) bool) ([][32]byte, error) {
+	hashes, err := n.core.store.blobs.find(match)
+	if err != nil {
+		return nil, n.unreadable(err)
+	}
+	return hashes, nil
+}
+
+// Arrival is the latest time at which a blob can have been put through a peer. It is zero if there is no peer.
+func (n *Node) Arrival(hash [32]byte) time.Time {
+	b := n.core.store.blobs
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n.core.alone() {
+		return time.Time{}
+	} else if at, ok := b.arrived[hash]; ok {
+		return at
+	}
+	return b.found
+}
+
+// Vouch returns once a majority holds each of the blobs that this replica holds. The others it returns.
+func (n *Node) Vouch(ctx context.Context, hashes [][32]byte) (missing [][32]byte, err error) {
+	var doubted [][]byte
+	for _, hash := range hashes {
+		inDoubt := n.core.store.blobs.inDoubt(hash) // It is asked first, since dropping a blob ends the doubt too.
+		switch blob, err := n.Blob(hash); {
+		case errors.Is(err, ErrNoBlob):
+			missing = append(missing, hash)
+		case err != nil:
+			return nil, err
+		case inDoubt:
+			doubted = append(doubted, blob)
+		}
+	}
+	if len(doubted) == 0 {
+		return missing, nil
+	}
+	return missing, n.PutBlobs(ctx, doubted)
+}

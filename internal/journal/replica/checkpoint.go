@@ -29,6 +29,7 @@ const (
 
 // Fetch asks for the next page of a checkpoint.
 type Fetch struct {
+	Download   uint64 // names the download, since a page holds only for the blobs that were declined in it
 	Checkpoint uint64
 	From       string   // the first key wanted
 	Held       []string // keys of blobs that need not be sent, in order
@@ -36,6 +37,7 @@ type Fetch struct {
 
 // Page answers a Fetch.
 type Page struct {
+	Download   uint64 // as in the Fetch, or 0 from a release that does not repeat it
 	Checkpoint uint64
 	From, Next string // Next is empty on the last page
 	Records    []disk.Record
@@ -44,6 +46,7 @@ type Page struct {
 
 // download is a checkpoint on its way here. Each page goes straight to disk, the state into its spare place.
 type download struct {
+	id      uint64
 	source  *peer
 	offer   *raftpb.Message
 	next    string
@@ -53,6 +56,9 @@ type download struct {
 func offered(m *raftpb.Message) uint64 { return m.GetSnapshot().GetMetadata().GetIndex() }
 
 func (c *Core) checkpointIfDue() {
+	if c.download != nil {
+		return // A checkpoint could delete blobs that the download has declined or brought.
+	}
 	c.store.backups = slices.DeleteFunc(c.store.backups, func(ctx context.Context) bool { return ctx.Err() != nil })
 	stretch := 1
 	if len(c.store.backups) > 0 || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 }) {
@@ -64,9 +70,7 @@ func (c *Core) checkpointIfDue() {
 	if !due || !c.wrote(c.store.saveCheckpoint(c.cfg.Machine, point{c.applied, c.appliedTerm})) {
 		return
 	}
-	if c.download == nil {
-		c.clearSpare() // A download may have been given up.
-	}
+	c.clearSpare() // A download may have been given up.
 	if c.store.freed && c.failure == nil {
 		c.store.freed = false
 		c.stopOn(c.cfg.Disk.Shrink())
@@ -88,7 +92,7 @@ func (c *Core) clearSpare() bool {
 // and that also restarts a download which has lost a message.
 func (c *Core) tickTransfers() {
 	for _, p := range c.peers {
-		if p.snapshotDue != 0 && c.ticks >= p.snapshotDue {
+		if p.snapshotDue != 0 && c.ticks >= p.snapshotDue && !p.verifying {
 			p.snapshotDue = 0
 			c.raft.ReportSnapshot(p.id, raft.SnapshotFailure)
 		}
@@ -108,7 +112,7 @@ func (c *Core) receiveOffer(p *peer, m *raftpb.Message) {
 		if !c.clearSpare() {
 			return
 		}
-		c.download = &download{source: p, next: statePrefix}
+		c.download = &download{id: c.cfg.Random.Uint64() | 1, source: p, next: statePrefix}
 	}
 	c.download.offer = m
 	c.fetch()
@@ -116,7 +120,7 @@ func (c *Core) receiveOffer(p *peer, m *raftpb.Message) {
 
 func (c *Core) fetch() {
 	d := c.download
-	f := &Fetch{Checkpoint: offered(d.offer), From: d.next}
+	f := &Fetch{Download: d.id, Checkpoint: offered(d.offer), From: d.next}
 	c.stopOn(c.cfg.Disk.Scan(max(d.next, blobPrefix), func(key string, _ []byte) bool {
 		f.Held = append(f.Held, key)
 		return len(f.Held) < blobsPerFetch
@@ -125,17 +129,35 @@ func (c *Core) fetch() {
 }
 
 func (c *Core) receiveFetch(p *peer, f *Fetch) {
-	if f.Checkpoint != c.store.checkpoint.Index || f.From < statePrefix {
+	if f.Checkpoint != c.store.checkpoint.Index || f.From < statePrefix || p.verifying {
+		return
+	}
+	page, err := c.store.readPage(f, c.cfg.PageBytes)
+	if err != nil || page.Next != "" {
+		c.sendPage(p, f, page, err)
+		return
+	}
+	// A scan does not show that a record has gone missing, and the copy would be a sound file without it.
+	p.verifying = true
+	c.aside(func() func() {
+		err := c.cfg.Disk.Verify()
+		return func() {
+			p.verifying = false
+			c.sendPage(p, f, page, err)
+		}
+	})
+}
+
+func (c *Core) sendPage(p *peer, f *Fetch, page *Page, err error) {
+	c.stopOn(err)
+	if err != nil {
 		return
 	}
 	if p.snapshotDue != 0 {
 		p.snapshotDue = c.ticks + offerTicks
 	}
-	page, err := c.store.readPage(f, c.cfg.PageBytes)
-	c.stopOn(err)
-	if err == nil {
-		c.send(p, Message{Page: page, bulk: true})
-	}
+	page.Download = f.Download
+	c.send(p, Message{Page: page, bulk: true})
 }
 
 func (s *store) readPage(f *Fetch, limit int) (*Page, error) {
@@ -165,10 +187,15 @@ func moved(key, from, to string) string { return to + strings.TrimPrefix(key, fr
 
 func readBlobs(d disk.Disk, f *Fetch, limit int) (*Page, error) {
 	page := &Page{Checkpoint: f.Checkpoint, From: f.From}
+	if len(f.Held) == blobsPerFetch { // The peer may hold more, which its next Fetch must list.
+		page.Next = f.Held[blobsPerFetch-1] + "\x00"
+	}
 	size, found := 0, map[string]bool{}
 	err := d.Scan(f.From, func(key string, value []byte) bool {
-		pastHeld := len(f.Held) == blobsPerFetch && key > f.Held[blobsPerFetch-1]
-		if size >= limit || pastHeld {
+		if page.Next != "" && key >= page.Next {
+			return false
+		}
+		if size >= limit {
 			page.Next = key
 			return false
 		}
@@ -201,7 +228,8 @@ func (p *Page) received() []disk.Record {
 
 func (c *Core) receivePage(p *peer, page *Page) {
 	d := c.download
-	if d == nil || d.source != p || page.Checkpoint != offered(d.offer) || page.From != d.next {
+	if d == nil || d.source != p || page.Checkpoint != offered(d.offer) || page.From != d.next ||
+		page.Download != d.id && page.Download != 0 {
 		return
 	}
 	var batch []disk.Record
@@ -237,6 +265,7 @@ func (c *Core) install(ready raft.Ready) bool {
 		return false
 	}
 	c.applied, c.appliedTerm = at.Index, at.Term
+	c.doubtBlobs()
 	c.stopOn(c.store.restore(c.cfg.Machine))
 	if c.failure == nil && c.clearSpare() {
 		c.stopOn(c.cfg.Disk.Shrink())

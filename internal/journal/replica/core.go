@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,6 +23,8 @@ type CoreConfig struct {
 	Identity Identity
 	Disk     disk.Disk
 	Machine  StateMachine
+	// Needs lets the replica check and mend its blobs. It is optional.
+	Needs Needs
 	// Format is that of the commands that this replica proposes, and the newest that it can apply.
 	Format int
 	// Random draws the boot ID and the election timeouts. It must differ on every start.
@@ -29,6 +32,11 @@ type CoreConfig struct {
 	// Send takes a message for another replica. It must not block or call the Core.
 	Send func(Message)
 	Log  *slog.Logger // optional
+	// Aside runs slow work that only reads, and then what that returns as it would a method of the Core.
+	// Without it, both run at once.
+	Aside func(work func() (then func()))
+	// Now dates the arrival of blobs, on which nothing in the Core depends. It is optional.
+	Now func() time.Time
 
 	// CheckpointEvery is the number of entries between checkpoints (256).
 	CheckpointEvery int
@@ -53,6 +61,7 @@ type Core struct {
 	timer    electionTimer
 	requests requests
 	download *download
+	mending  mending
 
 	applied, appliedTerm uint64
 	diskFull             bool  // the last write was refused
@@ -72,6 +81,10 @@ type peer struct {
 	admitted admitted
 	// snapshotDue is the tick by which the peer must ask for more of a checkpoint. It is 0 if none is on offer.
 	snapshotDue int
+	verifying   bool // the last page of its download waits for a check of the disk
+
+	query   *StockQuery // not yet answered
+	foreign string      // how its history differs, if it does
 }
 
 // NewCore starts a replica from whatever its disk holds.
@@ -84,6 +97,9 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 256)
 	cfg.PageBytes = cmp.Or(cfg.PageBytes, 1<<20)
+	if cfg.Now == nil {
+		cfg.Now = func() time.Time { return time.Time{} }
+	}
 
 	c := &Core{cfg: cfg, group: cfg.Identity.group(), boot: cfg.Random.Uint64() | 1}
 	for i, name := range cfg.Identity.Members {
@@ -93,12 +109,13 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 			c.peers = append(c.peers, &peer{id: id, name: name})
 		}
 	}
-	c.store, err = loadStore(cfg.Disk, cfg.Identity, cfg.Machine)
+	c.store, err = loadStore(cfg.Disk, cfg.Identity, cfg.Machine, cfg.Now)
 	if err != nil {
 		return nil, err
 	}
 	c.applied, c.appliedTerm = c.store.checkpoint.Index, c.store.checkpoint.Term
 	c.caughtUp = c.alone()
+	c.doubtBlobs()
 	c.restartRaft()
 	c.timer.hurry(cfg.Random)
 	c.greetAll()
@@ -106,6 +123,14 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 }
 
 func (c *Core) alone() bool { return len(c.peers) == 0 }
+
+func (c *Core) aside(work func() (then func())) {
+	if c.cfg.Aside == nil {
+		work()()
+		return
+	}
+	c.cfg.Aside(work)
+}
 
 // restartRaft forgets everything that Raft has not saved, as a crash would. It leaves a follower.
 func (c *Core) restartRaft() {
@@ -158,6 +183,8 @@ func (c *Core) Tick() {
 	}
 	c.tickElection()
 	c.tickTransfers()
+	c.tickMending()
+	c.answerStockQueries()
 	c.expireRequests()
 }
 
@@ -169,6 +196,9 @@ func (c *Core) Receive(m Message) error {
 		return err
 	}
 	p := c.peer(from)
+	if !c.sharesHistory(p, m.Lineage) {
+		return nil
+	}
 	p.format, p.heard = m.Format, c.ticks
 	if !c.admit(p, m) {
 		return nil
@@ -182,6 +212,10 @@ func (c *Core) Receive(m Message) error {
 		c.receiveFetch(p, m.Fetch)
 	case m.Page != nil:
 		c.receivePage(p, m.Page)
+	case m.StockQuery != nil:
+		p.query = m.StockQuery // It waits for a tick at which this replica has applied enough.
+	case m.Stock != nil:
+		c.receiveStock(p, m.Stock)
 	}
 	return nil
 }
@@ -212,6 +246,9 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 		return fmt.Errorf("message from %s: %w", p.name, err)
 	}
 	m.From, m.To = new(p.id), new(c.id)
+	if isFromLeader(m) && !c.inherit(envelope.Lineage.Origin) {
+		return nil
+	}
 	c.noteLeadership(m)
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
@@ -234,6 +271,7 @@ func (c *Core) send(to *peer, m Message) {
 	m.From = c.cfg.Identity.Name
 	m.To = to.name
 	m.Format = c.cfg.Format
+	m.Lineage = c.store.lineage()
 	m.FromBoot = c.boot
 	m.ToBoot = to.boot
 	m.Recovering = !c.caughtUp

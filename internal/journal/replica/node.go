@@ -33,7 +33,8 @@ type Config struct {
 	Identity Identity
 	Dir      string
 	Machine  StateMachine
-	// Format is as in CoreConfig.
+	// Needs and Format are as in CoreConfig.
+	Needs  Needs
 	Format int
 	// Addresses holds each member's base URL. The replica announces its own, and believes
 	// what its peers announce, so a replacement can live at a new address.
@@ -51,10 +52,11 @@ type Node struct {
 	core     *Core
 	routes   map[string]route
 
-	inbox chan func(*Core) // work for the one goroutine that may change the Core
-	stop  context.CancelCauseFunc
-	done  chan struct{}
-	err   error // set before done is closed
+	inbox  chan func(*Core) // work for the one goroutine that may change the Core
+	asides sync.WaitGroup
+	stop   context.CancelCauseFunc
+	done   chan struct{}
+	err    error // set before done is closed
 
 	mu      sync.Mutex
 	status  Status
@@ -86,19 +88,21 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, describe(path, err)
 	}
+	ctx, stop := context.WithCancelCause(context.Background())
+	n.stop = stop
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // It never fails.
 	n.core, err = NewCore(CoreConfig{
 		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, Log: n.log,
+		Needs: cfg.Needs, Now: time.Now, Aside: func(work func() func()) { n.aside(ctx, work) },
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Send:   func(m Message) { n.routes[m.To].enqueue(m) },
 	})
 	if err != nil {
+		stop(nil)
 		return nil, errors.Join(describe(path, err), n.file.Close())
 	}
 	n.status = n.core.Status()
-	ctx, stop := context.WithCancelCause(context.Background())
-	n.stop = stop
 	go n.serve(ctx, path)
 	return n, nil
 }
@@ -144,6 +148,7 @@ func (n *Node) serve(ctx context.Context, path string) {
 	}
 	n.stop(nil)
 	senders.Wait()
+	n.asides.Wait()
 	n.err = errors.Join(n.err, n.file.Close())
 	close(n.done)
 }
@@ -168,6 +173,16 @@ func (n *Node) run(ctx context.Context, core *Core) error {
 		}
 		n.publish(core.Status())
 	}
+}
+
+func (n *Node) aside(ctx context.Context, work func() (then func())) {
+	n.asides.Go(func() {
+		then := work()
+		select {
+		case n.inbox <- func(*Core) { then() }:
+		case <-ctx.Done():
+		}
+	})
 }
 
 func (n *Node) publish(status Status) {

@@ -32,6 +32,8 @@ var (
 	ErrLocked = disk.ErrLocked
 	// ErrNoBlob means that this replica does not hold a blob, or not yet.
 	ErrNoBlob = errors.New("the journal holds no such blob")
+	// ErrIncomplete means that a replica or a backup lacks a blob that its state names.
+	ErrIncomplete = errors.New("the journal lacks plans, populations or inventory chunks that its runs name")
 )
 
 // StateMachine is what the log replicates. Its methods are called from one goroutine,
@@ -86,18 +88,21 @@ type Status struct {
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.
-// At most one of Raft, Forward, Fetch and Page is set. With none it is a hello, which only tells the boot ID.
+// At most one of the fields from Raft on is set. With none it is a hello, which only tells the boot ID.
 type Message struct {
 	Group            string
 	From, To         string
 	FromBoot, ToBoot uint64
 	Recovering       bool // the sender has not caught up since it started
 	Format           int  // of the newest commands that the sender can apply
+	Lineage          Lineage
 
-	Raft    []byte
-	Forward *Forward
-	Fetch   *Fetch
-	Page    *Page
+	Raft       []byte
+	Forward    *Forward
+	Fetch      *Fetch
+	Page       *Page
+	StockQuery *StockQuery
+	Stock      *Stock
 
 	bulk bool // it is of a kind that can be large
 }
@@ -107,6 +112,12 @@ func (m Message) size() int {
 	size := 128 + len(m.Raft)
 	if m.Forward != nil {
 		size += len(m.Forward.Entry)
+	}
+	if m.StockQuery != nil {
+		size += 64 * (len(m.StockQuery.Doubted) + len(m.StockQuery.Wanted))
+	}
+	if m.Stock != nil {
+		size += 64 * (len(m.Stock.Held) + len(m.Stock.Lacked))
 	}
 	if m.Page != nil {
 		for _, r := range m.Page.Records {

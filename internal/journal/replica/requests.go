@@ -243,7 +243,10 @@ func (c *Core) expireRequests() {
 
 func (c *Core) unavailable() error {
 	name := c.cfg.Identity.Name
+	foreign := slices.IndexFunc(c.peers, func(p *peer) bool { return p.foreign != "" })
 	switch {
+	case foreign >= 0:
+		return fault.Unavailablef("journal replica %s", c.peers[foreign].foreign).WithFix(foreignFix)
 	case c.diskFull:
 		return fault.Unavailablef("journal replica %s cannot write: %w", name, disk.ErrFull).WithFix("free some space")
 	case !c.caughtUp:

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,6 +28,7 @@ const (
 // then one small write swaps their roles. In pages and backups the state always has statePrefix.
 const (
 	identityKey   = "0/identity"
+	originKey     = "0/origin"
 	positionKey   = "1/position"
 	logPrefix     = "2/log/"
 	statePrefix   = "3/state/"
@@ -63,6 +65,7 @@ type position struct {
 type store struct {
 	*raft.MemoryStorage
 	id     Identity
+	origin Origin
 	disk   disk.Disk
 	format int
 	state  *disk.Section
@@ -136,22 +139,23 @@ func checkFormat(version, newest int) error {
 }
 
 // loadStore reads a disk, and restores the machine to the checkpoint on it.
-func loadStore(d disk.Disk, id Identity, machine StateMachine) (*store, error) {
+func loadStore(d disk.Disk, id Identity, machine StateMachine, now func() time.Time) (*store, error) {
 	format, err := claim(d, id)
 	if err != nil {
 		return nil, err
 	}
 	at, positionErr := readPosition(d)
 	entries, logErr := loadEntries(d)
-	if err := errors.Join(positionErr, logErr); err != nil {
+	origin, originErr := readOrigin(d)
+	if err := errors.Join(positionErr, logErr, originErr); err != nil {
 		return nil, err
 	}
 	if err := checkLog(at, entries); err != nil {
 		return nil, err
 	}
 	s := &store{
-		MemoryStorage: raft.NewMemoryStorage(), id: id, disk: d, format: format,
-		blobs: &blobs{disk: d, fresh: map[string][]byte{}}, voters: &raftpb.ConfState{},
+		MemoryStorage: raft.NewMemoryStorage(), id: id, origin: origin, disk: d, format: format,
+		blobs: newBlobs(d, now), voters: &raftpb.ConfState{},
 	}
 	for i := range id.Members {
 		s.voters.Voters = append(s.voters.Voters, uint64(i+1))
@@ -293,6 +297,6 @@ func (s *store) install(hard *raftpb.HardState, at point, droppedBlobs []disk.Re
 		return err
 	}
 	s.hard, s.format = hard, s.otherFormat()
-	s.blobs.saved() // They came with the checkpoint.
+	s.blobs.replaced()
 	return s.reset(at)
 }

@@ -33,6 +33,8 @@ type Disk interface {
 	Room(bytes int) error
 	// Shrink gives the space of deleted records back, if that is worth it. It must not overlap a Write.
 	Shrink() error
+	// Verify reads every record, and returns ErrDamaged if one has changed or is missing.
+	Verify() error
 }
 
 // Get returns a copy of the value under key, or nil if there is none.

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -46,13 +48,19 @@ type File struct {
 	// replacing keeps readers off db while Shrink replaces it. The goroutine that writes need not take it.
 	replacing sync.RWMutex
 	db        *bbolt.DB
+	// keys are those that should be in the file, so that a lost record is not taken for one that never was.
+	keys keySet
+	// newest is the last transaction that was committed. bbolt falls back to the one before if its header is damaged.
+	newest atomic.Int64
 }
 
 // Create makes a new file, which appears under its name only once fill has succeeded.
 // It returns an error that matches fs.ErrExist if the name is taken.
 func Create(path string, fill func(Disk) error) error {
 	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	// The folders above it may have to let another user through, to whom a service manager hands this one.
+	err := cmp.Or(atomicfile.MakeFolder(filepath.Dir(dir), 0o755), atomicfile.MakeFolder(dir, 0o700))
+	if err != nil {
 		return err
 	}
 	draft, err := os.CreateTemp(dir, filepath.Base(path)+".new-*")
@@ -79,18 +87,33 @@ func Create(path string, fill func(Disk) error) error {
 
 // Open checks a whole file, and locks it for this process.
 func Open(path string) (*File, error) {
-	var db *bbolt.DB
+	f := &File{path: path}
 	err := guard(func() (err error) {
-		if err := verify(path); err != nil {
+		if err := verify(path, &f.keys); err != nil {
 			return err
 		}
-		db, err = openBolt(path, false)
+		f.db, err = openBolt(path, false)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &File{path: path, db: db}, nil
+	return f, nil
+}
+
+// Copy checks a file that no process has open, and copies it to a new one.
+func Copy(from, to string) error {
+	return guard(func() error {
+		db, err := openBolt(from, true) // It keeps writers out.
+		if err != nil {
+			return err
+		}
+		defer func() { _ = db.Close() }()
+		if err := cmp.Or(verify(from, &keySet{}), os.MkdirAll(filepath.Dir(to), 0o700)); err != nil {
+			return err
+		}
+		return db.View(func(tx *bbolt.Tx) error { return tx.CopyFile(to, 0o600) })
+	})
 }
 
 func openBolt(path string, readOnly bool) (*bbolt.DB, error) {
@@ -130,6 +153,9 @@ func (f *File) Write(batch []Record) error {
 		}
 		defer func() { _ = tx.Rollback() }() // After a commit it does nothing.
 		id = tx.ID()
+		if int64(id) <= f.newest.Load() {
+			return errForgetful
+		}
 		if err := store(tx, batch); err != nil {
 			return err
 		}
@@ -138,8 +164,14 @@ func (f *File) Write(batch []Record) error {
 	if outOfSpace(err) && !f.holds(id) {
 		return ErrFull
 	}
+	if err == nil {
+		f.newest.Store(int64(id))
+		f.keys.follow(batch)
+	}
 	return err
 }
+
+var errForgetful = fmt.Errorf("%w: its last write is gone", ErrDamaged)
 
 // holds reports whether a transaction may have reached the file although its commit failed.
 func (f *File) holds(id int) bool {
@@ -265,20 +297,38 @@ func (f *File) Keys(prefix string) (keys []string, err error) {
 // view lets look read the records from a key on. If that key is missing, it first checks the
 // record before the gap, because damage to a key could otherwise pass for its absence.
 func (f *File) view(from string, look func(*bbolt.Bucket) error) error {
+	expected := f.keys.has(from)
+	return f.read(func(tx *bbolt.Tx) error {
+		bucket := tx.Bucket(recordsBucket)
+		if bucket == nil {
+			return nil
+		}
+		if key := beforeGap(bucket.Cursor(), []byte(from)); key != nil {
+			if _, _, err := read(bucket, key); err != nil {
+				return err
+			}
+		}
+		// It may just have been deleted. Only the whole file can tell.
+		if found, _ := bucket.Cursor().Seek([]byte(from)); expected && string(found) != from {
+			if err := verifyRecords(tx, func([]byte) {}); err != nil {
+				return err
+			}
+		}
+		return look(bucket)
+	})
+}
+
+// read lets look see the file as the last write left it.
+func (f *File) read(look func(*bbolt.Tx) error) error {
 	f.replacing.RLock()
 	defer f.replacing.RUnlock()
+	newest := f.newest.Load()
 	return guard(func() error {
 		return f.db.View(func(tx *bbolt.Tx) error {
-			bucket := tx.Bucket(recordsBucket)
-			if bucket == nil {
-				return nil
+			if int64(tx.ID()) < newest {
+				return errForgetful
 			}
-			if key := beforeGap(bucket.Cursor(), []byte(from)); key != nil {
-				if _, _, err := read(bucket, key); err != nil {
-					return err
-				}
-			}
-			return look(bucket)
+			return look(tx)
 		})
 	})
 }

@@ -95,3 +95,6 @@ func (m *Memory) Room(bytes int) error {
 
 // Shrink implements Disk.
 func (*Memory) Shrink() error { return nil }
+
+// Verify implements Disk.
+func (*Memory) Verify() error { return nil }

@@ -40,5 +40,6 @@ func (f *File) Shrink() error {
 	defer f.replacing.Unlock()
 	old := f.db
 	f.db = smaller
+	f.newest.Store(0) // The new file counts its transactions anew.
 	return errors.Join(atomicfile.SyncFolder(filepath.Dir(f.path)), old.Close())
 }

@@ -30,8 +30,8 @@ func guard(use func() error) (err error) {
 	return use()
 }
 
-// verify reads the whole file without changing it.
-func verify(path string) error {
+// verify reads the whole file without changing it, and notes the keys that it finds.
+func verify(path string, found *keySet) error {
 	info, err := os.Stat(path)
 	if err != nil {
 		return err
@@ -59,7 +59,7 @@ func verify(path string) error {
 		if err := verifyTree(file, uint64(tx.Cursor().Bucket().Root()), tx.Size()); err != nil {
 			return err
 		}
-		return verifyRecords(tx)
+		return verifyRecords(tx, found.add)
 	})
 }
 
@@ -80,7 +80,12 @@ func verifyHeaders(file io.Reader) error {
 	return nil
 }
 
-func verifyRecords(tx *bbolt.Tx) error {
+// Verify implements Disk.
+func (f *File) Verify() error {
+	return f.read(func(tx *bbolt.Tx) error { return verifyRecords(tx, func([]byte) {}) })
+}
+
+func verifyRecords(tx *bbolt.Tx, found func(key []byte)) error {
 	bucket := tx.Bucket(recordsBucket)
 	if bucket == nil {
 		return fmt.Errorf("%w: it has no records", ErrDamaged)
@@ -89,6 +94,7 @@ func verifyRecords(tx *bbolt.Tx) error {
 	err := bucket.ForEach(func(key, _ []byte) error {
 		_, sum, err := read(bucket, key)
 		total ^= sum
+		found(key)
 		return err
 	})
 	if err != nil {

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// Raft takes logs with the same terms and indexes for the same history. Those of replicas that were
+// restored from different backups need not be, so each message says where its sender's log came from.
+
+// An Origin is the backup with which a log begins. It is zero if there was none.
+type Origin struct {
+	Cluster string `json:"cluster"`
+	Index   uint64 `json:"index"` // of the backup's last entry
+}
+
+// A Lineage is a replica's origin, and whether its log has gone on from there.
+type Lineage struct {
+	Origin    Origin
+	Continued bool
+}
+
+// joins reports whether two logs can be parts of one history. Of two backups of one cluster
+// the older is the beginning of the newer, but what has been added to it since is not.
+func (l Lineage) joins(other Lineage) bool {
+	if other.Origin.Index < l.Origin.Index {
+		l, other = other, l
+	}
+	switch {
+	case l.Origin == other.Origin, l == Lineage{}:
+		return true
+	default:
+		return l.Origin.Cluster == other.Origin.Cluster && !l.Continued
+	}
+}
+
+func (o Origin) String() string {
+	if o == (Origin{}) {
+		return "no backup"
+	}
+	return fmt.Sprintf("a backup of cluster %s up to entry %d", o.Cluster, o.Index)
+}
+
+func readOrigin(d disk.Disk) (origin Origin, err error) {
+	data, err := disk.Get(d, originKey)
+	if data != nil {
+		err = json.Unmarshal(data, &origin)
+	}
+	return origin, err
+}
+
+func (s *store) lineage() Lineage { return Lineage{s.origin, s.lastIndex() > s.origin.Index} }
+
+// sharesHistory reports whether a peer's messages may be heeded.
+func (c *Core) sharesHistory(p *peer, theirs Lineage) bool {
+	if c.store.lineage().joins(theirs) {
+		p.foreign = ""
+		return true
+	}
+	if p.foreign == "" {
+		p.foreign = fmt.Sprintf("%s was restored from %s, but %s from %s",
+			p.name, theirs.Origin, c.cfg.Identity.Name, c.store.origin)
+		c.cfg.Log.Error("two replicas hold different histories", "error", p.foreign, "fix", foreignFix)
+	}
+	return false
+}
+
+const foreignFix = "start the one that has the wrong backup with an empty data folder"
+
+// inherit takes a leader's origin before any of its entries, and reports whether the disk took it.
+func (c *Core) inherit(origin Origin) bool {
+	if origin.Index <= c.store.origin.Index {
+		return true
+	}
+	if !c.wrote(c.cfg.Disk.Write([]disk.Record{jsonRecord(originKey, origin)})) {
+		return false
+	}
+	c.store.origin = origin
+	return true
+}
