@@ -87,13 +87,14 @@ type Phase struct {
 	Decision Decision         `json:"decision"`
 	// Limit is present when the plan has limits.
 	Limit *Limit `json:"limit,omitempty"`
-	// Stressed is Limit with more overload, where a phase has to bear that to be a go: HarmFactor times its harm,
-	// or worse luck.
+	// Stressed is Limit when every query is played, for a phase that is a go by its records and has less margin then.
 	Stressed *Limit `json:"limit_with_more_overload,omitempty"`
 	// CheckErrors names the rules of package check that the plan breaks in the phase.
 	CheckErrors []string `json:"check_errors,omitempty"`
 	// Unconfirmed says where and when the load up to the phase's end was not confirmed. Such a phase is never Go.
 	Unconfirmed *Unconfirmed `json:"load_unconfirmed,omitempty"`
+	// Played is present if a site was short of capacity, and every query of the phase was played.
+	Played *Played `json:"played,omitempty"`
 	// Digest covers the phase's per-resolver records. It is empty until the phase is complete.
 	Digest string `json:"digest"`
 

@@ -85,13 +85,13 @@ func (v reportView) unconfirmed() {
 	var rows [][]any
 	var last string
 	for _, p := range slices.Concat(v.Phases, v.Forecast) {
-		if load := p.Unconfirmed; load != nil && load.String() != last {
-			last = load.String()
+		if caveat := p.Caveat(); caveat != "" && caveat != last {
+			last = caveat
 			rows = append(rows, []any{p.Step, last})
 		}
 	}
 	if len(rows) > 0 {
-		v.heading("Load that is not confirmed, so that more may fail than is shown")
+		v.heading("Load that is not confirmed, so that more or fewer may fail than is shown")
 		v.table([]string{"step", "where and when"}, rows)
 	}
 }

@@ -35,7 +35,7 @@ In a phase whose report is incomplete, every resolver is unknown with the cause 
 					return err
 				}
 				for _, load := range unconfirmed {
-					a.notef("The load is not confirmed, so more may fail than these records show: %s.", load)
+					a.notef("The load is not confirmed, so more or fewer may fail than these records show: %s.", load)
 				}
 				return a.writeTable(out, func(w io.Writer, format export.Format) error {
 					return selection.Write(ctx, export.NewWriter[export.Verdict](w, format))

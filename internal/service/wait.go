@@ -95,7 +95,7 @@ func ReportAndState(ctx context.Context, s Service, run journal.Run) (report.Rep
 }
 
 // computing reports whether a coordinator is leading a run and some worker can take work.
-// One shard, or one season of the solver or the check, shows no progress until it ends.
+// One shard, or one day of the solver, shows no progress until it ends.
 func computing(ctx context.Context, s Service) bool {
 	status, err := s.Status(ctx)
 	leads := func(n Node) bool { return n.Role == "coordinator" && n.Up && n.Leader }

@@ -6,7 +6,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/dispatch"
 )
 
-// Each round takes a part of the progress that is left. The verdicts leave some for the check and any retrial.
+// Each round takes a part of the progress that is left. The verdicts leave some for playing every query.
 const (
 	censusPart   = 0.1
 	verdictsPart = 0.9
@@ -14,7 +14,7 @@ const (
 
 // A meter turns the stages of a rehearsal into one fraction from 0 to 1, which never falls.
 //
-// The rounds are shared out, and the solver and the check of the load are not, so their part of the wait may be
+// The rounds are shared out, and the solver and the play of every query are not, so their part of the wait may be
 // anything from none to nearly all. While they work, the fraction therefore moves at the pace that would
 // reach 1 when the rehearsal is expected to end.
 type meter struct {

@@ -2,30 +2,28 @@ package engine
 
 import (
 	"encoding/json"
-	"maps"
 
 	"halvard.example/rollcall/report"
 )
 
-// solution is what the solver has found for one census. Nobody changes it.
+// solution is what the solver has found for a census. Nobody changes it.
 type solution struct {
 	// Shares and Loads are indexed by phase.
-	Shares      []Shares
-	Loads       [][]report.Site
-	Unconfirmed []report.Unconfirmed
+	Shares []Shares
+	Loads  [][]report.Site
 }
 
-// A Checkpoint holds all that has been solved in a rehearsal and its retrials, so that another process
+// A Checkpoint holds what has been solved in a rehearsal, so that another process
 // can take it over without counting or solving that again. The zero value holds nothing.
 type Checkpoint struct {
-	byCandidate map[int]solution
+	solved *solution
 }
 
-// Checkpoint returns what has been solved so far. It stays as it is when the rehearsal goes on.
-func (r *Rehearsal) Checkpoint() Checkpoint { return Checkpoint{maps.Clone(r.first.solved)} }
+// Checkpoint returns what has been solved so far.
+func (r *Rehearsal) Checkpoint() Checkpoint { return Checkpoint{r.solved} }
 
 // MarshalBinary encodes the checkpoint for a process of the same Version.
-func (c Checkpoint) MarshalBinary() ([]byte, error) { return json.Marshal(c.byCandidate) }
+func (c Checkpoint) MarshalBinary() ([]byte, error) { return json.Marshal(c.solved) }
 
 // UnmarshalBinary reads what MarshalBinary wrote.
-func (c *Checkpoint) UnmarshalBinary(data []byte) error { return json.Unmarshal(data, &c.byCandidate) }
+func (c *Checkpoint) UnmarshalBinary(data []byte) error { return json.Unmarshal(data, &c.solved) }

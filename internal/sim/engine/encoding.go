@@ -29,11 +29,7 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
-	provisional := 0
-	if t.provisional {
-		provisional = 1
-	}
-	data := appendCounts(nil, t.shards, t.firstPhase, t.candidate, provisional, len(t.shares))
+	data := appendCounts(nil, t.shards, t.firstPhase, len(t.shares))
 	for _, shares := range t.shares {
 		data = appendField(data, shares)
 	}
@@ -43,13 +39,11 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
-	*t = Task{
-		shards: int(in.Uint()), firstPhase: int(in.Uint()), candidate: int(in.Uint()), provisional: in.Uint() == 1,
-	}
+	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint())}
 	for range in.Count() {
 		t.shares = append(t.shares, in.Take(int64(in.Uint())))
 	}
-	if !in.Done() || t.candidate < 0 {
+	if !in.Done() {
 		return errDamaged
 	}
 	return nil

@@ -21,8 +21,6 @@ type shardRecords struct {
 	byPhase  [][]verdict.Record
 	identity [sha256.Size]byte
 
-	// candidate changes places with the first of an opaque resolver. One that has too few gives its last.
-	candidate int
 	// drawn is the resolver at hand, accounts those of its behaviours, and row its records.
 	drawn    population.Resolver
 	accounts [population.MaxCandidates]resolver.Account
@@ -41,18 +39,6 @@ type who struct {
 
 func resized[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
 
-// behaviour returns one of the resolver at hand.
-func (s *shardRecords) behaviour(k int) *population.Behaviour {
-	first := min(s.candidate, len(s.drawn.Behaviours)-1)
-	switch k {
-	case 0:
-		k = first
-	case first:
-		k = 0
-	}
-	return &s.drawn.Behaviours[k]
-}
-
 // fill judges a shard's resolvers through the first phases, and calls judged after each, in any order.
 // It keeps the records from the phase first on.
 func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged func(i int)) error {
@@ -66,8 +52,7 @@ func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged f
 		shard.Draw(i, &s.drawn)
 		for k := range s.drawn.Behaviours {
 			s.player.Account = &s.accounts[k]
-			s.player.Candidate, s.player.Candidates = k, len(s.drawn.Behaviours)
-			if err := s.player.Play(s.drawn.Key, s.behaviour(k)); err != nil {
+			if err := s.player.Play(s.drawn.Key, &s.drawn.Behaviours[k]); err != nil {
 				return err
 			}
 		}

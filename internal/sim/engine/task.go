@@ -22,10 +22,6 @@ type Task struct {
 	shares []Shares
 	// firstPhase is the first that is to be judged.
 	firstPhase int
-	// candidate is the one of each opaque resolver that takes the place of its first.
-	candidate int
-	// provisional is set if the verdicts are not the run's. No block of such a task is kept.
-	provisional bool
 }
 
 // Shards returns the positions for which the task must be computed.
@@ -45,7 +41,7 @@ func (t *Task) String() string {
 // Result is a task's answer for some positions. The zero value covers none.
 type Result struct {
 	covered []Range
-	// load is the census, or with the verdicts what was served.
+	// load is the census.
 	load overload.Count
 	// hashes holds each shard's block hashes, and tallies the counts, by phase from the task's first.
 	hashes  map[int][][32]byte

@@ -18,22 +18,20 @@ type thread struct {
 	task   *Task
 	keep   func(key Key, shard int, block []byte)
 	result Result
+	census *overload.Census
 	// failures holds those of each behaviour of the resolver that was judged last.
 	failures [][]verdict.Failure
 }
 
 func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scene, options Options) *thread {
-	t := &thread{shardRecords: shardRecords{job: j, candidate: task.candidate}, task: task}
-	if !task.provisional {
-		t.keep = options.Keep
-	}
+	t := &thread{shardRecords: shardRecords{job: j}, task: task, keep: options.Keep}
 	t.player = fastforward.Player{Scene: scene, Interrupted: func() error { return options.pause(ctx) }}
 	t.result = Result{hashes: map[int][][32]byte{}}
 	if task.IsCensus() {
-		t.player.Counter = overload.NewCensus(j.calendar, &t.result.load)
+		t.census = overload.NewCensus(j.calendar, &t.result.load)
+		t.player.Counter = t.census
 		return t
 	}
-	t.player.Counter = overload.NewServed(j.calendar, scene.Shares, &t.result.load)
 	for range j.frames[task.firstPhase:] {
 		t.result.tallies = append(t.result.tallies, new(judge.Tally))
 	}
@@ -61,20 +59,39 @@ func (t *thread) take(index int) error {
 	return nil
 }
 
-// count enters a shard in the census. Only a resolver's first behaviour adds load.
+// count enters a shard in the census.
 func (t *thread) count(shard *population.Shard) error {
 	wanted := func() bool {
-		return len(t.drawn.Behaviours) > 0 && t.player.Wants(t.job.root.World, t.drawn.Key, t.behaviour(0))
+		for k := range t.drawn.Behaviours {
+			if t.wants(k) {
+				return true
+			}
+		}
+		return len(t.drawn.Behaviours) == 0
 	}
 	for i := range shard.Len() {
 		if !shard.DrawIf(i, &t.drawn, wanted) {
 			continue
 		}
-		if err := t.player.Play(t.drawn.Key, t.behaviour(0)); err != nil {
-			return err
+		if len(t.drawn.Behaviours) == 0 {
+			t.census.Unknown(resolver.MostOfUnknown(t.drawn.Users))
+		}
+		for k := range t.drawn.Behaviours {
+			if !t.wants(k) {
+				continue
+			}
+			if err := t.player.Play(t.drawn.Key, &t.drawn.Behaviours[k]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// wants turns to one behaviour of the resolver at hand, and reports whether it is in the census's sample.
+func (t *thread) wants(k int) bool {
+	t.player.Candidate = k
+	return t.player.Wants(t.job.root.World, t.drawn.Key, &t.drawn.Behaviours[k])
 }
 
 // tally returns what counts each resolver of a shard, once it is judged.

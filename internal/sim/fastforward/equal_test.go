@@ -80,7 +80,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 		root.LearnAtOnce()
 	}
 	calendar := overload.NewCalendar(timeline, roster.Len())
-	var census, served overload.Count
+	var census overload.Count
 	counter := fastforward.Player{
 		Scene: &fastforward.Scene{Root: root, Shares: calendar.Ample, Until: root.End, Cache: roster.Cache},
 	}
@@ -89,18 +89,21 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 			Root: root, Shares: want.Shares, Until: root.End, Cache: roster.Cache,
 		}, Account: new(resolver.Account),
 	}
-	// In a large population most resolvers are not counted, and only those coast.
+	// Only those who are not counted coast.
 	uncounted := fastforward.Player{Scene: judge.Scene, Account: new(resolver.Account)}
-	counter.Counter, judge.Counter = overload.NewCensus(calendar, &census),
-		overload.NewServed(calendar, want.Shares, &served)
+	counting := overload.NewCensus(calendar, &census)
+	counter.Counter, judge.Counter = counting, overload.NewCensus(calendar, new(overload.Count))
 	for number := range roster.Shards() {
 		shard := must.Have(roster.Shard(number))
 		for i := range shard.Len() {
 			var drawn population.Resolver
 			shard.Draw(i, &drawn)
+			if len(drawn.Behaviours) == 0 {
+				counting.Unknown(resolver.MostOfUnknown(drawn.Users))
+			}
 			for k := range drawn.Behaviours {
 				b, single := &drawn.Behaviours[k], &want.Accounts[shard.First+i][k]
-				judge.Candidate, judge.Candidates = k, len(drawn.Behaviours)
+				counter.Candidate = k
 				for _, player := range []*fastforward.Player{&judge, &uncounted} {
 					if err := player.Play(drawn.Key, b); err != nil {
 						return w, err
@@ -112,18 +115,13 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 							got.Records, got.Failures)
 					}
 				}
-				if k == 0 {
-					err = counter.Play(drawn.Key, b)
-				}
+				err = errors.Join(err, counter.Play(drawn.Key, b))
 			}
 		}
 	}
 	err = errors.Join(err, uncounted.CheckStruggles())
 	if err == nil && !bytes.Equal(census.Append(nil), want.Census.Append(nil)) {
 		err = fmt.Errorf("the census differs:\n%s", c.Groups)
-	}
-	if err == nil && !bytes.Equal(served.Append(nil), want.Served.Append(nil)) {
-		err = fmt.Errorf("the count of what was served differs:\n%s", c.Groups)
 	}
 	return work{
 		want.Events, counter.Steps + judge.Steps, counter.Edges + judge.Edges,

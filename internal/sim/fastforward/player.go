@@ -65,21 +65,10 @@ const recentCaches = 1 << 11
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
-	wanted := p.Wants(p.Scene.World, key, b)
-	// Most of those who are counted in case they flood never do, and counting would keep them from coasting.
-	if !wanted || p.Account != nil && !p.WantsFetches(b) {
-		if err := p.play(key, b, resolver.Counting{}); err != nil || !wanted || !p.Account.MayFlood() {
-			return err
-		}
-	}
-	return p.play(key, b, p.Counting)
-}
-
-func (p *Player) play(key draw.Key, b *population.Behaviour, counting resolver.Counting) error {
 	s, r := p.Scene, &p.r
 	around := resolver.Surroundings{
 		World: s.World, Shares: s.Shares, Upstreams: p.upstreams[:len(b.Upstreams)], Account: p.Account,
-		Counting: counting,
+		Counting: p.Counting,
 	}
 	for i, index := range b.Upstreams {
 		h, err := p.historyOf(index)
@@ -119,6 +108,16 @@ func (p *Player) play(key draw.Key, b *population.Behaviour, counting resolver.C
 		p.history.complete(s.Root)
 	}
 	return nil
+}
+
+// Bring plays a behaviour to the end of the scene, and returns the resolver, with which another scheduler can go on.
+// It lasts until the Player is next used. A cache is played as one, so that it hands on the very set that it has.
+func (p *Player) Bring(key draw.Key, b *population.Behaviour, cache bool) (*resolver.Resolver, error) {
+	p.Watch, p.history = func(int64, *resolver.Resolver) {}, nil // The automaton keeps only what verdicts need.
+	if cache {
+		p.history = newHistory(p.Scene.World)
+	}
+	return &p.r, p.Play(key, b)
 }
 
 // historyOf is Scene.history, which is slow to look one up.

@@ -99,7 +99,7 @@ func (t *Tally) eachTotal(visit func(*int64)) {
 	visit(&t.usersOffline)
 	visit(&t.fresh)
 	visit(&t.resolvers)
-	visitAll(visit, t.UsersByCause[:], t.Risks[:], t.Trusting[:], t.squares[:])
+	visitAll(visit, t.UsersByCause[:], t.Risks[:], t.Trusting[:])
 }
 
 func (g *GroupTally) eachTotal(visit func(*int64)) {

@@ -47,8 +47,6 @@ type stretch struct {
 	failing headcount
 	// counted is the user-seconds of the failures that the limits count, and inDoubt of those that might be.
 	counted, inDoubt int64
-	// unlucky is the part of the counted failures that a lottery may be behind.
-	unlucky headcount
 }
 
 // known is how many users are known to fail in each minute, unknown how many others might, and possible both.
@@ -64,7 +62,6 @@ func (s *stretch) add(f *Frame, cause verdict.Cause, spent headcount) {
 	case f.excepted[cause]:
 	case cause.IsFailure():
 		s.counted += spent.users
-		s.unlucky = s.unlucky.plus(spent.times(count(followsOverload(cause))))
 	default:
 		s.inDoubt += spent.users
 	}
@@ -72,27 +69,11 @@ func (s *stretch) add(f *Frame, cause verdict.Cause, spent headcount) {
 
 // over returns the stretch of a span in which, so far, each second is like the one second of s.
 func (s *stretch) over(span keyset.Span, seconds int64) stretch {
-	return stretch{
-		span, seconds, s.failing.times(seconds), s.counted * seconds, s.inDoubt * seconds, s.unlucky.times(seconds),
-	}
+	return stretch{span, seconds, s.failing.times(seconds), s.counted * seconds, s.inDoubt * seconds}
 }
 
 // stretches yields the whole phase in order, at a cost that follows its changes.
 func (f *Frame) stretches(t *Tally) iter.Seq[stretch] {
-	if !t.doubtsChance {
-		return f.countedStretches(t)
-	}
-	return func(yield func(stretch) bool) {
-		for s := range f.countedStretches(t) {
-			s.inDoubt += t.chance(&s) * s.seconds
-			if !yield(s) {
-				return
-			}
-		}
-	}
-}
-
-func (f *Frame) countedStretches(t *Tally) iter.Seq[stretch] {
 	return func(yield func(stretch) bool) {
 		var steady stretch
 		steady.add(f, verdict.Offline, headcount{users: t.usersOffline})

@@ -19,12 +19,7 @@ type Tally struct {
 	Users               int64
 
 	resolvers, usersOffline, fresh int64
-	// squares is of each resolver's users.
-	squares sumOfSquares
-	changes changes
-	// doubtsChance is set in the copy that Frame.withChance judges, which bears at least fewestMore resolvers.
-	doubtsChance bool
-	fewestMore   float64
+	changes                        changes
 }
 
 // GroupTally is one group's part of a Tally.
@@ -72,7 +67,6 @@ func (t *Tally) Group(group int) *GroupTally {
 func (t *Tally) Add(group *GroupTally, r *verdict.Record, users int64) {
 	t.resolvers++
 	t.Users += users
-	t.squares.add(users)
 	for keys := r.Trusts; keys != 0; keys &= keys - 1 {
 		t.Trusting[bits.TrailingZeros32(uint32(keys))]++
 	}
@@ -122,7 +116,6 @@ func (t *Tally) Merge(other *Tally) {
 	addEach(t.UsersByCause[:], other.UsersByCause[:])
 	addEach(t.Risks[:], other.Risks[:])
 	addEach(t.Trusting[:], other.Trusting[:])
-	addEach(t.squares[:], other.squares[:])
 	t.resolvers += other.resolvers
 	t.Users += other.Users
 	t.usersOffline += other.usersOffline

@@ -12,8 +12,8 @@ import (
 type Calendar struct {
 	*keyset.Timeline
 	// Ample is the shares of a root that answers everything while it is in service.
-	Ample          *Shares
-	census, served sample
+	Ample  *Shares
+	census sample
 	// edges holds the start of each bin, and then the plan's end. No level is averaged over more than a bin.
 	// Bins are short after each change of the keys, when resolvers begin or cease to fail.
 	edges []int64
@@ -56,9 +56,6 @@ func NewCalendar(t *keyset.Timeline, resolvers int) *Calendar {
 	if resolvers < 1<<19 { // A sample would be half of them.
 		c.census = newSample(t, 1, func(int) int { return 0 }, 0)
 	}
-	// The other notices 2.6 times the capacity in one second, or 1.2 times in a minute, if 32,768 resolvers allow that.
-	c.served = newSample(t, 32, func(int) int { return log2(int64(resolvers >> 14)) }, 16)
-	c.served.floods = 8
 	for bin, at := range c.edges {
 		if at%longestBin == 0 {
 			c.binOfBlock = append(c.binOfBlock, int32(bin))

@@ -22,24 +22,26 @@ func NewCensus(calendar *Calendar, count *Count) *Census {
 	return &Census{sample: &calendar.census, calendar: calendar, count: count}
 }
 
-// Wants implements Counter. Only the first candidate of an opaque resolver adds load.
-func (c *Census) Wants(m *Member) bool { return m.candidate == 0 && c.sample.Wants(m) }
+// Unknown counts a resolver of which nothing is known, by the most that it could send to any site.
+func (c *Census) Unknown(most Rate) { c.count.unknown += most }
 
 // Demand implements Counter.
 func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
+	c.doubt(m, &d.Doubt, span)
 	for part, weight := range c.weights(m, span, 0) {
 		l := level{members: PerSecond, queries: d.Busy}
 		switch {
 		case d.Period > 0:
 			l.restarts = d.Restarts
 			l.fetches, l.probes = rateOf(d.between(d.Period)), rateOf(d.between(d.Probes.Period))
-			c.count.raise(c.calendar, source{Class: d.Class}, l, weight, part, precisionOf(int64(d.Period)))
+			c.count.raise(c.calendar, m.source(d.Class, fetches), l, weight, part, precisionOf(int64(d.Period)))
 		case d.Busy > 0:
 			class := Class{Route: d.Route, Period: once, Busyness: BusynessOf(d.Busy)}
-			c.count.raise(c.calendar, source{Class: class, kind: stranded}, l, weight, part, precision{})
+			c.count.raise(c.calendar, m.source(class, stranded), l, weight, part, precision{})
 		}
 	}
-	for s, rate := range d.floods {
+	for class, rate := range d.floods {
+		s := m.source(class, floods)
 		uncertain := d.inNoCertainSecond(c.calendar, rate, span)
 		for part, weight := range c.weights(m, span, c.denser(rate)) {
 			c.count.raise(c.calendar, s, floodLevel(rate, weight, uncertain), weight, part, floodPrecision(uncertain))
@@ -49,9 +51,23 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 	for span := range d.withoutTCP(c.calendar, span) {
 		l := level{queries: d.Unanswered + d.Busy, most: PerSecond + d.Busy}
 		for part, weight := range c.weights(m, span, c.denser(l.queries)) {
-			c.count.raise(c.calendar, d.truncated(), l, weight, part, precision{})
+			c.count.raise(c.calendar, m.source(d.truncated(), floods), l, weight, part, precision{})
 		}
 	}
+}
+
+func (c *Census) doubt(m *Member, d *Doubt, span keyset.Span) {
+	most := Demand{Class: Class{Route: d.Route}, Flood: d.Flood, InTurn: d.InTurn, Turns: d.Turns}
+	for class, rate := range most.floods {
+		s := source{Class: class, kind: floods, doubtful: true}
+		for part, weight := range c.weights(m, span, c.denser(rate)) {
+			c.count.raise(c.calendar, s, floodLevel(rate, weight, false), weight, part, floodPrecision(false))
+		}
+	}
+}
+
+func (m *Member) source(class Class, kind sourceKind) source {
+	return source{Class: class, kind: kind, doubtful: m.doubtful}
 }
 
 // withoutTCP yields the parts of a span in which it is cut off although its home site answers over UDP.
@@ -71,10 +87,8 @@ func (d *Demand) withoutTCP(calendar *Calendar, span keyset.Span) iter.Seq[keyse
 	}
 }
 
-// truncated is the source of those tries, which take only UDP.
-func (d *Demand) truncated() source {
-	return source{Class: Class{Route: Route{Home: d.Home, Pinned: true, Tries: 1}}, kind: floods}
-}
+// truncated is the class of those tries, which take only UDP.
+func (d *Demand) truncated() Class { return Class{Route: Route{Home: d.Home, Pinned: true, Tries: 1}} }
 
 // inNoCertainSecond reports whether a mean may stand for a flood that is brief, came by chance, and is small.
 // One that lasts to the end of its phase is not brief, since only a later phase could tell.
@@ -118,8 +132,8 @@ func floodPrecision(uncertain bool) precision {
 }
 
 // floods yields what a demand sends besides its fetches.
-func (d *Demand) floods(yield func(source, Rate) bool) {
-	s := source{Class: Class{Route: Route{Home: d.Home, Pinned: d.Pinned, Tries: 1, Buffer: d.Buffer}}, kind: floods}
+func (d *Demand) floods(yield func(Class, Rate) bool) {
+	s := Class{Route: Route{Home: d.Home, Pinned: d.Pinned, Tries: 1, Buffer: d.Buffer}}
 	if d.Flood > 0 && !yield(s, d.Flood) {
 		return
 	}
@@ -134,12 +148,12 @@ func (c *Census) Spell(m *Member, s *Spell) {
 	for part, weight := range c.weights(m, s.Span, 0) {
 		opens := part.From == s.From
 		if opens && s.Opening.Extra && !s.Opening.AtRandom {
-			c.single(s, weight)
+			c.single(m, s, weight)
 		}
 		if s.Period == 0 {
 			continue
 		}
-		number := c.count.number(source{Class: s.Class})
+		number := c.count.number(m.source(s.Class, fetches))
 		c.cycles(s, number, part, weight)
 		runs, roles := s.Runs, [...]role{midway, besideProbes}
 		if opens && s.Opening.Regular {
@@ -180,11 +194,12 @@ func (c *Census) began(s *Spell, a Answer, answered int64) int32 {
 }
 
 // single counts a fetch that is part of no rhythm. It has no level, so it is left out unless it is in a surge.
-func (c *Census) single(s *Spell, weight int64) {
+func (c *Census) single(m *Member, s *Spell, weight int64) {
 	class := s.path()
 	class.Period, class.Pause = once, s.Pause
 	first := c.began(s, s.Opening.Answer, s.From)
-	c.count.addSeries(series{source: c.count.number(source{Class: class}), first: first, end: first, count: weight})
+	number := c.count.number(m.source(class, fetches))
+	c.count.addSeries(series{source: number, first: first, end: first, count: weight})
 }
 
 // cycles counts the restarts that repeat at a fixed gap. Their series are changes of a number, which have no end.
@@ -199,7 +214,7 @@ func (c *Census) cycles(s *Spell, number int32, part keyset.Span, weight int64) 
 			if first := cycle.From(at); first < c.calendar.End {
 				c.count.addSeries(series{
 					source: number, first: int32(first), end: int32(first), every: everyOf(cycle),
-					count: weight * int64(1-2*i), squares: others * weight * int64(1-2*i),
+					count: weight * int64(1-2*i), restarts: others * weight * int64(1-2*i),
 				})
 			}
 		}

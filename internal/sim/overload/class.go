@@ -1,7 +1,9 @@
 package overload
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"halvard.example/rollcall/keyset"
 )
@@ -73,7 +75,7 @@ func (s *solver) addClasses(sources []source) {
 	}
 	routes := map[Class]*route{}
 	for _, c := range s.classes {
-		if c.kind == floods || c.kind == secondTries {
+		if c.kind == floods {
 			s.floods = append(s.floods, c)
 			continue
 		}
@@ -81,10 +83,13 @@ func (s *solver) addClasses(sources []source) {
 		if routes[key] == nil {
 			routes[key] = newRoute(c.Route, c.loss())
 			routes[key].fragmented, routes[key].anySite = s.fragmentedWays(&key), !s.limited && !c.Pinned
-			s.routes = append(s.routes, routes[key])
 		}
 		c.route = routes[key]
 		c.route.classes = append(c.route.classes, c)
+	}
+	// Load is added up in this order, so it must not depend on classes that come only in a later phase.
+	for _, key := range slices.SortedFunc(maps.Keys(routes), compareClasses) {
+		s.routes = append(s.routes, routes[key])
 	}
 }
 
@@ -325,14 +330,6 @@ func (c *class) releaseClients(amount float64) {
 // retries returns the rate of the fetches of those who are waiting.
 func (c *class) retries() float64 {
 	return (c.waiting + min(c.growth, times(c.waiting, hardly))) / c.retryGap()
-}
-
-// waitingUsers returns how many are waiting for more than a probe, and how many of those have a long fixed pause.
-func (c *class) waitingUsers() (waiting, pausing float64) {
-	if c.probesOnly {
-		return 0, 0
-	}
-	return c.waiting, times(c.waiting, float64(bit(c.Pause >= LongPause)))
 }
 
 // calm reports whether all its members are in the pool, in cohorts or in queues.

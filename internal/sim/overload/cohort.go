@@ -228,7 +228,12 @@ func (s *solver) admit() (until int64) {
 			g.amount = times(times(g.amount, c.stillOverdue/g.stillOverdue),
 				float64(bit(c.stillOverdue <= g.stillOverdue)))
 		}
-		if g.inPool || g.age(s.now) {
+		// One that changes its class does so with this fetch, which the census then has as a surge of the new class.
+		last := s.now
+		if g.errand.stage == regular {
+			last = min(g.To, s.phase.To) - 1
+		}
+		if g.inPool || g.age(last) {
 			g.inPool = false
 			if g.amount > c.followed/(2*endParts) { // Fewer could not move any part.
 				c.ends.reach(s.now)

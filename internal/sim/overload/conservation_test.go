@@ -11,7 +11,7 @@ import (
 
 // SolveAndCount solves a census, and checks between ticks that each class has lost and gained nobody.
 func SolveAndCount(calendar *Calendar, census *Count) (ticks, followed int, err error) {
-	s := newSolver(newSolverInput(calendar, census), true)
+	s := newSolver(newSolverInput(calendar, census.sorted(), false), true)
 	for ; s.now < calendar.End; ticks++ {
 		s.tick()
 		if ticks > 1000 && ticks%97 != 0 { // A loss would stay.
@@ -40,15 +40,15 @@ func (s *solver) count() (followed int, _ error) {
 
 // SolveWhole is Solve without legs, and without what is needed.
 func SolveWhole(ctx context.Context, calendar *Calendar, census *Count) (Solution, error) {
-	s := newSolver(newSolverInput(calendar, census), true)
+	s := newSolver(newSolverInput(calendar, census.sorted(), false), true)
 	err := s.playDays(ctx, calendar.End, nil)
-	return Solution{s.shares.finish(calendar.End), s.gauge.finish(), s.lasting}, err
+	return Solution{s.shares.finish(calendar.End), s.gauge.finish()}, err
 }
 
 // SolveAndDisagree is the same with legs from the third day on. It checks that they have lost and gained nobody, and
 // then makes each too hopeful to count.
 func SolveAndDisagree(ctx context.Context, calendar *Calendar, census *Count) (_ Solution, legs int, _ error) {
-	s, played := newSolver(newSolverInput(calendar, census), true), func(int64) {}
+	s, played := newSolver(newSolverInput(calendar, census.sorted(), false), true), func(int64) {}
 	early := s.playDays(ctx, 2*input.Day, nil)
 	later, err := s.playLegs(ctx, played)
 	for _, next := range later {
@@ -57,7 +57,7 @@ func SolveAndDisagree(ctx context.Context, calendar *Calendar, census *Count) (_
 		next.warmedUp[0].unanswered = math.Inf(-1)
 	}
 	err = errors.Join(early, err, s.joinLegs(ctx, later, played))
-	return Solution{s.shares.finish(calendar.End), s.gauge.finish(), s.lasting}, len(later), err
+	return Solution{s.shares.finish(calendar.End), s.gauge.finish()}, len(later), err
 }
 
 // everybody counts those who are in any place but the pool.

@@ -25,15 +25,16 @@ type Count struct {
 	tidied int
 	// batches holds the series that came from other processes.
 	batches []batch
+	// unknown is the most that those of whom nothing is known could send.
+	unknown Rate
 }
 
 // source is what a Count keeps apart.
 type source struct {
 	Class
 	kind sourceKind
-	// candidate and last are as in a Member. Only Served tells candidates apart.
-	candidate uint8
-	last      bool
+	// doubtful is set for load that may or may not be there. It counts only for what a site needs.
+	doubtful bool
 }
 
 type sourceKind uint8
@@ -43,20 +44,18 @@ const (
 	fetches sourceKind = iota
 	// floods are sent at a rate, whatever becomes of them. Each round of Tries goes from site to site.
 	floods
-	// secondTries are floods that go where a fetch's second try does.
-	secondTries
 	// stranded are those who fail for want of any site in service. Their users ask until they get an answer.
 	stranded
 )
 
 // sourceNumbers is a source as a list.
-type sourceNumbers [20]int32
+type sourceNumbers [19]int32
 
 func (s *source) numbers() sourceNumbers {
 	return sourceNumbers{
 		int32(s.Home), bit(s.Pinned), int32(s.Tries), int32(s.TCPFrom), s.Gap, s.Buffer,
 		s.Period, s.Jitter, s.Pause, s.Grace, s.Probes.Period, s.Probes.Jitter, s.Probes.Pause, bit(s.Probes.Resume),
-		int32(s.Loss), int32(s.kind), int32(s.candidate), bit(s.last), int32(s.Busyness), int32(s.Fragmented),
+		int32(s.Loss), int32(s.kind), bit(s.doubtful), int32(s.Busyness), int32(s.Fragmented),
 	}
 }
 
@@ -73,15 +72,17 @@ func sourceOf(n sourceNumbers) source {
 	}
 	probes := Probes{Period: n[10], Jitter: n[11], Pause: n[12], Resume: n[13] == 1}
 	class := Class{Route: route, Period: n[6], Jitter: n[7], Pause: n[8], Grace: n[9], Probes: probes}
-	class.Loss, class.Busyness = uint8(n[14]), uint8(n[18])
-	class.Fragmented = uint8(n[19])
-	return source{Class: class, kind: sourceKind(n[15]), candidate: uint8(n[16]), last: n[17] == 1}
+	class.Loss, class.Busyness = uint8(n[14]), uint8(n[17])
+	class.Fragmented = uint8(n[18])
+	return source{Class: class, kind: sourceKind(n[15]), doubtful: n[16] == 1}
 }
 
 func compareSources(a, b source) int {
 	x, y := a.numbers(), b.numbers()
 	return slices.Compare(x[:], y[:])
 }
+
+func compareClasses(a, b Class) int { return compareSources(source{Class: a}, source{Class: b}) }
 
 // level is the steady load of a source, or a change of that.
 type level struct {
@@ -90,8 +91,7 @@ type level struct {
 	restarts, fetches, probes Rate
 	// queries is the rate of a flood. For members it is the sum of their Busy.
 	queries Rate
-	// variance is that of queries, which the sample brings about.
-	// In a census it is that of floods which come by chance.
+	// variance is that of the floods which come by chance.
 	variance Rate
 	// most is a bound on the other floods of a census, which holds in every second of a slot.
 	most Rate
@@ -128,12 +128,11 @@ type series struct {
 	source, first int32
 	// end is when it is over.
 	end int32
-	// every is zero, or the gap after which all start afresh and the series begins again. Each turn lasts for life.
-	every, life int32
-	role        role
-	// count is how many resolvers it stands for, and squares the sum of the squares of their weights.
-	// In a census's cycles that is the sum of the rates at which they restart otherwise.
-	count, squares int64
+	// every is zero, or the gap after which all start afresh and the series begins again.
+	every int32
+	role  role
+	// count is how many resolvers it stands for. For a cycle, restarts sums the rates at which they restart otherwise.
+	count, restarts int64
 }
 
 // role is what the fetch at a series' first second is.
@@ -156,9 +155,7 @@ func compareSeries(a, b series) int {
 	if a.source != b.source {
 		return cmp.Compare(a.source, b.source)
 	}
-	return cmp.Or(
-		cmp.Compare(a.end, b.end), cmp.Compare(a.every, b.every), cmp.Compare(a.life, b.life),
-		cmp.Compare(a.role, b.role))
+	return cmp.Or(cmp.Compare(a.end, b.end), cmp.Compare(a.every, b.every), cmp.Compare(a.role, b.role))
 }
 
 // number returns a source's place in the count.
@@ -317,17 +314,18 @@ func tidySeries(all []series) []series {
 	for _, s := range inOrderOfTime(all, func(s *series) int32 { return s.first }, compareSeries) {
 		if last := len(joined) - 1; last >= 0 && compareSeries(joined[last], s) == 0 {
 			joined[last].count += s.count
-			joined[last].squares += s.squares
+			joined[last].restarts += s.restarts
 		} else {
 			joined = append(joined, s)
 		}
 	}
-	return slices.DeleteFunc(joined, func(s series) bool { return s.count == 0 && s.squares == 0 })
+	return slices.DeleteFunc(joined, func(s series) bool { return s.count == 0 && s.restarts == 0 })
 }
 
 // Merge adds the count of other resolvers.
 func (c *Count) Merge(other *Count) {
 	parallel.For(2, func(i int) { [...]*Count{c, other}[i].settle() })
+	c.unknown += other.unknown
 	numbers := make([]int32, len(other.sources))
 	for i, s := range other.sources {
 		numbers[i] = c.number(s)

@@ -36,7 +36,7 @@ func (c *Count) Append(data []byte) []byte {
 func (c *Count) encode() []byte {
 	c = c.sorted()
 	c.tidy()
-	data := appendUints(nil, uint64(len(c.sources)))
+	data := appendUints(nil, uint64(c.unknown), uint64(len(c.sources)))
 	for i, s := range c.sources {
 		for _, n := range s.numbers() {
 			data = appendUints(data, uint64(n))
@@ -108,10 +108,7 @@ func pack(all []series, sources int) (b batch) {
 	var last int32
 	for _, s := range all {
 		b.data = appendUints(b.data, uint64(s.first-last), uint64(s.source), uint64(s.every)<<roleBits|uint64(s.role))
-		if s.every != 0 {
-			b.data = appendUints(b.data, uint64(s.life))
-		}
-		b.data, last = appendInts(b.data, int64(s.end-s.first), s.count, s.squares), s.first
+		b.data, last = appendInts(b.data, int64(s.end-s.first), s.count, s.restarts), s.first
 	}
 	return b
 }
@@ -131,11 +128,8 @@ func (b batch) read(yield func(series) bool) bool {
 		first += int32(in.Uint())
 		source, every := in.UpTo(int64(in.Uint()), len(b.sources)-1), in.Uint()
 		s := series{first: first, every: int32(every >> roleBits), role: role(every % (1 << roleBits))}
-		if s.every != 0 {
-			s.life = int32(in.Uint())
-		}
 		s.end = first + int32(in.Int())
-		s.count, s.squares = in.Int(), in.Int()
+		s.count, s.restarts = in.Int(), in.Int()
 		if in.Damaged {
 			return false
 		}
@@ -166,7 +160,7 @@ func ReadCount(in *varint.Reader[[]byte]) (*Count, error) {
 }
 
 func decodeCount(in *varint.Reader[[]byte]) (*Count, error) {
-	c := new(Count)
+	c := &Count{unknown: Rate(in.Uint())}
 	for range in.Count() {
 		var numbers sourceNumbers
 		for i := range numbers {

@@ -9,13 +9,10 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// A Counter is told all that a resolver asks of the root. Both passes tell one in the same way:
-// the first a [Census], and the second a [Served].
+// A Counter is told all that a resolver asks of the root.
 type Counter interface {
 	// Wants reports whether a resolver is in the sample at any time.
 	Wants(m *Member) bool
-	// WantsFetches reports whether more than its floods may count, if it loses so many of a billion replies.
-	WantsFetches(m *Member, lossPPB int64) bool
 	// Demand and Spell are each told of every second of a resolver's life once, in order of time.
 	Demand(m *Member, d *Demand, span keyset.Span)
 	Spell(m *Member, s *Spell)
@@ -106,6 +103,15 @@ type Demand struct {
 	Unanswered Rate
 	// ByChance is set if it began with a lost packet or a restart at random, and so in no certain second.
 	ByChance bool
+	Doubt    Doubt
+}
+
+// Doubt is the most that a resolver may be sending besides, while it is not known how it fares.
+// It counts for what a site needs, but not for the shares. The fields are as in a Demand.
+type Doubt struct {
+	Route
+	Flood, InTurn Rate
+	Turns         uint8
 }
 
 // Brief is so few seconds that a failure which began by chance also ends by chance.
@@ -132,6 +138,9 @@ func between(period int32, restarts Rate) float64 {
 	}
 }
 
+// once is the Period of a series of one fetch.
+const once = 1 << 29
+
 // A Spell is a time in which a resolver's timers keep their rhythm. Whatever breaks that begins the next.
 type Spell struct {
 	keyset.Span
@@ -156,8 +165,6 @@ type Opening struct {
 	Extra bool
 	// AtRandom is set if its second was drawn for this resolver alone.
 	AtRandom bool
-	// Nth says which try got through Somewhere, from 1, or is zero if that is not known.
-	Nth uint8
 }
 
 // Answer says where a fetch got through. The zero value is nowhere.
@@ -165,8 +172,6 @@ type Answer struct {
 	Site uint8
 	// Way is as for the smallest reply. A larger one may need TCP as well.
 	Way Way
-	// Somewhere is set if the rules did not play each try, so that any site may have answered in place of Site.
-	Somewhere bool
 }
 
 // A Run is fetches that are answered at First and once in each Period from then on, before End.

@@ -2,17 +2,19 @@
 //
 // In each second, a site's UDP and its TCP each serve the same share of all the queries
 // that they are offered: first tries, retries and floods alike. That share is the capacity
-// over the load, or all of it. A rehearsal finds the shares, and tests them, in four steps.
+// over the load, or all of it. A rehearsal finds the shares in three steps.
 //
 //  1. A sample of the resolvers runs against a root that answers everything while it is in service.
 //     A [Census] counts what they ask, and in which seconds.
 //  2. [Solve] follows that count through time. What a site drops is tried again, here or
 //     elsewhere, then waits, and once served comes back a TTL after its answer.
-//  3. Every resolver runs, and draws against the [Shares] alone. [Served] counts the answers that they get.
-//  4. [Check] compares that count with the capacity, since the second step is not exact.
+//  3. Every resolver runs, and draws against the [Shares] alone.
 //
 // So a rehearsal has two passes however many storms it holds, the second step costs the
 // same for any number of resolvers, and any one of them can be replayed alone.
+//
+// The shares are an approximation, on which no go may rest. So Solve also bounds what each site needs to drop
+// nothing (needed.go). Where a site has less, package engine has every query played.
 //
 // To read the package, begin with demand.go, which says what is counted, and then the essay above the type solver.
 //

@@ -46,7 +46,7 @@ type census struct {
 }
 
 func newCensus(calendar *overload.Calendar) *census {
-	c := &census{calendar: calendar, member: overload.NewMember(0, 0, 0, 0, 1)}
+	c := &census{calendar: calendar, member: overload.NewMember(0, 0, 0, 0)}
 	c.Census = overload.NewCensus(calendar, &c.Count)
 	return c
 }

@@ -10,7 +10,7 @@ func (s *solver) fork() *solver {
 	f.row.services, f.capacity = slices.Clone(s.row.services), slices.Clone(s.capacity)
 	f.certain, f.traffic = slices.Clone(s.certain), s.traffic.clone()
 	f.pace.anchor, f.pace.present = slices.Clone(s.pace.anchor), slices.Clone(s.pace.present)
-	f.gauge, f.lasting = s.gauge.fresh(), nil
+	f.gauge = s.gauge.fresh()
 	f.shares = &Shares{timeline: s.shares.timeline}
 	last := len(s.shares.from) - 1
 	f.shares.add(int64(s.shares.from[last]), s.shares.row(last), true)

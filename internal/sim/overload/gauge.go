@@ -112,6 +112,7 @@ func (s *solver) measure(tick keyset.Span) {
 	if !s.limited {
 		s.allowForRepeats(tick)
 		s.allowForEarlyTries(tick)
+		s.allowForDiscord(tick)
 	}
 }
 

@@ -28,24 +28,32 @@ type single struct {
 // fewestInSurge is how many of the sample it takes.
 const fewestInSurge = 4
 
-func newSolverInput(calendar *Calendar, census *Count) *solverInput {
-	census = census.sorted()
+// newSolverInput takes a sorted census. It leaves out the doubtful load, unless most is set.
+func newSolverInput(calendar *Calendar, census *Count, most bool) *solverInput {
+	wanted := func(source int32) bool { return most || !census.sources[source].doubtful }
 	in := &solverInput{calendar: calendar, sources: census.sources}
 	steps := []func(){
-		func() { in.changes = census.allChanges() },
-		func() { in.sortSeries(census.seriesInParts()) },
+		func() {
+			in.changes = slices.DeleteFunc(census.allChanges(), func(c sourceChange) bool { return !wanted(c.source) })
+		},
+		func() { in.sortSeries(census.seriesInParts(wanted)) },
 	}
 	parallel.For(len(steps), func(i int) { steps[i]() })
 	return in
 }
 
-// seriesInParts divides allSeries into parts that can be read at the same time.
-func (c *Count) seriesInParts() (parts []iter.Seq[series]) {
+// seriesInParts divides the series of the wanted sources into parts that can be read at the same time.
+func (c *Count) seriesInParts(wanted func(source int32) bool) (parts []iter.Seq[series]) {
+	add := func(all iter.Seq[series]) {
+		parts = append(parts, func(yield func(series) bool) {
+			all(func(s series) bool { return !wanted(s.source) || yield(s) })
+		})
+	}
 	for some := range slices.Chunk(c.series, 1<<16) {
-		parts = append(parts, slices.Values(some))
+		add(slices.Values(some))
 	}
 	for _, b := range c.batches {
-		parts = append(parts, func(yield func(series) bool) { b.read(yield) })
+		add(func(yield func(series) bool) { b.read(yield) })
 	}
 	return parts
 }

@@ -90,7 +90,7 @@ func (p *leg) play(ctx context.Context, played func(int64)) error {
 		return err
 	}
 	p.from, p.warmedUp = p.now, slices.Clone(p.sites)
-	p.gauge, p.lasting = p.gauge.fresh(), nil
+	p.gauge = p.gauge.fresh()
 	return p.playDays(ctx, p.to, played)
 }
 
@@ -111,9 +111,6 @@ func (s *solver) joinLegs(ctx context.Context, later []*leg, played func(int64))
 	for _, next := range counted {
 		s.shares.join(next.shares, next.from)
 		s.gauge.join(next.gauge)
-		for _, found := range next.lasting {
-			s.addLasting(found)
-		}
 		if s.shares.tooMany() {
 			return errRestless
 		}

@@ -35,7 +35,7 @@ func restartingFleets(seed uint64, end string) (*overload.Calendar, *overload.Co
 
 // stored returns all that a solution leaves behind.
 func stored(calendar *overload.Calendar, s overload.Solution) []any {
-	all := []any{s.Loads, s.Unconfirmed}
+	all := []any{s.Loads}
 	for _, phase := range calendar.Phases {
 		all = append(all, s.Shares.Encode(phase.Span))
 	}

@@ -4,23 +4,104 @@ import (
 	"math"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
 )
 
 // What a site needs is the peak of a solver without limits. Its shares decide nothing, so where the other solver takes
-// a mean it takes a bound. This file holds all in which the two differ.
+// a mean it takes a bound, and it has the doubtful load too. A go that is not played rests on that figure.
+// This file holds all in which the two differ.
 
 // rareDeviations is how far chance lifts a load in one second of a hundred million.
 const rareDeviations = 5.6
 
+// unseenInSample is how many a sample is expected to hold of a burst, of which it has none as rarely.
+const unseenInSample = 20
+
+// sharper allows for bursts that are sharper than their cohorts.
+const sharper = 1.25
+
 // need makes room for a load. It allows for chance, for the census's sample, and for resolvers in step who are too few
 // to be a surge, with their probes. Those hide among all the site's fetches, even if few of these take the transport.
-// A quarter more allows for bursts that are sharper than their cohorts.
 func (m *meter) need(load float64, at int64, home *site) {
 	chance := times(rareDeviations, math.Sqrt(times(max(load, home.steady), home.weight)))
-	if needed := times(load, 1.25) + chance + times(2*(fewestInSurge-1), home.weight); needed > m.needed {
+	hidden := times(2*(fewestInSurge-1), home.weight) + times(unseenInSample, home.weight-1)
+	if needed := times(load, sharper) + chance + hidden; needed > m.needed {
 		m.needed, m.neededAt = needed, at
 	}
+}
+
+// takeNeeded gives a lane's figures what it needs by the solver without limits, and for those who are unknown.
+func takeNeeded(load, ample *report.Load, unknown Rate) {
+	load.Needed, load.NeededAt = ample.Needed+roundedUp(unknown.perSecond()), ample.NeededAt
+	if ample.Needed == 0 && unknown > 0 {
+		load.NeededAt = ample.PeakAt
+	}
+}
+
+// setLimitsAside follows a change of the plan.
+func (s *solver) setLimitsAside() {
+	for i := range s.capacity {
+		s.capacity[i] = [...]float64{float64(keyset.Unlimited), float64(keyset.Unlimited)}
+	}
+	var until int64
+	s.discord, until = discordAt(s.calendar.Timeline, s.now)
+	s.unchanged = min(s.unchanged, until)
+}
+
+// discordAt reports whether the sites' keys differ, or one lags so far that its signatures' dates may be judged
+// differently. That holds until the second returned, or until any site's set changes.
+func discordAt(t *keyset.Timeline, now int64) (discord bool, until int64) {
+	const harmlessLag = input.Hour
+	oldest, newest := len(t.Sets), -1
+	for i := range t.Sites {
+		if set, _ := t.Served(i, now); t.Sites[i].Share > 0 {
+			oldest, newest = min(oldest, set), max(newest, set)
+		}
+	}
+	for set := oldest + 1; set <= newest; set++ {
+		if !t.Sets[set].SameKeys(&t.Sets[oldest]) || now >= t.Sets[set].From+harmlessLag {
+			return true, keyset.Never
+		}
+	}
+	if oldest < newest {
+		return false, t.Sets[oldest+1].From + harmlessLag
+	}
+	return false, keyset.Never
+}
+
+// allowForDiscord makes room for the try that follows a rejected reply. The census does not say who rejects which
+// site's set, so each site must have room for everybody's fetches, at the size of the largest reply.
+func (s *solver) allowForDiscord(tick keyset.Span) {
+	if !s.discord {
+		return
+	}
+	var all site
+	var fetches [keyset.Transports]float64
+	for i := range s.sites {
+		all.steady, all.weight = all.steady+s.sites[i].steady, max(all.weight, s.sites[i].weight)
+		for transport, asleep := range s.reserve(i, tick) {
+			most := min(s.traffic.offered[i][transport]+asleep, s.gauge.meters[i][transport].peak)
+			fetches[transport] += max(most-s.traffic.floods[i][transport], 0)
+		}
+	}
+	if slices.ContainsFunc(s.classes, s.mayTakeTCP) {
+		fetches[keyset.TCP] = max(fetches[keyset.TCP], fetches[keyset.UDP])
+	}
+	for i := range s.sites {
+		for transport, load := range fetches {
+			if load > 0 && s.row.sites[i].Share > 0 && s.row.services[i].shares[transport] != Out {
+				s.gauge.meters[i][transport].need(load+s.traffic.floods[i][transport], tick.From, &all)
+			}
+		}
+	}
+}
+
+// mayTakeTCP reports whether a class has members for whom some site's reply is too large, though not that at home.
+func (s *solver) mayTakeTCP(c *class) bool {
+	return (c.members > 0 || c.away > 0) && c.Buffer > 0 && !c.Pinned && s.row.tooLarge(c.Buffer, c.Home, true) &&
+		!s.row.tooLarge(c.Buffer, c.Home, false)
 }
 
 // floodRate returns what a class of floods sends. A level is a mean over its slot, which can hide a flood's height.
@@ -97,7 +178,7 @@ func (s *solver) allowForEarlyTries(tick keyset.Span) {
 	var early [maxSites]float64
 	var longest int64
 	for _, r := range s.routes {
-		if r.losesFragments(&s.row) {
+		if r.losesFragments(&s.row) && r.fetches+r.tries[0] > 0 {
 			early[r.Home] += r.fetches + r.tries[0]
 			longest = max(longest, r.Budget())
 		}

@@ -25,11 +25,11 @@ func (o outlook) plus(more outlook, weight float64) outlook {
 
 // rest is what a route knows of its classes that are not stirring.
 type rest struct {
-	// fetches and asking are their load. waiting is how many of them are, and pausing those with a long fixed pause.
+	// fetches and asking are their load.
 	// These hold while known is set, and before roundEnd.
-	fetches, asking, waiting, pausing float64
-	known                             bool
-	roundEnd                          int64
+	fetches, asking float64
+	known           bool
+	roundEnd        int64
 
 	// troubled is set if any of them is failing, or may have begun to.
 	troubled bool
@@ -44,7 +44,6 @@ type rest struct {
 func (r *route) addUpResting(now int64) {
 	rest := &r.resting
 	rest.fetches, rest.asking = 0, 0
-	rest.waiting, rest.pausing = 0, 0
 	rest.known, rest.roundEnd = true, keyset.Never
 	for _, c := range r.classes {
 		if c.stirred {
@@ -57,8 +56,6 @@ func (r *route) addUpResting(now int64) {
 		if rest.troubled {
 			rest.fetches += c.afterProbes() + c.retries()
 			rest.asking += times(c.asking, c.busy)
-			waiting, pausing := c.waitingUsers()
-			rest.waiting, rest.pausing = rest.waiting+waiting, rest.pausing+pausing
 		}
 	}
 }

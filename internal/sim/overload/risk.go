@@ -1,7 +1,6 @@
 package overload
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -121,27 +120,26 @@ func (row *Row) drawsLots(r *Route) bool {
 //
 // While its risk stays the same, the time to that answer is drawn at once, so lasting
 // saturation costs what its successes cost. It looks no further than until, when the wait would be broken off anyway.
-// It also returns which try of its fetch that is, from 1, or zero if it did not play each.
-func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.Key) (second int64, nth uint8) {
+func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.Key) int64 {
 	const perSecond = 256 // Whole seconds would round away a short pause.
 	odds := s.oddsOf(r)
 	for n, at := int64(0), from*perSecond+perSecond/2; ; n += 2 {
 		at += key.Exponential(n, pause*perSecond)
 		risks = risks.From(at / perSecond)
 		if len(risks) == 0 || risks[0].From > at/perSecond || at/perSecond > until {
-			return at / perSecond, 0
+			return at / perSecond
 		}
 		lot, risk := float64(key.At(n+1)>>32)/(1<<32), &risks[0]
 		if last := risk.To - r.Budget(); risk.Missed != 0 && at/perSecond+fewCycles*(r.Budget()+pause) < last {
 			// It is as if fetches had no memory. Otherwise it takes up its pause again shortly before the risk ends.
 			missed := risk.Missed.chance()
 			if lot >= missed {
-				return at / perSecond, 0
+				return at / perSecond
 			}
 			if gap := times(float64(pause)+float64(risk.busy), perSecond) / (1 - missed); gap < float64(draw.Huge) {
 				answered := at/perSecond + r.Budget() + key.Exponential(-1-n, int64(gap))/perSecond
 				if answered < last {
-					return answered, 0
+					return answered
 				}
 			}
 			at = last * perSecond
@@ -152,7 +150,7 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 			odds.seek(at / perSecond)
 			missed = times(missed, 1-odds.chance(try))
 			if lot >= missed {
-				return at / perSecond, uint8(try + 1)
+				return at / perSecond
 			}
 			at += int64(r.Gap) * perSecond
 		}
@@ -164,36 +162,3 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 
 // fewCycles is so few fetches and pauses that they are played one by one.
 const fewCycles = 2
-
-// answerer draws where a route's nth try got through in a second. If nth is zero, it draws which try that was too.
-func (s *Shares) answerer(r *Route, at int64, nth uint8, key draw.Key) Answer {
-	var row Row
-	s.At(at, &row)
-	odds := s.oddsOf(r)
-	odds.seek(at)
-	key = draw.Key(key.At(at))
-	missed := 1.0
-	first := max(int(nth)-1, 0)
-	end := int(cmp.Or(nth, r.Tries))
-	for try := first; try < end && missed > 0; try++ {
-		missed = times(missed, 1-odds.chance(try))
-	}
-	left, untried := times(float64(key.At(0)>>32)/(1<<32), 1-missed), 1.0
-	answer := Answer{Site: r.Home, Way: OverUDP}
-	for try := first; try < end && left > 0; try++ {
-		way := r.Way(try, int(row.services[r.Home].bytes))
-		total, _ := row.elsewhere(r, try, way)
-		for site := range row.sites {
-			weight, share := row.weight(r, site, way)
-			chance := times(float64(weight), share.chance()) / float64(max(total, 1))
-			if total == 0 {
-				chance = times(float64(bit(site == int(r.Home))), row.Share(site, way).chance())
-			}
-			if left > 0 && chance > 0 {
-				answer, left = Answer{Site: uint8(site), Way: r.Way(try, 0)}, left-times(untried, chance)
-			}
-		}
-		untried = times(untried, 1-odds.chance(try))
-	}
-	return answer
-}

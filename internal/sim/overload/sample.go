@@ -11,28 +11,21 @@ import (
 
 // A Member is what decides whether a resolver is counted. Only counts of load are sampled, never verdicts.
 type Member struct {
-	key  draw.Key
 	home uint8
 	// depth is n for one resolver in 2^(n+1), so each sample lies within the next denser one.
 	depth int
 	// loudest is the most that it could ever send besides its fetches.
 	loudest Rate
-	// candidate numbers the behaviours of an opaque resolver, and last is set for the last of them.
-	candidate uint8
-	last      bool
-	// spells counts those that it has begun in the phase that ends at phaseEnd.
-	spells, phaseEnd int64
+	// doubtful is set for any candidate of an opaque resolver but the first.
+	doubtful bool
 }
 
 var purposeSample = draw.NewPurpose("load sample")
 
 // NewMember describes one of a resolver's behaviours.
-func NewMember(key draw.Key, home uint8, loudest Rate, candidate, candidates int) Member {
-	key = key.For(purposeSample)
-	return Member{
-		key: key, home: home, depth: bits.LeadingZeros64(key.At(0)), loudest: loudest,
-		candidate: uint8(candidate), last: candidate == candidates-1,
-	}
+func NewMember(key draw.Key, home uint8, loudest Rate, candidate int) Member {
+	depth := bits.LeadingZeros64(key.For(purposeSample).At(0))
+	return Member{home: home, depth: depth, loudest: loudest, doubtful: candidate > 0}
 }
 
 // A sample counts one resolver in 2^shift, and lets it stand for as many. The shift follows the capacity that a
@@ -40,8 +33,6 @@ func NewMember(key draw.Key, home uint8, loudest Rate, candidate, candidates int
 // the capacity, but never looks ahead: no phase may depend on a later one.
 type sample struct {
 	epochs []epoch
-	// floods is how many times more densely than fetches a flood of one query a second is sampled.
-	floods Rate
 }
 
 type epoch struct {
@@ -52,7 +43,7 @@ type epoch struct {
 
 // newSample returns one with at least perCapacity resolvers in a full second, as far as the bounds on the shift allow.
 func newSample(t *keyset.Timeline, perCapacity int64, least func(home int) int, most int) sample {
-	s := sample{floods: 1}
+	var s sample
 	shifts := slices.Repeat([]int{most}, len(t.Sites))
 	for from := int64(0); from < t.End; {
 		capacities, until := leastCapacities(t, from)
@@ -98,20 +89,15 @@ func room(t *keyset.Timeline, capacities []int64, home int) int64 {
 }
 
 // denser returns by how much a flood lessens the shift.
-func (s *sample) denser(flood Rate) int { return log2(int64(2 * flood * s.floods / PerSecond)) }
+func (s *sample) denser(flood Rate) int { return log2(int64(2 * flood / PerSecond)) }
 
 // Wants implements Counter.
 func (s *sample) Wants(m *Member) bool {
 	return m.depth+s.denser(m.loudest) >= s.epochs[len(s.epochs)-1].shifts[m.home]
 }
 
-// WantsFetches implements Counter. Those that are asked for again count like a flood.
-func (s *sample) WantsFetches(m *Member, lossPPB int64) bool {
-	return m.depth >= s.epochs[len(s.epochs)-1].shifts[m.home] || LossOf(lossPPB) > 0
-}
-
 // weights yields the parts of a span in which a member is counted, and how many it stands for.
-// The shift is lessened by denser, which may be negative.
+// The shift is lessened by denser.
 func (s *sample) weights(m *Member, span keyset.Span, denser int) iter.Seq2[keyset.Span, int64] {
 	return func(yield func(keyset.Span, int64) bool) {
 		for _, e := range s.epochs {

@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -15,16 +16,19 @@ type Solution struct {
 	Shares *Shares
 	// Loads is indexed by phase, then by site.
 	Loads [][]report.Site
-	// Unconfirmed holds the times in which the rule is known to be hopeful.
-	Unconfirmed []report.Unconfirmed
 }
 
 // Solve follows a census through time. Nothing in a phase depends on a later one.
 // It tells progress, which may be nil, what share of the plan it has done.
 func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func(share float64)) (Solution, error) {
-	in := newSolverInput(calendar, census)
+	census = census.sorted()
+	known := newSolverInput(calendar, census, false)
+	most := known
+	if slices.ContainsFunc(census.sources, func(s source) bool { return s.doubtful }) {
+		most = newSolverInput(calendar, census, true)
+	}
 	// What a site would have needed is the peak of the same plan with capacity to spare.
-	actual, ample := newSolver(in, true), newSolver(in, false)
+	actual, ample := newSolver(known, true), newSolver(most, false)
 	group := parallel.NewGroup()
 	group.Go(func() error { return actual.solve(ctx, secondsOf(calendar.End, progress)) })
 	group.Go(func() error { return ample.solve(ctx, func(int64) {}) })
@@ -34,12 +38,11 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 	loads := actual.gauge.finish()
 	for phase, sites := range ample.gauge.finish() {
 		for i, site := range sites {
-			udp, tcp := &loads[phase][i].UDP, &loads[phase][i].TCP
-			udp.Needed, udp.NeededAt = site.UDP.Needed, site.UDP.NeededAt
-			tcp.Needed, tcp.NeededAt = site.TCP.Needed, site.TCP.NeededAt
+			takeNeeded(&loads[phase][i].UDP, &site.UDP, census.unknown)
+			takeNeeded(&loads[phase][i].TCP, &site.TCP, census.unknown)
 		}
 	}
-	return Solution{actual.shares.finish(calendar.End), loads, actual.lasting}, nil
+	return Solution{actual.shares.finish(calendar.End), loads}, nil
 }
 
 // secondsOf returns what adds up the seconds that are solved, and tells progress their share of all.
@@ -131,9 +134,10 @@ type solver struct {
 	certain []float64
 	pace    pace
 
-	shares  *Shares
-	gauge   *loadGauge
-	lasting []report.Unconfirmed
+	shares *Shares
+	gauge  *loadGauge
+	// discord is set while a resolver may reject one site's set and accept another's. Only the bound needs it.
+	discord bool
 }
 
 // site is what a solver knows of those whose home it is.
@@ -150,9 +154,7 @@ type site struct {
 	answered, losing float64
 	// unanswered is how many of their fetches have been in the present day.
 	unanswered float64
-	// Some have been waiting at random, in place of a long fixed pause, since waitingSince. It may be keyset.Never.
-	waitingSince int64
-	crest        crest
+	crest      crest
 }
 
 // nobody is an amount, or a rate, too small to follow.
@@ -169,7 +171,6 @@ func newSolver(in *solverInput, limited bool) *solver {
 	s.certain = make([]float64, sites)
 	s.pace = pace{anchor: make(load, sites), present: make(load, sites)}
 	for i := range s.sites {
-		s.sites[i].waitingSince = keyset.Never
 		s.pace.anchor[i] = [...]float64{1, 1}
 	}
 	s.addClasses(in.sources)
@@ -222,7 +223,6 @@ func (s *solver) tick() {
 	}
 	s.shares.add(s.now, s.row.services, newPhase)
 	s.measure(tick)
-	s.noteLasting(tick)
 	s.advance(tick)
 	s.pace.played(tick)
 	s.now, s.ticks = tick.To, s.ticks+1
@@ -241,9 +241,9 @@ func (s *solver) followPlan() (newPhase bool) {
 		s.unchanged = followPlan(s.calendar.Timeline, s.now, s.row.services, s.capacity)
 		for i := range s.sites {
 			s.sites[i].weight = s.calendar.census.weight(i, s.now)
-			if !s.limited {
-				s.capacity[i] = [...]float64{float64(keyset.Unlimited), float64(keyset.Unlimited)}
-			}
+		}
+		if !s.limited {
+			s.setLimitsAside()
 		}
 	}
 	if s.now == s.nextLevels {
@@ -260,54 +260,4 @@ func (s *solver) releaseStranded() {
 			c.asking = c.members
 		}
 	}
-}
-
-// noteLasting finds the times in which the rule is known to be hopeful. It lets those with a long fixed pause wait at
-// random, pause after pause, where real ones gather into clumps between which the site is idle. And at a very small
-// site any few who meet are such a clump.
-func (s *solver) noteLasting(tick keyset.Span) {
-	const manyPauses, verySmall = 8 * LongPause, 4
-	var exact, all [maxSites]float64
-	for _, r := range s.routes {
-		if r.missed > 0 {
-			all[r.Home], exact[r.Home] = all[r.Home]+r.resting.waiting, exact[r.Home]+r.resting.pausing
-		}
-	}
-	for _, c := range s.stirring {
-		if c.route.missed > 0 {
-			waiting, pausing := c.waitingUsers()
-			all[c.Home], exact[c.Home] = all[c.Home]+waiting, exact[c.Home]+pausing
-		}
-	}
-	for i := range s.sites {
-		home := &s.sites[i]
-		home.waitingSince = min(home.waitingSince, tick.From)
-		if exact[i] < 1 {
-			home.waitingSince = keyset.Never
-		}
-		switch capacity := s.capacity[i][s.row.tighter(i)]; {
-		case tick.To-home.waitingSince >= manyPauses:
-			s.extendLasting(i, keyset.Span{From: max(home.waitingSince, s.phase.From), To: tick.To})
-		case all[i] >= 0.25 && capacity <= verySmall && !s.pace.bySecond:
-			s.extendLasting(i, tick)
-		}
-	}
-}
-
-func (s *solver) extendLasting(site int, span keyset.Span) {
-	s.addLasting(report.Unconfirmed{
-		Kind: report.LastingOverload, Site: s.calendar.Sites[site].Name, Transport: s.row.tighter(site).String(),
-		At: s.calendar.time(span.From), Seconds: span.To - span.From,
-	})
-}
-
-// addLasting keeps one finding for each phase, from the first such second to the last.
-func (s *solver) addLasting(found report.Unconfirmed) {
-	phase := func(u *report.Unconfirmed) int { return s.calendar.PhaseAt(u.At.Unix() - s.calendar.Start.Unix()) }
-	if len(s.lasting) == 0 || phase(&s.lasting[len(s.lasting)-1]) != phase(&found) {
-		s.lasting = append(s.lasting, found)
-		return
-	}
-	last := &s.lasting[len(s.lasting)-1]
-	last.Seconds = found.At.Unix() + found.Seconds - last.At.Unix()
 }

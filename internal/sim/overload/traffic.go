@@ -94,10 +94,6 @@ func (t *traffic) sendAround(r Route, rate float64) float64 {
 // flood offers the queries of a source that heeds no answer.
 // Each round of its Tries begins at home, and goes through the sites in their order.
 func (t *traffic) flood(s *source, rate float64) {
-	if s.kind == secondTries {
-		t.send(&s.Route, 1, rate)
-		return
-	}
 	route := s.Route
 	for range s.Tries {
 		t.sendAround(route, rate/float64(s.Tries))

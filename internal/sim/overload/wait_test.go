@@ -19,7 +19,7 @@ func waits(t *testing.T, site string, load overload.Rate, from int64) (all []flo
 	census.flood(load, 0)
 	shares, _ := solve(t, calendar, &census.Count)
 	for i := range uint64(20_000) {
-		at, _ := shares.Wait(&threeTries, shares.Risks(threeTries), from, keyset.Never, pause, draw.NewKey(i, nil))
+		at := shares.Wait(&threeTries, shares.Risks(threeTries), from, keyset.Never, pause, draw.NewKey(i, nil))
 		all = append(all, float64(at-from))
 	}
 	return all

@@ -130,7 +130,7 @@ func (w *window) apply(change series) {
 		w.members = slices.Insert(w.members, i, windowClass{source: change.source, seconds: new([blockSeconds]int32)})
 	}
 	w.members[i].count += change.count
-	w.members[i].restarts += Rate(change.squares)
+	w.members[i].restarts += Rate(change.restarts)
 	w.members[i].seconds[int64(change.first)%w.every-w.offset] += int32(change.count)
 	w.total, w.churn = w.total+change.count, w.churn+max(change.count, -change.count)
 }

@@ -20,6 +20,7 @@ import (
 type contest struct {
 	inputs
 	seed   uint64
+	people *population.Population
 	job    *engine.Job
 	frames []*judge.Frame
 	rule   []report.Phase
@@ -30,7 +31,8 @@ type contest struct {
 func newContest(ctx context.Context, in inputs, seed uint64) *contest {
 	p := must.Have(plan.Parse("plan.yaml", []byte(in.plan)))
 	people := must.Have(population.Parse("population.yaml", []byte(in.population)))
-	c := &contest{inputs: in, seed: seed, job: must.Have(engine.NewJob(p, people.Manifest, people.Chunks, seed))}
+	c := &contest{inputs: in, seed: seed, people: people}
+	c.job = must.Have(engine.NewJob(p, people.Manifest, people.Chunks, seed))
 	c.frames = must.Have(judge.NewFrames(p, c.job.Timeline()))
 	if *unplayed {
 		c.job.NeverPlay()
@@ -93,8 +95,8 @@ const otherSeeds = 4
 // the whole input gives a go when played, and all but one at most do by the rule.
 func (c *contest) beyondSpread(ctx context.Context) (phases []int) {
 	hopeful := c.hopeful()
-	if len(hopeful) == 0 {
-		return nil
+	if len(hopeful) == 0 || *unplayed { // Without a play, a go has met no lottery.
+		return hopeful
 	}
 	var lotteries [][]report.Phase
 	var others []*contest
@@ -129,7 +131,7 @@ func count(yes bool) int {
 // shortfalls lists where playing at the needed capacities would drop a query.
 // Up to the first that it drops, that is the same as playing without any limit.
 func (c *contest) shortfalls(ctx context.Context) (found []string) {
-	for phase, sites := range c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true}).Queries[:len(c.rule)] {
+	for phase, sites := range c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true, Most: true}).Queries[:len(c.rule)] {
 		for i, transports := range sites {
 			p := &c.rule[phase]
 			loads := [...]report.Load{keyset.UDP: p.Sites[i].UDP, keyset.TCP: p.Sites[i].TCP}

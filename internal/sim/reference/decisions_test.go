@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
 )
 
@@ -18,7 +19,8 @@ var (
 	cases     = flag.Uint64("cases", 12, "random inputs whose decisions are compared")
 	firstCase = flag.Uint64("first-case", 1, "seed of the first random input")
 	write     = flag.String("write", "", "folder that gets the files of each random input, under its seed")
-	unplayed  = flag.Bool("unplayed", false, "decide each input like a large one, by the rule and its check alone")
+	unplayed  = flag.Bool("unplayed", false, "decide each input like one that is too large to be played")
+	resolvers = flag.Int("resolvers", 0, "give each random input from so many resolvers to twice as many")
 	all       = flag.Bool("all", false, "play every staged case, and not only a few")
 )
 
@@ -64,9 +66,11 @@ func TestKnownStormsAreNoGo(t *testing.T) {
 			if decision(c.played) != report.NoGo {
 				t.Errorf("playing it gives %s", decision(c.played))
 			}
-			// A large run is not played, so the rule must do without that wherever it can.
-			if onlyByPlay := slices.ContainsFunc(c.rule, playedWorse); onlyByPlay != (name == "one-cache-decides") {
-				t.Errorf("a go is withheld only because the run was played: %v", onlyByPlay)
+			large := must.Have(engine.NewJob(c.job.Plan(), c.people.Manifest, c.people.Chunks, 1))
+			large.NeverPlay()
+			phases, _, err := large.Run(t.Context(), engine.Options{Threads: 1})
+			if err != nil || decision(withoutTail(phases)) == report.Go {
+				t.Errorf("it is a go if it is too large to be played (%v)", err)
 			}
 			for phase, played := range c.played {
 				if played.Decision != report.Go || c.rule[phase].Decision != report.Go {
@@ -75,10 +79,6 @@ func TestKnownStormsAreNoGo(t *testing.T) {
 			}
 		})
 	}
-}
-
-func playedWorse(p report.Phase) bool {
-	return p.Unconfirmed != nil && p.Unconfirmed.Kind == report.PlayedWorse
 }
 
 func (in inputs) save(t *testing.T, folder string) {
@@ -147,7 +147,7 @@ func (s *score) add(seed uint64, c *contest, f faults) {
 	}
 }
 
-// sumUp prints the score. In enough inputs to tell, at most 5% of the rightful goes may be undecided.
+// sumUp prints the score. In enough inputs that may be played, at most 5% of the rightful goes may be undecided.
 func (s *score) sumUp(t *testing.T) {
 	t.Helper()
 	var text strings.Builder
@@ -178,7 +178,7 @@ func (s *score) sumUp(t *testing.T) {
 		}
 	}
 	t.Log(text.String())
-	if rightful >= 100 && len(s.undecided)*20 > rightful {
+	if !*unplayed && rightful >= 100 && len(s.undecided)*20 > rightful {
 		t.Error("too many rightful goes are undecided")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,15 +22,35 @@ type generator struct {
 	ttl, end  int64
 	resolvers int
 	sites     []string
+	// more is nil, or draws what tests with a fixed seed do without: see widen.
+	more *generator
 }
 
+// generate draws any input, and generatePlain one without mends, evidence or very unequal users.
 func generate(seed uint64) inputs {
-	g := generator{Rand: rand.New(rand.NewPCG(seed, 19))}
+	return drawInputs(seed, &generator{Rand: rand.New(rand.NewPCG(seed, 29))})
+}
+
+func generatePlain(seed uint64) inputs { return drawInputs(seed, nil) }
+
+func drawInputs(seed uint64, more *generator) inputs {
+	g := generator{Rand: rand.New(rand.NewPCG(seed, 19)), more: more}
 	g.ttl = oneOf(g, ttls...)
 	g.end = min(max(g.ttl*(3+g.Int64N(10)), 3*input.Hour), 3*input.Day)
 	most := min(5000, 5e7/float64(g.end)) // One that fails has an event every few seconds, so long plans have fewer.
 	g.resolvers = int(g.between(most/4, most))
 	g.sites = list("a", "b", "c")[:1+g.IntN(3)]
+	if more != nil {
+		more.end = g.end
+		if *resolvers > 0 {
+			g.resolvers = int(more.between(float64(*resolvers), 2*float64(*resolvers)))
+			g.end = min(g.end, 6*input.Hour)
+			more.end = g.end
+		}
+		if more.IntN(10) == 0 {
+			g.sites = list("a", "b", "c", "d", "e")
+		}
+	}
 	return inputs{g.plan(), g.population()}
 }
 
@@ -78,11 +99,15 @@ keys: {K1: {algorithm: RSASHA256, bits: %d}, K2: {algorithm: RSASHA256}, K3: {al
 initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
 sites:
 `, g.end, g.ttl, validity, validity/2, faults, bits)
-	shares := [][]int{{100}, oneOf(g, []int{50, 50}, []int{85, 15}), {50, 30, 20}}[len(g.sites)-1]
+	shares := [][]int{{100}, oneOf(g, []int{50, 50}, []int{85, 15}), {50, 30, 20}, nil, {40, 30, 20, 10, 0}}[len(g.sites)-1]
 	// One level for all, from a little under the steady load to room for everybody within a few seconds.
 	level := float64(g.between(max(float64(g.resolvers)/float64(g.ttl)*0.7, 2), float64(g.resolvers)/4))
+	if g.more != nil && g.more.IntN(3) == 0 { // Some have about what they need, so that a go rests on that figure.
+		level *= float64(g.more.between(3, 300))
+	}
 	for i, name := range g.sites {
-		text += fmt.Sprintf("  - {name: %s, share: %d%%%s}\n", name, shares[i], g.site(level*float64(shares[i])/100))
+		site := g.site(level * float64(max(shares[i], 1)) / 100)
+		text += fmt.Sprintf("  - {name: %s, share: %d%%%s}\n", name, shares[i], site)
 	}
 	return text + "steps:\n" + g.steps() + "limits: {" + g.limits() + "}\n"
 }
@@ -166,16 +191,50 @@ func (g generator) population() string {
 			count = max(left*int(g.between(3, 80))/100, 1)
 		}
 		left -= count
-		text += fmt.Sprintf("  - {name: g%d, count: %d, users: %s, software: %s%s%s%s%s", i, count,
+		group := fmt.Sprintf("  - {name: g%d, count: %d, users: %s, software: %s%s%s%s%s", i, count,
 			oneOf(g, "1", "1", "3", "10", "{uniform: [1, 40]}", "200"), g.software(),
 			g.anchors(), g.restarts(), g.path(), g.clock())
 		if cached && (i == 0 || g.IntN(2) == 0) {
-			text += ", upstream: " + oneOf(g, "cache", "cache", "[cache, cache]")
-			text += g.sometimes(60, ", forward_first: true")
+			group += ", upstream: " + oneOf(g, "cache", "cache", "[cache, cache]")
+			group += g.sometimes(60, ", forward_first: true")
 		}
-		text += "}\n"
+		text += g.more.widen(group) + "}\n"
 	}
-	return text
+	return g.more.complete(text, groups)
+}
+
+var usersField = regexp.MustCompile(`users: (\d+|\{.*?\})`)
+
+// widen adds to a group's fields.
+func (g *generator) widen(group string) string {
+	if g == nil {
+		return group
+	}
+	if g.IntN(4) == 0 {
+		group = usersField.ReplaceAllString(group, "users: "+oneOf(*g,
+			"{lognormal: {median: 5, sigma: 2}}", "{zipf: {total: 200000, exponent: 1.1}}"))
+	}
+	return group + g.sometimes(8, ", validation: %s", oneOf(*g, "off", "permissive")) +
+		g.sometimes(8, ", state: lost") + g.sometimes(8, ", repair_after: %ds", g.between(300, float64(g.end)/2)) +
+		g.sometimes(6, ", anchor_refresh: {at_start: true, every: %ds}", g.between(3600, float64(g.end))) +
+		g.sometimes(8, ", observed_at: %ds", g.moment())
+}
+
+// complete adds resolvers of whom little is known, and mends.
+func (g *generator) complete(text string, groups int) string {
+	if g == nil {
+		return text
+	}
+	if g.IntN(8) == 0 {
+		text = strings.Replace(text, "name: cache, ", "name: cache, updates: opaque, ", 1)
+	}
+	change := oneOf(*g, "add_keys: [K2]", "add_keys: [K2]", "tcp: true", "validation: enforcing", "validation: off",
+		"loss: 0%", "loss: 30%", "fragments: true", "state: kept")
+	return text + g.sometimes(6, "  - {name: dark, count: %d, users: 1, updates: opaque}\n", g.between(1, 30)) +
+		g.sometimes(8, "  - {name: seen, count: %d, users: 0, software: %s, updates: manual, anchors: [K1, K2], "+
+			"observed_at: %ds}\n", g.between(1, 100), g.software(), g.moment()) +
+		g.sometimes(25, "mends: [{owners: [g%d], from: %s, share: %d%%, %s}]\n",
+			g.IntN(groups), g.together(g.moment()), oneOf(*g, 100, 100, 50), change)
 }
 
 // anchors says who follows the switch of keys, and so who floods the root after it.

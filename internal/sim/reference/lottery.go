@@ -29,6 +29,9 @@ type lottery struct {
 	// sites holds how each stands, up to the second until.
 	sites []site
 	until int64
+	// doubts is the load that may be there besides. worked counts the queries of floods that were aimed one by one.
+	doubts doubts
+	worked int64
 }
 
 // site is one root site in the present second.
@@ -54,7 +57,7 @@ type lane struct {
 
 func newLottery(world *resolver.World, random *rand.Rand, unlimited bool) *lottery {
 	n := len(world.Sites)
-	l := &lottery{world: world, random: random, unlimited: unlimited, sites: make([]site, n)}
+	l := &lottery{world: world, random: random, unlimited: unlimited, now: -1, sites: make([]site, n)}
 	for range world.Phases {
 		l.queries = append(l.queries, make([][keyset.Transports]Queries, n))
 	}
@@ -83,6 +86,7 @@ func (l *lottery) open(now int64) {
 			lane.offered, lane.served = 0, 0
 		}
 	}
+	l.doubts.enter(l)
 }
 
 // survey looks up the phase and every site's state.
@@ -146,10 +150,39 @@ func (l *lottery) aim(t *try) {
 	if t.number%2 == 1 || t.busy != nil && l.sites[t.site].down&overload.OverUDP != 0 {
 		t.site = l.elsewhere(t.route, t.way)
 	}
+	t.asked = t.site
+	if t.from != nil && t.busy == nil && t.number >= t.first && l.sites[t.site].down&t.way == 0 {
+		l.passRejected(t, number)
+	}
 	if t.number < t.first && t.way&overload.OverUDP != 0 {
 		t.way = overload.OverUDP // Its reply is lost, so nothing sends it on to TCP.
 	}
 	t.out, t.unanswered = l.sites[t.site].down&t.way != 0, false
+}
+
+// passRejected moves a try on from site to site, until it comes to one whose set the resolver accepts.
+// The replies before that are only load. If it accepts none, the try stays where it is, and a flood follows.
+func (l *lottery) passRejected(t *try, number int) {
+	r, first := &t.from.actor.Resolver, t.site
+	if !r.AsksOn(first, l.now) {
+		return
+	}
+	others := l.sites[first].others
+	accepted := slices.IndexFunc(others, func(site int) bool {
+		return l.sites[site].down&overload.OverUDP == 0 && !r.AsksOn(site, l.now)
+	})
+	if accepted < 0 {
+		return
+	}
+	for _, site := range others[:accepted+1] {
+		if t.from.loads() {
+			l.sites[t.site].unheeded[t.way]++
+		}
+		t.site, t.way = site, t.route.Way(number, l.sites[site].bytes)
+	}
+	if l.sites[t.site].down&t.way != 0 { // The rules have it answered all the same.
+		t.way = overload.OverUDP
+	}
 }
 
 func (l *lottery) enterRepeat(t *try) {
@@ -165,6 +198,7 @@ func (l *lottery) enterFlood(f *flood, queries int64) {
 		home.unheeded[way] += queries
 		return
 	}
+	l.worked += queries
 	sites := len(home.others) + 1
 	distance := f.turn % sites
 	for range queries {
@@ -195,7 +229,7 @@ func (l *lottery) hold(tries []try) {
 		over := overload.Way(1 << transport)
 		enters := func(t *try) bool { return t.way&over != 0 && !t.unanswered }
 		for i := range tries {
-			if t := &tries[i]; enters(t) && t.from.loads {
+			if t := &tries[i]; enters(t) && t.from.loads() {
 				l.sites[t.site].lanes[transport].waiting++
 			}
 		}
@@ -204,12 +238,12 @@ func (l *lottery) hold(tries []try) {
 		}
 		// Those that take no place go first, while the odds are still everybody's.
 		for i := range tries {
-			if t := &tries[i]; enters(t) && !t.from.loads {
+			if t := &tries[i]; enters(t) && !t.from.loads() {
 				t.unanswered = !l.sites[t.site].lanes[transport].lucky(l.random)
 			}
 		}
 		for i := range tries {
-			if t := &tries[i]; enters(t) && t.from.loads {
+			if t := &tries[i]; enters(t) && t.from.loads() {
 				t.unanswered = !l.sites[t.site].lanes[transport].draw(l.random)
 			}
 		}
@@ -243,6 +277,9 @@ func (l *lottery) allot(index int, transport keyset.Transport) {
 	}
 }
 
+// mostDrawn is the most unheeded queries that draw one by one. More than that get their share.
+const mostDrawn = 256
+
 // drawUnheeded ends a lane's draw. Only the fate of those that go on to TCP matters.
 func (s *site) drawUnheeded(transport keyset.Transport, random *rand.Rand) {
 	lane, truncated := &s.lanes[transport], s.unheeded[overload.OverUDP|overload.OverTCP]
@@ -251,6 +288,8 @@ func (s *site) drawUnheeded(transport keyset.Transport, random *rand.Rand) {
 		clear(s.unheeded[:])
 	case truncated == lane.waiting || lane.places >= lane.waiting: // Chance has no say.
 		s.unheeded[overload.OverTCP] += min(truncated, lane.places)
+	case truncated > mostDrawn:
+		s.unheeded[overload.OverTCP] += int64(float64(truncated) / float64(lane.waiting) * float64(lane.places))
 	default:
 		for range truncated {
 			if lane.draw(random) {

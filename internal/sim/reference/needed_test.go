@@ -25,7 +25,7 @@ func TestNeededAllowsFor(t *testing.T) {
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			examine(t, newContest(t.Context(), generate(seed), 1), nil)
+			examine(t, newContest(t.Context(), generatePlain(seed), 1), nil)
 		})
 	}
 }

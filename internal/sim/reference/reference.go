@@ -19,8 +19,8 @@ type Outcome struct {
 	// Records is indexed by resolver, then by phase. Accounts is indexed by resolver, then by behaviour.
 	Records  [][]verdict.Record
 	Accounts [][]resolver.Account
-	// Census and Served are the counts of the two passes.
-	Census, Served overload.Count
+	// Census is the count of the first pass.
+	Census overload.Count
 	overload.Solution
 	Events int64
 }
@@ -28,11 +28,13 @@ type Outcome struct {
 // Rehearse simulates every resolver of the roster through the whole timeline, in the three steps of package overload.
 func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population.Roster) (*Outcome, error) {
 	s := scheduler{world: resolver.NewWorld(timeline)}
-	if err := s.draw(roster); err != nil {
+	if err := s.draw(roster, ctx.Err); err != nil {
 		return nil, err
 	}
 	calendar, outcome := overload.NewCalendar(timeline, roster.Len()), new(Outcome)
-	_, err := s.play(ctx, calendar.Ample, overload.NewCensus(calendar, &outcome.Census))
+	census := overload.NewCensus(calendar, &outcome.Census)
+	census.Unknown(s.mostOfUnknown())
+	_, err := s.play(ctx, calendar.Ample, census)
 	if err != nil {
 		return nil, err
 	}
@@ -40,26 +42,9 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 	if err != nil {
 		return nil, err
 	}
-	return outcome, s.judge(ctx, calendar, outcome)
-}
-
-// RehearseUnder is the last step of Rehearse alone, for a run whose shares were corrected.
-func RehearseUnder(
-	ctx context.Context, timeline *keyset.Timeline, roster *population.Roster, shares *overload.Shares,
-) (*Outcome, error) {
-	s := scheduler{world: resolver.NewWorld(timeline)}
-	if err := s.draw(roster); err != nil {
-		return nil, err
-	}
-	outcome := &Outcome{Solution: overload.Solution{Shares: shares}}
-	return outcome, s.judge(ctx, overload.NewCalendar(timeline, roster.Len()), outcome)
-}
-
-// judge completes an outcome that has its shares.
-func (s *scheduler) judge(ctx context.Context, calendar *overload.Calendar, outcome *Outcome) (err error) {
-	outcome.Accounts, err = s.play(ctx, outcome.Shares, overload.NewServed(calendar, outcome.Shares, &outcome.Served))
+	outcome.Accounts, err = s.play(ctx, outcome.Shares, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, accounts := range outcome.Accounts {
 		records := make([]verdict.Record, len(calendar.Phases))
@@ -67,8 +52,11 @@ func (s *scheduler) judge(ctx context.Context, calendar *overload.Calendar, outc
 		outcome.Records = append(outcome.Records, records)
 	}
 	outcome.Events = s.events
-	return nil
+	return outcome, nil
 }
+
+// lookEvery is how many events pass before it looks whether it is still wanted.
+const lookEvery = 4096
 
 type scheduler struct {
 	world     *resolver.World
@@ -80,10 +68,13 @@ type scheduler struct {
 
 type place struct{ resolver, behaviour, depth int }
 
-func (s *scheduler) draw(roster *population.Roster) error {
+func (s *scheduler) draw(roster *population.Roster, interrupted func() error) error {
 	s.resolvers = make([]population.Resolver, roster.Len())
 	for i := range roster.Shards() {
 		shard, err := roster.Shard(i)
+		if err == nil {
+			err = interrupted()
+		}
 		if err != nil {
 			return err
 		}
@@ -103,6 +94,16 @@ func (s *scheduler) draw(roster *population.Roster) error {
 	return nil
 }
 
+// mostOfUnknown returns what those without any behaviour could send.
+func (s *scheduler) mostOfUnknown() (most overload.Rate) {
+	for i := range s.resolvers {
+		if r := &s.resolvers[i]; len(r.Behaviours) == 0 {
+			most += resolver.MostOfUnknown(r.Users)
+		}
+	}
+	return most
+}
+
 // actor is one behaviour of one resolver.
 type actor struct {
 	resolver.Resolver
@@ -117,7 +118,10 @@ type actor struct {
 func (s *scheduler) play(
 	ctx context.Context, shares *overload.Shares, counter overload.Counter,
 ) ([][]resolver.Account, error) {
-	accounts, all := s.start(shares, counter)
+	accounts, all, err := s.start(shares, counter, ctx.Err)
+	if err != nil {
+		return nil, err
+	}
 	for all.next() < s.world.End {
 		a := all[0].actor
 		now := a.Next()
@@ -132,7 +136,7 @@ func (s *scheduler) play(
 				all.move(client)
 			}
 		}
-		if s.events%4096 == 0 && ctx.Err() != nil {
+		if s.events%lookEvery == 0 && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
@@ -143,16 +147,21 @@ func (s *scheduler) play(
 }
 
 func (s *scheduler) start(
-	shares *overload.Shares, counter overload.Counter,
-) (accounts [][]resolver.Account, all queue) {
+	shares *overload.Shares, counter overload.Counter, interrupted func() error,
+) (accounts [][]resolver.Account, all queue, _ error) {
 	caches := make([]*actor, len(s.resolvers))
 	for _, r := range s.resolvers {
 		accounts = append(accounts, make([]resolver.Account, len(r.Behaviours)))
 	}
 	for rank, at := range s.order {
+		if rank%lookEvery == 0 {
+			if err := interrupted(); err != nil {
+				return nil, nil, err
+			}
+		}
 		a, r := &actor{rank: rank}, &s.resolvers[at.resolver]
 		around := resolver.Surroundings{World: s.world, Shares: shares, Account: &accounts[at.resolver][at.behaviour]}
-		around.Counting = resolver.Counting{Counter: counter, Candidate: at.behaviour, Candidates: len(r.Behaviours)}
+		around.Counting = resolver.Counting{Counter: counter, Candidate: at.behaviour}
 		b := &r.Behaviours[at.behaviour]
 		for _, index := range b.Upstreams {
 			var upstream resolver.Upstream
@@ -168,7 +177,7 @@ func (s *scheduler) start(
 		a.changesService(-1)
 		all.add(a)
 	}
-	return accounts, all
+	return accounts, all, nil
 }
 
 func (a *actor) changesService(now int64) bool {

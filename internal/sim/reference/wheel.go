@@ -6,7 +6,7 @@ type wheel[T any] struct {
 	taken []T
 }
 
-const wheelSlots = 512
+const wheelSlots, keptRoom = 4096, 64
 
 type dated[T any] struct {
 	at   int64
@@ -29,6 +29,9 @@ func (w *wheel[T]) take(now int64) []T {
 		} else {
 			later = append(later, d)
 		}
+	}
+	if cap(later) > 4*len(later)+keptRoom { // Or each slot would keep room for the largest burst.
+		later = append([]dated[T](nil), later...)
 	}
 	*slot = later
 	return w.taken

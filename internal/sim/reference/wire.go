@@ -12,10 +12,9 @@ import (
 // wire joins one behaviour of a resolver to the network.
 type wire struct {
 	*network
-	actor   *actor
-	lossPPB int64
-	// loads is unset if its queries take no capacity: it is a further candidate, or has no use for the key set.
-	loads bool
+	actor *actor
+	// chosen is unset for a candidate whose queries take no capacity.
+	chosen bool
 	// serials numbers its fetches, so that the tries of one that is over can be told.
 	serials [resolver.Fetches]int32
 	// failed is when it last used up its tries.
@@ -29,6 +28,8 @@ type wire struct {
 	home, inTurn *flood
 	// busy is the flood that its users cause while the root leaves it unanswered.
 	busy *flood
+	// doubt is what it has added to the doubts.
+	doubt *overload.Doubt
 }
 
 // try is one try of a fetch.
@@ -39,6 +40,9 @@ type try struct {
 	kind   resolver.Event
 	// number counts from zero. Replies get through from the try first on.
 	number, first uint8
+	// spare is how many tries the fetch has, apart from its repeats. defeated is set once a site has dropped one.
+	spare    uint8
+	defeated bool
 	// repeat is set if it is sent only because a reply was lost. The model leaves that delay out, so it is only load.
 	repeat bool
 	// busy is the flood of which it is one query, if it is part of no fetch.
@@ -46,10 +50,10 @@ type try struct {
 	// dropped is set once a site in service has left a try of this fetch unanswered.
 	dropped bool
 
-	// The lottery fills in the rest.
+	// The lottery fills in the rest. The site differs from the one asked if the resolver rejects that one's set.
 	way             overload.Way
 	out, unanswered bool
-	site            int
+	asked, site     int
 }
 
 // flood is a run of evenly spaced queries whose answers change no verdict. It is over once its rate is zero.
@@ -65,15 +69,18 @@ type flood struct {
 	turns, turn int
 }
 
-func (n *network) connect(a *actor, lossPPB int64, loads bool) {
+func (n *network) connect(a *actor, chosen bool) {
 	w := &n.wires[a.rank]
-	*w = wire{network: n, actor: a, lossPPB: lossPPB, loads: loads, failed: keyset.Always, alarm: keyset.Never}
+	*w = wire{network: n, actor: a, chosen: chosen, failed: keyset.Always, alarm: keyset.Never}
 	w.home, w.inTurn = &flood{}, &flood{}
 	w.busy, w.retries = &flood{}, [...]int64{keyset.Never, keyset.Never}
 	a.Wire = w
-	w.followUnheeded(0)
+	w.followUnheeded(n.now)
 	w.setAlarm()
 }
+
+// loads reports whether its queries take capacity. One that does not validate has no use for the key set.
+func (w *wire) loads() bool { return w.chosen && w.actor.Validates() }
 
 // step handles the resolver's events of a second, if it has any. A first try that is answered takes no time, so
 // whatever follows one in the same second waits for the next round: the resolver's other events, and its clients'.
@@ -139,13 +146,30 @@ func (w *wire) setAlarm() {
 func (w *wire) Send(kind resolver.Event, route *overload.Route, first, now int64) {
 	w.serials[kind]++
 	w.unsettled = w.round
-	w.tries.add(now, try{from: w, route: route, kind: kind, serial: w.serials[kind], first: uint8(first)})
-	if !w.loads || w.lossPPB == 0 {
-		return
-	}
-	for number := uint8(1); number < route.Tries && w.lottery.random.Int64N(draw.Billion) < w.lossPPB; number++ {
+	repeats := w.lostInARow(route.Tries)
+	for number := uint8(1); w.loads() && number <= min(repeats, route.Tries-1); number++ {
 		w.tries.add(now+int64(number)*int64(route.Gap), try{route: route, number: number, repeat: true})
 	}
+	// The rules have drawn that this fetch does not lose all its tries.
+	for draws := 0; repeats == route.Tries; draws++ {
+		const mostDraws = 64 // By then loss is so near to certain that any number is as likely.
+		repeats = w.lostInARow(route.Tries)
+		if draws == mostDraws {
+			repeats = uint8(w.lottery.random.IntN(int(route.Tries)))
+		}
+	}
+	w.tries.add(now, try{
+		from: w, route: route, kind: kind, serial: w.serials[kind], first: uint8(first), spare: route.Tries - repeats,
+	})
+}
+
+// lostInARow draws how many of some replies are lost before one arrives.
+func (w *wire) lostInARow(most uint8) (lost uint8) {
+	ppb := w.actor.LossPPB()
+	for lost < most && ppb > 0 && w.lottery.random.Int64N(draw.Billion) < ppb {
+		lost++
+	}
+	return lost
 }
 
 // awaits reports whether a try belongs to a fetch that is still under way.
@@ -159,15 +183,19 @@ func (w *wire) conclude(t try, now int64) {
 		t.busy.answered = t.busy.answered || !t.unanswered
 		return
 	}
-	if !t.out && (t.unanswered || t.number >= t.first) {
+	// Loss alone is left to the rules. But after a drop, each further try must survive both.
+	lost := t.defeated && !t.unanswered && w.lostInARow(1) > 0
+	if !t.out && !lost && (t.unanswered || t.number >= t.first) {
 		// A failure of less than a second would go uncounted.
-		w.actor.Hear(t.kind, t.site, max(now, w.failed+1), !t.unanswered)
-		t.dropped = true
+		w.actor.Hear(t.kind, t.asked, max(now, w.failed+1), !t.unanswered)
+		t.dropped, t.defeated = true, t.defeated || t.unanswered
 	}
 	next := now + int64(t.route.Gap)
 	switch {
-	case !t.unanswered && t.number >= t.first:
+	case !t.unanswered && !lost && t.number >= t.first:
 		w.setAlarm()
+	case t.defeated && t.number+1 >= t.spare:
+		w.failed = now + int64(t.route.Tries-t.number)*int64(t.route.Gap)
 	case t.number+1 < t.route.Tries:
 		t.number++
 		w.tries.add(next, t)
@@ -181,8 +209,11 @@ func (w *wire) conclude(t try, now int64) {
 
 // followUnheeded starts and ends floods, after an event in the given second.
 func (w *wire) followUnheeded(now int64) {
-	if !w.loads {
+	if !w.chosen {
 		return
+	}
+	if w.most {
+		w.doubt = w.lottery.doubts.replace(w.doubt, w.actor.Doubt())
 	}
 	route, u := w.actor.Unheeded()
 	if u.Home != w.home.rate {
@@ -223,6 +254,7 @@ func (n *network) pour(f *flood, now int64, tries []try) []try {
 	case f.asker == nil:
 		n.lottery.enterFlood(f, queries)
 	default:
+		n.lottery.worked += queries
 		for range queries {
 			tries = append(tries, try{from: f.asker, route: f.route, busy: f})
 		}

@@ -3,9 +3,12 @@ package reference
 import (
 	"cmp"
 	"context"
-	"math/bits"
+	"errors"
 	"math/rand/v2"
+	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/overload"
@@ -22,13 +25,24 @@ type Play struct {
 	// Candidate is the one of an opaque resolver's that adds load, or its last if it has too few.
 	// The others are answered as often as the queries around them, but take nothing from those.
 	Candidate int
+	// Most has every candidate add load, and whoever is unknown or in doubt the most that it could.
+	Most bool
 	// Unlimited sets every capacity aside.
 	Unlimited bool
 	// Phases, unless zero, is how many are played. Budget, unless zero, ends the play with the last
-	// phase that it pays for. Each event, each query and each second of the plan cost one.
+	// phase that it pays for. Each event and each query cost one.
 	Phases int
 	Budget int64
+	// From, unless zero, is a second before which no site drops a query. The play begins shortly before, and until
+	// then each resolver runs by itself. NewBringer returns what does that for one goroutine.
+	From       int64
+	NewBringer func(until int64) Bringer
+	// Progress, unless nil, is told every few milliseconds what share of the play is done, from any goroutine.
+	Progress func(share float64)
 }
+
+// A Bringer takes one behaviour, which may be a shared cache's, to where a play begins.
+type Bringer func(key draw.Key, b *population.Behaviour, cache bool, to *resolver.Account) (*resolver.Resolver, error)
 
 // Yardstick is a rehearsal in which every query was played.
 type Yardstick struct {
@@ -36,55 +50,128 @@ type Yardstick struct {
 	Records [][]verdict.Record
 	// Queries is indexed by phase, then by site.
 	Queries [][][keyset.Transports]Queries
+	// Spent holds what the play had cost by the end of each phase.
+	Spent []int64
+	// Stake is the most users that one resolver's luck decides for.
+	Stake int64
 
-	phases    int
 	resolvers []population.Resolver
 	accounts  [][]resolver.Account
 }
 
-// PlayEveryQuery is what the overload rule is measured against. It runs the same resolvers,
-// but each try, retry and query of a flood enters a lottery by itself, in its own second.
-// It takes as long as there are queries, so it suits only small populations.
+// PlayEveryQuery runs the same resolvers as Rehearse, but each try, retry and query of a flood enters a lottery by
+// itself, in its own second. It takes as long as there are queries, and holds all resolvers in memory.
 func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.Roster, play Play) (*Yardstick, error) {
+	tell := func(share float64) error {
+		if play.Progress != nil {
+			play.Progress(share)
+		}
+		return ctx.Err()
+	}
+	const settingUp = 0.02 // The share that is told until the first second is played.
+	interrupted := func() error { return tell(settingUp) }
 	s := scheduler{world: resolver.NewWorld(t)}
-	if err := s.draw(roster); err != nil {
+	if err := s.draw(roster, interrupted); err != nil {
 		return nil, err
 	}
-	accounts, actors := s.start(overload.Alone(t), nil)
-	n := &network{
-		wires: make([]wire, len(actors)), awake: make([]uint64, (len(actors)+63)/64),
-		lottery: newLottery(s.world, rand.New(rand.NewPCG(play.Seed, 0)), play.Unlimited),
+	accounts, actors, err := s.start(overload.Alone(t), nil, interrupted)
+	if err != nil {
+		return nil, err
 	}
-	for _, a := range actors {
-		at := s.order[a.rank]
-		behaviours := s.resolvers[at.resolver].Behaviours
-		b := &behaviours[at.behaviour]
-		chosen := at.behaviour == min(play.Candidate, len(behaviours)-1)
-		n.connect(a.actor, b.LossPPB, chosen && b.Validation != population.Off)
-	}
-	phases := 0
-	for ; phases < cmp.Or(play.Phases, len(t.Phases)) &&
-		n.playPhase(ctx, t.Phases[phases].Span, play.Budget); phases++ {
-		for _, a := range actors {
-			a.Reach(t.Phases[phases].To)
+	from := max(play.From-s.longestFetch(), 0) // So every try from then on is played.
+	if from > 0 {
+		if err := s.bring(actors, from, play.NewBringer, interrupted); err != nil {
+			return nil, err
 		}
 	}
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
+	n := s.connect(actors, from, play)
+	phases := t.Phases[:cmp.Or(play.Phases, len(t.Phases))]
+	overBudget := func() bool { return play.Budget > 0 && n.spent > play.Budget }
+	n.look = func() error {
+		if overBudget() {
+			return errSpent
+		}
+		done := float64(n.now-from) / float64(max(phases[len(phases)-1].To-from, 1))
+		if play.Budget > 0 {
+			done = max(done, float64(n.spent)/float64(play.Budget))
+		}
+		return tell(max(done, settingUp))
 	}
-	y := &Yardstick{Queries: n.lottery.queries, phases: phases, resolvers: s.resolvers, accounts: accounts}
+	y := &Yardstick{Queries: n.lottery.queries, Stake: s.stake(), resolvers: s.resolvers, accounts: accounts}
+	for _, phase := range phases {
+		n.playUntil(phase.Span)
+		if n.stopped != nil || overBudget() {
+			break
+		}
+		for _, a := range actors {
+			a.Reach(phase.To)
+		}
+		y.Spent = append(y.Spent, n.spent)
+	}
+	if n.stopped != nil && !errors.Is(n.stopped, errSpent) {
+		return nil, n.stopped
+	}
 	for _, accounts := range accounts {
-		records := make([]verdict.Record, phases)
+		records := make([]verdict.Record, len(y.Spent))
 		resolver.Judge(records, accounts)
 		y.Records = append(y.Records, records)
 	}
 	return y, nil
 }
 
+// longestFetch returns the most seconds that any resolver's tries take.
+func (s *scheduler) longestFetch() (longest int64) {
+	for _, at := range s.order {
+		p := s.resolvers[at.resolver].Behaviours[at.behaviour].Profile
+		longest = max(longest, int64(p.Tries)*p.TryGap)
+	}
+	return longest
+}
+
+// bring takes the actors, which have just started, to a second.
+func (s *scheduler) bring(actors queue, until int64, newBringer func(int64) Bringer, interrupted func() error) error {
+	const part = 256
+	return parallel.Try((len(actors)+part-1)/part, func(i int) error {
+		if err := interrupted(); err != nil {
+			return err
+		}
+		bring := newBringer(until)
+		for _, a := range actors[i*part : min((i+1)*part, len(actors))] {
+			at, around := s.order[a.rank], a.Surroundings
+			drawn := &s.resolvers[at.resolver]
+			r, err := bring(drawn.Key, &drawn.Behaviours[at.behaviour], len(a.clients) > 0, around.Account)
+			if err != nil {
+				return err
+			}
+			a.Resolver = *r
+			a.Surroundings = around
+			a.changesService(until - 1)
+		}
+		return nil
+	})
+}
+
+// connect joins the actors to a network that begins in some second.
+func (s *scheduler) connect(actors queue, from int64, play Play) *network {
+	n := &network{
+		wires: make([]wire, len(actors)), awake: make([]uint64, (len(actors)+63)/64), now: from, most: play.Most,
+		lottery: newLottery(s.world, rand.New(rand.NewPCG(play.Seed, 0)), play.Unlimited),
+	}
+	if play.Most {
+		n.lottery.doubts.addUnknown(s.mostOfUnknown(), len(s.world.Sites))
+	}
+	for _, a := range actors {
+		at := s.order[a.rank]
+		last := len(s.resolvers[at.resolver].Behaviours) - 1
+		n.connect(a.actor, play.Most || at.behaviour == min(play.Candidate, last))
+	}
+	return n
+}
+
 // Reports judges each phase that was played by the plan's limits. They have no sites or digest, and
 // all resolvers are one group.
 func (y *Yardstick) Reports(frames []*judge.Frame) []report.Phase {
-	frames = frames[:y.phases]
+	frames = frames[:len(y.Spent)]
 	tallies := make([]judge.Tally, len(frames))
 	for i, r := range y.resolvers {
 		var failures [][]verdict.Failure
@@ -116,109 +203,17 @@ func (y *Yardstick) Candidates() (most int) {
 	return most
 }
 
-// HasClients reports whether any resolver asks a shared cache.
-func (y *Yardstick) HasClients() bool {
-	for i := range y.resolvers {
-		for k := range y.resolvers[i].Behaviours {
-			if len(y.resolvers[i].Behaviours[k].Upstreams) > 0 {
-				return true
-			}
+// stake returns the most users that one resolver's luck decides for: its own, and those of all who depend on it.
+func (s *scheduler) stake() (most int64) {
+	stakes, all := make([]int64, len(s.resolvers)), int64(0)
+	for i := range s.resolvers {
+		stakes[i], all = s.resolvers[i].Users, all+s.resolvers[i].Users
+	}
+	for _, at := range slices.Backward(s.order) {
+		most = max(most, stakes[at.resolver])
+		for _, cache := range s.resolvers[at.resolver].Behaviours[at.behaviour].Upstreams {
+			stakes[cache] = min(stakes[cache]+stakes[at.resolver], all)
 		}
 	}
-	return false
+	return most
 }
-
-// Finding says of a phase that playing it breaks the limits, and names the transport that dropped most.
-func (y *Yardstick) Finding(frame *judge.Frame, t *keyset.Timeline, phase int) report.Unconfirmed {
-	span, most := t.Phases[phase].Span, int64(-1)
-	found := report.Unconfirmed{Kind: report.PlayedWorse, At: frame.Time(span.From), Seconds: span.To - span.From}
-	for site, transports := range y.Queries[phase] {
-		for transport, q := range transports {
-			if dropped := q.Offered - q.Served; dropped > most {
-				most, found.Site = dropped, t.Sites[site].Name
-				found.Transport = keyset.Transport(transport).String()
-			}
-		}
-	}
-	return found
-}
-
-// network holds the queries that are on their way, by the second in which they reach the root.
-type network struct {
-	// wires is indexed by rank, and alarms holds ranks. awake has a bit for each that may act in the present second.
-	wires   []wire
-	alarms  wheel[int32]
-	awake   []uint64
-	tries   wheel[try]
-	floods  wheel[*flood]
-	lottery *lottery
-	// round counts the draws, and firstRound is the first in the second now.
-	round, firstRound, now int64
-	// spent counts the events and the queries.
-	spent int64
-	// live is room for the tries of one draw.
-	live []try
-}
-
-// playPhase reports whether it came to the end within the budget, and without being cancelled.
-func (n *network) playPhase(ctx context.Context, phase keyset.Span, budget int64) bool {
-	for now := phase.From; now < phase.To; now++ {
-		n.playSecond(now)
-		if budget > 0 && n.spent+now > budget || now%1024 == 0 && ctx.Err() != nil {
-			return false
-		}
-	}
-	return true
-}
-
-// playSecond holds one lottery for all that is due, and more for whatever its answers set off in the same second.
-func (n *network) playSecond(now int64) {
-	n.now, n.firstRound = now, n.round+1
-	for {
-		n.round++
-		n.stepActors(now)
-		floods, tries := n.floods.take(now), n.tries.take(now)
-		if len(floods)+len(tries) == 0 {
-			return
-		}
-		n.spent += int64(len(floods) + len(tries))
-		n.lottery.open(now)
-		live := n.live[:0]
-		for _, f := range floods {
-			live = n.pour(f, now, live)
-		}
-		for _, t := range tries {
-			if t.repeat {
-				n.lottery.enterRepeat(&t)
-			} else if t.from.awaits(&t) {
-				live = append(live, t)
-			}
-		}
-		n.lottery.hold(live)
-		n.live = live
-		for _, t := range live {
-			t.from.conclude(t, now)
-		}
-	}
-}
-
-// stepActors handles the events of a second in the order of rank, so each cache comes before its clients.
-func (n *network) stepActors(now int64) {
-	ranks := n.alarms.take(now)
-	if len(ranks) == 0 {
-		return
-	}
-	n.spent += int64(len(ranks))
-	for _, rank := range ranks {
-		n.wake(int(rank))
-	}
-	for word := range n.awake {
-		for n.awake[word] != 0 {
-			bit := bits.TrailingZeros64(n.awake[word])
-			n.awake[word] &^= 1 << bit
-			n.wires[word*64+bit].step(now)
-		}
-	}
-}
-
-func (n *network) wake(rank int) { n.awake[rank/64] |= 1 << (rank % 64) }

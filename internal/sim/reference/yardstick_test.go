@@ -60,13 +60,17 @@ var capacityOrOutage = regexp.MustCompile(`, (changes|outages): \[.*?\]|, \w+_pe
 // Where nothing is dropped, carrying each try by itself must change nobody's record.
 func TestWithoutLimitsTheYardstickGivesTheEnginesCounts(t *testing.T) {
 	seeds := []uint64{2311, 2658} // In these a probe is answered in the second in which a lost fetch ends.
+	pinned := len(seeds)
 	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
 		seeds = append(seeds, seed)
 	}
-	for _, seed := range seeds {
+	for i, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			in := generate(seed)
+			if i < pinned {
+				in = generatePlain(seed)
+			}
 			in.plan = capacityOrOutage.ReplaceAllString(in.plan, "")
 			c := newContest(t.Context(), in, 1)
 			for i, rule := range c.rule {

@@ -15,6 +15,7 @@ import (
 // Demand returns what the resolver asks of the root, for as long as its State stays as it is.
 func (r *Resolver) Demand() (d overload.Demand) {
 	c, p := &r.cache, r.profile
+	d.Doubt = r.Doubt()
 	forwards := len(r.Upstreams) > 0 && !r.forwarding.fallenBack
 	if !r.life.on || r.life.crashed || forwards || r.behaviour.Validation == population.Off {
 		return d
@@ -45,6 +46,40 @@ func (r *Resolver) Demand() (d overload.Demand) {
 	}
 	d.Flood = min(d.Flood, overload.MostQueries-d.InTurn)
 	return d
+}
+
+// Doubt returns the most that it may be sending besides, while its anchors are not known or it may have given up
+// a cache of which that is not known.
+func (r *Resolver) Doubt() (d overload.Doubt) {
+	b, p := r.behaviour, r.profile
+	asksRoot := len(r.Upstreams) == 0 || b.ForwardFirst
+	if !r.inDoubt() || !asksRoot || !r.life.on || r.life.crashed || b.Validation == population.Off {
+		return d
+	}
+	d.Route, d.Flood = r.route, min(loudest(b)+inStep, overload.MostQueries)
+	if p.TriesWhenBogus > 1 && !r.route.Pinned {
+		d.InTurn, d.Turns = min(rateWhenBogus(b), overload.MostQueries-d.Flood), uint8(p.TriesWhenBogus)
+	}
+	return d
+}
+
+// inStep stands for fetches whose seconds are not known. All such resolvers might make them in the same one.
+const inStep = overload.PerSecond
+
+var builtinProfiles = func() (all []*profile.Profile) {
+	for _, name := range profile.Names() {
+		p, _ := profile.Builtin(name)
+		all = append(all, p)
+	}
+	return all
+}()
+
+// MostOfUnknown returns the most that an opaque resolver without candidates could send, as any built-in program.
+func MostOfUnknown(users int64) (most overload.Rate) {
+	for _, p := range builtinProfiles {
+		most = max(most, loudest(&population.Behaviour{Profile: p, Users: users}))
+	}
+	return most + inStep
 }
 
 // triesFragmented returns how many tries it loses before it gets a reply that is too large for one packet.

@@ -184,7 +184,7 @@ func (r *Resolver) retryAtRandom(kind Event, now, pause int64) {
 		f.Due = pauseAtRandom(now, pause, key)
 	default:
 		until := min(r.Timers.Restart.Next, r.Timers.Halt)
-		f.Due, r.entry.nth[kind] = r.Shares.Wait(&r.route, r.risks, now, until, pause, key)
+		f.Due = r.Shares.Wait(&r.route, r.risks, now, until, pause, key)
 		f.Stage = Waiting
 	}
 }

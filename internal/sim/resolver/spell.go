@@ -1,8 +1,6 @@
 package resolver
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
@@ -17,8 +15,8 @@ import (
 // Counting says who is told of a resolver's load. The zero value is nobody.
 type Counting struct {
 	Counter overload.Counter
-	// Candidate is the behaviour's place among the resolver's Candidates.
-	Candidate, Candidates int
+	// Candidate is the behaviour's place among those of its resolver.
+	Candidate int
 	// member is room for Wants.
 	member overload.Member
 }
@@ -26,16 +24,6 @@ type Counting struct {
 // Wants reports whether a behaviour is counted.
 func (c *Counting) Wants(w *World, key draw.Key, b *population.Behaviour) bool {
 	return c.describe(&c.member, w, key, b)
-}
-
-// WantsFetches follows Wants. Unless it reports true, the behaviour adds nothing while its Account denies MayFlood.
-func (c *Counting) WantsFetches(b *population.Behaviour) bool {
-	return b.Profile.FloodWhenRevoked > 0 || len(b.Mends) > 0 || c.Counter.WantsFetches(&c.member, b.LossPPB)
-}
-
-// MayFlood reports whether it ever failed in a way that makes it send more than its fetches.
-func (c *Account) MayFlood() bool {
-	return slices.ContainsFunc(c.Failures, func(f verdict.Failure) bool { return f.Cause != verdict.Overload })
 }
 
 func (c *Counting) describe(member *overload.Member, w *World, key draw.Key, b *population.Behaviour) (wanted bool) {
@@ -46,7 +34,11 @@ func (c *Counting) describe(member *overload.Member, w *World, key draw.Key, b *
 	if home == population.None {
 		home = w.HomeOf(key)
 	}
-	*member = overload.NewMember(key, uint8(home), loudest(b), c.Candidate, c.Candidates)
+	most := loudest(b)
+	if b.ForwardFirst || b.ObservedAt > 0 { // It may come to be in Doubt.
+		most += inStep
+	}
+	*member = overload.NewMember(key, uint8(home), most, c.Candidate)
 	return c.Counter.Wants(member)
 }
 
@@ -60,8 +52,6 @@ type entry struct {
 	spell  overload.Spell
 	// slips holds how each kind of fetch is expected to go.
 	slips [Fetches]slip
-	// nth holds which try will get through, for each kind of fetch that is Waiting.
-	nth [Fetches]uint8
 	// answer is the one that the present event has got from the root.
 	answer answer
 	// atRandom is set by an event whose second was drawn for this resolver alone.
@@ -82,10 +72,8 @@ type answer struct {
 	got  bool
 	// heeded is set unless it was rejecting every reply anyway, and first if it had no valid set.
 	heeded, first bool
-	// drawn is set if chance delayed it, and somewhere if no try was played.
-	drawn, somewhere bool
-	// nth is the try that ended its wait, as overload.Opening has it.
-	nth uint8
+	// drawn is set if chance delayed it.
+	drawn bool
 }
 
 func (r *Resolver) openEntry() {
@@ -113,14 +101,9 @@ func (r *Resolver) noteAnswer(kind Event, now int64, stage Stage) {
 
 // placeAnswer adds how the answer got through.
 func (r *Resolver) placeAnswer(a *answer, now int64, stage Stage) {
-	switch end := &r.outcomes[a.kind]; stage {
-	case Trying:
+	if end := &r.outcomes[a.kind]; stage == Trying {
 		a.slip, a.drawn = slip{now - end.began, end.site, end.overTCP}, end.drawn
 		a.heeded = a.heeded || end.snag == verdict.RootOutage // All who wait for a site get their answers together.
-	case Waiting:
-		a.somewhere, a.nth = true, r.entry.nth[a.kind]
-	case Idle:
-		a.somewhere = r.inLastingOverload(now)
 	}
 }
 
@@ -160,7 +143,7 @@ func (r *Resolver) closeEntry(end int64) {
 }
 
 func (r *Resolver) tellDemand(now int64) {
-	if e := &r.entry; e.demand.Tries > 0 {
+	if e := &r.entry; e.demand.Tries > 0 || e.demand.Doubt.Tries > 0 {
 		r.Counter.Demand(&e.member, &e.demand, keyset.Span{From: e.since, To: now})
 	}
 }
@@ -178,16 +161,16 @@ func (r *Resolver) tellSpell(now int64, probed bool) {
 	}
 }
 
-// tellLastTries is for one that has turned back to its caches. A fetch that was waiting for a site is still answered.
+// tellLastTries is for one that has turned back to its caches. A fetch that was under way is still answered.
 func (r *Resolver) tellLastTries(before *[Fetches]Fetch) {
 	e := &r.entry
 	for kind, f := range before {
 		end := &r.outcomes[kind]
-		waited := f.Stage == Trying && end.snag == verdict.RootOutage && end.trouble == verdict.NoCause
+		waited := f.Stage == Trying && end.trouble == verdict.NoCause
 		if !waited || f.Due >= r.World.End {
 			continue
 		}
-		answer := r.answerOf(slip{f.Due - end.began, end.site, end.overTCP}, false)
+		answer := r.answerOf(slip{f.Due - end.began, end.site, end.overTCP})
 		r.Counter.Spell(&e.member, &overload.Spell{
 			Span: keyset.Span{From: f.Due, To: f.Due + 1}, Class: overload.Class{Route: r.route},
 			Opening: overload.Opening{Answer: answer, Extra: true}, Restart: keyset.Never, Restarts: &r.restarts,
@@ -259,7 +242,7 @@ func (r *Resolver) openSpell(now int64) {
 		e.spell.AtRandom[run] = e.spread.fit(Event(kind), period)
 		if expected := e.slips[kind]; period > 0 && f.Stage == Idle && f.Due != keyset.Never {
 			e.spell.Runs[run] = overload.Run{
-				Answer: r.answerOf(expected, true), First: f.Due + expected.took, Period: period + expected.took,
+				Answer: r.answerOf(expected), First: f.Due + expected.took, Period: period + expected.took,
 			}
 		}
 	}
@@ -270,17 +253,17 @@ func (r *Resolver) opening(now int64) overload.Opening {
 	if r.cache.byProbes {
 		regular = Probe
 	}
-	o := overload.Opening{Answer: r.answerOf(a.slip, a.somewhere), Start: a.first, Nth: a.nth}
+	o := overload.Opening{Answer: r.answerOf(a.slip), Start: a.first}
 	fetches := r.entry.demand.Period > 0
 	o.Regular = fetches && r.onTime(regular, now, a.first)
 	o.Extra = !o.Regular && (!fetches || a.kind == regular || !r.onTime(a.kind, now, a.first))
 	return o
 }
 
-func (r *Resolver) answerOf(s slip, somewhere bool) overload.Answer {
+func (r *Resolver) answerOf(s slip) overload.Answer {
 	switch {
 	case s.took == 0:
-		return overload.Answer{Site: r.route.Home, Way: overload.OverUDP, Somewhere: somewhere}
+		return overload.Answer{Site: r.route.Home, Way: overload.OverUDP}
 	case s.overTCP:
 		return overload.Answer{Site: s.site, Way: overload.OverTCP}
 	}

@@ -31,7 +31,6 @@ type unroller struct {
 
 func (*unroller) Wants(*overload.Member) bool { return true }
 
-func (*unroller) WantsFetches(*overload.Member, int64) bool              { return true }
 func (*unroller) Demand(*overload.Member, *overload.Demand, keyset.Span) {}
 
 func (u *unroller) Spell(_ *overload.Member, s *overload.Spell) {
@@ -83,7 +82,7 @@ func TestSpellsHoldEveryAnswerThatSingleStepsGet(t *testing.T) {
 
 func bothCounts(around resolver.Surroundings, drawn *population.Resolver) (stepped, spelled map[answer]int) {
 	u := &unroller{answers: map[answer]int{}}
-	around.Counting, stepped = resolver.Counting{Counter: u, Candidates: 1}, map[answer]int{}
+	around.Counting, stepped = resolver.Counting{Counter: u}, map[answer]int{}
 	var r resolver.Resolver
 	r.Start(&around, drawn.Key, &drawn.Behaviours[0])
 	for now := r.Next(); now < around.World.End; now = r.Next() {

@@ -87,7 +87,6 @@ func (s *StandIn) cast(part *Part) *Resolver {
 type nobody struct{}
 
 func (nobody) Wants(*overload.Member) bool                            { return true }
-func (nobody) WantsFetches(*overload.Member, int64) bool              { return true }
 func (nobody) Demand(*overload.Member, *overload.Demand, keyset.Span) {}
 func (nobody) Spell(*overload.Member, *overload.Spell)                {}
 

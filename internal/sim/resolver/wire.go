@@ -4,10 +4,11 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
 
-// Wire carries each try to the root by itself, in place of the Shares. The overload rule is measured against one.
+// Wire carries each try to the root by itself, in place of the Shares.
 type Wire interface {
 	// Send begins a fetch in this second. The replies to the tries before first are lost on the way back.
 	// The wire reports to Hear, for as long as the fetch is Trying.
@@ -38,6 +39,24 @@ func (r *Resolver) Hear(kind Event, site int, at int64, answered bool) {
 	if f.snag == verdict.RootOutage {
 		f.snag = verdict.Overload
 	}
+}
+
+// LossPPB and Validates say how it behaves at present, which a mend may change.
+func (r *Resolver) LossPPB() int64  { return r.behaviour.LossPPB }
+func (r *Resolver) Validates() bool { return r.behaviour.Validation != population.Off }
+
+// AsksOn reports whether it goes on to another site after one's reply, because it rejects that and might not reject
+// all (tries_when_bogus).
+func (r *Resolver) AsksOn(site int, now int64) bool {
+	if r.route.Pinned || r.profile.TriesWhenBogus < 2 {
+		return false
+	}
+	if differ, _ := keyset.Within(r.World.discord, now); !differ {
+		return false
+	}
+	var got reply
+	r.askSite(site, now, &got)
+	return !r.usable(&got)
 }
 
 // pauseAtRandom returns when a fetch follows one that overload defeated.

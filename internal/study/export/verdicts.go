@@ -13,7 +13,6 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -143,9 +142,9 @@ func (s *Selection) Write(ctx context.Context, table Writer[Verdict]) error {
 	return table.Close()
 }
 
-// Unconfirmed returns each load that puts the selected records in doubt, once.
-func (s *Selection) Unconfirmed(ctx context.Context) ([]report.Unconfirmed, error) {
-	var found []report.Unconfirmed
+// Unconfirmed returns each caveat about the load that puts the selected records in doubt, once.
+func (s *Selection) Unconfirmed(ctx context.Context) ([]string, error) {
+	var found []string
 	for _, number := range s.phases {
 		if !s.run.Sealed(number) {
 			continue
@@ -154,8 +153,8 @@ func (s *Selection) Unconfirmed(ctx context.Context) ([]report.Unconfirmed, erro
 		if err != nil {
 			return nil, err
 		}
-		if load := p.Unconfirmed; load != nil && !slices.Contains(found, *load) {
-			found = append(found, *load)
+		if caveat := p.Caveat(); caveat != "" && !slices.Contains(found, caveat) {
+			found = append(found, caveat)
 		}
 	}
 	return found, nil

@@ -1,0 +1,197 @@
+package engine_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// A storm is a plan of four hours with one step, after one hour, and a population beside 200 providers.
+type storm struct {
+	sites, step, limits, groups string
+}
+
+func (s storm) job() *engine.Job {
+	p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, `
+start: 2030-01-01
+end: 4h
+zone: {dnskey_ttl: 1h, signature_validity: 100m, resign_every: 30m, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
+sites: [%s]
+steps: [{id: step, at: 1h, %s}, {id: tail, at: 239m}]
+limits: {users_failing: 1%%, %s}`, s.sites, s.step, s.limits)))
+	people := must.Have(population.Parse("population.yaml", []byte(`
+groups:
+  - {name: isp, count: 200, users: 10000, software: powerdns, anchors: [K1, K2]}`+s.groups)))
+	return must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
+}
+
+func run(t *testing.T, job *engine.Job) []report.Phase {
+	t.Helper()
+	phases, _, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return phases
+}
+
+func withCapacity(udp int64) string { return fmt.Sprintf("{name: a, udp_per_second: %d}", udp) }
+
+// Four tries of 1,000 boxes get through at 300 a second.
+var bearable = storm{sites: withCapacity(300), groups: `
+  - {name: box, count: 1000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}]}`}
+
+func TestAfterAShortageAGoStandsOnlyIfItWasPlayed(t *testing.T) {
+	played := run(t, bearable.job())
+	if p := played[1]; p.Decision != report.Go || p.Played == nil || p.Unconfirmed != nil {
+		t.Errorf("played, it is %s with %+v. %s", p.Decision, p.Played, p.Reason())
+	}
+	large := bearable.job()
+	large.NeverPlay()
+	phases := run(t, large)
+	if p := phases[0]; p.Decision != report.Go || p.Caveat() != "" || played[0].Played != nil {
+		t.Errorf("the phase before the shortage is %s. %s", p.Decision, p.Caveat())
+	}
+	needed := phases[1].Sites[0].UDP.Needed
+	for _, p := range phases[1:] {
+		want := fmt.Sprintf("site a over UDP takes 300 queries a second but needs %d,%03d at 2030-01-01 0",
+			needed/1000, needed%1000)
+		if p.Decision != report.Undecided || !strings.Contains(p.Reason(), want) || p.Caveat() == "" {
+			t.Errorf("unplayed, %s is %s. %s", p.Step, p.Decision, p.Reason())
+		}
+	}
+
+	settled := bearable
+	settled.sites = withCapacity(needed)
+	large = settled.job()
+	large.NeverPlay()
+	if p := report.Decisive(run(t, large)); p.Decision != report.Go {
+		t.Errorf("with what it needs, it is %s. %s", p.Decision, p.Reason())
+	}
+}
+
+// In each, what is known of the boxes would be a no-go, and what is left leaves room for that.
+func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
+	const (
+		box   = "\n  - {name: box, count: 2000, users: 0, anchors: [K1, K2], "
+		busy  = "{software: powerdns, max_ttl: 1m}"
+		quiet = "{software: powerdns}"
+		cache = "\n  - {name: cache, count: 1, users: 0, anchors: [K1, K2], offline: [{at: 2h, for: 2h}]%s}" +
+			box + "software: powerdns, max_ttl: 1m, upstream: cache, forward_first: true}"
+		halves = "\n  - {name: left, count: 1000, users: 0, anchors: [K1, K2], %s}" +
+			"\n  - {name: right, count: 1000, users: 0, anchors: [K1, K2], %s}"
+	)
+	candidates := func(a, b string) string { return "updates: opaque, candidates: [" + a + ", " + b + "]" }
+	inner := strings.Trim(busy, "{}")
+	for name, c := range map[string]struct{ known, withheld string }{
+		"no candidates":              {box + inner + "}", box + "updates: opaque}"},
+		"a later candidate":          {box + inner + "}", box + candidates(quiet, busy) + "}"},
+		"clients of an opaque cache": {fmt.Sprintf(cache, ""), fmt.Sprintf(cache, ", updates: opaque")},
+		"candidates in mixed order": {
+			fmt.Sprintf(halves, inner, inner), fmt.Sprintf(halves, candidates(busy, quiet), candidates(quiet, busy)),
+		},
+		"anchors that are seen later": {
+			"\n  - {name: box, count: 2000, users: 0, software: knot, updates: manual, anchors: [K1]}",
+			box + "software: knot, updates: manual, observed_at: 3h}",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, try := range []struct {
+				capacity int64
+				groups   string
+				want     report.Decision
+			}{{22, c.known, report.NoGo}, {22, c.withheld, report.Undecided}, {100_000, c.withheld, report.Go}} {
+				s := storm{sites: withCapacity(try.capacity), step: "sign: [K2]", groups: try.groups}
+				if p := run(t, s.job())[1]; p.Decision != try.want {
+					t.Errorf("%+v: it is %s. %s", try, p.Decision, p.Reason())
+				}
+			}
+		})
+	}
+}
+
+// Once site a's signatures have expired, 3,600 BINDs that keep the set for five minutes must all get it from b.
+func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
+	for capacity, want := range map[int]report.Decision{8: report.Undecided, 1000: report.Go} {
+		s := storm{
+			sites: fmt.Sprintf("{name: a, share: 90%%, frozen: [{from: 10m, for: 1d}]}, "+
+				"{name: b, share: 10%%, udp_per_second: %d}", capacity),
+			limits: "except: [signature-expired]",
+			groups: `
+  - {name: all, count: 3600, users: 1000, software: bind, updates: manual, anchors: [K1], tcp: false, max_ttl: 5m}`,
+		}
+		if p := run(t, s.job())[1]; p.Decision != want || p.Sites[1].UDP.Needed < 12 {
+			t.Errorf("at %d it is %s, and b needs %d. %s", capacity, p.Decision, p.Sites[1].UDP.Needed, p.Reason())
+		}
+	}
+}
+
+// The limits lie between the harm of the records and that of playing, for some seed, and not for all.
+func TestANoGoThatPlayingDoesNotShowIsUndecided(t *testing.T) {
+	s := storm{sites: withCapacity(2), limits: "peak: 100%"}
+	s.groups = "\n  - {name: box, count: 3000, users: 100000, software: rfc5011, updates: manual, anchors: [K1]}"
+	s.groups = strings.Replace(s.groups, "}", ", max_ttl: 30m}", 1)
+	large := s.job()
+	large.NeverPlay()
+	unplayed, played := run(t, large)[1], run(t, s.job())[1]
+	t.Log(unplayed.Reason(), played.Caveat())
+	if unplayed.Decision != report.NoGo || unplayed.Unconfirmed == nil {
+		t.Errorf("unplayed, it is %s with %v", unplayed.Decision, unplayed.Unconfirmed)
+	}
+	if played.Decision != report.Undecided || !strings.Contains(played.Reason(), "playing every query does not") {
+		t.Errorf("played, it is %s. %s", played.Decision, played.Reason())
+	}
+}
+
+func TestAPlayIsTheSameFromAnyFirstPhase(t *testing.T) {
+	whole := run(t, bearable.job())
+	for first := 1; first < len(whole); first++ {
+		later, _, _ := rehearse(t, bearable.job(), first)
+		if diff := cmp.Diff(whole[first:], later); diff != "" {
+			t.Errorf("from phase %d (-whole +later):\n%s", first, diff)
+		}
+	}
+}
+
+// A successor has only the checkpoint.
+func TestAPlayShowsProgressAndCanBeCancelledAndTakenOver(t *testing.T) {
+	job := bearable.job()
+	accept := func(ctx context.Context, r *engine.Rehearsal, progress func(float64)) error {
+		task, _ := r.Next()
+		return r.Accept(ctx, must.Have(job.Compute(t.Context(), task, task.Shards(), engine.Options{})), progress)
+	}
+	leader := job.Rehearse(0)
+	if err := accept(t.Context(), leader, nil); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := accept(ctx, leader, func(share float64) {
+		if share > 0.1 {
+			cancel()
+		}
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("a play that was cancelled gave %v", err)
+	}
+	successor := job.Resume(0, leader.Checkpoint())
+	if err := accept(t.Context(), successor, nil); err != nil {
+		t.Fatal(err)
+	}
+	got, _ := successor.Outcome()
+	if diff := cmp.Diff(run(t, job), got); diff != "" {
+		t.Errorf("(-calm +taken over):\n%s", diff)
+	}
+}

@@ -1,0 +1,108 @@
+package reference
+
+import (
+	"errors"
+	"math/bits"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// network holds the queries that are on their way, by the second in which they reach the root.
+type network struct {
+	// wires is indexed by rank, and alarms holds ranks. awake has a bit for each that may act in the present second.
+	wires   []wire
+	alarms  wheel[int32]
+	awake   []uint64
+	tries   wheel[try]
+	floods  wheel[*flood]
+	lottery *lottery
+	// round counts the draws, and firstRound is the first in the second now.
+	round, firstRound, now int64
+	// most is as in a Play.
+	most bool
+	// spent counts the events and the queries, and nextLook is when it next calls look.
+	// Once that has returned an error, stopped holds it.
+	spent, nextLook int64
+	look            func() error
+	stopped         error
+	// live is room for the tries of one draw.
+	live []try
+}
+
+// errSpent ends a play that has used up its budget.
+var errSpent = errors.New("the budget is spent")
+
+// pay counts some work, and reports whether to go on.
+func (n *network) pay(work int) bool {
+	n.spent += int64(work)
+	if n.spent >= n.nextLook && n.stopped == nil {
+		n.nextLook, n.stopped = n.spent+lookEvery, n.look()
+	}
+	return n.stopped == nil
+}
+
+// Going through the resolvers without playing any costs as much as one event for so many of them.
+const perTurnOfWheel, perRound = 64, 1 << 16
+
+// playUntil goes on to the end of a phase, unless it is stopped.
+func (n *network) playUntil(phase keyset.Span) {
+	for now := max(phase.From, n.now); now < phase.To && n.stopped == nil; now++ {
+		n.playSecond(now)
+		if now%wheelSlots == 0 {
+			n.pay(1 + len(n.wires)/perTurnOfWheel)
+		}
+	}
+}
+
+// playSecond holds one lottery for all that is due, and more for whatever its answers set off in the same second.
+func (n *network) playSecond(now int64) {
+	n.now, n.firstRound = now, n.round+1
+	for {
+		n.round++
+		n.stepActors(now)
+		floods, tries := n.floods.take(now), n.tries.take(now)
+		if len(floods)+len(tries) == 0 || !n.pay(len(floods)+len(tries)) {
+			return
+		}
+		n.lottery.open(now)
+		live := n.live[:0]
+		for _, f := range floods {
+			live = n.pour(f, now, live)
+		}
+		for _, t := range tries {
+			if t.repeat {
+				n.lottery.enterRepeat(&t)
+			} else if t.from.awaits(&t) {
+				live = append(live, t)
+			}
+		}
+		n.lottery.hold(live)
+		n.live = live
+		for _, t := range live {
+			t.from.conclude(t, now)
+		}
+		n.pay(int(n.lottery.worked))
+		n.lottery.worked = 0
+	}
+}
+
+// stepActors handles the events of a second in the order of rank, so each cache comes before its clients.
+func (n *network) stepActors(now int64) {
+	ranks := n.alarms.take(now)
+	if len(ranks) == 0 {
+		return
+	}
+	n.pay(len(n.wires) / perRound)
+	for _, rank := range ranks {
+		n.wake(int(rank))
+	}
+	for word := range n.awake {
+		for n.awake[word] != 0 && n.pay(1) {
+			bit := bits.TrailingZeros64(n.awake[word])
+			n.awake[word] &^= 1 << bit
+			n.wires[word*64+bit].step(now)
+		}
+	}
+}
+
+func (n *network) wake(rank int) { n.awake[rank/64] |= 1 << (rank % 64) }
