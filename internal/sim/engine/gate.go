@@ -19,12 +19,12 @@ func (r *Rehearsal) gate(
 ) error {
 	shortages, short := r.shortages()
 	player := player{job: r.job, from: short, progress: progress}
-	var queries int64
+	cost := r.job.holdingCost()
 	for i := short; i < r.job.Phases(); i++ {
 		for _, site := range r.solved.Loads[i] {
-			queries += site.UDP.Offered
+			cost += costOf(&site.UDP, r.job.root.Phases[i].To-r.job.root.Phases[i].From)
 		}
-		k, cost := i-r.firstPhase, r.job.playCost(queries)
+		k := i - r.firstPhase
 		switch {
 		case k < 0 || r.job.unplayed:
 		case phases[k].Decision == report.Go && cost <= playBudget,

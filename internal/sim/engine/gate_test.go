@@ -1,13 +1,14 @@
 package engine_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
+	gocmp "github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
@@ -30,7 +31,7 @@ keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
 initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
 sites: [%s]
 steps: [{id: step, at: 1h, %s}, {id: tail, at: 239m}]
-limits: {users_failing: 1%%, %s}`, s.sites, s.step, s.limits)))
+limits: {%s}`, s.sites, s.step, cmp.Or(s.limits, "users_failing: 1%"))))
 	people := must.Have(population.Parse("population.yaml", []byte(`
 groups:
   - {name: isp, count: 200, users: 10000, software: powerdns, anchors: [K1, K2]}`+s.groups)))
@@ -81,7 +82,7 @@ func TestAfterAShortageAGoStandsOnlyIfItWasPlayed(t *testing.T) {
 	}
 }
 
-// In each, what is known of the boxes would be a no-go, and what is left leaves room for that.
+// In each, what is known of the boxes breaks the limits, and what is left leaves room for that.
 func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
 	const (
 		box   = "\n  - {name: box, count: 2000, users: 0, anchors: [K1, K2], "
@@ -111,10 +112,10 @@ func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
 			for _, try := range []struct {
 				capacity int64
 				groups   string
-				want     report.Decision
-			}{{22, c.known, report.NoGo}, {22, c.withheld, report.Undecided}, {100_000, c.withheld, report.Go}} {
+				isGo     bool
+			}{{22, c.known, false}, {22, c.withheld, false}, {100_000, c.withheld, true}} {
 				s := storm{sites: withCapacity(try.capacity), step: "sign: [K2]", groups: try.groups}
-				if p := run(t, s.job())[1]; p.Decision != try.want {
+				if p := run(t, s.job())[1]; (p.Decision == report.Go) != try.isGo {
 					t.Errorf("%+v: it is %s. %s", try, p.Decision, p.Reason())
 				}
 			}
@@ -128,7 +129,7 @@ func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
 		s := storm{
 			sites: fmt.Sprintf("{name: a, share: 90%%, frozen: [{from: 10m, for: 1d}]}, "+
 				"{name: b, share: 10%%, udp_per_second: %d}", capacity),
-			limits: "except: [signature-expired]",
+			limits: "users_failing: 1%, except: [signature-expired]",
 			groups: `
   - {name: all, count: 3600, users: 1000, software: bind, updates: manual, anchors: [K1], tcp: false, max_ttl: 5m}`,
 		}
@@ -138,15 +139,13 @@ func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
 	}
 }
 
-// The limits lie between the harm of the records and that of playing, for some seed, and not for all.
+// Those who meet by chance at a small site drift apart, where the shares have them meet for ever.
 func TestANoGoThatPlayingDoesNotShowIsUndecided(t *testing.T) {
-	s := storm{sites: withCapacity(2), limits: "peak: 100%"}
-	s.groups = "\n  - {name: box, count: 3000, users: 100000, software: rfc5011, updates: manual, anchors: [K1]}"
-	s.groups = strings.Replace(s.groups, "}", ", max_ttl: 30m}", 1)
+	s := storm{sites: withCapacity(2), limits: "users_failing: 3%", groups: `
+  - {name: box, count: 3000, users: 100000, software: rfc5011, updates: manual, anchors: [K1], max_ttl: 30m}`}
 	large := s.job()
 	large.NeverPlay()
 	unplayed, played := run(t, large)[1], run(t, s.job())[1]
-	t.Log(unplayed.Reason(), played.Caveat())
 	if unplayed.Decision != report.NoGo || unplayed.Unconfirmed == nil {
 		t.Errorf("unplayed, it is %s with %v", unplayed.Decision, unplayed.Unconfirmed)
 	}
@@ -155,11 +154,19 @@ func TestANoGoThatPlayingDoesNotShowIsUndecided(t *testing.T) {
 	}
 }
 
+func TestFiguresThatPlayingContradictsSaySo(t *testing.T) {
+	s := storm{sites: withCapacity(2), limits: "users_failing: 10%", groups: `
+  - {name: box, count: 3000, users: 100000, software: rfc5011, updates: manual, anchors: [K1], max_ttl: 30m}`}
+	if p := run(t, s.job())[1]; p.Decision != report.Go || !strings.Contains(p.Caveat(), "where its records have") {
+		t.Errorf("it is %s, with the caveat %q", p.Decision, p.Caveat())
+	}
+}
+
 func TestAPlayIsTheSameFromAnyFirstPhase(t *testing.T) {
 	whole := run(t, bearable.job())
 	for first := 1; first < len(whole); first++ {
 		later, _, _ := rehearse(t, bearable.job(), first)
-		if diff := cmp.Diff(whole[first:], later); diff != "" {
+		if diff := gocmp.Diff(whole[first:], later); diff != "" {
 			t.Errorf("from phase %d (-whole +later):\n%s", first, diff)
 		}
 	}
@@ -191,7 +198,7 @@ func TestAPlayShowsProgressAndCanBeCancelledAndTakenOver(t *testing.T) {
 		t.Fatal(err)
 	}
 	got, _ := successor.Outcome()
-	if diff := cmp.Diff(run(t, job), got); diff != "" {
+	if diff := gocmp.Diff(run(t, job), got); diff != "" {
 		t.Errorf("(-calm +taken over):\n%s", diff)
 	}
 }

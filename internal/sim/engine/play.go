@@ -31,8 +31,14 @@ const (
 // It must come before any other use.
 func (j *Job) NeverPlay() { j.unplayed = true }
 
-// playCost estimates that of a lottery in which some queries are offered. Most take an event too.
-func (j *Job) playCost(queries int64) int64 { return perResolver*int64(j.roster.Len()) + 2*queries }
+// holdingCost is what a lottery costs before its first second.
+func (j *Job) holdingCost() int64 { return perResolver * int64(j.roster.Len()) }
+
+// costOf estimates what it costs to play a lane for some seconds. Each query is a flood's, or a try with its event.
+func costOf(load *report.Load, seconds int64) int64 {
+	floods := min(load.Sustained*seconds, load.Offered)
+	return floods/reference.PerFlood + 2*(load.Offered-floods)
+}
 
 // A trial is one phase that is to be played.
 type trial struct {
@@ -122,7 +128,7 @@ func (p *player) play(ctx context.Context) error {
 	for _, t := range p.trials {
 		t.take(played)
 		if !t.beyond {
-			t.wanted = t.lotteriesFor(j.playCost(0)+first.Spent[t.phase]+1, stake)
+			t.wanted = t.lotteriesFor(j.holdingCost()+first.Spent[t.phase]+1, stake)
 			most = max(most, t.wanted)
 		}
 	}
@@ -162,7 +168,7 @@ func (p *player) hold(
 	j := p.job
 	play := reference.Play{
 		Seed: ^j.seed - uint64(lottery), Most: true, Phases: trials[len(trials)-1].phase + 1,
-		Budget: max(playBudget-j.playCost(0), 1), From: j.root.Phases[p.from].From, NewBringer: j.NewBringer(ctx),
+		Budget: max(playBudget-j.holdingCost(), 1), From: j.root.Phases[p.from].From, NewBringer: j.NewBringer(ctx),
 	}
 	if p.progress != nil {
 		play.Progress = func(share float64) {

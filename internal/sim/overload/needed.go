@@ -19,6 +19,9 @@ const rareDeviations = 5.6
 // unseenInSample is how many a sample is expected to hold of a burst, of which it has none as rarely.
 const unseenInSample = 20
 
+// smallClump is the queries of those in step who are enough for a surge, but do not stand out as one.
+const smallClump = 10
+
 // sharper allows for bursts that are sharper than their cohorts.
 const sharper = 1.25
 
@@ -26,7 +29,7 @@ const sharper = 1.25
 // to be a surge, with their probes. Those hide among all the site's fetches, even if few of these take the transport.
 func (m *meter) need(load float64, at int64, home *site) {
 	chance := times(rareDeviations, math.Sqrt(times(max(load, home.steady), home.weight)))
-	hidden := times(2*(fewestInSurge-1), home.weight) + times(unseenInSample, home.weight-1)
+	hidden := smallClump + times(2*(fewestInSurge-1), home.weight) + times(unseenInSample, home.weight-1)
 	if needed := times(load, sharper) + chance + hidden; needed > m.needed {
 		m.needed, m.neededAt = needed, at
 	}

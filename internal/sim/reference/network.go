@@ -41,6 +41,9 @@ func (n *network) pay(work int) bool {
 	return n.stopped == nil
 }
 
+// PerFlood is how many queries of a flood cost as much as one event.
+const PerFlood = 4
+
 // Going through the resolvers without playing any costs as much as one event for so many of them.
 const perTurnOfWheel, perRound = 64, 1 << 16
 
@@ -61,7 +64,7 @@ func (n *network) playSecond(now int64) {
 		n.round++
 		n.stepActors(now)
 		floods, tries := n.floods.take(now), n.tries.take(now)
-		if len(floods)+len(tries) == 0 || !n.pay(len(floods)+len(tries)) {
+		if len(floods)+len(tries) == 0 || !n.pay(len(tries)+(len(floods)+PerFlood-1)/PerFlood) {
 			return
 		}
 		n.lottery.open(now)
@@ -81,8 +84,8 @@ func (n *network) playSecond(now int64) {
 		for _, t := range live {
 			t.from.conclude(t, now)
 		}
-		n.pay(int(n.lottery.worked))
-		n.lottery.worked = 0
+		n.pay(int(n.lottery.worked / PerFlood))
+		n.lottery.worked %= PerFlood
 	}
 }
 

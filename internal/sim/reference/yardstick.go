@@ -30,7 +30,7 @@ type Play struct {
 	// Unlimited sets every capacity aside.
 	Unlimited bool
 	// Phases, unless zero, is how many are played. Budget, unless zero, ends the play with the last
-	// phase that it pays for. Each event and each query cost one.
+	// phase that it pays for. Each event and each try cost one.
 	Phases int
 	Budget int64
 	// From, unless zero, is a second before which no site drops a query. The play begins shortly before, and until
