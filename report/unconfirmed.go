@@ -99,7 +99,9 @@ func (u Unconfirmed) shortage(place string) string {
 // Played is what playing every query showed of a phase, in the lottery with the least margin. That has the load of
 // every candidate, and the most that anybody unknown could send. The records never come from it.
 type Played struct {
-	Lotteries int `json:"lotteries"`
+	// Events is what the first of the Lotteries had cost by the phase's end.
+	Lotteries int   `json:"lotteries"`
+	Events    int64 `json:"events"`
 	// WorstUsers is as in a Limit, and OverloadSeconds as in a phase's Durations.
 	WorstUsers      int64 `json:"worst_users"`
 	OverloadSeconds int64 `json:"overload_seconds"`

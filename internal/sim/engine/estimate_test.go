@@ -22,7 +22,7 @@ func TestAnEstimateFromTheJobsOwnSharesIsExact(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		ofLoad := cmpopts.IgnoreFields(report.Phase{}, "Digest", "Sites", "Decision", "Unconfirmed", "Stressed")
+		ofLoad := cmpopts.IgnoreFields(report.Phase{}, "Digest", "Sites", "Decision", "Unconfirmed", "Stressed", "Played")
 		if diff := cmp.Diff(want, got, ofLoad); diff != "" {
 			t.Error(diff)
 		}

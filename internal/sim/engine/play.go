@@ -48,6 +48,8 @@ type trial struct {
 	// worst is by the lottery with the least margin so far, out of held. The phase takes as many as wanted.
 	worst        report.Phase
 	held, wanted int
+	// cost is that of the first, by the phase's end.
+	cost int64
 	// beyond is set if a lottery has run out of budget before the phase's end.
 	beyond bool
 }
@@ -65,16 +67,15 @@ func (t *trial) take(played []report.Phase) {
 	t.held++
 }
 
-// lotteriesFor returns how many a go must stand in, given the first, its cost, and the most users that one resolver's
-// luck decides for. One lottery says little if a handful of those could use up the margin, or if the harm is near a
-// limit. The cheaper they are, the more are held.
-func (t *trial) lotteriesFor(cost, stake int64) int {
+// lotteriesFor returns how many a go must stand in, given the first. If that dropped queries, it says little where the
+// luck of a handful of resolvers could use up the margin, or the harm is near a limit. Cheap ones are held more often.
+func (t *trial) lotteriesFor(first *reference.Yardstick) int {
 	const handful, near = 6, 4
-	l, affordable := t.worst.Limit, int(playBudget/cost)
+	l, affordable := t.worst.Limit, int(playBudget/max(t.cost, 1))
 	switch {
-	case t.report.Decision != report.Go:
+	case t.report.Decision != report.Go || !first.Dropped(t.phase):
 		return 1
-	case stake > min(l.Margin, t.report.Limit.Margin)/handful:
+	case first.Stake > min(l.Margin, t.report.Limit.Margin)/handful:
 		return min(max(affordable, 4), 16)
 	case max(l.WorstUsers+l.UsersUnknown, t.report.Limit.WorstUsers) >= l.UsersAllowed/near:
 		return min(max(affordable, 2), 4)
@@ -89,7 +90,7 @@ func (t *trial) conclude() {
 	}
 	p, played := t.report, &t.worst
 	p.Played = &report.Played{
-		Lotteries: t.held, WorstUsers: played.Limit.WorstUsers,
+		Lotteries: t.held, Events: t.cost, WorstUsers: played.Limit.WorstUsers,
 		OverloadSeconds: played.Durations[verdict.Overload.String()].Seconds,
 	}
 	if p.Decision == report.Go && played.Limit.Margin < p.Limit.Margin {
@@ -123,12 +124,13 @@ func (p *player) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	played, stake := first.Reports(j.frames), first.Stake
+	played := first.Reports(j.frames)
 	most := 1
 	for _, t := range p.trials {
 		t.take(played)
 		if !t.beyond {
-			t.wanted = t.lotteriesFor(j.holdingCost()+first.Spent[t.phase]+1, stake)
+			t.cost = j.holdingCost() + first.Spent[t.phase]
+			t.wanted = t.lotteriesFor(first)
 			most = max(most, t.wanted)
 		}
 	}

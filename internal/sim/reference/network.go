@@ -50,9 +50,12 @@ const perTurnOfWheel, perRound = 64, 1 << 16
 // playUntil goes on to the end of a phase, unless it is stopped.
 func (n *network) playUntil(phase keyset.Span) {
 	for now := max(phase.From, n.now); now < phase.To && n.stopped == nil; now++ {
-		n.playSecond(now)
+		if !n.alarms.empty(now) || !n.tries.empty(now) || !n.floods.empty(now) {
+			n.playSecond(now)
+		}
 		if now%wheelSlots == 0 {
-			n.pay(1 + len(n.wires)/perTurnOfWheel)
+			n.now = now
+			n.pay((wheelSlots + len(n.wires)) / perTurnOfWheel)
 		}
 	}
 }

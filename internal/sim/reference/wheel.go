@@ -18,6 +18,9 @@ func (w *wheel[T]) add(at int64, item T) {
 	*slot = append(*slot, dated[T]{at, item})
 }
 
+// empty reports whether a second is sure to have no items, and so need not be taken.
+func (w *wheel[T]) empty(now int64) bool { return len(w.slots[now%wheelSlots]) == 0 }
+
 // take removes the items of a second. The list lasts until the next call.
 func (w *wheel[T]) take(now int64) []T {
 	slot := &w.slots[now%wheelSlots]

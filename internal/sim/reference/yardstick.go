@@ -195,6 +195,14 @@ func (y *Yardstick) Reports(frames []*judge.Frame) []report.Phase {
 	return phases
 }
 
+// Dropped reports whether any query was, up to the end of a phase.
+func (y *Yardstick) Dropped(phase int) bool {
+	drops := func(site [keyset.Transports]Queries) bool {
+		return slices.ContainsFunc(site[:], func(q Queries) bool { return q.Served < q.Offered })
+	}
+	return slices.ContainsFunc(slices.Concat(y.Queries[:phase+1]...), drops)
+}
+
 // Candidates returns the most that any resolver has.
 func (y *Yardstick) Candidates() (most int) {
 	for i := range y.resolvers {

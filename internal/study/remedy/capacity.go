@@ -89,6 +89,10 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 	return &q
 }
 
+// headroom is the part of what a lane needs that it is given besides. Another seed may need a little more, and a
+// large run that is short by any amount is undecided.
+const headroom = 8
+
 // ampleCapacity gives every lane what it needs to drop nothing, if overload is among a trial's
 // troubles. It never returns nil.
 func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
@@ -99,7 +103,8 @@ func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
 	floors := map[lane]int64{}
 	for _, l := range lanesOf(t.plan) {
 		for _, phase := range t.Phases {
-			floors[l] = max(floors[l], pick(l, phase.Sites[l.site].UDP, phase.Sites[l.site].TCP).Needed)
+			needed := pick(l, phase.Sites[l.site].UDP, phase.Sites[l.site].TCP).Needed
+			floors[l] = max(floors[l], needed+needed/headroom)
 		}
 	}
 	ample, err := s.examine(ctx, t.withPlan(s.withCapacity(t.plan, floors)))
@@ -126,7 +131,9 @@ func (s *search) leastCapacity(ctx context.Context, from *trial) (*trial, error)
 
 // trimCapacity takes back what a go does not need of its added capacity: first the same
 // part from every lane, and then from each lane in turn, to within a hundredth.
-func (s *search) trimCapacity(ctx context.Context, best *trial) (*trial, error) {
+// It takes back nothing where a go with less cannot be played, or only slowly.
+func (s *search) trimCapacity(ctx context.Context, ample *trial) (*trial, error) {
+	best, playable := ample, true
 	bare := *best.plan
 	bare.Sites = s.plan.Sites
 	tooLittle, floors := map[lane]int64{}, map[lane]int64{}
@@ -142,8 +149,11 @@ func (s *search) trimCapacity(ctx context.Context, best *trial) (*trial, error) 
 	var err error
 	suffices := func(less map[lane]int64) bool {
 		var t *trial
-		if err == nil {
+		if err == nil && playable {
 			t, err = s.try(ctx, best.withPlan(s.withCapacity(&bare, less)))
+		}
+		if t != nil && slices.ContainsFunc(t.Phases, dearToPlay) {
+			playable = false
 		}
 		if t.isGo() {
 			best, floors = t, less
@@ -173,5 +183,17 @@ func (s *search) trimCapacity(ctx context.Context, best *trial) (*trial, error) 
 			return floors[l]-tooLittle[l] <= max(floors[l]/100, 1)
 		})
 	}
+	if !playable {
+		return ample, err
+	}
 	return best, err
+}
+
+// dearToPlay reports whether a phase is a go by its records, and playing it takes more than some seconds.
+func dearToPlay(p report.Phase) bool {
+	const mostEvents = 20_000_000
+	if p.Played != nil {
+		return p.Played.Events*int64(p.Played.Lotteries) > mostEvents
+	}
+	return p.Unconfirmed != nil && p.Decision == report.Undecided && room(p) >= 0 && len(p.CheckErrors) == 0
 }
