@@ -114,7 +114,8 @@ func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
 // lacksCapacity reports whether any query is dropped in a phase, or might be.
 func lacksCapacity(p report.Phase) bool {
 	drops := func(s report.Site) bool { return s.UDP.Dropped+s.TCP.Dropped > 0 }
-	return p.Unconfirmed != nil || slices.ContainsFunc(p.Sites, drops) || hasCause(p, []verdict.Cause{verdict.Overload})
+	mightBe := p.Unconfirmed != nil && p.Decision != report.NoGo
+	return mightBe || slices.ContainsFunc(p.Sites, drops) || hasCause(p, []verdict.Cause{verdict.Overload})
 }
 
 // leastCapacity finds the least capacity to add. None can help a trouble that comes before any is lacking.

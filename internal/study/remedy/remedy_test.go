@@ -59,7 +59,7 @@ func TestOptions(t *testing.T) {
 			"groups: [{name: sound, count: 3}]",
 			"mixture: Let the plan run until 2027-06-22.", ""},
 		{"no one lever is enough", limited + starved, stormAndStale,
-			"mixture: Mend the resolvers of 1 owner by 2027-05-30, and add 20 a second to the capacity of 1 site.",
+			"mixture: Mend the resolvers of 1 owner by 2027-05-30, and add 18 a second to the capacity of 1 site.",
 			"bank"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
