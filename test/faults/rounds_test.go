@@ -23,8 +23,8 @@ import (
 var everyRoundFlag = flag.String("every-round", "",
 	"rehearse the plan and population in this `folder` under `rollcall up`, with a fault in every round")
 
-// rounds names those of a rehearsal. Only a go that is in doubt takes more than usualRounds.
-var rounds = []string{"census", "verdicts", "third round", "fourth round", "fifth round", "sixth round"}
+// rounds names those of a rehearsal. After the usualRounds, the leader may play every query.
+var rounds = []string{"census", "verdicts", "play"}
 
 const usualRounds = 2
 

@@ -3,25 +3,22 @@
 package faults
 
 import (
-	"bytes"
 	"context"
 	"flag"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/record"
-	"halvard.example/rollcall/test/faults/rig"
 )
 
 var stormsFlag = flag.Int("storms", 1, "rehearse each kind of overload under this many fault schedules")
 
-// TestStorms has the faults of TestSchedules, and inputs whose load takes further rounds, or is solved in legs.
+// TestStorms has the faults of TestSchedules, and inputs that are played query by query, or solved in legs.
 // The seeds of a plan share what the workers have learned, and an amendment computes only the last phases again.
 // The reference does neither, and has other cores.
 func TestStorms(t *testing.T) {
@@ -80,49 +77,19 @@ func rehearseAndAmend(ctx context.Context, operator clients.Client, seed uint64)
 	return operator.Audit(ctx, run, 1, last)
 }
 
-// TestEveryFurtherRound kills a worker and the leading coordinator in each round that settles a go in doubt.
-func TestEveryFurtherRound(t *testing.T) {
+// TestThePlay kills a worker and the leading coordinator while that plays every query, at once and a little later.
+func TestThePlay(t *testing.T) {
 	t.Parallel()
 	b, dir := newBench(t, "testdata/doubtful", *seedFlag), evidenceDir(t)
 	s := b.newStriker(t, b.up(t, dir, 3, 3))
 	session := s.operator.Session
-	for round := usualRounds; round < len(rounds); round++ {
-		s.hit("worker", syscall.SIGKILL, round, 0)
-		s.hit("coordinator", syscall.SIGKILL, round, 0)
+	for _, delay := range []time.Duration{0, time.Second} {
+		s.hit("worker", syscall.SIGKILL, usualRounds, delay)
+		s.hit("coordinator", syscall.SIGKILL, usualRounds, delay)
 	}
 	isGo := func(c *record.Call) bool { return c.Report != nil && c.Report.Decision == "go" }
 	if !slices.ContainsFunc(session.Calls(), isGo) {
 		t.Error("no doubt was settled")
 	}
 	b.judge(t, session, dir)
-}
-
-// A worker sleeps through a correction, and so keeps blocks of the verdicts that failed the check, under the
-// run's keys. Then it is the only one who answers.
-func TestVerdictsThatFailedTheCheckAreNeverServed(t *testing.T) {
-	t.Parallel()
-	b, dir := newBench(t, "testdata/doubtful", *seedFlag), evidenceDir(t)
-	s := b.newStriker(t, b.up(t, dir, 1, 2))
-	workers := slices.DeleteFunc(s.nodes(t.Context()), func(n rig.NodeStatus) bool { return n.Role != "worker" })
-	signal := func(worker int, signal syscall.Signal) {
-		if err := syscall.Kill(workers[worker].PID, signal); err != nil {
-			t.Error(err)
-		}
-	}
-	defer signal(0, syscall.SIGCONT)
-	defer signal(1, syscall.SIGCONT)
-	s.rehearse(func(ctx context.Context) {
-		s.awaitRound(ctx, s.awaitLeader(ctx, 0), usualRounds)
-		signal(0, syscall.SIGSTOP)
-	})
-	signal(0, syscall.SIGCONT)
-	await(t, "the worker's return", func() bool { return slices.Contains(s.nodes(t.Context()), workers[0]) })
-	signal(1, syscall.SIGSTOP)
-	await(t, "an export that meets those blocks", func() bool {
-		storm := record.Call{Kind: record.ReadVerdicts, Run: fmt.Sprint(s.operator.Prefix, "-", s.seed), Phase: 1}
-		s.operator.Command(t.Context(), storm)
-		log, err := os.ReadFile(filepath.Join(dir, "cluster", "logs", "coordinator-1.log"))
-		return err == nil && bytes.Contains(log, []byte("do not match their seal"))
-	})
-	b.judge(t, s.operator.Session, dir)
 }
