@@ -1,6 +1,6 @@
 // Package folder keeps everything that defines one cluster in one folder.
 //
-//	authority/     the certificate authority, which never leaves the folder, and the keys it replaced
+//	authority/     the certificate authority, which never leaves the folder, and what it has issued
 //	layout.json    the replicas and coordinators, and their addresses
 //	members/NAME/  one member's cluster file and certificates, ready to copy
 //	nodes/NAME/    one node's data

@@ -77,9 +77,14 @@ func (f *Folder) Enroll(peer pki.Peer) error {
 	if err := peer.Validate(); err != nil {
 		return fault.BadInputf("%w", err)
 	}
-	if _, revoked := f.Revoked(peer.Name); f.enrolled(peer.Name) && !revoked {
+	_, revoked := f.Revoked(peer.Name)
+	if f.enrolled(peer.Name) && !revoked {
 		return fault.BadInputf("%s is a member already", peer.Name).
 			WithFix("use %s, or choose another name", f.MemberFile(peer.Name))
+	}
+	if was, _, err := f.certificate(peer.Name); err == nil && !revoked && was.Role != peer.Role {
+		return fault.BadInputf("%s is a member already, with the role %s", peer.Name, was.Role).
+			WithFix("revoke it first, or choose another name")
 	}
 	return f.issue(peer)
 }
@@ -117,7 +122,10 @@ func (f *Folder) issue(peer pki.Peer) error {
 	if err != nil {
 		return err
 	}
-	if err := f.noteKey(peer.Name); err != nil {
+	if _, err := f.issuedTo(); err != nil {
+		return err
+	}
+	if err := f.noteIssued(peer.Name, member.Identity.CertificatePEM()); err != nil {
 		return err
 	}
 	if err := f.handOutRevoked(peer.Name); err != nil {

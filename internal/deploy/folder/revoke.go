@@ -2,14 +2,10 @@ package folder
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal"
@@ -19,24 +15,21 @@ import (
 // Revocation returns the command that shuts out every certificate that a member has had.
 // It leaves the cluster one operator, and a majority of its replicas.
 func (f *Folder) Revocation(name string) (journal.ShutOut, error) {
-	names, err := f.Members()
+	names, err := f.issuedTo()
 	if err != nil {
 		return journal.ShutOut{}, err
 	}
 	if !slices.Contains(names, name) {
 		return journal.ShutOut{}, input.Unknown("member", name, names)
 	}
-	peer, key, err := f.certificate(name)
+	peer, _, err := f.certificate(name)
 	if err != nil {
 		return journal.ShutOut{}, err
 	}
-	revoke := journal.ShutOut{Member: name, Role: string(peer.Role), Keys: []string{key}}
-	earlier, err := os.ReadDir(f.earlierKeys(name))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	revoke := journal.ShutOut{Member: name, Role: string(peer.Role)}
+	revoke.Keys, err = f.keysOf(name)
+	if err != nil {
 		return revoke, err
-	}
-	for _, file := range earlier {
-		revoke.Keys = append(revoke.Keys, file.Name())
 	}
 	layout, err := f.Layout()
 	revoke.Needed = map[pki.Role]int{pki.Operator: 1, pki.Replica: len(layout.Replicas)/2 + 1}[peer.Role]
@@ -46,34 +39,6 @@ func (f *Folder) Revocation(name string) (journal.ShutOut, error) {
 		}
 	}
 	return revoke, err
-}
-
-// certificate says whose a member's certificate is, and names its key. It needs no private key.
-func (f *Folder) certificate(name string) (peer pki.Peer, key string, err error) {
-	path := f.Path("members", name, "cert.pem")
-	text, err := input.ReadFile(path, input.MaxFileBytes)
-	if err != nil {
-		return peer, "", err
-	}
-	cert, err := pki.ParseCertificate(text)
-	if err == nil {
-		peer, err = pki.PeerOf(cert)
-	}
-	if err != nil {
-		return peer, "", fault.BadInputf("not a member's certificate: %w", err).At(path, 0)
-	}
-	return peer, pki.KeyID(cert), nil
-}
-
-// earlierKeys is a folder with an empty file named after each key that a member has had before.
-func (f *Folder) earlierKeys(name string) string { return f.Path("authority", "earlier", name) }
-
-// noteKey remembers the key of a certificate that is about to be replaced, since copies of it stay valid.
-func (f *Folder) noteKey(name string) error {
-	if _, key, err := f.certificate(name); err == nil {
-		return atomicfile.Write(filepath.Join(f.earlierKeys(name), key), nil)
-	}
-	return nil
 }
 
 func (f *Folder) revokedMark(name string) string { return f.Path("members", name, "revoked") }
@@ -102,6 +67,9 @@ func (f *Folder) handOutRevoked(name string) error {
 // Revoked returns who a member was, if it is marked as revoked.
 func (f *Folder) Revoked(name string) (pki.Peer, bool) {
 	if _, err := os.Stat(f.revokedMark(name)); err != nil {
+		return pki.Peer{}, false
+	}
+	if _, err := f.issuedTo(); err != nil {
 		return pki.Peer{}, false
 	}
 	peer, _, err := f.certificate(name)

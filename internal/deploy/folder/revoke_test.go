@@ -1,6 +1,7 @@
 package folder_test
 
 import (
+	"os"
 	"slices"
 	"testing"
 
@@ -37,5 +38,36 @@ func TestMembersFoldersListTheRevokedKeys(t *testing.T) {
 		if !must.Have(config.Load(home.MemberFile(name))).Identity.Revoked.Has(keys[0]) {
 			t.Errorf("%s does not know of the revocation", name)
 		}
+	}
+}
+
+func TestAKeyCanBeRevokedOnceItsFolderIsHandedOut(t *testing.T) {
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1"}, []string{"127.0.0.1:2"}))
+	var keys []string
+	for range 2 {
+		if err := home.Enroll(pki.Peer{Name: "alice", Role: pki.Operator}); err != nil {
+			t.Fatal(err)
+		}
+		keys = slices.Insert(keys, 0, must.Have(config.Load(home.MemberFile("alice"))).Identity.KeyID())
+		if err := os.RemoveAll(home.Path("members", "alice")); err != nil {
+			t.Fatal(err)
+		}
+		if revoke, err := home.Revocation("alice"); err != nil || !slices.Equal(revoke.Keys, keys) {
+			t.Errorf("got %+v and %v, want the keys %q", revoke, err, keys)
+		}
+	}
+	if others := must.Have(home.Revocation("operator")).Others; !slices.Equal(others, keys[:1]) {
+		t.Errorf("the other operators' keys are %q", others)
+	}
+}
+
+func TestAFolderWithoutARecordOfCertificatesGoesByItsMembers(t *testing.T) {
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1"}, []string{"127.0.0.1:2"}))
+	if err := os.RemoveAll(home.Path("authority", "issued")); err != nil {
+		t.Fatal(err)
+	}
+	key := must.Have(config.Load(home.MemberFile("viewer"))).Identity.KeyID()
+	if keys := must.Have(home.Revocation("viewer")).Keys; !slices.Equal(keys, []string{key}) {
+		t.Errorf("got %q", keys)
 	}
 }

@@ -75,6 +75,9 @@ func firstCertificate(signature string) (*x509.Certificate, error) {
 // AuthorityPEM returns the cluster's public certificate, as ca.pem holds it.
 func (id *Identity) AuthorityPEM() string { return string(encodeCertificate(id.authority)) }
 
+// CertificatePEM returns the member's own certificate, as cert.pem holds it.
+func (id *Identity) CertificatePEM() []byte { return encodeCertificate(id.pair.Leaf) }
+
 // ParseCertificate reads the first certificate of a PEM file.
 func ParseCertificate(text []byte) (*x509.Certificate, error) {
 	block, _ := pem.Decode(text)

@@ -1,0 +1,99 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// A member's folder is handed out, and may be gone when its key must be revoked. So the authority keeps its own record:
+//
+//	authority/issued/NAME       the member's latest certificate
+//	authority/earlier/NAME/KEY  an empty file for each key that it had before
+
+func (f *Folder) issuedFile(name string) string  { return f.Path("authority", "issued", name) }
+func (f *Folder) earlierKeys(name string) string { return f.Path("authority", "earlier", name) }
+
+// noteIssued records a member's certificate, and keeps the key of the one before, since copies of that stay valid.
+func (f *Folder) noteIssued(name string, certificate []byte) error {
+	if _, key, err := readCertificate(f.issuedFile(name)); err == nil {
+		if err := atomicfile.Write(filepath.Join(f.earlierKeys(name), key), nil); err != nil {
+			return err
+		}
+	}
+	return atomicfile.Write(f.issuedFile(name), certificate)
+}
+
+// issuedTo lists all who were ever issued a certificate. It first records any that only members/ shows.
+func (f *Folder) issuedTo() ([]string, error) {
+	members, err := f.Members()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range members {
+		path := f.Path("members", name, "cert.pem")
+		_, key, unreadable := readCertificate(path)
+		if keys, _ := f.keysOf(name); unreadable != nil || slices.Contains(keys, key) {
+			continue
+		}
+		certificate, err := os.ReadFile(path)
+		if err == nil {
+			err = f.noteIssued(name, certificate)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return fileNames(f.Path("authority", "issued"))
+}
+
+// keysOf returns every key that a member has had, the latest first.
+func (f *Folder) keysOf(name string) ([]string, error) {
+	_, key, err := f.certificate(name)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := fileNames(f.earlierKeys(name))
+	return append([]string{key}, earlier...), err
+}
+
+// certificate says who a member is, and names its latest key. It needs no private key.
+func (f *Folder) certificate(name string) (peer pki.Peer, key string, err error) {
+	return readCertificate(f.issuedFile(name))
+}
+
+func readCertificate(path string) (peer pki.Peer, key string, err error) {
+	text, err := input.ReadFile(path, input.MaxFileBytes)
+	if err != nil {
+		return peer, "", err
+	}
+	cert, err := pki.ParseCertificate(text)
+	if err == nil {
+		peer, err = pki.PeerOf(cert)
+	}
+	if err != nil {
+		return peer, "", fault.BadInputf("not a member's certificate: %w", err).At(path, 0)
+	}
+	return peer, pki.KeyID(cert), nil
+}
+
+// fileNames lists a folder that may not exist, without the hidden drafts of interrupted writes.
+func fileNames(dir string) (names []string, err error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, file := range files {
+		if file.Name()[0] != '.' {
+			names = append(names, file.Name())
+		}
+	}
+	return names, nil
+}
