@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"time"
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
@@ -61,6 +62,7 @@ type ComputeClient struct{ coordinators *peers }
 func NewComputeClient(client *wire.Client, coordinators []string) *ComputeClient {
 	peers := newPeers(client, coordinators, "coordinator", "/internal/compute/ready")
 	peers.mixed = true
+	peers.patience = 5 * time.Second // Then the client turns to another replica, which may reach them.
 	return &ComputeClient{peers}
 }
 

@@ -41,12 +41,14 @@ type peers struct {
 	probePath string
 	// mixed is set if a refusal may only mean that the node is of another release, so that the next is worth asking.
 	mixed bool
+	// patience is how long a call without a deadline waits for the first sign that a node is working on it.
+	patience time.Duration
 	// preferred indexes the node that is asked first.
 	preferred atomic.Int64
 }
 
 func newPeers(client *wire.Client, addresses []string, what, probePath string) *peers {
-	p := &peers{client: client, addresses: addresses, what: what, probePath: probePath}
+	p := &peers{client: client, addresses: addresses, what: what, probePath: probePath, patience: giveUpAfter}
 	p.preferred.Store(rand.Int64N(int64(max(len(addresses), 1)))) // Readers spread over the nodes.
 	return p
 }
@@ -74,6 +76,8 @@ type exchange struct {
 type standing struct {
 	// busy is set while the node has the call, and failed once it has had it in vain.
 	busy, failed, refused bool
+	// tried is set once the node has failed the call or a probe.
+	tried bool
 	// working is when the node last passed a probe, unless it then said that it cannot answer.
 	working time.Time
 }
@@ -117,7 +121,7 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 		default:
 			failure = fault.Unavailablef("no %s could answer: %w", e.what, n.err).WithFix(fix)
 			e.passOver(ctx, n)
-			if !bounded && time.Since(began) > giveUpAfter && e.hopeless() {
+			if !bounded && time.Since(began) > e.patience && e.hopeless() {
 				return nil, failure
 			}
 		}
@@ -135,7 +139,9 @@ func (e *exchange) final(n news) bool {
 
 // passOver notes a node's failure, and turns to the next if that node was the latest hope.
 func (e *exchange) passOver(ctx context.Context, n news) {
-	if node := &e.nodes[n.node]; !n.probe {
+	node := &e.nodes[n.node]
+	node.tried = true
+	if !n.probe {
 		node.busy, node.failed = false, true
 		if !errors.Is(n.err, wire.ErrUnreachable) {
 			node.working = time.Time{}
@@ -146,8 +152,11 @@ func (e *exchange) passOver(ctx context.Context, n news) {
 	}
 }
 
+// hopeless reports whether every node has had its chance, and none has been at work lately.
 func (e *exchange) hopeless() bool {
-	return !slices.ContainsFunc(e.nodes, func(node standing) bool { return time.Since(node.working) < giveUpAfter })
+	return !slices.ContainsFunc(e.nodes, func(node standing) bool {
+		return !node.tried || time.Since(node.working) < giveUpAfter
+	})
 }
 
 // sendFrom sends the call to the first node, from this one on, that does not have it.

@@ -107,3 +107,13 @@ func TestACoordinatorOfAnotherModelIsPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestACallIsNotGivenUpBeforeEveryNodeHasHadIt(t *testing.T) {
+	p := serveFakes(t,
+		&fakeNode{probe: healthy, call: failing(fault.Unavailablef("no coordinator could answer"))},
+		&fakeNode{probe: healthy, call: healthy})
+	p.patience = 0 // As if the first had taken all of it.
+	if _, err := p.call(t.Context(), http.MethodPost, "/call", nil); err != nil {
+		t.Error(err)
+	}
+}
