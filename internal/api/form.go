@@ -25,6 +25,9 @@ func decodeRequest[Request any](r *http.Request, body []byte, request *Request) 
 			return err
 		}
 	}
+	if len(body) == 0 {
+		body = []byte("{}")
+	}
 	return wire.DecodeJSON(r, body, request)
 }
 

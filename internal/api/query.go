@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/transport/wire"
 )
 
 // A query reads a URL's parameters. One that is absent has its zero value.
@@ -19,10 +20,33 @@ type query struct {
 	failure error
 }
 
-func readQuery(r *http.Request) *query { return &query{values: r.URL.Query()} }
+func readQuery(r *http.Request) *query {
+	values, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return &query{values: values, failure: fault.BadInputf("the query cannot be read: %w", err)}
+	}
+	return &query{values: values}
+}
+
+// handle adds a route that takes no parameters but these, for a handler that does not check its own query.
+func handle(mux *wire.Mux, pattern string, rule wire.Rule, handler wire.Handler, names ...string) {
+	mux.Handle(pattern, rule, func(w http.ResponseWriter, r *http.Request) error {
+		q := readQuery(r)
+		for _, name := range names {
+			q.text(name)
+		}
+		if err := q.err(); err != nil {
+			return err
+		}
+		return handler(w, r)
+	})
+}
 
 func (q *query) text(name string) string {
 	q.known = append(q.known, name)
+	if len(q.values[name]) > 1 && q.failure == nil {
+		q.failure = fault.BadInputf("the query has the parameter %s twice", name)
+	}
 	return q.values.Get(name)
 }
 

@@ -124,3 +124,39 @@ func TestOneRevokedKeyCannotHoldUpTheAnswerToAnother(t *testing.T) {
 		t.Error("the repeat got no answer")
 	}
 }
+
+func TestNoPartOfARequestIsIgnored(t *testing.T) {
+	cluster, mux := mounted()
+	request, ctx := rehearsal("a"), t.Context()
+	request.Through = "baseline"
+	must.Have(cluster.Rehearse(ctx, request))
+	before := cluster.Compute(t, "a").Head
+	inputs := `{"run": "b", "plan": ` + string(request.Plan) + `, "population": `
+	for _, c := range []struct {
+		route, body string
+		want        int
+	}{
+		{"POST /v1/runs", inputs + `{"format": 1, "groups": [{"name": "g", "count": 9, "software": "dnsmasq"}]}}`, 400},
+		{"POST /v1/runs/a/steps?dry_run=true", `{"step": "publish"}`, 400},
+		{"POST /v1/runs/a/deletion", `{"run": "b"}`, 400},
+		{"GET /v1/runs/a/verdicts?owner=100%Net", "", 400},
+		{"GET /v1/runs/a/verdicts?owner=x&owner=y", "", 400},
+		{"GET /v1/runs/a/report?phase=switch", "", 400},
+		{"GET /v1/nothing", "", 404},
+		{"DELETE /v1/runs/a", "", 405},
+	} {
+		method, path, _ := strings.Cut(c.route, " ")
+		response := ask(mux, pki.Operator, httptest.NewRequestWithContext(ctx, method, path, strings.NewReader(c.body)))
+		var failure struct{ Error struct{ Kind string } }
+		_ = json.Unmarshal(response.Body.Bytes(), &failure)
+		if response.Code != c.want || failure.Error.Kind == "" {
+			t.Errorf("%s gets %d %.80s", c.route, response.Code, response.Body)
+		}
+	}
+	if run, err := cluster.Run(ctx, "a"); err != nil || run.Head != before {
+		t.Errorf("the run was changed: %v", err)
+	}
+	if response := ask(mux, pki.Operator, postText(ctx, "/v1/runs/a/cancellation", "")); response.Code != http.StatusOK {
+		t.Errorf("a write that needs no field gets %d %s", response.Code, response.Body)
+	}
+}

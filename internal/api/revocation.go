@@ -39,7 +39,7 @@ func MountRevocations(mux *wire.Mux, store *journal.Store) {
 		}
 		return revocationList{append([]journal.Revocation{}, ledger.Revocations()...)}, nil
 	}
-	mux.Handle("GET "+revocationsPath, wire.Allow(pki.Operator, pki.Viewer, pki.Admin), answer(list))
+	handle(mux, "GET "+revocationsPath, wire.Allow(pki.Operator, pki.Viewer, pki.Admin), answer(list))
 	mux.Handle("POST "+revocationsPath, wire.Allow(pki.Admin), answer(func(r *http.Request) (revocationList, error) {
 		var request RevokeRequest
 		if err := wire.ReadJSON(r, &request); err != nil {

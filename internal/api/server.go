@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -44,25 +45,25 @@ func Mount(mux *wire.Mux, s service.Service) {
 }
 
 func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
-	mux.Handle("GET /v1/ready", readers, answer(func(r *http.Request) (readiness, error) {
+	handle(mux, "GET /v1/ready", readers, answer(func(r *http.Request) (readiness, error) {
 		version, err := s.Version(r.Context())
 		return readiness{Ready: true, Version: version}, err
 	}))
-	mux.Handle("GET /v1/status", readers, answer(func(r *http.Request) (service.Status, error) {
+	handle(mux, "GET /v1/status", readers, answer(func(r *http.Request) (service.Status, error) {
 		return s.Status(r.Context())
 	}))
-	mux.Handle("GET /v1/runs", readers, answer(func(r *http.Request) (runList, error) {
+	handle(mux, "GET /v1/runs", readers, answer(func(r *http.Request) (runList, error) {
 		runs, err := s.Runs(r.Context())
 		return runList{runs}, err
 	}))
-	mux.Handle("GET /v1/deletions", readers, answer(func(r *http.Request) (deletionList, error) {
+	handle(mux, "GET /v1/deletions", readers, answer(func(r *http.Request) (deletionList, error) {
 		deletions, err := s.Deletions(r.Context())
 		return deletionList{deletions}, err
 	}))
-	mux.Handle("GET /v1/runs/{run}", readers, answerRun(s.Run))
-	mux.Handle("GET /v1/runs/{run}/report", readers, answerRun(s.Report))
-	mux.Handle("GET /v1/runs/{run}/journal", readers, answerRun(s.Journal))
-	mux.Handle("GET /v1/runs/{run}/signed-journal", readers, answerRun(s.Sign))
+	handle(mux, "GET /v1/runs/{run}", readers, answerRun(s.Run))
+	handle(mux, "GET /v1/runs/{run}/report", readers, answerRun(s.Report))
+	handle(mux, "GET /v1/runs/{run}/journal", readers, answerRun(s.Journal))
+	handle(mux, "GET /v1/runs/{run}/signed-journal", readers, answerRun(s.Sign))
 	mux.Handle("GET /v1/runs/{run}/progress", readers, answer(func(r *http.Request) (service.Progress, error) {
 		q := readQuery(r)
 		after := q.number("after")
@@ -71,25 +72,25 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		}
 		return s.Watch(r.Context(), r.PathValue("run"), after)
 	}))
-	mux.Handle("GET /v1/runs/{run}/blocks", readers, answerBytes(func(r *http.Request) ([]byte, error) {
+	handle(mux, "GET /v1/runs/{run}/blocks", readers, answerBytes(func(r *http.Request) ([]byte, error) {
 		blocks, err := s.Blocks(r.Context(), r.PathValue("run"), r.FormValue("phase"), r.FormValue("digest"))
 		return joinBlobs(blocks), err
-	}))
-	mux.Handle("GET /v1/runs/{run}/cutoffs", readers, answerBytes(func(r *http.Request) ([]byte, error) {
+	}), "phase", "digest")
+	handle(mux, "GET /v1/runs/{run}/cutoffs", readers, answerBytes(func(r *http.Request) ([]byte, error) {
 		shares, err := s.Shares(r.Context(), r.PathValue("run"))
 		return joinBlobs(shares), err
 	}))
-	mux.Handle("GET /v1/runs/{run}/explain", readers, answer(func(r *http.Request) (*engine.Story, error) {
+	handle(mux, "GET /v1/runs/{run}/explain", readers, answer(func(r *http.Request) (*engine.Story, error) {
 		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))
-	}))
-	mux.Handle("GET /v1/reports/{hash}", readers, answer(func(r *http.Request) (report.Phase, error) {
+	}), "resolver")
+	handle(mux, "GET /v1/reports/{hash}", readers, answer(func(r *http.Request) (report.Phase, error) {
 		// Reports are cached, and its run may have been deleted.
 		if _, err := s.Blob(r.Context(), r.PathValue("hash")); err != nil {
 			return report.Phase{}, err
 		}
 		return s.SealedReport(r.Context(), r.PathValue("hash"))
 	}))
-	mux.Handle("GET /v1/blobs/{hash}", readers, answerBytes(func(r *http.Request) ([]byte, error) {
+	handle(mux, "GET /v1/blobs/{hash}", readers, answerBytes(func(r *http.Request) ([]byte, error) {
 		return s.Blob(r.Context(), r.PathValue("hash"))
 	}))
 }
@@ -117,17 +118,17 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 	named := func(r *service.RunRequest) *string { return &r.Run }
 	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(s, s.Cancel, named))
 	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(s, s.Delete, named))
-	mux.Handle("POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
+	handle(mux, "POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
 		return s.Withdraw(fromSender(r), r.PathValue("id"))
 	}))
-	mux.Handle("POST /v1/blobs/missing", operators, answer(func(r *http.Request) (list hashList, err error) {
+	handle(mux, "POST /v1/blobs/missing", operators, answer(func(r *http.Request) (list hashList, err error) {
 		err = wire.ReadJSON(r, &list)
 		if err == nil {
 			list.Hashes, err = s.MissingBlobs(r.Context(), list.Hashes)
 		}
 		return list, err
 	}))
-	mux.Handle("POST /v1/blobs", operators, func(_ http.ResponseWriter, r *http.Request) error {
+	handle(mux, "POST /v1/blobs", operators, func(_ http.ResponseWriter, r *http.Request) error {
 		joined, err := wire.ReadBytes(r)
 		if err != nil {
 			return err
@@ -138,7 +139,7 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		}
 		return s.PutBlobs(r.Context(), blobs)
 	})
-	mux.Handle("GET /v1/backup", operators, func(w http.ResponseWriter, r *http.Request) error {
+	handle(mux, "GET /v1/backup", operators, func(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		return s.Backup(r.Context(), w)
 	})
@@ -158,15 +159,22 @@ func command[Request, Answer any](
 		if err != nil {
 			return none, err
 		}
-		if err := cmp.Or(q.failure, decodeRequest(r, body, &request)); err != nil {
+		if err := cmp.Or(q.err(), decodeRequest(r, body, &request), nameRun(r, run(&request))); err != nil {
 			if s != nil {
 				err = service.Refuse(ctx, s, findRequestID(r.Header, bytes.NewReader(body)), err)
 			}
 			return none, err
 		}
-		if name := r.PathValue("run"); name != "" {
-			*run(&request) = name
-		}
 		return save(service.WithActor(ctx, wire.Caller(ctx).Name), request)
 	})
+}
+
+// nameRun puts the run of the path, if it has one, into a request's field.
+func nameRun(r *http.Request, field *string) error {
+	name := r.PathValue("run")
+	if name != "" && *field != "" && *field != name {
+		return fault.BadInputf("the path names run %q, and the body run %q", name, *field)
+	}
+	*field = cmp.Or(name, *field)
+	return nil
 }

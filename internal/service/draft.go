@@ -47,6 +47,9 @@ func readDraft(planDocument, populationDocument Document) (d draft, err error) {
 	file, isFile := asFile(populationDocument, "population.yaml")
 	if !isFile {
 		d.manifest, err = population.DecodeManifest(file.Data)
+		if err == nil { // A population file as an object would pass for a manifest, without most of its fields.
+			err = decodeStrictly(file.Data, new(population.Manifest))
+		}
 		if err != nil {
 			return d, fault.BadInputf("the population is not a manifest: %w", err).
 				WithFix("send the text of a population file as a JSON string")
@@ -69,12 +72,16 @@ func asFile(document Document, name string) (file File, wrapped bool) {
 	if json.Unmarshal(document, &text) == nil {
 		return File{name, append([]byte{}, text...)}, true
 	}
-	decoder := json.NewDecoder(bytes.NewReader(document))
-	decoder.DisallowUnknownFields()
-	if decoder.Decode(&file) == nil && file.Name != "" && file.Data != nil {
+	if decodeStrictly(document, &file) == nil && file.Name != "" && file.Data != nil {
 		return file, true
 	}
 	return File{name, document}, false
+}
+
+func decodeStrictly(document Document, v any) error {
+	decoder := json.NewDecoder(bytes.NewReader(document))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(v)
 }
 
 // over returns the draft with what it lacks taken from a run. It is refused

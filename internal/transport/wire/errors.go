@@ -34,6 +34,10 @@ func WriteError(w http.ResponseWriter, err error) {
 		failure = fault.BadInputf("the request is larger than the limit of %d bytes", tooLarge.Limit)
 		status = http.StatusRequestEntityTooLarge
 	}
+	writeFailure(w, status, failure)
+}
+
+func writeFailure(w http.ResponseWriter, status int, failure *fault.Error) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(errorBody{failure}) // A client that has gone needs no answer.

@@ -87,8 +87,28 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		r = r.WithContext(WithCaller(r.Context(), peer))
 	}
+	if _, pattern := m.routes.Handler(r); pattern == "" {
+		w = noRoute{w, r}
+	}
 	m.routes.ServeHTTP(w, r)
 }
+
+// noRoute puts the usual error in the place of the text with which [http.ServeMux] answers an unknown path or method.
+type noRoute struct {
+	http.ResponseWriter
+	request *http.Request
+}
+
+func (n noRoute) WriteHeader(status int) {
+	failure := fault.NotFoundf("there is no route %s %q", n.request.Method, n.request.URL.Path).
+		WithFix("check it, and that the node runs this release")
+	if status == http.StatusMethodNotAllowed {
+		failure = fault.BadInputf("%q takes %s, not %s", n.request.URL.Path, n.Header().Get("Allow"), n.request.Method)
+	}
+	writeFailure(n.ResponseWriter, status, failure)
+}
+
+func (noRoute) Write(text []byte) (int, error) { return len(text), nil }
 
 func (r Rule) admit(w http.ResponseWriter, request *http.Request) error {
 	if caller := Caller(request.Context()); !slices.Contains(r.Roles, caller.Role) {

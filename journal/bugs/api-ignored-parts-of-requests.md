@@ -1,0 +1,13 @@
+# The API ignored parts of a request
+
+Found by: a tester (clients).
+
+**How it showed.** `steps?dry_run=true` saved the step. A population sent as an object lost its fields, and was a false `go`. A filter with a stray `%` matched everybody. A `run` in the body that differed from the path's was overwritten. An unknown route was answered in plain text.
+
+**Cause.** Only some routes checked their query, malformed pairs were dropped, and a manifest was decoded leniently.
+
+**Fix.** Each of these is refused with the usual error. Refusing `seed` beside `seeds` was tried and undone: the released commands send both, and `seeds` wins.
+
+**Test.** `TestNoPartOfARequestIsIgnored`.
+
+**Cost.** A program that sends a parameter which the route does not take now gets 400.
