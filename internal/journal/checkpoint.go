@@ -14,18 +14,19 @@ import (
 
 // The keys of the records in which a ledger is stored.
 const (
-	formatKey        = "format"
-	versionKey       = "version"
-	forgottenKey     = "forgotten"
-	forgottenIDsKey  = "forgotten-ids"
-	runPrefix        = "run/"
-	attachmentPrefix = "attachment/" // a packed report or small shares, by hash; runs share them
-	resultPrefix     = "result/"     // a fingerprint of the first report sealed under a key, in any run
-	requestPrefix    = "request/"    // a receipt of format 1 or 2
-	receiptPrefix    = "receipt/"
-	answerPrefix     = "answer/"
-	deletionPrefix   = "deletion/"
-	revocationPrefix = "revocation/"
+	formatKey         = "format"
+	versionKey        = "version"
+	forgottenKey      = "forgotten"
+	forgottenIDsKey   = "forgotten-ids"
+	forgottenIDPrefix = "forgotten-id/" // fingerprints of request ids
+	runPrefix         = "run/"
+	attachmentPrefix  = "attachment/" // a packed report or small shares, by hash; runs share them
+	resultPrefix      = "result/"     // a fingerprint of the first report sealed under a key, in any run
+	requestPrefix     = "request/"    // a receipt of format 1 or 2
+	receiptPrefix     = "receipt/"
+	answerPrefix      = "answer/"
+	deletionPrefix    = "deletion/"
+	revocationPrefix  = "revocation/"
 )
 
 // Checkpoint puts all that has changed into the records, and lets go of the runs that were in use.
@@ -86,7 +87,7 @@ func (l *Ledger) Restore(records *disk.Section) error {
 	var runs []string
 	for _, key := range records.Keys("") {
 		switch kind, name, _ := strings.Cut(key, "/"); kind + "/" {
-		case attachmentPrefix, resultPrefix:
+		case attachmentPrefix, resultPrefix, forgottenIDPrefix:
 		case runPrefix:
 			runs = append(runs, name)
 		default:

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -18,7 +19,7 @@ const (
 	rememberedVersions = 1 << 16
 	// forgetEvery is the number of versions whose answers are dropped together.
 	forgetEvery = 1 << 12
-	// With these, the filter mistakes one new id in 50 million after 100,000 ids, and one in 50 after a million.
+	// These shape the Bloom filter of format 3.
 	filterBytes, filterProbes = 1 << 20, 7
 )
 
@@ -30,11 +31,12 @@ var ErrForgotten = fault.New(fault.Internal, "the journal no longer knows whethe
 // forgotten is what a ledger keeps of the answers that it has dropped: enough to never act on such a request again.
 //
 // A request that says when it began is simply too old. One that does not has only its id, so
-// those ids go into a Bloom filter of a fixed size, which may err only by turning a new id away.
+// those ids leave a fingerprint of 80 bits in the records: 16 choose a record, which holds the rest.
 type forgotten struct {
 	// before is the version below which answers have been dropped.
 	before uint64
-	// ids is nil until it is needed. A checkpoint may hold it, so it is replaced and never changed.
+	// ids is the filter in which format 3 kept them, which may turn a new id away. It is nil until it is needed.
+	// A checkpoint may hold it, so it is replaced and never changed.
 	ids []byte
 }
 
@@ -49,16 +51,32 @@ func dateOf(requestID string) (since uint64, dated bool) {
 	return since, marked && err == nil
 }
 
-// covers reports whether a command that has no receipt may be a copy of one that was answered.
-func (f forgotten) covers(c Command) bool {
+// mayHaveForgotten reports whether a command that has no receipt may be a copy of one that was answered.
+func (l *Ledger) mayHaveForgotten(c Command) bool {
+	f := l.forgotten
 	if c.Attempt.Intent != "" && c.Attempt.Since < f.before {
 		return true
 	}
 	if since, dated := dateOf(c.RequestID); dated {
 		return since < f.before
 	}
+	if c.RequestID == "" || f.before == 0 {
+		return false
+	}
+	key, rest := fingerprint(c.RequestID)
+	for held := range slices.Chunk(l.records.Get(key), len(rest)) {
+		if bytes.Equal(held, rest) {
+			return true
+		}
+	}
 	unset := func(bit uint32) bool { return f.ids[bit/8]&(1<<(bit%8)) == 0 }
-	return c.RequestID != "" && f.ids != nil && !slices.ContainsFunc(filterBits(c.RequestID), unset)
+	return f.ids != nil && !slices.ContainsFunc(filterBits(c.RequestID), unset)
+}
+
+// fingerprint returns the key of the record for a forgotten id, and what stands for the id in it.
+func fingerprint(requestID string) (key string, rest []byte) {
+	sum := sha256.Sum256([]byte(requestID))
+	return fmt.Sprintf("%s%x", forgottenIDPrefix, sum[:2]), sum[2:10]
 }
 
 func filterBits(requestID string) []uint32 {
@@ -94,9 +112,14 @@ func (l *Ledger) forget() {
 			undated = append(undated, id)
 		}
 	}
-	if len(undated) > 0 {
+	if l.format < 4 && len(undated) > 0 {
 		l.forgotten.add(undated)
 		l.dirty[forgottenIDsKey] = true
+		return
+	}
+	for _, id := range slices.Sorted(slices.Values(undated)) {
+		key, rest := fingerprint(id)
+		l.records.Put(key, slices.Concat(l.records.Get(key), rest))
 	}
 }
 

@@ -45,7 +45,7 @@ func (l *Ledger) dateReceipts() {
 func (l *Ledger) recall(c Command) (outcome Outcome, ok bool) {
 	r, known := l.receipts[c.RequestID]
 	switch {
-	case !known && c.Format > 2 && l.forgotten.covers(c):
+	case !known && c.Format > 2 && l.mayHaveForgotten(c):
 		return Outcome{Err: ErrForgotten}, true
 	case !known:
 		return Outcome{}, false
