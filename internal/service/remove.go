@@ -21,7 +21,7 @@ type RunRequest struct {
 }
 
 func (r RunRequest) wish(verb string) wish {
-	return wish{run: r.Run, requestID: r.RequestID, intent: []any{verb}}
+	return wish{run: r.Run, requestID: r.RequestID, intent: []any{verb}, terms: termsOf(r.Note, "")}
 }
 
 // AllSweeps stands for every background run, unless a run or a sweep has that name.

@@ -23,6 +23,7 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 	observe := &journal.Observe{Of: request.Inputs, Signals: request.Signals}
 	observe.Signals.Day = observe.Signals.Day.UTC()
 	w := wish{run: request.Run, requestID: request.RequestID, note: request.Note, intent: []any{"signals", observe}}
+	w.terms = termsOf(request.Note, "")
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		return l.store.Write(ctx, journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Observe: observe,
