@@ -1,0 +1,20 @@
+# A revoked replica's key could erase the journal, and answer operators
+
+Found by: the review of d138f83.
+
+**How it showed.** A replica that started with an empty disk, or just after the revocation, took an empty checkpoint from the revoked key and handed it on. One command or coordinator in three took its answers from it. Any server could stop a node by saying that it was revoked.
+
+**Cause.** A member that could not read the journal went by an empty or old list. Commands and workers had none, and a coordinator took it from one replica.
+
+**Fix.** A member waits for a quorum of replicas none of which lists the key of another (`node.jury`). A replica does so before it takes Raft's messages, whenever its list is old, so also after a pause. It keeps its list in a file. `cluster revoke` waits until a majority without the revoked replica knows, and writes the list into the members' folders.
+
+| Considered, and not built | Why not |
+|---|---|
+| The union of all lists | The revoked key could name sound ones. |
+| Revocations signed by the authority | Those already saved have no signature, and a signature does not show that a list is whole. |
+| A new route for a starting replica | An older release answers an unknown route only with a quorum, so a cold start of mixed releases would never end. The list rides on `/v1/node`. |
+| Workers ask the coordinators | Two coordinators that accuse each other cannot be told apart. |
+
+**Test.** `internal/deploy/node/jury_test.go` has a story for each kind of member, with a revoked key that accuses the others. All five fail on d138f83.
+
+**Cost.** Every member must reach a majority of the replicas, where one was enough, and workers needed none. A command opens a connection to each replica. A revoked coordinator that keeps running can hold a worker's open link for 30 seconds. `status` still shows what a revoked node says of itself. A thief with revoked keys of a whole quorum can mislead a member whose folder lacks the list.
