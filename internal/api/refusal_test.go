@@ -21,9 +21,9 @@ func postText(ctx context.Context, path, body string) *http.Request {
 	return httptest.NewRequestWithContext(ctx, http.MethodPost, path, strings.NewReader(body))
 }
 
-func rehearsalWithID(name, id string) string {
-	request := rehearsal(name)
-	request.RequestID = id
+func myRehearsal() string {
+	request := rehearsal("a")
+	request.RequestID = "mine"
 	return string(must.Have(json.Marshal(request)))
 }
 
@@ -46,14 +46,14 @@ func TestAMalformedWriteUsesUpItsID(t *testing.T) {
 		"an unknown field": postText(ctx, "/v1/runs", `{"sed": 1, "request_id": "mine"}`),
 		"a wrong type":     postText(ctx, "/v1/runs", `{"seed": "a\\\"", "request_id": "\u006dine"}`),
 		"no JSON":          postText(ctx, "/v1/runs", `{"request_id": "mine", "plan": {"request_id": "inner"},,`),
-		"a wrong query":    postText(ctx, "/v1/runs?since=then", rehearsalWithID("a", "mine")),
+		"a wrong query":    postText(ctx, "/v1/runs?since=then", myRehearsal()),
 		"a form":           form(t, map[string]string{"sed": "1", "request_id": "mine"}),
 		"a date past 9999": postText(ctx, "/v1/runs/a/steps",
 			`{"step": "publish", "performed_at": "9999-12-31T23:59:59-01:00", "request_id": "mine"}`),
 	} {
 		_, mux := mounted()
 		first := ask(mux, pki.Operator, malformed).Code
-		then := ask(mux, pki.Operator, postText(ctx, "/v1/runs", rehearsalWithID("a", "mine"))).Code
+		then := ask(mux, pki.Operator, postText(ctx, "/v1/runs", myRehearsal())).Code
 		if first != http.StatusBadRequest || then != http.StatusConflict {
 			t.Errorf("%s gets %d, and the corrected request %d", name, first, then)
 		}
@@ -93,7 +93,7 @@ func TestARepeatIsAnsweredOnlyWithAQuorum(t *testing.T) {
 		ctx  context.Context
 		want int
 	}{{t.Context(), http.StatusOK}, {cutOff, http.StatusServiceUnavailable}, {t.Context(), http.StatusOK}} {
-		response := ask(mux, pki.Operator, postText(c.ctx, "/v1/runs?since=1", rehearsalWithID("a", "mine")))
+		response := ask(mux, pki.Operator, postText(c.ctx, "/v1/runs?since=1", myRehearsal()))
 		if response.Code != c.want {
 			t.Errorf("got %d, want %d", response.Code, c.want)
 		}
@@ -113,7 +113,7 @@ func TestOneRevokedKeyCannotHoldUpTheAnswerToAnother(t *testing.T) {
 	must.Have(fmt.Fprint(stalled, "{"))
 	answered := make(chan bool, 1)
 	go func() {
-		answered <- lastWord(httptest.NewRecorder(), postText(ctx, "/v1/runs", rehearsalWithID("a", "mine")))
+		answered <- lastWord(httptest.NewRecorder(), postText(ctx, "/v1/runs", myRehearsal()))
 	}()
 	select {
 	case saved := <-answered:

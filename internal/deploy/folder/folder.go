@@ -29,7 +29,7 @@ import (
 const (
 	version    = 1
 	layoutFile = "layout.json"
-	// draftFile is there while a cluster is being created. An authority beside it has issued nothing, and may be replaced.
+	// draftFile is there while a cluster is being created. An authority beside it has issued nothing yet.
 	draftFile = ".creating"
 )
 
