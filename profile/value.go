@@ -35,7 +35,7 @@ type duration struct {
 func (d duration) String() string { return input.FormatDuration(*d.field) }
 
 func (d duration) Set(text string) (err error) {
-	*d.field, err = parseWithin(text, d.least, d.most, input.ParseDuration, input.FormatDuration)
+	*d.field, err = parseWithin(text, d.least, d.most, input.SumDuration, input.FormatDuration)
 	return err
 }
 

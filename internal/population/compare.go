@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/keyset"
 )
 
 // A Difference is how a later population differs from an earlier one. Resolvers are matched by id.
@@ -14,7 +15,7 @@ type Difference struct {
 	Left, LeftUsers, Joined int64
 	// LargestLeaver is the id of the first of those that left with the most users.
 	LargestLeaver string
-	// Observed counts those that differ only by a newer observation of their anchors.
+	// Observed counts those that differ only by a newer observation of their anchors, and keep all earlier ones.
 	Observed int64
 	// Altered counts those that differ in any other way, and Fields names what differs in them.
 	Altered int64
@@ -147,7 +148,7 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 		}
 		switch differing := was.differing(i, is, j); {
 		case differing == 0:
-		case differing&^observation == 0 && is.statedDate(j) > was.statedDate(i):
+		case differing&^observation == 0 && is.addsOneObservation(j, was, i):
 			d.Observed++
 		default:
 			d.Altered++
@@ -209,10 +210,38 @@ func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet
 			fields |= 1 << f
 		}
 	}
-	if r.roster.groupNames[r.group] != other.roster.groupNames[other.group] {
+	// Generated members come first in their group, and by number. So a row of the same id has another rank in it.
+	reranked := (r.table == nil) != (other.table == nil)
+	if reranked || r.roster.groupNames[r.group] != other.roster.groupNames[other.group] {
 		fields |= groupBit
 	}
 	return fields
+}
+
+// addsOneObservation reports whether its j-th resolver has a newer observation than an earlier reader's i-th,
+// and beside it just those that the other has.
+func (r *cellReader) addsOneObservation(j int, earlier *cellReader, i int) bool {
+	was, is := earlier.observations(i), r.observations(j)
+	if len(is) == 0 || !is[len(is)-1].Observed {
+		return false
+	}
+	newest, kept := is[len(is)-1], is[:len(is)-1]
+	if len(was) > 0 && newest.At <= was[len(was)-1].At {
+		return false
+	}
+	return slices.EqualFunc(withoutRepeats(was, Observation.shows), withoutRepeats(kept, Observation.shows),
+		func(a, b Observation) bool { return a.At == b.At && a.shows(b) })
+}
+
+// observations returns those of the i-th resolver that say anything, in order.
+func (r *cellReader) observations(i int) []Observation {
+	d := r.drawing(i, r.key(i))
+	var b Behaviour
+	d.settings(&b)
+	d.seenBefore(&b, keyset.Always)
+	return slices.DeleteFunc(append(b.SeenBefore, b.Observation(len(b.SeenBefore))), func(o Observation) bool {
+		return !o.Observed && !o.HasLearned && o.Anchors == r.roster.timeline.InitialSigners
+	})
 }
 
 func (r *cellReader) statedDate(i int) int64 {

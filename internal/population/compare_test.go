@@ -24,14 +24,14 @@ func wantDifference(t *testing.T, want population.Difference, earlier, later []s
 
 // The rows fill several chunks, whose bounds move as resolvers leave and join.
 func TestInventoriesAreComparedByID(t *testing.T) {
-	const header = "id,users,anchors,observed_at\n"
+	const header = "id,users,anchors,observed_at,seen_before\n"
 	r := rand.New(rand.NewPCG(1, 2))
 	var earlier, later strings.Builder
 	want := population.Difference{Fields: []string{"users", "anchors"}}
 	most := 0
 	for i := range 3 * population.ShardSize {
 		id, users := fmt.Sprintf("r%05d", i), 1+r.IntN(1000)
-		was := fmt.Sprintf("%s,%d,K1,2d\n", id, users)
+		was := fmt.Sprintf("%s,%d,K1,2d,\n", id, users)
 		is := was
 		switch r.IntN(8) {
 		case 0:
@@ -45,10 +45,10 @@ func TestInventoriesAreComparedByID(t *testing.T) {
 			was = ""
 			want.Joined++
 		case 2:
-			is = fmt.Sprintf("%s,%d,K1 K2,3d\n", id, users)
+			is = fmt.Sprintf("%s,%d,K1 K2,3d,at 2d anchors K1\n", id, users)
 			want.Observed++
 		case 3:
-			is = fmt.Sprintf("%s,%d,K1 K2,2d\n", id, users+r.IntN(2))
+			is = fmt.Sprintf("%s,%d,K1 K2,2d,\n", id, users+r.IntN(2))
 			want.Altered++
 		}
 		earlier.WriteString(was)
@@ -67,4 +67,35 @@ func TestAGeneratedResolverStaysAsARowOfTheSameID(t *testing.T) {
 			"b.yaml", "profiles: {box: {base: bind}}\ngroups: [{name: home, count: 2, users: 5}]",
 			"b.csv", "id,group,users\nhome-3,surveyed,5\n",
 		})
+}
+
+func TestAnObservationIsNewerOnlyBesideAllEarlierOnes(t *testing.T) {
+	const header = "id,anchors,learned,observed_at,seen_before\na,"
+	for _, c := range []struct {
+		was, is string
+		newer   bool
+	}{
+		{",,,", "K1 K2,,-9d,", true},
+		{"K1,,,", "K1 K2,,60d,", true},
+		{",K1,50d,", ",K1 K2,60d,at 50d learned K1", true},
+		{",,50d,at 9d; at 20d", "K2,,60d,at 9d; at 50d", true},
+		{",K1,50d,", ",K1 K2,60d,", false},
+		{"other,,,", "K1,,60d,", false},
+		{"K2,,50d,at 9d", "K2,,60d,at 50d anchors K2", false},
+		{"K1,,50d,", "K2,,60d,at 9d anchors K2; at 50d anchors K1", false},
+		{"other,,-9d,", ",,,", false},
+		{",K1 K2@50d,,", ",K1 K2@9d,20d,", false},
+	} {
+		roster := func(row string) *population.Roster { return bind(testPlan(), must.Have(combine("i.csv", header+row))) }
+		if got := must.Have(population.Compare(t.Context(), roster(c.was), roster(c.is))); got.OnlyObserved() != c.newer {
+			t.Errorf("%+v gives %+v", c, got)
+		}
+	}
+}
+
+// Clients pick their cache by its rank in the group, and rows rank by the text of their ids.
+func TestListingAGroupsMembersAsRowsAltersThem(t *testing.T) {
+	wantDifference(t, population.Difference{Altered: 2, Fields: []string{"group"}},
+		[]string{"a.yaml", "groups: [{name: cache, count: 2}]"},
+		[]string{"b.csv", "id,group\ncache-1,cache\ncache-2,cache"})
 }

@@ -125,11 +125,6 @@ func (d *drawing) users() int64 {
 	return d.number(v, 1)
 }
 
-func (d *drawing) behaviour(b *Behaviour) {
-	d.settings(b)
-	d.schedules(b)
-}
-
 // schedules are the dear part of a behaviour.
 func (d *drawing) schedules(b *Behaviour) {
 	d.installs(b)
@@ -146,24 +141,20 @@ func (d *drawing) settings(b *Behaviour) {
 	if b.Updates == Automatic && !b.Profile.TracksKeys {
 		b.Updates = Package
 	}
-	b.Anchors = d.keys(d.field(fieldAnchors), d.roster.timeline.InitialSigners)
-	b.AnchorsAsDS = d.fieldOr(fieldAnchorForm, 0) == 1
-	d.learned(b)
-	b.ObservedAt, b.Mends = d.fieldOr(fieldObservedAt, 0), b.Mends[:0]
-	for _, learned := range b.Learned {
-		b.ObservedAt = max(b.ObservedAt, learned.PendingSince) // A timer cannot have been seen before it began.
-	}
-	b.Observed = b.ObservedAt > 0 || d.field(fieldObservedAt).given()
+	o := d.observation(d.field(fieldObservedAt), d.field(fieldAnchors), d.field(fieldLearned), b.Learned)
+	b.Anchors, b.AnchorsAsDS = o.Anchors, d.fieldOr(fieldAnchorForm, 0) == 1
+	b.Learned, b.HasLearned = o.Learned, o.HasLearned
+	b.ObservedAt, b.Observed = o.At, o.Observed
+	b.Mends = b.Mends[:0]
 	b.AnchorRefresh = d.anchorRefresh()
 	b.RepairAfter = d.fieldOr(fieldRepairAfter, 0)
 	b.Validation = Validation(d.fieldOr(fieldValidation, int64(Enforcing)))
 
 	b.ReadOnlyFrom = d.fieldOr(fieldReadOnlyFrom, keyset.Always)
-	b.State = Kept
-	if b.ReadOnlyFrom != keyset.Always {
+	b.State = State(d.fieldOr(fieldState, int64(Kept)))
+	if b.State == Kept && b.ReadOnlyFrom != keyset.Always && (!d.field(fieldState).given() || !d.namesReadOnly()) {
 		b.State = ReadOnly
 	}
-	b.State = State(d.fieldOr(fieldState, int64(b.State)))
 	b.Born = d.fieldOr(fieldBorn, keyset.Always)
 
 	b.ClockOffset = d.fieldOr(fieldClockOffset, 0)
@@ -181,6 +172,14 @@ func (d *drawing) settings(b *Behaviour) {
 	b.Strict = forwarding == 1 || forwarding == None && b.Profile.Strict
 }
 
+// namesReadOnly reports whether a mix or a candidate picks out those to whom read_only_from applies.
+func (d *drawing) namesReadOnly() (names bool) {
+	note := func(t *term) { names = names || t.op == opNumber && State(t.value) == ReadOnly }
+	d.options(d.recipe[fieldState], note)
+	d.items(d.recipe[fieldCandidates], func(c *term) { d.options(c.field(fieldState), note) })
+	return names
+}
+
 func (d *drawing) keys(list place, otherwise keyset.Keys) (keys keyset.Keys) {
 	if !list.given() {
 		return otherwise
@@ -189,22 +188,6 @@ func (d *drawing) keys(list place, otherwise keyset.Keys) (keys keyset.Keys) {
 		keys |= keyset.Keys(d.child(list, i).value)
 	}
 	return keys
-}
-
-func (d *drawing) learned(b *Behaviour) {
-	list := d.field(fieldLearned)
-	b.Learned, b.HasLearned = b.Learned[:0], list.given()
-	var seen keyset.Keys
-	for i := range int(list.count) {
-		entry := d.child(list, i)
-		if !entry.given() {
-			continue
-		}
-		if key := keyset.Keys(d.child(entry, learnedKey).value); key&^seen != 0 {
-			seen |= key
-			b.Learned = append(b.Learned, Learned{key, d.number(d.child(entry, learnedPendingSince), keyset.Always)})
-		}
-	}
 }
 
 func (d *drawing) installs(b *Behaviour) {
@@ -226,22 +209,6 @@ func (d *drawing) installs(b *Behaviour) {
 	}
 	sortInstalls(b.Installs)
 	d.seenBefore(b, imaged)
-}
-
-// seenBefore leaves out what was seen of an image that was replaced before the plan's start.
-func (d *drawing) seenBefore(b *Behaviour, imaged int64) {
-	b.SeenBefore = b.SeenBefore[:0]
-	list := d.field(fieldSeenBefore)
-	for i := range int(list.count) {
-		entry := d.child(list, i)
-		if !d.applies(entry, installShare) {
-			continue
-		}
-		if at := d.number(d.child(entry, installAt), keyset.Never); at >= imaged && at < b.ObservedAt {
-			b.SeenBefore = append(b.SeenBefore, Install{at, d.keys(d.child(entry, installAnchors), 0)})
-		}
-	}
-	sortInstalls(b.SeenBefore)
 }
 
 func sortInstalls(installs []Install) {

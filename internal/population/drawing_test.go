@@ -401,3 +401,44 @@ func BenchmarkBind20Million(b *testing.B) {
 		must.Have(must.Have(population.Bind(pop.Manifest, nil, p, timeline, 1)).Users())
 	}
 }
+
+func TestADateMakesAKeptStateReadOnlyUnlessOthersAreMeant(t *testing.T) {
+	for fields, want := range map[string]population.State{
+		"state: kept": population.ReadOnly,
+		"state: {mix: [{share: 99.99%, value: kept}, {share: 0.01%, value: lost}]}":      population.ReadOnly,
+		"state: {mix: [{share: 99.99%, value: kept}, {share: 0.01%, value: read-only}]}": population.Kept,
+		"updates: opaque, candidates: [{state: kept}, {state: read-only}]":               population.Kept,
+	} {
+		same(t, want, drawGroup(1, "read_only_from: 5d, "+fields)["g-1"].Behaviours[0].State)
+	}
+}
+
+func TestAFurtherScheduleKeepsTheRestartsOfTheOthers(t *testing.T) {
+	year := keyset.Span{To: testPlan().End}
+	alone := drawGroup(200, "restarts: [{mean_gap: 20d}]")
+	for _, gap := range []string{"5d", "80d"} {
+		added := 0
+		for id, d := range drawGroup(200, "restarts: [{mean_gap: 20d}, {mean_gap: "+gap+"}]") {
+			all, own := d.Behaviours[0].Restarts.During(year), alone[id].Behaviours[0].Restarts.During(year)
+			if slices.ContainsFunc(own, func(at int64) bool { return !slices.Contains(all, at) }) {
+				t.Fatalf("with %s, %s restarts at %v, and not at all of %v", gap, id, all, own)
+			}
+			added += len(all) - len(own)
+		}
+		if want := 200 * int(year.To/must.Have(input.ParseDuration(gap))); added < want*8/10 || added > want*13/10 {
+			t.Errorf("with %s, %d restarts are added, and not about %d", gap, added, want)
+		}
+	}
+}
+
+func TestAMendsInstallsHaveDrawsOfTheirOwn(t *testing.T) {
+	const push = "installs: [{at: 9d, anchors: [K2], share: 50%}]"
+	var reached [4]int
+	for _, d := range drawFiles("p.yaml",
+		"groups: [{name: g, count: 800, "+push+"}]\nmends: [{owners: [g], "+push+"}, {owners: [g], "+push+"}]") {
+		reached[len(d.Behaviours[0].Installs)]++
+	}
+	if slices.Min(reached[:]) < 70 || max(reached[0], reached[3]) > 130 {
+		t.Errorf("of 800, so many get none to all of three pushes to half of them: %v", reached)
+	}
+}

@@ -20,6 +20,8 @@ type promise struct {
 // Every mend has the same draws, so a resolver is mended at one visit, and the same ones are left out each time.
 var purposeMend = draw.NewPurpose("population.mends")
 
+var purposeMendInstalls = draw.NewPurpose("population.mends.installs")
+
 // mendsFor returns a bit for each mend that names a resolver's owner.
 func (s *Shard) mendsFor(i int, key draw.Key) uint64 {
 	if len(s.roster.mends) == 0 {
@@ -48,7 +50,11 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 			continue
 		}
 		if len(p.fields) > 0 {
-			d.behaviour(&p.values)
+			d.settings(&p.values)
+			// These join the resolver's own installs, so they must not repeat the draws of those, or of each other.
+			d.key = draw.Key(key.For(purposeMendInstalls).At(int64(m)))
+			p.values.Anchors = d.keys(d.field(fieldAnchors), p.values.Anchors)
+			d.installs(&p.values)
 		}
 		all = append(all, p)
 		for k := len(all) - 1; k > 0 && all[k-1].from > all[k].from; k-- {

@@ -1,11 +1,37 @@
 package population
 
-import "halvard.example/rollcall/keyset"
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// An Observation is one look at a resolver's anchors. Its fields mean what they do in a Behaviour.
+type Observation struct {
+	At                   int64
+	Anchors              keyset.Keys
+	Learned              []Learned
+	Observed, HasLearned bool
+}
+
+// Observation returns the i-th of SeenBefore or, after those, the behaviour's own.
+func (b *Behaviour) Observation(i int) Observation {
+	if i < len(b.SeenBefore) {
+		return b.SeenBefore[i]
+	}
+	return Observation{b.ObservedAt, b.Anchors, b.Learned, b.Observed, b.HasLearned}
+}
+
+// Stored is that of the behaviour's own Observation.
+func (b *Behaviour) Stored() (accepted, pending keyset.Keys) {
+	return b.Observation(len(b.SeenBefore)).Stored()
+}
 
 // Stored returns the keys that Learned shows as accepted, and as pending. One without an accepted key
 // does not say what is trusted, so Anchors does.
-func (b *Behaviour) Stored() (accepted, pending keyset.Keys) {
-	for _, learned := range b.Learned {
+func (o Observation) Stored() (accepted, pending keyset.Keys) {
+	for _, learned := range o.Learned {
 		if learned.PendingSince == keyset.Always {
 			accepted |= learned.Key
 		} else {
@@ -15,13 +41,59 @@ func (b *Behaviour) Stored() (accepted, pending keyset.Keys) {
 	return accepted, pending
 }
 
-// ImageAt returns the anchors that its installs have put in its image by a second.
-func (b *Behaviour) ImageAt(second int64) keyset.Keys {
-	image := b.Anchors
+// shows reports whether another observation found the same, whatever its date.
+func (o Observation) shows(other Observation) bool {
+	return o.Anchors == other.Anchors && o.HasLearned == other.HasLearned && slices.Equal(o.Learned, other.Learned)
+}
+
+// ImageAt returns the anchors that its installs have put in its image by a second, given the image before them.
+func (b *Behaviour) ImageAt(image keyset.Keys, second int64) keyset.Keys {
 	for _, install := range b.Installs {
 		if install.At <= second {
 			image = install.Anchors
 		}
 	}
 	return image
+}
+
+// observation draws one from its three values. room is a list that may be reused.
+func (d *drawing) observation(at, anchors, learned place, room []Learned) Observation {
+	o := Observation{
+		At: d.number(at, 0), Anchors: d.keys(anchors, d.roster.timeline.InitialSigners),
+		Learned: room[:0], HasLearned: learned.given(),
+	}
+	var seen keyset.Keys
+	for i := range int(learned.count) {
+		entry := d.child(learned, i)
+		if !entry.given() {
+			continue
+		}
+		if key := keyset.Keys(d.child(entry, learnedKey).value); key&^seen != 0 {
+			since := d.number(d.child(entry, learnedPendingSince), keyset.Always)
+			seen, o.Learned = seen|key, append(o.Learned, Learned{key, since})
+			o.At = max(o.At, since) // A timer cannot have been seen before it began.
+		}
+	}
+	o.Observed = o.At > 0 || at.given()
+	return o
+}
+
+// seenBefore leaves out what was seen of an image that was replaced before the plan's start.
+func (d *drawing) seenBefore(b *Behaviour, imaged int64) {
+	b.SeenBefore = b.SeenBefore[:0]
+	list := d.field(fieldSeenBefore)
+	for i := range int(list.count) {
+		entry := d.child(list, i)
+		if !d.applies(entry, installShare) {
+			continue
+		}
+		o := d.observation(
+			d.child(entry, installAt), d.child(entry, installAnchors), d.child(entry, sightingLearned), nil)
+		if o.At < b.ObservedAt && (o.At >= imaged || o.HasLearned) {
+			b.SeenBefore = append(b.SeenBefore, o)
+		}
+	}
+	if len(b.SeenBefore) > 1 {
+		slices.SortStableFunc(b.SeenBefore, func(x, y Observation) int { return cmp.Compare(x.At, y.At) })
+	}
 }

@@ -36,8 +36,8 @@ type Behaviour struct {
 	ObservedAt int64
 	// Observed is set if that date is given, so that it outranks earlier mends.
 	Observed bool
-	// SeenBefore holds the anchors of observations before that one, sorted by time.
-	SeenBefore []Install
+	// SeenBefore holds the observations before that one, sorted by time.
+	SeenBefore []Observation
 	// Mends and Installs are sorted by time. Some may lie before the plan's start.
 	Mends         []Mended
 	Installs      []Install

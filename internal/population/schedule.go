@@ -19,10 +19,8 @@ func (d *drawing) restarts(b *Behaviour) {
 			continue
 		}
 		switch s := d.schedule(entry); {
-		case s.meanGap > 0 && r.MeanGap == 0:
-			r.MeanGap, r.key = s.meanGap, draw.Key(entry.key.At(1))
-		case s.meanGap > 0: // Two Poisson processes make one, whose rate is the sum of theirs.
-			r.MeanGap = max(r.MeanGap*s.meanGap/(r.MeanGap+s.meanGap), 1)
+		case s.meanGap > 0:
+			r.addAtRandom(s.meanGap, draw.Key(entry.key.At(1)), d.roster.timeline.End)
 		case s.Every > 0:
 			r.Cycles = append(r.Cycles, s.Cycle)
 		case s.First < keyset.Never:
@@ -31,6 +29,18 @@ func (d *drawing) restarts(b *Behaviour) {
 	}
 	if len(r.Times) > 1 {
 		slices.Sort(r.Times)
+	}
+}
+
+// addAtRandom adds a Poisson process. Each keeps its own draws, so all but the most frequent are listed in Times.
+func (r *Restarts) addAtRandom(meanGap int64, key draw.Key, end int64) {
+	rarer := Restarts{MeanGap: meanGap, key: key}
+	if r.MeanGap == 0 || meanGap < r.MeanGap {
+		r.MeanGap, rarer.MeanGap = meanGap, r.MeanGap
+		r.key, rarer.key = key, r.key
+	}
+	if rarer.MeanGap > 0 {
+		r.Times = append(r.Times, rarer.During(keyset.Span{From: rarer.LastAtRandom(0), To: end})...)
 	}
 }
 
@@ -50,7 +60,7 @@ func (d *drawing) schedule(entry place) schedule {
 	return schedule{Cycle: Cycle{First: d.number(d.child(entry, scheduleAt), keyset.Never)}}
 }
 
-// longestMeanGap, about 95 years, keeps the product of two within 64 bits.
+// longestMeanGap, about 95 years, keeps the arithmetic of its draws within 64 bits.
 const longestMeanGap = 3_000_000_000
 
 // outages lists them up to the plan's end. The n-th of an entry does not depend on where that is.

@@ -123,6 +123,7 @@ const (
 	scheduleAt, scheduleEvery, scheduleMeanGap, scheduleOffset, scheduleShare, scheduleFor = 0, 1, 2, 3, 4, 5
 
 	installAt, installAnchors, installShare        = 0, 1, 2
+	sightingLearned                                = 3 // after those of an install
 	learnedKey, learnedPendingSince                = 0, 1
 	refreshEvery, refreshAtStart                   = 0, 1
 	branchShare, branchValue                       = 0, 1
@@ -159,6 +160,11 @@ var (
 		field{"at", times, required}, field{"anchors", keySets, required}, field{"share", shares, optional})
 	learnedEntry = recordOf("K2 or {key: K2, pending_since: -9d}",
 		field{"key", keys, required}, field{"pending_since", times, optional})
+	learnedList = listOf(learnedEntry, "[K1, {key: K2, pending_since: -9d}]")
+	earlierLook = mixable(&kind{example: "{at: 30d, anchors: [K1]}", added: 1, fields: []field{
+		{"at", times, optional}, {"anchors", keySets, optional}, {"share", shares, optional},
+		{"learned", learnedList, optional},
+	}})
 	anchorRefresh = recordOf("{at_start: true, every: 1d}", field{"every", gaps, optional},
 		field{"at_start", flags, optional})
 	candidate = recordOf("{software: bind, updates: automatic}")
@@ -193,7 +199,7 @@ func newResolverFields() [fieldCount]field {
 		fieldUpdates:      {name: "updates", kind: choice("automatic", "package", "manual", "opaque")},
 		fieldAnchors:      {name: "anchors", kind: keySets},
 		fieldAnchorForm:   {name: "anchor_form", kind: choice("dnskey", "ds")},
-		fieldLearned:      {name: "learned", kind: listOf(learnedEntry, "[K1, {key: K2, pending_since: -9d}]")},
+		fieldLearned:      {name: "learned", kind: learnedList},
 		fieldInstalls:     {name: "installs", kind: listOf(install, "[{at: 30d, anchors: [K1, K2]}]")},
 		fieldState:        {name: "state", kind: choice("kept", "lost", "read-only")},
 		fieldReadOnlyFrom: {name: "read_only_from", kind: times},
@@ -218,7 +224,7 @@ func newResolverFields() [fieldCount]field {
 		fieldClockSetAfter: {name: "clock_set_after", kind: gaps},
 		fieldMaxTTL:        {name: "max_ttl", kind: ttlCap},
 		fieldAssumed:       {name: "assumed", kind: assumedField},
-		fieldSeenBefore:    {name: "seen_before", kind: listOf(install, "[{at: 30d, anchors: [K1]}]")},
+		fieldSeenBefore:    {name: "seen_before", kind: listOf(earlierLook, "[{at: 30d, anchors: [K1]}]")},
 	}
 	fields[fieldCandidates].kind.max = MaxCandidates
 	candidate.fields, candidate.added = slices.Clone(fields[fieldSoftware:]), fieldCount-fieldObservedAt

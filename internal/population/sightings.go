@@ -1,55 +1,85 @@
 package population
 
 import (
-	"encoding/binary"
 	"slices"
+
+	"halvard.example/rollcall/keyset"
 )
 
-// A row has one observation, and seen_before keeps the anchors of earlier ones. Without them, a second look at a
-// resolver with fixed anchors would put in doubt all that the first had settled. They are stored like installs.
+// A row has one observation, and seen_before keeps the earlier ones. Without them, a second look at a
+// resolver would put in doubt all that the first had settled, or hide the failure that it showed.
 
-// A sighting is the stored values of a date and of the anchors seen on it.
-type sighting struct{ at, anchors string }
+// A sighting is the stored values of an observation. That of a field which is not given is empty.
+type sighting struct{ at, anchors, learned string }
 
-// planStart is the stored value of the date of a row that has no observed_at.
-var planStart = string(binary.AppendVarint([]byte{byte(opNumber)}, 0))
+func (v *fieldValues) sighting() sighting {
+	return sighting{v[fieldObservedAt], v[fieldAnchors], v[fieldLearned]}
+}
 
-// sightingsAfter returns the seen_before of a row whose observation an update has replaced.
+// sightingsAfter returns the seen_before of a row whose observation an update may have replaced.
 // start is the plan's, in seconds since 1970.
 func sightingsAfter(was, is *fieldValues, start int64) string {
-	now, dated := secondsOf(is[fieldObservedAt], start)
+	last := was.sighting()
+	if last == is.sighting() {
+		return was[fieldSeenBefore]
+	}
+	now, dated := is.sighting().date(start)
 	seen, plain := sightingsIn(was[fieldSeenBefore])
 	if !dated || !plain {
 		return was[fieldSeenBefore]
 	}
-	if last, ok := was.sighting(); ok && is[fieldLearned] == "" {
+	if last != (sighting{}) && !last.isDrawn() { // A draw would come out otherwise in another field.
 		seen = append(seen, last)
 	}
 	// An observation that is dated no later than another corrects it.
 	seen = slices.DeleteFunc(seen, func(s sighting) bool {
-		at, ok := secondsOf(s.at, start)
-		return !ok || at >= now
+		at, ok := s.date(start)
+		return ok && at >= now
 	})
-	// One between two that are the same adds nothing, so monthly updates do not make the list grow.
-	if n := len(seen); n > 1 && seen[n-2].anchors == seen[n-1].anchors && seen[n-1].anchors == is[fieldAnchors] {
-		seen = seen[:n-1]
-	}
+	// The row's own observation may still be corrected, so it makes no other needless.
+	seen = withoutRepeats(seen, func(a, b sighting) bool { return a.anchors == b.anchors && a.learned == b.learned })
 	return encodeSightings(seen[max(len(seen)-maxItems, 0):])
 }
 
-// sighting returns a row's own observation, if that is one of anchors alone.
-func (v *fieldValues) sighting() (s sighting, ok bool) {
-	s = sighting{at: v[fieldObservedAt], anchors: v[fieldAnchors]}
-	if s.at == "" {
-		s.at = planStart
+// withoutRepeats drops each observation that lies between two like it, so monthly updates do not make a list grow.
+func withoutRepeats[T any](seen []T, alike func(a, b T) bool) (kept []T) {
+	for i, s := range seen {
+		if i == 0 || i == len(seen)-1 || !alike(seen[i-1], s) || !alike(s, seen[i+1]) {
+			kept = append(kept, s)
+		}
 	}
-	if s.anchors == "" || v[fieldLearned] != "" || v[fieldCandidates] != "" {
-		return s, false
+	return kept
+}
+
+func (s sighting) isDrawn() bool {
+	var drawn func(n node) bool
+	drawn = func(n node) bool { return drawOps[n.name] != opAbsent || slices.ContainsFunc(n.children, drawn) }
+	for field, stored := range map[int]string{fieldObservedAt: s.at, fieldAnchors: s.anchors, fieldLearned: s.learned} {
+		if stored == "" {
+			continue
+		}
+		if value, err := decodeCell(field, stored); err != nil || drawn(value) {
+			return true
+		}
 	}
-	// A draw would come out otherwise in another field.
-	anchors, err := decodeCell(fieldAnchors, s.anchors)
-	drawn := func(n node) bool { return n.shape != scalar }
-	return s, err == nil && anchors.shape == sequence && !slices.ContainsFunc(anchors.children, drawn)
+	return false
+}
+
+// date returns the one that drawing.observation gives, unless that is drawn.
+func (s sighting) date(start int64) (seconds int64, ok bool) {
+	if s.at != "" {
+		seconds, ok = secondsOf(s.at, start)
+		if !ok {
+			return 0, false
+		}
+	}
+	entries, _ := recordsIn(s.learned, learnedEntry)
+	for _, entry := range entries {
+		if since, ok := secondsOf(entry[learnedPendingSince], start); ok {
+			seconds = max(seconds, since)
+		}
+	}
+	return seconds, true
 }
 
 // secondsOf reads a stored time that is not drawn.
@@ -61,12 +91,12 @@ func secondsOf(stored string, start int64) (seconds int64, ok bool) {
 	case opDate:
 		return in.Int() - start, true
 	default:
-		return 0, false
+		return keyset.Always, false
 	}
 }
 
-// sightingsIn reads a stored seen_before. plain is false if it is more than a list of dates and anchors.
-func sightingsIn(stored string) (seen []sighting, plain bool) {
+// recordsIn splits a stored list of records into their stored fields. plain is false if it holds anything else.
+func recordsIn(stored string, k *kind) (records [][]string, plain bool) {
 	if stored == "" {
 		return nil, true
 	}
@@ -74,21 +104,30 @@ func sightingsIn(stored string) (seen []sighting, plain bool) {
 	if op(in.Byte()) != opList {
 		return nil, false
 	}
-	next := func(field int) string {
-		before := in.Rest
-		decodeValue(&in, install.fields[field].kind, 0)
-		return before[:len(before)-len(in.Rest)]
-	}
 	for range in.upTo(maxItems) {
-		if op(in.Byte()) != opRecord || in.upTo(len(install.fields)) != len(install.fields) {
+		if op(in.Byte()) != opRecord {
 			return nil, false
 		}
-		seen = append(seen, sighting{at: next(installAt), anchors: next(installAnchors)})
-		if op(in.Byte()) != opAbsent {
-			return nil, false
+		record := make([]string, len(k.fields))
+		for f := range in.upTo(len(k.fields)) {
+			before := in.Rest
+			if _, written := decodeValue(&in, k.fields[f].kind, 0); written {
+				record[f] = before[:len(before)-len(in.Rest)]
+			}
 		}
+		records = append(records, record)
 	}
-	return seen, in.Done()
+	return records, in.Done()
+}
+
+// sightingsIn reads a stored seen_before. plain is false if an entry is drawn, or has a share.
+func sightingsIn(stored string) (seen []sighting, plain bool) {
+	entries, plain := recordsIn(stored, earlierLook)
+	for _, entry := range entries {
+		seen = append(seen, sighting{entry[installAt], entry[installAnchors], entry[sightingLearned]})
+		plain = plain && entry[installShare] == ""
+	}
+	return seen, plain
 }
 
 func encodeSightings(seen []sighting) string {
@@ -98,9 +137,17 @@ func encodeSightings(seen []sighting) string {
 	var e encoder
 	e.number(opList, int64(len(seen)))
 	for _, s := range seen {
-		e.number(opRecord, int64(len(install.fields)))
-		e.out = append(append(e.out, s.at...), s.anchors...)
-		e.out = append(e.out, byte(opAbsent))
+		fields := []string{installAt: s.at, installAnchors: s.anchors, installShare: "", sightingLearned: s.learned}
+		if s.learned == "" {
+			fields = fields[:sightingLearned]
+		}
+		e.number(opRecord, int64(len(fields)))
+		for _, stored := range fields {
+			if stored == "" {
+				stored = string(rune(opAbsent))
+			}
+			e.out = append(e.out, stored...)
+		}
 	}
 	return string(e.out)
 }

@@ -1,7 +1,6 @@
 package population
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -53,7 +52,10 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 				return err
 			}
 		}
-		rows, changes[i] = updateRows(rows, news[boundary(i):boundary(i+1)], r.start)
+		rows, changes[i], err = updateRows(rows, news[boundary(i):boundary(i+1)], r.start, to.files)
+		if err != nil {
+			return err
+		}
 		upstreams, err := upstreamsOf(rows)
 		gathered.add(rows, upstreams, nil)
 		return err
@@ -88,7 +90,7 @@ func readUpdates(sources []Source) ([]row, error) {
 }
 
 // updateRows merges two sorted lists of rows.
-func updateRows(stored, news []row, start int64) (rows []row, changes []Change) {
+func updateRows(stored, news []row, start int64, files []string) (rows []row, changes []Change, _ error) {
 	rows = make([]row, 0, max(len(stored), len(news)))
 	names := map[fieldSet][]string{}
 	for _, update := range news {
@@ -99,7 +101,10 @@ func updateRows(stored, news []row, start int64) (rows []row, changes []Change) 
 			rows, changes = append(rows, update), append(changes, Change{ID: update.id, Added: true})
 			continue
 		}
-		updated, differing := stored[0].updatedBy(update, start)
+		updated, differing, err := stored[0].updatedBy(update, start)
+		if err != nil {
+			return nil, nil, err.At(files[update.file], int(update.line))
+		}
 		rows, stored = append(rows, updated), stored[1:]
 		if differing != 0 {
 			if names[differing] == nil {
@@ -108,47 +113,7 @@ func updateRows(stored, news []row, start int64) (rows []row, changes []Change) 
 			changes = append(changes, Change{ID: update.id, Fields: names[differing]})
 		}
 	}
-	return append(rows, stored...), changes
-}
-
-// updatedBy returns the row with the fields that another gives, and which of its fields that changed.
-func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet) {
-	was, given := r.byField(), update.byField()
-	if update.unanswered {
-		given[fieldUpdates] = "" // The stored row has the answer.
-	}
-	is := was
-	if given[fieldObservedAt] != "" && given[fieldAnchors] != "" {
-		is[fieldLearned] = "" // A new look that found nothing learned must not lend its date to an old one that did.
-	}
-	if given[fieldUpdates] != "" {
-		is[fieldCandidates] = "" // They say in what way it is opaque, and a row without any knows of none.
-	}
-	for f, value := range given {
-		is[f] = cmp.Or(value, is[f])
-	}
-	if is[fieldAssumed] != was[fieldAssumed] {
-		// What an importer had to assume is no news where the stored row has the answer.
-		unchanged := is
-		unchanged[fieldAssumed] = was[fieldAssumed]
-		if slices.Equal(assumedIn(is.encode()), assumedIn(unchanged.encode())) {
-			is = unchanged
-		}
-	}
-	for f := range is {
-		if is[f] != was[f] {
-			differing |= 1 << f
-		}
-	}
-	if differing&(1<<fieldObservedAt) != 0 && given[fieldSeenBefore] == "" {
-		is[fieldSeenBefore] = sightingsAfter(&was, &is, start)
-	}
-	if update.group != DefaultGroup && update.group != r.group {
-		r.group = update.group
-		differing |= groupBit
-	}
-	r.cells, r.origin = is.encode(), update.origin
-	return r, differing
+	return append(rows, stored...), changes, nil
 }
 
 // fieldValues holds a row's stored values. That of a field which is not given is empty.

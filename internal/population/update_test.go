@@ -30,13 +30,28 @@ func TestAnUpdateGivesWhatTheEditedInventoryWould(t *testing.T) {
 		{"another upstream", "id,upstream\na,\nb,\nc,a", "id,upstream\nc,b", "id,upstream\na,\nb,\nc,b",
 			"[{c false [upstream]}]"},
 		{"a look that finds nothing learned", "id,anchors,learned,observed_at\na,K1,K2,50d",
-			"id,anchors,learned,observed_at\na,K1,,60d", "id,anchors,observed_at\na,K1,60d",
+			"id,anchors,learned,observed_at\na,K1,,60d", "id,anchors,observed_at,seen_before\na,K1,60d,at 50d anchors K1 learned K2",
 			"[{a false [learned observed_at]}]"},
 		{"a second look at fixed anchors", "id,anchors\na,K1", "id,anchors,observed_at\na,K1 K2,60d",
-			"id,anchors,observed_at,seen_before\na,K1 K2,60d,at 0s anchors K1", "[{a false [anchors observed_at]}]"},
-		{"a third that is the same", "id,anchors,observed_at,seen_before\na,K2,60d,at 2027-01-20 anchors K2",
-			"id,observed_at\na,90d", "id,anchors,observed_at,seen_before\na,K2,90d,at 2027-01-20 anchors K2",
+			"id,anchors,observed_at,seen_before\na,K1 K2,60d,anchors K1", "[{a false [anchors observed_at]}]"},
+		{"one at a state", "id,learned,observed_at\na,K1 K2@9d,20d", "id,learned,observed_at\na,K1 K2,60d",
+			"id,learned,observed_at,seen_before\na,K1 K2,60d,at 20d learned K1 K2@9d", "[{a false [learned observed_at]}]"},
+		{"one dated by its timer", "id,learned,observed_at\na,K1,20d", "id,learned\na,K1 K2@30d",
+			"id,learned,observed_at,seen_before\na,K1 K2@30d,20d,at 20d learned K1", "[{a false [learned]}]"},
+		{"one at the default anchors", "id,observed_at\na,20d", "id,anchors,observed_at\na,K2,60d",
+			"id,anchors,observed_at,seen_before\na,K2,60d,at 20d", "[{a false [anchors observed_at]}]"},
+		{"a third that is the same, and may yet be corrected",
+			"id,anchors,observed_at,seen_before\na,K2,60d,at 9d anchors K2", "id,observed_at\na,90d",
+			"id,anchors,observed_at,seen_before\na,K2,90d,at 9d anchors K2; at 60d anchors K2",
 			"[{a false [observed_at]}]"},
+		{"a fourth", "id,anchors,observed_at,seen_before\na,K2,90d,at 9d anchors K2; at 60d anchors K2",
+			"id,observed_at\na,99d", "id,anchors,observed_at,seen_before\na,K2,99d,at 9d anchors K2; at 90d anchors K2",
+			"[{a false [observed_at]}]"},
+		{"a look at what the candidates only guess", `id,updates,anchors,observed_at,candidates
+a,opaque,K1,9d,"[{tcp: no}, {anchors: [K1, K2]}, {anchors: [K1], assumed: [upstream]}]"`,
+			"id,anchors,observed_at,tcp\na,K2,60d,yes", `id,updates,anchors,observed_at,tcp,seen_before,candidates
+a,opaque,K2,60d,yes,at 9d anchors K1,"[{}, {seen_before: [{at: 9d, anchors: [K1, K2]}]}, ` +
+				`{anchors: [K1], assumed: [upstream]}]"`, "[{a false [candidates anchors tcp observed_at]}]"},
 		{"a third that is not", "id,anchors,observed_at,seen_before\na,K1,60d,at 9d anchors K1",
 			"id,anchors,observed_at\na,K2,2027-04-01",
 			"id,anchors,observed_at,seen_before\na,K2,2027-04-01,at 9d anchors K1; at 60d anchors K1",
@@ -85,8 +100,11 @@ func TestAnUpdateReachesEveryChunk(t *testing.T) {
 }
 
 func TestAnUpdateNamesItsOwnBadLine(t *testing.T) {
-	for _, update := range []string{"id,users\na,2\na,3", "id,upstream\nb,\na,nobody", "id,users\nb,2\na,many"} {
-		if _, _, err := updated(t, "id\na\nb", update); err == nil || !strings.Contains(err.Error(), "update.csv:3") {
+	for _, update := range []string{
+		"id,users\na,2\na,3", "id,upstream\nb,\na,nobody", "id,users\nb,2\na,many",
+		"id,software\nb,bind\na,bind",
+	} {
+		if _, _, err := updated(t, "id,software\na,\nb,knot", update); err == nil || !strings.Contains(err.Error(), "update.csv:3") {
 			t.Errorf("%q gives %v", update, err)
 		}
 	}

@@ -96,11 +96,13 @@ func TestDroppingThoseInDoubtOpensNoGate(t *testing.T) {
 
 func TestOnlyDatesAndNewerObservationsMayTurnAPhaseUnmarked(t *testing.T) {
 	const seen = "observed_at: 5d|anchors: [K1, K2], observed_at: "
+	const kept = ", seen_before: [{at: 5d}]"
 	const later = "60d, sign: [K2]}\n  - {id: revoke, at: 80d|85d, sign: [K2]}\n  - {id: revoke, at: 99d"
 	for _, c := range []struct{ name, plan, resolvers, shown string }{
 		{"later dates", later, "", ""},
-		{"a newer observation", "", seen + "9d", ""},
-		{"both", later, seen + "9d", ""},
+		{"a newer observation", "", seen + "9d" + kept, ""},
+		{"both", later, seen + "9d" + kept, ""},
+		{"one that erases the first", "", seen + "9d", "changed the anchors, observed_at of 1 resolver"},
 		{"an observation of the same date", "", seen + "5d", "changed the anchors of 1 resolver"},
 		{"an older observation", "", seen + "4d", "changed the anchors, observed_at of 1 resolver"},
 		{"an observation that also says more", "", seen + "9d, repair_after: 1h", "repair_after of 1 resolver"},

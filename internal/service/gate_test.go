@@ -39,9 +39,9 @@ func TestAnIrreversibleActionLeavesThePlanOnlyWithAReason(t *testing.T) {
 
 func TestEvidenceFromAfterAStepIsNoEvidenceForIt(t *testing.T) {
 	for date, want := range map[string]fault.Kind{"79d": "", "81d": fault.Refused} {
-		const automatic = "groups: [{name: isp, count: 24, learned: [K2], observed_at: 50d}]"
+		const automatic = "groups: [{name: isp, count: 24, learned: [K1, K2], observed_at: 50d}]"
 		c := realRollover(t, automatic, 2)
-		amendResolvers(t, c, edited(automatic, "50d|"+date))
+		amendResolvers(t, c, edited(automatic, "50d|"+date+", seen_before: [{at: 50d, learned: [K1, K2]}]"))
 		err := revokeWithoutReason(t, c)
 		if fault.KindOf(err) != want || err != nil && !strings.Contains(err.Error(), "evidence") {
 			t.Errorf("observed on %s: got %v", date, err)

@@ -53,7 +53,10 @@ func mayBeMonths(unit string, previous int64) bool {
 	return false
 }
 
-var errMonths = errors.New("there are no months, since they vary")
+var (
+	errMonths  = errors.New("there are no months, since they vary")
+	errSeveral = errors.New("looks like several durations")
+)
 
 // cutTerm splits the first number and its unit from a duration.
 func cutTerm(text string) (number, unit, rest string) {
@@ -67,7 +70,13 @@ func cutTerm(text string) (number, unit, rest string) {
 }
 
 // ParseDuration reads "90s", "45d12h", "-4d", "1.5h" or "30 days" as whole seconds.
-func ParseDuration(text string) (int64, error) {
+// The units must fall, since "70d, 100d" is a list that has lost its brackets.
+func ParseDuration(text string) (int64, error) { return parseDuration(text, true) }
+
+// SumDuration is ParseDuration with the units in any order, for text that is stored as it was written.
+func SumDuration(text string) (int64, error) { return parseDuration(text, false) }
+
+func parseDuration(text string, falling bool) (int64, error) {
 	rest, negative := cutSign(strings.TrimSpace(text))
 	if rest == "0" {
 		return 0, nil
@@ -83,7 +92,12 @@ func ParseDuration(text string) (int64, error) {
 			return 0, fault.BadInputf("the duration %s may mean months, and %w", Quote(text), errMonths).
 				WithFix("write days like 90d, or minutes like 3m")
 		}
+		before := unit
 		unit = unitSeconds(strings.ToLower(name))
+		if falling && !first && unit >= before {
+			return 0, fault.BadInputf("%s %w", Quote(text), errSeveral).
+				WithFix("write one like 45d12h, with the largest unit first, or several like [30d, 45d]")
+		}
 		seconds, exact, ok := scaleDecimal(number, unit)
 		if !ok || unit == 0 {
 			return 0, fault.BadInputf("%s is not a duration", Quote(text)).WithFix("write it like 90s, 48h or 45d12h")
@@ -204,7 +218,7 @@ func ParseTime(text string) (Time, error) {
 		return Time{Seconds: date.Unix(), Absolute: true}, nil
 	case yearLast.MatchString(text):
 		return Time{}, err
-	case isDigits(text), errors.Is(durationErr, errMonths):
+	case isDigits(text), errors.Is(durationErr, errMonths), errors.Is(durationErr, errSeveral):
 		return Time{}, durationErr
 	}
 	return Time{}, fault.BadInputf("%s is not a time", Quote(text)).

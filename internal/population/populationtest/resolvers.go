@@ -149,7 +149,10 @@ func (g *generator) behaviour() map[string]string {
 		{"max_ttl", 8, g.oneOf("0s", "1h", "3d")},
 	})
 	if fields["observed_at"] != "" && rarely(g, false, true) {
-		fields["seen_before"] = g.some(2, g.install)
+		fields["seen_before"] = g.some(3, func() string {
+			return "{at: " + g.time() + g.maybe(50, "anchors", g.anchors()) +
+				g.maybe(60, "learned", g.some(3, g.learned)) + "}"
+		})
 	}
 	return fields
 }

@@ -17,6 +17,9 @@ func (r *Resolver) begin() {
 	r.life.image, r.Timers.Restart.Next = b.Anchors, keyset.Never
 	r.life.clockSetAt, r.upkeep = keyset.Never, upkeep{repairAt: keyset.Never, refreshAt: keyset.Never}
 	r.awaitEvidence(0)
+	if r.tracksKeys() {
+		r.life.image = b.Observation(max(r.lastLook(), 0)).Anchors
+	}
 	r.seed()
 	r.recall()
 

@@ -18,8 +18,9 @@ import (
 // has the key when it would have had it unobserved. A set that it cannot verify even so is assumed to validate, and
 // that time is in doubt. None of this may depend on later steps, which are no part of an earlier phase's key.
 //
-// Fixed anchors may have been seen before (seen_before). It then goes from one observation to the next, and between
-// two of them holds the keys that both show. That time is open only if they differ.
+// It may have been seen before (seen_before). It then goes from one observation to the next, and between two of them
+// starts with the keys that both show, and with the hold-downs that the second confirms. That time is open only if
+// they differ.
 type evidence struct {
 	// awaited is set before the observation, and open if it may by then have held other keys.
 	awaited, open bool
@@ -37,19 +38,24 @@ func (r *Resolver) awaitEvidence(now int64) {
 		return
 	}
 	r.evidence = evidence{awaited: true, next: b.ObservedAt}
-	for _, seen := range slices.Backward(r.sightings()) {
+	for _, seen := range slices.Backward(b.SeenBefore) {
 		if seen.At > max(b.Born, now) {
 			r.evidence.next = seen.At
 		}
 	}
 	observed := r.observedKeys()
 	stuck := observed&r.World.InitialSigners != 0 && observed&^(r.World.InitialSigners|r.World.OtherKey()) == 0
-	if last, seen := r.seenBy(r.evidence.next - 1); seen {
-		r.life.image, stuck = last, (last^observed)&^r.World.OtherKey() == 0
+	if i := r.lastLook(); i != noLook {
+		last := r.keysShown(b.Observation(i))
+		stuck = (last^observed)&^r.World.OtherKey() == 0
+		if !r.tracksKeys() {
+			r.life.image = last
+		}
 	}
 	r.evidence.open = !stuck || b.State == population.Lost
 	hasLearnt := observed&^(r.World.InitialSigners|r.World.OtherKey()) != 0
-	r.automatic = r.automatic && hasLearnt && b.State != population.ReadOnly
+	probing := r.automatic && now > 0 // Once it probes it goes on, and learnable hides what it must not learn.
+	r.automatic = r.tracksKeys() && (hasLearnt || probing) && b.State != population.ReadOnly
 	r.blame.missed = ^observed
 }
 
@@ -75,58 +81,70 @@ func (r *Resolver) observeUnobserved(kind Event, now int64, got *reply) {
 	r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
 }
 
-// sightings returns the observations before the last. They say nothing of anchors that follow RFC 5011.
-func (r *Resolver) sightings() []population.Install {
-	if r.tracksKeys() {
-		return nil
+const noLook = -1
+
+// lookBy returns the place of the last observation that is dated no later than a time, or noLook.
+func (r *Resolver) lookBy(at int64) int {
+	i := len(r.behaviour.SeenBefore)
+	for i > noLook && r.behaviour.Observation(i).At > at {
+		i--
 	}
-	return r.behaviour.SeenBefore
+	return i
 }
 
-// seenBy returns the anchors of the latest of those observations up to a time, if there is one.
-func (r *Resolver) seenBy(at int64) (anchors keyset.Keys, seen bool) {
-	for _, s := range slices.Backward(r.sightings()) {
-		if s.At <= at {
-			return s.Anchors, true
-		}
+// lastLook returns the place of the observation that it goes on from, or noLook while it awaits the first.
+func (r *Resolver) lastLook() int {
+	if r.evidence.awaited {
+		return r.lookBy(r.evidence.next - 1)
 	}
-	return 0, false
+	return len(r.behaviour.SeenBefore)
 }
 
 // observedKeys returns the keys that it is seen to trust at the observation that it awaits.
-func (r *Resolver) observedKeys() keyset.Keys { return r.keysObservedAt(r.evidence.next) }
+func (r *Resolver) observedKeys() keyset.Keys {
+	return r.keysShown(r.behaviour.Observation(r.lookBy(r.evidence.next)))
+}
 
-// keysObservedAt returns the keys that it is seen to trust at a time, which must be that of an observation or later.
-func (r *Resolver) keysObservedAt(at int64) keyset.Keys {
-	if at < r.behaviour.ObservedAt {
-		anchors, _ := r.seenBy(at)
-		return anchors
-	}
-	b := r.behaviour
-	accepted, pending := b.Stored()
+// keysShown returns the keys that an observation shows it to trust.
+func (r *Resolver) keysShown(o population.Observation) keyset.Keys {
+	accepted, pending := o.Stored()
 	switch {
 	case accepted != 0 && r.tracksKeys(): // A program that has a state ignores its image.
 		return accepted
 	case accepted != 0: // Fixed anchors are the image's, and it was seen to have no others than these.
-		return cmp.Or(accepted&(b.Anchors|b.ImageAt(b.ObservedAt-1)), r.World.OtherKey())
+		return cmp.Or(accepted&(o.Anchors|r.behaviour.ImageAt(o.Anchors, o.At-1)), r.World.OtherKey())
 	case r.tracksKeys():
-		return b.Anchors &^ pending
+		return o.Anchors &^ pending
 	}
-	return b.Anchors
+	return o.Anchors
+}
+
+// mayKeep returns the keys that it can hold from before the observation that it awaits, up to that.
+// One with a state may meanwhile have seen the initial signers revoked.
+func (r *Resolver) mayKeep() keyset.Keys {
+	switch {
+	case !r.evidence.awaited:
+		return ^keyset.Keys(0)
+	case r.automatic && r.behaviour.Observation(r.lookBy(r.evidence.next)).HasLearned:
+		return r.observedKeys() | r.World.InitialSigners
+	}
+	return r.observedKeys()
 }
 
 // seedUnobserved gives it the anchors that it starts from before the observation.
 func (r *Resolver) seedUnobserved() {
-	observed := r.observedKeys()
-	anchors := observed & r.World.InitialSigners
-	if r.schedules.install > 0 {
-		anchors |= observed & r.life.image
-	}
-	if _, seen := r.seenBy(r.evidence.next - 1); seen {
-		anchors = observed & r.life.image
-	}
-	if r.automatic && r.behaviour.HasLearned { // It began from its image, and may since have seen those keys revoked.
-		anchors |= r.behaviour.Anchors & r.World.InitialSigners
+	b, observed := r.behaviour, r.observedKeys()
+	var anchors keyset.Keys
+	switch i := r.lastLook(); {
+	case i == noLook:
+		anchors = observed&r.World.InitialSigners | b.Observation(0).Anchors&r.World.InitialSigners&r.mayKeep()
+		if r.schedules.install > 0 {
+			anchors |= observed & r.life.image
+		}
+	case r.tracksKeys() && b.State != population.Lost:
+		anchors = r.keysShown(b.Observation(i)) & r.mayKeep()
+	default:
+		anchors = r.life.image & r.mayKeep()
 	}
 	r.store.Seed(r.profile, r.supported, anchors, false)
 	r.store.Off = r.store.Off && !r.evidence.open
@@ -136,24 +154,25 @@ func (r *Resolver) seedUnobserved() {
 // key. Its verdict for that phase is then given from the observation on. The doubt still counts for the decision.
 func (r *Resolver) observationClears(doubt, phase keyset.Span) bool {
 	w, at := r.World, doubt.To
-	observed := at == r.behaviour.ObservedAt ||
-		slices.ContainsFunc(r.sightings(), func(s population.Install) bool { return s.At == at })
-	return len(r.Upstreams) == 0 && observed && phase.Contains(at) &&
-		signers(&w.Sets[w.SetAt(at)])&r.keysObservedAt(at) != 0
+	i := r.lookBy(at)
+	if i == noLook || len(r.Upstreams) > 0 || !phase.Contains(at) {
+		return false
+	}
+	o := r.behaviour.Observation(i)
+	return o.At == at && signers(&w.Sets[w.SetAt(at)])&r.keysShown(o) != 0
 }
 
 // adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver,
 // so it keeps its cache, and its next probe is somewhere in its cycle.
 func (r *Resolver) adoptEvidence(now int64) {
 	if now < r.behaviour.ObservedAt {
-		assumed := r.evidence.assumed
+		doubted := r.evidence.assumed && signers(&r.World.Sets[r.World.SetAt(now)])&r.observedKeys() == 0
 		r.awaitEvidence(now)
-		r.seed()
-		r.evidence.assumed = assumed && signers(&r.World.Sets[r.World.SetAt(now)])&r.life.image == 0
-		return
+		r.evidence.assumed = doubted
+	} else {
+		r.evidence = evidence{next: keyset.Never}
+		r.automatic = r.tracksKeys()
 	}
-	r.evidence = evidence{next: keyset.Never}
-	r.automatic = r.tracksKeys()
 	r.takeObserved(now)
 	set := &r.World.Sets[r.served(int(r.route.Home), now)]
 	if r.automatic && !r.store.Off && r.life.on && !r.life.crashed {
@@ -164,24 +183,31 @@ func (r *Resolver) adoptEvidence(now int64) {
 // takeObserved gives the resolver the anchors of its last observation.
 func (r *Resolver) takeObserved(now int64) {
 	b, forecast := r.behaviour, r.store
-	trusted := r.keysObservedAt(b.ObservedAt)
-	accepted, _ := b.Stored()
-	if !b.HasLearned || !r.automatic && (b.Observed || accepted != 0) {
+	i := r.lastLook()
+	o := b.Observation(i)
+	trusted := r.keysShown(o)
+	accepted, _ := o.Stored()
+	switch {
+	case !o.HasLearned || !r.tracksKeys() && (o.Observed || accepted != 0):
 		r.life.image = trusted
+	case i > 0 && o.Anchors != b.Observation(i-1).Anchors:
+		r.life.image = o.Anchors
 	}
 	r.seed()
-	if r.automatic && (r.life.born || b.HasLearned) {
+	if r.automatic && (r.life.born || o.HasLearned) {
+		trusted &= r.mayKeep()
 		stored := trusted
 		if accepted == 0 && r.life.born {
 			stored = r.storable(&forecast, trusted, now)
 		}
 		r.store.Seed(r.profile, r.supported, trusted, b.AnchorsAsDS)
 		r.store.ResumeWith(stored, &forecast)
-		r.holdLearned()
+		r.holdLearned(o)
+		r.store.Off = r.store.Off && !r.evidence.open
 	}
 	r.life.frozen = nil
 	r.freezeIfReadOnly(now)
-	if r.life.born && b.Observed {
+	if r.life.born && o.Observed && !r.evidence.awaited {
 		r.blame.missed, r.blame.forgotten = 0, 0
 		r.miss(r.World.publishedAt(now))
 	}
@@ -208,10 +234,10 @@ func (r *Resolver) storable(forecast *rfc5011.Store, image keyset.Keys, now int6
 }
 
 // holdLearned starts the hold-downs that were seen to be running.
-func (r *Resolver) holdLearned() {
-	for _, learned := range r.behaviour.Learned {
-		if learned.PendingSince != keyset.Always {
-			firstSeen := &r.World.Sets[r.World.SetAt(min(learned.PendingSince, r.behaviour.ObservedAt-1))]
+func (r *Resolver) holdLearned(o population.Observation) {
+	for _, learned := range o.Learned {
+		if learned.PendingSince != keyset.Always && learned.Key&r.mayKeep() != 0 {
+			firstSeen := &r.World.Sets[r.World.SetAt(min(learned.PendingSince, o.At-1))]
 			r.store.Hold(learned.Key, firstSeen, r.clock.elapsed(learned.PendingSince))
 		}
 	}

@@ -42,8 +42,11 @@ type past struct {
 // recall takes the resolver through its life before the plan's start.
 func (r *Resolver) recall() {
 	p := past{Resolver: r, observedAt: keyset.Never}
-	if b := r.behaviour; !r.evidence.awaited && (b.Observed || b.HasLearned) {
-		p.observedAt = min(b.ObservedAt, 0)
+	last := r.lastLook()
+	if last != noLook && (!r.evidence.awaited || r.tracksKeys()) {
+		if o := r.behaviour.Observation(last); o.Observed || o.HasLearned {
+			p.observedAt = min(o.At, 0)
+		}
 	}
 	if len(r.Upstreams) > 0 {
 		p.lag = 1 + r.key.For(purposeAge).Below(-1, max(r.World.Sets[0].TTL, 1))
@@ -60,8 +63,8 @@ func (r *Resolver) recall() {
 			r.addKeys(m.Keys)
 		}
 	}
-	if last, seen := r.seenBy(r.evidence.next - 1); seen && r.evidence.awaited {
-		r.life.image = last
+	if last != noLook && r.evidence.awaited && !r.tracksKeys() {
+		r.life.image = r.keysShown(r.behaviour.Observation(last))
 		r.seed()
 	}
 }

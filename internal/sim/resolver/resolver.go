@@ -253,8 +253,9 @@ type Snapshot struct {
 	Mends int
 	// Unobserved is set before its anchors are observed, and ClockUnset between a start and the setting of its clock.
 	Unobserved, ClockUnset bool
-	// ObservedAt is when its anchors are next observed.
+	// ObservedAt is when its anchors are next observed, and Awaited the keys that it is then seen to trust.
 	ObservedAt int64
+	Awaited    keyset.Keys
 	// MayTimeOut is set while its cache may be too slow for it.
 	MayTimeOut bool
 	// Reloaded is what Anchors was at its last start, before any fetch.
@@ -277,6 +278,9 @@ func (r *Resolver) Snapshot(now int64) Snapshot {
 		HoldDownEnd: r.clock.timeOf(r.store.HoldDownEnd(r.clock.elapsed(now))),
 	}
 	s.Mends = int(r.life.mends)
+	if r.evidence.awaited {
+		s.Awaited = r.observedKeys()
+	}
 	s.MayTimeOut, _ = r.mayTimeOut(now)
 	if r.seen != NoSet {
 		s.Seen = &r.World.Sets[r.seen]

@@ -20,6 +20,8 @@ type narrator struct {
 	behaviour *population.Behaviour
 	promises  []population.Mended
 	caches    []sharedCache
+	// candidate is set if the behaviour is only a guess.
+	candidate bool
 
 	timeline timeline
 	// announced is the last phase whose step has been told.
@@ -33,6 +35,14 @@ type narrator struct {
 	holdDownMoving bool
 	// lessons holds the remedies that are particular to its failures.
 	lessons []advice
+}
+
+// observed begins a sentence on the keys of an observation. A candidate may have its own, which nobody saw.
+func (n *narrator) observed() string {
+	if n.candidate {
+		return "It is observed, and as this candidate it then trusts"
+	}
+	return "It is observed to trust"
 }
 
 func (n *narrator) narrate(key draw.Key, b *population.Behaviour, account *resolver.Account) ([]Event, error) {
@@ -65,10 +75,10 @@ func (n *narrator) tellOutsideHelp(c *change) (replaced bool) {
 	}
 	switch {
 	case was.Unobserved && !is.Unobserved:
-		n.tell(c.now, Anchors, "It is observed to trust %s.%s", n.keys(is.Anchors.Trusted), n.holdDown(*is))
+		n.tell(c.now, Anchors, "%s %s.%s", n.observed(), n.keys(is.Anchors.Trusted), n.holdDown(*is))
 		return true
 	case is.ObservedAt != was.ObservedAt:
-		n.tell(c.now, Anchors, "It is observed to trust %s.", n.keys(is.Image))
+		n.tell(c.now, Anchors, "%s %s.%s", n.observed(), n.keys(was.Awaited), n.holdDown(*is))
 		return true
 	case is.Refreshes != was.Refreshes && !c.cycledPower():
 		n.tell(c.now, Anchors, "A helper brings its anchors up to date, and it now trusts %s.",

@@ -136,7 +136,10 @@ func Tell(setting Setting, index int) (*Story, error) {
 	accounts := make([]resolver.Account, len(drawn.Behaviours))
 	var lessons []advice
 	for k := range drawn.Behaviours {
-		n := narrator{Setting: setting, behaviour: &drawn.Behaviours[k], promises: drawn.Behaviours[k].Mends}
+		n := narrator{
+			Setting: setting, behaviour: &drawn.Behaviours[k], promises: drawn.Behaviours[k].Mends,
+			candidate: drawn.Opaque,
+		}
 		for _, upstream := range n.behaviour.Upstreams {
 			cache, err := setting.replayCache(upstream)
 			if err != nil {

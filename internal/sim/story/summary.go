@@ -21,7 +21,7 @@ func (n *narrator) describe(b *population.Behaviour) []string {
 			parts = append(parts, fmt.Sprintf(format, args...))
 		}
 	}
-	add(true, "image holds %s", n.keys(b.ImageAt(-1)))
+	add(true, "image holds %s", n.keys(b.ImageAt(b.Observation(0).Anchors, -1)))
 	add(b.ObservedAt != 0, "observed on %s", n.date(b.ObservedAt))
 	add(b.Validation == population.Permissive, "permissive")
 	add(b.Validation == population.Off, "validation off")

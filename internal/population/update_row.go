@@ -1,0 +1,135 @@
+package population
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// updatedBy returns the row with the fields that another gives, and which of its fields that changed.
+func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet, err *fault.Error) {
+	was, given := r.byField(), update.byField()
+	if update.unanswered {
+		given[fieldUpdates] = "" // The stored row has the answer.
+	}
+	if was.mayBeUnanswered() && given[fieldSoftware] != "" && given[fieldUpdates] == "" {
+		return r, 0, fault.BadInputf("%s is opaque, and its software alone does not say whether it still is",
+			input.Quote(r.id)).WithFix("give `updates` too: automatic for the program's own way, or opaque")
+	}
+	is := was.with(&given)
+	if is[fieldAssumed] != was[fieldAssumed] {
+		// What an importer had to assume is no news where the stored row has the answer.
+		unchanged := is
+		unchanged[fieldAssumed] = was[fieldAssumed]
+		if slices.Equal(assumedIn(is.encode()), assumedIn(unchanged.encode())) {
+			is = unchanged
+		}
+	}
+	switch {
+	case given[fieldCandidates] != "" || was[fieldCandidates] == "":
+	case given[fieldUpdates] != "":
+		is[fieldCandidates] = "" // They say in what way it is opaque, and a row without any knows of none.
+	default:
+		is[fieldCandidates], err = candidatesAfter(&was, &given, start)
+	}
+	for f := range is {
+		if is[f] != was[f] {
+			differing |= 1 << f
+		}
+	}
+	if given[fieldSeenBefore] == "" {
+		is[fieldSeenBefore] = sightingsAfter(&was, &is, start)
+	}
+	if update.group != DefaultGroup && update.group != r.group {
+		r.group = update.group
+		differing |= groupBit
+	}
+	r.cells, r.origin = is.encode(), update.origin
+	return r, differing, err
+}
+
+// mayBeUnanswered reports whether a stored row is like one that left its software blank.
+// That is stored in the same way as one that was said to be opaque.
+func (v *fieldValues) mayBeUnanswered() bool {
+	return v[fieldUpdates] == opaqueValue && v[fieldSoftware] == "" && v[fieldCandidates] == ""
+}
+
+// with returns the values after some have been replaced.
+func (v *fieldValues) with(given *fieldValues) fieldValues {
+	is := *v
+	if given.isWholeLook() {
+		is[fieldLearned] = "" // A new look that found nothing learned must not lend its date to an old one that did.
+	}
+	for f, value := range given {
+		is[f] = cmp.Or(value, is[f])
+	}
+	return is
+}
+
+func (v *fieldValues) isWholeLook() bool { return v[fieldObservedAt] != "" && v[fieldAnchors] != "" }
+
+// candidatesAfter returns a row's candidates, without their own values for what an update now says of all.
+func candidatesAfter(was, given *fieldValues, start int64) (string, *fault.Error) {
+	candidates, err := decodeCell(fieldCandidates, was[fieldCandidates])
+	if err == nil {
+		err = updateCandidates(&candidates, was, given, start)
+	}
+	if err != nil {
+		return "", fault.From(err)
+	}
+	return encodeValue(fieldCandidates, &candidates)
+}
+
+// updateCandidates takes a candidate, or a list or a mix of them.
+func updateCandidates(n *node, was, given *fieldValues, start int64) error {
+	isField := func(child node) bool { return slices.Contains(fieldNames, child.name) }
+	if n.shape != mapping || !slices.ContainsFunc(n.children, isField) {
+		for i := range n.children {
+			if err := updateCandidates(&n.children[i], was, given, start); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	isUpstream := func(name node) bool { return name.text == fieldNames[fieldUpstream] }
+	own := *was
+	for i := range n.children {
+		child := &n.children[i]
+		if child.name == fieldNames[fieldAssumed] && slices.ContainsFunc(child.children, isUpstream) {
+			return nil // It stands for a forwarder, of which the row's fields say nothing.
+		}
+		f := slices.Index(fieldNames, child.name)
+		value, err := encodeValue(f, child)
+		if err != nil {
+			return err
+		}
+		own[f] = value
+	}
+	is := own.with(given)
+	n.children = slices.DeleteFunc(n.children, func(child node) bool {
+		f := slices.Index(fieldNames, child.name)
+		return given[f] != "" || f == fieldLearned && given.isWholeLook() || f == fieldSeenBefore
+	})
+	if given[fieldSeenBefore] != "" {
+		return nil
+	}
+	rest := was.with(given)
+	if seen := sightingsAfter(&own, &is, start); seen != sightingsAfter(was, &rest, start) {
+		list, err := decodeCell(fieldSeenBefore, cmp.Or(seen, noItems))
+		n.children = append(n.children, list)
+		return err
+	}
+	return nil
+}
+
+// noItems is how an empty list is stored.
+const noItems = string(rune(opList)) + "\x00"
+
+// encodeValue returns how a field's value is stored, which is nothing for null.
+func encodeValue(field int, n *node) (string, *fault.Error) {
+	e := newEncoder()
+	err := e.cell(field, n)
+	return row{cells: string(e.out)}.byField()[field], err
+}
