@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"reflect"
@@ -32,6 +31,7 @@ type audit struct {
 	ledger  *journal.Ledger // has applied order, and has never been restarted
 	runs    map[string]*runAudit
 	revoked map[string]bool // keys
+	fates   map[[32]byte]fate
 }
 
 type proposal struct {
@@ -47,7 +47,7 @@ type proposal struct {
 func newAudit(w *world, replicas int) *audit {
 	return &audit{
 		world: w, majority: replicas/2 + 1, ledger: journal.NewLedger(),
-		runs: map[string]*runAudit{}, revoked: map[string]bool{},
+		runs: map[string]*runAudit{}, revoked: map[string]bool{}, fates: map[[32]byte]fate{},
 	}
 }
 
@@ -88,6 +88,7 @@ func (a *audit) commit(p *proposal, encoded []byte) {
 	a.counts["command"]++
 	a.run(p.command.Run).review(p.command, p.outcome)
 	a.reviewTwins(p)
+	a.blobsFreed(p.outcome)
 	p.savedIDs = a.runs[p.command.Run].savedIDs
 	if p.outcome.Run.Deleted { // It is a repeat of a write to an earlier run.
 		p.savedIDs = a.runs[p.command.Run].deletedIDs
@@ -135,8 +136,6 @@ func (a *audit) acknowledged(labelled []byte) {
 	}
 }
 
-func (a *audit) blobSaved(blob []byte) { a.blobs = append(a.blobs, sha256.Sum256(blob)) }
-
 // beginRead returns the check for the end of a read. Since all replicas apply one order,
 // reads are linearizable if each sees at least what had taken effect anywhere when it began.
 func (a *audit) beginRead(r *replicaNode) (finished func()) {
@@ -150,12 +149,6 @@ func (a *audit) beginRead(r *replicaNode) (finished func()) {
 		if len(blobs) > 0 {
 			a.checkBlob(r, pick(a.world, blobs))
 		}
-	}
-}
-
-func (a *audit) checkBlob(r *replicaNode, hash [32]byte) {
-	if blob, err := r.core.Blob(hash); err != nil || sha256.Sum256(blob) != hash {
-		a.violate("promise 1: %s lacks an acknowledged blob: %v", r.name, err)
 	}
 }
 

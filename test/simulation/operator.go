@@ -146,6 +146,13 @@ func (o *operator) delete(run journal.Run) {
 		o.cluster.deleted = append(o.cluster.deleted, run)
 	}
 	request := journal.Delete{Runs: append(twinsOf(run), run.Name)}
+	// Each population stands for an inventory of one chunk.
+	theirs, others := o.cluster.audit.ledger.Populations(request.Runs)
+	for _, population := range theirs {
+		if !slices.Contains(others, population) {
+			request.Chunks, request.Kept = append(request.Chunks, journal.Hash([]byte(population))), others
+		}
+	}
 	o.ask(run, "delete", journal.Command{Run: run.Name, Delete: &request})
 }
 

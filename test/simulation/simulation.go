@@ -65,6 +65,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		w.violate("no progress: %s after the last fault, %s", settleTime, c.unfinished())
 	}
 	c.audit.compareLedgers(c.replicas)
+	c.audit.compareBlobs(c.replicas)
 	return Outcome{Settled: w.now - healed}
 }
 

@@ -80,7 +80,7 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point",
 		"range given back", "result reused",
 		"cancel", "resume", "delete", "name reused", "revoke", "revoked write", "late copy", "other note",
-		"correction", "signals", "update", "seed", "forecast", "real gate",
+		"correction", "signals", "update", "seed", "forecast", "real gate", "chunk dropped",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no schedule had any %q", kind)

@@ -190,16 +190,27 @@ func (b *blobs) unconfirmed(peer uint64) [][32]byte {
 	return slices.DeleteFunc(sortedHashes(b.doubted), func(hash [32]byte) bool { return b.doubted[hash]>>peer&1 != 0 })
 }
 
-// confirm notes that one of so many peers holds some blobs.
-func (b *blobs) confirm(hashes [][32]byte, peer uint64, peers int) {
+// confirm notes that one of so many peers holds some blobs. Once all do, the needed ones are beyond doubt.
+func (b *blobs) confirm(hashes [][32]byte, peer uint64, peers int, needed map[[32]byte]bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, hash := range hashes {
 		if holders, doubted := b.doubted[hash]; doubted {
 			b.doubted[hash] = holders | 1<<peer
 		}
-		if bits.OnesCount64(b.doubted[hash]) == peers {
+		if bits.OnesCount64(b.doubted[hash]) == peers && needed[hash] {
 			delete(b.doubted, hash)
+		}
+	}
+}
+
+// unconfirm forgets which peers hold the doubted blobs that are not needed.
+func (b *blobs) unconfirm(needed map[[32]byte]bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for hash := range b.doubted {
+		if !needed[hash] {
+			b.doubted[hash] = 0
 		}
 	}
 }

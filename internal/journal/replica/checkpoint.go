@@ -245,7 +245,9 @@ func (c *Core) receivePage(p *peer, page *Page) {
 		return
 	}
 	for _, key := range page.Dropped {
-		d.dropped = append(d.dropped, disk.Record{Key: key})
+		if len(key) == len(blobKey([32]byte{})) {
+			d.dropped = append(d.dropped, disk.Record{Key: key})
+		}
 	}
 	d.next = page.Next
 	if d.next != "" {
@@ -261,12 +263,19 @@ func (c *Core) receivePage(p *peer, page *Page) {
 func (c *Core) install(ready raft.Ready) bool {
 	meta := ready.Snapshot.GetMetadata()
 	at := point{meta.GetIndex(), meta.GetTerm()}
-	if !c.wrote(c.store.install(ready.HardState, at, c.download.dropped)) {
+	atOnce := c.download.dropped
+	if c.mends() {
+		atOnce = nil // Only the new state can tell whether the source has lost one of them.
+	}
+	if !c.wrote(c.store.install(ready.HardState, at, atOnce)) {
 		return false
 	}
 	c.applied, c.appliedTerm = at.Index, at.Term
 	c.doubtBlobs()
 	c.stopOn(c.store.restore(c.cfg.Machine))
+	if c.failure == nil && c.mends() {
+		c.dropUnneeded(c.download.dropped)
+	}
 	if c.failure == nil && c.clearSpare() {
 		c.stopOn(c.cfg.Disk.Shrink())
 	}

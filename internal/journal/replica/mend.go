@@ -11,7 +11,8 @@ import (
 
 // Replicas that have applied the same entries should hold the same blobs. But a file, or a peer's checkpoint,
 // may have come from a release that lost some and kept others too long. So those blobs are in doubt
-// until every peer has said that it holds them too, or the log has brought them again.
+// until the log brings them again, or they are needed and every peer has said that it holds them too.
+// One that is not needed stays in doubt, because a peer may yet drop it.
 //
 //   - No write relies on a blob in doubt: Node.Vouch first puts it into the log.
 //   - One that a peer lacks is put into the log if the machine needs it, and is dropped otherwise.
@@ -19,7 +20,9 @@ import (
 
 const (
 	// surveyTicks is the gap between two looks at what the machine needs, unless something is amiss.
-	surveyTicks = 10 * 60 * 20
+	surveyTicks = 600 * greetingTicks
+	// askAgainTicks is the gap between two queries about a blob that stays in doubt.
+	askAgainTicks = 10 * greetingTicks
 	// hashesPerQuery bounds each list in a StockQuery.
 	hashesPerQuery = 16 << 10
 	// resentBytes bounds the blobs that are on their way into the log to mend some replica.
@@ -48,6 +51,7 @@ type mending struct {
 	since     uint64 // the entry at which the doubts arose
 	surveyDue int
 	surveying bool
+	needed    map[[32]byte]bool // as of the last survey, and nil before the first
 	wanted    [][32]byte
 	// lacked has the doubted blobs that a peer lacks, and the entry that it had applied when it said so.
 	lacked map[[32]byte]uint64
@@ -69,9 +73,12 @@ func (c *Core) tickMending() {
 	if !c.mends() || !c.caughtUp {
 		return
 	}
+	if c.ticks%askAgainTicks == 0 {
+		c.store.blobs.unconfirm(c.mending.needed)
+	}
 	if m := &c.mending; !m.surveying && c.ticks >= m.surveyDue {
 		c.survey()
-	} else if c.ticks%greetingTicks == 0 {
+	} else if m.needed != nil && c.ticks%greetingTicks == 0 {
 		c.queryStock()
 	}
 }
@@ -96,8 +103,8 @@ func (c *Core) survey() {
 			if len(missing) > 0 && len(m.wanted) == 0 {
 				c.cfg.Log.Warn("the replica lacks blobs, and asks the others for them", "blobs", len(missing))
 			}
-			m.wanted = missing
-			c.settleLacked(needed, began)
+			m.needed, m.wanted = needed, missing
+			c.settleLacked(began)
 			if len(m.wanted)+len(m.lacked) > 0 {
 				m.surveyDue = c.ticks + greetingTicks
 			}
@@ -107,14 +114,14 @@ func (c *Core) survey() {
 }
 
 // settleLacked deals with the doubted blobs that a peer lacks, by what was needed at some entry or later.
-func (c *Core) settleLacked(needed map[[32]byte]bool, at uint64) {
+func (c *Core) settleLacked(at uint64) {
 	m := &c.mending
 	for _, hash := range sortedHashes(m.lacked) {
 		switch {
 		case !c.store.blobs.inDoubt(hash):
 			delete(m.lacked, hash)
 		case m.lacked[hash] > at: // An entry that is yet to be applied here may explain it.
-		case needed[hash]:
+		case m.needed[hash]:
 			c.resend(hash)
 		case len(m.wanted) == 0: // Or else one of those may name it.
 			c.store.blobs.drop(hash)
@@ -122,6 +129,24 @@ func (c *Core) settleLacked(needed map[[32]byte]bool, at uint64) {
 			delete(m.lacked, hash)
 		}
 	}
+}
+
+// dropUnneeded deletes the blobs that a checkpoint came without, but not what may be the last copy of a needed one.
+// Those that it leaves, as after a crash, are in doubt.
+func (c *Core) dropUnneeded(deletions []disk.Record) {
+	if len(deletions) == 0 {
+		return
+	}
+	needed, missing, err := c.store.blobs.survey(c.cfg.Needs)
+	if err != nil || len(missing) > 0 {
+		c.stopOnDamage(err)
+		return
+	}
+	deletions = slices.DeleteFunc(slices.Clone(deletions), func(r disk.Record) bool { return needed[hashIn(r.Key)] })
+	for _, r := range deletions {
+		c.store.blobs.drop(hashIn(r.Key))
+	}
+	c.wrote(c.cfg.Disk.Write(deletions))
 }
 
 func sortedHashes[V any](set map[[32]byte]V) [][32]byte {
@@ -210,7 +235,7 @@ func (c *Core) receiveStock(p *peer, stock *Stock) {
 	if !c.mends() || stock.Asked < m.since {
 		return
 	}
-	c.store.blobs.confirm(stock.Held, p.id, len(c.peers))
+	c.store.blobs.confirm(stock.Held, p.id, len(c.peers), m.needed)
 	for _, hash := range stock.Lacked {
 		m.lacked[hash], m.surveyDue = stock.Applied, c.ticks
 	}

@@ -19,6 +19,7 @@ type script struct {
 	members []string
 	random  *rand.Rand
 	actors  map[string]*actor
+	needs   replica.Needs // of those that start from now on
 	flying  []replica.Message
 	// hold takes the messages that it returns true for out of the network, into held.
 	hold func(replica.Message) bool
@@ -47,7 +48,7 @@ func (s *script) boot(name string, d *disk.Memory) {
 	a := &actor{disk: d, machine: &list{}}
 	a.Core = must.Have(replica.NewCore(replica.CoreConfig{
 		Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members},
-		Disk:     d, Machine: a.machine, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
+		Disk:     d, Machine: a.machine, Needs: s.needs, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
 		Send: func(m replica.Message) { s.flying = append(s.flying, m) },
 	}))
 	s.actors[name] = a

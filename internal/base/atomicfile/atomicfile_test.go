@@ -1,0 +1,36 @@
+package atomicfile
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+)
+
+func TestTheFolderAboveEachNewOneIsSynced(t *testing.T) {
+	root := t.TempDir()
+	for _, want := range [][]string{{filepath.Join(root, "a"), root}, nil} {
+		var synced []string
+		err := makeFolder(filepath.Join(root, "a", "b"), 0o700, func(dir string) error {
+			synced = append(synced, dir)
+			return SyncFolder(dir)
+		})
+		if err != nil || !slices.Equal(synced, want) {
+			t.Errorf("synced %q, want %q: %v", synced, want, err)
+		}
+	}
+}
+
+func TestAFileIsReplacedOnlyIfItWouldChange(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	write := func(text string) os.FileInfo {
+		must.Have(0, Write(path, []byte(text)))
+		return must.Have(os.Stat(path))
+	}
+	first := write("one")
+	if !os.SameFile(first, write("one")) || os.SameFile(first, write("two")) {
+		t.Error("the same contents were written again, or others were not")
+	}
+}

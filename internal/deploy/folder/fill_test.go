@@ -1,0 +1,70 @@
+package folder_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/folder"
+)
+
+func filledWith(dir, text string) (*folder.Folder, error) {
+	return folder.CreateFilled(dir, 1, 1, func(f *folder.Folder) error {
+		return atomicfile.Write(f.Data("file"), []byte(text))
+	})
+}
+
+func TestAFailedFillLeavesNothing(t *testing.T) {
+	dir, full := filepath.Join(t.TempDir(), "new"), errors.New("full")
+	_, err := folder.CreateFilled(dir, 1, 1, func(*folder.Folder) error {
+		if folder.Exists(dir) {
+			t.Error("it is a cluster before it is filled")
+		}
+		return full
+	})
+	if _, gone := os.Stat(dir); !errors.Is(err, full) || gone == nil {
+		t.Errorf("got %v, and for the folder %v", err, gone)
+	}
+}
+
+func TestAFillThatWasKilledAtAnyPointCanBeRepeated(t *testing.T) {
+	for _, killed := range []struct {
+		draft string
+		moved []string
+	}{
+		{".restoring", nil},
+		{".restored", nil},
+		{".restored", []string{"authority"}},
+		{".restored", []string{"authority", "nodes"}},
+	} {
+		dir := t.TempDir()
+		draft := must.Have(filledWith(filepath.Join(dir, killed.draft), "first"))
+		for _, part := range killed.moved {
+			must.Have(0, os.Rename(draft.Path(part), filepath.Join(dir, part)))
+		}
+		if _, err := folder.Open(dir); err == nil {
+			t.Errorf("%v: it opens", killed)
+		}
+		home := must.Have(filledWith(dir, "second"))
+		if text := must.Have(os.ReadFile(home.Data("file"))); string(text) != "second" ||
+			len(must.Have(os.ReadDir(dir))) != 3 {
+			t.Errorf("%v: it holds %q, or more than a cluster", killed, text)
+		}
+	}
+}
+
+func TestAFillReplacesNoClusterEvenWithoutItsLayout(t *testing.T) {
+	dir := t.TempDir()
+	home := must.Have(filledWith(dir, "first"))
+	if _, err := filledWith(dir, "second"); fault.KindOf(err) != fault.Refused {
+		t.Errorf("got %v", err)
+	}
+	must.Have(0, errors.Join(os.Mkdir(home.Path(".restored"), 0o700), os.Remove(home.Path("layout.json"))))
+	if _, err := filledWith(dir, "second"); err == nil || string(must.Have(os.ReadFile(home.Data("file")))) != "first" {
+		t.Errorf("got %v, or the data is gone", err)
+	}
+}

@@ -1,0 +1,102 @@
+package replica_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal/replica"
+)
+
+func (s *script) put(name, among string, blobs ...[]byte) {
+	for _, blob := range blobs {
+		s.actors[name].PutBlob(blob, func(any, error) {})
+	}
+	check(s.t, s.actors[name].Flush())
+	s.deliver(among)
+}
+
+func (s *script) drop(name, among string, blobs ...[]byte) {
+	command := []byte("drop ")
+	for _, blob := range blobs {
+		sum := sha256.Sum256(blob)
+		command = append(command, sum[:]...)
+	}
+	s.save(name, string(command), among)
+}
+
+// fill saves so many commands through A that whoever misses them needs a checkpoint.
+func (s *script) fill(among string, saved []string) []string {
+	for range 100 {
+		saved = append(saved, fmt.Sprint("c", len(saved)))
+		s.save("A", saved[len(saved)-1], among)
+	}
+	return saved
+}
+
+func (s *script) expectBlobs(count int) {
+	s.t.Helper()
+	want := must.Have(s.actors["A"].Blobs())
+	for name, a := range s.actors {
+		if got := must.Have(a.Blobs()); len(got) != count || !slices.Equal(got, want) {
+			s.t.Errorf("%s holds %d blobs, want the same %d everywhere", name, len(got), count)
+		}
+	}
+}
+
+func isPageOfBlobs(m replica.Message) bool {
+	return m.Page != nil && strings.HasPrefix(m.Page.From, "4/blob/")
+}
+
+func TestADownloadDropsMoreBlobsThanOneFetchLists(t *testing.T) {
+	s, blobs := newScript(t, "ABC"), randomBlobs(700, 8)
+	s.put("A", "ABC", blobs...)
+	saved := s.fill("ABC", nil)
+	s.drop("A", "AB", blobs...)
+	s.heal(s.fill("AB", saved)...)
+	s.expectBlobs(0)
+}
+
+func TestALateDeletionTakesNoBlobThatADownloadHasDeclined(t *testing.T) {
+	s, blob := newScript(t, "ABC"), []byte("dropped and put again")
+	s.put("A", "ABC", blob)
+	saved := s.fill("ABC", nil)
+	s.hold = func(m replica.Message) bool { return m.To == "C" }
+	s.drop("A", "AB", blob)
+	s.hold = isPageOfBlobs
+	s.put("A", "AB", blob)
+	saved = s.fill("AB", saved)
+	s.pass(10, "ABC", "ABC")
+	if !isPageOfBlobs(s.held[len(s.held)-1]) {
+		t.Fatal("C is not downloading")
+	}
+	s.hold, s.flying = nil, s.held
+	s.deliver("ABC")
+	s.heal(saved...)
+	s.expectBlobs(1)
+}
+
+func TestAPageOfAnEarlierDownloadIsIgnored(t *testing.T) {
+	s, blobs := newScript(t, "ABC"), randomBlobs(2, 2000)
+	slices.SortFunc(blobs, func(a, b []byte) int {
+		x, y := sha256.Sum256(a), sha256.Sum256(b)
+		return bytes.Compare(x[:], y[:])
+	})
+	s.put("A", "AB", blobs...)
+	saved := s.fill("AB", nil)
+	s.actors["B"].KeepCheckpoint(t.Context())
+	s.drop("A", "AB", blobs[0])
+	s.hold = func(m replica.Message) bool { return isPageOfBlobs(m) && m.Page.Next == "" }
+	s.pass(60, "ABC", "ABC")
+	early := s.held[0]
+	s.mustElect("B", "ABC") // C is sent the dropped blob,
+	s.mustElect("A", "ABC") // and begins the first checkpoint anew.
+	s.hold, s.flying = nil, append(s.flying, early)
+	s.deliver("ABC")
+	s.heal(saved...)
+	s.expectBlobs(1)
+}

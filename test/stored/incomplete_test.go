@@ -1,0 +1,70 @@
+package stored_test
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/cli"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// without returns a sound backup that lacks one record, and the keys of those that it has.
+func without(t *testing.T, backup []byte, key string) (shorter []byte, keys []string) {
+	t.Helper()
+	decompressor := must.Have(zstd.NewReader(bytes.NewReader(backup)))
+	defer decompressor.Close()
+	var header struct {
+		Format, Pages int
+		Cluster       string
+	}
+	var plain bytes.Buffer
+	decoder, encoder := gob.NewDecoder(decompressor), gob.NewEncoder(&plain)
+	check(t, decoder.Decode(&header))
+	check(t, encoder.Encode(header))
+	for range header.Pages {
+		var page replica.Page
+		check(t, decoder.Decode(&page))
+		page.Records = slices.DeleteFunc(page.Records, func(r disk.Record) bool { return r.Key == key })
+		for _, r := range page.Records {
+			keys = append(keys, r.Key)
+		}
+		check(t, encoder.Encode(page))
+	}
+	return must.Have(zstd.NewWriter(nil)).EncodeAll(plain.Bytes(), nil), keys
+}
+
+func TestABackupThatLacksAnyBlobOrReportIsRefused(t *testing.T) {
+	eachArchive(t, func(t *testing.T, u unpacked) {
+		dir := t.TempDir()
+		path, data := filepath.Join(dir, backupFile), filepath.Join(dir, dataFolder)
+		_, keys := without(t, u.read(backupFile), "")
+		report := "3/state/attachment/" + must.Have(u.ledger(t).Run("amended")).Phases[0].Seal.Report
+		keys = slices.DeleteFunc(keys, func(key string) bool { return !strings.HasPrefix(key, "4/blob/") && key != report })
+		if len(keys) < 4 {
+			t.Fatalf("only %q are in its checkpoint", keys)
+		}
+		for _, key := range keys {
+			shorter, _ := without(t, u.read(backupFile), key)
+			check(t, os.WriteFile(path, shorter, 0o600))
+			for _, args := range [][]string{{"backup", path, "--verify"}, {"restore", path, "--data", data}} {
+				if code := cli.Main(args, io.Discard, io.Discard); code != 3 {
+					t.Errorf("without %q, %s exits with %d", key, args[0], code)
+				}
+			}
+		}
+		if _, err := os.Stat(data); !errors.Is(err, os.ErrNotExist) {
+			t.Errorf("a restore has left its folder: %v", err)
+		}
+	})
+}
