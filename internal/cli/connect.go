@@ -22,7 +22,7 @@ func (a *app) withService(cmd *cobra.Command, use func(context.Context, service.
 	defer cancel()
 	err := a.connect(ctx, func(ctx context.Context, svc service.Service) error {
 		witness := &writeWitness{Service: svc}
-		return witness.explain(service.Cancellable(ctx, witness, use))
+		return a.explain(witness, service.Cancellable(ctx, witness, use))
 	})
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) && fault.KindOf(err) == fault.Unavailable {
 		const fix = "whatever was saved is kept, and the command is safe to repeat"

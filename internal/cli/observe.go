@@ -54,6 +54,9 @@ chance, an irreversible step of a real rollover needs --reason.`,
 				}
 				if err == nil && html != "" {
 					err = a.writeSignals(ctx, svc, result, html)
+					if save && fault.KindOf(err) == fault.BadInput { // That exit code says that nothing was saved.
+						err = fault.Unavailablef("the finding is saved, but %v", err)
+					}
 				}
 				if err != nil {
 					return err

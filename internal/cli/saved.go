@@ -1,33 +1,88 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/report"
 )
 
 // A writeWitness is a service that notes whether any write through it was saved.
+// It also keeps a write to the run that the command has read, however long the command takes in between.
 type writeWitness struct {
 	service.Service
-	saved atomic.Bool
+	// saved is the run as the last write left it.
+	saved atomic.Pointer[journal.Run]
+	// read holds each run as it was first read, by its name.
+	read sync.Map
 }
 
 // explain keeps a command that has saved something from ending with the exit code that says it has not.
 // While it waits for the report, its certificate can be revoked and its run deleted.
-func (w *writeWitness) explain(err error) error {
-	if kind := fault.KindOf(err); w.saved.Load() && (kind == fault.Forbidden || kind == fault.NotFound) {
-		return fault.Unavailablef("the write is saved, but then %s", fault.From(err).Message).
-			WithFix("%s", fault.From(err).Fix)
+func (a *app) explain(w *writeWitness, err error) error {
+	run := w.saved.Load()
+	if run == nil || err == nil {
+		return err
 	}
-	return err
+	const saved = "the write is saved, but then %s"
+	switch cause := fault.From(err); cause.Kind {
+	case fault.Forbidden:
+		return fault.Unavailablef(saved, cause.Message).WithFix("%s", cause.Fix)
+	case fault.NotFound:
+		// Exit code 4 would have the write repeated, on whichever run has the name by then.
+		err = fault.Refusedf(saved, cause.Message).WithFix("%s", cause.Fix)
+		return cmp.Or(a.printDeleted(*run, cause.Message), err)
+	default:
+		return err
+	}
+}
+
+// printDeleted prints what is left of a deleted run's report, unless the command only used the run for its own work.
+func (a *app) printDeleted(run journal.Run, why string) error {
+	if !run.Listed() || a.printed {
+		return nil
+	}
+	left := report.Report{
+		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users,
+		Decision: report.Undecided, Reason: "The run was deleted.", Stopped: why, Phases: []report.Phase{},
+	}
+	return a.print(left, func(s *screen) {
+		s.line(strong("Run " + run.Name))
+		s.heading("Stopped")
+		s.textf("  %s", why)
+	})
+}
+
+func (w *writeWitness) Run(ctx context.Context, name string) (journal.Run, error) {
+	run, err := w.Service.Run(ctx, name)
+	if err == nil {
+		w.read.LoadOrStore(name, run)
+	}
+	return run, err
+}
+
+// writeTo makes a write that acts on an existing run.
+func writeTo[Request any](
+	ctx context.Context, w *writeWitness, name string,
+	write func(context.Context, Request) (journal.Run, error), request Request,
+) (_ journal.Run, err error) {
+	if run, known := w.read.Load(name); known {
+		ctx, err = service.ForRun(ctx, w.Service, run.(journal.Run))
+		if err != nil {
+			return journal.Run{}, err
+		}
+	}
+	return w.note(write(ctx, request))
 }
 
 func (w *writeWitness) note(run journal.Run, err error) (journal.Run, error) {
 	if err == nil {
-		w.saved.Store(true)
+		w.saved.Store(&run)
 	}
 	return run, err
 }
@@ -37,23 +92,23 @@ func (w *writeWitness) Rehearse(ctx context.Context, request service.RehearseReq
 }
 
 func (w *writeWitness) Step(ctx context.Context, request service.StepRequest) (journal.Run, error) {
-	return w.note(w.Service.Step(ctx, request))
+	return writeTo(ctx, w, request.Run, w.Service.Step, request)
 }
 
 func (w *writeWitness) SaveSignals(ctx context.Context, request service.SignalsRequest) (journal.Run, error) {
-	return w.note(w.Service.SaveSignals(ctx, request))
+	return writeTo(ctx, w, request.Run, w.Service.SaveSignals, request)
 }
 
 func (w *writeWitness) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
-	return w.note(w.Service.Amend(ctx, request))
+	return writeTo(ctx, w, request.Run, w.Service.Amend, request)
 }
 
 func (w *writeWitness) Branch(ctx context.Context, request service.BranchRequest) (journal.Run, error) {
-	return w.note(w.Service.Branch(ctx, request))
+	return writeTo(ctx, w, request.Run, w.Service.Branch, request)
 }
 
 func (w *writeWitness) KeepStudy(ctx context.Context, request service.StudyRequest) (journal.Run, error) {
-	return w.note(w.Service.KeepStudy(ctx, request))
+	return writeTo(ctx, w, request.Run, w.Service.KeepStudy, request)
 }
 
 func (w *writeWitness) Cancel(ctx context.Context, request service.RunRequest) (journal.Run, error) {

@@ -76,9 +76,25 @@ func TestAWriteWhoseRunIsDeletedDuringTheWaitSaysThatItWasSaved(t *testing.T) {
 	s.rival = func() { must.Have(s.Delete(t.Context(), service.RunRequest{Run: "r"})) }
 	witness := &writeWitness{Service: s}
 	run := must.Have(witness.Rehearse(t.Context(), noGo(false)))
-	err := witness.explain(quietApp().finishRehearsal(t.Context(), witness, run))
-	if fault.KindOf(err) != fault.Unavailable || !strings.Contains(err.Error(), "is saved, but then r was deleted") {
-		t.Errorf("got %v", err)
+	var printed strings.Builder
+	a := quietApp()
+	a.stdout = &printed
+	err := a.explain(witness, a.finishRehearsal(t.Context(), witness, run))
+	if fault.KindOf(err) != fault.Refused || !strings.Contains(printed.String(), `"stopped": "r was deleted`) {
+		t.Errorf("got %v, and the report %s", err, &printed)
+	}
+}
+
+func TestAWriteStaysWithTheRunThatItsCommandHasRead(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	witness := &writeWitness{Service: c}
+	must.Have(c.Rehearse(ctx, noGo(false)))
+	must.Have(witness.Run(ctx, "r"))
+	must.Have(c.Delete(ctx, service.RunRequest{Run: "r"}))
+	namesake := must.Have(c.Rehearse(ctx, noGo(true)))
+	_, err := witness.Amend(ctx, service.AmendRequest{Run: "r", Update: servicetest.Text("id,users\nnew,1\n")})
+	if fault.KindOf(err) != fault.NotFound || must.Have(c.Run(ctx, "r")).Head != namesake.Head {
+		t.Errorf("got %v, or the namesake has changed", err)
 	}
 }
 

@@ -52,7 +52,8 @@ func TestPages(t *testing.T) {
 	rehearse(t, cluster, "storm", stormPlan, stormPopulation)
 	register(t, cluster, service.RehearseRequest{Run: "halfway", Through: "publish"}, limited, servicetest.Population)
 	cluster.Compute(t, "halfway")
-	register(t, cluster, service.RehearseRequest{Run: "swept", Background: true}, limited, servicetest.Population)
+	swept := service.RehearseRequest{Run: "swept", Background: true, Sweep: "dates"}
+	register(t, cluster, swept, limited, servicetest.Population)
 	address := serve(t, cluster)
 
 	for _, c := range []struct {

@@ -24,6 +24,8 @@ func (l *Ledger) amend(b *runRecord, c Command) error {
 	}
 	if request.Inputs != b.Inputs {
 		b.amend(c)
+	} else if c.Format > 3 && b.Actual && !b.hasWords(c.Note, request.Reason) {
+		b.append(c.At, Entry{Kind: KindAmend, Actor: c.Actor, Note: c.Note, Reason: request.Reason})
 	}
 	// Even an amendment that changed nothing is remembered: a late repeat of it could.
 	l.changed(b, c)
@@ -92,6 +94,13 @@ func (b *runRecord) amend(c Command) {
 		b.Amendments = append(slices.Clip(b.Amendments), shown)
 	}
 	b.advance(c.At, c.Actor)
+}
+
+// hasWords reports whether some entry has this note and this reason. Either may be empty.
+func (b *runRecord) hasWords(note, reason string) bool {
+	return slices.ContainsFunc(b.Entries, func(e Entry) bool {
+		return (note == "" || e.Note == note) && (reason == "" || e.Reason == reason)
+	})
 }
 
 // changeInputs adopts an outline, and saves the entry that says so.

@@ -18,7 +18,7 @@ type Attempt struct {
 	Intent string `json:"intent"`
 	// Since is the journal's version when the attempt began.
 	Since uint64 `json:"since"`
-	// Wording is a hash of any note and reason of a step or a finding, which a repeat may change.
+	// Wording is a hash of the note and reason, which a repeat may change. It is empty without them.
 	Wording string `json:"wording,omitempty"`
 	// Sender names the operator, and Terms is a hash of what else decides whether the write is refused, such as a seal.
 	// Both are empty before format 4.

@@ -14,6 +14,8 @@ import (
 // Delete removes rehearsals, and all that only they needed. Command.Run is what the operator named.
 type Delete struct {
 	Runs []string `json:"runs"`
+	// Sweep is set if they are those of one sweep. Any that another sweep has too stays, and only leaves this one.
+	Sweep string `json:"sweep,omitempty"`
 	// Chunks are the inventory chunks that no population in Kept needs. The ledger reads no
 	// manifest, so it refuses with ErrStale if a run that stays has any other population.
 	Chunks []string `json:"chunks,omitempty"`
@@ -55,8 +57,8 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 	for _, name := range note.Runs {
 		s := leaving[name]
 		switch {
-		case s == nil, name != c.Run && !s.Background:
-			// Since the request was made, it has gone or somebody has adopted it.
+		case s == nil, name != c.Run && !s.Background, c.Delete.Sweep != "" && len(s.Sweeps) > 1:
+			// Since the request was made, it has gone, or somebody or another sweep has adopted it.
 			return nil, ErrStale
 		case s.SeedOf != "" && !slices.Contains(note.Runs, s.SeedOf) && (c.Format < 4 || l.ownerOf(l.peek(name)) != nil):
 			return nil, refuseTwin(name, s.SeedOf)
@@ -68,6 +70,11 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 	if c.Format > 3 {
 		note.Sweeps = slices.DeleteFunc(sweepsOf(leaving), among(sweepsOf(staying)))
 	}
+	for _, s := range staying {
+		if c.Delete.Sweep != "" && s.InSweep() && slices.Equal(s.Sweeps, []string{c.Delete.Sweep}) {
+			return nil, ErrStale // It has just joined, or its other sweep has just been deleted.
+		}
+	}
 	kept, freed := needsOf(staying), needsOf(leaving)
 	for population := range kept.populations {
 		if len(c.Delete.Chunks) > 0 && !slices.Contains(c.Delete.Kept, population) {
@@ -75,6 +82,9 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 		}
 	}
 
+	if sweep := c.Delete.Sweep; sweep != "" && l.leaveSweep(c, staying) {
+		note.Sweeps = append(note.Sweeps, sweep)
+	}
 	l.version++
 	note.Version = l.version
 	l.runs = staying
@@ -91,10 +101,25 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 	return slices.DeleteFunc(unused, func(hash string) bool { return kept.plans[hash] || kept.populations[hash] }), nil
 }
 
+// leaveSweep takes the runs that stay out of a deleted sweep, and reports whether it had any.
+func (l *Ledger) leaveSweep(c Command, staying map[string]*Summary) (had bool) {
+	isDeleted := func(sweep string) bool { return sweep == c.Delete.Sweep }
+	for _, name := range slices.Sorted(maps.Keys(staying)) {
+		if s := staying[name]; !s.InSweep() || !slices.ContainsFunc(s.Sweeps, isDeleted) {
+			continue
+		}
+		if b := l.run(name); b != nil {
+			b.Sweeps, had = slices.DeleteFunc(slices.Clone(b.Sweeps), isDeleted), true
+			l.changed(b, c)
+		}
+	}
+	return had
+}
+
 // sweepsOf lists, in order, the sweeps that some runs are part of.
 func sweepsOf(runs map[string]*Summary) (sweeps []string) {
 	for _, s := range runs {
-		if s.Background {
+		if s.InSweep() {
 			sweeps = append(sweeps, s.Sweeps...)
 		}
 	}

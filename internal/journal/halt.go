@@ -19,6 +19,7 @@ type Halt struct {
 const cancelledBy = "it was cancelled by "
 
 // cancel halts a run at an operator's wish. A run with nothing to compute gets no entry.
+// One that is cancelled with a sweep goes on if another sweep has it too.
 func (l *Ledger) cancel(b *runRecord, c Command) {
 	for _, sweep := range c.CancelSweeps {
 		if c.Format > 2 && slices.Contains(b.Sweeps, sweep) {
@@ -29,7 +30,9 @@ func (l *Ledger) cancel(b *runRecord, c Command) {
 			l.changed(b, c)
 		}
 	}
-	if b.Computing() {
+	goesOn := func(sweep string) bool { return !slices.Contains(c.CancelSweeps, sweep) }
+	shared := c.Format > 3 && len(c.CancelSweeps) > 0 && slices.ContainsFunc(b.Sweeps, goesOn)
+	if b.Computing() && !shared {
 		b.Halted = cancelledBy + c.Actor
 		b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})
 		l.changed(b, c)

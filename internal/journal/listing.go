@@ -10,15 +10,37 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// forecastBranch matches the name of a branch that forecasts a step on another date than planned.
-var forecastBranch = regexp.MustCompile(`^(.+)-forecast-[0-9a-f]{8}$`)
+// The names that commands give to the runs that they make for themselves.
+var (
+	// forecastBranch forecasts a step on another date than planned.
+	forecastBranch = regexp.MustCompile(`^(.+)-forecast-[0-9a-f]{8}$`)
+	backOutBranch  = regexp.MustCompile(`^(hold|back-out)-[0-9a-f]{10}$`)
+	// sweepRun tells those of format 1, whose sweeps had no names.
+	sweepRun = regexp.MustCompile(`^sweep-[0-9a-f]{12}$`)
+)
 
 // Listed reports whether an operator asked for the run itself. The others are
-// the work of a sweep, of a back-out, or of a step whose date had to be forecast.
+// the work of a sweep, of a seed, of a back-out, or of a step whose date had to be forecast.
 func (r Run) Listed() bool {
-	parts := forecastBranch.FindStringSubmatch(r.Name)
-	forecast := parts != nil && parts[1] == fmt.Sprintf("%.40s", r.Parent)
-	return !r.Background && !forecast
+	s := Summary{
+		Name: r.Name, Parent: r.Parent, SeedOf: r.SeedOf, Background: r.Background, Sweeps: r.Sweeps, actual: r.Actual,
+	}
+	return !s.InSweep() && !s.GoesWithParent() && !s.forecasts()
+}
+
+// InSweep reports whether the run is the work of some sweep, and nobody has adopted it.
+func (s *Summary) InSweep() bool {
+	return s.Background && !s.actual && (len(s.Sweeps) > 0 || sweepRun.MatchString(s.Name))
+}
+
+// GoesWithParent reports whether a command made the run for the sake of its parent, and nobody has adopted it.
+func (s *Summary) GoesWithParent() bool {
+	return s.Background && s.Parent != "" && (s.SeedOf != "" || s.forecasts() || backOutBranch.MatchString(s.Name))
+}
+
+func (s *Summary) forecasts() bool {
+	parts := forecastBranch.FindStringSubmatch(s.Name)
+	return parts != nil && parts[1] == fmt.Sprintf("%.40s", s.Parent)
 }
 
 // Reported counts the phases, from the first on, that have a seal or a forecast.

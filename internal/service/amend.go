@@ -12,7 +12,7 @@ import (
 // Amend implements Service.
 func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, error) {
 	w := wish{
-		run: request.Run, requestID: request.RequestID,
+		run: request.Run, requestID: request.RequestID, note: request.Note, reason: request.Reason,
 		intent: []any{"amend", request.Plan, request.Population, request.NewModel},
 		terms:  termsOf(request.Note, request.Reason, request.Inputs),
 	}

@@ -42,7 +42,7 @@ type wish struct {
 	run, requestID string
 	// intent is what the write asks for, without the note and the reason, which its repeat might change.
 	intent []any
-	// note and reason are given only for a step or a finding. Any other write may be repeated in other words.
+	// note and reason are given for a step, an amendment or a finding. Others may be repeated in other words.
 	note, reason string
 	// terms comes from termsOf.
 	terms []any

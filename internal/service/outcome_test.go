@@ -216,3 +216,23 @@ func TestNobodyWaitsForTheReportsOfAnotherModel(t *testing.T) {
 	_, err := service.Await(ctx, c, old, service.Wait{})
 	wantKind(t, err, fault.Refused, "--new-model")
 }
+
+func TestARealRolloverLosesNoNoteOfAnEqualAmendment(t *testing.T) {
+	c := realRollover(t, soundClinic, 1)
+	together := atOnce(t, c)
+	amend := func(ctx context.Context, note string) (journal.Run, error) {
+		return c.Amend(ctx, service.AmendRequest{Run: "real", Population: text(lateClinic), Note: note})
+	}
+	first := must.Have(amend(together, "north"))
+	_, err := amend(together, "south")
+	wantKind(t, err, fault.Refused, "another note")
+	for _, note := range []string{"", "north"} {
+		if must.Have(amend(t.Context(), note)).Head != first.Head {
+			t.Errorf("a repeat with the note %q saved something", note)
+		}
+	}
+	must.Have(amend(t.Context(), "south"))
+	if entries := must.Have(c.Journal(t.Context(), "real")).Entries; entries[len(entries)-1].Note != "south" {
+		t.Error("the second note is not kept")
+	}
+}

@@ -24,37 +24,48 @@ func (r RunRequest) wish(verb string) wish {
 	return wish{run: r.Run, requestID: r.RequestID, intent: []any{verb}, terms: termsOf(r.Note, "")}
 }
 
-// AllSweeps stands for every background run, unless a run or a sweep has that name.
+// AllSweeps stands for every run that a command has made for itself, unless a run or a sweep has that name.
 const AllSweeps = "sweeps"
 
 // discardTimeout bounds the wait for coordinators and workers to remove their copies.
 const discardTimeout = time.Second
 
-// family returns the run or the sweep's runs that a name stands for, and the background branches of those.
-func family(ledger *journal.Ledger, name string) (members []*journal.Summary, err error) {
+// A family is what a name stands for: a run or a sweep's runs, and those that commands have made for their sake.
+type family struct {
+	members []*journal.Summary
+	// sweep is the name, if that is one sweep's. Then shared has those of its runs that another sweep has too.
+	sweep  string
+	shared []*journal.Summary
+}
+
+func familyOf(ledger *journal.Ledger, name string) (f family, err error) {
 	runs := ledger.Summaries()
-	for _, named := range []func(*journal.Summary) bool{
-		func(r *journal.Summary) bool { return r.Name == name },
-		func(r *journal.Summary) bool { return r.Background && slices.Contains(r.Sweeps, name) },
-		func(r *journal.Summary) bool { return r.Background && r.SeedOf == "" && name == AllSweeps },
-	} {
-		if !slices.ContainsFunc(runs, named) {
-			continue
+	named := func(r *journal.Summary) bool { return r.Name == name }
+	inSweep := func(r *journal.Summary) bool { return r.InSweep() && slices.Contains(r.Sweeps, name) }
+	switch {
+	case slices.ContainsFunc(runs, named):
+	case slices.ContainsFunc(runs, inSweep):
+		named, f.sweep = inSweep, name
+	case name == AllSweeps:
+		named = func(r *journal.Summary) bool { return r.InSweep() || r.GoesWithParent() && r.SeedOf == "" }
+	}
+	in := map[string]bool{}
+	for _, run := range runs { // A parent comes before its branches.
+		switch {
+		case named(run) && f.sweep != "" && len(run.Sweeps) > 1:
+			f.shared = append(f.shared, run)
+		case named(run) || in[run.Parent] && run.GoesWithParent():
+			in[run.Name], f.members = true, append(f.members, run)
 		}
-		in := map[string]bool{}
-		for _, run := range runs { // A parent comes before its branches.
-			in[run.Name] = named(run) || run.Background && in[run.Parent]
-			if in[run.Name] {
-				members = append(members, run)
-			}
-		}
-		return members, nil
+	}
+	if len(f.members)+len(f.shared) > 0 {
+		return f, nil
 	}
 	_, err = ledger.Run(name)
 	if err == nil {
-		return family(ledger, name) // It has just been registered.
+		return familyOf(ledger, name) // It has just been registered.
 	}
-	return nil, err
+	return f, err
 }
 
 // Cancel implements Service. For a sweep it returns the first of its runs.
@@ -69,19 +80,20 @@ func (l *Local) cancel(ctx context.Context, request RunRequest) (journal.Run, er
 	if err != nil {
 		return journal.Run{}, err
 	}
-	members, err := family(ledger, request.Run)
+	f, err := familyOf(ledger, request.Run)
 	if err != nil {
 		return journal.Run{}, err
 	}
+	members := slices.Concat(f.members, f.shared) // The ledger only tells those that the sweep is cancelled.
 	command := journal.Command{
 		Run: members[0].Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Cancel: true,
 	}
 	for _, run := range members[1:] {
 		command.CancelAlso = append(command.CancelAlso, run.Name)
 	}
-	switch first := members[0]; {
-	case first.Name == request.Run:
-	case slices.Contains(first.Sweeps, request.Run):
+	switch {
+	case members[0].Name == request.Run:
+	case f.sweep != "":
 		command.CancelSweeps = []string{request.Run}
 	default: // It stands for all sweeps.
 		for _, run := range members {
@@ -107,18 +119,18 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 			return journal.Run{}, err
 		}
 		deletions := len(ledger.Deletions())
-		members, err := family(ledger, request.Run)
+		f, err := familyOf(ledger, request.Run)
 		if err != nil {
 			return journal.Run{}, err
 		}
-		deletion, err := l.deletionOf(ctx, ledger, members)
+		deletion, err := l.deletionOf(ctx, ledger, f)
 		if err != nil && len(ledger.Deletions()) > deletions {
 			continue // Another deletion has taken a manifest away.
 		}
 		if err != nil {
 			return journal.Run{}, err
 		}
-		keys := ledger.OwnKeys(members)
+		keys := ledger.OwnKeys(f.members)
 		run, err := l.store.Write(ctx, journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Delete: deletion,
 		})
@@ -133,11 +145,9 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 
 // deletionOf finds the inventory chunks that no other run needs, among them those of writes that
 // were refused or never came.
-func (l *Local) deletionOf(
-	ctx context.Context, ledger *journal.Ledger, runs []*journal.Summary,
-) (*journal.Delete, error) {
-	deletion := new(journal.Delete)
-	for _, run := range runs {
+func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, f family) (*journal.Delete, error) {
+	deletion := &journal.Delete{Runs: []string{}, Sweep: f.sweep}
+	for _, run := range f.members {
 		deletion.Runs = append(deletion.Runs, run.Name)
 	}
 	theirs, others := ledger.Populations(deletion.Runs)

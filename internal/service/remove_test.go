@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -132,5 +133,62 @@ func TestTheRecordOfARealRolloverIsNeverDeleted(t *testing.T) {
 	must.Have(c.Rehearse(t.Context(), request))
 	if _, err := c.Delete(t.Context(), service.RunRequest{Run: "real"}); fault.KindOf(err) != fault.Refused {
 		t.Errorf("got %v", err)
+	}
+}
+
+func runNames(t *testing.T, c *servicetest.Cluster) string {
+	t.Helper()
+	var names []string
+	for _, run := range must.Have(c.Runs(t.Context())) {
+		names = append(names, fmt.Sprintf("%s %t", run.Name, run.Pending()))
+	}
+	return strings.Join(names, ", ")
+}
+
+func TestARunThatOnlyGivesWayIsNobodysScratch(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	for _, name := range []string{"parent", "nightly", "real", "of-a-sweep"} {
+		request := shortRehearsal(name)
+		request.Background, request.Actual = name != "parent", name == "real"
+		if name == "real" || name == "of-a-sweep" {
+			request.Sweep = "dates"
+		}
+		if run := must.Have(c.Rehearse(ctx, request)); run.Listed() == (name == "of-a-sweep") {
+			t.Errorf("%s is listed: %t", name, run.Listed())
+		}
+	}
+	for _, name := range []string{"mine", "back-out-0123456789"} {
+		must.Have(c.Branch(ctx, service.BranchRequest{Run: "parent", At: "publish", Name: name, Background: true}))
+	}
+	for _, name := range []string{"parent", service.AllSweeps} {
+		must.Have(c.Cancel(ctx, service.RunRequest{Run: name}))
+		must.Have(c.Delete(ctx, service.RunRequest{Run: name}))
+	}
+	if got := runNames(t, c); got != "nightly true, real true, mine true" {
+		t.Errorf("left are %s", got)
+	}
+}
+
+func TestARunOfTwoSweepsStaysUntilBothAreDeleted(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	for _, member := range [][2]string{{"both", "dates"}, {"both", "seeds"}, {"both", "third"}, {"own", "dates"}} {
+		request := shortRehearsal(member[0])
+		request.Background, request.Sweep = true, member[1]
+		must.Have(c.Rehearse(ctx, request))
+	}
+	for _, step := range []struct {
+		do          func(context.Context, service.RunRequest) (journal.Run, error)
+		sweep, left string
+	}{
+		{c.Cancel, "dates", "both true, own false"},
+		{c.Delete, "third", "both true, own false"},
+		{c.Delete, "dates", "both true"},
+		{c.Cancel, "seeds", "both false"},
+		{c.Delete, "seeds", ""},
+	} {
+		must.Have(step.do(ctx, service.RunRequest{Run: step.sweep}))
+		if got := runNames(t, c); got != step.left {
+			t.Errorf("after %s, want %q and not %q", step.sweep, step.left, got)
+		}
 	}
 }

@@ -75,6 +75,16 @@ func stateOf(ctx context.Context, s Service, run journal.Run) (journal.Run, erro
 	return named, err
 }
 
+// ForRun returns a context whose writes act on this very run, and never on a later one with its name.
+// The ledger refuses them if it is deleted after their version, and ForRun fails if it was before.
+func ForRun(ctx context.Context, s Service, run journal.Run) (context.Context, error) {
+	since, err := Since(ctx, s)
+	if err == nil {
+		_, err = stateOf(ctx, s, run)
+	}
+	return WithSince(ctx, since), err
+}
+
 // ReportOf returns this very run's report, and never that of a later run with its name.
 func ReportOf(ctx context.Context, s Service, run journal.Run) (report.Report, error) {
 	result, _, err := ReportAndState(ctx, s, run)
@@ -124,14 +134,10 @@ func StepWhenReady(ctx context.Context, s Service, request StepRequest, wait Wai
 	if _, err := Await(ctx, s, run, wait); errors.Is(err, ErrStalled) || ctx.Err() != nil {
 		return saved, refusal
 	}
-	// The ledger refuses the step if the run is deleted after this version, and stateOf if it was before.
-	since, err := s.Version(ctx)
-	if err == nil {
-		_, err = stateOf(ctx, s, run)
-	}
+	ctx, err = ForRun(WithSince(ctx, 0), s, run)
 	if err != nil {
 		return saved, refusal
 	}
 	request.RequestID = "" // The first has been withdrawn.
-	return s.Step(WithSince(ctx, since), request)
+	return s.Step(ctx, request)
 }

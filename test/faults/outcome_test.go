@@ -140,7 +140,8 @@ func TestASuspendedRehearsalDoesNotReportOnALaterRunOfItsName(t *testing.T) {
 	if err := first.Process.Signal(syscall.SIGCONT); err != nil {
 		t.Fatal(err)
 	}
-	if code := first.exitCode(); code != 2 || first.stdout.Len() > 0 {
+	const allThatIsLeft = "Run r Stopped run r was deleted, and another run has its name now"
+	if code := first.exitCode(); code != 3 || strings.Join(strings.Fields(first.stdout.String()), " ") != allThatIsLeft {
 		t.Errorf("it exits with %d, and prints: %s%s", code, &first.stdout, &first.stderr)
 	}
 }

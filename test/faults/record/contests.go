@@ -63,7 +63,11 @@ func (c contest) check() {
 
 // checkFinished goes by the rule that a contest's runs fit the nodes' memory one by one, and are never cancelled.
 func (c contest) checkFinished(rehearsal *Call) {
-	if report := rehearsal.Report; report != nil && (report.Stopped != "" || !report.Complete()) {
+	report := rehearsal.Report
+	if report != nil && strings.Contains(report.Stopped, "was deleted") && c.doomed(rehearsal, rehearsal.Answered) {
+		return
+	}
+	if report != nil && (report.Stopped != "" || !report.Complete()) {
 		c.broke(Fits, "%v ends without its reports: %s", rehearsal, report.Stopped)
 	}
 	if rehearsal.ExitCode == killed {

@@ -43,7 +43,7 @@ func (s *story) repeat(name, original string) { s.add(name, *s.calls[original]).
 func TestDoctoredNamesakesFail(t *testing.T) {
 	first := Inputs{Seed: 1}
 	tryContest(t, func(s *story) {
-		s.add("waiter", Call{Kind: Rehearse, Inputs: first, Outcome: Unknown, ExitCode: 4}).Answered = never - 1
+		s.add("waiter", Call{Kind: Rehearse, Inputs: first, Outcome: Done, ExitCode: 3}).Answered = never - 1
 		s.add("step", Call{Kind: Step, Phase: 1, Inputs: first, Request: "a"})
 		s.add("same step", Call{Kind: Step, Phase: 1, Inputs: first, Request: "b"})
 		s.read("journal", 1, "step")
