@@ -16,6 +16,19 @@ func (r *Resolver) riskAt(now int64) *overload.Risk {
 	return &r.risks[0]
 }
 
+// inLastingOverload reports whether a fetch that has used up its tries both began and ended in one.
+// At a site that is full anyway, a burst is over by the end of its own fetches, and the lasting overload is back.
+func (r *Resolver) inLastingOverload(ended int64) bool {
+	lasting := func(risks overload.Risks, at int64) bool {
+		return len(risks) > 0 && risks[0].From <= at && risks[0].Missed != 0
+	}
+	began := ended - r.route.Budget()
+	r.risks = r.risks.From(ended)
+	// Each risk lasts a second at least, so the one in which it began is not far back.
+	earlier := r.allRisks[max(len(r.allRisks)-len(r.risks)-int(r.route.Budget()), 0):]
+	return lasting(r.risks, ended) && lasting(earlier.From(began), began)
+}
+
 // luck is how the root treats a fetch.
 type luck uint8
 

@@ -107,10 +107,6 @@ func (r *Resolver) placeAnswer(a *answer, now int64, stage Stage) {
 	}
 }
 
-func (r *Resolver) inLastingOverload(now int64) bool {
-	risk := r.riskAt(now)
-	return risk != nil && risk.Missed != 0
-}
 
 // noteEvent follows an event, given the fetch timers before it.
 func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
