@@ -171,7 +171,7 @@ func (f *failure) again(slot int, c *class, e errand, pause int32, amount float6
 // pause mirrors resolver.retry: a long pause is kept to the second unless the overload lasts, and so is a probe's.
 func (f *failure) pause() {
 	c := f.class
-	lasts := f.tick.To-int64(f.shares.from[len(f.shares.from)-1]) > sharpSeconds
+	lasts := f.tick.To-f.recorder.since > sharpSeconds
 	fixed := c.Pause >= LongPause && !lasts
 	if c.probesOnly {
 		fixed = c.Jitter == 0

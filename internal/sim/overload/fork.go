@@ -11,9 +11,8 @@ func (s *solver) fork() *solver {
 	f.certain, f.traffic = slices.Clone(s.certain), s.traffic.clone()
 	f.pace.anchor, f.pace.present = slices.Clone(s.pace.anchor), slices.Clone(s.pace.present)
 	f.gauge = s.gauge.fresh()
-	f.shares = &Shares{timeline: s.shares.timeline}
-	last := len(s.shares.from) - 1
-	f.shares.add(int64(s.shares.from[last]), s.shares.row(last), true)
+	f.recorder = newRecorder(s.calendar.Timeline, mostInLeg)
+	f.recorder.add(s.recorder.since, s.recorder.last, true)
 
 	copies := make(classCopies, len(s.classes))
 	for _, c := range s.classes {

@@ -104,16 +104,14 @@ func (s *solver) joinLegs(ctx context.Context, later []*leg, played func(int64))
 			continue
 		}
 		played(next.from - next.now)
+		last.recorder.limit = min(last.recorder.limit+mostInLeg, mostServices)
 		if err := last.playDays(ctx, next.to, played); err != nil {
 			return err
 		}
 	}
 	for _, next := range counted {
-		s.shares.join(next.shares, next.from)
+		s.recorder.join(next.recorder.upTo(next.now), next.from)
 		s.gauge.join(next.gauge)
-		if s.shares.tooMany() {
-			return errRestless
-		}
 	}
 	return nil
 }
@@ -124,12 +122,4 @@ func agree(earlier, later site) bool {
 	more := later.unanswered - earlier.unanswered
 	return -more <= earlier.weight+times(earlier.unanswered, 1.0/64) &&
 		more <= earlier.weight+times(earlier.unanswered, 1.0/8)
-}
-
-// join appends the rows that others have from a second on.
-func (s *Shares) join(later *Shares, from int64) {
-	first, begins := slices.BinarySearch(later.from, int32(from))
-	for i := first - int(bit(!begins)); i < len(later.from); i++ {
-		s.add(max(int64(later.from[i]), from), later.row(i), int64(later.from[i]) >= from && later.startsPhase(i))
-	}
 }

@@ -147,11 +147,10 @@ func (s *solver) idle() bool {
 
 // restoreChances has the routes say again what became of a fetch in the last tick.
 func (s *solver) restoreChances() {
-	last := len(s.shares.from) - 1
-	if last < 0 {
+	if s.recorder.last == nil {
 		return
 	}
-	s.traffic.begin(&Row{services: s.shares.row(last), sites: s.row.sites})
+	s.traffic.begin(&Row{services: s.recorder.last, sites: s.row.sites})
 	for _, r := range s.routes {
 		r.offer(s.traffic)
 	}

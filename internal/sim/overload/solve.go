@@ -2,7 +2,6 @@ package overload
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -42,7 +41,7 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 			takeNeeded(&loads[phase][i].TCP, &site.TCP, census.unknown)
 		}
 	}
-	return Solution{actual.shares.finish(calendar.End), loads}, nil
+	return Solution{actual.shares(), loads}, nil
 }
 
 // secondsOf returns what adds up the seconds that are solved, and tells progress their share of all.
@@ -134,8 +133,8 @@ type solver struct {
 	certain []float64
 	pace    pace
 
-	shares *Shares
-	gauge  *loadGauge
+	recorder *recorder
+	gauge    *loadGauge
 	// discord is set while a resolver may reject one site's set and accept another's. Only the bound needs it.
 	discord bool
 }
@@ -165,8 +164,8 @@ func newSolver(in *solverInput, limited bool) *solver {
 	s := &solver{
 		calendar: in.calendar, input: in, limited: limited, changes: in.changes,
 		sites: make([]site, sites), capacity: make(load, sites), traffic: newTraffic(sites),
-		row:    Row{services: make([]service, sites), sites: in.calendar.Sites},
-		shares: &Shares{timeline: in.calendar.Timeline}, gauge: newGauge(in.calendar),
+		row:      Row{services: make([]service, sites), sites: in.calendar.Sites},
+		recorder: newRecorder(in.calendar.Timeline, mostServices), gauge: newGauge(in.calendar),
 	}
 	s.certain = make([]float64, sites)
 	s.pace = pace{anchor: make(load, sites), present: make(load, sites)}
@@ -179,13 +178,8 @@ func newSolver(in *solverInput, limited bool) *solver {
 	return s
 }
 
-// mostServices bounds the memory of the shares, at 12 bytes each.
-const mostServices = 1 << 24
-
-var errRestless = errors.New("the root's load changes in too many seconds to follow; " +
-	"rehearse a shorter plan, or give its sites more capacity")
-
-func (s *Shares) tooMany() bool { return len(s.services)+len(s.from) > mostServices }
+// shares returns those of the whole plan, once it is solved.
+func (s *solver) shares() *Shares { return s.recorder.upTo(s.calendar.End).finish(s.calendar.End) }
 
 // playDays plays whole days until it has reached a second, or the plan's end. It tells played, which may be nil,
 // the length of each.
@@ -197,9 +191,6 @@ func (s *solver) playDays(ctx context.Context, until int64, played func(seconds 
 		}
 		for s.tick(); s.now < s.gauge.dayEnd && ctx.Err() == nil; {
 			s.tick()
-		}
-		if s.shares.tooMany() {
-			return errRestless
 		}
 		if err := ctx.Err(); err != nil {
 			return err
@@ -221,7 +212,7 @@ func (s *solver) tick() {
 			tick.To = s.watchSleepers(tick)
 		}
 	}
-	s.shares.add(s.now, s.row.services, newPhase)
+	s.recorder.add(s.now, s.row.services, newPhase)
 	s.measure(tick)
 	s.advance(tick)
 	s.pace.played(tick)

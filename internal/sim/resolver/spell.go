@@ -107,7 +107,6 @@ func (r *Resolver) placeAnswer(a *answer, now int64, stage Stage) {
 	}
 }
 
-
 // noteEvent follows an event, given the fetch timers before it.
 func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
 	e := &r.entry
