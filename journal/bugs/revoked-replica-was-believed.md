@@ -6,7 +6,7 @@ Found by: the review of d138f83.
 
 **Cause.** A member that could not read the journal went by an empty or old list. Commands and workers had none, and a coordinator took it from one replica.
 
-**Fix.** A member waits for a quorum of replicas none of which lists the key of another (`node.jury`). A replica does so before it takes Raft's messages, whenever its list is old, so also after a pause. It keeps its list in a file. `cluster revoke` waits until a majority without the revoked replica knows, and writes the list into the members' folders.
+**Fix.** A member waits for a quorum of replicas none of which lists the key of another (`node.jury`). A replica does so before it takes Raft's messages, whenever its list is old, so also after a pause. It keeps its list in a file. `cluster revoke` waits until a majority without the revoked replica knows, and writes the list into the members' folders. `status` takes a node for down if a majority lists its key. The first version asked only at the addresses in the cluster file, so a coordinator stalled once one replica of three had moved and another was down. Replicas now tell where their peers are.
 
 | Considered, and not built | Why not |
 |---|---|
@@ -17,4 +17,4 @@ Found by: the review of d138f83.
 
 **Test.** `internal/deploy/node/jury_test.go` has a story for each kind of member, with a revoked key that accuses the others. All five fail on d138f83.
 
-**Cost.** Every member must reach a majority of the replicas, where one was enough, and workers needed none. A command opens a connection to each replica. A revoked coordinator that keeps running can hold a worker's open link for 30 seconds. `status` still shows what a revoked node says of itself. A thief with revoked keys of a whole quorum can mislead a member whose folder lacks the list.
+**Cost.** Every member must reach a majority of the replicas, where one was enough, and workers needed none. A command opens a connection to each replica. A revoked coordinator that keeps running can hold a worker's open link for 30 seconds. A thief with revoked keys of a whole quorum can mislead a member whose folder lacks the list.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/api"
@@ -18,6 +19,9 @@ const (
 	askAgainAfter = 50 * time.Millisecond
 	// settleWithin is longer than a replica takes to say that it has no quorum.
 	settleWithin = 5 * time.Second
+	// headStart is how long a new jury asks only at the addresses in the cluster file, since
+	// whoever holds revoked keys of several replicas can tell of an address for each.
+	headStart = time.Second
 )
 
 // A jury finds out from the replicas which keys are revoked, though the key of any of them may be.
@@ -26,9 +30,10 @@ const (
 // waits for a quorum of replicas, with different names, none of which lists the key of another. Sound replicas list a
 // revoked key, so it is in no such quorum. Nor can it keep one from forming, since that takes only the sound ones.
 type jury struct {
-	id        *pki.Identity
-	client    *wire.Client
-	addresses func() []string
+	id     *pki.Identity
+	client *wire.Client
+	// listed holds the addresses in the cluster file.
+	listed []string
 	// question fills in what the replica at an address says.
 	question func(ctx context.Context, address string, t *testimony) (wire.Witness, error)
 	quorum   func([]testimony) bool
@@ -37,6 +42,11 @@ type jury struct {
 
 	open  context.Context
 	close context.CancelFunc
+	since time.Time
+
+	mu sync.Mutex
+	// told holds the addresses that each key has last told of, since replicas move.
+	told map[string][]string
 }
 
 // A testimony is the latest answer from one address.
@@ -51,6 +61,7 @@ type testimony struct {
 func newJury(member *config.Member) *jury {
 	j := &jury{
 		id: member.Identity, client: wire.NewClient(member.Identity, pki.Replica), replicas: len(member.Replicas),
+		listed: config.Addresses(member.Replicas), since: time.Now(), told: map[string][]string{},
 	}
 	j.open, j.close = context.WithCancel(context.Background())
 	return j
@@ -60,16 +71,37 @@ func newJury(member *config.Member) *jury {
 func majorityJury(member *config.Member) *jury {
 	j := newJury(member)
 	j.fewest = j.majority()
-	j.addresses = func() []string { return config.Addresses(member.Replicas) }
 	j.quorum = func(heard []testimony) bool { return len(heard) >= j.majority() }
 	j.question = func(ctx context.Context, address string, t *testimony) (witness wire.Witness, err error) {
 		t.revoked, witness, err = api.AskRevokedKeys(ctx, j.client, j.id.Role, address)
+		j.tell(witness.Key, witness.Peers)
 		return witness, err
 	}
 	return j
 }
 
 func (j *jury) majority() int { return j.replicas/2 + 1 }
+
+// tell notes where the holder of a key says that replicas listen.
+func (j *jury) tell(key string, addresses []string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.told[key] = addresses[:min(len(addresses), j.replicas)]
+}
+
+// addresses lists each place to ask once.
+func (j *jury) addresses() []string {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	all := slices.Clone(j.listed)
+	for key, addresses := range j.told {
+		if time.Since(j.since) > headStart && !j.id.Revoked.Has(key) {
+			all = append(all, addresses...)
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
 
 // dismiss ends the jury's work for good.
 func (j *jury) dismiss() {

@@ -21,6 +21,7 @@ import (
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
@@ -136,7 +137,7 @@ func (s *site) lie(id *pki.Identity, accused ...string) (believed *atomic.Int64)
 		w.Header().Set("Rollcall-Revoked", "true")
 		switch path := r.URL.Path; {
 		case path == selfPath:
-			_ = wire.WriteJSON(w, selfReport{Revoked: accused})
+			_ = wire.WriteJSON(w, selfReport{Node: service.Node{Name: id.Name, Up: true}, Revoked: accused})
 		case path == "/v1/revocations":
 			var list []journal.Revocation
 			for _, key := range accused {
@@ -199,6 +200,34 @@ func TestACommandTakesNoAnswerFromARevokedReplica(t *testing.T) {
 	}
 	if believed.Load() > 0 {
 		t.Errorf("the revoked key got %d calls", believed.Load())
+	}
+}
+
+func TestStatusDoesNotTakeARevokedReplicaForUp(t *testing.T) {
+	s := newSite(t)
+	s.lie(s.loseReplica(), s.ids["replica-1"].KeyID(), s.ids["replica-1"].KeyID())
+	s.eventually("status names the revoked key alone", func() bool {
+		client := Connect(s.member("ann", pki.Operator), nil)
+		defer client.Close()
+		nodes := must.Have(client.Status(t.Context())).Nodes
+		return nodes[0].Up && nodes[1].Up && !nodes[2].Up && nodes[2].Detail == revokedKey
+	})
+}
+
+func TestAMemberWithAnOldClusterFileFindsAMajority(t *testing.T) {
+	s := newSite(t)
+	for name := range s.ids {
+		s.await(name)
+	}
+	s.stops["replica-1"]()
+	ann := s.member("ann", pki.Operator)
+	ann.Replicas[2].Address = s.address("coordinator-1") // Nobody answers there.
+	client := Connect(ann, nil)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := client.Version(ctx); err != nil {
+		t.Error(err)
 	}
 }
 

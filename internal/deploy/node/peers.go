@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -17,40 +15,24 @@ import (
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
-const (
-	// holdMessages is how long a peer's messages wait for the list. Their sender gives up a little later.
-	holdMessages = 1500 * time.Millisecond
-	// headStart is how long a replica asks only at the addresses in its cluster file, since
-	// whoever holds revoked keys of several replicas can announce an address for each.
-	headStart = time.Second
-)
+// holdMessages is how long a peer's messages wait for the list. Their sender gives up a little later.
+const holdMessages = 1500 * time.Millisecond
 
 // A peerCheck keeps revoked keys from Raft while a replica cannot read the journal: after a start, a pause or a
 // partition. It needs Raft to read the journal again, so it asks its peers for the lists that they last had.
 type peerCheck struct {
 	revocationList
 	jury *jury
-
-	mu        sync.Mutex
-	announced map[string]string // each key's latest address
 }
 
 func newPeerCheck(member *config.Member, caughtUp func() bool) *peerCheck {
 	j := newJury(member)
-	p := &peerCheck{jury: j, announced: map[string]string{}}
+	p := &peerCheck{jury: j}
 	p.id, p.read = member.Identity, j.hear
 	others := slices.DeleteFunc(slices.Clone(member.Replicas), func(e config.Endpoint) bool {
 		return e.Name == p.id.Name
 	})
-	started := time.Now()
-	j.addresses = func() []string {
-		if time.Since(started) < headStart {
-			return config.Addresses(others)
-		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		return slices.AppendSeq(config.Addresses(others), maps.Values(p.announced))
-	}
+	j.listed = config.Addresses(others)
 	j.question = func(ctx context.Context, address string, t *testimony) (wire.Witness, error) {
 		var report selfReport
 		witness, err := j.client.Question(ctx, address, selfPath, &report)
@@ -79,9 +61,7 @@ func (p *peerCheck) admit(r *http.Request) error {
 	}
 	var read bytes.Buffer
 	if address := replica.Announced(io.TeeReader(r.Body, &read)); address != "" {
-		p.mu.Lock()
-		p.announced[pki.KeyID(cert)] = address
-		p.mu.Unlock()
+		p.jury.tell(pki.KeyID(cert), []string{address})
 	}
 	r.Body = io.NopCloser(io.MultiReader(&read, r.Body))
 	ctx, cancel := context.WithTimeout(r.Context(), holdMessages)

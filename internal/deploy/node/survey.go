@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +29,9 @@ const (
 // catchingUp is the detail of a replica that may not yet vote or answer.
 const catchingUp = "catching up"
 
+// revokedKey is the detail of a node that answers with one.
+const revokedKey = "a revoked key answers at its address"
+
 // release names what nodes must have in common to work together.
 var release = fmt.Sprintf("model %s, protocol %d, journal format %d", jobs.Model, link.Protocol, journal.CommandFormat)
 
@@ -45,6 +47,10 @@ type selfReport struct {
 	Recovering bool     `json:"recovering,omitempty"`
 	// Workers are those that a coordinator knows of.
 	Workers []service.Node `json:"workers,omitempty"`
+
+	// The asker notes the key that answered, and what is known of the node without its word.
+	key  string
+	down service.Node
 }
 
 // survey asks every replica and coordinator directly and at once, so it needs
@@ -65,14 +71,34 @@ func askAll(ctx context.Context, client *wire.Client, layout config.Layout) []se
 		asking.Go(func() { reports[i] = ask(ctx, client, peer, endpoint.Address) })
 	}
 	asking.Wait()
+	dropRevoked(reports, len(layout.Replicas))
 	return reports
+}
+
+// dropRevoked takes a node for down, whatever it says, if a majority of the replicas lists its key.
+func dropRevoked(reports []selfReport, replicas int) {
+	listed := map[string]int{}
+	for _, report := range reports[:replicas] {
+		for _, key := range slices.Compact(slices.Sorted(slices.Values(report.Revoked))) {
+			listed[key]++
+		}
+	}
+	for i, report := range reports {
+		if report.Up && listed[report.key] > replicas/2 {
+			reports[i] = selfReport{Node: report.down}
+			reports[i].Detail = revokedKey
+		}
+	}
 }
 
 func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string) selfReport {
 	var report selfReport
-	err := client.JSON(ctx, http.MethodGet, address, selfPath, nil, &report)
+	witness, err := client.Question(ctx, address, selfPath, &report)
 	down := service.Node{Name: peer.Name, Role: Kind(peer.Role), Address: address}
+	report.key, report.down = witness.Key, down
 	switch {
+	case errors.Is(err, pki.ErrRevoked):
+		down.Detail = revokedKey
 	case errors.Is(err, pki.ErrStranger):
 		down.Detail = "another cluster answers at its address"
 	case errors.Is(err, wire.ErrUnreachable):

@@ -14,3 +14,13 @@ func Announced(body io.Reader) string {
 	}
 	return strings.TrimPrefix(b.Address, "https://")
 }
+
+// Peers returns the host:port at which each other replica was last said to listen.
+func (n *Node) Peers() (addresses []string) {
+	for _, r := range n.routes {
+		r.control.mu.Lock()
+		addresses = append(addresses, strings.TrimPrefix(r.control.address, "https://"))
+		r.control.mu.Unlock()
+	}
+	return addresses
+}

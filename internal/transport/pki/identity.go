@@ -13,6 +13,9 @@ import (
 // client expected: it is of another cluster, or has another role or name.
 var ErrStranger = errors.New("not the expected member of this cluster")
 
+// ErrRevoked means that a server holds a key which the client knows to be revoked.
+var ErrRevoked = errors.New("the server's certificate was revoked")
+
 // An Identity is one member's certificate and key, with the authority it trusts.
 type Identity struct {
 	Peer
@@ -118,7 +121,7 @@ func (id *Identity) checkServer(cert *x509.Certificate, expected func(Peer) bool
 		return err
 	}
 	if id.Revoked.Has(KeyID(cert)) {
-		return fmt.Errorf("the certificate of %s was revoked", peer.Name)
+		return fmt.Errorf("%w: %s", ErrRevoked, peer.Name)
 	}
 	if !expected(peer) {
 		return fmt.Errorf("it is the %s %s", peer.Role, peer.Name)

@@ -74,7 +74,7 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func (t transport) checkKey(response *http.Response) error {
 	if cert := response.TLS.PeerCertificates[0]; t.id.Revoked.Has(pki.KeyID(cert)) {
-		return fmt.Errorf("the certificate of %s was revoked", cert.Subject.CommonName)
+		return fmt.Errorf("%w: %s", pki.ErrRevoked, cert.Subject.CommonName)
 	}
 	return nil
 }

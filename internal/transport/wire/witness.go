@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -18,7 +17,14 @@ type Witness struct {
 	Name, Key string
 	// ShutsOut is set if it says that the caller's key is revoked.
 	ShutsOut bool
+	// Peers holds the addresses that it gave to [NamePeers].
+	Peers []string
 }
+
+const peersHeader = "Rollcall-Peers"
+
+// NamePeers tells the caller, whose cluster file may be out of date, where the server's peers are now.
+func NamePeers(w http.ResponseWriter, addresses []string) { w.Header()[peersHeader] = addresses }
 
 // Question gets JSON from a server whose own key may be revoked, and says who answered, also with a refusal.
 func (c *Client) Question(ctx context.Context, address, path string, out any) (Witness, error) {
@@ -28,12 +34,15 @@ func (c *Client) Question(ctx context.Context, address, path string, out any) (W
 	}
 	defer response.Body.Close()
 	cert := response.TLS.PeerCertificates[0]
-	witness := Witness{cert.Subject.CommonName, pki.KeyID(cert), response.Header.Get(revokedHeader) != ""}
+	witness := Witness{
+		Name: cert.Subject.CommonName, Key: pki.KeyID(cert),
+		ShutsOut: response.Header.Get(revokedHeader) != "", Peers: response.Header.Values(peersHeader),
+	}
 	if response.StatusCode != http.StatusOK {
 		return witness, readError(response.StatusCode, answer{response.Body, address})
 	}
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxTestimony)).Decode(out); err != nil {
-		return witness, fault.Unavailablef("reading the answer of %s: %w", address, err)
+		return witness, unreachable(address, err)
 	}
 	return witness, nil
 }
