@@ -31,7 +31,7 @@ type revocationList struct {
 
 // MountRevocations serves a replica's list of revoked keys. Only the holder of the
 // authority's key adds to it, so that whoever steals an operator's cannot shut the others out.
-func MountRevocations(mux *wire.Mux, store *journal.Store, peers func() []string) {
+func MountRevocations(mux *wire.Mux, store *journal.Store) {
 	list := func(r *http.Request) (revocationList, error) {
 		ledger, err := store.Read(r.Context())
 		if err != nil {
@@ -39,8 +39,7 @@ func MountRevocations(mux *wire.Mux, store *journal.Store, peers func() []string
 		}
 		return revocationList{append([]journal.Revocation{}, ledger.Revocations()...)}, nil
 	}
-	handle(mux, "GET "+revocationsPath, wire.Allow(pki.Operator, pki.Viewer, pki.Admin),
-		namingPeers(peers, answer(list)))
+	handle(mux, "GET "+revocationsPath, wire.Allow(pki.Operator, pki.Viewer, pki.Admin), answer(list))
 	mux.Handle("POST "+revocationsPath, wire.Allow(pki.Admin), answer(func(r *http.Request) (revocationList, error) {
 		var request RevokeRequest
 		if err := wire.ReadJSON(r, &request); err != nil {
@@ -52,14 +51,6 @@ func MountRevocations(mux *wire.Mux, store *journal.Store, peers func() []string
 		}
 		return list(r)
 	}))
-}
-
-// namingPeers tells whoever asks for the list where the other replicas are, since they must ask a majority.
-func namingPeers(peers func() []string, next wire.Handler) wire.Handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		wire.NamePeers(w, peers())
-		return next(w, r)
-	}
 }
 
 // fromSender returns the context for a request's writes, which the ledger refuses once the caller's key is revoked.
@@ -122,9 +113,9 @@ func (c *Client) Revoke(ctx context.Context, request RevokeRequest) ([]journal.R
 type RevokedKeys func(context.Context) ([]string, error)
 
 // MountRevokedKeys passes the list on to the nodes of a role.
-func MountRevokedKeys(mux *wire.Mux, role pki.Role, read RevokedKeys, peers func() []string) {
+func MountRevokedKeys(mux *wire.Mux, role pki.Role, read RevokedKeys) {
 	list := answer(func(r *http.Request) ([]string, error) { return read(r.Context()) })
-	mux.Handle("GET "+revokedKeysPath(role), wire.Allow(role), namingPeers(peers, list))
+	mux.Handle("GET "+revokedKeysPath(role), wire.Allow(role), list)
 }
 
 // AskRevokedKeys asks one replica for the list, by the route for the asker's role, and says who answered.

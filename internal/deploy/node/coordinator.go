@@ -35,15 +35,17 @@ func newCoordinator(f *frame) (part, error) {
 	peers := slices.DeleteFunc(slices.Clone(f.Coordinators), func(peer config.Endpoint) bool {
 		return peer.Name == f.Name
 	})
+	journal := api.NewJournalClient(replicas, config.Addresses(f.Replicas))
 	c, err := coordinator.New(coordinator.Config{
 		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: f.memory, Embedded: f.Embedded,
-		Journal: api.NewJournalClient(replicas, config.Addresses(f.Replicas)),
+		Journal: journal,
 		Peers:   config.Addresses(peers),
 		Dial:    dialCoordinator(&f.revoked, peerPath),
 	})
 	if err != nil {
 		return nil, err
 	}
+	api.MountRelay(f.mux, journal)
 	api.MountCompute(f.mux, c)
 	f.mux.Handle("GET "+workerPath, wire.Allow(pki.Worker), acceptLink(c.ServeWorker))
 	f.mux.Handle("GET "+peerPath, wire.Allow(pki.Coordinator), acceptLink(c.ServePeer))

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,15 +13,9 @@ import (
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
-const (
-	// askAgainAfter is the pause before the replicas are asked again, while their answers settle nothing.
-	askAgainAfter = 50 * time.Millisecond
-	// settleWithin is longer than a replica takes to say that it has no quorum.
-	settleWithin = 5 * time.Second
-	// headStart is how long a new jury asks only at the addresses in the cluster file, since
-	// whoever holds revoked keys of several replicas can tell of an address for each.
-	headStart = time.Second
-)
+// headStart is how long a new jury asks only at the addresses in the cluster file, since
+// whoever holds revoked keys of several replicas can announce an address for each.
+const headStart = time.Second
 
 // A jury finds out from the replicas which keys are revoked, though the key of any of them may be.
 //
@@ -37,16 +30,19 @@ type jury struct {
 	// question fills in what the replica at an address says.
 	question func(ctx context.Context, address string, t *testimony) (wire.Witness, error)
 	quorum   func([]testimony) bool
-	// replicas counts them all. Once fewer than fewest can answer, the jury gives up at once.
+	// replicas counts them all. Once fewer than fewest can answer, only the relays can help.
 	replicas, fewest int
+	// relays can fetch the replicas' signed lists, for a member that does not reach enough of them itself.
+	relays      []string
+	relayClient *wire.Client
 
 	open  context.Context
 	close context.CancelFunc
 	since time.Time
 
 	mu sync.Mutex
-	// told holds the addresses that each key has last told of, since replicas move.
-	told map[string][]string
+	// told holds the address that each key has last announced to a replica, since replicas move.
+	told map[string]string
 }
 
 // A testimony is the latest answer from one address.
@@ -61,8 +57,9 @@ type testimony struct {
 func newJury(member *config.Member) *jury {
 	j := &jury{
 		id: member.Identity, client: wire.NewClient(member.Identity, pki.Replica), replicas: len(member.Replicas),
-		listed: config.Addresses(member.Replicas), since: time.Now(), told: map[string][]string{},
+		listed: config.Addresses(member.Replicas), since: time.Now(), told: map[string]string{},
 	}
+	j.relayClient = j.client
 	j.open, j.close = context.WithCancel(context.Background())
 	return j
 }
@@ -70,11 +67,13 @@ func newJury(member *config.Member) *jury {
 // majorityJury is that of any member but a replica. It hears a majority, each of which has just read the journal.
 func majorityJury(member *config.Member) *jury {
 	j := newJury(member)
-	j.fewest = j.majority()
+	j.fewest, j.relays = j.majority(), j.listed
+	if j.id.Role == pki.Worker {
+		j.relays, j.relayClient = config.Addresses(member.Coordinators), wire.NewClient(j.id, pki.Coordinator)
+	}
 	j.quorum = func(heard []testimony) bool { return len(heard) >= j.majority() }
 	j.question = func(ctx context.Context, address string, t *testimony) (witness wire.Witness, err error) {
 		t.revoked, witness, err = api.AskRevokedKeys(ctx, j.client, j.id.Role, address)
-		j.tell(witness.Key, witness.Peers)
 		return witness, err
 	}
 	return j
@@ -82,11 +81,11 @@ func majorityJury(member *config.Member) *jury {
 
 func (j *jury) majority() int { return j.replicas/2 + 1 }
 
-// tell notes where the holder of a key says that replicas listen.
-func (j *jury) tell(key string, addresses []string) {
+// tell notes where the holder of a key says that it listens.
+func (j *jury) tell(key, address string) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.told[key] = addresses[:min(len(addresses), j.replicas)]
+	j.told[key] = address
 }
 
 // addresses lists each place to ask once.
@@ -94,9 +93,9 @@ func (j *jury) addresses() []string {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	all := slices.Clone(j.listed)
-	for key, addresses := range j.told {
+	for key, address := range j.told {
 		if time.Since(j.since) > headStart && !j.id.Revoked.Has(key) {
-			all = append(all, addresses...)
+			all = append(all, address)
 		}
 	}
 	slices.Sort(all)
@@ -106,65 +105,16 @@ func (j *jury) addresses() []string {
 // dismiss ends the jury's work for good.
 func (j *jury) dismiss() {
 	j.close()
+	j.hangUp()
+}
+
+func (j *jury) hangUp() {
 	j.client.Close()
-}
-
-// hear returns the keys that a quorum lists. If a majority refuses the asker, that is the error.
-func (j *jury) hear(ctx context.Context) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, settleWithin)
-	defer cancel()
-	defer context.AfterFunc(j.open, cancel)()
-	news, heard := make(chan testimony), map[string]testimony{}
-	busy := map[string]bool{}
-	askAll := func() {
-		for _, address := range j.addresses() {
-			if !busy[address] {
-				busy[address] = true
-				go j.ask(ctx, address, news)
-			}
-		}
-	}
-	again := time.NewTicker(askAgainAfter)
-	defer again.Stop()
-	askAll()
-	failure := fault.Unavailablef("no majority of the journal's replicas agrees on who is revoked")
-	for {
-		select {
-		case <-ctx.Done():
-			return nil, failure
-		case <-again.C:
-			askAll()
-		case t := <-news:
-			heard[t.address], busy[t.address] = t, false
-			if keys, settled, err := j.settle(slices.Collect(maps.Values(heard))); settled {
-				return keys, err
-			}
-			if t.failed() {
-				failure = fault.Unavailablef("no majority of the journal's replicas says who is revoked: %w", t.err)
-			}
-			if j.hopeless(heard) {
-				return nil, failure
-			}
-		}
-	}
-}
-
-func (j *jury) ask(ctx context.Context, address string, news chan<- testimony) {
-	t := testimony{address: address}
-	t.Witness, t.err = j.question(ctx, address, &t)
-	select {
-	case news <- t:
-	case <-ctx.Done():
-	}
+	j.relayClient.Close()
 }
 
 func (t testimony) refuses() bool { return t.err != nil && fault.KindOf(t.err) == fault.Forbidden }
 func (t testimony) failed() bool  { return t.err != nil && !t.refuses() }
-
-func (j *jury) hopeless(heard map[string]testimony) bool {
-	hopes := slices.DeleteFunc(j.addresses(), func(address string) bool { return heard[address].failed() })
-	return len(hopes) < j.fewest
-}
 
 // settle reports whether the answers so far are enough, and what they come to.
 func (j *jury) settle(heard []testimony) (keys []string, settled bool, refusal error) {

@@ -24,6 +24,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
+	"halvard.example/rollcall/internal/transport/wire/wiretest"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -214,20 +215,40 @@ func TestStatusDoesNotTakeARevokedReplicaForUp(t *testing.T) {
 	})
 }
 
-func TestAMemberWithAnOldClusterFileFindsAMajority(t *testing.T) {
+func TestAMemberNeedsToReachOnlyOneNode(t *testing.T) {
 	s := newSite(t)
-	for name := range s.ids {
-		s.await(name)
+	stolen := s.loseReplica()
+	s.start("coordinator-1", pki.Coordinator)
+	for role, reached := range map[pki.Role]int{pki.Operator: 1, pki.Coordinator: 1, pki.Worker: 0} {
+		member := s.member("far-away", role)
+		for i := reached; i < len(member.Replicas); i++ {
+			member.Replicas[i].Address = s.address("replica-3") // Nobody answers there.
+		}
+		j := majorityJury(member)
+		s.eventually("the "+string(role)+" has the list", func() bool {
+			keys, _ := j.hear(t.Context())
+			return slices.Contains(keys, stolen.KeyID())
+		})
+		j.dismiss()
 	}
-	s.stops["replica-1"]()
-	ann := s.member("ann", pki.Operator)
-	ann.Replicas[2].Address = s.address("coordinator-1") // Nobody answers there.
-	client := Connect(ann, nil)
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if _, err := client.Version(ctx); err != nil {
-		t.Error(err)
+}
+
+func TestOnlyAReplicasStatementForThisQuestionCounts(t *testing.T) {
+	cluster := wiretest.New(t)
+	asker := cluster.Identity("ann", pki.Operator)
+	for name, c := range map[string]struct {
+		signer *pki.Identity
+		nonce  string
+	}{
+		"":                  {cluster.Identity("replica-1", pki.Replica), "now"},
+		"an old one":        {cluster.Identity("replica-1", pki.Replica), "then"},
+		"a coordinator's":   {cluster.Identity("coordinator-1", pki.Coordinator), "now"},
+		"another cluster's": {wiretest.New(t).Identity("replica-1", pki.Replica), "now"},
+	} {
+		signed := must.Have(c.signer.Sign([]byte(`{"revoked_keys_for": "` + c.nonce + `"}`)))
+		if _, _, err := api.ReadStatement(asker, signed, "now"); (err == nil) != (name == "") {
+			t.Errorf("%q gives %v", name, err)
+		}
 	}
 }
 

@@ -3,7 +3,7 @@
 //
 //	replica      keeps the journal, and serves operators and coordinators
 //	coordinator  leads runs, and serves workers, its peers and replicas
-//	worker       dials the coordinators, asks the replicas who is revoked, and needs no port of its own
+//	worker       dials the coordinators, and needs no port of its own
 //
 // A node runs the same way in its own process and inside an embedded command.
 package node

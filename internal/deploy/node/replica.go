@@ -61,9 +61,10 @@ func newReplica(f *frame) (part, error) {
 		return r.kept.keys(), err
 	}
 	f.revoked.read, f.lastWord = read, api.AnswerRevoked(store)
-	api.MountRevocations(f.mux, store, log.Peers)
-	api.MountRevokedKeys(f.mux, pki.Coordinator, read, log.Peers)
-	api.MountRevokedKeys(f.mux, pki.Worker, read, log.Peers)
+	api.MountRevocations(f.mux, store)
+	api.MountRevokedKeys(f.mux, pki.Coordinator, read)
+	api.MountRevokedKeys(f.mux, pki.Worker, read)
+	api.MountStatements(f.mux, f.Identity, read, r.surveys, log.Peers)
 	api.MountJournal(f.mux, store)
 	api.Mount(f.mux, service.NewLocal(service.Config{
 		Store:   store,

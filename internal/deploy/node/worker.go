@@ -22,7 +22,7 @@ type workerPart struct {
 func newWorker(f *frame) (part, error) {
 	jury := majorityJury(f.Member)
 	f.revoked.read = func(ctx context.Context) ([]string, error) {
-		defer jury.client.Close()
+		defer jury.hangUp()
 		return jury.hear(ctx)
 	}
 	w, err := worker.New(worker.Config{

@@ -53,6 +53,11 @@ func Verify(signature string, authority *x509.Certificate) (payload []byte, sign
 	return payload, signer, err
 }
 
+// Verify is the function of that name, for the members of id's own cluster.
+func (id *Identity) Verify(signature string) (payload []byte, signer *x509.Certificate, err error) {
+	return Verify(signature, id.authority)
+}
+
 // firstCertificate reads the signer's from the header. The library gives it only once it is told when to verify it.
 func firstCertificate(signature string) (*x509.Certificate, error) {
 	encoded, _, _ := strings.Cut(signature, ".")

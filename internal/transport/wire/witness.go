@@ -17,14 +17,7 @@ type Witness struct {
 	Name, Key string
 	// ShutsOut is set if it says that the caller's key is revoked.
 	ShutsOut bool
-	// Peers holds the addresses that it gave to [NamePeers].
-	Peers []string
 }
-
-const peersHeader = "Rollcall-Peers"
-
-// NamePeers tells the caller, whose cluster file may be out of date, where the server's peers are now.
-func NamePeers(w http.ResponseWriter, addresses []string) { w.Header()[peersHeader] = addresses }
 
 // Question gets JSON from a server whose own key may be revoked, and says who answered, also with a refusal.
 func (c *Client) Question(ctx context.Context, address, path string, out any) (Witness, error) {
@@ -36,7 +29,7 @@ func (c *Client) Question(ctx context.Context, address, path string, out any) (W
 	cert := response.TLS.PeerCertificates[0]
 	witness := Witness{
 		Name: cert.Subject.CommonName, Key: pki.KeyID(cert),
-		ShutsOut: response.Header.Get(revokedHeader) != "", Peers: response.Header.Values(peersHeader),
+		ShutsOut: response.Header.Get(revokedHeader) != "",
 	}
 	if response.StatusCode != http.StatusOK {
 		return witness, readError(response.StatusCode, answer{response.Body, address})

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	mathrand "math/rand/v2"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+const (
+	// askAgainAfter is the pause before the replicas are asked again, while their answers settle nothing.
+	askAgainAfter = 50 * time.Millisecond
+	// relayAfter is the pause before each relay is asked as well.
+	relayAfter = 400 * time.Millisecond
+	// settleWithin is longer than a replica takes to say that it has no quorum.
+	settleWithin = 5 * time.Second
+)
+
+// A hearing is one attempt of a jury to settle the list.
+type hearing struct {
+	*jury
+	heard map[string]testimony // by address
+	busy  map[string]bool
+	news  chan testimony
+
+	// untried holds the relays that have yet to be asked, and relaying counts those that have yet to answer.
+	untried  []string
+	relaying int
+	relayed  chan []testimony
+}
+
+// hear returns the keys that a quorum lists. If a majority refuses the asker, that is the error.
+func (j *jury) hear(ctx context.Context) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, settleWithin)
+	defer cancel()
+	defer context.AfterFunc(j.open, cancel)()
+	h := hearing{
+		jury: j, heard: map[string]testimony{}, busy: map[string]bool{}, news: make(chan testimony),
+		relayed: make(chan []testimony, len(j.relays)),
+	}
+	for _, i := range mathrand.Perm(len(j.relays)) {
+		h.untried = append(h.untried, j.relays[i])
+	}
+	again, relay := time.NewTicker(askAgainAfter), time.NewTicker(relayAfter)
+	defer again.Stop()
+	defer relay.Stop()
+	for h.askAll(ctx); ; {
+		select {
+		case <-ctx.Done():
+			return nil, h.failure()
+		case <-again.C:
+			h.askAll(ctx)
+			continue
+		case <-relay.C:
+			h.askRelay(ctx)
+			continue
+		case t := <-h.news:
+			h.heard[t.address], h.busy[t.address] = t, false
+		case statements := <-h.relayed:
+			h.relaying--
+			for _, t := range statements {
+				h.heard[t.address] = t
+			}
+		}
+		if keys, settled, err := j.settle(slices.Collect(maps.Values(h.heard))); settled {
+			return keys, err
+		}
+		if h.relaying == 0 && h.tooFewAnswer() && !h.askRelay(ctx) {
+			return nil, h.failure()
+		}
+	}
+}
+
+func (h *hearing) askAll(ctx context.Context) {
+	for _, address := range h.addresses() {
+		if h.busy[address] {
+			continue
+		}
+		h.busy[address] = true
+		go func() {
+			t := testimony{address: address}
+			t.Witness, t.err = h.question(ctx, address, &t)
+			select {
+			case h.news <- t:
+			case <-ctx.Done():
+			}
+		}()
+	}
+}
+
+// askRelay has the next relay fetch the replicas' signed lists, and reports whether one was left.
+func (h *hearing) askRelay(ctx context.Context) bool {
+	if len(h.untried) == 0 {
+		return false
+	}
+	relay, nonce := h.untried[0], rand.Text()
+	h.untried = h.untried[1:]
+	h.relaying++
+	go func() {
+		// A relay that fails brings nothing. The replicas' own failures say more.
+		signed, _ := api.AskStatements(ctx, h.relayClient, h.id.Role, relay, nonce)
+		var statements []testimony
+		for _, statement := range signed[:min(len(signed), h.replicas)] {
+			if keys, witness, err := api.ReadStatement(h.id, statement, nonce); err == nil {
+				statements = append(statements, testimony{Witness: witness, address: witness.Key, revoked: keys})
+			}
+		}
+		h.relayed <- statements
+	}()
+	return true
+}
+
+func (h *hearing) tooFewAnswer() bool {
+	hopes := slices.DeleteFunc(h.addresses(), func(address string) bool { return h.heard[address].failed() })
+	return len(hopes) < h.fewest
+}
+
+func (h *hearing) failure() error {
+	const problem = "no majority of the journal's %d replicas agrees on who is revoked"
+	for _, address := range h.addresses() {
+		if err := h.heard[address].err; err != nil {
+			return fault.Unavailablef(problem+": %w", h.replicas, err)
+		}
+	}
+	return fault.Unavailablef(problem, h.replicas)
+}
