@@ -29,6 +29,14 @@ func (s Signals) Equal(other Signals) bool {
 // Lags reports whether any key lags. It is false of nil.
 func (s *Signals) Lags() bool { return s != nil && len(s.Lagging) > 0 }
 
+// Each returns the Parts, or the finding itself if it has none.
+func (s Signals) Each() []Signals {
+	if len(s.Parts) > 0 {
+		return s.Parts
+	}
+	return []Signals{s}
+}
+
 // Standing returns what stands after some findings, which are given in the order in which they became known.
 // That is every lag that no news has lifted or, without any, the finding of the last day. It is nil without findings.
 //
@@ -37,10 +45,7 @@ func (s *Signals) Lags() bool { return s != nil && len(s.Lagging) > 0 }
 func Standing(findings []Signals) *Signals {
 	var days, lags []Signals
 	for _, found := range findings {
-		if len(found.Parts) == 0 {
-			days = append(days, found)
-		}
-		days = append(days, found.Parts...)
+		days = append(days, found.Each()...)
 	}
 	if len(days) == 0 {
 		return nil

@@ -142,8 +142,8 @@ func (a *app) saveSignals(
 	}
 	a.notef("It is saved that %s.", result.Signals)
 	if saved.Signals.Lags() && !result.Signals.Lags() {
-		a.notef("But %s. Only signals as recent, for the same keys and from half as many sources, can lift that.",
-			saved.Signals)
+		a.notef("But %s. Only signals that are as recent and not from the future, "+
+			"for the same keys and from half as many sources, can lift that.", saved.Signals)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +24,7 @@ func (l *Ledger) amend(b *runRecord, c Command) error {
 		return err
 	}
 	if request.Inputs != b.Inputs {
-		b.amend(c)
+		b.amend(c, l.setbacksFor(b, c))
 	} else if c.Format > 3 && b.Actual && !b.hasWords(c.Note, request.Reason) {
 		b.append(c.At, Entry{Kind: KindAmend, Actor: c.Actor, Note: c.Note, Reason: request.Reason})
 	}
@@ -32,7 +33,7 @@ func (l *Ledger) amend(b *runRecord, c Command) error {
 	return nil
 }
 
-func (b *runRecord) amend(c Command) {
+func (b *runRecord) amend(c Command, setbacks []setback) {
 	request := *c.Amend
 	entry := Entry{
 		Kind: KindAmend, Actor: c.Actor, Note: c.Note,
@@ -65,9 +66,15 @@ func (b *runRecord) amend(c Command) {
 	}
 	if c.Format > 3 {
 		b.LastDecided = b.lastDecided()
-		b.Signals = report.Standing(b.findings()) // An earlier format may have dropped a lag.
+		b.Signals = standingOf(b.Entries) // An earlier format may have dropped a lag.
 	}
 	open := unsettled{AtStake: b.atStake(request.Outline)}
+	if len(setbacks) > 0 {
+		open.Setbacks, open.Dates = setbacks, b.calendar()
+	}
+	if b.Actual && !maps.Equal(b.calendar(), Run{Phases: request.Phases}.calendar()) {
+		b.Setbacks = withSetback(b.Setbacks, b.Run, b.Saved)
+	}
 	if b.Actual && request.Users > b.Users {
 		open.UsersBefore = new(b.Users)
 	}

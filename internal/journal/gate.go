@@ -53,7 +53,7 @@ func (b *runRecord) checkGate(c Command) error {
 		return fault.Refusedf("the step %s names another seal than the reports of run %s now have", request.ID, b.Name).
 			WithFix("read the report, and ask again with its seal")
 	}
-	return demandReason(request, together(b.NeedsReason(), b.earlyEvidence(c)))
+	return demandReason(request, together(b.NeedsReason(), b.lagOnDate(c), b.earlyEvidence(c)))
 }
 
 // NeedsReason says why the next irreversible step of a real rollover would need a reason, or returns "".
@@ -107,8 +107,8 @@ func (r Run) obstacleFrom(current int) string {
 func (b *runRecord) obstacleOnDate(forecast Run) string {
 	obstacle := forecast.obstacleFrom(b.Saved)
 	for _, u := range b.Unsettled {
-		if padded := u.padded(forecast, b.Saved); obstacle == "" && len(padded) > 0 {
-			obstacle = "an amendment " + padded[0].turnPhrase()
+		if turned := append(u.padded(forecast, b.Saved), u.turnedOn(forecast)...); obstacle == "" && len(turned) > 0 {
+			obstacle = "an amendment " + turned[0].turnPhrase()
 		}
 	}
 	if obstacle == "" {

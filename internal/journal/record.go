@@ -21,6 +21,8 @@ type runRecord struct {
 	LastLoss loss `json:"last_loss,omitzero"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.
 	Unsettled []unsettled `json:"unsettled,omitempty"`
+	// Setbacks holds the dates that a real rollover has left while they were no go, since its last irreversible step.
+	Setbacks []setback `json:"setbacks,omitempty"`
 	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment.
 	LastDecided []standing `json:"last_decided,omitempty"`
 	// Timely lists the entries that gave a real rollover inputs without evidence from the future.
@@ -77,6 +79,7 @@ func (b *runRecord) saveStep(at time.Time, entry Entry) bool {
 		b.Turned, b.Foreseen = nil, time.Time{}
 		b.DroppedInDoubt, b.PromisedInstalls = false, false
 		b.Unassumed = false
+		b.forgetSetbacks()
 	}
 	b.Saved++
 	b.Phases[b.Saved].Forecast = nil

@@ -90,6 +90,8 @@ type Run struct {
 type Phase struct {
 	Step         string `json:"step"`
 	Irreversible bool   `json:"irreversible"`
+	// From is the date of the step, in a real rollover and in the branches that forecast one of its steps.
+	From time.Time `json:"from,omitzero"`
 	// Key is the hash of everything that determines the phase's report.
 	Key string `json:"key"`
 	// Seal is nil until the report for this key is complete.

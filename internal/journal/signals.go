@@ -16,9 +16,8 @@ type Observe struct {
 
 func (l *Ledger) observe(b *runRecord, c Command) error {
 	found := c.Observe.Signals
-	nested := func(part report.Signals) bool { return len(part.Parts) > 0 }
 	switch {
-	case incomplete(found) || slices.ContainsFunc(found.Parts, incomplete) || slices.ContainsFunc(found.Parts, nested):
+	case slices.ContainsFunc(found.Each(), incomplete):
 		return fault.BadInputf("a finding needs a day, its sources and the keys that were compared")
 	case b.hasFinding(c):
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
@@ -27,9 +26,11 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		return fault.Refusedf("run %s has been amended since the signals were compared with it", b.Name).
 			WithFix("compare them again")
 	}
-	b.append(c.At, Entry{Kind: KindSignals, Actor: c.Actor, Note: c.Note, Signals: &found})
+	for _, entry := range c.findingEntries() {
+		b.append(c.At, entry)
+	}
 	if c.Format > 3 {
-		b.Signals = report.Standing(b.findings())
+		b.Signals = standingOf(b.Entries)
 	} else {
 		b.Signals = standingOfFormat3(b.Signals, found)
 	}
@@ -38,36 +39,70 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 }
 
 func incomplete(found report.Signals) bool {
-	return found.Day.IsZero() || found.Sources <= 0 || len(found.Keys) == 0
+	return found.Day.IsZero() || found.Sources <= 0 || len(found.Keys) == 0 || len(found.Parts) > 0
 }
 
-// findings returns all that are saved, oldest first.
-func (b *runRecord) findings() (all []report.Signals) {
-	for _, entry := range b.Entries {
-		if entry.Signals != nil {
-			all = append(all, *entry.Signals)
+// findingEntries has one for each part of the command's finding. The last has its note.
+func (c Command) findingEntries() (entries []Entry) {
+	for _, part := range c.Observe.Signals.Each() {
+		entries = append(entries, Entry{Kind: KindSignals, Actor: c.Actor, SavedAt: c.At, Signals: &part})
+	}
+	entries[len(entries)-1].Note = c.Note
+	return entries
+}
+
+// standingOf returns what stands of the findings in some entries.
+// One that was saved before its own day is right only in a drill, so it lifts no lag that was not.
+func standingOf(entries []Entry) *report.Signals {
+	var all, timely []report.Signals
+	for _, entry := range entries {
+		if entry.Signals == nil {
+			continue
+		}
+		all = append(all, *entry.Signals)
+		if !entry.Signals.Day.After(entry.SavedAt.Add(clockSlack)) {
+			timely = append(timely, *entry.Signals)
 		}
 	}
-	return all
+	if standing := report.Standing(timely); standing.Lags() {
+		return standing
+	}
+	return report.Standing(all)
+}
+
+// lagOnDate words a lag that only signals from after a real rollover's step have lifted.
+func (b *runRecord) lagOnDate(c Command) string {
+	later := func(e Entry) bool { return e.Signals == nil || e.Signals.Day.After(c.Step.PerformedAt) }
+	if c.Format < 4 || !b.Actual || b.Signals.Lags() {
+		return ""
+	}
+	if then := standingOf(slices.DeleteFunc(slices.Clone(b.Entries), later)); then.Lags() {
+		return then.String() + ", with better news only from after the step"
+	}
+	return ""
 }
 
 // hasFinding reports whether the run has the command's finding already, in the same operator's words.
 // A lag that news of its own day has lifted is new again, since of those two the later one counts.
 func (b *runRecord) hasFinding(c Command) bool {
-	same := func(e Entry) bool {
-		return e.Signals != nil && e.Signals.Equal(c.Observe.Signals) && e.Actor == c.Actor && e.Note == c.Note
+	entries := c.findingEntries()
+	sameAs := func(e Entry) func(Entry) bool {
+		return func(saved Entry) bool {
+			return saved.Signals != nil && saved.Signals.Equal(*e.Signals) && saved.Actor == e.Actor && saved.Note == e.Note
+		}
 	}
+	isNew := func(e Entry) bool { return !slices.ContainsFunc(b.Entries, sameAs(e)) }
 	switch current := c.Observe.Of == b.Inputs; {
 	case c.Format < 4:
-		return current && same(b.latest(KindSignals, ""))
-	case !slices.ContainsFunc(b.Entries, same):
+		return current && sameAs(entries[0])(b.latest(KindSignals, ""))
+	case slices.ContainsFunc(entries, isNew):
 		return false
 	case !current:
 		return true
 	}
-	standing := report.Standing(b.findings())
+	standing := standingOf(b.Entries)
 	lifted := func(key string) bool { return !slices.Contains(standing.Lagging, key) }
-	return !slices.ContainsFunc(report.Standing(append(b.findings(), c.Observe.Signals)).Lagging, lifted)
+	return !slices.ContainsFunc(standingOf(slices.Concat(b.Entries, entries)).Lagging, lifted)
 }
 
 // standingOfFormat3 is the rule of the commands up to that format, which kept one finding for all keys.

@@ -137,5 +137,8 @@ func (l *Ledger) redate(b *runRecord, c Command) error {
 	for i, s := range forecast.Seeds {
 		b.enterSeed(c, i, s.Phases)
 	}
+	if c.Format > 3 {
+		b.settle(c.At) // The step answers for what has turned on its date.
+	}
 	return nil
 }

@@ -23,9 +23,12 @@ type unsettled struct {
 	AtStake []standing `json:"at_stake"`
 	// UsersBefore is how many users a real rollover had, if the amendment raised that.
 	UsersBefore *int64 `json:"users_before,omitempty"`
+	// Setbacks were known before it, when the run had the Dates.
+	Setbacks []setback `json:"setbacks,omitempty"`
+	Dates    calendar  `json:"dates,omitempty"`
 }
 
-func (u unsettled) matters() bool { return len(u.AtStake) > 0 || u.UsersBefore != nil }
+func (u unsettled) matters() bool { return len(u.AtStake)+len(u.Setbacks) > 0 || u.UsersBefore != nil }
 
 // padded lists the phases of a run, from one on, whose go needs the users that the amendment added.
 func (u unsettled) padded(r Run, from int) (phases []standing) {
@@ -45,6 +48,8 @@ type standing struct {
 	// Withstood is set if the amendment alone did not make it a go, or another came before that was known.
 	Withstood bool `json:"withstood,omitempty"`
 }
+
+func (s standing) sameStep(other standing) bool { return s.Step == other.Step }
 
 func (s standing) turnPhrase() string {
 	if s.Was == report.Go {
@@ -81,7 +86,7 @@ func (b *runRecord) shareCredit(changed []standing) {
 	for i, u := range b.Unsettled {
 		b.Unsettled[i].AtStake = slices.Clone(u.AtStake)
 		for j, s := range u.AtStake {
-			if slices.ContainsFunc(changed, func(other standing) bool { return other.Step == s.Step }) {
+			if slices.ContainsFunc(changed, s.sameStep) {
 				b.Unsettled[i].AtStake[j].Withstood = true
 			}
 		}
@@ -115,6 +120,7 @@ func (b *runRecord) settle(at time.Time) {
 	}
 	var still []unsettled
 	for _, u := range b.Unsettled {
+		u = u.on(b.calendar())
 		var turned, open []standing
 		for _, s := range u.AtStake {
 			if now := b.decisionFor(s.Step); now == report.Go {

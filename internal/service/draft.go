@@ -140,6 +140,9 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 		Promised: promised, Guessed: d.manifest.Guessed(), Assumptions: d.manifest.Assumptions(),
 	}
 	if d.actual {
+		for i, step := range d.plan.Steps {
+			outline.Phases[i+1].From = d.plan.Time(step.At)
+		}
 		observed, err := job.Roster().LastObserved()
 		if err != nil {
 			return outline, err

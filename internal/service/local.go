@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"io"
-	"slices"
 
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -93,15 +92,6 @@ func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress,
 		progress.Fraction = min(<-answer, almostDone)
 	}
 	return progress, nil
-}
-
-// onlyThisRelease reports whether the coordinators are known to have this release. In an upgrade, some have not.
-func (l *Local) onlyThisRelease(ctx context.Context) bool {
-	nodes, err := l.nodes(ctx)
-	nodes = slices.DeleteFunc(nodes, func(n Node) bool { return n.Role != "coordinator" })
-	up := func(n Node) bool { return n.Up }
-	unusual := func(n Node) bool { return n.Up && n.Detail != "" }
-	return err == nil && (len(nodes) == 0 || slices.ContainsFunc(nodes, up)) && !slices.ContainsFunc(nodes, unusual)
 }
 
 // Journal implements Service.

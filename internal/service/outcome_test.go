@@ -215,6 +215,13 @@ func TestNobodyWaitsForTheReportsOfAnotherModel(t *testing.T) {
 	defer cancel()
 	_, err := service.Await(ctx, c, old, service.Wait{})
 	wantKind(t, err, fault.Refused, "--new-model")
+
+	// In an upgrade, another replica may have that model.
+	upgrading := service.NewLocal(service.Config{Store: c.Store, Nodes: func(context.Context) ([]service.Node, error) {
+		return []service.Node{{Name: "replica-2", Role: "journal", Up: true, Detail: service.OtherRelease}}, nil
+	}})
+	_, err = upgrading.Explain(ctx, "old", "modern-1")
+	wantKind(t, err, fault.Unavailable, "ask replica-2")
 }
 
 func TestARealRolloverLosesNoNoteOfAnEqualAmendment(t *testing.T) {

@@ -162,7 +162,7 @@ func (k *keeper) correct() {
 
 func (k *keeper) observe() {
 	found := report.Signals{
-		Day: planDay(k.today - k.random.IntN(8)), Sources: 25 << k.random.IntN(3),
+		Day: planDay(max(k.today-k.random.IntN(8), 0)), Sources: 25 << k.random.IntN(3),
 		Keys: [][]string{{"K1"}, {"K2"}, {"K1", "K2"}}[k.random.IntN(3)],
 	}
 	if k.random.IntN(4) == 0 {

@@ -85,7 +85,7 @@ func (l *Local) Blocks(ctx context.Context, name, step, digest string) ([][]byte
 	if err != nil {
 		return nil, err
 	}
-	if err := jobs.CheckModel(inputs); err != nil {
+	if err := l.checkModel(ctx, inputs); err != nil {
 		return nil, err
 	}
 	return l.compute.Blocks(ctx, inputs, phase, digest)
@@ -115,6 +115,9 @@ func (l *Local) sealedUnder(ctx context.Context, run journal.Run, phase int, dig
 func (l *Local) Explain(ctx context.Context, name, resolver string) (*engine.Story, error) {
 	run, err := l.store.Run(ctx, name)
 	if err != nil {
+		return nil, err
+	}
+	if err := l.checkModel(ctx, run.Inputs); err != nil {
 		return nil, err
 	}
 	job, err := l.jobs.Get(ctx, run.Inputs)

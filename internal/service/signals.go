@@ -2,8 +2,13 @@ package service
 
 import (
 	"context"
+	"slices"
 
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/report"
 )
 
@@ -25,8 +30,43 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 	w := wish{run: request.Run, requestID: request.RequestID, note: request.Note, intent: []any{"signals", observe}}
 	w.terms = termsOf(request.Note, "")
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
+		if err := l.checkFinding(ctx, request); err != nil {
+			return journal.Run{}, err
+		}
 		return l.store.Write(ctx, journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Observe: observe,
 		})
 	})
+}
+
+// checkFinding refuses keys and days that the plan does not have, since no comparison could lift such a lag.
+func (l *Local) checkFinding(ctx context.Context, request SignalsRequest) error {
+	run, err := l.store.Run(ctx, request.Run)
+	if err != nil || run.Plan != request.Inputs.Plan {
+		return err // The ledger knows whether it is the repeat of one that was saved.
+	}
+	p, err := jobs.Plan(ctx, l.store, run.Plan)
+	if err != nil {
+		return err
+	}
+	for _, found := range request.Signals.Each() {
+		if !found.Day.IsZero() && (!found.Day.AddDate(0, 0, 1).After(p.Start) || !found.Day.Before(p.Time(p.End))) {
+			return fault.BadInputf("the finding is of %s, and the plan runs from %s to %s",
+				display.Time(found.Day), p.Date(0), p.Date(p.End))
+		}
+		if err := checkKeys(found.Keys, p.KeyNames()); err != nil {
+			return err
+		}
+		if err := checkKeys(found.Lagging, found.Keys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkKeys(keys, known []string) error {
+	if i := slices.IndexFunc(keys, func(key string) bool { return !slices.Contains(known, key) }); i >= 0 {
+		return input.Unknown("key", keys[i], known)
+	}
+	return nil
 }

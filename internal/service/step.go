@@ -56,7 +56,7 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 		return journal.Run{}, err
 	}
 	// No coordinator of this release would ever seal the step's report.
-	if err := jobs.CheckModel(run.Inputs); err != nil {
+	if err := l.checkModel(ctx, run.Inputs); err != nil {
 		return journal.Run{}, err
 	}
 	if run.Actual && phase == run.Saved+1 && run.Phases[phase].Irreversible && strings.TrimSpace(request.Reason) == "" {

@@ -108,7 +108,7 @@ func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string
 	case report.Name != peer.Name:
 		down.Detail = report.Name + " answers at its address"
 	case report.Release != release && report.Detail == "":
-		report.Detail = "runs another release, with " + report.Release
+		report.Detail = service.OtherRelease + ", with " + report.Release
 		return report
 	default:
 		return report

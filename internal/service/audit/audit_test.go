@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
@@ -209,5 +210,26 @@ func TestAReportsTextMustFitItsSealAndItsInputs(t *testing.T) {
 	record := must.Have(audit.Read(t.Context(), bytes.NewReader(forged(t, `"validates":40`, `"validates":39`))))
 	if _, err := record.Rehearse(t.Context()); fault.KindOf(err) != fault.Refused {
 		t.Errorf("other counts than the inputs give: %v", err)
+	}
+}
+
+// A newerCluster has entries with a member that this release drops.
+type newerCluster struct {
+	service.Service
+	signed
+}
+
+func (c newerCluster) Sign(context.Context, string) (service.SignedHistory, error) {
+	c.Entries[0].Actual = !c.Entries[0].Actual
+	return service.SignedHistory{History: c.History}, nil
+}
+
+func (c newerCluster) Blob(ctx context.Context, hash string) ([]byte, error) {
+	return c.signed.Blob(ctx, hash)
+}
+
+func TestNoRecordIsMadeThatWouldNotVerify(t *testing.T) {
+	if _, err := audit.Gather(t.Context(), newerCluster{signed: newSigned(t)}, "r"); fault.KindOf(err) != fault.Refused {
+		t.Errorf("got %v", err)
 	}
 }

@@ -51,6 +51,9 @@ func Gather(ctx context.Context, svc service.Service, run string) (*Record, erro
 	if err != nil {
 		return nil, err
 	}
+	if err := signed.History.Verify(); err != nil {
+		return nil, fault.From(err).WithFix("if the cluster runs a newer release, export it with that one")
+	}
 	r := &Record{History: signed.History}
 	r.Evidence, err = collect(ctx, svc, signed.History)
 	if err != nil {

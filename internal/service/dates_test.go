@@ -1,0 +1,99 @@
+package service_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+// computing makes a call, and meanwhile computes every run that it waits for.
+func computing(t *testing.T, c *servicetest.Cluster, call func() error) error {
+	t.Helper()
+	ctx, done := context.WithCancel(t.Context())
+	var err error
+	go func() {
+		defer done()
+		err = call()
+	}()
+	for version := uint64(0); ctx.Err() == nil; {
+		changes, _ := c.Store.Changes(ctx, version) // It fails only once the call has ended.
+		version = changes.Version
+		for _, run := range changes.Runs {
+			if run.Pending() {
+				c.Compute(t, run.Name)
+			}
+		}
+	}
+	return err
+}
+
+// The clinic installs K2 on day 70, so the one step that is left is a go from then on.
+func TestOtherDatesHideNoTurn(t *testing.T) {
+	const clinic = "groups: [{name: clinic, count: 1, users: 4, updates: manual, installs: [{at: 70d, anchors: [K1, K2]}]}]"
+	planFor := func(day int) service.Document {
+		const steps = "60d, sign: [K2]}\n  - {id: revoke, at: 80d, revoke: [K1]}"
+		return edited(limitedPlan, fmt.Sprintf("switch, at: %s|revoke, at: %dd, sign: [K2], revoke: [K1]}", steps, day))
+	}
+	for name, test := range map[string]struct {
+		// The step is planned for some days in turn, and tried on one. Then comes the amendment, and any later plan.
+		planned             []int
+		tried, later, taken int
+		amended, turned     bool
+	}{
+		"refused in a dry run":          {planned: []int{80}, tried: 60, amended: true, taken: 60, turned: true},
+		"a day beside that":             {planned: []int{80}, tried: 60, amended: true, taken: 61, turned: true},
+		"postponed and brought back":    {planned: []int{60, 80}, amended: true, later: 60, taken: 60, turned: true},
+		"postponed and done early":      {planned: []int{60, 80}, amended: true, taken: 60, turned: true},
+		"a day beside the plan":         {planned: []int{80}, tried: 60, amended: true, taken: 79},
+		"postponed twice":               {planned: []int{60, 80}, amended: true, later: 90, taken: 90},
+		"postponed, without amendments": {planned: []int{60, 90}, later: 72, taken: 72},
+	} {
+		c, ctx := servicetest.New(), t.Context()
+		amend := func(request service.AmendRequest) {
+			request.Run = "real"
+			must.Have(c.Amend(ctx, request))
+			c.Compute(t, "real")
+		}
+		revoke := func(day int, reason string) error {
+			step := performed("revoke", day)
+			step.Approval, step.Reason = must.Have(c.Run(ctx, "real")).Approval, reason
+			return computing(t, c, func() error {
+				_, err := c.Step(ctx, step)
+				return err
+			})
+		}
+		must.Have(c.Rehearse(ctx, service.RehearseRequest{
+			Run: "real", Plan: planFor(test.planned[0]), Population: text(clinic), Actual: true,
+		}))
+		must.Have(c.Step(ctx, performed("publish", 10)))
+		c.Compute(t, "real")
+		for _, day := range test.planned[1:] {
+			amend(service.AmendRequest{Plan: planFor(day)})
+		}
+		if test.tried > 0 && revoke(test.tried, "") == nil {
+			t.Fatalf("%s: the step is a go before the install", name)
+		}
+		if test.amended {
+			amend(service.AmendRequest{Population: edited(clinic, "manual|automatic")})
+		}
+		if test.later > 0 {
+			amend(service.AmendRequest{Plan: planFor(test.later)})
+		}
+		if err := revoke(test.taken, ""); strings.Contains(fmt.Sprint(err), "an amendment") != test.turned ||
+			(err != nil) != test.turned {
+			t.Errorf("%s: got %v", name, err)
+		}
+		if test.turned {
+			must.Have(journal.Run{}, revoke(test.taken, "agreed"))
+			if shown := shownChanges(must.Have(c.Report(ctx, "real"))); !strings.Contains(shown, "to turn revoke") {
+				t.Errorf("%s: the report shows %q", name, shown)
+			}
+		}
+	}
+}

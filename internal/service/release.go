@@ -1,0 +1,39 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+)
+
+// OtherRelease begins the Detail of a node that runs another release than the one that was asked.
+const OtherRelease = "runs another release"
+
+func (n Node) hasOtherRelease() bool { return n.Up && strings.HasPrefix(n.Detail, OtherRelease) }
+
+// checkModel refuses inputs of another model. In an upgrade, it sends the client on to a replica that may have it.
+func (l *Local) checkModel(ctx context.Context, inputs journal.Inputs) error {
+	refusal := jobs.CheckModel(inputs)
+	if refusal == nil {
+		return nil
+	}
+	nodes, _ := l.nodes(ctx) // Without them, no other replica is known to do better.
+	for _, n := range nodes {
+		if n.Role == "journal" && n.hasOtherRelease() {
+			return fault.Unavailablef("%s", fault.From(refusal).Message).WithFix("ask %s", n.Name)
+		}
+	}
+	return refusal
+}
+
+// onlyThisRelease reports whether the coordinators are known to have this release. In an upgrade, some have not.
+func (l *Local) onlyThisRelease(ctx context.Context) bool {
+	nodes, err := l.nodes(ctx)
+	nodes = slices.DeleteFunc(nodes, func(n Node) bool { return n.Role != "coordinator" })
+	heard := len(nodes) == 0 || slices.ContainsFunc(nodes, func(n Node) bool { return n.Up })
+	return err == nil && heard && !slices.ContainsFunc(nodes, Node.hasOtherRelease)
+}
