@@ -14,7 +14,7 @@
 
 **A run's identity** is the journal's version just before it was registered, which every release has stored. A write that began before a deletion is refused for that name, so no request needs a new field. A waiter compares that number with the last version that it saw, which also works with a replica that does not send it.
 
-**A deleted run still ends a waiting command with exit code 2**, though its write had been saved. Exit code 4 would tell a script to repeat `step revoke`, on whichever run has the name by then.
+**A deleted run ended a waiting command with exit code 2**, though its write had been saved. It is [now 3, with a report](bugs/saved-write-said-nothing-was-saved.md). Exit code 4 would tell a script to repeat `step revoke`, on whichever run has the name by then.
 
 **Forgetting.** Answers are dropped after 65,536 versions. A request that says when it began is then simply too old. The trouble is one that has only a random id.
 

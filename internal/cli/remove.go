@@ -30,8 +30,9 @@ func (a *app) deleteCommand() *cobra.Command {
 		Long: `Remove a rehearsal or a sweep, and free its disk space. The name "` + service.AllSweeps +
 			`" stands for all sweeps.
 
-Its back-outs go with it, and the branches that people named stay. A note of who deleted it is
-kept, which "rollcall runs --deleted" shows. The record of a real rollover is never deleted.`,
+Its back-outs go with it, and the branches that people named stay. So does a run that another sweep
+has too. A note of who deleted it is kept, which "rollcall runs --deleted" shows. The record of a
+real rollover is never deleted.`,
 		Example: `  rollcall delete first --note "The population was out of date"`,
 	})
 }

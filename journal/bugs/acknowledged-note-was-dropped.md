@@ -1,0 +1,13 @@
+# The note of a finding or an amendment was acknowledged and dropped
+
+Found by: the review of d138f83, and for amendments a tester (clients).
+
+**How it showed.** Two operators saved the same finding at once, each with a note. Both got status 200, and one note was in no journal. An amendment that changed nothing lost its note and reason too.
+
+**Cause.** The second write was taken for a copy of the first, since only a step's words were compared.
+
+**Fix.** The same finding in other words is a write of its own. In a real rollover, an equal amendment in other words is refused if it was sent at the same time, and otherwise gets an entry without changes. Putting the note into the write's intent was rejected: the repeat of a request from before an upgrade would no longer have been recognised.
+
+**Test.** `TestEachWordingOfAFindingIsSavedOnce`, `TestARealRolloverLosesNoNoteOfAnEqualAmendment`.
+
+**Cost.** Log format 4. Repeating `rehearse` with another note still keeps only the first.
