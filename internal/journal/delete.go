@@ -60,7 +60,8 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 		case s == nil, name != c.Run && !s.Background, c.Delete.Sweep != "" && len(s.Sweeps) > 1:
 			// Since the request was made, it has gone, or somebody or another sweep has adopted it.
 			return nil, ErrStale
-		case s.SeedOf != "" && !slices.Contains(note.Runs, s.SeedOf) && (c.Format < 4 || l.ownerOf(l.peek(name)) != nil):
+		case s.SeedOf != "" && !slices.Contains(note.Runs, s.SeedOf) &&
+			(c.Format < 4 || l.ownerOf(l.peek(name)) != nil):
 			return nil, refuseTwin(name, s.SeedOf)
 		case s.actual:
 			return nil, fault.Refusedf("run %s is the record of an actual rollover, which is never deleted", name)

@@ -18,7 +18,7 @@ const clockSlack = 24 * time.Hour
 // An Arrival is a population as it entered a run.
 type Arrival struct {
 	Inputs
-	// Horizon is the latest date that evidence could have had then. It is zero if it is known to have none that is later.
+	// Horizon is the latest date that evidence could have had then. It is zero if all of it is known to be timely.
 	Horizon time.Time
 }
 

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strings"
 	"unicode"
@@ -73,8 +74,9 @@ func (c Command) checkLimits() error {
 	}
 	if c.Observe != nil {
 		keys := strings.Join(slices.Concat(c.Observe.Signals.Keys, c.Observe.Signals.Lagging), " ")
-		parts := string(mustEncode(c.Observe.Signals.Parts))
-		err = cmp.Or(err, checkLength("list of keys", keys, MaxNoteBytes), checkLength("finding", parts, maxFindingBytes))
+		err = cmp.Or(err, checkLength("list of keys", keys, MaxNoteBytes))
+		parts, _ := json.Marshal(c.Observe.Signals.Parts) // If that fails, so does Encode.
+		err = cmp.Or(err, checkLength("finding", string(parts), maxFindingBytes))
 	}
 	return err
 }

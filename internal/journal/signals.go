@@ -88,7 +88,8 @@ func (b *runRecord) hasFinding(c Command) bool {
 	entries := c.findingEntries()
 	sameAs := func(e Entry) func(Entry) bool {
 		return func(saved Entry) bool {
-			return saved.Signals != nil && saved.Signals.Equal(*e.Signals) && saved.Actor == e.Actor && saved.Note == e.Note
+			return saved.Signals != nil && saved.Signals.Equal(*e.Signals) &&
+				saved.Actor == e.Actor && saved.Note == e.Note
 		}
 	}
 	isNew := func(e Entry) bool { return !slices.ContainsFunc(b.Entries, sameAs(e)) }

@@ -61,7 +61,7 @@ func (r *Roster) RepeatedBy(extended *Manifest) bool {
 func (m *Manifest) Items() int {
 	items := len(m.Profiles) + len(m.Mends)
 	for _, g := range m.Groups {
-		items += int(g.Count + g.Rows)
+		items += g.Count + g.Rows
 	}
 	return items
 }

@@ -27,6 +27,10 @@ type SignalsRequest struct {
 func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journal.Run, error) {
 	observe := &journal.Observe{Of: request.Inputs, Signals: request.Signals}
 	observe.Signals.Day = observe.Signals.Day.UTC()
+	observe.Signals.Parts = slices.Clone(observe.Signals.Parts)
+	for i, part := range observe.Signals.Parts {
+		observe.Signals.Parts[i].Day = part.Day.UTC()
+	}
 	w := wish{run: request.Run, requestID: request.RequestID, note: request.Note, intent: []any{"signals", observe}}
 	w.terms = termsOf(request.Note, "")
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {

@@ -51,7 +51,7 @@ func Gather(ctx context.Context, svc service.Service, run string) (*Record, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := signed.History.Verify(); err != nil {
+	if err := signed.Verify(); err != nil {
 		return nil, fault.From(err).WithFix("if the cluster runs a newer release, export it with that one")
 	}
 	r := &Record{History: signed.History}
