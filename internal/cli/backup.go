@@ -39,7 +39,7 @@ The copy is verified before it is written. "rollcall restore" starts a new clust
 			return a.takeBackup(cmd, args[0])
 		},
 	}
-	cmd.Flags().BoolVar(&verify, "verify", false, "check FILE, its hash chains and all that they name, without a cluster")
+	cmd.Flags().BoolVar(&verify, "verify", false, "check FILE and all that its runs name, without a cluster")
 	writesFiles(cmd)
 	return cmd
 }

@@ -110,6 +110,27 @@ func (l *Ledger) Verify() error {
 					entry.Seq, run.Name)
 			}
 		}
+		if err := l.verifyUnchained(run.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyUnchained checks the reports that a run names outside its entries: other seeds' forecasts, and studies.
+func (l *Ledger) verifyUnchained(name string) error {
+	l.mu.RLock()
+	hashes, err := l.peek(name).unchained(), l.failure()
+	l.mu.RUnlock()
+	if err != nil {
+		return err
+	}
+	for _, hash := range hashes {
+		if kept, err := l.Attachment(hash); fault.KindOf(err) == fault.Unavailable {
+			return err
+		} else if err != nil || Hash(kept) != hash {
+			return fault.Refusedf("the report %s of run %q is missing or damaged", hash, name)
+		}
 	}
 	return nil
 }

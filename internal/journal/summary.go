@@ -67,16 +67,7 @@ func (b *runRecord) needs() []mark {
 			need(attachmentPrefix, entry.Seal.Report, entry.Seal.SharesHash)
 		}
 	}
-	for _, s := range b.Seeds {
-		for _, phase := range s.Phases {
-			if phase.Forecast != nil {
-				need(attachmentPrefix, phase.Forecast.Report)
-			}
-		}
-	}
-	for _, study := range b.Studies {
-		need(attachmentPrefix, study.Document)
-	}
+	need(attachmentPrefix, b.unchained()...)
 	for _, phase := range b.Phases {
 		if phase.Seal != nil {
 			need(attachmentPrefix, phase.Seal.Report, phase.Seal.SharesHash)
@@ -91,6 +82,24 @@ func (b *runRecord) needs() []mark {
 	}
 	slices.Sort(marks)
 	return slices.Clone(slices.Compact(marks))
+}
+
+// unchained returns the hashes of the reports that a run names outside its entries. A nil run has none.
+func (b *runRecord) unchained() (hashes []string) {
+	if b == nil {
+		return nil
+	}
+	for _, s := range b.Seeds {
+		for _, phase := range s.Phases {
+			if phase.Forecast != nil {
+				hashes = append(hashes, phase.Forecast.Report)
+			}
+		}
+	}
+	for _, study := range b.Studies {
+		hashes = append(hashes, study.Document)
+	}
+	return hashes
 }
 
 // needs holds what some runs refer to.

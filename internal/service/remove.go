@@ -123,9 +123,9 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 		if err != nil {
 			return journal.Run{}, err
 		}
-		deletion, err := l.deletionOf(ctx, ledger, f)
-		if err != nil && len(ledger.Deletions()) > deletions {
-			continue // Another deletion has taken a manifest away.
+		deletion, whole, err := l.deletionOf(ctx, ledger, f)
+		if !whole && len(ledger.Deletions()) > deletions {
+			continue // Another deletion may have taken a manifest away.
 		}
 		if err != nil {
 			return journal.Run{}, err
@@ -144,40 +144,47 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 }
 
 // deletionOf finds the inventory chunks that no other run needs, among them those of writes that
-// were refused or never came.
-func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, f family) (*journal.Delete, error) {
+// were refused or never came. It also reports whether every manifest could be read.
+func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, f family) (*journal.Delete, bool, error) {
 	deletion := &journal.Delete{Runs: []string{}, Sweep: f.sweep}
 	for _, run := range f.members {
 		deletion.Runs = append(deletion.Runs, run.Name)
 	}
 	theirs, others := ledger.Populations(deletion.Runs)
-	unused, err := l.chunksOf(ctx, theirs)
+	unused, whole, err := l.chunksOf(ctx, theirs)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	idle, err := l.idleChunks()
 	maps.Copy(unused, idle)
 	if err != nil || len(unused) == 0 {
-		return deletion, err
+		return deletion, whole, err
 	}
-	kept, err := l.chunksOf(ctx, others)
+	kept, known, err := l.chunksOf(ctx, others)
+	if !known { // Any chunk may be one that a lost manifest names.
+		return deletion, false, err
+	}
 	maps.DeleteFunc(unused, func(hash string, _ bool) bool { return kept[hash] })
 	deletion.Chunks, deletion.Kept = slices.Sorted(maps.Keys(unused)), others
-	return deletion, err
+	return deletion, whole, err
 }
 
-func (l *Local) chunksOf(ctx context.Context, populations []string) (map[string]bool, error) {
-	chunks := map[string]bool{}
+// chunksOf passes over a manifest that is missing, so that a run which has lost one can be deleted.
+func (l *Local) chunksOf(ctx context.Context, populations []string) (chunks map[string]bool, whole bool, _ error) {
+	chunks, whole = map[string]bool{}, true
 	for _, hash := range populations {
 		manifest, err := jobs.Manifest(ctx, l.store, hash)
-		if err != nil {
-			return nil, err
+		if errors.Is(err, journal.ErrNoBlob) {
+			whole = false
+			continue
+		} else if err != nil {
+			return nil, false, err
 		}
 		for _, sum := range manifest.ChunkHashes() {
 			chunks[hex.EncodeToString(sum[:])] = true
 		}
 	}
-	return chunks, nil
+	return chunks, whole, nil
 }
 
 // discard has the reports and verdict blocks of some phases removed.

@@ -3,6 +3,7 @@ package stored_test
 import (
 	"bytes"
 	"encoding/gob"
+	"encoding/hex"
 	"errors"
 	"io"
 	"os"
@@ -66,5 +67,21 @@ func TestABackupThatLacksAnyBlobOrReportIsRefused(t *testing.T) {
 		if _, err := os.Stat(data); !errors.Is(err, os.ErrNotExist) {
 			t.Errorf("a restore has left its folder: %v", err)
 		}
+	})
+}
+
+func TestARunThatHasLostItsManifestCanBeDeletedAndTakesNoOthersChunks(t *testing.T) {
+	eachArchive(t, func(t *testing.T, u unpacked) {
+		rollcall(t, u.data(), "delete", "sweeps") // That brings on a checkpoint.
+		manifest := must.Have(hex.DecodeString(must.Have(u.ledger(t).Run("storm")).Population))
+		file := must.Have(disk.Open(u.path("data/nodes/replica-1/" + replica.FileName)))
+		check(t, errors.Join(file.Write([]disk.Record{{Key: "4/blob/" + string(manifest)}}), file.Close()))
+		backup := filepath.Join(t.TempDir(), backupFile)
+		if code := cli.Main([]string{"backup", backup, "--data", u.data()}, io.Discard, io.Discard); code != 3 {
+			t.Errorf("a backup exits with %d", code)
+		}
+		rollcall(t, u.data(), "delete", "branch")
+		rollcall(t, u.data(), "delete", "storm")
+		rollcall(t, u.data(), "backup", backup)
 	})
 }

@@ -103,7 +103,7 @@ func create(dir string, initial state) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+	if err := atomicfile.MakeFolder(f.dir, 0o700); err != nil {
 		return fault.BadInputf("%s cannot be used as a folder: %v", dir, err)
 	}
 	// Two first commands must not each make an authority.

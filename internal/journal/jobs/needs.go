@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
@@ -15,7 +16,7 @@ import (
 func Needs(ledger *journal.Ledger) replica.Needs {
 	return func(blob func([32]byte) ([]byte, error)) ([][32]byte, error) {
 		plans, manifests := ledger.Inputs()
-		needed := append(plans, manifests...)
+		needed := slices.Concat(plans, manifests)
 		listed := map[[32]byte]bool{} // Populations share most of their chunks.
 		for _, hash := range manifests {
 			encoded, err := blob(hash)

@@ -4,12 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/gob"
-	"encoding/json"
 	"errors"
 	"io"
-	"io/fs"
-	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -155,119 +151,4 @@ func (m moment) read(d disk.Disk, keys []string) (page Page, err error) {
 		err = m.check(d)
 	}
 	return page, err
-}
-
-// Copy copies the file of a replica that is not running, if it has one, into a new folder. It only reads the first.
-func Copy(from, to string) error {
-	path := filepath.Join(from, FileName)
-	if err := disk.Copy(path, filepath.Join(to, FileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return describe(path, err)
-	}
-	return nil
-}
-
-// ClusterOf returns the cluster of the replica whose file is in dir. The replica must not be running.
-func ClusterOf(dir string) (string, error) {
-	path := filepath.Join(dir, FileName)
-	file, err := disk.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", fault.NotFoundf("there is no journal").At(path, 0)
-	} else if err != nil {
-		return "", describe(path, err)
-	}
-	defer file.Close()
-	var owner storedIdentity
-	data, err := disk.Get(file, identityKey)
-	if err == nil {
-		err = json.Unmarshal(data, &owner)
-	}
-	return owner.Cluster, err
-}
-
-// Restore creates a replica's file in dir from a backup. The identity must name a new cluster:
-// the old one's replicas may still be running, and two histories must never meet.
-// Restore the same backup for any of the new members. Those left empty catch up at the first start.
-func Restore(backup io.Reader, dir string, id Identity) error {
-	id, err := id.normal()
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(dir, FileName)
-	err = disk.Create(path, func(d disk.Disk) error { return unpack(backup, d, id) })
-	if errors.Is(err, fs.ErrExist) {
-		return fault.Refusedf("there is a journal here already").At(path, 0).WithFix("restore into an empty folder")
-	} else if errors.Is(err, disk.ErrFull) {
-		return fault.Unavailablef("%w", err).At(dir, 0).WithFix("free some space and try again")
-	}
-	return err
-}
-
-// ReadBackup checks a backup and brings a state machine to the state in it, without a cluster or a disk.
-// Unless needs is nil, the backup must hold every blob that it lists.
-func ReadBackup(backup io.Reader, machine StateMachine, needs Needs) (err error) {
-	// A machine panics at a command that it cannot follow, such as a newer release's, so that its replica halts.
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fault.BadInputf("the backup cannot be replayed: %v", cause)
-		}
-	}()
-	id := Identity{Cluster: "offline reader", Name: "reader", Members: []string{"reader"}}
-	memory := disk.NewMemory()
-	if err := unpack(backup, memory, id); err != nil {
-		return err
-	}
-	core, err := NewCore(CoreConfig{
-		Identity: id, Disk: memory, Machine: machine, Needs: needs, Random: rand.New(rand.NewPCG(0, 0)),
-	})
-	if err == nil {
-		err = core.checkBlobs()
-	}
-	if errors.Is(err, disk.ErrDamaged) {
-		return badBackup(err)
-	}
-	return err
-}
-
-func unpack(backup io.Reader, d disk.Disk, id Identity) error {
-	decompressor, err := zstd.NewReader(backup, zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return err
-	}
-	defer decompressor.Close()
-	decoder := gob.NewDecoder(decompressor)
-	var header backupHeader
-	if err := decoder.Decode(&header); err != nil {
-		return badBackup(err)
-	}
-	if err := checkFormat(header.Format, formatVersion); err != nil {
-		return err
-	}
-	if header.Cluster == id.Cluster {
-		return fault.Refusedf("the backup is of cluster %q itself", id.Cluster).WithFix("restore it into a new cluster")
-	}
-	for range header.Pages {
-		var page Page
-		if err := decoder.Decode(&page); err != nil {
-			return badBackup(err)
-		}
-		if err := d.Write(page.received()); err != nil {
-			return err
-		}
-	}
-	if _, err := io.Copy(io.Discard, decompressor); err != nil { // The checksum comes last.
-		return badBackup(err)
-	}
-	at, err := readPosition(d)
-	if err != nil {
-		return badBackup(err)
-	}
-	var origin Origin
-	if at.Commit > 0 {
-		origin = Origin{header.Cluster, at.Commit}
-	}
-	return d.Write([]disk.Record{identityRecord(formatVersion, id), jsonRecord(originKey, origin)})
-}
-
-func badBackup(cause error) error {
-	return fault.BadInputf("this is not a whole, undamaged journal backup: %w", cause)
 }

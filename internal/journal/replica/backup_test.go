@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -89,4 +90,31 @@ func TestADamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 	if left := must.Have(os.ReadDir(dir)); err == nil || len(left) > 0 {
 		t.Errorf("a restore that was cut short gave %v and left %v", err, left)
 	}
+}
+
+// A snapshotting reader copies a folder when it is first read, as a crash would leave it.
+type snapshotting struct {
+	from, to string
+	once     sync.Once
+}
+
+func (s *snapshotting) Read([]byte) (int, error) {
+	s.once.Do(func() { must.Have(0, os.CopyFS(s.to, os.DirFS(s.from))) })
+	return 0, io.EOF
+}
+
+func TestNoReplicaStartsEmptyWhereARestoreWasKilled(t *testing.T) {
+	backup, c := backups(t, "old", "saved")[0], newCluster(t, "new", 1)
+	id, dir := identity("new", 0, 1), c.members[0].dir
+	crash := &snapshotting{from: t.TempDir(), to: dir}
+	check(t, replica.Restore(io.MultiReader(crash, bytes.NewReader(backup)), crash.from, id))
+	if _, err := replica.Start(c.config(0)); fault.KindOf(err) != fault.BadInput {
+		t.Fatalf("starting gave %v", err)
+	}
+	check(t, replica.Restore(bytes.NewReader(backup), dir, id))
+	if left := must.Have(os.ReadDir(dir)); len(left) != 1 {
+		t.Errorf("the repeat leaves %v", left)
+	}
+	c.start(0)
+	c.expect(0, []string{"saved"})
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
@@ -76,4 +77,33 @@ func TestAReplicaThatHasLostARecordStopsRatherThanHandTheLossOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A stuck machine holds up the Core's goroutine, as a write to a disk that hangs does.
+type stuck struct {
+	list
+	release chan struct{}
+}
+
+func (s *stuck) Apply([]byte) any { return <-s.release }
+
+func TestAReplicaThatHangsDoesNotPassForHealthy(t *testing.T) {
+	t.Parallel()
+	c, machine := newCluster(t, "stuck", 1), &stuck{release: make(chan struct{})}
+	cfg := c.config(0)
+	cfg.Machine = machine
+	node := must.Have(replica.Start(cfg))
+	c.members[0].running.Store(node)
+	await := func(healthy bool) {
+		c.retry(func() error {
+			if s := node.Status(); (s.DiskError == "") != healthy || (s.Leader != "") != healthy {
+				return fault.Unavailablef("its status is %+v", s)
+			}
+			return nil
+		})
+	}
+	go func() { _, _ = node.Propose(t.Context(), []byte("never")) }() // Only the status matters.
+	await(false)
+	close(machine.release)
+	await(true)
 }

@@ -12,21 +12,21 @@ import (
 	"halvard.example/rollcall/internal/journal/replica"
 )
 
-func (s *script) put(name, among string, blobs ...[]byte) {
+func (s *script) put(among string, blobs ...[]byte) {
 	for _, blob := range blobs {
-		s.actors[name].PutBlob(blob, func(any, error) {})
+		s.actors["A"].PutBlob(blob, func(any, error) {})
 	}
-	check(s.t, s.actors[name].Flush())
+	check(s.t, s.actors["A"].Flush())
 	s.deliver(among)
 }
 
-func (s *script) drop(name, among string, blobs ...[]byte) {
+func (s *script) drop(among string, blobs ...[]byte) {
 	command := []byte("drop ")
 	for _, blob := range blobs {
 		sum := sha256.Sum256(blob)
 		command = append(command, sum[:]...)
 	}
-	s.save(name, string(command), among)
+	s.save("A", string(command), among)
 }
 
 // fill saves so many commands through A that whoever misses them needs a checkpoint.
@@ -54,21 +54,21 @@ func isPageOfBlobs(m replica.Message) bool {
 
 func TestADownloadDropsMoreBlobsThanOneFetchLists(t *testing.T) {
 	s, blobs := newScript(t, "ABC"), randomBlobs(700, 8)
-	s.put("A", "ABC", blobs...)
+	s.put("ABC", blobs...)
 	saved := s.fill("ABC", nil)
-	s.drop("A", "AB", blobs...)
+	s.drop("AB", blobs...)
 	s.heal(s.fill("AB", saved)...)
 	s.expectBlobs(0)
 }
 
 func TestALateDeletionTakesNoBlobThatADownloadHasDeclined(t *testing.T) {
 	s, blob := newScript(t, "ABC"), []byte("dropped and put again")
-	s.put("A", "ABC", blob)
+	s.put("ABC", blob)
 	saved := s.fill("ABC", nil)
 	s.hold = func(m replica.Message) bool { return m.To == "C" }
-	s.drop("A", "AB", blob)
+	s.drop("AB", blob)
 	s.hold = isPageOfBlobs
-	s.put("A", "AB", blob)
+	s.put("AB", blob)
 	saved = s.fill("AB", saved)
 	s.pass(10, "ABC", "ABC")
 	if !isPageOfBlobs(s.held[len(s.held)-1]) {
@@ -86,10 +86,10 @@ func TestAPageOfAnEarlierDownloadIsIgnored(t *testing.T) {
 		x, y := sha256.Sum256(a), sha256.Sum256(b)
 		return bytes.Compare(x[:], y[:])
 	})
-	s.put("A", "AB", blobs...)
+	s.put("AB", blobs...)
 	saved := s.fill("AB", nil)
 	s.actors["B"].KeepCheckpoint(t.Context())
-	s.drop("A", "AB", blobs[0])
+	s.drop("AB", blobs[0])
 	s.hold = func(m replica.Message) bool { return isPageOfBlobs(m) && m.Page.Next == "" }
 	s.pass(60, "ABC", "ABC")
 	early := s.held[0]

@@ -5,6 +5,7 @@ import (
 	"context"
 	crand "crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
@@ -26,6 +27,8 @@ const (
 	inboxSize = 256
 	// blobsInFlight keeps an upload from filling the log faster than other proposals can pass it.
 	blobsInFlight = 64
+	// stuckAfter is how long one turn of the Core may take before the replica no longer passes for healthy.
+	stuckAfter = 5 * time.Second
 )
 
 // Config describes a running replica.
@@ -58,9 +61,10 @@ type Node struct {
 	done   chan struct{}
 	err    error // set before done is closed
 
-	mu      sync.Mutex
-	status  Status
-	changed chan struct{}
+	mu        sync.Mutex
+	status    Status
+	busySince time.Time // when the Core's turn began; zero between turns
+	changed   chan struct{}
 }
 
 // Start opens or creates the replica's file, brings the machine up to date with it, and joins the cluster.
@@ -112,6 +116,9 @@ func openFile(path string, id Identity) (*disk.File, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
+	if err := checkNotHalfRestored(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
 	err = disk.Create(path, func(d disk.Disk) error {
 		_, err := claim(d, id)
 		return err
@@ -157,14 +164,15 @@ func (n *Node) run(ctx context.Context, core *Core) error {
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
 	for {
+		work := (*Core).Tick
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-ticker.C:
-			core.Tick()
-		case work := <-n.inbox:
-			work(core)
+		case work = <-n.inbox:
 		}
+		n.beginTurn()
+		work(core)
 		for range len(n.inbox) {
 			(<-n.inbox)(core)
 		}
@@ -185,9 +193,16 @@ func (n *Node) aside(ctx context.Context, work func() (then func())) {
 	})
 }
 
+func (n *Node) beginTurn() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.busySince = time.Now()
+}
+
 func (n *Node) publish(status Status) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.busySince = time.Time{}
 	if status == n.status {
 		return
 	}
@@ -203,7 +218,12 @@ func (n *Node) publish(status Status) {
 func (n *Node) Status() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.status
+	status := n.status
+	if stuck := time.Since(n.busySince); !n.busySince.IsZero() && stuck > stuckAfter {
+		// Only the disk keeps the Core so long. The others have chosen another leader by now.
+		status.Leader, status.DiskError = "", fmt.Sprintf("the disk has not answered for %d s", stuck/time.Second)
+	}
+	return status
 }
 
 // Changed returns a channel that is closed when an entry has been applied or the status has changed.

@@ -73,10 +73,11 @@ func TestANewerBackupDoesNotJoinWhatHasGrownFromAnOlderOne(t *testing.T) {
 	s.save("A", "z", "ABC")
 	s.restore("C", taken[7])
 	s.run("ABC")
-	s.save("A", "later", "ABC")
+	saved := s.fill("ABC", []string{"x", "z"})
+	s.run("ABC")
 	if s.actors["C"].Status().CaughtUp {
 		t.Errorf("C has caught up, and holds %q", s.actors["C"].machine.read())
 	}
 	s.restore("C", nil)
-	s.heal("x", "z", "later")
+	s.heal(saved...)
 }

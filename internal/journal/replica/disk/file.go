@@ -25,6 +25,8 @@ import (
 
 const (
 	checksumSize = 8
+	// draftMark is in the name of a file that Create has not finished.
+	draftMark = ".new-"
 	// A larger value gets a bucket of its own. bbolt keeps up to four values in a leaf
 	// however large they are, and would rewrite them all whenever one of them changes.
 	largeValue = 2 << 10
@@ -63,7 +65,7 @@ func Create(path string, fill func(Disk) error) error {
 	if err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(dir, filepath.Base(path)+".new-*")
+	draft, err := os.CreateTemp(dir, filepath.Base(path)+draftMark+"*")
 	if err != nil {
 		return err
 	}
@@ -83,6 +85,16 @@ func Create(path string, fill func(Disk) error) error {
 		return err
 	}
 	return atomicfile.SyncFolder(dir)
+}
+
+// RemoveDrafts removes what crashes during Create have left. One that stays wastes only room.
+func RemoveDrafts(path string) {
+	entries, _ := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if suffix, ok := strings.CutPrefix(entry.Name(), filepath.Base(path)+draftMark); ok {
+			_ = os.Remove(path + draftMark + suffix)
+		}
+	}
 }
 
 // Open checks a whole file, and locks it for this process.

@@ -183,3 +183,16 @@ func TestAKeyThatIsDamagedInUseIsNotTakenForMissing(t *testing.T) {
 		check(t, file.Close())
 	}
 }
+
+func TestOnlyAFilesOwnFolderIsPrivate(t *testing.T) {
+	defer unix.Umask(unix.Umask(0o022))
+	above := filepath.Join(t.TempDir(), "rollcall")
+	check(t, disk.Create(filepath.Join(above, "journal", "journal.db"), func(disk.Disk) error { return nil }))
+	for dir, want := range map[string]fs.FileMode{above: 0o755, filepath.Join(above, "journal"): 0o700} {
+		info, err := os.Stat(dir)
+		check(t, err)
+		if info.Mode().Perm() != want {
+			t.Errorf("%s has mode %v", dir, info.Mode())
+		}
+	}
+}
