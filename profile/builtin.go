@@ -101,6 +101,8 @@ func unbound() *Profile {
 	p.FallsBackAfter = 11 * minute
 	p.ShunsUpstreamFor = 15 * minute
 	p.ShrinksOnTimeout = true
+	p.ProbesFollowClock, p.CacheFollowsClock = true, true
+	p.KeepsExpiredSet = true
 	return p
 }
 
@@ -136,6 +138,9 @@ func bind() *Profile {
 	p.RetryWhenFailing = 2
 	p.Tries, p.TryGap = 10, 1
 	p.TriesWhenBogus = 13
+	p.ProbesFollowClock, p.CacheFollowsClock = true, true
+	p.KeepsExpiredSet = true
+	p.CookieBytes = 30
 	p.TCPAfterTimeouts = 2
 	return p
 }
@@ -178,6 +183,8 @@ func powerDNS() *Profile {
 	p.MaxTTL = day
 	p.BogusTTL = hour
 	p.GivesUpOnSlowCache = true
+	p.GivesUpOnSilentSites = true
+	p.CacheFollowsClock = true
 	p.AsksAnyUpstream = true
 	p.UserQueryGap = userQueryGap
 	p.MinSkew, p.MaxSkew = minute, minute
@@ -188,6 +195,7 @@ func powerDNS() *Profile {
 
 func dnsmasq() *Profile {
 	p := static("dnsmasq")
+	p.RelaysTransport = true
 	p.NeedsValidUpstream = true
 	p.TakesFirstError = true
 	p.AsksAnyUpstream = true
@@ -199,6 +207,7 @@ func dnsmasq() *Profile {
 
 func resolved() *Profile {
 	p := static("resolved")
+	p.ErraticAsCache = true
 	p.TakesFirstError = true
 	p.NeedsValidUpstream = true
 	p.StaticDropsRevoked = true

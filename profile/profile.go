@@ -55,6 +55,7 @@ type Profile struct {
 	HandsOnFirstReply    bool
 	FailedProbe          ProbeRule
 	ClientFetchesAreSeen bool
+	ProbesFollowClock    bool
 
 	// Validating and caching.
 	Algorithms          Algorithms
@@ -66,6 +67,9 @@ type Profile struct {
 	MinSkew, MaxSkew    int64
 	SkewAtExpiry        bool
 	WaitsForClock       bool
+	CacheFollowsClock   bool
+	KeepsExpiredSet     bool
+	ErraticAsCache      bool
 	NeedsEveryAlgorithm bool
 	Strict              bool
 	NeedsValidUpstream  bool
@@ -79,15 +83,18 @@ type Profile struct {
 	ShunsUpstreamFor    int64
 
 	// Transport.
-	EDNS             int
-	MaxReply         int
-	Tries            int
-	TriesWhenBogus   int
-	TryGap           int64
-	ShrinksOnTimeout bool
-	TCPAfterTimeouts int
-	StaysOnTCP       bool
-	PassesOnSilence  bool
+	EDNS                 int
+	MaxReply             int
+	Tries                int
+	TriesWhenBogus       int
+	TryGap               int64
+	ShrinksOnTimeout     bool
+	TCPAfterTimeouts     int
+	StaysOnTCP           bool
+	PassesOnSilence      bool
+	RelaysTransport      bool
+	CookieBytes          int
+	GivesUpOnSilentSites bool
 }
 
 // MaxTries is the most tries that one fetch may make.

@@ -13,7 +13,7 @@ var releases = []struct {
 	{unbound, "1.18", nil},
 	{unbound, "1.22", nil},
 	{bind, "9.18", nil},
-	{bind, "9.20", nil},
+	{bind, "9.20", func(p *Profile) { p.CacheFollowsClock, p.CookieBytes = false, 28 }},
 	{knot, "5.6", func(p *Profile) { p.NeedsValidUpstream = false }},
 	{knot, "5.7", nil},
 	{powerDNS, "4.8", nil},

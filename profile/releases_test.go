@@ -31,6 +31,8 @@ func TestAProgramIsNoBetterThanAnyOfItsReleases(t *testing.T) {
 		rest.NeedsValidUpstream = release.NeedsValidUpstream || program.NeedsValidUpstream
 		rest.TakesFirstError = release.TakesFirstError || program.TakesFirstError
 		rest.ShrinksOnTimeout = release.ShrinksOnTimeout && program.ShrinksOnTimeout
+		rest.CacheFollowsClock = release.CacheFollowsClock || program.CacheFollowsClock
+		rest.CookieBytes = max(release.CookieBytes, program.CookieBytes)
 		if rest != *program {
 			t.Errorf("%s is not known to be at least as good as %s", release.Name, program.Name)
 		}

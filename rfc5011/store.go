@@ -87,20 +87,24 @@ func (s *Store) accept(keys keyset.Keys, now int64) {
 	}
 }
 
-// StartBehind is a start on stored state with a clock that has fallen back to an earlier date (distrusts_later_keys).
-// A key whose acceptance has no later date counts as accepted at time zero.
-func (s *Store) StartBehind(date, now int64) {
+// StartBehind is a start on stored state with a clock that has fallen back (distrusts_later_keys). A key that was
+// accepted later is pending until that time comes again. One of unknown age counts as accepted at time zero.
+func (s *Store) StartBehind(now int64) {
 	if !s.profile.DistrustsLaterKeys || s.seeded {
 		return
 	}
-	later := s.Trusted
-	if date >= 0 {
-		later &^= s.older(s.Trusted, date, 0)
+	for key := range each(s.Trusted) {
+		accepted := s.stamps.get(key)
+		if accepted == longAgo {
+			accepted = 0
+		}
+		if accepted > now {
+			s.Trusted &^= 1 << key
+			s.Missing &^= 1 << key
+			s.Pending |= 1 << key
+			s.stamp(1<<key, accepted-s.profile.AddHoldDown)
+		}
 	}
-	s.Trusted &^= later
-	s.Missing &^= later
-	s.Pending |= later
-	s.stamp(later, now)
 }
 
 // Hold adds keys that have been pending since some earlier time, and regularly seen in a set like the given one.

@@ -18,6 +18,7 @@ const Crowd = 6000
 // one tick, so that unrelated timers meet, and chains of forwarders are up to five deep.
 func Brief(seed uint64, resolvers int) Case {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 8145)), resolvers: resolvers, rsaGap: seed%16 == 15}
+	g.aside = asideOf(seed)
 	g.tick = pick(g, 10*minute, 30*minute, hour, hour, 3*hour, 1001)
 	g.ttl, g.end = g.ticks(1, 2, 3, 4, 6, 8, 12, 24), g.ticks(60, 120, 240)
 	if resolvers >= Crowd {
@@ -51,8 +52,8 @@ func (g *generator) briefPlan() string {
 	state := keyState{published: []string{"K1"}, signers: []string{"K1"}, fresh: slices.Clone(g.keys[1:])}
 	if g.chance(40) {
 		state.publish()
-		fmt.Fprintf(&text, "initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -%s}}\n",
-			pick(g, g.span(2, 10, 30), "29d", "90d"))
+		fmt.Fprintf(&text, "initial: {publish: [K1, K2], sign: %s, published_since: {K2: -%s}}\n",
+			g.firstSigners(&state), pick(g, g.span(2, 10, 30), "29d", "90d"))
 	} else {
 		text.WriteString("initial: {publish: [K1], sign: [K1]}\n")
 	}
@@ -142,6 +143,7 @@ func (g *generator) briefGroups() string {
 func (g *generator) briefProfile() string {
 	settings := map[string]string{}
 	for _, setting := range profile.Settings() {
+		g := g.drawing(setting)
 		donor, _ := profile.Builtin(pick(g, profile.Names()...))
 		value := setting.Value(donor)
 		if (value == "true" || value == "false") && g.chance(30) {

@@ -30,6 +30,7 @@ func Sized(seed uint64, resolvers int) Case {
 	g := &generator{
 		Rand: rand.New(rand.NewPCG(seed, 5011)), resolvers: resolvers, rsaGap: seed%5 == 4, unusual: seed%7 == 6,
 	}
+	g.aside = asideOf(seed)
 	return g.withMends(Case{Plan: g.plan(), Groups: g.groups(), Inventory: g.inventory()}, seed)
 }
 
@@ -73,6 +74,8 @@ func (c Case) Write(tb testing.TB) []string {
 
 type generator struct {
 	*rand.Rand
+	// aside draws variations of a case. Tests depend on what their seeds give, and these leave the rest of that alone.
+	aside     *generator
 	resolvers int
 	// rsaGap is set if no RSA key signs the zone's data for a while, and the custom profiles know only RSA.
 	rsaGap bool
@@ -95,6 +98,8 @@ const (
 	day    = input.Day
 )
 
+func asideOf(seed uint64) *generator { return &generator{Rand: rand.New(rand.NewPCG(seed, 7583))} }
+
 func pick[T any](g *generator, options ...T) T { return options[g.IntN(len(options))] }
 
 func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
@@ -116,6 +121,15 @@ func rarely[T any](g *generator, usual T, others ...T) T {
 		return usual
 	}
 	return pick(g, append(others, usual)...)
+}
+
+// date is a moment, or now and then a time well before the plan's start.
+func (g *generator) date() int64 {
+	at := g.moment()
+	if g.aside.chance(15) {
+		return -g.aside.Int64N(g.end)
+	}
+	return at
 }
 
 func (g *generator) time() string { return input.FormatDuration(g.moment()) }

@@ -21,7 +21,7 @@ func (g *generator) mends() string {
 	text.WriteString("mends:\n")
 	for range 1 + g.IntN(4) {
 		owners := g.some(5, func() string { return pick(g, "acme", "globex", "cache1", "cache2", "fleet1", "fleet2") })
-		first, second := g.moment(), g.moment()
+		first, second := g.date(), g.moment()
 		from := input.FormatDuration(min(first, second))
 		if g.chance(50) {
 			from = "{uniform: " + list(from, input.FormatDuration(max(first, second))) + "}"

@@ -26,8 +26,8 @@ func (g *generator) plan() string {
 	state := keyState{published: []string{"K1"}, signers: []string{"K1"}, fresh: slices.Clone(g.keys[1:])}
 	if g.chance(25) {
 		state.publish()
-		fmt.Fprintf(&text, "initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -%dd}}\n",
-			pick(g, 1, 20, 29, 31, 90))
+		fmt.Fprintf(&text, "initial: {publish: [K1, K2], sign: %s, published_since: {K2: -%dd}}\n",
+			g.firstSigners(&state), pick(g, 1, 20, 29, 31, 90))
 	} else {
 		text.WriteString("initial: {publish: [K1], sign: [K1]}\n")
 	}
@@ -100,6 +100,14 @@ func (g *generator) stepTimes() (times []int64) {
 type keyState struct{ fresh, published, signers, revoked, removed []string }
 
 func (s *keyState) publish() string { return move(&s.fresh, &s.published, s.fresh[0]) }
+
+// firstSigners now and then has a key that is published before the start sign as well.
+func (g *generator) firstSigners(s *keyState) string {
+	if g.aside.chance(20) {
+		s.signers = slices.Clone(s.published)
+	}
+	return list(s.signers...)
+}
 
 func move(from, to *[]string, key string) string {
 	*from, *to = slices.DeleteFunc(slices.Clone(*from), func(k string) bool { return k == key }), append(*to, key)

@@ -64,6 +64,7 @@ func (g *generator) inventory() string {
 func (g *generator) profile() string {
 	settings := map[string]string{}
 	for _, setting := range profile.Settings() {
+		g := g.drawing(setting)
 		if donor, _ := profile.Builtin(pick(g, profile.Names()...)); g.chance(15) {
 			settings[setting.Name] = setting.Value(donor)
 		}
@@ -80,6 +81,20 @@ func (g *generator) profile() string {
 		settings["algorithms"] = "RSASHA256"
 	}
 	return g.profileOf(settings)
+}
+
+// variedAside lists the settings that are variations of a case.
+var variedAside = []string{
+	"probes_follow_clock", "cache_follows_clock", "keeps_expired_set", "erratic_as_cache", "relays_transport",
+	"cookie_bytes", "gives_up_on_silent_sites",
+}
+
+// drawing returns what draws a setting.
+func (g *generator) drawing(setting profile.Setting) *generator {
+	if slices.Contains(variedAside, setting.Name) {
+		return g.aside
+	}
+	return g
 }
 
 func (g *generator) profileOf(settings map[string]string) string {
@@ -205,7 +220,7 @@ func (g *generator) install() string {
 }
 
 func (g *generator) drawnTime() string {
-	at := g.moment()
+	at := g.date()
 	between := func(spread int64) string {
 		return "{uniform: " + list(input.FormatDuration(at), input.FormatDuration(at+spread)) + "}"
 	}

@@ -117,7 +117,7 @@ func (c *Account) endPhase(r *Resolver) {
 		record.Verdict, record.Cause = verdict.Validates, verdict.NoCause
 	}
 	record.FailingAtEnd = c.failure.IsFailure()
-	record.Trusts = r.store.Trusted &^ w.OtherKey()
+	record.Trusts = r.sureAnchors() &^ w.OtherKey()
 	record.serving = c.on && c.failure == verdict.NoCause
 	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 && !r.evidence.open {
 		record.Risk = r.diagnose(next, int(w.eraOf[w.SetAt(c.phaseEnd-1)]), c.phaseEnd)

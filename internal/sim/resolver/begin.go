@@ -37,6 +37,9 @@ func (r *Resolver) begin() {
 			r.halt()
 		} else if len(r.Upstreams) > 0 {
 			r.followUpstreams(before)
+			if r.forwarding.mayMiss && r.automatic && !b.HasLearned {
+				r.evidence.unsure.begun = (r.store.Trusted | r.store.Pending) &^ r.life.image
+			}
 		}
 	}
 	if r.life.on {
@@ -48,6 +51,14 @@ func (r *Resolver) begin() {
 
 // lastStart returns the daemon's last start before the plan's.
 func (r *Resolver) lastStart() int64 { return max(r.started, r.restarts.Before(0)) }
+
+// oversleeps returns by how much each start puts its timers off, because its clock is ahead until it is set.
+func (r *Resolver) oversleeps() int64 {
+	if p := r.profile; r.behaviour.ClockSetAfter == 0 || !p.ProbesFollowClock && !p.CacheFollowsClock {
+		return 0
+	}
+	return max(r.clock.offset, 0)
+}
 
 // probeCycle returns the mean gap between probes that get a set with some TTL.
 func (r *Resolver) probeCycle(ttl int64) int64 {
@@ -68,12 +79,26 @@ func (r *Resolver) warmUp() {
 		first, cycle = Probe, min(cycle, probeCycle)
 	}
 	fetched := -1 - ages.Below(0, cycle)
+	wasAhead := r.life.clockSetAt == keyset.Never && r.oversleeps() > 0 && r.lastStart()+r.oversleeps() > 0
 	var got reply
-	r.receive(home, fetched, &got)
+	if wasAhead { // It still goes by the timers of its last start, which may lie before the first set.
+		fetched = r.lastStart()
+		r.awaitClock(fetched)
+		r.receive(home, max(fetched, w.Sets[0].From), &got)
+	} else {
+		r.receive(home, fetched, &got)
+	}
 	recalled := r.store // That has had this fetch, and whatever came after it.
 	r.conclude(first, fetched, &got)
 	r.store = recalled
 	timers := &r.Timers.Fetch
+	if wasAhead {
+		r.setClock(-1)
+		for kind := range timers {
+			timers[kind].Due = max(timers[kind].Due, 0)
+		}
+		return
+	}
 	// Copies that end with their signature are in step, whatever their age.
 	r.entry.atRandom = r.cache.byProbes || timers[Refetch].Due == fetched+r.cache.period
 	if r.automatic && !r.store.Off && r.cache.secure() {

@@ -76,8 +76,19 @@ func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause
 		return verdict.LateStart
 	case r.blame.missed&wanted != 0:
 		return verdict.MissedSightings
+	case r.startsAhead():
+		return verdict.ClockError
 	}
 	return verdict.ShortOverlap
+}
+
+// startsAhead reports whether its clock is ahead for a while after each start, which puts its hold-downs off.
+func (r *Resolver) startsAhead() bool {
+	if r.behaviour.ClockSetAfter == 0 {
+		return false
+	}
+	r.particular()
+	return r.clock.offset > 0
 }
 
 func (r *Resolver) bornAfter(moment int64) bool {

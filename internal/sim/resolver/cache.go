@@ -14,9 +14,9 @@ type cache struct {
 	// probeGap is the usual gap to the next probe. probeRetry is RFC 5011's retryTime, from the last validated set.
 	probeGap, probeRetry int64
 	// Before oldDataUntil it holds zone data, and from newDataFrom receives
-	// zone data, that no key of the set signs. staleZSK is set in those times.
+	// zone data, that no key of the set signs. oldData and newData are set in those times.
 	oldDataUntil, newDataFrom int64
-	// ttlEnds is when the TTL ends of a set whose signatures ran out first (keeps_first_reply).
+	// ttlEnds is when the TTL ends of a set whose signatures ran out first (keeps_first_reply, keeps_expired_set).
 	ttlEnds int64
 	// choice is what it may as well be holding, had it asked another server.
 	choice Choice
@@ -27,8 +27,8 @@ type cache struct {
 	// filled is set once any fetch has ended since the cache was emptied, and held if that got a set.
 	filled, held bool
 	// byProbes is set while probes renew the set before it expires.
-	byProbes bool
-	staleZSK bool
+	byProbes         bool
+	oldData, newData bool
 	// leaks is set if a client may have got the unsound reply that came before its set (hands_on_first_reply).
 	leaks bool
 	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
@@ -44,7 +44,7 @@ func (c *cache) empty() {
 	c.filled = false
 	c.held = false
 	c.byProbes = false
-	c.staleZSK = false
+	c.oldData, c.newData = false, false
 	c.oldDataUntil = keyset.Always
 	c.newDataFrom = keyset.Never
 	c.ttlEnds = keyset.Always
@@ -82,8 +82,11 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
 	r.handsOn, c.leaks = got.set, got.afterUnsound && p.HandsOnFirstReply
-	if got.retried && now < c.ttlEnds {
+	switch {
+	case got.retried && now < c.ttlEnds:
 		r.handsOn = got.rejected
+	case r.keepsExpired(now, trouble):
+		r.handsOn = r.expired
 	}
 	switch {
 	case got.set == NoSet:
@@ -119,18 +122,24 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 		switch {
 		case !r.hasLeft(set, now, 0): // Only its tolerance lets it through.
 			lifetime = min(lifetime, r.profile.RetryWhenFailing)
+		case r.keepsExpired(now, trouble):
+			lifetime = min(lifetime, set.Expiration+1-r.date(now))
 		case r.profile.KeepsFirstReply && r.hasSeveralServers():
-			r.cache.ttlEnds = now + lifetime
-			fallthrough
+			r.unrepeatable()
+			r.cache.ttlEnds, r.expired = now+lifetime, got.set
+			lifetime = set.Expiration + 1 - r.date(now)
 		case inherited == lifetime || !r.hasLeft(set, now, inherited):
 			r.unrepeatable()
+			if r.profile.KeepsExpiredSet && !r.automatic {
+				r.cache.ttlEnds, r.expired = now+inherited, got.set
+			}
 			lifetime = set.Expiration + 1 - r.date(now)
 		default: // Its cache's copy ends first.
 			r.Consulted.Inherited, r.Consulted.TTLLeft = got.upstream, alike
 			return inherited
 		}
 	}
-	if got.retried && now < r.cache.ttlEnds { // Its forwarders get the expired set until then.
+	if got.retried && now < r.cache.ttlEnds || r.keepsExpired(now, trouble) { // Its forwarders get the expired set until then.
 		r.unrepeatable()
 		lifetime = min(lifetime, r.cache.ttlEnds-now)
 	}
@@ -140,6 +149,12 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	r.Consulted.Inherited, r.Consulted.Longest = got.upstream, lifetime
 	lifetime, r.Consulted.TTLLeft = r.Inherit(lifetime, got.expires-now)
 	return lifetime
+}
+
+// keepsExpired reports whether its clients get a set that has expired in its cache, although it has found a valid one
+// (keeps_expired_set). Probes replace such a set in time.
+func (r *Resolver) keepsExpired(now int64, trouble verdict.Cause) bool {
+	return now < r.cache.ttlEnds && r.profile.KeepsExpiredSet && !r.automatic && trouble == verdict.NoCause
 }
 
 // hasSeveralServers reports whether it may ever have another server to ask after a bogus reply.
@@ -154,52 +169,4 @@ func (r *Resolver) Inherit(longest, left int64) (lifetime int64, alike Range) {
 		return min(longest, r.route.Budget()), Range{left, left}
 	}
 	return left, Range{left, left}
-}
-
-// watchZoneKeys works out whether the held set will be out of step with the zone's data (RFC 7583 section 3.2.1).
-func (r *Resolver) watchZoneKeys(now int64) {
-	w, c := r.World, &r.cache
-	oldDataUntil, newDataFrom := keyset.Always, keyset.Never
-	if c.secure() {
-		set := &w.Sets[r.set]
-		dataTTL := r.profile.CappedTTL(w.DataTTL)
-		signed, recently, soon := r.zoneSigned(set, now, w.slowest+dataTTL, r.profile.CappedTTL(set.TTL)-w.fastest)
-		// Data signed by a key that this set no longer has was served until lastOldData, and cached
-		// for the longest TTL.
-		if recently {
-			lastOldData := signed.From + w.slowest
-			r.thisSet()
-			if !r.reached(now, lastOldData) || r.started < lastOldData {
-				oldDataUntil = lastOldData + dataTTL
-			}
-		}
-		// Data signed by a key that this set does not yet have is served from newData on.
-		if soon {
-			newData := signed.To + w.fastest
-			r.thisSet()
-			if newData > now {
-				r.unrepeatable()
-			}
-			if newData <= now || newData < r.Timers.Expires {
-				newDataFrom = newData
-			}
-		}
-	}
-	if oldDataUntil != c.oldDataUntil || newDataFrom != c.newDataFrom {
-		c.oldDataUntil, c.newDataFrom = oldDataUntil, newDataFrom
-		r.scheduleLife(now)
-	}
-}
-
-// zoneSigned returns the time in which the zone's data is signed by a key of a set that the
-// resolver can use, and whether that began less than so long ago, and ends less than so far ahead.
-// Each algorithm rolls by itself (RFC 7583 section 5).
-func (r *Resolver) zoneSigned(set *keyset.KeySet, now, ago, ahead int64) (signed keyset.Span, recently, soon bool) {
-	if r.World.zoneAlgorithms&^r.profile.Algorithms == 0 {
-		signed = keyset.Span{From: set.ZoneSince, To: set.ZoneUntil}
-		return signed, r.atLeast(ZoneSince, set, now, 1-ago), !r.atLeast(ZoneUntil, set, now, ahead)
-	}
-	r.thisSet()
-	signed = r.World.ZoneSigned(set, r.profile.Algorithms.Has)
-	return signed, !r.reached(now, signed.From+ago), r.reached(now, signed.To-ahead+1)
 }

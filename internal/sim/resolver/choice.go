@@ -5,6 +5,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
 )
 
 // Nobody can know which of its caches, or which root site, a program will ask. Where their replies differ, a
@@ -69,10 +70,32 @@ func (w *World) findOutages() []keyset.Span {
 	return keyset.Merge(outages)
 }
 
+// sitesSilent reports whether so many sites are out that a program may spend all its tries on them, and when that
+// may change (gives_up_on_silent_sites).
+func (w *World) sitesSilent(p *profile.Profile, now int64) (silent bool, until int64) {
+	if !p.GivesUpOnSilentSites || len(w.oneSiteOut) == 0 || len(w.Sites) < p.Tries {
+		return false, keyset.Never
+	}
+	out, until := 0, keyset.Never
+	for i := range w.Sites {
+		isOut, changes := keyset.Within(w.Sites[i].Outages[keyset.UDP], now)
+		until = min(until, changes)
+		if isOut && w.Sites[i].Share > 0 {
+			out++
+		}
+	}
+	return out >= p.Tries, until
+}
+
+// roams reports whether it asks the root itself, at any site.
+func (r *Resolver) roams() bool {
+	return !r.route.Pinned && (len(r.Upstreams) == 0 || r.forwarding.fallenBack)
+}
+
 // mayTimeOut reports whether a cache that asks any site may be too slow for the resolver, and until when that holds
-// (gives_up_on_slow_cache). How often it would be is not known, so that time is in doubt.
+// (gives_up_on_slow_cache, stays_on_tcp). How often it would be is not known, so that time is in doubt.
 func (r *Resolver) mayTimeOut(now int64) (may bool, until int64) {
-	if !r.profile.GivesUpOnSlowCache || len(r.Upstreams) == 0 {
+	if len(r.Upstreams) == 0 || !r.profile.GivesUpOnSlowCache && !r.canStrand() {
 		return false, keyset.Never
 	}
 	return keyset.Within(r.World.oneSiteOut, now)

@@ -7,12 +7,14 @@ import (
 )
 
 // clock is a resolver's own idea of the time. Signatures are checked against its
-// date, and hold-downs against its elapsed time. Cache and probe timers keep true time.
+// date, and hold-downs against its elapsed time. Cache and probe timers keep true time until it is set.
 type clock struct {
 	offset, driftPPB int64
 	// origin is what it had run when the resolver last lost its anchors' state. Counting their
 	// times from there leaves the same State after every start, until something changes.
 	origin int64
+	// jump is how far its elapsed time is ahead until it is set.
+	jump int64
 	// wander is more than it drifts in the whole plan.
 	wander int64
 	// doubt is how far the clocks that a stand-in's stands for may be from it.
@@ -51,7 +53,39 @@ func (r *Resolver) awaitClock(started int64) {
 	if r.behaviour.ClockSetAfter > 0 && r.clock.offset != 0 {
 		r.unrepeatable()
 		r.life.clockSetAt = started + r.behaviour.ClockSetAfter
+		r.clock.jumpTo(r.clock.offset)
+	} else {
+		r.clock.jumpTo(0)
 	}
+}
+
+func (c *clock) jumpTo(ahead int64) { c.origin, c.jump = c.origin+c.jump-ahead, ahead }
+
+// setClock ends that time. A program that keeps its timers as dates waits for them so much longer as its clock was
+// ahead (probes_follow_clock, cache_follows_clock).
+func (r *Resolver) setClock(now int64) {
+	ahead, t := r.clock.jump, &r.Timers
+	r.life.clockSetAt = keyset.Never
+	r.clock.jumpTo(0)
+	if ahead <= 0 {
+		return
+	}
+	putOff := func(f *Fetch) {
+		if f.Stage == Idle && f.Due != keyset.Never {
+			f.Due += ahead
+		}
+	}
+	if r.profile.CacheFollowsClock && r.cache.held {
+		t.Expires += ahead
+		putOff(&t.Fetch[Refetch])
+	}
+	if r.profile.ProbesFollowClock {
+		putOff(&t.Fetch[Probe])
+		if r.cache.byProbes {
+			r.cache.byProbes, t.Fetch[Refetch] = false, Fetch{Due: max(t.Expires, now+1)}
+		}
+	}
+	r.watchZoneKeys(now)
 }
 
 // clockRounding bounds the error of timeOf.

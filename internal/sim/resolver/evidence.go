@@ -24,10 +24,11 @@ import (
 type evidence struct {
 	// awaited is set before the observation, and open if it may by then have held other keys.
 	awaited, open bool
-	// assumed is set while its cached set rests on the assumption.
+	// assumed is set while its cached set rests on the assumption, or on keys that are unsure.
 	assumed bool
 	// next is when the observation is due.
-	next int64
+	next   int64
+	unsure unsure
 }
 
 // awaitEvidence sets the anchors aside until they are next observed after now.

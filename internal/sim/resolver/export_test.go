@@ -1,6 +1,9 @@
 package resolver
 
-import "halvard.example/rollcall/internal/population"
+import (
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/verdict"
+)
 
 // StepAndListen is Step for a resolver without caches. It also tells which site's reply it acted on, if any.
 // It goes by the rules' own state, and by nothing that they note for a Counter.
@@ -15,10 +18,11 @@ func (r *Resolver) StepAndListen() (site uint8, heeded bool) {
 	event := r.Step()
 	arrived := watch.seen != NoSet
 	site = r.route.Home
+	waitedForSite := false
 	if event < Fetches && before.Timers.Fetch[event].Stage == Trying {
-		site = r.outcomes[event].site
+		site, waitedForSite = r.outcomes[event].site, r.outcomes[event].snag == verdict.RootOutage
 	}
-	// The replies to one that rejects them all are part of its flood.
-	floods := before.cache.bogus() && r.cache.bogus() && before.life.on
+	// The replies to one that rejects them all are part of its flood, unless an outage has held them back.
+	floods := before.cache.bogus() && r.cache.bogus() && before.life.on && !waitedForSite
 	return site, arrived && !floods && r.behaviour.Validation != population.Off
 }

@@ -58,6 +58,9 @@ type reply struct {
 	upstream int
 	expires  int64
 	maxReply int
+	// cookie is what that cache adds to the reply, and noTCP is set if it cannot answer over TCP.
+	cookie uint8
+	noTCP  bool
 }
 
 func noReply(trouble verdict.Cause) reply { return reply{set: NoSet, trouble: trouble, upstream: None} }

@@ -31,6 +31,16 @@ type Service struct {
 	Voids bool
 	// Roams is set if it, or a cache above it, may ask any root site.
 	Roams bool
+	// Lags is set if it, or a cache above it, may first ask a cache that is silent.
+	Lags bool
+	// Sites has a bit for each root site from which it may get anything, if any site ever freezes.
+	Sites uint64
+	// OldData is set while it hands on zone data that no key of its set signs.
+	OldData bool
+	// NoTCP is set if a query over TCP gets no answer from it (relays_transport).
+	NoTCP bool
+	// CookieBytes is its program's (cookie_bytes).
+	CookieBytes uint8
 	// MaxReply is the most bytes that it sends over UDP (max_reply).
 	MaxReply uint16
 	// Down is set when it is not running.
@@ -45,7 +55,8 @@ type Service struct {
 	// Leaks is set when a client that disables checking may get an unsound set instead. How often is not known.
 	Leaks bool
 	// InDoubt is set when it depends on an opaque cache, or on anchors that are not yet observed.
-	InDoubt bool
+	// MayRefuse is set if even a client that disables checking may then go without a set.
+	InDoubt, MayRefuse bool
 }
 
 // HandOn says which of several alike sets the last renewal brought, after renewals that were skipped.
@@ -53,9 +64,8 @@ func (r *Resolver) HandOn(set int32) { r.handsOn = set }
 
 // Offer is what the resolver answers as a shared cache.
 func (r *Resolver) Offer(_ int64, offer *Offer) {
-	*offer = Offer{Set: NoSet, Service: Service{MaxReply: uint16(r.profile.MaxReply), InDoubt: r.inDoubt()}}
+	*offer = Offer{Set: NoSet, Service: r.standingService()}
 	f, trouble := &r.forwarding, r.cache.trouble
-	offer.Roams = f.roams || !r.route.Pinned && (len(r.Upstreams) == 0 || f.fallenBack)
 	bogus := r.cache.bogus() || trouble == verdict.NoCause && r.life.unreadable
 	if f.unserved() && !f.relaying {
 		trouble, bogus = f.cutOff, false
@@ -72,10 +82,26 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 		offer.Bogus, offer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
 		if r.cache.held {
 			offer.Set, offer.Expires = r.handsOn, r.Timers.Expires
-			offer.Leaks = r.cache.leaks || f.leaks
+			offer.Leaks, offer.OldData = r.cache.leaks || f.leaks, r.cache.oldData || f.oldData
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}
+}
+
+// standingService returns the part of its Service that holds whether or not it has a set.
+func (r *Resolver) standingService() Service {
+	f, p := &r.forwarding, r.profile
+	b := r.behaviour
+	s := Service{
+		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(),
+		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes),
+		InDoubt:   p.ErraticAsCache || r.inDoubt(),
+		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
+	}
+	if p.RelaysTransport { // Its one buffer serves for both directions.
+		s.NoTCP, s.MaxReply = !b.TCP || f.noTCP, uint16(max(p.MaxReply, b.EDNS))
+	}
+	return s
 }
 
 // Notice tells the resolver that the Service of one of its caches has changed in this second.
@@ -97,15 +123,22 @@ type forwarding struct {
 	// relaying is set if it is cut off only because it forwards without the CD bit. It passes on
 	// the bit of a client that sets it (RFC 4035 section 3.2.2), so it still has a set for those.
 	relaying bool
-	// inDoubt is set while it depends on one that is opaque, or that may be too slow for it.
-	inDoubt bool
-	// roams is set if any of them Roams, and leaks if any Leaks. It passes on the CD bit of its own clients.
-	roams, leaks bool
+	// doubt is why it is open whether they serve it, and mayMiss is set if they may give it no key set at all.
+	doubt   Doubt
+	mayMiss bool
+	// It passes on what any of them offers of these, and the CD bit of its own clients.
+	roams, lags, leaks, oldData, noTCP bool
+	sites                              uint64
 	// slow is set while it is cut off, and one of them is Slow.
 	slow bool
-	// stranded is set once it will ask them only over TCP, which does not get through (stays_on_tcp).
-	stranded bool
+	stranding
 }
+
+// stranding is whether it has come to ask its caches only over TCP, which does not get through (stays_on_tcp).
+// That is sure once one was silent, and a matter of luck once one was slow.
+type stranding struct{ stranded, mayBeStranded bool }
+
+func (r *Resolver) canStrand() bool { return r.profile.StaysOnTCP && !r.behaviour.TCP }
 
 // unserved reports whether its users go without answers for want of a cache.
 func (f *forwarding) unserved() bool { return f.cutOff != verdict.NoCause && !f.fallenBack }
@@ -119,7 +152,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f.rejecting = false
 	f.slow = cutOff != verdict.NoCause && answers.slow
 	timesOut := answers.down || answers.slow
-	f.stranded = f.stranded || timesOut && r.profile.StaysOnTCP && !r.behaviour.TCP
+	f.stranded = f.stranded || timesOut && r.canStrand()
 	switch {
 	case f.stranded:
 		cutOff = verdict.UpstreamDown
@@ -136,17 +169,37 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f.cutOff, f.fallenBack = cutOff, r.behaviour.ForwardFirst && r.fallsBack(now, cutOff)
 	f.relaying = cutOff == verdict.UpstreamFailing && answers.refused && !f.fallenBack &&
 		(!answers.failing || !r.profile.TakesFirstError)
-	mayTimeOut, until := r.mayTimeOut(now)
-	r.changesAt(until)
-	f.roams, f.leaks = answers.roams, answers.leaks
-	unchecked := !r.store.Off && r.disablesChecking() && (!r.profile.AsksWithoutCDFirst || answers.objects)
-	f.inDoubt = cutOff == verdict.NoCause &&
-		(answers.inDoubt || answers.roams && mayTimeOut || answers.leaks && unchecked)
+	r.noteAnswers(&answers, now)
 	if f.relaying {
 		*got = answers.relayed
 	} else if cutOff != verdict.NoCause {
 		*got = noReply(cutOff)
 	}
+}
+
+// noteAnswers notes what it passes on to its own clients, and what is left open, once it knows whether it is cut off.
+func (r *Resolver) noteAnswers(a *answers, now int64) {
+	f, served := &r.forwarding, r.forwarding.cutOff == verdict.NoCause
+	f.roams, f.leaks = a.roams, a.leaks
+	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
+	f.noTCP, f.sites = a.noTCP, a.sites
+
+	siteOut, until := r.mayTimeOut(now)
+	r.changesAt(until)
+	late := served && (a.lags || a.roams && siteOut)
+	f.mayBeStranded = f.mayBeStranded || late && r.canStrand()
+	unchecked := !r.store.Off && r.disablesChecking() && (!r.profile.AsksWithoutCDFirst || a.objects)
+	switch {
+	case served && f.mayBeStranded:
+		f.doubt = Stranded
+	case late && r.profile.GivesUpOnSlowCache:
+		f.doubt = SlowCache
+	case served && (a.inDoubt || a.leaks && unchecked):
+		f.doubt = UnknownCache
+	default:
+		f.doubt = NoDoubt
+	}
+	f.mayMiss = served && (f.mayBeStranded || a.mayRefuse || a.inDoubt && !r.disablesChecking())
 }
 
 // answers is what a resolver's caches have for it, besides the reply that it ends up with.
@@ -161,8 +214,20 @@ type answers struct {
 	down, leaks bool
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
+	// These are set, or joined, from any cache's Service.
+	lags, oldData, noTCP, mayRefuse bool
+	sites                           uint64
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
+}
+
+func (a *answers) add(s *Service) {
+	a.inDoubt, a.slow = a.inDoubt || s.InDoubt, a.slow || s.Slow
+	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
+	a.objects = a.objects || s.Bogus || s.Failing
+	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
+	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse
+	a.sites |= s.Sites
 }
 
 func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
@@ -171,13 +236,11 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 	for i, upstream := range r.Upstreams {
 		if upstream == nil {
 			*offer = Offer{Set: r.served(int(r.route.Home), now), Expires: keyset.Never}
-			offer.InDoubt = true
+			offer.InDoubt, offer.MayRefuse = true, true
 		} else {
 			upstream.Offer(now, offer)
 		}
-		a.inDoubt, a.slow = a.inDoubt || offer.InDoubt, a.slow || offer.Slow
-		a.roams, a.leaks = a.roams || offer.Roams, a.leaks || offer.Leaks
-		a.objects = a.objects || offer.Bogus || offer.Failing
+		a.add(&offer.Service)
 		*got = r.replyOf(offer, i)
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if offer.Choice != (Choice{}) {
@@ -210,7 +273,12 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 
 // replyOf returns what one of its caches would send the resolver.
 func (r *Resolver) replyOf(offer *Offer, cache int) reply {
-	return reply{set: offer.Set, upstream: cache, expires: offer.Expires, maxReply: int(offer.MaxReply)}
+	got := reply{set: offer.Set, upstream: cache, expires: offer.Expires, maxReply: int(offer.MaxReply)}
+	got.noTCP = offer.NoTCP
+	if offer.CookieBytes > 0 && r.profile.CookieBytes > 0 {
+		got.cookie = max(offer.CookieBytes, uint8(r.profile.CookieBytes))
+	}
+	return got
 }
 
 // askAnyUpstream returns what comes of asking whichever of several caches (asks_any_upstream).

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"cmp"
+	"slices"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
@@ -17,11 +18,12 @@ type life struct {
 	crashAt int64
 	// clockSetAt is when its clock will be set, while it is waiting for that (clock_set_after).
 	clockSetAt int64
-	// unreadable is set while the zone's data is signed only with algorithms that it lacks. That
-	// may change at zoneChange.
-	zoneChange int64
-	image      keyset.Keys
-	unreadable bool
+	// unreadable is set while the zone's data is signed only with algorithms that it lacks, and sitesSilent while
+	// it may run out of tries on sites that are out. astray has the sites in a rift. These may change at zoneChange.
+	zoneChange              int64
+	astray                  uint64
+	image                   keyset.Keys
+	unreadable, sitesSilent bool
 	// on is set while it should be serving, and crashed when it should be but its daemon is down.
 	on, crashed, born bool
 	// mends counts those carried out.
@@ -49,9 +51,9 @@ func (r *Resolver) Restarts() *population.Restarts { return &r.restarts }
 func (r *Resolver) scheduleLife(now int64) {
 	l, c := &r.life, &r.cache
 	if max(now, 0) >= l.zoneChange {
-		l.unreadable, l.zoneChange = r.World.unreadable(r.profile, max(now, 0))
+		r.surveyRoot(max(now, 0))
 	}
-	c.staleZSK = now < c.oldDataUntil || now >= c.newDataFrom
+	c.oldData, c.newData = now < c.oldDataUntil, now >= c.newDataFrom
 	_, timeoutsChange := r.mayTimeOut(now)
 	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange)
 	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
@@ -63,6 +65,16 @@ func (r *Resolver) scheduleLife(now int64) {
 		}
 	}
 	r.setLife(next)
+}
+
+// surveyRoot notes how the root stands for its program, whatever it fetches.
+func (r *Resolver) surveyRoot(now int64) {
+	var changes [3]int64
+	l, w := &r.life, r.World
+	l.unreadable, changes[0] = w.unreadable(r.profile, now)
+	l.astray, changes[1] = w.astray(r.profile, now)
+	l.sitesSilent, changes[2] = w.sitesSilent(r.profile, now)
+	l.zoneChange = slices.Min(changes[:])
 }
 
 // setLife sets that timer, given when the first Life event is due that is none of its schedules'.
@@ -77,7 +89,7 @@ func (r *Resolver) live(now int64) {
 		r.life.crashed = true
 	}
 	if now >= r.life.clockSetAt {
-		r.life.clockSetAt = keyset.Never
+		r.setClock(now)
 	}
 	if now >= r.evidence.next {
 		r.adoptEvidence(now)
@@ -180,6 +192,7 @@ func (r *Resolver) addKeys(keys keyset.Keys) {
 // storeKeys adds trusted keys to the stored state, even on a read-only disk.
 func (r *Resolver) storeKeys(keys keyset.Keys) {
 	r.store.Trust(keys)
+	r.evidence.unsure.settle(keys)
 	if r.life.frozen != nil {
 		r.life.frozen = new(*r.life.frozen)
 		r.life.frozen.Trust(keys)
@@ -187,6 +200,7 @@ func (r *Resolver) storeKeys(keys keyset.Keys) {
 }
 
 func (r *Resolver) seed() {
+	r.evidence.unsure = unsure{}
 	if r.evidence.awaited {
 		r.seedUnobserved()
 		return
@@ -209,7 +223,7 @@ func (r *Resolver) halt() {
 	r.Timers.Fetch = [Fetches]Fetch{{Due: keyset.Never}, {Due: keyset.Never}}
 	r.cache.empty()
 	r.life.crashAt = keyset.Never
-	r.forwarding = forwarding{stranded: r.forwarding.stranded}
+	r.forwarding = forwarding{stranding: r.forwarding.stranding}
 }
 
 // boot starts the machine, or starts it again.
@@ -229,7 +243,6 @@ func (r *Resolver) startDaemon(now int64) {
 	r.life.born = true
 	r.started = now
 	r.starts++
-	r.forwarding.stranded = r.forwarding.stranded && r.behaviour.State != population.Lost
 	if !r.canStart(now) {
 		r.life.crashed = true
 		return
@@ -269,6 +282,7 @@ func (r *Resolver) reloadAnchors(now int64) {
 	switch {
 	case r.behaviour.State == population.Lost:
 		r.clock.origin = r.clock.run(now)
+		r.forwarding.stranding = stranding{}
 		r.seed()
 	case !r.automatic || r.profile.StatelessUntilVerified && r.store.Seeded():
 		r.seed()
@@ -282,7 +296,7 @@ func (r *Resolver) reloadAnchors(now int64) {
 		r.miss(known &^ r.store.Pending &^ r.blame.forgotten) // It had not stored them, nor begun to learn them.
 	}
 	if trusted := r.store.Trusted; r.automatic && r.life.clockSetAt != keyset.Never {
-		r.store.StartBehind(r.date(now), r.clock.elapsed(now))
+		r.store.StartBehind(r.clock.elapsed(now))
 		r.blame.setBack |= trusted &^ r.store.Trusted
 	}
 	r.reloaded = r.store.States

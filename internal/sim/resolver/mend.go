@@ -39,14 +39,16 @@ func (r *Resolver) carryOutMends(now int64) (restarts bool) {
 func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	r.Account.settle(r, now)
 	was, elapsed := r.behaviour, r.clock.elapsed(now)
-	learning := r.automatic && r.evidence.awaited
+	jump, learning := r.clock.jump, r.automatic && r.evidence.awaited
 	r.behave(b)
 	r.automatic = r.automatic || learning
-	r.clock.origin = r.clock.run(now) - elapsed
+	r.clock.origin, r.clock.jump = r.clock.run(now)-elapsed, jump
 	if b.LossPPB != was.LossPPB {
 		r.losses = [Fetches]loss{}
 	}
-	r.forwarding.stranded = r.forwarding.stranded && b.TCP == was.TCP
+	if b.TCP != was.TCP {
+		r.forwarding.stranding = stranding{}
+	}
 	if b.State == population.ReadOnly && b.ReadOnlyFrom > now {
 		r.schedules.next = min(r.schedules.next, b.ReadOnlyFrom)
 	}

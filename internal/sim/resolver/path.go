@@ -46,25 +46,29 @@ func (r *Resolver) AllRisks() overload.Risks { return r.allRisks }
 // number of tries, and why no earlier one.
 func (r *Resolver) firstToCarry(set *keyset.KeySet, now int64, got *reply) (try int64, snag verdict.Cause) {
 	b := r.behaviour
-	buffer := int64(r.behaviour.EDNS)
+	buffer, tcp := int64(b.EDNS), r.hasTCP(got)
 	all := int64(r.route.Tries)
 	if got.maxReply > 0 {
 		buffer = min(buffer, int64(got.maxReply))
 	}
 	losesFragments := !b.Fragments && buffer > keyset.UnfragmentedBytes
+	if !tcp && (got.noTCP || got.cookie > 0) { // A Class knows its buffer only as far as the usual replies tell.
+		r.particular()
+		buffer -= int64(got.cookie)
+	}
 	switch {
-	case b.TCP && !losesFragments:
+	case tcp && !losesFragments:
 		return 0, verdict.NoCause
 	case r.atLeast(Bytes, set, now, buffer+1): // Truncated, so it asks again over TCP (RFC 7766 section 5).
-		if b.TCP {
+		if tcp {
 			return 0, verdict.NoCause
 		}
 		return all, verdict.ResponseTooLarge
 	case !losesFragments || !r.atLeast(Bytes, set, now, keyset.UnfragmentedBytes+1):
 		return 0, verdict.NoCause
-	case b.TCP && r.profile.ShrinksOnTimeout:
+	case tcp && r.profile.ShrinksOnTimeout:
 		return 1, verdict.FragmentsLost
-	case r.route.TCPFrom > 0: // tcp_after_timeouts
+	case tcp && r.route.TCPFrom > 0: // tcp_after_timeouts
 		return int64(r.route.TCPFrom), verdict.FragmentsLost
 	}
 	return all, verdict.FragmentsLost
@@ -87,8 +91,12 @@ func (r *Resolver) reachesRoot(now int64) bool {
 
 // fits reports whether a cache's reply reaches the resolver, over UDP or else over TCP (max_reply).
 func (r *Resolver) fits(got *reply, now int64) bool {
-	return r.behaviour.TCP || got.maxReply == 0 || !r.atLeast(Bytes, &r.World.Sets[got.set], now, int64(got.maxReply)+1)
+	return r.hasTCP(got) || got.maxReply == 0 ||
+		!r.atLeast(Bytes, &r.World.Sets[got.set], now, int64(got.maxReply-int(got.cookie))+1)
 }
+
+// hasTCP reports whether it can get a reply over TCP instead.
+func (r *Resolver) hasTCP(got *reply) bool { return r.behaviour.TCP && !got.noTCP }
 
 // compete makes the tries from the given one on at the root, and returns how many in all go unanswered.
 func (r *Resolver) compete(kind Event, first, now int64, got *reply) int64 {

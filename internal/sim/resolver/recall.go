@@ -15,9 +15,17 @@ import (
 // A Gap is a time before the plan's start in which a shared cache gave its clients no valid key set.
 type Gap struct {
 	keyset.Span
-	// Bogus is set if it still handed the set on to those who disable checking.
-	Bogus bool
+	kind gapKind
 }
+
+type gapKind uint8
+
+const (
+	switchedOffGap gapKind = iota
+	failingGap
+	// In a bogusGap it still handed the set on to those who disable checking.
+	bogusGap
+)
 
 // Gaps returns the resolver's, in order.
 func (r *Resolver) Gaps() []Gap { return r.pastGaps }
@@ -114,7 +122,8 @@ func (p *past) start(now int64) bool {
 // lastRestart returns the last one before a second, or keyset.Always if no restart can change its anchors.
 // Of several between two other moments, only the last leaves a trace.
 func (p *past) lastRestart(before int64) int64 {
-	matters := p.behaviour.State != population.Kept || p.automatic && p.life.image&^p.World.InitialSigners != 0
+	matters := p.behaviour.State != population.Kept || p.automatic && p.life.image&^p.World.InitialSigners != 0 ||
+		p.oversleeps() > 0
 	if !matters || before <= dawn {
 		return keyset.Always
 	}
@@ -149,7 +158,7 @@ func (p *past) nextMoment(now int64) int64 {
 // run takes it through a time in which nothing changes but its anchors.
 func (p *past) run(span keyset.Span, started bool) {
 	if !p.life.on || p.life.crashed {
-		p.noteGap(Gap{Span: span})
+		p.noteGap(Gap{span, switchedOffGap})
 		return
 	}
 	set, timely, arrives := p.replyAt(max(span.From, dawn))
@@ -166,13 +175,16 @@ func (p *past) run(span keyset.Span, started bool) {
 		}
 	}
 	bogus := p.behaviour.Validation == population.Enforcing && !p.store.Off && (!timely || !p.verifies(&set))
-	if !arrives || bogus {
-		p.noteGap(Gap{span, arrives && !p.behaviour.Strict})
+	switch {
+	case !arrives, bogus && p.behaviour.Strict:
+		p.noteGap(Gap{span, failingGap})
+	case bogus:
+		p.noteGap(Gap{span, bogusGap})
 	}
 }
 
 func (p *past) noteGap(gap Gap) {
-	if last := len(p.pastGaps) - 1; last >= 0 && p.pastGaps[last].To == gap.From && p.pastGaps[last].Bogus == gap.Bogus {
+	if last := len(p.pastGaps) - 1; last >= 0 && p.pastGaps[last].To == gap.From && p.pastGaps[last].kind == gap.kind {
 		p.pastGaps[last].To = gap.To
 	} else {
 		p.pastGaps = append(p.pastGaps, gap)
@@ -199,13 +211,16 @@ func (p *past) probe(set keyset.KeySet, timely bool, span keyset.Span, started b
 	if !started {
 		now = p.probes.From(now)
 	}
+	if p.profile.ProbesFollowClock { // What it sees after a start counts from the date that its clock shows.
+		now = max(now, p.started+p.oversleeps())
+	}
 	for now < span.To {
 		before, next := p.store.States, now+1
 		p.observe(Probe, &set, timely, now)
 		switch postponed := p.Consulted.Postponed; {
 		case p.life.crashAt != keyset.Never:
 			p.life.crashed, p.life.crashAt = true, keyset.Never
-			p.noteGap(Gap{Span: keyset.Span{From: now, To: span.To}})
+			p.noteGap(Gap{keyset.Span{From: now, To: span.To}, switchedOffGap})
 			return
 		case p.store.States != before:
 		case postponed != 0:
@@ -229,17 +244,19 @@ func (p *past) replyAt(now int64) (set keyset.KeySet, timely, arrives bool) {
 		arrives = p.reachesRoot(now) && p.carried(&set, &got)
 	}
 	for i, upstream := range p.Upstreams {
-		arrives = arrives || upstream == nil || p.handedOn(i, &set, now)
+		arrives = upstream == nil || p.handedOn(i, &set, now) || arrives
 	}
+	arrives = arrives && (!p.forwarding.stranded || p.behaviour.ForwardFirst)
 	return set, now <= set.Expiration && p.keptTime(&set), arrives && p.allLostPPB < draw.Billion
 }
 
 // handedOn reports whether a set reached the resolver through one of its caches.
 func (p *past) handedOn(cache int, set *keyset.KeySet, now int64) bool {
-	if slices.ContainsFunc(p.Upstreams[cache].Gaps(), func(gap Gap) bool {
-		return gap.Contains(now) && (!gap.Bogus || !p.disablesChecking())
-	}) {
-		return false
+	for _, gap := range p.Upstreams[cache].Gaps() {
+		if gap.Contains(now) && (gap.kind != bogusGap || !p.disablesChecking()) {
+			p.forwarding.stranded = p.forwarding.stranded || gap.kind == switchedOffGap && p.canStrand()
+			return false
+		}
 	}
 	p.Upstreams[cache].Offer(-1, &p.offer)
 	got := p.replyOf(&p.offer, cache)

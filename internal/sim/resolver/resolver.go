@@ -42,6 +42,8 @@ type Resolver struct {
 	// set is the key set in its cache, handsOn the one that it gives forwarders
 	// (keeps_first_reply), and seen the last that it received. No rule reads that one.
 	set, handsOn, seen int32
+	// expired is the set whose TTL ends at cache.ttlEnds.
+	expired int32
 	// started is when it last started, starts how often it has, and reloaded its anchors just after.
 	started  int64
 	starts   int
@@ -220,7 +222,7 @@ func (r *Resolver) trouble() verdict.Cause {
 		return r.cache.trouble
 	case r.life.unreadable:
 		return verdict.UnsupportedAlgorithm
-	case r.cache.staleZSK:
+	case r.cache.oldData || r.cache.newData || r.forwarding.oldData:
 		return verdict.StaleZSK
 	case r.inDoubt():
 		return verdict.Opaque
@@ -240,8 +242,6 @@ func (r *Resolver) lenientFailure() verdict.Cause {
 	return verdict.ValidationOff
 }
 
-func (r *Resolver) inDoubt() bool { return r.forwarding.inDoubt || r.evidence.assumed }
-
 // Snapshot is what an observer can see of a resolver between two events.
 type Snapshot struct {
 	On     bool
@@ -256,8 +256,7 @@ type Snapshot struct {
 	// ObservedAt is when its anchors are next observed, and Awaited the keys that it is then seen to trust.
 	ObservedAt int64
 	Awaited    keyset.Keys
-	// MayTimeOut is set while its cache may be too slow for it.
-	MayTimeOut bool
+	Doubt      Doubt
 	// Reloaded is what Anchors was at its last start, before any fetch.
 	Anchors, Reloaded rfc5011.States
 	// HoldDownEnd is when the first unfinished hold-down ends, or keyset.Never.
@@ -281,7 +280,7 @@ func (r *Resolver) Snapshot(now int64) Snapshot {
 	if r.evidence.awaited {
 		s.Awaited = r.observedKeys()
 	}
-	s.MayTimeOut, _ = r.mayTimeOut(now)
+	s.Doubt = r.whyInDoubt()
 	if r.seen != NoSet {
 		s.Seen = &r.World.Sets[r.seen]
 	}

@@ -73,7 +73,11 @@ func (a *Audit) find(r *Resolver, now int64) (Cue, *lesson) {
 	if !hasClass || !hasCue || !r.Shape(now, &shape) || r.ShapeUntil(now, &shape) <= now {
 		return cue, nil
 	}
-	l := a.learn(r, lessonKey{class, shape, cue, r.route.Home}, now)
+	home := r.route.Home
+	if cue < Restarted && cue&stages == late { // Another site may answer. An edge holds only if all would do alike.
+		home = r.outcomes[cue.Event()].site
+	}
+	l := a.learn(r, lessonKey{class, shape, cue, home}, now)
 	if l == nil || !l.effect.Competed {
 		return cue, l
 	}

@@ -112,6 +112,7 @@ func (r *Resolver) refresh(now int64) bool {
 	}
 	r.store.Seed(r.profile, r.supported, set.Published, false)
 	r.store.Resume()
+	r.evidence.unsure = unsure{}
 	if !r.automatic && b.State == population.Kept {
 		r.life.image = set.Published // Static anchors have no other place to be kept in.
 	}

@@ -37,6 +37,8 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		r.observe(kind, set, got.timely, now)
 	}
 	r.Consulted.Postponed |= postponed
+	e := &r.evidence
+	e.assumed = e.awaited && e.assumed || r.store.Verifies(set) && signers(set)&r.sureAnchors() == 0
 	switch {
 	case r.store.Off: // RFC 5011 section 5
 		r.Timers.Fetch[Probe] = Fetch{Due: keyset.Never}
@@ -53,7 +55,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		return verdict.UnsupportedAlgorithm
 	}
 	r.blame.untrusted = verdict.NoCause
-	r.blame.missed &^= r.store.Trusted
+	r.blame.missed &^= r.sureAnchors()
 	return verdict.NoCause
 }
 
@@ -82,7 +84,9 @@ func (r *Resolver) observe(kind Event, set *keyset.KeySet, timely bool, now int6
 			known.Published &= r.store.Trusted | r.store.Pending
 			set = &known
 		}
+		before := r.store.States
 		r.Consulted.Postponed = r.store.Observe(set, timely, r.clock.elapsed(now))
+		r.weighSighting(set, timely, &before, now)
 		if r.Consulted.Postponed != 0 && r.profile.AddHoldDown == 0 {
 			r.unrepeatable() // The deadline has moved to this very second, so watchHoldDowns finds none ahead.
 		}

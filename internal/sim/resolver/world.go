@@ -22,6 +22,11 @@ type World struct {
 	discord []keyset.Span
 	// oneSiteOut holds the times in which any of several sites that resolvers choose from is out.
 	oneSiteOut []keyset.Span
+	rifts      []rift
+	// openSites has a bit for each site that has a share.
+	openSites uint64
+	// longestFreeze is that of any site.
+	longestFreeze int64
 	// pastMoments holds those before the start at which anchors may notice a change.
 	pastMoments []int64
 	// sizes holds the size of the sets as they are signed, each time it changes.
@@ -81,6 +86,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	w.spare = w.usualSpare()
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	w.pastMoments = w.findPastMoments()
+	w.findRifts()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}

@@ -89,14 +89,23 @@ func (n *narrator) doubt(s resolver.Snapshot) string {
 			return fmt.Sprintf("It depends on the shared cache %s, which is opaque.", cache.id)
 		}
 	}
-	if s.Unobserved {
+	if s.Doubt == resolver.Unobserved {
 		return fmt.Sprintf("What is observed on %s does not show whether it holds the signing key now.",
 			n.date(s.ObservedAt))
 	}
-	if s.MayTimeOut {
-		return "A root site is out. A cache that tries it first may answer later than this program waits."
-	}
-	return "Too little is known of a shared cache that it depends on."
+	return doubts[s.Doubt]
+}
+
+var doubts = [...]string{
+	resolver.SlowCache: "A root site or a cache is out. A cache that tries it first may answer later than this " +
+		"program waits.",
+	resolver.Stranded: "A cache may have kept it waiting. It would then ask only over TCP, which does not get " +
+		"through.",
+	resolver.UnknownCache: "Too little is known of a shared cache that it depends on.",
+	resolver.UnsureKey:    "It has the signing key only if a shared cache served it while that was in doubt.",
+	resolver.SilentSites:  "So many root sites are out that this program may give up before it finds another.",
+	resolver.ZoneKeysDiffer: "A root site has missed a roll of the zone-signing key. It may get the key set from " +
+		"one site and the zone's data from another.",
 }
 
 func (n *narrator) cacheIDs() (ids []string) {

@@ -1,0 +1,100 @@
+package resolver
+
+import (
+	"math/bits"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+)
+
+// Doubt is why nobody can know whether a resolver validates.
+type Doubt uint8
+
+// Any of them makes it Opaque, unless it is known to fail.
+const (
+	NoDoubt Doubt = iota
+	// Unobserved is a set that its anchors may or may not verify before they are observed.
+	Unobserved
+	// SlowCache is a cache that may answer later than it waits, and Stranded one that may have left it on TCP.
+	SlowCache
+	Stranded
+	// UnknownCache is any other doubt about a cache.
+	UnknownCache
+	// UnsureKey is a signer that it may have learned through such a cache, or not.
+	UnsureKey
+	// SilentSites is so many sites out that it may give up before it finds one in service.
+	SilentSites
+	// ZoneKeysDiffer is a key set from one site that may meet zone data from another, which it cannot verify.
+	ZoneKeysDiffer
+)
+
+func (r *Resolver) inDoubt() bool { return r.whyInDoubt() != NoDoubt }
+
+func (r *Resolver) whyInDoubt() Doubt {
+	switch l := &r.life; {
+	case r.evidence.assumed && r.evidence.awaited:
+		return Unobserved
+	case r.forwarding.doubt != NoDoubt:
+		return r.forwarding.doubt
+	case r.evidence.assumed:
+		return UnsureKey
+	case l.sitesSilent && r.roams():
+		return SilentSites
+	case l.astray != 0 && l.astray&r.sites() != 0 && bits.OnesCount64(r.sites()) > 1:
+		return ZoneKeysDiffer
+	}
+	return NoDoubt
+}
+
+// unsure is what a resolver has learned only if a cache that is in doubt did serve it. Its store goes on as if so.
+// Less evidence must never give a better verdict, so a set that only those keys verify is in doubt too.
+type unsure struct {
+	// begun holds the keys whose hold-down began in doubt, and ended those whose hold-down ended so.
+	begun, ended keyset.Keys
+	// until is when a hold-down ends that began at its first sure sighting since, or zero before that.
+	until int64
+}
+
+func (u *unsure) keys() keyset.Keys { return u.begun | u.ended }
+
+// settle takes some keys out of doubt.
+func (u *unsure) settle(keys keyset.Keys) {
+	u.begun &^= keys
+	u.ended &^= keys
+	if u.begun == 0 {
+		u.until = 0
+	}
+}
+
+// sureAnchors returns the keys that it is known to trust.
+func (r *Resolver) sureAnchors() keyset.Keys { return r.store.Trusted &^ r.evidence.unsure.keys() }
+
+// weighSighting follows one of a set, given the anchors before it.
+func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc5011.States, now int64) {
+	u, known := &r.evidence.unsure, r.store.Trusted|r.store.Pending
+	if u.keys() == 0 && !r.forwarding.mayMiss {
+		return
+	}
+	u.settle(^known)
+	switch {
+	case r.forwarding.mayMiss || signers(set)&before.Trusted&^u.keys() == 0:
+		if added := known &^ (before.Trusted | before.Pending); added != 0 {
+			u.begun, u.until = u.begun|added, 0
+		}
+		if r.forwarding.mayMiss || !r.profile.PromotesUnverified {
+			u.ended |= r.store.Trusted &^ before.Trusted
+		}
+		r.blame.missed |= u.keys()
+	case !timely || !r.store.Verifies(set):
+	default:
+		u.ended &^= set.Published
+		switch {
+		case u.begun&set.Published == 0:
+		case u.until == 0:
+			r.unrepeatable()
+			u.until = now + max(r.profile.HoldDown(set.TTL), 1)
+		case r.reached(now, u.until):
+			u.settle(set.Published)
+		}
+	}
+}

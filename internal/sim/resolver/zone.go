@@ -1,0 +1,136 @@
+package resolver
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
+)
+
+// A frozen site keeps its zone data along with its key set. So a roll of the zone-signing keys reaches it late, and
+// meanwhile it differs from the other sites.
+
+// A rift is a time in which a frozen site's key set cannot verify the other sites' data, or their set its data.
+// It lasts beyond the thaw, for as long as what came from that site is cached.
+type rift struct {
+	keyset.Span
+	site int
+	ttl  int64
+}
+
+func (w *World) findRifts() {
+	for i := range w.Sites {
+		site := &w.Sites[i]
+		if site.Share > 0 {
+			w.openSites |= 1 << i
+		}
+		for _, frozen := range site.Frozen {
+			w.longestFreeze = max(w.longestFreeze, frozen.To-frozen.From)
+			add := func(signed, ttl int64) {
+				if from := max(frozen.From, signed+w.fastest); from < frozen.To+ttl {
+					w.rifts = append(w.rifts, rift{keyset.Span{From: from, To: frozen.To}, i, ttl})
+				}
+			}
+			copied := frozen.From - 1 - site.Propagation
+			sets := w.Sets[w.SetAt(copied):]
+			add(sets[0].ZoneUntil, sets[0].TTL)
+			if k := slices.IndexFunc(sets, func(set keyset.KeySet) bool { return set.ZoneSince > copied }); k >= 0 {
+				add(sets[k].From, w.DataTTL)
+			}
+		}
+	}
+}
+
+// astray returns a bit for each site that is in a rift for a program, and when that may change.
+func (w *World) astray(p *profile.Profile, now int64) (sites uint64, until int64) {
+	until = keyset.Never
+	for _, rift := range w.rifts {
+		switch end := rift.To + p.CappedTTL(rift.ttl); {
+		case now < rift.From:
+			until = min(until, rift.From)
+		case now < end:
+			sites, until = sites|1<<rift.site, min(until, end)
+		}
+	}
+	return sites, until
+}
+
+// sites returns a bit for each root site from which it may get anything. It is zero if no site ever freezes.
+func (r *Resolver) sites() uint64 {
+	switch {
+	case r.World.longestFreeze == 0:
+		return 0
+	case len(r.Upstreams) > 0 && !r.forwarding.fallenBack:
+		return r.forwarding.sites
+	case r.route.Pinned:
+		return 1 << r.route.Home
+	}
+	return r.World.openSites
+}
+
+// thawed returns a moment, or if all of the resolver's sites are frozen then, when the first of them thaws.
+func (r *Resolver) thawed(moment int64) int64 {
+	first, sites := keyset.Never, r.sites()
+	for i := range r.World.Sites {
+		if sites>>i&1 == 1 {
+			frozen, until := keyset.Within(r.World.Sites[i].Frozen, moment)
+			if !frozen {
+				return moment
+			}
+			first = min(first, until)
+		}
+	}
+	if sites == 0 {
+		return moment
+	}
+	return first
+}
+
+// watchZoneKeys works out whether the held set will be out of step with the zone's data (RFC 7583 section 3.2.1).
+func (r *Resolver) watchZoneKeys(now int64) {
+	w, c := r.World, &r.cache
+	oldDataUntil, newDataFrom := keyset.Always, keyset.Never
+	if c.secure() {
+		set := &w.Sets[r.set]
+		dataTTL := r.profile.CappedTTL(w.DataTTL)
+		signed, recently, soon := r.zoneSigned(set, now,
+			w.slowest+w.longestFreeze+dataTTL, r.profile.CappedTTL(set.TTL)-w.fastest)
+		// Data signed by a key that this set no longer has was served until lastOldData, and cached
+		// for the longest TTL.
+		if recently {
+			lastOldData := r.thawed(signed.From + w.slowest)
+			r.thisSet()
+			if !r.reached(now, lastOldData) || r.started < lastOldData {
+				oldDataUntil = lastOldData + dataTTL
+			}
+		}
+		// Data signed by a key that this set does not yet have is served from newData on.
+		if soon {
+			newData := r.thawed(signed.To + w.fastest)
+			r.thisSet()
+			if newData > now {
+				r.unrepeatable()
+			}
+			if newData <= now || newData < r.Timers.Expires {
+				newDataFrom = newData
+			}
+		}
+	}
+	if oldDataUntil != c.oldDataUntil || newDataFrom != c.newDataFrom {
+		c.oldDataUntil, c.newDataFrom = oldDataUntil, newDataFrom
+		r.scheduleLife(now)
+	}
+}
+
+// zoneSigned returns the time in which the zone's data is signed by a key of a set that the
+// resolver can use, and whether that began less than so long ago, and ends less than so far ahead.
+// Each algorithm rolls by itself (RFC 7583 section 5).
+func (r *Resolver) zoneSigned(set *keyset.KeySet, now, ago, ahead int64) (signed keyset.Span, recently, soon bool) {
+	if r.World.zoneAlgorithms&^r.profile.Algorithms == 0 {
+		signed = keyset.Span{From: set.ZoneSince, To: set.ZoneUntil}
+		return signed, r.atLeast(ZoneSince, set, now, 1-ago), !r.atLeast(ZoneUntil, set, now, ahead)
+	}
+	r.thisSet()
+	signed = r.World.ZoneSigned(set, r.profile.Algorithms.Has)
+	return signed, !r.reached(now, signed.From+ago), r.reached(now, signed.To-ahead+1)
+}

@@ -1,0 +1,18 @@
+# Timers ran by true time where programs keep dates
+
+**Found by:** the review of d138f83.
+
+**How it showed.** After five minutes with a clock ahead, real Unbounds, BINDs and PowerDNSes failed for weeks or missed
+the new key, and the model had a go. A BIND whose clock was a little behind failed in the model, and not in the lab.
+
+**Cause.** The wrong clock reached only the check of signatures. A key that BIND distrusted began a whole new hold-down.
+
+**Fix.** The anchors go by the wrong clock until it is set. Setting it back puts probes and cached replies off
+(`probes_follow_clock`, `cache_follows_clock`). A distrusted key is pending only until the date of its acceptance.
+
+**Tests.** `clock-ahead-at-start` and `clock-a-little-behind` in `test/scenarios/testdata/departures`.
+
+**What was guessed wrong.** One setting was planned for both timers. In the lab BIND 9.20 puts its probe off but recovers
+from a bogus reply at once, where 9.18 does not. Knot, dnsmasq and systemd-resolved put nothing off.
+
+**Cost.** None measured.
