@@ -39,6 +39,9 @@ while saved signals lag the forecast. Ask with --dry-run before the ceremony.`,
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			request.Run, request.Step = args[0], args[1]
+			if cmd.Flags().Changed("seal") && request.Approval == "" {
+				return fault.BadInputf("--seal is empty").WithFix("give the seal of the report that you have read")
+			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 				if dryRun {
 					return a.tryStep(ctx, svc, request)

@@ -66,12 +66,11 @@ func attemptOf(ctx context.Context) Attempt {
 // overtaken gives a command the answer of any copy that was answered while it was on its way.
 func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	a, known := l.answers[c.Attempt.Intent]
-	done := known && a.Done > c.Attempt.Since
-	if c.Format > 3 && c.Observe != nil && c.Attempt.Wording != a.Wording {
-		done = false // The same finding in other words is a write of its own.
-	}
+	own := c.Format > 3 && (c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil)
+	// Unlike a step, a finding or an amendment can be saved again, to keep other words.
+	done := known && a.Done > c.Attempt.Since && (!own || !l.bringsWords(c, a))
 	switch {
-	case done && l.losesWording(c, a):
+	case done && !own && l.losesWording(c, a):
 		l.remember(c, withdrawn)
 		if c.Withdraw {
 			return Outcome{Err: ErrWithdrawn}, true
@@ -100,6 +99,18 @@ func (l *Ledger) refusedSince(attempt Attempt) bool {
 func (l *Ledger) losesWording(c Command, a answer) bool {
 	b := l.run(a.Run)
 	return b != nil && b.Actual && c.Attempt.Wording != "" && c.Attempt.Wording != a.Wording
+}
+
+// bringsWords reports whether a finding, or a real rollover's amendment, has words that its run does not hold yet.
+func (l *Ledger) bringsWords(c Command, a answer) bool {
+	b := l.run(a.Run)
+	if b == nil || c.Attempt.Wording == a.Wording {
+		return false
+	}
+	if c.Observe != nil {
+		return !b.hasFinding(c)
+	}
+	return b.Actual && !b.hasWords(c.Note, c.Amend.Reason)
 }
 
 // checkSameRun refuses a write to a run that was deleted after the attempt began, whoever has its name by now.

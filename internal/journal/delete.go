@@ -111,6 +111,9 @@ func (l *Ledger) leaveSweep(c Command, staying map[string]*Summary) (had bool) {
 		}
 		if b := l.run(name); b != nil {
 			b.Sweeps, had = slices.DeleteFunc(slices.Clone(b.Sweeps), isDeleted), true
+			if !b.wantedBySweep() {
+				l.stopComputing(b, c)
+			}
 			l.changed(b, c)
 		}
 	}

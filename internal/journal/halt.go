@@ -19,7 +19,7 @@ type Halt struct {
 const cancelledBy = "it was cancelled by "
 
 // cancel halts a run at an operator's wish. A run with nothing to compute gets no entry.
-// One that is cancelled with a sweep goes on if another sweep has it too.
+// One that is cancelled with a sweep goes on while another sweep still wants it.
 func (l *Ledger) cancel(b *runRecord, c Command) {
 	for _, sweep := range c.CancelSweeps {
 		if c.Format > 2 && slices.Contains(b.Sweeps, sweep) {
@@ -27,17 +27,34 @@ func (l *Ledger) cancel(b *runRecord, c Command) {
 			maps.Copy(cancels, b.Cancels)
 			cancels[sweep] = l.version + 1
 			b.Cancels = cancels
+			if c.Format > 3 && !slices.Contains(b.Dormant, sweep) {
+				b.Dormant = append(b.Dormant, sweep)
+			}
 			l.changed(b, c)
 		}
 	}
-	goesOn := func(sweep string) bool { return !slices.Contains(c.CancelSweeps, sweep) }
-	shared := c.Format > 3 && len(c.CancelSweeps) > 0 && slices.ContainsFunc(b.Sweeps, goesOn)
-	if b.Computing() && !shared {
-		b.Halted = cancelledBy + c.Actor
-		b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})
-		l.changed(b, c)
+	if c.Format < 4 || len(c.CancelSweeps) == 0 || !b.wantedBySweep() {
+		l.stopComputing(b, c)
 	}
 	l.remember(c, b.Name) // A late repeat must not cancel what was resumed since.
+}
+
+func (b *runRecord) wantedBySweep() bool {
+	return slices.ContainsFunc(b.Sweeps, func(sweep string) bool { return !slices.Contains(b.Dormant, sweep) })
+}
+
+func (l *Ledger) stopComputing(b *runRecord, c Command) {
+	if b == nil || !b.Computing() {
+		return
+	}
+	b.Halted = cancelledBy + c.Actor
+	b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})
+	l.changed(b, c)
+	for _, s := range b.Seeds {
+		if c.Format > 3 { // The command does not list those of a run that sweeps share.
+			l.stopComputing(l.run(s.Run), c)
+		}
+	}
 }
 
 func (l *Ledger) halt(b *runRecord, c Command) error {

@@ -21,6 +21,8 @@ type runRecord struct {
 	LastLoss loss `json:"last_loss,omitzero"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.
 	Unsettled []unsettled `json:"unsettled,omitempty"`
+	// Dormant names the sweeps that have been cancelled since they last asked for the run.
+	Dormant []string `json:"dormant,omitempty"`
 	// Setbacks holds the dates that a real rollover has left while they were no go, since its last irreversible step.
 	Setbacks []setback `json:"setbacks,omitempty"`
 	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment.

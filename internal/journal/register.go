@@ -49,13 +49,17 @@ func (l *Ledger) open(c Command, request Register) *runRecord {
 	return b
 }
 
-// join makes a background run part of a sweep, and reports whether it was not yet.
+// join makes a background run part of a sweep, and reports whether it was not yet, or that sweep had been cancelled.
 func (b *runRecord) join(sweep string) bool {
 	joins := b.Background && sweep != "" && !slices.Contains(b.Sweeps, sweep)
 	if joins {
 		b.Sweeps = append(slices.Clip(b.Sweeps), sweep)
 	}
-	return joins
+	dormant := slices.Index(b.Dormant, sweep)
+	if dormant >= 0 {
+		b.Dormant = slices.Delete(b.Dormant, dormant, dormant+1)
+	}
+	return joins || dormant >= 0
 }
 
 // adopt gives the run new inputs.

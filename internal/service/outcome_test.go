@@ -231,15 +231,17 @@ func TestARealRolloverLosesNoNoteOfAnEqualAmendment(t *testing.T) {
 		return c.Amend(ctx, service.AmendRequest{Run: "real", Population: text(lateClinic), Note: note})
 	}
 	first := must.Have(amend(together, "north"))
-	_, err := amend(together, "south")
-	wantKind(t, err, fault.Refused, "another note")
 	for _, note := range []string{"", "north"} {
 		if must.Have(amend(t.Context(), note)).Head != first.Head {
 			t.Errorf("a repeat with the note %q saved something", note)
 		}
 	}
-	must.Have(amend(t.Context(), "south"))
+	second := must.Have(amend(together, "south"))
 	if entries := must.Have(c.Journal(t.Context(), "real")).Entries; entries[len(entries)-1].Note != "south" {
 		t.Error("the second note is not kept")
+	}
+	amendResolvers(t, c, text(soundClinic))
+	if must.Have(amend(together, "north")).Population == second.Population {
+		t.Error("a late copy undid a later amendment")
 	}
 }

@@ -192,3 +192,29 @@ func TestARunOfTwoSweepsStaysUntilBothAreDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestARunOfTwoSweepsStopsOnceNeitherWantsIt(t *testing.T) {
+	for script, want := range map[string]string{
+		"cancel a, cancel b":         "both false, both-seed-2 false",
+		"cancel a, delete b":         "both false, both-seed-2 false",
+		"cancel a, join a, cancel b": "both true, both-seed-2 true",
+	} {
+		c := servicetest.New()
+		for step := range strings.SplitSeq("join a, join b, "+script, ", ") {
+			switch verb, sweep, _ := strings.Cut(step, " "); verb {
+			case "join":
+				request := shortRehearsal("both")
+				request.Background, request.Sweep = true, sweep
+				request.Seeds = []uint64{1, 2}
+				must.Have(c.Rehearse(t.Context(), request))
+			case "cancel":
+				must.Have(c.Cancel(t.Context(), service.RunRequest{Run: sweep}))
+			default:
+				must.Have(c.Delete(t.Context(), service.RunRequest{Run: sweep}))
+			}
+		}
+		if got := runNames(t, c); got != want {
+			t.Errorf("%s: got %q", script, got)
+		}
+	}
+}

@@ -6,7 +6,7 @@ Found by: the review of d138f83, and for amendments a tester (clients).
 
 **Cause.** The second write was taken for a copy of the first, since only a step's words were compared.
 
-**Fix.** The same finding in other words is a write of its own. In a real rollover, an equal amendment in other words is refused if it was sent at the same time, and otherwise gets an entry without changes. Putting the note into the write's intent was rejected: the repeat of a request from before an upgrade would no longer have been recognised.
+**Fix.** The same finding in other words is a write of its own. In a real rollover, an equal amendment in other words gets an entry without changes. The first version refused it if it was sent at the same time, and the fault test's `TestBooks` caught that as a refusal without a reason. Putting the note into the write's intent was rejected: the repeat of a request from before an upgrade would no longer have been recognised.
 
 **Test.** `TestEachWordingOfAFindingIsSavedOnce`, `TestARealRolloverLosesNoNoteOfAnEqualAmendment`.
 

@@ -6,8 +6,8 @@ Found by: testers (clients, operator).
 
 **Cause.** One flag meant both "gives way" and "made by a command for itself". A sweep took every run that listed it.
 
-**Fix.** A run is a command's own only if it is part of a sweep, is a seed's, or has the name that a back-out or a forecast gives. A run of two sweeps only leaves the one that is deleted, and goes on if one is cancelled.
+**Fix.** A run is a command's own only if it is part of a sweep, is a seed's, or has the name that a back-out or a forecast gives. A run of two sweeps only leaves the one that is deleted, and goes on until all are cancelled. The first version let it go on even then, which the tester found too.
 
-**Test.** `TestARunThatOnlyGivesWayIsNobodysScratch`, `TestARunOfTwoSweepsStaysUntilBothAreDeleted`.
+**Test.** `TestARunThatOnlyGivesWayIsNobodysScratch`, `TestARunOfTwoSweepsStaysUntilBothAreDeleted`, `TestARunOfTwoSweepsStopsOnceNeitherWantsIt`.
 
-**Cost.** Log format 4. A background run without a sweep is now listed. A shared run is still computed in spare time if its sweeps are cancelled one by one.
+**Cost.** Log format 4. A background run without a sweep is now listed.

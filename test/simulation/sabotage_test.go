@@ -108,7 +108,7 @@ var bugs = []bug{
 	},
 	{
 		name: "take another operator's step for a copy", file: "journal/attempt.go",
-		from: "case done && l.losesWording(c, a):", to: "case false:",
+		from: "case done && !own && l.losesWording(c, a):", to: "case false:",
 		caughtAs: "lost note",
 	},
 	{
