@@ -40,6 +40,8 @@ const (
 	PlayedWorse UnconfirmedKind = "played-worse"
 	// PlayedBetter is one that is a no-go by its records, and none when every query is played.
 	PlayedBetter UnconfirmedKind = "played-better"
+	// PlayedOtherwise is one that is a no-go either way, but with other figures when every query is played.
+	PlayedOtherwise UnconfirmedKind = "played-otherwise"
 )
 
 // Only the stored reports of models 2 and 3 have these.
@@ -91,6 +93,8 @@ func (u Unconfirmed) shortage(place string) string {
 		return text + ", and playing every query breaks the limits"
 	case PlayedBetter:
 		return text + ", and only the estimate of its overload breaks the limits: playing every query does not"
+	case PlayedOtherwise:
+		return text + ", and playing every query gives other figures"
 	default:
 		return text + ", and the overload from then on is only estimated"
 	}
@@ -117,15 +121,20 @@ func (p Phase) Caveat() string {
 	if p.Unconfirmed != nil {
 		parts = append(parts, p.Unconfirmed.String())
 	}
-	seconds := p.Durations[verdict.Overload.String()].Seconds
-	if played := p.Played; played != nil && p.Limit != nil &&
-		(differ(seconds, played.OverloadSeconds) || differ(p.Limit.WorstUsers, played.WorstUsers)) {
+	if p.PlayedDiffers() {
+		played, seconds := p.Played, p.Durations[verdict.Overload.String()].Seconds
 		parts = append(parts, fmt.Sprintf(
 			"played, %s has %s seconds of overload and %s failing in its worst minute, where its records have %s and %s",
 			p.Step, display.Count(played.OverloadSeconds), display.Plural(played.WorstUsers, "user"),
 			display.Count(seconds), display.Count(p.Limit.WorstUsers)))
 	}
 	return strings.Join(parts, "; ")
+}
+
+// PlayedDiffers reports whether playing every query gave other figures than the records have.
+func (p Phase) PlayedDiffers() bool {
+	return p.Played != nil && p.Limit != nil && (differ(p.Limit.WorstUsers, p.Played.WorstUsers) ||
+		differ(p.Durations[verdict.Overload.String()].Seconds, p.Played.OverloadSeconds))
 }
 
 // differ reports whether one figure is over a quarter more than the other.

@@ -64,6 +64,16 @@ func (v *view) Doubts() (doubts []doubt) {
 	return doubts
 }
 
+// Contradicted has the caveat of each phase whose figures were others when every query was played.
+func (v *view) Contradicted() (caveats []string) {
+	for _, s := range v.Computed() {
+		if s.PlayedDiffers() && s.Unconfirmed == nil {
+			caveats = append(caveats, s.Caveat())
+		}
+	}
+	return caveats
+}
+
 func (v *view) siteLoads() []siteLoad {
 	var sites []siteLoad
 	for _, s := range v.Computed() {

@@ -155,10 +155,14 @@ func TestANoGoThatPlayingDoesNotShowIsUndecided(t *testing.T) {
 }
 
 func TestFiguresThatPlayingContradictsSaySo(t *testing.T) {
-	s := storm{sites: withCapacity(2), limits: "users_failing: 10%", groups: `
+	for limit, want := range map[string]report.Decision{"10%": report.Go, "0.1%": report.NoGo} {
+		s := storm{sites: withCapacity(2), limits: "users_failing: " + limit, groups: `
   - {name: box, count: 3000, users: 100000, software: rfc5011, updates: manual, anchors: [K1], max_ttl: 30m}`}
-	if p := run(t, s.job())[1]; p.Decision != report.Go || !strings.Contains(p.Caveat(), "where its records have") {
-		t.Errorf("it is %s, with the caveat %q", p.Decision, p.Caveat())
+		p := run(t, s.job())[1]
+		if p.Decision != want || !strings.Contains(p.Caveat(), "where its records have") ||
+			(p.Unconfirmed == nil) != (want == report.Go) {
+			t.Errorf("at %s it is %s, with the caveat %q", limit, p.Decision, p.Caveat())
+		}
 	}
 }
 

@@ -101,6 +101,8 @@ func (t *trial) conclude() {
 		p.Unconfirmed.Kind = report.PlayedWorse
 	case p.Decision == report.NoGo && played.Decision != report.NoGo:
 		p.Unconfirmed.Kind, p.Decision = report.PlayedBetter, report.Undecided
+	case p.Decision == report.NoGo && p.PlayedDiffers():
+		p.Unconfirmed.Kind = report.PlayedOtherwise
 	default:
 		p.Unconfirmed = nil
 	}

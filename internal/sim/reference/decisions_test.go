@@ -1,6 +1,7 @@
 package reference_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/report"
 )
 
@@ -36,7 +38,7 @@ func TestDecisionsAgreeInRandomInputs(t *testing.T) {
 				in.save(t, filepath.Join(*write, fmt.Sprint(seed)))
 			}
 			c := newContest(t.Context(), in, 1)
-			s.add(seed, c, examine(t, c, c.beyondSpread(t.Context())))
+			s.add(t.Context(), seed, c, examine(t, c, c.beyondSpread(t.Context())))
 			for phase := range c.rule {
 				t.Log(c.describe(phase))
 			}
@@ -115,17 +117,21 @@ type score struct {
 	// runs and phases count by the decision when played, and then by the rule's.
 	runs, phases                                    map[[2]report.Decision]int
 	falseGo, byChance, undecided, gloomy, shortfall []uint64
+	// needless holds the undecided that are a go even with the most that the unknown could send.
+	needless []uint64
 	// ratios holds the rule's seconds of overload over the played ones, where either is more than a little.
 	ratios []float64
 }
 
-func (s *score) add(seed uint64, c *contest, f faults) {
+func (s *score) add(ctx context.Context, seed uint64, c *contest, f faults) {
+	played, rule := decision(c.played), decision(c.rule)
+	undecided := played == report.Go && rule == report.Undecided
+	needless := undecided && !*unplayed && decision(c.reports(ctx, reference.Play{Seed: c.seed, Most: true})) == report.Go
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.runs == nil {
 		s.runs, s.phases = map[[2]report.Decision]int{}, map[[2]report.Decision]int{}
 	}
-	played, rule := decision(c.played), decision(c.rule)
 	s.runs[[2]report.Decision{played, rule}]++
 	for i := range c.rule {
 		s.phases[[2]report.Decision{c.played[i].Decision, c.rule[i].Decision}]++
@@ -133,7 +139,8 @@ func (s *score) add(seed uint64, c *contest, f faults) {
 	for seeds, belongs := range map[*[]uint64]bool{
 		&s.falseGo:   f.falseGo,
 		&s.byChance:  !f.falseGo && len(c.hopeful()) > 0,
-		&s.undecided: played == report.Go && rule == report.Undecided,
+		&s.undecided: undecided,
+		&s.needless:  needless,
 		&s.gloomy:    played == report.Go && rule == report.NoGo,
 		&s.shortfall: f.shortfall,
 	} {
@@ -147,7 +154,7 @@ func (s *score) add(seed uint64, c *contest, f faults) {
 	}
 }
 
-// sumUp prints the score. In enough inputs that may be played, at most 5% of the rightful goes may be undecided.
+// sumUp prints the score. In enough inputs to tell, at most 5% of the rightful goes may be needlessly undecided.
 func (s *score) sumUp(t *testing.T) {
 	t.Helper()
 	var text strings.Builder
@@ -168,6 +175,7 @@ func (s *score) sumUp(t *testing.T) {
 	line("a go that is within the spread between seeds", s.byChance)
 	percent := 100 * float64(len(s.undecided)) / float64(rightful)
 	line(fmt.Sprintf("undecided, %.1f%% of the rightful goes", percent), s.undecided)
+	line("of those, a go with the most load too", s.needless)
 	line("no-go for a rightful go", s.gloomy)
 	line("needed is not enough", s.shortfall)
 	if n := len(s.ratios); n > 0 {
@@ -178,7 +186,7 @@ func (s *score) sumUp(t *testing.T) {
 		}
 	}
 	t.Log(text.String())
-	if !*unplayed && rightful >= 100 && len(s.undecided)*20 > rightful {
+	if rightful >= 100 && len(s.needless)*20 > rightful {
 		t.Error("too many rightful goes are undecided")
 	}
 }
