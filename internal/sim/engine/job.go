@@ -48,9 +48,10 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 		return nil, err
 	}
 	const scenesKept = 2 // the census's and the verdicts'
+	root := rootFor(p, timeline)
 	j := &Job{
-		plan: p, seed: seed, root: rootFor(p, timeline),
-		calendar: overload.NewCalendar(timeline, roster.Len()),
+		plan: p, seed: seed, root: root,
+		calendar: overload.NewCalendar(timeline, roster.Len(), root.Discord()),
 		roster:   roster, stride: strideFor(roster.Shards()),
 		scenes: memo.New[xxh3.Uint128, *fastforward.Scene](scenesKept),
 	}

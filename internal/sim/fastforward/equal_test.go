@@ -79,7 +79,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	if seed%7 != 0 { // In the others, a class begins to learn while its members are being played, if it ever does.
 		root.LearnAtOnce()
 	}
-	calendar := overload.NewCalendar(timeline, roster.Len())
+	calendar := overload.NewCalendar(timeline, roster.Len(), root.Discord())
 	var census overload.Count
 	counter := fastforward.Player{
 		Scene: &fastforward.Scene{Root: root, Shares: calendar.Ample, Until: root.End, Cache: roster.Cache},

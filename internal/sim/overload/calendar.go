@@ -14,6 +14,8 @@ type Calendar struct {
 	// Ample is the shares of a root that answers everything while it is in service.
 	Ample  *Shares
 	census sample
+	// discord holds the times in which a resolver may reject one site's set and accept another's.
+	discord []keyset.Span
 	// edges holds the start of each bin, and then the plan's end. No level is averaged over more than a bin.
 	// Bins are short after each change of the keys, when resolvers begin or cease to fail.
 	edges []int64
@@ -27,7 +29,7 @@ const (
 )
 
 // NewCalendar returns the calendar for so many resolvers. Nothing in it depends on what comes after its phase.
-func NewCalendar(t *keyset.Timeline, resolvers int) *Calendar {
+func NewCalendar(t *keyset.Timeline, resolvers int, discord []keyset.Span) *Calendar {
 	edges := []int64{t.End}
 	for _, phase := range t.Phases {
 		edges = append(edges, phase.From)
@@ -48,7 +50,7 @@ func NewCalendar(t *keyset.Timeline, resolvers int) *Calendar {
 	}
 	edges = slices.DeleteFunc(edges, func(at int64) bool { return at < 0 || at > t.End })
 	slices.Sort(edges)
-	c := &Calendar{Timeline: t, Ample: fixedShares(t, All), edges: slices.Compact(edges)}
+	c := &Calendar{Timeline: t, Ample: fixedShares(t, All), discord: discord, edges: slices.Compact(edges)}
 	// The census's sample puts an error of 4% on a full second, and keeps enough for the figures of a site with room.
 	// But it never needs more than 65,536 of one site's resolvers.
 	ofSite := func(home int) int { return log2(int64(resolvers) * t.Sites[home].Share / draw.Billion >> 15) }

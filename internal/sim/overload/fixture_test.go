@@ -28,7 +28,7 @@ initial: {publish: [K1], sign: [K1]}
 sites: [%s]
 steps: [{id: later, at: %s}]
 `, end, sites, step)))
-	return overload.NewCalendar(must.Have(keyset.Build(p)), 1000)
+	return overload.NewCalendar(must.Have(keyset.Build(p)), 1000, nil)
 }
 
 var (

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -49,29 +48,8 @@ func (s *solver) setLimitsAside() {
 		s.capacity[i] = [...]float64{float64(keyset.Unlimited), float64(keyset.Unlimited)}
 	}
 	var until int64
-	s.discord, until = discordAt(s.calendar.Timeline, s.now)
+	s.discord, until = keyset.Within(s.calendar.discord, s.now)
 	s.unchanged = min(s.unchanged, until)
-}
-
-// discordAt reports whether the sites' keys differ, or one lags so far that its signatures' dates may be judged
-// differently. That holds until the second returned, or until any site's set changes.
-func discordAt(t *keyset.Timeline, now int64) (discord bool, until int64) {
-	const harmlessLag = input.Hour
-	oldest, newest := len(t.Sets), -1
-	for i := range t.Sites {
-		if set, _ := t.Served(i, now); t.Sites[i].Share > 0 {
-			oldest, newest = min(oldest, set), max(newest, set)
-		}
-	}
-	for set := oldest + 1; set <= newest; set++ {
-		if !t.Sets[set].SameKeys(&t.Sets[oldest]) || now >= t.Sets[set].From+harmlessLag {
-			return true, keyset.Never
-		}
-	}
-	if oldest < newest {
-		return false, t.Sets[oldest+1].From + harmlessLag
-	}
-	return false, keyset.Never
 }
 
 // allowForDiscord makes room for the try that follows a rejected reply. The census does not say who rejects which

@@ -135,7 +135,7 @@ type solver struct {
 
 	recorder *recorder
 	gauge    *loadGauge
-	// discord is set while a resolver may reject one site's set and accept another's. Only the bound needs it.
+	// discord is set within the calendar's. Only the bound needs it.
 	discord bool
 }
 

@@ -28,4 +28,12 @@ func TestNeededAllowsFor(t *testing.T) {
 			examine(t, newContest(t.Context(), generatePlain(seed), 1), nil)
 		})
 	}
+	for kind, seed := range map[string]uint64{
+		"those who ask on when a briefly frozen site's set expires": 201786,
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			examine(t, newContest(t.Context(), generate(seed), 1), nil)
+		})
+	}
 }

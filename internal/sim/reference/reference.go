@@ -31,7 +31,7 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 	if err := s.draw(roster, ctx.Err); err != nil {
 		return nil, err
 	}
-	calendar, outcome := overload.NewCalendar(timeline, roster.Len()), new(Outcome)
+	calendar, outcome := overload.NewCalendar(timeline, roster.Len(), s.world.Discord()), new(Outcome)
 	census := overload.NewCensus(calendar, &outcome.Census)
 	census.Unknown(s.mostOfUnknown())
 	_, err := s.play(ctx, calendar.Ample, census)

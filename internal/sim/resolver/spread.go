@@ -8,7 +8,6 @@ import (
 
 // spread is what is known of how a resolver's timers lie among those of all others. A timer that is spread evenly
 // over its period is in step with nobody, and a census need not list it. Whenever that is in doubt, it is listed.
-// The count of what was served takes no notice of this, so it shows any mistake.
 type spread struct {
 	// over holds the time over which each timer is spread evenly, or zero. periods holds theirs in the present spell.
 	over, periods [Fetches]int64

@@ -41,6 +41,9 @@ func (r *Resolver) Hear(kind Event, site int, at int64, answered bool) {
 	}
 }
 
+// Discord returns the times in which it may matter which site is asked.
+func (w *World) Discord() []keyset.Span { return w.discord }
+
 // LossPPB and Validates say how it behaves at present, which a mend may change.
 func (r *Resolver) LossPPB() int64  { return r.behaviour.LossPPB }
 func (r *Resolver) Validates() bool { return r.behaviour.Validation != population.Off }
