@@ -13,7 +13,7 @@ import (
 )
 
 // A member that does not reach a majority of the replicas has any node that it does reach fetch their lists of revoked
-// keys. Each replica signs its list with a nonce of the asker's, so the node in between can neither forge nor replay it.
+// keys. Each replica signs its list with a nonce of the asker's, so the node in between cannot forge or replay it.
 
 const (
 	statementPath  = "/internal/revoked-keys/statement"
