@@ -8,7 +8,7 @@ import (
 
 // Announced returns the host:port at which the sender of a post to Path says that it listens, if it says so.
 func Announced(body io.Reader) string {
-	const most = 1 << 20 // The sender is not trusted yet, and a sound one also sends small posts.
+	const most = 1 << 20           // The sender is not trusted yet, and a sound one also sends small posts.
 	var b struct{ Address string } // The rest of the batch is skipped.
 	if gob.NewDecoder(io.LimitReader(body, most)).Decode(&b) != nil {
 		return ""
