@@ -29,6 +29,7 @@ type blobs struct {
 	// arrived is when the log last brought each blob. The others were here at found.
 	arrived map[[32]byte]time.Time
 	found   time.Time
+	watches []*dropWatch
 }
 
 func newBlobs(d disk.Disk, now func() time.Time) *blobs {
@@ -69,6 +70,9 @@ func (b *blobs) drop(hash [32]byte) {
 
 func (b *blobs) forget(hash [32]byte) {
 	b.fresh[hash] = nil
+	for _, watch := range b.watches {
+		watch.dropped[hash] = true
+	}
 	delete(b.doubted, hash)
 	delete(b.arrived, hash)
 }
@@ -152,7 +156,23 @@ func (b *blobs) find(match func([]byte) bool) (hashes [][32]byte, err error) {
 }
 
 // survey returns the blobs that a machine needs, and those of them that are not here.
+// Commands may be applied meanwhile, and a blob that one of them drops does not count as missing.
 func (b *blobs) survey(needs Needs) (needed map[[32]byte]bool, missing [][32]byte, err error) {
+	watch := &dropWatch{dropped: map[[32]byte]bool{}}
+	b.mu.Lock()
+	b.watches = append(b.watches, watch)
+	b.mu.Unlock()
+	needed, missing, err = b.look(needs)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.watches = slices.DeleteFunc(b.watches, func(w *dropWatch) bool { return w == watch })
+	return needed, slices.DeleteFunc(missing, func(hash [32]byte) bool { return watch.dropped[hash] }), err
+}
+
+// A dropWatch collects the blobs that are dropped during a survey.
+type dropWatch struct{ dropped map[[32]byte]bool }
+
+func (b *blobs) look(needs Needs) (needed map[[32]byte]bool, missing [][32]byte, err error) {
 	hashes, err := needs(b.get)
 	held, listErr := b.list()
 	needed = map[[32]byte]bool{}

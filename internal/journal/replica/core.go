@@ -83,7 +83,7 @@ type peer struct {
 	snapshotDue int
 	verifying   bool // the last page of its download waits for a check of the disk
 
-	query   *StockQuery // not yet answered
+	query   *stockQuery // not yet answered
 	foreign string      // how its history differs, if it does
 }
 
@@ -196,7 +196,7 @@ func (c *Core) Receive(m Message) error {
 		return err
 	}
 	p := c.peer(from)
-	if !c.sharesHistory(p, m.Lineage) {
+	if !c.sharesHistory(p, decodeLineage(m.Lineage)) {
 		return nil
 	}
 	p.format, p.heard = m.Format, c.ticks
@@ -212,10 +212,8 @@ func (c *Core) Receive(m Message) error {
 		c.receiveFetch(p, m.Fetch)
 	case m.Page != nil:
 		c.receivePage(p, m.Page)
-	case m.StockQuery != nil:
-		p.query = m.StockQuery // It waits for a tick at which this replica has applied enough.
 	case m.Stock != nil:
-		c.receiveStock(p, m.Stock)
+		return c.receiveStockTalk(p, m.Stock)
 	}
 	return nil
 }
@@ -246,7 +244,7 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 		return fmt.Errorf("message from %s: %w", p.name, err)
 	}
 	m.From, m.To = new(p.id), new(c.id)
-	if isFromLeader(m) && !c.inherit(envelope.Lineage.Origin) {
+	if isFromLeader(m) && !c.inherit(decodeLineage(envelope.Lineage).origin) {
 		return nil
 	}
 	c.noteLeadership(m)
@@ -271,7 +269,7 @@ func (c *Core) send(to *peer, m Message) {
 	m.From = c.cfg.Identity.Name
 	m.To = to.name
 	m.Format = c.cfg.Format
-	m.Lineage = c.store.lineage()
+	m.Lineage = c.store.lineage().encode()
 	m.FromBoot = c.boot
 	m.ToBoot = to.boot
 	m.Recovering = !c.caughtUp

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"encoding/gob"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -23,7 +25,7 @@ const (
 	surveyTicks = 600 * greetingTicks
 	// askAgainTicks is the gap between two queries about a blob that stays in doubt.
 	askAgainTicks = 10 * greetingTicks
-	// hashesPerQuery bounds each list in a StockQuery.
+	// hashesPerQuery bounds each list in a stockQuery.
 	hashesPerQuery = 16 << 10
 	// resentBytes bounds the blobs that are on their way into the log to mend some replica.
 	resentBytes = 4 << 20
@@ -33,17 +35,23 @@ const (
 // It reads those that name others through blob, and lists one that gives ErrNoBlob all the same.
 type Needs func(blob func(hash [32]byte) ([]byte, error)) ([][32]byte, error)
 
-// A StockQuery asks a peer about blobs, once it has applied as much as the sender.
-type StockQuery struct {
+// A stockQuery asks a peer about blobs, once it has applied as much as the sender.
+type stockQuery struct {
 	Applied uint64
 	Doubted [][32]byte // Does it hold these?
 	Wanted  [][32]byte // It is to put these into the log.
 }
 
-// A Stock answers a StockQuery.
-type Stock struct {
+// A stockAnswer answers a stockQuery.
+type stockAnswer struct {
 	Asked, Applied uint64 // what the query's sender and the peer had applied
 	Held, Lacked   [][32]byte
+}
+
+// A stockTalk holds one of the two.
+type stockTalk struct {
+	Query  *stockQuery
+	Answer *stockAnswer
 }
 
 // mending is how far a replica has got with checking its blobs.
@@ -188,10 +196,30 @@ func (c *Core) queryStock() {
 			return known
 		})
 		if len(doubted)+len(wanted) > 0 {
-			q := &StockQuery{Applied: c.applied, Doubted: doubted[:min(len(doubted), hashesPerQuery)], Wanted: wanted}
-			c.send(p, Message{StockQuery: q, bulk: true})
+			q := &stockQuery{Applied: c.applied, Doubted: doubted[:min(len(doubted), hashesPerQuery)], Wanted: wanted}
+			c.sendStockTalk(p, stockTalk{Query: q})
 		}
 	}
+}
+
+func (c *Core) sendStockTalk(p *peer, talk stockTalk) {
+	var data bytes.Buffer
+	c.stopOn(gob.NewEncoder(&data).Encode(talk))
+	c.send(p, Message{Stock: data.Bytes(), bulk: true})
+}
+
+func (c *Core) receiveStockTalk(p *peer, data []byte) error {
+	var talk stockTalk
+	err := gob.NewDecoder(bytes.NewReader(data)).Decode(&talk)
+	switch {
+	case err != nil:
+		return fmt.Errorf("message from %s: %w", p.name, err)
+	case talk.Query != nil:
+		p.query = talk.Query // It waits for a tick at which this replica has applied enough.
+	case talk.Answer != nil:
+		c.receiveStock(p, talk.Answer)
+	}
+	return nil
 }
 
 func (c *Core) answerStockQueries() {
@@ -213,8 +241,8 @@ func (c *Core) answerStockQueries() {
 	}
 }
 
-func (c *Core) answerStockQuery(p *peer, q *StockQuery, held map[[32]byte]bool) {
-	stock := &Stock{Asked: q.Applied, Applied: c.applied}
+func (c *Core) answerStockQuery(p *peer, q *stockQuery, held map[[32]byte]bool) {
+	stock := &stockAnswer{Asked: q.Applied, Applied: c.applied}
 	for _, hash := range q.Doubted {
 		if held[hash] {
 			stock.Held = append(stock.Held, hash)
@@ -222,7 +250,7 @@ func (c *Core) answerStockQuery(p *peer, q *StockQuery, held map[[32]byte]bool) 
 			stock.Lacked = append(stock.Lacked, hash)
 		}
 	}
-	c.send(p, Message{Stock: stock, bulk: true})
+	c.sendStockTalk(p, stockTalk{Answer: stock})
 	for _, hash := range q.Wanted {
 		if held[hash] {
 			c.resend(hash)
@@ -230,7 +258,7 @@ func (c *Core) answerStockQuery(p *peer, q *StockQuery, held map[[32]byte]bool) 
 	}
 }
 
-func (c *Core) receiveStock(p *peer, stock *Stock) {
+func (c *Core) receiveStock(p *peer, stock *stockAnswer) {
 	m := &c.mending
 	if !c.mends() || stock.Asked < m.since {
 		return

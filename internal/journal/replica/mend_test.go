@@ -115,3 +115,16 @@ func TestEveryReplicaKnowsWhenABlobWasUploaded(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletionDuringABackupDoesNotLookLikeALoss(t *testing.T) {
+	c, blob := newCluster(t, "race", 1), []byte("chunk")
+	cfg, sum := c.config(0), sha256.Sum256(blob)
+	cfg.Needs = func(func([32]byte) ([]byte, error)) ([][32]byte, error) {
+		c.propose(0, "drop "+string(sum[:])) // just after the needs were read
+		return [][32]byte{sum}, nil
+	}
+	node := must.Have(replica.Start(cfg))
+	c.members[0].running.Store(node)
+	check(t, node.PutBlobs(t.Context(), [][]byte{blob}))
+	check(t, node.Backup(t.Context(), io.Discard))
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 
@@ -16,23 +17,40 @@ type Origin struct {
 	Index   uint64 `json:"index"` // of the backup's last entry
 }
 
-// A Lineage is a replica's origin, and whether its log has gone on from there.
-type Lineage struct {
-	Origin    Origin
-	Continued bool
+// A lineage is a replica's origin, and whether its log has gone on from there.
+type lineage struct {
+	origin    Origin
+	continued bool
+}
+
+func (l lineage) encode() []byte {
+	number := l.origin.Index << 1
+	if l.continued {
+		number |= 1
+	}
+	return append(binary.AppendUvarint(nil, number), l.origin.Cluster...)
+}
+
+// decodeLineage gives that of an empty log for nothing, which is what an earlier release sends.
+func decodeLineage(data []byte) lineage {
+	number, size := binary.Uvarint(data)
+	if size <= 0 {
+		return lineage{}
+	}
+	return lineage{Origin{string(data[size:]), number >> 1}, number&1 == 1}
 }
 
 // joins reports whether two logs can be parts of one history. Of two backups of one cluster
 // the older is the beginning of the newer, but what has been added to it since is not.
-func (l Lineage) joins(other Lineage) bool {
-	if other.Origin.Index < l.Origin.Index {
+func (l lineage) joins(other lineage) bool {
+	if other.origin.Index < l.origin.Index {
 		l, other = other, l
 	}
 	switch {
-	case l.Origin == other.Origin, l == Lineage{}:
+	case l.origin == other.origin, l == lineage{}:
 		return true
 	default:
-		return l.Origin.Cluster == other.Origin.Cluster && !l.Continued
+		return l.origin.Cluster == other.origin.Cluster && !l.continued
 	}
 }
 
@@ -51,17 +69,17 @@ func readOrigin(d disk.Disk) (origin Origin, err error) {
 	return origin, err
 }
 
-func (s *store) lineage() Lineage { return Lineage{s.origin, s.lastIndex() > s.origin.Index} }
+func (s *store) lineage() lineage { return lineage{s.origin, s.lastIndex() > s.origin.Index} }
 
 // sharesHistory reports whether a peer's messages may be heeded.
-func (c *Core) sharesHistory(p *peer, theirs Lineage) bool {
+func (c *Core) sharesHistory(p *peer, theirs lineage) bool {
 	if c.store.lineage().joins(theirs) {
 		p.foreign = ""
 		return true
 	}
 	if p.foreign == "" {
 		p.foreign = fmt.Sprintf("%s was restored from %s, but %s from %s",
-			p.name, theirs.Origin, c.cfg.Identity.Name, c.store.origin)
+			p.name, theirs.origin, c.cfg.Identity.Name, c.store.origin)
 		c.cfg.Log.Error("two replicas hold different histories", "error", p.foreign, "fix", foreignFix)
 	}
 	return false

@@ -89,35 +89,29 @@ type Status struct {
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.
 // At most one of the fields from Raft on is set. With none it is a hello, which only tells the boot ID.
+// Every post describes all the types in here, so rare parts travel as bytes.
 type Message struct {
 	Group            string
 	From, To         string
 	FromBoot, ToBoot uint64
-	Recovering       bool // the sender has not caught up since it started
-	Format           int  // of the newest commands that the sender can apply
-	Lineage          Lineage
+	Recovering       bool   // the sender has not caught up since it started
+	Format           int    // of the newest commands that the sender can apply
+	Lineage          []byte // an encoded lineage
 
-	Raft       []byte
-	Forward    *Forward
-	Fetch      *Fetch
-	Page       *Page
-	StockQuery *StockQuery
-	Stock      *Stock
+	Raft    []byte
+	Forward *Forward
+	Fetch   *Fetch
+	Page    *Page
+	Stock   []byte // an encoded stockTalk
 
 	bulk bool // it is of a kind that can be large
 }
 
 // size is roughly the length of the encoded message.
 func (m Message) size() int {
-	size := 128 + len(m.Raft)
+	size := 128 + len(m.Raft) + len(m.Stock)
 	if m.Forward != nil {
 		size += len(m.Forward.Entry)
-	}
-	if m.StockQuery != nil {
-		size += 64 * (len(m.StockQuery.Doubted) + len(m.StockQuery.Wanted))
-	}
-	if m.Stock != nil {
-		size += 64 * (len(m.Stock.Held) + len(m.Stock.Lacked))
 	}
 	if m.Page != nil {
 		for _, r := range m.Page.Records {
