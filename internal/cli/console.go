@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/console"
-	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -25,7 +24,7 @@ loopback, can read what your certificate can.`,
 		Args: arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if len(logs) > 0 {
-				cfg.Signals.Log, err = signals.Read(logs)
+				cfg.Signals.Log, err = a.readSignals(cmd.Context(), logs)
 				if err != nil {
 					return err
 				}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"path/filepath"
 	"strings"
 	"time"
@@ -16,7 +18,8 @@ import (
 )
 
 func (a *app) importStateCommand() *cobra.Command {
-	var fleet, observed string
+	var observed string
+	var fleets []string
 	var upstreams map[string]string
 	read := func(arguments []string, options importer.InventoryOptions) (_ *importer.Inventory, err error) {
 		options.Now, options.Upstreams = time.Now(), upstreams
@@ -27,11 +30,12 @@ func (a *app) importStateCommand() *cobra.Command {
 			}
 		}
 		var hosts []importer.Host
-		if fleet != "" {
-			hosts, err = importer.HostsIn(fleet)
+		for _, fleet := range fleets {
+			more, err := importer.HostsIn(fleet)
 			if err != nil {
 				return nil, err
 			}
+			hosts = append(hosts, more...)
 		}
 		for _, argument := range arguments {
 			hosts = append(hosts, importer.HostNamed(argument))
@@ -64,8 +68,9 @@ A row's id is its folder's name, or its file's unless that is one of these.`,
 		Example: `  rollcall import state --hosts hosts --plan plan.yaml --owners owners.csv --output hosts.csv
   rollcall import state ns1=named.conf --observed 2027-04-01 --set owner=Campus --set users=4000`,
 	})
-	cmd.Flags().StringVar(&fleet, "hosts", "", "take each folder or file in this `DIR` as one host")
-	cmd.Flags().StringVar(&observed, "observed", "",
+	cmd.Flags().StringArrayVar(&fleets, "hosts", nil,
+		"take each folder or file in this `DIR` as one host; may be repeated")
+	cmd.Flags().Var(once{&observed}, "observed",
 		"the `DATE` on which the files were copied (default their own timers, or the plan's start)")
 	cmd.Flags().StringToStringVar(&upstreams, "upstream", nil,
 		"name a forwarder in another inventory as `ADDRESS=ID`, or vouch for it as ADDRESS=sound; may be repeated")
@@ -94,7 +99,7 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 	var options importer.InventoryOptions
 	var planPath, tablePath, output string
 	var fields []string
-	cmd.RunE = func(_ *cobra.Command, paths []string) (err error) {
+	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
 		if output != "" && !strings.EqualFold(filepath.Ext(output), ".csv") {
 			return fault.BadInputf("--output: the inventory is written as CSV").WithFix("end the name with .csv")
 		}
@@ -108,26 +113,46 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 				return err
 			}
 		}
-		if tablePath != "" {
-			options.Table, err = population.ReadTable(tablePath)
-			if err != nil {
-				return err
+		result, err := limited(cmd.Context(), a, "importing", func(context.Context) (_ imported, err error) {
+			if tablePath != "" {
+				options.Table, err = population.ReadTable(tablePath)
+				if err != nil {
+					return imported{}, err
+				}
 			}
-		}
-		inventory, err := read(paths, options)
+			inventory, err := read(paths, options)
+			if err != nil {
+				return imported{}, err
+			}
+			wrote := "Wrote " + display.Plural(len(inventory.Rows), "resolver") + " to "
+			return imported{inventory, inventory.CSV(), inventory.Notes, wrote}, nil
+		})
 		if err != nil {
 			return err
 		}
-		wrote := "Wrote " + display.Plural(len(inventory.Rows), "resolver") + " to "
-		return a.printImported(imported{inventory, inventory.CSV(), inventory.Notes, wrote}, output)
+		return a.printImported(result, output)
 	}
-	cmd.Flags().StringVar(&planPath, "plan", "", "name keys as this `PLAN` does")
+	cmd.Flags().Var(once{&planPath}, "plan", "name keys as this `PLAN` does")
 	addKeyFlag(cmd, &options.Tags)
-	cmd.Flags().StringVar(&tablePath, "owners", "", "take each id's owner, users and other fields from this `TABLE`")
+	cmd.Flags().Var(once{&tablePath}, "owners", "take each id's owner, users and other fields from this `TABLE`")
 	cmd.Flags().StringArrayVar(&fields, "set", nil, "give every row a field, as `FIELD=VALUE`; may be repeated")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")
 	writesFiles(cmd, "output")
 	return cmd
+}
+
+// once is a flag whose second value would silently take the place of the first.
+type once struct{ value *string }
+
+func (o once) String() string { return *o.value }
+func (o once) Type() string   { return "string" }
+
+func (o once) Set(value string) error {
+	if *o.value != "" && *o.value != value {
+		return errors.New("the flag can be given only once")
+	}
+	*o.value = value
+	return nil
 }
 
 func fieldSettings(settings []string) (map[string]string, error) {

@@ -77,7 +77,7 @@ func (im *inventoryImport) stuck(state *host.State, saved time.Time, held []stri
 	earlier := im.publishedAt(recently)
 	for _, name := range im.publishedAt(recently.Add(longestSilence)) {
 		if slices.Contains(earlier, name) && !slices.Contains(held, name) &&
-			!slices.Contains(im.Plan.Initial.Sign, name) {
+			!slices.Contains(im.Plan.Initial.Established(), name) {
 			return "it has not noticed " + name + " after more than 15 days"
 		}
 	}

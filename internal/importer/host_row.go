@@ -182,7 +182,7 @@ func (im *inventoryImport) describeAnchors(row *hostRow, r *host.Resolver) (reas
 	anchors := im.anchorNames(row, r.Anchors)
 	if r.BuiltIn && im.Plan != nil {
 		// Those that came with the program have the keys that sign today, or it would be failing already.
-		anchors = sortedSet(im.Plan.Initial.Sign, anchors)
+		anchors = sortedSet(im.Plan.Initial.Established(), anchors)
 	}
 	if len(anchors) > 0 {
 		row.cells["anchors"] = nameList(anchors)
@@ -212,7 +212,7 @@ func (im *inventoryImport) needsState(r *host.Resolver, anchors []string) bool {
 		return true
 	}
 	published := im.publishedAt(cmp.Or(im.Observed, im.Now).Add(-longestSilence))
-	early := within(published, im.Plan.Initial.Sign)
+	early := within(published, im.Plan.Initial.Established())
 	return !within(im.Plan.KeyNames(), anchors) && (!r.Lone || !r.BuiltIn || !early)
 }
 
@@ -257,7 +257,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason
 	saved := im.savedAt(r.State)
 	reason = im.stuck(r.State, saved, slices.AppendSeq(slices.Clone(trusted), maps.Keys(pending)))
 
-	image := im.image(trusted)
+	image := im.image(trusted, latest(saved, im.Observed))
 	switch {
 	case reason != "":
 		im.disprove(row)
@@ -274,12 +274,15 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason
 }
 
 // image guesses what lost state would go back to: not the keys that the resolver may have learned.
-func (im *inventoryImport) image(trusted []string) []string {
-	if im.Plan == nil {
+func (im *inventoryImport) image(trusted []string, date time.Time) []string {
+	if im.Plan == nil || !slices.ContainsFunc(im.Plan.KeyNames(), func(name string) bool {
+		return slices.Contains(trusted, name)
+	}) {
 		return trusted
 	}
-	signers := slices.DeleteFunc(slices.Clone(trusted), func(name string) bool {
-		return !slices.Contains(im.Plan.Initial.Sign, name)
+	// It has dropped a key that is revoked by now, but its image has not.
+	signers := slices.DeleteFunc(sortedSet(im.Plan.Initial.Established()), func(name string) bool {
+		return !slices.Contains(trusted, name) && slices.Contains(im.stateAt(date).Published, name)
 	})
 	if len(signers) == 0 {
 		return trusted

@@ -121,6 +121,20 @@ func TestSignalsNeverMakeAHealthyResolver(t *testing.T) {
 	}
 }
 
+func TestASignalledKeyIsNotTakenToBeInTheImage(t *testing.T) {
+	p := rolloverPlan(t)
+	log := []string{saveWithKeys(t, "log", "2027-02-01 a $OLDTAG,$NEWTAG\n")}
+	for image, names := range map[string]importer.KeyNames{
+		`["old"]`: {Plan: p}, "null": {Tags: map[string]string{withKeys("$OLDTAG"): "old", withKeys("$NEWTAG"): "new"}},
+	} {
+		inventory, err := importer.ReadSignals(log, importer.InventoryOptions{KeyNames: names})
+		want := `[{updates: automatic, anchors: ` + image + `, learned: ["new", "old"]}, {updates: manual}]`
+		if row := acceptedRows(t, p, inventory, err)["a"]; row["candidates"] != want {
+			t.Errorf("got %v", row)
+		}
+	}
+}
+
 func TestBadResolverFiles(t *testing.T) {
 	const unboundTop = "; autotrust trust anchor file\n;;id: . 1\n;;last_queried: 1798761600\n"
 	signals := importer.ReadSignals
@@ -151,6 +165,7 @@ func TestBadResolverFiles(t *testing.T) {
 		{signals, "01/02/2027 a 1", "day and month", 1},
 		{signals, "2027-01-01 =cmd() 1", "formula", 1},
 		{signals, "2720-01-01 a 1", "check the year", 1},
+		{signals, "2027-01-01,a,$OLDTAG,$NEWTAG", "may be a count", 1},
 		{signals, "", "no signals", 0},
 	} {
 		_, err := c.read([]string{saveWithKeys(t, "file", c.text)}, optionsFor(rolloverPlan(t)))

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/plan"
 )
 
@@ -47,6 +49,18 @@ func (n KeyNames) OfTag(tag uint16) (string, error) {
 	}
 	return "", fault.BadInputf("the plan has two keys with the tag %d, which a signal cannot tell apart", tag).
 		WithFix("choose one with --key %d=NAME", tag)
+}
+
+// CheckCounts refuses a log in which a count may be the tag of a key. Without a plan, that is any that is signalled.
+func (n KeyNames) CheckCounts(log *signals.Log) error {
+	holders := sync.OnceValue(log.Holders)
+	return log.CheckCounts(func(tag uint16) bool {
+		if _, given := n.Tags[strconv.Itoa(int(tag))]; n.Plan == nil && !given {
+			return holders()[tag] > 0
+		}
+		name, err := n.OfTag(tag)
+		return name != "" || err != nil
+	})
 }
 
 // ofKey returns the name of a key, or "". One that is not Real is known by its tag and algorithm.

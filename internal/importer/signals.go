@@ -33,6 +33,9 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := im.CheckCounts(log); err != nil {
+		return nil, err
+	}
 	names, leftOut, err := im.signalledKeys(log)
 	if err != nil {
 		return nil, err
@@ -53,7 +56,8 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 		}
 		cells := shared[e]
 		if listed := im.Table[source] != nil; listed || cells == nil {
-			cells = im.signalCells(held, e.day).complete(im.given(source))
+			given := im.given(source)
+			cells = im.signalCells(held, e.day, given).complete(given)
 			if !listed {
 				shared[e] = cells
 			}
@@ -74,7 +78,7 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	return im.finish()
 }
 
-func (im *inventoryImport) signalCells(held []string, day signals.Day) Cells {
+func (im *inventoryImport) signalCells(held []string, day signals.Day, given Cells) Cells {
 	cells := Cells{"group": "signals", "updates": "opaque"}
 	if len(held) == 0 {
 		return cells
@@ -82,9 +86,28 @@ func (im *inventoryImport) signalCells(held []string, day signals.Day) Cells {
 	// It trusts no more than it signals, however long the new key has been published.
 	cells["anchors"], cells["learned"] = nameList(held), nameList(nil)
 	cells["observed_at"] = input.FormatDate(day.Time())
-	candidates := eitherWay
+
+	// One that follows RFC 5011 has the later keys only in its state, which it can lose.
+	automatic, learned := "updates: automatic", []string(nil)
+	image := im.image(held, day.Time())
+	if given["anchors"] == "" && given["learned"] == "" && (!slices.Equal(image, held) || im.Plan == nil && len(held) > 1) {
+		if im.Plan == nil {
+			image = nil // That is the default: the initial signers of whichever plan is rehearsed.
+		}
+		automatic += ", anchors: " + jsonText(image)
+		for _, name := range held {
+			learned = append(learned, jsonText(name))
+		}
+	}
+	having := func(records []string) string {
+		if len(records) == 0 {
+			return "{" + automatic + "}"
+		}
+		return "{" + automatic + ", learned: " + recordList(records) + "}"
+	}
+	candidates := []string{having(learned), "{updates: manual}"}
 	if pending := im.mayBePending(held, day.Time()); len(pending) > 0 {
-		candidates = append(slices.Clone(eitherWay), "{updates: automatic, learned: "+recordList(pending)+"}")
+		candidates = append(candidates, having(slices.Concat(learned, pending)))
 	}
 	cells["candidates"] = recordList(candidates)
 	return cells
@@ -101,7 +124,7 @@ func (im *inventoryImport) mayBePending(held []string, date time.Time) (records 
 		return nil // It cannot verify the set that has them.
 	}
 	for _, name := range im.publishedAt(date) {
-		if slices.Contains(held, name) || slices.Contains(im.Plan.Initial.Sign, name) {
+		if slices.Contains(held, name) || slices.Contains(im.Plan.Initial.Established(), name) {
 			continue
 		}
 		since := latest(im.firstPublished(name), date.Add(-time.Duration(rfc5011.HoldDown)*time.Second))

@@ -80,7 +80,7 @@ func readBundles(files []source) (bundles []bundle, err error) {
 	}
 	slices.SortStableFunc(bundles, func(a, b bundle) int { return cmp.Compare(a.inception, b.inception) })
 	bundles = slices.CompactFunc(bundles, func(a, b bundle) bool {
-		return a.inception == b.inception && a.ttl == b.ttl && slices.Equal(a.members, b.members)
+		return a.inception == b.inception && a.expiration == b.expiration && a.ttl == b.ttl && slices.Equal(a.members, b.members)
 	})
 	for i, next := range bundles[1:] {
 		switch last := bundles[i]; {
@@ -134,6 +134,9 @@ func (b *bundle) verify(x bundleXML) error {
 		if err != nil {
 			return fault.From(err).At(b.file, k.Line)
 		}
+		if !slices.Contains([]uint16{dnskey.ZSK, dnskey.KSK, dnskey.Revoked}, k.Value.Flags) {
+			return b.damaged(k.Line, "a plan has no place for a key with the flags %d", k.Value.Flags)
+		}
 		record := key.Record(k.Value.Flags)
 		record.Protocol = k.Value.Protocol
 		records, rrset = append(records, record), append(rrset, record)
@@ -152,7 +155,14 @@ func (b *bundle) verify(x bundleXML) error {
 		if s.Value.SignatureInception != x.Inception || s.Value.SignatureExpiration != x.Expiration {
 			return b.damaged(s.Line, "the signature's dates are not those of its bundle")
 		}
+		if int64(s.Value.OriginalTTL) != b.ttl {
+			return b.damaged(s.Line, "the bundle's signatures differ in their TTL")
+		}
 		b.members[signer].signs = true
+	}
+	if !slices.ContainsFunc(b.members, func(m member) bool { return m.flags == dnskey.KSK && m.signs }) {
+		return fault.BadInputf("no key-signing key signs the key set for %s, so every validator would fail",
+			unixDate(b.inception)).At(b.file, b.line).WithFix("do not publish it: have the bundle signed again")
 	}
 	if slices.ContainsFunc(b.members, func(m member) bool { return m.flags == dnskey.Revoked && !m.signs }) {
 		return b.damaged(b.line, "a revoked key does not sign its revocation")

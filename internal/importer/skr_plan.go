@@ -1,12 +1,12 @@
 package importer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/plan"
 )
 
@@ -21,12 +21,17 @@ func (im *planImport) ceremonies(files []source) error {
 		Name:  "ceremony-" + time.Unix(first.inception, 0).UTC().Format(time.DateOnly),
 		Start: time.Unix(first.inception, 0),
 		End:   last.expiration - first.inception,
-		Zone: plan.Zone{
-			DNSKEYTTL: first.ttl, SignatureValidity: first.expiration - first.inception, ResignEvery: usualGap(bundles),
-		},
-		Keys: im.keys,
+		Zone:  plan.Zone{DNSKEYTTL: first.ttl, ResignEvery: usualGap(bundles)},
+		Keys:  im.keys,
 	}
-	p.Zone.ZSK = newSlots(bundles, p).series()
+	p.Zone.SignatureValidity = im.validity(bundles, p.Zone.ResignEvery)
+	slots := newSlots(bundles, p)
+	p.Zone.ZSK = slots.series()
+	if i, found := slots.firstMisplaced(p.Zone); found {
+		return fault.BadInputf("a plan cannot describe how the zone-signing keys change from %s on",
+			unixDate(bundles[i].inception)).At(bundles[i].file, bundles[i].line).
+			WithFix("import the bundles before and after that change apart, or write the plan's zsk by hand")
+	}
 	p.Initial = im.initial(first)
 	for _, b := range bundles {
 		im.addStep(p, b)
@@ -47,6 +52,25 @@ func (im *planImport) ceremonies(files []source) error {
 	return err
 }
 
+// validity is that of the bundle which leaves least time, because a plan has one for all its signatures.
+func (im *planImport) validity(bundles []bundle, gap int64) int64 {
+	first := bundles[0].expiration - bundles[0].inception
+	shortest, differ := first, false
+	for i, b := range bundles {
+		own := b.expiration - b.inception
+		// One that is replaced late runs out in caches, as one with a shorter validity would.
+		if i+1 < len(bundles) && b.expiration-bundles[i+1].inception < b.ttl {
+			own = min(own, gap+b.expiration-bundles[i+1].inception)
+		}
+		shortest, differ = min(shortest, own), differ || own != first
+	}
+	if differ {
+		im.notef("The bundles differ in validity, or in how much of it is left when they are replaced. "+
+			"The plan has the shortest, %s.", input.FormatDuration(shortest))
+	}
+	return shortest
+}
+
 // usualGap is the median time between two bundles.
 func usualGap(bundles []bundle) int64 {
 	if len(bundles) == 1 {
@@ -60,13 +84,25 @@ func usualGap(bundles []bundle) int64 {
 	return gaps[len(gaps)/2]
 }
 
-// borrow takes from the base plan what a ceremony does not know. Outages keep their dates.
+// borrow takes from the base plan what a ceremony does not know. What happens at a site keeps its date.
 func (im *planImport) borrow(p *plan.Plan) {
 	p.Limits, p.Zone.MaxTTL = im.Base.Limits, im.Base.Zone.MaxTTL
+	if len(im.Base.Zone.Faults) > 0 {
+		im.notef("Left out the other plan's zone.faults. Add those that still apply.")
+	}
+	shift := im.Base.Start.Unix() - p.Start.Unix()
 	for _, site := range im.Base.Sites {
 		site.Outages = slices.Clone(site.Outages)
 		for i := range site.Outages {
-			site.Outages[i].From += im.Base.Start.Unix() - p.Start.Unix()
+			site.Outages[i].From += shift
+		}
+		site.Frozen = slices.Clone(site.Frozen)
+		for i := range site.Frozen {
+			site.Frozen[i].From += shift
+		}
+		site.Changes = slices.Clone(site.Changes)
+		for i := range site.Changes {
+			site.Changes[i].At += shift
 		}
 		p.Sites = append(p.Sites, site)
 	}
@@ -127,78 +163,4 @@ func (im *planImport) addStep(p *plan.Plan, b bundle) {
 	step.ID = unique(action, func(id string) bool { return p.StepIndex(id) >= 0 })
 	step.At = b.inception - p.Start.Unix()
 	p.Steps = append(p.Steps, step)
-}
-
-// slots infers the zone-signing keys' series from the bundles in which each key appears.
-type slots struct {
-	// starts has the plan's time for each bundle, and then the plan's end.
-	starts []int64
-	gap    int64
-	// keys is in order of succession.
-	keys []zskLife
-}
-
-// zskLife has the first and the last bundle that hold a key.
-type zskLife struct {
-	dnskey.Key
-	first, last int
-}
-
-func newSlots(bundles []bundle, p *plan.Plan) *slots {
-	s := &slots{gap: p.Zone.ResignEvery}
-	for i, b := range bundles {
-		s.starts = append(s.starts, b.inception-p.Start.Unix())
-		for _, m := range b.members {
-			known := slices.IndexFunc(s.keys, func(k zskLife) bool { return k.Key == m.key && k.last == i-1 })
-			if known >= 0 {
-				s.keys[known].last = i
-			} else if m.flags == dnskey.ZSK {
-				s.keys = append(s.keys, zskLife{m.key, i, i})
-			}
-		}
-	}
-	s.starts = append(s.starts, p.End)
-	slices.SortStableFunc(s.keys, func(a, b zskLife) int {
-		return cmp.Or(cmp.Compare(a.Algorithm, b.Algorithm), cmp.Compare(a.last, b.last), cmp.Compare(a.first, b.first))
-	})
-	return s
-}
-
-// series lets keys of one algorithm succeed each other, and keys of different algorithms sign side by side.
-func (s *slots) series() (all []plan.Series) {
-	for i, key := range s.keys {
-		next := plan.Series{Algorithm: key.Algorithm, Bits: key.Bits, Overlap: s.gap}
-		if i == 0 || s.keys[i-1].Algorithm != key.Algorithm {
-			if key.first > 0 {
-				next.From = &s.starts[key.first]
-			}
-			all = append(all, next)
-		} else if roll, current := s.roll(s.keys[i-1], key), &all[len(all)-1]; current.Bits == key.Bits {
-			current.Rolls = append(current.Rolls, roll)
-		} else {
-			current.Until, current.Overlap = &roll.At, roll.Until-roll.At
-			next.From, next.Overlap = &roll.At, roll.At-roll.From
-			all = append(all, next)
-		}
-		all[len(all)-1].Until = nil
-		if key.last+2 < len(s.starts) {
-			all[len(all)-1].Until = &s.starts[key.last+1]
-		}
-	}
-	return all
-}
-
-// roll follows the root's practice: the new key signs from the last bundle that also holds the old one.
-func (s *slots) roll(old, next zskLife) plan.Roll {
-	roll := plan.Roll{From: s.starts[next.first], At: s.starts[old.last], Until: s.starts[old.last+1]}
-	switch {
-	case next.first == 0: // it was published in an earlier response
-		roll.From -= s.gap
-	case next.first < old.last:
-	case old.last+2 == len(s.starts): // it takes over in a later response
-		roll.At = min(roll.From+s.gap, roll.Until)
-	default:
-		roll.At = (roll.From + roll.Until) / 2
-	}
-	return roll
 }

@@ -34,11 +34,16 @@ func ceremonyKey(name byte) (dnskey.Key, ed25519.PrivateKey) {
 // a digit is a zone-signing key and a letter a key-signing key, with "*" if it signs and "!" if it is revoked.
 func response(t testing.TB, firstSlot int, slots ...string) string {
 	t.Helper()
+	return responseValidFor(t, 21, firstSlot, slots...)
+}
+
+func responseValidFor(t testing.TB, days, firstSlot int, slots ...string) string {
+	t.Helper()
 	var text strings.Builder
 	text.WriteString(`<KSR domain="."><Response>` + "\n")
 	for i, slot := range slots {
 		from := time.Date(2027, 1, 1+10*(firstSlot+i), 0, 0, 0, 0, time.UTC)
-		until := from.AddDate(0, 0, 21)
+		until := from.AddDate(0, 0, days)
 		inception, expiration := from.Format(time.RFC3339), until.Format(time.RFC3339)
 		fmt.Fprintf(&text, "<ResponseBundle><Inception>%s</Inception><Expiration>%s</Expiration>\n",
 			inception, expiration)
@@ -112,6 +117,12 @@ func TestResponsesBecomeSteps(t *testing.T) {
 				"{id: revoke, at: 2027-01-01, revoke: [A]}",
 				"{id: revoke-2, at: 2027-01-21, publish: [A], revoke: [A]}",
 			}},
+		{"later bundles with a shorter validity",
+			[]string{response(t, 0, "1 A*"), responseValidFor(t, 13, 1, "1 A*", "1 A*")},
+			[]string{"signature_validity: 13d"}},
+		{"a bundle that is replaced on its last day",
+			[]string{response(t, 0, "1 A*", "1 A*", "1 A*"), response(t, 4, "1 A*")},
+			[]string{"signature_validity: 11d"}},
 		{"a standby key in a single bundle", []string{response(t, 0, "1 2 A* B")},
 			[]string{"published_since: {B: 2027-01-01}"}},
 	} {
@@ -135,6 +146,7 @@ func TestResponsesThatWillNotDo(t *testing.T) {
 			strings.Replace(good, "<Inception>2027-01-11", "<Inception>2027-01-12", 1),
 		},
 		"2 keys and 0 signatures":             {response(t, 0, "1 A")},
+		"no key-signing key signs":            {response(t, 0, "1 A*", "1* A", "1 A*")},
 		"import only one of them":             {good, response(t, 1, "1 A*")},
 		"nothing is signed from 2027-02-01":   {good, response(t, 9, "1 A* B")},
 		"revoked, which cannot be undone":     {response(t, 0, "1 A* B", "1 A! B*", "1 A B*")},
@@ -146,6 +158,50 @@ func TestResponsesThatWillNotDo(t *testing.T) {
 		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestEveryBundleHasTheZoneSigningKeysOfThePlan(t *testing.T) {
+	keys := map[rune]dnskey.Key{
+		'a': {Algorithm: dns.RSASHA256, Bits: 1024, PublicKey: "a"},
+		'b': {Algorithm: dns.RSASHA256, Bits: 2048, PublicKey: "b"},
+		'c': {Algorithm: dns.RSASHA256, Bits: 1024, PublicKey: "c"},
+		'e': {Algorithm: dns.ED25519, Bits: 256, PublicKey: "e"},
+	}
+	for slots, possible := range map[string]bool{
+		"a a a e e e": true, "a ae ae e": true, "a ab ab b": true, "ac c c": true, "a a ac": true, "a c a": true,
+		"a a b b bc bc c": false,
+	} {
+		var bundles []bundle
+		for i, slot := range strings.Fields(slots) {
+			b := bundle{inception: int64(i) * 10 * input.Day}
+			for _, name := range slot {
+				b.members = append(b.members, member{key: keys[name], flags: dnskey.ZSK})
+			}
+			bundles = append(bundles, b)
+		}
+		p := &plan.Plan{Start: time.Unix(0, 0), End: 99 * input.Day, Zone: plan.Zone{ResignEvery: 10 * input.Day}}
+		s := newSlots(bundles, p)
+		p.Zone.ZSK = s.series()
+		if _, misplaced := s.firstMisplaced(p.Zone); misplaced == possible {
+			t.Errorf("%s: misplaced is %t for %+v", slots, misplaced, p.Zone.ZSK)
+		}
+	}
+}
+
+func TestWhatHappensAtASiteKeepsItsDate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "skr.xml")
+	if err := os.WriteFile(path, []byte(response(t, 0, "1 A*", "1 A*")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	const at = 40 * input.Day
+	base := &plan.Plan{Start: time.Date(2026, 12, 1, 0, 0, 0, 0, time.UTC), Sites: []plan.Site{{
+		Name: "a", Share: input.Whole, Outages: []plan.Outage{{From: at, For: 1}},
+		Frozen: []plan.Period{{From: at, For: 1}}, Changes: []plan.Change{{At: at, UDPPerSecond: new(int64(1))}},
+	}}}
+	text, err := ReadPlanText([]string{path}, PlanOptions{Base: base})
+	if err != nil || strings.Count(text.YAML, "2027-01-10") != 3 {
+		t.Errorf("got %v, %v", text, err)
 	}
 }
 

@@ -126,7 +126,9 @@ func (im *inventoryImport) doubtForwarder(row *hostRow, reason string) {
 		return
 	}
 	own := strings.Fields(row.cells["anchors"] + " " + row.cells["learned"])
-	shared := slices.DeleteFunc(own, func(name string) bool { return !slices.Contains(im.Plan.Initial.Sign, name) })
+	shared := slices.DeleteFunc(own, func(name string) bool {
+		return !slices.Contains(im.Plan.Initial.Established(), name)
+	})
 	if len(shared) == 0 {
 		shared = []string{population.OtherKey}
 	}

@@ -38,6 +38,8 @@ type Log struct {
 	signals []Signal
 	// The signals of source i are those from starts[i] up to starts[i+1].
 	starts []int32
+	// doubtful is in the order of the lines.
+	doubtful []doubtfulCount
 }
 
 // Of returns the signals of the i-th source, in order of their days. A line that was repeated is repeated here.

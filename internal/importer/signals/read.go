@@ -25,6 +25,8 @@ const (
 	maxSets  = 1_000_000
 	// maxTags is more than the 12 that fit into the label of RFC 8145 section 5.1, for the EDNS option of section 4.
 	maxTags = 64
+
+	firstYear, lastYear = 1970, 2106
 )
 
 const format = `write each line like "2027-08-10 192.0.2.1 19036,20326 2": date, source, key tags and an optional count`
@@ -88,22 +90,24 @@ func (r *reader) read(name string, text io.Reader) error {
 		number   int
 		found    bool
 		firstErr *fault.Error
-		words    [][]byte
+		line     columns
+		counts   countColumn
 	)
 	for lines.Scan() {
 		number++
-		words = split(words[:0], lines.Bytes())
-		if len(words) == 0 || words[0][0] == '#' {
+		line.split(lines.Bytes())
+		if len(line.cells) == 0 || line.cells[0][0] == '#' {
 			continue
 		}
-		err := r.add(words)
+		err := r.add(&line)
 		if err == nil {
+			counts.add(&line, name, number)
 			found = true
 			continue
 		}
 		// Words above the first signal are a title or headings.
 		firstErr = cmp.Or(firstErr, err.At(name, number))
-		if found || '0' <= words[0][0] && words[0][0] <= '9' {
+		if found || mayBeSignal(lines.Text()) {
 			return err.At(name, number)
 		}
 	}
@@ -113,67 +117,26 @@ func (r *reader) read(name string, text io.Reader) error {
 	case !found:
 		return cmp.Or(firstErr, fault.BadInputf("the file holds no signals").At(name, 0).WithFix(format))
 	}
+	r.doubtful = append(r.doubtful, counts.doubtful()...)
 	return nil
 }
 
-// anyLineEnd is bufio.ScanLines for lines that may also end in a carriage return alone.
-func anyLineEnd(data []byte, atEOF bool) (advance int, line []byte, err error) {
-	for i, c := range data {
-		switch {
-		case c > '\r':
-		case c == '\r' && i+1 < len(data) && data[i+1] == '\n':
-			return i + 2, data[:i], nil
-		case c == '\n', c == '\r' && (i+1 < len(data) || atEOF):
-			return i + 1, data[:i], nil
-		}
-	}
-	if atEOF && len(data) > 0 {
-		return len(data), data, nil
-	}
-	return 0, nil, nil
-}
-
-// split appends a line's columns. Commas stand between tags, so they end a column only in a line of
-// CSV, which has one after the date. There a list of tags is in quotes.
-func split(words [][]byte, line []byte) [][]byte {
-	start := 0
-	csv := false
-	quoted := false
-	for i, c := range line {
-		if c == ',' && !quoted && (len(words) == 0 || len(words) == 1 && i == start) {
-			csv = true
-		}
-		if !endsWord[c] && (c != ',' || !csv || quoted) {
-			continue
-		}
-		if i > start {
-			words = append(words, line[start:i])
-		}
-		start, quoted = i+1, quoted != (c == '"')
-	}
-	if start < len(line) {
-		words = append(words, line[start:])
-	}
-	return words
-}
-
-var endsWord = func() (ends [256]bool) {
-	for c := range ends {
-		ends[c] = c <= ' ' || c == ';' || c == '|' || c == '"'
-	}
-	return ends
-}()
-
-func (r *reader) add(words [][]byte) *fault.Error {
-	if len(words) < 3 || len(words) > 4 {
+func (r *reader) add(columns *columns) *fault.Error {
+	words := columns.cells
+	switch {
+	case len(words) < 3 || len(words) > 4:
 		return fault.BadInputf("the line has %s", display.Plural(len(words), "column")).WithFix(format)
+	case columns.gap && len(words) == 3 && isNumber(words[2]):
+		return fault.BadInputf("the line has an empty cell, so %s may be its count", words[2]).WithFix(format)
+	case len(words) == 4 && !isCount(words[3]):
+		return fault.BadInputf("%s is not a count", input.Quote(string(words[3]))).WithFix(format)
 	}
 	if !bytes.Equal(words[0], r.lastDate) {
 		date, err := input.ParseDate(string(words[0]))
 		if err != nil {
 			return fault.From(err)
 		}
-		if date.Year() < 1970 || date.Year() > 2106 {
+		if date.Year() < firstYear || date.Year() > lastYear {
 			return fault.BadInputf("the date %s is not between 1970 and 2106", input.Quote(string(words[0]))).
 				WithFix("check the year")
 		}
@@ -205,6 +168,9 @@ func (r *reader) source(word []byte) (int32, *fault.Error) {
 		return i, nil
 	}
 	name := string(word)
+	if strings.ContainsAny(name, `";|`) {
+		return 0, fault.BadInputf("%s is not a source", input.Quote(name)).WithFix(format)
+	}
 	if display.IsFormula(name) {
 		return 0, fault.BadInputf("a spreadsheet would take %s for a formula", input.Quote(name)).
 			WithFix("give an address or a name as the source")
@@ -241,13 +207,13 @@ func (r *reader) set(word []byte) (int32, *fault.Error) {
 
 // parseTags reads decimal tags, or the query name of RFC 8145 section 5.1.
 func parseTags(text string) (tags []uint16, ok bool) {
-	separator, base := ",", 10
+	separators, base := ",; ", 10
 	if label, isName := strings.CutPrefix(strings.ToLower(text), "_ta-"); isName {
 		text = strings.TrimSuffix(label, ".")
-		separator = "-"
+		separators = "-"
 		base = 16
 	}
-	for word := range strings.SplitSeq(text, separator) {
+	for word := range strings.FieldsFuncSeq(text, func(c rune) bool { return strings.ContainsRune(separators, c) }) {
 		tag, err := strconv.ParseUint(word, base, 16)
 		if err != nil || len(tags) == maxTags {
 			return nil, false
@@ -255,5 +221,6 @@ func parseTags(text string) (tags []uint16, ok bool) {
 		tags = append(tags, uint16(tag))
 	}
 	slices.Sort(tags)
-	return slices.Compact(tags), true
+	// A list that ends in a mark has been cut off.
+	return slices.Compact(tags), len(tags) > 0 && !strings.ContainsAny(text[len(text)-1:], separators)
 }

@@ -32,3 +32,36 @@ func TestEverySpellingGivesTheSameLog(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTagOrSourceIsDroppedSilently(t *testing.T) {
+	const good = "2027-01-01 a 1111\n"
+	for text, want := range map[string]string{
+		`2027-01-01,a,"1111 2222"`:                             "[[1111 2222]]",
+		"2027-01-01,a,1111;2222,7":                             "[[1111 2222]]",
+		"2027-01-01 a 1111;2222":                               "[[1111 2222]]",
+		`2027-01-01,a,"1111",2222`:                             "[[1111]]",
+		"2027-01-01 a 1111 2222\n2027-01-01 b 1111,2222 1":     "[[1111] [1111 2222]]",
+		"Signals up to Aug 20 2027\ndate source tags\n" + good: "[[1111]]",
+		"2027-01-01 a _ta-0457 _ta-08ae":                       `f:1: "_ta-08ae" is not a count`,
+		"2027-01-01 a 1111 banana":                             `f:1: "banana" is not a count`,
+		"2027-01-01 a 1111,":                                   "is not a list of key tags",
+		"2027-01-01,a,,2222":                                   "f:1: the line has an empty cell",
+		"2027-01-01\ta\t\t2222":                                "f:1: the line has an empty cell",
+		"date,source,tags\n2027-01-01,a,1111,2222":             "f:2: 2222 may be a count",
+		"2027-01-01 a 1111 2222":                               "f:1: 2222 may be a count",
+		"Aug 20 2027 b 1111\n" + good:                          "f:1: the line has 5 columns",
+		"Title\nyesterday 192.0.2.1 _ta-0457\n" + good:         "f:2: ",
+	} {
+		log, err := signals.Parse("f", strings.NewReader(text))
+		if err == nil {
+			err = log.CheckCounts(func(tag uint16) bool { return tag == 2222 })
+		}
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprint(log.Sets)
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%q: got %s, want %s", text, got, want)
+		}
+	}
+}

@@ -179,7 +179,7 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 
 // nameKeys sets the keys to compare, and returns the key that each of the log's tags stands for, if any.
 func (c *comparing) nameKeys(names importer.KeyNames) (map[uint16]keyset.Keys, error) {
-	if err := names.Check(); err != nil {
+	if err := cmp.Or(names.Check(), names.CheckCounts(c.log)); err != nil {
 		return nil, err
 	}
 	tags, bits := importer.CommonFirst(c.log.Holders()), map[uint16]keyset.Keys{}
