@@ -10,7 +10,6 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/console"
-	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/observe"
@@ -41,7 +40,7 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			given.Log, err = signals.Read(args[1:])
+			given.Log, err = a.readSignals(cmd.Context(), args[1:])
 			if err != nil {
 				return err
 			}
