@@ -17,6 +17,7 @@ var Exceptable = []string{
 	"offline", "lost-state", "missed-sightings", "short-overlap", "stale-anchor", "late-start", "unsupported-algorithm",
 	"validation-off", "read-only-state", "clock-error", "signature-expired", "stale-zsk", "response-too-large",
 	"fragments-lost", "packet-loss", "root-outage", "overload", "upstream-down", "upstream-failing", "bad-signatures",
+	"too-many-anchors",
 }
 
 // Limits bounds the share of all users that may be failing in a minute. Package report applies it.

@@ -184,6 +184,8 @@ func powerDNS() *Profile {
 	p.BogusTTL = hour
 	p.GivesUpOnSlowCache = true
 	p.GivesUpOnSilentSites = true
+	p.RepeatsReplyFor = day
+	p.MostAnchors = 9
 	p.CacheFollowsClock = true
 	p.AsksAnyUpstream = true
 	p.UserQueryGap = userQueryGap

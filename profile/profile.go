@@ -69,6 +69,8 @@ type Profile struct {
 	WaitsForClock       bool
 	CacheFollowsClock   bool
 	KeepsExpiredSet     bool
+	RepeatsReplyFor     int64
+	MostAnchors         int
 	ErraticAsCache      bool
 	NeedsEveryAlgorithm bool
 	Strict              bool

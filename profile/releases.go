@@ -16,7 +16,7 @@ var releases = []struct {
 	{bind, "9.20", func(p *Profile) { p.CacheFollowsClock, p.CookieBytes = false, 28 }},
 	{knot, "5.6", func(p *Profile) { p.NeedsValidUpstream = false }},
 	{knot, "5.7", nil},
-	{powerDNS, "4.8", nil},
+	{powerDNS, "4.8", func(p *Profile) { p.RepeatsReplyFor = 0 }},
 	{powerDNS, "5.2", nil},
 	{dnsmasq, "2.90", func(p *Profile) { p.ShrinksOnTimeout = true }},
 	{dnsmasq, "2.91", nil},

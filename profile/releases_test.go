@@ -33,6 +33,7 @@ func TestAProgramIsNoBetterThanAnyOfItsReleases(t *testing.T) {
 		rest.ShrinksOnTimeout = release.ShrinksOnTimeout && program.ShrinksOnTimeout
 		rest.CacheFollowsClock = release.CacheFollowsClock || program.CacheFollowsClock
 		rest.CookieBytes = max(release.CookieBytes, program.CookieBytes)
+		rest.RepeatsReplyFor = max(release.RepeatsReplyFor, program.RepeatsReplyFor)
 		if rest != *program {
 			t.Errorf("%s is not known to be at least as good as %s", release.Name, program.Name)
 		}

@@ -174,6 +174,11 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.CacheFollowsClock} }},
 	{"keeps_expired_set", "As a cache with fixed anchors, it hands on a set that has expired until the TTL ends.",
 		func(p *Profile) value { return flag{&p.KeepsExpiredSet} }},
+	{"repeats_reply_for", "As a cache, how long it goes on giving bad signatures to a client with keeps_first_reply " +
+		"whose probe once got them.",
+		func(p *Profile) value { return duration{&p.RepeatsReplyFor, 0, year} }},
+	{"most_anchors", "With more anchors than this it rejects every key set; 0 is no limit.",
+		func(p *Profile) value { return number{&p.MostAnchors, 0, 32} }},
 	{"erratic_as_cache", "It does not dependably hand the key set on, so its clients are unknown.",
 		func(p *Profile) value { return flag{&p.ErraticAsCache} }},
 	{"needs_every_algorithm", "The key set must be signed with every algorithm that its anchors have.",

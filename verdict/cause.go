@@ -28,6 +28,7 @@ const (
 	UpstreamDown
 	UpstreamFailing
 	BadSignatures
+	TooManyAnchors
 	// Causes is the number of causes.
 	Causes
 )
@@ -81,6 +82,8 @@ var descriptions = [Causes]description{
 	BadSignatures: {"bad-signatures",
 		"The root served the key set with signatures that no key verifies, or only with those of revoked keys.",
 		"Verify each key set before it leaves the signer."},
+	TooManyAnchors: {"too-many-anchors", "It has more anchors than its software will consider.",
+		"Remove the anchors that it no longer needs."},
 }
 
 // CauseNamed returns the cause that String names so, or NoCause.

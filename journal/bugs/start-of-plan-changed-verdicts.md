@@ -15,8 +15,9 @@ A signer that is newer than another keeps its date, and is not in the default im
 `new-signer` in `test/scenarios/testdata/rules` give the verdicts.
 
 **What failed.** The property test found four faults in the first attempt: an install before the observation of an unborn
-resolver, a cache's lag, the size of the set before a key appeared, and a mend in the second of a start. It keeps steps a
+resolver, a cache's lag, the size of the set before a key appeared, and a mend in the second of a start. It also
+showed that a mend did not wake an anchor helper that had had nothing to do. It keeps steps a
 day from other dates, because a start in the very second of a step races with a cache of random age.
 
 **Cost.** A state that has always been read-only no longer holds keys that were published before the start.
-Owners' repairs and anchor helpers still act only from the start on, which errs towards failure.
+Anchors that do not verify are still repaired or replaced only from the start on, which errs towards failure.

@@ -153,6 +153,9 @@ func (g *generator) briefProfile() string {
 			settings[setting.Name] = value
 		}
 	}
+	if g.aside.chance(5) {
+		settings["most_anchors"] = "1"
+	}
 	quick := "7m"
 	if g.end <= 2*day {
 		quick = "1m" // enough to put a small lane under pressure

@@ -86,7 +86,7 @@ func (g *generator) profile() string {
 // variedAside lists the settings that are variations of a case.
 var variedAside = []string{
 	"probes_follow_clock", "cache_follows_clock", "keeps_expired_set", "erratic_as_cache", "relays_transport",
-	"cookie_bytes", "gives_up_on_silent_sites",
+	"cookie_bytes", "gives_up_on_silent_sites", "repeats_reply_for", "most_anchors",
 }
 
 // drawing returns what draws a setting.

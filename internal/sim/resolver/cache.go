@@ -139,7 +139,8 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 			return inherited
 		}
 	}
-	if got.retried && now < r.cache.ttlEnds || r.keepsExpired(now, trouble) { // Its forwarders get the expired set until then.
+	if got.retried && now < r.cache.ttlEnds || r.keepsExpired(now, trouble) {
+		// Its forwarders get the expired set until then.
 		r.unrepeatable()
 		lifetime = min(lifetime, r.cache.ttlEnds-now)
 	}

@@ -14,11 +14,13 @@ import (
 // Choice is the oldest and the newest of the key sets that a fetch may have brought. It is zero if either will do.
 type Choice struct{ Oldest, Newest int32 }
 
+// Sites that are no further apart than harmlessLag count as alike.
+const harmlessLag = input.Hour
+
 // findDiscord returns the times in which it may matter which site is asked: while their keys
 // differ, and while one lags so far that its signatures' dates may be judged differently. Any lag that comes
 // from a freeze counts, since nobody knows yet how long that will last.
 func (w *World) findDiscord() []keyset.Span {
-	const harmlessLag = input.Hour
 	// spread holds for each set the time from when the first site has it until all do.
 	spread := make([]keyset.Span, len(w.Sets))
 	for i := range spread {

@@ -206,7 +206,7 @@ func (r *Resolver) takeObserved(now int64) {
 		r.holdLearned(o)
 		r.store.Off = r.store.Off && !r.evidence.open
 	}
-	r.life.frozen = nil
+	r.life.frozen, r.upkeep.sighting = nil, sighting{}
 	r.freezeIfReadOnly(now)
 	if r.life.born && o.Observed && !r.evidence.awaited {
 		r.blame.missed, r.blame.forgotten = 0, 0

@@ -58,6 +58,8 @@ type reply struct {
 	upstream int
 	expires  int64
 	maxReply int
+	// repeatsFor is how long that cache gives the same reply to a probe's query.
+	repeatsFor int32
 	// cookie is what that cache adds to the reply, and noTCP is set if it cannot answer over TCP.
 	cookie uint8
 	noTCP  bool

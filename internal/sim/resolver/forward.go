@@ -33,12 +33,14 @@ type Service struct {
 	Roams bool
 	// Lags is set if it, or a cache above it, may first ask a cache that is silent.
 	Lags bool
-	// Sites has a bit for each root site from which it may get anything, if any site ever freezes.
+	// Sites has a bit for each root site from which it may get anything, if any site is ever stale.
 	Sites uint64
 	// OldData is set while it hands on zone data that no key of its set signs.
 	OldData bool
 	// NoTCP is set if a query over TCP gets no answer from it (relays_transport).
 	NoTCP bool
+	// RepeatsFor is its program's (repeats_reply_for).
+	RepeatsFor int32
 	// CookieBytes is its program's (cookie_bytes).
 	CookieBytes uint8
 	// MaxReply is the most bytes that it sends over UDP (max_reply).
@@ -94,7 +96,7 @@ func (r *Resolver) standingService() Service {
 	b := r.behaviour
 	s := Service{
 		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(),
-		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes),
+		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
 		InDoubt:   p.ErraticAsCache || r.inDoubt(),
 		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
 	}
@@ -274,7 +276,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 // replyOf returns what one of its caches would send the resolver.
 func (r *Resolver) replyOf(offer *Offer, cache int) reply {
 	got := reply{set: offer.Set, upstream: cache, expires: offer.Expires, maxReply: int(offer.MaxReply)}
-	got.noTCP = offer.NoTCP
+	got.noTCP, got.repeatsFor = offer.NoTCP, offer.RepeatsFor
 	if offer.CookieBytes > 0 && r.profile.CookieBytes > 0 {
 		got.cookie = max(offer.CookieBytes, uint8(r.profile.CookieBytes))
 	}

@@ -43,6 +43,7 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	r.behave(b)
 	r.automatic = r.automatic || learning
 	r.clock.origin, r.clock.jump = r.clock.run(now)-elapsed, jump
+	r.upkeep.planned = false // The helper may now have work, or none.
 	if b.LossPPB != was.LossPPB {
 		r.losses = [Fetches]loss{}
 	}

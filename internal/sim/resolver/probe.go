@@ -67,6 +67,9 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	case c.byProbes:
 		c.byProbes, r.Timers.Fetch[Refetch] = false, Fetch{Due: max(r.Timers.Expires, now+1)}
 	}
+	if trouble == verdict.BadSignatures && p.KeepsFirstReply && got.repeatsFor > 0 && c.bogus() { // repeats_reply_for
+		r.Timers.Fetch[Refetch] = Fetch{Due: now + max(min(int64(got.repeatsFor), r.World.Sets[got.set].TTL), 1)}
+	}
 }
 
 // stallsAtRemoval reports whether a probe without a reply is its last before a restart (stalls_at_removal).

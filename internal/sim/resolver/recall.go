@@ -7,6 +7,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/rfc5011"
 )
 
 // Where a plan starts must change no verdict. So all that is dated before the start acts at its own date, by the rules
@@ -32,6 +33,11 @@ func (r *Resolver) Gaps() []Gap { return r.pastGaps }
 
 // dawn stands for keyset.Always on a clock. It is longer ago than any timer runs.
 const dawn = -1 << 30
+
+// sinceDawn returns the cycle that has always gone on, and comes round at a given second.
+func sinceDawn(second, every int64) population.Cycle {
+	return population.Cycle{First: second + (dawn/every-1)*every, Every: every}
+}
 
 // A past is a resolver on its way to the plan's start.
 type past struct {
@@ -174,6 +180,9 @@ func (p *past) run(span keyset.Span, started bool) {
 			p.miss(set.Published)
 		}
 	}
+	if p.behaviour.AnchorRefresh.Every > 0 && !p.automatic {
+		p.runHelper(&set, span)
+	}
 	bogus := p.behaviour.Validation == population.Enforcing && !p.store.Off && (!timely || !p.verifies(&set))
 	switch {
 	case !arrives, bogus && p.behaviour.Strict:
@@ -204,8 +213,7 @@ func (p *past) probe(set keyset.KeySet, timely bool, span keyset.Span, started b
 	set.Published |= p.shipped & p.store.Trusted
 	if p.probes.Every == 0 {
 		cycle := p.probeCycle(set.TTL)
-		last := -1 - p.key.For(purposeAge).Below(0, cycle)
-		p.probes = population.Cycle{First: last + dawn/cycle*cycle, Every: cycle}
+		p.probes = sinceDawn(-1-p.key.For(purposeAge).Below(0, cycle), cycle)
 	}
 	now := max(span.From, dawn)
 	if !started {
@@ -230,6 +238,19 @@ func (p *past) probe(set keyset.KeySet, timely bool, span keyset.Span, started b
 			next = min(max(next, p.clock.timeOf(p.store.NextDeadline(p.clock.elapsed(now)))), span.To)
 		}
 		now = min(p.probes.From(next), max(p.holdDownWake(now), now+1))
+	}
+}
+
+// runHelper has the helper follow RFC 5011 for fixed anchors, in a span.
+func (p *past) runHelper(set *keyset.KeySet, span keyset.Span) {
+	runs := p.helperRuns()
+	now := runs.From(max(span.From, dawn))
+	for now < span.To {
+		p.track(set, now)
+		if p.upkeep.sighting.keys == 0 {
+			return
+		}
+		now = runs.From(max(p.upkeep.sighting.since+rfc5011.AddHoldDown(set.TTL), now+1))
 	}
 }
 

@@ -99,7 +99,7 @@ func TestMovingTheStartChangesNoVerdict(t *testing.T) {
 			for i, id := range ids {
 				a, b := want[step][i], got[step][i]
 				seen[a.Verdict]++
-				if a.Verdict != b.Verdict || a.FailingAtEnd != b.FailingAtEnd || a.AtRisk() != b.AtRisk() {
+				if lasting(a) != lasting(b) || a.FailingAtEnd != b.FailingAtEnd || a.AtRisk() != b.AtRisk() {
 					t.Fatalf("case %d, %s in %s: %+v, but from the later start %+v\n%s%s",
 						seed, id, step, a, b, late, people)
 				}
@@ -111,13 +111,23 @@ func TestMovingTheStartChangesNoVerdict(t *testing.T) {
 	}
 }
 
+// lasting returns a verdict, leaving out a failure that ends within a run of the helper. Whether a cached set
+// lasts until that run is drawn, and another start draws anew.
+func lasting(r verdict.Record) verdict.Verdict {
+	const helperRunsEvery = 6 * 3600
+	if r.Verdict == verdict.Fails && !r.FailingAtEnd && r.SecondsFailing <= helperRunsEvery {
+		return verdict.Validates
+	}
+	return r.Verdict
+}
+
 // datedPopulation has lives in which everything has a date, up to a start.
 func (d dice) datedPopulation(start int) string {
 	when := func() string { return date(d.between(1, start)) }
 	var groups, mends strings.Builder
 	for i := range 24 {
 		fields := "software: " + d.oneOf("rfc5011", "unbound", "bind", "knot", "powerdns") +
-			d.maybe(15, "updates: manual") +
+			d.maybe(15, "updates: manual%s", d.maybe(50, "anchor_refresh: {every: 6h}")) +
 			d.maybe(50, "offline: [{at: %s, for: %dd}]", when(), stride*d.between(1, 9)) +
 			d.maybe(30, "restarts: [{at: %s}, {at: %s}]", when(), when()) +
 			d.maybe(30, "installs: [{at: %s, anchors: [A, B]}]", when()) +

@@ -73,7 +73,8 @@ func (r *Resolver) replanUpkeep(now int64) {
 
 // doUpkeep does what is due.
 func (r *Resolver) doUpkeep(now int64) {
-	if now >= r.upkeep.refreshAt && r.life.on && !r.life.crashed && (r.refresh(now) || r.track(now)) {
+	if now >= r.upkeep.refreshAt && r.life.on && !r.life.crashed &&
+		(r.refresh(now) || r.track(&r.World.Sets[r.served(int(r.route.Home), now)], now)) {
 		r.halt()
 		r.fetchFirst(now)
 	}
@@ -121,8 +122,7 @@ func (r *Resolver) refresh(now int64) bool {
 }
 
 // track follows RFC 5011 for static anchors, as unbound-anchor does at each run, and reports whether it added a key.
-func (r *Resolver) track(now int64) bool {
-	set := &r.World.Sets[r.served(int(r.route.Home), now)]
+func (r *Resolver) track(set *keyset.KeySet, now int64) bool {
 	keys, verified := r.newKeys(set)
 	seen := &r.upkeep.sighting
 	switch {
@@ -163,12 +163,16 @@ func (r *Resolver) needsRefresh(set *keyset.KeySet) bool {
 	return usable != 0 && usable&r.store.Trusted == 0 && !deleted
 }
 
+// helperRuns returns the times of the helper's runs. Each resolver's timer has a phase of its own.
+func (r *Resolver) helperRuns() population.Cycle {
+	every := r.behaviour.AnchorRefresh.Every
+	return sinceDawn(r.key.For(purposeRefresh).Below(0, every), every)
+}
+
 // nextRefresh returns the helper's first run after now that would find work, with the anchors as they are.
-// Each resolver's timer has a phase of its own.
 func (r *Resolver) nextRefresh(now int64) int64 {
 	b, served := r.behaviour, &r.World.Served[r.route.Home]
-	every := b.AnchorRefresh.Every
-	runs := population.Cycle{First: r.key.For(purposeRefresh).Below(0, every), Every: every}
+	runs := r.helperRuns()
 	until := r.World.End
 	if b.State == population.ReadOnly {
 		until = min(until, b.ReadOnlyFrom)

@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"math/bits"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -49,6 +51,8 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	case !got.timely:
 		r.miss(set.Published)
 		return verdict.ClockError
+	case r.profile.MostAnchors > 0 && bits.OnesCount32(uint32(r.store.Trusted)) > r.profile.MostAnchors:
+		return verdict.TooManyAnchors
 	case !r.verifies(set):
 		return r.blameUntrusted(got.set)
 	case r.profile.NeedsEveryAlgorithm && r.lacksAlgorithm(set):

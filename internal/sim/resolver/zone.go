@@ -7,11 +7,11 @@ import (
 	"halvard.example/rollcall/profile"
 )
 
-// A frozen site keeps its zone data along with its key set. So a roll of the zone-signing keys reaches it late, and
-// meanwhile it differs from the other sites.
+// A site serves its zone data along with its key set. So a roll of the zone-signing keys reaches a frozen or slow site
+// late, and meanwhile that differs from the others.
 
-// A rift is a time in which a frozen site's key set cannot verify the other sites' data, or their set its data.
-// It lasts beyond the thaw, for as long as what came from that site is cached.
+// A rift is a time in which such a site's key set cannot verify the other sites' data, or their set its data.
+// It lasts beyond its span, for as long as what came from that site is cached.
 type rift struct {
 	keyset.Span
 	site int
@@ -24,22 +24,30 @@ func (w *World) findRifts() {
 		if site.Share > 0 {
 			w.openSites |= 1 << i
 		}
+		add := func(stale keyset.Span, signed, ttl int64) {
+			if from := max(stale.From, signed+w.fastest); from < stale.To+ttl && from < w.End {
+				w.rifts = append(w.rifts, rift{keyset.Span{From: from, To: stale.To}, i, ttl})
+			}
+		}
 		for _, frozen := range site.Frozen {
 			w.longestFreeze = max(w.longestFreeze, frozen.To-frozen.From)
-			add := func(signed, ttl int64) {
-				if from := max(frozen.From, signed+w.fastest); from < frozen.To+ttl {
-					w.rifts = append(w.rifts, rift{keyset.Span{From: from, To: frozen.To}, i, ttl})
-				}
-			}
 			copied := frozen.From - 1 - site.Propagation
 			sets := w.Sets[w.SetAt(copied):]
-			add(sets[0].ZoneUntil, sets[0].TTL)
+			add(frozen, sets[0].ZoneUntil, sets[0].TTL)
 			if k := slices.IndexFunc(sets, func(set keyset.KeySet) bool { return set.ZoneSince > copied }); k >= 0 {
-				add(sets[k].From, w.DataTTL)
+				add(frozen, sets[k].From, w.DataTTL)
+			}
+		}
+		if site.Propagation > w.fastest+harmlessLag {
+			for _, s := range w.Served[i].Stretches {
+				add(s.Span, w.Sets[s.Set].ZoneUntil, w.Sets[s.Set].TTL)
 			}
 		}
 	}
 }
+
+// anySlow reports whether some site is well behind another at all times.
+func (w *World) anySlow() bool { return w.slowest > w.fastest+harmlessLag }
 
 // astray returns a bit for each site that is in a rift for a program, and when that may change.
 func (w *World) astray(p *profile.Profile, now int64) (sites uint64, until int64) {
@@ -55,10 +63,10 @@ func (w *World) astray(p *profile.Profile, now int64) (sites uint64, until int64
 	return sites, until
 }
 
-// sites returns a bit for each root site from which it may get anything. It is zero if no site ever freezes.
+// sites returns a bit for each root site from which it may get anything. It is zero if none is ever stale.
 func (r *Resolver) sites() uint64 {
 	switch {
-	case r.World.longestFreeze == 0:
+	case r.World.longestFreeze == 0 && !r.World.anySlow():
 		return 0
 	case len(r.Upstreams) > 0 && !r.forwarding.fallenBack:
 		return r.forwarding.sites
@@ -66,6 +74,21 @@ func (r *Resolver) sites() uint64 {
 		return 1 << r.route.Home
 	}
 	return r.World.openSites
+}
+
+// delays returns the least and the greatest propagation delay of its sites.
+func (r *Resolver) delays() (fastest, slowest int64) {
+	w, sites := r.World, r.sites()
+	if !w.anySlow() || sites == 0 {
+		return w.fastest, w.slowest
+	}
+	fastest = keyset.Never
+	for i := range w.Sites {
+		if sites>>i&1 == 1 {
+			fastest, slowest = min(fastest, w.Sites[i].Propagation), max(slowest, w.Sites[i].Propagation)
+		}
+	}
+	return fastest, slowest
 }
 
 // thawed returns a moment, or if all of the resolver's sites are frozen then, when the first of them thaws.
@@ -93,12 +116,13 @@ func (r *Resolver) watchZoneKeys(now int64) {
 	if c.secure() {
 		set := &w.Sets[r.set]
 		dataTTL := r.profile.CappedTTL(w.DataTTL)
+		fastest, slowest := r.delays()
 		signed, recently, soon := r.zoneSigned(set, now,
-			w.slowest+w.longestFreeze+dataTTL, r.profile.CappedTTL(set.TTL)-w.fastest)
+			slowest+w.longestFreeze+dataTTL, r.profile.CappedTTL(set.TTL)-fastest)
 		// Data signed by a key that this set no longer has was served until lastOldData, and cached
 		// for the longest TTL.
 		if recently {
-			lastOldData := r.thawed(signed.From + w.slowest)
+			lastOldData := r.thawed(signed.From + slowest)
 			r.thisSet()
 			if !r.reached(now, lastOldData) || r.started < lastOldData {
 				oldDataUntil = lastOldData + dataTTL
@@ -106,7 +130,7 @@ func (r *Resolver) watchZoneKeys(now int64) {
 		}
 		// Data signed by a key that this set does not yet have is served from newData on.
 		if soon {
-			newData := r.thawed(signed.To + w.fastest)
+			newData := r.thawed(signed.To + fastest)
 			r.thisSet()
 			if newData > now {
 				r.unrepeatable()

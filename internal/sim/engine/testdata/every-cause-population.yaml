@@ -1,9 +1,11 @@
 profiles:
   rsa-only: {algorithms: [RSASHA256]}
+  one-anchor: {base: powerdns, most_anchors: 1}
   flooding: {base: bind, flood_when_revoked: 10s}
 groups:
   - {name: cache, count: 4, software: unbound, offline: [{mean_gap: 60d, for: 3h}]}
   - {name: stuck-cache, count: 1, software: bind, updates: manual}
+  - {name: crowded, count: 1, software: one-anchor, anchors: [K1, other]}
   - name: usual
     count: 600
     users: {zipf: {total: 100000, exponent: 1}}
