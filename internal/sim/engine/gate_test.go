@@ -206,3 +206,14 @@ func TestAPlayShowsProgressAndCanBeCancelledAndTakenOver(t *testing.T) {
 		t.Errorf("(-calm +taken over):\n%s", diff)
 	}
 }
+
+// The boxes bring 100 queries a second in every round, also in the one in which they learn of the longer TTL.
+func TestAChangeOfTTLDoesNotDoubleAnEcho(t *testing.T) {
+	s := storm{sites: withCapacity(140), step: "dnskey_ttl: 80m", groups: `
+  - {name: box, count: 24000, software: powerdns, anchors: [K1, K2], restarts: [{at: {uniform: [10m, 14m]}}]}`}
+	job := s.job()
+	job.NeverPlay()
+	if p := run(t, job)[1]; p.Fails > 240 || p.Sites[0].UDP.Peak > 140 {
+		t.Errorf("%d fail, and the peak is %d", p.Fails, p.Sites[0].UDP.Peak)
+	}
+}

@@ -1,0 +1,13 @@
+# A phase's `needed` and `peak_at` depended on later steps
+
+Found by: the review of d138f83.
+
+**How it showed.** An amended run's baseline needed 5,361 where a fresh run's needed 7,297. In another its `peak_at` was two seconds off.
+
+**Cause.** `allowForEarlyTries` took the longest tries of all routes, even of those that have members only later. And routes were listed by their first class, so a later class changed the order in which floating-point load was added up.
+
+**Fix.** Routes without load are passed over, and routes are sorted by their own key.
+
+**Test.** `TestLoadDependsOnNoLaterClass`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# `needed` was far too low after an outage, for fragments, and under the sample
+
+Found by: the review of d138f83.
+
+**How it showed.** It was 53 for 15,093 when a site returned to clients that lose fragments, 0 for 95,089 over TCP beside a frozen site, and 7 for 10 in a small clump. A burst of 120 large resolvers hid under a sample of one in 32.
+
+**Cause.** `tellLastTries` told only of fetches whose first snag was an outage. The size of a reply went by the home site. The room for unseen resolvers was that for three in the sample, where a sample can miss more, and a few who are enough for a surge may not stand out.
+
+**Fix.** Every fetch that is under way is told. While the sites' sets differ, TCP has room for all fetches if any site's reply is too large. A sampled site has room for 20 more of its sample, and every site for 10 more queries.
+
+**Test.** `TestNeededAllowsFor` and `TestDecisionsAgreeInRandomInputs`, whose inputs now have mends, dated evidence, validation off, opaque caches, five sites and very unequal users.
+
+**Cost.** `needed` is higher by 10, and by up to some hundreds in a run of millions. It is a bound by construction only in part; the rest is [tested](../../docs/evidence.md#the-overload-rule).
