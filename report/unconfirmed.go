@@ -124,7 +124,8 @@ func (p Phase) Caveat() string {
 	if p.PlayedDiffers() {
 		played, seconds := p.Played, p.Durations[verdict.Overload.String()].Seconds
 		parts = append(parts, fmt.Sprintf(
-			"played, %s has %s seconds of overload and %s failing in its worst minute, where its records have %s and %s",
+			"played, %s has %s seconds of overload and %s failing in its worst minute, "+
+				"where its records have %s and %s",
 			p.Step, display.Count(played.OverloadSeconds), display.Plural(played.WorstUsers, "user"),
 			display.Count(seconds), display.Count(p.Limit.WorstUsers)))
 	}

@@ -194,9 +194,9 @@ func (j *Job) NewBringer(ctx context.Context) func(until int64) reference.Bringe
 			scene = &fastforward.Scene{Root: j.root, Shares: shares, Until: until, Cache: j.roster.Cache}
 		})
 		p := &fastforward.Player{Scene: scene, Interrupted: ctx.Err}
-		return func(key draw.Key, b *population.Behaviour, cache bool, to *resolver.Account) (*resolver.Resolver, error) {
+		return func(k draw.Key, b *population.Behaviour, cache bool, to *resolver.Account) (*resolver.Resolver, error) {
 			p.Account = to
-			return p.Bring(key, b, cache)
+			return p.Bring(k, b, cache)
 		}
 	}
 }

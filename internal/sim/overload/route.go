@@ -189,6 +189,3 @@ func (row *Row) cutsOff(r *Route) bool {
 	total, _ := row.elsewhere(r, 1, way)
 	return total == 0 || r.Tries == 1
 }
-
-// lasts reports whether the row is too long for the seconds of a fetch's tries to matter.
-func (row *Row) lasts() bool { return row.Until-row.From > sharpSeconds }

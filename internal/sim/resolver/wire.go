@@ -44,8 +44,10 @@ func (r *Resolver) Hear(kind Event, site int, at int64, answered bool) {
 // Discord returns the times in which it may matter which site is asked.
 func (w *World) Discord() []keyset.Span { return w.discord }
 
-// LossPPB and Validates say how it behaves at present, which a mend may change.
-func (r *Resolver) LossPPB() int64  { return r.behaviour.LossPPB }
+// LossPPB returns the share of its replies that are lost at present, which a mend may change.
+func (r *Resolver) LossPPB() int64 { return r.behaviour.LossPPB }
+
+// Validates reports whether it has any use for the key set at present.
 func (r *Resolver) Validates() bool { return r.behaviour.Validation != population.Off }
 
 // AsksOn reports whether it goes on to another site after one's reply, because it rejects that and might not reject
