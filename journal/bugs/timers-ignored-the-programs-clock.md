@@ -14,5 +14,7 @@ the new key, and the model had a go. A BIND whose clock was a little behind fail
 
 **What was guessed wrong.** One setting was planned for both timers. In the lab BIND 9.20 puts its probe off but recovers
 from a bogus reply at once, where 9.18 does not. Knot, dnsmasq and systemd-resolved put nothing off.
+The first fix looked at the cached set again when the clock was set. The fast scheduler does not keep that set, so
+`TestSkippingChangesNothing` failed in cases 5014395 and 5018530. The fetch now looks ahead by the clock's error.
 
 **Cost.** None measured.

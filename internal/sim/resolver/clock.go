@@ -85,7 +85,14 @@ func (r *Resolver) setClock(now int64) {
 			r.cache.byProbes, t.Fetch[Refetch] = false, Fetch{Due: max(t.Expires, now+1)}
 		}
 	}
-	r.watchZoneKeys(now)
+}
+
+// overstay returns by how much setClock will prolong what it caches now.
+func (r *Resolver) overstay() int64 {
+	if !r.profile.CacheFollowsClock {
+		return 0
+	}
+	return max(r.clock.jump, 0)
 }
 
 // clockRounding bounds the error of timeOf.

@@ -118,7 +118,7 @@ func (r *Resolver) watchZoneKeys(now int64) {
 		dataTTL := r.profile.CappedTTL(w.DataTTL)
 		fastest, slowest := r.delays()
 		signed, recently, soon := r.zoneSigned(set, now,
-			slowest+w.longestFreeze+dataTTL, r.profile.CappedTTL(set.TTL)-fastest)
+			slowest+w.longestFreeze+dataTTL, r.profile.CappedTTL(set.TTL)+r.overstay()-fastest)
 		// Data signed by a key that this set no longer has was served until lastOldData, and cached
 		// for the longest TTL.
 		if recently {
@@ -135,7 +135,7 @@ func (r *Resolver) watchZoneKeys(now int64) {
 			if newData > now {
 				r.unrepeatable()
 			}
-			if newData <= now || newData < r.Timers.Expires {
+			if newData <= now || newData < r.Timers.Expires+r.overstay() {
 				newDataFrom = newData
 			}
 		}
