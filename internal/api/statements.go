@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -19,16 +20,31 @@ const (
 	statementPath  = "/internal/revoked-keys/statement"
 	statementsPath = "/internal/revoked-keys/statements"
 	maxNonceBytes  = 64
+
+	// At these, replicas get each other's last lists, without a quorum.
+	LastStatementPath  = "/internal/revoked-keys/last-statement"
+	LastStatementsPath = "/internal/revoked-keys/last-statements"
+	// gatherLastWithin is how long a replica waits for its peers' last lists.
+	gatherLastWithin = 500 * time.Millisecond
 )
 
-// statement is what a replica signs.
-type statement struct {
+// A Statement is what a replica signs.
+type Statement struct {
 	Nonce string   `json:"revoked_keys_for"`
 	Keys  []string `json:"keys"`
+	// Last marks a list that was not read through a quorum, which only another replica may go by.
+	// Recovering is set on it if its replica has not caught up.
+	Last       bool `json:"last,omitempty"`
+	Recovering bool `json:"recovering,omitempty"`
 }
 
-// Statements returns the signed lists of a majority of the replicas.
-type Statements func(ctx context.Context, nonce string) ([]string, error)
+func (s Statement) sign(id *pki.Identity) (string, error) {
+	payload, err := json.Marshal(s)
+	if err != nil {
+		return "", err
+	}
+	return id.Sign(payload)
+}
 
 func withNonce[T any](ask func(ctx context.Context, nonce string) (T, error)) wire.Handler {
 	return answer(func(r *http.Request) (none T, _ error) {
@@ -49,11 +65,7 @@ func MountStatements(mux *wire.Mux, id *pki.Identity, read RevokedKeys, client *
 		if err != nil {
 			return "", err
 		}
-		payload, err := json.Marshal(statement{nonce, keys})
-		if err != nil {
-			return "", err
-		}
-		return id.Sign(payload)
+		return Statement{Nonce: nonce, Keys: keys}.sign(id)
 	}
 	mux.Handle("GET "+statementPath, wire.Allow(pki.Replica), withNonce(sign))
 	mux.Handle("GET "+statementsPath, wire.Allow(pki.Coordinator, pki.Operator, pki.Viewer, pki.Admin),
@@ -62,13 +74,39 @@ func MountStatements(mux *wire.Mux, id *pki.Identity, read RevokedKeys, client *
 			if err != nil {
 				return nil, err
 			}
-			others, err := gatherStatements(ctx, client, peers(), nonce)
+			addresses := peers()
+			needed := (len(addresses) + 1) / 2
+			others := gatherStatements(ctx, client, addresses, statementPath+nonceQuery(nonce), needed)
+			if len(others) < needed {
+				return nil, fault.Unavailablef("too few of the other replicas answer")
+			}
+			return append(others, own), nil
+		}))
+}
+
+// MountLastStatements is MountStatements for the lists that replicas last had, which last gives for this one.
+func MountLastStatements(
+	mux *wire.Mux, id *pki.Identity, last func() Statement, client *wire.Client, peers func() []string,
+) {
+	sign := func(_ context.Context, nonce string) (string, error) {
+		s := last()
+		s.Nonce, s.Last = nonce, true
+		return s.sign(id)
+	}
+	mux.Handle("GET "+LastStatementPath, wire.Allow(pki.Replica), withNonce(sign))
+	mux.Handle("GET "+LastStatementsPath, wire.Allow(pki.Replica),
+		withNonce(func(ctx context.Context, nonce string) ([]string, error) {
+			ctx, cancel := context.WithTimeout(ctx, gatherLastWithin)
+			defer cancel()
+			own, err := sign(ctx, nonce)
+			addresses := peers()
+			others := gatherStatements(ctx, client, addresses, LastStatementPath+nonceQuery(nonce), len(addresses))
 			return append(others, own), err
 		}))
 }
 
-// gatherStatements returns those of as many peers as make a majority with the replica that asks.
-func gatherStatements(ctx context.Context, client *wire.Client, peers []string, nonce string) ([]string, error) {
+// gatherStatements returns those of as many peers as are wanted, or as answer.
+func gatherStatements(ctx context.Context, client *wire.Client, peers []string, path string, wanted int) []string {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan string, len(peers))
@@ -76,20 +114,17 @@ func gatherStatements(ctx context.Context, client *wire.Client, peers []string, 
 		go func() {
 			var signed string
 			// A failure leaves it empty.
-			_ = client.JSON(ctx, http.MethodGet, address, statementPath+nonceQuery(nonce), nil, &signed)
+			_ = client.JSON(ctx, http.MethodGet, address, path, nil, &signed)
 			answers <- signed
 		}()
 	}
 	var gathered []string
-	for left := len(peers); len(gathered) < (len(peers)+1)/2; left-- {
-		if left == 0 {
-			return nil, fault.Unavailablef("too few of the other replicas answer")
-		}
+	for left := len(peers); left > 0 && len(gathered) < wanted; left-- {
 		if signed := <-answers; signed != "" {
 			gathered = append(gathered, signed)
 		}
 	}
-	return gathered, nil
+	return gathered
 }
 
 // MountRelay has a coordinator fetch the statements for its workers.
@@ -108,20 +143,23 @@ func AskStatements(
 	if role == pki.Worker {
 		path += "/for-workers"
 	}
+	if role == pki.Replica {
+		path = LastStatementsPath
+	}
 	_, err = client.Question(ctx, address, path+nonceQuery(nonce), &signed)
 	return signed, err
 }
 
-// ReadStatement returns the keys that a replica of id's cluster has listed for this nonce, and which replica it is.
-func ReadStatement(id *pki.Identity, signed, nonce string) (keys []string, witness wire.Witness, err error) {
+// ReadStatement returns what a replica of id's cluster has signed for this nonce, and which replica it is.
+func ReadStatement(id *pki.Identity, signed, nonce string) (s Statement, witness wire.Witness, err error) {
 	payload, cert, err := id.Verify(signed)
 	if err != nil {
-		return nil, witness, err
+		return s, witness, err
 	}
-	var s statement
 	peer, err := pki.PeerOf(cert)
-	if err != nil || peer.Role != pki.Replica || json.Unmarshal(payload, &s) != nil || s.Nonce != nonce {
-		return nil, witness, errors.New("it is no replica's answer to this question")
+	if err != nil || peer.Role != pki.Replica || json.Unmarshal(payload, &s) != nil || s.Nonce != nonce ||
+		s.Last && id.Role != pki.Replica {
+		return s, witness, errors.New("it is no replica's answer to this question")
 	}
-	return s.Keys, wire.Witness{Name: peer.Name, Key: pki.KeyID(cert)}, nil
+	return s, wire.Witness{Name: peer.Name, Key: pki.KeyID(cert)}, nil
 }

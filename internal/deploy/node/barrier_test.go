@@ -24,6 +24,8 @@ import (
 // needNoQuorum lists the routes of a replica that may answer before it has caught up, and why.
 var needNoQuorum = map[string]string{
 	"POST " + replica.Path:               "it is how a replica catches up",
+	"GET " + api.LastStatementPath:       "a replica needs its peers' lists of revoked keys to catch up",
+	"GET " + api.LastStatementsPath:      "so does one that reaches only some of them",
 	"GET /v1/node":                       "it describes the process",
 	"GET /v1/status":                     "it describes the processes",
 	"GET /metrics":                       "it describes the process",

@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 const (
@@ -106,8 +107,10 @@ func (h *hearing) askRelay(ctx context.Context) bool {
 		signed, _ := api.AskStatements(ctx, h.relayClient, h.id.Role, relay, nonce)
 		var statements []testimony
 		for _, statement := range signed[:min(len(signed), h.replicas)] {
-			if keys, witness, err := api.ReadStatement(h.id, statement, nonce); err == nil {
-				statements = append(statements, testimony{Witness: witness, address: witness.Key, revoked: keys})
+			s, witness, err := api.ReadStatement(h.id, statement, nonce)
+			if err == nil && (h.id.Role != pki.Replica || witness.Name != h.id.Name) {
+				statements = append(statements,
+					testimony{Witness: witness, address: witness.Key, revoked: s.Keys, recovering: s.Recovering})
 			}
 		}
 		h.relayed <- statements

@@ -233,6 +233,18 @@ func TestAMemberNeedsToReachOnlyOneNode(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatStartsNeedsToReachOnlyOnePeer(t *testing.T) {
+	s := newSite(t)
+	for name := range s.ids {
+		s.await(name)
+	}
+	member := s.member("replica-1", pki.Replica)
+	member.Replicas[2].Address = s.address("coordinator-1") // Nobody answers there.
+	p := newPeerCheck(member, func() bool { return false })
+	defer p.jury.dismiss()
+	s.eventually("it has a list", func() bool { return p.check(t.Context()) == nil })
+}
+
 func TestOnlyAReplicasStatementForThisQuestionCounts(t *testing.T) {
 	cluster := wiretest.New(t)
 	asker := cluster.Identity("ann", pki.Operator)

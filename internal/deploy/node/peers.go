@@ -33,6 +33,7 @@ func newPeerCheck(member *config.Member, caughtUp func() bool) *peerCheck {
 		return e.Name == p.id.Name
 	})
 	j.listed = config.Addresses(others)
+	j.relays = j.listed
 	j.question = func(ctx context.Context, address string, t *testimony) (wire.Witness, error) {
 		var report selfReport
 		witness, err := j.client.Question(ctx, address, selfPath, &report)

@@ -65,6 +65,9 @@ func newReplica(f *frame) (part, error) {
 	api.MountRevokedKeys(f.mux, pki.Coordinator, read)
 	api.MountRevokedKeys(f.mux, pki.Worker, read)
 	api.MountStatements(f.mux, f.Identity, read, r.surveys, log.Peers)
+	api.MountLastStatements(f.mux, f.Identity, func() api.Statement {
+		return api.Statement{Keys: r.kept.keys(), Recovering: !log.Status().CaughtUp}
+	}, r.surveys, log.Peers)
 	api.MountJournal(f.mux, store)
 	api.Mount(f.mux, service.NewLocal(service.Config{
 		Store:   store,

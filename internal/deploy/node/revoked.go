@@ -23,7 +23,9 @@ const (
 )
 
 // withoutQuorum are the paths that must work while the journal does not. They go by the last list that was read.
-var withoutQuorum = []string{selfPath, "/v1/status", "/healthz", "/metrics"}
+var withoutQuorum = []string{
+	selfPath, "/v1/status", "/healthz", "/metrics", api.LastStatementPath, api.LastStatementsPath,
+}
 
 // A revocationList keeps a member's revoked keys up to date: a replica's from the journal, and any other's from a
 // jury. A member that has lost its disk or its network cannot tell what it has missed, so it trusts no old list.

@@ -39,6 +39,7 @@ var policy = []struct {
 	{"GET /internal/revoked-keys/statements/for-workers", []pki.Role{pki.Worker}},
 	{"GET /internal/revoked-keys/statements", []pki.Role{pki.Coordinator, pki.Operator, pki.Viewer, pki.Admin}},
 	{"GET /internal/revoked-keys/statement", []pki.Role{pki.Replica}},
+	{"GET /internal/revoked-keys/last-statement", []pki.Role{pki.Replica}},
 	{"GET /v1/revocations", []pki.Role{pki.Operator, pki.Viewer, pki.Admin}},
 	{"POST /v1/revocations", []pki.Role{pki.Admin}},
 	{"GET /v1/node", []pki.Role{pki.Operator, pki.Viewer, pki.Replica}},
