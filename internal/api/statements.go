@@ -20,12 +20,14 @@ const (
 	statementPath  = "/internal/revoked-keys/statement"
 	statementsPath = "/internal/revoked-keys/statements"
 	maxNonceBytes  = 64
-
-	// At these, replicas get each other's last lists, without a quorum.
-	LastStatementPath  = "/internal/revoked-keys/last-statement"
-	LastStatementsPath = "/internal/revoked-keys/last-statements"
 	// gatherLastWithin is how long a replica waits for its peers' last lists.
 	gatherLastWithin = 500 * time.Millisecond
+)
+
+// The paths at which replicas get each other's last lists, without a quorum.
+const (
+	LastStatementPath  = "/internal/revoked-keys/last-statement"
+	LastStatementsPath = "/internal/revoked-keys/last-statements"
 )
 
 // A Statement is what a replica signs.

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/transport/pki"
 )
@@ -106,20 +105,24 @@ type memberRow struct {
 // printMembers lists the named members, or all.
 func (a *app) printMembers(home *folder.Folder, names ...string) (err error) {
 	if len(names) == 0 {
-		names, err = home.Members()
+		names, err = home.IssuedTo()
 		if err != nil {
 			return err
 		}
 	}
+	layout, err := home.Layout()
+	if err != nil {
+		return err
+	}
 	members := make([]memberRow, len(names))
 	rows := make([][]any, len(names))
 	for i, name := range names {
-		member, err := config.Load(home.MemberFile(name))
+		role, err := home.Role(name)
 		if err != nil {
 			return err
 		}
-		row := memberRow{Name: name, Role: member.Identity.Role, File: home.MemberFile(name)}
-		if endpoint, ok := member.Find(name); ok {
+		row := memberRow{Name: name, Role: role, File: home.MemberFile(name)}
+		if endpoint, ok := layout.Find(name); ok {
 			row.Address = endpoint.Address
 		}
 		members[i], rows[i] = row, []any{name, row.Role, row.Address}

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 // version is set by release builds: -ldflags "-X halvard.example/rollcall/internal/cli.version=1.0.0".
@@ -84,12 +86,26 @@ func (a *app) frame(cmd *cobra.Command) {
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		a.started = true
+		if err := checkNotEmpty(cmd); err != nil {
+			return err
+		}
 		a.readEnvironment(cmd)
 		if err := a.checkOutputs(cmd); err != nil {
 			return err
 		}
 		return run(cmd, args)
 	}
+}
+
+// checkNotEmpty refuses an empty value, as an unset variable gives, where it would silently lift a check
+// or choose another journal.
+func checkNotEmpty(cmd *cobra.Command) error {
+	for _, name := range []string{"ca", "head", "cluster", "data"} {
+		if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return fault.BadInputf("--%s is empty", name).WithFix("give it a value, or leave it out")
+		}
+	}
+	return nil
 }
 
 // readEnvironment settles where the runs are kept. A flag wins over the environment.

@@ -29,7 +29,7 @@ import (
 const (
 	version    = 1
 	layoutFile = "layout.json"
-	// draftFile is there while a cluster is being created. An authority beside it has issued nothing yet.
+	// draftFile is there while a cluster is being created. Without a layout, its authority has issued nothing.
 	draftFile = ".creating"
 )
 
@@ -128,7 +128,7 @@ func create(dir string, initial state) error {
 	if err := f.authority.Save(f.Path("authority")); err != nil {
 		return err
 	}
-	if err := f.writeState(initial); err != nil {
+	if err := f.writeState(initial); err != nil || initial.Remote { // Such a one still lacks its members.
 		return err
 	}
 	return os.Remove(f.Path(draftFile))

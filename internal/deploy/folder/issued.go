@@ -31,8 +31,8 @@ func (f *Folder) noteIssued(name string, certificate []byte) error {
 	return atomicfile.Write(f.issuedFile(name), certificate)
 }
 
-// issuedTo lists all who were ever issued a certificate. It first records any that only members/ shows.
-func (f *Folder) issuedTo() ([]string, error) {
+// IssuedTo lists all who were ever issued a certificate. It first records any that only members/ shows.
+func (f *Folder) IssuedTo() ([]string, error) {
 	members, err := f.Members()
 	if err != nil {
 		return nil, err
@@ -62,6 +62,12 @@ func (f *Folder) keysOf(name string) ([]string, error) {
 	}
 	earlier, err := fileNames(f.earlierKeys(name))
 	return append([]string{key}, earlier...), err
+}
+
+// Role returns that of a member whose certificate is on record.
+func (f *Folder) Role(name string) (pki.Role, error) {
+	peer, _, err := f.certificate(name)
+	return peer.Role, err
 }
 
 // certificate says who a member is, and names its latest key. It needs no private key.

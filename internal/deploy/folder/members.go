@@ -25,16 +25,25 @@ func CreateRemote(dir string, replicas, coordinators []string) (*Folder, error) 
 	if err := layout.Validate(); err != nil {
 		return nil, err
 	}
-	if err := create(dir, state{Remote: true, Layout: layout}); errors.Is(err, fs.ErrExist) {
-		return nil, fault.BadInputf("%s already holds a cluster", dir).WithFix("choose a new folder")
-	} else if err != nil {
+	if err := create(dir, state{Remote: true, Layout: layout}); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	f, err := Open(dir)
+	f, err := at(dir)
 	if err != nil {
 		return nil, err
 	}
-	return f, f.EnrollAll()
+	// A creation that was interrupted is completed.
+	if s, err := f.readState(); err != nil || !f.has(draftFile) || !s.Remote || !s.Equal(layout) {
+		return nil, fault.BadInputf("%s already holds a cluster", dir).WithFix("choose a new folder")
+	}
+	f, err = Open(dir)
+	if err == nil {
+		err = f.EnrollAll()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f, os.Remove(f.Path(draftFile))
 }
 
 func placed(role pki.Role, addresses []string) []config.Endpoint {
@@ -122,7 +131,7 @@ func (f *Folder) issue(peer pki.Peer) error {
 	if err != nil {
 		return err
 	}
-	if _, err := f.issuedTo(); err != nil {
+	if _, err := f.IssuedTo(); err != nil {
 		return err
 	}
 	if err := f.noteIssued(peer.Name, member.Identity.CertificatePEM()); err != nil {

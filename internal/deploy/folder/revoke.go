@@ -15,7 +15,7 @@ import (
 // Revocation returns the command that shuts out every certificate that a member has had.
 // It leaves the cluster one operator, and a majority of its replicas.
 func (f *Folder) Revocation(name string) (journal.ShutOut, error) {
-	names, err := f.issuedTo()
+	names, err := f.IssuedTo()
 	if err != nil {
 		return journal.ShutOut{}, err
 	}
@@ -69,7 +69,7 @@ func (f *Folder) Revoked(name string) (pki.Peer, bool) {
 	if _, err := os.Stat(f.revokedMark(name)); err != nil {
 		return pki.Peer{}, false
 	}
-	if _, err := f.issuedTo(); err != nil {
+	if _, err := f.IssuedTo(); err != nil {
 		return pki.Peer{}, false
 	}
 	peer, _, err := f.certificate(name)
