@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -234,7 +235,11 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 }
 
 func (c *Client) backupFrom(ctx context.Context, address string, w io.Writer) (written int64, err error) {
-	backup, err := c.replicas.client.Stream(ctx, http.MethodGet, address, "/v1/backup", nil)
+	path := "/v1/backup"
+	if replica.AllowsIncomplete(ctx) {
+		path += "?incomplete=true"
+	}
+	backup, err := c.replicas.client.Stream(ctx, http.MethodGet, address, path, nil)
 	if err != nil {
 		return 0, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -139,9 +140,16 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		}
 		return s.PutBlobs(r.Context(), blobs)
 	})
-	handle(mux, "GET /v1/backup", operators, func(w http.ResponseWriter, r *http.Request) error {
+	mux.Handle("GET /v1/backup", operators, func(w http.ResponseWriter, r *http.Request) error {
+		ctx, q := r.Context(), readQuery(r)
+		if q.flag("incomplete") {
+			ctx = replica.AllowIncomplete(ctx)
+		}
+		if err := q.err(); err != nil {
+			return err
+		}
 		w.Header().Set("Content-Type", "application/octet-stream")
-		return s.Backup(r.Context(), w)
+		return s.Backup(ctx, w)
 	})
 }
 

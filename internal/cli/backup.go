@@ -16,11 +16,15 @@ import (
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 	"halvard.example/rollcall/internal/service"
 )
 
+const incompleteUsage = "go on even if some runs lack an input or a report"
+
 func (a *app) backupCommand() *cobra.Command {
-	var verify bool
+	var verify, incomplete bool
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy the whole journal to a file, or verify such a copy",
@@ -31,40 +35,56 @@ The copy is verified before it is written. "rollcall restore" starts a new clust
 		Args: arguments("FILE"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if verify {
-				return a.verifyBackup(args[0])
+				return a.verifyBackup(args[0], incomplete)
 			}
 			if err := a.output.CheckFile(args[0]); err != nil {
 				return err
 			}
-			return a.takeBackup(cmd, args[0])
+			return a.takeBackup(cmd, args[0], incomplete)
 		},
 	}
 	cmd.Flags().BoolVar(&verify, "verify", false, "check FILE and all that its runs name, without a cluster")
+	cmd.Flags().BoolVar(&incomplete, "incomplete", false, incompleteUsage)
 	writesFiles(cmd)
 	return cmd
 }
 
-func (a *app) takeBackup(cmd *cobra.Command, path string) error {
+func (a *app) takeBackup(cmd *cobra.Command, path string, incomplete bool) error {
 	var backup bytes.Buffer
-	take := func(ctx context.Context, svc service.Service) error {
+	err := a.withAnyJournal(cmd, func(ctx context.Context, svc service.Service) error {
 		backup.Reset()
-		return svc.Backup(ctx, &backup)
-	}
-	err := a.withService(cmd, take)
-	if a.cluster == "" && (errors.Is(err, folder.ErrNoAuthority) || isReadOnly(err)) {
-		err = a.withSalvaged(cmd, take)
-	}
+		err := svc.Backup(ctx, &backup)
+		if err != nil && fault.From(err).Fix == replica.IncompleteFix { // Reading what is there names the runs.
+			return svc.Backup(replica.AllowIncomplete(ctx), &backup)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	runs, err := readBackup(bytes.NewReader(backup.Bytes()))
+	found, err := a.readBackup(bytes.NewReader(backup.Bytes()), incomplete)
 	if err != nil {
 		return err
 	}
 	if err := a.writePrivate(path, backup.Bytes()); err != nil {
 		return err
 	}
-	return a.printBackup(path, runs)
+	return a.printBackup(path, found)
+}
+
+// withAnyJournal is withService for a command that only reads, and must work on a data folder in distress.
+func (a *app) withAnyJournal(cmd *cobra.Command, use func(context.Context, service.Service) error) error {
+	if a.cluster == "" && folder.Exists(a.data) && errors.Is(disk.Room(a.data, 0), disk.ErrFull) {
+		// Replicas cannot start without writing. If they are running, or the copy finds no room, they are asked.
+		if a.withSalvaged(cmd, use) == nil {
+			return nil
+		}
+	}
+	err := a.withService(cmd, use)
+	if a.cluster == "" && (errors.Is(err, folder.ErrNoAuthority) || isReadOnly(err)) {
+		return a.withSalvaged(cmd, use)
+	}
+	return err
 }
 
 // withSalvaged calls use with a copy of the journal in a data folder that cannot be run as it is.
@@ -83,43 +103,61 @@ func (a *app) withSalvaged(cmd *cobra.Command, use func(context.Context, service
 	return embedded.With(ctx, home, use)
 }
 
-func (a *app) verifyBackup(path string) error {
-	runs, err := readBackupFile(path, io.Discard)
+func (a *app) verifyBackup(path string, incomplete bool) error {
+	found, err := a.readBackupFile(path, io.Discard, incomplete)
 	if err != nil {
 		return err
 	}
-	return a.printBackup(path, runs)
+	return a.printBackup(path, found)
+}
+
+// backupContents is what reading a backup has found.
+type backupContents struct {
+	runs  []journal.Run
+	whole bool
 }
 
 // readBackupFile is readBackup for a file, all of which it also gives to keep.
-func readBackupFile(path string, keep io.Writer) ([]journal.Run, error) {
+func (a *app) readBackupFile(path string, keep io.Writer, incomplete bool) (backupContents, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, input.Unreadable(path, err)
+		return backupContents{}, input.Unreadable(path, err)
 	}
 	defer file.Close()
-	runs, err := readBackup(io.TeeReader(file, keep))
+	found, err := a.readBackup(io.TeeReader(file, keep), incomplete)
 	if err != nil {
-		return nil, fault.From(err).At(path, 0)
+		return found, fault.From(err).At(path, 0)
 	}
-	return runs, nil
+	return found, nil
 }
 
-// readBackup verifies a backup and returns its runs.
-func readBackup(backup io.Reader) ([]journal.Run, error) {
+// readBackup verifies a backup. If incomplete is set, it only warns of what the runs lack.
+func (a *app) readBackup(backup io.Reader, incomplete bool) (found backupContents, err error) {
 	ledger, err := jobs.ReadBackup(backup)
-	if err != nil {
-		return nil, err
+	found.whole = err == nil
+	switch lacks := ledger != nil && fault.KindOf(err) == fault.Refused; {
+	case lacks && incomplete:
+		a.notef("rollcall: warning: %v", err)
+	case lacks:
+		return found, fault.Refusedf("%w", err).WithFix("rehearse their files again under any name to put " +
+			"them back, or delete the runs; --incomplete goes on with all that is there")
+	case err != nil:
+		return found, err
 	}
-	return ledger.Runs()
+	found.runs, err = ledger.Runs()
+	return found, err
 }
 
-func (a *app) printBackup(path string, runs []journal.Run) error {
+func (a *app) printBackup(path string, found backupContents) error {
 	heads := map[string]string{}
-	for _, run := range runs {
+	for _, run := range found.runs {
 		heads[run.Name] = run.Head
 	}
-	return a.print(map[string]any{"ok": true, "file": path, "heads": heads}, func(s *screen) {
-		s.line(good("Intact: "), path, " holds ", display.Plural(len(runs), "run"), ".")
+	return a.print(map[string]any{"ok": found.whole, "file": path, "heads": heads}, func(s *screen) {
+		verdict := good("Intact: ")
+		if !found.whole {
+			verdict = strong("Incomplete: ")
+		}
+		s.line(verdict, path, " holds ", display.Plural(len(found.runs), "run"), ".")
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 func (a *app) restoreCommand() *cobra.Command {
 	var replicas int
+	var incomplete bool
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP",
 		Short: "Start a new cluster from a backup",
@@ -30,7 +31,7 @@ first start, run this on each of them with the --cluster and --data of "rollcall
 		Args: arguments("BACKUP"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var backup bytes.Buffer // A pipe can be read only once.
-			_, err := readBackupFile(args[0], &backup)
+			_, err := a.readBackupFile(args[0], &backup, incomplete)
 			if err != nil {
 				return err
 			}
@@ -49,6 +50,7 @@ first start, run this on each of them with the --cluster and --data of "rollcall
 		},
 	}
 	cmd.Flags().IntVar(&replicas, "replicas", up.DefaultReplicas, "journal replicas of the new folder")
+	cmd.Flags().BoolVar(&incomplete, "incomplete", false, incompleteUsage)
 	return cmd
 }
 

@@ -92,13 +92,3 @@ func parseHash(hash string) (sum [32]byte, ok bool) {
 	}
 	return [32]byte(decoded), true
 }
-
-// parseHashes leaves out what is no hash.
-func parseHashes(hashes []string) (sums [][32]byte) {
-	for _, hash := range hashes {
-		if sum, ok := parseHash(hash); ok {
-			sums = append(sums, sum)
-		}
-	}
-	return sums
-}

@@ -149,10 +149,17 @@ func (l *Ledger) Summaries() []*Summary {
 	return l.oldestFirst()
 }
 
-// Inputs returns the hashes of every plan and population that any run has ever had.
-func (l *Ledger) Inputs() (plans, populations [][32]byte) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	all := needsOf(l.runs)
-	return parseHashes(slices.Sorted(maps.Keys(all.plans))), parseHashes(slices.Sorted(maps.Keys(all.populations)))
+// Inputs returns the hashes of every plan and population that the run has ever had.
+func (s *Summary) Inputs() (plans, populations [][32]byte) {
+	return parseHashes(s.plans), parseHashes(s.populations)
+}
+
+// parseHashes leaves out what is no hash.
+func parseHashes(hashes []unique.Handle[string]) (sums [][32]byte) {
+	for _, hash := range hashes {
+		if sum, ok := parseHash(hash.Value()); ok {
+			sums = append(sums, sum)
+		}
+	}
+	return sums
 }

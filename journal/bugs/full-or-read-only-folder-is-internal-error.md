@@ -8,11 +8,11 @@ first `rehearse`, and an embedded `status` never answered.
 **Cause.** The system's errors were passed on as they came. `up` rewrote files that had not changed. `status` waited without
 a bound for a leader.
 
-**Fix.** A full disk gives exit 4, and a folder that may not be written exit 2. `backup` runs such a folder's journal from
+**Fix.** A full disk gives exit 4, and a folder that may not be written exit 2. `backup` runs the journal of either from
 a temporary copy. `atomicfile.Write` leaves a file that would not change. `status` waits five seconds, and then says what
 it sees.
 
 **Tests.** `cli/testdata/streams.txtar`, `TestAReadOnlyFolderCanBeBackedUp` and `TestAFileIsReplacedOnlyIfItWouldChange`.
-`status` was checked only with the tester's script, which needs a file system of its own.
+`status` and `backup` on a full disk were checked only with scripts that need a file system of their own.
 
 **Cost.** Such a backup, and one of a folder without its authority, needs temporary room for the replicas' files.

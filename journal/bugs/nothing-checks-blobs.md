@@ -26,3 +26,4 @@ blob take the last copy from the one that had it.
 ten minutes, and keeps the hashes in memory. While a peer is down, the first write that names an inventory after a restart
 sends it through the log again. A stray that every replica holds cannot be told from an upload, and goes with the next
 deletion. A blob that no replica holds makes every backup fail until it is uploaded again or its run is deleted.
+A real rollover cannot be deleted, so `backup` and `restore` have a new flag, `--incomplete`, which keeps all that is there.

@@ -77,9 +77,16 @@ func TestARunThatHasLostItsManifestCanBeDeletedAndTakesNoOthersChunks(t *testing
 		file := must.Have(disk.Open(u.path("data/nodes/replica-1/" + replica.FileName)))
 		check(t, errors.Join(file.Write([]disk.Record{{Key: "4/blob/" + string(manifest)}}), file.Close()))
 		backup := filepath.Join(t.TempDir(), backupFile)
-		if code := cli.Main([]string{"backup", backup, "--data", u.data()}, io.Discard, io.Discard); code != 3 {
-			t.Errorf("a backup exits with %d", code)
+		var said bytes.Buffer
+		code := cli.Main([]string{"backup", backup, "--data", u.data()}, io.Discard, &said)
+		if code != 3 || !strings.Contains(said.String(), "name: storm;") {
+			t.Errorf("a backup exits with %d: %s", code, &said)
 		}
+		rest, restored := backup+".incomplete", filepath.Join(t.TempDir(), dataFolder)
+		rollcall(t, u.data(), "backup", rest, "--incomplete")
+		rollcall(t, restored, "restore", rest, "--incomplete", "--replicas", "1")
+		rollcall(t, restored, "journal", "real", "--export", rest+".json")
+
 		rollcall(t, u.data(), "delete", "branch")
 		rollcall(t, u.data(), "delete", "storm")
 		rollcall(t, u.data(), "backup", backup)

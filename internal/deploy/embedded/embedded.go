@@ -13,10 +13,12 @@ import (
 	"log/slog"
 	"os"
 	"os/user"
+	"slices"
 	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
@@ -80,10 +82,21 @@ type session struct {
 	host *host
 }
 
-const statusPatience = 5 * time.Second
+const statusPatience, handoverTime = 5 * time.Second, time.Second
 
 // Status lets the nodes that this command has only just started find each other first.
 func (s session) Status(ctx context.Context) (service.Status, error) {
+	// Nodes that seem down may be those of another command, which is just starting or ending.
+	for deadline := time.Now().Add(handoverTime); s.host.running() == nil; {
+		status, err := s.Client.Status(ctx)
+		down := slices.ContainsFunc(status.Nodes, func(n service.Node) bool { return !n.Up })
+		if err != nil || !down || time.Now().After(deadline) || !parallel.Sleep(ctx, handoverTime/50) {
+			return status, err
+		}
+		if err := s.host.takeOver(); err != nil {
+			return status, err
+		}
+	}
 	if names := s.host.running(); names != nil {
 		// They may never get there, as on a full disk, and that is then the news.
 		patience, cancel := context.WithTimeout(ctx, statusPatience)

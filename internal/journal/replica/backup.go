@@ -33,7 +33,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	if err := n.Barrier(ctx); err != nil {
 		return err
 	}
-	if err := n.checkBlobs(); err != nil {
+	if err := n.checkBlobs(ctx); err != nil {
 		return err
 	}
 	taken, err := n.call(ctx, func(c *Core, done func(any, error)) { done(c.moment(ctx)) })
@@ -49,29 +49,35 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	return n.writeBackup(ctx, w, m, slices.Concat(state, blobs))
 }
 
-// checkBlobs refuses a backup that would lack a blob. Peers may have it, and then soon this replica.
-func (n *Node) checkBlobs() error {
-	err := n.core.checkBlobs()
-	switch {
-	case errors.Is(err, disk.ErrDamaged):
-		return n.unreadable(err)
-	case errors.Is(err, ErrIncomplete) && !n.core.alone():
-		return fault.Unavailablef("replica %s: %w", n.identity.Name, err).WithFix("%s", fault.From(err).Fix)
-	}
-	return err
+type incompleteKey struct{}
+
+// AllowIncomplete returns a context under which a backup holds what is there, even if blobs are missing.
+func AllowIncomplete(ctx context.Context) context.Context {
+	return context.WithValue(ctx, incompleteKey{}, true)
 }
 
-func (c *Core) checkBlobs() error {
-	if c.cfg.Needs == nil {
+// AllowsIncomplete reports whether ctx comes from AllowIncomplete.
+func AllowsIncomplete(ctx context.Context) bool { return ctx.Value(incompleteKey{}) != nil }
+
+// IncompleteFix is the fix by which a client knows that a backup was refused because blobs are missing.
+const IncompleteFix = "`rollcall backup` names those runs, and with --incomplete saves all that is there"
+
+// checkBlobs refuses a backup that would lack a blob.
+func (n *Node) checkBlobs(ctx context.Context) error {
+	if n.core.cfg.Needs == nil || AllowsIncomplete(ctx) {
 		return nil
 	}
-	_, missing, err := c.store.blobs.survey(c.cfg.Needs)
-	if err != nil || len(missing) == 0 {
+	_, missing, err := n.core.store.blobs.survey(n.core.cfg.Needs)
+	if errors.Is(err, disk.ErrDamaged) {
+		return n.unreadable(err)
+	} else if err != nil || len(missing) == 0 {
 		return err
 	}
-	return fault.Refusedf("%w: %d in all, such as %x", ErrIncomplete, len(missing), missing[0]).
-		WithFix("`rollcall journal RUN --export` fails for each such run; " +
-			"rehearse its files again under any name to put them back, or delete it")
+	kind := fault.Unavailable // A peer may have them, and then soon this replica.
+	if n.core.alone() {
+		kind = fault.Refused
+	}
+	return fault.New(kind, "%w", ErrIncomplete).WithFix(IncompleteFix)
 }
 
 func (n *Node) writeBackup(ctx context.Context, w io.Writer, m moment, keys []string) error {

@@ -39,7 +39,7 @@ func TestABackupOfABusyClusterRestoresIntoANewOne(t *testing.T) {
 	writer.Wait()
 
 	offline := &list{}
-	check(t, replica.ReadBackup(bytes.NewReader(backup), offline, nil))
+	must.Have(replica.ReadBackup(bytes.NewReader(backup), offline))
 	want := offline.read()
 	if len(want) == 0 || !slices.Equal(want, old.read(0)[:len(want)]) {
 		t.Fatalf("the backup holds %q, which is not how the journal begins", want)
@@ -81,7 +81,7 @@ func TestADamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 		flipped := bytes.Clone(backup)
 		flipped[at] ^= 0xff
 		for _, damaged := range [][]byte{flipped, backup[:at]} {
-			if err := replica.ReadBackup(bytes.NewReader(damaged), &list{}, nil); fault.KindOf(err) != fault.BadInput {
+			if _, err := replica.ReadBackup(bytes.NewReader(damaged), &list{}); fault.KindOf(err) != fault.BadInput {
 				t.Fatalf("damage at byte %d of %d gave %v", at, len(backup), err)
 			}
 		}

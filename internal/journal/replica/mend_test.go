@@ -64,10 +64,8 @@ func TestTheOnlyCopyOfANeededBlobSpreadsAndAStrayGoes(t *testing.T) {
 			return nil
 		})
 	}
-	check(t, replica.ReadBackup(bytes.NewReader(c.backup(0)), &list{}, needing(needed)))
-	if err := replica.ReadBackup(bytes.NewReader(c.backup(0)), &list{}, needing(stray)); !errors.Is(err, replica.ErrIncomplete) {
-		t.Errorf("reading a backup that lacks a blob gave %v", err)
-	}
+	blob := must.Have(replica.ReadBackup(bytes.NewReader(c.backup(0)), &list{}))
+	must.Have(blob(sha256.Sum256(needed)))
 }
 
 // The peers here answer no query, like those of an earlier release.

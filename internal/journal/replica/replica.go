@@ -32,7 +32,7 @@ var (
 	ErrLocked = disk.ErrLocked
 	// ErrNoBlob means that this replica does not hold a blob, or not yet.
 	ErrNoBlob = errors.New("the journal holds no such blob")
-	// ErrIncomplete means that a replica or a backup lacks a blob that its state names.
+	// ErrIncomplete means that a replica lacks a blob that its state names.
 	ErrIncomplete = errors.New("the journal lacks plans, populations or inventory chunks that its runs name")
 )
 

@@ -83,8 +83,8 @@ func Restore(backup io.Reader, dir string, id Identity) error {
 }
 
 // ReadBackup checks a backup and brings a state machine to the state in it, without a cluster or a disk.
-// Unless needs is nil, the backup must hold every blob that it lists.
-func ReadBackup(backup io.Reader, machine StateMachine, needs Needs) (err error) {
+// It returns a function that reads the backup's blobs.
+func ReadBackup(backup io.Reader, machine StateMachine) (blob func([32]byte) ([]byte, error), err error) {
 	// A machine panics at a command that it cannot follow, such as a newer release's, so that its replica halts.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -94,18 +94,13 @@ func ReadBackup(backup io.Reader, machine StateMachine, needs Needs) (err error)
 	id := Identity{Cluster: "offline reader", Name: "reader", Members: []string{"reader"}}
 	memory := disk.NewMemory()
 	if err := unpack(backup, memory, id); err != nil {
-		return err
+		return nil, err
 	}
-	core, err := NewCore(CoreConfig{
-		Identity: id, Disk: memory, Machine: machine, Needs: needs, Random: rand.New(rand.NewPCG(0, 0)),
-	})
-	if err == nil {
-		err = core.checkBlobs()
-	}
+	core, err := NewCore(CoreConfig{Identity: id, Disk: memory, Machine: machine, Random: rand.New(rand.NewPCG(0, 0))})
 	if errors.Is(err, disk.ErrDamaged) {
-		return badBackup(err)
+		return nil, badBackup(err)
 	}
-	return err
+	return core.Blob, err
 }
 
 func unpack(backup io.Reader, d disk.Disk, id Identity) error {

@@ -94,7 +94,7 @@ func TestASlowBackupIsOfOneMomentOrFails(t *testing.T) {
 	var backup bytes.Buffer
 	check(t, c.members[2].node().Backup(t.Context(), &interrupting{&backup, func() { propose(10, 1<<20) }}))
 	offline := &list{}
-	check(t, replica.ReadBackup(&backup, offline, nil))
+	must.Have(replica.ReadBackup(&backup, offline))
 	if got := offline.read(); !slices.Equal(got, want) {
 		t.Errorf("the backup holds %d commands, want the first %d", len(got), len(want))
 	}

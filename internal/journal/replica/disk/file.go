@@ -357,9 +357,12 @@ func beforeGap(cursor *bbolt.Cursor, wanted []byte) (key []byte) {
 }
 
 // Room implements Disk.
-func (f *File) Room(size int) error {
+func (f *File) Room(size int) error { return Room(f.path, size) }
+
+// Room is Disk.Room for the file system that a path is on.
+func Room(path string, size int) error {
 	var space unix.Statfs_t
-	if err := unix.Statfs(f.path, &space); err != nil {
+	if err := unix.Statfs(path, &space); err != nil {
 		return err
 	}
 	if float64(space.Bavail)*float64(space.Bsize) < float64(reserve+amplification*size) {
