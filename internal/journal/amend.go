@@ -68,7 +68,7 @@ func (b *runRecord) amend(c Command, setbacks []setback) {
 		b.LastDecided = b.lastDecided()
 		b.Signals = standingOf(b.Entries) // An earlier format may have dropped a lag.
 	}
-	open := unsettled{AtStake: b.atStake(request.Outline)}
+	open := unsettled{AtStake: b.atStake(request.Outline, c.Format)}
 	if len(setbacks) > 0 {
 		open.Setbacks, open.Dates = setbacks, b.calendar()
 	}

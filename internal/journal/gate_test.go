@@ -179,3 +179,21 @@ func TestASeedThatHasLostItsRunCanBeDeleted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAStepThatKeepsOnlyItsIDHidesNoTurn(t *testing.T) {
+	r := newRollover(journal.CommandFormat, "revoke!")
+	sealWithNoGo := func() journal.Run {
+		seals := computed(r.run())
+		seals[1].Report.Decision = report.NoGo
+		return must.Have(r.apply(offer("real", r.run().Epoch, seals)))
+	}
+	sealWithNoGo()
+	r.amend("revoke,pause,retire!", "first")
+	for _, id := range []string{"revoke", "pause"} {
+		step := journal.Step{ID: id, After: sealWithNoGo().Position(), PerformedAt: time.Unix(1, 0)}
+		must.Have(r.apply(journal.Command{Step: &step}))
+	}
+	if why := sealWithNoGo().NeedsReason(); why != "an amendment turned revoke into a go" {
+		t.Errorf("the renamed step needs a reason because %q", why)
+	}
+}

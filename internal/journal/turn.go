@@ -47,6 +47,8 @@ type standing struct {
 	Was  report.Decision `json:"was,omitempty"`
 	// Withstood is set if the amendment alone did not make it a go, or another came before that was known.
 	Withstood bool `json:"withstood,omitempty"`
+	// Irreversible is set if the step was. A reversible one that has its id later on is another step.
+	Irreversible bool `json:"irreversible,omitempty"`
 }
 
 func (s standing) sameStep(other standing) bool { return s.Step == other.Step }
@@ -95,19 +97,18 @@ func (b *runRecord) shareCredit(changed []standing) {
 
 // atStake lists the phases that an outline would change, and that are not a go. Amending quickly must hide none.
 // So one whose report is awaited counts with its last decision in a rehearsal, and as no go in a real rollover.
-func (b *runRecord) atStake(outline Outline) []standing {
+func (b *runRecord) atStake(outline Outline, format int) []standing {
 	var phases []standing
 	for i, phase := range b.Phases {
 		decision := b.DecisionOf(i)
 		if !b.Actual {
 			decision = cmp.Or(decision, decisionIn(b.LastDecided, phase.Step))
 		}
+		s := standing{Step: phase.Step, Was: decision, Irreversible: phase.Irreversible && format > 3}
 		switch {
 		case i < len(outline.Phases) && outline.Phases[i].Key == phase.Key:
-		case decision != "" && decision != report.Go:
-			phases = append(phases, standing{Step: phase.Step, Was: decision})
-		case b.Actual && decision == "" && (i <= b.Saved || b.Forecasts):
-			phases = append(phases, standing{Step: phase.Step})
+		case decision != "" && decision != report.Go, b.Actual && decision == "" && (i <= b.Saved || b.Forecasts):
+			phases = append(phases, s)
 		}
 	}
 	return phases
@@ -123,10 +124,11 @@ func (b *runRecord) settle(at time.Time) {
 		u = u.on(b.calendar())
 		var turned, open []standing
 		for _, s := range u.AtStake {
-			if now := b.decisionFor(s.Step); now == report.Go {
+			if now := b.decisionFor(s); now == report.Go {
 				turned = append(turned, s)
 			} else {
-				open = append(open, standing{s.Step, cmp.Or(s.Was, now), s.Withstood || now != ""})
+				s.Was, s.Withstood = cmp.Or(s.Was, now), s.Withstood || now != ""
+				open = append(open, s)
 			}
 		}
 		if padded := u.padded(b.Run, b.Saved); len(padded) > 0 {
@@ -148,10 +150,10 @@ func (b *runRecord) settle(at time.Time) {
 
 // decisionFor is empty for a phase without a report, such as one that a branch has yet to reach.
 // If the step was dropped or renamed, the remaining ones answer for it.
-func (b *runRecord) decisionFor(step string) report.Decision {
-	phase, kept := b.Find(step)
+func (b *runRecord) decisionFor(s standing) report.Decision {
+	phase, kept := b.Find(s.Step)
 	switch {
-	case kept:
+	case kept && (!s.Irreversible || b.Phases[phase].Irreversible):
 		return b.DecisionOf(phase)
 	case b.obstacleFrom(b.Saved) == "":
 		return report.Go
