@@ -227,10 +227,7 @@ func (b *binder) cache(name string) term {
 // findCache finds a resolver or a group. If a name is both, a row means the resolver and a group means the group.
 func (b *binder) findCache(name string) (t term, known bool) {
 	r := b.roster
-	index, isResolver := r.cacheIDs[name]
-	if !isResolver {
-		index, isResolver = r.findGenerated(name)
-	}
+	index, isResolver := r.findCacheID(name)
 	if !isResolver || b.count > 0 {
 		if group, ok := slices.BinarySearch(r.groupNames, name); ok {
 			return term{op: opGroup, value: int64(group)}, true

@@ -229,8 +229,7 @@ func (r *cellReader) addsOneObservation(j int, earlier *cellReader, i int) bool 
 	if len(was) > 0 && newest.At <= was[len(was)-1].At {
 		return false
 	}
-	return slices.EqualFunc(withoutRepeats(was, Observation.shows), withoutRepeats(kept, Observation.shows),
-		func(a, b Observation) bool { return a.At == b.At && a.shows(b) })
+	return slices.EqualFunc(was, kept, Observation.equal)
 }
 
 // observations returns those of the i-th resolver that say anything, in order.

@@ -152,7 +152,7 @@ func (d *drawing) settings(b *Behaviour) {
 
 	b.ReadOnlyFrom = d.fieldOr(fieldReadOnlyFrom, keyset.Always)
 	b.State = State(d.fieldOr(fieldState, int64(Kept)))
-	if b.State == Kept && b.ReadOnlyFrom != keyset.Always && (!d.field(fieldState).given() || !d.namesReadOnly()) {
+	if b.State == Kept && b.ReadOnlyFrom != keyset.Always && (d.recipe[fieldState] == 0 || !d.namesReadOnly()) {
 		b.State = ReadOnly
 	}
 	b.Born = d.fieldOr(fieldBorn, keyset.Always)

@@ -407,6 +407,7 @@ func TestADateMakesAKeptStateReadOnlyUnlessOthersAreMeant(t *testing.T) {
 		"state: kept": population.ReadOnly,
 		"state: {mix: [{share: 99.99%, value: kept}, {share: 0.01%, value: lost}]}":      population.ReadOnly,
 		"state: {mix: [{share: 99.99%, value: kept}, {share: 0.01%, value: read-only}]}": population.Kept,
+		"state: {mix: [{share: 99.99%}, {share: 0.01%, value: read-only}]}":              population.Kept,
 		"updates: opaque, candidates: [{state: kept}, {state: read-only}]":               population.Kept,
 	} {
 		same(t, want, drawGroup(1, "read_only_from: 5d, "+fields)["g-1"].Behaviours[0].State)

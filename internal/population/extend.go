@@ -4,9 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 )
 
@@ -38,7 +41,34 @@ func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, er
 	if err != nil {
 		return nil, err
 	}
-	return to.combine()
+	return r.combineWith(to)
+}
+
+// combineWith finishes a reader that reopen gave. It refuses to give a second meaning to the name of an upstream,
+// since those who forward to that name might silently move to the newcomer.
+func (r *Roster) combineWith(to *reader) (*Population, error) {
+	p, err := to.combine()
+	if err != nil {
+		return nil, err
+	}
+	next := &Roster{manifest: p.Manifest, chunks: p.Chunks}
+	if err := next.prepare(); err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(to.encoder.upstreams)) {
+		if next.isAmbiguous(name) && !r.isAmbiguous(name) {
+			return nil, fault.BadInputf("resolvers forward to %s, which would be both a resolver's id and a group",
+				input.Quote(name)).WithFix("give the new resolver or group another name")
+		}
+	}
+	return p, nil
+}
+
+// isAmbiguous reports whether an upstream's name is that of a resolver, and of a group with other members.
+func (r *Roster) isAmbiguous(name string) bool {
+	index, isResolver := r.findCacheID(name)
+	g, isGroup := slices.BinarySearch(r.groupNames, name)
+	return isResolver && isGroup && (r.groups[g].size > 1 || r.groups[g].member(0) != index)
 }
 
 // RepeatedBy reports whether an extension adds nothing but mends that the roster has, in the same order.

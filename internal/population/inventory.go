@@ -107,7 +107,11 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 		return fault.BadInputf("the inventory has no rows").At(r.files[file], 0).WithFix("add one for each resolver")
 	}
 	batches := r.batches[batchesBefore:]
-	if err := cmp.Or(checkTotals(batches), checkCaptions(batches)); err != nil {
+	err := checkCaptions(batches)
+	if table, isCSV := f.(*csvFormat); !isCSV || !slices.Contains(table.headings, noTotals) {
+		err = cmp.Or(checkTotals(batches), err)
+	}
+	if err != nil {
 		return err.At(r.files[file], err.Line)
 	}
 	settleUnanswered(batches, asksSoftware.Load())

@@ -41,9 +41,9 @@ func (o Observation) Stored() (accepted, pending keyset.Keys) {
 	return accepted, pending
 }
 
-// shows reports whether another observation found the same, whatever its date.
-func (o Observation) shows(other Observation) bool {
-	return o.Anchors == other.Anchors && o.HasLearned == other.HasLearned && slices.Equal(o.Learned, other.Learned)
+func (o Observation) equal(other Observation) bool {
+	return o.At == other.At && o.Anchors == other.Anchors && o.HasLearned == other.HasLearned &&
+		slices.Equal(o.Learned, other.Learned)
 }
 
 // ImageAt returns the anchors that its installs have put in its image by a second, given the image before them.
@@ -87,9 +87,15 @@ func (d *drawing) seenBefore(b *Behaviour, imaged int64) {
 		if !d.applies(entry, installShare) {
 			continue
 		}
+		// A value that an update has moved here keeps the draws that it had in its own field.
+		as := func(position ref, field int) place { return d.at(entry.first+position, d.key.For(purposes[field])) }
 		o := d.observation(
-			d.child(entry, installAt), d.child(entry, installAnchors), d.child(entry, sightingLearned), nil)
-		if o.At < b.ObservedAt && (o.At >= imaged || o.HasLearned) {
+			as(installAt, fieldObservedAt), as(installAnchors, fieldAnchors), as(sightingLearned, fieldLearned), nil)
+		replaced := o.At < imaged
+		if !o.Observed { // It is the image before any install, from which an automatic resolver has made its state.
+			replaced = imaged > keyset.Always && b.Updates != Automatic
+		}
+		if o.At < b.ObservedAt && (!replaced || o.HasLearned) {
 			b.SeenBefore = append(b.SeenBefore, o)
 		}
 	}

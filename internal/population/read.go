@@ -176,9 +176,6 @@ func (r *reader) packRows() error {
 			if err := r.checkID(rows, i); err != nil {
 				return err
 			}
-			if err := r.checkUpstreamName(&rows[i]); err != nil {
-				return err
-			}
 			r.rows[i] = rows[i].origin
 		}
 		return nil
@@ -220,30 +217,6 @@ func (r *reader) checkID(rows []row, i int) error {
 			WithFix("rename this row, or the group %s that generates the same id", whereWritten(g.file, g.line))
 	}
 	return nil
-}
-
-// checkUpstreamName refuses a row whose id or group gives a second meaning to a name that somebody forwards to.
-func (r *reader) checkUpstreamName(row *row) error {
-	name := ""
-	if r.encoder.upstreams[row.id] {
-		others := r.rowCounts[row.id]
-		if row.group == row.id {
-			others--
-		}
-		if g := r.groups[row.id]; others > 0 || g != nil && g.Count > 0 {
-			name = row.id
-		}
-	}
-	if r.encoder.upstreams[row.group] {
-		if group, n := splitID(row.group); r.groups[group] != nil && n <= r.groups[group].Count {
-			name = row.group
-		}
-	}
-	if name == "" {
-		return nil
-	}
-	return fault.BadInputf("resolvers forward to %s, which is both a resolver's id and a group", input.Quote(name)).
-		At(r.files[row.file], int(row.line)).WithFix("give the resolver or the group another name")
 }
 
 func (r *reader) store(parts [][]row) []Chunk {

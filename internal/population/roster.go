@@ -284,6 +284,14 @@ func (r *Roster) Find(id string) (index int, ok bool, err error) {
 	return 0, false, nil
 }
 
+// findCacheID finds a resolver that is generated, or somebody's upstream.
+func (r *Roster) findCacheID(id string) (index int, ok bool) {
+	if index, ok := r.cacheIDs[id]; ok {
+		return index, true
+	}
+	return r.findGenerated(id)
+}
+
 func (r *Roster) findGenerated(id string) (index int, ok bool) {
 	name, n := splitID(id)
 	if g, ok := slices.BinarySearch(r.groupNames, name); ok && n >= 1 && n <= r.groups[g].count {

@@ -3,6 +3,7 @@ package population
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -10,59 +11,35 @@ import (
 // resolver would put in doubt all that the first had settled, or hide the failure that it showed.
 
 // A sighting is the stored values of an observation. That of a field which is not given is empty.
-type sighting struct{ at, anchors, learned string }
+type sighting struct{ at, anchors, share, learned string }
 
 func (v *fieldValues) sighting() sighting {
-	return sighting{v[fieldObservedAt], v[fieldAnchors], v[fieldLearned]}
+	return sighting{at: v[fieldObservedAt], anchors: v[fieldAnchors], learned: v[fieldLearned]}
 }
 
 // sightingsAfter returns the seen_before of a row whose observation an update may have replaced.
 // start is the plan's, in seconds since 1970.
-func sightingsAfter(was, is *fieldValues, start int64) string {
-	last := was.sighting()
-	if last == is.sighting() {
-		return was[fieldSeenBefore]
+func sightingsAfter(was, is *fieldValues, start int64) (string, *fault.Error) {
+	last, next := was.sighting(), is.sighting()
+	if last == next || last == (sighting{}) && was[fieldSeenBefore] == "" {
+		return was[fieldSeenBefore], nil
 	}
-	now, dated := is.sighting().date(start)
 	seen, plain := sightingsIn(was[fieldSeenBefore])
-	if !dated || !plain {
-		return was[fieldSeenBefore]
+	if !plain || len(seen) == maxItems {
+		return "", fault.BadInputf("seen_before is drawn or full, so the last observation cannot be added to it").
+			WithFix("give seen_before too")
 	}
-	if last != (sighting{}) && !last.isDrawn() { // A draw would come out otherwise in another field.
+	if last != (sighting{}) {
 		seen = append(seen, last)
 	}
 	// An observation that is dated no later than another corrects it.
-	seen = slices.DeleteFunc(seen, func(s sighting) bool {
-		at, ok := s.date(start)
-		return ok && at >= now
-	})
-	// The row's own observation may still be corrected, so it makes no other needless.
-	seen = withoutRepeats(seen, func(a, b sighting) bool { return a.anchors == b.anchors && a.learned == b.learned })
-	return encodeSightings(seen[max(len(seen)-maxItems, 0):])
-}
-
-// withoutRepeats drops each observation that lies between two like it, so monthly updates do not make a list grow.
-func withoutRepeats[T any](seen []T, alike func(a, b T) bool) (kept []T) {
-	for i, s := range seen {
-		if i == 0 || i == len(seen)-1 || !alike(seen[i-1], s) || !alike(s, seen[i+1]) {
-			kept = append(kept, s)
+	now, dated := next.date(start)
+	return encodeSightings(slices.DeleteFunc(seen, func(s sighting) bool {
+		if at, ok := s.date(start); ok && dated {
+			return at >= now
 		}
-	}
-	return kept
-}
-
-func (s sighting) isDrawn() bool {
-	var drawn func(n node) bool
-	drawn = func(n node) bool { return drawOps[n.name] != opAbsent || slices.ContainsFunc(n.children, drawn) }
-	for field, stored := range map[int]string{fieldObservedAt: s.at, fieldAnchors: s.anchors, fieldLearned: s.learned} {
-		if stored == "" {
-			continue
-		}
-		if value, err := decodeCell(field, stored); err != nil || drawn(value) {
-			return true
-		}
-	}
-	return false
+		return s.at == next.at
+	})), nil
 }
 
 // date returns the one that drawing.observation gives, unless that is drawn.
@@ -120,12 +97,12 @@ func recordsIn(stored string, k *kind) (records [][]string, plain bool) {
 	return records, in.Done()
 }
 
-// sightingsIn reads a stored seen_before. plain is false if an entry is drawn, or has a share.
+// sightingsIn reads a stored seen_before. plain is false if the list or a whole entry is drawn.
 func sightingsIn(stored string) (seen []sighting, plain bool) {
 	entries, plain := recordsIn(stored, earlierLook)
 	for _, entry := range entries {
-		seen = append(seen, sighting{entry[installAt], entry[installAnchors], entry[sightingLearned]})
-		plain = plain && entry[installShare] == ""
+		seen = append(seen,
+			sighting{entry[installAt], entry[installAnchors], entry[installShare], entry[sightingLearned]})
 	}
 	return seen, plain
 }
@@ -137,7 +114,7 @@ func encodeSightings(seen []sighting) string {
 	var e encoder
 	e.number(opList, int64(len(seen)))
 	for _, s := range seen {
-		fields := []string{installAt: s.at, installAnchors: s.anchors, installShare: "", sightingLearned: s.learned}
+		fields := []string{s.at, s.anchors, s.share, s.learned}
 		if s.learned == "" {
 			fields = fields[:sightingLearned]
 		}

@@ -93,28 +93,15 @@ func totalsRow(label string) *fault.Error {
 		WithFix("remove it, or give the resolver an id like the others'")
 }
 
+// noTotals heads a note with which Roster.Files vouches for its rows, where some might pass for a sum.
+const noTotals = "# no totals"
+
 // checkTotals finds a row of totals whatever its label.
 func checkTotals(batches [][]row) *fault.Error {
-	if asWritten(batches) {
-		return nil
-	}
 	if found := cmp.Or(lastIfTotal(batches), labelledSum(batches)); found != nil {
 		return totalsRow(found.id).At("", int(found.line))
 	}
 	return nil
-}
-
-// asWritten reports whether all rows name their group and are in order of id, as Roster.Files writes them.
-// A sheet that has totals is not like that.
-func asWritten(batches [][]row) bool {
-	for _, rows := range batches {
-		for i := range rows {
-			if rows[i].given&groupBit == 0 || i > 0 && rows[i].line < rows[i-1].line {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // lastIfTotal returns the last row that has users, if its id is unlike those above it and it has their sum.

@@ -63,7 +63,7 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 	if err != nil {
 		return nil, nil, err
 	}
-	updated, err := to.combine()
+	updated, err := r.combineWith(to)
 	return updated, slices.Concat(changes...), err
 }
 

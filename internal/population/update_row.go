@@ -39,8 +39,8 @@ func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet
 			differing |= 1 << f
 		}
 	}
-	if given[fieldSeenBefore] == "" {
-		is[fieldSeenBefore] = sightingsAfter(&was, &is, start)
+	if given[fieldSeenBefore] == "" && err == nil {
+		is[fieldSeenBefore], err = sightingsAfter(&was, &is, start)
 	}
 	if update.group != DefaultGroup && update.group != r.group {
 		r.group = update.group
@@ -116,12 +116,17 @@ func updateCandidates(n *node, was, given *fieldValues, start int64) error {
 		return nil
 	}
 	rest := was.with(given)
-	if seen := sightingsAfter(&own, &is, start); seen != sightingsAfter(was, &rest, start) {
-		list, err := decodeCell(fieldSeenBefore, cmp.Or(seen, noItems))
-		n.children = append(n.children, list)
+	seen, ownErr := sightingsAfter(&own, &is, start)
+	common, commonErr := sightingsAfter(was, &rest, start)
+	if err := cmp.Or(ownErr, commonErr); err != nil {
 		return err
 	}
-	return nil
+	if seen == common {
+		return nil
+	}
+	list, err := decodeCell(fieldSeenBefore, cmp.Or(seen, noItems))
+	n.children = append(n.children, list)
+	return err
 }
 
 // noItems is how an empty list is stored.

@@ -45,8 +45,12 @@ func TestAnUpdateGivesWhatTheEditedInventoryWould(t *testing.T) {
 			"id,anchors,observed_at,seen_before\na,K2,90d,at 9d anchors K2; at 60d anchors K2",
 			"[{a false [observed_at]}]"},
 		{"a fourth", "id,anchors,observed_at,seen_before\na,K2,90d,at 9d anchors K2; at 60d anchors K2",
-			"id,observed_at\na,99d", "id,anchors,observed_at,seen_before\na,K2,99d,at 9d anchors K2; at 90d anchors K2",
+			"id,observed_at\na,99d", "id,anchors,observed_at,seen_before\na,K2,99d," +
+				"at 9d anchors K2; at 60d anchors K2; at 90d anchors K2",
 			"[{a false [observed_at]}]"},
+		{"a drawn one, beside a share", `id,observed_at,seen_before
+a,"{uniform: [8d, 9d]}",at 1d share 5%`, "id,observed_at\na,60d", `id,observed_at,seen_before
+a,60d,"[{at: 1d, share: 5%}, {at: {uniform: [8d, 9d]}}]"`, "[{a false [observed_at]}]"},
 		{"a look at what the candidates only guess", `id,updates,anchors,observed_at,candidates
 a,opaque,K1,9d,"[{tcp: no}, {anchors: [K1, K2]}, {anchors: [K1], assumed: [upstream]}]"`,
 			"id,anchors,observed_at,tcp\na,K2,60d,yes", `id,updates,anchors,observed_at,tcp,seen_before,candidates

@@ -37,12 +37,18 @@ func TestANewcomerCannotTakeOverTheNameOfAnUpstream(t *testing.T) {
 		{"id,group\nc1,cache", "id\ncache", true},
 		{"id\ncache", "id,group\nlibrary,cache", true},
 		{"id\ncache", "id,group\nlibrary,caches-2", true},
+		{"id\ncache", "groups: [{name: caches-2, count: 1}]", true},
 		{"id,group\nc1,cache", "id,group\nc2,cache", false},
+		{"id,group\ncache,cache\nc1,cache", "id\nlibrary", false},
 		{"id,group\ncache,cache", "id\nlibrary", false},
 	} {
 		roster := bind(testPlan(),
 			must.Have(combine("a.csv", clients, "b.csv", c.caches, "c.yaml", "groups: [{name: caches, count: 2}]")))
-		_, err := roster.Extend(t.Context(), population.Source{Name: "new.csv", Data: []byte(c.newcomer)})
+		file := population.Source{Name: "new.csv", Data: []byte(c.newcomer)}
+		if strings.HasPrefix(c.newcomer, "groups") {
+			file.Name = "new.yaml"
+		}
+		_, err := roster.Extend(t.Context(), file)
 		if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "both a resolver's id and a group") {
 			t.Errorf("%+v: %v", c, err)
 		}

@@ -145,7 +145,7 @@ func (r *Roster) Files(ctx context.Context) ([]Source, error) {
 
 // writeInventory holds only a few chunks at a time, beside the text.
 func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
-	fields, err := r.usedFields(ctx)
+	fields, unlike, err := r.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -153,34 +153,43 @@ func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
 	for _, f := range fields {
 		headings = append(headings, columnNames[f])
 	}
+	if unlike {
+		headings = append(headings, noTotals)
+	}
 	parts := make([][]byte, 1+len(r.manifest.Inventory))
 	parts[0] = []byte(strings.Join(headings, ",") + "\n")
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) (err error) {
-		parts[1+i], err = r.writeChunk(r.manifest.Inventory[i], fields)
+		parts[1+i], err = r.writeChunk(r.manifest.Inventory[i], fields, len(headings))
 		return err
 	})
 	return slices.Concat(parts...), err
 }
 
-// usedFields lists the fields that some row has.
-func (r *Roster) usedFields(ctx context.Context) (fields []int, _ error) {
+// survey lists the fields that some row has, and reports whether any ids are unlike each other.
+func (r *Roster) survey(ctx context.Context) (fields []int, unlike bool, _ error) {
 	var used [fieldCount]atomic.Bool
+	var odd atomic.Bool
 	err := parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
-		_, columns, err := r.openColumns(r.manifest.Inventory[i])
-		for f := 0; err == nil && f < fieldCount; f++ {
+		t, columns, err := r.openColumns(r.manifest.Inventory[i])
+		if err != nil {
+			return err
+		}
+		for f := range columns {
 			used[f].CompareAndSwap(false, len(columns[f].values) > 0)
 		}
-		return err
+		first := shapeOf(r.manifest.Inventory[0].FirstID)
+		odd.CompareAndSwap(false, slices.ContainsFunc(t.ids, func(id string) bool { return shapeOf(id) != first }))
+		return nil
 	})
 	for f := range used {
 		if used[f].Load() {
 			fields = append(fields, f)
 		}
 	}
-	return fields, err
+	return fields, odd.Load(), err
 }
 
-func (r *Roster) writeChunk(c Chunk, fields []int) ([]byte, error) {
+func (r *Roster) writeChunk(c Chunk, fields []int, width int) ([]byte, error) {
 	t, columns, err := r.openColumns(c)
 	if err != nil {
 		return nil, err
@@ -206,6 +215,9 @@ func (r *Roster) writeChunk(c Chunk, fields []int) ([]byte, error) {
 		cells = append(cells[:0], guarded(id), guarded(r.groupNames[t.groups[i]]))
 		for _, f := range fields {
 			cells = append(cells, texts[f][columns[f].pick(i)])
+		}
+		if len(cells) < width {
+			cells = append(cells, "")
 		}
 		_ = table.Write(cells) // A buffer takes everything.
 	}

@@ -6,7 +6,9 @@ Found by: the review of d138f83. The developer added bad signatures and outages 
 
 **Cause.** `ends-too-soon` went by the step's date in the plan without its faults. Its exception went by the schedule of restarts alone.
 
-**Fix.** The rule now asks when the change really reaches the last site, when the older sets have then expired, and when the root next gives a sound answer. The last matters if the limits except `root-outage` or `bad-signatures`. A restart counts only if the change has arrived, and the resolver is on at some time after it.
+**Fix.** The rule now asks when the change really reaches the last site, when the older sets have then expired, and when the root next gives a sound answer. The last matters if the limits except `root-outage` or `bad-signatures`. A restart counts only if the change has arrived, the root answers (a tester found that one), and the resolver is on at some time after it.
+
+**Left as it is.** With `except: [root-outage]`, resolvers that alone are cut off until the end, by their `site` or for want of TCP, do not count, whatever their anchors. They are failing of a cause that the limits leave out, as with any other `except`.
 
 **Tests.** `TestAStepThatAFaultHidesFromEverybodyIsNoGo` and `TestAShortPlanIsLongEnoughOnlyIfEverybodyRestartsAfterItsLastChange`.
 

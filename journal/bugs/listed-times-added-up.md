@@ -6,7 +6,7 @@ Found by: a tester (clients and connectors).
 
 **Cause.** A duration may have commas and spaces between its terms, as in "1 day, 2 hours", and any unit could follow any other.
 
-**Fix.** The units must fall. The settings of a custom profile are stored as they were written and are never lists, so they keep the old rule.
+**Fix.** The units must fall, and a term after a space or comma must be less than one of the unit before it (a second tester found `10w, 100d`). The settings of a custom profile are stored as they were written and are never lists, so they keep the old rule.
 
 **Test.** `TestDurations`.
 

@@ -6,8 +6,10 @@ Found by: the review of d138f83.
 
 **Cause.** Names are looked up afresh after each amendment, and one that was both an id and a group silently meant one of them.
 
-**Fix.** Reading, extending or updating a population refuses such a name, unless the group is just that resolver. Saved runs open as before.
+**Fix.** An addition or an update that would make a name both is refused, unless the group is just that resolver. The manual says what such a name means in whole files.
+
+**What failed.** The first fix refused such a name in any file. A tester showed that a saved run with one could then take no update, and that a new group in YAML still got through.
 
 **Test.** `TestANewcomerCannotTakeOverTheNameOfAnUpstream`.
 
-**Cost.** Files that have such a name must rename the resolver or the group.
+**Cost.** None.

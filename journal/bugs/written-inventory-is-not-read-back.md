@@ -6,7 +6,9 @@ Found by: the review of d138f83. The new property test found the id `id`.
 
 **Cause.** The writer knew none of the reader's guesses.
 
-**Fix.** Sums are not looked for in a file whose rows all name their group and are in order of id. Lists of upstreams are written so that they read as lists. A cell that a spreadsheet would run, or that would pass for a heading, gets an apostrophe, which the reader drops.
+**Fix.** Where the ids are unlike each other, the writer adds the empty note column `# no totals`, and sums are not looked for in such a file. Lists of upstreams are written so that they read as lists. A cell that a spreadsheet would run, or that would pass for a heading, gets an apostrophe, which the reader drops.
+
+**What failed.** The first fix knew a written file by its rows, which all name their group and are in order of id. A tester showed that a database's sorted totals look just so, which gave a false `go`.
 
 **Not taken.** Refusing such names would not help runs that are already saved. Moving the suspect row does not work once subtotals are found in any place.
 

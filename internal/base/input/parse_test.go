@@ -40,7 +40,7 @@ func TestDurations(t *testing.T) {
 		"3 moons": "not a duration", "1d2": "not a duration", "d": "not a duration",
 		"1.2.3d": "not a duration", "--1d": "not a duration", "500ms": "not a duration",
 		"0.5s": "whole number", "9999999999d": "over the limit",
-		"70d, 100d": "several", "70d 100d": "several", "12h 3d": "several",
+		"70d, 100d": "several", "70d 100d": "several", "12h 3d": "several", "10w, 100d": "several",
 	})
 }
 

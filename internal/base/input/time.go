@@ -94,11 +94,11 @@ func parseDuration(text string, falling bool) (int64, error) {
 		}
 		before := unit
 		unit = unitSeconds(strings.ToLower(name))
-		if falling && !first && unit >= before {
+		seconds, exact, ok := scaleDecimal(number, unit)
+		if falling && !first && (unit >= before || seconds >= before && strings.ContainsAny(text, ", ")) {
 			return 0, fault.BadInputf("%s %w", Quote(text), errSeveral).
 				WithFix("write one like 45d12h, with the largest unit first, or several like [30d, 45d]")
 		}
-		seconds, exact, ok := scaleDecimal(number, unit)
 		if !ok || unit == 0 {
 			return 0, fault.BadInputf("%s is not a duration", Quote(text)).WithFix("write it like 90s, 48h or 45d12h")
 		}

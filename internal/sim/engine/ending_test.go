@@ -18,12 +18,13 @@ end: 30h
 zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256, bits: 1024}}
 keys: {K1: {algorithm: RSASHA256, bits: 1024}, K2: {algorithm: RSASHA256, bits: 1024}}
 initial: {publish: [K1], sign: [K1]}
-sites: [{name: a, propagation: 1h}]
+sites: [{name: a, propagation: 1h, outages: [{from: 28h, for: 10s}]}]
 steps: [{id: publish, at: 10h, publish: [K2]}]
 limits: {users_failing: 1%}`)))
 	for last, want := range map[string]report.Decision{
 		"restarts: [{at: 12h}]":                 report.Go,
 		"restarts: [{at: 10h30m}]":              report.Undecided,
+		"restarts: [{at: 28h}]":                 report.Undecided,
 		"restarts: [{at: 31h}]":                 report.Undecided,
 		"restarts: [{at: 12h}], upstream: many": report.Undecided,
 
@@ -31,7 +32,7 @@ limits: {users_failing: 1%}`)))
 		"restarts: [{at: 12h}], offline: [{at: 11h, for: 2h}]": report.Go,
 		"restarts: [{at: 12h}], offline: [{at: 13h, for: 1d}]": report.Go,
 	} {
-		text := "groups: [{name: many, count: 50, restarts: [{every: 6h}]}, {name: last, count: 1, " + last + "}]"
+		text := "groups: [{name: many, count: 50, restarts: [{at: 18h}]}, {name: last, count: 1, " + last + "}]"
 		people := must.Have(population.Parse("population.yaml", []byte(text)))
 		phases, _, err := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1)).
 			Run(t.Context(), engine.Options{Threads: 1})

@@ -99,9 +99,9 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 	first := t.task.firstPhase
 	group := -1
 	parts := make([]*judge.GroupTally, len(t.result.tallies))
-	freshAfter, endsTooSoon := t.job.frames[t.job.Phases()-1].FreshAfter()
+	freshens := t.job.frames[t.job.Phases()-1].Freshens()
 	return func(i int) {
-		if endsTooSoon && t.restartsAfter(freshAfter) {
+		if freshens != nil && t.isFreshened(freshens) {
 			t.result.tallies[len(parts)-1].AddFresh()
 		}
 		if next := shard.Group(i); next != group {
@@ -127,8 +127,8 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 	}
 }
 
-// restartsAfter reports whether the resolver at hand surely asks the root anew between a second and the plan's end.
-func (t *thread) restartsAfter(second int64) bool {
+// isFreshened reports whether the resolver at hand asks the root anew after its last restart, and that is in time.
+func (t *thread) isFreshened(freshens func(restart int64) bool) bool {
 	return len(t.drawn.Behaviours) > 0 && !slices.ContainsFunc(t.drawn.Behaviours, func(b population.Behaviour) bool {
 		lastOn := t.job.root.End
 		for _, outage := range b.Outages {
@@ -136,6 +136,6 @@ func (t *thread) restartsAfter(second int64) bool {
 				lastOn = outage.From
 			}
 		}
-		return len(b.Upstreams) > 0 || b.Born >= lastOn || b.Restarts.Before(lastOn) < second
+		return len(b.Upstreams) > 0 || b.Born >= lastOn || !freshens(b.Restarts.Before(lastOn))
 	})
 }

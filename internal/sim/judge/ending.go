@@ -10,15 +10,18 @@ import (
 // A plan that ends within a TTL of its last change cannot show what that change does to the resolvers that still
 // hold an older copy. But a restart empties the cache, so it is long enough for a population that all restarts.
 
-// FreshAfter returns the second from which a restart surely brings the zone's last change.
-// It reports false unless the phase is the last of a plan that ends too soon, with the root in order.
-func (f *Frame) FreshAfter() (second int64, matters bool) {
+// Freshens returns a test of whether a restart in some second surely brings the zone's last change.
+// It is nil unless the phase is the last of a plan that ends too soon, with the root in order.
+func (f *Frame) Freshens() func(restart int64) bool {
 	t, zone := f.timeline, f.plan.Zone
-	matters = slices.Contains(f.checkErrors, check.EndsTooSoon) && t.SoundFrom(zone, t.End-1) < t.End
-	return t.Arrival(zone, f.phase.From), matters
+	if !slices.Contains(f.checkErrors, check.EndsTooSoon) || t.SoundFrom(zone, t.End-1) >= t.End {
+		return nil
+	}
+	arrival := t.Arrival(zone, f.phase.From)
+	return func(restart int64) bool { return restart >= arrival && t.SoundFrom(zone, restart) == restart }
 }
 
-// AddFresh counts a resolver that asks the root itself, and restarts after the frame's FreshAfter.
+// AddFresh counts a resolver that asks the root itself, and has a restart that Freshens it.
 func (t *Tally) AddFresh() { t.fresh++ }
 
 // errorsFor returns the rules of package check that the plan breaks for the resolvers of a phase.

@@ -47,16 +47,22 @@ func (r *Resolver) awaitEvidence(now int64) {
 	observed := r.observedKeys()
 	stuck := observed&r.World.InitialSigners != 0 && observed&^(r.World.InitialSigners|r.World.OtherKey()) == 0
 	if i := r.lastLook(); i != noLook {
-		last := r.keysShown(b.Observation(i))
-		stuck = (last^observed)&^r.World.OtherKey() == 0
+		o := b.Observation(i)
+		last := r.keysShown(o)
+		if r.tracksKeys() && !o.Observed && !o.HasLearned { // An image without a date does not show what was stored.
+			stuck = stuck && last&observed != 0
+		} else {
+			stuck = (last^observed)&^r.World.OtherKey() == 0
+		}
 		if !r.tracksKeys() {
 			r.life.image = last
 		}
 	}
-	r.evidence.open = !stuck || b.State == population.Lost
+	r.evidence.open = !stuck || b.State == population.Lost && r.tracksKeys()
 	hasLearnt := observed&^(r.World.InitialSigners|r.World.OtherKey()) != 0
-	probing := r.automatic && now > 0 // Once it probes it goes on, and learnable hides what it must not learn.
-	r.automatic = r.tracksKeys() && (hasLearnt || probing) && b.State != population.ReadOnly
+	// Once it probes it goes on, and learnable hides what it must not learn. A probe can also meet a read-only disk.
+	probing := r.automatic && now > 0 || b.State == population.ReadOnly
+	r.automatic = r.tracksKeys() && (hasLearnt || probing)
 	r.blame.missed = ^observed
 }
 
