@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 )
@@ -103,7 +105,8 @@ func Distinct(entries []Entry) (merged []Entry) {
 			merged = append(merged, entry)
 			continue
 		}
-		if entry.PublicKey != "" {
+		// Of two digests, that which every validator must know says more (RFC 4509).
+		if entry.PublicKey != "" || merged[i].PublicKey == "" && entry.Digest.Type == dns.SHA256 {
 			merged[i].Key = entry.Key
 		}
 		for _, p := range entry.periods {

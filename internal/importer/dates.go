@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // longestSilence is the longest that a healthy resolver goes without a probe (RFC 5011 section 2.3).
 const longestSilence = 15 * 24 * time.Hour
+
+// usualTTL is that of the root's key set, for an import without a plan.
+const usualTTL = 2 * input.Day
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
@@ -28,12 +32,20 @@ func (im *inventoryImport) date(row *hostRow, observed time.Time) {
 	}
 }
 
+// outlastsKeySet reports whether a resolver would keep the key set beyond its TTL in any phase.
+func (im *inventoryImport) outlastsKeySet(minTTL int64) bool {
+	if im.Plan == nil {
+		return minTTL > usualTTL
+	}
+	return slices.ContainsFunc(im.states, func(s plan.State) bool { return minTTL > s.TTL })
+}
+
 // savedAt is about when the program last wrote its state, or zero. BIND gives only its next probe.
 func (im *inventoryImport) savedAt(state *host.State) time.Time {
 	if state.NextProbe.IsZero() {
 		return latest(state.LastProbe, state.LastSuccess)
 	}
-	ttl := 2 * input.Day
+	ttl := usualTTL
 	if im.Plan != nil {
 		ttl = im.Plan.Zone.DNSKEYTTL
 	}
@@ -50,16 +62,18 @@ func lastChange(state *host.State) (last time.Time) {
 	return last
 }
 
-// stuck returns the sign that a resolver has stopped following the root's keys, or "".
-func (im *inventoryImport) stuck(state *host.State, saved time.Time, held []string) string {
-	// Files stand for the present unless the user dates them, or the plan begins in the past.
-	copied := im.Observed
-	if copied.IsZero() {
-		copied = im.Now
-		if im.Plan != nil && im.Plan.Start.Before(copied) {
-			copied = im.Plan.Start
-		}
+// copied is when the files were copied. They stand for the present unless the user dates them, or the plan begins
+// in the past.
+func (im *inventoryImport) copied() time.Time {
+	if im.Observed.IsZero() && im.Plan != nil && im.Plan.Start.Before(im.Now) {
+		return im.Plan.Start
 	}
+	return cmp.Or(im.Observed, im.Now)
+}
+
+// stuck returns the sign that a resolver had stopped following the root's keys when its files were copied, or "".
+func (im *inventoryImport) stuck(state *host.State, copied time.Time, held []string) string {
+	saved := im.savedAt(state)
 	recently := latest(copied, saved).Add(-longestSilence)
 	overdue := func(key host.HeldKey) bool {
 		return key.Pending && key.Since.Add(time.Duration(rfc5011.HoldDown)*time.Second).Before(recently)

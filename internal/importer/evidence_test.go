@@ -12,6 +12,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
 )
@@ -22,7 +24,9 @@ func survives(rows map[string]importer.Cells, id string) bool {
 	hasKey := strings.Contains(row["anchors"]+row["learned"], "new") ||
 		row["updates"] == "automatic" || row["updates"] == ""
 	return row["updates"] != "opaque" && row["validation"] != "off" && hasKey &&
-		!slices.ContainsFunc(strings.Fields(row["upstream"]), func(next string) bool { return !survives(rows, next) })
+		!slices.ContainsFunc(strings.Fields(row["upstream"]), func(next string) bool {
+			return next != "none" && !survives(rows, next)
+		})
 }
 
 // troubledMachines returns every combination of a resolver, its anchors, and where it forwards, as an archive each.
@@ -48,7 +52,7 @@ func troubledMachines() (archives []string) {
 				"-- a/etc/unbound/site.conf --\nserver:\n"+site+"\n"+cache)
 		}
 	}
-	for _, keys := range []string{". DS $OLDDS\n", ". DS $OLDDS\n. DS $NEWDS\n"} {
+	for _, keys := range []string{". IN DS $OLDDS\n", ". IN DS $OLDDS\n. IN DS $NEWDS\n"} {
 		archives = append(archives,
 			"-- a/etc/dnsmasq.conf --\ndnssec\n-- a/etc/resolv.conf --\nnameserver 192.0.2.1\n"+
 				"-- a/usr/share/dns/root.ds --\n"+keys+cache,
@@ -98,6 +102,110 @@ func TestWithholdingFilesNeverImprovesAHost(t *testing.T) {
 	}
 	if survivors != 1 {
 		t.Errorf("%d machines survive with all their files, and only the healthy Unbound should", survivors)
+	}
+}
+
+// Each host is imported beside the others of its archive, once without each of its files.
+func TestWithholdingAnyFileOfAFixtureNeverImprovesItWithoutAMark(t *testing.T) {
+	p := rolloverPlan(t)
+	// Nothing shows that these were ever there: no other file names them.
+	traceless := []string{"default/*", "stubby.yml", "powerdns-any/etc/powerdns/recursor.*"}
+	for _, path := range must.Have(filepath.Glob("testdata/*.txtar")) {
+		// A host with the new key for the old one survives, unless something else is wrong with it.
+		text := string(must.Have(os.ReadFile(path)))
+		for _, text := range []string{text, strings.NewReplacer("$OLD", "$NEW", "$NEW", "$OLD").Replace(text)} {
+			folder, archive := unpack(t, text)
+			rowsOf := func() map[string]importer.Cells {
+				inventory, err := importer.ReadHosts(must.Have(importer.HostsIn(folder)), optionsFor(p))
+				return acceptedRows(t, p, inventory, err)
+			}
+			whole := rowsOf()
+			for _, file := range archive.Files {
+				id, _, inFolder := strings.Cut(file.Name, "/")
+				if !inFolder || survives(whole, id) || matchesEnd(file.Name, traceless) {
+					continue
+				}
+				if err := os.Remove(filepath.Join(folder, file.Name)); err != nil {
+					t.Fatal(err)
+				}
+				rows := rowsOf()
+				if survives(rows, id) && rows[id]["assumed"] == "users" && rows[id]["software"] == whole[id]["software"] {
+					t.Errorf("%s: without %s, %v becomes %v", path, file.Name, whole[id], rows[id])
+				}
+				if err := os.WriteFile(filepath.Join(folder, file.Name), file.Data, 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+	}
+}
+
+func matchesEnd(name string, patterns []string) bool {
+	parts := strings.Split(name, "/")
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		end := parts[max(len(parts)-strings.Count(pattern, "/")-1, 0):]
+		return must.Have(filepath.Match(pattern, strings.Join(end, "/")))
+	})
+}
+
+func TestAnUndatedCopyThatWouldBeStuckTodayIsMarked(t *testing.T) {
+	const archive = "-- a/unbound.conf --\nauto-trust-anchor-file: root.key\n-- a/root.key --\n" +
+		";;id: . 1\n;;last_success: 1798761600\n. DNSKEY $OLD ;;state=2 ;;lastchange=1\n" +
+		". DNSKEY $NEW ;;state=2 ;;lastchange=1\n"
+	for days, want := range map[int]string{10: "users", 20: "updates users"} {
+		rows := importArchive(t, archive, func(o *importer.InventoryOptions) { o.Now = o.Now.AddDate(0, 0, days) })
+		if rows["a"]["assumed"] != want {
+			t.Errorf("after %d days, got %v", days, rows["a"])
+		}
+	}
+}
+
+func TestAPartOfThePathThatDidNotComeIsMarked(t *testing.T) {
+	for line, want := range map[string]string{
+		"port: 53": "users", "port: 5335": "upstream users", "root-hints: /var/lib/unbound/root.hints": "upstream users",
+	} {
+		rows := importArchive(t, "-- a/etc/unbound.conf --\ntrust-anchor: '. DNSKEY $NEW'\n"+line+"\n",
+			func(*importer.InventoryOptions) {})
+		if !survives(rows, "a") || rows["a"]["assumed"] != want {
+			t.Errorf("with %s, got %v", line, rows["a"])
+		}
+	}
+}
+
+func TestADigestThatCannotBeComparedMayBeWrong(t *testing.T) {
+	sha1 := "trust-anchor: '. DS $NEWTAG 15 1 " + strings.Repeat("ab", 20) + "'\n"
+	archive := "-- a/unbound.conf --\n" + sha1 + "-- b/unbound.conf --\n" + sha1 + "trust-anchor: '. DS $NEWDS'\n" +
+		"-- c/unbound.conf --\ntrust-anchor-file: root.ds\n-- c/root.ds --\n. DS $NEWTAG 15 1 " +
+		strings.Repeat("ab", 20) + "\n. DS $NEWDS\n"
+	rows := importArchive(t, archive, func(o *importer.InventoryOptions) {
+		o.Plan.Keys["new"] = must.Have(dnskey.Scan("", []byte(withKeys(". DS $NEWDS")))).Entries[0].Key
+	})
+	if !strings.Contains(rows["a"]["candidates"], `anchors: ["other"]`) || !survives(rows, "b") || !survives(rows, "c") {
+		t.Errorf("got %v", rows)
+	}
+}
+
+func TestAHostsRowInTheTableDoesNotSettleItsSecondResolver(t *testing.T) {
+	rows := importArchive(t, "-- a/etc/dnsmasq.conf --\ndnssec\nno-resolv\nserver=::1#54\n"+
+		"-- a/etc/unbound.conf --\nport: 54\ntrust-anchor: '. DNSKEY $OLD'\n", func(o *importer.InventoryOptions) {
+		o.Table = map[string]map[string]string{"a": {"anchors": "old new", "updates": "package", "restarts": "every 7d"}}
+	})
+	if row := rows["a/unbound"]; row["anchors"] != "old" || row["updates"] != "manual" || row["restarts"] != "every 7d" {
+		t.Errorf("got %v", row)
+	}
+}
+
+func TestTheUsersOwnProfileKeepsItsDefaults(t *testing.T) {
+	folder, _ := unpack(t, "-- unbound.conf --\ntrust-anchor: '. DNSKEY $OLD'\n")
+	for software, want := range map[string]string{"": "1232", "resolved": "1472", "old-box": ""} {
+		options := optionsFor(rolloverPlan(t))
+		if software != "" {
+			options.Fields = map[string]string{"software": software}
+		}
+		inventory := must.Have(importer.ReadHosts([]importer.Host{{ID: "a", Path: folder}}, options))
+		if got := inventory.Rows[0].Cells; got["edns"] != want {
+			t.Errorf("got %v", got)
+		}
 	}
 }
 
@@ -151,7 +259,7 @@ func TestOnlyNamingAForwarderSettlesIt(t *testing.T) {
 			o.Fields = map[string]string{"updates": "package", "upstream": "sound"}
 		},
 	} {
-		if row := importArchive(t, archive, change)["a"]; row["updates"] != want || row["upstream"] != "" {
+		if row := importArchive(t, archive, change)["a"]; row["updates"] != want || (row["upstream"] == "none") == (want == "opaque") {
 			t.Errorf("want %s, got %v", want, row)
 		}
 	}
@@ -241,6 +349,7 @@ func TestATableGivesOwnersAndUsers(t *testing.T) {
 dnssec
 server=::1#54
 -- a/etc/unbound.conf --
+port: 54
 trust-anchor: ". DNSKEY $NEW"
 -- b/unbound.conf --
 trust-anchor: ". DNSKEY $NEW"

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/input"
@@ -27,8 +26,14 @@ type hostRow struct {
 	// named is set if any of its keys has a name, and otherTags are those of the rest.
 	named     bool
 	otherTags []uint16
+	// late is set if its state would be stuck, had it been copied today.
+	late bool
+	// unsure holds the names of the anchors that could be compared with the plan's keys only by their tags.
+	unsure []string
 
 	resolver *host.Resolver
+	// cutOff is set once it has candidates for a cache that it cannot reach over TCP.
+	cutOff bool
 	// next is the id of the resolver on the same machine that it forwards to, if any.
 	next string
 }
@@ -80,6 +85,7 @@ func (im *inventoryImport) describeChain(id string, chain []*host.Resolver) (row
 		row := &hostRow{id: id, given: im.given(id), resolver: r}
 		if i > 0 {
 			row.id = id + "/" + r.Software
+			row.given = im.givenForMachine(id)
 			row.given["users"] = "0"
 			maps.Copy(row.given, im.Table[row.id])
 			rows[i-1].next = row.id
@@ -89,6 +95,24 @@ func (im *inventoryImport) describeChain(id string, chain []*host.Resolver) (row
 		rows = append(rows, row)
 	}
 	return rows
+}
+
+// machineFields are those that hold for every resolver on a machine. The rest describe one program.
+var machineFields = []string{
+	"group", "owner", "state", "read_only_from", "born", "restarts", "offline", "clock_offset", "clock_drift_ppm",
+	"clock_set_after", "tcp", "fragments", "loss", "upstream", "site", "observed_at", "repair_after",
+}
+
+// givenForMachine returns what the user says of a host that also holds for its further resolvers.
+func (im *inventoryImport) givenForMachine(id string) Cells {
+	given := Cells{}
+	maps.Copy(given, im.Fields)
+	for _, field := range machineFields {
+		if value := im.Table[id][field]; value != "" {
+			given[field] = value
+		}
+	}
+	return given
 }
 
 func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
@@ -107,13 +131,20 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	if r.MaxTTL > 0 {
 		row.cells["max_ttl"] = input.FormatDuration(r.MaxTTL)
 	}
-	if r.Updates != "" && r.Updates != host.Automatic {
+	if r.Updates != "" && r.Updates != host.Automatic || r.Untracked != "" {
 		im.disprove(row)
 	}
 	doubts := r.Doubts
 	if r.NeedsEveryAlgorithm && r.Validation != host.Off && im.changesAlgorithm() {
 		doubts = append(doubts,
 			"it wants a signature for every algorithm among its anchors, which a row cannot describe")
+	}
+
+	if im.outlastsKeySet(r.MinTTL) {
+		doubts = append(doubts, "its least TTL is above that of the key set, which a row cannot describe")
+	}
+	if !im.Observed.IsZero() {
+		row.cells["observed_at"] = input.FormatDate(im.Observed)
 	}
 
 	// A row with doubts still shows the keys that were found, for its owner to complete.
@@ -133,10 +164,76 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	switch {
 	case reason != "":
 		row.opaque(reason, candidates)
+	case r.Untracked != "" && r.Validation != host.Off:
+		row.opaque(r.Untracked, eitherWay)
 	case r.Updates == host.Automatic && r.State == nil:
-		row.cells["updates"] = ""
-		row.cells.assume("updates")
-		row.notes = append(row.notes, "no state came with it, so it is assumed to follow RFC 5011")
+		row.assumeTracking("no state came with it, so it is assumed to follow RFC 5011")
+	case row.late && row.given["updates"] == "":
+		row.assumeTracking("if its files were copied today it is stuck, so they are assumed to be older (use --observed)")
+	}
+	if len(row.unsure) > 0 && r.State == nil && row.given["anchors"] == "" {
+		im.doubtDigests(row)
+	}
+}
+
+func (row *hostRow) assumeTracking(note string) {
+	row.cells["updates"] = ""
+	row.cells.assume("updates")
+	row.notes = append(row.notes, note)
+}
+
+// widen makes a row opaque, with the candidates that it has so far, and reports whether more of them would count.
+func (row *hostRow) widen(reason string) bool {
+	updates := cmp.Or(row.given["updates"], row.cells["updates"], host.Automatic)
+	switch {
+	case !strings.EqualFold(updates, "opaque"):
+		row.candidates = []string{"{updates: " + updates + "}"}
+	case len(row.candidates) == 0:
+		return false
+	}
+	delete(row.given, "updates")
+	row.cells["updates"] = "opaque"
+	row.explain(reason)
+	return true
+}
+
+// doubtDigests adds the candidate that the anchors which have only the right tags are wrong.
+func (im *inventoryImport) doubtDigests(row *hostRow) {
+	if !row.widen("the plan has another type of digest for " + strings.Join(row.unsure, " and ") +
+		", so only the tag could be compared (give the plan the whole key)") {
+		return
+	}
+	sure := slices.DeleteFunc(strings.Fields(row.cells["anchors"]), func(name string) bool {
+		return slices.Contains(row.unsure, name)
+	})
+	row.candidates = append(slices.Clone(row.candidates), "{updates: "+cmp.Or(row.resolver.Updates, host.Manual)+
+		", anchors: "+jsonText(sortedSet(sure, []string{population.OtherKey}))+"}")
+}
+
+// writeDefaults spells out what a configuration leaves at its default. An empty cell would give an update nothing,
+// so that a setting which the owner has taken out would stay in the record.
+func (row *hostRow) writeDefaults() {
+	r, defaults := row.resolver, Cells{}
+	if r.Configured || len(r.Doubts) > 0 {
+		defaults["validation"] = "enforcing"
+	}
+	if row.cells["anchors"] != "" && (r.State == nil || r.Configured) {
+		defaults["anchor_form"] = "dnskey"
+	}
+	if r.Validation == host.Off {
+		defaults["updates"] = host.Automatic
+	}
+	if r.Configured && len(r.Doubts) == 0 {
+		defaults["tcp"], defaults["forward_first"] = "true", "false"
+		// The user's own profile or candidates have defaults of their own.
+		software, builtIn := profile.Builtin(strings.ToLower(cmp.Or(row.given["software"], row.cells["software"])))
+		if builtIn && row.given["candidates"] == "" {
+			defaults["edns"], defaults["max_ttl"] = strconv.Itoa(software.EDNS), input.FormatDuration(software.MaxTTL)
+			defaults["forwarding"] = map[bool]string{false: "pass", true: "strict"}[software.Strict]
+		}
+	}
+	for field, value := range defaults {
+		row.cells[field] = cmp.Or(row.cells[field], value)
 	}
 }
 
@@ -146,162 +243,4 @@ func (im *inventoryImport) changesAlgorithm() bool {
 	}
 	keys := slices.Collect(maps.Values(im.Plan.Keys))
 	return slices.ContainsFunc(keys, func(key dnskey.Key) bool { return key.Algorithm != keys[0].Algorithm })
-}
-
-// name returns a key's name, or population.OtherKey.
-func (im *inventoryImport) name(row *hostRow, key dnskey.Key) string {
-	if name := im.ofKey(key); name != "" {
-		row.named = true
-		return name
-	}
-	if name := im.contradicted(key); name != "" {
-		row.named = true
-		row.notes = append(row.notes, "an anchor has the tag of "+name+", but its digest or key differs")
-	} else {
-		row.otherTags = append(row.otherTags, key.Tag())
-	}
-	return population.OtherKey
-}
-
-func (im *inventoryImport) anchorNames(row *hostRow, keys []dnskey.Key) (names []string) {
-	for _, key := range keys {
-		names = append(names, im.name(row, key))
-		if key.PublicKey == "" {
-			row.cells["anchor_form"] = "ds"
-		}
-	}
-	return sortedSet(names)
-}
-
-func sortedSet(lists ...[]string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
-}
-
-// describeAnchors is for a resolver without stored state. It says why the row is opaque, if it is.
-func (im *inventoryImport) describeAnchors(row *hostRow, r *host.Resolver) (reason string, candidates []string) {
-	anchors := im.anchorNames(row, r.Anchors)
-	if r.BuiltIn && im.Plan != nil {
-		// Those that came with the program have the keys that sign today, or it would be failing already.
-		anchors = sortedSet(im.Plan.Initial.Established(), anchors)
-	}
-	if len(anchors) > 0 {
-		row.cells["anchors"] = nameList(anchors)
-	}
-	switch {
-	case r.Updates == host.Automatic && im.needsState(r, anchors):
-		return "no state came with it, so it may be stuck (if you know that it is not, use --set updates=automatic)",
-			eitherWay
-	case r.Updates == host.Automatic:
-		return "", nil
-	case r.BuiltIn:
-		return im.describeBuiltIn(r, anchors)
-	}
-	im.date(row, im.Observed)
-	if r.Updates == "" {
-		return "its records do not show how they are updated (if you know, use --set updates=automatic or manual)",
-			eitherWay
-	}
-	return "", nil
-}
-
-// needsState reports whether only its state could show that a resolver with tracked anchors follows the rollover.
-// That is not so if it starts out with every key. Nor is it asked of a lone file that leaves the anchors to the
-// program, while it is too early for any resolver to have missed a key.
-func (im *inventoryImport) needsState(r *host.Resolver, anchors []string) bool {
-	if im.Plan == nil {
-		return true
-	}
-	published := im.publishedAt(cmp.Or(im.Observed, im.Now).Add(-longestSilence))
-	early := within(published, im.Plan.Initial.Established())
-	return !within(im.Plan.KeyNames(), anchors) && (!r.Lone || !r.BuiltIn || !early)
-}
-
-// within reports whether all the names are among the others.
-func within(names, others []string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(others, name) })
-}
-
-// describeBuiltIn is for anchors that came with the program. Whether they have the later keys depends on its version.
-func (im *inventoryImport) describeBuiltIn(r *host.Resolver, known []string) (reason string, candidates []string) {
-	const depends = "it trusts the keys that came with its program, which depend on the version"
-	switch {
-	case im.Plan == nil && len(known) > 0:
-		return depends + " (give --plan)", nil
-	case im.Plan == nil:
-		return depends, []string{"{updates: package}", "{software: rfc5011, updates: automatic}"}
-	case within(im.Plan.KeyNames(), known) && r.Updates != "":
-		return "", nil
-	}
-	every := jsonText(sortedSet(known, im.Plan.KeyNames()))
-	candidates = []string{"{updates: package}", "{updates: package, anchors: " + every + "}"}
-	if r.Updates == "" {
-		candidates = append(candidates, "{updates: automatic}")
-	}
-	return depends, candidates
-}
-
-// describeState is for a resolver whose own record of its keys is at hand. It says why that is no
-// proof that it tracks them, if it is not.
-func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason string) {
-	var trusted []string
-	pending := map[string]time.Time{}
-	for _, key := range r.State.Keys {
-		if name := im.name(row, key.Key); key.Pending {
-			pending[name] = key.Since
-		} else {
-			trusted = append(trusted, name)
-		}
-	}
-	trusted = sortedSet(trusted)
-	maps.DeleteFunc(pending, func(name string, _ time.Time) bool { return slices.Contains(trusted, name) })
-	saved := im.savedAt(r.State)
-	reason = im.stuck(r.State, saved, slices.AppendSeq(slices.Clone(trusted), maps.Keys(pending)))
-
-	image := im.image(trusted, latest(saved, im.Observed))
-	switch {
-	case reason != "":
-		im.disprove(row)
-		if !strings.EqualFold(row.given["updates"], host.Automatic) {
-			image = trusted // One that is stuck has no use for its state, and keeps what it trusts today.
-		}
-		reason += ", so it may be stuck"
-	case len(r.Anchors) > 0 && !r.BuiltIn:
-		image = im.anchorNames(row, r.Anchors)
-	}
-	row.cells["anchors"], row.cells["learned"] = nameList(image), learnedList(trusted, pending)
-	im.date(row, latest(saved, im.Observed, lastChange(r.State)))
-	return reason
-}
-
-// image guesses what lost state would go back to: not the keys that the resolver may have learned.
-func (im *inventoryImport) image(trusted []string, date time.Time) []string {
-	if im.Plan == nil || !slices.ContainsFunc(im.Plan.KeyNames(), func(name string) bool {
-		return slices.Contains(trusted, name)
-	}) {
-		return trusted
-	}
-	// It has dropped a key that is revoked by now, but its image has not.
-	signers := slices.DeleteFunc(sortedSet(im.Plan.Initial.Established()), func(name string) bool {
-		return !slices.Contains(trusted, name) && slices.Contains(im.stateAt(date).Published, name)
-	})
-	if len(signers) == 0 {
-		return trusted
-	}
-	return signers
-}
-
-func learnedList(trusted []string, pending map[string]time.Time) string {
-	words, items := slices.Clone(trusted), []map[string]string{}
-	for _, name := range trusted {
-		items = append(items, map[string]string{"key": name})
-	}
-	for _, name := range slices.Sorted(maps.Keys(pending)) {
-		since := input.FormatDate(pending[name])
-		words = append(words, name+"@"+since)
-		items = append(items, map[string]string{"key": name, "pending_since": since})
-	}
-	if short := nameList(words); short[0] != '[' && strings.Count(short, "@") == len(pending) {
-		return short
-	}
-	return jsonText(items)
 }

@@ -74,9 +74,10 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 	if err := checkIDs(hosts); err != nil {
 		return nil, err
 	}
+	isHost := pathsOf(hosts)
 	chains := make([][]*hostRow, len(hosts))
 	err = parallel.Try(len(hosts), func(i int) error {
-		chain, err := host.Read(hosts[i].Path, cmp.Or(options.Observed, options.Now))
+		chain, err := host.Read(hosts[i].Path, cmp.Or(options.Observed, options.Now), isHost)
 		if err == nil {
 			chains[i] = im.describeChain(hosts[i].ID, chain)
 		}
@@ -89,6 +90,7 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 	im.linkUpstreams(rows)
 	for _, row := range rows {
 		row.cells["candidates"] = recordList(row.candidates)
+		row.writeDefaults()
 		im.Rows = append(im.Rows, Row{row.id, row.cells.complete(row.given)})
 	}
 	im.noteRows(rows)
@@ -96,6 +98,22 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 		return nil, err
 	}
 	return im.finish()
+}
+
+// pathsOf returns a test for whether a path is one of the hosts, or lies in one.
+func pathsOf(hosts []Host) func(path string) bool {
+	paths := make(map[string]bool, len(hosts))
+	for _, h := range hosts {
+		absolute, _ := filepath.Abs(h.Path) // Without a working directory, the host cannot be read either.
+		paths[absolute] = true
+	}
+	return func(path string) bool {
+		path, _ = filepath.Abs(path)
+		for !paths[path] && path != filepath.Dir(path) {
+			path = filepath.Dir(path)
+		}
+		return paths[path]
+	}
 }
 
 func checkIDs(hosts []Host) error {

@@ -5,13 +5,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/rogpeppe/go-internal/txtar"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/profile"
 )
 
 func unpack(t *testing.T, archive string) (folder string, files *txtar.Archive) {
@@ -42,7 +45,8 @@ func TestHosts(t *testing.T) {
 			inventory, err := importer.ReadHosts(hosts, optionsFor(p))
 			got := acceptedRows(t, p, inventory, err)
 			for _, cells := range got {
-				delete(cells, "assumed") // It has a test of its own.
+				delete(cells, "assumed") // It has a test of its own, as the defaults do.
+				dropDefaults(cells)
 			}
 			want := wantedRows(string(archive.Comment), got)
 			for _, id := range slices.Sorted(maps.Keys(got)) {
@@ -55,6 +59,21 @@ func TestHosts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// dropDefaults deletes the cells that say what an empty one would.
+func dropDefaults(cells importer.Cells) {
+	defaults := importer.Cells{
+		"validation": "enforcing", "anchor_form": "dnskey", "tcp": "true", "forward_first": "false", "upstream": "none",
+	}
+	if cells["validation"] == "off" {
+		defaults["updates"] = "automatic"
+	}
+	if software, ok := profile.Builtin(cells["software"]); ok {
+		defaults["edns"], defaults["max_ttl"] = strconv.Itoa(software.EDNS), input.FormatDuration(software.MaxTTL)
+		defaults["forwarding"] = "pass"
+	}
+	maps.DeleteFunc(cells, func(column, value string) bool { return defaults[column] == value })
 }
 
 func wantedRows(text string, got map[string]importer.Cells) map[string]importer.Cells {

@@ -221,7 +221,7 @@ func meantForInventory(file source) error {
 		return fault.BadInputf("this is a log of key-tag signals").At(file.path, 0).
 			WithFix("use `rollcall import signals`")
 	}
-	if chain, err := host.Read(file.path, time.Time{}); err == nil && chain[0].Software != "" {
+	if chain, err := host.Read(file.path, time.Time{}, nil); err == nil && chain[0].Software != "" {
 		return fault.BadInputf("this is a file of the resolver %s", chain[0].Software).At(file.path, 0).
 			WithFix("use `rollcall import state`")
 	}

@@ -75,6 +75,15 @@ func (n KeyNames) ofKey(key dnskey.Key) string {
 	return names[0]
 }
 
+// byTagAlone reports whether a key has its name only by its tag, because the plan has a digest of another type.
+func (n KeyNames) byTagAlone(key dnskey.Key, name string) bool {
+	if n.Plan == nil || !key.Real() || !n.Plan.Keys[name].Real() {
+		return false
+	}
+	own := n.Plan.Keys[name]
+	return key.PublicKey == "" && own.PublicKey == "" && key.Digest.Type != own.Digest.Type
+}
+
 // contradicted returns the name of a real key of the plan that has this key's tag and yet is another, or "".
 func (n KeyNames) contradicted(key dnskey.Key) (name string) {
 	if n.Plan == nil || !key.Real() {

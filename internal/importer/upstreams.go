@@ -2,8 +2,8 @@ package importer
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -26,47 +26,91 @@ func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
 		for _, id := range im.link(row, names) {
 			if j, imported := position[id]; imported {
 				upstreams[i] = append(upstreams[i], j)
+				row.doubtLink(rows[j])
 			}
 		}
 	}
 	for _, i := range inLoops(upstreams) {
-		delete(rows[i].cells, "upstream")
+		rows[i].cells["upstream"] = nameList(nil)
 		delete(rows[i].cells, "forward_first")
 		rows[i].unread("its forwarders lead back to it")
 	}
 }
 
-// nameAddresses returns the id that each address stands for. It is empty where several hosts have the address.
-func (im *inventoryImport) nameAddresses(rows []*hostRow) map[string]string {
-	names := map[string]string{}
+// doubtLink doubts a row whose cache may be unable to hand it the key set.
+func (row *hostRow) doubtLink(cache *hostRow) {
+	r, theirs := row.resolver, cache.resolver
+	var limits []string
+	if theirs.NoTCP && !r.NoTCP && !row.cutOff {
+		limits = append(limits, "tcp: false")
+	}
+	if (theirs.NoTCP || r.NoTCP) && theirs.MaxReply > 0 && theirs.MaxReply < cmp.Or(r.EDNS, theirs.MaxReply+1) {
+		limits = append(limits, "edns: "+strconv.Itoa(theirs.MaxReply))
+	}
+	switch {
+	case r.Validation == host.Off:
+	case theirs.NoSignatures:
+		row.unread("its forwarder " + cache.id + " may give it no signatures")
+	case len(limits) == 0:
+	case row.cutOff:
+		row.unread("its forwarders differ in the largest reply that reaches it")
+	case row.widen("a large reply from " + cache.id + " cannot reach it over TCP"):
+		row.cutOff = true
+		for _, record := range slices.Clone(row.candidates) {
+			limited := strings.TrimSuffix(record, "}") + ", " + strings.Join(limits, ", ") + "}"
+			row.candidates = append(slices.Clip(row.candidates), limited)
+		}
+	}
+}
+
+// addressBook holds the id that each endpoint stands for. That is empty where several hosts have the endpoint.
+type addressBook struct {
+	// given is what the user says. One without a port has the port 0, and stands for them all.
+	given, listening map[host.Endpoint]string
+	named            map[string]*hostRow
+}
+
+func (im *inventoryImport) nameAddresses(rows []*hostRow) addressBook {
+	book := addressBook{map[host.Endpoint]string{}, map[host.Endpoint]string{}, map[string]*hostRow{}}
 	for _, row := range rows {
-		for _, text := range append(row.resolver.Addresses, row.id) {
-			address := host.BareAddress(text)
-			if other, taken := names[address]; taken && other != row.id || onEveryHost(address) {
-				names[address] = ""
+		book.named[host.ParseEndpoint(row.id, 0).Host] = row
+		for _, e := range row.resolver.Listens {
+			if other, taken := book.listening[e]; taken && other != row.id {
+				book.listening[e] = ""
 			} else {
-				names[address] = row.id
+				book.listening[e] = row.id
 			}
 		}
 	}
 	for address, id := range im.Upstreams {
-		names[host.BareAddress(address)] = id
+		book.given[host.ParseEndpoint(address, 0)] = id
 	}
-	return names
+	return book
 }
 
-func onEveryHost(text string) bool {
-	address, _ := netip.ParseAddr(text) // A name is neither of these.
-	return address.IsLoopback() || address.IsUnspecified()
+// idOf returns the id that a forwarder stands for, or "".
+func (b addressBook) idOf(e host.Endpoint) string {
+	if id := cmp.Or(b.given[e], b.given[host.Endpoint{Host: e.Host}]); id != "" || e.IsLoopback() {
+		return id
+	}
+	id, listens := b.listening[e]
+	switch row := b.named[e.Host]; {
+	case row == nil || !row.resolver.HasPort(e.Port):
+		return id
+	case !listens || id == row.id:
+		return row.id
+	}
+	return ""
 }
 
 // link sets a row's upstreams, and returns them.
-func (im *inventoryImport) link(row *hostRow, names map[string]string) (ids []string) {
+func (im *inventoryImport) link(row *hostRow, names addressBook) (ids []string) {
 	r := row.resolver
 	said, ofAll := row.given["upstream"], im.setForAll(row, "upstream") != ""
 	if said == Sound {
 		delete(row.given, "upstream")
 		if !ofAll {
+			row.cells["upstream"] = nameList(nil)
 			return nil
 		}
 	}
@@ -74,11 +118,11 @@ func (im *inventoryImport) link(row *hostRow, names map[string]string) (ids []st
 		ids = append(ids, row.next)
 	}
 	var unknown []string
-	for _, text := range r.Forwarders {
-		switch id := names[host.BareAddress(text)]; {
+	for _, forwarder := range r.Forwarders {
+		switch id := names.idOf(forwarder); {
 		case id == Sound || slices.Contains(ids, id):
 		case id == "" || id == row.id || len(ids) == population.MaxUpstreams:
-			unknown = append(unknown, host.BareAddress(text))
+			unknown = append(unknown, forwarder.String())
 		default:
 			ids = append(ids, id)
 		}
@@ -93,8 +137,14 @@ func (im *inventoryImport) link(row *hostRow, names map[string]string) (ids []st
 		}
 	}
 	switch {
-	case said == Sound || row.given["upstream"] != "" || len(unknown) == 0 && !r.UnnamedForwarder:
+	case row.given["upstream"] != "":
 		return ids
+	case said == Sound || len(unknown) == 0 && !r.UnnamedForwarder && !r.AssumedPath:
+		if len(ids) == 0 && (said == Sound || r.Configured && len(r.Doubts) == 0) {
+			row.cells["upstream"] = nameList(nil)
+		}
+		return ids
+	case len(unknown) == 0 && !r.UnnamedForwarder:
 	case r.Validation == host.Off || r.ForwardFirst || len(unknown) == 0 && r.Lone:
 		// The first fails whatever its forwarder does, and the second asks the root when that fails.
 		// A lone file gives a program's settings, and says nothing about its network.
@@ -111,16 +161,9 @@ func (im *inventoryImport) link(row *hostRow, names map[string]string) (ids []st
 // doubtForwarder adds the candidate that the row's forwarder is stuck on the keys that sign today.
 // Its users then fare as if it held no others itself, whatever its own owner repairs or promises.
 func (im *inventoryImport) doubtForwarder(row *hostRow, reason string) {
-	updates := cmp.Or(row.given["updates"], row.cells["updates"], host.Automatic)
-	switch {
-	case !strings.EqualFold(updates, "opaque"):
-		row.candidates = []string{"{updates: " + updates + "}"}
-	case len(row.candidates) == 0:
+	if !row.widen(reason) {
 		return
 	}
-	delete(row.given, "updates")
-	row.cells["updates"] = "opaque"
-	row.explain(reason)
 	if im.Plan == nil {
 		row.candidates = nil
 		return

@@ -19,6 +19,7 @@ func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet
 			input.Quote(r.id)).WithFix("give `updates` too: automatic for the program's own way, or opaque")
 	}
 	is := was.with(&given)
+	is.yieldDefaults(&given)
 	if is[fieldAssumed] != was[fieldAssumed] {
 		// What an importer had to assume is no news where the stored row has the answer.
 		unchanged := is
@@ -137,4 +138,23 @@ func encodeValue(field int, n *node) (string, *fault.Error) {
 	e := newEncoder()
 	err := e.cell(field, n)
 	return row{cells: string(e.out)}.byField()[field], err
+}
+
+// yieldDefaults lets a whole look put an assumption in the place of a stored default. That was true of the old
+// files, and would otherwise pass for the answer that the new ones lack.
+func (v *fieldValues) yieldDefaults(given *fieldValues) {
+	if !given.isWholeLook() {
+		return
+	}
+	assumed := assumedIn(given.encode())
+	for _, a := range assumptions {
+		if !a.hopeful || !slices.Contains(assumed, a.name) || v[a.field] == "" {
+			continue
+		}
+		stored, err := decodeCell(a.field, v[a.field])
+		none := stored.shape == sequence && len(stored.children) == 0 || stored.text == "none"
+		if err == nil && (none || a.field == fieldUpdates && stored.text == "automatic") {
+			v[a.field] = ""
+		}
+	}
 }

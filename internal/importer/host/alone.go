@@ -11,12 +11,12 @@ import (
 )
 
 // readAlone reads a file that the user named. It is often named after its host, so its lines may have to tell its kind.
-func readAlone(name string, at time.Time) (*Resolver, error) {
+func readAlone(name string, at time.Time, isForeign func(string) bool) (*Resolver, error) {
 	data, err := input.ReadFile(name, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	r := &reading{at: at, folder: besideFile(name)}
+	r := &reading{at: at, folder: besideFile(name, isForeign)}
 	defer r.folder.close()
 	main := newSource(r.folder.alone, data)
 	if strings.HasPrefix(main.text, bindJournalMark) {

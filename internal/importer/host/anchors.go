@@ -38,7 +38,11 @@ func (r *reading) trust(keys []dnskey.Key, updates string) {
 	}
 	r.setUpdates(updates)
 	for _, key := range keys {
-		switch i := slices.IndexFunc(r.Anchors, key.Same); {
+		// Digests of two types may have one tag and yet be of different keys.
+		same := func(other dnskey.Key) bool {
+			return key.Same(other) && (key.PublicKey+other.PublicKey != "" || key.Digest == other.Digest)
+		}
+		switch i := slices.IndexFunc(r.Anchors, same); {
 		case len(r.Anchors) == mostAnchors:
 			r.doubtf("it is over the limit of %d anchors", mostAnchors)
 			return
@@ -126,6 +130,8 @@ func mentionsKeyRecords(text string) bool {
 
 // State is a program's record of the keys that it tracks.
 type State struct {
+	// view is the name of the view of BIND that it belongs to, if the file says so.
+	view string
 	// Keys leaves out the revoked and removed ones.
 	Keys []HeldKey
 	// Each time is zero if the file does not give it.
@@ -167,7 +173,7 @@ func stateFormatOf(text string) *stateFormat {
 	return nil
 }
 
-// useStates takes the state that all of a resolver's views share.
+// useStates takes the state that all of a resolver's views share, with the worst of their timers.
 func (r *reading) useStates(states []*State) {
 	standing := func(s *State) (tags []int) {
 		for _, key := range s.Keys {
@@ -187,6 +193,22 @@ func (r *reading) useStates(states []*State) {
 			r.State = state
 		case !slices.Equal(standing(state), standing(r.State)):
 			note(&r.anchorDoubts, "its state files or views disagree about the root's keys")
+		default:
+			r.State.takeWorst(state)
+		}
+	}
+}
+
+// takeWorst takes the earlier probe and the later hold-downs of two states that have the same keys.
+func (s *State) takeWorst(other *State) {
+	if other.NextProbe.Before(s.NextProbe) {
+		s.NextProbe = other.NextProbe
+	}
+	for i, key := range s.Keys {
+		for _, theirs := range other.Keys {
+			if theirs.Tag() == key.Tag() && theirs.Since.After(s.Keys[i].Since) {
+				s.Keys[i].Since = theirs.Since
+			}
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package host
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -8,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -16,29 +21,61 @@ const bindJournalMark = ";BIND LOG V9"
 // holdDown turns the end of a timer, which BIND and Knot store, into the first sighting.
 const holdDown = time.Duration(rfc5011.HoldDown) * time.Second
 
-// findBINDState looks through the folder, since the configuration does not name the state.
+// defaultView is BIND's name for the one view of a configuration that has none.
+const defaultView = "_default"
+
+// findBINDState looks for the state of each view, whose file lies in a directory that may be relative or empty.
 // The output of rndc comes first: it is never behind the journal, as the files can be.
-func (r *reading) findBINDState() {
-	var status, stored []*State
+func (r *reading) findBINDState(views []string, directory string) {
+	var status []*State
 	found := ""
-	for _, name := range r.folder.matching("managed-keys*", "*.mkeys", "*status*", "rndc*.txt", "rndc*.out") {
-		switch file, err := r.folder.read(name); {
-		case err != nil && hasName(name, "managed-keys.bind", "*.mkeys"):
-			r.doubtf("%s cannot be read: %v", name, err)
-		case err != nil || strings.HasPrefix(file.text, bindJournalMark):
-		case bindStatus.matches(file.text):
+	for _, name := range r.folder.matching("managed-keys*", "*status*", "rndc*.txt", "rndc*.out") {
+		if file, err := r.folder.read(name); err == nil && bindStatus.matches(file.text) {
 			status, found = append(status, readBINDStatus(r, file)...), name
-		case bindState.matches(file.text):
-			stored, found = append(stored, readBINDState(r, file)...), name
 		}
 	}
-	if len(status) > 0 {
-		stored = status
+	var without []string
+	for _, view := range views {
+		states := slices.DeleteFunc(slices.Clone(status), func(s *State) bool { return cmp.Or(s.view, defaultView) != view })
+		if len(states) == 0 {
+			for _, file := range r.bindStateFiles(view, directory) {
+				states, found = append(states, readBINDState(r, file)...), file.name
+			}
+		}
+		if len(states) == 0 {
+			without = append(without, view)
+		}
+		r.useStates(states)
 	}
-	r.useStates(stored)
-	if r.State == nil && found != "" {
+	switch {
+	case r.State != nil && len(without) > 0:
+		r.doubtf("no state came for its view %s, although each view has its own", input.Quote(without[0]))
+	case r.State == nil && found != "":
 		r.doubtf("%s has no key for the root, although the configuration tracks one", found)
 	}
+}
+
+// bindStateFiles opens the files that a view would keep its state in. Some names of views are hashed.
+func (r *reading) bindStateFiles(view, directory string) (files []source) {
+	sum := sha256.Sum256([]byte(view))
+	hash := hex.EncodeToString(sum[:])
+	usual := []string{view + ".mkeys", hash + ".mkeys", hash[:16] + ".mkeys"}
+	if view == defaultView {
+		usual = append(usual, "managed-keys.bind")
+	}
+	for _, name := range r.folder.matching("managed-keys.bind", "*.mkeys") {
+		if !slices.Contains(usual, path.Base(name)) {
+			continue
+		}
+		opened, _ := r.locate(path.Join(directory, path.Base(name)))
+		if opened != name && inPlace(name) && directory+r.directory != "" {
+			continue
+		}
+		if file, ok := r.open(name); ok {
+			files = append(files, file)
+		}
+	}
+	return files
 }
 
 // The managed-keys zone has an SOA record with the root for both its names.
@@ -133,11 +170,11 @@ var bindStatus = stateFormat{
 // readBINDStatus reads what `rndc managed-keys status` prints.
 func readBINDStatus(r *reading, file source) (states []*State) {
 	var (
-		state    *State
-		key      dnskey.Key
-		zone     string
-		keyLine  int // of a key whose standing has not been given yet
-		notWhole = func(line int) {
+		state      *State
+		key        dnskey.Key
+		view, zone string
+		keyLine    int // of a key whose standing has not been given yet
+		notWhole   = func(line int) {
 			r.check(fault.BadInputf("the key's tag, state or timer is missing").WithFix("copy the whole output again"),
 				file.name, line)
 		}
@@ -149,9 +186,11 @@ func readBINDStatus(r *reading, file source) (states []*State) {
 		switch {
 		case label == "view":
 			state, zone = nil, ""
+			view = value
 		case label == "name":
 			zone = value
 		case zone != ".":
+		case label == "keyid" && value == "0": // It is the placeholder for a key that has not been fetched yet.
 		case label == "keyid":
 			tag, err := strconv.ParseUint(value, 10, 16)
 			if err != nil || keyLine != 0 {
@@ -159,7 +198,7 @@ func readBINDStatus(r *reading, file source) (states []*State) {
 			}
 			key, keyLine = (dnskey.Key{Digest: dnskey.Digest{Tag: uint16(tag)}}), i+1
 			if state == nil {
-				state = &State{}
+				state = &State{view: view}
 				states = append(states, state)
 			}
 		case keyLine == 0 || state == nil:

@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -24,44 +26,70 @@ type dnsmasqReading struct {
 	// resolvFiles name further upstreams, unless noResolv is set.
 	resolvFiles []setting
 	noResolv    bool
-	// It reads no file twice.
+	addresses   []string
+	port        uint16
+	cacheSize   setting
+	// It reads no file twice. The directories that it has read are here too.
 	seen map[string]bool
 }
 
 // readDnsmasq follows dnsmasq(8).
 func readDnsmasq(r *reading, main source) {
-	d := &dnsmasqReading{reading: r, seen: map[string]bool{}}
+	d := &dnsmasqReading{reading: r, port: DNSPort, seen: map[string]bool{}}
 	include := func(s setting) { r.include(s, s.arg(0), d.read) }
+	// A switch takes no value, not even "no".
+	on := func(do func()) func(setting) {
+		return func(s setting) {
+			if len(s.args) > 0 {
+				r.doubtf("%s gives %s a value, so dnsmasq does not start", s.file, s.name)
+			}
+			do()
+		}
+	}
+	overBus := func(setting) { r.UnnamedForwarder = true }
 	d.settings = table{
 		"conf-file":    include,
 		"servers-file": include,
-		"conf-dir":     func(s setting) { r.includeDnsmasqDirectory(s, d.read) },
+		"conf-dir":     d.includeDirectory,
 		"conf-script": func(s setting) {
 			r.doubtf("%s takes settings from a script, which only running it would show", s.file)
 		},
 
-		"dnssec":       func(setting) { d.validates = true },
-		"dnssec-debug": func(setting) { r.Validation = Permissive },
-		"dnssec-no-timecheck": func(setting) {
+		"dnssec":       on(func() { d.validates = true }),
+		"dnssec-debug": on(func() { r.Validation = Permissive }),
+		"dnssec-no-timecheck": on(func() {
 			r.remark("dnssec-no-timecheck is taken to last only until its clock is set")
-		},
+		}),
+		"cache-size":   func(s setting) { d.cacheSize = s },
 		"trust-anchor": d.trustAnchor,
 
 		// Its max-cache-ttl leaves DNSKEY and DS records alone.
 		"edns-packet-max": r.setEDNS,
-		"port":            func(s setting) { r.servesNobody = s.is("0") },
-		"listen-address":  func(s setting) { r.Addresses = append(r.Addresses, splitList(s.arg(0))...) },
+		"port":            func(s setting) { d.port, r.servesNobody = parsePort(s.arg(0)), s.is("0") },
+		"listen-address":  func(s setting) { d.addresses = append(d.addresses, splitList(s.arg(0))...) },
 		"server":          d.server,
 		"local":           d.server,
+		"address":         d.address,
 		"resolv-file":     func(s setting) { d.resolvFiles = append(d.resolvFiles, s) },
-		"no-resolv":       func(setting) { d.noResolv = true },
+		"no-resolv":       on(func() { d.noResolv = true }),
+		"enable-dbus":     overBus, "enable-ubus": overBus,
 	}
 	// A list of anchors alone says nothing against validation.
 	notAnchor := func(s setting) bool { return s.name != "trust-anchor" }
 	d.validates = r.unusual && !slices.ContainsFunc(r.parse(main, parseAssignments), notAnchor)
+	r.Configured = !d.validates
 	d.read(main)
-	d.readPackaged(main)
-	d.readResolvFiles(main)
+	d.readService()
+	d.readResolvFiles()
+	r.listen(orElse(d.addresses, onAny), d.port)
+	if r.EDNS == 0 && r.before(2, 90) {
+		r.EDNS = 4096
+	}
+	const leastCache = 150
+	size, err := strconv.Atoi(cmp.Or(d.cacheSize.arg(0), strconv.Itoa(leastCache)))
+	if d.validates && (err != nil || size < leastCache) {
+		r.doubtf("%s has a cache of under %d names, with which dnsmasq refuses to validate", d.cacheSize.file, leastCache)
+	}
 	switch {
 	case r.servesNobody:
 		r.doubtf("%s switches DNS off with port=0, so it describes no resolver", main.name)
@@ -75,7 +103,9 @@ func readDnsmasq(r *reading, main source) {
 func (d *dnsmasqReading) read(file source) {
 	if !d.seen[file.name] {
 		d.seen[file.name] = true
-		d.settings.apply("", d.parse(file, parseAssignments))
+		settings := d.parse(file, parseAssignments)
+		d.vouch(harmlessInDnsmasq(), "", settings, d.settings)
+		d.settings.apply("", settings)
 	}
 }
 
@@ -83,46 +113,41 @@ func (d *dnsmasqReading) read(file source) {
 func (d *dnsmasqReading) trustAnchor(s setting) {
 	words := splitList(strings.ReplaceAll(s.arg(0), `"`, ""))
 	words = slices.DeleteFunc(words, func(word string) bool { return strings.EqualFold(word, "IN") })
-	if len(words) > 1 && words[0] == "." {
+	switch {
+	case len(words) == 0 || words[0] != ".":
+	case len(words) == 1: // That declares the root insecure.
+		d.unmodelled(s)
+	default:
 		d.trust(d.scan(". DS "+strings.Join(words[1:], " "), s.file, s.line), Package)
 	}
 }
 
-// server passes over one for a domain, which starts with a slash. But /#/ is any domain.
+// forRoot reads [/DOMAIN/...]TARGET, and reports whether it applies to the root. Both "#" and "." are any domain.
+func forRoot(s setting) (target string, applies bool) {
+	parts := strings.Split(s.arg(0), "/")
+	target, domains := strings.TrimSpace(parts[len(parts)-1]), parts[:len(parts)-1]
+	return target, len(domains) == 0 || slices.Contains(domains, "#") || slices.Contains(domains, ".")
+}
+
 func (d *dnsmasqReading) server(s setting) {
-	if server := strings.TrimPrefix(s.arg(0), "/#/"); server != "" && server[0] != '/' {
-		d.Forwarders = append(d.Forwarders, server)
+	switch target, applies := forRoot(s); {
+	case !applies || target == "#": // That stands for the usual servers.
+	case target == "":
+		d.unmodelled(s)
+	default:
+		d.Forwarders = append(d.Forwarders, ParseEndpoint(target, DNSPort))
 	}
 }
 
-// readPackaged adds what Debian's service gives on the command line, and the anchors that come with the package.
-func (d *dnsmasqReading) readPackaged(main source) {
-	if _, copied := d.folder.locate(main.name, "/etc/dnsmasq.d"); copied && d.folder.alone == "" {
-		directory := setting{args: []string{"/etc/dnsmasq.d,.dpkg-dist,.dpkg-old,.dpkg-new"}, file: main.name}
-		d.includeDnsmasqDirectory(directory, d.read)
-	}
-	defaults := d.openAll("default/dnsmasq")
-	for _, file := range defaults {
-		options := setting{block: d.parse(file, parseAssignments)}.child("dnsmasq_opts")
-		if options.arg(0) != "" {
-			d.unmodelled(options)
-		}
-	}
-	if len(defaults) > 0 || len(d.Anchors) == 0 {
-		for _, file := range d.openAll("share/dns/root.ds", "/root.ds") {
-			d.trust(d.scan(file.text, file.name, 0), Package)
-		}
-	}
-	if len(d.Anchors) == 0 {
-		for _, file := range d.openAll("trust-anchors.conf") {
-			d.read(file)
-		}
+func (d *dnsmasqReading) address(s setting) {
+	if _, applies := forRoot(s); applies {
+		d.unmodelled(s)
 	}
 }
 
-func (d *dnsmasqReading) readResolvFiles(main source) {
+func (d *dnsmasqReading) readResolvFiles() {
 	if len(d.resolvFiles) == 0 {
-		d.resolvFiles = []setting{{args: []string{"/etc/resolv.conf"}, file: main.name}}
+		d.resolvFiles = []setting{{args: []string{"/etc/resolv.conf"}}}
 	}
 	for _, s := range d.resolvFiles {
 		if !d.noResolv && !d.readResolvConf(s) {
@@ -134,7 +159,7 @@ func (d *dnsmasqReading) readResolvFiles(main source) {
 
 // readResolvConf adds the servers in a resolv.conf, and reports whether the file was there.
 func (d *dnsmasqReading) readResolvConf(s setting) bool {
-	name, copied := d.folder.locate(s.file, s.arg(0))
+	name, copied := d.locate(s.arg(0))
 	if !copied {
 		return false
 	}
@@ -142,17 +167,20 @@ func (d *dnsmasqReading) readResolvConf(s setting) bool {
 	for line := range strings.Lines(file.text) {
 		words := strings.Fields(line)
 		// It passes over its own address.
-		if len(words) > 1 && words[0] == "nameserver" && words[1] != "127.0.0.1" && words[1] != "::1" {
-			d.Forwarders = append(d.Forwarders, words[1])
+		if len(words) > 1 && words[0] == "nameserver" && (d.port != DNSPort || !slices.Contains(onLoopback, words[1])) {
+			d.Forwarders = append(d.Forwarders, ParseEndpoint(words[1], DNSPort))
 		}
 	}
 	return err == nil
 }
 
-// includeDnsmasqDirectory reads conf-dir=DIRECTORY[,ENDING...]. An ending with a star is wanted,
+// includeDirectory reads conf-dir=DIRECTORY[,ENDING...]. An ending with a star is wanted,
 // and one without is not.
-func (r *reading) includeDnsmasqDirectory(s setting, read func(source)) {
+func (d *dnsmasqReading) includeDirectory(s setting) {
 	directory, endings, _ := strings.Cut(s.arg(0), ",")
+	if name, copied := d.locate(strings.TrimSpace(directory)); copied {
+		d.seen[name] = true
+	}
 	wanted, unwanted := []string{}, []string{"*~", "*#"}
 	for _, ending := range splitList(strings.ToLower(endings)) {
 		if ending[0] == '*' {
@@ -161,9 +189,9 @@ func (r *reading) includeDnsmasqDirectory(s setting, read func(source)) {
 			unwanted = append(unwanted, "*"+ending)
 		}
 	}
-	r.include(s, path.Join(strings.TrimSpace(directory), "*"), func(file source) {
+	d.include(s, path.Join(strings.TrimSpace(directory), "*"), func(file source) {
 		if !hasName(file.name, unwanted...) && (len(wanted) == 0 || hasName(file.name, wanted...)) {
-			read(file)
+			d.read(file)
 		}
 	})
 }

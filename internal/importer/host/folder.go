@@ -50,16 +50,19 @@ type folder struct {
 	// alone is the one file that the user named, if they did not name the folder.
 	// The rest may belong to other hosts, so they are not listed.
 	alone       string
+	isForeign   func(path string) bool
 	files, dirs []string
 	// cutShort says why the lists are incomplete.
 	cutShort error
+	// packages holds the version of each that is installed, once that has been looked up.
+	packages map[string]string
 
 	// These count the work done against the limits.
 	opened, bytes, scans int
 }
 
-func besideFile(name string) *folder {
-	return &folder{path: filepath.Dir(name), alone: filepath.Base(name)}
+func besideFile(name string, isForeign func(string) bool) *folder {
+	return &folder{path: filepath.Dir(name), alone: filepath.Base(name), isForeign: isForeign}
 }
 
 func openFolder(name string) (*folder, error) {
@@ -106,6 +109,9 @@ func (f *folder) read(name string) (source, error) {
 		return source{}, fmt.Errorf("the host is over the limit of %d files or %d MiB", maxOpened, maxHostBytes>>20)
 	}
 	target := f.target(name)
+	if f.belongsToAnother(target) {
+		return source{}, errors.New("it belongs to another host")
+	}
 	// Opening a pipe would wait for ever.
 	if info, err := f.root.Stat(target); err != nil || !info.Mode().IsRegular() {
 		return source{}, errors.New("it is not an ordinary file inside the folder")
@@ -180,32 +186,6 @@ func (f *folder) matching(patterns ...string) (names []string) {
 	return names
 }
 
-// locate finds the copy of a file or directory that the file from names as it is called on the host.
-func (f *folder) locate(from, onHost string) (name string, ok bool) {
-	onHost = path.Clean(withSlashes(onHost))
-	if beside := path.Join(path.Dir(from), onHost); !path.IsAbs(onHost) && f.has(beside) {
-		return beside, true
-	}
-	if f.alone != "" {
-		absolute, _ := filepath.Abs(f.path) // On failure nothing matches.
-		_, tail, found := strings.Cut(onHost, "/"+filepath.Base(absolute)+"/")
-		return tail, found && f.has(tail)
-	}
-	// The copy may have lost leading directories or gained some. The closest match wins, unless there are two.
-	onHost = "/" + strings.TrimPrefix(onHost, "/")
-	best := 0
-	for _, candidate := range slices.Concat(f.files, f.dirs) {
-		if rooted := "/" + candidate; strings.HasSuffix(onHost, rooted) || strings.HasSuffix(rooted, onHost) {
-			if shared := min(len(rooted), len(onHost)); shared >= best {
-				name = candidate
-				ok = shared > best
-				best = shared
-			}
-		}
-	}
-	return name, ok
-}
-
 // withSlashes writes a Windows path as a Unix one, without its drive.
 func withSlashes(onHost string) string {
 	onHost = strings.ReplaceAll(onHost, `\`, "/")
@@ -219,11 +199,15 @@ func (f *folder) has(name string) bool {
 	if f.alone == "" {
 		return slices.Contains(f.files, name) || slices.Contains(f.dirs, name)
 	}
-	if f.open() != nil {
+	if f.open() != nil || f.belongsToAnother(name) {
 		return false
 	}
 	_, err := f.root.Stat(name)
 	return err == nil
+}
+
+func (f *folder) belongsToAnother(name string) bool {
+	return f.isForeign != nil && name != f.alone && name != "." && f.isForeign(filepath.Join(f.path, name))
 }
 
 // expand is locate for a path whose last part may have wildcards. Those may match nothing, but

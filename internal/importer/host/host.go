@@ -1,9 +1,10 @@
 // Package host reads what one machine's files say about its resolvers: the
 // configuration, the files that it includes, and the state that the program keeps.
 //
-// Every syntax is parsed into the same tree of settings, and each program has a table of
-// the few settings that can change a verdict. Nothing is executed, and nothing outside
-// the given folder is opened. Whatever could matter and cannot be read becomes a doubt.
+// Every syntax is parsed into the same tree of settings. Each program has a table of the
+// settings that can change a verdict, and a list of those that are known not to. Any other
+// setting becomes a doubt, as does whatever could matter and cannot be read. Nothing is
+// executed, and nothing outside the given folder is opened.
 package host
 
 import (
@@ -24,6 +25,8 @@ type Resolver struct {
 	Version string
 	// Lone is set if a single file came, and not a copy of the machine's.
 	Lone bool
+	// Configured is set if a configuration came, so that what it leaves out is at its default.
+	Configured bool
 	// Validation is empty, Permissive or Off.
 	Validation string
 	// Updates is Automatic, Package or Manual, or empty if the files do not show it.
@@ -34,20 +37,28 @@ type Resolver struct {
 	BuiltIn bool
 	// State is nil unless the program's own record of its keys was found.
 	State *State
+	// Untracked, unless empty, is why it may not follow RFC 5011 although it is set to.
+	Untracked string
 	// NeedsEveryAlgorithm is set if it wants a signature for each algorithm among its anchors.
 	NeedsEveryAlgorithm bool
 
-	EDNS   int
-	NoTCP  bool
-	MaxTTL int64
+	// EDNS is its buffer, and MaxReply the most that it sends to a client over UDP.
+	EDNS, MaxReply int
+	// NoTCP holds for its clients as for its own queries.
+	NoTCP          bool
+	MinTTL, MaxTTL int64
 
-	// Addresses are where it listens, and Forwarders where it sends every query.
-	Addresses, Forwarders []string
-	ForwardFirst          bool
+	// Listens are where it takes queries, and Forwarders where it sends them all.
+	Listens, Forwarders []Endpoint
+	ForwardFirst        bool
+	// AssumedPath is set if a part of the way from its users to the root did not come, and is taken to be sound.
+	AssumedPath bool
 	// UnnamedForwarder is set if it may use a forwarder that the files do not name, such as one from DHCP.
 	UnnamedForwarder bool
 	// Strict is set if it withholds what it cannot validate even from a client that sets the CD bit.
 	Strict bool
+	// NoSignatures is set if it may give its clients none.
+	NoSignatures bool
 
 	// Doubts are the reasons why no verdict can rest on the other fields.
 	Doubts []string
@@ -66,12 +77,13 @@ const (
 )
 
 // Read returns the resolvers of one machine: the one that clients ask, and then each that the one before forwards to.
-// It takes a folder, or a single file with those beside it that it names.
+// It takes a folder, or a single file with those beside it that it names, unless isForeign says of their paths that
+// they belong to another host.
 // Dated anchors count if they are valid at the given time.
 //
 // A single file that cannot be understood is an error. In a folder it is a doubt, so that one host does not stop a
 // fleet's import.
-func Read(name string, at time.Time) ([]*Resolver, error) {
+func Read(name string, at time.Time, isForeign func(path string) bool) ([]*Resolver, error) {
 	info, err := os.Stat(name)
 	if err != nil {
 		return nil, input.Unreadable(name, err)
@@ -79,7 +91,7 @@ func Read(name string, at time.Time) ([]*Resolver, error) {
 	if info.IsDir() {
 		return readFolder(name, at)
 	}
-	resolver, err := readAlone(name, at)
+	resolver, err := readAlone(name, at, isForeign)
 	return []*Resolver{resolver}, err
 }
 
@@ -89,6 +101,8 @@ type program struct {
 	// mains are the usual names of its configuration, with their folder where the name alone is too common.
 	// Of several in one copy, the first counts.
 	mains []string
+	// opens, which may be nil, chooses among the mains of a program whose releases open different ones.
+	opens func(r *reading) []string
 	// parts are the other files that only this program has.
 	parts []string
 	// openings begin lines that only its configuration has. They tell only a single file with an unusual name.
@@ -101,12 +115,14 @@ type program struct {
 var programs = []*program{&resolved, &dnsmasq, &unbound, &bind, &knot, &powerDNS}
 
 func (r *reading) follow(p *program, main source) {
-	r.Software = p.software
+	r.Software, r.main = p.software, main.name
 	if strings.TrimSpace(main.text) == "" { // The program would run with its defaults, but a failed copy is likelier.
 		r.check(fault.BadInputf("the file is empty").WithFix("copy it again"), main.name, 0)
 		return
 	}
+	r.Configured = true
 	p.read(r, main)
+	r.checkPaths()
 }
 
 // conclude settles what only the whole of the files can.

@@ -1,17 +1,32 @@
 package host
 
 import (
+	"cmp"
+	"regexp"
 	"slices"
 	"strings"
-	"time"
+)
 
-	"halvard.example/rollcall/internal/base/fault"
+// The names of its configuration from version 6 on, and before.
+var (
+	knotYAML = []string{"knot-resolver/config.y*ml", "/config.y*ml"}
+	knotLua  = []string{"kresd.conf"}
 )
 
 var knot = program{
 	software: "knot",
-	mains:    []string{"knot-resolver/config.y*ml", "/config.y*ml", "kresd.conf"},
-	parts:    []string{"kresd.conf.d/*"},
+	mains:    slices.Concat(knotYAML, knotLua),
+	opens: func(r *reading) []string {
+		r.doubtRelease(r.folder.matching(knotLua...), r.folder.matching(knotYAML...))
+		switch {
+		case r.before(6):
+			return knotLua
+		case r.since(6):
+			return knotYAML
+		}
+		return slices.Concat(knotYAML, knotLua)
+	},
+	parts: []string{"kresd.conf.d/*"},
 	openings: []string{
 		"workers:", "rundir:", "network:", "forward:", "cache:", "lua:", "trust-anchors:", "trust-anchors-files:",
 		"negative-trust-anchors:", "trust_anchors.", "net.", "modules=", "modules{", "modules.", "cache.", "policy.",
@@ -34,9 +49,18 @@ func readKnot(r *reading, main source) {
 				k.removed = true
 			}
 		},
-		"modules.load":   func(s setting) { delete(k.unloaded, s.arg(0)) },
-		"modules.unload": func(s setting) { k.unloaded[s.arg(0)] = true },
-		"net.listen":     r.addAddresses,
+		"modules=": k.load, "modules.load": k.load,
+		"modules.unload": func(s setting) {
+			k.vouchFor("module.", s)
+			k.unloaded[s.arg(0)] = true
+		},
+		"net=":       k.listenLua,
+		"net.listen": k.listenLua,
+		"option": func(s setting) {
+			s.args = s.args[:min(len(s.args), 1)]
+			k.vouchFor("flag.", s)
+		},
+		"hints.root_file": r.setHints,
 		"net.bufsize": func(s setting) { // The last size is the one for upstream.
 			if len(s.args) > 0 {
 				s.args = s.args[len(s.args)-1:]
@@ -44,22 +68,25 @@ func readKnot(r *reading, main source) {
 			}
 		},
 		"cache.max_ttl": r.setMaxTTL,
+		"cache.min_ttl": r.setMinTTL,
 		"policy.add":    k.addPolicy,
-	}, "trust_anchors", "ta_update", "bufsize", "max_ttl", "FORWARD", "TLS_FORWARD", "STUB", "NO_EDNS", "DNSSEC_CD",
+	}, harmlessInKnot(), "root_file", "trust_anchors", "ta_update", "bufsize", "max_ttl", "FORWARD", "TLS_FORWARD", "STUB", "NO_EDNS", "DNSSEC_CD",
 		"rule_forward_add", "kr_rule_forward")
 	if isYAML(main) {
 		k.readYAML(main)
 	} else {
+		r.directory = "/var/lib/knot-resolver" // Its service runs there.
 		k.script.read(main)
 	}
-
-	for _, name := range r.folder.matching("root.keys") {
-		if file, err := r.folder.read(name); err == nil && r.BuiltIn && knotState.matches(file.text) {
-			r.track(file)
-		}
+	if len(r.Listens) == 0 {
+		r.listen(onLoopback, DNSPort)
 	}
+	if k.unloaded["policy"] {
+		r.doubtf("%s unloads the policy module", main.name)
+	}
+	k.readPackaged()
 	k.checkInsecure()
-	if k.unloaded["validate"] || k.removed && !r.anchored() && len(r.anchorDoubts) == 0 {
+	if k.unloaded["validate"] || k.removed && !r.anchored() && len(r.Doubts) == 0 {
 		r.Validation = Off
 	}
 	if k.unloaded["ta_update"] && r.Updates == Automatic {
@@ -78,12 +105,62 @@ type knotReading struct {
 	routed bool
 }
 
+// readPackaged looks for the anchors that it starts with. Debian's are a read-only file of another package.
+func (k *knotReading) readPackaged() {
+	if !k.BuiltIn {
+		return
+	}
+	const debianAnchors = "/usr/share/dns/root.key"
+	if k.Version != "" {
+		if _, copied := k.locate(debianAnchors); copied {
+			k.addFile(setting{args: []string{debianAnchors}, file: k.main}, true)
+		}
+		return
+	}
+	for _, name := range k.folder.matching("knot-resolver/root.keys", "/root.keys") {
+		if file, err := k.folder.read(name); err == nil && knotState.matches(file.text) {
+			k.track(file)
+		}
+	}
+}
+
+// vouchFor doubts each argument that is not listed under a prefix. What follows a name is a module's place.
+func (k *knotReading) vouchFor(prefix string, s setting) {
+	for _, text := range s.args {
+		name := text[:strings.IndexAny(text+" ", " <>")]
+		if !harmlessInKnot().allows(prefix+name, setting{}) {
+			k.unknown(s.file, prefix+name)
+		}
+	}
+}
+
+func (k *knotReading) load(s setting) {
+	k.vouchFor("module.", s)
+	for _, name := range s.args {
+		delete(k.unloaded, name)
+	}
+}
+
+func (k *knotReading) listenLua(s setting) {
+	port, addresses := uint16(DNSPort), []string(nil)
+	for _, text := range s.args {
+		port = cmp.Or(parsePort(text), port)
+		if parsePort(text) == 0 && text != "false" && !strings.HasPrefix(text, "/") {
+			addresses = append(addresses, text)
+		}
+	}
+	k.listen(addresses, port)
+}
+
 // add replaces the root's anchors, although Knot logs that it extends them.
 func (k *knotReading) add(s setting) {
 	for _, records := range s.args {
 		keys := k.scan(records, s.file, s.line)
 		if len(keys) == 0 {
 			continue
+		}
+		if k.Updates == Automatic {
+			k.doubtf("%s adds an anchor to the tracked ones of the root, so Knot does not start", s.file)
 		}
 		if len(k.Anchors) > 0 {
 			k.remark("each anchor that Knot is given for the root replaces the one before, so only the last counts")
@@ -106,6 +183,8 @@ func (k *knotReading) addFile(s setting, readOnly bool) {
 			k.track(file)
 		}
 	})
+	// Knot stops at a file that it cannot use, whatever replaces the anchors later.
+	k.Doubts, k.anchorDoubts = append(k.Doubts, k.anchorDoubts...), nil
 }
 
 func (k *knotReading) setInsecure(s setting) {
@@ -119,132 +198,54 @@ func (k *knotReading) checkInsecure() {
 	}
 }
 
-// addPolicy looks for policy.all(ACTION) and policy.suffix(ACTION, names with the root among them).
+// literalRun is a part of a Lua pattern that only some names have, and so not the root.
+var literalRun = regexp.MustCompile(`^[^\[]*[a-z0-9]{3}`)
+
+// addPolicy passes over a rule that cannot match the root.
 func (k *knotReading) addPolicy(s setting) {
+	var namesRoot func(s setting) bool
+	namesRoot = func(s setting) bool {
+		return slices.Contains(s.args, ".") || slices.Contains(s.args, "\x00") || slices.Contains(s.args, "") ||
+			slices.ContainsFunc(s.block, namesRoot)
+	}
 	for _, rule := range s.block {
-		isRoot := func(s setting) bool { return slices.Contains(s.args, ".") || slices.Contains(s.args, "\x00") }
-		everything := rule.name == "policy.all" ||
-			rule.name == "policy.suffix" && (isRoot(rule) || slices.ContainsFunc(rule.block, isRoot))
-		if !everything || len(rule.block) == 0 {
+		if len(rule.block) == 0 || k.routed {
 			continue
 		}
-		switch action := rule.block[0]; action.name {
-		case "policy.FORWARD", "policy.TLS_FORWARD":
-			k.forward(action.args, true)
-		case "policy.STUB":
-			k.forward(action.args, false)
-		case "policy.FLAGS":
-			if slices.Contains(action.args, "NO_EDNS") || slices.Contains(action.args, "DNSSEC_CD") {
-				k.unmodelled(action)
-			}
+		forRoot := namesRoot(setting{args: rule.args, block: rule.block[1:]})
+		switch {
+		case rule.name == "policy.all", rule.name == "policy.suffix" && forRoot:
+			k.act(rule.block[0])
+		case rule.name == "policy.domains" && forRoot, rule.name == "policy.pattern" && !literalRun.MatchString(rule.arg(0)):
+			k.doubtf("%s:%d has a rule that may match the root", s.file, s.line)
 		}
 	}
 }
 
-func (k *knotReading) forward(servers []string, validates bool) {
+// act applies what a rule does with every query.
+func (k *knotReading) act(action setting) {
+	switch action.name {
+	case "policy.FORWARD":
+		k.forward(endpoints(action.args, DNSPort), true)
+	case "policy.TLS_FORWARD":
+		k.forward(endpoints(action.args, tlsPort), true)
+	case "policy.STUB":
+		k.forward(endpoints(action.args, DNSPort), false)
+	case "policy.PASS":
+		k.routed = true
+	case "policy.FLAGS":
+		k.vouchFor("flag.", action)
+	default:
+		k.vouch(harmlessInKnot(), "", []setting{action})
+	}
+}
+
+func (k *knotReading) forward(servers []Endpoint, validates bool) {
 	if k.routed {
 		return
 	}
 	k.routed, k.Forwarders = true, servers
 	if !validates {
-		k.Validation = Off
+		k.Validation, k.NoSignatures = Off, true
 	}
-}
-
-func (k *knotReading) readYAML(main source) {
-	settings := k.parse(main, parseYAML)
-	enable := func(s setting) {
-		if !k.flag(s) {
-			k.Validation = Off
-		}
-	}
-	dnssec := table{
-		"enable": enable, "enabled": enable,
-		"trust-anchors":          k.add,
-		"negative-trust-anchors": k.setInsecure,
-		"hold-down-time": func(s setting) {
-			if !s.is("30d") {
-				k.unmodelled(s)
-			}
-		},
-	}
-	table{
-		"dnssec": func(s setting) {
-			dnssec.apply("", s.block)
-			if len(s.args) > 0 {
-				enable(s)
-			}
-		},
-		"network.listen.interface":          k.addAddresses,
-		"network.edns-buffer-size.upstream": k.setEDNS,
-		"cache.ttl-max":                     k.setMaxTTL,
-		"forward":                           k.readForward,
-	}.apply("", settings)
-	// Whatever their place in the file, anchor files are loaded after anchors, and Lua comes last.
-	table{"dnssec.trust-anchors-files": func(s setting) {
-		readOnly := s.child("read-only")
-		k.addFile(s.child("file"), len(readOnly.args) > 0 && k.flag(readOnly))
-	}}.apply("", settings)
-	script := func(s setting) { k.script.read(source{s.file, strings.Repeat("\n", s.line) + s.arg(0)}) }
-	scriptFile := func(s setting) { k.include(s, s.arg(0), k.script.read) }
-	scriptOnly := func(s setting) {
-		if k.flag(s) {
-			k.unmodelled(s)
-		}
-	}
-	table{
-		"lua.script": script, "lua.script-file": scriptFile, "lua.script-only": scriptOnly,
-		"lua.policy-script": script, "lua.policy-script-file": scriptFile, "lua.policy-script-only": scriptOnly,
-	}.apply("", settings)
-}
-
-func (k *knotReading) readForward(s setting) {
-	options := s.child("options")
-	if !slices.Contains(s.child("subtree").args, ".") {
-		return
-	}
-	var servers []string
-	if authoritative := options.child("authoritative"); len(authoritative.args) > 0 && k.flag(authoritative) {
-		k.otherRoot(s)
-		return
-	}
-	add := func(s setting) { servers = slices.Concat(servers, s.args, s.child("address").args) }
-	table{"servers": add}.apply("", s.block)
-	validates := options.child("dnssec")
-	k.forward(servers, len(validates.args) == 0 || k.flag(validates))
-}
-
-// Knot writes a key's state and the end of its timer after the record, and comments out an untrusted key.
-var knotState = stateFormat{
-	software: "knot",
-	matches:  func(text string) bool { return knotStanding(text) != "" },
-	read:     readKnotState,
-}
-
-func knotStanding(text string) string {
-	for _, comment := range strings.Split(text, ";")[1:] {
-		word, _, found := strings.Cut(strings.TrimLeft(comment, " \t"), ":")
-		if found && slices.Contains([]string{"Start", "AddPend", "Valid", "Missing", "Revoked", "Removed"}, word) {
-			return word
-		}
-	}
-	return ""
-}
-
-func readKnotState(r *reading, file source) []*State {
-	state := &State{}
-	for i, line := range strings.Split(file.text, "\n") {
-		record, commented := strings.CutPrefix(strings.TrimSpace(line), ";")
-		record = strings.TrimSpace(record)
-		switch standing, due := knotStanding(record), timeAfter(record, "AddPend:"); {
-		case standing == "AddPend" && due.IsZero():
-			r.check(fault.BadInputf("the pending key has no timer").WithFix("copy the file again, with whole lines"),
-				file.name, i+1)
-		case standing == "AddPend":
-			r.hold(state, record, file.name, i+1, due.Add(-holdDown), true)
-		case record != "" && !commented && (standing == "" || standing == "Valid" || standing == "Missing"):
-			r.hold(state, record, file.name, i+1, time.Time{}, false)
-		}
-	}
-	return []*State{state}
 }

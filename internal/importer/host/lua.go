@@ -15,14 +15,19 @@ import (
 // A script reads a configuration in Lua without running it.
 //
 // A call at the top level whose arguments are all constants is a setting: nested calls are
-// its block, and the items of a list are its arguments. Any other statement is harmless
-// unless it mentions a word through which a verdict could change, and then it is a doubt.
+// its block, and the items of a list are its arguments. Any other statement is a doubt if
+// it mentions a word through which a verdict could change, or calls or sets what is not known
+// to be harmless.
 type script struct {
 	*reading
+	// calls also has "NAME=" for a variable of the program that takes a list.
 	calls     table
+	harmless  harmless
 	sensitive []string
 	// constants holds the variables whose values are known.
 	constants map[string]setting
+	// own holds the functions and tables that the script has made.
+	own map[string]bool
 }
 
 // indirection is the words with which Lua reaches code or names that the text does not show.
@@ -30,8 +35,8 @@ var indirection = []string{
 	"dofile", "load", "loadfile", "loadstring", "require", "getfenv", "setfenv", "rawget", "_G", "_ENV",
 }
 
-func (r *reading) newScript(calls table, sensitive ...string) *script {
-	x := &script{r, calls, slices.Concat(sensitive, indirection), map[string]setting{}}
+func (r *reading) newScript(calls table, h harmless, sensitive ...string) *script {
+	x := &script{r, calls, h, slices.Concat(sensitive, indirection), map[string]setting{}, map[string]bool{}}
 	calls["dofile"] = func(s setting) { r.include(s, s.arg(0), x.read) }
 	return x
 }
@@ -60,7 +65,13 @@ func (x *script) read(file source) {
 
 func (x *script) statement(statement ast.Stmt, here setting) {
 	words := map[string]bool{}
-	if !collectWords(reflect.ValueOf(statement), words, 0) {
+	var touched []string
+	if !walk(reflect.ValueOf(statement), 0, func(node any) {
+		if word, ok := node.(string); ok {
+			words[word] = true
+		}
+		touched = append(touched, x.touchedBy(node)...)
+	}) {
 		x.doubtf("%s:%d is Lua that is nested too deeply to read", here.file, here.line)
 		return
 	}
@@ -79,8 +90,18 @@ func (x *script) statement(statement ast.Stmt, here setting) {
 	if isConstant {
 		x.constants[name] = value
 	}
+	if do := x.calls[name+"="]; do != nil {
+		here.name, here.args = name, listed(assigned)
+		do(here)
+	}
 	if i := slices.IndexFunc(x.sensitive, func(word string) bool { return words[word] }); i >= 0 {
 		x.doubtf("%s:%d uses %s in a way that only running it would show", here.file, here.line, x.sensitive[i])
+		return
+	}
+	for _, name := range touched {
+		if !x.isHarmless(name) {
+			x.unknown(here.file, name)
+		}
 	}
 }
 
@@ -128,6 +149,9 @@ func (x *script) constant(expression ast.Expr, s *setting) bool {
 		value, known := x.constants[e.Value]
 		s.args, s.block = append(s.args, value.args...), append(s.block, value.block...)
 		return known && len(s.args)+len(s.block) <= mostValues
+	case *ast.AttrGetExpr: // An action of Knot's that takes no arguments.
+		s.block = append(s.block, setting{name: dottedName(e), file: s.file, line: s.line})
+		return strings.HasPrefix(dottedName(e), "policy.")
 	case *ast.TableExpr:
 		return !slices.ContainsFunc(e.Fields, func(field *ast.Field) bool {
 			return field.Key == nil && !x.constant(field.Value, s)
@@ -145,7 +169,8 @@ func (x *script) constant(expression ast.Expr, s *setting) bool {
 // constructors are Knot's functions whose result stands for their arguments.
 var constructors = []string{
 	"todname", "kres.str2dname", "policy.todnames", "policy.all", "policy.suffix", "policy.pattern", "policy.domains",
-	"policy.FORWARD", "policy.TLS_FORWARD", "policy.STUB", "policy.FLAGS",
+	"policy.FORWARD", "policy.TLS_FORWARD", "policy.STUB", "policy.FLAGS", "policy.rpz", "policy.DENY_MSG",
+	"policy.ANSWER", "policy.REROUTE", "policy.MIRROR",
 }
 
 // call makes a setting of a call, and reports whether all its arguments are known.
@@ -170,30 +195,4 @@ func dottedName(expression ast.Expr) string {
 		}
 	}
 	return ""
-}
-
-// collectWords adds every name and string under a node of the syntax tree, for
-// which the library has no visitor. It reports false if the tree is too deep.
-func collectWords(node reflect.Value, words map[string]bool, depth int) bool {
-	const deepest = 4 * maxNesting // A node is an interface, a pointer, a struct and often a slice.
-	var children []reflect.Value
-	switch node.Kind() {
-	case reflect.String:
-		words[node.String()] = true
-	case reflect.Interface, reflect.Pointer:
-		if !node.IsNil() {
-			children = append(children, node.Elem())
-		}
-	case reflect.Slice:
-		for _, item := range node.Seq2() {
-			children = append(children, item)
-		}
-	case reflect.Struct:
-		for _, field := range node.Fields() {
-			children = append(children, field)
-		}
-	default:
-	}
-	return depth <= deepest &&
-		!slices.ContainsFunc(children, func(child reflect.Value) bool { return !collectWords(child, words, depth+1) })
 }

@@ -1,16 +1,29 @@
 package host
 
 import (
+	"cmp"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 )
 
+var recursorNames = []string{"recursor.yml", "recursor.conf", "recursor.yaml", "recursor.lua"}
+
 var powerDNS = program{
 	software: "powerdns",
-	mains:    []string{"recursor.yml", "recursor.yaml", "recursor.conf", "recursor.lua"},
-	parts:    []string{"recursor.d/*"},
+	mains:    recursorNames,
+	opens: func(r *reading) []string {
+		if r.before(5) {
+			return []string{"recursor.conf", "recursor.lua"}
+		}
+		for _, file := range r.openAll("recursor.conf") {
+			if !isYAML(file) {
+				r.doubtRelease([]string{file.name}, r.folder.matching("recursor.yml"))
+			}
+		}
+		return recursorNames
+	},
+	parts: []string{"recursor.d/*"},
 	openings: []string{
 		"incoming:", "outgoing:", "recursor:", "recordcache:", "validation:", "trustanchors:", "trustanchorfile:",
 		"dnssec=", "local-address=", "allow-from=", "config-dir=", "lua-config-file=", "forward-zones-recurse=",
@@ -26,6 +39,9 @@ type powerDNSReading struct {
 	anchorFile, lua setting
 	// removed is set once a script has cleared the root's anchors.
 	insecure, removed bool
+	addresses         []string
+	port              setting
+	unasked           []setting
 }
 
 // readPowerDNS reads the Recursor's settings, in YAML or the older syntax, and its Lua configuration.
@@ -35,13 +51,14 @@ func readPowerDNS(r *reading, main source) {
 	script := p.newScript()
 	if hasName(main.name, "*.lua") || strings.HasSuffix(opening(firstLine(main.text, "--")), "(") {
 		script.read(main)
-		r.UnnamedForwarder = true
+		r.UnnamedForwarder, r.Configured = true, false
 		if !r.folder.isLone() {
 			r.onlyPart(main.name, "recursor.conf")
 		}
 	} else {
 		p.readSettings(main)
 		p.validate()
+		r.listen(orElse(p.addresses, onLoopback), cmp.Or(parsePort(p.port.arg(0)), DNSPort))
 	}
 	if p.lua.arg(0) != "" && r.Validation != Off {
 		r.include(p.lua, p.lua.arg(0), script.read)
@@ -58,7 +75,7 @@ func readPowerDNS(r *reading, main source) {
 func (p *powerDNSReading) validate() {
 	switch {
 	case p.mode.is("off", "false", "process-no-validate"):
-		p.Validation = Off
+		p.Validation, p.NoSignatures = Off, !p.mode.is("process-no-validate")
 	case p.mode.is("", "process", "log-fail"):
 		p.remark("PowerDNS in the mode process or log-fail enforces validation only for clients that ask for it, " +
 			"and all are taken to ask")
@@ -69,10 +86,26 @@ func (p *powerDNSReading) validate() {
 
 func (p *powerDNSReading) readSettings(main source) {
 	keep := func(place *setting) func(setting) { return func(s setting) { *place = s } }
-	addresses := func(s setting) { p.Addresses = append(p.Addresses, splitList(strings.Join(s.args, " "))...) }
+	addresses := func(s setting) { p.addresses = append(p.addresses, splitList(strings.Join(s.args, " "))...) }
+	hints := func(s setting) {
+		if !s.is("no", "no-refresh") {
+			p.setHints(s)
+		}
+	}
+	unasked := func(s setting) { // It asks its forwarders all the same.
+		p.unasked = append(p.unasked, s)
+	}
+	ownZone := func(s setting) {
+		if s.child("zone").is(".") {
+			p.otherRoot(s)
+		}
+	}
 	algorithms := func(s setting) { p.disableAlgorithms(s, splitList(strings.Join(s.args, " "))) }
 	zones := func(s setting) {
-		for zone := range strings.SplitSeq(s.arg(0), ",") {
+		for zone := range strings.FieldsSeq(strings.ReplaceAll(s.arg(0), ",", " ")) {
+			if !strings.Contains(zone, "=") {
+				p.doubtf("%s has a zone without \"=\" in %s, so the Recursor does not start", s.file, s.name)
+			}
 			p.forwardZone(s, zone, strings.Contains(s.name, "recurse"))
 		}
 	}
@@ -82,17 +115,24 @@ func (p *powerDNSReading) readSettings(main source) {
 		}
 	}
 	settings := table{
-		"dnssec.validation":              keep(&p.mode),
-		"dnssec.trustanchorfile":         keep(&p.anchorFile),
-		"recursor.lua_config_file":       keep(&p.lua),
-		"dnssec.disabled_algorithms":     algorithms,
-		"outgoing.edns_bufsize":          p.setEDNS,
-		"recordcache.max_ttl":            p.setMaxTTL,
-		"incoming.listen":                addresses,
-		"recursor.forward_zones":         func(s setting) { p.forwardYAML(s, s.child("recurse").is("true")) },
-		"recursor.forward_zones_recurse": func(s setting) { p.forwardYAML(s, true) },
-		"recursor.forward_zones_file":    zonesFile,
-		"dnssec.negative_trustanchors":   func(s setting) { p.insecure = p.insecure || s.child("name").is(".") },
+		"dnssec.validation":                 keep(&p.mode),
+		"dnssec.trustanchorfile":            keep(&p.anchorFile),
+		"recursor.lua_config_file":          keep(&p.lua),
+		"dnssec.disabled_algorithms":        algorithms,
+		"outgoing.edns_bufsize":             p.setEDNS,
+		"recordcache.max_ttl":               p.setMaxTTL,
+		"incoming.listen":                   addresses,
+		"incoming.port":                     keep(&p.port),
+		"incoming.udp_truncation_threshold": p.setMaxReply,
+		"outgoing.dont_query":               unasked,
+		"recursor.minimum_ttl_override":     p.setMinTTL,
+		"recursor.hint_file":                hints,
+		"recursor.auth_zones":               ownZone,
+		"recordcache.zonetocaches":          ownZone,
+		"recursor.forward_zones":            func(s setting) { p.forwardYAML(s, s.child("recurse").is("true")) },
+		"recursor.forward_zones_recurse":    func(s setting) { p.forwardYAML(s, true) },
+		"recursor.forward_zones_file":       zonesFile,
+		"dnssec.negative_trustanchors":      func(s setting) { p.insecure = p.insecure || s.child("name").is(".") },
 		"dnssec.trustanchors": func(s setting) {
 			if s.child("name").is(".") {
 				if p.BuiltIn { // The entries replace the built-in anchors, and add up.
@@ -111,37 +151,35 @@ func (p *powerDNSReading) readSettings(main source) {
 		"edns-outgoing-bufsize":      p.setEDNS,
 		"max-cache-ttl":              p.setMaxTTL,
 		"local-address":              addresses,
-		"local-address+":             addresses,
+		"local-port":                 keep(&p.port),
+		"udp-truncation-threshold":   p.setMaxReply,
+		"dont-query":                 unasked,
+		"minimum-ttl-override":       p.setMinTTL,
+		"hint-file":                  hints,
+		"auth-zones":                 zones,
 		"forward-zones":              zones,
-		"forward-zones+":             zones,
 		"forward-zones-recurse":      zones,
-		"forward-zones-recurse+":     zones,
 		"forward-zones-file":         zonesFile,
 	}
-	if !isYAML(main) {
-		all := p.parse(main, parseAssignments)
-		p.includeDirectory(setting{block: all}.child("include-dir"), "*.conf", func(file source) {
-			all = append(all, p.parse(file, parseAssignments)...)
-		})
+	if isYAML(main) {
+		all := p.gatherYAML(main)
+		p.vouch(harmlessInPowerDNS(), "", all, settings)
+		settings.apply("", all)
+	} else {
+		all := p.gatherAssignments(main)
+		p.vouch(harmlessInOldPowerDNS(), "", all, older)
 		older.apply("", all)
-		return
 	}
-	all := mergeYAML(nil, p.parse(main, parseYAML))
-	p.includeDirectory(setting{block: all}.child("recursor").child("include_dir"), "*.yml", func(file source) {
-		all = mergeYAML(all, p.parse(file, parseYAML))
-	})
-	settings.apply("", all)
-}
-
-func (p *powerDNSReading) includeDirectory(s setting, pattern string, read func(source)) {
-	if s.arg(0) != "" {
-		p.include(s, path.Join(s.arg(0), pattern), read)
+	for _, s := range p.unasked {
+		if len(p.Forwarders) == 0 {
+			p.obstruct(s, splitList(strings.Join(s.args, " "))...)
+		}
 	}
 }
 
 // forwardZone reads "ZONE=ADDRESS;ADDRESS". A plus before the zone asks for recursion.
 func (p *powerDNSReading) forwardZone(s setting, text string, recurse bool) {
-	if zone, servers, _ := strings.Cut(text, "="); strings.Trim(zone, "+^ ") == "." {
+	if zone, servers, _ := strings.Cut(text, "="); slices.Contains([]string{".", ""}, strings.Trim(zone, "+^ ")) {
 		p.forwardRoot(s, splitList(servers), recurse || strings.Contains(zone, "+"))
 	}
 }
@@ -155,7 +193,7 @@ func (p *powerDNSReading) forwardYAML(s setting, recurse bool) {
 // forwardRoot takes the servers for caches only if they are asked to recurse.
 func (p *powerDNSReading) forwardRoot(s setting, servers []string, recurse bool) {
 	if recurse {
-		p.Forwarders = servers
+		p.Forwarders = endpoints(servers, DNSPort)
 	} else {
 		p.otherRoot(s)
 	}
@@ -194,5 +232,5 @@ func (p *powerDNSReading) newScript() *script {
 		"clearNTA":                 forRoot(func(setting) { p.insecure = false }),
 		"readTrustAnchorsFromFile": func(s setting) { p.anchorFile = s },
 	}
-	return p.reading.newScript(calls, slices.Sorted(maps.Keys(calls))...)
+	return p.reading.newScript(calls, harmlessInPowerDNS(), slices.Sorted(maps.Keys(calls))...)
 }

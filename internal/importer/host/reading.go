@@ -3,7 +3,6 @@ package host
 import (
 	"fmt"
 	"math"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,14 +15,14 @@ import (
 
 // A setting is one statement of a configuration, in any syntax.
 type setting struct {
-	// name is in lower case, except in Lua and systemd's files.
+	// name is in lower case, except in Lua, and where the program tells the cases apart.
 	name  string
 	args  []string
 	block []setting
 	// overrides is set for YAML's !override, which replaces what earlier files gave.
 	overrides bool
-	// isMap tells a YAML map from one of a list of them.
-	isMap bool
+	// isMap is set for a YAML map, and inList for one of a list of them.
+	isMap, inList bool
 
 	file string
 	line int
@@ -63,6 +62,9 @@ func (t table) apply(prefix string, settings []setting) {
 	}
 }
 
+// ignore is the entry of a setting that is read elsewhere.
+func ignore(setting) {}
+
 // A parser turns a file into settings.
 type parser func(source) ([]setting, error)
 
@@ -77,8 +79,14 @@ type reading struct {
 	broken *fault.Error
 	// including holds the files whose includes are being read.
 	including []string
-	// directory is where the program looks for relative paths, if its configuration says so.
-	directory string
+	// main is the configuration's first file. Relative paths lie beside it, unless it names a directory.
+	main, directory string
+	// jail is the directory that the program takes for the root of the file system, if any.
+	jail string
+	// These bear on its way to the key set.
+	hints          setting
+	obstacles      []obstacle
+	noIPv4, noIPv6 bool
 	// unusual is set for a single file whose name does not show that it is the main one.
 	unusual bool
 	// servesNobody is set for a program whose DNS is switched off, and idle for one that nobody has set to validate.
@@ -89,7 +97,7 @@ type reading struct {
 const maxDoubts = 8
 
 func note(list *[]string, format string, args ...any) {
-	if len(*list) == maxDoubts {
+	if len(*list) >= maxDoubts {
 		return
 	}
 	if text := fmt.Sprintf(format, args...); !slices.Contains(*list, text) {
@@ -168,19 +176,14 @@ func (r *reading) anchorFiles(s setting, pattern string, read func(source)) {
 		if strings.TrimSpace(file.text) == "" {
 			note(&r.anchorDoubts, "%s is empty, as a full disk or a failed copy leaves it", file.name)
 		}
+		if dnskey.IsXML([]byte(file.text)) {
+			note(&r.anchorDoubts, "%s is XML, which the program does not read", file.name)
+		}
 		read(file)
 	})
 }
 
 func (r *reading) setDirectory(s setting) { r.directory = withSlashes(s.arg(0)) }
-
-// onHost returns the path that a program would open. Beside a single file there is only one place to look.
-func (r *reading) onHost(name string) string {
-	if path.IsAbs(withSlashes(name)) || !path.IsAbs(r.directory) || r.folder.alone != "" {
-		return name
-	}
-	return path.Join(r.directory, name)
-}
 
 func (r *reading) eachFile(s setting, pattern string, doubts *[]string, read func(source)) {
 	r.folder.opened++
@@ -188,7 +191,7 @@ func (r *reading) eachFile(s setting, pattern string, doubts *[]string, read fun
 		r.doubtf("it is over the limit of %d files", maxOpened)
 		return
 	}
-	names, ok := r.folder.expand(s.file, r.onHost(pattern))
+	names, ok := r.folder.expand(r.main, r.onHost(pattern))
 	if !ok {
 		note(doubts, "%s names %s, which is not among the host's files", s.file, input.Quote(pattern))
 		return
@@ -214,22 +217,28 @@ func (r *reading) flag(s setting) bool {
 	return s.isOn()
 }
 
-// setEDNS takes bytes, or Knot's "1232B" and "4K".
-func (r *reading) setEDNS(s setting) {
+func (r *reading) setEDNS(s setting)     { r.EDNS = r.packetSize(s) }
+func (r *reading) setMaxReply(s setting) { r.MaxReply = r.packetSize(s) }
+func (r *reading) setMaxTTL(s setting)   { r.MaxTTL = max(r.seconds(s), 1) }
+func (r *reading) setMinTTL(s setting)   { r.MinTTL = r.seconds(s) }
+func (r *reading) setHints(s setting)    { r.hints = s }
+
+// packetSize takes bytes, or Knot's "1232B" and "4K".
+func (r *reading) packetSize(s setting) int {
 	digits, kilo := strings.CutSuffix(strings.TrimSuffix(strings.ToUpper(s.arg(0)), "B"), "K")
 	size, err := strconv.ParseUint(digits, 10, 32)
 	if err != nil {
 		r.badValue(s)
-		return
+		return 0
 	}
 	if kilo {
 		size <<= 10
 	}
-	r.EDNS = int(min(max(size, 512), math.MaxUint16))
+	return int(min(max(size, 512), math.MaxUint16))
 }
 
-// setMaxTTL takes seconds, a duration with units, or BIND's "P1D" and "PT12H".
-func (r *reading) setMaxTTL(s setting) {
+// seconds takes a number, a duration with units, or BIND's "P1D" and "PT12H".
+func (r *reading) seconds(s setting) int64 {
 	text := strings.ToLower(s.arg(0))
 	if period, iso := strings.CutPrefix(text, "p"); iso {
 		days, clock, _ := strings.Cut(period, "t")
@@ -241,12 +250,10 @@ func (r *reading) setMaxTTL(s setting) {
 	seconds, err := input.ParseDuration(text)
 	if err != nil || seconds < 0 {
 		r.badValue(s)
-		return
+		return 0
 	}
-	r.MaxTTL = max(seconds, 1)
+	return seconds
 }
-
-func (r *reading) addAddresses(s setting) { r.Addresses = append(r.Addresses, s.args...) }
 
 // disableAlgorithms doubts a resolver that has switched off an algorithm which the root may use.
 func (r *reading) disableAlgorithms(s setting, names []string) {

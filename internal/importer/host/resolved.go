@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,34 +20,35 @@ var resolved = program{
 
 // readResolved follows resolved.conf(5), systemd.network(5) and dnssec-trust-anchors.d(5).
 func readResolved(r *reading, main source) {
+	anchorFiles := r.dropIns("dnssec-trust-anchors.d", "*.positive")
+	if hasName(main.name, "*.positive") {
+		anchorFiles, r.Configured = []source{main}, false
+	}
+	var global []setting
+	for _, file := range append([]source{main}, r.dropIns("systemd/resolved.conf.d", "*.conf")...) {
+		global = append(global, r.parse(file, parseSections)...)
+	}
 	var mode setting
-	var linkModes []setting
-	addServers := func(s setting) { r.Forwarders = append(r.Forwarders, strings.Fields(s.arg(0))...) }
 	settings := table{
 		"Resolve.DNSSEC": func(s setting) {
 			if isDNSSECMode(s) { // It skips a value that it cannot parse.
 				mode = s
 			}
 		},
-		"Resolve.DNS": func(s setting) {
-			if s.arg(0) == "" {
-				r.Forwarders = nil
-			}
-			addServers(s)
+		"Resolve.DNSStubListenerExtra": func(s setting) {
+			r.listen([]string{strings.TrimPrefix(strings.TrimPrefix(s.arg(0), "udp:"), "tcp:")}, DNSPort)
 		},
-		"Network.DNSSEC": func(s setting) { linkModes = append(linkModes, s) },
-		"Network.DNS":    addServers,
+		"Resolve.DNS": ignore, "Resolve.Domains": ignore, "Resolve.DNSOverTLS": ignore,
 	}
-	anchorFiles, anchorsOnly := r.dropIns("*.positive"), hasName(main.name, "*.positive")
-	if anchorsOnly {
-		anchorFiles = []source{main}
-	}
-	for _, file := range slices.Concat([]source{main}, r.dropIns("resolved.conf.d/*.conf"),
-		r.dropIns("*.network"), r.dropIns("*.network.d/*.conf")) {
-		settings.apply("", r.parse(file, parseSections))
-	}
+	settings.apply("", global)
+	// It skips other sections, and keys that are not written as all of its own are.
+	r.vouch(harmlessInResolved(), "", slices.DeleteFunc(slices.Clone(global), func(s setting) bool {
+		return !resolvedKey.MatchString(s.name)
+	}), settings)
+	r.listen([]string{"127.0.0.53", "127.0.0.54"}, DNSPort)
 	r.readPositive(anchorFiles)
-	r.UnnamedForwarder = len(r.Forwarders) == 0
+	links := r.readLinks()
+	r.routeResolved(setting{block: global}, links)
 
 	switch {
 	case mode.is("allow-downgrade"):
@@ -59,27 +61,53 @@ func readResolved(r *reading, main source) {
 		r.doubtf("its files do not set DNSSEC, whose default depends on the distribution")
 		r.idle = len(anchorFiles) == 0
 	}
-	for _, link := range linkModes {
-		if isDNSSECMode(link) && link.isOff() != (r.Validation == Off) {
-			r.doubtf("%s sets DNSSEC for one link, which a row cannot describe", link.file)
-			r.idle = r.idle && link.isOff()
+	for _, link := range links {
+		if own := link.child("Network.DNSSEC"); isDNSSECMode(own) && own.isOff() != (r.Validation == Off) {
+			r.doubtf("%s sets DNSSEC for one link, which a row cannot describe", own.file)
+			r.idle = r.idle && own.isOff()
+		}
+		if slices.Contains(link.words("Network.DNSSECNegativeTrustAnchors"), ".") {
+			r.doubtf("%s declares the root insecure for one link, which a row cannot describe", link.file)
 		}
 	}
-	for _, file := range r.dropIns("*.negative") {
+	for _, file := range r.dropIns("dnssec-trust-anchors.d", "*.negative") {
 		if slices.Contains(names(r.parse(file, parseAssignments)), ".") {
 			r.Validation = Off
 		}
 	}
+	r.NoSignatures = r.Validation == Off
 }
+
+var resolvedKey = regexp.MustCompile(`^Resolve\.[A-Z]`)
 
 func isDNSSECMode(s setting) bool { return s.isOn() || s.isOff() || s.is("allow-downgrade") }
 
-// dropIns returns some of the folder's files in the order of their names. Of two with one name,
-// that in /etc hides the other.
-func (r *reading) dropIns(pattern string) (files []source) {
-	names := r.folder.matching(pattern)
-	// The list is sorted by path, which has etc before run and usr.
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(path.Base(a), path.Base(b)) })
+// systemdPlaces are where systemd looks for a directory. A file in one hides its namesakes in the later ones.
+var systemdPlaces = []string{"/etc", "/run", "/usr/local/lib", "/usr/lib", "/lib"}
+
+// dropIns returns the files of one of systemd's directories, in the order of their names.
+func (r *reading) dropIns(directory, pattern string) (files []source) {
+	if pattern == "*.conf" { // That alone does not tell them from any other program's.
+		pattern = path.Base(directory) + "/" + pattern
+	}
+	places := map[string]int{}
+	var names []string
+	for _, name := range r.folder.matching(pattern) {
+		places[name] = slices.IndexFunc(systemdPlaces, func(place string) bool {
+			return path.Dir(name) == "." || standsFor(path.Dir(name), path.Join(place, directory), cmp.Or(r.main, name))
+		})
+		switch {
+		case places[name] >= 0:
+			names = append(names, name)
+		case inPlace(name):
+			r.remark(name + " is not in a place that systemd reads, so it was left out")
+		default:
+			r.doubtf("the copy does not show whether %s is in a place that systemd reads", name)
+		}
+	}
+	slices.SortFunc(names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(path.Base(a), path.Base(b)), cmp.Compare(places[a], places[b]), cmp.Compare(a, b))
+	})
 	for _, name := range slices.CompactFunc(names, func(a, b string) bool { return path.Base(a) == path.Base(b) }) {
 		if file, ok := r.open(name); ok {
 			files = append(files, file)
@@ -88,6 +116,9 @@ func (r *reading) dropIns(pattern string) (files []source) {
 	return files
 }
 
+// positiveLine is narrower than a zone file's: it has no TTL, no brackets and no remark.
+var positiveLine = regexp.MustCompile(`(?i)^\S+\s+IN\s+(DS(\s+\S+){3}[\s0-9a-f]+|DNSKEY(\s+\S+){3}[\s\w+/=]+)$`)
+
 // readPositive reads one record from each line. Comments may also start with "#".
 func (r *reading) readPositive(files []source) {
 	var digests, wholeKeys []dnskey.Key
@@ -95,6 +126,10 @@ func (r *reading) readPositive(files []source) {
 		for i, line := range strings.Split(file.text, "\n") {
 			line = strings.TrimSpace(line)
 			if line == "" || line[0] == '#' || line[0] == ';' {
+				continue
+			}
+			if !positiveLine.MatchString(line) {
+				r.remark(file.name + " has a line that systemd-resolved skips")
 				continue
 			}
 			for _, key := range r.scan(line, file.name, i+1) {

@@ -107,7 +107,7 @@ func parseAssignments(file source) (settings []setting, err error) {
 			words = append(words, word)
 		}
 		name, value, assigned := strings.Cut(strings.Join(words, " "), "=")
-		s := setting{name: strings.ToLower(strings.TrimSpace(name)), file: file.name, line: line}
+		s := setting{name: strings.TrimSpace(name), file: file.name, line: line}
 		if assigned {
 			s.args = []string{strings.Trim(value, ` "`)}
 		}
@@ -147,6 +147,9 @@ func parseSections(file source) (settings []setting, err error) {
 	return settings, nil
 }
 
+// shortNames are those of Unbound's settings that are no longer than a part of an IPv6 address.
+var shortNames = []string{"name", "port", "view", "rpz", "url", "tags", "nsid", "ede"}
+
 // parseColons reads Unbound's "name: value". Its clauses have no end, and go on
 // into an included file, so they are settings like the rest and there are no blocks.
 func parseColons(file source) (settings []setting, err error) {
@@ -154,8 +157,8 @@ func parseColons(file source) (settings []setting, err error) {
 	for _, t := range tokens {
 		name, value, colon := strings.Cut(t.text, ":")
 		// An IPv6 address has colons too.
-		if colon && !t.quoted && (t.first || len(name) > len("ffff") || strings.EqualFold(name, "name")) {
-			settings = append(settings, setting{name: strings.ToLower(name), file: file.name, line: t.line})
+		if colon && !t.quoted && (t.first || len(name) > len("ffff") || slices.Contains(shortNames, name)) {
+			settings = append(settings, setting{name: name, file: file.name, line: t.line})
 			t.text = value
 			if value == "" {
 				continue

@@ -1,12 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"slices"
-	"strconv"
 	"strings"
-
-	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/rfc5011"
 )
 
 var unbound = program{
@@ -20,93 +17,190 @@ var unbound = program{
 	read: readUnbound,
 }
 
-// unboundZone is a forward-zone, stub-zone or auth-zone clause.
-type unboundZone struct {
-	clause  setting
-	name    string
+// unboundClause is a clause with what matters of it, if it is a zone's.
+type unboundClause struct {
+	setting
+	zone    string
 	servers []string
 	// first is set if it turns to the root's servers when these fail.
 	first bool
+	// unused is set for a copy of a zone from which it does not resolve.
+	unused   bool
+	tls, tcp bool
 }
 
-// replacesRoot reports whether the resolver depends on another source of the root zone. A copy with
-// a fallback (RFC 8806) is none.
-func (z unboundZone) replacesRoot() bool {
-	return z.name == "." && !z.first && (z.clause.name == "auth-zone" || z.clause.name == "stub-zone")
+type unboundReading struct {
+	*reading
+	settings table
+	clauses  []unboundClause
+	// Anchors are loaded once the whole configuration, and so its directory, is known.
+	anchors []setting
+	// last holds the settings of which only the last counts.
+	last       map[string]setting
+	interfaces []string
 }
 
 // readUnbound follows unbound.conf(5).
 func readUnbound(r *reading, main source) {
-	var (
-		settings             table
-		zones                = []unboundZone{{}}
-		validator            = true
-		permissive, stripped bool
-		// Anchors are loaded once the whole configuration, and so its directory, is known.
-		anchors []setting
-	)
-	zone := func() *unboundZone { return &zones[len(zones)-1] }
-	read := func(file source) { settings.apply("", r.parse(file, parseColons)) }
-	include := func(s setting) { r.include(s, s.arg(0), read) }
-	clause := func(s setting) { zones = append(zones, unboundZone{clause: s}) }
-	server := func(s setting) { zone().servers = append(zone().servers, s.arg(0)) }
-	first := func(s setting) { zone().first = r.flag(s) }
-	anchor := func(s setting) { anchors = append(anchors, s) }
-	unless := func(usual ...string) func(setting) {
-		return func(s setting) {
-			if !s.is(usual...) {
-				r.unmodelled(s)
-			}
+	u := &unboundReading{reading: r, clauses: []unboundClause{{}}, last: map[string]setting{}}
+	u.settings = u.table()
+	u.read(main)
+	r.checkCommandLine("unbound")
+	r.jail = withSlashes(u.last["chroot"].arg(0))
+	r.loadUnboundAnchors(u.anchors)
+
+	port := cmp.Or(parsePort(u.last["port"].arg(0)), DNSPort)
+	if u.last["interface-automatic"].isOn() {
+		u.interfaces = append(u.interfaces, onAny...)
+		for _, other := range splitList(u.last["interface-automatic-ports"].arg(0)) {
+			r.listen(onAny, parsePort(other))
 		}
 	}
-	settings = table{
-		"include":          include,
-		"include-toplevel": include,
-		"directory":        r.setDirectory,
+	r.listen(orElse(u.interfaces, onLoopback), port)
+	u.route()
+	switch {
+	case !u.hasValidator():
+		r.Validation = Off
+	// Without that hardening, a key set that does not verify makes the zone insecure.
+	case u.last["val-permissive-mode"].isOn() || u.last["harden-dnssec-stripped"].isOff():
+		r.Validation = Permissive
+	}
+}
 
-		"module-config": func(s setting) {
-			validator = strings.Contains(strings.ToLower(strings.Join(s.args, " ")), "validator")
+func (u *unboundReading) clause() *unboundClause { return &u.clauses[len(u.clauses)-1] }
+
+func (u *unboundReading) table() table {
+	begin := func(s setting) { u.clauses = append(u.clauses, unboundClause{setting: s}) }
+	server := func(s setting) { u.clause().servers = append(u.clause().servers, s.arg(0)) }
+	first := func(s setting) { u.clause().first = u.flag(s) }
+	tls := func(s setting) { u.clause().tls = u.flag(s) }
+	anchor := func(s setting) { u.anchors = append(u.anchors, s) }
+	listen := func(s setting) { u.interfaces = append(u.interfaces, s.args...) }
+	keep := func(s setting) { u.last[s.name] = s }
+	keepFlag := func(s setting) {
+		u.flag(s)
+		keep(s)
+	}
+	return table{
+		"include": func(s setting) { u.include(s, s.arg(0), u.read) },
+		"include-toplevel": func(s setting) {
+			u.include(s, s.arg(0), func(file source) {
+				begin(setting{})
+				u.read(file)
+			})
 		},
-		"val-permissive-mode":    func(s setting) { permissive = r.flag(s) },
-		"harden-dnssec-stripped": func(s setting) { stripped = !r.flag(s) },
-		"harden-algo-downgrade":  func(s setting) { r.NeedsEveryAlgorithm = r.flag(s) },
-		"ignore-cd-flag":         func(s setting) { r.Strict = r.flag(s) },
-		"disable-edns-do":        unless("no"),
-		"val-override-date":      unless("", "0"),
-		"tcp-upstream":           unless("no"),
-		"do-udp":                 unless("yes"),
-		"add-holddown":           unless(strconv.FormatInt(rfc5011.HoldDown, 10)),
+		"directory": u.setDirectory,
+		"chroot":    keep,
+
+		"module-config":       keep,
+		"val-permissive-mode": keepFlag, "harden-dnssec-stripped": keepFlag,
+		"harden-algo-downgrade": func(s setting) { u.NeedsEveryAlgorithm = u.flag(s) },
+		"ignore-cd-flag":        func(s setting) { u.Strict = u.flag(s) },
 
 		"trust-anchor": anchor, "trust-anchor-file": anchor,
 		"auto-trust-anchor-file": anchor, "trusted-keys-file": anchor,
 
-		"edns-buffer-size": r.setEDNS,
-		"cache-max-ttl":    r.setMaxTTL,
-		"do-tcp":           func(s setting) { r.NoTCP = !r.flag(s) },
-		"interface":        r.addAddresses,
-		"ip-address":       r.addAddresses,
+		"edns-buffer-size": u.setEDNS, "max-udp-size": u.setMaxReply,
+		"cache-max-ttl": u.setMaxTTL, "cache-min-ttl": u.setMinTTL,
+		"do-tcp":       func(s setting) { u.NoTCP = !u.flag(s) },
+		"do-ip4":       func(s setting) { u.noIPv4 = !u.flag(s) },
+		"do-ip6":       func(s setting) { u.noIPv6 = !u.flag(s) },
+		"tls-upstream": keepFlag, "ssl-upstream": keepFlag,
+		"do-not-query-localhost": keepFlag,
+		"do-not-query-address":   func(s setting) { u.obstruct(s, s.args...) },
+		"root-hints":             u.setHints,
+		"local-zone":             u.localZone,
+		"local-data":             u.localData,
 
-		"forward-zone": clause, "stub-zone": clause, "auth-zone": clause, "view": clause, "rpz": clause,
-		"name":          func(s setting) { zone().name = s.arg(0) },
-		"forward-addr":  server,
-		"forward-host":  server,
+		"interface": listen, "ip-address": listen,
+		"port": keep, "interface-automatic": keepFlag, "interface-automatic-ports": keep,
+
+		"server": begin, "remote-control": begin, "forward-zone": begin, "stub-zone": begin, "auth-zone": begin,
+		"view": begin, "rpz": begin, "python": begin, "dynlib": begin, "dnstap": begin, "cachedb": begin,
+		"dnscrypt": begin, "ipset": begin,
+
+		"name":         func(s setting) { u.clause().zone = s.arg(0) },
+		"forward-addr": server, "forward-host": server, "primary": server, "master": server, "url": server,
 		"forward-first": first, "stub-first": first, "fallback-enabled": first,
+		"forward-tls-upstream": tls, "forward-ssl-upstream": tls,
+		"forward-tcp-upstream": func(s setting) { u.clause().tcp = u.flag(s) },
+		"for-upstream":         func(s setting) { u.clause().unused = !u.flag(s) },
 	}
-	read(main)
-	r.loadUnboundAnchors(anchors)
-	for _, z := range zones { // The last clause for a name counts.
-		if z.name == "." && z.clause.name == "forward-zone" {
-			r.Forwarders, r.ForwardFirst = z.servers, z.first
+}
+
+// unboundClauseWords begin the names of all the settings that some clauses can have.
+var unboundClauseWords = map[string][]string{
+	"forward-zone": {"name", "forward"}, "stub-zone": {"name", "stub"}, "remote-control": {"control", "server"},
+}
+
+func (u *unboundReading) read(file source) {
+	settings := u.parse(file, parseColons)
+	u.vouch(harmlessInUnbound(), "", settings, u.settings)
+	for i, s := range settings {
+		clauses, within := len(u.clauses), u.clause().name
+		u.settings.apply("", settings[i:i+1])
+		word, _, _ := strings.Cut(s.name, "-")
+		words := unboundClauseWords[within]
+		if words != nil && len(u.clauses) == clauses && word != "include" && !slices.Contains(words, word) {
+			u.doubtf("%s has %s in a %s clause, so Unbound does not start", s.file, s.name, within)
 		}
 	}
-	if i := slices.IndexFunc(zones, unboundZone.replacesRoot); i >= 0 {
-		r.otherRoot(zones[i].clause)
+}
+
+func (u *unboundReading) localZone(s setting) {
+	passing := []string{"transparent", "typetransparent", "always_transparent", "inform", "nodefault", "noview"}
+	if s.is(".") && !slices.Contains(passing, s.arg(1)) && u.clause().name != "view" {
+		u.unmodelled(s)
 	}
-	switch {
-	case !validator:
-		r.Validation = Off
-	case permissive || stripped: // Without that hardening, a key set that does not verify makes the zone insecure.
-		r.Validation = Permissive
+}
+
+func (u *unboundReading) localData(s setting) {
+	if words := strings.Fields(s.arg(0)); len(words) > 0 && words[0] == "." {
+		u.unmodelled(s)
+	}
+}
+
+// hasValidator reads module-config. A query passes the modules in order, and ends at the iterator.
+func (u *unboundReading) hasValidator() bool {
+	s, given := u.last["module-config"]
+	if !given {
+		return true
+	}
+	modules := strings.Fields(strings.Join(s.args, " "))
+	known := []string{"validator", "subnetcache", "respip", "dns64", "cachedb", "ipset", "ipsecmod"}
+	end := slices.IndexFunc(modules, func(module string) bool { return !slices.Contains(known, module) })
+	if end < 0 || !slices.Equal(modules[end:], []string{"iterator"}) {
+		u.unmodelled(s)
+	}
+	return slices.Contains(modules, "validator")
+}
+
+// route finds whom it asks for the root's keys. The last clause for a name counts.
+func (u *unboundReading) route() {
+	var forward unboundClause
+	for _, c := range u.clauses {
+		switch {
+		case c.zone == "" && strings.HasSuffix(c.name, "-zone"):
+			u.doubtf("%s has a %s without a name", c.file, c.name)
+		case c.zone != ".":
+		case c.name == "forward-zone":
+			forward = c
+		// A copy that is kept up to date and has a fallback (RFC 8806) changes nothing.
+		case c.name == "stub-zone", c.name == "auth-zone" && !c.unused && (!c.first || len(c.servers) == 0):
+			u.otherRoot(c.setting)
+		}
+	}
+	port := uint16(DNSPort)
+	alwaysTLS := u.last["tls-upstream"].isOn() || u.last["ssl-upstream"].isOn()
+	if forward.tls || alwaysTLS {
+		port = tlsPort
+	}
+	u.Forwarders, u.ForwardFirst = endpoints(forward.servers, port), forward.first && !alwaysTLS
+	if alwaysTLS && len(u.Forwarders) == 0 || u.NoTCP && (port == tlsPort || forward.tcp) {
+		u.doubtf("%s makes it ask over TLS or TCP where it cannot", u.main)
+	}
+	if !u.last["do-not-query-localhost"].isOff() && slices.ContainsFunc(u.Forwarders, Endpoint.IsLoopback) {
+		u.doubtf("%s forwards to its own machine without do-not-query-localhost: no", forward.file)
 	}
 }
 
@@ -135,69 +229,4 @@ func (r *reading) loadUnboundAnchors(settings []setting) {
 			r.anchorFiles(s, s.arg(0), func(file source) { r.readKeyList(file, staticUpdates(s.arg(0))) })
 		},
 	}.apply("", settings)
-}
-
-// isUnboundKeyList reports whether text is a trusted-keys statement under comments that BIND would refuse.
-func isUnboundKeyList(text string) bool {
-	return strings.HasPrefix(strings.TrimSpace(text), ";") &&
-		strings.HasPrefix(opening(firstLine(text, ";")), "trusted-keys")
-}
-
-// readKeyList reads a file of BIND's trusted-keys statements as Unbound does.
-func (r *reading) readKeyList(file source, updates string) {
-	var kept strings.Builder
-	for line := range strings.Lines(file.text) {
-		if strings.HasPrefix(strings.TrimSpace(line), ";") {
-			line = "\n"
-		}
-		kept.WriteString(line)
-	}
-	table{"trusted-keys": func(s setting) {
-		for _, entry := range s.block {
-			keys, _ := r.bindAnchor(entry)
-			r.trust(keys, updates)
-		}
-	}}.apply("", r.parse(source{file.name, kept.String()}, parseBraces))
-}
-
-// Packages ship files that were made from Unbound's state and keep its remarks. Only a running
-// Unbound writes the header.
-var unboundState = stateFormat{
-	software: "unbound",
-	matches: func(text string) bool {
-		return strings.Contains(text, "; autotrust trust anchor file") || strings.Contains(text, ";;id:")
-	},
-	read: readUnboundState,
-}
-
-func readUnboundState(r *reading, file source) []*State {
-	const addPending, valid, missing = 1, 2, 3
-	state := &State{
-		LastProbe: timeAfter(file.text, ";;last_queried:"), LastSuccess: timeAfter(file.text, ";;last_success:"),
-	}
-	_, id, _ := strings.Cut(file.text, ";;id:")
-	if zone := strings.Fields(firstLine(id, ";")); len(zone) > 0 && zone[0] != "." {
-		return nil
-	}
-	blank := !strings.Contains(file.text, ";;REVOKED")
-	for i, line := range strings.Split(file.text, "\n") {
-		line = strings.TrimSpace(line)
-		if line == "" || line[0] == ';' || strings.Contains(line, "RRSIG") && !strings.Contains(line, ";;") {
-			continue
-		}
-		blank = false
-		switch code, since := numberAfter(line, ";;state="), timeAfter(line, ";;lastchange="); {
-		case code < 0 && strings.Contains(line, "DNSKEY"), code >= 0 && since.IsZero():
-			// Taking a cut-off line for a trusted key would hide a hold-down.
-			r.check(fault.BadInputf("the key's state or timer is missing").
-				WithFix("copy the file again, with whole lines"), file.name, i+1)
-		case code < 0, code == addPending, code == valid, code == missing:
-			r.hold(state, line, file.name, i+1, since, code == addPending)
-		}
-	}
-	if blank {
-		note(&r.anchorDoubts, "%s has lost its keys", file.name)
-		return nil
-	}
-	return []*State{state}
 }

@@ -27,7 +27,8 @@ func yamlSettings(file string, parent input.Value) (settings []setting) {
 		for _, item := range entry.Value.List() {
 			switch {
 			case item.IsMap():
-				block := setting{name: plain.name, isMap: entry.Value.IsMap(), file: file, line: item.Line()}
+				block := setting{name: plain.name, file: file, line: item.Line()}
+				block.isMap, block.inList = entry.Value.IsMap(), !entry.Value.IsMap()
 				block.block = yamlSettings(file, item)
 				settings = append(settings, block)
 			case !item.IsList():

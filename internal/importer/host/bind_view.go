@@ -1,0 +1,159 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// bindView is what one view's settings leave to be decided together.
+type bindView struct {
+	*reading
+	recurses, excepted bool
+	// last holds the settings of which the innermost counts.
+	last      map[string]setting
+	acls      map[string][]setting
+	rootZones []setting
+}
+
+// readBINDView takes the settings from the outermost scope to the innermost, which wins.
+func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
+	v := &bindView{reading: r, recurses: true, last: map[string]setting{}, acls: map[string][]setting{}}
+	settings := v.table()
+	for _, scope := range scopes {
+		v.checkRepeats(scope)
+		r.vouch(harmlessInBIND(), "", scope, settings)
+		for i, s := range scope {
+			if settings[s.name] != nil {
+				settings.apply("", scope[i:i+1])
+			}
+		}
+	}
+	if len(r.Listens) == 0 {
+		r.listen(onAny, DNSPort)
+	}
+	v.route()
+	v.validate(r.unusual && len(scopes[0]) == 0)
+	return v.recurses && !slices.Equal(names(v.last["allow-recursion"].block), []string{"none"})
+}
+
+func (v *bindView) table() table {
+	keep := func(s setting) { v.last[s.name] = s }
+	anchors := func(s setting) {
+		for _, entry := range s.block {
+			v.trust(v.bindAnchor(entry))
+		}
+	}
+	listen := func(s setting) {
+		addresses := slices.DeleteFunc(names(s.block), func(name string) bool { return name == "none" })
+		v.listen(addresses, bindPort(s, DNSPort))
+	}
+	return table{
+		"recursion":       func(s setting) { v.recurses = v.flag(s) },
+		"allow-recursion": keep,
+		"dnssec-enable":   keep, "dnssec-validation": keep,
+		"validate-except": func(s setting) { v.excepted = slices.Contains(names(s.block), ".") },
+		"disable-algorithms": func(s setting) {
+			if s.is(".") {
+				v.disableAlgorithms(s, names(s.block))
+			}
+		},
+		"disable-ds-digests": func(s setting) { // Without SHA-256, every delegation from the root is insecure.
+			if s.is(".") && slices.ContainsFunc(names(s.block),
+				func(name string) bool { return slices.Contains([]string{"2", "sha-256", "sha256"}, name) }) {
+				v.unmodelled(s)
+			}
+		},
+
+		"trust-anchors": anchors, "managed-keys": anchors, "trusted-keys": anchors,
+		"bindkeys-file": keep, "managed-keys-directory": ignore,
+
+		"edns-udp-size": v.setEDNS, "max-udp-size": v.setMaxReply, "nocookie-udp-size": v.setMaxReply,
+		"max-cache-ttl": v.setMaxTTL,
+		"listen-on":     listen, "listen-on-v6": listen,
+		"forward": keep, "forwarders": keep, "blackhole": keep,
+		"acl": func(s setting) { v.acls[strings.ToLower(s.arg(0))] = s.block },
+		"server": func(s setting) {
+			if slices.ContainsFunc(s.block, func(s setting) bool { return !harmlessInBIND().allows("server."+s.name, s) }) {
+				v.obstruct(s, s.arg(0))
+			}
+		},
+		"zone": func(s setting) {
+			if s.is(".") && slices.Contains([]string{"", "in"}, strings.ToLower(s.arg(1))) {
+				v.rootZones = append(v.rootZones, s)
+			}
+		},
+	}
+}
+
+func (v *bindView) checkRepeats(scope []setting) {
+	all := names(scope)
+	for _, name := range []string{"dnssec-validation", "forward", "forwarders", "recursion", "edns-udp-size"} {
+		if first := slices.Index(all, name); first >= 0 && slices.Contains(all[first+1:], name) {
+			v.doubtf("%s sets %s twice, so BIND does not start", scope[first].file, name)
+		}
+	}
+}
+
+// bindPort reads "port 5353" or "tls NAME" among a setting's words.
+func bindPort(s setting, usual uint16) uint16 {
+	if slices.Contains(s.args, "tls") {
+		usual = tlsPort
+	}
+	if at := slices.Index(s.args, "port"); at >= 0 {
+		return cmp.Or(parsePort(s.arg(at+1)), usual)
+	}
+	return usual
+}
+
+// route finds whom it asks for the root's keys. Hints and a forward zone for the root both apply.
+func (v *bindView) route() {
+	policy, servers := v.last["forward"], v.last["forwarders"]
+	for _, zone := range v.rootZones {
+		switch kind := zone.child("type"); {
+		case kind.is("forward"):
+			policy, servers = zone.child("forward"), zone.child("forwarders") // A zone inherits neither.
+		case kind.is("hint"):
+			v.setHints(zone.child("file"))
+		case !kind.is("mirror", "redirect"):
+			v.doubtf("%s serves its own copy of the root zone, which a row cannot describe", zone.file)
+		}
+	}
+	v.ForwardFirst = !policy.is("only")
+	for _, server := range servers.block {
+		v.Forwarders = append(v.Forwarders, ParseEndpoint(server.name, bindPort(server, bindPort(servers, DNSPort))))
+	}
+	blackhole := v.last["blackhole"]
+	for _, name := range names(blackhole.block) {
+		v.obstruct(blackhole, append(names(v.acls[name]), name)...)
+		if name == "any" {
+			v.unmodelled(blackhole)
+		}
+	}
+	v.checkPaths()
+}
+
+// validate settles whether it validates, and with which keys. partial is set for a file without options.
+func (v *bindView) validate(partial bool) {
+	mode, stated := v.last["dnssec-validation"]
+	enable, old := v.last["dnssec-enable"]
+	auto := mode.is("auto")
+	v.Configured = !partial
+	v.NoSignatures = old && !v.flag(enable)
+	switch {
+	case old && v.since(9, 18):
+		v.doubtf("%s sets dnssec-enable, so BIND does not start", enable.file)
+	case stated && !auto && !v.flag(mode) || v.NoSignatures || v.excepted:
+		v.Validation = Off
+	case stated && !auto && len(v.Anchors) == 0:
+		v.doubtf("%s sets dnssec-validation yes without an anchor, which 9.20 refuses and 9.18 runs unvalidated", v.main)
+	case !stated && old && len(v.Anchors) == 0:
+		v.doubtf("%s sets dnssec-enable, so it is from before 9.18, and its version decides whether it validates", v.main)
+	case !stated && (old || partial && len(v.Anchors) > 0):
+		// The default was once "yes", and a list of anchors without options shows no more than those.
+	case auto, !stated:
+		v.trustBINDKeys(v.last["bindkeys-file"])
+	case v.Updates == Automatic && v.since(9, 20):
+		v.Untracked = "BIND 9.20 does not follow RFC 5011 for the root with dnssec-validation yes"
+	}
+}

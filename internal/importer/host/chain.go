@@ -1,0 +1,82 @@
+package host
+
+import "slices"
+
+// chain orders a machine's resolvers so that each forwards to the next.
+// If they do not, nothing shows which one clients ask, and a single doubtful resolver stands for them all.
+func chain(resolvers []*Resolver) []*Resolver {
+	if len(resolvers) == 1 {
+		return resolvers
+	}
+	var listens []Endpoint
+	for _, r := range resolvers {
+		listens = append(listens, r.Listens...)
+	}
+	for _, first := range resolvers {
+		if ordered := chainFrom(first, resolvers); ordered != nil {
+			return withoutRelays(ordered)
+		}
+	}
+	first, second := resolvers[0], resolvers[1]
+	doubt := "the folder has both " + first.Software + " and " + second.Software +
+		", and does not show that one forwards to the other (for a folder of hosts, use --hosts)"
+	return []*Resolver{{Listens: listens, Doubts: slices.Concat(first.Doubts, second.Doubts, []string{doubt})}}
+}
+
+// chainFrom returns all the resolvers in the order in which a query passes them, or nil if it does not pass each once.
+func chainFrom(r *Resolver, all []*Resolver) (ordered []*Resolver) {
+	for r != nil {
+		if slices.Contains(ordered, r) {
+			return nil
+		}
+		ordered = append(ordered, r)
+		var next *Resolver
+		for _, forwarder := range r.Forwarders {
+			switch other := r.neighbourAt(forwarder, all); {
+			case other == nil:
+			case next != nil && next != other:
+				return nil
+			default:
+				next = other
+			}
+		}
+		r = next
+	}
+	if len(ordered) < len(all) {
+		return nil
+	}
+	return ordered
+}
+
+// neighbourAt returns the one other resolver of the machine that listens at an endpoint, or nil.
+func (r *Resolver) neighbourAt(e Endpoint, all []*Resolver) *Resolver {
+	local := e.IsLoopback() || slices.ContainsFunc(all, func(other *Resolver) bool {
+		return slices.ContainsFunc(other.Listens, func(own Endpoint) bool { return own.Host == e.Host })
+	})
+	for _, listener := range []Endpoint{e, {Port: e.Port}} {
+		found := slices.DeleteFunc(slices.Clone(all), func(other *Resolver) bool {
+			return other == r || !slices.Contains(other.Listens, listener)
+		})
+		if local && len(found) == 1 {
+			return found[0]
+		}
+	}
+	return nil
+}
+
+// withoutRelays leaves out each resolver that only hands on what the next has validated.
+func withoutRelays(ordered []*Resolver) []*Resolver {
+	kept := []*Resolver{ordered[len(ordered)-1]}
+	for _, r := range slices.Backward(ordered[:len(ordered)-1]) {
+		r.Forwarders = slices.DeleteFunc(r.Forwarders, func(e Endpoint) bool { return r.neighbourAt(e, ordered) != nil })
+		if r.Validation != Off || len(r.Doubts) > 0 || len(r.Forwarders) > 0 || r.UnnamedForwarder {
+			kept = slices.Insert(kept, 0, r)
+			continue
+		}
+		next := *kept[0]
+		next.Listens = slices.Concat(next.Listens, r.Listens)
+		next.NoSignatures = next.NoSignatures || r.NoSignatures
+		kept[0] = &next
+	}
+	return kept
+}

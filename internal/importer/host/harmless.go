@@ -1,0 +1,87 @@
+package host
+
+import (
+	"embed"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// Each file lists the settings of one syntax that have no bearing on the root's keys. A word is one of
+//
+//	NAME           with any value, and all that its block holds
+//	NAME=A|B       only with one of these values, of which one may be empty
+//	NAME<=N        only with a number up to N, or with >= from N on
+//	[PREFIX.]      which goes before the names that follow
+//
+//go:embed harmless/*.txt
+var harmlessFiles embed.FS
+
+// A harmless holds, for each name, the conditions of which a setting must meet one.
+type harmless map[string][]string
+
+func loadHarmless(name string) func() harmless {
+	return sync.OnceValue(func() harmless {
+		text, _ := harmlessFiles.ReadFile("harmless/" + name + ".txt") // Without its list, no setting is harmless.
+		list, prefix := harmless{}, ""
+		for line := range strings.Lines(string(text)) {
+			line, _, _ = strings.Cut(line, "#")
+			for word := range strings.FieldsSeq(line) {
+				if word[0] == '[' {
+					prefix = strings.Trim(word, "[]")
+					continue
+				}
+				end := strings.IndexAny(word+"=", "=<>")
+				list[prefix+word[:end]] = append(list[prefix+word[:end]], word[end:])
+			}
+		}
+		return list
+	})
+}
+
+var (
+	harmlessInUnbound     = loadHarmless("unbound")
+	harmlessInBIND        = loadHarmless("bind")
+	harmlessInKnot        = loadHarmless("knot")
+	harmlessInPowerDNS    = loadHarmless("powerdns")
+	harmlessInOldPowerDNS = loadHarmless("powerdns-old")
+	harmlessInDnsmasq     = loadHarmless("dnsmasq")
+	harmlessInResolved    = loadHarmless("resolved")
+)
+
+func (h harmless) allows(name string, s setting) bool {
+	return slices.ContainsFunc(h[name], func(condition string) bool {
+		if condition == "" {
+			return true
+		}
+		if values, listed := strings.CutPrefix(condition, "="); listed {
+			return s.is(strings.Split(values, "|")...)
+		}
+		bound, _ := strconv.Atoi(condition[len("<="):])
+		value, err := strconv.Atoi(s.arg(0))
+		return err == nil && (value == bound || value < bound == (condition[0] == '<'))
+	})
+}
+
+// vouch makes a doubt of each setting that is neither harmless nor in one of the tables.
+func (r *reading) vouch(h harmless, prefix string, settings []setting, tables ...table) {
+	for _, s := range settings {
+		name := prefix + s.name
+		switch {
+		case h.allows(name, s), slices.ContainsFunc(tables, func(t table) bool { return t[name] != nil }):
+		case h[name] != nil:
+			r.unmodelled(s)
+		case s.isMap || s.inList:
+			r.vouch(h, name+".", s.block, tables...)
+		default:
+			r.unknown(s.file, name)
+		}
+	}
+}
+
+func (r *reading) unknown(file, name string) {
+	r.doubtf("%s has %s, which is not known to be harmless", file, input.Quote(name))
+}

@@ -1,0 +1,77 @@
+package host
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// debianPackages names the packages of each program.
+var debianPackages = map[string][]string{
+	"unbound": {"unbound"}, "bind": {"bind9"}, "knot": {"knot-resolver", "knot-resolver6"},
+	"powerdns": {"pdns-recursor"}, "dnsmasq": {"dnsmasq-base"}, "resolved": {"systemd-resolved"},
+}
+
+// installed returns the version of the first of some packages that is in dpkg's list, if that was copied.
+func (f *folder) installed(packages ...string) string {
+	if f.packages == nil {
+		f.packages = map[string]string{}
+		for _, name := range f.matching("dpkg/status") {
+			file, _ := f.read(name) // Without it, no version is known.
+			f.notePackages(file.text)
+		}
+	}
+	for _, name := range packages {
+		if version := f.packages[name]; version != "" {
+			return version
+		}
+	}
+	return ""
+}
+
+func (f *folder) notePackages(status string) {
+	for entry := range strings.SplitSeq(status, "\n\n") {
+		field := func(name string) string {
+			_, value, _ := strings.Cut("\n"+entry, "\n"+name+": ")
+			value, _, _ = strings.Cut(value, "\n")
+			return strings.TrimSpace(value)
+		}
+		if version := field("Version"); strings.HasSuffix(field("Status"), " ok installed") {
+			// What comes before a colon is Debian's own.
+			f.packages[field("Package")] = version[strings.IndexByte(version, ':')+1:]
+		}
+	}
+}
+
+// before reports whether its version is known, and older than a release.
+func (r *reading) before(release ...int) bool { return r.Version != "" && !r.since(release...) }
+
+// since reports whether its version is known, and is that of a release or newer.
+func (r *reading) since(release ...int) bool {
+	var version []int
+	for digits := range strings.FieldsFuncSeq(r.Version, func(c rune) bool { return c < '0' || c > '9' }) {
+		number, _ := strconv.Atoi(digits) // One that is too long counts as the largest.
+		version = append(version, number)
+	}
+	return slices.Compare(version, release) >= 0
+}
+
+// checkCommandLine doubts a program whose service is told to read another configuration.
+func (r *reading) checkCommandLine(services ...string) {
+	for _, service := range services {
+		for _, file := range r.openAll("default/"+service, "sysconfig/"+service,
+			"etc/systemd/system/"+service+".service", service+".service.d/*.conf") {
+			for line := range strings.Lines(file.text) {
+				line, _, _ = strings.Cut(line, "#")
+				words := strings.FieldsFunc(line, func(c rune) bool { return c <= ' ' || strings.ContainsRune(`="'`, c) })
+				at := slices.Index(words, "-c") + 1
+				if at == 0 || at == len(words) || !strings.HasPrefix(words[at], "/") {
+					continue
+				}
+				if name, _ := r.folder.locate(r.main, words[at]); name != r.main {
+					r.doubtf("%s starts it with %s, and not with %s", file.name, words[at], r.main)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package host
+
+import (
+	"path"
+	"strings"
+)
+
+// gatherAssignments returns one setting for each name. A later "=" replaces its value, and "+=" adds to it.
+func (p *powerDNSReading) gatherAssignments(main source) (merged []setting) {
+	if p.since(5, 2) {
+		p.doubtf("%s is in the older syntax, which its release reads only if it is told to", main.name)
+	}
+	all := p.parse(main, parseAssignments)
+	p.includeDirectory(setting{block: all}.child("include-dir"), "*.conf", func(file source) {
+		all = append(all, p.parse(file, parseAssignments)...)
+	})
+	places := map[string]int{}
+	for _, s := range all {
+		name, adds := strings.CutSuffix(s.name, "+")
+		s.name = strings.TrimSpace(name)
+		switch i, seen := places[s.name]; {
+		case !seen:
+			places[s.name] = len(merged)
+			merged = append(merged, s)
+		case adds:
+			merged[i].args = append(merged[i].args, s.args...)
+		default:
+			merged[i] = s
+		}
+	}
+	for i, s := range merged {
+		merged[i].args = []string{strings.Join(s.args, ", ")}
+	}
+	return merged
+}
+
+// onceInLua are the settings of YAML that cannot stand beside a Lua configuration.
+var onceInLua = []string{
+	"dnssec.trustanchors", "dnssec.trustanchorfile", "dnssec.negative_trustanchors", "incoming.proxymappings",
+	"logging.protobuf_servers", "logging.outgoing_protobuf_servers", "logging.dnstap_framestream_servers",
+	"logging.dnstap_nod_framestream_servers", "recordcache.zonetocaches", "recursor.allowed_additional_qtypes",
+	"recursor.rpzs", "recursor.sortlists",
+}
+
+func (p *powerDNSReading) gatherYAML(main source) []setting {
+	if p.before(5) {
+		p.doubtf("%s is YAML, which its release does not read", main.name)
+	}
+	all := setting{block: mergeYAML(nil, p.parse(main, parseYAML))}
+	p.includeDirectory(all.child("recursor").child("include_dir"), "*.yml", func(file source) {
+		all.block = mergeYAML(all.block, p.parse(file, parseYAML))
+	})
+	for _, name := range onceInLua {
+		section, key, _ := strings.Cut(name, ".")
+		s := all.child(section).child(key)
+		if (s.arg(0) != "" || len(s.block) > 0) && all.child("recursor").child("lua_config_file").arg(0) != "" {
+			p.doubtf("%s sets %s beside a lua_config_file, so the Recursor does not start", s.file, name)
+		}
+	}
+	return all.block
+}
+
+func (p *powerDNSReading) includeDirectory(s setting, pattern string, read func(source)) {
+	if s.arg(0) != "" {
+		p.include(s, path.Join(s.arg(0), pattern), read)
+	}
+}

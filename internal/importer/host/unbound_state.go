@@ -1,0 +1,72 @@
+package host
+
+import (
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// isUnboundKeyList reports whether text is a trusted-keys statement under comments that BIND would refuse.
+func isUnboundKeyList(text string) bool {
+	return strings.HasPrefix(strings.TrimSpace(text), ";") &&
+		strings.HasPrefix(opening(firstLine(text, ";")), "trusted-keys")
+}
+
+// readKeyList reads a file of BIND's trusted-keys statements as Unbound does.
+func (r *reading) readKeyList(file source, updates string) {
+	var kept strings.Builder
+	for line := range strings.Lines(file.text) {
+		if strings.HasPrefix(strings.TrimSpace(line), ";") {
+			line = "\n"
+		}
+		kept.WriteString(line)
+	}
+	table{"trusted-keys": func(s setting) {
+		for _, entry := range s.block {
+			keys, _ := r.bindAnchor(entry)
+			r.trust(keys, updates)
+		}
+	}}.apply("", r.parse(source{file.name, kept.String()}, parseBraces))
+}
+
+// Packages ship files that were made from Unbound's state and keep its remarks. Only a running
+// Unbound writes the header.
+var unboundState = stateFormat{
+	software: "unbound",
+	matches: func(text string) bool {
+		return strings.Contains(text, "; autotrust trust anchor file") || strings.Contains(text, ";;id:")
+	},
+	read: readUnboundState,
+}
+
+func readUnboundState(r *reading, file source) []*State {
+	const addPending, valid, missing = 1, 2, 3
+	state := &State{
+		LastProbe: timeAfter(file.text, ";;last_queried:"), LastSuccess: timeAfter(file.text, ";;last_success:"),
+	}
+	_, id, _ := strings.Cut(file.text, ";;id:")
+	if zone := strings.Fields(firstLine(id, ";")); len(zone) > 0 && zone[0] != "." {
+		return nil
+	}
+	blank := !strings.Contains(file.text, ";;REVOKED")
+	for i, line := range strings.Split(file.text, "\n") {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == ';' || strings.Contains(line, "RRSIG") && !strings.Contains(line, ";;") {
+			continue
+		}
+		blank = false
+		switch code, since := numberAfter(line, ";;state="), timeAfter(line, ";;lastchange="); {
+		case code < 0 && strings.Contains(line, "DNSKEY"), code >= 0 && since.IsZero():
+			// Taking a cut-off line for a trusted key would hide a hold-down.
+			r.check(fault.BadInputf("the key's state or timer is missing").
+				WithFix("copy the file again, with whole lines"), file.name, i+1)
+		case code < 0, code == addPending, code == valid, code == missing:
+			r.hold(state, line, file.name, i+1, since, code == addPending)
+		}
+	}
+	if blank {
+		note(&r.anchorDoubts, "%s has lost its keys", file.name)
+		return nil
+	}
+	return []*State{state}
+}

@@ -1,0 +1,106 @@
+package importer_test
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+)
+
+// fixtureRows returns the row of every host in the fixtures that has a configuration, with "cache" as any upstream.
+func fixtureRows(t *testing.T) (rows []importer.Row) {
+	t.Helper()
+	seen := map[string]bool{}
+	for _, path := range must.Have(filepath.Glob("testdata/*.txtar")) {
+		all := importArchive(t, string(must.Have(os.ReadFile(path))), func(o *importer.InventoryOptions) {
+			o.Observed = o.Now
+		})
+		for _, id := range slices.Sorted(maps.Keys(all)) {
+			cells := all[id]
+			if cells["observed_at"] == "" {
+				t.Errorf("%s has no date: %v", id, cells)
+			}
+			if cells["upstream"] != "" && cells["upstream"] != "none" {
+				cells["upstream"] = "cache"
+			}
+			delete(cells, "# note")
+			delete(cells, "users")
+			settled := cells["edns"] != "" && cells["tcp"] != "" || cells["updates"] == "opaque" && cells["candidates"] == ""
+			text := string((&importer.Inventory{Rows: []importer.Row{{Cells: cells}}}).CSV())
+			if settled && !seen[text] {
+				seen[text] = true
+				rows = append(rows, importer.Row{ID: filepath.Base(path) + ":" + id, Cells: cells})
+			}
+		}
+	}
+	return rows
+}
+
+func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
+	p := rolloverPlan(t)
+	timeline := must.Have(keyset.Build(p))
+	rows := fixtureRows(t)
+	cache := importer.Row{ID: "cache", Cells: importer.Cells{"software": "unbound"}}
+	before, after := importer.Inventory{Rows: []importer.Row{cache}}, importer.Inventory{Rows: []importer.Row{cache}}
+	for _, old := range rows {
+		for _, next := range rows {
+			// By design, a stored answer outlasts an assumption.
+			answers := func(field string) bool {
+				return strings.Contains(next.Cells["assumed"], field) && next.Cells[field] == "" &&
+					!slices.Contains([]string{"", "none", "automatic"}, old.Cells[field])
+			}
+			if !answers("updates") && !answers("upstream") {
+				id := old.ID + ">" + next.ID
+				before.Rows = append(before.Rows, importer.Row{ID: id, Cells: old.Cells})
+				after.Rows = append(after.Rows, importer.Row{ID: id, Cells: next.Cells})
+			}
+		}
+	}
+	bind := func(pop *population.Population) *population.Roster {
+		return must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
+	}
+	updated, _, err := bind(must.Have(population.Parse("before.csv", before.CSV()))).
+		Update(t.Context(), population.Source{Name: "after.csv", Data: after.CSV()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, want := judged(bind(updated)), judged(bind(must.Have(population.Parse("after.csv", after.CSV()))))
+	for _, row := range after.Rows {
+		if !reflect.DeepEqual(got[row.ID], want[row.ID]) {
+			t.Fatalf("%s:\n got %+v\nwant %+v", row.ID, got[row.ID], want[row.ID])
+		}
+	}
+	if len(want) < 1000 {
+		t.Errorf("only %d pairs were compared", len(want))
+	}
+}
+
+// judged returns what the model goes by for each resolver, from its last observation on.
+func judged(roster *population.Roster) map[string]population.Resolver {
+	all := map[string]population.Resolver{}
+	for k := range roster.Shards() {
+		shard := must.Have(roster.Shard(k))
+		for i := range shard.Len() {
+			var r population.Resolver
+			shard.Draw(i, &r)
+			for j := range r.Behaviours {
+				b := &r.Behaviours[j]
+				b.SeenBefore = nil
+				if b.Validation == population.Off { // It has no use for keys.
+					b.Anchors, b.Learned = 0, nil
+					b.HasLearned, b.AnchorsAsDS = false, false
+				}
+			}
+			all[string(shard.AppendID(nil, i))] = r
+		}
+	}
+	return all
+}
