@@ -13,7 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/output"
 	"halvard.example/rollcall/internal/deploy/folder"
-	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/deploy/node"
 )
 
 // The annotations of the flags that name outputs.
@@ -81,9 +81,9 @@ func blameDisk(err error) error {
 	return err
 }
 
-// isDataFolder recognises the folder of any cluster or replica, whether or not --data names it.
+// isDataFolder recognises the folder of any cluster or node, whether or not --data names it.
 func isDataFolder(dir string) bool {
-	return folder.Exists(dir) && (exists(dir+"/authority") || exists(dir+"/nodes")) || exists(dir+"/"+replica.FileName)
+	return folder.Exists(dir) && (exists(dir+"/authority") || exists(dir+"/nodes")) || node.IsDataFolder(dir)
 }
 
 // writeFile writes a file that the operator named.

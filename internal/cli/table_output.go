@@ -46,14 +46,14 @@ func (a *app) writeTable(out tableOutput, write func(io.Writer, export.Format) e
 	if a.json && out.format == "" {
 		format = export.JSON
 	}
-	a.printed = true
+	stdout := resultWriter{a}
 	switch {
 	case !isTerminal(a.stdout):
-		return write(a.stdout, format)
+		return write(stdout, format)
 	case format == export.Parquet:
 		return fault.BadInputf("Parquet is not for terminals").WithFix("name a file with --output")
 	}
-	return write(safeWriter{a.stdout}, format)
+	return write(safeWriter{stdout}, format)
 }
 
 // printWithRows writes the rows if the operator asked for the list, and prints the result unless they replace it.
@@ -67,6 +67,30 @@ func printWithRows[T export.Row](a *app, out tableOutput, rows func() []T, docum
 		}
 	}
 	return a.print(document, view)
+}
+
+// A resultWriter notes when the result has begun. Until then, an error can be printed in its place.
+type resultWriter struct{ app *app }
+
+func (r resultWriter) Write(data []byte) (int, error) {
+	r.app.printed = r.app.printed || len(data) > 0
+	return r.app.stdout.Write(data)
+}
+
+// A prefixWriter holds its prefix back until something follows.
+type prefixWriter struct {
+	io.Writer
+	prefix []byte
+}
+
+func (p *prefixWriter) Write(data []byte) (int, error) {
+	if len(data) > 0 && p.prefix != nil {
+		if _, err := p.Writer.Write(p.prefix); err != nil {
+			return 0, err
+		}
+		p.prefix = nil
+	}
+	return p.Writer.Write(data)
 }
 
 // A safeWriter passes whole lines of an export on to a terminal.

@@ -37,9 +37,13 @@ In a phase whose report is incomplete, every resolver is unknown with the cause 
 				for _, load := range unconfirmed {
 					a.notef("The load is not confirmed, so more or fewer may fail than these records show: %s.", load)
 				}
-				return a.writeTable(out, func(w io.Writer, format export.Format) error {
+				err = a.writeTable(out, func(w io.Writer, format export.Format) error {
 					return selection.Write(ctx, export.NewWriter[export.Verdict](w, format))
 				})
+				if err != nil || out.file == "" || !a.json {
+					return err
+				}
+				return a.printJSON(map[string]string{"run": run.Name, "output": out.file})
 			})
 		},
 	}

@@ -105,6 +105,8 @@ type Node struct {
 	Data   string `json:"data"`
 	Up     bool   `json:"up"`
 	Leader bool   `json:"leader"`
+	// Solving is set while a coordinator solves a load or plays every query, for which it needs no worker.
+	Solving bool `json:"solving,omitempty"`
 	// Address is where the node listens. A worker has none.
 	Address string `json:"address,omitempty"`
 	// Detail says what is unusual about the node, such as that it is catching up.

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,13 +17,20 @@ import (
 // without, once that report has stopped advancing.
 const Patience = 5 * time.Second
 
+// LongestStall is how long any wait goes on without progress, unless its context has a deadline.
+const LongestStall = 30 * time.Second
+
+// looks is how often nobody must be found computing, since one look may fall between two runs.
+const looks = 4
+
 // ErrStalled ends a wait that ran out of patience.
 var ErrStalled = fault.Unavailablef("the report is not advancing").
 	WithFix("see whether coordinators and workers are up with `rollcall status`")
 
 // Wait says how to wait for reports.
 type Wait struct {
-	// Patience, unless zero, ends the wait when nothing has advanced for this long and nobody is computing.
+	// Patience ends the wait when nothing has advanced, and nobody has been computing, for this long.
+	// If it is zero, the wait ends at the context's deadline, or without one after the LongestStall.
 	Patience time.Duration
 	// Show, unless nil, is told of the progress several times a second.
 	Show func(Progress)
@@ -31,7 +39,11 @@ type Wait struct {
 // Await waits until the run has reached its target and every saved step has its report.
 // It returns the last state that it saw, even with an error.
 func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.Run, error) {
-	last, advanced := Progress{Run: run}, time.Now()
+	if _, bounded := ctx.Deadline(); !bounded {
+		wait.Patience = cmp.Or(wait.Patience, LongestStall)
+	}
+	last, furthest := Progress{Run: run}, 0.0
+	advanced, looked := time.Now(), time.Now()
 	for last.Run.Computing() {
 		next, err := s.Watch(ctx, run.Name, last.Run.Version)
 		if err == nil && next.Run.Replaces(run) {
@@ -48,13 +60,17 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 		if wait.Show != nil {
 			wait.Show(next)
 		}
-		if next.Run.Head != last.Run.Head || next.Fraction > last.Fraction {
-			advanced = time.Now()
-		} else if wait.Patience > 0 && time.Since(advanced) > wait.Patience {
-			if !computing(ctx, s) {
-				return next.Run, ErrStalled
-			}
-			advanced = time.Now()
+		switch {
+		case next.Run.Head != last.Run.Head || next.Fraction > furthest:
+			advanced, looked = time.Now(), time.Now()
+			furthest = next.Fraction
+		case wait.Patience == 0 || time.Since(looked) <= wait.Patience/looks:
+		case computing(ctx, s):
+			advanced, looked = time.Now(), time.Now()
+		case time.Since(advanced) > wait.Patience:
+			return next.Run, ErrStalled
+		default:
+			looked = time.Now()
 		}
 		last = next
 	}
@@ -104,13 +120,15 @@ func ReportAndState(ctx context.Context, s Service, run journal.Run) (report.Rep
 	return result, run, nil
 }
 
-// computing reports whether a coordinator is leading a run and some worker can take work.
+// computing reports whether a coordinator is solving or playing, or leads a run while some worker can take work.
 // One shard, or one day of the solver, shows no progress until it ends.
 func computing(ctx context.Context, s Service) bool {
 	status, err := s.Status(ctx)
 	leads := func(n Node) bool { return n.Role == "coordinator" && n.Up && n.Leader }
 	works := func(n Node) bool { return n.Role == "worker" && n.Up && n.Detail == "" }
-	return err == nil && slices.ContainsFunc(status.Nodes, leads) && slices.ContainsFunc(status.Nodes, works)
+	solves := func(n Node) bool { return n.Up && n.Solving }
+	some := func(is func(Node) bool) bool { return slices.ContainsFunc(status.Nodes, is) }
+	return err == nil && (some(solves) || some(leads) && some(works))
 }
 
 // StepWhenReady saves a step. If the gate is closed, it waits for the report that is being

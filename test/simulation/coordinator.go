@@ -83,7 +83,7 @@ func (c *coordinator) act() {
 
 // actOnLead reports whether any action may have led to further decisions, and so does actOnPool.
 func (c *coordinator) actOnLead(actions lead.Actions) bool {
-	for _, name := range actions.Abandon {
+	for _, name := range slices.Concat(actions.Abandon, actions.Displace) {
 		c.abandon(func(r *round) bool { return r.run == name })
 		c.lead.Computed(name, nil, context.Canceled)
 	}
@@ -106,7 +106,7 @@ func (c *coordinator) actOnLead(actions lead.Actions) bool {
 	for _, alarm := range actions.Alarm {
 		c.violate("promise 2: %s raised an alarm for %s: %s", c.name, alarm.Run, alarm.Reason)
 	}
-	return len(actions.Abandon) > 0
+	return len(actions.Abandon)+len(actions.Displace) > 0
 }
 
 func (c *coordinator) record(command journal.Command) {

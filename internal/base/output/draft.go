@@ -19,6 +19,8 @@ const draftPrefix = ".rollcall-draft-"
 
 var draftName = regexp.MustCompile(`^` + regexp.QuoteMeta(draftPrefix) + `[A-Z2-7]{10}$`)
 
+func draftPath(dir string) string { return filepath.Join(dir, draftPrefix+rand.Text()[:10]) }
+
 // newDraft clears dir of abandoned drafts, and returns a new one that is locked until it is closed.
 func newDraft(dir string, create func(path string) (*os.File, error)) (*os.File, error) {
 	if err := atomicfile.MakeFolder(dir, 0o750); err != nil {
@@ -26,7 +28,7 @@ func newDraft(dir string, create func(path string) (*os.File, error)) (*os.File,
 	}
 	removeAbandonedDrafts(dir)
 	for {
-		draft, err := create(filepath.Join(dir, draftPrefix+rand.Text()[:10]))
+		draft, err := create(draftPath(dir))
 		if err != nil {
 			return nil, err
 		}

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,7 +57,6 @@ func (g Guard) Folder(path string, fill func(draft string) error) error {
 	if err != nil {
 		return err
 	}
-	// A folder that exists stays, since it may be a mount point or someone's working folder.
 	home := target
 	if !exists(target) {
 		home = filepath.Dir(target)
@@ -85,40 +83,18 @@ func (g Guard) Folder(path string, fill func(draft string) error) error {
 	if err != nil {
 		return err
 	}
+	if err := writeReceipt(draft.Name(), draft.Name(), fresh); err != nil {
+		return cannotWrite(path, err)
+	}
 	if exists(target) {
-		err = exchangeContents(draft.Name(), target, fresh, earlier)
+		err = g.replace(target, draft.Name(), fresh, earlier)
 	} else {
-		err = writeReceipt(draft.Name(), draft.Name(), fresh)
-		if err == nil {
-			err = os.Rename(draft.Name(), target)
-		}
+		err = os.Rename(draft.Name(), target)
 	}
 	if err != nil {
 		return cannotWrite(path, err)
 	}
 	return atomicfile.SyncFolder(home)
-}
-
-// exchangeContents replaces the earlier items of target with the fresh ones of draft.
-// Until it is done the receipt lists both, so that a repeat can clear up after a crash.
-func exchangeContents(draft, target string, fresh, earlier []item) error {
-	if err := writeReceipt(target, draft, slices.Concat(earlier, fresh)); err != nil {
-		return err
-	}
-	for _, item := range slices.Backward(earlier) {
-		if err := os.Remove(filepath.Join(target, item.name)); err != nil {
-			return err
-		}
-	}
-	for _, item := range fresh {
-		if filepath.Dir(item.name) != "." {
-			continue
-		}
-		if err := os.Rename(filepath.Join(draft, item.name), filepath.Join(target, item.name)); err != nil {
-			return err
-		}
-	}
-	return writeReceipt(target, draft, fresh)
 }
 
 // syncTree makes all that is under dir survive a loss of power. A disk serves many such requests at once.

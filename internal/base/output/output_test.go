@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -128,4 +129,41 @@ func TestOnlyAbandonedDraftsAreRemoved(t *testing.T) {
 	})
 	wantError(t, err, "")
 	wantFiles(t, map[string]string{"out/1.txt": "", "a": "", "b": "", ".rollcall-draft-notes": ""})
+}
+
+// A reader stands in for a crash: it sees each state that one could leave.
+func TestAFolderThatExistsIsNeverSeenInPart(t *testing.T) {
+	t.Chdir(t.TempDir())
+	wantError(t, os.Mkdir("out", 0o711), "")
+	before, _ := os.Stat("out")
+	var names []string
+	for i := range 300 {
+		names = append(names, strconv.Itoa(i))
+	}
+	for range 2 {
+		written := make(chan error, 1)
+		go func() { written <- writeFolder(output.Guard{Force: true}, succeed, names...) }()
+		for len(written) == 0 {
+			opened, _ := os.Stat("out")
+			seen, _ := filepath.Glob("out/[0-9]*")
+			if still, _ := os.Stat("out"); os.SameFile(opened, still) && len(seen)%len(names) != 0 {
+				t.Errorf("it holds %d of %d files", len(seen), len(names))
+				break
+			}
+		}
+		wantError(t, <-written, "")
+	}
+	if after, err := os.Stat("out"); err != nil || after.Mode() != before.Mode() {
+		t.Errorf("its permissions have changed: %v", err)
+	}
+}
+
+func TestTheWorkingFolderStays(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, name := range []string{"first", "second"} {
+		wantError(t, output.Guard{Force: true}.Folder(".", func(draft string) error {
+			return os.WriteFile(filepath.Join(draft, name), nil, 0o600)
+		}), "")
+		wantFiles(t, map[string]string{name: ""})
+	}
 }

@@ -24,6 +24,9 @@ func (j *farJournal) Changes(ctx context.Context, after uint64) (journal.Changes
 	for j.cut.Load() && ctx.Err() == nil {
 		parallel.Sleep(ctx, time.Millisecond)
 	}
+	if j.cut.Load() {
+		return journal.Changes{}, ctx.Err()
+	}
 	return changes, err
 }
 
@@ -79,5 +82,22 @@ func TestALeaderThatWasCutOffGivesNoWorkUntilItHearsTheJournal(t *testing.T) {
 		}
 		far.cut.Store(false)
 		c.until("the other peer's shards", func() bool { return back.assigns.Load() > before })
+	})
+}
+
+func TestWorkersLeaveACoordinatorThatHasLostTheJournal(t *testing.T) {
+	inCluster(t, 2, 1, func(t *testing.T, c *cluster) {
+		home := c.node(first).Workers()[0].Coordinator
+		c.node("worker-0").stop()
+		c.node(home).stop()
+		far := &farJournal{Journal: c.store}
+		stranded := must(coordinator.New(coordinator.Config{Name: home, Dir: t.TempDir(), Journal: far}))(t)
+		c.start(home, &node{Coordinator: stranded}, stranded.Run)
+		c.startWorker("worker-0")
+		c.until("the worker", func() bool { return len(stranded.Workers()) == 1 })
+		far.cut.Store(true)
+		time.Sleep(journal.LongPoll)
+		c.submitExample()
+		c.finishExample()
 	})
 }

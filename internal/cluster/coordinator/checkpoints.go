@@ -21,14 +21,21 @@ func newCheckpoints() *memo.Memo[journal.Inputs, []byte] {
 
 // spread keeps a checkpoint here and on the peers. Without it, a successor only takes longer.
 func (c *Coordinator) spread(inputs journal.Inputs, checkpoint engine.Checkpoint) {
+	if news := c.save(inputs, checkpoint); news != nil {
+		c.tell(link.Message{Checkpoint: news}, false, true)
+	}
+}
+
+// save keeps a checkpoint here, and returns it as it travels, or nil.
+func (c *Coordinator) save(inputs journal.Inputs, checkpoint engine.Checkpoint) *link.Checkpoint {
 	data, err := checkpoint.MarshalBinary()
 	if err != nil {
 		c.log.Warn("cannot encode a checkpoint", "error", err)
-		return
+		return nil
 	}
 	news := &link.Checkpoint{Inputs: inputs, Data: data}
 	c.keepCheckpoint(news)
-	c.tell(link.Message{Checkpoint: news}, false, true)
+	return news
 }
 
 func (c *Coordinator) keepCheckpoint(news *link.Checkpoint) {

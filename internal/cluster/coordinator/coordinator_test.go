@@ -415,3 +415,37 @@ func TestRestingWorkersStayAndAnswerAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestARetryDoesNotCountOrSolveAgain(t *testing.T) {
+	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.node("worker-0").stop()
+		c.submitExample()
+		failing := c.impostor(jobs.Model)
+		refuse := func(a *link.Assign) {
+			failing.Send(link.Message{Reply: &link.Reply{Ticket: a.Ticket, Failure: link.Failure(errors.New("not now"))}})
+		}
+		a := c.nextAssign(failing)
+		c.startWorker("early")
+		c.awaitWorkers(2)
+		refuse(a)
+		for census := a.Key; a.Key == census; {
+			a = c.nextAssign(failing)
+		}
+		c.node("early").stop()
+		go func() {
+			refuse(a)
+			for m, err := failing.Receive(); err == nil; m, err = failing.Receive() {
+				if m.Assign != nil {
+					refuse(m.Assign)
+				}
+			}
+		}()
+		c.until("the failure", func() bool { return len(c.node(first).Leading()) == 0 })
+		failing.Close()
+		c.startWorker("late")
+		c.finishExample()
+		if shards := c.metric("late", "worker_shards_total", "round"); shards != 4 {
+			t.Errorf("%d shards were computed after the failure, not 4", shards)
+		}
+	})
+}

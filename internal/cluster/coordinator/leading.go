@@ -28,8 +28,26 @@ var errStillNeeded = errors.New("the run will go on")
 type ledRun struct {
 	inputs  journal.Inputs
 	abandon context.CancelCauseFunc
+	// displaced ends its rounds, but neither the solver nor a play, which would have to begin again.
+	displaced context.Context
+	displace  context.CancelFunc
+	// alone is set while the solver or a play is at work, for which no worker is needed.
+	alone atomic.Bool
 	// progress holds the bits of a float64. It is written by the one computation of the run.
 	progress atomic.Uint64
+}
+
+func newLedRun(inputs journal.Inputs, abandon context.CancelCauseFunc) *ledRun {
+	led := &ledRun{inputs: inputs, abandon: abandon}
+	led.displaced, led.displace = context.WithCancel(context.Background())
+	return led
+}
+
+// untilDisplaced returns a context that also ends when the run is displaced.
+func (led *ledRun) untilDisplaced(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(led.displaced, cancel)
+	return ctx, cancel
 }
 
 func (led *ledRun) fraction() float64 { return math.Float64frombits(led.progress.Load()) }
@@ -56,6 +74,18 @@ func (c *Coordinator) Leading() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Sorted(maps.Keys(c.leading))
+}
+
+// Solving reports whether this coordinator is solving the load of some run, or playing its queries.
+func (c *Coordinator) Solving() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, led := range c.leading {
+		if led.alone.Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // watch tells the machine of every change in the journal.
@@ -98,6 +128,9 @@ func (c *Coordinator) changeMachine(event func()) {
 		} else {
 			led.abandon(nil)
 		}
+	}
+	for _, name := range actions.Displace {
+		c.leading[name].displace()
 	}
 	for _, run := range actions.Compute {
 		c.startComputing(ctx, run)
@@ -158,15 +191,15 @@ func startWrite[T any](
 // startComputing is called with the lock held.
 func (c *Coordinator) startComputing(ctx context.Context, run lead.Computation) {
 	computing, abandon := context.WithCancelCause(context.WithoutCancel(ctx))
-	led := &ledRun{inputs: run.Inputs, abandon: abandon}
+	led := newLedRun(run.Inputs, abandon)
 	c.leading[run.Name] = led
 	c.tasks.Go(func() {
 		defer abandon(nil)
 		defer context.AfterFunc(ctx, func() { abandon(errStillNeeded) })()
-		seals, err := c.seals(computing, run, led.advance)
+		seals, err := c.seals(computing, run, led)
 		if panicked, ok := errors.AsType[*parallel.Panic](err); ok {
 			c.log.Error("a run panicked", "run", run.Name, "error", err, "stack", string(panicked.Stack))
-		} else if err != nil && computing.Err() == nil {
+		} else if err != nil && computing.Err() == nil && !errors.Is(err, context.Canceled) {
 			c.log.Error("cannot compute a run", "run", run.Name, "error", err)
 		}
 		if errors.Is(err, dispatch.ErrConflict) {

@@ -173,8 +173,10 @@ func (c *Coordinator) checkMembers(tick int, counts bool) {
 	}
 	wasResting := c.resting
 	c.resting = c.idle > restAfter && c.crowded()
+	stranded := !c.machine.InTouch()
 	for _, m := range c.members {
 		beat, slower := c.heartbeat(m), 1
+		beat.Stranded = stranded
 		if beat.Rest {
 			slower = link.RestFactor
 		}

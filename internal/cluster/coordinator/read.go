@@ -37,7 +37,7 @@ func (c *Coordinator) Shares(ctx context.Context, inputs journal.Inputs, phase i
 }
 
 func (c *Coordinator) shares(ctx context.Context, inputs journal.Inputs) ([]engine.Shares, error) {
-	seals, err := c.seals(ctx, lead.Computation{Run: journal.Run{Inputs: inputs}}, func(float64) {})
+	seals, err := c.seals(ctx, lead.Computation{Run: journal.Run{Inputs: inputs}}, newLedRun(inputs, nil))
 	return sharesOf(seals), err
 }
 

@@ -22,11 +22,12 @@ const longRound = 100 * time.Millisecond
 
 // seals returns the outcome of every phase of a run's plan. It computes only those from
 // the first unknown key on. Of the run, only the Inputs are required.
-// It calls progress, one call at a time, with or without the lock.
 func (c *Coordinator) seals(
-	ctx context.Context, run lead.Computation, progress func(float64),
+	ctx context.Context, run lead.Computation, led *ledRun,
 ) (seals []journal.Seal, err error) {
-	leave, err := c.takeTurn(ctx, turn{run.Inputs, run.Priority})
+	waiting, stop := led.untilDisplaced(ctx)
+	defer stop()
+	leave, err := c.takeTurn(waiting, turn{run.Inputs, run.Priority})
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +35,7 @@ func (c *Coordinator) seals(
 	job := memory.Job{ID: run.Inputs, Priority: int(run.Priority)}
 	err = c.config.Memory.Do(ctx, job, 1, func(ctx context.Context, _ int) error {
 		return parallel.Catch(func() (err error) {
-			seals, err = c.findOrCompute(ctx, run, progress)
+			seals, err = c.findOrCompute(ctx, run, led)
 			return err
 		})
 	})
@@ -42,7 +43,7 @@ func (c *Coordinator) seals(
 }
 
 func (c *Coordinator) findOrCompute(
-	ctx context.Context, run lead.Computation, progress func(float64),
+	ctx context.Context, run lead.Computation, led *ledRun,
 ) ([]journal.Seal, error) {
 	job, err := c.jobs.Get(ctx, run.Inputs)
 	if err != nil {
@@ -52,7 +53,7 @@ func (c *Coordinator) findOrCompute(
 	seals := c.known(ctx, job, run)
 	reused := len(seals)
 	if reused < job.Phases() {
-		seals, err = c.rehearse(ctx, job, run, seals, progress)
+		seals, err = c.rehearse(ctx, job, run, seals, led)
 		if err != nil {
 			return nil, err
 		}
@@ -83,15 +84,11 @@ func (c *Coordinator) known(ctx context.Context, job *engine.Job, run lead.Compu
 
 // rehearse computes the phases that follow the known ones, and appends them.
 func (c *Coordinator) rehearse(
-	ctx context.Context, job *engine.Job, run lead.Computation, seals []journal.Seal, progress func(float64),
-) ([]journal.Seal, error) {
-	defer func() {
-		if !errors.Is(context.Cause(ctx), errStillNeeded) {
-			c.release(run.Inputs, true)
-		}
-	}()
+	ctx context.Context, job *engine.Job, run lead.Computation, seals []journal.Seal, led *ledRun,
+) (_ []journal.Seal, err error) {
 	rehearsal := job.Resume(len(seals), c.checkpoint(run.Inputs))
-	if err := c.drive(ctx, run, rehearsal, progress); err != nil {
+	defer func() { c.leaveOff(ctx, run.Inputs, rehearsal, err) }()
+	if err := c.drive(ctx, run, rehearsal, led); err != nil {
 		return nil, err
 	}
 	phases, shares := rehearsal.Outcome()
@@ -108,9 +105,22 @@ func (c *Coordinator) rehearse(
 	return seals, nil
 }
 
+// leaveOff frees what a rehearsal holds, apart from what its next try can use.
+func (c *Coordinator) leaveOff(ctx context.Context, inputs journal.Inputs, rehearsal *engine.Rehearsal, err error) {
+	cause := context.Cause(ctx)
+	goesOn := errors.Is(cause, errStillNeeded) || cause == nil && errors.Is(err, context.Canceled)
+	if !goesOn {
+		c.release(inputs, true)
+	}
+	unwanted := errors.Is(cause, context.Canceled)
+	if task, more := rehearsal.Next(); more && !task.IsCensus() && !unwanted {
+		c.save(inputs, rehearsal.Checkpoint())
+	}
+}
+
 // drive takes a rehearsal through its rounds. Those that an earlier leader has done, the workers answer at once.
 func (c *Coordinator) drive(
-	ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, progress func(float64),
+	ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, led *ledRun,
 ) error {
 	order := link.Order{
 		Inputs: run.Inputs, Priority: run.Priority, Blobs: c.blobs.small(ctx, run.Plan, run.Population),
@@ -118,19 +128,24 @@ func (c *Coordinator) drive(
 	}
 	var spreading sync.WaitGroup
 	defer spreading.Wait() // A checkpoint must not follow the rehearsal's release.
-	meter := meter{tell: progress}
+	meter := meter{tell: led.advance}
+	rounds, stop := led.untilDisplaced(ctx)
+	defer stop()
 	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
 		began, part := time.Now(), verdictsPart
 		if task.IsCensus() {
 			part = censusPart
 		}
-		result, err := c.round(ctx, run.Name, order, task, meter.round(part))
+		result, err := c.round(rounds, run.Name, order, task, meter.round(part))
 		if err != nil {
 			return err
 		}
 		order.Blobs = nil
 		merged := time.Now()
-		if err := rehearsal.Accept(ctx, result, meter.accepting(part, merged.Sub(began))); err != nil {
+		led.alone.Store(true)
+		err = rehearsal.Accept(ctx, result, meter.accepting(part, merged.Sub(began)))
+		led.alone.Store(false)
+		if err != nil {
 			return err
 		}
 		c.log.Log(ctx, roundLevel(order, time.Since(began)), "accepted a round", "run", run.Name,

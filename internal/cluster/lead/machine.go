@@ -10,6 +10,7 @@ package lead
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -34,6 +35,9 @@ const maxFailures = 2
 type Actions struct {
 	// Abandon stops the computations for these runs. Each is still answered by Computed.
 	Abandon []string
+	// Displace stops those that are to begin again under another priority, but only where that loses nothing:
+	// in a round, whose work the workers keep. Each is still answered by Computed, and may yet be abandoned.
+	Displace []string
 	// Compute asks for a seal for every phase of each run's plan, and is answered by Computed.
 	Compute []Computation
 	// Claim, Seal, Alarm and Halt are journal writes, each answered by Written.
@@ -63,6 +67,8 @@ type run struct {
 	claiming     bool   // that write is a claim
 	computing    *Computation
 	abandoned    bool
+	displaced    bool           // until it is computed again
+	polled       bool           // somebody has asked about it again after a pause
 	seals        []journal.Seal // computed for the run's inputs
 	alarm        string         // to be raised
 	halt         string         // the reason, to be saved
@@ -173,7 +179,7 @@ func (m *Machine) Computed(name string, seals []journal.Seal, err error) {
 	current := r.computing.Inputs == r.Inputs && !r.abandoned
 	r.computing, r.abandoned = nil, false
 	switch {
-	case !current:
+	case !current, r.displaced && errors.Is(err, context.Canceled):
 	case err == nil:
 		r.seals = seals
 	case errors.Is(err, dispatch.ErrConflict):
@@ -241,27 +247,36 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 	due := m.wanted(r) && (priority != dispatch.Unattended || !m.OnlyAwaited)
 	mine := due && (r.Coordinator == m.name || r.claiming)
 	c := r.computing
-	if c != nil && !r.abandoned && (!mine || c.Inputs != r.Inputs || busy.displaces(c.Priority, priority)) {
-		r.abandoned = true
+	switch {
+	case c == nil || r.abandoned:
+	case !mine || c.Inputs != r.Inputs:
+		r.abandoned, r.displaced = true, false
 		m.actions.Abandon = append(m.actions.Abandon, r.Name)
+	case r.displaced:
+		c.Priority = priority
+	case busy.displaces(c.Priority, priority):
+		r.polled = r.polled || priority < c.Priority
+		r.displaced, c.Priority = true, priority
+		m.actions.Displace = append(m.actions.Displace, r.Name)
 	}
 	if !due || r.writing || r.computing != nil || m.now < r.notBefore {
 		return
 	}
+	admitted := r.displaced && r.polled && busy.readmits() || busy.admits(priority, m.threads)
 	switch {
 	case mine && (r.seals != nil || r.alarm != ""):
 		m.seal(r)
 	case mine && r.halt != "":
 		m.beginWrite(r)
 		m.actions.Halt = append(m.actions.Halt, journal.Halt{Run: r.Name, Version: r.Version, Reason: r.halt})
-	case busy.admits(priority, m.threads) && (mine || m.myTurn(r, able)):
+	case admitted && (mine || m.myTurn(r, able)):
 		if !mine {
 			m.beginWrite(r)
 			r.claiming = true
 			m.actions.Claim = append(m.actions.Claim, journal.Claim{Run: r.Name, Coordinator: m.name, After: r.Epoch})
 		}
 		if r.seals == nil {
-			r.computing = &Computation{r.Run, priority}
+			r.computing, r.displaced = &Computation{r.Run, priority}, false
 			busy.add(r.computing)
 			m.actions.Compute = append(m.actions.Compute, *r.computing)
 		}

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,8 @@ type world struct {
 	split  bool // the coordinators cannot hear each other
 	// abandoned holds the runs for which nobody waits.
 	abandoned map[string]bool
+	// solving has the computations spend their time where they are not displaced.
+	solving bool
 	// tooLarge makes the journal turn every seal away.
 	tooLarge bool
 }
@@ -136,9 +139,12 @@ func (w *world) tick(n *node) {
 	var going []computation
 	for _, c := range n.computing {
 		c.left--
-		if c.left > 0 && !slices.Contains(actions.Abandon, c.run.Name) {
+		switch {
+		case slices.Contains(actions.Displace, c.run.Name) && !w.solving:
+			n.Computed(c.run.Name, nil, context.Canceled)
+		case c.left > 0 && !slices.Contains(actions.Abandon, c.run.Name):
 			going = append(going, c)
-		} else {
+		default:
 			n.Computed(c.run.Name, sealsOf(c.run), nil)
 		}
 	}
@@ -449,5 +455,37 @@ func TestAReportThatTheJournalTurnsAwayHaltsItsRun(t *testing.T) {
 	w.wait(100)
 	if halted := w.run("run").Halted; !strings.Contains(halted, "too large") {
 		t.Errorf("the run is halted by %q", halted)
+	}
+}
+
+// poll registers some runs, and asks about one after the other, each when the last question has been forgotten.
+func (w *world) poll(runs, questions int) {
+	for i := range runs {
+		w.abandoned[fmt.Sprint("run-", i)] = true
+		w.register(fmt.Sprint("run-", i), false)
+	}
+	for i := range questions {
+		w.wait(attention + 10)
+		w.nodes[0].Await(fmt.Sprint("run-", i%runs))
+	}
+}
+
+func TestRunsThatArePolledInTurnKeepTheirSolves(t *testing.T) {
+	w := newWorld(t, 1)
+	w.solving, w.takes = true, 4*attention
+	w.poll(2, 4)
+	if w.run("run-0").Pending() || w.run("run-1").Pending() {
+		t.Error("they have not finished in the time that they take")
+	}
+}
+
+func TestARunThatIsPolledKeepsItsPlace(t *testing.T) {
+	w := newWorld(t, 1)
+	w.takes = 10_000
+	const runs = 2 * maxUnattended
+	w.poll(runs, 4*runs)
+	w.wait(4)
+	if len(w.nodes[0].computing) != runs {
+		t.Errorf("%d of %d runs are computing", len(w.nodes[0].computing), runs)
 	}
 }

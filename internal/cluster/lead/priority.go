@@ -22,6 +22,8 @@ const (
 	minBackground = 2
 	maxBackground = 32
 	maxUnattended = 2
+	// maxComputing also counts those that were let in under another priority than they have now.
+	maxComputing = maxForeground + maxBackground + maxUnattended
 	// A cluster of manyThreads or more has twice minBackground, so that each can go to fewer workers.
 	manyThreads = 16
 	// backlogPerThread is how many resolvers of background work keep one thread busy.
@@ -85,10 +87,15 @@ func (w *workload) add(c *Computation) {
 	}
 }
 
-// displaces reports whether a computation should begin again under another
-// priority. That costs little, since the workers keep what they have done.
+// displaces reports whether a computation should begin again under another priority.
 func (w *workload) displaces(was, is dispatch.Priority) bool {
 	return is < was || is > was && w.urgent < is
+}
+
+// readmits reports whether a displaced run that is polled goes on at once,
+// before the workers drop what they have begun for it.
+func (w *workload) readmits() bool {
+	return w.runs[dispatch.Foreground]+w.runs[dispatch.Background]+w.runs[dispatch.Unattended] < maxComputing
 }
 
 // admits lets a few background runs share out the workers and fill each other's gaps, and more if they are small.

@@ -15,7 +15,8 @@ import (
 // release would misread, since gob drops unknown fields silently. Node never changes.
 const Protocol = 3
 
-// Message has one field set, except for heartbeats: Status and Begun going up, Rest and Crowded going down.
+// Message has one field set, except for heartbeats: Status and Begun going up, Rest, Crowded and Stranded
+// going down.
 type Message struct {
 	// To a coordinator, from a worker or from a peer that relays for it.
 	Status    *Status
@@ -30,12 +31,14 @@ type Message struct {
 	// Crowded asks for the utmost patience from now on. A crowd that leaves a busy
 	// coordinator all at once overloads the next one with handshakes.
 	Crowded bool
-	Assign  *Assign
-	AskBack dispatch.Ticket // to give back some shards
-	Cancel  dispatch.Ticket
-	Blob    *Blob
-	Release *journal.Inputs // their rehearsal is over, so its memory can go
-	Learn   []byte          // to a peer: a journal.Seal, as JSON, that it may reuse
+	// Stranded says that it has lost the journal, so that its workers are of no use to anybody.
+	Stranded bool
+	Assign   *Assign
+	AskBack  dispatch.Ticket // to give back some shards
+	Cancel   dispatch.Ticket
+	Blob     *Blob
+	Release  *journal.Inputs // their rehearsal is over, so its memory can go
+	Learn    []byte          // to a peer: a journal.Seal, as JSON, that it may reuse
 	// Checkpoint goes to a peer, which may have to take the rehearsal over.
 	Checkpoint *Checkpoint
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -15,10 +16,12 @@ import (
 )
 
 const (
-	// homesick is how often a worker that had to move looks for its own coordinator.
+	// homesick is how often a worker that had to move, or whose coordinator is stranded, looks for a better one.
 	homesick = 5 * time.Second
 	// settled is how long a stay must last to show that its coordinator was well.
 	settled = 3 * time.Second
+	// restless is how long a stranded coordinator is given to find the journal that another has. It outlasts a rest.
+	restless = 1500 * time.Millisecond
 	// shortestStay keeps a worker that is turned away from redialling in a tight loop.
 	shortestStay = 100 * time.Millisecond
 )
@@ -68,35 +71,44 @@ func (w *Worker) stay(
 ) (next int, err error) {
 	visit, leave := context.WithCancel(ctx)
 	defer leave()
-	if at != 0 {
-		go func() {
-			w.awaitHome(visit, addresses[0], dial)
-			leave()
-		}()
-	}
+	var better atomic.Int64
+	go func() {
+		better.Store(int64(w.awaitBetter(visit, addresses, at, dial)))
+		leave()
+	}()
 	if len(addresses) == 1 {
 		patience = link.DeadTicks
 	}
 	w.log.Info("serving a coordinator", "address", addresses[at])
 	err = w.serve(visit, l, patience)
 	if visit.Err() != nil {
-		return 0, nil
+		return int(better.Load()), nil
 	}
 	w.log.Warn("lost the coordinator", "address", addresses[at], "error", err)
 	return at + 1, err
 }
 
-// awaitHome returns once the worker's first choice answers between rehearsals.
-func (w *Worker) awaitHome(ctx context.Context, home string, dial link.Dialer) {
-	for parallel.Sleep(ctx, homesick) {
-		if w.engaged.Load() {
-			continue
-		}
-		if probe, err := dial.Open(ctx, home, homesick); err == nil {
+// awaitBetter returns a coordinator to move to: the worker's first choice if that answers between rehearsals, or any
+// that answers while this one is stranded. Only a coordinator that reaches the journal takes a new link.
+func (w *Worker) awaitBetter(ctx context.Context, addresses []string, at int, dial link.Dialer) int {
+	answers := func(address string) bool {
+		probe, err := dial.Open(ctx, address, homesick)
+		if err == nil {
 			probe.Close()
-			if !w.engaged.Load() {
-				return
+		}
+		return err == nil
+	}
+	for len(addresses) > 1 && parallel.Sleep(ctx, homesick) {
+		if at != 0 && !w.engaged.Load() && answers(addresses[0]) && !w.engaged.Load() {
+			return 0
+		}
+		for other, address := range addresses {
+			if other != at && w.stranded.Load() && answers(address) && parallel.Sleep(ctx, restless) &&
+				w.stranded.Load() {
+				return other
 			}
 		}
 	}
+	<-ctx.Done()
+	return 0
 }

@@ -56,7 +56,9 @@ type Worker struct {
 	turns        *turns.Pool
 	// engaged is set from an order to compute until the end of that rehearsal.
 	engaged atomic.Bool
-	shards  *prometheus.CounterVec
+	// stranded is what the last heartbeat said of the coordinator.
+	stranded atomic.Bool
+	shards   *prometheus.CounterVec
 }
 
 // New opens the worker's folder.
@@ -100,6 +102,7 @@ func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
 	l.Send(link.Message{Status: &link.Status{Node: w.node, Held: told}})
 	w.engaged.Store(len(told) > 0)
 	w.inputs.use(l)
+	defer w.stranded.Store(false)
 	return link.Attendant{
 		Status: func() *link.Status {
 			held := w.computations.holdings()
@@ -123,5 +126,7 @@ func (w *Worker) receive(m link.Message) {
 	case m.Release != nil:
 		w.engaged.Store(false)
 		w.computations.release(*m.Release)
+	default:
+		w.stranded.Store(m.Stranded)
 	}
 }

@@ -77,7 +77,7 @@ func (c coordinatorPart) run(ctx context.Context) error {
 }
 
 func (c coordinatorPart) describe(report *selfReport) {
-	report.Leader = len(c.Leading()) > 0
+	report.Leader, report.Solving = len(c.Leading()) > 0, c.Solving()
 	for _, w := range c.Workers() {
 		worker := service.Node{Name: w.Name, Role: Kind(pki.Worker), PID: w.PID, Data: w.Data, Up: w.Up}
 		if mismatch := w.Mismatch(); mismatch != "" {

@@ -14,6 +14,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -25,6 +27,7 @@ import (
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -89,6 +92,17 @@ func Run(ctx context.Context, cfg Config) error {
 	return f.run(ctx)
 }
 
+// markName is the empty file by which the folder of a coordinator or worker is known.
+const markName = ".rollcall-node"
+
+// IsDataFolder reports whether a node of any kind keeps its data in dir.
+func IsDataFolder(dir string) bool {
+	return slices.ContainsFunc([]string{markName, replica.FileName}, func(name string) bool {
+		_, err := os.Lstat(filepath.Join(dir, name))
+		return err == nil
+	})
+}
+
 func assemble(cfg Config) (f *frame, err error) {
 	cfg.Log = cfg.Log.With("node", cfg.Name)
 	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry(), memory: memory.Process()}
@@ -113,6 +127,9 @@ func assemble(cfg Config) (f *frame, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Identity.Role != pki.Replica {
+		_ = os.WriteFile(filepath.Join(cfg.Dir, markName), nil, 0o600) // A node can do without its disk.
 	}
 	f.mountMonitoring()
 	return f, nil

@@ -1,0 +1,48 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+// workerless is a cluster without workers, whose coordinator solves a load until some time.
+type workerless struct {
+	service.Service
+	run         journal.Run
+	solvesUntil time.Time
+}
+
+func (w workerless) Watch(ctx context.Context, _ string, _ uint64) (service.Progress, error) {
+	time.Sleep(journal.LongPoll)
+	return service.Progress{Run: w.run}, ctx.Err()
+}
+
+func (w workerless) Status(context.Context) (service.Status, error) {
+	leader := service.Node{Role: "coordinator", Up: true, Leader: true, Solving: time.Now().Before(w.solvesUntil)}
+	return service.Status{Nodes: []service.Node{leader}}, nil
+}
+
+func TestAWaitEndsOnceNobodyHasComputedForLong(t *testing.T) {
+	run := must.Have(servicetest.New().Rehearse(t.Context(), request("r", servicetest.Plan, "")))
+	for _, solves := range []time.Duration{0, 10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			defer time.AfterFunc(time.Hour, cancel).Stop()
+			began := time.Now()
+			_, err := service.Await(ctx, workerless{run: run, solvesUntil: began.Add(solves)}, run, service.Wait{})
+			idle := time.Since(began) - solves
+			if !errors.Is(err, service.ErrStalled) || (idle-service.LongestStall).Abs() > service.LongestStall/3 {
+				t.Errorf("%v after a solve of %v: %v", idle, solves, err)
+			}
+		})
+	}
+}
