@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -29,6 +30,27 @@ func (im *inventoryImport) date(row *hostRow, observed time.Time) {
 	case p != nil && len(p.Steps) > 0 && p.Time(p.Steps[0].At).Before(im.Now) && row.given["observed_at"] == "":
 		row.notes = append(row.notes,
 			"its files have no date, so they stand for the plan's start (if they are newer, use --observed)")
+	}
+}
+
+// undateImage takes the date from a resolver that follows RFC 5011 and came without its state. With the date, its
+// image would pass for all that it trusted then, although it may have learned more.
+func (im *inventoryImport) undateImage(row *hostRow) {
+	r := row.resolver
+	tracks := r.Updates == host.Automatic || r.BuiltIn && r.Updates == ""
+	if !tracks || r.State != nil || im.Observed.IsZero() || row.given["learned"] != "" {
+		return
+	}
+	anchors := strings.Fields(cmp.Or(row.given["anchors"], row.cells["anchors"]))
+	if im.Plan != nil && within(im.publishedAt(im.Observed), anchors) {
+		return
+	}
+	if strings.EqualFold(cmp.Or(row.given["updates"], row.cells["updates"], host.Automatic), host.Automatic) {
+		delete(row.cells, "observed_at")
+	}
+	if i := slices.Index(row.candidates, "{updates: automatic}"); i >= 0 {
+		row.candidates = slices.Clone(row.candidates)
+		row.candidates[i] = "{updates: automatic, observed_at: null}"
 	}
 }
 

@@ -160,6 +160,25 @@ func TestAnUndatedCopyThatWouldBeStuckTodayIsMarked(t *testing.T) {
 	}
 }
 
+func TestAnImageIsNotTakenForAllThatWasTrusted(t *testing.T) {
+	for _, c := range []struct{ observed, updates, want string }{
+		{"2026-12-01", "", "2026-12-01 " + eitherCandidate},
+		{"2026-12-01", "automatic", "2026-12-01 "},
+		{"2027-02-20", "", "2027-02-20 [{updates: automatic, observed_at: null}, {updates: manual}]"},
+		{"2027-02-20", "automatic", " "},
+	} {
+		row := importArchive(t, "-- a/etc/named.conf --\noptions { };\n", func(o *importer.InventoryOptions) {
+			o.Observed = must.Have(time.Parse(time.DateOnly, c.observed))
+			if c.updates != "" {
+				o.Fields = map[string]string{"updates": c.updates}
+			}
+		})["a"]
+		if row["observed_at"]+" "+row["candidates"] != c.want {
+			t.Errorf("%+v: got %v", c, row)
+		}
+	}
+}
+
 func TestAPartOfThePathThatDidNotComeIsMarked(t *testing.T) {
 	for line, want := range map[string]string{
 		"port: 53": "users", "port: 5335": "upstream users", "root-hints: /var/lib/unbound/root.hints": "upstream users",

@@ -171,6 +171,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	case row.late && row.given["updates"] == "":
 		row.assumeTracking("if its files were copied today it is stuck, so they are assumed to be older (use --observed)")
 	}
+	im.undateImage(row)
 	if len(row.unsure) > 0 && r.State == nil && row.given["anchors"] == "" {
 		im.doubtDigests(row)
 	}

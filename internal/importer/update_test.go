@@ -25,7 +25,7 @@ func fixtureRows(t *testing.T) (rows []importer.Row) {
 		})
 		for _, id := range slices.Sorted(maps.Keys(all)) {
 			cells := all[id]
-			if cells["observed_at"] == "" {
+			if cells["observed_at"] == "" && cells["updates"] != "" {
 				t.Errorf("%s has no date: %v", id, cells)
 			}
 			if cells["upstream"] != "" && cells["upstream"] != "none" {

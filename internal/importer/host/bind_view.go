@@ -75,7 +75,7 @@ func (v *bindView) table() table {
 		"acl": func(s setting) { v.acls[strings.ToLower(s.arg(0))] = s.block },
 		"server": func(s setting) {
 			if slices.ContainsFunc(s.block, func(s setting) bool { return !harmlessInBIND().allows("server."+s.name, s) }) {
-				v.obstruct(s, s.arg(0))
+				v.obstruct(s, s.child("bogus").isOn(), s.arg(0))
 			}
 		},
 		"zone": func(s setting) {
@@ -125,7 +125,7 @@ func (v *bindView) route() {
 	}
 	blackhole := v.last["blackhole"]
 	for _, name := range names(blackhole.block) {
-		v.obstruct(blackhole, append(names(v.acls[name]), name)...)
+		v.obstruct(blackhole, true, append(names(v.acls[name]), name)...)
 		if name == "any" {
 			v.unmodelled(blackhole)
 		}

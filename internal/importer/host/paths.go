@@ -19,16 +19,18 @@ var rootAddresses = endpoints(strings.Fields(`
 type obstacle struct {
 	setting
 	servers netip.Prefix
+	// shuns is set if it does not ask them at all, and so turns to others.
+	shuns bool
 }
 
 // obstruct records an obstacle to some addresses or prefixes.
-func (r *reading) obstruct(s setting, servers ...string) {
+func (r *reading) obstruct(s setting, shuns bool, servers ...string) {
 	for _, text := range servers {
 		prefix, err := netip.ParsePrefix(text)
 		if address := ParseEndpoint(text, 0).address(); err != nil && address.IsValid() {
 			prefix = netip.PrefixFrom(address, address.BitLen())
 		}
-		r.obstacles = append(r.obstacles, obstacle{s, prefix})
+		r.obstacles = append(r.obstacles, obstacle{s, prefix, shuns})
 	}
 }
 
@@ -40,7 +42,11 @@ func (r *reading) checkPaths() {
 		r.checkHints()
 	}
 	for _, o := range r.obstacles {
-		if slices.ContainsFunc(asked, func(e Endpoint) bool { return o.servers.Contains(e.address()) }) {
+		among := asked
+		if o.shuns && o.servers.Addr().Is6() && !r.noIPv4 { // Every root server has IPv4 too.
+			among = r.Forwarders
+		}
+		if slices.ContainsFunc(among, func(e Endpoint) bool { return o.servers.Contains(e.address()) }) {
 			r.unmodelled(o.setting)
 		}
 	}

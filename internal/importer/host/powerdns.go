@@ -172,7 +172,7 @@ func (p *powerDNSReading) readSettings(main source) {
 	}
 	for _, s := range p.unasked {
 		if len(p.Forwarders) == 0 {
-			p.obstruct(s, splitList(strings.Join(s.args, " "))...)
+			p.obstruct(s, true, splitList(strings.Join(s.args, " "))...)
 		}
 	}
 }

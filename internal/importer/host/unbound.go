@@ -107,7 +107,7 @@ func (u *unboundReading) table() table {
 		"do-ip6":       func(s setting) { u.noIPv6 = !u.flag(s) },
 		"tls-upstream": keepFlag, "ssl-upstream": keepFlag,
 		"do-not-query-localhost": keepFlag,
-		"do-not-query-address":   func(s setting) { u.obstruct(s, s.args...) },
+		"do-not-query-address":   func(s setting) { u.obstruct(s, true, s.args...) },
 		"root-hints":             u.setHints,
 		"local-zone":             u.localZone,
 		"local-data":             u.localData,

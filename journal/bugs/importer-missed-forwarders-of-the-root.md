@@ -1,0 +1,13 @@
+# The importer missed or mistook the forwarder of the root
+
+Found by: the review of d138f83.
+
+**How it showed.** A forward zone before BIND's hint zone, and a PowerDNS list with spaces, gave no upstream. A replaced list gave a stale one. A forwarder on another port, or on a VPN link, was taken for a sound cache. A cache without TCP or signatures, or a `server` statement without EDNS, did no harm.
+
+**Cause.** Forwarders were bare addresses, only one root zone was kept, and a cache's limits counted only for itself.
+
+**Fix.** Listeners and forwarders have ports. Lists, zones and links follow each program's rules. A cache without TCP gives its clients a candidate without, and one without signatures leaves them unknown. A first resolver that is not on port 53 or 853 has `assumed: upstream`.
+
+**Test.** `TestHosts` on `places.txtar` and `settings.txtar`, and `TestAPartOfThePathThatDidNotComeIsMarked`.
+
+**Cost.** A host named after its address no longer stands for ports on which it does not listen.
