@@ -2,15 +2,18 @@ package keyset
 
 import "halvard.example/rollcall/plan"
 
-// Arrival returns when the last site first serves what the signer is due to sign at a moment.
-// A stopped signer and a frozen site can put that off beyond the plan's end.
+// Arrival returns when some site serves what the signer is due to sign at a moment, and none an older set
+// that is still valid. A stopped signer and a frozen site can put that off beyond the plan's end.
 func (t *Timeline) Arrival(zone plan.Zone, due int64) int64 {
 	signed := resumed(faults(zone, plan.SignerStopped), due)
-	arrival := signed
+	first, last := Never, signed
 	for i := range t.Sites {
-		arrival = max(arrival, resumed(t.Sites[i].Frozen, signed+t.Sites[i].Propagation))
+		unhindered := signed + t.Sites[i].Propagation
+		thawed := resumed(t.Sites[i].Frozen, unhindered)
+		held, _ := t.Served(i, unhindered)
+		first, last = min(first, thawed), max(last, unhindered, min(thawed, t.Sets[held].Expiration+1))
 	}
-	return arrival
+	return max(first, last)
 }
 
 // SoundFrom returns the first moment, from a given one on, at which some site answers and no bad signature is about.

@@ -12,4 +12,4 @@ Found by: the review of d138f83. The developer added bad signatures and outages 
 
 **Tests.** `TestAStepThatAFaultHidesFromEverybodyIsNoGo` and `TestAShortPlanIsLongEnoughOnlyIfEverybodyRestartsAfterItsLastChange`.
 
-**Cost.** One site that stays frozen from before the last change until the end leaves the last phase `undecided` at best. That is meant: a resolver that rejects the new set may be served the old one there.
+**Cost.** One site that stays frozen from before the last change until the end leaves the last phase `undecided` at best. That is meant: a resolver that rejects the new set may be served the old one there. The first fix said so even after the old set had expired, which spoiled the healthy twin of fragments-at-another-site.

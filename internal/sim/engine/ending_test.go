@@ -54,6 +54,8 @@ func TestAStepThatAFaultHidesFromEverybodyIsNoGo(t *testing.T) {
 		{"{" + during + ", kind: signer-stopped}", "", "K1", report.Undecided},
 		{"{" + during + ", kind: bad-signatures}", "", "K1", report.Undecided},
 		{"", "frozen: [{" + during + "}]", "K1", report.Undecided},
+		{"", "frozen: [{" + during + "}]}, {name: other", "K1, K2", report.Undecided},
+		{"", "share: 0%, frozen: [{from: 30d, for: 90d}]}, {name: other", "K1, K2", report.Go},
 		{"", "outages: [{" + during + "}]", "K1", report.Undecided},
 		{"{" + before + ", kind: signer-stopped}", "frozen: [{" + before + "}]", "K1", report.NoGo},
 		{"{" + before + ", kind: signer-stopped}", "frozen: [{" + before + "}]", "K1, K2", report.Go},
