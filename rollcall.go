@@ -55,7 +55,11 @@ func Rehearse(ctx context.Context, p *plan.Plan, resolvers *population.Populatio
 	r.Run = p.Name
 	r.Seed = seed
 	r.Resolvers = int64(job.Roster().Len())
-	r.Users, err = job.Roster().Users()
+	r.Users, err = job.Users()
+	if err != nil {
+		return nil, err
+	}
+	r.Basis, err = job.Basis(r.Users)
 	if err != nil {
 		return nil, err
 	}

@@ -73,3 +73,26 @@ func TestRehearseReturnsErrors(t *testing.T) {
 		t.Errorf("a cancelled rehearsal gives %v", err)
 	}
 }
+
+func rehearseGroups(t *testing.T, groups string) (*rollcall.Result, error) {
+	t.Helper()
+	return rollcall.Rehearse(t.Context(), must.Have(plan.Read(textbookPlan)),
+		must.Have(population.Parse("p.yaml", []byte(groups))), 1)
+}
+
+func TestRehearseSaysWhatItRestsOn(t *testing.T) {
+	result := must.Have(rehearseGroups(t, `groups:
+  - {name: branch, count: 5, owner: bank, updates: manual}
+  - {name: gateway, count: 5, software: unbound, assumed: [upstream]}
+mends: [{owners: [bank], from: 20d, add_keys: [K2]}]`))
+	if !result.Promised || !result.Guessed || len(result.Assumptions) != 1 {
+		t.Errorf("it rests on %+v", result.Basis)
+	}
+}
+
+func TestRehearseRefusesTooManyUsers(t *testing.T) {
+	_, err := rehearseGroups(t, "groups: [{name: a, count: 2000000, users: 100000000000}]")
+	if err == nil || !strings.Contains(err.Error(), "users, and the limit is") {
+		t.Errorf("the error is %v", err)
+	}
+}

@@ -114,6 +114,25 @@ func (r *Report) Decide() {
 
 const restsOnPromises = "Any go here rests on promises: mends that nobody has seen carried out."
 
+// Premises returns the sentences that say what a decision rests on.
+func (b Basis) Premises() []string {
+	if b.Promised {
+		return append([]string{restsOnPromises}, b.Assumptions...)
+	}
+	return b.Assumptions
+}
+
+// With returns the promises and assumptions of two runs together.
+func (b Basis) With(other Basis) Basis {
+	b.Promised, b.Guessed = b.Promised || other.Promised, b.Guessed || other.Guessed
+	for _, assumption := range other.Assumptions {
+		if !slices.Contains(b.Assumptions, assumption) {
+			b.Assumptions = append(slices.Clip(b.Assumptions), assumption)
+		}
+	}
+	return b
+}
+
 // Caveats returns the sentences that belong beside the decision, wherever that is shown.
 func (r Report) Caveats() []string {
 	var caveats []string

@@ -75,6 +75,7 @@ func drawSensitivity(s *screen, result *sensitivity.Result) {
 		fmt.Sprintf(", with %s (%s) failing in its worst minute",
 			display.Plural(result.WorstUsers, "user"), display.Percent(result.WorstUsers, result.Users)))
 	s.textf("%s", result.OnChance())
+	drawPremises(s, result.Premises())
 	for _, e := range display.First(result.Effects, effectsShown) {
 		verdict := faint(e.Verdict())
 		if e.Turn != nil {

@@ -24,6 +24,9 @@ func study[Result any](
 	err = a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 		run, err := svc.Run(ctx, name)
 		if err == nil {
+			run, err = service.Shown(ctx, svc, run)
+		}
+		if err == nil {
 			err = run.CheckOwnSeedDecides()
 		}
 		if err != nil {

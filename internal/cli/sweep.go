@@ -136,6 +136,11 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 }
 
 func (a *app) printSweep(o *sweepOptions, outcomes []*sweep.Outcome, document any, view func(*screen)) error {
+	if o.out.replacesView() {
+		for _, premise := range sweep.Premises(outcomes...) {
+			a.notef("%s", premise)
+		}
+	}
 	return printWithRows(a, o.out, func() []sweep.Row { return sweep.Rows(outcomes) }, document, view)
 }
 

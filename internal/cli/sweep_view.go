@@ -35,6 +35,17 @@ func drawSeeds(s *screen, outcome *sweep.Outcome) {
 	}
 	s.line()
 	s.table([]string{"step", ">fails", ">spread", ">users affected", ">spread", "decisions"}, rows)
+	drawPremises(s, sweep.Premises(outcome))
+}
+
+// drawPremises says, under some decisions, what they rest on.
+func drawPremises(s *screen, premises []string) {
+	if len(premises) > 0 {
+		s.line()
+	}
+	for _, premise := range premises {
+		s.textf("%s", premise)
+	}
 }
 
 func spreadCell(spread sweep.Spread) string {
@@ -82,6 +93,7 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 	}
 	s.line()
 	s.table(header, rows)
+	drawPremises(s, sweep.Premises(outcomes...))
 }
 
 // splitSettings returns the positions of the settings that differ between outcomes, and the others in words.
@@ -98,6 +110,9 @@ func splitSettings(outcomes []*sweep.Outcome) (varied []int, fixed []string) {
 
 // outcomeCell gives the decision, on how many of the seeds if not all, and in which phase if not the one shown.
 func outcomeCell(o *sweep.Outcome, shown string) tinted {
+	if o.Decision == report.Go && o.Promised {
+		return warning("go, on promises")
+	}
 	cell := decisionCell(o.Decision)
 	if o.SeedsGo > 0 && o.Decision != report.Go {
 		cell.text += fmt.Sprintf(" %d/%d", len(o.Runs)-o.SeedsGo, len(o.Runs))
@@ -133,8 +148,12 @@ func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
 	s.heading(fmt.Sprintf("Earliest %s found: %s", result.Step, display.Time(*result.Earliest)))
 	s.textf("  That is %s. Every phase is a go on %s.",
 		describeShift(result.Earliest.Unix()-result.Planned.Unix()), display.Plural(len(result.Seeds), "seed"))
-	if result.HeldBackBy != "" && result.Earliest.Equal(result.From) {
+	switch {
+	case result.Earliest.Equal(result.AllowedFrom):
 		s.textf("  Any earlier date breaks the timing rule %s.", result.HeldBackBy)
+	case result.HeldBackBy != "" && result.Earliest.Equal(result.From):
+		s.textf("  The timing rule %s allows dates from %s. To try those in between, shorten --every.",
+			result.HeldBackBy, display.Time(result.AllowedFrom))
 	}
 	if result.Untried > 0 {
 		s.textf("  The search passed over %s. To try those too, add --exhaustive.",

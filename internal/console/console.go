@@ -63,7 +63,11 @@ func steadily[T any](
 }
 
 func load(ctx context.Context, svc service.Service, run journal.Run) (v *view, err error) {
-	v = &view{Run: run}
+	v = &view{}
+	v.Run, err = service.Shown(ctx, svc, run)
+	if err != nil {
+		return nil, err
+	}
 	v.Report, err = svc.Report(ctx, run.Name)
 	if err != nil {
 		return nil, err

@@ -43,7 +43,9 @@ type pages struct {
 }
 
 type rankingKey struct {
-	head    string
+	head string
+	// saved can change without the head, in a seed's run.
+	saved   int
 	lasting bool
 }
 
@@ -205,7 +207,7 @@ func (p *pages) owners(ctx context.Context, v *view, query url.Values) (page, er
 	if err != nil {
 		return page{}, err
 	}
-	ranking, err := p.rankings.Get(rankingKey{v.Run.Head, lasting}, func() (*analysis.Owners, error) {
+	ranking, err := p.rankings.Get(rankingKey{v.Run.Head, v.Run.Saved, lasting}, func() (*analysis.Owners, error) {
 		return rankOwners(ctx, p.svc, v.Run, lasting)
 	})
 	return page{Name: "owners", Body: v.owners(ranking, lasting, place)}, err

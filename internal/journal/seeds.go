@@ -85,6 +85,21 @@ func (r Run) CheckOwnSeedDecides() error {
 	return nil
 }
 
+// Following returns a twin as its readers should see it: as far along as the run whose seed it computes.
+// The ledger saves no step in a twin, and so keeps every later phase as a forecast.
+func (r Run) Following(owner Run) Run {
+	if owner.Created > r.Created { // See ownerOf.
+		return r
+	}
+	r.Saved = min(owner.Saved, len(r.Phases)-1)
+	r.Actual, r.Signals = owner.Actual, owner.Signals
+	r.Phases = slices.Clone(r.Phases)
+	for i := range r.Phases[:r.Saved+1] {
+		r.Phases[i].Seal, r.Phases[i].Forecast = r.Phases[i].Latest(), nil
+	}
+	return r
+}
+
 func twinName(run string, seed uint64) string { return fmt.Sprintf("%s-seed-%d", run, seed) }
 
 // checkTwins refuses a new run whose twins could not have their names.

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/report"
@@ -122,4 +123,14 @@ func standingOfFormat3(so *report.Signals, next report.Signals) *report.Signals 
 		return so
 	}
 	return &next
+}
+
+// LastSignals returns the latest day of any saved signals, or the zero time.
+func (h History) LastSignals() (last time.Time) {
+	for _, entry := range h.Entries {
+		if entry.Signals != nil && entry.Signals.Day.After(last) {
+			last = entry.Signals.Day
+		}
+	}
+	return last
 }

@@ -53,10 +53,10 @@ func (h History) SupersededBy() map[int]int {
 // Kind says whether the run is a rehearsal, a branch or the record of a real rollover.
 func (r Run) Kind() string {
 	switch {
-	case r.Actual:
-		return "actual rollover"
 	case r.SeedOf != "":
 		return "seed of " + r.SeedOf
+	case r.Actual:
+		return "actual rollover"
 	case r.Parent != "":
 		return "branch of " + r.Parent
 	}

@@ -55,7 +55,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 
 // compareResolvers sets a run's saved population beside a later one, which has the given hash.
 // A real rollover's present is its latest date performed or observed. A new mend must not act
-// before it, and a new install after it is promised.
+// before it or before the day of any saved signals, and a new install after it is promised.
 func (l *Local) compareResolvers(
 	ctx context.Context, run journal.Run, saved draft, later *population.Roster, hash string,
 ) (difference population.Difference, promised bool, err error) {
@@ -77,7 +77,15 @@ func (l *Local) compareResolvers(
 	if run.Saved > 0 {
 		present = max(present, saved.plan.Steps[run.Saved-1].At)
 	}
-	return difference, difference.LastInstall > max(present, 0), later.CheckNewMends(saved.manifest, present)
+	promised = difference.LastInstall > max(present, 0)
+	history, err := l.Journal(ctx, run.Name)
+	if err != nil {
+		return difference, false, err
+	}
+	if last := history.LastSignals(); !last.IsZero() {
+		present = max(present, last.Unix()-saved.plan.Start.Unix())
+	}
+	return difference, promised, later.CheckNewMends(saved.manifest, present)
 }
 
 // ungated words the irreversible actions that only the earlier plan has, such as "revoke K1".

@@ -7,16 +7,13 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
-	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/report"
 )
 
 // A draft is a plan and a population on their way into the journal.
@@ -132,12 +129,14 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 		Resolvers: int64(job.Roster().Len()),
 		Phases:    phasesOf(job),
 	}
-	promised, err := job.Roster().Promised()
+	var err error
+	outline.Users, err = job.Users()
 	if err != nil {
 		return outline, err
 	}
-	outline.Basis = report.Basis{
-		Promised: promised, Guessed: d.manifest.Guessed(), Assumptions: d.manifest.Assumptions(),
+	outline.Basis, err = job.Basis(outline.Users)
+	if err != nil {
+		return outline, err
 	}
 	if d.actual {
 		for i, step := range d.plan.Steps {
@@ -150,15 +149,6 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 		if observed != keyset.Always {
 			outline.LastObserved = d.plan.Time(observed)
 		}
-	}
-	outline.Users, err = usersOf(job)
-	if err != nil {
-		return outline, err
-	}
-	if outline.Users == 0 && d.plan.Limits != nil {
-		outline.Guessed = true
-		outline.Assumptions = append(outline.Assumptions,
-			"No resolver has users, so the limits are met whatever fails. Give users to weigh them.")
 	}
 	outline.Seeds, err = l.otherSeeds(ctx, d)
 	return outline, err
@@ -173,15 +163,6 @@ func phasesOf(job *engine.Job) []journal.Phase {
 		phases[i].Key = job.PhaseKey(i).String()
 	}
 	return phases
-}
-
-func usersOf(job *engine.Job) (int64, error) {
-	users, err := job.Roster().Users()
-	if users > judge.MaxUsers {
-		return 0, fault.BadInputf("the population has %s, and the limit is %s",
-			display.Plural(users, "user"), display.Count(judge.MaxUsers)).WithFix("check the field users")
-	}
-	return users, err
 }
 
 func (l *Local) chunks(ctx context.Context, d draft) population.ChunkSource {

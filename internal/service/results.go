@@ -15,7 +15,7 @@ import (
 
 // Report implements Service. The caller must not change the phases' maps and slices.
 func (l *Local) Report(ctx context.Context, name string) (report.Report, error) {
-	run, err := l.store.Run(ctx, name)
+	run, err := l.shownRun(ctx, name)
 	if err != nil {
 		return report.Report{}, err
 	}
@@ -113,7 +113,7 @@ func (l *Local) sealedUnder(ctx context.Context, run journal.Run, phase int, dig
 
 // Explain implements Service.
 func (l *Local) Explain(ctx context.Context, name, resolver string) (*engine.Story, error) {
-	run, err := l.store.Run(ctx, name)
+	run, err := l.shownRun(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (l *Local) Explain(ctx context.Context, name, resolver string) (*engine.Sto
 
 // Shares implements Service.
 func (l *Local) Shares(ctx context.Context, name string) ([]engine.Shares, error) {
-	run, err := l.store.Run(ctx, name)
+	run, err := l.shownRun(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -37,9 +37,31 @@ func (l *Local) otherSeeds(ctx context.Context, d draft) ([]journal.OtherSeed, e
 			return err
 		}
 		seeds[i] = journal.OtherSeed{Seed: d.seeds[i], Phases: phasesOf(job)}
-		seeds[i].Users, err = usersOf(job)
+		seeds[i].Users, err = job.Users()
 		return err
 	})
+}
+
+// Shown returns a run as its readers should see it. Only a seed's run differs: see journal.Run.Following.
+func Shown(ctx context.Context, s Service, run journal.Run) (journal.Run, error) {
+	if run.SeedOf == "" {
+		return run, nil
+	}
+	owner, err := s.Run(ctx, run.SeedOf)
+	if fault.KindOf(err) == fault.NotFound {
+		return run, nil
+	} else if err != nil {
+		return run, err
+	}
+	return run.Following(owner), nil
+}
+
+func (l *Local) shownRun(ctx context.Context, name string) (journal.Run, error) {
+	run, err := l.store.Run(ctx, name)
+	if err != nil {
+		return run, err
+	}
+	return Shown(ctx, l, run)
 }
 
 // seedsOf returns a run's decision on each seed, over the phases that it shows on its own.

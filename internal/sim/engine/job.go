@@ -26,6 +26,7 @@ type Job struct {
 	plan     *plan.Plan
 	root     *fastforward.Root
 	calendar *overload.Calendar
+	manifest *population.Manifest
 	roster   *population.Roster
 	seed     uint64
 	frames   []*judge.Frame
@@ -50,7 +51,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 	const scenesKept = 2 // the census's and the verdicts'
 	root := rootFor(p, timeline)
 	j := &Job{
-		plan: p, seed: seed, root: root,
+		plan: p, manifest: m, seed: seed, root: root,
 		calendar: overload.NewCalendar(timeline, roster.Len(), root.Discord()),
 		roster:   roster, stride: strideFor(roster.Shards()),
 		scenes: memo.New[xxh3.Uint128, *fastforward.Scene](scenesKept),

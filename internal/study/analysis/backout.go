@@ -221,8 +221,12 @@ func rehearseInstead(
 		return nil, err
 	}
 	inputs := sha256.Sum256(fmt.Append(document, run.Name, run.Inputs))
+	shared := min(position, run.Saved, len(planned)-1)
+	if run.SeedOf != "" { // Its own journal has no step to share.
+		shared = 0
+	}
 	rehearsal, err := svc.Branch(ctx, service.BranchRequest{
-		Run: run.Name, At: planned[min(position, run.Saved, len(planned)-1)].ID,
+		Run: run.Name, At: planned[shared].ID,
 		Name: fmt.Sprintf("%s-%x", label, inputs[:5]), Plan: document, Rehearse: true, Background: true,
 	})
 	if err != nil {

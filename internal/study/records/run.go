@@ -34,6 +34,10 @@ type Run struct {
 
 // Open prepares to read the records of a run.
 func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, error) {
+	run, err := service.Shown(ctx, svc, run)
+	if err != nil {
+		return nil, err
+	}
 	job, err := jobs.Load(ctx, svc, run.Inputs)
 	return &Run{Run: run, Job: job, service: svc}, err
 }

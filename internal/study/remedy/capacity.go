@@ -33,12 +33,21 @@ func pick[T any](l lane, udp, tcp T) T {
 	return udp
 }
 
-// capacities returns a lane's capacity at the present, and then its later ones. Each is nil if there is no limit.
+// capacityFrom is the second from which an option may add capacity. It takes effect at once, so it waits for the
+// end of the latest day that the run knows of, even if the run knows only that day's first second.
+func (s *search) capacityFrom() int64 {
+	if s.fixed == 0 && s.now <= 0 {
+		return 0
+	}
+	return s.plan.Time(s.now).Truncate(day).Add(day).Unix() - s.plan.Start.Unix()
+}
+
+// capacities returns a lane's capacity at capacityFrom, and then its later ones. Each is nil if there is no limit.
 func (s *search) capacities(p *plan.Plan, l lane) []*int64 {
 	site := p.Sites[l.site]
 	all := []*int64{pick(l, site.UDPPerSecond, site.TCPPerSecond)}
 	for _, c := range site.Changes {
-		if capacity := pick(l, c.UDPPerSecond, c.TCPPerSecond); capacity != nil && c.At <= s.present() {
+		if capacity := pick(l, c.UDPPerSecond, c.TCPPerSecond); capacity != nil && c.At <= s.capacityFrom() {
 			all[0] = capacity
 		} else if capacity != nil {
 			all = append(all, capacity)
@@ -47,7 +56,7 @@ func (s *search) capacities(p *plan.Plan, l lane) []*int64 {
 	return all
 }
 
-// lowest returns a lane's lowest capacity from the present on, which is as high as can be if there is never a limit.
+// lowest returns a lane's lowest capacity from then on, which is as high as can be if there is never a limit.
 func (s *search) lowest(p *plan.Plan, l lane) int64 {
 	lowest := int64(math.MaxInt64)
 	for _, capacity := range s.capacities(p, l) {
@@ -58,7 +67,7 @@ func (s *search) lowest(p *plan.Plan, l lane) int64 {
 	return lowest
 }
 
-// withCapacity returns a plan in which some lanes have at least a given capacity from the present on.
+// withCapacity returns a plan in which some lanes have at least a given capacity from capacityFrom on.
 func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 	q := *p
 	q.Sites = slices.Clone(p.Sites)
@@ -70,18 +79,18 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 			}
 		}
 		site.Changes = slices.Clone(site.Changes)
-		if now := s.capacities(p, l)[0]; s.present() == 0 && s.fixed == 0 {
+		if now := s.capacities(p, l)[0]; s.capacityFrom() == 0 {
 			raise(pick(l, &site.UDPPerSecond, &site.TCPPerSecond))
 		} else if now != nil && *now < floor {
-			i, exists := slices.BinarySearchFunc(site.Changes, s.present(),
+			i, exists := slices.BinarySearchFunc(site.Changes, s.capacityFrom(),
 				func(c plan.Change, at int64) int { return int(c.At - at) })
 			if !exists {
-				site.Changes = slices.Insert(site.Changes, i, plan.Change{At: s.present()})
+				site.Changes = slices.Insert(site.Changes, i, plan.Change{At: s.capacityFrom()})
 			}
 			*pick(l, &site.Changes[i].UDPPerSecond, &site.Changes[i].TCPPerSecond) = now
 		}
 		for i := range site.Changes {
-			if c := &site.Changes[i]; s.present() == 0 || c.At >= s.present() {
+			if c := &site.Changes[i]; s.capacityFrom() == 0 || c.At >= s.capacityFrom() {
 				raise(pick(l, &c.UDPPerSecond, &c.TCPPerSecond))
 			}
 		}

@@ -11,7 +11,7 @@ import (
 func (r *Result) Next(o *Option) []string {
 	path := func(file int) string { return filepath.Join(cmp.Or(r.Output, "DIR"), o.Folder, o.Files[file].Name) }
 	if r.Actual {
-		return []string{"amend", r.Run, path(0), "--population", path(1)}
+		return []string{"amend", cmp.Or(r.SeedOf, r.Run), path(0), "--population", path(1)}
 	}
 	return []string{"rehearse", path(0), "--population", path(1), "--seed", fmt.Sprint(r.Seed)}
 }

@@ -34,11 +34,15 @@ type Option struct {
 	// Days is the farthest that any step moves.
 	Days     int64      `json:"days"`
 	Capacity []Addition `json:"capacity"`
+	// CapacityFrom is when that must be in place, unless from the plan's start.
+	CapacityFrom time.Time `json:"capacity_from,omitzero"`
 
 	// Decision, Reason and Margin are those of its rehearsal. The margin is in users.
 	Decision report.Decision `json:"decision"`
 	Reason   string          `json:"reason"`
 	Margin   int64           `json:"margin"`
+	// Promised is set if it rests on mends: its own Asks, or those that the population had.
+	Promised bool `json:"promised,omitempty"`
 	// Goes counts the OtherSeeds with which it is a go too.
 	Goes       int `json:"seeds_go"`
 	OtherSeeds int `json:"other_seeds"`
@@ -99,6 +103,7 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 	o := &Option{Owners: []Owner{}, Asks: []Ask{}, Moves: []Move{}, Capacity: []Addition{}, trial: t}
 	o.Decision = t.own.Decision
 	o.Reason = t.own.Reason
+	o.Promised = t.own.Promised
 	o.Margin = math.MaxInt64
 	for _, phase := range t.own.Phases[s.past:] {
 		o.Margin = min(o.Margin, room(phase))
@@ -124,6 +129,9 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 		if is := s.lowest(t.plan, l); is > was {
 			o.Capacity = append(o.Capacity, Addition{s.plan.Sites[l.site].Name, pick(l, "UDP", "TCP"), was, is})
 		}
+	}
+	if len(o.Capacity) > 0 && s.capacityFrom() > 0 {
+		o.CapacityFrom = s.plan.Time(s.capacityFrom())
 	}
 	o.Summary = o.summarise()
 	return o, err
@@ -162,6 +170,9 @@ func (o *Option) summarise() string {
 	if added > 0 {
 		parts = append(parts, fmt.Sprintf("add %s a second to the capacity of %s",
 			display.Count(added), display.Plural(len(sites), "site")))
+		if !o.CapacityFrom.IsZero() {
+			parts[len(parts)-1] += " from " + display.Time(o.CapacityFrom)
+		}
 	}
 	sentence := strings.Join(parts, ", and ")
 	if sentence == "" {

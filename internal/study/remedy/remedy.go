@@ -26,6 +26,8 @@ const Study = "remedy"
 type Result struct {
 	Run  string `json:"run"`
 	Seed uint64 `json:"seed"`
+	// SeedOf is set if the run only computes a seed of another.
+	SeedOf string `json:"seed_of,omitempty"`
 	// Output is the folder into which the options were written, as it was named.
 	Output string `json:"output,omitempty"`
 	// Actual is set for a real rollover. Only its current phase and its forecast then count.
@@ -33,6 +35,8 @@ type Result struct {
 	// Decision and Reason are those of the run's plan as it stands.
 	Decision report.Decision `json:"decision"`
 	Reason   string          `json:"reason"`
+	// Basis is the run's. Every option rests on it too.
+	report.Basis
 	// Amendments are the run's own that made a go easier to get. Every option rests on them too.
 	Amendments []report.Amendment `json:"amendments,omitempty"`
 	// Past names a phase of a real rollover that is over and was not a go. No option can change it.
@@ -85,6 +89,7 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	result := &Result{
 		Run: run.Name, Seed: run.Seed, Actual: run.Actual, Decision: s.base.Decision, Reason: s.base.Reason,
 		Amendments: run.Amendments, Past: pastTrouble(run), Options: []*Option{}, NotEnough: []Lever{},
+		Basis: s.base.Basis, SeedOf: run.SeedOf,
 	}
 	if !s.base.isGo() {
 		err = s.findOptions(ctx, result, query)

@@ -38,7 +38,7 @@ type search struct {
 	mendable      [verdict.Causes]bool
 	// fixed counts the steps that may not move, and past the phases that need not be a go.
 	fixed, past int
-	// now is the latest second that the run knows to have come, by a fixed step or an observation.
+	// now is the latest second that the run knows to have come, by a fixed step, an observation or signals.
 	now int64
 
 	// oneIn says how small a part of the population screens dates. It is zero if none does.
@@ -90,6 +90,13 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	if s.fixed > 0 {
 		s.now = max(s.now, s.plan.Steps[s.fixed-1].At)
 	}
+	history, err := scratch.Service.Journal(ctx, cmp.Or(run.SeedOf, run.Name))
+	if err != nil {
+		return nil, err
+	}
+	if last := history.LastSignals(); !last.IsZero() {
+		s.now = max(s.now, last.Add(day).Unix()-1-s.plan.Start.Unix())
+	}
 	s.manifest, err = jobs.Manifest(ctx, scratch.Service, run.Population)
 	return s, err
 }
@@ -103,12 +110,12 @@ func (s *search) begin(doing string, share float64) {
 	s.progress = progress{whole: s.progress.whole, doing: doing, share: share}
 }
 
-// present is the moment before which the plan may not change.
+// present is the moment before which no step may be put.
 func (s *search) present() int64 {
 	if s.fixed == 0 && !s.run.Actual {
 		return 0
 	}
-	return max(s.now, 0)
+	return max(s.firstDay().Unix()-s.plan.Start.Unix(), 0)
 }
 
 // A change is a plan to follow in place of the run's, and the owners who do their tasks.

@@ -40,7 +40,7 @@ func (r *Result) Outcome() string {
 		text += fmt.Sprintf(" Nobody can be asked about %s in trouble, with %s: find their owners first.",
 			display.Plural(n.Resolvers, "resolver"), display.Plural(n.Users, "user"))
 	}
-	return text
+	return strings.Join(append([]string{text}, r.Assumptions...), " ")
 }
 
 // OnUnknowns introduces TestFirst.
@@ -62,6 +62,8 @@ func (o *Option) Outcome() string {
 		display.Plural(o.Margin, "user"), o.Goes, o.OtherSeeds)
 	if len(o.Asks) > 0 {
 		text += " That rests on promises, each kept on the last day allowed."
+	} else if o.Promised {
+		text += " That rests on promises: the mends that the population already has."
 	}
 	if o.Rough {
 		text += " The search stopped at its limit of rehearsals, so a little less may do."

@@ -34,6 +34,9 @@ type Result struct {
 	Factor float64 `json:"factor"`
 	// Reading is that of the run's whole plan as it stands.
 	Reading
+	report.Basis
+	// Except names the causes that the plan's limits, and so the worst minutes, leave out.
+	Except []string `json:"except,omitempty"`
 	// Seeds has the run's own first.
 	Seeds []Seed `json:"seeds"`
 	// Chance is twice the standard deviation of the worst minute across the seeds, in users.
@@ -79,7 +82,7 @@ type Effect struct {
 	BeyondChance bool `json:"beyond_chance"`
 	// Turn is nil if no value that was tried changes the decision.
 	Turn *Turn `json:"turn,omitempty"`
-	// HoldsUntil is the farthest value that was tried in vain for a turn, if any beyond Down and Up was.
+	// HoldsUntil is the farthest value that was tried in vain for a turn, on the likelier side.
 	HoldsUntil string `json:"holds_until,omitempty"`
 
 	assumption sweep.Assumption

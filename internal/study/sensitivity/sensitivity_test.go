@@ -122,3 +122,14 @@ func TestWithoutLimitsThereAreEffectsButNoTurns(t *testing.T) {
 		t.Errorf("the first effect is %+v", first)
 	}
 }
+
+// Whoever misses the package is repaired within the grace, so only the peak can break, and no margin near by shows it.
+func TestATurnIsFoundOnTheSideThatNoMarginShows(t *testing.T) {
+	scratch, run := start(t, servicetest.Plan+"limits: {users_failing: 0.5%, after: 5d}\n", `groups:
+  - {name: b, count: 2000, updates: package, repair_after: 2d, installs: [{at: 30d, anchors: [K1, K2], share: 98.5%}]}`)
+	result := must.Have(Find(t.Context(), scratch, run, usual))
+	e := result.Effects[slices.IndexFunc(result.Effects, func(e *Effect) bool { return e.Value == "98.5%" })]
+	if result.Decision != report.Go || e.Down.Decision != report.Go || e.Turn == nil {
+		t.Errorf("the run is %s, and its share has %s", result.Decision, e.Verdict())
+	}
+}

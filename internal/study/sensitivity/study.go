@@ -54,7 +54,10 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 		return nil, err
 	}
 	s.base, err = scratch.Rehearse(ctx, s.plan, s.manifest, s.seed)
-	s.Reading = read(s.base)
+	s.Reading, s.Basis = read(s.base), s.base.Basis
+	if s.plan.Limits != nil {
+		s.Except = s.plan.Limits.Except
+	}
 	return s, err
 }
 

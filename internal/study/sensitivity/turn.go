@@ -1,6 +1,7 @@
 package sensitivity
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -12,6 +13,8 @@ import (
 const (
 	// farthest is the factor at which the search for a turn gives up.
 	farthest = 64
+	// mostRetreats is how often it falls back from a value that a population may not have.
+	mostRetreats = 3
 	// A turn gets from fewestTries to mostTries rehearsals.
 	fewestTries, mostTries = 4, 9
 )
@@ -38,40 +41,31 @@ func (s *study) findTurns(ctx context.Context) error {
 
 func (s *study) turns(p Point) bool { return p.Decision != s.Decision }
 
+// try rehearses an assumption at some times its value.
+func (s *study) try(ctx context.Context, e *Effect, factor float64) (Point, error) {
+	value := e.assumption.Scaled(factor)
+	r, err := s.rehearseWith(ctx, e.assumption, value)
+	return Point{value, read(r)}, err
+}
+
 // findTurn halves the gap between two factors, on a logarithmic scale.
-func (s *study) findTurn(ctx context.Context, e *Effect, tries int) error {
-	at := func(factor float64) (Point, error) {
-		value := e.assumption.Scaled(factor)
-		r, err := s.rehearseWith(ctx, e.assumption, value)
-		return Point{value, read(r)}, err
-	}
+func (s *study) findTurn(ctx context.Context, e *Effect, tries int) (err error) {
 	holds, turned := 1.0, s.Factor
 	if e.Turn != nil && e.Turn.Point == e.Down {
 		turned = 1 / s.Factor
 	} else if e.Turn == nil {
-		// A go can turn only where the margin shrinks, and anything else is sought where it grows.
-		near, reach := e.Up, max(farthest, s.Factor*s.Factor)
-		holds, turned = s.Factor, reach
-		if e.margins[0] < e.margins[1] == (s.Decision == report.Go) {
-			near = e.Down
-			holds = 1 / s.Factor
-			turned = 1 / reach
-		}
-		far, err := at(turned)
-		if fault.KindOf(err) == fault.BadInput { // So far out, it is past some limit on a population.
-			return nil
-		} else if err != nil || !s.turns(far) {
-			e.HoldsUntil = far.Value
+		holds, turned, err = s.reachOut(ctx, e)
+		if e.Turn == nil {
 			return err
 		}
-		e.Turn, tries = &Turn{near.Value, far}, tries-1
+		tries--
 	}
 	for range tries {
 		factor := math.Sqrt(holds * turned)
 		if value := e.assumption.Scaled(factor); value == e.Turn.Holds || value == e.Turn.Value {
 			break
 		}
-		middle, err := at(factor)
+		middle, err := s.try(ctx, e, factor)
 		switch {
 		case err != nil:
 			return err
@@ -82,4 +76,37 @@ func (s *study) findTurn(ctx context.Context, e *Effect, tries int) error {
 		}
 	}
 	return nil
+}
+
+// reachOut looks for a turn far beyond Down and Up. If it finds one, it returns the factors on either side of it.
+func (s *study) reachOut(ctx context.Context, e *Effect) (holds, turned float64, err error) {
+	reach := max(farthest, s.Factor*s.Factor)
+	sides := []int{1, 0}
+	// A go is likelier to turn where it fares worse, and anything else where it fares better.
+	downIsWorse := cmp.Or(cmp.Compare(e.margins[0], e.margins[1]), cmp.Compare(e.Up.WorstUsers, e.Down.WorstUsers)) < 0
+	if downIsWorse == (s.Decision == report.Go) {
+		slices.Reverse(sides)
+	}
+	var vain string
+	for _, side := range sides {
+		holds, turned = s.factors()[side], []float64{1 / reach, reach}[side]
+		far, err := s.try(ctx, e, turned)
+		// So far out, it may be past some limit on a population.
+		for i := 0; fault.KindOf(err) == fault.BadInput && i < mostRetreats; i++ {
+			turned = math.Sqrt(holds * turned)
+			far, err = s.try(ctx, e, turned)
+		}
+		switch {
+		case fault.KindOf(err) == fault.BadInput:
+		case err != nil:
+			return 0, 0, err
+		case s.turns(far):
+			e.Turn = &Turn{[]Point{e.Down, e.Up}[side].Value, far}
+			return holds, turned, nil
+		case side == sides[0]:
+			vain = far.Value
+		}
+	}
+	e.HoldsUntil = vain
+	return 0, 0, nil
 }

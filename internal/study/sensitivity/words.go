@@ -39,6 +39,9 @@ func (r *Result) OnChance() string {
 	text := fmt.Sprintf("On %s the worst minute has %s to %s, so chance can explain a change of up to %s.",
 		display.Plural(len(r.Seeds), "seed"), display.Count(slices.Min(worst)),
 		display.Plural(slices.Max(worst), "user"), display.Count(r.Chance))
+	if len(r.Except) > 0 {
+		text += " Like the limits, these figures leave out " + strings.Join(r.Except, ", ") + "."
+	}
 	if others > 0 {
 		text += fmt.Sprintf(" The decision itself rests on chance: it is another on %d of them.", others)
 	}

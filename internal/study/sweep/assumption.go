@@ -62,24 +62,27 @@ func PartOfAll(factor float64) string {
 	return input.FormatShare(int64(threeDigits(min(factor, 1) * float64(input.Whole))))
 }
 
-// Edit returns a file of groups with one setting made.
+// Edit returns a file of groups with one setting made. A sign is part of its value.
 func Edit(file []byte, s Setting) ([]byte, error) {
 	root, err := load(file)
 	if err != nil {
 		return nil, err
 	}
-	if err := set(root, s.Name, s.Value); err != nil {
+	if err := set(root, s.Name, to(s.Value)); err != nil {
 		return nil, err
 	}
 	return dump(root)
 }
 
-// pathTo returns an item's label or, if that would find another, its position.
+// pathTo returns the first of an item's label and its position that would not find another.
 func pathTo(list *yaml.Node, i int) string {
-	if found, rest, _ := item(list, label(list, i)); found == i && rest == "" {
-		return label(list, i)
+	position := strconv.Itoa(i + 1)
+	for _, name := range []string{label(list, i), position} {
+		if found, rest, _ := item(list, name); found == i && rest == "" {
+			return name
+		}
 	}
-	return strconv.Itoa(i + 1)
+	return byPosition + position
 }
 
 type finder struct {

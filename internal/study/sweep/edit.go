@@ -82,42 +82,118 @@ func label(list *yaml.Node, i int) string {
 	return strconv.Itoa(i + 1)
 }
 
+// byPosition marks a position in a path, where the number alone would be taken for another item's label.
+const byPosition = "#"
+
+// longestName finds the longest of some names that a path begins with, and returns the rest of the path.
+// A name may itself hold a dot, as a host name does.
+func longestName(names []string, path string) (found int, rest string) {
+	found = -1
+	for i, name := range names {
+		if after, ok := strings.CutPrefix(path+".", name+"."); ok && (found < 0 || len(name) > len(names[found])) {
+			found, rest = i, strings.TrimSuffix(after, ".")
+		}
+	}
+	return found, rest
+}
+
 // item finds the item of a list that a path begins with, and returns the rest of the path.
+// A label goes before a position.
 func item(list *yaml.Node, path string) (i int, rest string, err error) {
 	var labels []string
 	for i := range list.Content {
 		labels = append(labels, label(list, i))
-		// A label may itself hold a dot, as a host name does.
-		for _, name := range []string{labels[i], strconv.Itoa(i + 1)} {
-			if rest, ok := strings.CutPrefix(path+".", name+"."); ok {
-				return i, strings.TrimSuffix(rest, "."), nil
-			}
-		}
+	}
+	if i, rest := longestName(labels, path); i >= 0 {
+		return i, rest, nil
+	}
+	name, rest, _ := strings.Cut(path, ".")
+	if n, err := strconv.Atoi(strings.TrimPrefix(name, byPosition)); err == nil && n >= 1 && n <= len(labels) {
+		return n - 1, rest, nil
 	}
 	if len(list.Content) == 1 && labels[0] == "1" {
 		return 0, path, nil
 	}
-	name, _, _ := strings.Cut(path, ".")
 	return 0, "", input.Unknown("item", name, labels)
 }
 
-// set gives the field at a path a new value. It adds the names that a map lacks.
-func set(node *yaml.Node, path, value string) error {
+// A rewrite returns a field's new text. A field that is missing, or has parts, has the empty text.
+type rewrite func(old string) (string, error)
+
+func to(value string) rewrite { return func(string) (string, error) { return value, nil } }
+
+// ownNames holds the sections whose names are the operator's own, with the word for one entry.
+var ownNames = map[string]string{"keys": "key", "profiles": "profile"}
+
+// signedFields hold values of which the sign is a part.
+var signedFields = []string{"clock_offset", "clock_drift_ppm"}
+
+// vary makes a setting as `sweep` reads it: a value with a sign shifts the time that the file has.
+func vary(root *yaml.Node, s Setting) error {
+	signed := slices.ContainsFunc(strings.Split(s.Name, "."), func(name string) bool {
+		_, ok := input.Match(name, signedFields)
+		return ok
+	})
+	write := to(s.Value)
+	if isShift(s.Value) && !signed {
+		write = shiftBy(s.Value)
+	}
+	section, rest, _ := strings.Cut(s.Name, ".")
+	for name, entry := range ownNames {
+		if named := field(root, name); named != nil && named == field(root, section) && rest != "" {
+			return setInEntry(named, entry, rest, write)
+		}
+	}
+	return set(root, s.Name, write)
+}
+
+func shiftBy(value string) rewrite {
+	return func(old string) (string, error) {
+		shift, shiftErr := parseShift(value)
+		at, err := input.ParseTime(old)
+		if shiftErr != nil || err != nil {
+			return "", fault.BadInputf("a value with a sign is a shift, which takes a duration and one time to move").
+				WithFix("write the value itself, without a sign, or a date like 2027-07-12")
+		}
+		at.Seconds += shift
+		return at.String(), nil
+	}
+}
+
+// setInEntry is set for a key or a profile. It adds none, since nothing would use it.
+func setInEntry(named *yaml.Node, entry, path string, write rewrite) error {
+	var names []string
+	for pair := range slices.Chunk(named.Content, 2) {
+		names = append(names, pair[0].Value)
+	}
+	if i, rest := longestName(names, path); i >= 0 {
+		return set(named.Content[2*i+1], rest, write)
+	}
+	name, _, _ := strings.Cut(path, ".")
+	if field(named, name) == nil {
+		return input.Unknown(entry, name, names)
+	}
+	return set(named, path, write)
+}
+
+// set rewrites the field at a path. It adds the names that a map lacks.
+func set(node *yaml.Node, path string, write rewrite) error {
 	name, rest, _ := strings.Cut(path, ".")
 	switch mix := field(node, "mix"); {
 	case path == "":
+		value, err := write(node.Value)
 		comment := node.LineComment
 		*node = *scalar(value)
 		node.LineComment = comment
-		return nil
+		return err
 	case mix != nil && name != "mix":
-		return setInMix(mix, path, value)
+		return setInMix(mix, path, write)
 	case node.Kind == yaml.SequenceNode:
 		i, rest, err := item(node, path)
 		if err != nil {
 			return err
 		}
-		return set(node.Content[i], rest, value)
+		return set(node.Content[i], rest, write)
 	case node.Kind != yaml.MappingNode:
 		return fault.BadInputf("the value %s has no part %s", input.Quote(node.Value), input.Quote(name)).
 			WithFix("to vary a share, write the field as a mix first")
@@ -125,17 +201,21 @@ func set(node *yaml.Node, path, value string) error {
 	if field(node, name) == nil {
 		node.Content = append(node.Content, scalar(name), &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle})
 	}
-	return set(field(node, name), rest, value)
+	return set(field(node, name), rest, write)
 }
 
 // setInMix gives one choice of a mix a new share. The others keep their proportions.
-func setInMix(mix *yaml.Node, path, value string) error {
+func setInMix(mix *yaml.Node, path string, write rewrite) error {
 	chosen, rest, err := item(mix, path)
 	if err != nil {
 		return err
 	}
 	if rest != "" && rest != "share" {
-		return set(mix.Content[chosen], rest, value)
+		return set(mix.Content[chosen], rest, write)
+	}
+	value, err := write("")
+	if err != nil {
+		return err
 	}
 	share, err := input.ParseShare(value)
 	if err != nil {
@@ -154,9 +234,9 @@ func setInMix(mix *yaml.Node, path, value string) error {
 	for i, choice := range others {
 		part := left * weights[i] / max(weightLeft, 1)
 		left, weightLeft = left-part, weightLeft-weights[i]
-		if err := set(choice, "share", input.FormatShare(part)); err != nil {
+		if err := set(choice, "share", to(input.FormatShare(part))); err != nil {
 			return err
 		}
 	}
-	return set(mix.Content[chosen], "share", input.FormatShare(share))
+	return set(mix.Content[chosen], "share", to(input.FormatShare(share)))
 }

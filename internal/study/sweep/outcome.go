@@ -14,6 +14,8 @@ type Outcome struct {
 	// Decision is the worst of any phase and seed, and SeedsGo counts the seeds on which every phase is a go.
 	Decision report.Decision `json:"decision"`
 	SeedsGo  int             `json:"seeds_go"`
+	// Basis is what the decision rests on, on any of the seeds.
+	report.Basis
 	// BlockedBy is the earliest phase that is not a go on some seed.
 	BlockedBy    string `json:"blocked_by,omitempty"`
 	UsersFailing Spread `json:"users_failing"`
@@ -38,6 +40,8 @@ type Rehearsal struct {
 	Run    string  `json:"run"`
 	Seed   uint64  `json:"seed"`
 	Phases []Phase `json:"phases"`
+
+	basis report.Basis
 }
 
 // A Phase is the main figures of one phase.
@@ -51,7 +55,7 @@ type Phase struct {
 
 // mainFigures drops the curves and loads, of which a thousand reports hold too many.
 func mainFigures(r report.Report) Rehearsal {
-	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed}
+	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed, basis: r.Basis}
 	for _, p := range r.Phases {
 		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision, p.Unconfirmed})
 	}
@@ -62,6 +66,7 @@ func (o *Outcome) summarise(step string) {
 	o.Decision = report.Go
 	blocked := len(o.Runs[0].Phases)
 	for _, run := range o.Runs {
+		o.Basis = o.With(run.basis)
 		i := slices.IndexFunc(run.Phases, func(p Phase) bool { return p.Decision != report.Go })
 		if i < 0 {
 			o.SeedsGo++
@@ -114,6 +119,15 @@ func (o *Outcome) Spread(step string, figure func(Phase) int64) Spread {
 func spreadOf(values []int64) Spread {
 	slices.Sort(values)
 	return Spread{values[0], values[len(values)/2], values[len(values)-1]}
+}
+
+// Premises returns the sentences that say what any of some outcomes rests on.
+func Premises(outcomes ...*Outcome) []string {
+	var all report.Basis
+	for _, o := range outcomes {
+		all = all.With(o.Basis)
+	}
+	return all.Premises()
 }
 
 // A Row is one phase of one rehearsal, as a line of a table.

@@ -41,8 +41,9 @@ type Search struct {
 	// first is the earliest of count dates.
 	first int64
 	count int
-	// heldBack is the timing rule that keeps the search from starting earlier.
-	heldBack string
+	// heldBack is the timing rule that keeps the search from starting before allowedFrom.
+	heldBack    string
+	allowedFrom time.Time
 }
 
 // Found is the result of a search.
@@ -54,8 +55,10 @@ type Found struct {
 	Planned time.Time `json:"planned"`
 	From    time.Time `json:"from"`
 	Until   time.Time `json:"until"`
-	// HeldBackBy is the timing rule that every date before From would break.
-	HeldBackBy string `json:"held_back_by,omitempty"`
+	// HeldBackBy is the timing rule that every date before AllowedFrom would break.
+	// From is the first date of the search that keeps it.
+	HeldBackBy  string    `json:"held_back_by,omitempty"`
+	AllowedFrom time.Time `json:"allowed_from,omitzero"`
 	// Earliest is nil if none of the dates that were tried stays within the limits.
 	Earliest *time.Time `json:"earliest"`
 	// Run is the rehearsal of that date with the first seed.
@@ -142,18 +145,20 @@ func (s *Search) skipBrokenRules() error {
 		return err
 	}
 	for _, finding := range result.Findings {
-		if finding.Severity != check.Error || finding.Step != s.Step ||
-			finding.Earliest == nil || !finding.Earliest.After(s.date(0)) {
-			continue
+		if finding.Severity == check.Error && finding.Step == s.Step && finding.Earliest != nil &&
+			finding.Earliest.After(s.date(0)) && finding.Earliest.After(s.allowedFrom) {
+			s.heldBack, s.allowedFrom = finding.Rule, *finding.Earliest
 		}
-		skipped := (finding.Earliest.Unix() - s.date(0).Unix() + s.Stride - 1) / s.Stride
-		s.first += skipped * s.Stride
-		s.count -= int(skipped)
-		s.heldBack = finding.Rule
-		if s.count <= 0 {
-			return fault.Refusedf("every date in the range breaks the rule %s", finding.Rule).
-				WithFix("search until %s or later", input.FormatDate(*finding.Earliest))
-		}
+	}
+	if s.heldBack == "" {
+		return nil
+	}
+	skipped := (s.allowedFrom.Unix() - s.date(0).Unix() + s.Stride - 1) / s.Stride
+	s.first += skipped * s.Stride
+	s.count -= int(skipped)
+	if s.count <= 0 {
+		return fault.Refusedf("every date that the search would try breaks the rule %s", s.heldBack).
+			WithFix("search until %s or later", input.FormatDate(s.date(0)))
 	}
 	return nil
 }
@@ -235,7 +240,7 @@ func (s *Search) found(best int, tried map[int]*Outcome) (*Found, error) {
 	p := s.planned.Plan
 	found := &Found{
 		Step: s.Step, Planned: p.Time(p.Steps[p.StepIndex(s.Step)].At), From: s.date(0), Until: s.date(s.count - 1),
-		HeldBackBy: s.heldBack, Untried: best, FailsLater: []time.Time{},
+		HeldBackBy: s.heldBack, AllowedFrom: s.allowedFrom, Untried: best, FailsLater: []time.Time{},
 	}
 	for _, i := range slices.Sorted(maps.Keys(tried)) {
 		found.Tried = append(found.Tried, tried[i])

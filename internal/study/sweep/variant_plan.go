@@ -14,7 +14,7 @@ import (
 // editPlan makes the variant's plan, and rewrites the values of dates as the dates that they came to.
 func (v *Variant) editPlan(root *yaml.Node, dates, fields []Setting, moveLater bool) error {
 	for _, s := range fields {
-		if err := set(root, s.Name, s.Value); err != nil {
+		if err := vary(root, s); err != nil {
 			return err
 		}
 	}
@@ -31,7 +31,7 @@ func (v *Variant) editPlan(root *yaml.Node, dates, fields []Setting, moveLater b
 			name, was = "at", v.Plan.Steps[i].At
 		}
 		if times[i] != was {
-			err = cmp.Or(err, set(node, name, v.Plan.Date(times[i])))
+			err = cmp.Or(err, set(node, name, to(v.Plan.Date(times[i]))))
 		}
 	}
 	for i, s := range dates {

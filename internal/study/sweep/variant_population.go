@@ -46,7 +46,7 @@ func editPopulation(sources []population.Source, s Setting) error {
 		if field(root, section) == nil {
 			continue
 		}
-		if err := set(root, s.Name, s.Value); err != nil {
+		if err := vary(root, s); err != nil {
 			refusal = cmp.Or(refusal, err)
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 )
 
@@ -134,6 +135,54 @@ func TestBadVariantsAreNamed(t *testing.T) {
 		_, err := variants(t, []string{c.date}, []string{c.field}, false)
 		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s and %s give the error %v", c.date, c.field, err)
+		}
+	}
+}
+
+// varied returns the file of groups that one setting makes of another.
+func varied(t *testing.T, file, name, value string) (string, error) {
+	t.Helper()
+	root := must.Have(load([]byte(file)))
+	err := vary(root, Setting{name, value})
+	return strings.TrimSpace(string(must.Have(dump(root)))), err
+}
+
+func TestASettingChangesWhatItNames(t *testing.T) {
+	const numbers = "{mix: [{share: 90%, value: 2}, {share: 10%, value: 1}]}"
+	for _, c := range []struct{ file, name, value, want string }{
+		{"{installs: [{at: 50d}]}", "installs.at", "+30d", "{installs: [{at: 80d}]}"},
+		{"{mends: [{from: 2027-03-01}]}", "mends.1.from", "-1d", "{mends: [{from: 2027-02-28}]}"},
+		{"{steps: [{id: a, at: 9d}]}", "steps.a.at", "+1h", "{steps: [{id: a, at: 9d1h}]}"},
+		{"{installs: [{at: 50d}]}", "installs.at", "30d", "{installs: [{at: 30d}]}"},
+		{"{clock_offset: 1h}", "clock_offset", "-2h", "{clock_offset: -2h}"},
+		{numbers, "1.share", "20%", "{mix: [{share: 80%, value: 2}, {share: 20%, value: 1}]}"},
+		{numbers, "#1.share", "20%", "{mix: [{share: 20%, value: 2}, {share: 80%, value: 1}]}"},
+		{"[{name: a}, {name: a.b}]", "a.b.count", "1", "[{name: a}, {name: a.b, count: 1}]"},
+		{"{profiles: {v9.18: {}}}", "profiles.v9.18.edns", "512", "{profiles: {v9.18: {edns: 512}}}"},
+		{"{keys: {K2: {}}}", "keys.k2.bits", "4096", "{keys: {K2: {bits: 4096}}}"},
+	} {
+		if got, err := varied(t, c.file, c.name, c.value); got != c.want || err != nil {
+			t.Errorf("%s=%s gives %s with the error %v, want %s", c.name, c.value, got, err, c.want)
+		}
+	}
+}
+
+func TestASettingThatWouldVarySomethingElseIsRefused(t *testing.T) {
+	const file = "{keys: {K2: {}}, profiles: {old-box: {}}, born: {uniform: [1d, 2d]}, count: 5}"
+	for name, value := range map[string]string{
+		"keys.KSK2.bits": "4096", "profiles.newbox.edns": "512", "born": "+1d", "observed_at": "+1d", "count": "+1",
+	} {
+		if got, err := varied(t, file, name, value); fault.KindOf(err) != fault.BadInput {
+			t.Errorf("%s=%s gives %s with the error %v", name, value, got, err)
+		}
+	}
+}
+
+func TestEachChoiceHasAPathOfItsOwn(t *testing.T) {
+	list := must.Have(load([]byte("[{value: 2}, {value: 2}, {value: 4}, {value: {uniform: [1, 2]}}, {value: 1}]")))
+	for want := range list.Content {
+		if got, _, err := item(list, pathTo(list, want)); got != want || err != nil {
+			t.Errorf("the path %s of choice %d finds %d, with the error %v", pathTo(list, want), want, got, err)
 		}
 	}
 }

@@ -1,0 +1,88 @@
+package remedy
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/report"
+)
+
+// switched returns a real rollover whose switch, on day 60, is saved.
+func switched(t *testing.T, planText string, seeds ...uint64) (servicetest.Eager, journal.Run) {
+	t.Helper()
+	svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(planText)
+	run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Seeds: seeds, Actual: true}, planText,
+		groups(servicetest.Population))
+	for _, other := range run.Seeds {
+		svc.Compute(t, other.Run)
+	}
+	for _, step := range p.Steps[:2] {
+		run = must.Have(svc.Step(t.Context(), stepRequest(run, step.ID, p.Time(step.At))))
+	}
+	return svc, run
+}
+
+func scratchOn(svc service.Service) *sweep.Scratch {
+	scratch := sweep.NewScratch("test")
+	scratch.Service = svc
+	return scratch
+}
+
+func TestNothingIsAskedBeforeSavedSignals(t *testing.T) {
+	t.Parallel()
+	svc, run := switched(t, limited)
+	p := parse(limited)
+	// The older finding is the one that stands.
+	for _, found := range []report.Signals{
+		{Day: p.Time(62 * input.Day), Sources: 900, Keys: []string{"K2"}, Lagging: []string{"K2"}},
+		{Day: p.Time(70 * input.Day), Sources: 9, Keys: []string{"K2"}},
+	} {
+		run = must.Have(svc.SaveSignals(t.Context(),
+			service.SignalsRequest{Run: "real", Inputs: run.Inputs, Signals: found}))
+	}
+	const want = "owners: Mend the resolvers of 1 owner by 2027-06-11, and take a checkpoint, recovered, on 2027-06-12."
+	if got := summaries(findFor(t, svc, run, p)); got != want {
+		t.Errorf("got %s", got)
+	}
+	_, err := svc.Amend(t.Context(), service.AmendRequest{
+		Run:        "real",
+		Population: servicetest.Text(servicetest.Population + "mends: [{owners: [bank], from: 65d, add_keys: [K2]}]"),
+	})
+	if err == nil || !strings.Contains(err.Error(), "before 2027-06-10, which has passed") {
+		t.Errorf("a mend before the signals gives the error %v", err)
+	}
+}
+
+func TestASeedsRunHasThePastOfItsRecord(t *testing.T) {
+	t.Parallel()
+	svc, run := switched(t, limited, seed, 30)
+	twin := must.Have(service.Shown(t.Context(), svc, must.Have(svc.Run(t.Context(), run.Seeds[0].Run))))
+	result := must.Have(Find(t.Context(), scratchOn(svc), twin, Query{}))
+	o := result.option(Owners)
+	if by := o.Asks[0].By; by.Before(parse(limited).Time(60 * input.Day)) {
+		t.Errorf("it asks for %s", by)
+	}
+	if next := result.Next(o); !slices.Equal(next[:2], []string{"amend", "real"}) {
+		t.Errorf("the next command is %q", next)
+	}
+}
+
+func TestCapacityComesAfterTheDayOfTheLastStep(t *testing.T) {
+	t.Parallel()
+	for _, at := range []string{"60d", "60d14h"} {
+		svc, run := switched(t, strings.Replace(limited, "at: 60d", "at: "+at, 1)+
+			"sites: [{name: only, udp_per_second: 20, tcp_per_second: 20}]\n")
+		s := must.Have(newSearch(t.Context(), scratchOn(svc), run))
+		site := s.withCapacity(s.plan, map[lane]int64{{}: 500}).Sites[0]
+		if *site.UDPPerSecond != 20 || len(site.Changes) != 1 || site.Changes[0].At != 61*input.Day {
+			t.Errorf("after a switch at %s, the site is %+v", at, site)
+		}
+	}
+}
