@@ -7,7 +7,7 @@ import (
 )
 
 // Ranked returns the names of counts, the largest count first.
-func Ranked(counts map[string]int64) []string {
+func Ranked[N cmp.Ordered](counts map[string]N) []string {
 	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
 		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b))
 	})

@@ -84,29 +84,16 @@ func (l Limit) allowance() string {
 	return text
 }
 
-// Decisive returns the phase that stands for them all: the first with the worst decision or,
-// if all are go, the one with the least margin. There must be at least one phase.
+// Decisive returns the phase that stands for them all: see Together. There must be at least one.
 func Decisive(phases []Phase) Phase {
-	return slices.MinFunc(phases, func(a, b Phase) int {
-		switch {
-		case a.Decision != b.Decision && a.Decision.Worse(b.Decision) == a.Decision:
-			return -1
-		case a.Decision != b.Decision:
-			return 1
-		case a.Decision == Go && a.Limit != nil && b.Limit != nil:
-			return int(a.Limit.Margin - b.Limit.Margin)
-		}
-		return 0
-	})
+	r := Report{Phases: phases}
+	return phases[slices.Index(r.Steps(), r.Ruling().Step)]
 }
 
 // Decide sets the report's Decision and Reason from its phases, those that are forecast included.
 func (r *Report) Decide() {
-	decisive := Decisive(slices.Concat(r.Phases, r.Forecast))
-	r.Decision, r.Reason = decisive.Decision, decisive.Reason()
-	if len(r.Seeds) > 0 {
-		r.Decision, r.Reason = r.Decision.Worse(r.WorstSeed().Decision), r.SeedsReason()
-	}
+	ruling := r.Ruling()
+	r.Decision, r.Reason = ruling.Decision, ruling.Why()
 	if r.Decision == Go && r.Promised {
 		r.Reason += " " + restsOnPromises
 	}

@@ -14,6 +14,8 @@ type Report struct {
 	Reason   string   `json:"reason"`
 	// Seeds has the decision on each seed, the run's own first, if it was registered with several.
 	Seeds []Seed `json:"seeds,omitempty"`
+	// AcrossSeeds then has the ruling on each of Phases and Forecast, whose own figures are those of the first seed.
+	AcrossSeeds []Ruling `json:"across_seeds,omitempty"`
 	Basis
 	// Signals is the standing of the real signals that were saved in the run, if any were.
 	Signals *Signals `json:"signals,omitempty"`

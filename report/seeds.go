@@ -11,7 +11,9 @@ type Seed struct {
 	// Run names the run that has this seed's full reports.
 	Run      string   `json:"run"`
 	Decision Decision `json:"decision"`
-	// Step, Margin and Reason are those of the Decisive phase. A phase without a Limit has no margin.
+	// Open is set if it is Undecided only because reports are missing. It then has no Step.
+	Open bool `json:"open,omitempty"`
+	// Step, Margin and Reason are those of the phase that decides. A phase without a Limit has no margin.
 	Step   string `json:"step"`
 	Margin *int64 `json:"margin,omitempty"`
 	Reason string `json:"reason"`
@@ -19,53 +21,36 @@ type Seed struct {
 	Forecast Decision `json:"forecast,omitempty"`
 }
 
-// SeedOf sums up the phases of one seed, of which at least one has begun, and its forecast.
-func SeedOf(seed uint64, run string, phases, forecast []Phase) Seed {
-	decisive := Decisive(slices.Concat(phases, forecast))
-	s := Seed{Seed: seed, Run: run, Decision: decisive.Decision, Step: decisive.Step, Reason: decisive.Reason()}
-	if decisive.Limit != nil {
-		s.Margin = new(decisive.Limit.Margin)
-	}
-	if len(forecast) > 0 {
-		s.Forecast = Decisive(forecast).Decision
-	}
-	return s
-}
-
-// WorstSeed returns the seed with the worst decision and, among those, the least margin. There must be Seeds.
-func (r Report) WorstSeed() Seed {
-	worst := r.Seeds[0]
-	for _, s := range r.Seeds[1:] {
-		worse := worst.Decision.Worse(s.Decision) != worst.Decision
-		tighter := s.Decision == worst.Decision && s.Margin != nil && worst.Margin != nil && *s.Margin < *worst.Margin
-		if worse || tighter {
-			worst = s
+// JudgeOnSeeds fills in Seeds and AcrossSeeds. It takes each seed's number and run, the report's own first,
+// and for each of Phases and Forecast the reports on the other seeds.
+func (r *Report) JudgeOnSeeds(numbers []uint64, runs []string, others [][]Phase) {
+	bySeed := make([][]Ruling, len(numbers))
+	for i, own := range slices.Concat(r.Phases, r.Forecast) {
+		reports, forecast := append([]Phase{own}, others[i]...), i >= len(r.Phases)
+		r.AcrossSeeds = append(r.AcrossSeeds, RuleOn(numbers, reports, forecast))
+		for s := range numbers {
+			bySeed[s] = append(bySeed[s], RuleOn(numbers[s:s+1], reports[s:s+1], forecast))
 		}
 	}
-	return worst
-}
-
-// SeedsReason says how many of the Seeds are a go, and why the worst has its decision.
-func (r Report) SeedsReason() string {
-	gone := slices.DeleteFunc(slices.Clone(r.Seeds), func(s Seed) bool { return s.Decision != Go })
-	worst := r.WorstSeed()
-	return fmt.Sprintf("It is a go on %d of %d seeds, and seed %d is the worst. %s",
-		len(gone), len(r.Seeds), worst.Seed, worst.Reason)
-}
-
-// SeedsForecast returns the worst forecast on any of the Seeds, and says on how many it is a go.
-func (r Report) SeedsForecast() (worst Decision, reason string) {
-	worst = Go
-	gone, blame := 0, ""
-	for i, s := range r.Seeds {
-		if s.Forecast == Go {
-			gone++
-		} else if worst.Worse(s.Forecast) != worst {
-			worst, blame = s.Forecast, ""
-			if i > 0 {
-				blame = fmt.Sprintf(" Run %s shows why not on seed %d.", s.Run, s.Seed)
-			}
+	for s, rulings := range bySeed {
+		whole := Together(rulings)
+		seed := Seed{Seed: numbers[s], Run: runs[s], Decision: whole.Decision, Open: whole.Open}
+		seed.Reason = fmt.Sprintf("Seed %d has no result.", seed.Seed)
+		if !whole.Open {
+			seed.Step, seed.Reason = whole.Step, whole.Reason
+			seed.Margin = whole.Margin
 		}
+		if len(r.Forecast) > 0 {
+			seed.Forecast = Together(rulings[len(r.Phases):]).Decision
+		}
+		r.Seeds = append(r.Seeds, seed)
 	}
-	return worst, fmt.Sprintf("The steps to come are a go on %d of %d seeds.%s", gone, len(r.Seeds), blame)
+}
+
+// RunOf names the run that has the full reports on one of the seeds.
+func (r Report) RunOf(seed uint64) string {
+	if i := slices.IndexFunc(r.Seeds, func(s Seed) bool { return s.Seed == seed }); i >= 0 {
+		return r.Seeds[i].Run
+	}
+	return r.Run
 }

@@ -28,8 +28,12 @@ type Record struct {
 	NewlyFailing bool
 	// UsedTCP is set if it has no upstream and ran, with TCP, while a set larger than its buffer was signed.
 	UsedTCP bool
+	// LaterCause is set if it also fails of causes other than Cause. It is the one of them that lasts longest.
+	LaterCause Cause
 	// Trusts holds its anchors at the phase's end.
 	Trusts keyset.Keys
+	// SecondsLater is the part of SecondsFailing that is of those other causes.
+	SecondsLater int32
 	// FirstFailure counts only when the verdict is Fails.
 	FirstFailure   int64
 	SecondsFailing int64
@@ -37,3 +41,16 @@ type Record struct {
 
 // AtRisk reports whether the resolver validates now but will fail when the plan next drops a signer.
 func (r Record) AtRisk() bool { return r.Risk != NoCause }
+
+// MainCause is Cause, unless the resolver fails longer of its LaterCause.
+func (r Record) MainCause() Cause {
+	if r.LaterCause == NoCause {
+		return r.Cause
+	}
+	var blame Blame
+	blame.AddRecord(r)
+	if blame.Seconds(r.LaterCause) > blame.Seconds(r.Cause) {
+		return r.LaterCause
+	}
+	return r.Cause
+}

@@ -258,7 +258,7 @@ func (a *app) printUpdate(
 			drawChanges(s, added)
 		}
 		s.line()
-		a.drawReport(s, run, result, false)
+		a.drawReport(run, reportView{screen: s, Report: result, whole: result})
 	})
 }
 

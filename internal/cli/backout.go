@@ -37,7 +37,7 @@ and one does nothing. Then it compares how long each resolver fails, up to the p
 					return err
 				}
 				return a.print(map[string]any{"run": run.Name, "back_outs": results}, func(s *screen) {
-					a.drawBackOuts(s, results)
+					a.drawBackOuts(s, results, run.Premises())
 				})
 			})
 		},
@@ -53,7 +53,7 @@ and one does nothing. Then it compares how long each resolver fails, up to the p
 	return cmd
 }
 
-func (a *app) drawBackOuts(s *screen, results []analysis.BackOut) {
+func (a *app) drawBackOuts(s *screen, results []analysis.BackOut, premises []string) {
 	if len(results) == 0 {
 		s.textf("The run has not come to a safe point. To try a back-out at another moment, name it with --at.")
 	}
@@ -77,12 +77,13 @@ func (a *app) drawBackOuts(s *screen, results []analysis.BackOut) {
 		s.textf("  The worst minute has %s failing, against %s without it. The back-out's phase is %s, against %s.",
 			display.Plural(b.WorstUsers, "user"), display.Count(b.HoldWorstUsers),
 			b.Effect.DecisionAfter, b.Effect.DecisionBefore)
-		if b.Effect.Changed.Resolvers > 0 {
+		if len(b.Effect.Transitions) > 0 {
 			s.line()
 			drawTransitions(s, b.Effect)
 			next = append(next,
 				try("who", "diff", b.HoldRun, b.BackOutRun, "--phase", b.Effect.Step, "--by-time", "--format", "csv"))
 		}
 	}
+	drawPremises(s, premises)
 	a.suggest(s, next...)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/export"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/report"
 )
 
 // transitionsShown is how many kinds of change the terminal shows for each phase.
@@ -57,7 +59,7 @@ then keeps its restarts and outages, and each change is the effect of the inputs
 }
 
 func (a *app) diff(ctx context.Context, before, after *records.Run, query analysis.DiffQuery, out tableOutput) error {
-	if _, err := after.Select(query.Phase); err != nil {
+	if _, err := after.SelectWithForecast(query.Phase); err != nil {
 		return err
 	}
 	var diff *analysis.Diff
@@ -83,8 +85,15 @@ func (a *app) diff(ctx context.Context, before, after *records.Run, query analys
 	}
 	return a.print(diff, func(s *screen) {
 		drawDiff(s, diff, before.Seed != after.Seed)
+		if slices.ContainsFunc(diff.Phases, becomesGo) {
+			drawPremises(s, after.Premises())
+		}
 		a.suggest(s, afterDiff(diff, query)...)
 	})
+}
+
+func becomesGo(p *analysis.PhaseDiff) bool {
+	return p.DecisionAfter == report.Go && p.DecisionBefore != report.Go
 }
 
 // streamJSON prints one object: first a list that may not fit in memory, and then the fields of rest.
@@ -120,18 +129,21 @@ func drawDiff(s *screen, diff *analysis.Diff, otherSeed bool) {
 		s.textf("Not complete in both runs, and so not compared: %s.", strings.Join(diff.Skipped, ", "))
 	}
 	var rows [][]any
-	var changed int64
+	changes := 0
 	for _, p := range diff.Phases {
+		step := p.Step
+		if p.Forecast {
+			step += " (forecast)"
+		}
 		if p.DecisionBefore != p.DecisionAfter {
-			s.line("The decision on "+p.Step+" changes from ", decisionCell(p.DecisionBefore),
+			s.line("The decision on "+step+" changes from ", decisionCell(p.DecisionBefore),
 				" to ", decisionCell(p.DecisionAfter), ".")
 		}
-		changed += p.Changed.Resolvers
-		rows = append(rows, []any{p.Step, alarming(p.Repaired.Resolvers, good), p.Repaired.Users,
-			alarming(p.Broken.Resolvers, bad), p.Broken.Users,
-			p.Changed.Resolvers - p.Repaired.Resolvers - p.Broken.Resolvers})
+		changes += len(p.Transitions)
+		rows = append(rows, []any{step, alarming(p.Repaired.Resolvers, good), p.Repaired.Users,
+			alarming(p.Broken.Resolvers, bad), p.Broken.Users, p.Changed.Resolvers})
 	}
-	if changed == 0 {
+	if changes == 0 {
 		s.textf("Nobody changed verdict in %s compared.", display.Plural(len(diff.Phases), "phase"))
 		return
 	}

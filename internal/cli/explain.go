@@ -87,9 +87,9 @@ func verdictCell(p story.Phase) tinted {
 	case p.Verdict == verdict.Fails.String() && p.FailingAtEnd:
 		return bad(p.Verdict)
 	case p.Verdict == verdict.Fails.String() && p.Risk != "":
-		return warning("fails, recovers, at risk")
+		return warning("fails, " + p.Afterwards() + ", at risk")
 	case p.Verdict == verdict.Fails.String():
-		return warning("fails, recovers")
+		return warning("fails, " + p.Afterwards())
 	case p.Risk != "":
 		return warning(p.Verdict + ", at risk")
 	case p.Verdict == verdict.Validates.String():

@@ -34,7 +34,7 @@ func (a *app) ownersCommand() *cobra.Command {
 		Long: `Rank the owners of failing and at-risk resolvers by the time that their users lose.
 
 Each resolver counts once, under the worst that happens to it: broken (failing for a day or more
-in a phase, or at its end), at risk, or interrupted (it fails and recovers sooner). One that fails
+in a phase, or at its end), at risk, or interrupted (it is known to fail for less). One that fails
 behind a failing cache counts for that cache's owner. A real rollover includes its forecast.`,
 		Example: `  rollcall owners first --lasting --top 3
   rollcall owners first --phase publish --letters outbox
@@ -104,7 +104,7 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	s.textf("Failing or at risk in %s.", phases)
 	s.line()
 	var rows [][]any
-	causes := map[string]int64{}
+	causes := map[string]float64{}
 	for i, owner := range shown {
 		cause := owner.Typical.Cause
 		causes[cause] += owner.UserDays
@@ -112,8 +112,9 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 			cause += " (forecast)"
 		}
 		rows = append(rows, []any{
-			i + 1, cmp.Or(owner.Name, "(no owner)"), owner.UserDays, owner.Users, alarming(owner.Broken.Resolvers, bad),
-			alarming(owner.AtRisk.Resolvers, warning), owner.Interrupted.Resolvers, cause,
+			i + 1, cmp.Or(owner.Name, "(no owner)"), display.Whole(owner.UserDays), owner.Users,
+			alarming(owner.Broken.Resolvers, bad), alarming(owner.AtRisk.Resolvers, warning),
+			owner.Interrupted.Resolvers, cause,
 		})
 	}
 	s.table([]string{">", "owner", ">user-days", ">users", ">broken", ">at risk", ">interrupted", "main cause"}, rows)

@@ -77,6 +77,7 @@ func drawRemedy(s *screen, result *remedy.Result, dir string) {
 		s.textf("On %s, %s %s.", display.Time(amendment.At), amendment.Actor, strings.Join(amendment.Changes, "; "))
 	}
 	s.textf("%s", result.Outcome())
+	drawPremises(s, result.Assumptions)
 	for _, o := range result.Options {
 		s.heading(fmt.Sprintf("Option %s, in %s", o.Folder, filepath.Join(dir, o.Folder)))
 		drawOption(s, o)

@@ -55,13 +55,18 @@ func (a *app) cancel(ctx context.Context, svc service.Service, request service.R
 	if err != nil {
 		return err
 	}
-	return a.print(run, func(s *screen) {
-		if run.Name == request.Run && run.Complete() {
-			s.textf("Run %s has all its reports, so there is nothing to cancel.", run.Name)
-		} else {
-			s.textf("Nothing of %s is being computed now. What was saved is kept.", request.Run)
-		}
-	})
+	return a.print(run, func(s *screen) { s.textf("%s", afterCancel(request.Run, run)) })
+}
+
+// afterCancel says what a cancel did to a run, or to a sweep of which that is the first.
+func afterCancel(name string, run journal.Run) string {
+	switch {
+	case run.Name != name || !run.Complete():
+		return fmt.Sprintf("Nothing of %s is being computed now. What was saved is kept.", name)
+	case run.AwaitsSeeds():
+		return fmt.Sprintf("The other seeds of %s are cancelled. Its own reports are kept.", name)
+	}
+	return fmt.Sprintf("Run %s has all its reports, so there is nothing to cancel.", name)
 }
 
 func (a *app) delete(ctx context.Context, svc service.Service, request service.RunRequest) error {

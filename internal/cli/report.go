@@ -56,20 +56,35 @@ func (a *app) printReport(
 	if err != nil {
 		return result, err
 	}
-	if step != "" {
-		result.Phases, result.Forecast = slices.Concat(result.Phases, result.Forecast), nil
-		number := slices.Index(result.Steps(), step)
-		if number < 0 {
-			return result, input.Unknown("phase", step, result.Steps())
-		}
-		result.Phases = result.Phases[number : number+1]
-	}
-	return result, a.print(result, func(s *screen) { a.drawReport(s, run, result, step != "") })
+	return result, a.showReport(ctx, svc, run, result, step)
 }
 
-func (a *app) drawReport(s *screen, run journal.Run, result report.Report, detailed bool) {
-	reportView{screen: s, Report: result, detailed: detailed, unfinished: run.Saved+1 < len(run.Phases)}.draw()
-	if next := run.Saved + 1; !detailed && run.Approval != "" && run.NeedsReason() != "" {
+func (a *app) showReport(
+	ctx context.Context, svc service.Service, run journal.Run, whole report.Report, step string,
+) error {
+	run, err := service.Shown(ctx, svc, run)
+	if err != nil {
+		return err
+	}
+	result := whole
+	if step != "" {
+		other := func(p report.Phase) bool { return p.Step != step }
+		result.Phases = slices.DeleteFunc(slices.Clone(whole.Phases), other)
+		result.Forecast = slices.DeleteFunc(slices.Clone(whole.Forecast), other)
+	}
+	if len(result.Phases)+len(result.Forecast) == 0 {
+		return input.Unknown("phase", step, report.Report{Phases: slices.Concat(whole.Phases, whole.Forecast)}.Steps())
+	}
+	return a.print(result, func(s *screen) {
+		a.drawReport(run, reportView{screen: s, Report: result, whole: whole, detailed: step != ""})
+	})
+}
+
+func (a *app) drawReport(run journal.Run, v reportView) {
+	v.unfinished = run.Saved+1 < len(run.Phases)
+	v.draw()
+	s, result := v.screen, v.Report
+	if next := run.Saved + 1; !v.detailed && run.Approval != "" && run.NeedsReason() != "" {
 		s.line()
 		s.textf("The next step, %s, is irreversible. It needs --reason, because %s.",
 			run.Phases[next].Step, run.NeedsReason())
@@ -78,33 +93,38 @@ func (a *app) drawReport(s *screen, run journal.Run, result report.Report, detai
 		s.heading("Stopped")
 		s.textf("  %s", result.Stopped)
 	}
-	a.suggest(s, afterReport(run, result, detailed)...)
+	a.suggest(s, afterReport(run, v)...)
 }
 
-func afterReport(run journal.Run, result report.Report, detailed bool) []suggestion {
+func afterReport(run journal.Run, v reportView) []suggestion {
 	var next []suggestion
-	ownIsGo := result.Decision == report.Go || len(result.Seeds) > 0 && result.Seeds[0].Decision == report.Go
-	if ownIsGo && result.Decision != report.Go {
-		seed := result.WorstSeed()
-		next = append(next, try("the worst seed", "report", seed.Run, "--phase", seed.Step))
+	result, ruling := v.Report, v.whole.Ruling()
+	ownIsGo := ruling.Decisions[0] == report.Go
+	if v.detailed {
+		result.Phases = slices.Concat(result.Phases, result.Forecast)
+		ruling = v.rulingOn(result.Phases[0])
+	}
+	if ruling.Decision != report.Go && ruling.Seed != result.Seed {
+		next = append(next, try("the worst seed", "report", result.RunOf(ruling.Seed), "--phase", ruling.Step))
 	}
 	if run.Complete() && !ownIsGo && result.Phases[0].Limit != nil && !onlyThePastFails(run) {
 		next = append(next, try("what would make it a go", "remedy", run.Name, "--output", "options"))
 	}
 	worst, failing := result.Worst()
-	if failing || result.Phases[len(result.Phases)-1].AtRisk > 0 {
+	atRisk := result.Phases[len(result.Phases)-1].AtRisk > 0
+	if failing || atRisk {
 		owners := try("whom to chase", "owners", run.Name)
-		if slices.ContainsFunc(result.Phases, func(p report.Phase) bool { return p.FailingAtEnd+p.AtRisk > 0 }) {
+		if atRisk || slices.ContainsFunc(result.Phases, func(p report.Phase) bool { return p.FailingAtEnd > 0 }) {
 			owners.words = append(owners.words, "--lasting")
 		}
 		next = append(next, owners)
 	}
 	if !failing {
-		worst = report.Decisive(slices.Concat(result.Phases, result.Forecast))
+		worst.Step = ruling.Step
 	}
-	if !detailed {
+	if !v.detailed {
 		next = append(next, try("causes, groups and load", "report", run.Name, "--phase", worst.Step))
-	} else if failing {
+	} else if failing && !ruling.Forecast {
 		next = append(next, try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails"))
 	}
 	return append(next, nextStep(run, result))
@@ -121,6 +141,9 @@ func onlyThePastFails(run journal.Run) bool {
 }
 
 func nextStep(run journal.Run, result report.Report) suggestion {
+	if run.SeedOf != "" {
+		return try("the decision on all seeds", "report", run.SeedOf)
+	}
 	if jobs.CheckModel(run.Inputs) != nil {
 		return try("judge it anew", "amend", run.Name, "--new-model")
 	}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,21 +13,8 @@ import (
 // decision leads the view: the word that people act on, why, and whatever made it easier to get.
 func (v reportView) decision() {
 	v.line()
-	title := "Decision"
-	if v.detailed {
-		title += " for " + v.Phases[0].Step
-	} else if v.unfinished && (len(v.Seeds) == 0 || len(v.Forecast) == 0) {
-		title += " so far"
-	}
-	if len(v.Seeds) > 0 && !v.detailed {
-		v.seeds(title)
-	} else {
-		v.ruling(title, report.Decisive(v.Phases))
-		if len(v.Forecast) > 0 {
-			v.ruling("Forecast", report.Decisive(v.Forecast))
-		}
-	}
-	for _, caveat := range v.Caveats() {
+	v.rulings()
+	for _, caveat := range v.whole.Caveats() {
 		v.textf("  %s", caveat)
 	}
 	for _, amendment := range v.Amendments {
@@ -35,26 +24,49 @@ func (v reportView) decision() {
 			v.textf("  Reason: %s", amendment.Reason)
 		}
 	}
-	v.line()
 }
 
-// seeds gives the worst decision on any seed, which includes the forecast, and then the forecast alone.
-func (v reportView) seeds(title string) {
-	v.line(strong(title+": "), decisionCell(v.Decision))
-	v.textf("  %s", v.SeedsReason())
-	if len(v.Forecast) > 0 {
-		worst, reason := v.SeedsForecast()
-		v.line(strong("Forecast: "), decisionCell(worst))
-		v.textf("  %s", reason)
+func (v reportView) rulings() {
+	title := "Decision"
+	if v.unfinished && (len(v.Seeds) == 0 || len(v.Forecast) == 0) {
+		title += " so far"
+	}
+	switch {
+	case v.detailed && len(v.Phases) == 0:
+		v.ruling("Forecast for "+v.Forecast[0].Step, v.rulingOn(v.Forecast[0]))
+	case v.detailed:
+		v.ruling("Decision for "+v.Phases[0].Step, v.rulingOn(v.Phases[0]))
+	case len(v.Forecast) == 0:
+		v.ruling(title, v.whole.Ruling())
+	case len(v.Seeds) == 0:
+		v.ruling(title, v.whole.RulingSoFar())
+		v.ruling("Forecast", v.whole.RulingAhead())
+	default:
+		v.ruling(title, v.whole.Ruling())
+		v.seedsAhead(v.whole.RulingAhead())
 	}
 }
 
-func (v reportView) ruling(title string, decisive report.Phase) {
-	v.line(strong(title+": "), decisionCell(decisive.Decision))
-	v.textf("  %s", decisive.Reason())
-	if decisive.Complete && decisive.Limit == nil {
+func (v reportView) seedsAhead(ahead report.Ruling) {
+	v.line(strong("Forecast: "), decisionCell(ahead.Decision))
+	text := "The steps to come are " + ahead.Tally() + "."
+	if ahead.Decision != report.Go && ahead.Seed != v.Seed {
+		text += fmt.Sprintf(" Run %s shows why not on seed %d.", v.RunOf(ahead.Seed), ahead.Seed)
+	}
+	v.textf("  %s", text)
+}
+
+func (v reportView) ruling(title string, ruling report.Ruling) {
+	v.line(strong(title+": "), decisionCell(ruling.Decision))
+	v.textf("  %s", ruling.Why())
+	if !ruling.Open && ruling.Margin == nil {
 		v.line(faint("  Add some, such as  limits: {users_failing: 0.5%, after: 72h}"))
 	}
+}
+
+func (v reportView) rulingOn(p report.Phase) report.Ruling {
+	rulings := v.whole.Rulings()
+	return rulings[slices.IndexFunc(rulings, func(r report.Ruling) bool { return r.Step == p.Step })]
 }
 
 // forecast shows the phases that the record of a real rollover has yet to begin.
@@ -81,10 +93,14 @@ func (v reportView) limits(p report.Phase) {
 	}
 	v.heading("Users against the plan's limits")
 	v.table([]string{"step", "rule", "from", ">failing at once", ">unknown", ">allowed", "decision"},
-		[][]any{append(row, decisionCell(p.Decision))})
+		[][]any{append(row, v.onAllSeeds(p))})
 	if l.WorstUsers > 0 {
-		v.textf("  The worst minute is from %s, with %s failing.",
-			display.Time(l.WorstAt), display.Plural(l.WorstUsers, "user"))
+		except := ""
+		if len(l.Except) > 0 {
+			except = " (not counting " + strings.Join(l.Except, ", ") + ")"
+		}
+		v.textf("  The worst minute is from %s, with %s failing%s.",
+			display.Time(l.WorstAt), display.Plural(l.WorstUsers, "user"), except)
 	}
 }
 
@@ -92,11 +108,22 @@ func (v reportView) counts(phases []report.Phase) {
 	var rows [][]any
 	for _, p := range phases {
 		rows = append(rows, []any{p.Step, p.From.Format(time.DateOnly), p.Validates, alarming(p.Fails, bad), p.Unknown,
-			alarming(p.AtRisk, warning), p.UsersFailing, phaseDecision(p)})
+			alarming(p.AtRisk, warning), p.UsersFailing, v.onAllSeeds(p)})
 	}
 	v.table([]string{
 		"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users affected", "decision",
 	}, rows)
+}
+
+// onAllSeeds is phaseDecision, unless another seed decides the phase.
+func (v reportView) onAllSeeds(phase report.Phase) tinted {
+	if !phase.Complete || phase.Limit == nil {
+		return phaseDecision(phase)
+	}
+	ruling := v.rulingOn(phase)
+	cell := decisionCell(ruling.Decision)
+	cell.text = ruling.Brief()
+	return cell
 }
 
 func phaseDecision(phase report.Phase) tinted {

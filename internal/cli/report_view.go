@@ -14,7 +14,9 @@ import (
 // A reportView draws a whole run on one screen, or one phase in full.
 type reportView struct {
 	*screen
+	// Report has the phases in view, and whole has them all.
 	report.Report
+	whole report.Report
 	// detailed is set when the operator asked for one phase.
 	detailed bool
 	// unfinished is set if the plan has steps that are not saved.
@@ -25,8 +27,14 @@ func (v reportView) draw() {
 	v.line(strong("Run "+v.Run), fmt.Sprintf(": %s serving %s, seed %d",
 		display.Plural(v.Resolvers, "resolver"), display.Plural(v.Users, "user"), v.Seed))
 	v.decision()
-	v.counts(v.Phases)
+	if len(v.Phases) > 0 {
+		v.line()
+		v.counts(v.Phases)
+	}
 	v.forecast()
+	if v.detailed { // The rest is the same for a phase that is forecast.
+		v.Phases, v.Forecast = slices.Concat(v.Phases, v.Forecast), nil
+	}
 	v.headline()
 	v.unconfirmed()
 	if !v.detailed {
@@ -54,7 +62,11 @@ func listCounts(counts map[string]int64) string {
 func (v reportView) headline() {
 	v.line()
 	if i := slices.IndexFunc(v.Phases, func(p report.Phase) bool { return !p.Complete }); i >= 0 {
-		v.textf("Incomplete: the report is still being computed, from %s on.", v.Phases[i].Step)
+		state := "still being computed"
+		if v.Stopped != "" {
+			state = "missing"
+		}
+		v.textf("Incomplete: the report is %s, from %s on.", state, v.Phases[i].Step)
 		return
 	}
 	worst, failing := v.Worst()

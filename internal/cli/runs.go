@@ -35,7 +35,7 @@ func (a *app) runsCommand() *cobra.Command {
 					return !r.Listed() && !all
 				})
 				return a.print(map[string]any{"runs": shown}, func(s *screen) {
-					drawRuns(s, shown, len(runs)-len(shown))
+					drawRuns(s, service.ShownAmong(shown), len(runs)-len(shown))
 				})
 			})
 		},
@@ -75,12 +75,12 @@ func runState(run journal.Run) tinted {
 	if !run.Complete() || run.AwaitsSeeds() {
 		return faint("incomplete")
 	}
-	cell := decisionCell(run.Decision())
+	cell := decisionCell(run.Ruling().Decision)
 	cell.text += run.DecidedAt()
 	switch {
 	case run.Model != jobs.Model:
 		return faint(cell.text + " (model " + run.Model + ")")
-	case run.Decision() == report.Go && run.Promised:
+	case run.Ruling().Decision == report.Go && run.Promised:
 		return warning("go, on promises")
 	}
 	return cell

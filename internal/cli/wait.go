@@ -71,7 +71,7 @@ func (a *app) awaitReport(
 			return awaited, result, err
 		}
 		if latest.Head == awaited.Head {
-			return latest, result, a.print(result, func(s *screen) { a.drawReport(s, latest, result, false) })
+			return latest, result, a.showReport(ctx, svc, latest, result, "")
 		}
 		run = latest
 	}

@@ -151,6 +151,8 @@ func TestInBrowser(t *testing.T) {
 		"a breach":                   breachIsDrawnWhole,
 		"an owner's row":             ownersRowAgreesWithItsStory,
 		"an unknown resolver":        unknownIsNotSound,
+		"long names":                 longNamesFit,
+		"doubt is no recovery":       doubtIsNoRecovery,
 		"the margin":                 marginHasOneArithmetic,
 		"promises and assumptions":   basisStandsByTheDecision,
 	} {

@@ -13,8 +13,6 @@ import (
 // A headline is a decision, and why.
 type headline struct {
 	ID, Class, Title, Reason, Remedy string
-
-	decision report.Decision
 }
 
 // Headlines lead every view of a run: the decision of its saved steps, and that of a real rollover's forecast.
@@ -25,50 +23,33 @@ func (v *view) Headlines() []*headline {
 		return nil
 	case v.Plan.Limits == nil:
 		return []*headline{v.withoutLimits()}
-	case len(v.Report.Seeds) > 0:
-		return v.seedHeadlines()
 	}
-	present := headlineOf("decision", report.Decisive(v.Report.Phases))
-	if present.decision == report.Go && v.Run.Saved < len(v.Plan.Steps) {
+	present := headlineOf("decision", v.Report.RulingSoFar())
+	if present.Title == "Go" && v.Run.Saved < len(v.Plan.Steps) {
 		present.Title += " so far"
 	}
-	if len(v.Report.Forecast) == 0 || !v.Run.Complete() {
+	if len(v.Report.Forecast) == 0 {
 		return []*headline{present}
 	}
-	outlook := headlineOf("forecast", report.Decisive(v.Report.Forecast))
+	outlook := headlineOf("forecast", v.Report.RulingAhead())
 	outlook.Title = "Forecast: " + outlook.Title
-	if present.decision.Worse(outlook.decision) != present.decision {
+	if whole := v.Report.Ruling(); whole.Forecast && whole.Decision != report.Go {
 		return []*headline{outlook, present}
 	}
 	return []*headline{present, outlook}
 }
 
-// seedHeadlines give the worst decision on any seed, which includes the forecast, and then the forecast alone.
-func (v *view) seedHeadlines() []*headline {
-	whole := headlineOf("decision", report.Phase{Step: v.Report.WorstSeed().Step, Decision: v.Report.Decision})
-	whole.Reason = v.Report.SeedsReason()
-	if len(v.Report.Forecast) == 0 {
-		return []*headline{whole}
-	}
-	worst, reason := v.Report.SeedsForecast()
-	return []*headline{whole, {
-		ID: "forecast", Class: decisionBadge(worst).Class, Title: "Forecast: " + string(worst), Reason: reason,
-	}}
-}
-
-func headlineOf(id string, deciding report.Phase) *headline {
-	h := &headline{
-		ID: id, Class: decisionBadge(deciding.Decision).Class, Title: "Go", Reason: deciding.Reason(),
-		decision: deciding.Decision,
-	}
-	if deciding.Decision == report.Go {
+func headlineOf(id string, ruling report.Ruling) *headline {
+	h := &headline{ID: id, Class: decisionBadge(ruling.Decision).Class, Reason: ruling.Why()}
+	h.Title = map[report.Decision]string{
+		report.Go: "Go", report.NoGo: "No-go", report.Undecided: "Undecided",
+	}[ruling.Decision]
+	if ruling.Decision == report.Go || ruling.Open {
 		return h
 	}
-	h.Title = map[report.Decision]string{
-		report.NoGo: "No-go at ", report.Undecided: "Undecided at ",
-	}[deciding.Decision] + deciding.Step
-	if l := deciding.Limit; l != nil && l.Margin < 0 {
-		cause := verdict.CauseNamed(l.Cause)
+	h.Title += " at " + ruling.Step
+	if ruling.Cause != "" {
+		cause := verdict.CauseNamed(ruling.Cause)
 		h.Remedy = cause.Meaning() + " " + cause.Remedy()
 	}
 	return h
@@ -85,6 +66,10 @@ func (v *view) withoutLimits() *headline {
 	})
 	if worst.Fails > 0 {
 		h.Class = "warn"
+		h.Reason = fmt.Sprintf("In %s, only resolvers without users fail. The main cause is %s.",
+			worst.Name(), report.Ranked(worst.Causes)[0])
+	}
+	if worst.UsersFailing > 0 {
 		h.Reason = fmt.Sprintf("In %s, resolvers with %s (%s) fail at some time. The most time is lost to %s.",
 			worst.Name(), display.Plural(worst.UsersFailing, "user"), display.Percent(worst.UsersFailing, v.Run.Users),
 			report.Ranked(worst.userMinutes())[0])
@@ -95,6 +80,9 @@ func (v *view) withoutLimits() *headline {
 // Obstacle says why a real rollover's next step needs a reason. It is empty if that needs none.
 func (v *view) Obstacle() string {
 	next := v.Run.Saved + 1
+	if v.Run.SeedOf != "" { // Only its run takes steps.
+		return ""
+	}
 	if next == len(v.Steps) || !v.Steps[next].Irreversible || !v.Run.Complete() || v.Run.NeedsReason() == "" {
 		return ""
 	}

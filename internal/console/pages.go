@@ -302,7 +302,7 @@ func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query url.Value
 		return err
 	}
 	var list runList
-	for _, run := range slices.Backward(runs) {
+	for _, run := range slices.Backward(service.ShownAmong(runs)) {
 		if !run.Listed() && !query.Has("all") {
 			list.Hidden++
 			continue
@@ -312,7 +312,7 @@ func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query url.Value
 			return err
 		}
 		listed := listedRun{Run: run, Standing: runStanding(run, planned), Track: track(run, planned)}
-		if listed.Standing == decisionBadge(run.Decision()) {
+		if listed.Standing == decisionBadge(run.Ruling().Decision) {
 			listed.Deciding = run.DecidedAt()
 		}
 		list.Runs = append(list.Runs, listed)

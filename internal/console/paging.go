@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"strconv"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/population"
 )
@@ -34,8 +35,13 @@ func readPager(query url.Values) (pager, error) {
 	return p, nil
 }
 
-// First returns the number of the page's first row, from 1.
-func (p pager) First() int64 { return min(int64(p.Skipped)+1, p.Total) }
+// Rows words the numbers of the page's rows, from 1, to come before "of" and the Total.
+func (p pager) Rows() string {
+	if int64(p.Skipped) >= p.Total {
+		return "This page is past the last"
+	}
+	return display.Count(p.Skipped+1) + " to " + display.Count(p.Last())
+}
 
 // Last returns the number of its last row.
 func (p pager) Last() int64 { return min(int64(p.Skipped+p.size), p.Total) }

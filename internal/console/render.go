@@ -72,6 +72,7 @@ func parse(live bool) func() *template.Template {
 			"styleSheet": styleSheet,
 			"script":     func() template.JS { return script },
 
+			"whole":       display.Whole,
 			"count":       display.Count[int64],
 			"plural":      display.Plural[int64],
 			"several":     display.Plural[int],

@@ -83,8 +83,8 @@ func (s storyView) Chart() *chart.Chart {
 	for i, phase := range s.Story.Phases {
 		about := tip(s.Steps[i].Name(), phase.Verdict, strings.Join(phase.Why(), ", "))
 		class, label := "verdict verdict-"+phase.Verdict, phase.Verdict
-		if phase.FirstFailure != nil && !phase.FailingAtEnd {
-			class, label = "verdict warn", "fails, recovers"
+		if phase.Afterwards() != "" {
+			class, label = "verdict warn", "fails, "+phase.Afterwards()
 		} else if phase.Risk != "" {
 			class, label = "verdict warn", "at risk"
 		}

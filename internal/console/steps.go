@@ -117,7 +117,8 @@ func phaseStanding(run journal.Run, p *plan.Plan, phase int) badge {
 	case p.Limits == nil:
 		return badge{"quiet", "no limits"}
 	}
-	return decisionBadge(seal.Decision)
+	ruling := run.RulingOn(phase)
+	return badge{decisionBadge(ruling.Decision).Class, ruling.Brief()}
 }
 
 func track(run journal.Run, p *plan.Plan) []badge {
@@ -142,10 +143,10 @@ func runStanding(run journal.Run, p *plan.Plan) badge {
 		return badge{"busy", "computing"}
 	case p.Limits == nil:
 		return badge{"quiet", "no limits"}
-	case run.Decision() == report.Go && run.Saved < len(run.Phases)-1:
+	case run.Ruling().Decision == report.Go && run.Saved < len(run.Phases)-1:
 		return badge{"good", "go so far"}
 	}
-	return decisionBadge(run.Decision())
+	return decisionBadge(run.Ruling().Decision)
 }
 
 // Verdicts shows how the step's resolvers divide.

@@ -67,22 +67,46 @@ func (r Run) Halting() string {
 	return "stopped"
 }
 
-// DecidedAt words the first step that has the run's Decision, to follow that word: " at switch".
+// RulingOn returns a phase's ruling as far as seals show it: without a reason, a margin or a cause.
+func (r Run) RulingOn(phase int) report.Ruling {
+	var reports []report.Phase
+	for _, sealed := range r.ReportsFor(phase) {
+		known := report.Phase{Step: r.Phases[phase].Step}
+		if sealed != nil {
+			known.Complete, known.Decision = true, sealed.Decision
+		}
+		reports = append(reports, known)
+	}
+	ruling := report.RuleOn(append([]uint64{r.Seed}, r.OtherSeeds()...), reports, phase > r.Saved)
+	ruling.Reason = ""
+	return ruling
+}
+
+// Ruling is RulingOn all the phases that the run's report shows.
+func (r Run) Ruling() report.Ruling {
+	var rulings []report.Ruling
+	for i, phase := range r.Phases {
+		if phase.Latest() != nil || r.Awaits(i) {
+			rulings = append(rulings, r.RulingOn(i))
+		}
+	}
+	return report.Together(rulings)
+}
+
+// DecidedAt words the step of the run's Ruling, to follow its decision: " at switch".
 // It is empty where no single step decides: in a go, and where all are undecided, as they are without limits.
 func (r Run) DecidedAt() string {
-	decision := r.Decision()
+	ruling := r.Ruling()
 	decided := func(p Phase) bool { return p.Latest() != nil && p.Latest().Decision != report.Undecided }
-	if decision == report.Go || !slices.ContainsFunc(r.Phases, decided) {
+	switch {
+	case ruling.Decision == report.Go || ruling.Open:
 		return ""
+	case ruling.Decision == report.Undecided && !slices.ContainsFunc(r.Phases, decided):
+		return ""
+	case ruling.Forecast:
+		return " at " + ruling.Step + " (forecast)"
 	}
-	phase := 0
-	for r.DecisionOf(phase) != decision {
-		phase++
-	}
-	if phase > r.Saved {
-		return " at " + r.Phases[phase].Step + " (forecast)"
-	}
-	return " at " + r.Phases[phase].Step
+	return " at " + ruling.Step
 }
 
 // RecordsSuffix ends the name of a background run whose records somebody is about to read.

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/report"
 )
 
 // Details words the entry's optional fields for people. Inputs are named where they differ from the entry before.
@@ -61,15 +60,4 @@ func (r Run) Kind() string {
 		return "branch of " + r.Parent
 	}
 	return "rehearsal"
-}
-
-// Decision returns the least favourable decision of the sealed phases and forecasts, on any seed.
-func (r Run) Decision() report.Decision {
-	worst := report.Go
-	for phase := range r.Phases {
-		if decision := r.DecisionOf(phase); decision != "" {
-			worst = worst.Worse(decision)
-		}
-	}
-	return worst
 }

@@ -48,8 +48,7 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 			result.Forecast = append(result.Forecast, shown)
 		}
 	}
-	result.Seeds, err = l.seedsOf(ctx, run, slices.Concat(result.Phases, result.Forecast))
-	if err != nil {
+	if err := l.judgeOnSeeds(ctx, run, &result); err != nil {
 		return report.Report{}, err
 	}
 	result.Decide()

@@ -56,6 +56,21 @@ func Shown(ctx context.Context, s Service, run journal.Run) (journal.Run, error)
 	return run.Following(owner), nil
 }
 
+// ShownAmong is Shown for each of a whole list of runs.
+func ShownAmong(runs []journal.Run) []journal.Run {
+	byName := map[string]int{}
+	for i, run := range runs {
+		byName[run.Name] = i
+	}
+	shown := append([]journal.Run{}, runs...)
+	for i, run := range runs {
+		if owner, ok := byName[run.SeedOf]; ok {
+			shown[i] = run.Following(runs[owner])
+		}
+	}
+	return shown
+}
+
 func (l *Local) shownRun(ctx context.Context, name string) (journal.Run, error) {
 	run, err := l.store.Run(ctx, name)
 	if err != nil {
@@ -64,27 +79,26 @@ func (l *Local) shownRun(ctx context.Context, name string) (journal.Run, error) 
 	return Shown(ctx, l, run)
 }
 
-// seedsOf returns a run's decision on each seed, over the phases that it shows on its own.
-func (l *Local) seedsOf(ctx context.Context, run journal.Run, own []report.Phase) ([]report.Seed, error) {
+// judgeOnSeeds adds a run's other seeds to its report, over the phases that it shows on its own.
+func (l *Local) judgeOnSeeds(ctx context.Context, run journal.Run, result *report.Report) (err error) {
 	if len(run.Seeds) == 0 {
-		return nil, nil
+		return nil
 	}
-	begun := run.Saved + 1
-	seeds := []report.Seed{report.SeedOf(run.Seed, run.Name, own[:begun], own[begun:])}
+	numbers, runs := []uint64{run.Seed}, []string{run.Name}
+	others := make([][]report.Phase, len(result.Phases)+len(result.Forecast))
 	for _, s := range run.Seeds {
-		phases := make([]report.Phase, len(own))
-		for i, phase := range s.Phases[:len(own)] {
-			phases[i] = report.Phase{Step: phase.Step, Decision: report.Undecided}
-			if phase.Forecast == nil {
-				continue
+		numbers, runs = append(numbers, s.Seed), append(runs, s.Run)
+		for i, phase := range s.Phases[:len(others)] {
+			var sealed report.Phase
+			if phase.Forecast != nil {
+				sealed, err = l.SealedReport(ctx, phase.Forecast.Report)
 			}
-			var err error
-			phases[i], err = l.SealedReport(ctx, phase.Forecast.Report)
 			if err != nil {
-				return nil, err
+				return err
 			}
+			others[i] = append(others[i], sealed)
 		}
-		seeds = append(seeds, report.SeedOf(s.Seed, s.Run, phases[:begun], phases[begun:]))
 	}
-	return seeds, nil
+	result.JudgeOnSeeds(numbers, runs, others)
+	return nil
 }

@@ -19,6 +19,9 @@ var english = message.NewPrinter(language.English)
 // Count writes n with thousands separators.
 func Count[N int | int64](n N) string { return english.Sprintf("%d", n) }
 
+// Whole is Count for a number that may be too large for an integer.
+func Whole(n float64) string { return english.Sprintf("%.0f", n) }
+
 // Plural writes a count and its noun: "1 resolver", "2,000 resolvers".
 func Plural[N int | int64](n N, noun string) string {
 	if n != 1 {

@@ -116,6 +116,9 @@ func (c *Account) endPhase(r *Resolver) {
 	if record.Cause == verdict.Opaque && r.observationClears(c.Failures[len(c.Failures)-1].Span, w.Phases[index].Span) {
 		record.Verdict, record.Cause = verdict.Validates, verdict.NoCause
 	}
+	if record.Verdict == verdict.Fails && len(c.Failures) > 1 {
+		c.noteLaterCauses(&record.Record)
+	}
 	record.FailingAtEnd = c.failure.IsFailure()
 	record.Trusts = r.sureAnchors() &^ w.OtherKey()
 	record.serving = c.on && c.failure == verdict.NoCause
@@ -127,6 +130,24 @@ func (c *Account) endPhase(r *Resolver) {
 	c.current, c.phaseEnd = &c.Records[:index+2][index+1], keyset.Never
 	if index+1 < len(w.Phases) {
 		c.phaseEnd = w.Phases[index+1].To
+	}
+}
+
+// noteLaterCauses sums up the failures of a phase that has just ended, without those of its first cause.
+func (c *Account) noteLaterCauses(record *verdict.Record) {
+	var seconds [verdict.Causes]int64
+	for _, failure := range slices.Backward(c.Failures) {
+		if failure.From <= record.FirstFailure {
+			break
+		}
+		if failure.Cause == record.Cause || failure.Cause == verdict.Opaque {
+			continue
+		}
+		seconds[failure.Cause] += failure.To - failure.From
+		record.SecondsLater += int32(failure.To - failure.From)
+		if seconds[failure.Cause] >= seconds[record.LaterCause] {
+			record.LaterCause = failure.Cause
+		}
 	}
 }
 

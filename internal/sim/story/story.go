@@ -61,10 +61,23 @@ type Phase struct {
 	SecondsFailing int64      `json:"seconds_failing"`
 	FailingAtEnd   bool       `json:"failing_at_end"`
 	Trusts         []string   `json:"trusts"`
+	// OpenAtEnd is set if it fails in the phase, and nobody knows whether it still does in the last second.
+	OpenAtEnd bool `json:"open_at_end,omitempty"`
 	// Causes divides SecondsFailing by cause, the longest first. Cause is that of the first failure.
 	Causes []Cause `json:"causes"`
 	// Forecast is set if the step has yet to be taken.
 	Forecast bool `json:"forecast"`
+}
+
+// Afterwards says what becomes of a resolver that fails in the phase, unless that is to fail to its end.
+func (p Phase) Afterwards() string {
+	switch {
+	case p.FirstFailure == nil || p.FailingAtEnd:
+		return ""
+	case p.OpenAtEnd:
+		return "then unknown"
+	}
+	return "recovers"
 }
 
 // Why names the phase's causes, the one that lasts longest first, and then that of its risk.
@@ -166,10 +179,13 @@ func Tell(setting Setting, index int) (*Story, error) {
 	resolver.Judge(records, accounts)
 	spells := setting.spells(records, accounts)
 	for phase, record := range records {
-		s.Phases = append(s.Phases, setting.phase(phase, record, spells))
+		told := setting.phase(phase, record, spells)
+		told.OpenAtEnd = told.FirstFailure != nil && !told.FailingAtEnd && setting.mayFailAtEnd(phase, accounts)
+		s.Phases = append(s.Phases, told)
 	}
 	s.Causes = setting.causes(spells)
-	s.Summary = setting.summarise(&drawn, records, spells) + setting.onPromises(&drawn)
+	s.Summary = setting.summarise(&drawn, records, spells, setting.mayFailAtEnd(len(records)-1, accounts))
+	s.Summary += setting.onPromises(&drawn)
 	s.Remedies = setting.remedies(&drawn, records, spells, lessons)
 	return s, nil
 }
@@ -186,6 +202,14 @@ func (s Setting) phase(index int, r verdict.Record, spells []spell) Phase {
 		p.FirstFailure = &first
 	}
 	return p
+}
+
+// mayFailAtEnd reports whether any of a resolver's behaviours fails, or is in doubt, in a phase's last second.
+func (s Setting) mayFailAtEnd(phase int, accounts []resolver.Account) bool {
+	end := s.World.Phases[phase].To
+	return slices.ContainsFunc(accounts, func(a resolver.Account) bool {
+		return slices.ContainsFunc(a.Failures, func(f verdict.Failure) bool { return f.From < end && end <= f.To })
+	})
 }
 
 // stepName names the step that begins a phase, and marks one that has yet to be taken.

@@ -64,7 +64,9 @@ func leadingRisk(records []verdict.Record) (phase int, ok bool) {
 }
 
 // summarise begins with what lasts: a leading risk, or else the cause of which it fails longest.
-func (s Setting) summarise(drawn *population.Resolver, records []verdict.Record, spells []spell) string {
+func (s Setting) summarise(
+	drawn *population.Resolver, records []verdict.Record, spells []spell, mayFailAtEnd bool,
+) string {
 	var sentences []string
 	last := len(records) - 1
 	if phase, ok := leadingRisk(records); ok {
@@ -81,7 +83,7 @@ func (s Setting) summarise(drawn *population.Resolver, records []verdict.Record,
 		}
 	}
 	if len(spells) > 0 {
-		sentences = append(sentences, s.onFailures(spells, records[last].FailingAtEnd)...)
+		sentences = append(sentences, s.onFailures(spells, records[last].FailingAtEnd, mayFailAtEnd)...)
 	}
 	if i := slices.IndexFunc(records, func(r verdict.Record) bool { return r.Verdict == verdict.Unknown }); i >= 0 {
 		if len(sentences) > 0 {
@@ -104,7 +106,7 @@ func (s Setting) summarise(drawn *population.Resolver, records []verdict.Record,
 }
 
 // onFailures gives each cause its own time, so that a brief one is never blamed for a long one.
-func (s Setting) onFailures(spells []spell, failingAtEnd bool) []string {
+func (s Setting) onFailures(spells []spell, failingAtEnd, mayFailAtEnd bool) []string {
 	causes := longestFirst(spells)
 	main := causes[0]
 	verb, length := "fails", display.Duration(main.seconds)
@@ -138,6 +140,9 @@ func (s Setting) onFailures(spells []spell, failingAtEnd bool) []string {
 	}
 	if failingAtEnd {
 		return append(sentences, "It is still failing at "+end+".")
+	}
+	if mayFailAtEnd {
+		return append(sentences, "Whether it is failing at "+end+" is unknown.")
 	}
 	return append(sentences, "It is no longer failing at "+end+".")
 }

@@ -26,6 +26,7 @@ const (
 	newlyFailing
 	usedTCP
 	atRisk
+	laterCause
 )
 
 // Append appends a block. The heading identifies the phase and the resolvers.
@@ -53,7 +54,7 @@ func appendText(block, text []byte) []byte {
 
 func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 	flags := byte(r.Verdict) | flag(r.FailingAtEnd, failingAtEnd) | flag(r.NewlyFailing, newlyFailing) |
-		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk)
+		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk) | flag(r.LaterCause != verdict.NoCause, laterCause)
 	block = binary.AppendUvarint(append(block, flags), uint64(squeeze(r.Trusts, named)))
 	if r.AtRisk() {
 		block = append(block, byte(r.Risk))
@@ -64,6 +65,9 @@ func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 	if r.Verdict == verdict.Fails {
 		block = binary.AppendUvarint(block, uint64(r.FirstFailure))
 		block = binary.AppendUvarint(block, uint64(r.SecondsFailing))
+	}
+	if r.LaterCause != verdict.NoCause {
+		block = binary.AppendUvarint(append(block, byte(r.LaterCause)), uint64(r.SecondsLater))
 	}
 	return block
 }
@@ -145,6 +149,9 @@ func readRecord(in *varint.Reader[[]byte], named []keyset.Keys) verdict.Record {
 	if r.Verdict == verdict.Fails {
 		r.FirstFailure, r.SecondsFailing = int64(in.Uint()), int64(in.Uint())
 	}
-	in.Damaged = in.Damaged || r.Verdict > verdict.Fails || r.Cause >= verdict.Causes || r.Risk >= verdict.Causes
+	if flags&laterCause != 0 {
+		r.LaterCause, r.SecondsLater = verdict.Cause(in.Uint()), int32(in.Uint())
+	}
+	in.Damaged = in.Damaged || r.Verdict > verdict.Fails || max(r.Cause, r.Risk, r.LaterCause) >= verdict.Causes
 	return r
 }

@@ -117,3 +117,80 @@ func TestABackOutCountsAllTheHarmThatFollowsIt(t *testing.T) {
 		t.Error(diff)
 	}
 }
+
+const clockWrongAtTheSwitch = "clock_offset: -400d, clock_set_after: 5m, restarts: [{at: 60d}]"
+
+func TestABriefFirstCauseIsNotBlamedForALongOne(t *testing.T) {
+	withoutRevoke, _, _ := strings.Cut(servicetest.Plan, "  - {id: revoke")
+	const bank = "  - {name: branch, count: 2, owner: bank, users: 10, updates: manual, "
+	for population, want := range map[string][]string{
+		bank + clockWrongAtTheSwitch + "}": {"bank 20 0 branch stale-anchor"},
+		bank + "upstream: cache}\n  - {name: cache, count: 1, owner: provider, users: 0, forwarding: strict, " +
+			clockWrongAtTheSwitch + "}": {"bank 20 0 branch stale-anchor", "provider 0 0 cache clock-error"},
+	} {
+		_, run := open(t, false, withoutRevoke, "groups:\n"+population)
+		checkRows(t, must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{})), want...)
+	}
+}
+
+func TestARiskCountsOnlyWhileItsOutcomeIsNotShown(t *testing.T) {
+	reviewed := strings.Replace(servicetest.Plan, "  - {id: switch", "  - {id: review, at: 50d}\n  - {id: switch", 1)
+	_, run := open(t, false, reviewed, `groups:
+  - {name: a, count: 1, owner: prompt, users: 1000, updates: manual, installs: [{at: 55d, anchors: [K1, K2]}]}
+  - {name: b, count: 1, owner: quick, users: 1000, updates: manual, repair_after: 1h}
+  - {name: c, count: 1, owner: open, users: 3, updates: opaque, candidates: [{updates: manual}, {software: bind}]}
+  - {name: d, count: 1, owner: stuck, users: 100, updates: manual}`)
+	for phase, want := range map[string]string{
+		"":        "stuck broken, open at-risk, quick interrupted",
+		"publish": "prompt at-risk, quick at-risk, stuck at-risk, open at-risk",
+	} {
+		var got []string
+		for _, o := range must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{Phase: phase})).Owners {
+			got = append(got, o.Name+" "+o.Typical.Trouble.String())
+		}
+		if strings.Join(got, ", ") != want {
+			t.Errorf("in %q: got %q, want %s", phase, got, want)
+		}
+	}
+}
+
+func TestUserDaysOutgrowAnInteger(t *testing.T) {
+	_, run := open(t, false, strings.Replace(servicetest.Plan, "end: 120d", "end: 2190d", 1),
+		"groups: [{name: stuck, count: 50000, users: 100000000000, updates: manual}]")
+	days := must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{})).Owners[0].UserDays
+	if days < 5e15*2128 || days > 5e15*2130 {
+		t.Errorf("the user-days are %v", days)
+	}
+}
+
+func TestADiffComparesAForecastAndCountsEachChangeOnce(t *testing.T) {
+	svc, before := open(t, true, servicetest.Plan, `groups:
+  - {name: mended, count: 1, updates: manual}
+  - {name: spoilt, count: 2}
+  - {name: veiled, count: 4}`)
+	trial := svc.(servicetest.Eager).Start(t, service.RehearseRequest{Run: "trial", Seed: 2}, servicetest.Plan,
+		servicetest.Groups(`groups:
+  - {name: mended, count: 1}
+  - {name: spoilt, count: 2, updates: manual}
+  - {name: veiled, count: 4, updates: opaque}`))
+	after := must.Have(records.Open(t.Context(), svc, trial))
+	for _, pair := range [][2]*records.Run{{before, after}, {after, before}} {
+		diff := must.Have(analysis.Compare(t.Context(), pair[0], pair[1], analysis.DiffQuery{}))
+		if len(diff.Skipped) > 0 {
+			t.Fatalf("it skips %s", diff.Skipped)
+		}
+		p := diff.Phases[2]
+		if !p.Forecast || p.Repaired.Resolvers+p.Broken.Resolvers != 3 || p.Changed.Resolvers != 4 {
+			t.Errorf("switch has %+v", p)
+		}
+	}
+}
+
+func TestABackOutsWorstMinuteHasEveryCause(t *testing.T) {
+	svc, run := open(t, false, servicetest.Plan+"limits: {users_failing: 1%, except: [stale-anchor]}\n",
+		servicetest.Population)
+	b := must.Have(analysis.BackOuts(t.Context(), svc, run, analysis.BackOutQuery{}))[0]
+	if b.HoldWorstUsers != 10 || b.Effect.Repaired.Users != 10 {
+		t.Errorf("it repairs %d users, and the worst minute has %d", b.Effect.Repaired.Users, b.HoldWorstUsers)
+	}
+}

@@ -62,6 +62,7 @@ type BackOut struct {
 	Effect *PhaseDiff `json:"effect,omitempty"`
 	AtEnd  *PhaseDiff `json:"at_end,omitempty"`
 	// WorstUsers is the users failing in the worst minute after the back-out, and HoldWorstUsers without it.
+	// Like Effect, they count the causes that the limits leave out.
 	WorstUsers     int64 `json:"worst_users"`
 	HoldWorstUsers int64 `json:"hold_worst_users"`
 }
@@ -165,15 +166,19 @@ func (b *BackOut) weigh(ctx context.Context, held, backedOut *records.Run, examp
 		return err
 	}
 	with, err := backedOut.Report(ctx, last)
-	b.HoldWorstUsers, b.WorstUsers = WorstUsers(without), WorstUsers(with)
+	b.HoldWorstUsers, b.WorstUsers = worstOfAllCauses(without), worstOfAllCauses(with)
 	return err
 }
 
-// WorstUsers returns the users failing in a phase's worst minute, whether or not the plan has limits.
-func WorstUsers(phase report.Phase) (users int64) {
+// WorstUsers returns the users failing in a phase's worst minute, as the limits count them if the plan has any.
+func WorstUsers(phase report.Phase) int64 {
 	if phase.Limit != nil {
 		return phase.Limit.WorstUsers
 	}
+	return worstOfAllCauses(phase)
+}
+
+func worstOfAllCauses(phase report.Phase) (users int64) {
 	for _, point := range phase.Curve {
 		users = max(users, point.Users)
 	}

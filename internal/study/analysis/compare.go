@@ -50,29 +50,30 @@ func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (
 
 // pairPhases fetches the phases that are complete in both runs, unless their digests show them to be the same.
 func (c *comparison) pairPhases(ctx context.Context) error {
-	numbers, err := c.after.Select(c.Phase)
+	numbers, err := c.after.SelectWithForecast(c.Phase)
 	if err != nil {
 		return err
 	}
 	var fromBefore, fromAfter []int
 	for _, later := range numbers {
 		step := c.after.Phases[later].Step
-		earlier := slices.Index(c.before.Steps(), step)
-		if earlier < 0 || !c.before.Sealed(earlier) || !c.after.Sealed(later) {
+		earlier := slices.Index(c.before.StepsWithForecast(), step)
+		if earlier < 0 || c.before.Phases[earlier].Latest() == nil || c.after.Phases[later].Latest() == nil {
 			c.diff.Skipped = append(c.diff.Skipped, step)
 			continue
 		}
-		was, is := c.before.Phases[earlier].Seal, c.after.Phases[later].Seal
+		was, is := c.before.Phases[earlier].Latest(), c.after.Phases[later].Latest()
 		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{
-			Step: step, DecisionBefore: was.Decision, DecisionAfter: is.Decision,
+			Step: step, Forecast: earlier > c.before.Saved || later > c.after.Saved,
+			DecisionBefore: was.Decision, DecisionAfter: is.Decision,
 			Transitions: []*Transition{}, Examples: []Change{},
 		})
 		if c.before.Population != c.after.Population || was.Digest != is.Digest {
 			fromBefore, fromAfter = append(fromBefore, earlier), append(fromAfter, later)
 		}
 	}
-	for _, step := range c.before.Steps() {
-		if c.Phase == "" && !slices.Contains(c.after.Steps(), step) {
+	for _, step := range c.before.StepsWithForecast() {
+		if c.Phase == "" && !slices.Contains(c.after.StepsWithForecast(), step) {
 			c.diff.Skipped = append(c.diff.Skipped, step)
 		}
 	}

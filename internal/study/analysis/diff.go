@@ -48,10 +48,13 @@ type Diff struct {
 // A PhaseDiff counts the resolvers of both runs whose verdict differs in one phase.
 type PhaseDiff struct {
 	Step string `json:"step"`
+	// Forecast is set if either run is a real rollover that has yet to take the step.
+	Forecast bool `json:"forecast,omitempty"`
 	// DecisionBefore and DecisionAfter are the phase's standing against each plan's limits.
 	DecisionBefore report.Decision `json:"decision_before"`
 	DecisionAfter  report.Decision `json:"decision_after"`
 
+	// Changed counts those that are unknown in one of the runs.
 	Changed     Tally         `json:"changed"`
 	Repaired    Tally         `json:"repaired"`
 	Broken      Tally         `json:"broken"`
@@ -123,8 +126,9 @@ func (s shift) kind() string {
 }
 
 func (p *PhaseDiff) add(s shift, tally Tally) {
-	p.Changed.merge(tally)
 	switch s.kind() {
+	case Changed:
+		p.Changed.merge(tally)
 	case Repaired:
 		p.Repaired.merge(tally)
 	case Broke:

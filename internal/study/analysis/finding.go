@@ -16,7 +16,7 @@ import (
 // Trouble says how badly a resolver fares. The constants run from least to worst.
 type Trouble uint8
 
-// Broken is still failing at a phase's end, or fails for longOutage within one. Interrupted recovers sooner.
+// Broken is still failing at a phase's end, or fails for longOutage within one. Interrupted fails for less.
 // Unknown is not known to have any trouble, but has no verdict in some phase.
 const (
 	noTrouble Trouble = iota
@@ -103,9 +103,14 @@ func findTroubles(run *records.Run, phases []*records.Phase, number int, least T
 	var findings []Finding
 	life := make([]verdict.Record, len(phases))
 	for i := range shard.Len() {
-		worst := noTrouble
 		for k := range life {
 			life[k] = byPhase[k][i]
+		}
+		worst := noTrouble
+		for k := range life {
+			if life[k].AtRisk() && outcomeShown(phases[k:], life[k:]) {
+				life[k].Risk = verdict.NoCause
+			}
 			worst = max(worst, troubleOf(life[k]))
 		}
 		if worst < least {
@@ -120,46 +125,63 @@ func findTroubles(run *records.Run, phases []*records.Phase, number int, least T
 	return findings, nil
 }
 
+// outcomeShown reports whether later records show what came of the risk in the first: the resolver has a verdict
+// once it has got the key, or once the plan has dropped the signer.
+func outcomeShown(phases []*records.Phase, life []verdict.Record) bool {
+	needed, dropped := phases[0].NextSigners(), false
+	for k := 1; k < len(life); k++ {
+		dropped = dropped || phases[k].NextSigners() != needed
+		if life[k].Verdict != verdict.Unknown && (dropped || life[k].Trusts&needed != 0) {
+			return true
+		}
+	}
+	return false
+}
+
 // newFinding describes a shard's i-th resolver, given its record for each of the phases.
 func newFinding(
 	run *records.Run, phases []*records.Phase, shard *population.Shard, i int, life []verdict.Record, worst Trouble,
 ) (f Finding, err error) {
-	k := tellingPhase(life, worst)
+	k, cause := tellingPhase(life, worst)
 	phase, record := phases[k], life[k]
 	f = Finding{Resolver: run.Describe(shard, i), Trouble: worst, Phase: phase.Step, Forecast: phase.Forecast}
 	f.index, f.culprit = shard.First+i, shard.First+i
+	f.cause = cause
 	switch worst {
 	case AtRisk:
-		f.cause, f.atStake = record.Risk, run.Job.Plan().End-phase.End()
-	case Unknown:
-		f.cause = record.Cause
-	default:
+		f.atStake = run.Job.Plan().End - phase.End()
+	case Interrupted, Broken:
 		for _, r := range life {
 			f.SecondsFailing += r.SecondsFailing
 		}
-		f.cause, f.atStake = record.Cause, f.SecondsFailing
+		f.atStake = f.SecondsFailing
 		f.FirstFailure = run.Job.Plan().Time(record.FirstFailure)
-		f.culprit, err = phase.Culprit(shard, i, record)
+		f.culprit, err = phase.Culprit(shard, i, cause)
 	}
 	f.Cause, f.Remedy = f.cause.String(), f.cause.Remedy()
 	return f, err
 }
 
-// tellingPhase returns the position of the record that best shows a resolver's worst trouble.
-func tellingPhase(life []verdict.Record, worst Trouble) (telling int) {
-	if worst == AtRisk || worst == Unknown {
-		return slices.IndexFunc(life, func(r verdict.Record) bool { return troubleOf(r) == worst })
+// tellingPhase returns the cause of a resolver's worst trouble, and the position of the record that best shows it.
+func tellingPhase(life []verdict.Record, worst Trouble) (telling int, main verdict.Cause) {
+	first := slices.IndexFunc(life, func(r verdict.Record) bool { return troubleOf(r) == worst })
+	switch worst {
+	case AtRisk:
+		return first, life[first].Risk
+	case Unknown:
+		return first, life[first].Cause
 	}
 	var blame verdict.Blame
 	for _, r := range life {
-		blame.Add(r.Cause, r.SecondsFailing)
+		blame.AddRecord(r)
 	}
 	for k, r := range life {
-		best := life[telling]
-		longer := blame.Seconds(r.Cause) > blame.Seconds(best.Cause)
-		if longer || r.Cause == best.Cause && troubleOf(r) > troubleOf(best) {
-			telling = k
+		for _, cause := range [...]verdict.Cause{r.Cause, r.LaterCause} {
+			longer := blame.Seconds(cause) > blame.Seconds(main)
+			if longer || cause == main && main != verdict.NoCause && troubleOf(r) > troubleOf(life[telling]) {
+				telling, main = k, cause
+			}
 		}
 	}
-	return telling
+	return telling, main
 }

@@ -72,7 +72,8 @@ type Owner struct {
 type Harm struct {
 	Tally
 	// UserDays is users times days spent failing, rounded up. One at risk counts for the rest of the plan.
-	UserDays int64 `json:"user_days"`
+	// It can be too large for an integer.
+	UserDays float64 `json:"user_days"`
 
 	userSeconds float64
 }
@@ -84,7 +85,7 @@ func (f *Finding) harm() Harm {
 func (h *Harm) merge(other Harm) {
 	h.Tally.merge(other.Tally)
 	h.userSeconds += other.userSeconds
-	h.UserDays = int64(math.Ceil(h.userSeconds / float64(input.Day)))
+	h.UserDays = math.Ceil(h.userSeconds / float64(input.Day))
 }
 
 func mostHarmFirst(a, b Harm) int {

@@ -5,16 +5,16 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// Culprit returns the index of the resolver that answers for the failure of a shard's i-th in the phase.
+// Culprit returns the index of the resolver that answers for a cause of a shard's i-th in the phase.
 // That is itself, unless its shared cache fails it: then it is the first cache above it that fails on its own account.
-func (p *Phase) Culprit(shard *population.Shard, i int, record verdict.Record) (int, error) {
+func (p *Phase) Culprit(shard *population.Shard, i int, cause verdict.Cause) (int, error) {
 	index := shard.First + i
-	if record.Cause != verdict.UpstreamFailing {
+	if cause != verdict.UpstreamFailing {
 		return index, nil
 	}
 	client := new(population.Resolver)
 	shard.Draw(i, client)
-	for cause := record.Cause; cause == verdict.UpstreamFailing; {
+	for cause == verdict.UpstreamFailing {
 		cache, failure, err := p.failingCache(client)
 		if err != nil || failure == verdict.NoCause {
 			return index, err
@@ -42,7 +42,7 @@ func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verd
 	return cache, cause, err
 }
 
-// shardFailures has the cause of each resolver that fails, from the index first on.
+// shardFailures has the main cause of each resolver that fails, from the index first on.
 type shardFailures struct {
 	first  int
 	causes []verdict.Cause
@@ -64,7 +64,7 @@ func (p *Phase) failure(index int) (verdict.Cause, error) {
 		found := shardFailures{shard.First, make([]verdict.Cause, len(all))}
 		for i, record := range all {
 			if record.Verdict == verdict.Fails {
-				found.causes[i] = record.Cause
+				found.causes[i] = record.MainCause()
 			}
 		}
 		known, _ = p.failures.LoadOrStore(number, found)

@@ -20,6 +20,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/verdictblock"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
@@ -47,6 +48,15 @@ func (r *Run) Steps() []string {
 	var steps []string
 	for _, phase := range r.Phases[:r.Saved+1] {
 		steps = append(steps, phase.Step)
+	}
+	return steps
+}
+
+// StepsWithForecast is Steps, and those of a real rollover's forecast.
+func (r *Run) StepsWithForecast() []string {
+	steps := r.Steps()
+	for i := len(steps); r.Forecasts && i < len(r.Phases); i++ {
+		steps = append(steps, r.Phases[i].Step)
 	}
 	return steps
 }
@@ -102,6 +112,9 @@ type Phase struct {
 
 // End returns the second at which the phase is over.
 func (p *Phase) End() int64 { return p.run.Job.Timeline().Phases[p.number].To }
+
+// NextSigners returns the keys that go on signing when the plan next drops a signer, if they are published by now.
+func (p *Phase) NextSigners() keyset.Keys { return p.run.Job.Timeline().Phases[p.number].NextSigners }
 
 // PhasesAtOnce is how many phases are fetched side by side. Each passes through three nodes, one after the other.
 const PhasesAtOnce = 8

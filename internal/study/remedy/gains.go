@@ -144,7 +144,7 @@ func (g *gains) inShard(shard *population.Shard, pair phasePair, m moment) (map[
 		if gain <= 0 || slices.Contains(g.plan.Limits.Except, record.Cause.String()) {
 			continue
 		}
-		culprit, err := pair.before.Culprit(shard, i, record)
+		culprit, err := pair.before.Culprit(shard, i, record.MainCause())
 		if err != nil {
 			return nil, nil, err
 		}

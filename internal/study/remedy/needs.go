@@ -129,6 +129,9 @@ func (s *search) addComplaints(
 		if cause := s.causeToMend(record, last.Signers&^last.Revoked); cause != verdict.NoCause {
 			found[complaint{shard.Contact(i), number, cause}] = true
 		}
+		if cause := record.MainCause(); s.mendable[cause] {
+			found[complaint{shard.Contact(i), number, cause}] = true
+		}
 	}
 	return err
 }
@@ -140,7 +143,7 @@ func (s *search) causeToMend(r verdict.Record, signers keyset.Keys) verdict.Caus
 		return r.Cause
 	case r.FailingAtEnd && r.Trusts&signers == 0 && r.Cause != verdict.UpstreamFailing &&
 		s.mendable[verdict.StaleAnchor]:
-		return verdict.StaleAnchor // A record has only the cause of the first failure, which may have been brief.
+		return verdict.StaleAnchor // The cause of its first failure may have been brief.
 	}
 	return verdict.NoCause
 }

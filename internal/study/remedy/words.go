@@ -40,7 +40,7 @@ func (r *Result) Outcome() string {
 		text += fmt.Sprintf(" Nobody can be asked about %s in trouble, with %s: find their owners first.",
 			display.Plural(n.Resolvers, "resolver"), display.Plural(n.Users, "user"))
 	}
-	return strings.Join(append([]string{text}, r.Assumptions...), " ")
+	return text
 }
 
 // OnUnknowns introduces TestFirst.

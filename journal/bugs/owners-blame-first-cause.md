@@ -1,0 +1,15 @@
+# `owners` put a whole phase's failure down to its first cause
+
+Found by: the review of d138f83.
+
+**How it showed.** Five minutes of a wrong clock, and then two months without the key, gave the letter "Set its clock". If the clock was a cache's, the wrong owner was charged.
+
+**Cause.** A record had only the cause of its first failure.
+
+**Fix.** A record also has the longest of its later causes, and the time that those take. The ranking, the search for the cache at fault and `remedy` weigh both.
+
+**Tests.** `TestABriefFirstCauseIsNotBlamedForALongOne`.
+
+**What else was tried.** Replaying each failing resolver, as `explain` does, would be exact for any number of causes, but would repeat much of the rehearsal for each ranking. So a third cause in one phase counts with the second.
+
+**Cost.** A few bytes for each record with several causes in a phase. The digests of such phases change, within model 4.

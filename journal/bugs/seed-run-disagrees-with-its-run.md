@@ -1,0 +1,13 @@
+# A seed's run showed performed steps as a forecast
+
+Found by: the review of d138f83.
+
+**How it showed.** It also warned of evidence after the next step, and suggested a `step` that is refused.
+
+**Cause.** The ledger saves no step in a seed's run, and readers took it as it was stored.
+
+**Fix.** `service.Shown` gives readers such a run as far along as the run that it belongs to. The ledger and `runs --json` are as before.
+
+**Tests.** `TestASeedsRunAgreesWithItsRun` and `TestASeedsRunHasThePastOfItsRecord`.
+
+**Cost.** One more read of the journal for each view of a seed's run.

@@ -1,0 +1,13 @@
+# With several seeds, each view had its own decision and step
+
+Found by: the review of d138f83.
+
+**How it showed.** Half a rehearsal was a plain "Go". The list said "no-go at switch" where the banner named revoke and the tables showed switch as a `go`. A forecast was not marked, a seed without a result was "the worst", and a cancelled forecast left a green banner alone. `cancel` said that it had nothing to cancel while it cancelled the seeds. A tester (clients and connectors) also found that `report --phase` showed only the run's own seed, and passed a forecast off as saved.
+
+**Cause.** The report went by the seed with the least margin, the list by the first step, and the tables by the run's own seed. A missing report counted as an undecided phase.
+
+**Fix.** `report.Ruling` decides a phase on all seeds, and then any set of phases. Every view takes its decision and step from it. What is known goes before what is missing.
+
+**Tests.** `internal/cli/ruling_test.go`.
+
+**Cost.** A report with several seeds gains `across_seeds`. `report --phase --json` leaves a phase that is yet to come in `forecast`. In Go, `Report.Ruling` replaces `WorstSeed`, `SeedsReason`, `SeedsForecast` and `SeedOf`.
