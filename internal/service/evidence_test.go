@@ -61,12 +61,18 @@ func TestOnlySignalsThatWereSeenBeforeTheStepLiftALag(t *testing.T) {
 		"ahead of its day":   {day: 75, entered: 71},
 		"after the ceremony": {day: 82, entered: 83},
 	} {
-		cluster, today := realRollover(t, soundClinic, 2), 70
+		cluster, today := servicetest.New(), 70
 		cluster.Store.Now = func() time.Time { return planDay(today) }
+		must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
+			Run: "real", Plan: text(limitedPlan), Population: text(soundClinic), Actual: true,
+		}))
+		must.Have(cluster.Step(t.Context(), performed("publish", 10)))
+		must.Have(cluster.Step(t.Context(), performed("switch", 60)))
 		must.Have(saveFinding(t, cluster, finding(70, 100, "K2")))
 		today = c.entered
 		must.Have(saveFinding(t, cluster, finding(c.day, 100)))
-		if err := revokeWithoutReason(t, cluster); (err == nil) != c.lifts {
+		err := revokeWithoutReason(t, cluster)
+		if (err == nil) != c.lifts || err != nil && !strings.Contains(err.Error(), causeLag) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
