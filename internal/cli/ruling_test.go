@@ -44,7 +44,11 @@ func newSeeded(t *testing.T) seeded {
 	go func() { ended <- console.Serve(t.Context(), s.Cluster, cfg) }()
 	select {
 	case s.address = <-address:
-		t.Cleanup(func() { <-ended })
+		t.Cleanup(func() {
+			if err := <-ended; err != nil {
+				t.Error(err)
+			}
+		})
 	case err := <-ended:
 		t.Fatal(err)
 	}

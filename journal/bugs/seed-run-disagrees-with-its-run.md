@@ -10,4 +10,6 @@ Found by: the review of d138f83.
 
 **Tests.** `TestASeedsRunAgreesWithItsRun` and `TestASeedsRunHasThePastOfItsRecord`.
 
+**What else was tried.** At first the result of a study of such a run was refused as stale, since it named the steps that readers see. It now names the run's own position. So the console goes on showing it after a step that changes no input.
+
 **Cost.** One more read of the journal for each view of a seed's run.

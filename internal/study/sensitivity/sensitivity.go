@@ -87,7 +87,7 @@ type Effect struct {
 
 	assumption sweep.Assumption
 	// margins are the run's margins at Down and Up.
-	margins [2]int64
+	margins [2]float64
 }
 
 // A Turn lies between a value at which the decision holds, and the nearest that was found to change it.

@@ -133,3 +133,12 @@ func TestATurnIsFoundOnTheSideThatNoMarginShows(t *testing.T) {
 		t.Errorf("the run is %s, and its share has %s", result.Decision, e.Verdict())
 	}
 }
+
+func TestATurnIsFoundWhereNobodyFails(t *testing.T) {
+	scratch, run := start(t, limited, `groups:
+  - {name: box, count: 1000, updates: {mix: [{share: 98%, value: automatic}, {share: 2%, value: opaque}]}}`)
+	e := must.Have(Find(t.Context(), scratch, run, usual)).Effects[0]
+	if e.Swing != 0 || e.Turn == nil || e.Turn.Decision != report.Undecided {
+		t.Errorf("the share of unknown resolvers has %s", e.Verdict())
+	}
+}

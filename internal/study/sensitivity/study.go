@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -153,12 +152,11 @@ func read(r report.Report) Reading {
 	return reading
 }
 
-// margin is the least of any phase.
-func margin(r report.Report) int64 {
-	users := int64(math.MaxInt64)
+// margin is the sum of the phases'. The least is often that of a phase which the assumption does not touch.
+func margin(r report.Report) (users float64) {
 	for _, phase := range r.Phases {
 		if phase.Limit != nil {
-			users = min(users, phase.Limit.Margin)
+			users += float64(phase.Limit.Margin)
 		}
 	}
 	return users

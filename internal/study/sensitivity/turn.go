@@ -21,12 +21,13 @@ const (
 
 // findTurns looks for the value at which the decision changes: for each assumption at
 // whose Down or Up it does, and then for the strongest of the others, as far as there is room.
+// Those include any that move only a margin, as the share of unknown resolvers does.
 func (s *study) findTurns(ctx context.Context) error {
 	var turning, others []*Effect
 	for _, e := range s.Effects {
 		if side := slices.IndexFunc([]Point{e.Down, e.Up}, s.turns); side >= 0 {
 			turning, e.Turn = append(turning, e), &Turn{e.Value, []Point{e.Down, e.Up}[side]}
-		} else if e.BeyondChance {
+		} else if e.BeyondChance || math.Abs(e.margins[0]-e.margins[1]) > float64(s.Chance) {
 			others = append(others, e)
 		}
 	}
