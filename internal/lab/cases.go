@@ -69,6 +69,7 @@ func (s Scenario) Case() (Case, error) {
 	}
 	c, err := rehearsal.Case(SubjectID)
 	c.Name, c.scenario = s.Name, &s
+	c.SilentCaches = s.SilentCaches
 	return c, err
 }
 
@@ -106,7 +107,7 @@ func (r *Rehearsal) shard(number int) (*population.Shard, [][]verdict.Record, er
 }
 
 func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i int) (Case, error) {
-	c := Case{Name: string(shard.AppendID(nil, i)), Trial: rig.Trial{Timeline: r.Timeline}}
+	c := Case{Name: string(shard.AppendID(nil, i)), Trial: rig.Trial{Timeline: r.Timeline, SilentCaches: true}}
 	if r.model == nil {
 		r.model = newModel(r.Timeline)
 	}

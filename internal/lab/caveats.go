@@ -52,10 +52,6 @@ func (c *Case) caveats() (caveats []string) {
 			caveats = append(caveats, caveat.text)
 		}
 	}
-	if slices.ContainsFunc(c.Links[:len(c.Links)-1], func(cache rig.Link) bool { return cache.Program == "resolved" }) {
-		caveats = append(caveats,
-			"Neither the lab nor the model is dependable with systemd-resolved as a shared cache.")
-	}
 	if slices.ContainsFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.Overload }) {
 		caveats = append(caveats, "The lab's root is never overloaded.")
 	}

@@ -87,7 +87,7 @@ func (c *Case) result() Result {
 
 func (c *Case) compare(history rig.History) Result {
 	result := c.result()
-	result.Agrees, result.Lucky = true, c.hasChoice()
+	result.Agrees, result.Lucky = true, c.hasChoice() || c.hangsOnChance()
 	failures, bothWereFailing := history.Failures(c.Timeline.End), false
 	for i, model := range c.Model {
 		phase := c.Timeline.Phases[i]
@@ -123,6 +123,13 @@ func (c *Case) hasChoice() bool {
 	return slices.ContainsFunc(c.Links, func(l rig.Link) bool {
 		asksRoot := len(l.Upstreams) == 0 || l.ForwardFirst
 		return len(l.Upstreams) > 1 || asksRoot && l.Site == population.None && len(rig.OpenSites(c.Timeline)) > 1
+	})
+}
+
+// hangsOnChance reports whether the model leaves any phase open, or fails it for zone data that may be cached.
+func (c *Case) hangsOnChance() bool {
+	return slices.ContainsFunc(c.modelFailures, func(f verdict.Failure) bool {
+		return f.Cause == verdict.Opaque || f.Cause == verdict.StaleZSK
 	})
 }
 

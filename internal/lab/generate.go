@@ -18,6 +18,8 @@ type Scenario struct {
 	Name       string
 	Plan       string
 	Population string
+	// SilentCaches is as in a trial.
+	SilentCaches bool
 }
 
 // SubjectID is the resolver that a generated scenario is about. Any others are its caches.
@@ -44,7 +46,10 @@ func Generate(seed uint64, release rig.Release, software string, number int) Sce
 		g.longestLook = rfc5011.QueryInterval(ttl, keyset.Never)
 	}
 	g.calendar = calendar{dice: d, margin: g.lag + ttl + int64(len(g.caches))*ttl/2 + 6*hour, moments: []int64{0}}
-	return Scenario{Name: name, Plan: g.plan(name), Population: g.population(software)}
+	g.rare = dice{rand.New(rand.NewPCG(seed, xxh3.HashString("rare "+name)))}
+	return Scenario{
+		Name: name, Plan: g.plan(name), Population: g.population(software), SilentCaches: g.rare.percent(50),
+	}
 }
 
 // networks lists the ways to put caches above the subject: their names, in tiers from the root down.
@@ -59,6 +64,8 @@ var networks = [][][]string{
 // generator holds what a scenario's plan and population must agree on.
 type generator struct {
 	calendar
+	// rare decides on the rarer situations, each of which leaves the rest of a scenario alone as far as it can.
+	rare    dice
 	release rig.Release
 	// The key set's TTL changes to newTTL, unless that is zero.
 	ttl, newTTL int64
@@ -74,6 +81,8 @@ type generator struct {
 	end, validity, resignEvery int64
 	keys, sites                []string
 	stepTimes                  []int64
+	// standby is set if K2 is published before the start.
+	standby bool
 	// expires is set if signatures may run out, at a moment that a wrong clock would move.
 	expires bool
 }

@@ -41,7 +41,9 @@ var (
 const (
 	rsa2048 = "algorithm: RSASHA256, bits: 2048"
 	rsa3072 = "algorithm: RSASHA256, bits: 3072"
-	ecdsa   = "algorithm: ECDSAP256SHA256"
+	// With nearlyTooLarge beside rsa2048, the reply fits 1,232 bytes only without a cookie.
+	nearlyTooLarge = "algorithm: RSASHA256, bits: 2688"
+	ecdsa          = "algorithm: ECDSAP256SHA256"
 )
 
 func (g *generator) plan(name string) string {
@@ -50,6 +52,10 @@ func (g *generator) plan(name string) string {
 	g.validity = g.resignEvery + pick[int64](g.dice, 7, 11, 20)*day
 	oldKey := pick(g.dice, rsa2048, rsa2048, rsa2048, ecdsa)
 	newKey := pick(g.dice, oldKey, oldKey, oldKey, oldKey, rsa3072, ecdsa)
+
+	if oldKey == rsa2048 && g.rare.percent(10) {
+		newKey = nearlyTooLarge
+	}
 
 	trouble := g.rootTrouble()
 	g.pinned = g.pinned && strings.Contains(trouble.sites, "troubled")
@@ -71,6 +77,7 @@ func (g *generator) steps() (initial, steps string) {
 	rollover, at := pick(g.dice, rollovers...), int64(0)
 	if g.percent(15) {
 		since := g.bookFrom(-45*day, -5*day)
+		g.standby = true
 		initial = fmt.Sprintf("publish: [K1, K2], sign: [K1], published_since: {K2: %s}", duration(since))
 	} else {
 		initial = "publish: [K1], sign: [K1]"

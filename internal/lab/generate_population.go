@@ -56,6 +56,7 @@ func (g *generator) population(software string) string {
 func (g *generator) subject(f *group, software string) {
 	p := g.software(f, software, 12)
 	g.state(f)
+	g.learned(f, p)
 	g.downtime(f)
 	g.clock(f, p)
 	// systemd-resolved sizes its buffer by the link, and on loopback nothing is too large for it.
@@ -68,11 +69,16 @@ func (g *generator) subject(f *group, software string) {
 }
 
 func (g *generator) cache(f *group, shared []string) {
-	g.software(f, pick(g.dice, "unbound", "unbound", "bind", "bind", "knot", "knot", "powerdns", "dnsmasq"), 35)
+	software := pick(g.dice, "unbound", "unbound", "bind", "bind", "knot", "knot", "powerdns", "dnsmasq")
+	g.software(f, software, 35)
+	relays := software == "dnsmasq" && g.rare.percent(30)
+	if relays {
+		f.set("edns", "4096")
+	}
 	if g.percent(20) {
 		f.set("state", "lost")
 	}
-	if g.percent(8) {
+	if g.percent(8) || relays {
 		f.set("tcp", "false")
 	}
 	f.list("restarts", g.restarts(g.IntN(2)))
@@ -142,6 +148,18 @@ func (g *generator) state(f *group) {
 	}
 }
 
+// learned may give it a stored state that lacks a key which is published, whatever its image holds.
+func (g *generator) learned(f *group, p *profile.Profile) {
+	if !g.standby || !p.TracksKeys || strings.Contains(f.String(), "updates:") || !g.rare.percent(50) {
+		return
+	}
+	if since, ok := g.book(-5*day, -day); ok {
+		f.set("learned", "[K1, {key: K2, pending_since: %s}]", duration(since))
+	} else {
+		f.set("learned", "[K1]")
+	}
+}
+
 func (g *generator) downtime(f *group) {
 	if g.percent(15) {
 		if at, ok := g.book(0, g.end*2/3); ok {
@@ -180,7 +198,7 @@ func (g *generator) clock(f *group, p *profile.Profile) {
 	harmless := []int64{-30*minute - tolerance*3/4, 20 * minute, 2 * day}
 	fatal := []int64{-g.resignEvery - 4*day, g.validity + 3*day}
 	if g.percent(20) { // It has no battery, and gets the time after each start.
-		f.set("clock_offset", "-200d")
+		f.set("clock_offset", "%s", pick(g.rare, "-200d", "-200d", "400d"))
 		f.set("clock_set_after", "%s", pick(g.dice, "5m", "20m", "3h"))
 		return
 	}

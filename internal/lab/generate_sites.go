@@ -37,8 +37,36 @@ func (g *generator) rootTrouble() trouble {
 		}
 	case chance < 45:
 		return trouble{zsk: g.zskRoll()}
+	default:
+		return g.rareTrouble()
 	}
 	return trouble{}
+}
+
+// rareTrouble may draw most sites out, a site that is frozen across a ZSK roll, or a ZSK that is removed too soon.
+func (g *generator) rareTrouble() trouble {
+	chance := g.rare.IntN(100)
+	if chance >= 12 {
+		return trouble{}
+	}
+	from, length, ok := g.bookSpan(5*day, 6*day, g.end)
+	switch period := periodFields(from, length); {
+	case !ok:
+		return trouble{}
+	case chance < 4:
+		sites := "sites: [{name: sound}"
+		for i := range pick(g.rare, 3, 6, 9) {
+			sites += fmt.Sprintf(", {name: out-%d, outages: [{%s}]}", i+1, period)
+		}
+		return trouble{sites: sites + "]\n"}
+	case chance < 8:
+		t := g.twoSites(fmt.Sprintf("frozen: [{%s}]", period))
+		t.zsk = fmt.Sprintf(", rolls: [%s], overlap: %s", duration(from+length/2), duration(length/2-hour))
+		g.expires = true // A freeze uses up some of a signature's life.
+		return t
+	}
+	return trouble{zsk: fmt.Sprintf(", rolls: [{from: %s, at: %s, until: %s}]",
+		duration(from), duration(from+length-6*hour), duration(from+length))}
 }
 
 func (g *generator) twoSites(second string) trouble {

@@ -22,7 +22,7 @@ type bench struct {
 	connections []func()
 	// heldBack holds the way to send each of the root's replies that wait until all is quiet.
 	heldBack []func()
-	// droppedAt is when the root last left a query unanswered.
+	// droppedAt is when the root, or a cache that is off, last left a query unanswered.
 	droppedAt time.Duration
 }
 
@@ -100,6 +100,9 @@ func (b *bench) arrive(at int64) error {
 	b.now = max(seconds(at), b.now)
 	for _, r := range b.resolvers {
 		r.clock.move(b.now)
+		if err := b.silence(r, b.SilentCaches && !r.shouldRun(at)); err != nil {
+			return err
+		}
 		if r.process == nil && r.shouldRun(at) {
 			if err := r.start(at); err != nil {
 				return err

@@ -6,6 +6,9 @@ import (
 
 	"github.com/miekg/dns"
 	"golang.org/x/sys/unix"
+
+	"halvard.example/rollcall/internal/lab/zone"
+	"halvard.example/rollcall/keyset"
 )
 
 // The client resends at growing gaps, in simulated time. It must outlast the resolver's own
@@ -45,15 +48,30 @@ func (b *bench) probe(r *resolver) (Status, error) {
 	if r.process == nil {
 		return Off, nil
 	}
-	status, err := b.ask(r, true)
-	if err == nil && status == Insecure && r.program.relaysBogus {
-		return b.ask(r, false)
+	status, err := b.resolve(r, r.probeName(b.second()))
+	if err == nil && status == Secure && len(r.Upstreams) > 0 && outlivesItsKey(b.Timeline) {
+		return b.resolve(r, zone.Lasting)
 	}
 	return status, err
 }
 
-func (b *bench) ask(r *resolver, dnssecOK bool) (Status, error) {
-	query := new(dns.Msg).SetQuestion(r.probeName(b.second()), dns.TypeA).SetEdns0(dns.DefaultMsgSize, dnssecOK)
+// outlivesItsKey reports whether a zone-signing key is removed while its signatures may still be cached.
+func outlivesItsKey(t *keyset.Timeline) bool {
+	return slices.ContainsFunc(t.ZoneKeys, func(key keyset.ZoneKey) bool {
+		return key.Published.To < min(key.Signing.To+t.DataTTL, t.End)
+	})
+}
+
+func (b *bench) resolve(r *resolver, name string) (Status, error) {
+	status, err := b.ask(r, name, true)
+	if err == nil && status == Insecure && r.program.relaysBogus {
+		return b.ask(r, name, false)
+	}
+	return status, err
+}
+
+func (b *bench) ask(r *resolver, name string, dnssecOK bool) (Status, error) {
+	query := new(dns.Msg).SetQuestion(name, dns.TypeA).SetEdns0(dns.DefaultMsgSize, dnssecOK)
 	query.AuthenticatedData = true
 	reply, err := b.exchange(r, query, unix.SOCK_DGRAM)
 	if reply != nil && reply.Truncated {

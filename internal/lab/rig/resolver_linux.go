@@ -30,6 +30,8 @@ type resolver struct {
 	clock    *clock
 
 	process *process
+	// endSilence is set while the lab holds its port, to drop what arrives there.
+	endSilence func()
 	// cutOff is set if all its caches were off when this process was last probed.
 	cutOff bool
 	// hasState is set once its state folder has been filled.

@@ -30,6 +30,25 @@ func (b *bench) listen(address netip.Addr) error {
 	return unix.Listen(tcp, unix.SOMAXCONN)
 }
 
+// silence has the datagrams for a resolver that is off dropped, or ends that.
+func (b *bench) silence(r *resolver, silent bool) error {
+	switch {
+	case silent && r.endSilence == nil:
+		udp, err := open(unix.SOCK_DGRAM, r.address, unix.Bind)
+		if err != nil {
+			return err
+		}
+		r.endSilence = b.watch(udp, func() {
+			_, _, _ = unix.Recvfrom(udp, b.buffer[:], unix.MSG_DONTWAIT) // Nothing is lost if it has gone already.
+			b.droppedAt = b.now
+		})
+	case !silent && r.endSilence != nil:
+		r.endSilence()
+		r.endSilence = nil
+	}
+	return nil
+}
+
 func (b *bench) serveDatagram(server netip.Addr, fd int) {
 	size, client, err := unix.Recvfrom(fd, b.buffer[:], unix.MSG_DONTWAIT)
 	if err != nil {

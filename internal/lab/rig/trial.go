@@ -23,7 +23,9 @@ import (
 
 // Trial is one run of real resolvers through a whole plan.
 type Trial struct {
-	Timeline *keyset.Timeline
+	// SilentCaches is set if a cache that is off drops queries, like a dead host. Otherwise its port is closed.
+	SilentCaches bool
+	Timeline     *keyset.Timeline
 	// Links lists up to MostLinks resolvers, each after the caches to which it forwards.
 	Links []Link
 }

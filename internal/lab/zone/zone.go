@@ -26,6 +26,9 @@ func Probe(number int) string {
 	return fmt.Sprintf("probe-%d.", number)
 }
 
+// Lasting is a name with the longest TTL of the zone's data, so that caches hold it across a roll of its signer.
+const Lasting = "lasting."
+
 // Server returns the name of the root's server at one of its addresses.
 // Each has its own, because PowerDNS tries only one address of a name.
 func Server(number int) string { return fmt.Sprintf("ns-%d.", number+1) }
@@ -125,6 +128,7 @@ func (z *Zone) addData(addresses []netip.Addr) {
 	for number := range Probes {
 		z.add(addressRecord(Probe(number), example, probeTTL))
 	}
+	z.add(addressRecord(Lasting, example, uint32(z.timeline.DataTTL)))
 	for _, anchor := range z.Anchors(z.timeline.OtherKey() - 1) {
 		z.add(addressRecord(Sentinel(anchor), example, probeTTL))
 	}
