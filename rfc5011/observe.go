@@ -37,6 +37,13 @@ func (s *Store) held(keys keyset.Keys, now int64) keyset.Keys {
 // Postpone starts the hold-down of pending keys again.
 func (s *Store) Postpone(keys keyset.Keys, now int64) { s.stamp(keys, now) }
 
+// KeepLater puts back those of some keys' times that were later in an earlier state.
+func (s *Store) KeepLater(keys keyset.Keys, earlier *Store) {
+	for key := range each(keys) {
+		s.stamp(1<<key, max(s.stamps.get(key), earlier.stamps.get(key)))
+	}
+}
+
 // DropRevoked is all that a fetched key set can do to static anchors (static_drops_revoked).
 func (s *Store) DropRevoked(set *keyset.KeySet) {
 	dropped := s.Trusted & set.Revoked & set.Signers

@@ -17,4 +17,8 @@ from a bogus reply at once, where 9.18 does not. Knot, dnsmasq and systemd-resol
 The first fix looked at the cached set again when the clock was set. The fast scheduler does not keep that set, so
 `TestSkippingChangesNothing` failed in cases 5014395 and 5018530. The fetch now looks ahead by the clock's error.
 
+The wider lab then showed a missed failure that the fix had caused (`bind-23` of seed 7003, Debian 12). A probe with the
+clock 200 days behind restarted a hold-down at that date, so it had run out by the next such start. The real probe got no
+reply. Such a probe now never shortens a hold-down, which `clock-behind-at-start` shows.
+
 **Cost.** None measured.

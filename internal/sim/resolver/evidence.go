@@ -214,7 +214,7 @@ func (r *Resolver) takeObserved(now int64) {
 	}
 	r.life.frozen, r.upkeep.sighting = nil, sighting{}
 	r.freezeIfReadOnly(now)
-	if r.life.born && o.Observed && !r.evidence.awaited {
+	if r.life.born && !r.evidence.awaited {
 		r.blame.missed, r.blame.forgotten = 0, 0
 		r.miss(r.World.publishedAt(now))
 	}
