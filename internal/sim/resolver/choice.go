@@ -97,7 +97,7 @@ func (r *Resolver) roams() bool {
 // mayTimeOut reports whether a cache that asks any site may be too slow for the resolver, and until when that holds
 // (gives_up_on_slow_cache, stays_on_tcp). How often it would be is not known, so that time is in doubt.
 func (r *Resolver) mayTimeOut(now int64) (may bool, until int64) {
-	if len(r.Upstreams) == 0 || !r.profile.GivesUpOnSlowCache && !r.canStrand() {
+	if len(r.Upstreams) == 0 || !r.profile.GivesUpOnSlowCache && !r.profile.StaysOnTCP {
 		return false, keyset.Never
 	}
 	return keyset.Within(r.World.oneSiteOut, now)

@@ -41,7 +41,7 @@ type Service struct {
 	NoTCP bool
 	// RepeatsFor is its program's (repeats_reply_for).
 	RepeatsFor int32
-	// CookieBytes is its program's (cookie_bytes).
+	// CookieBytes is its program's, or that of a cache to which it relays (cookie_bytes).
 	CookieBytes uint8
 	// MaxReply is the most bytes that it sends over UDP (max_reply).
 	MaxReply uint16
@@ -102,6 +102,7 @@ func (r *Resolver) standingService() Service {
 	}
 	if p.RelaysTransport { // Its one buffer serves for both directions.
 		s.NoTCP, s.MaxReply = !b.TCP || f.noTCP, uint16(max(p.MaxReply, b.EDNS))
+		s.CookieBytes = max(s.CookieBytes, f.cookieBytes)
 	}
 	return s
 }
@@ -130,6 +131,7 @@ type forwarding struct {
 	mayMiss bool
 	// It passes on what any of them offers of these, and the CD bit of its own clients.
 	roams, lags, leaks, oldData, noTCP bool
+	cookieBytes                        uint8
 	sites                              uint64
 	// slow is set while it is cut off, and one of them is Slow.
 	slow bool
@@ -140,7 +142,9 @@ type forwarding struct {
 // That is sure once one was silent, and a matter of luck once one was slow.
 type stranding struct{ stranded, mayBeStranded bool }
 
-func (r *Resolver) canStrand() bool { return r.profile.StaysOnTCP && !r.behaviour.TCP }
+func (r *Resolver) canStrand(cacheLacksTCP bool) bool {
+	return r.profile.StaysOnTCP && (!r.behaviour.TCP || cacheLacksTCP)
+}
 
 // unserved reports whether its users go without answers for want of a cache.
 func (f *forwarding) unserved() bool { return f.cutOff != verdict.NoCause && !f.fallenBack }
@@ -154,7 +158,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f.rejecting = false
 	f.slow = cutOff != verdict.NoCause && answers.slow
 	timesOut := answers.down || answers.slow
-	f.stranded = f.stranded || timesOut && r.canStrand()
+	f.stranded = f.stranded || timesOut && r.canStrand(answers.noTCP)
 	switch {
 	case f.stranded:
 		cutOff = verdict.UpstreamDown
@@ -185,11 +189,12 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f.roams, f.leaks = a.roams, a.leaks
 	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
 	f.noTCP, f.sites = a.noTCP, a.sites
+	f.cookieBytes = a.cookieBytes
 
 	siteOut, until := r.mayTimeOut(now)
 	r.changesAt(until)
 	late := served && (a.lags || a.roams && siteOut)
-	f.mayBeStranded = f.mayBeStranded || late && r.canStrand()
+	f.mayBeStranded = f.mayBeStranded || late && r.canStrand(a.noTCP)
 	unchecked := !r.store.Off && r.disablesChecking() && (!r.profile.AsksWithoutCDFirst || a.objects)
 	switch {
 	case served && f.mayBeStranded:
@@ -218,6 +223,7 @@ type answers struct {
 	objects bool
 	// These are set, or joined, from any cache's Service.
 	lags, oldData, noTCP, mayRefuse bool
+	cookieBytes                     uint8
 	sites                           uint64
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
@@ -229,7 +235,7 @@ func (a *answers) add(s *Service) {
 	a.objects = a.objects || s.Bogus || s.Failing
 	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
 	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse
-	a.sites |= s.Sites
+	a.sites, a.cookieBytes = a.sites|s.Sites, max(a.cookieBytes, s.CookieBytes)
 }
 
 func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {

@@ -91,8 +91,15 @@ func (r *Resolver) reachesRoot(now int64) bool {
 
 // fits reports whether a cache's reply reaches the resolver, over UDP or else over TCP (max_reply).
 func (r *Resolver) fits(got *reply, now int64) bool {
-	return r.hasTCP(got) || got.maxReply == 0 ||
-		!r.atLeast(Bytes, &r.World.Sets[got.set], now, int64(got.maxReply-int(got.cookie))+1)
+	if r.hasTCP(got) || got.maxReply == 0 {
+		return true
+	}
+	buffer := got.maxReply
+	if got.noTCP { // Its own buffer then limits it here, but not at another server.
+		r.particular()
+		buffer = min(buffer, r.behaviour.EDNS)
+	}
+	return !r.atLeast(Bytes, &r.World.Sets[got.set], now, int64(buffer-int(got.cookie))+1)
 }
 
 // hasTCP reports whether it can get a reply over TCP instead.

@@ -273,13 +273,13 @@ func (p *past) replyAt(now int64) (set keyset.KeySet, timely, arrives bool) {
 
 // handedOn reports whether a set reached the resolver through one of its caches.
 func (p *past) handedOn(cache int, set *keyset.KeySet, now int64) bool {
+	p.Upstreams[cache].Offer(-1, &p.offer)
 	for _, gap := range p.Upstreams[cache].Gaps() {
 		if gap.Contains(now) && (gap.kind != bogusGap || !p.disablesChecking()) {
-			p.forwarding.stranded = p.forwarding.stranded || gap.kind == switchedOffGap && p.canStrand()
+			p.forwarding.stranded = p.forwarding.stranded || gap.kind == switchedOffGap && p.canStrand(p.offer.NoTCP)
 			return false
 		}
 	}
-	p.Upstreams[cache].Offer(-1, &p.offer)
 	got := p.replyOf(&p.offer, cache)
 	return p.carried(set, &got)
 }
