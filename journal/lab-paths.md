@@ -71,3 +71,10 @@ Only two of the first run's seven were dealt with. So part of the difference is 
 | 90127 | `bind-221` | After starts with a wrong clock, the model stops validating where BIND stayed bogus. | Not fixed. Both fail. |
 | 90127 | `powerdns-260` | Without TCP, it got a smaller reply from another site than its stale home. The model fails it. | Not fixed. |
 | 51349 | `knot-52` | A Knot without TCP never returned to a Knot whose two caches had been off. The model has that only a week later, when that Knot is off itself. | Not fixed. Behind a Knot with one cache it returned in two of two runs. Without the later outage this would be a false `validates`. |
+
+## Those rows under model 4
+
+| Scenario | Result |
+|---|---|
+| `knot-52` | Rebuilt: a Knot without TCP behind a Knot whose two caches are off for six hours. Model and program both fail for good, on both releases. |
+| `resolved-324`, `unbound-91`, `bind-221`, `powerdns-260` | Not rebuilt, because the generator has changed since. In the last three the model fails the resolver, so none gives a false `go`. |

@@ -79,3 +79,10 @@ scenario written for it failed at once. More such rules may remain.
 A hand-kept list would go stale. Instead a test changes each setting in turn and asks whether the model would then
 contradict a known situation, and CI confirms those situations against the real programs. This marks fewer settings
 than were seen in passing: `keeps_missing_for` matched in a 460-day run, but no kept situation is that long.
+
+## Clocks that are wrong for part of each signing cycle
+
+The outcome hangs on the hour of a resolver's refresh, which the model draws. With that hour fixed by `born`, BIND and Knot
+with clocks 4 and 12 hours behind agreed with the model in 10 of 12 trials on Debian 13. In the other two the model failed
+them and they validated, with a refresh within an hour of the gap's end. So this is no bug in a population's counts. One
+named resolver's `validates` is only one draw: a real BIND two hours behind failed for good where the model's did not.
