@@ -278,7 +278,8 @@ func TestOnlyNamingAForwarderSettlesIt(t *testing.T) {
 			o.Fields = map[string]string{"updates": "package", "upstream": "sound"}
 		},
 	} {
-		if row := importArchive(t, archive, change)["a"]; row["updates"] != want || (row["upstream"] == "none") == (want == "opaque") {
+		row := importArchive(t, archive, change)["a"]
+		if row["updates"] != want || (row["upstream"] == "none") == (want == "opaque") {
 			t.Errorf("want %s, got %v", want, row)
 		}
 	}

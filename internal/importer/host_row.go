@@ -169,7 +169,8 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	case r.Updates == host.Automatic && r.State == nil:
 		row.assumeTracking("no state came with it, so it is assumed to follow RFC 5011")
 	case row.late && row.given["updates"] == "":
-		row.assumeTracking("if its files were copied today it is stuck, so they are assumed to be older (use --observed)")
+		row.assumeTracking(
+			"if its files were copied today it is stuck, so they are assumed to be older (use --observed)")
 	}
 	im.undateImage(row)
 	if len(row.unsure) > 0 && r.State == nil && row.given["anchors"] == "" {

@@ -90,7 +90,8 @@ func (im *inventoryImport) signalCells(held []string, day signals.Day, given Cel
 	// One that follows RFC 5011 has the later keys only in its state, which it can lose.
 	automatic, learned := "updates: automatic", []string(nil)
 	image := im.image(held, day.Time())
-	if given["anchors"] == "" && given["learned"] == "" && (!slices.Equal(image, held) || im.Plan == nil && len(held) > 1) {
+	hasLater := !slices.Equal(image, held) || im.Plan == nil && len(held) > 1
+	if hasLater && given["anchors"] == "" && given["learned"] == "" {
 		if im.Plan == nil {
 			image = nil // That is the default: the initial signers of whichever plan is rehearsed.
 		}

@@ -80,7 +80,8 @@ func readBundles(files []source) (bundles []bundle, err error) {
 	}
 	slices.SortStableFunc(bundles, func(a, b bundle) int { return cmp.Compare(a.inception, b.inception) })
 	bundles = slices.CompactFunc(bundles, func(a, b bundle) bool {
-		return a.inception == b.inception && a.expiration == b.expiration && a.ttl == b.ttl && slices.Equal(a.members, b.members)
+		return a.inception == b.inception && a.expiration == b.expiration &&
+			a.ttl == b.ttl && slices.Equal(a.members, b.members)
 	})
 	for i, next := range bundles[1:] {
 		switch last := bundles[i]; {

@@ -67,7 +67,8 @@ func (s *slots) series() (all []plan.Series) {
 	// A plan would let series that meet overlap. Between two algorithms, no bundle of these does.
 	for i, ending := range all {
 		for j, next := range all {
-			if ending.Algorithm != next.Algorithm && ending.Until != nil && next.From != nil && *ending.Until == *next.From {
+			meet := ending.Until != nil && next.From != nil && *ending.Until == *next.From
+			if meet && ending.Algorithm != next.Algorithm {
 				all[i].Overlap, all[j].Overlap = 0, 0
 			}
 		}

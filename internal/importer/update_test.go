@@ -33,7 +33,8 @@ func fixtureRows(t *testing.T) (rows []importer.Row) {
 			}
 			delete(cells, "# note")
 			delete(cells, "users")
-			settled := cells["edns"] != "" && cells["tcp"] != "" || cells["updates"] == "opaque" && cells["candidates"] == ""
+			settled := cells["edns"] != "" && cells["tcp"] != "" ||
+				cells["updates"] == "opaque" && cells["candidates"] == ""
 			text := string((&importer.Inventory{Rows: []importer.Row{{Cells: cells}}}).CSV())
 			if settled && !seen[text] {
 				seen[text] = true

@@ -36,7 +36,9 @@ func (r *reading) findBINDState(views []string, directory string) {
 	}
 	var without []string
 	for _, view := range views {
-		states := slices.DeleteFunc(slices.Clone(status), func(s *State) bool { return cmp.Or(s.view, defaultView) != view })
+		states := slices.DeleteFunc(slices.Clone(status), func(s *State) bool {
+			return cmp.Or(s.view, defaultView) != view
+		})
 		if len(states) == 0 {
 			for _, file := range r.bindStateFiles(view, directory) {
 				states, found = append(states, readBINDState(r, file)...), file.name

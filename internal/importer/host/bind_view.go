@@ -74,7 +74,8 @@ func (v *bindView) table() table {
 		"forward": keep, "forwarders": keep, "blackhole": keep,
 		"acl": func(s setting) { v.acls[strings.ToLower(s.arg(0))] = s.block },
 		"server": func(s setting) {
-			if slices.ContainsFunc(s.block, func(s setting) bool { return !harmlessInBIND().allows("server."+s.name, s) }) {
+			matters := func(s setting) bool { return !harmlessInBIND().allows("server."+s.name, s) }
+			if slices.ContainsFunc(s.block, matters) {
 				v.obstruct(s, s.child("bogus").isOn(), s.arg(0))
 			}
 		},
@@ -146,9 +147,11 @@ func (v *bindView) validate(partial bool) {
 	case stated && !auto && !v.flag(mode) || v.NoSignatures || v.excepted:
 		v.Validation = Off
 	case stated && !auto && len(v.Anchors) == 0:
-		v.doubtf("%s sets dnssec-validation yes without an anchor, which 9.20 refuses and 9.18 runs unvalidated", v.main)
+		v.doubtf("%s sets dnssec-validation yes without an anchor, which 9.20 refuses and 9.18 runs unvalidated",
+			v.main)
 	case !stated && old && len(v.Anchors) == 0:
-		v.doubtf("%s sets dnssec-enable, so it is from before 9.18, and its version decides whether it validates", v.main)
+		v.doubtf("%s sets dnssec-enable, so it is from before 9.18, and its version decides whether it validates",
+			v.main)
 	case !stated && (old || partial && len(v.Anchors) > 0):
 		// The default was once "yes", and a list of anchors without options shows no more than those.
 	case auto, !stated:

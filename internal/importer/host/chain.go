@@ -68,7 +68,9 @@ func (r *Resolver) neighbourAt(e Endpoint, all []*Resolver) *Resolver {
 func withoutRelays(ordered []*Resolver) []*Resolver {
 	kept := []*Resolver{ordered[len(ordered)-1]}
 	for _, r := range slices.Backward(ordered[:len(ordered)-1]) {
-		r.Forwarders = slices.DeleteFunc(r.Forwarders, func(e Endpoint) bool { return r.neighbourAt(e, ordered) != nil })
+		r.Forwarders = slices.DeleteFunc(r.Forwarders, func(e Endpoint) bool {
+			return r.neighbourAt(e, ordered) != nil
+		})
 		if r.Validation != Off || len(r.Doubts) > 0 || len(r.Forwarders) > 0 || r.UnnamedForwarder {
 			kept = slices.Insert(kept, 0, r)
 			continue

@@ -88,7 +88,8 @@ func readDnsmasq(r *reading, main source) {
 	const leastCache = 150
 	size, err := strconv.Atoi(cmp.Or(d.cacheSize.arg(0), strconv.Itoa(leastCache)))
 	if d.validates && (err != nil || size < leastCache) {
-		r.doubtf("%s has a cache of under %d names, with which dnsmasq refuses to validate", d.cacheSize.file, leastCache)
+		r.doubtf("%s has a cache of under %d names, with which dnsmasq refuses to validate",
+			d.cacheSize.file, leastCache)
 	}
 	switch {
 	case r.servesNobody:

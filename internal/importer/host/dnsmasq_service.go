@@ -88,6 +88,6 @@ func (d *dnsmasqReading) hasResolvconf(service bool) bool {
 		file, _ := d.folder.read(name) // One that is needed and cannot be read is noticed later.
 		return strings.Contains(file.text, "resolvconf")
 	})
-	return (service || d.Version != "") &&
-		(written || d.folder.installed("resolvconf", "openresolv") != "" || len(d.folder.matching("sbin/resolvconf")) > 0)
+	installed := d.folder.installed("resolvconf", "openresolv") != "" || len(d.folder.matching("sbin/resolvconf")) > 0
+	return (service || d.Version != "") && (written || installed)
 }

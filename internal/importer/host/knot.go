@@ -70,7 +70,8 @@ func readKnot(r *reading, main source) {
 		"cache.max_ttl": r.setMaxTTL,
 		"cache.min_ttl": r.setMinTTL,
 		"policy.add":    k.addPolicy,
-	}, harmlessInKnot(), "root_file", "trust_anchors", "ta_update", "bufsize", "max_ttl", "FORWARD", "TLS_FORWARD", "STUB", "NO_EDNS", "DNSSEC_CD",
+	}, harmlessInKnot(), "root_file", "trust_anchors", "ta_update", "bufsize", "max_ttl",
+		"FORWARD", "TLS_FORWARD", "STUB", "NO_EDNS", "DNSSEC_CD",
 		"rule_forward_add", "kr_rule_forward")
 	if isYAML(main) {
 		k.readYAML(main)
@@ -216,7 +217,8 @@ func (k *knotReading) addPolicy(s setting) {
 		switch {
 		case rule.name == "policy.all", rule.name == "policy.suffix" && forRoot:
 			k.act(rule.block[0])
-		case rule.name == "policy.domains" && forRoot, rule.name == "policy.pattern" && !literalRun.MatchString(rule.arg(0)):
+		case rule.name == "policy.domains" && forRoot,
+			rule.name == "policy.pattern" && !literalRun.MatchString(rule.arg(0)):
 			k.doubtf("%s:%d has a rule that may match the root", s.file, s.line)
 		}
 	}

@@ -41,7 +41,8 @@ func readFolder(name string, at time.Time) ([]*Resolver, error) {
 	resolvers = chain(resolvers)
 	if first := resolvers[0]; !first.HasPort(DNSPort) && !first.HasPort(tlsPort) {
 		first.AssumedPath = true
-		first.Remarks = append(first.Remarks, "it is not on port 53, so a resolver whose files did not come may be before it")
+		first.Remarks = append(first.Remarks,
+			"it is not on port 53, so a resolver whose files did not come may be before it")
 	}
 	return resolvers, nil
 }

@@ -63,7 +63,9 @@ func (r *reading) checkCommandLine(services ...string) {
 			"etc/systemd/system/"+service+".service", service+".service.d/*.conf") {
 			for line := range strings.Lines(file.text) {
 				line, _, _ = strings.Cut(line, "#")
-				words := strings.FieldsFunc(line, func(c rune) bool { return c <= ' ' || strings.ContainsRune(`="'`, c) })
+				words := strings.FieldsFunc(line, func(c rune) bool {
+					return c <= ' ' || strings.ContainsRune(`="'`, c)
+				})
 				at := slices.Index(words, "-c") + 1
 				if at == 0 || at == len(words) || !strings.HasPrefix(words[at], "/") {
 					continue
