@@ -44,6 +44,9 @@ The copy is verified before it is written. "rollcall restore" starts a new clust
 		},
 	}
 	cmd.Flags().BoolVar(&verify, "verify", false, "check FILE and all that its runs name, without a cluster")
+	// This saves all that is there when a run's inputs are lost for good; there is no gain to measure. It is off so
+	// that a loss is noticed. Turn it on only once no replica can mend the loss. See
+	// journal/bugs/nothing-checks-blobs.md.
 	cmd.Flags().BoolVar(&incomplete, "incomplete", false, incompleteUsage)
 	writesFiles(cmd)
 	return cmd

@@ -56,6 +56,9 @@ member's folder and in authority/ of the data folder.`,
 	flags.StringVar(&options.verify, "verify", "", "check an exported `FILE` against its hashes and its signature")
 	flags.StringVar(&options.ca, "ca", "",
 		"require the signature of the cluster whose public certificate is this `FILE`")
+	// Rehearsing shows that the reports follow from the inputs, where hashes show only that nobody changed them. It is
+	// off because it is a whole rehearsal: 3.5 s with --inputs against 0.1 s, for 2 million rows. Turn it on to audit
+	// a cluster that you do not trust to compute. See journal/audit-signature.md.
 	flags.BoolVar(&options.rehearse, "rehearse", false,
 		"compute the export's reports again, and require the same digests")
 	flags.StringVar(&options.inputs, "inputs", "", "also write the run's latest plan and population into this `DIR`")

@@ -47,6 +47,9 @@ It exits 3 only if the plan has limits and some phase, or with --actual its fore
 	flags := cmd.Flags()
 	flags.StringArrayVar(&populationFiles, "population", nil, populationHelp)
 	flags.Var(parsed(&request.Seed, parseNatural[uint64]).or("1"), "seed", "the same `N` gives the same verdicts")
+	// Several seeds keep a go from being luck; how often they change a decision was not measured. They are off because
+	// each is a further rehearsal, after every amendment too. Turn them on for a real rollover, or a thin margin. See
+	// journal/several-seeds.md.
 	flags.Var(parsed(&request.Seeds, sweep.ParseSeeds), "seeds", "decide by the worst of these `SEEDS`, such as 1..5")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	flags.StringVar(&request.Run, "name", "", "name the `RUN` (default: after the plan)")

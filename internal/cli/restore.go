@@ -50,6 +50,8 @@ first start, run this on each of them with the --cluster and --data of "rollcall
 		},
 	}
 	cmd.Flags().IntVar(&replicas, "replicas", up.DefaultReplicas, "journal replicas of the new folder")
+	// This restores all that is there when a run's inputs are lost for good; there is no gain to measure. It is off so
+	// that a loss is noticed. Turn it on only once no whole backup is left. See journal/bugs/nothing-checks-blobs.md.
 	cmd.Flags().BoolVar(&incomplete, "incomplete", false, incompleteUsage)
 	return cmd
 }

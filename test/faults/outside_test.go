@@ -12,6 +12,8 @@ import (
 )
 
 var (
+	// This checks the promises on separate machines, by a gain that was not measured. It is off because it needs such
+	// a cluster. Turn it on when you have one. See journal/real-machines.md.
 	clusterFlag = flag.String("cluster", "", "an operator's file for a cluster that somebody else runs and breaks")
 	siteFlag    = flag.String("site", "",
 		"with -cluster, the folder of `cluster init`, to issue and revoke guests' certificates")

@@ -20,6 +20,8 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
+// This strikes every round of one large rehearsal, by a gain that was not measured. It is off because it needs inputs
+// that outlast its faults. Turn it on after a change to how rounds are resumed. See journal/fault-test.md.
 var everyRoundFlag = flag.String("every-round", "",
 	"rehearse the plan and population in this `folder` under `rollcall up`, with a fault in every round")
 

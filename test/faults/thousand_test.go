@@ -22,6 +22,8 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
+// This shows what only a crowd does, such as heartbeats that come too late. It is off because a thousand workers took
+// 14 GB, and 96 s on 8 cores. Turn it on after a change to how workers attend. See journal/crowded-workers.md.
 var workersFlag = flag.Int("workers", 0,
 	"start this many workers with `rollcall up`, and kill coordinators while they report")
 

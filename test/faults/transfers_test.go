@@ -20,7 +20,9 @@ import (
 
 var (
 	transfersFlag = flag.Int("transfers", 1, "break the downloads of a large journal under this many schedules")
-	oldFlag       = flag.String("old-binary", "", "upgrade a cluster of this earlier release")
+	// This tests the upgrade with a real earlier release, by a gain that was not measured. It is off because it needs
+	// that binary. Turn it on before a release. See journal/mixed-releases.md.
+	oldFlag = flag.String("old-binary", "", "upgrade a cluster of this earlier release")
 )
 
 // TestTransfers has the clients of TestSchedules and one who takes backups, on a journal of many pages.

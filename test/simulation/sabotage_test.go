@@ -11,6 +11,9 @@ import (
 	"testing"
 )
 
+// This shows that the checks can fail: of the first 17 deliberate bugs, random schedules missed three. It is off
+// because each bug is a build of its own. CI turns it on, and so should a change to the checks. See
+// journal/fault-simulation.md.
 var sabotage = flag.Bool("sabotage", false, "rebuild the simulation with each deliberate bug, and expect it to fail")
 
 // A bug replaces a piece of the product's source. It exists only in an overlay given to the compiler.

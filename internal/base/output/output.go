@@ -16,7 +16,9 @@ import (
 type Guard struct {
 	// Command names the command, whose output folders no other replaces.
 	Command string
-	// Force allows an existing output to be replaced.
+	// Force allows an existing output to be replaced, which spares deleting it first; there is no gain to measure. It
+	// is off because a mistyped path would cost a file. Turn it on to write an output again on purpose. See
+	// journal/guarding-files.md.
 	Force bool
 	// IsData reports whether a folder is one that nothing may be written into, at any depth. It may be nil.
 	IsData func(dir string) bool

@@ -33,6 +33,8 @@ func Need(t *testing.T, err error) {
 	t.Helper()
 	switch {
 	case err == nil:
+	// This keeps a missing program from passing as a skip; there is no gain to measure. It is off so that go test
+	// needs only Go. CI turns it on, as should anyone who has unpacked the programs. See journal/lab-clock.md.
 	case os.Getenv("ROLLCALL_LAB_REQUIRED") != "":
 		t.Fatalf("the real programs are required here: %v", err)
 	default:

@@ -123,6 +123,8 @@ func rename(p *plan.Plan, from, to string) {
 	}
 }
 
+// This multiplies the cases by the number of steps; what more that finds was not measured. It is off to keep go test
+// quick. Turn it on when a rule reads more of the plan. See journal/bugs/phase-key-omits-what-decides-it.md.
 var everyFuture = flag.Bool("every-future", false, "try every change at every step, and not each at one")
 
 // An amended run keeps the phases whose keys stay, and must still equal a fresh run.

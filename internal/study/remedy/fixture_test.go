@@ -18,6 +18,8 @@ import (
 
 const seed = 7
 
+// The other cases hold each search to trying every choice more often, by a gain that was not measured. They are off to
+// keep go test quick. CI turns them on, and so should a change to a search. See journal/remedy.md.
 var thorough = flag.Bool("thorough", false, "try every random case, and not only the first few")
 
 // limited publishes K2 on day 10, switches on day 60, revokes K1 on day 80, and ends on day 120.

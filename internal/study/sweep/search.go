@@ -27,7 +27,9 @@ type Goal struct {
 	From, Until string
 	// Stride is the seconds between dates. The planned date is always one of them, if in range.
 	Stride int64
-	// Exhaustive tries every date in order, instead of narrowing down.
+	// Exhaustive tries every date in order, instead of narrowing down, and so finds a window of good dates that lies
+	// between two probes. It is off because it took 160 dates for the answer that probing gave in 13. Turn it on where
+	// decisions come and go with the date, and a day matters. See journal/earliest-date.md.
 	Exhaustive bool
 }
 
