@@ -1,6 +1,9 @@
 package lab
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // trouble is the text that a plan gains in its ZSK, its zone and its sites.
 type trouble struct{ zsk, zone, sites string }
@@ -54,11 +57,11 @@ func (g *generator) rareTrouble() trouble {
 	case !ok:
 		return trouble{}
 	case chance < 4:
-		sites := "sites: [{name: sound}"
+		sites := []string{"{name: sound}"}
 		for i := range pick(g.rare, 3, 6, 9) {
-			sites += fmt.Sprintf(", {name: out-%d, outages: [{%s}]}", i+1, period)
+			sites = append(sites, fmt.Sprintf("{name: out-%d, outages: [{%s}]}", i+1, period))
 		}
-		return trouble{sites: sites + "]\n"}
+		return trouble{sites: "sites: [" + strings.Join(sites, ", ") + "]\n"}
 	case chance < 8:
 		t := g.twoSites(fmt.Sprintf("frozen: [{%s}]", period))
 		t.zsk = fmt.Sprintf(", rolls: [%s], overlap: %s", duration(from+length/2), duration(length/2-hour))

@@ -1,0 +1,105 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// Upstream is a shared cache: a live Resolver, or a record of one.
+type Upstream interface {
+	// Offer fills in what the cache answers once its own events of that second are over.
+	Offer(now int64, offer *Offer)
+	Gaps() []Gap
+}
+
+// Offer is what a shared cache can answer at one moment.
+type Offer struct {
+	Service
+	// Set is NoSet if the cache has none. It may have expired, while the cache is fetching it again.
+	Set     int32
+	Expires int64
+}
+
+// Service is how a shared cache treats its clients. They must be given Notice when it changes.
+type Service struct {
+	// Choice is what it may as well hand on, since its own servers differ.
+	Choice Choice
+	// Voids is set while its set revokes all that signed the one before, which another cache may still have.
+	Voids bool
+	// Roams is set if it, or a cache above it, may ask any root site.
+	Roams bool
+	// Lags is set if it, or a cache above it, may first ask a cache that is silent.
+	Lags bool
+	// Sites has a bit for each root site from which it may get anything, if any site is ever stale.
+	Sites uint64
+	// OldData is set while it hands on zone data that no key of its set signs.
+	OldData bool
+	// NoTCP is set if a query over TCP gets no answer from it (relays_transport).
+	NoTCP bool
+	// RepeatsFor is its program's (repeats_reply_for).
+	RepeatsFor int32
+	// CookieBytes is its program's, or that of a cache to which it relays (cookie_bytes).
+	CookieBytes uint8
+	// MaxReply is the most bytes that it sends over UDP (max_reply).
+	MaxReply uint16
+	// Down is set when it is not running.
+	Down bool
+	// Failing is set when it has no set to hand on, and Slow if its clients' queries time out before it says so.
+	Failing, Slow bool
+	// Bogus is set when it hands on a set that it cannot validate, to those who disable checking
+	// (RFC 4035 section 3.2.2).
+	Bogus bool
+	// CachesErrors is set when a client that has once asked it with checking gets that error from then on.
+	CachesErrors bool
+	// Leaks is set when a client that disables checking may get an unsound set instead. How often is not known.
+	Leaks bool
+	// InDoubt is set when it depends on an opaque cache, or on anchors that are not yet observed.
+	// MayRefuse is set if even a client that disables checking may then go without a set.
+	InDoubt, MayRefuse bool
+}
+
+// HandOn says which of several alike sets the last renewal brought, after renewals that were skipped.
+func (r *Resolver) HandOn(set int32) { r.handsOn = set }
+
+// Offer is what the resolver answers as a shared cache.
+func (r *Resolver) Offer(_ int64, offer *Offer) {
+	*offer = Offer{Set: NoSet, Service: r.standingService()}
+	f, trouble := &r.forwarding, r.cache.trouble
+	bogus := r.cache.bogus() || trouble == verdict.NoCause && r.life.unreadable
+	if f.unserved() && !f.relaying {
+		trouble, bogus = f.cutOff, false
+	}
+	withholds := bogus && r.behaviour.Validation == population.Enforcing
+	switch {
+	case !r.life.on || r.life.crashed:
+		offer.Down = true
+	case (withholds || f.relaying) && r.behaviour.Strict, !bogus && trouble != verdict.NoCause:
+		offer.Failing = true
+		offer.Slow = f.slow || trouble == verdict.RootOutage || trouble == verdict.Overload ||
+			trouble == verdict.UpstreamDown && r.profile.PassesOnSilence
+	default:
+		offer.Bogus, offer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
+		if r.cache.held {
+			offer.Set, offer.Expires = r.handsOn, r.Timers.Expires
+			offer.Leaks, offer.OldData = r.cache.leaks || f.leaks, r.cache.oldData || f.oldData
+			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
+		}
+	}
+}
+
+// standingService returns the part of its Service that holds whether or not it has a set.
+func (r *Resolver) standingService() Service {
+	f, p := &r.forwarding, r.profile
+	b := r.behaviour
+	s := Service{
+		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(),
+		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
+		InDoubt:   p.ErraticAsCache || r.inDoubt(),
+		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
+	}
+	if p.RelaysTransport { // Its one buffer serves for both directions.
+		s.NoTCP, s.MaxReply = !b.TCP || f.noTCP, uint16(max(p.MaxReply, b.EDNS))
+		s.CookieBytes = max(s.CookieBytes, f.cookieBytes)
+	}
+	return s
+}
