@@ -171,7 +171,7 @@ func (p *player) hold(
 ) (*reference.Yardstick, error) {
 	j := p.job
 	play := reference.Play{
-		Seed: ^j.seed - uint64(lottery), Most: true, Phases: trials[len(trials)-1].phase + 1,
+		Seed: ^j.seed - uint64(lottery), Most: true, Sparing: true, Phases: trials[len(trials)-1].phase + 1,
 		Budget: max(playBudget-j.holdingCost(), 1), From: j.root.Phases[p.from].From, NewBringer: j.NewBringer(ctx),
 	}
 	if p.progress != nil {

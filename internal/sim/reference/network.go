@@ -3,6 +3,7 @@ package reference
 import (
 	"errors"
 	"math/bits"
+	"slices"
 
 	"halvard.example/rollcall/keyset"
 )
@@ -18,8 +19,9 @@ type network struct {
 	lottery *lottery
 	// round counts the draws, and firstRound is the first in the second now.
 	round, firstRound, now int64
-	// most is as in a Play.
-	most bool
+	// most and sparing are as in a Play. idle holds the floods that came due while nobody heeded an answer.
+	most, sparing bool
+	idle          []*flood
 	// spent counts the events and the queries, and nextLook is when it next calls look.
 	// Once that has returned an error, stopped holds it.
 	spent, nextLook int64
@@ -67,6 +69,9 @@ func (n *network) playSecond(now int64) {
 		n.round++
 		n.stepActors(now)
 		floods, tries := n.floods.take(now), n.tries.take(now)
+		if n.sparing {
+			floods = n.floodsThatMatter(floods, now, len(tries) > 0)
+		}
 		if len(floods)+len(tries) == 0 || !n.pay(len(tries)+(len(floods)+PerFlood-1)/PerFlood) {
 			return
 		}
@@ -90,6 +95,25 @@ func (n *network) playSecond(now int64) {
 		n.pay(int(n.lottery.worked / PerFlood))
 		n.lottery.worked %= PerFlood
 	}
+}
+
+// floodsThatMatter takes those that are due. Unless somebody heeds an answer in this second, it sets them aside.
+// Otherwise it adds those that it has set aside, each at the point to which its rhythm has come.
+func (n *network) floodsThatMatter(due []*flood, now int64, heeded bool) []*flood {
+	if heeded || slices.ContainsFunc(due, func(f *flood) bool { return f.asker != nil }) {
+		for _, f := range n.idle {
+			f.pass(now - 1 - f.idleSince)
+			f.owed += f.rate
+		}
+		due, n.idle = append(due, n.idle...), n.idle[:0]
+		return due
+	}
+	for _, f := range due {
+		f.idleSince = now
+	}
+	n.idle = append(n.idle, due...)
+	n.pay(len(due) / PerFlood)
+	return nil
 }
 
 // stepActors handles the events of a second in the order of rank, so each cache comes before its clients.

@@ -63,3 +63,18 @@ func TestAFetchFailsIfEachTryIsEitherLostOrDropped(t *testing.T) {
 		t.Errorf("%.1f%% fail, want 34.3%%", 100*got)
 	}
 }
+
+// The floods are two and a half times the capacity, and somebody else asks only every few seconds.
+func TestSparingTheSecondsWithoutAFetchChangesNobodysOdds(t *testing.T) {
+	c := trial{ttl: "1h", end: "12h", sites: oneSite(20), groups: list(
+		"count: 600, "+static+"software: once", "count: 600, updates: manual, anchors: [K3], software: unbound")}
+	timeline, roster := c.bind(t, 1)
+	var harms harm
+	for _, sparing := range list(false, true) {
+		y := play(t, timeline, roster, reference.Play{Sparing: sparing})
+		harms.add(y.Records)
+	}
+	if all, spared := harms.seconds[0], harms.seconds[1]; all == 0 || math.Abs(all-spared) > all/15 {
+		t.Errorf("%.0f seconds are lost, and %.0f if it is sparing", all, spared)
+	}
+}

@@ -67,6 +67,13 @@ type flood struct {
 	owed overload.Rate
 	// Each round of turns queries goes from site to site. turn is the place of the next in its round.
 	turns, turn int
+	// idleSince is the second in which it was due, while the network has set it aside.
+	idleSince int64
+}
+
+// pass lets some seconds go by in which its queries do not count.
+func (f *flood) pass(seconds int64) {
+	f.owed = (f.owed + f.rate%overload.PerSecond*overload.Rate(seconds)) % overload.PerSecond
 }
 
 func (n *network) connect(a *actor, chosen bool) {
@@ -249,7 +256,7 @@ func (n *network) pour(f *flood, now int64, tries []try) []try {
 	case n.lottery.cutOff(f.route):
 		// Nothing arrives until a site is back. The flood keeps its rhythm, or all would then be in step.
 		last := n.lottery.until - 1
-		f.owed = (f.owed + f.rate%overload.PerSecond*overload.Rate(last-now)) % overload.PerSecond
+		f.pass(last - now)
 		now = last
 	case f.asker == nil:
 		n.lottery.enterFlood(f, queries)

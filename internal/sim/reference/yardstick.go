@@ -27,6 +27,8 @@ type Play struct {
 	Candidate int
 	// Most has every candidate add load, and whoever is unknown or in doubt the most that it could.
 	Most bool
+	// Sparing leaves out the seconds in which nobody heeds an answer. Queries then lacks their floods.
+	Sparing bool
 	// Unlimited sets every capacity aside.
 	Unlimited bool
 	// Phases, unless zero, is how many are played. Budget, unless zero, ends the play with the last
@@ -154,7 +156,8 @@ func (s *scheduler) bring(actors queue, until int64, newBringer func(int64) Brin
 // connect joins the actors to a network that begins in some second.
 func (s *scheduler) connect(actors queue, from int64, play Play) *network {
 	n := &network{
-		wires: make([]wire, len(actors)), awake: make([]uint64, (len(actors)+63)/64), now: from, most: play.Most,
+		wires: make([]wire, len(actors)), awake: make([]uint64, (len(actors)+63)/64), now: from,
+		most: play.Most, sparing: play.Sparing,
 		lottery: newLottery(s.world, rand.New(rand.NewPCG(play.Seed, 0)), play.Unlimited),
 	}
 	if play.Most {
