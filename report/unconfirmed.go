@@ -100,8 +100,8 @@ func (u Unconfirmed) shortage(place string) string {
 	}
 }
 
-// Played is what playing every query showed of a phase, in the lottery with the least margin. That has the load of
-// every candidate, and the most that anybody unknown could send. The records never come from it.
+// Played is what playing every query showed of a phase, in the first lottery. That has the load that the records rest
+// on, but they never come from it.
 type Played struct {
 	// Events is what the first of the Lotteries had cost by the phase's end.
 	Lotteries int   `json:"lotteries"`

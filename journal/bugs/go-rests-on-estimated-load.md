@@ -12,7 +12,7 @@ Found by: the review of d138f83.
 
 **What failed.**
 - No bound on the harm after a first drop was found. The dropped come back in step, may miss a key and then flood, so even excepting `overload` bounds nothing.
-- With a flood's query at the price of an event, a small twin with a day of floods was too dear to play. It now costs a quarter.
+- With a flood's query at the price of an event, a small twin with a day of floods was too dear to play. It now costs a quarter, and nothing in a second in which nobody heeds an answer.
 - `remedy` first gave each site exactly its `needed`, and trimmed from there. It had not ended after 38 core-minutes on the README's example. It now adds an eighth, and trims only where playing is quick. That takes 10 core-minutes.
 - Sixteen lotteries for every thin `go` made tiny runs take seconds. One is now enough if it drops nothing, and idle seconds are passed over.
 - The play is bound by the latency of memory, and a profile showed nothing cheap to gain.

@@ -10,6 +10,6 @@ Found by: the review of d138f83.
 
 **Test.** `TestTheTryAfterARejectedReplyTakesCapacity`, `TestAFetchFailsIfEachTryIsEitherLostOrDropped`, `TestNeededAllowsFor`.
 
-**What failed.** The solver first worked out by itself when the sites differ, and left out the first hour of a freeze. Random input 201786 then needed 484 for 727. It now takes the resolvers' own times.
+**What failed.** The solver first worked out by itself when the sites differ, and left out the first hour of a freeze. Random input 201786 then needed 484 for 727. It now takes the resolvers' own times. Input 2063 showed that the play sent a flood's turns at other sites over TCP by the size of the reply at home.
 
 **Cost.** `needed` is high during a long freeze, even if nobody rejects the old set. The shares still lack both kinds of try, so such records are marked as not confirmed.

@@ -40,45 +40,66 @@ func costOf(load *report.Load, seconds int64) int64 {
 	return floods/reference.PerFlood + 2*(load.Offered-floods)
 }
 
+// A lottery is what one play showed, as far as its budget went. Its lists are indexed by phase.
+type lottery struct {
+	phases []report.Phase
+	costs  []int64
+	// dropped is set once any query has been.
+	dropped []bool
+	// stake is the most users that one resolver's luck decides for, and loads is as in a player.
+	stake int64
+	loads int
+}
+
 // A trial is one phase that is to be played.
 type trial struct {
 	phase int
-	// report is by the records.
-	report *report.Phase
-	// worst is by the lottery with the least margin so far, out of held. The phase takes as many as wanted.
-	worst        report.Phase
+	// report is by the records. first is by the first lottery, and worst by the one with the least margin so far.
+	report       *report.Phase
+	first, worst report.Phase
+	// cost is that of the first. The phase has been in so many lotteries, and is to be in as many as wanted.
+	cost         int64
 	held, wanted int
-	// cost is that of the first, by the phase's end.
-	cost int64
-	// beyond is set if a lottery has run out of budget before the phase's end.
+	// beyond is set if one has run out of budget before the phase's end.
 	beyond bool
 }
 
-// open reports whether a lottery with some number could change its outcome.
-func (t *trial) open(lottery int) bool {
-	return !t.beyond && lottery < t.wanted && t.worst.Limit.Margin >= 0
+// open reports whether a further lottery could change its outcome.
+func (t *trial) open() bool {
+	return t.held == 0 || !t.beyond && t.held < t.wanted && t.worst.Limit.Margin >= 0
 }
 
-func (t *trial) take(played []report.Phase) {
-	t.beyond = t.phase >= len(played)
-	if !t.beyond && (t.held == 0 || played[t.phase].Limit.Margin < t.worst.Limit.Margin) {
-		t.worst = played[t.phase]
-	}
+func (t *trial) take(l *lottery) {
 	t.held++
+	t.beyond = t.phase >= len(l.phases)
+	if t.beyond {
+		return
+	}
+	played := l.phases[t.phase]
+	if t.held == 1 {
+		t.first, t.worst = played, played
+		t.cost = l.costs[t.phase]
+	} else if played.Limit.Margin < t.worst.Limit.Margin {
+		t.worst = played
+	}
+	if t.report.Decision == report.Go {
+		t.wanted = max(t.wanted, l.loads, t.lotteriesAfter(l))
+	}
 }
 
-// lotteriesFor returns how many a go must stand in, given the first. If that dropped queries, it says little where the
+// lotteriesAfter returns how many a go must stand in, given one. If that dropped queries, it says little where the
 // luck of a handful of resolvers could use up the margin, or the harm is near a limit. Cheap ones are held more often.
-func (t *trial) lotteriesFor(first *reference.Yardstick) int {
+func (t *trial) lotteriesAfter(l *lottery) int {
 	const handful, near = 6, 4
-	l, affordable := t.worst.Limit, int(playBudget/max(t.cost, 1))
+	played, recorded := l.phases[t.phase].Limit, t.report.Limit
+	affordable := int(playBudget / max(t.cost, 1))
 	switch {
-	case t.report.Decision != report.Go || !first.Dropped(t.phase):
+	case !l.dropped[t.phase]:
 		return 1
-	case first.Stake > min(l.Margin, t.report.Limit.Margin)/handful:
+	case l.stake > min(played.Margin, recorded.Margin)/handful:
 		return min(max(affordable, 4), 16)
-	case max(l.WorstUsers+l.UsersUnknown, t.report.Limit.WorstUsers) >= l.UsersAllowed/near:
-		return min(max(affordable, 2), 4)
+	case max(played.WorstUsers+played.UsersUnknown, recorded.WorstUsers) >= played.UsersAllowed/near:
+		return min(max(affordable, 2), 4*l.loads)
 	}
 	return 1
 }
@@ -90,8 +111,8 @@ func (t *trial) conclude() {
 	}
 	p, played := t.report, &t.worst
 	p.Played = &report.Played{
-		Lotteries: t.held, Events: t.cost, WorstUsers: played.Limit.WorstUsers,
-		OverloadSeconds: played.Durations[verdict.Overload.String()].Seconds,
+		Lotteries: t.held, Events: t.cost, WorstUsers: t.first.Limit.WorstUsers,
+		OverloadSeconds: t.first.Durations[verdict.Overload.String()].Seconds,
 	}
 	if p.Decision == report.Go && played.Limit.Margin < p.Limit.Margin {
 		p.Stressed = played.Limit
@@ -110,78 +131,76 @@ func (t *trial) conclude() {
 
 // A player holds the lotteries of some trials. Each begins with the phase from, and is the same however far it goes.
 type player struct {
-	job      *Job
-	from     int
-	trials   []*trial
+	job    *Job
+	from   int
+	trials []*trial
+	// loads is how many kinds of load the lotteries take in turn. The first is that of the records. If anything is in
+	// doubt, the second is the most, and the others are those of the further candidates. Those count too, since more
+	// load can do less harm: it may scatter resolvers who would else have met a later shortage in step.
+	loads    int
 	progress func(share float64)
 	mutex    sync.Mutex
 }
 
 func (p *player) play(ctx context.Context) error {
-	if len(p.trials) == 0 {
-		return nil
-	}
-	j := p.job
-	first, err := p.hold(ctx, 0, p.trials, 0, 0.5)
-	if err != nil {
-		return err
-	}
-	played := first.Reports(j.frames)
-	most := 1
-	for _, t := range p.trials {
-		t.take(played)
-		if !t.beyond {
-			t.cost = j.holdingCost() + first.Spent[t.phase]
-			t.wanted = t.lotteriesFor(first)
+	const together = 3
+	atOnce := min(max(mostAtOnce/max(p.job.roster.Len(), 1), 1), together)
+	p.loads = 1
+	for next, most := 0, 1; ; {
+		open := slices.DeleteFunc(slices.Clone(p.trials), func(t *trial) bool { return !t.open() })
+		if len(open) == 0 {
+			return nil
+		}
+		for _, t := range open {
 			most = max(most, t.wanted)
 		}
-	}
-	const together = 3
-	atOnce := min(max(mostAtOnce/max(j.roster.Len(), 1), 1), together)
-	for next := 1; next < most; next += atOnce {
-		open := slices.DeleteFunc(slices.Clone(p.trials), func(t *trial) bool { return !t.open(next) })
-		if len(open) == 0 {
-			break
-		}
-		others, each := make([][]report.Phase, min(atOnce, most-next)), 0.5/float64(most-1)
-		err := parallel.Try(len(others), func(i int) error {
-			y, err := p.hold(ctx, next+i, open, 0.5+each*float64(next-1), each*float64(len(others)))
-			if err == nil {
-				others[i] = y.Reports(j.frames)
-			}
+		batch := make([]*lottery, min(atOnce, most-next))
+		done, part := float64(next)/float64(most+1), float64(len(batch))/float64(most+1)
+		err := parallel.Try(len(batch), func(i int) (err error) {
+			batch[i], err = p.hold(ctx, next+i, open[len(open)-1].phase, func(share float64) { p.tell(done + part*share) })
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		for i, played := range others {
+		for _, l := range batch {
 			for _, t := range open {
-				if t.open(next + i) {
-					t.take(played)
+				if t.open() {
+					t.take(l)
 				}
 			}
 		}
+		next, p.loads = next+len(batch), batch[0].loads
 	}
-	return nil
 }
 
-// hold plays one lottery as far as the last of some trials. It stands for a part of the progress, after what is done.
-func (p *player) hold(
-	ctx context.Context, lottery int, trials []*trial, done, part float64,
-) (*reference.Yardstick, error) {
-	j := p.job
-	play := reference.Play{
-		Seed: ^j.seed - uint64(lottery), Most: true, Sparing: true, Phases: trials[len(trials)-1].phase + 1,
-		Budget: max(playBudget-j.holdingCost(), 1), From: j.root.Phases[p.from].From, NewBringer: j.NewBringer(ctx),
-	}
+func (p *player) tell(share float64) {
 	if p.progress != nil {
-		play.Progress = func(share float64) {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			p.progress(done + part*share)
-		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.progress(share)
 	}
-	return reference.PlayEveryQuery(ctx, j.root.Timeline, j.roster, play)
+}
+
+// hold plays the lottery with some number, up to the end of a phase.
+func (p *player) hold(ctx context.Context, number, last int, progress func(share float64)) (*lottery, error) {
+	j, load := p.job, number%p.loads
+	y, err := reference.PlayEveryQuery(ctx, j.root.Timeline, j.roster, reference.Play{
+		Seed: ^j.seed - uint64(number), Most: load == 1, Candidate: max(load-1, 0), Sparing: true, Phases: last + 1,
+		Budget: max(playBudget-j.holdingCost(), 1), From: j.root.Phases[p.from].From, NewBringer: j.NewBringer(ctx),
+		Progress: progress,
+	})
+	if err != nil {
+		return nil, err
+	}
+	l := &lottery{phases: y.Reports(j.frames), stake: y.Stake, loads: 1}
+	if y.Doubtful() {
+		l.loads += max(y.Candidates(), 1)
+	}
+	for phase, spent := range y.Spent {
+		l.costs, l.dropped = append(l.costs, j.holdingCost()+spent), append(l.dropped, y.Dropped(phase))
+	}
+	return l, nil
 }
 
 // NewBringer returns what fast-forwards the resolvers of one play, at a root that drops nothing.

@@ -190,3 +190,9 @@ func (s *score) sumUp(t *testing.T) {
 		t.Error("too many rightful goes are undecided")
 	}
 }
+
+// With every candidate's load a burst scatters the boxes, who with only one's meet a later cut in capacity in step.
+func TestAGoMustStandWithLessLoadThanTheMostToo(t *testing.T) {
+	c := newContest(t.Context(), generate(890), 1)
+	examine(t, c, c.hopeful())
+}

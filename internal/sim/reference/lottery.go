@@ -193,9 +193,8 @@ func (l *lottery) enterRepeat(t *try) {
 // enterFlood adds some of a flood's queries to the next draw. One for a site that is out goes to another.
 func (l *lottery) enterFlood(f *flood, queries int64) {
 	home := &l.sites[f.route.Home]
-	way := f.route.Way(0, home.bytes)
 	if f.turns == 1 && home.down&overload.OverUDP == 0 {
-		home.unheeded[way] += queries
+		home.unheeded[f.route.Way(0, home.bytes)] += queries
 		return
 	}
 	l.worked += queries
@@ -206,6 +205,7 @@ func (l *lottery) enterFlood(f *flood, queries int64) {
 		if distance > 0 {
 			to = &l.sites[home.others[distance-1]]
 		}
+		way := f.route.Way(0, to.bytes)
 		if to.down&overload.OverUDP != 0 {
 			to = &l.sites[l.elsewhere(f.route, way)]
 		}

@@ -206,6 +206,14 @@ func (y *Yardstick) Dropped(phase int) bool {
 	return slices.ContainsFunc(slices.Concat(y.Queries[:phase+1]...), drops)
 }
 
+// Doubtful reports whether any resolver is opaque, or is observed only after the plan's start.
+func (y *Yardstick) Doubtful() bool {
+	late := func(b population.Behaviour) bool { return b.ObservedAt > 0 }
+	return slices.ContainsFunc(y.resolvers, func(r population.Resolver) bool {
+		return r.Opaque || slices.ContainsFunc(r.Behaviours, late)
+	})
+}
+
 // Candidates returns the most that any resolver has.
 func (y *Yardstick) Candidates() (most int) {
 	for i := range y.resolvers {
