@@ -115,6 +115,7 @@ func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
 				isGo     bool
 			}{{22, c.known, false}, {22, c.withheld, false}, {100_000, c.withheld, true}} {
 				s := storm{sites: withCapacity(try.capacity), step: "sign: [K2]", groups: try.groups}
+				s.limits = "users_failing: 0.1%" // That is less than one provider.
 				if p := run(t, s.job())[1]; (p.Decision == report.Go) != try.isGo {
 					t.Errorf("%+v: it is %s. %s", try, p.Decision, p.Reason())
 				}

@@ -157,7 +157,8 @@ func (p *player) play(ctx context.Context) error {
 		batch := make([]*lottery, min(atOnce, most-next))
 		done, part := float64(next)/float64(most+1), float64(len(batch))/float64(most+1)
 		err := parallel.Try(len(batch), func(i int) (err error) {
-			batch[i], err = p.hold(ctx, next+i, open[len(open)-1].phase, func(share float64) { p.tell(done + part*share) })
+			tell := func(share float64) { p.tell(done + part*share) }
+			batch[i], err = p.hold(ctx, next+i, open[len(open)-1].phase, tell)
 			return err
 		})
 		if err != nil {
