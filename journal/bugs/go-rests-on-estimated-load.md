@@ -14,7 +14,7 @@ Found by: the review of d138f83.
 - No bound on the harm after a first drop was found. The dropped come back in step, may miss a key and then flood, so even excepting `overload` bounds nothing.
 - With a flood's query at the price of an event, a small twin with a day of floods was too dear to play. It now costs a quarter, and nothing in a second in which nobody heeds an answer.
 - `remedy` first gave each site exactly its `needed`, and trimmed from there. It had not ended after 38 core-minutes on the README's example. It now adds an eighth, and trims only where playing is quick. That takes 10 core-minutes.
-- Sixteen lotteries for every thin `go` made tiny runs take seconds. One is now enough if it drops nothing, and idle seconds are passed over.
+- Sixteen lotteries for every thin `go` made tiny runs take seconds. One is now enough if it drops nothing or overload does little of the harm, and idle seconds are passed over.
 - The play is bound by the latency of memory, and a profile showed nothing cheap to gain.
 
 **Cost.** Model 4. Some rightful `go`s are `undecided`: [the evidence](../../docs/evidence.md#the-overload-rule) counts them. `examples/storm` with limits that it meets takes 70 s in place of 0.4, and a budget of 2.5 GiB; with 1 GiB it stops and says so. A successor, or an amendment of a later phase, plays again from the first short phase.

@@ -88,20 +88,28 @@ func (t *trial) take(l *lottery) {
 }
 
 // lotteriesAfter returns how many a go must stand in, given one. If that dropped queries, it says little where the
-// luck of a handful of resolvers could use up the margin, or the harm is near a limit. Cheap ones are held more often.
+// margin is no more than the luck of a handful of resolvers, or a few times the harm of overload.
+// Cheap ones are held more often.
 func (t *trial) lotteriesAfter(l *lottery) int {
-	const handful, near = 6, 4
-	played, recorded := l.phases[t.phase].Limit, t.report.Limit
+	const handful, fewTimes = 6, 4
+	played := &l.phases[t.phase]
+	margin := min(played.Limit.Margin, t.report.Limit.Margin)
+	harm := max(unlucky(played), unlucky(t.report), t.report.Limit.Margin-margin)
 	affordable := int(playBudget / max(t.cost, 1))
 	switch {
 	case !l.dropped[t.phase]:
 		return 1
-	case l.stake > min(played.Margin, recorded.Margin)/handful:
+	case l.stake > margin/handful:
 		return min(max(affordable, 4), 16)
-	case max(played.WorstUsers+played.UsersUnknown, recorded.WorstUsers) >= played.UsersAllowed/near:
+	case harm > margin/fewTimes:
 		return min(max(affordable, 2), 4*l.loads)
 	}
 	return 1
+}
+
+// unlucky returns the users whose failure in a phase a lottery may be behind.
+func unlucky(p *report.Phase) int64 {
+	return p.UsersByCause[verdict.Overload.String()] + p.UsersByCause[verdict.UpstreamFailing.String()]
 }
 
 // conclude enters the outcome in the report, which has its shortage as Unconfirmed.

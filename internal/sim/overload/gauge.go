@@ -113,6 +113,7 @@ func (s *solver) measure(tick keyset.Span) {
 		s.allowForRepeats(tick)
 		s.allowForEarlyTries(tick)
 		s.allowForDiscord(tick)
+		s.allowForUnsampled()
 	}
 }
 

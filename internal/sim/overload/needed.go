@@ -35,10 +35,24 @@ func (m *meter) need(load float64, at int64, home *site) {
 }
 
 // takeNeeded gives a lane's figures what it needs by the solver without limits, and for those who are unknown.
+// Where nobody else asks, those can harm only each other, and they count as unknown anyway.
 func takeNeeded(load, ample *report.Load, unknown Rate) {
-	load.Needed, load.NeededAt = ample.Needed+roundedUp(unknown.perSecond()), ample.NeededAt
-	if ample.Needed == 0 && unknown > 0 {
-		load.NeededAt = ample.PeakAt
+	load.Needed, load.NeededAt = ample.Needed, ample.NeededAt
+	if ample.Needed > 0 {
+		load.Needed += roundedUp(unknown.perSecond())
+	}
+}
+
+// allowForUnsampled makes room at a lane of which the sample may have missed all who ask it.
+func (s *solver) allowForUnsampled() {
+	const alwaysFits = 512
+	for i := range s.sites {
+		for transport, share := range s.row.services[i].shares {
+			asked := keyset.Transport(transport) == keyset.UDP || s.row.services[i].bytes > alwaysFits
+			if m := &s.gauge.meters[i][transport]; m.needed == 0 && s.sites[i].weight > 1 && share != Out && asked {
+				m.need(0, s.now, &s.sites[i])
+			}
+		}
 	}
 }
 

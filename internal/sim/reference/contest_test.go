@@ -131,12 +131,25 @@ func count(yes bool) int {
 // shortfalls lists where playing at the needed capacities would drop a query.
 // Up to the first that it drops, that is the same as playing without any limit.
 func (c *contest) shortfalls(ctx context.Context) (found []string) {
+	// The unknown need nothing at a lane that nobody else asks.
+	var known []*reference.Yardstick
+	asked := func(phase, site, transport int) bool {
+		for k := len(known); k == 0 || k < known[0].Candidates(); k++ {
+			known = append(known, c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true, Candidate: k}))
+		}
+		sites := c.rule[phase].Sites
+		return [...]int64{sites[site].UDP.Needed, sites[site].TCP.Needed}[transport] > 0 ||
+			slices.ContainsFunc(known, func(y *reference.Yardstick) bool {
+				return y.Queries[phase][site][transport].Offered > 0
+			})
+	}
 	for phase, sites := range c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true, Most: true}).Queries[:len(c.rule)] {
 		for i, transports := range sites {
 			p := &c.rule[phase]
 			loads := [...]report.Load{keyset.UDP: p.Sites[i].UDP, keyset.TCP: p.Sites[i].TCP}
 			for transport, name := range [...]string{keyset.UDP: "UDP", keyset.TCP: "TCP"} {
-				if q := transports[transport]; q.MostOffered > loads[transport].Needed {
+				q := transports[transport]
+				if q.MostOffered > loads[transport].Needed && asked(phase, i, transport) {
 					found = append(found, fmt.Sprintf("in %s, site %s needs %d over %s, but is offered %d in second %d",
 						p.Step, p.Sites[i].Name, loads[transport].Needed, name, q.MostOffered, q.BusiestAt))
 				}
