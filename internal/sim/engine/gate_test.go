@@ -218,3 +218,22 @@ func TestAChangeOfTTLDoesNotDoubleAnEcho(t *testing.T) {
 		t.Errorf("%d fail, and the peak is %d", p.Fails, p.Sites[0].UDP.Peak)
 	}
 }
+
+// Of 600,000 resolvers the census counts one in 16, and so may have none of the five that need TCP.
+func TestALaneThatTheSampleMissesStillNeedsRoom(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2030-01-01
+end: 3h
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+sites: [{name: a, tcp_per_second: 1}]
+steps: [{id: step, at: 1h}]`)))
+	people := must.Have(population.Parse("population.yaml", []byte(`
+groups:
+  - {name: small, count: 600000, software: powerdns}
+  - {name: large, count: 5, users: 1000000, software: powerdns, edns: 512, restarts: [{at: 2h}]}`)))
+	if load := run(t, newJob(t, p, people, 1))[1].Sites[0].TCP; load.Offered > 0 || load.Needed < 5 {
+		t.Errorf("the sample has %d queries, and it needs %d", load.Offered, load.Needed)
+	}
+}
