@@ -20,19 +20,6 @@ type Attempt struct {
 	Since uint64 `json:"since"`
 	// Wording is a hash of the note and reason, which a repeat may change. It is empty without them.
 	Wording string `json:"wording,omitempty"`
-	// Sender names the operator, and Terms is a hash of what else decides whether the write is refused, such as a seal.
-	// Both are empty before format 4.
-	Sender string `json:"sender,omitempty"`
-	Terms  string `json:"terms,omitempty"`
-}
-
-// refusals returns the keys of the answers that keep an attempt's refusal. It holds for the
-// sender's own copies, and for a colleague's on the same terms. One on other terms may be valid.
-func (a Attempt) refusals() []string {
-	if a.Sender == "" && a.Terms == "" {
-		return []string{a.Intent}
-	}
-	return []string{a.Intent + " by " + a.Sender, a.Intent + " on " + a.Terms}
 }
 
 // An answer is what has become of the attempts with one intent.
@@ -80,18 +67,11 @@ func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	case done:
 		l.keepReceipt(c, a.Run, a.Done-1)
 		return Outcome{Run: l.stateSince(a.Run, a.Done-1)}, true
-	case l.refusedSince(c.Attempt):
+	case known && a.Refused >= c.Attempt.Since:
 		l.remember(c, withdrawn)
 		return Outcome{Err: ErrWithdrawn}, true
 	}
 	return Outcome{}, false
-}
-
-func (l *Ledger) refusedSince(attempt Attempt) bool {
-	return slices.ContainsFunc(append(attempt.refusals(), attempt.Intent), func(key string) bool {
-		a, known := l.answers[key]
-		return known && a.Refused >= attempt.Since
-	})
 }
 
 // losesWording reports whether the record of a real rollover holds the same write in other words.
@@ -165,22 +145,16 @@ func (l *Ledger) answered(c Command) {
 	if c.Attempt.Intent == "" {
 		return
 	}
-	keys := []string{c.Attempt.Intent}
+	a := l.answers[c.Attempt.Intent]
 	if c.Withdraw {
-		keys = c.Attempt.refusals()
-	}
-	for _, key := range keys {
-		a := l.answers[key]
-		if c.Withdraw {
-			a.Refused = min(c.Attempt.Since, l.version)
-		} else {
-			a.Done, a.Run = l.version+1, c.Run
-			a.Wording = c.Attempt.Wording
-		}
-		a.Version = l.version + 1
-		l.answers[key], l.dirty[answerPrefix+key] = a, true
+		a.Refused = min(c.Attempt.Since, l.version)
+	} else {
+		a.Done, a.Run = l.version+1, c.Run
+		a.Wording = c.Attempt.Wording
 	}
 	l.version++
+	a.Version = l.version
+	l.answers[c.Attempt.Intent], l.dirty[answerPrefix+c.Attempt.Intent] = a, true
 }
 
 // Version returns a number that rises whenever a run changes or a request is answered.

@@ -14,7 +14,6 @@ func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, e
 	w := wish{
 		run: request.Run, requestID: request.RequestID, note: request.Note, reason: request.Reason,
 		intent: []any{"amend", request.Plan, request.Population, request.NewModel},
-		terms:  termsOf(request.Note, request.Reason, request.Inputs),
 	}
 	if present(request.Update) {
 		w.intent = append(w.intent, request.Update)

@@ -1,12 +1,10 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -44,16 +42,6 @@ type wish struct {
 	intent []any
 	// note and reason are given for a step, an amendment or a finding. Others may be repeated in other words.
 	note, reason string
-	// terms comes from termsOf.
-	terms []any
-}
-
-// termsOf returns what, besides its intent, may have a write refused. Of a note or a reason, the words do not matter.
-func termsOf(note, reason string, conditions ...any) []any {
-	for _, text := range []string{note, reason} {
-		conditions = append(conditions, text == "", strings.TrimSpace(text) == "", journal.CheckNote(text) == nil)
-	}
-	return conditions
 }
 
 // attempt is the way of every operator's write, and its outcome is always the ledger's.
@@ -94,12 +82,10 @@ func (l *Local) attempt(
 
 func (l *Local) begin(ctx context.Context, w wish) (attempt journal.Attempt, err error) {
 	encoded, err := json.Marshal([]any{w.run, w.intent})
-	terms, termsErr := json.Marshal(w.terms)
-	if err := cmp.Or(err, termsErr); err != nil { // No copy of it gets any further.
+	if err != nil { // No copy of it gets any further.
 		return attempt, fault.BadInputf("the request cannot be saved: %w", err)
 	}
-	attempt.Intent, attempt.Terms = journal.Hash(encoded), journal.Hash(terms)
-	attempt.Sender = actor(ctx)
+	attempt.Intent = journal.Hash(encoded)
 	if w.note != "" || w.reason != "" {
 		attempt.Wording = journal.Hash(fmt.Appendf(nil, "%q %q", w.note, w.reason))
 	}

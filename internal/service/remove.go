@@ -21,7 +21,7 @@ type RunRequest struct {
 }
 
 func (r RunRequest) wish(verb string) wish {
-	return wish{run: r.Run, requestID: r.RequestID, intent: []any{verb}, terms: termsOf(r.Note, "")}
+	return wish{run: r.Run, requestID: r.RequestID, intent: []any{verb}}
 }
 
 // AllSweeps stands for every run that a command has made for itself, unless a run or a sweep has that name.

@@ -32,7 +32,6 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 		observe.Signals.Parts[i].Day = part.Day.UTC()
 	}
 	w := wish{run: request.Run, requestID: request.RequestID, note: request.Note, intent: []any{"signals", observe}}
-	w.terms = termsOf(request.Note, "")
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		if err := l.checkFinding(ctx, request); err != nil {
 			return journal.Run{}, err

@@ -20,7 +20,6 @@ func (l *Local) Step(ctx context.Context, request StepRequest) (journal.Run, err
 	w := wish{
 		run: request.Run, requestID: request.RequestID, note: request.Note, reason: request.Reason,
 		intent: []any{"step", request.Step, request.PerformedAt},
-		terms:  termsOf(request.Note, request.Reason, request.Inputs, request.Approval),
 	}
 	if request.Correct {
 		w.intent[0] = "correct"

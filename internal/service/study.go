@@ -24,7 +24,6 @@ type StudyRequest struct {
 func (l *Local) KeepStudy(ctx context.Context, request StudyRequest) (journal.Run, error) {
 	intent := []any{"study", request.Kind, request.Of, journal.Hash(request.Result)}
 	w := wish{run: request.Run, requestID: request.RequestID, intent: intent}
-	w.terms = termsOf(request.Note, "")
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) { return l.keepStudy(ctx, request) })
 }
 

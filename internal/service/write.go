@@ -14,7 +14,6 @@ func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.
 	intent := request
 	intent.Note, intent.RequestID = "", ""
 	w := wish{run: request.Run, requestID: request.RequestID, intent: []any{"rehearse", intent}}
-	w.terms = termsOf(request.Note, "")
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		return l.rehearse(ctx, request)
 	})
@@ -101,7 +100,6 @@ func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run,
 	intent := request
 	intent.Note, intent.RequestID = "", ""
 	w := wish{run: request.Name, requestID: request.RequestID, intent: []any{"branch", intent}}
-	w.terms = termsOf(request.Note, "")
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		changes, err := readDraft(request.Plan, nil)
 		err = cmp.Or(err, journal.CheckSweep(request.Sweep))

@@ -106,7 +106,7 @@ var bugs = []bug{
 	},
 	{
 		name: "let a copy outlive the answer to its repeat", file: "journal/attempt.go",
-		from: "case l.refusedSince(c.Attempt):", to: "case false:",
+		from: "case known && a.Refused >= c.Attempt.Since:", to: "case false:",
 		caughtAs: "final answer",
 	},
 	{

@@ -27,7 +27,7 @@ type write struct {
 func (o *operator) ask(about journal.Run, intent string, command journal.Command) {
 	command.Actor, command.Key = o.name, o.key
 	command.RequestID = o.unique("request")
-	command.Attempt = journal.Attempt{Intent: command.Run + " " + intent, Wording: command.Note, Sender: o.name}
+	command.Attempt = journal.Attempt{Intent: command.Run + " " + intent, Wording: command.Note}
 	if o.chance(70) {
 		command.Attempt.Since = o.seen
 	}

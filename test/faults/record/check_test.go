@@ -301,14 +301,6 @@ func TestDoctoredAnswersFail(t *testing.T) {
 			s.add("colleague", Call{Kind: Step, Phase: 2, Outcome: Refused, Message: "has been refused or withdrawn"})
 			s.delay("colleague", "complete")
 		}},
-		{"a step is refused with a colleague's that lacks its reason", Saved, "at most 6", func(s *story) {
-			call := s.add("colleague", Call{
-				Kind: Step, Phase: 2, Actor: "bob", Reason: "it must be",
-				Outcome: Refused, Message: "has been refused or withdrawn",
-			})
-			s.calls["too soon"].Answered = s.calls["export"].Answered
-			call.Sent, call.Answered = s.calls["export"].Sent, s.calls["export"].Answered
-		}},
 		{"a step is refused with a copy that succeeded", Saved, "at most 0", func(s *story) {
 			call := s.add("colleague", Call{
 				Kind: Step, Phase: 1, Outcome: Refused, Message: "has been refused or withdrawn",

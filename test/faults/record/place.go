@@ -69,8 +69,7 @@ func (c *checker) end(call *Call) time.Duration {
 	}
 	end := never
 	for _, repeat := range c.copies[call.write()] {
-		if repeat.Outcome != Unknown && repeat.Sent >= call.Answered &&
-			(repeat.Outcome == Done || repeat.sharesRefusal(call)) {
+		if repeat.Outcome != Unknown && repeat.Sent >= call.Answered {
 			end = min(end, repeat.Answered)
 		}
 	}
@@ -129,7 +128,7 @@ func (c *checker) placeRefusal(call *Call) {
 	promise, problem := OnlyTime, "had no reason to be refused"
 	for _, earlier := range c.copies[call.write()] {
 		if length := c.savedAt(earlier); call.Kind != Branch && earlier.Outcome == Unknown &&
-			earlier.Answered <= call.Sent && length > least && call.sharesRefusal(earlier) {
+			earlier.Answered <= call.Sent && length > least {
 			least = length
 			promise = Final
 			problem = "was refused, and yet the earlier " + earlier.String() + " was saved"
@@ -145,12 +144,11 @@ func (c *checker) placeRefusal(call *Call) {
 }
 
 // withdrawnByAnother reports whether a write may have been refused only because a copy of it was, meanwhile.
-// That is the price of finality: the journal cannot tell an equal copy from a repeat.
+// That is the price of finality: the journal cannot tell a colleague's copy, perhaps without a reason, from a repeat.
 func (c *checker) withdrawnByAnother(call *Call) bool {
 	saysSo := func(call *Call) bool { return strings.Contains(call.Message, "has been refused or withdrawn") }
 	return saysSo(call) && slices.ContainsFunc(c.copies[call.write()], func(other *Call) bool {
-		return other.Outcome != Done && !saysSo(other) && other.mayShareRefusal(call) &&
-			other.Sent <= call.Answered && c.end(other) >= call.Sent
+		return other.Outcome != Done && !saysSo(other) && other.Sent <= call.Answered && c.end(other) >= call.Sent
 	})
 }
 

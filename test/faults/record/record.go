@@ -135,21 +135,6 @@ type write struct {
 
 func (c *Call) write() write { return write{c.Kind, c.Run, c.Parent, c.Phase, c.Inputs, c.Timing} }
 
-// mayShareRefusal reports whether the refusal of one copy of a write may hold for another.
-// It does for one sender's, and for a colleague's on the same terms.
-func (c *Call) mayShareRefusal(other *Call) bool {
-	return c.Actor == other.Actor || (c.Reason == "") == (other.Reason == "")
-}
-
-// sharesRefusal reports whether it must. The record lacks the seal or the inputs that a command fills in by itself.
-func (c *Call) sharesRefusal(other *Call) bool {
-	sameTerms := c.Kind != Amend || c.Inputs.Population == Keep
-	if c.Kind == Step && c.Actual {
-		sameTerms = c.Saw != nil && other.Saw != nil && c.Saw.Seal == other.Saw.Seal
-	}
-	return c.Actor == other.Actor || sameTerms && c.mayShareRefusal(other)
-}
-
 func (c *Call) String() string {
 	return fmt.Sprintf("%s's %s of %s (phase %d, note %q, %.3f s to %.3f s, %s %s)",
 		c.Client, c.Kind, c.Run+c.Guest, c.Phase, c.Note, c.Sent.Seconds(), c.Answered.Seconds(), c.Outcome, c.Message)
