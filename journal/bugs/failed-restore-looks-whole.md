@@ -10,6 +10,9 @@ Found by: the review of d138f83.
 repeat clears what a crash left. The backup is read once. With `--cluster`, a mark in the data folder keeps a replica from
 starting empty after a crash.
 
+A tester of the fix found that `up` made an empty cluster beside the hidden folder of a killed restore, which could then
+not be repeated. Every other command now refuses such a folder.
+
 **Tests.** `folder/fill_test.go`, `TestNoReplicaStartsEmptyWhereARestoreWasKilled` and `cli/testdata/streams.txtar`.
 
 **Cost.** The compressed backup is kept in memory, beside the records that checking it already took.

@@ -84,6 +84,14 @@ func (f *Folder) move(from, to string) error {
 	return atomicfile.SyncFolder(f.dir)
 }
 
+// checkNotHalfFilled keeps an empty cluster from taking the place of one that CreateFilled did not finish.
+func (f *Folder) checkNotHalfFilled(dir string) error {
+	if f.has(fillingFolder) || f.has(filledFolder+"/"+layoutFile) {
+		return fault.BadInputf("a restore into %s has not finished", dir).WithFix("repeat it, or choose another folder")
+	}
+	return nil
+}
+
 // clearDrafts undoes a CreateFilled that did not finish.
 func (f *Folder) clearDrafts() error {
 	if err := os.RemoveAll(f.Path(fillingFolder)); err != nil || !f.has(filledFolder) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
@@ -48,6 +49,9 @@ func TestAFillThatWasKilledAtAnyPointCanBeRepeated(t *testing.T) {
 		}
 		if _, err := folder.Open(dir); err == nil {
 			t.Errorf("%v: it opens", killed)
+		}
+		if _, err := folder.OpenOrCreate(dir, 1, 1); err == nil || !strings.Contains(err.Error(), "restore") {
+			t.Fatalf("%v: starting a cluster there gives %v", killed, err)
 		}
 		home := must.Have(filledWith(dir, "second"))
 		if text := must.Have(os.ReadFile(home.Data("file"))); string(text) != "second" ||

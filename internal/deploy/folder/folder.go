@@ -60,6 +60,9 @@ func Open(dir string) (*Folder, error) {
 		return nil, err
 	}
 	if _, err := f.readState(); errors.Is(err, fs.ErrNotExist) {
+		if err := f.checkNotHalfFilled(dir); err != nil {
+			return nil, err
+		}
 		if f.has("authority") && !f.has(draftFile) {
 			return nil, fault.BadInputf("%s has authority/ but no %s", dir, layoutFile).
 				WithFix("put that file and members/ back beside it")
@@ -136,6 +139,9 @@ func create(dir string, initial state) error {
 
 // checkUnused refuses a folder without a layout that holds anything which a new cluster would replace.
 func (f *Folder) checkUnused(dir string) error {
+	if err := f.checkNotHalfFilled(dir); err != nil {
+		return err
+	}
 	taken := []string{"nodes/", "members/", clientFiles[pki.Operator], clientFiles[pki.Viewer]}
 	if !f.has(draftFile) {
 		taken = append(taken, "authority/")
