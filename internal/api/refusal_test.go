@@ -160,3 +160,29 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 		t.Errorf("a write that needs no field gets %d %s", response.Code, response.Body)
 	}
 }
+
+func TestARequestWithAStrayPartIsACopyOfItsWrite(t *testing.T) {
+	const steps = "/v1/runs/a/steps?since="
+	for _, stray := range []struct{ query, field string }{{"&trace=7", ""}, {"", `, "run": "template"`}} {
+		cluster, mux := mounted()
+		request, ctx := rehearsal("a"), t.Context()
+		request.Through = "baseline"
+		must.Have(cluster.Rehearse(ctx, request))
+		began := fmt.Sprint(steps, must.Have(cluster.Version(ctx)))
+		for _, c := range []struct {
+			what, path, step, id, field string
+			want                        int
+		}{
+			{"a repeat under another id", steps + stray.query, "publish", "2", stray.field, 400},
+			{"its earlier copy", began, "publish", "1", "", 409},
+			{"a new request", steps, "publish", "3", "", 200},
+			{"its repeat", steps + stray.query, "publish", "3", stray.field, 200},
+			{"another write under its id", steps + stray.query, "switch", "3", stray.field, 400},
+		} {
+			body := fmt.Sprintf(`{"step": %q, "request_id": %q%s}`, c.step, c.id, c.field)
+			if got := ask(mux, pki.Operator, postText(ctx, c.path, body)); got.Code != c.want {
+				t.Errorf("%v: %s gets %d %.80s", stray, c.what, got.Code, got.Body)
+			}
+		}
+	}
+}

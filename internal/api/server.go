@@ -167,22 +167,25 @@ func command[Request, Answer any](
 		if err != nil {
 			return none, err
 		}
-		if err := cmp.Or(q.err(), decodeRequest(r, body, &request), nameRun(r, run(&request))); err != nil {
-			if s != nil {
-				err = service.Refuse(ctx, s, findRequestID(r.Header, bytes.NewReader(body)), err)
-			}
-			return none, err
+		unreadable := decodeRequest(r, body, &request)
+		flaw := cmp.Or(q.err(), unreadable, nameRun(r, run(&request)))
+		switch {
+		case flaw != nil && s == nil:
+			return none, flaw
+		case unreadable != nil:
+			return none, service.Refuse(ctx, s, findRequestID(r.Header, bytes.NewReader(body)), flaw)
 		}
+		ctx = service.WithFlaw(ctx, flaw)
 		return save(service.WithActor(ctx, wire.Caller(ctx).Name), request)
 	})
 }
 
 // nameRun puts the run of the path, if it has one, into a request's field.
 func nameRun(r *http.Request, field *string) error {
-	name := r.PathValue("run")
-	if name != "" && *field != "" && *field != name {
-		return fault.BadInputf("the path names run %q, and the body run %q", name, *field)
+	name, given := r.PathValue("run"), *field
+	*field = cmp.Or(name, given)
+	if given != "" && given != *field {
+		return fault.BadInputf("the path names run %q, and the body run %q", name, given)
 	}
-	*field = cmp.Or(name, *field)
 	return nil
 }

@@ -26,6 +26,14 @@ func Since(ctx context.Context, s Service) (uint64, error) {
 	return s.Version(ctx)
 }
 
+type flawKey struct{}
+
+// WithFlaw returns a context for a write that can be read but must be refused, unless flaw is nil.
+// It is still a copy of that write, so it gets the answer of one that was saved, and settles the others.
+func WithFlaw(ctx context.Context, flaw error) context.Context {
+	return context.WithValue(ctx, flawKey{}, flaw)
+}
+
 // Version implements Service.
 func (l *Local) Version(ctx context.Context) (uint64, error) {
 	ledger, err := l.store.Read(ctx)
@@ -68,7 +76,11 @@ func (l *Local) attempt(
 			return outcome.Run, outcome.Err
 		}
 	}
-	saved, refusal := write(ctx)
+	var saved journal.Run
+	refusal, _ := ctx.Value(flawKey{}).(error)
+	if refusal == nil {
+		saved, refusal = write(ctx)
+	}
 	refusal = askForChunks(refusal)
 	if !savesNothing(refusal) || errors.Is(refusal, journal.ErrWithdrawn) {
 		return saved, refusal

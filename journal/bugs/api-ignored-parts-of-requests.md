@@ -8,6 +8,8 @@ Found by: a tester (clients).
 
 **Fix.** Each of these is refused with the usual error. Refusing `seed` beside `seeds` was tried and undone: the released commands send both, and `seeds` wins.
 
-**Test.** `TestNoPartOfARequestIsIgnored`.
+A tester of the fix found that the repeat of a saved request got 400 if it had such a part, as after an upgrade. Nor did that refusal hold for an earlier copy under another id. A request whose body can be read is now refused through the ledger, like any other.
+
+**Tests.** `TestNoPartOfARequestIsIgnored` and `TestARequestWithAStrayPartIsACopyOfItsWrite`.
 
 **Cost.** A program that sends a parameter which the route does not take now gets 400.
