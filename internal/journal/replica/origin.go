@@ -15,6 +15,8 @@ import (
 type Origin struct {
 	Cluster string `json:"cluster"`
 	Index   uint64 `json:"index"` // of the backup's last entry
+	// Hash is that of the backup's file. A name and an index do not tell a history, since a data folder can be copied.
+	Hash uint64 `json:"hash"`
 }
 
 // A lineage is a replica's origin, and whether its log has gone on from there.
@@ -28,7 +30,8 @@ func (l lineage) encode() []byte {
 	if l.continued {
 		number |= 1
 	}
-	return append(binary.AppendUvarint(nil, number), l.origin.Cluster...)
+	data := binary.AppendUvarint(binary.AppendUvarint(nil, number), l.origin.Hash)
+	return append(data, l.origin.Cluster...)
 }
 
 // decodeLineage gives that of an empty log for nothing, which is what an earlier release sends.
@@ -37,28 +40,23 @@ func decodeLineage(data []byte) lineage {
 	if size <= 0 {
 		return lineage{}
 	}
-	return lineage{Origin{string(data[size:]), number >> 1}, number&1 == 1}
+	hash, hashSize := binary.Uvarint(data[size:])
+	if hashSize <= 0 {
+		return lineage{}
+	}
+	return lineage{Origin{string(data[size+hashSize:]), number >> 1, hash}, number&1 == 1}
 }
 
-// joins reports whether two logs can be parts of one history. Of two backups of one cluster
-// the older is the beginning of the newer, but what has been added to it since is not.
+// joins reports whether two logs are known to be parts of one history.
 func (l lineage) joins(other lineage) bool {
-	if other.origin.Index < l.origin.Index {
-		l, other = other, l
-	}
-	switch {
-	case l.origin == other.origin, l == lineage{}:
-		return true
-	default:
-		return l.origin.Cluster == other.origin.Cluster && !l.continued
-	}
+	return l.origin == other.origin || l == lineage{} || other == lineage{}
 }
 
 func (o Origin) String() string {
 	if o == (Origin{}) {
 		return "no backup"
 	}
-	return fmt.Sprintf("a backup of cluster %s up to entry %d", o.Cluster, o.Index)
+	return fmt.Sprintf("a backup of cluster %s up to entry %d (SHA-256 %016x...)", o.Cluster, o.Index, o.Hash)
 }
 
 func readOrigin(d disk.Disk) (origin Origin, err error) {

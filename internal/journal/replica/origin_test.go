@@ -59,12 +59,27 @@ func TestReplicasFromBackupsOfTwoJournalsDoNotJoin(t *testing.T) {
 	}
 }
 
-func TestAnOlderAndANewerBackupOfOneJournalJoin(t *testing.T) {
-	taken := backups(t, "one", "x", "y")
-	s := restoredScript(t, taken[0], nil, taken[1])
-	s.heal("x", "y")
-	s.restore("B", taken[0])
-	s.heal("x", "y")
+// A data folder that is put back from a copy goes on under its cluster's name, with another history.
+func TestBackupsOfTwoHistoriesOfOneClusterDoNotJoin(t *testing.T) {
+	before, after := backups(t, "one", "x", "lost"), backups(t, "one", "x", "y", "z")
+	for i, saved := range [][]string{{"x", "y"}, {"x", "y", "z"}} {
+		s := restoredScript(t, after[i+1], after[i+1], before[1])
+		answer := s.read("C", "ABC")
+		s.run("ABC")
+		if answer.ok || answer.err == nil || !strings.Contains(answer.err.Error(), "was restored from") {
+			t.Errorf("a read gave %+v", answer)
+		}
+		s.restore("C", nil)
+		s.heal(saved...)
+	}
+}
+
+func TestABackupJoinsWhatHasGrownFromIt(t *testing.T) {
+	taken := backups(t, "one", "x")[0]
+	s := restoredScript(t, nil, nil, taken)
+	s.heal("x")
+	s.restore("B", taken)
+	s.heal("x")
 }
 
 func TestANewerBackupDoesNotJoinWhatHasGrownFromAnOlderOne(t *testing.T) {

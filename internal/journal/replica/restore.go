@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/gob"
 	"encoding/json"
 	"errors"
@@ -104,7 +106,8 @@ func ReadBackup(backup io.Reader, machine StateMachine) (blob func([32]byte) ([]
 }
 
 func unpack(backup io.Reader, d disk.Disk, id Identity) error {
-	decompressor, err := zstd.NewReader(backup, zstd.WithDecoderConcurrency(1))
+	hash := sha256.New()
+	decompressor, err := zstd.NewReader(io.TeeReader(backup, hash), zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
 	}
@@ -138,7 +141,7 @@ func unpack(backup io.Reader, d disk.Disk, id Identity) error {
 	}
 	var origin Origin
 	if at.Commit > 0 {
-		origin = Origin{header.Cluster, at.Commit}
+		origin = Origin{header.Cluster, at.Commit, binary.BigEndian.Uint64(hash.Sum(nil))}
 	}
 	return d.Write([]disk.Record{identityRecord(formatVersion, id), jsonRecord(originKey, origin)})
 }
