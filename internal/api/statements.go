@@ -86,6 +86,18 @@ func MountStatements(mux *wire.Mux, id *pki.Identity, read RevokedKeys, client *
 		}))
 }
 
+// RelayToRevoked returns a last word that still fetches the statements of mux for a revoked caller, who would not
+// believe one replica's refusal. Every other call is left to last.
+func RelayToRevoked(mux *wire.Mux, last wire.LastWord) wire.LastWord {
+	return func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodGet || r.URL.Path != statementsPath {
+			return last(w, r)
+		}
+		mux.ServeHTTP(w, r)
+		return true
+	}
+}
+
 // MountLastStatements is MountStatements for the lists that replicas last had, which last gives for this one.
 func MountLastStatements(
 	mux *wire.Mux, id *pki.Identity, last func() Statement, client *wire.Client, peers func() []string,

@@ -8,7 +8,7 @@ Found by: the review of d138f83.
 
 **Fix.** A member waits for a quorum of replicas none of which lists the key of another (`node.jury`). A replica does so before it takes Raft's messages, whenever its list is old, so also after a pause. It keeps its list in a file. `cluster revoke` waits until a majority without the revoked replica knows, and writes the list into the members' folders. `status` takes a node for down if a majority lists its key.
 
-The first version made every member reach a majority itself. A tester (core) showed that this stopped workers behind a firewall, commands through a tunnel, and replicas that reach only their leader. Now any node that the member does reach relays the replicas' lists, each signed with the member's nonce.
+The first version made every member reach a majority itself. A tester (core) showed that this stopped workers behind a firewall, commands through a tunnel, and replicas that reach only their leader. Now any node that the member does reach relays the replicas' lists, each signed with the member's nonce. A tester of the fix found that the relay refused a revoked key, whose command then waited 30 seconds and exited 4. A replica now relays for it too, and a list that has the asker's key counts as a refusal.
 
 | Considered, and not built | Why not |
 |---|---|
@@ -19,4 +19,4 @@ The first version made every member reach a majority itself. A tester (core) sho
 
 **Test.** `internal/deploy/node/jury_test.go` has a story for each kind of member, with a revoked key that accuses the others. Those five fail on d138f83.
 
-**Cost.** A command opens a connection to each replica. A member whose packets to most replicas are dropped waits 0.4 s for each relay that it tries, and does not stop by itself once it is revoked. A revoked coordinator that keeps running can hold a worker's open link for 30 seconds. A thief with revoked keys of a whole quorum can mislead a member whose folder lacks the list.
+**Cost.** A command opens a connection to each replica. A member whose packets to most replicas are dropped waits 0.4 s for each relay that it tries, and such a worker does not stop by itself once it is revoked. A revoked key can still read the hashes of the revoked keys. A revoked coordinator that keeps running can hold a worker's open link for 30 seconds. A thief with revoked keys of a whole quorum can mislead a member whose folder lacks the list.

@@ -124,7 +124,11 @@ func (j *jury) settle(heard []testimony) (keys []string, settled bool, refusal e
 		case j.id.Revoked.Has(t.Key):
 		case t.refuses():
 			refusals = append(refusals, t)
-		case t.err == nil && !slices.Contains(t.revoked, j.id.KeyID()):
+		case t.err != nil:
+		case slices.Contains(t.revoked, j.id.KeyID()):
+			t.ShutsOut, t.err = true, wire.ErrRevoked(j.id.Name)
+			refusals = append(refusals, t)
+		default:
 			lists = append(lists, t)
 		}
 	}

@@ -233,6 +233,20 @@ func TestAMemberNeedsToReachOnlyOneNode(t *testing.T) {
 	}
 }
 
+func TestARevokedMemberThatReachesOneReplicaIsRefused(t *testing.T) {
+	s := newSite(t)
+	member := s.member("far-away", pki.Operator)
+	member.Replicas[1].Address = s.address("coordinator-1") // Nobody answers there.
+	member.Replicas[2].Address = s.address("coordinator-1")
+	s.revoke(member.Identity)
+	j := majorityJury(member)
+	defer j.dismiss()
+	s.eventually("it is refused", func() bool {
+		_, err := j.hear(t.Context())
+		return fault.KindOf(err) == fault.Forbidden
+	})
+}
+
 func TestAReplicaThatStartsNeedsToReachOnlyOnePeer(t *testing.T) {
 	s := newSite(t)
 	for name := range s.ids {

@@ -60,7 +60,7 @@ func newReplica(f *frame) (part, error) {
 		err := log.Barrier(ctx)
 		return r.kept.keys(), err
 	}
-	f.revoked.read, f.lastWord = read, api.AnswerRevoked(store)
+	f.revoked.read, f.lastWord = read, api.RelayToRevoked(f.mux, api.AnswerRevoked(store))
 	api.MountRevocations(f.mux, store)
 	api.MountRevokedKeys(f.mux, pki.Coordinator, read)
 	api.MountRevokedKeys(f.mux, pki.Worker, read)

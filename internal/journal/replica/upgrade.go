@@ -12,7 +12,8 @@ import (
 //  1. A newer replica follows and leads as usual, but leaves it to the older ones to take commands. Its clients turn
 //     to them by themselves. A leader also drops a newer follower's commands, since that may not hear every peer.
 //  2. Silence is no sign of an upgrade. An older peer is given up only after a long one, and only by a newer majority.
-//  3. If it returns after all, it is sent nothing that it cannot read. It lags until it is upgraded.
+//  3. If it returns after all, it is sent nothing that it cannot read. It has no leader until it is
+//     upgraded, and so does not pass for healthy.
 
 const (
 	// goneTicks is the silence after which an older peer is no longer waited for.
@@ -95,7 +96,8 @@ func (c *Core) tooNewToAppend(from *peer, data []byte) bool {
 	return format > c.cfg.Format || c.olderPeer(format) != nil
 }
 
-// tooNewFor reports whether a message would bring a peer something that it cannot read.
+// tooNewFor reports whether a message would bring a peer something that it cannot read, or a leader
+// that it cannot follow.
 func (c *Core) tooNewFor(p *peer, m *raftpb.Message) bool {
 	if p.format >= c.cfg.Format {
 		return false
@@ -105,5 +107,5 @@ func (c *Core) tooNewFor(p *peer, m *raftpb.Message) bool {
 			return true
 		}
 	}
-	return m.GetType() == raftpb.MsgSnap && c.appliedFormat() > p.format
+	return isFromLeader(m) && c.appliedFormat() > p.format
 }

@@ -83,6 +83,10 @@ func TestAnOlderReplicaThatWasGivenUpIsSentNothingNew(t *testing.T) {
 		if held := s.actors["C"].machine.read(); len(held) > 0 {
 			t.Errorf("the older replica got %d newer commands", len(held))
 		}
+		s.pass(200, "ABC", "ABC")
+		if leader := s.actors["C"].Status().Leader; leader != "" {
+			t.Errorf("the older replica seems healthy, under leader %s", leader)
+		}
 		s.save("B", "new", "ABC")
 		s.upgrade("C")
 		s.heal(append(saved, "new")...)
