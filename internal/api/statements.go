@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -22,6 +23,8 @@ const (
 	maxNonceBytes  = 64
 	// gatherLastWithin is how long a replica waits for its peers' last lists.
 	gatherLastWithin = 500 * time.Millisecond
+	// gatherRestWithin is how long a relay waits for more answers once it has one. The asker may have the rest.
+	gatherRestWithin = time.Second
 )
 
 // The paths at which replicas get each other's last lists, without a quorum.
@@ -60,7 +63,8 @@ func withNonce[T any](ask func(ctx context.Context, nonce string) (T, error)) wi
 
 func nonceQuery(nonce string) string { return "?nonce=" + url.QueryEscape(nonce) }
 
-// MountStatements serves a replica's own statement to its peers, and a majority's to the other members.
+// MountStatements serves a replica's own statement to its peers, and to the other members a majority's,
+// or as many as it gets.
 func MountStatements(mux *wire.Mux, id *pki.Identity, read RevokedKeys, client *wire.Client, peers func() []string) {
 	sign := func(ctx context.Context, nonce string) (string, error) {
 		keys, err := read(ctx)
@@ -78,10 +82,7 @@ func MountStatements(mux *wire.Mux, id *pki.Identity, read RevokedKeys, client *
 			}
 			addresses := peers()
 			needed := (len(addresses) + 1) / 2
-			others := gatherStatements(ctx, client, addresses, statementPath+nonceQuery(nonce), needed)
-			if len(others) < needed {
-				return nil, fault.Unavailablef("too few of the other replicas answer")
-			}
+			others := gather[string](ctx, client, addresses, statementPath+nonceQuery(nonce), needed)
 			return append(others, own), nil
 		}))
 }
@@ -114,38 +115,53 @@ func MountLastStatements(
 			defer cancel()
 			own, err := sign(ctx, nonce)
 			addresses := peers()
-			others := gatherStatements(ctx, client, addresses, LastStatementPath+nonceQuery(nonce), len(addresses))
+			others := gather[string](ctx, client, addresses, LastStatementPath+nonceQuery(nonce), len(addresses))
 			return append(others, own), err
 		}))
 }
 
-// gatherStatements returns those of as many peers as are wanted, or as answer.
-func gatherStatements(ctx context.Context, client *wire.Client, peers []string, path string, wanted int) []string {
+// gather returns the answers of as many peers as are wanted, or as answer in time.
+func gather[T string | []string](
+	ctx context.Context, client *wire.Client, peers []string, path string, wanted int,
+) []T {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan string, len(peers))
+	answers := make(chan T, len(peers))
 	for _, address := range peers {
 		go func() {
-			var signed string
+			var signed T
 			// A failure leaves it empty.
 			_ = client.JSON(ctx, http.MethodGet, address, path, nil, &signed)
 			answers <- signed
 		}()
 	}
-	var gathered []string
+	var gathered []T
+	var late <-chan time.Time
 	for left := len(peers); left > 0 && len(gathered) < wanted; left-- {
-		if signed := <-answers; signed != "" {
-			gathered = append(gathered, signed)
+		select {
+		case signed := <-answers:
+			if len(signed) > 0 {
+				gathered, late = append(gathered, signed), time.After(gatherRestWithin)
+			}
+		case <-late:
+			return gathered
 		}
 	}
 	return gathered
 }
 
-// MountRelay has a coordinator fetch the statements for its workers.
+// MountRelay has a coordinator fetch the statements for its workers: from one replica, and from all
+// if that one has too few.
 func MountRelay(mux *wire.Mux, journal *JournalClient) {
 	mux.Handle("GET "+statementsPath+"/for-workers", wire.Allow(pki.Worker),
 		withNonce(func(ctx context.Context, nonce string) ([]string, error) {
-			return get[[]string](ctx, journal.replicas, statementsPath+nonceQuery(nonce))
+			all, path := journal.replicas.addresses, statementsPath+nonceQuery(nonce)
+			signed, err := get[[]string](ctx, journal.replicas, path)
+			if err != nil || len(signed) > len(all)/2 {
+				return signed, err
+			}
+			others := gather[[]string](ctx, journal.replicas.client, all, path, len(all))
+			return append(signed, slices.Concat(others...)...), nil
 		}))
 }
 

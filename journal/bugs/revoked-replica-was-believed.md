@@ -8,7 +8,7 @@ Found by: the review of d138f83.
 
 **Fix.** A member waits for a quorum of replicas none of which lists the key of another (`node.jury`). A replica does so before it takes Raft's messages, whenever its list is old, so also after a pause. It keeps its list in a file. `cluster revoke` waits until a majority without the revoked replica knows, and writes the list into the members' folders. `status` takes a node for down if a majority lists its key.
 
-The first version made every member reach a majority itself. A tester (core) showed that this stopped workers behind a firewall, commands through a tunnel, and replicas that reach only their leader. Now any node that the member does reach relays the replicas' lists, each signed with the member's nonce. A tester of the fix found that the relay refused a revoked key, whose command then waited 30 seconds and exited 4. A replica now relays for it too, and a list that has the asker's key counts as a refusal.
+The first version made every member reach a majority itself. A tester (core) showed that this stopped workers behind a firewall, commands through a tunnel, and replicas that reach only their leader. Now any node that the member does reach relays the replicas' lists, each signed with the member's nonce. A tester of the fix found that the relay refused a revoked key, whose command then waited 30 seconds and exited 4. A replica now relays for it too, and a list that has the asker's key counts as a refusal. Each relay also dropped what it had gathered unless that was a majority by itself, so a partial partition of five replicas stopped commands while the journal worked. It now passes on what it has a second after the last answer (`TestRelaysThatEachReachTooFewAddUpToAMajority`).
 
 | Considered, and not built | Why not |
 |---|---|

@@ -106,7 +106,8 @@ func (h *hearing) askRelay(ctx context.Context) bool {
 		// A relay that fails brings nothing. The replicas' own failures say more.
 		signed, _ := api.AskStatements(ctx, h.relayClient, h.id.Role, relay, nonce)
 		var statements []testimony
-		for _, statement := range signed[:min(len(signed), h.replicas)] {
+		most := h.replicas * (h.replicas + 1) // A coordinator passes on what each replica has gathered.
+		for _, statement := range signed[:min(len(signed), most)] {
 			s, witness, err := api.ReadStatement(h.id, statement, nonce)
 			if err == nil && (h.id.Role != pki.Replica || witness.Name != h.id.Name) {
 				statements = append(statements,
