@@ -16,7 +16,8 @@ type Signals struct {
 	// Keys were compared. Fewer sources held those in Lagging than was forecast, by more than chance explains.
 	Keys    []string `json:"keys"`
 	Lagging []string `json:"lagging,omitempty"`
-	// Parts is set if several findings lag. The other fields then hold their last day, most sources and all keys.
+	// Parts is set if it sums up several findings. The other fields then hold what stands of those:
+	// if several lag, their last day, most sources and all keys.
 	Parts []Signals `json:"findings,omitempty"`
 }
 
@@ -70,6 +71,28 @@ func Standing(findings []Signals) *Signals {
 	return all
 }
 
+// Summarize is Standing for the days of one log, in order. Its Parts also keep each lag that was lifted and the day
+// that lifted it, because that day may be in the future, or after a step that is recorded later.
+func Summarize(days []Signals) *Signals {
+	var kept, lags []Signals
+	for i, day := range days {
+		matters := day.Lags()
+		for j, lag := range lags {
+			lags[j] = lag.leftAfter(days[i : i+1])
+			matters = matters || len(lags[j].Lagging) < len(lag.Lagging)
+		}
+		lags = slices.DeleteFunc(append(lags, day), func(s Signals) bool { return !s.Lags() })
+		if matters || i == len(days)-1 && len(lags) == 0 {
+			kept = append(kept, day)
+		}
+	}
+	summary := Standing(kept)
+	if len(kept) > 1 {
+		summary.Parts = kept
+	}
+	return summary
+}
+
 // leftAfter returns the finding without the keys whose lag later ones lift, or repeat with as many sources.
 func (s Signals) leftAfter(later []Signals) Signals {
 	settled := func(key string) bool {
@@ -91,6 +114,7 @@ func union(a, b []string) []string {
 }
 
 func (s Signals) String() string {
+	s = *Standing(s.Each())
 	signals := fmt.Sprintf("the signals of %s on %s", display.Plural(s.Sources, "source"), display.Time(s.Day))
 	if len(s.Parts) > 0 {
 		signals = fmt.Sprintf("the signals of up to %s, in %s up to %s,",

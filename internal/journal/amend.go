@@ -2,7 +2,6 @@ package journal
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,21 +23,24 @@ func (l *Ledger) amend(b *runRecord, c Command) error {
 		return err
 	}
 	if request.Inputs != b.Inputs {
-		b.amend(c, l.setbacksFor(b, c))
+		b.amend(c)
 	} else if c.Format > 3 && b.Actual && !b.hasWords(c.Note, request.Reason) {
-		b.append(c.At, Entry{Kind: KindAmend, Actor: c.Actor, Note: c.Note, Reason: request.Reason})
+		b.append(c.At, c.wordedAmendment())
 	}
 	// Even an amendment that changed nothing is remembered: a late repeat of it could.
 	l.changed(b, c)
 	return nil
 }
 
-func (b *runRecord) amend(c Command, setbacks []setback) {
+// wordedAmendment is the entry of an amendment that brings only its words.
+func (c Command) wordedAmendment() Entry {
+	return Entry{Kind: KindAmend, Actor: c.Actor, Note: c.Note, Reason: c.Amend.Reason}
+}
+
+func (b *runRecord) amend(c Command) {
 	request := *c.Amend
-	entry := Entry{
-		Kind: KindAmend, Actor: c.Actor, Note: c.Note,
-		Reason: request.Reason, Loosens: request.Loosens, Changes: request.Changes,
-	}
+	entry := c.wordedAmendment()
+	entry.Loosens, entry.Changes = request.Loosens, request.Changes
 	if request.Model != b.Model {
 		entry.Kind = KindModelChange
 	}
@@ -66,15 +68,13 @@ func (b *runRecord) amend(c Command, setbacks []setback) {
 	}
 	if c.Format > 3 {
 		b.LastDecided = b.lastDecided()
-		b.Signals = standingOf(b.Entries) // An earlier format may have dropped a lag.
+		b.Signals = standingOf(b.findings()) // An earlier format may have dropped a lag.
 	}
 	open := unsettled{AtStake: b.atStake(request.Outline, c.Format)}
-	if len(setbacks) > 0 {
-		open.Setbacks, open.Dates = setbacks, b.calendar()
+	if len(b.Setbacks) > 0 {
+		open.Setbacks, open.Dates = withPhases(open.AtStake, b.Setbacks)[len(open.AtStake):], b.calendar()
 	}
-	if b.Actual && !maps.Equal(b.calendar(), Run{Phases: request.Phases}.calendar()) {
-		b.Setbacks = withSetback(b.Setbacks, b.Run, b.Saved)
-	}
+	b.leaveDates(c, request.Outline)
 	if b.Actual && request.Users > b.Users {
 		open.UsersBefore = new(b.Users)
 	}

@@ -54,8 +54,9 @@ func attemptOf(ctx context.Context) Attempt {
 func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	a, known := l.answers[c.Attempt.Intent]
 	own := c.Format > 3 && (c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil)
-	// Unlike a step, a finding or an amendment can be saved again, to keep other words.
-	done := known && a.Done > c.Attempt.Since && (!own || !l.bringsWords(c, a))
+	done := known && a.Done > c.Attempt.Since
+	// Unlike a step, a finding or an amendment can have a second entry, to keep other words.
+	adds := done && own && l.bringsWords(c, a)
 	switch {
 	case done && !own && l.losesWording(c, a):
 		l.remember(c, withdrawn)
@@ -64,14 +65,32 @@ func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 		}
 		return Outcome{Err: fault.Refusedf("the same has just been saved in run %s with another note or reason", a.Run).
 			WithFix("see `rollcall journal`")}, true
-	case done:
+	case done && !adds:
 		l.keepReceipt(c, a.Run, a.Done-1)
 		return Outcome{Run: l.stateSince(a.Run, a.Done-1)}, true
 	case known && a.Refused >= c.Attempt.Since:
 		l.remember(c, withdrawn)
 		return Outcome{Err: ErrWithdrawn}, true
+	case adds:
+		return l.addWords(l.run(a.Run), c), true
 	}
 	return Outcome{}, false
+}
+
+// addWords keeps the words of an overtaken copy. It does nothing else, since that could undo a later write.
+func (l *Ledger) addWords(b *runRecord, c Command) Outcome {
+	switch {
+	case b.Alarm != "":
+		return Outcome{Err: b.Stopped()}
+	case c.Observe != nil:
+		b.append(c.At, c.wordedFinding())
+		b.Echoes = append(slices.Clip(b.Echoes), len(b.Entries))
+	default:
+		b.append(c.At, c.wordedAmendment())
+	}
+	l.changed(b, c)
+	l.answered(c)
+	return Outcome{Run: b.state()}
 }
 
 // losesWording reports whether the record of a real rollover holds the same write in other words.
@@ -84,11 +103,11 @@ func (l *Ledger) losesWording(c Command, a answer) bool {
 // bringsWords reports whether a finding, or a real rollover's amendment, has words that its run does not hold yet.
 func (l *Ledger) bringsWords(c Command, a answer) bool {
 	b := l.run(a.Run)
-	if b == nil || c.Attempt.Wording == a.Wording {
+	if b == nil || b.Created >= a.Done || c.Attempt.Wording == "" || c.Attempt.Wording == a.Wording {
 		return false
 	}
 	if c.Observe != nil {
-		return !b.hasFinding(c)
+		return !slices.ContainsFunc(b.Entries, c.wordedFinding().sameWordedFinding)
 	}
 	return b.Actual && !b.hasWords(c.Note, c.Amend.Reason)
 }

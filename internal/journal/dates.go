@@ -1,15 +1,17 @@
 package journal
 
 import (
+	"maps"
 	"slices"
 
 	"halvard.example/rollcall/report"
 )
 
 // Other dates are exempt, so they could hide a turn: an amendment that comes while the planned dates are a go may be
-// what makes other dates one. So an amendment of a real rollover also notes the dates that have been seen to be no go,
-// in its own plans or in the branches that forecast a step. Their phases are at stake once the run comes nearer to
-// those dates than to the ones that it had.
+// what makes other dates one. So a real rollover remembers its setbacks: the phases that have been seen to be no go on
+// other dates, in its own plans or in the branches that forecast a step. An amendment that follows a setback is known
+// to be needless only on the dates that the run had then. On any others, those phases are at stake. Nothing measures
+// how near two calendars are, since moving or renaming some other step would get around that.
 
 // A calendar has the date of each step, in seconds since 1970.
 type calendar map[string]int64
@@ -24,68 +26,55 @@ func (r Run) calendar() calendar {
 	return dates
 }
 
-// distance adds up how far apart the steps are that both calendars have.
-func (c calendar) distance(other calendar) (seconds int64) {
-	for step, date := range c {
-		if theirs, ok := other[step]; ok {
-			seconds += max(date-theirs, theirs-date)
+// withPhases adds those phases to a list whose steps it lacks.
+func withPhases(list, phases []standing) []standing {
+	for _, phase := range phases {
+		if !slices.ContainsFunc(list, phase.sameStep) {
+			list = append(slices.Clip(list), phase)
 		}
 	}
-	return seconds
+	return list
 }
 
-// A setback is a calendar on which some phases were no go.
-type setback struct {
-	Dates  calendar   `json:"dates"`
-	Phases []standing `json:"phases"`
-}
-
-// withSetback adds a run's calendar to a list, if it is known to be no go in some phase from the given one on.
-func withSetback(setbacks []setback, r Run, from int) []setback {
-	s := setback{Dates: r.calendar()}
-	for i := from; i < len(r.Phases); i++ {
-		if decision := r.DecisionOf(i); decision != "" && decision != report.Go {
-			s.Phases = append(s.Phases, standing{Step: r.Phases[i].Step, Was: decision, Withstood: true})
+// noteSetbacks remembers the phases from the current one on that are no go in a run, which may be this one.
+func (b *runRecord) noteSetbacks(in *runRecord) {
+	decided := in.lastDecided()
+	for _, phase := range in.Phases[b.Saved:] {
+		if was := decisionIn(decided, phase.Step); was != "" {
+			setback := standing{Step: phase.Step, Was: was, Withstood: true, Irreversible: phase.Irreversible}
+			b.Setbacks = withPhases(b.Setbacks, []standing{setback})
 		}
 	}
-	if len(s.Phases) == 0 || len(s.Dates) == 0 {
-		return setbacks
-	}
-	return append(slices.Clip(setbacks), s)
 }
 
-// setbacksFor lists those that an amendment answers for: the run's own, and those forecast for its next step.
-func (l *Ledger) setbacksFor(b *runRecord, c Command) []setback {
-	if c.Format < 4 || !b.Actual || c.Amend.Exempt {
-		return nil
+// leaveDates comes before a run adopts an outline, which may have other dates.
+func (b *runRecord) leaveDates(c Command, outline Outline) {
+	if c.Format > 3 && b.Actual && !maps.Equal(b.calendar(), Run{Phases: outline.Phases}.calendar()) {
+		b.noteSetbacks(b)
 	}
-	setbacks := b.Setbacks
-	for _, s := range l.oldestFirst() {
-		if s.Parent != b.Name || !s.forecasts() {
-			continue
-		}
-		if forecast := l.peek(s.Name); forecast != nil && forecast.Shared == b.Saved {
-			setbacks = withSetback(setbacks, forecast.Run, b.Saved)
-		}
-	}
-	return setbacks
 }
 
-// on returns the amendment as it stands if the run has these dates.
+// followForecast tells a real rollover at once what a forecast of its next step shows, as that branch may be deleted.
+// No reader can see the difference, so the rollover keeps its version.
+func (l *Ledger) followForecast(c Command) {
+	s := l.runs[c.Run]
+	if s != nil && s.SeedOf != "" {
+		s = l.runs[s.SeedOf]
+	}
+	if c.Format < 4 || s == nil || !s.forecasts() || l.runs[s.Parent] == nil || !l.runs[s.Parent].actual {
+		return
+	}
+	if b, forecast := l.run(s.Parent), l.run(s.Name); b != nil && forecast != nil && forecast.Shared == b.Saved {
+		b.noteSetbacks(forecast)
+		l.dirty[runPrefix+b.Name] = true
+	}
+}
+
+// on returns the amendment as it stands if the run has these dates. A rehearsal has none.
 func (u unsettled) on(dates calendar) unsettled {
-	var further []setback
-	for _, s := range u.Setbacks {
-		if dates.distance(s.Dates) >= dates.distance(u.Dates) {
-			further = append(further, s)
-			continue
-		}
-		for _, phase := range s.Phases {
-			if !slices.ContainsFunc(u.AtStake, phase.sameStep) {
-				u.AtStake = append(slices.Clip(u.AtStake), phase)
-			}
-		}
+	if len(dates) > 0 && !maps.Equal(dates, u.Dates) {
+		u.AtStake, u.Setbacks = withPhases(u.AtStake, u.Setbacks), nil
 	}
-	u.Setbacks = further
 	return u
 }
 

@@ -111,6 +111,7 @@ func (l *Ledger) leaveSweep(c Command, staying map[string]*Summary) (had bool) {
 		}
 		if b := l.run(name); b != nil {
 			b.Sweeps, had = slices.DeleteFunc(slices.Clone(b.Sweeps), isDeleted), true
+			l.tellSweep(b, c.Delete.Sweep)
 			if !b.wantedBySweep() {
 				l.stopComputing(b, c)
 			}

@@ -15,6 +15,9 @@ import (
 // clockSlack is how far ahead of the journal's clock a date may be and still count as past, as a local date can.
 const clockSlack = 24 * time.Hour
 
+// IsAhead reports whether a date has surely not come yet at some time of the journal's clock.
+func IsAhead(date, now time.Time) bool { return date.After(now.Add(clockSlack)) }
+
 // An Arrival is a population as it entered a run.
 type Arrival struct {
 	Inputs
@@ -45,7 +48,7 @@ func (l *Ledger) Arrivals(name string) (arrivals []Arrival, _ error) {
 // noteTimely follows the entry that gives a run its inputs. It spares Arrivals a population without early evidence.
 func (b *runRecord) noteTimely(c Command) {
 	entry := b.Entries[len(b.Entries)-1]
-	if c.Format > 3 && b.Actual && !b.LastObserved.After(entry.SavedAt.Add(clockSlack)) {
+	if c.Format > 3 && b.Actual && !IsAhead(b.LastObserved, entry.SavedAt) {
 		b.Timely = append(slices.Clip(b.Timely), entry.Seq)
 	}
 }
@@ -53,7 +56,7 @@ func (b *runRecord) noteTimely(c Command) {
 // noteForeseen is the rule up to format 3, which remembered one date for all evidence.
 func (b *runRecord) noteForeseen(now time.Time) {
 	switch {
-	case b.LastObserved.After(now.Add(clockSlack)):
+	case IsAhead(b.LastObserved, now):
 		b.Foreseen = b.LastObserved
 	case b.LastObserved.Before(b.Foreseen):
 		b.Foreseen = time.Time{}
@@ -82,9 +85,8 @@ func (b *runRecord) earlyEvidence(c Command) string {
 // isDrill reports whether a step is recorded ahead of the calendar, where only the order of its own dates tells.
 // Every timely dry run is ahead of it too, so that is a drill's only if the step before it still is.
 func (b *runRecord) isDrill(c Command) bool {
-	horizon := c.At.Add(clockSlack)
 	before := b.savedStep(b.Phases[b.Saved].Step)
-	return c.Step.PerformedAt.After(horizon) && (!c.dryRun || before.PerformedAt.After(horizon))
+	return IsAhead(c.Step.PerformedAt, c.At) && (!c.dryRun || IsAhead(before.PerformedAt, c.At))
 }
 
 // Evidence names one resolver's observation.

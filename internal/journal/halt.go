@@ -23,10 +23,7 @@ const cancelledBy = "it was cancelled by "
 func (l *Ledger) cancel(b *runRecord, c Command) {
 	for _, sweep := range c.CancelSweeps {
 		if c.Format > 2 && slices.Contains(b.Sweeps, sweep) {
-			cancels := map[string]uint64{} // Readers may hold the old map.
-			maps.Copy(cancels, b.Cancels)
-			cancels[sweep] = l.version + 1
-			b.Cancels = cancels
+			l.tellSweep(b, sweep)
 			if c.Format > 3 && !slices.Contains(b.Dormant, sweep) {
 				b.Dormant = append(b.Dormant, sweep)
 			}
@@ -37,6 +34,14 @@ func (l *Ledger) cancel(b *runRecord, c Command) {
 		l.stopComputing(b, c)
 	}
 	l.remember(c, b.Name) // A late repeat must not cancel what was resumed since.
+}
+
+// tellSweep has a sweep's client stop, once the run is marked as changed.
+func (l *Ledger) tellSweep(b *runRecord, sweep string) {
+	cancels := map[string]uint64{} // Readers may hold the old map.
+	maps.Copy(cancels, b.Cancels)
+	cancels[sweep] = l.version + 1
+	b.Cancels = cancels
 }
 
 func (b *runRecord) wantedBySweep() bool {

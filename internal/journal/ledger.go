@@ -147,6 +147,7 @@ func (l *Ledger) decide(c Command) Outcome {
 	}
 	l.wake(c)
 	l.followSeeds(c)
+	l.followForecast(c)
 	if c.Format > 2 {
 		l.remember(c, c.Run) // Also if it changed nothing, since a late copy might.
 	}

@@ -23,8 +23,10 @@ type runRecord struct {
 	Unsettled []unsettled `json:"unsettled,omitempty"`
 	// Dormant names the sweeps that have been cancelled since they last asked for the run.
 	Dormant []string `json:"dormant,omitempty"`
-	// Setbacks holds the dates that a real rollover has left while they were no go, since its last irreversible step.
-	Setbacks []setback `json:"setbacks,omitempty"`
+	// Setbacks holds the phases of a real rollover that were no go on other dates, since its last irreversible step.
+	Setbacks []standing `json:"setbacks,omitempty"`
+	// Echoes lists the entries that only repeat a finding in other words, and so are no news.
+	Echoes []int `json:"echoes,omitempty"`
 	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment.
 	LastDecided []standing `json:"last_decided,omitempty"`
 	// Timely lists the entries that gave a real rollover inputs without evidence from the future.

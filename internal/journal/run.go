@@ -61,7 +61,7 @@ type Run struct {
 	Background bool `json:"background"`
 	// Sweeps names those that a background run is part of.
 	Sweeps []string `json:"sweeps,omitempty"`
-	// Cancels holds the version at which each of them was last cancelled, which tells its client to add no more runs.
+	// Cancels holds the version at which each was last cancelled or deleted, which tells its client to stop.
 	Cancels map[string]uint64 `json:"cancels,omitempty"`
 	// Parent is the run from which this one branched.
 	Parent    string    `json:"parent,omitempty"`

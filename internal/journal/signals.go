@@ -27,11 +27,11 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		return fault.Refusedf("run %s has been amended since the signals were compared with it", b.Name).
 			WithFix("compare them again")
 	}
-	for _, entry := range c.findingEntries() {
+	for _, entry := range b.news(c) {
 		b.append(c.At, entry)
 	}
 	if c.Format > 3 {
-		b.Signals = standingOf(b.Entries)
+		b.Signals = standingOf(b.findings())
 	} else {
 		b.Signals = standingOfFormat3(b.Signals, found)
 	}
@@ -52,16 +52,54 @@ func (c Command) findingEntries() (entries []Entry) {
 	return entries
 }
 
-// standingOf returns what stands of the findings in some entries.
-// One that was saved before its own day is right only in a drill, so it lifts no lag that was not.
-func standingOf(entries []Entry) *report.Signals {
-	var all, timely []report.Signals
-	for _, entry := range entries {
-		if entry.Signals == nil {
-			continue
+// wordedFinding is the entry that has the command's note.
+func (c Command) wordedFinding() Entry {
+	entries := c.findingEntries()
+	return entries[len(entries)-1]
+}
+
+func (e Entry) sameFinding(other Entry) bool {
+	return other.Signals != nil && other.Signals.Equal(*e.Signals)
+}
+
+func (e Entry) sameWordedFinding(other Entry) bool {
+	return e.sameFinding(other) && other.Actor == e.Actor && other.Note == e.Note
+}
+
+func (e Entry) savedEarly() bool { return IsAhead(e.Signals.Day, e.SavedAt) }
+
+// findings returns the entries that count for the standing of the signals.
+func (b *runRecord) findings() (entries []Entry) {
+	for _, entry := range b.Entries {
+		if entry.Signals != nil && !slices.Contains(b.Echoes, entry.Seq) {
+			entries = append(entries, entry)
 		}
+	}
+	return entries
+}
+
+// news returns the entries that a finding needs. A log that has grown repeats its earlier days, which need none.
+func (b *runRecord) news(c Command) []Entry {
+	lastOn := map[int64]Entry{}
+	for _, saved := range b.findings() {
+		lastOn[saved.Signals.Day.Unix()] = saved
+	}
+	entries := c.findingEntries()
+	earlier := slices.DeleteFunc(entries[:len(entries)-1], func(e Entry) bool {
+		saved := lastOn[e.Signals.Day.Unix()]
+		lastOn[e.Signals.Day.Unix()] = e
+		return e.sameFinding(saved) && e.savedEarly() == saved.savedEarly()
+	})
+	return append(earlier, c.wordedFinding())
+}
+
+// standingOf returns what stands of some findings.
+// One that was saved before its own day is right only in a drill, so it lifts no lag that was not.
+func standingOf(findings []Entry) *report.Signals {
+	var all, timely []report.Signals
+	for _, entry := range findings {
 		all = append(all, *entry.Signals)
-		if !entry.Signals.Day.After(entry.SavedAt.Add(clockSlack)) {
+		if !entry.savedEarly() {
 			timely = append(timely, *entry.Signals)
 		}
 	}
@@ -73,11 +111,11 @@ func standingOf(entries []Entry) *report.Signals {
 
 // lagOnDate words a lag that only signals from after a real rollover's step have lifted.
 func (b *runRecord) lagOnDate(c Command) string {
-	later := func(e Entry) bool { return e.Signals == nil || e.Signals.Day.After(c.Step.PerformedAt) }
+	later := func(e Entry) bool { return e.Signals.Day.After(c.Step.PerformedAt) }
 	if c.Format < 4 || !b.Actual || b.Signals.Lags() {
 		return ""
 	}
-	if then := standingOf(slices.DeleteFunc(slices.Clone(b.Entries), later)); then.Lags() {
+	if then := standingOf(slices.DeleteFunc(b.findings(), later)); then.Lags() {
 		return then.String() + ", with better news only from after the step"
 	}
 	return ""
@@ -87,24 +125,18 @@ func (b *runRecord) lagOnDate(c Command) string {
 // A lag that news of its own day has lifted is new again, since of those two the later one counts.
 func (b *runRecord) hasFinding(c Command) bool {
 	entries := c.findingEntries()
-	sameAs := func(e Entry) func(Entry) bool {
-		return func(saved Entry) bool {
-			return saved.Signals != nil && saved.Signals.Equal(*e.Signals) &&
-				saved.Actor == e.Actor && saved.Note == e.Note
-		}
-	}
-	isNew := func(e Entry) bool { return !slices.ContainsFunc(b.Entries, sameAs(e)) }
+	isNew := func(e Entry) bool { return !slices.ContainsFunc(b.Entries, e.sameFinding) }
 	switch current := c.Observe.Of == b.Inputs; {
 	case c.Format < 4:
-		return current && sameAs(entries[0])(b.latest(KindSignals, ""))
-	case slices.ContainsFunc(entries, isNew):
+		return current && entries[0].sameWordedFinding(b.latest(KindSignals, ""))
+	case slices.ContainsFunc(entries, isNew), !slices.ContainsFunc(b.Entries, c.wordedFinding().sameWordedFinding):
 		return false
 	case !current:
 		return true
 	}
-	standing := standingOf(b.Entries)
+	standing := standingOf(b.findings())
 	lifted := func(key string) bool { return !slices.Contains(standing.Lagging, key) }
-	return !slices.ContainsFunc(standingOf(slices.Concat(b.Entries, entries)).Lagging, lifted)
+	return !slices.ContainsFunc(standingOf(append(b.findings(), entries...)).Lagging, lifted)
 }
 
 // standingOfFormat3 is the rule of the commands up to that format, which kept one finding for all keys.

@@ -109,6 +109,7 @@ func (l *Ledger) redate(b *runRecord, c Command) error {
 	}
 	moved := Entry{Kind: KindDate, Step: request.ID, Actor: c.Actor, PerformedAt: request.PerformedAt.UTC()}
 	if !b.next().Irreversible {
+		b.leaveDates(c, *request.Dated)
 		b.changeInputs(c.At, *request.Dated, moved)
 		return nil
 	}

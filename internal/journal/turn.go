@@ -24,8 +24,8 @@ type unsettled struct {
 	// UsersBefore is how many users a real rollover had, if the amendment raised that.
 	UsersBefore *int64 `json:"users_before,omitempty"`
 	// Setbacks were known before it, when the run had the Dates.
-	Setbacks []setback `json:"setbacks,omitempty"`
-	Dates    calendar  `json:"dates,omitempty"`
+	Setbacks []standing `json:"setbacks,omitempty"`
+	Dates    calendar   `json:"dates,omitempty"`
 }
 
 func (u unsettled) matters() bool { return len(u.AtStake)+len(u.Setbacks) > 0 || u.UsersBefore != nil }

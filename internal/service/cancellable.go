@@ -2,13 +2,14 @@ package service
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 )
 
-// Cancellable calls use, and ends its context as soon as somebody cancels a sweep to which it has added a run.
+// Cancellable calls use, and ends its context as soon as somebody cancels or deletes a sweep that it has added to.
 //
 // A sweep lives in its client, and between two of its runs the journal has nothing to halt. So the journal
 // notes a sweep's cancellation in each of its runs, and the client watches one of them.
@@ -22,11 +23,16 @@ func Cancellable(ctx context.Context, s Service, use func(context.Context, Servi
 		return err
 	}
 	for sweep, a := range w.anchors {
-		if run, readErr := s.Run(ctx, a.run.Name); readErr == nil && run.Cancels[sweep] > a.since {
-			// It may have added a run since. If this fails, the cluster only computes that in its spare time.
-			_, _ = s.Cancel(ctx, RunRequest{Run: sweep})
-			return fault.Refusedf("%s was cancelled", sweep).WithFix("repeat the command to take it up again")
+		how := "deleted"
+		if !a.sweepDeleted(ctx, s, sweep) {
+			if run, readErr := s.Run(ctx, a.run.Name); readErr != nil || run.Cancels[sweep] <= a.since {
+				continue
+			}
+			how = "cancelled"
 		}
+		// It may have added a run since. If this fails, the cluster only computes that in its spare time.
+		_, _ = s.Cancel(ctx, RunRequest{Run: sweep})
+		return fault.Refusedf("%s was %s", sweep, how).WithFix("repeat the command to take it up again")
 	}
 	return err
 }
@@ -46,6 +52,14 @@ type anchor struct {
 	run journal.Run
 	// since is the journal's version before the run joined. A late answer may already hold a cancellation.
 	since uint64
+}
+
+// sweepDeleted reports whether the whole sweep is known to have been deleted since the anchor joined it.
+func (a anchor) sweepDeleted(ctx context.Context, s Service, sweep string) bool {
+	deletions, err := s.Deletions(ctx)
+	return err == nil && slices.ContainsFunc(deletions, func(d journal.Deletion) bool {
+		return d.Version > a.since && slices.Contains(d.Sweeps, sweep) && (d.Name == sweep || d.Name == AllSweeps)
+	})
 }
 
 func (w *sweepWatcher) Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
@@ -76,20 +90,35 @@ func (w *sweepWatcher) join(sweep string, add func() (journal.Run, error)) (jour
 	return run, err
 }
 
+// Delete lets the client delete a sweep of its own, and go on.
+func (w *sweepWatcher) Delete(ctx context.Context, request RunRequest) (journal.Run, error) {
+	w.mu.Lock()
+	delete(w.anchors, request.Run)
+	w.mu.Unlock()
+	return w.Service.Delete(ctx, request)
+}
+
 func (w *sweepWatcher) watch(sweep string, a anchor) {
+	ended := w.awaitEnd(sweep, a)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case w.ctx.Err() != nil || w.anchors[sweep].since != a.since:
+	case ended:
+		w.stop()
+	default: // The run alone was deleted or adopted, so the next to join takes its place.
+		delete(w.anchors, sweep)
+	}
+}
+
+// awaitEnd follows an anchor for as long as it is in its sweep, and reports whether that was cancelled or deleted.
+func (w *sweepWatcher) awaitEnd(sweep string, a anchor) bool {
 	for run := a.run; run.Cancels[sweep] <= a.since; {
 		progress, err := w.Watch(w.ctx, a.run.Name, run.Version)
-		if w.ctx.Err() != nil {
-			return
-		}
 		run = progress.Run
-		if err != nil || !run.Background {
-			// It was deleted or adopted, so the next run to join takes its place.
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			delete(w.anchors, sweep)
-			return
+		if err != nil || !run.Background || w.ctx.Err() != nil {
+			return a.sweepDeleted(w.ctx, w.Service, sweep)
 		}
 	}
-	w.stop()
+	return true
 }

@@ -49,6 +49,52 @@ func TestCancelEndsASweepThatIsBetweenTwoRuns(t *testing.T) {
 	}
 }
 
+func TestDeletingASweepEndsItsClient(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The sweep adds these runs, and then its own client or somebody else deletes something.
+		runs      []string
+		deleted   string
+		own, ends bool
+	}{
+		"all its runs are shared":   {runs: []string{"shared"}, deleted: "mine", ends: true},
+		"its first run is its own":  {runs: []string{"first", "shared"}, deleted: "mine", ends: true},
+		"all sweeps":                {runs: []string{"shared"}, deleted: service.AllSweeps, ends: true},
+		"the other sweep":           {runs: []string{"shared"}, deleted: "other"},
+		"only a run":                {runs: []string{"first"}, deleted: "first"},
+		"the client clears up":      {runs: []string{"first"}, deleted: "mine", own: true},
+		"it clears up a shared run": {runs: []string{"shared"}, deleted: "mine", own: true},
+	} {
+		c := servicetest.New()
+		add := func(s service.Service, run, sweep string) {
+			request := shortRehearsal(run)
+			request.Background, request.Sweep = true, sweep
+			must.Have(s.Rehearse(t.Context(), request))
+		}
+		add(c, "shared", "other")
+		err := service.Cancellable(t.Context(), c, func(ctx context.Context, s service.Service) error {
+			for _, run := range test.runs {
+				add(s, run, "mine")
+			}
+			if !test.own {
+				s = c
+			}
+			must.Have(s.Delete(t.Context(), service.RunRequest{Run: test.deleted}))
+			patience := 50 * time.Millisecond
+			if test.ends {
+				patience = 10 * time.Second
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(patience):
+			}
+			return ctx.Err()
+		})
+		if (err != nil) != test.ends || err != nil && !strings.Contains(err.Error(), "mine was deleted") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 func TestDeleteRemovesTheChunksOfARefusedWriteAndSparesAnUpload(t *testing.T) {
 	c, ctx := servicetest.New(), t.Context()
 	upload := func(run, rows string) (request service.RehearseRequest, held func() bool) {

@@ -56,6 +56,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 // compareResolvers sets a run's saved population beside a later one, which has the given hash.
 // A real rollover's present is its latest date performed or observed. A new mend must not act
 // before it or before the day of any saved signals, and a new install after it is promised.
+// Evidence that came before its own date may yet be taken back, so then only a step shows that an install is past.
 func (l *Local) compareResolvers(
 	ctx context.Context, run journal.Run, saved draft, later *population.Roster, hash string,
 ) (difference population.Difference, promised bool, err error) {
@@ -74,10 +75,20 @@ func (l *Local) compareResolvers(
 	if err != nil {
 		return difference, false, err
 	}
+	var performed int64
 	if run.Saved > 0 {
-		present = max(present, saved.plan.Steps[run.Saved-1].At)
+		performed = saved.plan.Steps[run.Saved-1].At
+		present = max(present, performed)
 	}
 	promised = difference.LastInstall > max(present, 0)
+	drill := run.Saved > 0 && journal.IsAhead(saved.plan.Time(performed), l.store.Now())
+	if !promised && !drill && difference.LastInstall > performed {
+		early, err := l.foreseen(ctx, run)
+		if err != nil {
+			return difference, false, err
+		}
+		promised = early != nil
+	}
 	history, err := l.Journal(ctx, run.Name)
 	if err != nil {
 		return difference, false, err

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -33,27 +34,36 @@ func computing(t *testing.T, c *servicetest.Cluster, call func() error) error {
 	return err
 }
 
-// The clinic installs K2 on day 70, so the one step that is left is a go from then on.
+// The clinic installs K2 on day 70, so the revocation is a go from then on.
 func TestOtherDatesHideNoTurn(t *testing.T) {
 	const clinic = "groups: [{name: clinic, count: 1, users: 4, updates: manual, installs: [{at: 70d, anchors: [K1, K2]}]}]"
-	planFor := func(day int) service.Document {
+	planFor := func(id string, day int) service.Document {
 		const steps = "60d, sign: [K2]}\n  - {id: revoke, at: 80d, revoke: [K1]}"
-		return edited(limitedPlan, fmt.Sprintf("switch, at: %s|revoke, at: %dd, sign: [K2], revoke: [K1]}", steps, day))
+		return edited(limitedPlan, fmt.Sprintf("switch, at: %s|%s, at: %dd, sign: [K2], revoke: [K1]}\n"+
+			"  - {id: after-%s, at: %dd, remove: [K1]}", steps, id, day, id, day+15))
 	}
 	for name, test := range map[string]struct {
 		// The step is planned for some days in turn, and tried on one. Then comes the amendment, and any later plan.
-		planned             []int
-		tried, later, taken int
-		amended, turned     bool
+		// The step after it moves with each plan.
+		planned                 []int
+		tried, later, taken     int
+		tidied, amended, turned bool
+		renamed                 string
 	}{
 		"refused in a dry run":          {planned: []int{80}, tried: 60, amended: true, taken: 60, turned: true},
 		"a day beside that":             {planned: []int{80}, tried: 60, amended: true, taken: 61, turned: true},
 		"postponed and brought back":    {planned: []int{60, 80}, amended: true, later: 60, taken: 60, turned: true},
 		"postponed and done early":      {planned: []int{60, 80}, amended: true, taken: 60, turned: true},
-		"a day beside the plan":         {planned: []int{80}, tried: 60, amended: true, taken: 79},
-		"postponed twice":               {planned: []int{60, 80}, amended: true, later: 90, taken: 90},
+		"nearer to the far plan":        {planned: []int{50, 80}, amended: true, taken: 68, turned: true},
+		"on the planned day":            {planned: []int{80}, tried: 60, amended: true, taken: 80},
+		"postponed and done then":       {planned: []int{60, 80}, amended: true, taken: 80},
+		"never seen to fail":            {planned: []int{80, 90}, amended: true, taken: 79},
 		"postponed, without amendments": {planned: []int{60, 90}, later: 72, taken: 72},
+
+		"tidied":  {planned: []int{80}, tried: 60, tidied: true, amended: true, taken: 60, turned: true},
+		"renamed": {planned: []int{60, 80}, amended: true, later: 60, renamed: "last", taken: 60, turned: true},
 	} {
+		id := "revoke"
 		c, ctx := servicetest.New(), t.Context()
 		amend := func(request service.AmendRequest) {
 			request.Run = "real"
@@ -61,7 +71,7 @@ func TestOtherDatesHideNoTurn(t *testing.T) {
 			c.Compute(t, "real")
 		}
 		revoke := func(day int, reason string) error {
-			step := performed("revoke", day)
+			step := performed(id, day)
 			step.Approval, step.Reason = must.Have(c.Run(ctx, "real")).Approval, reason
 			return computing(t, c, func() error {
 				_, err := c.Step(ctx, step)
@@ -69,21 +79,27 @@ func TestOtherDatesHideNoTurn(t *testing.T) {
 			})
 		}
 		must.Have(c.Rehearse(ctx, service.RehearseRequest{
-			Run: "real", Plan: planFor(test.planned[0]), Population: text(clinic), Actual: true,
+			Run: "real", Plan: planFor(id, test.planned[0]), Population: text(clinic), Actual: true,
 		}))
 		must.Have(c.Step(ctx, performed("publish", 10)))
 		c.Compute(t, "real")
 		for _, day := range test.planned[1:] {
-			amend(service.AmendRequest{Plan: planFor(day)})
+			amend(service.AmendRequest{Plan: planFor(id, day)})
 		}
 		if test.tried > 0 && revoke(test.tried, "") == nil {
 			t.Fatalf("%s: the step is a go before the install", name)
+		}
+		for _, run := range must.Have(c.Runs(ctx)) {
+			if test.tidied && run.Parent == "real" {
+				must.Have(c.Delete(ctx, service.RunRequest{Run: run.Name}))
+			}
 		}
 		if test.amended {
 			amend(service.AmendRequest{Population: edited(clinic, "manual|automatic")})
 		}
 		if test.later > 0 {
-			amend(service.AmendRequest{Plan: planFor(test.later)})
+			id = cmp.Or(test.renamed, id)
+			amend(service.AmendRequest{Plan: planFor(id, test.later)})
 		}
 		if err := revoke(test.taken, ""); strings.Contains(fmt.Sprint(err), "an amendment") != test.turned ||
 			(err != nil) != test.turned {

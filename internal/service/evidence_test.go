@@ -54,12 +54,15 @@ func TestEarlyEvidenceNeedsAReasonExceptInADrill(t *testing.T) {
 
 func TestOnlySignalsThatWereSeenBeforeTheStepLiftALag(t *testing.T) {
 	for name, c := range map[string]struct {
-		day, entered int
-		lifts        bool
+		day, entered  int
+		oneLog, lifts bool
 	}{
-		"timely":             {day: 75, entered: 76, lifts: true},
-		"ahead of its day":   {day: 75, entered: 71},
-		"after the ceremony": {day: 82, entered: 83},
+		"timely":                     {day: 75, entered: 76, lifts: true},
+		"ahead of its day":           {day: 75, entered: 71},
+		"after the ceremony":         {day: 82, entered: 83},
+		"timely, in one log":         {day: 75, entered: 76, oneLog: true, lifts: true},
+		"ahead of its day, in one":   {day: 75, entered: 71, oneLog: true},
+		"after the ceremony, in one": {day: 82, entered: 83, oneLog: true},
 	} {
 		cluster, today := servicetest.New(), 70
 		cluster.Store.Now = func() time.Time { return planDay(today) }
@@ -68,12 +71,60 @@ func TestOnlySignalsThatWereSeenBeforeTheStepLiftALag(t *testing.T) {
 		}))
 		must.Have(cluster.Step(t.Context(), performed("publish", 10)))
 		must.Have(cluster.Step(t.Context(), performed("switch", 60)))
-		must.Have(saveFinding(t, cluster, finding(70, 100, "K2")))
+		lag, news := finding(70, 100, "K2"), finding(c.day, 100)
+		if c.oneLog {
+			news = *report.Summarize([]report.Signals{lag, news})
+		} else {
+			must.Have(saveFinding(t, cluster, lag))
+		}
 		today = c.entered
-		must.Have(saveFinding(t, cluster, finding(c.day, 100)))
+		must.Have(saveFinding(t, cluster, news))
 		err := revokeWithoutReason(t, cluster)
 		if (err == nil) != c.lifts || err != nil && !strings.Contains(err.Error(), causeLag) {
 			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAGrowingLogSavesEachDayOnce(t *testing.T) {
+	c := realRollover(t, soundClinic, 2)
+	before := len(must.Have(c.Journal(t.Context(), "real")).Entries)
+	var days []report.Signals
+	for day := range 4 {
+		days = append(days, finding(70+day, 100, "K2"))
+		for range 2 {
+			must.Have(saveFinding(t, c, *report.Summarize(days)))
+		}
+	}
+	if added := len(must.Have(c.Journal(t.Context(), "real")).Entries) - before; added != len(days) {
+		t.Errorf("%d days have %d entries", len(days), added)
+	}
+}
+
+func TestMisdatedEvidenceHidesNoPromise(t *testing.T) {
+	const header = "id,users,learned,observed_at,installs\n"
+	for name, c := range map[string]struct {
+		// The evidence of day 75 is entered on one day, and an install of day 70 on another.
+		entered, added int
+		promised       bool
+	}{
+		"timely":                    {entered: 76, added: 76},
+		"a drill":                   {entered: 0, added: 0},
+		"still ahead":               {entered: 65, added: 71, promised: true},
+		"ahead when it was entered": {entered: 65, added: 76, promised: true},
+	} {
+		cluster, today := servicetest.New(), c.entered
+		cluster.Store.Now = func() time.Time { return planDay(today) }
+		rows := header + "host,10,K1 K2,75d,\n"
+		must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
+			Run: "real", Plan: text(limitedPlan), Actual: true, Population: inventory(rows),
+		}))
+		must.Have(cluster.Step(t.Context(), performed("publish", 10)))
+		today = c.added
+		rows += "bank,10,,,at 70d anchors K1 K2\n"
+		run := must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Population: inventory(rows)}))
+		if run.PromisedInstalls != c.promised {
+			t.Errorf("%s: promised is %v", name, run.PromisedInstalls)
 		}
 	}
 }

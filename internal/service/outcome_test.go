@@ -33,9 +33,14 @@ func atTheGate(t *testing.T, c *servicetest.Cluster) journal.Run {
 func TestOfTwoWordingsOfARealStepOneIsRefused(t *testing.T) {
 	for name, second := range map[string]struct {
 		actual       bool
+		hour         int // The step is planned for midnight.
 		note, reason string
 		want         fault.Kind
 	}{
+		"another note, late":   {actual: true, hour: 9, note: "Bob was there", want: fault.Refused},
+		"another reason, late": {actual: true, hour: 9, note: "Ann was there", reason: "it was late", want: fault.Refused},
+		"the same words, late": {actual: true, hour: 9, note: "Ann was there"},
+
 		"another note":   {actual: true, note: "Bob was there", want: fault.Refused},
 		"another reason": {actual: true, note: "Ann was there", reason: "it was late", want: fault.Refused},
 		"the same words": {actual: true, note: "Ann was there"},
@@ -50,7 +55,7 @@ func TestOfTwoWordingsOfARealStepOneIsRefused(t *testing.T) {
 		ctx := atOnce(t, c)
 		step := service.StepRequest{
 			Run: "r", Step: "publish", Note: "Ann was there", RequestID: "ann",
-			PerformedAt: time.Date(2027, 4, 11, 0, 0, 0, 0, time.UTC),
+			PerformedAt: time.Date(2027, 4, 11, second.hour, 0, 0, 0, time.UTC),
 		}
 		saved := must.Have(c.Step(ctx, step))
 		step.Note, step.Reason = second.note, second.reason
@@ -241,7 +246,31 @@ func TestARealRolloverLosesNoNoteOfAnEqualAmendment(t *testing.T) {
 		t.Error("the second note is not kept")
 	}
 	amendResolvers(t, c, text(soundClinic))
-	if must.Have(amend(together, "north")).Population == second.Population {
-		t.Error("a late copy undid a later amendment")
+	for _, note := range []string{"north", "west", ""} {
+		if must.Have(amend(together, note)).Population == second.Population {
+			t.Errorf("a late copy with the note %q undid a later amendment", note)
+		}
 	}
+	if entries := must.Have(c.Journal(t.Context(), "real")).Entries; entries[len(entries)-1].Note != "west" {
+		t.Error("the late copy's note is not kept")
+	}
+}
+
+func TestALateCopyOfAFindingLiftsNoLaterLag(t *testing.T) {
+	c := realRollover(t, soundClinic, 2)
+	late := atOnce(t, c)
+	good := service.SignalsRequest{
+		Run: "real", Inputs: must.Have(saveFinding(t, c, finding(70, 100))).Inputs, Signals: finding(70, 100),
+		Note: "first try",
+	}
+	must.Have(saveFinding(t, c, finding(70, 100, "K2")))
+	head := must.Have(c.SaveSignals(late, good)).Head
+	if entries := must.Have(c.Journal(t.Context(), "real")).Entries; entries[len(entries)-1].Note != good.Note {
+		t.Error("the late copy's note is not kept")
+	}
+	if must.Have(c.SaveSignals(t.Context(), good)).Head != head {
+		t.Error("its repeat saved something")
+	}
+	must.Have(saveFinding(t, c, finding(65, 100))) // The standing is worked out anew.
+	wantKind(t, revokeWithoutReason(t, c), fault.Refused, causeLag)
 }

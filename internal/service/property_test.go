@@ -46,8 +46,12 @@ type keeper struct {
 	findings     []report.Signals
 	// doubted has the phases that were no go when an amendment came that is not exempt.
 	doubted map[string]bool
-	// These two hold since the last irreversible step.
+	// failed has the phases that were no go when they last had a report, as of the last amendment.
+	failed map[string]bool
+	// The rest hold since the last irreversible step.
 	turned, promised bool
+	// setbacks were no go on dates that the run has left. Those in answered came before an amendment that counts.
+	setbacks, answered []string
 }
 
 // A look is one row of evidence, and the day on which it was entered.
@@ -97,7 +101,20 @@ func (k *keeper) change(counts bool, write func() (journal.Run, error)) {
 	if err != nil {
 		k.Fatalf("%v\n%s", err, strings.Join(k.diary, "\n"))
 	}
+	if counts {
+		k.answered = slices.Clone(k.setbacks)
+	}
+	moved := !slices.EqualFunc(before.Phases, after.Phases, func(a, b journal.Phase) bool { return a.From.Equal(b.From) })
 	for i, phase := range before.Phases {
+		if decision := before.DecisionOf(i); decision != "" {
+			k.failed[phase.Step] = decision != report.Go
+		}
+		if moved && i >= before.Saved && k.failed[phase.Step] {
+			k.setbacks = append(k.setbacks, phase.Step)
+		}
+		if moved && slices.Contains(k.answered, phase.Step) {
+			k.doubted[phase.Step] = true
+		}
 		if counts && after.Phases[i].Key != phase.Key && before.DecisionOf(i) != report.Go {
 			k.doubted[phase.Step] = true
 		}
@@ -130,7 +147,7 @@ func (k *keeper) add() {
 	row := fmt.Sprintf("id,users,updates,anchors,observed_at,installs\n%s,0,manual,K1 K2,%dd,", l.id, l.date)
 	if k.random.IntN(2) == 0 {
 		row += fmt.Sprintf("at %dd anchors K1 K2", install)
-		k.promised = k.promised || install > present
+		k.promised = k.promised || install > present || k.hasEarlyEvidence()
 	}
 	k.note("%q is added", row)
 	k.amend(true, service.AmendRequest{Update: text(row)})
@@ -273,6 +290,7 @@ func (k *keeper) step(seen map[string]int) {
 	}
 	if irreversible {
 		k.turned, k.promised = false, false
+		k.setbacks, k.answered = nil, nil
 	}
 	k.saved++
 }
@@ -282,7 +300,7 @@ func TestTheGateAsksForAReasonJustWhereTheManualDoes(t *testing.T) {
 	for seed := range *rollovers {
 		k := &keeper{
 			T: t, Cluster: servicetest.New(), random: rand.New(rand.NewPCG(seed, 0)),
-			dates: []int{20, 70, 110, 190}, limit: 10, doubted: map[string]bool{},
+			dates: []int{20, 70, 110, 190}, limit: 10, doubted: map[string]bool{}, failed: map[string]bool{},
 		}
 		k.note("seed %d", seed)
 		k.Store.Now = func() time.Time { return planDay(k.today) }

@@ -8,6 +8,8 @@ Found by: the review of d138f83, and for amendments a tester (clients).
 
 **Fix.** The same finding in other words is a write of its own. In a real rollover, an equal amendment in other words gets an entry without changes. The first version refused it if it was sent at the same time, and the fault test's `TestBooks` caught that as a refusal without a reason. Putting the note into the write's intent was rejected: the repeat of a request from before an upgrade would no longer have been recognised.
 
-**Test.** `TestEachWordingOfAFindingIsSavedOnce`, `TestARealRolloverLosesNoNoteOfAnEqualAmendment`.
+A tester of the fix found that a late copy with other words than its repeat was carried out anew. It undid a later correction, or lifted a later lag, and so gave a false go. Such a copy now adds an entry with its words and does nothing else. The entry of a finding does not count as news.
+
+**Test.** `TestALateCopyOfAFindingLiftsNoLaterLag`, `TestEachWordingOfAFindingIsSavedOnce`, `TestARealRolloverLosesNoNoteOfAnEqualAmendment`.
 
 **Cost.** Log format 4. Repeating `rehearse` with another note still keeps only the first.

@@ -8,6 +8,8 @@ Found by: testers (clients, operator).
 
 **Fix.** A run is a command's own only if it is part of a sweep, is a seed's, or has the name that a back-out or a forecast gives. A run of two sweeps only leaves the one that is deleted, and goes on until all are cancelled. The first version let it go on even then, which the tester found too.
 
-**Test.** `TestARunThatOnlyGivesWayIsNobodysScratch`, `TestARunOfTwoSweepsStaysUntilBothAreDeleted`, `TestARunOfTwoSweepsStopsOnceNeitherWantsIt`.
+A tester of the fix found that a deleted sweep's command went on to its end if all its runs were shared, since it only ever learned of a deletion by missing a run. A run that leaves a sweep now tells its client, as for a cancellation. If the run that the client watches is deleted, it looks whether the whole sweep was.
+
+**Test.** `TestDeletingASweepEndsItsClient`, `TestARunThatOnlyGivesWayIsNobodysScratch`, `TestARunOfTwoSweepsStaysUntilBothAreDeleted`, `TestARunOfTwoSweepsStopsOnceNeitherWantsIt`.
 
 **Cost.** Log format 4. A background run without a sweep is now listed.

@@ -6,8 +6,10 @@ Found by: a tester (core).
 
 **Cause.** An amendment was judged only on the dates that the run had at that moment, and those were a go.
 
-**Fix.** An amendment also notes the dates that were seen to be no go. Their phases are at stake once the run's dates are nearer to those than to the ones it had. Putting them at stake for any other date would ask for a reason whenever a postponed ceremony is an hour late. Rehearsing the inputs from before the amendment on the real date would be exact for dates, but would leave out the evidence that came since.
+**Fix.** A real rollover remembers the phases that were seen to be no go on other dates, and a forecast's branch tells it so with each seal. For a later amendment they are at stake on any calendar but the one that the run had then. Rehearsing the inputs from before the amendment on the real date would be exact for dates, but would leave out the evidence that came since.
 
-**Test.** `TestOtherDatesHideNoTurn`.
+The first version put them at stake only once the run's dates were nearer to the bad ones, to spare a postponed ceremony that is an hour late. A tester of the fix found three ways around it: postponing the next step too, which outweighed the one that came back; renaming the step; and deleting the branch, which alone held the no-go. So nothing measures nearness any more.
 
-**Cost.** Log format 4. An amendment that comes before anybody has seen the no-go is no turn, as on the planned dates.
+**Test.** `TestOtherDatesHideNoTurn`. Two of its stories that needed no reason, a day beside the plan and a second postponement, now need one. `TestTheGateAsksForAReasonJustWhereTheManualDoes` knows the rule too.
+
+**Cost.** Log format 4. After a no-go on other dates and any amendment that is not exempt, a step that is off its planned time needs a reason. An amendment that comes before anybody has seen the no-go is no turn, as on the planned dates.

@@ -46,7 +46,7 @@ func (c *Comparison) standing() *report.Signals {
 		}
 		findings = append(findings, found)
 	}
-	return report.Standing(findings)
+	return report.Summarize(findings)
 }
 
 // Parts reports whether any key's share parts from the forecast.
