@@ -42,6 +42,23 @@ func answerBytes(ask func(*http.Request) ([]byte, error)) wire.Handler {
 	}
 }
 
+// answerBlobs makes a handler of a function whose results are sent as joinBlobs would have them, without the copy.
+func answerBlobs(ask func(*http.Request) ([][]byte, error)) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		blobs, err := ask(r)
+		if err != nil {
+			return err
+		}
+		const atOnce = 32
+		for some := range slices.Chunk(blobs, atOnce) {
+			if err := wire.WriteBytes(w, joinBlobs(some)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
 // joinBlobs writes each blob after its length as a varint.
 func joinBlobs(blobs [][]byte) []byte {
 	size := 0

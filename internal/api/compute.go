@@ -27,12 +27,9 @@ func MountCompute(mux *wire.Mux, compute service.Compute) {
 	mux.Handle("GET /internal/compute/progress/{run}", replicas, answer(func(r *http.Request) (float64, error) {
 		return compute.Progress(r.Context(), r.PathValue("run"))
 	}))
-	joinedBlocks := func(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([]byte, error) {
-		blocks, err := compute.Blocks(ctx, inputs, phase, digest)
-		return joinBlobs(blocks), err
-	}
-	mux.Handle("POST /internal/compute/blocks", replicas, answerPhase(joinedBlocks))
-	mux.Handle("POST /internal/compute/cutoffs", replicas, answerPhase(compute.Shares))
+	mux.Handle("POST /internal/compute/blocks", replicas,
+		newLine(32, blocksBytes).inTurn(answerBlobs(aboutPhase(compute.Blocks))))
+	mux.Handle("POST /internal/compute/cutoffs", replicas, answerBytes(aboutPhase(compute.Shares)))
 	mux.Handle("POST /internal/compute/discard", replicas.Limit(maxRequestBytes),
 		answer(func(r *http.Request) (keys hashList, err error) {
 			err = wire.ReadJSON(r, &keys)
@@ -43,16 +40,16 @@ func MountCompute(mux *wire.Mux, compute service.Compute) {
 		}))
 }
 
-func answerPhase(
-	ask func(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error),
-) wire.Handler {
-	return answerBytes(func(r *http.Request) ([]byte, error) {
+func aboutPhase[T any](
+	ask func(ctx context.Context, inputs journal.Inputs, phase int, hash string) (T, error),
+) func(*http.Request) (T, error) {
+	return func(r *http.Request) (none T, _ error) {
 		var request phaseRequest
 		if err := wire.ReadJSON(r, &request); err != nil {
-			return nil, err
+			return none, err
 		}
 		return ask(r.Context(), request.Inputs, request.Phase, request.Hash)
-	})
+	}
 }
 
 // A ComputeClient is a replica's way to the coordinators. It implements service.Compute.

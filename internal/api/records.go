@@ -23,9 +23,16 @@ var contentTypes = map[export.Format]string{
 type recordRoutes struct{ service service.Service }
 
 func (rr recordRoutes) mount(mux *wire.Mux, readers wire.Rule) {
-	mux.Handle("GET /v1/runs/{run}/verdicts", readers, rr.verdicts)
-	mux.Handle("GET /v1/runs/{run}/owners", readers, answer(rr.owners))
-	mux.Handle("GET /v1/runs/{run}/diff/{other}", readers, answer(rr.diff))
+	const most, bytes = 8, 32 << 20
+	downloads := newLine(most, bytes)
+	studies := downloads
+	if cap(downloads.places) > 1 { // A download may last long, so the others wait behind it only if they must.
+		studies = newLine(most, bytes)
+		downloads.priority-- // One that has begun cannot be repeated.
+	}
+	mux.Handle("GET /v1/runs/{run}/verdicts", readers, downloads.admit(rr.verdicts))
+	mux.Handle("GET /v1/runs/{run}/owners", readers, studies.admit(rr.owners))
+	mux.Handle("GET /v1/runs/{run}/diff/{other}", readers, studies.admit(answer(rr.diff)))
 }
 
 func (rr recordRoutes) open(r *http.Request, wildcard string) (*records.Run, error) {
@@ -60,17 +67,22 @@ func (rr recordRoutes) verdicts(w http.ResponseWriter, r *http.Request) error {
 	return selection.Write(r.Context(), export.NewWriter[export.Verdict](w, format))
 }
 
-func (rr recordRoutes) owners(r *http.Request) (*analysis.Owners, error) {
+func (rr recordRoutes) owners(w http.ResponseWriter, r *http.Request) error {
 	q := readQuery(r)
 	asked := analysis.OwnersQuery{Phase: q.text("phase"), Lasting: q.flag("lasting"), Examples: q.examples()}
 	if err := q.err(); err != nil {
-		return nil, err
+		return err
 	}
 	run, err := rr.open(r, "run")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return analysis.FindOwners(r.Context(), run, asked)
+	ranking, err := analysis.FindOwners(r.Context(), run, asked)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", contentTypes[export.JSON])
+	return ranking.WriteJSON(w, "")
 }
 
 func (rr recordRoutes) diff(r *http.Request) (*analysis.Diff, error) {

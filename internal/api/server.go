@@ -19,6 +19,9 @@ import (
 // maxRequestBytes bounds a request that carries a plan, a population or blobs.
 const maxRequestBytes = 32 << 20
 
+// blocksBytes is about what a node holds to pass on the verdict blocks of one phase.
+const blocksBytes = 16 << 20
+
 // These wrap lists, so that every JSON body is an object.
 type (
 	runList struct {
@@ -41,6 +44,7 @@ type readiness struct {
 func Mount(mux *wire.Mux, s service.Service) {
 	readers := wire.Allow(pki.Operator, pki.Viewer)
 	mountReads(mux, readers, s)
+	mountLargeReads(mux, readers, s)
 	recordRoutes{s}.mount(mux, readers)
 	mountWrites(mux, wire.Allow(pki.Operator).Limit(maxRequestBytes), s)
 }
@@ -73,17 +77,6 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		}
 		return s.Watch(r.Context(), r.PathValue("run"), after)
 	}))
-	handle(mux, "GET /v1/runs/{run}/blocks", readers, answerBytes(func(r *http.Request) ([]byte, error) {
-		blocks, err := s.Blocks(r.Context(), r.PathValue("run"), r.FormValue("phase"), r.FormValue("digest"))
-		return joinBlobs(blocks), err
-	}), "phase", "digest")
-	handle(mux, "GET /v1/runs/{run}/cutoffs", readers, answerBytes(func(r *http.Request) ([]byte, error) {
-		shares, err := s.Shares(r.Context(), r.PathValue("run"))
-		return joinBlobs(shares), err
-	}))
-	handle(mux, "GET /v1/runs/{run}/explain", readers, answer(func(r *http.Request) (*engine.Story, error) {
-		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))
-	}), "resolver")
 	handle(mux, "GET /v1/reports/{hash}", readers, answer(func(r *http.Request) (report.Phase, error) {
 		// Reports are cached, and its run may have been deleted.
 		if _, err := s.Blob(r.Context(), r.PathValue("hash")); err != nil {
@@ -91,9 +84,25 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		}
 		return s.SealedReport(r.Context(), r.PathValue("hash"))
 	}))
-	handle(mux, "GET /v1/blobs/{hash}", readers, answerBytes(func(r *http.Request) ([]byte, error) {
-		return s.Blob(r.Context(), r.PathValue("hash"))
-	}))
+}
+
+func mountLargeReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
+	blocks := answerBlobs(func(r *http.Request) ([][]byte, error) {
+		return s.Blocks(r.Context(), r.PathValue("run"), r.FormValue("phase"), r.FormValue("digest"))
+	})
+	handle(mux, "GET /v1/runs/{run}/blocks", readers, newLine(32, blocksBytes).admit(blocks), "phase", "digest")
+	shares := answerBytes(func(r *http.Request) ([]byte, error) {
+		shares, err := s.Shares(r.Context(), r.PathValue("run"))
+		return joinBlobs(shares), err
+	})
+	story := answer(func(r *http.Request) (*engine.Story, error) {
+		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))
+	})
+	replays := newLine(16, 16<<20)
+	handle(mux, "GET /v1/runs/{run}/cutoffs", readers, replays.admit(shares))
+	handle(mux, "GET /v1/runs/{run}/explain", readers, replays.admit(story), "resolver")
+	blob := answerBytes(func(r *http.Request) ([]byte, error) { return s.Blob(r.Context(), r.PathValue("hash")) })
+	handle(mux, "GET /v1/blobs/{hash}", readers, newLine(64, 1<<20).admit(blob))
 }
 
 // answerRun makes a handler of a question about the run in the path.

@@ -109,8 +109,12 @@ func (a *app) print(document any, view func(*screen)) error {
 
 func (a *app) printJSON(document any) error {
 	a.printed = true
+	const indent = "  "
+	if large, ok := document.(interface{ WriteJSON(io.Writer, string) error }); ok {
+		return large.WriteJSON(a.stdout, indent)
+	}
 	encoder := json.NewEncoder(a.stdout)
-	encoder.SetIndent("", "  ")
+	encoder.SetIndent("", indent)
 	return encoder.Encode(document)
 }
 

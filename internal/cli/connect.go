@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
@@ -68,7 +69,7 @@ func (a *app) withRecords(cmd *cobra.Command, name string, use func(context.Cont
 		if err != nil {
 			return err
 		}
-		return use(ctx, run)
+		return memory.Read(ctx, func(ctx context.Context) error { return use(ctx, run) })
 	})
 }
 

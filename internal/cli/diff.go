@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/export"
@@ -45,7 +46,9 @@ then keeps its restarts and outages, and each change is the effect of the inputs
 				if err != nil {
 					return err
 				}
-				return a.diff(ctx, before, after, query, out)
+				return memory.Read(ctx, func(ctx context.Context) error {
+					return a.diff(ctx, before, after, query, out)
+				})
 			})
 		},
 	}
@@ -99,9 +102,7 @@ func becomesGo(p *analysis.PhaseDiff) bool {
 // streamJSON prints one object: first a list that may not fit in memory, and then the fields of rest.
 func (a *app) streamJSON(name string, list func(io.Writer, export.Format) error, rest any) error {
 	return a.writeTable(tableOutput{}, func(w io.Writer, format export.Format) error {
-		if _, err := fmt.Fprintf(w, "{%q: ", name); err != nil {
-			return err
-		}
+		w = &prefixWriter{w, fmt.Appendf(nil, "{%q: ", name)}
 		if err := list(w, format); err != nil {
 			return err
 		}

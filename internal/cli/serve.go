@@ -37,10 +37,11 @@ func (a *app) serveCommand() *cobra.Command {
 
 // serveOptions are the flags of the serve commands.
 type serveOptions struct {
-	listen, name, turns string
-	threads             int
-	diskMiB             int64
-	level               slog.Level
+	listen, name    string
+	turns, portions string
+	threads         int
+	diskMiB         int64
+	level           slog.Level
 }
 
 func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
@@ -71,6 +72,8 @@ func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 	flags.StringVar(&options.name, "name", "", "the worker's own `NAME` (default: from the host name and data folder)")
 	flags.StringVar(&options.turns, "turns", "",
 		"take turns with the workers that share this `FILE`, which \"up\" makes")
+	flags.StringVar(&options.portions, "portions", "",
+		"lend and borrow memory among the workers that share this `FILE`, which \"up\" makes")
 	flags.IntVar(&options.threads, "threads", 0, "compute on this many threads (default: one for each core)")
 	flags.Int64Var(&options.diskMiB, "disk-mib", 0, "keep at most this many MiB of verdict blocks (default 1024)")
 	return cmd
@@ -99,6 +102,12 @@ func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, 
 		cfg.Turns, err = turns.Open(options.turns)
 		if err != nil {
 			return cfg, fault.BadInputf("--turns: %w", err)
+		}
+	}
+	if options.portions != "" {
+		cfg.Portions, err = turns.Open(options.portions)
+		if err != nil {
+			return cfg, fault.BadInputf("--portions: %w", err)
 		}
 	}
 	cfg.Threads, cfg.DiskBudget = options.threads, options.diskMiB<<20

@@ -19,7 +19,7 @@ import (
 )
 
 // patience is how long to wait for a report that the command can do without, once it has stopped advancing.
-// Embedded, it cannot be waiting for a machine that is down, and nobody would compute it afterwards.
+// Embedded, it waits as long as for any other, since nobody would compute it afterwards.
 func patience(ctx context.Context) time.Duration {
 	if embedded.Hosting(ctx) {
 		return 0
@@ -31,7 +31,7 @@ func patience(ctx context.Context) time.Duration {
 const noteEvery = 10 * time.Second
 
 // await waits for a run's reports behind a progress bar. It gives up once they have
-// not advanced for limit. If that is zero it only says so, and waits for as long as it takes.
+// not advanced for limit. If that is zero it first only says so, and then waits as long as [service.Wait] allows.
 func (a *app) await(
 	ctx context.Context, svc service.Service, run journal.Run, limit time.Duration,
 ) (journal.Run, error) {

@@ -102,7 +102,8 @@ func (l *Local) sealedUnder(ctx context.Context, run journal.Run, phase int, dig
 		return journal.Inputs{}, err
 	}
 	for _, entry := range slices.Backward(history.Entries) {
-		if entry.Kind == journal.KindReport && entry.Step == step && entry.Seal.Digest == digest {
+		sealed := entry.Kind == journal.KindReport || entry.Kind == journal.KindForecast
+		if sealed && entry.Step == step && entry.Seal.Digest == digest {
 			return entry.Inputs, nil
 		}
 	}

@@ -287,3 +287,15 @@ func TestInventoryIsUploadedOnceAndBeforeItsRun(t *testing.T) {
 		t.Errorf("registered %d resolvers and %d users", run.Resolvers, run.Users)
 	}
 }
+
+func TestASupersededForecastStaysReadable(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	actual := request("r", servicetest.Plan, "")
+	actual.Actual = true
+	must.Have(c.Rehearse(ctx, actual))
+	old := c.Compute(t, "r").Phases[2].Forecast
+	must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Update: text("id,users\nnew,1\n")}))
+	if blocks, err := c.Blocks(ctx, "r", "switch", old.Digest); err != nil || len(blocks) == 0 {
+		t.Errorf("got %d blocks: %v", len(blocks), err)
+	}
+}

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memo"
 )
 
@@ -38,10 +40,15 @@ var (
 // Jobs line up by urgency and then by age. The first is never interrupted for another's sake, so it
 // always comes to an end, and jobs that fit one by one take turns. A nil Guard never interrupts.
 type Guard struct {
-	budget int64
+	budget atomic.Int64
 	// inUse returns the bytes that the last collection found, or a new one.
-	inUse  func(collect bool) int64
-	caches *memo.Pool
+	inUse func(collect bool) int64
+	// allocated returns the bytes in use now, garbage included, and expected is what Allocate is about to add.
+	allocated func() int64
+	expected  atomic.Int64
+	caches    *memo.Pool
+	// senior, unless nil, is another guard of the process. While that has work, this leaves it room to act first.
+	senior *Guard
 
 	mu       sync.Mutex
 	line     []*call       // by urgency and then by age
@@ -74,14 +81,33 @@ type try struct {
 
 // NewGuard returns a guard that watches the whole process.
 func NewGuard(budget int64) *Guard {
-	return &Guard{budget: budget, inUse: liveHeap, caches: memo.Shared, moved: make(chan struct{})}
+	g := &Guard{
+		inUse: liveHeap, caches: memo.Shared, moved: make(chan struct{}),
+		allocated: func() int64 { return measure("/memory/classes/heap/objects:bytes") },
+	}
+	g.budget.Store(budget)
+	return g
+}
+
+// Budget returns the bytes that the process may use.
+func (g *Guard) Budget() int64 { return g.budget.Load() }
+
+// Resize gives the process another budget, and hands what it does not use back to the system.
+func (g *Guard) Resize(budget int64) {
+	g.budget.Store(budget)
+	debug.SetMemoryLimit(budget)
+	debug.FreeOSMemory()
 }
 
 func liveHeap(collect bool) int64 {
 	if collect {
 		runtime.GC()
 	}
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	return measure("/gc/heap/live:bytes")
+}
+
+func measure(metric string) int64 {
+	sample := []metrics.Sample{{Name: metric}}
 	metrics.Read(sample)
 	return int64(sample[0].Value.Uint64())
 }
@@ -94,7 +120,7 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 	c := g.enter(job)
 	defer g.leave(c)
 	for {
-		trying, interrupt := context.WithCancelCause(ctx)
+		trying, interrupt := context.WithCancelCause(context.WithValue(ctx, guardKey{}, g))
 		t := &try{threads: threads, interrupt: interrupt, ended: make(chan struct{})}
 		g.setTry(c, t)
 		err := work(trying, threads)
@@ -105,7 +131,7 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 		case err == nil || !errors.Is(context.Cause(trying), ErrInterrupted):
 			return err
 		case t.blamed && threads == 1:
-			return fmt.Errorf("%w of %d MiB, which GOMEMLIMIT sets", ErrTooLarge, g.budget>>20)
+			return fault.Refusedf("%w of %d MiB, which GOMEMLIMIT sets", ErrTooLarge, g.Budget()>>20)
 		case t.blamed:
 			threads = max(threads/4, 1)
 		}
@@ -164,16 +190,29 @@ func (g *Guard) awaitFront(ctx context.Context, c *call) error {
 	return ctx.Err()
 }
 
-// watch leaves a fifth of the budget for garbage, or the collector would never rest.
+// over leaves a fifth of the budget for garbage, or the collector would never rest.
+func (g *Guard) over(collect bool) bool {
+	most := g.Budget() / 5 * 4
+	if g.senior != nil && g.senior.hasWork() {
+		most = g.Budget()
+	}
+	return g.inUse(collect)+g.expected.Load() > most
+}
+
+func (g *Guard) hasWork() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.line) > 0
+}
+
 func (g *Guard) watch() {
-	over := func(collect bool) bool { return g.inUse(collect) > g.budget/5*4 }
 	for g.needed() {
 		time.Sleep(lookEvery)
-		if !over(false) || !g.canInterrupt() || !over(true) {
+		if !g.over(false) || !g.canInterrupt() || !g.over(true) {
 			continue
 		}
 		g.caches.Empty()
-		if !over(true) {
+		if !g.over(true) {
 			continue
 		}
 		for _, t := range g.interruptLast() {

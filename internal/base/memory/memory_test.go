@@ -127,3 +127,21 @@ func TestContainerLimitIsTheLeastOnTheWayUp(t *testing.T) {
 		}
 	}
 }
+
+func TestALargePieceIsNotAllocatedWithoutRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine()
+		m.allocated = func() int64 { return m.inUse(false) }
+		m.used.Store(50)
+		for mebibytes, want := range map[int64]error{20: nil, 70: ErrTooLarge} {
+			allocated := false
+			err := m.Do(t.Context(), Job{}, 1, func(ctx context.Context, _ int) error {
+				return Allocate(ctx, mebibytes<<20, func() { allocated = true })
+			})
+			if !errors.Is(err, want) || allocated != (want == nil) {
+				t.Errorf("%d MiB: allocated %t, %v", mebibytes, allocated, err)
+			}
+		}
+		time.Sleep(time.Second)
+	})
+}

@@ -3,10 +3,17 @@ package parallel
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 )
 
-// maxInFlight bounds the work that InOrder holds in memory on a machine with many cores.
-const maxInFlight = 16
+// InOrder holds at most maxInFlight pieces of work in memory, each of about pieceBytes.
+const maxInFlight, pieceBytes = 16, 2 << 20
+
+// Affordable returns how many pieces of work to have in hand at once, from 1 to most, if each takes so many bytes.
+// Together they get an eighth of the process's memory limit.
+func Affordable(bytes int64, most int) int {
+	return int(max(min(debug.SetMemoryLimit(-1)/8/max(bytes, 1), int64(most)), 1))
+}
 
 // A Commit finishes a piece of work that was prepared on another goroutine.
 type Commit func() error
@@ -15,7 +22,7 @@ type Commit func() error
 // that it returns one at a time and in order. It stops at the first error.
 func InOrder(ctx context.Context, n int, prepare func(i int) (Commit, error)) error {
 	group, running := WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, maxInFlight))
+	group.SetLimit(Affordable(pieceBytes, min(runtime.GOMAXPROCS(0)+1, maxInFlight)))
 	previous := make(chan struct{})
 	close(previous)
 	for i := 0; i < n && running.Err() == nil; i++ {

@@ -70,14 +70,8 @@ func Open(path string) (*Pool, error) {
 // Take waits for a turn, which lasts until release is called.
 func (p *Pool) Take(ctx context.Context) (release func(), err error) {
 	for pause := time.Millisecond; ; pause = min(2*pause, longestPause) {
-		now := time.Now().UnixNano()
-		for i := range p.slots {
-			// A time too far ahead was written before the clock was set back.
-			until := p.slots[i].Load()
-			free := until < now || until > now+2*int64(term)
-			if free && p.slots[i].CompareAndSwap(until, now+int64(term)) {
-				return hold(&p.slots[i], now+int64(term)), nil
-			}
+		if release, taken := p.TryTake(1); taken {
+			return release, nil
 		}
 		if !parallel.Sleep(ctx, pause/2+rand.N(pause)) {
 			return nil, ctx.Err()
@@ -85,18 +79,43 @@ func (p *Pool) Take(ctx context.Context) (release func(), err error) {
 	}
 }
 
-// hold renews a slot until release is called, or another worker has taken it over.
-func hold(slot *atomic.Int64, until int64) (release func()) {
-	held, release := context.WithCancel(context.Background())
-	go func() {
-		for parallel.Sleep(held, term/4) {
-			next := time.Now().Add(term).UnixNano()
-			if !slot.CompareAndSwap(until, next) {
-				return
-			}
-			until = next
+// Len counts the slots.
+func (p *Pool) Len() int { return len(p.slots) }
+
+// TryTake takes so many slots if they are free, and otherwise none.
+func (p *Pool) TryTake(n int) (release func(), taken bool) {
+	now := time.Now().UnixNano()
+	end := now + int64(term)
+	var mine []*atomic.Int64
+	for i := 0; i < len(p.slots) && len(mine) < n; i++ {
+		// A time too far ahead was written before the clock was set back.
+		until := p.slots[i].Load()
+		free := until < now || until > now+2*int64(term)
+		if free && p.slots[i].CompareAndSwap(until, end) {
+			mine = append(mine, &p.slots[i])
 		}
-		slot.CompareAndSwap(until, 0)
-	}()
-	return release
+	}
+	if len(mine) < n {
+		for _, slot := range mine {
+			slot.CompareAndSwap(end, 0)
+		}
+		return nil, false
+	}
+	held, release := context.WithCancel(context.Background())
+	for _, slot := range mine {
+		go hold(held, slot, end)
+	}
+	return release, true
+}
+
+// hold renews a slot until ctx ends, or another worker has taken it over.
+func hold(ctx context.Context, slot *atomic.Int64, until int64) {
+	for parallel.Sleep(ctx, term/4) {
+		next := time.Now().Add(term).UnixNano()
+		if !slot.CompareAndSwap(until, next) {
+			return
+		}
+		until = next
+	}
+	slot.CompareAndSwap(until, 0)
 }

@@ -6,11 +6,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 const (
@@ -41,6 +43,9 @@ type computations struct {
 type job struct {
 	paused atomic.Bool
 	expiry *time.Timer
+	*appetite
+	// prepared finds what a range is still using after the caches have been emptied, which must not be built twice.
+	prepared atomic.Pointer[weak.Pointer[engine.Job]]
 }
 
 // A computation carries out one order for one range.
@@ -49,6 +54,10 @@ type computation struct {
 	progress *link.Progress
 	job      *job
 	stop     context.CancelFunc
+
+	// results are those of the range's first shards, which a try that runs out of memory need not compute again.
+	results [][]byte
+	shards  int
 
 	done   chan struct{}
 	answer link.Answer // set before done is closed, as is err
@@ -97,7 +106,9 @@ func (cs *computations) start(
 	compute func(context.Context, *computation) (link.Answer, error),
 ) *computation {
 	if cs.jobs[assign.Inputs] == nil {
-		cs.jobs[assign.Inputs] = &job{expiry: time.AfterFunc(jobExpiry, func() { cs.release(assign.Inputs) })}
+		cs.jobs[assign.Inputs] = &job{
+			expiry: time.AfterFunc(jobExpiry, func() { cs.release(assign.Inputs) }), appetite: newAppetite(),
+		}
 	}
 	c := &computation{
 		Assign: assign, progress: attempt.Progress(), job: cs.jobs[assign.Inputs], done: make(chan struct{}),
@@ -212,6 +223,15 @@ func (cs *computations) holdings() dispatch.Holdings {
 		}
 	}
 	return held
+}
+
+// forgetAll drops what else the worker keeps for its jobs.
+func (cs *computations) forgetAll() {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for inputs := range cs.jobs {
+		cs.forget(inputs)
+	}
 }
 
 // clear stops every computation.

@@ -39,9 +39,11 @@ type Config struct {
 	// Turns, unless nil, is shared with the other workers of a crowded machine.
 	Turns *turns.Pool
 	// Memory, unless nil, keeps the process within its budget.
-	Memory  *memory.Guard
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Memory *memory.Guard
+	// Portions, unless nil, has a slot for each of the machine's workers, which all have that budget.
+	Portions *turns.Pool
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // Worker serves one coordinator at a time.
@@ -54,6 +56,7 @@ type Worker struct {
 	computations computations
 	memory       *memory.Guard
 	turns        *turns.Pool
+	portions     portions
 	// engaged is set from an order to compute until the end of that rehearsal.
 	engaged atomic.Bool
 	// stranded is what the last heartbeat said of the coordinator.
@@ -77,6 +80,15 @@ func New(config Config) (*Worker, error) {
 		log: log, turns: config.Turns, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
 	}
 	w.computations.forget, w.computations.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
+	if config.Portions != nil {
+		portion := config.Memory.Budget()
+		w.portions.pool, w.portions.resize = config.Portions, func(portions int) {
+			if portions == 1 {
+				w.computations.forgetAll()
+			}
+			config.Memory.Resize(portion * int64(portions))
+		}
+	}
 	w.measure(promauto.With(config.Metrics))
 	return w, nil
 }

@@ -47,8 +47,8 @@ type Config struct {
 	// Threads and DiskBudget, in bytes, are for workers. Zero asks for the default.
 	Threads    int
 	DiskBudget int64
-	// Turns, unless nil, is shared by the workers of a crowded machine.
-	Turns *turns.Pool
+	// Turns, unless nil, is shared by the workers of a crowded machine, and Portions by those of any other.
+	Turns, Portions *turns.Pool
 	// Embedded is set for the nodes inside a command, which compute only what a command is waiting for.
 	Embedded bool
 }

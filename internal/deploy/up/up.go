@@ -36,9 +36,6 @@ const (
 	turnsPerCore = 2
 )
 
-// The workers share the memory budget evenly, but none gets less than leastWorkerMemory.
-const leastWorkerMemory = 512 << 20
-
 // leasePatience is how long to wait for a predecessor that is still stopping.
 const leasePatience = stopGrace + 2*time.Second
 
@@ -121,9 +118,13 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 		}
 		return &child{name: name, role: node.Kind(role), command: append(command, args...), home: lease.Folder}
 	}
+	cores := runtime.GOMAXPROCS(0)
+	budgets := share(memory.Budget(), len(layout.Replicas), len(layout.Coordinators), cfg.Workers, cores)
+	limit := func(role pki.Role) string { return "GOMEMLIMIT=" + strconv.FormatInt(budgets[role], 10) }
 	var children []*child
 	for _, peer := range layout.Peers() {
 		c := newChild(peer.Name, peer.Role, peer.Name)
+		c.env = []string{limit(peer.Role)}
 		var err error
 		c.port, err = lease.Listener(peer.Name).File()
 		if err != nil {
@@ -132,21 +133,23 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 		children = append(children, c)
 	}
 	// Rounding up leaves no core idle when the workers do not divide them.
-	cores := runtime.GOMAXPROCS(0)
 	threads := (cores + cfg.Workers - 1) / max(cfg.Workers, 1)
-	budget := max(memory.Budget()/int64(max(cfg.Workers, 1)), min(memory.Budget(), leastWorkerMemory))
 	shared := []string{"--threads", strconv.Itoa(threads)}
-	if cfg.Workers > crowd*cores {
-		if err := turns.Create(lease.Path("turns"), turnsPerCore*cores); err != nil {
+	if busy := atWork(cfg.Workers, cores); busy > 1 {
+		pool := "portions"
+		if busy < cfg.Workers {
+			pool = "turns"
+		}
+		if err := turns.Create(lease.Path(pool), busy); err != nil {
 			return nil, err
 		}
-		shared = append(shared, "--turns", lease.Path("turns"))
+		shared = append(shared, "--"+pool, lease.Path(pool))
 	}
 	for i := range cfg.Workers {
 		name := folder.NodeName(pki.Worker, i+1)
 		c := newChild(name, pki.Worker, string(pki.Worker), append([]string{"--name", name}, shared...)...)
 		// The spare thread answers the coordinator while the others compute.
-		c.env = []string{"GOMAXPROCS=" + strconv.Itoa(threads+1), "GOMEMLIMIT=" + strconv.FormatInt(budget, 10)}
+		c.env = []string{"GOMAXPROCS=" + strconv.Itoa(threads+1), limit(pki.Worker)}
 		children = append(children, c)
 	}
 	return children, nil

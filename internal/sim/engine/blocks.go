@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/verdictblock"
 	"halvard.example/rollcall/verdict"
 )
@@ -32,7 +31,7 @@ func (j *Job) Block(ctx context.Context, shares []Shares, phase, shard int) ([]b
 	if phase < 0 || phase >= min(len(shares), j.Phases()) {
 		return nil, fmt.Errorf("phase %d has no shares", phase)
 	}
-	scene, err := j.scene(shares[:phase+1])
+	scene, err := j.scene(ctx, shares[:phase+1])
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +39,7 @@ func (j *Job) Block(ctx context.Context, shares []Shares, phase, shard int) ([]b
 	if err != nil {
 		return nil, err
 	}
-	s := shardRecords{job: j, player: fastforward.Player{Scene: scene, Interrupted: ctx.Err}}
+	s := shardRecords{job: j, player: newPlayer(ctx, scene)}
 	if err := s.fill(resolvers, phase, phase+1, func(int) {}); err != nil {
 		return nil, err
 	}

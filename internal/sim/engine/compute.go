@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/overload"
@@ -47,7 +49,7 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 	if positions.From < 0 || positions.From > positions.To || positions.To > j.Shards() {
 		return nil, fmt.Errorf("positions %v are not among the job's %d", positions, j.Shards())
 	}
-	scene, err := j.scene(task.shares)
+	scene, err := j.scene(ctx, task.shares)
 	if err != nil {
 		return nil, err
 	}
@@ -90,16 +92,21 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 
 // scene returns the scene of the phases whose shares are given, or without any that of the census.
 // The last few are kept, and with them their shared caches.
-func (j *Job) scene(shares []Shares) (*fastforward.Scene, error) {
+func (j *Job) scene(ctx context.Context, shares []Shares) (*fastforward.Scene, error) {
 	hash := xxh3.New()
+	const growth = 5 // when they are decoded, with the lists that are outgrown on the way
+	bytes := int64(0)
 	for _, phase := range shares {
+		bytes += growth * int64(len(phase))
 		_, _ = hash.Write(phase) // It cannot fail.
 	}
 	return j.scenes.Get(hash.Sum128(), func() (scene *fastforward.Scene, err error) {
 		scene = &fastforward.Scene{Root: j.root, Shares: j.calendar.Ample, Until: j.root.End, Cache: j.roster.Cache}
 		if len(shares) > 0 {
-			scene.Shares, err = overload.Decode(j.root.Timeline, shares...)
-			if err != nil {
+			full := memory.Allocate(ctx, bytes, func() {
+				scene.Shares, err = overload.Decode(j.root.Timeline, shares...)
+			})
+			if err := cmp.Or(full, err); err != nil {
 				return nil, err
 			}
 			scene.Until = j.root.Phases[len(shares)-1].To

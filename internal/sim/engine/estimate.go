@@ -15,7 +15,7 @@ func (j *Job) Estimate(ctx context.Context, shares []Shares) ([]report.Phase, er
 	if len(shares) != j.Phases() {
 		return nil, fmt.Errorf("there are shares for %d of %d phases", len(shares), j.Phases())
 	}
-	scene, err := j.scene(shares)
+	scene, err := j.scene(ctx, shares)
 	if err != nil {
 		return nil, err
 	}

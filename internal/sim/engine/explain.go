@@ -25,10 +25,11 @@ func (j *Job) Explain(ctx context.Context, shares []Shares, begun int, id string
 	if len(shares) == 0 || len(shares) > j.Phases() {
 		return nil, fault.Unavailablef("no phase of the run is complete yet")
 	}
-	scene, err := j.scene(shares)
+	scene, err := j.scene(ctx, shares)
 	if err != nil {
 		return nil, err
 	}
 	setting := story.Setting{Scene: scene, Roster: j.roster, Phases: len(shares), Begun: begun, Interrupted: ctx.Err}
+	setting.Allocate = newPlayer(ctx, scene).Allocate
 	return story.Tell(setting, index)
 }

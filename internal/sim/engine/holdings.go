@@ -5,7 +5,6 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -26,7 +25,7 @@ type HoldingsVisitor func(i int, drawn *population.Resolver, holdings [][]Holdin
 func (j *Job) Holdings(
 	ctx context.Context, shares []Shares, until int64, visitor func(*population.Shard) HoldingsVisitor,
 ) error {
-	scene, err := j.scene(shares)
+	scene, err := j.scene(ctx, shares)
 	if err != nil {
 		return err
 	}
@@ -37,7 +36,7 @@ func (j *Job) Holdings(
 		}
 		var drawn population.Resolver
 		var holdings [population.MaxCandidates][]Holding
-		player, visit := fastforward.Player{Scene: scene, Interrupted: ctx.Err}, visitor(shard)
+		player, visit := newPlayer(ctx, scene), visitor(shard)
 		for i := 0; i < shard.Len() && ctx.Err() == nil; i++ {
 			shard.Draw(i, &drawn)
 			for k := range drawn.Behaviours {

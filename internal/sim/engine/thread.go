@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/judge"
@@ -23,9 +24,18 @@ type thread struct {
 	failures [][]verdict.Failure
 }
 
+// newPlayer returns a player that stops with ctx, and keeps to the memory budget of the work that ctx belongs to.
+func newPlayer(ctx context.Context, scene *fastforward.Scene) fastforward.Player {
+	return fastforward.Player{
+		Scene: scene, Interrupted: ctx.Err,
+		Allocate: func(bytes int64, allocate func()) error { return memory.Allocate(ctx, bytes, allocate) },
+	}
+}
+
 func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scene, options Options) *thread {
 	t := &thread{shardRecords: shardRecords{job: j}, task: task, keep: options.Keep}
-	t.player = fastforward.Player{Scene: scene, Interrupted: func() error { return options.pause(ctx) }}
+	t.player = newPlayer(ctx, scene)
+	t.player.Interrupted = func() error { return options.pause(ctx) }
 	t.result = Result{hashes: map[int][][32]byte{}}
 	if task.IsCensus() {
 		t.census = overload.NewCensus(j.calendar, &t.result.load)

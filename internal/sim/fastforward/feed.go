@@ -1,6 +1,8 @@
 package fastforward
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/sim/resolver"
 )
 
@@ -21,7 +23,7 @@ type ranges = [resolver.Measures]resolver.Range
 
 // lookAhead fills in the outlooks. A run goes on into a stretch only if joins says that it may.
 func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
-	f.outlooks = make([]outlook, len(f.stretches))
+	f.outlooks = slices.Grow(f.outlooks, len(f.stretches))[:len(f.stretches)]
 	for i := len(f.stretches) - 1; i >= 0; i-- {
 		s, o := &f.stretches[i], &f.outlooks[i]
 		o.until = s.To

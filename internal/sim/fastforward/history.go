@@ -1,6 +1,9 @@
 package fastforward
 
 import (
+	"cmp"
+	"reflect"
+
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -94,16 +97,60 @@ func (h *history) renew(next rhythm) {
 	h.rhythms = append(h.rhythms, next)
 }
 
-func (h *history) complete(root *Root) {
+// An Allocator calls allocate, which takes so many bytes, unless there is no room for them.
+type Allocator func(bytes int64, allocate func()) error
+
+// resize gives a list another capacity.
+func resize[T any](list *[]T, capacity int, allocator Allocator) error {
+	allocate := func() { *list = append(make([]T, 0, capacity), *list...) }
+	if allocator == nil {
+		allocate()
+		return nil
+	}
+	return allocator(int64(capacity)*int64(reflect.TypeFor[T]().Size()), allocate)
+}
+
+// growEarly lengthens a long list before append would, which asks nobody.
+func growEarly[T any](list *[]T, allocator Allocator) error {
+	const long = 1 << 15
+	if len(*list) < long || len(*list) < cap(*list)/8*7 {
+		return nil
+	}
+	return resize(list, cap(*list)/4*5, allocator)
+}
+
+// grow makes room for what is noted next. A nil history needs none.
+func (h *history) grow(allocator Allocator) error {
+	if h == nil {
+		return nil
+	}
+	return cmp.Or(growEarly(&h.stretches, allocator), growEarly(&h.services, allocator),
+		growEarly(&h.notices, allocator), growEarly(&h.rhythms, allocator))
+}
+
+func (h *history) complete(root *Root, allocator Allocator) error {
 	w := root.World
 	h.notices = append(h.notices, keyset.Never)
+	if err := resize(&h.outlooks, len(h.stretches), allocator); err != nil {
+		return err
+	}
 	h.lookAhead(w, func(i int) bool { return h.services[i] == h.services[i-1] })
+	views := 0
+	for i, s := range h.stretches {
+		if h.outlooks[i].until == s.To {
+			views++
+		}
+	}
+	if err := resize(&h.views, views, allocator); err != nil {
+		return err
+	}
 	for i, s := range h.stretches {
 		if last := len(h.views) - 1; last < 0 || h.views[last].until <= s.From {
 			number := root.automaton.number(view{h.services[i], w.FirstLike(s.Set)})
 			h.views = append(h.views, viewed{h.outlooks[i], number})
 		}
 	}
+	return nil
 }
 
 // viewed is a time in which a cache gives one view.

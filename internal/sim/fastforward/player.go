@@ -1,6 +1,8 @@
 package fastforward
 
 import (
+	"cmp"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
@@ -20,6 +22,8 @@ type Player struct {
 	EveryRestart bool
 	// Interrupted, unless nil, is called every few milliseconds. An error ends Play.
 	Interrupted func() error
+	// Allocate, unless nil, is asked to make each large piece of a shared cache's history. An error ends Play.
+	Allocate Allocator
 	// Steps counts the events and skips that took any work. Of those events, Edges took one of the automaton.
 	Steps, Edges int64
 	// Struggles counts those of the edges that were taken in a struggle.
@@ -97,7 +101,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 		p.Steps++
 		if (p.Steps%stepsPerInterruption == 0 || p.rehearsed > stepsPerInterruption/8) && p.Interrupted != nil {
 			p.rehearsed = 0
-			if err := p.Interrupted(); err != nil {
+			if err := cmp.Or(p.Interrupted(), p.history.grow(p.Allocate)); err != nil {
 				return err
 			}
 		}
@@ -105,7 +109,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 	r.Finish(s.Until)
 	if p.history != nil {
 		p.history.gaps = r.Gaps()
-		p.history.complete(s.Root)
+		return p.history.complete(s.Root, p.Allocate)
 	}
 	return nil
 }
@@ -123,14 +127,14 @@ func (p *Player) Bring(key draw.Key, b *population.Behaviour, cache bool) (*reso
 // historyOf is Scene.history, which is slow to look one up.
 func (p *Player) historyOf(index int) (*history, error) {
 	if p.history != nil { // A cache has a Player of its own.
-		return p.Scene.history(index, p.Interrupted)
+		return p.Scene.history(index, p)
 	}
 	if p.recent == nil {
 		p.recent = new([recentCaches]recent)
 	}
 	known := &p.recent[index%recentCaches]
 	if known.scene != p.Scene || known.index != index {
-		h, err := p.Scene.history(index, p.Interrupted)
+		h, err := p.Scene.history(index, p)
 		if err != nil {
 			return nil, err
 		}

@@ -63,7 +63,7 @@ type playedOnce struct {
 }
 
 // history returns nil for an opaque cache.
-func (s *Scene) history(index int, interrupted func() error) (*history, error) {
+func (s *Scene) history(index int, client *Player) (*history, error) {
 	known, ok := s.histories.Load(index)
 	if !ok {
 		known, _ = s.histories.LoadOrStore(index, new(playedOnce))
@@ -80,7 +80,8 @@ func (s *Scene) history(index int, interrupted func() error) (*history, error) {
 			return nil, err
 		}
 		if !cache.Opaque {
-			p := &Player{Scene: s, Interrupted: interrupted, history: newHistory(s.World)}
+			p := &Player{Scene: s, Interrupted: client.Interrupted, Allocate: client.Allocate}
+			p.history = newHistory(s.World)
 			if err := p.Play(cache.Key, &cache.Behaviours[0]); err != nil {
 				return nil, err
 			}

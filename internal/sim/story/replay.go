@@ -24,6 +24,7 @@ func (c *change) cycledPower() bool {
 func (s Setting) replay(key draw.Key, b *population.Behaviour, account *resolver.Account, see func(*change)) error {
 	var c change
 	player := fastforward.Player{Scene: s.Scene, Account: account, EveryRestart: true, Interrupted: s.Interrupted}
+	player.Allocate = s.Allocate
 	player.Watch = func(now int64, r *resolver.Resolver) {
 		if now < 0 {
 			c.after = r.Snapshot(0)

@@ -128,8 +128,9 @@ type Setting struct {
 	Phases int
 	// Begun counts the phases whose steps have been taken. Any of Phases after those are a forecast.
 	Begun int
-	// Interrupted is that of a fastforward.Player.
+	// Interrupted and Allocate are those of a fastforward.Player.
 	Interrupted func() error
+	Allocate    fastforward.Allocator
 }
 
 // Tell replays the resolver at an index of the roster.

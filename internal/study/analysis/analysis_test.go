@@ -1,6 +1,7 @@
 package analysis_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -192,5 +193,22 @@ func TestABackOutsWorstMinuteHasEveryCause(t *testing.T) {
 	b := must.Have(analysis.BackOuts(t.Context(), svc, run, analysis.BackOutQuery{}))[0]
 	if b.HoldWorstUsers != 10 || b.Effect.Repaired.Users != 10 {
 		t.Errorf("it repairs %d users, and the worst minute has %d", b.Effect.Repaired.Users, b.HoldWorstUsers)
+	}
+}
+
+func TestARankingIsWrittenAsIfItWereEncodedAtOnce(t *testing.T) {
+	for _, population := range []string{
+		"groups: [{name: sound, count: 1}]",
+		`groups: [{name: a, count: 2, owner: '"owners":null', updates: manual}, {name: b, count: 1, updates: manual}]`,
+	} {
+		ranking := owners(t, false, population)
+		for indent, want := range map[string][]byte{
+			"": must.Have(json.Marshal(ranking)), "  ": must.Have(json.MarshalIndent(ranking, "", "  ")),
+		} {
+			var got strings.Builder
+			if err := ranking.WriteJSON(&got, indent); err != nil || got.String() != string(want)+"\n" {
+				t.Error(err, cmp.Diff(string(want)+"\n", got.String()))
+			}
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
@@ -112,7 +113,15 @@ type ranking struct {
 }
 
 // FindOwners ranks a run's owners by the harm that their failing and at-risk resolvers do to users.
-func FindOwners(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, error) {
+func FindOwners(ctx context.Context, run *records.Run, query OwnersQuery) (owners *Owners, err error) {
+	err = memory.Read(ctx, func(ctx context.Context) error {
+		owners, err = rank(ctx, run, query)
+		return err
+	})
+	return owners, err
+}
+
+func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, error) {
 	phases, err := completePhases(ctx, run, query.Phase)
 	if err != nil {
 		return nil, err

@@ -37,7 +37,9 @@ func (p *parquetWriter[T]) Prepare(rows []T) (parallel.Commit, error) {
 			return nil
 		}
 		p.startGroup()
-		return p.writeGroups(max(runtime.GOMAXPROCS(0)*groupRows(0)/groupRows(p.started), 1))
+		const groupBytes = 16 << 20
+		atOnce := parallel.Affordable(groupBytes, runtime.GOMAXPROCS(0))
+		return p.writeGroups(max(atOnce*groupRows(0)/groupRows(p.started), 1))
 	}, nil
 }
 

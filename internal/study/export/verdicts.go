@@ -122,7 +122,7 @@ func (s *Selection) Write(ctx context.Context, table Writer[Verdict]) error {
 		return err
 	}
 	// The next phases are on their way while one is written.
-	fetched := make(chan *records.Phase, records.PhasesAtOnce)
+	fetched := make(chan *records.Phase, s.run.PhasesAtOnce()-1)
 	group, ctx := parallel.WithContext(ctx)
 	group.Go(func() error {
 		defer close(fetched)

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
+
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -106,6 +108,8 @@ type Phase struct {
 	run    *Run
 	number int
 	blocks [][]byte
+	// packed is set if the blocks are compressed, as they are where memory is short.
+	packed bool
 	// failures holds the shardFailures of the shards in which Culprit has looked for a cache.
 	failures sync.Map
 }
@@ -117,12 +121,18 @@ func (p *Phase) End() int64 { return p.run.Job.Timeline().Phases[p.number].To }
 func (p *Phase) NextSigners() keyset.Keys { return p.run.Job.Timeline().Phases[p.number].NextSigners }
 
 // PhasesAtOnce is how many phases are fetched side by side. Each passes through three nodes, one after the other.
-const PhasesAtOnce = 8
+func (r *Run) PhasesAtOnce() int { return r.roomForPhases(8) }
+
+// roomForPhases returns how many phases' blocks are affordable as they come, up to most.
+func (r *Run) roomForPhases(most int) int {
+	const bytesPerResolver = 8
+	return parallel.Affordable(r.Resolvers*bytesPerResolver, most)
+}
 
 // Fetch returns the records of some phases. Those of an incomplete phase are all not-computed.
 func (r *Run) Fetch(ctx context.Context, numbers []int) ([]*Phase, error) {
 	phases := make([]*Phase, len(numbers))
-	err := parallel.Limited(ctx, len(numbers), PhasesAtOnce, func(ctx context.Context, i int) (err error) {
+	err := parallel.Limited(ctx, len(numbers), r.PhasesAtOnce(), func(ctx context.Context, i int) (err error) {
 		phases[i], err = r.fetch(ctx, numbers[i])
 		return err
 	})
@@ -131,7 +141,7 @@ func (r *Run) Fetch(ctx context.Context, numbers []int) ([]*Phase, error) {
 
 // Stream sends the records of some phases in order, and fetches a few at a time.
 func (r *Run) Stream(ctx context.Context, numbers []int, to chan<- *Phase) error {
-	for some := range slices.Chunk(numbers, PhasesAtOnce) {
+	for some := range slices.Chunk(numbers, r.PhasesAtOnce()) {
 		phases, err := r.Fetch(ctx, some)
 		if err != nil {
 			return err
@@ -156,7 +166,21 @@ func (r *Run) fetch(ctx context.Context, number int) (*Phase, error) {
 	}
 	var err error
 	phase.blocks, err = r.service.Blocks(ctx, r.Name, phase.Step, seal.Digest)
+	phase.packed = r.roomForPhases(len(r.Phases)) < len(r.Phases)
+	if phase.packed {
+		phase.blocks = pack(phase.blocks)
+	}
 	return phase, err
+}
+
+func pack(blocks [][]byte) [][]byte {
+	packed := make([][]byte, len(blocks))
+	var room []byte
+	for i, block := range blocks {
+		room = s2.EncodeBetter(room[:cap(room)], block)
+		packed[i] = slices.Clone(room)
+	}
+	return packed
 }
 
 // Records returns one record for each resolver of a shard.
@@ -169,6 +193,13 @@ func (p *Phase) RecordsIn(room []verdict.Record, shard *population.Shard) ([]ver
 	block := p.block(shard)
 	if block == nil {
 		return slices.Repeat([]verdict.Record{{Cause: verdict.NotComputed}}, shard.Len()), nil
+	}
+	if p.packed {
+		var err error
+		block, err = s2.Decode(nil, block)
+		if err != nil {
+			return nil, err
+		}
 	}
 	records := slices.Grow(room[:0], shard.Len())[:shard.Len()]
 	return records, verdictblock.Read(block, p.run.Job.Timeline().Keys, records)

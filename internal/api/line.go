@@ -1,0 +1,124 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+const (
+	// A client that takes longer than slowestWrite for writeBytes of an answer is cut off.
+	writeBytes, slowestWrite = 256 << 10, 30 * time.Second
+	// longestStandstill is how long a request waits in a line that does not move.
+	longestStandstill = 2 * slowestWrite
+)
+
+// A line lets in as many requests at a time as a node can afford. Their answers are large, and are held in memory
+// until the client has taken them.
+type line struct {
+	places chan struct{}
+	served atomic.Int64
+	// priority is that of a memory.Job.
+	priority int
+}
+
+// newLine returns a line for at most so many requests at a time, which each take about so many bytes.
+func newLine(most int, bytes int64) *line {
+	return &line{places: make(chan struct{}, parallel.Affordable(bytes, most))}
+}
+
+// inTurn has a handler wait for a place.
+func (l *line) inTurn(handler wire.Handler) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := l.enter(r.Context()); err != nil {
+			return err
+		}
+		defer l.leave()
+		return handler(w, r)
+	}
+}
+
+// admit is inTurn for a handler that reads no body, and also holds it to the memory budget.
+func (l *line) admit(handler wire.Handler) wire.Handler {
+	return l.inTurn(func(w http.ResponseWriter, r *http.Request) error {
+		var cutOff error
+		err := memory.Answer(r.Context(), l.priority, func(ctx context.Context) error {
+			hurried := &hurriedWriter{ResponseWriter: w, ctx: ctx}
+			err := handler(hurried, r.WithContext(ctx))
+			if hurried.begun { // It cannot be repeated.
+				cutOff, err = err, nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return cutOff
+	})
+}
+
+func (l *line) enter(ctx context.Context) error {
+	for {
+		served := l.served.Load()
+		select {
+		case l.places <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(longestStandstill):
+		}
+		if l.served.Load() == served {
+			return fault.Unavailablef("other readers take all the memory that this node has for them").
+				WithFix("try again later, or at another replica")
+		}
+	}
+}
+
+func (l *line) leave() {
+	l.served.Add(1)
+	<-l.places
+}
+
+// A hurriedWriter does not wait for a client that has stopped reading, or once its context has ended.
+type hurriedWriter struct {
+	http.ResponseWriter
+	ctx   context.Context
+	begun bool
+}
+
+func (h *hurriedWriter) Write(data []byte) (written int, err error) {
+	h.begun = true
+	control := http.NewResponseController(h.ResponseWriter)
+	until := func(deadline time.Time) { _ = control.SetWriteDeadline(deadline) } // A test's writer has none.
+	hurried := make(chan struct{})
+	stop := context.AfterFunc(h.ctx, func() {
+		until(time.Now())
+		close(hurried)
+	})
+	defer func() {
+		if stop() {
+			until(time.Time{})
+		} else {
+			<-hurried // The response must not be touched once the handler has returned.
+		}
+	}()
+	for piece := range slices.Chunk(data, writeBytes) {
+		until(time.Now().Add(slowestWrite))
+		if h.ctx.Err() != nil {
+			return written, h.ctx.Err()
+		}
+		n, err := h.ResponseWriter.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}

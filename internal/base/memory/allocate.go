@@ -1,0 +1,28 @@
+package memory
+
+import (
+	"context"
+	"time"
+)
+
+// guardKey finds, in the context of some work, the Guard that has called it.
+type guardKey struct{}
+
+// Allocate calls allocate once there is room for so many more bytes, or fails if the work is interrupted first.
+// A guard sees only what is in use already, which is too late for a piece that is a good part of the budget.
+func Allocate(ctx context.Context, bytes int64, allocate func()) error {
+	const small = 1 << 20
+	if g, guarded := ctx.Value(guardKey{}).(*Guard); guarded && bytes > small {
+		defer g.expected.Add(-bytes)
+		// The collector lets garbage fill the budget, and makes room only afterwards. An eighth more does no harm.
+		for g.expected.Add(bytes); g.allocated()+g.expected.Load() > g.Budget()/8*9 && g.over(true); {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(lookEvery):
+			}
+		}
+	}
+	allocate()
+	return nil
+}

@@ -1,0 +1,42 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// In one process a command may wait for a request, and a request for a run. So they cannot share a line.
+var commands, requests = sync.OnceValue(newJunior), sync.OnceValue(newJunior)
+
+func newJunior() *Guard {
+	g := NewGuard(Budget())
+	g.senior = Process()
+	return g
+}
+
+// Read keeps a reader of a run's records within the budget. Readers that fit one by one take turns, so read may be
+// called again. One that does not fit alone is refused. Within other guarded work, it is a part of that.
+func Read(ctx context.Context, read func(context.Context) error) error {
+	return commands().read(ctx, 0, read)
+}
+
+// Answer is Read for a request to a node. The lowest priority is the last to be interrupted.
+func Answer(ctx context.Context, priority int, read func(context.Context) error) error {
+	return requests().read(ctx, priority, read)
+}
+
+func (g *Guard) read(ctx context.Context, priority int, read func(context.Context) error) error {
+	if ctx.Value(guardKey{}) != nil {
+		return read(ctx)
+	}
+	job := Job{ID: new(int), Priority: priority}
+	err := g.Do(ctx, job, 1, func(ctx context.Context, _ int) error { return read(ctx) })
+	if errors.Is(err, ErrTooLarge) {
+		return fault.Refusedf("stopped while reading the records: %w", err).
+			WithFix("raise the budget, or ask for one phase")
+	}
+	return err
+}

@@ -1,0 +1,22 @@
+package up
+
+import (
+	"testing"
+
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+func TestTheNodesTogetherKeepToTheBudget(t *testing.T) {
+	const cores = 32
+	for _, c := range []struct{ mebibytes, replicas, coordinators, workers int }{
+		{1536, 5, 2, 4}, {1536, 5, 2, 9}, {4096, 5, 2, 8}, {300, 1, 1, 1}, {96 << 10, 3, 1, 0}, {96 << 10, 5, 10, 1000},
+	} {
+		budget, busy := int64(c.mebibytes)<<20, atWork(c.workers, cores)
+		each := share(budget, c.replicas, c.coordinators, c.workers, cores)
+		sum := each[pki.Replica]*int64(c.replicas) + each[pki.Coordinator]*int64(c.coordinators) +
+			each[pki.Worker]*int64(busy) + idleWorker*int64(c.workers-busy)
+		if sum > budget || sum < budget/100*99 {
+			t.Errorf("%+v: they get %d MiB", c, sum>>20)
+		}
+	}
+}
