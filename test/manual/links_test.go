@@ -16,7 +16,8 @@ var (
 )
 
 func TestRelativeLinksResolve(t *testing.T) {
-	everyPage := slices.Concat(manual, []string{"CHANGELOG.md", "journal/*.md", "*/*/README.md", "*/*/*/README.md"})
+	everyPage := slices.Concat(manual,
+		[]string{"CHANGELOG.md", "journal/*.md", "journal/bugs/*.md", "*/*/README.md", "*/*/*/README.md"})
 	eachPage(t, everyPage, func(t *testing.T, p page) {
 		for _, match := range link.FindAllStringSubmatch(p.prose(), -1) {
 			file, anchor, _ := strings.Cut(match[1], "#")
