@@ -22,6 +22,10 @@ such cluster the 249 were strays, and went.
 drop a stray afterwards, so only needed blobs are. The first version also let a checkpoint from a replica that lacked a
 blob take the last copy from the one that had it.
 
+A tester of the fix found that mending could destroy the only copy of a run's chunks. A survey that could not read the
+manifest listed none of them. If the manifest came before the survey ended, nothing seemed to be missing, and the chunks
+went as strays. A blob that a survey could not read now counts as missing for all of it.
+
 **Cost.** Two new kinds of message, which earlier releases ignore. A replica reads every manifest at its start and every
 ten minutes, and keeps the hashes in memory. While a peer is down, the first write that names an inventory after a restart
 sends it through the log again. A stray that every replica holds cannot be told from an upload, and goes with the next

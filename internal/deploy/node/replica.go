@@ -38,7 +38,7 @@ func newReplica(f *frame) (part, error) {
 	ledger := journal.NewLedger()
 	log, err := startReplica(replica.Config{
 		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat,
-		Needs: jobs.Needs(ledger), Addresses: urls, Log: f.Log,
+		Needs: jobs.Needs(ledger), Addresses: urls, Log: f.Log, Brief: f.Embedded,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 		},

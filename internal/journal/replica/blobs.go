@@ -172,9 +172,20 @@ func (b *blobs) survey(needs Needs) (needed map[[32]byte]bool, missing [][32]byt
 // A dropWatch collects the blobs that are dropped during a survey.
 type dropWatch struct{ dropped map[[32]byte]bool }
 
+// look counts a blob as missing if needs could not read it, even if it has come since: those that it names are unknown.
 func (b *blobs) look(needs Needs) (needed map[[32]byte]bool, missing [][32]byte, err error) {
-	hashes, err := needs(b.get)
+	var unread [][32]byte
+	hashes, err := needs(func(hash [32]byte) ([]byte, error) {
+		blob, err := b.get(hash)
+		if err != nil {
+			unread = append(unread, hash)
+		}
+		return blob, err
+	})
 	held, listErr := b.list()
+	for _, hash := range unread {
+		delete(held, hash)
+	}
 	needed = map[[32]byte]bool{}
 	for _, hash := range hashes {
 		if !needed[hash] && !held[hash] {
@@ -253,7 +264,8 @@ func (n *Node) FindBlobs(match func(blob []byte) bool) ([][32]byte, error) {
 	return hashes, nil
 }
 
-// Arrival is the latest time at which a blob can have been put through a peer. It is zero if there is no peer.
+// Arrival is the latest time at which a blob can have been put through a peer. It is zero if there is no peer,
+// and see Config.Brief.
 func (n *Node) Arrival(hash [32]byte) time.Time {
 	b := n.core.store.blobs
 	b.mu.Lock()

@@ -126,3 +126,50 @@ func TestADeletionDuringABackupDoesNotLookLikeALoss(t *testing.T) {
 	check(t, node.PutBlobs(t.Context(), [][]byte{blob}))
 	check(t, node.Backup(t.Context(), io.Discard))
 }
+
+func TestABlobThatArrivesDuringASurveyDoesNotCostTheBlobsThatItNames(t *testing.T) {
+	s := newScript(t, "ABC")
+	manifest, chunk := []byte("manifest"), []byte("chunk")
+	saved := s.fill("ABC", nil)
+	check(t, s.actors["C"].disk.Write(blobRecord(chunk)))
+	s.needs = needing() // Without any, a replica answers no query.
+	for _, name := range []string{"A", "B"} {
+		s.restart(name)
+		s.heal(saved...)
+	}
+	// C's first survey finds the manifest missing. It comes in the midst of the second, which settles the chunk's fate.
+	surveys := 0
+	s.needs = func(blob func([32]byte) ([]byte, error)) ([][32]byte, error) {
+		if _, err := blob(sha256.Sum256(manifest)); err == nil {
+			return needing(manifest, chunk)(blob)
+		}
+		surveys++
+		if surveys == 2 {
+			check(t, s.actors["C"].disk.Write(blobRecord(manifest)))
+		}
+		return needing(manifest)(blob)
+	}
+	s.restart("C")
+	s.heal(saved...)
+	s.pass(200, "ABC", "ABC")
+	if _, err := s.actors["C"].Blob(sha256.Sum256(chunk)); err != nil || surveys != 2 {
+		t.Errorf("after %d surveys without the manifest, the chunk gives %v", surveys, err)
+	}
+}
+
+func TestABriefReplicaDatesOnlyWhatArrivesWhileItServes(t *testing.T) {
+	c := startCluster(t, "brief", 3)
+	earlier, later := []byte("earlier"), []byte("later")
+	c.retry(func() error { return c.members[0].node().PutBlobs(t.Context(), [][]byte{earlier}) })
+	c.leader()
+	c.stop(2)
+	cfg := c.config(2)
+	cfg.Brief, c.members[2].machine = true, cfg.Machine.(*list)
+	node := must.Have(replica.Start(cfg))
+	c.members[2].running.Store(node)
+	c.read(2)
+	c.retry(func() error { return node.PutBlobs(t.Context(), [][]byte{later}) })
+	if !node.Arrival(sha256.Sum256(earlier)).IsZero() || node.Arrival(sha256.Sum256(later)).IsZero() {
+		t.Error("an upload from before its start counts as fresh, or one since does not")
+	}
+}

@@ -39,6 +39,9 @@ type Config struct {
 	// Needs and Format are as in CoreConfig.
 	Needs  Needs
 	Format int
+	// Brief is set if the replica lives only as long as a command. It then knows no Arrival from before it
+	// caught up, or else every blob would always be new to it.
+	Brief bool
 	// Addresses holds each member's base URL. The replica announces its own, and believes
 	// what its peers announce, so a replacement can live at a new address.
 	Addresses map[string]string
@@ -96,9 +99,15 @@ func Start(cfg Config) (*Node, error) {
 	n.stop = stop
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // It never fails.
+	now := func() time.Time {
+		if cfg.Brief && (n.core == nil || !n.core.caughtUp) {
+			return time.Time{}
+		}
+		return time.Now()
+	}
 	n.core, err = NewCore(CoreConfig{
 		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, Log: n.log,
-		Needs: cfg.Needs, Now: time.Now, Aside: func(work func() func()) { n.aside(ctx, work) },
+		Needs: cfg.Needs, Now: now, Aside: func(work func() func()) { n.aside(ctx, work) },
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Send:   func(m Message) { n.routes[m.To].enqueue(m) },
 	})
