@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -109,6 +110,21 @@ func TestMovingTheStartChangesNoVerdict(t *testing.T) {
 	if min(seen[verdict.Validates], seen[verdict.Fails]) < int(*propertyCases) {
 		t.Errorf("the verdicts are too much alike to show anything: %v", seen)
 	}
+}
+
+func TestAnOwnerRepairsBeforeTheStart(t *testing.T) {
+	people := fmt.Sprintf("groups: [{name: g, count: 1, anchors: [other], observed_at: %s, repair_after: 1d}]", date(1))
+	verdictFrom := func(start int) verdict.Verdict {
+		text := fmt.Sprintf(propertyPlan, date(start), date(12), "{publish: [A], sign: [A]}",
+			"{id: look, at: "+date(10)+"}")
+		_, records := verdictsOf(t, text, people)
+		return records["look"][0].Verdict
+	}
+	var err error
+	if early, late := verdictFrom(0), verdictFrom(10); early != late {
+		err = fmt.Errorf("the verdict is %s, but %s from the later start", early, late)
+	}
+	known.Issue(t, err)
 }
 
 // lasting returns a verdict, leaving out a failure that ends within a run of the helper. Whether a cached set
