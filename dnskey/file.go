@@ -48,6 +48,8 @@ func (e *Entry) addPeriod(p period) {
 type Contents struct {
 	// Entries has the root's key-signing keys, in order and each once.
 	Entries []Entry
+	// Listed has them as the file does, which may give several digests of one key.
+	Listed []Entry
 	// Unsupported says why each other key of the root cannot be used. Validators
 	// pass over an algorithm or digest type that they do not know (RFC 6840 section 5.2).
 	Unsupported []error
@@ -93,7 +95,7 @@ func Scan(file string, data []byte) (Contents, error) {
 		scan = scanTrustAnchor
 	}
 	contents, err := scan(file, data)
-	contents.Entries = Distinct(contents.Entries)
+	contents.Listed, contents.Entries = contents.Entries, Distinct(contents.Entries)
 	return contents, err
 }
 

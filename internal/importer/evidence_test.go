@@ -109,7 +109,9 @@ func TestWithholdingFilesNeverImprovesAHost(t *testing.T) {
 func TestWithholdingAnyFileOfAFixtureNeverImprovesItWithoutAMark(t *testing.T) {
 	p := rolloverPlan(t)
 	// Nothing shows that these were ever there: no other file names them.
-	traceless := []string{"default/*", "stubby.yml", "powerdns-any/etc/powerdns/recursor.*"}
+	traceless := []string{
+		"default/*", "*.service", "*.service.d/*", "stubby.yml", "powerdns-any/etc/powerdns/recursor.*",
+	}
 	for _, path := range must.Have(filepath.Glob("testdata/*.txtar")) {
 		// A host with the new key for the old one survives, unless something else is wrong with it.
 		text := string(must.Have(os.ReadFile(path)))

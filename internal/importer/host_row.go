@@ -32,6 +32,8 @@ type hostRow struct {
 	unsure []string
 
 	resolver *host.Resolver
+	// caches are the imported rows among its upstreams, whether its files or the user named them.
+	caches []*hostRow
 	// cutOff is set once it has candidates for a cache that it cannot reach over TCP.
 	cutOff bool
 	// next is the id of the resolver on the same machine that it forwards to, if any.

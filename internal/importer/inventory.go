@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"go.yaml.in/yaml/v4"
+
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -208,6 +210,13 @@ func nameList(names []string) string {
 		return jsonText(names)
 	}
 	return strings.Join(names, " ")
+}
+
+// listedNames returns the names that a cell may mean. One without brackets may be a single name with spaces.
+func listedNames(cell string) (names []string) {
+	_ = yaml.Unmarshal([]byte(cell), &names) // A cell need not be a list.
+	words := strings.FieldsFunc(cell, func(c rune) bool { return strings.ContainsRune("[],; \t\n", c) })
+	return slices.Concat(names, words, []string{cell})
 }
 
 func jsonText(value any) string {

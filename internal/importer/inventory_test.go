@@ -28,6 +28,8 @@ func withKeys(text string) string {
 		ds := key.ToDS(dns.SHA256)
 		pairs = append(pairs, name+"TAG", fmt.Sprint(ds.KeyTag), name+"HEX", fmt.Sprintf("%04x", ds.KeyTag),
 			name+"KEY", key.PublicKey,
+			name+"SHA1", fmt.Sprintf("%d 15 1 %s", ds.KeyTag, key.ToDS(dns.SHA1).Digest),
+			name+"SHA384", fmt.Sprintf("%d 15 4 %s", ds.KeyTag, key.ToDS(dns.SHA384).Digest),
 			name+"DS", fmt.Sprintf("%d 15 2 %s", ds.KeyTag, ds.Digest), name+"CSV",
 			fmt.Sprintf("%d,15,2,%s", ds.KeyTag, ds.Digest),
 			name, "257 3 15 "+key.PublicKey)

@@ -26,14 +26,35 @@ func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
 		for _, id := range im.link(row, names) {
 			if j, imported := position[id]; imported {
 				upstreams[i] = append(upstreams[i], j)
-				row.doubtLink(rows[j])
 			}
 		}
+		for _, id := range listedNames(cmp.Or(row.given["upstream"], row.cells["upstream"])) {
+			if j, imported := position[id]; imported {
+				row.caches = append(row.caches, rows[j])
+			}
+		}
+	}
+	for _, row := range rows {
+		row.doubtLinks(row.caches, map[*hostRow]bool{row: true})
 	}
 	for _, i := range inLoops(upstreams) {
 		rows[i].cells["upstream"] = nameList(nil)
 		delete(rows[i].cells, "forward_first")
 		rows[i].unread("its forwarders lead back to it")
+	}
+}
+
+// doubtLinks looks at a row's caches, and at those behind each that only relays.
+func (row *hostRow) doubtLinks(caches []*hostRow, seen map[*hostRow]bool) {
+	for _, cache := range caches {
+		if seen[cache] || row.resolver.Validation == host.Off {
+			continue
+		}
+		seen[cache] = true
+		row.doubtLink(cache)
+		if cache.resolver.Validation == host.Off {
+			row.doubtLinks(cache.caches, seen)
+		}
 	}
 }
 
@@ -48,7 +69,6 @@ func (row *hostRow) doubtLink(cache *hostRow) {
 		limits = append(limits, "edns: "+strconv.Itoa(theirs.MaxReply))
 	}
 	switch {
-	case r.Validation == host.Off:
 	case theirs.NoSignatures:
 		row.unread("its forwarder " + cache.id + " may give it no signatures")
 	case len(limits) == 0:
@@ -106,6 +126,9 @@ func (b addressBook) idOf(e host.Endpoint) string {
 // link sets a row's upstreams, and returns them.
 func (im *inventoryImport) link(row *hostRow, names addressBook) (ids []string) {
 	r := row.resolver
+	if r.ForwardFirst && (len(r.Forwarders) > 0 || row.next != "") { // An update may meet a forwarder named earlier.
+		row.cells["forward_first"] = "true"
+	}
 	said, ofAll := row.given["upstream"], im.setForAll(row, "upstream") != ""
 	if said == Sound {
 		delete(row.given, "upstream")
@@ -131,9 +154,6 @@ func (im *inventoryImport) link(row *hostRow, names addressBook) (ids []string) 
 		row.cells["upstream"] = nameList(ids)
 		if ofAll { // What is said of every host does not hide a forwarder that is known.
 			delete(row.given, "upstream")
-		}
-		if r.ForwardFirst {
-			row.cells["forward_first"] = "true"
 		}
 	}
 	switch {

@@ -11,3 +11,5 @@ Found by: the review of d138f83.
 **Test.** `TestHosts` on `places.txtar` and `settings.txtar`, and `TestAPartOfThePathThatDidNotComeIsMarked`.
 
 **Cost.** A host named after its address no longer stands for ports on which it does not listen.
+
+**A tester of the fix found** that a cache's limits were forgotten if the user named it, or if a relay stood between. They now follow the row's final `upstream`, through every relay. `TestACachesLimitsReachItsClientsHoweverTheyAreLinked` shows it.

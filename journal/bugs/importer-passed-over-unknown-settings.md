@@ -13,3 +13,5 @@ Found by: the review of d138f83.
 **What went wrong on the way.** `server ::/0 { bogus yes; }`, a common way to do without IPv6, was doubted at first.
 
 **Cost.** A harmless setting that is newer than the lists makes its host opaque until it is listed.
+
+**A tester of the fix found** that limits were listed as harmless whatever their value: `outgoing-num-tcp: 0` and `incoming-num-tcp: 0` switch TCP off, and Unbound 1.17.1 then gave no answer. Each list now bounds its counts of connections, threads and queries, and its timeouts. Those bounds are model-labelled. The tester also found that an address which did not parse kept nobody out, as with BIND's `server 0/0` and a `blackhole` through several lists. Short prefixes and lists are now read, and any other text is a doubt. Knot's `net.ipv6 = false` was doubted, and is now read. `TestHosts/obstacles.txtar` shows them.

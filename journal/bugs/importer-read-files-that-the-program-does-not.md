@@ -13,3 +13,5 @@ Found by: the review of d138f83.
 **What went wrong on the way.** The second test found that a missing anchor file was forgotten once Knot's anchors were replaced. A drop-in that only a wildcard names still leaves no trace when it is withheld: the copy is then the same as a complete one.
 
 **Cost.** Some rearranged copies that were read before are now opaque.
+
+**A tester of the fix found** that `NEW.CONF` counted as a drop-in, and that only the services of Unbound and BIND were checked for another configuration. Endings now keep their case, and the services of dnsmasq, Knot and PowerDNS are checked too. `TestHosts/obstacles.txtar` shows both.

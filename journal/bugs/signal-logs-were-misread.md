@@ -11,3 +11,5 @@ Found by: the review of d138f83.
 **Test.** `TestNoTagOrSourceIsDroppedSilently`.
 
 **Cost.** A log with words in its fourth column, or with several separators between the columns of one line, is refused.
+
+**A tester of the fix found** that the title "Key-tag signals per RFC 8145" was refused. A number in prose no longer counts as a tag. The same test shows it.

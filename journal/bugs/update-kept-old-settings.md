@@ -11,3 +11,5 @@ Found by: the review of d138f83.
 **Test.** `TestAfterAnUpdateAHostIsWhatItsNewFilesShow`, over every pair of the fixtures' configurations. It leaves out pairs in which a stored answer outlasts an assumption, as it is meant to.
 
 **Cost.** Imports have more columns. An import resets a `tcp: false` that was given by hand, unless `--owners` gives it again.
+
+**A tester of the fix found** that a host imported without its cache got `forward_first: false` against its files, so that an update made it fail. The field now follows the files, whoever the forwarder is. `TestForwardFirstIsWrittenWhoeverTheForwarderIs` shows it.

@@ -19,6 +19,7 @@ func (r *reading) scan(text, file string, line int) (keys []dnskey.Key) {
 	}
 	contents, err := dnskey.Scan("", []byte(text))
 	r.check(err, file, line)
+	r.listed = append(r.listed, contents.Listed...)
 	for _, entry := range contents.Entries {
 		if !entry.Revoked && entry.ValidAt(r.at) {
 			keys = append(keys, entry.Key)
@@ -52,6 +53,24 @@ func (r *reading) trust(keys []dnskey.Key, updates string) {
 			r.Anchors[i] = key
 		}
 	}
+}
+
+// preferDigests takes each anchor whose digest is of a type below the given one by a stronger digest, or leaves it out.
+func (r *reading) preferDigests(least uint8) {
+	var kept []dnskey.Key
+	for _, key := range r.Anchors {
+		i := slices.IndexFunc(r.listed, func(e dnskey.Entry) bool { return e.Same(key) && e.Digest.Type >= least })
+		switch {
+		case key.PublicKey != "" || key.Digest.Type >= least:
+			kept = append(kept, key)
+		case i >= 0:
+			kept = append(kept, r.listed[i].Key)
+		default:
+			r.remark("the anchor " + strconv.Itoa(int(key.Tag())) +
+				" was left out, because the program uses only the stronger type of digest that another has")
+		}
+	}
+	r.Anchors = kept
 }
 
 func (r *reading) setUpdates(updates string) {

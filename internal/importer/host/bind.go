@@ -57,7 +57,7 @@ func readBIND(r *reading, main source) {
 	} else if slices.Contains(names(global), "zone") {
 		r.doubtf("%s has both views and a zone outside them, so BIND does not start", main.name)
 	}
-	r.checkCommandLine("named", "bind9")
+	r.checkCommandLine([]string{"-c"}, "named", "bind9")
 	var first *reading
 	var recursing []string
 	for _, s := range views {

@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/dnskey"
 )
 
 // bindView is what one view's settings leave to be decided together.
@@ -34,6 +38,11 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	}
 	v.route()
 	v.validate(r.unusual && len(scopes[0]) == 0)
+	// It keeps a whole key as a SHA-256 digest, and passes over SHA-1 beside a stronger one (RFC 4509 section 3).
+	stronger := func(e dnskey.Entry) bool { return e.PublicKey != "" || e.Digest.Type > dns.SHA1 }
+	if slices.ContainsFunc(r.listed, stronger) {
+		r.preferDigests(dns.SHA256)
+	}
 	return v.recurses && !slices.Equal(names(v.last["allow-recursion"].block), []string{"none"})
 }
 
@@ -124,14 +133,26 @@ func (v *bindView) route() {
 	for _, server := range servers.block {
 		v.Forwarders = append(v.Forwarders, ParseEndpoint(server.name, bindPort(server, bindPort(servers, DNSPort))))
 	}
-	blackhole := v.last["blackhole"]
-	for _, name := range names(blackhole.block) {
-		v.obstruct(blackhole, true, append(names(v.acls[name]), name)...)
-		if name == "any" {
-			v.unmodelled(blackhole)
+	v.shun(v.last["blackhole"].block, map[string]bool{})
+	v.checkPaths()
+}
+
+// shun follows the blackhole's list of addresses through the lists that it holds or names.
+func (v *bindView) shun(list []setting, followed map[string]bool) {
+	for _, element := range list {
+		name := element.name
+		switch acl, named := v.acls[name]; {
+		case name == "{":
+			v.shun(element.block, followed)
+		case followed[name], name == "none":
+		case named:
+			followed[name] = true
+			v.shun(acl, followed)
+		case (name == "localhost" || name == "localnets") && len(v.Forwarders) == 0: // No root server is among them.
+		default:
+			v.obstruct(v.last["blackhole"], true, name)
 		}
 	}
-	v.checkPaths()
 }
 
 // validate settles whether it validates, and with which keys. partial is set for a file without options.

@@ -71,7 +71,7 @@ func withoutRelays(ordered []*Resolver) []*Resolver {
 		r.Forwarders = slices.DeleteFunc(r.Forwarders, func(e Endpoint) bool {
 			return r.neighbourAt(e, ordered) != nil
 		})
-		if r.Validation != Off || len(r.Doubts) > 0 || len(r.Forwarders) > 0 || r.UnnamedForwarder {
+		if r.Validation != Off || len(r.Doubts) > 0 || len(r.Forwarders) > 0 || r.UnnamedForwarder || r.NoTCP {
 			kept = slices.Insert(kept, 0, r)
 			continue
 		}

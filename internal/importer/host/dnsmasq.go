@@ -79,6 +79,7 @@ func readDnsmasq(r *reading, main source) {
 	d.validates = r.unusual && !slices.ContainsFunc(r.parse(main, parseAssignments), notAnchor)
 	r.Configured = !d.validates
 	d.read(main)
+	d.checkCommandLine([]string{"-C", "--conf-file"}, "dnsmasq")
 	d.readService()
 	d.readResolvFiles()
 	r.listen(orElse(d.addresses, onAny), d.port)
@@ -182,16 +183,17 @@ func (d *dnsmasqReading) includeDirectory(s setting) {
 	if name, copied := d.locate(strings.TrimSpace(directory)); copied {
 		d.seen[name] = true
 	}
-	wanted, unwanted := []string{}, []string{"*~", "*#"}
-	for _, ending := range splitList(strings.ToLower(endings)) {
+	wanted, unwanted := []string{}, []string{"~", "#"}
+	for _, ending := range splitList(endings) {
 		if ending[0] == '*' {
-			wanted = append(wanted, ending)
+			wanted = append(wanted, ending[1:])
 		} else {
-			unwanted = append(unwanted, "*"+ending)
+			unwanted = append(unwanted, ending)
 		}
 	}
 	d.include(s, path.Join(strings.TrimSpace(directory), "*"), func(file source) {
-		if !hasName(file.name, unwanted...) && (len(wanted) == 0 || hasName(file.name, wanted...)) {
+		ends := func(ending string) bool { return strings.HasSuffix(file.name, ending) }
+		if !slices.ContainsFunc(unwanted, ends) && (len(wanted) == 0 || slices.ContainsFunc(wanted, ends)) {
 			d.read(file)
 		}
 	})

@@ -14,7 +14,7 @@ import (
 //
 //	NAME           with any value, and all that its block holds
 //	NAME=A|B       only with one of these values, of which one may be empty
-//	NAME<=N        only with a number up to N, or with >= from N on
+//	NAME<=N        only with a number up to N, or with >= from N on; a size may end in k, m or g
 //	[PREFIX.]      which goes before the names that follow
 //
 //go:embed harmless/*.txt
@@ -60,10 +60,18 @@ func (h harmless) allows(name string, s setting) bool {
 		if values, listed := strings.CutPrefix(condition, "="); listed {
 			return s.is(strings.Split(values, "|")...)
 		}
-		bound, _ := strconv.Atoi(condition[len("<="):])
-		value, err := strconv.Atoi(s.arg(0))
-		return err == nil && (value == bound || value < bound == (condition[0] == '<'))
+		bound, _ := parseSize(condition[len("<="):])
+		value, ok := parseSize(s.arg(0))
+		return ok && (value == bound || value < bound == (condition[0] == '<'))
 	})
+}
+
+func parseSize(text string) (size int64, ok bool) {
+	text = strings.ToLower(text)
+	digits := strings.TrimRight(text, "kmgb")
+	shift, known := map[string]int{"k": 10, "m": 20, "g": 30, "": 0}[strings.TrimSuffix(text[len(digits):], "b")]
+	number, err := strconv.ParseUint(digits, 10, 32)
+	return int64(number) << shift, known && err == nil
 }
 
 // vouch makes a doubt of each setting that is neither harmless nor in one of the tables.

@@ -56,6 +56,8 @@ func readKnot(r *reading, main source) {
 		},
 		"net=":       k.listenLua,
 		"net.listen": k.listenLua,
+		"net.ipv4=":  func(s setting) { r.noIPv4 = !r.flag(s) },
+		"net.ipv6=":  func(s setting) { r.noIPv6 = !r.flag(s) },
 		"option": func(s setting) {
 			s.args = s.args[:min(len(s.args), 1)]
 			k.vouchFor("flag.", s)
@@ -79,6 +81,7 @@ func readKnot(r *reading, main source) {
 		r.directory = "/var/lib/knot-resolver" // Its service runs there.
 		k.script.read(main)
 	}
+	r.checkCommandLine([]string{"-c", "--config"}, "kresd", "kresd@*", "knot-resolver")
 	if len(r.Listens) == 0 {
 		r.listen(onLoopback, DNSPort)
 	}

@@ -20,7 +20,7 @@ import (
 // to be harmless.
 type script struct {
 	*reading
-	// calls also has "NAME=" for a variable of the program that takes a list.
+	// calls also has "NAME=" for a variable of the program that takes a list, or a field that takes a constant.
 	calls     table
 	harmless  harmless
 	sensitive []string
@@ -84,6 +84,14 @@ func (x *script) statement(statement ast.Stmt, here setting) {
 	name, assigned := assignment(statement)
 	value := here
 	isConstant := assigned != nil && x.constant(assigned, &value)
+	if strings.Contains(name, ".") { // It is a field, and not a variable.
+		if do := x.calls[name+"="]; do != nil && isConstant {
+			value.name = name
+			do(value)
+			return
+		}
+		name, isConstant = "", false
+	}
 	for word := range words {
 		delete(x.constants, word) // The statement may have changed it.
 	}
@@ -118,7 +126,7 @@ func mayLeave(statement ast.Stmt) bool {
 	return false
 }
 
-// assignment returns the two sides of a statement that sets one variable.
+// assignment returns the two sides of a statement that sets one variable or field.
 func assignment(statement ast.Stmt) (name string, value ast.Expr) {
 	switch s := statement.(type) {
 	case *ast.LocalAssignStmt:
@@ -126,8 +134,8 @@ func assignment(statement ast.Stmt) (name string, value ast.Expr) {
 			return s.Names[0], s.Exprs[0]
 		}
 	case *ast.AssignStmt:
-		if variable, ok := s.Lhs[0].(*ast.IdentExpr); ok && len(s.Lhs) == 1 && len(s.Rhs) == 1 {
-			return variable.Value, s.Rhs[0]
+		if name := dottedName(s.Lhs[0]); name != "" && len(s.Lhs) == 1 && len(s.Rhs) == 1 {
+			return name, s.Rhs[0]
 		}
 	}
 	return "", nil

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,24 +57,37 @@ func (r *reading) since(release ...int) bool {
 	return slices.Compare(version, release) >= 0
 }
 
-// checkCommandLine doubts a program whose service is told to read another configuration.
-func (r *reading) checkCommandLine(services ...string) {
+// checkCommandLine doubts a program whose service is told, by one of some options, to read another configuration.
+func (r *reading) checkCommandLine(options []string, services ...string) {
 	for _, service := range services {
 		for _, file := range r.openAll("default/"+service, "sysconfig/"+service,
 			"etc/systemd/system/"+service+".service", service+".service.d/*.conf") {
-			for line := range strings.Lines(file.text) {
-				line, _, _ = strings.Cut(line, "#")
-				words := strings.FieldsFunc(line, func(c rune) bool {
-					return c <= ' ' || strings.ContainsRune(`="'`, c)
-				})
-				at := slices.Index(words, "-c") + 1
-				if at == 0 || at == len(words) || !strings.HasPrefix(words[at], "/") {
-					continue
-				}
-				if name, _ := r.folder.locate(r.main, words[at]); name != r.main {
-					r.doubtf("%s starts it with %s, and not with %s", file.name, words[at], r.main)
+			for _, value := range optionValues(file.text, options) {
+				name, copied := r.folder.locate(r.main, value)
+				own := name == r.main || copied && name == path.Dir(r.main)
+				if !own && path.Base(value) != "distro-preconfig.lua" { // Knot's stock service reads that first.
+					r.doubtf("%s starts it with %s, and not with %s", file.name, value, r.main)
 				}
 			}
 		}
 	}
+}
+
+// optionValues returns what the command lines in a file give to some options, but for variables.
+func optionValues(text string, options []string) (values []string) {
+	for line := range strings.Lines(text) {
+		line, _, _ = strings.Cut(line, "#")
+		words := strings.FieldsFunc(line, func(c rune) bool { return c <= ' ' || strings.ContainsRune(`="'`, c) })
+		for i, word := range words {
+			option, joined, isJoined := strings.Cut(word, "/")
+			switch {
+			case !slices.Contains(options, option):
+			case isJoined:
+				values = append(values, "/"+joined)
+			case i+1 < len(words) && (words[i+1][0] == '/' || strings.HasPrefix(option, "--")):
+				values = append(values, words[i+1]) // A shell's own -c takes no path.
+			}
+		}
+	}
+	return slices.DeleteFunc(values, func(value string) bool { return value[0] == '$' })
 }

@@ -23,15 +23,31 @@ type obstacle struct {
 	shuns bool
 }
 
-// obstruct records an obstacle to some addresses or prefixes.
+// obstruct records an obstacle to some addresses or prefixes. An exception can only narrow it, and is passed over.
+// Any other text may mean every server.
 func (r *reading) obstruct(s setting, shuns bool, servers ...string) {
 	for _, text := range servers {
-		prefix, err := netip.ParsePrefix(text)
-		if address := ParseEndpoint(text, 0).address(); err != nil && address.IsValid() {
-			prefix = netip.PrefixFrom(address, address.BitLen())
+		switch prefix := parsePrefix(text); {
+		case prefix.IsValid():
+			r.obstacles = append(r.obstacles, obstacle{s, prefix, shuns})
+		case !strings.HasPrefix(text, "!"):
+			r.unmodelled(s)
 		}
-		r.obstacles = append(r.obstacles, obstacle{s, prefix, shuns})
 	}
+}
+
+// parsePrefix also takes an address, and BIND's "10/8". The result is not valid for anything else.
+func parsePrefix(text string) netip.Prefix {
+	address, bits, isPrefix := strings.Cut(text, "/")
+	if !isPrefix {
+		single := ParseEndpoint(text, 0).address()
+		return netip.PrefixFrom(single, single.BitLen())
+	}
+	if !strings.Contains(address, ":") {
+		address += strings.Repeat(".0", max(3-strings.Count(address, "."), 0))
+	}
+	prefix, _ := netip.ParsePrefix(address + "/" + bits)
+	return prefix
 }
 
 // checkPaths looks at the way to the key set, once it is known whom the resolver asks.

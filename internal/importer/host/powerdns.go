@@ -57,6 +57,7 @@ func readPowerDNS(r *reading, main source) {
 		}
 	} else {
 		p.readSettings(main)
+		p.checkCommandLine([]string{"--config-dir", "--config-name"}, "pdns-recursor")
 		p.validate()
 		r.listen(orElse(p.addresses, onLoopback), cmp.Or(parsePort(p.port.arg(0)), DNSPort))
 	}

@@ -75,6 +75,8 @@ type reading struct {
 	at     time.Time
 	// anchorDoubts do not count if validation turns out to be off.
 	anchorDoubts []string
+	// listed holds each key in every form in which it was given.
+	listed []dnskey.Entry
 	// broken is the first fault in a file that was given alone.
 	broken *fault.Error
 	// including holds the files whose includes are being read.

@@ -97,6 +97,7 @@ func (r *reading) dropIns(directory, pattern string) (files []source) {
 			return path.Dir(name) == "." || standsFor(path.Dir(name), path.Join(place, directory), cmp.Or(r.main, name))
 		})
 		switch {
+		case path.Ext(name) != path.Ext(pattern): // It is in other letters.
 		case places[name] >= 0:
 			names = append(names, name)
 		case inPlace(name):

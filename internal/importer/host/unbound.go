@@ -45,7 +45,7 @@ func readUnbound(r *reading, main source) {
 	u := &unboundReading{reading: r, clauses: []unboundClause{{}}, last: map[string]setting{}}
 	u.settings = u.table()
 	u.read(main)
-	r.checkCommandLine("unbound")
+	r.checkCommandLine([]string{"-c"}, "unbound")
 	r.jail = withSlashes(u.last["chroot"].arg(0))
 	r.loadUnboundAnchors(u.anchors)
 
@@ -108,6 +108,7 @@ func (u *unboundReading) table() table {
 		"tls-upstream": keepFlag, "ssl-upstream": keepFlag,
 		"do-not-query-localhost": keepFlag,
 		"do-not-query-address":   func(s setting) { u.obstruct(s, true, s.args...) },
+		"tcp-connection-limit":   u.limitConnections,
 		"root-hints":             u.setHints,
 		"local-zone":             u.localZone,
 		"local-data":             u.localData,
@@ -144,6 +145,12 @@ func (u *unboundReading) read(file source) {
 		if words != nil && len(u.clauses) == clauses && word != "include" && !slices.Contains(words, word) {
 			u.doubtf("%s has %s in a %s clause, so Unbound does not start", s.file, s.name, within)
 		}
+	}
+}
+
+func (u *unboundReading) limitConnections(s setting) {
+	if strings.Trim(s.arg(1), "0") == "" {
+		u.unmodelled(s)
 	}
 }
 
@@ -229,4 +236,11 @@ func (r *reading) loadUnboundAnchors(settings []setting) {
 			r.anchorFiles(s, s.arg(0), func(file source) { r.readKeyList(file, staticUpdates(s.arg(0))) })
 		},
 	}.apply("", settings)
+	var highest uint8 // It uses one type of digest for all of a zone's DS anchors.
+	for _, entry := range r.listed {
+		if entry.PublicKey == "" {
+			highest = max(highest, entry.Digest.Type)
+		}
+	}
+	r.preferDigests(highest)
 }

@@ -92,14 +92,19 @@ func isNumber(text []byte) bool {
 func mayBeSignal(line string) bool {
 	const lastDayOfMonth = 31
 	words := strings.FieldsFunc(line, func(c rune) bool { return c <= ' ' || strings.ContainsRune(`,;|"`, c) })
+	numbered := false
 	for i, word := range words {
 		_, notAddress := netip.ParseAddr(word)
 		_, isTags := parseTags(word)
 		number, notNumber := strconv.Atoi(word)
 		inDate := notNumber == nil && (number <= lastDayOfMonth || firstYear <= number && number <= lastYear)
-		if i == 0 && isDigit(word[0]) || notAddress == nil || i >= 2 && isTags && !inDate {
+		// A number in prose has more words before it than a date and a source, or a word that says what it is.
+		inProse := notNumber == nil && i >= 2 &&
+			(i > 3 && !numbered || slices.Contains([]string{"rfc", "ksk", "key", "tag"}, strings.ToLower(words[i-1])))
+		if i == 0 && isDigit(word[0]) || notAddress == nil || i >= 2 && isTags && !inDate && !inProse {
 			return true
 		}
+		numbered = numbered || inDate
 	}
 	return false
 }

@@ -42,6 +42,7 @@ func TestNoTagOrSourceIsDroppedSilently(t *testing.T) {
 		`2027-01-01,a,"1111",2222`:                             "[[1111]]",
 		"2027-01-01 a 1111 2222\n2027-01-01 b 1111,2222 1":     "[[1111] [1111 2222]]",
 		"Signals up to Aug 20 2027\ndate source tags\n" + good: "[[1111]]",
+		"Signals, RFC 8145\nWho has told us of 38696\n" + good: "[[1111]]",
 		"2027-01-01 a _ta-0457 _ta-08ae":                       `f:1: "_ta-08ae" is not a count`,
 		"2027-01-01 a 1111 banana":                             `f:1: "banana" is not a count`,
 		"2027-01-01 a 1111,":                                   "is not a list of key tags",
