@@ -44,11 +44,19 @@ func costOf(load *report.Load, seconds int64) int64 {
 type lottery struct {
 	phases []report.Phase
 	costs  []int64
-	// dropped is set once any query has been.
-	dropped []bool
+	// dropped is set once any query has been, and doubtful once the load could have been another.
+	dropped, doubtful []bool
 	// stake is the most users that one resolver's luck decides for, and loads is as in a player.
 	stake int64
 	loads int
+}
+
+// loadsIn returns how many of the loads differ, as far as a phase.
+func (l *lottery) loadsIn(phase int) int {
+	if l.doubtful[phase] {
+		return l.loads
+	}
+	return 1
 }
 
 // A trial is one phase that is to be played.
@@ -83,7 +91,7 @@ func (t *trial) take(l *lottery) {
 		t.worst = played
 	}
 	if t.report.Decision == report.Go {
-		t.wanted = max(t.wanted, l.loads, t.lotteriesAfter(l))
+		t.wanted = max(t.wanted, l.loadsIn(t.phase), t.lotteriesAfter(l))
 	}
 }
 
@@ -102,7 +110,7 @@ func (t *trial) lotteriesAfter(l *lottery) int {
 	case l.stake > margin/handful:
 		return min(max(affordable, 4), 16)
 	case harm > margin/fewTimes:
-		return min(max(affordable, 2), 4*l.loads)
+		return min(max(affordable, 2), 4*l.loadsIn(t.phase))
 	}
 	return 1
 }
@@ -142,9 +150,9 @@ type player struct {
 	job    *Job
 	from   int
 	trials []*trial
-	// loads is how many kinds of load the lotteries take in turn. The first is that of the records. If anything is in
-	// doubt, the second is the most, and the others are those of the further candidates. Those count too, since more
-	// load can do less harm: it may scatter resolvers who would else have met a later shortage in step.
+	// loads is how many kinds of load the lotteries take in turn. The first is that of the records, the second the
+	// most, and the others are those of the further candidates. Those count too, since more load can do less harm:
+	// it may scatter resolvers who would else have met a later shortage in step.
 	loads    int
 	progress func(share float64)
 	mutex    sync.Mutex
@@ -202,10 +210,7 @@ func (p *player) hold(ctx context.Context, number, last int, progress func(share
 	if err != nil {
 		return nil, err
 	}
-	l := &lottery{phases: y.Reports(j.frames), stake: y.Stake, loads: 1}
-	if y.Doubtful() {
-		l.loads += max(y.Candidates(), 1)
-	}
+	l := &lottery{phases: y.Reports(j.frames), doubtful: y.Doubtful, stake: y.Stake, loads: 1 + max(y.Candidates(), 1)}
 	for phase, spent := range y.Spent {
 		l.costs, l.dropped = append(l.costs, j.holdingCost()+spent), append(l.dropped, y.Dropped(phase))
 	}

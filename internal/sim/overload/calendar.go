@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -51,13 +50,7 @@ func NewCalendar(t *keyset.Timeline, resolvers int, discord []keyset.Span) *Cale
 	edges = slices.DeleteFunc(edges, func(at int64) bool { return at < 0 || at > t.End })
 	slices.Sort(edges)
 	c := &Calendar{Timeline: t, Ample: fixedShares(t, All), discord: discord, edges: slices.Compact(edges)}
-	// The census's sample puts an error of 4% on a full second, and keeps enough for the figures of a site with room.
-	// But it never needs more than 65,536 of one site's resolvers.
-	ofSite := func(home int) int { return log2(int64(resolvers) * t.Sites[home].Share / draw.Billion >> 15) }
-	c.census = newSample(t, 512, ofSite, log2(int64(resolvers>>17)))
-	if resolvers < 1<<19 { // A sample would be half of them.
-		c.census = newSample(t, 1, func(int) int { return 0 }, 0)
-	}
+	c.census = newSample(t, resolvers)
 	for bin, at := range c.edges {
 		if at%longestBin == 0 {
 			c.binOfBlock = append(c.binOfBlock, int32(bin))

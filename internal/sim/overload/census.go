@@ -12,14 +12,14 @@ import (
 // All fetches are in the level of their class. Those of a Spell are a series as well, unless its seconds were drawn
 // at random. So nothing here guesses who is in step: Solve sees that from how the series crowd.
 type Census struct {
-	*sample
+	sample
 	calendar *Calendar
 	count    *Count
 }
 
 // NewCensus returns a Counter that adds to a count.
 func NewCensus(calendar *Calendar, count *Count) *Census {
-	return &Census{sample: &calendar.census, calendar: calendar, count: count}
+	return &Census{sample: calendar.census, calendar: calendar, count: count}
 }
 
 // Unknown counts a resolver of which nothing is known, by the most that it could send to any site.
@@ -28,7 +28,11 @@ func (c *Census) Unknown(most Rate) { c.count.unknown += most }
 // Demand implements Counter.
 func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 	c.doubt(m, &d.Doubt, span)
-	for part, weight := range c.weights(m, span, 0) {
+	denser := 0
+	if d.Period == 0 { // When a site is back, each of the stranded sends a flood's worth at once.
+		denser = c.denser(d.Busy)
+	}
+	for part, weight := range c.weights(m, span, denser) {
 		l := level{members: PerSecond, queries: d.Busy}
 		switch {
 		case d.Period > 0:
@@ -198,7 +202,7 @@ func (c *Census) single(m *Member, s *Spell, weight int64) {
 	class := s.path()
 	class.Period, class.Pause = once, s.Pause
 	first := c.began(s, s.Opening.Answer, s.From)
-	number := c.count.number(m.source(class, fetches))
+	number := c.count.number(source{Class: class, doubtful: m.doubtful || s.Opening.Truncated})
 	c.count.addSeries(series{source: number, first: first, end: first, count: weight})
 }
 

@@ -163,6 +163,8 @@ type Opening struct {
 	Regular, Start bool
 	// Extra is set if it is none of the fetches that the Class stands for.
 	Extra bool
+	// Truncated is set if its reply leads nowhere. Such a try counts only for what a site needs.
+	Truncated bool
 	// AtRandom is set if its second was drawn for this resolver alone.
 	AtRandom bool
 }

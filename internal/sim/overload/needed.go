@@ -19,10 +19,10 @@ const rareDeviations = 5.6
 const unseenInSample = 20
 
 // smallClump is the queries of those in step who are enough for a surge, but do not stand out as one.
-const smallClump = 10
+const smallClump = 20
 
-// sharper allows for bursts that are sharper than their cohorts.
-const sharper = 1.25
+// sharper allows for bursts that are sharper than their cohorts, and for echoes too faint to be followed.
+const sharper = 1.5
 
 // need makes room for a load. It allows for chance, for the census's sample, and for resolvers in step who are too few
 // to be a surge, with their probes. Those hide among all the site's fetches, even if few of these take the transport.

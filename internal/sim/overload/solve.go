@@ -231,7 +231,7 @@ func (s *solver) followPlan() (newPhase bool) {
 		s.floodsChanged = true
 		s.unchanged = followPlan(s.calendar.Timeline, s.now, s.row.services, s.capacity)
 		for i := range s.sites {
-			s.sites[i].weight = s.calendar.census.weight(i, s.now)
+			s.sites[i].weight = s.calendar.census.weight(i)
 		}
 		if !s.limited {
 			s.setLimitsAside()

@@ -36,8 +36,8 @@ func TestAFloodGetsTheCapacityOverTheLoad(t *testing.T) {
 		calm.Dropped, calm.Needed, over.Offered, over.Dropped, over.Peak, over.Needed, over.Sustained,
 		over.SaturatedSeconds, over.DailyServed[0],
 	}
-	// What is needed is a quarter more than the mean, 5.6 times its square root, and 16.
-	diff := cmp.Diff([]int64{0, 167, 160 * input.Day, 60 * input.Day, 160, 287, 160, input.Day, 100 * input.Day}, got)
+	// What is needed is half as much again than the mean, 5.6 times its square root, and 26.
+	diff := cmp.Diff([]int64{0, 197, 160 * input.Day, 60 * input.Day, 160, 337, 160, input.Day, 100 * input.Day}, got)
 	if diff != "" {
 		t.Errorf("figures (-want +got):\n%s", diff)
 	}
@@ -54,8 +54,8 @@ func TestABurstLosesTheCapacityInEachTryAndComesBackAfterItsPause(t *testing.T) 
 	} {
 		expectShare(t, shares, 0, second, want)
 	}
-	// The steady load is a small fraction of one query. The need is 1,250, 5.6 times the root of the peak, and 16.
-	if load := loads[0][0].UDP; load.Peak < 1000 || load.Peak > 1001 || load.Needed != 1444 || !load.PeakExact {
+	// The steady load is a small fraction of one query. The need is 1,500, 5.6 times the root of the peak, and 26.
+	if load := loads[0][0].UDP; load.Peak < 1000 || load.Peak > 1001 || load.Needed != 1704 || !load.PeakExact {
 		t.Errorf("the peak is %d and the need %d, want 1000", load.Peak, load.Needed)
 	}
 }
@@ -83,12 +83,12 @@ func TestTheCapacityThatIsNeededDropsNothing(t *testing.T) {
 		_, loads := solve(t, calendar, &census.Count)
 		return loads[0][0].UDP.Needed, loads[0][0].UDP.Dropped
 	}
-	// The burst, 25 steady fetches, a quarter more, 5.6 times the root of those, and a clump too small to be followed.
-	const want = 500 + 25 + 131 + 128 + 16
+	// The burst, 25 steady fetches, half as much again, 5.6 times the root of those, and a clump too small to be followed.
+	const want = 500 + 25 + 262 + 128 + 26
 	if needed, dropped := run("100"); needed < want || needed > want+1 || dropped == 0 {
 		t.Errorf("needs %d and drops %d", needed, dropped)
 	}
-	if _, dropped := run("801"); dropped != 0 {
+	if _, dropped := run("942"); dropped != 0 {
 		t.Errorf("drops %d with the capacity that it needs", dropped)
 	}
 }

@@ -22,6 +22,8 @@ type network struct {
 	// most and sparing are as in a Play. idle holds the floods that came due while nobody heeded an answer.
 	most, sparing bool
 	idle          []*flood
+	// doubtful is set once anybody is opaque, or has been in doubt.
+	doubtful bool
 	// spent counts the events and the queries, and nextLook is when it next calls look.
 	// Once that has returned an error, stopped holds it.
 	spent, nextLook int64

@@ -219,8 +219,10 @@ func (w *wire) followUnheeded(now int64) {
 	if !w.chosen {
 		return
 	}
+	doubt := w.actor.Doubt()
+	w.doubtful = w.doubtful || doubt.Flood > 0
 	if w.most {
-		w.doubt = w.lottery.doubts.replace(w.doubt, w.actor.Doubt())
+		w.doubt = w.lottery.doubts.replace(w.doubt, doubt)
 	}
 	route, u := w.actor.Unheeded()
 	if u.Home != w.home.rate {

@@ -54,6 +54,8 @@ type Yardstick struct {
 	Queries [][][keyset.Transports]Queries
 	// Spent holds what the play had cost by the end of each phase.
 	Spent []int64
+	// Doubtful is set for each phase by whose end anybody could have sent other load than the records rest on.
+	Doubtful []bool
 	// Stake is the most users that one resolver's luck decides for.
 	Stake int64
 
@@ -108,7 +110,7 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 		for _, a := range actors {
 			a.Reach(phase.To)
 		}
-		y.Spent = append(y.Spent, n.spent)
+		y.Spent, y.Doubtful = append(y.Spent, n.spent), append(y.Doubtful, n.doubtful)
 	}
 	if n.stopped != nil && !errors.Is(n.stopped, errSpent) {
 		return nil, n.stopped
@@ -160,6 +162,7 @@ func (s *scheduler) connect(actors queue, from int64, play Play) *network {
 		most: play.Most, sparing: play.Sparing,
 		lottery: newLottery(s.world, rand.New(rand.NewPCG(play.Seed, 0)), play.Unlimited),
 	}
+	n.doubtful = slices.ContainsFunc(s.resolvers, func(r population.Resolver) bool { return r.Opaque })
 	if play.Most {
 		n.lottery.doubts.addUnknown(s.mostOfUnknown(), len(s.world.Sites))
 	}
@@ -204,14 +207,6 @@ func (y *Yardstick) Dropped(phase int) bool {
 		return slices.ContainsFunc(site[:], func(q Queries) bool { return q.Served < q.Offered })
 	}
 	return slices.ContainsFunc(slices.Concat(y.Queries[:phase+1]...), drops)
-}
-
-// Doubtful reports whether any resolver is opaque, or is observed only after the plan's start.
-func (y *Yardstick) Doubtful() bool {
-	late := func(b population.Behaviour) bool { return b.ObservedAt > 0 }
-	return slices.ContainsFunc(y.resolvers, func(r population.Resolver) bool {
-		return r.Opaque || slices.ContainsFunc(r.Behaviours, late)
-	})
 }
 
 // Candidates returns the most that any resolver has.

@@ -112,16 +112,19 @@ func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
 	e := &r.entry
 	demand := r.Demand()
 	demand.ByChance = e.demand.ByChance
-	if demand != e.demand {
+	changed := demand != e.demand
+	if changed {
 		r.tellDemand(now)
 		e.demand, e.since = demand, now
 		e.demand.ByChance = demand.Period == 0 && r.byChance(event, now)
 	}
-	if e.demand.Class != e.spell.Class || !r.keepsRhythm(event, now, before) {
+	// A level that is cut in two dips, and the solver would take those in step to have left. So they are listed anew.
+	if changed && e.demand.Period > 0 || e.demand.Class != e.spell.Class || !r.keepsRhythm(event, now, before) {
 		r.tellSpell(now, event == Refetch && before[Probe].Due > now)
 		if e.spell.Tries > 0 && e.demand.Tries == 0 && r.life.on && !r.life.crashed && r.started != now {
 			r.tellLastTries(before)
 		}
+		r.tellTruncated(now, before)
 		atRandom := r.followSpread(event, now, before)
 		r.openSpell(now)
 		e.spell.Opening.AtRandom = atRandom
@@ -158,7 +161,6 @@ func (r *Resolver) tellSpell(now int64, probed bool) {
 
 // tellLastTries is for one that has turned back to its caches. A fetch that was under way is still answered.
 func (r *Resolver) tellLastTries(before *[Fetches]Fetch) {
-	e := &r.entry
 	for kind, f := range before {
 		end := &r.outcomes[kind]
 		waited := f.Stage == Trying && end.trouble == verdict.NoCause
@@ -166,11 +168,36 @@ func (r *Resolver) tellLastTries(before *[Fetches]Fetch) {
 			continue
 		}
 		answer := r.answerOf(slip{f.Due - end.began, end.site, end.overTCP})
-		r.Counter.Spell(&e.member, &overload.Spell{
-			Span: keyset.Span{From: f.Due, To: f.Due + 1}, Class: overload.Class{Route: r.route},
-			Opening: overload.Opening{Answer: answer, Extra: true}, Restart: keyset.Never, Restarts: &r.restarts,
-		})
+		r.tellExtra(r.route, f.Due, overload.Opening{Answer: answer})
 	}
+}
+
+// tellTruncated is for one that is not failing yet, and has begun a fetch which no site will answer. Unless its home
+// is out over UDP too, each try gets a truncated reply there.
+func (r *Resolver) tellTruncated(now int64, before *[Fetches]Fetch) {
+	e, home := &r.entry, overload.Route{Home: r.route.Home, Pinned: true, Tries: 1, Gap: r.route.Gap}
+	if e.demand.Period == 0 || r.route.Buffer == 0 {
+		return
+	}
+	for kind, f := range r.Timers.Fetch {
+		if f.Stage != Trying || f == before[kind] || r.outcomes[kind].trouble != verdict.RootOutage {
+			continue
+		}
+		for at := now; at < min(f.Due, r.World.End); at += int64(home.Gap) {
+			if out, _ := keyset.Within(r.World.Sites[home.Home].Outages[keyset.UDP], at); !out {
+				r.tellExtra(home, at, overload.Opening{Answer: r.answerOf(slip{}), Truncated: true})
+			}
+		}
+	}
+}
+
+// tellExtra tells of an answer that is part of no spell.
+func (r *Resolver) tellExtra(route overload.Route, at int64, opening overload.Opening) {
+	opening.Extra = true
+	r.Counter.Spell(&r.entry.member, &overload.Spell{
+		Span: keyset.Span{From: at, To: at + 1}, Class: overload.Class{Route: route},
+		Opening: opening, Restart: keyset.Never, Restarts: &r.restarts,
+	})
 }
 
 // rhythm returns the place of a kind of fetch among a spell's Runs, and its period and jitter, which may be zero.

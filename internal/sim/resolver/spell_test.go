@@ -34,6 +34,9 @@ func (*unroller) Wants(*overload.Member) bool { return true }
 func (*unroller) Demand(*overload.Member, *overload.Demand, keyset.Span) {}
 
 func (u *unroller) Spell(_ *overload.Member, s *overload.Spell) {
+	if s.Opening.Truncated { // It is no answer.
+		return
+	}
 	if s.Opening.Way != 0 {
 		u.answers[answer{s.From, s.Opening.Site}]++
 	}

@@ -1,0 +1,79 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// lastLoad rehearses a plan of two keys, and returns the load on the sites in its last phase.
+func lastLoad(t *testing.T, rest, groups string, seed uint64) []report.Site {
+	t.Helper()
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2030-01-01
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -29d}}`+rest)))
+	phases := run(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte("groups:"+groups))), seed))
+	return phases[len(phases)-1].Sites
+}
+
+const usualZone = `
+zone: {dnskey_ttl: 6h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256, bits: 1024}}`
+
+func TestNeededHasABurst(t *testing.T) {
+	for name, c := range map[string]struct {
+		plan, groups string
+		least        int64
+	}{
+		"after an observation has ended the doubt about its resolvers": {usualZone + `
+end: 32d
+sites: [{name: a}]
+steps: [{id: switch, at: 9d, sign: [K2]}, {id: review, at: 30d}]`, `
+  - {name: box, count: 3000, software: powerdns, anchors: [K1, K2], born: 1h, observed_at: 29d}`, 3000},
+		"of hurried probes whose truncated replies lead nowhere": {`
+end: 10d
+zone: {dnskey_ttl: 4d, signature_validity: 11d, resign_every: 10d, zsk: {algorithm: RSASHA256, bits: 1024}}
+sites: [{name: a, outages: [{from: 9d, for: 1d, transport: tcp}]}]
+steps: [{id: review, at: 9d}]`, `
+  - {name: box, count: 3000, edns: 512, born: 1h}`, 3000},
+		"of a few busy resolvers among many": {usualZone + `
+end: 3h
+sites: [{name: a, outages: [{from: 2h, for: 30s}]}]
+steps: [{id: review, at: 1h}]`, `
+  - {name: small, count: 530000, software: powerdns}
+  - {name: large, count: 30, users: 20000, software: powerdns, restarts: [{at: 2h1s}]}`, 1500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(6) {
+				if needed := lastLoad(t, c.plan, c.groups, seed)[0].UDP.Needed; needed < c.least {
+					t.Errorf("with seed %d it needs %d, want at least %d", seed, needed, c.least)
+				}
+			}
+		})
+	}
+}
+
+// Otherwise the capacity that a report asks for would not settle it.
+func TestNeededDoesNotDependOnTheCapacity(t *testing.T) {
+	var needed [2][]int64
+	for i, capacity := range []int{500, 50_000} {
+		sites := ""
+		for _, name := range "abcdefghijklmnopqrst" {
+			sites += fmt.Sprintf("{name: %c, udp_per_second: %d}, ", name, capacity)
+		}
+		for _, site := range lastLoad(t, usualZone+"\nend: 3h\nsteps: [{id: review, at: 1h}]\nsites: ["+sites+"]", `
+  - {name: box, count: 600000, software: powerdns, restarts: [{at: {uniform: [2h, 2h20s]}}]}`, 1) {
+			needed[i] = append(needed[i], site.UDP.Needed)
+		}
+	}
+	if diff := cmp.Diff(needed[0], needed[1]); diff != "" {
+		t.Errorf("(-with little +with much):\n%s", diff)
+	}
+}
