@@ -6,8 +6,8 @@ Found by: the review of d138f83.
 
 **Cause.** `tellLastTries` told only of fetches whose first snag was an outage. The size of a reply went by the home site. The room for unseen resolvers was that for three in the sample, where a sample can miss more, and a few who are enough for a surge may not stand out.
 
-**Fix.** Every fetch that is under way is told. While the sites' sets differ, TCP has room for all fetches if any site's reply is too large. A sampled site has room for 20 more of its sample, even over a transport that the sample never uses, and every site for 10 more queries.
+**Fix.** Every fetch that is under way is told. While the sites' sets differ, TCP has room for all fetches if any site's reply is too large. A sampled site has room for 20 more of its sample, even over a transport that the sample never uses, and every site for 20 more queries.
 
 **Test.** `TestNeededAllowsFor` and `TestDecisionsAgreeInRandomInputs`, whose inputs now have mends, dated evidence, validation off, opaque caches, five sites and very unequal users.
 
-**Cost.** `needed` is higher by 10, and by up to some hundreds in a run of millions. It is a bound by construction only in part; the rest is [tested](../../docs/evidence.md#the-overload-rule).
+**Cost.** `needed` is higher by 20, and by up to some hundreds in a run of millions. It is a bound by construction only in part; the rest is [tested](../../docs/evidence.md#the-overload-rule).

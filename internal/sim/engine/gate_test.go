@@ -237,3 +237,13 @@ groups:
 		t.Errorf("the sample has %d queries, and it needs %d", load.Offered, load.Needed)
 	}
 }
+
+// Nobody is opaque, but some clients get no key set from such a cache. These would then flood the root.
+func TestClientsOfAnErraticCacheArePlayedWithTheMostTheyCouldSend(t *testing.T) {
+	s := storm{sites: withCapacity(30), step: "sign: [K2]", groups: `
+  - {name: cache, count: 1, users: 0, software: resolved, anchors: [K1, K2]}
+  - {name: box, count: 3000, software: unbound, updates: manual, anchors: [K1], upstream: cache, forward_first: true}`}
+	if p := run(t, s.job())[1]; p.Unconfirmed == nil || p.Unconfirmed.Kind != report.PlayedWorse {
+		t.Errorf("it is %s. %s", p.Decision, p.Reason())
+	}
+}

@@ -47,7 +47,7 @@ end: 3h
 sites: [{name: a, outages: [{from: 2h, for: 30s}]}]
 steps: [{id: review, at: 1h}]`, `
   - {name: small, count: 530000, software: powerdns}
-  - {name: large, count: 30, users: 20000, software: powerdns, restarts: [{at: 2h1s}]}`, 1500},
+  - {name: large, count: 15, users: 20000, software: powerdns, restarts: [{at: 2h1s}]}`, 750},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
