@@ -89,29 +89,37 @@ func checkMembers(document []byte, decoded History) error {
 	return nil
 }
 
+// ErrLostReport is in the error for a report that a run names, but that is not held unchanged.
+var ErrLostReport = errors.New("is missing or damaged")
+
 // Verify checks every run's hash chain, and that each report it names is held unchanged.
-func (l *Ledger) Verify() error {
+// It gives ErrLostReport only if nothing else is wrong.
+func (l *Ledger) Verify() (lost error) {
 	for _, run := range l.Summaries() {
 		history, err := l.History(run.Name)
-		err = cmp.Or(err, history.Verify())
-		if err != nil {
+		if err := cmp.Or(err, history.Verify()); err != nil {
 			return err
 		}
-		for _, entry := range history.Entries {
-			if entry.Seal == nil {
-				continue
-			}
-			sealed, err := l.Attachment(entry.Seal.Report)
-			if fault.KindOf(err) == fault.Unavailable {
-				return err
-			}
-			if err != nil || Hash(sealed) != entry.Seal.Report {
-				return fault.Refusedf("the report that entry %d of run %q seals is missing or damaged",
-					entry.Seq, run.Name)
-			}
-		}
-		if err := l.verifyUnchained(run.Name); err != nil {
+		err = cmp.Or(l.verifySealed(history), l.verifyUnchained(run.Name))
+		if err != nil && !errors.Is(err, ErrLostReport) {
 			return err
+		}
+		lost = cmp.Or(lost, err)
+	}
+	return lost
+}
+
+func (l *Ledger) verifySealed(history History) error {
+	for _, entry := range history.Entries {
+		if entry.Seal == nil {
+			continue
+		}
+		sealed, err := l.Attachment(entry.Seal.Report)
+		if fault.KindOf(err) == fault.Unavailable {
+			return err
+		}
+		if err != nil || Hash(sealed) != entry.Seal.Report {
+			return fault.Refusedf("the report that entry %d of run %q seals %w", entry.Seq, history.Run, ErrLostReport)
 		}
 	}
 	return nil
@@ -129,7 +137,7 @@ func (l *Ledger) verifyUnchained(name string) error {
 		if kept, err := l.Attachment(hash); fault.KindOf(err) == fault.Unavailable {
 			return err
 		} else if err != nil || Hash(kept) != hash {
-			return fault.Refusedf("the report %s of run %q is missing or damaged", hash, name)
+			return fault.Refusedf("the report %s of run %q %w", hash, name, ErrLostReport)
 		}
 	}
 	return nil

@@ -23,6 +23,19 @@ import (
 // without returns a sound backup that lacks one record, and the keys of those that it has.
 func without(t *testing.T, backup []byte, key string) (shorter []byte, keys []string) {
 	t.Helper()
+	shorter = edited(t, backup, func(records []disk.Record) []disk.Record {
+		records = slices.DeleteFunc(records, func(r disk.Record) bool { return r.Key == key })
+		for _, r := range records {
+			keys = append(keys, r.Key)
+		}
+		return records
+	})
+	return shorter, keys
+}
+
+// edited returns a backup whose checksum is sound, with the records of each page changed.
+func edited(t *testing.T, backup []byte, edit func([]disk.Record) []disk.Record) []byte {
+	t.Helper()
 	decompressor := must.Have(zstd.NewReader(bytes.NewReader(backup)))
 	defer decompressor.Close()
 	var header struct {
@@ -36,13 +49,10 @@ func without(t *testing.T, backup []byte, key string) (shorter []byte, keys []st
 	for range header.Pages {
 		var page replica.Page
 		check(t, decoder.Decode(&page))
-		page.Records = slices.DeleteFunc(page.Records, func(r disk.Record) bool { return r.Key == key })
-		for _, r := range page.Records {
-			keys = append(keys, r.Key)
-		}
+		page.Records = edit(page.Records)
 		check(t, encoder.Encode(page))
 	}
-	return must.Have(zstd.NewWriter(nil)).EncodeAll(plain.Bytes(), nil), keys
+	return must.Have(zstd.NewWriter(nil)).EncodeAll(plain.Bytes(), nil)
 }
 
 func TestABackupThatLacksAnyBlobOrReportIsRefused(t *testing.T) {
@@ -66,6 +76,36 @@ func TestABackupThatLacksAnyBlobOrReportIsRefused(t *testing.T) {
 		}
 		if _, err := os.Stat(data); !errors.Is(err, os.ErrNotExist) {
 			t.Errorf("a restore has left its folder: %v", err)
+		}
+	})
+}
+
+func TestNoFlagLetsABrokenChainPass(t *testing.T) {
+	forge := func(records []disk.Record) []disk.Record {
+		for i, r := range records {
+			if strings.HasPrefix(r.Key, "3/state/run/") {
+				run := must.Have(zstd.DecodeTo(nil, r.Value))
+				records[i].Value = zstd.EncodeTo(nil, bytes.Replace(run, []byte(`"actor":"`), []byte(`"actor":"x`), 1))
+			}
+		}
+		return records
+	}
+	eachArchive(t, func(t *testing.T, u unpacked) {
+		dir := t.TempDir()
+		path, data := filepath.Join(dir, backupFile), filepath.Join(dir, dataFolder)
+		forged := edited(t, u.read(backupFile), forge)
+		manifest := must.Have(hex.DecodeString(must.Have(u.ledger(t).Run("storm")).Population))
+		report := must.Have(u.ledger(t).Run("amended")).Phases[0].Seal.Report
+		for _, lost := range []string{"nothing", "4/blob/" + string(manifest), "3/state/attachment/" + report} {
+			backup, _ := without(t, forged, lost)
+			check(t, os.WriteFile(path, backup, 0o600))
+			for _, args := range [][]string{{"backup", path, "--verify"}, {"restore", path, "--data", data}} {
+				var said bytes.Buffer
+				code := cli.Main(append(args, "--incomplete"), io.Discard, &said)
+				if code != 3 || !strings.Contains(said.String(), "does not match its hash") {
+					t.Errorf("without %q, %s exits with %d: %s", lost, args[0], code, &said)
+				}
+			}
 		}
 	})
 }

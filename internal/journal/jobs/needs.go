@@ -57,12 +57,16 @@ func partsOf(hash [32]byte, blob blobReader) ([][32]byte, error) {
 }
 
 // ReadBackup returns the ledger in a backup, which must hold unbroken histories and all that they name.
-// If it does not, the error is a refusal, and the ledger comes with it.
+// If it does not, the error is a refusal. The ledger comes with it if the histories are unbroken.
 func ReadBackup(backup io.Reader) (*journal.Ledger, error) {
 	ledger := journal.NewLedger()
 	blob, err := replica.ReadBackup(backup, ledger)
 	if err != nil {
 		return nil, err
+	}
+	flaw := ledger.Verify()
+	if flaw != nil && !errors.Is(flaw, journal.ErrLostReport) {
+		return nil, flaw
 	}
 	lacking, err := incompleteRuns(ledger, blob)
 	if err != nil {
@@ -75,7 +79,7 @@ func ReadBackup(backup io.Reader) (*journal.Ledger, error) {
 	if len(lacking) > 0 {
 		return ledger, fault.Refusedf("%w: %s", replica.ErrIncomplete, strings.Join(lacking, ", "))
 	}
-	return ledger, ledger.Verify()
+	return ledger, flaw
 }
 
 func incompleteRuns(ledger *journal.Ledger, blob blobReader) (names []string, _ error) {
