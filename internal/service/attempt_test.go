@@ -1,42 +1,66 @@
 package service_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 )
 
-// The journal cannot tell a repeat from a colleague's own wish, so a valid write may be refused with another.
+var (
+	validStep    = service.StepRequest{Run: "r", Step: "publish", Note: "first copy"}
+	outdatedStep = service.StepRequest{Run: "r", Step: "publish", Inputs: &journal.Inputs{Plan: "another"}}
+)
+
+// atBaseline returns a cluster with the run r, and a context for writes that all begin now.
+func atBaseline(t *testing.T) (*servicetest.Cluster, context.Context) {
+	t.Helper()
+	cluster := servicetest.New()
+	must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
+		Through: journal.Baseline,
+	}))
+	return cluster, service.WithSince(t.Context(), must.Have(cluster.Version(t.Context())))
+}
+
 func TestARefusalHoldsForEveryEarlierCopy(t *testing.T) {
-	valid := service.StepRequest{Run: "r", Step: "publish", Note: "first copy"}
-	outdated := service.StepRequest{Run: "r", Step: "publish", Inputs: &journal.Inputs{Plan: "another"}}
 	for name, repeaters := range map[string][]string{
 		"her own": {"ann"}, "a colleague's": {"bob"}, "her own after a colleague's": {"bob", "ann"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := servicetest.New()
-			must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
-				Run: "r", Plan: servicetest.Text(servicetest.Plan),
-				Population: servicetest.Text(servicetest.Population), Through: journal.Baseline,
-			}))
-			began := service.WithSince(t.Context(), must.Have(cluster.Version(t.Context())))
+			cluster, began := atBaseline(t)
 			for _, repeater := range repeaters {
-				_, err := cluster.Step(service.WithActor(began, repeater), outdated)
+				_, err := cluster.Step(service.WithActor(began, repeater), outdatedStep)
 				if fault.KindOf(err) != fault.Refused {
 					t.Fatalf("%s's step on other inputs gives %v", repeater, err)
 				}
 			}
-			if _, err := cluster.Step(service.WithActor(began, "ann"), valid); !errors.Is(err, journal.ErrWithdrawn) {
+			_, err := cluster.Step(service.WithActor(began, "ann"), validStep)
+			if !errors.Is(err, journal.ErrWithdrawn) {
 				t.Fatalf("the earlier copy gives %v", err)
 			}
-			if run, err := cluster.Step(service.WithActor(t.Context(), "ann"), valid); err != nil || run.Saved != 1 {
+			run, err := cluster.Step(service.WithActor(t.Context(), "ann"), validStep)
+			if err != nil || run.Saved != 1 {
 				t.Errorf("asking again gives %v", err)
 			}
 		})
 	}
+}
+
+func TestAValidWriteIsNotRefusedWithAColleagues(t *testing.T) {
+	cluster, began := atBaseline(t)
+	if _, err := cluster.Step(service.WithActor(began, "bob"), outdatedStep); fault.KindOf(err) != fault.Refused {
+		t.Fatalf("a step on other inputs gives %v", err)
+	}
+	_, err := cluster.Step(service.WithActor(began, "ann"), validStep)
+	if err != nil && !errors.Is(err, journal.ErrWithdrawn) {
+		t.Fatal(err)
+	}
+	known.Issue(t, err)
 }

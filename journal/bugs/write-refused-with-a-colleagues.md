@@ -16,4 +16,4 @@ The fault test missed them, because the same commit had stopped it from taking m
 
 **Why no such fix can work.** The first and the third could be mended, but the second is the fix itself. Ann's valid step is on its way, and Bob's is refused. If Bob was repeating her lost step, hers must never be saved. If he acted by himself, hers should be. The journal gets the same messages in both stories. Having Ann's command ask again by itself fails likewise, since that command may be the very one that Bob takes for lost. A needless refusal costs one more command, and a step saved after its refusal may be irreversible, so the refusal stays final.
 
-**Test.** `TestARefusalHoldsForEveryEarlierCopy`. Its story "a colleague's" shows this bug, and fails if that write is ever saved.
+**Tests.** `TestAValidWriteIsNotRefusedWithAColleagues` shows the bug, and is expected to fail. `TestARefusalHoldsForEveryEarlierCopy` holds the promise that outranks it.
