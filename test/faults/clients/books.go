@@ -79,7 +79,7 @@ func (b *Books) keep(ctx context.Context, p *player) {
 }
 
 func isFinished(report *record.Report) bool {
-	awaited := func(s record.SeedOutcome) bool { return strings.Contains(s.Reason, "is not complete") }
+	awaited := func(s record.SeedOutcome) bool { return s.Open }
 	return report.Complete() && !slices.ContainsFunc(report.Seeds, awaited)
 }
 

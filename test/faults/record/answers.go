@@ -85,6 +85,7 @@ type Report struct {
 type SeedOutcome struct {
 	Seed     uint64 `json:"seed"`
 	Decision string `json:"decision"`
+	Open     bool   `json:"open"`
 	Forecast string `json:"forecast"`
 	Reason   string `json:"reason"`
 }
