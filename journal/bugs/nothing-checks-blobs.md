@@ -24,7 +24,10 @@ blob take the last copy from the one that had it.
 
 A tester of the fix found that mending could destroy the only copy of a run's chunks. A survey that could not read the
 manifest listed none of them. If the manifest came before the survey ended, nothing seemed to be missing, and the chunks
-went as strays. A blob that a survey could not read now counts as missing for all of it.
+went as strays. A blob that a survey could not read now counts as missing for all of it. The tester also showed that
+the simulation excused any blob that a deletion had freed, needed or not, and suspected that `--incomplete` let a broken
+hash chain pass. It did. Chains are now checked first (`TestNoFlagLetsABrokenChainPass`), and the simulation has a planted
+bug that frees a needed chunk.
 
 **Cost.** Two new kinds of message, which earlier releases ignore. A replica reads every manifest at its start and every
 ten minutes, and keeps the hashes in memory. While a peer is down, the first write that names an inventory after a restart

@@ -31,6 +31,10 @@ func (a *audit) blobSaved(blob []byte) {
 func (a *audit) blobsFreed(outcome journal.Outcome) {
 	hashes, _ := outcome.Freed()
 	for _, hash := range hashes {
+		_, needed := a.ledger.Populations(nil)
+		if slices.ContainsFunc(needed, func(name string) bool { return sha256.Sum256([]byte(name)) == hash }) {
+			a.violate("promise 1: a deletion freed a chunk that a run still has")
+		}
 		f := a.fates[hash]
 		f.dropped, f.gone = true, f.unanswered == 0
 		a.fates[hash] = f

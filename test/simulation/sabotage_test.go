@@ -126,6 +126,12 @@ var bugs = []bug{
 		caughtAs: "lost update",
 	},
 	{
+		name: "free a chunk that a newer run has", file: "journal/delete.go",
+		from:     "len(c.Delete.Chunks) > 0 && !slices.Contains(c.Delete.Kept, population)",
+		to:       `population == ""`,
+		caughtAs: "freed a chunk",
+	},
+	{
 		name: "pass the gate while signals lag", file: "journal/gate.go",
 		from: "if r.Signals.Lags() {", to: "if false {",
 		caughtAs: "signals lagged",
