@@ -9,6 +9,10 @@ allocated in one piece that can be half the budget.
 
 **Fix.** `memory.Allocate` announces such a piece, and waits until there is room or the work is interrupted.
 
-**Test.** `TestALargePieceIsNotAllocatedWithoutRoom`.
+The census's list of changes and the solver's rows grew in the same way, and took a command without a cluster to 496 and
+416 MiB of 256. They are announced too. At first a refused piece was asked for again with each row, and each time cost a
+collection, so that the solver took minutes to stop. Interrupted work is now refused at once.
+
+**Test.** `TestALargePieceIsNotAllocatedWithoutRoom`, `TestACountThatWasRefusedRoomSaysSo`.
 
 **Cost.** One more pass over a history, to count its views.

@@ -2,6 +2,7 @@ package memory
 
 import (
 	"context"
+	"reflect"
 	"time"
 )
 
@@ -13,6 +14,9 @@ type guardKey struct{}
 func Allocate(ctx context.Context, bytes int64, allocate func()) error {
 	const small = 1 << 20
 	if g, guarded := ctx.Value(guardKey{}).(*Guard); guarded && bytes > small {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		defer g.expected.Add(-bytes)
 		// The collector lets garbage fill the budget, and makes room only afterwards. An eighth more does no harm.
 		for g.expected.Add(bytes); g.allocated()+g.expected.Load() > g.Budget()/8*9 && g.over(true); {
@@ -25,4 +29,22 @@ func Allocate(ctx context.Context, bytes int64, allocate func()) error {
 	}
 	allocate()
 	return nil
+}
+
+// An Allocator is Allocate for code that has no context. A nil one always has room.
+type Allocator func(bytes int64, allocate func()) error
+
+// For returns the allocator of the work that ctx belongs to. It fails only once ctx has ended.
+func For(ctx context.Context) Allocator {
+	return func(bytes int64, allocate func()) error { return Allocate(ctx, bytes, allocate) }
+}
+
+// Reserve gives a list a larger capacity, unless there is no room for that.
+func Reserve[T any](allocator Allocator, list *[]T, capacity int) error {
+	allocate := func() { *list = append(make([]T, 0, capacity), *list...) }
+	if allocator == nil {
+		allocate()
+		return nil
+	}
+	return allocator(int64(capacity)*int64(reflect.TypeFor[T]().Size()), allocate)
 }

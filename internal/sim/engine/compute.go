@@ -75,7 +75,10 @@ func (j *Job) Compute(ctx context.Context, task *Task, positions Range, options 
 			return parallel.Catch(func() error {
 				t := j.newThread(ctx, task, scene, options)
 				parts[i] = &t.result
-				return work(t)
+				if err := work(t); err != nil {
+					return err
+				}
+				return t.result.load.EndRation()
 			})
 		})
 	}

@@ -5,6 +5,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/story"
 )
 
@@ -30,6 +31,6 @@ func (j *Job) Explain(ctx context.Context, shares []Shares, begun int, id string
 		return nil, err
 	}
 	setting := story.Setting{Scene: scene, Roster: j.roster, Phases: len(shares), Begun: begun, Interrupted: ctx.Err}
-	setting.Allocate = newPlayer(ctx, scene).Allocate
+	setting.Allocate = memory.For(ctx)
 	return story.Tell(setting, index)
 }

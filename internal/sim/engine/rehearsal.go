@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/report"
@@ -63,7 +64,12 @@ func (r *Rehearsal) solve(ctx context.Context, census *overload.Count, progress 
 	}
 	phases := r.job.root.Phases
 	shares := make([]Shares, len(phases))
-	parallel.For(len(phases), func(i int) { shares[i] = found.Shares.Encode(phases[i].Span) })
+	err = memory.Allocate(ctx, found.Shares.Bytes(), func() {
+		parallel.For(len(phases), func(i int) { shares[i] = found.Shares.Encode(phases[i].Span) })
+	})
+	if err != nil {
+		return err
+	}
 	r.solved = &solution{shares, found.Loads}
 	return nil
 }

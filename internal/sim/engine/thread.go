@@ -26,10 +26,7 @@ type thread struct {
 
 // newPlayer returns a player that stops with ctx, and keeps to the memory budget of the work that ctx belongs to.
 func newPlayer(ctx context.Context, scene *fastforward.Scene) fastforward.Player {
-	return fastforward.Player{
-		Scene: scene, Interrupted: ctx.Err,
-		Allocate: func(bytes int64, allocate func()) error { return memory.Allocate(ctx, bytes, allocate) },
-	}
+	return fastforward.Player{Scene: scene, Interrupted: ctx.Err, Allocate: memory.For(ctx)}
 }
 
 func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scene, options Options) *thread {
@@ -39,6 +36,7 @@ func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scen
 	t.result = Result{hashes: map[int][][32]byte{}}
 	if task.IsCensus() {
 		t.census = overload.NewCensus(j.calendar, &t.result.load)
+		t.result.load.Ration(memory.For(ctx))
 		t.player.Counter = t.census
 		return t
 	}

@@ -2,8 +2,8 @@ package fastforward
 
 import (
 	"cmp"
-	"reflect"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -97,30 +97,17 @@ func (h *history) renew(next rhythm) {
 	h.rhythms = append(h.rhythms, next)
 }
 
-// An Allocator calls allocate, which takes so many bytes, unless there is no room for them.
-type Allocator func(bytes int64, allocate func()) error
-
-// resize gives a list another capacity.
-func resize[T any](list *[]T, capacity int, allocator Allocator) error {
-	allocate := func() { *list = append(make([]T, 0, capacity), *list...) }
-	if allocator == nil {
-		allocate()
-		return nil
-	}
-	return allocator(int64(capacity)*int64(reflect.TypeFor[T]().Size()), allocate)
-}
-
 // growEarly lengthens a long list before append would, which asks nobody.
-func growEarly[T any](list *[]T, allocator Allocator) error {
+func growEarly[T any](list *[]T, allocator memory.Allocator) error {
 	const long = 1 << 15
 	if len(*list) < long || len(*list) < cap(*list)/8*7 {
 		return nil
 	}
-	return resize(list, cap(*list)/4*5, allocator)
+	return memory.Reserve(allocator, list, cap(*list)/4*5)
 }
 
 // grow makes room for what is noted next. A nil history needs none.
-func (h *history) grow(allocator Allocator) error {
+func (h *history) grow(allocator memory.Allocator) error {
 	if h == nil {
 		return nil
 	}
@@ -128,10 +115,10 @@ func (h *history) grow(allocator Allocator) error {
 		growEarly(&h.notices, allocator), growEarly(&h.rhythms, allocator))
 }
 
-func (h *history) complete(root *Root, allocator Allocator) error {
+func (h *history) complete(root *Root, allocator memory.Allocator) error {
 	w := root.World
 	h.notices = append(h.notices, keyset.Never)
-	if err := resize(&h.outlooks, len(h.stretches), allocator); err != nil {
+	if err := memory.Reserve(allocator, &h.outlooks, len(h.stretches)); err != nil {
 		return err
 	}
 	h.lookAhead(w, func(i int) bool { return h.services[i] == h.services[i-1] })
@@ -141,7 +128,7 @@ func (h *history) complete(root *Root, allocator Allocator) error {
 			views++
 		}
 	}
-	if err := resize(&h.views, views, allocator); err != nil {
+	if err := memory.Reserve(allocator, &h.views, views); err != nil {
 		return err
 	}
 	for i, s := range h.stretches {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -23,7 +24,7 @@ type Player struct {
 	// Interrupted, unless nil, is called every few milliseconds. An error ends Play.
 	Interrupted func() error
 	// Allocate, unless nil, is asked to make each large piece of a shared cache's history. An error ends Play.
-	Allocate Allocator
+	Allocate memory.Allocator
 	// Steps counts the events and skips that took any work. Of those events, Edges took one of the automaton.
 	Steps, Edges int64
 	// Struggles counts those of the edges that were taken in a struggle.

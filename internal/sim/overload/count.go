@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/keyset"
 )
@@ -27,6 +28,9 @@ type Count struct {
 	batches []batch
 	// unknown is the most that those of whom nothing is known could send.
 	unknown Rate
+	// allocator is set by Ration. If it has failed, the count lacks something.
+	allocator memory.Allocator
+	failure   error
 }
 
 // source is what a Count keeps apart.
@@ -199,8 +203,8 @@ func (c *Count) shift(m moment, by level) {
 		c.pending[place].level = c.pending[place].plus(by)
 		return
 	}
-	if len(c.pending) == cap(c.pending) {
-		c.pending = slices.Grow(c.pending, len(c.pending)) // append would grow by only a quarter.
+	if !makeRoom(c, &c.pending) {
+		return
 	}
 	c.places[m] = int32(len(c.pending))
 	c.pending = append(c.pending, sourceChange{m.source, change{m.at, by}})
@@ -294,8 +298,8 @@ func sortChanges(all []sourceChange) []sourceChange {
 
 func (c *Count) addSeries(s series) {
 	const worthSorting = 1 << 16
-	if len(c.series) == cap(c.series) {
-		c.series = slices.Grow(c.series, len(c.series))
+	if !makeRoom(c, &c.series) {
+		return
 	}
 	c.series = append(c.series, s)
 	if len(c.series) > 2*c.tidied+worthSorting {

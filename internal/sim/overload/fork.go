@@ -12,6 +12,7 @@ func (s *solver) fork() *solver {
 	f.pace.anchor, f.pace.present = slices.Clone(s.pace.anchor), slices.Clone(s.pace.present)
 	f.gauge = s.gauge.fresh()
 	f.recorder = newRecorder(s.calendar.Timeline, mostInLeg)
+	f.recorder.allocator = s.recorder.allocator
 	f.recorder.add(s.recorder.since, s.recorder.last, true)
 
 	copies := make(classCopies, len(s.classes))

@@ -3,6 +3,7 @@ package overload
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -14,6 +15,8 @@ type recorder struct {
 	shares *Shares
 	// limit counts services, at 12 bytes each.
 	limit int
+	// allocator, unless nil, may refuse room for more rows, once the solver's context has ended.
+	allocator memory.Allocator
 	// last is the latest row, which has held since the second since.
 	last  []service
 	since int64
@@ -45,9 +48,17 @@ func (r *recorder) add(from int64, row []service, cut bool) {
 	case len(s.services)+len(s.from) > r.limit:
 		r.load, r.window = make(load, len(row)), keyset.Span{From: from, To: from}
 	default:
-		s.add(from, row, cut)
+		r.keep(from, row, cut)
 	}
 	r.last, r.since = append(r.last[:0], row...), from
+}
+
+func (r *recorder) keep(from int64, row []service, cut bool) {
+	s := r.shares
+	needed := len(s.services) + 2*len(row) // One is for the row that ends them all.
+	if needed <= cap(s.services) || memory.Reserve(r.allocator, &s.services, needed+needed/4) == nil {
+		s.add(from, row, cut)
+	}
 }
 
 // mayBeBlurred reports whether two services differ only in their load.
@@ -93,7 +104,7 @@ func (r *recorder) closeWindow() {
 		}
 	}
 	t := r.shares.timeline
-	r.shares.add(w.From, row, t.Phases[t.PhaseAt(w.From)].From == w.From)
+	r.keep(w.From, row, t.Phases[t.PhaseAt(w.From)].From == w.From)
 	r.window.From = w.To
 	clear(r.load)
 }

@@ -3,6 +3,7 @@ package overload
 import (
 	"encoding/binary"
 	"errors"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,11 @@ func (s *Shares) row(i int) []service {
 
 // Rows counts the times in which nothing changes.
 func (s *Shares) Rows() int { return len(s.from) }
+
+// Bytes returns about what the rows take in memory, and their encoding at its peak.
+func (s *Shares) Bytes() int64 {
+	return int64(len(s.services)) * int64(reflect.TypeFor[service]().Size())
+}
 
 // add begins a row, unless the last one says the same and may go on.
 func (s *Shares) add(from int64, row []service, cut bool) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -28,6 +29,7 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 	}
 	// What a site would have needed is the peak of the same plan with capacity to spare.
 	actual, ample := newSolver(known, true), newSolver(most, false)
+	actual.recorder.allocator, ample.recorder.allocator = memory.For(ctx), memory.For(ctx)
 	group := parallel.NewGroup()
 	group.Go(func() error { return actual.solve(ctx, secondsOf(calendar.End, progress)) })
 	group.Go(func() error { return ample.solve(ctx, func(int64) {}) })
@@ -41,7 +43,8 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 			takeNeeded(&loads[phase][i].TCP, &site.TCP, census.unknown)
 		}
 	}
-	return Solution{actual.shares(), loads}, nil
+	shares := actual.shares()
+	return Solution{shares, loads}, ctx.Err()
 }
 
 // secondsOf returns what adds up the seconds that are solved, and tells progress their share of all.

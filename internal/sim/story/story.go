@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -130,7 +131,7 @@ type Setting struct {
 	Begun int
 	// Interrupted and Allocate are those of a fastforward.Player.
 	Interrupted func() error
-	Allocate    fastforward.Allocator
+	Allocate    memory.Allocator
 }
 
 // Tell replays the resolver at an index of the roster.
