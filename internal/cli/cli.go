@@ -35,6 +35,7 @@ type app struct {
 	placeFlags []string
 
 	root  *cobra.Command
+	args  []string
 	began time.Time
 
 	stdout, stderr io.Writer
@@ -48,7 +49,7 @@ type app struct {
 
 // Main runs the command named by args and returns its exit code.
 func Main(args []string, stdout, stderr io.Writer) int {
-	a := &app{stdout: stdout, stderr: stderr, began: time.Now()}
+	a := &app{args: args, stdout: stdout, stderr: stderr, began: time.Now()}
 	ctx, done := interruptible(func() { os.Exit(a.interrupted()) })
 	defer done()
 

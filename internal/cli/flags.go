@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 )
 
@@ -27,6 +30,7 @@ type parsedFlag[T any] struct {
 	value *T
 	parse func(string) (T, error)
 	text  string
+	adds  bool
 }
 
 func parsed[T any](value *T, parse func(string) (T, error)) *parsedFlag[T] {
@@ -35,10 +39,35 @@ func parsed[T any](value *T, parse func(string) (T, error)) *parsedFlag[T] {
 
 // repeated is parsed for a flag that adds one value each time it is given.
 func repeated[T any](values *[]T, parse func(string) (T, error)) *parsedFlag[[]T] {
-	return parsed(values, func(text string) ([]T, error) {
+	flag := parsed(values, func(text string) ([]T, error) {
 		value, err := parse(text)
 		return append(*values, value), err
 	})
+	flag.adds = true
+	return flag
+}
+
+// checkRepeats refuses a flag of which a second value would silently take the place of the first.
+func checkRepeats(cmd *cobra.Command, args []string) error {
+	flags := pflag.NewFlagSet(cmd.Name(), pflag.ContinueOnError)
+	flags.AddFlagSet(cmd.Flags())
+	given := map[pflag.Value]string{} // Two names may share a value.
+	var refusal error
+	err := flags.ParseAll(args, func(flag *pflag.Flag, text string) error {
+		if first, again := given[flag.Value]; again && first != text && !takesSeveral(flag.Value) && refusal == nil {
+			refusal = fault.BadInputf("--%s can be given only once, but is both %s and %s",
+				flag.Name, input.Quote(first), input.Quote(text)).WithFix("leave one out")
+		}
+		given[flag.Value] = text
+		return nil
+	})
+	return cmp.Or(refusal, err)
+}
+
+func takesSeveral(value pflag.Value) bool {
+	_, isList := value.(pflag.SliceValue)
+	own, isOwn := value.(interface{ addsEach() bool })
+	return isList || value.Type() == "stringToString" || isOwn && own.addsEach()
 }
 
 // or gives the flag a default, written as a user would.
@@ -53,6 +82,7 @@ func (f *parsedFlag[T]) Set(text string) (err error) {
 	return err
 }
 
+func (f *parsedFlag[T]) addsEach() bool { return f.adds }
 func (f *parsedFlag[T]) String() string { return f.text }
 func (f *parsedFlag[T]) Type() string   { return "value" }
 

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"strings"
 	"time"
@@ -70,7 +69,7 @@ A row's id is its folder's name, or its file's unless that is one of these.`,
 	})
 	cmd.Flags().StringArrayVar(&fleets, "hosts", nil,
 		"take each folder or file in this `DIR` as one host; may be repeated")
-	cmd.Flags().Var(once{&observed}, "observed",
+	cmd.Flags().StringVar(&observed, "observed", "",
 		"the `DATE` on which the files were copied (default their own timers, or the plan's start)")
 	cmd.Flags().StringToStringVar(&upstreams, "upstream", nil,
 		"name a forwarder in another inventory as `ADDRESS=ID`, or vouch for it as ADDRESS=sound; may be repeated")
@@ -132,27 +131,13 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 		}
 		return a.printImported(result, output)
 	}
-	cmd.Flags().Var(once{&planPath}, "plan", "name keys as this `PLAN` does")
+	cmd.Flags().StringVar(&planPath, "plan", "", "name keys as this `PLAN` does")
 	addKeyFlag(cmd, &options.Tags)
-	cmd.Flags().Var(once{&tablePath}, "owners", "take each id's owner, users and other fields from this `TABLE`")
+	cmd.Flags().StringVar(&tablePath, "owners", "", "take each id's owner, users and other fields from this `TABLE`")
 	cmd.Flags().StringArrayVar(&fields, "set", nil, "give every row a field, as `FIELD=VALUE`; may be repeated")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")
 	writesFiles(cmd, "output")
 	return cmd
-}
-
-// once is a flag whose second value would silently take the place of the first.
-type once struct{ value *string }
-
-func (o once) String() string { return *o.value }
-func (o once) Type() string   { return "string" }
-
-func (o once) Set(value string) error {
-	if *o.value != "" && *o.value != value {
-		return errors.New("the flag can be given only once")
-	}
-	*o.value = value
-	return nil
 }
 
 func fieldSettings(settings []string) (map[string]string, error) {

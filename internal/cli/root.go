@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -86,7 +87,7 @@ func (a *app) frame(cmd *cobra.Command) {
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		a.started = true
-		if err := checkNotEmpty(cmd); err != nil {
+		if err := cmp.Or(checkRepeats(cmd, a.args), checkNotEmpty(cmd)); err != nil {
 			return err
 		}
 		a.readEnvironment(cmd)

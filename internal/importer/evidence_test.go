@@ -131,7 +131,8 @@ func TestWithholdingAnyFileOfAFixtureNeverImprovesItWithoutAMark(t *testing.T) {
 					t.Fatal(err)
 				}
 				rows := rowsOf()
-				if survives(rows, id) && rows[id]["assumed"] == "users" && rows[id]["software"] == whole[id]["software"] {
+				marked := strings.TrimPrefix(rows[id]["assumed"], "drop-ins ") != "users" // That would excuse any file.
+				if survives(rows, id) && !marked && rows[id]["software"] == whole[id]["software"] {
 					t.Errorf("%s: without %s, %v becomes %v", path, file.Name, whole[id], rows[id])
 				}
 				if err := os.WriteFile(filepath.Join(folder, file.Name), file.Data, 0o600); err != nil {
@@ -254,8 +255,8 @@ dnssec
 trust-anchor=.,$NEWCSV
 `
 	for date, want := range map[string]string{
-		"2026-12-20": "lone: updates users, copy:opaque users, stub:package upstream users",
-		"2026-12-26": "lone:opaque users, copy:opaque users, stub:package upstream users",
+		"2026-12-20": "lone: updates users, copy:opaque learned users, stub:package upstream users",
+		"2026-12-26": "lone:opaque learned users, copy:opaque learned users, stub:package upstream users",
 	} {
 		rows := importArchive(t, archive, func(o *importer.InventoryOptions) {
 			o.Now, _ = time.Parse(time.DateOnly, date)
@@ -267,6 +268,25 @@ trust-anchor=.,$NEWCSV
 		if strings.Join(got, ", ") != want {
 			t.Errorf("on %s, got %q", date, got)
 		}
+	}
+}
+
+func TestADirectoryThatIsTakenToBeWholeIsMarked(t *testing.T) {
+	const anchor = "trust-anchor: \". DNSKEY $NEW\"\n"
+	rows := importArchive(t, "-- wild/unbound.conf --\ninclude: d/*.conf\n-- wild/d/a.conf --\n"+anchor+
+		"-- named/unbound.conf --\ninclude: d/a.conf\n-- named/d/a.conf --\n"+anchor,
+		func(*importer.InventoryOptions) {})
+	if rows["wild"]["assumed"] != "drop-ins users" || rows["named"]["assumed"] != "users" {
+		t.Errorf("got %v", rows)
+	}
+}
+
+func TestAnotherDoubtDoesNotHideThatTrackingWasAssumed(t *testing.T) {
+	row := importArchive(t, "-- a/unbound.conf --\nauto-trust-anchor-file: root.key\n"+
+		"forward-zone: name: . forward-addr: 192.0.2.1\n-- a/root.key --\n. DNSKEY $OLD\n. DNSKEY $NEW\n",
+		func(*importer.InventoryOptions) {})["a"]
+	if !strings.HasPrefix(row["candidates"], "[{updates: automatic}, {updates: manual}, ") {
+		t.Errorf("got %v", row)
 	}
 }
 

@@ -163,6 +163,12 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 		return
 	}
 	row.notes = append(row.notes, r.Remarks...)
+	if r.DropIns {
+		row.cells.assume("drop-ins")
+	}
+	if r.Updates == host.Automatic && r.State == nil && reason != "" && row.given["updates"] == "" {
+		row.cells.assume("learned") // Its state could show that it fails today.
+	}
 	switch {
 	case reason != "":
 		row.opaque(reason, candidates)
@@ -190,6 +196,8 @@ func (row *hostRow) assumeTracking(note string) {
 func (row *hostRow) widen(reason string) bool {
 	updates := cmp.Or(row.given["updates"], row.cells["updates"], host.Automatic)
 	switch {
+	case row.given["updates"]+row.cells["updates"] == "" && strings.Contains(row.cells["assumed"], "updates"):
+		row.candidates = eitherWay // That assumption would not be shown once the field is written.
 	case !strings.EqualFold(updates, "opaque"):
 		row.candidates = []string{"{updates: " + updates + "}"}
 	case len(row.candidates) == 0:

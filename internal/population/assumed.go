@@ -12,7 +12,8 @@ import (
 // An assumption is a field whose default stands in for input that nobody had. An importer names
 // such fields in a row's "assumed", and each stops counting once the row gives that field.
 type assumption struct {
-	name  string
+	name string
+	// field is fieldCount if no field can settle it.
 	field int
 	// hopeful is set if a resolver may validate only because of it.
 	hopeful bool
@@ -27,6 +28,11 @@ var assumptions = []assumption{
 		"For %s no state was read, and RFC 5011 is assumed to work there. Import the state."},
 	{"upstream", fieldUpstream, true,
 		"For %s no forwarder was identified, so a fault there may not show. Give upstream."},
+	// The gate asks no reason for these. The first is unknown once it needs a new key, and the second is usual.
+	{"learned", fieldLearned, false,
+		"For %s no state was read, so the keys that sign today are taken to be trusted there. Import the state."},
+	{"drop-ins", fieldCount, false,
+		"For %s the program reads a whole directory, and the copy is taken to have all of its files."},
 }
 
 var assumedField = newAssumedField()
@@ -43,7 +49,7 @@ func newAssumedField() *kind {
 
 // assumedIn returns the assumptions that hold for the encoded fields of a row or a group.
 func assumedIn(encoded string) (names []string) {
-	var given [fieldCount]bool
+	var given [fieldCount + 1]bool
 	var listed node
 	for f, value := range cells(encoded) {
 		if f < fieldCount {

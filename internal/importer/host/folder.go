@@ -57,6 +57,9 @@ type folder struct {
 	// packages holds the version of each that is installed, once that has been looked up.
 	packages map[string]string
 
+	// globbed is set once a wildcard has been expanded.
+	globbed bool
+
 	// These count the work done against the limits.
 	opened, bytes, scans int
 }
@@ -218,6 +221,7 @@ func (f *folder) expand(from, pattern string) (names []string, ok bool) {
 		name, ok := f.locate(from, pattern)
 		return []string{name}, ok
 	}
+	f.globbed = true
 	dir, ok := f.locate(from, path.Dir(pattern))
 	if !ok {
 		return nil, false

@@ -53,6 +53,8 @@ type Resolver struct {
 	ForwardFirst        bool
 	// AssumedPath is set if a part of the way from its users to the root did not come, and is taken to be sound.
 	AssumedPath bool
+	// DropIns is set if it reads whatever a directory holds, so that nothing would show a file that did not come.
+	DropIns bool
 	// UnnamedForwarder is set if it may use a forwarder that the files do not name, such as one from DHCP.
 	UnnamedForwarder bool
 	// Strict is set if it withholds what it cannot validate even from a client that sets the CD bit.
@@ -128,6 +130,7 @@ func (r *reading) follow(p *program, main source) {
 // conclude settles what only the whole of the files can.
 func (r *reading) conclude() *Resolver {
 	r.Lone = r.folder.isLone()
+	r.DropIns = r.folder.globbed || r.Software == resolved.software
 	if r.Validation != Off {
 		r.Doubts = append(r.Doubts, r.anchorDoubts...)
 		if !r.anchored() {
