@@ -88,11 +88,20 @@ func (a *app) diff(ctx context.Context, before, after *records.Run, query analys
 	}
 	return a.print(diff, func(s *screen) {
 		drawDiff(s, diff, before.Seed != after.Seed)
+		drawOtherSeeds(s, before, after)
 		if slices.ContainsFunc(diff.Phases, becomesGo) {
 			drawPremises(s, after.Premises())
 		}
 		a.suggest(s, afterDiff(diff, query)...)
 	})
+}
+
+func drawOtherSeeds(s *screen, runs ...*records.Run) {
+	for _, run := range runs {
+		if text := run.OtherSeedDecides(); text != "" {
+			s.textf("%s", text)
+		}
+	}
 }
 
 func becomesGo(p *analysis.PhaseDiff) bool {

@@ -84,6 +84,7 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 	}
 	return printWithRows(a, options.out, result.Rows, result, func(s *screen) {
 		drawOwners(s, result, display.First(result.Owners, cmp.Or(options.shown, result.Count)))
+		drawOtherSeeds(s, run)
 		a.suggest(s, afterOwners(result, options)...)
 	})
 }

@@ -50,7 +50,7 @@ func (v *view) Coverage() string {
 	if first := v.ForecastFrom(); first != nil {
 		text += ", and is a forecast from " + first.Step + " on"
 	}
-	return text + "."
+	return strings.TrimSpace(text + ". " + v.Run.OtherSeedDecides())
 }
 
 // A searchView is one page of the resolvers that a search found.

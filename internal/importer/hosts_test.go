@@ -45,8 +45,7 @@ func TestHosts(t *testing.T) {
 			inventory, err := importer.ReadHosts(hosts, optionsFor(p))
 			got := acceptedRows(t, p, inventory, err)
 			for _, cells := range got {
-				delete(cells, "assumed") // It has a test of its own, as the defaults do.
-				dropDefaults(cells)
+				delete(cells, "assumed") // It has a test of its own.
 			}
 			want := wantedRows(string(archive.Comment), got)
 			for _, id := range slices.Sorted(maps.Keys(got)) {
@@ -61,19 +60,33 @@ func TestHosts(t *testing.T) {
 	}
 }
 
-// dropDefaults deletes the cells that say what an empty one would.
-func dropDefaults(cells importer.Cells) {
-	defaults := importer.Cells{
-		"validation": "enforcing", "anchor_form": "dnskey", "tcp": "true", "forward_first": "false", "upstream": "none",
+// spellOut adds the defaults that a row must state. A line says "column=" where its files do not settle that one,
+// and "BARE" where they settle none.
+func spellOut(want importer.Cells) {
+	defaults := importer.Cells{"validation": "enforcing"}
+	if want["anchors"] != "" {
+		defaults["anchor_form"] = "dnskey"
 	}
-	if cells["validation"] == "off" {
+	if want["validation"] == "off" {
 		defaults["updates"] = "automatic"
 	}
-	if software, ok := profile.Builtin(cells["software"]); ok {
-		defaults["edns"], defaults["max_ttl"] = strconv.Itoa(software.EDNS), input.FormatDuration(software.MaxTTL)
-		defaults["forwarding"] = "pass"
+	if understood := want["updates"] != "opaque" || want["candidates"] != ""; understood {
+		defaults["tcp"], defaults["forward_first"] = "true", "false"
+		if !strings.Contains(want["candidates"], "assumed: [upstream]") {
+			defaults["upstream"] = "none"
+		}
+		if software, ok := profile.Builtin(want["software"]); ok {
+			defaults["edns"], defaults["max_ttl"] = strconv.Itoa(software.EDNS), input.FormatDuration(software.MaxTTL)
+			defaults["forwarding"] = "pass"
+		}
 	}
-	maps.DeleteFunc(cells, func(column, value string) bool { return defaults[column] == value })
+	_, bare := want["BARE"]
+	for column, value := range defaults {
+		if _, stated := want[column]; !stated && !bare {
+			want[column] = value
+		}
+	}
+	maps.DeleteFunc(want, func(_, value string) bool { return value == "" })
 }
 
 func wantedRows(text string, got map[string]importer.Cells) map[string]importer.Cells {
@@ -99,6 +112,7 @@ func wantedRows(text string, got map[string]importer.Cells) map[string]importer.
 			}
 			cells[column] = value
 		}
+		spellOut(cells)
 		want[parts[0]] = cells
 	}
 	return want

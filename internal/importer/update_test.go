@@ -25,8 +25,11 @@ func fixtureRows(t *testing.T) (rows []importer.Row) {
 		})
 		for _, id := range slices.Sorted(maps.Keys(all)) {
 			cells := all[id]
-			if cells["observed_at"] == "" && cells["updates"] != "" {
-				t.Errorf("%s has no date: %v", id, cells)
+			// Only an image that is taken to have been tracked since, and lacks a published key, has none.
+			undated := strings.Contains(cells["assumed"], "updates") && cells["learned"] == "" &&
+				!strings.Contains(cells["anchors"], "new old")
+			if (cells["observed_at"] == "") != undated {
+				t.Errorf("%s has the date %q: %v", id, cells["observed_at"], cells)
 			}
 			if cells["upstream"] != "" && cells["upstream"] != "none" {
 				cells["upstream"] = "cache"

@@ -56,6 +56,15 @@ func Shown(ctx context.Context, s Service, run journal.Run) (journal.Run, error)
 	return run.Following(owner), nil
 }
 
+// pastOf returns the run in which a run's first steps are saved. For a seed's run, that is the one which it follows.
+func (l *Local) pastOf(ctx context.Context, run journal.Run, steps int) (journal.Run, error) {
+	shown, err := Shown(ctx, l, run)
+	if err != nil || steps <= run.Saved || steps > shown.Saved {
+		return run, err
+	}
+	return l.store.Run(ctx, run.SeedOf)
+}
+
 // ShownAmong is Shown for each of a whole list of runs.
 func ShownAmong(runs []journal.Run) []journal.Run {
 	byName := map[string]int{}

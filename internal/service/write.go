@@ -119,7 +119,11 @@ func (l *Local) branch(
 	if err != nil {
 		return journal.Run{}, err
 	}
-	d, err := l.over(ctx, changes, parent, shared)
+	past, err := l.pastOf(ctx, parent, shared)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	d, err := l.over(ctx, changes, past, shared)
 	if err != nil {
 		return journal.Run{}, err
 	}
@@ -134,6 +138,9 @@ func (l *Local) branch(
 		if err != nil {
 			return journal.Run{}, err
 		}
+	}
+	if past.Name != parent.Name { // A seed's run has no steps to hand on, so the branch takes them itself.
+		branch.Shared, branch.Target = parent.Saved, max(branch.Target, shared)
 	}
 	return l.write(ctx, d, journal.Command{
 		Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch,

@@ -10,7 +10,7 @@ Found by: the review of d138f83.
 
 **Test.** `TestHosts/places.txtar` and `TestWithholdingAnyFileOfAFixtureNeverImprovesItWithoutAMark`.
 
-**What went wrong on the way.** The second test found that a missing anchor file was forgotten once Knot's anchors were replaced. A drop-in that only a wildcard names still leaves no trace when it is withheld: the copy is then the same as a complete one.
+**What went wrong on the way.** The second test found that a missing anchor file was forgotten once Knot's anchors were replaced.
 
 **Cost.** Some rearranged copies that were read before are now opaque.
 

@@ -13,3 +13,5 @@ Found by: the review of d138f83.
 **What else was tried.** At first the result of a study of such a run was refused as stale, since it named the steps that readers see. It now names the run's own position. So the console goes on showing it after a step that changes no input.
 
 **Cost.** One more read of the journal for each view of a seed's run.
+
+**A tester of the fix found** that a seed's run showed saved steps, but refused a branch after them. The branch now takes those steps itself, on the dates of the run that it follows. `internal/cli/testdata/other_seeds.txtar` shows it.

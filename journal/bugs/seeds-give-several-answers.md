@@ -11,3 +11,5 @@ Found by: the review of d138f83.
 **Tests.** `internal/cli/ruling_test.go`.
 
 **Cost.** A report with several seeds gains `across_seeds`. `report --phase --json` leaves a phase that is yet to come in `forecast`. In Go, `Report.Ruling` replaces `WorstSeed`, `SeedsReason`, `SeedsForecast` and `SeedOf`.
+
+**A tester of the fix found** that `diff` gave the own seed's decision as the run's, that `owners` and its page listed nobody for a no-go without naming the seed, and that `sweep` paired its worst decision with an earlier, undecided phase. They now keep to the ruling, and name the run of the seed that decides. `internal/cli/testdata/other_seeds.txtar` shows it. The `blocked_by` of a sweep is now the first phase with its decision.

@@ -11,3 +11,5 @@ Found by: the review of d138f83.
 **Tests.** `TestASettingChangesWhatItNames`, `TestASettingThatWouldVarySomethingElseIsRefused` and `TestEachChoiceHasAPathOfItsOwn` in `internal/study/sweep`.
 
 **Cost.** A time before the start, such as `born=-30d`, must be written as a date. A sweep can no longer define a key or a profile.
+
+**A tester of the fix found** that `-10d..20d/15d` held one shift and two times, and that `sensitivity` printed a negative time which `sweep` took for a shift. Such a range is refused, and a time before the start is printed as a date. `other_seeds.txtar` and `TestATimeBeforeTheStartIsScaledToADate` show them.

@@ -65,7 +65,7 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 		was, is := c.before.Phases[earlier].Latest(), c.after.Phases[later].Latest()
 		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{
 			Step: step, Forecast: earlier > c.before.Saved || later > c.after.Saved,
-			DecisionBefore: was.Decision, DecisionAfter: is.Decision,
+			DecisionBefore: c.before.RulingOn(earlier).Decision, DecisionAfter: c.after.RulingOn(later).Decision,
 			Transitions: []*Transition{}, Examples: []Change{},
 		})
 		if c.before.Population != c.after.Population || was.Digest != is.Digest {

@@ -50,7 +50,7 @@ type PhaseDiff struct {
 	Step string `json:"step"`
 	// Forecast is set if either run is a real rollover that has yet to take the step.
 	Forecast bool `json:"forecast,omitempty"`
-	// DecisionBefore and DecisionAfter are the phase's standing against each plan's limits.
+	// DecisionBefore and DecisionAfter are the phase's standing against each plan's limits, on all its seeds.
 	DecisionBefore report.Decision `json:"decision_before"`
 	DecisionAfter  report.Decision `json:"decision_after"`
 

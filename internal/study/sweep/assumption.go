@@ -133,7 +133,7 @@ func (f *finder) visitMix(mix *yaml.Node, path string, measured bool) {
 func (f *finder) add(path, low, value string) {
 	scaled := scaleShare(low, value)
 	if scaled == nil {
-		scaled = f.scaleTime(low, value)
+		scaled = f.scaleTime(path, low, value)
 	}
 	if scaled == nil && strings.Contains(path, ".clock_drift_ppm") {
 		scaled = scaleNumber(low, value)
@@ -160,7 +160,7 @@ func scaleShare(low, value string) func(float64) string {
 }
 
 // scaleTime takes a date for a fact, unless it ends a range.
-func (f *finder) scaleTime(low, value string) func(float64) string {
+func (f *finder) scaleTime(path, low, value string) func(float64) string {
 	from, _ := input.ParseTime(low) // No bound is the start.
 	to, err := input.ParseTime(value)
 	width := to.After(f.start) - from.After(f.start)
@@ -177,7 +177,11 @@ func (f *finder) scaleTime(low, value string) func(float64) string {
 		}
 		scaled = math.Copysign(min(max(math.Round(math.Abs(scaled)/unit), 1)*unit, float64(input.MaxDuration/2)),
 			scaled)
-		return input.Time{Seconds: to.Seconds - width + int64(scaled), Absolute: to.Absolute}.String()
+		at := input.Time{Seconds: to.Seconds - width + int64(scaled), Absolute: to.Absolute}
+		if !at.Absolute && at.Seconds < 0 && !isSigned(path) { // A sweep would take its sign for a shift.
+			at = input.Time{Seconds: f.start.Unix() + at.Seconds, Absolute: true}
+		}
+		return at.String()
 	}
 }
 

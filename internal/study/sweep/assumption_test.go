@@ -3,6 +3,7 @@ package sweep
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -65,5 +66,16 @@ func TestEveryAssumptionOfARandomPopulationCanBeEdited(t *testing.T) {
 				t.Errorf("seed %d: %s=%s: %v", seed, a.Path, a.Scaled(2), err)
 			}
 		}
+	}
+}
+
+func TestATimeBeforeTheStartIsScaledToADate(t *testing.T) {
+	file := "groups: [{name: a, count: 1, born: {uniform: [-300d, 200d]}, clock_offset: -2h}]"
+	var got []string
+	for _, a := range must.Have(Assumptions([]byte(file), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))) {
+		got = append(got, a.Scaled(0.5))
+	}
+	if want := "[2026-11-12 -1h]"; fmt.Sprint(got) != want {
+		t.Errorf("got %v, want %s", got, want)
 	}
 }

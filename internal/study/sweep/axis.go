@@ -25,9 +25,24 @@ func ParseAxis(text string) (Axis, error) {
 		return axis, fault.BadInputf("%s is not NAME=VALUES", input.Quote(text)).
 			WithFix("write it like switch=+0d..+90d/30d or zone.dnskey_ttl=24h,48h")
 	}
+	for item := range strings.SplitSeq(list, ",") {
+		if isHalfShift(item) && !isSigned(axis.Name) {
+			return axis, fault.BadInputf("only one end of %s has a sign, and so is a shift", input.Quote(item)).
+				WithFix("give both ends a sign, or write times before the start as dates")
+		}
+	}
 	var err error
 	axis.Values, err = expandList(list)
 	return axis, err
+}
+
+// isHalfShift reports whether an item is a range between a shift and a time.
+func isHalfShift(item string) bool {
+	low, rest, isRange := strings.Cut(strings.TrimSpace(item), "..")
+	high, _, _ := strings.Cut(rest, "/")
+	_, lowErr := parseShift(low)
+	_, highErr := parseShift(high)
+	return isRange && (isShift(low) || isShift(high)) && (lowErr == nil) != (highErr == nil)
 }
 
 // ParseSeeds reads a list such as "1..5" or "1,7,42".

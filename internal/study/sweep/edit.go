@@ -128,14 +128,17 @@ var ownNames = map[string]string{"keys": "key", "profiles": "profile"}
 // signedFields hold values of which the sign is a part.
 var signedFields = []string{"clock_offset", "clock_drift_ppm"}
 
-// vary makes a setting as `sweep` reads it: a value with a sign shifts the time that the file has.
-func vary(root *yaml.Node, s Setting) error {
-	signed := slices.ContainsFunc(strings.Split(s.Name, "."), func(name string) bool {
+func isSigned(path string) bool {
+	return slices.ContainsFunc(strings.Split(path, "."), func(name string) bool {
 		_, ok := input.Match(name, signedFields)
 		return ok
 	})
+}
+
+// vary makes a setting as `sweep` reads it: a value with a sign shifts the time that the file has.
+func vary(root *yaml.Node, s Setting) error {
 	write := to(s.Value)
-	if isShift(s.Value) && !signed {
+	if isShift(s.Value) && !isSigned(s.Name) {
 		write = shiftBy(s.Value)
 	}
 	section, rest, _ := strings.Cut(s.Name, ".")

@@ -16,7 +16,7 @@ type Outcome struct {
 	SeedsGo  int             `json:"seeds_go"`
 	// Basis is what the decision rests on, on any of the seeds.
 	report.Basis
-	// BlockedBy is the earliest phase that is not a go on some seed.
+	// BlockedBy is the earliest phase that has that decision on some seed, unless it is a go.
 	BlockedBy    string `json:"blocked_by,omitempty"`
 	UsersFailing Spread `json:"users_failing"`
 	FailingAtEnd Spread `json:"failing_at_end"`
@@ -64,17 +64,19 @@ func mainFigures(r report.Report) Rehearsal {
 
 func (o *Outcome) summarise(step string) {
 	o.Decision = report.Go
-	blocked := len(o.Runs[0].Phases)
 	for _, run := range o.Runs {
 		o.Basis = o.With(run.basis)
-		i := slices.IndexFunc(run.Phases, func(p Phase) bool { return p.Decision != report.Go })
-		if i < 0 {
-			o.SeedsGo++
-		} else if i < blocked && run.Phases[i].Limit != nil {
-			blocked, o.BlockedBy = i, run.Phases[i].Step
-		}
 		for _, phase := range run.Phases {
 			o.Decision = o.Decision.Worse(phase.Decision)
+		}
+	}
+	blocked := len(o.Runs[0].Phases)
+	for _, run := range o.Runs {
+		i := slices.IndexFunc(run.Phases, func(p Phase) bool { return p.Decision == o.Decision })
+		if !slices.ContainsFunc(run.Phases, func(p Phase) bool { return p.Decision != report.Go }) {
+			o.SeedsGo++
+		} else if i >= 0 && i < blocked && run.Phases[i].Limit != nil {
+			blocked, o.BlockedBy = i, run.Phases[i].Step
 		}
 	}
 	o.UsersFailing = o.Spread(step, func(p Phase) int64 { return p.UsersFailing })
