@@ -50,6 +50,10 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 		for part, weight := range c.weights(m, span, c.denser(rate)) {
 			c.count.raise(c.calendar, s, floodLevel(rate, weight, uncertain), weight, part, floodPrecision(uncertain))
 		}
+		// A flood that a site's return ends is still sent in that second, and so reaches that site.
+		if c.calendar.endsOutage(span.To) {
+			c.doubtfulFlood(m, class, rate, keyset.Span{From: span.To, To: span.To + 1})
+		}
 	}
 	// No spell has the seconds of these tries, so the bound takes all who make them to be in step.
 	for span := range d.withoutTCP(c.calendar, span) {
@@ -63,10 +67,14 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 func (c *Census) doubt(m *Member, d *Doubt, span keyset.Span) {
 	most := Demand{Class: Class{Route: d.Route}, Flood: d.Flood, InTurn: d.InTurn, Turns: d.Turns}
 	for class, rate := range most.floods {
-		s := source{Class: class, kind: floods, doubtful: true}
-		for part, weight := range c.weights(m, span, c.denser(rate)) {
-			c.count.raise(c.calendar, s, floodLevel(rate, weight, false), weight, part, floodPrecision(false))
-		}
+		c.doubtfulFlood(m, class, rate, span)
+	}
+}
+
+func (c *Census) doubtfulFlood(m *Member, class Class, rate Rate, span keyset.Span) {
+	s := source{Class: class, kind: floods, doubtful: true}
+	for part, weight := range c.weights(m, span, c.denser(rate)) {
+		c.count.raise(c.calendar, s, floodLevel(rate, weight, false), weight, part, floodPrecision(false))
 	}
 }
 
