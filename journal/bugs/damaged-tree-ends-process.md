@@ -16,5 +16,4 @@ the same after a panic in a write.
 
 **What failed.** bbolt 1.5.1 has the same `freepages`. `Tx.Check` is no way out, since it calls that first.
 
-**Cost.** Opening reads the first 4 KiB of each page once more. A commit that fails on a full disk still makes bbolt walk
-the tree, so damage that arose since the start can end the process there. The next start names the damage.
+**Cost.** Opening reads the first 4 KiB of each page once more.

@@ -135,6 +135,7 @@ func openBolt(path string, readOnly bool) (*bbolt.DB, error) {
 		NoFreelistSync: true, // A stored list of free pages would have no checksum.
 		FreelistType:   bbolt.FreelistMapType,
 		PageSize:       pageSize,
+		Logger:         newTripwire(),
 	})
 	_, fromSystem := errors.AsType[*fs.PathError](err)
 	switch {
@@ -171,7 +172,7 @@ func (f *File) Write(batch []Record) error {
 		if err := store(tx, batch); err != nil {
 			return err
 		}
-		return tx.Commit()
+		return f.commit(tx)
 	})
 	if outOfSpace(err) && !f.holds(id) {
 		return ErrFull

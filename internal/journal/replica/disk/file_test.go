@@ -89,16 +89,22 @@ func TestAFileThatCannotGrowIsFullAndStaysUsable(t *testing.T) {
 	file, err := disk.Open(path)
 	check(t, err)
 	defer file.Close()
-	batch := []disk.Record{{Key: "large", Value: make([]byte, 16<<20)}}
+	if err := writeTooMuch(t, file); !errors.Is(err, disk.ErrFull) {
+		t.Errorf("got %v", err)
+	}
+	check(t, file.Write(largeBatch()))
+}
+
+func largeBatch() []disk.Record { return []disk.Record{{Key: "large", Value: make([]byte, 16<<20)}} }
+
+// writeTooMuch writes the largeBatch while no file may grow to hold it.
+func writeTooMuch(t *testing.T, file *disk.File) error {
+	t.Helper()
 	var usual unix.Rlimit
 	check(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
 	check(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 8 << 20, Max: usual.Max}))
-	err = file.Write(batch)
-	check(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &usual))
-	if !errors.Is(err, disk.ErrFull) {
-		t.Errorf("got %v", err)
-	}
-	check(t, file.Write(batch))
+	defer func() { check(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &usual)) }()
+	return file.Write(largeBatch())
 }
 
 // Damage is harmless where it hits unused space. Anywhere else it must be reported, and nothing else will do.

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
@@ -42,5 +45,31 @@ func TestDamageToTheTreeIsFoundBeforeBoltMeetsIt(t *testing.T) {
 			}
 		}
 		t.Logf("%s: noticed %d times", name, noticed)
+	}
+}
+
+// After a failed commit bbolt checks the tree again, and so meets any damage since the file was opened.
+func TestDamageIsReportedAlsoWhenACommitFails(t *testing.T) {
+	const page, leaf = 4096, 2
+	path := filepath.Join(t.TempDir(), "journal.db")
+	check(t, disk.Create(path, func(d disk.Disk) error {
+		var batch []disk.Record
+		for i := range 1000 {
+			batch = append(batch, disk.Record{Key: fmt.Sprintf("key %03d", i), Value: make([]byte, 40)})
+		}
+		return d.Write(batch)
+	}))
+	file := must.Have(disk.Open(path))
+	defer file.Close()
+	whole := must.Have(os.ReadFile(path))
+	at := bytes.Index(whole, []byte("key 101")) / page * page
+	if whole[at+8] != leaf {
+		t.Fatal("that key is not in a leaf")
+	}
+	raw := must.Have(os.OpenFile(path, os.O_WRONLY, 0))
+	must.Have(raw.WriteAt(binary.NativeEndian.AppendUint32(nil, 1<<30), int64(at+20))) // Its first key is far away.
+	check(t, raw.Close())
+	if err := writeTooMuch(t, file); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("got %v", err)
 	}
 }
