@@ -264,13 +264,13 @@ func (n *Node) FindBlobs(match func(blob []byte) bool) ([][32]byte, error) {
 	return hashes, nil
 }
 
-// Arrival is the latest time at which a blob can have been put through a peer. It is zero if there is no peer,
-// and see Config.Brief.
+// Arrival is the latest time at which a blob can have been put through a peer, or before a restart.
+// But see Config.Brief.
 func (n *Node) Arrival(hash [32]byte) time.Time {
 	b := n.core.store.blobs
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if n.core.alone() {
+	if n.brief && n.core.alone() {
 		return time.Time{}
 	} else if at, ok := b.arrived[hash]; ok {
 		return at

@@ -57,6 +57,7 @@ type Node struct {
 	file     *disk.File
 	core     *Core
 	routes   map[string]route
+	brief    bool
 
 	inbox  chan func(*Core) // work for the one goroutine that may change the Core
 	asides sync.WaitGroup
@@ -81,6 +82,7 @@ func Start(cfg Config) (*Node, error) {
 		identity: id,
 		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		routes:   map[string]route{},
+		brief:    cfg.Brief,
 		inbox:    make(chan func(*Core), inboxSize),
 		done:     make(chan struct{}),
 		changed:  make(chan struct{}),
