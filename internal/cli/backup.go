@@ -97,7 +97,9 @@ func (a *app) withSalvaged(cmd *cobra.Command, use func(context.Context, service
 		return err
 	}
 	defer os.RemoveAll(scratch) //nolint:errcheck // The backup is none the worse for it.
-	home, err := folder.Salvage(a.data, scratch)
+	home, err := folder.Salvage(a.data, scratch, func(damage error) {
+		a.notef("The backup does without one replica: %v", damage)
+	})
 	if err != nil {
 		return err
 	}
@@ -142,8 +144,9 @@ func (a *app) readBackup(backup io.Reader, incomplete bool) (found backupContent
 	case lacks && incomplete:
 		a.notef("rollcall: warning: %v", err)
 	case lacks:
-		return found, fault.Refusedf("%w", err).WithFix("rehearse their files again under any name to put " +
-			"them back, or delete the runs; --incomplete goes on with all that is there")
+		return found, fault.Refusedf("%w", err).WithFix("to put them back, rehearse their files again " +
+			"under any name and repeat each amendment there, --update too; or delete the runs; " +
+			"--incomplete goes on with all that is there")
 	case err != nil:
 		return found, err
 	}

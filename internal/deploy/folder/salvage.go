@@ -3,8 +3,11 @@ package folder
 import (
 	"cmp"
 	"errors"
+	"os"
+	"path/filepath"
 
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -14,7 +17,8 @@ var ErrNoAuthority = errors.New("the certificate authority cannot be read")
 // Salvage copies the journal of a folder that is read-only or has lost its authority into an empty one,
 // from which it can be backed up.
 // A stand-in, which exists only in memory, takes the name of the cluster from a replica's file.
-func Salvage(dir, scratch string) (*Folder, error) {
+// Each damaged file that it can do without is given to leftOut.
+func Salvage(dir, scratch string, leftOut func(error)) (*Folder, error) {
 	original, err := at(dir)
 	if err != nil {
 		return nil, err
@@ -24,10 +28,12 @@ func Salvage(dir, scratch string) (*Folder, error) {
 		return nil, err
 	}
 	f := &Folder{dir: scratch}
-	for _, node := range s.Replicas {
-		if err := replica.Copy(original.Data(node.Name), f.Data(node.Name)); err != nil {
-			return nil, err
-		}
+	damaged, err := f.copyReplicas(original, s)
+	if err != nil {
+		return nil, err
+	}
+	for _, damage := range damaged {
+		leftOut(damage)
 	}
 	if err := f.writeState(s); err != nil {
 		return nil, err
@@ -41,4 +47,23 @@ func Salvage(dir, scratch string) (*Folder, error) {
 		err = cmp.Or(err, unreadable)
 	}
 	return nil, err
+}
+
+// copyReplicas leaves out the damaged files if the sound ones are a majority, from which the others catch up.
+func (f *Folder) copyReplicas(original *Folder, s state) (damaged []error, _ error) {
+	sound := 0
+	for _, node := range s.Replicas {
+		err := replica.Copy(original.Data(node.Name), f.Data(node.Name))
+		if errors.Is(err, disk.ErrDamaged) {
+			damaged = append(damaged, err)
+		} else if err != nil {
+			return nil, err
+		} else if _, err := os.Stat(filepath.Join(f.Data(node.Name), replica.FileName)); err == nil {
+			sound++
+		}
+	}
+	if len(damaged) > 0 && 2*sound <= len(s.Replicas) {
+		return nil, damaged[0]
+	}
+	return damaged, nil
 }
