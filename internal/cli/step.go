@@ -75,7 +75,7 @@ while saved signals lag the forecast. Ask with --dry-run before the ceremony.`,
 	flags.StringVar(&request.Reason, "reason", "",
 		"the `TEXT` that says why an irreversible step goes ahead without a go, or why a date is corrected")
 	flags.StringVar(&request.Approval, "seal", "",
-		"refuse an irreversible step unless the reports still have this `SEAL` (default: as they are now)")
+		"refuse the step unless the reports still have this `SEAL` (default: as they are now)")
 	return cmd
 }
 
@@ -87,7 +87,7 @@ func (a *app) step(
 		if err != nil {
 			return run, err
 		}
-		request.Approval = run.Approval
+		request.Approval = sealFor(run, request.Step)
 	}
 	if noWait {
 		run, err = svc.Step(ctx, request)
@@ -109,6 +109,14 @@ func (a *app) step(
 	return run, nil
 }
 
+// sealFor returns the run's present seal, if that is the step which would rest on it.
+func sealFor(run journal.Run, step string) string {
+	if phase, _ := run.Find(step); phase != run.Saved+1 {
+		return ""
+	}
+	return run.Approval
+}
+
 func (a *app) tryStep(ctx context.Context, svc service.Service, request service.StepRequest) error {
 	run, err := svc.Run(ctx, request.Run)
 	if err == nil && !run.Actual && run.Pending() { // The step would wait at a closed gate too.
@@ -117,7 +125,7 @@ func (a *app) tryStep(ctx context.Context, svc service.Service, request service.
 	if err != nil && !errors.Is(err, service.ErrStalled) {
 		return err
 	}
-	request.Approval = cmp.Or(request.Approval, run.Approval)
+	request.Approval = cmp.Or(request.Approval, sealFor(run, request.Step))
 	trial, err := svc.TryStep(ctx, request)
 	if err != nil {
 		return err

@@ -53,9 +53,9 @@ func attemptOf(ctx context.Context) Attempt {
 // overtaken gives a command the answer of any copy that was answered while it was on its way.
 func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	a, known := l.answers[c.Attempt.Intent]
-	own := c.Format > 3 && (c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil)
+	own := c.Format > 3 && (c.Register != nil || c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil)
 	done := known && a.Done > c.Attempt.Since
-	// Unlike a step, a finding or an amendment can have a second entry, to keep other words.
+	// Unlike a step, a registration, a finding or an amendment can have a second entry, to keep other words.
 	adds := done && own && l.bringsWords(c, a)
 	switch {
 	case done && !own && l.losesWording(c, a):
@@ -85,6 +85,8 @@ func (l *Ledger) addWords(b *runRecord, c Command) Outcome {
 	case c.Observe != nil:
 		b.append(c.At, c.wordedFinding())
 		b.Echoes = append(slices.Clip(b.Echoes), len(b.Entries))
+	case c.Register != nil:
+		b.append(c.At, b.wordedTarget(c))
 	default:
 		b.append(c.At, c.wordedAmendment())
 	}
@@ -100,14 +102,17 @@ func (l *Ledger) losesWording(c Command, a answer) bool {
 	return b != nil && b.Actual && c.Attempt.Wording != "" && c.Attempt.Wording != a.Wording
 }
 
-// bringsWords reports whether a finding, or a real rollover's amendment, has words that its run does not hold yet.
+// bringsWords reports whether a finding, or another write to a real rollover, has words that its run does not hold yet.
 func (l *Ledger) bringsWords(c Command, a answer) bool {
 	b := l.run(a.Run)
 	if b == nil || b.Created >= a.Done || c.Attempt.Wording == "" || c.Attempt.Wording == a.Wording {
 		return false
 	}
-	if c.Observe != nil {
+	switch {
+	case c.Observe != nil:
 		return !slices.ContainsFunc(b.Entries, c.wordedFinding().sameWordedFinding)
+	case c.Register != nil:
+		return b.Actual && !b.hasWords(c.Note, "")
 	}
 	return b.Actual && !b.hasWords(c.Note, c.Amend.Reason)
 }

@@ -87,12 +87,7 @@ type Position struct {
 }
 
 // Position returns where the run stands.
-func (r Run) Position() Position {
-	if r.SeedOf != "" { // A twin saves no step of its own, whatever Following shows.
-		r.Saved = 0
-	}
-	return Position{r.Inputs, r.Saved}
-}
+func (r Run) Position() Position { return Position{r.Inputs, r.Saved} }
 
 // ErrStale refuses a command that follows a position which the run has left.
 // The sender may read the run again and decide anew.

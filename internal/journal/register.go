@@ -89,9 +89,14 @@ func (b *runRecord) aim(c Command, target int) bool {
 		return false
 	}
 	b.Target, b.Driver = target, c.Actor
-	b.append(c.At, Entry{Kind: KindTarget, Through: b.Phases[target].Step, Actor: c.Actor, Note: c.Note})
+	b.append(c.At, b.wordedTarget(c))
 	b.advance(c.At, c.Actor)
 	return true
+}
+
+// wordedTarget is the entry that has the run's target and the command's note.
+func (b *runRecord) wordedTarget(c Command) Entry {
+	return Entry{Kind: KindTarget, Through: b.Phases[b.Target].Step, Actor: c.Actor, Note: c.Note}
 }
 
 func (l *Ledger) resume(b *runRecord, c Command, request Register) error {
@@ -108,9 +113,13 @@ func (l *Ledger) resume(b *runRecord, c Command, request Register) error {
 		return fault.Refusedf("run %s is a rehearsal, and cannot become the record of an actual rollover", b.Name).
 			WithFix("choose a new name")
 	}
+	noted := c.Format > 3 && b.Actual && !b.hasWords(c.Note, "")
+	if noted {
+		b.append(c.At, b.wordedTarget(c))
+	}
 	promoted := b.Background && !request.Background
 	b.Background = b.Background && request.Background
-	if joined := b.join(request.Sweep); b.aim(c, request.Target) || promoted || joined {
+	if joined := b.join(request.Sweep); b.aim(c, request.Target) || promoted || joined || noted {
 		l.changed(b, c)
 	}
 	return nil

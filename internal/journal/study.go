@@ -38,8 +38,11 @@ func NewKeepStudy(kind string, of Position, document []byte) (*KeepStudy, error)
 }
 
 func (l *Ledger) keepStudy(b *runRecord, c Command) error {
-	s := c.KeepStudy
-	if s.Of != b.Position() {
+	s, shown := c.KeepStudy, b.Run
+	if owner := l.ownerOf(b); owner != nil && c.Format > 3 {
+		shown = shown.Following(owner.Run)
+	}
+	if s.Of != shown.Position() {
 		return ErrStale
 	}
 	if _, replaces := b.Studies[s.Kind]; !replaces && len(b.Studies) >= maxStudiesOfRun {

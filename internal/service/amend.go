@@ -63,11 +63,7 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 
 // updated returns the draft with the run's population as an inventory updates it.
 func (l *Local) updated(ctx context.Context, d draft, run journal.Run, update Document) (draft, error) {
-	saved, err := l.savedDraft(ctx, run.Inputs)
-	if err != nil {
-		return d, err
-	}
-	roster, err := saved.roster(jobs.Chunks(ctx, l.store), run.Seed)
+	_, roster, err := l.savedRoster(ctx, run.Inputs)
 	if err != nil {
 		return d, err
 	}

@@ -48,7 +48,7 @@ type wish struct {
 	run, requestID string
 	// intent is what the write asks for, without the note and the reason, which its repeat might change.
 	intent []any
-	// note and reason are given for a step, an amendment or a finding. Others may be repeated in other words.
+	// note and reason are given for the writes whose words a real rollover keeps. Others may be repeated in any.
 	note, reason string
 }
 

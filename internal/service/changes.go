@@ -45,9 +45,15 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	if run.Actual {
 		amend.Promises, amend.Ungates = promised, ungated(before.plan, after.plan)
 		amend.Unassumes = resolvers.Unassumed > 0
-		w.loosens.add(promised, "promised installs up to %s, which nobody has seen carried out",
-			after.plan.Date(resolvers.LastInstall))
+		w.loosens.add(promised, promisedInstalls, after.plan.Date(resolvers.LastInstall))
 		w.loosens.add(len(amend.Ungates) > 0, "changed the plan not to %s", strings.Join(amend.Ungates, " or "))
+	}
+	if run.Actual && amend.Model != run.Model && !run.PromisedInstalls {
+		missed, err := l.missedPromises(ctx, run)
+		if err != nil {
+			return amend, err
+		}
+		amend.Promises, w.loosens = promised || len(missed) > 0, append(w.loosens, missed...)
 	}
 	amend.Loosens, amend.Changes = w.loosens, w.others
 	return amend, nil
@@ -71,14 +77,9 @@ func (l *Local) compareResolvers(
 	if err != nil || !run.Actual || !difference.Mends && difference.LastInstall == 0 {
 		return difference, false, err
 	}
-	present, err := earlier.LastObserved()
+	present, performed, err := presentOf(saved, earlier, run.Saved)
 	if err != nil {
 		return difference, false, err
-	}
-	var performed int64
-	if run.Saved > 0 {
-		performed = saved.plan.Steps[run.Saved-1].At
-		present = max(present, performed)
 	}
 	promised = difference.LastInstall > max(present, 0)
 	drill := run.Saved > 0 && journal.IsAhead(saved.plan.Time(performed), l.store.Now())

@@ -41,8 +41,8 @@ type StepRequest struct {
 	Reason string `json:"reason,omitempty"`
 	// Correct gives a saved step of a real rollover the date PerformedAt, by a later entry. It needs a Reason.
 	Correct bool `json:"correct,omitempty"`
-	// Approval is the run's, or the report's Seal, as the operator saw it. An irreversible step is refused if the
-	// run now has another, and on the record of a real rollover also if it names none.
+	// Approval is the run's, or the report's Seal, as the operator saw it. The step is refused if the run now has
+	// another or none. An irreversible step on the record of a real rollover must name it.
 	Approval string `json:"seal,omitempty"`
 	// Inputs, if given, refuses the step if the run has since been amended to others.
 	Inputs *journal.Inputs `json:"inputs,omitempty"`

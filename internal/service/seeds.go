@@ -16,6 +16,9 @@ func (r RehearseRequest) splitSeeds() (own uint64, others []uint64, err error) {
 	switch {
 	case len(r.Seeds) == 0:
 		return r.Seed, nil, nil
+	case r.Seed > 1 && r.Seed != r.Seeds[0]: // 0 and 1 are the defaults of the API and of the command.
+		return 0, nil, fault.BadInputf("the seed is %d, but the first of the seeds is %d", r.Seed, r.Seeds[0]).
+			WithFix("give either seed or seeds")
 	case len(r.Seeds) > journal.MaxSeeds:
 		return 0, nil, fault.BadInputf("a run has at most %d seeds", journal.MaxSeeds).
 			WithFix("try more with `rollcall sweep`")

@@ -51,7 +51,7 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 	if phase <= run.Saved && !request.Correct {
 		return decide(ctx, nil, command)
 	}
-	if err := checkInputs(run, request.Inputs); err != nil {
+	if err := cmp.Or(checkInputs(run, request.Inputs), checkSeal(run, request)); err != nil {
 		return journal.Run{}, err
 	}
 	// No coordinator of this release would ever seal the step's report.
@@ -130,6 +130,18 @@ func checkInputs(run journal.Run, named *journal.Inputs) error {
 	if named != nil && *named != run.Inputs {
 		return fault.Refusedf("run %s no longer has the inputs that the request names", run.Name).
 			WithFix("read its report again")
+	}
+	return nil
+}
+
+// checkSeal refuses a reversible step or a correction that names a seal which the run does not have.
+// That of an irreversible step is for the gate to check.
+func checkSeal(run journal.Run, request StepRequest) error {
+	phase, _ := run.Find(request.Step)
+	ungated := request.Correct || phase == run.Saved+1 && !run.Phases[phase].Irreversible
+	if ungated && request.Approval != "" && request.Approval != run.Approval {
+		return fault.Refusedf("run %s does not have the seal that the request names", run.Name).
+			WithFix("read its report again; only the one before an irreversible step has a seal")
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
 	intent := request
 	intent.Note, intent.RequestID = "", ""
-	w := wish{run: request.Run, requestID: request.RequestID, intent: []any{"rehearse", intent}}
+	w := wish{run: request.Run, requestID: request.RequestID, note: request.Note, intent: []any{"rehearse", intent}}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		return l.rehearse(ctx, request)
 	})

@@ -10,6 +10,8 @@ Found by: the review of d138f83, and for amendments a tester (clients).
 
 A tester of the fix found that a late copy with other words than its repeat was carried out anew. It undid a later correction, or lifted a later lag, and so gave a false go. Such a copy now adds an entry with its words and does nothing else. The entry of a finding does not count as news.
 
-**Test.** `TestALateCopyOfAFindingLiftsNoLaterLag`, `TestEachWordingOfAFindingIsSavedOnce`, `TestARealRolloverLosesNoNoteOfAnEqualAmendment`.
+A repeated `rehearse --actual` lost its note in the same way, and now adds a `target` entry with it. A refusal, as for a step, was rejected because that command is also how a stopped record is resumed.
 
-**Cost.** Log format 4. Repeating `rehearse` with another note still keeps only the first.
+**Test.** `TestARealRolloverLosesNoNoteOfARepeatedRehearse`, `TestALateCopyOfAFindingLiftsNoLaterLag`, `TestEachWordingOfAFindingIsSavedOnce`, `TestARealRolloverLosesNoNoteOfAnEqualAmendment`.
+
+**Cost.** Log format 4.

@@ -10,6 +10,8 @@ Found by: the review of d138f83.
 
 A tester of the fix found that one row with a mistyped future date made every install before it count as past, also after the date was corrected. While such evidence stands, only the last saved step now shows what is past, except in a drill. Bounding the present by the clock was not enough: an install of yesterday that nobody has seen is a promise too.
 
-**Test.** `TestMisdatedEvidenceHidesNoPromise`, `TestTheGateAsksForAReasonJustWhereTheManualDoes`.
+Promises that d138f83 had saved stayed unmarked. `amend --new-model` now looks for them in the history. An old population that it cannot read counts as one.
 
-**Cost.** One more pass over the population when somebody joins. Such promises that d138f83 has saved stay unmarked.
+**Test.** `TestANewModelMarksThePromisesThatAnEarlierReleaseMissed`, `TestMisdatedEvidenceHidesNoPromise`, `TestTheGateAsksForAReasonJustWhereTheManualDoes`.
+
+**Cost.** One more pass over the population when somebody joins. Carrying a real rollover over compares the populations of each amendment since its last irreversible step once more.
