@@ -27,8 +27,9 @@ const (
 	mostAtOnce = 100_000
 )
 
-// NeverPlay has the job decided like one that is too large to be played, so that small inputs can test that too.
-// It must come before any other use.
+// NeverPlay has the job decided like one that is too large to be played, so that small inputs can test that too. It is
+// off because a go under overload is then undecided, and the time that it saves was not measured. Turn it on only in
+// tests, before any other use of the job. See journal/bugs/go-rests-on-estimated-load.md.
 func (j *Job) NeverPlay() { j.unplayed = true }
 
 // holdingCost is what a lottery costs before its first second.

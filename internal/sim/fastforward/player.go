@@ -19,7 +19,9 @@ type Player struct {
 	resolver.Counting
 	// Watch, unless nil, sees the resolver before second 0, and after each second in which it may have changed.
 	Watch func(now int64, r *resolver.Resolver)
-	// EveryRestart has none passed over, for a Watch that counts them.
+	// EveryRestart has none passed over, so that a Watch sees them all. It changes no record, and is off because the
+	// work then follows the number of restarts; this switch was not timed alone. Turn it on to tell one resolver's
+	// story. See journal/restarts.md.
 	EveryRestart bool
 	// Interrupted, unless nil, is called every few milliseconds. An error ends Play.
 	Interrupted func() error

@@ -21,9 +21,14 @@ var (
 	cases     = flag.Uint64("cases", 12, "random inputs whose decisions are compared")
 	firstCase = flag.Uint64("first-case", 1, "seed of the first random input")
 	write     = flag.String("write", "", "folder that gets the files of each random input, under its seed")
+	// This tests the decisions of large runs, where playing cannot mend them. It is off because users' small runs are
+	// played, and its gain was not measured apart. Turn it on after a change to needed or the gate. See
+	// journal/counting-load.md.
 	unplayed  = flag.Bool("unplayed", false, "decide each input like one that is too large to be played")
 	resolvers = flag.Int("resolvers", 0, "give each random input from so many resolvers to twice as many")
-	all       = flag.Bool("all", false, "play every staged case, and not only a few")
+	// The other staged cases cover more kinds of storm, by a gain that was not measured. They are off to keep go test
+	// quick. CI turns them on, and so should a change to the load. See journal/yardstick.md.
+	all = flag.Bool("all", false, "play every staged case, and not only a few")
 )
 
 // Each input is rehearsed with seed 1. To see one in full, give -cases 1 -first-case N -v.
