@@ -54,6 +54,8 @@ func TestOtherDatesHideNoTurn(t *testing.T) {
 		"a day beside that":             {planned: []int{80}, tried: 60, amended: true, taken: 61, turned: true},
 		"postponed and brought back":    {planned: []int{60, 80}, amended: true, later: 60, taken: 60, turned: true},
 		"postponed and done early":      {planned: []int{60, 80}, amended: true, taken: 60, turned: true},
+		"a day beside the plan":         {planned: []int{80}, tried: 60, amended: true, taken: 79, turned: true},
+		"postponed twice":               {planned: []int{60, 80}, amended: true, later: 90, taken: 90, turned: true},
 		"nearer to the far plan":        {planned: []int{50, 80}, amended: true, taken: 68, turned: true},
 		"on the planned day":            {planned: []int{80}, tried: 60, amended: true, taken: 80},
 		"postponed and done then":       {planned: []int{60, 80}, amended: true, taken: 80},
