@@ -1,8 +1,10 @@
 package up
 
 import (
+	"fmt"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -19,4 +21,15 @@ func TestTheNodesTogetherKeepToTheBudget(t *testing.T) {
 			t.Errorf("%+v: they get %d MiB", c, sum>>20)
 		}
 	}
+}
+
+func TestManyNodesKeepToASmallBudget(t *testing.T) {
+	const budget, workers = 1536 << 20, 32
+	each := share(budget, DefaultReplicas, DefaultCoordinators, workers, workers)
+	sum := each[pki.Replica]*DefaultReplicas + each[pki.Coordinator]*DefaultCoordinators + each[pki.Worker]*workers
+	var err error
+	if sum > budget {
+		err = fmt.Errorf("the nodes get %d MiB of %d", sum>>20, budget>>20)
+	}
+	known.Issue(t, err)
 }
