@@ -32,7 +32,7 @@ type Record struct {
 	LaterCause Cause
 	// Trusts holds its anchors at the phase's end.
 	Trusts keyset.Keys
-	// SecondsLater is the part of SecondsFailing that is of those other causes.
+	// SecondsLater is the part of SecondsFailing that counts for it. Further causes count for the longer of the two.
 	SecondsLater int32
 	// FirstFailure counts only when the verdict is Fails.
 	FirstFailure   int64

@@ -133,21 +133,30 @@ func (c *Account) endPhase(r *Resolver) {
 	}
 }
 
-// noteLaterCauses sums up the failures of a phase that has just ended, without those of its first cause.
+// noteLaterCauses finds the heaviest cause beside the first in a phase that has just ended.
+// A record has room for two, so the time of any others goes to the heavier of them.
 func (c *Account) noteLaterCauses(record *verdict.Record) {
+	from := len(c.Failures)
+	for from > 0 && c.Failures[from-1].To > record.FirstFailure {
+		from--
+	}
+	var blame verdict.Blame
 	var seconds [verdict.Causes]int64
-	for _, failure := range slices.Backward(c.Failures) {
-		if failure.From <= record.FirstFailure {
-			break
+	for _, failure := range c.Failures[from:] {
+		if length := failure.To - max(failure.From, record.FirstFailure); failure.Cause != verdict.Opaque {
+			blame.Add(failure.Cause, length)
+			seconds[failure.Cause] += length
 		}
-		if failure.Cause == record.Cause || failure.Cause == verdict.Opaque {
-			continue
-		}
-		seconds[failure.Cause] += failure.To - failure.From
-		record.SecondsLater += int32(failure.To - failure.From)
-		if seconds[failure.Cause] >= seconds[record.LaterCause] {
+	}
+	for _, failure := range c.Failures[from:] {
+		later := failure.Cause != record.Cause && failure.Cause != verdict.Opaque
+		if later && blame.Seconds(failure.Cause) > blame.Seconds(record.LaterCause) {
 			record.LaterCause = failure.Cause
 		}
+	}
+	record.SecondsLater = int32(seconds[record.LaterCause])
+	if blame.Seconds(record.LaterCause) > blame.Seconds(record.Cause) {
+		record.SecondsLater = int32(record.SecondsFailing - seconds[record.Cause])
 	}
 }
 

@@ -2,6 +2,7 @@ package analysis_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -132,6 +134,34 @@ func TestABriefFirstCauseIsNotBlamedForALongOne(t *testing.T) {
 		_, run := open(t, false, withoutRevoke, "groups:\n"+population)
 		checkRows(t, must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{})), want...)
 	}
+}
+
+// threeCauses ranks a bank whose clock is wrong for ten days of the switch, which lacks the key for eight,
+// and which meets bad signatures at the given times. A further phase begins on day 100.
+func threeCauses(t *testing.T, faults string) (cause string) {
+	t.Helper()
+	plan := strings.NewReplacer("zone:", "zone:\n  faults: ["+faults+"]",
+		"{id: revoke, at: 80d, revoke: [K1]}", "{id: review, at: 100d}").Replace(servicetest.Plan)
+	_, run := open(t, false, plan, `groups:
+  - {name: bank, count: 2, updates: manual, installs: [{at: 73d, anchors: [K1, K2]}],
+     clock_offset: -400d, clock_set_after: 5d, restarts: [{at: 60d}]}`)
+	return must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{})).Owners[0].Typical.Cause
+}
+
+const badWeek = "{from: 90d, for: 7d, kind: bad-signatures}"
+
+func TestTwoLaterCausesDoNotOutweighALongerFirst(t *testing.T) {
+	if cause := threeCauses(t, badWeek); cause != "clock-error" {
+		t.Errorf("the cause is %s", cause)
+	}
+}
+
+func TestAThirdCauseAddsUpOverPhases(t *testing.T) {
+	var wrong error
+	if cause := threeCauses(t, badWeek+", {from: 105d, for: 7d, kind: bad-signatures}"); cause == "clock-error" {
+		wrong = errors.New("ten days of a wrong clock outweigh two weeks of bad signatures")
+	}
+	known.Issue(t, wrong)
 }
 
 func TestARiskCountsOnlyWhileItsOutcomeIsNotShown(t *testing.T) {
