@@ -87,16 +87,27 @@ func (s *Store) accept(keys keyset.Keys, now int64) {
 	}
 }
 
+// AcceptedBy dates keys that are seen to be trusted now. Those that an earlier state had are as old as they were there.
+func (s *Store) AcceptedBy(now int64, earlier *Store) {
+	if !s.profile.DistrustsLaterKeys {
+		return
+	}
+	s.stamp(s.Stored(), now)
+	for key := range each(s.Stored() & earlier.Stored()) {
+		s.stamp(1<<key, earlier.stamps.get(key))
+	}
+}
+
 // StartBehind is a start on stored state with a clock that has fallen back (distrusts_later_keys). A key that was
-// accepted later is pending until that time comes again. One of unknown age counts as accepted at time zero.
-func (s *Store) StartBehind(now int64) {
+// accepted later is pending until that time comes again. One of unknown age counts as accepted at heldSince.
+func (s *Store) StartBehind(now, heldSince int64) {
 	if !s.profile.DistrustsLaterKeys || s.seeded {
 		return
 	}
 	for key := range each(s.Trusted) {
 		accepted := s.stamps.get(key)
-		if accepted == longAgo {
-			accepted = 0
+		if accepted == longAgo || accepted == 0 {
+			accepted = heldSince
 		}
 		if accepted > now {
 			s.Trusted &^= 1 << key

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/keyset"
 )
 
 // A Difference is how a later population differs from an earlier one. Resolvers are matched by id.
@@ -237,7 +236,7 @@ func (r *cellReader) observations(i int) []Observation {
 	d := r.drawing(i, r.key(i))
 	var b Behaviour
 	d.settings(&b)
-	d.seenBefore(&b, keyset.Always)
+	d.seenBefore(&b, false)
 	return slices.DeleteFunc(append(b.SeenBefore, b.Observation(len(b.SeenBefore))), func(o Observation) bool {
 		return !o.Observed && !o.HasLearned && o.Anchors == r.roster.timeline.InitialSigners
 	})

@@ -192,7 +192,7 @@ func (d *drawing) keys(list place, otherwise keyset.Keys) (keys keyset.Keys) {
 
 func (d *drawing) installs(b *Behaviour) {
 	b.Installs = b.Installs[:0]
-	list, imaged := d.field(fieldInstalls), keyset.Always
+	list, imaged := d.field(fieldInstalls), false
 	for i := range int(list.count) {
 		entry := d.child(list, i)
 		if !d.applies(entry, installShare) {
@@ -203,9 +203,7 @@ func (d *drawing) installs(b *Behaviour) {
 		if at < d.roster.timeline.End {
 			b.Installs = append(b.Installs, Install{at, anchors})
 		}
-		if at < 0 {
-			imaged = max(imaged, at)
-		}
+		imaged = imaged || at < 0
 	}
 	sortInstalls(b.Installs)
 	d.seenBefore(b, imaged)

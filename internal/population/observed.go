@@ -78,8 +78,8 @@ func (d *drawing) observation(at, anchors, learned place, room []Learned) Observ
 	return o
 }
 
-// seenBefore leaves out what was seen of an image that was replaced before the plan's start.
-func (d *drawing) seenBefore(b *Behaviour, imaged int64) {
+// seenBefore leaves out an image without a date, if an install replaced it before the plan's start.
+func (d *drawing) seenBefore(b *Behaviour, imaged bool) {
 	b.SeenBefore = b.SeenBefore[:0]
 	list := d.field(fieldSeenBefore)
 	for i := range int(list.count) {
@@ -91,10 +91,8 @@ func (d *drawing) seenBefore(b *Behaviour, imaged int64) {
 		as := func(position ref, field int) place { return d.at(entry.first+position, d.key.For(purposes[field])) }
 		o := d.observation(
 			as(installAt, fieldObservedAt), as(installAnchors, fieldAnchors), as(sightingLearned, fieldLearned), nil)
-		replaced := o.At < imaged
-		if !o.Observed { // It is the image before any install, from which an automatic resolver has made its state.
-			replaced = imaged > keyset.Always && b.Updates != Automatic
-		}
+		// One without a date is the image before any install, from which an automatic resolver has made its state.
+		replaced := !o.Observed && imaged && b.Updates != Automatic
 		if o.At < b.ObservedAt && (!replaced || o.HasLearned) {
 			b.SeenBefore = append(b.SeenBefore, o)
 		}

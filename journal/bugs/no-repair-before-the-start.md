@@ -1,15 +1,15 @@
-# An owner's repair does not act before the plan's start
+# An owner's repair did not act before the plan's start
 
-**Found by:** the developer, while fixing what is dated before the start. **It is still open.**
+**Found by:** the developer, while fixing what is dated before the start.
 
-**How it shows.** A resolver was seen weeks before the start with anchors that do not verify, and has `repair_after` or an
-`anchor_refresh` that replaces them. It fails from the start until that acts. Under an earlier start it has long been repaired.
+**How it showed.** A resolver was seen weeks before the start with anchors that do not verify, and had `repair_after` or an
+`anchor_refresh` that replaces them. It failed from the start until that acted. Under an earlier start it had long been repaired.
 
-**Cause.** `resolver/recall.go` plays the anchors' past, but no failures, and a repair counts from a failure.
+**Cause.** `resolver/recall.go` played the anchors' past, but no failures, and a repair counts from a failure.
 
-**The attempt.** The helper's RFC 5011 timer now runs in the past. Repairs were left out, because anchors without a date
-describe the start itself, and must not be repaired before it. Telling the two apart was not tried.
+**Fix.** `resolver/recall_upkeep.go` runs the owner and the helper in the past, and a repair that is under way goes on into the plan.
+They act only on anchors that go back to a date. Any others describe the start itself, and must not be repaired before it.
 
-**Test.** `TestAnOwnerRepairsBeforeTheStart`.
+**Tests.** `TestAnOwnerRepairsBeforeTheStart`, and `TestMovingTheStartChangesNoVerdict`, which now draws repairs.
 
-**Cost.** It errs towards failure, and only for one repair time or one run of the helper.
+**What failed.** The first attempt repaired a resolver that was failing by its clock, and not a BIND that had lost its keys to a slow one.

@@ -21,15 +21,12 @@ func (r *Resolver) begin() {
 		r.life.image = b.Observation(max(r.lastLook(), 0)).Anchors
 	}
 	r.seed()
-	r.recall()
+	slept := r.recall()
 
 	if r.life.born {
 		r.starts = 1
-		if r.behaviour.ClockSetAfter > 0 && r.lastStart()+r.behaviour.ClockSetAfter > 0 {
-			r.awaitClock(r.lastStart())
-		}
 		if r.life.on && !r.life.crashed {
-			r.warmUp()
+			r.warmUp(slept)
 		}
 		r.life.crashed = r.life.crashed || r.life.crashAt != keyset.Never
 		r.freezeIfReadOnly(0)
@@ -66,7 +63,7 @@ func (r *Resolver) probeCycle(ttl int64) int64 {
 }
 
 // warmUp gives a running resolver a cached key set of random age, and timers to match.
-func (r *Resolver) warmUp() {
+func (r *Resolver) warmUp(slept slumber) {
 	w := r.World
 	ages := r.key.For(purposeAge)
 	home := int(r.route.Home)
@@ -79,7 +76,8 @@ func (r *Resolver) warmUp() {
 		first, cycle = Probe, min(cycle, probeCycle)
 	}
 	fetched := -1 - ages.Below(0, cycle)
-	wasAhead := r.life.clockSetAt == keyset.Never && r.oversleeps() > 0 && r.lastStart()+r.oversleeps() > 0
+	wasAhead := r.life.clockSetAt == keyset.Never && r.oversleeps() > 0 && r.lastStart()+r.oversleeps() > 0 &&
+		!slept.cacheAwake
 	var got reply
 	if wasAhead { // It still goes by the timers of its last start, which may lie before the first set.
 		fetched = r.lastStart()
@@ -94,6 +92,8 @@ func (r *Resolver) warmUp() {
 	timers := &r.Timers.Fetch
 	if wasAhead {
 		r.setClock(-1)
+		r.cache.antique = r.cache.held && w.resigned(&w.Sets[0], fetched).Expiration < min(w.Sets[0].Expiration,
+			r.Timers.Expires)
 		for kind := range timers {
 			timers[kind].Due = max(timers[kind].Due, 0)
 		}
@@ -115,5 +115,11 @@ func (r *Resolver) warmUp() {
 		if f := &timers[kind]; f.Due < 0 {
 			f.Due = ages.Below(2+int64(kind), max(f.Due-fetched, 1))
 		}
+	}
+	if slept.stalled || slept.asleepUntil > 0 {
+		r.putProbeOff(-1, max(slept.asleepUntil, 0))
+	}
+	if slept.stalled {
+		timers[Probe].Due = keyset.Never
 	}
 }

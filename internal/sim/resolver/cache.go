@@ -31,6 +31,8 @@ type cache struct {
 	oldData, newData bool
 	// leaks is set if a client may have got the unsound reply that came before its set (hands_on_first_reply).
 	leaks bool
+	// antique is set if its set is older than any in the timeline, the first of which stands in for it.
+	antique bool
 	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
 	stalling bool
 	// hurried is set if probeRetry is by what was left of a signature.
@@ -42,7 +44,7 @@ type cache struct {
 func (c *cache) empty() {
 	c.choice = Choice{}
 	c.filled = false
-	c.held = false
+	c.held, c.antique = false, false
 	c.byProbes = false
 	c.oldData, c.newData = false, false
 	c.oldDataUntil = keyset.Always
@@ -76,7 +78,7 @@ func (c *cache) bogus() bool {
 func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime int64) {
 	c, p := &r.cache, r.profile
 	c.filled = true
-	c.held = got.set != NoSet
+	c.held, c.antique = got.set != NoSet, false
 	c.byProbes = false
 	c.trouble = trouble
 	r.set = got.set

@@ -40,6 +40,9 @@ func (c *clock) run(now int64) int64 { return now + now*c.driftPPB/draw.Billion 
 // elapsed returns the time that the anchors go by.
 func (c *clock) elapsed(now int64) int64 { return c.run(now) - c.origin }
 
+// whenSet is elapsed, by the clock as it is once it has been set.
+func (c *clock) whenSet(now int64) int64 { return c.elapsed(now) - c.jump }
+
 // date returns what the resolver's clock shows.
 func (r *Resolver) date(now int64) int64 {
 	if r.behaviour.ClockSetAfter > 0 && r.life.clockSetAt == keyset.Never {
@@ -48,9 +51,13 @@ func (r *Resolver) date(now int64) int64 {
 	return r.clock.run(now) + r.clock.offset
 }
 
+func (r *Resolver) startsWithWrongClock() bool {
+	return r.behaviour.ClockSetAfter > 0 && r.clock.offset != 0
+}
+
 // awaitClock notes a start after which the clock's offset holds only for a while (clock_set_after).
 func (r *Resolver) awaitClock(started int64) {
-	if r.behaviour.ClockSetAfter > 0 && r.clock.offset != 0 {
+	if r.startsWithWrongClock() {
 		r.unrepeatable()
 		r.life.clockSetAt = started + r.behaviour.ClockSetAfter
 		r.clock.jumpTo(r.clock.offset)
@@ -70,20 +77,27 @@ func (r *Resolver) setClock(now int64) {
 	if ahead <= 0 {
 		return
 	}
-	putOff := func(f *Fetch) {
-		if f.Stage == Idle && f.Due != keyset.Never {
-			f.Due += ahead
-		}
-	}
 	if r.profile.CacheFollowsClock && r.cache.held {
 		t.Expires += ahead
-		putOff(&t.Fetch[Refetch])
+		t.Fetch[Refetch].putOff(ahead)
 	}
 	if r.profile.ProbesFollowClock {
-		putOff(&t.Fetch[Probe])
-		if r.cache.byProbes {
-			r.cache.byProbes, t.Fetch[Refetch] = false, Fetch{Due: max(t.Expires, now+1)}
-		}
+		r.putProbeOff(now, ahead)
+	}
+}
+
+// putProbeOff delays the next probe, and leaves the cached set to its own timer.
+func (r *Resolver) putProbeOff(now, by int64) {
+	t := &r.Timers
+	t.Fetch[Probe].putOff(by)
+	if r.cache.byProbes {
+		r.cache.byProbes, t.Fetch[Refetch] = false, Fetch{Due: max(t.Expires, now+1)}
+	}
+}
+
+func (f *Fetch) putOff(by int64) {
+	if f.Stage == Idle && f.Due != keyset.Never {
+		f.Due += by
 	}
 }
 

@@ -209,6 +209,7 @@ func (r *Resolver) takeObserved(now int64) {
 		}
 		r.store.Seed(r.profile, r.supported, trusted, b.AnchorsAsDS)
 		r.store.ResumeWith(stored, &forecast)
+		r.store.AcceptedBy(r.clock.whenSet(now), &forecast)
 		r.holdLearned(o)
 		r.store.Off = r.store.Off && !r.evidence.open
 	}
@@ -231,13 +232,10 @@ func (r *Resolver) storable(forecast *rfc5011.Store, image keyset.Keys, now int6
 	if r.behaviour.State == population.Lost {
 		first = r.started
 	}
-	if first == keyset.Always {
-		first = min(now, -1)
-	}
 	if !forecast.Seeded() {
 		signing |= forecast.Stored()
 	}
-	return signing | w.publishedAt(first)
+	return signing | w.publishedAt(max(first, dawn))
 }
 
 // holdLearned starts the hold-downs that were seen to be running.

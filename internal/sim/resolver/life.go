@@ -296,10 +296,25 @@ func (r *Resolver) reloadAnchors(now int64) {
 		r.miss(known &^ r.store.Pending &^ r.blame.forgotten) // It had not stored them, nor begun to learn them.
 	}
 	if trusted := r.store.Trusted; r.automatic && r.life.clockSetAt != keyset.Never {
-		r.store.StartBehind(r.clock.elapsed(now))
+		r.store.StartBehind(r.clock.elapsed(now), r.clock.whenSet(r.heldSince(now)))
 		r.blame.setBack |= trusted &^ r.store.Trusted
 	}
 	r.reloaded = r.store.States
+}
+
+// heldSince returns when a key of unknown age counts as accepted, at a start: by the first date on which the
+// resolver is known to have been running, and a hold-down ago at the least.
+func (r *Resolver) heldSince(now int64) int64 {
+	since := min(0, now-r.profile.AddHoldDown)
+	if first := r.behaviour.Observation(0); first.Observed {
+		since = min(since, first.At)
+	}
+	for i := range r.World.Keys {
+		if published := r.World.Keys[i].PublishedSince; published > r.behaviour.Born {
+			since = min(since, published)
+		}
+	}
+	return since
 }
 
 // writeState is called whenever the program would save its anchors (when_read_only).

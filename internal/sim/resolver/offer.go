@@ -53,7 +53,7 @@ type Service struct {
 	CachesErrors bool
 	// Leaks is set when a client that disables checking may get an unsound set instead. How often is not known.
 	Leaks bool
-	// InDoubt is set when it depends on an opaque cache, or on anchors that are not yet observed.
+	// InDoubt is set when it depends on an opaque cache or on anchors that are not yet observed, or its set is antique.
 	// MayRefuse is set if even a client that disables checking may then go without a set.
 	InDoubt, MayRefuse bool
 }
@@ -94,8 +94,8 @@ func (r *Resolver) standingService() Service {
 	s := Service{
 		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(),
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
-		InDoubt:   p.ErraticAsCache || r.inDoubt(),
-		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
+		InDoubt:   p.ErraticAsCache || r.inDoubt() || r.cache.antique,
+		MayRefuse: p.ErraticAsCache || f.mayMiss || r.cache.antique || r.evidence.assumed && b.Strict,
 	}
 	if p.RelaysTransport { // Its one buffer serves for both directions.
 		s.NoTCP, s.MaxReply = !b.TCP || f.noTCP, uint16(max(p.MaxReply, b.EDNS))

@@ -14,7 +14,7 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	c, p := &r.cache, r.profile
 	first, secure := !c.filled, trouble == verdict.NoCause
 	unverified, next := !secure && got.set != NoSet, interval{c.probeRetry, c.probeRetry}
-	stalling := unverified && p.StallsWithoutState && (r.store.Seeded() || r.life.frozen != nil)
+	stalling := unverified && r.mayStall()
 	stalled := stalling && c.stalling || got.set == NoSet && r.stallsAtRemoval(now)
 	c.stalling = stalling
 	if stalled {
@@ -70,6 +70,11 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	if trouble == verdict.BadSignatures && p.KeepsFirstReply && got.repeatsFor > 0 && c.bogus() { // repeats_reply_for
 		r.Timers.Fetch[Refetch] = Fetch{Due: now + max(min(int64(got.repeatsFor), r.World.Sets[got.set].TTL), 1)}
 	}
+}
+
+// mayStall reports whether replies that it cannot verify stop its probes (stalls_without_state).
+func (r *Resolver) mayStall() bool {
+	return r.profile.StallsWithoutState && (r.store.Seeded() || r.life.frozen != nil)
 }
 
 // stallsAtRemoval reports whether a probe without a reply is its last before a restart (stalls_at_removal).

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -89,10 +88,12 @@ func TestMovingTheStartChangesNoVerdict(t *testing.T) {
 		signers := d.oneOf("[A]", "[A]", "[A, B]")
 		steps := fmt.Sprintf("{id: look, at: %s}, {id: switch, at: %s, sign: [B]}", dayAfter(start), dayAfter(switched))
 		publish := fmt.Sprintf("{id: publish, at: %s, publish: [B], sign: %s}, ", dayAfter(published), signers)
-		early := fmt.Sprintf(propertyPlan, date(0), date(switched+3), "{publish: [A], sign: [A]}", publish+steps)
+		sites := d.sites(start)
+		early := fmt.Sprintf(propertyPlan, date(0), date(switched+3), "{publish: [A], sign: [A]}", publish+steps) + sites
 		late := fmt.Sprintf(propertyPlan, date(start), date(switched+3),
-			fmt.Sprintf("{publish: [A, B], sign: %s, published_since: {B: %s}}", signers, dayAfter(published)), steps)
-		people := d.datedPopulation(start)
+			fmt.Sprintf("{publish: [A, B], sign: %s, published_since: {B: %s}}", signers, dayAfter(published)), steps) +
+			sites
+		people, helped := d.datedPopulation(start, signers == "[A]")
 
 		ids, want := verdictsOf(t, early, people)
 		_, got := verdictsOf(t, late, people)
@@ -100,8 +101,11 @@ func TestMovingTheStartChangesNoVerdict(t *testing.T) {
 			for i, id := range ids {
 				a, b := want[step][i], got[step][i]
 				seen[a.Verdict]++
-				if lasting(a) != lasting(b) || a.FailingAtEnd != b.FailingAtEnd || a.AtRisk() != b.AtRisk() {
-					t.Fatalf("case %d, %s in %s: %+v, but from the later start %+v\n%s%s",
+				if helped[strings.TrimSuffix(id, "-1")] {
+					a.Verdict, b.Verdict = lasting(a), lasting(b)
+				}
+				if a.Verdict != b.Verdict || a.FailingAtEnd != b.FailingAtEnd || a.AtRisk() != b.AtRisk() {
+					t.Errorf("case %d, %s in %s: %+v, but from the later start %+v\n%s%s",
 						seed, id, step, a, b, late, people)
 				}
 			}
@@ -120,11 +124,9 @@ func TestAnOwnerRepairsBeforeTheStart(t *testing.T) {
 		_, records := verdictsOf(t, text, people)
 		return records["look"][0].Verdict
 	}
-	var err error
-	if early, late := verdictFrom(0), verdictFrom(10); early != late {
-		err = fmt.Errorf("the verdict is %s, but %s from the later start", early, late)
+	if early, late := verdictFrom(0), verdictFrom(10); early != verdict.Validates || late != early {
+		t.Errorf("the verdict is %s, and %s from the later start", early, late)
 	}
-	known.Issue(t, err)
 }
 
 // lasting returns a verdict, leaving out a failure that ends within a run of the helper. Whether a cached set
@@ -137,31 +139,60 @@ func lasting(r verdict.Record) verdict.Verdict {
 	return r.Verdict
 }
 
+// sites returns one or two, with faults that are over before a start.
+func (d dice) sites(start int) string {
+	period := func() string {
+		from := d.between(1, start-2)
+		return fmt.Sprintf("from: %sT12:00:00Z, for: %dd", dateOfDay(from*stride+2), stride*d.between(1, start-1-from))
+	}
+	faults := func() string {
+		return d.maybe(30, "outages: [{%s, transport: %s}]", period(), d.oneOf("udp", "tcp", "both")) +
+			d.maybe(30, "frozen: [{%s}]", period())
+	}
+	return "sites: [{name: a" + faults() + "}" + d.maybe(60, "{name: b%s}", faults()) + "]\n"
+}
+
 // datedPopulation has lives in which everything has a date, up to a start.
-func (d dice) datedPopulation(start int) string {
+// It also says who has a helper, or a cache that has.
+func (d dice) datedPopulation(start int, fitsUDP bool) (text string, helped map[string]bool) {
+	helped = map[string]bool{}
 	when := func() string { return date(d.between(1, start)) }
 	var groups, mends strings.Builder
 	for i := range 24 {
 		fields := "software: " + d.oneOf("rfc5011", "unbound", "bind", "knot", "powerdns") +
-			d.maybe(15, "updates: manual%s", d.maybe(50, "anchor_refresh: {every: 6h}")) +
+			d.maybe(15, "updates: manual%s", d.maybe(50, "anchor_refresh: {%s}",
+				d.oneOf("every: 6h", "at_start: true"))) +
 			d.maybe(50, "offline: [{at: %s, for: %dd}]", when(), stride*d.between(1, 9)) +
 			d.maybe(30, "restarts: [{at: %s}, {at: %s}]", when(), when()) +
 			d.maybe(30, "installs: [{at: %s, anchors: [A, B]}]", when()) +
-			d.maybe(30, "%s", d.oneOf("born: "+when(), "born: "+when()+", anchors: [A, B], anchor_form: ds"))
-		if i > 2 {
-			fields += d.maybe(25, "upstream: g%d", d.IntN(3))
+			d.maybe(15, "repair_after: 7d7h") +
+			d.maybe(30, "%s", d.oneOf("born: "+when(), "born: "+when()+", anchors: [A, B], anchor_form: ds",
+				"anchors: [A, B]", "anchors: [A, B], anchor_form: ds")) +
+			d.maybe(20, "site: a")
+		name := fmt.Sprint("g", i)
+		helped[name] = strings.Contains(fields, "every: 6h")
+		if cache := d.IntN(12); i > 2 && cache < 3 {
+			fields += fmt.Sprintf(", upstream: g%d", cache)
+			helped[name] = helped[name] || helped[fmt.Sprint("g", cache)]
 		}
 		fault, cure, _ := strings.Cut(d.oneOf("state: lost|state: kept", "validation: 'off'|validation: enforcing",
 			"read_only_from: "+when()+"|state: kept", "state: read-only|state: kept", "loss: 100%|loss: 0%",
 			"clock_offset: 40d|clock_offset: 0s", "edns: 1000, tcp: false|tcp: true", "tcp: true|add_keys: [B]"), "|")
+		if !strings.Contains(fault, "clock") {
+			fields += d.maybe(20, "clock_offset: %s, clock_set_after: 10m", d.oneOf("-400d", "-156h", "-30m", "156h", "400d"))
+		}
+		if !strings.Contains(fault, "tcp") {
+			// One that is failing for want of TCP when the set shrinks races with that step, by its retries.
+			fields += d.maybe(25, "%s", d.oneOf("edns: 512", fmt.Sprintf("tcp: %t", !fitsUDP)))
+		}
 		switch d.IntN(3) {
 		case 0:
 			fields += ", " + fault
 			fmt.Fprintf(&mends, "  - {owners: [g%d], from: %s, %s}\n", i, when(), cure)
 		case 1:
-			fields += d.maybe(70, "learned: %s", d.oneOf("[A]", "[A, B]", "[]")) + ", observed_at: " + when()
+			fields += d.maybe(70, "learned: %s", d.oneOf("[A]", "[A, B]", "[]", "[other]")) + ", observed_at: " + when()
 		}
 		fmt.Fprintf(&groups, "  - {name: g%d, count: 1, %s}\n", i, fields)
 	}
-	return "groups:\n" + groups.String() + "mends:\n" + mends.String()
+	return "groups:\n" + groups.String() + "mends:\n" + mends.String(), helped
 }

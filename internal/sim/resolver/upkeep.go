@@ -74,7 +74,7 @@ func (r *Resolver) replanUpkeep(now int64) {
 // doUpkeep does what is due.
 func (r *Resolver) doUpkeep(now int64) {
 	if now >= r.upkeep.refreshAt && r.life.on && !r.life.crashed &&
-		(r.refresh(now) || r.track(&r.World.Sets[r.served(int(r.route.Home), now)], now)) {
+		(r.refresh(now) || r.track(r.homeSet(now), now)) {
 		r.halt()
 		r.fetchFirst(now)
 	}
@@ -106,9 +106,8 @@ func (r *Resolver) repair(now int64) {
 // and reports whether it did. Like unbound-anchor, it can do nothing on a read-only disk, and
 // leaves a trust point alone that revocation has deleted.
 func (r *Resolver) refresh(now int64) bool {
-	b := r.behaviour
-	set := &r.World.Sets[r.served(int(r.route.Home), now)]
-	if r.evidence.awaited || !r.needsRefresh(set) || b.State == population.ReadOnly && r.reached(now, b.ReadOnlyFrom) {
+	b, set := r.behaviour, r.homeSet(now)
+	if !r.wouldRefresh(set, now) {
 		return false
 	}
 	r.store.Seed(r.profile, r.supported, set.Published, false)
@@ -119,6 +118,22 @@ func (r *Resolver) refresh(now int64) bool {
 	}
 	r.refreshes++
 	return true
+}
+
+func (r *Resolver) wouldRefresh(set *keyset.KeySet, now int64) bool {
+	b := r.behaviour
+	return !r.evidence.awaited && r.needsRefresh(set) &&
+		(b.State != population.ReadOnly || !r.reached(now, b.ReadOnlyFrom))
+}
+
+// homeSet returns the set that a helper gets at any moment, however early.
+func (r *Resolver) homeSet(now int64) *keyset.KeySet {
+	w, home := r.World, int(r.route.Home)
+	set := &w.Sets[r.served(home, now)]
+	if now < 0 {
+		return new(w.AsOf(*set, now-w.Sites[home].Propagation))
+	}
+	return set
 }
 
 // track follows RFC 5011 for static anchors, as unbound-anchor does at each run, and reports whether it added a key.

@@ -27,8 +27,9 @@ type World struct {
 	openSites uint64
 	// longestFreeze is that of any site.
 	longestFreeze int64
-	// pastMoments holds those before the start at which anchors may notice a change.
-	pastMoments []int64
+	// pastMoments holds those before the start at which anchors may notice a change. They notice pastExpiries
+	// each by its own clock.
+	pastMoments, pastExpiries []int64
 	// sizes holds the size of the sets as they are signed, each time it changes.
 	sizes []size
 	// zoneAlgorithms holds those of all the zone-signing keys.
@@ -85,7 +86,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	}
 	w.spare = w.usualSpare()
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
-	w.pastMoments = w.findPastMoments()
+	w.pastMoments, w.pastExpiries = w.findPastMoments()
 	w.findRifts()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm

@@ -1,0 +1,65 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+)
+
+// anchorsDated reports whether its anchors go back to a birth, an install, an observation or a slow clock.
+// Any others describe the start itself, so nobody mends them before it.
+func (p *past) anchorsDated(now int64) bool {
+	return p.behaviour.Born > keyset.Always || p.schedules.install > 0 || now >= p.observedAt || p.blame.setBack != 0
+}
+
+// awaitsRefresh reports whether a run of its helper would replace its anchors.
+func (p *past) awaitsRefresh(now int64) bool {
+	return p.behaviour.AnchorRefresh != population.AnchorRefresh{} && p.life.on && !p.life.crashed &&
+		p.anchorsDated(now) && p.wouldRefresh(p.homeSet(now), now)
+}
+
+// doUpkeep is that of the Resolver with planUpkeep, and reports whether the daemon fetches afresh.
+func (p *past) doUpkeep(now int64) (restarted bool) {
+	b, u := p.behaviour, &p.upkeep
+	if b.AnchorRefresh.Every > 0 && p.awaitsRefresh(now) && p.helperRuns().From(now) == now {
+		restarted, p.slumber = p.refresh(now), woken
+	}
+	if b.RepairAfter == 0 || p.evidence.awaited || !p.anchorsDated(now) {
+		return restarted
+	}
+	var wanted keyset.Keys
+	clockError := p.life.clockSetAt != keyset.Never || p.keepsFirstSet(now) && !p.first.timely
+	if p.life.on && !p.life.crashed && !clockError {
+		if got := p.replyAt(now); got.arrives && (p.store.Off || got.timely && !p.verifies(&got.set)) {
+			wanted = signers(&got.set) & p.supported &^ (p.store.Trusted | p.store.Revoked)
+		}
+	}
+	switch {
+	case wanted == 0:
+		u.repairAt = keyset.Never
+	case u.repairAt == keyset.Never:
+		u.repairAt = now + b.RepairAfter
+	case now >= u.repairAt:
+		u.repairAt = keyset.Never
+		p.addKeys(wanted)
+		p.startDaemon(now)
+		p.slumber, restarted = woken, true
+	}
+	return restarted
+}
+
+// runHelper has the helper follow RFC 5011 for fixed anchors, in a span.
+func (p *past) runHelper(span keyset.Span) {
+	from := max(span.From, dawn)
+	set, runs := p.homeSet(from), p.helperRuns()
+	now := runs.From(from)
+	for now < span.To {
+		if p.track(set, now) {
+			p.slumber = woken
+		}
+		if p.upkeep.sighting.keys == 0 {
+			return
+		}
+		now = runs.From(max(p.upkeep.sighting.since+rfc5011.AddHoldDown(set.TTL), now+1))
+	}
+}
