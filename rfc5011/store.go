@@ -87,12 +87,13 @@ func (s *Store) accept(keys keyset.Keys, now int64) {
 	}
 }
 
-// AcceptedBy dates keys that are seen to be trusted now. Those that an earlier state had are as old as they were there.
-func (s *Store) AcceptedBy(now int64, earlier *Store) {
+// AcceptedBy dates the keys that are seen to be trusted. Those that an earlier state had are as old as they were there.
+// Of the rest, the recent ones count as accepted now, and the others are of unknown age.
+func (s *Store) AcceptedBy(now int64, recent keyset.Keys, earlier *Store) {
 	if !s.profile.DistrustsLaterKeys {
 		return
 	}
-	s.stamp(s.Stored(), now)
+	s.stamp(s.Stored()&recent, now)
 	for key := range each(s.Stored() & earlier.Stored()) {
 		s.stamp(1<<key, earlier.stamps.get(key))
 	}

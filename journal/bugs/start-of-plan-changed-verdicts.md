@@ -35,7 +35,10 @@ day from other dates, because a start in the very second of a step races with a 
 
 `TestThePastLeavesItsTrace` has each. The property test had come to forgive six hours of failure to everybody, and now does
 only to those with a helper's timer and their clients. It also draws site faults, clocks that are set, images and repairs.
-That showed that the past lacked BIND's stalled probes and a cache that oversleeps, and that a helper saw other sites than its own.
+That showed that the past lacked BIND's stalled probes, a cache that oversleeps and one that is in doubt until it is observed,
+and that a helper saw other sites than its own.
+It also found a fault within the plan: a cache that rejected the set went on getting it over TCP while that was out
+(`TestARejectingCacheGetsNoSetWhileTCPIsOut`).
 
 **Cost.** A BIND, or an Unbound with digests, that has always run must learn a key of its image as it would under an earlier start.
 Each restart since the first date is played for a resolver whose clock is set after it.
@@ -43,4 +46,4 @@ Each restart since the first date is played for a resolver whose clock is set af
 **Still open.** A cache that overslept since before the timeline's first set holds a set that the timeline lacks. Its clients
 validated. Now they are `unknown`, but under an earlier start they fail once that set expires
 (`TestACacheHandsOnTheSetThatItOversleptWithBeforeTheStart`). The timeline cannot reach further back, since it must not depend on the population.
-Long runs of the property test (`-property-cases 2000`) find this, and a few lives with several faults at once that also still differ.
+With `-property-cases 1500`, 13 of 36,000 lives still differ, about half of them by this. The others have several faults at once, or dates that race.

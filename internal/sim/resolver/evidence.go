@@ -209,7 +209,7 @@ func (r *Resolver) takeObserved(now int64) {
 		}
 		r.store.Seed(r.profile, r.supported, trusted, b.AnchorsAsDS)
 		r.store.ResumeWith(stored, &forecast)
-		r.store.AcceptedBy(r.clock.whenSet(now), &forecast)
+		r.store.AcceptedBy(r.clock.whenSet(now), ^r.World.InitialSigners, &forecast)
 		r.holdLearned(o)
 		r.store.Off = r.store.Off && !r.evidence.open
 	}

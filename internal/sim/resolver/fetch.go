@@ -127,7 +127,7 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	switch {
 	case first == all:
 		f.trouble = snag
-	case r.cache.bogus() && !r.usable(got) && (got.upstream != None || r.reachesRoot(now)):
+	case r.cache.bogus() && !r.usable(got) && (got.upstream != None || r.reachesRoot(set, first, now)):
 		// It fails whether or not this reply arrives, and retries too often for one loss to matter.
 		r.losses[kind] = loss{}
 	case r.losesEveryTry(kind, now):

@@ -106,7 +106,12 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	default:
 		f.doubt = NoDoubt
 	}
-	f.mayMiss = served && (f.mayBeStranded || a.mayRefuse || a.inDoubt && !r.disablesChecking())
+	f.mayMiss = served && r.mayGoWithout(a)
+}
+
+// mayGoWithout reports whether caches that seem to serve it may give it no key set at all.
+func (r *Resolver) mayGoWithout(a *answers) bool {
+	return r.forwarding.mayBeStranded || a.mayRefuse || a.inDoubt && !r.disablesChecking()
 }
 
 // answers is what a resolver's caches have for it, besides the reply that it ends up with.

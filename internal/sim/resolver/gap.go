@@ -20,7 +20,7 @@ type Gap struct {
 
 // pastService is the part of a Service that can leave a trace in a client. The fields are named after that one's.
 type pastService struct {
-	down, failing, slow, bogus, lags, leaks bool
+	down, failing, slow, bogus, lags, leaks, inDoubt, mayRefuse bool
 	// A cache that oversleeps hands on a set that lacks the newer keys, and in the end has expired.
 	expired bool
 	lacks   keyset.Keys
@@ -79,6 +79,9 @@ func (p *past) serve(got *pastReply, span keyset.Span) {
 	bogus := p.behaviour.Validation == population.Enforcing && p.rejects(got)
 	service.failing = !got.arrives || bogus && p.behaviour.Strict
 	service.bogus = bogus && !service.failing
+	if p.seenWithout(&got.set, span.From) {
+		service.inDoubt, service.mayRefuse = true, service.mayRefuse || p.behaviour.Strict
+	}
 	if got.arrives {
 		p.heldUntil = span.To + p.outlasts(got.set.TTL)
 	}
@@ -88,6 +91,15 @@ func (p *past) serve(got *pastReply, span keyset.Span) {
 		span.From, service.slow = expires, true
 	}
 	p.noteGap(span, service)
+}
+
+// seenWithout reports whether it is later observed with none of a set's signers. Nobody knows if it had one before.
+func (p *past) seenWithout(set *keyset.KeySet, now int64) bool {
+	if p.observedAt == keyset.Never || now >= p.observedAt || p.behaviour.Validation == population.Off {
+		return false
+	}
+	o := p.behaviour.Observation(p.lastLook())
+	return o.Observed && p.keysShown(o)&signers(set) == 0
 }
 
 func (p *past) rejects(got *pastReply) bool {
@@ -196,7 +208,7 @@ func (p *past) fromCaches(now int64) pastReply {
 	var a answers
 	var sites, expired uint64
 	var lacks keyset.Keys
-	f, replies := &p.forwarding, p.replies[:0]
+	replies := p.replies[:0]
 	for i, upstream := range p.Upstreams {
 		var service pastService
 		p.offer = Offer{}
@@ -204,9 +216,11 @@ func (p *past) fromCaches(now int64) pastReply {
 			upstream.Offer(-1, &p.offer)
 			service = serviceAt(upstream, now)
 		}
-		a.down, a.slow = a.down || service.down, a.slow || service.slow
-		a.lags, a.leaks = a.lags || service.lags, a.leaks || service.leaks
-		a.roams, a.noTCP = a.roams || p.offer.Roams, a.noTCP || p.offer.NoTCP
+		a.down = a.down || service.down
+		a.add(&Service{
+			Slow: service.slow, Lags: service.lags, Leaks: service.leaks, InDoubt: service.inDoubt,
+			MayRefuse: service.mayRefuse, Roams: p.offer.Roams, NoTCP: p.offer.NoTCP,
+		})
 		if service.down || service.failing || service.bogus && !p.disablesChecking() {
 			continue
 		}
@@ -224,11 +238,7 @@ func (p *past) fromCaches(now int64) pastReply {
 			sites, a.sites = sites|from, a.sites|service.sites
 		}
 	}
-	siteOut, _ := p.mayTimeOut(now)
-	f.stranded = f.stranded || (a.down || a.slow) && p.canStrand(a.noTCP)
-	served := len(replies) > 0 && !f.stranded
-	f.mayBeStranded = f.mayBeStranded || served && (a.lags || a.roams && siteOut) && p.canStrand(a.noTCP)
-	f.mayMiss = served && f.mayBeStranded
+	served := p.weighStranding(&a, len(replies) > 0, now)
 
 	var chosen reply
 	switch at := max(now, p.World.Sets[0].From); len(replies) {
@@ -247,9 +257,20 @@ func (p *past) fromCaches(now int64) pastReply {
 	got.service = pastService{
 		slow: !served && (a.slow || a.down && p.profile.PassesOnSilence), lags: a.lags || a.down || a.slow,
 		leaks: a.leaks || chosen.afterUnsound && p.profile.HandsOnFirstReply, sites: a.sites,
-		expired: stale, lacks: lacks,
+		expired: stale, lacks: lacks, inDoubt: a.inDoubt, mayRefuse: p.forwarding.mayMiss,
 	}
 	return got
+}
+
+// weighStranding notes whether its caches have left it on TCP, and reports whether they serve it.
+func (p *past) weighStranding(a *answers, answered bool, now int64) bool {
+	f := &p.forwarding
+	siteOut, _ := p.mayTimeOut(now)
+	f.stranded = f.stranded || (a.down || a.slow) && p.canStrand(a.noTCP)
+	served := answered && !f.stranded
+	f.mayBeStranded = f.mayBeStranded || served && (a.lags || a.roams && siteOut) && p.canStrand(a.noTCP)
+	f.mayMiss = served && p.mayGoWithout(a)
+	return served
 }
 
 // dated returns the sets of a reply from some sites as they were at a moment. Its anchors see what validate shows them.
@@ -278,7 +299,8 @@ func (p *past) setAsOf(set int32, sites uint64, now int64) keyset.KeySet {
 
 // wasTimely is timely, for a set that stands for all that are signed until the next moment.
 func (p *past) wasTimely(set *keyset.KeySet, now int64) bool {
-	if p.life.clockSetAt != keyset.Never && p.behaviour.ClockSetAfter < p.World.ResignEvery {
+	briefly := p.life.clockSetAt != keyset.Never && p.behaviour.ClockSetAfter < p.World.ResignEvery
+	if briefly || now > dawn && p.profile.StallsWithoutState && p.automatic && p.store.Seeded() { // This one decides.
 		return p.timely(p.World.resigned(set, now), now)
 	}
 	return now+min(p.date(0), 0) <= set.Expiration+p.clock.late && p.keptTime(set)

@@ -55,7 +55,11 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 			{"an install between observations", "", "", "software: dnsmasq, anchors: [A, B], observed_at: 2027-04-02, " +
 				"installs: [{at: 2027-03-14, anchors: [A]}], seen_before: [{at: 2027-02-20, anchors: [A, B]}]"},
 		},
-		verdict.Unknown: {{"a cache that may be slow", out, "", knot}},
+		verdict.Unknown: {
+			{"a cache that may be slow", out, "", knot},
+			{"a cache that may have refused", "", "updates: manual, learned: [other], observed_at: 2027-03-10, " +
+				"installs: [{at: 2027-03-14, anchors: [A, B]}]", "software: knot, upstream: c"},
+		},
 		verdict.Validates: {
 			{"another site after an expired reply", frozen, "", "software: unbound"},
 			{"a cache at the other site", frozen, "site: a", "software: bind, upstream: c"},
@@ -71,10 +75,21 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 	}
 }
 
+func TestARejectingCacheGetsNoSetWhileTCPIsOut(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(4), "{publish: [A], sign: [A]}", "{id: out, at: "+date(2)+"}") +
+		"sites: [{name: a, outages: [{from: " + date(2) + ", for: 4d, transport: tcp}]}]"
+	_, records := verdictsOf(t, text, "groups: [{name: c, count: 1, software: unbound, anchors: [other], edns: 512}, "+
+		"{name: g, count: 1, software: bind, upstream: c}]")
+	if before, during := records["baseline"][1], records["out"][1]; before.Verdict != verdict.Validates ||
+		during.Verdict != verdict.Fails {
+		t.Errorf("its client has %+v, and %+v in the outage", before, during)
+	}
+}
+
 func TestACacheHandsOnTheSetThatItOversleptWithBeforeTheStart(t *testing.T) {
 	h := history{
 		cache:    "restarts: [{at: 2027-02-20}], clock_offset: 400d, clock_set_after: 10m",
-		resolver: "software: knot, upstream: c",
+		resolver: "software: rfc5011, upstream: c",
 	}
 	known.Issue(t, h.differsFrom(t, verdict.Fails))
 }
