@@ -23,6 +23,13 @@ func (g Guard) replace(target, draft string, fresh, earlier []item) error {
 		return g.exchangeContents(draft, target, fresh, earlier)
 	}
 	defer os.RemoveAll(beside) //nolint:errcheck // After a rename it is gone.
+	old, err := os.Open(target)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	// Once aside it has a draft's name, but may have to be put back. A failure means that nobody else can lock it.
+	_ = syscall.Flock(int(old.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
 	if os.Rename(target, aside) != nil {
 		return g.exchangeContents(beside, target, fresh, earlier)
 	}

@@ -1,0 +1,14 @@
+# A folder that was being replaced could be cleared away as an abandoned draft
+
+Found by: the developer, while fixing the memory of readers.
+
+**How it showed.** Only in its test: a folder that should have been put back lost all 500 of its items.
+
+**Cause.** `--force` moves the old folder aside under a draft's name, and puts it back if somebody has written into it
+meanwhile. It held no lock, so another command that wrote into the same parent took it for the remains of a crash.
+
+**Fix.** The folder is locked before it is moved. A first test, through the public calls, never hit the moment.
+
+**Test.** `TestAFolderThatIsSetAsideIsNotTakenForAbandoned`.
+
+**Cost.** None.
